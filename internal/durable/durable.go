@@ -1,0 +1,144 @@
+// Package durable is the only package that calls fsync. Everything that must
+// survive a crash goes through its FS, so tests can fail each step in turn.
+package durable
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// ErrLocked means that another process is using a folder.
+var ErrLocked = errors.New("in use by another process: stop that one first, or choose another folder")
+
+// Block is the alignment of memory, offsets and lengths for a Direct file.
+const Block = 4096
+
+// A Mode says how to open a file.
+type Mode int
+
+// Modes combine with |. Without Write or Create a file is read-only.
+const (
+	Read   Mode = 0
+	Write  Mode = 1 << iota // an existing file
+	Create                  // a new, empty file, in place of any old one
+	Direct                  // past the page cache, where the file system allows it
+)
+
+// An FS is a file system. Nothing written is safe before Sync returns, and no
+// new, renamed or removed name before SyncDir does.
+type FS interface {
+	Open(name string, mode Mode) (File, error)
+	Rename(from, to string) error
+	Remove(name string) error
+	MkdirAll(dir string) error // makes the new folders durable too
+	List(dir string) ([]string, error)
+	SyncDir(dir string) error
+	Lock(dir string) (io.Closer, error)
+	Space(dir string) (free, total int64, err error)
+}
+
+// A File is an open file. After a failed Sync its contents are unknown, and
+// syncing again proves nothing.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Sync() error
+	Truncate(size int64) error
+	Size() (int64, error)
+}
+
+// ReadFile returns a whole file.
+func ReadFile(fsys FS, name string) ([]byte, error) {
+	f, err := fsys.Open(name, Read)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil {
+		return nil, err
+	}
+	b := make([]byte, size)
+	if n, err := f.ReadAt(b, 0); n < len(b) {
+		return nil, fmt.Errorf("reading %s: %w", name, err)
+	}
+	return b, nil
+}
+
+// WriteFile replaces a file. A crash leaves the old contents or the new.
+func WriteFile(fsys FS, name string, data []byte) error {
+	tmp := name + ".tmp"
+	f, err := fsys.Open(tmp, Create)
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(data, 0); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = fsys.Rename(tmp, name)
+	}
+	if err != nil {
+		fsys.Remove(tmp)
+		return err
+	}
+	return fsys.SyncDir(filepath.Dir(name))
+}
+
+// Exists reports whether a file is there.
+func Exists(fsys FS, name string) (bool, error) {
+	f, err := fsys.Open(name, Read)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, f.Close()
+}
+
+// OS is the machine's own file system. What it creates is for the owner only.
+var OS FS = osFS{}
+
+type osFS struct{}
+
+func (osFS) Rename(from, to string) error { return os.Rename(from, to) }
+func (osFS) Remove(name string) error     { return os.Remove(name) }
+
+func (o osFS) MkdirAll(dir string) error {
+	dir = filepath.Clean(dir)
+	if info, err := os.Stat(dir); err == nil && info.IsDir() {
+		return nil
+	}
+	parent := filepath.Dir(dir)
+	if parent != dir {
+		if err := o.MkdirAll(parent); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return o.SyncDir(parent)
+}
+
+func (osFS) List(dir string) ([]string, error) {
+	entries, err := os.ReadDir(dir)
+	names := make([]string, len(entries))
+	for i, e := range entries {
+		names[i] = e.Name()
+	}
+	return names, err
+}
+
+func (osFS) SyncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

@@ -1,0 +1,83 @@
+package durable
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Aligned returns n zero bytes that a Direct file can read or write.
+func Aligned(n int) []byte {
+	b := make([]byte, n+Block)
+	skip := int(-uintptr(unsafe.Pointer(&b[0])) % Block)
+	return b[skip : skip+n : skip+n]
+}
+
+func (o osFS) Open(name string, mode Mode) (File, error) {
+	flag := os.O_RDONLY
+	if mode&Create != 0 {
+		flag = os.O_RDWR | os.O_CREATE | os.O_TRUNC
+	} else if mode&Write != 0 {
+		flag = os.O_RDWR
+	}
+	if mode&Direct != 0 {
+		flag |= unix.O_DIRECT
+	}
+	f, err := os.OpenFile(name, flag, 0o600)
+	if mode&Direct != 0 && errors.Is(err, unix.EINVAL) {
+		return o.Open(name, mode&^Direct)
+	} else if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+// Lock locks the folder itself, so there is no file to leave behind or delete.
+func (osFS) Lock(dir string) (io.Closer, error) {
+	f, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		f.Close()
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			return nil, fmt.Errorf("%s is %w", dir, ErrLocked)
+		}
+		return nil, &os.PathError{Op: "lock", Path: dir, Err: err}
+	}
+	return f, nil
+}
+
+func (osFS) Space(dir string) (free, total int64, err error) {
+	var st unix.Statfs_t
+	if err := unix.Statfs(dir, &st); err != nil {
+		return 0, 0, &os.PathError{Op: "statfs", Path: dir, Err: err}
+	}
+	return int64(st.Bavail) * st.Bsize, int64(st.Blocks) * st.Bsize, nil
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Sync() error {
+	for {
+		switch err := unix.Fdatasync(int(f.Fd())); err {
+		case nil:
+			return nil
+		case unix.EINTR:
+		default:
+			return &os.PathError{Op: "fsync", Path: f.Name(), Err: err}
+		}
+	}
+}
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

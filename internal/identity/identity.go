@@ -1,0 +1,265 @@
+// Package identity keeps a machine's private keys in a folder. Keys are made
+// where they are used: only a Request, which is public, goes to the authority.
+package identity
+
+import (
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/shardwitness/shardwitness/internal/codec"
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/seal"
+	"github.com/shardwitness/shardwitness/internal/trust"
+)
+
+// The files of an identity folder.
+const (
+	KeysFile       = "keys.json"       // private
+	TreeFile       = "checkpoint-keys" // private; hosts only; rewritten every epoch
+	RequestFile    = "request.json"    // public, for the authority
+	CredentialFile = "credential.pem"  // public, from the authority
+)
+
+// A Role says what an identity is for.
+type Role string
+
+// The roles.
+const (
+	Authority    Role = "authority"
+	Server       Role = "server"
+	Host         Role = "host"
+	Investigator Role = "investigator"
+)
+
+// A Request is the public half of an identity.
+type Request struct {
+	Role   Role      `json:"role"`
+	Name   string    `json:"name"`
+	Link   trust.Key `json:"link"`
+	Unwrap trust.Key `json:"unwrap,omitzero"` // servers
+	Root   trust.Key `json:"root,omitzero"`   // hosts
+}
+
+// An Identity is a loaded folder.
+type Identity struct {
+	Dir  string
+	Role Role
+	Name string
+	// Keys has one generation, or more for a server that was re-keyed.
+	Keys []Generation
+
+	Enrollment *trust.Enrollment // of a host, once installed
+	Grant      *trust.Grant      // of an investigator, once installed
+}
+
+// A Generation is one set of private keys.
+type Generation struct {
+	Sign   ed25519.PrivateKey
+	Unwrap *ecdh.PrivateKey // servers only
+}
+
+type keysFile struct {
+	Role Role    `json:"role"`
+	Name string  `json:"name"`
+	Keys []seeds `json:"keys"`
+}
+
+type seeds struct {
+	Sign   []byte `json:"sign"`
+	Unwrap []byte `json:"unwrap,omitempty"`
+}
+
+// Link returns the newest signing key, which is also the TLS key.
+func (id *Identity) Link() ed25519.PrivateKey { return id.Keys[len(id.Keys)-1].Sign }
+
+// Create makes new keys in dir and returns their public half. It never
+// replaces keys that are already there.
+func Create(dir string, role Role, name string) (*Identity, Request, error) {
+	if err := errors.Join(trust.CheckName(name), durable.OS.MkdirAll(dir)); err != nil {
+		return nil, Request{}, err
+	}
+	if there, err := durable.Exists(durable.OS, filepath.Join(dir, KeysFile)); err != nil {
+		return nil, Request{}, err
+	} else if there {
+		return nil, Request{}, fmt.Errorf("%s already holds keys: choose an empty folder", dir)
+	}
+	id := &Identity{Dir: dir, Role: role, Name: name}
+	var root trust.Key
+	if role == Host {
+		tree := seal.NewTree()
+		root = tree.Root()
+		if err := createTree(durable.OS, dir, tree); err != nil {
+			return nil, Request{}, err
+		}
+	}
+	req, err := id.addGeneration(root)
+	return id, req, err
+}
+
+// Rekey gives a server a new generation of keys. The old ones stay, because
+// stored key shares are wrapped to them.
+func (id *Identity) Rekey() (Request, error) {
+	if err := id.Expect(Server); err != nil {
+		return Request{}, err
+	}
+	return id.addGeneration(trust.Key{})
+}
+
+func (id *Identity) addGeneration(root trust.Key) (Request, error) {
+	_, sign, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return Request{}, err
+	}
+	g := Generation{Sign: sign}
+	req := Request{Role: id.Role, Name: id.Name, Link: trust.PublicKey(sign), Root: root}
+	if id.Role == Server {
+		if g.Unwrap, err = ecdh.X25519().GenerateKey(rand.Reader); err != nil {
+			return Request{}, err
+		}
+		req.Unwrap = trust.Key(g.Unwrap.PublicKey().Bytes())
+	}
+	id.Keys = append(id.Keys, g)
+	file := keysFile{Role: id.Role, Name: id.Name}
+	for _, g := range id.Keys {
+		s := seeds{Sign: g.Sign.Seed()}
+		if g.Unwrap != nil {
+			s.Unwrap = g.Unwrap.Bytes()
+		}
+		file.Keys = append(file.Keys, s)
+	}
+	if err := id.writeJSON(KeysFile, file); err != nil {
+		return Request{}, err
+	}
+	return req, id.writeJSON(RequestFile, req)
+}
+
+func (id *Identity) writeJSON(name string, v any) error {
+	b, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(durable.OS, filepath.Join(id.Dir, name), append(b, '\n'))
+}
+
+// Load reads the identity in dir, with its credential if one is installed.
+func Load(dir string) (*Identity, error) {
+	b, err := durable.ReadFile(durable.OS, filepath.Join(dir, KeysFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds no identity: make one with 'shardwitness keygen'", dir)
+	} else if err != nil {
+		return nil, err
+	}
+	damaged := fmt.Errorf("%s is damaged: restore it from its backup", filepath.Join(dir, KeysFile))
+	var file keysFile
+	if json.Unmarshal(b, &file) != nil || len(file.Keys) == 0 {
+		return nil, damaged
+	}
+	id := &Identity{Dir: dir, Role: file.Role, Name: file.Name}
+	for _, s := range file.Keys {
+		if len(s.Sign) != ed25519.SeedSize {
+			return nil, damaged
+		}
+		g := Generation{Sign: ed25519.NewKeyFromSeed(s.Sign)}
+		if id.Role == Server {
+			if g.Unwrap, err = ecdh.X25519().NewPrivateKey(s.Unwrap); err != nil {
+				return nil, damaged
+			}
+		}
+		id.Keys = append(id.Keys, g)
+	}
+	b, err = durable.ReadFile(durable.OS, filepath.Join(dir, CredentialFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return id, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return id, id.adopt(b)
+}
+
+// Expect checks that id has the given role and the credential that goes with it.
+func (id *Identity) Expect(role Role) error {
+	switch {
+	case id.Role != role:
+		return fmt.Errorf("%s holds the identity of %s %q, but this needs the role %q", id.Dir, id.Role, id.Name, role)
+	case role == Host && id.Enrollment == nil, role == Investigator && id.Grant == nil:
+		return fmt.Errorf("%s has no credential: take its %s to the authority, and run 'shardwitness install' on the answer", id.Dir, RequestFile)
+	}
+	return nil
+}
+
+const (
+	enrollmentPEM = "SHARDWITNESS ENROLLMENT"
+	grantPEM      = "SHARDWITNESS GRANT"
+)
+
+// EncodeEnrollment returns e as a credential file.
+func EncodeEnrollment(e *trust.Enrollment) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: enrollmentPEM, Bytes: e.Append(nil)})
+}
+
+// EncodeGrant returns g as a credential file.
+func EncodeGrant(g *trust.Grant) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: grantPEM, Bytes: g.Append(nil)})
+}
+
+// Install stores the credential that the authority made for id's keys. The
+// input may hold many; the last that fits is taken.
+func (id *Identity) Install(credentials []byte) error {
+	if err := id.adopt(credentials); err != nil {
+		return err
+	}
+	var own []byte
+	if id.Role == Host {
+		own = EncodeEnrollment(id.Enrollment)
+	} else {
+		own = EncodeGrant(id.Grant)
+	}
+	return durable.WriteFile(durable.OS, filepath.Join(id.Dir, CredentialFile), own)
+}
+
+func (id *Identity) adopt(credentials []byte) error {
+	link, found := trust.PublicKey(id.Link()), false
+	for block, rest := pem.Decode(credentials); block != nil; block, rest = pem.Decode(rest) {
+		r := codec.NewReader(block.Bytes)
+		switch {
+		case block.Type == enrollmentPEM && id.Role == Host:
+			e := new(trust.Enrollment)
+			if e.Read(r); r.Done() != nil || e.Link != link {
+				continue
+			}
+			if id.Enrollment != nil && (id.Enrollment.Life != e.Life || id.Enrollment.Host != e.Host) {
+				return fmt.Errorf("the keys in %s already belong to life %d of %s: a new life needs new keys", id.Dir, id.Enrollment.Life, id.Enrollment.Host)
+			}
+			id.Enrollment, found = e, true
+		case block.Type == grantPEM && id.Role == Investigator:
+			g := new(trust.Grant)
+			if g.Read(r); r.Done() == nil && g.Link == link {
+				id.Grant, found = g, true
+			}
+		}
+	}
+	if !found {
+		return fmt.Errorf("the credential is not for the keys in %s: take its %s to the authority", id.Dir, RequestFile)
+	}
+	return nil
+}
+
+// LoadCluster reads and checks a cluster file.
+func LoadCluster(name string) (*trust.Cluster, error) {
+	b, err := durable.ReadFile(durable.OS, name)
+	if err != nil {
+		return nil, fmt.Errorf("reading the cluster file: %w", err)
+	}
+	c, err := trust.ParseCluster(b)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return c, nil
+}

@@ -1,0 +1,88 @@
+package seal
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// A Tag is an HMAC-SHA-256, cut to 16 bytes.
+type Tag [16]byte
+
+// An EntryKey is the entry ratchet at one sequence number.
+type EntryKey [32]byte
+
+// A BatchKey is the batch ratchet at one index.
+type BatchKey [32]byte
+
+// Ratchets derives both ratchets' first values from an epoch secret.
+func Ratchets(secret, context []byte) (EntryKey, BatchKey) {
+	b, err := hkdf.Key(sha256.New, secret, context, "shardwitness/1 ratchets", 64)
+	if err != nil {
+		panic(err) // the length is a constant
+	}
+	defer clear(b)
+	return EntryKey(b[:32]), BatchKey(b[32:])
+}
+
+// Step replaces k with the key of the next sequence number.
+func (k *EntryKey) Step() { *k = derive(stepEntry, (*[32]byte)(k)) }
+
+// TagEntry authenticates the entry at k's position.
+func (k *EntryKey) TagEntry(seq uint64, time int64, entry []byte) Tag {
+	var head [17]byte
+	head[0] = 1
+	binary.BigEndian.PutUint64(head[1:], seq)
+	binary.BigEndian.PutUint64(head[9:], uint64(time))
+	return MAC((*[32]byte)(k), head[:], entry)
+}
+
+// TagClose says that the epoch ends before k's position, and how.
+func (k *EntryKey) TagClose(seq uint64, how byte) Tag {
+	var head [10]byte
+	head[0], head[9] = 2, how
+	binary.BigEndian.PutUint64(head[1:], seq)
+	return MAC((*[32]byte)(k), head[:], nil)
+}
+
+// Step replaces k with the key of the next batch.
+func (k *BatchKey) Step() { *k = derive(stepBatch, (*[32]byte)(k)) }
+
+// Cipher returns the AES-256-GCM instance for the batch at k's position.
+func (k *BatchKey) Cipher() cipher.AEAD {
+	key := derive(useBatch, (*[32]byte)(k))
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		panic(err) // the key has a valid length
+	}
+	gcm, err := cipher.NewGCM(block)
+	if err != nil {
+		panic(err) // the block is AES
+	}
+	return gcm
+}
+
+// MAC is HMAC-SHA-256 over head and body. It is spelled out because every key
+// is used once: crypto/hmac would put each of them on the heap, where it could
+// not be erased at once.
+func MAC(key *[32]byte, head, body []byte) Tag {
+	var pad [sha256.BlockSize + sha256.Size]byte
+	padKey(&pad, key, 0x3636363636363636)
+	h := sha256.New()
+	h.Write(pad[:sha256.BlockSize])
+	h.Write(head)
+	h.Write(body)
+	h.Sum(pad[:sha256.BlockSize])
+	padKey(&pad, key, 0x5c5c5c5c5c5c5c5c)
+	sum := sha256.Sum256(pad[:])
+	return Tag(sum[:len(Tag{})])
+}
+
+func padKey(pad *[sha256.BlockSize + sha256.Size]byte, key *[32]byte, mask uint64) {
+	for i := 0; i < len(key); i += 8 {
+		binary.LittleEndian.PutUint64(pad[i:], binary.LittleEndian.Uint64(key[i:])^mask)
+		binary.LittleEndian.PutUint64(pad[len(key)+i:], mask)
+	}
+}

@@ -1,0 +1,161 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/trust"
+)
+
+// maxIdle bounds the connections that a Client keeps to one server.
+const maxIdle = 64
+
+// ErrEnough may be returned by the callback of Ask to stop without an error.
+var ErrEnough = errors.New("enough answers")
+
+// A Client asks the ten servers questions, each on a connection of its own, and
+// reuses the connections. It follows newer cluster files that servers show it.
+// It is safe for concurrent use.
+type Client struct {
+	me      *Credentials
+	cluster atomic.Pointer[trust.Cluster]
+
+	mu     sync.Mutex
+	idle   [disperse.Servers][]*Conn
+	closed bool
+}
+
+// NewClient returns a client that connects when first asked to.
+func NewClient(cluster *trust.Cluster, me *Credentials) *Client {
+	c := &Client{me: me}
+	c.cluster.Store(cluster)
+	return c
+}
+
+// Cluster returns the newest cluster file that c has seen.
+func (c *Client) Cluster() *trust.Cluster { return c.cluster.Load() }
+
+// Adopt switches to a cluster file if it is newer. Idle connections are dropped,
+// since they may lead to retired keys.
+func (c *Client) Adopt(cluster *trust.Cluster) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if cluster.Supersedes(c.Cluster()) {
+		c.cluster.Store(cluster)
+		c.dropIdle()
+	}
+}
+
+// Ask sends a question and calls each for every answer until Done. A server can
+// answer slowly or for ever: it is for ctx and each to set the limits.
+func (c *Client) Ask(ctx context.Context, server int, question Message, each func(Frame) error) error {
+	for {
+		conn, cluster, reused, err := c.take(ctx, server)
+		if err != nil {
+			return err
+		}
+		stop := context.AfterFunc(ctx, func() { conn.Close() })
+		answered, err := converse(conn, question, each)
+		if stop() && err == nil {
+			c.put(server, conn, cluster)
+			return nil
+		}
+		conn.Close()
+		switch {
+		case err == nil || errors.Is(err, ErrEnough):
+			return nil
+		case ctx.Err() != nil:
+			return fmt.Errorf("server %d: %w", server, context.Cause(ctx))
+		case answered || !reused:
+			return fmt.Errorf("server %d: %w", server, err)
+		}
+		// The connection died while it was idle, which says nothing of the server.
+	}
+}
+
+// AskOne is Ask for a question that has exactly one answer. The answer may not
+// alias its frame.
+func (c *Client) AskOne(ctx context.Context, server int, question, answer Message) error {
+	n := 0
+	err := c.Ask(ctx, server, question, func(f Frame) error {
+		if n++; n > 1 {
+			return errors.New("more than one answer")
+		}
+		return f.Decode(answer)
+	})
+	if err == nil && n == 0 {
+		return fmt.Errorf("server %d: no answer", server)
+	}
+	return err
+}
+
+func converse(conn *Conn, question Message, each func(Frame) error) (answered bool, err error) {
+	if err := conn.Send(question); err != nil {
+		return false, err
+	}
+	for {
+		f, err := conn.Receive()
+		if err != nil {
+			return answered, err
+		}
+		answered = true
+		if f.Kind == KindDone || f.Kind == KindError {
+			return true, f.Decode(&Done{})
+		}
+		if err := each(f); err != nil {
+			return true, err
+		}
+	}
+}
+
+func (c *Client) take(ctx context.Context, server int) (conn *Conn, cluster *trust.Cluster, reused bool, err error) {
+	c.mu.Lock()
+	cluster = c.Cluster()
+	if n := len(c.idle[server]); n > 0 {
+		conn, c.idle[server] = c.idle[server][n-1], c.idle[server][:n-1]
+	}
+	c.mu.Unlock()
+	if conn != nil {
+		return conn, cluster, true, nil
+	}
+	conn, welcome, err := Dial(ctx, cluster, server, c.me)
+	if err != nil {
+		return nil, nil, false, err
+	}
+	if newer := Newer(cluster, welcome.Cluster); newer != nil {
+		c.Adopt(newer)
+	}
+	return conn, cluster, false, nil
+}
+
+// put keeps a connection that was made under the given cluster file.
+func (c *Client) put(server int, conn *Conn, cluster *trust.Cluster) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed || cluster != c.Cluster() || len(c.idle[server]) >= maxIdle {
+		conn.Close()
+		return
+	}
+	c.idle[server] = append(c.idle[server], conn)
+}
+
+func (c *Client) dropIdle() {
+	for i, conns := range c.idle {
+		for _, conn := range conns {
+			conn.Close()
+		}
+		c.idle[i] = nil
+	}
+}
+
+// Close hangs up the idle connections, and the others as they finish.
+func (c *Client) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed = true
+	c.dropIdle()
+}

@@ -1,0 +1,175 @@
+// Package wire carries frames over mutual TLS 1.3.
+//
+// A connection starts with Hello and Welcome. An emitter then streams offers,
+// and the server answers them in any order. Everyone else asks one question at
+// a time, and reads frames until Done or Error; to cancel, they hang up.
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/codec"
+)
+
+// MaxFrame bounds the body of a frame.
+const MaxFrame = 12 << 20
+
+const (
+	frameHead = 5 // a four-byte length and the kind
+	minBuffer = 2 << 10
+	maxBuffer = 256 << 10
+)
+
+// A Message is the body of a frame. After Read, its slices may alias the frame.
+type Message interface {
+	Kind() Kind
+	Append(b []byte) []byte
+	Read(r *codec.Reader)
+}
+
+// A Frame is an undecoded message. Its body is valid until the next Receive.
+type Frame struct {
+	Kind Kind
+	Body []byte
+}
+
+// Decode fills m. An Error frame in its place is returned as the error.
+func (f Frame) Decode(m Message) error {
+	if f.Kind == KindError && m.Kind() != KindError {
+		e := new(Error)
+		if err := f.Decode(e); err != nil {
+			return err
+		}
+		return e
+	}
+	r := codec.NewReader(f.Body)
+	if f.Kind != m.Kind() {
+		r.Fail()
+	}
+	if m.Read(r); r.Done() != nil {
+		return fmt.Errorf("frame of kind %d, where %d is wanted: %w", f.Kind, m.Kind(), codec.ErrMalformed)
+	}
+	return nil
+}
+
+// AppendFrame appends m as a frame.
+func AppendFrame(b []byte, m Message) []byte {
+	start := len(b)
+	b = m.Append(append(b, 0, 0, 0, 0, byte(m.Kind())))
+	binary.BigEndian.PutUint32(b[start:], uint32(len(b)-start-frameHead))
+	return b
+}
+
+// A Conn is a stream of frames. One goroutine may receive while another sends.
+// Buffers follow the traffic, so an idle connection is cheap.
+type Conn struct {
+	net.Conn
+	// Limit is the largest body that Receive accepts.
+	Limit int
+
+	raw     net.Conn
+	in, out []byte
+	read    int  // bytes of in that were handed out
+	filled  bool // the last read used all the room that it had
+}
+
+// NewConn frames c.
+func NewConn(c net.Conn) *Conn { return &Conn{Conn: c, raw: c, Limit: MaxFrame} }
+
+// Close hangs up at once. TLS's farewell is skipped, since a peer could stall
+// it, and frames say themselves where they end.
+func (c *Conn) Close() error { return c.raw.Close() }
+
+// Buffered reports whether a whole frame is waiting, so Receive will neither
+// block nor disturb the bodies of the frames before.
+func (c *Conn) Buffered() bool {
+	rest := c.in[c.read:]
+	return len(rest) >= frameHead && len(rest)-frameHead >= int(binary.BigEndian.Uint32(rest))
+}
+
+// Receive returns the next frame.
+func (c *Conn) Receive() (Frame, error) {
+	if err := c.fill(frameHead); err != nil {
+		return Frame{}, err
+	}
+	size := int(binary.BigEndian.Uint32(c.in[c.read:]))
+	if size > c.Limit {
+		return Frame{}, fmt.Errorf("frame of %d bytes, over the limit of %d: %w", size, c.Limit, codec.ErrMalformed)
+	}
+	if err := c.fill(frameHead + size); err != nil {
+		return Frame{}, err
+	}
+	frame := c.in[c.read:][: frameHead+size : frameHead+size]
+	c.read += len(frame)
+	return Frame{Kind(frame[frameHead-1]), frame[frameHead:]}, nil
+}
+
+// fill reads until n bytes are unread. The buffer at most doubles at a time, so
+// a peer has to send the bytes that it makes us hold.
+func (c *Conn) fill(n int) error {
+	for len(c.in)-c.read < n {
+		if c.read > 0 {
+			c.in, c.read = c.in[:copy(c.in, c.in[c.read:])], 0
+		}
+		if len(c.in) == cap(c.in) || c.filled && cap(c.in) < maxBuffer {
+			c.in = slices.Grow(c.in, max(2*cap(c.in), minBuffer)-len(c.in))
+		}
+		got, err := c.Conn.Read(c.in[len(c.in):cap(c.in)])
+		c.in = c.in[:len(c.in)+got]
+		c.filled = len(c.in) == cap(c.in)
+		if err != nil && len(c.in) < n {
+			if err == io.EOF && len(c.in) > 0 {
+				return io.ErrUnexpectedEOF
+			}
+			return err
+		}
+	}
+	return nil
+}
+
+// Expect receives one frame into m.
+func (c *Conn) Expect(m Message) error {
+	f, err := c.Receive()
+	if err != nil {
+		return err
+	}
+	return f.Decode(m)
+}
+
+// Queue adds m to what Flush will write, and flushes if that has grown large.
+func (c *Conn) Queue(m Message) error {
+	if c.out = AppendFrame(c.out, m); len(c.out) >= maxBuffer {
+		return c.Flush()
+	}
+	return nil
+}
+
+// Flush writes the queued frames.
+func (c *Conn) Flush() error {
+	if len(c.out) == 0 {
+		return nil
+	}
+	_, err := c.Conn.Write(c.out)
+	if c.out = c.out[:0]; cap(c.out) > 4*maxBuffer {
+		c.out = nil
+	}
+	return err
+}
+
+// Send writes m, after any queued frames.
+func (c *Conn) Send(m Message) error {
+	c.out = AppendFrame(c.out, m)
+	return c.Flush()
+}
+
+// within gives f a deadline for all its reads and writes.
+func (c *Conn) within(d time.Duration, f func() error) error {
+	c.SetDeadline(time.Now().Add(d))
+	defer c.SetDeadline(time.Time{})
+	return f()
+}

@@ -1,0 +1,198 @@
+package wire
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/big"
+	"net"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/codec"
+	"github.com/shardwitness/shardwitness/internal/trust"
+)
+
+const (
+	protocol         = "shardwitness/1"
+	handshakeTimeout = 20 * time.Second
+	maxHello         = 1<<20 + 64<<10 // a grant with as many names as it can hold
+)
+
+// A Role says what the client of a connection is.
+type Role uint8
+
+// The roles.
+const (
+	RoleEmitter      Role = iota // the credential is an enrollment
+	RoleInvestigator             // the credential is a grant
+	RolePeer                     // the cluster file lists its key
+)
+
+// Hello opens a connection.
+type Hello struct {
+	Role       Role
+	Cluster    trust.ClusterID
+	Version    uint32
+	Credential []byte
+}
+
+// Welcome accepts a connection.
+type Welcome struct {
+	State   chain.State
+	Version uint32
+	Cluster []byte // the server's cluster file, if it is newer than the client's
+}
+
+// Credentials are what one side presents.
+type Credentials struct {
+	role        Role
+	credential  []byte
+	certificate tls.Certificate
+}
+
+// AsEmitter returns a host's credentials.
+func AsEmitter(key ed25519.PrivateKey, e *trust.Enrollment) *Credentials {
+	return &Credentials{RoleEmitter, e.Append(nil), certify(key)}
+}
+
+// AsInvestigator returns the credentials of a grant's holder.
+func AsInvestigator(key ed25519.PrivateKey, g *trust.Grant) *Credentials {
+	return &Credentials{RoleInvestigator, g.Append(nil), certify(key)}
+}
+
+// AsServer returns a server's credentials, for listening and for calling peers.
+func AsServer(key ed25519.PrivateKey) *Credentials { return &Credentials{RolePeer, nil, certify(key)} }
+
+// certify wraps a key in the certificate that TLS insists on. Only the key in
+// it is ever looked at: trust comes from the authority's own formats.
+func certify(key ed25519.PrivateKey) tls.Certificate {
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		panic(err) // the template is a constant and the key is Ed25519
+	}
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}
+}
+
+func (c *Credentials) config() *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		NextProtos:                  []string{protocol},
+		Certificates:                []tls.Certificate{c.certificate},
+		ClientAuth:                  tls.RequireAnyClientCert,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// provenKey returns the key whose possession the handshake proves.
+func provenKey(s tls.ConnectionState) (trust.Key, error) {
+	if len(s.PeerCertificates) > 0 {
+		if key, ok := s.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
+			return trust.Key(key), nil
+		}
+	}
+	return trust.Key{}, errors.New("the other side has no Ed25519 key")
+}
+
+// ErrImpostor means that something else answers at a server's address.
+var ErrImpostor = errors.New("its key is not the one in the cluster file: the file is out of date, or the address was taken over")
+
+// Dial connects to a server and checks its key against the cluster file. A
+// refusal by the server is returned as an *Error.
+func Dial(ctx context.Context, cluster *trust.Cluster, server int, me *Credentials) (*Conn, *Welcome, error) {
+	dialer := net.Dialer{Timeout: handshakeTimeout}
+	raw, err := dialer.DialContext(ctx, "tcp", cluster.Servers[server].Address)
+	if err != nil {
+		return nil, nil, fmt.Errorf("server %d: %w", server, err)
+	}
+	config := me.config()
+	config.InsecureSkipVerify = true // there is no X.509 chain to check: the key is pinned instead
+	config.VerifyConnection = func(s tls.ConnectionState) error {
+		if key, err := provenKey(s); err != nil || key != cluster.Servers[server].Current().Sign {
+			return ErrImpostor
+		}
+		return nil
+	}
+	c, welcome := NewConn(tls.Client(raw, config)), new(Welcome)
+	c.raw = raw
+	stop := context.AfterFunc(ctx, func() { c.Close() })
+	err = c.within(handshakeTimeout, func() error {
+		if err := c.Send(&Hello{me.role, cluster.ID(), cluster.Version, me.credential}); err != nil {
+			return err
+		}
+		return c.Expect(welcome)
+	})
+	if !stop() {
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		c.Close()
+		return nil, nil, fmt.Errorf("server %d: %w", server, err)
+	}
+	return c, welcome, nil
+}
+
+// Newer returns the cluster file in file if the authority signed it and it
+// supersedes current, and otherwise nil.
+func Newer(current *trust.Cluster, file []byte) *trust.Cluster {
+	if len(file) == 0 {
+		return nil
+	}
+	if c, err := trust.ParseCluster(file); err == nil && c.Supersedes(current) {
+		return c
+	}
+	return nil
+}
+
+// A Caller is the other side of an accepted connection: it holds Key, and has
+// said Hello. Whether it may do anything is still to be decided.
+type Caller struct {
+	Key trust.Key
+	Hello
+}
+
+// Accept does the server's side of TLS and reads Hello. The server answers with
+// Welcome or Error. On failure raw is closed.
+func Accept(raw net.Conn, me *Credentials) (*Conn, *Caller, error) {
+	secured := tls.Server(raw, me.config())
+	c, caller := NewConn(secured), new(Caller)
+	c.raw, c.Limit = raw, maxHello
+	err := c.within(handshakeTimeout, func() error { return c.Expect(&caller.Hello) })
+	if err == nil {
+		caller.Key, err = provenKey(secured.ConnectionState())
+	}
+	if err != nil {
+		c.Close()
+		return nil, nil, err
+	}
+	c.Limit = MaxFrame
+	return c, caller, nil
+}
+
+func (*Hello) Kind() Kind { return KindHello }
+
+func (m *Hello) Append(b []byte) []byte {
+	return append(codec.U32(append(append(b, byte(m.Role)), m.Cluster[:]...), m.Version), m.Credential...)
+}
+
+func (m *Hello) Read(r *codec.Reader) {
+	m.Role = Role(r.U8(uint8(RolePeer)))
+	r.Fill(m.Cluster[:])
+	m.Version, m.Credential = r.U32(), append([]byte(nil), r.Rest()...)
+}
+
+func (*Welcome) Kind() Kind { return KindWelcome }
+
+func (m *Welcome) Append(b []byte) []byte {
+	return append(codec.U32(append(b, byte(m.State)), m.Version), m.Cluster...)
+}
+
+func (m *Welcome) Read(r *codec.Reader) {
+	m.State, m.Version, m.Cluster = chain.State(r.U8(uint8(chain.Ready))), r.U32(), append([]byte(nil), r.Rest()...)
+}

@@ -1,0 +1,116 @@
+package wire
+
+import (
+	"strings"
+
+	"github.com/shardwitness/shardwitness/internal/codec"
+)
+
+// A Kind says which message a frame holds.
+type Kind uint8
+
+// On every connection.
+const (
+	KindHello Kind = iota + 1
+	KindWelcome
+	KindError
+	KindDone
+	KindClusterFile
+)
+
+// Between an emitter and a server.
+const (
+	KindOfferCheckpoint Kind = iota + 16
+	KindOfferShare
+	KindAck
+	KindKept
+	KindRefusal
+	KindPing
+)
+
+// Questions, each followed by its answers.
+const (
+	KindAskStatus Kind = iota + 32
+	KindStatus
+	KindAskStatement
+	KindStatement
+	KindAskOutlines
+	KindAskHeads
+	KindAskChanges
+	KindListed
+	KindMark
+	KindFetch
+	KindHeldCheckpoint
+	KindHeldRun
+	KindAskRivals
+	KindRefuted
+)
+
+// A Code says why a server will not do something. It is that server's claim.
+type Code uint8
+
+// The codes.
+const (
+	CodeInvalid        Code = iota // malformed, or its signature, ticket or key share fails
+	CodeDenied                     // the identity is foreign, expired or revoked, or the grant does not cover the host
+	CodeNeedCheckpoint             // offer the share's checkpoint first, then the share again
+	CodeRival                      // the position, or its sequence numbers, belong to something else
+	CodeExpired                    // below the expiry floor
+	CodeLater                      // the disk is full or the host is over its share: offer it again later
+	CodeFailed                     // the server could not read what it holds
+)
+
+const maxText = 512
+
+// An Error ends a question, or the connection.
+type Error struct {
+	Code Code
+	Text string
+}
+
+func (m *Error) Error() string { return m.Text }
+
+func (*Error) Kind() Kind { return KindError }
+
+func (m *Error) Append(b []byte) []byte {
+	return codec.Bytes(append(b, byte(m.Code)), m.Text[:min(len(m.Text), maxText)])
+}
+
+// Read keeps only printable ASCII: the text comes from a possible liar and goes
+// to a terminal.
+func (m *Error) Read(r *codec.Reader) {
+	m.Code = Code(r.U8(uint8(CodeFailed)))
+	m.Text = strings.Map(func(c rune) rune {
+		if c < ' ' || c > '~' {
+			return '?'
+		}
+		return c
+	}, r.String(maxText))
+}
+
+type empty struct{}
+
+func (empty) Append(b []byte) []byte { return b }
+func (empty) Read(*codec.Reader)     {}
+
+// Done ends the answers to a question.
+type Done struct{ empty }
+
+func (*Done) Kind() Kind { return KindDone }
+
+// ClusterFile passes on a newer cluster file. A server may send it to an
+// emitter at any time; to a server it is a question, answered by Done.
+type ClusterFile struct{ File []byte }
+
+func (*ClusterFile) Kind() Kind               { return KindClusterFile }
+func (m *ClusterFile) Append(b []byte) []byte { return append(b, m.File...) }
+func (m *ClusterFile) Read(r *codec.Reader)   { m.File = r.Rest() }
+
+// Raw returns f as a message, to pass it on undecoded.
+func (f Frame) Raw() Message { return &raw{f} }
+
+type raw struct{ frame Frame }
+
+func (m *raw) Kind() Kind             { return m.frame.Kind }
+func (m *raw) Append(b []byte) []byte { return append(b, m.frame.Body...) }
+func (m *raw) Read(r *codec.Reader)   { m.frame.Body = r.Rest() }

@@ -1,0 +1,230 @@
+package wire
+
+import (
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/codec"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+)
+
+// AskStatus is answered by Status. Any identity of the cluster may ask.
+type AskStatus struct{ empty }
+
+func (*AskStatus) Kind() Kind { return KindAskStatus }
+
+// Status is a server's own view of itself.
+type Status struct {
+	State          chain.State
+	ClusterVersion uint32
+	Time           int64
+	BehindEntries  uint64 // known to be on its peers and not yet here
+	RepairRate     uint64 // entries a second, lately
+	Unrepaired     uint64 // epochs with signed batches that too few peers would supply
+	DiskFree       uint64
+	DiskTotal      uint64
+	DiskFull       bool // it is refusing writes for lack of room
+}
+
+func (*Status) Kind() Kind { return KindStatus }
+
+func (m *Status) Append(b []byte) []byte {
+	b = codec.I64(codec.U32(append(b, byte(m.State)), m.ClusterVersion), m.Time)
+	b = codec.U64(codec.U64(codec.U64(b, m.BehindEntries), m.RepairRate), m.Unrepaired)
+	return codec.Bool(codec.U64(codec.U64(b, m.DiskFree), m.DiskTotal), m.DiskFull)
+}
+
+func (m *Status) Read(r *codec.Reader) {
+	*m = Status{chain.State(r.U8(uint8(chain.Ready))), r.U32(), r.I64(), r.U64(), r.U64(), r.U64(), r.U64(), r.U64(), r.Bool()}
+}
+
+// AskStatement is answered by Statement.
+type AskStatement struct{ chain.Question }
+
+func (*AskStatement) Kind() Kind { return KindAskStatement }
+
+// Statement carries a signed statement.
+type Statement struct{ chain.Statement }
+
+func (*Statement) Kind() Kind { return KindStatement }
+
+// AskOutlines is answered by one Listed for each epoch held, in order.
+type AskOutlines struct {
+	Stream chain.Stream
+	Epochs chain.Range
+}
+
+func (*AskOutlines) Kind() Kind               { return KindAskOutlines }
+func (m *AskOutlines) Append(b []byte) []byte { return m.Epochs.Append(m.Stream.Append(b)) }
+
+func (m *AskOutlines) Read(r *codec.Reader) {
+	m.Stream.Read(r)
+	m.Epochs.Read(r)
+}
+
+// AskHeads is answered by one Listed for the highest epoch of each stream that
+// the caller may see, in the order of streams, and then a Mark.
+type AskHeads struct{ empty }
+
+func (*AskHeads) Kind() Kind { return KindAskHeads }
+
+// AskChanges is answered by a Listed for every epoch that the server has
+// written to since a time on its own clock and has since left alone for a
+// moment, and then a Mark. It may list more. Only peers may ask.
+type AskChanges struct {
+	Since int64
+	Open  bool // also list the epochs that are being written to
+}
+
+func (*AskChanges) Kind() Kind               { return KindAskChanges }
+func (m *AskChanges) Append(b []byte) []byte { return codec.Bool(codec.I64(b, m.Since), m.Open) }
+func (m *AskChanges) Read(r *codec.Reader)   { m.Since, m.Open = r.I64(), r.Bool() }
+
+// Listed is the outline of one epoch. It has no spans if all of the stream has expired.
+type Listed struct {
+	Stream  chain.Stream
+	Outline chain.Outline
+}
+
+func (*Listed) Kind() Kind               { return KindListed }
+func (m *Listed) Append(b []byte) []byte { return m.Outline.Append(m.Stream.Append(b)) }
+
+func (m *Listed) Read(r *codec.Reader) {
+	m.Stream.Read(r)
+	m.Outline.Read(r)
+}
+
+// A Mark ends a listing.
+type Mark struct {
+	Since          int64 // for the next AskChanges
+	State          chain.State
+	ClusterVersion uint32
+}
+
+func (*Mark) Kind() Kind { return KindMark }
+
+func (m *Mark) Append(b []byte) []byte {
+	return codec.U32(append(codec.I64(b, m.Since), byte(m.State)), m.ClusterVersion)
+}
+
+func (m *Mark) Read(r *codec.Reader) {
+	*m = Mark{r.I64(), chain.State(r.U8(uint8(chain.Ready))), r.U32()}
+}
+
+// Parts says what a Fetch wants.
+type Parts uint8
+
+// Parts combine with |.
+const (
+	Checkpoints Parts = 1 << iota
+	KeyShares         // with Checkpoints; only for the holder of a grant
+	Headers
+	Data // with Headers
+)
+
+// Fetch is answered, for each epoch held and in order, by its HeldCheckpoints
+// and then its HeldRuns. Runs that reach into Indexes may be sent whole.
+type Fetch struct {
+	Stream  chain.Stream
+	Epochs  chain.Range
+	Indexes chain.Range
+	Parts   Parts
+}
+
+func (*Fetch) Kind() Kind { return KindFetch }
+
+func (m *Fetch) Append(b []byte) []byte {
+	return append(m.Indexes.Append(m.Epochs.Append(m.Stream.Append(b))), byte(m.Parts))
+}
+
+func (m *Fetch) Read(r *codec.Reader) {
+	m.Stream.Read(r)
+	m.Epochs.Read(r)
+	m.Indexes.Read(r)
+	m.Parts = Parts(r.U8(15))
+}
+
+// HeldCheckpoint is a checkpoint, and the server's opened key share if asked for.
+type HeldCheckpoint struct {
+	Checkpoint []byte
+	KeyShare   *disperse.Secret
+}
+
+func (*HeldCheckpoint) Kind() Kind { return KindHeldCheckpoint }
+
+func (m *HeldCheckpoint) Append(b []byte) []byte {
+	if b = codec.Bool(codec.Bytes(b, m.Checkpoint), m.KeyShare != nil); m.KeyShare != nil {
+		b = append(b, m.KeyShare[:]...)
+	}
+	return b
+}
+
+func (m *HeldCheckpoint) Read(r *codec.Reader) {
+	*m = HeldCheckpoint{Checkpoint: r.Bytes(chain.MaxCheckpoint)}
+	if r.Bool() {
+		m.KeyShare = new(disperse.Secret)
+		r.Fill(m.KeyShare[:])
+	}
+}
+
+// HeldRun is a run of shares, for chain.ParseRun.
+type HeldRun struct {
+	Epoch uint32
+	Run   []byte
+}
+
+func (*HeldRun) Kind() Kind               { return KindHeldRun }
+func (m *HeldRun) Append(b []byte) []byte { return append(codec.U32(b, m.Epoch), m.Run...) }
+func (m *HeldRun) Read(r *codec.Reader)   { m.Epoch, m.Run = r.U32(), r.Rest() }
+
+// MaxBids bounds one AskRivals.
+const MaxBids = 1 << 12
+
+// A Bid is a checkpoint or a batch that asks for a receipt.
+type Bid struct {
+	Stream     chain.Stream
+	Position   chain.Position
+	Checkpoint chain.Hash
+	Hash       chain.Hash // the fingerprint, or Checkpoint again
+	FirstSeq   uint64
+}
+
+// AskRivals asks a peer whether it holds anything that stands against these
+// bids. It is answered by a Refuted for each bid where it does.
+type AskRivals struct{ Bids []Bid }
+
+func (*AskRivals) Kind() Kind { return KindAskRivals }
+
+func (m *AskRivals) Append(b []byte) []byte {
+	b = codec.Uvarint(b, len(m.Bids))
+	for i := range m.Bids {
+		v := &m.Bids[i]
+		b = codec.U32(codec.U32(v.Stream.Append(b), v.Position.Epoch), v.Position.Index)
+		b = codec.U64(append(append(b, v.Checkpoint[:]...), v.Hash[:]...), v.FirstSeq)
+	}
+	return b
+}
+
+func (m *AskRivals) Read(r *codec.Reader) {
+	m.Bids = make([]Bid, r.Count(MaxBids, 86))
+	for i := range m.Bids {
+		v := &m.Bids[i]
+		v.Stream.Read(r)
+		v.Position = chain.Position{Epoch: r.U32(), Index: r.U32()}
+		r.Fill(v.Checkpoint[:])
+		r.Fill(v.Hash[:])
+		v.FirstSeq = r.U64()
+	}
+}
+
+// Refuted names a bid by its place in the question.
+type Refuted struct {
+	Bid   int
+	Rival Rival
+}
+
+func (*Refuted) Kind() Kind               { return KindRefuted }
+func (m *Refuted) Append(b []byte) []byte { return m.Rival.append(codec.Uvarint(b, m.Bid)) }
+
+func (m *Refuted) Read(r *codec.Reader) {
+	m.Bid = int(r.Uvarint(MaxBids - 1))
+	m.Rival.read(r)
+}
