@@ -1,0 +1,149 @@
+package rebuild
+
+import "time"
+
+// A Verdict sums up a rebuild in one word.
+type Verdict string
+
+// The verdicts, from the best to the worst. A worse one outranks a better.
+const (
+	Intact     Verdict = "intact"     // everything asked for is proven, edges included
+	Open       Verdict = "open"       // all is valid, but the stream or an epoch in it has no sealed end
+	Incomplete Verdict = "incomplete" // too few servers answered: try again
+	Damaged    Verdict = "damaged"    // at least one gap, alteration, insertion, truncation or fork
+)
+
+// ExitCode returns the status with which the commands exit on v.
+func (v Verdict) ExitCode() int {
+	return map[Verdict]int{Intact: 0, Incomplete: 3, Damaged: 4, Open: 5}[v]
+}
+
+// Worse returns whichever of v and w outranks the other.
+func (v Verdict) Worse(w Verdict) Verdict {
+	rank := map[Verdict]int{Intact: 1, Open: 2, Incomplete: 3, Damaged: 4}
+	if rank[w] > rank[v] {
+		return w
+	}
+	return v
+}
+
+// A Kind says what a Finding is about.
+type Kind string
+
+// The kinds of finding that decide the verdict.
+const (
+	Gap         Kind = "gap"         // no server has these entries, and something later is proven
+	Altered     Kind = "altered"     // what is there in their place does not pass
+	Inserted    Kind = "inserted"    // signed entries claim numbers that are not theirs
+	Truncated   Kind = "truncated"   // receipts show that they were saved, and nothing later is proven
+	Fork        Kind = "fork"        // two signed versions, and no receipts to choose between them
+	Unavailable Kind = "unavailable" // servers that are silent or behind could still supply them
+	OpenEnd     Kind = "open-end"    // nothing proves that the stream, or an epoch, ends before First
+)
+
+// The kinds of finding that leave the verdict alone.
+const (
+	RejectedShare Kind = "rejected-share" // tampering that was healed from other servers
+	Refused       Kind = "refused"        // the host turned entries away, before First
+	Expired       Kind = "expired"        // deleted after the retention period
+	Clock         Kind = "clock"          // the host's times run backwards, or disagree with the servers'
+	NewLife       Kind = "new-life"       // the host was enrolled again
+)
+
+// Verdict returns the best verdict that a report with a finding of kind k can have.
+func (k Kind) Verdict() Verdict {
+	switch k {
+	case Gap, Altered, Inserted, Truncated, Fork:
+		return Damaged
+	case Unavailable:
+		return Incomplete
+	case OpenEnd:
+		return Open
+	}
+	return Intact
+}
+
+// A Finding is something to know about the entries First to Last of one life.
+// Last is zero where the end is not known, or where no entry is concerned.
+// Life and First are zero in a finding about the whole host.
+type Finding struct {
+	Kind   Kind   `json:"kind"`
+	Life   uint32 `json:"life"`
+	First  uint64 `json:"first"`
+	Last   uint64 `json:"last,omitzero"`
+	Detail string `json:"detail"`
+	Count  uint64 `json:"count,omitzero"` // entries refused, or shares rejected
+	// Time is the host's last proven time before the finding, for a timeline.
+	Time time.Time `json:"time,omitzero"`
+}
+
+// A Report says what a rebuild proved and what it could not. Only names that
+// pass the authority's checks and text of this package appear in it, never the
+// contents of entries.
+type Report struct {
+	Host     string    `json:"host"`
+	Verdict  Verdict   `json:"verdict"`
+	Entries  uint64    `json:"entries"`
+	Findings []Finding `json:"findings"`
+	// Omitted counts, by kind, the findings that did not fit. They are in the verdict.
+	Omitted map[Kind]uint64 `json:"findings_omitted,omitempty"`
+	Bytes   uint64          `json:"bytes"`                  // in the valid entries
+	Apart   uint64          `json:"entries_apart,omitzero"` // signed by the host, yet not valid
+	Lives   []Life          `json:"lives"`
+	Caveats []string        `json:"caveats,omitempty"` // what the verdict rests on, in plain words
+
+	// What was asked for. Zero leaves a side open.
+	From  uint64    `json:"from,omitzero"`
+	To    uint64    `json:"to,omitzero"`
+	Since time.Time `json:"since,omitzero"`
+	Until time.Time `json:"until,omitzero"`
+
+	Cluster      string    `json:"cluster"`
+	Authority    string    `json:"authority"`    // its public key, in hexadecimal
+	Investigator string    `json:"investigator"` // the holder of the grant
+	Rebuilt      time.Time `json:"rebuilt"`      // by the investigator's clock
+	Offline      bool      `json:"offline"`      // repeated from evidence, by Verify
+	Servers      []Server  `json:"servers"`
+
+	// EvidenceSHA256 is the hash of the evidence that was written or read.
+	EvidenceSHA256 string `json:"evidence_sha256,omitempty"`
+	// Output is filled in by whoever wrote the entries out.
+	Output *Output `json:"output,omitempty"`
+}
+
+// Output identifies the bytes that a command wrote.
+type Output struct {
+	Format string `json:"format"`
+	Bytes  uint64 `json:"bytes"`
+	SHA256 string `json:"sha256"`
+}
+
+// A Life is what was proven of one enrollment of the host.
+type Life struct {
+	Life    uint32    `json:"life"`
+	Entries uint64    `json:"entries"`
+	Stopped bool      `json:"stopped"` // the last thing proven is a clean stop
+	Proven  []Stretch `json:"proven"`  // in order
+}
+
+// A Stretch is a part of a life whose valid entries run from First to Last. It
+// has no holes if Entries is Last-First+1; where a life has too many stretches,
+// neighbours are joined across their holes.
+type Stretch struct {
+	First   uint64 `json:"first"`
+	Last    uint64 `json:"last"`
+	Entries uint64 `json:"entries"`
+	// The host's claims for its first and last entry.
+	FirstTime time.Time `json:"first_time"`
+	LastTime  time.Time `json:"last_time"`
+	// When the servers saw the checkpoints of those entries' epochs, if known.
+	FirstWitnessed time.Time `json:"first_witnessed,omitzero"`
+	LastWitnessed  time.Time `json:"last_witnessed,omitzero"`
+}
+
+// A Server is one of the ten, as its signed statement described it.
+type Server struct {
+	Index int    `json:"index"`
+	Site  string `json:"site"`
+	State string `json:"state"` // ready, catching-up, starting, or silent: no statement came before it was needed
+}
