@@ -1,0 +1,196 @@
+package authority
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/trust"
+)
+
+// errUnchanged ends an amendment whose effect is already in the cluster file.
+var errUnchanged = errors.New("nothing to change")
+
+// A ServerSpec describes one of the ten servers of a new cluster.
+type ServerSpec struct {
+	Request identity.Request
+	Address string
+	Site    string
+}
+
+// NewCluster signs version 1 of the cluster file.
+func (a *Authority) NewCluster(servers []ServerSpec, retentionDays uint32) (*trust.Cluster, error) {
+	c := &trust.Cluster{Name: a.name, Version: 1, RetentionDays: retentionDays}
+	for i, s := range servers {
+		if err := errors.Join(checkRequest(s.Request, identity.Server), checkAddress(s.Address)); err != nil {
+			return nil, fmt.Errorf("server %d: %w", i, err)
+		}
+		keys := []trust.Generation{{Since: 1, Sign: s.Request.Link, Unwrap: s.Request.Unwrap}}
+		c.Servers = append(c.Servers, trust.Server{Address: s.Address, Site: s.Site, Keys: keys})
+	}
+	if err := c.Sign(a.key); err != nil {
+		return nil, err
+	}
+	lock, err := a.fs.Lock(a.dir)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	if there, err := durable.Exists(a.fs, a.ClusterPath()); err != nil {
+		return nil, err
+	} else if there {
+		return nil, fmt.Errorf("%s already has a cluster: make a new authority for a new one", a.dir)
+	}
+	// The register comes first, so that a cluster file without one means a loss.
+	if _, err := a.readRegister(); err != nil {
+		if err := a.writeRegister(nil); err != nil {
+			return nil, err
+		}
+	}
+	return c, durable.WriteFile(a.fs, a.ClusterPath(), c.Marshal())
+}
+
+// amend signs the next version of the cluster file, as change leaves it.
+func (a *Authority) amend(change func(next *trust.Cluster) error) (result *trust.Cluster, err error) {
+	err = a.locked(func(c *trust.Cluster) error {
+		next := c.Successor()
+		if err := change(next); errors.Is(err, errUnchanged) {
+			result = c
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := next.Sign(a.key); err != nil {
+			return err
+		}
+		file := next.Marshal()
+		if len(file) > trust.MaxClusterSize {
+			return fmt.Errorf("the cluster file would outgrow its %d bytes: revoke fewer keys, and let the others expire", trust.MaxClusterSize)
+		}
+		result = next
+		return durable.WriteFile(a.fs, a.ClusterPath(), file)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+func (a *Authority) amendServer(index int, change func(s *trust.Server, version uint32) error) (*trust.Cluster, error) {
+	return a.amend(func(c *trust.Cluster) error {
+		if index < 0 || index >= len(c.Servers) {
+			return fmt.Errorf("there is no server %d: they are numbered 0 to %d", index, len(c.Servers)-1)
+		}
+		return change(&c.Servers[index], c.Version)
+	})
+}
+
+// Rekey puts a server's new keys in force. Its earlier ones stay listed, so
+// that the receipts that they signed can still be checked.
+func (a *Authority) Rekey(index int, r identity.Request) (*trust.Cluster, error) {
+	if err := checkRequest(r, identity.Server); err != nil {
+		return nil, err
+	}
+	return a.amendServer(index, func(s *trust.Server, version uint32) error {
+		if now := s.Current(); now.Sign == r.Link && now.Unwrap == r.Unwrap {
+			return errUnchanged
+		}
+		s.Keys = append(s.Keys, trust.Generation{Since: version, Sign: r.Link, Unwrap: r.Unwrap})
+		return nil
+	})
+}
+
+// Move changes a server's address, and its site unless that is empty.
+func (a *Authority) Move(index int, address, site string) (*trust.Cluster, error) {
+	if err := checkAddress(address); err != nil {
+		return nil, err
+	}
+	return a.amendServer(index, func(s *trust.Server, _ uint32) error {
+		if site == "" {
+			site = s.Site
+		}
+		if s.Address == address && s.Site == site {
+			return errUnchanged
+		}
+		s.Address, s.Site = address, site
+		return nil
+	})
+}
+
+// Revoke stops the holders of the given link keys from writing or reading.
+// Find gives the keys that belong to a name.
+func (a *Authority) Revoke(keys ...trust.Key) (*trust.Cluster, error) {
+	return a.amend(func(c *trust.Cluster) error {
+		revoked, before := keySet(c.Revoked), len(c.Revoked)
+		for _, key := range keys {
+			if i := c.IndexOf(key); i >= 0 {
+				return fmt.Errorf("%s is the key of server %d: re-key that server instead", key, i)
+			}
+			if !revoked[key] {
+				revoked[key], c.Revoked = true, append(c.Revoked, key)
+			}
+		}
+		if len(c.Revoked) == before {
+			return errUnchanged
+		}
+		return nil
+	})
+}
+
+// Hold places a legal hold. One name may be given to several.
+func (a *Authority) Hold(h trust.Hold) (*trust.Cluster, error) {
+	if !h.Until.IsZero() && h.Until.Before(h.Since) {
+		return nil, errors.New("the hold ends before it starts")
+	}
+	h.Since, h.Until = h.Since.UTC(), h.Until.UTC()
+	return a.amend(func(c *trust.Cluster) error {
+		if slices.Contains(c.Holds, h) {
+			return errUnchanged
+		}
+		c.Holds = append(c.Holds, h)
+		return nil
+	})
+}
+
+// Release lifts every legal hold with the given name.
+func (a *Authority) Release(name string) (*trust.Cluster, error) {
+	return a.amend(func(c *trust.Cluster) error {
+		before := len(c.Holds)
+		if c.Holds = slices.DeleteFunc(c.Holds, func(h trust.Hold) bool { return h.Name == name }); len(c.Holds) == before {
+			return fmt.Errorf("there is no hold named %q: 'shardwitness show %s' lists them", name, a.ClusterPath())
+		}
+		return nil
+	})
+}
+
+// Retain changes how long servers keep what they receive.
+func (a *Authority) Retain(days uint32) (*trust.Cluster, error) {
+	return a.amend(func(c *trust.Cluster) error {
+		if c.RetentionDays == days {
+			return errUnchanged
+		}
+		c.RetentionDays = days
+		return nil
+	})
+}
+
+func checkAddress(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	n, _ := strconv.ParseUint(port, 10, 32)
+	if err != nil || n == 0 || n > 65535 || net.ParseIP(host) == nil && trust.CheckName(host) != nil {
+		return fmt.Errorf("bad address %q: use HOST:PORT", address)
+	}
+	return nil
+}
+
+func keySet(keys []trust.Key) map[trust.Key]bool {
+	set := make(map[trust.Key]bool, len(keys))
+	for _, key := range keys {
+		set[key] = true
+	}
+	return set
+}

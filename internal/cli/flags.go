@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+// clusterFlag adds the required --cluster.
+func clusterFlag(cmd *cobra.Command, file *string) {
+	cmd.Flags().StringVar(file, "cluster", "", "the signed cluster `FILE`")
+	cmd.MarkFlagRequired("cluster")
+	cmd.MarkFlagFilename("cluster", "json")
+}
+
+// identityFlag adds the required --identity.
+func identityFlag(cmd *cobra.Command, dir *string) {
+	dirFlag(cmd, dir, "identity", "the `DIR` with this machine's keys")
+}
+
+// dirFlag adds a required flag that names a folder.
+func dirFlag(cmd *cobra.Command, dir *string, name, usage string) {
+	cmd.Flags().StringVar(dir, name, "", usage)
+	cmd.MarkFlagRequired(name)
+	cmd.MarkFlagDirname(name)
+}
+
+// choiceFlag adds a flag that takes one of a few words. The first is the default.
+func choiceFlag(cmd *cobra.Command, value *string, name, usage string, choices ...string) {
+	*value = choices[0]
+	cmd.Flags().Var(choiceValue{value, choices}, name, usage)
+	cmd.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(choices, cobra.ShellCompDirectiveNoFileComp))
+}
+
+type choiceValue struct {
+	value   *string
+	choices []string
+}
+
+func (v choiceValue) String() string { return *v.value }
+func (v choiceValue) Type() string   { return strings.Join(v.choices, "|") }
+
+func (v choiceValue) Set(s string) error {
+	for _, choice := range v.choices {
+		if s == choice {
+			*v.value = s
+			return nil
+		}
+	}
+	return fmt.Errorf("use one of: %s", strings.Join(v.choices, ", "))
+}
+
+// timeFlag adds a flag that takes an RFC 3339 time, and is zero if left out.
+func timeFlag(cmd *cobra.Command, t *time.Time, name, usage string) {
+	cmd.Flags().Var((*timeValue)(t), name, usage)
+}
+
+type timeValue time.Time
+
+func (*timeValue) Type() string { return "TIME" }
+
+func (v *timeValue) String() string {
+	if time.Time(*v).IsZero() {
+		return ""
+	}
+	return time.Time(*v).Format(time.RFC3339Nano)
+}
+
+func (v *timeValue) Set(s string) error {
+	t, err := time.Parse(time.RFC3339, s)
+	if err != nil {
+		return errors.New("use RFC 3339, as in 2027-01-31T09:00:00Z")
+	}
+	*v = timeValue(t)
+	return nil
+}
+
+// bytesFlag adds a flag that takes a size, such as 1048576 or 64MiB. The
+// default is what n holds.
+func bytesFlag(cmd *cobra.Command, n *int64, name, usage string) {
+	cmd.Flags().Var((*bytesValue)(n), name, usage)
+}
+
+type bytesValue int64
+
+var byteUnits = map[string]int64{
+	"": 1, "B": 1, "kB": 1e3, "MB": 1e6, "GB": 1e9, "TB": 1e12,
+	"KiB": 1 << 10, "MiB": 1 << 20, "GiB": 1 << 30, "TiB": 1 << 40,
+}
+
+func (*bytesValue) Type() string     { return "BYTES" }
+func (v *bytesValue) String() string { return strconv.FormatInt(int64(*v), 10) }
+
+func (v *bytesValue) Set(s string) error {
+	suffix := strings.TrimLeft(s, "0123456789")
+	n, err := strconv.ParseInt(strings.TrimSuffix(s, suffix), 10, 64)
+	unit := byteUnits[suffix]
+	if err != nil || unit == 0 || n > math.MaxInt64/unit {
+		return errors.New("use a number of bytes, or one with a unit, as in 64MiB")
+	}
+	*v = bytesValue(n * unit)
+	return nil
+}
+
+// logFlags adds --log-format and --log-level. Call the result once they are parsed.
+func logFlags(cmd *cobra.Command) func() *slog.Logger {
+	var format, level string
+	choiceFlag(cmd, &format, "log-format", "how to write messages", "text", "json")
+	choiceFlag(cmd, &level, "log-level", "the least important messages to write", "info", "debug", "warn", "error")
+	return func() *slog.Logger {
+		var least slog.Level
+		least.UnmarshalText([]byte(level)) // choiceFlag admits only levels
+		options := &slog.HandlerOptions{Level: least}
+		if format == "json" {
+			return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
+		}
+		return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
+	}
+}
+
+// say writes a line for the person at the terminal.
+func say(cmd *cobra.Command, format string, args ...any) {
+	fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...)
+}

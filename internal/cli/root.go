@@ -1,0 +1,119 @@
+// Package cli is the shardwitness command line: one file for each command.
+// Data goes to standard output, and every message to standard error.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// The exit codes that all commands share.
+const (
+	exitError = 1
+	exitUsage = 2
+)
+
+// An ExitError ends the program with a code of the command's own. Err, if
+// there is one, is printed.
+type ExitError struct {
+	Code int
+	Err  error
+}
+
+func (e ExitError) Error() string {
+	if e.Err == nil {
+		return fmt.Sprintf("exit code %d", e.Code)
+	}
+	return e.Err.Error()
+}
+
+func (e ExitError) Unwrap() error { return e.Err }
+
+// usageError is for bad usage that only the command itself can see.
+func usageError(format string, args ...any) error {
+	return ExitError{Code: exitUsage, Err: fmt.Errorf(format, args...)}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "shardwitness",
+		Short: "A log store that stays trustworthy when three of its ten servers are taken over",
+		Long: `ShardWitness seals each log entry on its host, encrypts it, and spreads it over
+ten servers. Any four can rebuild it, three learn nothing, and not even all ten
+can forge it.`,
+		Version:       version(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	addGroup(root, "write", "On a host:")// emit
+
+	addGroup(root, "read", "For an investigator:")// rebuild, verify
+
+	addGroup(root, "operate", "For an operator:")// serve, status
+
+	return root
+}
+
+func addGroup(root *cobra.Command, id, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: id, Title: title})
+	for _, c := range commands {
+		c.GroupID = id
+		root.AddCommand(c)
+	}
+}
+
+// Main runs the program and returns its exit code. The first SIGTERM or SIGINT
+// ends the command's context, and a second one ends the process.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, os.Interrupt)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	return Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
+}
+
+// Run runs one command line and returns its exit code.
+func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(append([]string{}, args...)) // cobra takes nil to mean os.Args
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	markFailures(root)
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	exit := ExitError{Code: exitUsage, Err: err}
+	errors.As(err, &exit)
+	if exit.Err != nil {
+		fmt.Fprintf(stderr, "shardwitness: %v\n", err)
+	}
+	if exit.Code == exitUsage {
+		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
+	}
+	return exit.Code
+}
+
+// markFailures gives an exit code to whatever a command itself returns. An
+// error without one then comes from cobra, and is about the usage.
+func markFailures(cmd *cobra.Command) {
+	for _, sub := range cmd.Commands() {
+		markFailures(sub)
+	}
+	if run := cmd.RunE; run != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			err := run(cmd, args)
+			if err == nil || errors.As(err, new(ExitError)) {
+				return err
+			}
+			return ExitError{Code: exitError, Err: err}
+		}
+	}
+}
