@@ -34,7 +34,7 @@ type Entry struct {
 	Seq   uint64
 	Time  int64
 	Data  []byte
-	Valid bool // its own tag passed; if not, Time and Data mean nothing
+	Valid bool // its own tag passed, at a time that the header covers; if not, Time and Data mean nothing
 }
 
 // Contents is an opened batch.
@@ -76,7 +76,9 @@ func (o *Opener) Open(h *Header, ciphertext, plaintext []byte, entries []Entry) 
 		size := r.Uvarint(MaxEntry)
 		now += r.Varint()
 		data, tag := r.Take(int(size)), r.Take(len(seal.Tag{}))
-		c.Entries = append(c.Entries, Entry{seq, now, data, sameTag(o.key.TagEntry(seq, now, data), tag)})
+		// Windows are searched by the header's times, so they must not hide an entry.
+		valid := sameTag(o.key.TagEntry(seq, now, data), tag) && h.MinTime <= now && now <= h.MaxTime
+		c.Entries = append(c.Entries, Entry{seq, now, data, valid})
 		o.step()
 	}
 	if tag := c.Notes.read(r); h.End != More && sameTag(o.key.TagClose(h.NextSeq(), byte(h.End)), tag) {

@@ -80,10 +80,12 @@ type Outline struct {
 	Spans    []Span // by first index
 }
 
-// Add puts a span that o does not hold yet into it, joining what it can.
+// Add puts a span that o does not hold yet into it, joining what it can. Where
+// two rivals follow one span the first to come is joined to it, so servers with
+// equal holdings can then have different outlines.
 func (o *Outline) Add(s Span) {
-	if n := len(o.Spans); n > 0 && o.Spans[n-1].Join(&s) {
-		return // the usual case; nothing can follow the last span
+	if len(o.Spans) == 1 && o.Spans[0].Join(&s) {
+		return // the usual case
 	}
 	for i := range o.Spans {
 		if before := o.Spans[i]; before.Join(&s) {

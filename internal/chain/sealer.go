@@ -196,10 +196,14 @@ func (s *Sealer) Erase() {
 	clear(s.body)
 }
 
-// Bound returns the associated data that ties a ciphertext to its position.
+// Bound returns the associated data that ties a ciphertext to its position and
+// its times, so that the header key alone cannot move an earlier batch. Prev is
+// not known yet when a batch is cut: headers that differ only there describe
+// the same batch.
 func (h *Header) Bound() []byte {
-	b := append(make([]byte, 0, 49), h.Checkpoint[:]...)
-	return append(codec.U32(codec.U64(codec.U32(b, h.Index), h.FirstSeq), h.Count), byte(h.End))
+	b := append(make([]byte, 0, 65), h.Checkpoint[:]...)
+	b = codec.U32(codec.U64(codec.U32(b, h.Index), h.FirstSeq), h.Count)
+	return append(codec.I64(codec.I64(b, h.MinTime), h.MaxTime), byte(h.End))
 }
 
 // Disperse computes the shares. Drafts may be dispersed in parallel; Sign does

@@ -2,6 +2,7 @@ package trust
 
 import (
 	"bytes"
+	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
@@ -173,11 +174,23 @@ func (c *Cluster) checkLayout() error {
 			}
 			keys[g.Sign], keys[g.Unwrap], last = true, true, g.Since
 		}
+		if !canWrapTo(s.Current().Unwrap) {
+			return fmt.Errorf("nothing can be encrypted to the unwrap key of server %d: make new keys on that server", i)
+		}
 	}
 	for _, h := range c.Holds {
 		errs = append(errs, CheckName(h.Name), CheckPattern(h.Hosts), checkTime(h.Since), checkTime(h.Until))
 	}
 	return errors.Join(errs...)
+}
+
+// canWrapTo refuses the X25519 points of small order. No emitter could open an
+// epoch with one in the file, so a single server could stop all writes.
+func canWrapTo(key Key) bool {
+	probe, _ := ecdh.X25519().NewPrivateKey(make([]byte, len(key))) // fails only on the length
+	public, _ := ecdh.X25519().NewPublicKey(key[:])
+	_, err := probe.ECDH(public)
+	return err == nil
 }
 
 // signed is what the signature covers. It is binary so that no two readers of
