@@ -1,0 +1,176 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const (
+	startTimeout = 2 * time.Minute
+	stopTimeout  = time.Minute // a process inside fsync outlives SIGKILL
+	poll         = 5 * time.Millisecond
+)
+
+// Start starts honest servers, and returns once they listen.
+func (c *Cluster) Start(ctx context.Context, servers ...int) error {
+	return c.StartHostile(ctx, "", servers...)
+}
+
+// StartHostile starts servers that lie in the given way, or honest ones if how
+// is empty. A server that is still running is killed first.
+func (c *Cluster) StartHostile(ctx context.Context, how string, servers ...int) error {
+	return each(servers, func(n int) error {
+		if err := c.stop(n); err != nil {
+			return err
+		}
+		return c.start(ctx, n, how)
+	})
+}
+
+func (c *Cluster) start(ctx context.Context, n int, how string) error {
+	cmd := exec.Command(c.Programs.Shardwitness(), "serve", "--metrics", c.MetricsAddress(n), "--pprof")
+	if how != "" {
+		cmd = exec.Command(c.Programs.Swlab(), "hostile", "--how", how, "--collusion", filepath.Join(c.Dir, "collusion"))
+	}
+	cmd.Args = append(cmd.Args, "--cluster", c.File(), "--identity", c.Identity(n), "--data", c.Data(n), "--listen", c.listenAddress(n))
+	log, err := os.OpenFile(c.Log(n), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd.Stdout, cmd.Stderr = log, log
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if !c.Detached {
+		cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
+	}
+	if err := cmd.Start(); err != nil {
+		return fmt.Errorf("server %d: %w; 'make build' puts both programs in one folder", n, err)
+	}
+	exited := make(chan error, 1)
+	go func() { exited <- cmd.Wait() }()
+	err = os.WriteFile(c.serverPath(n, "pid"), fmt.Appendln(nil, cmd.Process.Pid), 0o644)
+	if err == nil {
+		err = c.awaitListening(ctx, n, exited)
+	}
+	if err != nil {
+		cmd.Process.Kill()
+	}
+	return err
+}
+
+func (c *Cluster) awaitListening(ctx context.Context, n int, exited <-chan error) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for {
+		if conn, err := net.DialTimeout("tcp", c.listenAddress(n), time.Second); err == nil {
+			return conn.Close()
+		}
+		select {
+		case err := <-exited:
+			return fmt.Errorf("server %d ended before it listened (%v):\n%s", n, err, Tail(c.Log(n)))
+		case <-ctx.Done():
+			return fmt.Errorf("server %d is not listening: %w\n%s", n, ctx.Err(), Tail(c.Log(n)))
+		case <-time.After(poll):
+		}
+	}
+}
+
+// PID returns the process of server n, if it is running. A number left in a
+// file may since have gone to a stranger, so the command line is checked.
+func (c *Cluster) PID(n int) (pid int, running bool) {
+	b, _ := os.ReadFile(c.serverPath(n, "pid"))
+	pid, err := strconv.Atoi(strings.TrimSpace(string(b)))
+	if err != nil || pid <= 1 {
+		return 0, false
+	}
+	command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+	return pid, bytes.Contains(command, []byte("\x00--data\x00"+c.Data(n)+"\x00"))
+}
+
+// Stop kills servers with SIGKILL, and returns once they are gone.
+func (c *Cluster) Stop(servers ...int) error { return each(servers, c.stop) }
+
+// Down stops all ten servers, and leaves their folders.
+func (c *Cluster) Down() error {
+	for _, p := range c.proxies {
+		p.close()
+	}
+	return c.Stop(All()...)
+}
+
+func (c *Cluster) stop(n int) error {
+	pid, running := c.PID(n)
+	if !running {
+		return nil
+	}
+	last := usageOf(pid)
+	if err := signal(pid, syscall.SIGKILL, "Z"); err != nil {
+		return fmt.Errorf("server %d: %w", n, err)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ended.add(last)
+	return os.Remove(c.serverPath(n, "pid"))
+}
+
+// Pause freezes servers, and returns once all their threads stand still.
+func (c *Cluster) Pause(servers ...int) error { return c.signal(servers, syscall.SIGSTOP, "TZ") }
+
+// Resume wakes paused servers.
+func (c *Cluster) Resume(servers ...int) error { return c.signal(servers, syscall.SIGCONT, "") }
+
+func (c *Cluster) signal(servers []int, sig syscall.Signal, states string) error {
+	return each(servers, func(n int) error {
+		pid, running := c.PID(n)
+		if !running {
+			return fmt.Errorf("server %d is not running:\n%s", n, Tail(c.Log(n)))
+		}
+		return signal(pid, sig, states)
+	})
+}
+
+// signal sends sig and, if states are given, waits until each of the process's
+// threads is gone or in one of them.
+func signal(pid int, sig syscall.Signal, states string) error {
+	if err := syscall.Kill(pid, sig); err != nil && !errors.Is(err, syscall.ESRCH) {
+		return err
+	}
+	for deadline := time.Now().Add(stopTimeout); states != "" && !threadsIn(pid, states); time.Sleep(poll) {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("process %d does not react to the signal %q", pid, sig)
+		}
+	}
+	return nil
+}
+
+func threadsIn(pid int, states string) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+	for _, name := range threads {
+		if fields := statFields(name); len(fields) > 0 && !strings.Contains(states, fields[0]) {
+			return false
+		}
+	}
+	return true
+}
+
+// statFields returns the fields that follow the program's name, from the state on.
+func statFields(name string) []string {
+	b, _ := os.ReadFile(name)
+	return strings.Fields(string(b[bytes.LastIndexByte(b, ')')+1:]))
+}
+
+// Tail returns the end of a log, for an error message.
+func Tail(name string) string {
+	b, _ := os.ReadFile(name)
+	return string(b[max(0, len(b)-3000):])
+}

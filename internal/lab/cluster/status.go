@@ -1,0 +1,74 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+const (
+	statusTimeout = 3 * time.Second
+	statusPoll    = 100 * time.Millisecond
+)
+
+// Client returns a client with the investigator's grant. The caller closes it.
+func (c *Cluster) Client() (*wire.Client, error) {
+	id, err := identity.Load(c.Investigator())
+	if err != nil {
+		return nil, err
+	}
+	return wire.NewClient(c.Trust, wire.AsInvestigator(id.Link(), id.Grant)), id.Expect(identity.Investigator)
+}
+
+// WaitReady returns once each of the servers says that it is ready and behind in nothing.
+func (c *Cluster) WaitReady(ctx context.Context, servers ...int) error {
+	return each(servers, func(n int) error {
+		_, err := c.ReadySince(ctx, n, 0)
+		return err
+	})
+}
+
+// ReadySince waits until server n has been ready for the given time without a
+// break, and returns when that began. A server that was paused or cut off
+// still believes for a moment that it is ready, so one answer is not enough.
+func (c *Cluster) ReadySince(ctx context.Context, n int, steady time.Duration) (time.Time, error) {
+	client, err := c.Client()
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer client.Close()
+	var since time.Time
+	for {
+		switch err = askReady(ctx, client, n); {
+		case err != nil:
+			since = time.Time{}
+		case since.IsZero():
+			since = time.Now()
+		}
+		if err == nil && time.Since(since) >= steady {
+			return since, nil
+		}
+		select {
+		case <-ctx.Done():
+			return time.Time{}, fmt.Errorf("server %d is not ready (%v): %w", n, err, context.Cause(ctx))
+		case <-time.After(statusPoll):
+		}
+	}
+}
+
+func askReady(ctx context.Context, client *wire.Client, n int) error {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	var status wire.Status
+	if err := client.AskOne(ctx, n, &wire.AskStatus{}, &status); err != nil {
+		return err
+	}
+	if status.State != chain.Ready || status.BehindEntries > 0 {
+		return fmt.Errorf("it is %s, and %d entries behind", status.State, status.BehindEntries)
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+package cluster
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// clockTick is the unit of the times in /proc, on every Linux.
+const clockTick = 10 * time.Millisecond
+
+// Usage is what processes have cost.
+type Usage struct {
+	CPU     time.Duration // summed
+	Written int64         // bytes sent to the disk, summed
+	PeakRSS int64         // bytes, of the largest
+}
+
+func (u *Usage) add(v Usage) {
+	u.CPU, u.Written, u.PeakRSS = u.CPU+v.CPU, u.Written+v.Written, max(u.PeakRSS, v.PeakRSS)
+}
+
+// Usage covers the running servers, and those that were stopped through c.
+func (c *Cluster) Usage() Usage {
+	c.mu.Lock()
+	total := c.ended
+	c.mu.Unlock()
+	for _, n := range All() {
+		if pid, running := c.PID(n); running {
+			total.add(usageOf(pid))
+		}
+	}
+	return total
+}
+
+func usageOf(pid int) Usage {
+	u := Usage{Written: procValue(pid, "io", "write_bytes:"), PeakRSS: procValue(pid, "status", "VmHWM:") << 10}
+	if fields := statFields(fmt.Sprintf("/proc/%d/stat", pid)); len(fields) > 12 {
+		user, _ := strconv.Atoi(fields[11])
+		system, _ := strconv.Atoi(fields[12])
+		u.CPU = time.Duration(user+system) * clockTick
+	}
+	return u
+}
+
+func procValue(pid int, file, label string) (value int64) {
+	b, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, file))
+	_, rest, _ := strings.Cut(string(b), "\n"+label)
+	fmt.Sscan(rest, &value)
+	return value
+}

@@ -1,0 +1,113 @@
+package labcli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
+)
+
+func newUpCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "up DIR",
+		Short:   "Start ten servers on loopback, and return when they are ready",
+		Long:    "Start ten servers on loopback, and return when they are ready. A cluster that\nis already in DIR is started again, with its data.",
+		Example: "  swlab up lab --host web-1 --host web-2",
+		Args:    cobra.ExactArgs(1),
+	}
+	hosts := cmd.Flags().StringArray("host", nil, "enroll a host with this `name`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, err := openOrCreate(args[0])
+		if err != nil {
+			return err
+		}
+		c.Detached = true
+		if err := c.Enroll(cmd.Context(), slices.Compact(slices.Sorted(slices.Values(*hosts)))...); err != nil {
+			return err
+		}
+		if err := c.Up(cmd.Context()); err != nil {
+			return errors.Join(err, c.Down())
+		}
+		cmd.PrintErrf("Ten servers are ready. The cluster file is %s\n", c.File())
+		return nil
+	}
+	return cmd
+}
+
+func openOrCreate(dir string) (*cluster.Cluster, error) {
+	if _, err := os.Stat(filepath.Join(dir, "cluster.json")); err == nil {
+		return cluster.Open(dir)
+	}
+	return cluster.Create(dir, nil)
+}
+
+func newStopCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "stop DIR N...",
+		Short: "Kill servers with SIGKILL",
+		Args:  cobra.MinimumNArgs(2),
+		RunE: func(_ *cobra.Command, args []string) error {
+			c, servers, err := openServers(args)
+			if err != nil {
+				return err
+			}
+			return c.Stop(servers...)
+		},
+	}
+}
+
+func newStartCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "start DIR N...",
+		Short:   "Start servers, honest or hostile, and return once they listen",
+		Example: "  swlab start lab 0 5 9 --hostile mixed",
+		Args:    cobra.MinimumNArgs(2),
+	}
+	how := cmd.Flags().String("hostile", "", "`how` they lie: edit, drop, reorder, invent, truncate, ack-and-drop, bad-key, garbage, slow or mixed")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, servers, err := openServers(args)
+		if err != nil {
+			return err
+		}
+		c.Detached = true
+		return c.StartHostile(cmd.Context(), *how, servers...)
+	}
+	return cmd
+}
+
+func newDownCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "down DIR",
+		Short: "Stop all servers, and leave their folders",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			c, err := cluster.Open(args[0])
+			if err != nil {
+				return err
+			}
+			return c.Down()
+		},
+	}
+}
+
+// openServers reads the arguments DIR N...
+func openServers(args []string) (*cluster.Cluster, []int, error) {
+	var servers []int
+	for _, arg := range args[1:] {
+		n, err := strconv.Atoi(arg)
+		if err != nil || !slices.Contains(cluster.All(), n) {
+			return nil, nil, fmt.Errorf("%q is no server: they are numbered 0 to 9", arg)
+		}
+		if !slices.Contains(servers, n) {
+			servers = append(servers, n)
+		}
+	}
+	c, err := cluster.Open(args[0])
+	return c, servers, err
+}
