@@ -21,6 +21,9 @@ const ClusterFormat = "shardwitness/1 cluster"
 // MaxClusterSize bounds a cluster file.
 const MaxClusterSize = 4 << 20
 
+// ErrTampered means that a cluster file's signature fails.
+var ErrTampered = errors.New("the cluster file was changed after the authority signed it: get a fresh copy")
+
 // A ClusterID names a cluster through all versions of its file. It commits to
 // the authority, so whatever holds one has pinned the authority.
 type ClusterID [32]byte
@@ -147,7 +150,7 @@ func ParseCluster(file []byte) (*Cluster, error) {
 		return nil, fmt.Errorf("cluster file has format %q, and this program reads %q", c.Format, ClusterFormat)
 	}
 	if !c.Authority.Signed(c.signed(), c.Signature) {
-		return nil, errors.New("the cluster file was changed after the authority signed it: get a fresh copy")
+		return nil, ErrTampered
 	}
 	return c, c.checkLayout()
 }
