@@ -1,10 +1,48 @@
 # Released builds erase dead copies of keys, which needs this experiment.
 export GOEXPERIMENT := runtimesecret
 
-.PHONY: build test
+BUILD := CGO_ENABLED=0 go build -trimpath
 
+.PHONY: build test lint fuzz dist clean
+
+# Two static programs: bin/shardwitness, the product, and bin/swlab.
 build:
-	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+	$(BUILD) -o bin/ ./cmd/...
 
+# Needs only Go. TESTFLAGS='-race -tags integration' is what .ci/run does.
 test:
-	go test ./...
+	go test -timeout 30m $(TESTFLAGS) ./...
+
+lint:
+	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
+	go vet -tags integration ./...
+	go tool staticcheck -tags integration ./...
+	GOEXPERIMENT= go vet ./...
+
+# Gives every Fuzz function that matches FUZZ, in PACKAGES, this many INPUTS.
+INPUTS ?= 100000
+FUZZ ?= .
+PACKAGES ?= ./...
+fuzz:
+	@set -e; for dir in $$(go list -f '{{.Dir}}' $(PACKAGES)); do \
+		for name in $$(grep -shoP '^func \KFuzz\w*' $$dir/*_test.go | grep -E '$(FUZZ)'); do \
+			echo "== $$name in .$${dir#$(CURDIR)}"; \
+			go test -run '^$$' -fuzz "^$$name\$$" -fuzztime $(INPUTS)x $$dir; \
+		done; \
+	done
+
+# One archive for each architecture, with the units, alert rules and documents.
+VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unknown)
+dist:
+	rm -rf dist
+	set -e; for arch in amd64 arm64; do \
+		name=shardwitness-$(VERSION)-linux-$$arch; \
+		GOOS=linux GOARCH=$$arch $(BUILD) -o dist/$$name/ ./cmd/shardwitness; \
+		cp -r LICENSE deploy docs dist/$$name/; \
+		tar -C dist --sort=name --owner=0 --group=0 --mtime=@0 -czf dist/$$name.tar.gz $$name; \
+		rm -r dist/$$name; \
+	done
+	cd dist && sha256sum *.tar.gz > SHA256SUMS
+
+clean:
+	rm -rf bin dist

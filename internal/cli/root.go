@@ -52,12 +52,15 @@ can forge it.`,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	addGroup(root, "write", "On a host:")// emit
+	addGroup(root, "write", "On a host:") // emit
 
-	addGroup(root, "read", "For an investigator:")// rebuild, verify
+	addGroup(root, "read", "For an investigator:") // rebuild, verify
 
-	addGroup(root, "operate", "For an operator:")// serve, status
-
+	addGroup(root, "operate", "For an operator:", newStatusCommand(), newPublishCommand())
+	addGroup(root, "identity", "On the machine that holds the keys:", newKeygenCommand(), newInstallCommand(), newShowCommand())
+	addGroup(root, "authority", "For the offline authority:",
+		newInitCommand(), newEnrollCommand(), newGrantCommand(), newRevokeCommand(), newRekeyCommand(),
+		newMoveCommand(), newHoldCommand(), newReleaseCommand(), newRetainCommand())
 	return root
 }
 

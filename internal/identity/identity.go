@@ -180,7 +180,7 @@ func Load(dir string) (*Identity, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return id, id.adopt(b)
+	return id, id.Adopt(b)
 }
 
 // Expect checks that id has the given role and the credential that goes with it.
@@ -212,7 +212,7 @@ func EncodeGrant(g *trust.Grant) []byte {
 // Install stores the credential that the authority made for id's keys. The
 // input may hold many; the last that fits is taken.
 func (id *Identity) Install(credentials []byte) error {
-	if err := id.adopt(credentials); err != nil {
+	if err := id.Adopt(credentials); err != nil {
 		return err
 	}
 	var own []byte
@@ -224,7 +224,8 @@ func (id *Identity) Install(credentials []byte) error {
 	return durable.WriteFile(durable.OS, filepath.Join(id.Dir, CredentialFile), own)
 }
 
-func (id *Identity) adopt(credentials []byte) error {
+// Adopt is Install in memory only, so that a credential can be checked first.
+func (id *Identity) Adopt(credentials []byte) error {
 	link, found := trust.PublicKey(id.Link()), false
 	for block, rest := pem.Decode(credentials); block != nil; block, rest = pem.Decode(rest) {
 		r := codec.NewReader(block.Bytes)

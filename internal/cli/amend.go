@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/authority"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/trust"
+)
+
+// amending makes cmd one of the commands that sign a new version of the cluster file.
+func amending(cmd *cobra.Command, amend func(a *authority.Authority, args []string) (*trust.Cluster, error)) *cobra.Command {
+	return withAuthority(cmd, func(a *authority.Authority, args []string) error {
+		c, err := amend(a, args)
+		if err != nil {
+			return err
+		}
+		say(cmd, "%s is at version %d. Nothing changes until the servers have it: run 'shardwitness publish'.", a.ClusterPath(), c.Version)
+		return nil
+	})
+}
+
+func newRevokeCommand() *cobra.Command {
+	var life uint32
+	cmd := &cobra.Command{
+		Use:   "revoke host|investigator NAME",
+		Short: "Stop a host from writing, or an investigator from reading",
+		Long: `Revoke the keys of a host or an investigator, for good. What the host wrote
+before stays valid. To return under the same name, it makes new keys.`,
+		Example: `  shardwitness revoke --authority /media/vault/authority host web-1 --life 1
+  shardwitness revoke --authority /media/vault/authority investigator alice`,
+		Args: cobra.ExactArgs(2),
+	}
+	cmd.Flags().Uint32Var(&life, "life", 0, "revoke only this life of the host (default all so far)")
+	return amending(cmd, func(a *authority.Authority, args []string) (*trust.Cluster, error) {
+		role := identity.Role(args[0])
+		if role != identity.Host && role != identity.Investigator {
+			return nil, usageError("only a host or an investigator can be revoked; for a server, see 'shardwitness rekey'")
+		}
+		keys, err := a.Find(role, args[1], life)
+		if err != nil {
+			return nil, err
+		}
+		return a.Revoke(keys...)
+	})
+}
+
+func newRekeyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rekey INDEX REQUEST",
+		Short: "Put a server's new keys in force",
+		Long: `Replace the keys of one server with those that 'keygen --rekey' made on it.
+Whoever stole the old keys can then no longer pose as that server, but can still
+open its key shares of earlier epochs.`,
+		Example: "  shardwitness rekey --authority /media/vault/authority 3 witness-3.json",
+		Args:    cobra.ExactArgs(2),
+	}
+	return amending(cmd, func(a *authority.Authority, args []string) (*trust.Cluster, error) {
+		index, err := parseNumber(args[0], "INDEX")
+		if err != nil {
+			return nil, err
+		}
+		request, err := readRequest(cmd, args[1])
+		if err != nil {
+			return nil, err
+		}
+		return a.Rekey(index, request)
+	})
+}
+
+func newMoveCommand() *cobra.Command {
+	var site string
+	cmd := &cobra.Command{
+		Use:     "move INDEX ADDRESS",
+		Short:   "Change a server's address or site",
+		Example: "  shardwitness move --authority /media/vault/authority 3 witness-3.example.org:7400 --site dublin",
+		Args:    cobra.ExactArgs(2),
+	}
+	cmd.Flags().StringVar(&site, "site", "", "the server's new site")
+	return amending(cmd, func(a *authority.Authority, args []string) (*trust.Cluster, error) {
+		index, err := parseNumber(args[0], "INDEX")
+		if err != nil {
+			return nil, err
+		}
+		c, err := a.Move(index, args[1], site)
+		if err == nil && site != "" {
+			warnOfSites(cmd, c)
+		}
+		return c, err
+	})
+}
+
+func newHoldCommand() *cobra.Command {
+	var hold trust.Hold
+	cmd := &cobra.Command{
+		Use:     "hold NAME",
+		Short:   "Keep what some hosts wrote from expiring",
+		Long:    "Place a legal hold. Repeat it under the same name to cover more hosts or periods.",
+		Example: "  shardwitness hold --authority /media/vault/authority case-17 --hosts 'web-*' --since 2027-01-01T00:00:00Z",
+		Args:    cobra.ExactArgs(1),
+	}
+	cmd.Flags().StringVar(&hold.Hosts, "hosts", "", "a host's `NAME`, in which * stands for any characters")
+	cmd.MarkFlagRequired("hosts")
+	timeFlag(cmd, &hold.Since, "since", "the start of the period (default open)")
+	timeFlag(cmd, &hold.Until, "until", "the end of the period (default open)")
+	return amending(cmd, func(a *authority.Authority, args []string) (*trust.Cluster, error) {
+		hold.Name = args[0]
+		return a.Hold(hold)
+	})
+}
+
+func newReleaseCommand() *cobra.Command {
+	return amending(&cobra.Command{
+		Use:     "release NAME",
+		Short:   "Lift a legal hold",
+		Long:    "Lift a legal hold. The servers then delete whatever only this hold has kept.",
+		Example: "  shardwitness release --authority /media/vault/authority case-17",
+		Args:    cobra.ExactArgs(1),
+	}, func(a *authority.Authority, args []string) (*trust.Cluster, error) { return a.Release(args[0]) })
+}
+
+func newRetainCommand() *cobra.Command {
+	return amending(&cobra.Command{
+		Use:     "retain DAYS",
+		Short:   "Change how long servers keep what they receive",
+		Long:    "Change the retention. If it gets shorter, the servers delete what is older and not on hold.",
+		Example: "  shardwitness retain --authority /media/vault/authority 180",
+		Args:    cobra.ExactArgs(1),
+	}, func(a *authority.Authority, args []string) (*trust.Cluster, error) {
+		days, err := parseNumber(args[0], "DAYS")
+		if err != nil {
+			return nil, err
+		}
+		return a.Retain(uint32(days))
+	})
+}
+
+func parseNumber(s, what string) (int, error) {
+	n, err := strconv.ParseUint(s, 10, 31)
+	if err != nil {
+		return 0, usageError("%s must be a whole number, not %q", what, s)
+	}
+	return int(n), nil
+}

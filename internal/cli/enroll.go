@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"bufio"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/authority"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/trust"
+)
+
+func newEnrollCommand() *cobra.Command {
+	var out string
+	var until time.Time
+	cmd := &cobra.Command{
+		Use:   "enroll REQUESTS...",
+		Short: "Sign enrollments for one host or for thousands",
+		Long: `Sign an enrollment for every request in the given files ("-" is standard input),
+and print them. They are public; each host picks its own with 'install'.
+
+New keys under a known name start a new life of that host, and leave its earlier
+lives alone. The same request always gets the same life, so it is safe to repeat
+this command, and that is also how an enrollment is renewed. If one request is
+bad, none is enrolled.`,
+		Example: `  shardwitness enroll --authority /media/vault/authority web-1.json > web-1.pem
+  find requests -name '*.json' -exec cat {} + | shardwitness enroll --authority /media/vault/authority --out credentials -`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	cmd.Flags().StringVar(&out, "out", "", "write one file for each host, `DIR`/NAME.pem, instead of printing")
+	timeFlag(cmd, &until, "until", "when the hosts may no longer write (default never)")
+	return withAuthority(cmd, func(a *authority.Authority, args []string) error {
+		var requests []identity.Request
+		for _, name := range args {
+			more, err := readRequests(cmd, name)
+			if err != nil {
+				return err
+			}
+			requests = append(requests, more...)
+		}
+		warnIfPast(cmd, until)
+		enrollments, err := a.EnrollUntil(until, requests...)
+		if err != nil {
+			return err
+		}
+		for _, e := range enrollments {
+			if e.Life > 1 {
+				say(cmd, "%s is on life %d. Its earlier lives can still write, unless they are revoked.", e.Host, e.Life)
+			}
+		}
+		if err := writeEnrollments(cmd, out, enrollments); err != nil {
+			return err
+		}
+		say(cmd, "Enrolled: %d. Back up the authority's folder.", len(enrollments))
+		return nil
+	})
+}
+
+// writeEnrollments syncs nothing, since the same command makes the files again.
+func writeEnrollments(cmd *cobra.Command, dir string, enrollments []*trust.Enrollment) error {
+	if dir == "" {
+		out := bufio.NewWriter(cmd.OutOrStdout())
+		for _, e := range enrollments {
+			out.Write(identity.EncodeEnrollment(e))
+		}
+		return out.Flush()
+	}
+	files := map[string][]byte{}
+	for _, e := range enrollments {
+		files[e.Host] = append(files[e.Host], identity.EncodeEnrollment(e)...)
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	for host, file := range files {
+		if err := os.WriteFile(filepath.Join(dir, host+".pem"), file, 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// warnIfPast only warns, because an offline machine's clock may be the wrong one.
+func warnIfPast(cmd *cobra.Command, until time.Time) {
+	if now := time.Now(); !until.IsZero() && until.Before(now) {
+		say(cmd, "Warning: --until has already passed, by this machine's clock (%s).", now.UTC().Format(time.RFC3339))
+	}
+}

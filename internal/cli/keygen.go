@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/identity"
+)
+
+var roles = []string{string(identity.Authority), string(identity.Server), string(identity.Host), string(identity.Investigator)}
+
+func newKeygenCommand() *cobra.Command {
+	var dir string
+	var again bool
+	cmd := &cobra.Command{
+		Use:   "keygen ROLE NAME",
+		Short: "Make keys for an authority, a server, a host or an investigator",
+		Long: `Make private keys in a new folder, and print their public half: the request
+that the authority needs. Run this on the machine that will use the keys, and
+never copy a host's folder. An authority's name becomes its cluster's.`,
+		Example: `  shardwitness keygen authority acme --identity /media/vault/authority
+  shardwitness keygen server witness-0 --identity /etc/shardwitness/server > witness-0.json
+  shardwitness keygen host web-1 --identity /var/lib/shardwitness-emitter/identity > web-1.json`,
+		Args: cobra.ExactArgs(2),
+		ValidArgsFunction: func(_ *cobra.Command, args []string, _ string) ([]string, cobra.ShellCompDirective) {
+			if len(args) > 0 {
+				return nil, cobra.ShellCompDirectiveNoFileComp
+			}
+			return roles, cobra.ShellCompDirectiveNoFileComp
+		},
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			role, name := identity.Role(args[0]), args[1]
+			var request identity.Request
+			switch {
+			case !slices.Contains(roles, args[0]):
+				return usageError("unknown role %q: use authority, server, host or investigator", role)
+			case again && role != identity.Server:
+				return usageError("--rekey is for servers: any other %s makes new keys in a new folder", role)
+			case again:
+				request, err = addServerKeys(dir, name)
+			default:
+				_, request, err = identity.Create(dir, role, name)
+			}
+			if err != nil {
+				return err
+			}
+			if role == identity.Authority || role == identity.Server {
+				say(cmd, "Back up %s now: it cannot be made again.", filepath.Join(dir, identity.KeysFile))
+			}
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(request)
+		},
+	}
+	identityFlag(cmd, &dir)
+	cmd.Flags().BoolVar(&again, "rekey", false, "add new keys to a server's folder; the old ones stay, to open what is stored")
+	return cmd
+}
+
+func addServerKeys(dir, name string) (identity.Request, error) {
+	id, err := identity.Load(dir)
+	if err != nil {
+		return identity.Request{}, err
+	}
+	if id.Name != name {
+		return identity.Request{}, fmt.Errorf("%s holds the keys of %s, not of %s", dir, id.Name, name)
+	}
+	return id.Rekey()
+}

@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/identity"
+)
+
+// maxInput bounds a file of requests or credentials: about a million of them.
+const maxInput = 512 << 20
+
+// openInput opens a file, or standard input for "-".
+func openInput(cmd *cobra.Command, name string) (io.ReadCloser, error) {
+	if name == "-" {
+		return io.NopCloser(cmd.InOrStdin()), nil
+	}
+	return os.Open(name)
+}
+
+func readInput(cmd *cobra.Command, name string) ([]byte, error) {
+	f, err := openInput(cmd, name)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	b, err := io.ReadAll(io.LimitReader(f, maxInput+1))
+	if err == nil && len(b) > maxInput {
+		return nil, fmt.Errorf("%s has more than %d bytes: split it", name, maxInput)
+	}
+	return b, err
+}
+
+// readRequests reads a file of one or more requests, as keygen prints them.
+func readRequests(cmd *cobra.Command, name string) ([]identity.Request, error) {
+	b, err := readInput(cmd, name)
+	if err != nil {
+		return nil, err
+	}
+	requests, err := parseRequests(b)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return requests, nil
+}
+
+func parseRequests(b []byte) ([]identity.Request, error) {
+	var requests []identity.Request
+	d := json.NewDecoder(bytes.NewReader(b))
+	d.DisallowUnknownFields()
+	for {
+		var r identity.Request
+		err := d.Decode(&r)
+		if err == io.EOF && len(requests) > 0 {
+			return requests, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("request %d cannot be read (%w): give what 'shardwitness keygen' printed, or its %s", len(requests)+1, err, identity.RequestFile)
+		}
+		requests = append(requests, r)
+	}
+}
+
+func readRequest(cmd *cobra.Command, name string) (identity.Request, error) {
+	requests, err := readRequests(cmd, name)
+	if err != nil {
+		return identity.Request{}, err
+	}
+	if len(requests) > 1 {
+		return identity.Request{}, fmt.Errorf("%s holds %d requests, and this takes one", name, len(requests))
+	}
+	return requests[0], nil
+}

@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/authority"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/trust"
+)
+
+func newShowCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "show FILE|DIR",
+		Short: "Describe a cluster file, an identity, or all that an authority has signed",
+		Long: `Check and describe a cluster file, or describe an identity's folder. Nothing
+private is printed. Anyone can sign a cluster file of their own: compare the
+authority's key with one that reached you by another way.`,
+		Example: "  shardwitness show cluster.json\n  shardwitness show /media/vault/authority",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			show := showCluster
+			if info, err := os.Stat(args[0]); err == nil && info.IsDir() {
+				show = showIdentity
+			}
+			table := newTable(cmd.OutOrStdout())
+			if err := show(table, args[0]); err != nil {
+				return err
+			}
+			return table.Flush()
+		},
+	}
+}
+
+func newTable(w io.Writer) *tabwriter.Writer { return tabwriter.NewWriter(w, 0, 0, 2, ' ', 0) }
+
+func showCluster(w io.Writer, file string) error {
+	c, err := identity.LoadCluster(file)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(w, "cluster\t%s\nid\t%x\nauthority\t%s\nversion\t%d\nretention\t%d days\n", c.Name, c.ID(), c.Authority, c.Version, c.RetentionDays)
+	for _, key := range c.Revoked {
+		fmt.Fprintf(w, "revoked\t%s\n", key)
+	}
+	for _, h := range c.Holds {
+		fmt.Fprintf(w, "hold\t%s: %s from %s until %s\n", h.Name, h.Hosts, timeOr(h.Since, "the start"), timeOr(h.Until, "released"))
+	}
+	fmt.Fprint(w, "\nSERVER\tADDRESS\tSITE\tKEY\tSINCE VERSION\n")
+	for i, s := range c.Servers {
+		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%d\n", i, printable(s.Address), s.Site, s.Current().Sign, s.Current().Since)
+	}
+	return nil
+}
+
+func showIdentity(w io.Writer, dir string) error {
+	id, err := identity.Load(dir)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(w, "%s\t%s\nkey\t%s\n", id.Role, id.Name, trust.PublicKey(id.Link()))
+	for _, g := range id.Keys[:len(id.Keys)-1] {
+		fmt.Fprintf(w, "earlier key\t%s\n", trust.PublicKey(g.Sign))
+	}
+	switch e, g := id.Enrollment, id.Grant; {
+	case e != nil:
+		fmt.Fprintf(w, "cluster id\t%x\nlife\t%d\nuntil\t%s\n", e.Cluster, e.Life, timeOr(e.NotAfter, "revoked"))
+	case g != nil:
+		fmt.Fprintf(w, "cluster id\t%x\nhosts\t%s\nuntil\t%s\n", g.Cluster, printable(listHosts(g.Hosts)), timeOr(g.NotAfter, "revoked"))
+	case id.Role == identity.Authority:
+		return showRegister(w, dir)
+	case id.Role != identity.Server:
+		fmt.Fprint(w, "credential\tnone yet\n")
+	}
+	return nil
+}
+
+func showRegister(w io.Writer, dir string) error {
+	a, err := authority.Open(dir)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Stat(a.ClusterPath()); os.IsNotExist(err) {
+		fmt.Fprint(w, "cluster file\tnone yet\n")
+		return nil
+	}
+	c, err := a.Cluster()
+	if err != nil {
+		return err
+	}
+	records, err := a.Records()
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(w, "cluster file\tversion %d\n\nROLE\tNAME\tLIFE\tREVOKED\tKEY\n", c.Version)
+	for _, r := range records {
+		life, revoked := "-", "no"
+		if r.Role == identity.Host {
+			life = fmt.Sprint(r.Life)
+		}
+		if c.IsRevoked(r.Link) {
+			revoked = "yes"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", r.Role, r.Name, life, revoked, r.Link)
+	}
+	return nil
+}
+
+func timeOr(t time.Time, none string) string {
+	if t.IsZero() {
+		return none
+	}
+	return t.UTC().Format(time.RFC3339)
+}
+
+// printable makes text that someone else chose safe for a terminal.
+func printable(text string) string {
+	quoted := strconv.QuoteToASCII(text)
+	return strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
+}

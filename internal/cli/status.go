@@ -1,0 +1,166 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/trust"
+)
+
+const unreachable = "unreachable"
+
+type clusterStatus struct {
+	Cluster string         `json:"cluster"`
+	Version uint32         `json:"version"`
+	Margin  margin         `json:"margin"`
+	Servers []serverStatus `json:"servers"`
+}
+
+// A margin counts the servers that can still be lost. It is negative when too
+// many are lost already.
+type margin struct {
+	Writes int `json:"writes"` // with entries still being saved
+	Saved  int `json:"saved"`  // with every saved entry still on four servers
+}
+
+type serverStatus struct {
+	Index          int     `json:"index"`
+	State          string  `json:"state"`
+	BehindEntries  uint64  `json:"behind_entries"`
+	SecondsToGo    *uint64 `json:"seconds_to_go"` // null if unknown
+	Address        string  `json:"address"`
+	Site           string  `json:"site"`
+	ClusterVersion uint32  `json:"cluster_version"`
+	Unrepaired     uint64  `json:"unrepaired_epochs"`
+	DiskFree       uint64  `json:"disk_free_bytes"`
+	DiskSize       uint64  `json:"disk_size_bytes"`
+	DiskFull       bool    `json:"disk_full"`
+	Error          string  `json:"error,omitempty"`
+}
+
+func newStatusCommand() *cobra.Command {
+	var s survey
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show each server's state, and how many more the cluster can lose",
+		Long: `Ask all ten servers how they are, and work out two margins:
+
+  writes  how many more servers can be lost with entries still being saved:
+          those that acknowledge, less seven
+  saved   how many more can be lost with every saved entry still there to be
+          rebuilt: those that are ready, less four. Entries of the last few
+          seconds may be on only seven, whatever this says.
+
+Each line is that server's own claim. A server that lies is one of the lost, so
+a saved margin under three is urgent. The exit code is 0 whatever the state.`,
+		Example: `  shardwitness status --cluster cluster.json --identity ~/operator
+  shardwitness status --cluster cluster.json --identity ~/operator --json | jq .margin`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, answers, err := s.run(cmd)
+			if err != nil {
+				return err
+			}
+			status := summarize(c, answers)
+			if asJSON {
+				return json.NewEncoder(cmd.OutOrStdout()).Encode(status)
+			}
+			return status.writeTable(cmd.OutOrStdout())
+		},
+	}
+	s.addFlags(cmd, 2*time.Second)
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON instead of a table")
+	return cmd
+}
+
+func summarize(c *trust.Cluster, answers []answer) clusterStatus {
+	status := clusterStatus{Cluster: c.Name, Version: c.Version, Margin: margin{-disperse.Quorum, -disperse.Needed}}
+	for i, a := range answers {
+		s := serverStatus{
+			Index: i, State: a.State.String(), BehindEntries: a.BehindEntries, SecondsToGo: a.secondsToGo(),
+			Address: c.Servers[i].Address, Site: c.Servers[i].Site, ClusterVersion: a.ClusterVersion,
+			Unrepaired: a.Unrepaired, DiskFree: a.DiskFree, DiskSize: a.DiskTotal, DiskFull: a.DiskFull,
+		}
+		if a.err != nil {
+			s.State, s.Error = unreachable, printable(strings.TrimPrefix(a.err.Error(), fmt.Sprintf("server %d: ", i)))
+		} else if a.State != chain.Starting && !a.DiskFull {
+			status.Margin.Writes++
+			// A full disk is falling behind, even before its server has noticed.
+			if a.State == chain.Ready {
+				status.Margin.Saved++
+			}
+		}
+		status.Servers = append(status.Servers, s)
+	}
+	return status
+}
+
+func (a answer) secondsToGo() *uint64 {
+	switch {
+	case a.err != nil || a.State == chain.Starting:
+	case a.State == chain.Ready && a.BehindEntries == 0:
+		return new(uint64(0))
+	case a.RepairRate > 0:
+		return new(a.BehindEntries/a.RepairRate + min(a.BehindEntries%a.RepairRate, 1))
+	}
+	return nil
+}
+
+func (c clusterStatus) writeTable(w io.Writer) error {
+	table := newTable(w)
+	fmt.Fprint(table, "SERVER\tSITE\tADDRESS\tSTATE\tBEHIND\tTO GO\tDISK FREE\tNOTES\n")
+	for _, s := range c.Servers {
+		behind, toGo, free := "?", "?", "?"
+		if s.State != unreachable && s.State != chain.Starting.String() {
+			behind = fmt.Sprint(s.BehindEntries)
+		}
+		if s.SecondsToGo != nil {
+			toGo = (time.Duration(min(*s.SecondsToGo, 1<<32)) * time.Second).String()
+		}
+		if s.DiskSize > 0 {
+			free = fmt.Sprintf("%.0f%%", 100*float64(s.DiskFree)/float64(s.DiskSize))
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.Index, s.Site, printable(s.Address), s.State, behind, toGo, free, s.notes(c.Version))
+	}
+	fmt.Fprintf(table, "\n%s\n%s\n",
+		describeMargin(c.Margin.Writes, "Writes go on if %d more of the servers are lost.", "Writes stop if one more server is lost.",
+			"WRITES HAVE STOPPED: %d more of the servers must return."),
+		describeMargin(c.Margin.Saved, "What is saved survives if %d more are lost or lie.", "What is saved is at risk if one more is lost or lies.",
+			"WHAT IS SAVED MAY BE OUT OF REACH: %d more of the servers must be ready."))
+	return table.Flush()
+}
+
+func (s serverStatus) notes(version uint32) string {
+	if s.Error != "" {
+		return s.Error
+	}
+	var notes []string
+	if s.DiskFull {
+		notes = append(notes, "disk full: refusing writes")
+	}
+	if s.Unrepaired > 0 {
+		notes = append(notes, fmt.Sprintf("epochs beyond repair: %d", s.Unrepaired))
+	}
+	if s.ClusterVersion != version {
+		notes = append(notes, fmt.Sprintf("has cluster file version %d, not %d", s.ClusterVersion, version))
+	}
+	return strings.Join(notes, "; ")
+}
+
+func describeMargin(n int, spare, none, short string) string {
+	switch {
+	case n > 0:
+		return fmt.Sprintf(spare, n)
+	case n < 0:
+		return fmt.Sprintf(short, -n)
+	}
+	return none
+}

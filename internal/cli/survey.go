@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// A survey asks all ten servers for their status at once.
+type survey struct {
+	clusterFile, identity string
+	timeout               time.Duration
+	publish               bool // first hand each server the cluster file
+}
+
+// An answer is what one server claims, or why it said nothing.
+type answer struct {
+	wire.Status
+	err error
+}
+
+func (s *survey) addFlags(cmd *cobra.Command, timeout time.Duration) {
+	clusterFlag(cmd, &s.clusterFile)
+	dirFlag(cmd, &s.identity, "identity", "the `DIR` of any server, host or investigator of the cluster")
+	cmd.Flags().DurationVar(&s.timeout, "timeout", timeout, "how long to wait for a server")
+}
+
+// run returns the answers, and the newest cluster file that anyone has.
+func (s *survey) run(cmd *cobra.Command) (*trust.Cluster, []answer, error) {
+	given, id, err := loadClusterAndIdentity(s.clusterFile, s.identity)
+	if err != nil {
+		return nil, nil, err
+	}
+	me, err := credentialsOf(given, id)
+	if err != nil {
+		return nil, nil, err
+	}
+	client := wire.NewClient(given, me)
+	defer client.Close()
+	answers := make([]answer, disperse.Servers)
+	s.ask(cmd.Context(), client, answers, func(int) bool { return true })
+	newest := client.Cluster()
+	if newest != given {
+		say(cmd, "%s has version %d, and the servers have version %d: get a fresh copy.", s.clusterFile, given.Version, newest.Version)
+		s.ask(cmd.Context(), client, answers, func(i int) bool {
+			was, is := given.Servers[i], newest.Servers[i]
+			return was.Address != is.Address || was.Current() != is.Current()
+		})
+	}
+	if err := cmd.Context().Err(); err != nil {
+		return nil, nil, errors.New("interrupted")
+	}
+	return newest, answers, deniedByFour(answers)
+}
+
+func (s *survey) ask(ctx context.Context, client *wire.Client, answers []answer, wanted func(server int) bool) {
+	ctx, cancel := context.WithTimeoutCause(ctx, s.timeout, fmt.Errorf("no answer within %s", s.timeout))
+	defer cancel()
+	var asking sync.WaitGroup
+	for i := range answers {
+		if wanted(i) {
+			asking.Go(func() { answers[i] = s.askOne(ctx, client, i) })
+		}
+	}
+	asking.Wait()
+}
+
+func (s *survey) askOne(ctx context.Context, client *wire.Client, server int) answer {
+	if s.publish {
+		file := &wire.ClusterFile{File: client.Cluster().Marshal()}
+		if err := client.Ask(ctx, server, file, func(wire.Frame) error { return errors.New("an answer that was not asked for") }); err != nil {
+			return answer{err: err}
+		}
+	}
+	var status wire.Status
+	if err := client.AskOne(ctx, server, &wire.AskStatus{}, &status); err != nil {
+		return answer{err: err}
+	}
+	return answer{Status: status}
+}
+
+// deniedByFour tells a bad identity from three liars that only say so.
+func deniedByFour(answers []answer) error {
+	denials := map[string]int{}
+	for _, a := range answers {
+		if refusal, ok := errors.AsType[*wire.Error](a.err); ok && refusal.Code == wire.CodeDenied {
+			if denials[refusal.Text]++; denials[refusal.Text] == disperse.Needed {
+				return fmt.Errorf("the servers refuse this identity: %w", refusal)
+			}
+		}
+	}
+	return nil
+}
