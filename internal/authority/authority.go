@@ -80,6 +80,10 @@ func (a *Authority) locked(f func(*trust.Cluster) error) error {
 		return err
 	}
 	defer lock.Close()
+	// An earlier call may have died before its last step, and f may repeat its result.
+	if err := a.fs.SyncDir(a.dir); err != nil {
+		return err
+	}
 	c, err := a.Cluster()
 	if err != nil {
 		return err

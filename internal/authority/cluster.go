@@ -3,7 +3,9 @@ package authority
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
+	"path/filepath"
 	"slices"
 	"strconv"
 
@@ -40,16 +42,17 @@ func (a *Authority) NewCluster(servers []ServerSpec, retentionDays uint32) (*tru
 		return nil, err
 	}
 	defer lock.Close()
-	if there, err := durable.Exists(a.fs, a.ClusterPath()); err != nil {
-		return nil, err
-	} else if there {
-		return nil, fmt.Errorf("%s already has a cluster: make a new authority for a new one", a.dir)
-	}
-	// The register comes first, so that a cluster file without one means a loss.
-	if _, err := a.readRegister(); err != nil {
-		if err := a.writeRegister(nil); err != nil {
+	for _, name := range []string{ClusterFile, RegisterFile} {
+		b, err := durable.ReadFile(a.fs, filepath.Join(a.dir, name))
+		if len(b) > 0 {
+			return nil, fmt.Errorf("%s already has a cluster: make a new authority for a new one", a.dir)
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
+	}
+	// The register comes first, so that a cluster file without one means a loss.
+	if err := a.writeRegister(nil); err != nil {
+		return nil, err
 	}
 	return c, durable.WriteFile(a.fs, a.ClusterPath(), c.Marshal())
 }

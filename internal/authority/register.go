@@ -133,8 +133,7 @@ func (a *Authority) register(c *trust.Cluster, role identity.Role, requests []id
 		lives[i] = record.Life
 	}
 	if len(records) == before {
-		// An earlier attempt may have died between its rename and this sync.
-		return lives, a.fs.SyncDir(a.dir)
+		return lives, nil
 	}
 	return lives, a.writeRegister(records)
 }
