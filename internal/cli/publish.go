@@ -8,9 +8,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// exitPartial is publish's code when some servers have the file and some do not.
-const exitPartial = 3
-
 func newPublishCommand() *cobra.Command {
 	s := survey{publish: true}
 	cmd := &cobra.Command{

@@ -48,6 +48,7 @@ type serverStatus struct {
 func newStatusCommand() *cobra.Command {
 	var s survey
 	var asJSON bool
+	var wait time.Duration
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show each server's state, and how many more the cluster can lose",
@@ -60,26 +61,51 @@ func newStatusCommand() *cobra.Command {
           seconds may be on only seven, whatever this says.
 
 Each line is that server's own claim. A server that lies is one of the lost, so
-a saved margin under three is urgent. The exit code is 0 whatever the state.`,
+a saved margin under three is urgent. Without --wait, the exit code is 0
+whatever the state.`,
 		Example: `  shardwitness status --cluster cluster.json --identity ~/operator
   shardwitness status --cluster cluster.json --identity ~/operator --json | jq .margin`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			c, answers, err := s.run(cmd)
+			status, err := awaitReady(cmd, &s, wait)
 			if err != nil {
 				return err
 			}
-			status := summarize(c, answers)
 			if asJSON {
-				return json.NewEncoder(cmd.OutOrStdout()).Encode(status)
+				err = json.NewEncoder(cmd.OutOrStdout()).Encode(status)
+			} else {
+				err = status.writeTable(cmd.OutOrStdout())
 			}
-			return status.writeTable(cmd.OutOrStdout())
+			if err == nil && wait > 0 && !status.allReady() {
+				return ExitError{exitPartial, fmt.Errorf("not all ten servers were ready within %s", wait)}
+			}
+			return err
 		},
 	}
 	s.addFlags(cmd, 2*time.Second)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON instead of a table")
+	cmd.Flags().DurationVar(&wait, "wait", 0, "wait this long for all ten to be ready, and exit with 3 if they are not")
 	return cmd
 }
+
+func awaitReady(cmd *cobra.Command, s *survey, wait time.Duration) (clusterStatus, error) {
+	deadline := time.Now().Add(wait)
+	for pause := 100 * time.Millisecond; ; pause = min(pause*5/4, 5*time.Second) {
+		c, answers, err := s.run(cmd)
+		if err != nil {
+			return clusterStatus{}, err
+		}
+		if status := summarize(c, answers); status.allReady() || time.Now().After(deadline) {
+			return status, nil
+		}
+		select {
+		case <-cmd.Context().Done(): // the next round reports it
+		case <-time.After(min(pause, time.Until(deadline))):
+		}
+	}
+}
+
+func (c clusterStatus) allReady() bool { return c.Margin.Saved == disperse.Servers-disperse.Needed }
 
 func summarize(c *trust.Cluster, answers []answer) clusterStatus {
 	status := clusterStatus{Cluster: c.Name, Version: c.Version, Margin: margin{-disperse.Quorum, -disperse.Needed}}

@@ -14,11 +14,15 @@ import (
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
+// exitPartial is the exit code for something that holds of only some servers.
+const exitPartial = 3
+
 // A survey asks all ten servers for their status at once.
 type survey struct {
 	clusterFile, identity string
 	timeout               time.Duration
 	publish               bool // first hand each server the cluster file
+	warned                sync.Once
 }
 
 // An answer is what one server claims, or why it said nothing.
@@ -49,7 +53,9 @@ func (s *survey) run(cmd *cobra.Command) (*trust.Cluster, []answer, error) {
 	s.ask(cmd.Context(), client, answers, func(int) bool { return true })
 	newest := client.Cluster()
 	if newest != given {
-		say(cmd, "%s has version %d, and the servers have version %d: get a fresh copy.", s.clusterFile, given.Version, newest.Version)
+		s.warned.Do(func() {
+			say(cmd, "%s has version %d, and the servers have version %d: get a fresh copy.", s.clusterFile, given.Version, newest.Version)
+		})
 		s.ask(cmd.Context(), client, answers, func(i int) bool {
 			was, is := given.Servers[i], newest.Servers[i]
 			return was.Address != is.Address || was.Current() != is.Current()

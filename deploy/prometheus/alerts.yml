@@ -1,0 +1,98 @@
+# For one cluster. docs/runbooks.md says what to do about each alert.
+groups:
+  - name: shardwitness-cluster
+    rules:
+      # The two margins of 'shardwitness status'.
+      - record: shardwitness:write_margin:servers
+        expr: |
+          (count(shardwitness_server_state{state="starting"} == 0
+                 and on (instance) shardwitness_server_disk_full == 0) or vector(0)) - 7
+      - record: shardwitness:saved_margin:servers
+        expr: |
+          (count(shardwitness_server_state{state="ready"} == 1
+                 and on (instance) shardwitness_server_disk_full == 0) or vector(0)) - 4
+
+      - alert: ShardWitnessWritesStopped
+        expr: shardwitness:write_margin:servers < 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Fewer than seven servers take writes, so nothing is being saved.
+      - alert: ShardWitnessNoWriteMargin
+        expr: shardwitness:write_margin:servers == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Only seven servers take writes. One more failure stops them.
+      - alert: ShardWitnessSavedAtRisk
+        expr: shardwitness:saved_margin:servers < 3
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Fewer than seven servers are ready, so three liars could hold up a rebuild.
+      - alert: ShardWitnessClusterFilesDiffer
+        expr: min(shardwitness_server_cluster_version) < max(shardwitness_server_cluster_version)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A server has an old cluster file, and may miss a revocation or a legal hold.
+
+  - name: shardwitness-server
+    rules:
+      - alert: ShardWitnessServerDown
+        expr: up{job="shardwitness-server"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The server does not answer.
+      - alert: ShardWitnessServerBehind
+        expr: shardwitness_server_state{state="ready"} == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The server has not caught up for 15 minutes.
+      - alert: ShardWitnessEpochsBeyondRepair
+        expr: shardwitness_server_unrepaired_epochs > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The server knows of batches that fewer than four peers will supply.
+      - alert: ShardWitnessDiskFull
+        expr: shardwitness_server_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The server refuses writes for lack of room.
+      - alert: ShardWitnessDiskFilling
+        expr: |
+          shardwitness_server_disk_free_bytes / shardwitness_server_disk_size_bytes < 0.15
+            or predict_linear(shardwitness_server_disk_free_bytes[6h], 24 * 3600) < 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk has under 15% left, or will be full within a day.
+
+  - name: shardwitness-emitter
+    rules:
+      - alert: ShardWitnessEmitterDown
+        expr: up{job="shardwitness-emitter"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The emitter does not answer. An intruder's first step looks like this.
+      - alert: ShardWitnessEntriesUnsaved
+        expr: shardwitness_emitter_oldest_unsaved_seconds > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Entries have waited over 30 s, and so far exist only on their host.
+      - alert: ShardWitnessSpoolFilling
+        expr: shardwitness_emitter_spool_bytes / shardwitness_emitter_spool_limit_bytes > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The spool is over 80% full. When it is full, entries are refused.
+      - alert: ShardWitnessEntriesRefused
+        expr: increase(shardwitness_emitter_entries_refused_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The emitter has refused entries. Their number is sealed, and they are not.

@@ -1,0 +1,173 @@
+# promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: eight servers, then one dies, then another restarts
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_server_state{instance="0",state="starting"}', values: '0x9 stale'}
+      - {series: 'shardwitness_server_disk_full{instance="0"}', values: '0x29'}
+      - {series: 'shardwitness_server_state{instance="1",state="starting"}', values: '0x19 1x9'}
+      - {series: 'shardwitness_server_disk_full{instance="1"}', values: '0x29'}
+      - {series: 'shardwitness_server_state{instance="2",state="starting"}', values: '0x29'}
+      - {series: 'shardwitness_server_disk_full{instance="2"}', values: '0x29'}
+      - {series: 'shardwitness_server_state{instance="3",state="starting"}', values: '0x29'}
+      - {series: 'shardwitness_server_disk_full{instance="3"}', values: '0x29'}
+      - {series: 'shardwitness_server_state{instance="4",state="starting"}', values: '0x29'}
+      - {series: 'shardwitness_server_disk_full{instance="4"}', values: '0x29'}
+      - {series: 'shardwitness_server_state{instance="5",state="starting"}', values: '0x29'}
+      - {series: 'shardwitness_server_disk_full{instance="5"}', values: '0x29'}
+      - {series: 'shardwitness_server_state{instance="6",state="starting"}', values: '0x29'}
+      - {series: 'shardwitness_server_disk_full{instance="6"}', values: '0x29'}
+      - {series: 'shardwitness_server_state{instance="7",state="starting"}', values: '0x29'}
+      - {series: 'shardwitness_server_disk_full{instance="7"}', values: '0x29'}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: ShardWitnessNoWriteMargin}
+      - eval_time: 13m
+        alertname: ShardWitnessNoWriteMargin
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Only seven servers take writes. One more failure stops them."}
+      - {eval_time: 19m, alertname: ShardWitnessWritesStopped}
+      - eval_time: 22m
+        alertname: ShardWitnessWritesStopped
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Fewer than seven servers take writes, so nothing is being saved."}
+
+  - name: seven are ready, then a disk fills
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_server_state{instance="0",state="ready"}', values: '1x19'}
+      - {series: 'shardwitness_server_disk_full{instance="0"}', values: '0x9 1x9'}
+      - {series: 'shardwitness_server_state{instance="1",state="ready"}', values: '1x19'}
+      - {series: 'shardwitness_server_disk_full{instance="1"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="2",state="ready"}', values: '1x19'}
+      - {series: 'shardwitness_server_disk_full{instance="2"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="3",state="ready"}', values: '1x19'}
+      - {series: 'shardwitness_server_disk_full{instance="3"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="4",state="ready"}', values: '1x19'}
+      - {series: 'shardwitness_server_disk_full{instance="4"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="5",state="ready"}', values: '1x19'}
+      - {series: 'shardwitness_server_disk_full{instance="5"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="6",state="ready"}', values: '1x19'}
+      - {series: 'shardwitness_server_disk_full{instance="6"}', values: '0x19'}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: ShardWitnessSavedAtRisk}
+      - {eval_time: 9m, alertname: ShardWitnessDiskFull}
+      - eval_time: 13m
+        alertname: ShardWitnessSavedAtRisk
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Fewer than seven servers are ready, so three liars could hold up a rebuild."}
+      - eval_time: 10m
+        alertname: ShardWitnessDiskFull
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: "0"}
+            exp_annotations: {summary: "The server refuses writes for lack of room."}
+
+  - name: no server answers at all
+    interval: 1m
+    input_series:
+      - {series: 'up{job="shardwitness-server",instance="0"}', values: '0x9'}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: ShardWitnessServerDown}
+      - eval_time: 3m
+        alertname: ShardWitnessServerDown
+        exp_alerts:
+          - exp_labels: {severity: warning, job: shardwitness-server, instance: "0"}
+            exp_annotations: {summary: "The server does not answer."}
+      - eval_time: 3m
+        alertname: ShardWitnessWritesStopped
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Fewer than seven servers take writes, so nothing is being saved."}
+
+  - name: a short stall passes, and a long one does not
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_server_state{instance="0",state="ready"}', values: '0x9 1x29'}
+      - {series: 'shardwitness_server_state{instance="1",state="ready"}', values: '0x39'}
+      - {series: 'shardwitness_server_unrepaired_epochs{instance="1"}', values: '2x39'}
+      - {series: 'shardwitness_server_cluster_version{instance="0"}', values: '1x9 2x29'}
+      - {series: 'shardwitness_server_cluster_version{instance="1"}', values: '1x39'}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: ShardWitnessServerBehind}
+      - eval_time: 20m
+        alertname: ShardWitnessServerBehind
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "1", state: ready}
+            exp_annotations: {summary: "The server has not caught up for 15 minutes."}
+      - {eval_time: 20m, alertname: ShardWitnessEpochsBeyondRepair}
+      - eval_time: 35m
+        alertname: ShardWitnessEpochsBeyondRepair
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "1"}
+            exp_annotations: {summary: "The server knows of batches that fewer than four peers will supply."}
+      - {eval_time: 12m, alertname: ShardWitnessClusterFilesDiffer}
+      - eval_time: 20m
+        alertname: ShardWitnessClusterFilesDiffer
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A server has an old cluster file, and may miss a revocation or a legal hold."}
+
+  - name: a disk that is nearly full
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_server_disk_free_bytes{instance="0"}', values: '140x60'}
+      - {series: 'shardwitness_server_disk_size_bytes{instance="0"}', values: '1000x60'}
+      - {series: 'shardwitness_server_disk_free_bytes{instance="1"}', values: '160x60'}
+      - {series: 'shardwitness_server_disk_size_bytes{instance="1"}', values: '1000x60'}
+    alert_rule_test:
+      - eval_time: 40m
+        alertname: ShardWitnessDiskFilling
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "0"}
+            exp_annotations: {summary: "The disk has under 15% left, or will be full within a day."}
+
+  - name: a disk that fills fast
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_server_disk_free_bytes{instance="0"}', values: '900-1x60'}
+      - {series: 'shardwitness_server_disk_free_bytes{instance="1"}', values: '900-0.1x60'}
+    alert_rule_test:
+      - eval_time: 40m
+        alertname: ShardWitnessDiskFilling
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "0"}
+            exp_annotations: {summary: "The disk has under 15% left, or will be full within a day."}
+
+  - name: an emitter is cut off from the servers, fills its spool, and dies
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_emitter_oldest_unsaved_seconds{instance="web"}', values: '0.1x4 60+60x24'}
+      - {series: 'shardwitness_emitter_spool_bytes{instance="web"}', values: '0x4 10+10x9 100x14'}
+      - {series: 'shardwitness_emitter_spool_limit_bytes{instance="web"}', values: '100x29'}
+      - {series: 'shardwitness_emitter_entries_refused_total{instance="web"}', values: '7x14 8+50x14'}
+      - {series: 'up{job="shardwitness-emitter",instance="web"}', values: '1x29 0x9'}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: ShardWitnessEntriesUnsaved}
+      - eval_time: 7m
+        alertname: ShardWitnessEntriesUnsaved
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: web}
+            exp_annotations: {summary: "Entries have waited over 30 s, and so far exist only on their host."}
+      - {eval_time: 12m, alertname: ShardWitnessSpoolFilling}
+      - eval_time: 20m
+        alertname: ShardWitnessSpoolFilling
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: web}
+            exp_annotations: {summary: "The spool is over 80% full. When it is full, entries are refused."}
+      - {eval_time: 14m, alertname: ShardWitnessEntriesRefused}
+      - eval_time: 16m
+        alertname: ShardWitnessEntriesRefused
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: web}
+            exp_annotations: {summary: "The emitter has refused entries. Their number is sealed, and they are not."}
+      - {eval_time: 29m, alertname: ShardWitnessEmitterDown}
+      - eval_time: 36m
+        alertname: ShardWitnessEmitterDown
+        exp_alerts:
+          - exp_labels: {severity: warning, job: shardwitness-emitter, instance: web}
+            exp_annotations: {summary: "The emitter does not answer. An intruder's first step looks like this."}

@@ -1,0 +1,32 @@
+# A start for your own configuration. The rules depend on the two job names.
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  - job_name: shardwitness-server
+    static_configs:
+      - targets:
+          - witness-0.example.net:7401
+          - witness-1.example.net:7401
+          - witness-2.example.net:7401
+          - witness-3.example.net:7401
+          - witness-4.example.net:7401
+          - witness-5.example.net:7401
+          - witness-6.example.net:7401
+          - witness-7.example.net:7401
+          - witness-8.example.net:7401
+          - witness-9.example.net:7401
+
+  - job_name: shardwitness-emitter
+    static_configs:
+      - targets:
+          - web-1.example.net:7402
+    # The Go runtime's series would be most of the cost of a large fleet.
+    metric_relabel_configs:
+      - source_labels: [__name__]
+        regex: go_.*
+        action: drop
