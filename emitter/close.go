@@ -1,0 +1,169 @@
+package emitter
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/seal"
+	"github.com/shardwitness/shardwitness/internal/spool"
+)
+
+const (
+	witnessWait   = 2 * time.Second // for the last checkpoint's receipts, which go into the closing batch
+	stragglerWait = time.Second     // for the servers beyond the seventh
+)
+
+// Close stops every stream cleanly, waits until all is saved, and writes each
+// host's receipts file. If ctx ends first it returns ErrUnsaved, and all that was
+// accepted is in the spool for the next start. If a host was stopped, the others
+// are closed all the same and its error is returned.
+func (e *Emitter) Close(ctx context.Context) error {
+	e.closeOnce.Do(func() {
+		err := e.drain(ctx)
+		err = cmp.Or(e.shutDown(), e.Err(), err)
+		for _, h := range e.hosts {
+			h.end(ErrClosed)
+			if h.Err() != ErrClosed {
+				err = cmp.Or(err, h.Err())
+			}
+		}
+		e.closeErr = err
+	})
+	return e.closeErr
+}
+
+func (e *Emitter) drain(ctx context.Context) error {
+	e.eachHost(context.Background(), runtime.GOMAXPROCS(0), (*Host).refuseMore)
+	e.room.freed.raise()
+	e.awaitFor(ctx, witnessWait, e.forAll((*Host).allSaved))
+	e.eachHost(context.Background(), runtime.GOMAXPROCS(0), (*Host).stopStream)
+
+	// The spool is waited for whatever ctx says, unless its disk is full.
+	spooled := func() bool { return e.room.unspooled.Load() == 0 }
+	err := e.await(context.Background(), func() bool { return spooled() || e.room.diskFull.Load() })
+	if err == nil && e.await(ctx, spooled) != nil {
+		return fmt.Errorf("the last entries are lost: %w", spool.ErrFull)
+	}
+	if err == nil {
+		err = e.await(ctx, e.forAll((*Host).allSaved))
+	}
+	if err != nil {
+		return fmt.Errorf("%w (%w)", ErrUnsaved, err)
+	}
+	e.awaitFor(ctx, stragglerWait, func() bool {
+		return !slices.ContainsFunc(e.links[:], func(l *link) bool {
+			return !l.down && slices.ContainsFunc(e.files, func(f *file) bool { return f.unsaved == 0 && f.lacking[l.server] > 0 })
+		})
+	})
+	return nil
+}
+
+func (e *Emitter) awaitFor(ctx context.Context, d time.Duration, done func() bool) {
+	ctx, cancel := context.WithTimeout(ctx, d)
+	defer cancel()
+	e.await(ctx, done)
+}
+
+// forAll returns a condition for await: that each host has stopped, or has met
+// done at some time.
+func (e *Emitter) forAll(done func(*Host) bool) func() bool {
+	rest := e.hosts
+	return func() bool {
+		for len(rest) > 0 && (rest[0].stopped || done(rest[0])) {
+			rest = rest[1:]
+		}
+		return len(rest) == 0
+	}
+}
+
+func (h *Host) allSaved() bool { return h.unsavedBytes.Load() == 0 }
+
+// refuseMore ends appending. The stop gets a batch of its own, so that even a
+// short stream has something proven after its entries.
+func (h *Host) refuseMore() error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.closed = true; h.epoch != nil && h.epoch.Sealer.Pending() > 0 {
+		h.cut(h.e.config.Now(), chain.More, true)
+	}
+	return nil
+}
+
+// stopStream cuts the batch that says that the emitter is stopping.
+func (h *Host) stopStream() error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for h.epoch != nil {
+		end := chain.Stop
+		h.ledger.Lock()
+		if len(h.witnessed) > chain.MaxWitnessed {
+			end = chain.More
+		}
+		h.ledger.Unlock()
+		h.cut(h.e.config.Now(), end, true)
+	}
+	return nil
+}
+
+// shutDown ends the goroutines, puts the disk in order, erases every key and
+// lets go of the folders. It also undoes an Open that failed.
+func (e *Emitter) shutDown() (err error) {
+	e.stop()
+	e.tasks.Wait()
+	for _, h := range e.hosts {
+		h.eraseAll()
+	}
+	wipeKeys(e.unwritten.take(e.running, nil))
+	if e.spool != nil {
+		// A failed disk is left alone, but a host that met a rival has to remember it.
+		if e.Err() == nil || e.stopped == len(e.hosts) {
+			err = e.lastTrim()
+		}
+		err = cmp.Or(err, e.spool.Close())
+	}
+	for _, h := range e.hosts {
+		if h.lock != nil {
+			h.lock.Close()
+		}
+	}
+	collectSoon()
+	return err
+}
+
+func (e *Emitter) lastTrim() error {
+	for _, it := range e.saved.take(e.running, nil) {
+		it.host.report(it)
+	}
+	err := cmp.Or(e.endFile(), e.trim(true, true))
+	if errors.Is(err, spool.ErrFull) {
+		err = nil // the next start sends again what was saved
+	}
+	return cmp.Or(err, e.eachHost(context.Background(), maxErasing, (*Host).writeProof))
+}
+
+func (h *Host) eraseAll() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.closed = true
+	h.linger.Stop()
+	h.turning.Stop()
+	h.dropPrepared()
+	h.signing.Lock()
+	defer h.signing.Unlock()
+	if h.epoch != nil {
+		prepared{epoch: h.epoch.Epoch}.erase()
+	}
+	if h.tree != nil {
+		*h.tree = seal.Tree{}
+	}
+	if h.erasure != nil {
+		h.erasure.keys.Wipe()
+	}
+	h.epoch, h.unsigned = nil, nil
+}

@@ -1,0 +1,237 @@
+package emitter
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/spool"
+)
+
+// maxPrepared bounds the epochs that are prepared ahead. One is enough unless
+// they turn faster than a core can prepare them.
+const maxPrepared = 4
+
+// An epoch is the open epoch of a host.
+type epoch struct {
+	*chain.Epoch
+	head *head
+	ends time.Time
+}
+
+// A head is an epoch's checkpoint, as its batches need it.
+type head struct {
+	epoch    uint32
+	hash     chain.Hash
+	firstSeq uint64
+	encoded  []byte
+}
+
+type prepared struct {
+	epoch *chain.Epoch
+	err   error
+}
+
+func (p prepared) erase() {
+	p.epoch.Sealer.Erase()
+	p.epoch.Signer.Erase()
+}
+
+// work is what an item needs only until it is spooled.
+type work struct {
+	draft     *chain.Draft
+	signer    *chain.Signer
+	dispersed sync.Once
+	keys      identity.TreeImage // for a checkpoint: the key file without its key
+}
+
+// lingerFor decides how long the batch that is being opened may wait for more
+// entries. The caller holds h.mu.
+func (h *Host) lingerFor() time.Duration { return h.e.config.Linger }
+
+func (h *Host) startLinger() {
+	if h.open.due.IsZero() {
+		d := h.lingerFor()
+		h.open.due = time.Now().Add(d)
+		h.linger.Reset(d)
+	}
+}
+
+// lingered runs on the linger timer's goroutine, which also signs the batch.
+func (h *Host) lingered() {
+	h.mu.Lock()
+	var it *item
+	switch {
+	case h.writable() != nil || h.open.due.IsZero() || time.Now().Before(h.open.due):
+		// The batch that this timer was set for has been cut.
+	case h.epoch.Sealer.Pending() > 0 || h.e.room.ample(h):
+		it = h.cutOnly(h.e.config.Now(), chain.More, false)
+	default:
+		h.linger.Reset(time.Second) // only refusals wait, and they must not fill the spool
+	}
+	h.mu.Unlock()
+	if it != nil {
+		h.sign(it)
+	}
+}
+
+// turnIfDue runs on the epoch's timer, so that silence is sealed too.
+func (h *Host) turnIfDue() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.writable() != nil {
+		return
+	}
+	if now := h.e.config.Now(); now.Before(h.epoch.ends) || !h.turn(now) {
+		h.turning.Reset(min(max(h.epoch.ends.Sub(now), time.Second), EpochLength))
+	}
+}
+
+// turn ends the epoch, unless it is empty and room is short: an idle host in a
+// long outage then keeps one long epoch.
+func (h *Host) turn(now time.Time) bool {
+	if h.epoch.Sealer.NextSeq() == h.epoch.head.firstSeq && !h.e.room.ample(h) {
+		return false
+	}
+	h.cut(now, chain.Turn, false)
+	return true
+}
+
+// cut ends the open batch, and leaves dispersal and signing to another goroutine.
+func (h *Host) cut(now time.Time, end chain.End, urgent bool) {
+	if it := h.cutOnly(now, end, urgent); it != nil {
+		go h.sign(it)
+	}
+}
+
+// cutOnly ends the open batch, and the epoch if need be. It returns the batch
+// if that is still to be signed. The caller holds h.mu.
+func (h *Host) cutOnly(now time.Time, end chain.End, urgent bool) *item {
+	ep, open := h.epoch, h.open
+	if end == chain.More && ep.Sealer.LastBatch() {
+		end = chain.Turn
+	}
+	notes := chain.Notes{Refused: open.refused, Witnessed: h.takeWitnessed()}
+	draft := ep.Sealer.Cut(now.UnixMicro(), notes, end)
+	h.open = openBatch{}
+	collectSoon()
+
+	it := &item{host: h, head: ep.head, made: time.Now(), urgent: urgent, sources: open.sources,
+		cost: int64(draft.Header.Size) + batchCost + sourcesCost(open.sources), work: &work{draft: draft, signer: &ep.Signer}}
+	it.noted = slices.ContainsFunc(notes.Witnessed, func(w chain.Witnessed) bool { return w.Epoch == ep.head.epoch })
+	h.e.room.charge(h, it.cost-open.reserved)
+	h.signing.Lock()
+	h.unsigned = append(h.unsigned, it)
+	h.signing.Unlock()
+	if end == chain.More {
+		return it
+	}
+	h.sign(it) // the next checkpoint names its fingerprint
+	h.epoch = nil
+	if end == chain.Turn {
+		tip := chain.Tip{Checkpoint: ep.head.hash, Batch: it.header.Fingerprint, NextSeq: it.header.NextSeq()}
+		if err := h.begin(tip, now, EpochLength); err != nil {
+			h.stop(err)
+		}
+	}
+	return nil
+}
+
+func sourcesCost(sources []spool.Source) (n int64) {
+	for _, s := range sources {
+		n += 2 * int64(len(s.Name)+len(s.Position))
+	}
+	return n
+}
+
+func (h *Host) takeWitnessed() []chain.Witnessed {
+	h.ledger.Lock()
+	defer h.ledger.Unlock()
+	n := min(len(h.witnessed), chain.MaxWitnessed)
+	taken := h.witnessed[:n]
+	if h.witnessed = h.witnessed[n:]; len(h.witnessed) == 0 {
+		h.witnessed = nil
+	}
+	return taken
+}
+
+// sign returns once it, and every batch before it, is signed and queued for the
+// spool. Batches are dispersed in parallel, but signed in order.
+func (h *Host) sign(it *item) {
+	h.signing.Lock()
+	if w := it.work; slices.Contains(h.unsigned, it) {
+		h.signing.Unlock()
+		w.dispersed.Do(w.draft.Disperse)
+		h.signing.Lock()
+	}
+	defer h.signing.Unlock()
+	n := slices.Index(h.unsigned, it) + 1
+	for _, next := range h.unsigned[:n] {
+		w := next.work
+		w.dispersed.Do(w.draft.Disperse)
+		next.batch = w.signer.Sign(w.draft)
+		next.header, next.work = next.batch.SignedHeader, nil
+		h.e.unwritten.put(next)
+	}
+	h.unsigned = slices.Delete(h.unsigned, 0, n)
+}
+
+// begin opens the next epoch. Entries may be tagged into it at once: only
+// sending has to wait until its checkpoint's key is gone from the disk (R6).
+func (h *Host) begin(tip chain.Tip, now time.Time, length time.Duration) error {
+	p := h.takePrepared()
+	if p.err == nil {
+		p.err = p.epoch.Begin(h.tree, tip, now.UnixMicro())
+	}
+	if p.err != nil {
+		p.erase()
+		return p.err
+	}
+	c := p.epoch.Checkpoint
+	h.epoch = &epoch{p.epoch, &head{c.Epoch, p.epoch.Signer.Prev, c.FirstSeq, c.Append(nil)}, now.Add(length)}
+	it := checkpointItem(h, h.epoch.head)
+	it.work = &work{keys: identity.ImageOf(h.tree)}
+	h.e.room.charge(h, it.cost)
+	h.e.unwritten.put(it)
+	h.turning.Reset(length)
+	collectSoon()
+	return nil
+}
+
+// takePrepared returns the keys of the next epoch, and starts on the one after.
+func (h *Host) takePrepared() prepared {
+	depth := max(len(h.next), 1)
+	if len(h.next) > 0 && len(h.next[0]) == 0 {
+		depth = min(depth+1, maxPrepared)
+	}
+	h.prepare(depth + 1)
+	p := <-h.next[0]
+	h.next = slices.Delete(h.next, 0, 1)
+	if p.epoch.Checkpoint.ClusterVersion != h.e.cluster.Load().Version {
+		p.erase()
+		h.dropPrepared()
+		return h.takePrepared()
+	}
+	return p
+}
+
+// prepare sees to it that the next n epochs are prepared, or being prepared.
+func (h *Host) prepare(n int) {
+	for len(h.next) < n {
+		ready, number := make(chan prepared, 1), h.tree.Next()+uint32(len(h.next))
+		h.next = append(h.next, ready)
+		go func() {
+			ep, err := chain.PrepareEpoch(h.e.cluster.Load(), h.identity.Enrollment, number)
+			ready <- prepared{ep, err}
+		}()
+	}
+}
+
+func (h *Host) dropPrepared() {
+	for _, ready := range h.next {
+		(<-ready).erase()
+	}
+	h.next = nil
+}

@@ -1,0 +1,270 @@
+package emitter
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/seal"
+	"github.com/shardwitness/shardwitness/internal/spool"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// A Host is one stream of entries. Its methods are safe for concurrent use.
+type Host struct {
+	e          *Emitter
+	index      int
+	identity   *identity.Identity
+	lock       io.Closer
+	firstSeq   uint64 // of this run
+	firstEpoch uint32
+	tip        chain.Tip // where the last run ended
+	certify    sync.Once
+	certified  *wire.Credentials
+
+	life context.Context // ends, with the reason, when nothing more will be saved
+	end  context.CancelCauseFunc
+
+	unsavedBytes      atomic.Int64
+	pinning           atomic.Bool // its unsaved batches keep the spool over its size
+	accepted, refused atomic.Uint64
+	savedThrough      atomic.Uint64
+	savedMore         broadcast
+
+	mu      sync.Mutex // guards the open batch, and the keys that are still to be used
+	closed  bool
+	tree    *seal.Tree
+	epoch   *epoch // nil once the stream has stopped
+	next    []chan prepared
+	open    openBatch
+	linger  *time.Timer
+	turning *time.Timer
+	sources map[string]bool // those that have a position
+
+	signing  sync.Mutex
+	unsigned []*item
+
+	// Guarded by Emitter.mu.
+	unsaved  []*item // spooled, in order
+	released int     // how many of them may be sent
+	erased   uint32  // the key file has no key of this epoch or an earlier one
+	erasure  *erasure
+	erasing  bool
+	state    spool.State
+	dirty    bool // the spool's state is older
+	denied   disperse.Set
+	stopped  bool
+	proof    *proof // not yet in the receipts file
+
+	ledger    sync.Mutex
+	witnessed []chain.Witnessed // receipts that no batch carries yet
+	positions []spool.Source    // as of the last batch spooled
+}
+
+// openBatch is what goes with the entries that are not yet cut.
+type openBatch struct {
+	reserved int64
+	refused  uint64
+	sources  []spool.Source
+	due      time.Time // when to cut; zero if there is no reason to
+}
+
+// A Mark stands for an accepted entry. It hides the sequence number, which a
+// crash could still take back (R6).
+type Mark struct{ seq uint64 }
+
+// HostStats counts the entries of this run.
+type HostStats struct {
+	Accepted, Saved, Refused uint64
+	SavedThrough             uint64 // the last sequence number saved, in any run
+}
+
+// Name returns the name that the host is enrolled under.
+func (h *Host) Name() string { return h.identity.Enrollment.Host }
+
+// FirstSeq returns the sequence number of this run's first entry.
+func (h *Host) FirstSeq() uint64 { return h.firstSeq }
+
+// Stats returns h's counts.
+func (h *Host) Stats() HostStats {
+	through := h.savedThrough.Load()
+	return HostStats{h.accepted.Load(), max(through+1, h.firstSeq) - h.firstSeq, h.refused.Load(), through}
+}
+
+// Err says why nothing more of h will be saved, or is nil. One host that is
+// revoked, or meets a rival, does not stop the others.
+func (h *Host) Err() error { return context.Cause(h.life) }
+
+// Append seals an entry, which it does not keep. It waits for no disk and no
+// server. ErrBackpressure and ErrTooLarge are counted, and sealed as refusals.
+func (h *Host) Append(entry []byte) (Mark, error) { return h.append(entry, nil, false) }
+
+// AppendWait is Append, but waits for room.
+func (h *Host) AppendWait(ctx context.Context, entry []byte) (Mark, error) {
+	return h.appendWait(ctx, entry, nil)
+}
+
+// AppendAt is AppendWait, and also records how far a source has been read. The
+// position is spooled with the entry's batch, so a crash keeps both or neither.
+// It is not encrypted. An empty position forgets the source.
+func (h *Host) AppendAt(ctx context.Context, entry []byte, source string, position []byte) (Mark, error) {
+	if len(source) > spool.MaxSource || len(position) > spool.MaxSource {
+		return Mark{}, fmt.Errorf("a source's name and its position may each have at most %d bytes", spool.MaxSource)
+	}
+	return h.appendWait(ctx, entry, &spool.Source{Name: source, Position: position})
+}
+
+// Position returns the position given with source's last spooled entry, in this
+// run or an earlier one, or nil.
+func (h *Host) Position(source string) []byte {
+	h.ledger.Lock()
+	defer h.ledger.Unlock()
+	if i := spool.Find(h.positions, source); i >= 0 {
+		return bytes.Clone(h.positions[i].Position)
+	}
+	return nil
+}
+
+func (h *Host) appendWait(ctx context.Context, entry []byte, at *spool.Source) (Mark, error) {
+	var freed <-chan struct{}
+	for {
+		if mark, err := h.append(entry, at, true); err != ErrBackpressure {
+			return mark, err
+		}
+		if freed != nil { // the first try does not pay for a channel
+			select {
+			case <-freed:
+			case <-h.life.Done():
+			case <-ctx.Done():
+				return Mark{}, context.Cause(ctx)
+			}
+		}
+		freed = h.e.room.freed.wait()
+	}
+}
+
+func (h *Host) append(entry []byte, at *spool.Source, patient bool) (Mark, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if err := h.writable(); err != nil {
+		return Mark{}, err
+	}
+	if len(entry) > MaxEntry {
+		h.refuse(1)
+		return Mark{}, ErrTooLarge
+	}
+	if at != nil && (len(h.sources) >= spool.MaxSources && !h.sources[at.Name] || len(h.open.sources) >= 2*spool.MaxSources) {
+		return Mark{}, fmt.Errorf("a host remembers at most %d sources: forget some, with an empty position", spool.MaxSources)
+	}
+	cost := int64(len(entry) + chain.EntryOverhead)
+	if !h.e.room.admit(h, cost, patient) {
+		if !patient {
+			h.refuse(1)
+		}
+		return Mark{}, ErrBackpressure
+	}
+	now := h.e.config.Now()
+	if !now.Before(h.epoch.ends) {
+		if h.cut(now, chain.Turn, false); h.epoch == nil {
+			return Mark{}, h.Err()
+		}
+	}
+	sealer := &h.epoch.Sealer
+	mark := Mark{sealer.NextSeq()}
+	sealer.Append(now.UnixMicro(), entry)
+	h.accepted.Add(1)
+	h.open.reserved += cost
+	if at != nil {
+		h.moveSource(*at)
+	}
+	if sealer.BatchFull() {
+		h.cut(now, chain.More, false)
+	} else {
+		h.startLinger()
+	}
+	return mark, nil
+}
+
+func (h *Host) writable() error {
+	if h.closed {
+		return ErrClosed
+	} else if h.life.Err() != nil {
+		return h.Err()
+	}
+	return nil
+}
+
+func (h *Host) moveSource(s spool.Source) {
+	i := spool.Find(h.open.sources, s.Name)
+	if i < 0 {
+		i, h.open.sources = len(h.open.sources), append(h.open.sources, spool.Source{Name: s.Name})
+	}
+	h.open.sources[i].Position = append(h.open.sources[i].Position[:0], s.Position...)
+	if len(s.Position) > 0 {
+		h.sources[s.Name] = true
+	} else {
+		delete(h.sources, s.Name)
+	}
+}
+
+// Refused seals a count of entries that an input had to drop.
+func (h *Host) Refused(n int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if n > 0 && h.writable() == nil {
+		h.refuse(uint64(n))
+	}
+}
+
+func (h *Host) refuse(n uint64) {
+	h.refused.Add(n)
+	h.open.refused += n
+	h.startLinger()
+}
+
+// Flush cuts the open batch now, and asks the servers to commit it at once.
+// Servers can see that it was flushed.
+func (h *Host) Flush() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.writable() == nil && h.epoch.Sealer.Pending() > 0 {
+		h.cut(h.e.config.Now(), chain.More, true)
+	}
+}
+
+// Turn closes the epoch now and opens the next, unless the epoch has no entry
+// and the spool is short of room. Epochs turn by themselves: this is for a
+// Config.Now that runs fast while the host is idle.
+func (h *Host) Turn() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.writable() == nil {
+		h.turn(h.e.config.Now())
+	}
+}
+
+// Wait returns an entry's sequence number, once it and all before it are saved.
+func (h *Host) Wait(ctx context.Context, mark Mark) (seq uint64, err error) {
+	for {
+		more := h.savedMore.wait()
+		if h.savedThrough.Load() >= mark.seq {
+			return mark.seq, nil
+		} else if err != nil {
+			return 0, err
+		}
+		select {
+		case <-more:
+		case <-h.life.Done():
+			err = h.Err()
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+	}
+}

@@ -1,0 +1,201 @@
+package emitter
+
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/merkle"
+	"github.com/shardwitness/shardwitness/internal/spool"
+)
+
+// maxProofs bounds a host's unsaved batches that keep their receipts. They are
+// wanted only for the receipts file, which any recent batch will do for.
+const maxProofs = 16
+
+// An item is a checkpoint or a batch on its way to the servers.
+type item struct {
+	host    *Host
+	head    *head
+	header  chain.SignedHeader // of a checkpoint: its hash as the fingerprint, and FirstSeq
+	sources []spool.Source
+	made    time.Time
+	cost    int64
+	urgent  bool
+	noted   bool // it carries the receipts of its own checkpoint
+	work    *work
+
+	// Guarded by Emitter.mu, once the item is spooled.
+	batch *chain.Batch // nil if it is only on disk
+	file  *file
+	place spool.Place
+	slot  int // in file.items
+	tally
+	keepsVotes bool
+	votes      []vote
+	held       disperse.Set             // servers that need not be sent it again
+	sentOn     [disperse.Servers]uint32 // the connection on which it awaits an answer
+	done       bool                     // it needs no more receipts
+}
+
+func checkpointItem(h *Host, c *head) *item {
+	it := &item{host: h, head: c, made: time.Now(), cost: checkpointCost}
+	it.header.Fingerprint, it.header.FirstSeq = c.hash, c.firstSeq
+	return it
+}
+
+func (it *item) isCheckpoint() bool { return it.header.Index == 0 }
+
+// A tally is what the servers have said of one checkpoint or batch.
+type tally struct {
+	receipts disperse.Set // checked
+	expired  disperse.Set // merely claimed
+}
+
+// saved is R11.
+func (t tally) saved() bool { return t.receipts.Len() >= disperse.Quorum }
+
+// settled reports whether there is nothing left to wait for. Four servers that
+// call an epoch expired include an honest one, and leave too few to save it.
+func (t tally) settled() bool { return t.saved() || t.expired.Len() > disperse.Liars }
+
+// A vote is a receipt whose path has not been worked out, as few ever need be.
+type vote struct {
+	commit *commit
+	leaf   int
+}
+
+type commit struct {
+	chain.Commit
+	tree *merkle.Tree
+}
+
+func receiptsOf(votes []vote) []chain.Receipt {
+	receipts := make([]chain.Receipt, len(votes))
+	for i, v := range votes {
+		receipts[i] = chain.Receipt{Commit: v.commit.Commit, Leaf: uint32(v.leaf), Path: v.commit.tree.AppendProof(nil, v.leaf, v.leaf+1)}
+	}
+	return receipts
+}
+
+// count takes a checked receipt. The caller holds e.mu.
+func (e *Emitter) count(it *item, server int, v vote) {
+	it.host.denied &^= disperse.Set(0).With(server)
+	if it.done || it.receipts.Has(server) {
+		return
+	}
+	it.receipts = it.receipts.With(server)
+	if it.keepsVotes {
+		if it.votes == nil {
+			it.votes = make([]vote, 0, disperse.Quorum)
+		}
+		it.votes = append(it.votes, v)
+	}
+	e.settle(it)
+}
+
+// settle passes on it, and whatever waited behind it, once its tally allows. A
+// checkpoint comes before its batches, so none of them is reported before it.
+func (e *Emitter) settle(it *item) {
+	if it.done || !it.settled() {
+		return
+	}
+	e.finish(it)
+	h := it.host
+	for h.released > 0 && h.unsaved[0].done {
+		it = h.unsaved[0]
+		h.unsaved[0], h.unsaved, h.released = nil, h.unsaved[1:], h.released-1
+		if it.file != nil { // or else the state has passed it, and it was offered again for its receipts
+			h.state.Advance(it.head.epoch, it.head.encoded, &it.header, it.sources)
+			h.state.Noted, h.dirty = h.state.Noted || it.noted, true
+			if it.file.unsaved--; it.file.unsaved == 0 && !it.file.open {
+				e.untidy.raise()
+			}
+		}
+		e.unsaved--
+		e.saved.put(it)
+	}
+}
+
+// finish marks an item as needing no more receipts, and frees its shares.
+func (e *Emitter) finish(it *item) {
+	if it.batch != nil {
+		e.cached -= it.expanded()
+	}
+	it.done, it.batch = true, nil
+}
+
+// report tells the hosts and the caller what is saved, in order.
+func (e *Emitter) report() {
+	var items []*item
+	for {
+		if items = e.saved.take(e.running, items); len(items) == 0 {
+			return
+		}
+		for _, it := range items {
+			it.host.report(it)
+		}
+		e.mu.Lock()
+		e.moved = time.Now()
+		for _, it := range items {
+			if it.saved() {
+				e.lastSave = e.moved
+				if len(it.votes) > 0 && !it.isCheckpoint() {
+					it.host.proof = &proof{it.head, it.header, it.votes}
+				}
+			}
+			it.votes = nil
+			e.room.refund(it)
+		}
+		e.mu.Unlock()
+		e.room.freed.raise()
+		e.progress.raise()
+	}
+}
+
+func (h *Host) report(it *item) {
+	switch {
+	case !it.saved():
+		if it.header.Count > 0 {
+			h.e.log.Error("giving up on entries whose epoch the servers have expired", "host", h.Name(), "first", it.header.FirstSeq, "count", it.header.Count)
+		}
+	case it.isCheckpoint():
+		w := chain.Witnessed{Epoch: it.head.epoch, Checkpoint: it.head.hash, Receipts: receiptsOf(it.votes)}
+		h.ledger.Lock()
+		h.witnessed = append(h.witnessed, w)
+		h.ledger.Unlock()
+	default:
+		if h.e.config.OnSaved != nil {
+			h.e.config.OnSaved(Saved{h, it.header.FirstSeq, uint64(it.header.Count), it.header.Fingerprint})
+		}
+		h.savedThrough.Store(it.header.NextSeq() - 1)
+		h.savedMore.raise()
+	}
+}
+
+// stop ends h alone. What it has not saved stays in the spool.
+func (h *Host) stop(reason error) {
+	e := h.e
+	e.mu.Lock()
+	if h.stopped {
+		e.mu.Unlock()
+		return
+	}
+	for _, it := range h.unsaved {
+		e.finish(it)
+		e.room.refund(it)
+	}
+	e.unsaved -= h.released
+	h.stopped, h.unsaved, h.released = true, nil, 0
+	e.stopped++
+	all := e.stopped == len(e.hosts)
+	e.mu.Unlock()
+	h.end(reason)
+	if all {
+		e.fail(reason)
+	} else {
+		e.log.Error("a host has stopped", "host", h.Name(), "error", reason)
+	}
+	e.room.freed.raise()
+	e.progress.raise()
+}

@@ -1,0 +1,68 @@
+package emitter
+
+import "sync/atomic"
+
+// What is charged to the buffer besides ciphertext. Both are more than a record
+// takes in the spool, so that they bound its bookkeeping in memory too.
+const (
+	batchCost      = 1 << 10
+	checkpointCost = 8 << 10
+)
+
+// patientUnspooled is the backlog before the spool at which AppendWait waits.
+// A caller that can wait gains nothing from running further ahead of the disk.
+const patientUnspooled = 4 << 20
+
+// room shares out the buffer (R4, R17). It counts only what is unsaved: saved
+// batches stay in the spool only while nothing else needs their room.
+type room struct {
+	limit     int64 // for entries; the rest of the buffer is for closes and checkpoints
+	fairShare int64 // what a host may always take while there is room
+	contended int64 // the use above which hosts are held to that share
+	inMemory  int64 // limits unspooled, and the shares that are kept in memory
+
+	unsaved   atomic.Int64
+	unspooled atomic.Int64
+	diskFull  atomic.Bool
+	freed     broadcast
+}
+
+func (r *room) init(buffer int64, hosts int) {
+	r.limit = max(buffer-int64(hosts)*(batchCost+checkpointCost), buffer/2)
+	r.fairShare, r.contended = r.limit/int64(hosts), r.limit/2
+	r.inMemory = max(buffer/4, patientUnspooled)
+}
+
+// admit reserves n bytes for h, if it may have them.
+func (r *room) admit(h *Host, n int64, patient bool) bool {
+	if backlog := r.unspooled.Load(); backlog >= r.inMemory || r.diskFull.Load() || h.pinning.Load() ||
+		patient && backlog >= patientUnspooled && h.unsavedBytes.Load() > bulkAfter {
+		return false
+	}
+	used := r.unsaved.Add(n)
+	// Below the contended mark anything fits, even an entry larger than the buffer.
+	if used-n >= r.contended && (used > r.limit || h.unsavedBytes.Load() >= r.fairShare) {
+		r.unsaved.Add(-n)
+		return false
+	}
+	h.unsavedBytes.Add(n)
+	r.unspooled.Add(n)
+	return true
+}
+
+// ample reports whether there is room for what is merely good to have.
+func (r *room) ample(h *Host) bool {
+	return r.unsaved.Load() < r.contended && r.unspooled.Load() < patientUnspooled && !r.diskFull.Load() && !h.pinning.Load()
+}
+
+// charge takes n bytes whether they are there or not.
+func (r *room) charge(h *Host, n int64) {
+	r.unsaved.Add(n)
+	r.unspooled.Add(n)
+	h.unsavedBytes.Add(n)
+}
+
+func (r *room) refund(it *item) {
+	r.unsaved.Add(-it.cost)
+	it.host.unsavedBytes.Add(-it.cost)
+}

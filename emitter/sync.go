@@ -1,0 +1,84 @@
+package emitter
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A signal wakes one goroutine. Raising it twice is the same as once.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// A broadcast wakes everyone who waits, and is nearly free while no one does.
+type broadcast struct{ next atomic.Pointer[chan struct{}] }
+
+// wait returns a channel that the next raise closes. Call it before looking at
+// the condition.
+func (b *broadcast) wait() <-chan struct{} {
+	for {
+		if c := b.next.Load(); c != nil {
+			return *c
+		}
+		c := make(chan struct{})
+		b.next.CompareAndSwap(nil, &c)
+	}
+}
+
+func (b *broadcast) raise() {
+	if c := b.next.Swap(nil); c != nil {
+		close(*c)
+	}
+}
+
+// A queue hands values to one goroutine, in groups. It never blocks: what it
+// can hold is bounded by the room that its values have reserved.
+type queue[T any] struct {
+	mu     sync.Mutex
+	values []T
+	ready  signal
+}
+
+func (q *queue[T]) put(v T) {
+	q.mu.Lock()
+	q.values = append(q.values, v)
+	q.mu.Unlock()
+	q.ready.raise()
+}
+
+// take waits for values, and returns none once ctx has ended and none are left.
+// It reuses done, which is what it returned the time before.
+func (q *queue[T]) take(ctx context.Context, done []T) []T {
+	clear(done)
+	for {
+		q.mu.Lock()
+		done, q.values = q.values, done[:0]
+		q.mu.Unlock()
+		if len(done) > 0 || ctx.Err() != nil {
+			return done
+		}
+		select {
+		case <-q.ready:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,199 @@
+package emitter
+
+import (
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/spool"
+)
+
+// ReceiptsFile, in a host's identity folder, proves how far its stream was
+// saved. Given to a rebuild, it turns a tail that was cut off into a truncation.
+const ReceiptsFile = "receipts.pem"
+
+const (
+	tidyEvery     = 5 * time.Second
+	proofsPerTidy = 16 // receipts files refreshed each time, since each costs two syncs
+)
+
+// fileSize cuts the buffer into files small enough to be freed in good time.
+func fileSize(buffer int64) int64 { return min(max(buffer/16, 4<<10), 64<<20) }
+
+// A file is one file of the spool. It is guarded by Emitter.mu.
+type file struct {
+	number  uint64
+	size    int64
+	open    bool    // more may be added
+	items   []*item // nil where all ten servers hold the item
+	unsaved int
+	lacking [disperse.Servers]int
+}
+
+// fileOf returns the file that a record was just written to.
+func (e *Emitter) fileOf(p spool.Place) *file {
+	if n := len(e.files); n > 0 && e.files[n-1].number == p.File {
+		return e.files[n-1]
+	} else if n > 0 {
+		e.files[n-1].open = false
+		e.untidy.raise()
+	}
+	e.files = append(e.files, &file{number: p.File, open: true})
+	return e.files[len(e.files)-1]
+}
+
+func (f *file) add(it *item, p spool.Place) {
+	it.file, it.place, it.slot = f, p, len(f.items)
+	f.items, f.size = append(f.items, it), max(f.size, int64(p.Offset)+int64(p.Size))
+	f.unsaved++
+	for i := range f.lacking {
+		f.lacking[i]++
+	}
+}
+
+// hold notes that a server need not be sent the item again.
+func (it *item) hold(server int) {
+	if it.held.Has(server) || it.file == nil {
+		return
+	}
+	it.held = it.held.With(server)
+	it.file.lacking[server]--
+	if it.held == disperse.Everyone {
+		it.file.items[it.slot] = nil
+	}
+}
+
+func (e *Emitter) spoolBytes() (n int64) {
+	for _, f := range e.files {
+		n += f.size
+	}
+	return n
+}
+
+// tidy does the slow disk work that no entry waits for.
+func (e *Emitter) tidy() {
+	ticker := time.NewTicker(tidyEvery)
+	defer ticker.Stop()
+	version, turn := e.cluster.Load().Version, 0
+	for {
+		var tick bool
+		select {
+		case <-e.running.Done():
+			e.syncCluster(version, false)
+			return
+		case <-e.untidy:
+		case <-ticker.C:
+			tick = true
+		}
+		if err := e.trim(tick, false); err != nil && !errors.Is(err, spool.ErrFull) {
+			e.fail(fmt.Errorf("writing the spool: %w", err))
+			return
+		}
+		e.mu.Lock()
+		cutOff := e.connected() < disperse.Servers
+		e.mu.Unlock()
+		version = e.syncCluster(version, tick && cutOff)
+		for i := 0; tick && i < min(proofsPerTidy, len(e.hosts)); i++ {
+			turn = (turn + 1) % len(e.hosts)
+			if err := e.hosts[turn].writeProof(); err != nil {
+				e.log.Warn("could not refresh the receipts file", "error", err)
+			}
+		}
+	}
+}
+
+// trim records how far the streams are saved, and then removes the files that
+// are not needed. Unless it is due, it waits until there is much to remove.
+func (e *Emitter) trim(due, closing bool) error {
+	e.mu.Lock()
+	spare, size := e.spareFiles(closing || e.room.diskFull.Load())
+	e.findPinning(size)
+	if !due && !e.room.diskFull.Load() && e.spoolBytes()-size < e.config.Buffer/4 && e.spoolBytes() < e.config.Buffer-fileSize(e.config.Buffer) {
+		e.mu.Unlock()
+		return nil
+	}
+	var states []spool.State
+	var dirty []*Host
+	for _, h := range e.hosts {
+		if h.dirty {
+			states, dirty, h.dirty = append(states, h.state), append(dirty, h), false
+		}
+	}
+	e.mu.Unlock()
+
+	err := e.spool.Save(states)
+	e.mu.Lock()
+	if err != nil {
+		for _, h := range dirty {
+			h.dirty = true
+		}
+		spare = nil
+	}
+	e.files = slices.DeleteFunc(e.files, func(f *file) bool { return slices.Contains(spare, f) })
+	e.mu.Unlock()
+	for _, f := range spare {
+		if err := e.spool.Remove(f.number); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// spareFiles chooses the files to remove, and returns the size of the rest. What
+// is saved but missing on some server stays, for backfill, while there is room.
+func (e *Emitter) spareFiles(all bool) (spare []*file, size int64) {
+	size = e.spoolBytes()
+	for _, f := range e.files {
+		if !f.open && f.unsaved == 0 && (all || f.lacking == [disperse.Servers]int{} || size > e.config.Buffer-3*fileSize(e.config.Buffer)) {
+			spare, size = append(spare, f), size-f.size
+		}
+	}
+	return spare, size
+}
+
+// findPinning holds back the hosts whose few unsaved batches keep old files, full
+// of what others have saved, from being removed. Otherwise one host that the
+// servers put off could make the spool grow without a bound.
+func (e *Emitter) findPinning(size int64) {
+	over := size > e.config.Buffer
+	if !over && !e.pinned {
+		return
+	}
+	e.pinned = over
+	for _, h := range e.hosts {
+		h.pinning.Store(over && len(h.unsaved) > 0 && h.unsaved[0].file != nil && !h.unsaved[0].file.open &&
+			h.unsaved[0].file.number <= e.files[len(e.files)/2].number)
+	}
+	e.room.freed.raise()
+}
+
+// A proof is a saved batch with its seven receipts.
+type proof struct {
+	head   *head
+	header chain.SignedHeader
+	votes  []vote
+}
+
+// writeProof refreshes h's receipts file, if more has been saved since.
+func (h *Host) writeProof() error {
+	h.e.mu.Lock()
+	p := h.proof
+	h.proof = nil
+	h.e.mu.Unlock()
+	if p == nil {
+		return nil
+	}
+	c, err := chain.ParseCheckpoint(p.head.encoded)
+	if err != nil {
+		return err
+	}
+	last := chain.LastSaved{Checkpoint: c, Header: p.header, Receipts: receiptsOf(p.votes)}
+	file := pem.EncodeToMemory(&pem.Block{Type: chain.LastSavedPEM, Bytes: last.Append(nil)})
+	return durable.WriteFile(h.e.config.fs, filepath.Join(h.identity.Dir, ReceiptsFile), file)
+}

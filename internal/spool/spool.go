@@ -1,0 +1,224 @@
+package spool
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"sync"
+	"syscall"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/durable"
+)
+
+const (
+	stateFile = "state"
+	logSuffix = ".log"
+)
+
+// A Spool is an open spool. One goroutine may Append while another calls Save
+// and Remove, and any number Read.
+type Spool struct {
+	fs       durable.FS
+	dir      string
+	fileSize int64
+	lock     io.Closer
+
+	log    appender
+	number uint64 // of the log's last file
+
+	state     appender
+	states    map[chain.Stream]State
+	stateSize int64 // of the state file when it was last rewritten
+
+	mu      sync.Mutex
+	readers map[uint64]durable.File
+}
+
+// An appender adds groups of frames to a file, with one sync each.
+type appender struct {
+	file  durable.File
+	size  int64
+	group []byte
+}
+
+// commit writes the group. Any error but ErrFull leaves the file in doubt.
+func (a *appender) commit() error {
+	group := a.group
+	if a.group = a.group[:0]; cap(group) > max(16*len(group), 256<<10) {
+		a.group = nil // a burst should not make a quiet emitter hold a large buffer
+	}
+	if _, err := a.file.WriteAt(group, a.size); err != nil {
+		if err = orFull(err); !errors.Is(err, ErrFull) {
+			return err
+		}
+		// The next group may be shorter, and must not be followed by frames of this one.
+		if err := errors.Join(a.file.Truncate(a.size), a.file.Sync()); err != nil {
+			return err
+		}
+		return err
+	}
+	a.size += int64(len(group))
+	return a.file.Sync()
+}
+
+func (a *appender) close() (err error) {
+	if a.file != nil {
+		err = a.file.Close()
+	}
+	a.file, a.size = nil, 0
+	return err
+}
+
+func orFull(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return err
+}
+
+func (s *Spool) logName(number uint64) string {
+	return filepath.Join(s.dir, fmt.Sprintf("%016x%s", number, logSuffix))
+}
+
+// Append writes and syncs as many of the records as suit the log's last file, at
+// least one, and adds their places to places. Any error but ErrFull is final.
+func (s *Spool) Append(records []Record, places []Place) ([]Place, error) {
+	if s.log.file == nil || s.log.size >= s.fileSize {
+		if err := s.nextFile(); err != nil {
+			return nil, err
+		}
+	}
+	log := &s.log
+	for i := 0; i < len(records) && log.size+int64(len(log.group)) < s.fileSize; i++ {
+		start := len(log.group)
+		log.group = records[i].append(beginFrame(log.group))
+		endFrame(log.group[start:], log.size)
+		places = append(places, Place{s.number, uint32(log.size) + uint32(start), uint32(len(log.group) - start)})
+	}
+	return places, log.commit()
+}
+
+// EndFile makes the next Append start a new file, so that all earlier ones may
+// be removed. It is for the goroutine that appends.
+func (s *Spool) EndFile() error { return s.log.close() }
+
+func (s *Spool) nextFile() error {
+	if err := s.log.close(); err != nil {
+		return err
+	}
+	f, err := s.fs.Open(s.logName(s.number+1), durable.Create)
+	if err != nil {
+		return orFull(err)
+	}
+	s.log.file = f
+	s.number++
+	return s.fs.SyncDir(s.dir)
+}
+
+// Read returns the record at a place.
+func (s *Spool) Read(p Place) (*Record, error) {
+	f, err := s.reader(p.File)
+	if err != nil {
+		return nil, err
+	}
+	frame := make([]byte, p.Size)
+	if n, err := f.ReadAt(frame, int64(p.Offset)); n < len(frame) {
+		return nil, fmt.Errorf("reading %s: %w", s.logName(p.File), err)
+	}
+	body, _, ok := parseFrame(frame)
+	if !ok {
+		return nil, fmt.Errorf("%s: %w at byte %d", s.logName(p.File), ErrDamaged, p.Offset)
+	}
+	return parseRecord(body)
+}
+
+func (s *Spool) reader(number uint64) (f durable.File, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f = s.readers[number]; f == nil {
+		if f, err = s.fs.Open(s.logName(number), durable.Read); err == nil {
+			s.readers[number] = f
+		}
+	}
+	return f, err
+}
+
+// Save records how far some streams are saved. Any error but ErrFull is final.
+func (s *Spool) Save(states []State) error {
+	if len(states) == 0 {
+		return nil
+	}
+	for _, st := range states {
+		start := len(s.state.group)
+		s.state.group = st.append(beginFrame(s.state.group), s.states[st.Stream].Epoch != st.Epoch)
+		endFrame(s.state.group[start:], s.state.size)
+	}
+	if err := s.state.commit(); err != nil {
+		return err
+	}
+	for _, st := range states {
+		s.states[st.Stream] = st
+	}
+	if s.state.size < 4*s.stateSize+s.fileSize/16 {
+		return nil
+	}
+	if err := s.rewriteState(); !errors.Is(err, ErrFull) {
+		return err
+	}
+	return nil // the long file will do until there is room
+}
+
+// rewriteState replaces the state file by one with a single frame a stream. Each
+// is a group of its own: this file cannot be torn, so a bad frame is damage.
+func (s *Spool) rewriteState() error {
+	var b []byte
+	for _, st := range s.states {
+		start := len(b)
+		b = st.append(beginFrame(b), true)
+		endFrame(b[start:], int64(start))
+	}
+	name := filepath.Join(s.dir, stateFile)
+	err := orFull(durable.WriteFile(s.fs, name, b))
+	if err != nil && !errors.Is(err, ErrFull) {
+		return err
+	}
+	// Even a rewrite that failed may have got as far as the rename.
+	if err := errors.Join(s.fs.SyncDir(s.dir), s.openState()); err != nil {
+		return err
+	}
+	return err
+}
+
+func (s *Spool) openState() (err error) {
+	if err = s.state.close(); err == nil {
+		s.state.file, err = s.fs.Open(filepath.Join(s.dir, stateFile), durable.Write)
+	}
+	if err == nil {
+		s.state.size, err = s.state.file.Size()
+	}
+	s.stateSize = s.state.size
+	return err
+}
+
+// Remove deletes a file of the log. Save must have passed every record in it. If
+// a crash brings the file back, the next Open passes over those records.
+func (s *Spool) Remove(number uint64) error {
+	err := s.fs.Remove(s.logName(number))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.readers[number]; f != nil {
+		f.Close()
+		delete(s.readers, number)
+	}
+	return err
+}
+
+// Close closes the files and unlocks the folder.
+func (s *Spool) Close() error {
+	for _, f := range s.readers {
+		f.Close()
+	}
+	return errors.Join(s.log.close(), s.state.close(), s.lock.Close())
+}
