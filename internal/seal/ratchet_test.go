@@ -1,0 +1,87 @@
+package seal
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"testing"
+)
+
+func referenceMAC(key *[32]byte, head, body []byte) Tag {
+	h := hmac.New(sha256.New, key[:])
+	h.Write(head)
+	h.Write(body)
+	return Tag(h.Sum(nil))
+}
+
+func TestMACIsHMAC(t *testing.T) {
+	var key [32]byte
+	message := make([]byte, 200)
+	for size := range len(message) {
+		rand.Read(key[:])
+		rand.Read(message)
+		for _, cut := range []int{0, size / 3, size} {
+			if head, body := message[:cut], message[cut:size]; MAC(&key, head, body) != referenceMAC(&key, head, body) {
+				t.Fatalf("%d and %d bytes: the MACs differ", cut, size-cut)
+			}
+		}
+	}
+}
+
+// A key that reached the heap would outlive its erasure.
+func TestTaggingDoesNotAllocate(t *testing.T) {
+	entry := make([]byte, 300)
+	if n := testing.AllocsPerRun(100, func() {
+		var key EntryKey
+		key.TagEntry(1, 2, entry)
+		key.TagClose(1, 2)
+		key.Step()
+	}); n != 0 {
+		t.Fatalf("%v allocations", n)
+	}
+}
+
+func TestATagIsGoodForOneUseOnly(t *testing.T) {
+	key, batch := Ratchets([]byte("secret"), []byte("context"))
+	elsewhere, _ := Ratchets([]byte("secret"), []byte("another"))
+	next, misused := key, EntryKey(batch)
+	next.Step()
+	entry, seen := []byte("entry"), map[Tag]int{}
+	for i, tag := range []Tag{
+		key.TagEntry(1, 2, entry), key.TagEntry(2, 2, entry), key.TagEntry(1, 3, entry), key.TagEntry(1, 2, nil),
+		next.TagEntry(1, 2, entry), elsewhere.TagEntry(1, 2, entry), misused.TagEntry(1, 2, entry),
+		key.TagClose(1, 1), key.TagClose(1, 2), key.TagClose(2, 1), next.TagClose(1, 1),
+	} {
+		if j, ok := seen[tag]; ok {
+			t.Errorf("uses %d and %d have one tag", j, i)
+		}
+		seen[tag] = i
+	}
+}
+
+func TestTheNextBatchKeyDoesNotOpenABatch(t *testing.T) {
+	_, key := Ratchets([]byte("secret"), nil)
+	nonce := make([]byte, 12)
+	sealed := key.Cipher().Seal(nil, nonce, []byte("entries"), nil)
+	cipherKey := derive(useBatch, (*[32]byte)(&key))
+	key.Step()
+	if _, err := key.Cipher().Open(nil, nonce, sealed, nil); err == nil || key == cipherKey {
+		t.Fatal("the ratchet leads back")
+	}
+}
+
+func BenchmarkTagAndStep(b *testing.B) {
+	var key EntryKey
+	entry := make([]byte, 300)
+	run := func(name string, f func()) {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				f()
+			}
+		})
+	}
+	run("own", func() { key.TagEntry(1, 2, entry); key.Step() })
+	run("own, erasing", func() { Erasing(func() { key.TagEntry(1, 2, entry); key.Step() }) })
+	run("library", func() { referenceMAC((*[32]byte)(&key), entry[:17], entry); key.Step() })
+}

@@ -1,0 +1,141 @@
+package wire_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"reflect"
+	"testing"
+	"testing/iotest"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/codec"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// samples returns one of every message, with every field set.
+func samples() []wire.Message {
+	h := fixture.New().Enroll("web-1", 1)
+	c := h.Begin()
+	b := h.Batch(chain.Turn, []byte("entry"))
+	checkpoint, stream, some := c.Append(nil), h.Stream(), chain.Range{First: 2, Last: 9}
+	offer := new(wire.OfferShare)
+	offer.Set(wire.Offer{ID: 300, Priority: wire.Urgent}, b, 3)
+	offer.Share.Root, offer.Share.Fingerprint = chain.Hash{}, chain.Hash{} // not sent
+	rival, question := wire.Rival{Checkpoint: checkpoint, Header: &b.SignedHeader}, chain.Question{Nonce: [32]byte{1}, Host: "web-1", Window: chain.Whole}
+	return []wire.Message{
+		&wire.Hello{Role: wire.RoleInvestigator, Cluster: h.World.Cluster.ID(), Version: 2, Credential: []byte("grant")},
+		&wire.Welcome{State: chain.Ready, Version: 2, Cluster: []byte("{}")},
+		&wire.Error{Code: wire.CodeLater, Text: "later"}, &wire.Done{}, &wire.ClusterFile{File: []byte("{}")}, &wire.Ping{},
+		&wire.OfferCheckpoint{Offer: offer.Offer, Checkpoint: checkpoint}, offer,
+		&wire.Ack{Commit: chain.Commit{Server: 9, Time: 5, Size: 8}, First: 2, IDs: []uint64{7, 1<<64 - 1, 3}, Proof: offer.Path},
+		&wire.Kept{IDs: []uint64{4, 5}},
+		&wire.Refusal{ID: 9, Reason: wire.Error{Code: wire.CodeRival, Text: "taken"}, Rival: rival},
+		&wire.AskStatus{}, &wire.Status{State: chain.CatchingUp, ClusterVersion: 1, Time: 2, BehindEntries: 3, RepairRate: 4, Unrepaired: 5, DiskFree: 6, DiskTotal: 7, DiskFull: true},
+		&wire.AskStatement{Question: question},
+		&wire.Statement{Statement: chain.Statement{Question: question, Server: 1, Time: 2, Lives: []chain.Life{{Life: 1, Floor: 2, Epochs: some, Start: 3, Touched: []chain.Range{some}}}}},
+		&wire.AskOutlines{Stream: stream, Epochs: some}, &wire.AskHeads{}, &wire.AskChanges{Since: -1, Open: true},
+		&wire.Listed{Stream: stream, Outline: chain.Outline{Epoch: 1, Received: 2, Spans: []chain.Span{c.Span(), b.Span()}}},
+		&wire.Mark{Since: 1, State: chain.Ready, ClusterVersion: 3},
+		&wire.Fetch{Stream: stream, Epochs: some, Indexes: chain.Everything, Parts: wire.Headers | wire.Data},
+		&wire.HeldCheckpoint{Checkpoint: checkpoint, KeyShare: &disperse.Secret{1}}, &wire.HeldRun{Epoch: 1, Run: []byte("run")},
+		&wire.AskRivals{Bids: []wire.Bid{{Stream: stream, Position: chain.Position{Epoch: 1, Index: 2}, Checkpoint: c.Hash(), Hash: b.Fingerprint, FirstSeq: 3}}},
+		&wire.Refuted{Bid: 5, Rival: rival},
+	}
+}
+
+func blank(m wire.Message) wire.Message {
+	return reflect.New(reflect.TypeOf(m).Elem()).Interface().(wire.Message)
+}
+
+type replay struct {
+	net.Conn
+	from io.Reader
+}
+
+func (r replay) Read(b []byte) (int, error) { return r.from.Read(b) }
+
+func TestEveryMessageSurvivesAnyChunking(t *testing.T) {
+	messages := append(samples(), &wire.HeldRun{Run: bytes.Repeat([]byte("large"), 20000)}, &wire.Done{})
+	var stream []byte
+	for _, m := range messages {
+		stream = wire.AppendFrame(stream, m)
+	}
+	for _, chunk := range []func(io.Reader) io.Reader{iotest.OneByteReader, iotest.HalfReader, iotest.DataErrReader} {
+		conn := wire.NewConn(replay{from: chunk(bytes.NewReader(stream))})
+		for _, want := range messages {
+			got := blank(want)
+			if err := conn.Expect(got); err != nil || !reflect.DeepEqual(got, want) {
+				t.Fatalf("%T came back changed (%v)", want, err)
+			}
+		}
+		if _, err := conn.Receive(); err != io.EOF {
+			t.Fatalf("at the end: %v", err)
+		}
+	}
+}
+
+func TestBadFramesAreErrors(t *testing.T) {
+	for input, want := range map[string]error{
+		"\x00\x00":              io.ErrUnexpectedEOF,
+		"\x00\x00\x00\x09\x04a": io.ErrUnexpectedEOF,
+		"\xff\xff\xff\xff\x04":  codec.ErrMalformed,
+		"\x00\x00\x00\x01\x04a": codec.ErrMalformed,
+		"\x00\x00\x00\x00\x15":  codec.ErrMalformed,
+	} {
+		if err := wire.NewConn(replay{from: bytes.NewBufferString(input)}).Expect(&wire.Done{}); !errors.Is(err, want) {
+			t.Errorf("%q: %v, want %v", input, err, want)
+		}
+	}
+}
+
+func TestAServersTextCannotDriveATerminal(t *testing.T) {
+	lie := &wire.Error{Text: "a\x1b[2J\n\u202e\xffb"}
+	if err := (wire.Frame{Kind: wire.KindError, Body: lie.Append(nil)}).Decode(&wire.Done{}); err == nil || err.Error() != "a?[2J???b" {
+		t.Fatalf("got %q", err)
+	}
+}
+
+func TestATicketCoversEveryByteOfAnOffer(t *testing.T) {
+	h := fixture.New().Enroll("web-1", 1)
+	h.Begin()
+	keys := h.Epoch.Signer.Tickets
+	var offer wire.OfferShare
+	offer.Set(wire.Offer{}, h.Batch(chain.More, []byte("entry")), 3)
+	passes := func(body []byte, server int) bool {
+		var m wire.OfferShare
+		return wire.Frame{Kind: m.Kind(), Body: body}.Decode(&m) == nil && m.Complete(server) && m.Share.HasTicket(&keys[server], m.Ticket)
+	}
+	body := offer.Append(nil)
+	if !passes(body, 3) || passes(body, 2) {
+		t.Fatal("an offer must pass at its own server only")
+	}
+	for i := 2; i < len(body); i++ { // after the ID and the priority
+		if body[i] ^= 1; passes(body, 3) {
+			t.Fatalf("byte %d can be changed", i)
+		}
+		body[i] ^= 1
+	}
+}
+
+// FuzzFrames reads a stream, and decodes each frame as what it claims to be.
+func FuzzFrames(f *testing.F) {
+	kinds := map[wire.Kind]wire.Message{}
+	for _, m := range samples() {
+		kinds[m.Kind()] = m
+		f.Add(wire.AppendFrame(nil, m))
+	}
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		conn := wire.NewConn(replay{from: bytes.NewReader(stream)})
+		for frame, err := conn.Receive(); err == nil && kinds[frame.Kind] != nil; frame, err = conn.Receive() {
+			m := blank(kinds[frame.Kind])
+			cleaned := frame.Kind == wire.KindError || frame.Kind == wire.KindRefusal // their text is made printable
+			if frame.Decode(m) == nil && !cleaned && !bytes.Equal(m.Append(nil), frame.Body) {
+				t.Fatalf("%T has a second encoding", m)
+			}
+		}
+	})
+}
