@@ -84,10 +84,16 @@ func LoadTree(fsys durable.FS, dir string) (*seal.Tree, error) {
 			continue
 		}
 		tree, err := seal.ParseTree(slot[:seal.TreeSize])
-		if err == nil && !same {
-			err = ImageOf(tree).write(fsys, dir, int64(i), int64(1-i))
+		if err != nil {
+			return nil, err
 		}
-		return tree, err
+		// What was read may be in the page cache only. Equal slots mean that the
+		// first was synced, but the disk may still have old keys in the second.
+		rewrite := []int64{int64(i), int64(1 - i)}
+		if same {
+			rewrite = []int64{1}
+		}
+		return tree, ImageOf(tree).write(fsys, dir, rewrite...)
 	}
 	return nil, fmt.Errorf("%s is damaged: make new keys and enroll the host again; do not restore an old copy", name)
 }

@@ -143,7 +143,7 @@ func ParseCluster(file []byte) (*Cluster, error) {
 	if err := d.Decode(c); err != nil {
 		return nil, fmt.Errorf("not a cluster file: %w", err)
 	}
-	if len(bytes.TrimSpace(file[d.InputOffset():])) != 0 {
+	if len(bytes.Trim(file[d.InputOffset():], " \t\r\n")) != 0 {
 		return nil, errors.New("not a cluster file: text follows its end")
 	}
 	if c.Format != ClusterFormat {

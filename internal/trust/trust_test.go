@@ -77,16 +77,16 @@ func TestAnotherAuthorityMakesAnotherCluster(t *testing.T) {
 func TestTheAuthorityRefusesAnUnsoundLayout(t *testing.T) {
 	w, good := fullCluster(t)
 	for name, edit := range map[string]func(*trust.Cluster){
-		"nine servers":            func(c *trust.Cluster) { c.Servers = c.Servers[:9] },
-		"one address twice":       func(c *trust.Cluster) { c.Servers[1].Address = c.Servers[0].Address },
-		"one signing key twice":   func(c *trust.Cluster) { c.Servers[1].Keys[0].Sign = c.Servers[0].Keys[0].Sign },
-		"a retired key reused":    func(c *trust.Cluster) { c.Servers[1].Keys[0].Unwrap = c.Servers[4].Keys[0].Unwrap },
-		"a key from the future":   func(c *trust.Cluster) { c.Servers[4].Keys[1].Since = 9 },
-		"no keys":                 func(c *trust.Cluster) { c.Servers[2].Keys = nil },
-		"no unwrap key":           func(c *trust.Cluster) { c.Servers[2].Keys[0].Unwrap = trust.Key{} },
+		"nine servers":             func(c *trust.Cluster) { c.Servers = c.Servers[:9] },
+		"one address twice":        func(c *trust.Cluster) { c.Servers[1].Address = c.Servers[0].Address },
+		"one signing key twice":    func(c *trust.Cluster) { c.Servers[1].Keys[0].Sign = c.Servers[0].Keys[0].Sign },
+		"a retired key reused":     func(c *trust.Cluster) { c.Servers[1].Keys[0].Unwrap = c.Servers[4].Keys[0].Unwrap },
+		"a key from the future":    func(c *trust.Cluster) { c.Servers[4].Keys[1].Since = 9 },
+		"no keys":                  func(c *trust.Cluster) { c.Servers[2].Keys = nil },
+		"no unwrap key":            func(c *trust.Cluster) { c.Servers[2].Keys[0].Unwrap = trust.Key{} },
 		"an unwrap key of order 4": func(c *trust.Cluster) { c.Servers[2].Keys[0].Unwrap = trust.Key{1} },
-		"no retention":            func(c *trust.Cluster) { c.RetentionDays = 0 },
-		"an unsigned fraction":    func(c *trust.Cluster) { c.Holds[0].Since = time.Unix(1e9, 1) },
+		"no retention":             func(c *trust.Cluster) { c.RetentionDays = 0 },
+		"an unsigned fraction":     func(c *trust.Cluster) { c.Holds[0].Since = time.Unix(1e9, 1) },
 	} {
 		c := good.Successor()
 		if edit(c); c.Sign(w.Authority) == nil {
