@@ -1,0 +1,233 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/codec"
+)
+
+// The first byte of a key. Rows of fresh segments live for minutes, so they
+// are kept apart, and their coming and going does not churn the rest.
+const (
+	keySegment = 'f'
+	keyMerged  = 'm'
+	keyFresh   = 'n'
+	keyTrail   = 's'
+)
+
+// A catalogue finds the segments that hold a chapter of a stream. It has no
+// log of its own: a segment's key is written after its rows, so whichever keys
+// survive a crash say which segments need no second listing.
+type catalogue struct {
+	dir      string
+	inMemory bool // for a file system that Pebble cannot reach
+	logger   *slog.Logger
+
+	mu      sync.RWMutex // held exclusively to close or replace db
+	db      *pebble.DB
+	made    uint64      // how many there have been
+	closed  bool        // for good
+	damaged atomic.Bool // Pebble has found damage in the background
+
+	listing sync.Mutex // held to change trails
+}
+
+func (c *catalogue) open() (err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			c.db, err = nil, fmt.Errorf("catalogue: %v", p) // Pebble may panic on a damaged manifest
+		}
+	}()
+	o := &pebble.Options{
+		DisableWAL: true, MemTableSize: 32 << 20, CacheSize: 128 << 20, MaxOpenFiles: 512,
+		MemTableStopWritesThreshold: 4, L0CompactionThreshold: 4, L0StopWritesThreshold: 64,
+		FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLogger{c.logger},
+		EventListener: &pebble.EventListener{
+			DataCorruption:  func(pebble.DataCorruptionInfo) { c.damaged.Store(true) },
+			BackgroundError: func(error) { c.damaged.Store(true) },
+		},
+	}
+	if c.inMemory {
+		o.FS = vfs.NewMem()
+	}
+	c.made++
+	c.db, err = pebble.Open(c.dir, o)
+	return err
+}
+
+// reset makes an empty catalogue. The caller holds mu.
+func (c *catalogue) reset() error {
+	if c.db != nil {
+		c.db.Close()
+		c.db = nil
+	}
+	if !c.inMemory {
+		if err := os.RemoveAll(c.dir); err != nil {
+			return err
+		}
+	}
+	c.damaged.Store(false)
+	return c.open()
+}
+
+func (c *catalogue) close() (err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed = true; c.db == nil {
+		return nil
+	}
+	// Flush would wait for ever on a full disk, and it only saves time.
+	if flushed, err := c.db.AsyncFlush(); err == nil {
+		select {
+		case <-flushed:
+		case <-time.After(10 * time.Second):
+		}
+	}
+	err, c.db = c.db.Close(), nil
+	return err
+}
+
+// usable is called with mu held.
+func (c *catalogue) usable() error {
+	if c.closed {
+		return ErrClosed
+	} else if c.db == nil || c.damaged.Load() {
+		return errors.New("the catalogue is damaged")
+	}
+	return nil
+}
+
+func (c *catalogue) size() int64 {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if c.db == nil {
+		return 0
+	}
+	return int64(c.db.Metrics().DiskSpaceUsage())
+}
+
+// scan calls each for the keys from lower up to upper, until it returns false.
+func (c *catalogue) scan(lower, upper []byte, each func(key, value *codec.Reader) bool) error {
+	it, err := c.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	for ok := it.First(); ok && err == nil; ok = it.Next() {
+		key, value := codec.NewReader(it.Key()[len(lower)-suffixOf(lower):]), codec.NewReader(it.Value())
+		more := each(key, value)
+		if err = errors.Join(key.Err(), value.Err()); !more {
+			break
+		}
+	}
+	return errors.Join(err, it.Close())
+}
+
+// suffixOf returns how much of a lower bound varies among the keys in range.
+func suffixOf(lower []byte) int {
+	if lower[0] == keyFresh || lower[0] == keyMerged {
+		return 4 // the chapter
+	}
+	return 0
+}
+
+// rowPrefix keeps streams in the order that segments have them, which makes
+// listing one cheap. No name contains a zero.
+func rowPrefix(b []byte, tier byte, st chain.Stream, chapter uint32) []byte {
+	return codec.U32(codec.U32(append(append(append(b, tier), st.Host...), 0), st.Life), chapter)
+}
+
+func rowKey(b []byte, f *file, x *index) []byte {
+	tier := byte(keyMerged)
+	if f.generation == 0 {
+		tier = keyFresh
+	}
+	return codec.U64(rowPrefix(b, tier, x.stream, x.chapter()), f.id)
+}
+
+func appendRow(b []byte, m *summary, at extent) []byte {
+	held := m.held(chain.Everything)
+	b = codec.Uvarint(at.append(b), len(held))
+	for _, g := range held {
+		b = append(b, byte(g.First), byte(g.Last))
+	}
+	b = codec.Uvarint(codec.Uvarint(b, m.firstSeq), m.nextSeq-m.firstSeq)
+	b = codec.I64(b, m.written)
+	for _, t := range [...]int64{m.minTime, m.maxTime, m.oldest, m.newest} {
+		b = codec.Varint(b, m.written-t)
+	}
+	return b
+}
+
+func readRow(r *codec.Reader, chapter uint32) (p part) {
+	p.chapter, p.index = chapter, readExtent(r)
+	for range r.Count(1<<chapterBits, 2) {
+		for e, last := int(r.U8(255)), int(r.U8(255)); e <= last; e++ {
+			p.epochs[e/64] |= 1 << (e % 64)
+		}
+	}
+	p.firstSeq = r.Uvarint(chain.MaxSeq)
+	p.nextSeq, p.written = p.firstSeq+r.Uvarint(2*chain.MaxSeq), r.I64()
+	for _, t := range [...]*int64{&p.minTime, &p.maxTime, &p.oldest, &p.newest} {
+		*t = p.written - r.Varint()
+	}
+	if p.isEmpty() {
+		r.Fail()
+	}
+	return p
+}
+
+// find returns the parts of v's segments in some chapters. It stops after
+// about limit chapters; through is the last one for which the answer is whole.
+func (c *catalogue) find(v *view, st chain.Stream, chapters chain.Range, limit int) (parts []part, through uint32, made uint64, err error) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if err := c.usable(); err != nil {
+		return nil, 0, c.made, err
+	}
+	through = chapters.Last
+	for _, tier := range []byte{keyMerged, keyFresh} {
+		seen, last := 0, uint32(0)
+		err := c.scan(rowPrefix(nil, tier, st, chapters.First), rowPrefix(nil, tier, st, through+1), func(key, value *codec.Reader) bool {
+			chapter, f := key.U32(), v.byID[key.U64()]
+			if f == nil {
+				return true
+			} else if seen == 0 || chapter != last {
+				if seen++; seen > limit {
+					through = last
+					return false
+				}
+			}
+			p := readRow(value, chapter)
+			p.file, last = f, chapter
+			parts = append(parts, p)
+			return true
+		})
+		if err != nil {
+			return nil, 0, c.made, err
+		}
+	}
+	return parts, through, c.made, nil
+}
+
+// pebbleLogger passes on Pebble's errors, and none of its chatter.
+type pebbleLogger struct{ *slog.Logger }
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.Warn("catalogue: " + fmt.Sprintf(format, args...))
+}
+
+func (pebbleLogger) Fatalf(format string, args ...any) {
+	panic("the catalogue cannot be written; check the disk: " + fmt.Sprintf(format, args...))
+}

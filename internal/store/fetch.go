@@ -1,0 +1,184 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+)
+
+const (
+	readGap   = 32 << 10  // reading over a gap this small is cheaper than another read
+	ioChunk   = 512 << 10 // the most background I/O that a commit can find ahead of it
+	sweepSize = 1 << 20
+)
+
+var errRetired = errors.New("the file was replaced while it was being read")
+
+// isLoss tells bytes that are gone from a reason to try again later.
+func isLoss(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+}
+
+// readAt returns what can be read of f at an offset, in buf. Bytes that are
+// lost make the result short, so they fail their checksum like any others.
+func (s *Store) readAt(f *file, buf []byte, offset int64, mode durable.Mode) ([]byte, error) {
+	var n int
+	in, err := s.fs.Open(s.path(f), mode)
+	if err == nil {
+		n, err = in.ReadAt(buf, offset)
+		in.Close()
+	}
+	switch {
+	case err == nil:
+	case f.retired.Load():
+		return nil, errRetired
+	case mode == durable.Direct && n%durable.Block != 0:
+		// The end of a file that was cut in the middle of a block.
+	case !isLoss(err):
+		return nil, err
+	}
+	return buf[:n], nil
+}
+
+// A source gives the bytes of an extent, or as many as there are. They are
+// valid until the next call.
+type source func(*file, extent) ([]byte, error)
+
+// readExtent is the source that reads each extent by itself.
+func (s *Store) readExtent(f *file, e extent) ([]byte, error) {
+	return s.readAt(f, make([]byte, e.length), e.offset, durable.Read)
+}
+
+// A prefetch reads many pieces with few long reads, through the page cache.
+type prefetch struct {
+	stretches map[*file][]stretch
+	buf       []byte
+}
+
+type stretch struct {
+	extent
+	bytes []byte
+}
+
+func (s *Store) prefetch(into *prefetch, pieces []piece) error {
+	into.stretches = map[*file][]stretch{}
+	for i := range pieces {
+		for _, e := range pieces[i].extents {
+			into.stretches[pieces[i].file] = append(into.stretches[pieces[i].file], stretch{extent: e})
+		}
+	}
+	var total int64
+	for f, wanted := range into.stretches {
+		into.stretches[f] = joinStretches(wanted)
+		for _, t := range into.stretches[f] {
+			total += t.length
+		}
+	}
+	into.buf = slices.Grow(into.buf[:0], int(total))
+	free := into.buf[:total]
+	for f, stretches := range into.stretches {
+		for i, t := range stretches {
+			b, err := s.readAt(f, free[:t.length], t.offset, durable.Read)
+			if err != nil {
+				return err
+			}
+			stretches[i].bytes, free = b, free[t.length:]
+		}
+	}
+	return nil
+}
+
+// joinStretches joins neighbours, as long as the gaps at most double what is read.
+func joinStretches(wanted []stretch) []stretch {
+	slices.SortFunc(wanted, func(a, b stretch) int { return cmp.Compare(a.offset, b.offset) })
+	joined, slack := wanted[:1], int64(sweepSize)
+	for _, t := range wanted[1:] {
+		slack += t.length
+		if last := &joined[len(joined)-1]; t.offset-last.end() <= min(readGap, slack) {
+			slack -= t.offset - last.end()
+			last.length = max(last.end(), t.end()) - last.offset
+		} else {
+			joined = append(joined, t)
+		}
+	}
+	return joined
+}
+
+func (p *prefetch) get(f *file, e extent) ([]byte, error) {
+	stretches := p.stretches[f]
+	i, _ := slices.BinarySearchFunc(stretches, e.offset, func(t stretch, offset int64) int { return cmp.Compare(t.offset, offset+1) })
+	return e.within(stretches[i-1].bytes, stretches[i-1].offset), nil
+}
+
+// A pacer is told how long each piece of background I/O took, and waits
+// before the next.
+type pacer func(bytes int, took time.Duration) error
+
+func (s *Store) unpaced() pacer { return func(int, time.Duration) error { return nil } }
+
+// yielding leaves the disk to commits for rest times as long as it was used.
+// When nothing is being appended there is no one to leave it to.
+func (s *Store) yielding(rest func() float64) pacer {
+	return func(_ int, took time.Duration) error {
+		if s.elapsed()-time.Duration(s.lastAppend.Load()) > 250*time.Millisecond {
+			return s.sleep(0)
+		}
+		return s.sleep(time.Duration(float64(min(took, 50*time.Millisecond)) * rest()))
+	}
+}
+
+// A sweep reads one file from front to back, past the page cache: background
+// work should see what the disk holds, and leave the cache to readers.
+type sweep struct {
+	store *Store
+	file  *file
+	pace  pacer
+	buf   []byte
+	at    extent // what was last asked of the disk
+	bytes []byte // what there was of it
+}
+
+func (s *Store) sweep(f *file, pace pacer, buf []byte) *sweep {
+	return &sweep{store: s, file: f, pace: pace, buf: buf}
+}
+
+func (w *sweep) whole(size int64) ([]byte, error) { return w.get(extent{0, size}) }
+
+func (w *sweep) get(e extent) ([]byte, error) {
+	if e.offset < w.at.offset || e.end() > w.at.end() {
+		start, ahead := e.offset&^(durable.Block-1), min(e.offset+sweepSize, w.file.size)
+		if err := w.load(extent{start, alignUp(max(e.end(), ahead)) - start}); err != nil {
+			return nil, err
+		}
+	}
+	return e.within(w.bytes, w.at.offset), nil
+}
+
+func (w *sweep) load(e extent) error {
+	if int64(len(w.buf)) < e.length {
+		w.buf = durable.Aligned(int(e.length + e.length/8))
+	}
+	w.at, w.bytes = extent{}, nil
+	for done := int64(0); done < e.length; done += ioChunk {
+		began, chunk := time.Now(), w.buf[done:min(done+ioChunk, e.length)]
+		b, err := w.store.readAt(w.file, chunk, e.offset+done, durable.Direct)
+		if err == nil {
+			err = w.pace(len(b), time.Since(began))
+		}
+		if err != nil {
+			return err
+		}
+		clear(chunk[len(b):]) // a bad sector does not hide what follows it
+		if len(b) > 0 {
+			w.bytes = w.buf[:done+int64(len(b))]
+		}
+	}
+	w.at = e
+	return nil
+}

@@ -1,0 +1,207 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/codec"
+)
+
+const batchSize = 1 << 20
+
+// openCatalogue brings the catalogue into line with the segments that are there.
+func (s *Store) openCatalogue() error {
+	c := s.catalogue
+	listed := map[uint64]bool{}
+	err := c.open()
+	if err == nil {
+		err = s.loadCatalogue(listed)
+	}
+	if err != nil {
+		s.opts.Logger.Warn("the catalogue is damaged, and is being made again", "error", err)
+		if clear(listed); c.reset() != nil {
+			return err
+		}
+	}
+	for _, f := range s.view.Load().segments {
+		if !listed[f.id] {
+			if f.segmentInfo, err = s.list(f); err != nil {
+				return err
+			}
+		} else if size, err := s.sizeOf(f); err != nil {
+			return err
+		} else if size != f.size && f.markBad(unknownOffset) {
+			s.reportUnknown(f, f.since, "a segment has been cut short")
+		}
+	}
+	return nil
+}
+
+func (s *Store) loadCatalogue(listed map[uint64]bool) error {
+	c, v := s.catalogue, s.view.Load()
+	var stale []uint64
+	err := c.scan([]byte{keySegment}, []byte{keySegment + 1}, func(key, value *codec.Reader) bool {
+		if id := key.U64(); v.byID[id] != nil {
+			v.byID[id].segmentInfo, listed[id] = readInfo(value), true
+		} else {
+			stale = append(stale, id)
+		}
+		return true
+	})
+	for _, id := range stale {
+		err = errors.Join(err, c.db.Delete(segmentKey(id), pebble.NoSync))
+	}
+	trails := map[chain.Stream]*trail{}
+	err = errors.Join(err, c.scan([]byte{keyTrail}, []byte{keyTrail + 1}, func(key, value *codec.Reader) bool {
+		var name chain.Stream
+		name.Read(key)
+		trails[name] = readTrail(value)
+		return true
+	}))
+	if err != nil {
+		return err
+	}
+	for name, t := range trails {
+		st := s.streams.ensure(name)
+		st.trail.Store(t)
+		raise(&st.last, t.last)
+	}
+	return nil
+}
+
+// remakeCatalogue replaces the catalogue that failed, unless another caller has.
+func (s *Store) remakeCatalogue(made uint64, cause error) error {
+	c := s.catalogue
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return ErrClosed
+	} else if c.made != made {
+		return nil
+	}
+	s.opts.Logger.Warn("the catalogue is damaged, and is being made again", "error", cause)
+	err := c.reset()
+	for _, name := range s.Streams("") {
+		if t := s.streams.find(name).trail.Load(); t != nil && err == nil {
+			err = c.db.Set(trailKey(name), t.append(nil), pebble.NoSync)
+		}
+	}
+	for _, f := range s.view.Load().segments {
+		if err == nil {
+			_, err = s.list(f)
+		}
+	}
+	c.damaged.Store(err != nil)
+	return err
+}
+
+// enter lists a new segment, and shows it to readers in place of old. Reading
+// its indexes back for that also checks that they reached the disk.
+func (s *Store) enter(f *file, old []*file) error {
+	c := s.catalogue
+	c.mu.RLock()
+	made, err := c.made, c.usable()
+	if err != nil {
+		c.mu.RUnlock()
+		return errors.Join(err, s.remakeCatalogue(made, err))
+	}
+	defer c.mu.RUnlock()
+	if f.segmentInfo, err = s.list(f); err != nil {
+		return err
+	} else if f.hurt.Load() {
+		return errors.New("a new segment does not read back: check the disk")
+	}
+	s.publish(f, old...)
+	return nil
+}
+
+// list writes a segment's rows. The caller holds the catalogue's lock.
+func (s *Store) list(f *file) (info segmentInfo, err error) {
+	c := s.catalogue
+	var key, value []byte
+	batch, changed := c.db.NewBatch(), map[*stream]bool{}
+	defer func() { batch.Close() }()
+	d, err := s.eachIndex(f, s.unpaced(), func(x *index, at extent) error {
+		m, st := summarize(x.pieces, x.written), s.streams.ensure(x.stream)
+		info.add(&m, len(x.pieces))
+		for {
+			old := st.trail.Load()
+			if t := old.with(&m); t == old {
+				break
+			} else if st.trail.CompareAndSwap(old, t) {
+				raise(&st.last, t.last)
+				break
+			}
+		}
+		changed[st] = true
+		key, value = rowKey(key[:0], f, x), appendRow(value[:0], &m, at)
+		return errors.Join(batch.Set(key, value, nil), commitIfLarge(batch))
+	})
+	if err != nil {
+		return info, err
+	}
+	info.size, info.since = d.size, d.since
+	c.listing.Lock()
+	defer c.listing.Unlock()
+	for st := range changed {
+		if t := st.trail.Load(); t != st.listed {
+			st.listed, err = t, errors.Join(err, batch.Set(trailKey(st.name), t.append(nil), nil))
+		}
+	}
+	return info, errors.Join(err, batch.Set(segmentKey(f.id), info.append(nil), nil), batch.Commit(pebble.NoSync))
+}
+
+func commitIfLarge(batch *pebble.Batch) error {
+	if batch.Len() < batchSize {
+		return nil
+	}
+	defer batch.Reset()
+	return batch.Commit(pebble.NoSync)
+}
+
+// unlist removes the rows of a segment that has been replaced. Readers pass
+// over such rows, so any that a failure or a crash leaves only take room.
+func (s *Store) unlist(f *file) {
+	c := s.catalogue
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if c.usable() != nil {
+		return
+	}
+	batch := c.db.NewBatch()
+	defer batch.Close()
+	var key []byte
+	err := batch.Delete(segmentKey(f.id), nil)
+	if err == nil {
+		_, err = s.eachIndex(f, s.unpaced(), func(x *index, _ extent) error {
+			key = rowKey(key[:0], f, x)
+			return errors.Join(batch.Delete(key, nil), commitIfLarge(batch))
+		})
+	}
+	if err = errors.Join(err, batch.Commit(pebble.NoSync)); err != nil {
+		s.opts.Logger.Debug("rows of a replaced segment stay in the catalogue", "file", f.stem(), "error", err)
+	}
+}
+
+func segmentKey(id uint64) []byte { return codec.U64([]byte{keySegment}, id) }
+
+func trailKey(name chain.Stream) []byte { return name.Append([]byte{keyTrail}) }
+
+func (n *segmentInfo) add(m *summary, pieces int) {
+	if n.pieces == 0 {
+		n.oldest, n.newest = m.oldest, m.newest
+	}
+	n.pieces += uint64(pieces)
+	n.written, n.oldest, n.newest = max(n.written, m.written), min(n.oldest, m.oldest), max(n.newest, m.newest)
+}
+
+func (n *segmentInfo) append(b []byte) []byte {
+	b = codec.U64(codec.I64(b, n.size), n.pieces)
+	return codec.I64(codec.I64(codec.I64(codec.I64(b, n.since), n.written), n.oldest), n.newest)
+}
+
+func readInfo(r *codec.Reader) segmentInfo {
+	return segmentInfo{r.I64(), r.U64(), r.I64(), r.I64(), r.I64(), r.I64()}
+}

@@ -1,0 +1,105 @@
+package store
+
+import (
+	"time"
+)
+
+// mergePeriod bounds the time that one segment covers, and so how long an
+// expired record waits for its segment to go.
+const mergePeriod = int64(24 * time.Hour / time.Microsecond)
+
+// mergeSegments does all the merging that is due.
+func (s *Store) mergeSegments() error {
+	pace := s.behindRewriting()
+	for {
+		group := s.nextMerge(s.view.Load().segments)
+		if group == nil {
+			return nil
+		}
+		if err := s.merge(group, pace); err != nil {
+			return err
+		}
+	}
+}
+
+// behindRewriting paces work that gives way both to commits and to rewriting.
+func (s *Store) behindRewriting() pacer {
+	yield := s.yielding(func() float64 { return 1 })
+	return func(bytes int, took time.Duration) error {
+		for !s.opts.manual && len(s.view.Load().logs) > 2 {
+			if err := s.sleep(100 * time.Millisecond); err != nil {
+				return err
+			}
+		}
+		return yield(bytes, took)
+	}
+}
+
+func (s *Store) merge(group []*file, pace pacer) error {
+	f := newFile(group[0].first, group[len(group)-1].last, 0)
+	for _, g := range group {
+		f.generation = max(f.generation, g.generation+1)
+	}
+	return s.replace(f, group, pace)
+}
+
+// Segments are merged with neighbours of their own rank, so that a record is
+// copied once for each rank, however long the server runs.
+const (
+	rankFresh = iota // rewritten from one log
+	rankSmall        // merged, but a quiet server's
+	rankFinal
+	rankEmpty
+)
+
+func (s *Store) rank(f *file) int {
+	switch {
+	case f.remote.Load():
+		return rankFinal
+	case f.generation == 0:
+		return rankFresh
+	case f.pieces == 0:
+		return rankEmpty
+	case f.generation == 1 && f.size < s.opts.SegmentSize/8:
+		return rankSmall
+	}
+	return rankFinal
+}
+
+// nextMerge returns the oldest segments that should become one, if any.
+func (s *Store) nextMerge(segments []*file) []*file {
+	room := s.free.Load() - s.reserve() // a merge must not make the store Full
+	for i := 0; i < len(segments); {
+		group, complete := s.group(segments[i:], min(s.opts.SegmentSize, room/2))
+		if f := segments[i]; f.hurt.Load() && f.size < room {
+			return segments[i : i+1] // to be rid of its marks
+		} else if len(group) > 1 && complete {
+			return group
+		}
+		i++
+	}
+	return nil
+}
+
+// group returns the leading segments that can be merged, and whether waiting
+// would bring no more.
+func (s *Store) group(segments []*file, limit int64) (group []*file, complete bool) {
+	first := segments[0]
+	rank, size, since := s.rank(first), first.size, first.since
+	if rank == rankFinal {
+		return nil, false
+	}
+	for n := 1; n < len(segments); n++ {
+		f := segments[n]
+		if since == 0 {
+			since = f.since
+		}
+		late := rank != rankEmpty && f.written-since > mergePeriod
+		if size += f.size; n == s.opts.FanIn || size > limit || late || f.first != segments[n-1].last+1 {
+			return segments[:n], true
+		} else if s.rank(f) != rank {
+			return segments[:n], s.rank(f) > rank || rank == rankEmpty
+		}
+	}
+	return segments, len(segments) >= s.opts.FanIn || rank == rankEmpty
+}

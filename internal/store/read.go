@@ -1,0 +1,222 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+)
+
+const (
+	readAhead    = 1 << 20 // bytes of whole epochs that Read fetches at once
+	chaptersStep = 16      // chapters that a walk looks up at once
+)
+
+// A part is what one file holds of one chapter of one stream.
+type part struct {
+	summary
+	file  *file
+	index extent   // in a segment
+	inLog *logPart // in a log
+}
+
+func byChapter(parts []part) iter.Seq[[]part] {
+	return groups(parts, func(p *part) uint32 { return p.chapter })
+}
+
+// parts returns, by chapter, the parts that hold any of the epochs. If there
+// are many, it may stop after limit chapters; done is then false.
+func (s *Store) parts(name chain.Stream, epochs chain.Range, limit int) (parts []part, done bool, err error) {
+	st := s.streams.find(name)
+	if st == nil || epochs.First > epochs.Last {
+		return nil, true, nil
+	}
+	chapters := chain.Range{First: chapterOf(epochs.First), Last: chapterOf(epochs.Last)}
+	v, parts, through, err := s.segmentParts(name, chapters, limit)
+	if err != nil {
+		return nil, false, err
+	}
+	for _, f := range v.logs {
+		f.log.mu.RLock()
+		for _, p := range f.log.parts[st] {
+			if chapters.Has(p.chapter) {
+				parts = append(parts, part{summary: p.summary, file: f, inLog: p})
+			}
+		}
+		f.log.mu.RUnlock()
+	}
+	parts = slices.DeleteFunc(parts, func(p part) bool { return p.chapter > through })
+	slices.SortStableFunc(parts, func(a, b part) int { return cmp.Compare(a.chapter, b.chapter) })
+	return parts, through == chapters.Last, nil
+}
+
+// segmentParts returns a view and, up to the chapter through, its segments' parts.
+func (s *Store) segmentParts(name chain.Stream, chapters chain.Range, limit int) (v *view, parts []part, through uint32, err error) {
+	for failures := 0; ; {
+		v = s.view.Load()
+		var made uint64
+		parts, through, made, err = s.catalogue.find(v, name, chapters, limit)
+		if err == nil && s.view.Load().merges == v.merges {
+			return v, parts, through, nil // otherwise rows of v may have gone
+		} else if err == nil {
+			continue
+		}
+		if failures++; errors.Is(err, ErrClosed) || failures > 2 {
+			return nil, nil, 0, err
+		}
+		if err := s.remakeCatalogue(made, err); err != nil {
+			return nil, nil, 0, err
+		}
+	}
+}
+
+// pieces returns, tidied, what some parts of one chapter hold of the epochs.
+func (s *Store) pieces(name chain.Stream, parts []part, epochs chain.Range) (pieces []piece, err error) {
+	keep := func(from []piece) {
+		for i := range from {
+			if epochs.Has(from[i].epoch) {
+				pieces = append(pieces, from[i])
+			}
+		}
+	}
+	for _, p := range parts {
+		if len(p.held(epochs)) == 0 {
+			continue
+		} else if p.inLog != nil {
+			p.file.log.mu.RLock()
+			keep(p.inLog.pieces)
+			p.file.log.mu.RUnlock()
+			continue
+		} else if p.file.isBad(p.index.offset) {
+			continue
+		}
+		b, err := s.readExtent(p.file, p.index)
+		if err != nil {
+			return nil, err
+		}
+		if x, err := parseIndex(b, p.file); err == nil {
+			keep(x.pieces)
+		} else {
+			s.report(p.file, p.index.offset, name, p.bounds())
+		}
+	}
+	return s.tidy(name, pieces)
+}
+
+// walk calls visit with the parts of each chapter in turn, and with the epochs
+// that are still wanted. No file is held open or kept alive meanwhile, so a
+// slow visitor holds up nobody. If a file is replaced under it, visit is called
+// again, and must have moved left.First past the epochs that it has dealt with.
+func (s *Store) walk(name chain.Stream, epochs chain.Range, visit func(parts []part, left *chain.Range) error) error {
+	for left := epochs; ; {
+		left = intersect(left, s.unexpired(name))
+		parts, done, err := s.parts(name, left, chaptersStep)
+		if err != nil {
+			return err
+		}
+		for chapter := range byChapter(parts) {
+			if err = visit(chapter, &left); err != nil {
+				break
+			}
+			last := epochsOf(chapter[0].chapter).Last
+			if last >= left.Last {
+				return nil
+			}
+			left.First = last + 1
+		}
+		if !errors.Is(err, errRetired) && (err != nil || done) {
+			return err
+		}
+	}
+}
+
+// Outlines calls each, in order, for those of the epochs that are held.
+func (s *Store) Outlines(name chain.Stream, epochs chain.Range, each func(chain.Outline) error) error {
+	return s.walk(name, epochs, func(parts []part, left *chain.Range) error {
+		pieces, err := s.pieces(name, parts, *left)
+		if err != nil {
+			return err
+		}
+		for epoch := range byEpoch(pieces) {
+			if err := each(outline(epoch)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func outline(pieces []piece) chain.Outline {
+	o := chain.Outline{Epoch: pieces[0].epoch, Received: pieces[0].received}
+	for i := range pieces {
+		o.Received = max(o.Received, pieces[i].received)
+		o.Add(pieces[i].span)
+	}
+	return o
+}
+
+// A Block is an encoded checkpoint, or a run of shares.
+type Block struct {
+	Epoch      uint32
+	Checkpoint bool
+	Bytes      []byte // valid during the call only
+}
+
+// Read calls each with every epoch's checkpoints, and then with its runs that
+// reach into indexes, whole. Without data the runs have headers only. Damaged
+// blocks are left out, and reported by Damaged.
+func (s *Store) Read(name chain.Stream, epochs, indexes chain.Range, data bool, each func(Block) error) error {
+	var fetched prefetch
+	d := decoder{store: s, stream: name, source: fetched.get}
+	return s.walk(name, epochs, func(parts []part, left *chain.Range) error {
+		pieces, err := s.pieces(name, parts, *left)
+		if err != nil {
+			return err
+		}
+		pieces = slices.DeleteFunc(pieces, func(p piece) bool { return !p.isCheckpoint() && !p.span.Indexes.Overlaps(indexes) })
+		for len(pieces) > 0 {
+			// Whole epochs are fetched before any is given out, so that a
+			// second attempt can start at an epoch's edge.
+			some := leadingEpochs(pieces)
+			left.First = some[0].epoch
+			if err := s.prefetch(&fetched, some); err != nil {
+				return err
+			}
+			if err := d.give(some, data, each); err != nil {
+				return err
+			}
+			pieces = pieces[len(some):]
+		}
+		return nil
+	})
+}
+
+func leadingEpochs(pieces []piece) []piece {
+	var size int64
+	for i := range pieces {
+		if size >= readAhead && pieces[i].epoch != pieces[i-1].epoch {
+			return pieces[:i]
+		}
+		size += pieces[i].size
+	}
+	return pieces
+}
+
+func (d *decoder) give(pieces []piece, data bool, each func(Block) error) error {
+	for i := range pieces {
+		p := &pieces[i]
+		b, err := d.block(p)
+		if b != nil && !data && !p.isCheckpoint() {
+			b, err = d.withoutData(b)
+		}
+		if b != nil {
+			err = each(Block{p.epoch, p.isCheckpoint(), b})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,302 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardwitness/shardwitness/internal/codec"
+	"github.com/shardwitness/shardwitness/internal/durable"
+)
+
+func (s *Store) recover() error {
+	for _, dir := range []string{logDir, segmentDir} {
+		// After a kill, names may be visible that a power cut would still undo.
+		dir = filepath.Join(s.dir, dir)
+		if err := errors.Join(s.fs.MkdirAll(dir), s.fs.SyncDir(dir)); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(s.fs.SyncDir(s.dir), s.measureSpace()); err != nil {
+		return err
+	}
+	segments, err := s.listSegments()
+	if err != nil {
+		return err
+	}
+	logs, next, err := s.listLogs(segments)
+	if err != nil {
+		return err
+	}
+	s.view.Store(newView(logs, segments, 0))
+	for _, step := range []func() error{s.loadDamage, s.openCatalogue, s.recoverLogs} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	if err := s.fillGaps(next); err != nil {
+		return err
+	}
+	if len(logs) > 0 && logs[len(logs)-1].last == next-1 {
+		s.writer.previous = logs[len(logs)-1].log.size.Load()
+	}
+	return s.startLog(next)
+}
+
+// listSegments returns the segments in force, and removes those that a crash
+// left unfinished or kept from being removed.
+func (s *Store) listSegments() (live []*file, err error) {
+	dir := filepath.Join(s.dir, segmentDir)
+	names, err := s.fs.List(dir)
+	if err != nil {
+		return nil, err
+	}
+	var found []*file
+	for _, name := range names {
+		if f, ext := parseName(name); f != nil && ext == segmentExt {
+			found = append(found, f)
+		} else if ext == tmpExt {
+			err = errors.Join(err, s.fs.Remove(filepath.Join(dir, name)))
+		}
+	}
+	slices.SortFunc(found, compareFiles)
+	for _, f := range found {
+		if len(live) > 0 && f.last <= live[len(live)-1].last {
+			err = errors.Join(err, s.remove(s.path(f)))
+		} else {
+			live = append(live, f)
+		}
+	}
+	return live, err
+}
+
+func (s *Store) remove(path string) error {
+	if err := s.fs.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// listLogs returns the logs that have not been rewritten, and the number of
+// the next one. The last is reused if it is empty, and so is not returned.
+func (s *Store) listLogs(segments []*file) (logs []*file, next uint64, err error) {
+	dir := filepath.Join(s.dir, logDir)
+	names, err := s.fs.List(dir)
+	if err != nil {
+		return nil, 0, err
+	}
+	if next = 1; len(segments) > 0 {
+		next = segments[len(segments)-1].last + 1
+	}
+	for _, name := range names {
+		f, ext := parseName(name)
+		if ext == tmpExt || f != nil && slices.ContainsFunc(segments, func(g *file) bool { return g.first <= f.first && f.last <= g.last }) {
+			err = errors.Join(err, s.fs.Remove(filepath.Join(dir, name)))
+		} else if f != nil && ext == logExt {
+			f.log = newLogIndex()
+			logs = append(logs, f)
+		} else if f != nil {
+			next = max(next, f.last+1) // an index, even if its log is missing
+		}
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	slices.SortFunc(logs, compareFiles)
+	var kept []*file
+	for _, f := range logs {
+		size, err := s.syncLog(f)
+		if err != nil {
+			return nil, 0, err
+		}
+		if f.log.size.Store(size); size > 0 {
+			kept, next = append(kept, f), max(next, f.last+1)
+		} else if next = max(next, f.last); s.fs.Remove(s.path(f)) != nil {
+			return nil, 0, fmt.Errorf("cannot remove the empty log %s", s.path(f))
+		}
+	}
+	return kept, next, nil
+}
+
+// syncLog returns a log's size. A killed process may have left a commit that
+// was written but not synced, and the server will acknowledge what it finds.
+func (s *Store) syncLog(f *file) (int64, error) {
+	in, err := s.fs.Open(s.path(f), durable.Write)
+	if err != nil {
+		return 0, err
+	}
+	defer in.Close()
+	if err := in.Sync(); err != nil {
+		return 0, err
+	}
+	return in.Size()
+}
+
+// fillGaps reports the files that have been deleted, and puts an empty segment
+// in their place so that they are reported once.
+func (s *Store) fillGaps(next uint64) error {
+	v := s.view.Load()
+	files := slices.SortedFunc(slices.Values(slices.Concat(v.segments, v.logs)), compareFiles)
+	expected, since := uint64(1), int64(0)
+	for _, f := range append(files, &file{first: next}) {
+		if f.first > expected {
+			gap := newFile(expected, f.first-1, 0)
+			s.reportUnknown(gap, since, "files are missing")
+			if err := s.replace(gap, nil, s.unpaced()); err != nil {
+				return err
+			}
+		}
+		expected, since = f.last+1, f.since
+	}
+	return s.saveDamage()
+}
+
+func (s *Store) recoverLogs() error {
+	logs := s.view.Load().logs
+	previous := make([]int64, len(logs))
+	var g errgroup.Group
+	g.SetLimit(4)
+	for i, f := range logs {
+		g.Go(func() (err error) {
+			if s.loadLogIndex(f) {
+				return nil
+			}
+			f.log.parts = newLogIndex().parts
+			b, err := s.sweep(f, s.unpaced(), nil).whole(f.log.size.Load())
+			if err == nil {
+				previous[i] = s.scanLog(f, b)
+			}
+			return err
+		})
+	}
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	for i, f := range logs {
+		if i+1 < len(logs) && logs[i+1].first == f.last+1 && previous[i+1] > f.log.size.Load() {
+			s.reportUnknown(f, f.since, "a log has been cut short")
+		}
+		for st, parts := range f.log.parts {
+			raise(&st.last, parts[len(parts)-1].bounds().Last)
+		}
+	}
+	return nil
+}
+
+// scanLog indexes every sound record of a log, and returns the size that it
+// gives for the log before. A torn last commit cannot be told from a rotten
+// one that was acknowledged, so it is reported like any other damage.
+func (s *Store) scanLog(f *file, b []byte) (previous int64) {
+	var open []*logPart // written by a commit whose closing frame is still to come
+	var last int64
+	whole := int64(len(b)) == f.log.size.Load()
+	for at := 0; at < len(b); {
+		kind, fields, size := parseFrame(b[at:], f.id)
+		if r := codec.NewReader(fields); kind == kindCommit {
+			last, previous = r.I64(), r.I64()
+			for _, p := range open {
+				p.written = last
+			}
+			if f.since == 0 {
+				f.since = last
+			}
+			open, at = open[:0], int(alignUp(int64(at+size)))
+		} else if rec, err := parseRecord(kind, fields); err == nil {
+			p := f.log.part(s.streams.ensure(rec.Stream), chapterOf(rec.Epoch))
+			p.add(f, &rec, extent{int64(at), int64(size)}, last)
+			open, at = append(open, p), at+size
+		} else {
+			whole, at = false, at+skipDamage(b[at:], f.id)
+		}
+	}
+	for _, p := range open {
+		p.written = max(last, s.opts.Now().UnixMicro())
+	}
+	if !whole || len(open) > 0 {
+		s.reportUnknown(f, s.writtenBefore(f), "a log is torn or damaged")
+	}
+	return previous
+}
+
+// writtenBefore returns a time before all of f's records were appended.
+func (s *Store) writtenBefore(f *file) (since int64) {
+	for _, g := range s.view.Load().segments {
+		if g.last < f.first && g.pieces > 0 {
+			since = g.since
+		}
+	}
+	return since
+}
+
+// indexWaitingLogs keeps a backlog from slowing the next start.
+func (s *Store) indexWaitingLogs() error {
+	if len(s.view.Load().logs) <= 2 {
+		return nil
+	}
+	return s.indexLogs()
+}
+
+// indexLogs saves the index of each log that is no longer appended to.
+func (s *Store) indexLogs() error {
+	logs := s.view.Load().logs
+	for _, f := range slices.Backward(logs[:len(logs)-1]) {
+		if err := s.saveLogIndex(f); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) saveLogIndex(f *file) error {
+	f.log.saving.Lock()
+	defer f.log.saving.Unlock()
+	if f.log.saved || f.retired.Load() {
+		return nil
+	}
+	// With an index the log is not scanned again, so what the scan found must be kept.
+	if err := s.saveDamage(); err != nil {
+		return err
+	}
+	var b []byte
+	for _, x := range f.log.indexes() {
+		b = x.appendFrame(b, f.id)
+	}
+	b = endFrame(codec.I64(codec.I64(beginFrame(b, f.id, kindLogEnd), f.log.size.Load()), f.since), len(b))
+	err := durable.WriteFile(s.fs, s.pathOf(f, logIndexExt), b)
+	f.log.saved = err == nil
+	return err
+}
+
+// loadLogIndex reports whether f has a sound index on disk.
+func (s *Store) loadLogIndex(f *file) bool {
+	b, err := durable.ReadFile(s.fs, s.pathOf(f, logIndexExt))
+	if err != nil {
+		return false
+	}
+	for {
+		kind, _, size := parseFrame(b, f.id)
+		if kind != kindIndex {
+			break
+		}
+		x, err := parseIndex(b, f)
+		if err != nil {
+			return false
+		}
+		*f.log.part(s.streams.ensure(x.stream), x.chapter()) = logPart{summarize(x.pieces, x.written), x.pieces}
+		b = b[size:]
+	}
+	r := frameFields(b, f.id, kindLogEnd)
+	size, since := r.I64(), r.I64()
+	if r.Done() != nil {
+		return false
+	} else if size != f.log.size.Load() {
+		s.reportUnknown(f, since, "a log has been cut short")
+		return false
+	}
+	f.since, f.log.saved = since, true
+	return true
+}

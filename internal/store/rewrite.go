@@ -1,0 +1,152 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"path/filepath"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+)
+
+// rewriteLogs turns each log but the newest into a segment.
+func (s *Store) rewriteLogs() error {
+	// The further behind rewriting is, the less it gives way.
+	pace := s.yielding(func() float64 {
+		return max(0, 1-2*float64(s.view.Load().backlog())/float64(s.opts.Backlog))
+	})
+	for logs := s.view.Load().logs; len(logs) > 1; logs = s.view.Load().logs {
+		if err := s.replace(newFile(logs[0].first, logs[0].last, 0), logs[:1], pace); err != nil {
+			return err
+		}
+	}
+	if s.writer.due.Load() == 0 {
+		s.logBuffer = nil // an idle server gives the memory back
+	}
+	return nil
+}
+
+// replace writes the segment f from what is sound and unexpired in old, which
+// is one log or neighbouring segments, and then removes them. A crash before
+// the rename leaves a temporary file; one after it leaves files whose numbers f
+// covers. The next start removes either.
+func (s *Store) replace(f *file, old []*file, pace pacer) error {
+	for _, g := range old {
+		if f.since == 0 || g.since != 0 && g.since < f.since {
+			f.since = g.since
+		}
+	}
+	tmp := s.path(f) + tmpExt
+	err := s.writeSegment(f, tmp, old, pace)
+	if err == nil {
+		err = s.saveDamage()
+	}
+	if err == nil {
+		if err = s.fs.Rename(tmp, s.path(f)); err == nil {
+			err = s.fs.SyncDir(filepath.Join(s.dir, segmentDir))
+		}
+	}
+	if err == nil {
+		err = s.enter(f, old)
+	}
+	if err != nil {
+		return errors.Join(err, s.remove(tmp), s.remove(s.path(f)))
+	}
+	for _, g := range old {
+		err = errors.Join(err, s.discard(g))
+	}
+	return errors.Join(err, s.measureSpace())
+}
+
+func (s *Store) discard(f *file) error {
+	if f.log == nil {
+		s.unlist(f)
+		return s.remove(s.path(f))
+	}
+	f.log.saving.Lock()
+	defer f.log.saving.Unlock()
+	return errors.Join(s.remove(s.pathOf(f, logIndexExt)), s.remove(s.path(f)))
+}
+
+func (s *Store) writeSegment(f *file, path string, old []*file, pace pacer) error {
+	out, err := s.fs.Open(path, durable.Create|durable.Direct)
+	if err != nil {
+		return err
+	}
+	w := &segmentWriter{file: f, out: out, pace: pace, buf: durable.Aligned(ioChunk)[:0]}
+	count := &s.counts.merged
+	if len(old) == 1 && old[0].log != nil {
+		count, err = &s.counts.rewritten, s.copyLog(w, old[0])
+	} else {
+		err = s.copySegments(w, old)
+	}
+	if err == nil {
+		err = w.finish()
+	}
+	count.Add(f.size)
+	return errors.Join(err, out.Close())
+}
+
+// copyLog reads the log in one pass, since picking each stream's records off
+// the disk would be a read for every record.
+func (s *Store) copyLog(w *segmentWriter, log *file) error {
+	in := s.sweep(log, w.pace, s.logBuffer)
+	b, err := in.whole(log.log.size.Load())
+	if s.logBuffer = in.buf; err != nil {
+		return err
+	}
+	d := decoder{store: s, source: func(_ *file, e extent) ([]byte, error) { return e.within(b, 0), nil }}
+	var pieces []piece
+	for _, x := range log.log.indexes() {
+		d.stream, pieces = x.stream, append(pieces[:0], x.pieces...)
+		if err := s.copyChapter(w, &d, pieces, x.written); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) copySegments(w *segmentWriter, old []*file) error {
+	var cursors []*cursor
+	sweeps := map[*file]*sweep{}
+	for _, f := range old {
+		c, err := s.openCursor(f, w.pace)
+		if err == nil {
+			err = c.next()
+		}
+		if err != nil && err != io.EOF {
+			return err
+		}
+		cursors, sweeps[f] = append(cursors, c), s.sweep(f, w.pace, nil)
+	}
+	d := decoder{store: s, source: func(f *file, e extent) ([]byte, error) { return sweeps[f].get(e) }}
+	var pieces []piece
+	for {
+		if cursors = slices.DeleteFunc(cursors, func(c *cursor) bool { return c.index == nil }); len(cursors) == 0 {
+			return nil
+		}
+		least := slices.MinFunc(cursors, func(a, b *cursor) int { return a.index.compare(b.index) }).index
+		d.stream, pieces = least.stream, pieces[:0]
+		written := least.written
+		for _, c := range cursors {
+			if c.index.compare(least) == 0 {
+				pieces, written = append(pieces, c.index.pieces...), max(written, c.index.written)
+				if err := c.next(); err != nil && err != io.EOF {
+					return err
+				}
+			}
+		}
+		if err := s.copyChapter(w, &d, pieces, written); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Store) copyChapter(w *segmentWriter, d *decoder, pieces []piece, written int64) error {
+	floor := s.Floor(d.stream)
+	pieces, err := s.tidy(d.stream, slices.DeleteFunc(pieces, func(p piece) bool { return p.epoch < floor }))
+	if err != nil {
+		return err
+	}
+	return w.addChapter(d, pieces, written)
+}

@@ -1,0 +1,242 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/trust"
+)
+
+// Why a store takes no records.
+var (
+	ErrFull   = errors.New("the disk is nearly full, or too slow to keep up: add space, or shorten the retention")
+	ErrClosed = errors.New("the store is closed")
+)
+
+// Options configure a store. The zero value of each is its default.
+type Options struct {
+	FS     durable.FS
+	Now    func() time.Time
+	Logger *slog.Logger
+
+	LogSize int64         // a log is rewritten once it is this large (256 MiB),
+	LogAge  time.Duration // or about this old (15 s),
+	LogIdle time.Duration // or has had no record for this long (2 s)
+	Backlog int64         // bytes of logs at which the store is Full (4 GiB)
+	Reserve int64         // free bytes at which it is Full (1 GiB; less on a small disk)
+
+	SegmentSize int64 // segments are merged up to this size (16 GiB),
+	FanIn       int   // this many at a time (64)
+
+	// manual leaves out the background work, so that tests can run its steps
+	// in an order of their choosing.
+	manual bool
+}
+
+func (o Options) withDefaults() Options {
+	if o.FS == nil {
+		o.FS = durable.OS
+	}
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.LogSize, o.Backlog = cmp.Or(o.LogSize, 256<<20), cmp.Or(o.Backlog, 4<<30)
+	o.LogAge, o.LogIdle = cmp.Or(o.LogAge, 15*time.Second), cmp.Or(o.LogIdle, 2*time.Second)
+	o.SegmentSize, o.FanIn = cmp.Or(o.SegmentSize, 16<<30), max(2, cmp.Or(o.FanIn, 64))
+	return o
+}
+
+// A Store holds what one server has received. All its methods may be called
+// at once.
+type Store struct {
+	dir  string
+	opts Options
+	fs   durable.FS
+
+	view      atomic.Pointer[view]
+	viewMu    sync.Mutex // held to replace the view
+	streams   streamTable
+	catalogue *catalogue
+	damage    damageList
+	policy    atomic.Pointer[trust.Cluster]
+
+	writer     logWriter
+	logBuffer  []byte       // holds the log that is being rewritten
+	lastAppend atomic.Int64 // on the clock of elapsed
+	failure    atomic.Pointer[error]
+
+	free, total atomic.Int64
+	counts      counters
+
+	started    time.Time
+	ctx        context.Context // ends when the store closes
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+	closing    sync.Once
+	logFull    chan struct{}
+	logSealed  chan struct{}
+}
+
+type counters struct{ logged, rewritten, merged, scrubbed atomic.Int64 }
+
+// A Record is a checkpoint, if it has one, or else a share.
+type Record struct {
+	Stream     chain.Stream
+	Epoch      uint32
+	Received   int64 // when servers first got it: expiry goes by this (R14)
+	Checkpoint *chain.Checkpoint
+	Share      chain.Share
+}
+
+// Open recovers the store in dir, which the caller has locked, and starts its
+// background work. Damage does not keep it from opening; see Damaged.
+func Open(dir string, o Options) (*Store, error) {
+	o = o.withDefaults()
+	s := &Store{dir: dir, opts: o, fs: o.FS, started: time.Now(),
+		logFull: make(chan struct{}, 1), logSealed: make(chan struct{}, 1)}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.catalogue = &catalogue{dir: filepath.Join(dir, catalogueDir), inMemory: o.FS != durable.OS, logger: o.Logger}
+	if err := s.recover(); err != nil {
+		s.cancel()
+		s.catalogue.close()
+		return nil, fmt.Errorf("opening the store in %s: %w", dir, err)
+	}
+	if !o.manual {
+		s.repeat("starting a log", 100*time.Millisecond, s.logFull, s.turnIfDue)
+		s.repeat("rewriting a log", time.Second, s.logSealed, s.rewriteLogs)
+		s.repeat("housekeeping", time.Second, nil, s.keepHouse)
+		s.repeat("merging segments", time.Second, nil, s.mergeSegments)
+	}
+	return s, nil
+}
+
+// Close stops the background work. What is left of it is done after the next Open.
+func (s *Store) Close() (err error) {
+	s.closing.Do(func() {
+		s.cancel()
+		s.background.Wait()
+		err = errors.Join(s.closeLog(), s.saveDamage(), s.catalogue.close())
+	})
+	return err
+}
+
+// repeat runs work at an interval, and when woken. Background work never
+// removes anything before its replacement is safe, so after a failure it can
+// simply start again.
+func (s *Store) repeat(what string, every time.Duration, wake <-chan struct{}, work func() error) {
+	s.background.Go(func() {
+		tick := time.NewTicker(every)
+		defer tick.Stop()
+		for pause := time.Second; ; {
+			if err := work(); err == nil {
+				pause = time.Second
+			} else if s.ctx.Err() == nil {
+				s.opts.Logger.Error(what+" failed, and will be tried again", "error", err)
+				s.sleep(pause)
+				pause = min(2*pause, time.Minute)
+			}
+			select {
+			case <-s.ctx.Done():
+				return
+			case <-tick.C:
+			case <-wake:
+			}
+		}
+	})
+}
+
+func wake(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Store) sleep(d time.Duration) error {
+	if d > 0 {
+		select {
+		case <-s.ctx.Done():
+		case <-time.After(d):
+		}
+	}
+	if s.ctx.Err() != nil {
+		return ErrClosed
+	}
+	return nil
+}
+
+// elapsed is a clock that nobody can set.
+func (s *Store) elapsed() time.Duration { return time.Since(s.started) }
+
+func (s *Store) keepHouse() error {
+	return errors.Join(s.measureSpace(), s.saveDamage(), s.indexWaitingLogs())
+}
+
+func (s *Store) measureSpace() error {
+	free, total, err := s.fs.Space(s.dir)
+	if err == nil {
+		s.free.Store(free)
+		s.total.Store(total)
+	}
+	return err
+}
+
+// Space returns the disk's free and total bytes, as of a moment ago.
+func (s *Store) Space() (free, total int64) { return s.free.Load(), s.total.Load() }
+
+func (s *Store) reserve() int64 { return cmp.Or(s.opts.Reserve, min(1<<30, s.total.Load()/16)) }
+
+// Full reports whether the server should push back, because the disk is nearly
+// full or rewriting is too far behind. Append takes a little more after that.
+func (s *Store) Full() bool {
+	return s.free.Load() < s.reserve() || s.view.Load().backlog() >= s.opts.Backlog
+}
+
+// SetPolicy sets the retention and the legal holds. Nothing expires before the
+// first call.
+func (s *Store) SetPolicy(c *trust.Cluster) { s.policy.Store(c) }
+
+// Stats describe a store. Those that count work start at zero when it opens.
+type Stats struct {
+	Streams, Logs, Segments int
+	Backlog                 int64 // bytes in logs
+	FreshBytes              int64 // in local segments that have not been merged
+	MergedBytes             int64 // in those that have
+	RemoteBytes             int64
+	CatalogueBytes          int64
+	Damaged                 int
+	Full                    bool
+	ExpiryPaused            bool // the clock has jumped
+
+	Logged, Rewritten, Merged, Scrubbed int64 // bytes of work
+}
+
+// Stats returns figures for metrics.
+func (s *Store) Stats() Stats {
+	v := s.view.Load()
+	st := Stats{Streams: s.streams.count(), Logs: len(v.logs), Segments: len(v.segments), Backlog: v.backlog(),
+		CatalogueBytes: s.catalogue.size(), Damaged: s.damage.count(), Full: s.Full(),
+		Logged: s.counts.logged.Load(), Rewritten: s.counts.rewritten.Load(),
+		Merged: s.counts.merged.Load(), Scrubbed: s.counts.scrubbed.Load()}
+	for _, f := range v.segments {
+		switch {
+		case f.remote.Load():
+			st.RemoteBytes += f.size
+		case f.generation > 0:
+			st.MergedBytes += f.size
+		default:
+			st.FreshBytes += f.size
+		}
+	}
+	return st
+}

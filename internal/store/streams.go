@@ -1,0 +1,99 @@
+package store
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+)
+
+// A stream is all that is kept in memory for one life of one host.
+type stream struct {
+	name        chain.Stream
+	last, floor atomic.Uint32
+	trail       atomic.Pointer[trail]
+	listed      *trail // what the catalogue has of it
+
+	// The part that was last appended to, which saves a second lookup a record.
+	// Only the holder of the log writer uses these.
+	part   *logPart
+	partOf uint64
+}
+
+func raise(n *atomic.Uint32, to uint32) {
+	for old := n.Load(); old < to && !n.CompareAndSwap(old, to); old = n.Load() {
+	}
+}
+
+type streamTable struct {
+	mu     sync.RWMutex
+	byName map[chain.Stream]*stream
+	lives  map[string][]chain.Stream
+}
+
+// find returns nil for a stream that was never written.
+func (t *streamTable) find(name chain.Stream) *stream {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.byName[name]
+}
+
+func (t *streamTable) ensure(name chain.Stream) *stream {
+	if st := t.find(name); st != nil {
+		return st
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.byName == nil {
+		t.byName, t.lives = map[chain.Stream]*stream{}, map[string][]chain.Stream{}
+	}
+	if t.byName[name] == nil {
+		t.byName[name] = &stream{name: name}
+		t.lives[name.Host] = append(t.lives[name.Host], name)
+	}
+	return t.byName[name]
+}
+
+func (t *streamTable) count() int {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return len(t.byName)
+}
+
+// Streams returns the lives of host, or of all hosts if it is empty, in order.
+// Those that have wholly expired are included.
+func (s *Store) Streams(host string) []chain.Stream {
+	s.streams.mu.RLock()
+	names := slices.Clone(s.streams.lives[host])
+	if host == "" {
+		names = slices.Collect(maps.Keys(s.streams.byName))
+	}
+	s.streams.mu.RUnlock()
+	slices.SortFunc(names, chain.Stream.Compare)
+	return names
+}
+
+// Last returns the highest epoch that was stored and has not expired, or 0.
+// Damage does not lower it.
+func (s *Store) Last(name chain.Stream) (epoch uint32) {
+	if st := s.streams.find(name); st != nil && st.last.Load() >= st.floor.Load() {
+		return st.last.Load()
+	}
+	return 0
+}
+
+// Floor returns the epoch below which everything has expired, or 0.
+func (s *Store) Floor(name chain.Stream) uint32 {
+	if st := s.streams.find(name); st != nil {
+		return st.floor.Load()
+	}
+	return 0
+}
+
+// unexpired returns the epochs that readers may see.
+func (s *Store) unexpired(name chain.Stream) chain.Range {
+	return chain.Range{First: s.Floor(name), Last: math.MaxUint32}
+}
