@@ -52,7 +52,7 @@ can forge it.`,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	addGroup(root, "write", "On a host:") // emit
+	addGroup(root, "write", "On a host:", newEmitCommand())
 
 	addGroup(root, "read", "For an investigator:") // rebuild, verify
 

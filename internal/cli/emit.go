@@ -1,0 +1,175 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/input"
+)
+
+// exitNotSaved is EX_TEMPFAIL: nothing accepted is lost, and a later start can save it.
+const exitNotSaved = 75
+
+type emitOptions struct {
+	emitter  emitter.Config
+	inputs   input.Config
+	identity string
+	stdin    bool
+	flushOn  []string
+	timeout  time.Duration
+	monitor  *monitor
+}
+
+func newEmitCommand() *cobra.Command {
+	o := emitOptions{emitter: emitter.Config{Buffer: emitter.DefaultBuffer}}
+	cmd := &cobra.Command{
+		Use:   "emit --cluster FILE --identity DIR",
+		Short: "Seal this host's log entries and save them on the servers",
+		Long: `Seal this host's log entries and save them on the servers. Without another
+input, each line of standard input is an entry. An address that is only a port
+is on loopback.
+
+It exits 0 once its input has ended, or on SIGTERM, with everything saved. If
+nothing can be saved for --timeout while standard input is waiting for room, or
+while it is stopping, it exits 75 and the next start saves what is in the spool.
+Either way its last line gives this run's counts in JSON.`,
+		Example: `  my-service | shardwitness emit --cluster cluster.json --identity host
+  shardwitness emit --cluster cluster.json --identity host \
+      --journal --follow /var/log/nginx/access.log --relp :2514 --otlp :4318
+  shardwitness emit --config /etc/shardwitness/emit.toml`,
+		Args: cobra.NoArgs,
+	}
+	clusterFlag(cmd, &o.emitter.ClusterFile)
+	identityFlag(cmd, &o.identity)
+	configFlag(cmd)
+	f := cmd.Flags()
+	f.StringVar(&o.emitter.Spool, "spool", "", "the `DIR` where entries wait, encrypted, until they are saved (default: spool in --identity)")
+	bytesFlag(cmd, &o.emitter.Buffer, "buffer", "how much may wait to be saved before inputs are pushed back")
+	f.DurationVar(&o.emitter.Linger, "linger", emitter.DefaultLinger, "how long an entry may wait for others to share its batch")
+	f.DurationVar(&o.timeout, "timeout", 30*time.Second, "when to give up with exit code 75 (0 for never)")
+	o.inputFlags(cmd)
+	o.monitor = monitorFlags(cmd)
+	logger := logFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return o.run(cmd, logger()) }
+	return cmd
+}
+
+func (o *emitOptions) inputFlags(cmd *cobra.Command) {
+	f, in := cmd.Flags(), &o.inputs
+	f.BoolVar(&o.stdin, "stdin", false, "read standard input although there are other inputs")
+	f.BoolVar(&in.Base64, "base64", false, "each line of standard input is an entry in base64")
+	f.StringArrayVar(&in.Syslog, "syslog", nil, "take syslog at `URL`: tcp://ADDR, udp://ADDR or unix://PATH (repeatable)")
+	f.StringArrayVar(&in.RELP, "relp", nil, "take RELP on `ADDR`, answering once saved (repeatable)")
+	f.StringArrayVar(&in.OTLP, "otlp", nil, "take OTLP/HTTP logs on `ADDR`, answering once saved (repeatable)")
+	f.StringArrayVar(&in.HTTP, "http", nil, "take JSON lines posted to `ADDR`, answering once saved (repeatable)")
+	f.StringArrayVar(&in.Follow, "follow", nil, "follow the lines of `FILE` through rotations (repeatable)")
+	f.BoolVar(&in.Journal, "journal", false, "follow this machine's systemd journal")
+	f.StringVar(&in.JournalDir, "journal-dir", "", "follow the journal files in `DIR` instead")
+	f.StringSliceVar(&o.flushOn, "flush-on", nil,
+		"send entries that match `SELECTORS`, such as auth,*.crit, at once; servers and the network then see when they occur")
+}
+
+func (o *emitOptions) openInputs(cmd *cobra.Command, log *slog.Logger) (*input.Set, error) {
+	var err error
+	if o.inputs.FlushOn, err = input.ParseRule(o.flushOn); err != nil {
+		return nil, usageError("--flush-on: %w", err)
+	}
+	if o.timeout < 0 || o.emitter.Linger < 0 {
+		return nil, usageError("--timeout and --linger cannot be negative")
+	}
+	if o.stdin || o.inputs.Base64 || o.inputs.Empty() {
+		o.inputs.Stdin = cmd.InOrStdin()
+	}
+	o.inputs.Logger = log
+	return input.Open(o.inputs)
+}
+
+func (o *emitOptions) run(cmd *cobra.Command, log *slog.Logger) error {
+	inputs, err := o.openInputs(cmd, log)
+	if err != nil {
+		return err
+	}
+	defer inputs.Close()
+	var opened atomic.Pointer[emitter.Emitter]
+	o.monitor.address = input.Loopback(o.monitor.address)
+	stopMonitor, err := o.monitor.start(log, func() error { return emitterReady(opened.Load()) })
+	if err != nil {
+		return err
+	}
+	defer stopMonitor()
+
+	o.emitter.Identities, o.emitter.Logger = []string{o.identity}, log
+	e, err := emitter.Open(context.WithoutCancel(cmd.Context()), o.emitter)
+	if err != nil {
+		return err
+	}
+	opened.Store(e)
+	registerEmitterMetrics(o.monitor.registry, e)
+
+	err = o.feed(cmd.Context(), inputs, e)
+	s := e.Hosts()[0].Stats()
+	fmt.Fprintf(cmd.OutOrStdout(), `{"accepted": %d, "saved": %d, "refused": %d, "saved_through": %d}`+"\n",
+		s.Accepted, s.Saved, s.Refused, s.SavedThrough)
+	return err
+}
+
+// feed runs the inputs until they end or ctx does, and then closes e.
+func (o *emitOptions) feed(ctx context.Context, inputs *input.Set, e *emitter.Emitter) error {
+	stop, stopInputs := context.WithCancel(ctx)
+	defer stopInputs()
+	abort, giveUp := context.WithCancelCause(context.Background())
+	defer giveUp(nil)
+	go func() {
+		giveUp(o.watch(stop, abort, inputs, e))
+		stopInputs()
+	}()
+
+	inputErr := inputs.Run(stop, abort, e)
+	gaveUp := context.Cause(abort)
+	stopInputs()
+	closeErr := e.Close(abort)
+	if closeErr != nil {
+		gaveUp = context.Cause(abort)
+	}
+	if err := e.Err(); err != nil {
+		return err
+	}
+	if gaveUp != nil {
+		return errors.Join(gaveUp, inputErr)
+	}
+	return errors.Join(inputErr, closeErr)
+}
+
+// watch returns when waiting for the emitter is no longer any use. An outage
+// alone is no reason: while there is room, or clients can be pushed back, it is sat out.
+func (o *emitOptions) watch(stop, abort context.Context, inputs *input.Set, e *emitter.Emitter) error {
+	tick := time.NewTicker(100 * time.Millisecond)
+	defer tick.Stop()
+	for lastRunning := time.Now(); ; {
+		select {
+		case <-abort.Done():
+			return nil
+		case <-e.Failed():
+			return e.Err()
+		case <-tick.C:
+		}
+		if stop.Err() == nil {
+			lastRunning = time.Now()
+		}
+		if o.timeout == 0 || max(inputs.Waiting(), time.Since(lastRunning)) < o.timeout {
+			continue
+		}
+		if s := e.Stats(); time.Since(s.LastSave) >= o.timeout {
+			return ExitError{Code: exitNotSaved, Err: fmt.Errorf(
+				"nothing could be saved for %v (%d servers are connected, and seven must acknowledge): what was accepted is in the spool, and the next start will save it",
+				o.timeout, s.Connected)}
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+)
+
+func registerEmitterMetrics(r prometheus.Registerer, e *emitter.Emitter) {
+	const prefix = "shardwitness_emitter_"
+	counter := func(name, help string, value func(emitter.Stats) uint64) {
+		r.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: prefix + name, Help: help},
+			func() float64 { return float64(value(e.Stats())) }))
+	}
+	gauge := func(name, help string, value func(emitter.Stats) float64) {
+		r.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help},
+			func() float64 { return value(e.Stats()) }))
+	}
+	counter("entries_accepted_total", "Entries sealed.",
+		func(s emitter.Stats) uint64 { return s.Accepted })
+	counter("entries_saved_total", "Entries for which seven servers have given a receipt.",
+		func(s emitter.Stats) uint64 { return s.Saved })
+	counter("entries_refused_total", "Entries turned away or dropped, and sealed as such.",
+		func(s emitter.Stats) uint64 { return s.Refused })
+	gauge("spool_bytes", "Bytes waiting to be saved.",
+		func(s emitter.Stats) float64 { return float64(s.UnsavedBytes) })
+	gauge("spool_limit_bytes", "Bytes that may wait before inputs are pushed back.",
+		func(s emitter.Stats) float64 { return float64(s.Buffer) })
+	gauge("oldest_unsaved_seconds", "How long the oldest batch that is not yet saved has waited.",
+		func(s emitter.Stats) float64 { return s.OldestUnsaved.Seconds() })
+	gauge("servers_connected", "Servers with an open connection, of ten.",
+		func(s emitter.Stats) float64 { return float64(s.Connected) })
+}
+
+// emitterReady says why an entry given now would not be saved. e is nil while it is being opened.
+func emitterReady(e *emitter.Emitter) error {
+	if e == nil {
+		return errors.New("starting")
+	}
+	if err := e.Err(); err != nil {
+		return err
+	}
+	if n := e.Stats().Connected; n < disperse.Quorum {
+		return fmt.Errorf("%d servers are connected, and %d must acknowledge", n, disperse.Quorum)
+	}
+	return nil
+}

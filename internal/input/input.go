@@ -1,0 +1,143 @@
+package input
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardwitness/shardwitness/emitter"
+)
+
+// Config lists the inputs. An address without a host is on loopback.
+type Config struct {
+	Stdin      io.Reader // lines, if not nil
+	Base64     bool      // each line of Stdin is an entry in base64
+	Syslog     []string  // tcp://ADDR, udp://ADDR or unix://PATH
+	RELP       []string
+	OTLP       []string
+	HTTP       []string // JSON lines
+	Follow     []string // files
+	Journal    bool
+	JournalDir string // implies Journal
+	FlushOn    Rule
+	Logger     *slog.Logger
+}
+
+// Empty reports whether no input is listed.
+func (c *Config) Empty() bool {
+	return c.Stdin == nil && !c.Journal && c.JournalDir == "" &&
+		len(c.Syslog)+len(c.RELP)+len(c.OTLP)+len(c.HTTP)+len(c.Follow) == 0
+}
+
+// An adapter reads one source.
+type adapter interface {
+	// run hands entries to out until the source ends, or until stop does and
+	// what was already read has been dealt with. An error stops every input.
+	run(stop context.Context, out *sink) error
+}
+
+// A Set is the inputs of one emitter.
+type Set struct {
+	config   Config
+	stdin    *stdin
+	adapters map[string]adapter // by the name that messages use
+}
+
+// Open checks the configuration and starts to listen. It comes before the
+// emitter is opened, so that a mistyped address does not cost an epoch.
+func Open(c Config) (*Set, error) {
+	s := &Set{config: c, adapters: map[string]adapter{}}
+	if c.Stdin != nil {
+		s.stdin = &stdin{r: c.Stdin, base64: c.Base64}
+		s.adapters["stdin"] = s.stdin
+	}
+	err := errors.Join(
+		s.add("syslog", c.Syslog, listenSyslog),
+		s.add("relp", c.RELP, listenRELP),
+		s.add("otlp", c.OTLP, listenOTLP),
+		s.add("http", c.HTTP, listenLines),
+		s.add("follow", c.Follow, newFollower),
+	)
+	if c.Journal || c.JournalDir != "" {
+		err = errors.Join(err, s.add("journal", []string{c.JournalDir}, newJournal))
+	}
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// add opens the inputs of one kind. open also says where each really is.
+func (s *Set) add(kind string, places []string, open func(string) (adapter, string, error)) error {
+	for _, place := range places {
+		a, at, err := open(place)
+		if err != nil {
+			return fmt.Errorf("--%s %s: %w", kind, place, err)
+		}
+		name := kind + " " + at
+		if s.adapters[name] != nil {
+			return fmt.Errorf("--%s %s is given twice", kind, place)
+		}
+		s.adapters[name] = a
+	}
+	return nil
+}
+
+// Run feeds the emitter's first host until every input has ended. When stop
+// ends, the inputs take nothing new, but finish with what they have read. When
+// abort ends, they no longer wait for room or for saves either.
+func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
+	running, done := context.WithCancel(abort)
+	defer done()
+	group, stop := errgroup.WithContext(stop)
+	// Clients that are still owed an answer should not wait out the linger time.
+	context.AfterFunc(stop, func() {
+		for pause(running, grace/5) {
+			e.Hosts()[0].Flush()
+		}
+	})
+	for name, a := range s.adapters {
+		out := &sink{emitter: e, host: e.Hosts()[0], abort: abort, rule: s.config.FlushOn, log: s.config.Logger.With("input", name)}
+		out.log.Info("reading")
+		group.Go(func() error {
+			if err := a.run(stop, out); err != nil && abort.Err() == nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// Waiting returns for how long lines read from standard input have been waiting for room.
+func (s *Set) Waiting() time.Duration {
+	if s.stdin == nil {
+		return 0
+	}
+	return s.stdin.waiting()
+}
+
+// Close releases the sockets.
+func (s *Set) Close() {
+	for _, a := range s.adapters {
+		if c, ok := a.(io.Closer); ok {
+			c.Close()
+		}
+	}
+}
+
+// pause waits for d, and reports false if ctx ended first.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

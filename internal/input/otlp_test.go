@@ -1,0 +1,118 @@
+package input
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+
+	common "go.opentelemetry.io/proto/otlp/common/v1"
+	logs "go.opentelemetry.io/proto/otlp/logs/v1"
+	resource "go.opentelemetry.io/proto/otlp/resource/v1"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+)
+
+func splitOTLP(read otlpEncoding, body []byte) (lines []string, flush bool, err error) {
+	rule, _ := ParseRule([]string{"*.err"})
+	s := otlpSplitter{read: read, rule: &rule}
+	err = s.split(nil, body, 0)
+	return slices.Collect(strings.Lines(string(s.lines))), s.flush, err
+}
+
+func text(s string) *common.AnyValue {
+	return &common.AnyValue{Value: &common.AnyValue_StringValue{StringValue: s}}
+}
+
+func export(service string, records ...*logs.LogRecord) []byte {
+	b, _ := proto.Marshal(&logs.LogsData{ResourceLogs: []*logs.ResourceLogs{{
+		Resource:  &resource.Resource{Attributes: []*common.KeyValue{{Key: "service", Value: text(service)}}},
+		ScopeLogs: []*logs.ScopeLogs{{LogRecords: records, SchemaUrl: "after the records"}},
+	}}})
+	return b
+}
+
+func TestOTLPProtobuf(t *testing.T) {
+	lines, flush, err := splitOTLP(readProtobuf, export("shop",
+		&logs.LogRecord{TimeUnixNano: 1 << 62, SeverityNumber: 17, Body: text("a\nb"), TraceId: []byte{0xab, 1}, SpanId: []byte{0xcd}},
+		&logs.LogRecord{}))
+	const above = `{"resourceLogs":[{"resource":{"attributes":[{"key":"service","value":{"stringValue":"shop"}}]},` +
+		`"scopeLogs":[{"schemaUrl":"after the records","logRecords":[`
+	want := []string{
+		above + `{"traceId":"ab01","spanId":"cd","timeUnixNano":"4611686018427387904","severityNumber":17,"body":{"stringValue":"a\nb"}}]}]}]}` + "\n",
+		above + "{}]}]}]}\n",
+	}
+	if err != nil || !flush || !slices.Equal(lines, want) {
+		t.Errorf("got %q, flush %v, %v", lines, flush, err)
+	}
+}
+
+func TestOTLPKeepsWhatJSONCannotHold(t *testing.T) {
+	newer := &logs.LogRecord{Body: text("readable")}
+	newer.Body.ProtoReflect().SetUnknown(protowire.AppendString(protowire.AppendTag(nil, 99, protowire.BytesType), "new"))
+	raw, _ := proto.Marshal(newer)
+	lines, _, err := splitOTLP(readProtobuf, export("shop", newer))
+	if err != nil || !strings.Contains(lines[0], `"readable"},"protobuf":"`+base64.StdEncoding.EncodeToString(raw)) {
+		t.Errorf("a newer field: got %q, %v", lines, err)
+	}
+
+	latin := &logs.LogRecord{Body: text("caf?")}
+	raw, _ = proto.Marshal(latin)
+	spoil := func(b []byte) []byte { return bytes.Replace(b, []byte("caf?"), []byte("caf\xe9"), 1) }
+	lines, _, err = splitOTLP(readProtobuf, spoil(export("shop", latin)))
+	if err != nil || !strings.Contains(lines[0], base64.StdEncoding.EncodeToString(spoil(raw))) {
+		t.Errorf("a string that is not UTF-8: got %q, %v", lines, err)
+	}
+}
+
+const jsonExport = `{"resourceLogs": [{"scopeLogs": [
+	{"logRecords": [{"traceId": "5B8EFFF798038103D269B633813FC60C", "newer": [1.50, "<\u00e9>"]}, { }], "scope": {"name": "a"}},
+	{"logRecords": null}, {"log_records": [{"severityNumber": 9}]}], "schemaUrl": "u"}]}`
+
+func TestOTLPJSON(t *testing.T) {
+	lines, flush, err := splitOTLP(readJSON, []byte(jsonExport))
+	const above = `{"resourceLogs":[{"schemaUrl":"u","scopeLogs":[{`
+	want := []string{
+		above + `"scope":{"name":"a"},"logRecords":[{"traceId":"5B8EFFF798038103D269B633813FC60C","newer":[1.50,"<\u00e9>"]}]}]}]}` + "\n",
+		above + `"scope":{"name":"a"},"logRecords":[{}]}]}]}` + "\n",
+		above + `"logRecords":[{"severityNumber":9}]}]}]}` + "\n",
+	}
+	if err != nil || flush || !slices.Equal(lines, want) {
+		t.Errorf("got %q, flush %v, %v", lines, flush, err)
+	}
+	for _, bad := range []string{
+		``, `[]`, `{"resourceLogs":`, `{"message":"hello"}`, `{"resourceLogs":{}}`, `{"resourceLogs":[1]}`, `{"resourceLogs":[],"resourceLogs":[]}`, `{}{}`,
+	} {
+		if _, _, err := splitOTLP(readJSON, []byte(bad)); err == nil {
+			t.Errorf("%s was accepted", bad)
+		}
+	}
+}
+
+func TestOTLPExpansionIsBounded(t *testing.T) {
+	body := export(largest[:500_000], slices.Repeat([]*logs.LogRecord{{}}, 1000)...)
+	if _, _, err := splitOTLP(readProtobuf, body); err != errBodySize {
+		t.Errorf("half a megabyte that becomes half a gigabyte: %v", err)
+	}
+}
+
+// fuzzOTLP checks that every entry is itself a request that gives that very entry.
+func fuzzOTLP(f *testing.F, read otlpEncoding, seed []byte) {
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, b []byte) {
+		lines, _, _ := splitOTLP(read, b)
+		for _, line := range lines {
+			if again, _, err := splitOTLP(readJSON, []byte(line)); err != nil || !slices.Equal(again, []string{line}) || !json.Valid([]byte(line)) {
+				t.Errorf("%q gives %q, %v", line, again, err)
+			}
+		}
+	})
+}
+
+func FuzzOTLPJSON(f *testing.F) { fuzzOTLP(f, readJSON, []byte(jsonExport)) }
+
+func FuzzOTLPProtobuf(f *testing.F) {
+	fuzzOTLP(f, readProtobuf, export("shop", &logs.LogRecord{Body: text("a"), TraceId: []byte{1}}, &logs.LogRecord{}))
+}

@@ -1,0 +1,92 @@
+package input
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/emitter"
+)
+
+// A sink is an adapter's way into the emitter.
+type sink struct {
+	emitter *emitter.Emitter
+	host    *emitter.Host
+	abort   context.Context // ends when it is no use waiting for the emitter any longer
+	rule    Rule
+	log     *slog.Logger
+
+	warned atomic.Int64 // in Unix seconds
+}
+
+// put hands an entry over, waiting for room.
+func (s *sink) put(ctx context.Context, entry []byte) (emitter.Mark, error) {
+	mark, err := s.host.AppendWait(ctx, entry)
+	if err == nil {
+		s.flushFor(entry)
+	}
+	return mark, err
+}
+
+// flushFor applies the flush rule to an entry that was just handed over.
+func (s *sink) flushFor(entry []byte) {
+	if s.rule.matchesSyslog(entry) {
+		s.host.Flush()
+	}
+}
+
+// stalled reports whether the cluster has stopped saving, or is far behind.
+func (s *sink) stalled() bool { return s.emitter.Stats().OldestUnsaved > stallTime }
+
+// refuse seals the loss of n entries into the stream.
+func (s *sink) refuse(n int, why error) {
+	s.host.Refused(n)
+	s.warn("refused", "entries", n, "why", why)
+}
+
+// warn logs at most once a second. The log may well be one of the inputs, and a
+// message for each refusal would then feed itself.
+func (s *sink) warn(message string, args ...any) {
+	if now := time.Now().Unix(); s.warned.Swap(now) != now {
+		s.log.Warn(message, args...)
+	}
+}
+
+// drain hands over what next yields until it has no more, for a source that
+// cannot be asked to send anything again. It returns the error that ended the
+// source, or the emitter's.
+func (s *sink) drain(in *scanner, next func() ([]byte, error)) error {
+	defer in.wipe()
+	var failed error
+	for {
+		entry, err := next()
+		switch {
+		case errors.As(err, new(refusal)):
+			s.refuse(1, err)
+		case err != nil && failed != nil:
+			return failed
+		case err != nil:
+			return err
+		case failed != nil:
+			s.refuse(1, errGaveUp)
+		default:
+			if _, failed = s.put(s.abort, entry); failed != nil {
+				s.refuse(1, errGaveUp)
+				in.end(failed) // go on, to count what is already read
+			}
+		}
+	}
+}
+
+// A refusal is the reason why one entry is lost. Its source goes on with the next.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+const (
+	errTooLarge = refusal("an entry is larger than 1 MiB, and entries are never cut: have its source split it")
+	errCut      = refusal("the input was stopped or broken in the middle of an entry")
+	errGaveUp   = refusal("the emitter stopped before it had room for what was already read")
+)
