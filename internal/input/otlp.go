@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"mime"
 	"net/http"
-	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -57,7 +56,7 @@ func (otlp) lines(r *http.Request, body []byte, rule *Rule) ([]byte, bool, error
 	default:
 		return nil, false, rejection{http.StatusUnsupportedMediaType, "Content-Type must be " + protobufType + " or " + jsonType}
 	}
-	err := s.split(nil, body, 0)
+	err := s.split(body, 0)
 	return s.lines, s.flush, err
 }
 
@@ -82,31 +81,36 @@ func (otlp) answer(w http.ResponseWriter, r *http.Request, status int, problem s
 type otlpSplitter struct {
 	read  otlpEncoding
 	rule  *Rule
+	line  []byte // the levels that are open, so that a resource is written once for all its scopes
 	lines []byte
 	flush bool
 }
 
-// split adds a line for each record under raw. above is the JSON that opens the levels above it.
-func (s *otlpSplitter) split(above, raw []byte, level int) error {
+// split adds a line for each record under raw.
+func (s *otlpSplitter) split(raw []byte, level int) error {
 	members, list, err := s.read(raw, level)
 	defer clear(members)
 	if err != nil {
 		return err
 	}
-	// Each level's text is appended to one buffer and its siblings overwrite it,
-	// so a large resource is not copied for each of its scopes.
-	open := append(append(above, '{'), members...)
+	above := len(s.line)
+	defer func() {
+		clear(s.line[above:])
+		s.line = s.line[:above]
+	}()
+	s.line = append(append(s.line, '{'), members...)
 	if level < recordLevel {
-		open = slices.Grow(fmt.Appendf(open, `"%s":[`, otlpLists[level]), 4<<10)
-		return list(func(child []byte) error { return s.split(open, child, level+1) })
+		s.line = fmt.Appendf(s.line, `"%s":[`, otlpLists[level])
+		return list(func(child []byte) error { return s.split(child, level+1) })
 	}
-	open = append(bytes.TrimSuffix(open, []byte(",")), '}')
+	s.line = append(bytes.TrimSuffix(s.line, []byte(",")), '}')
 	if !s.flush && *s.rule != (Rule{}) {
 		var record struct{ SeverityNumber int }
-		json.Unmarshal(open[len(above):], &record) // one without a severity is not picked
+		json.Unmarshal(s.line[above:], &record) // one without a severity is not picked
 		s.flush = s.rule.matchesOTLP(record.SeverityNumber)
 	}
-	return s.add(append(open, "]}]}]}\n"...))
+	s.line = append(s.line, "]}]}]}\n"...)
+	return s.add(s.line)
 }
 
 func (s *otlpSplitter) add(line []byte) error {

@@ -18,7 +18,7 @@ import (
 func splitOTLP(read otlpEncoding, body []byte) (lines []string, flush bool, err error) {
 	rule, _ := ParseRule([]string{"*.err"})
 	s := otlpSplitter{read: read, rule: &rule}
-	err = s.split(nil, body, 0)
+	err = s.split(body, 0)
 	return slices.Collect(strings.Lines(string(s.lines))), s.flush, err
 }
 
