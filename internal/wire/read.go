@@ -184,7 +184,7 @@ type Bid struct {
 	Position   chain.Position
 	Checkpoint chain.Hash
 	Hash       chain.Hash // the fingerprint, or Checkpoint again
-	FirstSeq   uint64
+	Seq        uint64     // a checkpoint's first sequence number, or the one that follows a batch
 }
 
 // AskRivals asks a peer whether it holds anything that stands against these
@@ -198,7 +198,7 @@ func (m *AskRivals) Append(b []byte) []byte {
 	for i := range m.Bids {
 		v := &m.Bids[i]
 		b = codec.U32(codec.U32(v.Stream.Append(b), v.Position.Epoch), v.Position.Index)
-		b = codec.U64(append(append(b, v.Checkpoint[:]...), v.Hash[:]...), v.FirstSeq)
+		b = codec.U64(append(append(b, v.Checkpoint[:]...), v.Hash[:]...), v.Seq)
 	}
 	return b
 }
@@ -211,7 +211,7 @@ func (m *AskRivals) Read(r *codec.Reader) {
 		v.Position = chain.Position{Epoch: r.U32(), Index: r.U32()}
 		r.Fill(v.Checkpoint[:])
 		r.Fill(v.Hash[:])
-		v.FirstSeq = r.U64()
+		v.Seq = r.U64()
 	}
 }
 

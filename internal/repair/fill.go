@@ -1,0 +1,216 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+const (
+	outlineTimeout = 10 * time.Second
+	fetchTimeout   = time.Minute
+	// firstHedge is the wait before a fifth peer is asked, if none has answered.
+	firstHedge = 5 * time.Second
+	suspectFor = 30 * time.Second
+	// maxFetched bounds one peer's answer for one epoch, rivals included.
+	maxFetched = chain.MaxCandidates * (chain.MaxEpochBytes/disperse.Needed + chain.MaxEpochBatches*128)
+)
+
+// An outcome is how an attempt to fill a hole ended.
+type outcome struct {
+	filled  bool
+	listed  bool // four peers claim to hold part of it
+	hopeful bool // a peer that was silent or behind may yet make the difference
+}
+
+// fill tries to get what one peer's claim has and this server lacks. It does
+// not depend on that peer: the others are asked what they hold, and the best
+// four for their shares.
+func (r *Repairer) fill(ctx context.Context, claim *wire.Listed, thorough bool) outcome {
+	key := epochKey{claim.Stream, claim.Outline.Epoch}
+	if !r.acquire(ctx, key) {
+		return outcome{hopeful: true}
+	}
+	defer r.release(key)
+	lack, err := r.Holder.Lacks(claim.Stream, &claim.Outline)
+	if !lack.Some || err != nil {
+		return outcome{filled: err == nil, hopeful: true}
+	}
+	peers := r.peers
+	if !thorough {
+		peers = r.responsive()
+	}
+	o, asked := r.fillFrom(ctx, claim, lack.Indexes, peers, Witnesses)
+	if !o.filled && asked.slow != 0 && o.listed {
+		// The holders may be exactly those who answer last.
+		o, _ = r.fillFrom(ctx, claim, lack.Indexes, r.peers, r.peers.Len())
+	}
+	return o
+}
+
+// acquire waits until no other worker is at this epoch.
+func (r *Repairer) acquire(ctx context.Context, key epochKey) bool {
+	for ctx.Err() == nil {
+		r.mu.Lock()
+		taken := r.busy[key]
+		r.busy[key] = true
+		r.mu.Unlock()
+		if !taken {
+			return true
+		}
+		sleep(ctx, 10*time.Millisecond)
+	}
+	return false
+}
+
+func (r *Repairer) release(key epochKey) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.busy, key)
+}
+
+// A survey is what the peers say of one epoch.
+type survey struct {
+	holders  []int        // those with something in the wanted indexes, best first
+	slow     disperse.Set // those that may be up but were not waited for
+	doubtful bool
+	received int64 // R14: the fourth earliest of seven times, or zero
+}
+
+func (r *Repairer) survey(ctx context.Context, claim *wire.Listed, wanted chain.Range, peers disperse.Set, enough int) (s survey) {
+	ctx, cancel := context.WithTimeout(ctx, outlineTimeout)
+	defer cancel()
+	outlines, answered := poll(ctx, peers, enough, func(ctx context.Context, peer int) (o chain.Outline, err error) {
+		_, err = r.askList(ctx, peer, &wire.AskOutlines{Stream: claim.Stream, Epochs: chain.Only(claim.Outline.Epoch)}, func(l *wire.Listed) error {
+			if o.Spans != nil {
+				return errors.New("two outlines of one epoch")
+			}
+			o = l.Outline
+			return nil
+		})
+		r.noteAnswer(peer, err)
+		return o, err
+	})
+	s.slow = r.peers &^ answered
+	var times []int64
+	var rank [disperse.Servers]uint64
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for peer := range answered.All() {
+		s.doubtful = s.doubtful || r.followers[peer].state != chain.Ready
+		for _, span := range outlines[peer].Spans {
+			if span.Indexes.Overlaps(wanted) {
+				rank[peer] += length(chain.Range{First: max(span.Indexes.First, wanted.First), Last: min(span.Indexes.Last, wanted.Last)})
+			}
+		}
+		if rank[peer] == 0 {
+			continue
+		}
+		s.holders, times = append(s.holders, peer), append(times, outlines[peer].Received)
+		if rank[peer] = min(rank[peer], length(wanted)); time.Since(r.followers[peer].suspect) < suspectFor {
+			rank[peer] = 0
+		}
+	}
+	rand.Shuffle(len(s.holders), func(i, j int) { s.holders[i], s.holders[j] = s.holders[j], s.holders[i] })
+	slices.SortStableFunc(s.holders, func(a, b int) int { return cmp.Compare(rank[b], rank[a]) })
+	s.received, _ = chain.WitnessedTime(times)
+	return s
+}
+
+type fetched struct {
+	peer   int
+	frames []wire.Frame
+	err    error
+}
+
+func (r *Repairer) fillFrom(ctx context.Context, claim *wire.Listed, wanted chain.Range, peers disperse.Set, enough int) (outcome, survey) {
+	s := r.survey(ctx, claim, wanted, peers, enough)
+	o := outcome{listed: len(s.holders) >= disperse.Needed, hopeful: s.doubtful || s.slow != 0}
+	if !o.listed {
+		return o, s
+	}
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	question := &wire.Fetch{Stream: claim.Stream, Epochs: chain.Only(claim.Outline.Epoch), Indexes: wanted, Parts: wire.Checkpoints | wire.Headers | wire.Data}
+	results, rest := make(chan fetched, disperse.Servers), s.holders
+	var waiting disperse.Set
+	askMore := func(n int) {
+		for ; n > 0 && len(rest) > 0; n, rest = n-1, rest[1:] {
+			waiting = waiting.With(rest[0])
+			go func(peer int) { results <- r.fetch(ctx, peer, question) }(rest[0])
+		}
+	}
+	askMore(disperse.Needed)
+	began, hedge := time.Now(), time.NewTimer(firstHedge)
+	defer hedge.Stop()
+	for gathered := newGathering(claim.Stream, claim.Outline.Epoch); waiting != 0; {
+		select {
+		case <-hedge.C:
+			r.suspect(waiting)
+			askMore(disperse.Liars)
+		case f := <-results:
+			waiting &^= 1 << f.peer
+			if f.err != nil || gathered.add(f.peer, f.frames) != nil {
+				o.hopeful = true
+				r.suspect(1 << f.peer)
+				askMore(1)
+				continue
+			}
+			hedge.Reset(3*time.Since(began) + 200*time.Millisecond)
+			if gathered.from.Len() < disperse.Needed {
+				continue
+			}
+			var err error
+			if o.filled, err = r.keep(gathered, claim, s.received); o.filled || err != nil {
+				o.hopeful = true
+				return o, s
+			}
+			askMore(len(rest))
+		}
+	}
+	return o, s
+}
+
+func (r *Repairer) fetch(ctx context.Context, peer int, question *wire.Fetch) fetched {
+	f, size := fetched{peer: peer}, 0
+	f.err = r.Client.Ask(ctx, peer, question, func(frame wire.Frame) error {
+		if size += len(frame.Body) + 64; size > maxFetched {
+			return errors.New("more than an epoch can hold")
+		}
+		f.frames = append(f.frames, wire.Frame{Kind: frame.Kind, Body: slices.Clone(frame.Body)})
+		return nil
+	})
+	return f
+}
+
+// keep stores this server's share of all that can be rebuilt so far, and reports
+// whether that settles the claim.
+func (r *Repairer) keep(g *gathering, claim *wire.Listed, received int64) (bool, error) {
+	r.decoding <- struct{}{}
+	all, wrong := g.rebuild(r.Index, r.Holder.Check)
+	<-r.decoding
+	r.suspect(wrong)
+	for _, one := range all {
+		entries, err := r.Holder.Keep(one.checkpoint, one.shares, received)
+		if r.entries.Add(entries); err != nil {
+			return false, err
+		}
+	}
+	lack, err := r.Holder.Lacks(claim.Stream, &claim.Outline)
+	return !lack.Some && err == nil, err
+}
+
+func (r *Repairer) suspect(peers disperse.Set) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for peer := range peers.All() {
+		r.followers[peer].suspect = time.Now()
+	}
+}

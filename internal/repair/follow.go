@@ -1,0 +1,283 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+const (
+	followEvery = time.Second
+	// inFlight is how long a peer's newest batches get to arrive here by themselves.
+	inFlight = 100 * time.Millisecond
+	// Each peer's claims have their own workers and bounds, so a liar can only
+	// waste its own.
+	workersPerPeer = 12
+	maxHoleSpans   = 1 << 17
+	maxRetries     = 1 << 12
+	maxRetryPause  = 5 * time.Minute
+	// listPatience is how long a peer may take over its next outline.
+	listPatience = 30 * time.Second
+	// shunFor is how long a peer that failed or dawdled is asked only if needed.
+	shunFor = 2 * time.Second
+)
+
+// A follower is the state of following one peer. It is guarded by Repairer.mu.
+type follower struct {
+	mark    int64     // the next pass starts here
+	safe    int64     // nothing before this is still to be retried; what is saved
+	rewinds int       // counts resets of the marks, which void a pass under way
+	level   time.Time // the start of the last complete pass that included open epochs
+	heard   time.Time
+	state   chain.State
+	failed  time.Time // when it last failed to answer
+	suspect time.Time // when it last gave a wrong share, or was the slowest
+
+	holes      int // found in this pass, and not yet tried
+	behind     uint64
+	unrepaired uint64
+}
+
+// A hole is a peer's claim to hold something that this server lacks.
+type hole struct {
+	wire.Listed
+	entries uint64
+	since   int64 // the mark before it was found
+	tries   int
+	due     time.Time
+	outcome outcome
+}
+
+// follow repairs whatever one peer lists and this server lacks, for ever.
+func (r *Repairer) follow(ctx context.Context, peer int) {
+	var retries []*hole
+	for failures := 0; ctx.Err() == nil; {
+		began := time.Now()
+		p := &pass{Repairer: r, peer: peer, f: &r.followers[peer], retries: retries}
+		err := p.run(ctx)
+		retries = p.retries
+		pause := followEvery
+		if err != nil {
+			failures++
+			pause = min(followEvery, 20*time.Millisecond<<min(failures, 8))
+			r.Logger.Debug("following a peer", "peer", peer, "error", err)
+		} else {
+			failures = 0
+		}
+		if p.wasted > p.filled {
+			// Its claims led nowhere. It is slowed down, but never ignored: an
+			// honest peer also holds batches that were never saved.
+			pause += min(time.Since(began), silentAfter/2)
+		}
+		r.pause(ctx, pause, began)
+	}
+}
+
+// pause sleeps, but not past a new doubt.
+func (r *Repairer) pause(ctx context.Context, d time.Duration, began time.Time) {
+	for end := time.Now().Add(d); time.Now().Before(end) && sleep(ctx, min(time.Until(end), heartbeat)); {
+		r.mu.Lock()
+		doubted := r.doubted.After(began)
+		r.mu.Unlock()
+		if doubted {
+			return
+		}
+	}
+}
+
+// A pass reads one peer's changes once, and tries every hole in them.
+type pass struct {
+	*Repairer
+	peer    int
+	f       *follower
+	since   int64
+	holes   []*hole
+	spans   int
+	retries []*hole
+
+	filled, wasted int
+	overflowed     bool
+}
+
+func (p *pass) run(ctx context.Context) error {
+	p.mu.Lock()
+	began, rewinds := time.Now(), p.f.rewinds
+	if began.Sub(p.f.heard) > silentAfter {
+		p.f.level = time.Time{} // one of the two was cut off
+	}
+	question := &wire.AskChanges{Since: p.f.mark, Open: !p.f.level.After(p.doubted)}
+	p.mu.Unlock()
+	p.since = question.Since
+
+	mark, err := p.list(ctx, question)
+	p.noteAnswer(p.peer, err)
+	if len(p.holes) > 0 {
+		sleep(ctx, inFlight)
+	}
+	p.tryNew(ctx)
+	if err != nil || ctx.Err() != nil {
+		return errors.Join(err, ctx.Err())
+	}
+
+	p.mu.Lock()
+	p.f.heard, p.f.state = time.Now(), mark.State
+	if question.Open {
+		p.f.level = began
+	}
+	if rewinds == p.f.rewinds && !p.overflowed {
+		p.f.mark = mark.Since
+	}
+	p.mu.Unlock()
+	p.retry(ctx)
+	if cluster := p.Client.Cluster(); mark.ClusterVersion < cluster.Version {
+		ctx, cancel := context.WithTimeout(ctx, silentAfter)
+		defer cancel()
+		return p.Client.Ask(ctx, p.peer, &wire.ClusterFile{File: cluster.Marshal()}, func(wire.Frame) error { return wire.ErrEnough })
+	}
+	return nil
+}
+
+// list collects the holes. Finding them costs one comparison for each epoch
+// that the peer has written since the mark, however much either side stores.
+func (p *pass) list(ctx context.Context, question *wire.AskChanges) (*wire.Mark, error) {
+	listing, cancel := context.WithCancel(ctx)
+	defer cancel()
+	patience := time.AfterFunc(listPatience, cancel)
+	defer patience.Stop()
+	began, rows := time.Now(), 0
+	mark, err := p.askList(listing, p.peer, question, func(l *wire.Listed) error {
+		patience.Stop()
+		defer patience.Reset(listPatience)
+		if rows += 1 + len(l.Outline.Spans); rows > 1<<12 {
+			// No list, however long, may take more than a part of one core.
+			sleep(ctx, min(time.Since(began), 20*time.Millisecond))
+			began, rows = time.Now(), 0
+		}
+		lack, err := p.Holder.Lacks(l.Stream, &l.Outline)
+		if !lack.Some || err != nil {
+			return err
+		}
+		p.holes = append(p.holes, &hole{Listed: *l, entries: lack.Entries, since: p.since})
+		p.mu.Lock()
+		p.f.holes++
+		p.f.behind += lack.Entries
+		p.mu.Unlock()
+		if p.spans += len(l.Outline.Spans); p.spans >= maxHoleSpans {
+			p.tryNew(ctx)
+		}
+		return nil
+	})
+	if err == nil && mark == nil {
+		err = errors.New("a list without its mark")
+	}
+	return mark, err
+}
+
+func (p *pass) tryNew(ctx context.Context) {
+	p.try(ctx, p.holes, func(h *hole) {
+		p.f.holes--
+		p.f.behind -= h.entries
+	})
+	p.holes, p.spans = nil, 0
+}
+
+// retry tries again the holes that other peers may be able to fill by now.
+func (p *pass) retry(ctx context.Context) {
+	var due, later []*hole
+	for _, h := range p.retries {
+		if len(due) < 4*workersPerPeer && time.Now().After(h.due) {
+			due = append(due, h)
+		} else {
+			later = append(later, h)
+		}
+	}
+	p.retries = later
+	p.try(ctx, due, func(*hole) {})
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if ctx.Err() != nil {
+		return
+	}
+	p.f.safe, p.f.unrepaired = p.f.mark, 0
+	for _, h := range p.retries {
+		p.f.safe = min(p.f.safe, h.since)
+		if h.outcome.listed {
+			p.f.unrepaired++
+		}
+	}
+}
+
+// try works through holes, calling tried for each under the lock.
+func (p *pass) try(ctx context.Context, holes []*hole, tried func(*hole)) {
+	// Nine peers list the same holes. In different orders, they rarely collide.
+	rand.Shuffle(len(holes), func(i, j int) { holes[i], holes[j] = holes[j], holes[i] })
+	var workers sync.WaitGroup
+	next := 0
+	for range min(len(holes), workersPerPeer) {
+		workers.Go(func() {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			for next < len(holes) {
+				h := holes[next]
+				next++
+				p.mu.Unlock()
+				h.outcome = p.fill(ctx, &h.Listed, h.tries > 0)
+				p.mu.Lock()
+				p.settle(h)
+				tried(h)
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// settle decides whether a hole that was just tried gets another try.
+func (p *pass) settle(h *hole) {
+	if h.outcome.filled {
+		p.filled++
+		return
+	}
+	p.wasted++
+	if h.tries++; h.tries > 2 && !h.outcome.hopeful {
+		return // a peer that gets more of it will list it again
+	}
+	if len(p.retries) >= maxRetries || len(h.Outline.Spans) > 64 && len(p.retries) >= 64 {
+		p.overflowed = true // the mark stays, so the hole is found again
+		return
+	}
+	h.due = time.Now().Add(min(maxRetryPause, followEvery<<min(h.tries-1, 16)))
+	p.retries = append(p.retries, h)
+}
+
+// noteAnswer records whether a peer answered. One that comes back may complete
+// what could not be repaired without it, which its own list will show.
+func (r *Repairer) noteAnswer(peer int, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err != nil {
+		r.followers[peer].failed = time.Now()
+	}
+}
+
+// responsive returns the peers worth asking: all, unless enough remain without
+// those that have just failed.
+func (r *Repairer) responsive() (peers disperse.Set) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for peer := range r.peers.All() {
+		if time.Since(r.followers[peer].failed) > shunFor {
+			peers = peers.With(peer)
+		}
+	}
+	if peers.Len() < Witnesses {
+		return r.peers
+	}
+	return peers
+}

@@ -1,0 +1,186 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/codec"
+	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// A caller is one TLS key. Limits apply to all its connections together, so
+// opening more of them gains nothing.
+type caller struct {
+	visits map[*visit]bool // guarded by callers.mu
+	queued int             // bytes waiting for a commit; guarded by committer.mu
+
+	mu    sync.Mutex
+	reads bucket
+}
+
+// A visit is one admitted connection.
+type visit struct {
+	*caller
+	conn       *wire.Conn
+	key        trust.Key
+	name       string
+	enrollment *trust.Enrollment // of a host
+	grant      *trust.Grant      // of an investigator; a peer has neither
+
+	told   atomic.Uint32          // the newest cluster file that it was sent
+	outbox atomic.Pointer[outbox] // once it has begun to make offers
+}
+
+func (v *visit) isPeer() bool { return v.enrollment == nil && v.grant == nil }
+
+// maySee reports whether v may see a host's ciphertext, headers and checkpoints.
+func (v *visit) maySee(host string) bool {
+	return v.isPeer() || v.grant != nil && v.grant.Covers(host)
+}
+
+// inForce checks what can change during a visit.
+func (v *visit) inForce(cluster *trust.Cluster, now time.Time) (err error) {
+	switch {
+	case v.enrollment != nil:
+		err = v.enrollment.InForce(cluster, now)
+	case v.grant != nil:
+		err = v.grant.InForce(cluster, now)
+	case cluster.IndexOf(v.key) < 0:
+		err = fmt.Errorf("version %d of the cluster file has no server with this key", cluster.Version)
+	}
+	if err != nil {
+		return refuse(wire.CodeDenied, "%v", err)
+	}
+	return nil
+}
+
+func (v *visit) receive() (wire.Frame, error) {
+	if !v.conn.Buffered() {
+		v.conn.SetReadDeadline(time.Now().Add(idleTimeout))
+	}
+	return v.conn.Receive()
+}
+
+func (v *visit) send(m wire.Message) error {
+	v.conn.SetWriteDeadline(time.Now().Add(stalledWriteTimeout))
+	return v.conn.Send(m)
+}
+
+// admit checks a caller's credential. TLS has shown that it holds the key.
+func (s *Server) admit(conn *wire.Conn, who *wire.Caller) (*visit, error) {
+	cluster, v := s.Cluster(), &visit{conn: conn, key: who.Key, name: "peer"}
+	if who.Cluster != cluster.ID() {
+		return nil, refuse(wire.CodeDenied, "this server belongs to another cluster: check the cluster file")
+	}
+	r, holder := codec.NewReader(who.Credential), who.Key
+	var err error
+	switch who.Role {
+	case wire.RoleEmitter:
+		v.enrollment = new(trust.Enrollment)
+		v.enrollment.Read(r)
+		v.name, holder, err = v.enrollment.Host, v.enrollment.Link, v.enrollment.Verify(cluster)
+	case wire.RoleInvestigator:
+		v.grant = new(trust.Grant)
+		v.grant.Read(r)
+		v.name, holder, err = v.grant.Holder, v.grant.Link, v.grant.Verify(cluster)
+	}
+	if err = errors.Join(r.Done(), err); err != nil {
+		return nil, refuse(wire.CodeDenied, "%v", err)
+	}
+	if holder != who.Key {
+		return nil, refuse(wire.CodeDenied, "the credential of %s was made for another key", v.name)
+	}
+	if err := v.inForce(cluster, s.config.Now()); err != nil {
+		return nil, err
+	}
+	return v, s.callers.enter(v)
+}
+
+// review applies a new cluster file to those who are connected. Questions and
+// offers are checked one by one as well; this ends answers already under way,
+// and tells emitters of new keys.
+func (s *Server) review(cluster *trust.Cluster) {
+	update := &wire.ClusterFile{File: cluster.Marshal()}
+	for _, v := range s.callers.all() {
+		if out := v.outbox.Load(); out != nil {
+			v.told.Store(cluster.Version)
+			out.post(update)
+		} else if v.enrollment == nil && v.inForce(cluster, s.config.Now()) != nil {
+			v.conn.Close()
+		}
+	}
+}
+
+type callers struct {
+	mu     sync.Mutex
+	byKey  map[trust.Key]*caller
+	closed bool
+	active sync.WaitGroup
+}
+
+func (c *callers) enter(v *visit) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return refuse(wire.CodeLater, "%v", errClosed)
+	}
+	if v.caller = c.byKey[v.key]; v.caller == nil {
+		v.caller = &caller{visits: map[*visit]bool{}}
+		c.byKey[v.key] = v.caller
+	}
+	if len(v.visits) >= maxConnsByCaller {
+		return refuse(wire.CodeLater, "%s has too many connections", v.name)
+	}
+	v.visits[v] = true
+	c.active.Add(1)
+	return nil
+}
+
+func (c *callers) leave(v *visit) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// A peer's entry stays, so that hanging up does not refill its allowance.
+	if delete(v.visits, v); len(v.visits) == 0 && !v.isPeer() {
+		delete(c.byKey, v.key)
+	}
+	c.active.Done()
+}
+
+func (c *callers) all() (all []*visit) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, caller := range c.byKey {
+		for v := range caller.visits {
+			all = append(all, v)
+		}
+	}
+	return all
+}
+
+// wait admits no one else, and returns once all have left.
+func (c *callers) wait() {
+	c.mu.Lock()
+	c.closed = true
+	c.mu.Unlock()
+	c.active.Wait()
+}
+
+// A bucket meters bytes, with a second's worth as its burst. It stores only the
+// moment until which its allowance is spent.
+type bucket struct{ spentUntil time.Duration }
+
+var started = time.Now()
+
+// uptime is the clock for all pacing: it never jumps.
+func uptime() time.Duration { return time.Since(started) }
+
+// debt returns how long until the bucket allows more.
+func (b *bucket) debt(now time.Duration) time.Duration { return b.spentUntil - now - time.Second }
+
+func (b *bucket) spend(now time.Duration, bytes int, rate int64) {
+	b.spentUntil = max(b.spentUntil, now) + time.Duration(int64(bytes)*int64(time.Second)/rate)
+}

@@ -1,0 +1,260 @@
+package server
+
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/store"
+	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// What the work behind a question and behind one answer counts for, in bytes.
+const (
+	questionCost = 16 << 10
+	answerCost   = 1 << 10
+	paceEvery    = 256 << 10
+)
+
+// A reply is the answers to one question.
+type reply struct {
+	*Server
+	visit  *visit
+	unpaid int
+	hungUp error
+}
+
+// answer serves one question. It returns an error only if the connection is lost.
+func (s *Server) answer(v *visit, f wire.Frame) error {
+	r := &reply{Server: s, visit: v}
+	v.conn.SetWriteDeadline(time.Now().Add(stalledWriteTimeout))
+	err := v.inForce(s.Cluster(), s.config.Now())
+	if err == nil {
+		err = r.dispatch(f)
+	}
+	if r.hungUp != nil {
+		return r.hungUp
+	}
+	if err != nil {
+		return v.send(asWireError(err))
+	}
+	if err := v.send(&wire.Done{}); err != nil {
+		return err
+	}
+	r.unpaid += questionCost
+	r.pay()
+	return nil
+}
+
+func (r *reply) dispatch(f wire.Frame) error {
+	switch f.Kind {
+	case wire.KindAskStatus:
+		return r.send(new(r.Status()), 0)
+	case wire.KindClusterFile:
+		return decoded(f, r.takeClusterFile)
+	case wire.KindAskStatement:
+		return decoded(f, r.statement)
+	case wire.KindAskOutlines:
+		return decoded(f, r.outlines)
+	case wire.KindAskHeads:
+		return r.heads()
+	case wire.KindFetch:
+		return decoded(f, r.fetch)
+	case wire.KindAskChanges:
+		return decoded(f, r.changes)
+	case wire.KindAskRivals:
+		return decoded(f, r.rivals)
+	}
+	return refuse(wire.CodeInvalid, "a frame of kind %d is not a question", f.Kind)
+}
+
+func decoded[T any, M interface {
+	*T
+	wire.Message
+}](f wire.Frame, serve func(M) error) error {
+	question := M(new(T))
+	if err := f.Decode(question); err != nil {
+		return refuse(wire.CodeInvalid, "%v", err)
+	}
+	return serve(question)
+}
+
+func (r *reply) send(m wire.Message, size int) error {
+	if r.hungUp = r.visit.conn.Queue(m); r.hungUp != nil {
+		return r.hungUp
+	}
+	return r.charge(answerCost + size)
+}
+
+// charge paces a long answer, so that it leaves room for live writes (R17).
+func (r *reply) charge(cost int) error {
+	if r.unpaid += cost; r.unpaid >= paceEvery {
+		r.committer.yield()
+		r.pay()
+		r.visit.conn.SetWriteDeadline(time.Now().Add(stalledWriteTimeout))
+	}
+	return r.ctx.Err()
+}
+
+// pay holds all but investigators to a rate. A liar among the peers can ask for
+// repair for ever, and so can a stolen host for status.
+func (r *reply) pay() {
+	cost, who := r.unpaid, r.visit.caller
+	if r.unpaid = 0; r.visit.grant != nil {
+		return
+	}
+	who.mu.Lock()
+	who.reads.spend(uptime(), cost, peerReadRate)
+	debt := who.reads.debt(uptime())
+	who.mu.Unlock()
+	if debt > 0 {
+		select {
+		case <-time.After(debt):
+		case <-r.ctx.Done():
+		}
+	}
+}
+
+func (r *reply) list(l *wire.Listed) error { return r.send(l, 128*len(l.Outline.Spans)) }
+
+func (r *reply) mark(since int64) error {
+	return r.send(&wire.Mark{Since: since, State: r.repairer.State(), ClusterVersion: r.Cluster().Version}, 0)
+}
+
+func (r *reply) allow(host string) error {
+	if !r.visit.maySee(host) {
+		return refuse(wire.CodeDenied, "%s has no grant that covers %s: ask the authority for one", r.visit.name, host)
+	}
+	return nil
+}
+
+var errPeersOnly = refuse(wire.CodeDenied, "only a server may ask that")
+
+func (r *reply) takeClusterFile(m *wire.ClusterFile) error {
+	r.unpaid += 16 * len(m.File)
+	cluster, err := trust.ParseCluster(m.File)
+	if err != nil {
+		return refuse(wire.CodeInvalid, "%v", err)
+	}
+	if cluster.ID() != r.Cluster().ID() {
+		return refuse(wire.CodeDenied, "that is the file of another cluster")
+	}
+	r.adopt(cluster)
+	return nil
+}
+
+func (r *reply) statement(q *wire.AskStatement) error {
+	if err := r.allow(q.Host); err != nil {
+		return err
+	}
+	// The state is read first: "ready" must not vouch for an older listing.
+	cluster := r.Cluster()
+	s := chain.Statement{Question: q.Question, Server: uint8(r.index), ClusterVersion: cluster.Version, State: r.repairer.State(), Time: r.now()}
+	for _, id := range r.store.Streams(q.Host) {
+		life, err := r.store.Locate(id, q.Window)
+		if err != nil {
+			return err
+		}
+		s.Lives = append(s.Lives, life)
+	}
+	s.Sign(cluster.ID(), r.key)
+	return r.send(&wire.Statement{Statement: s}, 0)
+}
+
+func (r *reply) outlines(q *wire.AskOutlines) error {
+	if err := r.allow(q.Stream.Host); err != nil {
+		return err
+	}
+	return r.ledger.listOutlines(q.Stream, q.Epochs, r.list)
+}
+
+func (r *reply) heads() error {
+	if r.visit.enrollment != nil {
+		return refuse(wire.CodeDenied, "a host may not list hosts")
+	}
+	for _, id := range r.store.Streams("") {
+		if !r.visit.maySee(id.Host) {
+			continue
+		}
+		head, err := r.ledger.head(id)
+		if err == nil {
+			err = r.list(&wire.Listed{Stream: id, Outline: head})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return r.mark(0)
+}
+
+func (r *reply) changes(q *wire.AskChanges) error {
+	if !r.visit.isPeer() {
+		return errPeersOnly
+	}
+	next, err := r.ledger.listChanges(q, r.list)
+	if err != nil {
+		return err
+	}
+	return r.mark(next)
+}
+
+func (r *reply) rivals(q *wire.AskRivals) error {
+	if !r.visit.isPeer() {
+		return errPeersOnly
+	}
+	for i := range q.Bids {
+		rival, err := r.ledger.refute(&q.Bids[i])
+		if err == nil && rival != nil {
+			err = r.send(&wire.Refuted{Bid: i, Rival: *rival}, questionCost)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	r.unpaid += answerCost * len(q.Bids)
+	return nil
+}
+
+func (r *reply) fetch(q *wire.Fetch) error {
+	if err := r.allow(q.Stream.Host); err != nil {
+		return err
+	}
+	if q.Parts&wire.KeyShares != 0 {
+		// R13: never for a peer, and never without a trace.
+		if r.visit.grant == nil {
+			return refuse(wire.CodeDenied, "key shares are only for the holder of a grant")
+		}
+		r.log.Info("opening key shares", "investigator", r.visit.name, "key", r.visit.key, "from", r.visit.conn.RemoteAddr(),
+			"host", q.Stream.Host, "life", q.Stream.Life, "first_epoch", q.Epochs.First, "last_epoch", q.Epochs.Last)
+	}
+	indexes := q.Indexes
+	if q.Parts&wire.Headers == 0 {
+		indexes = chain.Only(0)
+	}
+	return r.store.Read(q.Stream, q.Epochs, indexes, q.Parts&wire.Data != 0, func(b store.Block) error {
+		if !b.Checkpoint {
+			return r.send(&wire.HeldRun{Epoch: b.Epoch, Run: b.Bytes}, len(b.Bytes))
+		}
+		if q.Parts&wire.Checkpoints == 0 {
+			return r.charge(answerCost)
+		}
+		held := &wire.HeldCheckpoint{Checkpoint: b.Bytes}
+		if q.Parts&wire.KeyShares != 0 {
+			r.openKeyShare(held, q.Stream)
+		}
+		return r.send(held, len(b.Bytes))
+	})
+}
+
+// openKeyShare adds the key share, if it opens. It goes by the host inside the
+// checkpoint, so that no fault of the store can leak another host's key.
+func (r *reply) openKeyShare(held *wire.HeldCheckpoint, granted chain.Stream) {
+	c, err := chain.ParseCheckpoint(held.Checkpoint)
+	if err != nil || c.Stream() != granted {
+		return
+	}
+	if share, _, err := r.unwrap(c); err == nil {
+		held.KeyShare = &share
+		r.counters.keyShares.Add(1)
+	}
+}

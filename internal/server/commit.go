@@ -1,0 +1,311 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/merkle"
+	"github.com/shardwitness/shardwitness/internal/store"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// The committer makes records durable in groups, strictly in order, and only
+// then answers. So a duplicate needs no bookkeeping to wait for the first
+// copy's fsync (R8): it joins the same group or a later one.
+type committer struct {
+	server *Server
+	wake   chan struct{}
+
+	mu       sync.Mutex
+	progress sync.Cond // a group was taken or finished, or the committer stopped
+	open     *group
+	stopped  bool
+
+	done      atomic.Uint64 // the number of the last durable group
+	slowUntil atomic.Int64  // uptime until which live writes are taken to be suffering
+	yielding  sync.Mutex
+}
+
+// A group is one commit in the making.
+type group struct {
+	number  uint64
+	began   time.Duration
+	urgent  bool
+	bytes   int
+	records []store.Record
+	data    []byte
+	tallies []*tally
+}
+
+// A tally is one connection's part of a group. Its hashes become neighbouring
+// leaves, so one proof covers them all.
+type tally struct {
+	out    *outbox
+	group  uint64
+	bytes  int
+	ids    []uint64
+	hashes []chain.Hash
+	kept   []uint64
+}
+
+// A claim asks for an answer to an offer once everything before it is durable.
+type claim struct {
+	out *outbox
+	wire.Offer
+	hash chain.Hash
+}
+
+func newCommitter(s *Server) *committer {
+	c := &committer{server: s, wake: make(chan struct{}, 1), open: &group{number: 1}}
+	c.progress.L = &c.mu
+	return c
+}
+
+// add queues a record, a claim or both, and returns the number of their group.
+// It copies the record's data and never blocks.
+func (c *committer) add(record *store.Record, claim *claim) uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	g, cost := c.open, recordCost
+	first := g.bytes == 0
+	if first {
+		g.began = uptime()
+	}
+	if record != nil {
+		at := len(g.data)
+		g.data = append(g.data, record.Share.Data...)
+		g.records = append(g.records, *record)
+		g.records[len(g.records)-1].Share.Data = g.data[at:len(g.data):len(g.data)]
+		cost += len(g.data) - at
+	}
+	g.bytes += cost
+	hurry := false
+	if claim != nil {
+		g.tally(claim, cost)
+		hurry = claim.Priority == wire.Urgent || claim.out.caller.queued >= maxQueuedByCaller/2
+	}
+	if first || hurry && !g.urgent {
+		g.urgent = hurry
+		select {
+		case c.wake <- struct{}{}:
+		default:
+		}
+	}
+	return g.number
+}
+
+func (g *group) tally(claim *claim, cost int) {
+	t := claim.out.tally
+	if t == nil || t.group != g.number || len(t.ids)+len(t.kept) >= chain.MaxCommit {
+		t = &tally{out: claim.out, group: g.number}
+		claim.out.tally, g.tallies = t, append(g.tallies, t)
+	}
+	if claim.Priority == wire.Backfill {
+		t.kept = append(t.kept, claim.ID)
+	} else {
+		t.ids, t.hashes = append(t.ids, claim.ID), append(t.hashes, claim.hash)
+	}
+	t.bytes += cost
+	claim.out.caller.queued += cost
+}
+
+// admit waits until a caller may queue more, and reports whether there is room
+// for backfill too. A flood therefore waits in its own socket.
+func (c *committer) admit(who *caller) (backfill bool, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for !c.stopped && (who.queued >= maxQueuedByCaller || c.open.bytes >= maxQueued) {
+		c.progress.Wait()
+	}
+	if c.stopped {
+		return false, errClosed
+	}
+	return c.open.bytes < maxQueuedBackfill, nil
+}
+
+// wait returns once a group is durable.
+func (c *committer) wait(number uint64) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.done.Load() < number {
+		if c.stopped {
+			return errClosed
+		}
+		c.progress.Wait()
+	}
+	return nil
+}
+
+// yield makes all other work take turns, slowly, while commits are slow (R17).
+// It never stops that work, or a server at full load could not catch up.
+func (c *committer) yield() {
+	if uptime() < time.Duration(c.slowUntil.Load()) {
+		c.yielding.Lock()
+		defer c.yielding.Unlock()
+		time.Sleep(commitEvery)
+	}
+}
+
+func (c *committer) run() {
+	defer func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.stopped = true
+		c.progress.Broadcast()
+	}()
+	spare, timer := new(group), time.NewTimer(0)
+	for last := -commitEvery; ; {
+		g, early := c.take(spare, last)
+		if g == nil {
+			var due <-chan time.Time
+			if early > 0 {
+				timer.Reset(early)
+				due = timer.C
+			}
+			select {
+			case <-c.wake:
+			case <-due:
+			case <-c.server.ctx.Done():
+				return
+			}
+			continue
+		}
+		last = uptime()
+		if err := c.commit(g); err != nil {
+			if err != errClosed {
+				c.server.fail(fmt.Errorf("the disk failed, so nothing more can be acknowledged: %w", err))
+			}
+			return
+		}
+		clear(g.records)
+		clear(g.tallies)
+		*g = group{records: g.records[:0], data: g.data[:0], tallies: g.tallies[:0]}
+		spare = g
+	}
+}
+
+// take returns the open group if it is due, and otherwise how early it is.
+func (c *committer) take(spare *group, last time.Duration) (*group, time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	g := c.open
+	if g.bytes == 0 {
+		return nil, 0
+	}
+	if early := last + commitEvery - uptime(); early > 0 && !g.urgent {
+		return nil, early
+	}
+	spare.number, c.open = g.number+1, spare
+	c.progress.Broadcast()
+	return g, 0
+}
+
+func (c *committer) commit(g *group) error {
+	if err := c.write(g.records); err != nil {
+		return err
+	}
+	c.answer(g.tallies)
+	waited := uptime() - g.began
+	if waited > slowCommit {
+		c.slowUntil.Store(int64(uptime() + 4*slowCommit))
+	}
+	c.server.counters.committed(g, waited)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, t := range g.tallies {
+		t.out.caller.queued -= t.bytes
+	}
+	c.done.Store(g.number)
+	c.progress.Broadcast()
+	return nil
+}
+
+// write outlasts a full disk: the ledger has already given these records their
+// positions, and new offers are refused meanwhile.
+func (c *committer) write(records []store.Record) error {
+	for c.server.ctx.Err() == nil {
+		if len(records) == 0 {
+			return nil
+		}
+		if err := c.server.store.Append(records); !errors.Is(err, store.ErrFull) {
+			return err
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	return errClosed
+}
+
+// answer signs one tree for as many tallies as it can hold (R10).
+func (c *committer) answer(tallies []*tally) {
+	for len(tallies) > 0 {
+		var leaves []chain.Hash
+		n := 0
+		for ; n < len(tallies) && len(leaves)+len(tallies[n].hashes) <= chain.MaxCommit; n++ {
+			leaves = append(leaves, tallies[n].hashes...)
+		}
+		s, tree := c.server, (*merkle.Tree)(nil)
+		ack := wire.Ack{Commit: chain.Commit{Server: uint8(s.index), Time: s.now(), Size: uint32(len(leaves))}}
+		if len(leaves) > 0 {
+			tree = merkle.Build(leaves)
+			ack.Commit.Sign(s.Cluster().ID(), tree.Root(), s.key)
+		}
+		for _, t := range tallies[:n] {
+			if len(t.ids) > 0 {
+				ack.IDs, ack.Proof = t.ids, tree.AppendProof(ack.Proof[:0], int(ack.First), int(ack.First)+len(t.ids))
+				t.out.post(&ack)
+				ack.First += uint32(len(t.ids))
+			}
+			if len(t.kept) > 0 {
+				t.out.post(&wire.Kept{IDs: t.kept})
+			}
+		}
+		tallies = tallies[n:]
+	}
+}
+
+// An outbox sends to one emitter without ever making the sender wait. It has a
+// goroutine only while it has something to write.
+type outbox struct {
+	conn   *wire.Conn
+	caller *caller
+	tally  *tally // guarded by committer.mu
+
+	mu            sync.Mutex
+	queued, spare []byte
+	writing       bool
+}
+
+func (o *outbox) post(m wire.Message) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.queued) > maxUnsent {
+		o.conn.Close()
+		return
+	}
+	o.queued = wire.AppendFrame(o.queued, m)
+	if !o.writing {
+		o.writing = true
+		go o.drain()
+	}
+}
+
+func (o *outbox) drain() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for len(o.queued) > 0 {
+		frames := o.queued
+		o.queued = o.spare[:0]
+		o.mu.Unlock()
+		if _, err := o.conn.Write(frames); err != nil {
+			o.conn.Close()
+		}
+		o.mu.Lock()
+		o.spare = frames
+	}
+	o.writing = false
+}

@@ -1,0 +1,41 @@
+// Package server is one of the ten: it takes shares and signs receipts for them,
+// and answers the questions of investigators and peers.
+//
+// An offer goes from intake (checks), through the ledger (first writer wins), to
+// the committer (one fsync and one signature for many). Package repair fills the
+// holes, through the same ledger and committer.
+package server
+
+import "time"
+
+// Tuning. None of it is part of the protocol.
+const (
+	// commitEvery spaces group commits, unless an offer is urgent. Each costs an
+	// fsync and a signature here, and a signature check on every emitter.
+	commitEvery = 4 * time.Millisecond
+	// Bytes that may wait for a commit: from one caller, from all, and the level
+	// above which backfill is turned away.
+	maxQueuedByCaller = 4 << 20
+	maxQueued         = 64 << 20
+	maxQueuedBackfill = 2 << 20
+	// recordCost is what a record counts for beyond its data.
+	recordCost = 512
+	// checkpointCost is what a new checkpoint counts for against its host's rate.
+	checkpointCost  = 32 << 10
+	defaultHostRate = 256 << 20
+
+	// slowCommit is the wait for a commit above which everything else steps back.
+	slowCommit = 25 * time.Millisecond
+	// Repair adds at most repairChunks times repairChunk bytes to one commit.
+	repairChunk  = 256 << 10
+	repairChunks = 8
+	// peerReadRate bounds, in bytes a second, what one peer can make us read.
+	peerReadRate = 200 << 20
+
+	maxHandshakes       = 4096
+	maxConnsByCaller    = 512
+	maxUnsent           = 8 << 20         // answers that an emitter has not read
+	startingPatience    = 5 * time.Second // offers wait this long for a starting server
+	idleTimeout         = 5 * time.Minute
+	stalledWriteTimeout = time.Minute
+)

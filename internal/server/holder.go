@@ -1,0 +1,148 @@
+package server
+
+import (
+	"fmt"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/repair"
+	"github.com/shardwitness/shardwitness/internal/store"
+	"github.com/shardwitness/shardwitness/internal/trust"
+)
+
+// holder is the server as repair sees it.
+type holder struct{ *Server }
+
+func (h holder) Adopt(c *trust.Cluster)  { h.adopt(c) }
+func (h holder) Damaged() []store.Damage { return h.store.Damaged() }
+func (h holder) Healed(d store.Damage)   { h.store.Healed(d) }
+
+func (h holder) Forget(d store.Damage) error {
+	streams, epochs := h.ledger.all(), chain.Everything
+	if d.Stream != (chain.Stream{}) {
+		streams, epochs = nil, d.Epochs
+		if s := h.ledger.find(d.Stream); s != nil {
+			streams = append(streams, s)
+		}
+	}
+	for _, s := range streams {
+		if err := s.forget(epochs); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h holder) Lacks(id chain.Stream, claim *chain.Outline) (lack repair.Lack, err error) {
+	if claim.Epoch < h.store.Floor(id) {
+		return lack, nil // R14: expired data does not come back
+	}
+	e := new(epoch)
+	s := h.ledger.find(id)
+	if s != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if e, err = s.peek(claim.Epoch); err != nil {
+			return lack, err
+		}
+	}
+	for i := range claim.Spans {
+		span := &claim.Spans[i]
+		gap, some := repair.Uncovered(&e.outline, span)
+		if !some {
+			// Every position is filled, but perhaps with rivals.
+			same, err := s.holds(e, span.Checkpoint, span.Indexes.Last, span.Tip)
+			if err != nil {
+				return lack, err
+			}
+			if same && e.chained(span) {
+				continue
+			}
+			gap = span.Indexes
+		}
+		lack.Add(span, gap)
+	}
+	return lack, nil
+}
+
+// chained reports whether e, which holds a span's last batch, must hold all of
+// the span: whether every way back from that batch stays in e for long enough.
+func (e *epoch) chained(span *chain.Span) bool {
+	for i := range e.outline.Spans {
+		own := &e.outline.Spans[i]
+		if own.Checkpoint == span.Checkpoint && own.Indexes.Has(span.Indexes.Last) && own.Indexes.First > span.Indexes.First &&
+			!e.knows(own.Indexes.First-1, own.Prev) && own.Prev != own.Checkpoint {
+			return false
+		}
+	}
+	return true
+}
+
+func (h holder) Check(c *chain.Checkpoint) error {
+	_, err := h.check(c)
+	return err
+}
+
+func (h holder) Keep(c *chain.Checkpoint, shares []chain.Share, received int64) (entries uint64, err error) {
+	if received == 0 || received > h.now() {
+		received = h.now()
+	}
+	s := h.ledger.stream(c.Stream())
+	for first := true; first || len(shares) > 0; first = false {
+		if h.store.Full() {
+			return entries, fmt.Errorf("keeping repaired shares: %w", store.ErrFull)
+		}
+		h.committer.yield()
+		n, size := 0, 0
+		for ; n < len(shares) && size < repairChunk; n++ {
+			size += recordCost + len(shares[n].Data)
+		}
+		kept, err := h.keepChunk(s, c, shares[:n], received)
+		if entries += kept; err != nil {
+			return entries, err
+		}
+		shares = shares[n:]
+	}
+	return entries, nil
+}
+
+// keepChunk adds to one commit and waits for it. Few chunks may do so at a time,
+// which bounds what repair adds to the wait of a live write.
+func (h holder) keepChunk(s *stream, c *chain.Checkpoint, shares []chain.Share, received int64) (uint64, error) {
+	h.repairing <- struct{}{}
+	defer func() { <-h.repairing }()
+	group, entries, err := s.refill(c, shares, received)
+	if err != nil {
+		return 0, err
+	}
+	h.counters.repaired.Add(entries)
+	return entries, h.committer.wait(group)
+}
+
+// refill adds what is not held yet, beside any rivals (R15).
+func (s *stream) refill(c *chain.Checkpoint, shares []chain.Share, received int64) (group, entries uint64, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e, err := s.load(c.Epoch)
+	if err != nil || c.Epoch < s.store.Floor(s.id) {
+		return 0, 0, err
+	}
+	hash, now := c.Hash(), uptime()
+	if !e.outline.Holds(hash, 0) {
+		if e.candidates(0) >= chain.MaxCandidates {
+			return 0, 0, nil
+		}
+		s.put(e, &store.Record{Checkpoint: c, Received: received}, nil, now)
+	}
+	for i := range shares {
+		share := &shares[i]
+		held, err := s.holds(e, hash, share.Index, share.Fingerprint)
+		if err != nil {
+			return 0, 0, err
+		}
+		if !held && e.candidates(share.Index) < chain.MaxCandidates {
+			s.put(e, &store.Record{Share: *share, Received: received}, nil, now)
+			entries += uint64(share.Count)
+		}
+	}
+	return e.group, entries, nil
+}

@@ -1,0 +1,303 @@
+package server
+
+import (
+	"errors"
+	"maps"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/store"
+	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// An intake reads one emitter's offers.
+type intake struct {
+	*Server
+	visit    *visit
+	out      *outbox
+	openings map[chain.Hash]*opening
+	pruneAt  int
+	share    wire.OfferShare
+
+	// These hold for one burst of frames.
+	cluster  *trust.Cluster
+	wall     time.Time
+	uptime   time.Duration
+	full     bool
+	backfill bool
+}
+
+// An opening is a checked checkpoint, as far as its shares need it.
+type opening struct {
+	stream     *stream
+	epoch      *epoch
+	hash       chain.Hash
+	firstSeq   uint64
+	ticket     chain.TicketKey
+	enrollment trust.Enrollment
+	inForceAt  uint32      // the cluster version under which it was last found unrevoked
+	cleared    atomic.Bool // no peer holds a rival to it
+}
+
+// An inspection is the outcome of a checkpoint's public-key checks.
+type inspection struct {
+	wire.OfferCheckpoint
+	checkpoint *chain.Checkpoint
+	ticket     chain.TicketKey
+	err        error
+}
+
+func isOffer(k wire.Kind) bool {
+	return k == wire.KindOfferCheckpoint || k == wire.KindOfferShare || k == wire.KindPing
+}
+
+// takeOffers serves an emitter, beginning with the frame f.
+func (s *Server) takeOffers(v *visit, f wire.Frame) (err error) {
+	in := &intake{Server: s, visit: v, out: &outbox{conn: v.conn, caller: v.caller}, openings: map[chain.Hash]*opening{}}
+	v.conn.Limit = wire.MaxOffer
+	v.conn.SetWriteDeadline(time.Time{}) // the outbox is bounded instead
+	v.outbox.Store(in.out)
+	if cluster := s.Cluster(); cluster.Version > v.told.Load() {
+		in.out.post(&wire.ClusterFile{File: cluster.Marshal()})
+	}
+	for burst := []wire.Frame(nil); ; {
+		burst = append(burst[:0], f)
+		for v.conn.Buffered() {
+			if f, err = v.conn.Receive(); err != nil {
+				return err
+			}
+			burst = append(burst, f)
+		}
+		if err := in.take(burst); err != nil {
+			return err
+		}
+		if f, err = v.receive(); err != nil {
+			return err
+		}
+	}
+}
+
+func (in *intake) take(burst []wire.Frame) (err error) {
+	// R16: no vote before the server has learned what its peers hold.
+	if !in.repairer.AwaitLearned(in.ctx, startingPatience) {
+		return errors.New("still starting: fewer than six peers have answered")
+	}
+	if in.backfill, err = in.committer.admit(in.visit.caller); err != nil {
+		return err
+	}
+	in.cluster, in.wall, in.uptime, in.full = in.Cluster(), in.config.Now(), uptime(), in.store.Full()
+	inspections, err := in.inspectAll(burst)
+	if err != nil {
+		return err
+	}
+	for _, f := range burst {
+		switch f.Kind {
+		case wire.KindPing:
+			in.out.post(&wire.Ping{})
+		case wire.KindOfferCheckpoint:
+			in.turnDown(inspections[0].ID, in.takeCheckpoint(inspections[0]))
+			inspections = inspections[1:]
+		default:
+			if err := f.Decode(&in.share); err != nil {
+				return err
+			}
+			in.turnDown(in.share.ID, in.takeShare(&in.share))
+		}
+	}
+	return nil
+}
+
+// rivalError refuses an offer and shows why.
+type rivalError struct{ *wire.Rival }
+
+func (rivalError) Error() string {
+	return "this position, or its sequence numbers, already belong to something else"
+}
+
+func (in *intake) turnDown(id uint64, err error) {
+	if err == nil {
+		return
+	}
+	refusal := &wire.Refusal{ID: id, Reason: *asWireError(err)}
+	if r, ok := err.(rivalError); ok {
+		refusal.Reason.Code, refusal.Rival = wire.CodeRival, *r.Rival
+	}
+	in.counters.refused[refusal.Reason.Code].Add(1)
+	in.out.post(refusal)
+}
+
+// inspectAll checks a burst's checkpoints side by side: after a restart, one
+// connection can bring thousands at once.
+func (in *intake) inspectAll(burst []wire.Frame) (all []*inspection, err error) {
+	for _, f := range burst {
+		if f.Kind == wire.KindOfferCheckpoint {
+			all = append(all, new(inspection))
+			if err := f.Decode(&all[len(all)-1].OfferCheckpoint); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if len(all) == 1 {
+		all[0].err = in.inspect(all[0])
+	} else if len(all) > 1 {
+		var g errgroup.Group
+		g.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
+		for _, c := range all {
+			g.Go(func() error { c.err = in.inspect(c); return nil })
+		}
+		g.Wait()
+	}
+	return all, nil
+}
+
+func (in *intake) inspect(c *inspection) (err error) {
+	if c.checkpoint, err = chain.ParseCheckpoint(c.Checkpoint); err != nil {
+		return refuse(wire.CodeInvalid, "%v", err)
+	}
+	if err := c.checkpoint.Enrollment.InForce(in.cluster, in.wall); err != nil {
+		return refuse(wire.CodeDenied, "%v", err)
+	}
+	c.ticket, err = in.check(c.checkpoint)
+	return err
+}
+
+// check verifies a checkpoint and opens this server's key share (R8).
+func (s *Server) check(c *chain.Checkpoint) (chain.TicketKey, error) {
+	var known *chain.Checkpoint
+	if st := s.ledger.find(c.Stream()); st != nil {
+		known = st.verified.Load()
+	}
+	if err := c.Verify(s.Cluster(), known); errors.Is(err, trust.ErrForeign) {
+		return chain.TicketKey{}, refuse(wire.CodeDenied, "%v", err)
+	} else if err != nil {
+		return chain.TicketKey{}, refuse(wire.CodeInvalid, "%v", err)
+	}
+	s.ledger.stream(c.Stream()).verified.Store(c)
+	share, ticket, err := s.unwrap(c)
+	clear(share[:]) // R13: it is kept only as wrapped
+	if err != nil {
+		return chain.TicketKey{}, refuse(wire.CodeInvalid, "%v", err)
+	}
+	return ticket, nil
+}
+
+func (in *intake) takeCheckpoint(c *inspection) (err error) {
+	if c.err != nil {
+		return c.err
+	}
+	checkpoint := c.checkpoint
+	o := &opening{stream: in.ledger.stream(checkpoint.Stream()), hash: checkpoint.Hash(), firstSeq: checkpoint.FirstSeq,
+		ticket: c.ticket, enrollment: checkpoint.Enrollment, inForceAt: in.cluster.Version}
+	if floor := in.store.Floor(o.stream.id); checkpoint.Epoch < floor {
+		return refuse(wire.CodeExpired, "epochs below %d have expired", floor)
+	}
+	o.stream.mu.Lock()
+	defer o.stream.mu.Unlock()
+	if o.epoch, err = o.stream.load(checkpoint.Epoch); err != nil {
+		return err
+	}
+	bid := wire.Bid{Stream: o.stream.id, Position: chain.Position{Epoch: checkpoint.Epoch}, Checkpoint: o.hash, Hash: o.hash, Seq: o.firstSeq}
+	o.cleared.Store(!in.repairer.Contested(&bid))
+	if err := in.enter(o, c.Offer, &bid, &store.Record{Checkpoint: checkpoint}, checkpointCost); err != nil {
+		return err
+	}
+	if len(in.openings) >= in.pruneAt {
+		maps.DeleteFunc(in.openings, func(_ chain.Hash, o *opening) bool { return o.epoch.dropped.Load() })
+		in.pruneAt = len(in.openings)*3/2 + 2
+	}
+	in.openings[o.hash] = o
+	return nil
+}
+
+var errNeedCheckpoint = refuse(wire.CodeNeedCheckpoint, "offer this share's checkpoint first")
+
+func (in *intake) takeShare(m *wire.OfferShare) error {
+	share := &m.Share
+	o := in.openings[share.Checkpoint]
+	if o == nil {
+		return errNeedCheckpoint
+	}
+	if !m.Complete(in.index) || !share.HasTicket(&o.ticket, m.Ticket) || !share.Within(o.firstSeq) {
+		return refuse(wire.CodeInvalid, "the share, its header and its ticket do not agree")
+	}
+	if o.inForceAt != in.cluster.Version || !o.enrollment.NotAfter.IsZero() {
+		if err := o.enrollment.InForce(in.cluster, in.wall); err != nil {
+			return refuse(wire.CodeDenied, "%v", err)
+		}
+		o.inForceAt = in.cluster.Version
+	}
+	o.stream.mu.Lock()
+	defer o.stream.mu.Unlock()
+	if o.epoch.dropped.Load() {
+		return errNeedCheckpoint
+	}
+	bid := wire.Bid{Stream: o.stream.id, Position: chain.Position{Epoch: o.epoch.outline.Epoch, Index: share.Index},
+		Checkpoint: o.hash, Hash: share.Fingerprint, Seq: share.NextSeq()}
+	return in.enter(o, m.Offer, &bid, &store.Record{Share: *share}, recordCost+len(share.Data))
+}
+
+// enter stores a checked offer unless it is held already or has a rival, and
+// arranges its answer. The stream is locked.
+func (in *intake) enter(o *opening, offer wire.Offer, bid *wire.Bid, record *store.Record, cost int) error {
+	s, e := o.stream, o.epoch
+	if rival, err := s.rivalOf(e, bid); err != nil {
+		return err
+	} else if rival != nil {
+		return rivalError{rival}
+	}
+	answer := &claim{in.out, offer, bid.Hash}
+	now := answer
+	if offer.Priority != wire.Backfill && in.repairer.Doubtful() && (!o.cleared.Load() || in.repairer.Contested(bid)) {
+		now = nil
+	}
+	if e.candidates(bid.Position.Index) == 0 {
+		if err := in.room(s, e, offer, record, cost); err != nil {
+			return err
+		}
+		record.Received = in.wall.UnixMicro()
+		s.put(e, record, now, in.uptime)
+	} else if e.used = in.uptime; now != nil {
+		in.committer.add(nil, now)
+	}
+	if now == nil {
+		return in.vet(o, *bid, *answer)
+	}
+	return nil
+}
+
+func (in *intake) room(s *stream, e *epoch, offer wire.Offer, record *store.Record, cost int) error {
+	switch {
+	case e.bytes+int(record.Share.Size) > chain.MaxEpochBytes:
+		return refuse(wire.CodeInvalid, "the epoch is larger than the protocol allows")
+	case in.full:
+		return refuse(wire.CodeLater, "the disk is full, or has fallen too far behind")
+	case offer.Priority == wire.Backfill && !in.backfill:
+		return refuse(wire.CodeLater, "live writes come first")
+	case s.writes.debt(in.uptime) > 0:
+		return refuse(wire.CodeLater, "%s is writing faster than this server allows one host", s.id.Host)
+	}
+	s.writes.spend(in.uptime, cost, s.hostRate)
+	return nil
+}
+
+// vet withholds a receipt until the peers have been asked. The position is one
+// that this server may have acknowledged before, on a disk that it has lost.
+func (in *intake) vet(o *opening, bid wire.Bid, answer claim) error {
+	queued := in.repairer.Vet(bid, func(rival *wire.Rival) {
+		if rival != nil {
+			in.turnDown(answer.ID, rivalError{rival})
+			return
+		}
+		o.cleared.Store(true)
+		in.committer.add(nil, &answer)
+	})
+	if !queued {
+		return refuse(wire.CodeLater, "this server is catching up")
+	}
+	return nil
+}

@@ -1,0 +1,286 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/store"
+)
+
+// The ledger knows which positions are taken. It keeps the epochs that are in
+// use in memory, together with their records that are still on the way to the
+// disk, and asks the store about all others.
+type ledger struct {
+	store     *store.Store
+	committer *committer
+	now       func() int64
+	hostRate  int64
+
+	mu      sync.RWMutex
+	streams map[chain.Stream]*stream // only those with a verified checkpoint
+
+	changes changes
+}
+
+type stream struct {
+	*ledger
+	id       chain.Stream
+	verified atomic.Pointer[chain.Checkpoint] // saves most signature checks of the next
+
+	mu     sync.Mutex
+	last   uint32 // the highest epoch held
+	epochs map[uint32]*epoch
+	writes bucket
+}
+
+// An epoch is guarded by its stream's lock.
+type epoch struct {
+	outline chain.Outline
+	prints  []print // by index; has at least all that is not yet durable
+	bytes   int     // of ciphertext, taken since it was loaded
+	group   uint64  // the commit that its newest record is in
+	used    time.Duration
+	written time.Duration
+	changed bool // since it was last listed for peers
+	dropped atomic.Bool
+}
+
+type print struct {
+	index       uint32
+	fingerprint chain.Hash
+}
+
+var errEnough = errors.New("enough")
+
+func newLedger(s *store.Store, c *committer, now func() int64, hostRate int64) *ledger {
+	l := &ledger{store: s, committer: c, now: now, hostRate: hostRate, streams: map[chain.Stream]*stream{}}
+	l.changes.from, l.changes.until = now(), now()
+	return l
+}
+
+// stream returns the entry of a stream that is known to exist.
+func (l *ledger) stream(id chain.Stream) *stream {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.streams[id] == nil {
+		l.streams[id] = &stream{ledger: l, id: id, last: l.store.Last(id), epochs: map[uint32]*epoch{}}
+	}
+	return l.streams[id]
+}
+
+// find returns nil for a stream of which nothing is held, so that made-up names
+// take no memory.
+func (l *ledger) find(id chain.Stream) *stream {
+	l.mu.RLock()
+	s := l.streams[id]
+	l.mu.RUnlock()
+	if s == nil && l.store.Last(id) > 0 {
+		return l.stream(id)
+	}
+	return s
+}
+
+func (l *ledger) all() []*stream {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return slices.Collect(maps.Values(l.streams))
+}
+
+// peek returns what is held of an epoch, without keeping it in memory.
+func (s *stream) peek(number uint32) (*epoch, error) {
+	if e := s.epochs[number]; e != nil {
+		return e, nil
+	}
+	e := &epoch{outline: chain.Outline{Epoch: number}}
+	if number > s.last {
+		return e, nil
+	}
+	return e, s.store.Outlines(s.id, chain.Only(number), func(o chain.Outline) error {
+		e.outline = cloneOutline(o)
+		return nil
+	})
+}
+
+// load is peek for an epoch that will be used again.
+func (s *stream) load(number uint32) (*epoch, error) {
+	e, err := s.peek(number)
+	if err == nil {
+		e.used, s.epochs[number] = uptime(), e
+	}
+	return e, err
+}
+
+func cloneOutline(o chain.Outline) chain.Outline {
+	o.Spans = slices.Clone(o.Spans)
+	return o
+}
+
+// before returns the nearest epoch held below number, or nil.
+func (s *stream) before(number uint32) (*epoch, error) {
+	if e := s.epochs[number-1]; e != nil && len(e.outline.Spans) > 0 {
+		return e, nil
+	}
+	nearest, err := s.store.Before(s.id, number)
+	for n, e := range s.epochs {
+		if nearest < n && n < number && len(e.outline.Spans) > 0 {
+			nearest = n
+		}
+	}
+	if nearest == 0 || err != nil {
+		return nil, err
+	}
+	return s.peek(nearest)
+}
+
+// after returns the nearest epoch held above number, or nil.
+func (s *stream) after(number uint32) (*epoch, error) {
+	if number >= s.last {
+		return nil, nil
+	}
+	if e := s.epochs[number+1]; e != nil && len(e.outline.Spans) > 0 {
+		return e, nil
+	}
+	nearest := s.last
+	err := s.store.Outlines(s.id, chain.Range{First: number + 1, Last: s.last}, func(o chain.Outline) error {
+		nearest = o.Epoch
+		return errEnough
+	})
+	if err != nil && !errors.Is(err, errEnough) {
+		return nil, err
+	}
+	for n, e := range s.epochs {
+		if number < n && n < nearest && len(e.outline.Spans) > 0 {
+			nearest = n
+		}
+	}
+	return s.load(nearest)
+}
+
+// holds reports whether e has this very checkpoint or batch.
+func (s *stream) holds(e *epoch, checkpoint chain.Hash, index uint32, hash chain.Hash) (bool, error) {
+	if !e.outline.Holds(checkpoint, index) {
+		return false, nil
+	}
+	if index == 0 {
+		return hash == checkpoint, nil
+	}
+	if e.knows(index, hash) {
+		return true, nil
+	}
+	err := s.readHeaders(e, chain.Only(index), func(h *chain.SignedHeader) {
+		if !e.knows(h.Index, h.Fingerprint) {
+			e.remember(h)
+		}
+	})
+	return e.knows(index, hash), err
+}
+
+// knows is holds, as far as memory can tell.
+func (e *epoch) knows(index uint32, fingerprint chain.Hash) bool {
+	for i := e.printAt(index); i < len(e.prints) && e.prints[i].index == index; i++ {
+		if e.prints[i].fingerprint == fingerprint {
+			return true
+		}
+	}
+	return slices.ContainsFunc(e.outline.Spans, func(s chain.Span) bool { return s.Indexes.Last == index && s.Tip == fingerprint })
+}
+
+func (e *epoch) printAt(index uint32) int {
+	if n := len(e.prints); n == 0 || e.prints[n-1].index < index {
+		return n
+	}
+	i, _ := slices.BinarySearchFunc(e.prints, index, func(p print, index uint32) int { return cmp.Compare(p.index, index) })
+	return i
+}
+
+func (e *epoch) remember(h *chain.SignedHeader) {
+	e.prints = slices.Insert(e.prints, e.printAt(h.Index), print{h.Index, h.Fingerprint})
+}
+
+// candidates returns how many things e has at index.
+func (e *epoch) candidates(index uint32) (n int) {
+	for i := range e.outline.Spans {
+		if e.outline.Spans[i].Indexes.Has(index) {
+			n++
+		}
+	}
+	return n
+}
+
+// readHeaders passes on e's stored headers at and around the given indexes.
+func (s *stream) readHeaders(e *epoch, indexes chain.Range, each func(*chain.SignedHeader)) error {
+	var shares []chain.Share
+	return s.store.Read(s.id, chain.Only(e.outline.Epoch), indexes, false, func(b store.Block) (err error) {
+		if b.Checkpoint {
+			return nil
+		}
+		shares, err = chain.ParseRun(shares[:0], b.Bytes)
+		for i := range shares {
+			each(&shares[i].SignedHeader)
+		}
+		return err
+	})
+}
+
+// readCheckpoint returns one of e's checkpoints, or nil if the disk has lost it.
+func (s *stream) readCheckpoint(e *epoch, hash chain.Hash) (found *chain.Checkpoint, err error) {
+	if err := s.committer.wait(e.group); err != nil {
+		return nil, err
+	}
+	err = s.store.Read(s.id, chain.Only(e.outline.Epoch), chain.Only(0), false, func(b store.Block) error {
+		if c, err := chain.ParseCheckpoint(b.Bytes); b.Checkpoint && err == nil && c.Hash() == hash {
+			found = c
+		}
+		return nil
+	})
+	return found, err
+}
+
+// put gives a record its position and queues it, with a claim if there is one.
+// Both happen under the stream's lock, so whoever finds the position taken
+// queues behind it.
+func (s *stream) put(e *epoch, record *store.Record, claim *claim, now time.Duration) {
+	record.Stream, record.Epoch = s.id, e.outline.Epoch
+	if record.Checkpoint != nil {
+		e.outline.Add(record.Checkpoint.Span())
+	} else {
+		e.outline.Add(record.Share.Span())
+		e.remember(&record.Share.SignedHeader)
+		e.bytes += int(record.Share.Size)
+	}
+	e.outline.Received = max(e.outline.Received, record.Received)
+	e.used, e.written, e.changed = now, now, true
+	s.last = max(s.last, record.Epoch)
+	e.group = s.committer.add(record, claim)
+}
+
+// forget drops what memory says of some epochs, after the disk has lost parts of them.
+func (s *stream) forget(epochs chain.Range) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for number, e := range s.epochs {
+		if !epochs.Has(number) {
+			continue
+		}
+		if err := s.committer.wait(e.group); err != nil {
+			return err
+		}
+		if e.changed {
+			s.changes.add(s.id, e.outline)
+		}
+		s.drop(e)
+	}
+	return nil
+}
+
+func (s *stream) drop(e *epoch) {
+	delete(s.epochs, e.outline.Epoch)
+	e.prints = nil
+	e.dropped.Store(true)
+}

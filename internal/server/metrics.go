@@ -1,0 +1,78 @@
+package server
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// counters are plain atomics, so the write path pays nothing for being scraped.
+type counters struct {
+	shares, entries, bytes atomic.Uint64
+	repaired, keyShares    atomic.Uint64
+	strangers              atomic.Uint64
+	refused                [wire.CodeFailed + 1]atomic.Uint64
+	commits                prometheus.Histogram
+}
+
+func newCommitHistogram() prometheus.Histogram {
+	return prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: "shardwitness_server_commit_seconds", Help: "From the first offer of a group commit to its receipts.",
+		Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
+	})
+}
+
+func (c *counters) committed(g *group, waited time.Duration) {
+	var entries uint64
+	for i := range g.records {
+		entries += uint64(g.records[i].Share.Count)
+	}
+	c.shares.Add(uint64(len(g.records)))
+	c.entries.Add(entries)
+	c.bytes.Add(uint64(len(g.data)))
+	c.commits.Observe(waited.Seconds())
+}
+
+func (s *Server) register(r prometheus.Registerer) {
+	opts := func(name, help string, labels prometheus.Labels) prometheus.Opts {
+		return prometheus.Opts{Namespace: "shardwitness", Subsystem: "server", Name: name, Help: help, ConstLabels: labels}
+	}
+	counter := func(name, help string, labels prometheus.Labels, v *atomic.Uint64) {
+		r.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts(opts(name, help, labels)), func() float64 { return float64(v.Load()) }))
+	}
+	gauge := func(name, help string, value func(wire.Status) uint64) {
+		r.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts(opts(name, help, nil)), func() float64 { return float64(value(s.Status())) }))
+	}
+	c := &s.counters
+	r.MustRegister(c.commits)
+	counter("records_total", "Checkpoints and shares stored.", nil, &c.shares)
+	counter("entries_total", "Entries whose shares were stored.", nil, &c.entries)
+	counter("share_bytes_total", "Bytes of shares stored.", nil, &c.bytes)
+	counter("repaired_entries_total", "Entries whose shares were rebuilt from peers.", nil, &c.repaired)
+	counter("key_shares_opened_total", "Key shares opened for investigators.", nil, &c.keyShares)
+	counter("connections_refused_total", "Connections that failed the handshake or were not admitted.", nil, &c.strangers)
+	for code, reason := range [...]string{"invalid", "denied", "need-checkpoint", "rival", "expired", "later", "failed"} {
+		counter("refusals_total", "Offers turned down.", prometheus.Labels{"reason": reason}, &c.refused[code])
+	}
+	gauge("acknowledging", "1 once the server has learned what its peers hold.", func(s wire.Status) uint64 { return one(s.State != chain.Starting) })
+	gauge("ready", "1 while the server has caught up.", func(s wire.Status) uint64 { return one(s.State == chain.Ready) })
+	gauge("behind_entries", "Entries that peers hold and this server does not yet.", func(s wire.Status) uint64 { return s.BehindEntries })
+	gauge("unrepaired_epochs", "Epochs that four peers list but repair could not get.", func(s wire.Status) uint64 { return s.Unrepaired })
+	gauge("cluster_version", "Version of the cluster file in use.", func(s wire.Status) uint64 { return uint64(s.ClusterVersion) })
+	gauge("disk_free_bytes", "Free space for the data folder.", func(s wire.Status) uint64 { return s.DiskFree })
+	gauge("disk_size_bytes", "Size of the data folder's file system.", func(s wire.Status) uint64 { return s.DiskTotal })
+	gauge("disk_full", "1 while writes are refused for lack of room.", func(s wire.Status) uint64 { return one(s.DiskFull) })
+	gauge("damaged_ranges", "Ranges that the disk has lost and repair has not yet refilled.", func(wire.Status) uint64 { return uint64(len(s.store.Damaged())) })
+	gauge("connections", "Open connections.", func(wire.Status) uint64 { return uint64(len(s.callers.all())) })
+}
+
+func one(b bool) uint64 {
+	if b {
+		return 1
+	}
+	return 0
+}

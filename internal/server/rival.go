@@ -1,0 +1,141 @@
+package server
+
+import (
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// maxOverlapChecks bounds the signatures checked for one overlapping checkpoint.
+const maxOverlapChecks = 16
+
+// rivalOf returns what this server holds against a bid in epoch e, or nil (R9).
+// Where repair has brought in two candidates, both lose: the server cannot tell
+// which of them it acknowledged before its disk was lost.
+func (s *stream) rivalOf(e *epoch, bid *wire.Bid) (*wire.Rival, error) {
+	for i := range e.outline.Spans {
+		if other := e.outline.Spans[i].Checkpoint; other != bid.Checkpoint {
+			return s.exhibit(e, other, nil)
+		}
+	}
+	index := bid.Position.Index
+	switch n := e.candidates(index); {
+	case n == 0 && index == 0:
+		return s.overlapped(bid)
+	case n == 0:
+		return s.overrun(bid)
+	case n == 1:
+		if same, err := s.holds(e, bid.Checkpoint, index, bid.Hash); same || err != nil {
+			return nil, err
+		}
+	}
+	if err := s.committer.wait(e.group); err != nil {
+		return nil, err
+	}
+	var other *chain.SignedHeader
+	err := s.readHeaders(e, chain.Only(index), func(h *chain.SignedHeader) {
+		if h.Index == index && h.Fingerprint != bid.Hash {
+			other = new(*h)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if other == nil {
+		if same, err := s.holds(e, bid.Checkpoint, index, bid.Hash); same || err != nil {
+			return nil, err
+		}
+		return nil, errLost
+	}
+	return s.exhibit(e, bid.Checkpoint, other)
+}
+
+var errLost = refuse(wire.CodeLater, "what this server held at that position is being repaired")
+
+// overlapped finds a validly signed part of an earlier epoch that has used the
+// sequence numbers at which a new checkpoint starts.
+func (s *stream) overlapped(bid *wire.Bid) (*wire.Rival, error) {
+	e, err := s.before(bid.Position.Epoch)
+	if e == nil || err != nil {
+		return nil, err
+	}
+	for _, span := range slices.Clone(e.outline.Spans) {
+		if span.NextSeq <= bid.Seq {
+			continue
+		}
+		c, err := s.readCheckpoint(e, span.Checkpoint)
+		if c == nil || err != nil {
+			return nil, orLost(err)
+		}
+		if c.FirstSeq > bid.Seq {
+			return &wire.Rival{Checkpoint: c.Append(nil)}, nil
+		}
+		// Headers come in unverified, on a ticket. A thief's badly signed ones
+		// follow the true ones, so the earliest are tried.
+		var found *chain.SignedHeader
+		checks := 0
+		err = s.readHeaders(e, span.Indexes, func(h *chain.SignedHeader) {
+			if found == nil && h.NextSeq() > bid.Seq && checks < maxOverlapChecks {
+				if checks++; h.SignedUnder(c, span.Checkpoint) {
+					found = new(*h)
+				}
+			}
+		})
+		if found != nil || err != nil {
+			return &wire.Rival{Checkpoint: c.Append(nil), Header: found}, err
+		}
+	}
+	return nil, nil
+}
+
+// overrun finds a later checkpoint whose sequence numbers a batch runs into. A
+// host resumed from a memory snapshot writes such batches, and since the lower
+// epoch wins, they would displace entries that were saved.
+func (s *stream) overrun(bid *wire.Bid) (*wire.Rival, error) {
+	e, err := s.after(bid.Position.Epoch)
+	if e == nil || err != nil {
+		return nil, err
+	}
+	for _, span := range e.outline.Spans {
+		if span.Indexes.First == 0 && span.FirstSeq < bid.Seq {
+			return s.exhibit(e, span.Checkpoint, nil)
+		}
+	}
+	return nil, nil
+}
+
+func (s *stream) exhibit(e *epoch, checkpoint chain.Hash, header *chain.SignedHeader) (*wire.Rival, error) {
+	c, err := s.readCheckpoint(e, checkpoint)
+	if c == nil || err != nil {
+		return nil, orLost(err)
+	}
+	return &wire.Rival{Checkpoint: c.Append(nil), Header: header}, nil
+}
+
+func orLost(err error) error {
+	if err == nil {
+		return errLost
+	}
+	return err
+}
+
+// refute answers a peer that is catching up and wants to know if it may
+// acknowledge a bid.
+func (l *ledger) refute(bid *wire.Bid) (*wire.Rival, error) {
+	s := l.find(bid.Stream)
+	if s == nil {
+		return nil, nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e, err := s.peek(bid.Position.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	rival, err := s.rivalOf(e, bid)
+	if err == error(errLost) {
+		return nil, nil
+	}
+	return rival, err
+}

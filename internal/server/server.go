@@ -1,0 +1,266 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/repair"
+	"github.com/shardwitness/shardwitness/internal/store"
+	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// Config describes a server. Cluster, Identity and Data are required.
+type Config struct {
+	Cluster     *trust.Cluster
+	ClusterFile string // watched for newer versions, if set
+	Identity    *identity.Identity
+	Data        string
+	// HostRate bounds the bytes of shares a second that one host may write.
+	HostRate int64
+	Store    store.Options
+	Now      func() time.Time
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
+}
+
+// A Server is one of the ten.
+type Server struct {
+	config      Config
+	fs          durable.FS
+	log         *slog.Logger
+	index       int
+	key         ed25519.PrivateKey
+	credentials *wire.Credentials
+	cluster     atomic.Pointer[trust.Cluster]
+
+	lock      io.Closer
+	store     *store.Store
+	ledger    *ledger
+	committer *committer
+	repairer  *repair.Repairer
+	callers   callers
+	counters  counters
+	adopting  sync.Mutex
+	repairing chan struct{} // a place for each chunk of repair in a commit
+
+	ctx     context.Context // ends at Close, or with the error that the server died of
+	stop    context.CancelCauseFunc
+	running sync.WaitGroup
+	closing sync.Once
+}
+
+var errClosed = errors.New("the server is shutting down")
+
+// Open takes over the data folder and starts to catch up.
+func Open(c Config) (*Server, error) {
+	if err := c.Identity.Expect(identity.Server); err != nil {
+		return nil, err
+	}
+	if c.Now == nil {
+		c.Now = time.Now
+	}
+	if c.Store.Now == nil {
+		c.Store.Now = c.Now
+	}
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.Store.Logger = cmp.Or(c.Store.Logger, c.Logger)
+	s := &Server{config: c, fs: cmp.Or(c.Store.FS, durable.OS), log: c.Logger}
+	s.counters.commits = newCommitHistogram()
+	s.repairing = make(chan struct{}, repairChunks)
+	s.callers.byKey = map[trust.Key]*caller{}
+	if err := s.claimFolder(); err != nil {
+		return nil, err
+	}
+	var err error
+	if s.store, err = store.Open(filepath.Join(c.Data, "store"), c.Store); err != nil {
+		s.lock.Close()
+		return nil, err
+	}
+	s.store.SetPolicy(s.Cluster())
+	s.credentials = wire.AsServer(s.key)
+	s.ctx, s.stop = context.WithCancelCause(context.Background())
+	s.committer = newCommitter(s)
+	s.ledger = newLedger(s.store, s.committer, s.now, cmp.Or(c.HostRate, defaultHostRate))
+	s.repairer = repair.New(repair.Config{
+		Index: s.index, Client: wire.NewClient(s.Cluster(), s.credentials), Holder: holder{s},
+		FS: s.fs, Progress: filepath.Join(c.Data, "repair-progress"), Logger: s.log,
+	})
+	s.running.Go(s.committer.run)
+	s.running.Go(func() { s.repairer.Run(s.ctx) })
+	s.running.Go(s.keepHouse)
+	if c.Metrics != nil {
+		s.register(c.Metrics)
+	}
+	return s, nil
+}
+
+// keepHouse does what is due every second.
+func (s *Server) keepHouse() {
+	tick := time.NewTicker(time.Second)
+	defer tick.Stop()
+	var watch fileWatch
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-tick.C:
+			s.ledger.sweep()
+			s.reloadCluster(&watch)
+		}
+	}
+}
+
+// Serve accepts connections until ctx ends, when it returns nil, or until the
+// server cannot go on.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	context.AfterFunc(ctx, func() { listener.Close() })
+
+	handshakes := make(chan struct{}, maxHandshakes)
+	for {
+		handshakes <- struct{}{}
+		raw, err := listener.Accept()
+		if err != nil {
+			<-handshakes
+			if ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
+				return s.failure()
+			}
+			s.log.Warn("cannot accept a connection; is the limit on open files too low?", "error", err)
+			time.Sleep(100 * time.Millisecond)
+			continue
+		}
+		handlers.Go(func() {
+			stop := context.AfterFunc(ctx, func() { raw.Close() })
+			conn, who, err := wire.Accept(raw, s.credentials)
+			stop()
+			<-handshakes
+			if err != nil {
+				s.counters.strangers.Add(1)
+				s.log.Debug("handshake failed", "from", raw.RemoteAddr(), "error", err)
+				return
+			}
+			s.Handle(ctx, conn, who)
+		})
+	}
+}
+
+// Handle serves one connection from Welcome on, and closes it.
+func (s *Server) Handle(ctx context.Context, conn *wire.Conn, who *wire.Caller) {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	defer context.AfterFunc(s.ctx, func() { conn.Close() })()
+
+	v, err := s.admit(conn, who)
+	if err != nil {
+		s.counters.strangers.Add(1)
+		s.log.Warn("connection refused", "from", conn.RemoteAddr(), "key", who.Key, "error", err)
+		conn.SetWriteDeadline(time.Now().Add(stalledWriteTimeout))
+		conn.Send(asWireError(err))
+		return
+	}
+	defer s.callers.leave(v)
+	cluster := s.Cluster()
+	welcome := &wire.Welcome{State: s.repairer.State(), Version: cluster.Version}
+	if cluster.Version > who.Version {
+		welcome.Cluster = cluster.Marshal()
+	}
+	v.told.Store(cluster.Version)
+	if err = v.send(welcome); err == nil {
+		err = s.converse(v)
+	}
+	s.log.Debug("connection ended", "from", conn.RemoteAddr(), "name", v.name, "error", err)
+}
+
+// converse serves offers or questions. A host may do either, and its first
+// frame says which.
+func (s *Server) converse(v *visit) error {
+	v.conn.Limit = trust.MaxClusterSize
+	for {
+		f, err := v.receive()
+		if err != nil {
+			return err
+		}
+		if v.enrollment != nil && isOffer(f.Kind) {
+			return s.takeOffers(v, f)
+		}
+		if err := s.answer(v, f); err != nil {
+			return err
+		}
+	}
+}
+
+// fail stops the server for good.
+func (s *Server) fail(err error) {
+	s.log.Error("stopping", "error", err)
+	s.stop(err)
+}
+
+func (s *Server) failure() error {
+	if err := context.Cause(s.ctx); err != errClosed {
+		return err
+	}
+	return nil
+}
+
+// Close stops the server and releases its data folder.
+func (s *Server) Close() (err error) {
+	s.closing.Do(func() {
+		s.stop(errClosed)
+		s.running.Wait()
+		s.callers.wait()
+		if err = errors.Join(s.store.Close(), s.lock.Close()); err != nil {
+			err = fmt.Errorf("closing %s: %w", s.config.Data, err)
+		}
+	})
+	return err
+}
+
+// Index returns the server's place in the cluster file.
+func (s *Server) Index() int { return s.index }
+
+// Address returns the server's address in the cluster file.
+func (s *Server) Address() string { return s.Cluster().Servers[s.index].Address }
+
+// Cluster returns the newest cluster file that the server has seen.
+func (s *Server) Cluster() *trust.Cluster { return s.cluster.Load() }
+
+// Status returns the server's view of itself.
+func (s *Server) Status() wire.Status {
+	status := s.repairer.Status()
+	free, total := s.store.Space()
+	status.ClusterVersion, status.Time = s.Cluster().Version, s.now()
+	status.DiskFree, status.DiskTotal, status.DiskFull = uint64(free), uint64(total), s.store.Full()
+	return status
+}
+
+func (s *Server) now() int64 { return s.config.Now().UnixMicro() }
+
+func refuse(code wire.Code, format string, args ...any) *wire.Error {
+	return &wire.Error{Code: code, Text: fmt.Sprintf(format, args...)}
+}
+
+func asWireError(err error) *wire.Error {
+	if e, ok := errors.AsType[*wire.Error](err); ok {
+		return e
+	}
+	return refuse(wire.CodeFailed, "%v", err)
+}
