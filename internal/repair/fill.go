@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	outlineTimeout = 10 * time.Second
+	outlineTimeout = 5 * time.Second
 	fetchTimeout   = time.Minute
 	// firstHedge is the wait before a fifth peer is asked, if none has answered.
 	firstHedge = 5 * time.Second
@@ -25,32 +25,37 @@ const (
 
 // An outcome is how an attempt to fill a hole ended.
 type outcome struct {
-	filled  bool
-	listed  bool // four peers claim to hold part of it
-	hopeful bool // a peer that was silent or behind may yet make the difference
+	filled   bool
+	listed   bool // four peers claim to hold part of it
+	hopeful  bool // a peer that was silent or behind may yet make the difference
+	ownFault bool // this server could not read or keep it
 }
 
 // fill tries to get what one peer's claim has and this server lacks. It does
 // not depend on that peer: the others are asked what they hold, and the best
-// four for their shares.
+// four for their shares. A thorough try waits even for peers that have been mute.
 func (r *Repairer) fill(ctx context.Context, claim *wire.Listed, thorough bool) outcome {
-	key := epochKey{claim.Stream, claim.Outline.Epoch}
-	if !r.acquire(ctx, key) {
-		return outcome{hopeful: true}
+	o, left := r.fillFrom(ctx, claim, r.responsive(), Witnesses)
+	if o.filled || o.ownFault || left == 0 {
+		return o
 	}
-	defer r.release(key)
-	lack, err := r.Holder.Lacks(claim.Stream, &claim.Outline)
-	if !lack.Some || err != nil {
-		return outcome{filled: err == nil, hopeful: true}
-	}
+	// The holders may be exactly those who answer last.
 	peers := r.peers
-	if !thorough {
-		peers = r.responsive()
+	r.mu.Lock()
+	for peer := range left.All() {
+		if !thorough && time.Since(r.followers[peer].mute) < suspectFor {
+			peers &^= 1 << peer
+		}
 	}
-	o, asked := r.fillFrom(ctx, claim, lack.Indexes, peers, Witnesses)
-	if !o.filled && asked.slow != 0 && o.listed {
-		// The holders may be exactly those who answer last.
-		o, _ = r.fillFrom(ctx, claim, lack.Indexes, r.peers, r.peers.Len())
+	r.mu.Unlock()
+	if peers&left == 0 {
+		return o
+	}
+	o, left = r.fillFrom(ctx, claim, peers, peers.Len())
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for peer := range (left & peers).All() {
+		r.followers[peer].mute = time.Now()
 	}
 	return o
 }
@@ -130,15 +135,38 @@ type fetched struct {
 	err    error
 }
 
-func (r *Repairer) fillFrom(ctx context.Context, claim *wire.Listed, wanted chain.Range, peers disperse.Set, enough int) (outcome, survey) {
-	s := r.survey(ctx, claim, wanted, peers, enough)
-	o := outcome{listed: len(s.holders) >= disperse.Needed, hopeful: s.doubtful || s.slow != 0}
-	if !o.listed {
-		return o, s
+// fillFrom is one attempt. It also returns the peers that were not heard, if
+// they could have made a difference.
+func (r *Repairer) fillFrom(ctx context.Context, claim *wire.Listed, peers disperse.Set, enough int) (outcome, disperse.Set) {
+	lack, err := r.Holder.Lacks(claim.Stream, &claim.Outline)
+	if !lack.Some || err != nil {
+		return outcome{filled: err == nil, hopeful: true, ownFault: err != nil}, 0
 	}
+	s := r.survey(ctx, claim, lack.Indexes, peers, enough)
+	switch {
+	case len(s.holders) >= disperse.Needed:
+		return r.gather(ctx, claim, s), s.slow
+	case len(s.holders)+s.slow.Len() >= disperse.Needed:
+		return outcome{hopeful: true}, s.slow
+	}
+	return outcome{hopeful: s.doubtful}, 0
+}
+
+// gather fetches from four holders, and from more when one is slow or wrong.
+func (r *Repairer) gather(ctx context.Context, claim *wire.Listed, s survey) outcome {
+	key := epochKey{claim.Stream, claim.Outline.Epoch}
+	if !r.acquire(ctx, key) {
+		return outcome{hopeful: true}
+	}
+	defer r.release(key)
+	lack, err := r.Holder.Lacks(claim.Stream, &claim.Outline) // less, if another worker was at it
+	if !lack.Some || err != nil {
+		return outcome{filled: err == nil, hopeful: true, ownFault: err != nil}
+	}
+	o := outcome{listed: true, hopeful: s.doubtful || s.slow != 0}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	question := &wire.Fetch{Stream: claim.Stream, Epochs: chain.Only(claim.Outline.Epoch), Indexes: wanted, Parts: wire.Checkpoints | wire.Headers | wire.Data}
+	question := &wire.Fetch{Stream: claim.Stream, Epochs: chain.Only(claim.Outline.Epoch), Indexes: lack.Indexes, Parts: wire.Checkpoints | wire.Headers | wire.Data}
 	results, rest := make(chan fetched, disperse.Servers), s.holders
 	var waiting disperse.Set
 	askMore := func(n int) {
@@ -167,15 +195,13 @@ func (r *Repairer) fillFrom(ctx context.Context, claim *wire.Listed, wanted chai
 			if gathered.from.Len() < disperse.Needed {
 				continue
 			}
-			var err error
-			if o.filled, err = r.keep(gathered, claim, s.received); o.filled || err != nil {
-				o.hopeful = true
-				return o, s
+			if filled, err := r.keep(gathered, claim, s.received); filled || err != nil {
+				return outcome{filled: filled, listed: true, hopeful: true, ownFault: err != nil}
 			}
 			askMore(len(rest))
 		}
 	}
-	return o, s
+	return o
 }
 
 func (r *Repairer) fetch(ctx context.Context, peer int, question *wire.Fetch) fetched {

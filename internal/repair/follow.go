@@ -20,7 +20,8 @@ const (
 	// waste its own.
 	workersPerPeer = 12
 	maxHoleSpans   = 1 << 17
-	maxRetries     = 1 << 12
+	maxRetries     = 1 << 10
+	firmTries      = 3 // before repair says that it has failed
 	maxRetryPause  = 5 * time.Minute
 	// listPatience is how long a peer may take over its next outline.
 	listPatience = 30 * time.Second
@@ -31,17 +32,40 @@ const (
 // A follower is the state of following one peer. It is guarded by Repairer.mu.
 type follower struct {
 	mark    int64     // the next pass starts here
-	safe    int64     // nothing before this is still to be retried; what is saved
 	rewinds int       // counts resets of the marks, which void a pass under way
 	level   time.Time // the start of the last complete pass that included open epochs
 	heard   time.Time
 	state   chain.State
 	failed  time.Time // when it last failed to answer
+	mute    time.Time // when it last failed although it was given all the time
 	suspect time.Time // when it last gave a wrong share, or was the slowest
 
-	holes      int // found in this pass, and not yet tried
-	behind     uint64
-	unrepaired uint64
+	holes   int // found in this pass, and not yet tried
+	behind  uint64
+	retries map[*hole]bool
+}
+
+// owed counts the holes that failed but still keep the server behind, and all
+// failed ones that four peers list.
+func (f *follower) owed() (owed, listed uint64) {
+	for h := range f.retries {
+		if h.outcome.listed {
+			listed++
+		}
+		if h.outcome.ownFault || h.outcome.listed && h.tries < firmTries {
+			owed++
+		}
+	}
+	return owed, listed
+}
+
+// safe returns the mark before which nothing is left to retry.
+func (f *follower) safe() int64 {
+	mark := f.mark
+	for h := range f.retries {
+		mark = min(mark, h.since)
+	}
+	return mark
 }
 
 // A hole is a peer's claim to hold something that this server lacks.
@@ -56,12 +80,10 @@ type hole struct {
 
 // follow repairs whatever one peer lists and this server lacks, for ever.
 func (r *Repairer) follow(ctx context.Context, peer int) {
-	var retries []*hole
 	for failures := 0; ctx.Err() == nil; {
 		began := time.Now()
-		p := &pass{Repairer: r, peer: peer, f: &r.followers[peer], retries: retries}
+		p := &pass{Repairer: r, peer: peer, f: &r.followers[peer]}
 		err := p.run(ctx)
-		retries = p.retries
 		pause := followEvery
 		if err != nil {
 			failures++
@@ -94,12 +116,11 @@ func (r *Repairer) pause(ctx context.Context, d time.Duration, began time.Time) 
 // A pass reads one peer's changes once, and tries every hole in them.
 type pass struct {
 	*Repairer
-	peer    int
-	f       *follower
-	since   int64
-	holes   []*hole
-	spans   int
-	retries []*hole
+	peer  int
+	f     *follower
+	since int64
+	holes []*hole
+	spans int
 
 	filled, wasted int
 	overflowed     bool
@@ -134,7 +155,6 @@ func (p *pass) run(ctx context.Context) error {
 		p.f.mark = mark.Since
 	}
 	p.mu.Unlock()
-	p.retry(ctx)
 	if cluster := p.Client.Cluster(); mark.ClusterVersion < cluster.Version {
 		ctx, cancel := context.WithTimeout(ctx, silentAfter)
 		defer cancel()
@@ -183,54 +203,59 @@ func (p *pass) tryNew(ctx context.Context) {
 	p.try(ctx, p.holes, func(h *hole) {
 		p.f.holes--
 		p.f.behind -= h.entries
+		switch {
+		case h.outcome.filled:
+			p.filled++
+			return
+		case len(p.f.retries) >= maxRetries || len(h.Outline.Spans)*len(p.f.retries) > maxHoleSpans:
+			p.overflowed = true // the mark stays, so the hole is found again
+		default:
+			p.f.retries[h] = true
+		}
+		p.wasted++
 	})
 	p.holes, p.spans = nil, 0
 }
 
-// retry tries again the holes that other peers may be able to fill by now.
-func (p *pass) retry(ctx context.Context) {
-	var due, later []*hole
-	for _, h := range p.retries {
-		if len(due) < 4*workersPerPeer && time.Now().After(h.due) {
-			due = append(due, h)
-		} else {
-			later = append(later, h)
+// retry tries again, ever more rarely, the holes that could not be filled. It
+// gives one up only when every peer has answered and none is behind: whoever
+// gets more of that epoch later will list it again.
+func (r *Repairer) retry(ctx context.Context, f *follower) {
+	for sleep(ctx, heartbeat) {
+		var due []*hole
+		r.mu.Lock()
+		for h := range f.retries {
+			if time.Now().After(h.due) {
+				due = append(due, h)
+			}
 		}
-	}
-	p.retries = later
-	p.try(ctx, due, func(*hole) {})
-
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if ctx.Err() != nil {
-		return
-	}
-	p.f.safe, p.f.unrepaired = p.f.mark, 0
-	for _, h := range p.retries {
-		p.f.safe = min(p.f.safe, h.since)
-		if h.outcome.listed {
-			p.f.unrepaired++
-		}
+		r.mu.Unlock()
+		r.try(ctx, due, func(h *hole) {
+			if h.outcome.filled || h.tries >= firmTries && !h.outcome.hopeful {
+				delete(f.retries, h)
+			}
+		})
 	}
 }
 
 // try works through holes, calling tried for each under the lock.
-func (p *pass) try(ctx context.Context, holes []*hole, tried func(*hole)) {
+func (r *Repairer) try(ctx context.Context, holes []*hole, tried func(*hole)) {
 	// Nine peers list the same holes. In different orders, they rarely collide.
 	rand.Shuffle(len(holes), func(i, j int) { holes[i], holes[j] = holes[j], holes[i] })
 	var workers sync.WaitGroup
 	next := 0
 	for range min(len(holes), workersPerPeer) {
 		workers.Go(func() {
-			p.mu.Lock()
-			defer p.mu.Unlock()
+			r.mu.Lock()
+			defer r.mu.Unlock()
 			for next < len(holes) {
 				h := holes[next]
 				next++
-				p.mu.Unlock()
-				h.outcome = p.fill(ctx, &h.Listed, h.tries > 0)
-				p.mu.Lock()
-				p.settle(h)
+				r.mu.Unlock()
+				outcome := r.fill(ctx, &h.Listed, h.tries >= firmTries)
+				r.mu.Lock()
+				h.outcome, h.due = outcome, time.Now().Add(min(maxRetryPause, heartbeat<<min(h.tries, 16)))
+				h.tries++
 				tried(h)
 			}
 		})
@@ -238,26 +263,7 @@ func (p *pass) try(ctx context.Context, holes []*hole, tried func(*hole)) {
 	workers.Wait()
 }
 
-// settle decides whether a hole that was just tried gets another try.
-func (p *pass) settle(h *hole) {
-	if h.outcome.filled {
-		p.filled++
-		return
-	}
-	p.wasted++
-	if h.tries++; h.tries > 2 && !h.outcome.hopeful {
-		return // a peer that gets more of it will list it again
-	}
-	if len(p.retries) >= maxRetries || len(h.Outline.Spans) > 64 && len(p.retries) >= 64 {
-		p.overflowed = true // the mark stays, so the hole is found again
-		return
-	}
-	h.due = time.Now().Add(min(maxRetryPause, followEvery<<min(h.tries-1, 16)))
-	p.retries = append(p.retries, h)
-}
-
-// noteAnswer records whether a peer answered. One that comes back may complete
-// what could not be repaired without it, which its own list will show.
+// noteAnswer records a peer that failed to answer, or was not waited for.
 func (r *Repairer) noteAnswer(peer int, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

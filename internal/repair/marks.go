@@ -25,7 +25,6 @@ func (r *Repairer) loadMarks() {
 	in := codec.NewReader(b)
 	for i := range r.followers {
 		r.followers[i].mark = in.I64()
-		r.followers[i].safe = r.followers[i].mark
 	}
 }
 
@@ -35,7 +34,7 @@ func (r *Repairer) saveMarks() error {
 	var b []byte
 	r.mu.Lock()
 	for i := range r.followers {
-		b = codec.I64(b, r.followers[i].safe)
+		b = codec.I64(b, r.followers[i].safe())
 	}
 	r.mu.Unlock()
 	sum := sha256.Sum256(b)
@@ -51,7 +50,7 @@ func (r *Repairer) rewind() error {
 	r.mu.Lock()
 	for i := range r.followers {
 		f := &r.followers[i]
-		f.mark, f.safe = 0, 0
+		f.mark = 0
 		f.rewinds++
 	}
 	r.doubted = time.Now()

@@ -84,7 +84,7 @@ func (r *Repairer) mendOne(ctx context.Context, d store.Damage) (healed bool, er
 		for _, l := range claims[peer] {
 			if n := holders[l.Outline.Epoch]; n < disperse.Needed {
 				healed = healed && n+silent < disperse.Needed
-			} else if o := r.fill(ctx, l, true); !o.filled && o.hopeful {
+			} else if o := r.fill(ctx, l, false); !o.filled && o.hopeful {
 				healed = false
 			}
 		}

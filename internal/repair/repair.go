@@ -99,6 +99,9 @@ func New(c Config) *Repairer {
 		doubted:  time.Now(), beat: time.Now(), busy: map[epochKey]bool{},
 		mending: len(c.Holder.Damaged()) > 0,
 	}
+	for i := range r.followers {
+		r.followers[i].retries = map[*hole]bool{}
+	}
 	r.loadMarks()
 	return r
 }
@@ -117,6 +120,7 @@ func (r *Repairer) Run(ctx context.Context) {
 	}
 	for peer := range r.peers.All() {
 		all.Go(func() { r.follow(ctx, peer) })
+		all.Go(func() { r.retry(ctx, &r.followers[peer]) })
 	}
 	all.Go(func() { r.mend(ctx) })
 }
@@ -142,10 +146,11 @@ func (r *Repairer) Status() wire.Status {
 	var behind, unrepaired []uint64
 	for peer := range r.peers.All() {
 		f := &r.followers[peer]
-		if f.level.After(r.doubted) && f.holes == 0 && time.Since(f.heard) < silentAfter {
+		owed, listed := f.owed()
+		if f.level.After(r.doubted) && f.holes == 0 && owed == 0 && time.Since(f.heard) < silentAfter {
 			level++
 		}
-		behind, unrepaired = append(behind, f.behind), append(unrepaired, f.unrepaired)
+		behind, unrepaired = append(behind, f.behind), append(unrepaired, listed)
 	}
 	s := wire.Status{State: chain.CatchingUp, BehindEntries: believed(behind), Unrepaired: believed(unrepaired), RepairRate: uint64(r.rate)}
 	if level >= Witnesses && !r.mending {

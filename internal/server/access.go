@@ -18,6 +18,8 @@ type caller struct {
 	visits map[*visit]bool // guarded by callers.mu
 	queued int             // bytes waiting for a commit; guarded by committer.mu
 
+	refuting sync.Mutex
+
 	mu    sync.Mutex
 	reads bucket
 }

@@ -203,7 +203,9 @@ func (r *reply) rivals(q *wire.AskRivals) error {
 		return errPeersOnly
 	}
 	for i := range q.Bids {
+		r.visit.refuting.Lock() // a liar gets to hold one stream's lock at a time
 		rival, err := r.ledger.refute(&q.Bids[i])
+		r.visit.refuting.Unlock()
 		if err == nil && rival != nil {
 			err = r.send(&wire.Refuted{Bid: i, Rival: *rival}, questionCost)
 		}

@@ -36,45 +36,48 @@ func (h holder) Lacks(id chain.Stream, claim *chain.Outline) (lack repair.Lack, 
 	if claim.Epoch < h.store.Floor(id) {
 		return lack, nil // R14: expired data does not come back
 	}
-	e := new(epoch)
 	s := h.ledger.find(id)
-	if s != nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if e, err = s.peek(claim.Epoch); err != nil {
-			return lack, err
-		}
+	if s == nil {
+		return s.lacks(new(epoch), claim)
 	}
+	s.mu.Lock()
+	if e := s.epochs[claim.Epoch]; e != nil {
+		defer s.mu.Unlock()
+		return s.lacks(e, claim)
+	}
+	s.mu.Unlock() // a peer's question about the past must not hold up the stream's writes
+	e, err := s.stored(claim.Epoch)
+	if err != nil {
+		return lack, err
+	}
+	return s.lacks(e, claim)
+}
+
+func (s *stream) lacks(e *epoch, claim *chain.Outline) (lack repair.Lack, err error) {
 	for i := range claim.Spans {
 		span := &claim.Spans[i]
-		gap, some := repair.Uncovered(&e.outline, span)
-		if !some {
-			// Every position is filled, but perhaps with rivals.
-			same, err := s.holds(e, span.Checkpoint, span.Indexes.Last, span.Tip)
-			if err != nil {
-				return lack, err
-			}
-			if same && e.chained(span) {
-				continue
-			}
-			gap = span.Indexes
+		if gap, some := repair.Uncovered(&e.outline, span); some {
+			lack.Add(span, gap)
+		} else if same, err := s.holdsAll(e, span); err != nil {
+			return lack, err
+		} else if !same {
+			lack.Add(span, span.Indexes) // every position is filled, but with rivals
 		}
-		lack.Add(span, gap)
 	}
 	return lack, nil
 }
 
-// chained reports whether e, which holds a span's last batch, must hold all of
-// the span: whether every way back from that batch stays in e for long enough.
-func (e *epoch) chained(span *chain.Span) bool {
-	for i := range e.outline.Spans {
+// holdsAll reports whether e has a span's last batch, and no break in the chain
+// that leads back from there to the span's start.
+func (s *stream) holdsAll(e *epoch, span *chain.Span) (bool, error) {
+	held, err := s.holds(e, span.Checkpoint, span.Indexes.Last, span.Tip)
+	for i := 0; i < len(e.outline.Spans) && held && err == nil; i++ {
 		own := &e.outline.Spans[i]
-		if own.Checkpoint == span.Checkpoint && own.Indexes.Has(span.Indexes.Last) && own.Indexes.First > span.Indexes.First &&
-			!e.knows(own.Indexes.First-1, own.Prev) && own.Prev != own.Checkpoint {
-			return false
+		if first := own.Indexes.First; own.Checkpoint == span.Checkpoint && span.Indexes.First < first && first <= span.Indexes.Last {
+			held, err = s.holds(e, own.Checkpoint, first-1, own.Prev)
 		}
 	}
-	return true
+	return held, err
 }
 
 func (h holder) Check(c *chain.Checkpoint) error {

@@ -97,10 +97,15 @@ func (s *stream) peek(number uint32) (*epoch, error) {
 	if e := s.epochs[number]; e != nil {
 		return e, nil
 	}
-	e := &epoch{outline: chain.Outline{Epoch: number}}
 	if number > s.last {
-		return e, nil
+		return &epoch{outline: chain.Outline{Epoch: number}}, nil
 	}
+	return s.stored(number)
+}
+
+// stored returns what the disk has of an epoch. It needs no lock.
+func (s *stream) stored(number uint32) (*epoch, error) {
+	e := &epoch{outline: chain.Outline{Epoch: number}}
 	return e, s.store.Outlines(s.id, chain.Only(number), func(o chain.Outline) error {
 		e.outline = cloneOutline(o)
 		return nil
@@ -170,25 +175,27 @@ func (s *stream) holds(e *epoch, checkpoint chain.Hash, index uint32, hash chain
 	if index == 0 {
 		return hash == checkpoint, nil
 	}
-	if e.knows(index, hash) {
+	if slices.ContainsFunc(e.outline.Spans, func(s chain.Span) bool { return s.Indexes.Last == index && s.Tip == hash }) {
 		return true, nil
 	}
+	if found, known := e.recall(index, hash); found || known >= e.candidates(index) {
+		return found, nil
+	}
 	err := s.readHeaders(e, chain.Only(index), func(h *chain.SignedHeader) {
-		if !e.knows(h.Index, h.Fingerprint) {
+		if found, _ := e.recall(h.Index, h.Fingerprint); !found {
 			e.remember(h)
 		}
 	})
-	return e.knows(index, hash), err
+	found, _ := e.recall(index, hash)
+	return found, err
 }
 
-// knows is holds, as far as memory can tell.
-func (e *epoch) knows(index uint32, fingerprint chain.Hash) bool {
+// recall looks for a fingerprint in memory, and counts those known at its index.
+func (e *epoch) recall(index uint32, fingerprint chain.Hash) (found bool, known int) {
 	for i := e.printAt(index); i < len(e.prints) && e.prints[i].index == index; i++ {
-		if e.prints[i].fingerprint == fingerprint {
-			return true
-		}
+		found, known = found || e.prints[i].fingerprint == fingerprint, known+1
 	}
-	return slices.ContainsFunc(e.outline.Spans, func(s chain.Span) bool { return s.Indexes.Last == index && s.Tip == fingerprint })
+	return found, known
 }
 
 func (e *epoch) printAt(index uint32) int {

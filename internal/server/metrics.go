@@ -6,7 +6,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -44,8 +43,8 @@ func (s *Server) register(r prometheus.Registerer) {
 	counter := func(name, help string, labels prometheus.Labels, v *atomic.Uint64) {
 		r.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts(opts(name, help, labels)), func() float64 { return float64(v.Load()) }))
 	}
-	gauge := func(name, help string, value func(wire.Status) uint64) {
-		r.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts(opts(name, help, nil)), func() float64 { return float64(value(s.Status())) }))
+	gauge := func(name, help string, value func() float64) {
+		r.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts(opts(name, help, nil)), value))
 	}
 	c := &s.counters
 	r.MustRegister(c.commits)
@@ -58,21 +57,6 @@ func (s *Server) register(r prometheus.Registerer) {
 	for code, reason := range [...]string{"invalid", "denied", "need-checkpoint", "rival", "expired", "later", "failed"} {
 		counter("refusals_total", "Offers turned down.", prometheus.Labels{"reason": reason}, &c.refused[code])
 	}
-	gauge("acknowledging", "1 once the server has learned what its peers hold.", func(s wire.Status) uint64 { return one(s.State != chain.Starting) })
-	gauge("ready", "1 while the server has caught up.", func(s wire.Status) uint64 { return one(s.State == chain.Ready) })
-	gauge("behind_entries", "Entries that peers hold and this server does not yet.", func(s wire.Status) uint64 { return s.BehindEntries })
-	gauge("unrepaired_epochs", "Epochs that four peers list but repair could not get.", func(s wire.Status) uint64 { return s.Unrepaired })
-	gauge("cluster_version", "Version of the cluster file in use.", func(s wire.Status) uint64 { return uint64(s.ClusterVersion) })
-	gauge("disk_free_bytes", "Free space for the data folder.", func(s wire.Status) uint64 { return s.DiskFree })
-	gauge("disk_size_bytes", "Size of the data folder's file system.", func(s wire.Status) uint64 { return s.DiskTotal })
-	gauge("disk_full", "1 while writes are refused for lack of room.", func(s wire.Status) uint64 { return one(s.DiskFull) })
-	gauge("damaged_ranges", "Ranges that the disk has lost and repair has not yet refilled.", func(wire.Status) uint64 { return uint64(len(s.store.Damaged())) })
-	gauge("connections", "Open connections.", func(wire.Status) uint64 { return uint64(len(s.callers.all())) })
-}
-
-func one(b bool) uint64 {
-	if b {
-		return 1
-	}
-	return 0
+	gauge("damaged_blocks", "Ranges that the disk has lost and repair has not yet refilled.", func() float64 { return float64(len(s.store.Damaged())) })
+	gauge("connections", "Open connections.", func() float64 { return float64(len(s.callers.all())) })
 }
