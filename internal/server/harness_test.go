@@ -1,0 +1,296 @@
+package server_test
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/merkle"
+	"github.com/shardwitness/shardwitness/internal/server"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// patience is generous: these tests are about what happens, not how fast.
+const patience = 90 * time.Second
+
+// A bench is ten real servers in this process. Their ports stay bound while
+// they are down, so that tests running side by side cannot take them.
+type bench struct {
+	*fixture.World
+	t       *testing.T
+	dir     string
+	doors   [disperse.Servers]*door
+	servers [disperse.Servers]*server.Server
+	stops   [disperse.Servers]func()
+	tune    func(index int, c *server.Config)
+}
+
+// A door hands connections to the server that is up, and hangs up otherwise.
+type door struct {
+	net.Listener
+	conns chan net.Conn
+}
+
+type entrance struct {
+	*door
+	ctx context.Context
+}
+
+func (e entrance) Close() error { return nil }
+
+func (e entrance) Accept() (net.Conn, error) {
+	select {
+	case c := <-e.conns:
+		return c, nil
+	case <-e.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func newDoor(t *testing.T) *door {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { l.Close() })
+	d := &door{l, make(chan net.Conn)}
+	go func() {
+		for c, err := l.Accept(); err == nil; c, err = l.Accept() {
+			go func() {
+				select {
+				case d.conns <- c:
+				case <-time.After(50 * time.Millisecond):
+					c.Close()
+				}
+			}()
+		}
+	}()
+	return d
+}
+
+func newBench(t *testing.T) *bench {
+	t.Parallel()
+	b := &bench{t: t, dir: t.TempDir()}
+	var addresses []string
+	for i := range b.doors {
+		b.doors[i] = newDoor(t)
+		addresses = append(addresses, b.doors[i].Addr().String())
+	}
+	b.World = fixture.New(addresses...)
+	t.Cleanup(func() { b.stop(all...) })
+	return b
+}
+
+var all = []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}
+
+func (b *bench) data(i int) string { return filepath.Join(b.dir, strconv.Itoa(i)) }
+
+func (b *bench) start(servers ...int) {
+	b.t.Helper()
+	for _, i := range servers {
+		config := server.Config{Cluster: b.Cluster, Identity: b.Servers[i], Data: b.data(i)}
+		if b.tune != nil {
+			b.tune(i, &config)
+		}
+		s, err := server.Open(config)
+		if err != nil {
+			b.t.Fatal(err)
+		}
+		ctx, cancel := context.WithCancel(context.Background())
+		served := make(chan error, 1)
+		go func() { served <- s.Serve(ctx, entrance{b.doors[i], ctx}) }()
+		b.servers[i], b.stops[i] = s, func() { cancel(); <-served; s.Close() }
+	}
+}
+
+func (b *bench) stop(servers ...int) {
+	for _, i := range servers {
+		if b.stops[i] != nil {
+			b.stops[i]()
+			b.stops[i] = nil
+		}
+	}
+}
+
+func (b *bench) wipe(i int) {
+	b.stop(i)
+	if err := os.RemoveAll(b.data(i)); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func (b *bench) eventually(what string, done func() bool) {
+	b.t.Helper()
+	for end := time.Now().Add(patience); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(end) {
+			b.t.Fatalf("never happened: %s", what)
+		}
+	}
+}
+
+func (b *bench) ready(servers ...int) {
+	b.t.Helper()
+	for _, i := range servers {
+		b.eventually("server "+strconv.Itoa(i)+" is ready", func() bool { return b.servers[i].Status().State == chain.Ready })
+	}
+}
+
+// A line is one host's connection to one server.
+type line struct {
+	b      *bench
+	server int
+	conn   *wire.Conn
+}
+
+func (b *bench) dial(h *fixture.Host, server int) *line {
+	b.t.Helper()
+	var conn *wire.Conn
+	b.eventually("a connection", func() bool {
+		conn, _, _ = wire.Dial(b.t.Context(), b.Cluster, server, wire.AsEmitter(h.Key, h.Enrollment))
+		return conn != nil
+	})
+	b.t.Cleanup(func() { conn.Close() })
+	return &line{b, server, conn}
+}
+
+func (l *line) offerOf(item any, p wire.Priority) (wire.Message, chain.Hash) {
+	o := wire.Offer{ID: 7, Priority: p}
+	if c, ok := item.(*chain.Checkpoint); ok {
+		return &wire.OfferCheckpoint{Offer: o, Checkpoint: c.Append(nil)}, c.Hash()
+	}
+	m := new(wire.OfferShare)
+	m.Set(o, item.(*chain.Batch), l.server)
+	return m, m.Share.Fingerprint
+}
+
+// offer sends a checkpoint or a batch. It returns nil for a good receipt.
+func (l *line) offer(item any) *wire.Refusal {
+	l.b.t.Helper()
+	return l.send(l.offerOf(item, wire.Urgent))
+}
+
+func (l *line) send(m wire.Message, hash chain.Hash) *wire.Refusal {
+	t := l.b.t
+	t.Helper()
+	l.conn.SetDeadline(time.Now().Add(patience))
+	if err := l.conn.Send(m); err != nil {
+		t.Fatal(err)
+	}
+	f, err := l.conn.Receive()
+	for err == nil && f.Kind == wire.KindClusterFile {
+		f, err = l.conn.Receive()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if refusal := new(wire.Refusal); f.Decode(refusal) == nil {
+		refusal.Rival.Checkpoint = bytes.Clone(refusal.Rival.Checkpoint)
+		return refusal
+	}
+	var ack wire.Ack
+	if err := f.Decode(&ack); err != nil {
+		t.Fatal(err)
+	}
+	tree, ok := merkle.Extend(int(ack.Commit.Size), int(ack.First), []chain.Hash{hash}, ack.Proof)
+	if !ok || int(ack.Commit.Server) != l.server || !ack.Commit.Verify(l.b.Cluster, l.b.Cluster.Version, tree.Root()) {
+		t.Fatalf("server %d gave a bad receipt", l.server)
+	}
+	return nil
+}
+
+func (l *line) refuses(code wire.Code, item any) *wire.Refusal {
+	l.b.t.Helper()
+	refusal := l.offer(item)
+	if refusal == nil || refusal.Reason.Code != code {
+		l.b.t.Fatalf("server %d answered %+v, want a refusal with code %d", l.server, refusal, code)
+	}
+	return refusal
+}
+
+func (l *line) takes(items ...any) {
+	l.b.t.Helper()
+	for _, item := range items {
+		if refusal := l.offer(item); refusal != nil {
+			l.b.t.Fatalf("server %d refused: %s", l.server, refusal.Reason.Text)
+		}
+	}
+}
+
+func (b *bench) write(h *fixture.Host, servers []int, items ...any) {
+	b.t.Helper()
+	for _, i := range servers {
+		l := b.dial(h, i)
+		l.takes(items...)
+		l.conn.Close()
+	}
+}
+
+// epoch seals a whole epoch of n batches.
+func epoch(h *fixture.Host, n int, end chain.End) []any {
+	items := []any{h.Begin()}
+	for i := range n {
+		how := chain.More
+		if i == n-1 {
+			how = end
+		}
+		items = append(items, h.Batch(how, bytes.Repeat([]byte{byte(i)}, 700), []byte("entry")))
+	}
+	return items
+}
+
+// missing counts the items of which a server does not serve its own right share.
+func (b *bench) missing(server int, stream chain.Stream, items []any) int {
+	b.t.Helper()
+	client := wire.NewClient(b.Cluster, wire.AsInvestigator(b.Investigator("*")))
+	defer client.Close()
+	held := map[chain.Hash][]byte{}
+	question := &wire.Fetch{Stream: stream, Epochs: chain.Everything, Indexes: chain.Everything, Parts: wire.Checkpoints | wire.KeyShares | wire.Headers | wire.Data}
+	client.Ask(b.t.Context(), server, question, func(f wire.Frame) error {
+		var run wire.HeldRun
+		var m wire.HeldCheckpoint
+		if f.Decode(&run) == nil {
+			shares, _ := chain.ParseRun(nil, run.Run)
+			for _, s := range shares {
+				held[s.Fingerprint] = append(s.Signature[:], s.Data...)
+			}
+		} else if f.Decode(&m) == nil && m.KeyShare != nil {
+			if c, err := chain.ParseCheckpoint(m.Checkpoint); err == nil && c.IsKeyShare(server, m.KeyShare) {
+				held[c.Hash()] = bytes.Clone(m.Checkpoint)
+			}
+		}
+		return nil
+	})
+	n := 0
+	for _, item := range items {
+		switch v := item.(type) {
+		case *chain.Checkpoint:
+			if !bytes.Equal(held[v.Hash()], v.Append(nil)) {
+				n++
+			}
+		case *chain.Batch:
+			if !bytes.Equal(held[v.Fingerprint], append(v.Signature[:], v.Codeword.Share(server)...)) {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+// clone copies a host as a memory snapshot would.
+func clone(h *fixture.Host) *fixture.Host {
+	c := *h
+	c.Tree = new(*h.Tree)
+	if h.Epoch != nil {
+		c.Epoch = new(*h.Epoch)
+		c.Epoch.Signer.Key = bytes.Clone(h.Epoch.Signer.Key)
+	}
+	return &c
+}

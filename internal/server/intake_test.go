@@ -1,0 +1,163 @@
+package server_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/server"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+func TestOnlyCheckedSharesAreAcknowledged(t *testing.T) {
+	b := newBench(t)
+	b.start(all[:7]...)
+	h := b.Enroll("web-1", 1)
+	c, batch := h.Begin(), h.Batch(chain.More, []byte("one"))
+	l := b.dial(h, 2)
+	l.refuses(wire.CodeNeedCheckpoint, batch)
+
+	forged := *c
+	forged.FirstSeq++
+	l.refuses(wire.CodeInvalid, &forged)
+	l.takes(c)
+	for name, spoil := range map[string]func(*wire.OfferShare){
+		"ticket":                 func(m *wire.OfferShare) { m.Ticket[0]++ },
+		"signature":              func(m *wire.OfferShare) { m.Share.Signature[0]++ },
+		"header":                 func(m *wire.OfferShare) { m.Share.Index++ },
+		"path":                   func(m *wire.OfferShare) { m.Path[0][0]++ },
+		"another server's share": func(m *wire.OfferShare) { m.Share.Data = batch.Codeword.Share(3) },
+	} {
+		m, hash := l.offerOf(batch, wire.Live)
+		spoil(m.(*wire.OfferShare))
+		if r := l.send(m, hash); r == nil || r.Reason.Code != wire.CodeInvalid {
+			t.Errorf("with a bad %s the answer is %+v", name, r)
+		}
+	}
+	l.takes(batch, batch, c)
+}
+
+func TestFirstWriterWinsAlsoAfterARestart(t *testing.T) {
+	b := newBench(t)
+	b.start(all[:7]...)
+	h := b.Enroll("web-1", 1)
+	oldDisk := clone(h)
+	c := h.Begin()
+	snapshot := clone(h)
+	first, second := h.Batch(chain.More, []byte("true")), h.Batch(chain.More, []byte("true too"))
+	late := clone(h)
+	overlapping := clone(h)
+	overlapping.Tip.NextSeq = 2
+	next := h.Begin()
+	b.write(h, []int{0}, c, first, second)
+	rivalCheckpoint, rivalBatch := oldDisk.Begin(), snapshot.Batch(chain.More, []byte("false"))
+	b.dial(h, 0).refuses(wire.CodeRival, overlapping.Begin())
+	b.write(h, []int{0}, next)
+	overrun := late.Batch(chain.More, []byte("takes a number of the next epoch"))
+
+	for range 2 {
+		l := b.dial(h, 0)
+		if shown, _ := chain.ParseCheckpoint(l.refuses(wire.CodeRival, rivalCheckpoint).Rival.Checkpoint); shown.Hash() != c.Hash() {
+			t.Error("the refusal does not show the checkpoint that is held")
+		}
+		l.takes(c)
+		if shown := l.refuses(wire.CodeRival, rivalBatch).Rival.Header; shown == nil || shown.Fingerprint != first.Fingerprint {
+			t.Error("the refusal does not show the header that is held")
+		}
+		l.refuses(wire.CodeRival, overrun)
+		l.takes(first, second)
+		b.stop(0)
+		b.start(0)
+	}
+}
+
+func TestAFailedFsyncIsFatalAndAcknowledgesNothing(t *testing.T) {
+	b := newBench(t)
+	disk := faultfs.New()
+	b.tune = func(i int, c *server.Config) {
+		if i == 0 {
+			c.Store.FS = disk
+		}
+	}
+	b.start(all[:7]...)
+	h := b.Enroll("web-1", 1)
+	l := b.dial(h, 0)
+	l.takes(h.Begin())
+	disk.Fail(faultfs.Fault{Step: 1, Persist: true, Halt: true})
+	m, _ := l.offerOf(h.Batch(chain.More, []byte("one")), wire.Live)
+	l.conn.Send(m)
+	l.conn.Send(m) // a duplicate must not slip out ahead of the first copy
+	if f, err := l.conn.Receive(); err == nil {
+		t.Fatalf("the server answered with a frame of kind %d", f.Kind)
+	}
+}
+
+func TestRevocationStopsWritesOnOpenConnectionsAndSpreads(t *testing.T) {
+	b := newBench(t)
+	b.start(all[:7]...)
+	h, other := b.Enroll("web-1", 1), b.Enroll("web-2", 1)
+	l := b.dial(other, 5)
+	l.takes(h.Begin(), h.Batch(chain.More, []byte("before")))
+
+	next := b.Cluster.Successor()
+	next.Revoked = append(next.Revoked, h.Enrollment.Link)
+	if err := next.Sign(b.Authority); err != nil {
+		t.Fatal(err)
+	}
+	client := wire.NewClient(b.Cluster, wire.AsInvestigator(b.Investigator("*")))
+	defer client.Close()
+	if err := client.Ask(t.Context(), 0, &wire.ClusterFile{File: next.Marshal()}, nil); err != nil {
+		t.Fatal(err)
+	}
+	b.eventually("server 5 hears of it", func() bool { return b.servers[5].Cluster().Version == 2 })
+	l.refuses(wire.CodeDenied, h.Batch(chain.More, []byte("after")))
+	l.takes(other.Begin())
+
+	b.stop(all...)
+	b.start(5) // with the old cluster file
+	if _, _, err := wire.Dial(t.Context(), b.Cluster, 5, wire.AsEmitter(h.Key, h.Enrollment)); err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Fatalf("after a restart the revoked host gets %v", err)
+	}
+}
+
+func TestKeySharesAreOnlyForAGrantThatCoversTheHost(t *testing.T) {
+	b := newBench(t)
+	b.start(all[:7]...)
+	h := b.Enroll("web-1", 1)
+	b.write(h, []int{0}, h.Begin())
+	_, grant := b.Investigator("*")
+	for name, me := range map[string]*wire.Credentials{
+		"a peer":                  wire.AsServer(b.Servers[1].Link()),
+		"the host":                wire.AsEmitter(h.Key, h.Enrollment),
+		"a grant for other hosts": wire.AsInvestigator(b.Investigator("db-*")),
+		"a copied grant":          wire.AsInvestigator(b.Servers[1].Link(), grant),
+	} {
+		client := wire.NewClient(b.Cluster, me)
+		err := client.Ask(t.Context(), 0, &wire.Fetch{Stream: h.Stream(), Epochs: chain.Everything, Parts: wire.Checkpoints | wire.KeyShares},
+			func(wire.Frame) error { return errors.New("it answered") })
+		if e, ok := errors.AsType[*wire.Error](err); !ok || e.Code != wire.CodeDenied {
+			t.Errorf("%s gets %v", name, err)
+		}
+		client.Close()
+	}
+}
+
+func TestAFloodingHostIsRefusedAndItsNeighbourIsNot(t *testing.T) {
+	b := newBench(t)
+	b.tune = func(_ int, c *server.Config) { c.HostRate = 40 << 10 }
+	b.start(all[:7]...)
+	loud, quiet := b.Enroll("loud", 1), b.Enroll("quiet", 1)
+	l := b.dial(quiet, 0)
+	l.takes(loud.Begin())
+	var refusal *wire.Refusal
+	for end := time.Now().Add(patience); refusal == nil && time.Now().Before(end); {
+		refusal = l.offer(loud.Batch(chain.More, make([]byte, chain.MaxEntry)))
+	}
+	if refusal == nil || refusal.Reason.Code != wire.CodeLater {
+		t.Fatalf("the flood met %+v", refusal)
+	}
+	l.takes(quiet.Begin(), quiet.Batch(chain.More, []byte("one")))
+}
