@@ -56,7 +56,7 @@ can forge it.`,
 
 	addGroup(root, "read", "For an investigator:") // rebuild, verify
 
-	addGroup(root, "operate", "For an operator:", newStatusCommand(), newPublishCommand())
+	addGroup(root, "operate", "For an operator:", newServeCommand(), newStatusCommand(), newPublishCommand())
 	addGroup(root, "identity", "On the machine that holds the keys:", newKeygenCommand(), newInstallCommand(), newShowCommand())
 	addGroup(root, "authority", "For the offline authority:",
 		newInitCommand(), newEnrollCommand(), newGrantCommand(), newRevokeCommand(), newRekeyCommand(),

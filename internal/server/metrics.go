@@ -58,5 +58,14 @@ func (s *Server) register(r prometheus.Registerer) {
 		counter("refusals_total", "Offers turned down.", prometheus.Labels{"reason": reason}, &c.refused[code])
 	}
 	gauge("damaged_blocks", "Ranges that the disk has lost and repair has not yet refilled.", func() float64 { return float64(len(s.store.Damaged())) })
+	gauge("backlog_bytes", "Bytes in logs that are not yet rewritten into segments.", func() float64 { return float64(s.store.Stats().Backlog) })
+	gauge("local_bytes", "Bytes in local segments.", func() float64 { st := s.store.Stats(); return float64(st.FreshBytes + st.MergedBytes) })
+	gauge("remote_bytes", "Bytes in segments that have moved to the object store.", func() float64 { return float64(s.store.Stats().RemoteBytes) })
+	gauge("expiry_paused", "1 while nothing expires because the clock has jumped.", func() float64 {
+		if s.store.Stats().ExpiryPaused {
+			return 1
+		}
+		return 0
+	})
 	gauge("connections", "Open connections.", func() float64 { return float64(len(s.callers.all())) })
 }

@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/server"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+func newServeCommand() *cobra.Command {
+	var config server.Config
+	var dir, listen string
+	cmd := &cobra.Command{
+		Use:   "serve",
+		Short: "Run one of the ten servers",
+		Long: `Run one of the ten servers, until SIGTERM or SIGINT. Its keys say which one.
+
+At every start it first learns what its peers hold. Then it takes writes, and
+fetches whatever it lacks behind them, so an empty or an old data folder needs
+no other step. /readyz succeeds once it has caught up.`,
+		Example: `  shardwitness serve --cluster /etc/shardwitness/cluster.json --identity /etc/shardwitness/server \
+      --data /var/lib/shardwitness --listen :7400 --metrics 127.0.0.1:7401`,
+		Args: cobra.NoArgs,
+	}
+	clusterFlag(cmd, &config.ClusterFile)
+	identityFlag(cmd, &dir)
+	dirFlag(cmd, &config.Data, "data", "the `DIR` for its shares, apart from its keys")
+	cmd.Flags().StringVar(&listen, "listen", "", "the `ADDR` to listen on (default its address in the cluster file)")
+	monitor, logger := monitorFlags(cmd), logFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if config.Cluster, config.Identity, err = loadClusterAndIdentity(config.ClusterFile, dir); err != nil {
+			return err
+		}
+		config.Logger, config.Metrics = logger(), monitor.registry
+		return serve(cmd.Context(), config, listen, monitor)
+	}
+	return cmd
+}
+
+func serve(ctx context.Context, config server.Config, listen string, monitor *monitor) (err error) {
+	log := config.Logger
+	s, err := server.Open(config)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err = errors.Join(err, s.Close()); err == nil {
+			log.Info("stopped")
+		}
+	}()
+	monitor.registry.MustRegister(statusCollector{s})
+	stop, err := monitor.start(log, func() error { return readiness(s.Status()) })
+	if err != nil {
+		return err
+	}
+	defer stop()
+	if listen == "" {
+		listen = s.Address()
+	}
+	listener, err := net.Listen("tcp", listen)
+	if err != nil {
+		return fmt.Errorf("%w: free that address, or choose another with --listen", err)
+	}
+	defer listener.Close()
+	log.Info("listening", "server", s.Index(), "address", listener.Addr().String(), "version", version())
+	// For systemd, ready means listening: waiting for peers could outlast its patience.
+	daemon.SdNotify(false, daemon.SdNotifyReady)
+	defer daemon.SdNotify(false, daemon.SdNotifyStopping)
+	return s.Serve(ctx, listener)
+}
+
+func readiness(s wire.Status) error {
+	switch {
+	case s.DiskFull:
+		return errors.New("disk full")
+	case s.State != chain.Ready:
+		return errors.New(s.State.String())
+	}
+	return nil
+}
