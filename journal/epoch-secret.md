@@ -1,0 +1,48 @@
+# One secret for each epoch, with wrapped key shares
+
+Today's and earlier figures are as in [main-job.md](main-job.md): the machine was busy.
+
+## The problem
+
+Three servers must learn nothing and four must suffice (P3). A server that lost its disk must also get back everything
+that it held, from peers who cannot be sure that it is not a liar asking for a fourth share.
+
+| option | stored | why not, or why |
+|---|---|---|
+| Shamir on the entries themselves | 10× | The budget is 4×. |
+| A key for each batch, its shares sent in the clear over TLS | 2.5×, and 32 B a share | Repair has to compute a key share from four others, and so sees the key. |
+| A key for each batch, its shares encrypted to the servers | 2.5×, and 1,120 B a batch on each server | That is more than the share of a typical batch. Each server would unwrap 200,000 times a second at 54 µs: 11 cores. |
+| **A secret for each epoch, its shares encrypted to the servers, all ten in the checkpoint** | 2.5×, and one checkpoint a minute | Chosen. Repair copies the checkpoint and never touches a key. |
+
+Only the last was built; the other rows are arithmetic.
+
+| | earlier | today (`BenchmarkEpoch`) |
+|---|---|---|
+| wrap one key share | 102 µs | |
+| open an epoch: split, wrap ten, make the header key, sign | | 2.9 ms (2.3 to 3.0) |
+| unwrap one | 52 µs | 54 µs |
+| unwrap four and combine them | | 355 µs |
+| a checkpoint, for a five-letter host name | | 2,186 B |
+
+Ten wraps suggested a little over 1 ms for opening an epoch. It takes more than twice that, and we have not profiled the
+rest. For one host it is nothing. For a process that carries 40,000 it is about two cores, and it is why preparing an
+epoch is a step apart from beginning it.
+
+Extrapolated to 40,000 hosts, a server takes 667 checkpoints a second: about a tenth of a core, and 1.5 MB/s beside at
+least 150 MB/s of shares. An idle host is not free, though. Its checkpoints are 3 MB a day on each server.
+
+## What it costs us
+
+- A grant opens whole epochs, so access cannot be narrower than that.
+- Old key shares stay wrapped to old keys. Re-keying does not protect the past, and thefts add up over the retention
+  period (R3).
+- Shares have hash commitments, not verifiable secret sharing. A server can tell that its share is the one that the host
+  meant, but not that the ten lie on one polynomial. Only a thief would deal such shares, and it spoils only their own
+  epoch. The reader tries every four against the commitment to the secret, so all who find one find the same.
+
+## Paths are not stored
+
+A share travels with its Merkle path, up to 128 B, which would add a sixth to the share of a typical batch. A reader has
+to encode again and check the root in any case, so the path would only say *which* share is wrong. Without it we try
+fours. For 4 kB (`BenchmarkRecover4kB`) that is 13 µs with four good shares, 445 µs the first time that three of seven
+lie, and 14 µs once they are suspects.
