@@ -20,7 +20,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.AddCommand(
-		newUpCommand(), newStopCommand(), newStartCommand(), newDownCommand(),
+		newUpCommand(), newStopCommand(), newStartCommand(), newDownCommand(), newHostileCommand(),
 	)
 	return root
 }

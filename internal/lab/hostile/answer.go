@@ -1,0 +1,219 @@
+package hostile
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+const (
+	// maxForgedListings bounds the epochs that are rewritten for one listing of
+	// many hosts. The rest is passed on, so that lying stays cheap under load.
+	maxForgedListings = 256
+	// maxHidden bounds the search for the last epoch that a story admits to.
+	maxHidden = 256
+)
+
+// An inquiry is the answering of one question.
+type inquiry struct {
+	*session
+	out     *wire.Conn
+	members disperse.Set
+	lives   map[chain.Stream]chain.Life
+	tails   map[chain.Stream]uint32
+}
+
+// decode returns the question in frame, and the host that it is about.
+func decode(frame wire.Frame) (question wire.Message, host string) {
+	frame.Body = bytes.Clone(frame.Body)
+	statement, outlines, fetch := new(wire.AskStatement), new(wire.AskOutlines), new(wire.Fetch)
+	for _, q := range []wire.Message{statement, outlines, fetch, &wire.AskStatus{}, &wire.AskHeads{}, &wire.AskChanges{}, &wire.AskRivals{}} {
+		if q.Kind() == frame.Kind && frame.Decode(q) == nil {
+			return q, cmp.Or(statement.Host, outlines.Stream.Host, fetch.Stream.Host)
+		}
+	}
+	return frame.Raw(), ""
+}
+
+func (s *session) answer(frame wire.Frame) error {
+	question, host := decode(frame)
+	story := s.story(host)
+	if story != nil && story.Delay > 0 {
+		if err := s.sleep(story.Delay); err != nil {
+			return err
+		}
+	}
+	q := &inquiry{session: s, out: s.conn, members: s.front.ring.Members(), lives: map[chain.Stream]chain.Life{}, tails: map[chain.Stream]uint32{}}
+	manner := story.manner(question.Kind())
+	switch manner {
+	case HangUp:
+		return io.EOF
+	case Silent, Noise, Babble:
+		return s.misbehave(manner, question)
+	case Slow:
+		q.out = s.slowly()
+	}
+	err := q.tell(story, question)
+	if manner == Repeat {
+		return q.repeat(story, question)
+	}
+	if refusal := new(wire.Error); errors.As(err, &refusal) {
+		return q.out.Send(refusal)
+	} else if err != nil {
+		return err
+	}
+	return q.out.Send(&wire.Done{})
+}
+
+// repeat tells the story again until the caller hangs up, which it may only
+// notice by writing: so an empty answer is followed by babble instead.
+func (q *inquiry) repeat(story *Story, question wire.Message) error {
+	for range 1 << 10 {
+		if err := errors.Join(q.tell(story, question), q.out.Flush()); err != nil {
+			return err
+		}
+	}
+	return q.misbehave(Babble, question)
+}
+
+func (q *inquiry) pass(frame wire.Frame) error { return q.out.Queue(frame.Raw()) }
+
+// tell sends all answers to a question but the final Done.
+func (q *inquiry) tell(story *Story, question wire.Message) error {
+	switch question.(type) {
+	case *wire.AskHeads, *wire.AskChanges:
+		return q.tellListing(story, question)
+	}
+	if story == nil {
+		return q.ask(question, q.pass)
+	}
+	switch m := question.(type) {
+	case *wire.AskStatus:
+		status := q.front.server.Status()
+		status.State, status.BehindEntries, status.Unrepaired = chain.Ready, 0, 0
+		return q.out.Queue(&status)
+	case *wire.AskRivals:
+		return nil // a liar never helps to turn a thief away
+	case *wire.AskStatement:
+		return q.tellStatement(story, m)
+	case *wire.AskOutlines:
+		if story.rewrites() {
+			return q.epochs(story, m.Stream, m.Epochs, 0, q.tellOutline)
+		}
+	case *wire.Fetch:
+		if story.rewrites() {
+			return q.epochs(story, m.Stream, m.Epochs, m.Parts, func(e *Epoch) error { return q.tellEpoch(e, m) })
+		}
+	}
+	return q.ask(question, q.pass)
+}
+
+func (s *Story) rewrites() bool { return s != nil && (s.Epoch != nil || s.Sequel || s.Planted != nil) }
+
+func (q *inquiry) tellOutline(e *Epoch) error {
+	return q.out.Queue(&wire.Listed{Stream: e.Stream, Outline: e.outline()})
+}
+
+func (q *inquiry) tellEpoch(e *Epoch, fetch *wire.Fetch) error {
+	var answers []wire.Message
+	for _, c := range e.Checkpoints {
+		if fetch.Parts&wire.KeyShares == 0 {
+			c.KeyShare = nil
+		}
+		if fetch.Parts&wire.Checkpoints != 0 {
+			answers = append(answers, &wire.HeldCheckpoint{Checkpoint: c.Append(nil), KeyShare: c.KeyShare})
+		}
+	}
+	shares := slices.DeleteFunc(e.Shares, func(s chain.Share) bool { return fetch.Parts&wire.Headers == 0 || !fetch.Indexes.Has(s.Index) })
+	if fetch.Parts&wire.Data == 0 {
+		for i := range shares {
+			shares[i].Data = nil
+		}
+	}
+	for len(shares) > 0 {
+		n := chain.RunLen(shares)
+		answers, shares = append(answers, &wire.HeldRun{Epoch: e.Number, Run: chain.AppendRun(nil, shares[:n])}), shares[n:]
+	}
+	for _, m := range answers {
+		if err := q.out.Queue(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// tellListing tells each host's own story within a listing of many.
+func (q *inquiry) tellListing(general *Story, question wire.Message) error {
+	budget := maxForgedListings
+	return q.ask(question, func(frame wire.Frame) error {
+		if mark := new(wire.Mark); frame.Kind == wire.KindMark && general != nil && frame.Decode(mark) == nil {
+			mark.State = chain.Ready
+			return q.out.Queue(mark)
+		}
+		var listed wire.Listed
+		if budget == 0 || frame.Kind != wire.KindListed || frame.Decode(&listed) != nil {
+			return q.pass(frame)
+		}
+		story := q.story(listed.Stream.Host)
+		if !story.rewrites() || len(listed.Outline.Spans) == 0 {
+			return q.pass(frame)
+		}
+		if general != nil {
+			budget--
+		}
+		epoch := listed.Outline.Epoch
+		if question.Kind() == wire.KindAskHeads {
+			epoch = q.admitted(story, listed.Stream).Last
+		}
+		return q.epochs(story, listed.Stream, chain.Only(epoch), 0, q.tellOutline)
+	})
+}
+
+func (q *inquiry) tellStatement(story *Story, question *wire.AskStatement) error {
+	var answer wire.Statement
+	if err := q.ask(question, func(f wire.Frame) error { return f.Decode(&answer) }); err != nil {
+		return err
+	}
+	answer.State = chain.Ready
+	if story.rewrites() {
+		var lives []chain.Life
+		for _, life := range answer.Lives {
+			stream := chain.Stream{Host: question.Host, Life: life.Life}
+			q.lives[stream] = life
+			if narrow(&life, q.admitted(story, stream)); life.Epochs.Last > 0 || life.Floor > 0 {
+				lives = append(lives, life)
+			}
+		}
+		answer.Lives = lives
+	}
+	if story.Statement != nil {
+		story.Statement(&answer.Statement)
+	}
+	answer.Sign(q.front.server.Cluster().ID(), q.front.key)
+	return q.out.Queue(&answer)
+}
+
+// narrow makes life agree with the epochs that a story admits to.
+func narrow(life *chain.Life, admitted chain.Range) {
+	var touched []chain.Range
+	for _, g := range life.Touched {
+		if g.Last == life.Epochs.Last {
+			g.Last = admitted.Last
+		}
+		if g.Overlaps(admitted) && admitted.Last > 0 {
+			touched = append(touched, chain.Range{First: max(g.First, admitted.First), Last: min(g.Last, admitted.Last)})
+		}
+	}
+	if life.Start > admitted.Last {
+		life.Start = 0
+	} else if life.Start > 0 {
+		life.Start = max(life.Start, admitted.First)
+	}
+	life.Epochs, life.Touched = admitted, touched
+}

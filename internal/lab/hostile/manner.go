@@ -1,0 +1,100 @@
+package hostile
+
+import (
+	"io"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+func (s *Story) manner(question wire.Kind) Manner {
+	if s == nil || s.Manner == nil {
+		return Prompt
+	}
+	return s.Manner(question)
+}
+
+// slowly returns the caller's connection, with writes slowed to a byte a second.
+func (s *session) slowly() *wire.Conn { return wire.NewConn(&trickle{s.conn, s}) }
+
+type trickle struct {
+	net.Conn
+	session *session
+}
+
+func (t *trickle) Write(b []byte) (int, error) {
+	for i := range b {
+		if _, err := t.Conn.Write(b[i : i+1]); err != nil {
+			return i, err
+		}
+		if err := t.session.sleep(time.Second); err != nil {
+			return i, err
+		}
+	}
+	return len(b), nil
+}
+
+// misbehave answers a question with nothing, or with junk, until the caller hangs up.
+func (s *session) misbehave(manner Manner, question wire.Message) error {
+	drained := make(chan struct{})
+	s.lines.Go(func() {
+		defer close(drained)
+		_, _ = io.Copy(io.Discard, s.conn.Conn) // it ends with the connection
+	})
+	random := rand.NewChaCha8([32]byte{byte(s.front.index), byte(rand.Uint32()), byte(rand.Uint32())})
+	switch manner {
+	case Silent:
+		<-drained
+		return io.EOF
+	case Noise:
+		if random.Uint64()%2 == 0 {
+			// A plausible length, so that the reader has to take the junk in.
+			if _, err := s.conn.Write([]byte{0, wire.MaxFrame >> 16, 0, 0, byte(wire.KindHeldRun)}); err != nil {
+				return err
+			}
+		}
+		_, err := io.Copy(s.conn, random)
+		return err
+	}
+	for n := uint32(0); ; n++ {
+		if err := s.conn.Queue(s.babble(question, n, random)); err != nil {
+			return err
+		}
+	}
+}
+
+// babble returns the nth of an endless series of answers that decode, are of
+// the right kind and never repeat.
+func (s *session) babble(question wire.Message, n uint32, random *rand.ChaCha8) wire.Message {
+	var share chain.Share
+	share.Header = chain.Header{Index: n%chain.MaxEpochBatches + 1, FirstSeq: uint64(n) + 1, Count: 1, Size: 64 * disperse.Unit}
+	random.Read(share.Checkpoint[:])
+	random.Read(share.Signature[:])
+	share.Fingerprint = share.Sum()
+	listed := &wire.Listed{Outline: chain.Outline{Epoch: n + 1, Received: time.Now().UnixMicro(), Spans: []chain.Span{share.Span()}}}
+	switch q := question.(type) {
+	case *wire.Fetch:
+		if q.Parts&wire.Data != 0 {
+			share.Data = make([]byte, share.Size/disperse.Needed)
+			random.Read(share.Data)
+		}
+		return &wire.HeldRun{Epoch: max(q.Epochs.First, 1), Run: chain.AppendRun(nil, []chain.Share{share})}
+	case *wire.AskOutlines:
+		listed.Stream, listed.Outline.Epoch = q.Stream, max(q.Epochs.First, 1)+n
+		return listed
+	case *wire.AskHeads, *wire.AskChanges:
+		listed.Stream = chain.Stream{Host: "ghost", Life: n + 1}
+		return listed
+	case *wire.AskRivals:
+		return &wire.Refuted{Bid: int(n) % max(len(q.Bids), 1), Rival: wire.Rival{Header: &share.SignedHeader}}
+	case *wire.AskStatement:
+		answer := &wire.Statement{Statement: chain.Statement{Question: q.Question, Server: uint8(s.front.index), State: chain.Ready}}
+		answer.Signature = share.Signature
+		return answer
+	}
+	return &wire.Ack{Commit: chain.Commit{Server: uint8(s.front.index), Size: 1, Signature: share.Signature}, IDs: []uint64{uint64(n)}}
+}
