@@ -61,7 +61,7 @@ func (r *Repairer) mendOne(ctx context.Context, d store.Damage) (healed bool, er
 		return false, err
 	}
 	if d.Stream == (chain.Stream{}) {
-		err := r.rewind()
+		err := r.rewind(d.Since)
 		return err == nil, err
 	}
 	listing, cancel := context.WithTimeout(ctx, headsTimeout)

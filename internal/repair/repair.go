@@ -62,6 +62,7 @@ type Config struct {
 	Holder   Holder
 	FS       durable.FS
 	Progress string // the file that keeps the marks
+	Now      func() time.Time
 	Logger   *slog.Logger
 }
 
@@ -74,7 +75,9 @@ type Repairer struct {
 	bids     chan pendingBid
 	decoding chan struct{}
 	entries  atomic.Uint64
-	saving   sync.Mutex
+
+	saving    sync.Mutex
+	snapshots []snapshot
 
 	mu        sync.Mutex
 	followers [disperse.Servers]follower
@@ -177,7 +180,7 @@ func (r *Repairer) noticeStall() {
 
 // watch logs changes of state, measures the rate and saves the marks.
 func (r *Repairer) watch(ctx context.Context) {
-	state, entries, saved := chain.Starting, uint64(0), time.Now()
+	state, entries, saved, unready := chain.Starting, uint64(0), time.Now(), time.Now()
 	defer r.saveMarks()
 	for sleep(ctx, heartbeat) {
 		status := r.Status()
@@ -185,8 +188,10 @@ func (r *Repairer) watch(ctx context.Context) {
 			state = status.State
 			r.Logger.Info("state changed", "state", state.String(), "behind_entries", status.BehindEntries)
 		}
-		if state == chain.Ready {
-			r.frontier.Store(nil) // all that this server may have acknowledged is back
+		if state != chain.Ready {
+			unready = time.Now()
+		} else if time.Since(unready) > silentAfter {
+			r.frontier.Store(nil) // all that was saved with this server's help is back
 		}
 		now := r.entries.Load()
 		r.mu.Lock()

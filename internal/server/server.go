@@ -98,7 +98,7 @@ func Open(c Config) (*Server, error) {
 	s.ledger = newLedger(s.store, s.committer, s.now, cmp.Or(c.HostRate, defaultHostRate))
 	s.repairer = repair.New(repair.Config{
 		Index: s.index, Client: wire.NewClient(s.Cluster(), s.credentials), Holder: holder{s},
-		FS: s.fs, Progress: filepath.Join(c.Data, "repair-progress"), Logger: s.log,
+		FS: s.fs, Progress: filepath.Join(c.Data, "repair-progress"), Now: c.Now, Logger: s.log,
 	})
 	s.running.Go(s.committer.run)
 	s.running.Go(func() { s.repairer.Run(s.ctx) })

@@ -42,7 +42,7 @@ func samples() []wire.Message {
 		&wire.Mark{Since: 1, State: chain.Ready, ClusterVersion: 3},
 		&wire.Fetch{Stream: stream, Epochs: some, Indexes: chain.Everything, Parts: wire.Headers | wire.Data},
 		&wire.HeldCheckpoint{Checkpoint: checkpoint, KeyShare: &disperse.Secret{1}}, &wire.HeldRun{Epoch: 1, Run: []byte("run")},
-		&wire.AskRivals{Bids: []wire.Bid{{Stream: stream, Position: chain.Position{Epoch: 1, Index: 2}, Checkpoint: c.Hash(), Hash: b.Fingerprint, FirstSeq: 3}}},
+		&wire.AskRivals{Bids: []wire.Bid{{Stream: stream, Position: chain.Position{Epoch: 1, Index: 2}, Checkpoint: c.Hash(), Hash: b.Fingerprint, Seq: 3}}},
 		&wire.Refuted{Bid: 5, Rival: rival},
 	}
 }
