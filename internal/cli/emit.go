@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/cobra"
 
 	"github.com/shardwitness/shardwitness/emitter"
@@ -112,6 +113,7 @@ func (o *emitOptions) run(cmd *cobra.Command, log *slog.Logger) error {
 	}
 	opened.Store(e)
 	registerEmitterMetrics(o.monitor.registry, e)
+	daemon.SdNotify(false, daemon.SdNotifyReady)
 
 	err = o.feed(cmd.Context(), inputs, e)
 	s := e.Hosts()[0].Stats()
