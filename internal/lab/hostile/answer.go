@@ -59,6 +59,9 @@ func (s *session) answer(frame wire.Frame) error {
 	case Slow:
 		q.out = s.slowly()
 	}
+	if !story.lies() {
+		story = nil
+	}
 	err := q.tell(story, question)
 	if manner == Repeat {
 		return q.repeat(story, question)
@@ -113,6 +116,8 @@ func (q *inquiry) tell(story *Story, question wire.Message) error {
 	}
 	return q.ask(question, q.pass)
 }
+
+func (s *Story) lies() bool { return s != nil && !s.Honest }
 
 func (s *Story) rewrites() bool { return s != nil && (s.Epoch != nil || s.Sequel || s.Planted != nil) }
 

@@ -117,7 +117,7 @@ func (s *session) welcome(story *Story) (*wire.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if story != nil {
+	if story.lies() {
 		welcome.State = chain.Ready
 	}
 	return inner, s.conn.Send(welcome)

@@ -28,6 +28,9 @@ type Story struct {
 	Manner func(question wire.Kind) Manner
 	// Delay comes before every answer to a question.
 	Delay time.Duration
+	// Honest leaves every answer as it is: only the network, in Manner and
+	// Delay, is against this server.
+	Honest bool
 
 	// Discard acknowledges every offer at once, and stores none.
 	Discard bool
