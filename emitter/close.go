@@ -25,15 +25,14 @@ const (
 // are closed all the same and its error is returned.
 func (e *Emitter) Close(ctx context.Context) error {
 	e.closeOnce.Do(func() {
-		err := e.drain(ctx)
-		err = cmp.Or(e.shutDown(), e.Err(), err)
+		unsaved := e.drain(ctx)
+		disk := e.shutDown()
+		e.closeErr = cmp.Or(e.Err(), disk, unsaved)
 		for _, h := range e.hosts {
-			h.end(ErrClosed)
-			if h.Err() != ErrClosed {
-				err = cmp.Or(err, h.Err())
+			if h.end(ErrClosed); h.Err() != ErrClosed {
+				e.closeErr = cmp.Or(e.closeErr, h.Err())
 			}
 		}
-		e.closeErr = err
 	})
 	return e.closeErr
 }
@@ -120,11 +119,10 @@ func (e *Emitter) shutDown() (err error) {
 		h.eraseAll()
 	}
 	wipeKeys(e.unwritten.take(e.running, nil))
+	if e.recovered {
+		err = e.lastTrim()
+	}
 	if e.spool != nil {
-		// A failed disk is left alone, but a host that met a rival has to remember it.
-		if e.Err() == nil || e.stopped == len(e.hosts) {
-			err = e.lastTrim()
-		}
 		err = cmp.Or(err, e.spool.Close())
 	}
 	for _, h := range e.hosts {

@@ -77,6 +77,8 @@ type Emitter struct {
 	spool  *spool.Spool
 	room   room
 
+	recovered bool // until then it is not known which of the spool's files are needed
+
 	cluster atomic.Pointer[trust.Cluster]
 	links   [disperse.Servers]*link
 

@@ -1,12 +1,15 @@
 package emitter
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/seal"
 	"github.com/shardwitness/shardwitness/internal/spool"
 )
 
@@ -44,8 +47,14 @@ type work struct {
 	draft     *chain.Draft
 	signer    *chain.Signer
 	dispersed sync.Once
-	keys      identity.TreeImage // for a checkpoint: the key file without its key
+
+	tickets    [disperse.Servers]seal.Tag
+	ciphertext []byte
+
+	keys identity.TreeImage // for a checkpoint: the key file without its key
 }
+
+func (w *work) disperse() { w.dispersed.Do(func() { w.draft.Disperse() }) }
 
 // lingerFor decides how long the batch that is being opened may wait for more
 // entries. The caller holds h.mu.
@@ -161,18 +170,22 @@ func (h *Host) takeWitnessed() []chain.Witnessed {
 // spool. Batches are dispersed in parallel, but signed in order.
 func (h *Host) sign(it *item) {
 	h.signing.Lock()
-	if w := it.work; slices.Contains(h.unsigned, it) {
+	if slices.Contains(h.unsigned, it) {
+		w := it.work
 		h.signing.Unlock()
-		w.dispersed.Do(w.draft.Disperse)
+		w.disperse()
 		h.signing.Lock()
 	}
 	defer h.signing.Unlock()
 	n := slices.Index(h.unsigned, it) + 1
 	for _, next := range h.unsigned[:n] {
 		w := next.work
-		w.dispersed.Do(w.draft.Disperse)
+		w.disperse()
 		next.batch = w.signer.Sign(w.draft)
-		next.header, next.work = next.batch.SignedHeader, nil
+		next.header, w.tickets, w.ciphertext = next.batch.SignedHeader, next.batch.Tickets, next.batch.Codeword.Ciphertext()
+		if w.draft, w.signer = nil, nil; h.e.room.unspooled.Load() > h.e.room.cache {
+			next.batch, w.ciphertext = nil, bytes.Clone(w.ciphertext) // behind a slow disk, only what it needs
+		}
 		h.e.unwritten.put(next)
 	}
 	h.unsigned = slices.Delete(h.unsigned, 0, n)

@@ -173,6 +173,7 @@ func (h *Host) append(entry []byte, at *spool.Source, patient bool) (Mark, error
 	now := h.e.config.Now()
 	if !now.Before(h.epoch.ends) {
 		if h.cut(now, chain.Turn, false); h.epoch == nil {
+			h.e.room.charge(h, -cost)
 			return Mark{}, h.Err()
 		}
 	}

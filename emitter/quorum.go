@@ -33,6 +33,7 @@ type item struct {
 	tally
 	keepsVotes bool
 	votes      []vote
+	bounced    disperse.Set             // servers that have asked for its checkpoint
 	held       disperse.Set             // servers that need not be sent it again
 	sentOn     [disperse.Servers]uint32 // the connection on which it awaits an answer
 	done       bool                     // it needs no more receipts

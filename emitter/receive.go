@@ -203,6 +203,9 @@ func (c *conn) turnedDown(ctx context.Context, r *wire.Refusal, f *flight) {
 	case it.done:
 		c.missed = c.missed || passing
 		c.rest(retryAfter)
+	case code == wire.CodeNeedCheckpoint && !it.bounced.Has(c.server): // a quiet host's epoch was forgotten
+		it.bounced = it.bounced.With(c.server)
+		c.push(f.lane, it)
 	default:
 		c.refused = append(c.refused, it)
 	}

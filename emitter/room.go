@@ -19,7 +19,8 @@ type room struct {
 	limit     int64 // for entries; the rest of the buffer is for closes and checkpoints
 	fairShare int64 // what a host may always take while there is room
 	contended int64 // the use above which hosts are held to that share
-	inMemory  int64 // limits unspooled, and the shares that are kept in memory
+	backlog   int64 // what may wait in memory for the disk
+	cache     int64 // bytes of shares that are kept for sending, and not read back
 
 	unsaved   atomic.Int64
 	unspooled atomic.Int64
@@ -30,12 +31,12 @@ type room struct {
 func (r *room) init(buffer int64, hosts int) {
 	r.limit = max(buffer-int64(hosts)*(batchCost+checkpointCost), buffer/2)
 	r.fairShare, r.contended = r.limit/int64(hosts), r.limit/2
-	r.inMemory = max(buffer/4, patientUnspooled)
+	r.backlog, r.cache = max(buffer/2, patientUnspooled), max(buffer/8, patientUnspooled)
 }
 
 // admit reserves n bytes for h, if it may have them.
 func (r *room) admit(h *Host, n int64, patient bool) bool {
-	if backlog := r.unspooled.Load(); backlog >= r.inMemory || r.diskFull.Load() || h.pinning.Load() ||
+	if backlog := r.unspooled.Load(); backlog >= r.backlog || r.diskFull.Load() || h.pinning.Load() ||
 		patient && backlog >= patientUnspooled && h.unsavedBytes.Load() > bulkAfter {
 		return false
 	}

@@ -324,7 +324,7 @@ func (e *Emitter) readBack(it *item) *chain.Batch {
 	}
 	e.mu.Lock()
 	done := it.done
-	if batch != nil && !done && it.batch == nil && e.cached+it.expanded() <= 2*e.room.inMemory {
+	if batch != nil && !done && it.batch == nil && e.cached+it.expanded() <= 2*e.room.cache {
 		// The other links are about to want it too.
 		it.batch, e.cached = batch, e.cached+it.expanded()
 	}

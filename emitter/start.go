@@ -168,21 +168,24 @@ func (e *Emitter) recover(ctx context.Context) error {
 			moved, h.dirty = append(moved, h.state), false
 		}
 	}
-	return e.spool.Save(moved)
+	if err := cmp.Or(e.spool.Save(moved), e.reserve()); err != nil {
+		return err
+	}
+	e.recovered = true
+	return nil
 }
 
-// resume checks that the spool and the key file tell one story. Keys are erased
-// only after their checkpoints are spooled, so a key file that is ahead means a
-// spool that is missing something.
+// resume checks that the spool, the key file and the receipts file tell one
+// story. Keys are erased and receipts are got only for what is spooled, so if
+// either file is ahead, the spool is missing something.
 func (h *Host) resume(st *spool.Stream) error {
-	if h.tree.Next() > st.Last.Epoch+1 {
-		state, ok := h.cleanStop()
-		if !ok {
-			return fmt.Errorf("%s has got to epoch %d, but the spool %s knows it only up to epoch %d. Going on could reuse sequence numbers: use the spool of its last run or, if that is lost, %s",
-				h.stream(), h.tree.Next()-1, h.e.config.Spool, st.Last.Epoch, reenroll)
-		}
-		state.Sources = st.Last.Sources
-		*st, h.dirty = spool.Stream{Saved: state, Last: state}, true
+	proven, stopped := h.provenAfter(st.Last.Position)
+	if stopped && proven.Epoch+1 == h.tree.Next() { // such a host needs nothing from its old spool
+		proven.Sources = st.Last.Sources
+		*st, h.dirty = spool.Stream{Saved: proven, Last: proven}, true
+	} else if h.tree.Next() > st.Last.Epoch+1 || proven.Epoch > 0 {
+		return fmt.Errorf("%s has written more than the spool %s knows of. Going on could reuse sequence numbers: use the spool of its last run or, if that is lost, %s",
+			h.stream(), h.e.config.Spool, reenroll)
 	}
 	if st.Last.Epoch > 0 {
 		if c, err := chain.ParseCheckpoint(st.Last.Checkpoint); err != nil || c.Enrollment.Root != h.identity.Enrollment.Root {
@@ -204,21 +207,24 @@ func (h *Host) resume(st *spool.Stream) error {
 	return nil
 }
 
-// cleanStop returns where h's stream ends, if its receipts file shows that its
-// last epoch was stopped and saved. Such a host needs nothing from its old spool.
-func (h *Host) cleanStop() (spool.State, bool) {
+// provenAfter returns how far h's receipts file shows its stream to be saved, if
+// that is after the given position, and whether the emitter stopped there.
+func (h *Host) provenAfter(known chain.Position) (_ spool.State, stopped bool) {
 	file, _ := durable.ReadFile(h.e.config.fs, filepath.Join(h.identity.Dir, ReceiptsFile))
 	block, _ := pem.Decode(file)
 	if block == nil {
 		return spool.State{}, false
 	}
 	last, err := chain.ParseLastSaved(block.Bytes)
-	if err != nil || last.Header.End != chain.Stop || last.Checkpoint.Epoch+1 != h.tree.Next() || !last.Valid(h.e.cluster.Load()) {
+	if err != nil || last.Checkpoint.Enrollment.Root != h.tree.Root() {
 		return spool.State{}, false
 	}
-	return spool.State{Stream: h.stream(), Position: chain.Position{Epoch: last.Checkpoint.Epoch, Index: last.Header.Index},
-		Tip:        chain.Tip{Checkpoint: last.Header.Checkpoint, Batch: last.Header.Fingerprint, NextSeq: last.Header.NextSeq()},
-		Checkpoint: last.Checkpoint.Append(nil), Noted: true}, true
+	at, header := chain.Position{Epoch: last.Checkpoint.Epoch, Index: last.Header.Index}, &last.Header
+	if at.Compare(known) <= 0 || !last.Valid(h.e.cluster.Load()) {
+		return spool.State{}, false
+	}
+	tip := chain.Tip{Checkpoint: header.Checkpoint, Batch: header.Fingerprint, NextSeq: header.NextSeq()}
+	return spool.State{Stream: h.stream(), Position: at, Tip: tip, Checkpoint: last.Checkpoint.Append(nil), Noted: true}, header.End == chain.Stop
 }
 
 // requeue makes items of what is unsaved. No other goroutine runs yet.

@@ -114,7 +114,12 @@ func (e *Emitter) trim(due, closing bool) error {
 	e.mu.Lock()
 	spare, size := e.spareFiles(closing || e.room.diskFull.Load())
 	e.findPinning(size)
-	if !due && !e.room.diskFull.Load() && e.spoolBytes()-size < e.config.Buffer/4 && e.spoolBytes() < e.config.Buffer-fileSize(e.config.Buffer) {
+	if e.room.diskFull.Load() && !closing {
+		due = len(spare) > 0 // the room that is left must go to a write that frees some
+	} else if len(spare) > 0 {
+		due = due || e.spoolBytes()-size >= e.config.Buffer/4 || e.spoolBytes() >= e.config.Buffer-2*fileSize(e.config.Buffer)
+	}
+	if !due {
 		e.mu.Unlock()
 		return nil
 	}
@@ -142,7 +147,15 @@ func (e *Emitter) trim(due, closing bool) error {
 			return err
 		}
 	}
-	return err
+	if err != nil || closing {
+		return err
+	}
+	return e.reserve()
+}
+
+// reserve sets aside room to record the state of every host.
+func (e *Emitter) reserve() error {
+	return e.spool.Reserve(min(int64(len(e.hosts)+4)*checkpointCost, e.config.Buffer/8+checkpointCost))
 }
 
 // spareFiles chooses the files to remove, and returns the size of the rest. What

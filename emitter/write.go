@@ -56,7 +56,7 @@ func (it *item) record() spool.Record {
 	if it.isCheckpoint() {
 		r.Checkpoint = it.head.encoded
 	} else {
-		r.Header, r.Tickets, r.Sources, r.Ciphertext = it.header, it.batch.Tickets, it.sources, it.batch.Codeword.Ciphertext()
+		r.Header, r.Tickets, r.Sources, r.Ciphertext = it.header, it.work.tickets, it.sources, it.work.ciphertext
 	}
 	return r
 }
@@ -110,12 +110,12 @@ func (e *Emitter) spooled(items []*item, places []spool.Place) {
 		e.fileOf(places[i]).add(it, places[i])
 		if it.isCheckpoint() {
 			e.eraseKey(h, &erasure{it.head.epoch, it.work.keys})
-			it.work = nil
-		} else if size := it.expanded(); e.cached+size <= e.room.inMemory && !h.stopped {
-			e.cached += size
+		} else if it.batch != nil && e.cached+it.expanded() <= e.room.cache && !h.stopped {
+			e.cached += it.expanded()
 		} else {
 			it.batch = nil // it will be read back and encoded again
 		}
+		it.work = nil
 		if len(it.sources) > 0 {
 			h.ledger.Lock()
 			h.positions = spool.Merge(h.positions, it.sources)

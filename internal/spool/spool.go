@@ -38,13 +38,27 @@ type Spool struct {
 
 // An appender adds groups of frames to a file, with one sync each.
 type appender struct {
-	file  durable.File
-	size  int64
-	group []byte
+	file   durable.File
+	size   int64
+	padded int64 // zeros follow the frames up to here
+	group  []byte
+	err    error
 }
 
-// commit writes the group. Any error but ErrFull leaves the file in doubt.
+// commit writes the group. Any error but ErrFull leaves the file in doubt, and
+// is returned from then on.
 func (a *appender) commit() error {
+	if a.err != nil {
+		return a.err
+	}
+	err := a.write()
+	if !errors.Is(err, ErrFull) {
+		a.err = err
+	}
+	return err
+}
+
+func (a *appender) write() error {
 	group := a.group
 	if a.group = a.group[:0]; cap(group) > max(16*len(group), 256<<10) {
 		a.group = nil // a burst should not make a quiet emitter hold a large buffer
@@ -54,6 +68,7 @@ func (a *appender) commit() error {
 			return err
 		}
 		// The next group may be shorter, and must not be followed by frames of this one.
+		a.padded = 0
 		if err := errors.Join(a.file.Truncate(a.size), a.file.Sync()); err != nil {
 			return err
 		}
@@ -67,7 +82,7 @@ func (a *appender) close() (err error) {
 	if a.file != nil {
 		err = a.file.Close()
 	}
-	a.file, a.size = nil, 0
+	a.file, a.size, a.padded = nil, 0, 0
 	return err
 }
 
@@ -165,9 +180,22 @@ func (s *Spool) Save(states []State) error {
 		return nil
 	}
 	if err := s.rewriteState(); !errors.Is(err, ErrFull) {
-		return err
+		s.state.err = err
 	}
-	return nil // the long file will do until there is room
+	return s.state.err // on a full disk the long file will do
+}
+
+// Reserve sets room aside for later calls of Save, as far as the disk has it.
+// Without that, a disk that the log has filled could never be freed.
+func (s *Spool) Reserve(n int64) error {
+	a := &s.state
+	if from := max(a.size, a.padded); a.err == nil && from < a.size+n/2 {
+		got, err := a.file.WriteAt(make([]byte, a.size+n-from), from)
+		if a.padded = from + int64(got); !errors.Is(orFull(err), ErrFull) {
+			a.err = err
+		}
+	}
+	return a.err
 }
 
 // rewriteState replaces the state file by one with a single frame a stream. Each
