@@ -57,6 +57,25 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The server knows of batches that fewer than four peers will supply.
+      - alert: ShardWitnessOffersRefused
+        # Asking for a checkpoint first is routine.
+        expr: rate(shardwitness_server_refusals_total{reason!="need-checkpoint"}[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The server keeps refusing what some host sends.
+      - alert: ShardWitnessExpiryPaused
+        expr: shardwitness_server_expiry_paused == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Nothing expires, because the clock has jumped.
+      - alert: ShardWitnessDiskDamaged
+        expr: shardwitness_server_damaged_blocks > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk has lost data that is still not repaired.
       - alert: ShardWitnessDiskFull
         expr: shardwitness_server_disk_full == 1
         labels: {severity: critical}

@@ -171,3 +171,29 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: shardwitness-emitter, instance: web}
             exp_annotations: {summary: "The emitter does not answer. An intruder's first step looks like this."}
+
+  - name: a server refuses offers, distrusts its clock, and has a damaged disk
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_server_refusals_total{instance="0",reason="rival"}', values: '0+5x70'}
+      - {series: 'shardwitness_server_refusals_total{instance="0",reason="need-checkpoint"}', values: '0+5x70'}
+      - {series: 'shardwitness_server_refusals_total{instance="0",reason="later"}', values: '0x5 90x64'}
+      - {series: 'shardwitness_server_expiry_paused{instance="0"}', values: '1x70'}
+      - {series: 'shardwitness_server_damaged_blocks{instance="0"}', values: '2x70'}
+      - {series: 'shardwitness_server_damaged_blocks{instance="1"}', values: '2x10 0x59'}
+    alert_rule_test:
+      - eval_time: 22m
+        alertname: ShardWitnessOffersRefused
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "0", reason: rival}
+            exp_annotations: {summary: "The server keeps refusing what some host sends."}
+      - eval_time: 65m
+        alertname: ShardWitnessExpiryPaused
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "0"}
+            exp_annotations: {summary: "Nothing expires, because the clock has jumped."}
+      - eval_time: 35m
+        alertname: ShardWitnessDiskDamaged
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "0"}
+            exp_annotations: {summary: "The disk has lost data that is still not repaired."}

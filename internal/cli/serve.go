@@ -33,6 +33,7 @@ no other step. /readyz succeeds once it has caught up.`,
 	identityFlag(cmd, &dir)
 	dirFlag(cmd, &config.Data, "data", "the `DIR` for its shares, apart from its keys")
 	cmd.Flags().StringVar(&listen, "listen", "", "the `ADDR` to listen on (default its address in the cluster file)")
+	bytesFlag(cmd, &config.HostRate, "host-rate", "the bytes of shares a second that one host may write here (0 for 256MiB)")
 	monitor, logger := monitorFlags(cmd), logFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if config.Cluster, config.Identity, err = loadClusterAndIdentity(config.ClusterFile, dir); err != nil {

@@ -55,6 +55,7 @@ func (r *Repairer) learn(ctx context.Context) bool {
 		}
 	}
 	r.frontier.Store(&all)
+	r.Holder.Adopt(r.Client.Cluster()) // revocations and holds are part of what was missed
 	close(r.learned)
 	r.Logger.Info("learned what the peers hold", "peers", answered.Len(), "streams", len(all))
 	return true

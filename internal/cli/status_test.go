@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"errors"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+func answersOf(states string) (answers []answer) {
+	for _, state := range states {
+		answers = append(answers, map[rune]answer{
+			'r': {Status: wire.Status{State: chain.Ready}},
+			'c': {Status: wire.Status{State: chain.CatchingUp, BehindEntries: 1001, RepairRate: 10}},
+			's': {Status: wire.Status{State: chain.Starting}},
+			'f': {Status: wire.Status{State: chain.Ready, DiskFull: true}},
+			'-': {err: errors.New("down")},
+			'd': {err: &wire.Error{Code: wire.CodeDenied, Text: "revoked"}},
+		}[state])
+	}
+	return answers
+}
+
+func TestMargins(t *testing.T) {
+	cluster := fixture.New().Cluster
+	for states, want := range map[string]margin{
+		"rrrrrrrrrr": {3, 6}, "rrrrrrr---": {0, 3}, "rrrrrrrccc": {3, 3}, "rrrrrrsf-d": {-1, 2}, "rrrccccccc": {3, -1},
+	} {
+		if got := summarize(cluster, answersOf(states)).Margin; got != want {
+			t.Errorf("%s: margin %+v, want %+v", states, got, want)
+		}
+	}
+}
+
+func TestThreeLiarsCannotEndTheSurvey(t *testing.T) {
+	if err := deniedByFour(answersOf("dddrrrrrrr")); err != nil {
+		t.Error(err)
+	}
+	if deniedByFour(answersOf("dddd------")) == nil {
+		t.Error("four denials were not believed")
+	}
+}
+
+func TestTableWithstandsALiar(t *testing.T) {
+	answers := answersOf("crrrrrrrrr")
+	answers[1].Status = wire.Status{State: chain.CatchingUp, BehindEntries: math.MaxUint64, RepairRate: 1, DiskFree: math.MaxUint64}
+	answers[2].err = errors.New("\x1b[2J\n3\tsite\tready")
+	var table strings.Builder
+	if err := summarize(fixture.New().Cluster, answers).writeTable(&table); err != nil {
+		t.Fatal(err)
+	}
+	if got := table.String(); !strings.Contains(got, " 1m41s ") || strings.Contains(got, "\x1b") || strings.Contains(got, " -") || strings.Count(got, "\n") != 14 {
+		t.Errorf("the table is:\n%s", got)
+	}
+}
