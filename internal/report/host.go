@@ -1,0 +1,93 @@
+package report
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// A host is one report, arranged for the page.
+type host struct {
+	*rebuild.Report
+	ID       int
+	Verdict  rebuild.Verdict
+	Summary  string
+	Unproven uint64 // entries that findings name one by one; a lower bound
+	Noted    uint64 // findings, those omitted included
+	Overview []block
+	Timeline []timeline
+
+	Rows             []finding
+	OmittedRows      uint64
+	Stretches        []stretch
+	OmittedStretches uint64
+
+	segments []segment
+}
+
+type finding struct {
+	rebuild.Finding
+	kindWords
+	Number   int
+	Position string
+}
+
+type stretch struct {
+	rebuild.Stretch
+	Life uint32
+}
+
+func newHost(r *rebuild.Report, maxRows int) *host {
+	h := &host{Report: r, Verdict: r.Verdict, Summary: summary(r)}
+	if _, known := verdictWording[r.Verdict]; !known {
+		h.Verdict = rebuild.Incomplete // a rebuild that did not finish must not pass for intact
+	}
+	h.Rows, h.OmittedRows = weightiest(r.Findings, maxRows)
+	for _, n := range r.Omitted {
+		h.OmittedRows += n
+	}
+	h.Noted = uint64(len(h.Rows)) + h.OmittedRows
+
+	lives := map[uint32]rebuild.Life{}
+	for _, f := range r.Findings {
+		if f.Life != 0 {
+			lives[f.Life] = rebuild.Life{Life: f.Life}
+		}
+		if look := wordsFor(f.Kind).Look; (look == missing || look == waiting) && f.First != 0 && f.Last >= f.First {
+			h.Unproven += f.Last - f.First + 1
+		}
+	}
+	for _, l := range r.Lives {
+		lives[l.Life] = l
+		for _, s := range l.Proven {
+			h.Stretches = append(h.Stretches, stretch{s, l.Life})
+		}
+	}
+	h.Stretches, h.OmittedStretches = atMost(h.Stretches, maxRows)
+	for _, n := range slices.Sorted(maps.Keys(lives)) {
+		segments := segmentsOf(lives[n], r.Findings)
+		h.segments = append(h.segments, segments...)
+		h.Timeline = append(h.Timeline, newTimeline(lives[n], segments, h.Rows))
+	}
+	return h
+}
+
+// weightiest keeps at most n findings, in their order. Those that leave the
+// verdict alone are dropped first, so that noise cannot push damage off the page.
+func weightiest(findings []rebuild.Finding, n int) (rows []finding, omitted uint64) {
+	room := map[rebuild.Verdict]int{}
+	for _, f := range findings {
+		room[f.Kind.Verdict()]++
+	}
+	for _, v := range worstFirst {
+		room[v] = min(room[v], n)
+		n -= room[v]
+	}
+	for _, f := range findings {
+		if room[f.Kind.Verdict()]--; room[f.Kind.Verdict()] >= 0 {
+			rows = append(rows, finding{f, wordsFor(f.Kind), len(rows) + 1, position(f)})
+		}
+	}
+	return rows, uint64(len(findings) - len(rows))
+}

@@ -1,0 +1,180 @@
+package report
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+var worstFirst = []rebuild.Verdict{rebuild.Damaged, rebuild.Incomplete, rebuild.Open, rebuild.Intact}
+
+type verdictWords struct{ Headline, Meaning string }
+
+var verdictWording = map[rebuild.Verdict]verdictWords{
+	rebuild.Intact: {"The record is intact.",
+		"Everything that was asked for is proven, from its beginning to its end. Nothing in it was changed, added or, short of expiry, removed after it was sealed."},
+	rebuild.Open: {"The record is sound, but has an open end.",
+		"Every entry that was returned is proven. In at least one place nothing shows that no more were written: the host is still running, or it crashed, or its record was cut short there."},
+	rebuild.Incomplete: {"The record could not be fully checked.",
+		"Too few servers answered. Every entry that was returned is proven, but there may be more. This does not show damage: rebuild again when more servers are up."},
+	rebuild.Damaged: {"The record is damaged.",
+		"Entries were removed, changed or added after they were sealed, at the positions listed below. None of those was returned as valid. Every entry that was returned is proven."},
+}
+
+type kindWords struct {
+	Name, Meaning string
+	Look          look
+}
+
+var kindWording = map[rebuild.Kind]kindWords{
+	rebuild.Gap:           {"Gap", "These entries were written, and cannot be recovered.", missing},
+	rebuild.Altered:       {"Altered", "What is stored here is not what the host sealed.", missing},
+	rebuild.Inserted:      {"Inserted", "Entries claim numbers that are not theirs. They were set apart.", stray},
+	rebuild.Truncated:     {"Truncated", "Receipts show that these entries were saved, and they are gone.", missing},
+	rebuild.Fork:          {"Fork", "There are two signed versions. Both were set apart.", missing},
+	rebuild.Unavailable:   {"Unavailable", "Servers that are silent or behind may still have these.", waiting},
+	rebuild.OpenEnd:       {"Open end", "Nothing proves that the host wrote no more here.", open},
+	rebuild.RejectedShare: {"Rejected share", "A server sent wrong data, which was rebuilt from others.", note},
+	rebuild.Refused:       {"Refused", "The host turned entries away, and sealed how many.", note},
+	rebuild.Expired:       {"Expired", "Deleted at the end of the retention period.", expired},
+	rebuild.Clock:         {"Clock", "The host's times cannot be taken at face value here.", note},
+	rebuild.NewLife:       {"New life", "The host was enrolled again, with new keys.", note},
+}
+
+func wordsFor(k rebuild.Kind) kindWords {
+	if words, ok := kindWording[k]; ok {
+		return words
+	}
+	return kindWords{Name: printable(string(k)), Look: note}
+}
+
+// summary counts a report's findings by kind, the weightiest first.
+func summary(r *rebuild.Report) string {
+	counts := map[rebuild.Kind]uint64{}
+	maps.Copy(counts, r.Omitted)
+	for _, f := range r.Findings {
+		counts[f.Kind]++
+	}
+	var parts []string
+	for _, v := range worstFirst {
+		for _, k := range slices.Sorted(maps.Keys(counts)) {
+			if k.Verdict() != v {
+				continue
+			}
+			part := strings.ToLower(wordsFor(k).Name)
+			if counts[k] > 1 {
+				part += " ×" + number(counts[k])
+			}
+			parts = append(parts, part)
+		}
+	}
+	return strings.Join(parts, ", ")
+}
+
+func position(f rebuild.Finding) string {
+	switch {
+	case f.Life == 0:
+		return "whole host"
+	case f.First == 0:
+		return "whole life"
+	case f.Last >= f.First:
+		return span(f.First, f.Last)
+	case f.Kind.Verdict() == rebuild.Intact:
+		return "at " + number(f.First)
+	}
+	return "from " + number(f.First)
+}
+
+func span(first, last uint64) string {
+	if first == last {
+		return number(first)
+	}
+	return number(first) + " – " + number(last)
+}
+
+func scope(r *rebuild.Report) string {
+	var parts []string
+	if r.From != 0 {
+		parts = append(parts, "from number "+number(r.From))
+	}
+	if r.To != 0 {
+		parts = append(parts, "up to number "+number(r.To))
+	}
+	if !r.Since.IsZero() {
+		parts = append(parts, "since "+stamp(r.Since))
+	}
+	if !r.Until.IsZero() {
+		parts = append(parts, "until "+stamp(r.Until))
+	}
+	if parts == nil {
+		return "All entries"
+	}
+	return "Only entries " + strings.Join(parts, ", ")
+}
+
+func source(r *rebuild.Report) string {
+	if r.Offline {
+		return "An evidence bundle, checked offline"
+	}
+	return "The servers"
+}
+
+// printable replaces what could hide or reorder text: controls, marks of
+// direction, and bytes that are not UTF-8. Markup is escaped by the template.
+func printable(s string) string {
+	return strings.Map(func(c rune) rune {
+		if !unicode.IsPrint(c) {
+			return unicode.ReplacementChar
+		}
+		return c
+	}, s)
+}
+
+func number(n uint64) string {
+	s := strconv.FormatUint(n, 10)
+	for i := len(s) - 3; i > 0; i -= 3 {
+		s = s[:i] + "," + s[i:]
+	}
+	return s
+}
+
+func counted(n uint64, one, many string) string {
+	if n == 1 {
+		return "1 " + one
+	}
+	return number(n) + " " + many
+}
+
+func stamp(t time.Time) string {
+	if t.IsZero() {
+		return "–"
+	}
+	return t.UTC().Format("2006-01-02 15:04:05")
+}
+
+// offset says how far a claimed time is from the witnessed one.
+func offset(claimed, witnessed time.Time) string {
+	if witnessed.IsZero() {
+		return ""
+	}
+	// Not Sub, which gives up at 292 years: a thief can claim any time.
+	seconds := (float64(claimed.UnixMicro()) - float64(witnessed.UnixMicro())) / 1e6
+	for _, unit := range []struct {
+		name    string
+		seconds float64
+	}{{"days", 86400}, {"h", 3600}, {"min", 60}} {
+		if max(seconds, -seconds) >= 2*unit.seconds {
+			return fmt.Sprintf("%+.1f %s", seconds/unit.seconds, unit.name)
+		}
+	}
+	if max(seconds, -seconds) < 0.05 {
+		return "0.0 s"
+	}
+	return fmt.Sprintf("%+.1f s", seconds)
+}
