@@ -23,3 +23,25 @@ runbook says so.
 
 Found with a full disk under one of exactly seven servers: `emit` gave up with "7 servers are connected, and seven must
 acknowledge", because it never logged a refusal that meant "later". It now logs one that holds up an unsaved batch.
+
+## The header key alone could move an earlier batch in time
+
+Found by reading the formats. A header's times were neither in the encryption's associated data nor compared with its
+entries' times, so a thief could sign the same ciphertext again with other times, and hide it from a search by time.
+Both are checked now; see [two-layers.md](two-layers.md) and the vectors "other times" and "an entry outside its header's times".
+
+## One server could have stopped all writes with its own key
+
+Found by reading. The authority signed any 32 bytes as an unwrap key. HPKE refuses a point of small order, and an
+emitter that cannot wrap all ten key shares opens no epoch. The cluster file now refuses such a key.
+
+## Erased checkpoint keys could come back after a kill and a power cut
+
+Found by reading, and shown by failing each step of a save in turn. Killed between writing the second slot of the key
+file and syncing it, the emitter next found two equal slots in the page cache and took the erasure as done, while the
+disk still had the old keys. Loading now always rewrites and syncs that slot.
+
+## Smaller ones in the formats
+
+Found by reading. A statement could list one life several times, which invites counting one server's floor four times:
+lives must now rise. With rivals, the quick path of `Outline.Add` could leave spans out of order.

@@ -15,6 +15,7 @@ type host struct {
 	Summary  string
 	Unproven uint64 // entries that findings name one by one; a lower bound
 	Noted    uint64 // findings, those omitted included
+	Routine  bool   // in a fleet, its row says all that matters
 	Overview []block
 	Timeline []timeline
 
@@ -39,7 +40,7 @@ type stretch struct {
 }
 
 func newHost(r *rebuild.Report, maxRows int) *host {
-	h := &host{Report: r, Verdict: r.Verdict, Summary: summary(r)}
+	h := &host{Report: r, Verdict: r.Verdict, Summary: summary(r), Routine: routine(r)}
 	if _, known := verdictWording[r.Verdict]; !known {
 		h.Verdict = rebuild.Incomplete // a rebuild that did not finish must not pass for intact
 	}
@@ -71,6 +72,23 @@ func newHost(r *rebuild.Report, maxRows int) *host {
 		h.Timeline = append(h.Timeline, newTimeline(lives[n], segments, h.Rows))
 	}
 	return h
+}
+
+// routine reports whether a host has only what every running host has while a
+// server lies: one open end, and shares that were rejected.
+func routine(r *rebuild.Report) bool {
+	counts := countKinds(r)
+	delete(counts, rebuild.RejectedShare)
+	return len(counts) == 0 || len(counts) == 1 && counts[rebuild.OpenEnd] == 1
+}
+
+func countKinds(r *rebuild.Report) map[rebuild.Kind]uint64 {
+	counts := map[rebuild.Kind]uint64{}
+	maps.Copy(counts, r.Omitted)
+	for _, f := range r.Findings {
+		counts[f.Kind]++
+	}
+	return counts
 }
 
 // weightiest keeps at most n findings, in their order. Those that leave the

@@ -135,6 +135,15 @@ func TestAFleetHasTheVerdictOfItsWorstHost(t *testing.T) {
 	}
 }
 
+func TestOnlyHostsThatNeedALookGetASection(t *testing.T) {
+	running := damaged("db-1")
+	running.Verdict, running.Findings = rebuild.Open, slices.Delete(running.Findings, 1, 3)
+	got := render(t, running, damaged("web-1"), intact("web-2"))
+	if strings.Count(got, "<article") != 1 || !strings.Contains(got, "open end from 10,001, rejected share") || !strings.Contains(got, "its tag fails") {
+		t.Fatal("the damaged host needs a section, and the running one only its row")
+	}
+}
+
 func TestStretchesAreDrawnWhereTheyAre(t *testing.T) {
 	line := newHost(damaged("web-1"), maxRowsAlone).Timeline[0]
 	for _, blocks := range [][]block{line.ByNumber, line.ByTime} {

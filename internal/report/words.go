@@ -56,11 +56,7 @@ func wordsFor(k rebuild.Kind) kindWords {
 
 // summary counts a report's findings by kind, the weightiest first.
 func summary(r *rebuild.Report) string {
-	counts := map[rebuild.Kind]uint64{}
-	maps.Copy(counts, r.Omitted)
-	for _, f := range r.Findings {
-		counts[f.Kind]++
-	}
+	counts := countKinds(r)
 	var parts []string
 	for _, v := range worstFirst {
 		for _, k := range slices.Sorted(maps.Keys(counts)) {
@@ -70,6 +66,8 @@ func summary(r *rebuild.Report) string {
 			part := strings.ToLower(wordsFor(k).Name)
 			if counts[k] > 1 {
 				part += " ×" + number(counts[k])
+			} else if i := slices.IndexFunc(r.Findings, func(f rebuild.Finding) bool { return f.Kind == k }); i >= 0 && k == rebuild.OpenEnd {
+				part += " " + position(r.Findings[i])
 			}
 			parts = append(parts, part)
 		}
