@@ -22,6 +22,8 @@ import (
 // cannot fail.
 func forbidCoreDumps() { unix.Setrlimit(unix.RLIMIT_CORE, &unix.Rlimit{}) }
 
+const lockTries, lockRetry = 100, 10 * time.Millisecond
+
 // lockIdentity keeps other emitters from a host's keys. A lock lasts for as long
 // as the open file does, and a mapping keeps that open without a descriptor, of
 // which a process that carries thousands of hosts has too few.
@@ -31,7 +33,14 @@ func lockIdentity(dir string) (io.Closer, error) {
 		return nil, err
 	}
 	defer f.Close()
-	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+	// A killed process keeps its mappings while anyone is looking at it in /proc.
+	for range lockTries {
+		if err = unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
+			break
+		}
+		time.Sleep(lockRetry)
+	}
+	if errors.Is(err, unix.EWOULDBLOCK) {
 		return nil, fmt.Errorf("%s is %w", dir, durable.ErrLocked)
 	} else if err != nil {
 		return nil, &os.PathError{Op: "lock", Path: f.Name(), Err: err}

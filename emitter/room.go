@@ -29,7 +29,7 @@ type room struct {
 }
 
 func (r *room) init(buffer int64, hosts int) {
-	r.limit = max(buffer-int64(hosts)*(batchCost+checkpointCost), buffer/2)
+	r.limit = max(buffer-int64(hosts)*(4*batchCost+checkpointCost), buffer/2)
 	r.fairShare, r.contended = r.limit/int64(hosts), r.limit/2
 	r.backlog, r.cache = max(buffer/2, patientUnspooled), max(buffer/8, patientUnspooled)
 }

@@ -101,13 +101,12 @@ func (e *Epoch) Begin(tree *seal.Tree, tip Tip, now int64) error {
 // the open batch, which must not be full.
 func (s *Sealer) Append(now int64, entry []byte) {
 	s.reserve(len(entry) + EntryOverhead)
-	var tag seal.Tag
-	seal.Erasing(func() {
-		tag = s.EntryKey.TagEntry(s.open.NextSeq(), now, entry)
-		s.EntryKey.Step()
-	})
 	s.body = codec.Varint(codec.Uvarint(s.body, len(entry)), now-s.lastTime)
-	s.body = append(append(s.body, entry...), tag[:]...)
+	seal.Erasing(func() { // the copy too: it leaves the entry in registers, which a signal would spill
+		tag := s.EntryKey.TagEntry(s.open.NextSeq(), now, entry)
+		s.EntryKey.Step()
+		s.body = append(append(s.body, entry...), tag[:]...)
+	})
 	if s.open.Count == 0 {
 		s.open.MinTime, s.open.MaxTime = now, now
 	}
@@ -121,7 +120,7 @@ func (s *Sealer) reserve(n int) {
 	used := max(len(s.body), nonceSize)
 	if used+n > cap(s.body) {
 		grown := make([]byte, used, max(2*cap(s.body), used+n, 1<<10))
-		copy(grown, s.body)
+		seal.Erasing(func() { copy(grown, s.body) })
 		clear(s.body)
 		s.body = grown
 	}

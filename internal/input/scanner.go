@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/seal"
 )
 
 // A scanner cuts a stream into entries. Unlike bufio's, it changes no byte, goes
@@ -44,10 +45,10 @@ func (s *scanner) fill() bool {
 	held, into := s.buffered(), s.buf
 	if held == len(s.buf) || held == 0 && len(s.buf) > s.size {
 		into = make([]byte, max(s.size, 2*held))
-		copy(into, s.buf[s.start:s.stop])
+		seal.Erasing(func() { copy(into, s.buf[s.start:s.stop]) })
 		s.wipe()
 	} else if s.start > 0 {
-		copy(into, s.buf[s.start:s.stop])
+		seal.Erasing(func() { copy(into, s.buf[s.start:s.stop]) })
 		clear(into[held:s.stop])
 	}
 	n, err := s.r.Read(into[held:])
@@ -85,7 +86,10 @@ func (s *scanner) lineOf(limit int) ([]byte, error) {
 	s.release()
 	searched, skipped := 0, false
 	for {
-		if i := bytes.IndexByte(s.buf[s.start+searched:s.stop], '\n'); i >= 0 {
+		var i int
+		// The search leaves text in vector registers, which the next signal would spill to memory.
+		seal.Erasing(func() { i = bytes.IndexByte(s.buf[s.start+searched:s.stop], '\n') })
+		if i >= 0 {
 			line := s.take(searched + i + 1)
 			if skipped || len(line)-1 > limit {
 				return nil, errTooLarge
