@@ -1,0 +1,189 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+	"github.com/vbauerster/mpb/v8"
+	"github.com/vbauerster/mpb/v8/decor"
+	"golang.org/x/term"
+
+	"github.com/shardwitness/shardwitness/internal/export"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+const (
+	// rebuildMemory makes the collector work harder before a rebuild reaches 1 GiB.
+	rebuildMemory = 800 << 20
+	findingsShown = 20
+)
+
+// outputOptions are what rebuild and verify share.
+type outputOptions struct{ format, report, apart string }
+
+func (o *outputOptions) flags(cmd *cobra.Command) {
+	choiceFlag(cmd, &o.format, "format", "how to write the entries", export.JSONL, export.Raw)
+	cmd.Flags().StringVar(&o.report, "report", "", "write the verdict and every finding to `FILE`, as JSON")
+	cmd.Flags().StringVar(&o.apart, "apart", "", "write entries that are signed but not valid (insertions, forks, strays) to `FILE`")
+}
+
+// A proof is a rebuild or a verification that is ready to run.
+type proof func(each func(rebuild.Entry) error, apart func(rebuild.Entry, string)) (*rebuild.Report, error)
+
+// produce runs a proof, writes all that it yields, and exits with its verdict.
+func (o *outputOptions) produce(cmd *cobra.Command, prove proof) error {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(rebuildMemory)
+	}
+	reportFile, err := createResult(o.report)
+	if err != nil {
+		return err
+	}
+	defer reportFile.discard()
+	apartFile, err := createResult(o.apart)
+	if err != nil {
+		return err
+	}
+	defer apartFile.discard()
+	var apart func(rebuild.Entry, string)
+	if apartFile != nil {
+		apart = func(e rebuild.Entry, why string) { apartFile.Write(export.AppendApart(nil, e, why)) }
+	}
+	out := export.NewWriter(cmd.OutOrStdout(), export.Options{Format: o.format, Terminal: isTerminal(cmd.OutOrStdout()), Hash: reportFile != nil})
+	report, err := prove(out.Add, apart)
+	output, closing := out.Close()
+	if err = cmp.Or(err, closing, apartFile.keep()); err != nil {
+		return err
+	}
+	if report.Output = output; reportFile != nil {
+		if err := cmp.Or(writeReport(reportFile, report), reportFile.keep()); err != nil {
+			return err
+		}
+	}
+	summarize(cmd, report)
+	if code := report.Verdict.ExitCode(); code != 0 {
+		return ExitError{Code: code}
+	}
+	return nil
+}
+
+func writeReport(to *resultFile, report *rebuild.Report) error {
+	encoder := json.NewEncoder(to)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(report)
+}
+
+// summarize shows the findings that decide the verdict ahead of the others.
+func summarize(cmd *cobra.Command, report *rebuild.Report) {
+	shown := 0
+	for _, deciding := range []bool{true, false} {
+		for _, f := range report.Findings {
+			if shown < findingsShown && deciding == (f.Kind.Verdict() != rebuild.Intact) {
+				shown++
+				say(cmd, "%s: %s%s", f.Kind, placeOf(f), f.Detail)
+			}
+		}
+	}
+	if more := len(report.Findings) - shown; more > 0 {
+		say(cmd, "%d more findings: --report writes them all", more)
+	}
+	if report.Apart > 0 {
+		say(cmd, "%d entries are signed but not valid: --apart writes them", report.Apart)
+	}
+	say(cmd, "%s: %s, %d entries proven", report.Host, report.Verdict, report.Entries)
+}
+
+func placeOf(f rebuild.Finding) string {
+	switch {
+	case f.Life == 0:
+		return ""
+	case f.Last == 0:
+		return fmt.Sprintf("life %d, at %d: ", f.Life, f.First)
+	}
+	return fmt.Sprintf("life %d, %d to %d: ", f.Life, f.First, f.Last)
+}
+
+// A resultFile is readable only by its owner, and gets its name only once it is
+// whole. A nil one stands for a file that was not asked for.
+type resultFile struct {
+	*bufio.Writer
+	file *os.File
+	name string
+}
+
+func createResult(name string) (*resultFile, error) {
+	if name == "" {
+		return nil, nil
+	}
+	var file *os.File
+	info, err := os.Lstat(name)
+	if err == nil && !info.Mode().IsRegular() {
+		file, err = os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600) // a pipe, a device or a link
+	} else {
+		file, err = os.CreateTemp(filepath.Dir(name), "."+filepath.Base(name)+".*")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot write %s: %w", name, err)
+	}
+	return &resultFile{bufio.NewWriterSize(file, 256<<10), file, name}, nil
+}
+
+func (r *resultFile) keep() error {
+	if r == nil {
+		return nil
+	}
+	if err := cmp.Or(r.Flush(), r.file.Close()); err != nil || r.file.Name() == r.name {
+		return err
+	}
+	return os.Rename(r.file.Name(), r.name)
+}
+
+// discard removes the file, unless it was kept.
+func (r *resultFile) discard() {
+	if r != nil && r.file.Name() != r.name {
+		r.file.Close()
+		os.Remove(r.file.Name())
+	}
+}
+
+func isTerminal(w io.Writer) bool {
+	f, ok := w.(*os.File)
+	return ok && term.IsTerminal(int(f.Fd()))
+}
+
+// A progressBar is nil unless the terminal shows messages and not the entries.
+type progressBar struct {
+	screen *mpb.Progress
+	bar    *mpb.Bar
+}
+
+func newProgressBar(cmd *cobra.Command, name string) *progressBar {
+	if !isTerminal(cmd.ErrOrStderr()) || isTerminal(cmd.OutOrStdout()) {
+		return nil
+	}
+	screen := mpb.New(mpb.WithOutput(cmd.ErrOrStderr()))
+	return &progressBar{screen, screen.AddBar(0,
+		mpb.PrependDecorators(decor.Name(name), decor.CountersNoUnit(" %d of %d epochs")),
+		mpb.AppendDecorators(decor.Percentage(), decor.Name(" "), decor.AverageETA(decor.ET_STYLE_GO)))}
+}
+
+func (p *progressBar) show(now rebuild.Progress) {
+	if p != nil {
+		p.bar.SetTotal(int64(now.Epochs), false)
+		p.bar.SetCurrent(int64(now.EpochsDone))
+	}
+}
+
+func (p *progressBar) close() {
+	if p != nil {
+		p.bar.Abort(true)
+		p.screen.Wait()
+	}
+}

@@ -1,0 +1,159 @@
+// Package export writes proven entries out, as they are or as JSON lines. Nothing
+// in an entry can pass for another record, for markup, or for a terminal's escape.
+package export
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"hash"
+	"io"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// The formats.
+const (
+	JSONL = "jsonl" // one object a line, as Timesketch imports them
+	Raw   = "raw"   // each entry's bytes and a newline
+)
+
+// A block is full at either of these.
+const (
+	blockBytes   = 256 << 10
+	blockEntries = 2048
+)
+
+// Options say how to write.
+type Options struct {
+	Format   string
+	Terminal bool // raw entries are shown with their control characters escaped
+	Hash     bool // compute the SHA-256 of all that is written
+}
+
+// A Writer formats blocks of entries on all cores, and writes them in order.
+type Writer struct {
+	options Options
+	to      io.Writer
+	hash    hash.Hash
+	written uint64
+	failed  atomic.Pointer[error]
+
+	open        *block
+	full, spare chan *block
+	closed      chan struct{}
+}
+
+type block struct {
+	entries   []rebuild.Entry // their data is in data
+	data, out []byte
+	formatted chan struct{}
+}
+
+// NewWriter returns a Writer, which must be closed.
+func NewWriter(to io.Writer, o Options) *Writer {
+	ahead := min(runtime.GOMAXPROCS(0), 16)
+	w := &Writer{options: o, to: to, open: new(block), full: make(chan *block, ahead), spare: make(chan *block, ahead+2), closed: make(chan struct{})}
+	if o.Hash {
+		w.hash = sha256.New()
+	}
+	go w.drain()
+	return w
+}
+
+// Add copies an entry. It returns the error of an earlier write, if one failed.
+func (w *Writer) Add(e rebuild.Entry) error {
+	b := w.open
+	if b.data = append(b.data, e.Data...); w.verbatim() {
+		b.data = append(b.data, '\n')
+	} else {
+		e.Data = b.data[len(b.data)-len(e.Data):]
+		b.entries = append(b.entries, e)
+	}
+	if len(b.data) < blockBytes && len(b.entries) < blockEntries {
+		return nil
+	}
+	w.flush()
+	return w.err()
+}
+
+func (w *Writer) verbatim() bool { return w.options.Format == Raw && !w.options.Terminal }
+
+func (w *Writer) flush() {
+	b := w.open
+	b.formatted = make(chan struct{})
+	go w.format(b)
+	w.full <- b
+	select {
+	case w.open = <-w.spare:
+	default:
+		w.open = new(block)
+	}
+}
+
+func (w *Writer) format(b *block) {
+	defer close(b.formatted)
+	if w.verbatim() {
+		b.out, b.data = b.data, b.out
+		return
+	}
+	var lines liner
+	for i := range b.entries {
+		if w.options.Format == Raw {
+			b.out = append(appendText(b.out, b.entries[i].Data, true), '\n')
+		} else {
+			b.out = append(lines.appendObject(b.out, &b.entries[i], "message"), "}\n"...)
+		}
+	}
+}
+
+func (w *Writer) drain() {
+	defer close(w.closed)
+	for b := range w.full {
+		if <-b.formatted; w.err() == nil && len(b.out) > 0 {
+			w.write(b.out)
+		}
+		b.entries, b.data, b.out = b.entries[:0], b.data[:0], b.out[:0]
+		select {
+		case w.spare <- b:
+		default:
+		}
+	}
+}
+
+// write hashes and writes side by side, since each of them limits the speed.
+func (w *Writer) write(out []byte) {
+	if w.hash != nil {
+		hashed := make(chan struct{})
+		defer func() { <-hashed }()
+		go func() {
+			w.hash.Write(out)
+			close(hashed)
+		}()
+	}
+	w.written += uint64(len(out))
+	if _, err := w.to.Write(out); err != nil {
+		w.failed.Store(new(fmt.Errorf("writing the entries: %w", err)))
+	}
+}
+
+func (w *Writer) err() error {
+	if err := w.failed.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Close writes the rest, and describes all that was written.
+func (w *Writer) Close() (*rebuild.Output, error) {
+	w.flush()
+	close(w.full)
+	<-w.closed
+	output := &rebuild.Output{Format: w.options.Format, Bytes: w.written}
+	if w.hash != nil {
+		output.SHA256 = hex.EncodeToString(w.hash.Sum(nil))
+	}
+	return output, w.err()
+}

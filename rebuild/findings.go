@@ -1,0 +1,112 @@
+package rebuild
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Bounds on a report, for each kind of finding and for each life.
+const (
+	maxFindings  = 50_000 // of a kind that decides the verdict
+	maxRemarks   = 1_000  // of a kind that does not
+	maxStretches = 512
+)
+
+// What the findings say.
+const (
+	sayAbsent      = "no four servers have these entries"
+	sayUnfit       = "the shares that the servers hold for these entries do not give what the host signed"
+	sayAwaited     = "too few servers supplied these entries; others, which are silent or behind, still could"
+	sayTag         = "the tags of these entries do not pass: they were changed after they were sealed"
+	sayUnlinked    = "no entry is missing here, but a batch or an epoch without entries is, so the chain is broken"
+	sayTruncated   = "the host's receipts show that these entries were saved, and the servers no longer have them"
+	sayEndCut      = "the host's receipts show that a batch without entries was saved here, and the servers no longer have it"
+	sayCrash       = "the epoch before this number has no sealed end: the host crashed, or was made to look so"
+	sayOpen        = "the stream has no sealed end: the host is running, crashed, or its tail was cut off"
+	sayFewServers  = "fewer than seven servers testified, so there may be more than was found: try again when more are up"
+	sayReused      = "signed with the host's keys, but these numbers already belong to something earlier"
+	sayLost        = "signed with the host's keys, but its rival for the same position is the one that was saved"
+	sayAfterClose  = "signed with the host's keys, but placed after the sealed end of its epoch"
+	sayDescended   = "continues something that was inserted"
+	sayFork        = "the host's keys signed two versions, and no receipts choose between them"
+	sayStray       = "these entries claim a time inside the window, but come after its proven end"
+	sayBackwards   = "the host's clock runs backwards here"
+	sayDisagrees   = "the host's clock differs from the servers' by more than two minutes"
+	sayRejected    = "servers offered shares here that did not pass, and none of them was used"
+	sayFailedRival = "something else signed with the host's keys claims this position, and does not pass"
+	sayAwaitedRival = "the host's keys also signed a rival of the batch that starts here, and servers that are silent or behind could supply it"
+	sayRefused     = "the host refused entries here; they have no numbers"
+	sayExpired     = "deleted after the retention period, as four servers or more attest"
+	sayAllExpired = "the servers say that all of this life has expired, and nothing sealed is left to show its age"
+	sayNewLife     = "the host was enrolled again, and its numbers start again from 1"
+)
+
+// findings collects a report's findings, and joins each to the one before of its
+// kind if they are neighbours.
+type findings struct {
+	verdict Verdict
+	list    []Finding
+	latest  map[Kind]int
+	counts  map[Kind]int
+	omitted map[Kind]uint64
+}
+
+func newFindings() findings {
+	return findings{Intact, []Finding{}, map[Kind]int{}, map[Kind]int{}, map[Kind]uint64{}}
+}
+
+func (s *findings) add(f Finding) {
+	s.verdict = s.verdict.Worse(f.Kind.Verdict())
+	remark := f.Kind.Verdict() == Intact
+	full := s.counts[f.Kind] >= maxFindings || remark && s.counts[f.Kind] >= maxRemarks
+	if i, ok := s.latest[f.Kind]; ok {
+		last := &s.list[i]
+		near := last.First <= f.First && f.First <= max(last.Last+1, last.First) && (last.Last == 0) == (f.Last == 0)
+		if last.Life == f.Life && last.Detail == f.Detail && (near && (f.Last != 0 || f.First == last.First) || full && remark) {
+			last.Last, last.Count = max(last.Last, f.Last), last.Count+f.Count
+			return
+		}
+	}
+	if full {
+		s.omitted[f.Kind]++
+		return
+	}
+	s.latest[f.Kind], s.list = len(s.list), append(s.list, f)
+	s.counts[f.Kind]++
+}
+
+func (s *findings) sorted() []Finding {
+	slices.SortStableFunc(s.list, func(a, b Finding) int { return cmp.Or(cmp.Compare(a.Life, b.Life), cmp.Compare(a.First, b.First)) })
+	return s.list
+}
+
+// stretches collects the valid entries of a life.
+type stretches []Stretch
+
+func (s *stretches) add(e *Entry) {
+	n := len(*s)
+	if n == 0 || (*s)[n-1].Last+1 != e.Seq {
+		if n == maxStretches {
+			s.halve()
+		}
+		*s = append(*s, Stretch{First: e.Seq, FirstTime: e.Time, FirstWitnessed: e.Witnessed})
+	}
+	last := &(*s)[len(*s)-1]
+	last.Last, last.Entries, last.LastTime, last.LastWitnessed = e.Seq, last.Entries+1, e.Time, e.Witnessed
+}
+
+func (s *stretches) halve() {
+	for i := range len(*s) / 2 {
+		a, b := (*s)[2*i], (*s)[2*i+1]
+		a.Last, a.Entries, a.LastTime, a.LastWitnessed = b.Last, a.Entries+b.Entries, b.LastTime, b.LastWitnessed
+		(*s)[i] = a
+	}
+	*s = (*s)[:len(*s)/2]
+}
+
+// timeOf keeps a host's claim within the years that RFC 3339 can write.
+func timeOf(micros int64) time.Time {
+	const year2, year9999 = -62104060800e6, 253370764800e6
+	return time.UnixMicro(min(max(micros, year2), year9999)).UTC()
+}

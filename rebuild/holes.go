@@ -1,0 +1,169 @@
+package rebuild
+
+import (
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/rebuild/internal/judge"
+)
+
+// maxPieces bounds a hole. What does not fit is joined to its last piece.
+const maxPieces = 1 << 12
+
+// A hole is what is known of the stream after the last thing that was accepted.
+// What it amounts to depends on whether anything later is proven (R20).
+type hole struct {
+	pieces  []piece       // signed, and not opened
+	turnout judge.Turnout // the lowest of its epochs
+	forged  bool          // four servers or more offered something unsigned in it
+}
+
+// A piece is the numbers from first up to next.
+type piece struct {
+	first, next uint64
+	lack        judge.Lack
+}
+
+func (h *hole) add(p piece) {
+	if n := len(h.pieces); n > 0 {
+		if last := &h.pieces[n-1]; n == maxPieces || last.lack == p.lack && last.next == p.first {
+			last.next, last.lack = max(last.next, p.next), max(last.lack, p.lack)
+			return
+		}
+	}
+	h.pieces = append(h.pieces, p)
+}
+
+// unsigned says why the parts are missing of which not even a header was found.
+func (h *hole) unsigned() judge.Lack {
+	switch {
+	case h.turnout.Ready < disperse.Quorum:
+		return judge.Awaited
+	case h.forged:
+		return judge.Doubtful
+	}
+	return judge.Absent
+}
+
+// worst sums up a hole that has no numbers in it.
+func (h *hole) worst() judge.Lack {
+	lack := h.unsigned()
+	for _, p := range h.pieces {
+		lack = max(lack, p.lack)
+	}
+	return lack
+}
+
+// split yields the numbers from first up to next as pieces, in order.
+func (h *hole) split(first, next uint64, each func(piece)) {
+	for _, p := range h.pieces {
+		if p.first, p.next = max(p.first, first), min(p.next, next); p.first < p.next {
+			if first < p.first {
+				each(piece{first, p.first, h.unsigned()})
+			}
+			each(p)
+			first = p.next
+		}
+	}
+	if first < next {
+		each(piece{first, next, h.unsigned()})
+	}
+}
+
+// miss adds a signed batch that did not open to the hole. Its numbers stay its
+// own against later epochs, since it may have been saved (R21).
+func (l *life) miss(b *judge.Batch) {
+	l.hole.add(piece{b.FirstSeq, b.NextSeq(), b.Lack})
+	l.reserved = max(l.reserved, b.NextSeq())
+}
+
+// damage names a lack that lies before something proven.
+func damage(lack judge.Lack) (Kind, string) {
+	switch lack {
+	case judge.Awaited:
+		return Unavailable, sayAwaited
+	case judge.Absent:
+		return Gap, sayAbsent
+	}
+	return Altered, sayUnfit
+}
+
+// bridge accounts for the hole before something proven that starts at the number
+// first and the given time. Linked says that it names the fold's place as its parent.
+func (l *life) bridge(first uint64, time int64, linked bool) {
+	switch {
+	case !l.inside(time):
+	case first > l.next:
+		l.hole.split(max(l.next, l.forked), first, func(p piece) {
+			kind, detail := damage(p.lack)
+			l.note(kind, p.first, p.next, detail)
+		})
+	case !linked && l.forked == 0:
+		kind, _ := damage(l.hole.worst())
+		l.note(kind, first, first, sayUnlinked)
+	}
+	l.next = max(l.next, first)
+	l.passed = l.passed || l.next > l.window.To
+}
+
+// finishTail accounts for the hole that nothing proven follows, and reports
+// whether there is none because the life ends in a clean stop (R22).
+func (l *life) finishTail() (stopped bool) {
+	first, ahead := max(l.next, l.forked), l.receiptsAhead()
+	if l.expiredWholly(ahead) {
+		return false
+	}
+	saved, end := first, first
+	for _, r := range ahead {
+		saved = max(saved, r.Header.NextSeq())
+	}
+	for _, p := range l.hole.pieces {
+		end = max(end, p.next)
+	}
+	found := false
+	account := func(p piece) {
+		switch {
+		case p.lack == judge.Awaited || p.lack == judge.Spoiled:
+			kind, detail := damage(p.lack)
+			found = l.note(kind, p.first, p.next, detail) || found
+		case p.next <= saved:
+			found = l.note(Truncated, p.first, p.next, sayTruncated) || found
+		}
+	}
+	l.hole.split(first, saved, account)
+	l.hole.split(saved, end, account)
+
+	last := Finding{Kind: OpenEnd, Life: l.number, First: first, Detail: sayOpen, Time: l.lastTime()}
+	cut := len(ahead) > 0 && saved == first && l.forked == 0
+	switch {
+	case found:
+		return false
+	case slices.ContainsFunc(l.hole.pieces, func(p piece) bool { return p.lack == judge.Awaited }), cut && l.hole.worst() == judge.Awaited:
+		last.Kind, last.Detail = Unavailable, sayAwaited
+	case cut:
+		last.Kind, last.Detail = Truncated, sayEndCut
+	case l.end == chain.Stop && len(l.hole.pieces) == 0 && len(ahead) == 0 && l.forked == 0 && l.head <= l.epoch:
+		return true
+	}
+	l.findings.add(last)
+	return false
+}
+
+// expiredWholly accounts for a life of which the servers have nothing left above
+// their floor. No sealed time shows where it ended, so it is reported as expired,
+// and its end is open unless the window is too recent to be concerned.
+func (l *life) expiredWholly(ahead []*chain.LastSaved) bool {
+	horizon := l.now - l.cluster.Retention().Microseconds() + expirySlack
+	if l.floor == 0 || l.head >= l.floor || l.epoch >= l.floor || l.position.Epoch != 0 ||
+		slices.ContainsFunc(ahead, func(r *chain.LastSaved) bool { return r.Checkpoint.Time > horizon }) {
+		return false
+	}
+	if l.expired = true; l.window.Since <= horizon {
+		l.findings.add(Finding{Kind: Expired, Life: l.number, First: 1, Detail: sayExpired})
+		if len(l.lapsed) == 0 || l.epoch+1 != l.floor {
+			l.findings.add(Finding{Kind: OpenEnd, Life: l.number, First: 1, Detail: sayAllExpired})
+		}
+	}
+	return true
+}

@@ -1,0 +1,108 @@
+// Package gather asks the ten servers for a host's epochs, and passes them on as
+// dossiers, in order.
+//
+// It works at three scales. Statements say which lives and epochs to look at.
+// Pages of outlines say what each server holds of them. Chunks fetch and judge a
+// few epochs each, side by side. Statements and outlines are only claims, and
+// one rule covers both: go on once seven servers claim nothing that has not been
+// looked at, because any seven include an honest holder of all that was saved (R18).
+package gather
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+	"github.com/shardwitness/shardwitness/rebuild/internal/judge"
+)
+
+// ErrDenied means that four servers or more refused the investigator's grant.
+var ErrDenied = errors.New("the servers refuse this identity")
+
+// A Sink takes what was gathered, from the goroutine that called Run. Lives come
+// in order, and so do the epochs of each.
+type Sink interface {
+	// Begin comes first, with the newest cluster file that the servers showed.
+	Begin(*trust.Cluster, chain.Question) error
+	// Statement replaces any earlier one of the same server.
+	Statement(*chain.Statement) error
+	// Dossier may not keep its argument.
+	Dossier(*judge.Dossier) error
+	Blank(*judge.Blank) error
+	// Passed reports whether the window's right edge has been proven in a life.
+	Passed(life uint32) bool
+}
+
+// A Job says what to gather.
+type Job struct {
+	Client   *wire.Client
+	Host     string
+	Window   chain.Window
+	Evidence bool          // dossiers will be encoded
+	Patience time.Duration // with a server whose answer is needed
+	// Expect is told of each life about how many epochs it will have.
+	Expect func(epochs uint64)
+}
+
+type gathering struct {
+	Job
+	sink    Sink
+	roster  *roster
+	panel   *panel
+	cluster *trust.Cluster
+	used    atomic.Int64 // of the memory budget
+	heard   int
+	passed  [disperse.Servers]*chain.Statement
+}
+
+// Run gathers into sink. It returns the fewest usable statements that any of its
+// choices of where to look rested on.
+func Run(ctx context.Context, job Job, sink Sink) (heard int, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	g := &gathering{Job: job, sink: sink, roster: &roster{client: job.Client, patience: job.Patience}, heard: disperse.Servers}
+	g.panel = convene(ctx, g.roster, job.Host, job.Window)
+	v, err := g.panel.quorum(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if reason := g.panel.denial(); reason != nil && v.spoke.Len() < disperse.Needed {
+		return 0, fmt.Errorf("%w: %w", ErrDenied, reason)
+	}
+	g.cluster = job.Client.Cluster()
+	if err := sink.Begin(g.cluster, g.panel.question); err != nil {
+		return 0, err
+	}
+	for life := v.nextLife(0); ; life = v.nextLife(life) {
+		if g.heard = min(g.heard, v.usable.Len()); life == 0 {
+			return g.heard, g.flushStatements()
+		}
+		if err := g.gatherLife(ctx, life); err != nil {
+			return 0, err
+		}
+		if v, err = g.panel.quorum(ctx); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// flushStatements passes on the statements that are new, and say something new.
+func (g *gathering) flushStatements() error {
+	for server, old := range g.passed {
+		a := g.panel.answers[server].Load()
+		if a == nil || a.statement == nil || old != nil && old.State == a.statement.State {
+			continue
+		}
+		g.passed[server] = a.statement
+		if err := g.sink.Statement(a.statement); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,165 @@
+package gather
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// startGrace is how long servers get to leave Starting, if they are needed.
+const startGrace = 4 * time.Second
+
+// A panel is the ten servers' statements on one question. They keep coming in,
+// and those of servers that are not ready are asked for again.
+type panel struct {
+	roster   *roster
+	question chain.Question
+	began    time.Time
+	answers  [disperse.Servers]atomic.Pointer[answer] // nil until the first attempt ends
+	changed  signal
+	struck   disperse.Set // claimed what they could not show, and no longer count
+}
+
+type answer struct {
+	statement *chain.Statement
+	lives     map[uint32]*chain.Life
+	err       error // where there is no statement
+}
+
+// convene asks for statements until ctx ends.
+func convene(ctx context.Context, r *roster, host string, window chain.Window) *panel {
+	p := &panel{roster: r, question: chain.Question{Host: host, Window: window}, began: time.Now()}
+	rand.Read(p.question.Nonce[:])
+	for server := range disperse.Servers {
+		go func() {
+			for pause := 50 * time.Millisecond; !p.hear(ctx, server) && sleep(ctx, pause) == nil; {
+				pause = min(pause+pause/4, 5*time.Second)
+			}
+		}()
+	}
+	return p
+}
+
+// hear asks one server, and reports whether it is ready.
+func (p *panel) hear(ctx context.Context, server int) bool {
+	cluster := p.roster.client.Cluster()
+	var s *chain.Statement
+	err := p.roster.ask(ctx, server, &wire.AskStatement{Question: p.question}, func(f wire.Frame) error {
+		if s != nil {
+			return errors.New("more than one statement")
+		}
+		m := new(wire.Statement)
+		s = &m.Statement
+		return f.Decode(m)
+	})
+	now := p.roster.client.Cluster()
+	if err == nil && (s == nil || s.Question != p.question || int(s.Server) != server || !s.Verify(now, now.Version)) {
+		err = errors.New("its statement is not a signed answer to the question")
+	}
+	if err != nil && now != cluster {
+		return p.hear(ctx, server) // the newer cluster file may have its keys
+	}
+	a := &answer{err: err}
+	if err == nil {
+		a.statement, a.lives = s, make(map[uint32]*chain.Life)
+		for i := range s.Lives {
+			a.lives[s.Lives[i].Life] = &s.Lives[i]
+		}
+	}
+	if old := p.answers[server].Load(); old == nil || old.statement == nil || err == nil && s.State >= old.statement.State {
+		p.answers[server].Store(a)
+		p.changed.fire()
+	}
+	return err == nil && s.State == chain.Ready
+}
+
+// A view is the answers that count at one moment.
+type view struct {
+	answers         [disperse.Servers]*answer
+	spoke, usable   disperse.Set
+	pending, behind disperse.Set
+}
+
+func (p *panel) view() (v view) {
+	for server := range p.answers {
+		a := p.answers[server].Load()
+		switch {
+		case a == nil:
+			v.pending = v.pending.With(server)
+		case a.statement != nil && !p.struck.Has(server):
+			v.answers[server], v.spoke = a, v.spoke.With(server)
+			if a.statement.State != chain.Starting {
+				v.usable = v.usable.With(server)
+			}
+			if a.statement.State != chain.Ready {
+				v.behind = v.behind.With(server)
+			}
+		}
+	}
+	return v
+}
+
+// quorum waits for seven usable statements, for as long as they may still come.
+func (p *panel) quorum(ctx context.Context) (view, error) {
+	for {
+		changed := p.changed.next()
+		v := p.view()
+		var grace <-chan time.Time
+		if left := time.Until(p.began.Add(startGrace)); left > 0 && v.spoke.Len() >= disperse.Quorum {
+			grace = time.After(left)
+		}
+		if v.usable.Len() >= disperse.Quorum || v.pending == 0 && grace == nil {
+			return v, context.Cause(ctx)
+		}
+		select {
+		case <-changed:
+		case <-grace:
+		case <-ctx.Done():
+			return v, context.Cause(ctx)
+		}
+	}
+}
+
+// state waits for a server's first attempt, and returns what it has said of itself.
+func (p *panel) state(ctx context.Context, server int) (state chain.State, ok bool) {
+	for {
+		changed := p.changed.next()
+		if a := p.answers[server].Load(); a != nil {
+			if a.statement == nil {
+				return chain.Starting, false
+			}
+			return a.statement.State, true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return chain.Starting, false
+		}
+	}
+}
+
+// denial returns why the servers turn the investigator away, if more do than can be lying.
+func (p *panel) denial() error {
+	reasons, total := map[string]int{}, 0
+	var commonest *wire.Error
+	for server := range p.answers {
+		if a := p.answers[server].Load(); a != nil {
+			if e, ok := errors.AsType[*wire.Error](a.err); ok && e.Code == wire.CodeDenied {
+				reasons[e.Text]++
+				if total++; commonest == nil || reasons[e.Text] > reasons[commonest.Text] {
+					commonest = e
+				}
+			}
+		}
+	}
+	if total <= disperse.Liars {
+		return nil
+	}
+	return commonest
+}

@@ -1,0 +1,257 @@
+package judge
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/trust"
+)
+
+// maxHeaders bounds what one server may offer of one epoch.
+const maxHeaders = 4 * chain.MaxEpochBatches
+
+// A Case is an epoch that is being put together. Servers' answers can be added
+// between tries, and nothing is checked twice.
+type Case struct {
+	court    *Court
+	epoch    uint32
+	branches []*branch
+	byIndex  []*candidate // each heads a list of rivals
+	fresh    bool         // headers or checkpoints came since the last try
+
+	checkpoints, headers [disperse.Servers]int // offered
+	forgers              disperse.Set          // offered a bad checkpoint
+	unplaced             uint64                // bad checkpoints and unreadable runs
+
+	// Wrong is the servers that offered something that failed.
+	Wrong disperse.Set
+	// Excess is the servers that offered too much for all of it to be looked at.
+	Excess disperse.Set
+}
+
+type branch struct {
+	Branch
+	raw            []byte
+	keyShares      [disperse.Servers]disperse.Secret
+	offered, tried disperse.Set // key shares
+	badShares      uint64
+	opener         *chain.Opener
+}
+
+// A candidate is a header as servers offered it, signed or not.
+type candidate struct {
+	Batch
+	rival      *candidate
+	branch     *branch           // set once the header is known to be signed
+	signatures []trust.Signature // other than the first
+	checked    int               // signatures that failed
+	base       uint32            // the lowest index that signed headers chain it to
+
+	shares         [disperse.Servers][]byte
+	offered, tried disperse.Set
+	wrong          disperse.Set
+	decoded        bool
+}
+
+// NewCase opens the case of one epoch.
+func (c *Court) NewCase(epoch uint32) *Case { return &Case{court: c, epoch: epoch} }
+
+// AddCheckpoint takes what a server offers as the epoch's checkpoint, and its key share.
+func (c *Case) AddCheckpoint(server int, raw []byte, keyShare *disperse.Secret) {
+	if c.checkpoints[server]++; c.checkpoints[server] > 2*chain.MaxCandidates {
+		c.Excess = c.Excess.With(server)
+		return
+	}
+	br := c.branchOf(raw)
+	if br == nil {
+		c.forgers = c.forgers.With(server)
+		c.AddJunk(server)
+		return
+	}
+	if keyShare == nil || br.offered.Has(server) {
+		return
+	}
+	br.keyShares[server], br.offered = *keyShare, br.offered.With(server)
+	if !br.Checkpoint.IsKeyShare(server, keyShare) {
+		br.badShares++
+		c.Wrong = c.Wrong.With(server)
+	}
+}
+
+// branchOf returns nil unless raw is a signed checkpoint of this epoch.
+func (c *Case) branchOf(raw []byte) *branch {
+	for _, br := range c.branches {
+		if bytes.Equal(br.raw, raw) {
+			return br
+		}
+	}
+	checkpoint, err := chain.ParseCheckpoint(raw)
+	if err != nil || checkpoint.Epoch != c.epoch {
+		return nil
+	}
+	hash := checkpoint.Hash()
+	if br := c.branch(hash); br != nil {
+		return br // another signature over the same contents
+	}
+	if !c.court.verify(checkpoint) {
+		return nil
+	}
+	br := &branch{Branch: Branch{Checkpoint: checkpoint, Hash: hash}, raw: raw}
+	c.branches, c.fresh = append(c.branches, br), true
+	return br
+}
+
+func (c *Case) branch(hash chain.Hash) *branch {
+	for _, br := range c.branches {
+		if br.Hash == hash {
+			return br
+		}
+	}
+	return nil
+}
+
+// AddJunk notes that a server offered something that has no place at all.
+func (c *Case) AddJunk(server int) {
+	c.Wrong = c.Wrong.With(server)
+	c.unplaced++
+}
+
+// AddRun takes a run of a server's shares, which must last until the case is closed.
+func (c *Case) AddRun(server int, run []byte) {
+	shares, err := chain.ParseRun(c.court.shares[:0], run)
+	if c.court.shares = shares; err != nil || shares[0].Data == nil {
+		c.AddJunk(server)
+		return
+	}
+	if c.headers[server] += len(shares); c.headers[server] > maxHeaders {
+		c.Excess = c.Excess.With(server)
+		return
+	}
+	if n := int(shares[len(shares)-1].Index) + 1; n > len(c.byIndex) {
+		c.byIndex = append(c.byIndex, make([]*candidate, n-len(c.byIndex))...)
+	}
+	for i := range shares {
+		c.addShare(server, &shares[i])
+	}
+	c.fresh = true
+}
+
+func (c *Case) addShare(server int, s *chain.Share) {
+	k, own := c.byIndex[s.Index], 0
+	for ; k != nil && k.Fingerprint != s.Fingerprint; k = k.rival {
+		if k.offered.Has(server) {
+			own++
+		}
+	}
+	switch {
+	case k == nil && own >= 2*chain.MaxCandidates:
+		c.Excess = c.Excess.With(server)
+		return
+	case k == nil:
+		k = &c.court.Arena.candidates.take(1)[0]
+		k.SignedHeader, k.rival, c.byIndex[s.Index] = s.SignedHeader, c.byIndex[s.Index], k
+	case k.offered.Has(server):
+		return
+	case k.branch == nil && s.Signature != k.Signature && !slices.Contains(k.signatures, s.Signature):
+		// A liar that answers first must not bury a true header under a false signature.
+		k.signatures = append(k.signatures, s.Signature)
+	}
+	k.shares[server], k.offered = s.Data, k.offered.With(server)
+}
+
+func (c *Case) find(index uint32, fingerprint chain.Hash) *candidate {
+	if int(index) >= len(c.byIndex) {
+		return nil
+	}
+	k := c.byIndex[index]
+	for k != nil && k.Fingerprint != fingerprint {
+		k = k.rival
+	}
+	return k
+}
+
+// all yields the candidates by index.
+func (c *Case) all(yield func(*candidate) bool) {
+	for _, k := range c.byIndex {
+		for ; k != nil; k = k.rival {
+			if !yield(k) {
+				return
+			}
+		}
+	}
+}
+
+// Try proves what it can, using the shares of suspects last. Unless it is told
+// to be thorough, it gives up at a batch that fails: more shares are needed then
+// anyway, and with them the rest takes fewer attempts.
+func (c *Case) Try(suspects disperse.Set, thorough bool) {
+	if c.fresh {
+		c.fresh = false
+		c.vouch()
+	}
+	for _, br := range c.branches {
+		if br.opener == nil && br.offered != br.tried {
+			br.tried = br.offered
+			if secret, ok := br.Checkpoint.Secret(&br.keyShares, br.offered); ok {
+				br.Secret = secret
+				br.opener, _ = chain.NewOpener(br.Checkpoint, &secret) // Secret has checked the commitment
+			}
+		}
+	}
+	for k := range c.all {
+		if k.decoded || k.branch == nil || k.branch.opener == nil || k.offered == k.tried || k.offered.Len() < disperse.Needed {
+			continue
+		}
+		k.tried = k.offered
+		ciphertext, wrong := c.court.recover(&k.Header, &k.shares, suspects|c.Wrong)
+		if ciphertext != nil {
+			k.decoded, k.wrong, c.Wrong = true, wrong, c.Wrong|wrong
+			c.court.open(k.branch.opener, &k.Batch, ciphertext)
+		} else if !thorough {
+			return
+		}
+	}
+}
+
+// vouch finds the signed headers. It goes from the last to the first, because
+// one good signature vouches for the whole chain before it.
+func (c *Case) vouch() {
+	for _, k := range slices.Backward(c.byIndex) {
+		for ; k != nil; k = k.rival {
+			if k.branch == nil && !c.signed(k) {
+				continue
+			}
+			if before := c.find(k.Index-1, k.Prev); before != nil && k.Follows(&before.SignedHeader) && before.Within(k.branch.Checkpoint.FirstSeq) {
+				before.branch = k.branch
+			}
+		}
+	}
+	for k := range c.all {
+		k.base = k.Index
+		if before := c.find(k.Index-1, k.Prev); before != nil && before.branch != nil {
+			k.base = before.base
+		} else if k.Index == 1 && k.Prev == k.Checkpoint {
+			k.base = 0
+		}
+	}
+}
+
+// signed tries each of k's signatures that has not failed before.
+func (c *Case) signed(k *candidate) bool {
+	br := c.branch(k.Checkpoint)
+	if br == nil {
+		return false
+	}
+	for ; k.checked <= len(k.signatures); k.checked++ {
+		if k.checked > 0 {
+			k.Signature = k.signatures[k.checked-1]
+		}
+		if k.SignedUnder(br.Checkpoint, br.Hash) {
+			k.branch = br
+			return true
+		}
+	}
+	return false
+}

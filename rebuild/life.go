@@ -1,0 +1,258 @@
+package rebuild
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/rebuild/internal/judge"
+)
+
+// Tolerances for clocks, in microseconds.
+const (
+	backwardsBy = int64(time.Second / time.Microsecond)
+	disagreesBy = int64(2 * time.Minute / time.Microsecond)
+	expirySlack = int64(10 * time.Minute / time.Microsecond)
+)
+
+// A life is the fold's place in one stream.
+type life struct {
+	*fold
+	window chain.Window
+	number uint32
+	testimony
+	heard   int
+	epoch   uint32 // of the last dossier
+	signed  bool   // something signed was seen
+	proven  stretches
+	entries uint64
+
+	// The last thing that was accepted.
+	position   chain.Position
+	checkpoint chain.Hash
+	tips       []chain.Hash // its hash, and those of its twins
+	end        chain.End
+	next       uint64 // the first number after it
+	clock      int64  // its time
+
+	hole     hole
+	reserved uint64              // numbers below it are claimed by signed headers that did not open
+	forked   uint64              // if not zero, the chain broke at a fork that covers the numbers below it
+	barred   map[chain.Hash]Kind // the last epoch's checkpoints whose successors need receipts
+	lapsed   []chain.Hash        // the last epoch's checkpoints, if it has expired
+
+	entered, passed bool // the window's left edge in time, and its right edge
+}
+
+func (f *fold) newLife(number uint32) *life {
+	f.visited[number] = true
+	return &life{fold: f, window: f.question.Window, number: number, testimony: f.testify(number), heard: disperse.Servers,
+		tips: make([]chain.Hash, 1), next: 1, clock: math.MinInt64, hole: hole{turnout: judge.Full}}
+}
+
+func (l *life) count(t judge.Turnout) {
+	l.heard, l.hole.turnout = min(l.heard, t.Heard), l.hole.turnout.Min(t)
+}
+
+// take folds in one epoch.
+func (l *life) take(d *judge.Dossier) error {
+	l.epoch, l.signed = d.Epoch, true
+	l.count(d.Turnout)
+	lapsed := l.lapsed
+	if l.lapsed = nil; d.Epoch < l.floor && !slices.ContainsFunc(d.Branches, func(br *judge.Branch) bool { return !l.old(br) }) {
+		for _, br := range d.Branches {
+			l.lapsed = append(l.lapsed, br.Hash)
+		}
+		return nil // R14: nothing is taken from below the floor
+	}
+	for _, r := range d.Rejected {
+		l.reject(r)
+	}
+	for _, saved := range l.receiptsAhead() {
+		if saved.Checkpoint.Epoch < d.Epoch {
+			l.reserved = max(l.reserved, saved.Header.NextSeq())
+		}
+	}
+	br := l.chooseBranch(d)
+	if br == nil {
+		return nil
+	}
+	c := br.Checkpoint
+	if d.Epoch <= l.floor && c.PrevCheckpoint != l.checkpoint && (l.old(br) || slices.Contains(lapsed, c.PrevCheckpoint)) {
+		l.expire(c)
+	}
+	if br.Lack != judge.None {
+		l.hole.add(piece{c.FirstSeq, c.FirstSeq, br.Lack})
+		for _, b := range br.Batches {
+			l.miss(b)
+		}
+		return nil
+	}
+	linked := c.PrevCheckpoint == l.checkpoint && slices.Contains(l.tips, c.PrevBatch)
+	if linked && l.end == chain.More && l.position.Epoch != 0 && l.forked == 0 && l.inside(c.Time) {
+		l.note(OpenEnd, l.next, l.next, sayCrash)
+	}
+	l.bridge(c.FirstSeq, c.Time, linked)
+	l.accepted(d, 0, br.Hash)
+	l.checkpoint, l.end = br.Hash, chain.More
+	l.see(c.Time)
+	if br.Saved && (br.Witnessed > c.Time+disagreesBy || br.Witnessed < c.Time-disagreesBy) && !l.passed {
+		if s := d.Span(); l.inside(s.MaxTime) {
+			l.note(Clock, c.FirstSeq, s.NextSeq, sayDisagrees)
+		}
+	}
+	return l.takeBatches(d, br)
+}
+
+// old reports whether a checkpoint was sealed, or witnessed, before the retention period.
+func (l *life) old(br *judge.Branch) bool {
+	horizon := l.now - l.cluster.Retention().Microseconds() + expirySlack
+	return br.Checkpoint.Time <= horizon || br.Saved && br.Witnessed <= horizon
+}
+
+// expire accounts for everything before c as expired, and takes up the chain there.
+func (l *life) expire(c *chain.Checkpoint) {
+	if l.inside(c.Time) && c.FirstSeq > l.next {
+		l.note(Expired, l.next, c.FirstSeq, sayExpired)
+	}
+	l.expired, l.hole.pieces, l.hole.forged = true, nil, false
+	l.checkpoint, l.tips, l.end, l.next = c.PrevCheckpoint, append(l.tips[:0], c.PrevBatch), chain.Turn, c.FirstSeq
+	l.passed = l.passed || l.next > l.window.To
+}
+
+// accepted moves the fold's place to a checkpoint or a batch.
+func (l *life) accepted(d *judge.Dossier, index uint32, hash chain.Hash) {
+	l.position, l.tips = chain.Position{Epoch: d.Epoch, Index: index}, append(l.tips[:0], hash)
+	l.hole, l.reserved, l.forked = hole{turnout: d.Turnout, pieces: l.hole.pieces[:0]}, 0, 0
+}
+
+// release passes on the entries of the batch that holds its position.
+func (l *life) release(br *judge.Branch, b *judge.Batch) error {
+	out, w := l.entryOf(br), l.window
+	for i := range b.Contents.Entries {
+		e := &b.Contents.Entries[i]
+		if !e.Valid {
+			if l.inside(b.MaxTime) {
+				l.note(Altered, e.Seq, e.Seq+1, sayTag)
+			}
+		} else if l.see(e.Time); member(w, e) {
+			out.Seq, out.Time, out.Data = e.Seq, timeOf(e.Time), e.Data
+			if l.passed {
+				l.note(Clock, e.Seq, e.Seq+1, sayStray)
+				l.export(out, sayStray)
+			} else if err := l.yield(&out); err != nil {
+				return err
+			}
+		}
+		l.next = e.Seq + 1
+		l.passed = l.passed || l.next > w.To
+	}
+	if b.Count == 0 {
+		l.see(b.MinTime)
+	}
+	if n := b.Contents.Notes.Refused; n > 0 && l.inside(b.MaxTime) && b.NextSeq() >= w.From {
+		l.findings.add(Finding{Kind: Refused, Life: l.number, First: b.NextSeq(), Count: n, Detail: sayRefused, Time: l.lastTime()})
+	}
+	return nil
+}
+
+func member(w chain.Window, e *chain.Entry) bool {
+	return w.From <= e.Seq && e.Seq <= w.To && w.Since <= e.Time && e.Time <= w.Until
+}
+
+func (l *life) entryOf(br *judge.Branch) Entry {
+	e := Entry{Host: l.question.Host, Life: l.number}
+	if br.Saved {
+		e.Witnessed = timeOf(br.Witnessed)
+	}
+	return e
+}
+
+func (l *life) yield(e *Entry) error {
+	l.proven.add(e)
+	l.entries++
+	l.report.Entries++
+	l.report.Bytes += uint64(len(e.Data))
+	return l.each(*e)
+}
+
+func (l *life) export(e Entry, why string) {
+	if l.report.Apart++; l.apart != nil {
+		l.apart(e, why)
+	}
+}
+
+// see moves the clock to a proven time, which may prove an edge of the window (R23).
+func (l *life) see(now int64) {
+	if now < l.clock && uint64(l.clock-now) > uint64(backwardsBy) && l.entered && !l.passed {
+		l.note(Clock, l.next, l.next, sayBackwards)
+	}
+	l.clock, l.entered, l.passed = now, l.entered || now >= l.window.Since, l.passed || now > l.window.Until
+}
+
+// inside reports whether what lies between the fold's place and something of
+// the given time may be inside the window.
+func (l *life) inside(until int64) bool { return !l.passed && (l.entered || until >= l.window.Since) }
+
+func (l *life) lastTime() time.Time {
+	if l.clock == math.MinInt64 {
+		return time.Time{}
+	}
+	return timeOf(l.clock)
+}
+
+// note adds a finding about the numbers from first up to next, as far as they are
+// in the window. If there are none, it is about the place just before first.
+func (l *life) note(kind Kind, first, next uint64, detail string) bool {
+	f, ok := l.clip(first, next)
+	if f.Kind, f.Detail = kind, detail; ok {
+		l.findings.add(f)
+	}
+	return ok
+}
+
+func (l *life) clip(first, next uint64) (f Finding, ok bool) {
+	f = Finding{Life: l.number, First: first, Time: l.lastTime()}
+	if next <= first {
+		return f, l.window.From <= first && first <= l.window.To
+	}
+	f.First, f.Last = max(first, l.window.From), min(next-1, l.window.To)
+	return f, f.First <= f.Last
+}
+
+func (l *life) reject(r judge.Rejection) {
+	if r.First == 0 {
+		r.First, r.Last = max(l.next, l.window.From), 0
+	}
+	if f, ok := l.clip(r.First, r.Last+1); ok {
+		f.Kind, f.Count, f.Detail = RejectedShare, r.Count, sayRejected
+		l.findings.add(f)
+	}
+}
+
+// receiptsAhead returns the host's receipts for positions after the fold's place.
+func (l *life) receiptsAhead() (ahead []*chain.LastSaved) {
+	for _, saved := range l.receipts {
+		c := saved.Checkpoint
+		if c.Enrollment.Life == l.number && l.position.Compare(chain.Position{Epoch: c.Epoch, Index: saved.Header.Index}) < 0 {
+			ahead = append(ahead, saved)
+		}
+	}
+	return ahead
+}
+
+// finish accounts for the end of the life, and adds the life to the report.
+func (l *life) finish() {
+	stopped := false
+	if l.signed || l.listed || len(l.receiptsAhead()) > 0 {
+		if !l.passed {
+			stopped = l.finishTail()
+		}
+		l.report.Lives = append(l.report.Lives, Life{Life: l.number, Entries: l.entries, Stopped: stopped, Proven: append([]Stretch{}, l.proven...)})
+	}
+	if l.heard < disperse.Quorum {
+		l.findings.add(Finding{Kind: Unavailable, Life: l.number, First: l.next, Detail: sayFewServers, Time: l.lastTime()})
+	}
+}
