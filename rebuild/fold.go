@@ -87,7 +87,9 @@ func (f *fold) Blank(b *judge.Blank) error {
 }
 
 // Passed reports whether the window's right edge is proven in a life.
-func (f *fold) Passed(life uint32) bool { return f.life != nil && f.life.number == life && f.life.passed }
+func (f *fold) Passed(life uint32) bool {
+	return f.life != nil && f.life.number == life && f.life.passed
+}
 
 func (f *fold) enter(number uint32) error {
 	if f.life != nil && number <= f.life.number {

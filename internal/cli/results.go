@@ -67,7 +67,7 @@ func (o *outputOptions) produce(cmd *cobra.Command, prove proof) error {
 			return err
 		}
 	}
-	summarize(cmd, report)
+	sayFindings(cmd, report)
 	if code := report.Verdict.ExitCode(); code != 0 {
 		return ExitError{Code: code}
 	}
@@ -80,8 +80,8 @@ func writeReport(to *resultFile, report *rebuild.Report) error {
 	return encoder.Encode(report)
 }
 
-// summarize shows the findings that decide the verdict ahead of the others.
-func summarize(cmd *cobra.Command, report *rebuild.Report) {
+// sayFindings shows the findings that decide the verdict ahead of the others.
+func sayFindings(cmd *cobra.Command, report *rebuild.Report) {
 	shown := 0
 	for _, deciding := range []bool{true, false} {
 		for _, f := range report.Findings {
