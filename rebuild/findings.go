@@ -24,6 +24,7 @@ const (
 	sayEndCut       = "the host's receipts show that a batch without entries was saved here, and the servers no longer have it"
 	sayCrash        = "the epoch before this number has no sealed end: the host crashed, or was made to look so"
 	sayOpen         = "the stream has no sealed end: the host is running, crashed, or its tail was cut off"
+	sayNothing      = "no server shows anything of this life: it was enrolled and never used, or all of it is hidden"
 	sayFewServers   = "fewer than seven servers testified, so there may be more than was found: try again when more are up"
 	sayReused       = "signed with the host's keys, but these numbers already belong to something earlier"
 	sayLost         = "signed with the host's keys, but its rival for the same position is the one that was saved"

@@ -38,7 +38,8 @@ type fold struct {
 	findings   findings
 	report     Report
 	life       *life
-	visited    map[uint32]bool
+	reported   map[uint32]bool
+	latest     uint32 // the last life of which something signed was seen
 	expired    bool
 }
 
@@ -48,7 +49,7 @@ func newFold(b brief, each func(Entry) error, apart func(Entry, string)) (*fold,
 			return nil, fmt.Errorf("the receipts for life %d are not signed by %s and seven servers of this cluster", saved.Checkpoint.Enrollment.Life, b.question.Host)
 		}
 	}
-	return &fold{brief: b, each: each, apart: apart, findings: newFindings(), visited: map[uint32]bool{}, report: Report{Lives: []Life{}}}, nil
+	return &fold{brief: b, each: each, apart: apart, findings: newFindings(), reported: map[uint32]bool{}, report: Report{Lives: []Life{}}}, nil
 }
 
 // Statement takes a server's statement, if it is a signed answer to the question.
@@ -69,6 +70,7 @@ func (f *fold) Dossier(d *judge.Dossier) error {
 	if d.Epoch <= f.life.epoch {
 		return errOrder
 	}
+	f.latest = d.Life
 	return f.life.take(d)
 }
 
@@ -144,6 +146,9 @@ func (f *fold) finish(heard int) (*Report, error) {
 	for _, saved := range f.receipts {
 		known[saved.Checkpoint.Enrollment.Life] = true
 	}
+	for number := range min(f.latest, chain.MaxLives) {
+		known[number+1] = true
+	}
 	heard = min(heard, usable)
 	if f.life != nil {
 		f.life.heard = min(f.life.heard, heard)
@@ -153,7 +158,7 @@ func (f *fold) finish(heard int) (*Report, error) {
 	}
 	// Lives that must exist are accounted for even if no dossier came.
 	for _, number := range slices.Sorted(maps.Keys(known)) {
-		if !f.visited[number] {
+		if !f.reported[number] {
 			l := f.newLife(number)
 			if heard < disperse.Quorum {
 				l.hole.turnout = judge.Turnout{}

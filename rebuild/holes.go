@@ -143,6 +143,8 @@ func (l *life) finishTail() (stopped bool) {
 		last.Kind, last.Detail = Unavailable, sayAwaited
 	case cut:
 		last.Kind, last.Detail = Truncated, sayEndCut
+	case l.epoch == 0:
+		last.Detail = sayNothing
 	case l.end == chain.Stop && len(l.hole.pieces) == 0 && len(ahead) == 0 && l.forked == 0 && l.head <= l.epoch:
 		return true
 	}

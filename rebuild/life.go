@@ -25,7 +25,6 @@ type life struct {
 	testimony
 	heard   int
 	epoch   uint32 // of the last dossier
-	signed  bool   // something signed was seen
 	proven  stretches
 	entries uint64
 
@@ -47,7 +46,6 @@ type life struct {
 }
 
 func (f *fold) newLife(number uint32) *life {
-	f.visited[number] = true
 	return &life{fold: f, window: f.question.Window, number: number, testimony: f.testify(number), heard: disperse.Servers,
 		tips: make([]chain.Hash, 1), next: 1, clock: math.MinInt64, hole: hole{turnout: judge.Full}}
 }
@@ -58,7 +56,7 @@ func (l *life) count(t judge.Turnout) {
 
 // take folds in one epoch.
 func (l *life) take(d *judge.Dossier) error {
-	l.epoch, l.signed = d.Epoch, true
+	l.epoch = d.Epoch
 	l.count(d.Turnout)
 	lapsed := l.lapsed
 	if l.lapsed = nil; d.Epoch < l.floor && !slices.ContainsFunc(d.Branches, func(br *judge.Branch) bool { return !l.old(br) }) {
@@ -245,11 +243,10 @@ func (l *life) receiptsAhead() (ahead []*chain.LastSaved) {
 
 // finish accounts for the end of the life, and adds the life to the report.
 func (l *life) finish() {
-	stopped := false
-	if l.signed || l.listed || len(l.receiptsAhead()) > 0 {
-		if !l.passed {
-			stopped = l.finishTail()
-		}
+	// The authority counts lives from 1, so a later one shows that this one was enrolled.
+	if l.number <= l.latest || l.listed || len(l.receiptsAhead()) > 0 {
+		l.reported[l.number] = true
+		stopped := !l.passed && l.finishTail()
 		l.report.Lives = append(l.report.Lives, Life{Life: l.number, Entries: l.entries, Stopped: stopped, Proven: append([]Stretch{}, l.proven...)})
 	}
 	if l.heard < disperse.Quorum {
