@@ -35,7 +35,7 @@ are inclusive, and apply to each life of the host.
 		Example: `  shardwitness rebuild --cluster cluster.json --identity me web-1 > web-1.jsonl
   shardwitness rebuild --cluster cluster.json --identity me web-1 --format raw \
       --since 2027-01-31T09:00:00Z --until 2027-01-31T10:00:00Z \
-      --report report.json --evidence web-1.evidence`,
+      --report web-1.html --evidence web-1.evidence`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			o.request.Host = args[0]

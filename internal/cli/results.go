@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/vbauerster/mpb/v8"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/shardwitness/shardwitness/internal/export"
+	"github.com/shardwitness/shardwitness/internal/report"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -30,7 +32,7 @@ type outputOptions struct{ format, report, apart string }
 
 func (o *outputOptions) flags(cmd *cobra.Command) {
 	choiceFlag(cmd, &o.format, "format", "how to write the entries", export.JSONL, export.Raw)
-	cmd.Flags().StringVar(&o.report, "report", "", "write the verdict and every finding to `FILE`, as JSON")
+	cmd.Flags().StringVar(&o.report, "report", "", "write the verdict and every finding to `FILE`: a page if it ends in .html, or else JSON")
 	cmd.Flags().StringVar(&o.apart, "apart", "", "write entries that are signed but not valid (insertions, forks, strays) to `FILE`")
 }
 
@@ -74,10 +76,13 @@ func (o *outputOptions) produce(cmd *cobra.Command, prove proof) error {
 	return nil
 }
 
-func writeReport(to *resultFile, report *rebuild.Report) error {
+func writeReport(to *resultFile, r *rebuild.Report) error {
+	if strings.EqualFold(filepath.Ext(to.name), ".html") {
+		return report.WriteHTML(to, r)
+	}
 	encoder := json.NewEncoder(to)
 	encoder.SetIndent("", "  ")
-	return encoder.Encode(report)
+	return encoder.Encode(r)
 }
 
 // sayFindings shows the findings that decide the verdict ahead of the others.

@@ -40,7 +40,7 @@ func damaged(name string) *rebuild.Report {
 	r.Verdict, r.Entries, r.Servers[3].State = rebuild.Damaged, 7499, "silent"
 	r.Lives = []rebuild.Life{{Life: 1, Entries: 7499, Proven: []rebuild.Stretch{provenStretch(1, 2500), provenStretch(5001, 7500), provenStretch(7502, 10000)}}}
 	r.Findings = []rebuild.Finding{
-		{Kind: rebuild.RejectedShare, Life: 1, First: 900, Last: 950, Time: at(899), Detail: "3 shares did not match"},
+		{Kind: rebuild.RejectedShare, Life: 1, First: 900, Last: 950, Count: 3, Time: at(899), Detail: "3 shares did not match"},
 		{Kind: rebuild.Gap, Life: 1, First: 2501, Last: 5000, Time: at(2500), Detail: "no server has them"},
 		{Kind: rebuild.Altered, Life: 1, First: 7501, Last: 7501, Time: at(7500), Detail: "its tag fails"},
 		{Kind: rebuild.OpenEnd, Life: 1, First: 10001, Time: at(10000), Detail: "the epoch has no close"},
@@ -105,9 +105,9 @@ func TestThePageSaysWhatTheReportSays(t *testing.T) {
 	r := damaged("web-1")
 	r.From = 1
 	got := render(t, r)
-	for _, want := range []string{"The record is damaged.", "web-1", "Only entries from number 1.", "7,499", "2,501 – 5,000", "from 10,001", "its tag fails",
+	for _, want := range []string{"The record is damaged.", "web-1", "Only entries from number 1.", "7,499", "2,501 – 5,000", "at 10,001", "its tag fails",
 		"2026-11-03 02:04:10", "2026-11-03 02:04:00", "10.0 s", "halden", "2026-11-04 03:00:00", r.Authority, r.EvidenceSHA256, r.Output.SHA256,
-		"rests on the servers", "silent", "shardwitness verify --cluster cluster.json EVIDENCE --format raw"} {
+		"rests on the servers", "silent", "3 wrong shares", "shardwitness verify --cluster cluster.json EVIDENCE --format raw"} {
 		if !strings.Contains(got, want) {
 			t.Errorf("the page lacks %q", want)
 		}
@@ -139,7 +139,7 @@ func TestOnlyHostsThatNeedALookGetASection(t *testing.T) {
 	running := damaged("db-1")
 	running.Verdict, running.Findings = rebuild.Open, slices.Delete(running.Findings, 1, 3)
 	got := render(t, running, damaged("web-1"), intact("web-2"))
-	if strings.Count(got, "<article") != 1 || !strings.Contains(got, "open end from 10,001, rejected share") || !strings.Contains(got, "its tag fails") {
+	if strings.Count(got, "<article") != 1 || !strings.Contains(got, "open end at 10,001, rejected share") || !strings.Contains(got, "its tag fails") {
 		t.Fatal("the damaged host needs a section, and the running one only its row")
 	}
 }

@@ -33,15 +33,15 @@ type kindWords struct {
 }
 
 var kindWording = map[rebuild.Kind]kindWords{
-	rebuild.Gap:           {"Gap", "These entries were written, and cannot be recovered.", missing},
+	rebuild.Gap:           {"Gap", "These numbers were used, and their entries are gone.", missing},
 	rebuild.Altered:       {"Altered", "What is stored here is not what the host sealed.", missing},
 	rebuild.Inserted:      {"Inserted", "Entries claim numbers that are not theirs. They were set apart.", stray},
 	rebuild.Truncated:     {"Truncated", "Receipts show that these entries were saved, and they are gone.", missing},
 	rebuild.Fork:          {"Fork", "There are two signed versions. Both were set apart.", missing},
 	rebuild.Unavailable:   {"Unavailable", "Servers that are silent or behind may still have these.", waiting},
 	rebuild.OpenEnd:       {"Open end", "Nothing proves that the host wrote no more here.", open},
-	rebuild.RejectedShare: {"Rejected share", "A server sent wrong data, which was rebuilt from others.", note},
-	rebuild.Refused:       {"Refused", "The host turned entries away, and sealed how many.", note},
+	rebuild.RejectedShare: {"Rejected share", "Servers sent wrong shares, which changed nothing.", note},
+	rebuild.Refused:       {"Refused", "The host turned entries away.", note},
 	rebuild.Expired:       {"Expired", "Deleted at the end of the retention period.", expired},
 	rebuild.Clock:         {"Clock", "The host's times cannot be taken at face value here.", note},
 	rebuild.NewLife:       {"New life", "The host was enrolled again, with new keys.", note},
@@ -83,10 +83,24 @@ func position(f rebuild.Finding) string {
 		return "whole life"
 	case f.Last >= f.First:
 		return span(f.First, f.Last)
-	case f.Kind.Verdict() == rebuild.Intact:
-		return "at " + number(f.First)
+	case f.Kind == rebuild.Unavailable || f.Kind == rebuild.Expired:
+		return "from " + number(f.First)
 	}
-	return "from " + number(f.First)
+	return "at " + number(f.First)
+}
+
+// explain gives a finding the words of its kind, made to fit it.
+func explain(f rebuild.Finding) kindWords {
+	words := wordsFor(f.Kind)
+	switch {
+	case f.Kind == rebuild.Refused:
+		words.Meaning = "The host turned " + counted(f.Count, "entry", "entries") + " away, and sealed that count."
+	case f.Kind == rebuild.RejectedShare && f.Count > 0:
+		words.Meaning = "Servers sent " + counted(f.Count, "wrong share", "wrong shares") + ", which changed nothing."
+	case words.Look == missing && f.Last == 0:
+		words.Meaning = "The chain of proof is broken here."
+	}
+	return words
 }
 
 func span(first, last uint64) string {
