@@ -1,0 +1,191 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
+	"github.com/shardwitness/shardwitness/internal/lab/labtest"
+)
+
+// A guide is a document whose sh blocks are run. The first line of each says where.
+type guide struct {
+	name, text string
+	done       int // bytes of text
+}
+
+func openGuide(t *testing.T, name string) *guide {
+	return &guide{name: name, text: readFile(t, repository, "docs", name)}
+}
+
+var shellBlock = regexp.MustCompile("(?s)```sh\n(.*?)\n(.*?)```")
+
+// A site is all the machines of the guides: each is a folder and a loopback address.
+type site struct {
+	t        *testing.T
+	dir      string
+	network  string // the first three numbers of every address
+	machines []*machine
+}
+
+type machine struct {
+	site       *site
+	name, root string
+	address    string
+	service    *exec.Cmd
+}
+
+func newSite(t *testing.T) *site {
+	s := &site{t: t, dir: t.TempDir(), network: fmt.Sprintf("127.%d.%d", 1+rand.IntN(254), rand.IntN(255))}
+	var names []string
+	for _, n := range cluster.All() {
+		names = append(names, fmt.Sprint("witness-", n))
+	}
+	deploy, err := filepath.Abs(filepath.Join(repository, "deploy"))
+	must(t, err)
+	for i, name := range append(names, "web-1", "web-2", "authority", "operator", "investigator") {
+		m := &machine{site: s, name: name, root: filepath.Join(s.dir, name), address: fmt.Sprint(s.network, ".", 10+i)}
+		must(t, os.MkdirAll(filepath.Join(m.root, "media", "backup"), 0o700))
+		must(t, os.Symlink(labtest.Programs(t).Shardwitness(), filepath.Join(m.root, "shardwitness")))
+		must(t, os.Symlink(deploy, filepath.Join(m.root, "deploy")))
+		s.machines = append(s.machines, m)
+		t.Cleanup(m.powerOff)
+	}
+	return s
+}
+
+// on returns the machines that the first line of a block names.
+func (s *site) on(place string) []*machine {
+	machines := map[string][]*machine{
+		"every machine": s.machines, "each server": s.machines[:10], "server 3": s.machines[3:4], "each host": s.machines[10:12],
+		"the authority": s.machines[12:13], "the operator's machine": s.machines[13:14], "the investigator's machine": s.machines[14:],
+	}[place]
+	if machines == nil {
+		s.t.Fatalf("there is no machine for %q", place)
+	}
+	return machines
+}
+
+// follow runs g's blocks from where it left off until a heading, or for "" to its end.
+func (s *site) follow(g *guide, until string) {
+	s.t.Helper()
+	text, found := g.text[g.done:], true
+	if until != "" {
+		text, _, found = strings.Cut(text, "# "+until+"\n")
+	}
+	blocks := shellBlock.FindAllStringSubmatch(text, -1)
+	if !found || len(blocks) == 0 {
+		s.t.Fatalf("%s has no commands that lead up to %q", g.name, until)
+	}
+	for _, block := range blocks {
+		for _, m := range s.on(strings.TrimPrefix(block[1], "# On ")) {
+			m.run(block[2])
+		}
+	}
+	g.done += len(text)
+}
+
+// localize turns the paths and addresses of the guides into m's.
+func (m *machine) localize(text string) string {
+	pairs := []string{"/media/exchange", m.site.dir + "/exchange", "127.0.0.1:", m.address + ":", "0.0.0.0:", m.address + ":", " :74", " " + m.address + ":74"}
+	for _, dir := range []string{"/etc/", "/var/lib/", "/usr/local/", "/media/backup"} {
+		pairs = append(pairs, dir, m.root+dir)
+	}
+	for _, other := range m.site.machines {
+		pairs = append(pairs, other.name+".example.net", other.address)
+	}
+	return strings.NewReplacer(pairs...).Replace(text)
+}
+
+var systemctl = regexp.MustCompile(`(?m)^systemctl (enable --now|start|stop) (\S+)\n\z`)
+
+// run runs a block, which may end with systemctl, and returns its output.
+func (m *machine) run(block string) string {
+	t := m.site.t
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	script := strings.Replace(systemctl.ReplaceAllString(block, ""), "systemd-sysusers\n", "", 1)
+	if strings.Contains(script, "systemctl") {
+		t.Fatalf("this would reach the real systemd:\n%s", script)
+	}
+	cmd := labtest.Command(ctx, "bash", "-euo", "pipefail", "-c", m.localize(script))
+	cmd.Dir, cmd.WaitDelay = m.root, time.Second
+	cmd.Env = []string{"PATH=" + m.root + "/usr/local/bin:" + os.Getenv("PATH"), "HOME=" + m.root, "HOSTNAME=" + m.name, "N=" + strings.TrimPrefix(m.name, "witness-")}
+	var stdout, stderr strings.Builder
+	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	if err := cmd.Run(); err != nil {
+		t.Fatalf("on %s: %v\n%s\n%.3000s%s", m.name, err, block, &stdout, &stderr)
+	}
+	if call := systemctl.FindStringSubmatch(block); call != nil && call[1] == "stop" {
+		m.stop()
+	} else if call != nil {
+		m.start(call[2])
+	}
+	return stdout.String()
+}
+
+// start runs the ExecStart of an installed unit, and waits until it reports that it is ready.
+func (m *machine) start(unit string) {
+	t := m.site.t
+	text := strings.ReplaceAll(m.localize(readFile(t, m.root, "etc/systemd/system", unit+".service")), "\\\n", " ")
+	setting := func(key string) string {
+		_, rest, _ := strings.Cut(text, "\n"+key+"=")
+		value, _, _ := strings.Cut(rest, "\n")
+		return value
+	}
+	must(t, os.MkdirAll(filepath.Join(m.root, "var/lib", setting("StateDirectory")), 0o700))
+	credentials := t.TempDir()
+	if name, source, ok := strings.Cut(setting("LoadCredential"), ":"); ok {
+		must(t, os.WriteFile(filepath.Join(credentials, name), []byte(readFile(t, source)), 0o400))
+	}
+	args := strings.Fields(os.Expand(setting("ExecStart"), func(name string) string {
+		return map[string]string{"CREDENTIALS_DIRECTORY": credentials}[name]
+	}))
+	socket, err := net.ListenPacket("unixgram", "@shardwitness-"+m.address)
+	must(t, err)
+	defer socket.Close()
+	log, err := os.OpenFile(filepath.Join(m.root, "log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	must(t, err)
+	defer log.Close()
+	m.service = labtest.Command(t.Context(), args[0], args[1:]...)
+	m.service.Env, m.service.Stderr = []string{"NOTIFY_SOCKET=" + socket.LocalAddr().String()}, log
+	must(t, m.service.Start())
+	socket.SetDeadline(time.Now().Add(patience))
+	message := make([]byte, 100)
+	if n, _, err := socket.ReadFrom(message); string(message[:n]) != "READY=1" {
+		t.Fatalf("%s on %s said %q: %v", unit, m.name, message[:n], err)
+	}
+}
+
+// stop sends SIGTERM, on which the service must end cleanly.
+func (m *machine) stop() {
+	service := m.service
+	m.service = nil
+	must(m.site.t, service.Process.Signal(syscall.SIGTERM))
+	defer time.AfterFunc(patience, func() { service.Process.Kill() }).Stop()
+	if err := service.Wait(); err != nil {
+		m.site.t.Fatalf("stopping the service on %s: %v", m.name, err)
+	}
+}
+
+func (m *machine) powerOff() {
+	if m.service != nil {
+		m.service.Process.Kill()
+		m.service.Wait()
+		m.service = nil
+	}
+	if log := cluster.Tail(filepath.Join(m.root, "log")); m.site.t.Failed() && log != "" {
+		m.site.t.Logf("end of the log of %s:\n%s", m.name, log[max(0, len(log)-600):])
+	}
+}

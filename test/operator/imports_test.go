@@ -1,0 +1,115 @@
+package operator
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/shardwitness/shardwitness/"
+
+// layers lists the product from the bottom up. A package, with those inside it,
+// may import only from layers below its own.
+var layers = [][]string{
+	{"internal/codec", "internal/merkle", "internal/durable"},
+	{"internal/seal", "internal/disperse"},
+	{"internal/trust"},
+	{"internal/chain", "internal/identity"},
+	{"internal/wire", "internal/store", "internal/spool", "internal/authority"},
+	{"internal/repair"},
+	{"emitter", "internal/server", "rebuild"},
+	{"internal/input", "internal/report", "internal/export"},
+	{"internal/cli"},
+	{"cmd/shardwitness"},
+}
+
+// These decide what is valid, and so may do no I/O and read no clock.
+var pure = []string{"internal/codec", "internal/merkle", "internal/seal", "internal/disperse", "internal/trust", "internal/chain"}
+
+func within(pkg, dir string) bool { return pkg == dir || strings.HasPrefix(pkg, dir+"/") }
+
+func place(pkg string) (layer int, top string) {
+	for i, dirs := range layers {
+		for _, dir := range dirs {
+			if within(pkg, dir) {
+				return i, dir
+			}
+		}
+	}
+	return -1, ""
+}
+
+type goPackage struct {
+	path    string
+	imports []string
+	source  string
+}
+
+// list returns this module's packages among those that the arguments select.
+func list(t *testing.T, args ...string) (packages []goPackage) {
+	t.Helper()
+	cmd := exec.Command("go", append([]string{"list", "-f", `{{.ImportPath}};{{join .Imports " "}};{{join .GoFiles " "}}`}, args...)...)
+	cmd.Dir = repository
+	out, err := cmd.Output()
+	must(t, err)
+	for line := range strings.Lines(string(out)) {
+		line, ours := strings.CutPrefix(line, module)
+		if !ours {
+			continue
+		}
+		fields := strings.Split(line, ";")
+		p := goPackage{path: fields[0], imports: strings.Fields(fields[1])}
+		for _, file := range strings.Fields(fields[2]) {
+			p.source += readFile(t, repository, p.path, file)
+		}
+		packages = append(packages, p)
+	}
+	if len(packages) == 0 {
+		t.Fatalf("go list %s found nothing", args)
+	}
+	return packages
+}
+
+// A package of the lab has no layer, so this also keeps attack code out of the product.
+func TestImportsRunDownward(t *testing.T) {
+	for _, p := range list(t, "-deps", "./cmd/shardwitness", "./emitter", "./rebuild") {
+		layer, top := place(p.path)
+		if layer < 0 {
+			t.Errorf("%s is linked into the product, and has no layer", p.path)
+			continue
+		}
+		for _, imported := range p.imports {
+			imported, ours := strings.CutPrefix(imported, module)
+			if below, _ := place(imported); ours && !within(imported, top) && (below < 0 || below >= layer) {
+				t.Errorf("%s imports %s, which is not below it", p.path, imported)
+			}
+		}
+	}
+}
+
+func TestOnlyDurableSyncsAndTheCoreIsPure(t *testing.T) {
+	for _, p := range list(t, "-deps", "./cmd/shardwitness") {
+		if p.path != "internal/durable" {
+			forbid(t, p, "unix.Fsync", "unix.Fdatasync", "syscall.Fsync", "syscall.Fdatasync", "O_SYNC", "O_DSYNC")
+		}
+		if !slices.Contains(pure, p.path) {
+			continue
+		}
+		forbid(t, p, "time.Now(", "time.Since(", "time.Until(")
+		for _, imported := range p.imports {
+			if slices.ContainsFunc([]string{"os", "net", "log", "syscall", module + "internal/durable"}, func(dir string) bool { return within(imported, dir) }) {
+				t.Errorf("%s imports %s", p.path, imported)
+			}
+		}
+	}
+}
+
+func forbid(t *testing.T, p goPackage, words ...string) {
+	t.Helper()
+	for _, word := range words {
+		if strings.Contains(p.source, word) {
+			t.Errorf("%s uses %s", p.path, word)
+		}
+	}
+}

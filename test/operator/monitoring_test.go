@@ -1,0 +1,74 @@
+package operator
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func (m *machine) get(port int, path string) (status int, body string) {
+	response, err := http.Get(fmt.Sprintf("http://%s:%d%s", m.address, port, path))
+	must(m.site.t, err)
+	defer response.Body.Close()
+	b, err := io.ReadAll(response.Body)
+	must(m.site.t, err)
+	return response.StatusCode, string(b)
+}
+
+// await waits until a path gives the wanted status, with the wanted text in its body.
+func (m *machine) await(port int, path string, want int, text string) {
+	m.site.t.Helper()
+	must(m.site.t, eventually(func() error {
+		if status, body := m.get(port, path); status != want || !strings.Contains(body, text) {
+			return fmt.Errorf("%s of %s gives %d, and should give %d with %q:\n%s", path, m.name, status, want, text, body)
+		}
+		return nil
+	}))
+}
+
+func TestEndpointsAndAlertsAgree(t *testing.T) {
+	t.Parallel()
+	s := deploy(t, 2)
+	servers, host := s.on("each server"), s.on("each host")[0]
+	server := servers[0]
+	server.await(7401, "/readyz", http.StatusOK, "ready")
+	server.await(7401, "/debug/pprof/", http.StatusNotFound, "")
+	host.await(7402, "/readyz", http.StatusOK, "ready")
+
+	_, ofServer := server.get(7401, "/metrics")
+	_, ofHost := host.get(7402, "/metrics")
+	metrics, alerts := ofServer+ofHost, readFile(t, repository, "deploy/prometheus/alerts.yml")
+	if strings.Contains(metrics, "web-") {
+		t.Errorf("a metric names a host:\n%s", metrics)
+	}
+	for _, series := range regexp.MustCompile(`shardwitness_\w+(\{\w+=".*?\})?`).FindAllString(alerts, -1) {
+		if !strings.Contains(metrics, "\n"+series+" ") && !strings.Contains(metrics, "\n"+series+"{") {
+			t.Errorf("an alert reads %s, which no program exports", series)
+		}
+	}
+	runbooks, tests := readFile(t, repository, "docs/runbooks.md"), readFile(t, repository, "deploy/prometheus/alerts_test.yml")
+	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(alerts, -1) {
+		if !strings.Contains(runbooks, "`"+alert[1]+"`") || !strings.Contains(tests, "alertname: "+alert[1]+"\n") {
+			t.Errorf("%s needs a line in the runbooks, and a test in which it fires", alert[1])
+		}
+	}
+
+	// A server that starts with too few peers is alive, but not ready.
+	for _, m := range servers[:5] {
+		m.stop()
+	}
+	server.start("shardwitness-server")
+	server.await(7401, "/healthz", http.StatusOK, "ok")
+	server.await(7401, "/readyz", http.StatusServiceUnavailable, "starting")
+	server.await(7401, "/metrics", http.StatusOK, `shardwitness_server_state{state="starting"} 1`)
+	host.await(7402, "/readyz", http.StatusServiceUnavailable, "7 must acknowledge")
+	for line := range strings.Lines(readFile(t, server.root, "log") + readFile(t, host.root, "log")) {
+		if !json.Valid([]byte(line)) {
+			t.Errorf("a line of a log is not JSON: %s", line)
+		}
+	}
+}
