@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -21,7 +22,11 @@ func (c *Cluster) Client() (*wire.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return wire.NewClient(c.Trust, wire.AsInvestigator(id.Link(), id.Grant)), id.Expect(identity.Investigator)
+	file, err := identity.LoadCluster(c.File()) // a server may have new keys by now
+	if err := errors.Join(err, id.Expect(identity.Investigator)); err != nil {
+		return nil, err
+	}
+	return wire.NewClient(file, wire.AsInvestigator(id.Link(), id.Grant)), nil
 }
 
 // WaitReady returns once each of the servers says that it is ready and behind in nothing.
@@ -52,10 +57,8 @@ func (c *Cluster) ReadySince(ctx context.Context, n int, steady time.Duration) (
 		if err == nil && time.Since(since) >= steady {
 			return since, nil
 		}
-		select {
-		case <-ctx.Done():
-			return time.Time{}, fmt.Errorf("server %d is not ready (%v): %w", n, err, context.Cause(ctx))
-		case <-time.After(statusPoll):
+		if ended := Sleep(ctx, statusPoll); ended != nil {
+			return time.Time{}, fmt.Errorf("server %d is not ready (%v): %w", n, err, ended)
 		}
 	}
 }
@@ -71,4 +74,17 @@ func askReady(ctx context.Context, client *wire.Client, n int) error {
 		return fmt.Errorf("it is %s, and %d entries behind", status.State, status.BehindEntries)
 	}
 	return nil
+}
+
+// Sleep waits, unless ctx ends first.
+func Sleep(ctx context.Context, d time.Duration) error {
+	if d > 0 {
+		timer := time.NewTimer(d)
+		defer timer.Stop()
+		select {
+		case <-ctx.Done():
+		case <-timer.C:
+		}
+	}
+	return context.Cause(ctx)
 }

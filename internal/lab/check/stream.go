@@ -1,0 +1,211 @@
+package check
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// A rebuild that takes longer than this, and a second for each slowestRate entries, counts as stuck.
+const (
+	rebuildPatience = 10 * time.Minute
+	slowestRate     = 1000
+)
+
+// A span is the sequence numbers from first to last.
+type span struct{ first, last uint64 }
+
+// A stream is a host's rebuild, while it is compared with what was sent.
+type stream struct {
+	*checker
+	*history
+	sent    *walk
+	last    uint64 // the last number that came back
+	missing []span
+	buffer  []byte
+}
+
+// compare rebuilds a host, and checks the entries and the report.
+func (c *checker) compare(ctx context.Context, h *history) error {
+	s := &stream{checker: c, history: h, sent: h.walk(c.plan), last: h.runs[0].firstSeq - 1}
+	request := rebuild.Request{Host: h.name}
+	if s.last > 0 {
+		request.From = s.last + 1 // what came before is of another run
+	}
+	limited, cancel := context.WithTimeout(ctx, rebuildPatience+time.Duration(h.counts.Offered/slowestRate)*time.Second)
+	defer cancel()
+	report, err := c.Rebuild(limited, request, s.take)
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case err != nil:
+		c.result.Violate(Progress, "%s could not be rebuilt: %v", h.name, err)
+		return nil
+	}
+	s.skipTo(h.savedThrough + 1)
+	s.judgeMissing(report)
+	s.judgeFindings(report)
+	s.judgeVerdict(report)
+	c.result.update(func() {
+		c.result.Verdicts[string(report.Verdict)]++
+		for _, f := range report.Findings {
+			c.result.Findings[string(f.Kind)]++
+		}
+	})
+	return nil
+}
+
+func (s *stream) violate(promise, format string, args ...any) {
+	s.result.Violate(promise, "%s: %s", s.name, fmt.Sprintf(format, args...))
+}
+
+func (s *stream) take(e rebuild.Entry) error {
+	s.counts.Rebuilt++
+	switch {
+	case e.Host != s.name || e.Life != 1:
+		s.violate(PromiseGenuine, "an entry of %s, life %d, came back", e.Host, e.Life)
+		return nil
+	case e.Seq <= s.last:
+		s.violate(PromiseOrder, "entry %d came back after entry %d", e.Seq, s.last)
+		return nil
+	}
+	s.skipTo(e.Seq)
+	if s.last = e.Seq; !s.sent.seek(e.Seq) {
+		s.violate(PromiseGenuine, "entry %d came back, and was never sent", e.Seq)
+	} else if s.buffer = s.plan.Entry(s.buffer, s.host, s.sent.Arrival); !bytes.Equal(e.Data, s.buffer) {
+		s.violate(PromiseGenuine, "entry %d came back with other bytes than were sent", e.Seq)
+	}
+	return nil
+}
+
+func (s *stream) skipTo(seq uint64) {
+	if s.last+1 < seq {
+		s.missing = append(s.missing, span{s.last + 1, seq - 1})
+	}
+}
+
+// judgeMissing checks that what did not come back may be missing (P1), and was reported (P2).
+func (s *stream) judgeMissing(report *rebuild.Report) {
+	for _, m := range s.missing {
+		if m.first <= s.savedThrough {
+			if saved := min(m.last, s.savedThrough); s.mustRebuild() {
+				s.violate(PromiseSaved, "entries %d to %d were saved and did not come back; the verdict is %s, with %s", m.first, saved, report.Verdict, describe(report))
+			} else {
+				s.counts.Withheld += saved - m.first + 1
+			}
+		}
+		// With too few statements, the very existence of a tail can be hidden;
+		// with too many liars, so can all that follows an earlier clean stop.
+		hidden := m.last > s.last && (report.Verdict == rebuild.Incomplete || s.Overrun && s.last < s.runs[0].firstSeq)
+		if !hidden && len(report.Omitted) == 0 && !covered(m, m.last > s.last, report.Findings) {
+			s.violate(PromiseOrder, "entries %d to %d are missing, and the report has only %s", m.first, m.last, describe(report))
+		}
+	}
+}
+
+// covered reports whether findings name every number of m. Only at the tail
+// does a finding without an end stand for all that follows.
+func covered(m span, tail bool, findings []rebuild.Finding) bool {
+	byFirst := func(a, b rebuild.Finding) int { return cmp.Compare(a.First, b.First) }
+	for _, f := range slices.SortedFunc(slices.Values(findings), byFirst) {
+		if !namesMissing(f) || f.First > m.first {
+			continue
+		}
+		if f.Last >= m.last || f.Last == 0 && f.First == m.first && tail {
+			return true
+		}
+		m.first = max(m.first, f.Last+1)
+	}
+	return false
+}
+
+func namesMissing(f rebuild.Finding) bool {
+	return slices.Contains([]rebuild.Kind{rebuild.Gap, rebuild.Altered, rebuild.Truncated, rebuild.Fork, rebuild.Unavailable, rebuild.OpenEnd}, f.Kind)
+}
+
+// dead reports whether the host's stream was left without a clean stop.
+func (h *history) dead() bool { return !h.runs[len(h.runs)-1].stopped() }
+
+// judgeFindings checks that each finding has a cause in the run.
+func (s *stream) judgeFindings(report *rebuild.Report) {
+	var refused uint64
+	for _, f := range report.Findings {
+		if f.Kind == rebuild.Refused {
+			refused += f.Count
+		}
+		if !s.explains(f) {
+			s.violate(FalseAlarm, "nothing explains %s from %d to %d (%s); %d was the last saved and %d the last rebuilt", f.Kind, f.First, f.Last, f.Detail, s.savedThrough, s.last)
+		}
+	}
+	// A host that is killed may not have sealed its last refusals, or recorded the very last.
+	whole := report.Verdict == rebuild.Intact && len(s.runs) == 1 && len(report.Omitted) == 0
+	if whole && refused != s.counts.Refused {
+		s.violate(PromiseQuorum, "%d entries were refused, and the stream says %d", s.counts.Refused, refused)
+	}
+}
+
+func (s *stream) explains(f rebuild.Finding) bool {
+	killed := slices.ContainsFunc(s.runs, func(r run) bool { return !r.stopped() })
+	// Past a dead host's last saved entry, faulty servers choose what is left of it (R20).
+	unsaved := s.dead() && f.First > s.savedThrough && (s.Faults || s.Hostile+s.Down > 0)
+	switch f.Kind {
+	case rebuild.OpenEnd:
+		crashed := slices.ContainsFunc(s.runs, func(r run) bool { return !r.stopped() && r.limit == f.First })
+		return crashed || s.dead() && f.First == s.last+1 || unsaved || !s.mustRebuild()
+	case rebuild.Unavailable:
+		return unsaved || !s.canTestify()
+	case rebuild.Gap, rebuild.Altered:
+		return unsaved || s.Overrun
+	case rebuild.RejectedShare:
+		return s.Lied
+	case rebuild.Refused:
+		return s.counts.Refused > 0 || killed
+	case rebuild.Clock:
+		return s.slow || s.Faults || killed
+	}
+	// No host of the lab is stolen or enrolled twice, and nothing is old enough to expire.
+	return s.Overrun && (f.Kind == rebuild.Truncated || f.Kind == rebuild.Expired)
+}
+
+// judgeVerdict checks that the verdict says no more and no less than is known.
+func (s *stream) judgeVerdict(report *rebuild.Report) {
+	has := func(kinds ...rebuild.Kind) bool {
+		return slices.ContainsFunc(report.Findings, func(f rebuild.Finding) bool { return slices.Contains(kinds, f.Kind) })
+	}
+	allowed := []rebuild.Verdict{rebuild.Intact}
+	switch {
+	case has(rebuild.Gap, rebuild.Altered, rebuild.Inserted, rebuild.Truncated, rebuild.Fork):
+		allowed = []rebuild.Verdict{rebuild.Damaged}
+	case has(rebuild.Unavailable) || servers-s.Down < quorum:
+		allowed = []rebuild.Verdict{rebuild.Incomplete}
+	case has(rebuild.OpenEnd):
+		allowed = []rebuild.Verdict{rebuild.Open}
+	}
+	if allowed[0] != rebuild.Damaged && !s.canTestify() {
+		allowed = append(allowed, rebuild.Incomplete)
+	}
+	last := s.runs[len(s.runs)-1]
+	switch {
+	case !slices.Contains(allowed, report.Verdict):
+		s.violate(FalseAlarm, "the verdict is %s, with %s, and should be %s", report.Verdict, describe(report), allowed[0])
+	case report.Verdict == rebuild.Intact && last.end == nil && last.until < s.plan.Duration.Duration():
+		s.violate(PromiseOrder, "the verdict is intact, although the host was killed before it could stop")
+	case report.Entries != s.counts.Rebuilt:
+		s.violate(PromiseOrder, "%d entries came back, and the report says %d", s.counts.Rebuilt, report.Entries)
+	}
+}
+
+func describe(report *rebuild.Report) string {
+	var list []string
+	for _, f := range report.Findings {
+		if f.Kind != rebuild.RejectedShare && len(list) < 5 {
+			list = append(list, fmt.Sprintf("%s %d-%d", f.Kind, f.First, f.Last))
+		}
+	}
+	return fmt.Sprintf("the findings %q", list)
+}

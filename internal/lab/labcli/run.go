@@ -1,0 +1,41 @@
+package labcli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/lab/play"
+)
+
+func newRunCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "run WORKLOAD.json",
+		Short: "Play a workload on a cluster of its own, rebuild every host, and check every promise",
+		Long: `Start a cluster, play the workload with its faults, rebuild every host, check
+every promise against the record of what was sent, and clean up. The last line
+of the output has the figures, as JSON. The exit code is 0 only if no promise
+was broken.`,
+		Example: "  swlab run workloads/faults.json\n  swlab run workloads/steady.json --hosts 200 --duration 20s --timeline",
+		Args:    cobra.ExactArgs(1),
+	}
+	var o play.Options
+	flags, loadWorkload, report := cmd.Flags(), workloadFlags(cmd), reportFlags(cmd)
+	tuningFlags(cmd, &o.Tuning)
+	flags.StringVar(&o.Record, "record", "", "keep what was sent, the raw receipts, the logs and what came back in this `folder`")
+	flags.StringVar(&o.Profiles, "profiles", "", "write CPU profiles of servers, load and checker to this `folder`")
+	flags.StringVar(&o.Dir, "dir", "", "make the cluster under this `folder` (default: that for temporary files)")
+	flags.BoolVar(&o.Keep, "keep", false, "leave the cluster's folder, for 'swlab up'")
+	flags.IntVar(&o.Processes, "processes", 0, "divide the hosts among this many load processes (default: by the rate)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		w, err := loadWorkload(args[0])
+		if err != nil {
+			return err
+		}
+		o.Messages = cmd.ErrOrStderr()
+		result, summary, err := play.Run(cmd.Context(), w, o)
+		if err != nil {
+			return err
+		}
+		return report(result, summary)
+	}
+	return cmd
+}

@@ -1,0 +1,219 @@
+// Package load plays some of a workload's hosts through the public emitter
+// package, and records what happens. The loop is open: entries come when they
+// are due, however the earlier ones fare.
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/codec"
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
+	"github.com/shardwitness/shardwitness/internal/lab/record"
+	"github.com/shardwitness/shardwitness/internal/lab/workload"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+const watchEvery = 100 * time.Millisecond
+
+// Tuning is how the emitters are set up. Zero leaves each to its default.
+type Tuning struct {
+	HostsPerEmitter int // by default, one emitter carries them all
+	Linger          time.Duration
+	Buffer          int64
+	// Patience is how long to go on after the last arrival while nothing gets saved.
+	Patience time.Duration
+}
+
+// Config says what to play.
+type Config struct {
+	Tuning
+	Cluster  *cluster.Cluster
+	Workload *workload.Workload
+	Hosts    []int
+	Records  string // a folder
+	Part     string // names these hosts' records in it
+	Buffered bool   // as in record.Create
+	Logger   *slog.Logger
+	// Start returns time zero of the schedules. A first start calls it once
+	// all hosts' checkpoints are saved. A part that has been started before
+	// calls it at once, and leaves out what was due while it was dead.
+	Start func() (time.Time, error)
+}
+
+type loader struct {
+	Config
+	plan     *workload.Plan
+	record   *record.Writer
+	numbers  map[string]int // of the hosts, by name
+	emitters []*emitter.Emitter
+	lastSave atomic.Int64 // Unix microseconds
+	lag      atomic.Int64 // nanoseconds
+}
+
+// Run plays the hosts to the end of the workload, and stops their streams.
+func Run(ctx context.Context, config Config) (err error) {
+	l := &loader{Config: config, plan: config.Workload.Plan(), numbers: map[string]int{}}
+	if len(l.Hosts) == 0 {
+		return errors.New("this slice has no hosts: use fewer slices")
+	}
+	for _, host := range l.Hosts {
+		l.numbers[workload.HostName(host)] = host
+	}
+	starts, err := l.createRecord()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, l.record.Close()) }()
+	begin, hosts, err := l.prepare(ctx, starts > 0)
+	if err != nil {
+		return err
+	}
+	l.record.Begin(begin)
+	stopWatching := l.watch(ctx, begin.Start)
+	defer stopWatching()
+	if err := l.generate(ctx, begin, hosts); err != nil {
+		return err
+	}
+	err = l.close(ctx)
+	if err == nil || errors.Is(err, emitter.ErrUnsaved) {
+		l.record.End(record.End{Stopped: err == nil})
+		return ctx.Err()
+	}
+	return err
+}
+
+// createRecord returns how often the part was started before.
+func (l *loader) createRecord() (starts int, err error) {
+	if err := os.MkdirAll(l.Records, 0o755); err != nil {
+		return 0, err
+	}
+	for ; ; starts++ {
+		if l.record, err = record.Create(record.Name(l.Records, l.Part, starts), l.Buffered); !errors.Is(err, os.ErrExist) {
+			return starts, err
+		}
+	}
+}
+
+func (l *loader) prepare(ctx context.Context, again bool) (record.Begin, []*emitter.Host, error) {
+	begin := record.Begin{Workload: l.Workload, Hosts: l.Hosts}
+	if err := l.open(ctx); err != nil {
+		return begin, nil, err
+	}
+	var hosts []*emitter.Host
+	for _, e := range l.emitters {
+		if !again {
+			if err := e.WaitOpened(ctx); err != nil {
+				return begin, nil, fmt.Errorf("waiting for the first checkpoints to be saved: %w", err)
+			}
+		}
+		for _, h := range e.Hosts() {
+			hosts, begin.FirstSeqs = append(hosts, h), append(begin.FirstSeqs, h.FirstSeq())
+		}
+	}
+	var err error
+	if begin.Start, err = l.Start(); again {
+		begin.From = max(time.Since(begin.Start), 1)
+	} else if late := time.Since(begin.Start); err == nil && late > 0 {
+		l.Logger.Warn("ready only after the start: the delay will count as time to saved", "late", late)
+	}
+	begin.Emitters = len(l.emitters)
+	return begin, hosts, err
+}
+
+func (l *loader) open(ctx context.Context) error {
+	size := len(l.Hosts)
+	if l.HostsPerEmitter > 0 {
+		size = l.HostsPerEmitter
+	}
+	groups := slices.Collect(slices.Chunk(l.Hosts, size))
+	l.emitters = make([]*emitter.Emitter, len(groups))
+	return together(len(groups), func(i int) (err error) {
+		config := emitter.Config{ClusterFile: l.Cluster.File(), Buffer: l.Buffer, Linger: l.Linger, Logger: l.Logger, OnSaved: l.saved, OnAck: l.acknowledged}
+		for _, host := range groups[i] {
+			config.Identities = append(config.Identities, l.Cluster.Host(workload.HostName(host)))
+		}
+		l.emitters[i], err = emitter.Open(ctx, config)
+		return err
+	})
+}
+
+func (l *loader) saved(s emitter.Saved) {
+	now := time.Now().UnixMicro()
+	l.lastSave.Store(now)
+	l.record.Saved(record.Saved{Host: l.numbers[s.Host.Name()], First: s.First, Count: s.Count, Fingerprint: s.Fingerprint, Time: now})
+}
+
+func (l *loader) acknowledged(a emitter.Ack) {
+	var m wire.Ack
+	m.Read(codec.NewReader(a.Raw)) // what does not decode will not verify either
+	hashes := make([]record.Hash, 0, len(a.Hashes)+len(m.Proof))
+	for _, h := range a.Hashes {
+		hashes = append(hashes, h)
+	}
+	for _, h := range m.Proof {
+		hashes = append(hashes, record.Hash(h))
+	}
+	l.record.Ack(&record.Ack{Server: m.Commit.Server, Time: m.Commit.Time, Size: m.Commit.Size, Signature: m.Commit.Signature[:],
+		First: m.First, Leaves: hashes[:len(a.Hashes)], Proof: hashes[len(a.Hashes):]})
+}
+
+// watch flushes the record and notes the cost so far, until it is stopped. The
+// cost has to be in the record because the process may not live to tell it.
+func (l *loader) watch(ctx context.Context, start time.Time) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		cluster.Sleep(ctx, time.Until(start))
+		before := usage().CPU
+		for going := true; going; {
+			going = cluster.Sleep(ctx, watchEvery) == nil
+			u := usage()
+			l.record.Usage(record.Usage{CPU: u.CPU - before, PeakRSS: u.PeakRSS, Lag: time.Duration(l.lag.Load())})
+			l.record.Flush()
+		}
+	})
+	return func() {
+		cancel()
+		wg.Wait()
+	}
+}
+
+func usage() record.Usage {
+	var u syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &u)
+	return record.Usage{CPU: time.Duration(u.Utime.Nano() + u.Stime.Nano()), PeakRSS: u.Maxrss << 10}
+}
+
+// close stops all streams, and gives up only once saves have stopped coming.
+func (l *loader) close(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	l.lastSave.Store(time.Now().UnixMicro())
+	go func() {
+		defer cancel()
+		for time.Since(time.UnixMicro(l.lastSave.Load())) < l.Patience && cluster.Sleep(ctx, watchEvery) == nil {
+		}
+	}()
+	return together(len(l.emitters), func(i int) error { return l.emitters[i].Close(ctx) })
+}
+
+// together calls f for 0 to n-1 at once, and returns the first of the errors.
+func together(n int, f func(i int) error) error {
+	var group errgroup.Group
+	for i := range n {
+		group.Go(func() error { return f(i) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,284 @@
+package play
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/lab/check"
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
+	"github.com/shardwitness/shardwitness/internal/lab/workload"
+)
+
+// maxRollback bounds how much older the disk is that a rollback brings back.
+const maxRollback workload.Seconds = 10
+
+func (r *run) now() workload.Seconds { return seconds(time.Since(r.start)) }
+
+func seconds(d time.Duration) workload.Seconds { return workload.Seconds(check.Ratio(d, time.Second)) }
+
+func (r *run) sleepUntil(ctx context.Context, at workload.Seconds) error {
+	return cluster.Sleep(ctx, time.Until(r.start.Add(at.Duration())))
+}
+
+// cause plays fault i, and reports whether its time came. Once the load has
+// ended no fault begins, and all are lifted.
+func (r *run) cause(ctx, loading context.Context, i int) (struck bool, err error) {
+	f := r.workload.Faults[i]
+	if f.Do == workload.Rollback && r.sleepUntil(loading, max(f.At/2, f.At-maxRollback)) == nil {
+		if err := r.toServers(f, func(s *server) error { return s.snapshot(i) }); err != nil {
+			return false, err
+		}
+	}
+	if r.sleepUntil(loading, f.At) != nil {
+		return false, nil
+	}
+	if r.workload.WithinBudget && f.LosesData() {
+		if r.budget.take(loading, i, f.Servers) != nil {
+			return false, nil
+		}
+		f.At = r.now()
+	}
+	r.say("fault %d begins: %s", i, describe(f))
+	var hosts errgroup.Group
+	for _, l := range r.loads {
+		if slices.Contains(l.faults, i) {
+			hosts.Go(func() error { return l.die(ctx, f.Period) })
+		}
+	}
+	if err = r.toServers(f, func(s *server) error { return s.begin(ctx, i) }); err == nil {
+		r.sleepUntil(loading, f.End())
+		r.windows[i].Period = workload.Period{At: f.At, For: min(f.For, seconds((r.now() - f.At).Duration()))}
+		err = r.toServers(f, func(s *server) error { return s.end(ctx, i) })
+		r.say("fault %d is over", i)
+	}
+	return true, errors.Join(err, hosts.Wait())
+}
+
+func describe(f workload.Fault) string {
+	text := f.Do
+	if f.How != "" {
+		text += " (" + f.How + ")"
+	}
+	if len(f.Servers) > 0 {
+		text += fmt.Sprint(", servers ", f.Servers)
+	}
+	if f.HostShare > 0 {
+		text += fmt.Sprintf(", %g%% of the hosts", 100*f.HostShare)
+	}
+	return text
+}
+
+func (r *run) toServers(f workload.Fault, do func(*server) error) error {
+	var group errgroup.Group
+	for _, n := range f.Servers {
+		group.Go(func() error {
+			s := r.servers[n]
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return do(s)
+		})
+	}
+	return group.Wait()
+}
+
+// watchCatchUp notes how long the servers of fault i take to get ready after it.
+func (r *run) watchCatchUp(ctx context.Context, i int) {
+	window, servers := &r.windows[i], r.workload.Faults[i].Servers
+	took := make([]workload.Seconds, len(servers)+1)
+	var wg sync.WaitGroup
+	for j, n := range servers {
+		wg.Go(func() {
+			since, err := r.servers[n].recovered(ctx)
+			if took[j] = seconds(since.Sub(r.start) - window.End().Duration()); err != nil {
+				took[j] = -1
+			}
+		})
+	}
+	wg.Wait()
+	if window.CatchUp = slices.Max(took); slices.Contains(took, -1) {
+		window.CatchUp = -1
+		return
+	}
+	r.budget.release(i)
+}
+
+// faulty counts the servers that a fault is upon.
+func (r *run) faulty() (n int) {
+	for _, s := range r.servers {
+		if s.faulty() {
+			n++
+		}
+	}
+	return n
+}
+
+// A server is kept in the state that the faults upon it add up to.
+type server struct {
+	*run
+	n int
+
+	mu          sync.Mutex
+	faults      []int
+	state       state
+	silentSince time.Time
+	lost        bool // it crashed, and that has been reported
+}
+
+type state struct {
+	down, paused, cut bool
+	how               string
+}
+
+func (s *server) faulty() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.faults) > 0
+}
+
+// recovered waits until s is ready and no fault is upon it, since a liar's word is worth nothing.
+func (s *server) recovered(ctx context.Context) (time.Time, error) {
+	for {
+		since, err := s.cluster.ReadySince(ctx, s.n, steady)
+		if err != nil || !s.faulty() {
+			return since, err
+		}
+	}
+}
+
+func (s *server) snapshot(fault int) error {
+	if s.state.down || s.state.paused || s.crashed() {
+		return s.cluster.Snapshot(s.n, strconv.Itoa(fault))
+	}
+	if err := s.cluster.Pause(s.n); err != nil {
+		return err
+	}
+	return errors.Join(s.cluster.Snapshot(s.n, strconv.Itoa(fault)), s.cluster.Resume(s.n))
+}
+
+func (s *server) begin(ctx context.Context, fault int) error {
+	s.faults = append(s.faults, fault)
+	if err := s.settle(ctx); err != nil {
+		return err
+	}
+	switch s.workload.Faults[fault].Do {
+	case workload.Wipe:
+		return s.cluster.Wipe(s.n)
+	case workload.Rollback:
+		return s.cluster.Rollback(s.n, strconv.Itoa(fault))
+	}
+	return nil
+}
+
+func (s *server) end(ctx context.Context, fault int) error {
+	s.faults = slices.DeleteFunc(s.faults, func(i int) bool { return i == fault })
+	return s.settle(ctx)
+}
+
+func (s *server) wanted() (want state) {
+	for _, i := range s.faults {
+		switch f := s.workload.Faults[i]; f.Do {
+		case workload.Pause:
+			want.paused = true
+		case workload.Cut:
+			want.cut = true
+		case workload.Hostile:
+			want.how = f.How
+		default:
+			want.down = true
+		}
+	}
+	return want
+}
+
+// settle brings the process into the wanted state. A silence is noted as
+// beginning after it has been made, and as ending before it is undone.
+func (s *server) settle(ctx context.Context) error {
+	want, have := s.wanted(), s.state
+	if !s.silentSince.IsZero() {
+		s.run.mu.Lock()
+		s.silences = append(s.silences, check.Silence{Server: uint8(s.n), From: s.silentSince.UnixMicro(), To: time.Now().UnixMicro()})
+		s.run.mu.Unlock()
+	}
+	if !have.down && s.crashed() {
+		have.down = true
+	}
+	var errs []error
+	if want.cut != have.cut {
+		errs = append(errs, s.cluster.Cut(s.n, want.cut))
+	}
+	if want.down {
+		errs = append(errs, s.cluster.Stop(s.n))
+	} else {
+		if have.down || want.how != have.how {
+			errs, have.paused, s.lost = append(errs, s.cluster.StartHostile(ctx, want.how, s.n)), false, false
+		}
+		if want.paused && !have.paused {
+			errs = append(errs, s.cluster.Pause(s.n))
+		} else if have.paused && !want.paused {
+			errs = append(errs, s.cluster.Resume(s.n))
+		}
+	}
+	if s.state, s.silentSince = want, (time.Time{}); want.down || want.paused || want.cut {
+		s.silentSince = time.Now()
+	}
+	return errors.Join(errs...)
+}
+
+// crashed reports whether a server that should be running is not, which is a violation.
+func (s *server) crashed() bool {
+	if _, running := s.cluster.PID(s.n); !running && !s.lost {
+		s.lost = true
+		s.result.Violate(check.Progress, "server %d ended by itself:\n%s", s.n, cluster.Tail(s.cluster.Log(s.n)))
+	}
+	return s.lost
+}
+
+// A budget keeps the servers that may have lost data to three.
+type budget struct {
+	mu    sync.Mutex
+	taken map[int][]int // servers, by fault
+}
+
+func (b *budget) take(ctx context.Context, fault int, servers []int) error {
+	for !b.try(fault, servers) {
+		if err := cluster.Sleep(ctx, 50*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *budget) try(fault int, servers []int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.taken == nil {
+		b.taken = map[int][]int{}
+	}
+	b.taken[fault] = servers
+	var faulty uint
+	for _, list := range b.taken {
+		for _, n := range list {
+			faulty |= 1 << n
+		}
+	}
+	if bits.OnesCount(faulty) > disperse.Liars {
+		delete(b.taken, fault)
+		return false
+	}
+	return true
+}
+
+func (b *budget) release(fault int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	delete(b.taken, fault)
+}

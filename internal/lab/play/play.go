@@ -1,0 +1,268 @@
+// Package play runs a whole workload on one machine: it starts a cluster and
+// load processes, causes the faults, has every host rebuilt and checked, and
+// cleans up.
+package play
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/lab/check"
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
+	"github.com/shardwitness/shardwitness/internal/lab/load"
+	"github.com/shardwitness/shardwitness/internal/lab/workload"
+)
+
+const (
+	// steady is how long a server must say that it is ready before it is believed.
+	steady = 3 * time.Second
+	// catchUpPatience, and the length of the run, is how long servers may take to get ready.
+	catchUpPatience = 2 * time.Minute
+)
+
+// Options say how to play. Zero values work, except for Patience.
+type Options struct {
+	load.Tuning
+	Processes int       // among which the hosts are divided, before faults divide them further
+	Dir       string    // under which the cluster's folder is made
+	Keep      bool      // leave the cluster's folder
+	Record    string    // keep the records, the logs and what came back in this folder
+	Profiles  string    // write CPU profiles to this folder
+	Messages  io.Writer // for progress
+}
+
+type run struct {
+	Options
+	workload *workload.Workload
+	cluster  *cluster.Cluster
+	records  string
+	began    time.Time
+	start    time.Time     // of the arrivals
+	result   *check.Result // collects violations until the checker's is merged in
+
+	loads   []*loadProcess
+	servers []*server
+	budget  budget
+	windows []check.Window
+	excused bool // the load ended while too many servers were faulty to save the rest
+
+	mu       sync.Mutex
+	silences []check.Silence
+}
+
+// Run plays w. A broken promise is not an error: it is in the result.
+func Run(ctx context.Context, w *workload.Workload, o Options) (result *check.Result, summary *check.Summary, err error) {
+	r := &run{Options: o, workload: w, began: time.Now(), result: check.NewResult()}
+	dir, err := os.MkdirTemp(o.Dir, "swlab-")
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() { err = errors.Join(err, r.cleanUp(dir)) }()
+	if err := r.setUp(ctx, dir); err != nil {
+		return nil, nil, err
+	}
+	before := r.cluster.Usage()
+	if err := r.write(ctx); err != nil {
+		return nil, nil, err
+	}
+	after := r.cluster.Usage()
+	stored, err := r.inspectDisks()
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := r.rebuild(ctx); err != nil {
+		return nil, nil, err
+	}
+	s, saved := r.result.Summary(r.windows), int64(r.result.SavedBytes)
+	s.StoredPerByte, s.WrittenPerByte = check.Ratio(stored, saved), check.Ratio(after.Written-before.Written, saved)
+	s.ServerCPU, s.ServerPeakRSS = check.Ratio(after.CPU-before.CPU, time.Second), check.Ratio(r.cluster.Usage().PeakRSS, 1e6)
+	return r.result, s, nil
+}
+
+func (r *run) say(format string, args ...any) {
+	if r.Messages != nil {
+		fmt.Fprintf(r.Messages, "%6.1f s  %s\n", time.Since(r.began).Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (r *run) path(name string) string { return filepath.Join(r.records, name) }
+
+func (r *run) setUp(ctx context.Context, dir string) (err error) {
+	if r.records = r.Record; r.records == "" {
+		r.records = filepath.Join(dir, "record")
+	}
+	if old, _ := os.ReadDir(r.records); len(old) > 0 {
+		return fmt.Errorf("%s is not empty: give each record a folder of its own", r.records)
+	}
+	if r.cluster, err = cluster.Create(dir, nil); err != nil {
+		return err
+	}
+	r.say("%s: enrolling %d hosts in %s", r.workload.Name, r.workload.Hosts, dir)
+	err = errors.Join(
+		os.MkdirAll(r.records, 0o755),
+		os.WriteFile(r.path("workload.json"), r.workload.Marshal(), 0o644),
+		os.WriteFile(r.path("cluster.json"), r.cluster.Trust.Marshal(), 0o644),
+		r.cluster.Enroll(ctx, workload.HostNames(r.workload.AllHosts())...))
+	if err == nil && r.Profiles != "" {
+		err = os.MkdirAll(r.Profiles, 0o755)
+	}
+	if err == nil && slices.ContainsFunc(r.workload.Faults, func(f workload.Fault) bool { return f.Do == workload.Cut }) {
+		err = r.cluster.Proxy()
+	}
+	if err != nil {
+		return err
+	}
+	for _, n := range cluster.All() {
+		r.servers = append(r.servers, &server{run: r, n: n})
+	}
+	if err := r.cluster.Up(ctx); err != nil {
+		return err
+	}
+	return r.startLoads(ctx)
+}
+
+func (r *run) cleanUp(dir string) error {
+	for _, l := range r.loads {
+		l.kill()
+	}
+	var errs []error
+	if r.cluster != nil {
+		errs = append(errs, r.cluster.Down())
+		for _, n := range cluster.All() {
+			if log, err := os.ReadFile(r.cluster.Log(n)); err == nil && r.Record != "" {
+				errs = append(errs, os.WriteFile(r.path(fmt.Sprintf("server-%d.log", n)), log, 0o644))
+			}
+		}
+	}
+	if !r.Keep {
+		errs = append(errs, os.RemoveAll(dir))
+	}
+	return errors.Join(errs...)
+}
+
+// write plays the load and the faults, and returns once all servers have caught up.
+func (r *run) write(outer context.Context) error {
+	r.say("playing %g entries/s for %g s, from %d processes", r.workload.Rate, r.workload.Duration, len(r.loads))
+	group, ctx := errgroup.WithContext(outer)
+	loading, loaded := context.WithCancel(ctx)
+	defer loaded()
+	healing, giveUp := context.WithCancelCause(outer)
+	defer giveUp(nil)
+	var catchingUp sync.WaitGroup
+	r.windows = make([]check.Window, len(r.workload.Faults))
+	for i, f := range r.workload.Faults {
+		r.windows[i] = check.Window{Period: f.Period, Do: f.Do}
+		group.Go(func() error {
+			struck, err := r.cause(ctx, loading, i)
+			if struck && err == nil {
+				catchingUp.Go(func() { r.watchCatchUp(healing, i) })
+			}
+			return err
+		})
+	}
+	if r.Profiles != "" {
+		group.Go(func() error { return r.profileServers(ctx) })
+	}
+	group.Go(func() error {
+		if err := r.awaitLoads(ctx); err != nil {
+			return err
+		}
+		r.say("the load has ended")
+		r.excused = r.faulty() > disperse.Liars
+		loaded()
+		patience := catchUpPatience + r.workload.Duration.Duration()
+		time.AfterFunc(patience, func() { giveUp(fmt.Errorf("%v have passed since the load ended", patience)) })
+		return nil
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	r.awaitReady(healing)
+	catchingUp.Wait()
+	return outer.Err()
+}
+
+// awaitReady waits until every server has caught up.
+func (r *run) awaitReady(ctx context.Context) {
+	var wg sync.WaitGroup
+	for _, s := range r.servers {
+		wg.Go(func() {
+			if s.crashed() {
+				return
+			}
+			if _, err := r.cluster.ReadySince(ctx, s.n, steady); err != nil {
+				r.result.Violate(check.Progress, "%v\n%s", err, cluster.Tail(r.cluster.Log(s.n)))
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// inspectDisks returns what the data folders take, and searches them for plaintext.
+func (r *run) inspectDisks() (stored int64, err error) {
+	r.say("searching the servers' disks for plaintext")
+	var group errgroup.Group
+	for _, n := range cluster.All() {
+		size, err := cluster.DiskUsage(r.cluster.Data(n))
+		stored += size
+		group.Go(func() error {
+			found, searchErr := cluster.Search(filepath.Dir(r.cluster.Data(n)), r.workload.Canary())
+			for _, name := range found {
+				r.result.Violate(check.PromiseSecret, "%s holds plaintext", name)
+			}
+			return errors.Join(err, searchErr)
+		})
+	}
+	return stored, group.Wait()
+}
+
+// rebuild puts the servers into the state that the workload asks for, and runs
+// the checker as a process of its own, so that its cost can be told.
+func (r *run) rebuild(ctx context.Context) error {
+	state := r.workload.Rebuild
+	r.say("rebuilding every host, with the servers %v hostile and %v down", state.Hostile, state.Down)
+	if err := r.cluster.StartHostile(ctx, state.How, state.Hostile...); err != nil {
+		return err
+	}
+	// A liar that has caught up tells better lies, but need not admit that it has.
+	briefly, cancel := context.WithTimeout(ctx, steady)
+	defer cancel()
+	_ = r.cluster.WaitReady(briefly, state.Hostile...)
+	conditions := check.ConditionsOf(r.workload)
+	conditions.Silences = r.silences
+	text, err := json.Marshal(conditions)
+	if err := errors.Join(err, r.cluster.Stop(state.Down...), os.WriteFile(r.path("conditions.json"), text, 0o644)); err != nil {
+		return err
+	}
+	cmd := r.command(ctx, "check", r.cluster.Dir, "--record", r.records, "--conditions", r.path("conditions.json"))
+	if cmd.Stderr = r.Messages; r.Record != "" {
+		cmd.Args = append(cmd.Args, "--keep-entries")
+	}
+	cmd.Args = append(cmd.Args, r.profileFlag("check")...)
+	// The checker exits with 1 on a violation, and has printed its result all the same.
+	text, err = cmd.Output()
+	checked := check.NewResult()
+	if json.Unmarshal(text, checked) != nil {
+		return fmt.Errorf("the checker failed: %w", errors.Join(err, ctx.Err()))
+	}
+	for _, s := range r.servers {
+		if !slices.Contains(state.Down, s.n) {
+			s.crashed()
+		}
+	}
+	if checked.NeverSaved > 0 && !r.excused {
+		r.result.Violate(check.Progress, "%d entries were never saved, although seven servers could answer", checked.NeverSaved)
+	}
+	return r.result.Merge(checked)
+}

@@ -1,0 +1,67 @@
+package workload
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/disperse"
+)
+
+// Random returns a small workload with faults drawn from the seed. Any number
+// of servers may be silent, but at most three lie or lose data at a time, so
+// every promise has to hold.
+func Random(seed int64) *Workload {
+	r := rand.New(rand.NewPCG(uint64(seed), 0))
+	w := &Workload{
+		Name:         fmt.Sprint("soak-", seed),
+		Seed:         seed,
+		Hosts:        oneOf(r, 1, 3, 10, 30, 80),
+		Rate:         oneOf(r, 20., 500, 2000, 5000),
+		Duration:     Seconds(6 + r.IntN(10)),
+		Skew:         oneOf(r, 0, 0.7, 2),
+		Arrivals:     oneOf(r, Poisson, Clumped, Synchronized),
+		Payload:      Payload{oneOf(r, "random", "text"), []Size{{16, 10}, {110, 300}, {240, 400}, {450, 260}, {1650, 30}}},
+		UrgentShare:  oneOf(r, 0, 0.001, 0.05),
+		WithinBudget: true,
+	}
+	if r.IntN(4) == 0 {
+		w.Payload.Sizes = append(w.Payload.Sizes, Size{0, 5}, Size{70_000, 0.5}, Size{1 << 20, 0.05}, Size{1<<20 + 1, 0.05})
+	}
+	faults := 2 + r.IntN(6)
+	if r.IntN(8) == 0 { // long enough for epochs to turn among the faults
+		w.Duration, w.Rate, faults = 70, min(w.Rate, 1000), 4*faults
+	}
+	if r.IntN(3) == 0 {
+		w.Bursts = []Burst{{w.randomPeriod(r), oneOf(r, 0.1, 1), oneOf(r, 2., 5)}}
+	}
+	for range faults {
+		w.Faults = append(w.Faults, w.randomFault(r))
+	}
+	slices.SortStableFunc(w.Faults, func(a, b Fault) int { return int(a.At.Duration() - b.At.Duration()) })
+	servers, liars := r.Perm(disperse.Servers), oneOf(r, 0, 1, 3, 3, 3)
+	w.Rebuild = Rebuild{Hostile: servers[:liars], How: oneOf(r, Lies...), Down: servers[liars:][:oneOf(r, 0, 0, 0, 1, 3)]}
+	return w
+}
+
+func (w *Workload) randomFault(r *rand.Rand) Fault {
+	f := Fault{Period: w.randomPeriod(r), Do: oneOf(r, Kill, Kill, Kill, Pause, Cut, Wipe, Rollback, Hostile, Hostile)}
+	switch {
+	case f.Do == Kill && r.IntN(2) == 0:
+		f.HostShare = oneOf(r, 0.2, 0.5, 1)
+	case f.LosesData():
+		f.Servers = r.Perm(disperse.Servers)[:oneOf(r, 1, 2, 3, 3)]
+	default:
+		f.Servers = r.Perm(disperse.Servers)[:oneOf(r, 1, 2, 3, 3, 3, 4, 6, 10)]
+	}
+	if f.Do == Hostile {
+		f.How = oneOf(r, Lies...)
+	}
+	return f
+}
+
+func (w *Workload) randomPeriod(r *rand.Rand) Period {
+	return Period{Seconds(r.IntN(100*int(w.Duration))) / 100, Seconds(r.IntN(500)) / 100}
+}
+
+func oneOf[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }

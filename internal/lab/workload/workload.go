@@ -1,0 +1,298 @@
+// Package workload describes a run of the lab, and derives from its seed every
+// entry that it sends and the moment at which it is due. Whoever has the
+// workload can make them again, so they need not be recorded.
+package workload
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/disperse"
+)
+
+// Bounds on a workload.
+const (
+	maxHosts    = 1 << 20
+	maxRate     = 1e8
+	maxSeconds  = 1e6
+	maxDuration = 6 * 3600
+	maxSize     = 16 << 20 // more than an entry may have, so that refusal can be tested
+)
+
+// A Workload is the contents of a workload file.
+type Workload struct {
+	Name        string  `json:"name"`
+	Seed        int64   `json:"seed"`
+	Hosts       int     `json:"hosts"`
+	Rate        float64 `json:"events_per_second"` // of all hosts together
+	Duration    Seconds `json:"duration_s"`
+	Skew        float64 `json:"skew"` // Zipf exponent: host 0 is the busiest
+	Arrivals    string  `json:"arrivals"`
+	Payload     Payload `json:"payload"`
+	UrgentShare float64 `json:"urgent_share"`
+	Bursts      []Burst `json:"bursts,omitempty"`
+	Faults      []Fault `json:"faults,omitempty"`
+	Rebuild     Rebuild `json:"rebuild"`
+	// WithinBudget holds back a fault that loses data while it would make more
+	// than three servers faulty. A server stays faulty until it is ready again.
+	WithinBudget bool `json:"within_budget,omitzero"`
+}
+
+// Seconds is a length of time, or a moment counted from the first arrival.
+type Seconds float64
+
+// Duration converts s.
+func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+// The patterns of arrival.
+const (
+	Poisson      = "poisson"
+	Clumped      = "clumped"      // runs of entries, back to back
+	Synchronized = "synchronized" // each second's entries at its start, on all hosts
+)
+
+// A Payload says what entries look like.
+type Payload struct {
+	Kind  string `json:"kind"` // text or random
+	Sizes []Size `json:"sizes"`
+}
+
+// A Size is drawn in proportion to its weight.
+type Size struct {
+	Bytes  int     `json:"bytes"`
+	Weight float64 `json:"weight"`
+}
+
+// A Period is a stretch of a run.
+type Period struct {
+	At  Seconds `json:"at_s"`
+	For Seconds `json:"for_s"`
+}
+
+// End returns when p is over.
+func (p Period) End() Seconds { return p.At + p.For }
+
+// A Burst multiplies the rate of some hosts.
+type Burst struct {
+	Period
+	HostShare float64 `json:"host_share"`
+	Times     float64 `json:"times"`
+}
+
+// A Fault befalls some servers, or a share of the hosts.
+type Fault struct {
+	Period
+	Do        string  `json:"do"`
+	How       string  `json:"how,omitzero"`
+	Servers   []int   `json:"servers,omitempty"`
+	HostShare float64 `json:"host_share,omitzero"`
+}
+
+// What a fault does.
+const (
+	Kill     = "kill"
+	Pause    = "pause"
+	Cut      = "cut"
+	Wipe     = "wipe"
+	Rollback = "rollback"
+	Hostile  = "hostile"
+)
+
+// LosesData reports whether f's servers may lose what they have acknowledged.
+func (f Fault) LosesData() bool { return f.Do == Wipe || f.Do == Rollback || f.Do == Hostile }
+
+// Rebuild is the servers' state during the rebuild.
+type Rebuild struct {
+	Hostile []int  `json:"hostile,omitempty"`
+	How     string `json:"how,omitzero"`
+	Down    []int  `json:"down,omitempty"`
+}
+
+// Lies lists the ways in which a server can be hostile.
+var Lies = []string{"edit", "drop", "reorder", "invent", "truncate", "ack-and-drop", "bad-key", "garbage", "slow", "mixed"}
+
+// Load reads and checks a workload file.
+func Load(name string) (*Workload, error) {
+	b, err := os.ReadFile(name)
+	if err != nil {
+		return nil, err
+	}
+	w := new(Workload)
+	if err = json.Unmarshal(b, w); err == nil {
+		err = w.Check()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return w, nil
+}
+
+// Marshal returns w as one line of JSON.
+func (w *Workload) Marshal() []byte {
+	b, err := json.Marshal(w)
+	if err != nil {
+		panic(err) // Check has refused the numbers that JSON cannot hold
+	}
+	return append(b, '\n')
+}
+
+// Check fills in what was left out, and says what is wrong with the rest.
+func (w *Workload) Check() error {
+	var errs []error
+	need := func(ok bool, format string, args ...any) {
+		if !ok {
+			errs = append(errs, fmt.Errorf(format, args...))
+		}
+	}
+	choose := func(field string, value *string, choices ...string) {
+		if *value == "" {
+			*value = choices[0]
+		}
+		need(slices.Contains(choices, *value), "%s is %q: use one of %q", field, *value, choices)
+	}
+	lies := append([]string{"mixed"}, Lies[:len(Lies)-1]...)
+	need(w.Hosts >= 1 && w.Hosts <= maxHosts, "hosts must be between 1 and %d", maxHosts)
+	need(within(w.Rate, maxRate), "events_per_second must be between 0 and %g", maxRate)
+	need(w.Duration > 0 && w.Duration <= maxDuration, "duration_s must be positive, and at most %d", maxDuration)
+	need(within(w.Skew, 20) && within(w.UrgentShare, 1), "skew must be between 0 and 20, and urgent_share between 0 and 1")
+	choose("arrivals", &w.Arrivals, Poisson, Clumped, Synchronized)
+	choose("payload.kind", &w.Payload.Kind, "random", "text")
+	need(slices.ContainsFunc(w.Payload.Sizes, func(s Size) bool { return s.Weight > 0 }), "payload.sizes needs a size with a weight")
+	for _, s := range w.Payload.Sizes {
+		need(within(s.Bytes, maxSize) && within(s.Weight, 1e12), "a size has 0 to %d bytes, and a weight that is not negative", maxSize)
+	}
+	for i, b := range w.Bursts {
+		need(b.valid() && within(b.HostShare, 1) && within(b.Times, 1e6), "burst %d: at_s, for_s and times may not be negative, and host_share is at most 1", i)
+	}
+	for i := range w.Faults {
+		f := &w.Faults[i]
+		need(f.valid() && f.Do != "", "fault %d needs do, and at_s and for_s that are not negative", i)
+		choose("do", &f.Do, Kill, Pause, Cut, Wipe, Rollback, Hostile)
+		need(areServers(f.Servers) && within(f.HostShare, 1) && (len(f.Servers) > 0 || f.HostShare > 0), "fault %d needs different servers from 0 to 9, or a host_share up to 1", i)
+		need(f.HostShare == 0 || f.Do == Kill, "fault %d: hosts can only be killed", i)
+		need(!w.WithinBudget || !f.LosesData() || len(f.Servers) <= disperse.Liars, "fault %d cannot stay within the budget of three servers", i)
+		if f.Do == Hostile {
+			choose("how", &f.How, lies...)
+		}
+	}
+	need(areServers(w.Rebuild.Hostile) && areServers(w.Rebuild.Down), "rebuild names different servers from 0 to 9")
+	if len(w.Rebuild.Hostile) > 0 {
+		choose("rebuild.how", &w.Rebuild.How, lies...)
+	}
+	return errors.Join(errs...)
+}
+
+func (p Period) valid() bool { return within(p.At, maxSeconds) && within(p.For, maxSeconds) }
+
+func within[T ~int | ~float64](v, limit T) bool { return v >= 0 && v <= limit }
+
+func areServers(list []int) bool {
+	var seen disperse.Set
+	for _, n := range list {
+		if !within(n, disperse.Servers-1) || seen.Has(n) {
+			return false
+		}
+		seen = seen.With(n)
+	}
+	return true
+}
+
+// HostName returns the name under which a host is enrolled.
+func HostName(host int) string { return fmt.Sprintf("host-%05d", host) }
+
+// HostNames is HostName for a list.
+func HostNames(hosts []int) (names []string) {
+	for _, host := range hosts {
+		names = append(names, HostName(host))
+	}
+	return names
+}
+
+// Quiet reports whether a host is among the tenth that send least.
+func (w *Workload) Quiet(host int) bool { return host >= w.Hosts-(w.Hosts+9)/10 }
+
+// A Group is the hosts that the same faults kill.
+type Group struct {
+	Hosts  []int
+	Faults []int // places in Workload.Faults
+}
+
+// Groups divides the hosts, so that each group can live in processes of its own.
+func (w *Workload) Groups() []Group {
+	killers := make([][]int, w.Hosts)
+	for i, f := range w.Faults {
+		for _, host := range w.pick(f.HostShare, useFault, i) {
+			killers[host] = append(killers[host], i)
+		}
+	}
+	var groups []Group
+	for host, faults := range killers {
+		i := slices.IndexFunc(groups, func(g Group) bool { return slices.Equal(g.Faults, faults) })
+		if i < 0 {
+			i, groups = len(groups), append(groups, Group{Faults: faults})
+		}
+		groups[i].Hosts = append(groups[i].Hosts, host)
+	}
+	return groups
+}
+
+// pick draws a share of the hosts, and at least one unless the share is zero.
+func (w *Workload) pick(share float64, use uint64, which int) []int {
+	if share == 0 {
+		return nil
+	}
+	hosts, r := make([]int, w.Hosts), w.source(use, uint64(which))
+	for i := range hosts {
+		j := int(r.next() % uint64(i+1))
+		hosts[i], hosts[j] = hosts[j], i
+	}
+	return hosts[:max(1, int(math.Round(share*float64(w.Hosts))))]
+}
+
+// A Slice is every Of-th host, from the one at Index on. Taking them in turn
+// spreads the busy hosts over all slices.
+type Slice struct{ Index, Of int }
+
+// String returns s as Set reads it.
+func (s Slice) String() string { return fmt.Sprintf("%d/%d", s.Index, s.Of) }
+
+// Set reads a slice from a flag.
+func (s *Slice) Set(text string) error {
+	if _, err := fmt.Sscanf(text, "%d/%d", &s.Index, &s.Of); err != nil || s.Index < 0 || s.Index >= s.Of {
+		return errors.New("a slice is I/N, with I from 0 to N-1")
+	}
+	return nil
+}
+
+// Type names the flag's value.
+func (Slice) Type() string { return "I/N" }
+
+// Part names the slice s of a group. That of all hosts is -1.
+func (s Slice) Part(group int) string {
+	if group < 0 {
+		return fmt.Sprintf("slice-%d-of-%d", s.Index, s.Of)
+	}
+	return fmt.Sprintf("group-%d-%s", group, s.Part(-1))
+}
+
+// Take returns the hosts that belong to s.
+func (s Slice) Take(hosts []int) (taken []int) {
+	for i := s.Index; i < len(hosts); i += s.Of {
+		taken = append(taken, hosts[i])
+	}
+	return taken
+}
+
+// AllHosts returns the numbers of all hosts.
+func (w *Workload) AllHosts() []int {
+	hosts := make([]int, w.Hosts)
+	for i := range hosts {
+		hosts[i] = i
+	}
+	return hosts
+}
