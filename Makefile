@@ -3,15 +3,23 @@ export GOEXPERIMENT := runtimesecret
 
 BUILD := CGO_ENABLED=0 go build -trimpath
 
-.PHONY: build test lint fuzz dist clean
+.PHONY: build demo test soak lint fuzz dist clean
 
 # Two static programs: bin/shardwitness, the product, and bin/swlab.
 build:
 	$(BUILD) -o bin/ ./cmd/...
 
+# Ten servers, a breach and a rebuild, in a temporary folder.
+demo: build
+	scripts/demo
+
 # Needs only Go. TESTFLAGS='-race -tags integration' is what .ci/run does.
 test:
 	go test -timeout 30m $(TESTFLAGS) ./...
+
+# Random fault schedules, with new seeds each time. SOAKFLAGS='--seed N --runs 1' repeats one.
+soak: build
+	bin/swlab soak $(SOAKFLAGS)
 
 lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }

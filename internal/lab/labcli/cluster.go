@@ -1,14 +1,17 @@
 package labcli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 )
@@ -94,6 +97,36 @@ func newDownCommand() *cobra.Command {
 			return c.Down()
 		},
 	}
+}
+
+func newWaitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "wait DIR N...",
+		Short: "Wait until servers are ready and behind in nothing, and print since when",
+		Args:  cobra.MinimumNArgs(2),
+	}
+	steady := cmd.Flags().Duration("steady", 0, "they must stay so for this long")
+	timeout := cmd.Flags().Duration("timeout", 10*time.Minute, "give up after this long")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, servers, err := openServers(args)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
+		defer cancel()
+		var group errgroup.Group
+		for _, n := range servers {
+			group.Go(func() error {
+				since, err := c.ReadySince(ctx, n, *steady)
+				if err == nil {
+					fmt.Fprintf(cmd.OutOrStdout(), "server %d is ready since %s\n", n, since.Format("15:04:05.0"))
+				}
+				return err
+			})
+		}
+		return group.Wait()
+	}
+	return cmd
 }
 
 // openServers reads the arguments DIR N...

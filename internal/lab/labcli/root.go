@@ -20,7 +20,9 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.AddCommand(
-		newUpCommand(), newStopCommand(), newStartCommand(), newDownCommand(), newHostileCommand(),
+		newUpCommand(), newStopCommand(), newStartCommand(), newDownCommand(), newWaitCommand(), newHostileCommand(),
+		newRunCommand(), newSoakCommand(), newDumpCommand(),
+		newPrepareCommand(), newEnrollCommand(), newLoadCommand(), newCheckCommand(), newMergeCommand(),
 	)
 	return root
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 )
 
 // Random returns a small workload with faults drawn from the seed. Any number
@@ -40,7 +41,7 @@ func Random(seed int64) *Workload {
 	}
 	slices.SortStableFunc(w.Faults, func(a, b Fault) int { return int(a.At.Duration() - b.At.Duration()) })
 	servers, liars := r.Perm(disperse.Servers), oneOf(r, 0, 1, 3, 3, 3)
-	w.Rebuild = Rebuild{Hostile: servers[:liars], How: oneOf(r, Lies...), Down: servers[liars:][:oneOf(r, 0, 0, 0, 1, 3)]}
+	w.Rebuild = Rebuild{Hostile: servers[:liars], How: oneOf(r, hostile.Hows...), Down: servers[liars:][:oneOf(r, 0, 0, 0, 1, 3)]}
 	return w
 }
 
@@ -55,7 +56,7 @@ func (w *Workload) randomFault(r *rand.Rand) Fault {
 		f.Servers = r.Perm(disperse.Servers)[:oneOf(r, 1, 2, 3, 3, 3, 4, 6, 10)]
 	}
 	if f.Do == Hostile {
-		f.How = oneOf(r, Lies...)
+		f.How = oneOf(r, hostile.Hows...)
 	}
 	return f
 }

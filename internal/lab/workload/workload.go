@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 )
 
 // Bounds on a workload.
@@ -113,9 +114,6 @@ type Rebuild struct {
 	Down    []int  `json:"down,omitempty"`
 }
 
-// Lies lists the ways in which a server can be hostile.
-var Lies = []string{"edit", "drop", "reorder", "invent", "truncate", "ack-and-drop", "bad-key", "garbage", "slow", "mixed"}
-
 // Load reads and checks a workload file.
 func Load(name string) (*Workload, error) {
 	b, err := os.ReadFile(name)
@@ -155,7 +153,7 @@ func (w *Workload) Check() error {
 		}
 		need(slices.Contains(choices, *value), "%s is %q: use one of %q", field, *value, choices)
 	}
-	lies := append([]string{"mixed"}, Lies[:len(Lies)-1]...)
+	lies := append([]string{"mixed"}, slices.DeleteFunc(slices.Clone(hostile.Hows), func(how string) bool { return how == "mixed" })...)
 	need(w.Hosts >= 1 && w.Hosts <= maxHosts, "hosts must be between 1 and %d", maxHosts)
 	need(within(w.Rate, maxRate), "events_per_second must be between 0 and %g", maxRate)
 	need(w.Duration > 0 && w.Duration <= maxDuration, "duration_s must be positive, and at most %d", maxDuration)
