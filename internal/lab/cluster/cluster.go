@@ -46,7 +46,6 @@ type Cluster struct {
 	Detached bool           // servers outlive the process that started them
 
 	network *network
-	proxies []*proxy
 
 	mu    sync.Mutex
 	ended Usage

@@ -102,8 +102,8 @@ func (c *Cluster) Stop(servers ...int) error { return each(servers, c.stop) }
 
 // Down stops all ten servers, and leaves their folders.
 func (c *Cluster) Down() error {
-	for _, p := range c.proxies {
-		p.close()
+	if c.network != nil {
+		c.network.close()
 	}
 	return c.Stop(All()...)
 }
