@@ -78,21 +78,27 @@ func (s *Store) Healed(d Damage) {
 	}
 }
 
-// report records that the block or index at an offset of f is damaged.
-func (s *Store) report(f *file, offset int64, st chain.Stream, epochs chain.Range) {
+// report records that a block or an index of f is damaged.
+func (s *Store) report(f *file, mark int64, st chain.Stream, epochs chain.Range) {
+	s.reportMark(f, mark, Damage{Stream: st, Epochs: epochs})
+}
+
+func (s *Store) reportMark(f *file, mark int64, d Damage) {
+	if f.isBad(mark) {
+		return
+	}
+	s.damage.saving.Lock() // a mark must not be saved without its report
+	defer s.damage.saving.Unlock()
+	if !f.hurt.Load() {
+		s.opts.Logger.Warn("stored records are damaged, and will be repaired", "file", f.stem())
+	}
 	if f.log != nil {
 		// No record may join a run between its being marked and being reported.
 		f.log.mu.RLock()
 		defer f.log.mu.RUnlock()
 	}
-	first := !f.hurt.Load()
-	s.damage.saving.Lock() // a mark must not be saved without its report
-	defer s.damage.saving.Unlock()
-	if f.markBad(offset) {
-		s.damage.add(Damage{Stream: st, Epochs: epochs})
-	}
-	if first {
-		s.opts.Logger.Warn("stored records are damaged, and will be repaired", "file", f.stem(), "stream", st, "epoch", epochs.First)
+	if f.markBad(mark) {
+		s.damage.add(d)
 	}
 }
 

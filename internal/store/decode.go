@@ -30,6 +30,10 @@ func (d *decoder) block(p *piece) ([]byte, error) {
 		read = d.fromLog
 	}
 	b, err := read(p)
+	if errors.Is(err, errDamaged) && p.file.remote {
+		// The bytes may have been spoiled on the way.
+		b, err = (&decoder{source: d.store.readBlock}).fromSegment(p)
+	}
 	if errors.Is(err, errDamaged) {
 		d.store.report(p.file, p.extents[0].offset, d.stream, chain.Only(p.epoch))
 		return nil, nil
@@ -80,11 +84,10 @@ func (d *decoder) withoutData(run []byte) (_ []byte, err error) {
 	return d.run, nil
 }
 
-// tidy sorts pieces, and leaves out those that are damaged or stored twice.
+// tidy sorts pieces, and leaves out those that are stored twice.
 // Only the shares themselves tell a duplicate from a rival, so in an epoch
 // whose runs overlap, and nowhere else, it reads them.
 func (s *Store) tidy(st chain.Stream, pieces []piece) ([]piece, error) {
-	pieces = slices.DeleteFunc(pieces, func(p piece) bool { return p.file.isBad(p.extents[0].offset) })
 	slices.SortFunc(pieces, comparePieces)
 	if !overlap(pieces) {
 		return pieces, nil
@@ -115,7 +118,7 @@ func overlap(pieces []piece) bool {
 // untangle returns each distinct checkpoint and share of one epoch as a piece
 // in memory.
 func (s *Store) untangle(st chain.Stream, pieces []piece) (single []piece, err error) {
-	d := decoder{store: s, stream: st, source: s.readExtent}
+	d := decoder{store: s, stream: st, source: s.readBlock}
 	var shares []chain.Share
 	for i := range pieces {
 		p := &pieces[i]

@@ -28,12 +28,11 @@ func isLoss(err error) bool {
 // readAt returns what can be read of f at an offset, in buf. Bytes that are
 // lost make the result short, so they fail their checksum like any others.
 func (s *Store) readAt(f *file, buf []byte, offset int64, mode durable.Mode) ([]byte, error) {
-	var n int
-	in, err := s.fs.Open(s.path(f), mode)
-	if err == nil {
-		n, err = in.ReadAt(buf, offset)
-		in.Close()
+	read := s.readCached
+	if mode == durable.Direct {
+		read = s.readDirect
 	}
+	n, err := read(f, buf, offset)
 	switch {
 	case err == nil:
 	case f.retired.Load():
@@ -46,11 +45,36 @@ func (s *Store) readAt(f *file, buf []byte, offset int64, mode durable.Mode) ([]
 	return buf[:n], nil
 }
 
+func (s *Store) readDirect(f *file, buf []byte, offset int64) (int, error) {
+	in, err := s.fs.Open(s.path(f), durable.Direct)
+	if err != nil {
+		return 0, err
+	}
+	defer in.Close()
+	return in.ReadAt(buf, offset)
+}
+
+// readBlocksAt is readAt for the bytes that pieces point to.
+func (s *Store) readBlocksAt(f *file, buf []byte, offset int64, mode durable.Mode) ([]byte, error) {
+	if !f.remote {
+		return s.readAt(f, buf, offset, mode)
+	}
+	b, err := s.bucket.readAt(s.ctx, f.object(), buf, offset)
+	if len(b) < len(buf) && f.retired.Load() {
+		return nil, errRetired
+	}
+	return b, err
+}
+
 // A source gives the bytes of an extent, or as many as there are. They are
 // valid until the next call.
 type source func(*file, extent) ([]byte, error)
 
-// readExtent is the source that reads each extent by itself.
+// readBlock is the source that reads each extent by itself.
+func (s *Store) readBlock(f *file, e extent) ([]byte, error) {
+	return s.readBlocksAt(f, make([]byte, e.length), e.offset, durable.Read)
+}
+
 func (s *Store) readExtent(f *file, e extent) ([]byte, error) {
 	return s.readAt(f, make([]byte, e.length), e.offset, durable.Read)
 }
@@ -84,7 +108,7 @@ func (s *Store) prefetch(into *prefetch, pieces []piece) error {
 	free := into.buf[:total]
 	for f, stretches := range into.stretches {
 		for i, t := range stretches {
-			b, err := s.readAt(f, free[:t.length], t.offset, durable.Read)
+			b, err := s.readBlocksAt(f, free[:t.length], t.offset, durable.Read)
 			if err != nil {
 				return err
 			}
@@ -125,34 +149,50 @@ func (s *Store) unpaced() pacer { return func(int, time.Duration) error { return
 // yielding leaves the disk to commits for rest times as long as it was used.
 // When nothing is being appended there is no one to leave it to.
 func (s *Store) yielding(rest func() float64) pacer {
+	var owed time.Duration // timers are coarse, so short rests are saved up
 	return func(_ int, took time.Duration) error {
-		if s.elapsed()-time.Duration(s.lastAppend.Load()) > 250*time.Millisecond {
+		if s.elapsed()-time.Duration(s.lastAppend.Load()) < 250*time.Millisecond {
+			owed += time.Duration(float64(min(took, 50*time.Millisecond)) * rest())
+		}
+		if owed < time.Millisecond {
 			return s.sleep(0)
 		}
-		return s.sleep(time.Duration(float64(min(took, 50*time.Millisecond)) * rest()))
+		began := time.Now()
+		err := s.sleep(owed)
+		owed -= min(time.Since(began), 2*owed)
+		return err
 	}
 }
 
 // A sweep reads one file from front to back, past the page cache: background
 // work should see what the disk holds, and leave the cache to readers.
 type sweep struct {
-	store *Store
-	file  *file
-	pace  pacer
-	buf   []byte
-	at    extent // what was last asked of the disk
-	bytes []byte // what there was of it
+	file        *file
+	read        func(*file, []byte, int64, durable.Mode) ([]byte, error)
+	size, chunk int64
+	pace        pacer
+	buf         []byte
+	at          extent // what was last asked of the disk
+	bytes       []byte // what there was of it
 }
 
 func (s *Store) sweep(f *file, pace pacer, buf []byte) *sweep {
-	return &sweep{store: s, file: f, pace: pace, buf: buf}
+	return &sweep{file: f, read: s.readAt, size: f.size, chunk: ioChunk, pace: pace, buf: buf}
+}
+
+// sweepBlocks sweeps the bytes that a segment's pieces point to.
+func (s *Store) sweepBlocks(f *file, pace pacer) *sweep {
+	if !f.remote {
+		return s.sweep(f, pace, nil)
+	}
+	return &sweep{file: f, read: s.readBlocksAt, size: f.remoteSize, chunk: remoteChunk, pace: pace}
 }
 
 func (w *sweep) whole(size int64) ([]byte, error) { return w.get(extent{0, size}) }
 
 func (w *sweep) get(e extent) ([]byte, error) {
 	if e.offset < w.at.offset || e.end() > w.at.end() {
-		start, ahead := e.offset&^(durable.Block-1), min(e.offset+sweepSize, w.file.size)
+		start, ahead := e.offset&^(durable.Block-1), min(e.offset+max(sweepSize, w.chunk), w.size)
 		if err := w.load(extent{start, alignUp(max(e.end(), ahead)) - start}); err != nil {
 			return nil, err
 		}
@@ -165,9 +205,9 @@ func (w *sweep) load(e extent) error {
 		w.buf = durable.Aligned(int(e.length + e.length/8))
 	}
 	w.at, w.bytes = extent{}, nil
-	for done := int64(0); done < e.length; done += ioChunk {
-		began, chunk := time.Now(), w.buf[done:min(done+ioChunk, e.length)]
-		b, err := w.store.readAt(w.file, chunk, e.offset+done, durable.Direct)
+	for done := int64(0); done < e.length; done += w.chunk {
+		began, chunk := time.Now(), w.buf[done:min(done+w.chunk, e.length)]
+		b, err := w.read(w.file, chunk, e.offset+done, durable.Direct)
 		if err == nil {
 			err = w.pace(len(b), time.Since(began))
 		}

@@ -11,6 +11,9 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/trust"
 )
 
 // The folders of a store, and the endings of the files in them.
@@ -23,6 +26,7 @@ const (
 	logIndexExt = ".index"
 	segmentExt  = ".segment"
 	remoteExt   = ".remote"
+	unwantedExt = ".unwanted"
 	tmpExt      = ".tmp"
 )
 
@@ -34,23 +38,29 @@ type file struct {
 	generation  uint32 // 0 for a log and its first rewrite; above all that it replaces
 	id          uint64 // random
 
-	log *logIndex // nil for a segment
+	log    *logIndex // nil for a segment
+	remote bool      // only its indexes are here; its blocks are in the remote store
 	segmentInfo
 
-	remote  atomic.Bool // the bytes are in the remote store
 	retired atomic.Bool // replaced: a reader who misses it must look again
+	claimed bool        // by work that will replace it; under viewMu
 
-	mu   sync.RWMutex
-	bad  map[int64]bool // offsets of the blocks and indexes found damaged
-	hurt atomic.Bool    // something in it is damaged
+	// When expiry last found too little in it to free.
+	lookedUnder *trust.Cluster
+	lookedAt    int64
+
+	mu     sync.RWMutex
+	bad    map[int64]bool // marks: a damaged block's offset, an indexMark, or unknownMark
+	hurt   atomic.Bool    // it has marks
+	hurtAt time.Time
 }
 
 // segmentInfo is what is known of a segment without reading it.
 type segmentInfo struct {
-	size           int64
-	pieces         uint64
-	since, written int64 // when its records were appended
-	oldest, newest int64 // when they were received
+	size, remoteSize int64
+	pieces           uint64
+	since, written   int64 // when its records were appended
+	oldest, newest   int64 // when they were received
 }
 
 func newFile(first, last uint64, generation uint32) *file {
@@ -72,6 +82,7 @@ func parseName(name string) (f *file, ext string) {
 	if err != nil || f.stem() != stem || f.first == 0 || f.first > f.last || f.last > math.MaxInt64 {
 		return nil, ext
 	}
+	f.remote = ext == remoteExt
 	return f, ext
 }
 
@@ -82,13 +93,19 @@ func (s *Store) pathOf(f *file, ext string) string {
 	return filepath.Join(s.dir, segmentDir, f.stem()+ext)
 }
 
-// path returns where the local copy of f is.
 func (s *Store) path(f *file) string {
 	if f.log != nil {
 		return s.pathOf(f, logExt)
+	} else if f.remote {
+		return s.pathOf(f, remoteExt)
 	}
 	return s.pathOf(f, segmentExt)
 }
+
+// unknownMark is for damage that has no place, such as a missing directory.
+const unknownMark = -1
+
+func indexMark(offset int64) int64 { return unknownMark - 1 - offset }
 
 func (f *file) isBad(offset int64) bool {
 	if !f.hurt.Load() {
@@ -104,7 +121,7 @@ func (f *file) markBad(offset int64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.bad == nil {
-		f.bad = map[int64]bool{}
+		f.bad, f.hurtAt = map[int64]bool{}, time.Now()
 	}
 	known := f.bad[offset]
 	f.bad[offset] = true
@@ -125,28 +142,52 @@ type view struct {
 	merges   uint64 // how often segments have been replaced
 }
 
-// publish makes a new view in which added takes the place of replaced.
-func (s *Store) publish(added *file, replaced ...*file) {
+// publishLog makes a new view that ends with f.
+func (s *Store) publishLog(f *file) {
 	s.viewMu.Lock()
 	defer s.viewMu.Unlock()
+	v := *s.view.Load()
+	v.logs = append(slices.Clip(v.logs), f)
+	s.view.Store(&v)
+}
+
+// publish makes a new view in which the segment f takes the place of replaced.
+func (s *Store) publish(f *file, replaced []*file) {
+	s.viewMu.Lock()
+	defer s.viewMu.Unlock()
+	for _, g := range replaced {
+		defer g.retired.Store(true)
+	}
 	old := s.view.Load()
-	gone := func(f *file) bool { return slices.Contains(replaced, f) }
-	logs := slices.DeleteFunc(slices.Clone(old.logs), gone)
-	segments := slices.DeleteFunc(slices.Clone(old.segments), gone)
-	merges := old.merges
+	gone := func(g *file) bool { return f.first <= g.first && g.last <= f.last }
+	segments, merges := slices.DeleteFunc(slices.Clone(old.segments), gone), old.merges
 	if len(segments) < len(old.segments) {
 		merges++
 	}
-	if added.log != nil {
-		logs = append(logs, added)
-	} else {
-		at, _ := slices.BinarySearchFunc(segments, added, compareFiles)
-		segments = slices.Insert(segments, at, added)
+	at, _ := slices.BinarySearchFunc(segments, f, compareFiles)
+	s.view.Store(newView(slices.DeleteFunc(slices.Clone(old.logs), gone), slices.Insert(segments, at, f), merges))
+}
+
+// withClaim runs work, unless other work may replace one of the files or has.
+func (s *Store) withClaim(files []*file, work func() error) error {
+	claim := func(claimed bool) {
+		for _, f := range files {
+			f.claimed = claimed
+		}
 	}
-	s.view.Store(newView(logs, segments, merges))
-	for _, f := range replaced {
-		f.retired.Store(true)
+	s.viewMu.Lock()
+	taken := slices.ContainsFunc(files, func(f *file) bool { return f.claimed || f.retired.Load() })
+	if !taken {
+		claim(true)
 	}
+	if s.viewMu.Unlock(); taken {
+		return nil
+	}
+	err := work()
+	s.viewMu.Lock()
+	defer s.viewMu.Unlock()
+	claim(false)
+	return err
 }
 
 func newView(logs, segments []*file, merges uint64) *view {

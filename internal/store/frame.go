@@ -26,6 +26,9 @@ const (
 	kindDirectory
 	kindTrailer
 	kindDamage
+	kindFloors
+	kindClock
+	kindScrub
 )
 
 var (

@@ -9,7 +9,10 @@ import (
 	"github.com/shardwitness/shardwitness/internal/codec"
 )
 
-const batchSize = 1 << 20
+const (
+	batchSize      = 1 << 20
+	checkedAtStart = 1024 // the newest segments' sizes; the scrub comes to the others
+)
 
 // openCatalogue brings the catalogue into line with the segments that are there.
 func (s *Store) openCatalogue() error {
@@ -25,15 +28,18 @@ func (s *Store) openCatalogue() error {
 			return err
 		}
 	}
-	for _, f := range s.view.Load().segments {
+	segments := s.view.Load().segments
+	for i, f := range segments {
 		if !listed[f.id] {
 			if f.segmentInfo, err = s.list(f); err != nil {
 				return err
 			}
+		} else if i < len(segments)-checkedAtStart {
+			continue
 		} else if size, err := s.sizeOf(f); err != nil {
 			return err
-		} else if size != f.size && f.markBad(unknownOffset) {
-			s.reportUnknown(f, f.since, "a segment has been cut short")
+		} else if size != f.size {
+			s.reportMark(f, unknownMark, Damage{Epochs: chain.Everything, Since: f.since})
 		}
 	}
 	return nil
@@ -113,7 +119,7 @@ func (s *Store) enter(f *file, old []*file) error {
 	} else if f.hurt.Load() {
 		return errors.New("a new segment does not read back: check the disk")
 	}
-	s.publish(f, old...)
+	s.publish(f, old)
 	return nil
 }
 
@@ -142,7 +148,7 @@ func (s *Store) list(f *file) (info segmentInfo, err error) {
 	if err != nil {
 		return info, err
 	}
-	info.size, info.since = d.size, d.since
+	info.size, info.remoteSize, info.since = d.size, d.remoteSize, d.since
 	c.listing.Lock()
 	defer c.listing.Unlock()
 	for st := range changed {
@@ -198,10 +204,10 @@ func (n *segmentInfo) add(m *summary, pieces int) {
 }
 
 func (n *segmentInfo) append(b []byte) []byte {
-	b = codec.U64(codec.I64(b, n.size), n.pieces)
+	b = codec.U64(codec.I64(codec.I64(b, n.size), n.remoteSize), n.pieces)
 	return codec.I64(codec.I64(codec.I64(codec.I64(b, n.since), n.written), n.oldest), n.newest)
 }
 
 func readInfo(r *codec.Reader) segmentInfo {
-	return segmentInfo{r.I64(), r.U64(), r.I64(), r.I64(), r.I64(), r.I64()}
+	return segmentInfo{r.I64(), r.I64(), r.U64(), r.I64(), r.I64(), r.I64(), r.I64()}
 }

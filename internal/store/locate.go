@@ -12,14 +12,14 @@ import (
 func (s *Store) Locate(name chain.Stream, w chain.Window) (chain.Life, error) {
 	for {
 		life, err := s.locate(name, w)
-		if s.Floor(name) == life.Floor || err != nil {
+		if s.unexpired(name).First == life.Floor || err != nil {
 			return life, err
 		}
 	}
 }
 
 func (s *Store) locate(name chain.Stream, w chain.Window) (chain.Life, error) {
-	life := chain.Life{Life: name.Life, Floor: s.Floor(name)}
+	life := chain.Life{Life: name.Life, Floor: s.unexpired(name).First}
 	err := s.walk(name, chain.Everything, func(parts []part, left *chain.Range) error {
 		all, err := s.sumUp(name, parts, *left)
 		held := all.held(*left)
@@ -87,7 +87,7 @@ func (s *Store) Before(name chain.Stream, epoch uint32) (found uint32, err error
 		return 0, nil
 	}
 	// It is nearly always the one just before, so look back in growing steps.
-	last, floor := min(epoch-1, s.Last(name)), s.Floor(name)
+	last, floor := min(epoch-1, s.Last(name)), s.unexpired(name).First
 	for step := uint64(1); found == 0 && err == nil; step *= 256 {
 		first := uint32(max(int64(last)-int64(step)+1, int64(floor)))
 		err = s.walk(name, chain.Range{First: first, Last: last}, func(parts []part, left *chain.Range) error {

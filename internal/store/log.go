@@ -46,7 +46,8 @@ func (s *Store) Append(records []Record) error {
 	} else if s.free.Load() < s.reserve()/2 || s.view.Load().backlog() >= 2*s.opts.Backlog {
 		return ErrFull
 	}
-	w.written = max(w.written, s.opts.Now().UnixMicro())
+	now := s.opts.Now().UnixMicro()
+	w.written, records = max(w.written, now), s.redate(records, now)
 	commit, offset := w.encode(records), w.file.log.size.Load()
 	if err := w.write(commit, offset); errors.Is(err, ErrFull) {
 		s.free.Store(0)
@@ -202,7 +203,7 @@ func (s *Store) startLog(number uint64) error {
 	}
 	w.file, w.out, w.buf = f, out, nil
 	w.due.Store(0)
-	s.publish(f)
+	s.publishLog(f)
 	w.mu.Unlock()
 	wake(s.logSealed)
 	if old == nil {

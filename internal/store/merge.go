@@ -8,18 +8,38 @@ import (
 // expired record waits for its segment to go.
 const mergePeriod = int64(24 * time.Hour / time.Microsecond)
 
+const remoteGrace = time.Hour
+
 // mergeSegments does all the merging that is due.
 func (s *Store) mergeSegments() error {
 	pace := s.behindRewriting()
 	for {
-		group := s.nextMerge(s.view.Load().segments)
+		before := s.view.Load()
+		group := s.nextMerge(before.segments)
 		if group == nil {
-			return nil
+			return s.mendSegments(pace)
 		}
-		if err := s.merge(group, pace); err != nil {
+		err := s.withClaim(group, func() error { return s.merge(group, pace) })
+		if err != nil || s.view.Load().merges == before.merges {
 			return err
 		}
 	}
+}
+
+// mendSegments rewrites damaged segments, to be rid of their marks. A remote
+// one gets time first, in case its store stops giving wrong bytes.
+func (s *Store) mendSegments(pace pacer) error {
+	for _, f := range s.view.Load().segments {
+		if !f.hurt.Load() || f.size+f.remoteSize > s.free.Load()-s.reserve() {
+			continue
+		} else if f.remote && !s.opts.manual && time.Since(f.hurtAt) < remoteGrace {
+			continue
+		}
+		if err := s.withClaim([]*file{f}, func() error { return s.merge([]*file{f}, pace) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // behindRewriting paces work that gives way both to commits and to rewriting.
@@ -54,7 +74,7 @@ const (
 
 func (s *Store) rank(f *file) int {
 	switch {
-	case f.remote.Load():
+	case f.remote:
 		return rankFinal
 	case f.generation == 0:
 		return rankFresh
@@ -69,14 +89,11 @@ func (s *Store) rank(f *file) int {
 // nextMerge returns the oldest segments that should become one, if any.
 func (s *Store) nextMerge(segments []*file) []*file {
 	room := s.free.Load() - s.reserve() // a merge must not make the store Full
-	for i := 0; i < len(segments); {
+	for i := range segments {
 		group, complete := s.group(segments[i:], min(s.opts.SegmentSize, room/2))
-		if f := segments[i]; f.hurt.Load() && f.size < room {
-			return segments[i : i+1] // to be rid of its marks
-		} else if len(group) > 1 && complete {
+		if len(group) > 1 && complete {
 			return group
 		}
-		i++
 	}
 	return nil
 }

@@ -72,12 +72,13 @@ func (s *Store) segmentParts(name chain.Stream, chapters chain.Range, limit int)
 	}
 }
 
-// pieces returns, tidied, what some parts of one chapter hold of the epochs.
+// pieces returns, tidied and without those known to be damaged, what some
+// parts of one chapter hold of the epochs.
 func (s *Store) pieces(name chain.Stream, parts []part, epochs chain.Range) (pieces []piece, err error) {
 	keep := func(from []piece) {
 		for i := range from {
-			if epochs.Has(from[i].epoch) {
-				pieces = append(pieces, from[i])
+			if p := &from[i]; epochs.Has(p.epoch) && !p.file.isBad(p.extents[0].offset) {
+				pieces = append(pieces, *p)
 			}
 		}
 	}
@@ -89,7 +90,7 @@ func (s *Store) pieces(name chain.Stream, parts []part, epochs chain.Range) (pie
 			keep(p.inLog.pieces)
 			p.file.log.mu.RUnlock()
 			continue
-		} else if p.file.isBad(p.index.offset) {
+		} else if p.file.isBad(indexMark(p.index.offset)) {
 			continue
 		}
 		b, err := s.readExtent(p.file, p.index)
@@ -99,7 +100,7 @@ func (s *Store) pieces(name chain.Stream, parts []part, epochs chain.Range) (pie
 		if x, err := parseIndex(b, p.file); err == nil {
 			keep(x.pieces)
 		} else {
-			s.report(p.file, p.index.offset, name, p.bounds())
+			s.report(p.file, indexMark(p.index.offset), name, p.bounds())
 		}
 	}
 	return s.tidy(name, pieces)

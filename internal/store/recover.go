@@ -33,7 +33,7 @@ func (s *Store) recover() error {
 		return err
 	}
 	s.view.Store(newView(logs, segments, 0))
-	for _, step := range []func() error{s.loadDamage, s.openCatalogue, s.recoverLogs} {
+	for _, step := range []func() error{s.loadDamage, s.loadFloors, s.openCatalogue, s.recoverLogs, s.loadClock} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -57,7 +57,9 @@ func (s *Store) listSegments() (live []*file, err error) {
 	}
 	var found []*file
 	for _, name := range names {
-		if f, ext := parseName(name); f != nil && ext == segmentExt {
+		if f, ext := parseName(name); f != nil && f.remote && s.bucket == nil {
+			return nil, errors.New("it has moved segments to a remote store: say which, with --remote")
+		} else if f != nil && (ext == segmentExt || f.remote) {
 			found = append(found, f)
 		} else if ext == tmpExt {
 			err = errors.Join(err, s.fs.Remove(filepath.Join(dir, name)))
@@ -66,7 +68,7 @@ func (s *Store) listSegments() (live []*file, err error) {
 	slices.SortFunc(found, compareFiles)
 	for _, f := range found {
 		if len(live) > 0 && f.last <= live[len(live)-1].last {
-			err = errors.Join(err, s.remove(s.path(f)))
+			err = errors.Join(err, s.removeSegment(f))
 		} else {
 			live = append(live, f)
 		}

@@ -50,6 +50,7 @@ func (s *Store) replace(f *file, old []*file, pace pacer) error {
 		err = s.enter(f, old)
 	}
 	if err != nil {
+		s.handles.drop(f)
 		return errors.Join(err, s.remove(tmp), s.remove(s.path(f)))
 	}
 	for _, g := range old {
@@ -61,11 +62,24 @@ func (s *Store) replace(f *file, old []*file, pace pacer) error {
 func (s *Store) discard(f *file) error {
 	if f.log == nil {
 		s.unlist(f)
-		return s.remove(s.path(f))
+		s.handles.drop(f)
+		return s.removeSegment(f)
 	}
+	s.handles.drop(f)
 	f.log.saving.Lock()
 	defer f.log.saving.Unlock()
 	return errors.Join(s.remove(s.pathOf(f, logIndexExt)), s.remove(s.path(f)))
+}
+
+// removeSegment leaves a remote one's object to be removed in the background.
+func (s *Store) removeSegment(f *file) error {
+	if f.remote {
+		defer s.unwanted.Store(true)
+		if err := durable.WriteFile(s.fs, s.pathOf(f, unwantedExt), nil); err != nil {
+			return err
+		}
+	}
+	return s.remove(s.path(f))
 }
 
 func (s *Store) writeSegment(f *file, path string, old []*file, pace pacer) error {
@@ -77,6 +91,8 @@ func (s *Store) writeSegment(f *file, path string, old []*file, pace pacer) erro
 	count := &s.counts.merged
 	if len(old) == 1 && old[0].log != nil {
 		count, err = &s.counts.rewritten, s.copyLog(w, old[0])
+	} else if f.remote {
+		err = s.copyIndexes(w, old[0])
 	} else {
 		err = s.copySegments(w, old)
 	}
@@ -117,7 +133,7 @@ func (s *Store) copySegments(w *segmentWriter, old []*file) error {
 		if err != nil && err != io.EOF {
 			return err
 		}
-		cursors, sweeps[f] = append(cursors, c), s.sweep(f, w.pace, nil)
+		cursors, sweeps[f] = append(cursors, c), s.sweepBlocks(f, w.pace)
 	}
 	d := decoder{store: s, source: func(f *file, e extent) ([]byte, error) { return sweeps[f].get(e) }}
 	var pieces []piece
@@ -142,8 +158,9 @@ func (s *Store) copySegments(w *segmentWriter, old []*file) error {
 	}
 }
 
+// copyChapter tries marked pieces again, so that a passing fault loses nothing.
 func (s *Store) copyChapter(w *segmentWriter, d *decoder, pieces []piece, written int64) error {
-	floor := s.Floor(d.stream)
+	floor := s.unexpired(d.stream).First
 	pieces, err := s.tidy(d.stream, slices.DeleteFunc(pieces, func(p piece) bool { return p.epoch < floor }))
 	if err != nil {
 		return err

@@ -151,7 +151,8 @@ func (w *segmentWriter) endCluster() {
 // finish writes the directory, and the trailer that ends the last block.
 func (w *segmentWriter) finish() error {
 	w.endCluster()
-	b := appendExtents(codec.I64(beginFrame(nil, w.file.id, kindDirectory), w.file.since), w.clusters)
+	b := codec.I64(codec.I64(beginFrame(nil, w.file.id, kindDirectory), w.file.since), w.file.remoteSize)
+	b = appendExtents(b, w.clusters)
 	directory := w.write(endFrame(b, 0))
 	w.write(make([]byte, alignUp(w.offset()+trailerSize)-trailerSize-w.offset()))
 	w.write(endFrame(codec.I64(codec.I64(beginFrame(nil, w.file.id, kindTrailer), directory.offset), directory.length), 0))
@@ -163,9 +164,9 @@ func (w *segmentWriter) finish() error {
 
 // A directory lists a segment's clusters.
 type directory struct {
-	size, since int64
-	clusters    []extent
-	salvaged    bool // some indexes may be missing
+	size, remoteSize, since int64
+	clusters                []extent
+	salvaged                bool // some indexes may be missing
 }
 
 func (s *Store) sizeOf(f *file) (int64, error) {
@@ -195,11 +196,11 @@ func (s *Store) readDirectory(f *file, pace pacer) (d directory, err error) {
 			return d, err
 		}
 		r = frameFields(b, f.id, kindDirectory)
-		if d.since, d.clusters = r.I64(), readExtents(r); r.Done() == nil {
+		if d.since, d.remoteSize, d.clusters = r.I64(), r.I64(), readExtents(r); r.Done() == nil {
 			return d, nil
 		}
 	}
-	d.since, d.salvaged = 0, true
+	d = directory{size: d.size, salvaged: true}
 	d.clusters, err = s.salvage(f, d.size, pace)
 	return d, err
 }
@@ -249,19 +250,14 @@ func (s *Store) openCursor(f *file, pace pacer) (*cursor, error) {
 	d, err := s.readDirectory(f, pace)
 	c := &cursor{store: s, file: f, directory: d}
 	if err == nil && d.salvaged {
-		c.lose(unknownOffset)
+		c.lose(unknownMark)
 	}
 	return c, err
 }
 
-// unknownOffset marks damage that has no place, such as a missing directory.
-const unknownOffset = -1
-
 // lose reports an index whose stream cannot be read any more.
-func (c *cursor) lose(offset int64) {
-	if c.file.markBad(offset) {
-		c.store.reportUnknown(c.file, c.store.writtenBefore(c.file), "a segment's index is damaged")
-	}
+func (c *cursor) lose(mark int64) {
+	c.store.reportMark(c.file, mark, Damage{Epochs: chain.Everything, Since: c.store.writtenBefore(c.file)})
 }
 
 // next moves to the next sound index, and returns io.EOF after the last.
@@ -275,7 +271,7 @@ func (c *cursor) next() (err error) {
 			if c.rest, err = c.store.readExtent(c.file, at); err != nil {
 				return err
 			} else if int64(len(c.rest)) < at.length {
-				c.lose(unknownOffset)
+				c.lose(unknownMark)
 			}
 			c.offset, c.clusters = at.offset, c.clusters[1:]
 			continue
@@ -284,12 +280,12 @@ func (c *cursor) next() (err error) {
 		if x, err := parseIndex(c.rest, c.file); err == nil {
 			c.index = x
 		} else {
-			c.lose(c.offset)
+			c.lose(indexMark(c.offset))
 			// The report of one index does not cover the next, if that is hit too.
 			r := codec.NewReader(c.rest)
 			size = skipDamage(c.rest, c.file.id)
 			if r.U64(); int(r.U32())+frameHeader != size {
-				c.lose(unknownOffset)
+				c.lose(unknownMark)
 			}
 		}
 		c.at = extent{c.offset, int64(size)}

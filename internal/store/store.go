@@ -37,9 +37,16 @@ type Options struct {
 	SegmentSize int64 // segments are merged up to this size (16 GiB),
 	FanIn       int   // this many at a time (64)
 
+	// ClockIs is the operator's word for today's date. If the clock agrees
+	// with it, expiry goes on from there, even after a jump.
+	ClockIs time.Time
+
+	Remote Remote
+
 	// manual leaves out the background work, so that tests can run its steps
 	// in an order of their choosing.
-	manual bool
+	manual  bool
+	closing func() // runs in place of waiting for closingTime
 }
 
 func (o Options) withDefaults() Options {
@@ -68,7 +75,14 @@ type Store struct {
 	streams   streamTable
 	catalogue *catalogue
 	damage    damageList
-	policy    atomic.Pointer[trust.Cluster]
+	handles   handles
+
+	clock    steadyClock
+	policy   atomic.Pointer[trust.Cluster]
+	expiring sync.Mutex // held to change the policy or the floors
+
+	bucket   *bucket     // nil without a remote store
+	unwanted atomic.Bool // there may be objects to remove
 
 	writer     logWriter
 	logBuffer  []byte       // holds the log that is being rewritten
@@ -85,6 +99,7 @@ type Store struct {
 	closing    sync.Once
 	logFull    chan struct{}
 	logSealed  chan struct{}
+	newPolicy  chan struct{}
 }
 
 type counters struct{ logged, rewritten, merged, scrubbed atomic.Int64 }
@@ -103,21 +118,38 @@ type Record struct {
 func Open(dir string, o Options) (*Store, error) {
 	o = o.withDefaults()
 	s := &Store{dir: dir, opts: o, fs: o.FS, started: time.Now(),
-		logFull: make(chan struct{}, 1), logSealed: make(chan struct{}, 1)}
+		logFull: make(chan struct{}, 1), logSealed: make(chan struct{}, 1), newPolicy: make(chan struct{}, 1)}
+	if o.Remote.URL != "" {
+		var err error
+		if s.bucket, err = openBucket(o.Remote); err != nil {
+			return nil, err
+		}
+		s.unwanted.Store(true)
+	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.catalogue = &catalogue{dir: filepath.Join(dir, catalogueDir), inMemory: o.FS != durable.OS, logger: o.Logger}
 	if err := s.recover(); err != nil {
 		s.cancel()
+		s.handles.close()
 		s.catalogue.close()
 		return nil, fmt.Errorf("opening the store in %s: %w", dir, err)
 	}
 	if !o.manual {
-		s.repeat("starting a log", 100*time.Millisecond, s.logFull, s.turnIfDue)
-		s.repeat("rewriting a log", time.Second, s.logSealed, s.rewriteLogs)
-		s.repeat("housekeeping", time.Second, nil, s.keepHouse)
-		s.repeat("merging segments", time.Second, nil, s.mergeSegments)
+		s.startBackground()
 	}
 	return s, nil
+}
+
+func (s *Store) startBackground() {
+	s.repeat("starting a log", 100*time.Millisecond, s.logFull, s.turnIfDue)
+	s.repeat("rewriting a log", time.Second, s.logSealed, s.rewriteLogs)
+	s.repeat("housekeeping", time.Second, nil, s.keepHouse)
+	s.repeat("merging segments", time.Second, nil, s.mergeSegments)
+	s.repeat("scrubbing", 10*time.Second, nil, s.scrubAndRest)
+	s.repeat("expiry", time.Hour, s.newPolicy, s.expire)
+	if s.bucket != nil {
+		s.repeat("moving segments to the remote store", 5*time.Second, nil, s.moveSegments)
+	}
 }
 
 // Close stops the background work. What is left of it is done after the next Open.
@@ -126,6 +158,7 @@ func (s *Store) Close() (err error) {
 		s.cancel()
 		s.background.Wait()
 		err = errors.Join(s.closeLog(), s.saveDamage(), s.catalogue.close())
+		s.handles.close()
 	})
 	return err
 }
@@ -144,6 +177,7 @@ func (s *Store) repeat(what string, every time.Duration, wake <-chan struct{}, w
 				s.opts.Logger.Error(what+" failed, and will be tried again", "error", err)
 				s.sleep(pause)
 				pause = min(2*pause, time.Minute)
+				continue
 			}
 			select {
 			case <-s.ctx.Done():
@@ -179,7 +213,7 @@ func (s *Store) sleep(d time.Duration) error {
 func (s *Store) elapsed() time.Duration { return time.Since(s.started) }
 
 func (s *Store) keepHouse() error {
-	return errors.Join(s.measureSpace(), s.saveDamage(), s.indexWaitingLogs())
+	return errors.Join(s.measureSpace(), s.saveDamage(), s.tickClock(), s.indexWaitingLogs())
 }
 
 func (s *Store) measureSpace() error {
@@ -202,10 +236,6 @@ func (s *Store) Full() bool {
 	return s.free.Load() < s.reserve() || s.view.Load().backlog() >= s.opts.Backlog
 }
 
-// SetPolicy sets the retention and the legal holds. Nothing expires before the
-// first call.
-func (s *Store) SetPolicy(c *trust.Cluster) { s.policy.Store(c) }
-
 // Stats describe a store. Those that count work start at zero when it opens.
 type Stats struct {
 	Streams, Logs, Segments int
@@ -225,16 +255,13 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	v := s.view.Load()
 	st := Stats{Streams: s.streams.count(), Logs: len(v.logs), Segments: len(v.segments), Backlog: v.backlog(),
-		CatalogueBytes: s.catalogue.size(), Damaged: s.damage.count(), Full: s.Full(),
+		CatalogueBytes: s.catalogue.size(), Damaged: s.damage.count(), Full: s.Full(), ExpiryPaused: s.clock.paused.Load(),
 		Logged: s.counts.logged.Load(), Rewritten: s.counts.rewritten.Load(),
 		Merged: s.counts.merged.Load(), Scrubbed: s.counts.scrubbed.Load()}
 	for _, f := range v.segments {
-		switch {
-		case f.remote.Load():
-			st.RemoteBytes += f.size
-		case f.generation > 0:
+		if st.RemoteBytes += f.remoteSize; f.generation > 0 {
 			st.MergedBytes += f.size
-		default:
+		} else {
 			st.FreshBytes += f.size
 		}
 	}

@@ -14,6 +14,7 @@ import (
 type stream struct {
 	name        chain.Stream
 	last, floor atomic.Uint32
+	closing     atomic.Uint32 // a floor that is about to take effect
 	trail       atomic.Pointer[trail]
 	listed      *trail // what the catalogue has of it
 
@@ -85,15 +86,19 @@ func (s *Store) Last(name chain.Stream) (epoch uint32) {
 	return 0
 }
 
-// Floor returns the epoch below which everything has expired, or 0.
+// Floor returns the epoch below which the server must take nothing, or 0. It
+// rises a few seconds before readers lose those epochs and Locate says so.
 func (s *Store) Floor(name chain.Stream) uint32 {
 	if st := s.streams.find(name); st != nil {
-		return st.floor.Load()
+		return max(st.closing.Load(), st.floor.Load())
 	}
 	return 0
 }
 
 // unexpired returns the epochs that readers may see.
 func (s *Store) unexpired(name chain.Stream) chain.Range {
-	return chain.Range{First: s.Floor(name), Last: math.MaxUint32}
+	if st := s.streams.find(name); st != nil {
+		return chain.Range{First: st.floor.Load(), Last: math.MaxUint32}
+	}
+	return chain.Everything
 }

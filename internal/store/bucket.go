@@ -1,0 +1,131 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// ErrRemote means that the remote store gave no usable answer. That says
+// nothing about what it holds.
+var ErrRemote = errors.New("the remote store failed")
+
+// Remote configures an S3-compatible store for old segments. It belongs to one server.
+type Remote struct {
+	URL                  string // http(s)://HOST/BUCKET[/PREFIX]; empty keeps everything local
+	Region               string // us-east-1
+	AccessKey, SecretKey string // if empty, from AWS's usual variables or credentials file
+
+	After   time.Duration // a segment moves once it is this old (7 days)
+	Timeout time.Duration // for one request (30 s); an upload gets as long for each part
+}
+
+const (
+	partSize = 16 << 20
+
+	// The label tells a lost object from a server that was given the wrong bucket.
+	labelName = "label"
+	labelText = "shardwitness/1 segments\n"
+)
+
+type bucket struct {
+	client       minio.Core
+	name, prefix string
+	timeout      time.Duration
+}
+
+func openBucket(r Remote) (*bucket, error) {
+	u, err := url.Parse(r.URL)
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.User != nil || strings.Trim(u.Path, "/") == "" {
+		return nil, errors.New("bad remote store: give it as https://HOST/BUCKET or https://HOST/BUCKET/PREFIX")
+	}
+	keys := credentials.NewStaticV4(r.AccessKey, r.SecretKey, "")
+	if r.AccessKey == "" {
+		keys = credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
+	}
+	client, err := minio.NewCore(u.Host, &minio.Options{Creds: keys, Secure: u.Scheme == "https",
+		Region: cmp.Or(r.Region, "us-east-1"), MaxRetries: 2})
+	if err != nil {
+		return nil, fmt.Errorf("bad remote store: %w", err)
+	}
+	b := &bucket{client: *client, timeout: cmp.Or(r.Timeout, 30*time.Second)}
+	b.name, b.prefix, _ = strings.Cut(strings.Trim(u.Path, "/"), "/")
+	return b, nil
+}
+
+func (b *bucket) key(name string) string { return path.Join(b.prefix, name) }
+
+// remoteError hides the cause from errors.Is: a connection's EOF is not a file's.
+func remoteError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %v", ErrRemote, err)
+}
+
+// readAt returns fewer bytes than buf holds only if the store says that there are no more.
+func (b *bucket) readAt(ctx context.Context, name string, buf []byte, offset int64) ([]byte, error) {
+	if len(buf) == 0 {
+		return buf, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, b.timeout)
+	defer cancel()
+	var o minio.GetObjectOptions
+	o.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(buf))-1))
+	body, info, header, err := b.client.GetObject(ctx, b.name, b.key(name), o)
+	switch response := minio.ToErrorResponse(err); {
+	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+		return nil, nil
+	case response.Code == minio.NoSuchKey:
+		return nil, b.checkLabel(ctx)
+	case err != nil:
+		return nil, remoteError(err)
+	}
+	defer body.Close()
+	whole := offset == 0 && header.Get("Content-Range") == ""
+	if info.Size < 0 || !whole && !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", offset)) {
+		return nil, remoteError(errors.New("it sent another range than was asked for"))
+	}
+	n, err := io.ReadFull(body, buf[:min(int64(len(buf)), info.Size)])
+	return buf[:n], remoteError(err)
+}
+
+func (b *bucket) checkLabel(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, b.timeout)
+	defer cancel()
+	_, err := b.client.StatObject(ctx, b.name, b.key(labelName), minio.StatObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		err = fmt.Errorf("%s has no object %q: correct the bucket and prefix or, if its contents are lost, make an empty object of that name and they will be repaired",
+			b.name, b.key(labelName))
+	}
+	return remoteError(err)
+}
+
+func (b *bucket) put(ctx context.Context, name string, r io.Reader, size int64) error {
+	ctx, cancel := context.WithTimeout(ctx, b.timeout*time.Duration(1+size/partSize))
+	defer cancel()
+	// No part may be among more than 10,000.
+	o := minio.PutObjectOptions{PartSize: uint64(max(partSize, size/9000))}
+	_, err := b.client.Client.PutObject(ctx, b.name, b.key(name), r, size, o)
+	return remoteError(err)
+}
+
+// remove also drops the parts of an upload that was cut off.
+func (b *bucket) remove(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, b.timeout)
+	defer cancel()
+	if err := b.client.RemoveIncompleteUpload(ctx, b.name, b.key(name)); err != nil {
+		return remoteError(err)
+	}
+	return remoteError(b.client.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{}))
+}

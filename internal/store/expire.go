@@ -1,0 +1,247 @@
+package store
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/codec"
+	"github.com/shardwitness/shardwitness/internal/trust"
+)
+
+const (
+	floorsFile = "floors"
+
+	// closingTime lets a record that the server has checked against the old
+	// floor reach Append before the new one takes effect.
+	closingTime = 5 * time.Second
+
+	lookEvery = int64(6 * time.Hour / time.Microsecond)
+)
+
+var errEnough = errors.New("no need to look further")
+
+// SetPolicy sets the retention and the legal holds. Nothing expires before the
+// first call.
+func (s *Store) SetPolicy(c *trust.Cluster) {
+	s.expiring.Lock() // once this returns, no floor is raised under the old policy
+	defer s.expiring.Unlock()
+	if s.policy.Swap(c) != c {
+		wake(s.newPolicy)
+	}
+}
+
+// expire raises floors (R14), and then frees the room of what is below them.
+func (s *Store) expire() error {
+	if err := s.tickClock(); err != nil {
+		return err
+	}
+	policy := s.policy.Load()
+	if policy == nil || policy.RetentionDays == 0 || s.clock.paused.Load() {
+		return nil
+	}
+	cutoff := s.clock.now.Load() - policy.Retention().Microseconds()
+	if !slices.ContainsFunc(s.view.Load().segments, func(f *file) bool { return f.pieces > 0 && f.oldest < cutoff }) {
+		return nil
+	}
+	if err := s.raiseFloors(policy, cutoff); err != nil {
+		return err
+	}
+	return s.purge(policy, cutoff)
+}
+
+// raiseFloors first has the server refuse the epochs that are due, and then
+// looks at them again: a late batch that got in meanwhile keeps its epoch.
+func (s *Store) raiseFloors(policy *trust.Cluster, cutoff int64) error {
+	due := map[*stream]uint32{}
+	defer func() {
+		for st := range due {
+			st.closing.Store(0)
+		}
+	}()
+	for _, name := range s.Streams("") {
+		st := s.streams.find(name)
+		floor, err := s.floorDue(st, policy, cutoff)
+		if err != nil {
+			return err
+		} else if floor > st.floor.Load() {
+			due[st] = floor
+			st.closing.Store(floor)
+		}
+	}
+	if len(due) == 0 {
+		return nil
+	}
+	if err := s.awaitClosing(); err != nil {
+		return err
+	}
+	for st, proposed := range due {
+		floor, err := s.floorDue(st, policy, cutoff)
+		if due[st] = min(floor, proposed); err != nil {
+			return err
+		}
+	}
+	return s.commitFloors(policy, due)
+}
+
+func (s *Store) awaitClosing() error {
+	if s.opts.closing != nil {
+		s.opts.closing()
+	} else if err := s.sleep(closingTime); err != nil {
+		return err
+	}
+	return s.Append(nil) // waits for a commit that is under way
+}
+
+func (s *Store) commitFloors(policy *trust.Cluster, due map[*stream]uint32) error {
+	s.expiring.Lock()
+	defer s.expiring.Unlock()
+	if s.policy.Load() != policy {
+		return nil
+	}
+	var b []byte
+	for _, name := range s.Streams("") {
+		st := s.streams.find(name)
+		if floor := max(st.floor.Load(), due[st]); floor > 0 {
+			b = codec.U32(name.Append(b), floor)
+		}
+	}
+	if err := s.writeState(floorsFile, kindFloors, b); err != nil {
+		return err
+	}
+	for st, floor := range due {
+		raise(&st.floor, floor)
+	}
+	return nil
+}
+
+func (s *Store) loadFloors() error {
+	r, err := s.readState(floorsFile, kindFloors)
+	if r != nil && r.Err() != nil {
+		s.opts.Logger.Warn("the expiry floors are damaged, and will rise again with the next epochs that expire")
+	}
+	for r != nil && r.Len() > 0 {
+		var name chain.Stream
+		name.Read(r)
+		if floor := r.U32(); r.Err() == nil {
+			s.streams.ensure(name).floor.Store(floor)
+		}
+	}
+	return err
+}
+
+// floorDue returns the epoch after the last of the leading ones that may go.
+// An epoch goes whole, once its newest record is old enough, so a checkpoint
+// stays as long as its batches.
+func (s *Store) floorDue(st *stream, policy *trust.Cluster, cutoff int64) (uint32, error) {
+	holds := slices.DeleteFunc(slices.Clone(policy.Holds), func(h trust.Hold) bool { return !h.Covers(st.name.Host) })
+	floor := st.floor.Load()
+	err := s.walk(st.name, chain.Everything, func(parts []part, left *chain.Range) error {
+		keep, err := s.firstYoung(st.name, parts, *left, cutoff)
+		if err == nil && len(holds) > 0 {
+			keep, err = s.firstHeld(st.name, parts, chain.Range{First: left.First, Last: keep}, floor, holds)
+		}
+		if err != nil {
+			return err
+		}
+		for i := range parts {
+			if held := parts[i].held(chain.Range{First: left.First, Last: keep - 1}); keep > 0 && len(held) > 0 {
+				floor = max(floor, held[len(held)-1].Last+1)
+			}
+		}
+		if keep < math.MaxUint32 {
+			return errEnough
+		}
+		return s.sleep(0)
+	})
+	if err == errEnough {
+		err = nil
+	}
+	return floor, err
+}
+
+// firstYoung returns the lowest of the epochs with a record received since
+// cutoff, or the highest number if there is none.
+func (s *Store) firstYoung(name chain.Stream, parts []part, epochs chain.Range, cutoff int64) (uint32, error) {
+	first := uint32(math.MaxUint32)
+	for i, p := range parts {
+		held := p.held(epochs)
+		if len(held) == 0 || p.newest < cutoff {
+			continue
+		} else if p.oldest >= cutoff || p.file.hurt.Load() {
+			first = min(first, held[0].First)
+			continue
+		}
+		pieces, err := s.pieces(name, parts[i:i+1], epochs)
+		if err != nil {
+			return 0, err
+		}
+		if at := slices.IndexFunc(pieces, func(p piece) bool { return p.received >= cutoff }); at >= 0 {
+			first = min(first, pieces[at].epoch)
+		} else if p.file.hurt.Load() {
+			first = min(first, held[0].First)
+		}
+	}
+	return first, nil
+}
+
+// firstHeld returns the lowest of the epochs that a hold keeps, or else their
+// last. An epoch lasts from the earliest to the latest of its claimed and its
+// received times. One that follows a hole stands for the hole too.
+func (s *Store) firstHeld(name chain.Stream, parts []part, epochs chain.Range, next uint32, holds []trust.Hold) (uint32, error) {
+	pieces, err := s.pieces(name, parts, epochs)
+	for epoch := range byEpoch(pieces) {
+		m, number := summarize(epoch, 0), epoch[0].epoch
+		from, to := min(m.minTime, m.oldest), max(m.maxTime, m.newest)
+		afterHole := number > max(next, 1)
+		for _, h := range holds {
+			if (h.Since.IsZero() || h.Since.UnixMicro() <= to) && (h.Until.IsZero() || afterHole || from <= h.Until.UnixMicro()) {
+				return number, nil
+			}
+		}
+		next = number + 1
+	}
+	if slices.ContainsFunc(parts, func(p part) bool { return p.file.hurt.Load() }) {
+		return min(epochs.Last, max(next, 1)), err // what is damaged cannot be dated
+	}
+	return epochs.Last, err
+}
+
+// purge rewrites the segments in which enough has expired. One that has
+// nothing else leaves an empty segment, so that its going is no gap.
+func (s *Store) purge(policy *trust.Cluster, cutoff int64) (err error) {
+	for _, f := range s.view.Load().segments {
+		looked := f.lookedUnder == policy && cutoff-f.lookedAt < lookEvery && (f.newest < f.lookedAt || f.newest >= cutoff)
+		if f.pieces == 0 || f.oldest >= cutoff || looked {
+			continue
+		}
+		err = errors.Join(err, s.withClaim([]*file{f}, func() error {
+			dead, live, err := s.expiredBytes(f)
+			if err != nil {
+				return err
+			} else if (dead > 0 && f.newest < cutoff || 3*dead > live) && live <= max(0, s.free.Load()-s.reserve()/2) {
+				return s.merge([]*file{f}, s.behindRewriting())
+			}
+			f.lookedUnder, f.lookedAt = policy, cutoff
+			return nil
+		}))
+	}
+	return err
+}
+
+func (s *Store) expiredBytes(f *file) (dead, live int64, err error) {
+	_, err = s.eachIndex(f, s.behindRewriting(), func(x *index, _ extent) error {
+		floor := s.unexpired(x.stream).First
+		for _, p := range x.pieces {
+			if p.epoch < floor {
+				dead += p.size
+			} else {
+				live += p.size
+			}
+		}
+		return s.sleep(0)
+	})
+	return dead, live, err
+}
