@@ -45,3 +45,7 @@ disk still had the old keys. Loading now always rewrites and syncs that slot.
 
 Found by reading. A statement could list one life several times, which invites counting one server's floor four times:
 lives must now rise. With rivals, the quick path of `Outline.Add` could leave spans out of order.
+
+## A log cut inside a commit's padding lost records in silence
+Found by `TestAnyFileMayBeFlippedCutOrDeleted`. The scan saw whole commits and then the end of the file, so it reported
+nothing, and repair would not have looked. A log whose length is not a multiple of 4 KiB is now damaged.

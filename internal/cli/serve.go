@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/cobra"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/server"
+	"github.com/shardwitness/shardwitness/internal/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -34,6 +36,7 @@ no other step. /readyz succeeds once it has caught up.`,
 	dirFlag(cmd, &config.Data, "data", "the `DIR` for its shares, apart from its keys")
 	cmd.Flags().StringVar(&listen, "listen", "", "the `ADDR` to listen on (default its address in the cluster file)")
 	bytesFlag(cmd, &config.HostRate, "host-rate", "the bytes of shares a second that one host may write here (0 for 256MiB)")
+	storeFlags(cmd, &config.Store)
 	monitor, logger := monitorFlags(cmd), logFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if config.Cluster, config.Identity, err = loadClusterAndIdentity(config.ClusterFile, dir); err != nil {
@@ -43,6 +46,17 @@ no other step. /readyz succeeds once it has caught up.`,
 		return serve(cmd.Context(), config, listen, monitor)
 	}
 	return cmd
+}
+
+// storeFlags takes no keys for the remote store, since arguments are public.
+func storeFlags(cmd *cobra.Command, o *store.Options) {
+	flags := cmd.Flags()
+	flags.StringVar(&o.Remote.URL, "remote", "", "move old segments to this server's own S3 store at `URL`, as in https://HOST/BUCKET/PREFIX;\n"+
+		"its keys come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE")
+	flags.StringVar(&o.Remote.Region, "remote-region", "us-east-1", "the remote store's `REGION`")
+	flags.DurationVar(&o.Remote.After, "remote-after", 7*24*time.Hour, "how old a segment is when it moves")
+	bytesFlag(cmd, &o.Reserve, "reserve", "refuse writes when the disk has less than this free; 0 is 1GiB, or less on a small disk")
+	timeFlag(cmd, &o.ClockIs, "clock-is", "confirm that it is about this time, so that expiry goes on after the clock has jumped")
 }
 
 func serve(ctx context.Context, config server.Config, listen string, monitor *monitor) (err error) {

@@ -33,6 +33,14 @@ func (s *Store) SetPolicy(c *trust.Cluster) {
 	}
 }
 
+// expireAndRest rests the longer, the more streams a pass has to look at.
+func (s *Store) expireAndRest() error {
+	if err := s.expire(); err != nil {
+		return err
+	}
+	return s.sleep(min(time.Hour, time.Duration(s.streams.count())*100*time.Millisecond))
+}
+
 // expire raises floors (R14), and then frees the room of what is below them.
 func (s *Store) expire() error {
 	if err := s.tickClock(); err != nil {

@@ -195,7 +195,7 @@ func (s *Store) recoverLogs() error {
 func (s *Store) scanLog(f *file, b []byte) (previous int64) {
 	var open []*logPart // written by a commit whose closing frame is still to come
 	var last int64
-	whole := int64(len(b)) == f.log.size.Load()
+	whole := int64(len(b)) == f.log.size.Load() && len(b)%durable.Block == 0
 	for at := 0; at < len(b); {
 		kind, fields, size := parseFrame(b[at:], f.id)
 		if r := codec.NewReader(fields); kind == kindCommit {

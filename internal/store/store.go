@@ -146,7 +146,7 @@ func (s *Store) startBackground() {
 	s.repeat("housekeeping", time.Second, nil, s.keepHouse)
 	s.repeat("merging segments", time.Second, nil, s.mergeSegments)
 	s.repeat("scrubbing", 10*time.Second, nil, s.scrubAndRest)
-	s.repeat("expiry", time.Hour, s.newPolicy, s.expire)
+	s.repeat("expiry", 5*time.Second, s.newPolicy, s.expireAndRest)
 	if s.bucket != nil {
 		s.repeat("moving segments to the remote store", 5*time.Second, nil, s.moveSegments)
 	}

@@ -1,0 +1,167 @@
+package store
+
+import (
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+)
+
+// sample leaves a closed store with a merged segment, a fresh one, a log with
+// its index, and a log without.
+func sample(t *testing.T) (dir string, m model) {
+	dir, m = t.TempDir(), model{}
+	s := open(t, dir, Options{manual: true, FanIn: 2})
+	hosts := []*host{newHost(0), newHost(1), newHost(2)}
+	for round := range 5 {
+		for _, h := range hosts {
+			records := h.epochs(2, 3)
+			must(t, s.Append(records))
+			m.add(records...)
+		}
+		if must(t, s.turn()); round < 3 {
+			must(t, s.rewriteLogs())
+			must(t, s.mergeSegments())
+		}
+	}
+	must(t, s.Close())
+	must(t, os.Remove(s.pathOf(s.view.Load().logs[1], logIndexExt)))
+	return dir, m
+}
+
+func filesIn(t *testing.T, dir string) (names []string, size int64) {
+	must(t, fs.WalkDir(os.DirFS(dir), ".", func(name string, e fs.DirEntry, err error) error {
+		if err == nil && !e.IsDir() {
+			info, _ := e.Info()
+			names, size = append(names, name), size+info.Size()
+		}
+		return err
+	}))
+	return names, size
+}
+
+func flip(t *testing.T, path string, at func(size int) int) {
+	b, err := os.ReadFile(path)
+	if must(t, err); len(b) > 0 {
+		b[at(len(b))] ^= 0x10
+		must(t, os.WriteFile(path, b, 0o600))
+	}
+}
+
+func middle(size int) int { return size / 2 }
+
+// survives opens a damaged store. It must give nothing wrong, own up to all
+// that it has lost, also after a restart, and be whole once that is repaired.
+func survives(t *testing.T, dir string, m model) (lost int) {
+	s := open(t, dir, Options{manual: true, FanIn: 2})
+	must(t, s.scrub(s.unpaced()))
+	held := model{}
+	for _, st := range m.streams() {
+		for tip, r := range readBack(t, s, m, st, chain.Everything) {
+			held[tip] = r
+		}
+		if got, want := outlines(t, s, st, chain.Everything), held.outlines(st, chain.Everything); !reflect.DeepEqual(got, want) {
+			t.Fatalf("%v: outlines promise %v, and Read gives %v", st, got, want)
+		}
+	}
+	must(t, s.Close())
+	s = open(t, dir, Options{manual: true, FanIn: 2})
+	damage := s.Damaged()
+	for tip, r := range m {
+		if _, ok := held[tip]; ok {
+			continue
+		} else if !slices.ContainsFunc(damage, func(d Damage) bool {
+			return d.Stream == chain.Stream{} || d.Stream == r.Stream && d.Epochs.Has(r.Epoch)
+		}) {
+			t.Fatalf("%v epoch %d is lost in silence: %v", r.Stream, r.Epoch, damage)
+		}
+		must(t, s.Append([]Record{r}))
+		lost++
+	}
+	m.check(t, s)
+	settle(t, s)
+	must(t, s.mergeSegments())
+	for _, d := range s.Damaged() {
+		s.Healed(d)
+	}
+	must(t, s.Close())
+	s = open(t, dir, Options{manual: true})
+	must(t, s.scrub(s.unpaced()))
+	if m.check(t, s); len(s.Damaged()) > 0 {
+		t.Fatal("damage comes back:", s.Damaged())
+	}
+	return lost
+}
+
+func TestAnyFileMayBeFlippedCutOrDeleted(t *testing.T) {
+	sound, m := sample(t)
+	names, _ := filesIn(t, sound)
+	random := func(size int) int { return rand.New(rand.NewPCG(1, uint64(size))).IntN(size) }
+	harms := map[string]func(t *testing.T, path string){
+		"flip first":  func(t *testing.T, path string) { flip(t, path, func(int) int { return 0 }) },
+		"flip middle": func(t *testing.T, path string) { flip(t, path, middle) },
+		"flip any":    func(t *testing.T, path string) { flip(t, path, random) },
+		"flip last":   func(t *testing.T, path string) { flip(t, path, func(size int) int { return size - 1 }) },
+		"cut":         func(t *testing.T, path string) { must(t, os.Truncate(path, 9001)) },
+		"cut evenly":  func(t *testing.T, path string) { must(t, os.Truncate(path, 8192)) },
+		"empty":       func(t *testing.T, path string) { must(t, os.Truncate(path, 0)) },
+		"delete":      func(t *testing.T, path string) { must(t, os.Remove(path)) },
+	}
+	for _, name := range names {
+		for how, harm := range harms {
+			t.Run(name+" "+how, func(t *testing.T) {
+				t.Parallel()
+				dir := t.TempDir()
+				must(t, os.CopyFS(dir, os.DirFS(sound)))
+				harm(t, filepath.Join(dir, name))
+				lost, holdsRecords := survives(t, dir, m), strings.HasSuffix(name, logExt) || strings.HasSuffix(name, segmentExt)
+				if lost > 0 && !holdsRecords || lost > 8 && strings.HasPrefix(how, "flip") {
+					t.Fatalf("%d records lost", lost)
+				}
+			})
+		}
+	}
+}
+
+func TestIndexesAreFoundWithoutTrailerOrCatalogue(t *testing.T) {
+	t.Parallel()
+	dir, m := sample(t)
+	must(t, os.RemoveAll(filepath.Join(dir, catalogueDir)))
+	segments, _ := filesIn(t, filepath.Join(dir, segmentDir))
+	for _, name := range segments {
+		flip(t, filepath.Join(dir, segmentDir, name), func(size int) int { return size - 1 })
+	}
+	if lost := survives(t, dir, m); lost > 0 {
+		t.Fatalf("%d records lost", lost)
+	}
+}
+
+func TestTheScrubFindsRotUnasked(t *testing.T) {
+	t.Parallel()
+	dir, _ := sample(t)
+	segments, _ := filesIn(t, filepath.Join(dir, segmentDir))
+	flip(t, filepath.Join(dir, segmentDir, segments[0]), func(int) int { return 10 })
+	s := open(t, dir, Options{})
+	eventually(t, "the rot is found", func() bool { return s.Stats().Damaged > 0 })
+	want := []Damage{{Stream: newHost(0).stream, Epochs: chain.Only(1)}}
+	if got := s.Damaged(); !reflect.DeepEqual(got, want) {
+		t.Fatalf("got %v, want %v", got, want)
+	}
+}
+
+func TestDamageThatHappensAgainOutlivesHealed(t *testing.T) {
+	s := open(t, t.TempDir(), Options{manual: true})
+	d := Damage{Epochs: chain.Everything}
+	s.damage.add(d)
+	s.Damaged()
+	s.damage.add(d)
+	if s.Healed(d); len(s.Damaged()) != 1 {
+		t.Fatal("the second time was forgotten")
+	}
+}
