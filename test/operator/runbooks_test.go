@@ -60,7 +60,7 @@ func TestDeploymentGuideAndRunbooksUnderLoad(t *testing.T) {
 	step("Make new keys")
 	server.run("mkdir ~/thief; mv /etc/shardwitness/{server,cluster.json} ~/thief; rm -r /var/lib/shardwitness")
 	step("A host was taken over")
-	server.run("! shardwitness status --cluster ~/thief/cluster.json --identity ~/thief/server --timeout 1m")
+	server.isRefused("shardwitness status --cluster ~/thief/cluster.json --identity ~/thief/server --timeout 1m")
 	// A restart opens an epoch whose key share only the new keys can open.
 	loads[0].pause(t)
 	hosts[0].stop()
@@ -74,11 +74,17 @@ func TestDeploymentGuideAndRunbooksUnderLoad(t *testing.T) {
 		hosts[i].stop()
 	}
 	s.follow(runbooks, "")
-	hosts[1].run("! echo late | shardwitness emit --cluster /etc/shardwitness/cluster.json --identity /var/lib/shardwitness-emitter/identity")
+	hosts[1].isRefused("echo late | shardwitness emit --cluster /etc/shardwitness/cluster.json --identity /var/lib/shardwitness-emitter/identity")
 	for _, l := range loads {
 		if got := investigator.run(rebuild + l.host.name); got != l.saved.String() {
 			t.Errorf("%s saved %d bytes, and %d others were rebuilt", l.host.name, l.saved.Len(), len(got))
 		}
+	}
+}
+
+func (m *machine) isRefused(command string) {
+	if out := m.run("! " + command + " 2>&1"); !strings.Contains(out, "the servers refuse this identity") {
+		m.site.t.Errorf("%s:\n%s", command, out)
 	}
 }
 
