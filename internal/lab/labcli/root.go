@@ -20,7 +20,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.AddCommand(
-		newUpCommand(), newStopCommand(), newStartCommand(), newDownCommand(), newWaitCommand(), newHostileCommand(),
+		newUpCommand(), newStopCommand(), newStartCommand(), newDownCommand(), newWaitCommand(), newHostileCommand(), newHistoryCommand(),
 		newRunCommand(), newSoakCommand(), newDumpCommand(),
 		newPrepareCommand(), newEnrollCommand(), newLoadCommand(), newCheckCommand(), newMergeCommand(),
 	)
