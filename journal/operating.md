@@ -25,6 +25,9 @@ seven. Saved: servers that are `ready` and not full, less four. A server that is
 for the second, since it may lack exactly the share that is needed. Both are sums of the servers' own claims, so three
 liars can raise each by three; the alert on the second therefore fires below three, not below zero.
 
+The second margin has a known blind spot, found by trying it: a server that was re-keyed without its old keys cannot be
+refilled with the past (R15), yet becomes `ready`. It warns at every start, but no status field carries that.
+
 `status` waits one timeout (2 s) for all ten at once. It believes that its identity is refused only when four servers say
 so in the same words, because three liars could otherwise blind the operator with an error.
 

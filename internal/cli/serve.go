@@ -4,15 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/cobra"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/store"
+	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -70,6 +74,7 @@ func serve(ctx context.Context, config server.Config, listen string, monitor *mo
 			log.Info("stopped")
 		}
 	}()
+	warnOfLostKeys(log, s.Cluster().Servers[s.Index()], config.Identity)
 	monitor.registry.MustRegister(statusCollector{s})
 	stop, err := monitor.start(log, func() error { return readiness(s.Status()) })
 	if err != nil {
@@ -89,6 +94,17 @@ func serve(ctx context.Context, config server.Config, listen string, monitor *mo
 	daemon.SdNotify(false, daemon.SdNotifyReady)
 	defer daemon.SdNotify(false, daemon.SdNotifyStopping)
 	return s.Serve(ctx, listener)
+}
+
+// warnOfLostKeys matters because such a server still becomes ready: repair passes
+// over the epochs whose key shares it cannot open.
+func warnOfLostKeys(log *slog.Logger, listed trust.Server, id *identity.Identity) {
+	for _, g := range listed.Keys {
+		if !slices.ContainsFunc(id.Keys, func(own identity.Generation) bool { return trust.PublicKey(own.Sign) == g.Sign }) {
+			log.Warn("earlier keys of this server are missing, so it counts as lost for the epochs that used them, whatever 'status' says",
+				"since_version", g.Since, "key", g.Sign)
+		}
+	}
 }
 
 func readiness(s wire.Status) error {

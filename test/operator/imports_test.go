@@ -105,6 +105,15 @@ func TestOnlyDurableSyncsAndTheCoreIsPure(t *testing.T) {
 	}
 }
 
+// The checker would miss a bug in any code that it shared with what it checks.
+func TestTheCheckerStandsApart(t *testing.T) {
+	for _, p := range list(t, "-deps", "./internal/lab/check") {
+		if within(p.path, "rebuild") {
+			t.Errorf("the checker depends on %s", p.path)
+		}
+	}
+}
+
 func forbid(t *testing.T, p goPackage, words ...string) {
 	t.Helper()
 	for _, word := range words {
