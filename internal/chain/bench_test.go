@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
@@ -61,5 +62,32 @@ func BenchmarkFullEpoch(b *testing.B) {
 	for b.Loop() {
 		headers := fillEpoch(h, 300, chain.Notes{})
 		b.ReportMetric(float64(headers[len(headers)-1].NextSeq()-1), "entries/epoch")
+	}
+}
+
+// BenchmarkPrepareEpoch runs on all cores, as it does in an emitter with many hosts.
+func BenchmarkPrepareEpoch(b *testing.B) {
+	h := fixture.New().Enroll("a", 1)
+	b.ReportAllocs()
+	b.RunParallel(func(pb *testing.PB) {
+		for pb.Next() {
+			chain.PrepareEpoch(h.World.Cluster, h.Enrollment, 1)
+		}
+	})
+}
+
+// BenchmarkAppend is the work for each entry, with its part of cutting full batches.
+func BenchmarkAppend(b *testing.B) {
+	for _, size := range []int{60, 300, 4000} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			h := fixture.New().Enroll("a", 1)
+			h.Begin()
+			s, entry := &h.Epoch.Sealer, make([]byte, size)
+			for b.Loop() {
+				if s.Append(h.Now, entry); s.BatchFull() {
+					s.Cut(h.Now, chain.Notes{}, chain.More)
+				}
+			}
+		})
 	}
 }

@@ -175,24 +175,9 @@ const ticketExport = "shardwitness/1 ticket"
 
 // Wrap encrypts a key share to its server's unwrap key.
 func (c *Checkpoint) Wrap(server int, share *disperse.Secret, to trust.Key) (TicketKey, error) {
-	public, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(to[:])
-	if err != nil {
-		return TicketKey{}, err
-	}
-	enc, sender, err := hpke.NewSender(public, hpke.HKDFSHA256(), hpke.AES256GCM(), append(c.Context("wrap"), byte(server)))
-	if err != nil {
-		return TicketKey{}, err
-	}
-	ciphertext, err := sender.Seal(nil, share[:])
-	if err != nil {
-		return TicketKey{}, err
-	}
-	ticket, err := sender.Export(ticketExport, len(TicketKey{}))
-	if err != nil {
-		return TicketKey{}, err
-	}
-	c.KeyShares[server] = WrappedShare{[32]byte(enc), [48]byte(ciphertext), c.commitShare(server, share)}
-	return TicketKey(ticket), nil
+	w, ticket, err := seal.Wrap((*[32]byte)(&to), append(c.Context("wrap"), byte(server)), (*[32]byte)(share), ticketExport)
+	c.KeyShares[server] = WrappedShare{w.Encapsulation, w.Ciphertext, c.commitShare(server, share)}
+	return ticket, err
 }
 
 // Unwrap opens server's key share and checks it against its commitment.

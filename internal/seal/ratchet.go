@@ -1,7 +1,6 @@
 package seal
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/sha256"
@@ -53,21 +52,19 @@ func (k *BatchKey) Step() { *k = derive(stepBatch, (*[32]byte)(k)) }
 // Cipher returns the AES-256-GCM instance for the batch at k's position.
 func (k *BatchKey) Cipher() cipher.AEAD {
 	key := derive(useBatch, (*[32]byte)(k))
-	block, err := aes.NewCipher(key[:])
-	if err != nil {
-		panic(err) // the key has a valid length
-	}
-	gcm, err := cipher.NewGCM(block)
-	if err != nil {
-		panic(err) // the block is AES
-	}
-	return gcm
+	return newGCM(&key)
 }
 
-// MAC is HMAC-SHA-256 over head and body. It is spelled out because every key
+// MAC returns the tag of head and body.
+func MAC(key *[32]byte, head, body []byte) Tag {
+	sum := hmacSum(key, head, body)
+	return Tag(sum[:len(Tag{})])
+}
+
+// hmacSum is HMAC-SHA-256 over head and body. It is spelled out because every key
 // is used once: crypto/hmac would put each of them on the heap, where it could
 // not be erased at once.
-func MAC(key *[32]byte, head, body []byte) Tag {
+func hmacSum(key *[32]byte, head, body []byte) [32]byte {
 	var pad [sha256.BlockSize + sha256.Size]byte
 	padKey(&pad, key, 0x3636363636363636)
 	h := sha256.New()
@@ -76,8 +73,7 @@ func MAC(key *[32]byte, head, body []byte) Tag {
 	h.Write(body)
 	h.Sum(pad[:sha256.BlockSize])
 	padKey(&pad, key, 0x5c5c5c5c5c5c5c5c)
-	sum := sha256.Sum256(pad[:])
-	return Tag(sum[:len(Tag{})])
+	return sha256.Sum256(pad[:])
 }
 
 func padKey(pad *[sha256.BlockSize + sha256.Size]byte, key *[32]byte, mask uint64) {

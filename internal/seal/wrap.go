@@ -1,0 +1,73 @@
+package seal
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"errors"
+
+	"github.com/cloudflare/circl/dh/x25519"
+)
+
+// The suite identifiers of RFC 9180: DHKEM(X25519, HKDF-SHA256), then that with
+// HKDF-SHA256 and AES-256-GCM.
+const (
+	kemSuite  = "KEM\x00\x20"
+	hpkeSuite = "HPKE\x00\x20\x00\x01\x00\x02"
+)
+
+// Wrapped is a 32-byte secret, encrypted to one recipient.
+type Wrapped struct {
+	Encapsulation [32]byte
+	Ciphertext    [48]byte
+}
+
+// Wrap is an HPKE sender in base mode that seals one message and exports one
+// key. crypto/hpke opens what it makes. It is spelled out because that package
+// puts over a hundred values on the heap, each of which Erasing has to track
+// under a lock that all cores share.
+func Wrap(recipient *[32]byte, info []byte, secret *[32]byte, exportContext string) (w Wrapped, exported [32]byte, err error) {
+	var ephemeral, dh x25519.Key
+	rand.Read(ephemeral[:])
+	x25519.KeyGen((*x25519.Key)(&w.Encapsulation), &ephemeral)
+	if !x25519.Shared(&dh, &ephemeral, (*x25519.Key)(recipient)) {
+		return Wrapped{}, exported, errors.New("the recipient's key has a small order")
+	}
+	var none [32]byte // HMAC pads its key with zeros, so this is the empty salt
+	prk := extract(kemSuite, &none, "eae_prk", dh[:])
+	shared := expand(kemSuite, &prk, "shared_secret", append(append(make([]byte, 0, 64), w.Encapsulation[:]...), recipient[:]...), 32)
+
+	pskHash, infoHash := extract(hpkeSuite, &none, "psk_id_hash", nil), extract(hpkeSuite, &none, "info_hash", info)
+	schedule := append(append(make([]byte, 1, 65), pskHash[:]...), infoHash[:]...)
+	prk = extract(hpkeSuite, &shared, "secret", nil)
+	key, nonce := expand(hpkeSuite, &prk, "key", schedule, 32), expand(hpkeSuite, &prk, "base_nonce", schedule, 12)
+	exporter := expand(hpkeSuite, &prk, "exp", schedule, 32)
+
+	// One value on the heap, as an interface would move each of the three there.
+	buf := append(append(make([]byte, 0, 12+48), nonce[:12]...), secret[:]...)
+	copy(w.Ciphertext[:], newGCM(&key).Seal(buf[12:12], buf[:12], buf[12:], nil))
+	return w, expand(hpkeSuite, &exporter, "sec", []byte(exportContext), 32), nil
+}
+
+// extract is LabeledExtract.
+func extract(suite string, salt *[32]byte, label string, input []byte) [32]byte {
+	return hmacSum(salt, []byte("HPKE-v1"+suite+label), input)
+}
+
+// expand is LabeledExpand for at most one block, of which the caller takes length bytes.
+func expand(suite string, prk *[32]byte, label string, info []byte, length byte) [32]byte {
+	b := append(append(append(append(make([]byte, 0, 128), 0, length), "HPKE-v1"...), suite...), label...)
+	return hmacSum(prk, append(b, info...), []byte{1})
+}
+
+func newGCM(key *[32]byte) cipher.AEAD {
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		panic(err) // the key has a valid length
+	}
+	gcm, err := cipher.NewGCM(block)
+	if err != nil {
+		panic(err) // the block is AES
+	}
+	return gcm
+}

@@ -1,0 +1,36 @@
+package seal
+
+import (
+	"bytes"
+	"crypto/ecdh"
+	"crypto/hpke"
+	"crypto/rand"
+	"testing"
+)
+
+func TestTheStandardLibraryOpensWhatWrapSeals(t *testing.T) {
+	for size := range 400 {
+		private, _ := hpke.DHKEM(ecdh.X25519()).GenerateKey()
+		info, secret := make([]byte, size), new([32]byte)
+		rand.Read(info)
+		rand.Read(secret[:])
+		w, exported, err := Wrap((*[32]byte)(private.PublicKey().Bytes()), info, secret, "context")
+		if err != nil {
+			t.Fatal(err)
+		}
+		recipient, err := hpke.NewRecipient(w.Encapsulation[:], private, hpke.HKDFSHA256(), hpke.AES256GCM(), info)
+		if err != nil {
+			t.Fatal(err)
+		}
+		opened, err := recipient.Open(nil, w.Ciphertext[:])
+		want, _ := recipient.Export("context", 32)
+		if err != nil || !bytes.Equal(opened, secret[:]) || !bytes.Equal(exported[:], want) {
+			t.Fatalf("with %d bytes of info: %v", size, err)
+		}
+	}
+	for _, small := range [][32]byte{{}, {1}} {
+		if _, _, err := Wrap(&small, nil, new([32]byte), ""); err == nil {
+			t.Errorf("wrapped to %x", small)
+		}
+	}
+}
