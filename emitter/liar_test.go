@@ -1,0 +1,259 @@
+package emitter_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/merkle"
+	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// An offer is what a puppet was sent, with all that it needs to answer.
+type offer struct {
+	wire.Offer
+	server     int
+	cluster    trust.ClusterID
+	keys       *[10]ed25519.PrivateKey
+	hash       chain.Hash
+	checkpoint []byte              // the last one on this connection
+	header     *chain.SignedHeader // nil for a checkpoint
+	before     *offer
+}
+
+// ack returns a receipt for hash, in the name of one server and signed by another.
+func (o *offer) ack(hash chain.Hash, named, signer int) *wire.Ack {
+	a := &wire.Ack{Commit: chain.Commit{Server: uint8(named), Size: 1}, IDs: []uint64{o.ID}}
+	a.Commit.Sign(o.cluster, merkle.Build([]chain.Hash{hash}).Root(), o.keys[signer])
+	return a
+}
+
+func (o *offer) honestly() *wire.Ack { return o.ack(o.hash, o.server, o.server) }
+
+func (o *offer) refuse(code wire.Code, rival wire.Rival) *wire.Refusal {
+	return &wire.Refusal{ID: o.ID, Reason: wire.Error{Code: code}, Rival: rival}
+}
+
+type answers = []wire.Message
+
+// puppets puts a script in the place of some servers. It has everyone's keys.
+func (w *world) puppets(script func(*offer) answers, servers ...int) {
+	var keys [10]ed25519.PrivateKey
+	for n := range keys {
+		keys[n] = must(identity.Load(w.Identity(n)))(w.t).Link()
+	}
+	id := must(identity.LoadCluster(w.File()))(w.t).ID()
+	for _, n := range servers {
+		w.stop(n)
+		w.serve(n, func(ctx context.Context, l net.Listener) {
+			for raw, err := l.Accept(); err == nil; raw, err = l.Accept() {
+				context.AfterFunc(ctx, func() { raw.Close() })
+				go play(raw, offer{server: n, cluster: id, keys: &keys}, script)
+			}
+		})
+	}
+}
+
+func play(raw net.Conn, o offer, script func(*offer) answers) {
+	defer raw.Close()
+	conn, caller, err := wire.Accept(raw, wire.AsServer(o.keys[o.server]))
+	if err != nil || caller.Role != wire.RoleEmitter || conn.Send(&wire.Welcome{State: chain.Ready}) != nil {
+		return
+	}
+	for f, err := conn.Receive(); err == nil; f, err = conn.Receive() {
+		var checkpoint wire.OfferCheckpoint
+		var share wire.OfferShare
+		if f.Decode(&checkpoint) == nil {
+			c, _ := chain.ParseCheckpoint(checkpoint.Checkpoint)
+			o.Offer, o.hash, o.checkpoint, o.header = checkpoint.Offer, c.Hash(), c.Append(nil), nil
+		} else if f.Decode(&share) == nil && share.Complete(o.server) {
+			o.Offer, o.hash, o.header = share.Offer, share.Share.Fingerprint, &share.Share.SignedHeader
+		} else {
+			conn.Send(f.Raw())
+			continue
+		}
+		for _, m := range script(&o) {
+			conn.Send(m)
+		}
+		o.before = new(o)
+	}
+}
+
+// forShares answers checkpoints honestly, so that only the lie is in the way.
+func forShares(lie func(*offer) answers) func(*offer) answers {
+	return func(o *offer) answers {
+		if o.header == nil {
+			return answers{o.honestly()}
+		}
+		return lie(o)
+	}
+}
+
+var lies = map[string]func(*offer) answers{
+	"silence":             forShares(func(*offer) answers { return nil }),
+	"another's receipt":   forShares(func(o *offer) answers { return answers{o.ack(o.hash, 8, 8)} }),
+	"another's signature": forShares(func(o *offer) answers { return answers{o.ack(o.hash, o.server, 8)} }),
+	"an old receipt":      forShares(func(o *offer) answers { return answers{o.ack(o.before.hash, o.server, o.server)} }),
+	"an old answer":       forShares(func(o *offer) answers { return answers{o.before.honestly()} }),
+	"kept":                forShares(func(o *offer) answers { return answers{&wire.Kept{IDs: []uint64{o.ID}}} }),
+	"another cluster": forShares(func(o *offer) answers {
+		other := *o
+		other.cluster[0]++
+		return answers{other.honestly()}
+	}),
+	"a bad proof": forShares(func(o *offer) answers {
+		a := o.honestly()
+		a.Proof = []chain.Hash{o.hash}
+		return answers{a}
+	}),
+	"no checkpoint": func(o *offer) answers {
+		if o.header == nil {
+			return nil
+		}
+		return answers{o.honestly()}
+	},
+	"junk": func(*offer) answers {
+		return answers{wire.Frame{Kind: wire.KindAck, Body: make([]byte, 5<<20)}.Raw()}
+	},
+	"pings":           func(*offer) answers { return answers{&wire.Ping{}, &wire.Ping{}} },
+	"cluster files":   func(*offer) answers { return answers{&wire.ClusterFile{File: []byte("{}")}} },
+	"denied":          func(o *offer) answers { return answers{o.refuse(wire.CodeDenied, wire.Rival{})} },
+	"expired":         func(o *offer) answers { return answers{o.refuse(wire.CodeExpired, wire.Rival{})} },
+	"later":           func(o *offer) answers { return answers{o.refuse(wire.CodeLater, wire.Rival{})} },
+	"need checkpoint": func(o *offer) answers { return answers{o.refuse(wire.CodeNeedCheckpoint, wire.Rival{})} },
+	"its own past": forShares(func(o *offer) answers {
+		return answers{o.refuse(wire.CodeRival, wire.Rival{Checkpoint: o.before.checkpoint, Header: o.before.header})}
+	}),
+	"an unsigned checkpoint": func(o *offer) answers {
+		c, _ := chain.ParseCheckpoint(o.checkpoint)
+		c.Time++
+		return answers{o.refuse(wire.CodeRival, wire.Rival{Checkpoint: c.Append(nil)})}
+	},
+	"an unsigned header": forShares(func(o *offer) answers {
+		h := *o.header
+		h.MaxTime++
+		return answers{o.refuse(wire.CodeRival, wire.Rival{Checkpoint: o.checkpoint, Header: &h})}
+	}),
+}
+
+func honest(o *offer) answers { return answers{o.honestly()} }
+
+// R7 and R11. No lie stands in for the seventh receipt, or stops the host.
+func TestThreeLiarsNeitherSaveNorStopAnything(t *testing.T) {
+	t.Parallel()
+	for name, lie := range lies {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, "a")
+			var told atomic.Int64
+			w.puppets(honest, 0, 1, 2, 3, 4, 5)
+			w.puppets(func(o *offer) answers { told.Add(1); return lie(o) }, 6, 7, 9)
+			e := w.open(w.config("a"))
+			h := e.Hosts()[0]
+			mark := must(h.Append([]byte("one")))(t)
+			h.Turn()
+			must(h.Append([]byte("two")))(t)
+			eventually(t, "the liars have lied", func() bool { return told.Load() >= 6 })
+			if _, err := h.Wait(briefly(t), mark); err != context.DeadlineExceeded {
+				t.Fatalf("with six honest servers: %v", err)
+			}
+			w.puppets(honest, 8)
+			if last := w.save(h, entries("a", 50, 10)...); last != 52 {
+				t.Errorf("the last number is %d", last)
+			}
+		})
+	}
+}
+
+func TestOneServerCountsOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, "a")
+	var told atomic.Int64
+	w.puppets(honest, 0, 1, 2)
+	w.puppets(forShares(func(o *offer) answers { told.Add(1); return answers{o.honestly(), o.honestly(), o.honestly()} }), 3, 4, 5)
+	w.puppets(lies["silence"], 6)
+	h := w.open(w.config("a")).Hosts()[0]
+	mark := must(h.Append(nil))(t)
+	eventually(t, "the receipts are repeated", func() bool { return told.Load() >= 3 })
+	w.puppets(honest, 0, 1, 2) // and again, on new connections
+	if _, err := h.Wait(briefly(t), mark); err == nil {
+		t.Fatal("six servers saved an entry")
+	}
+}
+
+// R11. Servers that take everything and answer nothing cost the others nothing.
+func TestDeafServersDoNotHoldUpAStream(t *testing.T) {
+	t.Parallel()
+	w := up(t, "a")
+	w.puppets(func(*offer) answers { <-w.ctx.Done(); return nil }, 7, 8, 9)
+	c := w.config("a")
+	c.Buffer = 2 << 20
+	e := w.open(c)
+	want := entries("a", 300, 64<<10)
+	w.save(e.Hosts()[0], want...)
+	check(t, e.Close(w.ctx))
+	w.expect("a", rebuild.Intact, want)
+}
+
+func TestAReturningServerGetsLiveOffersAndThenWhatItMissed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, "a")
+	w.puppets(honest, 0, 1, 2, 3, 4, 5, 6)
+	c := w.config("a")
+	var mu sync.Mutex
+	missed := map[chain.Hash]bool{}
+	c.OnSaved = func(s emitter.Saved) { mu.Lock(); missed[s.Fingerprint] = true; mu.Unlock() }
+	h := w.open(c).Hosts()[0]
+	for i, entry := range entries("a", 20, 50<<10) {
+		if w.save(h, entry); i%5 == 0 {
+			h.Turn()
+		}
+	}
+	w.save(h, nil)
+	w.stop(6)
+	mark := must(h.Append([]byte("live")))(t)
+	h.Flush()
+	h.Wait(briefly(t), mark)
+
+	mu.Lock()
+	lacking := len(missed)
+	mu.Unlock()
+	var got []wire.Priority
+	w.puppets(func(o *offer) answers {
+		mu.Lock()
+		defer mu.Unlock()
+		if o.header != nil {
+			if !o.carried(o.header.Checkpoint) {
+				t.Error("a share came before its checkpoint")
+			}
+			got = append(got, o.Priority)
+		}
+		if o.Priority != wire.Backfill {
+			return honest(o)
+		}
+		if missed[o.hash] {
+			delete(missed, o.hash)
+			lacking--
+		}
+		return answers{&wire.Kept{IDs: []uint64{o.ID}}}
+	}, 9)
+	must(h.Wait(w.ctx, mark))(t)
+	eventually(t, "the server has all that it missed", func() bool { mu.Lock(); defer mu.Unlock(); return lacking == 0 })
+	if mu.Lock(); got[0] != wire.Urgent {
+		t.Errorf("the offers came with the priorities %v", got)
+	}
+	mu.Unlock()
+}
+
+// carried reports whether the connection has carried the given hash.
+func (o *offer) carried(hash chain.Hash) bool {
+	return o != nil && (o.hash == hash || o.before.carried(hash))
+}
