@@ -164,19 +164,20 @@ func TestAFullDiskPushesBackAndFreesItself(t *testing.T) {
 	disk := diskOf(t, w.Host("a"))
 	disk.SetCapacity(disk.Used() + 300<<10) // far less than the buffer
 	e := w.open(w.config("a").WithFS(disk))
-	h, want := e.Hosts()[0], entries("a", 200, 10<<10)
+	h, want := e.Hosts()[0], entries("a", 1000, 10<<10)
 	n := 0
-	for ; n < len(want); n++ {
+	for ; n < 900; n++ {
 		if _, err := h.Append(want[n]); err == emitter.ErrBackpressure {
 			break
 		} else if h.Flush(); n > 30 {
 			time.Sleep(20 * time.Millisecond)
 		}
 	}
-	if n == len(want) {
+	if n == 900 {
 		t.Fatal("a full disk refused nothing")
 	}
 	w.start(6)
+	want = want[:n+60] // twice the disk
 	for some := range slices.Chunk(want[n:], 5) {
 		w.save(h, some...)
 	}

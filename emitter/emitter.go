@@ -141,7 +141,8 @@ func (e *Emitter) Hosts() []*Host { return e.hosts }
 // WaitOpened waits until the checkpoint with which each host began this run is
 // saved, and with it all that earlier runs left in the spool.
 func (e *Emitter) WaitOpened(ctx context.Context) error {
-	return e.await(ctx, e.forAll(func(h *Host) bool { return h.state.Epoch >= h.firstEpoch }))
+	opened := e.forAll(func(h *Host) bool { return h.state.Epoch >= h.firstEpoch })
+	return e.await(ctx, func() bool { return opened() && e.stopped < len(e.hosts) })
 }
 
 // Failed is closed when the emitter can save nothing more: its disk has failed,

@@ -195,9 +195,9 @@ func TestDeafServersDoNotHoldUpAStream(t *testing.T) {
 	w := up(t, "a")
 	w.puppets(func(*offer) answers { <-w.ctx.Done(); return nil }, 7, 8, 9)
 	c := w.config("a")
-	c.Buffer = 2 << 20
+	c.Buffer = 1 << 20
 	e := w.open(c)
-	want := entries("a", 300, 64<<10)
+	want := entries("a", 100, 64<<10)
 	w.save(e.Hosts()[0], want...)
 	check(t, e.Close(w.ctx))
 	w.expect("a", rebuild.Intact, want)

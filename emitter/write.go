@@ -36,14 +36,16 @@ func (e *Emitter) write() {
 		for _, it := range items {
 			records = append(records, it.record())
 		}
-		for done := 0; done < len(items); {
+		for done, most := 0, len(items); done < len(items); {
 			var err error
-			if places, err = e.spool.Append(records[done:], places[:0]); err == nil {
+			if places, err = e.spool.Append(records[done:min(done+most, len(items))], places[:0]); err == nil {
 				e.spooled(items[done:done+len(places)], places)
 				done += len(places)
 			} else if !e.outwait(err) {
 				wipeKeys(items[done:])
 				return
+			} else {
+				most = max(most/4, 1) // the whole group may never fit
 			}
 		}
 		clear(records)
