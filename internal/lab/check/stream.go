@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -44,7 +45,7 @@ func (c *checker) compare(ctx context.Context, h *history) error {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case err != nil:
-		c.result.Violate(Progress, "%s could not be rebuilt: %v", h.name, err)
+		s.judgeFailure(err)
 		return nil
 	}
 	s.skipTo(h.savedThrough + 1)
@@ -62,6 +63,18 @@ func (c *checker) compare(ctx context.Context, h *history) error {
 
 func (s *stream) violate(promise, format string, args ...any) {
 	s.result.Violate(promise, "%s: %s", s.name, fmt.Sprintf(format, args...))
+}
+
+// judgeFailure is for a rebuild that ended without a report.
+func (s *stream) judgeFailure(err error) {
+	switch {
+	case s.Overrun && errors.Is(err, rebuild.ErrUnknownHost): // that many liars can hide a host
+		s.counts.Withheld += s.counts.Saved
+	case s.mustRebuild() && s.last < s.savedThrough:
+		s.violate(PromiseSaved, "entries %d to %d were saved and did not come back: %v", s.last+1, s.savedThrough, err)
+	default:
+		s.violate(Progress, "the rebuild failed: %v", err)
+	}
 }
 
 func (s *stream) take(e rebuild.Entry) error {
