@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -120,7 +121,7 @@ func (f *fold) testify(number uint32) testimony {
 		if s == nil {
 			continue
 		}
-		if i, ok := slices.BinarySearchFunc(s.Lives, number, func(l chain.Life, n uint32) int { return int(int64(l.Life) - int64(n)) }); ok {
+		if i, ok := slices.BinarySearchFunc(s.Lives, number, func(l chain.Life, n uint32) int { return cmp.Compare(l.Life, n) }); ok {
 			holders, floors[server], heads[server] = holders+1, s.Lives[i].Floor, s.Lives[i].Epochs.Last
 		}
 	}
@@ -174,7 +175,7 @@ func (f *fold) finish(heard int) (*Report, error) {
 
 func (f *fold) complete() *Report {
 	r, w := &f.report, f.question.Window
-	slices.SortFunc(r.Lives, func(a, b Life) int { return int(int64(a.Life) - int64(b.Life)) })
+	slices.SortFunc(r.Lives, func(a, b Life) int { return cmp.Compare(a.Life, b.Life) })
 	for _, l := range r.Lives {
 		if l.Life > 1 {
 			f.findings.add(Finding{Kind: NewLife, Life: l.Life, First: 1, Detail: sayNewLife})

@@ -112,6 +112,10 @@ func (l *life) bridge(first uint64, time int64, linked bool) {
 func (l *life) finishTail() (stopped bool) {
 	first, ahead := max(l.next, l.forked), l.receiptsAhead()
 	if l.expiredWholly(ahead) {
+		// Ten servers could say this of any life, so its end stays open.
+		l.expired = true
+		l.findings.add(Finding{Kind: Expired, Life: l.number, First: 1, Detail: sayExpired})
+		l.findings.add(Finding{Kind: OpenEnd, Life: l.number, First: 1, Detail: sayAllExpired})
 		return false
 	}
 	saved, end := first, first
@@ -152,20 +156,9 @@ func (l *life) finishTail() (stopped bool) {
 	return false
 }
 
-// expiredWholly accounts for a life of which the servers have nothing left above
-// their floor. No sealed time shows where it ended, so it is reported as expired,
-// and its end is open unless the window is too recent to be concerned.
+// expiredWholly reports whether the servers say that nothing is left of the life
+// above their floor, and no recent receipt says otherwise.
 func (l *life) expiredWholly(ahead []*chain.LastSaved) bool {
-	horizon := l.now - l.cluster.Retention().Microseconds() + expirySlack
-	if l.floor == 0 || l.head >= l.floor || l.epoch >= l.floor || l.position.Epoch != 0 ||
-		slices.ContainsFunc(ahead, func(r *chain.LastSaved) bool { return r.Checkpoint.Time > horizon }) {
-		return false
-	}
-	if l.expired = true; l.window.Since <= horizon {
-		l.findings.add(Finding{Kind: Expired, Life: l.number, First: 1, Detail: sayExpired})
-		if len(l.lapsed) == 0 || l.epoch+1 != l.floor {
-			l.findings.add(Finding{Kind: OpenEnd, Life: l.number, First: 1, Detail: sayAllExpired})
-		}
-	}
-	return true
+	return max(l.head, l.epoch) < l.floor && l.position.Epoch == 0 &&
+		!slices.ContainsFunc(ahead, func(r *chain.LastSaved) bool { return r.Checkpoint.Time > l.horizon() })
 }

@@ -12,7 +12,7 @@ import (
 
 // Tolerances for clocks, in microseconds.
 const (
-	backwardsBy = int64(time.Second / time.Microsecond)
+	backwardsBy = int64(time.Millisecond / time.Microsecond)
 	disagreesBy = int64(2 * time.Minute / time.Microsecond)
 	expirySlack = int64(10 * time.Minute / time.Microsecond)
 )
@@ -89,7 +89,7 @@ func (l *life) take(d *judge.Dossier) error {
 		return nil
 	}
 	linked := c.PrevCheckpoint == l.checkpoint && slices.Contains(l.tips, c.PrevBatch)
-	if linked && l.end == chain.More && l.position.Epoch != 0 && l.forked == 0 && l.inside(c.Time) {
+	if linked && c.FirstSeq == l.next && l.end == chain.More && l.position.Epoch != 0 && l.forked == 0 && l.inside(c.Time) {
 		l.note(OpenEnd, l.next, l.next, sayCrash)
 	}
 	l.bridge(c.FirstSeq, c.Time, linked)
@@ -106,9 +106,10 @@ func (l *life) take(d *judge.Dossier) error {
 
 // old reports whether a checkpoint was sealed, or witnessed, before the retention period.
 func (l *life) old(br *judge.Branch) bool {
-	horizon := l.now - l.cluster.Retention().Microseconds() + expirySlack
-	return br.Checkpoint.Time <= horizon || br.Saved && br.Witnessed <= horizon
+	return br.Checkpoint.Time <= l.horizon() || br.Saved && br.Witnessed <= l.horizon()
 }
+
+func (l *life) horizon() int64 { return l.now - l.cluster.Retention().Microseconds() + expirySlack }
 
 // expire accounts for everything before c as expired, and takes up the chain there.
 func (l *life) expire(c *chain.Checkpoint) {

@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -47,7 +48,7 @@ func (l *life) chooseBranch(d *judge.Dossier) *judge.Branch {
 		return standing[0]
 	}
 	if forks = append(forks, standing...); len(forks) > 0 {
-		first := slices.MinFunc(forks, func(a, b *judge.Branch) int { return int(a.Checkpoint.FirstSeq - b.Checkpoint.FirstSeq) })
+		first := slices.MinFunc(forks, func(a, b *judge.Branch) int { return cmp.Compare(a.Checkpoint.FirstSeq, b.Checkpoint.FirstSeq) })
 		l.bridge(first.Checkpoint.FirstSeq, first.Checkpoint.Time, true)
 		for _, br := range forks {
 			l.fork(br, br.Batches)

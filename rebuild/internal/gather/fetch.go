@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -116,7 +117,7 @@ func (f *fetch) free(l *life) {
 func (c *chunk) take(f *fetch) {
 	f.taken = true
 	for _, p := range f.pieces {
-		i, listed := slices.BinarySearchFunc(f.epochs, p.epoch, func(e *epoch, n uint32) int { return int(int64(e.number) - int64(n)) })
+		i, listed := slices.BinarySearchFunc(f.epochs, p.epoch, func(e *epoch, n uint32) int { return cmp.Compare(e.number, n) })
 		e := f.epochs[min(i, len(f.epochs)-1)]
 		switch {
 		case e.dossier != nil:

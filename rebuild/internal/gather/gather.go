@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -96,7 +97,7 @@ func Run(ctx context.Context, job Job, sink Sink) (heard int, err error) {
 func (g *gathering) flushStatements() error {
 	for server, old := range g.passed {
 		a := g.panel.answers[server].Load()
-		if a == nil || a.statement == nil || old != nil && old.State == a.statement.State {
+		if a == nil || a.statement == nil || old != nil && alike(old, a.statement) {
 			continue
 		}
 		g.passed[server] = a.statement
@@ -105,4 +106,9 @@ func (g *gathering) flushStatements() error {
 		}
 	}
 	return nil
+}
+
+func alike(a, b *chain.Statement) bool {
+	return a == b || a.State == b.State && (a.State != chain.Ready ||
+		slices.EqualFunc(a.Lives, b.Lives, func(x, y chain.Life) bool { return x.Floor == y.Floor }))
 }

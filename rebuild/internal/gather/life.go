@@ -35,6 +35,7 @@ type life struct {
 
 	liveFrom  uint32 // epochs from here on may still be being written
 	retries   int
+	refreshes int
 	fruitless int
 	held      item        // waits for the next, which may show a hole in it or date it
 	blank     judge.Blank // for what was passed over since
@@ -171,6 +172,10 @@ func (l *life) advance(ctx context.Context, next item) error {
 	if err := l.retry(ctx, next); err != nil {
 		return err
 	}
+	if next.Dossier != nil && l.refreshes < maxRetries && l.overtaken(next) {
+		l.refreshes++
+		l.panel.refresh(ctx)
+	}
 	if l.held.Dossier != nil {
 		if next.Dossier != nil {
 			l.held.Borrow(l.cluster, next.Dossier)
@@ -185,6 +190,31 @@ func (l *life) advance(ctx context.Context, next item) error {
 	}
 	l.held = next
 	return l.flushBlank(false)
+}
+
+// overtaken reports whether what is missing before an item may have expired since
+// the servers gave their statements.
+func (l *life) overtaken(next item) bool {
+	c := next.Branches[0].Checkpoint
+	var tip chain.Hash
+	if l.held.Dossier != nil {
+		tip, _ = l.held.Tip()
+	}
+	if c.PrevBatch == tip {
+		return false
+	}
+	v := l.panel.view()
+	var expiring, attesting disperse.Set
+	for server := range v.holders(l.stream.Life).All() {
+		a := v.answers[server]
+		if c.Time < a.statement.Time-(l.cluster.Retention()-24*time.Hour).Microseconds() {
+			expiring = expiring.With(server)
+		}
+		if a.lives[l.stream.Life].Floor >= c.Epoch {
+			attesting = attesting.With(server)
+		}
+	}
+	return backed(expiring) && !backed(attesting)
 }
 
 func (l *life) flushBlank(always bool) error {

@@ -79,6 +79,29 @@ func (p *panel) hear(ctx context.Context, server int) bool {
 	return err == nil && s.State == chain.Ready
 }
 
+// refresh asks everyone again, and returns soon after seven have answered.
+func (p *panel) refresh(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	done := make(chan bool, disperse.Servers)
+	for server := range disperse.Servers {
+		go func() { done <- p.hear(ctx, server) }()
+	}
+	var grace <-chan time.Time
+	for tried, ready := 0, 0; tried < disperse.Servers; tried++ {
+		select {
+		case ok := <-done:
+			if ok {
+				if ready++; ready == disperse.Quorum {
+					grace = time.After(readyGrace)
+				}
+			}
+		case <-grace:
+			return
+		}
+	}
+}
+
 // A view is the answers that count at one moment.
 type view struct {
 	answers         [disperse.Servers]*answer
