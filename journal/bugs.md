@@ -49,3 +49,9 @@ lives must now rise. With rivals, the quick path of `Outline.Add` could leave sp
 ## A log cut inside a commit's padding lost records in silence
 Found by `TestAnyFileMayBeFlippedCutOrDeleted`. The scan saw whole commits and then the end of the file, so it reported
 nothing, and repair would not have looked. A log whose length is not a multiple of 4 KiB is now damaged.
+
+## A full disk ended the server
+Found by filling a real 64 MiB disk from outside (`test/operator`). The in-memory disk of the crash tests never showed it,
+since Pebble does not run on that one. Pebble takes a failed manifest write as fatal, and cannot open without writing, so
+the server stopped serving what it held and did not start again. Now a failed write only has the catalogue reopened, and
+on a full disk it is read in place while its changes stay in memory (`overlay.go`).

@@ -1,14 +1,19 @@
 package store
 
 import (
+	"errors"
 	"flag"
 	"math"
 	"math/rand/v2"
+	"os"
+	"runtime"
 	"slices"
 	"sort"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 )
@@ -27,6 +32,7 @@ type traffic struct {
 	cumulative []float64
 	data       []byte
 	bytes      int64
+	hashed     bool
 }
 
 func newTraffic(streams int) *traffic {
@@ -50,7 +56,9 @@ func (t *traffic) next() Record {
 	units := 2 + t.IntN(8+64/(1+n/100))
 	s := &h.last
 	s.Index, s.FirstSeq, s.Count, s.Prev, s.Size = s.Index+1, s.NextSeq(), 3, s.Fingerprint, uint32(units*256)
-	s.Fingerprint[s.Index%32]++
+	if s.Fingerprint[s.Index%32]++; t.hashed {
+		s.Fingerprint = s.Sum()
+	}
 	t.bytes += int64(units * 64)
 	return Record{Stream: h.stream, Epoch: h.epoch, Received: h.now, Share: chain.Share{SignedHeader: *s, Data: t.data[t.IntN(1<<19):][:units*64]}}
 }
@@ -104,9 +112,114 @@ func BenchmarkLoad(b *testing.B) {
 	began := time.Now()
 	s = open(b, dir, Options{manual: true})
 	b.ReportMetric(milliseconds(time.Since(began)), "start-ms")
+	t.reportReads(b, s, "")
 	began = time.Now()
 	for _, h := range t.hosts {
 		outlines(b, s, h.stream, chain.Only(h.epoch))
 	}
 	b.ReportMetric(milliseconds(time.Since(began)), "all-outlines-ms")
+}
+
+// reportReads reads whole streams, one at a time. Nothing has brought their
+// data into the page cache.
+func (t *traffic) reportReads(b *testing.B, s *Store, when string) {
+	speed := func(hosts []*host, step int) float64 {
+		bytes, began := 0, time.Now()
+		for i := 0; i < len(hosts); i += step {
+			must(b, s.Read(hosts[i].stream, chain.Everything, chain.Everything, true, func(block Block) error {
+				bytes += len(block.Bytes)
+				return nil
+			}))
+		}
+		return float64(bytes) / 1e6 / time.Since(began).Seconds()
+	}
+	b.ReportMetric(speed(t.hosts[len(t.hosts)/2:], len(t.hosts)/100), when+"quiet-MB/s")
+	b.ReportMetric(speed(t.hosts[:4], 1), when+"busy-MB/s")
+}
+
+// fill appends one log of the given size, as fast as it can.
+func (t *traffic) fill(b *testing.B, s *Store, size int64) {
+	batch := make([]Record, 1000)
+	for end := s.counts.logged.Load() + size; s.counts.logged.Load() < end; {
+		for i := range batch {
+			batch[i] = t.next()
+		}
+		must(b, s.Append(batch))
+	}
+}
+
+// BenchmarkMerge is a sixteenth of one full merge: a sixteenth of the streams,
+// in logs of a sixteenth of the size.
+func BenchmarkMerge(b *testing.B) {
+	t, s := newTraffic(*benchStreams/16), open(b, b.TempDir(), Options{manual: true})
+	t.hashed = true // a merge parses runs, and so computes fingerprints
+	for range s.opts.FanIn {
+		t.fill(b, s, s.opts.LogSize/16)
+		settle(b, s)
+	}
+	t.reportReads(b, s, "fresh-")
+	b.ReportMetric(float64(s.Stats().FreshBytes)/float64(t.bytes), "fresh/data")
+	began, cpu := time.Now(), cpuTime()
+	must(b, s.mergeSegments())
+	merged := s.view.Load().segments[0]
+	b.ReportMetric(float64(merged.size)/1e6/time.Since(began).Seconds(), "merge-MB/s")
+	b.ReportMetric(float64(merged.size)/1e6/(cpuTime()-cpu).Seconds(), "merge-MB/cpu-s")
+	b.ReportMetric(float64(merged.size)/float64(t.bytes), "merged/data")
+	t.reportReads(b, s, "merged-")
+
+	var rows, indexes float64
+	_, err := s.eachIndex(merged, s.unpaced(), func(_ *index, at extent) error {
+		rows, indexes = rows+1, indexes+float64(at.length)
+		return nil
+	})
+	must(b, errors.Join(err, s.catalogue.db.Compact(b.Context(), []byte{0}, []byte{255}, false)))
+	size, err := s.catalogue.db.EstimateDiskUsage([]byte{keyMerged}, []byte{keyMerged + 1})
+	must(b, err)
+	b.ReportMetric(float64(size)/rows, "B/row")
+	b.ReportMetric(100*indexes/float64(merged.size), "index-%")
+}
+
+func reportStart(b *testing.B, dir string) {
+	began := time.Now()
+	s := open(b, dir, Options{manual: true})
+	b.ReportMetric(milliseconds(time.Since(began)), "start-ms")
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	b.ReportMetric(float64(m.HeapAlloc)/1e6, "heap-MB")
+	runtime.KeepAlive(s)
+}
+
+// BenchmarkStartBehind starts as after a kill, with the largest backlog and no
+// index for the last two logs.
+func BenchmarkStartBehind(b *testing.B) {
+	dir, t := b.TempDir(), newTraffic(*benchStreams)
+	s, err := Open(dir, Options{manual: true})
+	must(b, err)
+	for !s.Full() {
+		t.fill(b, s, s.opts.LogSize)
+		must(b, s.turn())
+	}
+	must(b, s.Close())
+	logs := s.view.Load().logs
+	for _, f := range logs[len(logs)-3 : len(logs)-1] {
+		must(b, os.Remove(s.pathOf(f, logIndexExt)))
+	}
+	reportStart(b, dir)
+}
+
+// BenchmarkStartOld starts with as many segments as hold 1.17 PB. A start reads
+// only their names and their keys in the catalogue, so the files are empty.
+func BenchmarkStartOld(b *testing.B) {
+	dir := b.TempDir()
+	s, err := Open(dir, Options{manual: true})
+	must(b, err)
+	newTraffic(*benchStreams).fill(b, s, s.opts.LogSize)
+	settle(b, s)
+	for n := range uint64(68_000) {
+		f := newFile(n+2, n+2, 2)
+		must(b, errors.Join(os.WriteFile(s.path(f), nil, 0o600), s.catalogue.db.Set(segmentKey(f.id), f.segmentInfo.append(nil), pebble.NoSync)))
+	}
+	must(b, s.Close())
+	reportStart(b, dir)
 }

@@ -33,68 +33,85 @@ type catalogue struct {
 	inMemory bool // for a file system that Pebble cannot reach
 	logger   *slog.Logger
 
-	mu      sync.RWMutex // held exclusively to close or replace db
-	db      *pebble.DB
-	made    uint64      // how many there have been
-	closed  bool        // for good
-	damaged atomic.Bool // Pebble has found damage in the background
+	mu       sync.RWMutex // held exclusively to close or replace db
+	db       *pebble.DB
+	made     uint64      // how many there have been
+	closed   bool        // for good
+	overlaid atomic.Bool // its changes stay in memory, since the disk is full
+	damaged  atomic.Bool // it must be made again
+	stuck    atomic.Bool // it can be read, but must be reopened to be written
 
 	listing sync.Mutex // held to change trails
 }
 
-func (c *catalogue) open() (err error) {
+// reopen opens the catalogue that is on the disk, or an empty one if that is
+// damaged. The caller holds mu.
+func (c *catalogue) reopen(overlaid bool) (err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			c.db, err = nil, fmt.Errorf("catalogue: %v", p) // Pebble may panic on a damaged manifest
 		}
 	}()
-	o := &pebble.Options{
-		DisableWAL: true, MemTableSize: 32 << 20, CacheSize: 128 << 20, MaxOpenFiles: 512,
-		MemTableStopWritesThreshold: 4, L0CompactionThreshold: 4, L0StopWritesThreshold: 64,
-		FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLogger{c.logger},
-		EventListener: &pebble.EventListener{
-			DataCorruption:  func(pebble.DataCorruptionInfo) { c.damaged.Store(true) },
-			BackgroundError: func(error) { c.damaged.Store(true) },
-		},
-	}
-	if c.inMemory {
-		o.FS = vfs.NewMem()
-	}
-	c.made++
-	c.db, err = pebble.Open(c.dir, o)
-	return err
-}
-
-// reset makes an empty catalogue. The caller holds mu.
-func (c *catalogue) reset() error {
 	if c.db != nil {
 		c.db.Close()
 		c.db = nil
 	}
-	if !c.inMemory {
+	if c.damaged.Load() && !c.inMemory {
 		if err := os.RemoveAll(c.dir); err != nil {
 			return err
 		}
 	}
+	c.made++
 	c.damaged.Store(false)
-	return c.open()
+	c.stuck.Store(false)
+	c.overlaid.Store(overlaid)
+	c.db, err = pebble.Open(c.dir, c.options())
+	return err
 }
 
-func (c *catalogue) close() (err error) {
+func (c *catalogue) options() *pebble.Options {
+	o := &pebble.Options{
+		DisableWAL: true, MemTableSize: 32 << 20, CacheSize: 128 << 20, MaxOpenFiles: 512,
+		// A write must not wait for a flush, which on a full disk never ends.
+		MemTableStopWritesThreshold: 1 << 10, L0StopWritesThreshold: 1 << 20,
+		FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLogger{c},
+		EventListener: &pebble.EventListener{
+			DataCorruption:  func(pebble.DataCorruptionInfo) { c.damaged.Store(true) },
+			BackgroundError: c.fail,
+		},
+	}
+	if c.inMemory {
+		o.FS = vfs.NewMem()
+	} else if c.overlaid.Load() {
+		o.FS, o.DisableAutomaticCompactions = &overlay{FS: vfs.NewMem()}, true
+	}
+	return o
+}
+
+func (c *catalogue) fail(err error) {
+	if !c.stuck.Swap(true) {
+		c.logger.Warn("the catalogue cannot be written, and will be opened again", "error", err)
+	}
+}
+
+func (c *catalogue) close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed = true; c.db == nil {
-		return nil
+		return
 	}
 	// Flush would wait for ever on a full disk, and it only saves time.
 	if flushed, err := c.db.AsyncFlush(); err == nil {
-		select {
-		case <-flushed:
-		case <-time.After(10 * time.Second):
+		for waiting := true; waiting && !c.stuck.Load(); {
+			select {
+			case <-flushed:
+				waiting = false
+			case <-time.After(10 * time.Millisecond):
+			}
 		}
 	}
-	err, c.db = c.db.Close(), nil
-	return err
+	c.db.Close() // whatever this loses is listed again
+	c.db = nil
 }
 
 // usable is called with mu held.
@@ -219,15 +236,14 @@ func (c *catalogue) find(v *view, st chain.Stream, chapters chain.Range, limit i
 	return parts, through, c.made, nil
 }
 
-// pebbleLogger passes on Pebble's errors, and none of its chatter.
-type pebbleLogger struct{ *slog.Logger }
+// pebbleLogger drops Pebble's chatter, and does not let it end the process
+// when it cannot write: a server with a full disk still has to be read.
+type pebbleLogger struct{ *catalogue }
 
 func (pebbleLogger) Infof(string, ...any) {}
 
 func (l pebbleLogger) Errorf(format string, args ...any) {
-	l.Warn("catalogue: " + fmt.Sprintf(format, args...))
+	l.logger.Debug("catalogue: " + fmt.Sprintf(format, args...))
 }
 
-func (pebbleLogger) Fatalf(format string, args ...any) {
-	panic("the catalogue cannot be written; check the disk: " + fmt.Sprintf(format, args...))
-}
+func (l pebbleLogger) Fatalf(format string, args ...any) { l.fail(fmt.Errorf(format, args...)) }

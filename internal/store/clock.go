@@ -54,7 +54,7 @@ func (s *Store) loadClock() error {
 		now = wall
 	}
 	s.clock.now.Store(now)
-	return s.tickClock()
+	return unlessFull(s.tickClock())
 }
 
 func (s *Store) tickClock() error {

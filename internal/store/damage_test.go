@@ -165,3 +165,21 @@ func TestDamageThatHappensAgainOutlivesHealed(t *testing.T) {
 		t.Fatal("the second time was forgotten")
 	}
 }
+
+// With no room at all the catalogue is read where it is, and changed in memory.
+func TestTheCatalogueWorksWithoutWritingToTheDisk(t *testing.T) {
+	t.Parallel()
+	dir, m := sample(t)
+	before, size := filesIn(t, filepath.Join(dir, catalogueDir))
+	s := open(t, dir, Options{manual: true, Reserve: 1 << 60})
+	must(t, s.rewriteLogs())
+	m.check(t, s)
+	if after, sizeAfter := filesIn(t, filepath.Join(dir, catalogueDir)); !slices.Equal(before, after) || size != sizeAfter || s.catalogue.made != 1 {
+		t.Fatal("the catalogue was written or made again:", before, after)
+	}
+	s.opts.Reserve = 1
+	if must(t, s.tendCatalogue()); s.catalogue.overlaid.Load() {
+		t.Fatal("it has not gone back to the disk")
+	}
+	m.check(t, s)
+}

@@ -25,6 +25,12 @@ func isLoss(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
 }
 
+// isShortage reports whether the process has run out of something, which is
+// no reason to doubt a file.
+func isShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
 // readAt returns what can be read of f at an offset, in buf. Bytes that are
 // lost make the result short, so they fail their checksum like any others.
 func (s *Store) readAt(f *file, buf []byte, offset int64, mode durable.Mode) ([]byte, error) {

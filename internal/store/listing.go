@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -16,21 +17,14 @@ const (
 
 // openCatalogue brings the catalogue into line with the segments that are there.
 func (s *Store) openCatalogue() error {
-	c := s.catalogue
-	listed := map[uint64]bool{}
-	err := c.open()
-	if err == nil {
-		err = s.loadCatalogue(listed)
-	}
+	listed, err := s.loadCatalogue()
 	if err != nil {
-		s.opts.Logger.Warn("the catalogue is damaged, and is being made again", "error", err)
-		if clear(listed); c.reset() != nil {
-			return err
-		}
+		return err
 	}
 	segments := s.view.Load().segments
 	for i, f := range segments {
-		if !listed[f.id] {
+		var ok bool
+		if f.segmentInfo, ok = listed[f.id]; !ok {
 			if f.segmentInfo, err = s.list(f); err != nil {
 				return err
 			}
@@ -45,36 +39,69 @@ func (s *Store) openCatalogue() error {
 	return nil
 }
 
-func (s *Store) loadCatalogue(listed map[uint64]bool) error {
-	c, v := s.catalogue, s.view.Load()
-	var stale []uint64
-	err := c.scan([]byte{keySegment}, []byte{keySegment + 1}, func(key, value *codec.Reader) bool {
-		if id := key.U64(); v.byID[id] != nil {
-			v.byID[id].segmentInfo, listed[id] = readInfo(value), true
-		} else {
-			stale = append(stale, id)
+// loadCatalogue reopens the catalogue, in place of a damaged one an empty one,
+// and returns the segments that it lists.
+func (s *Store) loadCatalogue() (listed map[uint64]segmentInfo, err error) {
+	c, full := s.catalogue, s.free.Load() < s.reserve()/4
+	for range 3 {
+		if err = c.reopen(full); err == nil {
+			listed, err = s.readCatalogue()
 		}
-		return true
-	})
-	for _, id := range stale {
-		err = errors.Join(err, c.db.Delete(segmentKey(id), pebble.NoSync))
+		if err == nil {
+			return listed, nil
+		} else if errors.Is(err, syscall.ENOSPC) {
+			full = true
+			continue
+		} else if isShortage(err) {
+			break
+		}
+		s.opts.Logger.Warn("the catalogue is damaged, and is being made again", "error", err)
+		c.damaged.Store(true)
 	}
-	trails := map[chain.Stream]*trail{}
-	err = errors.Join(err, c.scan([]byte{keyTrail}, []byte{keyTrail + 1}, func(key, value *codec.Reader) bool {
+	return nil, err
+}
+
+func (s *Store) readCatalogue() (map[uint64]segmentInfo, error) {
+	c, v := s.catalogue, s.view.Load()
+	listed, trails := map[uint64]segmentInfo{}, map[chain.Stream]*trail{}
+	err := errors.Join(c.scan([]byte{keySegment}, []byte{keySegment + 1}, func(key, value *codec.Reader) bool {
+		listed[key.U64()] = readInfo(value)
+		return true
+	}), c.scan([]byte{keyTrail}, []byte{keyTrail + 1}, func(key, value *codec.Reader) bool {
 		var name chain.Stream
 		name.Read(key)
 		trails[name] = readTrail(value)
 		return true
 	}))
 	if err != nil {
-		return err
+		return nil, err
+	}
+	for id := range listed {
+		if v.byID[id] == nil {
+			err = errors.Join(err, c.db.Delete(segmentKey(id), pebble.NoSync))
+		}
+	}
+	for _, name := range s.Streams("") {
+		s.streams.find(name).listed = nil
 	}
 	for name, t := range trails {
 		st := s.streams.ensure(name)
-		st.trail.Store(t)
+		st.trail.CompareAndSwap(nil, t) // one in memory is at least as new
+		st.listed = t
 		raise(&st.last, t.last)
 	}
-	return nil
+	return listed, err
+}
+
+// tendCatalogue reopens a catalogue that has failed, or that can go back to the disk.
+func (s *Store) tendCatalogue() error {
+	c := s.catalogue
+	if !c.damaged.Load() && !c.stuck.Load() && !(c.overlaid.Load() && s.free.Load() >= s.reserve()) {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return errors.Join(s.measureSpace(), s.reloadCatalogue())
 }
 
 // remakeCatalogue replaces the catalogue that failed, unless another caller has.
@@ -88,18 +115,22 @@ func (s *Store) remakeCatalogue(made uint64, cause error) error {
 		return nil
 	}
 	s.opts.Logger.Warn("the catalogue is damaged, and is being made again", "error", cause)
-	err := c.reset()
-	for _, name := range s.Streams("") {
-		if t := s.streams.find(name).trail.Load(); t != nil && err == nil {
-			err = c.db.Set(trailKey(name), t.append(nil), pebble.NoSync)
-		}
-	}
+	c.damaged.Store(true)
+	return s.reloadCatalogue()
+}
+
+// reloadCatalogue is openCatalogue for a store that is running. The caller
+// holds the catalogue's lock.
+func (s *Store) reloadCatalogue() error {
+	listed, err := s.loadCatalogue()
 	for _, f := range s.view.Load().segments {
-		if err == nil {
+		if _, ok := listed[f.id]; !ok && err == nil {
 			_, err = s.list(f)
 		}
 	}
-	c.damaged.Store(err != nil)
+	if err != nil {
+		s.catalogue.damaged.Store(true) // it lacks rows, so it must not be read
+	}
 	return err
 }
 

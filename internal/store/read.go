@@ -63,7 +63,7 @@ func (s *Store) segmentParts(name chain.Stream, chapters chain.Range, limit int)
 		} else if err == nil {
 			continue
 		}
-		if failures++; errors.Is(err, ErrClosed) || failures > 2 {
+		if failures++; errors.Is(err, ErrClosed) || isShortage(err) || failures > 2 {
 			return nil, nil, 0, err
 		}
 		if err := s.remakeCatalogue(made, err); err != nil {

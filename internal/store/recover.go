@@ -148,13 +148,13 @@ func (s *Store) fillGaps(next uint64) error {
 		if f.first > expected {
 			gap := newFile(expected, f.first-1, 0)
 			s.reportUnknown(gap, since, "files are missing")
-			if err := s.replace(gap, nil, s.unpaced()); err != nil {
+			if err := unlessFull(s.replace(gap, nil, s.unpaced())); err != nil {
 				return err
 			}
 		}
 		expected, since = f.last+1, f.since
 	}
-	return s.saveDamage()
+	return unlessFull(s.saveDamage())
 }
 
 func (s *Store) recoverLogs() error {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
@@ -144,6 +145,7 @@ func (s *Store) startBackground() {
 	s.repeat("starting a log", 100*time.Millisecond, s.logFull, s.turnIfDue)
 	s.repeat("rewriting a log", time.Second, s.logSealed, s.rewriteLogs)
 	s.repeat("housekeeping", time.Second, nil, s.keepHouse)
+	s.repeat("reopening the catalogue", 250*time.Millisecond, nil, s.tendCatalogue)
 	s.repeat("merging segments", time.Second, nil, s.mergeSegments)
 	s.repeat("scrubbing", 10*time.Second, nil, s.scrubAndRest)
 	s.repeat("expiry", 5*time.Second, s.newPolicy, s.expireAndRest)
@@ -157,7 +159,8 @@ func (s *Store) Close() (err error) {
 	s.closing.Do(func() {
 		s.cancel()
 		s.background.Wait()
-		err = errors.Join(s.closeLog(), s.saveDamage(), s.catalogue.close())
+		err = errors.Join(unlessFull(s.closeLog()), unlessFull(s.saveDamage()))
+		s.catalogue.close()
 		s.handles.close()
 	})
 	return err
@@ -227,6 +230,15 @@ func (s *Store) measureSpace() error {
 
 // Space returns the disk's free and total bytes, as of a moment ago.
 func (s *Store) Space() (free, total int64) { return s.free.Load(), s.total.Load() }
+
+// unlessFull is for steps that can wait, so that a store on a full disk still
+// opens, serves what it holds, and closes.
+func unlessFull(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		return nil
+	}
+	return err
+}
 
 func (s *Store) reserve() int64 { return cmp.Or(s.opts.Reserve, min(1<<30, s.total.Load()/16)) }
 
