@@ -32,6 +32,7 @@ type finding struct {
 	kindWords
 	Number   int
 	Position string
+	Meaning  string
 }
 
 type stretch struct {
@@ -104,7 +105,7 @@ func weightiest(findings []rebuild.Finding, n int) (rows []finding, omitted uint
 	}
 	for _, f := range findings {
 		if room[f.Kind.Verdict()]--; room[f.Kind.Verdict()] >= 0 {
-			rows = append(rows, finding{f, explain(f), len(rows) + 1, position(f)})
+			rows = append(rows, finding{f, wordsFor(f.Kind), len(rows) + 1, position(f), explain(f)})
 		}
 	}
 	return rows, uint64(len(findings) - len(rows))

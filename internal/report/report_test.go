@@ -105,9 +105,9 @@ func TestThePageSaysWhatTheReportSays(t *testing.T) {
 	r := damaged("web-1")
 	r.From = 1
 	got := render(t, r)
-	for _, want := range []string{"The record is damaged.", "web-1", "Only entries from number 1.", "7,499", "2,501 – 5,000", "at 10,001", "its tag fails",
+	for _, want := range []string{"The record is damaged.", "web-1", "Only entries from number 1.", "7,499", "2,501 – 5,000", "at 10,001", "Its tag fails",
 		"2026-11-03 02:04:10", "2026-11-03 02:04:00", "10.0 s", "halden", "2026-11-04 03:00:00", r.Authority, r.EvidenceSHA256, r.Output.SHA256,
-		"rests on the servers", "silent", "3 wrong shares", "shardwitness verify --cluster cluster.json EVIDENCE --format raw"} {
+		"rests on the servers", "silent", "(3 shares)", "shardwitness verify --cluster cluster.json EVIDENCE --format raw"} {
 		if !strings.Contains(got, want) {
 			t.Errorf("the page lacks %q", want)
 		}
@@ -139,7 +139,7 @@ func TestOnlyHostsThatNeedALookGetASection(t *testing.T) {
 	running := damaged("db-1")
 	running.Verdict, running.Findings = rebuild.Open, slices.Delete(running.Findings, 1, 3)
 	got := render(t, running, damaged("web-1"), intact("web-2"))
-	if strings.Count(got, "<article") != 1 || !strings.Contains(got, "open end at 10,001, rejected share") || !strings.Contains(got, "its tag fails") {
+	if strings.Count(got, "<article") != 1 || !strings.Contains(got, "open end at 10,001, rejected share") || !strings.Contains(got, "Its tag fails") {
 		t.Fatal("the damaged host needs a section, and the running one only its row")
 	}
 }
@@ -168,7 +168,7 @@ func TestNoiseCannotPushDamageOffThePage(t *testing.T) {
 		r.Findings = append(r.Findings, rebuild.Finding{Kind: rebuild.Unavailable, Life: 1, First: 2 * (i + 1), Last: 2 * (i + 1)})
 	}
 	got := render(t, r)
-	if !strings.Contains(got, "no server has them") || !strings.Contains(got, "54,004 more findings") || len(got) > 1<<20 {
+	if !strings.Contains(got, "No server has them") || !strings.Contains(got, "54,004 more findings") || len(got) > 1<<20 {
 		t.Fatalf("the gap or the count is missing from a page of %d bytes", len(got))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strconv"
 	"time"
 
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -14,7 +15,7 @@ import (
 const (
 	thinnest = 0.4 // one entry in millions must still be seen
 	margin   = 6   // kept free for what has no known end
-	pinGap   = 3
+	pinDigit = 1.5 // a pin takes two of these, and one for each digit
 )
 
 // A look is how a stretch is drawn, and the name of its style.
@@ -149,10 +150,8 @@ func (a axis) draw(segments []segment, place scale) (blocks []block) {
 			continue
 		}
 		left, right := min(a.percent(from), 100-thinnest), a.percent(to)
-		if runsOn && s.look == open {
+		if runsOn {
 			right = 100
-		} else if runsOn {
-			right += a.Margin / 2
 		}
 		right = min(max(right, left+thinnest), 100)
 		if n := len(blocks); n > 0 {
@@ -196,7 +195,7 @@ func newTimeline(life rebuild.Life, segments []segment, rows []finding) timeline
 	slices.SortStableFunc(pins, func(a, b pin) int { return cmp.Compare(a.Left, b.Left) })
 	for _, p := range pins {
 		n := len(t.Pins)
-		if n == 0 || p.Left-t.Pins[n-1].Left >= pinGap {
+		if n == 0 || p.Left-t.Pins[n-1].Left >= pinDigit*float64(2+len(strconv.Itoa(len(rows)))) {
 			t.Pins = append(t.Pins, p)
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -28,23 +29,23 @@ var verdictWording = map[rebuild.Verdict]verdictWords{
 }
 
 type kindWords struct {
-	Name, Meaning string
-	Look          look
+	Name string
+	Look look
 }
 
 var kindWording = map[rebuild.Kind]kindWords{
-	rebuild.Gap:           {"Gap", "These numbers were used, and their entries are gone.", missing},
-	rebuild.Altered:       {"Altered", "What is stored here is not what the host sealed.", missing},
-	rebuild.Inserted:      {"Inserted", "Entries claim numbers that are not theirs. They were set apart.", stray},
-	rebuild.Truncated:     {"Truncated", "Receipts show that these entries were saved, and they are gone.", missing},
-	rebuild.Fork:          {"Fork", "There are two signed versions. Both were set apart.", missing},
-	rebuild.Unavailable:   {"Unavailable", "Servers that are silent or behind may still have these.", waiting},
-	rebuild.OpenEnd:       {"Open end", "Nothing proves that the host wrote no more here.", open},
-	rebuild.RejectedShare: {"Rejected share", "Servers sent wrong shares, which changed nothing.", note},
-	rebuild.Refused:       {"Refused", "The host turned entries away.", note},
-	rebuild.Expired:       {"Expired", "Deleted at the end of the retention period.", expired},
-	rebuild.Clock:         {"Clock", "The host's times cannot be taken at face value here.", note},
-	rebuild.NewLife:       {"New life", "The host was enrolled again, with new keys.", note},
+	rebuild.Gap:           {"Gap", missing},
+	rebuild.Altered:       {"Altered", missing},
+	rebuild.Inserted:      {"Inserted", stray},
+	rebuild.Truncated:     {"Truncated", missing},
+	rebuild.Fork:          {"Fork", missing},
+	rebuild.Unavailable:   {"Unavailable", waiting},
+	rebuild.OpenEnd:       {"Open end", open},
+	rebuild.RejectedShare: {"Rejected share", note},
+	rebuild.Refused:       {"Refused", note},
+	rebuild.Expired:       {"Expired", expired},
+	rebuild.Clock:         {"Clock", note},
+	rebuild.NewLife:       {"New life", note},
 }
 
 func wordsFor(k rebuild.Kind) kindWords {
@@ -89,18 +90,19 @@ func position(f rebuild.Finding) string {
 	return "at " + number(f.First)
 }
 
-// explain gives a finding the words of its kind, made to fit it.
-func explain(f rebuild.Finding) kindWords {
-	words := wordsFor(f.Kind)
+// explain makes a sentence of a finding's detail.
+func explain(f rebuild.Finding) string {
+	text := printable(f.Detail)
+	if first, size := utf8.DecodeRuneInString(text); size > 0 {
+		text = string(unicode.ToUpper(first)) + text[size:]
+	}
 	switch {
 	case f.Kind == rebuild.Refused:
-		words.Meaning = "The host turned " + counted(f.Count, "entry", "entries") + " away, and sealed that count."
+		text += " (" + counted(f.Count, "entry", "entries") + ")"
 	case f.Kind == rebuild.RejectedShare && f.Count > 0:
-		words.Meaning = "Servers sent " + counted(f.Count, "wrong share", "wrong shares") + ", which changed nothing."
-	case words.Look == missing && f.Last == 0:
-		words.Meaning = "The chain of proof is broken here."
+		text += " (" + counted(f.Count, "share", "shares") + ")"
 	}
-	return words
+	return text + "."
 }
 
 func span(first, last uint64) string {
