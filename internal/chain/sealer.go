@@ -44,6 +44,7 @@ type Sealer struct {
 	origin   int64 // the checkpoint's time, from which each batch counts
 	firstSeq uint64
 	used     int // ciphertext so far
+	lastSize int
 }
 
 // A Signer chains and signs an epoch's headers, in order.
@@ -119,9 +120,10 @@ func (s *Sealer) Append(now int64, entry []byte) {
 func (s *Sealer) reserve(n int) {
 	used := max(len(s.body), nonceSize)
 	if used+n > cap(s.body) {
-		grown := make([]byte, used, max(2*cap(s.body), used+n, 1<<10))
+		grown := getBuffer(max(used+n, s.lastSize))[:used]
 		seal.Erasing(func() { copy(grown, s.body) })
 		clear(s.body)
+		putBuffer(s.body)
 		s.body = grown
 	}
 	s.body = s.body[:used]
@@ -164,7 +166,7 @@ func (s *Sealer) Cut(now int64, notes Notes, end End) *Draft {
 	size := (len(s.body) + gcmTagSize + disperse.Unit - 1) / disperse.Unit * disperse.Unit
 	s.body = append(s.body, make([]byte, size-gcmTagSize-len(s.body))...)
 
-	d := &Draft{Header: s.open, ciphertext: make([]byte, size, disperse.Expanded(size))}
+	d := &Draft{Header: s.open, ciphertext: s.body[:size]}
 	d.Header.Size, d.Header.End = uint32(size), end
 	if d.Header.Count == 0 {
 		d.Header.MinTime, d.Header.MaxTime = now, now
@@ -173,14 +175,10 @@ func (s *Sealer) Cut(now int64, notes Notes, end End) *Draft {
 	nonce, bound := d.ciphertext[:nonceSize], d.Header.Bound()
 	rand.Read(nonce)
 	seal.Erasing(func() {
-		s.BatchKey.Cipher().Seal(nonce, nonce, s.body[nonceSize:], bound)
+		s.BatchKey.Cipher().Seal(nonce, nonce, s.body[nonceSize:], bound) // over the plaintext
 		s.BatchKey.Step()
 	})
-	clear(s.body)
-	if cap(s.body) > 4*size {
-		s.body = nil // one large entry should not make a quiet host hold a large buffer
-	}
-	s.body, s.lastTime, s.used = s.body[:0], s.origin, s.used+size
+	s.body, s.lastTime, s.used, s.lastSize = nil, s.origin, s.used+size, min(size, fullBatch+1)
 	s.open = Header{Checkpoint: s.open.Checkpoint, Index: s.open.Index + 1, FirstSeq: s.open.NextSeq()}
 	if end != More {
 		s.Erase()
@@ -209,8 +207,9 @@ func (h *Header) Bound() []byte {
 // it for those that were not.
 func (d *Draft) Disperse() {
 	if d.codeword == nil {
-		d.codeword = disperse.Encode(d.ciphertext)
-		d.Header.Root = d.codeword.Root()
+		d.codeword = disperse.Encode(append(make([]byte, 0, disperse.Expanded(len(d.ciphertext))), d.ciphertext...))
+		putBuffer(d.ciphertext)
+		d.Header.Root, d.ciphertext = d.codeword.Root(), nil
 	}
 }
 
