@@ -91,6 +91,7 @@ type Emitter struct {
 	setFailed context.CancelCauseFunc
 
 	unwritten queue[*item]  // signed, for the spool
+	hurry     signal        // one of them is urgent
 	saved     queue[*item]  // for the callers to be told
 	erasing   chan struct{} // limits the key files that are being written
 	untidy    signal
@@ -120,7 +121,7 @@ func Open(ctx context.Context, config Config) (*Emitter, error) {
 	}
 	forbidCoreDumps()
 	e := &Emitter{config: config, log: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		erasing: make(chan struct{}, maxErasing), untidy: newSignal()}
+		erasing: make(chan struct{}, maxErasing), untidy: newSignal(), hurry: newSignal()}
 	e.unwritten.ready, e.saved.ready = newSignal(), newSignal()
 	e.running, e.stop = context.WithCancel(context.Background())
 	e.failed, e.setFailed = context.WithCancelCause(context.Background())

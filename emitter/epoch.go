@@ -186,7 +186,9 @@ func (h *Host) sign(it *item) {
 		if w.draft, w.signer = nil, nil; h.e.room.unspooled.Load() > h.e.room.cache {
 			next.batch, w.ciphertext = nil, bytes.Clone(w.ciphertext) // behind a slow disk, only what it needs
 		}
-		h.e.unwritten.put(next)
+		if h.e.unwritten.put(next); next.urgent {
+			h.e.hurry.raise()
+		}
 	}
 	h.unsigned = slices.Delete(h.unsigned, 0, n)
 }

@@ -12,6 +12,9 @@ import (
 )
 
 const (
+	// groupEvery spaces the spool's groups, unless one is urgent. Each costs a sync
+	// here, and a write and a wake-up for each of the ten servers.
+	groupEvery = 2 * time.Millisecond
 	maxErasing = 32 // key files that are written at once
 	fullRetry  = 100 * time.Millisecond
 )
@@ -31,8 +34,14 @@ func (e *Emitter) write() {
 		records []spool.Record
 		places  []spool.Place
 	)
+	next := time.NewTimer(0)
 	for e.running.Err() == nil {
+		select {
+		case <-next.C:
+		case <-e.hurry:
+		}
 		items = e.unwritten.take(e.running, items)
+		next.Reset(groupEvery)
 		for _, it := range items {
 			records = append(records, it.record())
 		}
