@@ -31,5 +31,5 @@ A level costs 96 B in each checkpoint, one more signature check (50 µs of 454) 
 below a million entries a second has to be enrolled again three times a year, and its emitter stops with that advice
 when the keys run out. An eighth level would end that, but would use all 32 bits of the epoch number.
 
-Such a host also opens 25 epochs a second. At 2.9 ms each that is 7% of a core, and each overwrites the key file with
+Such a host also opens 25 epochs a second. At 0.8 ms each that is 2% of a core, and each overwrites the key file with
 two fsyncs.

@@ -19,14 +19,15 @@ Only the last was built; the other rows are arithmetic.
 | | earlier | today (`BenchmarkEpoch`) |
 |---|---|---|
 | wrap one key share | 102 µs | |
-| open an epoch: split, wrap ten, make the header key, sign | | 2.9 ms (2.3 to 3.0) |
+| open an epoch: split, wrap ten, make the header key, sign; with crypto/hpke | | 2.9 ms (2.3 to 3.0) |
 | unwrap one | 52 µs | 54 µs |
 | unwrap four and combine them | | 355 µs |
 | a checkpoint, for a five-letter host name | | 2,186 B |
 
-Ten wraps suggested a little over 1 ms for opening an epoch. It takes more than twice that, and we have not profiled the
-rest. For one host it is nothing. For a process that carries 40,000 it is about two cores, and it is why preparing an
-epoch is a step apart from beginning it.
+Ten wraps suggested a little over 1 ms for opening an epoch. It took more than twice that: nothing for one host, but two
+cores for a process that carries 40,000. `runtime/secret` has to track each of the many values that crypto/hpke puts on
+the heap. With the sender's side spelled out on the stack, over CIRCL's X25519 (c5c4d7a), the same benchmark gives
+0.78 ms (two runs, load average over 100). The standard library still does the opening, and a test holds the two together.
 
 Extrapolated to 40,000 hosts, a server takes 667 checkpoints a second: about a tenth of a core, and 1.5 MB/s beside at
 least 150 MB/s of shares. An idle host is not free, though. Its checkpoints are 3 MB a day on each server.

@@ -44,5 +44,5 @@ The times are now in the associated data, and an entry outside its header's time
 there without making each batch's encryption wait for the dispersal of the one before. Instead R21 now says that headers
 over one ciphertext are one batch. The test vectors have all three cases.
 
-Erasure is also less prompt than we would like. `ed25519.Sign` keeps an expanded copy of the key, and Shamir, HKDF, HPKE
+Erasure is also less prompt than we would like. `ed25519.Sign` keeps an expanded copy of the key, and Shamir, HKDF
 and AES allocate. `runtime/secret` wipes those only when they are collected, so the emitter forces collections.

@@ -34,3 +34,13 @@ func TestTheStandardLibraryOpensWhatWrapSeals(t *testing.T) {
 		}
 	}
 }
+
+// A recipient would open these just as well if they did not differ.
+func TestEachWrapHasItsOwnEphemeralKey(t *testing.T) {
+	recipient, secret := [32]byte{9}, new([32]byte)
+	a, keyA, _ := Wrap(&recipient, nil, secret, "")
+	b, keyB, _ := Wrap(&recipient, nil, secret, "")
+	if a.Encapsulation == b.Encapsulation || a.Ciphertext == b.Ciphertext || keyA == keyB {
+		t.Fatal("two wraps of one secret are alike")
+	}
+}
