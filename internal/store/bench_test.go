@@ -21,7 +21,6 @@ import (
 var (
 	benchStreams = flag.Int("streams", 40_000, "streams in BenchmarkLoad")
 	benchRate    = flag.Int("rate", 100_000, "records a second in BenchmarkLoad")
-	benchOnce    = flag.Bool("once", false, "use the layout that writes once in BenchmarkLoad")
 	benchFor     = flag.Duration("for", 20*time.Second, "length of BenchmarkLoad")
 )
 
@@ -99,7 +98,7 @@ func (t *traffic) play(b *testing.B, s *Store) (records int) {
 // BenchmarkLoad is one server's share of the main job. Run it with -benchtime 1x.
 func BenchmarkLoad(b *testing.B) {
 	dir, t := b.TempDir(), newTraffic(*benchStreams)
-	s := open(b, dir, Options{WriteOnce: *benchOnce})
+	s := open(b, dir, Options{})
 	cpu := cpuTime()
 	records := t.play(b, s)
 	b.ReportMetric(float64(s.Stats().Backlog)/1e6, "backlog-MB")

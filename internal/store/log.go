@@ -43,7 +43,7 @@ func (s *Store) Append(records []Record) error {
 		return *err
 	} else if len(records) == 0 {
 		return nil
-	} else if s.free.Load() < s.reserve()/2 || s.backlog() >= 2*s.opts.Backlog {
+	} else if s.free.Load() < s.reserve()/2 || s.view.Load().backlog() >= 2*s.opts.Backlog {
 		return ErrFull
 	}
 	now := s.opts.Now().UnixMicro()

@@ -11,9 +11,6 @@ import (
 
 // rewriteLogs turns each log but the newest into a segment.
 func (s *Store) rewriteLogs() error {
-	if s.opts.WriteOnce {
-		return s.indexLogs()
-	}
 	// The further behind rewriting is, the less it gives way.
 	pace := s.yielding(func() float64 {
 		return max(0, 1-2*float64(s.view.Load().backlog())/float64(s.opts.Backlog))

@@ -44,10 +44,6 @@ type Options struct {
 
 	Remote Remote
 
-	// WriteOnce keeps every log where it is, with its index beside it, and
-	// makes no segments. It is an experiment: nothing expires or moves.
-	WriteOnce bool
-
 	// manual leaves out the background work, so that tests can run its steps
 	// in an order of their choosing.
 	manual  bool
@@ -249,15 +245,7 @@ func (s *Store) reserve() int64 { return cmp.Or(s.opts.Reserve, min(1<<30, s.tot
 // Full reports whether the server should push back, because the disk is nearly
 // full or rewriting is too far behind. Append takes a little more after that.
 func (s *Store) Full() bool {
-	return s.free.Load() < s.reserve() || s.backlog() >= s.opts.Backlog
-}
-
-func (s *Store) backlog() int64 {
-	v := s.view.Load()
-	if s.opts.WriteOnce {
-		return v.logs[len(v.logs)-1].log.size.Load()
-	}
-	return v.backlog()
+	return s.free.Load() < s.reserve() || s.view.Load().backlog() >= s.opts.Backlog
 }
 
 // Stats describe a store. Those that count work start at zero when it opens.
@@ -278,7 +266,7 @@ type Stats struct {
 // Stats returns figures for metrics.
 func (s *Store) Stats() Stats {
 	v := s.view.Load()
-	st := Stats{Streams: s.streams.count(), Logs: len(v.logs), Segments: len(v.segments), Backlog: s.backlog(),
+	st := Stats{Streams: s.streams.count(), Logs: len(v.logs), Segments: len(v.segments), Backlog: v.backlog(),
 		CatalogueBytes: s.catalogue.size(), Damaged: s.damage.count(), Full: s.Full(), ExpiryPaused: s.clock.paused.Load(),
 		Logged: s.counts.logged.Load(), Rewritten: s.counts.rewritten.Load(),
 		Merged: s.counts.merged.Load(), Scrubbed: s.counts.scrubbed.Load()}
