@@ -54,7 +54,7 @@ func (s *session) answer(frame wire.Frame) error {
 	switch manner {
 	case HangUp:
 		return io.EOF
-	case Silent, Noise, Babble:
+	case Silent, Noise, Babble, Bloat:
 		return s.misbehave(manner, question)
 	case Slow:
 		q.out = s.slowly()
@@ -78,7 +78,7 @@ func (s *session) answer(frame wire.Frame) error {
 // notice by writing: so an empty answer is followed by babble instead.
 func (q *inquiry) repeat(story *Story, question wire.Message) error {
 	for range 1 << 10 {
-		if err := errors.Join(q.tell(story, question), q.out.Flush()); err != nil {
+		if err := errors.Join(q.tell(story, question), q.out.Flush(), q.sleep(junkEvery)); err != nil {
 			return err
 		}
 	}
@@ -89,6 +89,11 @@ func (q *inquiry) pass(frame wire.Frame) error { return q.out.Queue(frame.Raw())
 
 // tell sends all answers to a question but the final Done.
 func (q *inquiry) tell(story *Story, question wire.Message) error {
+	if story != nil && story.Instead != nil {
+		if answers := story.Instead(q.front.index, question); answers != nil {
+			return q.queue(answers)
+		}
+	}
 	switch question.(type) {
 	case *wire.AskHeads, *wire.AskChanges:
 		return q.tellListing(story, question)
@@ -145,6 +150,10 @@ func (q *inquiry) tellEpoch(e *Epoch, fetch *wire.Fetch) error {
 		n := chain.RunLen(shares)
 		answers, shares = append(answers, &wire.HeldRun{Epoch: e.Number, Run: chain.AppendRun(nil, shares[:n])}), shares[n:]
 	}
+	return q.queue(answers)
+}
+
+func (q *inquiry) queue(answers []wire.Message) error {
 	for _, m := range answers {
 		if err := q.out.Queue(m); err != nil {
 			return err

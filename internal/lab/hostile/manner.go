@@ -1,12 +1,14 @@
 package hostile
 
 import (
+	"cmp"
 	"io"
 	"math/rand/v2"
 	"net"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/codec"
 	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -46,26 +48,44 @@ func (s *session) misbehave(manner Manner, question wire.Message) error {
 		_, _ = io.Copy(io.Discard, s.conn.Conn) // it ends with the connection
 	})
 	random := rand.NewChaCha8([32]byte{byte(s.front.index), byte(rand.Uint32()), byte(rand.Uint32())})
+	var err error
 	switch manner {
-	case Silent:
-		<-drained
-		return io.EOF
+	case Bloat:
+		if _, err = s.conn.Write(largestFrame); err == nil {
+			_, err = io.CopyN(s.conn, random, wire.MaxFrame-1)
+		}
 	case Noise:
 		if random.Uint64()%2 == 0 {
-			// A plausible length, so that the reader has to take the junk in.
-			if _, err := s.conn.Write([]byte{0, wire.MaxFrame >> 16, 0, 0, byte(wire.KindHeldRun)}); err != nil {
-				return err
+			_, err = s.conn.Write(largestFrame) // so that the reader has to take the junk in
+		}
+		for err == nil {
+			if _, err = io.CopyN(s.conn, random, junkBurst); err == nil {
+				err = s.sleep(junkEvery)
 			}
 		}
-		_, err := io.Copy(s.conn, random)
-		return err
-	}
-	for n := uint32(0); ; n++ {
-		if err := s.conn.Queue(s.babble(question, n, random)); err != nil {
-			return err
+	case Babble:
+		for n := uint32(0); err == nil; n++ {
+			if err = s.conn.Queue(s.babble(question, n, random)); err == nil && n%babbleBurst == babbleBurst-1 {
+				err = cmp.Or(s.conn.Flush(), s.sleep(junkEvery))
+			}
 		}
 	}
+	if err == nil {
+		<-drained
+	}
+	return cmp.Or(err, io.EOF)
 }
+
+// Junk comes at up to 100 MB a second on each connection. Any faster, and the
+// liars of a one-machine cluster would take the processors from everyone else.
+const (
+	junkEvery   = 10 * time.Millisecond
+	junkBurst   = 1 << 20
+	babbleBurst = 256
+)
+
+// largestFrame is the head of a frame of wire.MaxFrame bytes.
+var largestFrame = append(codec.U32(nil, wire.MaxFrame), byte(wire.KindHeldRun))
 
 // babble returns the nth of an endless series of answers that decode, are of
 // the right kind and never repeat.

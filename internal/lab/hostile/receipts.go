@@ -20,10 +20,12 @@ import (
 type Forger struct {
 	front    *Front
 	acks     int
+	rivals   int
 	previous *wire.Ack
 
 	mu         sync.Mutex
-	checkpoint []byte // the last one offered
+	checkpoint []byte       // the last one offered
+	past       []wire.Rival // the first few headers offered
 }
 
 func (f *Forger) signed(ack wire.Ack, root chain.Hash, key ed25519.PrivateKey) *wire.Ack {
@@ -60,7 +62,7 @@ func (f *Forger) Replayed(ack *wire.Ack) []wire.Message {
 	}
 	replay := *f.previous
 	replay.IDs = ack.IDs
-	return []wire.Message{f.previous, &replay}
+	return []wire.Message{&replay}
 }
 
 // Duplicated gives the good receipt, seven times over.
@@ -79,10 +81,10 @@ func (f *Forger) FalseRevocation(ack *wire.Ack) []wire.Message {
 }
 
 // FalseRival tries to make the emitter think that it was cloned. It shows it its
-// own checkpoint, that checkpoint with a header it did not sign, and a later one.
+// own past, its checkpoint with a header that it did not sign, and a later one.
 func (f *Forger) FalseRival(ack *wire.Ack) (forged []wire.Message) {
 	f.mu.Lock()
-	own := f.checkpoint
+	own, rivals := f.checkpoint, slices.Clone(f.past)
 	f.mu.Unlock()
 	c, err := chain.ParseCheckpoint(own)
 	if err != nil {
@@ -90,15 +92,30 @@ func (f *Forger) FalseRival(ack *wire.Ack) (forged []wire.Message) {
 	}
 	e := &Epoch{Number: c.Epoch, Checkpoints: []Checkpoint{{Checkpoint: c}}, loot: new(loot)}
 	e.Extend()
-	rivals := []wire.Rival{{Checkpoint: own}, {Checkpoint: own, Header: &e.Shares[0].SignedHeader}}
+	rivals = append(rivals, wire.Rival{Checkpoint: own}, wire.Rival{Checkpoint: own, Header: &e.Shares[0].SignedHeader})
 	if later := e.sequel(); later != nil {
 		rivals = append(rivals, wire.Rival{Checkpoint: later.Checkpoints[0].Append(nil), Header: &later.Shares[0].SignedHeader})
 	}
-	id := ack.IDs[0]
-	for i := range rivals {
-		forged = append(forged, &wire.Refusal{ID: id, Rival: rivals[(i+f.acks/4)%len(rivals)], Reason: wire.Error{Code: wire.CodeRival, Text: "you are a clone"}})
+	for _, id := range ack.IDs {
+		f.rivals++
+		forged = append(forged, &wire.Refusal{ID: id, Rival: rivals[f.rivals%len(rivals)], Reason: wire.Error{Code: wire.CodeRival, Text: "you are a clone"}})
 	}
 	return forged
+}
+
+// remember keeps what FalseRival needs of an offer.
+func (f *Forger) remember(frame wire.Frame) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if frame.Kind == wire.KindOfferCheckpoint {
+		if offer := new(wire.OfferCheckpoint); frame.Decode(offer) == nil {
+			f.checkpoint = slices.Clone(offer.Checkpoint)
+		}
+	} else if frame.Kind == wire.KindOfferShare && len(f.past) < 3 {
+		if offer := new(wire.OfferShare); frame.Decode(offer) == nil && offer.Complete(f.front.index) {
+			f.past = append(f.past, wire.Rival{Checkpoint: f.checkpoint, Header: &offer.Share.SignedHeader})
+		}
+	}
 }
 
 // relay passes an emitter's offers to the real server, and lets the story
@@ -138,13 +155,7 @@ func (f *Forger) forward(conn, inner *wire.Conn) {
 		if err != nil {
 			return
 		}
-		if frame.Kind == wire.KindOfferCheckpoint {
-			if offer := new(wire.OfferCheckpoint); frame.Decode(offer) == nil {
-				f.mu.Lock()
-				f.checkpoint = slices.Clone(offer.Checkpoint)
-				f.mu.Unlock()
-			}
-		}
+		f.remember(frame)
 		if inner.Queue(frame.Raw()) != nil || !conn.Buffered() && inner.Flush() != nil {
 			return
 		}

@@ -23,6 +23,8 @@ type Story struct {
 	Planted func(server int) []*Epoch
 	// Statement has the last word on a statement that already matches the above.
 	Statement func(*chain.Statement)
+	// Instead may answer a question all by itself, if it returns anything but nil.
+	Instead func(server int, question wire.Message) []wire.Message
 	// Manner says how a question is answered. Emitters' connections count as
 	// one question, of the kind wire.KindOfferShare.
 	Manner func(question wire.Kind) Manner
@@ -49,6 +51,7 @@ const (
 	HangUp        // as a server that is down
 	Noise         // random bytes, for ever
 	Babble        // well-formed answers of the right kind, for ever
+	Bloat         // the largest frame there is, all but its last byte
 	Repeat        // the story's own answer again and again, with no end
 )
 
