@@ -103,10 +103,13 @@ func edit(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(os.WriteFile(ts.MkAbs(args[0]), []byte(strings.Replace(text, args[1], args[2], 1)), 0o600))
 }
 
-// appears FILE waits until it exists.
+// appears FILE [TEXT] waits until the file exists, and has that text.
 func appears(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(eventually(func() error {
 		_, err := os.Stat(ts.MkAbs(args[0]))
+		if err == nil && len(args) > 1 && !strings.Contains(ts.ReadFile(args[0]), args[1]) {
+			return fmt.Errorf("%s has no %q", args[0], args[1])
+		}
 		return err
 	}))
 }
