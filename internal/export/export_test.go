@@ -1,0 +1,112 @@
+package export
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+var noon = time.Date(2027, 1, 31, 12, 0, 0, 5000, time.UTC)
+
+func written(t *testing.T, o Options, entries ...rebuild.Entry) ([]byte, *rebuild.Output) {
+	var out bytes.Buffer
+	w := NewWriter(&out, o)
+	for _, e := range entries {
+		if err := w.Add(e); err != nil {
+			t.Fatal(err)
+		}
+	}
+	output, err := w.Close()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return out.Bytes(), output
+}
+
+func TestALineHasTheFieldsThatTimesketchNeeds(t *testing.T) {
+	got, _ := written(t, Options{Format: JSONL}, rebuild.Entry{Host: "web-1", Life: 2, Seq: 7, Time: noon, Witnessed: noon.Add(time.Second), Data: []byte("a\xff")})
+	want := `{"host":"web-1","life":2,"seq":7,"datetime":"2027-01-31T12:00:00.000005Z","timestamp_desc":"Time Sealed",` +
+		`"witnessed":"2027-01-31T12:00:01.000005Z","message":"a` + "\ufffd" + `","message_base64":"Yf8="}` + "\n"
+	if string(got) != want {
+		t.Errorf("\ngot  %swant %s", got, want)
+	}
+}
+
+func FuzzNothingIsInjected(f *testing.F) {
+	for c := range 256 {
+		f.Add([]byte("eight by" + string([]byte{'t', 'e', byte(c)}) + "s and more"))
+	}
+	f.Add([]byte("\"}\n{\"message\":\"fake\x1b[2J\u009b\u202e\u2028\U000e0001</script>é😀\ufffd"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		e := rebuild.Entry{Host: "web-1", Time: noon, Data: data}
+		line, _ := written(t, Options{Format: JSONL}, e)
+		shown, _ := written(t, Options{Format: Raw, Terminal: true}, e)
+		apart := AppendApart(nil, e, "why")
+		for _, out := range [][]byte{line, shown, apart} {
+			if !utf8.Valid(out) || bytes.ContainsFunc(out[:len(out)-1], func(r rune) bool { return r != '\t' && !unicode.IsGraphic(r) }) {
+				t.Fatalf("%q is written as %q", data, out)
+			}
+		}
+		var got struct {
+			Message *string
+			Base64  []byte `json:"message_base64"`
+		}
+		if err := json.Unmarshal(apart, &got); err != nil || got.Message != nil {
+			t.Fatalf("%s could pass for a valid entry (%v)", apart, err)
+		}
+		if err := json.Unmarshal(line, &got); err != nil || bytes.ContainsAny(line, "<>&") {
+			t.Fatalf("%s: %v", line, err)
+		}
+		if utf8.Valid(data) && (*got.Message != string(data) || got.Base64 != nil) || !utf8.Valid(data) && !bytes.Equal(got.Base64, data) {
+			t.Fatalf("%q came back as %s", data, line)
+		}
+	})
+}
+
+func TestBlocksAreWrittenInOrderAndHashed(t *testing.T) {
+	var entries []rebuild.Entry
+	var want bytes.Buffer
+	for i := range 20000 {
+		entries = append(entries, rebuild.Entry{Time: noon, Data: fmt.Append(nil, i, strings.Repeat("x", i%500))})
+		fmt.Fprintf(&want, "%s\n", entries[i].Data)
+	}
+	for _, terminal := range []bool{false, true} {
+		got, output := written(t, Options{Format: Raw, Terminal: terminal, Hash: true}, entries...)
+		if sum := sha256.Sum256(got); !bytes.Equal(got, want.Bytes()) || output.SHA256 != hex.EncodeToString(sum[:]) || output.Bytes != uint64(len(got)) {
+			t.Errorf("on a terminal %v: the output differs, or is not %+v", terminal, output)
+		}
+	}
+}
+
+func TestAFailedWriteStopsTheRebuild(t *testing.T) {
+	r, to := io.Pipe()
+	r.Close()
+	w := NewWriter(to, Options{Format: Raw})
+	var err error
+	for i := 0; err == nil && i < 1000; i++ {
+		err = w.Add(rebuild.Entry{Data: make([]byte, blockBytes)})
+	}
+	if _, closing := w.Close(); !errors.Is(err, io.ErrClosedPipe) || closing == nil {
+		t.Errorf("Add gave %v, and Close %v", err, closing)
+	}
+}
+
+func BenchmarkLine(b *testing.B) {
+	e := rebuild.Entry{Host: "web-1", Life: 1, Seq: 123456789, Time: noon, Witnessed: noon, Data: bytes.Repeat([]byte(`sshd[1361]: Accepted publickey for "ubuntu" from 10.0.0.1 po`), 5)}
+	var lines liner
+	var out []byte
+	for b.Loop() {
+		out = lines.appendObject(out[:0], &e, "message")
+	}
+}

@@ -1,0 +1,126 @@
+package rebuild
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+)
+
+func (s *script) verify(t testing.TB, evidence []byte) (*outcome, error) {
+	o := new(outcome)
+	var err error
+	o.Report, err = verify(t.Context(), s.World.Cluster, bytes.NewReader(evidence), o.each, nil)
+	return o, err
+}
+
+func records(t testing.TB, evidence []byte) (all []*record) {
+	r, err := newEvidenceReader(bytes.NewReader(evidence))
+	check(t, err)
+	for {
+		next, err := r.next()
+		if err == io.EOF {
+			return all
+		}
+		check(t, err)
+		all = append(all, next)
+	}
+}
+
+// forge signs records again, as a dishonest investigator can.
+func (s *script) forge(t testing.TB, records []*record) []byte {
+	var out bytes.Buffer
+	w := newEvidenceWriter(&out, s.key)
+	for _, r := range records {
+		check(t, w.write(r.kind, func(b []byte) []byte { return append(b, r.body...) }))
+	}
+	return out.Bytes()
+}
+
+func TestChangedEvidenceIsRefused(t *testing.T) {
+	s := host(t).begin().batch(2, chain.Stop)
+	s.silent = 0b111
+	good := s.run(t, chain.Whole, nil).evidence.Bytes()
+	refused := func(what string, at int, evidence []byte) {
+		t.Helper()
+		if _, err := s.verify(t, evidence); !errors.Is(err, ErrEvidence) {
+			t.Fatalf("%s at %d: %v", what, at, err)
+		}
+	}
+	for i := 0; i < len(good); i += 29 {
+		changed := slices.Clone(good)
+		changed[i] ^= 1
+		refused("a changed byte", i, changed)
+	}
+	end := len(evidenceLine)
+	for _, r := range records(t, good) {
+		next := end + recordHead + len(r.body) + len(r.signature)
+		refused("a cut", end, good[:end])
+		refused("a cut", next-1, good[:next-1])
+		refused("a record left out", end, slices.Concat(good[:end], good[next:]))
+		refused("a record twice", end, slices.Concat(good[:next], good[end:]))
+		end = next
+	}
+	refused("a byte more", end, append(slices.Clone(good), 0))
+
+	other := newScript(fixture.New(), "web-1").epoch(chain.Stop)
+	refused("another cluster's", 0, other.run(t, chain.Whole, nil).evidence.Bytes())
+	s.key, s.grant = s.World.Investigator("db-*")
+	refused("no grant for the host", 0, s.fold(t, chain.Whole, nil, 1, s.dossiers()).evidence.Bytes())
+}
+
+func TestAnInvestigatorCannotMakeACutStreamIntact(t *testing.T) {
+	s := host(t).epoch(chain.Stop).epoch(chain.Stop).epoch(chain.Stop)
+	all := records(t, s.run(t, chain.Whole, nil).evidence.Bytes())
+	first := slices.IndexFunc(all, func(r *record) bool { return r.kind == recordDossier })
+	for want, kept := range map[string][]*record{
+		"damaged; valid 7-18; gap 1-6":           slices.Concat(all[:first], all[first+1:]),
+		"damaged; valid 1-6 13-18; gap 7-12":     slices.Concat(all[:first+1], all[first+2:]),
+		"open; valid 1-12; open-end 13":          slices.Concat(all[:first+2], all[first+3:]),
+		"open; valid; open-end 1":                slices.Concat(all[:first], all[first+4:]),
+		"incomplete; valid 1-12; unavailable 13": slices.Concat(all[:4], all[first:first+2], all[first+3:]),
+	} {
+		o, err := s.verify(t, s.forge(t, kept))
+		check(t, err)
+		o.is(t, want)
+	}
+	all[first], all[first+1] = all[first+1], all[first]
+	if _, err := s.verify(t, s.forge(t, all)); !errors.Is(err, ErrEvidence) {
+		t.Errorf("epochs out of order: %v", err)
+	}
+}
+
+// The investigator has the epoch secret and signs the evidence, and still cannot
+// make a false entry valid (P6).
+func FuzzForgedEvidence(f *testing.F) {
+	s := newScript(fixture.New(), "web-1").begin().batch(2, chain.Stop)
+	s.silent = 0b111
+	good := s.run(f, chain.Whole, s.lastSaved()).evidence.Bytes()
+	for at := 0; at < 2700; at += 61 {
+		f.Add(uint8(8), uint16(at), []byte{0x55})
+	}
+	f.Fuzz(func(t *testing.T, which uint8, at uint16, patch []byte) {
+		all := records(t, good)
+		body := all[int(which)%len(all)].body
+		copy(body[int(at)%len(body):], patch)
+		o, err := s.verify(t, s.forge(t, all))
+		if err == nil {
+			o.is(t, o.String())
+		}
+	})
+}
+
+func FuzzEvidenceReader(f *testing.F) {
+	s := newScript(fixture.New(), "web-1").begin().batch(2, chain.Stop)
+	f.Add(s.run(f, chain.Whole, s.lastSaved()).evidence.Bytes()[len(evidenceLine):])
+	f.Fuzz(func(t *testing.T, b []byte) {
+		parseReceipts(b, "web-1")
+		if o, err := s.verify(t, append([]byte(evidenceLine), b...)); err == nil {
+			o.is(t, "intact; valid 1-2")
+		}
+	})
+}

@@ -1,0 +1,281 @@
+package rebuild
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/merkle"
+	"github.com/shardwitness/shardwitness/internal/seal"
+	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/rebuild/internal/judge"
+)
+
+// A script is what a host has sealed, and what servers are going to show of it.
+// Running one takes the real judge, fold and evidence, and no network.
+type script struct {
+	*fixture.Host
+	key    ed25519.PrivateKey
+	grant  *trust.Grant
+	epochs []*epoch
+	says   string // what its entries start with
+
+	hidden  map[chain.Position]bool
+	silent  disperse.Set
+	floor   uint32
+	floored disperse.Set // attest the floor
+	later   time.Duration
+}
+
+type epoch struct {
+	checkpoint *chain.Checkpoint
+	raw        []byte
+	keyShares  [disperse.Servers]disperse.Secret
+	batches    []*chain.Batch
+}
+
+func newScript(w *fixture.World, name string) *script {
+	s := &script{Host: w.Enroll(name, 1), says: "entry"}
+	s.key, s.grant = w.Investigator("*")
+	return s
+}
+
+// begin opens an epoch a second later.
+func (s *script) begin() *script {
+	s.Now += 1e6
+	e := &epoch{checkpoint: s.Begin()}
+	e.raw = e.checkpoint.Append(nil)
+	for i := range e.keyShares {
+		e.keyShares[i], _, _ = e.checkpoint.Unwrap(i, s.World.Servers[i].Keys[0].Unwrap)
+	}
+	s.epochs = append(s.epochs, e)
+	return s
+}
+
+func (s *script) batch(entries int, end chain.End, notes ...chain.Notes) *script {
+	for range entries {
+		s.Now += 1000
+		s.Epoch.Sealer.Append(s.Now, fmt.Appendf(nil, "%s %d", s.says, s.Epoch.Sealer.NextSeq()))
+	}
+	b, e := s.Epoch.Signer.Sign(s.Epoch.Sealer.Cut(s.Now, append(notes, chain.Notes{})[0], end)), s.epochs[len(s.epochs)-1]
+	s.Tip.Batch, s.Tip.NextSeq, e.batches = b.Fingerprint, b.NextSeq(), append(e.batches, b)
+	return s
+}
+
+// epoch seals two batches of three entries.
+func (s *script) epoch(end chain.End) *script { return s.begin().batch(3, chain.More).batch(3, end) }
+
+// thief copies the host between two batches. What both write is shown.
+func (s *script) thief() *script {
+	t, host, open := *s, *s.Host, *s.Epoch
+	host.Tree, _ = seal.ParseTree(s.Tree.Append(nil))
+	open.Signer.Key = slices.Clone(open.Signer.Key)
+	last := *s.epochs[len(s.epochs)-1]
+	last.batches = nil
+	host.Epoch, t.Host, t.says, t.epochs = &open, &host, "thief", []*epoch{&last}
+	return &t
+}
+
+func (s *script) with(t *script) *script {
+	both := *s
+	both.epochs = slices.Concat(s.epochs, t.epochs)
+	return &both
+}
+
+func (s *script) without(positions ...chain.Position) *script {
+	t := *s
+	t.hidden = map[chain.Position]bool{}
+	for _, p := range positions {
+		t.hidden[p] = true
+	}
+	return &t
+}
+
+func at(epoch, index uint32) chain.Position { return chain.Position{Epoch: epoch, Index: index} }
+
+// receipts has seven servers sign for a hash.
+func (s *script) receipts(hash chain.Hash, when int64) (receipts []chain.Receipt) {
+	for server := range disperse.Quorum {
+		r := chain.Receipt{Commit: chain.Commit{Server: uint8(server), Time: when, Size: 1}}
+		r.Sign(s.World.Cluster.ID(), merkle.Build([]chain.Hash{hash}).Root(), s.World.Servers[server].Link())
+		receipts = append(receipts, r)
+	}
+	return receipts
+}
+
+func (s *script) witnessed(e *epoch, when int64) chain.Notes {
+	hash := e.checkpoint.Hash()
+	return chain.Notes{Witnessed: []chain.Witnessed{{Epoch: e.checkpoint.Epoch, Checkpoint: hash, Receipts: s.receipts(hash, when)}}}
+}
+
+func (s *script) lastSaved() []*chain.LastSaved {
+	e := s.epochs[len(s.epochs)-1]
+	b := e.batches[len(e.batches)-1]
+	return []*chain.LastSaved{{Checkpoint: e.checkpoint, Header: b.SignedHeader, Receipts: s.receipts(b.Fingerprint, s.Now)}}
+}
+
+func (s *script) dossiers() (dossiers []*judge.Dossier) {
+	court := &judge.Court{Cluster: s.World.Cluster, Stream: s.Stream(), Evidence: true}
+	up := disperse.Everyone &^ s.silent
+	cases := map[uint32]*judge.Case{}
+	for _, e := range s.epochs {
+		n := e.checkpoint.Epoch
+		if cases[n] == nil {
+			cases[n] = court.NewCase(n)
+		}
+		for server := range up.All() {
+			if !s.hidden[at(n, 0)] {
+				cases[n].AddCheckpoint(server, e.raw, &e.keyShares[server])
+			}
+			for _, b := range e.batches {
+				if !s.hidden[at(n, b.Index)] && !s.hidden[at(n, 0)] {
+					cases[n].AddRun(server, chain.AppendRun(nil, []chain.Share{fixture.ShareOf(b, server)}))
+				}
+			}
+		}
+	}
+	for _, c := range cases {
+		c.Try(0, true)
+		if d, _ := c.Close(&judge.Poll{Fetched: up, Usable: up, Ready: up, Horizon: chain.MaxEpochBatches}); len(d.Branches) > 0 {
+			dossiers = append(dossiers, d)
+		}
+	}
+	slices.SortFunc(dossiers, func(a, b *judge.Dossier) int { return int(a.Epoch) - int(b.Epoch) })
+	for i := 1; i < len(dossiers); i++ {
+		dossiers[i-1].Borrow(s.World.Cluster, dossiers[i])
+	}
+	return dossiers
+}
+
+// An outcome is all that a rebuild gave.
+type outcome struct {
+	*Report
+	valid, apart []Entry
+	evidence     bytes.Buffer
+}
+
+func (o *outcome) each(e Entry) error {
+	e.Data = slices.Clone(e.Data)
+	o.valid = append(o.valid, e)
+	return nil
+}
+
+func (o *outcome) setApart(e Entry, _ string) {
+	e.Data = slices.Clone(e.Data)
+	o.apart = append(o.apart, e)
+}
+
+// fold folds the given dossiers, under statements that name head as the last epoch.
+func (s *script) fold(t testing.TB, w chain.Window, receipts []*chain.LastSaved, head uint32, dossiers []*judge.Dossier) *outcome {
+	t.Helper()
+	o := new(outcome)
+	r := &run{req: Request{Evidence: &o.evidence, Apart: o.setApart}, each: o.each, key: s.key,
+		brief: brief{grant: s.grant, now: s.Now + s.later.Microseconds(), receipts: receipts}}
+	question, up := chain.Question{Host: s.Enrollment.Host, Window: w}, disperse.Everyone&^s.silent
+	check(t, r.Begin(s.World.Cluster, question))
+	for server := range up.All() {
+		statement := &chain.Statement{Question: question, Server: uint8(server), State: chain.Ready, Lives: []chain.Life{{Life: 1, Epochs: chain.Only(head)}}}
+		if s.floored.Has(server) {
+			statement.Lives[0].Floor = s.floor
+		}
+		statement.Sign(s.World.Cluster.ID(), s.World.Servers[server].Link())
+		check(t, r.Statement(statement))
+	}
+	for _, d := range dossiers {
+		check(t, r.Dossier(d))
+	}
+	check(t, r.Blank(&judge.Blank{Life: 1, Turnout: judge.Turnout{Heard: up.Len(), Ready: up.Len()}}))
+	var err error
+	o.Report, err = r.finish(up.Len())
+	check(t, err)
+	return o
+}
+
+// run folds all that is shown, and checks that the evidence says the same.
+func (s *script) run(t testing.TB, w chain.Window, receipts []*chain.LastSaved) *outcome {
+	t.Helper()
+	dossiers, head := s.dossiers(), uint32(0)
+	if len(dossiers) > 0 {
+		head = dossiers[len(dossiers)-1].Epoch
+	}
+	o := s.fold(t, w, receipts, head, dossiers)
+	o.sameOffline(t, s.World.Cluster)
+	return o
+}
+
+func (o *outcome) sameOffline(t testing.TB, cluster *trust.Cluster) {
+	t.Helper()
+	again := new(outcome)
+	report, err := verify(t.Context(), cluster, bytes.NewReader(o.evidence.Bytes()), again.each, again.setApart)
+	check(t, err)
+	report.Offline, report.Caveats = false, o.Caveats
+	if !reflect.DeepEqual(report, o.Report) || !reflect.DeepEqual(again.valid, o.valid) || !reflect.DeepEqual(again.apart, o.apart) {
+		t.Fatalf("offline: %+v\nonline:  %+v", report, o.Report)
+	}
+}
+
+func ranges(entries []Entry) string {
+	var parts []string
+	for i := 0; i < len(entries); {
+		j := i
+		for j+1 < len(entries) && entries[j+1].Seq == entries[j].Seq+1 {
+			j++
+		}
+		parts, i = append(parts, fmt.Sprintf(" %d-%d", entries[i].Seq, entries[j].Seq)), j+1
+	}
+	return strings.Join(parts, "")
+}
+
+func (o *outcome) String() string {
+	text := fmt.Sprintf("%s; valid%s", o.Verdict, ranges(o.valid))
+	for _, f := range o.Findings {
+		text += strings.TrimSuffix(fmt.Sprintf("; %s %d-%d;", f.Kind, f.First, f.Last), ";")
+		if f.Last == 0 {
+			text = strings.TrimSuffix(text, "-0")
+		}
+	}
+	if len(o.apart) > 0 {
+		text += fmt.Sprintf("; %d apart", len(o.apart))
+	}
+	return text
+}
+
+func (o *outcome) is(t testing.TB, want string) *outcome {
+	t.Helper()
+	if got := o.String(); got != want {
+		t.Errorf("\ngot  %s\nwant %s", got, want)
+	}
+	for _, e := range o.valid {
+		if !bytes.HasPrefix(e.Data, fmt.Appendf(nil, "entry %d", e.Seq)) {
+			t.Errorf("entry %d is valid as %.40q", e.Seq, e.Data)
+		}
+	}
+	return o
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func numbers(from, to uint64) chain.Window {
+	w := chain.Whole
+	w.From, w.To = from, to
+	return w
+}
+
+func times(since, until int64) chain.Window {
+	w := chain.Whole
+	w.Since, w.Until = since, until
+	return w
+}
