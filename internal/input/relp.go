@@ -15,8 +15,6 @@ import (
 const (
 	// relpWindow bounds the unanswered commands of a connection. Beyond it, it is not read.
 	relpWindow = 8192
-	// usualWindow is rsyslog's default.
-	usualWindow = 128
 	// answerTimeout is how long a client may leave an answer unread.
 	answerTimeout = 30 * time.Second
 
@@ -118,7 +116,7 @@ func serveRELP(stop context.Context, c net.Conn, out *sink) {
 func readRELP(session, stop context.Context, c net.Conn, out *sink, owed chan<- relpAnswer) error {
 	in := newScanner(c, 16<<10)
 	defer in.wipe()
-	for unflushed := 0; stop.Err() == nil; {
+	for stop.Err() == nil {
 		f, err := in.relpFrame()
 		answer := relpAnswer{number: f.number, text: relpOK}
 		switch {
@@ -133,11 +131,6 @@ func readRELP(session, stop context.Context, c net.Conn, out *sink, owed chan<- 
 				return err
 			}
 			answer.entry = &mark
-			// A client whose window is full sends nothing more, so lingering gains nothing.
-			if unflushed++; unflushed >= usualWindow && len(owed) >= usualWindow-2 && in.buffered() == 0 {
-				out.host.Flush()
-				unflushed = 0
-			}
 		case f.command == "open":
 			answer.text = relpOffers
 		case f.command == "close":
