@@ -165,10 +165,11 @@ func (o *emitOptions) watch(stop, abort context.Context, inputs *input.Set, e *e
 		if stop.Err() == nil {
 			lastRunning = time.Now()
 		}
-		if o.timeout == 0 || max(inputs.Waiting(), time.Since(lastRunning)) < o.timeout {
-			continue
+		s, stopping := e.Stats(), time.Since(lastRunning)
+		if s.OldestUnsaved < o.timeout {
+			stopping -= input.StopTime // so far it may be the inputs that take their time
 		}
-		if s := e.Stats(); time.Since(s.LastSave) >= o.timeout {
+		if o.timeout > 0 && max(inputs.Waiting(), stopping) >= o.timeout && time.Since(s.LastSave) >= o.timeout {
 			return ExitError{Code: exitNotSaved, Err: fmt.Errorf(
 				"nothing could be saved for %v (%d servers are connected, and seven must acknowledge): what was accepted is in the spool, and the next start will save it",
 				o.timeout, s.Connected)}

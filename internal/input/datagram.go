@@ -130,7 +130,7 @@ func (u *udpSyslog) run(stop context.Context, out *sink) error {
 	}()
 	err := receive(stop, u, 1<<16, dropEverything, func(message []byte) {
 		if _, err := out.host.Append(message); err != nil {
-			out.warn("refused", "entries", 1, "why", err) // Append has counted it
+			out.warnRefused(err) // Append has counted it
 		} else {
 			out.flushFor(message)
 		}

@@ -88,7 +88,7 @@ func (h *web) run(stop context.Context, out *sink) error {
 	case <-stop.Done():
 	}
 	// Requests under way get their answer, unless their client is too slow.
-	finishing, cancel := context.WithTimeout(out.abort, 2*stallTime)
+	finishing, cancel := context.WithTimeout(out.abort, StopTime)
 	defer cancel()
 	server.Shutdown(finishing)
 	return nil

@@ -13,6 +13,9 @@ import (
 	"github.com/shardwitness/shardwitness/emitter"
 )
 
+// StopTime bounds how long the inputs take to stop, if the emitter does not hold them up.
+const StopTime = 2 * stallTime
+
 // Config lists the inputs. An address without a host is on loopback.
 type Config struct {
 	Stdin      io.Reader // lines, if not nil

@@ -49,8 +49,8 @@ func (j *journal) run(stop context.Context, out *sink) error {
 }
 
 func (j *journal) arguments() []string {
-	// Without --boot=all, --follow in newer versions skips what earlier boots left unread.
-	args := []string{"--follow", "--no-tail", "--boot=all", "--all", "--output=json"}
+	// Without --merge, --follow keeps to the latest boot, even with --boot=all or a cursor.
+	args := []string{"--follow", "--no-tail", "--merge", "--all", "--output=json"}
 	if j.dir != "" {
 		args = append(args, "--directory="+j.dir)
 	}

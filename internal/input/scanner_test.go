@@ -175,3 +175,16 @@ func FuzzSmallDecoders(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkLines(b *testing.B) {
+	const lines = 10_000
+	text := strings.Repeat(largest[:299]+"\n", lines)
+	b.SetBytes(int64(len(text)))
+	for b.Loop() {
+		in := newScanner(strings.NewReader(text), 64<<10)
+		for range lines {
+			in.line()
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*lines), "ns/line")
+}

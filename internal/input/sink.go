@@ -43,7 +43,11 @@ func (s *sink) stalled() bool { return s.emitter.Stats().OldestUnsaved > stallTi
 // refuse seals the loss of n entries into the stream.
 func (s *sink) refuse(n int, why error) {
 	s.host.Refused(n)
-	s.warn("refused", "entries", n, "why", why)
+	s.warnRefused(why)
+}
+
+func (s *sink) warnRefused(why error) {
+	s.warn("refused", "why", why, "refused_in_this_run", s.host.Stats().Refused)
 }
 
 // warn logs at most once a second. The log may well be one of the inputs, and a

@@ -1,0 +1,113 @@
+package test
+
+import (
+	"encoding/base64"
+	"io"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/lab/labtest"
+)
+
+func TestEmitStdin(t *testing.T) {
+	runOnHosts(t, map[string]func(*emitRig){
+		"exact-bytes": func(r *emitRig) {
+			r.start()
+			r.feed("a\r\n\n\x00\xff\n" + largestEntry + "\n" + largestEntry + "y\nlast")
+			if counts := r.exited(0); counts != (emitCounts{5, 5, 1, 5}) {
+				r.Errorf("got %+v", counts)
+			}
+			r.logged("(larger than 1 MiB)")
+			if report := r.expect("a\r", "", "\x00\xff", largestEntry, "last"); !strings.Contains(report, `"refused"`) {
+				r.Errorf("the refusal was not sealed: %s", report)
+			}
+		},
+		"base64": func(r *emitRig) {
+			r.start("--base64")
+			encode := func(s string) string { return base64.StdEncoding.EncodeToString([]byte(s)) }
+			r.feed(asLines([]string{encode("a\nb\x80"), "not base64", "", encode(largestEntry), encode(largestEntry + "y")}))
+			if counts := r.exited(0); counts != (emitCounts{3, 3, 2, 3}) {
+				r.Errorf("got %+v", counts)
+			}
+			r.expect("a\nb\x80", "", largestEntry)
+		},
+		"small-buffer": func(r *emitRig) {
+			r.start("--buffer", "64KiB")
+			want := append(numberedEntries(0, 10_000), largestEntry)
+			r.feed(asLines(want))
+			r.exited(0)
+			r.expect(want...)
+		},
+		"sigterm": emitStopsBetweenLines,
+	})
+}
+
+// One emitter after another reads a busy pipe, and between them they get every line.
+func emitStopsBetweenLines(r *emitRig) {
+	pipe, writer, err := os.Pipe()
+	r.must(err)
+	defer pipe.Close()
+	defer writer.Close()
+	want := numberedEntries(0, 20_000)
+	text := asLines(want)
+	first := labtest.Command(r.Context(), r.c.Programs.Shardwitness(), "emit", "--cluster", r.c.File(), "--identity", r.c.Host(r.host))
+	first.Stdin = pipe
+	r.must(first.Start())
+	const part = 200_001 // more than a pipe holds, and not a whole number of lines
+	io.WriteString(writer, text[:part])
+	r.must(first.Process.Signal(syscall.SIGTERM))
+	go func() {
+		io.WriteString(writer, text[part:])
+		writer.Close()
+	}()
+	r.must(first.Wait())
+	if out := labtest.Emit(r, r.c, r.host, pipe); out.Exit != 0 {
+		r.Fatalf("%s", out.Stderr)
+	}
+	r.expect(want...)
+}
+
+func TestEmitWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	c := labtest.Up(t, "blocked", "closing", "idle", "web")
+	blocked, closing, idle, web := newEmitRig(t, c, "blocked"), newEmitRig(t, c, "closing"), newEmitRig(t, c, "idle"), newEmitRig(t, c, "web")
+	idle.must(c.Stop(0, 1, 2, 3))
+	lines := numberedEntries(0, 100_000)
+
+	idle.start("--timeout", "1s")
+	io.WriteString(idle.stdin, "patient\n")
+	closing.start("--timeout", "1s")
+	closing.feed("a\nb\n")
+	blocked.start("--timeout", "1s", "--buffer", "100000")
+	blocked.feed(asLines(lines))
+	taken := blocked.exited(75)
+	if taken.Accepted == 0 || taken.Accepted > 5000 || taken.Saved != 0 || taken.SavedThrough != 0 || taken.Refused == 0 {
+		t.Errorf("blocked: got %+v", taken)
+	}
+	if counts := closing.exited(75); counts != (emitCounts{Accepted: 2}) {
+		t.Errorf("closing: got %+v", counts)
+	}
+	if status, _ := idle.monitor("/readyz"); status != 503 {
+		t.Errorf("/readyz says %d with six servers", status)
+	}
+	afterwards := networkInputsPushBack(web)
+
+	idle.must(c.Start(t.Context(), 0))
+	idle.untilSaved(1)
+	if status, _ := idle.monitor("/readyz"); status != 200 {
+		t.Errorf("/readyz says %d with seven servers", status)
+	}
+	idle.stop()
+	afterwards()
+	for r, want := range map[*emitRig][]string{blocked: lines[:taken.Accepted], closing: {"a", "b"}} {
+		r.start()
+		r.feed("next\n")
+		if counts := r.exited(0); counts != (emitCounts{1, 1, 0, len(want) + 1}) {
+			t.Errorf("%s, started again: got %+v", r.host, counts)
+		}
+		got, _ := r.rebuilt(0, 5)
+		r.same(got, append(want, "next"))
+	}
+}
