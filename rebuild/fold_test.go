@@ -25,7 +25,7 @@ func usual(t *testing.T) *script {
 // number and by time: every member is returned or is named, and nothing else is (P2).
 func TestEveryLossIsNamedExactly(t *testing.T) {
 	s := usual(t)
-	s.silent = 0b111 // fewer shares to parse
+	s.silent, s.quick = 0b111, true
 	timeOf := func(seq uint64) int64 { return s.epochs[(seq-1)/6].checkpoint.Time + 1000*int64((seq-1)%6+1) }
 	for lost := range 1 << 9 {
 		var hidden []chain.Position
@@ -63,6 +63,7 @@ func (s *script) accountsFor(t *testing.T, o *outcome, first, last uint64, exact
 // For every set of silent servers: four give every entry, and only seven give a verdict (R18).
 func TestEverySetOfSilentServers(t *testing.T) {
 	s := host(t).begin().batch(2, chain.Stop)
+	s.quick = true
 	for s.silent = range disperse.Everyone {
 		want := "intact; valid 1-2"
 		if up := disperse.Servers - s.silent.Len(); up < disperse.Needed {

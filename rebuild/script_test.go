@@ -33,6 +33,7 @@ type script struct {
 	floor   uint32
 	floored disperse.Set // attest the floor
 	later   time.Duration
+	quick   bool // no evidence and no signed statements, for tests of thousands of cases
 }
 
 type epoch struct {
@@ -123,7 +124,7 @@ func (s *script) lastSaved() []*chain.LastSaved {
 }
 
 func (s *script) dossiers() (dossiers []*judge.Dossier) {
-	court := &judge.Court{Cluster: s.World.Cluster, Stream: s.Stream(), Evidence: true}
+	court := &judge.Court{Cluster: s.World.Cluster, Stream: s.Stream(), Known: s.epochs[0].checkpoint, Evidence: true}
 	up := disperse.Everyone &^ s.silent
 	cases := map[uint32]*judge.Case{}
 	for _, e := range s.epochs {
@@ -180,11 +181,18 @@ func (s *script) fold(t testing.TB, w chain.Window, receipts []*chain.LastSaved,
 	r := &run{req: Request{Evidence: &o.evidence, Apart: o.setApart}, each: o.each, key: s.key,
 		brief: brief{grant: s.grant, now: s.Now + s.later.Microseconds(), receipts: receipts}}
 	question, up := chain.Question{Host: s.Enrollment.Host, Window: w}, disperse.Everyone&^s.silent
+	if s.quick {
+		r.req.Evidence = nil
+	}
 	check(t, r.Begin(s.World.Cluster, question))
 	for server := range up.All() {
 		statement := &chain.Statement{Question: question, Server: uint8(server), State: chain.Ready, Lives: []chain.Life{{Life: 1, Epochs: chain.Only(head)}}}
 		if s.floored.Has(server) {
 			statement.Lives[0].Floor = s.floor
+		}
+		if s.quick {
+			r.fold.statements[server] = statement
+			continue
 		}
 		statement.Sign(s.World.Cluster.ID(), s.World.Servers[server].Link())
 		check(t, r.Statement(statement))
