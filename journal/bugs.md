@@ -55,3 +55,10 @@ Found by filling a real 64 MiB disk from outside (`test/operator`). The in-memor
 since Pebble does not run on that one. Pebble takes a failed manifest write as fatal, and cannot open without writing, so
 the server stopped serving what it held and did not start again. Now a failed write only has the catalogue reopened, and
 on a full disk it is read in place while its changes stay in memory (`overlay.go`).
+
+## The lab started a server before the killed one was gone
+
+Found by the soak (seed 16): a server ended with "in use by another process". `swlab stop` waited until every thread listed
+in `/proc/PID/task` was a zombie, but that listing ends early when a thread exits under it, so a thread that still held the
+lock and the port was missed. A probe that polled without sleeping saw the folder still locked after 82 of 1,000 kills. The
+lab now also compares with the process's own count of threads: 0 of 1,000.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -153,14 +154,20 @@ func signal(pid int, sig syscall.Signal, states string) error {
 	return nil
 }
 
+// threadsIn takes the number of threads from the process itself, since a
+// listing can end early when a thread exits, while others still hold its files.
 func threadsIn(pid int, states string) bool {
-	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
-	for _, name := range threads {
-		if fields := statFields(name); len(fields) > 0 && !strings.Contains(states, fields[0]) {
-			return false
-		}
+	const threadsField = 17
+	process := statFields(fmt.Sprintf("/proc/%d/stat", pid))
+	if len(process) <= threadsField {
+		return true
 	}
-	return true
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+	threads = slices.DeleteFunc(threads, func(name string) bool {
+		fields := statFields(name)
+		return len(fields) == 0 || !strings.Contains(states, fields[0])
+	})
+	return strconv.Itoa(len(threads)) == process[threadsField]
 }
 
 // statFields returns the fields that follow the program's name, from the state on.

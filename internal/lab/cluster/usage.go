@@ -15,7 +15,7 @@ const clockTick = 10 * time.Millisecond
 type Usage struct {
 	CPU     time.Duration // summed
 	Written int64         // bytes sent to the disk, summed
-	PeakRSS int64         // bytes, of the largest
+	PeakRSS int64         // bytes, of the largest that was honest
 }
 
 func (u *Usage) add(v Usage) {
@@ -36,7 +36,10 @@ func (c *Cluster) Usage() Usage {
 }
 
 func usageOf(pid int) Usage {
-	u := Usage{Written: procValue(pid, "io", "write_bytes:"), PeakRSS: procValue(pid, "status", "VmHWM:") << 10}
+	u := Usage{Written: procValue(pid, "io", "write_bytes:")}
+	if command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)); strings.Contains(string(command), "\x00serve\x00") {
+		u.PeakRSS = procValue(pid, "status", "VmHWM:") << 10
+	}
 	if fields := statFields(fmt.Sprintf("/proc/%d/stat", pid)); len(fields) > 12 {
 		user, _ := strconv.Atoi(fields[11])
 		system, _ := strconv.Atoi(fields[12])
