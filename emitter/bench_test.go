@@ -2,7 +2,10 @@ package emitter_test
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -80,4 +83,25 @@ func BenchmarkEpoch(b *testing.B) {
 	}
 	w.save(h, nil)
 	b.StopTimer()
+}
+
+// BenchmarkQuietProcess is the released program at 50 entries a second, b.N in all.
+func BenchmarkQuietProcess(b *testing.B) {
+	c := labtest.Up(b, "a")
+	emit := labtest.Command(b.Context(), c.Programs.Shardwitness(), "emit", "--cluster", c.File(), "--identity", c.Host("a"))
+	stdin := must(emit.StdinPipe())(b)
+	check(b, emit.Start())
+	b.ResetTimer()
+	for range b.N {
+		fmt.Fprintf(stdin, "%300s\n", rand.Text())
+		time.Sleep(20 * time.Millisecond)
+	}
+	// The peak in rusage would include this process's own, from before the exec.
+	_, peak, _ := strings.Cut(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", emit.Process.Pid)))(b)), "VmHWM:")
+	var kB float64
+	must(fmt.Sscan(peak, &kB))(b)
+	check(b, errors.Join(stdin.Close(), emit.Wait()))
+	b.StopTimer()
+	b.ReportMetric(100*(emit.ProcessState.UserTime()+emit.ProcessState.SystemTime()).Seconds()/b.Elapsed().Seconds(), "%-of-a-core")
+	b.ReportMetric(kB/1000, "peak-MB")
 }
