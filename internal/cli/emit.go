@@ -112,6 +112,7 @@ func (o *emitOptions) run(cmd *cobra.Command, log *slog.Logger) error {
 		return err
 	}
 	opened.Store(e)
+	go spareCores(cmd.Context())
 	registerEmitterMetrics(o.monitor.registry, e)
 	daemon.SdNotify(false, daemon.SdNotifyReady)
 
