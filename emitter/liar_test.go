@@ -257,3 +257,38 @@ func TestAReturningServerGetsLiveOffersAndThenWhatItMissed(t *testing.T) {
 func (o *offer) carried(hash chain.Hash) bool {
 	return o != nil && (o.hash == hash || o.before.carried(hash))
 }
+
+// R17. The servers put one host off, so its few batches hold on to files that
+// are full of what the other host has saved.
+func TestAHostThatIsPutOffCostsOnlyItself(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, "slow", "b")
+	var relented atomic.Bool
+	var slow sync.Map
+	w.puppets(func(o *offer) answers {
+		if c, _ := chain.ParseCheckpoint(o.checkpoint); c.Enrollment.Host == "slow" {
+			slow.Store(c.Hash(), true)
+		}
+		if o.header != nil && !relented.Load() {
+			if _, ok := slow.Load(o.header.Checkpoint); ok {
+				return answers{o.refuse(wire.CodeLater, wire.Rival{})}
+			}
+		}
+		return honest(o)
+	}, 0, 1, 2, 3, 4, 5, 6)
+	c := w.config("slow", "b")
+	c.Buffer = 512 << 10
+	e := w.open(c)
+	for _, entry := range entries("b", 80, 32<<10) {
+		e.Hosts()[0].Append(nil)
+		e.Hosts()[0].Flush()
+		must(e.Hosts()[1].Append(entry))(t)
+		eventually(t, "it is saved", func() bool { s := e.Hosts()[1].Stats(); return s.Saved == s.Accepted })
+	}
+	eventually(t, "the spool is near its size", func() bool { return e.Stats().SpoolBytes < 2*c.Buffer })
+	if s := e.Hosts()[0].Stats(); s.Saved > 0 || s.Refused == 0 {
+		t.Fatalf("the host that is put off: %+v", s)
+	}
+	relented.Store(true)
+	w.save(e.Hosts()[0], nil)
+}

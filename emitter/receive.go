@@ -18,8 +18,16 @@ import (
 // errProtocol is for what no honest server sends.
 var errProtocol = errors.New("it breaks the protocol")
 
+// An honest server signs once for many offers. Each round of offers pays for two
+// signature checks, and a server that needs more waits for each.
+const (
+	checksPerRound = 2
+	maxChecks      = 256
+	checkRest      = time.Millisecond
+)
+
 // receive handles answers until the connection ends. Every frame must answer
-// something that was sent, so a liar can cause no more work than an honest server.
+// something that was sent, which bounds the work that a liar can cause.
 func (c *conn) receive(ctx context.Context) error {
 	var (
 		ack     wire.Ack
@@ -110,7 +118,12 @@ func (c *conn) acknowledged(ack *wire.Ack, raw []byte, flights []flight) error {
 		c.keptLocked(flights) // a signature that decides nothing is not worth checking
 		return nil
 	}
+	paid := c.checks > 0
+	c.checks = max(c.checks-1, 0)
 	e.mu.Unlock()
+	if !paid {
+		defer time.Sleep(checkRest)
+	}
 
 	hashes := make([]chain.Hash, len(flights))
 	for i := range flights {

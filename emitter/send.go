@@ -67,6 +67,7 @@ type conn struct {
 	offered    [][lanes]uint32 // for each host, the checkpoint last sent in each lane
 	unanswered [lanes]int
 	answered   time.Time
+	checks     int    // of signatures, that the server may have without waiting
 	missed     bool   // some saved item may be neither held nor on its way
 	cursor     cursor // of the search for those
 	restUntil  time.Time
@@ -186,6 +187,7 @@ func (c *conn) pick(round []flight, now time.Time) (_ []flight, again time.Time)
 			c.queues[lane] = q[n:]
 		}
 		if len(round) > 0 {
+			c.checks = min(c.checks+checksPerRound, maxChecks)
 			return round, again
 		}
 	}

@@ -15,6 +15,9 @@ import (
 const (
 	stateFile = "state"
 	logSuffix = ".log"
+
+	// reserveStep bounds one write of zeros, which the log's syncs may have to wait for.
+	reserveStep = 4 << 20
 )
 
 // A Spool is an open spool. One goroutine may Append while another calls Save
@@ -189,8 +192,8 @@ func (s *Spool) Save(states []State) error {
 // Without that, a disk that the log has filled could never be freed.
 func (s *Spool) Reserve(n int64) error {
 	a := &s.state
-	if from := max(a.size, a.padded); a.err == nil && from < a.size+n/2 {
-		got, err := a.file.WriteAt(make([]byte, a.size+n-from), from)
+	if from := max(a.size, a.padded); a.err == nil && from < a.size+n*7/8 {
+		got, err := a.file.WriteAt(make([]byte, min(a.size+n-from, reserveStep)), from)
 		if a.padded = from + int64(got); !errors.Is(orFull(err), ErrFull) {
 			a.err = err
 		}

@@ -20,7 +20,8 @@ import (
 const (
 	protocol         = "shardwitness/1"
 	handshakeTimeout = 20 * time.Second
-	maxHello         = 1<<20 + 64<<10 // a grant with as many names as it can hold
+	connectTimeout   = 2 * time.Second // the kernel retries ever more rarely, so a new dial finds a healed network sooner
+	maxHello         = 1<<20 + 64<<10  // a grant with as many names as it can hold
 )
 
 // A Role says what the client of a connection is.
@@ -106,7 +107,7 @@ var ErrImpostor = errors.New("its key is not the one in the cluster file: the fi
 // Dial connects to a server and checks its key against the cluster file. A
 // refusal by the server is returned as an *Error.
 func Dial(ctx context.Context, cluster *trust.Cluster, server int, me *Credentials) (*Conn, *Welcome, error) {
-	dialer := net.Dialer{Timeout: handshakeTimeout}
+	dialer := net.Dialer{Timeout: connectTimeout}
 	raw, err := dialer.DialContext(ctx, "tcp", cluster.Servers[server].Address)
 	if err != nil {
 		return nil, nil, fmt.Errorf("server %d: %w", server, err)
