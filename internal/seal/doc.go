@@ -13,6 +13,7 @@ const (
 	stepTree
 	useNodeKey
 	useNodeChildren
+	useEntry
 )
 
 func derive(prefix byte, key *[32]byte) [32]byte {
