@@ -13,7 +13,6 @@ const (
 	stepTree
 	useNodeKey
 	useNodeChildren
-	useEntry
 )
 
 func derive(prefix byte, key *[32]byte) [32]byte {

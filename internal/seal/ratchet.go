@@ -5,9 +5,6 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/binary"
-
-	//lint:ignore SA1019 it is deprecated because its keys must be used once, as these are
-	"golang.org/x/crypto/poly1305"
 )
 
 // A Tag is an HMAC-SHA-256, cut to 16 bytes.
@@ -38,7 +35,7 @@ func (k *EntryKey) TagEntry(seq uint64, time int64, entry []byte) Tag {
 	head[0] = 1
 	binary.BigEndian.PutUint64(head[1:], seq)
 	binary.BigEndian.PutUint64(head[9:], uint64(time))
-	return k.tag(head[:], entry)
+	return MAC((*[32]byte)(k), head[:], entry)
 }
 
 // TagClose says that the epoch ends before k's position, and how.
@@ -46,18 +43,7 @@ func (k *EntryKey) TagClose(seq uint64, how byte) Tag {
 	var head [10]byte
 	head[0], head[9] = 2, how
 	binary.BigEndian.PutUint64(head[1:], seq)
-	return k.tag(head[:], nil)
-}
-
-// tag is Poly1305, whose key may authenticate one message only. The ratchet
-// sees to that: each value tags one entry, or else the close.
-func (k *EntryKey) tag(head, body []byte) (tag Tag) {
-	key := derive(useEntry, (*[32]byte)(k))
-	mac := poly1305.New(&key)
-	mac.Write(head)
-	mac.Write(body)
-	mac.Sum(tag[:0])
-	return tag
+	return MAC((*[32]byte)(k), head[:], nil)
 }
 
 // Step replaces k with the key of the next batch.
