@@ -72,7 +72,8 @@ func cpuTime() time.Duration {
 func milliseconds(d time.Duration) float64 { return d.Seconds() * 1000 }
 
 // play appends at a fixed rate, each commit taking all that is due. It reports
-// how long the oldest record of a commit waited.
+// how long the oldest record of a commit waited, once the streams' first
+// checkpoints, which all come at once, are past.
 func (t *traffic) play(b *testing.B, s *Store) (records int) {
 	var commits, waits []time.Duration
 	var batch []Record
@@ -85,7 +86,9 @@ func (t *traffic) play(b *testing.B, s *Store) (records int) {
 		}
 		began := time.Now()
 		must(b, s.Append(batch))
-		commits, waits = append(commits, time.Since(began)), append(waits, time.Since(oldest))
+		if commits = append(commits, time.Since(began)); time.Since(start) > 2*time.Second {
+			waits = append(waits, time.Since(oldest))
+		}
 	}
 	slices.Sort(commits)
 	slices.Sort(waits)

@@ -218,7 +218,8 @@ func (s *Store) firstHeld(name chain.Stream, parts []part, epochs chain.Range, n
 }
 
 // purge rewrites the segments in which enough has expired. One that has
-// nothing else leaves an empty segment, so that its going is no gap.
+// nothing else leaves an empty segment, so that its going is no gap. It does
+// not wait for rewriting, which may itself be waiting for room.
 func (s *Store) purge(policy *trust.Cluster, cutoff int64) (err error) {
 	for _, f := range s.view.Load().segments {
 		looked := f.lookedUnder == policy && cutoff-f.lookedAt < lookEvery && (f.newest < f.lookedAt || f.newest >= cutoff)
@@ -230,7 +231,7 @@ func (s *Store) purge(policy *trust.Cluster, cutoff int64) (err error) {
 			if err != nil {
 				return err
 			} else if (dead > 0 && f.newest < cutoff || 3*dead > live) && live <= max(0, s.free.Load()-s.reserve()/2) {
-				return s.merge([]*file{f}, s.behindRewriting())
+				return s.merge([]*file{f}, s.behindCommits())
 			}
 			f.lookedUnder, f.lookedAt = policy, cutoff
 			return nil
@@ -240,7 +241,7 @@ func (s *Store) purge(policy *trust.Cluster, cutoff int64) (err error) {
 }
 
 func (s *Store) expiredBytes(f *file) (dead, live int64, err error) {
-	_, err = s.eachIndex(f, s.behindRewriting(), func(x *index, _ extent) error {
+	_, err = s.eachIndex(f, s.behindCommits(), func(x *index, _ extent) error {
 		floor := s.unexpired(x.stream).First
 		for _, p := range x.pieces {
 			if p.epoch < floor {

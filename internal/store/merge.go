@@ -42,11 +42,13 @@ func (s *Store) mendSegments(pace pacer) error {
 	return nil
 }
 
+func (s *Store) behindCommits() pacer { return s.yielding(func() float64 { return 1 }) }
+
 // behindRewriting paces work that gives way both to commits and to rewriting.
 func (s *Store) behindRewriting() pacer {
-	yield := s.yielding(func() float64 { return 1 })
+	yield := s.behindCommits()
 	return func(bytes int, took time.Duration) error {
-		for !s.opts.manual && len(s.view.Load().logs) > 2 {
+		for !s.opts.manual && s.lag() > 1 {
 			if err := s.sleep(100 * time.Millisecond); err != nil {
 				return err
 			}

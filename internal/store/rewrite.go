@@ -12,9 +12,7 @@ import (
 // rewriteLogs turns each log but the newest into a segment.
 func (s *Store) rewriteLogs() error {
 	// The further behind rewriting is, the less it gives way.
-	pace := s.yielding(func() float64 {
-		return max(0, 1-2*float64(s.view.Load().backlog())/float64(s.opts.Backlog))
-	})
+	pace := s.yielding(func() float64 { return max(0, 1-s.lag()) })
 	for logs := s.view.Load().logs; len(logs) > 1; logs = s.view.Load().logs {
 		if err := s.replace(newFile(logs[0].first, logs[0].last, 0), logs[:1], pace); err != nil {
 			return err
@@ -24,6 +22,11 @@ func (s *Store) rewriteLogs() error {
 		s.logBuffer = nil // an idle server gives the memory back
 	}
 	return nil
+}
+
+// lag is 0 when no log waits, and 1 when rewriting needs the disk to itself.
+func (s *Store) lag() float64 {
+	return 4 * float64(s.view.Load().backlog()) / float64(s.opts.Backlog)
 }
 
 // replace writes the segment f from what is sound and unexpired in old, which
