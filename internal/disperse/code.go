@@ -1,7 +1,6 @@
 package disperse
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"sync"
 
@@ -24,10 +23,11 @@ var code = sync.OnceValue(func() reedsolomon.Encoder {
 	return enc
 })
 
-// A Codeword is a ciphertext with its ten shares and the tree over them.
+// A Codeword is a ciphertext with its ten shares and the root over them.
 type Codeword struct {
 	shares []byte // back to back
-	tree   *merkle.Tree
+	root   merkle.Hash
+	tree   *merkle.Tree // nil in one that was recovered, which is seldom asked for a path
 }
 
 // Expanded returns the room that all ten shares of size bytes take.
@@ -52,16 +52,21 @@ func Encode(ciphertext []byte) *Codeword {
 	if err := code().Encode(shards[:]); err != nil {
 		panic(err) // the shards are equal and not empty
 	}
-	c.commit()
+	c.tree = c.build()
+	c.root = c.tree.Root()
 	return c
 }
 
-func (c *Codeword) commit() {
-	var leaves [Servers]merkle.Hash
+func (c *Codeword) build() *merkle.Tree {
+	leaves := c.leaves()
+	return merkle.Build(leaves[:])
+}
+
+func (c *Codeword) leaves() (leaves [Servers]merkle.Hash) {
 	for i := range leaves {
 		leaves[i] = Leaf(c.Share(i))
 	}
-	c.tree = merkle.Build(leaves[:])
+	return leaves
 }
 
 // Ciphertext returns what was encoded.
@@ -74,11 +79,15 @@ func (c *Codeword) Share(server int) []byte {
 }
 
 // Root returns the Merkle root of the ten shares.
-func (c *Codeword) Root() merkle.Hash { return c.tree.Root() }
+func (c *Codeword) Root() merkle.Hash { return c.root }
 
 // AppendPath appends the Merkle path of one server's share.
 func (c *Codeword) AppendPath(path []merkle.Hash, server int) []merkle.Hash {
-	return c.tree.AppendProof(path, server, server+1)
+	tree := c.tree
+	if tree == nil {
+		tree = c.build()
+	}
+	return tree.AppendProof(path, server, server+1)
 }
 
 // Leaf returns the hash that stands for a share in the tree.
@@ -93,55 +102,4 @@ func Leaf(share []byte) (leaf merkle.Hash) {
 // RootOf returns the root that a server's share and its path lead to.
 func RootOf(server int, share []byte, path []merkle.Hash) (merkle.Hash, bool) {
 	return merkle.Climb(Servers, server, Leaf(share), path)
-}
-
-// Recover finds the codeword of size bytes that has the given root, from the
-// shares at hand (nil where there is none), trying suspects last. It returns
-// the codeword, or nil, and the servers whose shares differ from it.
-//
-// The root is always computed again from all ten shares. So every four shares
-// give the same answer or none, even if the writer's were not one codeword,
-// and stored shares need no Merkle paths. The codeword is built in scratch if
-// that is large enough.
-func Recover(scratch []byte, root merkle.Hash, size int, shares *[Servers][]byte, suspects Set) (*Codeword, Set) {
-	var usable, wrong Set
-	for i, s := range shares {
-		if len(s)*Needed == size {
-			usable = usable.With(i)
-		}
-	}
-	if size <= 0 || size%Unit != 0 || usable.Len() < Needed {
-		return nil, 0
-	}
-	if cap(scratch) < Expanded(size) {
-		scratch = make([]byte, Expanded(size))
-	}
-	c := &Codeword{shares: scratch[:Expanded(size)]}
-	for four := range usable.Fours(suspects) {
-		if c.fill(shares, four); c.Root() != root {
-			continue
-		}
-		for i, s := range shares {
-			if s != nil && !four.Has(i) && !bytes.Equal(s, c.Share(i)) {
-				wrong = wrong.With(i)
-			}
-		}
-		return c, wrong
-	}
-	return nil, 0
-}
-
-// fill makes c the one codeword that agrees with the chosen four shares.
-func (c *Codeword) fill(shares *[Servers][]byte, four Set) {
-	var shards [Servers][]byte
-	for i := range shards {
-		shards[i] = c.Share(i)[:0]
-		if four.Has(i) {
-			shards[i] = append(shards[i], shares[i]...)
-		}
-	}
-	if err := code().Reconstruct(shards[:]); err != nil {
-		panic(err) // there are four, of one size
-	}
-	c.commit()
 }

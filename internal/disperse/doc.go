@@ -46,6 +46,10 @@ func (s Set) All() iter.Seq[int] {
 // the next time.
 func (s Set) Fours(suspects Set) iter.Seq[Set] {
 	return func(yield func(Set) bool) {
+		if s.Len() == Needed {
+			yield(s)
+			return
+		}
 		for want := range Needed + 1 {
 			for _, four := range fours {
 				if four&^s == 0 && (four&suspects).Len() == want && !yield(four) {

@@ -2,6 +2,7 @@ package disperse
 
 import (
 	"crypto/rand"
+	"sync"
 
 	"github.com/cloudflare/circl/group"
 	"github.com/cloudflare/circl/secretsharing"
@@ -21,23 +22,49 @@ func NewSecret() (secret Secret, shares [Servers]Secret) {
 	return fromScalar(s), shares
 }
 
-// Combine interpolates the secret from the shares of the given servers. Wrong
-// shares give a wrong secret: the caller checks it against a commitment.
+// Combine interpolates the secret from the shares of the first four of the given
+// servers. Wrong shares give a wrong secret: the caller checks it against a commitment.
 func Combine(shares *[Servers]Secret, from Set) (Secret, bool) {
-	var points []secretsharing.Share
-	for i := range from.All() {
-		value := group.Ristretto255.NewScalar()
-		if value.UnmarshalBinary(shares[i][:]) != nil {
-			return Secret{}, false
+	for four := range from.Fours(0) {
+		sum, term := group.Ristretto255.NewScalar(), group.Ristretto255.NewScalar()
+		for i := range four.All() {
+			if term.UnmarshalBinary(shares[i][:]) != nil {
+				return Secret{}, false
+			}
+			sum.Add(sum, term.Mul(term, weights[four]()[i]))
 		}
-		id := group.Ristretto255.NewScalar().SetUint64(uint64(i + 1))
-		points = append(points, secretsharing.Share{ID: id, Value: value})
+		return fromScalar(sum), true
 	}
-	s, err := secretsharing.Recover(Liars, points)
-	if err != nil {
-		return Secret{}, false
+	return Secret{}, false
+}
+
+// weights has, for each four, what each one's share counts for in the secret.
+// Finding them takes four inversions, which cost more than an epoch's signatures.
+var weights = func() (all [Everyone + 1]func() *[Servers]group.Scalar) {
+	for _, four := range fours {
+		all[four] = sync.OnceValue(func() *[Servers]group.Scalar { return weigh(four) })
 	}
-	return fromScalar(s), true
+	return all
+}()
+
+// weigh recovers, for each server, the secret of which its share is 1 and the others' are 0.
+func weigh(four Set) *[Servers]group.Scalar {
+	var weights [Servers]group.Scalar
+	for one := range four.All() {
+		var points []secretsharing.Share
+		for i := range four.All() {
+			point := secretsharing.Share{ID: group.Ristretto255.NewScalar().SetUint64(uint64(i + 1)), Value: group.Ristretto255.NewScalar()}
+			if i == one {
+				point.Value.SetUint64(1)
+			}
+			points = append(points, point)
+		}
+		var err error
+		if weights[one], err = secretsharing.Recover(Liars, points); err != nil {
+			panic(err) // there are four, with different ids
+		}
+	}
+	return &weights
 }
 
 func fromScalar(s group.Scalar) Secret {

@@ -29,6 +29,21 @@ func node(left, right *Hash) Hash {
 	return sha256.Sum256(b[:])
 }
 
+// Root returns the root over at least one leaf. It overwrites the leaves.
+func Root(leaves []Hash) Hash {
+	for len(leaves) > 1 {
+		for i := 0; i < len(leaves); i += 2 {
+			if i+1 == len(leaves) {
+				leaves[i/2] = leaves[i]
+			} else {
+				leaves[i/2] = node(&leaves[i], &leaves[i+1])
+			}
+		}
+		leaves = leaves[:(len(leaves)+1)/2]
+	}
+	return leaves[0]
+}
+
 // A Tree is the part of a tree that lies above a run of its leaves, with the
 // siblings at both edges: enough to prove any part of that run.
 type Tree struct {

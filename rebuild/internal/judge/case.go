@@ -205,10 +205,9 @@ func (c *Case) Try(suspects disperse.Set, thorough bool) {
 			continue
 		}
 		k.tried = k.offered
-		ciphertext, wrong := c.court.recover(&k.Header, &k.shares, suspects|c.Wrong)
-		if ciphertext != nil {
+		if word, wrong := c.court.decoder.Recover(k.Root, int(k.Size), &k.shares, suspects|c.Wrong); word != nil {
 			k.decoded, k.wrong, c.Wrong = true, wrong, c.Wrong|wrong
-			c.court.open(k.branch.opener, &k.Batch, ciphertext)
+			c.court.open(k.branch.opener, &k.Batch, word.Ciphertext())
 		} else if !thorough {
 			return
 		}

@@ -1,8 +1,6 @@
 package judge
 
 import (
-	"slices"
-
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/trust"
@@ -20,7 +18,7 @@ type Court struct {
 	Evidence bool              // keep the ciphertext, for Dossier.Append
 	Arena    Arena             // holds the dossiers' entries
 
-	scratch []byte
+	decoder disperse.Decoder
 	shares  []chain.Share
 }
 
@@ -30,17 +28,6 @@ func (c *Court) verify(checkpoint *chain.Checkpoint) bool {
 	}
 	c.Known = checkpoint
 	return true
-}
-
-// recover puts a batch's ciphertext together, and checks it against the root.
-// The result is valid until the next call.
-func (c *Court) recover(h *chain.Header, shares *[disperse.Servers][]byte, suspects disperse.Set) (ciphertext []byte, wrong disperse.Set) {
-	c.scratch = slices.Grow(c.scratch[:0], disperse.Expanded(int(h.Size)))
-	word, wrong := disperse.Recover(c.scratch, h.Root, int(h.Size), shares, suspects)
-	if word == nil {
-		return nil, 0
-	}
-	return word.Ciphertext(), wrong
 }
 
 // open decrypts a batch whose signature and root have passed.

@@ -128,8 +128,11 @@ func (c *Court) readBranch(r *codec.Reader, epoch uint32) (*Branch, error) {
 		if b.Lack != None {
 			continue
 		}
-		c.scratch = append(slices.Grow(c.scratch[:0], disperse.Expanded(int(b.Size))), b.ciphertext...)
-		if disperse.Encode(c.scratch).Root() != b.Root {
+		var quarters [disperse.Servers][]byte
+		for i, n := 0, len(b.ciphertext)/disperse.Needed; i < disperse.Needed; i++ {
+			quarters[i] = b.ciphertext[i*n:][:n]
+		}
+		if word, _ := c.decoder.Recover(b.Root, int(b.Size), &quarters, 0); word == nil {
 			return nil, fmt.Errorf("batch %d does not match its header", b.Index)
 		}
 		c.open(opener, b, b.ciphertext)
