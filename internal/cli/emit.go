@@ -88,7 +88,7 @@ func (o *emitOptions) openInputs(cmd *cobra.Command, log *slog.Logger) (*input.S
 	if o.stdin || o.inputs.Base64 || o.inputs.Empty() {
 		o.inputs.Stdin = cmd.InOrStdin()
 	}
-	o.inputs.Logger = log
+	o.inputs.Linger, o.inputs.Logger = o.emitter.Linger, log
 	return input.Open(o.inputs)
 }
 

@@ -95,18 +95,13 @@ func (h *web) run(stop context.Context, out *sink) error {
 }
 
 func (h *web) handle(w http.ResponseWriter, r *http.Request, out *sink) {
-	ctx, cancel := context.WithCancel(r.Context())
-	defer cancel()
-	go func() {
-		for pause(ctx, stallTime/20) && !out.stalled() {
-		}
-		cancel()
-	}()
 	client := http.NewResponseController(w)
 	client.SetReadDeadline(time.Now().Add(answerTimeout))
-	last, err := h.take(ctx, w, r, out)
+	last, err := h.take(w, r, out)
 	if last != nil {
 		client.SetReadDeadline(time.Time{}) // or it would cancel the request
+		ctx, cancel := out.untilStalled(r.Context())
+		defer cancel()
 		if _, err = out.host.Wait(ctx, *last); err != nil {
 			err = errNotSaved
 		}
@@ -125,7 +120,7 @@ func (h *web) handle(w http.ResponseWriter, r *http.Request, out *sink) {
 }
 
 // take hands a request's entries over. If all went in, it returns the last.
-func (h *web) take(ctx context.Context, w http.ResponseWriter, r *http.Request, out *sink) (last *emitter.Mark, err error) {
+func (h *web) take(w http.ResponseWriter, r *http.Request, out *sink) (last *emitter.Mark, err error) {
 	// During an outage, each retry would add another copy to the spool.
 	if out.stalled() {
 		return nil, errBusy
@@ -152,6 +147,8 @@ func (h *web) take(ctx context.Context, w http.ResponseWriter, r *http.Request, 
 			return nil, errLineSize
 		}
 	}
+	ctx, cancel := out.untilStalled(r.Context())
+	defer cancel()
 	var mark emitter.Mark
 	for entry := range bytes.SplitSeq(entries, newline) {
 		if mark, err = out.put(ctx, entry); err != nil {

@@ -28,6 +28,7 @@ type Config struct {
 	Journal    bool
 	JournalDir string // implies Journal
 	FlushOn    Rule
+	Linger     time.Duration // the emitter's
 	Logger     *slog.Logger
 }
 
@@ -106,7 +107,10 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 		}
 	})
 	for name, a := range s.adapters {
-		out := &sink{emitter: e, host: e.Hosts()[0], abort: abort, rule: s.config.FlushOn, log: s.config.Logger.With("input", name)}
+		out := &sink{
+			emitter: e, host: e.Hosts()[0], abort: abort,
+			rule: s.config.FlushOn, linger: s.config.Linger, log: s.config.Logger.With("input", name),
+		}
 		out.log.Info("reading")
 		group.Go(func() error {
 			if err := a.run(stop, out); err != nil && abort.Err() == nil {

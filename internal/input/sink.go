@@ -16,6 +16,7 @@ type sink struct {
 	host    *emitter.Host
 	abort   context.Context // ends when it is no use waiting for the emitter any longer
 	rule    Rule
+	linger  time.Duration
 	log     *slog.Logger
 
 	warned atomic.Int64 // in Unix seconds
@@ -39,6 +40,21 @@ func (s *sink) flushFor(entry []byte) {
 
 // stalled reports whether the cluster has stopped saving, or is far behind.
 func (s *sink) stalled() bool { return s.emitter.Stats().OldestUnsaved > stallTime }
+
+// untilStalled returns a context for waiting on the emitter while it is saving.
+// A full disk stops it with nothing unsaved, which stalled alone would miss.
+func (s *sink) untilStalled(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func(began time.Time) {
+		defer cancel()
+		for pause(ctx, stallTime/20) && !s.stalled() {
+			if min(time.Since(began), time.Since(s.emitter.Stats().LastSave)) > stallTime+s.linger {
+				return
+			}
+		}
+	}(time.Now())
+	return ctx, cancel
+}
 
 // refuse seals the loss of n entries into the stream.
 func (s *sink) refuse(n int, why error) {
