@@ -62,3 +62,27 @@ Found by the soak (seed 16): a server ended with "in use by another process". `s
 in `/proc/PID/task` was a zombie, but that listing ends early when a thread exits under it, so a thread that still held the
 lock and the port was missed. A probe that polled without sleeping saw the folder still locked after 82 of 1,000 kills. The
 lab now also compares with the process's own count of threads: 0 of 1,000.
+
+## A thief's entries passed as valid in a time window
+Found by reading the rebuild as an intruder, and shown by `TestReusedNumbersInALaterWindow`: the verdict was "intact", with
+the thief's 6-10. A window is read from the epoch before it, and the check that this epoch does not reuse older numbers
+took its first number from the servers' outlines. The liars listed one signed checkpoint and served another. The check
+now uses the checkpoint that the verdict is built on, and the walk starts earlier unless that is the only one and opens.
+
+## Three liars could spoil a verdict with phantom epochs, or with a life 0
+`TestPhantomEpochs`: listed epochs without a checkpoint were counted against a limit meant for four liars or more, and a
+range with no proven right edge asks often enough for three to reach it: "incomplete" for a whole stream. Only the
+fourth longest listing counts now. `TestThreeLiarsChangeNoAnswer`: one statement that named a life 0 made every verdict
+"open", since a later life shows that all before it exist. Such a statement no longer decodes.
+
+## Three liars could fill the memory of a rebuild, and of repair
+`TestJunkTakesBoundedMemory`, with 40 questions open at once. Frames of 12 MB that never finish took 1,820 MiB in a rebuild,
+whose budget only counted whole frames; endless shares took 3,185 MiB in repair, which left room for ten rivals in every
+answer. A client now takes in two large frames a server at a time, and one repair worker at a time has room for rivals:
+90 and 470 MiB (one run each, the liars' own memory included).
+
+## Liars could keep a server behind by stalling
+`TestLiarsCannotSpoilRepair` was not ready after 40 s, in two ways. A liar claimed a rival in an epoch and never sent it,
+and the worker that waited held that epoch's lock for a minute, again and again. And when the liars were among the first
+six to answer, a worker waited a minute for them and never asked the honest holders that answered late. The lock now goes
+at the first hedge, and the late peers are asked then too.

@@ -131,8 +131,8 @@ func (s *Statement) Read(r *codec.Reader) {
 	for i := range s.Lives {
 		l := &s.Lives[i]
 		l.Life, l.Floor = r.U32(), r.U32()
-		if i > 0 && l.Life <= s.Lives[i-1].Life {
-			r.Fail() // or one server could attest a floor several times
+		if l.Life == 0 || i > 0 && l.Life <= s.Lives[i-1].Life {
+			r.Fail() // lives count from 1 and rise, or one server could attest a floor several times
 		}
 		l.Epochs.Read(r)
 		l.Start = r.U32()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
@@ -19,8 +20,10 @@ const (
 	// firstHedge is the wait before a fifth peer is asked, if none has answered.
 	firstHedge = 5 * time.Second
 	suspectFor = 30 * time.Second
-	// maxFetched bounds one peer's answer for one epoch, rivals included.
-	maxFetched = chain.MaxCandidates * (chain.MaxEpochBytes/disperse.Needed + chain.MaxEpochBatches*128)
+	// maxFetched bounds one peer's answer for one epoch. Rivals can make it several
+	// times that, which only one worker at a time has room for.
+	maxFetched = chain.MaxEpochBytes/disperse.Needed + chain.MaxEpochBatches*(128+64)
+	maxRivals  = chain.MaxCandidates * maxFetched
 )
 
 // An outcome is how an attempt to fill a hole ended.
@@ -35,7 +38,7 @@ type outcome struct {
 // not depend on that peer: the others are asked what they hold, and the best
 // four for their shares. A thorough try waits even for peers that have been mute.
 func (r *Repairer) fill(ctx context.Context, claim *wire.Listed, thorough bool) outcome {
-	o, left := r.fillFrom(ctx, claim, r.responsive(), Witnesses)
+	o, left := r.fillFrom(ctx, claim, r.responsive(), Witnesses, thorough)
 	if o.filled || o.ownFault || left == 0 {
 		return o
 	}
@@ -51,7 +54,7 @@ func (r *Repairer) fill(ctx context.Context, claim *wire.Listed, thorough bool) 
 	if peers&left == 0 {
 		return o
 	}
-	o, left = r.fillFrom(ctx, claim, peers, peers.Len())
+	o, left = r.fillFrom(ctx, claim, peers, peers.Len(), thorough)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for peer := range (left & peers).All() {
@@ -137,7 +140,7 @@ type fetched struct {
 
 // fillFrom is one attempt. It also returns the peers that were not heard, if
 // they could have made a difference.
-func (r *Repairer) fillFrom(ctx context.Context, claim *wire.Listed, peers disperse.Set, enough int) (outcome, disperse.Set) {
+func (r *Repairer) fillFrom(ctx context.Context, claim *wire.Listed, peers disperse.Set, enough int, thorough bool) (outcome, disperse.Set) {
 	lack, err := r.Holder.Lacks(claim.Stream, &claim.Outline)
 	if !lack.Some || err != nil {
 		return outcome{filled: err == nil, hopeful: true, ownFault: err != nil}, 0
@@ -145,7 +148,12 @@ func (r *Repairer) fillFrom(ctx context.Context, claim *wire.Listed, peers dispe
 	s := r.survey(ctx, claim, lack.Indexes, peers, enough)
 	switch {
 	case len(s.holders) >= disperse.Needed:
-		return r.gather(ctx, claim, s), s.slow
+		limit := maxFetched
+		if thorough && r.roomy.TryLock() {
+			defer r.roomy.Unlock()
+			limit = maxRivals
+		}
+		return r.gather(ctx, claim, s, limit), s.slow
 	case len(s.holders)+s.slow.Len() >= disperse.Needed:
 		return outcome{hopeful: true}, s.slow
 	}
@@ -153,12 +161,13 @@ func (r *Repairer) fillFrom(ctx context.Context, claim *wire.Listed, peers dispe
 }
 
 // gather fetches from four holders, and from more when one is slow or wrong.
-func (r *Repairer) gather(ctx context.Context, claim *wire.Listed, s survey) outcome {
+func (r *Repairer) gather(ctx context.Context, claim *wire.Listed, s survey, limit int) outcome {
 	key := epochKey{claim.Stream, claim.Outline.Epoch}
 	if !r.acquire(ctx, key) {
 		return outcome{hopeful: true}
 	}
-	defer r.release(key)
+	release := sync.OnceFunc(func() { r.release(key) })
+	defer release()
 	lack, err := r.Holder.Lacks(claim.Stream, &claim.Outline) // less, if another worker was at it
 	if !lack.Some || err != nil {
 		return outcome{filled: err == nil, hopeful: true, ownFault: err != nil}
@@ -167,12 +176,12 @@ func (r *Repairer) gather(ctx context.Context, claim *wire.Listed, s survey) out
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	question := &wire.Fetch{Stream: claim.Stream, Epochs: chain.Only(claim.Outline.Epoch), Indexes: lack.Indexes, Parts: wire.Checkpoints | wire.Headers | wire.Data}
-	results, rest := make(chan fetched, disperse.Servers), s.holders
+	results, rest := make(chan fetched, disperse.Servers), slices.AppendSeq(s.holders, s.slow.All())
 	var waiting disperse.Set
 	askMore := func(n int) {
 		for ; n > 0 && len(rest) > 0; n, rest = n-1, rest[1:] {
 			waiting = waiting.With(rest[0])
-			go func(peer int) { results <- r.fetch(ctx, peer, question) }(rest[0])
+			go func(peer int) { results <- r.fetch(ctx, peer, question, limit, s.slow.Has(peer)) }(rest[0])
 		}
 	}
 	askMore(disperse.Needed)
@@ -181,8 +190,10 @@ func (r *Repairer) gather(ctx context.Context, claim *wire.Listed, s survey) out
 	for gathered := newGathering(claim.Stream, claim.Outline.Epoch); waiting != 0; {
 		select {
 		case <-hedge.C:
+			release() // a liar must not keep the other workers from the epoch by stalling this one
 			r.suspect(waiting)
 			askMore(disperse.Liars)
+			hedge.Reset(firstHedge)
 		case f := <-results:
 			waiting &^= 1 << f.peer
 			if f.err != nil || gathered.add(f.peer, f.frames) != nil {
@@ -204,10 +215,17 @@ func (r *Repairer) gather(ctx context.Context, claim *wire.Listed, s survey) out
 	return o
 }
 
-func (r *Repairer) fetch(ctx context.Context, peer int, question *wire.Fetch) fetched {
+// fetch takes one peer's answer. A peer that gave no outline in time is a guess,
+// and gets no longer for its shares: the liars may have been all that was heard.
+func (r *Repairer) fetch(ctx context.Context, peer int, question *wire.Fetch, limit int, guess bool) fetched {
+	if guess {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, outlineTimeout)
+		defer cancel()
+	}
 	f, size := fetched{peer: peer}, 0
 	f.err = r.Client.Ask(ctx, peer, question, func(frame wire.Frame) error {
-		if size += len(frame.Body) + 64; size > maxFetched {
+		if size += len(frame.Body) + 64; size > limit {
 			return errors.New("more than an epoch can hold")
 		}
 		f.frames = append(f.frames, wire.Frame{Kind: frame.Kind, Body: slices.Clone(frame.Body)})

@@ -74,6 +74,7 @@ type Repairer struct {
 	frontier atomic.Pointer[frontier] // nil before it is learned and once caught up
 	bids     chan pendingBid
 	decoding chan struct{}
+	roomy    sync.Mutex // held by the one worker that may fetch an epoch with all its rivals
 	entries  atomic.Uint64
 
 	saving    sync.Mutex

@@ -11,8 +11,14 @@ import (
 	"github.com/shardwitness/shardwitness/internal/trust"
 )
 
-// maxIdle bounds the connections that a Client keeps to one server.
-const maxIdle = 64
+const (
+	// maxIdle bounds the connections that a Client keeps to one server.
+	maxIdle = 64
+	// Few frames larger than largeFrame are taken in from one server at a time, or
+	// a liar could leave one unfinished on every connection. Honest ones are rare.
+	largeFrame     = MaxOffer + 4<<10
+	maxLargeFrames = 2
+)
 
 // ErrEnough may be returned by the callback of Ask to stop without an error.
 var ErrEnough = errors.New("enough answers")
@@ -23,6 +29,7 @@ var ErrEnough = errors.New("enough answers")
 type Client struct {
 	me      *Credentials
 	cluster atomic.Pointer[trust.Cluster]
+	large   [disperse.Servers]chan struct{}
 
 	mu     sync.Mutex
 	idle   [disperse.Servers][]*Conn
@@ -33,6 +40,9 @@ type Client struct {
 func NewClient(cluster *trust.Cluster, me *Credentials) *Client {
 	c := &Client{me: me}
 	c.cluster.Store(cluster)
+	for i := range c.large {
+		c.large[i] = make(chan struct{}, maxLargeFrames)
+	}
 	return c
 }
 
@@ -59,7 +69,7 @@ func (c *Client) Ask(ctx context.Context, server int, question Message, each fun
 			return err
 		}
 		stop := context.AfterFunc(ctx, func() { conn.Close() })
-		answered, err := converse(conn, question, each)
+		answered, err := converse(ctx, conn, c.large[server], question, each)
 		if stop() && err == nil {
 			c.put(server, conn, cluster)
 			return nil
@@ -93,23 +103,33 @@ func (c *Client) AskOne(ctx context.Context, server int, question, answer Messag
 	return err
 }
 
-func converse(conn *Conn, question Message, each func(Frame) error) (answered bool, err error) {
-	if err := conn.Send(question); err != nil {
-		return false, err
-	}
-	for {
+func converse(ctx context.Context, conn *Conn, large chan struct{}, question Message, each func(Frame) error) (answered bool, err error) {
+	next := func(size int) (done bool, err error) {
+		if size > largeFrame {
+			select {
+			case large <- struct{}{}:
+				defer func() { conn.shrink(); <-large }()
+			case <-ctx.Done():
+				return false, context.Cause(ctx)
+			}
+		}
 		f, err := conn.Receive()
 		if err != nil {
-			return answered, err
+			return false, err
 		}
-		answered = true
-		if f.Kind == KindDone || f.Kind == KindError {
+		if answered = true; f.Kind == KindDone || f.Kind == KindError {
 			return true, f.Decode(&Done{})
 		}
-		if err := each(f); err != nil {
-			return true, err
+		return false, each(f)
+	}
+	err = conn.Send(question)
+	for done := false; err == nil && !done; {
+		var size int
+		if size, err = conn.await(); err == nil {
+			done, err = next(size)
 		}
 	}
+	return answered, err
 }
 
 func (c *Client) take(ctx context.Context, server int) (conn *Conn, cluster *trust.Cluster, reused bool, err error) {

@@ -92,14 +92,26 @@ func (c *Conn) Buffered() bool {
 	return len(rest) >= frameHead && len(rest)-frameHead >= int(binary.BigEndian.Uint32(rest))
 }
 
-// Receive returns the next frame.
-func (c *Conn) Receive() (Frame, error) {
+// await returns the size of the next frame's body, without taking it in.
+func (c *Conn) await() (int, error) {
 	if err := c.fill(frameHead); err != nil {
-		return Frame{}, err
+		return 0, err
 	}
 	size := int(binary.BigEndian.Uint32(c.in[c.read:]))
 	if size > c.Limit {
-		return Frame{}, fmt.Errorf("frame of %d bytes, over the limit of %d: %w", size, c.Limit, codec.ErrMalformed)
+		return 0, fmt.Errorf("frame of %d bytes, over the limit of %d: %w", size, c.Limit, codec.ErrMalformed)
+	}
+	return size, nil
+}
+
+// shrink lets go of the buffer, and so of the frames that were handed out.
+func (c *Conn) shrink() { c.in, c.read = slices.Clone(c.in[c.read:]), 0 }
+
+// Receive returns the next frame.
+func (c *Conn) Receive() (Frame, error) {
+	size, err := c.await()
+	if err != nil {
+		return Frame{}, err
 	}
 	if err := c.fill(frameHead + size); err != nil {
 		return Frame{}, err

@@ -22,6 +22,7 @@ const (
 	handshakeTimeout = 20 * time.Second
 	connectTimeout   = 2 * time.Second // the kernel retries ever more rarely, so a new dial finds a healed network sooner
 	maxHello         = 1<<20 + 64<<10  // a grant with as many names as it can hold
+	maxWelcome       = trust.MaxClusterSize + 16
 )
 
 // A Role says what the client of a connection is.
@@ -127,8 +128,11 @@ func Dial(ctx context.Context, cluster *trust.Cluster, server int, me *Credentia
 		if err := c.Send(&Hello{me.role, cluster.ID(), cluster.Version, me.credential}); err != nil {
 			return err
 		}
+		c.Limit = maxWelcome
 		return c.Expect(welcome)
 	})
+	c.Limit = MaxFrame
+	c.shrink()
 	if !stop() {
 		err = context.Cause(ctx)
 	}

@@ -20,7 +20,7 @@ const (
 	maxRetries = 4
 	retryAfter = 250 * time.Millisecond
 	// maxFruitless bounds the epochs in a row that are listed and have no signed
-	// checkpoint. It takes more than three liars to come near it.
+	// checkpoint. They are counted so that three liars add nothing.
 	maxFruitless = 1 << 16
 )
 
@@ -44,7 +44,7 @@ type life struct {
 func (g *gathering) gatherLife(ctx context.Context, number uint32) error {
 	l := &life{gathering: g, stream: chain.Stream{Host: g.Host, Life: number}, blank: judge.Blank{Life: number, Turnout: judge.Full}}
 	l.entrySize.Store(firstGuess)
-	v, err := l.vet(ctx, g.panel)
+	v, err := l.vet(ctx, g.panel, maxUnchecked)
 	if g.heard = min(g.heard, v.usable.Len()); err != nil || !v.needed(v.holders(number)) {
 		return err
 	}
@@ -60,15 +60,36 @@ func (g *gathering) gatherLife(ctx context.Context, number uint32) error {
 	return l.flushBlank(true)
 }
 
-// walk reads from just before the window until its right edge is proven, and
-// after that only the epochs that claim to reach back into it.
+// A rewind ends a walk before it has passed anything on: it has to begin below an epoch.
+type rewind uint32
+
+func (rewind) Error() string { return "the walk began too late" }
+
+// walk begins with the epoch before the window, which shows that nothing of the
+// window is missing ahead of it, or earlier if that one cannot be trusted.
 func (l *life) walk(ctx context.Context, v *view) error {
+	if l.Window.From == 0 && l.Window.Since == math.MinInt64 {
+		return l.walkFrom(ctx, v, 1)
+	}
+	limit := min(v.start(l.stream.Life), v.head(l.stream.Life, backed)+1)
+	for further := uint32(0); ; further = 2*further + 1 {
+		first, err := l.before(ctx, limit)
+		if err == nil {
+			err = l.walkFrom(ctx, v, first)
+		}
+		below, again := errors.AsType[rewind](err)
+		if !again {
+			return err
+		}
+		limit = uint32(below) - min(further, uint32(below))
+	}
+}
+
+// walkFrom reads until the window's right edge is proven, and after that only
+// the epochs that claim to reach back into it.
+func (l *life) walkFrom(ctx context.Context, v *view, first uint32) error {
 	number := l.stream.Life
 	head, start := v.head(number, v.needed), v.start(number)
-	first, err := l.leftEdge(ctx, min(start, v.head(number, backed)+1))
-	if err != nil {
-		return err
-	}
 	stretches, last := v.where(number, touched, v.needed), start
 	if l.Window.To == math.MaxUint64 && l.Window.Until == math.MaxInt64 {
 		last = head
@@ -76,7 +97,16 @@ func (l *life) walk(ctx context.Context, v *view) error {
 		last = stretches[0].Last + 1
 	}
 	l.Expect(uint64(max(min(last, v.head(number, backed))+1, first) - first))
-	take := func(it item) error { return l.take(ctx, it) }
+	began, anchored := first, first == 1 || l.Window.Since == math.MinInt64
+	take := func(it item) error {
+		if !anchored && len(it.Branches) > 0 {
+			if err := l.anchor(ctx, began, it.Dossier); err != nil {
+				return err
+			}
+			anchored = true
+		}
+		return l.take(ctx, it)
+	}
 	for step := uint32(1); first <= head; step = min(4*step, seal.MaxEpoch) {
 		last = min(max(last, first), head)
 		if err := l.sweep(ctx, chain.Range{First: first, Last: last}, chain.MaxEpochBatches, take); err != nil {
@@ -104,34 +134,30 @@ func (l *life) walk(ctx context.Context, v *view) error {
 	return nil
 }
 
-// leftEdge returns the epoch to begin with: the one before start, which shows
-// that nothing of the window is missing ahead of it.
-func (l *life) leftEdge(ctx context.Context, start uint32) (uint32, error) {
-	if l.Window.From == 0 && l.Window.Since == math.MinInt64 {
-		return 1, nil
+// anchor returns a rewind unless the first dossier of a walk shows where the
+// numbers stand. Statements about a time say nothing of that, and a thief's epoch
+// may reuse those of one long before it (R21). So d must have one checkpoint, which
+// opens, and no epoch below began may reach the number that it was signed with.
+func (l *life) anchor(ctx context.Context, began uint32, d *judge.Dossier) error {
+	if len(d.Branches) > 1 || d.Branches[0].Lack != judge.None {
+		return rewind(began)
 	}
-	epoch, firstSeq, err := l.before(ctx, start)
-	if err != nil || l.Window.Since == math.MinInt64 || firstSeq == 0 {
-		return epoch, err
-	}
-	// That epoch may itself reuse the numbers of one long before it (R21). The
-	// statements about a time say nothing of that, so ask about its first number.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	byNumber := chain.Whole
-	byNumber.From = firstSeq
-	byNumber.To = firstSeq
-	v, err := l.vet(ctx, convene(ctx, l.roster, l.Host, byNumber))
+	byNumber.From = d.Branches[0].Checkpoint.FirstSeq
+	byNumber.To = byNumber.From
+	// Every doubtful claim is checked, or liars could rewind the walk to the start of the life.
+	v, err := l.vet(ctx, convene(ctx, l.roster, l.Host, byNumber), 0)
 	l.heard = min(l.heard, v.usable.Len())
-	if earlier := v.where(l.stream.Life, reached, v.needed); err == nil && len(earlier) > 0 && earlier[0].First < epoch {
-		epoch, _, err = l.before(ctx, earlier[0].First)
+	if earlier := v.where(l.stream.Life, reached, v.needed); err == nil && len(earlier) > 0 && earlier[0].First < began {
+		return rewind(earlier[0].First)
 	}
-	return epoch, err
+	return err
 }
 
-// before returns the last epoch below a given one that four servers list, and
-// the first sequence number that four give it, if they agree on one.
-func (l *life) before(ctx context.Context, limit uint32) (epoch uint32, firstSeq uint64, err error) {
+// before returns the last epoch below a given one that four servers list, or 1.
+func (l *life) before(ctx context.Context, limit uint32) (epoch uint32, err error) {
 	for width := uint32(4); limit > 1 && epoch == 0 && err == nil; width = min(width*16, seal.MaxEpoch) {
 		epochs := chain.Range{First: limit - min(width, limit-1), Last: limit - 1}
 		limit = epochs.First
@@ -139,14 +165,14 @@ func (l *life) before(ctx context.Context, limit uint32) (epoch uint32, firstSeq
 			defer p.close()
 			for _, n := range slices.Backward(p.listed) {
 				if backed(p.extent(n).holders) {
-					epoch, firstSeq = n, p.firstSeq(n)
+					epoch = n
 					break
 				}
 			}
 			return nil
 		})
 	}
-	return max(epoch, 1), firstSeq, err
+	return max(epoch, 1), err
 }
 
 // take receives the next item of a sweep.
@@ -159,10 +185,8 @@ func (l *life) take(ctx context.Context, it item) error {
 	for _, r := range it.Rejected {
 		l.blank.Rejected += r.Count
 	}
-	if len(it.Forged) > 0 || it.Epoch != 0 && it.Heard >= disperse.Quorum {
-		if l.fruitless++; l.fruitless > maxFruitless {
-			return errFruitless
-		}
+	if l.fruitless += it.dense; l.fruitless > maxFruitless {
+		return errFruitless
 	}
 	return nil
 }

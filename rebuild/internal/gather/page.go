@@ -28,6 +28,7 @@ type page struct {
 	epochs   chain.Range
 	listed   []uint32      // the epochs in it that may have been saved
 	turnout  judge.Turnout // for the others
+	dense    int           // epochs in the fourth longest listing, which liars cannot inflate
 	listings [disperse.Servers]atomic.Pointer[listing]
 	changed  signal
 	close    context.CancelFunc
@@ -211,7 +212,8 @@ func (l *life) pages(ctx context.Context, epochs chain.Range, each func(*page) e
 				counts[server] = len(got.outlines)
 			}
 		}
-		if width = min(width*64, 1<<32); fourthHighest(counts) > pageWidth/64 {
+		p.dense = fourthHighest(counts)
+		if width = min(width*64, 1<<32); p.dense > pageWidth/64 {
 			width = pageWidth
 		}
 		epochs.First = p.epochs.Last + 1
@@ -220,24 +222,4 @@ func (l *life) pages(ctx context.Context, epochs chain.Range, each func(*page) e
 		}
 	}
 	return nil
-}
-
-// firstSeq returns the lowest number that four servers say an epoch starts with, or 0.
-func (p *page) firstSeq(epoch uint32) (lowest uint64) {
-	claims := map[uint64]disperse.Set{}
-	for server := range p.listings {
-		if o := p.listings[server].Load().at(epoch); o != nil {
-			for _, s := range o.Spans {
-				if s.Indexes.First == 0 {
-					claims[s.FirstSeq] = claims[s.FirstSeq].With(server)
-				}
-			}
-		}
-	}
-	for seq, claimants := range claims {
-		if backed(claimants) && (lowest == 0 || seq < lowest) {
-			lowest = seq
-		}
-	}
-	return lowest
 }

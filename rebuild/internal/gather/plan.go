@@ -127,7 +127,7 @@ type landmark struct {
 
 // landmarks returns the claims that would be costly to follow and that only
 // liars may be making: a life, an early start, or a wide stretch in the window.
-func (v *view) landmarks(life uint32, window chain.Window) (marks []landmark) {
+func (v *view) landmarks(life uint32, window chain.Window, unchecked int) (marks []landmark) {
 	doubted := func(claimants disperse.Set) bool { return v.needed(claimants) && !backed(claimants) }
 	early, wide := v.where(life, reached, doubted), v.where(life, touched, doubted)
 	for server := range v.holders(life).All() {
@@ -138,7 +138,7 @@ func (v *view) landmarks(life uint32, window chain.Window) (marks []landmark) {
 		if window == chain.Whole {
 			continue // everything is read anyway, and epochs that do not exist cost next to nothing
 		}
-		if size(early) > maxUnchecked && covers(early, max(l.Start, 1)) && l.Start != 0 {
+		if size(early) > unchecked && covers(early, max(l.Start, 1)) && l.Start != 0 {
 			marks = append(marks, landmark{server, l.Start, chain.Window.Reached})
 		}
 		for _, g := range l.Touched {
@@ -155,14 +155,14 @@ func (v *view) landmarks(life uint32, window chain.Window) (marks []landmark) {
 // vet strikes the statements whose landmarks are not borne out by what the host
 // signed, and returns the rest. A struck server is treated as silent, so it does
 // no harm if it was honest.
-func (l *life) vet(ctx context.Context, p *panel) (view, error) {
+func (l *life) vet(ctx context.Context, p *panel, unchecked int) (view, error) {
 	spans := map[uint32]*chain.Span{}
 	for {
 		v, err := p.quorum(ctx)
 		if err != nil {
 			return v, err
 		}
-		marks := slices.DeleteFunc(v.landmarks(l.stream.Life, p.question.Window), func(m landmark) bool {
+		marks := slices.DeleteFunc(v.landmarks(l.stream.Life, p.question.Window, unchecked), func(m landmark) bool {
 			return spans[m.epoch] != nil && m.test(p.question.Window, spans[m.epoch])
 		})
 		if len(marks) == 0 {

@@ -26,6 +26,7 @@ type item struct {
 	// arena holds the entries of this item and of some before it. It is nil if it
 	// also holds those of later ones.
 	arena *judge.Arena
+	dense int // of the page, in the item that ends one
 }
 
 func (it item) free() {
@@ -126,7 +127,7 @@ func (l *life) work(ctx context.Context, j *job, horizon uint32, urgent bool) {
 func (l *life) pass(ctx context.Context, j *job, horizon uint32, each func(item) error) error {
 	if len(j.numbers) == 0 {
 		j.page.close()
-		return each(item{Dossier: &judge.Dossier{Turnout: j.page.turnout}})
+		return each(item{Dossier: &judge.Dossier{Turnout: j.page.turnout}, dense: j.page.dense})
 	}
 	rest, part := j.numbers, j
 	for {
