@@ -29,6 +29,7 @@ const (
 	MaxEntry      = chain.MaxEntry
 	DefaultBuffer = 256 << 20
 	DefaultLinger = 80 * time.Millisecond
+	LongestLinger = 170 * time.Millisecond // what the default grows to under load
 	EpochLength   = 60 * time.Second
 )
 

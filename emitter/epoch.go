@@ -56,13 +56,9 @@ type work struct {
 
 func (w *work) disperse() { w.dispersed.Do(func() { w.draft.Disperse() }) }
 
-// lingerFor decides how long the batch that is being opened may wait for more
-// entries. The caller holds h.mu.
-func (h *Host) lingerFor() time.Duration { return h.e.config.Linger }
-
 func (h *Host) startLinger() {
 	if h.open.due.IsZero() {
-		d := h.lingerFor()
+		d := h.e.linger()
 		h.open.due = time.Now().Add(d)
 		h.linger.Reset(d)
 	}

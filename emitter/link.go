@@ -6,7 +6,9 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/disperse"
@@ -28,6 +30,7 @@ const (
 type link struct {
 	e      *Emitter
 	server int
+	load   atomic.Uint32 // as of its last Ack
 
 	// Guarded by Emitter.mu.
 	conn       *conn
@@ -115,6 +118,7 @@ func (l *link) connect(speaker *Host, serial uint32) (lasted time.Duration, err 
 	e.mu.Lock()
 	l.conn = nil
 	e.mu.Unlock()
+	l.load.Store(0)
 	return time.Since(start), context.Cause(ctx)
 }
 
@@ -145,6 +149,21 @@ func (l *link) attach(c *conn) {
 		}
 	}
 	c.dropIfStale(e.cluster.Load())
+}
+
+// linger decides how long a batch that is being opened may wait for more entries.
+// It goes by the fourth busiest server: that one completes the quorum, and three
+// liars cannot lengthen the wait.
+func (e *Emitter) linger() time.Duration {
+	if e.config.Linger > 0 {
+		return e.config.Linger
+	}
+	var loads [disperse.Servers]uint32
+	for i, l := range e.links {
+		loads[i] = l.load.Load()
+	}
+	slices.Sort(loads[:])
+	return DefaultLinger + (LongestLinger-DefaultLinger)*time.Duration(loads[disperse.Quorum-1])/255
 }
 
 func (e *Emitter) connected() (n int) {

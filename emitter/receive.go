@@ -45,6 +45,7 @@ func (c *conn) receive(ctx context.Context) error {
 					flights, err = c.land(flights[:0], ack.IDs...)
 				}
 				if err == nil {
+					c.load.Store(uint32(ack.Load))
 					err = c.acknowledged(&ack, frame.Body, flights)
 				}
 			case wire.KindKept:

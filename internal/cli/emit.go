@@ -53,7 +53,7 @@ Either way its last line gives this run's counts in JSON.`,
 	f := cmd.Flags()
 	f.StringVar(&o.emitter.Spool, "spool", "", "the `DIR` where entries wait, encrypted, until they are saved (default: spool in --identity)")
 	bytesFlag(cmd, &o.emitter.Buffer, "buffer", "how much may wait to be saved before inputs are pushed back")
-	f.DurationVar(&o.emitter.Linger, "linger", emitter.DefaultLinger, "how long an entry may wait for others to share its batch")
+	f.DurationVar(&o.emitter.Linger, "linger", 0, "how long an entry may wait for others to share its batch (default: 80ms, and up to 170ms while the servers are busy)")
 	f.DurationVar(&o.timeout, "timeout", 30*time.Second, "when to give up with exit code 75 (0 for never)")
 	o.inputFlags(cmd)
 	o.monitor = monitorFlags(cmd)

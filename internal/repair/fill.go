@@ -145,6 +145,7 @@ func (r *Repairer) fillFrom(ctx context.Context, claim *wire.Listed, peers dispe
 	if !lack.Some || err != nil {
 		return outcome{filled: err == nil, hopeful: true, ownFault: err != nil}, 0
 	}
+	r.Holder.Yield()
 	s := r.survey(ctx, claim, lack.Indexes, peers, enough)
 	switch {
 	case len(s.holders) >= disperse.Needed:

@@ -47,6 +47,9 @@ type Holder interface {
 	// that were new. A received time of zero means now.
 	Keep(c *chain.Checkpoint, shares []chain.Share, received int64) (entries uint64, err error)
 
+	// Yield returns at once, unless live writes are suffering.
+	Yield()
+
 	Damaged() []store.Damage
 	// Forget stops the holder from believing that it has what was damaged.
 	Forget(store.Damage) error

@@ -19,6 +19,7 @@ import (
 type committer struct {
 	server *Server
 	wake   chan struct{}
+	load   loadMeter
 
 	mu       sync.Mutex
 	progress sync.Cond // a group was taken or finished, or the committer stopped
@@ -208,8 +209,9 @@ func (c *committer) commit(g *group) error {
 	if err := c.write(g.records); err != nil {
 		return err
 	}
-	c.answer(g.tallies)
-	waited := uptime() - g.began
+	now := uptime()
+	waited := now - g.began
+	c.answer(g.tallies, c.load.observe(now, len(g.records), waited))
 	if waited > slowCommit {
 		c.slowUntil.Store(int64(uptime() + 4*slowCommit))
 	}
@@ -241,7 +243,7 @@ func (c *committer) write(records []store.Record) error {
 }
 
 // answer signs one tree for as many tallies as it can hold (R10).
-func (c *committer) answer(tallies []*tally) {
+func (c *committer) answer(tallies []*tally, load uint8) {
 	for len(tallies) > 0 {
 		var leaves []chain.Hash
 		n := 0
@@ -249,7 +251,7 @@ func (c *committer) answer(tallies []*tally) {
 			leaves = append(leaves, tallies[n].hashes...)
 		}
 		s, tree := c.server, (*merkle.Tree)(nil)
-		ack := wire.Ack{Commit: chain.Commit{Server: uint8(s.index), Time: s.now(), Size: uint32(len(leaves))}}
+		ack := wire.Ack{Commit: chain.Commit{Server: uint8(s.index), Time: s.now(), Size: uint32(len(leaves))}, Load: load}
 		if len(leaves) > 0 {
 			tree = merkle.Build(leaves)
 			ack.Commit.Sign(s.Cluster().ID(), tree.Root(), s.key)

@@ -13,6 +13,7 @@ import (
 type holder struct{ *Server }
 
 func (h holder) Adopt(c *trust.Cluster)  { h.adopt(c) }
+func (h holder) Yield()                  { h.committer.yield() }
 func (h holder) Damaged() []store.Damage { return h.store.Damaged() }
 func (h holder) Healed(d store.Damage)   { h.store.Healed(d) }
 

@@ -97,12 +97,13 @@ type Ack struct {
 	First  uint32
 	IDs    []uint64
 	Proof  []chain.Hash
+	Load   uint8 // how much the server would like larger batches; unsigned advice
 }
 
 func (*Ack) Kind() Kind { return KindAck }
 
 func (m *Ack) Append(b []byte) []byte {
-	return chain.AppendHashes(appendIDs(codec.Uvarint(m.Commit.Append(b), m.First), m.IDs), m.Proof)
+	return append(chain.AppendHashes(appendIDs(codec.Uvarint(m.Commit.Append(b), m.First), m.IDs), m.Proof), m.Load)
 }
 
 func (m *Ack) Read(r *codec.Reader) {
@@ -110,6 +111,7 @@ func (m *Ack) Read(r *codec.Reader) {
 	m.First = uint32(r.Uvarint(chain.MaxCommit - 1))
 	m.IDs = readIDs(r, m.IDs)
 	m.Proof = chain.ReadHashes(r, m.Proof, merkle.MaxProof)
+	m.Load = r.U8(math.MaxUint8)
 }
 
 // Kept answers backfill. It is not a receipt and counts towards no quorum.

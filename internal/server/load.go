@@ -1,0 +1,33 @@
+package server
+
+import (
+	"runtime"
+	"time"
+)
+
+const (
+	// busyRate is the records a second, for each core, at which a server asks for
+	// the largest batches. About a quarter of its processors are then in use.
+	busyRate = 20_000
+	// Between these waits for a commit, it asks for them whatever the rate.
+	easyWait, hardWait = 15 * time.Millisecond, 45 * time.Millisecond
+	loadMemory         = 200 * time.Millisecond
+)
+
+// A loadMeter turns commits into the Load of an Ack. A server's work goes by the
+// batch far more than by the byte, so emitters relieve it by lingering longer.
+type loadMeter struct {
+	last    time.Duration
+	records float64 // in about the last loadMemory
+	wait    float64
+}
+
+func (m *loadMeter) observe(now time.Duration, records int, wait time.Duration) uint8 {
+	weight := min(1, float64(now-m.last)/float64(loadMemory))
+	m.last, m.records = now, m.records*(1-weight)+float64(records)
+	m.wait += (float64(wait) - m.wait) * min(weight, 0.1) // one slow fsync is not load
+	byRate := m.records / loadMemory.Seconds() / float64(busyRate*runtime.GOMAXPROCS(0))
+	byWait := (m.wait - float64(easyWait)) / float64(hardWait-easyWait)
+	// Squared, so that a server with room to spare costs nobody any time.
+	return uint8(255 * min(1, max(byRate*byRate, byWait)))
+}
