@@ -86,3 +86,10 @@ answer. A client now takes in two large frames a server at a time, and one repai
 and the worker that waited held that epoch's lock for a minute, again and again. And when the liars were among the first
 six to answer, a worker waited a minute for them and never asked the honest holders that answered late. The lock now goes
 at the first hedge, and the late peers are asked then too.
+
+## The lab's proxies went deaf
+
+Found by the soak (seeds 56 and 67): rebuilds said `incomplete` although all servers were ready, and six of them had never
+seen the investigator. Six runs shared one process, whose proxies carry two files for each connection between servers;
+it held over 13,000 when we looked, and a proxy stopped accepting for good at its first error. Each run now has its own
+process, and proxies that run out of files end the run with an error, not with a verdict on the product.

@@ -22,7 +22,8 @@ type Summary struct {
 	UrgentMillis float64   `json:"urgent_p99_ms"`
 	BeforeMillis float64   `json:"before_faults_p99_ms,omitzero"`
 	Windows      []Window  `json:"fault_windows"`
-	LagMillis    float64   `json:"generator_lag_ms"` // it is part of the time to saved
+	Faults       int       `json:"faults_caused,omitzero"` // the load can end before one's turn comes
+	LagMillis    float64   `json:"generator_lag_ms"`       // it is part of the time to saved
 
 	// Only a run that owns the servers knows these four.
 	StoredPerByte  float64 `json:"stored_bytes_per_byte"`

@@ -104,7 +104,7 @@ func (c *Cluster) Stop(servers ...int) error { return each(servers, c.stop) }
 // Down stops all ten servers, and leaves their folders.
 func (c *Cluster) Down() error {
 	if c.network != nil {
-		c.network.close()
+		return errors.Join(c.network.shutDown(), c.Stop(All()...))
 	}
 	return c.Stop(All()...)
 }

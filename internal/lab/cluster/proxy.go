@@ -3,9 +3,11 @@ package cluster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/disperse"
@@ -53,12 +55,30 @@ type network struct {
 	mu      sync.Mutex
 	cut     [disperse.Servers]bool
 	changed chan struct{} // closed when cut changes
+	err     error
+}
+
+// fail notes if the proxies have run out of files. They are then a fault that nobody asked for.
+func (w *network) fail(err error) {
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.err = fmt.Errorf("the proxies failed, so the run shows nothing: raise ulimit -n, or let more hosts share an emitter: %w", err)
+	}
+}
+
+func (w *network) shutDown() error {
+	w.close()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.err
 }
 
 func (w *network) serve(listener net.Listener, server int) {
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
+			w.fail(err)
 			return
 		}
 		go w.relay(conn, server)
@@ -76,7 +96,8 @@ func (w *network) relay(front net.Conn, server int) {
 	l, accepted := link{network: w}, time.Now()
 	caller, err := socketInode(netip.MustParseAddrPort(front.RemoteAddr().String()), netip.MustParseAddrPort(front.LocalAddr().String()))
 	if err != nil {
-		return // it has already hung up
+		w.fail(err)
+		return // or it has already hung up
 	}
 	for n := range l.touches {
 		l.touches[n] = sync.OnceValue(func() bool { return n == server || w.sockets[n].has(w.cluster, n, caller, accepted) })
@@ -86,7 +107,8 @@ func (w *network) relay(front net.Conn, server int) {
 	}
 	back, err := net.Dial("tcp", w.cluster.listenAddress(server))
 	if err != nil {
-		return
+		w.fail(err)
+		return // or the server is down
 	}
 	go l.pump(back, front)
 	l.pump(front, back)

@@ -1,20 +1,25 @@
 package labcli
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/shardwitness/shardwitness/internal/lab/play"
+	"github.com/shardwitness/shardwitness/internal/lab/check"
 	"github.com/shardwitness/shardwitness/internal/lab/workload"
 )
 
@@ -33,9 +38,8 @@ can play again, and its records and logs are kept.`,
 	runs := flags.Int64("runs", 200, "how many")
 	seed := flags.Int64("seed", 0, "of the first run; the others count up from it (default: from the clock)")
 	parallel := flags.Int("parallel", max(1, runtime.GOMAXPROCS(0)/4), "runs at once")
-	flags.StringVar(&s.options.Dir, "dir", "", "work under this `folder` (default: that for temporary files)")
+	flags.StringVar(&s.dir, "dir", "", "work under this `folder` (default: that for temporary files)")
 	flags.BoolVar(&s.keep, "keep", false, "also keep the servers' disks of a run that fails")
-	tuningFlags(cmd, &s.options.Tuning)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if s.out = cmd.OutOrStdout(); !flags.Changed("seed") {
 			*seed = time.Now().UnixMilli()
@@ -56,8 +60,8 @@ can play again, and its records and logs are kept.`,
 }
 
 type soak struct {
-	options play.Options
-	keep    bool
+	dir  string
+	keep bool
 
 	mu                   sync.Mutex
 	out                  io.Writer
@@ -65,50 +69,51 @@ type soak struct {
 	saved, rebuilt       uint64
 }
 
+// play runs one schedule in a process of its own, since its proxies can need thousands of files.
 func (s *soak) play(ctx context.Context, w *workload.Workload) error {
-	dir, err := os.MkdirTemp(s.options.Dir, "swlab-"+w.Name+"-")
+	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	var messages messageLog
-	o := s.options
-	o.Dir, o.Record, o.Keep, o.Messages = dir, filepath.Join(dir, "record"), s.keep, &messages
-	if o.HostsPerEmitter == 0 && w.Seed%3 == 0 {
-		o.HostsPerEmitter = 1
+	dir, err := os.MkdirTemp(s.dir, "swlab-"+w.Name+"-")
+	if err != nil {
+		return err
 	}
-	if o.Buffer == 0 && w.Seed%5 == 0 {
-		o.Buffer = 4 << 20 // small enough for an outage to fill
+	file := filepath.Join(dir, "workload.json")
+	if err := os.WriteFile(file, w.Marshal(), 0o644); err != nil {
+		return err
 	}
-	result, _, err := play.Run(ctx, w, o)
+	args := append([]string{"run", file}, soakFlags(w.Seed)...)
+	cmd := exec.CommandContext(ctx, self, append(args, "--dir", dir, "--record", filepath.Join(dir, "record"), fmt.Sprint("--keep=", s.keep))...)
+	var messages bytes.Buffer
+	cmd.Stderr, cmd.SysProcAttr = &messages, &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGTERM}
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	line, err := cmd.Output()
+	if ctx.Err() != nil {
+		return errors.Join(ctx.Err(), os.RemoveAll(dir))
+	}
+	var summary check.Summary
+	err = errors.Join(err, json.Unmarshal(line, &summary))
+
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if ctx.Err() != nil {
-		os.RemoveAll(dir)
-		return ctx.Err()
-	}
-	s.runs, s.faults = s.runs+1, s.faults+len(w.Faults)
+	s.runs, s.faults, s.saved, s.rebuilt = s.runs+1, s.faults+summary.Faults, s.saved+summary.Saved, s.rebuilt+summary.Rebuilt
 	if err == nil {
-		s.saved, s.rebuilt = s.saved+result.Saved, s.rebuilt+result.Rebuilt
-		if err = broken(result); err == nil {
-			fmt.Fprintf(s.out, "seed %d: ok, %d faults, %d saved, %d refused, %d in doubt\n", w.Seed, len(w.Faults), result.Saved, result.Refused, result.InDoubt)
-			return os.RemoveAll(dir)
-		}
-		err = fmt.Errorf("%w\n%s", err, strings.Join(result.Examples, "\n"))
+		fmt.Fprintf(s.out, "seed %d: ok, %d faults, %d saved, %d refused, %d in doubt\n", w.Seed, summary.Faults, summary.Saved, summary.Refused, summary.InDoubt)
+		return os.RemoveAll(dir)
 	}
 	s.failed++
-	fmt.Fprintf(s.out, "seed %d: FAILED: %v\n%sworkload: %srecords and logs: %s\n", w.Seed, err, messages.text, w.Marshal(), dir)
+	fmt.Fprintf(s.out, "seed %d: FAILED\n%sworkload: %sagain: swlab %s\n", w.Seed, &messages, w.Marshal(), strings.Join(args, " "))
 	return nil
 }
 
-// A messageLog holds a run's messages until it is known whether they are of interest.
-type messageLog struct {
-	mu   sync.Mutex
-	text []byte
-}
-
-func (m *messageLog) Write(b []byte) (int, error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.text = append(m.text, b...)
-	return len(b), nil
+// soakFlags varies what a workload does not say.
+func soakFlags(seed int64) (flags []string) {
+	if seed%3 == 0 {
+		flags = append(flags, "--hosts-per-emitter=1")
+	}
+	if seed%5 == 0 {
+		flags = append(flags, fmt.Sprint("--buffer=", 4<<20)) // small enough for an outage to fill
+	}
+	return flags
 }

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -55,6 +56,7 @@ type run struct {
 	servers []*server
 	budget  budget
 	windows []check.Window
+	struck  atomic.Int32
 	excused bool // the load ended while too many servers were faulty to save the rest
 
 	mu       sync.Mutex
@@ -87,6 +89,7 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (result *check.Re
 	s, saved := r.result.Summary(r.windows), int64(r.result.SavedBytes)
 	s.StoredPerByte, s.WrittenPerByte = check.Ratio(stored, saved), check.Ratio(after.Written-before.Written, saved)
 	s.ServerCPU, s.ServerPeakRSS = check.Ratio(after.CPU-before.CPU, time.Second), check.Ratio(r.cluster.Usage().PeakRSS, 1e6)
+	s.Faults = int(r.struck.Load())
 	return r.result, s, nil
 }
 
@@ -166,6 +169,7 @@ func (r *run) write(outer context.Context) error {
 		group.Go(func() error {
 			struck, err := r.cause(ctx, loading, i)
 			if struck && err == nil {
+				r.struck.Add(1)
 				catchingUp.Go(func() { r.watchCatchUp(healing, i) })
 			}
 			return err
