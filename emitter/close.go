@@ -118,7 +118,7 @@ func (e *Emitter) shutDown() (err error) {
 	for _, h := range e.hosts {
 		h.eraseAll()
 	}
-	wipeKeys(e.unwritten.take(e.running, nil))
+	wipeKeys(e.unwritten.take(nil))
 	if e.recovered {
 		err = e.lastTrim()
 	}
@@ -135,7 +135,7 @@ func (e *Emitter) shutDown() (err error) {
 }
 
 func (e *Emitter) lastTrim() error {
-	for _, it := range e.saved.take(e.running, nil) {
+	for _, it := range e.saved.take(nil) {
 		it.host.report(it)
 	}
 	err := cmp.Or(e.endFile(), e.trim(true, true))
@@ -149,7 +149,6 @@ func (h *Host) eraseAll() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.closed = true
-	h.linger.Stop()
 	h.turning.Stop()
 	h.dropPrepared()
 	h.signing.Lock()

@@ -4,7 +4,8 @@
 // An entry goes through these steps, each in the file named:
 //
 //	host.go     room is reserved, the entry is tagged, and its key is erased
-//	epoch.go    its batch is cut, encrypted, dispersed and signed
+//	linger.go   its batch waits briefly for more
+//	epoch.go    the batch is cut, encrypted, dispersed and signed
 //	write.go    the batch is synced to the spool
 //	send.go     each of the ten servers is offered its share
 //	receive.go  their receipts are checked

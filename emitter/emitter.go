@@ -71,11 +71,12 @@ type Stats struct {
 // Locks are taken in the order Host.mu, Host.signing, Emitter.mu, Host.ledger.
 // No cryptography and no I/O is done under Emitter.mu.
 type Emitter struct {
-	config Config
-	log    *slog.Logger
-	hosts  []*Host
-	spool  *spool.Spool
-	room   room
+	config    Config
+	log       *slog.Logger
+	hosts     []*Host
+	spool     *spool.Spool
+	room      room
+	metronome metronome
 
 	recovered bool // until then it is not known which of the spool's files are needed
 
@@ -91,7 +92,7 @@ type Emitter struct {
 	setFailed context.CancelCauseFunc
 
 	unwritten queue[*item]  // signed, for the spool
-	hurry     signal        // one of them is urgent
+	hurry     signal        // they should not wait for more
 	saved     queue[*item]  // for the callers to be told
 	erasing   chan struct{} // limits the key files that are being written
 	untidy    signal
@@ -125,6 +126,7 @@ func Open(ctx context.Context, config Config) (*Emitter, error) {
 	e.unwritten.ready, e.saved.ready = newSignal(), newSignal()
 	e.running, e.stop = context.WithCancel(context.Background())
 	e.failed, e.setFailed = context.WithCancelCause(context.Background())
+	e.metronome.init(cmp.Or(config.Linger, DefaultLinger))
 	e.room.init(config.Buffer, len(config.Identities))
 	for i := range e.links {
 		e.links[i] = &link{e: e, server: i}

@@ -56,32 +56,6 @@ type work struct {
 
 func (w *work) disperse() { w.dispersed.Do(func() { w.draft.Disperse() }) }
 
-func (h *Host) startLinger() {
-	if h.open.due.IsZero() {
-		d := h.e.linger()
-		h.open.due = time.Now().Add(d)
-		h.linger.Reset(d)
-	}
-}
-
-// lingered runs on the linger timer's goroutine, which also signs the batch.
-func (h *Host) lingered() {
-	h.mu.Lock()
-	var it *item
-	switch {
-	case h.writable() != nil || h.open.due.IsZero() || time.Now().Before(h.open.due):
-		// The batch that this timer was set for has been cut.
-	case h.epoch.Sealer.Pending() > 0 || h.e.room.ample(h):
-		it = h.cutOnly(h.e.config.Now(), chain.More, false)
-	default:
-		h.linger.Reset(time.Second) // only refusals wait, and they must not fill the spool
-	}
-	h.mu.Unlock()
-	if it != nil {
-		h.sign(it)
-	}
-}
-
 // turnIfDue runs on the epoch's timer, so that silence is sealed too.
 func (h *Host) turnIfDue() {
 	h.mu.Lock()
@@ -182,7 +156,7 @@ func (h *Host) sign(it *item) {
 		if w.draft, w.signer = nil, nil; h.e.room.unspooled.Load() > h.e.room.cache {
 			next.batch, w.ciphertext = nil, bytes.Clone(w.ciphertext) // behind a slow disk, only what it needs
 		}
-		if h.e.unwritten.put(next); next.urgent {
+		if h.e.unwritten.put(next); next.urgent || next.header.Size >= roundSize {
 			h.e.hurry.raise()
 		}
 	}

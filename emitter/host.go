@@ -44,7 +44,6 @@ type Host struct {
 	epoch   *epoch // nil once the stream has stopped
 	next    []chan prepared
 	open    openBatch
-	linger  *time.Timer
 	turning *time.Timer
 	sources map[string]bool // those that have a position
 
@@ -73,7 +72,7 @@ type openBatch struct {
 	reserved int64
 	refused  uint64
 	sources  []spool.Source
-	due      time.Time // when to cut; zero if there is no reason to
+	due      time.Duration // the tick at which to cut; zero if there is no reason to
 }
 
 // A Mark stands for an accepted entry. It hides the sequence number, which a

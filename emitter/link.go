@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -149,21 +148,6 @@ func (l *link) attach(c *conn) {
 		}
 	}
 	c.dropIfStale(e.cluster.Load())
-}
-
-// linger decides how long a batch that is being opened may wait for more entries.
-// It goes by the fourth busiest server: that one completes the quorum, and three
-// liars cannot lengthen the wait.
-func (e *Emitter) linger() time.Duration {
-	if e.config.Linger > 0 {
-		return e.config.Linger
-	}
-	var loads [disperse.Servers]uint32
-	for i, l := range e.links {
-		loads[i] = l.load.Load()
-	}
-	slices.Sort(loads[:])
-	return DefaultLinger + (LongestLinger-DefaultLinger)*time.Duration(loads[disperse.Quorum-1])/255
 }
 
 func (e *Emitter) connected() (n int) {

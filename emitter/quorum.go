@@ -129,10 +129,8 @@ func (e *Emitter) finish(it *item) {
 // report tells the hosts and the caller what is saved, in order.
 func (e *Emitter) report() {
 	var items []*item
-	for {
-		if items = e.saved.take(e.running, items); len(items) == 0 {
-			return
-		}
+	for e.saved.wait(e.running) {
+		items = e.saved.take(items)
 		for _, it := range items {
 			it.host.report(it)
 		}

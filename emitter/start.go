@@ -29,7 +29,8 @@ func (e *Emitter) start(ctx context.Context) error {
 	for i := range e.config.Identities {
 		h := &Host{e: e, index: i, sources: map[string]bool{}}
 		h.life, h.end = context.WithCancelCause(context.Background())
-		h.linger, h.turning = stoppedTimer(h.lingered), stoppedTimer(h.turnIfDue)
+		h.turning = time.AfterFunc(time.Hour, h.turnIfDue)
+		h.turning.Stop()
 		e.hosts = append(e.hosts, h)
 	}
 	if err := e.eachHost(ctx, runtime.GOMAXPROCS(0), (*Host).load); err != nil {
@@ -60,12 +61,6 @@ func (e *Emitter) start(ctx context.Context) error {
 		e.tasks.Go(l.run)
 	}
 	return nil
-}
-
-func stoppedTimer(f func()) *time.Timer {
-	t := time.AfterFunc(time.Hour, f)
-	t.Stop()
-	return t
 }
 
 // eachHost calls f for the hosts on several goroutines, until one call fails.

@@ -55,22 +55,29 @@ func (q *queue[T]) put(v T) {
 	q.ready.raise()
 }
 
-// take waits for values, and returns none once ctx has ended and none are left.
-// It reuses done, which is what it returned the time before.
-func (q *queue[T]) take(ctx context.Context, done []T) []T {
-	clear(done)
+// wait reports whether there are values, once there are or ctx has ended.
+func (q *queue[T]) wait(ctx context.Context) bool {
 	for {
 		q.mu.Lock()
-		done, q.values = q.values, done[:0]
+		some := len(q.values) > 0
 		q.mu.Unlock()
-		if len(done) > 0 || ctx.Err() != nil {
-			return done
+		if some || ctx.Err() != nil {
+			return some
 		}
 		select {
 		case <-q.ready:
 		case <-ctx.Done():
 		}
 	}
+}
+
+// take returns all values. It reuses done, which it returned the time before.
+func (q *queue[T]) take(done []T) []T {
+	clear(done)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	done, q.values = q.values, done[:0]
+	return done
 }
 
 // sleep reports whether d passed before ctx ended.

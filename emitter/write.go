@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	// groupEvery spaces the spool's groups, unless one is urgent. Each costs a sync
-	// here, and a write and a wake-up for each of the ten servers.
-	groupEvery = 2 * time.Millisecond
 	maxErasing = 32 // key files that are written at once
 	fullRetry  = 100 * time.Millisecond
 )
@@ -34,14 +31,9 @@ func (e *Emitter) write() {
 		records []spool.Record
 		places  []spool.Place
 	)
-	next := time.NewTimer(0)
-	for e.running.Err() == nil {
-		select {
-		case <-next.C:
-		case <-e.hurry:
-		}
-		items = e.unwritten.take(e.running, items)
-		next.Reset(groupEvery)
+	for last := (time.Time{}); e.unwritten.wait(e.running) && e.running.Err() == nil; {
+		e.gather(last)
+		items, last = e.unwritten.take(items), time.Now()
 		for _, it := range items {
 			records = append(records, it.record())
 		}
@@ -59,6 +51,26 @@ func (e *Emitter) write() {
 		}
 		clear(records)
 		records = records[:0]
+	}
+}
+
+// gather lets the tick that is under way finish, and in a busy emitter lets what
+// comes between ticks wait for the next. Each group costs a sync here, and a
+// wake-up on each of the ten servers.
+func (e *Emitter) gather(lastGroup time.Time) {
+	patience := e.metronome.tick * 3 / 2
+	if e.metronome.cutting.Load() == 0 {
+		patience -= time.Since(lastGroup)
+	}
+	select {
+	case <-e.hurry:
+	default:
+		if patience > 0 {
+			select {
+			case <-e.hurry:
+			case <-time.After(patience):
+			}
+		}
 	}
 }
 
