@@ -7,9 +7,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
-	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/identity"
-	"github.com/shardwitness/shardwitness/internal/seal"
 	"github.com/shardwitness/shardwitness/internal/spool"
 )
 
@@ -48,8 +46,7 @@ type work struct {
 	signer    *chain.Signer
 	dispersed sync.Once
 
-	tickets    [disperse.Servers]seal.Tag
-	ciphertext []byte
+	record spool.Record
 
 	keys identity.TreeImage // for a checkpoint: the key file without its key
 }
@@ -152,9 +149,12 @@ func (h *Host) sign(it *item) {
 		w := next.work
 		w.disperse()
 		next.batch = w.signer.Sign(w.draft)
-		next.header, w.tickets, w.ciphertext = next.batch.SignedHeader, next.batch.Tickets, next.batch.Codeword.Ciphertext()
-		if w.draft, w.signer = nil, nil; h.e.room.unspooled.Load() > h.e.room.cache {
-			next.batch, w.ciphertext = nil, bytes.Clone(w.ciphertext) // behind a slow disk, only what it needs
+		b, r := next.batch, &w.record
+		next.header, w.draft, w.signer = b.SignedHeader, nil, nil
+		*r = spool.Record{Stream: h.stream(), Epoch: next.head.epoch, Header: b.SignedHeader, Tickets: b.Tickets,
+			Leaves: b.Codeword.Leaves(), Sources: next.sources, Ciphertext: b.Codeword.Ciphertext()}
+		if h.e.room.unspooled.Load() > h.e.room.cache/2 {
+			next.batch, r.Ciphertext = nil, bytes.Clone(r.Ciphertext) // behind a slow disk, only what it needs
 		}
 		if h.e.unwritten.put(next); next.urgent || next.header.Size >= roundSize {
 			h.e.hurry.raise()
@@ -177,7 +177,7 @@ func (h *Host) begin(tip chain.Tip, now time.Time, length time.Duration) error {
 	c := p.epoch.Checkpoint
 	h.epoch = &epoch{p.epoch, &head{c.Epoch, p.epoch.Signer.Prev, c.FirstSeq, c.Append(nil)}, now.Add(length)}
 	it := checkpointItem(h, h.epoch.head)
-	it.work = &work{keys: identity.ImageOf(h.tree)}
+	it.work = &work{record: spool.Record{Stream: h.stream(), Epoch: c.Epoch, Checkpoint: it.head.encoded}, keys: identity.ImageOf(h.tree)}
 	h.e.room.charge(h, it.cost)
 	h.e.unwritten.put(it)
 	h.turning.Reset(length)

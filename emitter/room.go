@@ -13,6 +13,9 @@ const (
 // A caller that can wait gains nothing from running further ahead of the disk.
 const patientUnspooled = 4 << 20
 
+// cachePerHost is the shares of about half a second of a usual host.
+const cachePerHost = 24 << 10
+
 // room shares out the buffer (R4, R17). It counts only what is unsaved: saved
 // batches stay in the spool only while nothing else needs their room.
 type room struct {
@@ -31,7 +34,7 @@ type room struct {
 func (r *room) init(buffer int64, hosts int) {
 	r.limit = max(buffer-int64(hosts)*(4*batchCost+checkpointCost), buffer/2)
 	r.fairShare, r.contended = r.limit/int64(hosts), r.limit/2
-	r.backlog, r.cache = max(buffer/2, patientUnspooled), max(buffer/8, patientUnspooled)
+	r.backlog, r.cache = max(buffer/2, patientUnspooled), max(buffer/4, patientUnspooled)+int64(hosts)*cachePerHost
 }
 
 // admit reserves n bytes for h, if it may have them.
@@ -54,6 +57,14 @@ func (r *room) admit(h *Host, n int64, patient bool) bool {
 // ample reports whether there is room for what is merely good to have.
 func (r *room) ample(h *Host) bool {
 	return r.unsaved.Load() < r.contended && r.unspooled.Load() < patientUnspooled && !r.diskFull.Load() && !h.pinning.Load()
+}
+
+// cacheFor returns how far h may fill the cache. A backlog leaves some to others.
+func (r *room) cacheFor(h *Host) int64 {
+	if h.lane() == bulk {
+		return r.cache / 2
+	}
+	return r.cache
 }
 
 // charge takes n bytes whether they are there or not.

@@ -194,6 +194,9 @@ func (c *conn) pick(round []flight, now time.Time) (_ []flight, again time.Time)
 	if !c.missed && c.cursor == (cursor{}) || c.unanswered[backfill] >= c.limit(backfill, now) {
 		return round, again
 	}
+	if len(c.queues[live]) > 0 || c.e.cached > c.e.room.cache*3/4 { // live offers are behind
+		c.rest(retryAfter)
+	}
 	if !now.Before(c.restUntil) {
 		round = c.pickBackfill(round, now)
 	}
@@ -269,6 +272,7 @@ func (c *conn) write(round []flight, share *wire.OfferShare, began time.Time) er
 		c.flying[c.lastID] = f
 	}
 	c.flights.Unlock()
+	var scratch scratch
 	for i, f := range round {
 		o := wire.Offer{ID: first + uint64(i), Priority: wire.Live}
 		if f.lane == backfill {
@@ -281,7 +285,7 @@ func (c *conn) write(round []flight, share *wire.OfferShare, began time.Time) er
 			m = &wire.OfferCheckpoint{Offer: o, Checkpoint: f.item.head.encoded}
 		} else if f.batch != nil {
 			share.Set(o, f.batch, c.server)
-		} else if batch := c.e.readBack(f.item); batch != nil {
+		} else if batch := c.e.readBack(f.item, &scratch); batch != nil {
 			share.Set(o, batch, c.server)
 		} else {
 			c.withdraw(o.ID)
@@ -316,23 +320,22 @@ func (c *conn) withdraw(id uint64) {
 	}
 }
 
-// readBack encodes a spooled batch again. If that fails for one that is saved,
-// repair will supply it. For one that is not, its host cannot go on.
-func (e *Emitter) readBack(it *item) *chain.Batch {
-	r, err := e.spool.Read(it.place)
-	var batch *chain.Batch
+// scratch is the memory in which one round's batches are read back, one by one.
+type scratch struct{ record, shares []byte }
+
+// readBack makes a spooled batch's shares again. If that fails for one that is
+// saved, repair will supply it. For one that is not, its host cannot go on.
+func (e *Emitter) readBack(it *item, s *scratch) *chain.Batch {
+	s.record, s.shares = slices.Grow(s.record, int(it.place.Size)), slices.Grow(s.shares, int(it.expanded()))
+	r, err := e.spool.Read(s.record, it.place)
 	if err == nil && r.Header.Fingerprint == it.header.Fingerprint {
-		batch = &chain.Batch{SignedHeader: r.Header, Tickets: r.Tickets, Codeword: disperse.Encode(r.Ciphertext)}
+		return &chain.Batch{SignedHeader: r.Header, Tickets: r.Tickets, Codeword: disperse.Restore(s.shares, r.Ciphertext, &r.Leaves)}
 	}
 	e.mu.Lock()
 	done := it.done
-	if batch != nil && !done && it.batch == nil && e.cached+it.expanded() <= 2*e.room.cache {
-		// The other links are about to want it too.
-		it.batch, e.cached = batch, e.cached+it.expanded()
-	}
 	e.mu.Unlock()
-	if batch == nil && !done {
+	if !done {
 		it.host.stop(fmt.Errorf("batch %d of epoch %d of %s cannot be read from the spool: %w", it.header.Index, it.head.epoch, it.host.Name(), cmp.Or(err, spool.ErrDamaged)))
 	}
-	return batch
+	return nil
 }

@@ -35,7 +35,7 @@ func (e *Emitter) write() {
 		e.gather(last)
 		items, last = e.unwritten.take(items), time.Now()
 		for _, it := range items {
-			records = append(records, it.record())
+			records = append(records, it.work.record)
 		}
 		for done, most := 0, len(items); done < len(items); {
 			var err error
@@ -72,16 +72,6 @@ func (e *Emitter) gather(lastGroup time.Time) {
 			}
 		}
 	}
-}
-
-func (it *item) record() spool.Record {
-	r := spool.Record{Stream: it.host.stream(), Epoch: it.head.epoch}
-	if it.isCheckpoint() {
-		r.Checkpoint = it.head.encoded
-	} else {
-		r.Header, r.Tickets, r.Sources, r.Ciphertext = it.header, it.work.tickets, it.sources, it.work.ciphertext
-	}
-	return r
 }
 
 func wipeKeys(unwritten []*item) {
@@ -133,7 +123,7 @@ func (e *Emitter) spooled(items []*item, places []spool.Place) {
 		e.fileOf(places[i]).add(it, places[i])
 		if it.isCheckpoint() {
 			e.eraseKey(h, &erasure{it.head.epoch, it.work.keys})
-		} else if it.batch != nil && e.cached+it.expanded() <= e.room.cache && !h.stopped {
+		} else if it.batch != nil && e.cached+it.expanded() <= e.room.cacheFor(h) && !h.stopped {
 			e.cached += it.expanded()
 		} else {
 			it.batch = nil // it will be read back and encoded again

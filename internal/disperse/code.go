@@ -2,6 +2,7 @@ package disperse
 
 import (
 	"crypto/sha256"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
@@ -45,6 +46,22 @@ func Encode(ciphertext []byte) *Codeword {
 		ciphertext = append(make([]byte, 0, total), ciphertext...)
 	}
 	c := &Codeword{shares: ciphertext[:total]}
+	c.addParity()
+	c.tree = c.build()
+	c.root = c.tree.Root()
+	return c
+}
+
+// Restore is Encode for a writer that has kept the Leaves, and so need not hash
+// the shares again. The codeword is built in scratch if that is large enough.
+func Restore(scratch, ciphertext []byte, leaves *[Servers]merkle.Hash) *Codeword {
+	total, tree := Expanded(len(ciphertext)), merkle.Build(leaves[:])
+	c := &Codeword{append(slices.Grow(scratch[:0], total), ciphertext...)[:total], tree.Root(), tree}
+	c.addParity()
+	return c
+}
+
+func (c *Codeword) addParity() {
 	var shards [Servers][]byte
 	for i := range shards {
 		shards[i] = c.Share(i)
@@ -52,9 +69,6 @@ func Encode(ciphertext []byte) *Codeword {
 	if err := code().Encode(shards[:]); err != nil {
 		panic(err) // the shards are equal and not empty
 	}
-	c.tree = c.build()
-	c.root = c.tree.Root()
-	return c
 }
 
 func (c *Codeword) build() *merkle.Tree {
@@ -76,6 +90,14 @@ func (c *Codeword) Ciphertext() []byte { return c.shares[:len(c.shares)/Servers*
 func (c *Codeword) Share(server int) []byte {
 	n := len(c.shares) / Servers
 	return c.shares[server*n : (server+1)*n : (server+1)*n]
+}
+
+// Leaves returns the hashes of the ten shares.
+func (c *Codeword) Leaves() [Servers]merkle.Hash {
+	if c.tree == nil {
+		return c.leaves()
+	}
+	return [Servers]merkle.Hash(c.tree.Leaves())
 }
 
 // Root returns the Merkle root of the ten shares.

@@ -100,6 +100,9 @@ func Extend(size, first int, leaves, proof []Hash) (*Tree, bool) {
 	}
 }
 
+// Leaves returns the leaves of a tree that Build has made.
+func (t *Tree) Leaves() []Hash { return t.nodes[:t.size] }
+
 // Root returns the hash that commits to every leaf.
 func (t *Tree) Root() Hash { return t.nodes[len(t.nodes)-1] }
 

@@ -66,7 +66,8 @@ type Record struct {
 
 	Header     chain.SignedHeader
 	Tickets    [disperse.Servers]seal.Tag
-	Sources    []Source // the positions that moved with this batch
+	Leaves     [disperse.Servers]chain.Hash // of the shares, which are not kept
+	Sources    []Source                     // the positions that moved with this batch
 	Ciphertext []byte
 }
 

@@ -79,7 +79,7 @@ func (rec *Record) append(b []byte) []byte {
 	}
 	b = rec.Header.Append(codec.U32(rec.Stream.Append(append(b, kindBatch)), rec.Epoch))
 	for i := range rec.Tickets {
-		b = append(b, rec.Tickets[i][:]...)
+		b = append(append(b, rec.Tickets[i][:]...), rec.Leaves[i][:]...)
 	}
 	return append(appendSources(b, rec.Sources), rec.Ciphertext...)
 }
@@ -97,6 +97,7 @@ func parseRecord(body []byte) (*Record, error) {
 		rec.Header.Read(r)
 		for i := range rec.Tickets {
 			r.Fill(rec.Tickets[i][:])
+			r.Fill(rec.Leaves[i][:])
 		}
 		rec.Sources = readSources(r)
 		rec.Ciphertext = r.Take(int(rec.Header.Size))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -135,13 +136,13 @@ func (s *Spool) nextFile() error {
 	return s.fs.SyncDir(s.dir)
 }
 
-// Read returns the record at a place.
-func (s *Spool) Read(p Place) (*Record, error) {
+// Read returns the record at a place. It aliases scratch, if that is large enough.
+func (s *Spool) Read(scratch []byte, p Place) (*Record, error) {
 	f, err := s.reader(p.File)
 	if err != nil {
 		return nil, err
 	}
-	frame := make([]byte, p.Size)
+	frame := slices.Grow(scratch[:0], int(p.Size))[:p.Size]
 	if n, err := f.ReadAt(frame, int64(p.Offset)); n < len(frame) {
 		return nil, fmt.Errorf("reading %s: %w", s.logName(p.File), err)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
@@ -29,7 +30,7 @@ func history() (records []Record, states []State) {
 		for i := range 3 {
 			b := h.Batch(chain.More, make([]byte, 700*i))
 			sources := []Source{{fmt.Sprint("file-", i%2), fmt.Append(nil, len(records))}}
-			records = append(records, Record{h.Stream(), c.Epoch, nil, b.SignedHeader, b.Tickets, sources, b.Codeword.Ciphertext()})
+			records = append(records, Record{h.Stream(), c.Epoch, nil, b.SignedHeader, b.Tickets, b.Codeword.Leaves(), sources, b.Codeword.Ciphertext()})
 			state.Advance(c.Epoch, nil, &b.SignedHeader, sources)
 			states = append(states, state)
 		}
@@ -53,7 +54,7 @@ func work(t *testing.T, disk durable.FS, records []Record, states []State, safe,
 			t.Fatalf("wrong state after %d records", n)
 		}
 		for i, p := range st.Unsaved {
-			if got, err := s.Read(p.Place); err != nil {
+			if got, err := s.Read(nil, p.Place); err != nil {
 				return safe, err
 			} else if !reflect.DeepEqual(*got, records[n-len(st.Unsaved)+i]) {
 				t.Fatalf("record %+v has changed", p.Place)
@@ -192,4 +193,30 @@ func FuzzRecover(f *testing.F) {
 			t.Fatal("a state has two encodings")
 		}
 	})
+}
+
+// BenchmarkReadBack is what each link pays for a batch of 1.5 kB that has left memory.
+func BenchmarkReadBack(b *testing.B) {
+	h := fixture.New().Enroll("web-1", 1)
+	h.Begin()
+	batch := h.Batch(chain.More, make([]byte, 1400))
+	s, _, err := Open(durable.OS, b.TempDir(), testFileSize)
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer s.Close()
+	places, err := s.Append([]Record{{Stream: h.Stream(), Header: batch.SignedHeader, Leaves: batch.Codeword.Leaves(), Ciphertext: batch.Codeword.Ciphertext()}}, nil)
+	record, shares := make([]byte, 1<<16), make([]byte, 1<<16)
+	for name, encode := range map[string]func(*Record) *disperse.Codeword{
+		"hashing again":   func(r *Record) *disperse.Codeword { return disperse.Encode(r.Ciphertext) },
+		"from the leaves": func(r *Record) *disperse.Codeword { return disperse.Restore(shares, r.Ciphertext, &r.Leaves) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if r, failed := s.Read(record, places[0]); errors.Join(err, failed) != nil || encode(r).Root() != batch.Root {
+					b.Fatal("not the same batch", err, failed)
+				}
+			}
+		})
+	}
 }
