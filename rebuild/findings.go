@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/shardwitness/shardwitness/rebuild/internal/judge"
 )
 
 // Bounds on a report, for each kind of finding and for each life.
@@ -24,7 +26,7 @@ const (
 	sayEndCut       = "the host's receipts show that a batch without entries was saved here, and the servers no longer have it"
 	sayCrash        = "the epoch before this number has no sealed end: the host crashed, or was made to look so"
 	sayOpen         = "the stream has no sealed end: the host is running, crashed, or its tail was cut off"
-	sayNothing      = "no server shows anything of this life: it was enrolled and never used, or all of it is hidden"
+	sayNothing      = "nothing signed was found of this life: it was never used, or servers hide it, or they invent it"
 	sayFewServers   = "fewer than seven servers testified, so there may be more than was found: try again when more are up"
 	sayReused       = "signed with the host's keys, but these numbers already belong to something earlier"
 	sayLost         = "signed with the host's keys, but its rival for the same position is the one that was saved"
@@ -83,27 +85,48 @@ func (s *findings) sorted() []Finding {
 }
 
 // stretches collects the valid entries of a life.
-type stretches []Stretch
+type stretches []stretch
 
-func (s *stretches) add(e *Entry) {
+type stretch struct {
+	Stretch
+	first, last *judge.Witness
+}
+
+func (s *stretches) add(e *Entry, w *judge.Witness) {
 	n := len(*s)
 	if n == 0 || (*s)[n-1].Last+1 != e.Seq {
 		if n == maxStretches {
 			s.halve()
 		}
-		*s = append(*s, Stretch{First: e.Seq, FirstTime: e.Time, FirstWitnessed: e.Witnessed})
+		*s = append(*s, stretch{Stretch: Stretch{First: e.Seq, FirstTime: e.Time}, first: w})
 	}
-	last := &(*s)[len(*s)-1]
-	last.Last, last.Entries, last.LastTime, last.LastWitnessed = e.Seq, last.Entries+1, e.Time, e.Witnessed
+	open := &(*s)[len(*s)-1]
+	open.Last, open.Entries, open.LastTime, open.last = e.Seq, open.Entries+1, e.Time, w
 }
 
 func (s *stretches) halve() {
 	for i := range len(*s) / 2 {
 		a, b := (*s)[2*i], (*s)[2*i+1]
-		a.Last, a.Entries, a.LastTime, a.LastWitnessed = b.Last, a.Entries+b.Entries, b.LastTime, b.LastWitnessed
+		a.Last, a.Entries, a.LastTime, a.last = b.Last, a.Entries+b.Entries, b.LastTime, b.last
 		(*s)[i] = a
 	}
 	*s = (*s)[:len(*s)/2]
+}
+
+func (s stretches) dated() []Stretch {
+	dated := []Stretch{}
+	for _, one := range s {
+		one.FirstWitnessed, one.LastWitnessed = witnessed(one.first), witnessed(one.last)
+		dated = append(dated, one.Stretch)
+	}
+	return dated
+}
+
+func witnessed(w *judge.Witness) time.Time {
+	if micros, saved := w.Time(); saved {
+		return timeOf(micros)
+	}
+	return time.Time{}
 }
 
 // timeOf keeps a host's claim within the years that RFC 3339 can write.

@@ -34,6 +34,8 @@ type fold struct {
 	brief
 	each  func(Entry) error
 	apart func(Entry, string)
+	// unwitnessed leaves Entry.Witnessed out. It changes nothing in the report.
+	unwitnessed bool
 
 	statements [disperse.Servers]*chain.Statement
 	findings   findings
@@ -177,7 +179,7 @@ func (f *fold) complete() *Report {
 	r, w := &f.report, f.question.Window
 	slices.SortFunc(r.Lives, func(a, b Life) int { return cmp.Compare(a.Life, b.Life) })
 	for _, l := range r.Lives {
-		if l.Life > 1 {
+		if l.Life > 1 && l.Life <= f.latest {
 			f.findings.add(Finding{Kind: NewLife, Life: l.Life, First: 1, Detail: sayNewLife})
 		}
 	}

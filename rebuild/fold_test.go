@@ -207,7 +207,7 @@ func TestReportsAreBounded(t *testing.T) {
 	for i := range uint64(3 * maxFindings) {
 		all.add(Finding{Kind: RejectedShare, First: 3*i + 1, Last: 3*i + 1, Count: 1})
 		all.add(Finding{Kind: Gap, First: 3*i + 2, Last: 3*i + 2})
-		proven.add(&Entry{Seq: 3*i + 1})
+		proven.add(&Entry{Seq: 3*i + 1}, nil)
 	}
 	var entries, rejected uint64
 	for _, s := range proven {

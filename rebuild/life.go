@@ -96,7 +96,7 @@ func (l *life) take(d *judge.Dossier) error {
 	l.accepted(d, 0, br.Hash)
 	l.checkpoint, l.end = br.Hash, chain.More
 	l.see(c.Time)
-	if br.Saved && (br.Witnessed > c.Time+disagreesBy || br.Witnessed < c.Time-disagreesBy) && !l.passed {
+	if seen, ok := br.Witness.Claim(); ok && (seen > c.Time+disagreesBy || seen < c.Time-disagreesBy) && !l.passed {
 		if s := d.Span(); l.inside(s.MaxTime) {
 			l.note(Clock, c.FirstSeq, s.NextSeq, sayDisagrees)
 		}
@@ -106,7 +106,11 @@ func (l *life) take(d *judge.Dossier) error {
 
 // old reports whether a checkpoint was sealed, or witnessed, before the retention period.
 func (l *life) old(br *judge.Branch) bool {
-	return br.Checkpoint.Time <= l.horizon() || br.Saved && br.Witnessed <= l.horizon()
+	if br.Checkpoint.Time <= l.horizon() {
+		return true
+	}
+	seen, saved := br.Witness.Time()
+	return saved && seen <= l.horizon()
 }
 
 func (l *life) horizon() int64 { return l.now - l.cluster.Retention().Microseconds() + expirySlack }
@@ -141,7 +145,7 @@ func (l *life) release(br *judge.Branch, b *judge.Batch) error {
 			if l.passed {
 				l.note(Clock, e.Seq, e.Seq+1, sayStray)
 				l.export(out, sayStray)
-			} else if err := l.yield(&out); err != nil {
+			} else if err := l.yield(&out, br.Witness); err != nil {
 				return err
 			}
 		}
@@ -163,14 +167,14 @@ func member(w chain.Window, e *chain.Entry) bool {
 
 func (l *life) entryOf(br *judge.Branch) Entry {
 	e := Entry{Host: l.question.Host, Life: l.number}
-	if br.Saved {
-		e.Witnessed = timeOf(br.Witnessed)
+	if !l.unwitnessed {
+		e.Witnessed = witnessed(br.Witness)
 	}
 	return e
 }
 
-func (l *life) yield(e *Entry) error {
-	l.proven.add(e)
+func (l *life) yield(e *Entry, w *judge.Witness) error {
+	l.proven.add(e, w)
 	l.entries++
 	l.report.Entries++
 	l.report.Bytes += uint64(len(e.Data))
@@ -248,7 +252,7 @@ func (l *life) finish() {
 	if l.number <= l.latest || l.listed || len(l.receiptsAhead()) > 0 {
 		l.reported[l.number] = true
 		stopped := !l.passed && l.finishTail()
-		l.report.Lives = append(l.report.Lives, Life{Life: l.number, Entries: l.entries, Stopped: stopped, Proven: append([]Stretch{}, l.proven...)})
+		l.report.Lives = append(l.report.Lives, Life{Life: l.number, Entries: l.entries, Stopped: stopped, Proven: l.proven.dated()})
 	}
 	if l.heard < disperse.Quorum {
 		l.findings.add(Finding{Kind: Unavailable, Life: l.number, First: l.next, Detail: sayFewServers, Time: l.lastTime()})

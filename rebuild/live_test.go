@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -101,6 +102,9 @@ func TestRangesOverManyEpochs(t *testing.T) {
 	whole := rebuilt(t, v, rebuild.Request{Host: "web-1", Evidence: &evidence, Progress: func(p rebuild.Progress) { progress = p }}, 1)
 	if expect(t, whole, rebuild.Intact, n); progress.Entries != n || progress.EpochsDone != progress.Epochs || progress.Epochs < n/4 {
 		t.Errorf("the last progress is %+v", progress)
+	}
+	if plain := rebuilt(t, v, rebuild.Request{Host: "web-1", SkipWitnessed: true}, 1); !reflect.DeepEqual(plain.Lives, whole.Lives) || !reflect.DeepEqual(plain.Findings, whole.Findings) {
+		t.Errorf("without witnessed times on its entries, the report changes from\n%+v to\n%+v", whole, plain)
 	}
 	for _, r := range [][2]int{{1, 1}, {2, 7}, {200, 200}, {201, 330}, {n - 1, n}} {
 		expect(t, rebuilt(t, v, rebuild.Request{Host: "web-1", From: uint64(r[0]), To: uint64(r[1])}, uint64(r[0])), rebuild.Intact, uint64(r[1]-r[0]+1))

@@ -88,8 +88,8 @@ func (v *Investigator) Rebuild(ctx context.Context, req Request, each func(Entry
 	if r.brief.receipts, err = parseReceipts(req.Receipts, req.Host); err != nil {
 		return nil, err
 	}
-	job := gather.Job{Client: v.client, Host: req.Host, Window: window, Evidence: req.Evidence != nil, Patience: v.Patience,
-		Expect: func(epochs uint64) { r.progress.Epochs = r.progress.EpochsDone + epochs }}
+	job := gather.Job{Client: v.client, Host: req.Host, Window: window, Evidence: req.Evidence != nil, Witnessed: !req.SkipWitnessed,
+		Patience: v.Patience, Expect: func(epochs uint64) { r.progress.Epochs = r.progress.EpochsDone + epochs }}
 	if job.Patience <= 0 {
 		job.Patience = defaultPatience
 	}
@@ -168,6 +168,7 @@ func (r *run) Begin(cluster *trust.Cluster, question chain.Question) (err error)
 	if r.fold, err = newFold(r.brief, r.each, r.req.Apart); err != nil {
 		return err
 	}
+	r.fold.unwitnessed = r.req.SkipWitnessed
 	if r.req.Evidence != nil {
 		r.evidence = newEvidenceWriter(r.req.Evidence, r.key)
 	}

@@ -12,6 +12,9 @@ type Request struct {
 	From, To     uint64    // sequence numbers
 	Since, Until time.Time // the host's claimed times
 
+	// SkipWitnessed leaves Entry.Witnessed zero, which saves seven signatures an
+	// epoch. The report is the same.
+	SkipWitnessed bool
 	// Receipts is the emitter's receipts.pem. With it, a tail that was cut off
 	// is told from one that was never written.
 	Receipts []byte

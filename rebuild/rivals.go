@@ -21,8 +21,11 @@ func (l *life) chooseBranch(d *judge.Dossier) *judge.Branch {
 		}
 	}
 	for _, br := range d.Branches {
-		if br.Saved {
-			saved[br.Hash] = true
+		// A checkpoint that nothing stands against needs no receipts.
+		if len(d.Branches) > 1 || len(saved) > 0 || len(l.barred) > 0 {
+			if _, ok := br.Witness.Time(); ok {
+				saved[br.Hash] = true
+			}
 		}
 	}
 	parents := l.barred

@@ -151,7 +151,7 @@ func (s *script) dossiers() (dossiers []*judge.Dossier) {
 	}
 	slices.SortFunc(dossiers, func(a, b *judge.Dossier) int { return int(a.Epoch) - int(b.Epoch) })
 	for i := 1; i < len(dossiers); i++ {
-		dossiers[i-1].Borrow(s.World.Cluster, dossiers[i])
+		dossiers[i-1].Borrow(dossiers[i])
 	}
 	return dossiers
 }

@@ -156,7 +156,7 @@ func (v *verifier) prove(s *step) {
 	if !v.grant.Link.Signed(s.link.signed(), s.signature) {
 		s.err = errUnsigned
 	} else if s.kind == recordDossier {
-		court := judge.Court{Cluster: v.cluster, Stream: chain.Stream{Host: v.question.Host}, Known: v.known.Load(), Arena: judge.NewArena()}
+		court := judge.Court{Cluster: v.cluster, Stream: chain.Stream{Host: v.question.Host}, Known: v.known.Load(), Eager: true, Arena: judge.NewArena()}
 		s.dossier, s.err = court.Read(s.body)
 		s.arena = court.Arena
 		v.known.Store(court.Known)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardwitness/shardwitness/internal/export"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -57,6 +58,7 @@ are inclusive, and apply to each life of the host.
 
 func (o *rebuildOptions) run(cmd *cobra.Command) (err error) {
 	req := o.request
+	req.SkipWitnessed = o.output.format == export.Raw && o.output.apart == ""
 	if cmd.Flags().Changed("to") && req.To < max(req.From, 1) || !req.Until.IsZero() && req.Until.Before(req.Since) {
 		return usageError("the range ends before it begins; sequence numbers start at 1")
 	}

@@ -45,7 +45,8 @@ type epoch struct {
 
 // run settles the epochs, or as many of the first ones as fit into memory.
 func (c *chunk) run(ctx context.Context, numbers []uint32) ([]*judge.Dossier, error) {
-	c.court = judge.Court{Cluster: c.life.cluster, Stream: c.life.stream, Known: c.life.known.Load(), Evidence: c.life.Evidence, Arena: judge.NewArena()}
+	c.court = judge.Court{Cluster: c.life.cluster, Stream: c.life.stream, Known: c.life.known.Load(),
+		Evidence: c.life.Evidence, Eager: c.life.Witnessed, Arena: judge.NewArena()}
 	for _, n := range numbers {
 		c.epochs = append(c.epochs, &epoch{Case: c.court.NewCase(n), number: n})
 	}

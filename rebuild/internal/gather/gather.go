@@ -42,11 +42,12 @@ type Sink interface {
 
 // A Job says what to gather.
 type Job struct {
-	Client   *wire.Client
-	Host     string
-	Window   chain.Window
-	Evidence bool          // dossiers will be encoded
-	Patience time.Duration // with a server whose answer is needed
+	Client    *wire.Client
+	Host      string
+	Window    chain.Window
+	Evidence  bool          // dossiers will be encoded
+	Witnessed bool          // every epoch's witnessed time will be asked for
+	Patience  time.Duration // with a server whose answer is needed
 	// Expect is told of each life about how many epochs it will have.
 	Expect func(epochs uint64)
 }

@@ -202,7 +202,7 @@ func (l *life) advance(ctx context.Context, next item) error {
 	}
 	if l.held.Dossier != nil {
 		if next.Dossier != nil {
-			l.held.Borrow(l.cluster, next.Dossier)
+			l.held.Borrow(next.Dossier)
 		}
 		if err := l.flushStatements(); err != nil {
 			return err

@@ -6,16 +6,13 @@ import (
 	"github.com/shardwitness/shardwitness/internal/trust"
 )
 
-// maxNotes bounds the sets of receipts that are checked for one epoch. An
-// honest host seals one for each checkpoint.
-const maxNotes = 8
-
 // A Court judges epochs of one stream, one at a time.
 type Court struct {
 	Cluster  *trust.Cluster
 	Stream   chain.Stream
 	Known    *chain.Checkpoint // the last that passed; it shortens the next one's path
 	Evidence bool              // keep the ciphertext, for Dossier.Append
+	Eager    bool              // check receipts at once, since every witnessed time is wanted
 	Arena    Arena             // holds the dossiers' entries
 
 	decoder disperse.Decoder
@@ -43,56 +40,5 @@ func (c *Court) open(opener *chain.Opener, b *Batch, ciphertext []byte) {
 	b.Lack, b.Contents, b.Sound = None, contents, true
 	for i := range contents.Entries {
 		b.Sound = b.Sound && contents.Entries[i].Valid
-	}
-}
-
-// vouched is a note whose receipts have passed under a version of the cluster file.
-type vouched struct {
-	*chain.Witnessed
-	version uint32
-	time    int64
-}
-
-// witness dates d's checkpoints by the receipts in its notes. With ahead, it
-// also checks those of the epoch before, so that Borrow has little left to do.
-func (c *Court) witness(d *Dossier, ahead bool) {
-	for _, br := range d.Branches {
-		own, earlier := 0, 0
-		for _, b := range br.Batches {
-			for i := range b.Contents.Notes.Witnessed {
-				w := &b.Contents.Notes.Witnessed[i]
-				if w.Checkpoint == br.Hash && !br.Saved && own < maxNotes {
-					own++
-					br.Witnessed, br.Saved = chain.Saved(c.Cluster, br.Checkpoint.ClusterVersion, br.Hash, w.Receipts)
-				} else if ahead && w.Checkpoint == br.Checkpoint.PrevCheckpoint && earlier < maxNotes {
-					earlier++
-					v := vouched{Witnessed: w}
-					if time, ok := chain.Saved(c.Cluster, br.Checkpoint.ClusterVersion, w.Checkpoint, w.Receipts); ok {
-						v.version, v.time = br.Checkpoint.ClusterVersion, time
-					}
-					d.earlier = append(d.earlier, v)
-				}
-			}
-		}
-	}
-}
-
-// Borrow dates d's checkpoints from the notes of the next epoch. A short epoch
-// can end before its own receipts are in.
-func (d *Dossier) Borrow(cluster *trust.Cluster, next *Dossier) {
-	for _, br := range d.Branches {
-		for _, v := range next.earlier {
-			if br.Saved || v.Checkpoint != br.Hash {
-				continue
-			}
-			if version := br.Checkpoint.ClusterVersion; v.version == version && version != 0 {
-				br.Witnessed, br.Saved = v.time, true
-			} else {
-				br.Witnessed, br.Saved = chain.Saved(cluster, version, br.Hash, v.Receipts)
-			}
-			if br.Saved {
-				br.borrowed = v.Receipts
-			}
-		}
 	}
 }

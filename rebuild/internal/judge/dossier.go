@@ -57,7 +57,7 @@ type Dossier struct {
 	Forged   []chain.Range // indexes at which four servers or more offered something unsigned
 	Rejected []Rejection
 
-	earlier []vouched // receipts of the epoch before, from this one's notes
+	earlier []*Witness // receipts of the epoch before, from this one's notes
 }
 
 // A Rejection counts the bad shares offered for some entries. First is zero
@@ -80,9 +80,8 @@ type Branch struct {
 	Secret     disperse.Secret
 	Batches    []*Batch // by index, then fingerprint
 
-	Saved     bool            // seven receipts cover the checkpoint
-	Witnessed int64           // by those receipts
-	borrowed  []chain.Receipt // those receipts, if they came from the next epoch's notes
+	Witness  *Witness
+	borrowed []chain.Receipt // its receipts, if they came from the next epoch's notes
 }
 
 // A Batch has a header that the host signed. Unless Lack says otherwise, it

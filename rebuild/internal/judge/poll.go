@@ -133,7 +133,7 @@ func (c *Case) Close(p *Poll) (d *Dossier, invented [disperse.Servers]int) {
 	for _, br := range d.Branches {
 		slices.SortFunc(br.Batches, compareBatches)
 	}
-	c.court.witness(d, true)
+	c.court.witness(d)
 	return d, c.reject(d)
 }
 

@@ -87,7 +87,7 @@ func (c *Court) Read(record []byte) (*Dossier, error) {
 	if r.Done() != nil || len(d.Branches) == 0 {
 		return nil, fmt.Errorf("life %d, epoch %d: %w", d.Life, d.Epoch, codec.ErrMalformed)
 	}
-	c.witness(d, false)
+	c.witness(d)
 	return d, nil
 }
 
@@ -108,7 +108,7 @@ func (c *Court) readBranch(r *codec.Reader, epoch uint32) (*Branch, error) {
 		}
 	}
 	if br.borrowed = chain.ReadReceipts(r); len(br.borrowed) > 0 {
-		br.Witnessed, br.Saved = chain.Saved(c.Cluster, checkpoint.ClusterVersion, br.Hash, br.borrowed)
+		br.Witness = c.note(nil, checkpoint.ClusterVersion, br.Hash, br.borrowed)
 	}
 	for i := range r.Count(disperse.Servers*maxHeaders, chain.HeaderSize) {
 		b := &c.Arena.candidates.take(1)[0].Batch
