@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/prefetch"
 	"github.com/shardwitness/shardwitness/internal/store"
 	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -23,6 +24,7 @@ type intake struct {
 	openings map[chain.Hash]*opening
 	pruneAt  int
 	share    wire.OfferShare
+	coming   [16]*opening
 
 	// These hold for one burst of frames.
 	cluster  *trust.Cluster
@@ -95,7 +97,8 @@ func (in *intake) take(burst []wire.Frame) (err error) {
 	if err != nil {
 		return err
 	}
-	for _, f := range burst {
+	for i, f := range burst {
+		in.lookAhead(burst, i)
 		switch f.Kind {
 		case wire.KindPing:
 			in.out.post(&wire.Ping{})
@@ -110,6 +113,24 @@ func (in *intake) take(burst []wire.Frame) (err error) {
 		}
 	}
 	return nil
+}
+
+// lookAhead has the state of the shares after burst[i] loaded while this one is
+// hashed. Looking up many at once lets the processor wait for them side by side.
+func (in *intake) lookAhead(burst []wire.Frame, i int) {
+	if i%len(in.coming) == 0 {
+		clear(in.coming[:])
+		for j, f := range burst[i:min(len(burst), i+len(in.coming))] {
+			if f.Kind == wire.KindOfferShare {
+				in.coming[j] = in.openings[wire.CheckpointOf(f)]
+				prefetch.Value(in.coming[j])
+			}
+		}
+	}
+	if o := in.coming[i%len(in.coming)]; o != nil {
+		prefetch.Value(o.stream)
+		prefetch.Value(o.epoch)
+	}
 }
 
 // rivalError refuses an offer and shows why.

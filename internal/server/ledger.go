@@ -42,9 +42,11 @@ type stream struct {
 // An epoch is guarded by its stream's lock.
 type epoch struct {
 	outline chain.Outline
-	prints  []print // by index; has at least all that is not yet durable
-	bytes   int     // of ciphertext, taken since it was loaded
-	group   uint64  // the commit that its newest record is in
+	span    [1]chain.Span // where the outline's usually only span lives
+	recent  [6]print      // the last batches written, each at its index modulo the length
+	prints  []print       // by index: those that had to be read back
+	bytes   int           // of ciphertext, taken since it was loaded
+	group   uint64        // the commit that its newest record is in
 	used    time.Duration
 	written time.Duration
 	changed bool // since it was last listed for peers
@@ -54,6 +56,12 @@ type epoch struct {
 type print struct {
 	index       uint32
 	fingerprint chain.Hash
+}
+
+func newEpoch(number uint32) *epoch {
+	e := new(epoch)
+	e.outline = chain.Outline{Epoch: number, Spans: e.span[:0]}
+	return e
 }
 
 var errEnough = errors.New("enough")
@@ -98,16 +106,16 @@ func (s *stream) peek(number uint32) (*epoch, error) {
 		return e, nil
 	}
 	if number > s.last {
-		return &epoch{outline: chain.Outline{Epoch: number}}, nil
+		return newEpoch(number), nil
 	}
 	return s.stored(number)
 }
 
 // stored returns what the disk has of an epoch. It needs no lock.
 func (s *stream) stored(number uint32) (*epoch, error) {
-	e := &epoch{outline: chain.Outline{Epoch: number}}
+	e := newEpoch(number)
 	return e, s.store.Outlines(s.id, chain.Only(number), func(o chain.Outline) error {
-		e.outline = cloneOutline(o)
+		e.outline.Received, e.outline.Spans = o.Received, append(e.span[:0], o.Spans...)
 		return nil
 	})
 }
@@ -178,8 +186,14 @@ func (s *stream) holds(e *epoch, checkpoint chain.Hash, index uint32, hash chain
 	if slices.ContainsFunc(e.outline.Spans, func(s chain.Span) bool { return s.Indexes.Last == index && s.Tip == hash }) {
 		return true, nil
 	}
+	if last := e.recent[int(index)%len(e.recent)]; last.index == index && (last.fingerprint == hash || e.candidates(index) == 1) {
+		return last.fingerprint == hash, nil
+	}
 	if found, known := e.recall(index, hash); found || known >= e.candidates(index) {
 		return found, nil
+	}
+	if err := s.committer.wait(e.group); err != nil {
+		return false, err
 	}
 	err := s.readHeaders(e, chain.Only(index), func(h *chain.SignedHeader) {
 		if found, _ := e.recall(h.Index, h.Fingerprint); !found {
@@ -199,9 +213,6 @@ func (e *epoch) recall(index uint32, fingerprint chain.Hash) (found bool, known 
 }
 
 func (e *epoch) printAt(index uint32) int {
-	if n := len(e.prints); n == 0 || e.prints[n-1].index < index {
-		return n
-	}
 	i, _ := slices.BinarySearchFunc(e.prints, index, func(p print, index uint32) int { return cmp.Compare(p.index, index) })
 	return i
 }
@@ -258,7 +269,7 @@ func (s *stream) put(e *epoch, record *store.Record, claim *claim, now time.Dura
 		e.outline.Add(record.Checkpoint.Span())
 	} else {
 		e.outline.Add(record.Share.Span())
-		e.remember(&record.Share.SignedHeader)
+		e.recent[int(record.Share.Index)%len(e.recent)] = print{record.Share.Index, record.Share.Fingerprint}
 		e.bytes += int(record.Share.Size)
 	}
 	e.outline.Received = max(e.outline.Received, record.Received)

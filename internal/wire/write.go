@@ -74,6 +74,15 @@ func (m *OfferShare) Complete(server int) (ok bool) {
 	return ok
 }
 
+// CheckpointOf returns the hash of the checkpoint that an undecoded OfferShare
+// names, or zero.
+func CheckpointOf(f Frame) (hash chain.Hash) {
+	r := codec.NewReader(f.Body)
+	new(Offer).read(r)
+	r.Fill(hash[:])
+	return hash
+}
+
 func (*OfferShare) Kind() Kind { return KindOfferShare }
 
 func (m *OfferShare) Append(b []byte) []byte {

@@ -12,7 +12,7 @@ const module = "github.com/shardwitness/shardwitness/"
 // layers lists the product from the bottom up. A package, with those inside it,
 // may import only from layers below its own.
 var layers = [][]string{
-	{"internal/codec", "internal/merkle", "internal/durable"},
+	{"internal/codec", "internal/merkle", "internal/durable", "internal/prefetch"},
 	{"internal/seal", "internal/disperse"},
 	{"internal/trust"},
 	{"internal/chain", "internal/identity"},

@@ -1,0 +1,10 @@
+// Package prefetch asks the processor to load memory that will be wanted soon.
+// It changes no result. With tens of thousands of streams, each record's state
+// has left the caches by the time that the next record comes, and waiting for
+// it cost a server more than all its hashing.
+package prefetch
+
+import "unsafe"
+
+// Value starts to load *p.
+func Value[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
