@@ -93,3 +93,14 @@ Found by the soak (seeds 56 and 67): rebuilds said `incomplete` although all ser
 seen the investigator. Six runs shared one process, whose proxies carry two files for each connection between servers;
 it held over 13,000 when we looked, and a proxy stopped accepting for good at its first error. Each run now has its own
 process, and proxies that run out of files end the run with an error, not with a verdict on the product.
+
+## The journal input skipped earlier boots
+
+Found by killing the emitter while journal files of several boots were written. `journalctl --follow` keeps to the latest
+boot, even with a cursor and `--boot=all`, so whatever was logged between the emitter's stop and a reboot was never read.
+It now runs with `--merge`.
+
+## emit gave up with nothing to save
+
+Found by `TestEmitWithoutAQuorum`. `--timeout` ran from SIGTERM, through the time that open connections get to finish, so a
+short one gave exit code 75 on a working cluster. That time no longer counts unless something is unsaved.

@@ -1,0 +1,82 @@
+# Inputs: keep the bytes, answer only once saved, count the rest
+
+An input can break the promises before the protocol sees an entry: by changing its bytes, by answering too early, or by
+dropping it in silence. [docs/inputs.md](../docs/inputs.md) says what each one does. This is why. "Busy" figures are from a
+32-core machine with a load of about 100.
+
+## One scanner, and no syslog parser
+
+`bufio.Scanner` drops a carriage return, ends at the first long line and leaves old entries in its buffer. A syslog parser
+would decide what is malformed, which for evidence is the wrong question. So one small scanner finds the edges of lines,
+counted frames and RELP frames, and wipes what it has given out. It takes 109-122 ns for a 300-byte line (busy).
+
+We sent 50 marked entries through each of eight inputs, waited 3 s and searched the emitter's memory. Standard input, RELP,
+the three kinds of syslog and a followed file left none. JSON lines over HTTP left 2 and OTLP/JSON left 22, presumably in the
+standard library's buffers. That is documented and not solved. journald was not part of this search.
+
+With every listener and a followed file open, an idle emitter took 27 MB. No gRPC is linked: `LogsData` is the same on the
+wire as the export request, and the two replies are written by hand.
+
+## Standard input misses a million lines a second
+
+Three million lines from a file, timed from start to clean stop, with the ten servers on the same quiet 32-core machine and
+the same disk, six runs at 6e2c584 and the commit before:
+
+| line | seconds | lines/s at the median |
+|---|---|---|
+| 100 B | 4.65-4.92 | 630,000 |
+| 300 B | 6.45-7.18 | 444,000 |
+
+In a profile of the reading goroutine (300 B, on an overloaded machine), the scanner and its reads are 13% and the emitter's
+`append` is 81%, most of it the tag, the key step and the erasure after each. One host's ratchet is serial, so a faster
+adapter would not get there.
+
+## RELP: a wrong guess about the window
+
+rsyslog sends 128 messages and then waits for answers, which wait for the save. We expected the 80 ms linger to set the
+rate, and built a flush for when the window looks full (1acd19e, removed in b636407). Messages saved a second, 300 B each,
+rsyslog 8.2302, alternating runs (busy):
+
+| window | no flush | flush |
+|---|---|---|
+| 128 | 1,287 / 1,289 / 1,328 | 1,289 / 1,288 / 1,288 |
+| 4,096 | 92,516 / 73,586 / 105,921 | 66,996 / 75,233 / 83,374 |
+
+It gained nothing, and even a linger of 5 ms gave only 1,959 at a window of 128. The likely cause is on the sender: omrelp
+uses librelp's burst hints, which cork the socket, and the kernel holds a corked partial segment for 200 ms. We did not
+confirm that. The guide says to raise the window.
+
+The test gives each killed emitter's spool up for lost. Otherwise it would pass with answers that came after the spool's
+fsync and before the save. With the wait for the save taken out, it reported 7,276 of 40,000 messages lost.
+
+## HTTP: refuse before taking
+
+A request that times out has its entries in the spool, and its retry adds them again. Through an outage, a retrying client
+would fill the spool with copies. So once anything has been unsaved for 5 s, requests get 429 before their body is read.
+Only those that come in the first seconds get 503 and are repeated.
+
+## OTLP: one line of OTLP/JSON for each record
+
+The request as one entry would keep every byte, but cannot be searched, and may be over 1 MiB. The record's body alone
+loses who logged it. So each record repeats its resource and scope, at the price of their size, and the result is bounded:
+half a megabyte of resource over a thousand empty records would be half a gigabyte.
+
+Protobuf's own JSON mapping does not do for OTLP: it would read a hex trace id as base64 without complaint, and it has no
+place for unknown fields. JSON is therefore only split, never decoded. Protobuf is decoded one record at a time, and keeps
+its original bytes beside the JSON when that cannot hold everything.
+
+## Files: an inode is not enough
+
+Inodes are reused, and `copytruncate` keeps the inode while the lines move to another. A position therefore has checksums
+of the file's start and of the last line read, and they are checked after every read, since a truncated file can be longer
+than the old offset again by the next look. Rotated files are ordered by time, because some tools count up and others down.
+
+## journalctl: a second wrong guess
+
+We took `--boot=all` to mean all boots, and tried it on a journal that had only one. Of 6,001 records over three boots,
+`journalctl --follow --no-tail` of systemd 252 printed 1, with `--boot=all` 1, and with `--merge` 6,001. See [bugs.md](bugs.md).
+
+## Fuzzing
+
+Six targets (lines, syslog, RELP, OTLP in both encodings, and the small decoders together) ran 6.4 to 7.4 million inputs
+each and found nothing.
