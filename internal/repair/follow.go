@@ -23,6 +23,9 @@ const (
 	maxRetries     = 1 << 10
 	firmTries      = 3 // before repair says that it has failed
 	maxRetryPause  = 5 * time.Minute
+	// wastePause follows each try that fails, once a pass has had more failures
+	// than maxRetries and its successes together: a liar's list need never end.
+	wastePause = 100 * time.Millisecond
 	// listPatience is how long a peer may take over its next outline.
 	listPatience = 30 * time.Second
 	// shunFor is how long a peer that failed or dawdled is asked only if needed.
@@ -200,19 +203,20 @@ func (p *pass) list(ctx context.Context, question *wire.AskChanges) (*wire.Mark,
 }
 
 func (p *pass) tryNew(ctx context.Context) {
-	p.try(ctx, p.holes, func(h *hole) {
+	p.try(ctx, p.holes, func(h *hole) (rest bool) {
 		p.f.holes--
 		p.f.behind -= h.entries
 		switch {
 		case h.outcome.filled:
 			p.filled++
-			return
+			return false
 		case len(p.f.retries) >= maxRetries || len(h.Outline.Spans)*len(p.f.retries) > maxHoleSpans:
 			p.overflowed = true // the mark stays, so the hole is found again
 		default:
 			p.f.retries[h] = true
 		}
 		p.wasted++
+		return p.wasted > maxRetries+p.filled
 	})
 	p.holes, p.spans = nil, 0
 }
@@ -230,16 +234,17 @@ func (r *Repairer) retry(ctx context.Context, f *follower) {
 			}
 		}
 		r.mu.Unlock()
-		r.try(ctx, due, func(h *hole) {
+		r.try(ctx, due, func(h *hole) (rest bool) {
 			if h.outcome.filled || h.tries >= firmTries && !h.outcome.hopeful {
 				delete(f.retries, h)
 			}
+			return false
 		})
 	}
 }
 
 // try works through holes, calling tried for each under the lock.
-func (r *Repairer) try(ctx context.Context, holes []*hole, tried func(*hole)) {
+func (r *Repairer) try(ctx context.Context, holes []*hole, tried func(*hole) (rest bool)) {
 	// Nine peers list the same holes. In different orders, they rarely collide.
 	rand.Shuffle(len(holes), func(i, j int) { holes[i], holes[j] = holes[j], holes[i] })
 	var workers sync.WaitGroup
@@ -256,7 +261,11 @@ func (r *Repairer) try(ctx context.Context, holes []*hole, tried func(*hole)) {
 				r.mu.Lock()
 				h.outcome, h.due = outcome, time.Now().Add(min(maxRetryPause, heartbeat<<min(h.tries, 16)))
 				h.tries++
-				tried(h)
+				if tried(h) {
+					r.mu.Unlock()
+					sleep(ctx, wastePause)
+					r.mu.Lock()
+				}
 			}
 		})
 	}

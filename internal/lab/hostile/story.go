@@ -182,8 +182,8 @@ func slow(server int) *Story {
 	}}
 }
 
-// mixed tells another lie about each epoch. The first three members also fail
-// now and then; the others do not, so that a large ring is still heard.
+// mixed tells another lie about each epoch. In a ring of up to three it also
+// fails now and then. A larger ring would only have its forgeries called unavailable.
 func mixed(ring *Ring, server int) *Story {
 	lies := []func(*Epoch){invent, edit, drop, reorder, edit, (*Epoch).SpoilKeyShare, truncate}
 	var turn atomic.Uint32
@@ -193,7 +193,7 @@ func mixed(ring *Ring, server int) *Story {
 		Receipts: sometimes((*Forger).OtherRoot, (*Forger).Replayed, (*Forger).InOthersNames,
 			(*Forger).OtherKey, (*Forger).FalseRival, (*Forger).FalseRevocation),
 		Manner: func(question wire.Kind) Manner {
-			if question == wire.KindAskStatus || (ring.Members()&(1<<server-1)).Len() >= disperse.Liars {
+			if question == wire.KindAskStatus || ring.Members().Len() > disperse.Liars {
 				return Prompt
 			}
 			return [12]Manner{5: Babble, 8: Slow, 11: Noise}[(turn.Add(1)+uint32(server))%12]
