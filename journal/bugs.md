@@ -104,3 +104,8 @@ It now runs with `--merge`.
 
 Found by `TestEmitWithoutAQuorum`. `--timeout` ran from SIGTERM, through the time that open connections get to finish, so a
 short one gave exit code 75 on a working cluster. That time no longer counts unless something is unsaved.
+## A silent stream kept a whole log's index alive
+Found by looking for the cause of a server's 2.5 GB on real machines. Each stream pointed to its part of the last log
+that it was in, and through that to the index of all of that log, long after the log had been rewritten. Hosts that
+stop at different times would each have kept another one. The pointer is now dropped with the log
+(`TestARewrittenLogLeavesNothingInMemory`).

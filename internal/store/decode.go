@@ -17,6 +17,8 @@ type decoder struct {
 
 	shares []chain.Share
 	run    []byte
+	frames [][]byte
+	warmed byte
 }
 
 // block returns p's checkpoint or run, which is valid until the next call. If
@@ -52,11 +54,20 @@ func (d *decoder) fromSegment(p *piece) ([]byte, error) {
 // fromLog relies on a log's source holding all of a piece at once.
 func (d *decoder) fromLog(p *piece) ([]byte, error) {
 	d.shares = slices.Grow(d.shares[:0], len(p.extents))[:len(p.extents)]
-	for i, e := range p.extents {
+	d.frames = d.frames[:0]
+	for _, e := range p.extents {
 		b, err := d.source(p.file, e)
 		if err != nil {
 			return nil, err
 		}
+		d.frames = append(d.frames, b)
+	}
+	for _, b := range d.frames { // see warm
+		for i := 0; i < len(b); i += 64 {
+			d.warmed += b[i]
+		}
+	}
+	for i, b := range d.frames {
 		_, fields, _ := parseFrame(b, p.file.id)
 		r := codec.NewReader(fields)
 		r.Bytes(trust.MaxName)

@@ -74,7 +74,7 @@ func (s *Store) raiseFloors(policy *trust.Cluster, cutoff int64) error {
 		floor, err := s.floorDue(st, policy, cutoff)
 		if err != nil {
 			return err
-		} else if floor > st.floor.Load() {
+		} else if floor > max(1, st.floor.Load()) {
 			due[st] = floor
 			st.closing.Store(floor)
 		}
@@ -89,6 +89,8 @@ func (s *Store) raiseFloors(policy *trust.Cluster, cutoff int64) error {
 		floor, err := s.floorDue(st, policy, cutoff)
 		if due[st] = min(floor, proposed); err != nil {
 			return err
+		} else if floor == 1 {
+			due[st] = 0
 		}
 	}
 	return s.commitFloors(policy, due)
@@ -140,23 +142,24 @@ func (s *Store) loadFloors() error {
 	return err
 }
 
-// floorDue returns the epoch after the last of the leading ones that may go.
-// An epoch goes whole, once its newest record is old enough, so a checkpoint
-// stays as long as its batches.
+// floorDue returns the last of the leading epochs that are old enough to go.
+// That one stays: its sealed time is how a rebuild knows that what is missing
+// before it was old enough too, even if the host was off for weeks afterwards.
+// An epoch is as old as its newest record, so a checkpoint stays with its batches.
 func (s *Store) floorDue(st *stream, policy *trust.Cluster, cutoff int64) (uint32, error) {
 	holds := slices.DeleteFunc(slices.Clone(policy.Holds), func(h trust.Hold) bool { return !h.Covers(st.name.Host) })
 	floor := st.floor.Load()
 	err := s.walk(st.name, chain.Everything, func(parts []part, left *chain.Range) error {
 		keep, err := s.firstYoung(st.name, parts, *left, cutoff)
 		if err == nil && len(holds) > 0 {
-			keep, err = s.firstHeld(st.name, parts, chain.Range{First: left.First, Last: keep}, floor, holds)
+			keep, err = s.firstHeld(st.name, parts, chain.Range{First: left.First, Last: keep}, floor+1, holds)
 		}
 		if err != nil {
 			return err
 		}
 		for i := range parts {
 			if held := parts[i].held(chain.Range{First: left.First, Last: keep - 1}); keep > 0 && len(held) > 0 {
-				floor = max(floor, held[len(held)-1].Last+1)
+				floor = max(floor, held[len(held)-1].Last)
 			}
 		}
 		if keep < math.MaxUint32 {
@@ -203,7 +206,7 @@ func (s *Store) firstHeld(name chain.Stream, parts []part, epochs chain.Range, n
 	for epoch := range byEpoch(pieces) {
 		m, number := summarize(epoch, 0), epoch[0].epoch
 		from, to := min(m.minTime, m.oldest), max(m.maxTime, m.newest)
-		afterHole := number > max(next, 1)
+		afterHole := number > next
 		for _, h := range holds {
 			if (h.Since.IsZero() || h.Since.UnixMicro() <= to) && (h.Until.IsZero() || afterHole || from <= h.Until.UnixMicro()) {
 				return number, nil
@@ -212,7 +215,7 @@ func (s *Store) firstHeld(name chain.Stream, parts []part, epochs chain.Range, n
 		next = number + 1
 	}
 	if slices.ContainsFunc(parts, func(p part) bool { return p.file.hurt.Load() }) {
-		return min(epochs.Last, max(next, 1)), err // what is damaged cannot be dated
+		return min(epochs.Last, next), err // what is damaged cannot be dated
 	}
 	return epochs.Last, err
 }

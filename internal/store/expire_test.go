@@ -53,25 +53,26 @@ func TestExpiryFreesTheDiskAndKeepsDayNinety(t *testing.T) {
 	gone := aged(200*day, dead.epochs(3, 1))
 	must(t, s.Append(gone))
 	m := history(t, s, h)
+	m.add(gone...)
 	_, before := filesIn(t, filepath.Join(dir, segmentDir))
 	must(t, s.expire())
 	wantFloor(t, s, m, h.stream, 0) // there is no policy yet
 
 	s.SetPolicy(ninetyDays)
 	must(t, s.expire())
-	wantFloor(t, s, m, h.stream, 11)
+	wantFloor(t, s, m, h.stream, 10)
 	s.SetPolicy(&trust.Cluster{RetentionDays: 45})
 	must(t, s.expire())
 	must(t, s.mergeSegments())
-	if _, after := filesIn(t, filepath.Join(dir, segmentDir)); after > before/2 {
+	if _, after := filesIn(t, filepath.Join(dir, segmentDir)); after > before*6/10 {
 		t.Fatalf("%d of %d bytes are left", after, before)
 	}
 	must(t, s.Close())
 	must(t, os.RemoveAll(filepath.Join(dir, catalogueDir)))
 	s = open(t, dir, clockAt(at(today)))
-	wantFloor(t, s, m, h.stream, 56)
-	wantFloor(t, s, m, dead.stream, 4)
-	if len(s.Streams("")) != 2 || s.Last(dead.stream) != 0 || len(s.Damaged()) > 0 {
+	wantFloor(t, s, m, h.stream, 55)
+	wantFloor(t, s, m, dead.stream, 3)
+	if len(s.Streams("")) != 2 || s.Last(dead.stream) != 3 || len(s.Damaged()) > 0 {
 		t.Fatal(s.Streams(""), s.Last(dead.stream), s.Damaged())
 	}
 }
@@ -86,12 +87,12 @@ func TestAHoldStopsItsHostsFloorUntilReleased(t *testing.T) {
 		{Hosts: "host-2", Until: today.Add(-150 * day)},
 	}})
 	must(t, s.expire())
-	wantFloor(t, s, m, held.stream, 5)
-	wantFloor(t, s, m, free.stream, 11)
-	wantFloor(t, s, m, missed.stream, 11)
+	wantFloor(t, s, m, held.stream, 4)
+	wantFloor(t, s, m, free.stream, 10)
+	wantFloor(t, s, m, missed.stream, 10)
 	s.SetPolicy(ninetyDays)
 	must(t, s.expire())
-	wantFloor(t, s, m, held.stream, 11)
+	wantFloor(t, s, m, held.stream, 10)
 }
 
 func TestAHoldThatArrivesDuringAPassIsObeyed(t *testing.T) {
@@ -111,18 +112,19 @@ func TestALateBatchKeepsItsCheckpoint(t *testing.T) {
 	s, h, m := open(t, t.TempDir(), clockAt(at(today))), newHost(0), model{}
 	old := aged(100*day, h.epochs(3, 1))
 	late := aged(0, []Record{h.share(1)})
+	old = append(old, aged(100*day, h.epochs(2, 1))...)
 	m.add(append(old, late...)...)
 	must(t, s.Append(old))
 	settle(t, s)
 	s.SetPolicy(ninetyDays)
 	s.opts.closing = func() {
-		if s.Floor(h.stream) != 4 {
+		if s.Floor(h.stream) != 5 {
 			t.Error("the server is not told to refuse the epochs that are due")
 		}
 		must(t, s.Append(late))
 	}
 	must(t, s.expire())
-	wantFloor(t, s, m, h.stream, 3)
+	wantFloor(t, s, m, h.stream, 2)
 }
 
 func TestAClockMovedAheadDeletesNothing(t *testing.T) {
@@ -151,18 +153,18 @@ func TestAClockMovedAheadDeletesNothing(t *testing.T) {
 	restart()
 	pass(true, 0)
 	now = today
-	pass(false, 11)
+	pass(false, 10)
 	for step := range 10 { // nor does one that creeps
 		now = now.Add(day - time.Minute)
 		restart()
-		pass(step >= 3, 11)
+		pass(step >= 3, 10)
 	}
 	options.ClockIs = today.Add(10 * day) // it really is ten days later
 	restart()
-	pass(false, 21)
+	pass(false, 20)
 	now = now.Add(365 * day) // and the operator's word does not cover another jump
 	restart()
-	pass(true, 21)
+	pass(true, 20)
 }
 
 func TestRecordsReceivedUnderAClockMovedBackDoNotExpireEarly(t *testing.T) {

@@ -194,8 +194,6 @@ func (s *Store) sweepBlocks(f *file, pace pacer) *sweep {
 	return &sweep{file: f, read: s.readBlocksAt, size: f.remoteSize, chunk: remoteChunk, pace: pace}
 }
 
-func (w *sweep) whole(size int64) ([]byte, error) { return w.get(extent{0, size}) }
-
 func (w *sweep) get(e extent) ([]byte, error) {
 	if e.offset < w.at.offset || e.end() > w.at.end() {
 		start, ahead := e.offset&^(durable.Block-1), min(e.offset+max(sweepSize, w.chunk), w.size)

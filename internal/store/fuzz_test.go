@@ -61,12 +61,12 @@ func FuzzFields(f *testing.F) {
 func FuzzLog(f *testing.F) {
 	const id = 1 << 63
 	w := logWriter{file: &file{id: id}}
-	f.Add(bytes.Clone(w.encode(newHost(0).epochs(1, 2))))
+	f.Add(bytes.Clone(w.encode(new(commit), newHost(0).epochs(1, 2), 0)))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		s, log := bare(nil), &file{id: id, log: newLogIndex()}
 		s.scanLog(log, b)
 		d := decoder{store: s, source: func(_ *file, e extent) ([]byte, error) { return e.within(b, 0), nil }}
-		for _, x := range log.log.indexes() {
+		for _, x := range s.indexesOf(log) {
 			for i := range x.pieces {
 				if block, err := d.block(&x.pieces[i]); block == nil || err != nil {
 					t.Fatal("an indexed piece cannot be read:", err)

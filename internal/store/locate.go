@@ -108,6 +108,7 @@ func (s *Store) Before(name chain.Stream, epoch uint32) (found uint32, err error
 // WrittenSince returns the epochs that were appended to since a time by this
 // store's clock, in order. It may return more, but never fewer.
 func (s *Store) WrittenSince(name chain.Stream, since int64) (epochs []chain.Range, err error) {
+	s.catchUp()
 	st := s.streams.find(name)
 	if st == nil {
 		return nil, nil

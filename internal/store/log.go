@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -28,7 +27,6 @@ type logWriter struct {
 	previous int64 // the size of the log before, so that its truncation shows
 	written  int64 // the time of the last commit; it never goes back
 	buf      []byte
-	ends     []int // of each record in buf
 
 	due atomic.Int64 // when the log is old enough to rewrite, by elapsed; 0 while it is empty
 }
@@ -48,8 +46,9 @@ func (s *Store) Append(records []Record) error {
 	}
 	now := s.opts.Now().UnixMicro()
 	w.written, records = max(w.written, now), s.redate(records, now)
-	commit, offset := w.encode(records), w.file.log.size.Load()
-	if err := w.write(commit, offset); errors.Is(err, ErrFull) {
+	c, offset := commitPool.Get().(*commit), w.file.log.size.Load()
+	encoded := w.encode(c, records, offset)
+	if err := w.write(encoded, offset); errors.Is(err, ErrFull) {
 		s.free.Store(0)
 		return err
 	} else if err != nil {
@@ -57,10 +56,10 @@ func (s *Store) Append(records []Record) error {
 		s.failure.Store(&err)
 		return err
 	}
-	s.indexCommit(records, offset)
-	size := w.file.log.size.Add(int64(len(commit)))
-	s.free.Add(-int64(len(commit)))
-	s.counts.logged.Add(int64(len(commit)))
+	s.enqueue(c)
+	size := w.file.log.size.Add(int64(len(encoded)))
+	s.free.Add(-int64(len(encoded)))
+	s.counts.logged.Add(int64(len(encoded)))
 	s.lastAppend.Store(int64(s.elapsed()))
 	if offset == 0 {
 		w.file.since = w.written
@@ -73,9 +72,9 @@ func (s *Store) Append(records []Record) error {
 	return nil
 }
 
-// encode returns a commit: the records, a closing frame, and zeros to the end
+// encode fills in c and returns its bytes: the records, a closing frame, and zeros to the end
 // of the block, so that no later write touches a block with acknowledged bytes.
-func (w *logWriter) encode(records []Record) []byte {
+func (w *logWriter) encode(c *commit, records []Record, offset int64) []byte {
 	need := recordOverhead + durable.Block
 	for i := range records {
 		need += recordOverhead + len(records[i].Stream.Host) + len(records[i].Share.Data)
@@ -87,10 +86,11 @@ func (w *logWriter) encode(records []Record) []byte {
 		w.buf = durable.Aligned(need + need/2)
 	}
 	b := w.buf[:0]
-	w.ends = w.ends[:0]
+	*c = commit{w.file, w.written, c.entries[:0]}
 	for i := range records {
+		start := len(b)
 		b = appendRecord(b, w.file.id, &records[i])
-		w.ends = append(w.ends, len(b))
+		c.entries = append(c.entries, entryOf(&records[i], extent{offset + int64(start), int64(len(b) - start)}))
 	}
 	b = endFrame(codec.I64(codec.I64(beginFrame(b, w.file.id, kindCommit), w.written), w.previous), len(b))
 	padded := b[:alignUp(int64(len(b)))]
@@ -100,31 +100,14 @@ func (w *logWriter) encode(records []Record) []byte {
 
 func alignUp(n int64) int64 { return (n + durable.Block - 1) &^ (durable.Block - 1) }
 
-func (w *logWriter) write(commit []byte, offset int64) error {
-	_, err := w.out.WriteAt(commit, offset)
+func (w *logWriter) write(b []byte, offset int64) error {
+	_, err := w.out.WriteAt(b, offset)
 	if errors.Is(err, syscall.ENOSPC) && w.out.Truncate(offset) == nil {
 		return ErrFull
 	} else if err != nil {
 		return err
 	}
 	return w.out.Sync()
-}
-
-func (s *Store) indexCommit(records []Record, offset int64) {
-	w := &s.writer
-	w.file.log.mu.Lock()
-	defer w.file.log.mu.Unlock()
-	start := 0
-	for i := range records {
-		r := &records[i]
-		st := s.streams.ensure(r.Stream)
-		if st.partOf != w.file.id || st.part.chapter != chapterOf(r.Epoch) {
-			st.part, st.partOf = w.file.log.part(st, chapterOf(r.Epoch)), w.file.id
-		}
-		st.part.add(w.file, r, extent{offset + int64(start), int64(w.ends[i] - start)}, w.written)
-		raise(&st.last, r.Epoch)
-		start = w.ends[i]
-	}
 }
 
 func appendRecord(b []byte, id uint64, r *Record) []byte {
@@ -222,63 +205,4 @@ func (s *Store) closeLog() (err error) {
 		err = errors.Join(s.turn(), s.indexLogs())
 	}
 	return errors.Join(err, w.out.Close())
-}
-
-// A logIndex says where a log's records are. It is all that is kept of them in memory.
-type logIndex struct {
-	size  atomic.Int64
-	mu    sync.RWMutex
-	parts map[*stream][]*logPart // by chapter
-
-	saving sync.Mutex // held to write or to remove the copy on disk
-	saved  bool
-}
-
-// A logPart is what one log holds of one chapter of one stream.
-type logPart struct {
-	summary
-	pieces []piece // as they came
-}
-
-func newLogIndex() *logIndex { return &logIndex{parts: map[*stream][]*logPart{}} }
-
-func (x *logIndex) part(st *stream, chapter uint32) *logPart {
-	parts := x.parts[st]
-	at, found := slices.BinarySearchFunc(parts, chapter, func(p *logPart, c uint32) int { return int(p.chapter) - int(c) })
-	if !found {
-		parts = slices.Insert(parts, at, &logPart{summary: summary{chapter: chapter}})
-		x.parts[st] = parts
-	}
-	return parts[at]
-}
-
-func (p *logPart) add(f *file, r *Record, at extent, written int64) {
-	span := r.Share.Span()
-	if r.Checkpoint != nil {
-		span = r.Checkpoint.Span()
-	}
-	p.summary.add(r.Epoch, &span, r.Received, written)
-	// Live writes and repair interleave, so the run may not be the very last.
-	for i := len(p.pieces) - 1; i >= max(0, len(p.pieces)-4); i-- {
-		run := &p.pieces[i]
-		if run.epoch == r.Epoch && !run.isCheckpoint() && run.size+at.length <= maxRun &&
-			!f.isBad(run.extents[0].offset) && run.span.Join(&span) {
-			run.extents, run.size, run.received = append(run.extents, at), run.size+at.length, max(run.received, r.Received)
-			return
-		}
-	}
-	p.pieces = append(p.pieces, piece{epoch: r.Epoch, received: r.Received, span: span,
-		file: f, extents: append(make([]extent, 0, 8), at), size: at.length})
-}
-
-// indexes returns the parts of a log that is no longer appended to, in order.
-func (x *logIndex) indexes() []*index {
-	all := make([]*index, 0, len(x.parts))
-	for st, parts := range x.parts {
-		for _, p := range parts {
-			all = append(all, &index{st.name, p.written, p.pieces})
-		}
-	}
-	slices.SortFunc(all, (*index).compare)
-	return all
 }

@@ -114,8 +114,10 @@ func (s *Store) group(segments []*file, limit int64) (group []*file, complete bo
 			since = f.since
 		}
 		late := rank != rankEmpty && f.written-since > mergePeriod
-		if size += f.size; n == s.opts.FanIn || size > limit || late || f.first != segments[n-1].last+1 {
+		if size += f.size; n == s.opts.FanIn || size > limit || late {
 			return segments[:n], true
+		} else if f.first != segments[n-1].last+1 {
+			return nil, false // a log between them is still being rewritten
 		} else if s.rank(f) != rank {
 			return segments[:n], s.rank(f) > rank || rank == rankEmpty
 		}

@@ -29,6 +29,7 @@ func byChapter(parts []part) iter.Seq[[]part] {
 // parts returns, by chapter, the parts that hold any of the epochs. If there
 // are many, it may stop after limit chapters; done is then false.
 func (s *Store) parts(name chain.Stream, epochs chain.Range, limit int) (parts []part, done bool, err error) {
+	s.catchUp()
 	st := s.streams.find(name)
 	if st == nil || epochs.First > epochs.Last {
 		return nil, true, nil

@@ -168,11 +168,10 @@ func (s *Store) recoverLogs() error {
 				return nil
 			}
 			f.log.parts = newLogIndex().parts
-			b, err := s.sweep(f, s.unpaced(), nil).whole(f.log.size.Load())
-			if err == nil {
+			return s.withLog(f, s.unpaced(), func(b []byte) error {
 				previous[i] = s.scanLog(f, b)
-			}
-			return err
+				return nil
+			})
 		})
 	}
 	if err := g.Wait(); err != nil {
@@ -209,7 +208,8 @@ func (s *Store) scanLog(f *file, b []byte) (previous int64) {
 			open, at = open[:0], int(alignUp(int64(at+size)))
 		} else if rec, err := parseRecord(kind, fields); err == nil {
 			p := f.log.part(s.streams.ensure(rec.Stream), chapterOf(rec.Epoch))
-			p.add(f, &rec, extent{int64(at), int64(size)}, last)
+			e := entryOf(&rec, extent{int64(at), int64(size)})
+			p.add(f, &e, last)
 			open, at = append(open, p), at+size
 		} else {
 			whole, at = false, at+skipDamage(b[at:], f.id)
@@ -264,7 +264,7 @@ func (s *Store) saveLogIndex(f *file) error {
 		return err
 	}
 	var b []byte
-	for _, x := range f.log.indexes() {
+	for _, x := range s.indexesOf(f) {
 		b = x.appendFrame(b, f.id)
 	}
 	b = endFrame(codec.I64(codec.I64(beginFrame(b, f.id, kindLogEnd), f.log.size.Load()), f.since), len(b))

@@ -24,6 +24,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/trust"
 )
 
 // The ways in which the way to the S3 server can be.
@@ -122,7 +123,7 @@ func TestSegmentsMoveAreReadAndExpire(t *testing.T) {
 	m.check(t, s)
 	must(t, s.scrub(s.unpaced()))
 
-	s.SetPolicy(ninetyDays)
+	s.SetPolicy(&trust.Cluster{RetentionDays: 89})
 	must(t, errors.Join(s.expire(), s.moveSegments()))
 	wantFloor(t, s, m, h.stream, 11)
 	if n := len(remote.segments("server")); n != 10 || len(s.Damaged()) > 0 {

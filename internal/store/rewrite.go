@@ -2,24 +2,35 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
 	"github.com/shardwitness/shardwitness/internal/durable"
 )
 
-// rewriteLogs turns each log but the newest into a segment.
+// rewriteLogs turns each log but the newest into a segment. The further behind
+// it is, the less it gives way; and it takes two logs at once if two wait, so
+// that one is being sorted while the other is being read or written.
 func (s *Store) rewriteLogs() error {
-	// The further behind rewriting is, the less it gives way.
-	pace := s.yielding(func() float64 { return max(0, 1-s.lag()) })
 	for logs := s.view.Load().logs; len(logs) > 1; logs = s.view.Load().logs {
-		if err := s.replace(newFile(logs[0].first, logs[0].last, 0), logs[:1], pace); err != nil {
+		var g errgroup.Group
+		if g.SetLimit(2); s.opts.manual {
+			g.SetLimit(1)
+		}
+		for _, log := range logs[:len(logs)-1] {
+			g.Go(func() error {
+				pace := s.yielding(func() float64 { return max(0, 1-s.lag()) })
+				return s.replace(newFile(log.first, log.last, 0), []*file{log}, pace)
+			})
+		}
+		if err := g.Wait(); err != nil {
 			return err
 		}
-	}
-	if s.writer.due.Load() == 0 {
-		s.logBuffer = nil // an idle server gives the memory back
 	}
 	return nil
 }
@@ -69,6 +80,7 @@ func (s *Store) discard(f *file) error {
 		return s.removeSegment(f)
 	}
 	s.handles.drop(f)
+	s.forgetLog(f)
 	f.log.saving.Lock()
 	defer f.log.saving.Unlock()
 	return errors.Join(s.remove(s.pathOf(f, logIndexExt)), s.remove(s.path(f)))
@@ -109,20 +121,37 @@ func (s *Store) writeSegment(f *file, path string, old []*file, pace pacer) erro
 // copyLog reads the log in one pass, since picking each stream's records off
 // the disk would be a read for every record.
 func (s *Store) copyLog(w *segmentWriter, log *file) error {
-	in := s.sweep(log, w.pace, s.logBuffer)
-	b, err := in.whole(log.log.size.Load())
-	if s.logBuffer = in.buf; err != nil {
+	return s.withLog(log, w.pace, func(b []byte) error {
+		d := decoder{store: s, source: func(_ *file, e extent) ([]byte, error) { return e.within(b, 0), nil }}
+		var pieces []piece
+		for _, x := range s.indexesOf(log) {
+			d.stream, pieces = x.stream, append(pieces[:0], x.pieces...)
+			if err := s.copyChapter(w, &d, pieces, x.written); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// withLog calls use with all of a log. Its memory is not the collector's, which
+// would keep as much again, and has huge pages, since it is read all over.
+func (s *Store) withLog(log *file, pace pacer, use func([]byte) error) error {
+	if err := s.sleep(0); err != nil {
 		return err
 	}
-	d := decoder{store: s, source: func(_ *file, e extent) ([]byte, error) { return e.within(b, 0), nil }}
-	var pieces []piece
-	for _, x := range log.log.indexes() {
-		d.stream, pieces = x.stream, append(pieces[:0], x.pieces...)
-		if err := s.copyChapter(w, &d, pieces, x.written); err != nil {
-			return err
-		}
+	size := log.log.size.Load()
+	buf, err := unix.Mmap(-1, 0, int(alignUp(size)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		return fmt.Errorf("no memory to read a log into: %w", err)
 	}
-	return nil
+	defer unix.Munmap(buf)
+	unix.Madvise(buf, unix.MADV_HUGEPAGE) // only advice
+	b, err := s.sweep(log, pace, buf).get(extent{0, size})
+	if err != nil {
+		return err
+	}
+	return use(b)
 }
 
 func (s *Store) copySegments(w *segmentWriter, old []*file) error {

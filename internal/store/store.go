@@ -86,7 +86,7 @@ type Store struct {
 	unwanted atomic.Bool // there may be objects to remove
 
 	writer     logWriter
-	logBuffer  []byte       // holds the log that is being rewritten
+	indexer    indexer
 	lastAppend atomic.Int64 // on the clock of elapsed
 	failure    atomic.Pointer[error]
 
@@ -98,6 +98,7 @@ type Store struct {
 	cancel     context.CancelFunc
 	background sync.WaitGroup
 	closing    sync.Once
+	committed  chan struct{}
 	logFull    chan struct{}
 	logSealed  chan struct{}
 	newPolicy  chan struct{}
@@ -119,7 +120,7 @@ type Record struct {
 func Open(dir string, o Options) (*Store, error) {
 	o = o.withDefaults()
 	s := &Store{dir: dir, opts: o, fs: o.FS, started: time.Now(),
-		logFull: make(chan struct{}, 1), logSealed: make(chan struct{}, 1), newPolicy: make(chan struct{}, 1)}
+		committed: make(chan struct{}, 1), logFull: make(chan struct{}, 1), logSealed: make(chan struct{}, 1), newPolicy: make(chan struct{}, 1)}
 	if o.Remote.URL != "" {
 		var err error
 		if s.bucket, err = openBucket(o.Remote); err != nil {
@@ -127,6 +128,7 @@ func Open(dir string, o Options) (*Store, error) {
 		}
 		s.unwanted.Store(true)
 	}
+	s.indexer.queue = make(chan *commit, maxUnindexed)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.catalogue = &catalogue{dir: filepath.Join(dir, catalogueDir), inMemory: o.FS != durable.OS, logger: o.Logger}
 	if err := s.recover(); err != nil {
@@ -142,6 +144,7 @@ func Open(dir string, o Options) (*Store, error) {
 }
 
 func (s *Store) startBackground() {
+	s.repeat("indexing", time.Second, s.committed, func() error { s.catchUp(); return nil })
 	s.repeat("starting a log", 100*time.Millisecond, s.logFull, s.turnIfDue)
 	s.repeat("rewriting a log", time.Second, s.logSealed, s.rewriteLogs)
 	s.repeat("housekeeping", time.Second, nil, s.keepHouse)

@@ -2,9 +2,11 @@ package store
 
 import (
 	"errors"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 )
@@ -69,5 +71,18 @@ func TestAStalledReaderHoldsUpNothingAndMissesNothing(t *testing.T) {
 	}))
 	if got != want || want != 300*20 || s.Stats().Merged == 0 {
 		t.Fatalf("read %d shares under %d checkpoints; %+v", got, want/20, s.Stats())
+	}
+}
+
+func TestARewrittenLogLeavesNothingInMemory(t *testing.T) {
+	s := open(t, t.TempDir(), Options{manual: true})
+	must(t, s.Append(newHost(0).epochs(1, 1)))
+	index := weak.Make(s.view.Load().logs[0].log)
+	settle(t, s)
+	for range 3 { // a pool keeps its contents for two collections
+		runtime.GC()
+	}
+	if index.Value() != nil {
+		t.Fatal("its index is still there")
 	}
 }

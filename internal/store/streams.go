@@ -19,7 +19,7 @@ type stream struct {
 	listed      *trail // what the catalogue has of it
 
 	// The part that was last appended to, which saves a second lookup a record.
-	// Only the holder of the log writer uses these.
+	// Only the indexer uses these.
 	part   *logPart
 	partOf uint64
 }
@@ -58,6 +58,20 @@ func (t *streamTable) ensure(name chain.Stream) *stream {
 	return t.byName[name]
 }
 
+// ensureAll is ensure for each entry, under one lock.
+func (t *streamTable) ensureAll(entries []logEntry, streams []*stream) {
+	t.mu.RLock()
+	for i := range entries {
+		streams[i] = t.byName[entries[i].stream]
+	}
+	t.mu.RUnlock()
+	for i, st := range streams {
+		if st == nil {
+			streams[i] = t.ensure(entries[i].stream)
+		}
+	}
+}
+
 func (t *streamTable) count() int {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
@@ -65,8 +79,8 @@ func (t *streamTable) count() int {
 }
 
 // Streams returns the lives of host, or of all hosts if it is empty, in order.
-// Those that have wholly expired are included.
 func (s *Store) Streams(host string) []chain.Stream {
+	s.catchUp()
 	s.streams.mu.RLock()
 	names := slices.Clone(s.streams.lives[host])
 	if host == "" {
@@ -80,6 +94,7 @@ func (s *Store) Streams(host string) []chain.Stream {
 // Last returns the highest epoch that was stored and has not expired, or 0.
 // Damage does not lower it.
 func (s *Store) Last(name chain.Stream) (epoch uint32) {
+	s.catchUp()
 	if st := s.streams.find(name); st != nil && st.last.Load() >= st.floor.Load() {
 		return st.last.Load()
 	}

@@ -1,0 +1,190 @@
+package store
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+)
+
+const (
+	maxUnindexed = 256 // commits; beyond that Append does the indexing itself
+	warmAtOnce   = 64  // entries whose memory is fetched together
+)
+
+// A logIndex says where a log's records are. It is all that is kept of them in memory.
+type logIndex struct {
+	size  atomic.Int64
+	mu    sync.RWMutex
+	parts map[*stream][]*logPart // by chapter
+
+	saving sync.Mutex // held to write or to remove the copy on disk
+	saved  bool
+}
+
+// A logPart is what one log holds of one chapter of one stream.
+type logPart struct {
+	summary
+	pieces []piece // as they came
+}
+
+// A logEntry is what the index needs to know of one record.
+type logEntry struct {
+	stream   chain.Stream
+	epoch    uint32
+	received int64
+	span     chain.Span
+	at       extent
+}
+
+func entryOf(r *Record, at extent) logEntry {
+	if r.Checkpoint != nil {
+		return logEntry{r.Stream, r.Epoch, r.Received, r.Checkpoint.Span(), at}
+	}
+	return logEntry{r.Stream, r.Epoch, r.Received, r.Share.Span(), at}
+}
+
+// A commit is on the disk, and waits to be indexed.
+type commit struct {
+	log     *file
+	written int64
+	entries []logEntry
+}
+
+var commitPool = sync.Pool{New: func() any { return new(commit) }}
+
+// An indexer takes indexing off the path of a commit: with many streams it is
+// mostly waiting for memory, and took longer than the write. Whoever reads an
+// index calls catchUp first, so nothing that Append has returned from is missed.
+type indexer struct {
+	queue           chan *commit
+	queued, indexed atomic.Uint64
+
+	mu     sync.Mutex // held to index
+	warmed uint64     // keeps the compiler from dropping loads
+}
+
+// enqueue is called by the holder of the log writer.
+func (s *Store) enqueue(c *commit) {
+	if len(s.indexer.queue) == cap(s.indexer.queue) {
+		s.catchUp()
+	}
+	s.indexer.queue <- c
+	s.indexer.queued.Add(1)
+	wake(s.committed)
+}
+
+// catchUp returns once every commit that was made before the call is indexed.
+func (s *Store) catchUp() {
+	x := &s.indexer
+	for target := x.queued.Load(); x.indexed.Load() < target; {
+		x.mu.Lock()
+		if x.indexed.Load() < target {
+			c := <-x.queue
+			s.index(c)
+			commitPool.Put(c)
+			x.indexed.Add(1)
+		}
+		x.mu.Unlock()
+	}
+}
+
+func (s *Store) index(c *commit) {
+	log := c.log.log
+	log.mu.Lock()
+	defer log.mu.Unlock()
+	var found [warmAtOnce]*stream
+	for entries := range slices.Chunk(c.entries, warmAtOnce) {
+		streams := found[:len(entries)]
+		s.streams.ensureAll(entries, streams)
+		s.indexer.warmed += warm(streams)
+		for i, st := range streams {
+			e := &entries[i]
+			if st.partOf != c.log.id || st.part.chapter != chapterOf(e.epoch) {
+				st.part, st.partOf = log.part(st, chapterOf(e.epoch)), c.log.id
+			}
+			st.part.add(c.log, e, c.written)
+			raise(&st.last, e.epoch)
+		}
+	}
+}
+
+// warm loads what adding to these streams will need. Each short loop's loads
+// are independent, so the processor waits for them together and not in turn.
+func warm(streams []*stream) (sum uint64) {
+	for _, st := range streams {
+		sum += st.partOf
+	}
+	for _, st := range streams {
+		if p := st.part; p != nil {
+			sum += uint64(p.chapter) + uint64(len(p.pieces))
+		}
+	}
+	for _, st := range streams {
+		if st.part != nil {
+			p := &st.part.pieces[len(st.part.pieces)-1]
+			sum += uint64(p.epoch) + uint64(p.span.Prev[16]) + p.span.NextSeq + uint64(p.size)
+		}
+	}
+	for _, st := range streams {
+		if st.part != nil {
+			extents := st.part.pieces[len(st.part.pieces)-1].extents
+			sum += uint64(extents[len(extents)-1].length)
+		}
+	}
+	return sum
+}
+
+func newLogIndex() *logIndex { return &logIndex{parts: map[*stream][]*logPart{}} }
+
+func (x *logIndex) part(st *stream, chapter uint32) *logPart {
+	parts := x.parts[st]
+	at, found := slices.BinarySearchFunc(parts, chapter, func(p *logPart, c uint32) int { return int(p.chapter) - int(c) })
+	if !found {
+		parts = slices.Insert(parts, at, &logPart{summary: summary{chapter: chapter}})
+		x.parts[st] = parts
+	}
+	return parts[at]
+}
+
+func (p *logPart) add(f *file, e *logEntry, written int64) {
+	p.summary.add(e.epoch, &e.span, e.received, written)
+	// Live writes and repair interleave, so the run may not be the very last.
+	for i := len(p.pieces) - 1; i >= max(0, len(p.pieces)-4); i-- {
+		run := &p.pieces[i]
+		if run.epoch == e.epoch && !run.isCheckpoint() && run.size+e.at.length <= maxRun &&
+			!f.isBad(run.extents[0].offset) && run.span.Join(&e.span) {
+			run.extents, run.size, run.received = append(run.extents, e.at), run.size+e.at.length, max(run.received, e.received)
+			return
+		}
+	}
+	p.pieces = append(p.pieces, piece{epoch: e.epoch, received: e.received, span: e.span,
+		file: f, extents: append(make([]extent, 0, 8), e.at), size: e.at.length})
+}
+
+// indexesOf returns the parts of a log that is no longer appended to, in order.
+func (s *Store) indexesOf(f *file) []*index {
+	s.catchUp()
+	x := f.log
+	all := make([]*index, 0, len(x.parts))
+	for st, parts := range x.parts {
+		for _, p := range parts {
+			all = append(all, &index{st.name, p.written, p.pieces})
+		}
+	}
+	slices.SortFunc(all, (*index).compare)
+	return all
+}
+
+// forgetLog keeps a stream that has fallen silent from holding on to the index
+// of the last log that it was in.
+func (s *Store) forgetLog(f *file) {
+	s.indexer.mu.Lock()
+	defer s.indexer.mu.Unlock()
+	for st := range f.log.parts {
+		if st.partOf == f.id {
+			st.part, st.partOf = nil, 0
+		}
+	}
+}
