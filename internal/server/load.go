@@ -11,7 +11,7 @@ const (
 	busyRate = 20_000
 	// Between these waits for a commit, it asks for them whatever the rate.
 	easyWait, hardWait = 15 * time.Millisecond, 45 * time.Millisecond
-	loadMemory         = 200 * time.Millisecond
+	loadMemory         = 50 * time.Millisecond
 )
 
 // A loadMeter turns commits into the Load of an Ack. A server's work goes by the
@@ -25,7 +25,7 @@ type loadMeter struct {
 func (m *loadMeter) observe(now time.Duration, records int, wait time.Duration) uint8 {
 	weight := min(1, float64(now-m.last)/float64(loadMemory))
 	m.last, m.records = now, m.records*(1-weight)+float64(records)
-	m.wait += (float64(wait) - m.wait) * min(weight, 0.1) // one slow fsync is not load
+	m.wait += (float64(wait) - m.wait) * min(weight/4, 0.1) // one slow fsync is not load
 	byRate := m.records / loadMemory.Seconds() / float64(busyRate*runtime.GOMAXPROCS(0))
 	byWait := (m.wait - float64(easyWait)) / float64(hardWait-easyWait)
 	// Squared, so that a server with room to spare costs nobody any time.
