@@ -21,7 +21,7 @@ Only the last was built; the other rows are arithmetic.
 | wrap one key share | 102 µs | |
 | open an epoch: split, wrap ten, make the header key, sign; with crypto/hpke | | 2.9 ms (2.3 to 3.0) |
 | unwrap one | 52 µs | 54 µs |
-| unwrap four and combine them | | 355 µs |
+| unwrap four and combine them, before the weights were cached | | 355 µs |
 | a checkpoint, for a five-letter host name | | 2,186 B |
 
 Ten wraps suggested a little over 1 ms for opening an epoch. It took more than twice that: nothing for one host, but two
