@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -45,6 +47,12 @@ no other step. /readyz succeeds once it has caught up.`,
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if config.Cluster, config.Identity, err = loadClusterAndIdentity(config.ClusterFile, dir); err != nil {
 			return err
+		}
+		if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+			// A collection takes a quarter of the processors while it lasts, and
+			// receipts wait for them. So spend memory, up to a point, on having few.
+			debug.SetGCPercent(300)
+			debug.SetMemoryLimit(4 << 30)
 		}
 		config.Logger, config.Metrics = logger(), monitor.registry
 		return serve(cmd.Context(), config, listen, monitor)

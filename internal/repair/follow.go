@@ -46,6 +46,7 @@ type follower struct {
 	holes   int // found in this pass, and not yet tried
 	behind  uint64
 	retries map[*hole]bool
+	givenUp uint64 // holes that four peers list, such as those wrapped to a lost key
 }
 
 // owed counts the holes that failed but still keep the server behind, and all
@@ -59,7 +60,7 @@ func (f *follower) owed() (owed, listed uint64) {
 			owed++
 		}
 	}
-	return owed, listed
+	return owed, listed + f.givenUp
 }
 
 // safe returns the mark before which nothing is left to retry.
@@ -237,6 +238,9 @@ func (r *Repairer) retry(ctx context.Context, f *follower) {
 		r.try(ctx, due, func(h *hole) (rest bool) {
 			if h.outcome.filled || h.tries >= firmTries && !h.outcome.hopeful {
 				delete(f.retries, h)
+				if !h.outcome.filled && h.outcome.listed {
+					f.givenUp++
+				}
 			}
 			return false
 		})

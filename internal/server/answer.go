@@ -165,6 +165,12 @@ func (r *reply) outlines(q *wire.AskOutlines) error {
 	if err := r.allow(q.Stream.Host); err != nil {
 		return err
 	}
+	if q.Epochs.First == q.Epochs.Last && r.visit.isPeer() {
+		// This is how repair begins, and it is mostly about the last minute.
+		if o, ok := r.ledger.resident(q.Stream, q.Epochs.First); ok {
+			return r.list(&wire.Listed{Stream: q.Stream, Outline: o})
+		}
+	}
 	return r.ledger.listOutlines(q.Stream, q.Epochs, r.list)
 }
 

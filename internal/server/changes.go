@@ -138,6 +138,18 @@ func (l *ledger) listOutlines(id chain.Stream, epochs chain.Range, each func(*wi
 	return l.store.Outlines(id, epochs, func(o chain.Outline) error { return each(&wire.Listed{Stream: id, Outline: o}) })
 }
 
+// resident returns an epoch's outline if that takes no disk read.
+func (l *ledger) resident(id chain.Stream, number uint32) (chain.Outline, bool) {
+	if s := l.find(id); s != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if e := s.epochs[number]; e != nil && len(e.outline.Spans) > 0 {
+			return cloneOutline(e.outline), true
+		}
+	}
+	return chain.Outline{}, false
+}
+
 // head returns the outline of a stream's highest epoch.
 func (l *ledger) head(id chain.Stream) (chain.Outline, error) {
 	s := l.find(id)

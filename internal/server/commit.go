@@ -20,6 +20,7 @@ type committer struct {
 	server *Server
 	wake   chan struct{}
 	load   loadMeter
+	leaves []chain.Hash
 
 	mu       sync.Mutex
 	progress sync.Cond // a group was taken or finished, or the committer stopped
@@ -102,7 +103,11 @@ func (c *committer) add(record *store.Record, claim *claim) uint64 {
 func (g *group) tally(claim *claim, cost int) {
 	t := claim.out.tally
 	if t == nil || t.group != g.number || len(t.ids)+len(t.kept) >= chain.MaxCommit {
-		t = &tally{out: claim.out, group: g.number}
+		next := &tally{out: claim.out, group: g.number}
+		if t != nil { // it will be about as large as the last
+			next.ids, next.hashes = make([]uint64, 0, len(t.ids)*5/4), make([]chain.Hash, 0, len(t.ids)*5/4)
+		}
+		t = next
 		claim.out.tally, g.tallies = t, append(g.tallies, t)
 	}
 	if claim.Priority == wire.Backfill {
@@ -245,11 +250,11 @@ func (c *committer) write(records []store.Record) error {
 // answer signs one tree for as many tallies as it can hold (R10).
 func (c *committer) answer(tallies []*tally, load uint8) {
 	for len(tallies) > 0 {
-		var leaves []chain.Hash
-		n := 0
+		leaves, n := c.leaves[:0], 0
 		for ; n < len(tallies) && len(leaves)+len(tallies[n].hashes) <= chain.MaxCommit; n++ {
 			leaves = append(leaves, tallies[n].hashes...)
 		}
+		c.leaves = leaves
 		s, tree := c.server, (*merkle.Tree)(nil)
 		ack := wire.Ack{Commit: chain.Commit{Server: uint8(s.index), Time: s.now(), Size: uint32(len(leaves))}, Load: load}
 		if len(leaves) > 0 {
