@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -96,13 +97,31 @@ func (s *Store) raiseFloors(policy *trust.Cluster, cutoff int64) error {
 	return s.commitFloors(policy, due)
 }
 
+// awaitClosing waits in steps, each of which outlasts a commit that is under
+// way, so that neither a paused process nor a slow disk uses the time up.
 func (s *Store) awaitClosing() error {
 	if s.opts.closing != nil {
 		s.opts.closing()
-	} else if err := s.sleep(closingTime); err != nil {
-		return err
+		return s.Append(nil)
 	}
-	return s.Append(nil) // waits for a commit that is under way
+	const steps = 50
+	for range steps {
+		if err := errors.Join(s.sleep(closingTime/steps), s.Append(nil)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkFloors is for records that may have waited for room for longer than
+// closingTime. Expiry cannot wait for them, since it is what makes room.
+func (s *Store) checkFloors(records []Record) error {
+	for i := range records {
+		if r := &records[i]; r.Epoch < s.Floor(r.Stream) {
+			return fmt.Errorf("epoch %d of %v expired while a record of it waited for room", r.Epoch, r.Stream)
+		}
+	}
+	return nil
 }
 
 func (s *Store) commitFloors(policy *trust.Cluster, due map[*stream]uint32) error {

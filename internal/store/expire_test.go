@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -125,6 +126,23 @@ func TestALateBatchKeepsItsCheckpoint(t *testing.T) {
 	}
 	must(t, s.expire())
 	wantFloor(t, s, m, h.stream, 2)
+}
+
+func TestABatchThatWaitsForRoomIsNotAcknowledgedBelowTheFloor(t *testing.T) {
+	t.Parallel()
+	s, h := open(t, t.TempDir(), clockAt(at(today))), newHost(0)
+	must(t, s.Append(aged(100*day, h.epochs(1, 1))))
+	late := aged(0, []Record{h.share(1)})
+	must(t, s.Append(aged(100*day, h.epochs(1, 1))))
+	settle(t, s)
+	s.SetPolicy(ninetyDays)
+	s.opts.Reserve = 1 << 60
+	if must(t, s.expire()); !errors.Is(s.Append(late), ErrFull) {
+		t.Fatal("the disk is not full")
+	}
+	if s.opts.Reserve = 1; s.Append(late) == nil {
+		t.Fatal("it was taken, though no reader will see it")
+	}
 }
 
 func TestAClockMovedAheadDeletesNothing(t *testing.T) {

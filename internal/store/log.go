@@ -21,12 +21,13 @@ const recordOverhead = frameHeader + 32 + chain.HeaderSize + 64
 
 // A logWriter appends to the newest log.
 type logWriter struct {
-	mu       sync.Mutex
-	file     *file
-	out      durable.File
-	previous int64 // the size of the log before, so that its truncation shows
-	written  int64 // the time of the last commit; it never goes back
-	buf      []byte
+	mu        sync.Mutex
+	file      *file
+	out       durable.File
+	previous  int64         // the size of the log before, so that its truncation shows
+	written   int64         // the time of the last commit; it never goes back
+	waryUntil time.Duration // records may have waited for room; by elapsed
+	buf       []byte
 
 	due atomic.Int64 // when the log is old enough to rewrite, by elapsed; 0 while it is empty
 }
@@ -41,19 +42,34 @@ func (s *Store) Append(records []Record) error {
 		return *err
 	} else if len(records) == 0 {
 		return nil
-	} else if s.free.Load() < s.reserve()/2 || s.view.Load().backlog() >= 2*s.opts.Backlog {
+	}
+	err := s.commit(records)
+	if errors.Is(err, ErrFull) {
+		w.waryUntil = s.elapsed() + closingTime
+	} else if err != nil {
+		err = fmt.Errorf("the log cannot be written; check the disk, then start the server again: %w", err)
+		s.failure.Store(&err)
+	}
+	return err
+}
+
+func (s *Store) commit(records []Record) error {
+	w := &s.writer
+	if s.free.Load() < s.reserve()/2 || s.view.Load().backlog() >= 2*s.opts.Backlog {
 		return ErrFull
+	} else if s.elapsed() < w.waryUntil {
+		if err := s.checkFloors(records); err != nil {
+			return err
+		}
 	}
 	now := s.opts.Now().UnixMicro()
 	w.written, records = max(w.written, now), s.redate(records, now)
 	c, offset := commitPool.Get().(*commit), w.file.log.size.Load()
 	encoded := w.encode(c, records, offset)
-	if err := w.write(encoded, offset); errors.Is(err, ErrFull) {
-		s.free.Store(0)
-		return err
-	} else if err != nil {
-		err = fmt.Errorf("the log cannot be written; check the disk, then start the server again: %w", err)
-		s.failure.Store(&err)
+	if err := w.write(encoded, offset); err != nil {
+		if errors.Is(err, ErrFull) {
+			s.free.Store(0)
+		}
 		return err
 	}
 	s.enqueue(c)

@@ -24,6 +24,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/trust"
 )
 
@@ -223,5 +224,40 @@ func TestFailingEveryStepOfAMoveLosesNothing(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestRealServersRebuildAndRepairFromTheRemoteStore(t *testing.T) {
+	t.Parallel()
+	remote, c := startS3(t), labtest.Up(t, "web")
+	lines := strings.Repeat("an entry\n", 5000)
+	if out := labtest.Emit(t, c, "web", strings.NewReader(lines)); out.Exit != 0 {
+		t.Fatalf("%s", out.Stderr)
+	}
+	must(t, c.Down())
+	var servers []*exec.Cmd
+	for n := range 9 {
+		cmd := labtest.Command(t.Context(), c.Programs.Shardwitness(), "serve", "--cluster", c.File(), "--identity", c.Identity(n),
+			"--data", c.Data(n), "--remote", fmt.Sprint(remote.remote.URL, n), "--remote-after", "1ms")
+		cmd.Env = append(os.Environ(), "AWS_ACCESS_KEY_ID="+remote.remote.AccessKey, "AWS_SECRET_ACCESS_KEY="+remote.remote.SecretKey)
+		must(t, cmd.Start())
+		t.Cleanup(func() { cmd.Wait() })
+		servers = append(servers, cmd)
+	}
+	for n := range servers {
+		must(t, c.WaitReady(t.Context(), n))
+		eventually(t, "all has moved", func() bool {
+			logs, _ := filepath.Glob(filepath.Join(c.Data(n), logDir, "*"+logExt))
+			local, _ := filepath.Glob(filepath.Join(c.Data(n), segmentDir, "*"+segmentExt))
+			info, err := os.Stat(logs[0])
+			return err == nil && info.Size() == 0 && len(local) == 0 && len(remote.segments(fmt.Sprint("server", n))) > 0
+		})
+	}
+	must(t, errors.Join(c.Wipe(9), c.Start(t.Context(), 9), c.WaitReady(t.Context(), 9)))
+	for _, cmd := range servers[3:] {
+		must(t, cmd.Process.Kill())
+	}
+	if out := labtest.Rebuild(t, c, "web", "--format", "raw"); string(out.Stdout) != lines {
+		t.Fatalf("three servers' remote shares and the repaired server's gave %d bytes: %s", len(out.Stdout), out.Stderr)
 	}
 }

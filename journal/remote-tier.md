@@ -1,0 +1,31 @@
+# The remote tier
+
+## The problem
+
+1.17 PB does not fit a machine, so old segments go to an S3 store. That store can be down, slow or wrong, and the server must not turn any of those
+into "absent" or into lost data.
+
+## The indexes stay
+
+The first plan left only a name on the local disk. Then outlines, statements, expiry and making a lost catalogue again would all have waited for
+the remote store, and a server could not have started without it. Indexes are 0.30% of a merged segment ([second-merge.md](second-merge.md)), or about 3.5 TB at full size
+(extrapolated), so we keep them. Only reading records goes to the remote store. We did not build the first plan.
+
+## What counts as damage
+
+- No answer, a late one, or a broken connection is an error for that read and nothing more.
+- A missing object is a hole only if the bucket's label is there. Otherwise a mistyped prefix would have had a petabyte repaired.
+- A block that fails its checksum is fetched once more, and is then a hole. The segment is rewritten an hour later at the earliest, and rewriting tries the
+  marked blocks again. So a proxy that spoiled bytes for a while costs some repair, and no data.
+
+An upload is read back whole and compared before the local copy goes. That doubles the traffic, but the store's own checksums only say what it received.
+
+## How it is tested
+
+`go test -tags integration ./internal/store` builds and starts versitygw, behind a proxy that hangs up, stays silent or flips bits, and fails every local step
+of a move in turn. Building versitygw took 3.5 CPU-minutes, which is why these tests are not in plain `make test`, and why it has its own module in `tools/s3`.
+
+## Not done
+
+Nothing was measured against a real, distant S3 store. A read fetches 1 MiB at a time and one range after another, so a single reader will be bound by
+round trips. A server with an empty disk is refilled by its peers, and does not adopt its old objects.
