@@ -39,8 +39,6 @@ much of it spent on the first touch of each record. Three changes followed. A co
 readers first catch the index up. Short loops load what 64 records will need, so the misses overlap. And rewriting takes two
 logs at once, in huge pages outside the collector's heap.
 
-RESULTS
-
 *The first loop of rewriting and merging* let a merge run only while at most one log waited. At full load rewriting gives way
 to commits until two or three do, so merging, and the purge that frees a full disk, might never have run. Found by reading the
 backlog figures above. Merging now waits only beyond 1 GiB, and the purge never does.

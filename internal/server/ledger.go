@@ -31,6 +31,7 @@ type ledger struct {
 type stream struct {
 	*ledger
 	id       chain.Stream
+	hint     store.Hint
 	verified atomic.Pointer[chain.Checkpoint] // saves most signature checks of the next
 
 	mu     sync.Mutex
@@ -278,7 +279,7 @@ func (s *stream) readCheckpoint(e *epoch, hash chain.Hash) (found *chain.Checkpo
 // Both happen under the stream's lock, so whoever finds the position taken
 // queues behind it.
 func (s *stream) put(e *epoch, record *store.Record, claim *claim, now time.Duration) {
-	record.Stream, record.Epoch = s.id, e.outline.Epoch
+	record.Stream, record.Hint, record.Epoch = s.id, &s.hint, e.outline.Epoch
 	if record.Checkpoint != nil {
 		e.outline.Add(record.Checkpoint.Span())
 	} else {

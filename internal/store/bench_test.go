@@ -60,7 +60,7 @@ func (t *traffic) next() Record {
 		s.Fingerprint = s.Sum()
 	}
 	t.bytes += int64(units * 64)
-	return Record{Stream: h.stream, Epoch: h.epoch, Received: h.now, Share: chain.Share{SignedHeader: *s, Data: t.data[t.IntN(1<<19):][:units*64]}}
+	return Record{Stream: h.stream, Hint: &h.hint, Epoch: h.epoch, Received: h.now, Share: chain.Share{SignedHeader: *s, Data: t.data[t.IntN(1<<19):][:units*64]}}
 }
 
 func cpuTime() time.Duration {

@@ -62,7 +62,7 @@ func (d *decoder) fromLog(p *piece) ([]byte, error) {
 		}
 		d.frames = append(d.frames, b)
 	}
-	for _, b := range d.frames { // see warm
+	for _, b := range d.frames { // start to fetch them all before any is needed
 		for i := 0; i < len(b); i += 64 {
 			d.warmed += b[i]
 		}

@@ -85,8 +85,8 @@ func (s *Store) readExtent(f *file, e extent) ([]byte, error) {
 	return s.readAt(f, make([]byte, e.length), e.offset, durable.Read)
 }
 
-// A prefetch reads many pieces with few long reads, through the page cache.
-type prefetch struct {
+// A haul reads many pieces with few long reads, through the page cache.
+type haul struct {
 	stretches map[*file][]stretch
 	buf       []byte
 }
@@ -96,7 +96,7 @@ type stretch struct {
 	bytes []byte
 }
 
-func (s *Store) prefetch(into *prefetch, pieces []piece) error {
+func (s *Store) fetch(into *haul, pieces []piece) error {
 	into.stretches = map[*file][]stretch{}
 	for i := range pieces {
 		for _, e := range pieces[i].extents {
@@ -140,8 +140,8 @@ func joinStretches(wanted []stretch) []stretch {
 	return joined
 }
 
-func (p *prefetch) get(f *file, e extent) ([]byte, error) {
-	stretches := p.stretches[f]
+func (h *haul) get(f *file, e extent) ([]byte, error) {
+	stretches := h.stretches[f]
 	i, _ := slices.BinarySearchFunc(stretches, e.offset, func(t stretch, offset int64) int { return cmp.Compare(t.offset, offset+1) })
 	return e.within(stretches[i-1].bytes, stretches[i-1].offset), nil
 }

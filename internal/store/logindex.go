@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/prefetch"
 )
 
 const (
@@ -32,6 +33,7 @@ type logPart struct {
 // A logEntry is what the index needs to know of one record.
 type logEntry struct {
 	stream   chain.Stream
+	hint     *Hint
 	epoch    uint32
 	received int64
 	span     chain.Span
@@ -40,9 +42,9 @@ type logEntry struct {
 
 func entryOf(r *Record, at extent) logEntry {
 	if r.Checkpoint != nil {
-		return logEntry{r.Stream, r.Epoch, r.Received, r.Checkpoint.Span(), at}
+		return logEntry{r.Stream, r.Hint, r.Epoch, r.Received, r.Checkpoint.Span(), at}
 	}
-	return logEntry{r.Stream, r.Epoch, r.Received, r.Share.Span(), at}
+	return logEntry{r.Stream, r.Hint, r.Epoch, r.Received, r.Share.Span(), at}
 }
 
 // A commit is on the disk, and waits to be indexed.
@@ -61,8 +63,7 @@ type indexer struct {
 	queue           chan *commit
 	queued, indexed atomic.Uint64
 
-	mu     sync.Mutex // held to index
-	warmed uint64     // keeps the compiler from dropping loads
+	mu sync.Mutex // held to index
 }
 
 // enqueue is called by the holder of the log writer.
@@ -97,8 +98,8 @@ func (s *Store) index(c *commit) {
 	var found [warmAtOnce]*stream
 	for entries := range slices.Chunk(c.entries, warmAtOnce) {
 		streams := found[:len(entries)]
-		s.streams.ensureAll(entries, streams)
-		s.indexer.warmed += warm(streams)
+		s.resolve(entries, streams)
+		warm(streams)
 		for i, st := range streams {
 			e := &entries[i]
 			if st.partOf != c.log.id || st.part.chapter != chapterOf(e.epoch) {
@@ -110,30 +111,43 @@ func (s *Store) index(c *commit) {
 	}
 }
 
-// warm loads what adding to these streams will need. Each short loop's loads
-// are independent, so the processor waits for them together and not in turn.
-func warm(streams []*stream) (sum uint64) {
-	for _, st := range streams {
-		sum += st.partOf
+// resolve finds each entry's stream.
+func (s *Store) resolve(entries []logEntry, streams []*stream) {
+	for i := range entries {
+		if hint := entries[i].hint; hint != nil {
+			prefetch.Value(hint)
+		}
 	}
+	for i := range entries {
+		e := &entries[i]
+		if e.hint != nil && e.hint.stream != nil {
+			streams[i] = e.hint.stream
+		} else if streams[i] = s.streams.ensure(e.stream); e.hint != nil {
+			e.hint.stream = streams[i]
+		}
+		prefetch.Value(streams[i])
+	}
+}
+
+// warm fetches what adding to these streams will need, one pointer further in
+// each loop, so that the processor waits for them together and not in turn.
+func warm(streams []*stream) {
 	for _, st := range streams {
-		if p := st.part; p != nil {
-			sum += uint64(p.chapter) + uint64(len(p.pieces))
+		if st.part != nil {
+			prefetch.Value(st.part)
 		}
 	}
 	for _, st := range streams {
 		if st.part != nil {
-			p := &st.part.pieces[len(st.part.pieces)-1]
-			sum += uint64(p.epoch) + uint64(p.span.Prev[16]) + p.span.NextSeq + uint64(p.size)
+			prefetch.Value(&st.part.pieces[len(st.part.pieces)-1])
 		}
 	}
 	for _, st := range streams {
 		if st.part != nil {
 			extents := st.part.pieces[len(st.part.pieces)-1].extents
-			sum += uint64(extents[len(extents)-1].length)
+			prefetch.Value(&extents[len(extents)-1])
 		}
 	}
-	return sum
 }
 
 func newLogIndex() *logIndex { return &logIndex{parts: map[*stream][]*logPart{}} }

@@ -247,8 +247,8 @@ func TestRealServersRebuildAndRepairFromTheRemoteStore(t *testing.T) {
 	for n := range servers {
 		must(t, c.WaitReady(t.Context(), n))
 		eventually(t, "all has moved", func() bool {
-			logs, _ := filepath.Glob(filepath.Join(c.Data(n), logDir, "*"+logExt))
-			local, _ := filepath.Glob(filepath.Join(c.Data(n), segmentDir, "*"+segmentExt))
+			logs, _ := filepath.Glob(filepath.Join(c.Data(n), "store", logDir, "*"+logExt))
+			local, _ := filepath.Glob(filepath.Join(c.Data(n), "store", segmentDir, "*"+segmentExt))
 			info, err := os.Stat(logs[0])
 			return err == nil && info.Size() == 0 && len(local) == 0 && len(remote.segments(fmt.Sprint("server", n))) > 0
 		})

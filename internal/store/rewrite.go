@@ -102,7 +102,13 @@ func (s *Store) writeSegment(f *file, path string, old []*file, pace pacer) erro
 	if err != nil {
 		return err
 	}
-	w := &segmentWriter{file: f, out: out, pace: pace, buf: durable.Aligned(ioChunk)[:0]}
+	size := int64(durable.Block)
+	for _, g := range old {
+		if size += g.size + g.remoteSize; g.log != nil {
+			size += g.log.size.Load()
+		}
+	}
+	w := &segmentWriter{file: f, out: out, pace: pace, buf: durable.Aligned(int(min(ioChunk, alignUp(size))))[:0]}
 	count := &s.counts.merged
 	if len(old) == 1 && old[0].log != nil {
 		count, err = &s.counts.rewritten, s.copyLog(w, old[0])

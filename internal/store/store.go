@@ -113,7 +113,12 @@ type Record struct {
 	Received   int64 // when servers first got it: expiry goes by this (R14)
 	Checkpoint *chain.Checkpoint
 	Share      chain.Share
+	Hint       *Hint // optional
 }
+
+// A Hint saves the store from looking a stream up by name for each record. The
+// caller keeps one for each stream of one store, and never looks inside.
+type Hint struct{ stream *stream }
 
 // Open recovers the store in dir, which the caller has locked, and starts its
 // background work. Damage does not keep it from opening; see Damaged.

@@ -30,6 +30,9 @@ func TestReadersSeeEverythingWhileFilesAreReplaced(t *testing.T) {
 			h, m := newHost(n), model{}
 			for rounds := 0; rounds < 20 || s.Stats().Merged == 0; rounds++ {
 				records := h.epochs(2, 3)
+				for i := range records[:n*2] {
+					records[i].Hint = &h.hint
+				}
 				must(t, s.Append(records))
 				m.add(records...)
 				m.check(t, s)

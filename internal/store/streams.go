@@ -58,20 +58,6 @@ func (t *streamTable) ensure(name chain.Stream) *stream {
 	return t.byName[name]
 }
 
-// ensureAll is ensure for each entry, under one lock.
-func (t *streamTable) ensureAll(entries []logEntry, streams []*stream) {
-	t.mu.RLock()
-	for i := range entries {
-		streams[i] = t.byName[entries[i].stream]
-	}
-	t.mu.RUnlock()
-	for i, st := range streams {
-		if st == nil {
-			streams[i] = t.ensure(entries[i].stream)
-		}
-	}
-}
-
 func (t *streamTable) count() int {
 	t.mu.RLock()
 	defer t.mu.RUnlock()

@@ -19,6 +19,7 @@ import (
 // so they have none, and millions can be made in a second.
 type host struct {
 	stream chain.Stream
+	hint   Hint
 	random *rand.ChaCha8
 	epoch  uint32
 	now    int64
