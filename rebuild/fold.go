@@ -36,6 +36,7 @@ type fold struct {
 	apart func(Entry, string)
 	// unwitnessed leaves Entry.Witnessed out. It changes nothing in the report.
 	unwitnessed bool
+	sealed      bool // batches come without their entries, as in an audit
 
 	statements [disperse.Servers]*chain.Statement
 	findings   findings

@@ -133,6 +133,10 @@ func (l *life) accepted(d *judge.Dossier, index uint32, hash chain.Hash) {
 
 // release passes on the entries of the batch that holds its position.
 func (l *life) release(br *judge.Branch, b *judge.Batch) error {
+	if l.sealed {
+		l.skim(b)
+		return nil
+	}
 	out, w := l.entryOf(br), l.window
 	for i := range b.Contents.Entries {
 		e := &b.Contents.Entries[i]

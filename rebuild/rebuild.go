@@ -26,14 +26,16 @@ const (
 var ErrDenied = gather.ErrDenied
 
 // An Investigator rebuilds the hosts that its grant covers. It is safe for
-// concurrent use, and its rebuilds share their connections. Each of them has its
-// own bound on memory.
+// concurrent use, and its rebuilds share their connections.
 type Investigator struct {
 	// Patience is how long a server may stay silent while its answer is needed.
 	// Nobody waits for one whose answer is not. Zero means ten seconds.
 	Patience time.Duration
 	// Now dates the report and says what is old enough to have expired. Nil means time.Now.
 	Now func() time.Time
+	// Among is how many rebuilds or audits the caller runs at once. They then
+	// divide the memory and the connections that each would have alone.
+	Among int
 
 	key    ed25519.PrivateKey
 	grant  *trust.Grant
@@ -64,6 +66,9 @@ func newInvestigator(cluster *trust.Cluster, key ed25519.PrivateKey, grant *trus
 	return &Investigator{key: key, grant: grant, client: wire.NewClient(cluster, wire.AsInvestigator(key, grant))}
 }
 
+// Authority returns the key that all proofs rest on, in hexadecimal.
+func (v *Investigator) Authority() string { return v.client.Cluster().Authority.String() }
+
 // Close hangs up.
 func (v *Investigator) Close() error {
 	v.client.Close()
@@ -74,6 +79,11 @@ func (v *Investigator) Close() error {
 // the order of their numbers, from the calling goroutine. Whatever the servers
 // do ends in a verdict. An error is for what the caller has to put right.
 func (v *Investigator) Rebuild(ctx context.Context, req Request, each func(Entry) error) (*Report, error) {
+	return v.examine(ctx, &run{req: req, each: each})
+}
+
+func (v *Investigator) examine(ctx context.Context, r *run) (*Report, error) {
+	req := r.req
 	window, err := req.window()
 	if err != nil {
 		return nil, err
@@ -81,7 +91,7 @@ func (v *Investigator) Rebuild(ctx context.Context, req Request, each func(Entry
 	if err := v.mayRead(req.Host); err != nil {
 		return nil, err
 	}
-	r := &run{req: req, each: each, key: v.key, brief: brief{grant: v.grant, now: time.Now().UnixMicro()}}
+	r.key, r.brief = v.key, brief{grant: v.grant, now: time.Now().UnixMicro()}
 	if v.Now != nil {
 		r.brief.now = v.Now().UnixMicro()
 	}
@@ -89,15 +99,20 @@ func (v *Investigator) Rebuild(ctx context.Context, req Request, each func(Entry
 		return nil, err
 	}
 	job := gather.Job{Client: v.client, Host: req.Host, Window: window, Evidence: req.Evidence != nil, Witnessed: !req.SkipWitnessed,
-		Patience: v.Patience, Expect: func(epochs uint64) { r.progress.Epochs = r.progress.EpochsDone + epochs }}
-	if job.Patience <= 0 {
-		job.Patience = defaultPatience
-	}
+		Sealed: r.sealed, Among: max(v.Among, 1), Patience: v.patience(),
+		Expect: func(epochs uint64) { r.progress.Epochs = r.progress.EpochsDone + epochs }}
 	heard, err := gather.Run(ctx, job, r)
 	if err != nil {
 		return nil, err
 	}
 	return r.finish(heard)
+}
+
+func (v *Investigator) patience() time.Duration {
+	if v.Patience <= 0 {
+		return defaultPatience
+	}
+	return v.Patience
 }
 
 func (v *Investigator) mayRead(host string) error {
@@ -152,10 +167,11 @@ func parseReceipts(file []byte, host string) (receipts []*chain.LastSaved, err e
 
 // A run is one rebuild. It passes what is gathered to the evidence and to the fold.
 type run struct {
-	req   Request
-	each  func(Entry) error
-	key   ed25519.PrivateKey
-	brief brief
+	req    Request
+	each   func(Entry) error
+	key    ed25519.PrivateKey
+	brief  brief
+	sealed bool // it is an audit
 
 	fold     *fold
 	evidence *evidenceWriter // nil does nothing
@@ -168,7 +184,7 @@ func (r *run) Begin(cluster *trust.Cluster, question chain.Question) (err error)
 	if r.fold, err = newFold(r.brief, r.each, r.req.Apart); err != nil {
 		return err
 	}
-	r.fold.unwitnessed = r.req.SkipWitnessed
+	r.fold.unwitnessed, r.fold.sealed = r.req.SkipWitnessed, r.sealed
 	if r.req.Evidence != nil {
 		r.evidence = newEvidenceWriter(r.req.Evidence, r.key)
 	}

@@ -103,7 +103,7 @@ type Report struct {
 	Investigator string    `json:"investigator"` // the holder of the grant
 	Rebuilt      time.Time `json:"rebuilt"`      // by the investigator's clock
 	Offline      bool      `json:"offline"`      // repeated from evidence, by Verify
-	Servers      []Server  `json:"servers"`
+	Servers      []Server  `json:"servers,omitempty"`
 
 	// EvidenceSHA256 is the hash of the evidence that was written or read.
 	EvidenceSHA256 string `json:"evidence_sha256,omitempty"`

@@ -3,10 +3,12 @@ package cli
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shardwitness/shardwitness/internal/export"
+	"github.com/shardwitness/shardwitness/internal/fleet"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -21,26 +23,37 @@ type rebuildOptions struct {
 	evidence, receipts string
 	request            rebuild.Request
 	output             outputOptions
+
+	out               string
+	all, keepEvidence bool
+	jobs              int
 }
 
 func newRebuildCommand() *cobra.Command {
 	var o rebuildOptions
 	cmd := &cobra.Command{
-		Use:   "rebuild HOST",
+		Use:   "rebuild HOST | --out DIR (HOST... | --all)",
 		Short: "Get a host's entries back from the servers, and prove them",
 		Long: `Rebuild writes a host's proven entries to standard output, in order, and nothing
 else. Whatever cannot be proven is reported with its sequence numbers. Ranges
 are inclusive, and apply to each life of the host.
 
+With --out it takes many hosts, or all, and writes each into a folder of its own,
+with one summary.json and summary.html. Run the same command again to resume: hosts
+that are done are kept, and the rest, and those that were incomplete, are rebuilt.
+The verdict is that of the worst host.
+
 ` + verdictHelp,
 		Example: `  shardwitness rebuild --cluster cluster.json --identity me web-1 > web-1.jsonl
   shardwitness rebuild --cluster cluster.json --identity me web-1 --format raw \
       --since 2027-01-31T09:00:00Z --until 2027-01-31T10:00:00Z \
-      --report web-1.html --evidence web-1.evidence`,
-		Args: cobra.ExactArgs(1),
+      --report web-1.html --evidence web-1.evidence
+  shardwitness rebuild --cluster cluster.json --identity me --all --out case-42 --keep-evidence`,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			o.request.Host = args[0]
-			return o.run(cmd)
+			if err := o.check(cmd, args); err != nil {
+				return err
+			}
+			return o.run(cmd, args)
 		},
 	}
 	clusterFlag(cmd, &o.cluster)
@@ -53,15 +66,30 @@ are inclusive, and apply to each life of the host.
 	flags.StringVar(&o.evidence, "evidence", "", "write a `FILE` that 'verify' checks offline; it is as confidential as the entries")
 	flags.StringVar(&o.receipts, "receipts", "", "the host's receipts.pem `FILE`, to tell a cut tail from an open end")
 	o.output.flags(cmd)
+	flags.StringVar(&o.out, "out", "", "write each host, and a summary, into `DIR`")
+	flags.BoolVar(&o.all, "all", false, "with --out: take every host that the grant covers")
+	flags.BoolVar(&o.keepEvidence, "keep-evidence", false, "with --out: write each host's evidence")
+	jobsFlag(cmd, &o.jobs, 8)
+	for _, single := range []string{"evidence", "report", "apart"} {
+		cmd.MarkFlagsMutuallyExclusive("out", single)
+	}
 	return cmd
 }
 
-func (o *rebuildOptions) run(cmd *cobra.Command) (err error) {
-	req := o.request
-	req.SkipWitnessed = o.output.format == export.Raw && o.output.apart == ""
-	if cmd.Flags().Changed("to") && req.To < max(req.From, 1) || !req.Until.IsZero() && req.Until.Before(req.Since) {
+func (o *rebuildOptions) check(cmd *cobra.Command, hosts []string) error {
+	switch req := o.request; {
+	case cmd.Flags().Changed("to") && req.To < max(req.From, 1) || !req.Until.IsZero() && req.Until.Before(req.Since):
 		return usageError("the range ends before it begins; sequence numbers start at 1")
+	case o.all == (len(hosts) > 0):
+		return usageError("name a host, or give --all, but not both")
+	case o.out == "" && (len(hosts) != 1 || o.keepEvidence):
+		return usageError("--all, --keep-evidence and more than one host need a folder: give --out")
 	}
+	return checkJobs(o.jobs)
+}
+
+func (o *rebuildOptions) run(cmd *cobra.Command, hosts []string) error {
+	req := o.request
 	investigator, err := rebuild.Connect(o.cluster, o.identity)
 	if err != nil {
 		return err
@@ -72,6 +100,30 @@ func (o *rebuildOptions) run(cmd *cobra.Command) (err error) {
 			return fmt.Errorf("reading the receipts: %w", err)
 		}
 	}
+	if o.out != "" {
+		return o.many(cmd, investigator, req, hosts)
+	}
+	req.Host = hosts[0]
+	return o.one(cmd, investigator, req)
+}
+
+func (o *rebuildOptions) many(cmd *cobra.Command, investigator *rebuild.Investigator, req rebuild.Request, hosts []string) error {
+	limitMemory()
+	bar := newProgressBar(cmd, "rebuild", "hosts")
+	round := fleet.Round{Investigator: investigator, Hosts: hosts, Jobs: o.jobs, Progress: bar.show}
+	summary, err := round.Rebuild(cmd.Context(), o.out, fleet.Order{Request: req, Format: o.output.format, Evidence: o.keepEvidence})
+	if bar.close(); err != nil {
+		return err
+	}
+	if summary.Kept > 0 {
+		say(cmd, "%d hosts were done before, and are kept", summary.Kept)
+	}
+	say(cmd, "%d entries proven: see %s", summary.Entries, filepath.Join(o.out, fleet.SummaryPage))
+	return conclude(cmd, summary)
+}
+
+func (o *rebuildOptions) one(cmd *cobra.Command, investigator *rebuild.Investigator, req rebuild.Request) (err error) {
+	req.SkipWitnessed = o.output.format == export.Raw && o.output.apart == ""
 	var evidence *resultFile
 	if o.evidence != "" {
 		if evidence, err = createResult(o.evidence); err != nil {
@@ -81,9 +133,11 @@ func (o *rebuildOptions) run(cmd *cobra.Command) (err error) {
 		req.Evidence = evidence
 	}
 	return o.output.produce(cmd, func(each func(rebuild.Entry) error, apart func(rebuild.Entry, string)) (*rebuild.Report, error) {
-		bar := newProgressBar(cmd, req.Host)
-		defer bar.close()
-		req.Apart, req.Progress = apart, bar.show
+		if req.Apart = apart; !isTerminal(cmd.OutOrStdout()) {
+			bar := newProgressBar(cmd, req.Host, "epochs")
+			defer bar.close()
+			req.Progress = func(p rebuild.Progress) { bar.show(int(p.EpochsDone), int(p.Epochs)) }
+		}
 		report, err := investigator.Rebuild(cmd.Context(), req, each)
 		if err != nil {
 			return nil, err

@@ -41,9 +41,7 @@ type proof func(each func(rebuild.Entry) error, apart func(rebuild.Entry, string
 
 // produce runs a proof, writes all that it yields, and exits with its verdict.
 func (o *outputOptions) produce(cmd *cobra.Command, prove proof) error {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(rebuildMemory)
-	}
+	limitMemory()
 	reportFile, err := createResult(o.report)
 	if err != nil {
 		return err
@@ -70,7 +68,17 @@ func (o *outputOptions) produce(cmd *cobra.Command, prove proof) error {
 		}
 	}
 	sayFindings(cmd, report)
-	if code := report.Verdict.ExitCode(); code != 0 {
+	return exitOn(report.Verdict)
+}
+
+func limitMemory() {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(rebuildMemory)
+	}
+}
+
+func exitOn(verdict rebuild.Verdict) error {
+	if code := verdict.ExitCode(); code != 0 {
 		return ExitError{Code: code}
 	}
 	return nil
@@ -80,9 +88,13 @@ func writeReport(to *resultFile, r *rebuild.Report) error {
 	if strings.EqualFold(filepath.Ext(to.name), ".html") {
 		return report.WriteHTML(to, r)
 	}
+	return writeIndented(to, r)
+}
+
+func writeIndented(to io.Writer, value any) error {
 	encoder := json.NewEncoder(to)
 	encoder.SetIndent("", "  ")
-	return encoder.Encode(r)
+	return encoder.Encode(value)
 }
 
 // sayFindings shows the findings that decide the verdict ahead of the others.
@@ -163,26 +175,26 @@ func isTerminal(w io.Writer) bool {
 	return ok && term.IsTerminal(int(f.Fd()))
 }
 
-// A progressBar is nil unless the terminal shows messages and not the entries.
+// A progressBar is nil unless messages go to a terminal.
 type progressBar struct {
 	screen *mpb.Progress
 	bar    *mpb.Bar
 }
 
-func newProgressBar(cmd *cobra.Command, name string) *progressBar {
-	if !isTerminal(cmd.ErrOrStderr()) || isTerminal(cmd.OutOrStdout()) {
+func newProgressBar(cmd *cobra.Command, name, unit string) *progressBar {
+	if !isTerminal(cmd.ErrOrStderr()) {
 		return nil
 	}
 	screen := mpb.New(mpb.WithOutput(cmd.ErrOrStderr()))
 	return &progressBar{screen, screen.AddBar(0,
-		mpb.PrependDecorators(decor.Name(name), decor.CountersNoUnit(" %d of %d epochs")),
+		mpb.PrependDecorators(decor.Name(name), decor.CountersNoUnit(" %d of %d "+unit)),
 		mpb.AppendDecorators(decor.Percentage(), decor.Name(" "), decor.AverageETA(decor.ET_STYLE_GO)))}
 }
 
-func (p *progressBar) show(now rebuild.Progress) {
+func (p *progressBar) show(done, total int) {
 	if p != nil {
-		p.bar.SetTotal(int64(now.Epochs), false)
-		p.bar.SetCurrent(int64(now.EpochsDone))
+		p.bar.SetTotal(int64(total), false)
+		p.bar.SetCurrent(int64(done))
 	}
 }
 

@@ -54,7 +54,7 @@ can forge it.`,
 	}
 	addGroup(root, "write", "On a host:", newEmitCommand())
 
-	addGroup(root, "read", "For an investigator:", newRebuildCommand(), newVerifyCommand())
+	addGroup(root, "read", "For an investigator:", newHostsCommand(), newAuditCommand(), newRebuildCommand(), newVerifyCommand())
 
 	addGroup(root, "operate", "For an operator:", newServeCommand(), newStatusCommand(), newPublishCommand())
 	addGroup(root, "identity", "On the machine that holds the keys:", newKeygenCommand(), newInstallCommand(), newShowCommand())

@@ -117,8 +117,8 @@ func (r *reply) pay() {
 
 func (r *reply) list(l *wire.Listed) error { return r.send(l, 128*len(l.Outline.Spans)) }
 
-func (r *reply) mark(since int64) error {
-	return r.send(&wire.Mark{Since: since, State: r.repairer.State(), ClusterVersion: r.Cluster().Version}, 0)
+func (r *reply) mark(since int64, state chain.State) error {
+	return r.send(&wire.Mark{Since: since, State: state, ClusterVersion: r.Cluster().Version}, 0)
 }
 
 func (r *reply) allow(host string) error {
@@ -178,6 +178,7 @@ func (r *reply) heads() error {
 	if r.visit.enrollment != nil {
 		return refuse(wire.CodeDenied, "a host may not list hosts")
 	}
+	state := r.repairer.State() // first, as in a statement
 	for _, id := range r.store.Streams("") {
 		if !r.visit.maySee(id.Host) {
 			continue
@@ -190,7 +191,7 @@ func (r *reply) heads() error {
 			return err
 		}
 	}
-	return r.mark(0)
+	return r.mark(0, state)
 }
 
 func (r *reply) changes(q *wire.AskChanges) error {
@@ -201,7 +202,7 @@ func (r *reply) changes(q *wire.AskChanges) error {
 	if err != nil {
 		return err
 	}
-	return r.mark(next)
+	return r.mark(next, r.repairer.State())
 }
 
 func (r *reply) rivals(q *wire.AskRivals) error {

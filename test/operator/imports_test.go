@@ -20,6 +20,7 @@ var layers = [][]string{
 	{"internal/repair"},
 	{"emitter", "internal/server", "rebuild"},
 	{"internal/input", "internal/report", "internal/export"},
+	{"internal/fleet"},
 	{"internal/cli"},
 	{"cmd/shardwitness"},
 }

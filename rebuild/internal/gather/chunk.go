@@ -46,7 +46,7 @@ type epoch struct {
 // run settles the epochs, or as many of the first ones as fit into memory.
 func (c *chunk) run(ctx context.Context, numbers []uint32) ([]*judge.Dossier, error) {
 	c.court = judge.Court{Cluster: c.life.cluster, Stream: c.life.stream, Known: c.life.known.Load(),
-		Evidence: c.life.Evidence, Eager: c.life.Witnessed, Arena: judge.NewArena()}
+		Evidence: c.life.Evidence, Sealed: c.life.Sealed, Eager: c.life.Witnessed, Arena: judge.NewArena()}
 	for _, n := range numbers {
 		c.epochs = append(c.epochs, &epoch{Case: c.court.NewCase(n), number: n})
 	}

@@ -62,7 +62,10 @@ func (c *chunk) ask(ctx context.Context, server int, epochs []*epoch) {
 		limit = maxAlone
 	}
 	question := &wire.Fetch{Stream: l.stream, Epochs: chain.Range{First: epochs[0].number, Last: epochs[len(epochs)-1].number},
-		Indexes: chain.Everything, Parts: wire.Checkpoints | wire.KeyShares | wire.Headers | wire.Data}
+		Indexes: chain.Everything, Parts: wire.Checkpoints | wire.Headers}
+	if !l.Sealed {
+		question.Parts |= wire.KeyShares | wire.Data
+	}
 	go func() {
 		f.state, _ = l.panel.state(ctx, server)
 		f.err = l.roster.ask(ctx, server, question, func(frame wire.Frame) error { return f.receive(l, frame, limit, urgent) })
@@ -99,7 +102,7 @@ func (f *fetch) receive(l *life, frame wire.Frame, limit int, urgent bool) error
 	if f.reached = p.epoch; f.size+size > limit {
 		return errTooMuch
 	}
-	if f.size += size; l.used.Add(int64(size)) > budget && !urgent {
+	if f.size += size; l.used.Add(int64(size)) > budget/int64(l.Among) && !urgent {
 		return errNoRoom
 	}
 	p.bytes = f.arena.Copy(p.bytes)

@@ -47,6 +47,8 @@ type Job struct {
 	Window    chain.Window
 	Evidence  bool          // dossiers will be encoded
 	Witnessed bool          // every epoch's witnessed time will be asked for
+	Sealed    bool          // for an audit: ask for neither key shares nor data
+	Among     int           // so many jobs, at least one, divide the bounds on memory and connections
 	Patience  time.Duration // with a server whose answer is needed
 	// Expect is told of each life about how many epochs it will have.
 	Expect func(epochs uint64)
@@ -74,7 +76,7 @@ func Run(ctx context.Context, job Job, sink Sink) (heard int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	if reason := g.panel.denial(); reason != nil && v.spoke.Len() < disperse.Needed {
+	if reason := denial(g.panel.failures()); reason != nil && v.spoke.Len() < disperse.Needed {
 		return 0, fmt.Errorf("%w: %w", ErrDenied, reason)
 	}
 	g.cluster = job.Client.Cluster()

@@ -167,17 +167,25 @@ func (p *panel) state(ctx context.Context, server int) (state chain.State, ok bo
 	}
 }
 
+// failures returns why servers gave no statement.
+func (p *panel) failures() (failures []error) {
+	for server := range p.answers {
+		if a := p.answers[server].Load(); a != nil && a.err != nil {
+			failures = append(failures, a.err)
+		}
+	}
+	return failures
+}
+
 // denial returns why the servers turn the investigator away, if more do than can be lying.
-func (p *panel) denial() error {
+func denial(failures []error) error {
 	reasons, total := map[string]int{}, 0
 	var commonest *wire.Error
-	for server := range p.answers {
-		if a := p.answers[server].Load(); a != nil {
-			if e, ok := errors.AsType[*wire.Error](a.err); ok && e.Code == wire.CodeDenied {
-				reasons[e.Text]++
-				if total++; commonest == nil || reasons[e.Text] > reasons[commonest.Text] {
-					commonest = e
-				}
+	for _, err := range failures {
+		if e, ok := errors.AsType[*wire.Error](err); ok && e.Code == wire.CodeDenied {
+			reasons[e.Text]++
+			if total++; commonest == nil || reasons[e.Text] > reasons[commonest.Text] {
+				commonest = e
 			}
 		}
 	}

@@ -50,14 +50,16 @@ type job struct {
 // sweep passes on the dossiers of a range in order, and works ahead on all cores.
 func (l *life) sweep(ctx context.Context, epochs chain.Range, horizon uint32, each func(item) error) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
-	room := semaphore.NewWeighted(inFlight)
-	jobs := make(chan *job, min(8+2*runtime.GOMAXPROCS(0), 64))
+	allowed := int64(inFlight / l.Among)
+	room := semaphore.NewWeighted(allowed)
+	jobs := make(chan *job, max(min(8+2*runtime.GOMAXPROCS(0), 64)/l.Among, 2))
 	var planned error
 	go func() {
 		defer close(jobs)
 		planned = l.pages(ctx, epochs, func(p *page) error {
 			for numbers := p.listed; ; {
 				j := l.cut(p, numbers)
+				j.weight = min(j.weight, allowed)
 				if err := room.Acquire(ctx, j.weight); err != nil {
 					return err
 				}
@@ -90,6 +92,9 @@ func (l *life) cut(p *page, numbers []uint32) *job {
 	j := &job{page: p, done: make(chan struct{})}
 	for len(j.numbers) < len(numbers) {
 		x := p.extent(numbers[len(j.numbers)])
+		if l.Sealed {
+			x.entries = 0
+		}
 		weight := min(int64(x.entries)*l.entrySize.Load(), chain.MaxEpochBytes) + int64(min(x.parts, chain.MaxEpochBatches))*batchCost + epochCost
 		if j.weight > 0 && j.weight+weight > chunkSize {
 			break
@@ -111,8 +116,9 @@ func (l *life) work(ctx context.Context, j *job, horizon uint32, urgent bool) {
 	}
 	var entries, bytes int
 	for _, d := range dossiers {
-		_, n, size := d.Opened()
-		entries, bytes = entries+n, bytes+size
+		if _, n, size := d.Opened(); !l.Sealed {
+			entries, bytes = entries+n, bytes+size
+		}
 		d.Turnout = d.Min(j.page.turnout)
 		j.items = append(j.items, item{Dossier: d})
 	}

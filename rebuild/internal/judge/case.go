@@ -38,6 +38,7 @@ type branch struct {
 	offered, tried disperse.Set // key shares
 	badShares      uint64
 	opener         *chain.Opener
+	unlocked       bool // its batches can be judged
 }
 
 // A candidate is a header as servers offered it, signed or not.
@@ -69,6 +70,9 @@ func (c *Case) AddCheckpoint(server int, raw []byte, keyShare *disperse.Secret) 
 		c.forgers = c.forgers.With(server)
 		c.AddJunk(server)
 		return
+	}
+	if c.court.Sealed {
+		br.offered = br.offered.With(server)
 	}
 	if keyShare == nil || br.offered.Has(server) {
 		return
@@ -121,7 +125,7 @@ func (c *Case) AddJunk(server int) {
 // AddRun takes a run of a server's shares, which must last until the case is closed.
 func (c *Case) AddRun(server int, run []byte) {
 	shares, err := chain.ParseRun(c.court.shares[:0], run)
-	if c.court.shares = shares; err != nil || shares[0].Data == nil {
+	if c.court.shares = shares; err != nil || (shares[0].Data == nil) != c.court.Sealed {
 		c.AddJunk(server)
 		return
 	}
@@ -191,11 +195,15 @@ func (c *Case) Try(suspects disperse.Set, thorough bool) {
 		c.fresh = false
 		c.vouch()
 	}
+	if c.court.Sealed {
+		c.countOffers()
+		return
+	}
 	for _, br := range c.branches {
 		if br.opener == nil && br.offered != br.tried {
 			br.tried = br.offered
 			if secret, ok := br.Checkpoint.Secret(&br.keyShares, br.offered); ok {
-				br.Secret = secret
+				br.Secret, br.unlocked = secret, true
 				br.opener, _ = chain.NewOpener(br.Checkpoint, &secret) // Secret has checked the commitment
 			}
 		}
@@ -210,6 +218,18 @@ func (c *Case) Try(suspects disperse.Set, thorough bool) {
 			c.court.open(k.branch.opener, &k.Batch, word.Ciphertext())
 		} else if !thorough {
 			return
+		}
+	}
+}
+
+// countOffers is all the trying that an audit can do.
+func (c *Case) countOffers() {
+	for _, br := range c.branches {
+		br.unlocked = br.offered.Len() >= disperse.Needed
+	}
+	for k := range c.all {
+		if k.branch != nil && k.branch.unlocked && k.offered.Len() >= disperse.Needed {
+			k.decoded, k.Sound, k.Contents.End = true, true, k.End
 		}
 	}
 }

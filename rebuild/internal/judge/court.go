@@ -13,7 +13,10 @@ type Court struct {
 	Known    *chain.Checkpoint // the last that passed; it shortens the next one's path
 	Evidence bool              // keep the ciphertext, for Dossier.Append
 	Eager    bool              // check receipts at once, since every witnessed time is wanted
-	Arena    Arena             // holds the dossiers' entries
+	// Sealed judges for an audit, which has no key shares and no data. What is
+	// signed, and offered by four servers, passes as if it had opened.
+	Sealed bool
+	Arena  Arena // holds the dossiers' entries
 
 	decoder disperse.Decoder
 	shares  []chain.Share

@@ -95,12 +95,12 @@ func (c *Case) Wanted(p *Poll) (wanted disperse.Set) {
 		}
 	}
 	for _, br := range c.branches {
-		if br.opener == nil {
+		if !br.unlocked {
 			seek(br.offered, br.Hash, 0)
 		}
 	}
 	for k := range c.all {
-		if k.branch != nil && k.branch.opener != nil && !k.decoded && k.Index <= p.Horizon && wanted|p.Fetched != disperse.Everyone {
+		if k.branch != nil && k.branch.unlocked && !k.decoded && k.Index <= p.Horizon && wanted|p.Fetched != disperse.Everyone {
 			seek(k.offered, k.Checkpoint, k.Index)
 		}
 	}
@@ -114,7 +114,7 @@ func (c *Case) Close(p *Poll) (d *Dossier, invented [disperse.Servers]int) {
 	heard := c.heard(p)
 	d = &Dossier{Life: c.court.Stream.Life, Epoch: c.epoch, Turnout: Turnout{(heard & p.Usable).Len(), (heard & p.Ready).Len()}}
 	for _, br := range c.branches {
-		if br.opener == nil {
+		if !br.unlocked {
 			br.Lack = lackOf(br.offered, p.Ready&p.without(br.Hash, 0))
 		}
 		d.Branches = append(d.Branches, &br.Branch)
@@ -149,7 +149,7 @@ func (k *candidate) lack(p *Poll) Lack {
 	switch {
 	case k.Index > p.Horizon:
 		return Absent
-	case k.branch.opener != nil || own == Absent:
+	case k.branch.unlocked || own == Absent:
 		return own
 	}
 	return k.branch.Lack // without the secret, its shares were not even tried

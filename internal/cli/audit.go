@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/fleet"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// maxJobs keeps a round within the connections that a server allows one caller.
+const maxJobs = 64
+
+const sayUnlisted = "fewer than seven servers listed their hosts, so some may be missing: see 'shardwitness status', and try again"
+
+type auditOptions struct {
+	cluster, identity string
+	since, until      time.Time
+	silence           time.Duration
+	jobs              int
+	asJSON            bool
+}
+
+func newAuditCommand() *cobra.Command {
+	var o auditOptions
+	cmd := &cobra.Command{
+		Use:   "audit [HOST...]",
+		Short: "Check every host's chain of checkpoints, without decrypting anything",
+		Long: `Audit checks, for a period, the signed checkpoints and headers of every host that
+the grant covers, or of those named. It lists the hosts and positions that need a
+look. The open end of a host that is running is not listed.
+
+It asks for no key shares and no data, and takes four servers' word that they hold
+them. So only 'rebuild' finds shares that were spoiled and entries whose tags fail.
+
+` + verdictHelp + `
+It is that of the worst host. A period that has ended can be intact while hosts run.`,
+		Example: `  shardwitness audit --cluster cluster.json --identity me \
+      --since 2027-01-30T00:00:00Z --until 2027-01-31T00:00:00Z`,
+		RunE: o.run,
+	}
+	clusterFlag(cmd, &o.cluster)
+	identityFlag(cmd, &o.identity)
+	timeFlag(cmd, &o.since, "since", "the earliest time, by each host's clock")
+	timeFlag(cmd, &o.until, "until", "the latest time, by each host's clock")
+	silenceFlag(cmd, &o.silence)
+	jobsFlag(cmd, &o.jobs, 32)
+	cmd.Flags().BoolVar(&o.asJSON, "json", false, "write JSON")
+	return cmd
+}
+
+func jobsFlag(cmd *cobra.Command, jobs *int, usual int) {
+	cmd.Flags().IntVar(jobs, "jobs", usual, "work on `N` hosts at a time")
+}
+
+func checkJobs(jobs int) error {
+	if jobs < 1 || jobs > maxJobs {
+		return usageError("--jobs must be between 1 and %d", maxJobs)
+	}
+	return nil
+}
+
+func (o *auditOptions) run(cmd *cobra.Command, hosts []string) error {
+	if !o.until.IsZero() && o.until.Before(o.since) {
+		return usageError("the period ends before it begins")
+	}
+	if err := checkJobs(o.jobs); err != nil {
+		return err
+	}
+	investigator, err := rebuild.Connect(o.cluster, o.identity)
+	if err != nil {
+		return err
+	}
+	defer investigator.Close()
+	limitMemory()
+	bar := newProgressBar(cmd, "audit", "hosts")
+	summary, err := fleet.Round{Investigator: investigator, Hosts: hosts, Jobs: o.jobs, Progress: bar.show}.Audit(cmd.Context(), o.since, o.until)
+	if bar.close(); err != nil {
+		return err
+	}
+	summary.Reports = slices.DeleteFunc(summary.Reports, func(r *rebuild.Report) bool {
+		r.Findings = slices.DeleteFunc(r.Findings, func(f rebuild.Finding) bool { return !o.needsLook(r, f) })
+		return len(r.Findings) == 0
+	})
+	if o.asJSON {
+		err = writeIndented(cmd.OutOrStdout(), summary)
+	} else if len(summary.Reports) > 0 {
+		err = writeFindings(cmd.OutOrStdout(), summary.Reports)
+	}
+	if err != nil {
+		return err
+	}
+	say(cmd, "hosts that need a look: %d", len(summary.Reports))
+	return conclude(cmd, summary)
+}
+
+// needsLook leaves out what is routine, and what is about servers rather than the host.
+func (o *auditOptions) needsLook(r *rebuild.Report, f rebuild.Finding) bool {
+	if f.IsTail() && f.Life == r.Lives[len(r.Lives)-1].Life {
+		return r.Rebuilt.Sub(f.Time).Abs() > o.silence
+	}
+	return f.Kind.Verdict() != rebuild.Intact || f.Kind == rebuild.Clock
+}
+
+func writeFindings(w io.Writer, reports []*rebuild.Report) error {
+	table := newTable(w)
+	fmt.Fprintln(table, "HOST\tFINDING\tAFTER\tWHERE AND WHAT")
+	for _, r := range reports {
+		for _, f := range r.Findings {
+			after := "-"
+			if !f.Time.IsZero() {
+				after = f.Time.Format(time.RFC3339)
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s%s\n", r.Host, f.Kind, after, placeOf(f), f.Detail)
+		}
+		var more uint64
+		for kind, n := range r.Omitted {
+			if kind.Verdict() != rebuild.Intact || kind == rebuild.Clock {
+				more += n
+			}
+		}
+		if more > 0 {
+			fmt.Fprintf(table, "%s\t-\t-\t%d more findings: 'rebuild --report' writes them all\n", r.Host, more)
+		}
+	}
+	return table.Flush()
+}
+
+// conclude sums up a round, and exits with its verdict.
+func conclude(cmd *cobra.Command, s *fleet.Summary) error {
+	if s.Unlisted {
+		say(cmd, sayUnlisted)
+	}
+	say(cmd, "%s: %d hosts intact, %d open, %d incomplete, %d damaged", s.Verdict,
+		s.Tally[rebuild.Intact], s.Tally[rebuild.Open], s.Tally[rebuild.Incomplete], s.Tally[rebuild.Damaged])
+	if len(s.Unknown) > 0 {
+		return fmt.Errorf("host %s: %w", strings.Join(s.Unknown, ", "), rebuild.ErrUnknownHost)
+	}
+	return exitOn(s.Verdict)
+}
