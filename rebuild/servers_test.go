@@ -1,0 +1,166 @@
+package rebuild
+
+import (
+	"context"
+	"errors"
+	"net"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/server"
+	"github.com/shardwitness/shardwitness/internal/store"
+	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// listen returns a world whose servers' ports are bound.
+func listen(t *testing.T) (*fixture.World, []net.Listener) {
+	t.Parallel()
+	var listeners []net.Listener
+	var addresses []string
+	for range disperse.Servers {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		check(t, err)
+		listeners, addresses = append(listeners, l), append(addresses, l.Addr().String())
+	}
+	return fixture.New(addresses...), listeners
+}
+
+// serve starts ten real servers that received each epoch when it was sealed.
+func (s *script) serve(t *testing.T, cluster *trust.Cluster, listeners []net.Listener) *Investigator {
+	var serving sync.WaitGroup
+	for i, l := range listeners {
+		dir := t.TempDir()
+		disk, err := store.Open(filepath.Join(dir, "store"), store.Options{})
+		check(t, err)
+		var records []store.Record
+		for _, e := range s.epochs {
+			r := store.Record{Stream: s.Stream(), Epoch: e.checkpoint.Epoch, Received: e.checkpoint.Time, Checkpoint: e.checkpoint}
+			records, r.Checkpoint = append(records, r), nil
+			for _, b := range e.batches {
+				r.Share = fixture.ShareOf(b, i)
+				records = append(records, r)
+			}
+		}
+		check(t, errors.Join(disk.Append(records), disk.Close()))
+		one, err := server.Open(server.Config{Cluster: cluster, Identity: s.World.Servers[i], Data: dir})
+		check(t, err)
+		serving.Go(func() {
+			one.Serve(t.Context(), l)
+			one.Close()
+		})
+	}
+	t.Cleanup(serving.Wait)
+	v := newInvestigator(s.World.Cluster, s.key, s.grant)
+	t.Cleanup(func() { v.Close() })
+	return v
+}
+
+func (v *Investigator) outcome(t *testing.T, req Request, began func()) *outcome {
+	t.Helper()
+	o := new(outcome)
+	req.Host, req.Apart, req.Evidence = "web-1", o.setApart, writerFunc(func(b []byte) (int, error) {
+		if o.evidence.Len() == 0 && began != nil {
+			began()
+		}
+		return o.evidence.Write(b)
+	})
+	var err error
+	o.Report, err = v.Rebuild(t.Context(), req, o.each)
+	check(t, err)
+	o.sameOffline(t, v.client.Cluster())
+	return o
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(b []byte) (int, error) { return f(b) }
+
+// The host wrote 100 days ago, was off, and wrote again today. Its old epochs
+// expire between the servers' statements and the reading (R14).
+func TestExpiryOvertakesARebuild(t *testing.T) {
+	w, listeners := listen(t)
+	s, today := newScript(w, "web-1"), time.Now().Add(-time.Minute)
+	s.Now = today.AddDate(0, 0, -100).UnixMicro()
+	s.epoch(chain.Turn).epoch(chain.Turn).epoch(chain.Stop)
+	s.Now = today.UnixMicro()
+	v := s.epoch(chain.Stop).serve(t, w.Cluster, listeners)
+	expired := func() {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		for i := 0; i < disperse.Servers; time.Sleep(20 * time.Millisecond) {
+			var answer wire.Statement
+			check(t, v.client.AskOne(ctx, i, &wire.AskStatement{Question: chain.Question{Host: "web-1", Window: chain.Whole}}, &answer))
+			if answer.Lives[0].Floor > 0 {
+				i++
+			}
+		}
+	}
+	v.outcome(t, Request{}, expired).is(t, "intact; valid 13-24; expired 1-12")
+	v.outcome(t, Request{From: 5, To: 14}, nil).is(t, "intact; valid 13-14; expired 5-12")
+	v.outcome(t, Request{Since: today}, nil).is(t, "intact; valid 19-24")
+}
+
+// Epoch numbers may jump, across pages and up to the last one there is.
+func TestSparseEpochs(t *testing.T) {
+	w, listeners := listen(t)
+	s := newScript(w, "web-1")
+	for _, epoch := range []uint32{1, 2048, 2049, 5000, 1 << 20, 1<<28 - 2} {
+		s.Tree.EraseThrough(epoch - 1)
+		s.epoch(chain.Turn)
+	}
+	v := s.epoch(chain.Stop).serve(t, w.Cluster, listeners)
+	v.outcome(t, Request{}, nil).is(t, "intact; valid 1-42")
+	for i, e := range s.epochs {
+		first, sealed := e.checkpoint.FirstSeq, time.UnixMicro(e.checkpoint.Time)
+		want := "intact; valid" + ranges([]Entry{{Seq: first}})
+		v.outcome(t, Request{From: first, To: first}, nil).is(t, want)
+		if v.outcome(t, Request{Since: sealed, Until: sealed.Add(time.Millisecond)}, nil).is(t, want); t.Failed() {
+			t.Fatalf("in epoch %d of %d", i+1, len(s.epochs))
+		}
+	}
+}
+
+func TestGrantsThatDoNotAllowIt(t *testing.T) {
+	w, listeners := listen(t)
+	s := newScript(w, "web-1").epoch(chain.Stop)
+	revoked := w.Cluster.Successor()
+	revoked.Revoked = []trust.Key{s.grant.Link}
+	check(t, revoked.Sign(w.Authority))
+	try := func(v *Investigator, req Request) error {
+		defer v.Close()
+		_, err := v.Rebuild(t.Context(), req, func(Entry) error { return nil })
+		return err
+	}
+	req := Request{Host: "web-1"}
+	// Only the servers know of the revocation.
+	if err := try(s.serve(t, revoked, listeners), req); !errors.Is(err, ErrDenied) || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("revoked: %v", err)
+	}
+	key, grant := w.Investigator("db-*")
+	if err := try(newInvestigator(w.Cluster, key, grant), req); err == nil || !strings.Contains(err.Error(), "does not cover web-1") {
+		t.Errorf("not covered: %v", err)
+	}
+	key, grant = w.Investigator("*")
+	for name, file := range map[string]string{"no receipts": "text", "damaged": "-----BEGIN SHARDWITNESS RECEIPTS-----\nAAAA\n-----END SHARDWITNESS RECEIPTS-----\n"} {
+		if err := try(newInvestigator(w.Cluster, key, grant), Request{Host: "web-1", Receipts: []byte(file)}); err == nil {
+			t.Errorf("%s: no error", name)
+		}
+	}
+	grant.NotAfter = time.Now().Add(-time.Hour).Truncate(time.Second)
+	check(t, grant.Sign(w.Cluster, w.Authority))
+	if err := try(newInvestigator(w.Cluster, key, grant), req); !errors.Is(err, trust.ErrExpired) {
+		t.Errorf("expired: %v", err)
+	}
+	six := s.lastSaved()
+	six[0].Receipts = six[0].Receipts[1:]
+	if _, err := newFold(brief{cluster: w.Cluster, question: chain.Question{Host: "web-1"}, receipts: six}, nil, nil); err == nil {
+		t.Error("six receipts were taken for proof of saving")
+	}
+}

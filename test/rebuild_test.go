@@ -1,0 +1,83 @@
+package test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/lab/labtest"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+func TestRebuildAndVerifyCommands(t *testing.T) {
+	t.Parallel()
+	c, dir := labtest.Up(t, "web-1"), t.TempDir()
+	evidence, reportFile := filepath.Join(dir, "evidence"), filepath.Join(dir, "report.json")
+	expect := func(what string, out labtest.Output, exit int, stdout, message string) {
+		t.Helper()
+		if out.Exit != exit || string(out.Stdout) != stdout || !strings.Contains(string(out.Stderr), message) {
+			t.Errorf("%s: exit %d with %q and %q, want %d with %q and %q", what, out.Exit, out.Stdout, out.Stderr, exit, stdout, message)
+		}
+	}
+	verify := func(args ...string) labtest.Output {
+		return labtest.Run(t, nil, labtest.Programs(t).Shardwitness(), append([]string{"verify", "--cluster", c.File(), evidence, "--format", "raw"}, args...)...)
+	}
+	if out := labtest.Emit(t, c, "web-1", strings.NewReader("a\nb\nc\n")); out.Exit != 0 {
+		t.Fatalf("emit exited with %d: %s", out.Exit, out.Stderr)
+	}
+	expect("a range", labtest.Rebuild(t, c, "web-1", "--format", "raw", "--from", "2", "--to", "2"), 0, "b\n", "intact")
+	expect("a range backwards", labtest.Rebuild(t, c, "web-1", "--from", "2", "--to", "1"), 2, "", "ends before it begins")
+	expect("an unknown host", labtest.Rebuild(t, c, "web-2", "--evidence", evidence), 1, "", "check the name")
+	if left, _ := os.ReadDir(dir); len(left) > 0 {
+		t.Errorf("a rebuild that failed left %v", left)
+	}
+
+	// The host writes again, and then all ten servers go back to before that.
+	if err := c.Pause(0, 1, 2, 3, 4, 5, 6, 7, 8, 9); err != nil {
+		t.Fatal(err)
+	}
+	eachServer := func(do func(n int) error) {
+		t.Helper()
+		for n := range 10 {
+			if err := do(n); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	eachServer(func(n int) error { return c.Snapshot(n, "before") })
+	eachServer(func(n int) error { return c.Resume(n) })
+	if out := labtest.Emit(t, c, "web-1", strings.NewReader("d\ne\n")); out.Exit != 0 {
+		t.Fatalf("emit exited with %d: %s", out.Exit, out.Stderr)
+	}
+	eachServer(func(n int) error { return c.Rollback(n, "before") })
+	if err := c.Up(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	const cut = "truncated: life 1, 4 to 5"
+	expect("with receipts", labtest.Rebuild(t, c, "web-1", "--format", "raw", "--evidence", evidence,
+		"--receipts", filepath.Join(c.Host("web-1"), "receipts.pem")), 4, "a\nb\nc\n", cut)
+	eachServer(func(n int) error { return c.Stop(n) })
+	expect("no servers", labtest.Rebuild(t, c, "web-1"), 3, "", "try again")
+	expect("offline", verify("--report", reportFile), 4, "a\nb\nc\n", cut)
+
+	var report rebuild.Report
+	text, _ := os.ReadFile(reportFile)
+	bundle, _ := os.ReadFile(evidence)
+	sum := func(b []byte) string { s := sha256.Sum256(b); return hex.EncodeToString(s[:]) }
+	if err := json.Unmarshal(text, &report); err != nil || report.Verdict != rebuild.Damaged || report.Entries != 3 ||
+		report.Output.SHA256 != sum([]byte("a\nb\nc\n")) || report.EvidenceSHA256 != sum(bundle) {
+		t.Errorf("the report is %s (%v)", text, err)
+	}
+	if info, err := os.Stat(evidence); err != nil || info.Mode().Perm() != 0o600 {
+		t.Errorf("others may read the evidence: %v, %v", info, err)
+	}
+	if err := os.WriteFile(evidence, bytes.Replace(bundle, []byte("web-1"), []byte("web-2"), 1), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	expect("changed evidence", verify(), 1, "", "does not pass")
+}
