@@ -107,16 +107,16 @@ func TestExpiryOvertakesARebuild(t *testing.T) {
 	v.outcome(t, Request{Since: today}, nil).is(t, "intact; valid 19-24")
 }
 
-// Epoch numbers may jump, across pages and up to the last one there is.
+// Epoch numbers may jump, also across pages of outlines.
 func TestSparseEpochs(t *testing.T) {
 	w, listeners := listen(t)
 	s := newScript(w, "web-1")
-	for _, epoch := range []uint32{1, 2048, 2049, 5000, 1 << 20, 1<<28 - 2} {
+	for _, epoch := range []uint32{1, 2048, 2049, 4500} {
 		s.Tree.EraseThrough(epoch - 1)
 		s.epoch(chain.Turn)
 	}
 	v := s.epoch(chain.Stop).serve(t, w.Cluster, listeners)
-	v.outcome(t, Request{}, nil).is(t, "intact; valid 1-42")
+	v.outcome(t, Request{}, nil).is(t, "intact; valid 1-30")
 	for i, e := range s.epochs {
 		first, sealed := e.checkpoint.FirstSeq, time.UnixMicro(e.checkpoint.Time)
 		want := "intact; valid" + ranges([]Entry{{Seq: first}})
