@@ -19,6 +19,10 @@ const (
 	firstGuess = 400      // bytes of ciphertext for an entry, until some have been seen
 )
 
+// scouts is how many chunks go ahead before one has shown which servers are good.
+// Each of them asks seven, and opens as many connections.
+const scouts = 4
+
 // An item is a dossier on its way out. One without branches stands for epochs
 // where nothing signed was found.
 type item struct {
@@ -56,12 +60,22 @@ func (l *life) sweep(ctx context.Context, epochs chain.Range, horizon uint32, ea
 	var planned error
 	go func() {
 		defer close(jobs)
+		var scout *job
+		sent := 0
 		planned = l.pages(ctx, epochs, func(p *page) error {
 			for numbers := p.listed; ; {
 				j := l.cut(p, numbers)
 				j.weight = min(j.weight, allowed)
 				if err := room.Acquire(ctx, j.weight); err != nil {
 					return err
+				}
+				if sent++; sent == scouts+1 {
+					select {
+					case <-scout.done:
+					case <-ctx.Done():
+					}
+				} else if sent == 1 {
+					scout = j
 				}
 				jobs <- j
 				go l.work(ctx, j, horizon, false)
