@@ -62,7 +62,8 @@ promises nothing, so each cluster takes a random address in 127.0.0.0/8, and por
 
 The budget of three faulty servers cannot be kept by a schedule made beforehand, since a wiped server counts until it has
 caught up. So the player holds a fault back until there is room (`within_budget`). Silent servers are not limited at all.
-The first schedules found two failures, both in the lab itself (see bugs.md).
+The first schedules found two failures, both in the lab itself (see bugs.md). After those were
+fixed, seeds 1000 to 1199 ran at d67170d: 200 schedules, 1,069 faults, 4,241,264 entries saved, and no violation.
 
 Running every kind of lie with five and with ten hostile servers showed one rule of the checker to be stricter than the
 promises: four liars can make a report list a life that never was, as an open end with no entries. That is now allowed

@@ -179,3 +179,30 @@ func TestTheDemo(t *testing.T) {
 		t.Errorf("exit %d\n%s\n%s", out.Exit, out.Stdout, out.Stderr)
 	}
 }
+
+// A server that could still call its peers would repair itself through the cut.
+func TestACutServerLearnsNothingUntilItIsBack(t *testing.T) {
+	t.Parallel()
+	const host = "written-during-the-cut"
+	c := labtest.Create(t, host)
+	if err := errors.Join(c.Proxy(), c.Up(t.Context()), c.Cut(3, true)); err != nil {
+		t.Fatal(err)
+	}
+	if out := labtest.Emit(t, c, host, strings.NewReader("one\ntwo\n")); out.Exit != 0 {
+		t.Fatalf("emit exited with %d: %s", out.Exit, out.Stderr)
+	}
+	learnsWithin := func(limit time.Duration) bool {
+		for began := time.Now(); time.Since(began) < limit; time.Sleep(200 * time.Millisecond) {
+			if found, _ := cluster.Search(c.Data(3), []byte(host)); len(found) > 0 {
+				return true
+			}
+		}
+		return false
+	}
+	if learnsWithin(8 * time.Second) {
+		t.Error("the stream reached a server that was cut off")
+	}
+	if c.Cut(3, false); !learnsWithin(2 * time.Minute) {
+		t.Error("the server did not catch up")
+	}
+}
