@@ -216,7 +216,7 @@ func (c *committer) commit(g *group) error {
 	}
 	now := uptime()
 	waited := now - g.began
-	c.answer(g.tallies, c.load.observe(now, len(g.records), waited))
+	c.answer(g.tallies, c.load.observe(now, len(g.records)+connectionCost*len(g.tallies), waited))
 	if waited > slowCommit {
 		c.slowUntil.Store(int64(uptime() + 4*slowCommit))
 	}

@@ -9,6 +9,9 @@ const (
 	// busyRate is the records a second, for each core, at which a server asks for
 	// the largest batches. About a quarter of its processors are then in use.
 	busyRate = 20_000
+	// connectionCost is what reading from and answering one connection counts for,
+	// in records. It is most of the work where each host has its own.
+	connectionCost = 4
 	// Between these waits for a commit, it asks for them whatever the rate.
 	easyWait, hardWait = 15 * time.Millisecond, 45 * time.Millisecond
 	loadMemory         = 50 * time.Millisecond
