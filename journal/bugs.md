@@ -109,3 +109,26 @@ Found by looking for the cause of a server's 2.5 GB on real machines. Each strea
 that it was in, and through that to the index of all of that log, long after the log had been rewritten. Hosts that
 stop at different times would each have kept another one. The pointer is now dropped with the log
 (`TestARewrittenLogLeavesNothingInMemory`).
+
+## An emitter that failed to open could have emptied its spool
+Found by reading the code minutes after it landed. Undoing a failed `Open` ran the same tidying as `Close`, before the
+unsaved batches had been counted, so every file looked spare. Tidying now needs a finished recovery;
+`TestWhatCloseCannotSaveIsSavedByTheNextRun` fails without that.
+
+## A full disk could stop an emitter for good
+`TestAFullDiskPushesBackAndFreesItself` hung. The batches that had queued up were retried as one group, which was larger
+than the disk would ever have room for. After a refusal the group now shrinks.
+
+## Pieces of entries stayed in the emitter's memory
+`TestAThiefFindsNoKeyThatWasUsedAndNoEntry` found some hundred bytes of one entry, in the order of vector registers: we
+take it that a signal had saved them after a copy. With the sealer's copies inside `seal.Erasing` four runs of ten still
+failed; with the line scanner's search and copies too, none of twenty. Other inputs' parsers are not covered.
+
+## A killed emitter's lock outlived it
+`TestKillsLoseNothingSavedAndReuseNoNumber` was once told that the identity was in use, just after its last user had died.
+The lock is held by a mapping, to spare a descriptor for each host, and the likely cause is that a mapping lasts while
+someone reads the dead process in `/proc`. `Open` now tries for a second.
+
+## Smaller ones in the emitter
+Closing an epoch on a full spool passed the buffer by 768 bytes, as too little was kept for it. `WaitOpened` returned
+no error when every host had been stopped. Both were found by the first run of the package's tests.
