@@ -35,7 +35,7 @@ fuzz:
 	@set -e; for dir in $$(go list -f '{{.Dir}}' $(PACKAGES)); do \
 		for name in $$(grep -shoP '^func \KFuzz\w*' $$dir/*_test.go | grep -E '$(FUZZ)'); do \
 			echo "== $$name in .$${dir#$(CURDIR)}"; \
-			go test -run '^$$' -fuzz "^$$name\$$" -fuzztime $(INPUTS)x $$dir; \
+			go test -run '^$$' -fuzz "^$$name\$$" -fuzztime $(INPUTS)x -fuzzminimizetime 100x $$dir; \
 		done; \
 	done
 
