@@ -98,7 +98,7 @@ func (s *Store) pieces(name chain.Stream, parts []part, epochs chain.Range) (pie
 		if err != nil {
 			return nil, err
 		}
-		if x, err := parseIndex(b, p.file); err == nil {
+		if x, err := s.parsed.index(b, p.file, p.index.offset); err == nil {
 			keep(x.pieces)
 		} else {
 			s.report(p.file, indexMark(p.index.offset), name, p.bounds())

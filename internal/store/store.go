@@ -77,6 +77,7 @@ type Store struct {
 	catalogue *catalogue
 	damage    damageList
 	handles   handles
+	parsed    parsedIndexes
 
 	clock    steadyClock
 	policy   atomic.Pointer[trust.Cluster]
