@@ -45,6 +45,7 @@ type Result struct {
 	ServerPeakRSSMB  int64   `json:"server_peak_rss_mb"`
 
 	ServerStartRSSMB int64   `json:"server_start_rss_mb"`
+	ServerCPUS       float64 `json:"server_cpu_s"` // of the warm rebuild, all ten summed
 	Epochs           int     `json:"epochs"`
 	WriteS           float64 `json:"write_s"`
 	StoredBytes      int64   `json:"stored_bytes"`
@@ -141,7 +142,9 @@ func (r *run) measure(ctx context.Context, w *writer) error {
 	first, err1 := r.rebuild(ctx, true, &w.first, hour(0)...)
 	last, err2 := r.rebuild(ctx, true, &w.last, hour(w.minutes()-60)...)
 	cold, err3 := r.rebuild(ctx, true, &w.whole)
+	before := r.Usage().CPU
 	warm, err4 := r.rebuild(ctx, false, &w.whole)
+	r.ServerCPUS = (r.Usage().CPU - before).Seconds()
 	r.FirstHourMS, r.LastHourMS = first.Milliseconds(), last.Milliseconds()
 	r.ColdPerS, r.WarmPerS = int64(float64(r.Entries)/cold.Seconds()), int64(float64(r.Entries)/warm.Seconds())
 	r.ServerPeakRSSMB = r.Usage().PeakRSS >> 20

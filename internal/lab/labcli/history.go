@@ -3,6 +3,7 @@ package labcli
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 
 func newHistoryCommand() *cobra.Command {
 	var config history.Config
+	var keep bool
 	cmd := &cobra.Command{
 		Use:   "history",
 		Short: "Write months of one host on a fast clock, then rebuild them with three servers hostile",
@@ -31,7 +33,11 @@ rebuilds both hours and the whole stream, and checks every byte. It needs about
 			if config.Dir, err = os.MkdirTemp("", "swlab-history-"); err != nil {
 				return err
 			}
-			defer os.RemoveAll(config.Dir)
+			if keep {
+				fmt.Fprintln(cmd.ErrOrStderr(), "the cluster is in", config.Dir)
+			} else {
+				defer os.RemoveAll(config.Dir)
+			}
 			config.Programs, config.Logger = cluster.Programs(filepath.Dir(self)), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			result, err := history.Run(cmd.Context(), config)
 			if err != nil {
@@ -45,5 +51,6 @@ rebuilds both hours and the whole stream, and checks every byte. It needs about
 	}
 	cmd.Flags().IntVar(&config.Days, "days", 90, "days of epochs")
 	cmd.Flags().IntVar(&config.Entries, "entries", 20_000_000, "entries in all; at least the two hours' 360,000 are written")
+	cmd.Flags().BoolVar(&keep, "keep", false, "leave the cluster's folder, for 'swlab up'")
 	return cmd
 }
