@@ -132,3 +132,6 @@ someone reads the dead process in `/proc`. `Open` now tries for a second.
 ## Smaller ones in the emitter
 Closing an epoch on a full spool passed the buffer by 768 bytes, as too little was kept for it. `WaitOpened` returned
 no error when every host had been stopped. Both were found by the first run of the package's tests.
+## A liar's endless list kept a server from stopping
+`TestLiarsCannotSpoilRepair` hung in its clean-up. Repair's workers went through all the holes that they had been handed,
+up to 131,072 from one liar, without looking whether the server was closing. They look now.

@@ -257,7 +257,7 @@ func (r *Repairer) try(ctx context.Context, holes []*hole, tried func(*hole) (re
 		workers.Go(func() {
 			r.mu.Lock()
 			defer r.mu.Unlock()
-			for next < len(holes) {
+			for next < len(holes) && ctx.Err() == nil {
 				h := holes[next]
 				next++
 				r.mu.Unlock()

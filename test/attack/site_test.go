@@ -1,0 +1,295 @@
+package attack
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/server"
+	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// patience is how long anything may take before a test calls it a hang.
+const patience = 3 * time.Minute
+
+const everyone = disperse.Everyone
+
+func servers(indexes ...int) (s disperse.Set) {
+	for _, i := range indexes {
+		s = s.With(i)
+	}
+	return s
+}
+
+// A site is ten real servers. Each has a front, which passes everything on
+// until a test gives it a story for some caller. So many tests share one site.
+type site struct {
+	*fixture.World
+	dir, file string
+	ring      hostile.Ring
+	nodes     [disperse.Servers]node
+	idle      chan *investigator
+
+	mu      sync.Mutex
+	stories map[audience]*hostile.Story
+}
+
+type node struct {
+	*server.Server
+	stop func()
+}
+
+// An audience is whom one server tells a story: the holder of a key about any
+// host, or its peers about one.
+type audience struct {
+	server int
+	caller trust.Key
+	host   string
+}
+
+const anyHost = "*"
+
+// Most tests only add hosts and stories, and share two sites that live as long as
+// the process: one where the accomplices pool their keys, and one where all ten do.
+var shared struct {
+	sync.Mutex
+	sites map[disperse.Set]*site
+}
+
+func TestMain(m *testing.M) {
+	shared.sites = map[disperse.Set]*site{}
+	m.Run()
+	for _, s := range shared.sites {
+		s.close()
+	}
+}
+
+// sharedSite returns the running site in which the members of ring pool their keys.
+func sharedSite(t *testing.T, ring disperse.Set) *site {
+	t.Helper()
+	shared.Lock()
+	defer shared.Unlock()
+	if shared.sites[ring] == nil {
+		shared.sites[ring] = layOut(t, ring)
+		shared.sites[ring].start(t, everyone)
+		shared.sites[ring].waitReady(t, everyone)
+	}
+	return shared.sites[ring]
+}
+
+// ownSite returns a running site for a test that stops servers or floods them.
+// Only a few exist at a time: each takes a thousand files and much memory.
+func ownSite(t *testing.T, ring disperse.Set) *site {
+	t.Helper()
+	hold(t, ownSites)
+	s := layOut(t, ring)
+	t.Cleanup(s.close)
+	s.start(t, everyone)
+	s.waitReady(t, everyone)
+	return s
+}
+
+var (
+	ownSites = make(chan struct{}, min(3, (runtime.GOMAXPROCS(0)+1)/2))
+	subtests = make(chan struct{}, 8)
+)
+
+// hold takes one of some places until the test ends. The test must not have subtests.
+func hold(t *testing.T, places chan struct{}) {
+	places <- struct{}{}
+	t.Cleanup(func() { <-places })
+}
+
+func layOut(t *testing.T, ring disperse.Set) *site {
+	// An address of its own keeps a stopped server's port free for its return.
+	ip := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
+	var addresses []string
+	for i := range disperse.Servers {
+		addresses = append(addresses, fmt.Sprintf("%s:%d", ip, 7400+i))
+	}
+	dir, err := os.MkdirTemp("", "attack")
+	check(t, err)
+	s := &site{World: fixture.New(addresses...), dir: dir, file: filepath.Join(dir, "cluster.json"),
+		idle: make(chan *investigator, cap(subtests)), stories: map[audience]*hostile.Story{}}
+	check(t, os.WriteFile(s.file, s.Cluster.Marshal(), 0o600))
+	for i := range ring.All() {
+		s.ring.Add(i, s.Servers[i])
+	}
+	return s
+}
+
+func (s *site) close() {
+	for len(s.idle) > 0 {
+		(<-s.idle).Close()
+	}
+	s.stop(everyone)
+	os.RemoveAll(s.dir)
+}
+
+func (s *site) data(i int) string { return filepath.Join(s.dir, fmt.Sprint("data-", i)) }
+
+func (s *site) start(t *testing.T, which disperse.Set) {
+	t.Helper()
+	for i := range which.All() {
+		real, err := server.Open(server.Config{Cluster: s.Cluster, Identity: s.Servers[i], Data: s.data(i), Logger: slog.New(slog.DiscardHandler)})
+		check(t, err)
+		l, err := net.Listen("tcp", s.Cluster.Servers[i].Address)
+		check(t, err)
+		front := hostile.NewFront(real, s.Servers[i], &s.ring, func(c *wire.Caller, host string) *hostile.Story { return s.story(i, c, host) })
+		ctx, cancel := context.WithCancel(context.Background())
+		done := make(chan error)
+		go func() { done <- front.Serve(ctx, l) }()
+		s.nodes[i] = node{real, sync.OnceFunc(func() {
+			cancel()
+			if served, closed := <-done, real.Close(); served != nil || closed != nil {
+				panic(fmt.Sprintf("server %d: serving: %v; closing: %v", i, served, closed)) // the test may have ended
+			}
+		})}
+	}
+}
+
+func (s *site) stop(which disperse.Set) {
+	var wg sync.WaitGroup
+	for i := range which.All() {
+		if s.nodes[i].stop != nil {
+			wg.Go(s.nodes[i].stop)
+		}
+	}
+	wg.Wait()
+}
+
+func (s *site) waitReady(t *testing.T, which disperse.Set) {
+	t.Helper()
+	for i := range which.All() {
+		eventually(t, fmt.Sprintf("server %d is ready", i), func() bool { return s.nodes[i].Status().State == chain.Ready })
+	}
+}
+
+func (s *site) story(server int, c *wire.Caller, host string) *hostile.Story {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c.Role != wire.RolePeer {
+		return s.stories[audience{server: server, caller: c.Key}]
+	} else if story := s.stories[audience{server: server, host: host}]; story != nil {
+		return story
+	}
+	return s.stories[audience{server: server, host: anyHost}]
+}
+
+// tell has servers tell a story to the holder of a key. Nil is the truth.
+func (s *site) tell(liars disperse.Set, caller trust.Key, story *hostile.Story) {
+	s.set(liars, audience{caller: caller}, story)
+}
+
+// tellPeers has servers tell their peers a story about a host.
+func (s *site) tellPeers(liars disperse.Set, host string, story *hostile.Story) {
+	s.set(liars, audience{host: host}, story)
+}
+
+func (s *site) set(liars disperse.Set, a audience, story *hostile.Story) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for a.server = range liars.All() {
+		s.stories[a] = story
+	}
+}
+
+// noRepair keeps a host's batches on the servers that first took them, as the
+// network can for as long as it likes.
+func (s *site) noRepair(host string) { s.tellPeers(everyone, host, denyAll) }
+
+var (
+	denyAll = rewriting(func(e *hostile.Epoch) { e.Drop(chain.Everything) })
+	down    = &hostile.Story{Manner: hostile.Always(hostile.HangUp)}
+)
+
+func rewriting(lie func(*hostile.Epoch)) *hostile.Story { return &hostile.Story{Epoch: lie} }
+
+// inEpoch returns the story that lies about one epoch only.
+func inEpoch(number uint32, lie func(*hostile.Epoch)) *hostile.Story {
+	return rewriting(func(e *hostile.Epoch) {
+		if e.Number == number {
+			lie(e)
+		}
+	})
+}
+
+func (s *site) named(t *testing.T, how string, server int) *hostile.Story {
+	story, err := hostile.Named(how, &s.ring, server)
+	check(t, err)
+	return story
+}
+
+// enroll makes a host's identity folder, for the real emitter.
+func (s *site) enroll(t *testing.T, name string) (dir string, key trust.Key) {
+	name = unique(name)
+	dir = filepath.Join(t.TempDir(), name)
+	id, request, err := identity.Create(dir, identity.Host, name)
+	check(t, err)
+	e := &trust.Enrollment{Host: name, Life: 1, Root: request.Root, Link: request.Link}
+	check(t, e.Sign(s.Cluster, s.Authority))
+	check(t, id.Install(identity.EncodeEnrollment(e)))
+	return dir, request.Link
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("after %v it is still not so that %s", patience, what)
+		}
+	}
+}
+
+func patient(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// run runs a parallel subtest.
+func run(t *testing.T, name string, f func(*testing.T)) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		hold(t, subtests)
+		f(t)
+	})
+}
+
+// unique returns a host name that no other test, nor an earlier run of this one, has used.
+func unique(name string) string {
+	return fmt.Sprint(strings.ReplaceAll(name, " ", "-"), "-", names.Add(1))
+}
+
+var names atomic.Int64
+
+// wipe restarts a server with an empty disk.
+func (s *site) wipe(t *testing.T, i int) {
+	t.Helper()
+	s.stop(servers(i))
+	check(t, os.RemoveAll(s.data(i)))
+	s.start(t, servers(i))
+}

@@ -1,0 +1,523 @@
+package attack
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+	"unsafe"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/merkle"
+	"github.com/shardwitness/shardwitness/internal/seal"
+	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// Everything is saved on exactly seven, so that the thief finds three honest
+// servers who know nothing, besides three of its own.
+var (
+	accomplices = servers(0, 1, 2)
+	holders     = servers(3, 4, 5, 6)
+	laggards    = servers(7, 8, 9)
+)
+
+// memory returns an unexported field, as a thief who reads the process has it.
+func memory[T any](owner any, field string) *T {
+	f := reflect.ValueOf(owner).Elem().FieldByName(field)
+	return reflect.NewAt(f.Type(), unsafe.Pointer(f.UnsafeAddr())).Interface().(*T)
+}
+
+// clone copies all that a host has in memory and on disk.
+func (h *host) clone(t *testing.T) *host {
+	c, inner, epoch := *h, *h.Host, *h.Epoch
+	tree, err := seal.ParseTree(h.Tree.Append(nil))
+	check(t, err)
+	epoch.Signer.Key = slices.Clone(epoch.Signer.Key)
+	body := memory[[]byte](&epoch.Sealer, "body")
+	*body = slices.Clone(*body)
+	inner.Tree, inner.Epoch, c.Host, c.parts = tree, &epoch, &inner, slices.Clone(h.parts)
+	return &c
+}
+
+// A theft is a host that has saved entries 1-20 in epoch 1 and 21-30 in the open
+// epoch 2, and whoever has taken it.
+type theft struct {
+	site          *site
+	victim, thief *host
+}
+
+func newTheft(t *testing.T, s *site, name string, pending int) *theft {
+	h := s.host(name)
+	s.noRepair(h.name())
+	h.to = accomplices | holders
+	h.epoch(t, 4, chain.Turn)
+	h.epoch(t, 2, chain.More)
+	h.save(t)
+	h.log(pending)
+	thief := h.clone(t)
+	thief.to = everyone
+	thief.says = func(seq uint64) string { return fmt.Sprintf("thief %04d", seq) }
+	return &theft{s, h, thief}
+}
+
+// rewind makes the thief's open batch claim an earlier position.
+func (f *theft) rewind(index uint32) {
+	was := f.victim.at(2, index).batch
+	open := memory[chain.Header](&f.thief.Epoch.Sealer, "open")
+	open.Index, open.FirstSeq, f.thief.Epoch.Signer.Prev = index, was.FirstSeq, was.Prev
+}
+
+// resign returns a saved batch under a header that the thief has changed and signed.
+func (f *theft) resign(index uint32, change func(*chain.Header)) *part {
+	b, signer := *f.victim.at(2, index).batch, &f.thief.Epoch.Signer
+	change(&b.Header)
+	b.Fingerprint = b.Sum()
+	b.Signature = trust.Sign(signer.Key, b.Fingerprint[:])
+	return f.add(&b)
+}
+
+// add gives b the tickets that make servers take it, and queues it.
+func (f *theft) add(b *chain.Batch) *part {
+	for i := range b.Tickets {
+		b.Tickets[i] = b.Ticket(&f.thief.Epoch.Signer.Tickets[i])
+	}
+	p := &part{checkpoint: f.thief.Epoch.Checkpoint, batch: b}
+	f.thief.parts = append(f.thief.parts, p)
+	return p
+}
+
+// plant offers what the thief has sealed to all ten, and returns an investigator
+// to whom the accomplices serve it, first, in place of what was there.
+func (f *theft) plant(t *testing.T) *investigator {
+	return f.site.investigator(t).hears(holders, late).hears(accomplices, f.serving(f.thief.offer(t)...))
+}
+
+// serving returns the story of a server that holds parts, given in order.
+func (f *theft) serving(parts ...*part) *hostile.Story {
+	return &hostile.Story{Planted: func(server int) (epochs []*hostile.Epoch) {
+		for _, p := range parts {
+			if n := len(epochs); n == 0 || epochs[n-1].Number != p.checkpoint.Epoch {
+				epochs = append(epochs, &hostile.Epoch{Server: server, Stream: p.checkpoint.Stream(), Number: p.checkpoint.Epoch,
+					Checkpoints: opened(f.site.World, server, p.checkpoint)})
+			}
+			if e := epochs[len(epochs)-1]; p.batch != nil {
+				e.Shares = append(e.Shares, p.shareFor(e))
+			}
+		}
+		return epochs
+	}}
+}
+
+// opened returns c with a server's key share.
+func opened(w *fixture.World, server int, c *chain.Checkpoint) []hostile.Checkpoint {
+	share, _, _ := c.Unwrap(server, w.Servers[server].Keys[0].Unwrap) // a test would fail on the zero share
+	return []hostile.Checkpoint{{Checkpoint: c, KeyShare: &share}}
+}
+
+// refusedByHolders checks R9: no server that holds the original signs for p.
+func refusedByHolders(t *testing.T, p *part) {
+	t.Helper()
+	if p.acked&holders != 0 {
+		t.Errorf("servers %010b hold the original, and acknowledged a rival", p.acked&holders)
+	}
+}
+
+// speakAsHost makes the thief's next entries look honest to outcome.is. What it
+// appends at new positions is valid: nothing is promised of that.
+func (f *theft) speakAsHost() { f.thief.says = f.victim.says }
+
+// With a host's memory and disk, and three servers, what was sealed before stays valid (P4).
+func TestThiefCannotUnsayThePast(t *testing.T) {
+	t.Parallel()
+	s := sharedSite(t, accomplices)
+	const untouched = "open; valid 1-30; open-end 31-"
+
+	// CVE-2023-31439: journald's current key could seal old positions again.
+	run(t, "reseal a batch with the current keys", func(t *testing.T) {
+		f := newTheft(t, s, "reseal", 0)
+		f.rewind(1)
+		rival := f.thief.batch(perBatch, chain.More)
+		v := f.plant(t)
+		refusedByHolders(t, rival)
+		v.rebuild(t, whole(f.victim)).is(t, untouched)
+		// With the original gone from all ten, the rival still does not pass.
+		v.hears(everyone, inEpoch(2, func(e *hostile.Epoch) {
+			e.Checkpoints = opened(s.World, e.Server, rival.checkpoint)
+			e.Shares = []chain.Share{rival.shareFor(e), f.victim.at(2, 2).shareFor(e)}
+		})).rebuild(t, whole(f.victim)).is(t, "damaged; valid 1-20 26-30; altered 21-25; open-end 31-")
+	})
+	run(t, "reseal an epoch with the next checkpoint key", func(t *testing.T) {
+		f := newTheft(t, s, "reseal-epoch", 0)
+		e, err := chain.PrepareEpoch(s.Cluster, f.thief.Enrollment, 3)
+		check(t, err)
+		spare := f.thief.clone(t).Tree
+		check(t, e.Begin(f.thief.Tree, chain.Tip{NextSeq: 1}, f.thief.Now))
+		e.Checkpoint.Epoch = 1
+		hash := e.Checkpoint.Hash()
+		e.Checkpoint.Path, e.Checkpoint.Signature, err = spare.Sign(hash[:])
+		check(t, err)
+		forged := &part{checkpoint: e.Checkpoint}
+		f.thief.parts = append(f.thief.parts, forged)
+		f.plant(t).rebuild(t, whole(f.victim)).is(t, untouched)
+		if forged.acked != 0 {
+			t.Errorf("servers %010b took a checkpoint signed with a later epoch's key", forged.acked)
+		}
+	})
+	for name, change := range map[string]func(*chain.Header){
+		"close at a saved batch":     func(h *chain.Header) { h.End = chain.Stop },
+		"shorten a saved batch":      func(h *chain.Header) { h.Count-- },
+		"renumber a saved batch":     func(h *chain.Header) { h.FirstSeq++ },
+		"move a saved batch in time": func(h *chain.Header) { h.MinTime, h.MaxTime = 1, 2 },
+		"unchain a saved batch":      func(h *chain.Header) { h.Prev[0]++ },
+	} {
+		run(t, name, func(t *testing.T) {
+			f := newTheft(t, s, name, 0)
+			rival := f.resign(1, change)
+			v := f.plant(t)
+			refusedByHolders(t, rival)
+			v.rebuild(t, whole(f.victim)).is(t, untouched)
+			v.rebuild(t, between(f.victim.at(1, 4), f.victim.at(2, 1))).is(t, "intact; valid 16-25")
+		})
+	}
+	run(t, "close early", func(t *testing.T) {
+		f := newTheft(t, s, "close-early", 0)
+		f.rewind(2)
+		rival := f.thief.batch(0, chain.Stop)
+		v := f.plant(t)
+		refusedByHolders(t, rival)
+		v.rebuild(t, whole(f.victim)).is(t, untouched)
+	})
+	run(t, "fake a crash before a saved batch", func(t *testing.T) {
+		f := newTheft(t, s, "crash-early", 0)
+		f.thief.Tip.Batch, f.thief.Tip.NextSeq = f.victim.at(2, 1).hash(), 26
+		rival := f.thief.begin()
+		f.thief.batch(perBatch, chain.Stop)
+		o := f.plant(t).rebuild(t, whole(f.victim))
+		refusedByHolders(t, rival)
+		inserted(t, o, "1-30", "26-30")
+	})
+	run(t, "reuse sequence numbers in a later epoch", func(t *testing.T) {
+		f := newTheft(t, s, "reuse", 0)
+		f.thief.batch(0, chain.Turn)
+		f.thief.to = accomplices | holders
+		f.thief.save(t)
+		f.thief.to, f.thief.Tip.NextSeq = everyone, 6
+		rival := f.thief.begin()
+		f.thief.batch(perBatch, chain.Stop)
+		v := f.plant(t)
+		refusedByHolders(t, rival)
+		inserted(t, v.rebuild(t, whole(f.victim)), "1-30", "6-10")
+		o := v.rebuild(t, rebuild.Request{Host: f.victim.name(), From: 6, To: 10})
+		o.is(t, "intact; valid 6-10", "damaged; valid 6-10; inserted 6-10")
+	})
+	run(t, "go back to the closed epoch's end", func(t *testing.T) {
+		f := newTheft(t, s, "skip-back", 0)
+		f.thief.Tip = chain.Tip{Checkpoint: f.victim.at(1, 0).hash(), Batch: f.victim.at(1, 4).hash(), NextSeq: 21}
+		rival := f.thief.begin()
+		f.thief.batch(2*perBatch, chain.Stop)
+		v := f.plant(t)
+		refusedByHolders(t, rival)
+		inserted(t, v.rebuild(t, whole(f.victim)), "1-30", "21-30")
+		// A range must not start from the thief's epoch and miss the one before it.
+		o := v.rebuild(t, rebuild.Request{Host: f.victim.name(), From: 26, To: 28})
+		if o.is(t, o.String()); ranges(o.valid) != "26-28" {
+			t.Errorf("got %v, want the host's own 26-28", o)
+		}
+	})
+	run(t, "bury the head under a badly signed batch", func(t *testing.T) {
+		f := newTheft(t, s, "bury", 0)
+		f.thief.to = accomplices | holders
+		b := *f.thief.batch(perBatch, chain.More).batch
+		f.thief.parts = f.thief.parts[:f.thief.sent]
+		b.Signature[0]++
+		f.add(&b)
+		f.thief.save(t) // servers check the ticket, not the signature (R10)
+		s.investigator(t).rebuild(t, whole(f.victim)).is(t, untouched)
+	})
+	run(t, "jump far ahead", func(t *testing.T) {
+		f := newTheft(t, s, "jump", 0)
+		f.speakAsHost()
+		f.thief.Tree.EraseThrough(500)
+		f.thief.Tip.NextSeq = 1 << 61
+		f.thief.epoch(t, 1, chain.Stop)
+		f.thief.save(t)
+		const far = "2305843009213693952-2305843009213693956"
+		s.investigator(t).rebuild(t, whole(f.victim)).is(t, "damaged; valid 1-30 "+far+"; gap 31-2305843009213693951")
+	})
+}
+
+// inserted checks R21: the host's entries are valid, and the thief's are apart.
+func inserted(t *testing.T, o *outcome, valid, reused string) {
+	t.Helper()
+	head := "damaged; valid " + valid
+	o.is(t, head+"; inserted "+reused, head+"; inserted "+reused+"; open-end 31-", head+"; open-end 31-; inserted "+reused)
+	if ranges(o.apart) != reused || !bytes.HasPrefix(o.apart[0].Data, []byte("thief")) {
+		t.Errorf("exported apart: %q, want the thief's %s", ranges(o.apart), reused)
+	}
+}
+
+// A rebuild of a time window starts near that window, and does not read the
+// epochs that own the low numbers. The thief puts a stepping stone just before
+// the window, to make reused numbers look like the next ones (R21).
+func TestReusedNumbersInALaterWindow(t *testing.T) {
+	t.Parallel()
+	s := sharedSite(t, accomplices)
+	// stone seals an empty epoch 3 that claims to start at firstSeq, for one laggard.
+	stone := func(t *testing.T, f *theft, firstSeq uint64, laggard int) (*host, []*part) {
+		thief := f.thief.clone(t)
+		thief.Tip.NextSeq, thief.to = firstSeq, servers(laggard)
+		thief.begin()
+		thief.batch(0, chain.Turn)
+		return thief, thief.offer(t)
+	}
+	// reuse seals entries 6-10 again in epoch 4, and returns their window.
+	reuse := func(t *testing.T, thief *host) ([]*part, rebuild.Request) {
+		thief.Tip.NextSeq, thief.to = 6, servers(9)
+		thief.begin()
+		b := thief.batch(perBatch, chain.Stop)
+		return thief.offer(t), between(b, b)
+	}
+	serving := func(f *theft, stone, reused []*part) *hostile.Story {
+		story := f.serving(slices.Concat(stone, reused)...)
+		story.Statement = eachLife(func(l *chain.Life) {
+			if l.Start == 0 {
+				l.Start, l.Touched = 4, []chain.Range{chain.Only(4)}
+			}
+		}).Statement
+		return story
+	}
+	refuted := func(t *testing.T, o *outcome) {
+		t.Helper()
+		if o.is(t, o.String()); len(o.valid) > 0 || o.Verdict != rebuild.Damaged {
+			t.Errorf("got %v, want it damaged, with nothing valid", o)
+		}
+	}
+	run(t, "servers disagree on where the stone starts", func(t *testing.T) {
+		f := newTheft(t, s, "stone-twice", 0)
+		thief, one := stone(t, f, 6, 7)
+		_, other := stone(t, f, 7, 8)
+		reused, window := reuse(t, thief)
+		v := s.investigator(t).hears(holders, late)
+		v.hears(servers(0, 1), serving(f, one, reused)).hears(servers(2), serving(f, other, reused))
+		refuted(t, v.rebuild(t, window))
+	})
+	run(t, "the stone starts where it should, and does not open", func(t *testing.T) {
+		f := newTheft(t, s, "stone-shut", 0)
+		thief, shut := stone(t, f, 31, 7)
+		reused, window := reuse(t, thief)
+		story := serving(f, shut[:1], reused)
+		story.Epoch = inEpoch(3, (*hostile.Epoch).SpoilKeyShare).Epoch
+		refuted(t, s.investigator(t).hears(holders, late).hears(accomplices, story).rebuild(t, window))
+	})
+	run(t, "one stone is listed and another served", func(t *testing.T) {
+		f := newTheft(t, s, "stone-swapped", 0)
+		_, listed := stone(t, f, 31, 7)
+		thief, served := stone(t, f, 6, 8)
+		reused, window := reuse(t, thief)
+		story := serving(f, served, reused)
+		story.Instead = func(_ int, question wire.Message) []wire.Message {
+			if q, ok := question.(*wire.AskOutlines); ok && q.Epochs.Last == 3 {
+				return []wire.Message{&wire.Listed{Stream: q.Stream, Outline: chain.Outline{Epoch: 3, Spans: []chain.Span{listed[0].checkpoint.Span()}}}}
+			}
+			return nil
+		}
+		v := s.investigator(t).hears(holders, late).hears(accomplices, story).hears(servers(7), onlyFetches(hostile.HangUp))
+		refuted(t, v.rebuild(t, window))
+	})
+}
+
+// Entries 31-33 are tagged, and still in memory in the clear.
+func TestThiefAndTheOpenBatch(t *testing.T) {
+	t.Parallel()
+	s := sharedSite(t, accomplices)
+	run(t, "edit an entry", func(t *testing.T) {
+		f := newTheft(t, s, "edit-open", 3)
+		body := *memory[[]byte](&f.thief.Epoch.Sealer, "body")
+		copy(body[bytes.Index(body, []byte("entry 0032")):], "ENTRY")
+		f.thief.batch(0, chain.Stop)
+		f.thief.save(t)
+		s.investigator(t).rebuild(t, whole(f.victim)).is(t, "damaged; valid 1-31 33-33; altered 32-32")
+	})
+	run(t, "replace its entries", func(t *testing.T) {
+		f := newTheft(t, s, "replace-open", 3)
+		f.emptyOpenBatch()
+		f.thief.batch(3, chain.Stop)
+		f.thief.save(t)
+		// The close is made with a key three steps too far, like the tags.
+		o := s.investigator(t).rebuild(t, whole(f.victim))
+		o.is(t, "open; valid 1-30; open-end 31-", "damaged; valid 1-30; altered 31-33; open-end 34-")
+	})
+	run(t, "drop its entries and close", func(t *testing.T) {
+		f := newTheft(t, s, "drop-open", 3)
+		f.emptyOpenBatch()
+		f.thief.batch(0, chain.Stop)
+		f.thief.save(t)
+		s.investigator(t).rebuild(t, whole(f.victim)).is(t, "open; valid 1-30; open-end 31-")
+	})
+	run(t, "drop its entries and fake a crash", func(t *testing.T) {
+		f := newTheft(t, s, "crash-open", 3)
+		f.speakAsHost()
+		f.thief.epoch(t, 1, chain.Stop)
+		f.thief.save(t)
+		s.investigator(t).rebuild(t, whole(f.victim)).is(t, "open; valid 1-35; open-end 31-")
+	})
+}
+
+func (f *theft) emptyOpenBatch() {
+	*memory[[]byte](&f.thief.Epoch.Sealer, "body") = nil
+	memory[chain.Header](&f.thief.Epoch.Sealer, "open").Count = 0
+}
+
+// twoFaced saves entries 31-35 as half the shares of one batch and half of
+// another, under a root over all ten, and then a sound batch and a stop.
+func twoFaced(t *testing.T, s *site) *theft {
+	f := newTheft(t, s, "two-faced", 0)
+	f.speakAsHost()
+	f.thief.to = accomplices | holders
+	twin := f.thief.clone(t)
+	twin.says = func(seq uint64) string { return "ENTRY" + f.victim.says(seq)[len("entry"):] }
+	b, other := *f.thief.batch(perBatch, chain.More).batch, twin.batch(perBatch, chain.More).batch
+	var shares [disperse.Servers][]byte
+	var leaves []merkle.Hash
+	for i := range shares {
+		if shares[i] = b.Codeword.Share(i); i >= 5 {
+			shares[i] = other.Codeword.Share(i)
+		}
+		leaves = append(leaves, disperse.Leaf(shares[i]))
+	}
+	tree := merkle.Build(leaves)
+	b.Root = tree.Root()
+	b.Fingerprint = b.Sum()
+	b.Signature = trust.Sign(f.thief.Epoch.Signer.Key, b.Fingerprint[:])
+	f.thief.parts, f.thief.Epoch.Signer.Prev, f.thief.to = f.thief.parts[:f.thief.sent], b.Fingerprint, everyone
+	f.add(&b).tamper = func(i int, m *wire.OfferShare) { m.Share.Data, m.Path = shares[i], tree.AppendProof(nil, i, i+1) }
+	f.thief.batch(perBatch, chain.Stop)
+	f.thief.save(t)
+	return f
+}
+
+// Shares that are not one codeword must give every reader the same answer,
+// whichever four it asks (R19).
+func TestSharesThatAreNotOneCodeword(t *testing.T) {
+	t.Parallel()
+	s := sharedSite(t, accomplices)
+	f := twoFaced(t, s)
+	for _, first := range []disperse.Set{servers(0, 1, 2, 3, 4), servers(5, 6, 7, 8, 9)} {
+		s.investigator(t).hearsFirst(first, nil).rebuild(t, whole(f.victim)).is(t, "damaged; valid 1-30 36-40; altered 31-35")
+	}
+}
+
+// Entries that claim a time in an earlier window are not members of it (R23).
+func TestThiefBackdates(t *testing.T) {
+	t.Parallel()
+	s := sharedSite(t, accomplices)
+	f := newTheft(t, s, "backdate", 0)
+	f.speakAsHost()
+	window := between(f.victim.at(1, 2), f.victim.at(1, 3))
+	f.thief.batch(0, chain.Turn)
+	f.thief.Now = window.Since.UnixMicro()
+	f.thief.epoch(t, 1, chain.Stop)
+	f.thief.save(t)
+	v := s.investigator(t)
+	o := v.rebuild(t, window)
+	if o.is(t, "intact; valid 6-15"); ranges(o.apart) != "31-35" {
+		t.Errorf("listed apart: %q, want 31-35", ranges(o.apart))
+	}
+	o = v.rebuild(t, whole(f.victim))
+	if o.is(t, "intact; valid 1-35"); !slices.ContainsFunc(o.found(rebuild.Clock), func(f rebuild.Finding) bool { return f.First == 31 }) {
+		t.Errorf("nothing says that the clock runs backwards at 31: %+v", o.Findings)
+	}
+}
+
+// A memory snapshot goes on from the same position as the host, and both
+// versions pass every check. Only receipts can choose (R21).
+func TestSnapshotForks(t *testing.T) {
+	t.Parallel()
+	s := sharedSite(t, accomplices)
+	fork := func(t *testing.T, name string) (*theft, *investigator) {
+		f := newTheft(t, s, name, 0)
+		own := f.victim.batch(perBatch, chain.More)
+		f.victim.save(t)
+		rival := f.thief.batch(perBatch, chain.More)
+		v := f.plant(t)
+		refusedByHolders(t, rival)
+		if bytes.Equal(own.batch.Codeword.Ciphertext()[:12], rival.batch.Codeword.Ciphertext()[:12]) {
+			t.Error("the snapshot used the same key with the same nonce (R5)")
+		}
+		return f, v
+	}
+	run(t, "a batch", func(t *testing.T) {
+		f, v := fork(t, "fork-batch")
+		o := v.rebuild(t, whole(f.victim))
+		if o.is(t, "damaged; valid 1-30; fork 31-35", "damaged; valid 1-30; fork 31-35; open-end 36-"); len(o.apart) != 2*perBatch {
+			t.Errorf("exported apart: %q, want both branches", ranges(o.apart))
+		}
+		settled(t, v.rebuild(t, withReceipts(f.victim)), "1-35")
+	})
+	run(t, "a checkpoint", func(t *testing.T) {
+		f := newTheft(t, s, "fork-epoch", 0)
+		f.victim.batch(0, chain.Turn)
+		f.victim.epoch(t, 1, chain.Stop)
+		f.victim.save(t)
+		f.thief.Tip = chain.Tip{Checkpoint: f.victim.at(2, 0).hash(), Batch: f.victim.at(2, 3).hash(), NextSeq: 31}
+		rival := f.thief.begin()
+		// The thief shows the receipts of the true checkpoint as its own.
+		f.thief.notes.Witnessed = []chain.Witnessed{{Epoch: 3, Checkpoint: rival.hash(), Receipts: f.victim.at(3, 0).receipts}}
+		f.thief.batch(perBatch, chain.Stop)
+		o := f.plant(t).rebuild(t, whole(f.victim))
+		refusedByHolders(t, rival)
+		settled(t, o, "1-35")
+	})
+}
+
+// settled checks that the branch with seven receipts won.
+func settled(t *testing.T, o *outcome, valid string) {
+	t.Helper()
+	if o.is(t, o.String()); ranges(o.valid) != valid || len(o.found(rebuild.Fork)) > 0 {
+		t.Errorf("got %v, want the host's own %s and no fork", o, valid)
+	}
+}
+
+// The thief has every share, since ciphertext is no secret, and three key shares (P3, P4).
+func TestThiefCannotReadThePast(t *testing.T) {
+	t.Parallel()
+	s := sharedSite(t, accomplices)
+	f := newTheft(t, s, "secret", 0)
+	opens := func(p *part, key seal.BatchKey) bool {
+		for range 64 {
+			ciphertext := p.batch.Codeword.Ciphertext()
+			if _, err := key.Cipher().Open(nil, ciphertext[:12], ciphertext[12:], p.batch.Bound()); err == nil {
+				return true
+			}
+			key.Step()
+		}
+		return false
+	}
+	stolen := f.thief.Epoch.Sealer.BatchKey
+	body := *memory[[]byte](&f.victim.Epoch.Sealer, "body")
+	if bytes.Contains(body[:cap(body)], []byte("entry")) {
+		t.Error("the sealer still holds entries that it has encrypted")
+	}
+	for _, p := range f.victim.parts {
+		if _, ok := s.ring.Secret(p.checkpoint); ok {
+			t.Errorf("three servers recovered the secret of epoch %d", p.checkpoint.Epoch)
+		}
+		if p.batch != nil && opens(p, stolen) {
+			t.Errorf("the stolen key opens batch %d of epoch %d", p.batch.Index, p.checkpoint.Epoch)
+		}
+	}
+	// Both attempts would work with one step more.
+	var four hostile.Ring
+	for i := range disperse.Needed {
+		four.Add(i, s.Servers[i])
+	}
+	if _, ok := four.Secret(f.victim.parts[0].checkpoint); !ok || !opens(f.victim.batch(1, chain.More), stolen) {
+		t.Error("the test cannot tell: four servers, or the key of the next batch, open nothing either")
+	}
+}
