@@ -91,7 +91,7 @@ func (q *inquiry) pass(frame wire.Frame) error { return q.out.Queue(frame.Raw())
 func (q *inquiry) tell(story *Story, question wire.Message) error {
 	if story != nil && story.Instead != nil {
 		if answers := story.Instead(q.front.index, question); answers != nil {
-			return q.queue(answers)
+			return queue(q.out, answers)
 		}
 	}
 	switch question.(type) {
@@ -150,12 +150,12 @@ func (q *inquiry) tellEpoch(e *Epoch, fetch *wire.Fetch) error {
 		n := chain.RunLen(shares)
 		answers, shares = append(answers, &wire.HeldRun{Epoch: e.Number, Run: chain.AppendRun(nil, shares[:n])}), shares[n:]
 	}
-	return q.queue(answers)
+	return queue(q.out, answers)
 }
 
-func (q *inquiry) queue(answers []wire.Message) error {
+func queue(conn *wire.Conn, answers []wire.Message) error {
 	for _, m := range answers {
-		if err := q.out.Queue(m); err != nil {
+		if err := conn.Queue(m); err != nil {
 			return err
 		}
 	}

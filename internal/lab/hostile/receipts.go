@@ -1,15 +1,12 @@
 package hostile
 
 import (
-	"context"
 	"crypto/ed25519"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
-	"github.com/shardwitness/shardwitness/internal/merkle"
 	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -136,10 +133,8 @@ func (f *Front) relay(conn, inner *wire.Conn, story *Story) error {
 			answers = story.Receipts(forger, ack)
 			forger.acks, forger.previous = forger.acks+1, ack
 		}
-		for _, m := range answers {
-			if err := conn.Queue(m); err != nil {
-				return err
-			}
+		if err := queue(conn, answers); err != nil {
+			return err
 		}
 		if !inner.Buffered() {
 			if err := conn.Flush(); err != nil {
@@ -160,101 +155,4 @@ func (f *Forger) forward(conn, inner *wire.Conn) {
 			return
 		}
 	}
-}
-
-// discard gives good receipts for whatever an emitter offers, and keeps nothing.
-func (f *Front) discard(ctx context.Context, conn *wire.Conn) error {
-	var (
-		ack    wire.Ack
-		kept   wire.Kept
-		hashes []chain.Hash
-		share  wire.OfferShare
-	)
-	for {
-		frame, err := conn.Receive()
-		if err != nil {
-			return err
-		}
-		if frame.Kind == wire.KindPing {
-			err = conn.Queue(&wire.Ping{})
-		} else if offer, hash, ok := f.readOffer(frame, &share); ok && offer.Priority == wire.Backfill {
-			kept.IDs = append(kept.IDs, offer.ID)
-		} else if ok {
-			ack.IDs, hashes = append(ack.IDs, offer.ID), append(hashes, hash)
-		}
-		if err == nil && conn.Buffered() && len(ack.IDs)+len(kept.IDs) < maxGroup {
-			continue
-		}
-		if err == nil && len(hashes) > 0 && f.notarize(ctx, hashes, &ack) {
-			err = conn.Queue(&ack)
-		}
-		if err == nil && len(kept.IDs) > 0 {
-			err = conn.Queue(&kept)
-		}
-		if err != nil || conn.Flush() != nil {
-			return err
-		}
-		ack.IDs, kept.IDs, hashes = ack.IDs[:0], kept.IDs[:0], hashes[:0]
-	}
-}
-
-func (f *Front) readOffer(frame wire.Frame, share *wire.OfferShare) (wire.Offer, chain.Hash, bool) {
-	if frame.Kind == wire.KindOfferShare {
-		ok := frame.Decode(share) == nil && share.Complete(f.index)
-		return share.Offer, share.Share.Fingerprint, ok
-	}
-	var offer wire.OfferCheckpoint
-	if frame.Decode(&offer) == nil {
-		if c, err := chain.ParseCheckpoint(offer.Checkpoint); err == nil {
-			return offer.Offer, c.Hash(), true
-		}
-	}
-	return wire.Offer{}, chain.Hash{}, false
-}
-
-const (
-	maxGroup = 4096 // hashes that one connection adds to a commit
-	// commitWait lets connections share a signature, and still beats any disk.
-	commitWait = 500 * time.Microsecond
-)
-
-// A group is the hashes that will go under one signature.
-type group struct {
-	hashes []chain.Hash
-	signed chan struct{}
-	tree   *merkle.Tree
-	commit chain.Commit
-}
-
-// notarize fills in the commit and the proof of an Ack for hashes.
-func (f *Front) notarize(ctx context.Context, hashes []chain.Hash, ack *wire.Ack) bool {
-	f.mu.Lock()
-	if f.group == nil || len(f.group.hashes)+len(hashes) > chain.MaxCommit {
-		g := &group{signed: make(chan struct{})}
-		f.group = g
-		time.AfterFunc(commitWait, func() { f.sign(g) })
-	}
-	g, first := f.group, len(f.group.hashes)
-	g.hashes = append(g.hashes, hashes...)
-	f.mu.Unlock()
-	select {
-	case <-ctx.Done():
-		return false
-	case <-g.signed:
-	}
-	ack.Commit, ack.First = g.commit, uint32(first)
-	ack.Proof = g.tree.AppendProof(ack.Proof[:0], first, first+len(hashes))
-	return true
-}
-
-func (f *Front) sign(g *group) {
-	f.mu.Lock()
-	if f.group == g {
-		f.group = nil
-	}
-	f.mu.Unlock()
-	g.tree = merkle.Build(g.hashes)
-	g.commit = chain.Commit{Server: uint8(f.index), Time: time.Now().UnixMicro(), Size: uint32(len(g.hashes))}
-	g.commit.Sign(f.server.Cluster().ID(), g.tree.Root(), f.key)
-	close(g.signed)
 }

@@ -1,0 +1,131 @@
+package hostile
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/merkle"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// A haul is offers that wait for their false promise.
+type haul struct {
+	live, backfill []uint64
+	hashes         []chain.Hash
+	pings          int
+}
+
+// discard gives good receipts for whatever an emitter offers, and keeps nothing.
+// Reading goes on while a signature is waited for.
+func (f *Front) discard(ctx context.Context, conn *wire.Conn) error {
+	hauls := make(chan *haul, 256)
+	go f.haulIn(ctx, conn, hauls)
+	for h := range hauls {
+		for len(hauls) > 0 && len(h.live)+len(h.backfill) < maxGroup {
+			more := <-hauls
+			h.live, h.backfill = append(h.live, more.live...), append(h.backfill, more.backfill...)
+			h.hashes, h.pings = append(h.hashes, more.hashes...), h.pings+more.pings
+		}
+		answers := slices.Repeat([]wire.Message{&wire.Ping{}}, h.pings)
+		if ack := (&wire.Ack{IDs: h.live}); len(h.live) > 0 && f.notarize(ctx, h.hashes, ack) {
+			answers = append(answers, ack)
+		}
+		if len(h.backfill) > 0 {
+			answers = append(answers, &wire.Kept{IDs: h.backfill})
+		}
+		if err := cmp.Or(queue(conn, answers), conn.Flush()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *Front) haulIn(ctx context.Context, conn *wire.Conn, hauls chan<- *haul) {
+	defer close(hauls)
+	var share wire.OfferShare
+	for h := new(haul); ; {
+		frame, err := conn.Receive()
+		if err != nil {
+			return
+		}
+		if frame.Kind == wire.KindPing {
+			h.pings++
+		} else if offer, hash, ok := f.readOffer(frame, &share); ok && offer.Priority == wire.Backfill {
+			h.backfill = append(h.backfill, offer.ID)
+		} else if ok {
+			h.live, h.hashes = append(h.live, offer.ID), append(h.hashes, hash)
+		}
+		if !conn.Buffered() {
+			select {
+			case hauls <- h:
+				h = new(haul)
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+func (f *Front) readOffer(frame wire.Frame, share *wire.OfferShare) (wire.Offer, chain.Hash, bool) {
+	if frame.Kind == wire.KindOfferShare {
+		ok := frame.Decode(share) == nil && share.Complete(f.index)
+		return share.Offer, share.Share.Fingerprint, ok
+	}
+	var offer wire.OfferCheckpoint
+	if frame.Decode(&offer) == nil {
+		if c, err := chain.ParseCheckpoint(offer.Checkpoint); err == nil {
+			return offer.Offer, c.Hash(), true
+		}
+	}
+	return wire.Offer{}, chain.Hash{}, false
+}
+
+const (
+	maxGroup = 4096 // about how many hashes one connection adds to a commit
+	// commitWait lets connections share a signature, and still beats any disk.
+	commitWait = 500 * time.Microsecond
+)
+
+// A group is the hashes that will go under one signature.
+type group struct {
+	hashes []chain.Hash
+	signed chan struct{}
+	tree   *merkle.Tree
+	commit chain.Commit
+}
+
+// notarize fills in the commit and the proof of an Ack for hashes.
+func (f *Front) notarize(ctx context.Context, hashes []chain.Hash, ack *wire.Ack) bool {
+	f.mu.Lock()
+	if f.group == nil || len(f.group.hashes)+len(hashes) > chain.MaxCommit {
+		g := &group{signed: make(chan struct{})}
+		f.group = g
+		time.AfterFunc(commitWait, func() { f.sign(g) })
+	}
+	g, first := f.group, len(f.group.hashes)
+	g.hashes = append(g.hashes, hashes...)
+	f.mu.Unlock()
+	select {
+	case <-ctx.Done():
+		return false
+	case <-g.signed:
+	}
+	ack.Commit, ack.First = g.commit, uint32(first)
+	ack.Proof = g.tree.AppendProof(ack.Proof[:0], first, first+len(hashes))
+	return true
+}
+
+func (f *Front) sign(g *group) {
+	f.mu.Lock()
+	if f.group == g {
+		f.group = nil
+	}
+	f.mu.Unlock()
+	g.tree = merkle.Build(g.hashes)
+	g.commit = chain.Commit{Server: uint8(f.index), Time: time.Now().UnixMicro(), Size: uint32(len(g.hashes))}
+	g.commit.Sign(f.server.Cluster().ID(), g.tree.Root(), f.key)
+	close(g.signed)
+}
