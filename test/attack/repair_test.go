@@ -161,10 +161,13 @@ func TestLiarsCannotKeepAServerBehind(t *testing.T) {
 	h.to = accomplices
 	h.batch(perBatch, chain.More)
 	h.save(t)
-	s.tellPeers(everyone, twoFaced(t, s).victim.name(), nil)
 	s.wipe(t, 9)
 	s.waitReady(t, everyone)
 	s.investigator(t).rebuild(t, whole(h)).is(t, "open; valid 1-5; open-end 6-")
+
+	s.tellPeers(everyone, twoFaced(t, s).victim.name(), nil)
+	s.wipe(t, 9)
+	s.waitReady(t, everyone)
 }
 
 // A server that has lost its disk, or part of it, is the third fault beside two
