@@ -37,9 +37,22 @@ rests up. On the quiet machine it was then 372-650 MB behind after 15 s at 240 M
 of that was the index in memory: five dependent cache misses a record, 1.9 µs. Rewriting was one goroutine at about 190 MB/s,
 much of it spent on the first touch of each record. Three changes followed. A commit is indexed after Append returns, and
 readers first catch the index up. Short loops load what 64 records will need, so the misses overlap. And rewriting takes two
-logs at once, in huge pages outside the collector's heap.
+logs at once, in huge pages outside the collector's heap. Later the server also began to pass a hint, so that no name is hashed.
+Before (c4dcca6) and after (31cc47d), alternately on the quiet machine for 16 s; lowest / median / highest of three:
 
-*The first loop of rewriting and merging* let a merge run only while at most one log waited. At full load rewriting gives way
+| | before | after |
+|---|---|---|
+| commit p50, ms | 1.8 / 2.0 / 2.0 | 1.0 / 1.0 / 1.1 |
+| commit p99, ms | 12.7 / 12.8 / 13.4 | 4.3 / 5.1 / 5.3 |
+| longest wait of a record, ms | 53 / 76 / 78 | 45 / 59 / 108 |
+| CPU a record, with rewriting and the load generator, µs | 6.0 / 6.4 / 6.4 | 4.9 / 5.6 / 5.9 |
+| logs not yet rewritten at the end, MB | 600 / 604 / 607 | 341 / 351 / 618 |
+| peak memory, MiB | 976 / 987 / 1,010 | 558 / 602 / 617 |
+
+So the wait moved off the commit, but the work hardly shrank, and is well over the 2 µs that we budgeted for Append and rewriting
+together. Six more runs of the code before, made by mistake, had a p99 of 13 to 19 ms: that is how much this figure varies between sittings.
+
+*Starved merges.* At first a merge ran only while at most one log waited. At full load rewriting gives way
 to commits until two or three do, so merging, and the purge that frees a full disk, might never have run. Found by reading the
 backlog figures above. Merging now waits only beyond 1 GiB, and the purge never does.
 

@@ -30,12 +30,11 @@ The benchmark's own figure for bytes kept counted segments only; for "once" it i
 ## Why twice
 
 Writing once wins what we feared it would: half the writes, a third less CPU, and 2 ms at the 99th percentile, out of 250.
-It loses the second job. An average host's 90 days are about 33 GB on each server. At 5 MB/s, a read for every batch,
-that is nearly two hours with one reader, against a target of ten minutes; merged segments gave a quiet host 120 MB/s
+It loses the second job. An average host's 90 days are about 29 GB on each server. At 5 MB/s, a read for every batch,
+that is over an hour and a half with one reader, against a target of ten minutes; merged segments gave a quiet host 120 MB/s
 ([second-merge.md](second-merge.md)). Its index has an entry for every batch, about 10¹² of them. It keeps 11% more, for good, since a log
 record has its whole header. And one held host would keep every log alive, or force the rewrite after all.
 
-We had expected the gap in commit latency to be larger, and that for quiet hosts too: before the merge a quiet host has
-only two or three records in a segment, so the first rewrite alone makes it just three times faster.
+The first rewrite alone makes a quiet host only three times faster, since it has few records in each fresh segment. It is the merge that pays.
 
 The cost stays real. A server needs a disk that writes about three times its load.
