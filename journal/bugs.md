@@ -135,3 +135,18 @@ no error when every host had been stopped. Both were found by the first run of t
 ## A liar's endless list kept a server from stopping
 `TestLiarsCannotSpoilRepair` hung in its clean-up. Repair's workers went through all the holes that they had been handed,
 up to 131,072 from one liar, without looking whether the server was closing. They look now.
+
+
+## Expiry passed for tampering when a host had been off
+Foreseen while writing the fold, and shown by `TestExpiryOvertakesARebuild` on real stores: a host that wrote 100 days ago
+and again today got `gap 1-18`. All its old epochs had expired, so the sealed time at the floor was young, and R14 forbids
+believing such a floor. The store now keeps the newest epoch that is due.
+
+## Ten servers could call a whole life expired, and a recent window was intact
+Found while writing the verdict's algorithm down. With nothing sealed left, the fold took four statements' word that the
+life was too old to concern the window. Its end is now always open. (`TestExpiry`)
+
+## A hidden life, a small step back in time, and a false crash
+Found by the attack tests' first run and by reading what they expect. A life that all ten servers hid was not mentioned
+although a later one showed that it had existed. A clock that ran back by less than a second raised no finding. An epoch
+that skipped numbers was reported as a crash as well as a gap.

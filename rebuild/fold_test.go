@@ -194,6 +194,10 @@ func TestExpiry(t *testing.T) {
 	expire(s.without(at(1, 0), at(2, 1)), 2, disperse.Everyone, old).is(t, "damaged; valid 10-18; expired 1-6; gap 7-9")
 	expire(s.without(at(1, 0), at(2, 0), at(3, 0)), 4, disperse.Everyone, old).is(t, "open; valid; expired 1; open-end 1")
 
+	all := s.without(at(1, 0), at(2, 0), at(3, 0))
+	all.floor, all.floored = 4, disperse.Everyone
+	all.run(t, times(s.Now-5000, s.Now), nil).is(t, "open; valid; expired 1; open-end 1")
+
 	// The host was off for months, so only the last checkpoint that expired is old.
 	s.Now += old.Microseconds()
 	s.epoch(chain.Stop)
