@@ -17,7 +17,7 @@ in 1 s; 1 GiB. **The hour and the memory are met. The two rates are not.**
 | the first 1M entries with `GOMAXPROCS=1` | 3.35 to 3.67 s: 270,000 to 300,000 entries/s |
 
 Why the second pass takes longer was not found. Each 12 s run used some 230 CPU seconds in all, of which the rebuilds
-used about 40, so the servers or the liars are busy with something. On a busy machine, all ten used 23 to 37 CPU seconds
+used about 40, so the servers or the liars are busy with something. On a busy machine, all ten used 20 to 33 CPU seconds
 during a rebuild of 2M entries that itself used 9, the honest ones 1 to 4 each; they were not profiled. `swlab history` itself, at b48067f on that machine,
 gave 539 and 574 ms for the two cold hours, 1.2M/s cold and 0.8M/s warm.
 
