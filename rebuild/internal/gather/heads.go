@@ -162,6 +162,8 @@ func (c *census) show(ctx context.Context, server int, l lead) error {
 			if err = f.Decode(&m); err == nil {
 				shares, err = chain.ParseRun(shares, m.Run)
 			}
+			slices.SortFunc(shares, func(a, b chain.Share) int { return cmp.Compare(b.Index, a.Index) })
+			shares = shares[:min(len(shares), maxUnsigned)]
 			return err
 		}
 		var m wire.HeldCheckpoint
@@ -177,11 +179,10 @@ func (c *census) show(ctx context.Context, server int, l lead) error {
 	if err != nil {
 		return err
 	}
-	slices.SortStableFunc(shares, func(a, b chain.Share) int { return cmp.Compare(b.Index, a.Index) })
 	err = errNotShown
 	for _, k := range checkpoints {
 		if k.Verify(c.roster.client.Cluster(), nil) == nil {
-			c.add(headOf(k, shares[:min(len(shares), maxUnsigned)]))
+			c.add(headOf(k, shares))
 			err = nil
 		}
 	}
