@@ -27,8 +27,9 @@ var (
 // A roster remembers how each server has behaved in this rebuild. It decides
 // only whom to ask first, and whom not to wait for: never what is true.
 type roster struct {
-	client   *wire.Client
-	patience time.Duration
+	client     *wire.Client
+	patience   time.Duration
+	stragglers *Stragglers // nil hangs up at once
 
 	mu       sync.Mutex
 	suspects disperse.Set // offered something wrong, or did not show what they claimed
@@ -49,7 +50,7 @@ func (r *roster) ask(ctx context.Context, server int, question wire.Message, eac
 	if s.invented > maxInvented || time.Now().Before(s.benched) {
 		return errBenched
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
+	ctx, cancel := r.stragglers.allow(ctx, server, question)
 	defer cancel(nil)
 	deadline := time.Now().Add(r.patience)
 	watchdog := time.AfterFunc(r.patience, func() { cancel(errSlow) })
