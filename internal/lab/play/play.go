@@ -78,6 +78,7 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (result *check.Re
 	if err := r.write(ctx); err != nil {
 		return nil, nil, err
 	}
+	r.settle(ctx)
 	after := r.cluster.Usage()
 	stored, err := r.inspectDisks()
 	if err != nil {
@@ -211,6 +212,24 @@ func (r *run) awaitReady(ctx context.Context) {
 		})
 	}
 	wg.Wait()
+}
+
+// settle waits until the data folders have stopped changing in size. Servers
+// rewrite their last log soon after the load ends, and meanwhile hold it twice.
+func (r *run) settle(ctx context.Context) {
+	const look, looks = 500 * time.Millisecond, 20
+	for i, before := 0, int64(-1); i < looks && ctx.Err() == nil; i++ {
+		var total int64
+		for _, n := range cluster.All() {
+			size, _ := cluster.DiskUsage(r.cluster.Data(n)) // inspectDisks reports a failure
+			total += size
+		}
+		if total == before {
+			return
+		}
+		before = total
+		time.Sleep(look)
+	}
 }
 
 // inspectDisks returns what the data folders take, and searches them for plaintext.
