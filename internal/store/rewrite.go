@@ -2,13 +2,11 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"path/filepath"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 )
@@ -140,19 +138,17 @@ func (s *Store) copyLog(w *segmentWriter, log *file) error {
 	})
 }
 
-// withLog calls use with all of a log. Its memory is not the collector's, which
-// would keep as much again, and has huge pages, since it is read all over.
+// withLog calls use with all of a log.
 func (s *Store) withLog(log *file, pace pacer, use func([]byte) error) error {
 	if err := s.sleep(0); err != nil {
 		return err
 	}
 	size := log.log.size.Load()
-	buf, err := unix.Mmap(-1, 0, int(alignUp(size)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	buf, err := s.scratch.take(alignUp(size), s.opts.LogSize+s.opts.LogSize/8)
 	if err != nil {
-		return fmt.Errorf("no memory to read a log into: %w", err)
+		return err
 	}
-	defer unix.Munmap(buf)
-	unix.Madvise(buf, unix.MADV_HUGEPAGE) // only advice
+	defer s.scratch.giveBack(buf)
 	b, err := s.sweep(log, pace, buf).get(extent{0, size})
 	if err != nil {
 		return err

@@ -78,6 +78,7 @@ type Store struct {
 	damage    damageList
 	handles   handles
 	parsed    parsedIndexes
+	scratch   scratch
 
 	clock    steadyClock
 	policy   atomic.Pointer[trust.Cluster]
@@ -171,6 +172,7 @@ func (s *Store) Close() (err error) {
 		err = errors.Join(unlessFull(s.closeLog()), unlessFull(s.saveDamage()))
 		s.catalogue.close()
 		s.handles.close()
+		s.scratch.release(0)
 	})
 	return err
 }
@@ -225,6 +227,7 @@ func (s *Store) sleep(d time.Duration) error {
 func (s *Store) elapsed() time.Duration { return time.Since(s.started) }
 
 func (s *Store) keepHouse() error {
+	s.scratch.release(2 * s.opts.LogAge)
 	return errors.Join(s.measureSpace(), s.saveDamage(), s.tickClock(), s.indexWaitingLogs())
 }
 
