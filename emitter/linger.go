@@ -16,6 +16,13 @@ const (
 	// in one tick share a sync of the spool, and one write to each server.
 	maxTick        = 4 * time.Millisecond
 	hostsPerWorker = 8
+	// While the servers have little to do, it is mostly waking up for messages. So an
+	// emitter of many hosts then uses only every fourth tick, for as many hosts as
+	// it can sign in a moment.
+	coarseTicks = 4
+	coarseFrom  = 16 // hosts
+	coarseMost  = 160
+	coarseUntil = DefaultLinger + maxTick // a longer linger says that the servers are busy
 )
 
 // A metronome cuts the batches whose linger is over. It has a timer only for
@@ -58,10 +65,13 @@ func (h *Host) startLinger() {
 func (h *Host) cutIn(d time.Duration) {
 	m := &h.e.metronome
 	now := time.Since(m.origin)
-	at := max((now + d).Truncate(m.tick), 1)
-	h.open.due = at
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	at := (now + d).Truncate(coarseTicks * m.tick)
+	if len(h.e.hosts) < coarseFrom || d > max(coarseUntil, h.e.config.Linger) || at < now+d/2 || len(m.due[at]) >= coarseMost {
+		at = max((now + d).Truncate(m.tick), 1)
+	}
+	h.open.due = at
 	if m.due[at] = append(m.due[at], h); len(m.due[at]) == 1 {
 		time.AfterFunc(at-now, func() { h.e.beat(at) })
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,7 @@ type committer struct {
 type group struct {
 	number  uint64
 	began   time.Duration
+	idled   time.Duration // of its wait, what it owes to being small
 	urgent  bool
 	bytes   int
 	records []store.Record
@@ -63,7 +65,7 @@ type claim struct {
 
 func newCommitter(s *Server) *committer {
 	c := &committer{server: s, wake: make(chan struct{}, 1), open: &group{number: 1}}
-	c.progress.L = &c.mu
+	c.progress.L, c.load.cores = &c.mu, runtime.GOMAXPROCS(0)
 	return c
 }
 
@@ -84,14 +86,15 @@ func (c *committer) add(record *store.Record, claim *claim) uint64 {
 		g.records[len(g.records)-1].Share.Data = g.data[at:len(g.data):len(g.data)]
 		cost += len(g.data) - at
 	}
+	grown := g.bytes < smallGroup && g.bytes+cost >= smallGroup
 	g.bytes += cost
 	hurry := false
 	if claim != nil {
 		g.tally(claim, cost)
 		hurry = claim.Priority == wire.Urgent || claim.out.caller.queued >= maxQueuedByCaller/2
 	}
-	if first || hurry && !g.urgent {
-		g.urgent = hurry
+	if first || grown || hurry && !g.urgent {
+		g.urgent = g.urgent || hurry
 		select {
 		case c.wake <- struct{}{}:
 		default:
@@ -164,7 +167,7 @@ func (c *committer) run() {
 		c.progress.Broadcast()
 	}()
 	spare, timer := new(group), time.NewTimer(0)
-	for last := -commitEvery; ; {
+	for last := -smallEvery; ; {
 		g, early := c.take(spare, last)
 		if g == nil {
 			var due <-chan time.Time
@@ -202,8 +205,14 @@ func (c *committer) take(spare *group, last time.Duration) (*group, time.Duratio
 	if g.bytes == 0 {
 		return nil, 0
 	}
-	if early := last + commitEvery - uptime(); early > 0 && !g.urgent {
-		return nil, early
+	now, due := uptime(), last+commitEvery
+	if g.bytes < smallGroup {
+		due = last + smallEvery
+	}
+	if now < due && !g.urgent {
+		return nil, due - now
+	} else if g.bytes < smallGroup {
+		g.idled = max(0, min(now, due)-max(g.began, last+commitEvery))
 	}
 	spare.number, c.open = g.number+1, spare
 	c.progress.Broadcast()
@@ -215,12 +224,12 @@ func (c *committer) commit(g *group) error {
 		return err
 	}
 	now := uptime()
-	waited := now - g.began
+	waited := now - g.began - g.idled
 	c.answer(g.tallies, c.load.observe(now, len(g.records)+connectionCost*len(g.tallies), waited))
 	if waited > slowCommit {
 		c.slowUntil.Store(int64(uptime() + 4*slowCommit))
 	}
-	c.server.counters.committed(g, waited)
+	c.server.counters.committed(g, now-g.began)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()

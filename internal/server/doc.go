@@ -13,6 +13,10 @@ const (
 	// commitEvery spaces group commits, unless an offer is urgent. Each costs an
 	// fsync and a signature here, and a signature check on every emitter.
 	commitEvery = 4 * time.Millisecond
+	// A group of less than smallGroup bytes is mostly that cost, so those are
+	// spaced further. A server with so little to do has the time.
+	smallGroup = 512 << 10
+	smallEvery = 12 * time.Millisecond
 	// Bytes that may wait for a commit: from one caller, from all, and the level
 	// above which backfill is turned away.
 	maxQueuedByCaller = 4 << 20

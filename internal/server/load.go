@@ -1,7 +1,6 @@
 package server
 
 import (
-	"runtime"
 	"time"
 )
 
@@ -20,6 +19,7 @@ const (
 // A loadMeter turns commits into the Load of an Ack. A server's work goes by the
 // batch far more than by the byte, so emitters relieve it by lingering longer.
 type loadMeter struct {
+	cores   int // at the start: a quiet process may give some up
 	last    time.Duration
 	records float64 // in about the last loadMemory
 	wait    float64
@@ -29,7 +29,7 @@ func (m *loadMeter) observe(now time.Duration, records int, wait time.Duration) 
 	weight := min(1, float64(now-m.last)/float64(loadMemory))
 	m.last, m.records = now, m.records*(1-weight)+float64(records)
 	m.wait += (float64(wait) - m.wait) * min(weight/4, 0.1) // one slow fsync is not load
-	byRate := m.records / loadMemory.Seconds() / float64(busyRate*runtime.GOMAXPROCS(0))
+	byRate := m.records / loadMemory.Seconds() / float64(busyRate*m.cores)
 	byWait := (m.wait - float64(easyWait)) / float64(hardWait-easyWait)
 	// Squared, so that a server with room to spare costs nobody any time.
 	return uint8(255 * min(1, max(byRate*byRate, byWait)))
