@@ -93,6 +93,7 @@ func (o *emitOptions) openInputs(cmd *cobra.Command, log *slog.Logger) (*input.S
 }
 
 func (o *emitOptions) run(cmd *cobra.Command, log *slog.Logger) error {
+	emitThrift.slacken()
 	inputs, err := o.openInputs(cmd, log)
 	if err != nil {
 		return err
@@ -112,7 +113,7 @@ func (o *emitOptions) run(cmd *cobra.Command, log *slog.Logger) error {
 		return err
 	}
 	opened.Store(e)
-	go spareCores(cmd.Context())
+	go emitThrift.run(cmd.Context())
 	registerEmitterMetrics(o.monitor.registry, e)
 	daemon.SdNotify(false, daemon.SdNotifyReady)
 

@@ -73,6 +73,7 @@ func storeFlags(cmd *cobra.Command, o *store.Options) {
 
 func serve(ctx context.Context, config server.Config, listen string, monitor *monitor) (err error) {
 	log := config.Logger
+	serveThrift.slacken()
 	s, err := server.Open(config)
 	if err != nil {
 		return err
@@ -82,6 +83,7 @@ func serve(ctx context.Context, config server.Config, listen string, monitor *mo
 			log.Info("stopped")
 		}
 	}()
+	go serveThrift.run(ctx)
 	warnOfLostKeys(log, s.Cluster().Servers[s.Index()], config.Identity)
 	monitor.registry.MustRegister(statusCollector{s})
 	stop, err := monitor.start(log, func() error { return readiness(s.Status()) })
