@@ -1,0 +1,178 @@
+"""Reads a bundle, and makes every check that can refuse it: docs/evidence.md, sections 2 and 3."""
+
+from chain import Checkpoint, Contents, Header, Ratchets
+from notation import H, L, SERVERS, ZEROS, Refused, require, share_root, signed, u8, whole
+from trust import Cluster, Grant, Statement, read_question, read_receipts, rising, witnessed_time
+
+MAGIC = b"shardwitness/1 evidence\n"
+BRIEF, STATEMENT, DOSSIER, BLANK, END = 1, 2, 3, 4, 5
+ABSENT, DOUBTFUL, SPOILED, AWAITED = 1, 2, 3, 4
+
+
+class LastSaved:
+    """One block of an emitter's receipts.pem."""
+
+    def __init__(self, r):
+        self.checkpoint, self.header, self.receipts = whole(Checkpoint, r.bytes()), Header(r), read_receipts(r)
+
+    def check(self, cluster, host):
+        c = self.checkpoint
+        c.verify(cluster)
+        require(c.enrollment.host == host, "the last receipts are another host's")
+        require(self.header.signed_under(c), "the last receipts are for a header that is not signed")
+        require(witnessed_time(cluster, c.cluster_version, self.header.fingerprint, self.receipts) is not None,
+                "the last receipts do not show a save")
+
+
+class Brief:
+    def __init__(self, r):
+        self.cluster, self.grant = Cluster(r.bytes()), whole(Grant, r.bytes())
+        self.question, self.now = read_question(r), r.time()
+        self.last_saved = r.list(lambda r: whole(LastSaved, r.bytes()), 4096)
+
+    def check(self, trusted):
+        require(self.cluster.id == trusted.id, "the bundle is from another cluster")
+        require(self.grant.verifies(self.cluster), "the grant is not this authority's")
+        require(self.grant.covers(self.question.host), "the grant does not cover the host")
+        for last in self.last_saved:
+            last.check(self.cluster, self.question.host)
+
+
+class Batch(Header):
+    """A signed header, with its contents or the reason why there are none."""
+
+    def __init__(self, r):
+        super().__init__(r)
+        self.lack = r.uint(1, high=AWAITED)
+        self.ciphertext = None if self.lack else r.take(self.size)
+        self.contents = None
+
+    @property
+    def sound(self):
+        return bool(self.contents) and self.contents.sound
+
+
+class Branch:
+    """One checkpoint, and the batches under it."""
+
+    def __init__(self, r):
+        self.checkpoint, self.lack = whole(Checkpoint, r.bytes()), r.uint(1, high=AWAITED)
+        self.secret = None if self.lack else r.take(32)
+        self.borrowed, self.batches = read_receipts(r), r.list(Batch, 2**30)
+        self.hash, self.witnessed = self.checkpoint.hash, None
+        require(rising([(b.index, b.fingerprint) for b in self.batches]), "batches are out of order")
+
+    def check(self, cluster):
+        c = self.checkpoint
+        c.verify(cluster)
+        self.check_headers()
+        ratchets = None if self.lack else Ratchets(c, self.secret)
+        for b in self.batches:
+            if b.lack:
+                continue
+            require(ratchets, "a ciphertext comes without its secret")
+            require(share_root(b.ciphertext) == b.root, "a ciphertext does not match its header")
+            try:
+                b.contents = Contents(c, ratchets, b, b.ciphertext)
+            except Refused:
+                b.lack = SPOILED
+        noted = [receipts for b in self.batches if b.contents
+                 for digest, receipts in b.contents.notes.receipts if digest == self.hash]
+        self.receipt_sets = [self.borrowed] + noted[:8]
+        for receipts in self.receipt_sets:
+            if self.witnessed is None:
+                self.witnessed = witnessed_time(cluster, c.cluster_version, self.hash, receipts)
+
+    def check_headers(self):
+        followers = {}  # the headers that have passed, by their prev
+        for b in reversed(self.batches):
+            vouched = b.fits(self.checkpoint) and any(f.follows(b) for f in followers.get(b.fingerprint, ()))
+            require(vouched or b.signed_under(self.checkpoint), "a header is not signed under its checkpoint")
+            followers.setdefault(b.prev, []).append(b)
+
+
+def read_turnout(r):
+    heard = r.uint(1, high=SERVERS)
+    return heard, r.uint(1, high=heard)
+
+
+class Dossier:
+    """All that the host signed in one epoch."""
+
+    def __init__(self, r):
+        self.life, self.epoch, (self.heard, self.ready) = r.uint(4), r.uint(4), read_turnout(r)
+        self.forged = r.list(lambda r: r.range(), 8193)
+        self.rejected = r.list(lambda r: (r.uint(8), r.uint(8), r.uint(8)), 256)
+        self.branches = r.list(Branch, 200)
+        require(self.branches and rising([br.hash for br in self.branches]), "branches are missing or out of order")
+
+    def check(self, cluster, host):
+        for br in self.branches:
+            c = br.checkpoint
+            require((c.enrollment.host, c.enrollment.life, c.epoch) == (host, self.life, self.epoch),
+                    "a checkpoint is in another's dossier")
+            br.check(cluster)
+
+
+class Blank:
+    """Epochs in which nothing signed was found."""
+
+    def __init__(self, r):
+        self.life, (self.heard, self.ready) = r.uint(4, low=1), read_turnout(r)
+        self.forged, self.rejected = bool(r.uint(1, high=1)), r.uint(8)
+
+
+class Bundle:
+    """Checks the brief at once. Iterating gives the statements, dossiers and blanks, each after its checks.
+
+    `heard` is set once the last record has passed.
+    """
+
+    def __init__(self, file, trusted):
+        self.file, self.link, self.heard = file, ZEROS, None
+        require(file.read(len(MAGIC)) == MAGIC, "this is not a bundle of evidence")
+        kind, body, signature = self.record()
+        require(kind == BRIEF, "the bundle does not begin with its brief")
+        self.brief = whole(Brief, body)
+        self.check_signature(signature)
+        self.brief.check(trusted)
+
+    def read(self, n):
+        data = self.file.read(n)
+        require(len(data) == n, "the bundle is cut short")
+        return data
+
+    def record(self):
+        kind, length = whole(lambda r: (r.uint(1), r.uint(4, high=2**30)), self.read(5))
+        body = self.read(length)
+        self.link = H(self.link + u8(kind) + H(body))
+        return kind, body, self.read(64)
+
+    def check_signature(self, signature):
+        require(signed(self.brief.grant.link, signature, L("evidence") + self.link),
+                "a record is not signed by the investigator: the bundle was changed")
+
+    def __iter__(self):
+        cluster, question = self.brief.cluster, self.brief.question
+        life, last_dossier = 0, (0, 0)
+        while True:
+            kind, body, signature = self.record()
+            self.check_signature(signature)
+            if kind == END:
+                break
+            if kind == STATEMENT:
+                statement = whole(Statement, body)
+                if statement.question == question and statement.verifies(cluster, cluster.version):
+                    yield statement
+                continue
+            require(kind in (DOSSIER, BLANK), f"a record of kind {kind} is out of place")
+            item = whole(Dossier if kind == DOSSIER else Blank, body)
+            require(item.life >= life, "lives are out of order")
+            life = item.life
+            if kind == DOSSIER:
+                require((life, item.epoch) > last_dossier, "epochs are out of order")
+                last_dossier = life, item.epoch
+                item.check(cluster, question.host)
+            yield item
+        require(not self.file.read(1), "something follows the end of the bundle")
+        self.heard = whole(lambda r: r.uint(1, high=SERVERS), body)

@@ -1,0 +1,145 @@
+"""What a host signs and seals: docs/formats.md, sections 4 and 5."""
+
+from collections import namedtuple
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
+
+from notation import H, L, MAC, SERVERS, Reader, Refused, require, signed, sized, u8, u32, u64, whole, wrap
+from trust import Enrollment, read_receipts
+
+LEVELS = 7
+TURN, STOP = 1, 2
+
+Seat = namedtuple("Seat", "encapsulation wrapped commitment")
+
+
+class Checkpoint:
+    def __init__(self, r):
+        start = r.at
+        self.enrollment, self.cluster_version = Enrollment(r), r.uint(4)
+        self.epoch, self.time, self.first_seq = r.uint(4, 1, 2**28 - 1), r.time(), r.uint(8, 1, 2**62)
+        self.prev_checkpoint, self.prev_batch = r.take(32), r.take(32)
+        self.header_key, self.commitment = r.take(32), r.take(32)
+        self.seats = [Seat(r.take(32), r.take(48), r.take(32)) for _ in range(SERVERS)]
+        self.hash = H(L("checkpoint") + r.since(start))
+        self.path, self.signature = [(r.take(32), r.take(64)) for _ in range(LEVELS)], r.take(64)
+
+    def verify(self, cluster):
+        require(self.enrollment.verifies(cluster), "an enrollment is not this authority's", "enrollment")
+        parent = root = self.enrollment.root
+        for level, (key, certificate) in enumerate(self.path):
+            position = self.epoch >> 4 * (LEVELS - 1 - level)
+            require(signed(parent, certificate, L("node") + root + u8(level) + u32(position) + key),
+                    "a checkpoint's key is not the host's", "checkpoint-signature")
+            parent = key
+        require(signed(parent, self.signature, self.hash), "a checkpoint is not signed", "checkpoint-signature")
+
+    def context(self, use):
+        e = self.enrollment
+        return L(use) + e.cluster_id + sized(e.host) + u32(e.life) + u32(self.epoch)
+
+    def commits_to(self, secret):
+        return H(self.context("secret") + secret) == self.commitment
+
+
+class Header:
+    """A signed header."""
+
+    def __init__(self, r):
+        start = r.at
+        self.checkpoint, self.index, self.first_seq = r.take(32), r.uint(4, 1, 8192), r.uint(8, 1, 2**62)
+        self.count, self.min_time, self.max_time = r.uint(4), r.time(), r.time()
+        front = r.since(start)
+        self.size, self.end, self.prev, self.root = r.uint(4, 256, 2**21), r.uint(1, high=STOP), r.take(32), r.take(32)
+        self.fingerprint, self.signature = H(L("header") + r.since(start)), r.take(64)
+        require(self.size % 256 == 0 and self.count <= self.size // 18, "a header has a bad size or count")
+        require(self.min_time <= self.max_time, "a header's times are out of order")
+        self.next_seq = self.first_seq + self.count
+        self.bound = front + u8(self.end)
+
+    def fits(self, checkpoint):
+        return (self.checkpoint == checkpoint.hash
+                and checkpoint.first_seq <= self.first_seq and self.next_seq <= checkpoint.first_seq + 2**20)
+
+    def signed_under(self, checkpoint):
+        return self.fits(checkpoint) and signed(checkpoint.header_key, self.signature, self.fingerprint)
+
+    def follows(self, other):
+        return (self.checkpoint == other.checkpoint and self.index == other.index + 1
+                and self.prev == other.fingerprint and self.first_seq == other.next_seq)
+
+    def twin_of(self, other):
+        """Whether the two differ at most in prev."""
+        return (self.bound, self.size, self.root) == (other.bound, other.size, other.root)
+
+
+class Ratchets:
+    """The keys of one epoch."""
+
+    def __init__(self, checkpoint, secret):
+        require(checkpoint.commits_to(secret), "an epoch's secret does not match its commitment", "secret")
+        keys = HKDF(SHA256(), 64, checkpoint.context("epoch"), b"shardwitness/1 ratchets").derive(secret)
+        self.first_seq, self.entries, self.batches = checkpoint.first_seq, [keys[:32]], [keys[32:]]
+
+    @staticmethod
+    def step(chain, prefix, n):
+        while len(chain) <= n:
+            chain.append(H(prefix + chain[-1]))
+        return chain[n]
+
+    def entry_key(self, seq):
+        return self.step(self.entries, b"\x10", seq - self.first_seq)
+
+    def batch_key(self, index):
+        return H(b"\x12" + self.step(self.batches, b"\x11", index - 1))
+
+
+Entry = namedtuple("Entry", "seq time data valid")
+
+
+class Notes:
+    def __init__(self):
+        self.refused, self.receipts, self.close_tag = 0, [], None
+
+
+def read_notes(r):
+    notes = Notes()
+    while not r.done() and (kind := r.uint(1, high=3)):
+        body = r.bytes()
+        if kind == 1:
+            notes.refused = whole(lambda r: r.uint(8), body)
+        elif kind == 2:
+            notes.receipts.append(whole(lambda r: (r.uint(4), r.take(32), read_receipts(r))[1:], body))
+            require(len(notes.receipts) <= 16, "too many notes")
+        else:
+            notes.close_tag = whole(lambda r: r.take(16), body)
+    return notes
+
+
+class Contents:
+    """A decrypted batch: its entries, valid or not, its notes, and its proven close."""
+
+    def __init__(self, checkpoint, ratchets, header, ciphertext):
+        try:
+            plaintext = AESGCM(ratchets.batch_key(header.index)).decrypt(ciphertext[:12], ciphertext[12:], header.bound)
+        except InvalidTag:
+            raise Refused("decrypt", "a batch does not decrypt") from None
+        r, time = Reader(plaintext), checkpoint.time
+        self.entries, self.notes = [], Notes()
+        try:
+            for seq in range(header.first_seq, header.next_seq):
+                length, time = r.uvar(2**20), wrap(time + r.svar())
+                data, tag = r.take(length), r.take(16)
+                sealed = tag == MAC(ratchets.entry_key(seq), b"\x01" + u64(seq) + u64(time) + data)
+                self.entries.append(Entry(seq, time, data, sealed and header.min_time <= time <= header.max_time))
+            self.notes = read_notes(r)
+        except Refused:
+            # The entries before a malformed one stand. The rest are not valid, and there are no notes.
+            unread = range(header.first_seq + len(self.entries), header.next_seq)
+            self.entries += [Entry(seq, None, None, False) for seq in unread]
+        self.sound = all(entry.valid for entry in self.entries)
+        tag = MAC(ratchets.entry_key(header.next_seq), b"\x02" + u64(header.next_seq) + u8(header.end))
+        self.close = header.end if self.notes.close_tag == tag else 0

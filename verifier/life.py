@@ -1,0 +1,352 @@
+"""Walks one life's dossiers, and decides what is valid and what is missing: docs/evidence.md, sections 4 and 5."""
+
+from dataclasses import dataclass
+from itertools import groupby
+
+from bundle import ABSENT, AWAITED, DOUBTFUL, SPOILED
+from chain import STOP, TURN
+from notation import QUORUM, SERVERS, THRESHOLD, ZEROS
+
+DAMAGE = {ABSENT: "gap", DOUBTFUL: "altered", SPOILED: "altered", AWAITED: "unavailable"}
+MILLISECOND, MINUTE = 1000, 60_000_000
+
+
+@dataclass
+class Piece:
+    """The numbers first .. end-1, which a signed header names and which could not be had."""
+    first: int
+    end: int
+    lack: int
+
+
+class Life:
+    def __init__(self, case, number):
+        self.case, self.number, self.window = case, number, case.brief.question.window
+        self.next = 1  # the first number not accounted for
+        # The last thing accepted.
+        self.position, self.checkpoint, self.tips, self.close = (0, 0), ZEROS, {ZEROS}, 0
+        # The hole after it.
+        self.pieces, self.ready, self.forged = [], SERVERS, False
+        self.reserved = self.forked = self.epoch = 0
+        self.heard, self.barred, self.lapsed = SERVERS, {}, set()
+        # Whether the window's left edge in time, and its right edge, have been reached.
+        self.entered = self.passed = False
+        self.clock = None  # the last proven time
+
+    # What the statements and the emitter's last receipts say.
+
+    def held(self):
+        return [s.lives[self.number] for s in self.case.statements.values() if self.number in s.lives]
+
+    def floor(self):
+        return fourth_highest([held.floor for held in self.held()])
+
+    def head(self):
+        return fourth_highest([held.epochs[1] for held in self.held()])
+
+    def ahead(self):
+        return [r for r in self.case.brief.last_saved
+                if r.checkpoint.enrollment.life == self.number and (r.checkpoint.epoch, r.header.index) > self.position]
+
+    def old(self, br):
+        return br.checkpoint.time <= self.case.horizon or br.witnessed is not None and br.witnessed <= self.case.horizon
+
+    # The window.
+
+    def inside(self, time):
+        return not self.passed and (self.entered or time >= self.window.since)
+
+    def member(self, entry):
+        return self.window.first <= entry.seq <= self.window.last and self.window.since <= entry.time <= self.window.until
+
+    def see(self, time):
+        if self.clock is not None and time < self.clock - MILLISECOND and self.inside(time):
+            self.note("clock", self.next, self.next)
+        self.clock = time
+        self.entered |= time >= self.window.since
+        self.passed |= time > self.window.until
+
+    def advance(self, n):
+        self.next = n
+        self.passed |= n > self.window.last
+
+    def finding(self, kind, first, last=None):
+        self.case.add(kind, self.number, first, last)
+
+    def note(self, kind, first, end):
+        """Reports what the window holds of first .. end-1, or else the place before first. Returns whether it did."""
+        low, high = max(first, self.window.first), min(max(first, end - 1), self.window.last)
+        if low <= high:
+            self.finding(kind, low, high if first < end else None)
+        return low <= high
+
+    # Holes (R20).
+
+    def add(self, first, end, lack):
+        p = self.pieces[-1] if self.pieces else None
+        if p and (len(self.pieces) == 4096 or p.lack == lack and p.end == first):
+            p.end, p.lack = max(p.end, end), max(p.lack, lack)
+        else:
+            self.pieces.append(Piece(first, end, lack))
+
+    def miss(self, b):
+        self.add(b.first_seq, b.next_seq, b.lack)
+        self.reserved = max(self.reserved, b.next_seq)
+
+    def unsigned(self):
+        """The lack of numbers that no signed header names."""
+        return AWAITED if self.ready < QUORUM else DOUBTFUL if self.forged else ABSENT
+
+    def worst(self):
+        return max([self.unsigned()] + [p.lack for p in self.pieces])
+
+    def split(self, first, end):
+        for p in self.pieces:
+            low, high = max(p.first, first), min(p.end, end)
+            if low < high:
+                if first < low:
+                    yield first, low, self.unsigned()
+                yield low, high, p.lack
+                first = high
+        if first < end:
+            yield first, end, self.unsigned()
+
+    def bridge(self, first, time, linked):
+        """Something proven starts at first: names the hole before it."""
+        if self.inside(time):
+            if first > self.next:
+                for low, high, lack in self.split(max(self.next, self.forked), first):
+                    self.note(DAMAGE[lack], low, high)
+            elif not linked and not self.forked:
+                self.note(DAMAGE[self.worst()], first, first)
+        self.advance(max(self.next, first))
+
+    def accept(self, d, index, digest):
+        self.position, self.tips = (d.epoch, index), {digest}
+        self.pieces, self.ready, self.forged = [], d.ready, False
+        self.reserved = self.forked = 0
+
+    def blank(self, k):
+        self.heard, self.ready = min(self.heard, k.heard), min(self.ready, k.ready)
+        self.forged |= k.forged
+        if k.rejected:
+            self.finding("rejected-share", self.next)
+
+    # An epoch.
+
+    def dossier(self, d):
+        self.epoch, self.heard, self.ready = d.epoch, min(self.heard, d.heard), min(self.ready, d.ready)
+        before, self.lapsed = self.lapsed, set()
+        if d.epoch < self.floor() and all(self.old(br) for br in d.branches):  # R14
+            self.lapsed = {br.hash for br in d.branches}
+            return
+        for first, last, _ in d.rejected:
+            self.finding("rejected-share", first or self.next, last or None)
+        for r in self.ahead():
+            if r.checkpoint.epoch < d.epoch:
+                self.reserved = max(self.reserved, r.header.next_seq)
+        br = self.choose(d)
+        if not br:
+            return
+        c = br.checkpoint
+        if d.epoch <= self.floor() and c.prev_checkpoint != self.checkpoint and (self.old(br) or c.prev_checkpoint in before):
+            self.expire(c)
+        if br.lack:
+            self.add(c.first_seq, c.first_seq, br.lack)
+            for b in br.batches:
+                self.miss(b)
+            return
+        linked = c.prev_checkpoint == self.checkpoint and c.prev_batch in self.tips
+        unsealed = not self.close and self.position != (0, 0) and not self.forked
+        if linked and c.first_seq == self.next and unsealed and self.inside(c.time):
+            self.note("open-end", self.next, self.next)  # R22: a crash
+        self.bridge(c.first_seq, c.time, linked)
+        self.accept(d, 0, br.hash)
+        self.checkpoint, self.close = br.hash, 0
+        self.see(c.time)
+        self.compare_clocks(br)
+        self.batches(d, br)
+
+    def expire(self, c):
+        """Takes the chain up again at c, since all before it has expired."""
+        if self.next < c.first_seq and self.inside(c.time):
+            self.note("expired", self.next, c.first_seq)
+        self.pieces, self.forged = [], False
+        self.checkpoint, self.tips, self.close = c.prev_checkpoint, {c.prev_batch}, TURN
+        self.advance(c.first_seq)
+
+    def compare_clocks(self, br):
+        times = sorted(r.time for r in next((s for s in br.receipt_sets if s), []))
+        if len(times) >= THRESHOLD and abs(br.checkpoint.time - times[THRESHOLD - 1]) > 2 * MINUTE:
+            if self.inside(br.checkpoint.time):
+                self.note("clock", self.next, self.next)
+
+    # Rival checkpoints (R21).
+
+    def choose(self, d):
+        """Returns the branch that stands, if exactly one does, and reports the others."""
+        saved = {r.header.checkpoint for r in self.ahead() if r.checkpoint.epoch == d.epoch}
+        saved |= {br.hash for br in d.branches if br.witnessed is not None}
+        parents, self.barred = self.barred, {}
+        standing, forks = [], []
+        for br in d.branches:
+            c = br.checkpoint
+            parent = parents.get(c.prev_checkpoint)
+            if c.first_seq < max(self.next, self.reserved) or br.hash not in saved and (saved or parent == "inserted"):
+                self.barred[br.hash] = "inserted"
+                if not br.lack:
+                    self.apart("inserted", br, c.first_seq, br.batches)
+                else:
+                    self.finding("rejected-share", c.first_seq)
+            elif br.hash not in saved and parent == "fork":
+                forks.append(br)
+            else:
+                standing.append(br)
+        if len(standing) == 1 and not forks:
+            return standing[0]
+        forks += standing
+        if forks:
+            c = min((br.checkpoint for br in forks), key=lambda c: c.first_seq)
+            self.bridge(c.first_seq, c.time, True)
+            for br in forks:
+                self.fork(br, br.batches)
+        return None
+
+    def fork(self, br, batches):
+        self.barred[br.hash] = "fork"
+        self.forked = max(self.forked, self.apart("fork", br, self.next, batches))
+        self.pieces, self.reserved = [], 0
+
+    def apart(self, kind, br, first, batches):
+        """Reports batches that are signed but not valid, and returns the number after them."""
+        opened = [b for b in batches if b.contents]
+        end = max([first] + [b.next_seq for b in opened])
+        claims = (opened and min(b.min_time for b in opened) <= self.window.until
+                  and max(b.max_time for b in opened) >= self.window.since)
+        if claims or self.inside(max([br.checkpoint.time] + [b.max_time for b in opened])):
+            self.note(kind, first, end)
+        return end
+
+    # Batches (R19, R21, R23).
+
+    def batches(self, d, br):
+        saved, lost = self.saved_headers(br), set()
+
+        def barred(b):
+            overruled = not b.twin_of(saved[b.index]) if b.index in saved else b.prev in lost
+            return self.close or b.first_seq < self.next or overruled
+
+        def forged_before(index):
+            last = self.position[1]
+            return last + 1 < index and any(low < index and high > last for low, high in d.forged)
+
+        for index, rivals in groupby(br.batches, lambda b: b.index):
+            rivals = list(rivals)
+            standing = [b for b in rivals if b.contents and not barred(b)]
+            standing = [b for b in standing if b.sound] or standing
+            holder = self.earliest(standing)
+            forks = any(not b.twin_of(holder) for b in standing)
+            if not forks:
+                self.dismiss(br, [b for b in rivals if not (holder and b.twin_of(holder))], holder, barred, lost)
+            if not holder:
+                continue
+            self.forged |= forged_before(index)
+            self.bridge(holder.first_seq, holder.min_time, forks or holder.prev in self.tips)
+            if forks:
+                self.fork(br, [b for b in br.batches if b.index >= index])
+                return
+            self.entries(br, holder)
+            self.accept(d, index, holder.fingerprint)
+            self.close = holder.contents.close
+            self.tips |= {b.fingerprint for b in rivals if b.twin_of(holder)}
+        self.forged |= not self.close and forged_before(2**32 - 1)
+
+    def saved_headers(self, br):
+        """By index, the headers that the emitter's last receipts show to be saved."""
+        saved = {}
+        for r in self.ahead():
+            if r.header.checkpoint == br.hash:
+                child = saved[r.header.index] = r.header
+                for b in reversed(br.batches):
+                    if b.sound and child.follows(b):
+                        child = saved[b.index] = b
+        return saved
+
+    def earliest(self, standing):
+        holder = None
+        for b in standing:
+            if not holder or b.first_seq < holder.first_seq or b.first_seq == holder.first_seq and b.prev in self.tips:
+                holder = b
+        return holder
+
+    def dismiss(self, br, losers, holder, barred, lost):
+        """Accounts for the batches that do not hold their position."""
+        for b in losers:
+            if b.contents:
+                lost.add(b.fingerprint)
+                if barred(b) and (b.sound or not holder):
+                    self.apart("inserted", br, b.first_seq, [b])
+                    continue
+            elif not holder and not self.close:
+                self.miss(b)
+                continue
+            elif holder and b.lack == AWAITED and not barred(b) and self.inside(b.max_time):
+                self.note("unavailable", b.first_seq, b.first_seq)
+                continue
+            self.finding("rejected-share", b.first_seq, b.next_seq - 1 if b.count else None)
+
+    def entries(self, br, b):
+        for entry in b.contents.entries:
+            if entry.valid:
+                self.see(entry.time)
+                if self.member(entry) and not self.passed:
+                    self.case.output(self.number, entry, br.witnessed)
+                elif self.member(entry):
+                    self.note("clock", entry.seq, entry.seq + 1)
+            elif self.inside(b.max_time):
+                self.note("altered", entry.seq, entry.seq + 1)
+            self.advance(entry.seq + 1)
+        if b.count == 0:
+            self.see(b.min_time)
+        if b.contents.notes.refused and self.inside(b.max_time):
+            self.note("refused", self.next, self.next)
+
+    # The end of a life (R20, R22).
+
+    def finish(self):
+        """Returns whether the life is in the report."""
+        exists = self.number <= self.case.latest or len(self.held()) >= THRESHOLD or bool(self.ahead())
+        if exists and not self.passed:
+            self.tail()
+        if self.heard < QUORUM:
+            self.finding("unavailable", self.next)  # R18
+        return exists
+
+    def tail(self):
+        first, ahead = max(self.next, self.forked), self.ahead()
+        if (max(self.head(), self.epoch) < self.floor() and self.position == (0, 0)
+                and all(r.checkpoint.time <= self.case.horizon for r in ahead)):
+            self.finding("open-end", 1)  # all of it is said to have expired
+            return
+        saved = max([first] + [r.header.next_seq for r in ahead])
+        end = max([first] + [p.end for p in self.pieces])
+        found = False
+        for low, high, lack in [*self.split(first, saved), *self.split(saved, end)]:
+            if lack in (SPOILED, AWAITED):
+                found |= self.note(DAMAGE[lack], low, high)
+            elif high <= saved:
+                found |= self.note("truncated", low, high)
+        if found:
+            return
+        cut = ahead and saved == first and not self.forked
+        if any(p.lack == AWAITED for p in self.pieces) or cut and self.worst() == AWAITED:
+            self.finding("unavailable", first)
+        elif cut:
+            self.finding("truncated", first)
+        elif self.close != STOP or self.pieces or ahead or self.forked or self.head() > self.epoch:
+            self.finding("open-end", first)
+
+
+def fourth_highest(numbers):
+    """What four servers attest, and so at least one honest one."""
+    return sorted(numbers + [0] * THRESHOLD, reverse=True)[THRESHOLD - 1]

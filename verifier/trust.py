@@ -1,0 +1,177 @@
+"""What the authority and the servers sign: docs/formats.md, sections 3 and 6."""
+
+import fnmatch
+import json
+import re
+from collections import namedtuple
+from datetime import datetime
+
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+
+from notation import (H, L, NAME, PATTERN, QUORUM, SERVERS, THRESHOLD, Refused, climb, listed, require, signed,
+                      sized, u8, u32, u64)
+
+Keys = namedtuple("Keys", "since_version sign unwrap")
+Server = namedtuple("Server", "address site generations")
+Hold = namedtuple("Hold", "name hosts since until")
+
+
+def only(obj, fields):
+    require(isinstance(obj, dict) and set(obj) <= set(fields.split()), "the cluster file has an unknown field")
+    return obj
+
+
+def from_hex(text, size=32):
+    require(re.fullmatch("[0-9a-fA-F]{%d}" % (2 * size), text), "the cluster file has a bad key or signature")
+    return bytes.fromhex(text)
+
+
+def from_date(text):
+    if text is None:
+        return 0
+    require(re.fullmatch(r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(Z|[+-]\d\d:\d\d)", text), "the cluster file has a bad date")
+    seconds = int(datetime.fromisoformat(text).timestamp())
+    require(0 <= seconds < 2**37, "the cluster file has a date out of range")
+    return seconds
+
+
+class Cluster:
+    """A cluster file whose signature and layout have been checked."""
+
+    def __init__(self, text):
+        require(len(text) <= 4 << 20, "the cluster file is too large")
+        try:
+            self.parse(json.loads(text.decode()))
+            require(signed(self.authority, self.signature, self.values()),
+                    "the cluster file is not signed by its authority", "signature")
+            self.check_layout()
+        except (ValueError, KeyError, TypeError, AttributeError, OverflowError, RecursionError) as error:
+            raise Refused("malformed", f"the cluster file is malformed: {error!r}") from None
+        self.id = H(L("cluster id") + self.authority + sized(self.name))
+
+    def parse(self, file):
+        only(file, "format name authority version retention_days servers revoked holds signature")
+        require(file["format"] == "shardwitness/1 cluster", "the cluster file is of another format")
+        self.name, self.version, self.retention_days = file["name"].encode(), file["version"], file["retention_days"]
+        self.authority, self.signature = from_hex(file["authority"]), from_hex(file["signature"], 64)
+        self.revoked = [from_hex(key) for key in file.get("revoked") or []]
+        self.servers, self.holds = [], []
+        for server in file["servers"]:
+            only(server, "address site keys")
+            keys = [only(k, "since_version sign unwrap") for k in server["keys"]]
+            keys = [Keys(k["since_version"], from_hex(k["sign"]), from_hex(k["unwrap"])) for k in keys]
+            self.servers.append(Server(server["address"].encode(), server["site"].encode(), keys))
+        for hold in file.get("holds") or []:
+            only(hold, "name hosts since until")
+            self.holds.append(Hold(hold["name"].encode(), hold["hosts"].encode(),
+                                   from_date(hold.get("since")), from_date(hold.get("until"))))
+
+    def values(self):
+        servers = [sized(s.address) + sized(s.site)
+                   + listed([u32(k.since_version) + k.sign + k.unwrap for k in s.generations]) for s in self.servers]
+        holds = [sized(h.name) + sized(h.hosts) + u64(h.since) + u64(h.until) for h in self.holds]
+        return (L("cluster") + self.authority + sized(self.name) + u32(self.version) + u32(self.retention_days)
+                + listed(servers) + listed(self.revoked) + listed(holds))
+
+    def check_layout(self):
+        require(len(self.servers) == len({s.address for s in self.servers}) == SERVERS, "not ten different servers")
+        require(1 <= self.retention_days <= 36500, "a retention out of range")
+        names = [self.name] + [s.site for s in self.servers] + [h.name for h in self.holds]
+        require(all(re.fullmatch(NAME, name) for name in names), "a bad name")
+        require(all(re.fullmatch(PATTERN, h.hosts) for h in self.holds), "a bad pattern")
+        keys = [key for s in self.servers for k in s.generations for key in (k.sign, k.unwrap)]
+        require(len(set(keys)) == len(keys), "a key is listed twice")
+        for s in self.servers:
+            versions = [k.since_version for k in s.generations]
+            require(versions and rising([0] + versions + [self.version + 1]), "generations of keys are out of order")
+            # This raises ValueError for a key of small order.
+            X25519PrivateKey.generate().exchange(X25519PublicKey.from_public_bytes(s.generations[-1].unwrap))
+
+    def server_signed(self, server, version, signature, message):
+        """Whether the signature is under one of the server's keys from that version on."""
+        generations = self.servers[server].generations
+        first = max([0] + [i for i, k in enumerate(generations) if k.since_version <= version])
+        return any(signed(k.sign, signature, message) for k in generations[first:])
+
+
+def rising(items):
+    return all(a < b for a, b in zip(items, items[1:]))
+
+
+class Enrollment:
+    def __init__(self, r):
+        start = r.at
+        self.cluster_id, self.host, self.life = r.take(32), r.name(), r.uint(4, low=1)
+        self.root, self.link, self.not_after = r.take(32), r.take(32), r.date()
+        self.body, self.signature = r.since(start), r.take(64)
+
+    def verifies(self, cluster):
+        return self.cluster_id == cluster.id and signed(cluster.authority, self.signature, L("enrollment") + self.body)
+
+
+class Grant:
+    def __init__(self, r):
+        start = r.at
+        self.cluster_id, self.holder, self.link = r.take(32), r.name(), r.take(32)
+        self.patterns, self.not_after = r.list(lambda r: r.name(PATTERN), 4096), r.date()
+        self.body, self.signature = r.since(start), r.take(64)
+
+    def verifies(self, cluster):
+        return self.cluster_id == cluster.id and signed(cluster.authority, self.signature, L("grant") + self.body)
+
+    def covers(self, host):
+        # A pattern cannot hold ? or [, so only * is special to fnmatch.
+        return any(fnmatch.fnmatchcase(host, pattern) for pattern in self.patterns)
+
+
+class Receipt:
+    def __init__(self, r):
+        self.server, self.time, self.size = r.uint(1, high=SERVERS - 1), r.time(), r.uint(4, 1, 65536)
+        self.signature, self.leaf, self.path = r.take(64), r.uvar(65535), r.list(lambda r: r.take(32), 16)
+
+    def covers(self, cluster, version, digest):
+        root = climb(self.size, self.leaf, digest, self.path)
+        commit = L("commit") + cluster.id + u8(self.server) + u64(self.time) + u32(self.size)
+        return root is not None and cluster.server_signed(self.server, version, self.signature, commit + root)
+
+
+def read_receipts(r):
+    return r.list(Receipt, SERVERS)
+
+
+def witnessed_time(cluster, version, digest, receipts):
+    """The witnessed time of a hash that these receipts save, or None if they do not."""
+    times = {}
+    for receipt in receipts:
+        if receipt.server not in times and receipt.covers(cluster, version, digest):
+            times[receipt.server] = receipt.time
+    return sorted(times.values())[THRESHOLD - 1] if len(times) >= QUORUM else None
+
+
+Window = namedtuple("Window", "first last since until")
+Question = namedtuple("Question", "nonce host window")
+HeldLife = namedtuple("HeldLife", "life floor epochs start touching")
+
+
+def read_question(r):
+    return Question(r.take(32), r.name(), Window(r.uint(8), r.uint(8), r.time(), r.time()))
+
+
+def read_life(r):
+    return HeldLife(r.uint(4), r.uint(4), r.range(), r.uint(4), r.list(lambda r: r.range(), 64))
+
+
+class Statement:
+    STARTING = 0
+
+    def __init__(self, r):
+        start = r.at
+        self.question, self.server = read_question(r), r.uint(1, high=SERVERS - 1)
+        self.cluster_version, self.time, self.state = r.uint(4), r.time(), r.uint(1, high=2)
+        lives = r.list(read_life, 4096)
+        require(rising([0] + [held.life for held in lives]), "a statement's lives do not rise from 1")
+        self.lives = {held.life: held for held in lives}
+        self.body, self.signature = r.since(start), r.take(64)
+
+    def verifies(self, cluster, version):
+        return cluster.server_signed(self.server, version, self.signature, L("statement") + cluster.id + self.body)

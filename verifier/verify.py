@@ -1,0 +1,152 @@
+#!/usr/bin/python3
+"""Proves a ShardWitness evidence bundle again, and writes its valid entries to standard output.
+
+Exit codes: 0 intact, 1 the bundle was refused, 2 bad usage, 3 incomplete, 4 damaged, 5 open.
+After exit code 1, discard whatever was written.
+"""
+
+import argparse
+import base64
+import json
+import re
+import sys
+from datetime import datetime, timedelta
+
+from bundle import Bundle, Dossier
+from life import MINUTE, Life
+from notation import QUORUM, Refused, require
+from trust import Cluster, Statement
+
+EXIT = {"intact": 0, "incomplete": 3, "damaged": 4, "open": 5}
+DAMAGED = {"gap", "altered", "inserted", "truncated", "fork"}
+
+
+class Case:
+    """Runs through a bundle, life by life, and gathers the report."""
+
+    def __init__(self, bundle, write):
+        self.bundle, self.brief, self.write = bundle, bundle.brief, write
+        self.host = self.brief.question.host.decode()
+        self.horizon = self.brief.now - self.brief.cluster.retention_days * 24 * 60 * MINUTE + 10 * MINUTE
+        self.statements = {}  # by server
+        self.latest = 0  # the life of the last dossier
+        self.lives, self.findings, self.entries = set(), [], 0
+
+    def add(self, kind, life, first, last=None):
+        before = self.findings[-1] if self.findings else {}
+        if last and (before.get("kind"), before.get("life"), before.get("last")) == (kind, life, first - 1):
+            before["last"] = last
+        else:
+            self.findings.append({"kind": kind, "life": life, "first": first} | ({"last": last} if last else {}))
+
+    def output(self, life, entry, witnessed):
+        self.entries += 1
+        self.write(self.host, life, entry, witnessed)
+
+    def finish(self, life):
+        if life.finish():
+            self.lives.add(life.number)
+
+    def run(self):
+        life = None
+        for item in self.bundle:
+            if isinstance(item, Statement):
+                self.statements[item.server] = item
+                continue
+            if not life or life.number != item.life:
+                if life:
+                    self.finish(life)
+                life = Life(self, item.life)
+            if isinstance(item, Dossier):
+                self.latest = item.life
+                life.dossier(item)
+            else:
+                life.blank(item)
+        self.end(life)
+        return self.report()
+
+    def end(self, life):
+        total = min(self.bundle.heard, sum(s.state != Statement.STARTING for s in self.statements.values()))
+        if life:
+            life.heard = min(life.heard, total)
+            self.finish(life)
+        elif total < QUORUM:
+            self.add("unavailable", 0, 0)
+        named = {number for s in self.statements.values() for number in s.lives}
+        named |= {r.checkpoint.enrollment.life for r in self.brief.last_saved}
+        named |= set(range(1, min(self.latest, 4096) + 1))
+        for number in sorted(named - self.lives):
+            life = Life(self, number)
+            if total < QUORUM:
+                life.ready = 0
+            self.finish(life)
+        for number in sorted(self.lives)[1:]:
+            if number <= self.latest:
+                self.add("new-life", number, 1)
+
+    def report(self):
+        kinds = {finding["kind"] for finding in self.findings}
+        verdict = ("damaged" if kinds & DAMAGED else "incomplete" if "unavailable" in kinds
+                   else "open" if "open-end" in kinds else "intact")
+        require(self.lives or verdict != "intact", "the servers know no such host")
+        return {"host": self.host, "verdict": verdict, "entries": self.entries,
+                "findings": sorted(self.findings, key=lambda f: (f["life"], f["first"])),
+                "authority": self.brief.cluster.authority.hex(), "investigator": self.brief.grant.holder.decode()}
+
+
+def rfc3339(time):
+    """Times that the form cannot hold become the nearest that it can."""
+    time = min(max(time, -62135596800_000000), 253402300799_999999)
+    return (datetime(1970, 1, 1) + timedelta(microseconds=time)).isoformat(timespec="microseconds") + "Z"
+
+
+def raw(host, life, entry, witnessed):
+    return entry.data + b"\n"
+
+
+def jsonl(host, life, entry, witnessed):
+    """One line, as docs/evidence.md fixes it in section 6."""
+    # surrogateescape keeps one stand-in for each byte that is not UTF-8.
+    text, bad = re.subn("[\udc80-\udcff]", "\ufffd", entry.data.decode(errors="surrogateescape"))
+    text = text.replace("\\", "\\\\").replace('"', '\\"')
+    text = re.sub("[\x00-\x1f\x7f<>&\u2028\u2029]", lambda match: "\\u%04x" % ord(match[0]), text)
+    line = f'{{"host":"{host}","life":{life},"seq":{entry.seq},"datetime":"{rfc3339(entry.time)}"'
+    line += ',"timestamp_desc":"Time Sealed"'
+    if witnessed is not None:
+        line += f',"witnessed":"{rfc3339(witnessed)}"'
+    line += f',"message":"{text}"'
+    if bad:
+        line += f',"message_base64":"{base64.b64encode(entry.data).decode()}"'
+    return line.encode() + b"}\n"
+
+
+FORMATS = {"jsonl": jsonl, "raw": raw}
+
+
+def main(arguments, out):
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("evidence", help="a file from 'shardwitness rebuild --evidence'")
+    parser.add_argument("--cluster", required=True, metavar="FILE", help="the cluster file, got from its authority")
+    parser.add_argument("--format", choices=FORMATS, default="jsonl", help="how to write the entries")
+    parser.add_argument("--report", metavar="FILE", help="write the verdict and the findings to FILE, as JSON")
+    args = parser.parse_args(arguments)
+    try:
+        with open(args.cluster, "rb") as file:
+            trusted = Cluster(file.read())
+        with open(args.evidence, "rb") as file:
+            report = Case(Bundle(file, trusted), lambda *entry: out.write(FORMATS[args.format](*entry))).run()
+        out.flush()
+        if args.report:
+            with open(args.report, "w") as file:
+                print(json.dumps(report, indent=2), file=file)
+    except (Refused, OSError) as error:
+        print(f"no verdict: {error}", file=sys.stderr)
+        return 1
+    print("{host}: {verdict}, {entries} entries proven".format(**report), file=sys.stderr)
+    for finding in report["findings"]:
+        print("  {kind}: life {life}, {first}-{}".format(finding.get("last", ""), **finding), file=sys.stderr)
+    return EXIT[report["verdict"]]
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1:], sys.stdout.buffer))
