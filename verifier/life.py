@@ -130,7 +130,13 @@ class Life:
         self.heard, self.ready = min(self.heard, k.heard), min(self.ready, k.ready)
         self.forged |= k.forged
         if k.rejected:
-            self.finding("rejected-share", self.next)
+            self.rejected(0, 0)
+
+    def rejected(self, first, last):
+        if first:
+            self.note("rejected-share", first, last + 1)
+        else:
+            self.note("rejected-share", max(self.next, self.window.first), 0)
 
     # An epoch.
 
@@ -141,7 +147,7 @@ class Life:
             self.lapsed = {br.hash for br in d.branches}
             return
         for first, last, _ in d.rejected:
-            self.finding("rejected-share", first or self.next, last or None)
+            self.rejected(first, last)
         for r in self.ahead():
             if r.checkpoint.epoch < d.epoch:
                 self.reserved = max(self.reserved, r.header.next_seq)
@@ -164,7 +170,7 @@ class Life:
         self.accept(d, 0, br.hash)
         self.checkpoint, self.close = br.hash, 0
         self.see(c.time)
-        self.compare_clocks(br)
+        self.compare_clocks(d, br)
         self.batches(d, br)
 
     def expire(self, c):
@@ -175,11 +181,12 @@ class Life:
         self.checkpoint, self.tips, self.close = c.prev_checkpoint, {c.prev_batch}, TURN
         self.advance(c.first_seq)
 
-    def compare_clocks(self, br):
-        times = sorted(r.time for r in next((s for s in br.receipt_sets if s), []))
-        if len(times) >= THRESHOLD and abs(br.checkpoint.time - times[THRESHOLD - 1]) > 2 * MINUTE:
-            if self.inside(br.checkpoint.time):
-                self.note("clock", self.next, self.next)
+    def compare_clocks(self, d, br):
+        c, times = br.checkpoint, sorted(r.time for r in next((s for s in br.receipt_sets if s), []))
+        if len(times) >= QUORUM and abs(c.time - times[THRESHOLD - 1]) > 2 * MINUTE:
+            batches = [b for rival in d.branches for b in rival.batches]
+            if self.inside(max([c.time] + [b.max_time for b in batches])):
+                self.note("clock", c.first_seq, max([0] + [b.next_seq for b in batches]))
 
     # Rival checkpoints (R21).
 
@@ -197,7 +204,7 @@ class Life:
                 if not br.lack:
                     self.apart("inserted", br, c.first_seq, br.batches)
                 else:
-                    self.finding("rejected-share", c.first_seq)
+                    self.note("rejected-share", c.first_seq, c.first_seq)
             elif br.hash not in saved and parent == "fork":
                 forks.append(br)
             else:
@@ -293,7 +300,7 @@ class Life:
             elif holder and b.lack == AWAITED and not barred(b) and self.inside(b.max_time):
                 self.note("unavailable", b.first_seq, b.first_seq)
                 continue
-            self.finding("rejected-share", b.first_seq, b.next_seq - 1 if b.count else None)
+            self.note("rejected-share", b.first_seq, b.next_seq)
 
     def entries(self, br, b):
         for entry in b.contents.entries:
@@ -326,7 +333,8 @@ class Life:
         first, ahead = max(self.next, self.forked), self.ahead()
         if (max(self.head(), self.epoch) < self.floor() and self.position == (0, 0)
                 and all(r.checkpoint.time <= self.case.horizon for r in ahead)):
-            self.finding("open-end", 1)  # all of it is said to have expired
+            self.finding("expired", 1)  # on the servers' word alone
+            self.finding("open-end", 1)
             return
         saved = max([first] + [r.header.next_seq for r in ahead])
         end = max([first] + [p.end for p in self.pieces])

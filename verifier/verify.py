@@ -109,7 +109,7 @@ def jsonl(host, life, entry, witnessed):
     # surrogateescape keeps one stand-in for each byte that is not UTF-8.
     text, bad = re.subn("[\udc80-\udcff]", "\ufffd", entry.data.decode(errors="surrogateescape"))
     text = text.replace("\\", "\\\\").replace('"', '\\"')
-    text = re.sub("[\x00-\x1f\x7f<>&\u2028\u2029]", lambda match: "\\u%04x" % ord(match[0]), text)
+    text = re.sub("[\x00-\x1f\x7f-\x9f<>&\u2028\u2029]", lambda match: "\\u%04x" % ord(match[0]), text)
     line = f'{{"host":"{host}","life":{life},"seq":{entry.seq},"datetime":"{rfc3339(entry.time)}"'
     line += ',"timestamp_desc":"Time Sealed"'
     if witnessed is not None:

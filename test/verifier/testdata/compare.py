@@ -1,0 +1,86 @@
+"""compare.py SHARDWITNESS CLUSTER BUNDLE...: runs both verifiers on each bundle, and fails if they differ.
+
+It prints each bundle's exit code, and then how many bundles had each kind of finding.
+"""
+
+import contextlib
+import io
+import json
+import subprocess
+import sys
+import tempfile
+from collections import Counter, namedtuple
+from pathlib import Path
+
+import verify
+
+Outcome = namedtuple("Outcome", "exit entries report messages")
+
+
+def outcome(run, cluster, bundle, form):
+    with tempfile.TemporaryDirectory() as folder:
+        report = Path(folder, "report.json")
+        code, entries, messages = run(["--cluster", cluster, "--format", form, "--report", str(report), bundle])
+        return Outcome(code, entries, None if code in (1, 2) else json.loads(report.read_text()), messages)
+
+
+def first_verifier(arguments):
+    done = subprocess.run([sys.argv[1], "verify", *arguments], capture_output=True)
+    return done.returncode, done.stdout, done.stderr.decode()
+
+
+def second_verifier(arguments):
+    with contextlib.redirect_stderr(io.StringIO()) as messages:
+        out = io.BytesIO()
+        return verify.main(arguments, out), out.getvalue(), messages.getvalue()
+
+
+def covered(report):
+    """The findings as (kind, life, first, last), with ranges that touch joined. A place has no last."""
+    joined, places = [], set()
+    for kind, life, first, last in sorted((f["kind"], f["life"], f["first"], f.get("last", 0)) for f in report["findings"]):
+        if not last:
+            places.add((kind, life, first, None))
+        elif joined and joined[-1][:2] == (kind, life) and first <= joined[-1][3] + 1:
+            joined[-1] = (*joined[-1][:3], max(last, joined[-1][3]))
+        else:
+            joined.append((kind, life, first, last))
+    return places | set(joined)
+
+
+def differences(first, second):
+    if first.exit != second.exit:
+        yield f"exit {first.exit} in Go and {second.exit} in Python:\n{first.messages}{second.messages}"
+    if not first.report or not second.report:
+        # Each stops where it finds that the bundle is bad, and one may have got further.
+        if not first.entries.startswith(second.entries) and not second.entries.startswith(first.entries):
+            yield "different entries before the refusal"
+        return
+    if first.entries != second.entries:
+        lines = zip(first.entries.split(b"\n"), second.entries.split(b"\n"))
+        yield f"different entries: {next(((a[:400], b[:400]) for a, b in lines if a != b), None)}"
+    for field in second.report.keys() - {"findings"}:
+        if first.report[field] != second.report[field]:
+            yield f"{field} is {first.report[field]} in Go and {second.report[field]} in Python"
+    a, b = covered(first.report), covered(second.report)
+    if a != b:
+        yield f"findings only in Go: {sorted(a - b, key=str)}; only in Python: {sorted(b - a, key=str)}"
+
+
+def main():
+    cluster, bundles = sys.argv[2], sys.argv[3:]
+    exits, kinds, agree = [], Counter(), True
+    for n, bundle in enumerate(bundles):
+        form = "raw" if n % 4 == 3 else "jsonl"
+        first, second = outcome(first_verifier, cluster, bundle, form), outcome(second_verifier, cluster, bundle, form)
+        for difference in differences(first, second):
+            print(f"{bundle}: {difference}", file=sys.stderr)
+            agree = False
+        exits.append(second.exit)
+        kinds.update({finding["kind"] for finding in second.report["findings"]} if second.report else {})
+    print(json.dumps({"exits": exits, "kinds": kinds}))
+    return not agree
+
+
+if __name__ == "__main__":
+    sys.exit(main())

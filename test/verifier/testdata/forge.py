@@ -1,0 +1,235 @@
+"""forge.py FOLDER FIRST COUNT: writes a cluster file, and one signed bundle for each of COUNT seeds.
+
+It holds every key there is: the authority's, the host's, the servers' and the investigator's. So it can write what no
+honest run leaves, such as forks, twins, bad tags, false floors and fields out of bounds, in any mixture. A seed fixes
+its bundle to the byte.
+"""
+
+import functools
+import json
+import random
+import sys
+from pathlib import Path
+from types import SimpleNamespace
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+
+from bundle import BLANK, BRIEF, DOSSIER, END, MAGIC, STATEMENT
+from chain import Checkpoint, Header, Ratchets
+from notation import H, L, MAC, ZEROS, listed, share_root, sized, u8, u32, u64, uvar, whole
+from trust import Cluster
+
+SECOND = 1_000_000
+DAY = 86400 * SECOND
+START = 1_800_000_000 * SECOND
+HOST = b"web-1"
+TEXTS = [b"", b"plain", b'<a href="x">\\&', b"\r\n\t\x00\x7f", "é\u0085\u2028\u2029\ufffd😀".encode(), b"\xff\xe2\x82 \xed\xa0\x80"]
+
+
+@functools.cache
+def private(name):
+    return Ed25519PrivateKey.from_private_bytes(H(repr(name).encode()))
+
+
+def public(name):
+    return private(name).public_key().public_bytes(Encoding.Raw, PublicFormat.Raw)
+
+
+@functools.lru_cache(4096)
+def sign(name, message):
+    return private(name).sign(message)
+
+
+def make_cluster():
+    """Server 9 was re-keyed in version 2."""
+    def keys(name, version):
+        return {"since_version": version, "sign": public(name).hex(), "unwrap": H(public(name)).hex()}
+
+    servers = [{"address": f"s{i}.invalid:1", "site": "a", "keys": [keys(i, 1)]} for i in range(10)]
+    servers[9]["keys"] = [keys("retired", 1), keys(9, 2)]
+    file = {"format": "shardwitness/1 cluster", "name": "forged", "authority": public("authority").hex(), "version": 2,
+            "retention_days": 90, "servers": servers, "signature": bytes(64).hex()}
+    draft = Cluster.__new__(Cluster)
+    draft.parse(file)
+    return json.dumps(file | {"signature": sign("authority", draft.values()).hex()}).encode()
+
+
+CLUSTER_FILE = make_cluster()
+CLUSTER_ID = Cluster(CLUSTER_FILE).id
+
+
+def credential(use, body):
+    return CLUSTER_ID + body + sign("authority", L(use) + CLUSTER_ID + body)
+
+
+def receipts(digest, time, servers=range(7)):
+    commits = [(i, u8(i) + u64(time + i) + u32(1)) for i in servers]
+    return listed([commit + sign(i, L("commit") + CLUSTER_ID + commit + digest) + b"\0\0" for i, commit in commits])
+
+
+def note(kind, body):
+    return u8(kind) + sized(body)
+
+
+class Forger:
+    def __init__(self, seed):
+        self.rng = random.Random(seed)
+        self.malice = self.rng.choice([0.2, 0.5, 1, 1, 2])
+        self.records, self.last_saved, self.heads, self.times = [], [], {}, [START]
+
+    def odd(self, chance):
+        return self.rng.random() < chance * self.malice
+
+    def pick(self, usual, chance, *others):
+        return self.rng.choice(others) if self.odd(chance) else usual
+
+    def tick(self, time):
+        self.times.append(time + self.pick(SECOND, 0.05, 0, -1000, -1001, -5 * SECOND, 300 * SECOND))
+        return self.times[-1]
+
+    def some_receipts(self, digest, time):
+        return receipts(self.pick(digest, 0.05, ZEROS), time + self.pick(0, 0.1, 200 * SECOND, -200 * SECOND, -DAY),
+                        self.pick(range(7), 0.1, range(6), range(3), range(3, 10)))
+
+    def checkpoint(self, life, epoch, tip):
+        secret, root = self.rng.randbytes(32), public(("root", life))
+        context = CLUSTER_ID + sized(HOST) + u32(life) + u32(epoch)
+        body = (credential("enrollment", sized(HOST) + u32(life) + root + public("link") + u64(0))
+                + u32(2) + u32(epoch) + u64(self.tick(tip.time)) + u64(max(1, tip.seq + self.pick(0, 0.06, -2, -1, 2)))
+                + self.pick(tip.checkpoint, 0.03, ZEROS) + self.pick(tip.prev, 0.04, tip.checkpoint, ZEROS)
+                + public("header") + H(L("secret") + context + secret) + bytes(1120))
+        parent, path = ("root", life), b""
+        for level in range(7):
+            child = (life, level, epoch >> 4 * (6 - level))
+            path += public(child) + sign(parent, L("node") + root + u8(level) + u32(child[2]) + public(child))
+            parent = child
+        return body + path + sign(parent, H(L("checkpoint") + body)), secret
+
+    def plaintext(self, c, keys, first, times, end):
+        text, before = b"", c.time
+        for seq, time in enumerate(times, first):
+            data, delta = self.rng.choice(TEXTS), time - before
+            tag = MAC(keys.entry_key(seq), b"\x01" + u64(seq) + u64(time) + data)
+            text += (uvar(self.pick(len(data), 0.01, 5000)) + uvar(2 * delta if delta >= 0 else -2 * delta - 1)
+                     + data + self.pick(tag, 0.03, bytes(16)))
+            before = time
+        after = first + len(times)
+        if self.rng.random() < 0.3:
+            text += note(2, u32(c.epoch) + c.hash + self.some_receipts(c.hash, c.time))
+        if self.odd(0.08):
+            text += note(1, u64(self.rng.randrange(3)))
+        if end:
+            text += note(3, self.pick(MAC(keys.entry_key(after), b"\x02" + u64(after) + u8(end)), 0.04, bytes(16)))
+        text += self.pick(b"", 0.03, note(4, b""), note(1, b"short"), b"\x00\x07", note(2, bytes(37)))
+        return text + bytes(-(len(text) + 28) % 256)
+
+    def batch(self, c, keys, index, tip, end):
+        """Returns one batch, with its twin if it has one, and the tip after it."""
+        first, time, times = max(c.first_seq, tip.seq + self.pick(0, 0.04, -1, 2)), tip.time, []
+        for _ in range(self.rng.randrange(4)):
+            times.append(time := self.tick(time))
+        low, high = min(times or [time]), max(times or [time])
+        front = c.hash + u32(index) + u64(first) + u32(len(times)) + u64(low) + u64(self.pick(high, 0.02, low))
+        nonce, key = self.rng.randbytes(12), self.pick(keys.batch_key(index), 0.03, ZEROS)
+        text = nonce + AESGCM(key).encrypt(nonce, self.plaintext(c, keys, first, times, end), front + u8(end))
+        copies = []
+        for prev in [self.pick(tip.prev, 0.03, ZEROS)] + self.pick([], 0.05, [self.rng.randbytes(32)]):
+            header = front + u32(len(text)) + u8(end) + prev + share_root(text)
+            header += self.pick(sign("header", H(L("header") + header)), 0.004, bytes(64))
+            copies.append((whole(Header, header), header, text))
+        prev = self.rng.choice(copies)[0].fingerprint
+        return copies, SimpleNamespace(checkpoint=c.hash, prev=prev, seq=first + len(times), time=time)
+
+    def branch(self, life, epoch, tip, last_end):
+        raw, secret = self.checkpoint(life, epoch, tip)
+        c = whole(Checkpoint, raw)
+        keys, lack, batches = Ratchets(c, secret), self.pick(0, 0.06, 1, 2, 3, 4), []
+        tips = [SimpleNamespace(checkpoint=c.hash, prev=c.hash, seq=c.first_seq, time=c.time)]
+        count = self.pick(self.rng.randint(1, 4), 0.05, 0)
+        for index in range(1, count + 1):
+            end = self.pick(last_end, 0.15, 0, 1, 2) if index == count else self.pick(0, 0.03, 1, 2)
+            made = [self.batch(c, keys, index, self.rng.choice(tips), end) for _ in range(self.pick(1, 0.1, 2, 2, 3))]
+            tips = [after for _, after in made]
+            for header, signed_header, text in [copy for copies, _ in made for copy in copies]:
+                if self.odd(0.06):
+                    self.last_saved.append(sized(raw) + signed_header + receipts(header.fingerprint, c.time))
+                missing = lack or self.pick(0, 0.1, 1, 2, 3, 4)
+                if not self.odd(0.06):
+                    batches.append((index, header.fingerprint, signed_header + u8(missing) + (b"" if missing else text)))
+        borrowed = self.some_receipts(c.hash, c.time) if self.odd(0.1) else b"\0"
+        body = sized(raw) + u8(lack) + (b"" if lack else secret) + borrowed + listed([b[2] for b in sorted(batches)])
+        return c.hash, body, tips[0]
+
+    def turnout(self):
+        return bytes(self.pick((10, 10), 0.06, (7, 7), (10, 6), (6, 6), (0, 0)))
+
+    def life(self, life):
+        tips, epochs = [SimpleNamespace(checkpoint=ZEROS, prev=ZEROS, seq=1, time=START)], self.rng.randint(1, 4)
+        self.heads[life], absent = epochs, self.odd(0.1)
+        for epoch in range(1, epochs + 1):
+            branches = sorted(self.branch(life, epoch, self.rng.choice(tips), 2 if epoch == epochs else 1)
+                              for _ in range(self.pick(1, 0.12, 2, 2, 3)))
+            tips = [tip for _, _, tip in branches]
+            if absent or self.odd(0.1):
+                if self.rng.random() < 0.7:
+                    body = u32(life) + self.turnout() + u8(self.odd(0.3)) + u64(self.pick(0, 0.2, 3))
+                    self.records.append((BLANK, body))
+                continue
+            forged = self.pick([], 0.15, [u32(1) + u32(1)], [u32(2) + u32(3)], [u32(0) + u32(0), u32(4) + u32(9)])
+            rejected = self.pick([], 0.1, [u64(2) + u64(3) + u64(1)], [bytes(16) + u64(2)], [u64(4) + u64(0) + u64(1)])
+            self.records.append((DOSSIER, u32(life) + u32(epoch) + self.turnout() + listed(forged) + listed(rejected)
+                                 + listed([body for _, body, _ in branches])))
+
+    def question(self):
+        numbers = sorted(self.rng.randint(1, 14) for _ in range(2))
+        times = sorted(self.rng.choice(self.times) for _ in range(2))
+        window = zip(numbers + times, [0, 2**64 - 1, -2**63, 2**63 - 1])
+        return ZEROS + sized(HOST) + b"".join(u64(edge if self.rng.random() < 0.15 else none) for edge, none in window)
+
+    def statements(self, question):
+        claims = {life: (self.pick(0, 0.3, 2, 2, 3, 5), head + self.pick(0, 0.1, -1, 1), self.pick(10, 0.2, 3, 4, 5))
+                  for life, head in (self.heads | self.pick({}, 0.05, {4: 1})).items()}
+        for i in self.pick(range(10), 0.1, range(7), range(6), range(4), range(0), [*range(10), 0, 1]):
+            lives = [u32(life) + u32(floor) + u32(min(1, head)) + u32(head) + u32(0) + b"\0"
+                     for life, (floor, head, servers) in claims.items() if i < servers and not self.odd(0.02)]
+            body = (self.pick(question, 0.02, b"\x01" + question[1:]) + u8(i) + u32(2) + u64(START)
+                    + u8(self.pick(2, 0.12, 0, 1)) + listed(lives))
+            yield STATEMENT, body + sign(self.pick(i, 0.03, "retired"), L("statement") + CLUSTER_ID + body)
+
+    def mangle(self, records):
+        """Breaks a record, or their order, before they are signed."""
+        at = self.rng.randrange(len(records))
+        kind, body = records[at]
+        place = self.rng.randrange(min(len(body), self.rng.choice([12, 130, 10**6])))
+        changed = body[:place] + u8(self.rng.choice([0, 1, 11, 255])) + body[place + 1:]
+        records[at:at + 1] = self.rng.choice([[], [(kind, body)] * 2, [(kind, body + b"\0")], [(kind, body[:-1])],
+                                              [(kind + 1, body)]] + [[(kind, changed)]] * 8)
+
+    def bundle(self):
+        for life in self.rng.choice([[1], [1], [1], [1, 2], [1, 2], [2], [1, 3]]):
+            self.life(life)
+        question = self.question()
+        now = self.rng.choice([START + DAY, START + 92 * DAY, self.rng.choice(self.times) + 90 * DAY - 600 * SECOND])
+        grant = credential("grant", sized(b"halden") + public("investigator") + listed([sized(b"w*-*")]) + u64(1))
+        self.rng.shuffle(self.last_saved)
+        brief = sized(CLUSTER_FILE) + sized(grant) + question + u64(now) + listed([sized(r) for r in self.last_saved])
+        records = self.records
+        for statement in self.statements(question):
+            records.insert(self.pick(0, 0.05, self.rng.randint(0, len(records))), statement)
+        records = [(BRIEF, brief), *records, (END, u8(self.pick(10, 0.05, 7, 6)))]
+        if self.rng.random() < 0.15:
+            self.mangle(records)
+        out, link = MAGIC, ZEROS
+        for kind, body in records:
+            link = H(link + u8(kind) + H(body))
+            out += u8(kind) + u32(len(body)) + body + sign("investigator", L("evidence") + link)
+        return out
+
+
+if __name__ == "__main__":
+    folder, first, count = Path(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3])
+    (folder / "cluster.json").write_bytes(CLUSTER_FILE)
+    for seed in range(first, first + count):
+        (folder / f"{seed}.evidence").write_bytes(Forger(seed).bundle())

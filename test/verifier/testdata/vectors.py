@@ -1,0 +1,164 @@
+"""Runs the second verifier over the test vectors.
+
+A bundle holds whole ciphertexts and secrets, so the verifier itself never decodes shares, unwraps keys or reads runs.
+Those steps are here, written from docs/formats.md like the rest, so that the whole document is put to the test.
+"""
+
+import hmac
+import json
+import sys
+from itertools import combinations
+from pathlib import Path
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+
+from chain import Checkpoint, Contents, Header, Ratchets
+from notation import CODE, H, MAC, TIMES, Refused, combine, require, share_root, ten_shares, u8, u32, u64, whole, wrap
+from trust import Cluster, Statement, read_receipts, witnessed_time
+
+FOLDER = Path(sys.argv[1])
+CLUSTER = Cluster((FOLDER / "cluster.json").read_bytes())
+ORDER = 2**252 + 27742317777372353535851937790883648493
+unhex = bytes.fromhex
+
+
+def by_server(case):
+    return {int(server): unhex(share) for server, share in case["shares"].items()}
+
+
+def decode(four):
+    """Gauss-Jordan elimination on rows of four coefficients followed by a share."""
+    rows = [bytes(CODE[server]) + share for server, share in four]
+    for c in range(4):
+        rows[c:] = sorted(rows[c:], key=lambda row: row[c] == 0)
+        rows[c] = rows[c].translate(TIMES[TIMES[rows[c][c]].index(1)])
+        rows = [row if r == c else combine([1, row[c]], [row, rows[c]]) for r, row in enumerate(rows)]
+    return b"".join(row[4:] for row in rows)
+
+
+def batches(case, result):
+    c, header = whole(Checkpoint, unhex(case["checkpoint"])), whole(Header, unhex(case["signed_header"]))
+    result.update(checkpoint_hash=c.hash.hex(), fingerprints=[header.fingerprint.hex()])
+    c.verify(CLUSTER)
+    require(header.signed_under(c), "", "header-signature")
+    shares = by_server(case)
+    fours = combinations([s for s in shares.items() if len(s[1]) == header.size // 4], 4)
+    ciphertext = next((text for text in map(decode, fours) if share_root(text) == header.root), None)
+    require(ciphertext, "", "root")
+    result["wrong_shares"] = sorted(i for i, share in shares.items() if share != ten_shares(ciphertext)[i])
+    ratchets = Ratchets(c, unhex(case["secret"]))
+    result.update(first_entry_key=ratchets.entries[0].hex(), first_batch_key=ratchets.batches[0].hex())
+    got = Contents(c, ratchets, header, ciphertext)
+    result.update(entries=[{"seq": e.seq, "time": e.time, "data": e.data.hex()} for e in got.entries if e.valid],
+                  invalid=[e.seq for e in got.entries if not e.valid], end=got.close, refused=got.notes.refused)
+    for digest, saved in got.notes.receipts:
+        result["witnessed"] = witnessed_time(CLUSTER, c.cluster_version, digest, saved)
+    require(got.sound, "", "entry")
+    require(got.close == header.end, "", "close")
+
+
+def committed(c, server, share):
+    return H(c.context("key share") + u8(server) + share) == c.seats[server].commitment
+
+
+def secrets(case, result):
+    c = whole(Checkpoint, unhex(case["checkpoint"]))
+    points = [(i + 1, int.from_bytes(s, "little")) for i, s in by_server(case).items() if committed(c, i, s)]
+    for four in combinations(points, 4):
+        total = 0
+        for x, y in four:
+            for other, _ in four:
+                y = y if other == x else y * other * pow(other - x, -1, ORDER)
+            total += y
+        secret = (total % ORDER).to_bytes(32, "little")
+        if c.commits_to(secret):
+            result["secret"] = secret.hex()
+    require(result, "", "secret")
+
+
+def hpke(private, encapsulation, info):
+    """RFC 9180's base mode, for outputs of one hash or less. Returns the key, the nonce and an exporter."""
+    def extract(suite, salt, label, key):
+        return hmac.digest(salt, b"HPKE-v1" + suite + label + key, "sha256")
+
+    def expand(suite, key, label, context, n):
+        return hmac.digest(key, n.to_bytes(2, "big") + b"HPKE-v1" + suite + label + context + b"\x01", "sha256")[:n]
+
+    kem, suite = b"KEM\x00\x20", b"HPKE\x00\x20\x00\x01\x00\x02"
+    agreed = private.exchange(X25519PublicKey.from_public_bytes(encapsulation))
+    public = private.public_key().public_bytes(Encoding.Raw, PublicFormat.Raw)
+    shared = expand(kem, extract(kem, b"", b"eae_prk", agreed), b"shared_secret", encapsulation + public, 32)
+    context = b"\x00" + extract(suite, b"", b"psk_id_hash", b"") + extract(suite, b"", b"info_hash", info)
+    secret = extract(suite, shared, b"secret", b"")
+    return (expand(suite, secret, b"key", context, 32), expand(suite, secret, b"base_nonce", context, 12),
+            lambda text: expand(suite, expand(suite, secret, b"exp", context, 32), b"sec", text, 32))
+
+
+def unwrap(case, result):
+    c, server = whole(Checkpoint, unhex(case["checkpoint"])), case.get("server", 0)
+    private = X25519PrivateKey.from_private_bytes(unhex(case["unwrap_key"]))
+    key, nonce, export = hpke(private, c.seats[server].encapsulation, c.context("wrap") + u8(server))
+    try:
+        share = AESGCM(key).decrypt(nonce, c.seats[server].wrapped, b"")
+    except InvalidTag:
+        raise Refused("key-share", "") from None
+    require(committed(c, server, share), "", "key-share")
+    header = whole(Header, unhex(case["signed_header"]))
+    result.update(key_share=share.hex(),
+                  ticket=MAC(export(b"shardwitness/1 ticket"), header.fingerprint + header.signature).hex())
+
+
+def read_run(r):
+    checkpoint, prev, index, seq, time, headers = r.take(32), r.take(32), r.uvar(), r.uvar(), 0, []
+    for n in range(r.uvar(8192)):
+        count, packed, low = r.uvar(), r.uvar(), wrap(time + r.svar())
+        time = wrap(low + r.svar())
+        header = whole(Header, checkpoint + u32(index + n) + u64(seq) + u32(count) + u64(low) + u64(time)
+                       + u32(packed // 4 * 256) + u8(packed % 4) + prev + r.take(32 + 64))
+        prev, seq = header.fingerprint, header.next_seq
+        headers.append(header)
+    if not r.done():
+        r.take(sum(header.size // 4 for header in headers))
+    return headers
+
+
+def runs(case, result):
+    result["fingerprints"] = [header.fingerprint.hex() for header in whole(read_run, unhex(case["bytes"]))]
+
+
+def clusters(case, result):
+    result["cluster_id"] = Cluster(case["file"].encode()).id.hex()
+
+
+def receipts(case, result):
+    given = whole(read_receipts, unhex(case["bytes"]))
+    result["witnessed"] = witnessed_time(CLUSTER, case["cluster_version"], unhex(case["hash"]), given)
+    require(result["witnessed"] is not None, "", "not-saved")
+
+
+def statements(case, result):
+    require(whole(Statement, unhex(case["bytes"])).verifies(CLUSTER, case["cluster_version"]), "", "signature")
+
+
+def main():
+    checks = {f.__name__: f for f in (batches, clusters, receipts, runs, secrets, statements, unwrap)}
+    cases = failures = 0
+    for path in sorted(set(FOLDER.glob("*.json")) - {FOLDER / "cluster.json"}):
+        for case in json.loads(path.read_text()):
+            outcome, result = "ok", {}
+            try:
+                checks[path.stem](case, result)
+            except Refused as refusal:
+                outcome = refusal.step
+            cases += 1
+            if (outcome, {k: v for k, v in result.items() if v}) != (case["expect"], case.get("result", {})):
+                failures += 1
+                print(f"{path.name}: {case['name']}: got {outcome} {result}, want {case['expect']} {case.get('result')}")
+    print(f"{cases} vectors, {failures} failed")
+    return failures > 0 or cases == 0
+
+
+sys.exit(main())
