@@ -16,6 +16,12 @@ Server = namedtuple("Server", "address site generations")
 Hold = namedtuple("Hold", "name hosts since until")
 
 
+def once_each(fields):
+    """A field that is given twice could show a person one value and a program another."""
+    require(len(dict(fields)) == len(fields), "the cluster file gives a field twice")
+    return dict(fields)
+
+
 def only(obj, fields):
     require(isinstance(obj, dict) and set(obj) <= set(fields.split()), "the cluster file has an unknown field")
     return obj
@@ -41,7 +47,7 @@ class Cluster:
     def __init__(self, text):
         require(len(text) <= 4 << 20, "the cluster file is too large")
         try:
-            self.parse(json.loads(text.decode()))
+            self.parse(json.loads(text.decode(), object_pairs_hook=once_each))
             require(signed(self.authority, self.signature, self.values()),
                     "the cluster file is not signed by its authority", "signature")
             self.check_layout()
@@ -74,7 +80,7 @@ class Cluster:
                 + listed(servers) + listed(self.revoked) + listed(holds))
 
     def check_layout(self):
-        require(len(self.servers) == len({s.address for s in self.servers}) == SERVERS, "not ten different servers")
+        require(len(self.servers) == len({s.address for s in self.servers} - {b""}) == SERVERS, "not ten different servers")
         require(1 <= self.retention_days <= 36500, "a retention out of range")
         names = [self.name] + [s.site for s in self.servers] + [h.name for h in self.holds]
         require(all(re.fullmatch(NAME, name) for name in names), "a bad name")

@@ -95,8 +95,8 @@ class Case:
 
 
 def rfc3339(time):
-    """Times that the form cannot hold become the nearest that it can."""
-    time = min(max(time, -62135596800_000000), 253402300799_999999)
+    """A host may claim any time. What is shown stays between the first days of the years 2 and 9999."""
+    time = min(max(time, -62104060800_000000), 253370764800_000000)
     return (datetime(1970, 1, 1) + timedelta(microseconds=time)).isoformat(timespec="microseconds") + "Z"
 
 
@@ -134,7 +134,8 @@ def main(arguments, out):
         with open(args.cluster, "rb") as file:
             trusted = Cluster(file.read())
         with open(args.evidence, "rb") as file:
-            report = Case(Bundle(file, trusted), lambda *entry: out.write(FORMATS[args.format](*entry))).run()
+            bundle = Bundle(file, trusted)
+            report = Case(bundle, lambda *entry: out.write(FORMATS[args.format](*entry))).run()
         out.flush()
         if args.report:
             with open(args.report, "w") as file:
@@ -142,9 +143,12 @@ def main(arguments, out):
     except (Refused, OSError) as error:
         print(f"no verdict: {error}", file=sys.stderr)
         return 1
-    print("{host}: {verdict}, {entries} entries proven".format(**report), file=sys.stderr)
-    for finding in report["findings"]:
-        print("  {kind}: life {life}, {first}-{}".format(finding.get("last", ""), **finding), file=sys.stderr)
+    for f in report["findings"]:
+        place = f"{f['first']} to {f['last']}" if "last" in f else f"at {f['first']}"
+        print(f"{f['kind']}: life {f['life']}, {place}", file=sys.stderr)
+    if bundle.brief.grant.link in trusted.revoked:
+        print("The authority has revoked the key that signed this evidence.", file=sys.stderr)
+    print("{host}: {verdict}, {entries} entries proven; evidence signed by {investigator}".format(**report), file=sys.stderr)
     return EXIT[report["verdict"]]
 
 

@@ -78,6 +78,10 @@ func TestMain(m *testing.M) {
 	for _, s := range shared.sites {
 		s.close()
 	}
+	if err := secondOpinion(); err != nil {
+		fmt.Println("FAIL: the two verifiers:", err)
+		os.Exit(1)
+	}
 }
 
 // sharedSite returns the running site in which the members of ring pool their keys.

@@ -73,6 +73,12 @@ type outcome struct {
 	valid, apart []rebuild.Entry
 }
 
+// With the tag "integration" these give every bundle to the second verifier, once all tests have run.
+var (
+	keepEvidence  = func(t *testing.T, clusterFile string, bundle []byte) {}
+	secondOpinion = func() error { return nil }
+)
+
 // rebuild also has the evidence verified offline, which must agree.
 func (v *investigator) rebuild(t *testing.T, r rebuild.Request) *outcome {
 	t.Helper()
@@ -84,6 +90,7 @@ func (v *investigator) rebuild(t *testing.T, r rebuild.Request) *outcome {
 	}
 	o.Report, err = v.Rebuild(patient(t), r, o.keep)
 	check(t, err)
+	keepEvidence(t, v.site.file, evidence.Bytes())
 	again.Report, err = rebuild.Verify(patient(t), v.site.file, evidence, again.keep)
 	check(t, err)
 	if again.String() != o.String() {

@@ -86,7 +86,8 @@ class Forger:
         return self.rng.choice(others) if self.odd(chance) else usual
 
     def tick(self, time):
-        self.times.append(time + self.pick(SECOND, 0.05, 0, -1000, -1001, -5 * SECOND, 300 * SECOND))
+        step = self.pick(SECOND, 0.05, 0, -1000, -1001, -5 * SECOND, 300 * SECOND, 2**58 - time, -2**58 - time, -1 - time)
+        self.times.append(time + step)
         return self.times[-1]
 
     def some_receipts(self, digest, time):

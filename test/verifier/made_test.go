@@ -1,0 +1,62 @@
+//go:build integration
+
+package verifier
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/lab/labtest"
+)
+
+var seeds = flag.Int("bundles", 300, "how many random bundles to compare the verifiers on")
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestTheVectors(t *testing.T) {
+	t.Parallel()
+	_, err := os.ReadDir("../../testdata")
+	must(t, err)
+	out, err := script(t.Context(), "vectors.py", "../../testdata")
+	must(t, err)
+	t.Logf("%s", out)
+}
+
+// Real runs reach few of the verdict's branches. These bundles are made with every key
+// at hand, by a program that has nothing in common with the product.
+func TestRandomBundles(t *testing.T) {
+	t.Parallel()
+	const group = 150
+	for first := 0; first < *seeds; first += group {
+		t.Run(strconv.Itoa(first), func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			_, err := script(t.Context(), "forge.py", dir, strconv.Itoa(first), strconv.Itoa(group))
+			must(t, err)
+			bundles, err := filepath.Glob(filepath.Join(dir, "*.evidence"))
+			must(t, err)
+			got, err := Compare(t.Context(), labtest.Programs(t).Shardwitness(), filepath.Join(dir, "cluster.json"), bundles...)
+			must(t, err)
+			if first > 0 {
+				return
+			}
+			for _, exit := range []int{intact, refused, incomplete, damaged, open} {
+				if !slices.Contains(got.Exits, exit) {
+					t.Errorf("no bundle gave exit code %d", exit)
+				}
+			}
+			if len(got.Kinds) != 12 {
+				t.Errorf("there are twelve kinds of finding, and the bundles had %v", got.Kinds)
+			}
+		})
+	}
+}
