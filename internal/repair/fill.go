@@ -1,10 +1,8 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +29,7 @@ type outcome struct {
 	filled   bool
 	listed   bool // four peers claim to hold part of it
 	hopeful  bool // a peer that was silent or behind may yet make the difference
+	hurried  bool // a peer that is up did not answer in time, and could have made the difference
 	ownFault bool // this server could not read or keep it
 }
 
@@ -38,6 +37,12 @@ type outcome struct {
 // not depend on that peer: the others are asked what they hold, and the best
 // four for their shares. A thorough try waits even for peers that have been mute.
 func (r *Repairer) fill(ctx context.Context, claim *wire.Listed, thorough bool) outcome {
+	if s, ok := r.surveyFromLists(claim); ok {
+		r.Holder.Yield()
+		if o := r.gather(ctx, claim, s, maxFetched); o.filled || o.ownFault {
+			return o
+		}
+	}
 	o, left := r.fillFrom(ctx, claim, r.responsive(), Witnesses, thorough)
 	if o.filled || o.ownFault || left == 0 {
 		return o
@@ -51,14 +56,19 @@ func (r *Repairer) fill(ctx context.Context, claim *wire.Listed, thorough bool) 
 		}
 	}
 	r.mu.Unlock()
-	if peers&left == 0 {
-		return o
+	var muted disperse.Set
+	if peers&left != 0 {
+		o, left = r.fillFrom(ctx, claim, peers, peers.Len(), thorough)
+		muted = left & peers
 	}
-	o, left = r.fillFrom(ctx, claim, peers, peers.Len(), thorough)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for peer := range (left & peers).All() {
-		r.followers[peer].mute = time.Now()
+	for peer := range left.All() {
+		f := &r.followers[peer]
+		o.hurried = o.hurried || f.holes > 0 || time.Since(f.heard) < silentAfter
+		if muted.Has(peer) {
+			f.mute = time.Now()
+		}
 	}
 	return o
 }
@@ -84,54 +94,6 @@ func (r *Repairer) release(key epochKey) {
 	delete(r.busy, key)
 }
 
-// A survey is what the peers say of one epoch.
-type survey struct {
-	holders  []int        // those with something in the wanted indexes, best first
-	slow     disperse.Set // those that may be up but were not waited for
-	doubtful bool
-	received int64 // R14: the fourth earliest of seven times, or zero
-}
-
-func (r *Repairer) survey(ctx context.Context, claim *wire.Listed, wanted chain.Range, peers disperse.Set, enough int) (s survey) {
-	ctx, cancel := context.WithTimeout(ctx, outlineTimeout)
-	defer cancel()
-	outlines, answered := poll(ctx, peers, enough, func(ctx context.Context, peer int) (o chain.Outline, err error) {
-		_, err = r.askList(ctx, peer, &wire.AskOutlines{Stream: claim.Stream, Epochs: chain.Only(claim.Outline.Epoch)}, func(l *wire.Listed) error {
-			if o.Spans != nil {
-				return errors.New("two outlines of one epoch")
-			}
-			o = l.Outline
-			return nil
-		})
-		r.noteAnswer(peer, err)
-		return o, err
-	})
-	s.slow = r.peers &^ answered
-	var times []int64
-	var rank [disperse.Servers]uint64
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for peer := range answered.All() {
-		s.doubtful = s.doubtful || r.followers[peer].state != chain.Ready
-		for _, span := range outlines[peer].Spans {
-			if span.Indexes.Overlaps(wanted) {
-				rank[peer] += length(chain.Range{First: max(span.Indexes.First, wanted.First), Last: min(span.Indexes.Last, wanted.Last)})
-			}
-		}
-		if rank[peer] == 0 {
-			continue
-		}
-		s.holders, times = append(s.holders, peer), append(times, outlines[peer].Received)
-		if rank[peer] = min(rank[peer], length(wanted)); time.Since(r.followers[peer].suspect) < suspectFor {
-			rank[peer] = 0
-		}
-	}
-	rand.Shuffle(len(s.holders), func(i, j int) { s.holders[i], s.holders[j] = s.holders[j], s.holders[i] })
-	slices.SortStableFunc(s.holders, func(a, b int) int { return cmp.Compare(rank[b], rank[a]) })
-	s.received, _ = chain.WitnessedTime(times)
-	return s
-}
-
 type fetched struct {
 	peer   int
 	frames []wire.Frame
@@ -141,7 +103,7 @@ type fetched struct {
 // fillFrom is one attempt. It also returns the peers that were not heard, if
 // they could have made a difference.
 func (r *Repairer) fillFrom(ctx context.Context, claim *wire.Listed, peers disperse.Set, enough int, thorough bool) (outcome, disperse.Set) {
-	lack, err := r.Holder.Lacks(claim.Stream, &claim.Outline)
+	lack, err := r.Holder.Lacks(claim, true)
 	if !lack.Some || err != nil {
 		return outcome{filled: err == nil, hopeful: true, ownFault: err != nil}, 0
 	}
@@ -163,13 +125,13 @@ func (r *Repairer) fillFrom(ctx context.Context, claim *wire.Listed, peers dispe
 
 // gather fetches from four holders, and from more when one is slow or wrong.
 func (r *Repairer) gather(ctx context.Context, claim *wire.Listed, s survey, limit int) outcome {
-	key := epochKey{claim.Stream, claim.Outline.Epoch}
+	key := keyOf(claim)
 	if !r.acquire(ctx, key) {
 		return outcome{hopeful: true}
 	}
 	release := sync.OnceFunc(func() { r.release(key) })
 	defer release()
-	lack, err := r.Holder.Lacks(claim.Stream, &claim.Outline) // less, if another worker was at it
+	lack, err := r.Holder.Lacks(claim, true) // less, if another worker was at it
 	if !lack.Some || err != nil {
 		return outcome{filled: err == nil, hopeful: true, ownFault: err != nil}
 	}
@@ -198,7 +160,7 @@ func (r *Repairer) gather(ctx context.Context, claim *wire.Listed, s survey, lim
 		case f := <-results:
 			waiting &^= 1 << f.peer
 			if f.err != nil || gathered.add(f.peer, f.frames) != nil {
-				o.hopeful = true
+				o.hopeful, o.hurried = true, true
 				r.suspect(1 << f.peer)
 				askMore(1)
 				continue
@@ -248,7 +210,7 @@ func (r *Repairer) keep(g *gathering, claim *wire.Listed, received int64) (bool,
 			return false, err
 		}
 	}
-	lack, err := r.Holder.Lacks(claim.Stream, &claim.Outline)
+	lack, err := r.Holder.Lacks(claim, true)
 	return !lack.Some && err == nil, err
 }
 

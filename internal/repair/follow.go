@@ -22,7 +22,10 @@ const (
 	maxHoleSpans   = 1 << 17
 	maxRetries     = 1 << 10
 	firmTries      = 3 // before repair says that it has failed
-	maxRetryPause  = 5 * time.Minute
+	// patientFor is how long a hole keeps the server behind while peers that are
+	// up fail to answer in time. It has to end, as those may be the liars.
+	patientFor    = 20 * time.Second
+	maxRetryPause = 5 * time.Minute
 	// wastePause follows each try that fails, once a pass has had more failures
 	// than maxRetries and its successes together: a liar's list need never end.
 	wastePause = 100 * time.Millisecond
@@ -35,6 +38,7 @@ const (
 // A follower is the state of following one peer. It is guarded by Repairer.mu.
 type follower struct {
 	mark    int64     // the next pass starts here
+	putOff  *int64    // from here on, its fragments are still to be checked
 	rewinds int       // counts resets of the marks, which void a pass under way
 	level   time.Time // the start of the last complete pass that included open epochs
 	heard   time.Time
@@ -53,10 +57,10 @@ type follower struct {
 // failed ones that four peers list.
 func (f *follower) owed() (owed, listed uint64) {
 	for h := range f.retries {
-		if h.outcome.listed {
+		if h.outcome.listed || h.outcome.hurried {
 			listed++
 		}
-		if h.outcome.ownFault || h.outcome.listed && h.tries < firmTries {
+		if h.outcome.ownFault || h.outcome.listed && h.tries < firmTries || h.outcome.hurried && time.Since(h.found) < patientFor {
 			owed++
 		}
 	}
@@ -66,6 +70,9 @@ func (f *follower) owed() (owed, listed uint64) {
 // safe returns the mark before which nothing is left to retry.
 func (f *follower) safe() int64 {
 	mark := f.mark
+	if f.putOff != nil {
+		mark = min(mark, *f.putOff)
+	}
 	for h := range f.retries {
 		mark = min(mark, h.since)
 	}
@@ -75,8 +82,10 @@ func (f *follower) safe() int64 {
 // A hole is a peer's claim to hold something that this server lacks.
 type hole struct {
 	wire.Listed
-	entries uint64
+	lack    Lack
+	moot    bool  // filled on another peer's claim
 	since   int64 // the mark before it was found
+	found   time.Time
 	tries   int
 	due     time.Time
 	outcome outcome
@@ -128,6 +137,7 @@ type pass struct {
 
 	filled, wasted int
 	overflowed     bool
+	exact, unsure  bool
 }
 
 func (p *pass) run(ctx context.Context) error {
@@ -137,6 +147,11 @@ func (p *pass) run(ctx context.Context) error {
 		p.f.level = time.Time{} // one of the two was cut off
 	}
 	question := &wire.AskChanges{Since: p.f.mark, Open: !p.f.level.After(p.doubted)}
+	// A peer that is behind holds fragments, and checking each of them for rivals
+	// takes a disk read. That is put off until it is ready, and they are whole.
+	if p.exact = p.f.state == chain.Ready; p.exact && p.f.putOff != nil {
+		question.Since = min(question.Since, *p.f.putOff)
+	}
 	p.mu.Unlock()
 	p.since = question.Since
 
@@ -157,6 +172,11 @@ func (p *pass) run(ctx context.Context) error {
 	}
 	if rewinds == p.f.rewinds && !p.overflowed {
 		p.f.mark = mark.Since
+		if p.exact {
+			p.f.putOff = nil
+		} else if p.unsure && p.f.putOff == nil {
+			p.f.putOff = new(p.since)
+		}
 	}
 	p.mu.Unlock()
 	if cluster := p.Client.Cluster(); mark.ClusterVersion < cluster.Version {
@@ -183,12 +203,15 @@ func (p *pass) list(ctx context.Context, question *wire.AskChanges) (*wire.Mark,
 			sleep(ctx, min(time.Since(began), 20*time.Millisecond))
 			began, rows = time.Now(), 0
 		}
-		lack, err := p.Holder.Lacks(l.Stream, &l.Outline)
+		lack, err := p.Holder.Lacks(l, p.exact)
+		p.unsure = p.unsure || lack.Unsure
 		if !lack.Some || err != nil {
 			return err
 		}
-		p.holes = append(p.holes, &hole{Listed: *l, entries: lack.Entries, since: p.since})
+		h := &hole{Listed: *l, lack: lack, since: p.since}
+		p.holes = append(p.holes, h)
 		p.mu.Lock()
+		p.note(p.peer, h)
 		p.f.holes++
 		p.f.behind += lack.Entries
 		p.mu.Unlock()
@@ -206,7 +229,8 @@ func (p *pass) list(ctx context.Context, question *wire.AskChanges) (*wire.Mark,
 func (p *pass) tryNew(ctx context.Context) {
 	p.try(ctx, p.holes, func(h *hole) (rest bool) {
 		p.f.holes--
-		p.f.behind -= h.entries
+		p.f.behind -= h.lack.Entries
+		p.tick(h)
 		switch {
 		case h.outcome.filled:
 			p.filled++
@@ -214,7 +238,7 @@ func (p *pass) tryNew(ctx context.Context) {
 		case len(p.f.retries) >= maxRetries || len(h.Outline.Spans)*len(p.f.retries) > maxHoleSpans:
 			p.overflowed = true // the mark stays, so the hole is found again
 		default:
-			p.f.retries[h] = true
+			p.f.retries[h], h.found = true, time.Now()
 		}
 		p.wasted++
 		return p.wasted > maxRetries+p.filled
@@ -260,9 +284,12 @@ func (r *Repairer) try(ctx context.Context, holes []*hole, tried func(*hole) (re
 			for next < len(holes) && ctx.Err() == nil {
 				h := holes[next]
 				next++
-				r.mu.Unlock()
-				outcome := r.fill(ctx, &h.Listed, h.tries >= firmTries)
-				r.mu.Lock()
+				outcome := outcome{filled: true}
+				if !h.moot {
+					r.mu.Unlock()
+					outcome = r.fill(ctx, &h.Listed, h.tries >= firmTries)
+					r.mu.Lock()
+				}
 				h.outcome, h.due = outcome, time.Now().Add(min(maxRetryPause, heartbeat<<min(h.tries, 16)))
 				h.tries++
 				if tried(h) {

@@ -9,6 +9,7 @@ type Lack struct {
 	Some    bool
 	Indexes chain.Range
 	Entries uint64 // an estimate
+	Unsure  bool   // some positions are filled, but were not checked for rivals
 }
 
 // Add notes that the indexes in gap, which lie in span, are lacking.

@@ -50,6 +50,9 @@ func (r *Repairer) saveMarks() error {
 		newest.marks[i] = r.followers[i].safe()
 	}
 	r.mu.Unlock()
+	if err := r.Holder.Sync(); err != nil {
+		return err
+	}
 	newest.time = r.Now().UnixMicro()
 	r.snapshots = append(thin(r.snapshots, newest.time), newest)
 

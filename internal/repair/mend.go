@@ -101,7 +101,7 @@ func (r *Repairer) askLacking(ctx context.Context, peer int, stream chain.Stream
 			return errors.New("lists what was not asked for")
 		}
 		next = uint64(l.Outline.Epoch) + 1
-		lack, err := r.Holder.Lacks(stream, &l.Outline)
+		lack, err := r.Holder.Lacks(l, true)
 		if lack.Some {
 			lacking, spans = append(lacking, l), spans+len(l.Outline.Spans)
 		}

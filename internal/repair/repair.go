@@ -39,14 +39,17 @@ const (
 
 // A Holder is the server that is being repaired.
 type Holder interface {
-	// Lacks compares a peer's outline with what is held.
-	Lacks(chain.Stream, *chain.Outline) (Lack, error)
+	// Lacks compares a peer's outline with what is held. Unless it must be exact,
+	// it compares all spans but the last by position alone.
+	Lacks(claim *wire.Listed, exact bool) (Lack, error)
 	// Check verifies a checkpoint, and that this server's key share opens.
 	Check(*chain.Checkpoint) error
 	// Keep makes a checked checkpoint and shares durable, and counts the entries
 	// that were new. A received time of zero means now.
 	Keep(c *chain.Checkpoint, shares []chain.Share, received int64) (entries uint64, err error)
 
+	// Sync returns once all that Lacks has counted as held is durable.
+	Sync() error
 	// Yield returns at once, unless live writes are suffering.
 	Yield()
 
@@ -88,6 +91,7 @@ type Repairer struct {
 	doubted   time.Time // only passes begun after this count
 	beat      time.Time
 	mending   bool
+	untried   map[epochKey][disperse.Servers]*hole
 	busy      map[epochKey]bool
 	rate      float64
 }
@@ -103,7 +107,7 @@ func New(c Config) *Repairer {
 		Config: c, peers: disperse.Everyone &^ disperse.Set(0).With(c.Index),
 		learned: make(chan struct{}), bids: make(chan pendingBid, maxPendingBids),
 		decoding: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/4)),
-		doubted:  time.Now(), beat: time.Now(), busy: map[epochKey]bool{},
+		doubted:  time.Now(), beat: time.Now(), busy: map[epochKey]bool{}, untried: map[epochKey][disperse.Servers]*hole{},
 		mending: len(c.Holder.Damaged()) > 0,
 	}
 	for i := range r.followers {
@@ -185,14 +189,13 @@ func (r *Repairer) noticeStall() {
 // watch logs changes of state, measures the rate and saves the marks.
 func (r *Repairer) watch(ctx context.Context) {
 	state, entries, saved, unready := chain.Starting, uint64(0), time.Now(), time.Now()
-	defer r.saveMarks()
 	for sleep(ctx, heartbeat) {
 		status := r.Status()
 		if status.State != state {
 			state = status.State
 			r.Logger.Info("state changed", "state", state.String(), "behind_entries", status.BehindEntries)
 		}
-		if state != chain.Ready {
+		if state != chain.Ready || status.Unrepaired > 0 {
 			unready = time.Now()
 		} else if time.Since(unready) > silentAfter {
 			r.frontier.Store(nil) // all that was saved with this server's help is back

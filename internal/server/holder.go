@@ -7,6 +7,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/repair"
 	"github.com/shardwitness/shardwitness/internal/store"
 	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // holder is the server as repair sees it.
@@ -14,6 +15,7 @@ type holder struct{ *Server }
 
 func (h holder) Adopt(c *trust.Cluster)  { h.adopt(c) }
 func (h holder) Yield()                  { h.committer.yield() }
+func (h holder) Sync() error             { return h.committer.wait(h.committer.add(nil, nil)) }
 func (h holder) Damaged() []store.Damage { return h.store.Damaged() }
 func (h holder) Healed(d store.Damage)   { h.store.Healed(d) }
 
@@ -33,32 +35,35 @@ func (h holder) Forget(d store.Damage) error {
 	return nil
 }
 
-func (h holder) Lacks(id chain.Stream, claim *chain.Outline) (lack repair.Lack, err error) {
+func (h holder) Lacks(listed *wire.Listed, exact bool) (lack repair.Lack, err error) {
+	id, claim := listed.Stream, &listed.Outline
 	if claim.Epoch < h.store.Floor(id) {
 		return lack, nil // R14: expired data does not come back
 	}
 	s := h.ledger.find(id)
 	if s == nil {
-		return s.lacks(new(epoch), claim)
+		return s.lacks(new(epoch), claim, exact)
 	}
 	s.mu.Lock()
 	if e := s.epochs[claim.Epoch]; e != nil {
 		defer s.mu.Unlock()
-		return s.lacks(e, claim)
+		return s.lacks(e, claim, exact)
 	}
 	s.mu.Unlock() // a peer's question about the past must not hold up the stream's writes
 	e, err := s.stored(claim.Epoch)
 	if err != nil {
 		return lack, err
 	}
-	return s.lacks(e, claim)
+	return s.lacks(e, claim, exact)
 }
 
-func (s *stream) lacks(e *epoch, claim *chain.Outline) (lack repair.Lack, err error) {
+func (s *stream) lacks(e *epoch, claim *chain.Outline, exact bool) (lack repair.Lack, err error) {
 	for i := range claim.Spans {
 		span := &claim.Spans[i]
 		if gap, some := repair.Uncovered(&e.outline, span); some {
 			lack.Add(span, gap)
+		} else if !exact && i+1 < len(claim.Spans) {
+			lack.Unsure = true
 		} else if same, err := s.holdsAll(e, span); err != nil {
 			return lack, err
 		} else if !same {
