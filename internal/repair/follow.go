@@ -229,8 +229,8 @@ func (p *pass) list(ctx context.Context, question *wire.AskChanges) (*wire.Mark,
 func (p *pass) tryNew(ctx context.Context) {
 	p.try(ctx, p.holes, func(h *hole) (rest bool) {
 		p.f.holes--
-		p.f.behind -= h.lack.Entries
 		p.tick(h)
+		p.f.behind -= h.lack.Entries // unless that has taken them off already
 		switch {
 		case h.outcome.filled:
 			p.filled++

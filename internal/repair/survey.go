@@ -59,8 +59,11 @@ func (r *Repairer) surveyFromLists(claim *wire.Listed) (survey, bool) {
 	var outlines [disperse.Servers]*chain.Outline
 	var wanted chain.Range
 	for peer, h := range r.untried[keyOf(claim)] {
-		if h != nil && slices.Equal(h.Outline.Spans, claim.Outline.Spans) {
-			outlines[peer], wanted = &h.Outline, h.lack.Indexes
+		if h != nil {
+			outlines[peer] = &h.Outline
+		}
+		if h != nil && &h.Listed == claim {
+			wanted = h.lack.Indexes
 		}
 	}
 	s := r.rank(&outlines, wanted)
@@ -117,6 +120,8 @@ func (r *Repairer) tick(h *hole) {
 	for peer, other := range holes {
 		if other == h || other != nil && h.outcome.filled && slices.Equal(other.Outline.Spans, h.Outline.Spans) {
 			other.moot, holes[peer] = other != h, nil
+			r.followers[peer].behind -= other.lack.Entries
+			other.lack.Entries = 0
 		}
 	}
 	if r.untried[key] = holes; holes == [disperse.Servers]*hole{} {

@@ -19,9 +19,10 @@ const (
 // A reply is the answers to one question.
 type reply struct {
 	*Server
-	visit  *visit
-	unpaid int
-	hungUp error
+	visit    *visit
+	unpaid   int
+	hungUp   error
+	pressing bool // live writes on a starting peer wait for it
 }
 
 // answer serves one question. It returns an error only if the connection is lost.
@@ -89,7 +90,9 @@ func (r *reply) send(m wire.Message, size int) error {
 // charge paces a long answer, so that it leaves room for live writes (R17).
 func (r *reply) charge(cost int) error {
 	if r.unpaid += cost; r.unpaid >= paceEvery {
-		r.committer.yield()
+		if !r.pressing {
+			r.committer.yield()
+		}
 		r.pay()
 		r.visit.conn.SetWriteDeadline(time.Now().Add(stalledWriteTimeout))
 	}
@@ -179,6 +182,7 @@ func (r *reply) heads() error {
 		return refuse(wire.CodeDenied, "a host may not list hosts")
 	}
 	state := r.repairer.State() // first, as in a statement
+	r.pressing = r.visit.isPeer()
 	for _, id := range r.store.Streams("") {
 		if !r.visit.maySee(id.Host) {
 			continue
@@ -209,6 +213,7 @@ func (r *reply) rivals(q *wire.AskRivals) error {
 	if !r.visit.isPeer() {
 		return errPeersOnly
 	}
+	r.pressing = true
 	for i := range q.Bids {
 		r.visit.refuting.Lock() // a liar gets to hold one stream's lock at a time
 		rival, err := r.ledger.refute(&q.Bids[i])

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -225,8 +226,9 @@ func (c *committer) commit(g *group) error {
 	}
 	now := uptime()
 	waited := now - g.began - g.idled
-	c.answer(g.tallies, c.load.observe(now, len(g.records)+connectionCost*len(g.tallies), waited))
-	if waited > slowCommit {
+	load := c.load.observe(now, len(g.records)+connectionCost*len(g.tallies), waited)
+	c.answer(g.tallies, load)
+	if waited > slowCommit || load == math.MaxUint8 {
 		c.slowUntil.Store(int64(uptime() + 4*slowCommit))
 	}
 	c.server.counters.committed(g, now-g.began)
