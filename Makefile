@@ -3,7 +3,7 @@ export GOEXPERIMENT := runtimesecret
 
 BUILD := CGO_ENABLED=0 go build -trimpath
 
-.PHONY: build demo test soak lint fuzz dist clean
+.PHONY: build demo test soak bench lint fuzz dist clean
 
 # Two static programs: bin/shardwitness, the product, and bin/swlab.
 build:
@@ -21,11 +21,17 @@ test:
 soak: build
 	bin/swlab soak $(SOAKFLAGS)
 
+# Ours beside NATS JetStream, syslog-ng and journald: see docs/peers.md.
+bench: build
+	cd tools/peers && $(BUILD) -o ../../bin/ . tool
+	bin/peers $(BENCHFLAGS)
+
 lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet -tags integration ./...
 	go tool staticcheck -tags integration ./...
 	GOEXPERIMENT= go vet ./...
+	go vet -C tools/peers .
 
 # Gives every Fuzz function that matches FUZZ, in PACKAGES, this many INPUTS.
 INPUTS ?= 100000
