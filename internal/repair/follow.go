@@ -199,8 +199,13 @@ func (p *pass) list(ctx context.Context, question *wire.AskChanges) (*wire.Mark,
 		patience.Stop()
 		defer patience.Reset(listPatience)
 		if rows += 1 + len(l.Outline.Spans); rows > 1<<12 {
-			// No list, however long, may take more than a part of one core.
-			sleep(ctx, min(time.Since(began), 20*time.Millisecond))
+			// No list, however long, may take more than a part of one core. Once the
+			// server is level with six peers, a long list is probably a liar's.
+			rest := min(time.Since(began), 20*time.Millisecond)
+			if p.State() == chain.Ready {
+				rest *= 10
+			}
+			sleep(ctx, rest)
 			began, rows = time.Now(), 0
 		}
 		lack, err := p.Holder.Lacks(l, p.exact)

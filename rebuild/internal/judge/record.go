@@ -27,7 +27,9 @@ func (k *Blank) Append(b []byte) []byte {
 
 // Read decodes k.
 func (k *Blank) Read(r *codec.Reader) {
-	k.Life = r.U32()
+	if k.Life = r.U32(); k.Life == 0 {
+		r.Fail()
+	}
 	k.Turnout.read(r)
 	k.Forged, k.Rejected = r.Bool(), r.U64()
 }
