@@ -150,3 +150,9 @@ life was too old to concern the window. Its end is now always open. (`TestExpiry
 Found by the attack tests' first run and by reading what they expect. A life that all ten servers hid was not mentioned
 although a later one showed that it had existed. A clock that ran back by less than a second raised no finding. An epoch
 that skipped numbers was reported as a crash as well as a gap.
+
+## After a crash, a start read the indexes of every segment
+
+Found by `swlab history`: a cold start took 0.6 s with 90 days and 0.2 s with one, and the catalogue's folder held no table.
+Pebble runs without a log, and was saved only by a clean stop or when 32 MB of rows had gathered, which a few hosts never
+reach. So the start grew with the store. It is now saved when a segment is entered, at most every 10 s.

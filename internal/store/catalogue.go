@@ -41,7 +41,19 @@ type catalogue struct {
 	damaged  atomic.Bool // it must be made again
 	stuck    atomic.Bool // it can be read, but must be reopened to be written
 
-	listing sync.Mutex // held to change trails
+	listing  sync.Mutex   // held to change trails
+	nextSave atomic.Int64 // on the clock of Store.elapsed
+}
+
+// saveEvery bounds what a start after a crash has to list again. Left to itself
+// Pebble saves when its memory is full, which takes months with a few hosts.
+const saveEvery = 10 * time.Second
+
+// save begins to write out what is in memory, unless it has just done so. The caller holds mu.
+func (c *catalogue) save(now time.Duration) {
+	if due := c.nextSave.Load(); int64(now) >= due && c.nextSave.CompareAndSwap(due, int64(now+saveEvery)) {
+		c.db.AsyncFlush() // it only saves time, and Pebble reports a failure to fail
+	}
 }
 
 // reopen opens the catalogue that is on the disk, or an empty one if that is

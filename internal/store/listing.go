@@ -36,6 +36,9 @@ func (s *Store) openCatalogue() error {
 			s.reportMark(f, unknownMark, Damage{Epochs: chain.Everything, Since: f.since})
 		}
 	}
+	if len(segments) > 0 {
+		s.catalogue.save(s.elapsed())
+	}
 	return nil
 }
 
@@ -151,6 +154,7 @@ func (s *Store) enter(f *file, old []*file) error {
 		return errors.New("a new segment does not read back: check the disk")
 	}
 	s.publish(f, old)
+	c.save(s.elapsed())
 	return nil
 }
 

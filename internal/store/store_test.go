@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"path/filepath"
 	"runtime"
 	"sync"
 	"testing"
@@ -88,4 +89,16 @@ func TestARewrittenLogLeavesNothingInMemory(t *testing.T) {
 	if index.Value() != nil {
 		t.Fatal("its index is still there")
 	}
+}
+
+// Otherwise a start after a crash reads the indexes of every segment there is.
+func TestTheCatalogueReachesTheDiskWithoutAClose(t *testing.T) {
+	t.Parallel()
+	s := open(t, t.TempDir(), Options{manual: true})
+	must(t, s.Append(newHost(0).epochs(1, 1)))
+	settle(t, s)
+	eventually(t, "the catalogue has a table on the disk", func() bool {
+		tables, _ := filepath.Glob(filepath.Join(s.catalogue.dir, "*.sst"))
+		return len(tables) > 0
+	})
 }
