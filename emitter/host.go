@@ -44,7 +44,6 @@ type Host struct {
 	epoch   *epoch // nil once the stream has stopped
 	next    []chan prepared
 	open    openBatch
-	pace    pace
 	turning *time.Timer
 	sources map[string]bool // those that have a position
 

@@ -1,7 +1,6 @@
 package emitter
 
 import (
-	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -58,37 +57,8 @@ func (e *Emitter) linger() time.Duration {
 
 func (h *Host) startLinger() {
 	if h.open.due == 0 {
-		h.cutIn(h.ownLinger(h.e.linger()))
+		h.cutIn(h.e.linger())
 	}
-}
-
-const (
-	paceMemory   = 5 * time.Second
-	fewEntries   = 0.25 // expected during a linger: waiting would mostly gain nothing
-	ampleEntries = 16   // in a batch: its header hardly counts
-)
-
-// A pace is a host's recent rate.
-type pace struct {
-	at       time.Duration
-	accepted uint64
-	entries  float64 // in about the last paceMemory
-}
-
-// ownLinger shortens the linger of a host that is too quiet to fill a batch in it,
-// or so busy that it needs less. The caller holds h.mu.
-func (h *Host) ownLinger(d time.Duration) time.Duration {
-	if h.e.config.Linger > 0 {
-		return d
-	}
-	p, now, accepted := &h.pace, time.Since(h.e.metronome.origin), h.accepted.Load()
-	p.entries = p.entries*math.Exp(-float64(now-p.at)/float64(paceMemory)) + float64(accepted-p.accepted)
-	p.at, p.accepted = now, accepted
-	expected := p.entries * float64(d) / (float64(paceMemory) * -math.Expm1(-float64(now)/float64(paceMemory)))
-	if expected < fewEntries {
-		return d / 4
-	}
-	return time.Duration(float64(d) * min(1, max(ampleEntries/expected, 0.25)))
 }
 
 // cutIn has the open batch cut after at most d. The caller holds h.mu.
