@@ -194,7 +194,7 @@ func (p *pass) list(ctx context.Context, question *wire.AskChanges) (*wire.Mark,
 	defer cancel()
 	patience := time.AfterFunc(listPatience, cancel)
 	defer patience.Stop()
-	began, rows := time.Now(), 0
+	began, rows, worked := time.Now(), 0, time.Duration(0)
 	mark, err := p.askList(listing, p.peer, question, func(l *wire.Listed) error {
 		patience.Stop()
 		defer patience.Reset(listPatience)
@@ -208,7 +208,12 @@ func (p *pass) list(ctx context.Context, question *wire.AskChanges) (*wire.Mark,
 			sleep(ctx, rest)
 			began, rows = time.Now(), 0
 		}
+		asked := time.Now()
 		lack, err := p.Holder.Lacks(l, p.exact)
+		if worked += time.Since(asked); worked > 2*time.Millisecond {
+			worked = 0
+			p.Holder.Yield()
+		}
 		p.unsure = p.unsure || lack.Unsure
 		if !lack.Some || err != nil {
 			return err

@@ -134,7 +134,7 @@ func (c *callers) enter(v *visit) error {
 		v.caller = &caller{visits: map[*visit]bool{}}
 		c.byKey[v.key] = v.caller
 	}
-	if len(v.visits) >= maxConnsByCaller {
+	if n := len(v.visits); n >= maxConnsByInvestigator || n >= maxConnsByCaller && v.grant == nil {
 		return refuse(wire.CodeLater, "%s has too many connections", v.name)
 	}
 	v.visits[v] = true

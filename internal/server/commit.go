@@ -3,7 +3,6 @@ package server
 import (
 	"errors"
 	"fmt"
-	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -134,7 +133,7 @@ func (c *committer) admit(who *caller) (backfill bool, err error) {
 	if c.stopped {
 		return false, errClosed
 	}
-	return c.open.bytes < maxQueuedBackfill, nil
+	return c.open.bytes < maxQueuedBackfill && !c.slow(), nil
 }
 
 // wait returns once a group is durable.
@@ -150,10 +149,12 @@ func (c *committer) wait(number uint64) error {
 	return nil
 }
 
+func (c *committer) slow() bool { return uptime() < time.Duration(c.slowUntil.Load()) }
+
 // yield makes all other work take turns, slowly, while commits are slow (R17).
 // It never stops that work, or a server at full load could not catch up.
 func (c *committer) yield() {
-	if uptime() < time.Duration(c.slowUntil.Load()) {
+	if c.slow() {
 		c.yielding.Lock()
 		defer c.yielding.Unlock()
 		time.Sleep(commitEvery)
@@ -228,7 +229,7 @@ func (c *committer) commit(g *group) error {
 	waited := now - g.began - g.idled
 	load := c.load.observe(now, len(g.records)+connectionCost*len(g.tallies), waited)
 	c.answer(g.tallies, load)
-	if waited > slowCommit || load == math.MaxUint8 {
+	if waited > slowCommit || len(g.tallies) > 0 && c.load.strained(now) {
 		c.slowUntil.Store(int64(uptime() + 4*slowCommit))
 	}
 	c.server.counters.committed(g, now-g.began)

@@ -36,10 +36,11 @@ const (
 	// peerReadRate bounds, in bytes a second, what one peer can make us read.
 	peerReadRate = 200 << 20
 
-	maxHandshakes       = 4096
-	maxConnsByCaller    = 512
-	maxUnsent           = 8 << 20         // answers that an emitter has not read
-	startingPatience    = 5 * time.Second // offers wait this long for a starting server
-	idleTimeout         = 5 * time.Minute
-	stalledWriteTimeout = time.Minute
+	maxHandshakes          = 4096
+	maxConnsByCaller       = 512
+	maxConnsByInvestigator = 4096            // one grant may be at work on many machines
+	maxUnsent              = 8 << 20         // answers that an emitter has not read
+	startingPatience       = 5 * time.Second // offers wait this long for a starting server
+	idleTimeout            = 5 * time.Minute
+	stalledWriteTimeout    = time.Minute
 )

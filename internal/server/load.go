@@ -1,6 +1,7 @@
 package server
 
 import (
+	"syscall"
 	"time"
 )
 
@@ -13,7 +14,10 @@ const (
 	connectionCost = 4
 	// Between these waits for a commit, it asks for them whatever the rate.
 	easyWait, hardWait = 15 * time.Millisecond, 45 * time.Millisecond
-	loadMemory         = 50 * time.Millisecond
+	// Above this share of the processors, offers wait for one although commits are
+	// still quick. The kernel and the network need much of the rest.
+	strainedShare = 0.42
+	loadMemory    = 50 * time.Millisecond
 )
 
 // A loadMeter turns commits into the Load of an Ack. A server's work goes by the
@@ -23,6 +27,9 @@ type loadMeter struct {
 	last    time.Duration
 	records float64 // in about the last loadMemory
 	wait    float64
+
+	sampled, used time.Duration // the process's CPU time, and when it was read
+	share         float64
 }
 
 func (m *loadMeter) observe(now time.Duration, records int, wait time.Duration) uint8 {
@@ -33,4 +40,15 @@ func (m *loadMeter) observe(now time.Duration, records int, wait time.Duration) 
 	byWait := (m.wait - float64(easyWait)) / float64(hardWait-easyWait)
 	// Squared, so that a server with room to spare costs nobody any time.
 	return uint8(255 * min(1, max(byRate*byRate, byWait)))
+}
+
+// strained reports whether the process is short of processors.
+func (m *loadMeter) strained(now time.Duration) bool {
+	var usage syscall.Rusage
+	if now-m.sampled >= loadMemory && syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
+		used := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+		m.share = float64(used-m.used) / float64(now-m.sampled) / float64(m.cores)
+		m.sampled, m.used = now, used
+	}
+	return m.share > strainedShare
 }
