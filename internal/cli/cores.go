@@ -19,12 +19,11 @@ type thrift struct {
 	cores       int
 	every       time.Duration // between looks, which is how long a burst may find few cores
 	quiet, busy float64       // in cores
-	slack       time.Duration
 }
 
 var (
-	emitThrift  = thrift{cores: 1, every: 500 * time.Millisecond, quiet: 0.15, busy: 0.30, slack: time.Millisecond}
-	serveThrift = thrift{cores: 1, every: 50 * time.Millisecond, quiet: 0.40, busy: 0.75, slack: 300 * time.Microsecond}
+	emitThrift  = thrift{cores: 1, every: 500 * time.Millisecond, quiet: 0.15, busy: 0.30}
+	serveThrift = thrift{cores: 1, every: 50 * time.Millisecond, quiet: 0.40, busy: 0.75}
 )
 
 const quietAfter = 500 * time.Millisecond
@@ -65,11 +64,11 @@ func (t thrift) run(ctx context.Context) {
 	}
 }
 
-// slacken lets the kernel end this process's sleeps a little late, which is the
-// only way to slow the monitor down. It waits for every thread's system call, so
-// it is done once, before any file is synced. If it is refused, only time is lost.
-func (t thrift) slacken() {
-	syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(t.slack), 0)
+// slackenTimers lets the kernel end this process's sleeps up to 1 ms late, which is
+// the only way to slow the monitor down. It waits for every thread's system call,
+// so it is done once, before any file is synced. If it is refused, only time is lost.
+func slackenTimers() {
+	syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(time.Millisecond), 0)
 }
 
 func cpuTime() time.Duration {

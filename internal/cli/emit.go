@@ -93,7 +93,7 @@ func (o *emitOptions) openInputs(cmd *cobra.Command, log *slog.Logger) (*input.S
 }
 
 func (o *emitOptions) run(cmd *cobra.Command, log *slog.Logger) error {
-	emitThrift.slacken()
+	slackenTimers()
 	inputs, err := o.openInputs(cmd, log)
 	if err != nil {
 		return err

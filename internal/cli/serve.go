@@ -73,7 +73,7 @@ func storeFlags(cmd *cobra.Command, o *store.Options) {
 
 func serve(ctx context.Context, config server.Config, listen string, monitor *monitor) (err error) {
 	log := config.Logger
-	serveThrift.slacken()
+	slackenTimers()
 	s, err := server.Open(config)
 	if err != nil {
 		return err
