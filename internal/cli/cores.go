@@ -26,7 +26,12 @@ var (
 	serveThrift = thrift{cores: 1, every: 50 * time.Millisecond, quiet: 0.40, busy: 0.75}
 )
 
-const quietAfter = 500 * time.Millisecond
+const (
+	quietAfter = 500 * time.Millisecond
+	// A goroutine that waits this long for its turn shows that the cores are too few
+	// even if little of them is used: reads of a cold disk hold theirs while they wait.
+	longTurn = 3 * time.Millisecond
+)
 
 // run follows the process's use of the processor until ctx ends.
 func (t thrift) run(ctx context.Context) {
@@ -52,11 +57,12 @@ func (t thrift) run(ctx context.Context) {
 		case <-ticks:
 		}
 		nowUsed, now := cpuTime(), time.Now()
-		share := float64(nowUsed-used) / float64(now.Sub(looked))
-		if used, looked = nowUsed, now; share >= t.quiet {
+		runtime.Gosched()
+		share, crowded := float64(nowUsed-used)/float64(now.Sub(looked)), time.Since(now) > longTurn
+		if used, looked = nowUsed, now; crowded || share >= t.quiet {
 			quietSince = now
 		}
-		if share > t.busy {
+		if crowded || share > t.busy {
 			spare(false)
 		} else if now.Sub(quietSince) >= quietAfter {
 			spare(true)
