@@ -3,7 +3,7 @@
 Stored bytes must stay under 4.0 for each byte logged, and we aim at 3.0. The code alone takes 2.5. Can a closed epoch
 do with less than a signature and a Merkle path for each share, with every rule kept?
 
-**Paths can go, and are [already gone](epoch-secret.md). Signatures stay.** Dropping them saves 8 to 11%, but each way
+**Paths can go, and are [already gone](epoch-secret.md). Signatures stay.** Thinning them saves 5 to 11%, but each way
 that we built gives up a rule, and none reaches 3.0. The experiment is 3dc4dc7, and the next commit removes it.
 
 ## What a share costs
@@ -68,8 +68,8 @@ thins a run only if its last signature is good.
 - **Nothing, checked** keeps R18 and breaks R19: a batch can be proven only with every header up to the end of its run.
   The evidence for one entry would need up to 8,191 of them, and one that is lost takes all before it along.
 - **Piece, checked** comes closest. A batch needs four holders for its data anyway, so it can still be proven alone.
-  But one server can no longer show a single signed header, which is what R9 has it do when it refuses a checkpoint,
-  and how R18 learns of a stream's head. It would have to send the rest of the run.
+  But one server can no longer show a single signed header, which is what R9 has it do when it refuses a checkpoint.
+  It would have to send the rest of the run.
 
 ## The decision
 
