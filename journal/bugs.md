@@ -156,3 +156,19 @@ that skipped numbers was reported as a crash as well as a gap.
 Found by `swlab history`: a cold start took 0.6 s with 90 days and 0.2 s with one, and the catalogue's folder held no table.
 Pebble runs without a log, and was saved only by a clean stop or when 32 MB of rows had gathered, which a few hosts never
 reach. So the start grew with the store. It is now saved when a segment is entered, at most every 10 s.
+
+## A fork turned saved entries into a gap while their holders were down
+Found by the outside check. Of seven holders three had rolled back and three were down, and an old copy of the host gave
+the rest a shorter rival: `fork 11-15`, `gap 16-20`. A fork emptied the hole, and with it what signed headers said was
+awaited. That now outlives the fork, and is `unavailable`. (`TestAForkLosesNothingThatIsAwaited`)
+
+## Receipts two epochs on did not settle a fork
+Found by a test written for the emitter's rule that a checkpoint's receipts are saved before its batches count. A rebuild
+took them only from the next epoch, so saved entries were a `fork`. Looking a fixed distance ahead was the first idea, but
+after an outage they are as many epochs on as it lasted. An unsettled fork now has the life read on to its head, in any window,
+and the notes kept for the forks after it. (`TestALaterNoteSettlesAFork`, `TestOneLaterBatchSettlesManyForks`)
+
+## Truncation swallowed the open end
+Found by the outside check. With a killed host's receipts, some seconds stale, the only finding was `truncated 1-5373`,
+although 400 more had been saved. Damage at the tail is now followed by `open-end`, unless it reaches a clean stop that
+receipts or headers show. (`TestDamageAtTheTailLeavesTheEndOpen`)

@@ -26,6 +26,7 @@ const (
 	sayEndCut       = "the host's receipts show that a batch without entries was saved here, and the servers no longer have it"
 	sayCrash        = "the epoch before this number has no sealed end: the host crashed, or was made to look so"
 	sayOpen         = "the stream has no sealed end: the host is running, crashed, or its tail was cut off"
+	sayOpenBeyond   = "nothing shows that the stream ended where the damage does: entries from here on may be lost too"
 	sayNothing      = "nothing signed was found of this life: it was never used, or servers hide it, or they invent it"
 	sayFewServers   = "fewer than seven servers testified, so there may be more than was found: try again when more are up"
 	sayReused       = "signed with the host's keys, but these numbers already belong to something earlier"

@@ -108,7 +108,7 @@ func TestLaterEpochsCannotReuseNumbers(t *testing.T) {
 	s.with(thief).run(t, chain.Whole, nil).is(t, "damaged; valid 1-12; inserted 10-15; open-end 13; inserted 16-21; 12 apart")
 	// Ten servers can hide the true batch, but not from its receipts.
 	s.with(thief).without(at(2, 2)).run(t, chain.Whole, saved).
-		is(t, "damaged; valid 1-9; inserted 10-15; truncated 10-12; inserted 16-21; 12 apart")
+		is(t, "damaged; valid 1-9; inserted 10-15; truncated 10-12; open-end 13; inserted 16-21; 12 apart")
 }
 
 func TestForks(t *testing.T) {

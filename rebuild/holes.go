@@ -76,6 +76,20 @@ func (h *hole) split(first, next uint64, each func(piece)) {
 func (l *life) miss(b *judge.Batch) {
 	l.hole.add(piece{b.FirstSeq, b.NextSeq(), b.Lack})
 	l.reserved = max(l.reserved, b.NextSeq())
+	l.missed.add(chain.Position{Epoch: l.epoch, Index: b.Index}, b.End)
+}
+
+// A frontier is the highest position of some that were signed, and whether all
+// that was signed there is a clean stop.
+type frontier struct {
+	position chain.Position
+	stop     bool
+}
+
+func (f *frontier) add(at chain.Position, end chain.End) {
+	if order := at.Compare(f.position); order > 0 || order == 0 && f.stop {
+		*f = frontier{at, end == chain.Stop}
+	}
 }
 
 // damage names a lack that lies before something proven.
@@ -118,35 +132,24 @@ func (l *life) finishTail() (stopped bool) {
 		l.findings.add(Finding{Kind: OpenEnd, Life: l.number, First: 1, Detail: sayAllExpired})
 		return false
 	}
-	saved, end := first, first
+	saved, shown := first, l.missed
 	for _, r := range ahead {
 		saved = max(saved, r.Header.NextSeq())
+		shown.add(chain.Position{Epoch: r.Checkpoint.Epoch, Index: r.Header.Index}, r.Header.End)
 	}
-	for _, p := range l.hole.pieces {
-		end = max(end, p.next)
+	if l.nameTail(first, saved, shown.stop) {
+		return false
 	}
-	found := false
-	account := func(p piece) {
-		switch {
-		case p.lack == judge.Awaited || p.lack == judge.Spoiled:
-			kind, detail := damage(p.lack)
-			found = l.note(kind, p.first, p.next, detail) || found
-		case p.next <= saved:
-			found = l.note(Truncated, p.first, p.next, sayTruncated) || found
-		}
-	}
-	l.hole.split(first, saved, account)
-	l.hole.split(saved, end, account)
-
 	last := Finding{Kind: OpenEnd, Life: l.number, First: first, Detail: sayOpen, Time: l.lastTime()}
 	cut := len(ahead) > 0 && saved == first && l.forked == 0
 	switch {
-	case found:
-		return false
 	case slices.ContainsFunc(l.hole.pieces, func(p piece) bool { return p.lack == judge.Awaited }), cut && l.hole.worst() == judge.Awaited:
 		last.Kind, last.Detail = Unavailable, sayAwaited
 	case cut:
-		last.Kind, last.Detail = Truncated, sayEndCut
+		l.findings.add(Finding{Kind: Truncated, Life: l.number, First: first, Detail: sayEndCut, Time: l.lastTime()})
+		if last.Detail = sayOpenBeyond; shown.stop {
+			return false
+		}
 	case l.epoch == 0:
 		last.Detail = sayNothing
 	case l.end == chain.Stop && len(l.hole.pieces) == 0 && len(ahead) == 0 && l.forked == 0 && l.head <= l.epoch:
@@ -154,6 +157,35 @@ func (l *life) finishTail() (stopped bool) {
 	}
 	l.findings.add(last)
 	return false
+}
+
+// nameTail reports the numbers from first on that are awaited, spoiled, or below
+// saved, and returns whether the window has any. Where such damage ends is not
+// where the loss ends, unless it reaches a clean stop (R22).
+func (l *life) nameTail(first, saved uint64, stop bool) (found bool) {
+	end, unnamed, damaged := saved, max(first, l.window.From), false
+	for _, p := range l.hole.pieces {
+		end = max(end, p.next)
+	}
+	account := func(p piece) {
+		kind, detail := damage(p.lack)
+		if p.lack != judge.Awaited && p.lack != judge.Spoiled {
+			if kind, detail = Truncated, sayTruncated; p.next > saved {
+				return
+			}
+		}
+		if l.note(kind, p.first, p.next, detail) {
+			if found, damaged = true, damaged || kind != Unavailable; p.first <= unnamed {
+				unnamed = p.next
+			}
+		}
+	}
+	l.hole.split(first, saved, account)
+	l.hole.split(saved, end, account)
+	if damaged && (!stop || unnamed < end) {
+		l.note(OpenEnd, unnamed, unnamed, sayOpenBeyond)
+	}
+	return found
 }
 
 // expiredWholly reports whether the servers say that nothing is left of the life

@@ -37,6 +37,7 @@ type life struct {
 	clock      int64  // its time
 
 	hole     hole
+	missed   frontier            // of what was signed and did not open
 	reserved uint64              // numbers below it are claimed by signed headers that did not open
 	forked   uint64              // if not zero, the chain broke at a fork that covers the numbers below it
 	barred   map[chain.Hash]Kind // the last epoch's checkpoints whose successors need receipts
@@ -83,6 +84,7 @@ func (l *life) take(d *judge.Dossier) error {
 	}
 	if br.Lack != judge.None {
 		l.hole.add(piece{c.FirstSeq, c.FirstSeq, br.Lack})
+		l.missed.add(chain.Position{Epoch: d.Epoch}, chain.More)
 		for _, b := range br.Batches {
 			l.miss(b)
 		}

@@ -74,7 +74,21 @@ func (l *life) insertBranch(br *judge.Branch, why string) {
 func (l *life) fork(br *judge.Branch, batches []*judge.Batch) {
 	l.barred[br.Hash] = Fork
 	l.forked = max(l.forked, l.setApart(Fork, br, l.next, batches, sayFork))
-	l.hole.pieces, l.reserved = nil, 0
+	// What silent servers may hold of any branch is not lost with the fork (R20).
+	awaited := l.next
+	for _, p := range l.hole.pieces {
+		if p.lack == judge.Awaited {
+			awaited = max(awaited, p.next)
+		}
+	}
+	for _, b := range batches {
+		if b.Lack == judge.Awaited {
+			awaited = max(awaited, b.NextSeq())
+		}
+	}
+	if l.hole.pieces, l.reserved = nil, 0; awaited > l.next {
+		l.hole.add(piece{l.next, awaited, judge.Awaited})
+	}
 }
 
 // setApart reports batches that are signed and not valid, and exports their

@@ -41,6 +41,8 @@ type epoch struct {
 	raw        []byte
 	keyShares  [disperse.Servers]disperse.Secret
 	batches    []*chain.Batch
+	lacking    disperse.Set // servers that do not hold it
+	rotten     bool         // no share of its batches is right
 }
 
 func newScript(w *fixture.World, name string) *script {
@@ -132,13 +134,17 @@ func (s *script) dossiers() (dossiers []*judge.Dossier) {
 		if cases[n] == nil {
 			cases[n] = court.NewCase(n)
 		}
-		for server := range up.All() {
+		for server := range (up &^ e.lacking).All() {
 			if !s.hidden[at(n, 0)] {
 				cases[n].AddCheckpoint(server, e.raw, &e.keyShares[server])
 			}
 			for _, b := range e.batches {
 				if !s.hidden[at(n, b.Index)] && !s.hidden[at(n, 0)] {
-					cases[n].AddRun(server, chain.AppendRun(nil, []chain.Share{fixture.ShareOf(b, server)}))
+					share := fixture.ShareOf(b, server)
+					if e.rotten {
+						share.Data = bytes.Repeat([]byte{byte(server)}, len(share.Data))
+					}
+					cases[n].AddRun(server, chain.AppendRun(nil, []chain.Share{share}))
 				}
 			}
 		}

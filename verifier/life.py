@@ -28,6 +28,7 @@ class Life:
         # The hole after it.
         self.pieces, self.ready, self.forged = [], SERVERS, False
         self.reserved = self.forked = self.epoch = 0
+        self.missed = (0, 0, True)  # the last thing signed and not opened: epoch, index, and "no clean stop"
         self.heard, self.barred, self.lapsed = SERVERS, {}, set()
         # Whether the window's left edge in time, and its right edge, have been reached.
         self.entered = self.passed = False
@@ -92,6 +93,7 @@ class Life:
     def miss(self, b):
         self.add(b.first_seq, b.next_seq, b.lack)
         self.reserved = max(self.reserved, b.next_seq)
+        self.missed = max(self.missed, (self.epoch, b.index, b.end != STOP))
 
     def unsigned(self):
         """The lack of numbers that no signed header names."""
@@ -159,6 +161,7 @@ class Life:
             self.expire(c)
         if br.lack:
             self.add(c.first_seq, c.first_seq, br.lack)
+            self.missed = max(self.missed, (d.epoch, 0, True))
             for b in br.batches:
                 self.miss(b)
             return
@@ -222,7 +225,10 @@ class Life:
     def fork(self, br, batches):
         self.barred[br.hash] = "fork"
         self.forked = max(self.forked, self.apart("fork", br, self.next, batches))
-        self.pieces, self.reserved = [], 0
+        # Any branch may be the saved one, so what silent servers may hold of it is not lost (R20).
+        awaited = max([self.next] + [p.end for p in self.pieces if p.lack == AWAITED]
+                      + [b.next_seq for b in batches if b.lack == AWAITED])
+        self.pieces, self.reserved = [Piece(self.next, awaited, AWAITED)] if awaited > self.next else [], 0
 
     def apart(self, kind, br, first, batches):
         """Reports batches that are signed but not valid, and returns the number after them."""
@@ -337,13 +343,17 @@ class Life:
             self.finding("open-end", 1)
             return
         saved = max([first] + [r.header.next_seq for r in ahead])
-        end = max([first] + [p.end for p in self.pieces])
-        found = False
+        end = max([saved] + [p.end for p in self.pieces])
+        _, _, goes_on = max([self.missed] + [(r.checkpoint.epoch, r.header.index, r.header.end != STOP) for r in ahead])
+        found, unnamed = set(), max(first, self.window.first)
         for low, high, lack in [*self.split(first, saved), *self.split(saved, end)]:
-            if lack in (SPOILED, AWAITED):
-                found |= self.note(DAMAGE[lack], low, high)
-            elif high <= saved:
-                found |= self.note("truncated", low, high)
+            kind = DAMAGE[lack] if lack in (SPOILED, AWAITED) else "truncated" if high <= saved else None
+            if kind and self.note(kind, low, high):
+                found.add(kind)
+                if low <= unnamed:
+                    unnamed = high
+        if found - {"unavailable"} and (goes_on or unnamed < end):
+            self.note("open-end", unnamed, unnamed)  # more may be lost than is named
         if found:
             return
         cut = ahead and saved == first and not self.forked
@@ -351,6 +361,8 @@ class Life:
             self.finding("unavailable", first)
         elif cut:
             self.finding("truncated", first)
+            if goes_on:
+                self.finding("open-end", first)
         elif self.close != STOP or self.pieces or ahead or self.forked or self.head() > self.epoch:
             self.finding("open-end", first)
 

@@ -39,6 +39,7 @@ type life struct {
 	fruitless int
 	held      item        // waits for the next, which may show a hole in it or date it
 	blank     judge.Blank // for what was passed over since
+	ahead     lookahead
 }
 
 func (g *gathering) gatherLife(ctx context.Context, number uint32) error {
@@ -203,6 +204,9 @@ func (l *life) advance(ctx context.Context, next item) error {
 	if l.held.Dossier != nil {
 		if next.Dossier != nil {
 			l.held.Borrow(next.Dossier)
+		}
+		if err := l.settle(ctx, l.held.Dossier); err != nil {
+			return err
 		}
 		if err := l.flushStatements(); err != nil {
 			return err

@@ -8,6 +8,7 @@ package judge
 import (
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/trust"
 )
 
 // A Lack says why a signed batch, or an epoch's secret, is not at hand (R20).
@@ -57,6 +58,7 @@ type Dossier struct {
 	Forged   []chain.Range // indexes at which four servers or more offered something unsigned
 	Rejected []Rejection
 
+	cluster *trust.Cluster
 	earlier []*Witness // receipts of the epoch before, from this one's notes
 }
 
@@ -81,7 +83,7 @@ type Branch struct {
 	Batches    []*Batch // by index, then fingerprint
 
 	Witness  *Witness
-	borrowed []chain.Receipt // its receipts, if they came from the next epoch's notes
+	borrowed []chain.Receipt // its receipts, if they came from a later epoch's notes
 }
 
 // A Batch has a header that the host signed. Unless Lack says otherwise, it

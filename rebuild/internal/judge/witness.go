@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
@@ -63,6 +64,7 @@ func (c *Court) note(w *Witness, version uint32, hash chain.Hash, receipts []cha
 // witness collects the receipts in d's notes: for its own checkpoints, and for
 // those that they name as the one before.
 func (c *Court) witness(d *Dossier) {
+	d.cluster = c.Cluster
 	for _, br := range d.Branches {
 		var earlier *Witness
 		checkpoint, own, others := br.Checkpoint, 0, 0
@@ -108,4 +110,48 @@ func (d *Dossier) Borrow(next *Dossier) {
 			}
 		}
 	}
+}
+
+// Saved reports whether receipts cover one of d's checkpoints.
+func (d *Dossier) Saved() bool {
+	return slices.ContainsFunc(d.Branches, func(br *Branch) bool {
+		_, saved := br.Witness.Time()
+		return saved
+	})
+}
+
+// LateNotes yields the receipts, unchecked, that d carries for earlier epochs
+// from a given one on. Each branch has its own bound, so a thief's crowds out no other's.
+func (d *Dossier) LateNotes(from uint32) iter.Seq[chain.Witnessed] {
+	return func(yield func(chain.Witnessed) bool) {
+		for _, br := range d.Branches {
+			seen := map[chain.Hash]int{}
+			for _, b := range br.Batches {
+				for _, n := range b.Contents.Notes.Witnessed {
+					if n.Epoch < from || n.Epoch >= d.Epoch {
+						continue
+					}
+					if seen[n.Checkpoint]++; seen[n.Checkpoint] <= maxNotes && !yield(n) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// Lend gives one of d's checkpoints receipts from elsewhere if they cover it,
+// and reports whether they do.
+func (d *Dossier) Lend(checkpoint chain.Hash, receipts []chain.Receipt) bool {
+	for _, br := range d.Branches {
+		if br.Hash != checkpoint {
+			continue
+		}
+		w := &Witness{cluster: d.cluster, version: br.Checkpoint.ClusterVersion, hash: br.Hash, sets: [][]chain.Receipt{receipts}}
+		if _, saved := w.Time(); saved {
+			br.Witness, br.borrowed = w, receipts
+			return true
+		}
+	}
+	return false
 }

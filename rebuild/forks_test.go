@@ -1,0 +1,103 @@
+package rebuild
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+)
+
+// Of the seven servers that saved epoch 2, three forgot it and three are down.
+// A rival that the rest took must not turn it into a gap (R20).
+func TestAForkLosesNothingThatIsAwaited(t *testing.T) {
+	s := host(t).epoch(chain.Stop)
+	thief := s.thief().begin().batch(2, chain.Stop)
+	s.epoch(chain.Stop).epochs[1].lacking = 0b1110000111
+	s.silent = 0b1110000
+	s.run(t, chain.Whole, nil).is(t, "incomplete; valid 1-6; unavailable 7-12")
+	s.with(thief).run(t, numbers(8, 99), nil).is(t, "damaged; valid; fork 8-8; unavailable 9-12; 1 apart")
+	s.begin()
+	s.batch(3, chain.Stop, s.witnessed(s.epochs[2], s.Now))
+	s.with(thief).run(t, numbers(9, 14), nil).is(t, "incomplete; valid 13-14; unavailable 9-12")
+	s.silent, s.epochs[1].lacking = 0, 0b1111110111
+	s.with(thief).run(t, numbers(9, 14), nil).is(t, "damaged; valid 13-14; gap 9-12")
+}
+
+// Receipts may be stale, so where they end is not where the loss ends (R22).
+func TestDamageAtTheTailLeavesTheEndOpen(t *testing.T) {
+	s := host(t).epoch(chain.Stop).begin().batch(3, chain.More)
+	stale := s.lastSaved()
+	s.batch(0, chain.More)
+	empty := s.lastSaved()
+	s.batch(3, chain.Stop)
+	cut := s.without(at(2, 0))
+	cut.run(t, chain.Whole, stale).is(t, "damaged; valid 1-6; truncated 7-9; open-end 10")
+	cut.run(t, numbers(2, 9), stale).is(t, "damaged; valid 2-6; truncated 7-9")
+	cut.run(t, chain.Whole, s.lastSaved()).is(t, "damaged; valid 1-6; truncated 7-12")
+	s.without(at(2, 2), at(2, 3)).run(t, chain.Whole, empty).is(t, "damaged; valid 1-9; truncated 10; open-end 10")
+
+	// One server still shows the stop, but nothing names the entries just before it.
+	s.epochs[1].lacking = 0b1111111110
+	s.run(t, chain.Whole, stale).is(t, "damaged; valid 1-6; truncated 7-9; open-end 10")
+
+	s.epochs[1].lacking, s.epochs[1].rotten = 0, true
+	s.run(t, chain.Whole, nil).is(t, "damaged; valid 1-6; altered 7-12")
+	s.without(at(2, 3)).run(t, chain.Whole, nil).is(t, "damaged; valid 1-6; altered 7-9; open-end 10")
+}
+
+// The epochs before the fork's receipts were sealed while no server could be
+// reached. The note is found however far on it is, and whatever the window (R21).
+func TestALaterNoteSettlesAFork(t *testing.T) {
+	for _, c := range []struct {
+		distance int
+		onRival  bool
+	}{{1, false}, {2, false}, {40, false}, {3, true}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			w, listeners := listen(t)
+			s := newScript(w, "web-1")
+			s.Now = time.Now().Add(-time.Minute).UnixMicro()
+			thief := s.epoch(chain.Turn).thief().epoch(chain.Turn)
+			thief.epochs = thief.epochs[1:]
+			s.epoch(chain.Turn)
+			junk, note := s.witnessed(s.epochs[1], s.Now), s.witnessed(s.epochs[1], s.Now)
+			junk.Witnessed[0].Receipts[0].Time++
+			carrier := s
+			if c.onRival {
+				carrier = thief
+			}
+			for i := 1; i < c.distance; i++ {
+				carrier.begin().batch(0, chain.Turn, junk)
+			}
+			carrier.begin().batch(0, chain.Stop, note)
+			v := s.with(thief).serve(t, w.Cluster, listeners)
+
+			sealed := time.UnixMicro(s.epochs[1].checkpoint.Time)
+			v.outcome(t, Request{From: 8, To: 9}, nil).is(t, "damaged; valid 8-9; inserted 8-9; 2 apart")
+			v.outcome(t, Request{Since: sealed, Until: sealed.Add(2 * time.Millisecond)}, nil).is(t, "damaged; valid 7-8; inserted 7-12; 2 apart")
+			want := "damaged; valid 1-12; inserted 7-12; 6 apart"
+			if c.onRival {
+				want = "damaged; valid 1-12; inserted 7-12; inserted 13; open-end 13; 6 apart"
+			}
+			v.outcome(t, Request{}, nil).is(t, want)
+		})
+	}
+}
+
+// One batch carries the receipts of several forked epochs.
+func TestOneLaterBatchSettlesManyForks(t *testing.T) {
+	w, listeners := listen(t)
+	s := newScript(w, "web-1")
+	s.Now = time.Now().Add(-time.Minute).UnixMicro()
+	thief := s.epoch(chain.Turn).thief()
+	var notes chain.Notes
+	for i := range 5 {
+		thief.epoch(chain.Turn)
+		s.epoch(chain.Turn)
+		notes.Witnessed = append(notes.Witnessed, s.witnessed(s.epochs[i+1], s.Now).Witnessed...)
+	}
+	thief.epochs = thief.epochs[1:]
+	v := s.epoch(chain.Turn).begin().batch(3, chain.Stop, notes).with(thief).serve(t, w.Cluster, listeners)
+	v.outcome(t, Request{}, nil).is(t, "damaged; valid 1-45; inserted 7-36; 30 apart")
+	v.outcome(t, Request{From: 20, To: 26}, nil).is(t, "damaged; valid 20-26; inserted 20-26; 7 apart")
+}
