@@ -2,6 +2,7 @@ package chain
 
 import (
 	"crypto/ecdh"
+	"crypto/hpke"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -181,12 +182,23 @@ func (c *Checkpoint) Wrap(server int, share *disperse.Secret, to trust.Key) (Tic
 
 // Unwrap opens server's key share and checks it against its commitment.
 func (c *Checkpoint) Unwrap(server int, key *ecdh.PrivateKey) (disperse.Secret, TicketKey, error) {
-	w, private := &c.KeyShares[server], key.Bytes()
-	defer clear(private)
-	share, ticket, ok := seal.Unwrap((*[32]byte)(private), (*[32]byte)(key.PublicKey().Bytes()), append(c.Context("wrap"), byte(server)),
-		&seal.Wrapped{Encapsulation: w.Encapsulation, Ciphertext: w.Ciphertext}, ticketExport)
-	if !ok || !c.IsKeyShare(server, (*disperse.Secret)(&share)) {
+	private, err := hpke.NewDHKEMPrivateKey(key)
+	if err != nil {
+		return disperse.Secret{}, TicketKey{}, err
+	}
+	w := &c.KeyShares[server]
+	recipient, err := hpke.NewRecipient(w.Encapsulation[:], private, hpke.HKDFSHA256(), hpke.AES256GCM(), append(c.Context("wrap"), byte(server)))
+	if err != nil {
 		return disperse.Secret{}, TicketKey{}, ErrKeyShare
 	}
-	return share, ticket, nil
+	share, err := recipient.Open(nil, w.Ciphertext[:])
+	if err != nil || !c.IsKeyShare(server, (*disperse.Secret)(share)) {
+		return disperse.Secret{}, TicketKey{}, ErrKeyShare
+	}
+	defer clear(share)
+	ticket, err := recipient.Export(ticketExport, len(TicketKey{}))
+	if err != nil {
+		return disperse.Secret{}, TicketKey{}, err
+	}
+	return disperse.Secret(share), TicketKey(ticket), nil
 }

@@ -33,41 +33,20 @@ func Wrap(recipient *[32]byte, info []byte, secret *[32]byte, exportContext stri
 	if !x25519.Shared(&dh, &ephemeral, (*x25519.Key)(recipient)) {
 		return Wrapped{}, exported, errors.New("the recipient's key has a small order")
 	}
-	key, nonce, exported := schedule(&dh, &w.Encapsulation, recipient, info, exportContext)
+	var none [32]byte // HMAC pads its key with zeros, so this is the empty salt
+	prk := extract(kemSuite, &none, "eae_prk", dh[:])
+	shared := expand(kemSuite, &prk, "shared_secret", append(append(make([]byte, 0, 64), w.Encapsulation[:]...), recipient[:]...), 32)
+
+	pskHash, infoHash := extract(hpkeSuite, &none, "psk_id_hash", nil), extract(hpkeSuite, &none, "info_hash", info)
+	schedule := append(append(make([]byte, 1, 65), pskHash[:]...), infoHash[:]...)
+	prk = extract(hpkeSuite, &shared, "secret", nil)
+	key, nonce := expand(hpkeSuite, &prk, "key", schedule, 32), expand(hpkeSuite, &prk, "base_nonce", schedule, 12)
+	exporter := expand(hpkeSuite, &prk, "exp", schedule, 32)
+
 	// One value on the heap, as an interface would move each of the three there.
 	buf := append(append(make([]byte, 0, 12+48), nonce[:12]...), secret[:]...)
 	copy(w.Ciphertext[:], newGCM(&key).Seal(buf[12:12], buf[:12], buf[12:], nil))
-	return w, exported, nil
-}
-
-// Unwrap is the recipient of Wrap, given both halves of its key. It takes about
-// half the time of crypto/hpke, and a rebuild needs four for every epoch.
-func Unwrap(private, public *[32]byte, info []byte, w *Wrapped, exportContext string) (secret, exported [32]byte, ok bool) {
-	var dh x25519.Key
-	if !x25519.Shared(&dh, (*x25519.Key)(private), (*x25519.Key)(&w.Encapsulation)) {
-		return secret, exported, false
-	}
-	key, nonce, ticket := schedule(&dh, &w.Encapsulation, public, info, exportContext)
-	opened, err := newGCM(&key).Open(nil, nonce[:12], w.Ciphertext[:], nil)
-	if err != nil {
-		return secret, exported, false
-	}
-	defer clear(opened)
-	return [32]byte(opened), ticket, true
-}
-
-// schedule is the KEM's ExtractAndExpand and then KeySchedule, with the one export.
-func schedule(dh *x25519.Key, encapsulation, recipient *[32]byte, info []byte, exportContext string) (key, nonce, exported [32]byte) {
-	var none [32]byte // HMAC pads its key with zeros, so this is the empty salt
-	prk := extract(kemSuite, &none, "eae_prk", dh[:])
-	shared := expand(kemSuite, &prk, "shared_secret", append(append(make([]byte, 0, 64), encapsulation[:]...), recipient[:]...), 32)
-
-	pskHash, infoHash := extract(hpkeSuite, &none, "psk_id_hash", nil), extract(hpkeSuite, &none, "info_hash", info)
-	context := append(append(make([]byte, 1, 65), pskHash[:]...), infoHash[:]...)
-	prk = extract(hpkeSuite, &shared, "secret", nil)
-	key, nonce = expand(hpkeSuite, &prk, "key", context, 32), expand(hpkeSuite, &prk, "base_nonce", context, 12)
-	exporter := expand(hpkeSuite, &prk, "exp", context, 32)
-	return key, nonce, expand(hpkeSuite, &exporter, "sec", []byte(exportContext), 32)
+	return w, expand(hpkeSuite, &exporter, "sec", []byte(exportContext), 32), nil
 }
 
 // extract is LabeledExtract.

@@ -6,8 +6,6 @@ import (
 	"crypto/hpke"
 	"crypto/rand"
 	"testing"
-
-	"github.com/cloudflare/circl/dh/x25519"
 )
 
 func TestTheStandardLibraryOpensWhatWrapSeals(t *testing.T) {
@@ -33,47 +31,6 @@ func TestTheStandardLibraryOpensWhatWrapSeals(t *testing.T) {
 	for _, small := range [][32]byte{{}, {1}} {
 		if _, _, err := Wrap(&small, nil, new([32]byte), ""); err == nil {
 			t.Errorf("wrapped to %x", small)
-		}
-	}
-}
-
-func TestUnwrapOpensWhatTheStandardLibrarySeals(t *testing.T) {
-	for size := range 400 {
-		key, _ := ecdh.X25519().GenerateKey(nil)
-		private, public := (*[32]byte)(key.Bytes()), (*[32]byte)(key.PublicKey().Bytes())
-		recipient, _ := hpke.NewDHKEMPublicKey(key.PublicKey())
-		info, secret := make([]byte, size), make([]byte, 32)
-		rand.Read(info)
-		rand.Read(secret)
-		encapsulation, sender, err := hpke.NewSender(recipient, hpke.HKDFSHA256(), hpke.AES256GCM(), info)
-		if err != nil {
-			t.Fatal(err)
-		}
-		sealed, _ := sender.Seal(nil, secret)
-		want, _ := sender.Export("context", 32)
-		w := Wrapped{[32]byte(encapsulation), [48]byte(sealed)}
-		if opened, exported, ok := Unwrap(private, public, info, &w, "context"); !ok || !bytes.Equal(opened[:], secret) || !bytes.Equal(exported[:], want) {
-			t.Fatalf("with %d bytes of info: opened %t", size, ok)
-		}
-		moved, changed := w, w
-		moved.Encapsulation[size/8%32] ^= 1 << (size % 8)
-		changed.Ciphertext[size/8%48] ^= 1 << (size % 8)
-		for _, bad := range []Wrapped{moved, changed} {
-			if opened, exported, ok := Unwrap(private, public, info, &bad, "context"); ok || opened != [32]byte{} || exported != [32]byte{} {
-				t.Fatalf("bit %d was changed, and it opened", size)
-			}
-		}
-	}
-}
-
-// With a point of small order, anyone knows the shared secret. HPKE demands a refusal.
-func TestUnwrapRefusesSmallOrders(t *testing.T) {
-	private, public := &[32]byte{1, 2, 3}, &[32]byte{9}
-	for _, small := range [][32]byte{{}, {1}, {31: 0x80}} {
-		key, nonce, _ := schedule(new(x25519.Key), &small, public, nil, "")
-		w := Wrapped{small, [48]byte(newGCM(&key).Seal(nil, nonce[:12], make([]byte, 32), nil))}
-		if _, _, ok := Unwrap(private, public, nil, &w, ""); ok {
-			t.Errorf("opened under %x", small)
 		}
 	}
 }
