@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/codec"
@@ -146,6 +147,9 @@ func ParseCluster(file []byte) (*Cluster, error) {
 	if len(bytes.Trim(file[d.InputOffset():], " \t\r\n")) != 0 {
 		return nil, errors.New("not a cluster file: text follows its end")
 	}
+	if err := checkFields(json.NewDecoder(bytes.NewReader(file))); err != nil {
+		return nil, fmt.Errorf("not a cluster file: %w", err)
+	}
 	if c.Format != ClusterFormat {
 		return nil, fmt.Errorf("cluster file has format %q, and this program reads %q", c.Format, ClusterFormat)
 	}
@@ -153,6 +157,31 @@ func ParseCluster(file []byte) (*Cluster, error) {
 		return nil, ErrTampered
 	}
 	return c, c.checkLayout()
+}
+
+// checkFields reads one value, and refuses names that are repeated or not in lower
+// case. encoding/json takes the last of those, so a file could show a person one
+// authority and give this program another.
+func checkFields(d *json.Decoder) error {
+	opening, err := d.Token()
+	if opening != json.Delim('{') && opening != json.Delim('[') {
+		return err
+	}
+	for seen := map[string]bool{}; d.More(); {
+		if opening == json.Delim('{') {
+			token, err := d.Token()
+			name, _ := token.(string)
+			if err != nil || seen[name] || strings.Trim(name, "abcdefghijklmnopqrstuvwxyz_") != "" {
+				return fmt.Errorf("the field %q is repeated or misspelled", name)
+			}
+			seen[name] = true
+		}
+		if err := checkFields(d); err != nil {
+			return err
+		}
+	}
+	_, err = d.Token()
+	return err
 }
 
 func (c *Cluster) checkLayout() error {

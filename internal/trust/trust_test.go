@@ -61,6 +61,20 @@ func TestNoByteOfAClusterFileCanChangeItsMeaning(t *testing.T) {
 	}
 }
 
+func TestAClusterFileCannotShowOneAuthorityAndUseAnother(t *testing.T) {
+	_, c := fullCluster(t)
+	decoy := `"authority": "` + trust.Key{1}.String() + `", `
+	for _, edit := range [][2]string{
+		{`"authority"`, decoy + `"authority"`},
+		{`"authority"`, decoy + `"Authority"`},
+		{`"site"`, `"site": "decoy", "\u017fite"`}, // folds to an s
+	} {
+		if _, err := trust.ParseCluster([]byte(strings.Replace(string(c.Marshal()), edit[0], edit[1], 1))); err == nil {
+			t.Errorf("accepted a file with %s", edit[1])
+		}
+	}
+}
+
 func TestAnotherAuthorityMakesAnotherCluster(t *testing.T) {
 	w := fixture.New()
 	usurped := w.Cluster.Successor()
