@@ -42,6 +42,7 @@ const (
 	sayAwaitedRival = "the host's keys also signed a rival of the batch that starts here, and servers that are silent or behind could supply it"
 	sayRefused      = "the host refused entries here; they have no numbers"
 	sayExpired      = "deleted after the retention period, as four servers or more attest"
+	sayExpiredEarly = "only the servers' clocks make the entries from here on old enough to expire: the host's clock was ahead, or four servers or more lie"
 	sayAllExpired   = "the servers say that all of this life has expired, and nothing sealed is left to show where it ended"
 	sayNewLife      = "the host was enrolled again, and its numbers start again from 1"
 )

@@ -205,6 +205,23 @@ func TestExpiry(t *testing.T) {
 	expire(s.without(at(1, 0), at(2, 0), at(3, 0)), 4, disperse.Everyone, 0).is(t, "damaged; valid 19-24; gap 1-18")
 }
 
+// Servers that backdate their receipts today must not be able to call the stream
+// expired tomorrow, and have it pass as intact. A host whose clock is far ahead
+// looks the same, so it is no damage either.
+func TestExpiryOnTheServersTimesAloneIsNotIntact(t *testing.T) {
+	s := host(t).epoch(chain.Stop)
+	s.begin().batch(3, chain.Stop, s.witnessed(s.epochs[1], 1))
+	s.floor, s.floored = 2, 0b1111
+	s.without(at(1, 0)).run(t, chain.Whole, nil).is(t, "open; valid 7-9; expired 1-6; open-end 1; clock 7-9")
+	window := chain.Whole
+	window.From, window.To = 3, 4
+	s.without(at(1, 0)).run(t, window, nil).is(t, "open; valid; expired 3-4; open-end 3")
+
+	// Nor may they have the rebuild drop what the other six still hold.
+	s.floor = 3
+	s.run(t, chain.Whole, nil).is(t, "intact; valid 1-9; clock 7-9")
+}
+
 func TestReportsAreBounded(t *testing.T) {
 	t.Parallel()
 	all, proven := newFindings(), stretches{}

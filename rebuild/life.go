@@ -79,8 +79,10 @@ func (l *life) take(d *judge.Dossier) error {
 		return nil
 	}
 	c := br.Checkpoint
-	if d.Epoch <= l.floor && c.PrevCheckpoint != l.checkpoint && (l.old(br) || slices.Contains(lapsed, c.PrevCheckpoint)) {
-		l.expire(c)
+	if d.Epoch <= l.floor && c.PrevCheckpoint != l.checkpoint {
+		if sealed := l.old(br) || slices.Contains(lapsed, c.PrevCheckpoint); sealed || l.witnessedOld(br) {
+			l.expire(c, sealed)
+		}
 	}
 	if br.Lack != judge.None {
 		l.hole.add(piece{c.FirstSeq, c.FirstSeq, br.Lack})
@@ -106,11 +108,12 @@ func (l *life) take(d *judge.Dossier) error {
 	return l.takeBatches(d, br)
 }
 
-// old reports whether a checkpoint was sealed, or witnessed, before the retention period.
-func (l *life) old(br *judge.Branch) bool {
-	if br.Checkpoint.Time <= l.horizon() {
-		return true
-	}
+// old reports whether a checkpoint was sealed before the retention period.
+func (l *life) old(br *judge.Branch) bool { return br.Checkpoint.Time <= l.horizon() }
+
+// witnessedOld is old by the servers' clocks. That is how a host whose own clock
+// is ahead expires, but four liars can backdate their receipts.
+func (l *life) witnessedOld(br *judge.Branch) bool {
 	seen, saved := br.Witness.Time()
 	return saved && seen <= l.horizon()
 }
@@ -118,9 +121,11 @@ func (l *life) old(br *judge.Branch) bool {
 func (l *life) horizon() int64 { return l.now - l.cluster.Retention().Microseconds() + expirySlack }
 
 // expire accounts for everything before c as expired, and takes up the chain there.
-func (l *life) expire(c *chain.Checkpoint) {
-	if l.inside(c.Time) && c.FirstSeq > l.next {
-		l.note(Expired, l.next, c.FirstSeq, sayExpired)
+// Unless a sealed time bears that out, the range is not intact.
+func (l *life) expire(c *chain.Checkpoint, sealed bool) {
+	if l.inside(c.Time) && c.FirstSeq > l.next && l.note(Expired, l.next, c.FirstSeq, sayExpired) && !sealed {
+		first := max(l.next, l.window.From)
+		l.note(OpenEnd, first, first, sayExpiredEarly)
 	}
 	l.expired, l.hole.pieces, l.hole.forged = true, nil, false
 	l.checkpoint, l.tips, l.end, l.next = c.PrevCheckpoint, append(l.tips[:0], c.PrevBatch), chain.Turn, c.FirstSeq

@@ -50,7 +50,7 @@ class Life:
                 if r.checkpoint.enrollment.life == self.number and (r.checkpoint.epoch, r.header.index) > self.position]
 
     def old(self, br):
-        return br.checkpoint.time <= self.case.horizon or br.witnessed is not None and br.witnessed <= self.case.horizon
+        return br.checkpoint.time <= self.case.horizon
 
     # The window.
 
@@ -157,7 +157,12 @@ class Life:
         if not br:
             return
         c = br.checkpoint
-        if d.epoch <= self.floor() and c.prev_checkpoint != self.checkpoint and (self.old(br) or c.prev_checkpoint in before):
+        sealed = self.old(br) or c.prev_checkpoint in before
+        witnessed = br.witnessed is not None and br.witnessed <= self.case.horizon
+        if d.epoch <= self.floor() and c.prev_checkpoint != self.checkpoint and (sealed or witnessed):
+            first = max(self.next, self.window.from_)
+            if not sealed and self.inside(c.time) and first < c.first_seq:  # on the servers' clocks alone
+                self.note("open-end", first, first)
             self.expire(c)
         if br.lack:
             self.add(c.first_seq, c.first_seq, br.lack)

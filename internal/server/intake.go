@@ -292,8 +292,10 @@ func (in *intake) enter(o *opening, offer wire.Offer, bid *wire.Bid, record *sto
 }
 
 func (in *intake) room(s *stream, e *epoch, offer wire.Offer, record *store.Record, cost int) error {
-	switch {
-	case e.bytes+int(record.Share.Size) > chain.MaxEpochBytes:
+	switch fits, err := s.fits(e, int(record.Share.Size)); {
+	case err != nil:
+		return err
+	case !fits:
 		return refuse(wire.CodeInvalid, "the epoch is larger than the protocol allows")
 	case in.full:
 		return refuse(wire.CodeLater, "the disk is full, or has fallen too far behind")

@@ -161,3 +161,29 @@ func TestAFloodingHostIsRefusedAndItsNeighbourIsNot(t *testing.T) {
 	}
 	l.takes(quiet.Begin(), quiet.Batch(chain.More, []byte("one")))
 }
+
+// An epoch is read in one piece, so a thief who could swell one would put the
+// saved batches in it out of reach. Idle epochs leave memory as in a restart.
+func TestAnEpochStaysBoundedWhenItIsLoadedAgain(t *testing.T) {
+	b := newBench(t)
+	b.start(all[:7]...)
+	h := b.Enroll("web-1", 1)
+	c := h.Begin()
+	var fitting []any
+	next := h.Batch(chain.More, make([]byte, chain.MaxEntry))
+	room := chain.MaxEpochBytes
+	for ; int(next.Size) <= room; next = h.Batch(chain.More, make([]byte, chain.MaxEntry)) {
+		fitting, room = append(fitting, next), room-int(next.Size)
+	}
+	last := h.Batch(chain.More, make([]byte, room-100)) // fills the epoch to the byte
+	for _, offered := range [][]any{fitting[:1], fitting[1:], {last}, nil} {
+		l := b.dial(h, 0)
+		l.takes(c)
+		l.takes(offered...)
+		if len(offered) != 1 {
+			l.refuses(wire.CodeInvalid, next)
+		}
+		b.stop(0)
+		b.start(0)
+	}
+}

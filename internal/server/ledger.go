@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/store"
 )
 
@@ -48,7 +49,8 @@ type epoch struct {
 	// had to be read back. The newest wait in recent, which is already in the cache.
 	recent  [6]print
 	prints  []print // by index
-	bytes   int     // of ciphertext, taken since it was loaded
+	bytes   int     // of ciphertext
+	weighed scale   // how much of what was stored before it was loaded is in bytes
 	group   uint64  // the commit that its newest record is in
 	used    time.Duration
 	written time.Duration
@@ -60,6 +62,15 @@ type print struct {
 	index       uint32
 	fingerprint chain.Hash
 }
+
+// A scale is how well an epoch's size is known. Each step costs more to read.
+type scale uint8
+
+const (
+	exactly scale = iota
+	notYet
+	atMost
+)
 
 func newEpoch(number uint32) *epoch {
 	e := new(epoch)
@@ -118,7 +129,7 @@ func (s *stream) peek(number uint32) (*epoch, error) {
 func (s *stream) stored(number uint32) (*epoch, error) {
 	e := newEpoch(number)
 	return e, s.store.Outlines(s.id, chain.Only(number), func(o chain.Outline) error {
-		e.outline.Received, e.outline.Spans = o.Received, append(e.span[:0], o.Spans...)
+		e.outline.Received, e.outline.Spans, e.weighed = o.Received, append(e.span[:0], o.Spans...), notYet
 		return nil
 	})
 }
@@ -244,6 +255,34 @@ func (e *epoch) candidates(index uint32) (n int) {
 		}
 	}
 	return n
+}
+
+// fits reports whether e has room for so much more ciphertext. What is on the
+// disk counts too, or a thief could swell an epoch by letting it go idle.
+func (s *stream) fits(e *epoch, size int) (bool, error) {
+	if e.weighed == notYet {
+		stored, err := s.store.Size(s.id, e.outline.Epoch)
+		if err != nil {
+			return false, err
+		}
+		e.bytes, e.weighed = e.bytes+disperse.Needed*int(stored), atMost
+	}
+	if e.weighed == atMost && e.bytes+size > chain.MaxEpochBytes {
+		if err := s.committer.wait(e.group); err != nil {
+			return false, err
+		}
+		bytes, seen := 0, map[chain.Hash]bool{}
+		err := s.readHeaders(e, chain.Everything, func(h *chain.SignedHeader) {
+			if !seen[h.Fingerprint] {
+				bytes, seen[h.Fingerprint] = bytes+int(h.Size), true
+			}
+		})
+		if err != nil {
+			return false, err
+		}
+		e.bytes, e.weighed = bytes, exactly
+	}
+	return e.bytes+size <= chain.MaxEpochBytes, nil
 }
 
 // readHeaders passes on e's stored headers at and around the given indexes.

@@ -159,6 +159,19 @@ func outline(pieces []piece) chain.Outline {
 	return o
 }
 
+// Size returns the bytes that an epoch's records take. That is more than their
+// shares, and needs only the index.
+func (s *Store) Size(name chain.Stream, epoch uint32) (size int64, err error) {
+	err = s.walk(name, chain.Only(epoch), func(parts []part, left *chain.Range) error {
+		pieces, err := s.pieces(name, parts, *left)
+		for i := range pieces {
+			size += pieces[i].size
+		}
+		return err
+	})
+	return size, err
+}
+
 // A Block is an encoded checkpoint, or a run of shares.
 type Block struct {
 	Epoch      uint32

@@ -16,9 +16,12 @@ import (
 // Bounds on what servers can make a rebuild hold.
 const (
 	maxFetch = 6 << 20   // one answer: the largest epoch's shares and headers fit
-	maxAlone = 32 << 20  // one answer about one epoch, if it has rivals
 	budget   = 192 << 20 // all answers, and all entries that wait for their turn
 	minPiece = 256       // charged for a frame, however short
+
+	// maxAlone is for one answer about one epoch. A thief can give each of seven
+	// honest servers a version of its own, and with the liars' help repair spreads them all.
+	maxAlone = disperse.Quorum * maxFetch
 )
 
 var (

@@ -153,16 +153,21 @@ func (v *view) landmarks(life uint32, window chain.Window, unchecked int) (marks
 }
 
 // vet strikes the statements whose landmarks are not borne out by what the host
-// signed, and returns the rest. A struck server is treated as silent, so it does
-// no harm if it was honest.
+// signed, and returns the rest. A struck server is treated as silent. It may be
+// honest, and misled about the window by a thief's unsigned headers: so if fewer
+// than seven are left, every claim about the window is followed after all.
 func (l *life) vet(ctx context.Context, p *panel, unchecked int) (view, error) {
-	spans := map[uint32]*chain.Span{}
+	spans, window, before := map[uint32]*chain.Span{}, p.question.Window, p.struck
 	for {
 		v, err := p.quorum(ctx)
 		if err != nil {
 			return v, err
 		}
-		marks := slices.DeleteFunc(v.landmarks(l.stream.Life, p.question.Window, unchecked), func(m landmark) bool {
+		if v.usable.Len() < disperse.Quorum && p.struck != before && window != chain.Whole {
+			p.struck, window = before, chain.Whole // which leaves only the life itself to be shown
+			continue
+		}
+		marks := slices.DeleteFunc(v.landmarks(l.stream.Life, window, unchecked), func(m landmark) bool {
 			return spans[m.epoch] != nil && m.test(p.question.Window, spans[m.epoch])
 		})
 		if len(marks) == 0 {

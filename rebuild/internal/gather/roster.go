@@ -16,7 +16,7 @@ import (
 const (
 	minRate     = 64 << 10 // bytes a second that earn an answer more time
 	benchFor    = 6        // times the patience, for a server that ran out of time; doubled each time
-	maxInvented = 1 << 16  // unsigned headers and checkpoints, after which a server is not asked again
+	maxInvented = 1 << 16  // made-up headers and checkpoints, after which a server is not asked again
 )
 
 var (

@@ -108,8 +108,8 @@ func (c *Case) Wanted(p *Poll) (wanted disperse.Set) {
 }
 
 // Close ends the case, after a thorough try. The dossier has no branches if
-// nothing was signed. Close also returns, for each server, the unsigned headers
-// and checkpoints that it may have made up: those that fewer than four offered.
+// nothing was signed. Close also returns, for each server, what it has made up:
+// unsigned checkpoints, and headers under no signed one, that fewer than four offered.
 func (c *Case) Close(p *Poll) (d *Dossier, invented [disperse.Servers]int) {
 	heard := c.heard(p)
 	d = &Dossier{Life: c.court.Stream.Life, Epoch: c.epoch, Turnout: Turnout{(heard & p.Usable).Len(), (heard & p.Ready).Len()}}
@@ -185,9 +185,11 @@ func (c *Case) reject(d *Dossier) (invented [disperse.Servers]int) {
 				r.First, r.Last, r.Count = k.FirstSeq, k.NextSeq()-1, r.Count+uint64(k.wrong.Len())
 				continue
 			}
-			charge(k.offered, func(int) int { return 1 })
 			forgers, r.Count = forgers|k.offered, r.Count+uint64(k.offered.Len())
-			if br := c.branch(k.Checkpoint); r.First == 0 && br != nil && k.Within(br.Checkpoint.FirstSeq) {
+			// Under a signed checkpoint, a thief's tickets get any header past an honest server.
+			if br := c.branch(k.Checkpoint); br == nil {
+				charge(k.offered, func(int) int { return 1 })
+			} else if r.First == 0 && k.Within(br.Checkpoint.FirstSeq) {
 				r.First, r.Last = k.FirstSeq, k.NextSeq()-1 // where it claims to belong
 			}
 		}

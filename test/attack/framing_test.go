@@ -1,0 +1,64 @@
+package attack
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/trust"
+)
+
+// Servers take a header on its ticket, so a thief can fill honest ones with
+// headers that are not signed. A rebuild must not take them for liars, and stop
+// asking them: the host's next life may be on no others (P1).
+func TestThiefCannotFrameHonestServers(t *testing.T) {
+	t.Parallel()
+	s := ownSite(t, accomplices)
+	f := newTheft(t, s, "frame", 0)
+	for range 9 {
+		f.unsigned(t, laggards, chain.MaxEpochBatches, func(*chain.Header) {})
+	}
+	next := s.life(f.victim.name(), 2)
+	next.to = accomplices | laggards | servers(3)
+	next.epoch(t, 1, chain.Stop)
+	next.save(t)
+
+	o := s.investigator(t).hears(accomplices, down).rebuild(t, whole(f.victim))
+	if o.is(t, o.String()); ranges(o.valid) != "1-30 2:1-5" {
+		t.Errorf("got %v, want all that was saved of both lives", o)
+	}
+}
+
+// Unsigned headers also make honest servers state that epochs touch a window,
+// and then fail to prove it. That must not cost the window its witnesses (P4).
+func TestThiefCannotDiscreditHonestStatements(t *testing.T) {
+	t.Parallel()
+	s := sharedSite(t, accomplices)
+	f := newTheft(t, s, "discredit", 0)
+	window := between(f.victim.at(1, 2), f.victim.at(1, 3))
+	for _, framed := range []disperse.Set{servers(3, 4, 5), servers(6, 7, 8), servers(9)} {
+		for range 17 {
+			f.unsigned(t, framed, 1, func(h *chain.Header) { h.MinTime = window.Since.UnixMicro() })
+		}
+	}
+	s.investigator(t).hears(accomplices, down).rebuild(t, window).is(t, "intact; valid 6-15")
+}
+
+// unsigned opens an epoch on all servers, and gives some of them n batches with
+// good tickets and bad signatures.
+func (f *theft) unsigned(t *testing.T, to disperse.Set, n int, change func(*chain.Header)) {
+	f.thief.to = everyone
+	f.thief.begin()
+	f.thief.save(t)
+	b := *f.thief.batch(0, chain.More).batch
+	f.thief.parts, f.thief.to = f.thief.parts[:f.thief.sent], to
+	change(&b.Header)
+	b.Signature = trust.Signature(bytes.Repeat([]byte{0xff}, len(b.Signature))) // out of range, so it fails quickly
+	for range n {
+		b.Fingerprint = b.Sum()
+		f.add(new(b))
+		b.Index, b.Prev = b.Index+1, b.Fingerprint
+	}
+	f.thief.save(t)
+}
