@@ -172,3 +172,28 @@ and the notes kept for the forks after it. (`TestALaterNoteSettlesAFork`, `TestO
 Found by the outside check. With a killed host's receipts, some seconds stale, the only finding was `truncated 1-5373`,
 although 400 more had been saved. Damage at the tail is now followed by `open-end`, unless it reaches a clean stop that
 receipts or headers show. (`TestDamageAtTheTailLeavesTheEndOpen`)
+
+## A thief could make a rebuild stop asking honest servers
+Found in review; `TestThiefCannotFrameHonestServers`. A server that offered 65,536 unsigned headers was not asked again.
+But honest servers take headers on a ticket, so a thief can fill them with such. The saved entries of the host's next life
+were then unavailable, at every try. Only headers under no signed checkpoint count against a server now.
+
+## A thief could have honest statements struck, and a window came back empty
+Found in review; `TestThiefCannotDiscreditHonestStatements`. Unsigned headers with old times made honest servers state that
+epochs touch a window. The rebuild struck each for failing to prove it, and with three servers silent had none left. If
+striking leaves fewer than seven, it now follows every claim instead.
+
+## The limit of 16 MiB an epoch was forgotten with the epoch
+Found in review; `TestAnEpochStaysBoundedWhenItIsLoadedAgain`. A server counted only what it had taken since it loaded the
+epoch, and unloads one that is idle. So a thief could swell the open epoch, which stores, repair and rebuilds all read in
+one piece. What is on disk now counts too. A rebuild also took only 32 MiB of one epoch from a server before benching it,
+and seven full rivals come to more; it takes 42 now (by arithmetic; no test builds that).
+
+## Four servers could cut a stream, and it was intact
+Found in review; `TestExpiryOnTheServersTimesAloneIsNotIntact`. Expiry was believed if the *witnessed* time was old, and
+four servers can backdate receipts. With a floor they then had the rebuild drop epochs, even ones that the other six still
+served. Only a sealed time lets it drop anything now, and expiry that rests on receipts alone leaves the verdict open.
+
+## A cluster file could show one authority and use another
+Found by writing the second verifier; `TestAClusterFileCannotShowOneAuthorityAndUseAnother`. `encoding/json` takes a name
+in any case, and the last of two. Such names are refused now.

@@ -160,7 +160,7 @@ class Life:
         sealed = self.old(br) or c.prev_checkpoint in before
         witnessed = br.witnessed is not None and br.witnessed <= self.case.horizon
         if d.epoch <= self.floor() and c.prev_checkpoint != self.checkpoint and (sealed or witnessed):
-            first = max(self.next, self.window.from_)
+            first = max(self.next, self.window.first)
             if not sealed and self.inside(c.time) and first < c.first_seq:  # on the servers' clocks alone
                 self.note("open-end", first, first)
             self.expire(c)

@@ -210,6 +210,7 @@ var plantings = []struct {
 	{"an open end without a kill", nil, func(s *story) { s.find(rebuild.Open, rebuild.OpenEnd, uint64(len(s.entries)+1), 0) }, FalseAlarm},
 	{"a fork", nil, func(s *story) { s.conditions.SetHostile(3); s.find(rebuild.Damaged, rebuild.Fork, 3, 3) }, FalseAlarm},
 	{"a life that three liars invent", nil, func(s *story) { s.conditions.SetHostile(3); s.find(rebuild.Intact, rebuild.NewLife, 1, 0) }, FalseAlarm},
+	{"a life that ten liars invent", nil, func(s *story) { s.conditions.SetHostile(10); s.find(rebuild.Intact, rebuild.NewLife, 1, 0) }, FalseAlarm},
 	{"tampering that passes for expiry", nil, func(s *story) { s.conditions.SetHostile(10); s.find(rebuild.Intact, rebuild.Expired, 1, 5) }, FalseAlarm},
 	{"a rejected share without a liar", nil, func(s *story) { s.find(rebuild.Intact, rebuild.RejectedShare, 3, 3) }, FalseAlarm},
 	{"incomplete with seven witnesses", nil, func(s *story) { s.conditions.SetHostile(3); s.report.Verdict = rebuild.Incomplete }, FalseAlarm},

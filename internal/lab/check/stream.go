@@ -181,9 +181,8 @@ func (s *stream) explains(f rebuild.Finding) bool {
 	case rebuild.Clock:
 		return s.slow || s.Faults || killed
 	}
-	// No host of the lab is stolen or enrolled twice, and nothing is old enough
-	// to expire. But what four servers claim of a life has to be reported.
-	return s.Overrun && (f.Kind == rebuild.Truncated || f.Kind == rebuild.NewLife)
+	// No host of the lab is stolen or enrolled twice, and nothing is old enough to expire.
+	return s.Overrun && f.Kind == rebuild.Truncated
 }
 
 // judgeVerdict checks that the verdict says no more and no less than is known.
