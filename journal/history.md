@@ -62,6 +62,7 @@ The catalogue of 90 days is 172 kB. We did not find out what the remaining 7 MiB
 
 **Opening key shares was 40% of the servers' time**, with 154 entries an epoch. Doing it with the code that wraps them took
 38 to 44 us, against 78 to 84 us for crypto/hpke (bdf8d86). Every figure from c792665 to 5eb2b7c includes that.
+The [review](review.md) then put crypto/hpke back, so that a second implementation opens all that ours wraps.
 
 **Warm was often slower than cold.** Some seconds after the liars start, the honest servers begin to chase the epochs that
 the liars misreport. With nothing being rebuilt, that took them four to five cores in all, and about two after repair
