@@ -197,3 +197,8 @@ served. Only a sealed time lets it drop anything now, and expiry that rests on r
 ## A cluster file could show one authority and use another
 Found by writing the second verifier; `TestAClusterFileCannotShowOneAuthorityAndUseAnother`. `encoding/json` takes a name
 in any case, and the last of two. Such names are refused now.
+
+## Ten servers that talk garbage sometimes gave the whole stream
+`TestTenHostileProcesses/garbage` failed in 2 of 21 runs with the review's fixes, and in none of 21 without; the one message
+that was kept is "the liars took nothing away". The verdict and the output were right. One manner of that lie repeats the
+*true* answer for ever, and four of those decode. What it repeats now lacks some batches; the test is unchanged.

@@ -161,10 +161,11 @@ func truncate(e *Epoch) {
 }
 
 // garbage signs a statement with a huge head on odd servers, so that it is
-// asked for more, and otherwise answers with junk.
+// asked for more, and otherwise answers with junk. The answers that it repeats
+// lack some batches, or four of them could give the whole stream by chance.
 func garbage(server int) *Story {
 	var turn atomic.Uint32
-	return &Story{Statement: HugeHead, Manner: func(question wire.Kind) Manner {
+	return &Story{Epoch: drop, Statement: HugeHead, Manner: func(question wire.Kind) Manner {
 		if question == wire.KindAskStatus || question == wire.KindAskStatement && server%2 == 1 {
 			return Prompt
 		}
