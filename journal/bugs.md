@@ -202,3 +202,14 @@ in any case, and the last of two. Such names are refused now.
 `TestTenHostileProcesses/garbage` failed in 2 of 21 runs with the review's fixes, and in none of 21 without; the one message
 that was kept is "the liars took nothing away". The verdict and the output were right. One manner of that lie repeats the
 *true* answer for ever, and four of those decode. What it repeats now lacks some batches; the test is unchanged.
+
+## Two things that an exit code of 0 kept quiet
+Found by the outside check, and by writing the second verifier. After one run with its clock a year ahead, a host's later
+windows were intact and empty, with only a `clock` finding to say why. And that a bundle's key was revoked was only among a
+report's caveats. Both are now warnings on standard error; the verdicts stay. (`TestWarningsBesideTheVerdict`)
+
+## Three tests had been loosened
+Found by the outside check, which read each change to a landed test. Expiry was allowed to leave 60% of the bytes instead of
+half, though it leaves 47%. A status with servers paused could be asked for until it was right. Both are as they were.
+The checker's independence was a search for two strings, while it shared the product's cluster id and names of findings.
+Now one file of it knows the product, and `TestTheCheckerStandsApart` lists what that file may take.

@@ -156,6 +156,7 @@ func (l *life) release(br *judge.Branch, b *judge.Batch) error {
 			if l.passed {
 				l.note(Clock, e.Seq, e.Seq+1, sayStray)
 				l.export(out, sayStray)
+				l.report.Withheld++
 			} else if err := l.yield(&out, br.Witness); err != nil {
 				return err
 			}

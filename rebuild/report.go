@@ -89,8 +89,11 @@ type Report struct {
 	Omitted map[Kind]uint64 `json:"findings_omitted,omitempty"`
 	Bytes   uint64          `json:"bytes"`                  // in the valid entries
 	Apart   uint64          `json:"entries_apart,omitzero"` // signed by the host, yet not valid
-	Lives   []Life          `json:"lives"`
-	Caveats []string        `json:"caveats,omitempty"` // what the verdict rests on, in plain words
+	// Withheld counts those of Apart that claim a time in the window, and come
+	// after the host's clock had passed its end (R23).
+	Withheld uint64   `json:"entries_withheld,omitzero"`
+	Lives    []Life   `json:"lives"`
+	Caveats  []string `json:"caveats,omitempty"` // what the verdict rests on, in plain words
 
 	// What was asked for. Zero leaves a side open.
 	From  uint64    `json:"from,omitzero"`
@@ -103,7 +106,9 @@ type Report struct {
 	Investigator string    `json:"investigator"` // the holder of the grant
 	Rebuilt      time.Time `json:"rebuilt"`      // by the investigator's clock
 	Offline      bool      `json:"offline"`      // repeated from evidence, by Verify
-	Servers      []Server  `json:"servers,omitempty"`
+	// SignerRevoked says that the cluster file given to Verify revokes the evidence's key.
+	SignerRevoked bool     `json:"signer_revoked,omitzero"`
+	Servers       []Server `json:"servers,omitempty"`
 
 	// EvidenceSHA256 is the hash of the evidence that was written or read.
 	EvidenceSHA256 string `json:"evidence_sha256,omitempty"`

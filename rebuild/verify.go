@@ -195,7 +195,7 @@ func (v *verifier) conclude(trusted *trust.Cluster, heard int) (*Report, error) 
 	}
 	report.Offline, report.EvidenceSHA256 = true, hex.EncodeToString(v.reader.whole.Sum(nil))
 	report.Caveats = append(report.Caveats, "That this evidence leaves out nothing that the servers showed is the word of "+v.grant.Holder+", who signed it.")
-	if trusted.IsRevoked(v.grant.Link) {
+	if report.SignerRevoked = trusted.IsRevoked(v.grant.Link); report.SignerRevoked {
 		report.Caveats = append(report.Caveats, "The authority has revoked the key that signed this evidence.")
 	}
 	return report, nil

@@ -5,11 +5,15 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -80,4 +84,41 @@ func TestRebuildAndVerifyCommands(t *testing.T) {
 		t.Fatal(err)
 	}
 	expect("changed evidence", verify(), 1, "", "does not pass")
+}
+
+// Neither of these changes the verdict, so each has to be said.
+func TestWarningsBesideTheVerdict(t *testing.T) {
+	t.Parallel()
+	c, evidence := labtest.Up(t, "web-1"), filepath.Join(t.TempDir(), "evidence")
+	for _, ahead := range []time.Duration{365 * 24 * time.Hour, 0} {
+		e, err := emitter.Open(t.Context(), emitter.Config{ClusterFile: c.File(), Identities: []string{c.Host("web-1")},
+			Now: func() time.Time { return time.Now().Add(ahead) }})
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = e.Hosts()[0].AppendWait(t.Context(), []byte("entry"))
+		if err := errors.Join(err, e.Close(t.Context())); err != nil {
+			t.Fatal(err)
+		}
+	}
+	run := func(args ...string) labtest.Output {
+		return labtest.Run(t, nil, labtest.Programs(t).Shardwitness(), args...)
+	}
+	const withheld, revoked = "WARNING: 1 entries that claim a time in this window were left out", "WARNING: the authority has revoked"
+	expect := func(what string, out labtest.Output, warnings ...string) {
+		t.Helper()
+		for _, w := range []string{withheld, revoked} {
+			if out.Exit != 0 || strings.Contains(string(out.Stderr), w) != slices.Contains(warnings, w) {
+				t.Errorf("%s: exit %d with %q, want 0 with %q", what, out.Exit, out.Stderr, warnings)
+			}
+		}
+	}
+	expect("the whole stream", labtest.Rebuild(t, c, "web-1"))
+	until := time.Now().Add(time.Hour).Format(time.RFC3339)
+	expect("a window", labtest.Rebuild(t, c, "web-1", "--until", until, "--evidence", evidence), withheld)
+	expect("into a folder", labtest.Rebuild(t, c, "web-1", "--until", until, "--out", filepath.Join(t.TempDir(), "case")), withheld)
+	expect("its evidence", run("verify", "--cluster", c.File(), evidence), withheld)
+	authority := filepath.Join(filepath.Dir(c.File()), "authority")
+	expect("revoking", run("revoke", "--authority", authority, "investigator", "investigator"))
+	expect("after that", run("verify", "--cluster", filepath.Join(authority, "cluster.json"), evidence), withheld, revoked)
 }

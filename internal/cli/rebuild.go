@@ -118,6 +118,9 @@ func (o *rebuildOptions) many(cmd *cobra.Command, investigator *rebuild.Investig
 	if summary.Kept > 0 {
 		say(cmd, "%d hosts were done before, and are kept", summary.Kept)
 	}
+	for _, report := range summary.Reports {
+		warnWithheld(cmd, report)
+	}
 	say(cmd, "%d entries proven: see %s", summary.Entries, filepath.Join(o.out, fleet.SummaryPage))
 	return conclude(cmd, summary)
 }

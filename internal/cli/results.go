@@ -114,7 +114,20 @@ func sayFindings(cmd *cobra.Command, report *rebuild.Report) {
 	if report.Apart > 0 {
 		say(cmd, "%d entries are signed but not valid: --apart writes them", report.Apart)
 	}
+	warnWithheld(cmd, report)
+	if report.SignerRevoked {
+		say(cmd, "WARNING: the authority has revoked the key of %s that signed this evidence. The entries are still proven, "+
+			"but that nothing was left out is only that key's word.", report.Investigator)
+	}
 	say(cmd, "%s: %s, %d entries proven", report.Host, report.Verdict, report.Entries)
+}
+
+// warnWithheld says what an intact verdict on a window would let pass for silence (R23).
+func warnWithheld(cmd *cobra.Command, report *rebuild.Report) {
+	if report.Withheld > 0 {
+		say(cmd, "WARNING: %d entries that claim a time in this window were left out, because the clock of %s had been past its end "+
+			"before they were sealed. To get them, rebuild without --until.", report.Withheld, report.Host)
+	}
 }
 
 func placeOf(f rebuild.Finding) string {

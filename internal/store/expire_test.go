@@ -65,7 +65,7 @@ func TestExpiryFreesTheDiskAndKeepsDayNinety(t *testing.T) {
 	s.SetPolicy(&trust.Cluster{RetentionDays: 45})
 	must(t, s.expire())
 	must(t, s.mergeSegments())
-	if _, after := filesIn(t, filepath.Join(dir, segmentDir)); after > before*6/10 {
+	if _, after := filesIn(t, filepath.Join(dir, segmentDir)); after > before/2 {
 		t.Fatalf("%d of %d bytes are left", after, before)
 	}
 	must(t, s.Close())

@@ -1,7 +1,12 @@
 package operator
 
 import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"go/types"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -44,6 +49,7 @@ func place(pkg string) (layer int, top string) {
 type goPackage struct {
 	path    string
 	imports []string
+	files   []string
 	source  string
 }
 
@@ -60,8 +66,8 @@ func list(t *testing.T, args ...string) (packages []goPackage) {
 			continue
 		}
 		fields := strings.Split(line, ";")
-		p := goPackage{path: fields[0], imports: strings.Fields(fields[1])}
-		for _, file := range strings.Fields(fields[2]) {
+		p := goPackage{path: fields[0], imports: strings.Fields(fields[1]), files: strings.Fields(fields[2])}
+		for _, file := range p.files {
 			p.source += readFile(t, repository, p.path, file)
 		}
 		packages = append(packages, p)
@@ -107,17 +113,44 @@ func TestOnlyDurableSyncsAndTheCoreIsPure(t *testing.T) {
 }
 
 // The checker would miss a bug in any verifying code that it shared with what it
-// checks. From rebuild it takes only the types of the answers.
+// checks. One file calls the rebuild under test, and takes only data from the
+// product. The others know nothing but the lab's record of what was sent.
 func TestTheCheckerStandsApart(t *testing.T) {
-	for _, p := range list(t, "./internal/lab/check") {
-		forbid(t, p, "rebuild.Verify(", "rebuild.Connect(")
-		for _, shared := range []string{"chain", "disperse", "merkle", "seal", "wire"} {
-			if slices.Contains(p.imports, module+"internal/"+shared) {
-				t.Errorf("the checker imports %s", shared)
+	data := []string{"rebuild.Request", "rebuild.Entry", "rebuild.Report", "rebuild.ErrUnknownHost", "trust.Cluster"}
+	p := list(t, "./internal/lab/check")[0]
+	for _, name := range p.files {
+		file, err := parser.ParseFile(token.NewFileSet(), name, readFile(t, repository, p.path, name), 0)
+		must(t, err)
+		allowed := []string{"internal/lab/record", "internal/lab/workload"}
+		if name == "product.go" {
+			allowed = append(allowed, "rebuild", "internal/trust")
+		}
+		for _, spec := range file.Imports {
+			if path, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), module); ours && (spec.Name != nil || !slices.Contains(allowed, path)) {
+				t.Errorf("%s imports %s", name, path)
+			}
+		}
+		for node := range ast.Preorder(file) {
+			switch node := node.(type) {
+			case *ast.SelectorExpr:
+				text := types.ExprString(node)
+				if (strings.HasPrefix(text, "rebuild.") || strings.HasPrefix(text, "trust.")) && !slices.Contains(data, text) {
+					t.Errorf("%s uses %s", name, text)
+				}
+				// The cluster's methods could be called without an import.
+				if node.Sel.Name == "Cluster" && name != "product.go" {
+					t.Errorf("%s uses %s", name, text)
+				}
+			case *ast.CallExpr:
+				if text := types.ExprString(node.Fun); name == "product.go" && productMethod.MatchString(text) {
+					t.Errorf("%s calls %s", name, text)
+				}
 			}
 		}
 	}
 }
+
+var productMethod = regexp.MustCompile(`^(config\.Cluster|server|generation|report)\.|\.(Verif|Valid|Sign)\w*$`)
 
 func forbid(t *testing.T, p goPackage, words ...string) {
 	t.Helper()

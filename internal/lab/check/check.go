@@ -17,8 +17,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/lab/record"
 	"github.com/shardwitness/shardwitness/internal/lab/workload"
-	"github.com/shardwitness/shardwitness/internal/trust"
-	"github.com/shardwitness/shardwitness/rebuild"
 )
 
 // Conditions say what was done to the servers, and so what has to hold.
@@ -77,19 +75,6 @@ func (c *Conditions) mustRebuild() bool { return !c.Overrun && servers-c.Hostile
 // canTestify reports whether seven servers are sure to give a statement.
 func (c *Conditions) canTestify() bool { return !c.Overrun && servers-c.Hostile-c.Down >= quorum }
 
-// A Rebuilder is rebuild.Investigator's Rebuild.
-type Rebuilder func(context.Context, rebuild.Request, func(rebuild.Entry) error) (*rebuild.Report, error)
-
-// Config says what to check.
-type Config struct {
-	Cluster *trust.Cluster
-	Records string    // a folder
-	Rebuild Rebuilder // nil checks the records alone
-	// Conditions is asked once the records have told the workload.
-	Conditions func(*workload.Workload) (Conditions, error)
-	Parallel   int // hosts that are rebuilt at once; 0 chooses by the cores
-}
-
 type checker struct {
 	Conditions
 	Rebuild Rebuilder
@@ -135,7 +120,7 @@ func (c *checker) read(ctx context.Context, config Config) ([]*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	processes, n, r := make([]*process, len(names)), newNotary(config.Cluster), c.result
+	processes, n, r := make([]*process, len(names)), newNotary(config.keys()), c.result
 	err = forEach(ctx, names, runtime.GOMAXPROCS(0), func(i int, name string) (err error) {
 		processes[i], err = replayRecord(ctx, name, n, r)
 		return err

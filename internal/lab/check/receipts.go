@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/shardwitness/shardwitness/internal/lab/record"
-	"github.com/shardwitness/shardwitness/internal/trust"
 )
 
 // The numbers of the promises. The checker has its own, like its own verifying
@@ -23,18 +22,26 @@ const (
 // maxKnown bounds the commits that a notary remembers.
 const maxKnown = 1 << 18
 
+// keys are what the cluster file says of who signs.
+type keys struct {
+	name      string
+	authority ed25519.PublicKey
+	servers   [servers][]ed25519.PublicKey // every generation
+}
+
 // A notary checks acknowledgments. It is safe for concurrent use.
 type notary struct {
-	cluster *trust.Cluster
-	prefix  []byte
+	keys
+	prefix []byte
 
 	mu    sync.Mutex
 	known map[[sha256.Size]byte]bool // one commit reaches many connections
 }
 
-func newNotary(cluster *trust.Cluster) *notary {
-	id := cluster.ID()
-	return &notary{cluster: cluster, prefix: append([]byte("shardwitness/1 commit\x00"), id[:]...), known: map[[sha256.Size]byte]bool{}}
+func newNotary(k keys) *notary {
+	named := binary.AppendUvarint(append([]byte("shardwitness/1 cluster id\x00"), k.authority...), uint64(len(k.name)))
+	id := sha256.Sum256(append(named, k.name...))
+	return &notary{keys: k, prefix: append([]byte("shardwitness/1 commit\x00"), id[:]...), known: map[[sha256.Size]byte]bool{}}
 }
 
 // good reports whether a's server has signed for a's leaves.
@@ -53,8 +60,8 @@ func (n *notary) good(a *record.Ack) bool {
 	if known {
 		return true
 	}
-	signed := func(g trust.Generation) bool { return ed25519.Verify(g.Sign[:], message, a.Signature) }
-	if !slices.ContainsFunc(n.cluster.Servers[a.Server].Keys, signed) {
+	signed := func(key ed25519.PublicKey) bool { return ed25519.Verify(key, message, a.Signature) }
+	if !slices.ContainsFunc(n.servers[a.Server], signed) {
 		return false
 	}
 	n.mu.Lock()

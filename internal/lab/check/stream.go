@@ -4,12 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/shardwitness/shardwitness/rebuild"
 )
 
 // A rebuild that takes longer than this, and a second for each slowestRate entries, counts as stuck.
@@ -20,6 +17,27 @@ const (
 
 // A span is the sequence numbers from first to last.
 type span struct{ first, last uint64 }
+
+// An entry is one that a rebuild gave as valid.
+type entry struct {
+	Host string
+	Life uint32
+	Seq  uint64
+	Data []byte
+}
+
+// An answer is a rebuild's report. Its verdict and kinds are the documented words.
+type answer struct {
+	Verdict  string
+	Entries  uint64
+	Findings []finding
+	Abridged bool // some findings did not fit
+}
+
+type finding struct {
+	Kind, Detail       string
+	First, Last, Count uint64
+}
 
 // A stream is a host's rebuild, while it is compared with what was sent.
 type stream struct {
@@ -34,13 +52,10 @@ type stream struct {
 // compare rebuilds a host, and checks the entries and the report.
 func (c *checker) compare(ctx context.Context, h *history) error {
 	s := &stream{checker: c, history: h, sent: h.walk(c.plan), last: h.runs[0].firstSeq - 1}
-	request := rebuild.Request{Host: h.name}
-	if s.last > 0 {
-		request.From = s.last + 1 // what came before is of another run
-	}
+	from := s.last + 1 // what came before is of another run
 	limited, cancel := context.WithTimeout(ctx, rebuildPatience+time.Duration(h.counts.Offered/slowestRate)*time.Second)
 	defer cancel()
-	report, err := c.Rebuild(limited, request, s.take)
+	report, err := c.Rebuild.ask(limited, h.name, from, s.take)
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
@@ -53,9 +68,9 @@ func (c *checker) compare(ctx context.Context, h *history) error {
 	s.judgeFindings(report)
 	s.judgeVerdict(report)
 	c.result.update(func() {
-		c.result.Verdicts[string(report.Verdict)]++
+		c.result.Verdicts[report.Verdict]++
 		for _, f := range report.Findings {
-			c.result.Findings[string(f.Kind)]++
+			c.result.Findings[f.Kind]++
 		}
 	})
 	return nil
@@ -68,7 +83,7 @@ func (s *stream) violate(promise, format string, args ...any) {
 // judgeFailure is for a rebuild that ended without a report.
 func (s *stream) judgeFailure(err error) {
 	switch {
-	case s.Overrun && errors.Is(err, rebuild.ErrUnknownHost): // that many liars can hide a host
+	case s.Overrun && isUnknownHost(err): // that many liars can hide a host
 		s.counts.Withheld += s.counts.Saved
 	case s.mustRebuild() && s.last < s.savedThrough:
 		s.violate(PromiseSaved, "entries %d to %d were saved and did not come back: %v", s.last+1, s.savedThrough, err)
@@ -77,15 +92,15 @@ func (s *stream) judgeFailure(err error) {
 	}
 }
 
-func (s *stream) take(e rebuild.Entry) error {
+func (s *stream) take(e entry) {
 	s.counts.Rebuilt++
 	switch {
 	case e.Host != s.name || e.Life != 1:
 		s.violate(PromiseGenuine, "an entry of %s, life %d, came back", e.Host, e.Life)
-		return nil
+		return
 	case e.Seq <= s.last:
 		s.violate(PromiseOrder, "entry %d came back after entry %d", e.Seq, s.last)
-		return nil
+		return
 	}
 	s.skipTo(e.Seq)
 	if s.last = e.Seq; !s.sent.seek(e.Seq) {
@@ -93,7 +108,6 @@ func (s *stream) take(e rebuild.Entry) error {
 	} else if s.buffer = s.plan.Entry(s.buffer, s.host, s.sent.Arrival); !bytes.Equal(e.Data, s.buffer) {
 		s.violate(PromiseGenuine, "entry %d came back with other bytes than were sent", e.Seq)
 	}
-	return nil
 }
 
 func (s *stream) skipTo(seq uint64) {
@@ -103,7 +117,7 @@ func (s *stream) skipTo(seq uint64) {
 }
 
 // judgeMissing checks that what did not come back may be missing (P1), and was reported (P2).
-func (s *stream) judgeMissing(report *rebuild.Report) {
+func (s *stream) judgeMissing(report *answer) {
 	for _, m := range s.missing {
 		if m.first <= s.savedThrough {
 			if saved := min(m.last, s.savedThrough); s.mustRebuild() {
@@ -114,8 +128,8 @@ func (s *stream) judgeMissing(report *rebuild.Report) {
 		}
 		// With too few statements, the very existence of a tail can be hidden;
 		// with too many liars, so can all that follows an earlier clean stop.
-		hidden := m.last > s.last && (report.Verdict == rebuild.Incomplete || s.Overrun && s.last < s.runs[0].firstSeq)
-		if !hidden && len(report.Omitted) == 0 && !covered(m, m.last > s.last, report.Findings) {
+		hidden := m.last > s.last && (report.Verdict == "incomplete" || s.Overrun && s.last < s.runs[0].firstSeq)
+		if !hidden && !report.Abridged && !covered(m, m.last > s.last, report.Findings) {
 			s.violate(PromiseOrder, "entries %d to %d are missing, and the report has only %s", m.first, m.last, describe(report))
 		}
 	}
@@ -123,8 +137,8 @@ func (s *stream) judgeMissing(report *rebuild.Report) {
 
 // covered reports whether findings name every number of m. Only at the tail
 // does a finding without an end stand for all that follows.
-func covered(m span, tail bool, findings []rebuild.Finding) bool {
-	byFirst := func(a, b rebuild.Finding) int { return cmp.Compare(a.First, b.First) }
+func covered(m span, tail bool, findings []finding) bool {
+	byFirst := func(a, b finding) int { return cmp.Compare(a.First, b.First) }
 	for _, f := range slices.SortedFunc(slices.Values(findings), byFirst) {
 		if !namesMissing(f) || f.First > m.first {
 			continue
@@ -137,18 +151,18 @@ func covered(m span, tail bool, findings []rebuild.Finding) bool {
 	return false
 }
 
-func namesMissing(f rebuild.Finding) bool {
-	return slices.Contains([]rebuild.Kind{rebuild.Gap, rebuild.Altered, rebuild.Truncated, rebuild.Fork, rebuild.Unavailable, rebuild.OpenEnd}, f.Kind)
+func namesMissing(f finding) bool {
+	return slices.Contains([]string{"gap", "altered", "truncated", "fork", "unavailable", "open-end"}, f.Kind)
 }
 
 // dead reports whether the host's stream was left without a clean stop.
 func (h *history) dead() bool { return !h.runs[len(h.runs)-1].stopped() }
 
 // judgeFindings checks that each finding has a cause in the run.
-func (s *stream) judgeFindings(report *rebuild.Report) {
+func (s *stream) judgeFindings(report *answer) {
 	var refused uint64
 	for _, f := range report.Findings {
-		if f.Kind == rebuild.Refused {
+		if f.Kind == "refused" {
 			refused += f.Count
 		}
 		if !s.explains(f) {
@@ -156,67 +170,67 @@ func (s *stream) judgeFindings(report *rebuild.Report) {
 		}
 	}
 	// A host that is killed may not have sealed its last refusals, or recorded the very last.
-	whole := report.Verdict == rebuild.Intact && len(s.runs) == 1 && len(report.Omitted) == 0
+	whole := report.Verdict == "intact" && len(s.runs) == 1 && !report.Abridged
 	if whole && refused != s.counts.Refused {
 		s.violate(PromiseQuorum, "%d entries were refused, and the stream says %d", s.counts.Refused, refused)
 	}
 }
 
-func (s *stream) explains(f rebuild.Finding) bool {
+func (s *stream) explains(f finding) bool {
 	killed := slices.ContainsFunc(s.runs, func(r run) bool { return !r.stopped() })
 	// Past a dead host's last saved entry, faulty servers choose what is left of it (R20).
 	unsaved := s.dead() && f.First > s.savedThrough && (s.Faults || s.Hostile+s.Down > 0)
 	switch f.Kind {
-	case rebuild.OpenEnd:
+	case "open-end":
 		crashed := slices.ContainsFunc(s.runs, func(r run) bool { return !r.stopped() && r.limit == f.First })
 		return crashed || s.dead() && f.First == s.last+1 || unsaved || !s.mustRebuild()
-	case rebuild.Unavailable:
+	case "unavailable":
 		return unsaved || !s.canTestify()
-	case rebuild.Gap, rebuild.Altered:
+	case "gap", "altered":
 		return unsaved || s.Overrun
-	case rebuild.RejectedShare:
+	case "rejected-share":
 		return s.Lied
-	case rebuild.Refused:
+	case "refused":
 		return s.counts.Refused > 0 || killed
-	case rebuild.Clock:
+	case "clock":
 		return s.slow || s.Faults || killed
 	}
 	// No host of the lab is stolen or enrolled twice, and nothing is old enough to expire.
-	return s.Overrun && f.Kind == rebuild.Truncated
+	return s.Overrun && f.Kind == "truncated"
 }
 
 // judgeVerdict checks that the verdict says no more and no less than is known.
-func (s *stream) judgeVerdict(report *rebuild.Report) {
-	has := func(kinds ...rebuild.Kind) bool {
-		return slices.ContainsFunc(report.Findings, func(f rebuild.Finding) bool { return slices.Contains(kinds, f.Kind) })
+func (s *stream) judgeVerdict(report *answer) {
+	has := func(kinds ...string) bool {
+		return slices.ContainsFunc(report.Findings, func(f finding) bool { return slices.Contains(kinds, f.Kind) })
 	}
-	allowed := []rebuild.Verdict{rebuild.Intact}
+	allowed := []string{"intact"}
 	switch {
-	case has(rebuild.Gap, rebuild.Altered, rebuild.Inserted, rebuild.Truncated, rebuild.Fork):
-		allowed = []rebuild.Verdict{rebuild.Damaged}
-	case has(rebuild.Unavailable) || servers-s.Down < quorum:
-		allowed = []rebuild.Verdict{rebuild.Incomplete}
-	case has(rebuild.OpenEnd):
-		allowed = []rebuild.Verdict{rebuild.Open}
+	case has("gap", "altered", "inserted", "truncated", "fork"):
+		allowed = []string{"damaged"}
+	case has("unavailable") || servers-s.Down < quorum:
+		allowed = []string{"incomplete"}
+	case has("open-end"):
+		allowed = []string{"open"}
 	}
-	if allowed[0] != rebuild.Damaged && !s.canTestify() {
-		allowed = append(allowed, rebuild.Incomplete)
+	if allowed[0] != "damaged" && !s.canTestify() {
+		allowed = append(allowed, "incomplete")
 	}
 	last := s.runs[len(s.runs)-1]
 	switch {
 	case !slices.Contains(allowed, report.Verdict):
 		s.violate(FalseAlarm, "the verdict is %s, with %s, and should be %s", report.Verdict, describe(report), allowed[0])
-	case report.Verdict == rebuild.Intact && last.end == nil && last.until < s.plan.Duration.Duration():
+	case report.Verdict == "intact" && last.end == nil && last.until < s.plan.Duration.Duration():
 		s.violate(PromiseOrder, "the verdict is intact, although the host was killed before it could stop")
 	case report.Entries != s.counts.Rebuilt:
 		s.violate(PromiseOrder, "%d entries came back, and the report says %d", s.counts.Rebuilt, report.Entries)
 	}
 }
 
-func describe(report *rebuild.Report) string {
+func describe(report *answer) string {
 	var list []string
 	for _, f := range report.Findings {
-		if f.Kind != rebuild.RejectedShare && len(list) < 5 {
+		if f.Kind != "rejected-share" && len(list) < 5 {
 			list = append(list, fmt.Sprintf("%s %d-%d", f.Kind, f.First, f.Last))
 		}
 	}

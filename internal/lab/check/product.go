@@ -1,0 +1,86 @@
+package check
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/shardwitness/shardwitness/internal/lab/workload"
+	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// This is the only file that knows the product. It calls the rebuild under test,
+// and copies its answers and the cluster's public keys into the checker's own types.
+
+// A Rebuilder is rebuild.Investigator's Rebuild.
+type Rebuilder func(context.Context, rebuild.Request, func(rebuild.Entry) error) (*rebuild.Report, error)
+
+// Config says what to check.
+type Config struct {
+	Cluster *trust.Cluster
+	Records string    // a folder
+	Rebuild Rebuilder // nil checks the records alone
+	// Conditions is asked once the records have told the workload.
+	Conditions func(*workload.Workload) (Conditions, error)
+	Parallel   int // hosts that are rebuilt at once; 0 chooses by the cores
+}
+
+func (config Config) keys() keys {
+	k := keys{name: config.Cluster.Name, authority: config.Cluster.Authority[:]}
+	for i, server := range config.Cluster.Servers {
+		for _, generation := range server.Keys {
+			k.servers[i] = append(k.servers[i], generation.Sign[:])
+		}
+	}
+	return k
+}
+
+// ask rebuilds a host from a number on.
+func (r Rebuilder) ask(ctx context.Context, host string, from uint64, each func(entry)) (*answer, error) {
+	report, err := r(ctx, rebuild.Request{Host: host, From: from}, func(e rebuild.Entry) error {
+		each(entry{e.Host, e.Life, e.Seq, e.Data})
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	a := &answer{Verdict: string(report.Verdict), Entries: report.Entries, Abridged: len(report.Omitted) > 0}
+	for _, f := range report.Findings {
+		a.Findings = append(a.Findings, finding{string(f.Kind), f.Detail, f.First, f.Last, f.Count})
+	}
+	return a, nil
+}
+
+func isUnknownHost(err error) bool { return errors.Is(err, rebuild.ErrUnknownHost) }
+
+// Keeping returns a rebuilder that also writes each host's entries to
+// HOST.jsonl in a folder, and its report to HOST.report.json.
+func Keeping(inner Rebuilder, dir string) Rebuilder {
+	return func(ctx context.Context, request rebuild.Request, each func(rebuild.Entry) error) (*rebuild.Report, error) {
+		if err := os.MkdirAll(dir, 0o755); err != nil {
+			return nil, err
+		}
+		f, err := os.Create(filepath.Join(dir, request.Host+".jsonl"))
+		if err != nil {
+			return nil, err
+		}
+		buffered := bufio.NewWriterSize(f, 64<<10)
+		lines := json.NewEncoder(buffered)
+		report, err := inner(ctx, request, func(e rebuild.Entry) error {
+			line := struct {
+				Seq  uint64 `json:"seq"`
+				Data []byte `json:"data"`
+			}{e.Seq, e.Data}
+			return errors.Join(lines.Encode(line), each(e))
+		})
+		if err := errors.Join(err, buffered.Flush(), f.Close()); err != nil {
+			return nil, err
+		}
+		text, err := json.Marshal(report)
+		return report, errors.Join(err, os.WriteFile(filepath.Join(dir, request.Host+".report.json"), text, 0o644))
+	}
+}
