@@ -14,10 +14,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/spool"
 )
 
-const (
-	witnessWait   = 2 * time.Second // for the last checkpoint's receipts, which go into the closing batch
-	stragglerWait = time.Second     // for the servers beyond the seventh
-)
+const stragglerWait = time.Second // for the servers beyond the seventh
 
 // Close stops every stream cleanly, waits until all is saved, and writes each
 // host's receipts file. If ctx ends first it returns ErrUnsaved, and all that was
@@ -40,7 +37,8 @@ func (e *Emitter) Close(ctx context.Context) error {
 func (e *Emitter) drain(ctx context.Context) error {
 	e.eachHost(context.Background(), runtime.GOMAXPROCS(0), (*Host).refuseMore)
 	e.room.freed.raise()
-	e.awaitFor(ctx, witnessWait, e.forAll((*Host).allSaved))
+	// The closing batch is the last that can carry its checkpoint's receipts.
+	early := e.await(ctx, e.forAll((*Host).allSaved))
 	e.eachHost(context.Background(), runtime.GOMAXPROCS(0), (*Host).stopStream)
 
 	// The spool is waited for whatever ctx says, unless its disk is full.
@@ -50,7 +48,7 @@ func (e *Emitter) drain(ctx context.Context) error {
 		return fmt.Errorf("the last entries are lost: %w", spool.ErrFull)
 	}
 	if err == nil {
-		err = e.await(ctx, e.forAll((*Host).allSaved))
+		err = cmp.Or(early, e.await(ctx, e.forAll((*Host).allSaved)))
 	}
 	if err != nil {
 		return fmt.Errorf("%w (%w)", ErrUnsaved, err)

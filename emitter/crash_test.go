@@ -141,20 +141,53 @@ func TestNothingOfAnEpochIsSentBeforeItsKeyIsErased(t *testing.T) {
 	w := up(t, "a")
 	disk := &slowKeys{FS: durable.OS}
 	e := w.open(w.config("a").WithFS(disk))
-	h, want := e.Hosts()[0], entries("a", 2, 10)
+	h, want := e.Hosts()[0], entries("a", 3, 10)
+	w.save(h, want[0]) // and with it the receipts of the first checkpoint
 	disk.gate.Lock()
-	old := must(h.Append(want[0]))(t)
+	old := must(h.Append(want[1]))(t)
 	h.Turn()
-	mark := must(h.Append(want[1]))(t)
+	mark := must(h.Append(want[2]))(t)
 	must(h.Wait(w.ctx, old))(t)
 	_, err := h.Wait(briefly(t), mark)
 	got, _ := w.rebuild("a")
 	disk.gate.Unlock()
-	if err == nil || len(got) != 1 {
+	if err == nil || len(got) != 2 {
 		t.Fatalf("the servers have %d entries, and Wait gave %v", len(got), err)
 	}
 	check(t, e.Close(w.ctx))
 	w.expect("a", rebuild.Intact, want)
+}
+
+// P1: without its checkpoint's receipts on the servers, an old copy of the key
+// file could fork the epoch, and a batch with seven receipts would not be valid.
+func TestAnEntryIsNotSavedBeforeItsCheckpointsReceiptsAre(t *testing.T) {
+	t.Parallel()
+	w := up(t, "a")
+	w.stop(6, 7, 8, 9)
+	e := w.open(w.config("a"))
+	h := e.Hosts()[0]
+	mark := must(h.Append([]byte("cut before its checkpoint is saved")))(t)
+	h.Flush()
+	later := make(chan struct{})
+	offered := sync.OnceFunc(func() { close(later) })
+	w.puppets(func(o *offer) answers {
+		if o.header != nil && o.header.Index > 1 {
+			offered()
+			return nil
+		}
+		return answers{o.honestly()}
+	}, 6)
+	select {
+	case <-later:
+	case <-time.After(patience):
+		t.Fatal("no batch followed with the receipts")
+	}
+	if _, err := h.Wait(briefly(t), mark); err == nil {
+		t.Fatal("the entry was reported saved")
+	}
+	w.stop(6)
+	w.start(6)
+	must(h.Wait(w.ctx, mark))(t)
 }
 
 func TestAFullDiskPushesBackAndFreesItself(t *testing.T) {

@@ -89,6 +89,9 @@ func (h *Host) cutOnly(now time.Time, end chain.End, urgent bool) *item {
 	if end == chain.More && ep.Sealer.LastBatch() {
 		end = chain.Turn
 	}
+	if ep.Sealer.Pending() > 0 {
+		h.cutThrough.Store(ep.head.epoch) // first, so that receipts which come too late for this batch find it set
+	}
 	notes := chain.Notes{Refused: open.refused, Witnessed: h.takeWitnessed()}
 	draft := ep.Sealer.Cut(now.UnixMicro(), notes, end)
 	h.open = openBatch{}
@@ -96,7 +99,9 @@ func (h *Host) cutOnly(now time.Time, end chain.End, urgent bool) *item {
 
 	it := &item{host: h, head: ep.head, made: time.Now(), urgent: urgent, sources: open.sources,
 		cost: int64(draft.Header.Size) + batchCost + sourcesCost(open.sources), work: &work{draft: draft, signer: &ep.Signer}}
-	it.noted = slices.ContainsFunc(notes.Witnessed, func(w chain.Witnessed) bool { return w.Epoch == ep.head.epoch })
+	if n := len(notes.Witnessed); n > 0 {
+		it.notes = notes.Witnessed[n-1].Epoch
+	}
 	h.e.room.charge(h, it.cost-open.reserved)
 	h.signing.Lock()
 	h.unsigned = append(h.unsigned, it)
@@ -113,6 +118,21 @@ func (h *Host) cutOnly(now time.Time, end chain.End, urgent bool) *item {
 		}
 	}
 	return nil
+}
+
+// cutForNotes sends an epoch's receipts after entries that were cut without them.
+func (h *Host) cutForNotes(epoch uint32) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for h.epoch != nil && h.life.Err() == nil && h.owesNote(epoch) {
+		h.cut(h.e.config.Now(), chain.More, false)
+	}
+}
+
+func (h *Host) owesNote(epoch uint32) bool {
+	h.ledger.Lock()
+	defer h.ledger.Unlock()
+	return len(h.witnessed) > 0 && h.witnessed[0].Epoch <= epoch
 }
 
 func sourcesCost(sources []spool.Source) (n int64) {

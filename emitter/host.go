@@ -36,6 +36,7 @@ type Host struct {
 	pinning           atomic.Bool // its unsaved batches keep the spool over its size
 	accepted, refused atomic.Uint64
 	savedThrough      atomic.Uint64
+	cutThrough        atomic.Uint32 // the last epoch of which entries have been cut
 	savedMore         broadcast
 
 	mu      sync.Mutex // guards the open batch, and the keys that are still to be used
@@ -46,6 +47,10 @@ type Host struct {
 	open    openBatch
 	turning *time.Timer
 	sources map[string]bool // those that have a position
+
+	// Only for the goroutine that reports saves.
+	noted    uint32 // the last epoch whose checkpoint's receipts are in a saved batch
+	withheld []*item
 
 	signing  sync.Mutex
 	unsigned []*item

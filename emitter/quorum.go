@@ -1,6 +1,7 @@
 package emitter
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
@@ -22,7 +23,7 @@ type item struct {
 	made    time.Time
 	cost    int64
 	urgent  bool
-	noted   bool // it carries the receipts of its own checkpoint
+	notes   uint32 // the last epoch whose checkpoint's receipts it carries
 	work    *work
 
 	// Guarded by Emitter.mu, once the item is spooled.
@@ -108,7 +109,7 @@ func (e *Emitter) settle(it *item) {
 		h.unsaved[0], h.unsaved, h.released = nil, h.unsaved[1:], h.released-1
 		if it.file != nil { // or else the state has passed it, and it was offered again for its receipts
 			h.state.Advance(it.head.epoch, it.head.encoded, &it.header, it.sources)
-			h.state.Noted, h.dirty = h.state.Noted || it.noted, true
+			h.state.Noted, h.dirty = h.state.Noted || it.notes == it.head.epoch, true
 			if it.file.unsaved--; it.file.unsaved == 0 && !it.file.open {
 				e.untidy.raise()
 			}
@@ -163,13 +164,32 @@ func (h *Host) report(it *item) {
 		h.ledger.Lock()
 		h.witnessed = append(h.witnessed, w)
 		h.ledger.Unlock()
+		if h.cutThrough.Load() >= it.head.epoch {
+			go h.cutForNotes(it.head.epoch)
+		}
 	default:
-		if h.e.config.OnSaved != nil {
+		h.noted, h.withheld = max(h.noted, it.notes), append(h.withheld, it)
+		h.announce()
+	}
+}
+
+// announce tells the caller of the saved batches whose checkpoint's receipts are
+// saved too. Until then an old copy of the key file could sign a rival that
+// nothing tells from the true checkpoint, and the batches would be lost in a fork
+// (R21). Nearly always the epoch's first batch carries them, and nothing waits.
+func (h *Host) announce() {
+	n := 0
+	for _, it := range h.withheld {
+		if it.header.Count > 0 && it.head.epoch > h.noted {
+			break
+		}
+		if n++; h.e.config.OnSaved != nil {
 			h.e.config.OnSaved(Saved{h, it.header.FirstSeq, uint64(it.header.Count), it.header.Fingerprint})
 		}
 		h.savedThrough.Store(it.header.NextSeq() - 1)
-		h.savedMore.raise()
 	}
+	h.withheld = slices.Delete(h.withheld, 0, n)
+	h.savedMore.raise()
 }
 
 // stop ends h alone. What it has not saved stays in the spool.

@@ -229,7 +229,10 @@ func (h *Host) requeue(st *spool.Stream, files map[uint64]*file) {
 		current = &head{c.Epoch, st.Saved.Tip.Checkpoint, c.FirstSeq, st.Saved.Checkpoint}
 		if !st.Saved.Noted { // its receipts died with the last run, but the servers will give new ones
 			h.unsaved = append(h.unsaved, checkpointItem(h, current))
+		} else {
+			h.noted = c.Epoch
 		}
+		h.cutThrough.Store(c.Epoch)
 	}
 	for _, p := range st.Unsaved {
 		var it *item
@@ -239,6 +242,7 @@ func (h *Host) requeue(st *spool.Stream, files map[uint64]*file) {
 		} else {
 			it = &item{host: h, head: current, header: p.Header, sources: p.Sources, made: time.Now(), cost: int64(p.Header.Size) + batchCost}
 		}
+		h.cutThrough.Store(p.Epoch)
 		files[p.Place.File].add(it, p.Place)
 		h.unsaved = append(h.unsaved, it)
 	}
