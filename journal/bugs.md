@@ -213,3 +213,32 @@ Found by the outside check, which read each change to a landed test. Expiry was 
 half, though it leaves 47%. A status with servers paused could be asked for until it was right. Both are as they were.
 The checker's independence was a search for two strings, while it shared the product's cluster id and names of findings.
 Now one file of it knows the product, and `TestTheCheckerStandsApart` lists what that file may take.
+
+## An entry reported saved could end in a fork
+
+*Found by* the first independent check, with a client of its own. *Cause:* the receipts of a checkpoint travel in the next
+batch that is cut. A batch cut before they came was reported saved without them. If the host then died, an old copy of its
+key file could sign a rival checkpoint, give it to three faulty servers and three that had been down, and leave nothing
+to tell the two apart: the saved entry came back only as a branch of a fork. That breaks P1. *Fix:* a save is reported only
+once a batch with those receipts is saved too, and one is cut at once if need be
+(`TestAnEntryIsNotSavedBeforeItsCheckpointsReceiptsAre`). It costs a second round trip, for entries cut in the first round
+trip of an epoch. `TestNothingOfAnEpochIsSentBeforeItsKeyIsErased` relied on the old behaviour in its set-up, and now
+saves one entry first; what it asserts is the same.
+
+## A longer retention turned expiry into a gap
+
+*Found by* the same check. *Cause:* a rebuild judged a floor by the retention in force, not by the one under which the data
+had gone. *Fix:* lengthening it records in the cluster file what may already have expired
+(`TestALongerRetentionDoesNotTurnExpiryIntoAGap`).
+
+## One grant on sixteen machines got "incomplete"
+
+*Found by* rebuilding 40,000 hosts on real machines: 190 of them were called incomplete, although every entry came back.
+*Cause:* a server allowed one key 512 connections, and with three liars its refusal left six statements. *Fix:*
+investigators get 4,096. The same run then had no violation.
+
+## A server called itself ready when holders were merely slow
+
+*Found by* the attack tests on an overloaded machine. *Cause:* a hole counted as "repair has failed" after three tries, even
+if those had only timed out. *Fix:* while a peer that is up has not answered, the hole keeps the server behind for 20 s, and
+after that it shows as unrepaired. It cannot be for ever, since the slow peers may be the liars.

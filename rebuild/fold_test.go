@@ -205,6 +205,23 @@ func TestExpiry(t *testing.T) {
 	expire(s.without(at(1, 0), at(2, 0), at(3, 0)), 4, disperse.Everyone, 0).is(t, "damaged; valid 19-24; gap 1-18")
 }
 
+func TestALongerRetentionDoesNotTurnExpiryIntoAGap(t *testing.T) {
+	const old = 91 * 24 * time.Hour
+	for shorterUntil, want := range map[time.Duration]string{
+		time.Hour:  "intact; valid 7-18; expired 1-6",
+		-time.Hour: "damaged; valid 7-18; gap 1-6",
+	} {
+		s := usual(t)
+		next := s.World.Cluster.Successor()
+		next.RetentionDays, next.ExpiredBefore = 365, time.UnixMicro(s.Now).Add(shorterUntil).Truncate(time.Second)
+		check(t, next.Sign(s.World.Authority))
+		s.World.Cluster = next
+		shown := s.without(at(1, 0))
+		shown.floor, shown.floored, shown.later = 2, disperse.Everyone, old
+		shown.run(t, chain.Whole, nil).is(t, want)
+	}
+}
+
 // Servers that backdate their receipts today must not be able to call the stream
 // expired tomorrow, and have it pass as intact. A host whose clock is far ahead
 // looks the same, so it is no damage either.

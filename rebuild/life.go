@@ -118,7 +118,9 @@ func (l *life) witnessedOld(br *judge.Branch) bool {
 	return saved && seen <= l.horizon()
 }
 
-func (l *life) horizon() int64 { return l.now - l.cluster.Retention().Microseconds() + expirySlack }
+func (l *life) horizon() int64 {
+	return l.cluster.Horizon(time.UnixMicro(l.now)).UnixMicro() + expirySlack
+}
 
 // expire accounts for everything before c as expired, and takes up the chain there.
 // Unless a sealed time bears that out, the range is not intact.

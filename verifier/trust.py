@@ -56,11 +56,12 @@ class Cluster:
         self.id = H(L("cluster id") + self.authority + sized(self.name))
 
     def parse(self, file):
-        only(file, "format name authority version retention_days servers revoked holds signature")
+        only(file, "format name authority version retention_days expired_before servers revoked holds signature")
         require(file["format"] == "shardwitness/1 cluster", "the cluster file is of another format")
         self.name, self.version, self.retention_days = file["name"].encode(), file["version"], file["retention_days"]
         self.authority, self.signature = from_hex(file["authority"]), from_hex(file["signature"], 64)
         self.revoked = [from_hex(key) for key in file.get("revoked") or []]
+        self.expired_before = from_date(file.get("expired_before"))
         self.servers, self.holds = [], []
         for server in file["servers"]:
             only(server, "address site keys")
@@ -77,7 +78,8 @@ class Cluster:
                    + listed([u32(k.since_version) + k.sign + k.unwrap for k in s.generations]) for s in self.servers]
         holds = [sized(h.name) + sized(h.hosts) + u64(h.since) + u64(h.until) for h in self.holds]
         return (L("cluster") + self.authority + sized(self.name) + u32(self.version) + u32(self.retention_days)
-                + listed(servers) + listed(self.revoked) + listed(holds))
+                + listed(servers) + listed(self.revoked) + listed(holds)
+                + (u64(self.expired_before) if self.expired_before else b""))
 
     def check_layout(self):
         require(len(self.servers) == len({s.address for s in self.servers} - {b""}) == SERVERS, "not ten different servers")

@@ -28,6 +28,8 @@ class Case:
         self.bundle, self.brief, self.write = bundle, bundle.brief, write
         self.host = self.brief.question.host.decode()
         self.horizon = self.brief.now - self.brief.cluster.retention_days * 24 * 60 * MINUTE + 10 * MINUTE
+        if self.brief.cluster.expired_before:
+            self.horizon = max(self.horizon, self.brief.cluster.expired_before * 1_000_000 + 10 * MINUTE)
         self.statements = {}  # by server
         self.latest = 0  # the life of the last dossier
         self.lives, self.findings, self.entries = set(), [], 0

@@ -38,7 +38,7 @@ type outcome struct {
 // four for their shares. A thorough try waits even for peers that have been mute.
 func (r *Repairer) fill(ctx context.Context, claim *wire.Listed, thorough bool) outcome {
 	if s, ok := r.surveyFromLists(claim); ok {
-		r.Holder.Yield()
+		r.Holder.TakeTurn()
 		if o := r.gather(ctx, claim, s, maxFetched); o.filled || o.ownFault {
 			return o
 		}
@@ -107,7 +107,7 @@ func (r *Repairer) fillFrom(ctx context.Context, claim *wire.Listed, peers dispe
 	if !lack.Some || err != nil {
 		return outcome{filled: err == nil, hopeful: true, ownFault: err != nil}, 0
 	}
-	r.Holder.Yield()
+	r.Holder.TakeTurn()
 	s := r.survey(ctx, claim, lack.Indexes, peers, enough)
 	switch {
 	case len(s.holders) >= disperse.Needed:

@@ -52,6 +52,8 @@ type Holder interface {
 	Sync() error
 	// Yield returns at once, unless live writes are suffering.
 	Yield()
+	// TakeTurn is Yield before a fetch. It also waits while emitters are resending.
+	TakeTurn()
 
 	Damaged() []store.Damage
 	// Forget stops the holder from believing that it has what was damaged.

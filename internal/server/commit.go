@@ -21,6 +21,7 @@ type committer struct {
 	server *Server
 	wake   chan struct{}
 	load   loadMeter
+	pace   backfillPace
 	leaves []chain.Hash
 
 	mu       sync.Mutex
@@ -35,14 +36,15 @@ type committer struct {
 
 // A group is one commit in the making.
 type group struct {
-	number  uint64
-	began   time.Duration
-	idled   time.Duration // of its wait, what it owes to being small
-	urgent  bool
-	bytes   int
-	records []store.Record
-	data    []byte
-	tallies []*tally
+	number         uint64
+	began          time.Duration
+	idled          time.Duration // of its wait, what it owes to being small
+	urgent         bool
+	bytes          int
+	live, backfill int // of those bytes; the rest is repair
+	records        []store.Record
+	data           []byte
+	tallies        []*tally
 }
 
 // A tally is one connection's part of a group. Its hashes become neighbouring
@@ -114,9 +116,10 @@ func (g *group) tally(claim *claim, cost int) {
 		claim.out.tally, g.tallies = t, append(g.tallies, t)
 	}
 	if claim.Priority == wire.Backfill {
-		t.kept = append(t.kept, claim.ID)
+		t.kept, g.backfill = append(t.kept, claim.ID), g.backfill+cost
 	} else {
 		t.ids, t.hashes = append(t.ids, claim.ID), append(t.hashes, claim.hash)
+		g.live += cost
 	}
 	t.bytes += cost
 	claim.out.caller.queued += cost
@@ -228,7 +231,7 @@ func (c *committer) commit(g *group) error {
 	now := uptime()
 	waited := now - g.began - g.idled
 	load := c.load.observe(now, len(g.records)+connectionCost*len(g.tallies), waited)
-	c.answer(g.tallies, load)
+	c.answer(g.tallies, load, c.pace.delay(now, g.live, g.backfill))
 	if waited > slowCommit || len(g.tallies) > 0 && c.load.strained(now) {
 		c.slowUntil.Store(int64(uptime() + 4*slowCommit))
 	}
@@ -260,7 +263,7 @@ func (c *committer) write(records []store.Record) error {
 }
 
 // answer signs one tree for as many tallies as it can hold (R10).
-func (c *committer) answer(tallies []*tally, load uint8) {
+func (c *committer) answer(tallies []*tally, load uint8, keptDelay time.Duration) {
 	for len(tallies) > 0 {
 		leaves, n := c.leaves[:0], 0
 		for ; n < len(tallies) && len(leaves)+len(tallies[n].hashes) <= chain.MaxCommit; n++ {
@@ -280,7 +283,7 @@ func (c *committer) answer(tallies []*tally, load uint8) {
 				ack.First += uint32(len(t.ids))
 			}
 			if len(t.kept) > 0 {
-				t.out.post(&wire.Kept{IDs: t.kept})
+				time.AfterFunc(keptDelay, func() { t.out.post(&wire.Kept{IDs: t.kept}) })
 			}
 		}
 		tallies = tallies[n:]

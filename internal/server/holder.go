@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/repair"
@@ -14,10 +15,21 @@ import (
 type holder struct{ *Server }
 
 func (h holder) Adopt(c *trust.Cluster)  { h.adopt(c) }
-func (h holder) Yield()                  { h.committer.yield() }
 func (h holder) Sync() error             { return h.committer.wait(h.committer.add(nil, nil)) }
 func (h holder) Damaged() []store.Damage { return h.store.Damaged() }
 func (h holder) Healed(d store.Damage)   { h.store.Healed(d) }
+
+func (h holder) Yield() { h.committer.yield() }
+
+func (h holder) TakeTurn() {
+	if h.committer.yield(); h.committer.pace.arriving() {
+		h.turns.Lock()
+		defer h.turns.Unlock()
+		if h.committer.pace.arriving() {
+			time.Sleep(repairTurnTime) // never a stop: the backfill may be a thief's
+		}
+	}
+}
 
 func (h holder) Forget(d store.Damage) error {
 	streams, epochs := h.ledger.all(), chain.Everything

@@ -56,6 +56,7 @@ type Server struct {
 	callers   callers
 	counters  counters
 	adopting  sync.Mutex
+	turns     sync.Mutex    // held by repair while it leaves holes to the emitters
 	repairing chan struct{} // a place for each chunk of repair in a commit
 
 	ctx     context.Context // ends at Close, or with the error that the server died of

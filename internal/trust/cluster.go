@@ -37,6 +37,7 @@ type Cluster struct {
 	Authority     Key       `json:"authority"`
 	Version       uint32    `json:"version"`
 	RetentionDays uint32    `json:"retention_days"`
+	ExpiredBefore time.Time `json:"expired_before,omitzero"` // what an earlier, shorter retention may have deleted
 	Servers       []Server  `json:"servers"`
 	Revoked       []Key     `json:"revoked,omitempty"` // link keys of hosts and investigators
 	Holds         []Hold    `json:"holds,omitempty"`
@@ -89,6 +90,14 @@ func (c *Cluster) ID() ClusterID {
 
 // Retention returns how long servers keep what they receive.
 func (c *Cluster) Retention() time.Duration { return time.Duration(c.RetentionDays) * 24 * time.Hour }
+
+// Horizon returns the time up to which data may rightly have expired by now.
+func (c *Cluster) Horizon(now time.Time) time.Time {
+	if horizon := now.Add(-c.Retention()); horizon.After(c.ExpiredBefore) {
+		return horizon
+	}
+	return c.ExpiredBefore
+}
 
 // IndexOf returns the server whose signing key in force is key, or -1.
 func (c *Cluster) IndexOf(key Key) int {
@@ -191,7 +200,7 @@ func (c *Cluster) checkLayout() error {
 	if c.Version == 0 || c.RetentionDays == 0 || c.RetentionDays > 36500 {
 		return errors.New("the version must be positive, and the retention between 1 and 36500 days")
 	}
-	errs := []error{CheckName(c.Name)}
+	errs := []error{CheckName(c.Name), checkTime(c.ExpiredBefore)}
 	keys, addresses := map[Key]bool{}, map[string]bool{}
 	for i, s := range c.Servers {
 		errs = append(errs, CheckName(s.Site))
@@ -244,6 +253,9 @@ func (c *Cluster) signed() []byte {
 	b = codec.Uvarint(b, len(c.Holds))
 	for _, h := range c.Holds {
 		b = appendTime(appendTime(codec.Bytes(codec.Bytes(b, h.Name), h.Hosts), h.Since), h.Until)
+	}
+	if !c.ExpiredBefore.IsZero() {
+		b = appendTime(b, c.ExpiredBefore)
 	}
 	return b
 }
