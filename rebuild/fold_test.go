@@ -207,11 +207,11 @@ func TestExpiry(t *testing.T) {
 
 func TestALongerRetentionDoesNotTurnExpiryIntoAGap(t *testing.T) {
 	const old = 91 * 24 * time.Hour
+	s := usual(t)
 	for shorterUntil, want := range map[time.Duration]string{
 		time.Hour:  "intact; valid 7-18; expired 1-6",
 		-time.Hour: "damaged; valid 7-18; gap 1-6",
 	} {
-		s := usual(t)
 		next := s.World.Cluster.Successor()
 		next.RetentionDays, next.ExpiredBefore = 365, time.UnixMicro(s.Now).Add(shorterUntil).Truncate(time.Second)
 		check(t, next.Sign(s.World.Authority))
