@@ -14,7 +14,11 @@ import (
 	"github.com/shardwitness/shardwitness/internal/spool"
 )
 
-const stragglerWait = time.Second // for the servers beyond the seventh
+// The servers beyond the seventh are waited for in rounds, while they keep answering.
+const (
+	stragglerWait   = time.Second
+	stragglerRounds = 5
+)
 
 // Close stops every stream cleanly, waits until all is saved, and writes each
 // host's receipts file. If ctx ends first it returns ErrUnsaved, and all that was
@@ -35,6 +39,7 @@ func (e *Emitter) Close(ctx context.Context) error {
 }
 
 func (e *Emitter) drain(ctx context.Context) error {
+	e.closing.Store(true)
 	e.eachHost(context.Background(), runtime.GOMAXPROCS(0), (*Host).refuseMore)
 	e.room.freed.raise()
 	// The closing batch is the last that can carry its checkpoint's receipts.
@@ -53,12 +58,24 @@ func (e *Emitter) drain(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w (%w)", ErrUnsaved, err)
 	}
-	e.awaitFor(ctx, stragglerWait, func() bool {
-		return !slices.ContainsFunc(e.links[:], func(l *link) bool {
-			return !l.down && slices.ContainsFunc(e.files, func(f *file) bool { return f.unsaved == 0 && f.lacking[l.server] > 0 })
-		})
-	})
+	e.awaitStragglers(ctx)
 	return nil
+}
+
+// awaitStragglers gives every server that is up the chance to get everything.
+// Repair would bring it too, but seconds later, and the margin is thin until then.
+func (e *Emitter) awaitStragglers(ctx context.Context) {
+	lacks := func(l *link) bool {
+		return !l.gone && slices.ContainsFunc(e.files, func(f *file) bool { return f.unsaved == 0 && f.lacking[l.server] > 0 })
+	}
+	for round, answering := 0, true; round < stragglerRounds && answering; round++ {
+		e.awaitFor(ctx, stragglerWait, func() bool { return !slices.ContainsFunc(e.links[:], lacks) })
+		e.mu.Lock()
+		answering = slices.ContainsFunc(e.links[:], func(l *link) bool {
+			return lacks(l) && l.conn != nil && time.Since(l.conn.answered) < stragglerWait/2
+		})
+		e.mu.Unlock()
+	}
 }
 
 func (e *Emitter) awaitFor(ctx context.Context, d time.Duration, done func() bool) {

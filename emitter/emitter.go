@@ -86,6 +86,7 @@ type Emitter struct {
 	running   context.Context // ends when the goroutines are to stop
 	stop      context.CancelFunc
 	tasks     sync.WaitGroup
+	closing   atomic.Bool
 	closeOnce sync.Once
 	closeErr  error
 	failed    context.Context

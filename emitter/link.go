@@ -34,6 +34,7 @@ type link struct {
 	// Guarded by Emitter.mu.
 	conn       *conn
 	down       bool // the last attempt to connect has failed
+	gone       bool // so has one that began after Close did
 	complained time.Time
 	patience   int // grows while a server is reachable but slow, so that it is not made slower
 }
@@ -46,13 +47,14 @@ func (l *link) run() {
 		for n := 0; e.hosts[speaker].Err() != nil && n < len(e.hosts); n++ {
 			speaker = (speaker + 1) % len(e.hosts)
 		}
+		last := e.closing.Load()
 		lasted, err := l.connect(e.hosts[speaker], serial)
 		if e.running.Err() != nil {
 			return
 		}
 		e.mu.Lock()
 		news := !l.down || lasted > 0
-		l.down = true
+		l.down, l.gone = true, last
 		e.mu.Unlock()
 		e.progress.raise()
 		if news {
@@ -82,6 +84,7 @@ func (l *link) pause(wait time.Duration) bool {
 	for sleep(e.running, redialSoon/2+rand.N(redialSoon)) {
 		e.mu.Lock()
 		needed := e.unsaved > 0 && (e.connected() < disperse.Quorum || time.Since(e.moved) > stalledFor)
+		needed = needed || e.closing.Load() && !l.gone // it may be back, and lack what only this emitter has at hand
 		e.mu.Unlock()
 		if needed || time.Now().After(until) {
 			return true
@@ -140,7 +143,7 @@ func (l *link) attach(c *conn) {
 	if l.down {
 		defer e.log.Info("connected to a server", "server", l.server)
 	}
-	l.conn, l.down = c, false
+	l.conn, l.down, l.gone = c, false, false
 	for _, h := range e.hosts {
 		lane := h.lane()
 		for _, it := range h.unsaved[:h.released] {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -162,5 +163,56 @@ func TestGrantsThatDoNotAllowIt(t *testing.T) {
 	six[0].Receipts = six[0].Receipts[1:]
 	if _, err := newFold(brief{cluster: w.Cluster, question: chain.Question{Host: "web-1"}, receipts: six}, nil, nil); err == nil {
 		t.Error("six receipts were taken for proof of saving")
+	}
+}
+
+// A flaky listener hangs up once, in place of its first long answer.
+type flaky struct {
+	net.Listener
+	tripped *atomic.Bool
+}
+
+type flakyConn struct {
+	net.Conn
+	tripped *atomic.Bool
+}
+
+func (l flaky) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	return flakyConn{c, l.tripped}, err
+}
+
+func (c flakyConn) Write(b []byte) (int, error) {
+	if len(b) > 5000 && !c.tripped.Swap(true) {
+		c.Conn.Write(b[:len(b)/2])
+		return 0, errors.Join(net.ErrClosed, c.Close())
+	}
+	return c.Conn.Write(b)
+}
+
+func TestOneLostAnswerOfANeededServerLosesNothing(t *testing.T) {
+	w, listeners := listen(t)
+	var tripped atomic.Bool
+	tripped.Store(true) // not yet
+	listeners[0] = flaky{listeners[0], &tripped}
+	s := newScript(w, "web-1")
+	for range 20 {
+		s.epoch(chain.Turn)
+	}
+	v := s.serve(t, w.Cluster, listeners)
+	for i := 0; i < disperse.Servers; time.Sleep(20 * time.Millisecond) {
+		var status wire.Status
+		if check(t, v.client.AskOne(t.Context(), i, &wire.AskStatus{}, &status)); status.State == chain.Ready {
+			i++
+		}
+	}
+	for _, l := range listeners[disperse.Needed:] {
+		l.Close()
+	}
+	time.Sleep(200 * time.Millisecond) // for their connections to close
+	tripped.Store(false)
+	o := v.outcome(t, Request{}, nil)
+	if !tripped.Load() || o.Entries != 120 {
+		t.Fatalf("%d of 120 entries came back (an answer was lost: %v): %+v", o.Entries, tripped.Load(), o.Findings)
 	}
 }

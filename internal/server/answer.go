@@ -37,6 +37,9 @@ func (s *Server) answer(v *visit, f wire.Frame) error {
 		return r.hungUp
 	}
 	if err != nil {
+		if asWireError(err).Code == wire.CodeFailed && s.ctx.Err() == nil {
+			s.log.Error("cannot answer", "name", v.name, "kind", f.Kind, "error", err)
+		}
 		return v.send(asWireError(err))
 	}
 	if err := v.send(&wire.Done{}); err != nil {

@@ -24,6 +24,11 @@ const (
 	maxAlone = disperse.Quorum * maxFetch
 )
 
+const (
+	maxTries     = 3
+	refetchAfter = 100 * time.Millisecond
+)
+
 var (
 	errTooMuch = errors.New("more than one answer may hold")
 	errNoRoom  = errors.New("no room for it now")
@@ -60,7 +65,7 @@ func (c *chunk) ask(ctx context.Context, server int, epochs []*epoch) {
 		e.asked, e.flying = e.asked.With(server), e.flying.With(server)
 	}
 	c.fetches = append(c.fetches, f)
-	l, urgent, limit := c.life, c.urgent, maxFetch
+	l, page, urgent, limit := c.life, c.page, c.urgent, maxFetch
 	if c.alone {
 		limit = maxAlone
 	}
@@ -71,7 +76,14 @@ func (c *chunk) ask(ctx context.Context, server int, epochs []*epoch) {
 	}
 	go func() {
 		f.state, _ = l.panel.state(ctx, server)
-		f.err = l.roster.ask(ctx, server, question, func(frame wire.Frame) error { return f.receive(l, frame, limit, urgent) })
+		for try := 1; ; try++ {
+			f.err = l.roster.ask(ctx, server, question, func(frame wire.Frame) error { return f.receive(l, frame, limit, urgent) })
+			if try == maxTries || !f.mayPass(page) || sleep(ctx, refetchAfter) != nil {
+				break
+			}
+			f.free(l)
+			f.pieces, f.arena, f.size, f.reached = nil, judge.NewArena(), 0, 0
+		}
 		if f.took = time.Since(f.began); limit == maxAlone && errors.Is(f.err, errTooMuch) {
 			l.roster.bench(server)
 		}
@@ -81,6 +93,15 @@ func (c *chunk) ask(ctx context.Context, server int, epochs []*epoch) {
 			f.free(l)
 		}
 	}()
+}
+
+// mayPass reports whether a fetch failed for a reason that may be gone at the
+// next try. With only four honest servers up, one lost connection would
+// otherwise leave saved entries unavailable.
+func (f *fetch) mayPass(p *page) bool {
+	listed := p.listings[f.server].Load()
+	return f.err != nil && listed != nil && listed.through > 0 &&
+		!errors.Is(f.err, errTooMuch) && !errors.Is(f.err, errNoRoom) && !errors.Is(f.err, errBenched)
 }
 
 func (f *fetch) receive(l *life, frame wire.Frame, limit int, urgent bool) error {

@@ -37,6 +37,7 @@ type roster struct {
 	servers  [disperse.Servers]struct {
 		cost     time.Duration // of a fetch, lately
 		benched  time.Time
+		excused  time.Time // when it first ran out of time, after it had delivered
 		timeouts int
 		invented int
 	}
@@ -52,7 +53,8 @@ func (r *roster) ask(ctx context.Context, server int, question wire.Message, eac
 	}
 	ctx, cancel := r.stragglers.allow(ctx, server, question)
 	defer cancel(nil)
-	deadline := time.Now().Add(r.patience)
+	began := time.Now()
+	deadline := began.Add(r.patience)
 	watchdog := time.AfterFunc(r.patience, func() { cancel(errSlow) })
 	defer watchdog.Stop()
 	var unpaid int
@@ -63,10 +65,22 @@ func (r *roster) ask(ctx context.Context, server int, question wire.Message, eac
 		}
 		return each(f)
 	})
-	if errors.Is(err, errSlow) {
+	if errors.Is(err, errSlow) && !r.excuse(server, began) {
 		r.bench(server)
 	}
 	return err
+}
+
+// excuse forgives one stall of a server that has been good so far, with all the
+// questions that were under way during it.
+func (r *roster) excuse(server int, asked time.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := &r.servers[server]
+	if s.excused.IsZero() && r.proven.Has(server) && !r.suspects.Has(server) {
+		s.excused = time.Now()
+	}
+	return asked.Before(s.excused)
 }
 
 func (r *roster) bench(server int) {
