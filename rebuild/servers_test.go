@@ -3,6 +3,7 @@ package rebuild
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"path/filepath"
 	"strings"
@@ -166,37 +167,38 @@ func TestGrantsThatDoNotAllowIt(t *testing.T) {
 	}
 }
 
-// A flaky listener hangs up once, in place of its first long answer.
-type flaky struct {
+// A stalling listener stops once in the middle of an answer, when its allowance
+// of bytes runs out, and stays silent on that connection.
+type stalling struct {
 	net.Listener
-	tripped *atomic.Bool
+	allowance *atomic.Int64
 }
 
-type flakyConn struct {
+type stallingConn struct {
 	net.Conn
-	tripped *atomic.Bool
+	allowance *atomic.Int64
 }
 
-func (l flaky) Accept() (net.Conn, error) {
+func (l stalling) Accept() (net.Conn, error) {
 	c, err := l.Listener.Accept()
-	return flakyConn{c, l.tripped}, err
+	return stallingConn{c, l.allowance}, err
 }
 
-func (c flakyConn) Write(b []byte) (int, error) {
-	if len(b) > 5000 && !c.tripped.Swap(true) {
-		c.Conn.Write(b[:len(b)/2])
-		return 0, errors.Join(net.ErrClosed, c.Close())
+func (c stallingConn) Write(b []byte) (int, error) {
+	if left := c.allowance.Add(-int64(len(b))); left < 0 && left+int64(len(b)) >= 0 {
+		_, err := io.Copy(io.Discard, c.Conn)
+		return 0, errors.Join(net.ErrClosed, err)
 	}
 	return c.Conn.Write(b)
 }
 
-func TestOneLostAnswerOfANeededServerLosesNothing(t *testing.T) {
+func TestOneStallOfANeededServerLosesNothing(t *testing.T) {
 	w, listeners := listen(t)
-	var tripped atomic.Bool
-	tripped.Store(true) // not yet
-	listeners[0] = flaky{listeners[0], &tripped}
+	var allowance atomic.Int64
+	listeners[0] = stalling{listeners[0], &allowance}
+	allowance.Store(-1) // not yet
 	s := newScript(w, "web-1")
-	for range 20 {
+	for range 400 {
 		s.epoch(chain.Turn)
 	}
 	v := s.serve(t, w.Cluster, listeners)
@@ -210,9 +212,10 @@ func TestOneLostAnswerOfANeededServerLosesNothing(t *testing.T) {
 		l.Close()
 	}
 	time.Sleep(200 * time.Millisecond) // for their connections to close
-	tripped.Store(false)
+	allowance.Store(950 << 10)         // well into the rebuild, after its first answers
+	v.Patience = 3 * time.Second
 	o := v.outcome(t, Request{}, nil)
-	if !tripped.Load() || o.Entries != 120 {
-		t.Fatalf("%d of 120 entries came back (an answer was lost: %v): %+v", o.Entries, tripped.Load(), o.Findings)
+	if allowance.Load() >= 0 || o.Entries != 2400 {
+		t.Fatalf("%d of 2400 entries came back, with an allowance of %d left: %+v", o.Entries, allowance.Load(), o.Findings)
 	}
 }

@@ -71,13 +71,13 @@ func (r *roster) ask(ctx context.Context, server int, question wire.Message, eac
 	return err
 }
 
-// excuse forgives one stall of a server that has been good so far, with all the
+// excuse forgives one stall of a server that has delivered before, with all the
 // questions that were under way during it.
 func (r *roster) excuse(server int, asked time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := &r.servers[server]
-	if s.excused.IsZero() && r.proven.Has(server) && !r.suspects.Has(server) {
+	if s.excused.IsZero() && r.proven.Has(server) {
 		s.excused = time.Now()
 	}
 	return asked.Before(s.excused)
