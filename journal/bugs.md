@@ -242,3 +242,18 @@ investigators get 4,096. The same run then had no violation.
 *Found by* the attack tests on an overloaded machine. *Cause:* a hole counted as "repair has failed" after three tries, even
 if those had only timed out. *Fix:* while a peer that is up has not answered, the hole keeps the server behind for 20 s, and
 after that it shows as unrepaired. It cannot be for ever, since the slow peers may be the liars.
+
+## The last two minutes of one host were "unavailable" from exactly four honest servers
+
+*Found by* the ten-minute stall, whose rebuild has three liars and three servers down: 7,789 of 24 million saved entries did
+not come back, all of one host, from one point to the end, wherever the liars withheld their shares. The verdict was
+`incomplete`, so nothing false was said, but P1 promises them. The run kept no logs, so **the cause is inferred**: a server
+that ran out of time once was not asked again for a minute, even when nothing could be proven without it.
+`TestOneStallOfANeededServerLosesNothing` gives the same picture on the old code. *Fix:* one stall of a server that has
+delivered before is excused, a failed fetch is tried up to three times, and a server logs every question that it cannot answer.
+
+## A clean stop could leave a server that had just returned without the last batches
+
+*Found by* the re-keying runbook's test, once, on a loaded machine. *Cause, from its logs:* the emitter had not yet redialled
+the server, `Close` waited only for those that were connected, and the test turned six others off before repair had run.
+*Fix:* `Close` dials every server once more, and waits up to five seconds for those that keep answering.
