@@ -25,8 +25,7 @@ Repair cannot go: it is the only one that works after the host is destroyed, or 
 replace it, but it is cheaper where it applies, and it applies to the common case: the default spool of 256 MiB holds about
 four hours of a host at 50 entries/s. Saved batches give up their room to new ones, so it never causes a refusal.
 
-What was left alone: the two race, so some of the work is done twice. Repair could wait for the emitters, but it cannot
-know whether they are alive, and margin is worth more than the CPU.
+The two raced then, so some of the work was done twice; the last section says what became of that.
 
 ## Ten minutes at Karst's size (an extrapolation)
 
@@ -54,3 +53,11 @@ peers nearly idle. The profile had two causes, neither visible with 200 hosts.
 Then repair was too fast for its own good: returning servers ran at 7 of their 8 cores and dropped out of the quorum. The
 signal to step back had been the wait for a commit, which stayed short while offers queued in their sockets. It is now
 also the process's share of the processors.
+
+## Catching up without showing in the p99
+
+With both running flat out, three servers that returned at the peak on one machine took the p99 to 293-516 ms while they
+caught up, and a quarter of the run's CPU went on it. Two changes (35689e2): a server holds back its "kept" so that resending
+runs at three times the live bytes, and repair takes only 50 holes a second while resent shares are arriving. One run
+afterwards, with light other load on the machine: p99 116 ms while catching up against 100 before the fault, and 102 ms over
+the whole run. The price is time: 11 s for a 15 s outage that included a doubling, which is more than half of it.

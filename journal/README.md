@@ -1,0 +1,50 @@
+# The journal
+
+One file for each decision: the problem, the options with their numbers, what was chosen, and the guesses that were wrong.
+Figures are those of the day on which they were taken, often on a busy machine. [docs/performance.md](../docs/performance.md)
+has the published ones.
+
+| The protocol | |
+|---|---|
+| [main-job.md](main-job.md) | The figure to aim at, and why |
+| [two-layers.md](two-layers.md) | Signatures against servers, ratchets against thieves |
+| [epoch-secret.md](epoch-secret.md) | One secret an epoch, with wrapped key shares |
+| [bounded-epochs.md](bounded-epochs.md) | An epoch as a bounded unit of work |
+| [tickets-and-receipts.md](tickets-and-receipts.md) | No public-key work for each batch on a server |
+| [entry-tag.md](entry-tag.md) | HMAC-SHA-256 against Poly1305 |
+| [share-overhead.md](share-overhead.md) | What a share costs, and what could be left out |
+
+| Saving | |
+|---|---|
+| [emitter.md](emitter.md) | The spool, erasing keys, and speed |
+| [linger.md](linger.md) | How long a batch waits |
+| [inputs.md](inputs.md) | Keep the bytes, answer only once saved |
+| [baseline.md](baseline.md) | The version that all others are measured against |
+| [one-machine.md](one-machine.md) | Where the write path's CPU goes |
+| [real-machines.md](real-machines.md) | 40,000 hosts, three sites, and the knee |
+
+| Keeping | |
+|---|---|
+| [store.md](store.md) | A log, rewritten into host-major segments |
+| [write-once.md](write-once.md) | Writing twice against writing once |
+| [second-merge.md](second-merge.md) | Large segments, and the catalogue's size |
+| [expiry.md](expiry.md) | Deleting by a clock that cannot be trusted |
+| [remote-tier.md](remote-tier.md) | Old segments in an object store |
+| [catching-up.md](catching-up.md) | Why two steps are enough, and how holes are found |
+| [resend-or-repair.md](resend-or-repair.md) | Emitters against peers |
+| [operating.md](operating.md) | What an operator touches |
+
+| Rebuilding | |
+|---|---|
+| [rebuild.md](rebuild.md) | Gather, judge, fold |
+| [rebuild-speed.md](rebuild-speed.md) | Where its time goes |
+| [history.md](history.md) | Ninety days of one host |
+| [fleet-tools.md](fleet-tools.md) | Listing and auditing 40,000 hosts |
+
+| Doubting | |
+|---|---|
+| [lab.md](lab.md) | A checker that can fail |
+| [attacks.md](attacks.md) | Playing the intruder |
+| [second-verifier.md](second-verifier.md) | A verifier from the documents alone |
+| [review.md](review.md) | A review of the cryptography and the quorum rules |
+| [bugs.md](bugs.md) | Every bug that was found, and how |
