@@ -1,0 +1,66 @@
+# Ten real servers, and where they give out
+
+The final tables are in [docs/performance.md](../docs/performance.md#on-real-machines). This is how we got there. Every
+figure is of one run, on 8-core virtual servers that lost 0 to 4 cores to other tenants, so small differences mean nothing.
+
+## Getting 2M entries a second saved at all
+
+40,000 hosts, no faults. Only the receipts were checked.
+
+| Change | Load machines | Result |
+|---|---|---|
+| A fixed linger of 80 ms | 10 | 56% saved, the rest refused; p50 3.7 s |
+| A fixed linger of 170 ms | 10 | 84% saved |
+| A linger that follows the servers' load, and huge pages | 10 | 91% saved |
+| The emitter's 4 ms grid and cheaper reading back; prefetching in the server | 10 | all saved, p99 614 ms |
+| The store's index off the commit path | 16 | p99 565 ms; about 295 after the first 3 s |
+| The collector's target at 300% (61c394f) | 16 | p99 291 ms |
+
+In the first run the index took 63% of a core on the commit path, and the emitters spent a quarter of their time encoding
+again what they read back from the spool: falling behind made them slower. Before the last, a collection came every 2.5 s
+and took 160 ms.
+
+## Three liars come back
+
+Servers 1, 4 and 7 acknowledge and drop for 15 s at 2M a second, and then have 30M entries each to repair.
+
+| Version | Result |
+|---|---|
+| 964f2d1 | 100,000 to 200,000 entries/s repaired. Two were still behind after 4 minutes, and we gave up without a rebuild. The liars themselves were also too slow then. |
+| The survey taken from the peers' lists; fragments checked later | About 600,000/s each. In a run of 45 s, p99 was 216 to 225 ms in most seconds, also while they lied, 565 at the swap, 270 to 716 while they caught up, and 545 in all. No rebuild. |
+| Repair steps back on a busy server (b11b75a) | 70 s: p99 1,679 ms, 5.1 s as they returned, and still 1 s at the end. 40,127 refused. |
+| It steps back by the process's use of its cores (330a28c) | 70 s: p99 717 ms, 4.3 s as they returned, mostly under 500 ms ten seconds later. 11,930 refused. |
+
+The first try at stepping back looks worse than none. The runs differ in length and in stolen time, so we do not know
+that it was. In all of the last three the return cost more than the lying.
+
+## The first full rebuild raised 190 false alarms
+
+All 139,958,261 saved entries came back, but 190 hosts were `incomplete`. Sixteen machines were rebuilding under one
+grant, a key could have 512 connections, and the slowest honest server refused 7,458. With three liars that left six
+witnesses. One machine had never come near the limit. Investigators now get 4,096, and the same run, still under one
+grant, had no violation. The other runs after the first gave each machine its own grant, as 990 machines would have
+needed. Rebuilding 40,000 hosts took about 70 s, at 2M entries a second.
+
+## A cut while two servers catch up
+
+At 1.5M a second (b11b75a), servers 7, 8 and 9 were cut off ten seconds after the liars had returned. Servers 1 and 4 were
+then in every quorum. Entries waited 13 to 15 s, 11M were refused, and it outlasted the cut. The emitters were told "this
+server is catching up", which means that 65,536 offers were waiting for six peers to say that they hold no rival. Nothing
+saved was lost. **We did not find out why that queue filled.** At 1M, on 330a28c, the same faults gave a p99 of 354 ms, but
+both the rate and the code differ, so this does not show that it is fixed. There a third of server 1's processor time
+during the cut went on listing its changes for its peers. That is where we would look first.
+
+Refusals come sooner here than they would at Karst: 2,500 hosts shared a spool that holds six seconds of their entries.
+
+## Power cuts
+
+Ten servers and forty 1-core emitter machines, 200,000 entries a second, with spools and data on disks that drop what was
+not synced, and the lab's records on disks that do not. Five power cuts and two partitions in 100 s lost nothing saved.
+Every process started again on what it found, with no repair by hand. When all ten servers were off for 4 s, the longest waits were about 6 s.
+
+## 1,000 machines: not done
+
+The run was rehearsed on 50 machines (p99 122 ms, all 1,600 hosts intact). We then asked for 1,000. After 20 minutes none
+had started, and no time was left to ask again. So the most that the servers have seen is 16,000 emitters on sixteen
+machines, or forty on machines of their own. What 990 separate machines do to them is not known.
