@@ -257,3 +257,22 @@ delivered before is excused, a failed fetch is tried up to three times, and a se
 *Found by* the re-keying runbook's test, once, on a loaded machine. *Cause, from its logs:* the emitter had not yet redialled
 the server, `Close` waited only for those that were connected, and the test turned six others off before repair had run.
 *Fix:* `Close` dials every server once more, and waits up to five seconds for those that keep answering.
+
+## Servers chased a liar's inventions long after it had gone
+
+*Found by* soak seed 88271020, where the lab's proxy ran out of files; no promise was broken. *Cause:* an endless list left up
+to 131,072 invented holes for each liar, and every one was put to all nine peers, for a quarter of an hour. *Fix:* holes from a
+list that is not whole are dropped once a thousand more have failed than were filled. The mark stays, so true ones come again.
+A liar that ends its list properly can still have it all tried, at 120 holes a second.
+
+## Resending made a returning server ask its peers about live writes
+
+*Found by* reading, after a run on real machines in which saving nearly stopped for 15 s: a site was cut off while two other
+servers were catching up, and their queues of positions to be vetted were full. Resent batches bring their checkpoint again,
+and each time that undid its vetting, so live shares under it were vetted too. It no longer does. **Whether that was the whole
+cause is not known: the run was not repeated.**
+
+## On a starved machine, rebuilds gave up on healthy servers
+
+*Found by* the emitter's tests at a load average of 500, where nine ran out of time, one of them on a two-second limit for
+connecting. Investigators now get twenty. The other limits were left as they are.

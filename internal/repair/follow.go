@@ -160,7 +160,7 @@ func (p *pass) run(ctx context.Context) error {
 	if len(p.holes) > 0 {
 		sleep(ctx, inFlight)
 	}
-	p.tryNew(ctx)
+	p.tryNew(ctx, err == nil)
 	if err != nil || ctx.Err() != nil {
 		return errors.Join(err, ctx.Err())
 	}
@@ -226,7 +226,9 @@ func (p *pass) list(ctx context.Context, question *wire.AskChanges) (*wire.Mark,
 		p.f.behind += lack.Entries
 		p.mu.Unlock()
 		if p.spans += len(l.Outline.Spans); p.spans >= maxHoleSpans {
-			p.tryNew(ctx)
+			if p.tryNew(ctx, false); p.futile() {
+				return errors.New("lists far more than can be found")
+			}
 		}
 		return nil
 	})
@@ -236,11 +238,22 @@ func (p *pass) list(ctx context.Context, question *wire.AskChanges) (*wire.Mark,
 	return mark, err
 }
 
-func (p *pass) tryNew(ctx context.Context) {
-	p.try(ctx, p.holes, func(h *hole) (rest bool) {
+// futile reports whether the pass has found mostly what is not there.
+func (p *pass) futile() bool { return p.wasted > maxRetries+p.filled }
+
+// tryNew tries the holes that were collected. Unless the list was whole, it
+// leaves the rest once that is futile: the mark stays, so true ones come again,
+// and a liar's inventions are not chased for minutes after it has gone.
+func (p *pass) tryNew(ctx context.Context, whole bool) {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	settle := func(h *hole) {
 		p.f.holes--
 		p.tick(h)
 		p.f.behind -= h.lack.Entries // unless that has taken them off already
+	}
+	p.try(ctx, p.holes, func(h *hole) (rest bool) {
+		settle(h)
 		switch {
 		case h.outcome.filled:
 			p.filled++
@@ -250,9 +263,21 @@ func (p *pass) tryNew(ctx context.Context) {
 		default:
 			p.f.retries[h], h.found = true, time.Now()
 		}
-		p.wasted++
-		return p.wasted > maxRetries+p.filled
+		if p.wasted++; p.futile() && !whole {
+			giveUp()
+		}
+		return p.futile()
 	})
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if ctx.Err() != nil {
+		p.f.level = time.Time{} // it vouches for nothing until it has been read again
+	}
+	for _, h := range p.holes {
+		if h.tries == 0 {
+			settle(h)
+		}
+	}
 	p.holes, p.spans = nil, 0
 }
 

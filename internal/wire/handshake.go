@@ -109,6 +109,9 @@ var ErrImpostor = errors.New("its key is not the one in the cluster file: the fi
 // refusal by the server is returned as an *Error.
 func Dial(ctx context.Context, cluster *trust.Cluster, server int, me *Credentials) (*Conn, *Welcome, error) {
 	dialer := net.Dialer{Timeout: connectTimeout}
+	if me.role == RoleInvestigator {
+		dialer.Timeout = handshakeTimeout // it does not dial again, and sets its own patience
+	}
 	raw, err := dialer.DialContext(ctx, "tcp", cluster.Servers[server].Address)
 	if err != nil {
 		return nil, nil, fmt.Errorf("server %d: %w", server, err)
