@@ -1,0 +1,74 @@
+# The baseline
+
+The tag `baseline` is 5d410dd21d8fbf3868628780404bf96f514cb9e2. It marks the first commit that did the whole job, before
+some of its tests had landed. It is a yardstick and not a release: bugs that [bugs.md](bugs.md) lists were fixed after it.
+
+Its medians: on steady, a p99 of 96 ms and 82 s of server CPU for a million entries; on peak, 268 ms and 70 s.
+[docs/performance.md](../docs/performance.md#against-the-baseline) has the commands, the ranges and the targets.
+
+## All six runs
+
+B is the baseline and L the later commit 09d143c. They ran in the order B1, L1, B2, L2, B3, L3, with no warm-up, each
+playing steady and then peak, on a 32-core virtual machine (AMD EPYC) that ran nothing else. No run was repeated or left out.
+In each, every entry offered was saved and rebuilt, none was refused, and every verdict was `intact`.
+
+Steady, 3,499,799 entries:
+
+| | B1 | B2 | B3 | L1 | L2 | L3 |
+|---|---|---|---|---|---|---|
+| Violations, and exit code | 1 | 0 | 1 | 0 | 0 | 0 |
+| p50, ms | 56.6 | 56.8 | 57.3 | 57.1 | 59.4 | 59.4 |
+| p99, ms | 92.7 | 95.7 | 97.3 | 95.7 | 100.4 | 98.8 |
+| p99.9, ms | 113.2 | 119.3 | 122.9 | 100.9 | 222.2 | 115.7 |
+| Slowest, ms | 144.4 | 154.6 | 146.4 | 117.2 | 309.2 | 149.5 |
+| p99 of quiet hosts, ms | 97.3 | 100.9 | 105.0 | 97.3 | 103.4 | 100.9 |
+| p99 with a flush, ms | 24.4 | 27.1 | 31.1 | 9.9 | 26.1 | 27.3 |
+| Stored bytes a byte | 3.583 | 3.582 | 3.583 | 3.637 | 3.636 | 3.636 |
+| Server CPU, s | 288 | 272 | 332 | 87 | 114 | 124 |
+| Emitter CPU, s | 200 | 197 | 233 | 110 | 139 | 149 |
+| Largest server, MB | 1,014 | 1,119 | 981 | 1,006 | 1,111 | 981 |
+| Rebuilt a second | 822,384 | 449,512 | 732,475 | 864,864 | 733,378 | 694,993 |
+| Rebuild CPU, s | 35.9 | 44.4 | 39.2 | 32.2 | 35.8 | 38.6 |
+
+Peak, 7,497,241 entries:
+
+| | B1 | B2 | B3 | L1 | L2 | L3 |
+|---|---|---|---|---|---|---|
+| Violations, and exit code | 1 | 0 | 0 | 0 | 0 | 0 |
+| p50, ms | 65.5 | 66.6 | 66.0 | 57.6 | 61.2 | 62.5 |
+| p99, ms | 225.3 | 268.3 | 313.3 | 99.3 | 114.2 | 134.1 |
+| p99.9, ms | 405.5 | 397.3 | 471.0 | 122.9 | 138.2 | 198.7 |
+| Slowest, ms | 606.2 | 532.5 | 569.3 | 161.8 | 165.9 | 259.1 |
+| p99 of quiet hosts, ms | 234.5 | 276.5 | 325.6 | 101.9 | 120.3 | 141.3 |
+| p99 with a flush, ms | 164.9 | 222.2 | 276.5 | 30.3 | 52.5 | 70.7 |
+| p99 before the kill, ms | 111.1 | 122.4 | 127.5 | 99.3 | 110.1 | 163.8 |
+| p99 during it, ms | 102.9 | 112.6 | 114.7 | 97.8 | 102.4 | 107.5 |
+| p99 catching up, ms | 352.3 | 356.4 | 426.0 | 106.5 | 126.0 | 137.2 |
+| Catching up, s | 17.1 | 18.8 | 18.3 | 10.2 | 12.3 | 12.6 |
+| Stored bytes a byte | 3.488 | 3.486 | 3.485 | 3.531 | 3.531 | 3.529 |
+| Server CPU, s | 473 | 526 | 544 | 207 | 282 | 287 |
+| Emitter CPU, s | 372 | 447 | 441 | 227 | 298 | 305 |
+| Largest server, MB | 1,727 | 1,588 | 1,564 | 1,618 | 1,678 | 1,885 |
+| Rebuilt a second | 995,517 | 646,099 | 644,065 | 942,367 | 811,982 | 735,559 |
+| Rebuild CPU, s | 64.3 | 80.2 | 80.7 | 66.0 | 70.4 | 71.8 |
+
+## What to keep in mind
+
+- **Three of the baseline's six plays failed**, each with one `progress` violation: a server that was to lie in the rebuild
+  (9, 0 and 0) did not start, because its folder was "in use by another process". That is the symptom of the lab's own race,
+  fixed in c0eb792 ([bugs.md](bugs.md#the-lab-started-a-server-before-the-killed-one-was-gone)). Liars are started after
+  the load, so the figures for saving stand. Those three rebuilds had a liar fewer, and each beat the baseline's clean ones.
+- **Each commit was measured by its own lab, and the lab changed in between.** The baseline's takes the stored bytes as soon
+  as all servers have caught up. Since bab9f22 it waits until the size stands still ([docs/lab.md](../docs/lab.md#the-figures)),
+  and counts the servers' CPU until then too. So the 1.5% more bytes of the later commit are not a like-for-like figure.
+  Since c0eb792 the largest server is the largest honest one. The liars have changed too.
+- **The machine's host had other tenants.** In the order of running, its processors waited 23, 1, 239, 17, 42 and 32 s for
+  the host's. L1, which hardly waited, is the best run in nearly every row, and the only one whose flushed entries stayed
+  under 50 ms on peak. Server CPU for the same work differs by about 40% between L1 and L3.
+
+## What it shows
+
+Server CPU fell to 40% of the baseline's on steady and to 54% on peak, and emitter CPU to about 70%. On peak, p99 fell
+from 268 to 114 ms, and from 356 to 126 ms while the killed servers caught up. None of these ranges overlap.
+Steady's p99, the servers' memory and the rebuild's speed did not improve beyond the baseline's range. Steady's p50 is 2.6 ms
+worse, and L2 had the slowest entries of all steady runs.
