@@ -250,7 +250,8 @@ not come back, all of one host, from one point to the end, wherever the liars wi
 `incomplete`, so nothing false was said, but P1 promises them. The run kept no logs, so **the cause is inferred**: a server
 that ran out of time once was not asked again for a minute, even when nothing could be proven without it.
 `TestOneStallOfANeededServerLosesNothing` gives the same picture on the old code. *Fix:* one stall of a server that has
-delivered before is excused, a failed fetch is tried up to three times, and a server logs every question that it cannot answer.
+delivered before is excused, a failed fetch is tried up to three times, and a server logs every question that it cannot answer. The same
+workload then rebuilt every entry, although one connection to a needed server timed out.
 
 ## A clean stop could leave a server that had just returned without the last batches
 
