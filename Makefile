@@ -14,8 +14,9 @@ demo: build
 	scripts/demo
 
 # Needs only Go. TESTFLAGS='-race -tags integration' is what .ci/run does.
+# Few packages at a time, since most of them start clusters of their own.
 test:
-	go test -timeout 30m $(TESTFLAGS) ./...
+	go test -p 3 -timeout 30m $(TESTFLAGS) ./...
 
 # Random fault schedules, with new seeds each time. SOAKFLAGS='--seed N --runs 1' repeats one.
 soak: build
