@@ -34,15 +34,20 @@ lint:
 	GOEXPERIMENT= go vet ./...
 	go vet -C tools/peers .
 
-# Gives every Fuzz function that matches FUZZ, in PACKAGES, this many INPUTS.
+# Gives every Fuzz function that matches FUZZ, in PACKAGES, this many INPUTS. Only our
+# code and the decoders under it count for coverage: go test -fuzz would also count the
+# ciphers and Pebble, and be three times slower for it.
 INPUTS ?= 100000
 FUZZ ?= .
 PACKAGES ?= ./...
+COVERED := ./... encoding/... google.golang.org/protobuf/encoding/...
 fuzz:
 	@set -e; for dir in $$(go list -f '{{.Dir}}' $(PACKAGES)); do \
 		for name in $$(grep -shoP '^func \KFuzz\w*' $$dir/*_test.go | grep -E '$(FUZZ)'); do \
 			echo "== $$name in .$${dir#$(CURDIR)}"; \
-			go test -run '^$$' -fuzz "^$$name\$$" -fuzztime $(INPUTS)x -fuzzminimizetime 100x $$dir; \
+			go test -c -o bin/fuzz $(foreach p,$(COVERED),-gcflags=$p=-d=libfuzzer) $$dir; \
+			(cd $$dir && $(CURDIR)/bin/fuzz -test.run '^$$' -test.fuzz "^$$name\$$" -test.fuzztime $(INPUTS)x \
+				-test.fuzzminimizetime 100x -test.fuzzcachedir $(CURDIR)/bin/corpus/$${dir##*/}); \
 		done; \
 	done
 

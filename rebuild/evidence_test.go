@@ -95,23 +95,70 @@ func TestAnInvestigatorCannotMakeACutStreamIntact(t *testing.T) {
 }
 
 // The investigator has the epoch secret and signs the evidence, and still cannot
-// make a false entry valid (P6).
+// make a false entry valid (P6). Only the record that was changed is proven again:
+// the fifty signatures in the others would take nearly all of the time.
 func FuzzForgedEvidence(f *testing.F) {
 	s := newScript(fixture.New(), "web-1").begin().batch(2, chain.Stop)
 	s.silent = 0b111
-	good := s.run(f, chain.Whole, s.lastSaved()).evidence.Bytes()
-	for at := 0; at < 2700; at += 61 {
-		f.Add(uint8(8), uint16(at), []byte{0x55})
+	good := records(f, s.run(f, chain.Whole, s.lastSaved()).evidence.Bytes())
+	sound, proven := s.opened(f, good[0]), make([]*step, len(good))
+	for i, r := range good[1:] {
+		proven[i+1] = s.proven(f, sound, r)
+		_, err := sound.apply(proven[i+1])
+		check(f, err)
+		for at := 0; at < len(r.body); at += 61 {
+			f.Add(uint8(i+1), uint16(at), []byte{0x55})
+		}
 	}
+	f.Add(uint8(0), uint16(0), []byte{})
 	f.Fuzz(func(t *testing.T, which uint8, at uint16, patch []byte) {
-		all := records(t, good)
-		body := all[int(which)%len(all)].body
-		copy(body[int(at)%len(body):], patch)
-		o, err := s.verify(t, s.forge(t, all))
+		i, o := int(which)%len(good), new(outcome)
+		forged := &record{kind: good[i].kind, body: slices.Clone(good[i].body)}
+		copy(forged.body[int(at)%len(forged.body):], patch)
+		v, steps := &verifier{fold: &fold{brief: sound.brief, findings: newFindings(), reported: map[uint32]bool{}}}, slices.Clone(proven)
+		if i > 0 {
+			steps[i] = s.proven(t, sound, forged)
+			defer steps[i].arena.Free()
+		} else if v = s.opened(t, forged); v == nil {
+			return
+		}
+		v.each = o.each
+		heard, err := 0, error(nil)
+		for j := 1; j < len(steps) && err == nil; j++ {
+			if j != i && steps[j].kind == recordStatement && v.question == sound.question {
+				v.statements[j+2] = sound.statements[j+2] // of the servers from 3 on
+			} else if err = steps[j].err; err == nil {
+				heard, err = v.apply(steps[j])
+			}
+		}
+		if err == nil {
+			o.Report, err = v.finish(heard)
+		}
 		if err == nil {
 			o.is(t, o.String())
+		} else if len(patch) == 0 {
+			t.Fatal(err)
 		}
 	})
+}
+
+// opened returns a verifier that has read a brief, or nil if it is refused.
+func (s *script) opened(t testing.TB, brief *record) *verifier {
+	v := new(verifier)
+	b, err := v.open(s.World.Cluster, bytes.NewReader(s.forge(t, []*record{brief})))
+	if err == nil {
+		v.fold, err = newFold(b, new(outcome).each, nil)
+	}
+	if err != nil {
+		return nil
+	}
+	return v
+}
+
+func (s *script) proven(t testing.TB, v *verifier, r *record) *step {
+	signed := &step{record: records(t, s.forge(t, []*record{r}))[0], done: make(chan struct{})}
+	v.prove(signed)
+	return signed
 }
 
 func FuzzEvidenceReader(f *testing.F) {
