@@ -1,0 +1,95 @@
+package oneserver
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"fmt"
+	"math"
+	mathrand "math/rand/v2"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/seal"
+	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+const epochLength = time.Minute
+
+// A fleet makes offers that server 0 cannot tell from real ones, at a fraction
+// of their cost: all hosts share their keys and a few codewords, and headers are
+// not signed, since a server goes by the ticket.
+type fleet struct {
+	*fixture.World
+	link      ed25519.PrivateKey
+	trees     [8]seal.Tree // by the next epoch, from 1
+	codewords [256]*disperse.Codeword
+}
+
+type host struct {
+	enrollment trust.Enrollment
+	units      float64 // in its average batch
+	epoch      uint32
+	turnAt     time.Time
+	ticket     chain.TicketKey
+	last       chain.SignedHeader
+}
+
+func newFleet(w *fixture.World) *fleet {
+	first := w.Enroll("first", 1)
+	f := &fleet{World: w, link: first.Key}
+	for i := range f.trees {
+		f.trees[i] = *first.Tree
+		first.Tree.EraseThrough(first.Tree.Next())
+	}
+	for i := range f.codewords {
+		size := (i + 1) * disperse.Unit
+		ciphertext := make([]byte, size, disperse.Expanded(size))
+		rand.Read(ciphertext)
+		f.codewords[i] = disperse.Encode(ciphertext)
+	}
+	return f
+}
+
+// enroll makes host n of so many. Their rates follow Zipf's law, around 3 kB a batch.
+func (f *fleet) enroll(n, of int) *host {
+	h := &host{enrollment: trust.Enrollment{Host: fmt.Sprintf("host-%05d", n), Life: 1, Root: f.trees[0].Root(), Link: trust.PublicKey(f.link)}}
+	h.units, h.last.FirstSeq = 4*math.Pow(float64(n+1)/float64(of), -0.7), 1
+	must(h.enrollment.Sign(f.Cluster, f.Authority))
+	return h
+}
+
+// begin opens h's next epoch.
+func (f *fleet) begin(h *host, o wire.Offer) wire.Message {
+	h.epoch++
+	c := &chain.Checkpoint{Enrollment: h.enrollment, ClusterVersion: f.Cluster.Version, Epoch: h.epoch, Time: time.Now().UnixMicro(),
+		FirstSeq: h.last.NextSeq(), PrevCheckpoint: h.last.Checkpoint, PrevBatch: h.last.Fingerprint}
+	var err error
+	h.ticket, err = c.Wrap(0, new(disperse.Secret), f.Cluster.Servers[0].Current().Unwrap)
+	must(err)
+	must(c.Sign(new(f.trees[h.epoch-1])))
+	h.last = chain.SignedHeader{Header: chain.Header{Checkpoint: c.Hash(), FirstSeq: c.FirstSeq}, Fingerprint: c.Hash()}
+	return &wire.OfferCheckpoint{Offer: o, Checkpoint: c.Append(nil)}
+}
+
+// share makes m the offer of h's next batch.
+func (f *fleet) share(m *wire.OfferShare, h *host, o wire.Offer, now time.Time) {
+	units := min(1+int(h.units*(0.5+mathrand.Float64())), len(f.codewords))
+	s, codeword := &h.last, f.codewords[units-1]
+	s.Index, s.FirstSeq, s.Prev, s.Root = s.Index+1, s.NextSeq(), s.Fingerprint, codeword.Root()
+	s.Count, s.Size, s.MinTime, s.MaxTime = uint32(units), uint32(units*disperse.Unit), now.UnixMicro(), now.UnixMicro()
+	if now.After(h.turnAt) {
+		s.End, h.turnAt = chain.Turn, now.Add(epochLength)
+	}
+	s.Fingerprint = s.Sum()
+	m.Offer, m.Share, m.Ticket = o, chain.Share{SignedHeader: *s, Data: codeword.Share(0)}, s.Ticket(&h.ticket)
+	m.Path = codeword.AppendPath(m.Path[:0], 0)
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
