@@ -56,11 +56,10 @@ type mapping []byte
 
 func (m mapping) Close() error { return unix.Munmap(m) }
 
-// The standard library copies keys to the heap, where they are wiped only when
-// the collector frees them. An expanded Ed25519 key takes the longest: one cycle
-// finds its seed dead, a cleanup then drops it from a cache, and the next frees it.
+// The standard library copies AES keys to the heap, where they are wiped only when
+// the collector frees them. The first cycle may find one still in use.
 const (
-	collectCycles = 3
+	collectCycles = 2
 	collectEvery  = 2 * time.Second
 	collectRest   = 100 // times as long as a cycle took, for a process with a large heap
 	collectLatest = 30 * time.Second

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/codec"
 	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/merkle"
+	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -132,7 +134,7 @@ func (c *conn) acknowledged(ack *wire.Ack, raw []byte, flights []flight) error {
 	}
 	cluster := e.cluster.Load()
 	tree, ok := merkle.Extend(int(ack.Commit.Size), int(ack.First), hashes, ack.Proof)
-	if !ok || int(ack.Commit.Server) != c.server || !ack.Commit.Verify(cluster, cluster.Version, tree.Root()) {
+	if !ok || int(ack.Commit.Server) != c.server || !ack.Commit.VerifyWith(c.verifierUnder(cluster), cluster.ID(), tree.Root()) {
 		return fmt.Errorf("%w: its receipt does not verify", errProtocol)
 	}
 	if e.config.OnAck != nil {
@@ -152,6 +154,21 @@ func (c *conn) acknowledged(ack *wire.Ack, raw []byte, flights []flight) error {
 	}
 	c.keptLocked(flights)
 	return nil
+}
+
+// verifiers has the last that was made for each server. They are large, so the
+// emitters of one process share them.
+var verifiers [disperse.Servers]atomic.Pointer[trust.Verifier]
+
+func (c *conn) verifierUnder(cluster *trust.Cluster) *trust.Verifier {
+	key := cluster.Servers[c.server].Current().Sign
+	if c.verifier == nil || c.verifier.Key() != key {
+		if c.verifier = verifiers[c.server].Load(); c.verifier == nil || c.verifier.Key() != key {
+			c.verifier = trust.NewVerifier(key)
+			verifiers[c.server].Store(c.verifier)
+		}
+	}
+	return c.verifier
 }
 
 func (c *conn) kept(flights []flight) error {

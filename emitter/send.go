@@ -59,6 +59,8 @@ type conn struct {
 	wake   signal
 	heard  atomic.Bool
 
+	verifier *trust.Verifier // only for the goroutine that receives
+
 	// Guarded by Emitter.mu.
 	queues     [backfill][]*item
 	purgeAt    int

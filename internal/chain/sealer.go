@@ -221,7 +221,7 @@ func (s *Signer) Sign(d *Draft) *Batch {
 	b.Prev = s.Prev
 	b.Fingerprint = b.Sum()
 	seal.Erasing(func() {
-		copy(b.Signature[:], ed25519.Sign(s.Key, b.Fingerprint[:]))
+		b.Signature = seal.Sign(s.Key, b.Fingerprint[:])
 		for i := range b.Tickets {
 			b.Tickets[i] = b.Ticket(&s.Tickets[i])
 		}
@@ -237,5 +237,5 @@ func (s *Signer) Sign(d *Draft) *Batch {
 func (s *Signer) Erase() {
 	clear(s.Key)
 	clear(s.Tickets[:])
-	s.Key = nil // crypto/ed25519 keeps an expanded copy for as long as this slice lives
+	s.Key = nil
 }

@@ -71,7 +71,7 @@ func (t *Tree) Sign(message []byte) (path Path, signature [64]byte, err error) {
 	Erasing(func() {
 		seed := t.takeLeaf()
 		key := privateKey(&seed)
-		copy(signature[:], ed25519.Sign(key, message))
+		signature = Sign(key, message)
 		clear(key)
 	})
 	for l := range path {
@@ -114,7 +114,7 @@ func (t *Tree) open(level int, parent *[32]byte) {
 	for i := range t.levels[level].children {
 		c := &t.levels[level].children[i]
 		c.Key = publicKey(&seed)
-		copy(c.Signature[:], ed25519.Sign(key, certified(&t.root, level, position(t.next, level)+uint32(i), &c.Key)))
+		c.Signature = Sign(key, certified(&t.root, level, position(t.next, level)+uint32(i), &c.Key))
 		seed = derive(stepTree, &seed)
 	}
 }
