@@ -277,3 +277,14 @@ cause is not known: the run was not repeated.**
 
 *Found by* the emitter's tests at a load average of 500, where nine ran out of time, one of them on a two-second limit for
 connecting. Investigators now get twenty. The other limits were left as they are.
+
+## A window was intact although entries that claim it were left out
+The warning above was not enough: a script, or the summary of a fleet, goes by the verdict. Giving such entries as members
+would let a thief write into a closed window, and receipts cannot tell a clock that was ahead from a thief who backdates,
+since the thief can leave them out. So they stay apart, and the window has an `open-end` at the first of them, also when
+only their signed header is to be had. (`TestAWindowIsNotIntactIfLaterEntriesClaimIt`)
+
+## A clock that was put forward and left there ended a window without a word
+Found while fixing that. The two clocks were compared only in epochs that stayed inside the window, so the jump that ended
+it was never reported. It is now a `clock` finding. The verdict stays, since a window is asked for in the host's time, and a
+host whose clock is always ahead would never be intact. (`TestAWindowThatEndsBeforeTheServersTimeSaysSo`)

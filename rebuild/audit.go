@@ -28,6 +28,7 @@ func (l *life) skim(b *judge.Batch) {
 	l.see(b.MinTime)
 	if span := b.Span(); b.Count > 0 && l.window.Touches(&span) {
 		if l.passed {
+			l.reopen(max(b.FirstSeq, l.window.From))
 			l.note(Clock, b.FirstSeq, b.NextSeq(), sayStray)
 		} else {
 			l.entries += uint64(b.Count)

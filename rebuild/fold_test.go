@@ -166,7 +166,31 @@ func TestClocks(t *testing.T) {
 	if o.valid[0].Witnessed.UnixMicro() != seen || o.Findings[0].Count != 4 {
 		t.Errorf("witnessed at %v, and %+v", o.valid[0].Witnessed, o.Findings[0])
 	}
-	s.run(t, window, nil).is(t, "intact; valid 2-4; clock 8-10; 3 apart")
+	s.run(t, window, nil).is(t, "open; valid 2-4; open-end 8; clock 8-10; 3 apart")
+}
+
+// An investigator who is told "intact" concludes that the host said no more in that time.
+func TestAWindowIsNotIntactIfLaterEntriesClaimIt(t *testing.T) {
+	const year = 365 * 24 * 3600e6
+	s := host(t).epoch(chain.Stop)
+	window := times(s.Now+1, s.Now+3600e6)
+	s.Now += year
+	s.epoch(chain.Stop)
+	s.Now -= year
+	s.epoch(chain.Stop)
+	s.run(t, window, nil).is(t, "open; valid; open-end 13; clock 13-18; 6 apart")
+	s.epochs[2].rotten = true
+	s.run(t, window, nil).is(t, "open; valid; open-end 13")
+}
+
+// A clock that is put forward and left there ends a window early, and nothing comes back into it.
+func TestAWindowThatEndsBeforeTheServersTimeSaysSo(t *testing.T) {
+	s := host(t).begin()
+	window := times(s.Now, s.Now+3600e6)
+	s.batch(3, chain.More, s.witnessed(s.epochs[0], s.Now))
+	s.Now += 2 * 3600e6
+	s.batch(3, chain.Stop)
+	s.run(t, window, nil).is(t, "intact; valid 1-3; clock 4")
 }
 
 func TestSixReceiptsWitnessNothing(t *testing.T) {

@@ -77,6 +77,9 @@ func (l *life) miss(b *judge.Batch) {
 	l.hole.add(piece{b.FirstSeq, b.NextSeq(), b.Lack})
 	l.reserved = max(l.reserved, b.NextSeq())
 	l.missed.add(chain.Position{Epoch: l.epoch, Index: b.Index}, b.End)
+	if span := b.Span(); l.passed && b.Count > 0 && b.FirstSeq >= l.next && l.window.Touches(&span) {
+		l.reopen(max(b.FirstSeq, l.window.From))
+	}
 }
 
 // A frontier is the highest position of some that were signed, and whether all

@@ -14,6 +14,7 @@ import (
 const (
 	backwardsBy = int64(time.Millisecond / time.Microsecond)
 	disagreesBy = int64(2 * time.Minute / time.Microsecond)
+	overdueBy   = int64(time.Minute/time.Microsecond) + disagreesBy // an epoch lasts a minute
 	expirySlack = int64(10 * time.Minute / time.Microsecond)
 )
 
@@ -35,6 +36,7 @@ type life struct {
 	end        chain.End
 	next       uint64 // the first number after it
 	clock      int64  // its time
+	begun      int64  // when the servers saw its checkpoint, if its notes say
 
 	hole     hole
 	missed   frontier            // of what was signed and did not open
@@ -44,11 +46,12 @@ type life struct {
 	lapsed   []chain.Hash        // the last epoch's checkpoints, if it has expired
 
 	entered, passed bool // the window's left edge in time, and its right edge
+	reopened        bool // something after that edge claims a time inside
 }
 
 func (f *fold) newLife(number uint32) *life {
 	return &life{fold: f, window: f.question.Window, number: number, testimony: f.testify(number), heard: disperse.Servers,
-		tips: make([]chain.Hash, 1), next: 1, clock: math.MinInt64, hole: hole{turnout: judge.Full}}
+		tips: make([]chain.Hash, 1), next: 1, clock: math.MinInt64, begun: math.MaxInt64, hole: hole{turnout: judge.Full}}
 }
 
 func (l *life) count(t judge.Turnout) {
@@ -99,8 +102,12 @@ func (l *life) take(d *judge.Dossier) error {
 	l.bridge(c.FirstSeq, c.Time, linked)
 	l.accepted(d, 0, br.Hash)
 	l.checkpoint, l.end = br.Hash, chain.More
+	seen, dated := br.Witness.Claim()
+	if l.begun = math.MaxInt64; dated {
+		l.begun = seen
+	}
 	l.see(c.Time)
-	if seen, ok := br.Witness.Claim(); ok && (seen > c.Time+disagreesBy || seen < c.Time-disagreesBy) && !l.passed {
+	if dated && (seen > c.Time+disagreesBy || seen < c.Time-disagreesBy) && !l.passed {
 		if s := d.Span(); l.inside(s.MaxTime) {
 			l.note(Clock, c.FirstSeq, s.NextSeq, sayDisagrees)
 		}
@@ -156,6 +163,7 @@ func (l *life) release(br *judge.Branch, b *judge.Batch) error {
 		} else if l.see(e.Time); member(w, e) {
 			out.Seq, out.Time, out.Data = e.Seq, timeOf(e.Time), e.Data
 			if l.passed {
+				l.reopen(e.Seq)
 				l.note(Clock, e.Seq, e.Seq+1, sayStray)
 				l.export(out, sayStray)
 				l.report.Withheld++
@@ -206,7 +214,18 @@ func (l *life) see(now int64) {
 	if now < l.clock && uint64(l.clock-now) > uint64(backwardsBy) && l.entered && !l.passed {
 		l.note(Clock, l.next, l.next, sayBackwards)
 	}
+	if until := l.window.Until; now > until && !l.passed && l.begun < until && uint64(until-l.begun) > uint64(overdueBy) {
+		l.note(Clock, l.next, l.next, sayEndsEarly)
+	}
 	l.clock, l.entered, l.passed = now, l.entered || now >= l.window.Since, l.passed || now > l.window.Until
+}
+
+// reopen takes back the proof of the window's right edge, since the entry first comes
+// after it and claims a time inside. Without it the output would pass for all there is.
+func (l *life) reopen(first uint64) {
+	if !l.reopened {
+		l.reopened = l.note(OpenEnd, first, first, sayReopened)
+	}
 }
 
 // inside reports whether what lies between the fold's place and something of

@@ -8,7 +8,7 @@ type Verdict string
 // The verdicts, from the best to the worst. A worse one outranks a better.
 const (
 	Intact     Verdict = "intact"     // everything asked for is proven, edges included
-	Open       Verdict = "open"       // all is valid, but the stream or an epoch in it has no sealed end
+	Open       Verdict = "open"       // all is valid, but the stream, an epoch in it or the window has no proven end
 	Incomplete Verdict = "incomplete" // too few servers answered: try again
 	Damaged    Verdict = "damaged"    // at least one gap, alteration, insertion, truncation or fork
 )
@@ -38,7 +38,7 @@ const (
 	Truncated   Kind = "truncated"   // receipts show that they were saved, and nothing later is proven
 	Fork        Kind = "fork"        // two signed versions, and no receipts to choose between them
 	Unavailable Kind = "unavailable" // servers that are silent or behind could still supply them
-	OpenEnd     Kind = "open-end"    // nothing proves that the stream, or an epoch, ends before First
+	OpenEnd     Kind = "open-end"    // nothing proves that the stream, an epoch or a window, ends before First
 )
 
 // The kinds of finding that leave the verdict alone.

@@ -86,7 +86,7 @@ func TestRebuildAndVerifyCommands(t *testing.T) {
 	expect("changed evidence", verify(), 1, "", "does not pass")
 }
 
-// Neither of these changes the verdict, so each has to be said.
+// The verdict alone would explain neither of these.
 func TestWarningsBesideTheVerdict(t *testing.T) {
 	t.Parallel()
 	c, evidence := labtest.Up(t, "web-1"), filepath.Join(t.TempDir(), "evidence")
@@ -107,9 +107,13 @@ func TestWarningsBesideTheVerdict(t *testing.T) {
 	const withheld, revoked = "WARNING: 1 entries that claim a time in this window were left out", "WARNING: the authority has revoked"
 	expect := func(what string, out labtest.Output, warnings ...string) {
 		t.Helper()
+		exit := 0
+		if slices.Contains(warnings, withheld) {
+			exit = rebuild.Open.ExitCode()
+		}
 		for _, w := range []string{withheld, revoked} {
-			if out.Exit != 0 || strings.Contains(string(out.Stderr), w) != slices.Contains(warnings, w) {
-				t.Errorf("%s: exit %d with %q, want 0 with %q", what, out.Exit, out.Stderr, warnings)
+			if out.Exit != exit || strings.Contains(string(out.Stderr), w) != slices.Contains(warnings, w) {
+				t.Errorf("%s: exit %d with %q, want %d with %q", what, out.Exit, out.Stderr, exit, warnings)
 			}
 		}
 	}

@@ -32,7 +32,9 @@ class Life:
         self.heard, self.barred, self.lapsed = SERVERS, {}, set()
         # Whether the window's left edge in time, and its right edge, have been reached.
         self.entered = self.passed = False
+        self.reopened = False  # something after that edge claims a time inside
         self.clock = None  # the last proven time
+        self.begun = None  # when the servers saw the last accepted checkpoint
 
     # What the statements and the emitter's last receipts say.
 
@@ -63,9 +65,14 @@ class Life:
     def see(self, time):
         if self.clock is not None and time < self.clock - MILLISECOND and self.inside(time):
             self.note("clock", self.next, self.next)
+        if not self.passed and self.begun is not None and self.begun + 3 * MINUTE < self.window.until < time:
+            self.note("clock", self.next, self.next)
         self.clock = time
         self.entered |= time >= self.window.since
         self.passed |= time > self.window.until
+
+    def reopen(self, first):
+        self.reopened = self.reopened or self.note("open-end", first, first)
 
     def advance(self, n):
         self.next = n
@@ -94,6 +101,10 @@ class Life:
         self.add(b.first_seq, b.next_seq, b.lack)
         self.reserved = max(self.reserved, b.next_seq)
         self.missed = max(self.missed, (self.epoch, b.index, b.end != STOP))
+        w = self.window
+        touches = b.next_seq > w.first and b.first_seq <= w.last and b.max_time >= w.since and b.min_time <= w.until
+        if self.passed and b.count and b.first_seq >= self.next and touches:
+            self.reopen(max(b.first_seq, w.first))
 
     def unsigned(self):
         """The lack of numbers that no signed header names."""
@@ -177,6 +188,8 @@ class Life:
         self.bridge(c.first_seq, c.time, linked)
         self.accept(d, 0, br.hash)
         self.checkpoint, self.close = br.hash, 0
+        times = sorted(r.time for r in next((s for s in br.receipt_sets if s), []))
+        self.begun = times[THRESHOLD - 1] if len(times) >= QUORUM else None
         self.see(c.time)
         self.compare_clocks(d, br)
         self.batches(d, br)
@@ -190,8 +203,8 @@ class Life:
         self.advance(c.first_seq)
 
     def compare_clocks(self, d, br):
-        c, times = br.checkpoint, sorted(r.time for r in next((s for s in br.receipt_sets if s), []))
-        if len(times) >= QUORUM and abs(c.time - times[THRESHOLD - 1]) > 2 * MINUTE:
+        c = br.checkpoint
+        if self.begun is not None and abs(c.time - self.begun) > 2 * MINUTE:
             batches = [b for rival in d.branches for b in rival.batches]
             if self.inside(max([c.time] + [b.max_time for b in batches])):
                 self.note("clock", c.first_seq, max([0] + [b.next_seq for b in batches]))
@@ -320,6 +333,7 @@ class Life:
                 if self.member(entry) and not self.passed:
                     self.case.output(self.number, entry, br.witnessed)
                 elif self.member(entry):
+                    self.reopen(entry.seq)
                     self.note("clock", entry.seq, entry.seq + 1)
             elif self.inside(b.max_time):
                 self.note("altered", entry.seq, entry.seq + 1)

@@ -122,7 +122,7 @@ func sayFindings(cmd *cobra.Command, report *rebuild.Report) {
 	say(cmd, "%s: %s, %d entries proven", report.Host, report.Verdict, report.Entries)
 }
 
-// warnWithheld says what an intact verdict on a window would let pass for silence (R23).
+// warnWithheld says why a window is open, and how to get the rest of it (R23).
 func warnWithheld(cmd *cobra.Command, report *rebuild.Report) {
 	if report.Withheld > 0 {
 		say(cmd, "WARNING: %d entries that claim a time in this window were left out, because the clock of %s had been past its end "+

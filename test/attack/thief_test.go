@@ -296,7 +296,7 @@ func TestSharesThatAreNotOneCodeword(t *testing.T) {
 	}
 }
 
-// Entries that claim a time in an earlier window are not members of it (R23).
+// Entries that claim a time in an earlier window are not members of it, and leave it open (R23).
 func TestThiefBackdates(t *testing.T) {
 	t.Parallel()
 	s := sharedSite(t, accomplices)
@@ -309,7 +309,7 @@ func TestThiefBackdates(t *testing.T) {
 	f.thief.save(t)
 	v := s.investigator(t)
 	o := v.rebuild(t, window)
-	if o.is(t, "intact; valid 6-15"); ranges(o.apart) != "31-35" {
+	if o.is(t, "open; valid 6-15; open-end 31-"); ranges(o.apart) != "31-35" {
 		t.Errorf("listed apart: %q, want 31-35", ranges(o.apart))
 	}
 	o = v.rebuild(t, whole(f.victim))
