@@ -288,3 +288,8 @@ only their signed header is to be had. (`TestAWindowIsNotIntactIfLaterEntriesCla
 Found while fixing that. The two clocks were compared only in epochs that stayed inside the window, so the jump that ended
 it was never reported. It is now a `clock` finding. The verdict stays, since a window is asked for in the host's time, and a
 host whose clock is always ahead would never be intact. (`TestAWindowThatEndsBeforeTheServersTimeSaysSo`)
+
+## A server that had missed a revocation gave its key share at once
+Known from the threat model: with three liars, a revoked investigator only had to be first at a server that was starting.
+Waiting for six peers would close that, and would break "any four can rebuild". Key shares now wait for the peers during a
+server's first 3 s. A server that is cut off from them is still exposed. (`TestAServerThatMissedARevocationAsksItsPeersFirst`)

@@ -29,6 +29,10 @@ We also first deleted every epoch that was due. Rebuilding then gave a false ala
 kept checkpoint was young, so nothing showed that what was missing before it had been old. The newest due epoch now stays. So each life's last epoch
 outlives the retention for good, at most 4 MiB of share data on a server.
 
+We looked at keeping only that epoch's checkpoint, and did not build it. The floor would have to lie inside an epoch, in the store, in what servers
+refuse, in repair, in statements and in both verifiers. And the last batch is the only proof of a clean stop: without it every retired host
+would be `open` for ever, and could not be told from one whose tail was cut.
+
 A hold stops the host's floor, and so keeps everything later too. Holes inside a stream would free more, but a rebuild would then have to tell
 them from tampering. An epoch that follows a hole counts as covering that hole's time, since the hole may be what is held.
 

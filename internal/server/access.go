@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -100,6 +101,17 @@ func (s *Server) admit(conn *wire.Conn, who *wire.Caller) (*visit, error) {
 		return nil, err
 	}
 	return v, s.callers.enter(v)
+}
+
+// mayOpen checks that a caller may have key shares (R13). A server that has just
+// started may have missed a revocation, so it first hears its peers: but not for
+// long, since any four must be able to rebuild (R16).
+func (s *Server) mayOpen(v *visit) error {
+	if v.grant == nil {
+		return refuse(wire.CodeDenied, "key shares are only for the holder of a grant")
+	}
+	s.repairer.AwaitLearned(s.ctx, newsPatience-time.Since(s.opened))
+	return cmp.Or(s.ctx.Err(), v.inForce(s.Cluster(), s.config.Now()))
 }
 
 // review applies a new cluster file to those who are connected. Questions and

@@ -238,8 +238,8 @@ func (r *reply) fetch(q *wire.Fetch) error {
 	}
 	if q.Parts&wire.KeyShares != 0 {
 		// R13: never for a peer, and never without a trace.
-		if r.visit.grant == nil {
-			return refuse(wire.CodeDenied, "key shares are only for the holder of a grant")
+		if err := r.mayOpen(r.visit); err != nil {
+			return err
 		}
 		r.log.Info("opening key shares", "investigator", r.visit.name, "key", r.visit.key, "from", r.visit.conn.RemoteAddr(),
 			"host", q.Stream.Host, "life", q.Stream.Life, "first_epoch", q.Epochs.First, "last_epoch", q.Epochs.Last)

@@ -41,6 +41,7 @@ const (
 	maxConnsByInvestigator = 4096            // one grant may be at work on many machines
 	maxUnsent              = 8 << 20         // answers that an emitter has not read
 	startingPatience       = 5 * time.Second // offers wait this long for a starting server
+	newsPatience           = 3 * time.Second // key shares wait until this long after the start for a revocation
 	idleTimeout            = 5 * time.Minute
 	stalledWriteTimeout    = time.Minute
 )

@@ -3,6 +3,7 @@ package server_test
 import (
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -120,6 +121,42 @@ func TestRevocationStopsWritesOnOpenConnectionsAndSpreads(t *testing.T) {
 	b.start(5) // with the old cluster file
 	if _, _, err := wire.Dial(t.Context(), b.Cluster, 5, wire.AsEmitter(h.Key, h.Enrollment)); err == nil || !strings.Contains(err.Error(), "revoked") {
 		t.Fatalf("after a restart the revoked host gets %v", err)
+	}
+}
+
+func TestAServerThatMissedARevocationAsksItsPeersFirst(t *testing.T) {
+	b := newBench(t)
+	b.start(all[:7]...)
+	h := b.Enroll("web-1", 1)
+	items := []any{h.Begin()}
+	b.write(h, []int{0}, items...)
+	b.stop(all...)
+
+	key, grant := b.Investigator("*")
+	next := b.Cluster.Successor()
+	next.Revoked = append(next.Revoked, grant.Link)
+	if err := next.Sign(b.Authority); err != nil {
+		t.Fatal(err)
+	}
+	b.start(0)
+	client := wire.NewClient(b.Cluster, wire.AsInvestigator(key, grant))
+	defer client.Close()
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		client.Ask(t.Context(), 0, &wire.Fetch{Stream: h.Stream(), Epochs: chain.Everything, Parts: wire.Checkpoints | wire.KeyShares}, func(wire.Frame) error {
+			t.Error("a revoked grant got a key share")
+			return nil
+		})
+	})
+	time.Sleep(200 * time.Millisecond) // the question comes before the news
+	b.tune = func(_ int, c *server.Config) { c.Cluster = next }
+	b.start(1)
+	asking.Wait()
+
+	b.stop(all...)
+	b.start(0)
+	if b.missing(0, h.Stream(), items) > 0 {
+		t.Error("a server that reaches no peer keeps its key share from a good grant")
 	}
 }
 

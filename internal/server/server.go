@@ -47,6 +47,7 @@ type Server struct {
 	key         ed25519.PrivateKey
 	credentials *wire.Credentials
 	cluster     atomic.Pointer[trust.Cluster]
+	opened      time.Time
 
 	lock      io.Closer
 	store     *store.Store
@@ -101,6 +102,7 @@ func Open(c Config) (*Server, error) {
 		Index: s.index, Client: wire.NewClient(s.Cluster(), s.credentials), Holder: holder{s},
 		FS: s.fs, Progress: filepath.Join(c.Data, "repair-progress"), Now: c.Now, Logger: s.log,
 	})
+	s.opened = time.Now()
 	s.running.Go(s.committer.run)
 	s.running.Go(func() { s.repairer.Run(s.ctx) })
 	s.running.Go(s.keepHouse)
