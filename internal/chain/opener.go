@@ -2,6 +2,7 @@ package chain
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/codec"
 	"github.com/shardwitness/shardwitness/internal/disperse"
@@ -27,6 +28,8 @@ type Opener struct {
 	waypoints []seal.EntryKey
 	key       seal.EntryKey
 	at        uint64 // key's distance from firstSeq
+	checker   seal.Checker
+	bound     [boundSize]byte
 }
 
 // An Entry is one entry of an opened batch.
@@ -66,21 +69,24 @@ func (o *Opener) Open(h *Header, ciphertext, plaintext []byte, entries []Entry) 
 		next.Step()
 		o.batchKeys = append(o.batchKeys, next)
 	}
-	plaintext, err := o.batchKeys[h.Index-1].Cipher().Open(plaintext[:0], ciphertext[:nonceSize], ciphertext[nonceSize:], h.Bound())
+	plaintext, err := o.batchKeys[h.Index-1].Cipher().Open(plaintext[:0], ciphertext[:nonceSize], ciphertext[nonceSize:], h.appendBound(o.bound[:0]))
 	if err != nil {
 		return Contents{}, ErrDecrypt
 	}
 	o.seek(h.FirstSeq - o.firstSeq)
-	c, r, now := Contents{Entries: entries}, codec.NewReader(plaintext), o.origin
+	c, r, now := Contents{Entries: slices.Grow(entries, int(h.Count))}, codec.NewReader(plaintext), o.origin
 	for seq := h.FirstSeq; seq < h.NextSeq(); seq++ {
 		size := r.Uvarint(MaxEntry)
 		now += r.Varint()
 		data, tag := r.Take(int(size)), r.Take(len(seal.Tag{}))
+		c.Entries = append(c.Entries, Entry{Seq: seq, Time: now, Data: data})
 		// Windows are searched by the header's times, so they must not hide an entry.
-		valid := sameTag(o.key.TagEntry(seq, now, data), tag) && h.MinTime <= now && now <= h.MaxTime
-		c.Entries = append(c.Entries, Entry{seq, now, data, valid})
+		if h.MinTime <= now && now <= h.MaxTime {
+			o.checker.Add(&o.key, seq, now, data, tag, &c.Entries[len(c.Entries)-1].Valid)
+		}
 		o.step()
 	}
+	o.checker.Flush()
 	if tag := c.Notes.read(r); h.End != More && sameTag(o.key.TagClose(h.NextSeq(), byte(h.End)), tag) {
 		c.End = h.End
 	}

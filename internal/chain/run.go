@@ -46,7 +46,11 @@ func AppendRun(b []byte, shares []Share) []byte {
 
 // ParseRun appends the shares of a run to dst, with their fingerprints. Their
 // data aliases run.
-func ParseRun(dst []Share, run []byte) ([]Share, error) {
+func ParseRun(dst []Share, run []byte) ([]Share, error) { return ParseRunWith(dst, run, (*Header).Sum) }
+
+// ParseRunWith is ParseRun for a caller that has seen many of the headers before,
+// and can give the Sum of those without hashing them again.
+func ParseRunWith(dst []Share, run []byte, sum func(*Header) Hash) ([]Share, error) {
 	r, start := codec.NewReader(run), len(dst)
 	var next Share
 	r.Fill(next.Checkpoint[:])
@@ -64,9 +68,10 @@ func ParseRun(dst []Share, run []byte) ([]Share, error) {
 			r.Fail()
 			break
 		}
-		next.Fingerprint = next.Sum()
 		dst = append(dst, next)
-		next.Index, next.FirstSeq, next.Prev = next.Index+1, next.NextSeq(), next.Fingerprint
+		s := &dst[len(dst)-1]
+		s.Fingerprint = sum(&s.Header)
+		next.Index, next.FirstSeq, next.Prev = next.Index+1, next.NextSeq(), s.Fingerprint
 	}
 	if r.Len() > 0 {
 		for i := start; i < len(dst); i++ {

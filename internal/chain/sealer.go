@@ -197,8 +197,12 @@ func (s *Sealer) Erase() {
 // its times, so that the header key alone cannot move an earlier batch. Prev is
 // not known yet when a batch is cut: headers that differ only there describe
 // the same batch.
-func (h *Header) Bound() []byte {
-	b := append(make([]byte, 0, 65), h.Checkpoint[:]...)
+func (h *Header) Bound() []byte { return h.appendBound(make([]byte, 0, boundSize)) }
+
+const boundSize = 32 + 4 + 8 + 4 + 8 + 8 + 1
+
+func (h *Header) appendBound(b []byte) []byte {
+	b = append(b, h.Checkpoint[:]...)
 	b = codec.U32(codec.U64(codec.U32(b, h.Index), h.FirstSeq), h.Count)
 	return append(codec.I64(codec.I64(b, h.MinTime), h.MaxTime), byte(h.End))
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/klauspost/reedsolomon"
 
+	"github.com/shardwitness/shardwitness/internal/lanes"
 	"github.com/shardwitness/shardwitness/internal/merkle"
 )
 
@@ -72,13 +73,14 @@ func (c *Codeword) addParity() {
 }
 
 func (c *Codeword) build() *merkle.Tree {
-	leaves := c.leaves()
-	return merkle.Build(leaves[:])
+	return merkle.Build(c.leaves()[:])
 }
 
-func (c *Codeword) leaves() (leaves [Servers]merkle.Hash) {
+func (c *Codeword) leaves() *[Servers]merkle.Hash {
+	h, leaves := lanes.Get(), new([Servers]merkle.Hash)
+	defer h.Close()
 	for i := range leaves {
-		leaves[i] = Leaf(c.Share(i))
+		h.Add((*[sha256.Size]byte)(&leaves[i]), leafHead, c.Share(i))
 	}
 	return leaves
 }
@@ -95,7 +97,7 @@ func (c *Codeword) Share(server int) []byte {
 // Leaves returns the hashes of the ten shares.
 func (c *Codeword) Leaves() [Servers]merkle.Hash {
 	if c.tree == nil {
-		return c.leaves()
+		return *c.leaves()
 	}
 	return [Servers]merkle.Hash(c.tree.Leaves())
 }
@@ -112,10 +114,13 @@ func (c *Codeword) AppendPath(path []merkle.Hash, server int) []merkle.Hash {
 	return tree.AppendProof(path, server, server+1)
 }
 
+// leafHead keeps leaves apart from nodes.
+var leafHead = []byte{0}
+
 // Leaf returns the hash that stands for a share in the tree.
 func Leaf(share []byte) (leaf merkle.Hash) {
 	h := sha256.New()
-	h.Write([]byte{0})
+	h.Write(leafHead)
 	h.Write(share)
 	h.Sum(leaf[:0])
 	return leaf

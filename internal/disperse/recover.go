@@ -2,10 +2,13 @@ package disperse
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
 
+	"github.com/shardwitness/shardwitness/internal/lanes"
 	"github.com/shardwitness/shardwitness/internal/merkle"
 )
 
@@ -18,59 +21,125 @@ import (
 // and stored shares need no Merkle paths. The codeword is built in scratch if
 // that is large enough.
 func Recover(scratch []byte, root merkle.Hash, size int, shares *[Servers][]byte, suspects Set) (*Codeword, Set) {
-	return (&Decoder{word: Codeword{shares: scratch}}).Recover(root, size, shares, suspects)
+	d, t := Decoder{rows: scratch}, Target{Root: root, Size: size, Shares: shares}
+	if !d.Search(&t, suspects) {
+		return nil, 0
+	}
+	return &Codeword{shares: d.rows, root: root}, t.Wrong
 }
 
-// A Decoder recovers one codeword after another in the same memory.
-type Decoder struct {
-	word   Codeword
-	shards [Servers][]byte
+// A Target is a codeword to be recovered, as in Recover.
+type Target struct {
+	Root   merkle.Hash
+	Size   int
+	Shares *[Servers][]byte
+
+	Found bool
+	Wrong Set // the servers whose shares differ from what was found
+	at    int // its place in each row
 }
 
-// Recover is like the function of that name. Its result is valid until the next call.
-func (d *Decoder) Recover(root merkle.Hash, size int, shares *[Servers][]byte, suspects Set) (*Codeword, Set) {
-	var usable, wrong Set
-	for i, s := range shares {
-		if len(s)*Needed == size {
+// usable returns the servers whose shares have the right length.
+func (t *Target) usable() (usable Set) {
+	for i, s := range t.Shares {
+		if len(s)*Needed == t.Size && t.Size > 0 && t.Size%Unit == 0 {
 			usable = usable.With(i)
 		}
 	}
-	if size <= 0 || size%Unit != 0 || usable.Len() < Needed {
-		return nil, 0
-	}
-	c := &d.word
-	if cap(c.shares) < Expanded(size) {
-		c.shares = make([]byte, Expanded(size))
-	}
-	c.shares = c.shares[:Expanded(size)]
-	for four := range usable.Fours(suspects) {
-		if d.fill(shares, four); c.root != root {
-			continue
-		}
-		for i, s := range shares {
-			if s != nil && !four.Has(i) && !bytes.Equal(s, c.Share(i)) {
-				wrong = wrong.With(i)
-			}
-		}
-		return c, wrong
-	}
-	return nil, 0
+	return usable
 }
 
-// fill makes the one codeword that agrees with the chosen four shares.
-func (d *Decoder) fill(shares *[Servers][]byte, four Set) {
+// A Decoder recovers codewords in the same memory, again and again.
+type Decoder struct {
+	rows   []byte // for each server, its shares of all targets, back to back
+	shards [Servers][]byte
+	leaves []merkle.Hash
+}
+
+// Search tries every four shares of t, suspects last, and reports whether it is found.
+func (d *Decoder) Search(t *Target, suspects Set) bool {
+	for four := range t.usable().Fours(suspects) {
+		one := [1]Target{*t}
+		d.try(one[:], four)
+		if *t = one[0]; t.Found {
+			break
+		}
+	}
+	return t.Found
+}
+
+// Guess tries the likeliest four servers, on one target or more in one pass. For small
+// codewords that is much cheaper than a Search for each.
+func (d *Decoder) Guess(targets []Target, suspects Set) {
+	usable := Everyone
+	for i := range targets {
+		usable &= targets[i].usable()
+	}
+	for four := range usable.Fours(suspects) {
+		d.try(targets, four)
+		break
+	}
+}
+
+// AppendCiphertext appends what t encodes. The last Search or Guess must have found it.
+func (d *Decoder) AppendCiphertext(b []byte, t *Target) []byte {
+	for i := range Needed {
+		b = append(b, d.share(t, i)...)
+	}
+	return b
+}
+
+func (d *Decoder) row(server int) []byte {
+	n := len(d.rows) / Servers
+	return d.rows[server*n:][:n]
+}
+
+func (d *Decoder) share(t *Target, server int) []byte { return d.row(server)[t.at:][:t.Size/Needed] }
+
+// try makes for each target the one codeword that agrees with the chosen four
+// shares, and compares its root.
+func (d *Decoder) try(targets []Target, four Set) {
+	d.complete(targets, four)
+	d.leaves = slices.Grow(d.leaves[:0], len(targets)*Servers)[:len(targets)*Servers]
+	h := lanes.Get()
+	for i := range d.leaves {
+		h.Add((*[sha256.Size]byte)(&d.leaves[i]), leafHead, d.share(&targets[i/Servers], i%Servers))
+	}
+	h.Close()
+	merkle.Roots(d.leaves, Servers)
+	for n := range targets {
+		t := &targets[n]
+		t.Found, t.Wrong = d.leaves[n*Servers] == t.Root, 0
+		for i, s := range t.Shares {
+			if t.Found && s != nil && !four.Has(i) && !bytes.Equal(s, d.share(t, i)) {
+				t.Wrong = t.Wrong.With(i)
+			}
+		}
+	}
+}
+
+// complete fills the rows. The code treats each column by itself, so codewords
+// that lie side by side are coded as one.
+func (d *Decoder) complete(targets []Target, four Set) {
+	width := 0
+	for n := range targets {
+		targets[n].at, width = width, width+targets[n].Size/Needed
+	}
+	d.rows = slices.Grow(d.rows[:0], width*Servers)[:width*Servers]
 	shards := d.shards[:0]
 	for i := range four.All() {
-		shards = append(shards, append(d.word.Share(i)[:0], shares[i]...))
+		row := d.row(i)[:0]
+		for n := range targets {
+			row = append(row, targets[n].Shares[i]...)
+		}
+		shards = append(shards, row)
 	}
 	for i := range (Everyone &^ four).All() {
-		shards = append(shards, d.word.Share(i))
+		shards = append(shards, d.row(i))
 	}
 	if err := completers[four]().Encode(shards); err != nil {
 		panic(err) // there are ten, of one size
 	}
-	leaves := d.word.leaves()
-	d.word.root = merkle.Root(leaves[:])
 }
 
 // completers has, for each four, the code that gives the other six shares from

@@ -10,6 +10,9 @@ package merkle
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/lanes"
 )
 
 // A Hash is a SHA-256 digest.
@@ -21,27 +24,47 @@ func (h Hash) String() string { return hex.EncodeToString(h[:]) }
 // MaxProof bounds the hashes in a proof: two for each level.
 const MaxProof = 64
 
+const nodeSize = 1 + 2*sha256.Size
+
+func putNode(b *[nodeSize]byte, left, right *Hash) {
+	b[0], *(*Hash)(b[1:]), *(*Hash)(b[1+sha256.Size:]) = 1, *left, *right
+}
+
 func node(left, right *Hash) Hash {
-	var b [1 + 2*sha256.Size]byte
-	b[0] = 1
-	copy(b[1:], left[:])
-	copy(b[1+sha256.Size:], right[:])
+	var b [nodeSize]byte
+	putNode(&b, left, right)
 	return sha256.Sum256(b[:])
 }
 
-// Root returns the root over at least one leaf. It overwrites the leaves.
-func Root(leaves []Hash) Hash {
-	for len(leaves) > 1 {
-		for i := 0; i < len(leaves); i += 2 {
-			if i+1 == len(leaves) {
-				leaves[i/2] = leaves[i]
-			} else {
-				leaves[i/2] = node(&leaves[i], &leaves[i+1])
+// addNode has parent set to node(left, right) when h is flushed.
+func addNode(h *lanes.Hasher, parent, left, right *Hash) {
+	putNode((*[nodeSize]byte)(h.AddShort((*[sha256.Size]byte)(parent), nodeSize)), left, right)
+}
+
+// Roots takes the leaves of trees of one size, back to back, and leaves each
+// tree's root in the place of its first leaf. It overwrites the others.
+func Roots(leaves []Hash, size int) {
+	h := lanes.Get()
+	defer h.Close()
+	for step := 1; step < size; step *= 2 {
+		for first := 0; first < len(leaves); first += size {
+			for i := first; i+step < first+size; i += 2 * step {
+				addNode(h, &leaves[i], &leaves[i], &leaves[i+step])
 			}
 		}
-		leaves = leaves[:(len(leaves)+1)/2]
+		h.Flush()
 	}
-	return leaves[0]
+}
+
+// raise appends the parents of below to above.
+func raise(h *lanes.Hasher, above, below []Hash) []Hash {
+	above = slices.Grow(above, (len(below)+1)/2)
+	for ; len(below) > 1; below = below[2:] {
+		above = above[:len(above)+1]
+		addNode(h, &above[len(above)-1], &below[0], &below[1])
+	}
+	h.Flush()
+	return append(above, below...)
 }
 
 // A Tree is the part of a tree that lies above a run of its leaves, with the
@@ -69,6 +92,8 @@ func Extend(size, first int, leaves, proof []Hash) (*Tree, bool) {
 		return nil, false
 	}
 	t := &Tree{size: size, nodes: make([]Hash, 0, 2*(len(leaves)+len(proof))+4), levels: make([]level, 0, 8)}
+	h := lanes.Get()
+	defer h.Close()
 	var below []Hash
 	for width := size; ; width = (width + 1) / 2 {
 		at := len(t.nodes)
@@ -84,14 +109,7 @@ func Extend(size, first int, leaves, proof []Hash) (*Tree, bool) {
 		if below == nil {
 			t.nodes = append(t.nodes, leaves...)
 		}
-		for i := 0; i < len(below); i += 2 {
-			if i+1 == len(below) {
-				t.nodes = append(t.nodes, below[i])
-			} else {
-				t.nodes = append(t.nodes, node(&below[i], &below[i+1]))
-			}
-		}
-		t.nodes = append(t.nodes, proof[left:left+right]...)
+		t.nodes = append(raise(h, t.nodes, below), proof[left:left+right]...)
 		proof = proof[left+right:]
 		if width == 1 {
 			return t, len(proof) == 0

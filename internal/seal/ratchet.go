@@ -31,11 +31,17 @@ func (k *EntryKey) Step() { *k = derive(stepEntry, (*[32]byte)(k)) }
 
 // TagEntry authenticates the entry at k's position.
 func (k *EntryKey) TagEntry(seq uint64, time int64, entry []byte) Tag {
-	var head [17]byte
+	var head [entryHeadSize]byte
+	putEntryHead(head[:], seq, time)
+	return MAC((*[32]byte)(k), head[:], entry)
+}
+
+const entryHeadSize = 1 + 8 + 8
+
+func putEntryHead(head []byte, seq uint64, time int64) {
 	head[0] = 1
 	binary.BigEndian.PutUint64(head[1:], seq)
 	binary.BigEndian.PutUint64(head[9:], uint64(time))
-	return MAC((*[32]byte)(k), head[:], entry)
 }
 
 // TagClose says that the epoch ends before k's position, and how.
@@ -66,17 +72,22 @@ func MAC(key *[32]byte, head, body []byte) Tag {
 // not be erased at once.
 func hmacSum(key *[32]byte, head, body []byte) [32]byte {
 	var pad [sha256.BlockSize + sha256.Size]byte
-	padKey(&pad, key, 0x3636363636363636)
+	padKey((*[sha256.BlockSize]byte)(pad[:]), key, innerPad)
 	h := sha256.New()
 	h.Write(pad[:sha256.BlockSize])
 	h.Write(head)
 	h.Write(body)
 	h.Sum(pad[:sha256.BlockSize])
-	padKey(&pad, key, 0x5c5c5c5c5c5c5c5c)
+	padKey((*[sha256.BlockSize]byte)(pad[:]), key, outerPad)
 	return sha256.Sum256(pad[:])
 }
 
-func padKey(pad *[sha256.BlockSize + sha256.Size]byte, key *[32]byte, mask uint64) {
+const (
+	innerPad = 0x3636363636363636
+	outerPad = 0x5c5c5c5c5c5c5c5c
+)
+
+func padKey(pad *[sha256.BlockSize]byte, key *[32]byte, mask uint64) {
 	for i := 0; i < len(key); i += 8 {
 		binary.LittleEndian.PutUint64(pad[i:], binary.LittleEndian.Uint64(key[i:])^mask)
 		binary.LittleEndian.PutUint64(pad[len(key)+i:], mask)

@@ -85,3 +85,37 @@ func BenchmarkTagAndStep(b *testing.B) {
 	run("own, erasing", func() { Erasing(func() { key.TagEntry(1, 2, entry); key.Step() }) })
 	run("library", func() { referenceMAC((*[32]byte)(&key), entry[:17], entry); key.Step() })
 }
+
+func TestTheCheckerPassesOnlyWhatTagEntryGives(t *testing.T) {
+	key, _ := Ratchets([]byte("secret"), nil)
+	var checker Checker
+	valid := make([]bool, 700)
+	for i := range valid {
+		entry := make([]byte, i+1)
+		rand.Read(entry)
+		whole := key.TagEntry(uint64(i), 5, entry)
+		seq, time, tag := uint64(i), int64(5), whole[:]
+		switch valid[i] = true; i % 7 {
+		case 1:
+			entry[i*i%len(entry)]++
+		case 2:
+			tag[i%len(tag)]++
+		case 3:
+			tag = tag[:i%len(tag)]
+		case 4:
+			seq++
+		case 5:
+			time++
+		}
+		checker.Add(&key, seq, time, entry, tag, &valid[i])
+		if key.Step(); i%100 == 0 {
+			checker.Flush()
+		}
+	}
+	checker.Flush()
+	for i, got := range valid {
+		if got != (i%7 == 0 || i%7 == 6) {
+			t.Fatalf("entry %d: valid is %v", i, got)
+		}
+	}
+}

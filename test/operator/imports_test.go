@@ -17,7 +17,8 @@ const module = "github.com/shardwitness/shardwitness/"
 // layers lists the product from the bottom up. A package, with those inside it,
 // may import only from layers below its own.
 var layers = [][]string{
-	{"internal/codec", "internal/merkle", "internal/durable", "internal/prefetch"},
+	{"internal/codec", "internal/lanes", "internal/durable", "internal/prefetch"},
+	{"internal/merkle"},
 	{"internal/seal", "internal/disperse"},
 	{"internal/trust"},
 	{"internal/chain", "internal/identity"},
@@ -31,7 +32,7 @@ var layers = [][]string{
 }
 
 // These decide what is valid, and so may do no I/O and read no clock.
-var pure = []string{"internal/codec", "internal/merkle", "internal/seal", "internal/disperse", "internal/trust", "internal/chain"}
+var pure = []string{"internal/codec", "internal/lanes", "internal/merkle", "internal/seal", "internal/disperse", "internal/trust", "internal/chain"}
 
 func within(pkg, dir string) bool { return pkg == dir || strings.HasPrefix(pkg, dir+"/") }
 

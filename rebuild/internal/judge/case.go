@@ -12,6 +12,12 @@ import (
 // maxHeaders bounds what one server may offer of one epoch.
 const maxHeaders = 4 * chain.MaxEpochBatches
 
+// Batches are decoded in groups that fit into the processor's nearest cache.
+const (
+	groupBatches = 8
+	groupBytes   = 16 << 10
+)
+
 // A Case is an epoch that is being put together. Servers' answers can be added
 // between tries, and nothing is checked twice.
 type Case struct {
@@ -124,7 +130,7 @@ func (c *Case) AddJunk(server int) {
 
 // AddRun takes a run of a server's shares, which must last until the case is closed.
 func (c *Case) AddRun(server int, run []byte) {
-	shares, err := chain.ParseRun(c.court.shares[:0], run)
+	shares, err := chain.ParseRunWith(c.court.shares[:0], run, c.fingerprint)
 	if c.court.shares = shares; err != nil || (shares[0].Data == nil) != c.court.Sealed {
 		c.AddJunk(server)
 		return
@@ -140,6 +146,18 @@ func (c *Case) AddRun(server int, run []byte) {
 		c.addShare(server, &shares[i])
 	}
 	c.fresh = true
+}
+
+// fingerprint hashes a header unless another server has offered the very same.
+func (c *Case) fingerprint(h *chain.Header) chain.Hash {
+	if int(h.Index) < len(c.byIndex) {
+		for k := c.byIndex[h.Index]; k != nil; k = k.rival {
+			if k.Header == *h {
+				return k.Fingerprint
+			}
+		}
+	}
+	return h.Sum()
 }
 
 func (c *Case) addShare(server int, s *chain.Share) {
@@ -208,18 +226,54 @@ func (c *Case) Try(suspects disperse.Set, thorough bool) {
 			}
 		}
 	}
+	var due [groupBatches]*candidate
+	group, size := due[:0], uint32(0)
 	for k := range c.all {
 		if k.decoded || k.branch == nil || k.branch.opener == nil || k.offered == k.tried || k.offered.Len() < disperse.Needed {
 			continue
 		}
-		k.tried = k.offered
-		if word, wrong := c.court.decoder.Recover(k.Root, int(k.Size), &k.shares, suspects|c.Wrong); word != nil {
-			k.decoded, k.wrong, c.Wrong = true, wrong, c.Wrong|wrong
-			c.court.open(k.branch.opener, &k.Batch, word.Ciphertext())
-		} else if !thorough {
-			return
+		if len(group) == groupBatches || size >= groupBytes {
+			if !c.decode(group, suspects, thorough) {
+				return
+			}
+			group, size = due[:0], 0
+		}
+		group, size = append(group, k), size+k.Size
+	}
+	c.decode(group, suspects, thorough)
+}
+
+// decode recovers some batches together, and opens them. It reports whether to go on.
+func (c *Case) decode(group []*candidate, suspects disperse.Set, thorough bool) bool {
+	decoder, targets := &c.court.decoder, c.court.targets[:len(group)]
+	for i, k := range group {
+		targets[i] = disperse.Target{Root: k.Root, Size: int(k.Size), Shares: &k.shares}
+	}
+	if len(group) > 1 {
+		decoder.Guess(targets, suspects|c.Wrong)
+	}
+	for i, k := range group {
+		if targets[i].Found {
+			c.accept(k, &targets[i])
 		}
 	}
+	for i, k := range group {
+		if k.tried = k.offered; k.decoded {
+			continue
+		}
+		if decoder.Search(&targets[i], suspects|c.Wrong) {
+			c.accept(k, &targets[i])
+		} else if !thorough {
+			return false
+		}
+	}
+	return true
+}
+
+// accept opens a batch that the decoder has just found.
+func (c *Case) accept(k *candidate, t *disperse.Target) {
+	k.decoded, k.wrong, c.Wrong = true, t.Wrong, c.Wrong|t.Wrong
+	c.court.open(k.branch.opener, &k.Batch, t)
 }
 
 // countOffers is all the trying that an audit can do.

@@ -19,7 +19,9 @@ type Court struct {
 	Arena  Arena // holds the dossiers' entries
 
 	decoder disperse.Decoder
+	targets [groupBatches]disperse.Target
 	shares  []chain.Share
+	scratch []byte
 }
 
 func (c *Court) verify(checkpoint *chain.Checkpoint) bool {
@@ -30,8 +32,10 @@ func (c *Court) verify(checkpoint *chain.Checkpoint) bool {
 	return true
 }
 
-// open decrypts a batch whose signature and root have passed.
-func (c *Court) open(opener *chain.Opener, b *Batch, ciphertext []byte) {
+// open decrypts a batch whose signature has passed, and that the decoder has just found.
+func (c *Court) open(opener *chain.Opener, b *Batch, t *disperse.Target) {
+	c.scratch = c.decoder.AppendCiphertext(c.scratch[:0], t)
+	ciphertext := c.scratch
 	if c.Evidence {
 		b.ciphertext = c.Arena.Copy(ciphertext)
 	}

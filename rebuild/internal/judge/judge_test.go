@@ -185,6 +185,43 @@ func TestABadlySignedLastHeaderHidesNothing(t *testing.T) {
 	}
 }
 
+// Batches are decoded in groups. Whatever is wrong with one, and whatever its
+// size, it must not change what becomes of its neighbours.
+func TestEachBatchOfAGroupIsJudgedByItself(t *testing.T) {
+	const batches = 5 * groupBatches
+	random, s := rand.New(rand.NewPCG(rand.Uint64(), 0)), newSealed(0)
+	entry := func(i int) []byte { return bytes.Repeat([]byte{byte(i)}, i*i*i%9000) }
+	for i := range batches {
+		s.batches = append(s.batches, s.host.Batch(chain.More, entry(i)))
+	}
+	for range 50 {
+		c := s.court().NewCase(1)
+		var offered, bad [batches]disperse.Set
+		for _, server := range random.Perm(disperse.Servers)[:4+random.IntN(3)] {
+			var shares []chain.Share
+			for i, share := range s.shares(server, batches) {
+				switch random.IntN(30) {
+				case 0:
+					continue
+				case 1:
+					share.Data[random.IntN(len(share.Data))]++
+					bad[i] = bad[i].With(server)
+				}
+				shares, offered[i] = append(shares, share), offered[i].With(server)
+			}
+			s.offer(c, server, shares)
+		}
+		c.Try(0, false)
+		c.Try(0, true)
+		for i, b := range s.batches {
+			k, enough := c.find(b.Index, b.Fingerprint), (offered[i]&^bad[i]).Len() >= disperse.Needed
+			if k != nil && k.Sound != enough || enough && (k.wrong != bad[i] || !bytes.Equal(k.Contents.Entries[0].Data, entry(i))) {
+				t.Fatalf("batch %d, from %010b with %010b bad: sound is %v, and %010b are blamed", b.Index, offered[i], bad[i], k.Sound, k.wrong)
+			}
+		}
+	}
+}
+
 func TestOneServerCannotOfferWithoutEnd(t *testing.T) {
 	s := newSealed(1)
 	c := s.court().NewCase(1)

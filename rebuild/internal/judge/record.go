@@ -134,10 +134,11 @@ func (c *Court) readBranch(r *codec.Reader, epoch uint32) (*Branch, error) {
 		for i, n := 0, len(b.ciphertext)/disperse.Needed; i < disperse.Needed; i++ {
 			quarters[i] = b.ciphertext[i*n:][:n]
 		}
-		if word, _ := c.decoder.Recover(b.Root, int(b.Size), &quarters, 0); word == nil {
+		t := disperse.Target{Root: b.Root, Size: int(b.Size), Shares: &quarters}
+		if !c.decoder.Search(&t, 0) {
 			return nil, fmt.Errorf("batch %d does not match its header", b.Index)
 		}
-		c.open(opener, b, b.ciphertext)
+		c.open(opener, b, &t)
 	}
 	return br, nil
 }
