@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,16 +43,15 @@ type group struct {
 	urgent         bool
 	bytes          int
 	live, backfill int // of those bytes; the rest is repair
-	records        []store.Record
-	data           []byte
-	tallies        []*tally
+	records        store.Group
+	tallies        []*tally // beyond its length are those of earlier groups, to be used again
+	sums
 }
 
 // A tally is one connection's part of a group. Its hashes become neighbouring
 // leaves, so one proof covers them all.
 type tally struct {
 	out    *outbox
-	group  uint64
 	bytes  int
 	ids    []uint64
 	hashes []chain.Hash
@@ -82,11 +82,9 @@ func (c *committer) add(record *store.Record, claim *claim) uint64 {
 		g.began = uptime()
 	}
 	if record != nil {
-		at := len(g.data)
-		g.data = append(g.data, record.Share.Data...)
-		g.records = append(g.records, *record)
-		g.records[len(g.records)-1].Share.Data = g.data[at:len(g.data):len(g.data)]
-		cost += len(g.data) - at
+		g.records.Add(record)
+		g.sums.add(&record.Share)
+		cost += len(record.Share.Data)
 	}
 	grown := g.bytes < smallGroup && g.bytes+cost >= smallGroup
 	g.bytes += cost
@@ -106,15 +104,16 @@ func (c *committer) add(record *store.Record, claim *claim) uint64 {
 }
 
 func (g *group) tally(claim *claim, cost int) {
-	t := claim.out.tally
-	if t == nil || t.group != g.number || len(t.ids)+len(t.kept) >= chain.MaxCommit {
-		next := &tally{out: claim.out, group: g.number}
-		if t != nil { // it will be about as large as the last
-			next.ids, next.hashes = make([]uint64, 0, len(t.ids)*5/4), make([]chain.Hash, 0, len(t.ids)*5/4)
+	out := claim.out
+	if out.group != g.number || len(out.tally.ids)+len(out.tally.kept) >= chain.MaxCommit {
+		n := len(g.tallies)
+		if g.tallies = slices.Grow(g.tallies, 1)[:n+1]; g.tallies[n] == nil {
+			g.tallies[n] = new(tally)
 		}
-		t = next
-		claim.out.tally, g.tallies = t, append(g.tallies, t)
+		out.tally, out.group = g.tallies[n], g.number
+		out.tally.out = out
 	}
+	t := out.tally
 	if claim.Priority == wire.Backfill {
 		t.kept, g.backfill = append(t.kept, claim.ID), g.backfill+cost
 	} else {
@@ -122,7 +121,17 @@ func (g *group) tally(claim *claim, cost int) {
 		g.live += cost
 	}
 	t.bytes += cost
-	claim.out.caller.queued += cost
+	out.caller.queued += cost
+}
+
+// reset empties a group that has been answered, and keeps its memory.
+func (g *group) reset() {
+	for _, t := range g.tallies {
+		if *t = (tally{ids: t.ids[:0], hashes: t.hashes[:0]}); cap(t.ids) > keptTally {
+			*t = tally{}
+		}
+	}
+	*g = group{records: g.records, tallies: g.tallies[:0]}
 }
 
 // admit waits until a caller may queue more, and reports whether there is room
@@ -195,9 +204,7 @@ func (c *committer) run() {
 			}
 			return
 		}
-		clear(g.records)
-		clear(g.tallies)
-		*g = group{records: g.records[:0], data: g.data[:0], tallies: g.tallies[:0]}
+		g.reset()
 		spare = g
 	}
 }
@@ -225,17 +232,17 @@ func (c *committer) take(spare *group, last time.Duration) (*group, time.Duratio
 }
 
 func (c *committer) commit(g *group) error {
-	if err := c.write(g.records); err != nil {
+	if err := c.write(&g.records); err != nil {
 		return err
 	}
 	now := uptime()
 	waited := now - g.began - g.idled
-	load := c.load.observe(now, len(g.records)+connectionCost*len(g.tallies), waited)
+	load := c.load.observe(now, g.count+connectionCost*len(g.tallies), waited)
 	c.answer(g.tallies, load, c.pace.delay(now, g.live, g.backfill))
 	if waited > slowCommit || len(g.tallies) > 0 && c.load.strained(now) {
 		c.slowUntil.Store(int64(uptime() + 4*slowCommit))
 	}
-	c.server.counters.committed(g, now-g.began)
+	c.server.counters.committed(g.sums, now-g.began)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -249,12 +256,12 @@ func (c *committer) commit(g *group) error {
 
 // write outlasts a full disk: the ledger has already given these records their
 // positions, and new offers are refused meanwhile.
-func (c *committer) write(records []store.Record) error {
+func (c *committer) write(records *store.Group) error {
 	for c.server.ctx.Err() == nil {
-		if len(records) == 0 {
+		if records.Len() == 0 {
 			return nil
 		}
-		if err := c.server.store.Append(records); !errors.Is(err, store.ErrFull) {
+		if err := c.server.store.Commit(records); !errors.Is(err, store.ErrFull) {
 			return err
 		}
 		time.Sleep(100 * time.Millisecond)
@@ -276,58 +283,19 @@ func (c *committer) answer(tallies []*tally, load uint8, keptDelay time.Duration
 			tree = merkle.Build(leaves)
 			ack.Commit.Sign(s.Cluster().ID(), tree.Root(), s.key)
 		}
+		outs := make([]*outbox, 0, n)
 		for _, t := range tallies[:n] {
 			if len(t.ids) > 0 {
 				ack.IDs, ack.Proof = t.ids, tree.AppendProof(ack.Proof[:0], int(ack.First), int(ack.First)+len(t.ids))
-				t.out.post(&ack)
+				t.out.queue(&ack)
+				outs = append(outs, t.out)
 				ack.First += uint32(len(t.ids))
 			}
-			if len(t.kept) > 0 {
-				time.AfterFunc(keptDelay, func() { t.out.post(&wire.Kept{IDs: t.kept}) })
+			if out, kept := t.out, t.kept; len(kept) > 0 {
+				time.AfterFunc(keptDelay, func() { out.post(&wire.Kept{IDs: kept}) })
 			}
 		}
+		flushAll(outs)
 		tallies = tallies[n:]
 	}
-}
-
-// An outbox sends to one emitter without ever making the sender wait. It has a
-// goroutine only while it has something to write.
-type outbox struct {
-	conn   *wire.Conn
-	caller *caller
-	tally  *tally // guarded by committer.mu
-
-	mu            sync.Mutex
-	queued, spare []byte
-	writing       bool
-}
-
-func (o *outbox) post(m wire.Message) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if len(o.queued) > maxUnsent {
-		o.conn.Close()
-		return
-	}
-	o.queued = wire.AppendFrame(o.queued, m)
-	if !o.writing {
-		o.writing = true
-		go o.drain()
-	}
-}
-
-func (o *outbox) drain() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for len(o.queued) > 0 {
-		frames := o.queued
-		o.queued = o.spare[:0]
-		o.mu.Unlock()
-		if _, err := o.conn.Write(frames); err != nil {
-			o.conn.Close()
-		}
-		o.mu.Lock()
-		o.spare = frames
-	}
-	o.writing = false
 }

@@ -22,6 +22,8 @@ const (
 	maxQueuedByCaller = 4 << 20
 	maxQueued         = 64 << 20
 	maxQueuedBackfill = 2 << 20
+	// keptTally is the most offers for which an empty tally keeps room.
+	keptTally = 256
 	// recordCost is what a record counts for beyond its data.
 	recordCost = 512
 	// checkpointCost is what a new checkpoint counts for against its host's rate.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"encoding/binary"
 	"errors"
 	"maps"
 	"runtime"
@@ -21,7 +22,7 @@ type intake struct {
 	*Server
 	visit    *visit
 	out      *outbox
-	openings map[chain.Hash]*opening
+	openings openings
 	pruneAt  int
 	share    wire.OfferShare
 	coming   [16]*opening
@@ -41,9 +42,25 @@ type opening struct {
 	hash       chain.Hash
 	firstSeq   uint64
 	ticket     chain.TicketKey
-	enrollment trust.Enrollment
+	nextPrint  *chain.Hash // where its next fingerprint is likely to go; only to be prefetched
+	enrollment *trust.Enrollment
+	expires    bool        // the enrollment does
 	inForceAt  uint32      // the cluster version under which it was last found unrevoked
 	cleared    atomic.Bool // no peer holds a rival to it
+}
+
+// openings are found by the start of their hash, which keeps the table small. Of
+// two that begin alike the later stays, and a share of the other is asked for its
+// checkpoint again.
+type openings map[uint64]*opening
+
+func openingKey(hash chain.Hash) uint64 { return binary.LittleEndian.Uint64(hash[:]) }
+
+func (all openings) find(hash chain.Hash) *opening {
+	if o := all[openingKey(hash)]; o != nil && o.hash == hash {
+		return o
+	}
+	return nil
 }
 
 // An inspection is the outcome of a checkpoint's public-key checks.
@@ -60,7 +77,7 @@ func isOffer(k wire.Kind) bool {
 
 // takeOffers serves an emitter, beginning with the frame f.
 func (s *Server) takeOffers(v *visit, f wire.Frame) (err error) {
-	in := &intake{Server: s, visit: v, out: &outbox{conn: v.conn, caller: v.caller}, openings: map[chain.Hash]*opening{}}
+	in := &intake{Server: s, visit: v, out: newOutbox(v), openings: openings{}}
 	v.conn.Limit = wire.MaxOffer
 	v.conn.SetWriteDeadline(time.Time{}) // the outbox is bounded instead
 	v.outbox.Store(in.out)
@@ -97,11 +114,12 @@ func (in *intake) take(burst []wire.Frame) (err error) {
 	if err != nil {
 		return err
 	}
+	defer in.out.flush()
 	for i, f := range burst {
 		in.lookAhead(burst, i)
 		switch f.Kind {
 		case wire.KindPing:
-			in.out.post(&wire.Ping{})
+			in.out.queue(&wire.Ping{})
 		case wire.KindOfferCheckpoint:
 			in.turnDown(inspections[0].ID, in.takeCheckpoint(inspections[0]))
 			inspections = inspections[1:]
@@ -122,7 +140,7 @@ func (in *intake) lookAhead(burst []wire.Frame, i int) {
 		clear(in.coming[:])
 		for j, f := range burst[i:min(len(burst), i+len(in.coming))] {
 			if f.Kind == wire.KindOfferShare {
-				in.coming[j] = in.openings[wire.CheckpointOf(f)]
+				in.coming[j] = in.openings[openingKey(wire.CheckpointOf(f))]
 				prefetch.Value(in.coming[j])
 			}
 		}
@@ -130,6 +148,7 @@ func (in *intake) lookAhead(burst []wire.Frame, i int) {
 	if o := in.coming[i%len(in.coming)]; o != nil {
 		prefetch.Value(o.stream)
 		prefetch.Value(o.epoch)
+		prefetch.Value(o.nextPrint)
 	}
 }
 
@@ -149,7 +168,7 @@ func (in *intake) turnDown(id uint64, err error) {
 		refusal.Reason.Code, refusal.Rival = wire.CodeRival, *r.Rival
 	}
 	in.counters.refused[refusal.Reason.Code].Add(1)
-	in.out.post(refusal)
+	in.out.queue(refusal)
 }
 
 // inspectAll checks a burst's checkpoints side by side: after a restart, one
@@ -213,7 +232,7 @@ func (in *intake) takeCheckpoint(c *inspection) (err error) {
 	}
 	checkpoint := c.checkpoint
 	o := &opening{stream: in.ledger.stream(checkpoint.Stream()), hash: checkpoint.Hash(), firstSeq: checkpoint.FirstSeq,
-		ticket: c.ticket, enrollment: checkpoint.Enrollment, inForceAt: in.cluster.Version}
+		ticket: c.ticket, enrollment: new(checkpoint.Enrollment), expires: !checkpoint.Enrollment.NotAfter.IsZero(), inForceAt: in.cluster.Version}
 	if floor := in.store.Floor(o.stream.id); checkpoint.Epoch < floor {
 		return refuse(wire.CodeExpired, "epochs below %d have expired", floor)
 	}
@@ -224,16 +243,16 @@ func (in *intake) takeCheckpoint(c *inspection) (err error) {
 	}
 	bid := wire.Bid{Stream: o.stream.id, Position: chain.Position{Epoch: checkpoint.Epoch}, Checkpoint: o.hash, Hash: o.hash, Seq: o.firstSeq}
 	// Backfill offers checkpoints again and again, which must not undo their vetting.
-	before := in.openings[o.hash]
+	before := in.openings.find(o.hash)
 	o.cleared.Store(!in.repairer.Contested(&bid) || before != nil && before.cleared.Load())
 	if err := in.enter(o, c.Offer, &bid, &store.Record{Checkpoint: checkpoint}, checkpointCost); err != nil {
 		return err
 	}
 	if len(in.openings) >= in.pruneAt {
-		maps.DeleteFunc(in.openings, func(_ chain.Hash, o *opening) bool { return o.epoch.dropped.Load() })
+		maps.DeleteFunc(in.openings, func(_ uint64, o *opening) bool { return o.epoch.dropped.Load() })
 		in.pruneAt = len(in.openings)*3/2 + 2
 	}
-	in.openings[o.hash] = o
+	in.openings[openingKey(o.hash)] = o
 	return nil
 }
 
@@ -241,14 +260,14 @@ var errNeedCheckpoint = refuse(wire.CodeNeedCheckpoint, "offer this share's chec
 
 func (in *intake) takeShare(m *wire.OfferShare) error {
 	share := &m.Share
-	o := in.openings[share.Checkpoint]
+	o := in.openings.find(share.Checkpoint)
 	if o == nil {
 		return errNeedCheckpoint
 	}
 	if !m.Complete(in.index) || !share.HasTicket(&o.ticket, m.Ticket) || !share.Within(o.firstSeq) {
 		return refuse(wire.CodeInvalid, "the share, its header and its ticket do not agree")
 	}
-	if o.inForceAt != in.cluster.Version || !o.enrollment.NotAfter.IsZero() {
+	if o.inForceAt != in.cluster.Version || o.expires {
 		if err := o.enrollment.InForce(in.cluster, in.wall); err != nil {
 			return refuse(wire.CodeDenied, "%v", err)
 		}
@@ -284,6 +303,7 @@ func (in *intake) enter(o *opening, offer wire.Offer, bid *wire.Bid, record *sto
 		}
 		record.Received = in.wall.UnixMicro()
 		s.put(e, record, now, in.uptime)
+		o.nextPrint = e.prints.slot(bid.Position.Index + 1)
 	} else if e.used = in.uptime; now != nil {
 		in.committer.add(nil, now)
 	}
@@ -316,6 +336,7 @@ func (in *intake) vet(o *opening, bid wire.Bid, answer claim) error {
 	queued := in.repairer.Vet(bid, func(rival *wire.Rival) {
 		if rival != nil {
 			in.turnDown(answer.ID, rivalError{rival})
+			in.out.flush()
 			return
 		}
 		o.cleared.Store(true)

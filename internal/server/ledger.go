@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -45,22 +44,14 @@ type stream struct {
 type epoch struct {
 	outline chain.Outline
 	span    [1]chain.Span // where the outline's usually only span lives
-	// The fingerprints of all that was written since it was loaded, and of what
-	// had to be read back. The newest wait in recent, which is already in the cache.
-	recent  [6]print
-	prints  []print // by index
-	bytes   int     // of ciphertext
-	weighed scale   // how much of what was stored before it was loaded is in bytes
-	group   uint64  // the commit that its newest record is in
+	prints  prints        // of all that was written since it was loaded, and of what had to be read back
+	bytes   int           // of ciphertext
+	weighed scale         // how much of what was stored before it was loaded is in bytes
+	group   uint64        // the commit that its newest record is in
 	used    time.Duration
 	written time.Duration
 	changed bool // since it was last listed for peers
 	dropped atomic.Bool
-}
-
-type print struct {
-	index       uint32
-	fingerprint chain.Hash
 }
 
 // A scale is how well an epoch's size is known. Each step costs more to read.
@@ -200,52 +191,13 @@ func (s *stream) holds(e *epoch, checkpoint chain.Hash, index uint32, hash chain
 	if slices.ContainsFunc(e.outline.Spans, func(s chain.Span) bool { return s.Indexes.Last == index && s.Tip == hash }) {
 		return true, nil
 	}
-	if found, known := e.recall(index, hash); found || known >= e.candidates(index) {
+	if found, known := e.prints.recall(index, hash); found || known >= e.candidates(index) {
 		return found, nil
 	}
-	err := s.readHeaders(e, chain.Only(index), func(h *chain.SignedHeader) {
-		if found, _ := e.recall(h.Index, h.Fingerprint); !found {
-			e.file(print{h.Index, h.Fingerprint})
-		}
-	})
-	found, _ := e.recall(index, hash)
+	err := s.readHeaders(e, chain.Only(index), func(h *chain.SignedHeader) { e.prints.remember(h.Index, h.Fingerprint) })
+	found, _ := e.prints.recall(index, hash)
 	return found, err
 }
-
-// recall looks for a fingerprint in memory, and counts those known at its index.
-func (e *epoch) recall(index uint32, fingerprint chain.Hash) (found bool, known int) {
-	if p := e.slot(index); p.index == index {
-		found, known = p.fingerprint == fingerprint, 1
-	}
-	for i := e.printAt(index); i < len(e.prints) && e.prints[i].index == index; i++ {
-		found, known = found || e.prints[i].fingerprint == fingerprint, known+1
-	}
-	return found, known
-}
-
-func (e *epoch) printAt(index uint32) int {
-	if n := len(e.prints); n == 0 || e.prints[n-1].index < index {
-		return n
-	}
-	i, _ := slices.BinarySearchFunc(e.prints, index, func(p print, index uint32) int { return cmp.Compare(p.index, index) })
-	return i
-}
-
-func (e *epoch) slot(index uint32) *print { return &e.recent[int(index)%len(e.recent)] }
-
-func (e *epoch) remember(p print) {
-	if e.slot(p.index).index != 0 {
-		for i := range uint32(len(e.recent)) {
-			if old := e.slot(p.index + i); old.index != 0 {
-				e.file(*old)
-			}
-		}
-		clear(e.recent[:])
-	}
-	*e.slot(p.index) = p
-}
-
-func (e *epoch) file(p print) { e.prints = slices.Insert(e.prints, e.printAt(p.index), p) }
 
 // candidates returns how many things e has at index.
 func (e *epoch) candidates(index uint32) (n int) {
@@ -323,7 +275,7 @@ func (s *stream) put(e *epoch, record *store.Record, claim *claim, now time.Dura
 		e.outline.Add(record.Checkpoint.Span())
 	} else {
 		e.outline.Add(record.Share.Span())
-		e.remember(print{record.Share.Index, record.Share.Fingerprint})
+		e.prints.remember(record.Share.Index, record.Share.Fingerprint)
 		e.bytes += int(record.Share.Size)
 	}
 	e.outline.Received = max(e.outline.Received, record.Received)
@@ -353,6 +305,6 @@ func (s *stream) forget(epochs chain.Range) error {
 
 func (s *stream) drop(e *epoch) {
 	delete(s.epochs, e.outline.Epoch)
-	e.prints = nil
+	e.prints = prints{}
 	e.dropped.Store(true)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -25,14 +26,17 @@ func newCommitHistogram() prometheus.Histogram {
 	})
 }
 
-func (c *counters) committed(g *group, waited time.Duration) {
-	var entries uint64
-	for i := range g.records {
-		entries += uint64(g.records[i].Share.Count)
-	}
-	c.shares.Add(uint64(len(g.records)))
-	c.entries.Add(entries)
-	c.bytes.Add(uint64(len(g.data)))
+// sums are what one group adds to the counters.
+type sums struct{ count, entries, data int }
+
+func (s *sums) add(share *chain.Share) {
+	s.count, s.entries, s.data = s.count+1, s.entries+int(share.Count), s.data+len(share.Data)
+}
+
+func (c *counters) committed(s sums, waited time.Duration) {
+	c.shares.Add(uint64(s.count))
+	c.entries.Add(uint64(s.entries))
+	c.bytes.Add(uint64(s.data))
 	c.commits.Observe(waited.Seconds())
 }
 

@@ -76,16 +76,16 @@ func milliseconds(d time.Duration) float64 { return d.Seconds() * 1000 }
 // checkpoints, which all come at once, are past.
 func (t *traffic) play(b *testing.B, s *Store) (records int) {
 	var commits, waits []time.Duration
-	var batch []Record
+	var group Group
 	for start := time.Now(); time.Since(start) < *benchFor; {
 		oldest := start.Add(time.Duration(records) * time.Second / time.Duration(*benchRate))
 		time.Sleep(time.Until(oldest.Add(2 * time.Millisecond)))
 		due := min(int(time.Since(start).Seconds()*float64(*benchRate)), records+16_000)
-		for batch = batch[:0]; records < due; records++ {
-			batch = append(batch, t.next())
+		for ; records < due; records++ {
+			group.Add(new(t.next()))
 		}
 		began := time.Now()
-		must(b, s.Append(batch))
+		must(b, s.Commit(&group))
 		if commits = append(commits, time.Since(began)); time.Since(start) > 2*time.Second {
 			waits = append(waits, time.Since(oldest))
 		}

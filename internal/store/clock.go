@@ -82,16 +82,10 @@ func (s *Store) tickClock() error {
 	return err
 }
 
-// redate returns records as they are, unless the wall clock has jumped back.
-// What they say then would have them expire as soon as it is set right.
-func (s *Store) redate(records []Record, wall int64) []Record {
-	now := s.clock.now.Load()
-	if now-wall <= maxJump {
-		return records
+// redate leaves a group as it is, unless the wall clock has jumped back. What
+// its records say then would have them expire as soon as it is set right.
+func (s *Store) redate(g *Group, wall int64) {
+	if now := s.clock.now.Load(); now-wall > maxJump {
+		g.postdate(now)
 	}
-	records = slices.Clone(records)
-	for i := range records {
-		records[i].Received = max(records[i].Received, now)
-	}
-	return records
 }

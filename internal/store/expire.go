@@ -115,10 +115,10 @@ func (s *Store) awaitClosing() error {
 
 // checkFloors is for records that may have waited for room for longer than
 // closingTime. Expiry cannot wait for them, since it is what makes room.
-func (s *Store) checkFloors(records []Record) error {
-	for i := range records {
-		if r := &records[i]; r.Epoch < s.Floor(r.Stream) {
-			return fmt.Errorf("epoch %d of %v expired while a record of it waited for room", r.Epoch, r.Stream)
+func (s *Store) checkFloors(g *Group) error {
+	for i := range g.entries {
+		if e := &g.entries[i]; e.epoch < s.Floor(e.stream) {
+			return fmt.Errorf("epoch %d of %v expired while a record of it waited for room", e.epoch, e.stream)
 		}
 	}
 	return nil

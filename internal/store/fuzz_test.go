@@ -60,8 +60,7 @@ func FuzzFields(f *testing.F) {
 // FuzzLog checks that whatever a scan indexes can then be read.
 func FuzzLog(f *testing.F) {
 	const id = 1 << 63
-	w := logWriter{file: &file{id: id}}
-	f.Add(bytes.Clone(w.encode(new(commit), newHost(0).epochs(1, 2), 0)))
+	f.Add(groupOf(newHost(0).epochs(1, 2)).encode(id, 0, 0))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		s, log := bare(nil), &file{id: id, log: newLogIndex()}
 		s.scanLog(log, b)

@@ -15,10 +15,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 )
 
-// recordOverhead bounds a record's frame, but for its host name and its
-// checkpoint or share data.
-const recordOverhead = frameHeader + 32 + chain.HeaderSize + 64
-
 // A logWriter appends to the newest log.
 type logWriter struct {
 	mu        sync.Mutex
@@ -27,23 +23,25 @@ type logWriter struct {
 	previous  int64         // the size of the log before, so that its truncation shows
 	written   int64         // the time of the last commit; it never goes back
 	waryUntil time.Duration // records may have waited for room; by elapsed
-	buf       []byte
 
 	due atomic.Int64 // when the log is old enough to rewrite, by elapsed; 0 while it is empty
 }
 
-// Append stores records with one write and one fsync, and then shows them to
-// readers. After any error but ErrFull the store takes nothing more.
-func (s *Store) Append(records []Record) error {
+// Append commits records as one group.
+func (s *Store) Append(records []Record) error { return s.Commit(groupOf(records)) }
+
+// Commit stores a group with one write and one fsync, shows it to readers, and
+// empties it. After any error but ErrFull the store takes nothing more.
+func (s *Store) Commit(g *Group) error {
 	w := &s.writer
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err := s.failure.Load(); err != nil {
 		return *err
-	} else if len(records) == 0 {
+	} else if g.Len() == 0 {
 		return nil
 	}
-	err := s.commit(records)
+	err := s.commit(g)
 	if errors.Is(err, ErrFull) {
 		w.waryUntil = s.elapsed() + closingTime
 	} else if err != nil {
@@ -53,25 +51,28 @@ func (s *Store) Append(records []Record) error {
 	return err
 }
 
-func (s *Store) commit(records []Record) error {
+func (s *Store) commit(g *Group) error {
 	w := &s.writer
 	if s.free.Load() < s.reserve()/2 || s.view.Load().backlog() >= 2*s.opts.Backlog {
 		return ErrFull
 	} else if s.elapsed() < w.waryUntil {
-		if err := s.checkFloors(records); err != nil {
+		if err := s.checkFloors(g); err != nil {
 			return err
 		}
 	}
 	now := s.opts.Now().UnixMicro()
-	w.written, records = max(w.written, now), s.redate(records, now)
-	c, offset := commitPool.Get().(*commit), w.file.log.size.Load()
-	encoded := w.encode(c, records, offset)
+	s.redate(g, now)
+	w.written = max(w.written, now)
+	encoded, offset := g.encode(w.file.id, w.written, w.previous), w.file.log.size.Load()
 	if err := w.write(encoded, offset); err != nil {
 		if errors.Is(err, ErrFull) {
 			s.free.Store(0)
 		}
 		return err
 	}
+	c := commitPool.Get().(*commit)
+	c.log, c.written = w.file, w.written
+	g.handOver(c, offset)
 	s.enqueue(c)
 	size := w.file.log.size.Add(int64(len(encoded)))
 	s.free.Add(-int64(len(encoded)))
@@ -88,32 +89,6 @@ func (s *Store) commit(records []Record) error {
 	return nil
 }
 
-// encode fills in c and returns its bytes: the records, a closing frame, and zeros to the end
-// of the block, so that no later write touches a block with acknowledged bytes.
-func (w *logWriter) encode(c *commit, records []Record, offset int64) []byte {
-	need := recordOverhead + durable.Block
-	for i := range records {
-		need += recordOverhead + len(records[i].Stream.Host) + len(records[i].Share.Data)
-		if records[i].Checkpoint != nil {
-			need += chain.MaxCheckpoint
-		}
-	}
-	if need > len(w.buf) {
-		w.buf = durable.Aligned(need + need/2)
-	}
-	b := w.buf[:0]
-	*c = commit{w.file, w.written, c.entries[:0]}
-	for i := range records {
-		start := len(b)
-		b = appendRecord(b, w.file.id, &records[i])
-		c.entries = append(c.entries, entryOf(&records[i], extent{offset + int64(start), int64(len(b) - start)}))
-	}
-	b = endFrame(codec.I64(codec.I64(beginFrame(b, w.file.id, kindCommit), w.written), w.previous), len(b))
-	padded := b[:alignUp(int64(len(b)))]
-	clear(padded[len(b):])
-	return padded
-}
-
 func alignUp(n int64) int64 { return (n + durable.Block - 1) &^ (durable.Block - 1) }
 
 func (w *logWriter) write(b []byte, offset int64) error {
@@ -124,18 +99,6 @@ func (w *logWriter) write(b []byte, offset int64) error {
 		return err
 	}
 	return w.out.Sync()
-}
-
-func appendRecord(b []byte, id uint64, r *Record) []byte {
-	start, kind := len(b), kindShare
-	if r.Checkpoint != nil {
-		kind = kindCheckpoint
-	}
-	b = codec.I64(codec.U32(r.Stream.Append(beginFrame(b, id, kind)), r.Epoch), r.Received)
-	if r.Checkpoint != nil {
-		return endFrame(r.Checkpoint.Append(b), start)
-	}
-	return endFrame(append(r.Share.SignedHeader.Append(b), r.Share.Data...), start)
 }
 
 // parseRecord decodes the fields of a record's frame. The data aliases them.
@@ -200,7 +163,7 @@ func (s *Store) startLog(number uint64) error {
 	if w.file != nil {
 		w.previous = w.file.log.size.Load()
 	}
-	w.file, w.out, w.buf = f, out, nil
+	w.file, w.out = f, out
 	w.due.Store(0)
 	s.publishLog(f)
 	w.mu.Unlock()

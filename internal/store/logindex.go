@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	maxUnindexed = 256 // commits; beyond that Append does the indexing itself
-	warmAtOnce   = 64  // entries whose memory is fetched together
+	maxUnindexed = 256  // commits; beyond that Commit does the indexing itself
+	worthWaking  = 1024 // entries; fewer are left for later, or to the next reader
+	warmAtOnce   = 64   // entries whose memory is fetched together
 )
 
 // A logIndex says where a log's records are. It is all that is kept of them in memory.
@@ -51,6 +52,7 @@ func entryOf(r *Record, at extent) logEntry {
 type commit struct {
 	log     *file
 	written int64
+	offset  int64 // in the log; those of the entries count from here
 	entries []logEntry
 }
 
@@ -58,22 +60,28 @@ var commitPool = sync.Pool{New: func() any { return new(commit) }}
 
 // An indexer takes indexing off the path of a commit: with many streams it is
 // mostly waiting for memory, and took longer than the write. Whoever reads an
-// index calls catchUp first, so nothing that Append has returned from is missed.
+// index calls catchUp first, so nothing that Commit has returned from is missed.
 type indexer struct {
 	queue           chan *commit
 	queued, indexed atomic.Uint64
+	unannounced     int // entries since it was last woken; guarded by the log writer
 
 	mu sync.Mutex // held to index
 }
 
 // enqueue is called by the holder of the log writer.
 func (s *Store) enqueue(c *commit) {
-	if len(s.indexer.queue) == cap(s.indexer.queue) {
+	x := &s.indexer
+	if len(x.queue) == cap(x.queue) {
 		s.catchUp()
 	}
-	s.indexer.queue <- c
-	s.indexer.queued.Add(1)
-	wake(s.committed)
+	x.unannounced += len(c.entries)
+	x.queue <- c
+	x.queued.Add(1)
+	if x.unannounced >= worthWaking || len(x.queue) >= cap(x.queue)/2 {
+		x.unannounced = 0
+		wake(s.committed)
+	}
 }
 
 // catchUp returns once every commit that was made before the call is indexed.
@@ -105,6 +113,7 @@ func (s *Store) index(c *commit) {
 			if st.partOf != c.log.id || st.part.chapter != chapterOf(e.epoch) {
 				st.part, st.partOf = log.part(st, chapterOf(e.epoch)), c.log.id
 			}
+			e.at.offset += c.offset
 			st.part.add(c.log, e, c.written)
 			raise(&st.last, e.epoch)
 		}

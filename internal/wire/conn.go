@@ -72,18 +72,21 @@ type Conn struct {
 	// Limit is the largest body that Receive accepts.
 	Limit int
 
-	raw     net.Conn
+	socket  *socket
 	in, out []byte
 	read    int  // bytes of in that were handed out
 	filled  bool // the last read used all the room that it had
 }
 
 // NewConn frames c.
-func NewConn(c net.Conn) *Conn { return &Conn{Conn: c, raw: c, Limit: MaxFrame} }
+func NewConn(c net.Conn) *Conn {
+	s := newSocket(c)
+	return &Conn{Conn: s, socket: s, Limit: MaxFrame}
+}
 
 // Close hangs up at once. TLS's farewell is skipped, since a peer could stall
 // it, and frames say themselves where they end.
-func (c *Conn) Close() error { return c.raw.Close() }
+func (c *Conn) Close() error { return c.socket.Close() }
 
 // Buffered reports whether a whole frame is waiting, so Receive will neither
 // block nor disturb the bodies of the frames before.

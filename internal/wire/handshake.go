@@ -124,8 +124,8 @@ func Dial(ctx context.Context, cluster *trust.Cluster, server int, me *Credentia
 		}
 		return nil
 	}
-	c, welcome := NewConn(tls.Client(raw, config)), new(Welcome)
-	c.raw = raw
+	c, welcome := NewConn(raw), new(Welcome)
+	c.Conn = tls.Client(c.socket, config)
 	stop := context.AfterFunc(ctx, func() { c.Close() })
 	err = c.within(handshakeTimeout, func() error {
 		if err := c.Send(&Hello{me.role, cluster.ID(), cluster.Version, me.credential}); err != nil {
@@ -168,9 +168,9 @@ type Caller struct {
 // Accept does the server's side of TLS and reads Hello. The server answers with
 // Welcome or Error. On failure raw is closed.
 func Accept(raw net.Conn, me *Credentials) (*Conn, *Caller, error) {
-	secured := tls.Server(raw, me.config())
-	c, caller := NewConn(secured), new(Caller)
-	c.raw, c.Limit = raw, maxHello
+	c, caller := NewConn(raw), new(Caller)
+	secured := tls.Server(c.socket, me.config())
+	c.Conn, c.Limit = secured, maxHello
 	err := c.within(handshakeTimeout, func() error { return c.Expect(&caller.Hello) })
 	if err == nil {
 		caller.Key, err = provenKey(secured.ConnectionState())

@@ -1,0 +1,97 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/codec"
+	"github.com/shardwitness/shardwitness/internal/durable"
+)
+
+const (
+	// recordOverhead bounds a record's frame, but for its host name and its
+	// checkpoint or share data.
+	recordOverhead = frameHeader + 32 + chain.HeaderSize + 64
+	// closingSize bounds what a commit adds to its records.
+	closingSize = recordOverhead + durable.Block
+	// keptGroup is the most memory that an empty group keeps.
+	keptGroup = 16 << 20
+)
+
+// A Group gathers the records of one commit. Each is encoded as it comes, while
+// it is in the cache, into the memory that the disk will read. The zero value is
+// an empty group.
+type Group struct {
+	frames  []byte     // aligned; their ids are filled in when the log is known
+	entries []logEntry // their offsets are within frames
+}
+
+func groupOf(records []Record) *Group {
+	g := new(Group)
+	for i := range records {
+		g.Add(&records[i])
+	}
+	return g
+}
+
+// Len returns the number of records in g.
+func (g *Group) Len() int { return len(g.entries) }
+
+// Add copies a record into g.
+func (g *Group) Add(r *Record) {
+	start := len(g.frames)
+	need := start + recordOverhead + len(r.Stream.Host) + len(r.Share.Data) + closingSize
+	if r.Checkpoint != nil {
+		need += chain.MaxCheckpoint
+	}
+	if need > cap(g.frames) {
+		g.frames = append(durable.Aligned(2 * need)[:0], g.frames...)
+	}
+	g.frames = appendRecord(g.frames, 0, r)
+	g.entries = append(g.entries, entryOf(r, extent{int64(start), int64(len(g.frames) - start)}))
+}
+
+// encode returns what to write to a log: the records, a closing frame, and zeros to the
+// end of the block, so that no later write touches a block with acknowledged bytes.
+func (g *Group) encode(id uint64, written, previous int64) []byte {
+	b := g.frames
+	for i := range g.entries {
+		binary.BigEndian.PutUint64(b[g.entries[i].at.offset:], id)
+	}
+	b = endFrame(codec.I64(codec.I64(beginFrame(b, id, kindCommit), written), previous), len(b))
+	padded := b[:alignUp(int64(len(b)))]
+	clear(padded[len(b):])
+	return padded
+}
+
+// postdate makes every record one that was received no earlier than at a time.
+func (g *Group) postdate(earliest int64) {
+	for i := range g.entries {
+		e := &g.entries[i]
+		e.received = max(e.received, earliest)
+		start := int(e.at.offset)
+		appendRecordHead(g.frames[:start], 0, g.frames[start+frameHeader], e.stream, e.epoch, e.received)
+		endFrame(g.frames[:e.at.end()], start)
+	}
+}
+
+// handOver empties g into c, once it has been written to a log at an offset.
+func (g *Group) handOver(c *commit, offset int64) {
+	c.offset, c.entries, g.entries = offset, g.entries, c.entries[:0]
+	if g.frames = g.frames[:0]; cap(g.frames) > keptGroup {
+		g.frames = nil
+	}
+}
+
+func appendRecordHead(b []byte, id uint64, kind byte, stream chain.Stream, epoch uint32, received int64) []byte {
+	return codec.I64(codec.U32(stream.Append(beginFrame(b, id, kind)), epoch), received)
+}
+
+func appendRecord(b []byte, id uint64, r *Record) []byte {
+	start := len(b)
+	if r.Checkpoint != nil {
+		return endFrame(r.Checkpoint.Append(appendRecordHead(b, id, kindCheckpoint, r.Stream, r.Epoch, r.Received)), start)
+	}
+	b = r.Share.SignedHeader.Append(appendRecordHead(b, id, kindShare, r.Stream, r.Epoch, r.Received))
+	return endFrame(append(b, r.Share.Data...), start)
+}

@@ -1,0 +1,130 @@
+package wire
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"unsafe"
+)
+
+var errUnread = errors.New("the other side does not read what it is sent")
+
+// A socket lies under TLS. It does not tell Go's scheduler of its reads and
+// writes, as they never block: telling it wakes the runtime's monitor thread,
+// which costs a process that is mostly idle more than the call itself.
+type socket struct {
+	net.Conn
+	raw     syscall.RawConn // nil for anything but TCP
+	in, out transfer
+
+	mu       sync.Mutex // held to write, except by drain
+	limit    int        // of unsent; 0 while writes wait for room
+	unsent   []byte
+	draining bool
+}
+
+// A transfer is one direction's call under way. It is kept so that a call allocates nothing.
+type transfer struct {
+	call  uintptr
+	bytes []byte
+	wait  bool
+	n     int
+	errno syscall.Errno
+	try   func(fd uintptr) (done bool)
+}
+
+func newSocket(c net.Conn) *socket {
+	s := &socket{Conn: c, in: transfer{call: syscall.SYS_READ}, out: transfer{call: syscall.SYS_WRITE}}
+	if tcp, ok := c.(*net.TCPConn); ok {
+		s.raw, _ = tcp.SyscallConn() // without it, c's own calls report what is wrong
+		s.in.try, s.out.try = s.in.once, s.out.once
+	}
+	return s
+}
+
+func (t *transfer) once(fd uintptr) (done bool) {
+	for {
+		n, _, errno := syscall.RawSyscall(t.call, fd, uintptr(unsafe.Pointer(&t.bytes[0])), uintptr(len(t.bytes)))
+		if errno == syscall.EAGAIN {
+			return !t.wait
+		} else if errno == 0 {
+			t.n = int(n)
+			return true
+		} else if errno != syscall.EINTR {
+			t.errno = errno
+			return true
+		}
+	}
+}
+
+// run moves some of b, which is not empty. Unless it waits, that may be none.
+func (t *transfer) run(name string, poll func(func(uintptr) bool) error, b []byte, wait bool) (int, error) {
+	t.bytes, t.wait, t.n, t.errno = b, wait, 0, 0
+	err := poll(t.try)
+	if t.bytes = nil; t.errno != 0 {
+		err = &net.OpError{Op: name, Net: "tcp", Err: os.NewSyscallError(name, t.errno)}
+	}
+	return t.n, err
+}
+
+func (s *socket) Read(b []byte) (int, error) {
+	if s.raw == nil || len(b) == 0 {
+		return s.Conn.Read(b)
+	}
+	n, err := s.in.run("read", s.raw.Read, b, true)
+	if n == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+func (s *socket) Write(b []byte) (n int, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.raw == nil && s.limit == 0 {
+		return s.Conn.Write(b)
+	}
+	for more := 1; s.raw != nil && !s.draining && n < len(b) && more > 0 && err == nil; n += more {
+		more, err = s.out.run("write", s.raw.Write, b[n:], s.limit == 0)
+	}
+	switch {
+	case n == len(b) || err != nil:
+		return n, err
+	case s.limit == 0:
+		return n, io.ErrShortWrite
+	case len(s.unsent) > s.limit:
+		return n, errUnread
+	}
+	if s.unsent = append(s.unsent, b[n:]...); !s.draining {
+		s.draining = true
+		go s.drain()
+	}
+	return len(b), nil
+}
+
+// drain writes what there was no room for, however long that takes.
+func (s *socket) drain() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.unsent) > 0 {
+		b := s.unsent
+		s.unsent = nil
+		s.mu.Unlock()
+		if _, err := s.Conn.Write(b); err != nil {
+			s.Close()
+		}
+		s.mu.Lock()
+	}
+	s.draining = false
+}
+
+// NeverWait makes every later write return at once. What the network has no room
+// for is sent in the background, and writes fail while that is over limit bytes.
+func (c *Conn) NeverWait(limit int) {
+	c.socket.mu.Lock()
+	defer c.socket.mu.Unlock()
+	c.socket.limit = limit
+}
