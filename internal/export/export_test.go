@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -74,6 +75,26 @@ func FuzzNothingIsInjected(f *testing.F) {
 	})
 }
 
+func FuzzTextIsWrittenAsRuneByRune(f *testing.F) {
+	for size := range 200 {
+		random := make([]byte, size*size)
+		rand.Read(random)
+		f.Add(random)
+		f.Add([]byte(strings.Repeat("\x00", size) + "\U000e0001é<plain text>\U000e0001\xf0\x9f\x98"))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, terminal := range []bool{false, true} {
+			var want []byte
+			for _, r := range string(data) {
+				want = appendRune(want, r, terminal)
+			}
+			if got := appendText(nil, data, terminal); !bytes.Equal(got, want) {
+				t.Fatalf("%q is written as %q", data, got)
+			}
+		}
+	})
+}
+
 func TestBlocksAreWrittenInOrderAndHashed(t *testing.T) {
 	var entries []rebuild.Entry
 	var want bytes.Buffer
@@ -102,11 +123,23 @@ func TestAFailedWriteStopsTheRebuild(t *testing.T) {
 	}
 }
 
+// BenchmarkLine writes entries of 300 bytes. The random ones differ, or the processor would learn them.
 func BenchmarkLine(b *testing.B) {
-	e := rebuild.Entry{Host: "web-1", Life: 1, Seq: 123456789, Time: noon, Witnessed: noon, Data: bytes.Repeat([]byte(`sshd[1361]: Accepted publickey for "ubuntu" from 10.0.0.1 po`), 5)}
-	var lines liner
-	var out []byte
-	for b.Loop() {
-		out = lines.appendObject(out[:0], &e, "message")
+	random := make([]byte, 1000*300)
+	rand.Read(random)
+	for name, data := range map[string][]byte{
+		"text":     bytes.Repeat([]byte(`sshd[1361]: Accepted publickey for "ubuntu" from 10.0.0.1 po`), 5),
+		"cyrillic": bytes.Repeat([]byte("отказ в доступе: "), 10),
+		"random":   random,
+	} {
+		b.Run(name, func(b *testing.B) {
+			e := rebuild.Entry{Host: "web-1", Life: 1, Seq: 123456789, Time: noon, Witnessed: noon}
+			var lines liner
+			var out []byte
+			for at := 0; b.Loop(); at = (at + 300) % len(data) {
+				e.Data = data[at:][:300]
+				out = lines.appendObject(out[:0], &e, "message")
+			}
+		})
 	}
 }

@@ -3,7 +3,9 @@ package export
 import (
 	"encoding/base64"
 	"encoding/binary"
+	"slices"
 	"strconv"
+	"sync"
 	"time"
 	"unicode"
 	"unicode/utf16"
@@ -83,26 +85,89 @@ func plainPrefix(text []byte) (n int) {
 // appendText appends text as the inside of a JSON string, or for a terminal.
 // Bytes that are not UTF-8 become U+FFFD.
 func appendText(b, text []byte, terminal bool) []byte {
-	for {
-		n := plainPrefix(text)
-		if b, text = append(b, text[:n]...), text[n:]; len(text) == 0 {
-			return b
-		}
-		r, size := utf8.DecodeRune(text)
-		switch text = text[size:]; {
-		case terminal && (r == '\t' || ' ' <= r && r <= '~'):
-			b = append(b, byte(r))
-		case r == '"' || r == '\\':
-			b = append(b, '\\', byte(r))
-		case r == utf8.RuneError || r >= utf8.RuneSelf && unicode.IsGraphic(r):
-			b = utf8.AppendRune(b, r)
-		case r > 0xffff:
-			high, low := utf16.EncodeRune(r)
-			b = appendEscape(appendEscape(b, high), low)
-		default: // controls, line separators, and the marks that reverse the direction of text
-			b = appendEscape(b, r)
-		}
+	forms := &jsonForms
+	if terminal {
+		forms = &terminalForms
 	}
+	for len(text) > 0 {
+		n := plainPrefix(text)
+		b, text = append(b, text[:n]...), text[n:]
+		// After a good stretch of plain text, more of it is likely to follow the odd byte.
+		if n >= 8 {
+			n = 1
+		} else {
+			n = 32
+		}
+		b, n = appendForms(b, text, min(n, len(text)), forms)
+		text = text[n:]
+	}
+	return b
+}
+
+// A form is what is written for a byte that stands alone: up to seven bytes, the
+// first lowest, and their number in the highest.
+type form uint64
+
+var jsonForms, terminalForms = formsFor(false), formsFor(true)
+
+func formsFor(terminal bool) (forms [256]form) {
+	for c := range forms {
+		var b [8]byte
+		r, _ := utf8.DecodeRune([]byte{byte(c)})
+		b[7] = byte(len(appendRune(b[:0], r, terminal)))
+		forms[c] = form(binary.LittleEndian.Uint64(b[:]))
+	}
+	return forms
+}
+
+// appendForms appends at least the first n bytes of text, and returns how many.
+// It does not branch on the kind of each byte, which in binary data is a guess.
+func appendForms(b, text []byte, n int, forms *[256]form) (_ []byte, done int) {
+	b = slices.Grow(b, 6*(n+utf8.UTFMax)+8)
+	at, room := len(b), b[:cap(b)]
+	for done < n {
+		c := text[done]
+		if done+1 < len(text) && binary.LittleEndian.Uint16(text[done:])&0xc0c0 == 0x80c0 { // a rune may start here
+			r, size := utf8.DecodeRune(text[done:])
+			at, done = len(appendRune(room[:at], r, false)), done+size
+			continue
+		}
+		binary.LittleEndian.PutUint64(room[at:], uint64(forms[c]))
+		at, done = at+int(forms[c]>>56), done+1
+	}
+	return room[:at], done
+}
+
+// appendRune is the rule for all text. It appends at most six bytes for each of r's own.
+func appendRune(b []byte, r rune, terminal bool) []byte {
+	switch {
+	case r < utf8.RuneSelf && (plain[r] || terminal && (r == '\t' || ' ' <= r && r <= '~')):
+		return append(b, byte(r))
+	case r == '"' || r == '\\':
+		return append(b, '\\', byte(r))
+	case r == utf8.RuneError || r >= utf8.RuneSelf && isGraphic(r):
+		return utf8.AppendRune(b, r)
+	case r > 0xffff:
+		high, low := utf16.EncodeRune(r)
+		return appendEscape(appendEscape(b, high), low)
+	}
+	return appendEscape(b, r) // controls, line separators, and the marks that reverse the direction of text
+}
+
+// graphic saves a search of Unicode's tables for each rune below U+10000.
+var graphic = sync.OnceValue(func() *[1 << 16]bool {
+	graphic := new([1 << 16]bool)
+	for r := range graphic {
+		graphic[r] = unicode.IsGraphic(rune(r))
+	}
+	return graphic
+})
+
+func isGraphic(r rune) bool {
+	if r < 1<<16 {
+		return graphic()[r]
+	}
+	return unicode.IsGraphic(r)
 }
 
 func appendEscape(b []byte, r rune) []byte {

@@ -12,7 +12,7 @@ type Court struct {
 	Stream   chain.Stream
 	Known    *chain.Checkpoint // the last that passed; it shortens the next one's path
 	Evidence bool              // keep the ciphertext, for Dossier.Append
-	Eager    bool              // check receipts at once, since every witnessed time is wanted
+	Eager    bool              // check receipts at once, since every entry's witnessed time is wanted
 	// Sealed judges for an audit, which has no key shares and no data. What is
 	// signed, and offered by four servers, passes as if it had opened.
 	Sealed bool

@@ -81,7 +81,9 @@ func (c *Court) witness(d *Dossier) {
 			d.earlier = append(d.earlier, earlier)
 		}
 		if c.Eager {
-			br.Witness.Time()
+			if slices.ContainsFunc(br.Batches, func(b *Batch) bool { return b.Count > 0 }) {
+				br.Witness.Time()
+			}
 			earlier.Time()
 		}
 	}
