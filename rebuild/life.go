@@ -153,7 +153,11 @@ func (l *life) release(br *judge.Branch, b *judge.Batch) error {
 		l.skim(b)
 		return nil
 	}
-	out, w := l.entryOf(br), l.window
+	var out Entry
+	if b.Count > 0 { // an idle host's receipts need no checking
+		out = l.entryOf(br)
+	}
+	w := l.window
 	for i := range b.Contents.Entries {
 		e := &b.Contents.Entries[i]
 		if !e.Valid {

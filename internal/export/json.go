@@ -91,14 +91,15 @@ func appendText(b, text []byte, terminal bool) []byte {
 	}
 	for len(text) > 0 {
 		n := plainPrefix(text)
-		b, text = append(b, text[:n]...), text[n:]
-		// After a good stretch of plain text, more of it is likely to follow the odd byte.
-		if n >= 8 {
-			n = 1
-		} else {
-			n = 32
+		if b, text = append(b, text[:n]...), text[n:]; len(text) == 0 {
+			break
 		}
-		b, n = appendForms(b, text, min(n, len(text)), forms)
+		if text[0] < utf8.RuneSelf {
+			b, text = appendRune(b, rune(text[0]), terminal), text[1:]
+			continue
+		}
+		// Where one byte is not ASCII, more are likely to follow.
+		b, n = appendForms(b, text, min(64, len(text)), forms)
 		text = text[n:]
 	}
 	return b
@@ -124,16 +125,26 @@ func formsFor(terminal bool) (forms [256]form) {
 // It does not branch on the kind of each byte, which in binary data is a guess.
 func appendForms(b, text []byte, n int, forms *[256]form) (_ []byte, done int) {
 	b = slices.Grow(b, 6*(n+utf8.UTFMax)+8)
-	at, room := len(b), b[:cap(b)]
+	at, room, graphic := len(b), b[:cap(b)], graphic()
 	for done < n {
-		c := text[done]
-		if done+1 < len(text) && binary.LittleEndian.Uint16(text[done:])&0xc0c0 == 0x80c0 { // a rune may start here
-			r, size := utf8.DecodeRune(text[done:])
-			at, done = len(appendRune(room[:at], r, false)), done+size
-			continue
+		for ; done+1 < n && binary.LittleEndian.Uint16(text[done:])&0xc0c0 != 0x80c0; done++ { // no rune starts here
+			f := forms[text[done]]
+			binary.LittleEndian.PutUint64(room[at:], uint64(f))
+			at += int(f >> 56)
 		}
-		binary.LittleEndian.PutUint64(room[at:], uint64(forms[c]))
-		at, done = at+int(forms[c]>>56), done+1
+		r, size := utf8.DecodeRune(text[done:])
+		switch {
+		case size == 1:
+			f := forms[text[done]]
+			binary.LittleEndian.PutUint64(room[at:], uint64(f))
+			at += int(f >> 56)
+		case int(r) < len(graphic) && graphic[r]:
+			room[at], room[at+1], room[at+size-1] = text[done], text[done+1], text[done+size-1]
+			at += size
+		default:
+			at = len(appendRune(room[:at], r, false))
+		}
+		done += size
 	}
 	return room[:at], done
 }
@@ -145,7 +156,7 @@ func appendRune(b []byte, r rune, terminal bool) []byte {
 		return append(b, byte(r))
 	case r == '"' || r == '\\':
 		return append(b, '\\', byte(r))
-	case r == utf8.RuneError || r >= utf8.RuneSelf && isGraphic(r):
+	case r == utf8.RuneError || r >= utf8.RuneSelf && unicode.IsGraphic(r):
 		return utf8.AppendRune(b, r)
 	case r > 0xffff:
 		high, low := utf16.EncodeRune(r)
@@ -162,13 +173,6 @@ var graphic = sync.OnceValue(func() *[1 << 16]bool {
 	}
 	return graphic
 })
-
-func isGraphic(r rune) bool {
-	if r < 1<<16 {
-		return graphic()[r]
-	}
-	return unicode.IsGraphic(r)
-}
 
 func appendEscape(b []byte, r rune) []byte {
 	const digits = "0123456789abcdef"
