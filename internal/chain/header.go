@@ -60,10 +60,11 @@ func (h *Header) ReadRootless(r *codec.Reader) {
 // Append appends h's encoding.
 func (h *Header) Append(b []byte) []byte { return append(h.AppendRootless(b), h.Root[:]...) }
 
+const headerLabel = "shardwitness/1 header\x00"
+
 // Sum returns the batch's fingerprint.
 func (h *Header) Sum() Hash {
-	const label = "shardwitness/1 header\x00"
-	return sha256.Sum256(h.Append(append(make([]byte, 0, len(label)+HeaderSize), label...)))
+	return sha256.Sum256(h.Append(append(make([]byte, 0, len(headerLabel)+HeaderSize), headerLabel...)))
 }
 
 func (h *Header) wellFormed() bool {

@@ -28,7 +28,6 @@ type Opener struct {
 	waypoints []seal.EntryKey
 	key       seal.EntryKey
 	at        uint64 // key's distance from firstSeq
-	checker   seal.Checker
 	bound     [boundSize]byte
 }
 
@@ -75,6 +74,7 @@ func (o *Opener) Open(h *Header, ciphertext, plaintext []byte, entries []Entry) 
 	}
 	o.seek(h.FirstSeq - o.firstSeq)
 	c, r, now := Contents{Entries: slices.Grow(entries, int(h.Count))}, codec.NewReader(plaintext), o.origin
+	checker := seal.GetChecker()
 	for seq := h.FirstSeq; seq < h.NextSeq(); seq++ {
 		size := r.Uvarint(MaxEntry)
 		now += r.Varint()
@@ -82,11 +82,11 @@ func (o *Opener) Open(h *Header, ciphertext, plaintext []byte, entries []Entry) 
 		c.Entries = append(c.Entries, Entry{Seq: seq, Time: now, Data: data})
 		// Windows are searched by the header's times, so they must not hide an entry.
 		if h.MinTime <= now && now <= h.MaxTime {
-			o.checker.Add(&o.key, seq, now, data, tag, &c.Entries[len(c.Entries)-1].Valid)
+			checker.AddEntry(&o.key, seq, now, data, tag, &c.Entries[len(c.Entries)-1].Valid)
 		}
 		o.step()
 	}
-	o.checker.Flush()
+	checker.Close()
 	if tag := c.Notes.read(r); h.End != More && sameTag(o.key.TagClose(h.NextSeq(), byte(h.End)), tag) {
 		c.End = h.End
 	}

@@ -80,7 +80,7 @@ func (c *Codeword) leaves() *[Servers]merkle.Hash {
 	h, leaves := lanes.Get(), new([Servers]merkle.Hash)
 	defer h.Close()
 	for i := range leaves {
-		h.Add((*[sha256.Size]byte)(&leaves[i]), leafHead, c.Share(i))
+		AddLeaf(h, &leaves[i], c.Share(i))
 	}
 	return leaves
 }
@@ -124,6 +124,11 @@ func Leaf(share []byte) (leaf merkle.Hash) {
 	h.Write(share)
 	h.Sum(leaf[:0])
 	return leaf
+}
+
+// AddLeaf has leaf set to the Leaf of share when h is flushed.
+func AddLeaf(h *lanes.Hasher, leaf *merkle.Hash, share []byte) {
+	h.Add((*[sha256.Size]byte)(leaf), leafHead, share)
 }
 
 // RootOf returns the root that a server's share and its path lead to.

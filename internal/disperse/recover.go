@@ -2,7 +2,6 @@ package disperse
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"slices"
 	"sync"
 
@@ -103,7 +102,7 @@ func (d *Decoder) try(targets []Target, four Set) {
 	d.leaves = slices.Grow(d.leaves[:0], len(targets)*Servers)[:len(targets)*Servers]
 	h := lanes.Get()
 	for i := range d.leaves {
-		h.Add((*[sha256.Size]byte)(&d.leaves[i]), leafHead, d.share(&targets[i/Servers], i%Servers))
+		AddLeaf(h, &d.leaves[i], d.share(&targets[i/Servers], i%Servers))
 	}
 	h.Close()
 	merkle.Roots(d.leaves, Servers)

@@ -162,3 +162,25 @@ func Climb(size, index int, leaf Hash, path []Hash) (Hash, bool) {
 	}
 	return leaf, len(path) == 0
 }
+
+// ClimbAll is Climb for n leaves that have the same place in their trees. It turns
+// each leaf into its root, provided that its path has the length that it returns.
+func ClimbAll(h *lanes.Hasher, size, index, n int, tree func(i int) (leaf *Hash, path []Hash)) (length int) {
+	for ; size > 1; index, size = index/2, (size+1)/2 {
+		if index^1 >= size {
+			continue
+		}
+		for i := range n {
+			switch leaf, path := tree(i); {
+			case len(path) <= length:
+			case index%2 == 1:
+				addNode(h, leaf, &path[length], leaf)
+			default:
+				addNode(h, leaf, leaf, &path[length])
+			}
+		}
+		h.Flush()
+		length++
+	}
+	return length
+}

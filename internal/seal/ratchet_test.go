@@ -88,7 +88,7 @@ func BenchmarkTagAndStep(b *testing.B) {
 
 func TestTheCheckerPassesOnlyWhatTagEntryGives(t *testing.T) {
 	key, _ := Ratchets([]byte("secret"), nil)
-	var checker Checker
+	checker := GetChecker()
 	valid := make([]bool, 700)
 	for i := range valid {
 		entry := make([]byte, i+1)
@@ -107,12 +107,13 @@ func TestTheCheckerPassesOnlyWhatTagEntryGives(t *testing.T) {
 		case 5:
 			time++
 		}
-		checker.Add(&key, seq, time, entry, tag, &valid[i])
+		checker.AddEntry(&key, seq, time, entry, tag, &valid[i])
 		if key.Step(); i%100 == 0 {
-			checker.Flush()
+			checker.Close()
+			checker = GetChecker()
 		}
 	}
-	checker.Flush()
+	checker.Close()
 	for i, got := range valid {
 		if got != (i%7 == 0 || i%7 == 6) {
 			t.Fatalf("entry %d: valid is %v", i, got)
