@@ -37,6 +37,7 @@ has the published ones.
 | Rebuilding | |
 |---|---|
 | [rebuild.md](rebuild.md) | Gather, judge, fold |
+| [waiting-for-liars.md](waiting-for-liars.md) | A budget for the time that a server wastes |
 | [rebuild-speed.md](rebuild-speed.md) | Where its time goes |
 | [history.md](history.md) | Ninety days of one host |
 | [fleet-tools.md](fleet-tools.md) | Listing and auditing 40,000 hosts |

@@ -293,3 +293,11 @@ host whose clock is always ahead would never be intact. (`TestAWindowThatEndsBef
 Known from the threat model: with three liars, a revoked investigator only had to be first at a server that was starting.
 Waiting for six peers would close that, and would break "any four can rebuild". Key shares now wait for the peers during a
 server's first 3 s. A server that is cut off from them is still exposed. (`TestAServerThatMissedARevocationAsksItsPeersFirst`)
+
+## Liars could hold up a rebuild for hours
+
+*Found by* the outside check: with one `garbage` liar, two others, and three servers down, small rebuilds took 75 s and more on
+a busy machine. *Cause:* any bytes earned an answer more time, also the same ones again and again; and only a timeout was
+ever held against a server. One that failed, flooded or had nothing to show just in time was asked again for every chunk.
+*Fix:* repeats end an answer, and each server has a budget of wasted time for the whole rebuild: see [waiting for liars](waiting-for-liars.md).
+The list of hosts had the same flaw, found by reading: a liar could name one stream half a million times. It now counts once.

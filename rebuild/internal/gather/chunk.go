@@ -30,6 +30,8 @@ type chunk struct {
 	late       bool
 	deliveries chan *fetch
 	fetches    []*fetch
+	misleading disperse.Set // did what fewer than four others did, and it was wrong
+	signed     bool         // something was
 }
 
 // An epoch is a case, and how far each server has got with it.
@@ -101,7 +103,7 @@ func (c *chunk) open(ctx context.Context) {
 // every epoch is settled.
 func (c *chunk) review(ctx context.Context) (done bool) {
 	listings, pending := c.page.snapshot()
-	suspects := c.life.roster.suspect(0)
+	suspects, doubted := c.life.roster.suspect(0), c.life.roster.doubted()
 	var asks [disperse.Servers][]*epoch
 	done = true
 	for i, e := range c.epochs {
@@ -115,10 +117,12 @@ func (c *chunk) review(ctx context.Context) (done bool) {
 		e.Try(suspects, false)
 		suspects |= e.Wrong
 		poll := c.poll(e, &listings)
+		poll.Doubted = doubted
 		wanted := e.Wanted(poll)
 		ask, wait := wanted&^e.asked&^pending, wanted&(e.flying|pending)
 		if ask|wait == 0 {
 			if wanted&e.cut != 0 && !c.alone {
+				c.blame(e.cut)
 				c.epochs = c.epochs[:i]
 				break
 			}
@@ -178,13 +182,36 @@ func (c *chunk) settle(e *epoch, poll *judge.Poll, suspects disperse.Set) disper
 			suspects = suspects.With(server)
 		}
 	}
+	c.blame(suspects)
+	c.signed = c.signed || len(dossier.Branches) > 0
 	return suspects
 }
 
-// finish gives back the memory that the servers' answers took.
+// blame notes who was wrong about an epoch. If four were, the host may have been.
+func (c *chunk) blame(servers disperse.Set) {
+	if !backed(servers) {
+		c.misleading |= servers
+	}
+}
+
+// charge books the time that a delivery has wasted, if any.
+func (c *chunk) charge(f *fetch) {
+	r, e := c.life.roster, f.epochs[0]
+	if c.misleading.Has(f.server) {
+		r.mislead(f.server, f.period())
+	}
+	listed := c.page.listings[f.server].Load()
+	if o := listed.at(e.number); !c.signed && e.dossier != nil && o != nil && o != &nothing {
+		r.lose(f.server, listed.period)
+		r.lose(f.server, f.period())
+	}
+}
+
+// finish settles the servers' accounts, and gives back the memory that their answers took.
 func (c *chunk) finish() {
 	for _, f := range c.fetches {
 		if f.taken {
+			c.charge(f)
 			f.free(c.life)
 		} else {
 			c.life.roster.timed(f.server, time.Since(f.began), false)

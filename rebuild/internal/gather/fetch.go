@@ -42,13 +42,14 @@ type fetch struct {
 	taken  bool
 
 	// Set by its own goroutine, before it is delivered.
-	state   chain.State
-	pieces  []piece
-	arena   judge.Arena
-	size    int
-	reached uint32 // the epoch of the last frame
-	took    time.Duration
-	err     error
+	state       chain.State
+	pieces      []piece
+	arena       judge.Arena
+	size        int
+	checkpoints int
+	reached     uint32 // the epoch of the last frame
+	took        time.Duration
+	err         error
 }
 
 // A piece is a checkpoint or a run.
@@ -77,16 +78,17 @@ func (c *chunk) ask(ctx context.Context, server int, epochs []*epoch) {
 	go func() {
 		f.state, _ = l.panel.state(ctx, server)
 		for try := 1; ; try++ {
-			f.err = l.roster.ask(ctx, server, question, func(frame wire.Frame) error { return f.receive(l, frame, limit, urgent) })
+			f.err = l.roster.try(ctx, server, question, func(frame wire.Frame) error { return f.receive(l, frame, limit, urgent) })
 			if try == maxTries || !f.mayPass(page) || sleep(ctx, refetchAfter) != nil {
 				break
 			}
 			f.free(l)
-			f.pieces, f.arena, f.size, f.reached = nil, judge.NewArena(), 0, 0
+			f.pieces, f.arena, f.size, f.reached, f.checkpoints = nil, judge.NewArena(), 0, 0, 0
 		}
 		if f.took = time.Since(f.began); limit == maxAlone && errors.Is(f.err, errTooMuch) {
-			l.roster.bench(server)
+			l.roster.dismiss(server)
 		}
+		l.roster.failed(ctx, server, f.period(), f.err)
 		select {
 		case c.deliveries <- f:
 		case <-ctx.Done():
@@ -95,12 +97,14 @@ func (c *chunk) ask(ctx context.Context, server int, epochs []*epoch) {
 	}()
 }
 
+func (f *fetch) period() period { return period{f.began, f.began.Add(f.took)} }
+
 // mayPass reports whether a fetch failed for a reason that may be gone at the
 // next try. With only four honest servers up, one lost connection would
 // otherwise leave saved entries unavailable.
 func (f *fetch) mayPass(p *page) bool {
 	listed := p.listings[f.server].Load()
-	return f.err != nil && listed != nil && listed.through > 0 &&
+	return f.err != nil && listed != nil && listed.through > 0 && !isJunk(f.err) &&
 		!errors.Is(f.err, errTooMuch) && !errors.Is(f.err, errNoRoom) && !errors.Is(f.err, errBenched)
 }
 
@@ -110,6 +114,10 @@ func (f *fetch) receive(l *life, frame wire.Frame, limit int, urgent bool) error
 		var m wire.HeldCheckpoint
 		if err := frame.Decode(&m); err != nil {
 			return err
+		}
+		asked := int(f.epochs[len(f.epochs)-1].number-f.epochs[0].number) + 1
+		if f.checkpoints++; f.checkpoints > 2*chain.MaxCandidates*asked {
+			return errJunk
 		}
 		p = piece{epoch: f.reached, checkpoint: true, bytes: m.Checkpoint, keyShare: m.KeyShare}
 		if c, err := chain.ParseCheckpoint(m.Checkpoint); err == nil {

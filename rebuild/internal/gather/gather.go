@@ -40,9 +40,15 @@ type Sink interface {
 	Passed(life uint32) bool
 }
 
+// A Client puts questions to the servers, as wire.Client does.
+type Client interface {
+	Cluster() *trust.Cluster
+	Ask(ctx context.Context, server int, question wire.Message, each func(wire.Frame) error) error
+}
+
 // A Job says what to gather.
 type Job struct {
-	Client     *wire.Client
+	Client     Client
 	Stragglers *Stragglers // of the same client
 	Host       string
 	Window     chain.Window
@@ -71,7 +77,7 @@ type gathering struct {
 func Run(ctx context.Context, job Job, sink Sink) (heard int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	g := &gathering{Job: job, sink: sink, roster: &roster{client: job.Client, patience: job.Patience, stragglers: job.Stragglers}, heard: disperse.Servers}
+	g := &gathering{Job: job, sink: sink, roster: newRoster(job.Client, job.Patience, job.Stragglers), heard: disperse.Servers}
 	g.panel = convene(ctx, g.roster, job.Host, job.Window)
 	v, err := g.panel.quorum(ctx)
 	if err != nil {

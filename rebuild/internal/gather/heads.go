@@ -57,8 +57,8 @@ type lead struct {
 // Heads returns the head of every covered stream, in order, and the number of
 // servers that showed all that they list. Each server must back its own list, so
 // a liar's inventions hold up nobody but itself, and seven that finish are enough.
-func Heads(ctx context.Context, client *wire.Client, patience time.Duration, covered func(host string) bool) (heads []Head, heard int, err error) {
-	c := &census{roster: &roster{client: client, patience: patience}, covered: covered, heads: map[chain.Stream]Head{}}
+func Heads(ctx context.Context, client Client, patience time.Duration, covered func(host string) bool) (heads []Head, heard int, err error) {
+	c := &census{roster: newRoster(client, patience, nil), covered: covered, heads: map[chain.Stream]Head{}}
 	asking, enough := context.WithCancel(ctx)
 	defer enough()
 	results := make(chan error, disperse.Servers)
@@ -76,9 +76,11 @@ func Heads(ctx context.Context, client *wire.Client, patience time.Duration, cov
 	if reason := denial(failures); reason != nil && heard < disperse.Needed {
 		return nil, 0, fmt.Errorf("%w: %w", ErrDenied, reason)
 	}
-	return slices.SortedFunc(maps.Values(c.heads), func(a, b Head) int {
-		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Life, b.Life))
-	}), heard, context.Cause(ctx)
+	return slices.SortedFunc(maps.Values(c.heads), func(a, b Head) int { return compareStreams(a.Stream, b.Stream) }), heard, context.Cause(ctx)
+}
+
+func compareStreams(a, b chain.Stream) int {
+	return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Life, b.Life))
 }
 
 // hear returns nil once a server that is past starting lists nothing beyond what is proven.
@@ -135,7 +137,9 @@ func (c *census) list(ctx context.Context, server int) (leads []lead, err error)
 	if err == nil && mark.State == chain.Starting {
 		err = errStarting
 	}
-	return leads, err
+	// One lead for each stream, or a liar could have the same one shown for ever.
+	slices.SortFunc(leads, func(a, b lead) int { return cmp.Or(compareStreams(a.Stream, b.Stream), b.Position.Compare(a.Position)) })
+	return slices.CompactFunc(leads, func(a, b lead) bool { return a.Stream == b.Stream }), err
 }
 
 func (c *census) reached(l lead) bool {

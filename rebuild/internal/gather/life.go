@@ -37,6 +37,7 @@ type life struct {
 	retries   int
 	refreshes int
 	fruitless int
+	signed    bool        // something was
 	held      item        // waits for the next, which may show a hole in it or date it
 	blank     judge.Blank // for what was passed over since
 	ahead     lookahead
@@ -50,7 +51,13 @@ func (g *gathering) gatherLife(ctx context.Context, number uint32) error {
 		return err
 	}
 	l.liveFrom = v.head(number, func(s disperse.Set) bool { return s.Len() >= min(disperse.Quorum, v.holders(number).Len()) })
-	if err = l.walk(ctx, &v); errors.Is(err, errFruitless) {
+	began := time.Now()
+	if err = l.walk(ctx, &v); !l.signed {
+		for server := range v.holders(number).All() {
+			g.roster.lose(server, since(began))
+		}
+	}
+	if errors.Is(err, errFruitless) {
 		l.blank.Turnout = judge.Turnout{}
 	} else if err != nil {
 		return err
@@ -179,7 +186,7 @@ func (l *life) before(ctx context.Context, limit uint32) (epoch uint32, err erro
 // take receives the next item of a sweep.
 func (l *life) take(ctx context.Context, it item) error {
 	if len(it.Branches) > 0 {
-		l.fruitless = 0
+		l.fruitless, l.signed = 0, true
 		return l.advance(ctx, it)
 	}
 	l.blank.Turnout, l.blank.Forged = l.blank.Min(it.Turnout), l.blank.Forged || len(it.Forged) > 0

@@ -39,6 +39,7 @@ type listing struct {
 	state    chain.State
 	through  uint32
 	outlines []chain.Outline
+	period   period
 }
 
 var nothing chain.Outline
@@ -59,25 +60,27 @@ func (l *life) list(ctx context.Context, server int, epochs chain.Range) *listin
 	if !ok {
 		return &listing{}
 	}
-	got, frames, spans := &listing{state: state, through: epochs.Last}, 0, 0
+	got, began, next, spans := &listing{state: state, through: epochs.Last}, time.Now(), uint64(epochs.First), 0
 	err := l.roster.ask(ctx, server, &wire.AskOutlines{Stream: l.stream, Epochs: epochs}, func(f wire.Frame) error {
 		var m wire.Listed
 		if err := f.Decode(&m); err != nil {
 			return err
 		}
-		if frames, spans = frames+1, spans+len(m.Outline.Spans); frames > maxOutlines || spans > maxSpans {
-			got.through = min(max(m.Outline.Epoch, 1)-1, epochs.Last)
+		o := m.Outline
+		if m.Stream != l.stream || uint64(o.Epoch) < next || o.Epoch > epochs.Last || len(o.Spans) == 0 {
+			return errJunk
+		}
+		if next, spans = uint64(o.Epoch)+1, spans+len(o.Spans); len(got.outlines) == maxOutlines || spans > maxSpans {
+			got.through = max(o.Epoch, 1) - 1
 			return wire.ErrEnough
 		}
-		if m.Stream == l.stream && epochs.Has(m.Outline.Epoch) && len(m.Outline.Spans) > 0 {
-			got.outlines = append(got.outlines, m.Outline)
-		}
+		got.outlines = append(got.outlines, o)
 		return nil
 	})
 	if err != nil {
 		return &listing{}
 	}
-	slices.SortStableFunc(got.outlines, func(a, b chain.Outline) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	got.period = since(began)
 	return got
 }
 

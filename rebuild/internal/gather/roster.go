@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -27,7 +28,8 @@ var (
 // A roster remembers how each server has behaved in this rebuild. It decides
 // only whom to ask first, and whom not to wait for: never what is true.
 type roster struct {
-	client     *wire.Client
+	client     Client
+	began      time.Time
 	patience   time.Duration
 	stragglers *Stragglers // nil hangs up at once
 
@@ -40,15 +42,32 @@ type roster struct {
 		excused  time.Time // when it first ran out of time, after it had delivered
 		timeouts int
 		invented int
+		waste
 	}
 }
 
-// ask puts a question to a server, and gives up on one that answers too slowly.
+func newRoster(client Client, patience time.Duration, stragglers *Stragglers) *roster {
+	return &roster{client: client, began: time.Now(), patience: patience, stragglers: stragglers}
+}
+
+// ask puts a question to a server once.
 func (r *roster) ask(ctx context.Context, server int, question wire.Message, each func(wire.Frame) error) error {
+	began := time.Now()
+	err := r.try(ctx, server, question, each)
+	r.failed(ctx, server, since(began), err)
+	return err
+}
+
+func (r *roster) sidelined(server int) bool {
 	r.mu.Lock()
-	s := r.servers[server]
-	r.mu.Unlock()
-	if s.invented > maxInvented || time.Now().Before(s.benched) {
+	defer r.mu.Unlock()
+	s := &r.servers[server]
+	return s.invented > maxInvented || s.dismissed() || time.Now().Before(s.benched)
+}
+
+// try is ask without the charge. It gives up on a server that answers too slowly.
+func (r *roster) try(ctx context.Context, server int, question wire.Message, each func(wire.Frame) error) error {
+	if r.sidelined(server) {
 		return errBenched
 	}
 	ctx, cancel := r.stragglers.allow(ctx, server, question)
@@ -57,10 +76,14 @@ func (r *roster) ask(ctx context.Context, server int, question wire.Message, eac
 	deadline := began.Add(r.patience)
 	watchdog := time.AfterFunc(r.patience, func() { cancel(errSlow) })
 	defer watchdog.Stop()
-	var unpaid int
+	unpaid, payable := 0, math.MaxInt
+	if question.Kind() == wire.KindFetch {
+		payable = maxFetch // more is rare, and must not buy a liar ten minutes
+	}
 	err := r.client.Ask(ctx, server, question, func(f wire.Frame) error {
 		if unpaid += len(f.Body); unpaid >= minRate/4 {
-			deadline, unpaid = deadline.Add(time.Duration(unpaid)*time.Second/minRate), 0
+			paid := min(unpaid, payable)
+			deadline, unpaid, payable = deadline.Add(time.Duration(paid)*time.Second/minRate), 0, payable-paid
 			watchdog.Reset(min(time.Until(deadline), 2*r.patience))
 		}
 		return each(f)

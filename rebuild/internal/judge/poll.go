@@ -19,6 +19,9 @@ type Poll struct {
 	Fetched  disperse.Set                     // have sent all that they are going to
 	Usable   disperse.Set                     // were past starting when they were asked
 	Ready    disperse.Set                     // were caught up, too
+	// Doubted is up to three servers that are asked only for shares that are missing,
+	// and no longer to explain their outlines.
+	Doubted disperse.Set
 	// Horizon is the last index that can have been saved when the rebuild began.
 	// Nobody is waited for on account of later batches: a running host always
 	// has some on their way.
@@ -88,6 +91,11 @@ func (p *Poll) without(checkpoint chain.Hash, index uint32) disperse.Set {
 func (c *Case) Wanted(p *Poll) (wanted disperse.Set) {
 	if heard := c.heard(p); (heard & p.Usable).Len() < disperse.Quorum {
 		wanted = disperse.Everyone &^ heard
+		for server := range p.Doubted.All() {
+			if p.Outlines[server] != nil {
+				wanted &^= 1 << server
+			}
+		}
 	}
 	seek := func(offered disperse.Set, checkpoint chain.Hash, index uint32) {
 		if could := disperse.Everyone &^ p.without(checkpoint, index); (offered | could).Len() >= disperse.Needed {
