@@ -22,6 +22,9 @@ import (
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
+// usualHeap is enough for a server of 40,000 hosts.
+const usualHeap = 4 << 30
+
 func newServeCommand() *cobra.Command {
 	var config server.Config
 	var dir, listen string
@@ -48,11 +51,12 @@ no other step. /readyz succeeds once it has caught up.`,
 		if config.Cluster, config.Identity, err = loadClusterAndIdentity(config.ClusterFile, dir); err != nil {
 			return err
 		}
+		adviseHugeHeap(usualHeap)
 		if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 			// A collection takes a quarter of the processors while it lasts, and
 			// receipts wait for them. So spend memory, up to a point, on having few.
 			debug.SetGCPercent(300)
-			debug.SetMemoryLimit(4 << 30)
+			debug.SetMemoryLimit(usualHeap)
 		}
 		config.Logger, config.Metrics = logger(), monitor.registry
 		return serve(cmd.Context(), config, listen, monitor)

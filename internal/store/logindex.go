@@ -1,6 +1,7 @@
 package store
 
 import (
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -186,18 +187,43 @@ func (p *logPart) add(f *file, e *logEntry, written int64) {
 		file: f, extents: append(make([]extent, 0, 8), e.at), size: e.at.length})
 }
 
-// indexesOf returns the parts of a log that is no longer appended to, in order.
-func (s *Store) indexesOf(f *file) []*index {
-	s.catchUp()
-	x := f.log
-	all := make([]*index, 0, len(x.parts))
-	for st, parts := range x.parts {
-		for _, p := range parts {
-			all = append(all, &index{st.name, p.written, p.pieces})
+// indexesOf gives the parts of a log that is no longer appended to, in order.
+func (s *Store) indexesOf(f *file) iter.Seq2[*stream, index] {
+	return func(yield func(*stream, index) bool) {
+		s.catchUp()
+		var found [warmAtOnce][]*logPart
+		for streams := range slices.Chunk(s.streams.inOrder(), warmAtOnce) {
+			f.log.warmParts(streams, found[:len(streams)])
+			for i, st := range streams {
+				for _, p := range found[i] {
+					if !yield(st, index{st.name, p.written, p.pieces}) {
+						return
+					}
+				}
+			}
 		}
 	}
-	slices.SortFunc(all, (*index).compare)
-	return all
+}
+
+// warmParts finds the parts of some streams, and fetches the first of each as warm does.
+func (x *logIndex) warmParts(streams []*stream, found [][]*logPart) {
+	for i, st := range streams {
+		if found[i] = x.parts[st]; len(found[i]) > 0 {
+			prefetch.Value(st)
+			prefetch.Value(&found[i][0])
+		}
+	}
+	for _, step := range [...]func(*logPart){
+		prefetch.Value[logPart],
+		func(p *logPart) { prefetch.Value(&p.pieces[0]) },
+		func(p *logPart) { prefetch.Value(&p.pieces[0].extents[0]) },
+	} {
+		for _, parts := range found {
+			if len(parts) > 0 {
+				step(parts[0])
+			}
+		}
+	}
 }
 
 // forgetLog keeps a stream that has fallen silent from holding on to the index

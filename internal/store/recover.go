@@ -13,6 +13,9 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 )
 
+// scannedAtOnce is how many logs a start reads side by side. So many need no saved index.
+const scannedAtOnce = 4
+
 func (s *Store) recover() error {
 	for _, dir := range []string{logDir, segmentDir} {
 		// After a kill, names may be visible that a power cut would still undo.
@@ -161,7 +164,7 @@ func (s *Store) recoverLogs() error {
 	logs := s.view.Load().logs
 	previous := make([]int64, len(logs))
 	var g errgroup.Group
-	g.SetLimit(4)
+	g.SetLimit(scannedAtOnce)
 	for i, f := range logs {
 		g.Go(func() (err error) {
 			if s.loadLogIndex(f) {
@@ -236,7 +239,7 @@ func (s *Store) writtenBefore(f *file) (since int64) {
 
 // indexWaitingLogs keeps a backlog from slowing the next start.
 func (s *Store) indexWaitingLogs() error {
-	if len(s.view.Load().logs) <= 2 {
+	if len(s.view.Load().logs) <= scannedAtOnce {
 		return nil
 	}
 	return s.indexLogs()

@@ -128,9 +128,9 @@ func (s *Store) copyLog(w *segmentWriter, log *file) error {
 	return s.withLog(log, w.pace, func(b []byte) error {
 		d := decoder{store: s, source: func(_ *file, e extent) ([]byte, error) { return e.within(b, 0), nil }}
 		var pieces []piece
-		for _, x := range s.indexesOf(log) {
+		for st, x := range s.indexesOf(log) {
 			d.stream, pieces = x.stream, append(pieces[:0], x.pieces...)
-			if err := s.copyChapter(w, &d, pieces, x.written); err != nil {
+			if err := s.copyChapter(w, &d, pieces, st.floor.Load(), x.written); err != nil {
 				return err
 			}
 		}
@@ -186,15 +186,14 @@ func (s *Store) copySegments(w *segmentWriter, old []*file) error {
 				}
 			}
 		}
-		if err := s.copyChapter(w, &d, pieces, written); err != nil {
+		if err := s.copyChapter(w, &d, pieces, s.unexpired(d.stream).First, written); err != nil {
 			return err
 		}
 	}
 }
 
 // copyChapter tries marked pieces again, so that a passing fault loses nothing.
-func (s *Store) copyChapter(w *segmentWriter, d *decoder, pieces []piece, written int64) error {
-	floor := s.unexpired(d.stream).First
+func (s *Store) copyChapter(w *segmentWriter, d *decoder, pieces []piece, floor uint32, written int64) error {
 	pieces, err := s.tidy(d.stream, slices.DeleteFunc(pieces, func(p piece) bool { return p.epoch < floor }))
 	if err != nil {
 		return err

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -33,6 +32,31 @@ type streamTable struct {
 	mu     sync.RWMutex
 	byName map[chain.Stream]*stream
 	lives  map[string][]chain.Stream
+	all    []*stream // as they came
+
+	sorting sync.Mutex
+	sorted  []*stream // the first of all, by name
+}
+
+// inOrder returns all streams by name. Nobody may change the result.
+func (t *streamTable) inOrder() []*stream {
+	t.sorting.Lock()
+	defer t.sorting.Unlock()
+	t.mu.RLock()
+	added := slices.Clone(t.all[len(t.sorted):])
+	t.mu.RUnlock()
+	if len(added) == 0 {
+		return t.sorted
+	}
+	byName := func(a, b *stream) int { return a.name.Compare(b.name) }
+	slices.SortFunc(added, byName)
+	merged, rest := make([]*stream, 0, len(t.sorted)+len(added)), t.sorted
+	for _, st := range added {
+		n, _ := slices.BinarySearchFunc(rest, st, byName)
+		merged, rest = append(append(merged, rest[:n]...), st), rest[n:]
+	}
+	t.sorted = append(merged, rest...)
+	return t.sorted
 }
 
 // find returns nil for a stream that was never written.
@@ -53,6 +77,7 @@ func (t *streamTable) ensure(name chain.Stream) *stream {
 	}
 	if t.byName[name] == nil {
 		t.byName[name] = &stream{name: name}
+		t.all = append(t.all, t.byName[name])
 		t.lives[name.Host] = append(t.lives[name.Host], name)
 	}
 	return t.byName[name]
@@ -67,11 +92,15 @@ func (t *streamTable) count() int {
 // Streams returns the lives of host, or of all hosts if it is empty, in order.
 func (s *Store) Streams(host string) []chain.Stream {
 	s.catchUp()
+	if host == "" {
+		var names []chain.Stream
+		for _, st := range s.streams.inOrder() {
+			names = append(names, st.name)
+		}
+		return names
+	}
 	s.streams.mu.RLock()
 	names := slices.Clone(s.streams.lives[host])
-	if host == "" {
-		names = slices.Collect(maps.Keys(s.streams.byName))
-	}
 	s.streams.mu.RUnlock()
 	slices.SortFunc(names, chain.Stream.Compare)
 	return names
