@@ -120,6 +120,9 @@ func (c *Checkpoint) Sign(tree *seal.Tree) (err error) {
 // Verify checks the signatures from the authority down to c. Known may be a
 // checkpoint that has passed before: the links that both share are skipped.
 func (c *Checkpoint) Verify(cluster *trust.Cluster, known *Checkpoint) error {
+	if known != nil && *known == *c {
+		return nil
+	}
 	var knownPath *seal.Path
 	var knownEpoch uint32
 	if known != nil && known.Enrollment == c.Enrollment {

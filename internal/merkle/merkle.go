@@ -80,18 +80,27 @@ type level struct{ first, at int }
 
 // Build returns the whole tree over leaves, of which there must be at least one.
 func Build(leaves []Hash) *Tree {
-	t, _ := Extend(len(leaves), 0, leaves, nil)
+	t := new(Tree)
+	t.Rebuild(leaves)
 	return t
 }
+
+// Rebuild is Build in the memory that t already has.
+func (t *Tree) Rebuild(leaves []Hash) { t.extend(len(leaves), 0, leaves, nil) }
 
 // Extend computes the tree above the leaves at positions first and up, in a
 // list of the given size. It reports false if the proof has the wrong shape.
 func Extend(size, first int, leaves, proof []Hash) (*Tree, bool) {
+	t := new(Tree)
+	return t, t.extend(size, first, leaves, proof)
+}
+
+func (t *Tree) extend(size, first int, leaves, proof []Hash) bool {
 	lo, hi := first, first+len(leaves)
 	if lo < 0 || lo >= hi || hi > size {
-		return nil, false
+		return false
 	}
-	t := &Tree{size: size, nodes: make([]Hash, 0, 2*(len(leaves)+len(proof))+4), levels: make([]level, 0, 8)}
+	t.size, t.nodes, t.levels = size, slices.Grow(t.nodes[:0], 2*(len(leaves)+len(proof))+4), slices.Grow(t.levels[:0], 8)
 	h := lanes.Get()
 	defer h.Close()
 	var below []Hash
@@ -102,7 +111,7 @@ func Extend(size, first int, leaves, proof []Hash) (*Tree, bool) {
 			right = 1
 		}
 		if len(proof) < left+right {
-			return nil, false
+			return false
 		}
 		t.levels = append(t.levels, level{lo - left, at})
 		t.nodes = append(t.nodes, proof[:left]...)
@@ -112,7 +121,7 @@ func Extend(size, first int, leaves, proof []Hash) (*Tree, bool) {
 		t.nodes = append(raise(h, t.nodes, below), proof[left:left+right]...)
 		proof = proof[left+right:]
 		if width == 1 {
-			return t, len(proof) == 0
+			return len(proof) == 0
 		}
 		below, lo, hi = t.nodes[at:], lo/2, (hi+1)/2
 	}

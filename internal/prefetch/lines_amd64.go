@@ -4,3 +4,6 @@ import "unsafe"
 
 //go:noescape
 func lines(p unsafe.Pointer, size uintptr)
+
+//go:noescape
+func ownLines(p unsafe.Pointer, size uintptr)

@@ -24,6 +24,7 @@ type committer struct {
 	load   loadMeter
 	pace   backfillPace
 	leaves []chain.Hash
+	tree   merkle.Tree
 
 	mu       sync.Mutex
 	progress sync.Cond // a group was taken or finished, or the committer stopped
@@ -277,10 +278,10 @@ func (c *committer) answer(tallies []*tally, load uint8, keptDelay time.Duration
 			leaves = append(leaves, tallies[n].hashes...)
 		}
 		c.leaves = leaves
-		s, tree := c.server, (*merkle.Tree)(nil)
+		s, tree := c.server, &c.tree
 		ack := wire.Ack{Commit: chain.Commit{Server: uint8(s.index), Time: s.now(), Size: uint32(len(leaves))}, Load: load}
 		if len(leaves) > 0 {
-			tree = merkle.Build(leaves)
+			tree.Rebuild(leaves)
 			ack.Commit.Sign(s.Cluster().ID(), tree.Root(), s.key)
 		}
 		outs := make([]*outbox, 0, n)

@@ -124,7 +124,7 @@ func (in *intake) take(burst []wire.Frame) (err error) {
 			in.turnDown(inspections[0].ID, in.takeCheckpoint(inspections[0]))
 			inspections = inspections[1:]
 		default:
-			if err := f.Decode(&in.share); err != nil {
+			if err := f.DecodeShare(&in.share); err != nil {
 				return err
 			}
 			in.turnDown(in.share.ID, in.takeShare(&in.share))

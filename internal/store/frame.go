@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/codec"
 )
@@ -114,8 +115,10 @@ func appendExtents(b []byte, extents []extent) []byte {
 	return b
 }
 
-func readExtents(r *codec.Reader) []extent {
-	extents := make([]extent, r.Count(maxFrame, 2))
+// readExtents overwrites extents.
+func readExtents(r *codec.Reader, extents []extent) []extent {
+	n := r.Count(maxFrame, 2)
+	extents = slices.Grow(extents[:0], n)[:n]
 	for i := range extents {
 		extents[i] = readExtent(r)
 	}

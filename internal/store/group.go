@@ -6,6 +6,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/codec"
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/prefetch"
 )
 
 const (
@@ -14,6 +15,7 @@ const (
 	recordOverhead = frameHeader + 32 + chain.HeaderSize + 64
 	// closingSize bounds what a commit adds to its records.
 	closingSize = recordOverhead + durable.Block
+	usualRecord = 1 << 10
 	// keptGroup is the most memory that an empty group keeps.
 	keptGroup = 16 << 20
 )
@@ -49,6 +51,9 @@ func (g *Group) Add(r *Record) {
 	}
 	g.frames = appendRecord(g.frames, 0, r)
 	g.entries = append(g.entries, entryOf(r, extent{int64(start), int64(len(g.frames) - start)}))
+	// Callers take turns, so nobody should wait for memory here.
+	prefetch.ToWrite(g.frames[len(g.frames):min(len(g.frames)+usualRecord, cap(g.frames))])
+	prefetch.ToWrite(g.entries[len(g.entries):min(len(g.entries)+1, cap(g.entries))])
 }
 
 // encode returns what to write to a log: the records, a closing frame, and zeros to the

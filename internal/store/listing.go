@@ -162,7 +162,8 @@ func (s *Store) enter(f *file, old []*file) error {
 func (s *Store) list(f *file) (info segmentInfo, err error) {
 	c := s.catalogue
 	var key, value []byte
-	batch, changed := c.db.NewBatch(), map[*stream]bool{}
+	var changed []*stream
+	batch := c.db.NewBatch()
 	defer func() { batch.Close() }()
 	d, err := s.eachIndex(f, s.unpaced(), func(x *index, at extent) error {
 		m, st := summarize(x.pieces, x.written), s.streams.ensure(x.stream)
@@ -176,7 +177,7 @@ func (s *Store) list(f *file) (info segmentInfo, err error) {
 				break
 			}
 		}
-		changed[st] = true
+		changed = append(changed, st)
 		key, value = rowKey(key[:0], f, x), appendRow(value[:0], &m, at)
 		return errors.Join(batch.Set(key, value, nil), commitIfLarge(batch))
 	})
@@ -186,7 +187,7 @@ func (s *Store) list(f *file) (info segmentInfo, err error) {
 	info.size, info.remoteSize, info.since = d.size, d.remoteSize, d.since
 	c.listing.Lock()
 	defer c.listing.Unlock()
-	for st := range changed {
+	for _, st := range changed {
 		if t := st.trail.Load(); t != st.listed {
 			st.listed, err = t, errors.Join(err, batch.Set(trailKey(st.name), t.append(nil), nil))
 		}

@@ -30,6 +30,10 @@ type logIndex struct {
 type logPart struct {
 	summary
 	pieces []piece // as they came
+
+	// Where the first of them and its extents live. Most parts need no more.
+	piece   [1]piece
+	extents [8]extent
 }
 
 // A logEntry is what the index needs to know of one record.
@@ -149,11 +153,6 @@ func warm(streams []*stream) {
 	}
 	for _, st := range streams {
 		if st.part != nil {
-			prefetch.Value(&st.part.pieces[len(st.part.pieces)-1])
-		}
-	}
-	for _, st := range streams {
-		if st.part != nil {
 			extents := st.part.pieces[len(st.part.pieces)-1].extents
 			prefetch.Value(&extents[len(extents)-1])
 		}
@@ -183,8 +182,14 @@ func (p *logPart) add(f *file, e *logEntry, written int64) {
 			return
 		}
 	}
+	var extents []extent
+	if len(p.pieces) == 0 {
+		p.pieces, extents = p.piece[:0], p.extents[:0]
+	} else {
+		extents = make([]extent, 0, len(p.extents))
+	}
 	p.pieces = append(p.pieces, piece{epoch: e.epoch, received: e.received, span: e.span,
-		file: f, extents: append(make([]extent, 0, 8), e.at), size: e.at.length})
+		file: f, extents: append(extents, e.at), size: e.at.length})
 }
 
 // indexesOf gives the parts of a log that is no longer appended to, in order.
@@ -213,15 +218,9 @@ func (x *logIndex) warmParts(streams []*stream, found [][]*logPart) {
 			prefetch.Value(&found[i][0])
 		}
 	}
-	for _, step := range [...]func(*logPart){
-		prefetch.Value[logPart],
-		func(p *logPart) { prefetch.Value(&p.pieces[0]) },
-		func(p *logPart) { prefetch.Value(&p.pieces[0].extents[0]) },
-	} {
-		for _, parts := range found {
-			if len(parts) > 0 {
-				step(parts[0])
-			}
+	for _, parts := range found {
+		if len(parts) > 0 {
+			prefetch.Value(parts[0])
 		}
 	}
 }

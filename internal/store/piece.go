@@ -97,16 +97,20 @@ func (x *index) appendFrame(b []byte, id uint64) []byte {
 }
 
 // parseIndex decodes the frame at the front of b, which was read from f.
-func parseIndex(b []byte, f *file) (*index, error) {
-	x, r := new(index), frameFields(b, f.id, kindIndex)
+func parseIndex(b []byte, f *file) (*index, error) { return new(index).parse(b, f) }
+
+// parse is parseIndex in the memory that x already has.
+func (x *index) parse(b []byte, f *file) (*index, error) {
+	r := frameFields(b, f.id, kindIndex)
 	x.stream.Read(r)
 	x.written = r.I64()
-	x.pieces = make([]piece, r.Count(maxFrame, 80))
+	n := r.Count(maxFrame, 80)
+	x.pieces = slices.Grow(x.pieces[:0], n)[:n]
 	for i := range x.pieces {
 		p := &x.pieces[i]
 		p.file, p.epoch, p.received = f, uint32(r.Uvarint(math.MaxUint32)), x.written-r.Varint()
 		p.span.Read(r)
-		p.extents, p.sum = readExtents(r), r.U32()
+		p.extents, p.sum, p.size = readExtents(r, p.extents), r.U32(), 0
 		for _, e := range p.extents {
 			p.size += e.length
 		}
@@ -178,9 +182,14 @@ func (m *summary) held(g chain.Range) (held []chain.Range) {
 }
 
 // bounds returns the lowest and the highest epoch of m, which is not empty.
-func (m *summary) bounds() chain.Range {
-	held := m.held(chain.Everything)
-	return chain.Range{First: held[0].First, Last: held[len(held)-1].Last}
+func (m *summary) bounds() (g chain.Range) {
+	g.First = math.MaxUint32
+	for i, word := range m.epochs {
+		if base := m.chapter<<chapterBits + uint32(i*64); word != 0 {
+			g = chain.Range{First: min(g.First, base+uint32(bits.TrailingZeros64(word))), Last: base + uint32(bits.Len64(word)-1)}
+		}
+	}
+	return g
 }
 
 func intersect(g, h chain.Range) chain.Range {

@@ -291,7 +291,7 @@ func (s *Store) loadLogIndex(f *file) bool {
 		if err != nil {
 			return false
 		}
-		*f.log.part(s.streams.ensure(x.stream), x.chapter()) = logPart{summarize(x.pieces, x.written), x.pieces}
+		*f.log.part(s.streams.ensure(x.stream), x.chapter()) = logPart{summary: summarize(x.pieces, x.written), pieces: x.pieces}
 		b = b[size:]
 	}
 	r := frameFields(b, f.id, kindLogEnd)

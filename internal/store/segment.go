@@ -196,7 +196,7 @@ func (s *Store) readDirectory(f *file, pace pacer) (d directory, err error) {
 			return d, err
 		}
 		r = frameFields(b, f.id, kindDirectory)
-		if d.since, d.remoteSize, d.clusters = r.I64(), r.I64(), readExtents(r); r.Done() == nil {
+		if d.since, d.remoteSize, d.clusters = r.I64(), r.I64(), readExtents(r, nil); r.Done() == nil {
 			return d, nil
 		}
 	}
@@ -243,6 +243,7 @@ type cursor struct {
 
 	index *index // the current one; nil at the end
 	at    extent
+	room  *index // if set, each index overwrites the one before here
 }
 
 // openCursor returns a cursor that is before the first index.
@@ -277,7 +278,7 @@ func (c *cursor) next() (err error) {
 			continue
 		}
 		_, _, size := parseFrame(c.rest, c.file.id)
-		if x, err := parseIndex(c.rest, c.file); err == nil {
+		if x, err := c.parse(); err == nil {
 			c.index = x
 		} else {
 			c.lose(indexMark(c.offset))
@@ -294,10 +295,17 @@ func (c *cursor) next() (err error) {
 	return nil
 }
 
-// eachIndex calls visit for every sound index of a segment.
+func (c *cursor) parse() (*index, error) {
+	if c.room != nil {
+		return c.room.parse(c.rest, c.file)
+	}
+	return parseIndex(c.rest, c.file)
+}
+
+// eachIndex calls visit for every sound index of a segment, which is valid during the call only.
 func (s *Store) eachIndex(f *file, pace pacer, visit func(*index, extent) error) (directory, error) {
 	c, err := s.openCursor(f, pace)
-	for err == nil {
+	for c.room = new(index); err == nil; {
 		if err = c.next(); err == io.EOF {
 			return c.directory, nil
 		} else if err == nil {

@@ -45,7 +45,7 @@ func (t *trail) with(m *summary) *trail {
 		next.marks[1].chapter = next.marks[0].chapter
 		next.marks = next.marks[1:]
 	}
-	return &next
+	return new(next)
 }
 
 // firstSince returns a chapter below which nothing was written since a time.

@@ -74,6 +74,15 @@ func (m *OfferShare) Complete(server int) (ok bool) {
 	return ok
 }
 
+// DecodeShare is Decode for an offer of a share, without an allocation.
+func (f Frame) DecodeShare(m *OfferShare) error {
+	r := codec.NewReader(f.Body)
+	if m.Read(r); f.Kind != KindOfferShare || r.Done() != nil {
+		return f.Decode(m) // for its error
+	}
+	return nil
+}
+
 // CheckpointOf returns the hash of the checkpoint that an undecoded OfferShare
 // names, or zero.
 func CheckpointOf(f Frame) (hash chain.Hash) {
