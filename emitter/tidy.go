@@ -1,7 +1,6 @@
 package emitter
 
 import (
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -207,6 +206,6 @@ func (h *Host) writeProof() error {
 		return err
 	}
 	last := chain.LastSaved{Checkpoint: c, Header: p.header, Receipts: receiptsOf(p.votes)}
-	file := pem.EncodeToMemory(&pem.Block{Type: chain.LastSavedPEM, Bytes: last.Append(nil)})
+	file := last.PEM()
 	return durable.WriteFile(h.e.config.fs, filepath.Join(h.identity.Dir, ReceiptsFile), file)
 }

@@ -3,7 +3,6 @@ package rebuild
 import (
 	"context"
 	"crypto/ed25519"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"time"
@@ -147,19 +146,12 @@ func (req *Request) window() (chain.Window, error) {
 }
 
 // parseReceipts picks one host's blocks out of a receipts file.
-func parseReceipts(file []byte, host string) (receipts []*chain.LastSaved, err error) {
-	for block, rest := pem.Decode(file); block != nil; block, rest = pem.Decode(rest) {
-		if block.Type != chain.LastSavedPEM {
-			continue
-		}
-		saved, err := chain.ParseLastSaved(block.Bytes)
-		if err != nil {
-			return nil, fmt.Errorf("the receipts are damaged: %w", err)
-		}
-		if saved.Checkpoint.Enrollment.Host == host {
-			receipts = append(receipts, saved)
-		}
+func parseReceipts(file []byte, host string) ([]*chain.LastSaved, error) {
+	byHost, err := chain.ParseReceiptsFile(file)
+	if err != nil {
+		return nil, err
 	}
+	receipts := byHost[host]
 	if file != nil && (len(receipts) == 0 || len(receipts) > maxReceipts) {
 		return nil, fmt.Errorf("found %d sets of receipts for %s: give the receipts.pem from its identity folder", len(receipts), host)
 	}

@@ -2,6 +2,8 @@ package chain
 
 import (
 	"crypto/ed25519"
+	"encoding/pem"
+	"fmt"
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/codec"
@@ -127,8 +129,29 @@ type LastSaved struct {
 	Receipts   []Receipt
 }
 
-// LastSavedPEM is the type of the PEM blocks in a receipts file.
-const LastSavedPEM = "SHARDWITNESS RECEIPTS"
+const lastSavedPEM = "SHARDWITNESS RECEIPTS"
+
+// PEM returns l as a block of a receipts file.
+func (l *LastSaved) PEM() []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: lastSavedPEM, Bytes: l.Append(nil)})
+}
+
+// ParseReceiptsFile sorts the blocks of any number of joined receipts files by host.
+func ParseReceiptsFile(file []byte) (map[string][]*LastSaved, error) {
+	byHost := map[string][]*LastSaved{}
+	for block, rest := pem.Decode(file); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != lastSavedPEM {
+			continue
+		}
+		l, err := ParseLastSaved(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("the receipts are damaged: %w", err)
+		}
+		host := l.Checkpoint.Enrollment.Host
+		byHost[host] = append(byHost[host], l)
+	}
+	return byHost, nil
+}
 
 // Append appends l's encoding.
 func (l *LastSaved) Append(b []byte) []byte {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -47,16 +46,18 @@ type folder struct {
 	Order
 	dir          string
 	investigator *rebuild.Investigator
-	receipts     map[string][]byte
+	receipts     map[string][]*chain.LastSaved
 	kept         atomic.Int64
 }
 
 // Rebuild writes each host into dir, and then the summary. It resumes where an
 // earlier round with the same order ended, however it ended.
 func (r Round) Rebuild(ctx context.Context, dir string, order Order) (*Summary, error) {
-	receipts, err := splitReceipts(order.Request.Receipts)
+	receipts, err := chain.ParseReceiptsFile(order.Request.Receipts)
 	if err != nil {
 		return nil, err
+	} else if order.Request.Receipts != nil && len(receipts) == 0 {
+		return nil, errors.New("found no receipts: join the receipts.pem files from the hosts' identity folders")
 	}
 	f := &folder{Order: order, dir: dir, investigator: r.Investigator, receipts: receipts}
 	if err := durable.OS.MkdirAll(dir); err != nil {
@@ -141,24 +142,4 @@ func (f *folder) summarize(s *Summary) error {
 func encode(value any) []byte {
 	b, _ := json.MarshalIndent(value, "", "  ")
 	return append(b, '\n')
-}
-
-// splitReceipts sorts the blocks of any number of joined receipts files by host.
-func splitReceipts(file []byte) (map[string][]byte, error) {
-	receipts := map[string][]byte{}
-	for block, rest := pem.Decode(file); block != nil; block, rest = pem.Decode(rest) {
-		if block.Type != chain.LastSavedPEM {
-			continue
-		}
-		saved, err := chain.ParseLastSaved(block.Bytes)
-		if err != nil {
-			return nil, fmt.Errorf("the receipts are damaged: %w", err)
-		}
-		host := saved.Checkpoint.Enrollment.Host
-		receipts[host] = append(receipts[host], pem.EncodeToMemory(block)...)
-	}
-	if file != nil && len(receipts) == 0 {
-		return nil, errors.New("found no receipts: join the receipts.pem files from the hosts' identity folders")
-	}
-	return receipts, nil
 }

@@ -94,7 +94,10 @@ func (f *folder) write(ctx context.Context, dir, host string) (*rebuild.Report, 
 	files := &files{dir: dir}
 	defer files.close()
 	req := f.Request
-	req.Host, req.Receipts = host, f.receipts[host]
+	req.Host, req.Receipts = host, nil
+	for _, saved := range f.receipts[host] {
+		req.Receipts = append(req.Receipts, saved.PEM()...)
+	}
 	if f.Evidence {
 		req.Evidence = files.create(evidenceFile)
 	}

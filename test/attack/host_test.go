@@ -1,7 +1,6 @@
 package attack
 
 import (
-	"encoding/pem"
 	"fmt"
 	"slices"
 	"sync"
@@ -234,7 +233,7 @@ func (h *host) take(server int, f wire.Frame, offered []*part) (int, error) {
 func (h *host) lastReceipts() []byte {
 	p := h.parts[h.sent-1]
 	last := chain.LastSaved{Checkpoint: p.checkpoint, Header: p.batch.SignedHeader, Receipts: p.receipts}
-	return pem.EncodeToMemory(&pem.Block{Type: chain.LastSavedPEM, Bytes: last.Append(nil)})
+	return last.PEM()
 }
 
 // shareFor returns a server's share of p, in a form that a story may change.
