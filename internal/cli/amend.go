@@ -123,9 +123,11 @@ func newReleaseCommand() *cobra.Command {
 
 func newRetainCommand() *cobra.Command {
 	return amending(&cobra.Command{
-		Use:     "retain DAYS",
-		Short:   "Change how long servers keep what they receive",
-		Long:    "Change the retention. If it gets shorter, the servers delete what is older and not on hold.\nIf it gets longer, publish the file at once: what expires in the meantime may be reported as a gap.",
+		Use:   "retain DAYS",
+		Short: "Change how long servers keep what they receive",
+		Long: `Change the retention. If it gets shorter, the servers delete what is older and
+not on hold. If it gets longer, publish the file at once: what expires in the
+meantime may be reported as a gap.`,
 		Example: "  shardwitness retain --authority /media/vault/authority 180",
 		Args:    cobra.ExactArgs(1),
 	}, func(a *authority.Authority, args []string) (*trust.Cluster, error) {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,11 +11,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/fleet"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
-
-// maxJobs keeps a round within the connections that a server allows one caller.
-const maxJobs = 64
-
-const sayUnlisted = "fewer than seven servers listed their hosts, so some may be missing: see 'shardwitness status', and try again"
 
 type auditOptions struct {
 	cluster, identity string
@@ -52,17 +46,6 @@ It is that of the worst host. A period that has ended can be intact while hosts 
 	jobsFlag(cmd, &o.jobs, 32)
 	cmd.Flags().BoolVar(&o.asJSON, "json", false, "write JSON")
 	return cmd
-}
-
-func jobsFlag(cmd *cobra.Command, jobs *int, usual int) {
-	cmd.Flags().IntVar(jobs, "jobs", usual, "work on `N` hosts at a time")
-}
-
-func checkJobs(jobs int) error {
-	if jobs < 1 || jobs > maxJobs {
-		return usageError("--jobs must be between 1 and %d", maxJobs)
-	}
-	return nil
 }
 
 func (o *auditOptions) run(cmd *cobra.Command, hosts []string) error {
@@ -129,17 +112,4 @@ func writeFindings(w io.Writer, reports []*rebuild.Report) error {
 		}
 	}
 	return table.Flush()
-}
-
-// conclude sums up a round, and exits with its verdict.
-func conclude(cmd *cobra.Command, s *fleet.Summary) error {
-	if s.Unlisted {
-		say(cmd, sayUnlisted)
-	}
-	say(cmd, "%s: %d hosts intact, %d open, %d incomplete, %d damaged", s.Verdict,
-		s.Tally[rebuild.Intact], s.Tally[rebuild.Open], s.Tally[rebuild.Incomplete], s.Tally[rebuild.Damaged])
-	if len(s.Unknown) > 0 {
-		return fmt.Errorf("host %s: %w", strings.Join(s.Unknown, ", "), rebuild.ErrUnknownHost)
-	}
-	return exitOn(s.Verdict)
 }

@@ -12,12 +12,6 @@ import (
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-const verdictHelp = `The exit code is the verdict:
-  0  intact      everything asked for is proven, edges included
-  3  incomplete  too few servers answered: try again
-  4  damaged     at least one gap, alteration, insertion, truncation or fork
-  5  open        all is valid, but the stream, an epoch or the window has no proven end`
-
 type rebuildOptions struct {
 	cluster, identity  string
 	evidence, receipts string

@@ -15,21 +15,18 @@ import (
 // maxInput bounds a file of requests or credentials: about a million of them.
 const maxInput = 512 << 20
 
-// openInput opens a file, or standard input for "-".
-func openInput(cmd *cobra.Command, name string) (io.ReadCloser, error) {
-	if name == "-" {
-		return io.NopCloser(cmd.InOrStdin()), nil
-	}
-	return os.Open(name)
-}
-
+// readInput reads a file, or standard input for "-".
 func readInput(cmd *cobra.Command, name string) ([]byte, error) {
-	f, err := openInput(cmd, name)
-	if err != nil {
-		return nil, err
+	from := cmd.InOrStdin()
+	if name != "-" {
+		file, err := os.Open(name)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		from = file
 	}
-	defer f.Close()
-	b, err := io.ReadAll(io.LimitReader(f, maxInput+1))
+	b, err := io.ReadAll(io.LimitReader(from, maxInput+1))
 	if err == nil && len(b) > maxInput {
 		return nil, fmt.Errorf("%s has more than %d bytes: split it", name, maxInput)
 	}

@@ -24,13 +24,19 @@ const (
 	findingsShown = 20
 )
 
+const verdictHelp = `The exit code is the verdict:
+  0  intact      everything asked for is proven, edges included
+  3  incomplete  too few servers answered: try again
+  4  damaged     at least one gap, alteration, insertion, truncation or fork
+  5  open        all is valid, but the stream, an epoch or the window has no proven end`
+
 // outputOptions are what rebuild and verify share.
 type outputOptions struct{ format, report, apart string }
 
 func (o *outputOptions) flags(cmd *cobra.Command) {
 	choiceFlag(cmd, &o.format, "format", "how to write the entries", export.JSONL, export.Raw)
 	cmd.Flags().StringVar(&o.report, "report", "", "write the verdict and every finding to `FILE`: a page if it ends in .html, or else JSON")
-	cmd.Flags().StringVar(&o.apart, "apart", "", "write entries that are signed but not valid (insertions, forks, strays) to `FILE`")
+	cmd.Flags().StringVar(&o.apart, "apart", "", "write entries that are signed but not valid (insertions, forks, returns to a closed window) to `FILE`")
 }
 
 // A proof is a rebuild or a verification that is ready to run.

@@ -1,4 +1,6 @@
-// Package cli is the shardwitness command line: one file for each command.
+// Package cli is the shardwitness command line: a file for each command or
+// family of commands, and a few for what they share.
+//
 // Data goes to standard output, and every message to standard error.
 package cli
 
@@ -53,9 +55,7 @@ can forge it.`,
 		SilenceUsage:  true,
 	}
 	addGroup(root, "write", "On a host:", newEmitCommand())
-
 	addGroup(root, "read", "For an investigator:", newHostsCommand(), newAuditCommand(), newRebuildCommand(), newVerifyCommand())
-
 	addGroup(root, "operate", "For an operator:", newServeCommand(), newStatusCommand(), newPublishCommand())
 	addGroup(root, "identity", "On the machine that holds the keys:", newKeygenCommand(), newInstallCommand(), newShowCommand())
 	addGroup(root, "authority", "For the offline authority:",

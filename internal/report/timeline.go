@@ -22,17 +22,17 @@ const (
 type look string
 
 const (
-	proven  look = "proven"
-	expired look = "expired"
-	open    look = "open"
-	waiting look = "incomplete"
-	missing look = "damaged"
-	stray   look = "damaged stray"
-	note    look = "note" // has a pin, but is not drawn
+	proven   look = "proven"
+	expired  look = "expired"
+	open     look = "open"
+	waiting  look = "incomplete"
+	missing  look = "damaged"
+	inserted look = "damaged inserted"
+	note     look = "note" // has a pin, but is not drawn
 )
 
 // paintOrder puts the worse over the better.
-var paintOrder = []look{expired, proven, open, waiting, stray, missing}
+var paintOrder = []look{expired, proven, open, waiting, inserted, missing}
 
 // A segment is a stretch of one life, by number and by the host's time.
 type segment struct {
@@ -59,8 +59,8 @@ func segmentsOf(life rebuild.Life, findings []rebuild.Finding) (all []segment) {
 		if s.from.IsZero() && after > 0 {
 			s.from = life.Proven[after-1].LastTime
 		}
-		s.to, s.endless = s.from, after == len(life.Proven) && s.look != stray
-		if after < len(life.Proven) && life.Proven[after].First >= s.next && s.look != stray {
+		s.to, s.endless = s.from, after == len(life.Proven) && s.look != inserted
+		if after < len(life.Proven) && life.Proven[after].First >= s.next && s.look != inserted {
 			s.to = life.Proven[after].FirstTime
 		}
 		if s.from.IsZero() {

@@ -36,7 +36,7 @@ type kindWords struct {
 var kindWording = map[rebuild.Kind]kindWords{
 	rebuild.Gap:           {"Gap", missing},
 	rebuild.Altered:       {"Altered", missing},
-	rebuild.Inserted:      {"Inserted", stray},
+	rebuild.Inserted:      {"Inserted", inserted},
 	rebuild.Truncated:     {"Truncated", missing},
 	rebuild.Fork:          {"Fork", missing},
 	rebuild.Unavailable:   {"Unavailable", waiting},
