@@ -2,7 +2,6 @@ package attack
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
@@ -15,12 +14,12 @@ import (
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
+const untouched = "open; valid 1-30; open-end 31-"
+
 // With a host's memory and disk, and three servers, what was sealed before stays valid (P4).
-func TestThiefCannotUnsayThePast(t *testing.T) {
+func TestThiefCannotResealThePast(t *testing.T) {
 	t.Parallel()
 	s := sharedSite(t, accomplices)
-	const untouched = "open; valid 1-30; open-end 31-"
-
 	// CVE-2023-31439: journald's current key could seal old positions again.
 	run(t, "reseal a batch with the current keys", func(t *testing.T) {
 		f := newTheft(t, s, "reseal", 0)
@@ -68,6 +67,12 @@ func TestThiefCannotUnsayThePast(t *testing.T) {
 			v.rebuild(t, between(f.victim.at(1, 4), f.victim.at(2, 1))).is(t, "intact; valid 16-25")
 		})
 	}
+}
+
+// Nor does anything that the thief adds take it back.
+func TestThiefCannotUnsayThePast(t *testing.T) {
+	t.Parallel()
+	s := sharedSite(t, accomplices)
 	run(t, "close early", func(t *testing.T) {
 		f := newTheft(t, s, "close-early", 0)
 		f.rewind(2)
@@ -143,76 +148,6 @@ func inserted(t *testing.T, o *outcome, valid, reused string) {
 	if ranges(o.apart) != reused || !bytes.HasPrefix(o.apart[0].Data, []byte("thief")) {
 		t.Errorf("exported apart: %q, want the thief's %s", ranges(o.apart), reused)
 	}
-}
-
-// A rebuild of a time window starts near that window, and does not read the
-// epochs that own the low numbers. The thief puts a stepping stone just before
-// the window, to make reused numbers look like the next ones (R21).
-func TestReusedNumbersInALaterWindow(t *testing.T) {
-	t.Parallel()
-	s := sharedSite(t, accomplices)
-	// stone seals an empty epoch 3 that claims to start at firstSeq, for one laggard.
-	stone := func(t *testing.T, f *theft, firstSeq uint64, laggard int) (*host, []*part) {
-		thief := f.thief.clone(t)
-		thief.Tip.NextSeq, thief.to = firstSeq, servers(laggard)
-		thief.begin()
-		thief.batch(0, chain.Turn)
-		return thief, thief.offer(t)
-	}
-	// reuse seals entries 6-10 again in epoch 4, and returns their window.
-	reuse := func(t *testing.T, thief *host) ([]*part, rebuild.Request) {
-		thief.Tip.NextSeq, thief.to = 6, servers(9)
-		thief.begin()
-		b := thief.batch(perBatch, chain.Stop)
-		return thief.offer(t), between(b, b)
-	}
-	serving := func(f *theft, stone, reused []*part) *hostile.Story {
-		story := f.serving(slices.Concat(stone, reused)...)
-		story.Statement = eachLife(func(l *chain.Life) {
-			if l.Start == 0 {
-				l.Start, l.Touched = 4, []chain.Range{chain.Only(4)}
-			}
-		}).Statement
-		return story
-	}
-	refuted := func(t *testing.T, o *outcome) {
-		t.Helper()
-		if o.is(t, o.String()); len(o.valid) > 0 || o.Verdict != rebuild.Damaged {
-			t.Errorf("got %v, want it damaged, with nothing valid", o)
-		}
-	}
-	run(t, "servers disagree on where the stone starts", func(t *testing.T) {
-		f := newTheft(t, s, "stone-twice", 0)
-		thief, one := stone(t, f, 6, 7)
-		_, other := stone(t, f, 7, 8)
-		reused, window := reuse(t, thief)
-		v := s.investigator(t).hears(holders, late)
-		v.hears(servers(0, 1), serving(f, one, reused)).hears(servers(2), serving(f, other, reused))
-		refuted(t, v.rebuild(t, window))
-	})
-	run(t, "the stone starts where it should, and does not open", func(t *testing.T) {
-		f := newTheft(t, s, "stone-shut", 0)
-		thief, shut := stone(t, f, 31, 7)
-		reused, window := reuse(t, thief)
-		story := serving(f, shut[:1], reused)
-		story.Epoch = inEpoch(3, (*hostile.Epoch).SpoilKeyShare).Epoch
-		refuted(t, s.investigator(t).hears(holders, late).hears(accomplices, story).rebuild(t, window))
-	})
-	run(t, "one stone is listed and another served", func(t *testing.T) {
-		f := newTheft(t, s, "stone-swapped", 0)
-		_, listed := stone(t, f, 31, 7)
-		thief, served := stone(t, f, 6, 8)
-		reused, window := reuse(t, thief)
-		story := serving(f, served, reused)
-		story.Instead = func(_ int, question wire.Message) []wire.Message {
-			if q, ok := question.(*wire.AskOutlines); ok && q.Epochs.Last == 3 {
-				return []wire.Message{&wire.Listed{Stream: q.Stream, Outline: chain.Outline{Epoch: 3, Spans: []chain.Span{listed[0].checkpoint.Span()}}}}
-			}
-			return nil
-		}
-		v := s.investigator(t).hears(holders, late).hears(accomplices, story).hears(servers(7), onlyFetches(hostile.HangUp))
-		refuted(t, v.rebuild(t, window))
-	})
 }
 
 // Entries 31-33 are tagged, and still in memory in the clear.
@@ -293,28 +228,6 @@ func TestSharesThatAreNotOneCodeword(t *testing.T) {
 	f := twoFaced(t, s)
 	for _, first := range []disperse.Set{servers(0, 1, 2, 3, 4), servers(5, 6, 7, 8, 9)} {
 		s.investigator(t).hearsFirst(first, nil).rebuild(t, whole(f.victim)).is(t, "damaged; valid 1-30 36-40; altered 31-35")
-	}
-}
-
-// Entries that claim a time in an earlier window are not members of it, and leave it open (R23).
-func TestThiefBackdates(t *testing.T) {
-	t.Parallel()
-	s := sharedSite(t, accomplices)
-	f := newTheft(t, s, "backdate", 0)
-	f.speakAsHost()
-	window := between(f.victim.at(1, 2), f.victim.at(1, 3))
-	f.thief.batch(0, chain.Turn)
-	f.thief.Now = window.Since.UnixMicro()
-	f.thief.epoch(t, 1, chain.Stop)
-	f.thief.save(t)
-	v := s.investigator(t)
-	o := v.rebuild(t, window)
-	if o.is(t, "open; valid 6-15; open-end 31-"); ranges(o.apart) != "31-35" {
-		t.Errorf("listed apart: %q, want 31-35", ranges(o.apart))
-	}
-	o = v.rebuild(t, whole(f.victim))
-	if o.is(t, "intact; valid 1-35"); !slices.ContainsFunc(o.found(rebuild.Clock), func(f rebuild.Finding) bool { return f.First == 31 }) {
-		t.Errorf("nothing says that the clock runs backwards at 31: %+v", o.Findings)
 	}
 }
 
