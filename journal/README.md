@@ -2,7 +2,7 @@
 
 One file for each decision: the problem, the options with their numbers, what was chosen, and the guesses that were wrong.
 Figures are those of the day on which they were taken, often on a busy machine. [docs/performance.md](../docs/performance.md)
-has the published ones.
+has the published ones. *Full size* is 40,000 hosts and two million entries a second, kept for 90 days.
 
 | The protocol | |
 |---|---|

@@ -6,7 +6,7 @@ Seven receipts less three liars leave exactly four shares. The margin comes from
 server that was paused, cut off, wiped or rolled back has to find its holes and fill them. Three things make that hard:
 
 - It cannot tell that its disk is old. A restored snapshot looks like a clean shutdown.
-- It holds about 10^12 batches at Karst's size, so nothing may compare them all.
+- It holds about 10^12 batches at full size, so nothing may compare them all.
 - Three of the nine that it learns from may lie, stall or stream for ever.
 
 ## Why two steps are enough (R16)
@@ -46,7 +46,7 @@ That is the whole trick: a wiped disk has no marks and compares everything, a di
 marks, and a paused process has the ones it fell asleep with. Nobody has to detect which of these happened.
 
 A row is an outline, about 130 bytes, whose last fingerprint commits to the epoch so far. An epoch is listed when it has
-been left alone for a moment, so most are listed once: 667 rows a second from each peer at Karst's size, answered from
+been left alone for a moment, so most are listed once: 667 rows a second from each peer at full size, answered from
 memory. Each peer's list has its own twelve workers and its own bounds, so a liar wastes only its own. A hole is never
 fetched from whoever reported it, but from the best four of all who list it.
 

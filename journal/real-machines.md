@@ -51,7 +51,7 @@ saved was lost. **We did not find out why that queue filled.** At 1M, on 330a28c
 both the rate and the code differ, so this does not show that it is fixed. There a third of server 1's processor time
 during the cut went on listing its changes for its peers. That is where we would look first.
 
-Refusals come sooner here than they would at Karst: 2,500 hosts shared a spool that holds six seconds of their entries.
+Refusals come sooner here than they would in a real fleet: 2,500 hosts shared a spool that holds six seconds of their entries.
 
 ## Power cuts
 

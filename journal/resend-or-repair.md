@@ -27,7 +27,7 @@ four hours of a host at 50 entries/s. Saved batches give up their room to new on
 
 The two raced then, so some of the work was done twice; the last section says what became of that.
 
-## Ten minutes at Karst's size (an extrapolation)
+## Ten minutes at full size (an extrapolation)
 
 1.2 billion entries are about 96 GB of shares for one server. Catching up in five minutes, beside 0.2 GB/s of live writes:
 

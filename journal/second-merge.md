@@ -25,7 +25,7 @@ One run, on a machine at a load of 100; cold reads, one at a time:
 
 The merge ran at 200 MB/s, or 365 MB a CPU-second. A row took 32 B in Pebble, and indexes were 0.30% of the segment.
 
-## At Karst's scale (extrapolated from those figures)
+## At full size (extrapolated from those figures)
 
 | one server, 1.17 PB, 40,000 hosts | without the merge | with it |
 |---|---|---|

@@ -37,7 +37,7 @@ a load has about four times the usual share of checkpoints; with full epochs eac
 
 ## What it costs to thin
 
-`BenchmarkThinRun`, a run of 600 shares, the median of three on a busy machine:
+`BenchmarkThinRun` (at 3dc4dc7), a run of 600 shares, the median of three on a busy machine:
 
 | µs | today | nothing | piece |
 |---|---|---|---|

@@ -36,7 +36,7 @@ type outputOptions struct{ format, report, apart string }
 func (o *outputOptions) flags(cmd *cobra.Command) {
 	choiceFlag(cmd, &o.format, "format", "how to write the entries", export.JSONL, export.Raw)
 	cmd.Flags().StringVar(&o.report, "report", "", "write the verdict and every finding to `FILE`: a page if it ends in .html, or else JSON")
-	cmd.Flags().StringVar(&o.apart, "apart", "", "write entries that are signed but not valid (insertions, forks, returns to a closed window) to `FILE`")
+	cmd.Flags().StringVar(&o.apart, "apart", "", "write entries that are signed but not valid (insertions, forks, strays) to `FILE`")
 }
 
 // A proof is a rebuild or a verification that is ready to run.
