@@ -33,7 +33,7 @@ By hand, on the data that those runs kept, with the same liars, and the output t
 
 | commit | data | load | |
 |---|---|---|---|
-| 420ade2, about | 90 days | 100 to 117 | everything, warm: 13.7 and 22.7 s |
+| a working copy that was not kept | 90 days | 100 to 117 | everything, warm: 13.7 and 22.7 s |
 | 716cc74, about | 90 days | 80 | everything, warm: 13.7 s; the last hour, warm: 0.38 to 0.50 s |
 | 5eb2b7c | 90 days | 100 | cold, three times each: the first hour 0.39 to 0.42 s, the last 0.36 to 0.41 s |
 | 5eb2b7c | 90 days | 100 to 146 | everything: 15.7 s cold, 17.9 s warm, 778 MiB |
