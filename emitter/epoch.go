@@ -2,6 +2,7 @@ package emitter
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +15,10 @@ import (
 // maxPrepared bounds the epochs that are prepared ahead. One is enough unless
 // they turn faster than a core can prepare them.
 const maxPrepared = 4
+
+// turnSpacing spreads out the turns that were put off, which would otherwise all
+// come in the second after room is back, ahead of the entries.
+const turnSpacing = 2 * time.Millisecond
 
 // An epoch is the open epoch of a host.
 type epoch struct {
@@ -60,8 +65,10 @@ func (h *Host) turnIfDue() {
 	if h.writable() != nil {
 		return
 	}
-	if now := h.e.config.Now(); now.Before(h.epoch.ends) || !h.turn(now) {
+	if now := h.e.config.Now(); now.Before(h.epoch.ends) {
 		h.turning.Reset(min(max(h.epoch.ends.Sub(now), time.Second), EpochLength))
+	} else if !h.turn(now) {
+		h.turning.Reset(time.Second + rand.N(min(time.Duration(len(h.e.hosts))*turnSpacing, EpochLength)))
 	}
 }
 

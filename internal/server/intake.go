@@ -210,7 +210,7 @@ func (in *intake) inspect(c *inspection) (err error) {
 func (s *Server) check(c *chain.Checkpoint) (chain.TicketKey, error) {
 	var known *chain.Checkpoint
 	if st := s.ledger.find(c.Stream()); st != nil {
-		known = st.verified.Load()
+		known = st.precedent()
 	}
 	if err := c.Verify(s.Cluster(), known); errors.Is(err, trust.ErrForeign) {
 		return chain.TicketKey{}, refuse(wire.CodeDenied, "%v", err)

@@ -266,6 +266,22 @@ func (s *stream) readCheckpoint(e *epoch, hash chain.Hash) (found *chain.Checkpo
 	return found, err
 }
 
+// precedent returns a checkpoint of s that has passed its checks, or nil. Only
+// such are stored, so after a restart, when the whole fleet offers its checkpoints
+// again, one read saves each host eight signature checks of nine.
+func (s *stream) precedent() *chain.Checkpoint {
+	if s.verified.Load() == nil {
+		// If the read fails, everything is checked.
+		s.store.Read(s.id, chain.Only(s.store.Last(s.id)), chain.Only(0), false, func(b store.Block) error {
+			if c, err := chain.ParseCheckpoint(b.Bytes); b.Checkpoint && err == nil && c.Stream() == s.id {
+				s.verified.CompareAndSwap(nil, c)
+			}
+			return errEnough
+		})
+	}
+	return s.verified.Load()
+}
+
 // put gives a record its position and queues it, with a claim if there is one.
 // Both happen under the stream's lock, so whoever finds the position taken
 // queues behind it.
