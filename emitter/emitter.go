@@ -23,7 +23,7 @@ type Config struct {
 	ClusterFile string
 	Identities  []string         // one folder for each host
 	Spool       string           // default: "spool" in the first identity's folder
-	Buffer      int64            // bytes that the spool may hold; default DefaultBuffer
+	Buffer      int64            // bytes that the spool may hold; by default DefaultBuffer, and more for many hosts
 	Linger      time.Duration    // from a batch's first entry until it is cut; by default from DefaultLinger to LongestLinger, with the servers' load
 	Logger      *slog.Logger     // default: none
 	Now         func() time.Time // gives the sealed times and turns the epochs; default time.Now
@@ -116,7 +116,7 @@ func Open(ctx context.Context, config Config) (*Emitter, error) {
 		return nil, errors.New("an emitter needs at least one identity, and neither its buffer nor its linger may be negative")
 	}
 	config.Spool = cmp.Or(config.Spool, filepath.Join(config.Identities[0], "spool"))
-	config.Buffer = cmp.Or(config.Buffer, DefaultBuffer)
+	config.Buffer = cmp.Or(config.Buffer, min(DefaultBuffer+int64(len(config.Identities)-1)*bufferPerHost, mostDefaultBuffer))
 	config.fs = cmp.Or(config.fs, durable.OS)
 	if config.Now == nil {
 		config.Now = time.Now

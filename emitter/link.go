@@ -104,7 +104,7 @@ func (l *link) connect(speaker *Host, serial uint32) (lasted time.Duration, err 
 	start := time.Now()
 	ctx, hangUp := context.WithCancelCause(e.running)
 	c := &conn{link: l, wire: wc, serial: serial, peer: cluster.Servers[l.server], hangUp: hangUp, wake: newSignal(),
-		offered: make([][lanes]uint32, len(e.hosts)), flying: map[uint64]flight{}, missed: true, answered: start}
+		offered: make([][lanes]uint32, len(e.hosts)), missed: true, answered: start}
 	wc.Limit = trust.MaxClusterSize
 	context.AfterFunc(ctx, func() { reset(wc) })
 	if len(welcome.Cluster) > 0 {

@@ -86,12 +86,11 @@ func (c *conn) land(flights []flight, ids ...uint64) ([]flight, error) {
 	c.flights.Lock()
 	defer c.flights.Unlock()
 	for _, id := range ids {
-		f, ok := c.flying[id]
-		if !ok {
+		if id >= uint64(len(c.flying)) || c.flying[id].item == nil {
 			return nil, fmt.Errorf("%w: it answers an offer that is not open", errProtocol)
 		}
-		delete(c.flying, id)
-		flights = append(flights, f)
+		flights, c.vacant = append(flights, c.flying[id]), append(c.vacant, id)
+		c.flying[id] = flight{}
 	}
 	if len(flights) == 0 {
 		return nil, fmt.Errorf("%w: it answers nothing", errProtocol)

@@ -9,6 +9,14 @@ const (
 	checkpointCost = 8 << 10
 )
 
+// The default buffer grows by about half a minute of a usual host for each
+// further one. Otherwise thousands would share a few seconds: a burst would end in
+// refusals, and a server's short absence in repair, at four times the traffic.
+const (
+	bufferPerHost     = 512 << 10
+	mostDefaultBuffer = 2 << 30
+)
+
 // patientUnspooled is the backlog before the spool at which AppendWait waits.
 // A caller that can wait gains nothing from running further ahead of the disk.
 const patientUnspooled = 4 << 20

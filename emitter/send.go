@@ -78,12 +78,13 @@ type conn struct {
 	silent, sincePing int
 
 	flights sync.Mutex
-	flying  map[uint64]flight
-	lastID  uint64
+	flying  []flight // by the offer's ID, which is used again once it is answered
+	vacant  []uint64
 }
 
 // A flight is an offer that has not been answered.
 type flight struct {
+	id      uint64
 	item    *item
 	batch   *chain.Batch // until it is sent; nil if it must be read back
 	lane    lane
@@ -266,17 +267,10 @@ func (it *item) offerSize() int {
 
 // write sends a round, which is all of one lane.
 func (c *conn) write(round []flight, share *wire.OfferShare, began time.Time) error {
-	c.flights.Lock()
-	first := c.lastID + 1
-	for _, f := range round {
-		c.lastID++
-		f.batch = nil
-		c.flying[c.lastID] = f
-	}
-	c.flights.Unlock()
+	c.launch(round)
 	var scratch scratch
-	for i, f := range round {
-		o := wire.Offer{ID: first + uint64(i), Priority: wire.Live}
+	for _, f := range round {
+		o := wire.Offer{ID: f.id, Priority: wire.Live}
 		if f.lane == backfill {
 			o.Priority = wire.Backfill
 		} else if f.item.urgent {
@@ -304,6 +298,21 @@ func (c *conn) write(round []flight, share *wire.OfferShare, began time.Time) er
 		c.e.mu.Unlock()
 	}
 	return c.wire.Flush()
+}
+
+// launch gives each offer of a round its ID.
+func (c *conn) launch(round []flight) {
+	c.flights.Lock()
+	defer c.flights.Unlock()
+	for i := range round {
+		if len(c.vacant) == 0 {
+			c.vacant, c.flying = append(c.vacant, uint64(len(c.flying))), append(c.flying, flight{})
+		}
+		f, last := &round[i], len(c.vacant)-1
+		f.id, c.vacant = c.vacant[last], c.vacant[:last]
+		c.flying[f.id] = *f
+		c.flying[f.id].batch = nil
+	}
 }
 
 // rest holds backfill back. The caller holds e.mu.
