@@ -154,17 +154,20 @@ func (o *emitOptions) feed(ctx context.Context, inputs *input.Set, e *emitter.Em
 // watch returns when waiting for the emitter is no longer any use. An outage
 // alone is no reason: while there is room, or clients can be pushed back, it is sat out.
 func (o *emitOptions) watch(stop, abort context.Context, inputs *input.Set, e *emitter.Emitter) error {
-	tick := time.NewTicker(100 * time.Millisecond)
+	tick := time.NewTicker(max(o.timeout/10, 100*time.Millisecond))
 	defer tick.Stop()
-	for lastRunning := time.Now(); ; {
+	for lastRunning, running := time.Now(), stop.Done(); ; {
 		select {
 		case <-abort.Done():
 			return nil
 		case <-e.Failed():
 			return e.Err()
+		case <-running:
+			lastRunning, running = time.Now(), nil
+			tick.Reset(100 * time.Millisecond)
 		case <-tick.C:
 		}
-		if stop.Err() == nil {
+		if running != nil {
 			lastRunning = time.Now()
 		}
 		s, stopping := e.Stats(), time.Since(lastRunning)

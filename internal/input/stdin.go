@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/shardwitness/shardwitness/internal/chain"
 )
 
@@ -25,14 +23,22 @@ type stdin struct {
 	base64 bool
 
 	stop     context.Context
+	pipe     *pipe // r, if it may have to be waited for
 	midLine  bool
 	deadline time.Time                 // for finishing a line, once stopped
 	readAt   atomic.Pointer[time.Time] // of the lines that are being handed over; nil between them
 }
 
-func (s *stdin) run(stop context.Context, out *sink) error {
+func (s *stdin) run(stop context.Context, out *sink) (err error) {
 	defer s.readAt.Store(nil)
 	s.stop = stop
+	if s.pipe, err = openPipe(s.r); err != nil {
+		return err
+	} else if s.pipe != nil {
+		s.r = s.pipe
+		defer s.pipe.Close()
+		defer context.AfterFunc(stop, func() { s.pipe.SetReadDeadline(time.Now()) })()
+	}
 	in := newScanner(s, 64<<10)
 	next := in.line
 	if s.base64 {
@@ -66,29 +72,19 @@ func (s *stdin) Read(p []byte) (int, error) {
 			if !s.midLine || time.Now().After(s.deadline) {
 				return 0, errStopped
 			}
-			p = p[:1]
+			if p = p[:1]; s.pipe != nil {
+				s.pipe.SetReadDeadline(s.deadline)
+			}
 		}
-		if readable(s.r, 100*time.Millisecond) {
-			break
+		n, err := s.r.Read(p)
+		if n > 0 {
+			s.midLine = p[n-1] != '\n'
+			s.readAt.Store(new(time.Now()))
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return n, err
 		}
 	}
-	n, err := s.r.Read(p)
-	if n > 0 {
-		s.midLine = p[n-1] != '\n'
-		s.readAt.Store(new(time.Now()))
-	}
-	return n, err
-}
-
-// readable waits up to d until reading r would not block. Standard input is
-// shared with other processes, so it cannot be switched to non-blocking mode.
-func readable(r io.Reader, d time.Duration) bool {
-	f, ok := r.(*os.File)
-	if !ok {
-		return true
-	}
-	n, err := unix.Poll([]unix.PollFd{{Fd: int32(f.Fd()), Events: unix.POLLIN}}, int(d.Milliseconds()))
-	return n > 0 || err != nil && err != unix.EINTR
 }
 
 // base64Lines decodes entries that may hold newlines.

@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"filippo.io/edwards25519"
+
+	"github.com/shardwitness/shardwitness/internal/prefetch"
 )
 
 // A scalar is read as signed digits of this many bits. The last has room for a carry.
@@ -72,19 +74,32 @@ func multiplesOf(point *edwards25519.Point) *multiples {
 
 // addTo adds n times the point to sum. Its time depends on n, which must be public.
 func (m *multiples) addTo(sum *edwards25519.Point, n *edwards25519.Scalar) {
-	var b [34]byte
-	copy(b[:], n.Bytes())
-	carry := 0
-	for i := range m {
-		at := i * digitBits
-		d := (int(b[at/8])|int(b[at/8+1])<<8)>>(at%8)%(2*maxDigit) + carry
-		if carry = 0; d > maxDigit {
-			d, carry = d-2*maxDigit, 1
+	signed := digitsOf(n)
+	for i, d := range signed {
+		if d != 0 {
+			prefetch.Value(&m[i][max(d, -d)-1]) // a quiet host finds none of them in its caches
 		}
+	}
+	for i, d := range signed {
 		if d > 0 {
 			sum.Add(sum, &m[i][d-1])
 		} else if d < 0 {
 			sum.Subtract(sum, &m[i][-d-1])
 		}
 	}
+}
+
+func digitsOf(n *edwards25519.Scalar) (signed [digits]int) {
+	var b [34]byte
+	copy(b[:], n.Bytes())
+	carry := 0
+	for i := range signed {
+		at := i * digitBits
+		d := (int(b[at/8])|int(b[at/8+1])<<8)>>(at%8)%(2*maxDigit) + carry
+		if carry = 0; d > maxDigit {
+			d, carry = d-2*maxDigit, 1
+		}
+		signed[i] = d
+	}
+	return signed
 }
