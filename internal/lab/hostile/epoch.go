@@ -3,7 +3,6 @@ package hostile
 import (
 	"bytes"
 	"cmp"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"math/rand/v2"
 	"slices"
@@ -15,10 +14,6 @@ import (
 )
 
 const maxEpoch = seal.MaxEpoch
-
-// forgersKey signs what the liars make up. Hosts' keys are the one thing that
-// they lack.
-var forgersKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 // An Epoch is what one server will claim to hold of one epoch.
 type Epoch struct {
@@ -137,7 +132,7 @@ func (e *Epoch) cover(s *chain.Share, codeword *disperse.Codeword) {
 	}
 	s.Root, s.Data = codeword.Root(), codeword.Share(e.Server)
 	s.Fingerprint = s.Sum()
-	s.Signature = trust.Sign(forgersKey, s.Fingerprint[:])
+	s.Signature = forgersSignature(s.Fingerprint[:])
 }
 
 // Swap exchanges the places of two batches. Each keeps its signature, and the
