@@ -60,7 +60,7 @@ func (o *auditOptions) run(cmd *cobra.Command, hosts []string) error {
 		return err
 	}
 	defer investigator.Close()
-	limitMemory()
+	shapeRebuildHeap()
 	bar := newProgressBar(cmd, "audit", "hosts")
 	summary, err := fleet.Round{Investigator: investigator, Hosts: hosts, Jobs: o.jobs, Progress: bar.show}.Audit(cmd.Context(), o.since, o.until)
 	if bar.close(); err != nil {

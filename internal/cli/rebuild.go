@@ -102,7 +102,7 @@ func (o *rebuildOptions) run(cmd *cobra.Command, hosts []string) error {
 }
 
 func (o *rebuildOptions) many(cmd *cobra.Command, investigator *rebuild.Investigator, req rebuild.Request, hosts []string) error {
-	limitMemory()
+	shapeRebuildHeap()
 	bar := newProgressBar(cmd, "rebuild", "hosts")
 	round := fleet.Round{Investigator: investigator, Hosts: hosts, Jobs: o.jobs, Progress: bar.show}
 	summary, err := round.Rebuild(cmd.Context(), o.out, fleet.Order{Request: req, Format: o.output.format, Evidence: o.keepEvidence})

@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -18,11 +17,7 @@ import (
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-const (
-	// rebuildMemory makes the collector work harder before a rebuild reaches 1 GiB.
-	rebuildMemory = 800 << 20
-	findingsShown = 20
-)
+const findingsShown = 20
 
 const verdictHelp = `The exit code is the verdict:
   0  intact      everything asked for is proven, edges included
@@ -44,7 +39,7 @@ type proof func(each func(rebuild.Entry) error, apart func(rebuild.Entry, string
 
 // produce runs a proof, writes all that it yields, and exits with its verdict.
 func (o *outputOptions) produce(cmd *cobra.Command, prove proof) error {
-	limitMemory()
+	shapeRebuildHeap()
 	reportFile, err := createResult(o.report)
 	if err != nil {
 		return err
@@ -72,12 +67,6 @@ func (o *outputOptions) produce(cmd *cobra.Command, prove proof) error {
 	}
 	sayFindings(cmd, report)
 	return exitOn(report.Verdict)
-}
-
-func limitMemory() {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(rebuildMemory)
-	}
 }
 
 func exitOn(verdict rebuild.Verdict) error {
