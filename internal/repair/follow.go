@@ -21,6 +21,7 @@ const (
 	workersPerPeer = 12
 	maxHoleSpans   = 1 << 17
 	maxRetries     = 1 << 10
+	maxSampled     = 1 << 6
 	firmTries      = 3 // before repair says that it has failed
 	// patientFor is how long a hole keeps the server behind while peers that are
 	// up fail to answer in time. It has to end, as those may be the liars.
@@ -226,7 +227,7 @@ func (p *pass) list(ctx context.Context, question *wire.AskChanges) (*wire.Mark,
 		p.f.behind += lack.Entries
 		p.mu.Unlock()
 		if p.spans += len(l.Outline.Spans); p.spans >= maxHoleSpans {
-			if p.tryNew(ctx, false); p.futile() {
+			if p.tryNew(ctx, false); p.hollow() {
 				return errors.New("lists far more than can be found")
 			}
 		}
@@ -241,8 +242,11 @@ func (p *pass) list(ctx context.Context, question *wire.AskChanges) (*wire.Mark,
 // futile reports whether the pass has found mostly what is not there.
 func (p *pass) futile() bool { return p.wasted > maxRetries+p.filled }
 
+// hollow is futile for a list that is not whole, of which a sample has to do.
+func (p *pass) hollow() bool { return p.wasted > maxSampled+p.filled }
+
 // tryNew tries the holes that were collected. Unless the list was whole, it
-// leaves the rest once that is futile: the mark stays, so true ones come again,
+// leaves the rest once that looks hollow: the mark stays, so true ones come again,
 // and a liar's inventions are not chased for minutes after it has gone.
 func (p *pass) tryNew(ctx context.Context, whole bool) {
 	ctx, giveUp := context.WithCancel(ctx)
@@ -263,7 +267,7 @@ func (p *pass) tryNew(ctx context.Context, whole bool) {
 		default:
 			p.f.retries[h], h.found = true, time.Now()
 		}
-		if p.wasted++; p.futile() && !whole {
+		if p.wasted++; p.hollow() && !whole {
 			giveUp()
 		}
 		return p.futile()

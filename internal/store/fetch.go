@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -89,6 +90,15 @@ func (s *Store) readExtent(f *file, e extent) ([]byte, error) {
 type haul struct {
 	stretches map[*file][]stretch
 	buf       []byte
+}
+
+// hauls saves each read the clearing of a megabyte, and the first touch of its pages.
+var hauls = sync.Pool{New: func() any { return new(haul) }}
+
+func (h *haul) release() {
+	if h.stretches = nil; cap(h.buf) <= 4*readAhead {
+		hauls.Put(h)
+	}
 }
 
 type stretch struct {

@@ -183,7 +183,8 @@ type Block struct {
 // reach into indexes, whole. Without data the runs have headers only. Damaged
 // blocks are left out, and reported by Damaged.
 func (s *Store) Read(name chain.Stream, epochs, indexes chain.Range, data bool, each func(Block) error) error {
-	var fetched haul
+	fetched := hauls.Get().(*haul)
+	defer fetched.release()
 	d := decoder{store: s, stream: name, source: fetched.get}
 	return s.walk(name, epochs, func(parts []part, left *chain.Range) error {
 		pieces, err := s.pieces(name, parts, *left)
@@ -196,7 +197,7 @@ func (s *Store) Read(name chain.Stream, epochs, indexes chain.Range, data bool, 
 			// second attempt can start at an epoch's edge.
 			some := leadingEpochs(pieces)
 			left.First = some[0].epoch
-			if err := s.fetch(&fetched, some); err != nil {
+			if err := s.fetch(fetched, some); err != nil {
 				return err
 			}
 			if err := d.give(some, data, each); err != nil {

@@ -136,6 +136,9 @@ func (c *chunk) review(ctx context.Context) (done bool) {
 		} else if !c.late && (ask|wait)&^suspects != 0 {
 			ask &^= suspects
 		}
+		if wait&pending != 0 {
+			c.page.summon()
+		}
 		for server := range ask.All() {
 			asks[server] = append(asks[server], e)
 		}

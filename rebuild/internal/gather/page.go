@@ -32,6 +32,7 @@ type page struct {
 	listings [disperse.Servers]atomic.Pointer[listing]
 	changed  signal
 	close    context.CancelFunc
+	summon   context.CancelFunc // asks the servers that were held in reserve
 }
 
 // A listing is one server's answer. It is complete for the epochs up to through.
@@ -57,7 +58,7 @@ func (l *listing) at(epoch uint32) *chain.Outline {
 
 func (l *life) list(ctx context.Context, server int, epochs chain.Range) *listing {
 	state, ok := l.panel.state(ctx, server)
-	if !ok {
+	if !ok || ctx.Err() != nil {
 		return &listing{}
 	}
 	got, began, next, spans := &listing{state: state, through: epochs.Last}, time.Now(), uint64(epochs.First), 0
@@ -89,8 +90,15 @@ func (l *life) list(ctx context.Context, server int, epochs chain.Range) *listin
 func (l *life) survey(ctx context.Context, epochs chain.Range) (*page, error) {
 	p := new(page)
 	ctx, p.close = context.WithCancel(ctx)
+	reserve := l.roster.reserve()
+	var summoned context.Context
+	summoned, p.summon = context.WithCancel(ctx)
+	defer time.AfterFunc(hedgeAfter, p.summon).Stop()
 	for server := range disperse.Servers {
 		go func() {
+			if reserve.Has(server) {
+				<-summoned.Done()
+			}
 			p.listings[server].Store(l.list(ctx, server, epochs))
 			p.changed.fire()
 		}()
@@ -102,7 +110,11 @@ func (l *life) survey(ctx context.Context, epochs chain.Range) (*page, error) {
 		p.tally(epochs, &listings)
 		if pending == 0 || p.turnout.Ready >= disperse.Quorum || late && p.turnout.Heard >= disperse.Quorum {
 			p.pick(&listings)
+			l.roster.lagged(pending)
 			return p, context.Cause(ctx)
+		}
+		if pending&^reserve == 0 {
+			p.summon()
 		}
 		if grace == nil && p.turnout.Heard >= disperse.Quorum {
 			grace = time.After(readyGrace)

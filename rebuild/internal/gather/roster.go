@@ -36,6 +36,7 @@ type roster struct {
 	mu       sync.Mutex
 	suspects disperse.Set // offered something wrong, or did not show what they claimed
 	proven   disperse.Set // have delivered in time
+	laggards disperse.Set // were not needed for the last page
 	servers  [disperse.Servers]struct {
 		cost     time.Duration // of a fetch, lately
 		benched  time.Time
@@ -141,6 +142,25 @@ func (r *roster) charge(invented [disperse.Servers]int) {
 	for server, n := range invented {
 		r.servers[server].invented += n
 	}
+}
+
+func (r *roster) lagged(servers disperse.Set) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.laggards = servers
+}
+
+// reserve returns up to three servers that need not be asked for outlines as long
+// as the other seven will do.
+func (r *roster) reserve() disperse.Set {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, servers := range []disperse.Set{r.suspects | r.laggards, r.suspects} {
+		if !backed(servers) {
+			return servers
+		}
+	}
+	return 0
 }
 
 // choose returns the four best of some servers, and a spare for each of them
