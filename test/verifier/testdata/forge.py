@@ -187,7 +187,13 @@ class Forger:
         numbers = sorted(self.rng.randint(1, 14) for _ in range(2))
         times = sorted(self.rng.choice(self.times) for _ in range(2))
         window = zip(numbers + times, [0, 2**64 - 1, -2**63, 2**63 - 1])
-        return ZEROS + sized(HOST) + b"".join(u64(edge if self.rng.random() < 0.15 else none) for edge, none in window)
+        edges = [edge if self.rng.random() < 0.15 else none for edge, none in window]
+        # End some windows where the clock misbehaves: inside a jump, or where it comes back to.
+        steps = list(zip(self.times, self.times[1:]))
+        ends = [a + 190 * SECOND for a, b in steps if b - a >= 300 * SECOND] + [b for a, b in steps if b < a]
+        if ends and self.rng.random() < 0.5:
+            edges = [0, 2**64 - 1, -2**63, self.rng.choice(ends)]
+        return ZEROS + sized(HOST) + b"".join(map(u64, edges))
 
     def statements(self, question):
         claims = {life: (self.pick(0, 0.3, 2, 2, 3, 5), head + self.pick(0, 0.1, -1, 1), self.pick(10, 0.2, 3, 4, 5))
