@@ -16,9 +16,7 @@ import (
 // that nothing but repair can bring them to the others.
 func savedBySeven(t *testing.T, lines int) (*cluster.Cluster, []byte) {
 	c := labtest.Create(t, "web-1")
-	if err := c.Start(t.Context(), 0, 1, 2, 3, 4, 5, 6); err != nil {
-		t.Fatal(err)
-	}
+	must(t, c.Start(t.Context(), 0, 1, 2, 3, 4, 5, 6))
 	var sent []byte
 	for run := range 3 {
 		var input []byte
@@ -30,18 +28,14 @@ func savedBySeven(t *testing.T, lines int) (*cluster.Cluster, []byte) {
 		}
 		sent = append(sent, input...)
 	}
-	if err := os.RemoveAll(c.Host("web-1")); err != nil {
-		t.Fatal(err)
-	}
+	must(t, os.RemoveAll(c.Host("web-1")))
 	return c, sent
 }
 
 func TestAllTenDisksAreReplacedInTurnAndThreeServersThenLie(t *testing.T) {
 	t.Parallel()
 	c, sent := savedBySeven(t, 30_000)
-	if err := c.Start(t.Context(), 7, 8, 9); err != nil {
-		t.Fatal(err)
-	}
+	must(t, c.Start(t.Context(), 7, 8, 9))
 	for _, n := range cluster.All() {
 		err := c.Wipe(n)
 		if err == nil {
@@ -50,13 +44,9 @@ func TestAllTenDisksAreReplacedInTurnAndThreeServersThenLie(t *testing.T) {
 		if err == nil {
 			err = c.WaitReady(t.Context(), n)
 		}
-		if err != nil {
-			t.Fatal(err)
-		}
+		must(t, err)
 	}
-	if err := c.StartHostile(t.Context(), "mixed", 0, 4, 6); err != nil {
-		t.Fatal(err)
-	}
+	must(t, c.StartHostile(t.Context(), "mixed", 0, 4, 6))
 	if out := labtest.Rebuild(t, c, "web-1", "--format", "raw"); out.Exit != 0 || !bytes.Equal(out.Stdout, sent) {
 		t.Fatalf("exit %d, %d of %d bytes: %s", out.Exit, len(out.Stdout), len(sent), out.Stderr)
 	}
@@ -66,20 +56,12 @@ func TestRepairGoesOnAfterKillsAndItsSharesAreRight(t *testing.T) {
 	t.Parallel()
 	c, sent := savedBySeven(t, 600_000)
 	for pause := 50 * time.Millisecond; pause < 400*time.Millisecond; pause += 50 * time.Millisecond {
-		if err := c.Start(t.Context(), 7, 8, 9); err != nil {
-			t.Fatal(err)
-		}
+		must(t, c.Start(t.Context(), 7, 8, 9))
 		time.Sleep(pause)
-		if err := c.Stop(7, 8, 9); err != nil {
-			t.Fatal(err)
-		}
+		must(t, c.Stop(7, 8, 9))
 	}
-	if err := c.Up(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	if err := c.Stop(1, 2, 3, 4, 5, 6); err != nil {
-		t.Fatal(err)
-	}
+	must(t, c.Up(t.Context()))
+	must(t, c.Stop(1, 2, 3, 4, 5, 6))
 	// Four servers cannot testify to the end of the stream, but they hold all of it.
 	if out := labtest.Rebuild(t, c, "web-1", "--format", "raw"); out.Exit != 3 || !bytes.Equal(out.Stdout, sent) {
 		t.Fatalf("exit %d, %d of %d bytes: %s", out.Exit, len(out.Stdout), len(sent), out.Stderr)

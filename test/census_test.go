@@ -17,15 +17,15 @@ import (
 
 // tell puts a server of this process, with a story of the test's own, in a real one's place.
 func (r fleetRig) tell(n int, story *hostile.Story) {
-	r.must(r.c.Stop(n))
+	must(r, r.c.Stop(n))
 	file, err := identity.LoadCluster(r.c.File())
-	r.must(err)
+	must(r, err)
 	id, err := identity.Load(r.c.Identity(n))
-	r.must(err)
+	must(r, err)
 	s, err := server.Open(server.Config{Cluster: file, Identity: id, Data: r.c.Data(n)})
-	r.must(err)
+	must(r, err)
 	l, err := net.Listen("tcp", r.c.Address(n))
-	r.must(err)
+	must(r, err)
 	ctx, stop := context.WithCancel(context.Background())
 	served := make(chan error)
 	go func() {
@@ -33,8 +33,8 @@ func (r fleetRig) tell(n int, story *hostile.Story) {
 	}()
 	r.Cleanup(func() {
 		stop()
-		r.must(<-served)
-		r.must(s.Close())
+		must(r, <-served)
+		must(r, s.Close())
 	})
 }
 

@@ -36,9 +36,7 @@ type emitRig struct {
 func runOnHosts(t *testing.T, tests map[string]func(*emitRig)) {
 	c := labtest.Up(t)
 	for host, test := range tests {
-		if err := c.Enroll(t.Context(), host); err != nil {
-			t.Fatal(err)
-		}
+		must(t, c.Enroll(t.Context(), host))
 		t.Run(host, func(t *testing.T) {
 			t.Parallel()
 			test(newEmitRig(t, c, host))
@@ -56,13 +54,6 @@ func newEmitRig(t *testing.T, c *cluster.Cluster, host string) *emitRig {
 	return r
 }
 
-func (r *emitRig) must(err error) {
-	r.Helper()
-	if err != nil {
-		r.Fatal(err)
-	}
-}
-
 func (r *emitRig) path(name string) string { return filepath.Join(r.dir, name) }
 
 func (r *emitRig) until(what string, done func() bool) {
@@ -78,15 +69,15 @@ func (r *emitRig) until(what string, done func() bool) {
 func (r *emitRig) start(flags ...string) {
 	r.Helper()
 	log, err := os.Create(r.path("emit.log"))
-	r.must(err)
+	must(r, err)
 	defer log.Close()
 	args := []string{"emit", "--cluster", r.c.File(), "--identity", r.c.Host(r.host), "--metrics", ":0"}
 	cmd := labtest.Command(r.Context(), r.c.Programs.Shardwitness(), append(args, flags...)...)
 	r.out.Reset()
 	r.cmd, cmd.Stdout, cmd.Stderr = cmd, &r.out, log
 	r.stdin, err = cmd.StdinPipe()
-	r.must(err)
-	r.must(cmd.Start())
+	must(r, err)
+	must(r, cmd.Start())
 	r.Cleanup(func() { cmd.Wait() })
 	r.logged(`msg=(reading)`)
 }
@@ -119,7 +110,7 @@ func (r *emitRig) metric(name string) int {
 	_, after, _ := strings.Cut(body, "\nshardwitness_emitter_"+name+" ")
 	line, _, _ := strings.Cut(after, "\n")
 	value, err := strconv.ParseFloat(line, 64)
-	r.must(err)
+	must(r, err)
 	return int(value)
 }
 
@@ -148,18 +139,18 @@ func (r *emitRig) exited(code int) (counts emitCounts) {
 	if r.cmd.Wait(); r.cmd.ProcessState.ExitCode() != code {
 		r.Fatalf("emit ended with %v, want exit code %d", r.cmd.ProcessState, code)
 	}
-	r.must(json.Unmarshal(r.out.Bytes(), &counts))
+	must(r, json.Unmarshal(r.out.Bytes(), &counts))
 	return counts
 }
 
 func (r *emitRig) stop() emitCounts {
 	r.Helper()
-	r.must(r.cmd.Process.Signal(syscall.SIGTERM))
+	must(r, r.cmd.Process.Signal(syscall.SIGTERM))
 	return r.exited(0)
 }
 
 func (r *emitRig) kill() {
-	r.must(r.cmd.Process.Kill())
+	must(r, r.cmd.Process.Kill())
 	r.cmd.Wait()
 }
 
@@ -181,13 +172,13 @@ func (r *emitRig) rebuilt(codes ...int) (entries []string, report string) {
 			Message string
 			Bytes   []byte `json:"message_base64"`
 		}
-		if r.must(json.Unmarshal(line, &entry)); entry.Bytes != nil {
+		if must(r, json.Unmarshal(line, &entry)); entry.Bytes != nil {
 			entry.Message = string(entry.Bytes)
 		}
 		entries = append(entries, entry.Message)
 	}
 	b, err := os.ReadFile(r.path("report.json"))
-	r.must(err)
+	must(r, err)
 	return entries, string(b)
 }
 

@@ -47,22 +47,22 @@ func TestEmitStdin(t *testing.T) {
 // One emitter after another reads a busy pipe, and between them they get every line.
 func emitStopsBetweenLines(r *emitRig) {
 	pipe, writer, err := os.Pipe()
-	r.must(err)
+	must(r, err)
 	defer pipe.Close()
 	defer writer.Close()
 	want := numberedEntries(0, 20_000)
 	text := asLines(want)
 	first := labtest.Command(r.Context(), r.c.Programs.Shardwitness(), "emit", "--cluster", r.c.File(), "--identity", r.c.Host(r.host))
 	first.Stdin = pipe
-	r.must(first.Start())
+	must(r, first.Start())
 	const part = 200_001 // more than a pipe holds, and not a whole number of lines
 	io.WriteString(writer, text[:part])
-	r.must(first.Process.Signal(syscall.SIGTERM))
+	must(r, first.Process.Signal(syscall.SIGTERM))
 	go func() {
 		io.WriteString(writer, text[part:])
 		writer.Close()
 	}()
-	r.must(first.Wait())
+	must(r, first.Wait())
 	if out := labtest.Emit(r, r.c, r.host, pipe); out.Exit != 0 {
 		r.Fatalf("%s", out.Stderr)
 	}
@@ -73,7 +73,7 @@ func TestEmitWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	c := labtest.Up(t, "blocked", "closing", "idle", "web")
 	blocked, closing, idle, web := newEmitRig(t, c, "blocked"), newEmitRig(t, c, "closing"), newEmitRig(t, c, "idle"), newEmitRig(t, c, "web")
-	idle.must(c.Stop(0, 1, 2, 3))
+	must(idle, c.Stop(0, 1, 2, 3))
 	lines := numberedEntries(0, 100_000)
 
 	idle.start("--timeout", "1s")
@@ -94,7 +94,7 @@ func TestEmitWithoutAQuorum(t *testing.T) {
 	}
 	afterwards := networkInputsPushBack(web)
 
-	idle.must(c.Start(t.Context(), 0))
+	must(idle, c.Start(t.Context(), 0))
 	idle.untilSaved(1)
 	if status, _ := idle.monitor("/readyz"); status != 200 {
 		t.Errorf("/readyz says %d with seven servers", status)

@@ -32,12 +32,6 @@ func numbered(host string, first, last int) (lines string) {
 	return lines
 }
 
-func (r fleetRig) must(err error) {
-	if r.Helper(); err != nil {
-		r.Fatal(err)
-	}
-}
-
 func (r fleetRig) emit(host string, first, last int) string {
 	lines := numbered(host, first, last)
 	if out := labtest.Emit(r, r.c, host, strings.NewReader(lines)); out.Exit != 0 {
@@ -68,17 +62,17 @@ func (r fleetRig) is(got, want string) {
 func (r fleetRig) read(path ...string) []byte {
 	r.Helper()
 	b, err := os.ReadFile(filepath.Join(path...))
-	r.must(err)
+	must(r, err)
 	return b
 }
 
 // offline does something to each server's disk while all are down.
 func (r fleetRig) offline(do func(server int, snapshot string) error) {
-	r.must(r.c.Down())
+	must(r, r.c.Down())
 	for _, n := range cluster.All() {
-		r.must(do(n, "before"))
+		must(r, do(n, "before"))
 	}
-	r.must(r.c.Up(r.Context()))
+	must(r, r.c.Up(r.Context()))
 }
 
 func newFleetRig(t *testing.T) fleetRig {
@@ -97,7 +91,7 @@ func newFleetRig(t *testing.T) fleetRig {
 		r.entries[host] = numbered(host, 1, 30)
 		fmt.Fprint(e.stdin, r.entries[host])
 		if e.untilSaved(30); host == "crashed" {
-			r.must(e.cmd.Process.Kill())
+			must(r, e.cmd.Process.Kill())
 			e.cmd.Wait()
 			r.entries[host] += r.emit(host, 31, 40)
 		}
@@ -114,7 +108,7 @@ func (r fleetRig) hosts(exit int, flags ...string) (rows string) {
 			Silent bool
 		}
 	}
-	r.must(json.Unmarshal(r.run(exit, append(flags, "hosts", "--json")...), &census))
+	must(r, json.Unmarshal(r.run(exit, append(flags, "hosts", "--json")...), &census))
 	for _, l := range census.Lives {
 		rows += fmt.Sprintf("%s/%d %d %s %t; ", l.Host, l.Life, l.LastSeq, l.State, l.Silent)
 	}
@@ -124,7 +118,7 @@ func (r fleetRig) hosts(exit int, flags ...string) (rows string) {
 // sumUp gives the verdict, and the findings that decide it.
 func (r fleetRig) sumUp(summary []byte) (s fleet.Summary, text string) {
 	r.Helper()
-	r.must(json.Unmarshal(summary, &s))
+	must(r, json.Unmarshal(summary, &s))
 	text = fmt.Sprint(s.Verdict, " ", s.Entries)
 	for _, report := range s.Reports {
 		for _, f := range report.Findings {
@@ -178,7 +172,7 @@ func TestFleet(t *testing.T) {
 	step("too few servers", fleetRig.outage)
 	for _, how := range []string{"mixed", "invent", "drop", "truncate", "garbage", "slow"} {
 		step("three that tell "+how, func(r fleetRig) {
-			r.must(r.c.StartHostile(rig.Context(), how, 0, 3, 8))
+			must(r, r.c.StartHostile(rig.Context(), how, 0, 3, 8))
 			r.checkListAndAudit()
 			dir := r.TempDir()
 			r.run(4, r.rebuildAll(dir)...)
@@ -212,17 +206,17 @@ func (r fleetRig) resume() {
 	dir := r.TempDir()
 	args := append(r.rebuildAll(dir), "--jobs", "1")
 	cmd := labtest.Command(r.Context(), r.c.Programs.Shardwitness(), r.args(args...)...)
-	r.must(cmd.Start())
+	must(r, cmd.Start())
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Microsecond) {
 		if _, err := os.Stat(filepath.Join(dir, "hosts", "cut")); err == nil {
 			break
 		}
 	}
-	r.must(cmd.Process.Kill())
+	must(r, cmd.Process.Kill())
 	cmd.Wait()
 	done, err := os.ReadDir(filepath.Join(dir, "hosts"))
-	r.must(err)
-	r.must(os.Truncate(filepath.Join(dir, "hosts", "crashed", "entries.raw"), 10))
+	must(r, err)
+	must(r, os.Truncate(filepath.Join(dir, "hosts", "crashed", "entries.raw"), 10))
 	r.run(4, args...)
 	if kept := r.checkFolder(dir).Kept; kept != len(done)-1 {
 		r.Errorf("%d hosts were kept, of %d that were done and one of which was cut short", kept, len(done))
@@ -233,7 +227,7 @@ func (r fleetRig) resume() {
 
 func (r fleetRig) outage() {
 	dir, down := r.TempDir(), []int{1, 2, 5, 6}
-	r.must(r.c.Stop(down...))
+	must(r, r.c.Stop(down...))
 	if rows := r.hosts(3); strings.Count(rows, ";") != len(r.entries) {
 		r.Errorf("six servers showed only %s", rows)
 	}
@@ -242,7 +236,7 @@ func (r fleetRig) outage() {
 	if s, _ := r.sumUp(r.read(dir, "summary.json")); !s.Unlisted || s.Tally[rebuild.Incomplete] != len(r.entries) {
 		r.Errorf("the summary is too sure: %+v", s)
 	}
-	r.must(errors.Join(r.c.Start(r.Context(), down...), r.c.WaitReady(r.Context(), down...)))
+	must(r, errors.Join(r.c.Start(r.Context(), down...), r.c.WaitReady(r.Context(), down...)))
 	r.run(4, r.rebuildAll(dir)...)
 	r.checkFolder(dir)
 }

@@ -39,9 +39,7 @@ func (b *breach) emit(t *testing.T, n int) {
 
 func (b *breach) turn(t *testing.T, how string, servers ...int) {
 	t.Helper()
-	if err := b.StartHostile(t.Context(), how, servers...); err != nil {
-		t.Fatal(err)
-	}
+	must(t, b.StartHostile(t.Context(), how, servers...))
 }
 
 // rebuild checks the verdict, and that the output is exactly what was written
@@ -88,9 +86,7 @@ func TestThreeHostileProcesses(t *testing.T) {
 			b.rebuild(t, rebuild.Intact)
 		})
 	}
-	if err := b.Stop(1, 2, 3); err != nil {
-		t.Fatal(err)
-	}
+	must(t, b.Stop(1, 2, 3))
 	b.turn(t, "edit", 0, 5, 9)
 	b.rebuild(t, rebuild.Intact)
 }
@@ -112,9 +108,7 @@ func TestTenHostileProcesses(t *testing.T) {
 				b.rebuild(t, rebuild.Damaged, "--receipts", filepath.Join(b.Host(breachedHost), emitter.ReceiptsFile))
 			}
 			b.turn(t, "", cluster.All()...)
-			if err := b.WaitReady(t.Context(), cluster.All()...); err != nil {
-				t.Fatal(err)
-			}
+			must(t, b.WaitReady(t.Context(), cluster.All()...))
 			b.rebuild(t, rebuild.Intact)
 		})
 	}

@@ -82,9 +82,9 @@ func followAwkwardWriters(r *emitRig) {
 	r.appendTo("app.log", "c\n")
 	r.untilSaved(3)
 
-	r.must(os.WriteFile(r.path("app.log"), []byte("truncated with no copy\n"), 0o600))
+	must(r, os.WriteFile(r.path("app.log"), []byte("truncated with no copy\n"), 0o600))
 	r.untilSaved(4)
-	r.must(os.Remove(r.path("app.log")))
+	must(r, os.Remove(r.path("app.log")))
 	r.appendTo("app.log", "made anew\n")
 	r.untilSaved(5)
 	r.stop()

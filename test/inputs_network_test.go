@@ -25,15 +25,15 @@ import (
 func (r *emitRig) request(method, url string, body []byte, headers ...string) (int, http.Header, string) {
 	r.Helper()
 	request, err := http.NewRequestWithContext(r.Context(), method, url, bytes.NewReader(body))
-	r.must(err)
+	must(r, err)
 	for pair := range slices.Chunk(headers, 2) {
 		request.Header.Set(pair[0], pair[1])
 	}
 	response, err := http.DefaultClient.Do(request)
-	r.must(err)
+	must(r, err)
 	defer response.Body.Close()
 	answer, err := io.ReadAll(response.Body)
-	r.must(err)
+	must(r, err)
 	return response.StatusCode, response.Header, string(answer)
 }
 
@@ -41,10 +41,10 @@ func (r *emitRig) request(method, url string, body []byte, headers ...string) (i
 func (r *emitRig) send(network, address, text string) net.Conn {
 	r.Helper()
 	c, err := net.Dial(network, address)
-	r.must(err)
+	must(r, err)
 	r.Cleanup(func() { c.Close() })
 	_, err = io.WriteString(c, text)
-	r.must(err)
+	must(r, err)
 	return c
 }
 
@@ -68,7 +68,7 @@ func TestNetworkInputs(t *testing.T) {
 
 func inputsFromAFile(r *emitRig) {
 	config := fmt.Sprintf("syslog = ['tcp://:0', 'udp://:0', 'unix://%s']\nrelp = ':0'\nhttp = 0\nstdin = true\ncluster = 'overridden'\n", r.path("log"))
-	r.must(os.WriteFile(r.path("emit.toml"), []byte(config), 0o600))
+	must(r, os.WriteFile(r.path("emit.toml"), []byte(config), 0o600))
 	r.start("--config", r.path("emit.toml"))
 	r.feed("stdin\n")
 	r.untilSaved(1)
@@ -124,12 +124,12 @@ func udpDropsAreCounted(r *emitRig) {
 	const sent = 20_000
 	r.start("--syslog", "udp://:0")
 	c := r.send("udp", r.address("syslog udp"), "first")
-	r.must(r.cmd.Process.Signal(syscall.SIGSTOP))
+	must(r, r.cmd.Process.Signal(syscall.SIGSTOP))
 	for range sent - 1 {
 		_, err := io.WriteString(c, largestEntry[:1400])
-		r.must(err)
+		must(r, err)
 	}
-	r.must(r.cmd.Process.Signal(syscall.SIGCONT))
+	must(r, r.cmd.Process.Signal(syscall.SIGCONT))
 	counts := r.stop()
 	entries, report := r.rebuilt(0)
 	if counts.Refused == 0 || counts.Saved+counts.Refused != sent || len(entries) != counts.Saved || !strings.Contains(report, `"refused"`) {
@@ -159,7 +159,7 @@ func openTelemetryExports(r *emitRig) {
 	want := numberedEntries(0, 2000)
 	for i, compression := range []otlploghttp.Compression{otlploghttp.NoCompression, otlploghttp.GzipCompression} {
 		exporter, err := otlploghttp.New(ctx, otlploghttp.WithEndpointURL("http://"+r.address("otlp http")+"/v1/logs"), otlploghttp.WithCompression(compression))
-		r.must(err)
+		must(r, err)
 		provider := sdklog.NewLoggerProvider(sdklog.WithProcessor(sdklog.NewBatchProcessor(exporter)))
 		for _, body := range want[i*1000:][:1000] {
 			var record otellog.Record
@@ -167,7 +167,7 @@ func openTelemetryExports(r *emitRig) {
 			record.SetSeverity(otellog.SeverityWarn)
 			provider.Logger("checkout").Emit(ctx, record)
 		}
-		r.must(provider.Shutdown(ctx))
+		must(r, provider.Shutdown(ctx))
 	}
 	r.kill() // what was answered with 200 no longer needs the host
 	got, _ := r.rebuilt(5)

@@ -79,9 +79,9 @@ module(load="omrelp")
 input(type="imfile" file=%q tag="app")
 %s
 `, r.dir, r.path("app.log"), actions)
-	r.must(os.WriteFile(r.path("rsyslog.conf"), []byte(config), 0o600))
+	must(r, os.WriteFile(r.path("rsyslog.conf"), []byte(config), 0o600))
 	cmd := labtest.Command(r.Context(), "/usr/sbin/rsyslogd", "-n", "-f", r.path("rsyslog.conf"), "-i", r.path("rsyslog.pid"))
-	r.must(cmd.Start())
+	must(r, cmd.Start())
 	r.Cleanup(func() { cmd.Wait() })
 }
 
@@ -135,7 +135,7 @@ func rsyslogOutlivesTheEmitter(r *emitRig) {
 		time.Sleep(rand.N(50 * time.Millisecond))
 		r.kill()
 		hosts, r.host = append(hosts, r.host), fmt.Sprint("omrelp-", i)
-		r.must(r.c.Enroll(r.Context(), r.host))
+		must(r, r.c.Enroll(r.Context(), r.host))
 		r.start("--relp", address)
 	}
 	r.untilRebuilt(want[len(want)-1])
@@ -159,7 +159,7 @@ func (r *emitRig) journalFile(boot, first, end int) {
 		fmt.Fprintf(&export, "__REALTIME_TIMESTAMP=%d\n__MONOTONIC_TIMESTAMP=%d\n_BOOT_ID=%032d\nPRIORITY=6\nLONG=%s\nMESSAGE=%s\n\n",
 			1_700_000_000_000_000+first+i, 1+first+i, boot, largestEntry[:5000*(i%100/99)], message)
 	}
-	r.must(os.MkdirAll(r.path("journal"), 0o700))
+	must(r, os.MkdirAll(r.path("journal"), 0o700))
 	r.program(export.String(), "/lib/systemd/systemd-journal-remote", "-o", r.path(fmt.Sprintf("journal/%d.journal", boot)), "-")
 }
 
@@ -167,7 +167,7 @@ func (r *emitRig) journalMessages(codes ...int) (messages []string) {
 	entries, _ := r.rebuilt(codes...)
 	for _, entry := range entries {
 		var record struct{ Message, Long *string }
-		if r.must(json.Unmarshal([]byte(entry), &record)); record.Long == nil {
+		if must(r, json.Unmarshal([]byte(entry), &record)); record.Long == nil {
 			r.Fatalf("a long field was left out of %s", entry)
 		}
 		messages = append(messages, *record.Message)
@@ -211,7 +211,7 @@ func journalLosesTheCursor(r *emitRig) {
 		r.start("--journal-dir", r.path("journal"))
 		r.untilRebuilt(numberedEntries(0, 30)[boot*10+9])
 		r.stop()
-		r.must(os.RemoveAll(r.path("journal")))
+		must(r, os.RemoveAll(r.path("journal")))
 	}
 	r.logged("(no longer in the journal)")
 	r.same(r.journalMessages(0), numberedEntries(10, 30))
@@ -226,7 +226,7 @@ func logrotateRotates(r *emitRig) {
 		r.stop()
 		r.appendTo("app.log", want[1+2*i]+"\n")
 		config := fmt.Sprintf("%q {\nrotate 5\ncompress\ndelaycompress\n%s\n}\n", r.path("app.log"), how)
-		r.must(os.WriteFile(r.path("logrotate.conf"), []byte(config), 0o600))
+		must(r, os.WriteFile(r.path("logrotate.conf"), []byte(config), 0o600))
 		r.program("", "/usr/sbin/logrotate", "--force", "--state", r.path("state"), r.path("logrotate.conf"))
 		r.appendTo("app.log", want[2+2*i]+"\n")
 	}

@@ -24,9 +24,7 @@ func smallWorkload(t *testing.T, fields string) string {
 	name := filepath.Join(t.TempDir(), "workload.json")
 	text := `{"seed": 7, "hosts": 8, "events_per_second": 800, "duration_s": 4, "skew": 0.7, "urgent_share": 0.01,
 		"payload": {"kind": "random", "sizes": [{"bytes": 40, "weight": 5}, {"bytes": 900, "weight": 2}]}, ` + fields + `}`
-	if err := os.WriteFile(name, []byte(text), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	must(t, os.WriteFile(name, []byte(text), 0o600))
 	return name
 }
 
@@ -107,9 +105,7 @@ func TestAnInterruptedRunCleansUp(t *testing.T) {
 	cmd := labtest.Command(t.Context(), labtest.Programs(t).Swlab(), "run", "--dir", dir,
 		smallWorkload(t, `"duration_s": 600, "faults": [{"at_s": 0, "for_s": 500, "do": "pause", "servers": [3]}]`))
 	messages, _ := cmd.StderrPipe()
-	if err := cmd.Start(); err != nil {
-		t.Fatal(err)
-	}
+	must(t, cmd.Start())
 	for lines := bufio.NewScanner(messages); lines.Scan(); {
 		if strings.Contains(lines.Text(), "fault 0 begins") {
 			cmd.Process.Signal(syscall.SIGINT)
@@ -166,9 +162,7 @@ func copyOfLab(t *testing.T, c *cluster.Cluster) string {
 		os.CopyFS(filepath.Join(dir, "authority"), os.DirFS(c.Authority())),
 		os.CopyFS(filepath.Join(dir, "investigator"), os.DirFS(c.Investigator())),
 		os.WriteFile(filepath.Join(dir, "cluster.json"), c.Trust.Marshal(), 0o600))
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	return dir
 }
 
@@ -185,9 +179,7 @@ func TestACutServerLearnsNothingUntilItIsBack(t *testing.T) {
 	t.Parallel()
 	const host = "written-during-the-cut"
 	c := labtest.Create(t, host)
-	if err := errors.Join(c.Proxy(), c.Up(t.Context()), c.Cut(3, true)); err != nil {
-		t.Fatal(err)
-	}
+	must(t, errors.Join(c.Proxy(), c.Up(t.Context()), c.Cut(3, true)))
 	if out := labtest.Emit(t, c, host, strings.NewReader("one\ntwo\n")); out.Exit != 0 {
 		t.Fatalf("emit exited with %d: %s", out.Exit, out.Stderr)
 	}

@@ -63,10 +63,3 @@ func TestProgressIsShownOnATerminalAndNowhereElse(t *testing.T) {
 		t.Errorf("progress went into a pipe: %q", out.Stderr)
 	}
 }
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}

@@ -42,15 +42,11 @@ func TestRebuildAndVerifyCommands(t *testing.T) {
 	}
 
 	// The host writes again, and then all ten servers go back to before that.
-	if err := c.Pause(0, 1, 2, 3, 4, 5, 6, 7, 8, 9); err != nil {
-		t.Fatal(err)
-	}
+	must(t, c.Pause(0, 1, 2, 3, 4, 5, 6, 7, 8, 9))
 	eachServer := func(do func(n int) error) {
 		t.Helper()
 		for n := range 10 {
-			if err := do(n); err != nil {
-				t.Fatal(err)
-			}
+			must(t, do(n))
 		}
 	}
 	eachServer(func(n int) error { return c.Snapshot(n, "before") })
@@ -59,9 +55,7 @@ func TestRebuildAndVerifyCommands(t *testing.T) {
 		t.Fatalf("emit exited with %d: %s", out.Exit, out.Stderr)
 	}
 	eachServer(func(n int) error { return c.Rollback(n, "before") })
-	if err := c.Up(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	must(t, c.Up(t.Context()))
 	const cut = "truncated: life 1, 4 to 5"
 	expect("with receipts", labtest.Rebuild(t, c, "web-1", "--format", "raw", "--evidence", evidence,
 		"--receipts", filepath.Join(c.Host("web-1"), "receipts.pem")), 4, "a\nb\nc\n", cut)
@@ -80,9 +74,7 @@ func TestRebuildAndVerifyCommands(t *testing.T) {
 	if info, err := os.Stat(evidence); err != nil || info.Mode().Perm() != 0o600 {
 		t.Errorf("others may read the evidence: %v, %v", info, err)
 	}
-	if err := os.WriteFile(evidence, bytes.Replace(bundle, []byte("web-1"), []byte("web-2"), 1), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	must(t, os.WriteFile(evidence, bytes.Replace(bundle, []byte("web-1"), []byte("web-2"), 1), 0o600))
 	expect("changed evidence", verify(), 1, "", "does not pass")
 }
 
@@ -93,13 +85,9 @@ func TestWarningsBesideTheVerdict(t *testing.T) {
 	for _, ahead := range []time.Duration{365 * 24 * time.Hour, 0} {
 		e, err := emitter.Open(t.Context(), emitter.Config{ClusterFile: c.File(), Identities: []string{c.Host("web-1")},
 			Now: func() time.Time { return time.Now().Add(ahead) }})
-		if err != nil {
-			t.Fatal(err)
-		}
+		must(t, err)
 		_, err = e.Hosts()[0].AppendWait(t.Context(), []byte("entry"))
-		if err := errors.Join(err, e.Close(t.Context())); err != nil {
-			t.Fatal(err)
-		}
+		must(t, errors.Join(err, e.Close(t.Context())))
 	}
 	run := func(args ...string) labtest.Output {
 		return labtest.Run(t, nil, labtest.Programs(t).Shardwitness(), args...)
