@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -52,6 +53,7 @@ func (l *link) run() {
 		if e.running.Err() != nil {
 			return
 		}
+		l.load.Store(math.MaxUint8) // it is as little help as the busiest
 		e.mu.Lock()
 		news := !l.down || lasted > 0
 		l.down, l.gone = true, last
@@ -120,7 +122,6 @@ func (l *link) connect(speaker *Host, serial uint32) (lasted time.Duration, err 
 	e.mu.Lock()
 	l.conn = nil
 	e.mu.Unlock()
-	l.load.Store(0)
 	return time.Since(start), context.Cause(ctx)
 }
 
@@ -144,6 +145,7 @@ func (l *link) attach(c *conn) {
 		defer e.log.Info("connected to a server", "server", l.server)
 	}
 	l.conn, l.down, l.gone = c, false, false
+	l.load.Store(0)
 	for _, h := range e.hosts {
 		lane := h.lane()
 		for _, it := range h.unsaved[:h.released] {

@@ -83,7 +83,7 @@ func (d *Decoder) Guess(targets []Target, suspects Set) {
 // AppendCiphertext appends what t encodes. The last Search or Guess must have found it.
 func (d *Decoder) AppendCiphertext(b []byte, t *Target) []byte {
 	for i := range Needed {
-		b = append(b, d.share(t, i)...)
+		b = append(b, d.Share(t, i)...)
 	}
 	return b
 }
@@ -93,7 +93,8 @@ func (d *Decoder) row(server int) []byte {
 	return d.rows[server*n:][:n]
 }
 
-func (d *Decoder) share(t *Target, server int) []byte { return d.row(server)[t.at:][:t.Size/Needed] }
+// Share returns one server's share of t, until the next Search or Guess.
+func (d *Decoder) Share(t *Target, server int) []byte { return d.row(server)[t.at:][:t.Size/Needed] }
 
 // try makes for each target the one codeword that agrees with the chosen four
 // shares, and compares its root.
@@ -102,7 +103,7 @@ func (d *Decoder) try(targets []Target, four Set) {
 	d.leaves = slices.Grow(d.leaves[:0], len(targets)*Servers)[:len(targets)*Servers]
 	h := lanes.Get()
 	for i := range d.leaves {
-		AddLeaf(h, &d.leaves[i], d.share(&targets[i/Servers], i%Servers))
+		AddLeaf(h, &d.leaves[i], d.Share(&targets[i/Servers], i%Servers))
 	}
 	h.Close()
 	merkle.Roots(d.leaves, Servers)
@@ -110,7 +111,7 @@ func (d *Decoder) try(targets []Target, four Set) {
 		t := &targets[n]
 		t.Found, t.Wrong = d.leaves[n*Servers] == t.Root, 0
 		for i, s := range t.Shares {
-			if t.Found && s != nil && !four.Has(i) && !bytes.Equal(s, d.share(t, i)) {
+			if t.Found && s != nil && !four.Has(i) && !bytes.Equal(s, d.Share(t, i)) {
 				t.Wrong = t.Wrong.With(i)
 			}
 		}

@@ -37,6 +37,9 @@ type outcome struct {
 // not depend on that peer: the others are asked what they hold, and the best
 // four for their shares. A thorough try waits even for peers that have been mute.
 func (r *Repairer) fill(ctx context.Context, claim *wire.Listed, thorough bool) outcome {
+	if lack, err := r.Holder.Lacks(claim, true); !lack.Some && err == nil {
+		return outcome{filled: true} // it has arrived by itself
+	}
 	if s, ok := r.surveyFromLists(claim); ok {
 		r.Holder.TakeTurn()
 		if o := r.gather(ctx, claim, s, maxFetched); o.filled || o.ownFault {
@@ -65,7 +68,7 @@ func (r *Repairer) fill(ctx context.Context, claim *wire.Listed, thorough bool) 
 	defer r.mu.Unlock()
 	for peer := range left.All() {
 		f := &r.followers[peer]
-		o.hurried = o.hurried || f.holes > 0 || time.Since(f.heard) < silentAfter
+		o.hurried = o.hurried || f.holes > 0 || time.Since(f.alive) < silentAfter
 		if muted.Has(peer) {
 			f.mute = time.Now()
 		}

@@ -30,6 +30,8 @@ const (
 	// wastePause follows each try that fails, once a pass has had more failures
 	// than maxRetries and its successes together: a liar's list need never end.
 	wastePause = 100 * time.Millisecond
+	// assuredFor bridges the moments in which a batch is still on its way here.
+	assuredFor = 2 * time.Second
 	// listPatience is how long a peer may take over its next outline.
 	listPatience = 30 * time.Second
 	// shunFor is how long a peer that failed or dawdled is asked only if needed.
@@ -42,7 +44,8 @@ type follower struct {
 	putOff  *int64    // from here on, its fragments are still to be checked
 	rewinds int       // counts resets of the marks, which void a pass under way
 	level   time.Time // the start of the last complete pass that included open epochs
-	heard   time.Time
+	heard   time.Time // when its last list ended
+	alive   time.Time // when it last answered, if only to say that it is not ready
 	state   chain.State
 	failed  time.Time // when it last failed to answer
 	mute    time.Time // when it last failed although it was given all the time
@@ -144,13 +147,16 @@ type pass struct {
 func (p *pass) run(ctx context.Context) error {
 	p.mu.Lock()
 	began, rewinds := time.Now(), p.f.rewinds
-	if began.Sub(p.f.heard) > silentAfter {
+	if began.Sub(p.f.alive) > silentAfter {
 		p.f.level = time.Time{} // one of the two was cut off
 	}
 	question := &wire.AskChanges{Since: p.f.mark, Open: !p.f.level.After(p.doubted)}
+	// Any six peers are enough. So while six are ready, one that is catching up is
+	// spared listing its fragments, and this server comparing them.
+	question.IfReady = p.assured.After(p.doubted) && began.Sub(p.assured) < assuredFor
 	// A peer that is behind holds fragments, and checking each of them for rivals
 	// takes a disk read. That is put off until it is ready, and they are whole.
-	if p.exact = p.f.state == chain.Ready; p.exact && p.f.putOff != nil {
+	if p.exact = question.IfReady || p.f.state == chain.Ready; p.exact && p.f.putOff != nil {
 		question.Since = min(question.Since, *p.f.putOff)
 	}
 	p.mu.Unlock()
@@ -167,16 +173,13 @@ func (p *pass) run(ctx context.Context) error {
 	}
 
 	p.mu.Lock()
-	p.f.heard, p.f.state = time.Now(), mark.State
-	if question.Open {
-		p.f.level = began
-	}
-	if rewinds == p.f.rewinds && !p.overflowed {
-		p.f.mark = mark.Since
-		if p.exact {
-			p.f.putOff = nil
-		} else if p.unsure && p.f.putOff == nil {
-			p.f.putOff = new(p.since)
+	p.f.alive, p.f.state = time.Now(), mark.State
+	if !question.IfReady || mark.State == chain.Ready {
+		if p.f.heard = p.f.alive; question.Open {
+			p.f.level = began
+		}
+		if rewinds == p.f.rewinds && !p.overflowed {
+			p.advance(mark.Since)
 		}
 	}
 	p.mu.Unlock()
@@ -186,6 +189,16 @@ func (p *pass) run(ctx context.Context) error {
 		return p.Client.Ask(ctx, p.peer, &wire.ClusterFile{File: cluster.Marshal()}, func(wire.Frame) error { return wire.ErrEnough })
 	}
 	return nil
+}
+
+// advance moves the mark past a list that was read whole. The caller holds p.mu.
+func (p *pass) advance(mark int64) {
+	p.f.mark = mark
+	if p.exact {
+		p.f.putOff = nil
+	} else if p.unsure && p.f.putOff == nil {
+		p.f.putOff = new(p.since)
+	}
 }
 
 // list collects the holes. Finding them costs one comparison for each epoch
@@ -212,8 +225,8 @@ func (p *pass) list(ctx context.Context, question *wire.AskChanges) (*wire.Mark,
 		asked := time.Now()
 		lack, err := p.Holder.Lacks(l, p.exact)
 		if worked += time.Since(asked); worked > 2*time.Millisecond {
+			p.Holder.Worked(worked)
 			worked = 0
-			p.Holder.Yield()
 		}
 		p.unsure = p.unsure || lack.Unsure
 		if !lack.Some || err != nil {

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
-	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -142,17 +142,15 @@ func vouch(c *chain.Checkpoint, hash chain.Hash, batches []*servedBatch) {
 	slices.SortFunc(batches, func(a, b *servedBatch) int { return cmp.Compare(a.header().Index, b.header().Index) })
 	followed := map[chain.Hash]bool{}
 	for _, b := range slices.Backward(batches) {
-		votes := map[trust.Signature]int{}
+		var tried disperse.Set
 		for peer := range b.from.All() {
-			votes[b.copies[peer].Signature]++
-		}
-		for peer := range b.from.All() {
-			h := &b.copies[peer].SignedHeader
-			n := votes[h.Signature]
-			if b.vouched == nil && n > 0 && (n >= disperse.Needed && followed[h.Fingerprint] && h.Within(c.FirstSeq) || h.SignedUnder(c, hash)) {
+			if b.vouched != nil || tried.Has(peer) {
+				continue
+			}
+			h, agree := &b.copies[peer].SignedHeader, b.signedLike(peer)
+			if tried |= agree; agree.Len() >= disperse.Needed && followed[h.Fingerprint] && h.Within(c.FirstSeq) || h.SignedUnder(c, hash) {
 				b.vouched = h
 			}
-			delete(votes, h.Signature)
 		}
 		if b.vouched != nil {
 			followed[b.vouched.Prev] = true
@@ -160,23 +158,51 @@ func vouch(c *chain.Checkpoint, hash chain.Hash, batches []*servedBatch) {
 	}
 }
 
-func (g *gathering) decode(server int, batches []*servedBatch) (own []chain.Share) {
-	var scratch []byte
-	for _, b := range batches {
-		if b.vouched == nil || b.done {
-			continue
-		}
-		var shares [disperse.Servers][]byte
-		for peer := range b.from.All() {
-			shares[peer] = b.copies[peer].Data
-		}
-		size := int(b.vouched.Size)
-		scratch = slices.Grow(scratch, disperse.Expanded(size))
-		word, wrong := disperse.Recover(scratch, b.vouched.Root, size, &shares, g.suspects)
-		if word != nil {
-			b.done, g.suspects = true, g.suspects|wrong
-			own = append(own, chain.Share{SignedHeader: *b.vouched, Data: slices.Clone(word.Share(server))})
+// signedLike returns the peers that served the same signature as one.
+func (b *servedBatch) signedLike(one int) (peers disperse.Set) {
+	for peer := range b.from.All() {
+		if b.copies[peer].Signature == b.copies[one].Signature {
+			peers = peers.With(peer)
 		}
 	}
+	return peers
+}
+
+// decodeTogether is how many batches share one pass of the code.
+const decodeTogether = 16
+
+var decoders = sync.Pool{New: func() any { return new(disperse.Decoder) }}
+
+func (g *gathering) decode(server int, batches []*servedBatch) (own []chain.Share) {
+	d := decoders.Get().(*disperse.Decoder)
+	defer decoders.Put(d)
+	batches = slices.DeleteFunc(batches, func(b *servedBatch) bool { return b.vouched == nil || b.done })
+	keep := func(b *servedBatch, t *disperse.Target) {
+		b.done, g.suspects = true, g.suspects|t.Wrong
+		own = append(own, chain.Share{SignedHeader: *b.vouched, Data: slices.Clone(d.Share(t, server))})
+	}
+	var shares [decodeTogether][disperse.Servers][]byte
+	for some := range slices.Chunk(batches, decodeTogether) {
+		targets := make([]disperse.Target, len(some))
+		clear(shares[:])
+		for i, b := range some {
+			for peer := range b.from.All() {
+				shares[i][peer] = b.copies[peer].Data
+			}
+			targets[i] = disperse.Target{Root: b.vouched.Root, Size: int(b.vouched.Size), Shares: &shares[i]}
+		}
+		d.Guess(targets, g.suspects)
+		for i, b := range some {
+			if targets[i].Found {
+				keep(b, &targets[i])
+			}
+		}
+		for i, b := range some {
+			if !b.done && d.Search(&targets[i], g.suspects) {
+				keep(b, &targets[i])
+			}
+		}
+	}
+	slices.SortStableFunc(own, func(a, b chain.Share) int { return cmp.Compare(a.Index, b.Index) })
 	return own
 }

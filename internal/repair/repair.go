@@ -50,9 +50,9 @@ type Holder interface {
 
 	// Sync returns once all that Lacks has counted as held is durable.
 	Sync() error
-	// Yield returns at once, unless live writes are suffering.
-	Yield()
-	// TakeTurn is Yield before a fetch. It also waits while emitters are resending.
+	// Worked returns when live writes can spare so much time for comparing.
+	Worked(time.Duration)
+	// TakeTurn is the same before a fetch. It also waits while emitters are resending.
 	TakeTurn()
 
 	Damaged() []store.Damage
@@ -91,6 +91,7 @@ type Repairer struct {
 	mu        sync.Mutex
 	followers [disperse.Servers]follower
 	doubted   time.Time // only passes begun after this count
+	assured   time.Time // when it was last level with six peers that were ready themselves
 	beat      time.Time
 	mending   bool
 	untried   map[epochKey][disperse.Servers]*hole
@@ -155,15 +156,20 @@ func (r *Repairer) Status() wire.Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.noticeStall()
-	var level int
+	var level, ready int
 	var behind, unrepaired []uint64
 	for peer := range r.peers.All() {
 		f := &r.followers[peer]
 		owed, listed := f.owed()
 		if f.level.After(r.doubted) && f.holes == 0 && owed == 0 && time.Since(f.heard) < silentAfter {
-			level++
+			if level++; f.state == chain.Ready {
+				ready++
+			}
 		}
 		behind, unrepaired = append(behind, f.behind), append(unrepaired, listed)
+	}
+	if ready >= Witnesses {
+		r.assured = time.Now()
 	}
 	s := wire.Status{State: chain.CatchingUp, BehindEntries: believed(behind), Unrepaired: believed(unrepaired), RepairRate: uint64(r.rate)}
 	if level >= Witnesses && !r.mending {

@@ -23,6 +23,8 @@ type caller struct {
 
 	mu    sync.Mutex
 	reads bucket
+
+	turn sync.Mutex // with the pacer
 }
 
 // A visit is one admitted connection.

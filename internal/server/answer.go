@@ -13,7 +13,7 @@ import (
 const (
 	questionCost = 16 << 10
 	answerCost   = 1 << 10
-	paceEvery    = 256 << 10
+	payEvery     = 256 << 10
 )
 
 // A reply is the answers to one question.
@@ -22,7 +22,7 @@ type reply struct {
 	visit    *visit
 	unpaid   int
 	hungUp   error
-	pressing bool // live writes on a starting peer wait for it
+	pressing bool // it is small, or live writes on a starting peer wait for it
 }
 
 // answer serves one question. It returns an error only if the connection is lost.
@@ -53,6 +53,7 @@ func (s *Server) answer(v *visit, f wire.Frame) error {
 func (r *reply) dispatch(f wire.Frame) error {
 	switch f.Kind {
 	case wire.KindAskStatus:
+		r.pressing = true
 		return r.send(new(r.Status()), 0)
 	case wire.KindClusterFile:
 		return decoded(f, r.takeClusterFile)
@@ -92,21 +93,21 @@ func (r *reply) send(m wire.Message, size int) error {
 
 // charge paces a long answer, so that it leaves room for live writes (R17).
 func (r *reply) charge(cost int) error {
-	if r.unpaid += cost; r.unpaid >= paceEvery {
-		if !r.pressing {
-			r.committer.yield()
-		}
+	if r.unpaid += cost; r.unpaid >= payEvery {
 		r.pay()
 		r.visit.conn.SetWriteDeadline(time.Now().Add(stalledWriteTimeout))
 	}
 	return r.ctx.Err()
 }
 
-// pay holds all but investigators to a rate. A liar among the peers can ask for
-// repair for ever, and so can a stolen host for status.
+// pay waits for the pacer, and holds all but investigators to a rate of their own. A
+// liar among the peers can ask for repair for ever, and so can a stolen host for status.
 func (r *reply) pay() {
 	cost, who := r.unpaid, r.visit.caller
-	if r.unpaid = 0; r.visit.grant != nil {
+	if r.unpaid = 0; !r.pressing {
+		r.pacer.pay(&who.turn, cost)
+	}
+	if r.visit.grant != nil {
 		return
 	}
 	who.mu.Lock()
@@ -171,11 +172,8 @@ func (r *reply) outlines(q *wire.AskOutlines) error {
 	if err := r.allow(q.Stream.Host); err != nil {
 		return err
 	}
-	if q.Epochs.First == q.Epochs.Last && r.visit.isPeer() {
-		// This is how repair begins, and it is mostly about the last minute.
-		if o, ok := r.ledger.resident(q.Stream, q.Epochs.First); ok {
-			return r.list(&wire.Listed{Stream: q.Stream, Outline: o})
-		}
+	if r.visit.isPeer() {
+		return r.ledger.listForPeer(q.Stream, q.Epochs, r.list)
 	}
 	return r.ledger.listOutlines(q.Stream, q.Epochs, r.list)
 }
@@ -205,11 +203,15 @@ func (r *reply) changes(q *wire.AskChanges) error {
 	if !r.visit.isPeer() {
 		return errPeersOnly
 	}
-	next, err := r.ledger.listChanges(q, r.list)
+	state := r.repairer.State()
+	if q.IfReady && state != chain.Ready {
+		return r.mark(q.Since, state)
+	}
+	next, err := r.ledger.listChanges(q, r.list, r.charge)
 	if err != nil {
 		return err
 	}
-	return r.mark(next, r.repairer.State())
+	return r.mark(next, state)
 }
 
 func (r *reply) rivals(q *wire.AskRivals) error {
@@ -244,6 +246,7 @@ func (r *reply) fetch(q *wire.Fetch) error {
 		r.log.Info("opening key shares", "investigator", r.visit.name, "key", r.visit.key, "from", r.visit.conn.RemoteAddr(),
 			"host", q.Stream.Host, "life", q.Stream.Life, "first_epoch", q.Epochs.First, "last_epoch", q.Epochs.Last)
 	}
+	r.unpaid += fetching
 	indexes := q.Indexes
 	if q.Parts&wire.Headers == 0 {
 		indexes = chain.Only(0)

@@ -82,6 +82,7 @@ func (l *ledger) sweep() {
 			}
 			if !e.changed && began-e.used > drop {
 				s.drop(e)
+				s.past.add(e.outline)
 			}
 		}
 		s.mu.Unlock()
@@ -90,7 +91,7 @@ func (l *ledger) sweep() {
 }
 
 // listChanges answers AskChanges, and returns the next mark.
-func (l *ledger) listChanges(q *wire.AskChanges, each func(*wire.Listed) error) (int64, error) {
+func (l *ledger) listChanges(q *wire.AskChanges, each func(*wire.Listed) error, charge func(int) error) (int64, error) {
 	// The open epochs come first: one that settles meanwhile is then in both
 	// parts, and not in neither.
 	if q.Open {
@@ -114,7 +115,10 @@ func (l *ledger) listChanges(q *wire.AskChanges, each func(*wire.Listed) error) 
 	for _, id := range l.store.Streams("") {
 		ranges, err := l.store.WrittenSince(id, max(from, 0)-settleSlack.Microseconds())
 		for i := 0; i < len(ranges) && err == nil; i++ {
-			err = l.listOutlines(id, ranges[i], each)
+			err = l.listForPeer(id, ranges[i], each)
+		}
+		if err == nil {
+			err = charge(lookUp)
 		}
 		if err != nil {
 			return 0, err
@@ -138,16 +142,23 @@ func (l *ledger) listOutlines(id chain.Stream, epochs chain.Range, each func(*wi
 	return l.store.Outlines(id, epochs, func(o chain.Outline) error { return each(&wire.Listed{Stream: id, Outline: o}) })
 }
 
-// resident returns an epoch's outline if that takes no disk read.
-func (l *ledger) resident(id chain.Stream, number uint32) (chain.Outline, bool) {
-	if s := l.find(id); s != nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if e := s.epochs[number]; e != nil && len(e.outline.Spans) > 0 {
-			return cloneOutline(e.outline), true
+// listForPeer is listOutlines, but from memory where it can. It may include what
+// is still on its way to the disk.
+func (l *ledger) listForPeer(id chain.Stream, epochs chain.Range, each func(*wire.Listed) error) error {
+	s := l.find(id)
+	if s == nil || epochs.Last-epochs.First >= pastEpochs {
+		return l.listOutlines(id, epochs, each)
+	}
+	for i := range epochs.Last - epochs.First + 1 {
+		o, err := s.outline(epochs.First + i)
+		if err == nil && len(o.Spans) > 0 {
+			err = each(&wire.Listed{Stream: id, Outline: o})
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return chain.Outline{}, false
+	return nil
 }
 
 // head returns the outline of a stream's highest epoch.

@@ -22,7 +22,6 @@ type committer struct {
 	server *Server
 	wake   chan struct{}
 	load   loadMeter
-	pace   backfillPace
 	leaves []chain.Hash
 	tree   merkle.Tree
 
@@ -31,9 +30,7 @@ type committer struct {
 	open     *group
 	stopped  bool
 
-	done      atomic.Uint64 // the number of the last durable group
-	slowUntil atomic.Int64  // uptime until which live writes are taken to be suffering
-	yielding  sync.Mutex
+	done atomic.Uint64 // the number of the last durable group
 }
 
 // A group is one commit in the making.
@@ -146,7 +143,7 @@ func (c *committer) admit(who *caller) (backfill bool, err error) {
 	if c.stopped {
 		return false, errClosed
 	}
-	return c.open.bytes < maxQueuedBackfill && !c.slow(), nil
+	return c.open.backfill < maxQueuedBackfill && c.server.pacer.backfillAhead() < maxKeptDelay, nil
 }
 
 // wait returns once a group is durable.
@@ -160,18 +157,6 @@ func (c *committer) wait(number uint64) error {
 		c.progress.Wait()
 	}
 	return nil
-}
-
-func (c *committer) slow() bool { return uptime() < time.Duration(c.slowUntil.Load()) }
-
-// yield makes all other work take turns, slowly, while commits are slow (R17).
-// It never stops that work, or a server at full load could not catch up.
-func (c *committer) yield() {
-	if c.slow() {
-		c.yielding.Lock()
-		defer c.yielding.Unlock()
-		time.Sleep(commitEvery)
-	}
 }
 
 func (c *committer) run() {
@@ -239,9 +224,9 @@ func (c *committer) commit(g *group) error {
 	now := uptime()
 	waited := now - g.began - g.idled
 	load := c.load.observe(now, g.count+connectionCost*len(g.tallies), waited)
-	c.answer(g.tallies, load, c.pace.delay(now, g.live, g.backfill))
-	if waited > slowCommit || len(g.tallies) > 0 && c.load.strained(now) {
-		c.slowUntil.Store(int64(uptime() + 4*slowCommit))
+	c.answer(g.tallies, load, c.server.pacer.keptDelay(now, g.backfill))
+	if g.live > 0 {
+		c.server.pacer.observe(now, g.live, waited, c.load.spare(now))
 	}
 	c.server.counters.committed(g.sums, now-g.began)
 

@@ -17,8 +17,7 @@ const (
 	// spaced further. A server with so little to do has the time.
 	smallGroup = 512 << 10
 	smallEvery = 12 * time.Millisecond
-	// Bytes that may wait for a commit: from one caller, from all, and the level
-	// above which backfill is turned away.
+	// Bytes that may wait for a commit: from one caller, from all, and of backfill.
 	maxQueuedByCaller = 4 << 20
 	maxQueued         = 64 << 20
 	maxQueuedBackfill = 2 << 20
@@ -30,8 +29,6 @@ const (
 	checkpointCost  = 32 << 10
 	defaultHostRate = 256 << 20
 
-	// slowCommit is the wait for a commit above which everything else steps back.
-	slowCommit = 25 * time.Millisecond
 	// Repair adds at most repairChunks times repairChunk bytes to one commit.
 	repairChunk  = 256 << 10
 	repairChunks = 8

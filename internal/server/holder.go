@@ -19,13 +19,15 @@ func (h holder) Sync() error             { return h.committer.wait(h.committer.a
 func (h holder) Damaged() []store.Damage { return h.store.Damaged() }
 func (h holder) Healed(d store.Damage)   { h.store.Healed(d) }
 
-func (h holder) Yield() { h.committer.yield() }
+func (h holder) Worked(d time.Duration) { h.pacer.pay(&h.comparing, int(d.Seconds()*coreRate)) }
 
 func (h holder) TakeTurn() {
-	if h.committer.yield(); h.committer.pace.arriving() {
-		h.turns.Lock()
-		defer h.turns.Unlock()
-		if h.committer.pace.arriving() {
+	h.pacer.pay(&h.filling, 2*fetching)
+	// Emitters fill a hole for a quarter of what repair would.
+	if resending := func() bool { return h.pacer.backfillAhead() > -backfillLull }; resending() {
+		h.deferring.Lock()
+		defer h.deferring.Unlock()
+		if resending() {
 			time.Sleep(repairTurnTime) // never a stop: the backfill may be a thief's
 		}
 	}
@@ -57,12 +59,12 @@ func (h holder) Lacks(listed *wire.Listed, exact bool) (lack repair.Lack, err er
 		return s.lacks(new(epoch), claim, exact)
 	}
 	s.mu.Lock()
-	if e := s.epochs[claim.Epoch]; e != nil {
+	e, err := s.glance(claim.Epoch)
+	if e == s.epochs[claim.Epoch] {
 		defer s.mu.Unlock()
-		return s.lacks(e, claim, exact)
+	} else {
+		s.mu.Unlock() // it is a copy, and comparing may read the disk
 	}
-	s.mu.Unlock() // a peer's question about the past must not hold up the stream's writes
-	e, err := s.stored(claim.Epoch)
 	if err != nil {
 		return lack, err
 	}
@@ -112,11 +114,11 @@ func (h holder) Keep(c *chain.Checkpoint, shares []chain.Share, received int64) 
 		if h.store.Full() {
 			return entries, fmt.Errorf("keeping repaired shares: %w", store.ErrFull)
 		}
-		h.committer.yield()
 		n, size := 0, 0
 		for ; n < len(shares) && size < repairChunk; n++ {
 			size += recordCost + len(shares[n].Data)
 		}
+		h.pacer.pay(&h.filling, repairTimes*size)
 		kept, err := h.keepChunk(s, c, shares[:n], received)
 		if entries += kept; err != nil {
 			return entries, err

@@ -37,6 +37,7 @@ type stream struct {
 	mu     sync.Mutex
 	last   uint32 // the highest epoch held
 	epochs map[uint32]*epoch
+	past   past
 	writes bucket
 }
 
@@ -103,35 +104,6 @@ func (l *ledger) all() []*stream {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return slices.Collect(maps.Values(l.streams))
-}
-
-// peek returns what is held of an epoch, without keeping it in memory.
-func (s *stream) peek(number uint32) (*epoch, error) {
-	if e := s.epochs[number]; e != nil {
-		return e, nil
-	}
-	if number > s.last {
-		return newEpoch(number), nil
-	}
-	return s.stored(number)
-}
-
-// stored returns what the disk has of an epoch. It needs no lock.
-func (s *stream) stored(number uint32) (*epoch, error) {
-	e := newEpoch(number)
-	return e, s.store.Outlines(s.id, chain.Only(number), func(o chain.Outline) error {
-		e.outline.Received, e.outline.Spans, e.weighed = o.Received, append(e.span[:0], o.Spans...), notYet
-		return nil
-	})
-}
-
-// load is peek for an epoch that will be used again.
-func (s *stream) load(number uint32) (*epoch, error) {
-	e, err := s.peek(number)
-	if err == nil {
-		e.used, s.epochs[number] = uptime(), e
-	}
-	return e, err
 }
 
 func cloneOutline(o chain.Outline) chain.Outline {
@@ -304,6 +276,7 @@ func (s *stream) put(e *epoch, record *store.Record, claim *claim, now time.Dura
 func (s *stream) forget(epochs chain.Range) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.past.remove(epochs)
 	for number, e := range s.epochs {
 		if !epochs.Has(number) {
 			continue

@@ -16,7 +16,7 @@ const (
 	easyWait, hardWait = 15 * time.Millisecond, 45 * time.Millisecond
 	// Above this share of the processors, offers wait for one although commits are
 	// still quick. The kernel and the network need much of the rest.
-	strainedShare = 0.42
+	strainedShare = 0.5
 	loadMemory    = 50 * time.Millisecond
 )
 
@@ -29,7 +29,7 @@ type loadMeter struct {
 	wait    float64
 
 	sampled, used time.Duration // the process's CPU time, and when it was read
-	share         float64
+	inUse         float64       // cores
 }
 
 func (m *loadMeter) observe(now time.Duration, records int, wait time.Duration) uint8 {
@@ -42,13 +42,13 @@ func (m *loadMeter) observe(now time.Duration, records int, wait time.Duration) 
 	return uint8(255 * min(1, max(byRate*byRate, byWait)))
 }
 
-// strained reports whether the process is short of processors.
-func (m *loadMeter) strained(now time.Duration) bool {
+// spare returns how many more cores the process could use. It may be negative.
+func (m *loadMeter) spare(now time.Duration) float64 {
 	var usage syscall.Rusage
 	if now-m.sampled >= loadMemory && syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
 		used := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-		m.share = float64(used-m.used) / float64(now-m.sampled) / float64(m.cores)
+		m.inUse = float64(used-m.used) / float64(now-m.sampled)
 		m.sampled, m.used = now, used
 	}
-	return m.share > strainedShare
+	return strainedShare*float64(m.cores) - m.inUse
 }

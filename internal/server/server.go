@@ -57,8 +57,11 @@ type Server struct {
 	callers   callers
 	counters  counters
 	adopting  sync.Mutex
-	turns     sync.Mutex    // held by repair while it leaves holes to the emitters
-	repairing chan struct{} // a place for each chunk of repair in a commit
+
+	pacer              *pacer
+	comparing, filling sync.Mutex    // repair's turns with the pacer
+	deferring          sync.Mutex    // held by repair while it leaves holes to the emitters
+	repairing          chan struct{} // a place for each chunk of repair in a commit
 
 	ctx     context.Context // ends at Close, or with the error that the server died of
 	stop    context.CancelCauseFunc
@@ -83,7 +86,7 @@ func Open(c Config) (*Server, error) {
 	c.Store.Logger = cmp.Or(c.Store.Logger, c.Logger)
 	s := &Server{config: c, fs: cmp.Or(c.Store.FS, durable.OS), log: c.Logger}
 	s.counters.commits = newCommitHistogram()
-	s.repairing = make(chan struct{}, repairChunks)
+	s.pacer, s.repairing = newPacer(), make(chan struct{}, repairChunks)
 	s.callers.byKey = map[trust.Key]*caller{}
 	if err := s.claimFolder(); err != nil {
 		return nil, err

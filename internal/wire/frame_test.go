@@ -37,7 +37,7 @@ func samples() []wire.Message {
 		&wire.AskStatus{}, &wire.Status{State: chain.CatchingUp, ClusterVersion: 1, Time: 2, BehindEntries: 3, RepairRate: 4, Unrepaired: 5, DiskFree: 6, DiskTotal: 7, DiskFull: true},
 		&wire.AskStatement{Question: question},
 		&wire.Statement{Statement: chain.Statement{Question: question, Server: 1, Time: 2, Lives: []chain.Life{{Life: 1, Floor: 2, Epochs: some, Start: 3, Touched: []chain.Range{some}}}}},
-		&wire.AskOutlines{Stream: stream, Epochs: some}, &wire.AskHeads{}, &wire.AskChanges{Since: -1, Open: true},
+		&wire.AskOutlines{Stream: stream, Epochs: some}, &wire.AskHeads{}, &wire.AskChanges{Since: -1, Open: true, IfReady: true},
 		&wire.Listed{Stream: stream, Outline: chain.Outline{Epoch: 1, Received: 2, Spans: []chain.Span{c.Span(), b.Span()}}},
 		&wire.Mark{Since: 1, State: chain.Ready, ClusterVersion: 3},
 		&wire.Fetch{Stream: stream, Epochs: some, Indexes: chain.Everything, Parts: wire.Headers | wire.Data},

@@ -72,11 +72,16 @@ func (*AskHeads) Kind() Kind { return KindAskHeads }
 type AskChanges struct {
 	Since int64
 	Open  bool // also list the epochs that are being written to
+	// IfReady asks a server that is not ready to list nothing, and return Since as its mark.
+	IfReady bool
 }
 
-func (*AskChanges) Kind() Kind               { return KindAskChanges }
-func (m *AskChanges) Append(b []byte) []byte { return codec.Bool(codec.I64(b, m.Since), m.Open) }
-func (m *AskChanges) Read(r *codec.Reader)   { m.Since, m.Open = r.I64(), r.Bool() }
+func (*AskChanges) Kind() Kind { return KindAskChanges }
+func (m *AskChanges) Append(b []byte) []byte {
+	return codec.Bool(codec.Bool(codec.I64(b, m.Since), m.Open), m.IfReady)
+}
+
+func (m *AskChanges) Read(r *codec.Reader) { m.Since, m.Open, m.IfReady = r.I64(), r.Bool(), r.Bool() }
 
 // Listed is the outline of one epoch. It has no spans if all of the stream has expired.
 type Listed struct {
