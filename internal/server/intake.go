@@ -46,6 +46,7 @@ type opening struct {
 	enrollment *trust.Enrollment
 	expires    bool        // the enrollment does
 	inForceAt  uint32      // the cluster version under which it was last found unrevoked
+	beyond     uint32      // an index that is past the frontier, or zero
 	cleared    atomic.Bool // no peer holds a rival to it
 }
 
@@ -294,7 +295,7 @@ func (in *intake) enter(o *opening, offer wire.Offer, bid *wire.Bid, record *sto
 	}
 	answer := &claim{in.out, offer, bid.Hash}
 	now := answer
-	if offer.Priority != wire.Backfill && in.repairer.Doubtful() && (!o.cleared.Load() || in.repairer.Contested(bid)) {
+	if offer.Priority != wire.Backfill && in.repairer.Doubtful() && (!o.cleared.Load() || in.contested(o, bid)) {
 		now = nil
 	}
 	if e.candidates(bid.Position.Index) == 0 {
@@ -328,6 +329,18 @@ func (in *intake) room(s *stream, e *epoch, offer wire.Offer, record *store.Reco
 	}
 	s.writes.spend(in.uptime, cost, s.hostRate)
 	return nil
+}
+
+// contested saves asking about each share: the frontier does not move.
+func (in *intake) contested(o *opening, bid *wire.Bid) bool {
+	index := bid.Position.Index
+	if o.beyond != 0 && index >= o.beyond {
+		return false
+	} else if in.repairer.Contested(bid) {
+		return true
+	}
+	o.beyond = index
+	return false
 }
 
 // vet withholds a receipt until the peers have been asked. The position is one
