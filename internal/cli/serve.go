@@ -51,11 +51,11 @@ no other step. /readyz succeeds once it has caught up.`,
 		if config.Cluster, config.Identity, err = loadClusterAndIdentity(config.ClusterFile, dir); err != nil {
 			return err
 		}
-		adviseHugeHeap(usualHeap)
+		go adviseHugeHeap(usualHeap).prepare(cmd.Context())
 		if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 			// A collection takes a quarter of the processors while it lasts, and
 			// receipts wait for them. So spend memory, up to a point, on having few.
-			debug.SetGCPercent(300)
+			debug.SetGCPercent(200)
 			debug.SetMemoryLimit(usualHeap)
 		}
 		config.Logger, config.Metrics = logger(), monitor.registry

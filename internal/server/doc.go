@@ -22,7 +22,7 @@ const (
 	maxQueued         = 64 << 20
 	maxQueuedBackfill = 2 << 20
 	// keptTally is the most offers for which an empty tally keeps room.
-	keptTally = 256
+	keptTally = 1 << 10
 	// recordCost is what a record counts for beyond its data.
 	recordCost = 512
 	// checkpointCost is what a new checkpoint counts for against its host's rate.

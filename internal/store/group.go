@@ -17,7 +17,7 @@ const (
 	closingSize = recordOverhead + durable.Block
 	usualRecord = 1 << 10
 	// keptGroup is the most memory that an empty group keeps.
-	keptGroup = 16 << 20
+	keptGroup = 64 << 20
 )
 
 // A Group gathers the records of one commit. Each is encoded as it comes, while
@@ -84,7 +84,7 @@ func (g *Group) postdate(earliest int64) {
 func (g *Group) handOver(c *commit, offset int64) {
 	c.offset, c.entries, g.entries = offset, g.entries, c.entries[:0]
 	if g.frames = g.frames[:0]; cap(g.frames) > keptGroup {
-		g.frames = nil
+		*g = Group{}
 	}
 }
 

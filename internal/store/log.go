@@ -70,7 +70,7 @@ func (s *Store) commit(g *Group) error {
 		}
 		return err
 	}
-	c := commitPool.Get().(*commit)
+	c := s.indexer.newCommit()
 	c.log, c.written = w.file, w.written
 	g.handOver(c, offset)
 	s.enqueue(c)

@@ -13,7 +13,8 @@ import (
 const (
 	maxUnindexed = 256  // commits; beyond that Commit does the indexing itself
 	worthWaking  = 1024 // entries; fewer are left for later, or to the next reader
-	warmAtOnce   = 64   // entries whose memory is fetched together
+	spareCommits = 16
+	warmAtOnce   = 64 // entries whose memory is fetched together
 )
 
 // A logIndex says where a log's records are. It is all that is kept of them in memory.
@@ -61,17 +62,34 @@ type commit struct {
 	entries []logEntry
 }
 
-var commitPool = sync.Pool{New: func() any { return new(commit) }}
-
 // An indexer takes indexing off the path of a commit: with many streams it is
 // mostly waiting for memory, and took longer than the write. Whoever reads an
 // index calls catchUp first, so nothing that Commit has returned from is missed.
 type indexer struct {
-	queue           chan *commit
+	queue, spare    chan *commit
 	queued, indexed atomic.Uint64
 	unannounced     int // entries since it was last woken; guarded by the log writer
 
 	mu sync.Mutex // held to index
+}
+
+// recycle keeps an indexed commit's memory. A sync.Pool would drop it at each
+// collection, and the next groups would have to grow again while offers wait.
+func (x *indexer) recycle(c *commit) {
+	c.log = nil
+	select {
+	case x.spare <- c:
+	default:
+	}
+}
+
+func (x *indexer) newCommit() *commit {
+	select {
+	case c := <-x.spare:
+		return c
+	default:
+		return new(commit)
+	}
 }
 
 // enqueue is called by the holder of the log writer.
@@ -97,7 +115,7 @@ func (s *Store) catchUp() {
 		if x.indexed.Load() < target {
 			c := <-x.queue
 			s.index(c)
-			commitPool.Put(c)
+			x.recycle(c)
 			x.indexed.Add(1)
 		}
 		x.mu.Unlock()

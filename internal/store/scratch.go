@@ -10,18 +10,22 @@ import (
 
 // scratch lends out the memory that a whole log is read into. It is not the
 // collector's, which would keep as much again, and has huge pages, since it is
-// read all over. One mapping is kept for the next log: having the kernel clear
+// read all over. Mappings are kept for the next logs: having the kernel clear
 // fresh pages cost more than the rest of rewriting.
 type scratch struct {
-	mu       sync.Mutex
-	spare    []byte
+	mu    sync.Mutex
+	spare []mapping // the last to come back is the first to go out
+}
+
+type mapping struct {
+	bytes    []byte
 	returned time.Time
 }
 
 // take returns at least size bytes, which may hold an earlier log. Of a larger
 // mapping, only the pages that get used take memory.
 func (s *scratch) take(size, usual int64) ([]byte, error) {
-	buf := s.swap(nil)
+	buf := s.pop()
 	if int64(len(buf)) >= size && buf != nil {
 		return buf, nil
 	}
@@ -34,22 +38,28 @@ func (s *scratch) take(size, usual int64) ([]byte, error) {
 	return buf, nil
 }
 
-func (s *scratch) giveBack(buf []byte) { unmap(s.swap(buf)) }
-
-func (s *scratch) swap(buf []byte) []byte {
+func (s *scratch) pop() (buf []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	buf, s.spare, s.returned = s.spare, buf, time.Now()
+	if n := len(s.spare); n > 0 {
+		buf, s.spare = s.spare[n-1].bytes, s.spare[:n-1]
+	}
 	return buf
 }
 
-// release unmaps the spare if it has lain unused for idle.
+func (s *scratch) giveBack(buf []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.spare = append(s.spare, mapping{buf, time.Now()})
+}
+
+// release unmaps what has lain unused for idle.
 func (s *scratch) release(idle time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if time.Since(s.returned) >= idle {
-		unmap(s.spare)
-		s.spare = nil
+	for len(s.spare) > 0 && time.Since(s.spare[0].returned) >= idle {
+		unmap(s.spare[0].bytes)
+		s.spare = s.spare[1:]
 	}
 }
 

@@ -135,7 +135,7 @@ func Open(dir string, o Options) (*Store, error) {
 		}
 		s.unwanted.Store(true)
 	}
-	s.indexer.queue = make(chan *commit, maxUnindexed)
+	s.indexer.queue, s.indexer.spare = make(chan *commit, maxUnindexed), make(chan *commit, spareCommits)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.catalogue = &catalogue{dir: filepath.Join(dir, catalogueDir), inMemory: o.FS != durable.OS, logger: o.Logger}
 	if err := s.recover(); err != nil {
