@@ -9,6 +9,7 @@ import (
 )
 
 func TestTheHeapGrowsIntoItsRangeAndPreparingChangesNothing(t *testing.T) {
+	runtime.GC() // as at a start, nothing dead lies below the range
 	heap := adviseHugeHeap(256 << 20)
 	var objects [][]byte
 	for i := range 32 {

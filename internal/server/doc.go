@@ -21,6 +21,8 @@ const (
 	maxQueuedByCaller = 4 << 20
 	maxQueued         = 64 << 20
 	maxQueuedBackfill = 2 << 20
+	// sharesAtOnce is how many shares of one connection are checked together.
+	sharesAtOnce = 16
 	// keptTally is the most offers for which an empty tally keeps room.
 	keptTally = 1 << 10
 	// recordCost is what a record counts for beyond its data.

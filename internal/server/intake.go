@@ -1,11 +1,9 @@
 package server
 
 import (
-	"encoding/binary"
 	"errors"
-	"maps"
 	"runtime"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,9 +21,6 @@ type intake struct {
 	visit    *visit
 	out      *outbox
 	openings openings
-	pruneAt  int
-	share    wire.OfferShare
-	coming   [16]*opening
 
 	// These hold for one burst of frames.
 	cluster  *trust.Cluster
@@ -33,35 +28,6 @@ type intake struct {
 	uptime   time.Duration
 	full     bool
 	backfill bool
-}
-
-// An opening is a checked checkpoint, as far as its shares need it.
-type opening struct {
-	stream     *stream
-	epoch      *epoch
-	hash       chain.Hash
-	firstSeq   uint64
-	ticket     chain.TicketKey
-	nextPrint  *chain.Hash // where its next fingerprint is likely to go; only to be prefetched
-	enrollment *trust.Enrollment
-	expires    bool        // the enrollment does
-	inForceAt  uint32      // the cluster version under which it was last found unrevoked
-	beyond     uint32      // an index that is past the frontier, or zero
-	cleared    atomic.Bool // no peer holds a rival to it
-}
-
-// openings are found by the start of their hash, which keeps the table small. Of
-// two that begin alike the later stays, and a share of the other is asked for its
-// checkpoint again.
-type openings map[uint64]*opening
-
-func openingKey(hash chain.Hash) uint64 { return binary.LittleEndian.Uint64(hash[:]) }
-
-func (all openings) find(hash chain.Hash) *opening {
-	if o := all[openingKey(hash)]; o != nil && o.hash == hash {
-		return o
-	}
-	return nil
 }
 
 // An inspection is the outcome of a checkpoint's public-key checks.
@@ -78,7 +44,7 @@ func isOffer(k wire.Kind) bool {
 
 // takeOffers serves an emitter, beginning with the frame f.
 func (s *Server) takeOffers(v *visit, f wire.Frame) (err error) {
-	in := &intake{Server: s, visit: v, out: newOutbox(v), openings: openings{}}
+	in := &intake{Server: s, visit: v, out: newOutbox(v), openings: newOpenings()}
 	v.conn.Limit = wire.MaxOffer
 	v.conn.SetWriteDeadline(time.Time{}) // the outbox is bounded instead
 	v.outbox.Store(in.out)
@@ -116,41 +82,23 @@ func (in *intake) take(burst []wire.Frame) (err error) {
 		return err
 	}
 	defer in.out.flush()
-	for i, f := range burst {
-		in.lookAhead(burst, i)
-		switch f.Kind {
+	for len(burst) > 0 && err == nil {
+		n := 1
+		switch burst[0].Kind {
 		case wire.KindPing:
 			in.out.queue(&wire.Ping{})
 		case wire.KindOfferCheckpoint:
 			in.turnDown(inspections[0].ID, in.takeCheckpoint(inspections[0]))
 			inspections = inspections[1:]
 		default:
-			if err := f.DecodeShare(&in.share); err != nil {
-				return err
+			for n < min(len(burst), sharesAtOnce) && burst[n].Kind == wire.KindOfferShare {
+				n++
 			}
-			in.turnDown(in.share.ID, in.takeShare(&in.share))
+			err = in.takeShares(burst[:n])
 		}
+		burst = burst[n:]
 	}
-	return nil
-}
-
-// lookAhead has the state of the shares after burst[i] loaded while this one is
-// hashed. Looking up many at once lets the processor wait for them side by side.
-func (in *intake) lookAhead(burst []wire.Frame, i int) {
-	if i%len(in.coming) == 0 {
-		clear(in.coming[:])
-		for j, f := range burst[i:min(len(burst), i+len(in.coming))] {
-			if f.Kind == wire.KindOfferShare {
-				in.coming[j] = in.openings[openingKey(wire.CheckpointOf(f))]
-				prefetch.Value(in.coming[j])
-			}
-		}
-	}
-	if o := in.coming[i%len(in.coming)]; o != nil {
-		prefetch.Value(o.stream)
-		prefetch.Value(o.epoch)
-		prefetch.Value(o.nextPrint)
-	}
+	return err
 }
 
 // rivalError refuses an offer and shows why.
@@ -244,28 +192,66 @@ func (in *intake) takeCheckpoint(c *inspection) (err error) {
 	}
 	bid := wire.Bid{Stream: o.stream.id, Position: chain.Position{Epoch: checkpoint.Epoch}, Checkpoint: o.hash, Hash: o.hash, Seq: o.firstSeq}
 	// Backfill offers checkpoints again and again, which must not undo their vetting.
-	before := in.openings.find(o.hash)
+	before := in.openings.find(&o.hash)
 	o.cleared.Store(!in.repairer.Contested(&bid) || before != nil && before.cleared.Load())
 	if err := in.enter(o, c.Offer, &bid, &store.Record{Checkpoint: checkpoint}, checkpointCost); err != nil {
 		return err
 	}
-	if len(in.openings) >= in.pruneAt {
-		maps.DeleteFunc(in.openings, func(_ uint64, o *opening) bool { return o.epoch.dropped.Load() })
-		in.pruneAt = len(in.openings)*3/2 + 2
-	}
-	in.openings[openingKey(o.hash)] = o
+	in.openings.put(o)
 	return nil
 }
 
 var errNeedCheckpoint = refuse(wire.CodeNeedCheckpoint, "offer this share's checkpoint first")
 
-func (in *intake) takeShare(m *wire.OfferShare) error {
-	share := &m.Share
-	o := in.openings.find(share.Checkpoint)
-	if o == nil {
-		return errNeedCheckpoint
+// A tray has room for the shares that are checked together.
+type tray struct {
+	offers   [sharesAtOnce]wire.OfferShare
+	openings [sharesAtOnce]*opening
+	arrivals [sharesAtOnce]chain.Arrival // of the offers that have an opening
+}
+
+var trays = sync.Pool{New: func() any { return new(tray) }}
+
+// takeShares goes through the shares a step at a time. The processor then hashes
+// them side by side, and waits for their streams' memory once and not in turn.
+func (in *intake) takeShares(frames []wire.Frame) error {
+	t := trays.Get().(*tray)
+	defer trays.Put(t)
+	offers, arrivals := t.offers[:len(frames)], t.arrivals[:0]
+	for i, f := range frames {
+		if err := f.DecodeShare(&offers[i]); err != nil {
+			return err
+		}
+		in.openings.prefetchSlot(&offers[i].Share.Checkpoint)
 	}
-	if !m.Complete(in.index) || !share.HasTicket(&o.ticket, m.Ticket) || !share.Within(o.firstSeq) {
+	for i := range offers {
+		in.openings.prefetchOpening(&offers[i].Share.Checkpoint)
+	}
+	for i := range offers {
+		m := &offers[i]
+		o := in.openings.find(&m.Share.Checkpoint)
+		if t.openings[i] = o; o != nil {
+			arrivals = append(arrivals, chain.Arrival{Share: &m.Share, Path: m.Path, Ticket: m.Ticket, Key: &o.ticket})
+			prefetch.Value(o.stream)
+			prefetch.Value(o.epoch)
+			prefetch.Value(o.nextPrint)
+		}
+	}
+	chain.CheckArrivals(in.index, arrivals)
+	for i, o := range t.openings[:len(offers)] {
+		if o == nil {
+			in.turnDown(offers[i].ID, errNeedCheckpoint)
+			continue
+		}
+		in.turnDown(offers[i].ID, in.takeShare(o, &offers[i], arrivals[0].Good))
+		arrivals = arrivals[1:]
+	}
+	return nil
+}
+
+func (in *intake) takeShare(o *opening, m *wire.OfferShare, ticketed bool) error {
+	share := &m.Share
+	if !ticketed || !share.Within(o.firstSeq) {
 		return refuse(wire.CodeInvalid, "the share, its header and its ticket do not agree")
 	}
 	if o.inForceAt != in.cluster.Version || o.expires {

@@ -83,15 +83,6 @@ func (f Frame) DecodeShare(m *OfferShare) error {
 	return nil
 }
 
-// CheckpointOf returns the hash of the checkpoint that an undecoded OfferShare
-// names, or zero.
-func CheckpointOf(f Frame) (hash chain.Hash) {
-	r := codec.NewReader(f.Body)
-	new(Offer).read(r)
-	r.Fill(hash[:])
-	return hash
-}
-
 func (*OfferShare) Kind() Kind { return KindOfferShare }
 
 func (m *OfferShare) Append(b []byte) []byte {
