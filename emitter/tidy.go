@@ -20,16 +20,23 @@ const ReceiptsFile = "receipts.pem"
 const (
 	tidyEvery     = 5 * time.Second
 	proofsPerTidy = 16 // receipts files refreshed each time, since each costs two syncs
+	// A busy spool writes into the pages of the files that it has just removed. On a
+	// virtual machine, pages that have long been free cost more than the write. So
+	// only the newest files stay in memory, also while a server's absence keeps them all.
+	filesInMemory = 4
 )
 
 // fileSize cuts the buffer into files small enough to be freed in good time.
-func fileSize(buffer int64) int64 { return min(max(buffer/16, 4<<10), 64<<20) }
+func fileSize(buffer int64) int64 {
+	return min(max(buffer/16, 4<<10), max(buffer/128, 16<<20), 64<<20)
+}
 
 // A file is one file of the spool. It is guarded by Emitter.mu.
 type file struct {
 	number  uint64
 	size    int64
 	open    bool    // more may be added
+	evicted bool    // from the page cache
 	items   []*item // nil where all ten servers hold the item
 	unsaved int
 	lacking [disperse.Servers]int
@@ -94,6 +101,7 @@ func (e *Emitter) tidy() {
 			e.fail(fmt.Errorf("writing the spool: %w", err))
 			return
 		}
+		e.evict()
 		e.mu.Lock()
 		cutOff := e.connected() < disperse.Servers
 		e.mu.Unlock()
@@ -116,7 +124,7 @@ func (e *Emitter) trim(due, closing bool) error {
 	if e.room.diskFull.Load() && !closing {
 		due = len(spare) > 0 // the room that is left must go to a write that frees some
 	} else if len(spare) > 0 {
-		due = due || e.spoolBytes()-size >= e.config.Buffer/4 || e.spoolBytes() >= e.config.Buffer-2*fileSize(e.config.Buffer)
+		due = due || len(spare) >= filesInMemory/2 || e.spoolBytes() >= e.config.Buffer-2*fileSize(e.config.Buffer)
 	}
 	if !due {
 		e.mu.Unlock()
@@ -150,6 +158,21 @@ func (e *Emitter) trim(due, closing bool) error {
 		return err
 	}
 	return e.reserve()
+}
+
+// evict frees the memory of old files that are kept only for backfill.
+func (e *Emitter) evict() {
+	var numbers []uint64
+	e.mu.Lock()
+	for _, f := range e.files[:max(len(e.files)-filesInMemory, 0)] {
+		if f.unsaved == 0 && !f.evicted {
+			f.evicted, numbers = true, append(numbers, f.number)
+		}
+	}
+	e.mu.Unlock()
+	for _, number := range numbers {
+		e.spool.Evict(number)
+	}
 }
 
 // reserve sets aside room to record the state of every host.

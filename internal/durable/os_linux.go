@@ -74,6 +74,13 @@ func (f osFile) Sync() error {
 	}
 }
 
+// Evict advises the kernel that what is synced of f will not be read soon.
+func Evict(f File) {
+	if f, ok := f.(osFile); ok {
+		unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) // if it is refused, only memory is lost
+	}
+}
+
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

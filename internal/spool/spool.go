@@ -164,6 +164,13 @@ func (s *Spool) reader(number uint64) (f durable.File, err error) {
 	return f, err
 }
 
+// Evict drops a file of the log from the page cache, if it can.
+func (s *Spool) Evict(number uint64) {
+	if f, err := s.reader(number); err == nil {
+		durable.Evict(f)
+	}
+}
+
 // Save records how far some streams are saved. Any error but ErrFull is final.
 func (s *Spool) Save(states []State) error {
 	if len(states) == 0 {

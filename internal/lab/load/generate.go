@@ -38,12 +38,16 @@ type source struct {
 	schedule *workload.Schedule
 }
 
-func (l *loader) generate(ctx context.Context, begin record.Begin, hosts []*emitter.Host) error {
-	var rate float64
+// rate returns the hosts' entries a second, outside bursts.
+func (l *loader) rate() (rate float64) {
 	for _, number := range l.Hosts {
 		rate += l.plan.HostRate(number)
 	}
-	generators := make([]generator, min(1+int(rate/generatorRate), len(hosts), runtime.GOMAXPROCS(0)))
+	return rate
+}
+
+func (l *loader) generate(ctx context.Context, begin record.Begin, hosts []*emitter.Host) error {
+	generators := make([]generator, min(1+int(l.rate()/generatorRate), len(hosts), runtime.GOMAXPROCS(0)))
 	for i, number := range l.Hosts {
 		g, schedule := &generators[i%len(generators)], l.plan.Schedule(number)
 		schedule.SkipTo(begin.From)

@@ -56,6 +56,7 @@ type loader struct {
 	Config
 	plan     *workload.Plan
 	record   *record.Writer
+	heap     *heap
 	numbers  map[string]int // of the hosts, by name
 	emitters []*emitter.Emitter
 	lastSave atomic.Int64 // Unix microseconds
@@ -122,6 +123,7 @@ func (l *loader) prepare(ctx context.Context, again bool) (record.Begin, []*emit
 			hosts, begin.FirstSeqs = append(hosts, h), append(begin.FirstSeqs, h.FirstSeq())
 		}
 	}
+	l.heap = reserveHeap(len(hosts), l.rate(), !again)
 	var err error
 	if begin.Start, err = l.Start(); again {
 		begin.From = max(time.Since(begin.Start), 1)
@@ -169,7 +171,7 @@ func (l *loader) acknowledged(a emitter.Ack) {
 		First: m.First, Leaves: hashes[:len(a.Hashes)], Proof: hashes[len(a.Hashes):]})
 }
 
-// watch flushes the record and notes the cost so far, until it is stopped. The
+// watch flushes the record, minds the heap and notes the cost so far, until it is stopped. The
 // cost has to be in the record because the process may not live to tell it.
 func (l *loader) watch(ctx context.Context, start time.Time) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -182,6 +184,7 @@ func (l *loader) watch(ctx context.Context, start time.Time) (stop func()) {
 			u := usage()
 			l.record.Usage(record.Usage{CPU: u.CPU - before, PeakRSS: u.PeakRSS, Lag: time.Duration(l.lag.Load())})
 			l.record.Flush()
+			l.heap.follow()
 		}
 	})
 	return func() {

@@ -1,0 +1,67 @@
+package load
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// The heap that a load may use before it has to grow: enough for its hosts, and
+// for about two seconds of what their entries allocate.
+const (
+	heapPerHost  = 64 << 10
+	heapPerRate  = 4 << 10 // for each entry a second
+	leastHeap    = 64 << 20
+	mostReserved = 4 << 30
+)
+
+// A heap is memory that was touched before the load began. By default Go's heap
+// follows the backlog up and down, and on a virtual machine the first touch of a
+// page can cost as much as signing a batch: falling behind would make an emitter slower.
+type heap struct{ reserved, limit int64 }
+
+// reserveHeap leaves the collector alone if the environment has set it.
+func reserveHeap(hosts int, rate float64, touch bool) *heap {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return nil
+	}
+	h := &heap{reserved: min(leastHeap+int64(hosts)*heapPerHost+int64(rate*heapPerRate), mostReserved)}
+	h.follow()
+	debug.SetGCPercent(-1) // so that free pages are not given back either
+	if touch {
+		runtime.GC()
+		block := make([]byte, max(h.reserved*7/8-liveHeap(), 0))
+		unix.Madvise(block, unix.MADV_HUGEPAGE) // if it is refused, only time is lost
+		parts := slices.Collect(slices.Chunk(block, 1+len(block)/runtime.GOMAXPROCS(0)))
+		together(len(parts), func(i int) error {
+			for at := 0; at < len(parts[i]); at += os.Getpagesize() {
+				parts[i][at] = 1
+			}
+			return nil
+		})
+		runtime.GC()
+	}
+	return h
+}
+
+// follow lets the heap grow once the backlog takes half of it. Call it often.
+func (h *heap) follow() {
+	if h == nil {
+		return
+	}
+	if limit := 2*liveHeap() + leastHeap; h.limit == 0 || limit > h.limit {
+		h.limit = max(limit, h.reserved)
+		debug.SetMemoryLimit(h.limit)
+	}
+}
+
+// liveHeap includes the stacks, which are much of it where hosts have their own connections.
+func liveHeap() int64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
+}
