@@ -193,7 +193,9 @@ func (in *intake) takeCheckpoint(c *inspection) (err error) {
 	bid := wire.Bid{Stream: o.stream.id, Position: chain.Position{Epoch: checkpoint.Epoch}, Checkpoint: o.hash, Hash: o.hash, Seq: o.firstSeq}
 	// Backfill offers checkpoints again and again, which must not undo their vetting.
 	before := in.openings.find(&o.hash)
-	o.cleared.Store(!in.repairer.Contested(&bid) || before != nil && before.cleared.Load())
+	if o.cleared.Store(!in.repairer.Contested(&bid) || before != nil && before.cleared.Load()); !o.cleared.Load() {
+		in.pacer.expectBackfill(uptime())
+	}
 	if err := in.enter(o, c.Offer, &bid, &store.Record{Checkpoint: checkpoint}, checkpointCost); err != nil {
 		return err
 	}

@@ -124,6 +124,14 @@ func (p *pacer) keptDelay(now time.Duration, bytes int) time.Duration {
 	return min(p.backfill.until-now, maxKeptDelay)
 }
 
+// expectBackfill makes repair step back for emitters that are reconnecting. They
+// resend only once their checkpoints are open again, which repair's reads would hold up.
+func (p *pacer) expectBackfill(at time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.backfill.until = max(p.backfill.until, at)
+}
+
 // backfillAhead returns how far ahead backfill has been given time; it is negative
 // once that is over.
 func (p *pacer) backfillAhead() time.Duration {
