@@ -36,7 +36,7 @@ const (
 	heapPiece    = 8 << 20
 	hugePage     = 2 << 20
 	prepareEvery = 100 * time.Millisecond
-	// The heap is prepared this far beyond its size, and a quarter of that size more.
+	// The heap is prepared this far beyond its size, and an eighth of that size more.
 	prepareAhead = 8 << 20
 )
 
@@ -94,7 +94,7 @@ func (h heapRange) prepare(ctx context.Context) {
 		if size < before {
 			done = 0 // the runtime has given pages back, from anywhere
 		}
-		for before = size; done+hugePage <= min(size+size/4+prepareAhead, h.size); done += hugePage {
+		for before = size; done+hugePage <= min(size+size/8+prepareAhead, h.size); done += hugePage {
 			if _, _, err := unix.Syscall(unix.SYS_MADVISE, h.start+done, hugePage, unix.MADV_POPULATE_WRITE); err != 0 && err != unix.EINTR {
 				return
 			}

@@ -3,8 +3,11 @@ package durable_test
 import (
 	"bytes"
 	"errors"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
@@ -45,5 +48,31 @@ func TestAFolderHasOneUserAtATime(t *testing.T) {
 			t.Fatalf("a second lock: %v", err)
 		}
 		lock.Close()
+	}
+}
+
+func TestRemoveGentlyShrinksOnlyAFileThatHasNoNameLeft(t *testing.T) {
+	name, backup, data := filepath.Join(t.TempDir(), "f"), filepath.Join(t.TempDir(), "f"), bytes.Repeat([]byte("data"), 2<<20)
+	if err := errors.Join(os.WriteFile(name, data, 0o600), os.Link(name, backup)); err != nil {
+		t.Fatal(err)
+	}
+	steps := 0
+	count := func(time.Duration) bool {
+		if _, err := os.Stat(backup); !errors.Is(err, fs.ErrNotExist) {
+			t.Error("a file was cut while it had a name")
+		}
+		steps++
+		return true
+	}
+	if err := durable.RemoveGently(durable.OS, name, count); err != nil {
+		t.Fatal(err)
+	} else if got, _ := os.ReadFile(backup); !bytes.Equal(got, data) {
+		t.Fatal("the backup has changed")
+	}
+	if err := durable.RemoveGently(durable.OS, backup, count); err != nil || steps < 2 {
+		t.Fatalf("%d steps: %v", steps, err)
+	}
+	if err := durable.RemoveGently(durable.OS, name, count); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatal("removing it again:", err)
 	}
 }

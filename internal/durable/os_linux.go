@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -58,6 +59,34 @@ func (osFS) Space(dir string) (free, total int64, err error) {
 		return 0, 0, &os.PathError{Op: "statfs", Path: dir, Err: err}
 	}
 	return int64(st.Bavail) * st.Bsize, int64(st.Blocks) * st.Bsize, nil
+}
+
+// freedAtOnce is how much of a file RemoveGently gives back in one call.
+const freedAtOnce = 2 << 20
+
+// RemoveGently removes a file, and then frees its blocks a few at a time, for as
+// long as goOn says so. A disk that is told of each freed block does little else
+// meanwhile: 256 MiB at once held up every sync for 25 ms. Whoever still has the
+// file open sees it shrink.
+func RemoveGently(fsys FS, name string, goOn func(took time.Duration) bool) error {
+	if fsys != OS {
+		return fsys.Remove(name)
+	}
+	f, err := os.OpenFile(name, os.O_WRONLY|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return os.Remove(name)
+	}
+	defer f.Close() // which frees whatever is left
+	var st unix.Stat_t
+	if err := os.Remove(name); err != nil || unix.Fstat(int(f.Fd()), &st) != nil || st.Nlink > 0 {
+		return err // another name may be someone's backup
+	}
+	for size := st.Size &^ (freedAtOnce - 1); size > 0; size -= freedAtOnce {
+		if began := time.Now(); f.Truncate(size) != nil || !goOn(time.Since(began)) {
+			break
+		}
+	}
+	return nil
 }
 
 type osFile struct{ *os.File }

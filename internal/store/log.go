@@ -15,6 +15,11 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 )
 
+const (
+	smallLog     = 64 << 20
+	logPerStream = 8 << 10
+)
+
 // A logWriter appends to the newest log.
 type logWriter struct {
 	mu        sync.Mutex
@@ -83,7 +88,7 @@ func (s *Store) commit(g *Group) error {
 		// Servers that started together should not all rewrite together.
 		w.due.Store(int64(s.elapsed() + s.opts.LogAge/2 + rand.N(s.opts.LogAge)))
 	}
-	if size >= s.opts.LogSize {
+	if size >= s.logSize() {
 		wake(s.logFull)
 	}
 	return nil
@@ -126,12 +131,18 @@ func readShare(r *codec.Reader, share *chain.Share) {
 	share.Data = r.Rest()
 }
 
+// logSize is the size at which a log is rewritten. That takes as much memory, and
+// each stream in it costs an index and a row, so it grows with the streams.
+func (s *Store) logSize() int64 {
+	return min(s.opts.LogSize, max(smallLog, logPerStream*int64(s.streams.count())))
+}
+
 // turnIfDue starts a new log if the current one is ready to be rewritten.
 func (s *Store) turnIfDue() error {
 	logs, now := s.view.Load().logs, s.elapsed()
 	size, due := logs[len(logs)-1].log.size.Load(), time.Duration(s.writer.due.Load())
 	idle := now - time.Duration(s.lastAppend.Load())
-	if due == 0 || size < s.opts.LogSize && now < due && idle < s.opts.LogIdle {
+	if due == 0 || size < s.logSize() && now < due && idle < s.opts.LogIdle {
 		return nil
 	}
 	return s.turn()

@@ -3,8 +3,10 @@ package store
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,8 +24,7 @@ func (s *Store) rewriteLogs() error {
 		}
 		for _, log := range logs[:len(logs)-1] {
 			g.Go(func() error {
-				pace := s.yielding(func() float64 { return max(0, 1-s.lag()) })
-				return s.replace(newFile(log.first, log.last, 0), []*file{log}, pace)
+				return s.replace(newFile(log.first, log.last, 0), []*file{log}, s.whileKeepingUp())
 			})
 		}
 		if err := g.Wait(); err != nil {
@@ -31,6 +32,10 @@ func (s *Store) rewriteLogs() error {
 		}
 	}
 	return nil
+}
+
+func (s *Store) whileKeepingUp() pacer {
+	return s.yielding(func() float64 { return max(0, 1-s.lag()) })
 }
 
 // lag is 0 when no log waits, and 1 when rewriting needs the disk to itself.
@@ -81,7 +86,7 @@ func (s *Store) discard(f *file) error {
 	s.forgetLog(f)
 	f.log.saving.Lock()
 	defer f.log.saving.Unlock()
-	return errors.Join(s.remove(s.pathOf(f, logIndexExt)), s.remove(s.path(f)))
+	return errors.Join(s.remove(s.pathOf(f, logIndexExt)), s.removeLarge(f))
 }
 
 // removeSegment leaves a remote one's object to be removed in the background.
@@ -92,7 +97,17 @@ func (s *Store) removeSegment(f *file) error {
 			return err
 		}
 	}
-	return s.remove(s.path(f))
+	return s.removeLarge(f)
+}
+
+// removeLarge is for a file that has been replaced: a reader who finds it cut short looks again.
+func (s *Store) removeLarge(f *file) error {
+	pace := s.whileKeepingUp()
+	err := durable.RemoveGently(s.fs, s.path(f), func(took time.Duration) bool { return pace(0, took) == nil })
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 func (s *Store) writeSegment(f *file, path string, old []*file, pace pacer) error {

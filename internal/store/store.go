@@ -29,7 +29,7 @@ type Options struct {
 	Now    func() time.Time
 	Logger *slog.Logger
 
-	LogSize int64         // a log is rewritten once it is this large (256 MiB),
+	LogSize int64         // a log is rewritten once it is this large (256 MiB; down to 64 with few streams),
 	LogAge  time.Duration // or about this old (15 s),
 	LogIdle time.Duration // or has had no record for this long (2 s)
 	Backlog int64         // bytes of logs at which the store is Full (4 GiB)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"runtime"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"weak"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/durable"
 )
 
 func eventually(t testing.TB, what string, done func() bool) {
@@ -101,4 +103,28 @@ func TestTheCatalogueReachesTheDiskWithoutAClose(t *testing.T) {
 		tables, _ := filepath.Glob(filepath.Join(s.catalogue.dir, "*.sst"))
 		return len(tables) > 0
 	})
+}
+
+// A replaced file shrinks under those who have it open. After a crash it may even have its name back.
+func TestAReplacedLogThatIsCutShortIsNoDamage(t *testing.T) {
+	t.Parallel()
+	dir, m := t.TempDir(), model{}
+	s, records := open(t, dir, Options{manual: true}), newHost(0).epochs(20, 20)
+	must(t, s.Append(records))
+	m.add(records...)
+	log := s.view.Load().logs[0]
+	bytes, err := os.ReadFile(s.path(log))
+	must(t, err)
+	settle(t, s)
+	must(t, os.WriteFile(s.path(log), bytes[:durable.Block], 0o600))
+	for _, mode := range []durable.Mode{durable.Read, durable.Direct} {
+		if _, err := s.readAt(log, durable.Aligned(2*durable.Block), 0, mode); !errors.Is(err, errRetired) {
+			t.Fatal("a reader is not told to look again:", err)
+		}
+	}
+	must(t, s.Close())
+	s = open(t, dir, Options{manual: true})
+	if m.check(t, s); len(s.Damaged()) > 0 {
+		t.Fatal("false alarm:", s.Damaged())
+	}
 }
