@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/prefetch"
 	"github.com/shardwitness/shardwitness/rebuild/internal/judge"
 )
 
@@ -123,6 +124,7 @@ func (l *life) takeBatches(d *judge.Dossier, br *judge.Branch) error {
 			n++
 		}
 		rivals := rest[:n]
+		lookAhead(rest)
 		b, forked := rivals[0], false
 		if n > 1 || b.Lack != judge.None || c.objection(b) != "" {
 			b, forked = c.decide(rivals)
@@ -149,6 +151,22 @@ func (l *life) takeBatches(d *judge.Dossier, br *judge.Branch) error {
 	}
 	l.hole.forged = l.hole.forged || l.end == chain.More && forgedBetween(d, l.position.Index, math.MaxUint32)
 	return nil
+}
+
+// lookAhead has the next small batches loaded, each a step further than the one
+// after it. Other cores wrote them, and the fold is one goroutine that all wait for.
+func lookAhead(batches []*judge.Batch) {
+	const most = 8 // entries, and 512 bytes of each: longer stretches the processor follows by itself
+	if len(batches) < 4 {
+		return
+	}
+	prefetch.Value(batches[3])
+	entries := batches[2].Contents.Entries
+	prefetch.ToRead(entries[:min(len(entries), most)])
+	entries = batches[1].Contents.Entries
+	for _, e := range entries[:min(len(entries), most)] {
+		prefetch.ToRead(e.Data[:min(len(e.Data), 512)])
+	}
 }
 
 func forgedBetween(d *judge.Dossier, after, before uint32) bool {

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/shardwitness/shardwitness/internal/export"
 	"github.com/shardwitness/shardwitness/internal/report"
@@ -54,6 +55,7 @@ func (o *outputOptions) produce(cmd *cobra.Command, prove proof) error {
 	if apartFile != nil {
 		apart = func(e rebuild.Entry, why string) { apartFile.Write(export.AppendApart(nil, e, why)) }
 	}
+	widenPipe(cmd.OutOrStdout())
 	out := export.NewWriter(cmd.OutOrStdout(), export.Options{Format: o.format, Terminal: isTerminal(cmd.OutOrStdout()), Hash: reportFile != nil})
 	report, err := prove(out.Add, apart)
 	output, closing := out.Close()
@@ -67,6 +69,14 @@ func (o *outputOptions) produce(cmd *cobra.Command, prove proof) error {
 	}
 	sayFindings(cmd, report)
 	return exitOn(report.Verdict)
+}
+
+// widenPipe spares a pipe's two ends from waking each other every 64 kB. Where w
+// is no pipe, or the kernel refuses, nothing changes.
+func widenPipe(w io.Writer) {
+	if f, ok := w.(*os.File); ok {
+		unix.FcntlInt(f.Fd(), unix.F_SETPIPE_SZ, 1<<20)
+	}
 }
 
 func exitOn(verdict rebuild.Verdict) error {

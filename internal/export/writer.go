@@ -84,7 +84,12 @@ func (w *Writer) verbatim() bool { return w.options.Format == Raw && !w.options.
 func (w *Writer) flush() {
 	b := w.open
 	b.formatted = make(chan struct{})
-	go w.format(b)
+	if w.verbatim() {
+		b.out, b.data = b.data, b.out
+		close(b.formatted)
+	} else {
+		go w.format(b)
+	}
 	w.full <- b
 	select {
 	case w.open = <-w.spare:
@@ -95,10 +100,6 @@ func (w *Writer) flush() {
 
 func (w *Writer) format(b *block) {
 	defer close(b.formatted)
-	if w.verbatim() {
-		b.out, b.data = b.data, b.out
-		return
-	}
 	var lines liner
 	for i := range b.entries {
 		if w.options.Format == Raw {
