@@ -7,11 +7,11 @@ import (
 
 const (
 	// busyRate is the records a second, for each core, at which a server asks for
-	// the largest batches. About a quarter of its processors are then in use.
-	busyRate = 20_000
+	// the largest batches. Nearly half of its processors are then in use.
+	busyRate = 45_000
 	// connectionCost is what reading from and answering one connection counts for,
 	// in records. It is most of the work where each host has its own.
-	connectionCost = 4
+	connectionCost = 8
 	// Between these waits for a commit, it asks for them whatever the rate.
 	easyWait, hardWait = 15 * time.Millisecond, 45 * time.Millisecond
 	// Above this share of the processors, offers wait for one although commits are

@@ -111,6 +111,8 @@ func Dial(ctx context.Context, cluster *trust.Cluster, server int, me *Credentia
 	dialer := net.Dialer{Timeout: connectTimeout}
 	if me.role == RoleInvestigator {
 		dialer.Timeout = handshakeTimeout // it does not dial again, and sets its own patience
+	} else if me.role == RoleEmitter {
+		dialer.Control = preferCubic
 	}
 	raw, err := dialer.DialContext(ctx, "tcp", cluster.Servers[server].Address)
 	if err != nil {

@@ -45,6 +45,14 @@ func newSocket(c net.Conn) *socket {
 	return s
 }
 
+// preferCubic spares offers the pauses of BBR, where that is the default: it all
+// but stops a connection for 200 ms in every ten seconds, to measure the round trip.
+func preferCubic(_, _ string, c syscall.RawConn) error {
+	return c.Control(func(fd uintptr) {
+		syscall.SetsockoptString(int(fd), syscall.IPPROTO_TCP, syscall.TCP_CONGESTION, "cubic") // the system may forbid it
+	})
+}
+
 func (t *transfer) once(fd uintptr) (done bool) {
 	for {
 		n, _, errno := syscall.RawSyscall(t.call, fd, uintptr(unsafe.Pointer(&t.bytes[0])), uintptr(len(t.bytes)))
