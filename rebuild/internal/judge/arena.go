@@ -54,9 +54,11 @@ func (s *slabs[T]) take(n int) []T {
 		slab, ok := s.pool.Get().(*[]T)
 		if !ok {
 			slab = new(make([]T, s.pool.size))
-			// A fresh page that is read before it is written faults twice, and the
-			// second fault interrupts every core.
-			clear(*slab)
+			if s.pool != &bytePool {
+				// These are read before they are written. A fresh page would then fault
+				// twice, and the second fault interrupts every core.
+				clear(*slab)
+			}
 		}
 		s.used, s.rest = append(s.used, slab), *slab
 	}
