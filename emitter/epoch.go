@@ -72,10 +72,10 @@ func (h *Host) turnIfDue() {
 	}
 }
 
-// turn ends the epoch, unless it is empty and room is short: an idle host in a
-// long outage then keeps one long epoch.
+// turn ends the epoch, unless it is empty and room is short or many other hosts are
+// waiting: an idle host in a long outage then keeps one long epoch.
 func (h *Host) turn(now time.Time) bool {
-	if h.epoch.Sealer.NextSeq() == h.epoch.head.firstSeq && !h.e.room.ample(h) {
+	if h.epoch.Sealer.NextSeq() == h.epoch.head.firstSeq && (!h.e.room.ample(h) || h.e.room.opening.Load() > mostOpening) {
 		return false
 	}
 	h.cut(now, chain.Turn, false)
@@ -205,7 +205,7 @@ func (h *Host) begin(tip chain.Tip, now time.Time, length time.Duration) error {
 	h.epoch = &epoch{p.epoch, &head{c.Epoch, p.epoch.Signer.Prev, c.FirstSeq, c.Append(nil)}, now.Add(length)}
 	it := checkpointItem(h, h.epoch.head)
 	it.work = &work{record: spool.Record{Stream: h.stream(), Epoch: c.Epoch, Checkpoint: it.head.encoded}, keys: identity.ImageOf(h.tree)}
-	h.e.room.charge(h, it.cost)
+	h.e.room.chargeCheckpoint(h)
 	h.e.unwritten.put(it)
 	h.turning.Reset(length)
 	collectSoon()

@@ -33,7 +33,8 @@ type Host struct {
 	end  context.CancelCauseFunc
 
 	unsavedBytes      atomic.Int64
-	pinning           atomic.Bool // its unsaved batches keep the spool over its size
+	opening           atomic.Int32 // its checkpoints of this run that are not saved
+	pinning           atomic.Bool  // its unsaved batches keep the spool over its size
 	accepted, refused atomic.Uint64
 	savedThrough      atomic.Uint64
 	cutThrough        atomic.Uint32 // the last epoch of which entries have been cut

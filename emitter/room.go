@@ -21,6 +21,11 @@ const (
 // A caller that can wait gains nothing from running further ahead of the disk.
 const patientUnspooled = 4 << 20
 
+// mostOpening is how many hosts may be waiting for a checkpoint to be saved before
+// idle ones stop turning. A server opens only a few thousand a second, and entries
+// would queue behind them.
+const mostOpening = 512
+
 // cachePerHost is the shares of about half a second of a usual host.
 const cachePerHost = 24 << 10
 
@@ -35,6 +40,7 @@ type room struct {
 
 	unsaved   atomic.Int64
 	unspooled atomic.Int64
+	opening   atomic.Int32 // hosts with a checkpoint of this run that is not saved
 	diskFull  atomic.Bool
 	freed     broadcast
 }
@@ -82,7 +88,17 @@ func (r *room) charge(h *Host, n int64) {
 	h.unsavedBytes.Add(n)
 }
 
+// chargeCheckpoint is charge for a checkpoint that h has just signed.
+func (r *room) chargeCheckpoint(h *Host) {
+	if r.charge(h, checkpointCost); h.opening.Add(1) == 1 {
+		r.opening.Add(1)
+	}
+}
+
 func (r *room) refund(it *item) {
 	r.unsaved.Add(-it.cost)
 	it.host.unsavedBytes.Add(-it.cost)
+	if it.isCheckpoint() && it.head.epoch >= it.host.firstEpoch && it.host.opening.Add(-1) == 0 {
+		r.opening.Add(-1)
+	}
 }
