@@ -17,7 +17,7 @@ import (
 // opening more of them gains nothing.
 type caller struct {
 	visits map[*visit]bool // guarded by callers.mu
-	queued int             // bytes waiting for a commit; guarded by committer.mu
+	queued atomic.Int64    // bytes waiting for a commit
 
 	refuting sync.Mutex
 

@@ -44,7 +44,7 @@ func isOffer(k wire.Kind) bool {
 
 // takeOffers serves an emitter, beginning with the frame f.
 func (s *Server) takeOffers(v *visit, f wire.Frame) (err error) {
-	in := &intake{Server: s, visit: v, out: newOutbox(v), openings: newOpenings()}
+	in := &intake{Server: s, visit: v, out: newOutbox(v, s.committer.deal()), openings: newOpenings()}
 	v.conn.Limit = wire.MaxOffer
 	v.conn.SetWriteDeadline(time.Time{}) // the outbox is bounded instead
 	v.outbox.Store(in.out)

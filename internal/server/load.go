@@ -16,8 +16,9 @@ const (
 	easyWait, hardWait = 15 * time.Millisecond, 45 * time.Millisecond
 	// Above this share of the processors, offers wait for one although commits are
 	// still quick. The kernel and the network need much of the rest.
-	strainedShare = 0.5
-	loadMemory    = 50 * time.Millisecond
+	strainedShare  = 0.5
+	exhaustedShare = 0.7
+	loadMemory     = 50 * time.Millisecond
 )
 
 // A loadMeter turns commits into the Load of an Ack. A server's work goes by the
@@ -38,8 +39,9 @@ func (m *loadMeter) observe(now time.Duration, records int, wait time.Duration) 
 	m.wait += (float64(wait) - m.wait) * min(weight/4, 0.1) // one slow fsync is not load
 	byRate := m.records / loadMemory.Seconds() / float64(busyRate*m.cores)
 	byWait := (m.wait - float64(easyWait)) / float64(hardWait-easyWait)
+	byCores := -m.spare(now) / ((exhaustedShare - strainedShare) * float64(m.cores))
 	// Squared, so that a server with room to spare costs nobody any time.
-	return uint8(255 * min(1, max(byRate*byRate, byWait)))
+	return uint8(255 * min(1, max(byRate*byRate, byWait, byCores)))
 }
 
 // spare returns how many more cores the process could use. It may be negative.

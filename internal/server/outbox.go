@@ -14,7 +14,8 @@ const flushAtOnce = 32
 // that does not read loses its connection.
 type outbox struct {
 	caller *caller
-	// Its part of a group, and that group's number; guarded by committer.mu.
+	hopper int
+	// Its part of a group, and that group's number; guarded by its hopper's lock.
 	tally *tally
 	group uint64
 
@@ -22,9 +23,9 @@ type outbox struct {
 	conn *wire.Conn
 }
 
-func newOutbox(v *visit) *outbox {
+func newOutbox(v *visit, hopper int) *outbox {
 	v.conn.NeverWait(maxUnsent)
-	return &outbox{conn: v.conn, caller: v.caller}
+	return &outbox{conn: v.conn, caller: v.caller, hopper: hopper}
 }
 
 func (o *outbox) post(m wire.Message) {

@@ -16,8 +16,9 @@ const (
 	// closingSize bounds what a commit adds to its records.
 	closingSize = recordOverhead + durable.Block
 	usualRecord = 1 << 10
-	// keptGroup is the most memory that an empty group keeps.
+	// The most memory that a group keeps once it is committed, or absorbed.
 	keptGroup = 64 << 20
+	keptPart  = 16 << 20
 )
 
 // A Group gathers the records of one commit. Each is encoded as it comes, while
@@ -46,14 +47,33 @@ func (g *Group) Add(r *Record) {
 	if r.Checkpoint != nil {
 		need += chain.MaxCheckpoint
 	}
+	g.grow(need)
+	g.frames = appendRecord(g.frames, 0, r)
+	g.entries = append(g.entries, entryOf(r, extent{int64(start), int64(len(g.frames) - start)}))
+	prefetch.ToWrite(g.frames[len(g.frames):min(len(g.frames)+usualRecord, cap(g.frames))])
+	prefetch.ToWrite(g.entries[len(g.entries):min(len(g.entries)+1, cap(g.entries))])
+}
+
+func (g *Group) grow(need int) {
 	if need > cap(g.frames) {
 		g.frames = append(durable.Aligned(2 * need)[:0], g.frames...)
 	}
-	g.frames = appendRecord(g.frames, 0, r)
-	g.entries = append(g.entries, entryOf(r, extent{int64(start), int64(len(g.frames) - start)}))
-	// Callers take turns, so nobody should wait for memory here.
-	prefetch.ToWrite(g.frames[len(g.frames):min(len(g.frames)+usualRecord, cap(g.frames))])
-	prefetch.ToWrite(g.entries[len(g.entries):min(len(g.entries)+1, cap(g.entries))])
+}
+
+// Absorb moves the records of another group to the end of g.
+func (g *Group) Absorb(other *Group) {
+	if other.Len() == 0 {
+		return
+	}
+	start, first := len(g.frames), len(g.entries)
+	g.grow(start + len(other.frames) + closingSize)
+	g.frames, g.entries = append(g.frames, other.frames...), append(g.entries, other.entries...)
+	for i := first; i < len(g.entries); i++ {
+		g.entries[i].at.offset += int64(start)
+	}
+	if other.frames, other.entries = other.frames[:0], other.entries[:0]; cap(other.frames) > keptPart {
+		*other = Group{}
+	}
 }
 
 // encode returns what to write to a log: the records, a closing frame, and zeros to the
