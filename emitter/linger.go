@@ -16,13 +16,17 @@ const (
 	// in one tick share a sync of the spool, and one write to each server.
 	maxTick        = 4 * time.Millisecond
 	hostsPerWorker = 8
-	// While the servers have little to do, it is mostly waking up for messages. So an
-	// emitter of many hosts then uses only every fourth tick, for as many hosts as
-	// it can sign in a moment.
+	// A server's work also goes by the message. So an emitter of many hosts uses only
+	// every fourth tick while the servers have little to do but wake up, for as many
+	// hosts as it can sign in a moment.
 	coarseTicks = 4
 	coarseFrom  = 16 // hosts
 	coarseMost  = 160
 	coarseUntil = DefaultLinger + maxTick // a longer linger says that the servers are busy
+	// When they are busy, a large emitter fills every tick. A small one would send a
+	// batch or two in each, so it uses only every tenth.
+	sparseTicks = 10
+	sparseTo    = 256 // hosts
 )
 
 // A metronome cuts the batches whose linger is over. It has a timer only for
@@ -61,14 +65,26 @@ func (h *Host) startLinger() {
 	}
 }
 
+// grid returns the spacing of the ticks that a linger of d should end on.
+func (e *Emitter) grid(d time.Duration) time.Duration {
+	busy, tick := d > max(coarseUntil, e.config.Linger), e.metronome.tick
+	switch hosts := len(e.hosts); {
+	case busy && 1 < hosts && hosts <= sparseTo:
+		return sparseTicks * tick
+	case !busy && hosts >= coarseFrom:
+		return coarseTicks * tick
+	}
+	return tick
+}
+
 // cutIn has the open batch cut after at most d. The caller holds h.mu.
 func (h *Host) cutIn(d time.Duration) {
 	m := &h.e.metronome
 	now := time.Since(m.origin)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	at := (now + d).Truncate(coarseTicks * m.tick)
-	if len(h.e.hosts) < coarseFrom || d > max(coarseUntil, h.e.config.Linger) || at < now+d/2 || len(m.due[at]) >= coarseMost {
+	at := (now + d).Truncate(h.e.grid(d))
+	if at < now+d/2 || at == 0 || len(m.due[at]) >= coarseMost {
 		at = max((now + d).Truncate(m.tick), 1)
 	}
 	h.open.due = at
