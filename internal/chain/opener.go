@@ -93,6 +93,11 @@ func (o *Opener) Open(h *Header, ciphertext, plaintext []byte, entries []Entry) 
 	return c, nil
 }
 
+// OpenInPlace is Open with the plaintext written over the ciphertext.
+func (o *Opener) OpenInPlace(h *Header, ciphertext []byte, entries []Entry) (Contents, error) {
+	return o.Open(h, ciphertext, ciphertext[min(nonceSize, len(ciphertext)):], entries) // GCM allows an exact overlap
+}
+
 func (o *Opener) seek(to uint64) {
 	if i := min(to/stride, uint64(len(o.waypoints)-1)); to < o.at || i*stride > o.at {
 		o.key, o.at = o.waypoints[i], i*stride

@@ -21,7 +21,6 @@ type Court struct {
 	decoder disperse.Decoder
 	targets [groupBatches]disperse.Target
 	shares  []chain.Share
-	scratch []byte
 }
 
 func (c *Court) verify(checkpoint *chain.Checkpoint) bool {
@@ -34,12 +33,11 @@ func (c *Court) verify(checkpoint *chain.Checkpoint) bool {
 
 // open decrypts a batch whose signature has passed, and that the decoder has just found.
 func (c *Court) open(opener *chain.Opener, b *Batch, t *disperse.Target) {
-	c.scratch = c.decoder.AppendCiphertext(c.scratch[:0], t)
-	ciphertext := c.scratch
+	ciphertext := c.decoder.AppendCiphertext(c.Arena.bytes.take(t.Size)[:0], t)
 	if c.Evidence {
 		b.ciphertext = c.Arena.Copy(ciphertext)
 	}
-	contents, err := opener.Open(&b.Header, ciphertext, c.Arena.bytes.take(len(ciphertext)), c.Arena.entries.take(int(b.Count))[:0])
+	contents, err := opener.OpenInPlace(&b.Header, ciphertext, c.Arena.entries.take(int(b.Count))[:0])
 	if err != nil {
 		b.Lack = Spoiled
 		return
