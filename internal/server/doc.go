@@ -31,9 +31,9 @@ const (
 	checkpointCost  = 32 << 10
 	defaultHostRate = 256 << 20
 
-	// Repair adds at most repairChunks times repairChunk bytes to one commit.
-	repairChunk  = 256 << 10
-	repairChunks = 8
+	// Repair adds at most maxQueuedRepair bytes to one commit, in chunks.
+	maxQueuedRepair = 2 << 20
+	repairChunk     = 256 << 10
 	// peerReadRate bounds, in bytes a second, what one peer can make us read.
 	peerReadRate = 200 << 20
 

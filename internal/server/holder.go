@@ -119,7 +119,7 @@ func (h holder) Keep(c *chain.Checkpoint, shares []chain.Share, received int64) 
 			size += recordCost + len(shares[n].Data)
 		}
 		h.pacer.pay(&h.filling, repairTimes*size)
-		kept, err := h.keepChunk(s, c, shares[:n], received)
+		kept, err := h.keepChunk(s, c, shares[:n], size, received)
 		if entries += kept; err != nil {
 			return entries, err
 		}
@@ -128,11 +128,14 @@ func (h holder) Keep(c *chain.Checkpoint, shares []chain.Share, received int64) 
 	return entries, nil
 }
 
-// keepChunk adds to one commit and waits for it. Few chunks may do so at a time,
+// keepChunk adds to one commit and waits for it. Few bytes may do so at a time,
 // which bounds what repair adds to the wait of a live write.
-func (h holder) keepChunk(s *stream, c *chain.Checkpoint, shares []chain.Share, received int64) (uint64, error) {
-	h.repairing <- struct{}{}
-	defer func() { <-h.repairing }()
+func (h holder) keepChunk(s *stream, c *chain.Checkpoint, shares []chain.Share, size int, received int64) (uint64, error) {
+	room := int64(min(size+recordCost, maxQueuedRepair))
+	if err := h.repairing.Acquire(h.ctx, room); err != nil {
+		return 0, err
+	}
+	defer h.repairing.Release(room)
 	group, entries, err := s.refill(c, shares, received)
 	if err != nil {
 		return 0, err

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
@@ -59,9 +60,9 @@ type Server struct {
 	adopting  sync.Mutex
 
 	pacer              *pacer
-	comparing, filling sync.Mutex    // repair's turns with the pacer
-	deferring          sync.Mutex    // held by repair while it leaves holes to the emitters
-	repairing          chan struct{} // a place for each chunk of repair in a commit
+	comparing, filling sync.Mutex          // repair's turns with the pacer
+	deferring          sync.Mutex          // held by repair while it leaves holes to the emitters
+	repairing          *semaphore.Weighted // room for repair in a commit
 
 	ctx     context.Context // ends at Close, or with the error that the server died of
 	stop    context.CancelCauseFunc
@@ -86,7 +87,7 @@ func Open(c Config) (*Server, error) {
 	c.Store.Logger = cmp.Or(c.Store.Logger, c.Logger)
 	s := &Server{config: c, fs: cmp.Or(c.Store.FS, durable.OS), log: c.Logger}
 	s.counters.commits = newCommitHistogram()
-	s.pacer, s.repairing = newPacer(), make(chan struct{}, repairChunks)
+	s.pacer, s.repairing = newPacer(), semaphore.NewWeighted(maxQueuedRepair)
 	s.callers.byKey = map[trust.Key]*caller{}
 	if err := s.claimFolder(); err != nil {
 		return nil, err
