@@ -20,6 +20,7 @@ type caller struct {
 	queued atomic.Int64    // bytes waiting for a commit
 
 	refuting sync.Mutex
+	fetches  chan struct{} // under way
 
 	mu    sync.Mutex
 	reads bucket
@@ -145,7 +146,7 @@ func (c *callers) enter(v *visit) error {
 		return refuse(wire.CodeLater, "%v", errClosed)
 	}
 	if v.caller = c.byKey[v.key]; v.caller == nil {
-		v.caller = &caller{visits: map[*visit]bool{}}
+		v.caller = &caller{visits: map[*visit]bool{}, fetches: make(chan struct{}, maxFetchesByCaller)}
 		c.byKey[v.key] = v.caller
 	}
 	if n := len(v.visits); n >= maxConnsByInvestigator || n >= maxConnsByCaller && v.grant == nil {

@@ -246,6 +246,14 @@ func (r *reply) fetch(q *wire.Fetch) error {
 		r.log.Info("opening key shares", "investigator", r.visit.name, "key", r.visit.key, "from", r.visit.conn.RemoteAddr(),
 			"host", q.Stream.Host, "life", q.Stream.Life, "first_epoch", q.Epochs.First, "last_epoch", q.Epochs.Last)
 	}
+	if who := r.visit.caller; r.visit.grant == nil {
+		select {
+		case who.fetches <- struct{}{}:
+			defer func() { <-who.fetches }()
+		case <-r.ctx.Done():
+			return r.ctx.Err()
+		}
+	}
 	r.unpaid += fetching
 	indexes := q.Indexes
 	if q.Parts&wire.Headers == 0 {

@@ -36,6 +36,9 @@ const (
 	repairChunk     = 256 << 10
 	// peerReadRate bounds, in bytes a second, what one peer can make us read.
 	peerReadRate = 200 << 20
+	// maxFetchesByCaller keeps a peer from filling the disk's queue, in which commits
+	// would wait. Rates cannot, since a read is paid for when it is done.
+	maxFetchesByCaller = 4
 
 	maxHandshakes          = 4096
 	maxConnsByCaller       = 512
