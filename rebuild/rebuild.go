@@ -36,10 +36,10 @@ type Investigator struct {
 	// divide the memory and the connections that each would have alone.
 	Among int
 
-	key      ed25519.PrivateKey
-	grant    *trust.Grant
-	client   *wire.Client
-	standing gather.Standing
+	key        ed25519.PrivateKey
+	grant      *trust.Grant
+	client     *wire.Client
+	stragglers gather.Stragglers
 }
 
 // Connect loads a cluster file and an investigator's identity. It calls the
@@ -98,7 +98,7 @@ func (v *Investigator) examine(ctx context.Context, r *run) (*Report, error) {
 	if r.brief.receipts, err = parseReceipts(req.Receipts, req.Host); err != nil {
 		return nil, err
 	}
-	job := gather.Job{Client: v.client, Standing: &v.standing, Host: req.Host, Window: window, Evidence: req.Evidence != nil, Witnessed: !req.SkipWitnessed,
+	job := gather.Job{Client: v.client, Stragglers: &v.stragglers, Host: req.Host, Window: window, Evidence: req.Evidence != nil, Witnessed: !req.SkipWitnessed,
 		Sealed: r.sealed, Among: max(v.Among, 1), Patience: v.patience(),
 		Expect: func(epochs uint64) { r.progress.Epochs = r.progress.EpochsDone + epochs }}
 	heard, err := gather.Run(ctx, job, r)

@@ -188,12 +188,11 @@ func (s *stream) rebuild(t *testing.T, groups ...group) *trial {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		job := Job{Client: r, Standing: new(Standing), Host: "web-1", Window: chain.Whole, Among: 32, Patience: patience, Expect: func(uint64) {}}
+		job := Job{Client: r, Host: "web-1", Window: chain.Whole, Among: 32, Patience: patience, Expect: func(uint64) {}}
 		if _, err := Run(t.Context(), job, r); err != nil {
 			t.Error(err)
 		}
 		r.took = time.Since(began)
-		time.Sleep(stragglerGrace)
 	})
 	return r
 }

@@ -48,15 +48,15 @@ type Client interface {
 
 // A Job says what to gather.
 type Job struct {
-	Client    Client
-	Standing  *Standing // of the same client
-	Host      string
-	Window    chain.Window
-	Evidence  bool          // dossiers will be encoded
-	Witnessed bool          // every epoch's witnessed time will be asked for
-	Sealed    bool          // for an audit: ask for neither key shares nor data
-	Among     int           // so many jobs, at least one, divide the bounds on memory and connections
-	Patience  time.Duration // with a server whose answer is needed
+	Client     Client
+	Stragglers *Stragglers // of the same client
+	Host       string
+	Window     chain.Window
+	Evidence   bool          // dossiers will be encoded
+	Witnessed  bool          // every epoch's witnessed time will be asked for
+	Sealed     bool          // for an audit: ask for neither key shares nor data
+	Among      int           // so many jobs, at least one, divide the bounds on memory and connections
+	Patience   time.Duration // with a server whose answer is needed
 	// Expect is told of each life about how many epochs it will have.
 	Expect func(epochs uint64)
 }
@@ -77,7 +77,7 @@ type gathering struct {
 func Run(ctx context.Context, job Job, sink Sink) (heard int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	g := &gathering{Job: job, sink: sink, roster: newRoster(job.Client, job.Patience, job.Standing), heard: disperse.Servers}
+	g := &gathering{Job: job, sink: sink, roster: newRoster(job.Client, job.Patience, job.Stragglers), heard: disperse.Servers}
 	g.panel = convene(ctx, g.roster, job.Host, job.Window)
 	v, err := g.panel.quorum(ctx)
 	if err != nil {

@@ -58,7 +58,7 @@ type lead struct {
 // servers that showed all that they list. Each server must back its own list, so
 // a liar's inventions hold up nobody but itself, and seven that finish are enough.
 func Heads(ctx context.Context, client Client, patience time.Duration, covered func(host string) bool) (heads []Head, heard int, err error) {
-	c := &census{roster: newRoster(client, patience, new(Standing)), covered: covered, heads: map[chain.Stream]Head{}}
+	c := &census{roster: newRoster(client, patience, nil), covered: covered, heads: map[chain.Stream]Head{}}
 	asking, enough := context.WithCancel(ctx)
 	defer enough()
 	results := make(chan error, disperse.Servers)

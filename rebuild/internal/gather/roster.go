@@ -28,16 +28,17 @@ var (
 // A roster remembers how each server has behaved in this rebuild. It decides
 // only whom to ask first, and whom not to wait for: never what is true.
 type roster struct {
-	client   Client
-	began    time.Time
-	patience time.Duration
-	standing *Standing
+	client     Client
+	began      time.Time
+	patience   time.Duration
+	stragglers *Stragglers // nil hangs up at once
 
-	mu        sync.Mutex
-	suspects  disperse.Set // offered something wrong, or did not show what they claimed
-	delivered disperse.Set
-	laggards  disperse.Set // were not needed for the last page
-	servers   [disperse.Servers]struct {
+	mu       sync.Mutex
+	suspects disperse.Set // offered something wrong, or did not show what they claimed
+	proven   disperse.Set // have delivered in time
+	laggards disperse.Set // were not needed for the last page
+	servers  [disperse.Servers]struct {
+		cost     time.Duration // of a fetch, lately
 		benched  time.Time
 		excused  time.Time // when it first ran out of time, after it had delivered
 		timeouts int
@@ -46,8 +47,8 @@ type roster struct {
 	}
 }
 
-func newRoster(client Client, patience time.Duration, standing *Standing) *roster {
-	return &roster{client: client, began: time.Now(), patience: patience, standing: standing}
+func newRoster(client Client, patience time.Duration, stragglers *Stragglers) *roster {
+	return &roster{client: client, began: time.Now(), patience: patience, stragglers: stragglers}
 }
 
 // ask puts a question to a server once.
@@ -70,7 +71,7 @@ func (r *roster) try(ctx context.Context, server int, question wire.Message, eac
 	if r.sidelined(server) {
 		return errBenched
 	}
-	ctx, cancel := r.standing.stragglers.allow(ctx, server, question)
+	ctx, cancel := r.stragglers.allow(ctx, server, question)
 	defer cancel(nil)
 	began := time.Now()
 	deadline := began.Add(r.patience)
@@ -100,7 +101,7 @@ func (r *roster) excuse(server int, asked time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := &r.servers[server]
-	if s.excused.IsZero() && r.delivered.Has(server) {
+	if s.excused.IsZero() && r.proven.Has(server) {
 		s.excused = time.Now()
 	}
 	return asked.Before(s.excused)
@@ -119,8 +120,11 @@ func (r *roster) bench(server int) {
 func (r *roster) timed(server int, took time.Duration, delivered bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.standing.timed(server, took, delivered); delivered {
-		r.delivered = r.delivered.With(server)
+	s := &r.servers[server]
+	if delivered {
+		s.cost, r.proven = (3*s.cost+took)/4, r.proven.With(server)
+	} else {
+		s.cost = max(s.cost, 2*took)
 	}
 }
 
@@ -129,7 +133,6 @@ func (r *roster) suspect(servers disperse.Set) disperse.Set {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.suspects |= servers
-	r.standing.demote(servers)
 	return r.suspects
 }
 
@@ -166,12 +169,11 @@ func (r *roster) reserve() disperse.Set {
 func (r *roster) choose(from, lacking disperse.Set) (chosen disperse.Set) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	proven, costs := r.standing.snapshot()
 	doubts := func(server int) int {
-		return int(r.suspects>>server&1)*4 + int(lacking>>server&1)*2 + int(^proven>>server&1)
+		return int(r.suspects>>server&1)*4 + int(lacking>>server&1)*2 + int(^r.proven>>server&1)
 	}
 	order := slices.SortedFunc(from.All(), func(a, b int) int {
-		return cmp.Or(cmp.Compare(doubts(a), doubts(b)), cmp.Compare(costs[a], costs[b]))
+		return cmp.Or(cmp.Compare(doubts(a), doubts(b)), cmp.Compare(r.servers[a].cost, r.servers[b].cost))
 	})
 	n := disperse.Needed
 	for i, server := range order {

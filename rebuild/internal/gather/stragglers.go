@@ -14,16 +14,16 @@ const (
 	stragglerGrace = 200 * time.Millisecond
 )
 
-// stragglers counts the answers that nobody waits for any more, and that may
+// Stragglers counts the answers that nobody waits for any more, and that may
 // still come in. The only way to cancel a question is to hang up, and over many
 // short rebuilds the handshakes with each one's slowest three would cost more
 // than their answers.
-type stragglers [disperse.Servers]atomic.Int32
+type Stragglers [disperse.Servers]atomic.Int32
 
 // allow returns the context for a question. It outlasts ctx for a moment if the
 // answer has no share data and there is room.
-func (s *stragglers) allow(ctx context.Context, server int, question wire.Message) (context.Context, context.CancelCauseFunc) {
-	if fetch, ok := question.(*wire.Fetch); ctx.Err() != nil || ok && fetch.Parts&wire.Data != 0 {
+func (s *Stragglers) allow(ctx context.Context, server int, question wire.Message) (context.Context, context.CancelCauseFunc) {
+	if fetch, ok := question.(*wire.Fetch); s == nil || ctx.Err() != nil || ok && fetch.Parts&wire.Data != 0 {
 		return context.WithCancelCause(ctx)
 	}
 	longer, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
