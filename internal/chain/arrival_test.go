@@ -65,7 +65,7 @@ func BenchmarkArrivals(b *testing.B) {
 		for _, a := range arrivals {
 			a.Share.Root, _ = disperse.RootOf(3, a.Share.Data, a.Path)
 			a.Share.Fingerprint = a.Share.Sum()
-			a.Share.HasTicket(a.Key, a.Ticket)
+			a.Share.Ticket(a.Key)
 		}
 	})
 	loop(b, "sixteen side by side", func() { chain.CheckArrivals(3, arrivals) })

@@ -43,7 +43,7 @@ func BenchmarkBatch(b *testing.B) {
 	opener, plaintext := must(chain.NewOpener(c, &secret)), make([]byte, batch.Size)
 	loop(b, "seal", func() { h.Batch(chain.More, entries...) })
 	loop(b, "check the signature", func() { batch.SignedUnder(c, hash) })
-	loop(b, "check the ticket", func() { batch.HasTicket(&key, batch.Tickets[0]) })
+	loop(b, "make a ticket", func() { batch.Ticket(&key) })
 	loop(b, "open", func() { opener.Open(&batch.Header, batch.Codeword.Ciphertext(), plaintext, nil) })
 }
 

@@ -115,11 +115,6 @@ func (s *SignedHeader) Ticket(key *TicketKey) seal.Tag {
 	return seal.MAC((*[32]byte)(key), s.Fingerprint[:], s.Signature[:])
 }
 
-// HasTicket reports whether ticket is s's ticket under key.
-func (s *SignedHeader) HasTicket(key *TicketKey, ticket seal.Tag) bool {
-	return sameTag(s.Ticket(key), ticket[:])
-}
-
 func sameTag(want seal.Tag, got []byte) bool { return subtle.ConstantTimeCompare(want[:], got) == 1 }
 
 // A Share is what one server keeps of a batch.

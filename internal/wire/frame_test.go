@@ -107,7 +107,12 @@ func TestATicketCoversEveryByteOfAnOffer(t *testing.T) {
 	offer.Set(wire.Offer{}, h.Batch(chain.More, []byte("entry")), 3)
 	passes := func(body []byte, server int) bool {
 		var m wire.OfferShare
-		return wire.Frame{Kind: m.Kind(), Body: body}.Decode(&m) == nil && m.Complete(server) && m.Share.HasTicket(&keys[server], m.Ticket)
+		if (wire.Frame{Kind: m.Kind(), Body: body}).DecodeShare(&m) != nil {
+			return false
+		}
+		arrivals := []chain.Arrival{{Share: &m.Share, Path: m.Path, Ticket: m.Ticket, Key: &keys[server]}}
+		chain.CheckArrivals(server, arrivals)
+		return arrivals[0].Good
 	}
 	body := offer.Append(nil)
 	if !passes(body, 3) || passes(body, 2) {
