@@ -36,8 +36,10 @@ type sealed struct {
 // long takes seven chunks.
 var long = sync.OnceValue(func() *stream { return newStream(7 * chunkSize / epochCost) })
 
-func newStream(n int) *stream {
-	s := &stream{Host: fixture.New().Enroll("web-1", 1)}
+func newStream(n int) *stream { return newLife(1, n) }
+
+func newLife(life uint32, n int) *stream {
+	s := &stream{Host: fixture.New().Enroll("web-1", life)}
 	for range n {
 		e := sealed{Checkpoint: s.Begin(), batch: s.Batch(chain.Turn, []byte("entry"))}
 		for server, id := range s.World.Servers {
@@ -81,7 +83,7 @@ func (c *call) statement(lives ...chain.Life) wire.Message {
 
 func (c *call) life() chain.Life {
 	all := chain.Range{First: 1, Last: c.epochs[len(c.epochs)-1].Epoch}
-	return chain.Life{Life: 1, Epochs: all, Start: 1, Touched: []chain.Range{all}}
+	return chain.Life{Life: c.Stream().Life, Epochs: all, Start: 1, Touched: []chain.Range{all}}
 }
 
 // truth returns what a holder of the whole stream answers.

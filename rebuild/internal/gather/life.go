@@ -32,6 +32,7 @@ type life struct {
 	stream    chain.Stream
 	known     atomic.Pointer[chain.Checkpoint]
 	entrySize atomic.Int64
+	listing   [disperse.Servers]atomic.Int64 // the time that each server's outlines have taken
 
 	liveFrom  uint32 // epochs from here on may still be being written
 	retries   int
@@ -53,9 +54,7 @@ func (g *gathering) gatherLife(ctx context.Context, number uint32) error {
 	l.liveFrom = v.head(number, func(s disperse.Set) bool { return s.Len() >= min(disperse.Quorum, v.holders(number).Len()) })
 	began := time.Now()
 	if err = l.walk(ctx, &v); !l.signed {
-		for server := range v.holders(number).All() {
-			g.roster.lose(server, since(began))
-		}
+		l.chargeClaimants(&v, time.Since(began))
 	}
 	if errors.Is(err, errFruitless) {
 		l.blank.Turnout = judge.Turnout{}
@@ -66,6 +65,18 @@ func (g *gathering) gatherLife(ctx context.Context, number uint32) error {
 		return err
 	}
 	return l.flushBlank(true)
+}
+
+// chargeClaimants is for a life in which nothing signed was found. Whoever claimed
+// to hold some of it pays for its own answers, but for little of the whole search: an
+// honest server may have what was never saved, and liars choose how long that takes.
+func (l *life) chargeClaimants(v *view, search time.Duration) {
+	for server := range v.holders(l.stream.Life).All() {
+		if v.answers[server].lives[l.stream.Life].Epochs.Last > 0 {
+			wasted := max(time.Duration(l.listing[server].Load()), min(search, l.Patience))
+			l.roster.lose(server, since(time.Now().Add(-wasted)))
+		}
+	}
 }
 
 // A rewind ends a walk before it has passed anything on: it has to begin below an epoch.

@@ -82,6 +82,7 @@ func (l *life) list(ctx context.Context, server int, epochs chain.Range) *listin
 		return &listing{}
 	}
 	got.period = since(began)
+	l.listing[server].Add(int64(time.Since(began)))
 	return got
 }
 

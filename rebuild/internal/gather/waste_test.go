@@ -3,6 +3,7 @@ package gather
 import (
 	"cmp"
 	"io"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -147,6 +148,37 @@ func TestSlowHoldersAreNeverGivenUpOn(t *testing.T) {
 			r := s.rebuild(t, append(holders, group{3, liar}, group{3, empty})...)
 			if r.entries != len(s.epochs) || r.heard < disperse.Quorum || r.took < maxLost*patience {
 				t.Errorf("%d of %d entries, on the word of %d servers, after %v", r.entries, len(s.epochs), r.heard, r.took)
+			}
+		})
+	}
+}
+
+// recalls is an honest holder that also says something of earlier lives.
+func recalls(earlier ...chain.Life) conduct {
+	return on(wire.KindAskStatement, func(c *call) error { return c.send(c.statement(append(slices.Clip(earlier), c.life())...)) }, honest)
+}
+
+// Nothing signed is found in a life that has expired, or that was never saved. The
+// time that takes must not cost the next life its only four holders.
+func TestAnEmptyLifeIsNotHeldAgainstHonestServers(t *testing.T) {
+	t.Parallel()
+	liar := on(wire.KindAskStatement, claims(1), on(wire.KindAskOutlines, phantoms, after(justInTime, honest)))
+	first := chain.Only(1)
+	unsaved := chain.Life{Life: 1, Epochs: first, Start: 1, Touched: []chain.Range{first}}
+	var expired []chain.Life
+	for i := range uint32(8) {
+		expired = append(expired, chain.Life{Life: i + 1, Floor: 100})
+	}
+	s := newLife(9, 3)
+	for name, servers := range map[string][]group{
+		"expired, and liars stall": {{4, recalls(expired[0])}, {3, liar}, {2, empty}, {1, down}},
+		"unsaved, and liars stall": {{1, recalls(unsaved)}, {3, honest}, {3, liar}, {2, empty}, {1, down}},
+		"expired, on slow servers": {{4, after(justInTime, recalls(expired...))}, {6, empty}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if r := s.rebuild(t, servers...); r.entries != len(s.epochs) {
+				t.Errorf("%d of %d entries after %v", r.entries, len(s.epochs), r.took)
 			}
 		})
 	}
