@@ -141,6 +141,7 @@ type pass struct {
 
 	filled, wasted int
 	overflowed     bool
+	hollow         bool // the list was not whole, and a sample of it led nowhere
 	exact, unsure  bool
 }
 
@@ -240,7 +241,7 @@ func (p *pass) list(ctx context.Context, question *wire.AskChanges) (*wire.Mark,
 		p.f.behind += lack.Entries
 		p.mu.Unlock()
 		if p.spans += len(l.Outline.Spans); p.spans >= maxHoleSpans {
-			if p.tryNew(ctx, false); p.hollow() {
+			if p.tryNew(ctx, false); p.hollow {
 				return errors.New("lists far more than can be found")
 			}
 		}
@@ -254,9 +255,6 @@ func (p *pass) list(ctx context.Context, question *wire.AskChanges) (*wire.Mark,
 
 // futile reports whether the pass has found mostly what is not there.
 func (p *pass) futile() bool { return p.wasted > maxRetries+p.filled }
-
-// hollow is futile for a list that is not whole, of which a sample has to do.
-func (p *pass) hollow() bool { return p.wasted > maxSampled+p.filled }
 
 // tryNew tries the holes that were collected. Unless the list was whole, it
 // leaves the rest once that looks hollow: the mark stays, so true ones come again,
@@ -280,7 +278,8 @@ func (p *pass) tryNew(ctx context.Context, whole bool) {
 		default:
 			p.f.retries[h], h.found = true, time.Now()
 		}
-		if p.wasted++; p.hollow() && !whole {
+		if p.wasted++; !whole && p.wasted > maxSampled+p.filled {
+			p.hollow = true // whatever becomes of the tries that are under way
 			giveUp()
 		}
 		return p.futile()
