@@ -301,3 +301,25 @@ a busy machine. *Cause:* any bytes earned an answer more time, also the same one
 ever held against a server. One that failed, flooded or had nothing to show just in time was asked again for every chunk.
 *Fix:* repeats end an answer, and each server has a budget of wasted time for the whole rebuild: see [waiting for liars](waiting-for-liars.md).
 The list of hosts had the same flaw, found by reading: a liar could name one stream half a million times. It now counts once.
+
+## An expired life could cost a host all its later ones
+Found by review. When nothing signed turned up in a life, every server that had named it was charged the whole search, and
+at 60 s counted as down. Honest servers name lives that have expired, and three liars with a fourth server down choose how
+long the search takes: the next life then came back with 0 of 3 entries. Slow servers with eight expired lives did it
+without a liar. Now only those pay who claimed to hold epochs, for their own answers or at most 10 s of the search.
+(`TestAnEmptyLifeIsNotHeldAgainstHonestServers`)
+
+## Repair could pass over holes that it had never tried
+Found by review. A very long list is tried in parts, and a part is dropped when 64 more tries have failed than succeeded. That
+was worked out again after the tries under way had ended. If those succeeded the pass went on, moved its mark and counted
+as level, without the dropped holes: "ready" with a hole (R16). The decision now stands. (`TestAPassThatHasLeftHolesUntriedEnds`)
+
+## Liars could take nearly all of a busy server's time for reading
+Found by review. All work but live writes waits in one line, and a question was paid for in one piece. The true cluster
+file, padded to 4 MiB, counts as 64 MiB. With three callers sending that, an investigator got 47 kB/s of the least rate's
+32 MB/s, which a rebuild takes for a stall. A turn is now 512 KiB at most. (`TestLiarsCannotTakeLongTurnsWithThePacer`)
+
+## A stolen host could stop all backfill for long after it had gone
+Found by review. Backfill is refused, and repair steps back, while earlier backfill is still being paid for. Duplicates are
+never refused, and the new pacer had lost the old one's limit on that debt. It is now 2 s at most.
+(`TestAFloodOfBackfillIsForgottenSoonAfterItEnds`)

@@ -14,6 +14,8 @@ const (
 	questionCost = 16 << 10
 	answerCost   = 1 << 10
 	payEvery     = 256 << 10
+	// longestTurn is the most that is paid at once, since all other work waits it out.
+	longestTurn = 2 * payEvery
 )
 
 // A reply is the answers to one question.
@@ -104,10 +106,10 @@ func (r *reply) charge(cost int) error {
 // liar among the peers can ask for repair for ever, and so can a stolen host for status.
 func (r *reply) pay() {
 	cost, who := r.unpaid, r.visit.caller
-	if r.unpaid = 0; !r.pressing {
-		r.pacer.pay(&who.turn, cost)
+	for ; r.unpaid > 0 && !r.pressing; r.unpaid -= longestTurn {
+		r.pacer.pay(&who.turn, min(r.unpaid, longestTurn))
 	}
-	if r.visit.grant != nil {
+	if r.unpaid = 0; r.visit.grant != nil {
 		return
 	}
 	who.mu.Lock()

@@ -121,6 +121,8 @@ func (p *pacer) keptDelay(now time.Duration, bytes int) time.Duration {
 		rate = min(p.rate, max(rate, backfillTimes*backfillOfLive*p.live/liveMemory.Seconds()))
 	}
 	p.backfill.extend(now, backfillTimes*bytes, rate)
+	// Duplicates are never refused, so a stolen host could run up hours for all to wait out.
+	p.backfill.until = min(p.backfill.until, now+2*maxKeptDelay)
 	return min(p.backfill.until-now, maxKeptDelay)
 }
 

@@ -4,10 +4,13 @@ import (
 	"maps"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/store"
+	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -109,4 +112,39 @@ func TestOtherWorkGetsTheCoresThatLiveWritesLeaveAndNeverNothing(t *testing.T) {
 	if wait := p.reserve(now+liveLull, 1<<30) + p.reserve(now+liveLull, 1<<30); wait > 0 {
 		t.Errorf("work waits %v although nothing is being written", wait)
 	}
+}
+
+// Duplicates are never refused, so a stolen host can offer more backfill than there is time for.
+func TestAFloodOfBackfillIsForgottenSoonAfterItEnds(t *testing.T) {
+	p := newPacer()
+	for range 10_000 {
+		p.keptDelay(uptime(), maxQueuedByCaller)
+	}
+	if ahead := p.backfillAhead(); ahead < maxKeptDelay || ahead > 2*maxKeptDelay {
+		t.Fatalf("other hosts' backfill and repair wait for %v", ahead)
+	}
+}
+
+// A cluster file that is padded to the limit is the dearest question there is.
+func TestLiarsCannotTakeLongTurnsWithThePacer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, began := &pacer{rate: leastRate, lastLive: uptime() + time.Hour, work: line{until: uptime()}}, time.Now()
+		pay := func(times, cost int) {
+			r := &reply{Server: &Server{pacer: p}, visit: &visit{caller: new(caller), grant: new(trust.Grant)}}
+			for range times {
+				r.unpaid = cost
+				r.pay()
+			}
+		}
+		var liars sync.WaitGroup
+		defer liars.Wait()
+		for range disperse.Liars {
+			liars.Go(func() { pay(20, 16*trust.MaxClusterSize) })
+		}
+		const turns = 20
+		pay(turns, payEvery)
+		if rate := turns * payEvery / time.Since(began).Seconds(); rate < leastRate/10 {
+			t.Errorf("an investigator gets %.0f of %d bytes a second", rate, leastRate)
+		}
+	})
 }
