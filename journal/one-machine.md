@@ -154,7 +154,7 @@ and it was not enough: slower real servers queued for that lock with idle cores.
 
 - Socket calls do not tell the scheduler, and the committer writes receipts itself unless there are over 32 connections to
   answer. What a socket has no room for goes out in the background. At 19,000 shares/s the monitor went from 7% to 4%.
-- Shares are checked sixteen at a time, and find their checkpoint in a table that can be prefetched. Go's map took 5%, and still 3.5% with short keys.
+- Shares are checked sixteen at a time, and find their checkpoint in a table that can be prefetched. Go's map took 3.4%, and no less with short keys.
 - Fingerprints lie in pages by index, in place of a sorted list that was copied as it grew.
 - Rewriting no longer sorts 40,000 names for each log (3.5%), and a waiting log's index is saved only when more wait than a start scans at once (4%).
 - With up to 8,000 streams a log is 64 MiB, since the first touch of the memory that it is rewritten in was 5% of a peak run. That stores 0.6% more.
