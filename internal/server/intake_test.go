@@ -224,3 +224,29 @@ func TestAnEpochStaysBoundedWhenItIsLoadedAgain(t *testing.T) {
 		b.start(0)
 	}
 }
+
+// What a restarted server has stored vouches only for the certificates that are the same.
+func TestAStoredCheckpointDoesNotVouchForAForgery(t *testing.T) {
+	b := newBench(t)
+	b.start(all[:7]...)
+	h := b.Enroll("web-1", 1)
+	stored := h.Begin()
+	b.write(h, []int{0}, stored)
+	next := h.Begin()
+	b.stop(0)
+	b.start(0)
+	l := b.dial(h, 0)
+	for _, c := range []*chain.Checkpoint{stored, next} {
+		for _, forge := range []func(*chain.Checkpoint){
+			func(c *chain.Checkpoint) { c.Signature[0]++ },
+			func(c *chain.Checkpoint) { c.Path[0].Signature[0]++ },
+			func(c *chain.Checkpoint) { c.Path[len(c.Path)-1].Signature[0]++ },
+			func(c *chain.Checkpoint) { c.HeaderKey[0]++ },
+		} {
+			forged := *c
+			forge(&forged)
+			l.refuses(wire.CodeInvalid, &forged)
+		}
+	}
+	l.takes(stored, next)
+}
