@@ -17,6 +17,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | Saving | |
 |---|---|
 | [emitter.md](emitter.md) | The spool, erasing keys, and speed |
+| [emitter-cost.md](emitter-cost.md) | Busy, idle and quiet emitters, and servers that come back |
 | [linger.md](linger.md) | How long a batch waits |
 | [inputs.md](inputs.md) | Keep the bytes, answer only once saved |
 | [baseline.md](baseline.md) | The version that all others are measured against |

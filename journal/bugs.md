@@ -323,3 +323,8 @@ file, padded to 4 MiB, counts as 64 MiB. With three callers sending that, an inv
 Found by review. Backfill is refused, and repair steps back, while earlier backfill is still being paid for. Duplicates are
 never refused, and the new pacer had lost the old one's limit on that debt. It is now 2 s at most.
 (`TestAFloodOfBackfillIsForgottenSoonAfterItEnds`)
+
+## Repair kept a returning server from the emitters that would have filled it
+Found by a trace of the disk while three servers came back under 125,000 entries/s. Repair stepped back only once resent shares
+arrived, and its own reads held up the checkpoints that come before them. It now steps back for those too. It cost seconds, and no
+data: see [the emitter's cost](emitter-cost.md).

@@ -38,7 +38,7 @@ of the test that robs the released program, its last copy of a used key was gone
 **Until then a thief may find it.** A process whose collections are slow rests longer between them, up to 30 s.
 
 CIRCL's Ed25519 has no cache of expanded keys, but it allocates and was no faster (26 and 31 µs against 28), so the
-standard one stays.
+standard one stayed, until [a later round](emitter-cost.md).
 
 ## One tick for all hosts
 

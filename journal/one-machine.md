@@ -92,24 +92,6 @@ hundred commits a second on each server, whatever the spacing. No single item wo
 - *A longer linger* is the other lever, and costs the main figure: see [linger.md](linger.md).
 - Not tried: ticks that all emitters share.
 
-## One emitter at 50 entries/s
-
-Lines of 300 bytes on standard input, the servers on the same machine, 10 s of the threads' run time. Memory was 29 MB.
-
-| | of a core |
-|---|---|
-| before | 3.5%, 3.6% |
-| with the timer slack | 2.9%, 2.9% |
-| and `--linger 170ms` | 1.9% |
-| and `--linger 500ms` | 1.3% |
-
-Half of it is what each of ten batches a second needs, done with cold caches: ten TLS writes (16%), the receipts with
-seven signature checks (19%), a sync of the spool (10%), and cutting and signing (4%). That alone is over 1%.
-
-We guessed that much of the rest came from waiting for standard input in a blocking `poll`, for which the monitor has to
-take the one core away at every line. We built a wait through Go's own poller, and also made `emit`'s watchdog tick more
-rarely. That gave 2.82% against 2.79% (busy), so it was thrown away.
-
 ## A fault in the measure
 
 Short runs reported from 3.8 to 7.5 stored bytes per byte for the same data. Servers rewrite their last log 2 s after
