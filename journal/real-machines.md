@@ -59,6 +59,42 @@ Ten servers and forty 1-core emitter machines, 200,000 entries a second, with sp
 not synced, and the lab's records on disks that do not. Five power cuts and two partitions in 100 s lost nothing saved.
 Every process started again on what it found, with no repair by hand. When all ten servers were off for 4 s, the longest waits were about 6 s.
 
+## From 720 ms to under 200
+
+A second round began by recording each server's commits, memory and socket queues every second, beside that second's p99.
+Averages had hidden all of what follows. These machines lost almost no time to other tenants. Each figure is one run at 2M.
+
+**Fresh memory, not the collector.** With three servers down for 15 s, p99 was 721 ms (1ddbc9b). But most seconds had
+exactly 205 ms, which is the linger and the round trip. The others were those in which a server's memory *grew*, mostly
+before a collection and not during it. The first touch of a page costs these machines some 20 µs, and the commit path did
+much of the touching, under its lock. A slow commit made the next one larger, which touched more. Raising the collector's
+target, our last fix of the first round, had made the heap grow for longer. The commit path now reuses its memory, and the
+heap is [faulted in ahead of its use](one-machine.md). With [pacing](pacing.md), three liars cost 212 ms.
+
+**BBR.** With a site cut off, p99 was 250 to 450 ms although no commit was slow. We read the emitter for something that waits
+on a dead connection, and found nothing. These machines default to BBR, which all but stops each connection for 200 ms in
+every ten seconds. Seven of ten hides that; seven of seven cannot. In one run half of the load machines used CUBIC. Of six
+of each, over the cut's ten seconds, the worst second was 236 ms with CUBIC, and with BBR five had one of 288 to 311. Emitters now ask
+for CUBIC, where the system lets them.
+
+**One lock.** A shorter linger then gave 191 ms with three liars, but 930 and 1,044 ms through a doubling and a cut, where the
+longer one had given 226 and 322. The slower servers had 70 MB waiting in their sockets and a third of their cores idle.
+Dumps showed 11 to 15 of the 16 connections queueing for the committer's lock, which each took for each record. It was held
+for about a microsecond, but once a queue forms every hand-over wakes a thread. No CPU profile shows this. Connections now
+add to a group through eight locks, which the committer takes together (dd723f1). The same faults gave **206 ms**, and 233
+in the worst second. The price is one more copy of each record.
+
+| Linger at 2M | Batches/s | Liars | Doubling and cut |
+|---|---|---|---|
+| 170 ms, one lock, BBR (27d1a0f; liars at 3e77d67) | 197,000 | 212 | 226, 322 |
+| about 145 ms, one lock (2662e26) | 233,000 | 191 | 930, 1,044 |
+| about 150 ms, eight locks (dd723f1; liars at bcc5b8b) | 237,000 | 196 | 206 |
+
+**Messages.** With 1,000 emitters of 40 hosts each on the same machines, p99 was 618 ms, and the single thread that carries
+each server's traffic through its tunnel was full. Each emitter sent a batch or two every 4 ms. When servers are busy, an
+emitter of up to 256 hosts now cuts every 40 ms (bcc5b8b). That makes 14% more batches, and most seconds had 210 to 235 ms.
+The run's p99 was 397 ms, from every fifth second, in which the load itself ran up to 335 ms late.
+
 ## 1,000 machines: not done
 
 The run was rehearsed on 50 machines (p99 122 ms, all 1,600 hosts intact). We then asked for 1,000. After 20 minutes none

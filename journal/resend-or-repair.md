@@ -51,8 +51,8 @@ peers nearly idle. The profile had two causes, neither visible with 200 hosts.
   disk, in case it was a rival. That check now waits until the peer is ready and its fragments have joined up.
 
 Then repair was too fast for its own good: returning servers ran at 7 of their 8 cores and dropped out of the quorum. The
-signal to step back had been the wait for a commit, which stayed short while offers queued in their sockets. It is now
-also the process's share of the processors.
+signal to step back had been the wait for a commit, which stayed short while offers queued in their sockets. It then
+also went by the process's share of the processors, and later became [a rate](pacing.md).
 
 ## Catching up without showing in the p99
 

@@ -145,3 +145,64 @@ func TestRottenRecordsAreRepaired(t *testing.T) {
 	b.eventually("repair", func() bool { return b.missing(3, h.Stream(), items) == 0 })
 	b.ready(3)
 }
+
+func TestAServerThatIsBehindListsOnlyIfPressed(t *testing.T) {
+	b := newBench(t)
+	b.start(all[:7]...)
+	h := b.Enroll("web-1", 1)
+	b.write(h, []int{0}, epoch(h, 2, chain.Turn)...)
+	peer := wire.NewClient(b.Cluster, wire.AsServer(b.Servers[9].Link()))
+	defer peer.Close()
+	ask := func(ifReady bool) (listed int, mark wire.Mark) {
+		err := peer.Ask(t.Context(), 0, &wire.AskChanges{Since: 7, Open: true, IfReady: ifReady}, func(f wire.Frame) error {
+			if f.Kind == wire.KindMark {
+				return f.Decode(&mark)
+			}
+			listed++
+			return nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return listed, mark
+	}
+	b.ready(0)
+	if listed, mark := ask(true); mark.State == chain.Ready && (listed == 0 || mark.Since == 7) {
+		t.Errorf("a ready server listed %d epochs up to %d", listed, mark.Since)
+	}
+	b.stop(all[:7]...)
+	b.start(0)
+	if listed, mark := ask(true); listed != 0 || mark.Since != 7 || mark.State == chain.Ready {
+		t.Errorf("a starting server listed %d epochs, and ended with %+v", listed, mark)
+	}
+	if listed, _ := ask(false); listed == 0 {
+		t.Error("a starting server does not answer its peers from its disk")
+	}
+}
+
+// Peers' lists make a server remember outlines. They must not hide later damage.
+func TestWhatRotsWhileAServerRunsIsRepaired(t *testing.T) {
+	b := newBench(t)
+	b.start(all[:7]...)
+	h := b.Enroll("web-1", 1)
+	items := slices.Concat(epoch(h, 30, chain.Turn), epoch(h, 30, chain.Turn), epoch(h, 1, chain.Stop))
+	b.write(h, all[:7], items...)
+	b.stop(3)
+	b.start(3)
+	b.ready(3)
+	b.eventually("something is lost", func() bool {
+		logs, _ := filepath.Glob(filepath.Join(b.data(3), "store", "*", "*"))
+		for _, name := range logs {
+			if kind := filepath.Ext(name); kind != ".log" && kind != ".segment" {
+				continue
+			} else if file, err := os.OpenFile(name, os.O_RDWR, 0); err == nil {
+				if info, err := file.Stat(); err == nil && info.Size() > 8000 {
+					file.WriteAt([]byte("rot"), 4000)
+				}
+				file.Close()
+			}
+		}
+		return b.missing(3, h.Stream(), items) > 0
+	})
+	b.eventually("repair", func() bool { return b.missing(3, h.Stream(), items) == 0 })
+}
