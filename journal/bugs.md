@@ -328,3 +328,9 @@ never refused, and the new pacer had lost the old one's limit on that debt. It i
 Found by a trace of the disk while three servers came back under 125,000 entries/s. Repair stepped back only once resent shares
 arrived, and its own reads held up the checkpoints that come before them. It now steps back for those too. It cost seconds, and no
 data: see [the emitter's cost](emitter-cost.md).
+
+## JSON lines were not the bytes that the specification fixes
+Found by the independent check, which compared both verifiers on random entries. The product escaped every character that Go's
+Unicode tables do not call graphic; the specification and the second verifier escaped only controls and line separators. The values
+were equal, but a third party could not reproduce the report's hash, and a new Unicode version would have changed it. All three
+now have one fixed list. (`TestHonestServers` in `test/verifier` gives both verifiers every character.)

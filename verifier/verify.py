@@ -106,12 +106,16 @@ def raw(host, life, entry, witnessed):
     return entry.data + b"\n"
 
 
+ESCAPED = re.compile("[<>&\x00-\x1f\x7f-\x9f\xad\u061c\u180e\u200b-\u200f\u2028-\u202e\u2060-\u206f\ufeff\ufff9-\ufffb"
+                     "\U000e0000-\U000e007f]")
+
+
 def jsonl(host, life, entry, witnessed):
     """One line, as docs/evidence.md fixes it in section 6."""
     # surrogateescape keeps one stand-in for each byte that is not UTF-8.
     text, bad = re.subn("[\udc80-\udcff]", "\ufffd", entry.data.decode(errors="surrogateescape"))
     text = text.replace("\\", "\\\\").replace('"', '\\"')
-    text = re.sub("[\x00-\x1f\x7f-\x9f<>&\u2028\u2029]", lambda match: "\\u%04x" % ord(match[0]), text)
+    text = ESCAPED.sub(lambda match: "\\u" + match[0].encode("utf-16-be").hex(" ", 2).replace(" ", "\\u"), text)
     line = f'{{"host":"{host}","life":{life},"seq":{entry.seq},"datetime":"{rfc3339(entry.time)}"'
     line += ',"timestamp_desc":"Time Sealed"'
     if witnessed is not None:

@@ -54,8 +54,13 @@ func FuzzNothingIsInjected(f *testing.F) {
 		line, _ := written(t, Options{Format: JSONL}, e)
 		shown, _ := written(t, Options{Format: Raw, Terminal: true}, e)
 		apart := AppendApart(nil, e, "why")
+		if bytes.ContainsFunc(shown[:len(shown)-1], func(r rune) bool { return r != '\t' && !unicode.IsGraphic(r) }) {
+			t.Fatalf("%q is shown as %q", data, shown)
+		}
 		for _, out := range [][]byte{line, shown, apart} {
-			if !utf8.Valid(out) || bytes.ContainsFunc(out[:len(out)-1], func(r rune) bool { return r != '\t' && !unicode.IsGraphic(r) }) {
+			if !utf8.Valid(out) || bytes.ContainsFunc(out[:len(out)-1], func(r rune) bool {
+				return r != '\t' && unicode.In(r, unicode.Cc, unicode.Zl, unicode.Zp, unicode.Bidi_Control)
+			}) {
 				t.Fatalf("%q is written as %q", data, out)
 			}
 		}

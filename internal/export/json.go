@@ -85,10 +85,6 @@ func plainPrefix(text []byte) (n int) {
 // appendText appends text as the inside of a JSON string, or for a terminal.
 // Bytes that are not UTF-8 become U+FFFD.
 func appendText(b, text []byte, terminal bool) []byte {
-	forms := &jsonForms
-	if terminal {
-		forms = &terminalForms
-	}
 	for len(text) > 0 {
 		n := plainPrefix(text)
 		if b, text = append(b, text[:n]...), text[n:]; len(text) == 0 {
@@ -99,7 +95,7 @@ func appendText(b, text []byte, terminal bool) []byte {
 			continue
 		}
 		// Where one byte is not ASCII, more are likely to follow.
-		b, n = appendForms(b, text, min(64, len(text)), forms)
+		b, n = appendForms(b, text, min(64, len(text)), terminal)
 		text = text[n:]
 	}
 	return b
@@ -109,23 +105,39 @@ func appendText(b, text []byte, terminal bool) []byte {
 // first lowest, and their number in the highest.
 type form uint64
 
-var jsonForms, terminalForms = formsFor(false), formsFor(true)
+// tables hold appendRune's answers for all bytes, and for the runes below U+10000.
+type tables struct {
+	forms   [256]form
+	literal [1 << 16]bool
+}
 
-func formsFor(terminal bool) (forms [256]form) {
-	for c := range forms {
-		var b [8]byte
-		r, _ := utf8.DecodeRune([]byte{byte(c)})
-		b[7] = byte(len(appendRune(b[:0], r, terminal)))
-		forms[c] = form(binary.LittleEndian.Uint64(b[:]))
-	}
-	return forms
+var jsonTables, terminalTables = tablesFor(false), tablesFor(true)
+
+func tablesFor(terminal bool) func() *tables {
+	return sync.OnceValue(func() *tables {
+		t := new(tables)
+		for c := range t.forms {
+			var b [8]byte
+			r, _ := utf8.DecodeRune([]byte{byte(c)})
+			b[7] = byte(len(appendRune(b[:0], r, terminal)))
+			t.forms[c] = form(binary.LittleEndian.Uint64(b[:]))
+		}
+		for r := range t.literal {
+			t.literal[r] = isLiteral(rune(r), terminal)
+		}
+		return t
+	})
 }
 
 // appendForms appends at least the first n bytes of text, and returns how many.
 // It does not branch on the kind of each byte, which in binary data is a guess.
-func appendForms(b, text []byte, n int, forms *[256]form) (_ []byte, done int) {
+func appendForms(b, text []byte, n int, terminal bool) (_ []byte, done int) {
 	b = slices.Grow(b, 6*(n+utf8.UTFMax)+8)
-	at, room, graphic := len(b), b[:cap(b)], graphic()
+	at, room, t := len(b), b[:cap(b)], jsonTables
+	if terminal {
+		t = terminalTables
+	}
+	forms, literal := &t().forms, &t().literal
 	for done < n {
 		for ; done+1 < n && binary.LittleEndian.Uint16(text[done:])&0xc0c0 != 0x80c0; done++ { // no rune starts here
 			f := forms[text[done]]
@@ -138,11 +150,11 @@ func appendForms(b, text []byte, n int, forms *[256]form) (_ []byte, done int) {
 			f := forms[text[done]]
 			binary.LittleEndian.PutUint64(room[at:], uint64(f))
 			at += int(f >> 56)
-		case int(r) < len(graphic) && graphic[r]:
+		case int(r) < len(literal) && literal[r]:
 			room[at], room[at+1], room[at+size-1] = text[done], text[done+1], text[done+size-1]
 			at += size
 		default:
-			at = len(appendRune(room[:at], r, false))
+			at = len(appendRune(room[:at], r, terminal))
 		}
 		done += size
 	}
@@ -156,23 +168,28 @@ func appendRune(b []byte, r rune, terminal bool) []byte {
 		return append(b, byte(r))
 	case r == '"' || r == '\\':
 		return append(b, '\\', byte(r))
-	case r == utf8.RuneError || r >= utf8.RuneSelf && unicode.IsGraphic(r):
+	case r >= utf8.RuneSelf && isLiteral(r, terminal):
 		return utf8.AppendRune(b, r)
 	case r > 0xffff:
 		high, low := utf16.EncodeRune(r)
 		return appendEscape(appendEscape(b, high), low)
 	}
-	return appendEscape(b, r) // controls, line separators, and the marks that reverse the direction of text
+	return appendEscape(b, r)
 }
 
-// graphic saves a search of Unicode's tables for each rune below U+10000.
-var graphic = sync.OnceValue(func() *[1 << 16]bool {
-	graphic := new([1 << 16]bool)
-	for r := range graphic {
-		graphic[r] = unicode.IsGraphic(rune(r))
+// hidden is the runes beyond ASCII that JSON lines escape: controls, line separators,
+// and marks that are invisible or turn the direction of text. docs/evidence.md
+// lists them, so that no version of Unicode changes a byte of the output.
+var hidden = [...][2]rune{{0x80, 0x9f}, {0xad, 0xad}, {0x61c, 0x61c}, {0x180e, 0x180e}, {0x200b, 0x200f},
+	{0x2028, 0x202e}, {0x2060, 0x206f}, {0xfeff, 0xfeff}, {0xfff9, 0xfffb}, {0xe0000, 0xe007f}}
+
+// isLiteral reports whether a rune beyond ASCII stands for itself.
+func isLiteral(r rune, terminal bool) bool {
+	if terminal {
+		return unicode.IsGraphic(r)
 	}
-	return graphic
-})
+	return !slices.ContainsFunc(hidden[:], func(g [2]rune) bool { return g[0] <= r && r <= g[1] })
+}
 
 func appendEscape(b []byte, r rune) []byte {
 	const digits = "0123456789abcdef"

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unicode"
 
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
@@ -47,6 +48,17 @@ func lines(n int) string {
 	var b strings.Builder
 	for i := range n {
 		fmt.Fprintf(&b, "%d <é\u2028> \"%s\" %s\n", i, strings.Repeat("x", i%700), []byte{byte(i) | 0x10})
+	}
+	return b.String()
+}
+
+// everyRune returns entries that hold all of Unicode between them.
+func everyRune() string {
+	var b strings.Builder
+	for r := range unicode.MaxRune + 1 {
+		if b.WriteRune(r); r%1000 == 0 || r == unicode.MaxRune {
+			b.WriteByte('\n')
+		}
 	}
 	return b.String()
 }
@@ -112,7 +124,7 @@ func (d *docket) crash(host string) {
 
 func TestHonestServers(t *testing.T) {
 	t.Parallel()
-	d := newDocket(t, "web", "crashed", "flooded")
+	d := newDocket(t, "web", "crashed", "flooded", "unicode")
 	for range 3 {
 		d.emit("web", lines(600))
 	}
@@ -137,6 +149,10 @@ func TestHonestServers(t *testing.T) {
 
 	d.emit("flooded", "before\n"+strings.Repeat("x", 1<<20+1)+"\n"+strings.Repeat("y", 1<<20)+"\n")
 	d.expect(intact, "refusal", "flooded")
+
+	d.emit("unicode", everyRune())
+	d.expect(intact, "every-rune", "unicode")
+	d.expect(intact, "every-rune-again", "unicode") // of two in a row, one at least is compared as JSON lines
 
 	must(t, os.RemoveAll(d.c.Host("web")))
 	must(t, d.c.Enroll(t.Context(), "web"))
