@@ -63,3 +63,52 @@ Reasoned, not built.
 - A rebuild looks at 32,768 headers of one epoch from a server, and a thief with three servers can give honest ones 57,344.
   The true batches come first, but the verdict is then at best incomplete.
 - `HostStats.SavedThrough` passes over batches of an earlier run that were given up as expired. `OnSaved` and `Wait` do not.
+
+# A second review, after the work on speed
+
+By another reviewer who wrote none of the code, in about half an hour, and with the same limits.
+
+**Read:** what has changed since `1ddbc9b` in `emitter`, `rebuild`, `verifier` and
+`internal/{seal,lanes,trust,chain,merkle,disperse,prefetch,wire,durable,input}`, and most of it in `internal/{store,export}`.
+Whole, and against `protocol.md`: nearly all of `rebuild/internal/gather`, `internal/server` and `internal/repair`.
+**Not read:** the lab, the commands but for the heap's set-up, `formats.md`, `storage.md` and `spool.md`.
+
+## Found and fixed
+
+All four were new, and all were in the bookkeeping of time, not in the cryptography. Each had a test that failed first, and
+has an entry in [bugs.md](bugs.md).
+
+| who | could | breaks |
+|---|---|---|
+| three liars with a fourth server down, or slow servers alone | have honest servers dropped for naming an expired life, so that later lives never came back | P1 |
+| bad luck, in a very long list of changes | have a server say "ready" with holes that it had never tried | R16 |
+| three liars | leave an investigator 47 kB/s of a busy server | R17 |
+| a thief | have all backfill refused, and repair slowed, for long after leaving | R17 |
+
+The first is the lesson of the first review again: **whatever punishes a server has to allow for all that an honest one may say.**
+
+## Judged harmless
+
+| | why |
+|---|---|
+| `seal.Sign` | It follows RFC 8032 with the library's constant-time arithmetic, and the compiler puts nothing of it on the heap. It is worth its 20 lines: `ed25519.Sign` caches a copy of a key that has to be erased. |
+| `trust.Verifier` | The standard library's equation and rules of encoding, on public values only, and tested on the points where verifiers differ. Only emitters use it; a rebuild and `verifier/` never do. |
+| `lanes`, `seal.Checker` | No key of a host's passes through them. `lanes` reads a hash's marshalled state, which is the one place that leans on a layout; its test fails if that moves. |
+| CIRCL's X25519 | It refuses the same points. It gains the least, 16 µs a key share, and is the one that I would drop first: it puts a server's long-lived key through more assembly. |
+| Checks that are skipped | A checkpoint or a header is taken as known only if it equals, in every field, one that has passed. A restarted server believes the checkpoints on its own disk, and a disk that lies makes it one of the three faults anyway. |
+| Reused memory | Trays, tallies, decoders and read buffers are overwritten or cut to length before use. An offer's ID is used again, but a receipt counts only over the hash that now has it. |
+| Hoppers | A group is taken with all of them locked, and a position is taken under its stream's lock, so a duplicate is never answered before the first copy is synced. |
+| Seven outlines, and doubted servers | Any seven include an honest holder, and so do any seven that are not doubted. A case that ends with fewer heard is incomplete. |
+| Putting off peers that are not ready | Six ready peers and the server itself are seven. |
+| `unsafe`, assembly, raw calls | Prefetches and advice change no byte. The raw reads and writes hold their buffer and their descriptor for the call. |
+
+## What remains
+
+Reasoned, not built.
+
+- While a thief floods a server with duplicates as backfill, other hosts' backfill is refused, and repair gets 50 turns a second.
+- An honest server whose answer found no room in a rebuild's memory is charged as if it had misled. At worst it is doubted,
+  and an epoch that ended in a crash is incomplete where it would be open.
+- A life that was never saved still costs the honest server that holds it up to 10 s of its 60. Six of those in one host would drop it.
+- An idle host keeps one long epoch through an outage. A window that ends three minutes or more into it can get a `clock`
+  finding although the clock is right. The verdict stays.
