@@ -334,3 +334,7 @@ Found by the independent check, which compared both verifiers on random entries.
 Unicode tables do not call graphic; the specification and the second verifier escaped only controls and line separators. The values
 were equal, but a third party could not reproduce the report's hash, and a new Unicode version would have changed it. All three
 now have one fixed list. (`TestHonestServers` in `test/verifier` gives both verifiers every character.)
+## Liars slowed writes by filling the disk's queue
+
+*Found by* comparing hostile servers with killed ones: a p99 of 300 to 800 ms against 97. *Cause:* a peer's reads were paced,
+but any number could be under way at once. *Fix:* four fetches at once for each peer. See [liars and writes](liars-and-writes.md).
