@@ -1,222 +1,109 @@
 # Bugs that tests and attacks have found
 
-## A version given out twice
+By area, and within each roughly in the order in which they were found.
+
+## The authority, keys and formats
+
+### A version given out twice
 
 Found by failing each step of an amendment in turn, repeating the command, and then cutting the power. If the authority
 died between renaming the new cluster file and syncing its folder, the repeated command saw nothing to change and reported
 success without a sync. After the power cut the old file was back, and the next amendment signed a second version 2. Every
 operation now syncs the folder before it reads it. (`TestNoCrashGivesAVersionTwice`)
 
-## `init` could empty the register
+### `init` could empty the register
 
 Found by a test written on rereading `NewCluster`. With the cluster file gone and the register damaged, `init` wrote an empty
 register and a new version 1 under the same cluster ID. It now refuses any folder in which either has contents.
 
-## A returning server voted under an old cluster file
-
-Found by `status.txtar`: a server that had been down during `publish` reported `ready` with the old version. It had already
-been sent the new one, but adopted it only at its next heartbeat, so for up to 250 ms it acknowledged revoked hosts. It now
-adopts the file before it leaves `starting`. While it is starting, it still serves reads under the file that it has; the
-runbook says so.
-
-## The emitter did not say why nothing was saved
-
-Found with a full disk under one of exactly seven servers: `emit` gave up with "7 servers are connected, and seven must
-acknowledge", because it never logged a refusal that meant "later". It now logs one that holds up an unsaved batch.
-
-## The header key alone could move an earlier batch in time
+### The header key alone could move an earlier batch in time
 
 Found by reading the formats. A header's times were neither in the encryption's associated data nor compared with its
 entries' times, so a thief could sign the same ciphertext again with other times, and hide it from a search by time.
 Both are checked now; see [two-layers.md](two-layers.md) and the vectors "other times" and "an entry outside its header's times".
 
-## One server could have stopped all writes with its own key
+### One server could have stopped all writes with its own key
 
 Found by reading. The authority signed any 32 bytes as an unwrap key. HPKE refuses a point of small order, and an
 emitter that cannot wrap all ten key shares opens no epoch. The cluster file now refuses such a key.
 
-## Erased checkpoint keys could come back after a kill and a power cut
+### Smaller ones in the formats
+
+Found by reading. A statement could list one life several times, which invites counting one server's floor four times:
+lives must now rise. With rivals, the quick path of `Outline.Add` could leave spans out of order.
+
+### A cluster file could show one authority and use another
+
+Found by writing the second verifier; `TestAClusterFileCannotShowOneAuthorityAndUseAnother`. `encoding/json` takes a name
+in any case, and the last of two. Such names are refused now.
+
+### A returning server voted under an old cluster file
+
+Found by `status.txtar`: a server that had been down during `publish` reported `ready` with the old version. It had already
+been sent the new one, but adopted it only at its next heartbeat, so for up to 250 ms it acknowledged revoked hosts. It now
+adopts the file before it leaves `starting`. For what it serves while it is starting, see the next entry.
+
+### A server that had missed a revocation gave its key share at once
+
+Known from the threat model: with three liars, a revoked investigator only had to be first at a server that was starting.
+Waiting for six peers would close that, and would break "any four can rebuild". Key shares now wait for the peers during a
+server's first 3 s. A server that is cut off from them is still exposed. (`TestAServerThatMissedARevocationAsksItsPeersFirst`)
+
+## The emitter and its inputs
+
+### The emitter did not say why nothing was saved
+
+Found with a full disk under one of exactly seven servers: `emit` gave up with "7 servers are connected, and seven must
+acknowledge", because it never logged a refusal that meant "later". It now logs one that holds up an unsaved batch.
+
+### Erased checkpoint keys could come back after a kill and a power cut
 
 Found by reading, and shown by failing each step of a save in turn. Killed between writing the second slot of the key
 file and syncing it, the emitter next found two equal slots in the page cache and took the erasure as done, while the
 disk still had the old keys. Loading now always rewrites and syncs that slot.
 
-## Smaller ones in the formats
-
-Found by reading. A statement could list one life several times, which invites counting one server's floor four times:
-lives must now rise. With rivals, the quick path of `Outline.Add` could leave spans out of order.
-
-## A log cut inside a commit's padding lost records in silence
-Found by `TestAnyFileMayBeFlippedCutOrDeleted`. The scan saw whole commits and then the end of the file, so it reported
-nothing, and repair would not have looked. A log whose length is not a multiple of 4 KiB is now damaged.
-
-## A full disk ended the server
-Found by filling a real 64 MiB disk from outside (`test/operator`). The in-memory disk of the crash tests never showed it,
-since Pebble does not run on that one. Pebble takes a failed manifest write as fatal, and cannot open without writing, so
-the server stopped serving what it held and did not start again. Now a failed write only has the catalogue reopened, and
-on a full disk it is read in place while its changes stay in memory (`overlay.go`).
-
-## The lab started a server before the killed one was gone
-
-Found by the soak (seed 16): a server ended with "in use by another process". `swlab stop` waited until every thread listed
-in `/proc/PID/task` was a zombie, but that listing ends early when a thread exits under it, so a thread that still held the
-lock and the port was missed. A probe that polled without sleeping saw the folder still locked after 82 of 1,000 kills. The
-lab now also compares with the process's own count of threads: 0 of 1,000.
-
-## A thief's entries passed as valid in a time window
-Found by reading the rebuild as an intruder, and shown by `TestReusedNumbersInALaterWindow`: the verdict was "intact", with
-the thief's 6-10. A window is read from the epoch before it, and the check that this epoch does not reuse older numbers
-took its first number from the servers' outlines. The liars listed one signed checkpoint and served another. The check
-now uses the checkpoint that the verdict is built on, and the walk starts earlier unless that is the only one and opens.
-
-## Three liars could spoil a verdict with phantom epochs, or with a life 0
-`TestPhantomEpochs`: listed epochs without a checkpoint were counted against a limit meant for four liars or more, and a
-range with no proven right edge asks often enough for three to reach it: "incomplete" for a whole stream. Only the
-fourth longest listing counts now. `TestThreeLiarsChangeNoAnswer`: one statement that named a life 0 made every verdict
-"open", since a later life shows that all before it exist. Such a statement no longer decodes.
-
-## Three liars could fill the memory of a rebuild, and of repair
-`TestJunkTakesBoundedMemory`, with 40 questions open at once. Frames of 12 MB that never finish took 1,820 MiB in a rebuild,
-whose budget only counted whole frames; endless shares took 3,185 MiB in repair, which left room for ten rivals in every
-answer. A client now takes in two large frames a server at a time, and one repair worker at a time has room for rivals:
-90 and 470 MiB (one run each, the liars' own memory included).
-
-## Liars could keep a server behind by stalling
-`TestLiarsCannotSpoilRepair` was not ready after 40 s, in two ways. A liar claimed a rival in an epoch and never sent it,
-and the worker that waited held that epoch's lock for a minute, again and again. And when the liars were among the first
-six to answer, a worker waited a minute for them and never asked the honest holders that answered late. The lock now goes
-at the first hedge, and the late peers are asked then too.
-
-## The lab's proxies went deaf
-
-Found by the soak (seeds 56 and 67): rebuilds said `incomplete` although all servers were ready, and six of them had never
-seen the investigator. Six runs shared one process, whose proxies carry two files for each connection between servers;
-it held over 13,000 when we looked, and a proxy stopped accepting for good at its first error. Each run now has its own
-process, and proxies that run out of files end the run with an error, not with a verdict on the product.
-
-## The journal input skipped earlier boots
+### The journal input skipped earlier boots
 
 Found by killing the emitter while journal files of several boots were written. `journalctl --follow` keeps to the latest
 boot, even with a cursor and `--boot=all`, so whatever was logged between the emitter's stop and a reboot was never read.
 It now runs with `--merge`.
 
-## emit gave up with nothing to save
+### emit gave up with nothing to save
 
 Found by `TestEmitWithoutAQuorum`. `--timeout` ran from SIGTERM, through the time that open connections get to finish, so a
 short one gave exit code 75 on a working cluster. That time no longer counts unless something is unsaved.
-## A silent stream kept a whole log's index alive
-Found by looking for the cause of a server's 2.5 GB on real machines. Each stream pointed to its part of the last log
-that it was in, and through that to the index of all of that log, long after the log had been rewritten. Hosts that
-stop at different times would each have kept another one. The pointer is now dropped with the log
-(`TestARewrittenLogLeavesNothingInMemory`).
 
-## An emitter that failed to open could have emptied its spool
+### An emitter that failed to open could have emptied its spool
+
 Found by reading the code minutes after it landed. Undoing a failed `Open` ran the same tidying as `Close`, before the
 unsaved batches had been counted, so every file looked spare. Tidying now needs a finished recovery;
 `TestWhatCloseCannotSaveIsSavedByTheNextRun` fails without that.
 
-## A full disk could stop an emitter for good
+### A full disk could stop an emitter for good
+
 `TestAFullDiskPushesBackAndFreesItself` hung. The batches that had queued up were retried as one group, which was larger
 than the disk would ever have room for. After a refusal the group now shrinks.
 
-## Pieces of entries stayed in the emitter's memory
+### Pieces of entries stayed in the emitter's memory
+
 `TestAThiefFindsNoKeyThatWasUsedAndNoEntry` found some hundred bytes of one entry, in the order of vector registers: we
 take it that a signal had saved them after a copy. With the sealer's copies inside `seal.Erasing` four runs of ten still
 failed; with the line scanner's search and copies too, none of twenty. Other inputs' parsers are not covered.
 
-## A killed emitter's lock outlived it
+### A killed emitter's lock outlived it
+
 `TestKillsLoseNothingSavedAndReuseNoNumber` was once told that the identity was in use, just after its last user had died.
 The lock is held by a mapping, to spare a descriptor for each host, and the likely cause is that a mapping lasts while
 someone reads the dead process in `/proc`. `Open` now tries for a second.
 
-## Smaller ones in the emitter
+### Smaller ones in the emitter
+
 Closing an epoch on a full spool passed the buffer by 768 bytes, as too little was kept for it. `WaitOpened` returned
 no error when every host had been stopped. Both were found by the first run of the package's tests.
-## A liar's endless list kept a server from stopping
-`TestLiarsCannotSpoilRepair` hung in its clean-up. Repair's workers went through all the holes that they had been handed,
-up to 131,072 from one liar, without looking whether the server was closing. They look now.
 
+### An entry reported saved could end in a fork
 
-## Expiry passed for tampering when a host had been off
-Foreseen while writing the fold, and shown by `TestExpiryOvertakesARebuild` on real stores: a host that wrote 100 days ago
-and again today got `gap 1-18`. All its old epochs had expired, so the sealed time at the floor was young, and R14 forbids
-believing such a floor. The store now keeps the newest epoch that is due.
-
-## Ten servers could call a whole life expired, and a recent window was intact
-Found while writing the verdict's algorithm down. With nothing sealed left, the fold took four statements' word that the
-life was too old to concern the window. Its end is now always open. (`TestExpiry`)
-
-## A hidden life, a small step back in time, and a false crash
-Found by the attack tests' first run and by reading what they expect. A life that all ten servers hid was not mentioned
-although a later one showed that it had existed. A clock that ran back by less than a second raised no finding. An epoch
-that skipped numbers was reported as a crash as well as a gap.
-
-## After a crash, a start read the indexes of every segment
-
-Found by `swlab history`: a cold start took 0.6 s with 90 days and 0.2 s with one, and the catalogue's folder held no table.
-Pebble runs without a log, and was saved only by a clean stop or when 32 MB of rows had gathered, which a few hosts never
-reach. So the start grew with the store. It is now saved when a segment is entered, at most every 10 s.
-
-## A fork turned saved entries into a gap while their holders were down
-Found by the outside check. Of seven holders three had rolled back and three were down, and an old copy of the host gave
-the rest a shorter rival: `fork 11-15`, `gap 16-20`. A fork emptied the hole, and with it what signed headers said was
-awaited. That now outlives the fork, and is `unavailable`. (`TestAForkLosesNothingThatIsAwaited`)
-
-## Receipts two epochs on did not settle a fork
-Found by a test written for the emitter's rule that a checkpoint's receipts are saved before its batches count. A rebuild
-took them only from the next epoch, so saved entries were a `fork`. Looking a fixed distance ahead was the first idea, but
-after an outage they are as many epochs on as it lasted. An unsettled fork now has the life read on to its head, in any window,
-and the notes kept for the forks after it. (`TestALaterNoteSettlesAFork`, `TestOneLaterBatchSettlesManyForks`)
-
-## Truncation swallowed the open end
-Found by the outside check. With a killed host's receipts, some seconds stale, the only finding was `truncated 1-5373`,
-although 400 more had been saved. Damage at the tail is now followed by `open-end`, unless it reaches a clean stop that
-receipts or headers show. (`TestDamageAtTheTailLeavesTheEndOpen`)
-
-## A thief could make a rebuild stop asking honest servers
-Found in review; `TestThiefCannotFrameHonestServers`. A server that offered 65,536 unsigned headers was not asked again.
-But honest servers take headers on a ticket, so a thief can fill them with such. The saved entries of the host's next life
-were then unavailable, at every try. Only headers under no signed checkpoint count against a server now.
-
-## A thief could have honest statements struck, and a window came back empty
-Found in review; `TestThiefCannotDiscreditHonestStatements`. Unsigned headers with old times made honest servers state that
-epochs touch a window. The rebuild struck each for failing to prove it, and with three servers silent had none left. If
-striking leaves fewer than seven, it now follows every claim instead.
-
-## The limit of 16 MiB an epoch was forgotten with the epoch
-Found in review; `TestAnEpochStaysBoundedWhenItIsLoadedAgain`. A server counted only what it had taken since it loaded the
-epoch, and unloads one that is idle. So a thief could swell the open epoch, which stores, repair and rebuilds all read in
-one piece. What is on disk now counts too. A rebuild also took only 32 MiB of one epoch from a server before benching it,
-and seven full rivals come to more; it takes 42 now (by arithmetic; no test builds that).
-
-## Four servers could cut a stream, and it was intact
-Found in review; `TestExpiryOnTheServersTimesAloneIsNotIntact`. Expiry was believed if the *witnessed* time was old, and
-four servers can backdate receipts. With a floor they then had the rebuild drop epochs, even ones that the other six still
-served. Only a sealed time lets it drop anything now, and expiry that rests on receipts alone leaves the verdict open.
-
-## A cluster file could show one authority and use another
-Found by writing the second verifier; `TestAClusterFileCannotShowOneAuthorityAndUseAnother`. `encoding/json` takes a name
-in any case, and the last of two. Such names are refused now.
-
-## Ten servers that talk garbage sometimes gave the whole stream
-`TestTenHostileProcesses/garbage` failed in 2 of 21 runs with the review's fixes, and in none of 21 without; the one message
-that was kept is "the liars took nothing away". The verdict and the output were right. One manner of that lie repeats the
-*true* answer for ever, and four of those decode. What it repeats now lacks some batches; the test is unchanged.
-
-## Two things that an exit code of 0 kept quiet
-Found by the outside check, and by writing the second verifier. After one run with its clock a year ahead, a host's later
-windows were intact and empty, with only a `clock` finding to say why. And that a bundle's key was revoked was only among a
-report's caveats. Both are now warnings on standard error; the verdicts stay. (`TestWarningsBesideTheVerdict`)
-
-## Three tests had been loosened
-Found by the outside check, which read each change to a landed test. Expiry was allowed to leave 60% of the bytes instead of
-half, though it leaves 47%. A status with servers paused could be asked for until it was right. Both are as they were.
-The checker's independence was a search for two strings, while it shared the product's cluster id and names of findings.
-Now one file of it knows the product, and `TestTheCheckerStandsApart` lists what that file may take.
-
-## An entry reported saved could end in a fork
-
-*Found by* the first independent check, with a client of its own. *Cause:* the receipts of a checkpoint travel in the next
+Found by the first independent check, with a client of its own. *Cause:* the receipts of a checkpoint travel in the next
 batch that is cut. A batch cut before they came was reported saved without them. If the host then died, an old copy of its
 key file could sign a rival checkpoint, give it to three faulty servers and three that had been down, and leave nothing
 to tell the two apart: the saved entry came back only as a branch of a fork. That breaks P1. *Fix:* a save is reported only
@@ -225,27 +112,166 @@ once a batch with those receipts is saved too, and one is cut at once if need be
 trip of an epoch. `TestNothingOfAnEpochIsSentBeforeItsKeyIsErased` relied on the old behaviour in its set-up, and now
 saves one entry first; what it asserts is the same.
 
-## A longer retention turned expiry into a gap
+### A clean stop could leave a server that had just returned without the last batches
 
-*Found by* the same check. *Cause:* a rebuild judged a floor by the retention in force, not by the one under which the data
+Found by the re-keying runbook's test, once, on a loaded machine. *Cause, from its logs:* the emitter had not yet redialled
+the server, `Close` waited only for those that were connected, and the test turned six others off before repair had run.
+*Fix:* `Close` dials every server once more, and waits up to five seconds for those that keep answering.
+
+## The store
+
+### A log cut inside a commit's padding lost records in silence
+
+Found by `TestAnyFileMayBeFlippedCutOrDeleted`. The scan saw whole commits and then the end of the file, so it reported
+nothing, and repair would not have looked. A log whose length is not a multiple of 4 KiB is now damaged.
+
+### A full disk ended the server
+
+Found by filling a real 64 MiB disk from outside (`test/operator`). The in-memory disk of the crash tests never showed it,
+since Pebble does not run on that one. Pebble takes a failed manifest write as fatal, and cannot open without writing, so
+the server stopped serving what it held and did not start again. Now a failed write only has the catalogue reopened, and
+on a full disk it is read in place while its changes stay in memory (`overlay.go`).
+
+### A silent stream kept a whole log's index alive
+
+Found by looking for the cause of a server's 2.5 GB on real machines. Each stream pointed to its part of the last log
+that it was in, and through that to the index of all of that log, long after the log had been rewritten. Hosts that
+stop at different times would each have kept another one. The pointer is now dropped with the log
+(`TestARewrittenLogLeavesNothingInMemory`).
+
+### After a crash, a start read the indexes of every segment
+
+Found by `swlab history`: a cold start took 0.6 s with 90 days and 0.2 s with one, and the catalogue's folder held no table.
+Pebble runs without a log, and was saved only by a clean stop or when 32 MB of rows had gathered, which a few hosts never
+reach. So the start grew with the store. It is now saved when a segment is entered, at most every 10 s.
+
+### The limit of 16 MiB an epoch was forgotten with the epoch
+
+Found in review; `TestAnEpochStaysBoundedWhenItIsLoadedAgain`. A server counted only what it had taken since it loaded the
+epoch, and unloads one that is idle. So a thief could swell the open epoch, which stores, repair and rebuilds all read in
+one piece. What is on disk now counts too. A rebuild also took only 32 MiB of one epoch from a server before benching it,
+and seven full rivals come to more; it takes 42 now (by arithmetic; no test builds that).
+
+## Verdicts and output
+
+### A thief's entries passed as valid in a time window
+
+Found by reading the rebuild as an intruder, and shown by `TestReusedNumbersInALaterWindow`: the verdict was "intact", with
+the thief's 6-10. A window is read from the epoch before it, and the check that this epoch does not reuse older numbers
+took its first number from the servers' outlines. The liars listed one signed checkpoint and served another. The check
+now uses the checkpoint that the verdict is built on, and the walk starts earlier unless that is the only one and opens.
+
+### Three liars could spoil a verdict with phantom epochs, or with a life 0
+
+`TestPhantomEpochs`: listed epochs without a checkpoint were counted against a limit meant for four liars or more, and a
+range with no proven right edge asks often enough for three to reach it: "incomplete" for a whole stream. Only the
+fourth longest listing counts now. `TestThreeLiarsChangeNoAnswer`: one statement that named a life 0 made every verdict
+"open", since a later life shows that all before it exist. Such a statement no longer decodes.
+
+### Expiry passed for tampering when a host had been off
+
+Foreseen while writing the fold, and shown by `TestExpiryOvertakesARebuild` on real stores: a host that wrote 100 days ago
+and again today got `gap 1-18`. All its old epochs had expired, so the sealed time at the floor was young, and R14 forbids
+believing such a floor. The store now keeps the newest epoch that is due.
+
+### Ten servers could call a whole life expired, and a recent window was intact
+
+Found while writing the verdict's algorithm down. With nothing sealed left, the fold took four statements' word that the
+life was too old to concern the window. Its end is now always open. (`TestExpiry`)
+
+### A hidden life, a small step back in time, and a false crash
+
+Found by the attack tests' first run and by reading what they expect. A life that all ten servers hid was not mentioned
+although a later one showed that it had existed. A clock that ran back by less than a second raised no finding. An epoch
+that skipped numbers was reported as a crash as well as a gap.
+
+### A fork turned saved entries into a gap while their holders were down
+
+Found by the outside check. Of seven holders three had rolled back and three were down, and an old copy of the host gave
+the rest a shorter rival: `fork 11-15`, `gap 16-20`. A fork emptied the hole, and with it what signed headers said was
+awaited. That now outlives the fork, and is `unavailable`. (`TestAForkLosesNothingThatIsAwaited`)
+
+### Receipts two epochs on did not settle a fork
+
+Found by a test written for the emitter's rule that a checkpoint's receipts are saved before its batches count. A rebuild
+took them only from the next epoch, so saved entries were a `fork`. Looking a fixed distance ahead was the first idea, but
+after an outage they are as many epochs on as it lasted. An unsettled fork now has the life read on to its head, in any window,
+and the notes kept for the forks after it. (`TestALaterNoteSettlesAFork`, `TestOneLaterBatchSettlesManyForks`)
+
+### Truncation swallowed the open end
+
+Found by the outside check. With a killed host's receipts, some seconds stale, the only finding was `truncated 1-5373`,
+although 400 more had been saved. Damage at the tail is now followed by `open-end`, unless it reaches a clean stop that
+receipts or headers show. (`TestDamageAtTheTailLeavesTheEndOpen`)
+
+### Four servers could cut a stream, and it was intact
+
+Found in review; `TestExpiryOnTheServersTimesAloneIsNotIntact`. Expiry was believed if the *witnessed* time was old, and
+four servers can backdate receipts. With a floor they then had the rebuild drop epochs, even ones that the other six still
+served. Only a sealed time lets it drop anything now, and expiry that rests on receipts alone leaves the verdict open.
+
+### A longer retention turned expiry into a gap
+
+Found by the first independent check. *Cause:* a rebuild judged a floor by the retention in force, not by the one under which the data
 had gone. *Fix:* lengthening it records in the cluster file what may already have expired
 (`TestALongerRetentionDoesNotTurnExpiryIntoAGap`).
 
-## One grant on sixteen machines got "incomplete"
+### Two things that an exit code of 0 kept quiet
 
-*Found by* rebuilding 40,000 hosts on real machines: 190 of them were called incomplete, although every entry came back.
+Found by the outside check, and by writing the second verifier. After one run with its clock a year ahead, a host's later
+windows were intact and empty, with only a `clock` finding to say why. And that a bundle's key was revoked was only among a
+report's caveats. Both are now warnings on standard error, and the next entry goes further. (`TestWarningsBesideTheVerdict`)
+
+### A window was intact although entries that claim it were left out
+
+The warning above was not enough: a script, or the summary of a fleet, goes by the verdict. Giving such entries as members
+would let a thief write into a closed window, and receipts cannot tell a clock that was ahead from a thief who backdates,
+since the thief can leave them out. So they stay apart, and the window has an `open-end` at the first of them, also when
+only their signed header is to be had. (`TestAWindowIsNotIntactIfLaterEntriesClaimIt`)
+
+### A clock that was put forward and left there ended a window without a word
+
+Found while fixing that. The two clocks were compared only in epochs that stayed inside the window, so the jump that ended
+it was never reported. It is now a `clock` finding. The verdict stays, since a window is asked for in the host's time, and a
+host whose clock is always ahead would never be intact. (`TestAWindowThatEndsBeforeTheServersTimeSaysSo`)
+
+### JSON lines were not the bytes that the specification fixes
+
+Found by the independent check, which compared both verifiers on random entries. The product escaped every character that Go's
+Unicode tables do not call graphic; the specification and the second verifier escaped only controls and line separators. The values
+were equal, but a third party could not reproduce the report's hash, and a new Unicode version would have changed it. All three
+now have one fixed list. (`TestHonestServers` in `test/verifier` gives both verifiers every character.)
+
+## Getting a rebuild done
+
+### Three liars could fill the memory of a rebuild, and of repair
+
+`TestJunkTakesBoundedMemory`, with 40 questions open at once. Frames of 12 MB that never finish took 1,820 MiB in a rebuild,
+whose budget only counted whole frames; endless shares took 3,185 MiB in repair, which left room for ten rivals in every
+answer. A client now takes in two large frames a server at a time, and one repair worker at a time has room for rivals:
+90 and 470 MiB (one run each, the liars' own memory included).
+
+### A thief could make a rebuild stop asking honest servers
+
+Found in review; `TestThiefCannotFrameHonestServers`. A server that offered 65,536 unsigned headers was not asked again.
+But honest servers take headers on a ticket, so a thief can fill them with such. The saved entries of the host's next life
+were then unavailable, at every try. Only headers under no signed checkpoint count against a server now.
+
+### A thief could have honest statements struck, and a window came back empty
+
+Found in review; `TestThiefCannotDiscreditHonestStatements`. Unsigned headers with old times made honest servers state that
+epochs touch a window. The rebuild struck each for failing to prove it, and with three servers silent had none left. If
+striking leaves fewer than seven, it now follows every claim instead.
+
+### One grant on sixteen machines got "incomplete"
+
+Found by rebuilding 40,000 hosts on real machines: 190 of them were called incomplete, although every entry came back.
 *Cause:* a server allowed one key 512 connections, and with three liars its refusal left six statements. *Fix:*
 investigators get 4,096. The same run then had no violation.
 
-## A server called itself ready when holders were merely slow
+### The last two minutes of one host were "unavailable" from exactly four honest servers
 
-*Found by* the attack tests on an overloaded machine. *Cause:* a hole counted as "repair has failed" after three tries, even
-if those had only timed out. *Fix:* while a peer that is up has not answered, the hole keeps the server behind for 20 s, and
-after that it shows as unrepaired. It cannot be for ever, since the slow peers may be the liars.
-
-## The last two minutes of one host were "unavailable" from exactly four honest servers
-
-*Found by* the ten-minute stall, whose rebuild has three liars and three servers down: 7,789 of 24 million saved entries did
+Found by the ten-minute stall, whose rebuild has three liars and three servers down: 7,789 of 24 million saved entries did
 not come back, all of one host, from one point to the end, wherever the liars withheld their shares. The verdict was
 `incomplete`, so nothing false was said, but P1 promises them. The run kept no logs, so **the cause is inferred**: a server
 that ran out of time once was not asked again for a minute, even when nothing could be proven without it.
@@ -253,88 +279,115 @@ that ran out of time once was not asked again for a minute, even when nothing co
 delivered before is excused, a failed fetch is tried up to three times, and a server logs every question that it cannot answer. The same
 workload then rebuilt every entry, although one connection to a needed server timed out.
 
-## A clean stop could leave a server that had just returned without the last batches
+### On a starved machine, rebuilds gave up on healthy servers
 
-*Found by* the re-keying runbook's test, once, on a loaded machine. *Cause, from its logs:* the emitter had not yet redialled
-the server, `Close` waited only for those that were connected, and the test turned six others off before repair had run.
-*Fix:* `Close` dials every server once more, and waits up to five seconds for those that keep answering.
-
-## Servers chased a liar's inventions long after it had gone
-
-*Found by* soak seed 88271020, where the lab's proxy ran out of files; no promise was broken. *Cause:* an endless list left up
-to 131,072 invented holes for each liar, and every one was put to all nine peers, for a quarter of an hour. *Fix:* holes from a
-list that is not whole are dropped once a thousand more have failed than were filled. The mark stays, so true ones come again.
-A liar that ends its list properly can still have it all tried, at 120 holes a second.
-
-## Resending made a returning server ask its peers about live writes
-
-*Found by* reading, after a run on real machines in which saving nearly stopped for 15 s: a site was cut off while two other
-servers were catching up, and their queues of positions to be vetted were full. Resent batches bring their checkpoint again,
-and each time that undid its vetting, so live shares under it were vetted too. It no longer does. **Whether that was the whole
-cause is not known: the run was not repeated.**
-
-## On a starved machine, rebuilds gave up on healthy servers
-
-*Found by* the emitter's tests at a load average of 500, where nine ran out of time, one of them on a two-second limit for
+Found by the emitter's tests at a load average of 500, where nine ran out of time, one of them on a two-second limit for
 connecting. Investigators now get twenty. The other limits were left as they are.
 
-## A window was intact although entries that claim it were left out
-The warning above was not enough: a script, or the summary of a fleet, goes by the verdict. Giving such entries as members
-would let a thief write into a closed window, and receipts cannot tell a clock that was ahead from a thief who backdates,
-since the thief can leave them out. So they stay apart, and the window has an `open-end` at the first of them, also when
-only their signed header is to be had. (`TestAWindowIsNotIntactIfLaterEntriesClaimIt`)
+### Liars could hold up a rebuild for hours
 
-## A clock that was put forward and left there ended a window without a word
-Found while fixing that. The two clocks were compared only in epochs that stayed inside the window, so the jump that ended
-it was never reported. It is now a `clock` finding. The verdict stays, since a window is asked for in the host's time, and a
-host whose clock is always ahead would never be intact. (`TestAWindowThatEndsBeforeTheServersTimeSaysSo`)
-
-## A server that had missed a revocation gave its key share at once
-Known from the threat model: with three liars, a revoked investigator only had to be first at a server that was starting.
-Waiting for six peers would close that, and would break "any four can rebuild". Key shares now wait for the peers during a
-server's first 3 s. A server that is cut off from them is still exposed. (`TestAServerThatMissedARevocationAsksItsPeersFirst`)
-
-## Liars could hold up a rebuild for hours
-
-*Found by* the outside check: with one `garbage` liar, two others, and three servers down, small rebuilds took 75 s and more on
+Found by the outside check: with one `garbage` liar, two others, and three servers down, small rebuilds took 75 s and more on
 a busy machine. *Cause:* any bytes earned an answer more time, also the same ones again and again; and only a timeout was
 ever held against a server. One that failed, flooded or had nothing to show just in time was asked again for every chunk.
 *Fix:* repeats end an answer, and each server has a budget of wasted time for the whole rebuild: see [waiting for liars](waiting-for-liars.md).
 The list of hosts had the same flaw, found by reading: a liar could name one stream half a million times. It now counts once.
 
-## An expired life could cost a host all its later ones
+### An expired life could cost a host all its later ones
+
 Found by review. When nothing signed turned up in a life, every server that had named it was charged the whole search, and
 at 60 s counted as down. Honest servers name lives that have expired, and three liars with a fourth server down choose how
 long the search takes: the next life then came back with 0 of 3 entries. Slow servers with eight expired lives did it
 without a liar. Now only those pay who claimed to hold epochs, for their own answers or at most 10 s of the search.
 (`TestAnEmptyLifeIsNotHeldAgainstHonestServers`)
 
-## Repair could pass over holes that it had never tried
+## The lab and the tests
+
+### The lab started a server before the killed one was gone
+
+Found by the soak (seed 16): a server ended with "in use by another process". `swlab stop` waited until every thread listed
+in `/proc/PID/task` was a zombie, but that listing ends early when a thread exits under it, so a thread that still held the
+lock and the port was missed. A probe that polled without sleeping saw the folder still locked after 82 of 1,000 kills. The
+lab now also compares with the process's own count of threads: 0 of 1,000.
+
+### The lab's proxies went deaf
+
+Found by the soak (seeds 56 and 67): rebuilds said `incomplete` although all servers were ready, and six of them had never
+seen the investigator. Six runs shared one process, whose proxies carry two files for each connection between servers;
+it held over 13,000 when we looked, and a proxy stopped accepting for good at its first error. Each run now has its own
+process, and proxies that run out of files end the run with an error, not with a verdict on the product.
+
+### Ten servers that talk garbage sometimes gave the whole stream
+
+`TestTenHostileProcesses/garbage` failed in 2 of 21 runs with the review's fixes, and in none of 21 without; the one message
+that was kept is "the liars took nothing away". The verdict and the output were right. One manner of that lie repeats the
+*true* answer for ever, and four of those decode. What it repeats now lacks some batches; the test is unchanged.
+
+### Three tests had been loosened
+
+Found by the outside check, which read each change to a landed test. Expiry was allowed to leave 60% of the bytes instead of
+half, though it leaves 47%. A status with servers paused could be asked for until it was right. Both are as they were.
+The checker's independence was a search for two strings, while it shared the product's cluster id and names of findings.
+Now one file of it knows the product, and `TestTheCheckerStandsApart` lists what that file may take.
+
+## Repair, and sharing a server
+
+### Liars could keep a server behind by stalling
+
+`TestLiarsCannotSpoilRepair` was not ready after 40 s, in two ways. A liar claimed a rival in an epoch and never sent it,
+and the worker that waited held that epoch's lock for a minute, again and again. And when the liars were among the first
+six to answer, a worker waited a minute for them and never asked the honest holders that answered late. The lock now goes
+at the first hedge, and the late peers are asked then too.
+
+### A liar's endless list kept a server from stopping
+
+`TestLiarsCannotSpoilRepair` hung in its clean-up. Repair's workers went through all the holes that they had been handed,
+up to 131,072 from one liar, without looking whether the server was closing. They look now.
+
+### A server called itself ready when holders were merely slow
+
+Found by the attack tests on an overloaded machine. *Cause:* a hole counted as "repair has failed" after three tries, even
+if those had only timed out. *Fix:* while a peer that is up has not answered, the hole keeps the server behind for 20 s, and
+after that it shows as unrepaired. It cannot be for ever, since the slow peers may be the liars.
+
+### Servers chased a liar's inventions long after it had gone
+
+Found by soak seed 88271020, where the lab's proxy ran out of files; no promise was broken. *Cause:* an endless list left up
+to 131,072 invented holes for each liar, and every one was put to all nine peers, for a quarter of an hour. *Fix:* holes from a
+list that is not whole are dropped once a thousand more have failed than were filled. The mark stays, so true ones come again.
+A liar that ends its list properly can still have it all tried, at 120 holes a second.
+
+### Resending made a returning server ask its peers about live writes
+
+Found by reading, after a run on real machines in which saving nearly stopped for 15 s: a site was cut off while two other
+servers were catching up, and their queues of positions to be vetted were full. Resent batches bring their checkpoint again,
+and each time that undid its vetting, so live shares under it were vetted too. It no longer does. **Whether that was the whole
+cause is not known: the run was not repeated.**
+
+### Repair could pass over holes that it had never tried
+
 Found by review. A very long list is tried in parts, and a part is dropped when 64 more tries have failed than succeeded. That
 was worked out again after the tries under way had ended. If those succeeded the pass went on, moved its mark and counted
 as level, without the dropped holes: "ready" with a hole (R16). The decision now stands. (`TestAPassThatHasLeftHolesUntriedEnds`)
 
-## Liars could take nearly all of a busy server's time for reading
+### Liars could take nearly all of a busy server's time for reading
+
 Found by review. All work but live writes waits in one line, and a question was paid for in one piece. The true cluster
 file, padded to 4 MiB, counts as 64 MiB. With three callers sending that, an investigator got 47 kB/s of the least rate's
 32 MB/s, which a rebuild takes for a stall. A turn is now 512 KiB at most. (`TestLiarsCannotTakeLongTurnsWithThePacer`)
 
-## A stolen host could stop all backfill for long after it had gone
+### A stolen host could stop all backfill for long after it had gone
+
 Found by review. Backfill is refused, and repair steps back, while earlier backfill is still being paid for. Duplicates are
 never refused, and the new pacer had lost the old one's limit on that debt. It is now 2 s at most.
 (`TestAFloodOfBackfillIsForgottenSoonAfterItEnds`)
 
-## Repair kept a returning server from the emitters that would have filled it
+### Repair kept a returning server from the emitters that would have filled it
+
 Found by a trace of the disk while three servers came back under 125,000 entries/s. Repair stepped back only once resent shares
 arrived, and its own reads held up the checkpoints that come before them. It now steps back for those too. It cost seconds, and no
 data: see [the emitter's cost](emitter-cost.md).
 
-## JSON lines were not the bytes that the specification fixes
-Found by the independent check, which compared both verifiers on random entries. The product escaped every character that Go's
-Unicode tables do not call graphic; the specification and the second verifier escaped only controls and line separators. The values
-were equal, but a third party could not reproduce the report's hash, and a new Unicode version would have changed it. All three
-now have one fixed list. (`TestHonestServers` in `test/verifier` gives both verifiers every character.)
-## Liars slowed writes by filling the disk's queue
+### Liars slowed writes by filling the disk's queue
 
-*Found by* comparing hostile servers with killed ones: a p99 of 300 to 800 ms against 97. *Cause:* a peer's reads were paced,
+Found by comparing hostile servers with killed ones: a p99 of 300 to 800 ms against 97. *Cause:* a peer's reads were paced,
 but any number could be under way at once. *Fix:* four fetches at once for each peer. See [liars and writes](liars-and-writes.md).
