@@ -70,6 +70,8 @@ learned to survey from its peers' lists (c1d41bf). The warm rebuild comes last, 
 
 ## Why 3M entries/s is out of reach here
 
+[A rebuild on all cores](rebuild-all-cores.md) has what came after this.
+
 On the quiet machine a warm pass over 3.6M entries took 2.2 s, with 26 CPU seconds in the rebuilder and about 23 in the
 servers, half of that in the liars. That is 14 us an entry, so 32 cores that never wait would give 2.3M/s. In the
 rebuilder's profile for 90 days, SHA-256 is 32% and the three signatures of each epoch 23%. A later checkpoint cannot stand

@@ -32,6 +32,10 @@ A quiet machine. The same data, three passes in a row through a pipe, three time
 | b0c9e37 | 280; 288 | 1,518,677 | 1,330,723 | 40 | 638 |
 | b0c9e37 | 295; 264 | 1,365,651 | 1,160,186 | 51 | 603 |
 
+Straight after the writing, the three servers that were just restarted as liars are still comparing the last 25 s, here days,
+with their peers. In a profile of that (10 days, busy machine, 1.86M/s warm) it was a third of the liars' time, and a sixth went
+to reading the ring's folder for every row of a list. That is now done once for each host, and was not measured again.
+
 The rebuilder uses about 19 CPU seconds a pass and settled servers about 11, so 32 cores that never waited would just reach 3M/s.
 
 ## What did not help

@@ -3,7 +3,9 @@
 Targets: 360,000 entries/s for each core of the rebuilder, aiming at 700,000; 3M/s on all cores, aiming at 6.5M; any hour
 in 1 s; 1 GiB. **The hour and the memory are met. The two rates are not.**
 
-## Where it stands
+[A rebuild on all cores](rebuild-all-cores.md) has later figures for that rate.
+
+## Where it began
 
 97b031e, a quiet machine with 32 virtual cores that also runs the ten servers, three of them `mixed` liars. One day of
 `swlab history`, 3M entries, raw output, data in the page cache. Three runs:
@@ -16,7 +18,7 @@ in 1 s; 1 GiB. **The hour and the memory are met. The two rates are not.**
 | CPU time for everything | 14.7 to 15.4 s: 200,000 entries a CPU second |
 | the first 1M entries with `GOMAXPROCS=1` | 3.35 to 3.67 s: 270,000 to 300,000 entries/s |
 
-Why the second pass takes longer was not found. Each 12 s run used some 230 CPU seconds in all, of which the rebuilds
+Why the second pass takes longer was found only later: repair was chasing the liars' lists. Each 12 s run used some 230 CPU seconds in all, of which the rebuilds
 used about 40, so the servers or the liars are busy with something. On a busy machine, all ten used 20 to 33 CPU seconds
 during a rebuild of 2M entries that itself used 9, the honest ones 1 to 4 each; they were not profiled. `swlab history` itself, at b48067f on that machine,
 gave 539 and 574 ms for the two cold hours, 1.2M/s cold and 0.8M/s warm.

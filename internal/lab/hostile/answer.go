@@ -164,7 +164,7 @@ func queue(conn *wire.Conn, answers []wire.Message) error {
 
 // tellListing tells each host's own story within a listing of many.
 func (q *inquiry) tellListing(general *Story, question wire.Message) error {
-	budget := maxForgedListings
+	budget, host, story := maxForgedListings, "", general
 	return q.ask(question, func(frame wire.Frame) error {
 		if mark := new(wire.Mark); frame.Kind == wire.KindMark && general != nil && frame.Decode(mark) == nil {
 			mark.State = chain.Ready
@@ -174,7 +174,9 @@ func (q *inquiry) tellListing(general *Story, question wire.Message) error {
 		if budget == 0 || frame.Kind != wire.KindListed || frame.Decode(&listed) != nil {
 			return q.pass(frame)
 		}
-		story := q.story(listed.Stream.Host)
+		if listed.Stream.Host != host { // finding a story reads the ring's folder
+			host, story = listed.Stream.Host, q.story(listed.Stream.Host)
+		}
 		if !story.rewrites() || len(listed.Outline.Spans) == 0 {
 			return q.pass(frame)
 		}
