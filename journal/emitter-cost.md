@@ -66,7 +66,7 @@ These virtual machines give free memory back to their host, and touching it agai
 real servers. A heap that follows the backlog therefore makes an emitter slower just when it is behind. So `swlab load` touches
 a fixed heap before it starts, which is why its peak memory rose. The spool removes files two at a time, so that it writes into
 the same pages again, and drops from the page cache those that it keeps only for an absent server. We could not show either gain
-on this machine: a small test wrote as fast into a growing page cache as into a recycled one. They rest on the real servers' figure.
+on the one-machine lab: a small test wrote as fast into a growing page cache as into a recycled one. They rest on the real servers' figure.
 
 ## 40,000 idle hosts
 

@@ -43,4 +43,4 @@ On a busy machine, one run each, the worst second with three `slow`:
 We feared for repair. But three wiped servers caught up in 5.5 s with the limit and 6.2 s without, at a p99 of 116 and 383 ms.
 That is one small run; at full size, on disks of their own, four may be too few.
 
-What is left was not explained. The liars use this machine's processors and its one disk, which real ones would not.
+What is left was not explained. The liars use the same machine's processors and its one disk, which real ones would not.
