@@ -152,6 +152,12 @@ epoch, and unloads one that is idle. So a thief could swell the open epoch, whic
 one piece. What is on disk now counts too. A rebuild also took only 32 MiB of one epoch from a server before benching it,
 and seven full rivals come to more; it takes 42 now (by arithmetic; no test builds that).
 
+### Segments that were deleted under a running server were never refilled
+Found by the outside check: three servers at a time lost their segments, and each time all ten said "ready" again, until
+none of 1,500 saved entries was left. The scrub opens a file afresh, and reported the loss. Repair's look-ups went through a
+handle that was still open, found nothing missing, and called it healed. A report of damage now closes that handle first.
+(`TestASegmentThatIsDeletedWhileOpenIsNoLongerListed`)
+
 ## Verdicts and output
 
 ### A thief's entries passed as valid in a time window

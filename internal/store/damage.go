@@ -87,6 +87,9 @@ func (s *Store) reportMark(f *file, mark int64, d Damage) {
 	if f.isBad(mark) {
 		return
 	}
+	// A file that was deleted can still be read where it is open. Repair would then
+	// find nothing missing, and the rewrite that follows would find nothing at all.
+	s.handles.drop(f)
 	s.damage.saving.Lock() // a mark must not be saved without its report
 	defer s.damage.saving.Unlock()
 	if !f.hurt.Load() {

@@ -183,3 +183,24 @@ func TestTheCatalogueWorksWithoutWritingToTheDisk(t *testing.T) {
 	}
 	m.check(t, s)
 }
+
+// Repair asks the store what it holds. A file that is still open would answer until
+// the damage is taken for healed, and be gone afterwards.
+func TestASegmentThatIsDeletedWhileOpenIsNoLongerListed(t *testing.T) {
+	t.Parallel()
+	s, h := open(t, t.TempDir(), Options{manual: true}), newHost(0)
+	must(t, s.Append(h.epochs(3, 5)))
+	settle(t, s)
+	listed := func() (n int) {
+		must(t, s.Outlines(h.stream, chain.Everything, func(chain.Outline) error { n++; return nil }))
+		return n
+	}
+	before := listed()
+	for _, f := range s.view.Load().segments {
+		must(t, os.Remove(s.path(f)))
+	}
+	must(t, s.scrub(s.unpaced()))
+	if damage, after := len(s.Damaged()), listed(); before == 0 || damage == 0 || after > 0 {
+		t.Fatalf("%d reports of damage, and %d of %d epochs are still listed", damage, after, before)
+	}
+}
