@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
@@ -67,13 +69,47 @@ func TestThreeLiarsAndOnlyFourHonestHolders(t *testing.T) {
 		})
 	}
 	run(t, "rejected shares are reported where they were", func(t *testing.T) {
-		v := s.investigator(t).hearsFirst(liars, inEpoch(2, func(e *hostile.Epoch) { e.Edit(3, hostile.RealHeader) }))
+		v := s.investigator(t).fetchesFirstFrom(t, liars, 3, inEpoch(2, func(e *hostile.Epoch) { e.Edit(3, hostile.RealHeader) }).Epoch)
 		o := v.rebuild(t, whole(h))
 		o.is(t, "intact; valid 1-60")
 		if r := o.found(rebuild.RejectedShare); len(r) != 1 || r[0].First != 31 || r[0].Last != 35 {
 			t.Errorf("rejected shares: %+v, want one finding for 31-35", r)
 		}
 	})
+}
+
+// fetchesFirstFrom holds the honest servers' shares back until every liar has come to
+// the last epoch of its own. A rebuild does not look at shares that it no longer
+// needs, and a delay alone does not put the liars first on a busy machine.
+func (v *investigator) fetchesFirstFrom(t *testing.T, liars disperse.Set, last uint32, lie func(*hostile.Epoch)) *investigator {
+	told := map[int]chan struct{}{}
+	for i := range liars.All() {
+		done := make(chan struct{})
+		told[i] = done
+		var fetching atomic.Bool
+		finish := sync.OnceFunc(func() { close(done) })
+		t.Cleanup(finish)
+		v.hears(servers(i), &hostile.Story{
+			Manner: func(q wire.Kind) hostile.Manner {
+				fetching.CompareAndSwap(false, q == wire.KindFetch)
+				return hostile.Prompt
+			},
+			Epoch: func(e *hostile.Epoch) {
+				if lie(e); e.Number == last && fetching.Load() {
+					finish()
+				}
+			},
+		})
+	}
+	return v.hears(everyone&^liars, &hostile.Story{Honest: true, Delay: late.Delay, Manner: func(q wire.Kind) hostile.Manner {
+		if q == wire.KindFetch {
+			for _, done := range told {
+				<-done
+			}
+			time.Sleep(late.Delay)
+		}
+		return hostile.Prompt
+	}})
 }
 
 func statement(lie func(*chain.Statement)) *hostile.Story { return &hostile.Story{Statement: lie} }
