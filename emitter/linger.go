@@ -24,8 +24,9 @@ const (
 	coarseMost  = 160
 	coarseUntil = DefaultLinger + maxTick // a longer linger says that the servers are busy
 	// When they are busy, a large emitter fills every tick. A small one would send a
-	// batch or two in each, so it cuts for all its hosts together, once in a linger.
-	togetherTo = 256 // hosts
+	// batch or two in each, so it uses only every tenth.
+	sparseTicks = 10
+	sparseTo    = 256 // hosts
 )
 
 // A metronome cuts the batches whose linger is over. It has a timer only for
@@ -35,9 +36,8 @@ type metronome struct {
 	tick    time.Duration
 	cutting atomic.Int32 // ticks that are under way
 
-	mu       sync.Mutex
-	due      map[time.Duration][]*Host // by time since origin
-	together time.Duration             // the tick that a small emitter's hosts last shared
+	mu  sync.Mutex
+	due map[time.Duration][]*Host // by time since origin
 }
 
 func (m *metronome) init(linger time.Duration) {
@@ -65,29 +65,28 @@ func (h *Host) startLinger() {
 	}
 }
 
-// tickFor returns when to cut a batch that may wait for d. The caller holds m.mu.
-func (e *Emitter) tickFor(now, d time.Duration) time.Duration {
-	m, busy := &e.metronome, d > max(coarseUntil, e.config.Linger)
-	fine, coarse := max((now+d).Truncate(m.tick), 1), (now + d).Truncate(coarseTicks*m.tick)
+// grid returns the spacing of the ticks that a linger of d should end on.
+func (e *Emitter) grid(d time.Duration) time.Duration {
+	busy, tick := d > max(coarseUntil, e.config.Linger), e.metronome.tick
 	switch hosts := len(e.hosts); {
-	case busy && hosts <= togetherTo:
-		if m.together <= now {
-			m.together = fine
-		}
-		return m.together
-	case !busy && hosts >= coarseFrom && coarse >= now+d/2 && len(m.due[coarse]) < coarseMost:
-		return coarse
+	case busy && 1 < hosts && hosts <= sparseTo:
+		return sparseTicks * tick
+	case !busy && hosts >= coarseFrom:
+		return coarseTicks * tick
 	}
-	return fine
+	return tick
 }
 
-// cutIn has the open batch cut after about d, or sooner. The caller holds h.mu.
+// cutIn has the open batch cut after at most d. The caller holds h.mu.
 func (h *Host) cutIn(d time.Duration) {
 	m := &h.e.metronome
 	now := time.Since(m.origin)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	at := h.e.tickFor(now, d)
+	at := (now + d).Truncate(h.e.grid(d))
+	if at < now+d/2 || at == 0 || len(m.due[at]) >= coarseMost {
+		at = max((now + d).Truncate(m.tick), 1)
+	}
 	h.open.due = at
 	if m.due[at] = append(m.due[at], h); len(m.due[at]) == 1 {
 		time.AfterFunc(at-now, func() { h.e.beat(at) })
