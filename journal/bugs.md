@@ -335,6 +335,12 @@ half, though it leaves 47%. A status with servers paused could be asked for unti
 The checker's independence was a search for two strings, while it shared the product's cluster id and names of findings.
 Now one file of it knows the product, and `TestTheCheckerStandsApart` lists what that file may take.
 
+### A test put the liars first by 50 ms
+
+On a loaded machine a rebuild was right but reported no rejected share, which the test demanded. A rebuild does not look at shares
+that it no longer needs, and stalling the liars gave the same failure 12 times in 12. The honest servers now wait for the liars.
+Someone else checked that the new test catches the same six mutations as the old. A last 50 ms still rests on timing.
+
 ## Repair, and sharing a server
 
 ### Liars could keep a server behind by stalling

@@ -95,8 +95,29 @@ each server's traffic through its tunnel was full. Each emitter sent a batch or 
 emitter of up to 256 hosts now cuts every 40 ms (bcc5b8b). That makes 14% more batches, and most seconds had 210 to 235 ms.
 The run's p99 was 397 ms, from every fifth second, in which the load itself ran up to 335 ms late.
 
-## 1,000 machines: not done
+## 990 emitters, on 500 machines
 
-The run was rehearsed on 50 machines (p99 122 ms, all 1,600 hosts intact). We then asked for 1,000. After 20 minutes none
-had started, and no time was left to ask again. So the most that the servers have seen is 16,000 emitters on sixteen
-machines, or forty on machines of their own. What 990 separate machines do to them is not known.
+The aim was 1,000 machines. A first request for them failed after 20 minutes. The second time we grew a cluster in steps:
+450 machines took 18 minutes to join, and the last 500 would have used nearly all the machine time that was left. So 490
+one-core machines ran 990 emitter processes, each with its own spool and connections. The servers saw the intended
+connections, but from half as many addresses. After every run all hosts were rebuilt with three liars, with no violation.
+
+| Hosts an emitter | Entries/s | Cut | p50, p99 (ms) | Commit |
+|---|---|---|---|---|
+| 1 | 49,500 | | 91, 132 | 14deeb9 |
+| 40 | 1.2M | every 40 ms | 186, 1,319 | 14deeb9 |
+| 40 | 1.98M | every 40 ms | 188, 6,586 | 14deeb9 |
+| 40 | 1.98M | once a linger | 10,682, 28,049, with 94,252 refused | 158fa52 |
+| 40 | 1.98M | once a linger | 412, 17,826 | 158fa52 |
+
+**With 40 hosts each, neither rate held 250 ms.** Four or more servers took fewer batches than were offered, with quick
+commits and cores to spare. They were those that lost most time to other tenants, up to 2.2 cores, and our own 490 machines
+may have been those tenants. Each tunnel's one thread was 64 to 91% busy. That 1.2M was no easier in kind points at messages
+rather than bytes: both rates make some 25,000 a second on each server. We did not prove it.
+
+The last two rows tried a design with a quarter of the messages: a small emitter cuts for all its hosts together. They say
+little. In the first the load began 13 s late. In the second the machines had 14 s to enroll and open 39,600 streams, and four
+servers lost one to three cores. The commit after 158fa52 removes it.
+
+A rehearsal on 50 machines once gave 252 verdicts of `damaged`. They were right: our script wiped all ten servers after the
+next run's hosts had saved their first checkpoints on them.
