@@ -3,10 +3,61 @@
 The tag `baseline` is 5d410dd21d8fbf3868628780404bf96f514cb9e2. It marks the first commit that did the whole job, before
 some of its tests had landed. It is a yardstick and not a release: bugs that [bugs.md](bugs.md) lists were fixed after it.
 
-Its medians: on steady, a p99 of 96 ms and 82 s of server CPU for a million entries; on peak, 268 ms and 70 s.
-[docs/performance.md](../docs/performance.md#against-the-baseline) has the commands, the ranges and the targets.
+[docs/performance.md](../docs/performance.md#against-the-baseline) has the commands, the medians and the targets. Here is every run.
 
-## All six runs
+## 14deeb9 against the baseline
+
+B is the baseline and F is 14deeb9. They ran in the order B1, F1, B2, F2, B3, F3, with no warm-up, each playing steady and then
+peak, on a 32-core virtual machine (AMD EPYC) that ran nothing else. In that order its processors waited 29, 8, 40, 5, 7 and 33 s
+for the host's. No run was repeated or left out. In each, every entry offered was saved and rebuilt, and every verdict was `intact`.
+
+Steady, 3,499,799 entries:
+
+| | B1 | B2 | B3 | F1 | F2 | F3 |
+|---|---|---|---|---|---|---|
+| Violations, and exit code | 1 | 0 | 0 | 0 | 0 | 0 |
+| p50, ms | 56.6 | 56.3 | 56.1 | 57.1 | 57.3 | 57.3 |
+| p99, ms | 92.7 | 92.2 | 91.6 | 95.2 | 96.3 | 95.7 |
+| p99.9, ms | 116.7 | 113.2 | 111.6 | 98.8 | 155.6 | 99.3 |
+| Slowest, ms | 151.6 | 132.1 | 136.2 | 113.7 | 244.7 | 107.5 |
+| p99 of quiet hosts, ms | 99.3 | 97.3 | 93.7 | 96.8 | 97.8 | 96.8 |
+| p99 with a flush, ms | 27.3 | 26.4 | 15.0 | 10.0 | 13.0 | 11.7 |
+| Stored bytes a byte | 3.583 | 3.583 | 3.582 | 3.643 | 3.642 | 3.644 |
+| Written bytes a byte | 8.27 | 8.27 | 8.27 | 8.26 | 8.26 | 8.27 |
+| Server CPU, s | 281 | 268 | 260 | 81 | 78 | 86 |
+| Emitter CPU, s | 199 | 195 | 190 | 109 | 105 | 115 |
+| Largest server, MB | 1,024 | 1,270 | 1,556 | 874 | 962 | 906 |
+| Rebuilt a second | 847,903 | 627,369 | 600,179 | 915,364 | 931,315 | 970,773 |
+| Rebuild CPU, s | 36.4 | 37.2 | 37.8 | 31.6 | 29.9 | 31.0 |
+
+Peak, 7,497,241 entries:
+
+| | B1 | B2 | B3 | F1 | F2 | F3 |
+|---|---|---|---|---|---|---|
+| Violations, and exit code | 0 | 0 | 0 | 0 | 0 | 0 |
+| p50, ms | 67.1 | 60.7 | 60.9 | 57.1 | 57.6 | 57.9 |
+| p99, ms | 417.8 | 360.4 | 346.1 | 97.8 | 98.8 | 99.8 |
+| p99.9, ms | 598.0 | 614.4 | 477.2 | 110.1 | 115.2 | 118.3 |
+| Slowest, ms | 786.4 | 880.6 | 655.4 | 135.2 | 150.5 | 173.1 |
+| p99 of quiet hosts, ms | 426.0 | 364.5 | 358.4 | 100.4 | 101.4 | 102.4 |
+| p99 with a flush, ms | 370.7 | 309.2 | 309.2 | 24.6 | 30.0 | 30.7 |
+| p99 before the kill, ms | 100.4 | 112.1 | 102.4 | 97.3 | 97.3 | 97.8 |
+| p99 during it, ms | 101.9 | 103.9 | 99.8 | 96.8 | 97.8 | 98.3 |
+| Catching up, s | 18.6 | 14.5 | 13.5 | 8.4 | 8.2 | 8.4 |
+| p99 meanwhile, ms | 536.6 | 565.2 | 452.6 | 108.0 | 113.7 | 116.2 |
+| Stored bytes a byte | 3.488 | 3.584 | 3.485 | 3.552 | 3.553 | 3.553 |
+| Written bytes a byte | 7.76 | 7.80 | 7.77 | 7.90 | 7.90 | 7.90 |
+| Server CPU, s | 486 | 473 | 469 | 146 | 154 | 156 |
+| Emitter CPU, s | 374 | 392 | 369 | 213 | 223 | 226 |
+| Largest server, MB | 1,476 | 1,635 | 1,429 | 1,398 | 1,280 | 1,391 |
+| Rebuilt a second | 696,631 | 743,272 | 746,635 | 953,720 | 1,182,973 | 915,608 |
+| Rebuild CPU, s | 72.9 | 71.4 | 70.8 | 66.0 | 60.0 | 63.1 |
+
+- B1's steady run does not count: server 9 did not start as a liar, by the race in the baseline's lab that is described below.
+- Server CPU is about 30% of the baseline's, and emitter CPU under 60%. Steady's p99 is 4 ms *worse*, and F2 had the slowest entries of all steady runs.
+- The baseline's p99 on peak was 225 to 313 ms in the earlier comparison, and 346 to 418 here. Only figures of one table compare.
+
+## Earlier: 09d143c against the baseline
 
 B is the baseline and L the later commit 09d143c. They ran in the order B1, L1, B2, L2, B3, L3, with no warm-up, each
 playing steady and then peak, on a 32-core virtual machine (AMD EPYC) that ran nothing else. No run was repeated or left out.
@@ -52,7 +103,7 @@ Peak, 7,497,241 entries:
 | Rebuilt a second | 995,517 | 646,099 | 644,065 | 942,367 | 811,982 | 735,559 |
 | Rebuild CPU, s | 64.3 | 80.2 | 80.7 | 66.0 | 70.4 | 71.8 |
 
-## What to keep in mind
+### What to keep in mind
 
 - **Three of the baseline's six plays failed**, each with one `progress` violation: a server that was to lie in the rebuild
   (9, 0 and 0) did not start, because its folder was "in use by another process". That is the symptom of the lab's own race,
@@ -66,7 +117,7 @@ Peak, 7,497,241 entries:
   the host's. L1, which hardly waited, is the best run in nearly every row, and the only one whose flushed entries stayed
   under 50 ms on peak. Server CPU for the same work differs by about 40% between L1 and L3.
 
-## What it shows
+### What it shows
 
 Server CPU fell to 40% of the baseline's on steady and to 54% on peak, and emitter CPU to about 70%. On peak, p99 fell
 from 268 to 114 ms, and from 356 to 126 ms while the killed servers caught up. None of these ranges overlap.
