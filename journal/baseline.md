@@ -57,6 +57,62 @@ Peak, 7,497,241 entries:
 - Server CPU is about 30% of the baseline's, and emitter CPU under 60%. Steady's p99 is 4 ms *worse*, and F2 had the slowest entries of all steady runs.
 - The baseline's p99 on peak was 225 to 313 ms in the earlier comparison, and 346 to 418 here. Only figures of one table compare.
 
+## The other runs of 14deeb9
+
+A second machine of the same kind, which also ran nothing else. Each of three rounds had the next table's runs and some of the
+workloads below it; the ninety days came last. **Its host was busy at first:** the processors waited 231, 79, 23 and 3 s in those
+four parts, and the rates on all cores rise in step. No run was repeated or left out, and none had a violation.
+
+| `swlab history` | 1 day, round 1 | Round 2 | Round 3 | 90 days |
+|---|---|---|---|---|
+| Entries | 4,320,000 | 4,320,000 | 4,320,000 | 20,000,000 |
+| First and last hour, ms | 369; 418 | 306; 363 | 297; 269 | 317; 265 |
+| Cold, a second | 889,728 | 1,616,032 | 2,200,009 | 1,817,900 |
+| Warm, a second | 1,188,004 | 1,277,749 | 1,599,790 | 2,179,930 |
+| CPU s of the warm pass: rebuilder; servers | 24.3; 62.1 | 21.5; 54.7 | 19.4; 53.0 | 127.4; 90.7 |
+| The rebuilder's peak, MiB | 650 | 684 | 669 | 597 |
+| The servers' start, ms | 1,200 | 539 | 832 | 1,812 |
+| A server after its start, and at its peak, MiB | 326; 917 | 255; 805 | 303; 742 | 378; 619 |
+| Writing took, s | 61 | 66 | 60 | 330 |
+| Stored, GB | 4.8 | 4.8 | 4.8 | 27.2 |
+| **By hand, on that data:** s; CPU s | | | | |
+| All cores | 2.06; 20.7 | 1.95; 21.6 | 2.44; 19.1 | |
+| One core | 12.18; 11.98 | 12.40; 12.20 | 11.77; 11.59 | |
+| All cores again | 1.63; 19.5 | 1.79; 21.2 | 1.59; 19.6 | |
+| **`emit`, on a fresh cluster** | | | | |
+| 50 entries a second: CPU ms in 20 s | 498 | 539 | 435 | |
+| Its peak memory, KiB | 31,940 | 31,252 | 31,572 | |
+| 4,000,000 lines: s; CPU s | 7.63; 19.3 | 8.68; 21.8 | 7.71; 18.9 | |
+| Their rebuild with three liars: s; CPU s | 1.98; 9.8 | 2.31; 10.4 | 2.19; 9.5 | |
+
+One core straddles its 360,000: it misses once by CPU time, and twice by the clock. The servers' start and their memory after it
+are higher with ninety days than with one; both were taken straight after the writing ([history.md](history.md) has them at rest).
+
+    swlab history --days 1 --entries 4320000 --keep       # and --days 90 --entries 20000000
+    swlab up $kept && swlab start $kept 0 2 9 --hostile mixed
+    time taskset -c 5 shardwitness rebuild --cluster $kept/cluster.json --identity $kept/investigator --format raw historic | cksum
+
+    swlab up lab --host b && head -c 900000000 /dev/urandom | base64 -w 300 > lines
+    time shardwitness emit --cluster lab/cluster.json --identity lab/hosts/b < lines
+
+The three passes by hand had the same checksum, and the busy host's rebuild equalled its input. The slow emitter got a line on
+standard input every 20 ms; its CPU is its threads' run time in `/proc/PID/task/*/schedstat`, from the 2nd second to the 22nd.
+
+| `swlab run` | Round | Saved | p50, p99, p99.9, slowest, ms | p99: quiet hosts; flushed | Stored a byte | CPU s: servers; emitters | Largest server, MB |
+|---|---|---|---|---|---|---|---|
+| `one-tick` | 1 | 2,001,338 | 121, 150, 164, 165 | 165; 55 | 2.86 | 25; 20 | 349 |
+| `one-loud-host` | 1 | 1,998,036 | 31, 92, 97, 122 | 98; 16 | 2.92 | 44; 41 | 1,636 |
+| `reconnect` | 1 | 1,925,901 | 61, 1,196, 1,679, 1,966 | 1,565; 1,196 | 3.69 | 74; 73 | 883 |
+| `slow-at-peak` | 2 | 6,001,459 | 59, 105, 131, 164 | 110; 44 | 3.52 | 219; 174 | 1,443 |
+| Peak as above, `--linger 170ms` | 2 | 7,497,241 | 98, 183, 190, 217 | 186; 19 | 3.19 | 125; 161 | 1,483 |
+| `idle-hosts` | 3 | 260,046 | 84, 97, 104, 124 | 97; 19 | 37.51 | 319; 177 | 1,313 |
+| `steady --duration 10s --linger 80ms` | 1 | 501,518 | 58, 96, 100, 107 | 97; 13 | 3.81 | 13.2; 16.1 | 249 |
+| The same | 2 | 501,518 | 58, 96, 101, 114 | 98; 13 | 3.80 | 15.1; 18.5 | 247 |
+| The same | 3 | 501,518 | 57, 96, 100, 108 | 97; 12 | 3.81 | 12.8; 17.3 | 237 |
+
+In `reconnect`, p99 was 1,753 ms in the servers' outage, and 865 of the 2,899 entries in doubt came back. In `slow-at-peak` it was
+111 ms while the three were slow. The largest load process of `idle-hosts` took 1,486 MB.
+
 ## Earlier: 09d143c against the baseline
 
 B is the baseline and L the later commit 09d143c. They ran in the order B1, L1, B2, L2, B3, L3, with no warm-up, each

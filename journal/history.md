@@ -13,7 +13,9 @@ that have just started, with their files dropped from the page cache; a cache be
 | 3M entries/s warm | **missed**: 1.5 to 1.6M when quiet |
 | the rebuilder in 1 GiB | met: 778 MiB at most |
 
-**No 90-day run had a quiet machine.** "Load" is the load average of 32 cores, nearly all of it other work.
+A later run of 90 days, of 14deeb9 on a quiet machine, met the hours with 0.3 s each: see [baseline.md](baseline.md#the-other-runs-of-14deeb9).
+
+**No 90-day run on this page had a quiet machine.** "Load" is the load average of 32 cores, nearly all of it other work.
 
 ## Every run of `swlab history`
 
