@@ -51,4 +51,4 @@ their return, the first 40 of them at full load. That is seven times the absence
 this size on 8 cores stays [out of reach](resend-or-repair.md).
 
 With no load at all they repaired only 450,000 entries a second, on two cores. Eight epochs at a time could wait for a
-commit, and small commits are 12 ms apart: 667 epochs a second, which fits. The bound is now in bytes.
+commit, and small commits are 12 ms apart: 667 epochs a second, which fits. The bound is now in bytes; that was not measured again at full size.

@@ -47,7 +47,7 @@ needed. Rebuilding 40,000 hosts took about 70 s, at 2M entries a second.
 At 1.5M a second (b11b75a), servers 7, 8 and 9 were cut off ten seconds after the liars had returned. Servers 1 and 4 were
 then in every quorum. Entries waited 13 to 15 s, 11M were refused, and it outlasted the cut. The emitters were told "this
 server is catching up", which means that 65,536 offers were waiting for six peers to say that they hold no rival. Nothing
-saved was lost. **We did not find out why that queue filled.** At 1M, on 330a28c, the same faults gave a p99 of 354 ms, but
+saved was lost. **We did not find out why that queue filled.** (Not seen again in the second round, which did not repeat this exact overlap.) At 1M, on 330a28c, the same faults gave a p99 of 354 ms, but
 both the rate and the code differ, so this does not show that it is fixed. There a third of server 1's processor time
 during the cut went on listing its changes for its peers. That is where we would look first.
 
@@ -119,5 +119,11 @@ The last two rows tried a design with a quarter of the messages: a small emitter
 little. In the first the load began 13 s late. In the second the machines had 14 s to enroll and open 39,600 streams, and four
 servers lost one to three cores. The commit after 158fa52 removes it.
 
+**It is probably the better design.** Later we ran both on the sixteen large load machines, with 1,000 emitters at 2M, once each.
+The 40 ms grid gave 146 and 379 ms (p50, p99), and one beat a linger 121 and 285, with 18% more batches and 9% less server CPU. By then
+the promises had been checked on 14deeb9, and there was no time to check them again. Bring 158fa52 back, and measure it on many machines.
+
 A rehearsal on 50 machines once gave 252 verdicts of `damaged`. They were right: our script wiped all ten servers after the
-next run's hosts had saved their first checkpoints on them.
+next run's hosts had saved their first checkpoints on them. The script erred once more, in a first run at 3M (p99 220 ms): it killed
+and wiped the servers two seconds before the rebuild ended, and 8,621 hosts were `incomplete`. The published run is the repeat, with time
+to finish. It had no violation, and a worse p99.
