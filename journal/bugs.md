@@ -341,11 +341,11 @@ On a loaded machine a rebuild was right but reported no rejected share, which th
 that it no longer needs, and stalling the liars gave the same failure 12 times in 12. The honest servers now wait for the liars.
 Someone else checked that the new test catches the same six mutations as the old. A last 50 ms still rests on timing.
 
-### The attack tests' host dialled only once
+### One stall of a process made a server look unreachable
 
-One run with the race detector failed on the 2 s limit for connecting, which is short because an emitter dials again. Now the test's
-host does too, and someone else checked that it asserts no less. The cause is inferred: in the next run that process stalled for up to
-1.1 s, and no accept queue overflowed.
+An attack test failed once, with the race detector, on the 2 s limit for connecting. The cause is inferred: in the next run that process
+stalled for up to 1.1 s, and no accept queue overflowed. We first made the test dial again, and then undid that, since a closing emitter
+also gives up on a server after one failed attempt. *Fix:* `Dial` tries once more after a timeout. (`TestAStallWhileConnectingIsNotTakenForADeadServer`)
 
 ## Repair, and sharing a server
 

@@ -105,6 +105,16 @@ func provenKey(s tls.ConnectionState) (trust.Key, error) {
 // ErrImpostor means that something else answers at a server's address.
 var ErrImpostor = errors.New("its key is not the one in the cluster file: the file is out of date, or the address was taken over")
 
+// connect tries once more after a timeout. The limit is short, so it may be this
+// process that stalled, and callers give up on a server that they cannot reach.
+func connect(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
+	raw, err := dialer.DialContext(ctx, "tcp", address)
+	if op, ok := errors.AsType[*net.OpError](err); ok && op.Timeout() && dialer.Timeout <= connectTimeout {
+		return dialer.DialContext(ctx, "tcp", address)
+	}
+	return raw, err
+}
+
 // Dial connects to a server and checks its key against the cluster file. A
 // refusal by the server is returned as an *Error.
 func Dial(ctx context.Context, cluster *trust.Cluster, server int, me *Credentials) (*Conn, *Welcome, error) {
@@ -114,7 +124,7 @@ func Dial(ctx context.Context, cluster *trust.Cluster, server int, me *Credentia
 	} else if me.role == RoleEmitter {
 		dialer.Control = preferCubic
 	}
-	raw, err := dialer.DialContext(ctx, "tcp", cluster.Servers[server].Address)
+	raw, err := connect(ctx, &dialer, cluster.Servers[server].Address)
 	if err != nil {
 		return nil, nil, fmt.Errorf("server %d: %w", server, err)
 	}

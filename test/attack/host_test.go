@@ -1,9 +1,7 @@
 package attack
 
 import (
-	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -159,20 +157,8 @@ func (h *host) offer(t *testing.T) []*part {
 	return parts
 }
 
-// dial tries again if connecting takes too long, as an emitter does: its limit is
-// short for that reason. Any other failure, and any in the handshake, is final.
-func (h *host) dial(t *testing.T, server int) (*wire.Conn, error) {
-	for end := time.Now().Add(patience); ; {
-		conn, _, err := wire.Dial(t.Context(), h.site.Cluster, server, wire.AsEmitter(h.Key, h.Enrollment))
-		if op, ok := errors.AsType[*net.OpError](err); !ok || op.Op != "dial" || !op.Timeout() || time.Now().After(end) {
-			return conn, err
-		}
-		t.Logf("dialling again: %v", err)
-	}
-}
-
 func (h *host) offerTo(t *testing.T, server int, parts []*part, mu *sync.Mutex) error {
-	conn, err := h.dial(t, server)
+	conn, _, err := wire.Dial(t.Context(), h.site.Cluster, server, wire.AsEmitter(h.Key, h.Enrollment))
 	if err != nil {
 		return err
 	}
