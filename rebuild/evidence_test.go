@@ -171,3 +171,22 @@ func FuzzEvidenceReader(f *testing.F) {
 		}
 	})
 }
+
+// FuzzForgedBundle is the same attack on the whole of verify, and a tenth as fast.
+func FuzzForgedBundle(f *testing.F) {
+	s := newScript(fixture.New(), "web-1").begin().batch(2, chain.Stop)
+	s.silent = 0b111
+	good := s.run(f, chain.Whole, s.lastSaved()).evidence.Bytes()
+	for at := 0; at < 2700; at += 61 {
+		f.Add(uint8(8), uint16(at), []byte{0x55})
+	}
+	f.Fuzz(func(t *testing.T, which uint8, at uint16, patch []byte) {
+		all := records(t, good)
+		body := all[int(which)%len(all)].body
+		copy(body[int(at)%len(body):], patch)
+		o, err := s.verify(t, s.forge(t, all))
+		if err == nil {
+			o.is(t, o.String())
+		}
+	})
+}
