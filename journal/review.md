@@ -87,6 +87,8 @@ has an entry in [bugs.md](bugs.md).
 
 The first is the lesson of the first review again: **whatever punishes a server has to allow for all that an honest one may say.**
 
+The reviewer also fixed a loss of saved entries that the checker had found: see [the bugs](bugs.md).
+
 ## Judged harmless
 
 | | why |

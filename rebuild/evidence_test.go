@@ -172,7 +172,7 @@ func FuzzEvidenceReader(f *testing.F) {
 	})
 }
 
-// FuzzForgedBundle is the same attack on the whole of verify, and a tenth as fast.
+// FuzzForgedBundle is the same attack on the whole of verify, and far slower.
 func FuzzForgedBundle(f *testing.F) {
 	s := newScript(fixture.New(), "web-1").begin().batch(2, chain.Stop)
 	s.silent = 0b111
