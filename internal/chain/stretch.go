@@ -1,0 +1,36 @@
+package chain
+
+// A Stretch sums up consecutive epochs that one server holds of one stream. A
+// server's stretches of a stream are in order of epochs and do not overlap, and
+// every epoch of which it holds anything lies in one of them.
+//
+// Servers compare stretches to find out what they lack (R24). A stream that has
+// been kept without a hole is a single stretch, however many days it covers.
+type Stretch struct {
+	Epochs Range
+
+	// Whole says that the stretch is one unbroken chain with nothing beside it.
+	// Each epoch has one checkpoint and one batch at every index up to its last,
+	// and each checkpoint after the first names the end of the epoch before.
+	// The last epoch need not be closed. Tip then commits to all of the stretch.
+	//
+	// An epoch with a hole or a rival is never in a whole stretch.
+	Whole bool
+
+	// Checkpoint is the hash of the last epoch's checkpoint. It is zero unless
+	// the stretch is whole.
+	Checkpoint Hash
+
+	// Index is the highest index that is held in the last epoch.
+	Index uint32
+
+	// Tip is, in a whole stretch, the fingerprint at Index, or Checkpoint again if
+	// the last epoch has no batch. Otherwise it is a digest of all that is held of
+	// these epochs: two servers with the same digest hold the same. A zero Tip says
+	// that the digest is not known, and is equal to no other.
+	Tip Hash
+
+	// FirstSeq and NextSeq bound the sequence numbers in the stretch. FirstSeq
+	// serves only to estimate how far behind a server is, and may be too low.
+	FirstSeq, NextSeq uint64
+}
