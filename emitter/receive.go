@@ -215,8 +215,9 @@ func (c *conn) turnedDown(ctx context.Context, r *wire.Refusal, f *flight) {
 	defer e.mu.Unlock()
 	now := time.Now()
 	c.answered = now
-	passing := code == wire.CodeNeedCheckpoint || code == wire.CodeLater
-	holdsUp := code == wire.CodeLater && !it.done // a full disk, say: the operator must hear why nothing is saved
+	later := code == wire.CodeLater || code == wire.CodeOverAllowance
+	passing := code == wire.CodeNeedCheckpoint || later
+	holdsUp := later && !it.done // a full disk, say: the operator must hear why nothing is saved
 	if (!passing || holdsUp) && now.Sub(c.complained) > time.Minute {
 		c.complained = now
 		e.log.Warn("a server refuses an offer", "server", c.server, "host", it.host.Name(), "epoch", it.head.epoch, "batch", it.header.Index, "reason", r.Reason.Text)

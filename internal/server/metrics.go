@@ -15,7 +15,7 @@ type counters struct {
 	shares, entries, bytes atomic.Uint64
 	repaired, keyShares    atomic.Uint64
 	strangers              atomic.Uint64
-	refused                [wire.CodeFailed + 1]atomic.Uint64
+	refused                [wire.LastCode + 1]atomic.Uint64
 	commits                prometheus.Histogram
 }
 
@@ -58,7 +58,7 @@ func (s *Server) register(r prometheus.Registerer) {
 	counter("repaired_entries_total", "Entries whose shares were rebuilt from peers.", nil, &c.repaired)
 	counter("key_shares_opened_total", "Key shares opened for investigators.", nil, &c.keyShares)
 	counter("connections_refused_total", "Connections that failed the handshake or were not admitted.", nil, &c.strangers)
-	for code, reason := range [...]string{"invalid", "denied", "need-checkpoint", "rival", "expired", "later", "failed"} {
+	for code, reason := range [...]string{"invalid", "denied", "need-checkpoint", "rival", "expired", "later", "failed", "over-allowance"} {
 		counter("refusals_total", "Offers turned down.", prometheus.Labels{"reason": reason}, &c.refused[code])
 	}
 	gauge("damaged_blocks", "Ranges that the disk has lost and repair has not yet refilled.", func() float64 { return float64(s.store.Stats().Damaged) })

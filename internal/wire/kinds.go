@@ -56,8 +56,12 @@ const (
 	CodeNeedCheckpoint             // offer the share's checkpoint first, then the share again
 	CodeRival                      // the position, or its sequence numbers, belong to something else
 	CodeExpired                    // below the expiry floor
-	CodeLater                      // the disk is full or the host is over its share: offer it again later
+	CodeLater                      // the server is short of room or of connections, or is catching up: try again later
 	CodeFailed                     // the server could not read what it holds
+	CodeOverAllowance              // the host writes more than its allowance (R27): offer it again later, and slow down
+
+	// LastCode is the highest code that there is.
+	LastCode = CodeOverAllowance
 )
 
 const maxText = 512
@@ -79,7 +83,7 @@ func (m *Error) Append(b []byte) []byte {
 // Read keeps only printable ASCII: the text comes from a possible liar and goes
 // to a terminal.
 func (m *Error) Read(r *codec.Reader) {
-	m.Code = Code(r.U8(uint8(CodeFailed)))
+	m.Code = Code(r.U8(uint8(LastCode)))
 	m.Text = strings.Map(func(c rune) rune {
 		if c < ' ' || c > '~' {
 			return '?'
