@@ -56,7 +56,7 @@ class Cluster:
         self.id = H(L("cluster id") + self.authority + sized(self.name))
 
     def parse(self, file):
-        only(file, "format name authority version retention_days expired_before servers revoked holds signature")
+        only(file, "format name authority version retention_days expired_before servers revoked holds allowances signature")
         require(file["format"] == "shardwitness/1 cluster", "the cluster file is of another format")
         self.name, self.version, self.retention_days = file["name"].encode(), file["version"], file["retention_days"]
         self.authority, self.signature = from_hex(file["authority"]), from_hex(file["signature"], 64)
@@ -72,6 +72,7 @@ class Cluster:
             only(hold, "name hosts since until")
             self.holds.append(Hold(hold["name"].encode(), hold["hosts"].encode(),
                                    from_date(hold.get("since")), from_date(hold.get("until"))))
+        self.allowances = [only(a, "hosts bytes_per_second burst_bytes") for a in file.get("allowances") or []]
 
     def values(self):
         servers = [sized(s.address) + sized(s.site)
@@ -79,7 +80,9 @@ class Cluster:
         holds = [sized(h.name) + sized(h.hosts) + u64(h.since) + u64(h.until) for h in self.holds]
         return (L("cluster") + self.authority + sized(self.name) + u32(self.version) + u32(self.retention_days)
                 + listed(servers) + listed(self.revoked) + listed(holds)
-                + (u64(self.expired_before) if self.expired_before else b""))
+                + (u64(self.expired_before) if self.expired_before or self.allowances else b"")
+                + b"".join(sized(a["hosts"].encode()) + u64(a["bytes_per_second"]) + u64(a["burst_bytes"])
+                           for a in self.allowances))
 
     def check_layout(self):
         require(len(self.servers) == len({s.address for s in self.servers} - {b""}) == SERVERS, "not ten different servers")

@@ -53,6 +53,9 @@ func showCluster(w io.Writer, file string) error {
 	for _, h := range c.Holds {
 		fmt.Fprintf(w, "hold\t%s: %s from %s until %s\n", h.Name, h.Hosts, timeOr(h.Since, "the start"), timeOr(h.Until, "released"))
 	}
+	for _, allowance := range c.Allowances {
+		fmt.Fprintf(w, "allowance\t%s: %s\n", allowance.Hosts, describeAllowance(allowance))
+	}
 	fmt.Fprint(w, "\nSERVER\tADDRESS\tSITE\tKEY\tSINCE VERSION\n")
 	for i, s := range c.Servers {
 		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%d\n", i, printable(s.Address), s.Site, s.Current().Sign, s.Current().Since)

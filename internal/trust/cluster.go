@@ -32,16 +32,17 @@ type ClusterID [32]byte
 // A Cluster is one version of the cluster file. Once signed or parsed, it is
 // shared between goroutines and must not be changed; see Successor.
 type Cluster struct {
-	Format        string    `json:"format"`
-	Name          string    `json:"name"`
-	Authority     Key       `json:"authority"`
-	Version       uint32    `json:"version"`
-	RetentionDays uint32    `json:"retention_days"`
-	ExpiredBefore time.Time `json:"expired_before,omitzero"` // what an earlier, shorter retention may have deleted
-	Servers       []Server  `json:"servers"`
-	Revoked       []Key     `json:"revoked,omitempty"` // link keys of hosts and investigators
-	Holds         []Hold    `json:"holds,omitempty"`
-	Signature     Signature `json:"signature"`
+	Format        string      `json:"format"`
+	Name          string      `json:"name"`
+	Authority     Key         `json:"authority"`
+	Version       uint32      `json:"version"`
+	RetentionDays uint32      `json:"retention_days"`
+	ExpiredBefore time.Time   `json:"expired_before,omitzero"` // what an earlier, shorter retention may have deleted
+	Servers       []Server    `json:"servers"`
+	Revoked       []Key       `json:"revoked,omitempty"` // link keys of hosts and investigators
+	Holds         []Hold      `json:"holds,omitempty"`
+	Allowances    []Allowance `json:"allowances,omitempty"`
+	Signature     Signature   `json:"signature"`
 }
 
 // A Server is one of the ten.
@@ -116,6 +117,7 @@ func (c *Cluster) Successor() *Cluster {
 	next.Version++
 	next.Signature = Signature{}
 	next.Servers, next.Revoked, next.Holds = slices.Clone(c.Servers), slices.Clone(c.Revoked), slices.Clone(c.Holds)
+	next.Allowances = slices.Clone(c.Allowances)
 	for i := range next.Servers {
 		next.Servers[i].Keys = slices.Clone(next.Servers[i].Keys)
 	}
@@ -200,7 +202,7 @@ func (c *Cluster) checkLayout() error {
 	if c.Version == 0 || c.RetentionDays == 0 || c.RetentionDays > 36500 {
 		return errors.New("the version must be positive, and the retention between 1 and 36500 days")
 	}
-	errs := []error{CheckName(c.Name), checkTime(c.ExpiredBefore)}
+	errs := []error{CheckName(c.Name), checkTime(c.ExpiredBefore), checkAllowances(c.Allowances)}
 	keys, addresses := map[Key]bool{}, map[string]bool{}
 	for i, s := range c.Servers {
 		errs = append(errs, CheckName(s.Site))
@@ -254,8 +256,13 @@ func (c *Cluster) signed() []byte {
 	for _, h := range c.Holds {
 		b = appendTime(appendTime(codec.Bytes(codec.Bytes(b, h.Name), h.Hosts), h.Since), h.Until)
 	}
-	if !c.ExpiredBefore.IsZero() {
+	if !c.ExpiredBefore.IsZero() || len(c.Allowances) > 0 {
 		b = appendTime(b, c.ExpiredBefore)
+	}
+	for _, allowance := range c.Allowances {
+		b = codec.Bytes(b, allowance.Hosts)
+		b = codec.I64(b, allowance.BytesPerSecond)
+		b = codec.I64(b, allowance.Burst)
 	}
 	return b
 }

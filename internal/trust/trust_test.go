@@ -100,6 +100,9 @@ func TestTheAuthorityRefusesAnUnsoundLayout(t *testing.T) {
 		"no unwrap key":            func(c *trust.Cluster) { c.Servers[2].Keys[0].Unwrap = trust.Key{} },
 		"an unwrap key of order 4": func(c *trust.Cluster) { c.Servers[2].Keys[0].Unwrap = trust.Key{1} },
 		"no retention":             func(c *trust.Cluster) { c.RetentionDays = 0 },
+		"an allowance of nothing":  func(c *trust.Cluster) { c.Allowances[0].BytesPerSecond = 0 },
+		"a burst below one batch":  func(c *trust.Cluster) { c.Allowances[0].Burst = 1 << 20 },
+		"one pattern twice":        func(c *trust.Cluster) { c.Allowances = append(c.Allowances, c.Allowances[0]) },
 		"an unsigned fraction":     func(c *trust.Cluster) { c.Holds[0].Since = time.Unix(1e9, 1) },
 	} {
 		c := good.Successor()

@@ -112,6 +112,9 @@ func (r *run) setUp(ctx context.Context, dir string) (err error) {
 	if r.cluster, err = cluster.Create(dir, nil); err != nil {
 		return err
 	}
+	if err := r.cluster.Allow(r.workload.Allowances...); err != nil {
+		return err
+	}
 	r.say("%s: enrolling %d hosts in %s", r.workload.Name, r.workload.Hosts, dir)
 	err = errors.Join(
 		os.MkdirAll(r.records, 0o755),

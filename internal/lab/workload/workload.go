@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/trust"
 )
 
 // Bounds on a workload.
@@ -39,6 +40,8 @@ type Workload struct {
 	Bursts      []Burst `json:"bursts,omitempty"`
 	Faults      []Fault `json:"faults,omitempty"`
 	Rebuild     Rebuild `json:"rebuild"`
+	// Allowances go into the cluster file. A host that none matches is not slowed.
+	Allowances []trust.Allowance `json:"allowances,omitempty"`
 	// WithinBudget holds back a fault that loses data while it would make more
 	// than three servers faulty. A server stays faulty until it is ready again.
 	WithinBudget bool `json:"within_budget,omitzero"`
@@ -163,6 +166,9 @@ func (w *Workload) Check() error {
 	need(slices.ContainsFunc(w.Payload.Sizes, func(s Size) bool { return s.Weight > 0 }), "payload.sizes needs a size with a weight")
 	for _, s := range w.Payload.Sizes {
 		need(within(s.Bytes, maxSize) && within(s.Weight, 1e12), "a size has 0 to %d bytes, and a weight that is not negative", maxSize)
+	}
+	for _, allowance := range w.Allowances {
+		errs = append(errs, allowance.Check())
 	}
 	for i, b := range w.Bursts {
 		need(b.valid() && within(b.HostShare, 1) && within(b.Times, 1e6), "burst %d: at_s, for_s and times may not be negative, and host_share is at most 1", i)
