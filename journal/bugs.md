@@ -152,6 +152,13 @@ epoch, and unloads one that is idle. So a thief could swell the open epoch, whic
 one piece. What is on disk now counts too. A rebuild also took only 32 MiB of one epoch from a server before benching it,
 and seven full rivals come to more; it takes 42 now (by arithmetic; no test builds that).
 
+### One rival batch took that limit away again
+
+Found by an attack on the running cluster; `TestAnEpochWithRivalsStaysBounded`. The store reads an epoch with rivals into
+memory to sort it out, and the pieces that it made had no size. So the epoch counted as empty each time that it was loaded,
+and a thief could add 16 MiB every few seconds. What an honest server can hold of one epoch is now written down too: ten
+times the limit, since repair brings in what other servers took (R15).
+
 ### Segments that were deleted under a running server were never refilled
 Found by the outside check: three servers at a time lost their segments, and each time all ten said "ready" again, until
 none of 1,500 saved entries was left. The scrub opens a file afresh, and reported the loss. Repair's look-ups went through a

@@ -30,6 +30,19 @@ const (
 	MaxCandidates = 10
 )
 
+// What an honest server can hold of one epoch, once repair has brought in rivals.
+//
+// From a host, a server takes one checkpoint, one batch for each index, and nothing
+// that would bring the epoch over MaxEpochBytes. Repair adds only what four peers
+// serve, and so what some honest server took from the host. A thief can give each
+// server a whole epoch of its own, and three liars can make up the four for each.
+// That is seven epochs in one, or ten if the liars were not always the same three.
+// Whoever reads an epoch has to allow for this much before blaming the server.
+const (
+	MaxHeldBytes   = MaxCandidates * MaxEpochBytes // of ciphertext; a server's shares are a quarter of it
+	MaxHeldBatches = MaxCandidates * MaxEpochBatches
+)
+
 // A Hash is a fingerprint, a checkpoint's hash or a Merkle node.
 type Hash = merkle.Hash
 

@@ -225,6 +225,31 @@ func TestAnEpochStaysBoundedWhenItIsLoadedAgain(t *testing.T) {
 	}
 }
 
+// The store keeps an epoch with rivals in another form than others, and must still
+// count it. Otherwise a thief could add 16 MiB each time that it leaves memory.
+func TestAnEpochWithRivalsStaysBounded(t *testing.T) {
+	b := newBench(t)
+	b.start(all...)
+	h := b.Enroll("web-1", 1)
+	c := h.Begin()
+	twin := clone(h)
+	rivals := []any{h.Batch(chain.More, []byte("one")), twin.Batch(chain.More, []byte("other"))}
+	b.write(h, all[:1], c, rivals[0])
+	b.write(h, all[5:], c, rivals[1])
+	b.eventually("repair has brought in the rival", func() bool { return b.missing(0, h.Stream(), rivals) == 0 })
+
+	l := b.dial(h, 0)
+	l.takes(c)
+	for range chain.MaxEpochBytes/chain.MaxEntry - 1 {
+		l.takes(h.Batch(chain.More, make([]byte, chain.MaxEntry)))
+	}
+	b.stop(0)
+	b.start(0)
+	l = b.dial(h, 0)
+	l.takes(c)
+	l.refuses(wire.CodeInvalid, h.Batch(chain.More, make([]byte, chain.MaxEntry)))
+}
+
 // What a restarted server has stored vouches only for the certificates that are the same.
 func TestAStoredCheckpointDoesNotVouchForAForgery(t *testing.T) {
 	b := newBench(t)

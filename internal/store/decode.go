@@ -139,16 +139,22 @@ func (s *Store) untangle(st chain.Stream, pieces []piece) (single []piece, err e
 		} else if block == nil {
 			continue
 		} else if p.isCheckpoint() {
-			single = append(single, piece{epoch: p.epoch, received: p.received, span: p.span, block: block})
+			single = append(single, p.inMemory(p.span, block))
 			continue
 		}
 		if shares, err = chain.ParseRun(shares[:0], block); err != nil {
 			return nil, err
 		}
 		for j := range shares {
-			single = append(single, piece{epoch: p.epoch, received: p.received, span: shares[j].Span(), block: chain.AppendRun(nil, shares[j:j+1])})
+			single = append(single, p.inMemory(shares[j].Span(), chain.AppendRun(nil, shares[j:j+1])))
 		}
 	}
 	slices.SortFunc(single, comparePieces)
 	return slices.CompactFunc(single, func(a, b piece) bool { return a.span.Tip == b.span.Tip }), nil
+}
+
+// inMemory returns a part of p as a piece of its own. Its size matters as much as
+// that of a piece in a file: the server bounds an epoch by what Size returns.
+func (p *piece) inMemory(span chain.Span, block []byte) piece {
+	return piece{epoch: p.epoch, received: p.received, span: span, size: int64(len(block)), block: block}
 }

@@ -37,7 +37,7 @@ type piece struct {
 	file    *file    // nil if it is in memory
 	extents []extent // in a segment, its block; in a log, a frame for each record
 	sum     uint32   // of the block in a segment
-	size    int64    // of the extents together
+	size    int64    // of the extents together, or of the block in memory
 	block   []byte   // if it is in memory
 }
 
