@@ -145,7 +145,7 @@ func (e *Emitter) shutDown() (err error) {
 			h.lock.Close()
 		}
 	}
-	collectSoon()
+	e.wipeDeadKeys()
 	return err
 }
 

@@ -18,7 +18,7 @@ import (
 const newestCluster = "newest-cluster.json"
 
 func (e *Emitter) loadCluster() error {
-	cluster, err := identity.LoadCluster(e.config.ClusterFile)
+	cluster, err := identity.LoadClusterFrom(e.config.Machine.Disk(), e.config.ClusterFile)
 	if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (e *Emitter) follow(cluster *trust.Cluster) {
 // keeps a copy of one that came from a server. It returns the version on disk.
 func (e *Emitter) syncCluster(kept uint32, look bool) uint32 {
 	if look {
-		if cluster, err := identity.LoadCluster(e.config.ClusterFile); err == nil {
+		if cluster, err := identity.LoadClusterFrom(e.config.Machine.Disk(), e.config.ClusterFile); err == nil {
 			e.adopt(cluster)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/spool"
 	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -36,6 +37,9 @@ type Config struct {
 	// checked, before the OnSaved that it leads to. One that comes when all that
 	// it covers is saved already is not checked.
 	OnAck func(Ack)
+
+	// Machine is for this module's simulator. Leave it nil.
+	Machine machine.Machine
 
 	fs durable.FS // of the spool and the key files, so that tests can make it fail
 }
@@ -117,7 +121,8 @@ func Open(ctx context.Context, config Config) (*Emitter, error) {
 	}
 	config.Spool = cmp.Or(config.Spool, filepath.Join(config.Identities[0], "spool"))
 	config.Buffer = cmp.Or(config.Buffer, min(DefaultBuffer+int64(len(config.Identities)-1)*bufferPerHost, mostDefaultBuffer))
-	config.fs = cmp.Or(config.fs, durable.OS)
+	config.Machine = machine.OrReal(config.Machine)
+	config.fs = cmp.Or(config.fs, config.Machine.Disk())
 	if config.Now == nil {
 		config.Now = time.Now
 	}

@@ -102,7 +102,7 @@ func (h *Host) cutOnly(now time.Time, end chain.End, urgent bool) *item {
 	notes := chain.Notes{Refused: open.refused, Witnessed: h.takeWitnessed()}
 	draft := ep.Sealer.Cut(now.UnixMicro(), notes, end)
 	h.open = openBatch{}
-	collectSoon()
+	h.e.wipeDeadKeys()
 
 	it := &item{host: h, head: ep.head, made: time.Now(), urgent: urgent, sources: open.sources,
 		cost: int64(draft.Header.Size) + batchCost + sourcesCost(open.sources), work: &work{draft: draft, signer: &ep.Signer}}
@@ -208,7 +208,7 @@ func (h *Host) begin(tip chain.Tip, now time.Time, length time.Duration) error {
 	h.e.room.chargeCheckpoint(h)
 	h.e.unwritten.put(it)
 	h.turning.Reset(length)
-	collectSoon()
+	h.e.wipeDeadKeys()
 	return nil
 }
 

@@ -99,7 +99,7 @@ func (l *link) pause(wait time.Duration) bool {
 func (l *link) connect(speaker *Host, serial uint32) (lasted time.Duration, err error) {
 	e := l.e
 	cluster := e.cluster.Load()
-	wc, welcome, err := wire.Dial(e.running, cluster, l.server, speaker.credentials())
+	wc, welcome, err := wire.DialFrom(e.running, e.config.Machine, cluster, l.server, speaker.credentials())
 	if err != nil {
 		return 0, err
 	}

@@ -105,7 +105,7 @@ func (e *Emitter) await(ctx context.Context, done func() bool) error {
 // load locks h's identity, and reads it.
 func (h *Host) load() (err error) {
 	dir := h.e.config.Identities[h.index]
-	if h.identity, err = identity.Load(dir); err != nil {
+	if h.identity, err = identity.LoadFrom(h.e.config.Machine.Disk(), dir); err != nil {
 		return err
 	}
 	if err := h.identity.Expect(identity.Host); err != nil {
@@ -114,7 +114,7 @@ func (h *Host) load() (err error) {
 	if err := h.identity.Enrollment.Verify(h.e.cluster.Load()); err != nil {
 		return err
 	}
-	if h.lock, err = lockIdentity(dir); err != nil {
+	if h.lock, err = h.e.config.Machine.LockFile(filepath.Join(dir, identity.TreeFile)); err != nil {
 		return err
 	}
 	if h.tree, err = identity.LoadTree(h.e.config.fs, dir); err == nil && h.tree.Root() != h.identity.Enrollment.Root {

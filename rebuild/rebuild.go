@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 	"github.com/shardwitness/shardwitness/rebuild/internal/gather"
@@ -45,11 +46,16 @@ type Investigator struct {
 // Connect loads a cluster file and an investigator's identity. It calls the
 // servers only when they are first needed.
 func Connect(clusterFile, identityDir string) (*Investigator, error) {
-	cluster, err := identity.LoadCluster(clusterFile)
+	return ConnectOn(machine.Real{}, clusterFile, identityDir)
+}
+
+// ConnectOn is Connect for this module's simulator, which brings its own disk and network.
+func ConnectOn(on machine.Machine, clusterFile, identityDir string) (*Investigator, error) {
+	cluster, err := identity.LoadClusterFrom(on.Disk(), clusterFile)
 	if err != nil {
 		return nil, err
 	}
-	id, err := identity.Load(identityDir)
+	id, err := identity.LoadFrom(on.Disk(), identityDir)
 	if err == nil {
 		err = id.Expect(identity.Investigator)
 	}
@@ -59,11 +65,11 @@ func Connect(clusterFile, identityDir string) (*Investigator, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newInvestigator(cluster, id.Link(), id.Grant), nil
+	return newInvestigator(on, cluster, id.Link(), id.Grant), nil
 }
 
-func newInvestigator(cluster *trust.Cluster, key ed25519.PrivateKey, grant *trust.Grant) *Investigator {
-	return &Investigator{key: key, grant: grant, client: wire.NewClient(cluster, wire.AsInvestigator(key, grant))}
+func newInvestigator(on machine.Machine, cluster *trust.Cluster, key ed25519.PrivateKey, grant *trust.Grant) *Investigator {
+	return &Investigator{key: key, grant: grant, client: wire.NewClientOn(on, cluster, wire.AsInvestigator(key, grant))}
 }
 
 // Authority returns the key that all proofs rest on, in hexadecimal.

@@ -15,6 +15,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/store"
 	"github.com/shardwitness/shardwitness/internal/trust"
@@ -59,7 +60,7 @@ func (s *script) serve(t *testing.T, cluster *trust.Cluster, listeners []net.Lis
 		})
 	}
 	t.Cleanup(serving.Wait)
-	v := newInvestigator(s.World.Cluster, s.key, s.grant)
+	v := newInvestigator(machine.Real{}, s.World.Cluster, s.key, s.grant)
 	t.Cleanup(func() { v.Close() })
 	return v
 }
@@ -146,18 +147,18 @@ func TestGrantsThatDoNotAllowIt(t *testing.T) {
 		t.Errorf("revoked: %v", err)
 	}
 	key, grant := w.Investigator("db-*")
-	if err := try(newInvestigator(w.Cluster, key, grant), req); err == nil || !strings.Contains(err.Error(), "does not cover web-1") {
+	if err := try(newInvestigator(machine.Real{}, w.Cluster, key, grant), req); err == nil || !strings.Contains(err.Error(), "does not cover web-1") {
 		t.Errorf("not covered: %v", err)
 	}
 	key, grant = w.Investigator("*")
 	for name, file := range map[string]string{"no receipts": "text", "damaged": "-----BEGIN SHARDWITNESS RECEIPTS-----\nAAAA\n-----END SHARDWITNESS RECEIPTS-----\n"} {
-		if err := try(newInvestigator(w.Cluster, key, grant), Request{Host: "web-1", Receipts: []byte(file)}); err == nil {
+		if err := try(newInvestigator(machine.Real{}, w.Cluster, key, grant), Request{Host: "web-1", Receipts: []byte(file)}); err == nil {
 			t.Errorf("%s: no error", name)
 		}
 	}
 	grant.NotAfter = time.Now().Add(-time.Hour).Truncate(time.Second)
 	check(t, grant.Sign(w.Cluster, w.Authority))
-	if err := try(newInvestigator(w.Cluster, key, grant), req); !errors.Is(err, trust.ErrExpired) {
+	if err := try(newInvestigator(machine.Real{}, w.Cluster, key, grant), req); !errors.Is(err, trust.ErrExpired) {
 		t.Errorf("expired: %v", err)
 	}
 	six := s.lastSaved()

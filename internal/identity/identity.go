@@ -57,6 +57,8 @@ type Identity struct {
 
 	Enrollment *trust.Enrollment // of a host, once installed
 	Grant      *trust.Grant      // of an investigator, once installed
+
+	disk durable.FS // the one that Dir is on
 }
 
 // A Generation is one set of private keys.
@@ -82,20 +84,25 @@ func (id *Identity) Link() ed25519.PrivateKey { return id.Keys[len(id.Keys)-1].S
 // Create makes new keys in dir and returns their public half. It never
 // replaces keys that are already there.
 func Create(dir string, role Role, name string) (*Identity, Request, error) {
-	if err := errors.Join(trust.CheckName(name), durable.OS.MkdirAll(dir)); err != nil {
+	return CreateOn(durable.OS, dir, role, name)
+}
+
+// CreateOn is Create on the given disk.
+func CreateOn(disk durable.FS, dir string, role Role, name string) (*Identity, Request, error) {
+	if err := errors.Join(trust.CheckName(name), disk.MkdirAll(dir)); err != nil {
 		return nil, Request{}, err
 	}
-	if there, err := durable.Exists(durable.OS, filepath.Join(dir, KeysFile)); err != nil {
+	if there, err := durable.Exists(disk, filepath.Join(dir, KeysFile)); err != nil {
 		return nil, Request{}, err
 	} else if there {
 		return nil, Request{}, fmt.Errorf("%s already holds keys: choose an empty folder", dir)
 	}
-	id := &Identity{Dir: dir, Role: role, Name: name}
+	id := &Identity{Dir: dir, Role: role, Name: name, disk: disk}
 	var root trust.Key
 	if role == Host {
 		tree := seal.NewTree()
 		root = tree.Root()
-		if err := createTree(durable.OS, dir, tree); err != nil {
+		if err := createTree(disk, dir, tree); err != nil {
 			return nil, Request{}, err
 		}
 	}
@@ -145,12 +152,15 @@ func (id *Identity) writeJSON(name string, v any) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(durable.OS, filepath.Join(id.Dir, name), append(b, '\n'))
+	return durable.WriteFile(id.disk, filepath.Join(id.Dir, name), append(b, '\n'))
 }
 
 // Load reads the identity in dir, with its credential if one is installed.
-func Load(dir string) (*Identity, error) {
-	b, err := durable.ReadFile(durable.OS, filepath.Join(dir, KeysFile))
+func Load(dir string) (*Identity, error) { return LoadFrom(durable.OS, dir) }
+
+// LoadFrom is Load from the given disk.
+func LoadFrom(disk durable.FS, dir string) (*Identity, error) {
+	b, err := durable.ReadFile(disk, filepath.Join(dir, KeysFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no identity: make one with 'shardwitness keygen'", dir)
 	} else if err != nil {
@@ -161,7 +171,7 @@ func Load(dir string) (*Identity, error) {
 	if json.Unmarshal(b, &file) != nil || len(file.Keys) == 0 {
 		return nil, damaged
 	}
-	id := &Identity{Dir: dir, Role: file.Role, Name: file.Name}
+	id := &Identity{Dir: dir, Role: file.Role, Name: file.Name, disk: disk}
 	for _, s := range file.Keys {
 		if len(s.Sign) != ed25519.SeedSize {
 			return nil, damaged
@@ -174,7 +184,7 @@ func Load(dir string) (*Identity, error) {
 		}
 		id.Keys = append(id.Keys, g)
 	}
-	b, err = durable.ReadFile(durable.OS, filepath.Join(dir, CredentialFile))
+	b, err = durable.ReadFile(disk, filepath.Join(dir, CredentialFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return id, nil
 	} else if err != nil {
@@ -221,7 +231,7 @@ func (id *Identity) Install(credentials []byte) error {
 	} else {
 		own = EncodeGrant(id.Grant)
 	}
-	return durable.WriteFile(durable.OS, filepath.Join(id.Dir, CredentialFile), own)
+	return durable.WriteFile(id.disk, filepath.Join(id.Dir, CredentialFile), own)
 }
 
 // Adopt is Install in memory only, so that a credential can be checked first.
@@ -253,8 +263,11 @@ func (id *Identity) Adopt(credentials []byte) error {
 }
 
 // LoadCluster reads and checks a cluster file.
-func LoadCluster(name string) (*trust.Cluster, error) {
-	b, err := durable.ReadFile(durable.OS, name)
+func LoadCluster(name string) (*trust.Cluster, error) { return LoadClusterFrom(durable.OS, name) }
+
+// LoadClusterFrom is LoadCluster from the given disk.
+func LoadClusterFrom(disk durable.FS, name string) (*trust.Cluster, error) {
+	b, err := durable.ReadFile(disk, name)
 	if err != nil {
 		return nil, fmt.Errorf("reading the cluster file: %w", err)
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/gate"
 	"github.com/shardwitness/shardwitness/internal/store"
 	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -85,7 +86,7 @@ type Repairer struct {
 	roomy    sync.Mutex // held by the one worker that may fetch an epoch with all its rivals
 	entries  atomic.Uint64
 
-	saving    sync.Mutex
+	saving    gate.Lock
 	snapshots []snapshot
 
 	mu        sync.Mutex

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/codec"
+	"github.com/shardwitness/shardwitness/internal/gate"
 	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -19,13 +20,13 @@ type caller struct {
 	visits map[*visit]bool // guarded by callers.mu
 	queued atomic.Int64    // bytes waiting for a commit
 
-	refuting sync.Mutex
+	refuting gate.Lock
 	fetches  chan struct{} // under way
 
 	mu    sync.Mutex
 	reads bucket
 
-	turn sync.Mutex // with the pacer
+	turn gate.Lock // with the pacer
 }
 
 // A visit is one admitted connection.
@@ -189,11 +190,6 @@ func (c *callers) wait() {
 // A bucket meters bytes, with a second's worth as its burst. It stores only the
 // moment until which its allowance is spent.
 type bucket struct{ spentUntil time.Duration }
-
-var started = time.Now()
-
-// uptime is the clock for all pacing: it never jumps.
-func uptime() time.Duration { return time.Since(started) }
 
 // debt returns how long until the bucket allows more.
 func (b *bucket) debt(now time.Duration) time.Duration { return b.spentUntil - now - time.Second }

@@ -113,8 +113,8 @@ func (r *reply) pay() {
 		return
 	}
 	who.mu.Lock()
-	who.reads.spend(uptime(), cost, peerReadRate)
-	debt := who.reads.debt(uptime())
+	who.reads.spend(r.uptime(), cost, peerReadRate)
+	debt := who.reads.debt(r.uptime())
 	who.mu.Unlock()
 	if debt > 0 {
 		select {

@@ -68,7 +68,7 @@ func (c *changes) since(mark int64) (list []change, next, from int64, complete b
 
 // sweep lists the epochs that have settled, and drops the idle ones from memory.
 func (l *ledger) sweep() {
-	now, began, durable := l.now(), uptime(), l.committer.done.Load()
+	now, began, durable := l.now(), l.uptime(), l.committer.done.Load()
 	for _, s := range l.all() {
 		s.mu.Lock()
 		for _, e := range s.epochs {

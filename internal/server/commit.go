@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/merkle"
 	"github.com/shardwitness/shardwitness/internal/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -31,8 +32,9 @@ type committer struct {
 	done atomic.Uint64 // the number of the last durable group
 }
 
-func newCommitter(s *Server) *committer {
+func newCommitter(s *Server, watch stopwatch, on machine.Machine) *committer {
 	c := &committer{server: s}
+	c.stopwatch, c.load.processorTime = watch, on.ProcessorTime
 	c.progress.L, c.load.cores = &c.mu, runtime.GOMAXPROCS(0)
 	c.init(c.load.cores)
 	return c
@@ -97,7 +99,7 @@ func (c *committer) run() {
 			}
 			continue
 		}
-		last = uptime()
+		last = c.uptime()
 		c.announce()
 		if err := c.commit(g); err != nil {
 			if err != errClosed {
@@ -112,7 +114,7 @@ func (c *committer) commit(g *group) error {
 	if err := c.write(&g.records); err != nil {
 		return err
 	}
-	now := uptime()
+	now := c.uptime()
 	waited := now - g.began - g.idled
 	load := c.load.observe(now, g.count+connectionCost*len(g.tallies), waited)
 	c.answer(g.tallies, load, c.server.pacer.keptDelay(now, g.backfill))

@@ -120,12 +120,15 @@ type fileWatch struct {
 }
 
 func (s *Server) reloadCluster(seen *fileWatch) {
+	if s.config.ClusterFile == "" {
+		return
+	}
 	info, err := os.Stat(s.config.ClusterFile)
 	if err != nil || *seen == (fileWatch{info.ModTime(), info.Size()}) {
 		return
 	}
 	*seen = fileWatch{info.ModTime(), info.Size()}
-	cluster, err := identity.LoadCluster(s.config.ClusterFile)
+	cluster, err := identity.LoadClusterFrom(s.config.Machine.Disk(), s.config.ClusterFile)
 	if err != nil {
 		s.log.Warn("ignoring the changed cluster file", "error", err)
 		return

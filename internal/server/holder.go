@@ -152,7 +152,7 @@ func (s *stream) refill(c *chain.Checkpoint, shares []chain.Share, received int6
 	if err != nil || c.Epoch < s.store.Floor(s.id) {
 		return 0, 0, err
 	}
-	hash, now := c.Hash(), uptime()
+	hash, now := c.Hash(), s.uptime()
 	if !e.outline.Holds(hash, 0) {
 		if e.candidates(0) >= chain.MaxCandidates {
 			return 0, 0, nil

@@ -20,6 +20,7 @@ const maxHoppers = 8
 // one hopper, and it is taken with all hoppers locked. So whatever is added after
 // something else, through any hopper, is in the same group or a later one.
 type intray struct {
+	stopwatch
 	hoppers []hopper
 	dealt   atomic.Uint32
 	wake    chan struct{} // the group may have become due
@@ -105,7 +106,7 @@ func (in *intray) add(record *store.Record, claim *claim) uint64 {
 		hurry = claim.out.caller.queued.Add(cost) >= maxQueuedByCaller/2 || claim.Priority == wire.Urgent
 	}
 	if in.began.Load() == 0 {
-		in.began.Store(int64(uptime()))
+		in.began.Store(int64(in.uptime()))
 	}
 	bytes := in.bytes.Add(cost)
 	first, grown := bytes == cost, bytes >= smallGroup && bytes-cost < smallGroup
@@ -144,7 +145,7 @@ func (in *intray) take(g *group, last time.Duration) (taken bool, early time.Dur
 	if bytes == 0 {
 		return false, 0
 	}
-	now, due := uptime(), last+commitEvery
+	now, due := in.uptime(), last+commitEvery
 	if bytes < smallGroup {
 		due = last + smallEvery
 	}

@@ -76,7 +76,7 @@ func (in *intake) take(burst []wire.Frame) (err error) {
 	if in.backfill, err = in.committer.admit(in.visit.caller); err != nil {
 		return err
 	}
-	in.cluster, in.wall, in.uptime, in.full = in.Cluster(), in.config.Now(), uptime(), in.store.Full()
+	in.cluster, in.wall, in.uptime, in.full = in.Cluster(), in.config.Now(), in.Server.uptime(), in.store.Full()
 	inspections, err := in.inspectAll(burst)
 	if err != nil {
 		return err
@@ -194,7 +194,7 @@ func (in *intake) takeCheckpoint(c *inspection) (err error) {
 	// Backfill offers checkpoints again and again, which must not undo their vetting.
 	before := in.openings.find(&o.hash)
 	if o.cleared.Store(!in.repairer.Contested(&bid) || before != nil && before.cleared.Load()); !o.cleared.Load() {
-		in.pacer.expectBackfill(uptime())
+		in.pacer.expectBackfill(in.Server.uptime())
 	}
 	if err := in.enter(o, c.Offer, &bid, &store.Record{Checkpoint: checkpoint}, checkpointCost); err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/gate"
 	"github.com/shardwitness/shardwitness/internal/store"
 )
 
@@ -17,6 +18,7 @@ import (
 // use in memory, together with their records that are still on the way to the
 // disk, and asks the store about all others.
 type ledger struct {
+	stopwatch
 	store     *store.Store
 	committer *committer
 	now       func() int64
@@ -34,8 +36,8 @@ type stream struct {
 	hint     store.Hint
 	verified atomic.Pointer[chain.Checkpoint] // saves most signature checks of the next
 
-	mu     sync.Mutex
-	last   uint32 // the highest epoch held
+	mu     gate.Lock // held while a commit is waited for, if an answer has to be read from the disk
+	last   uint32    // the highest epoch held
 	epochs map[uint32]*epoch
 	past   past
 	writes bucket
@@ -73,7 +75,7 @@ func newEpoch(number uint32) *epoch {
 var errEnough = errors.New("enough")
 
 func newLedger(s *store.Store, c *committer, now func() int64, hostRate int64) *ledger {
-	l := &ledger{store: s, committer: c, now: now, hostRate: hostRate, streams: map[chain.Stream]*stream{}}
+	l := &ledger{stopwatch: c.stopwatch, store: s, committer: c, now: now, hostRate: hostRate, streams: map[chain.Stream]*stream{}}
 	l.changes.from, l.changes.until = now(), now()
 	return l
 }

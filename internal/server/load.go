@@ -1,9 +1,6 @@
 package server
 
-import (
-	"syscall"
-	"time"
-)
+import "time"
 
 const (
 	// busyRate is the records a second, for each core, at which a server asks for
@@ -29,6 +26,7 @@ type loadMeter struct {
 	records float64 // in about the last loadMemory
 	wait    float64
 
+	processorTime func() time.Duration
 	sampled, used time.Duration // the process's CPU time, and when it was read
 	inUse         float64       // cores
 }
@@ -46,9 +44,8 @@ func (m *loadMeter) observe(now time.Duration, records int, wait time.Duration) 
 
 // spare returns how many more cores the process could use. It may be negative.
 func (m *loadMeter) spare(now time.Duration) float64 {
-	var usage syscall.Rusage
-	if now-m.sampled >= loadMemory && syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
-		used := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	if now-m.sampled >= loadMemory {
+		used := m.processorTime()
 		m.inUse = float64(used-m.used) / float64(now-m.sampled)
 		m.sampled, m.used = now, used
 	}

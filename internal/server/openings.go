@@ -31,6 +31,8 @@ type opening struct {
 type openings struct {
 	slots []slot // at most half full; a taken slot sends a lookup on to the next
 	used  int
+	// scatter keeps a host from choosing checkpoints that crowd one part of the table.
+	scatter uint64
 }
 
 type slot struct {
@@ -38,14 +40,11 @@ type slot struct {
 	*opening
 }
 
-// scatter keeps a host from choosing checkpoints that crowd one part of the table.
-var scatter = rand.Uint64() | 1
-
-func newOpenings() openings { return openings{slots: make([]slot, 2)} }
+func newOpenings() openings { return openings{slots: make([]slot, 2), scatter: rand.Uint64() | 1} }
 
 // home returns a hash's key, and the slot at which the search for it starts.
 func (t *openings) home(hash *chain.Hash) (key uint64, at int) {
-	key = binary.LittleEndian.Uint64(hash[:]) * scatter
+	key = binary.LittleEndian.Uint64(hash[:]) * t.scatter
 	high, _ := bits.Mul64(key, uint64(len(t.slots)))
 	return key, int(high)
 }
@@ -90,7 +89,7 @@ func (t *openings) prune() {
 			kept = append(kept, s.opening)
 		}
 	}
-	*t = openings{slots: make([]slot, 3*len(kept)+4)}
+	*t = openings{slots: make([]slot, 3*len(kept)+4), scatter: t.scatter}
 	for _, o := range kept {
 		t.put(o)
 	}

@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/gate"
 )
 
 // Work is counted in bytes: what it takes to read one from the disk and send it.
@@ -40,6 +42,7 @@ const (
 // while there are processors to spare, and falls when there are none or commits
 // are slow. Switching the work off and on instead lets it come back in bursts.
 type pacer struct {
+	stopwatch
 	mu       sync.Mutex
 	rate     float64
 	adjusted time.Duration
@@ -63,7 +66,9 @@ func (l *line) extend(now time.Duration, cost int, rate float64) {
 	l.spent += cost
 }
 
-func newPacer() *pacer { return &pacer{rate: coreRate, lastLive: -liveLull} }
+func newPacer(watch stopwatch) *pacer {
+	return &pacer{stopwatch: watch, rate: coreRate, lastLive: -liveLull}
+}
 
 // observe takes a commit's live bytes, its wait, and the cores that are to spare.
 func (p *pacer) observe(now time.Duration, live int, waited time.Duration, spare float64) {
@@ -99,10 +104,10 @@ func (p *pacer) reserve(now time.Duration, cost int) time.Duration {
 
 // pay waits for the work's time. Those who share a turn go one after another, so
 // a liar with many connections gets no more than anyone else.
-func (p *pacer) pay(turn *sync.Mutex, cost int) {
+func (p *pacer) pay(turn *gate.Lock, cost int) {
 	turn.Lock()
 	defer turn.Unlock()
-	if wait := p.reserve(uptime(), cost); wait > shortestWait {
+	if wait := p.reserve(p.uptime(), cost); wait > shortestWait {
 		time.Sleep(wait)
 	}
 }
@@ -142,5 +147,5 @@ func (p *pacer) backfillAhead() time.Duration {
 	if p.backfill.until == 0 {
 		return -backfillLull
 	}
-	return p.backfill.until - uptime()
+	return p.backfill.until - p.uptime()
 }

@@ -9,13 +9,14 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/store"
 	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 func TestOnlySmallGroupsWaitLongerAndUrgentOnesNotAtAll(t *testing.T) {
-	c, last := newCommitter(nil), uptime()+time.Hour
+	c, last := newCommitter(nil, startStopwatch(), machine.Real{}), time.Hour
 	expect := func(spacing time.Duration) {
 		t.Helper()
 		select {
@@ -23,9 +24,9 @@ func TestOnlySmallGroupsWaitLongerAndUrgentOnesNotAtAll(t *testing.T) {
 		default:
 			t.Fatal("the committer was not woken")
 		}
-		before := uptime()
+		before := c.uptime()
 		taken, early := c.take(new(group), last)
-		if due := last + spacing; taken || before+early > due || uptime()+early < due {
+		if due := last + spacing; taken || before+early > due || c.uptime()+early < due {
 			t.Fatalf("the group is due %v after the last, want %v", before+early-last, spacing)
 		}
 	}
@@ -34,7 +35,7 @@ func TestOnlySmallGroupsWaitLongerAndUrgentOnesNotAtAll(t *testing.T) {
 	c.add(&store.Record{Share: chain.Share{Data: make([]byte, smallGroup)}}, nil)
 	expect(commitEvery)
 
-	c = newCommitter(nil)
+	c = newCommitter(nil, startStopwatch(), machine.Real{})
 	c.add(nil, &claim{out: &outbox{caller: new(caller)}, Offer: wire.Offer{Priority: wire.Urgent}})
 	c.add(&store.Record{Share: chain.Share{Data: make([]byte, smallGroup)}}, nil)
 	if taken, early := c.take(new(group), last); !taken {
@@ -85,7 +86,7 @@ func TestWhatIsAddedLaterIsNeverInAnEarlierGroup(t *testing.T) {
 }
 
 func TestOtherWorkGetsTheCoresThatLiveWritesLeaveAndNeverNothing(t *testing.T) {
-	p, now := newPacer(), time.Duration(0)
+	p, now := newPacer(startStopwatch()), time.Duration(0)
 	// settle plays ten seconds in which other work takes all that it is given, at
 	// twice the cost that the pacer assumes, and returns the cores that it ends with.
 	settle := func(free float64, waited time.Duration) (cores float64) {
@@ -116,9 +117,9 @@ func TestOtherWorkGetsTheCoresThatLiveWritesLeaveAndNeverNothing(t *testing.T) {
 
 // Duplicates are never refused, so a stolen host can offer more backfill than there is time for.
 func TestAFloodOfBackfillIsForgottenSoonAfterItEnds(t *testing.T) {
-	p := newPacer()
+	p := newPacer(startStopwatch())
 	for range 10_000 {
-		p.keptDelay(uptime(), maxQueuedByCaller)
+		p.keptDelay(p.uptime(), maxQueuedByCaller)
 	}
 	if ahead := p.backfillAhead(); ahead < maxKeptDelay || ahead > 2*maxKeptDelay {
 		t.Fatalf("other hosts' backfill and repair wait for %v", ahead)
@@ -128,7 +129,7 @@ func TestAFloodOfBackfillIsForgottenSoonAfterItEnds(t *testing.T) {
 // A cluster file that is padded to the limit is the dearest question there is.
 func TestLiarsCannotTakeLongTurnsWithThePacer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, began := &pacer{rate: leastRate, lastLive: uptime() + time.Hour, work: line{until: uptime()}}, time.Now()
+		p, began := &pacer{stopwatch: startStopwatch(), rate: leastRate, lastLive: time.Hour}, time.Now()
 		pay := func(times, cost int) {
 			r := &reply{Server: &Server{pacer: p}, visit: &visit{caller: new(caller), grant: new(trust.Grant)}}
 			for range times {

@@ -75,7 +75,7 @@ func (s *stream) load(number uint32) (*epoch, error) {
 	e, err := s.peek(number)
 	if err == nil {
 		s.past.remove(chain.Only(number))
-		e.used, s.epochs[number] = uptime(), e
+		e.used, s.epochs[number] = s.uptime(), e
 	}
 	return e, err
 }

@@ -18,7 +18,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/gate"
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/repair"
 	"github.com/shardwitness/shardwitness/internal/store"
 	"github.com/shardwitness/shardwitness/internal/trust"
@@ -37,10 +39,13 @@ type Config struct {
 	Now      func() time.Time
 	Logger   *slog.Logger
 	Metrics  prometheus.Registerer
+	// Machine is the real one if nil. Store.FS, if set, stands in for its disk.
+	Machine machine.Machine
 }
 
 // A Server is one of the ten.
 type Server struct {
+	stopwatch
 	config      Config
 	fs          durable.FS
 	log         *slog.Logger
@@ -57,11 +62,11 @@ type Server struct {
 	repairer  *repair.Repairer
 	callers   callers
 	counters  counters
-	adopting  sync.Mutex
+	adopting  gate.Lock
 
 	pacer              *pacer
-	comparing, filling sync.Mutex          // repair's turns with the pacer
-	deferring          sync.Mutex          // held by repair while it leaves holes to the emitters
+	comparing, filling gate.Lock           // repair's turns with the pacer
+	deferring          gate.Lock           // held by repair while it leaves holes to the emitters
 	repairing          *semaphore.Weighted // room for repair in a commit
 
 	ctx     context.Context // ends at Close, or with the error that the server died of
@@ -85,9 +90,11 @@ func Open(c Config) (*Server, error) {
 	}
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.Store.Logger = cmp.Or(c.Store.Logger, c.Logger)
-	s := &Server{config: c, fs: cmp.Or(c.Store.FS, durable.OS), log: c.Logger}
+	c.Machine = machine.OrReal(c.Machine)
+	c.Store.FS = cmp.Or(c.Store.FS, c.Machine.Disk())
+	s := &Server{stopwatch: startStopwatch(), config: c, fs: c.Store.FS, log: c.Logger}
 	s.counters.commits = newCommitHistogram()
-	s.pacer, s.repairing = newPacer(), semaphore.NewWeighted(maxQueuedRepair)
+	s.pacer, s.repairing = newPacer(s.stopwatch), semaphore.NewWeighted(maxQueuedRepair)
 	s.callers.byKey = map[trust.Key]*caller{}
 	if err := s.claimFolder(); err != nil {
 		return nil, err
@@ -100,10 +107,10 @@ func Open(c Config) (*Server, error) {
 	s.store.SetPolicy(s.Cluster())
 	s.credentials = wire.AsServer(s.key)
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
-	s.committer = newCommitter(s)
+	s.committer = newCommitter(s, s.stopwatch, c.Machine)
 	s.ledger = newLedger(s.store, s.committer, s.now, cmp.Or(c.HostRate, defaultHostRate))
 	s.repairer = repair.New(repair.Config{
-		Index: s.index, Client: wire.NewClient(s.Cluster(), s.credentials), Holder: holder{s},
+		Index: s.index, Client: wire.NewClientOn(c.Machine, s.Cluster(), s.credentials), Holder: holder{s},
 		FS: s.fs, Progress: filepath.Join(c.Data, "repair-progress"), Now: c.Now, Logger: s.log,
 	})
 	s.opened = time.Now()

@@ -2,11 +2,11 @@ package store
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/codec"
+	"github.com/shardwitness/shardwitness/internal/gate"
 )
 
 const (
@@ -26,7 +26,7 @@ type steadyClock struct {
 	now    atomic.Int64
 	paused atomic.Bool
 
-	mu      sync.Mutex
+	mu      gate.Lock
 	elapsed time.Duration // when now was set
 	saved   int64
 }

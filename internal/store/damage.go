@@ -12,6 +12,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/codec"
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/gate"
 )
 
 const (
@@ -34,7 +35,7 @@ type damageList struct {
 	known map[Damage]bool // whether Damaged has returned it since it last happened
 	dirty bool
 
-	saving sync.Mutex
+	saving gate.Lock
 }
 
 func (l *damageList) add(d Damage) {

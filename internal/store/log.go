@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/codec"
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/gate"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 
 // A logWriter appends to the newest log.
 type logWriter struct {
-	mu        sync.Mutex
+	mu        gate.Lock
 	file      *file
 	out       durable.File
 	previous  int64         // the size of the log before, so that its truncation shows

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/gate"
 	"github.com/shardwitness/shardwitness/internal/prefetch"
 )
 
@@ -23,7 +24,7 @@ type logIndex struct {
 	mu    sync.RWMutex
 	parts map[*stream][]*logPart // by chapter
 
-	saving sync.Mutex // held to write or to remove the copy on disk
+	saving gate.Lock // held to write or to remove the copy on disk
 	saved  bool
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/gate"
 	"github.com/shardwitness/shardwitness/internal/trust"
 )
 
@@ -82,7 +83,7 @@ type Store struct {
 
 	clock    steadyClock
 	policy   atomic.Pointer[trust.Cluster]
-	expiring sync.Mutex // held to change the policy or the floors
+	expiring gate.Lock // held to change the policy or the floors
 
 	bucket   *bucket     // nil without a remote store
 	unwanted atomic.Bool // there may be objects to remove

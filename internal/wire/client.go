@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/trust"
 )
 
@@ -27,6 +28,7 @@ var ErrEnough = errors.New("enough answers")
 // reuses the connections. It follows newer cluster files that servers show it.
 // It is safe for concurrent use.
 type Client struct {
+	machine machine.Machine
 	me      *Credentials
 	cluster atomic.Pointer[trust.Cluster]
 	large   [disperse.Servers]chan struct{}
@@ -38,7 +40,12 @@ type Client struct {
 
 // NewClient returns a client that connects when first asked to.
 func NewClient(cluster *trust.Cluster, me *Credentials) *Client {
-	c := &Client{me: me}
+	return NewClientOn(machine.Real{}, cluster, me)
+}
+
+// NewClientOn is NewClient over the network of the given machine.
+func NewClientOn(on machine.Machine, cluster *trust.Cluster, me *Credentials) *Client {
+	c := &Client{machine: on, me: me}
 	c.cluster.Store(cluster)
 	for i := range c.large {
 		c.large[i] = make(chan struct{}, maxLargeFrames)
@@ -142,7 +149,7 @@ func (c *Client) take(ctx context.Context, server int) (conn *Conn, cluster *tru
 	if conn != nil {
 		return conn, cluster, true, nil
 	}
-	conn, welcome, err := Dial(ctx, cluster, server, c.me)
+	conn, welcome, err := DialFrom(ctx, c.machine, cluster, server, c.me)
 	if err != nil {
 		return nil, nil, false, err
 	}

@@ -5,6 +5,8 @@ import (
 	"net"
 	"syscall"
 	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/machine"
 )
 
 func TestAStallWhileConnectingIsNotTakenForADeadServer(t *testing.T) {
@@ -21,7 +23,7 @@ func TestAStallWhileConnectingIsNotTakenForADeadServer(t *testing.T) {
 		}
 		return ctx.Err()
 	}}
-	conn, err := connect(t.Context(), dialer, listener.Addr().String())
+	conn, err := connect(t.Context(), machine.Real{}, dialer, listener.Addr().String())
 	if err != nil || attempts != 2 {
 		t.Fatalf("after %d attempts: %v", attempts, err)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/codec"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/trust"
 )
 
@@ -107,10 +108,10 @@ var ErrImpostor = errors.New("its key is not the one in the cluster file: the fi
 
 // connect tries once more after a timeout. The limit is short, so it may be this
 // process that stalled, and callers give up on a server that they cannot reach.
-func connect(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
-	raw, err := dialer.DialContext(ctx, "tcp", address)
+func connect(ctx context.Context, from machine.Machine, dialer *net.Dialer, address string) (net.Conn, error) {
+	raw, err := from.Dial(ctx, dialer, address)
 	if op, ok := errors.AsType[*net.OpError](err); ok && op.Timeout() && dialer.Timeout <= connectTimeout {
-		return dialer.DialContext(ctx, "tcp", address)
+		return from.Dial(ctx, dialer, address)
 	}
 	return raw, err
 }
@@ -118,13 +119,18 @@ func connect(ctx context.Context, dialer *net.Dialer, address string) (net.Conn,
 // Dial connects to a server and checks its key against the cluster file. A
 // refusal by the server is returned as an *Error.
 func Dial(ctx context.Context, cluster *trust.Cluster, server int, me *Credentials) (*Conn, *Welcome, error) {
+	return DialFrom(ctx, machine.Real{}, cluster, server, me)
+}
+
+// DialFrom is Dial over the network of the given machine.
+func DialFrom(ctx context.Context, from machine.Machine, cluster *trust.Cluster, server int, me *Credentials) (*Conn, *Welcome, error) {
 	dialer := net.Dialer{Timeout: connectTimeout}
 	if me.role == RoleInvestigator {
 		dialer.Timeout = handshakeTimeout // it does not dial again, and sets its own patience
 	} else if me.role == RoleEmitter {
 		dialer.Control = preferCubic
 	}
-	raw, err := connect(ctx, &dialer, cluster.Servers[server].Address)
+	raw, err := connect(ctx, from, &dialer, cluster.Servers[server].Address)
 	if err != nil {
 		return nil, nil, fmt.Errorf("server %d: %w", server, err)
 	}
