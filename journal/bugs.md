@@ -255,6 +255,13 @@ Unicode tables do not call graphic; the specification and the second verifier es
 were equal, but a third party could not reproduce the report's hash, and a new Unicode version would have changed it. All three
 now have one fixed list. (`TestHonestServers` in `test/verifier` gives both verifiers every character.)
 
+### A thief could destroy whole epochs that were not yet saved, and the stream was intact
+
+Found by asking how a thief could get rid of a source note. *Cause:* a rebuild followed the hashes that chain one checkpoint to
+the last, and never looked at their numbers. A thief who kept an epoch from the servers could delete it from the spool, and chain
+the next to the clean end of the one before. *Fix:* passing over an epoch's number is an open end, in both verifiers
+(`TestASourceNoteCannotBeTakenOutWithoutAFinding`).
+
 ## Getting a rebuild done
 
 ### Three liars could fill the memory of a rebuild, and of repair

@@ -25,6 +25,7 @@ const (
 	sayTruncated    = "the host's receipts show that these entries were saved, and the servers no longer have them"
 	sayEndCut       = "the host's receipts show that a batch without entries was saved here, and the servers no longer have it"
 	sayCrash        = "the epoch before this number has no sealed end: the host crashed, or was made to look so"
+	saySkipped      = "the host's keys passed over one epoch or more here: whatever those held was destroyed before it was saved"
 	sayOpen         = "the stream has no sealed end: the host is running, crashed, or its tail was cut off"
 	sayOpenBeyond   = "nothing shows that the stream ended where the damage does: entries from here on may be lost too"
 	sayNothing      = "nothing signed was found of this life: it was never used, or servers hide it, or they invent it"
@@ -52,15 +53,16 @@ const (
 // findings collects a report's findings, and joins each to the one before of its
 // kind if they are neighbours.
 type findings struct {
-	verdict Verdict
-	list    []Finding
-	latest  map[Kind]int
-	counts  map[Kind]int
-	omitted map[Kind]uint64
+	verdict  Verdict
+	list     []Finding
+	latest   map[Kind]int
+	counts   map[Kind]int
+	omitted  map[Kind]uint64
+	troubles map[Trouble]int // of the Source findings in the list
 }
 
 func newFindings() findings {
-	return findings{Intact, []Finding{}, map[Kind]int{}, map[Kind]int{}, map[Kind]uint64{}}
+	return findings{Intact, []Finding{}, map[Kind]int{}, map[Kind]int{}, map[Kind]uint64{}, map[Trouble]int{}}
 }
 
 func (s *findings) add(f Finding) {

@@ -32,6 +32,7 @@ type life struct {
 	// The last thing that was accepted.
 	position   chain.Position
 	checkpoint chain.Hash
+	nextEpoch  uint32       // the number that follows that checkpoint's
 	tips       []chain.Hash // its hash, and those of its twins
 	end        chain.End
 	next       uint64 // the first number after it
@@ -51,7 +52,7 @@ type life struct {
 
 func (f *fold) newLife(number uint32) *life {
 	return &life{fold: f, window: f.question.Window, number: number, testimony: f.testify(number), heard: disperse.Servers,
-		tips: make([]chain.Hash, 1), next: 1, clock: math.MinInt64, begun: math.MaxInt64, hole: hole{turnout: judge.Full}}
+		tips: make([]chain.Hash, 1), nextEpoch: 1, next: 1, clock: math.MinInt64, begun: math.MaxInt64, hole: hole{turnout: judge.Full}}
 }
 
 func (l *life) count(t judge.Turnout) {
@@ -99,9 +100,16 @@ func (l *life) take(d *judge.Dossier) error {
 	if linked && c.FirstSeq == l.next && l.end == chain.More && l.position.Epoch != 0 && l.forked == 0 && l.inside(c.Time) {
 		l.note(OpenEnd, l.next, l.next, sayCrash)
 	}
+	// An emitter uses every epoch number in turn. A thief who deletes epochs that no
+	// server has seen yet can chain to the one before them, but their keys are gone.
+	skipsEpochs := linked && c.FirstSeq == l.next && c.Epoch > l.nextEpoch
+	if skipsEpochs && l.forked == 0 && l.inside(c.Time) {
+		l.note(OpenEnd, l.next, l.next, saySkipped)
+	}
 	l.bridge(c.FirstSeq, c.Time, linked)
 	l.accepted(d, 0, br.Hash)
 	l.checkpoint, l.end = br.Hash, chain.More
+	l.nextEpoch = c.Epoch + 1
 	seen, dated := br.Witness.Claim()
 	if l.begun = math.MaxInt64; dated {
 		l.begun = seen
@@ -138,6 +146,7 @@ func (l *life) expire(c *chain.Checkpoint, sealed bool) {
 	}
 	l.expired, l.hole.pieces, l.hole.forged = true, nil, false
 	l.checkpoint, l.tips, l.end, l.next = c.PrevCheckpoint, append(l.tips[:0], c.PrevBatch), chain.Turn, c.FirstSeq
+	l.nextEpoch = c.Epoch
 	l.passed = l.passed || l.next > l.window.To
 }
 
@@ -184,6 +193,7 @@ func (l *life) release(br *judge.Branch, b *judge.Batch) error {
 	if n := b.Contents.Notes.Refused; n > 0 && l.inside(b.MaxTime) && b.NextSeq() >= w.From {
 		l.findings.add(Finding{Kind: Refused, Life: l.number, First: b.NextSeq(), Count: n, Detail: sayRefused, Time: l.lastTime()})
 	}
+	l.reportSources(b)
 	return nil
 }
 

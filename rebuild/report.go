@@ -48,6 +48,7 @@ const (
 	Expired       Kind = "expired"        // deleted after the retention period
 	Clock         Kind = "clock"          // the host's times run backwards, or disagree with the servers'
 	NewLife       Kind = "new-life"       // the host was enrolled again
+	Source        Kind = "source"         // an input of the host was cut, lost, unreadable or held back, before First
 )
 
 // Verdict returns the best verdict that a report with a finding of kind k can have.
@@ -72,14 +73,18 @@ type Finding struct {
 	First  uint64 `json:"first"`
 	Last   uint64 `json:"last,omitzero"`
 	Detail string `json:"detail"`
-	Count  uint64 `json:"count,omitzero"` // entries refused, or shares rejected
+	Count  uint64 `json:"count,omitzero"` // entries refused or dropped, or shares rejected
+	// Source is the host's name for an input, in printable ASCII, and Trouble is
+	// what went wrong with it. Only a finding of the kind Source has them.
+	Source  string  `json:"source,omitzero"`
+	Trouble Trouble `json:"trouble,omitzero"`
 	// Time is the host's last proven time before the finding, for a timeline.
 	Time time.Time `json:"time,omitzero"`
 }
 
 // A Report says what a rebuild proved and what it could not. Only names that
-// pass the authority's checks and text of this package appear in it, never the
-// contents of entries.
+// pass the authority's checks, the names of inputs and text of this package
+// appear in it, never the contents of entries.
 type Report struct {
 	Host     string    `json:"host"`
 	Verdict  Verdict   `json:"verdict"`

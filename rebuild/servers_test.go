@@ -3,6 +3,7 @@ package rebuild
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"path/filepath"
@@ -110,7 +111,8 @@ func TestExpiryOvertakesARebuild(t *testing.T) {
 	v.outcome(t, Request{Since: today}, nil).is(t, "intact; valid 19-24")
 }
 
-// Epoch numbers may jump, also across pages of outlines.
+// Epoch numbers may jump, also across pages of outlines. Only a thief makes them
+// jump, so each such place is an open end, but every entry is found.
 func TestSparseEpochs(t *testing.T) {
 	w, listeners := listen(t)
 	s := newScript(w, "web-1")
@@ -119,10 +121,13 @@ func TestSparseEpochs(t *testing.T) {
 		s.epoch(chain.Turn)
 	}
 	v := s.epoch(chain.Stop).serve(t, w.Cluster, listeners)
-	v.outcome(t, Request{}, nil).is(t, "intact; valid 1-30")
+	v.outcome(t, Request{}, nil).is(t, "open; valid 1-30; open-end 7; open-end 19")
 	for i, e := range s.epochs {
 		first, sealed := e.checkpoint.FirstSeq, time.UnixMicro(e.checkpoint.Time)
 		want := "intact; valid" + ranges([]Entry{{Seq: first}})
+		if followsJump := first == 7 || first == 19; followsJump {
+			want = fmt.Sprintf("open; valid %d-%d; open-end %d", first, first, first)
+		}
 		v.outcome(t, Request{From: first, To: first}, nil).is(t, want)
 		if v.outcome(t, Request{Since: sealed, Until: sealed.Add(time.Millisecond)}, nil).is(t, want); t.Failed() {
 			t.Fatalf("in epoch %d of %d", i+1, len(s.epochs))

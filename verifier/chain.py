@@ -103,19 +103,33 @@ Entry = namedtuple("Entry", "seq time data valid")
 class Notes:
     def __init__(self):
         self.refused, self.receipts, self.close_tag = 0, [], None
+        self.sources = []
+
+
+SourceNote = namedtuple("SourceNote", "trouble count source")
+TROUBLES = ("cut", "lost", "unreadable", "dropped", "slowed")
+
+
+def read_source_note(r):
+    trouble, count, name = r.uint(1, 1, len(TROUBLES)), r.uint(8), r.bytes()
+    require(len(name) <= 200 and all(0x20 <= byte <= 0x7e for byte in name), "an input's name is not short, printable ASCII")
+    return SourceNote(TROUBLES[trouble - 1], count, name.decode())
 
 
 def read_notes(r):
     notes = Notes()
-    while not r.done() and (kind := r.uint(1, high=3)):
+    while not r.done() and (kind := r.uint(1, high=4)):
         body = r.bytes()
         if kind == 1:
             notes.refused = whole(lambda r: r.uint(8), body)
         elif kind == 2:
             notes.receipts.append(whole(lambda r: (r.uint(4), r.take(32), read_receipts(r))[1:], body))
             require(len(notes.receipts) <= 16, "too many notes")
-        else:
+        elif kind == 3:
             notes.close_tag = whole(lambda r: r.take(16), body)
+        else:
+            notes.sources.append(whole(read_source_note, body))
+            require(len(notes.sources) <= 16, "too many notes")
     return notes
 
 

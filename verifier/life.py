@@ -25,6 +25,7 @@ class Life:
         self.next = 1  # the first number not accounted for
         # The last thing accepted.
         self.position, self.checkpoint, self.tips, self.close = (0, 0), ZEROS, {ZEROS}, 0
+        self.next_epoch = 1  # the number that follows that checkpoint's
         # The hole after it.
         self.pieces, self.ready, self.forged = [], SERVERS, False
         self.reserved = self.forked = self.epoch = 0
@@ -185,9 +186,12 @@ class Life:
         unsealed = not self.close and self.position != (0, 0) and not self.forked
         if linked and c.first_seq == self.next and unsealed and self.inside(c.time):
             self.note("open-end", self.next, self.next)  # R22: a crash
+        skips_epochs = linked and c.first_seq == self.next and c.epoch > self.next_epoch
+        if skips_epochs and not self.forked and self.inside(c.time):
+            self.note("open-end", self.next, self.next)  # R22: epochs were passed over
         self.bridge(c.first_seq, c.time, linked)
         self.accept(d, 0, br.hash)
-        self.checkpoint, self.close = br.hash, 0
+        self.checkpoint, self.close, self.next_epoch = br.hash, 0, c.epoch + 1
         times = sorted(r.time for r in next((s for s in br.receipt_sets if s), []))
         self.begun = times[THRESHOLD - 1] if len(times) >= QUORUM else None
         self.see(c.time)
@@ -200,6 +204,7 @@ class Life:
             self.note("expired", self.next, c.first_seq)
         self.pieces, self.forged = [], False
         self.checkpoint, self.tips, self.close = c.prev_checkpoint, {c.prev_batch}, TURN
+        self.next_epoch = c.epoch
         self.advance(c.first_seq)
 
     def compare_clocks(self, d, br):
@@ -342,6 +347,9 @@ class Life:
             self.see(b.min_time)
         if b.contents.notes.refused and self.inside(b.max_time):
             self.note("refused", self.next, self.next)
+        if self.inside(b.max_time) and self.next >= self.window.first:
+            for note in b.contents.notes.sources:  # R25
+                self.case.add_source(self.number, self.next, note)
 
     # The end of a life (R20, R22).
 

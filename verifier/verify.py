@@ -41,6 +41,10 @@ class Case:
         else:
             self.findings.append({"kind": kind, "life": life, "first": first} | ({"last": last} if last else {}))
 
+    def add_source(self, life, first, note):
+        finding = {"kind": "source", "life": life, "first": first, "source": note.source, "trouble": note.trouble}
+        self.findings.append(finding | ({"count": note.count} if note.count else {}))
+
     def output(self, life, entry, witnessed):
         self.entries += 1
         self.write(self.host, life, entry, witnessed)

@@ -90,6 +90,8 @@ func TestASealerKeepsTheLimitsOfAnEpoch(t *testing.T) {
 	h := fixture.New().Enroll("web-1", 1)
 	longest := slices.Repeat([]chain.Receipt{{Leaf: chain.MaxCommit - 1, Path: make([]chain.Hash, 16)}}, disperse.Servers)
 	notes := chain.Notes{Refused: 1, Witnessed: slices.Repeat([]chain.Witnessed{{Receipts: longest}}, chain.MaxWitnessed)}
+	longestName := string(bytes.Repeat([]byte("x"), chain.MaxSourceName))
+	notes.Sources = slices.Repeat([]chain.SourceNote{{Trouble: chain.SourceCut, Source: longestName}}, chain.MaxSourceNotes)
 	for _, size := range []int{40, 250 << 10, chain.MaxEntry} {
 		total := 0
 		for _, header := range fillEpoch(h, size, notes) {

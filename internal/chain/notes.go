@@ -10,12 +10,14 @@ const (
 	noteRefused
 	noteWitnessed
 	noteClose
+	noteSource
 )
 
 // Notes are what a batch carries besides entries. They have no sequence number.
 type Notes struct {
-	Refused   uint64      // entries turned away since the last such note
-	Witnessed []Witnessed // checkpoints of this or earlier epochs that were saved
+	Refused   uint64       // entries turned away since the last such note
+	Witnessed []Witnessed  // checkpoints of this or earlier epochs that were saved
+	Sources   []SourceNote // trouble with the host's inputs
 }
 
 // Witnessed is the receipts of one checkpoint. They date it and settle forks.
@@ -34,13 +36,16 @@ func (n Notes) append(b []byte) []byte {
 	for _, w := range n.Witnessed {
 		b = appendNote(b, noteWitnessed, AppendReceipts(append(codec.U32(nil, w.Epoch), w.Checkpoint[:]...), w.Receipts))
 	}
+	for _, source := range n.Sources {
+		b = appendNote(b, noteSource, source.append(nil))
+	}
 	return b
 }
 
 // read decodes the notes and the padding, and returns the close's tag, if any.
 func (n *Notes) read(r *codec.Reader) (closeTag []byte) {
 	for r.Len() > 0 {
-		kind := r.U8(noteClose)
+		kind := r.U8(noteSource)
 		if kind == notePadding {
 			r.Rest()
 			break
@@ -56,8 +61,10 @@ func (n *Notes) read(r *codec.Reader) (closeTag []byte) {
 			n.Witnessed = append(n.Witnessed, w)
 		case noteClose:
 			closeTag = body.Take(16)
+		case noteSource:
+			n.Sources = append(n.Sources, readSourceNote(body))
 		}
-		if body.Done() != nil || len(n.Witnessed) > MaxWitnessed {
+		if body.Done() != nil || len(n.Witnessed) > MaxWitnessed || len(n.Sources) > MaxSourceNotes {
 			r.Fail()
 		}
 	}

@@ -43,6 +43,7 @@ var kindWording = map[rebuild.Kind]kindWords{
 	rebuild.OpenEnd:       {"Open end", open},
 	rebuild.RejectedShare: {"Rejected share", note},
 	rebuild.Refused:       {"Refused", note},
+	rebuild.Source:        {"Source", note},
 	rebuild.Expired:       {"Expired", expired},
 	rebuild.Clock:         {"Clock", note},
 	rebuild.NewLife:       {"New life", note},
@@ -99,6 +100,10 @@ func explain(f rebuild.Finding) string {
 	switch {
 	case f.Kind == rebuild.Refused:
 		text += " (" + counted(f.Count, "entry", "entries") + ")"
+	case f.Kind == rebuild.Source && f.Count > 0:
+		text += " (" + printable(f.Source) + ", " + counted(f.Count, "entry", "entries") + ")"
+	case f.Kind == rebuild.Source:
+		text += " (" + printable(f.Source) + ")"
 	case f.Kind == rebuild.RejectedShare && f.Count > 0:
 		text += " (" + counted(f.Count, "share", "shares") + ")"
 	}

@@ -48,6 +48,12 @@ def covered(report):
     return places | set(joined)
 
 
+def sources(report):
+    """All that the findings about inputs say."""
+    return sorted((f["life"], f["first"], f.get("source", ""), f["trouble"], f.get("count", 0))
+                  for f in report["findings"] if f["kind"] == "source")
+
+
 def differences(first, second):
     if first.exit != second.exit:
         yield f"exit {first.exit} in Go and {second.exit} in Python:\n{first.messages}{second.messages}"
@@ -62,6 +68,8 @@ def differences(first, second):
     for field in second.report.keys() - {"findings"}:
         if first.report[field] != second.report[field]:
             yield f"{field} is {first.report[field]} in Go and {second.report[field]} in Python"
+    if sources(first.report) != sources(second.report):
+        yield f"sources are {sources(first.report)} in Go and {sources(second.report)} in Python"
     a, b = covered(first.report), covered(second.report)
     if a != b:
         yield f"findings only in Go: {sorted(a - b, key=str)}; only in Python: {sorted(b - a, key=str)}"

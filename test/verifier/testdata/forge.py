@@ -121,9 +121,12 @@ class Forger:
             text += note(2, u32(c.epoch) + c.hash + self.some_receipts(c.hash, c.time))
         if self.odd(0.08):
             text += note(1, u64(self.rng.randrange(3)))
+        if self.odd(0.08):
+            name = self.pick(b"follow /var/log/auth.log", 0.3, b"", b"x" * 200, b"x" * 201, b"\x1b[2J", b"\xc3\xa9")
+            text += note(4, u8(self.rng.randrange(7)) + u64(self.rng.randrange(3)) + sized(name)) * self.pick(1, 0.2, 16, 17)
         if end:
             text += note(3, self.pick(MAC(keys.entry_key(after), b"\x02" + u64(after) + u8(end)), 0.04, bytes(16)))
-        text += self.pick(b"", 0.03, note(4, b""), note(1, b"short"), b"\x00\x07", note(2, bytes(37)))
+        text += self.pick(b"", 0.03, note(4, b""), note(5, b""), note(1, b"short"), b"\x00\x07", note(2, bytes(37)))
         return text + bytes(-(len(text) + 28) % 256)
 
     def batch(self, c, keys, index, tip, end):
@@ -170,6 +173,8 @@ class Forger:
         tips, epochs = [SimpleNamespace(checkpoint=ZEROS, prev=ZEROS, seq=1, time=START)], self.rng.randint(1, 4)
         self.heads[life], absent = epochs, self.odd(0.1)
         for epoch in range(1, epochs + 1):
+            if epoch < epochs and self.odd(0.03):
+                continue  # the next epoch chains to the one before this
             branches = sorted(self.branch(life, epoch, self.rng.choice(tips), 2 if epoch == epochs else 1)
                               for _ in range(self.pick(1, 0.12, 2, 2, 3)))
             tips = [tip for _, _, tip in branches]
