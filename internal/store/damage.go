@@ -101,9 +101,11 @@ func (s *Store) reportMark(f *file, mark int64, d Damage) {
 		f.log.mu.RLock()
 		defer f.log.mu.RUnlock()
 	}
+	s.losses.begin()
 	if f.markBad(mark) {
 		s.damage.add(d)
 	}
+	s.losses.add(Loss{Stream: d.Stream, Epochs: d.Epochs})
 }
 
 // reportUnknown records that f has lost records that cannot be named.

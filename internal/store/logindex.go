@@ -50,7 +50,7 @@ type logEntry struct {
 
 func entryOf(r *Record, at extent) logEntry {
 	if r.Checkpoint != nil {
-		return logEntry{r.Stream, r.Hint, r.Epoch, r.Received, r.Checkpoint.Span(), at}
+		return logEntry{r.Stream, r.Hint, r.Epoch, r.Received, r.Checkpoint.LinkedSpan(), at}
 	}
 	return logEntry{r.Stream, r.Hint, r.Epoch, r.Received, r.Share.Span(), at}
 }

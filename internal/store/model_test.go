@@ -114,6 +114,8 @@ func (r *trial) ask(h *host) {
 	a, b := r.Uint32N(h.epoch+2), r.Uint32N(h.epoch+2)
 	r.model.checkRange(r, r.store, h.stream, chain.Range{First: min(a, b), Last: max(a, b)})
 
+	r.model.checkStretches(r, r.store, h.stream)
+
 	w := chain.Whole
 	if r.IntN(2) == 0 {
 		w.From = r.Uint64N(h.last.NextSeq() + 5)

@@ -31,8 +31,8 @@ func epochsOf(chapter uint32) chain.Range {
 // A piece is one checkpoint or one run of shares.
 type piece struct {
 	epoch    uint32
-	received int64 // of its newest share
-	span     chain.Span
+	received int64      // of its newest share
+	span     chain.Span // of a checkpoint, its LinkedSpan
 
 	file    *file    // nil if it is in memory
 	extents []extent // in a segment, its block; in a log, a frame for each record
@@ -90,7 +90,7 @@ func (x *index) appendFrame(b []byte, id uint64) []byte {
 	b = codec.Uvarint(codec.I64(b, x.written), len(x.pieces))
 	for i := range x.pieces {
 		p := &x.pieces[i]
-		b = p.span.Append(codec.Varint(codec.Uvarint(b, p.epoch), x.written-p.received))
+		b = p.span.AppendLinked(codec.Varint(codec.Uvarint(b, p.epoch), x.written-p.received))
 		b = codec.U32(appendExtents(b, p.extents), p.sum)
 	}
 	return endFrame(b, start)
@@ -109,7 +109,7 @@ func (x *index) parse(b []byte, f *file) (*index, error) {
 	for i := range x.pieces {
 		p := &x.pieces[i]
 		p.file, p.epoch, p.received = f, uint32(r.Uvarint(math.MaxUint32)), x.written-r.Varint()
-		p.span.Read(r)
+		p.span.ReadLinked(r)
 		p.extents, p.sum, p.size = readExtents(r, p.extents), r.U32(), 0
 		for _, e := range p.extents {
 			p.size += e.length

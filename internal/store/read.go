@@ -150,7 +150,19 @@ func (s *Store) Outlines(name chain.Stream, epochs chain.Range, each func(chain.
 	})
 }
 
+// outline returns the outline of one epoch's pieces, as the protocol has it.
 func outline(pieces []piece) chain.Outline {
+	o := linkedOutline(pieces)
+	for i := range o.Spans {
+		if o.Spans[i].Indexes.First == 0 {
+			o.Spans[i].Prev = chain.Hash{}
+		}
+	}
+	return o
+}
+
+// linkedOutline is outline, but each checkpoint names the end of the epoch before.
+func linkedOutline(pieces []piece) chain.Outline {
 	o := chain.Outline{Epoch: pieces[0].epoch, Received: pieces[0].received}
 	for i := range pieces {
 		o.Received = max(o.Received, pieces[i].received)

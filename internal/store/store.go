@@ -77,6 +77,7 @@ type Store struct {
 	streams   streamTable
 	catalogue *catalogue
 	damage    damageList
+	losses    lossList
 	handles   handles
 	parsed    parsedIndexes
 	scratch   scratch

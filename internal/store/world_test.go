@@ -38,7 +38,7 @@ func (h *host) begin(skip uint32) Record {
 	h.epoch += 1 + skip
 	h.now += 1000
 	c := &chain.Checkpoint{Enrollment: trust.Enrollment{Host: h.stream.Host, Life: h.stream.Life},
-		Epoch: h.epoch, Time: h.now, FirstSeq: h.last.NextSeq()}
+		Epoch: h.epoch, Time: h.now, FirstSeq: h.last.NextSeq(), PrevBatch: h.last.Fingerprint}
 	h.random.Read(c.Commitment[:])
 	h.last = chain.SignedHeader{Header: chain.Header{Checkpoint: c.Hash(), FirstSeq: c.FirstSeq}, Fingerprint: c.Hash()}
 	return Record{Stream: h.stream, Epoch: h.epoch, Received: h.now, Checkpoint: c}
@@ -190,6 +190,7 @@ func (m model) check(t testing.TB, s *Store) {
 	t.Helper()
 	for _, st := range m.streams() {
 		m.checkRange(t, s, st, chain.Everything)
+		m.checkStretches(t, s, st)
 		if want := m.of(st, chain.Everything); s.Last(st) != want[len(want)-1].Epoch {
 			t.Fatalf("%v: last epoch %d, want %d", st, s.Last(st), want[len(want)-1].Epoch)
 		}
