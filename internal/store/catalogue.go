@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,9 +28,9 @@ const (
 // log of its own: a segment's key is written after its rows, so whichever keys
 // survive a crash say which segments need no second listing.
 type catalogue struct {
-	dir      string
-	inMemory bool // for a file system that Pebble cannot reach
-	logger   *slog.Logger
+	dir    string
+	files  vfs.FS
+	logger *slog.Logger
 
 	mu       sync.RWMutex // held exclusively to close or replace db
 	db       *pebble.DB
@@ -68,8 +67,8 @@ func (c *catalogue) reopen(overlaid bool) (err error) {
 		c.db.Close()
 		c.db = nil
 	}
-	if c.damaged.Load() && !c.inMemory {
-		if err := os.RemoveAll(c.dir); err != nil {
+	if c.damaged.Load() {
+		if err := c.files.RemoveAll(c.dir); err != nil {
 			return err
 		}
 	}
@@ -83,7 +82,7 @@ func (c *catalogue) reopen(overlaid bool) (err error) {
 
 func (c *catalogue) options() *pebble.Options {
 	o := &pebble.Options{
-		DisableWAL: true, MemTableSize: 32 << 20, CacheSize: 128 << 20, MaxOpenFiles: 512,
+		FS: c.files, DisableWAL: true, MemTableSize: 32 << 20, CacheSize: 128 << 20, MaxOpenFiles: 512,
 		// A write must not wait for a flush, which on a full disk never ends.
 		MemTableStopWritesThreshold: 1 << 10, L0StopWritesThreshold: 1 << 20,
 		FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLogger{c},
@@ -92,10 +91,8 @@ func (c *catalogue) options() *pebble.Options {
 			BackgroundError: c.fail,
 		},
 	}
-	if c.inMemory {
-		o.FS = vfs.NewMem()
-	} else if c.overlaid.Load() {
-		o.FS, o.DisableAutomaticCompactions = &overlay{FS: vfs.NewMem()}, true
+	if c.overlaid.Load() {
+		o.FS, o.DisableAutomaticCompactions = &overlay{FS: vfs.NewMem(), disk: c.files}, true
 	}
 	return o
 }

@@ -13,7 +13,8 @@ import (
 // all that it changes is kept in memory, and is forgotten with the overlay.
 // Pebble never writes to a file that it made in an earlier run.
 type overlay struct {
-	vfs.FS           // in memory
+	vfs.FS  // in memory
+	disk    vfs.FS
 	removed sync.Map // names on the disk
 }
 
@@ -25,7 +26,7 @@ func (o *overlay) onDisk(name string, err error) bool {
 func (o *overlay) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	f, err := o.FS.Open(name, options...)
 	if o.onDisk(name, err) {
-		return vfs.Default.Open(name, options...)
+		return o.disk.Open(name, options...)
 	}
 	return f, err
 }
@@ -33,7 +34,7 @@ func (o *overlay) Open(name string, options ...vfs.OpenOption) (vfs.File, error)
 func (o *overlay) Stat(name string) (vfs.FileInfo, error) {
 	info, err := o.FS.Stat(name)
 	if o.onDisk(name, err) {
-		return vfs.Default.Stat(name)
+		return o.disk.Stat(name)
 	}
 	return info, err
 }
@@ -49,7 +50,7 @@ func (o *overlay) Remove(name string) error {
 
 func (o *overlay) List(dir string) ([]string, error) {
 	names, err := o.FS.List(dir)
-	below, _ := vfs.Default.List(dir) // there may be no catalogue yet
+	below, _ := o.disk.List(dir) // there may be no catalogue yet
 	for _, name := range below {
 		if _, removed := o.removed.Load(o.PathJoin(dir, name)); !removed {
 			names = append(names, name)

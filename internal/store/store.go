@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/gate"
@@ -63,6 +65,16 @@ func (o Options) withDefaults() Options {
 	o.LogAge, o.LogIdle = cmp.Or(o.LogAge, 15*time.Second), cmp.Or(o.LogIdle, 2*time.Second)
 	o.SegmentSize, o.FanIn = cmp.Or(o.SegmentSize, 16<<30), max(2, cmp.Or(o.FanIn, 64))
 	return o
+}
+
+// catalogueFiles returns where Pebble keeps its files. It writes them from
+// goroutines of its own, so a test that numbers the steps of a simulated disk,
+// to fail each in turn, has them kept in memory.
+func (o Options) catalogueFiles() vfs.FS {
+	if o.manual && o.FS != durable.OS {
+		return vfs.NewMem()
+	}
+	return pebbleFS{disk: o.FS}
 }
 
 // A Store holds what one server has received. All its methods may be called
@@ -139,7 +151,7 @@ func Open(dir string, o Options) (*Store, error) {
 	}
 	s.indexer.queue, s.indexer.spare = make(chan *commit, maxUnindexed), make(chan *commit, spareCommits)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.catalogue = &catalogue{dir: filepath.Join(dir, catalogueDir), inMemory: o.FS != durable.OS, logger: o.Logger}
+	s.catalogue = &catalogue{dir: filepath.Join(dir, catalogueDir), files: o.catalogueFiles(), logger: o.Logger}
 	if err := s.recover(); err != nil {
 		s.cancel()
 		s.handles.close()

@@ -78,9 +78,8 @@ func (f *FS) syncDir(dir string) {
 	})
 }
 
-// halt stops f, and returns its successor with no files yet. Steps count on.
-func (f *FS) halt() *FS {
-	f.halted = true
+// successor returns the disk that follows f, with no files yet. Steps count on.
+func (f *FS) successor() *FS {
 	next := New()
 	next.dirs, next.capacity, next.steps = maps.Clone(f.dirs), f.capacity, f.steps
 	return next
@@ -92,7 +91,39 @@ func (f *FS) halt() *FS {
 func (f *FS) Crash(loss Loss, seed uint64) *FS {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	next, random := f.halt(), rand.New(rand.NewPCG(seed, 0))
+	f.halted = true
+	return f.afterCrash(loss, seed)
+}
+
+// Image returns the disk that a Crash would leave now, and lets f go on. With
+// KeepAll it is a backup, and with LoseAll it is what is really synced.
+func (f *FS) Image(loss Loss, seed uint64) *FS {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.afterCrash(loss, seed)
+}
+
+// HasSynced reports whether any file that every Crash would keep contains the
+// given bytes, in its synced part.
+func (f *FS) HasSynced(wanted []byte) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	doomed := map[*node]bool{}
+	for _, r := range f.unsynced {
+		if r.to == "" {
+			doomed[f.disk[r.from].node] = true // a crash may keep its removal
+		}
+	}
+	for _, e := range f.disk {
+		if e.node != nil && !doomed[e.node] && bytes.Contains(e.node.disk, wanted) {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *FS) afterCrash(loss Loss, seed uint64) *FS {
+	next, random := f.successor(), rand.New(rand.NewPCG(seed, 0))
 	keep := func() bool { return loss == KeepAll || loss == Tear && random.IntN(2) == 0 }
 	disk := maps.Clone(f.disk)
 	for _, r := range f.unsynced {
@@ -134,7 +165,8 @@ func (n *node) after(keep func() bool) []byte {
 func (f *FS) Kill() *FS {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	next, copies := f.halt(), map[*node]*node{nil: nil}
+	f.halted = true
+	next, copies := f.successor(), map[*node]*node{nil: nil}
 	clone := func(n *node) *node {
 		if _, ok := copies[n]; !ok {
 			copies[n] = &node{bytes.Clone(n.data), bytes.Clone(n.disk), slices.Clone(n.unsynced)}

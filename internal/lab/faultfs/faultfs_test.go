@@ -141,3 +141,23 @@ func TestDirectNeedsAlignment(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestOnlyWhatEveryCrashKeepsCountsAsSynced(t *testing.T) {
+	f, h := withFile(t, "first")
+	_, err := h.WriteAt([]byte("second"), 5)
+	must(t, err)
+	if !f.HasSynced([]byte("first")) || f.HasSynced([]byte("second")) {
+		t.Error("a write counts as synced before its sync")
+	}
+	if synced, all := read(t, f.Image(LoseAll, 0), "/d/f"), read(t, f.Image(KeepAll, 0), "/d/f"); synced != "first" || all != "firstsecond" {
+		t.Errorf("the images hold %q and %q", synced, all)
+	}
+	must(t, h.Sync()) // which also shows that taking an image does not halt the disk
+	if !f.HasSynced([]byte("second")) {
+		t.Error("a write does not count after its sync")
+	}
+	must(t, f.Remove("/d/f"))
+	if f.HasSynced([]byte("first")) {
+		t.Error("a file counts although a crash could keep its removal")
+	}
+}
