@@ -322,6 +322,15 @@ without a liar. Now only those pay who claimed to hold epochs, for their own ans
 
 ## The lab and the tests
 
+### Three decoders allocated out of all proportion
+
+Found once every fuzzer had a limit on what it allocates, and by inputs made of the smallest element, repeated. Five bytes of
+evidence made `verify` allocate 32 MiB: a length is now believed only as far as earlier records have borne it out. An OTLP record
+of 1 MiB, all empty attributes, took 143 MB in the emitter: such a record is now saved as its bytes, undecoded. A journal
+field that is an array took 44 times its size, and is no longer decoded. (`FuzzEvidenceReader`,
+`TestADenseOTLPRecordIsNotDecoded`, `FuzzSmallDecoders`) The limit has one wide exception. Splitting an OTLP request still
+makes up to 630 bytes of garbage for each byte, if its records are empty, though it holds only one record's at a time.
+
 ### The lab started a server before the killed one was gone
 
 Found by the soak (seed 16): a server ended with "in use by another process". `swlab stop` waited until every thread listed

@@ -121,9 +121,10 @@ type record struct {
 }
 
 type evidenceReader struct {
-	from  io.Reader
-	whole hash.Hash
-	link  link
+	from    io.Reader
+	whole   hash.Hash
+	link    link
+	largest int // of the records so far, in bytes
 }
 
 func newEvidenceReader(from io.Reader) (*evidenceReader, error) {
@@ -146,14 +147,16 @@ func (r *evidenceReader) next() (*record, error) {
 	if size > maxRecord {
 		return nil, codec.ErrMalformed
 	}
-	// A length is only believed as far as an honest epoch goes. The rest has to arrive first.
+	// Whoever made the file chose this length. It is believed only as far as earlier
+	// records have borne out, and the rest has to arrive before it takes memory.
 	total := size + ed25519.SignatureSize
-	buffer := bytes.NewBuffer(make([]byte, 0, min(total, 2*chain.MaxEpochBytes)+bytes.MinRead))
+	buffer := bytes.NewBuffer(make([]byte, 0, min(total, 2*r.largest)+bytes.MinRead))
 	if _, err := io.CopyN(buffer, r.from, int64(total)); err == io.EOF {
 		return nil, io.ErrUnexpectedEOF
 	} else if err != nil {
 		return nil, err
 	}
+	r.largest = max(r.largest, total)
 	b := buffer.Bytes()
 	r.link = r.link.next(head[0], b[:size])
 	return &record{head[0], b[:size], r.link, trust.Signature(b[size:])}, nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 )
 
 func (s *script) verify(t testing.TB, evidence []byte) (*outcome, error) {
@@ -111,7 +112,8 @@ func FuzzForgedEvidence(f *testing.F) {
 		}
 	}
 	f.Add(uint8(0), uint16(0), []byte{})
-	f.Fuzz(func(t *testing.T, which uint8, at uint16, patch []byte) {
+	// The input is only a patch to a bundle, which is verified whole, in slabs of 512 KiB.
+	fuzz.Limit{Fixed: 2 << 20}.Run(f, func(t *testing.T, which uint8, at uint16, patch []byte) {
 		i, o := int(which)%len(good), new(outcome)
 		forged := &record{kind: good[i].kind, body: slices.Clone(good[i].body)}
 		copy(forged.body[int(at)%len(forged.body):], patch)
@@ -164,7 +166,9 @@ func (s *script) proven(t testing.TB, v *verifier, r *record) *step {
 func FuzzEvidenceReader(f *testing.F) {
 	s := newScript(fixture.New(), "web-1").begin().batch(2, chain.Stop)
 	f.Add(s.run(f, chain.Whole, s.lastSaved()).evidence.Bytes()[len(evidenceLine):])
-	f.Fuzz(func(t *testing.T, b []byte) {
+	f.Add([]byte{recordBrief, 0x3f, 0xff, 0xff, 0xff}) // a length, and nothing behind it
+	// A verifier takes its memory in slabs of 512 KiB.
+	fuzz.Limit{Fixed: 2 << 20}.Run(f, func(t *testing.T, b []byte) {
 		parseReceipts(b, "web-1")
 		if o, err := s.verify(t, append([]byte(evidenceLine), b...)); err == nil {
 			o.is(t, "intact; valid 1-2")
@@ -180,7 +184,8 @@ func FuzzForgedBundle(f *testing.F) {
 	for at := 0; at < 2700; at += 61 {
 		f.Add(uint8(8), uint16(at), []byte{0x55})
 	}
-	f.Fuzz(func(t *testing.T, which uint8, at uint16, patch []byte) {
+	// The input is only a patch to a bundle, which is verified whole, in slabs of 512 KiB.
+	fuzz.Limit{Fixed: 2 << 20}.Run(f, func(t *testing.T, which uint8, at uint16, patch []byte) {
 		all := records(t, good)
 		body := all[int(which)%len(all)].body
 		copy(body[int(at)%len(body):], patch)

@@ -6,6 +6,8 @@ import (
 	"encoding/hex"
 	"strings"
 	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 )
 
 // Whatever point a thief sends, CIRCL and the standard library agree.
@@ -16,7 +18,7 @@ func FuzzExchanger(f *testing.F) {
 		b, _ := hex.DecodeString(point)
 		f.Add([]byte(point), b)
 	}
-	f.Fuzz(func(t *testing.T, scalar, point []byte) {
+	fuzz.Run(f, func(t *testing.T, scalar, point []byte) {
 		padded := func(b []byte) []byte { return append(bytes.Clone(b), make([]byte, 32)...)[:32] }
 		key, _ := ecdh.X25519().NewPrivateKey(padded(scalar))
 		remote, _ := ecdh.X25519().NewPublicKey(padded(point))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/codec"
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 	"github.com/shardwitness/shardwitness/internal/seal"
 )
 
@@ -15,7 +16,7 @@ func canonical(f *testing.F, again func([]byte) ([]byte, error), seeds ...[]byte
 	for _, seed := range seeds {
 		f.Add(seed)
 	}
-	f.Fuzz(func(t *testing.T, b []byte) {
+	fuzz.Run(f, func(t *testing.T, b []byte) {
 		if got, err := again(b); err == nil && !bytes.Equal(got, b) {
 			t.Fatalf("a second encoding of %x", got)
 		}
@@ -104,7 +105,8 @@ func FuzzOpen(f *testing.F) {
 			written[e.Seq] = e
 		}
 	}
-	f.Fuzz(func(t *testing.T, which, count uint8, plaintext []byte) {
+	// The input is only a patch to a batch of up to 255 entries, which is sealed again.
+	fuzz.Limit{Fixed: 128 << 10}.Run(f, func(t *testing.T, which, count uint8, plaintext []byte) {
 		real := s.batches[int(which)%len(s.batches)]
 		b := s.reseal(real, func(h *chain.Header, p []byte) { h.Count = uint32(count); copy(p, plaintext) })
 		got, err := opener.Open(&b.Header, b.Codeword.Ciphertext(), nil, nil)

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"slices"
 	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 )
 
 func TestSizes(t *testing.T) {
@@ -19,7 +21,7 @@ func TestSizes(t *testing.T) {
 
 func FuzzParseRequests(f *testing.F) {
 	f.Add([]byte(`{"role":"host","name":"a","link":"00000000000000000000000000000000000000000000000000000000000000ff"} {}`))
-	f.Fuzz(func(t *testing.T, b []byte) {
+	fuzz.Run(f, func(t *testing.T, b []byte) {
 		requests, err := parseRequests(b)
 		if err != nil {
 			return

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"math"
 	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 )
 
 func TestEachValueHasOneEncoding(t *testing.T) {
@@ -40,7 +42,7 @@ func TestVarintsKeepTheirExtremes(t *testing.T) {
 // FuzzReader reads the primitives that script names, and writes them again.
 func FuzzReader(f *testing.F) {
 	f.Add([]byte{0, 1, 2, 3, 4, 5}, Bytes(Varint(Uvarint(I64(U32(Bool(nil, true), 7), -7), 300), -300), "text"))
-	f.Fuzz(func(t *testing.T, script, input []byte) {
+	fuzz.Run(f, func(t *testing.T, script, input []byte) {
 		r, again := NewReader(input), []byte(nil)
 		for _, op := range script {
 			switch op % 6 {

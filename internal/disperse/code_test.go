@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 	"github.com/shardwitness/shardwitness/internal/merkle"
 )
 
@@ -130,7 +131,8 @@ func FuzzRecover(f *testing.F) {
 	c := Encode(bytes.Repeat([]byte("fuzzing"), Unit)[:Unit])
 	f.Add(Unit, uint16(0b1011), c.Share(0))
 	f.Add(0, uint16(Everyone), []byte{})
-	f.Fuzz(func(t *testing.T, size int, liars uint16, lie []byte) {
+	// A search inverts a matrix for each four shares, of which there are up to 210.
+	fuzz.Limit{Fixed: 1 << 20}.Run(f, func(t *testing.T, size int, liars uint16, lie []byte) {
 		shares := sharesOf(c, 0b1010101011)
 		for i := range (Set(liars) & Everyone).All() {
 			shares[i] = lie

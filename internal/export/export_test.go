@@ -15,6 +15,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -49,7 +50,8 @@ func FuzzNothingIsInjected(f *testing.F) {
 		f.Add([]byte("eight by" + string([]byte{'t', 'e', byte(c)}) + "s and more"))
 	}
 	f.Add([]byte("\"}\n{\"message\":\"fake\x1b[2J\u009b\u202e\u2028\U000e0001</script>é😀\ufffd"))
-	f.Fuzz(func(t *testing.T, data []byte) {
+	// An escape has six bytes, and the text is written three times and read twice.
+	fuzz.Limit{PerByte: 128}.Run(f, func(t *testing.T, data []byte) {
 		e := rebuild.Entry{Host: "web-1", Time: noon, Data: data}
 		line, _ := written(t, Options{Format: JSONL}, e)
 		shown, _ := written(t, Options{Format: Raw, Terminal: true}, e)
@@ -87,7 +89,8 @@ func FuzzTextIsWrittenAsRuneByRune(f *testing.F) {
 		f.Add(random)
 		f.Add([]byte(strings.Repeat("\x00", size) + "\U000e0001é<plain text>\U000e0001\xf0\x9f\x98"))
 	}
-	f.Fuzz(func(t *testing.T, data []byte) {
+	// An escape has six bytes, and the text is written four times into slices that grow.
+	fuzz.Limit{PerByte: 128}.Run(f, func(t *testing.T, data []byte) {
 		for _, terminal := range []bool{false, true} {
 			var want []byte
 			for _, r := range string(data) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 	"github.com/shardwitness/shardwitness/internal/trust"
 )
 
@@ -76,7 +77,7 @@ func FuzzLoad(f *testing.F) {
 		f.Add(keys, enrollment(req, 1))
 	}
 	dir := f.TempDir()
-	f.Fuzz(func(t *testing.T, keys, credential []byte) {
+	fuzz.Run(f, func(t *testing.T, keys, credential []byte) {
 		os.WriteFile(filepath.Join(dir, KeysFile), keys, 0o600)
 		os.WriteFile(filepath.Join(dir, CredentialFile), credential, 0o600)
 		if id, err := Load(dir); err == nil && id.Enrollment != nil && id.Enrollment.Link != trust.PublicKey(id.Link()) {

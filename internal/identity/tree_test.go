@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 	"github.com/shardwitness/shardwitness/internal/seal"
 )
 
@@ -102,7 +103,8 @@ func TestOneRottenSlotIsRepairedAndTwoAreRefused(t *testing.T) {
 func FuzzLoadTree(f *testing.F) {
 	tree := *seal.NewTree()
 	f.Add(uint16(slotSize-2), []byte("across both slots"))
-	f.Fuzz(func(t *testing.T, at uint16, junk []byte) {
+	// Each call makes a disk in memory, and the junk may lie 64 KiB into the file.
+	fuzz.Limit{Fixed: 512 << 10}.Run(f, func(t *testing.T, at uint16, junk []byte) {
 		disk := diskWith(t, tree)
 		file, _ := disk.Open(treePath, durable.Write)
 		file.WriteAt(junk, int64(at))

@@ -125,14 +125,18 @@ func parseJournal(line []byte) (cursor string, facility, severity int, err error
 	var record struct {
 		Cursor string `json:"__CURSOR"`
 		// Any program may log these, repeated or in binary, which makes them arrays.
-		Facility any `json:"SYSLOG_FACILITY"`
-		Severity any `json:"PRIORITY"`
+		// Those are not decoded, since they would take forty times their size.
+		Facility json.RawMessage `json:"SYSLOG_FACILITY"`
+		Severity json.RawMessage `json:"PRIORITY"`
 	}
 	if err = json.Unmarshal(line, &record); err == nil && record.Cursor == "" {
 		err = errors.New("it has no cursor")
 	}
-	number := func(field any, otherwise int) int {
-		text, _ := field.(string)
+	number := func(field json.RawMessage, otherwise int) int {
+		var text string
+		if json.Unmarshal(field, &text) != nil {
+			return otherwise
+		}
 		if n, err := strconv.Atoi(text); err == nil {
 			return n
 		}

@@ -10,8 +10,17 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
+)
+
+// Any program on the host can send a record of empty messages, each of which
+// takes two bytes on the wire and some three hundred to decode. A record with more
+// than maxMessages is saved as its original bytes alone. Real ones have a few dozen.
+const (
+	maxMessages = 16 << 10
+	maxNesting  = 100
 )
 
 // For each level of a request: its type, and the field that lists the next level.
@@ -64,7 +73,10 @@ func eachField(raw []byte, list protowire.Number, other func([]byte), item func(
 // field newer than this program, a string that is not UTF-8), the original bytes
 // go beside it, in base64, as "protobuf".
 func protobufMembers(raw []byte, m proto.Message) (members []byte) {
-	err := proto.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: 100}.Unmarshal(raw, m)
+	if countMessages(raw, m.ProtoReflect().Descriptor(), maxNesting) > maxMessages {
+		return appendOriginal(nil, raw)
+	}
+	err := proto.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxNesting}.Unmarshal(raw, m)
 	whole := err == nil && !hasUnknownFields(raw, m)
 	// OTLP/JSON differs from protobuf's own JSON in that ids are hex and enums are numbers.
 	if record, ok := m.(*logs.LogRecord); ok {
@@ -86,9 +98,34 @@ func protobufMembers(raw []byte, m proto.Message) (members []byte) {
 		clear(object)
 	}
 	if !whole {
-		members = append(base64.StdEncoding.AppendEncode(append(members, `"protobuf":"`...), raw), `",`...)
+		members = appendOriginal(members, raw)
 	}
 	return members
+}
+
+func appendOriginal(members, raw []byte) []byte {
+	members = append(members, `"protobuf":"`...)
+	members = base64.StdEncoding.AppendEncode(members, raw)
+	return append(members, `",`...)
+}
+
+// countMessages returns how many messages decoding raw would make, down to a depth.
+func countMessages(raw []byte, message protoreflect.MessageDescriptor, depth int) int {
+	count := 1
+	for len(raw) > 0 && depth > 0 {
+		number, kind, size := protowire.ConsumeField(raw)
+		if size < 0 {
+			break // as the decoder will
+		}
+		field := message.Fields().ByNumber(number)
+		if field != nil && field.Message() != nil && kind == protowire.BytesType {
+			_, _, tagSize := protowire.ConsumeTag(raw)
+			contents, _ := protowire.ConsumeBytes(raw[tagSize:])
+			count += countMessages(contents, field.Message(), depth-1)
+		}
+		raw = raw[size:]
+	}
+	return count
 }
 
 // hasUnknownFields reports whether known, which is raw decoded without them, lacks any.

@@ -13,6 +13,8 @@ import (
 	resource "go.opentelemetry.io/proto/otlp/resource/v1"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 )
 
 func splitOTLP(read otlpEncoding, body []byte) (lines []string, flush bool, err error) {
@@ -98,10 +100,29 @@ func TestOTLPExpansionIsBounded(t *testing.T) {
 	}
 }
 
+// Each attribute takes two bytes here, and some three hundred once it is decoded.
+func TestADenseOTLPRecordIsNotDecoded(t *testing.T) {
+	record := &logs.LogRecord{Attributes: slices.Repeat([]*common.KeyValue{{}}, 100_000)}
+	raw, _ := proto.Marshal(record)
+	body := export("shop", record)
+	var lines []string
+	var err error
+	allocated := fuzz.AllocatedBy(func() { lines, _, err = splitOTLP(readProtobuf, body) })
+	if err != nil || len(lines) != 1 || !strings.Contains(lines[0], base64.StdEncoding.EncodeToString(raw)) {
+		t.Errorf("the record's bytes were not kept: %v", err)
+	}
+	if allocated > 32*uint64(len(body)) {
+		t.Errorf("%d bytes allocated %d", len(body), allocated)
+	}
+}
+
 // fuzzOTLP checks that every entry is itself a request that gives that very entry.
 func fuzzOTLP(f *testing.F, read otlpEncoding, seed []byte) {
 	f.Add(seed)
-	f.Fuzz(func(t *testing.T, b []byte) {
+	// Two bytes make a record, which becomes a line and is read again here. That is
+	// a few kilobytes, but garbage before the next record is decoded. What one
+	// record can make the decoder hold is for TestADenseOTLPRecordIsNotDecoded.
+	fuzz.Limit{PerByte: 4 << 10, Fixed: 128 << 10}.Run(f, func(t *testing.T, b []byte) {
 		lines, _, _ := splitOTLP(read, b)
 		for _, line := range lines {
 			if again, _, err := splitOTLP(readJSON, []byte(line)); err != nil || !slices.Equal(again, []string{line}) || !json.Valid([]byte(line)) {

@@ -11,6 +11,7 @@ import (
 	"testing/iotest"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 )
 
 const refused = "(refused)"
@@ -137,7 +138,7 @@ func TestListenersDefaultToLoopback(t *testing.T) {
 
 func FuzzLines(f *testing.F) {
 	f.Add([]byte("a\r\n\nsomething longer than the buffer\nb"))
-	f.Fuzz(func(t *testing.T, b []byte) {
+	fuzz.Run(f, func(t *testing.T, b []byte) {
 		got := strings.Join(scan(t, iotest.HalfReader(bytes.NewReader(b)), (*scanner).line), "\n")
 		if len(b) <= chain.MaxEntry && got != strings.TrimSuffix(string(b), "\n") {
 			t.Errorf("got %q", got)
@@ -148,7 +149,7 @@ func FuzzLines(f *testing.F) {
 // fuzzFraming checks that how bytes are split over packets changes nothing.
 func fuzzFraming(f *testing.F, seed string, next func(*scanner) ([]byte, error)) {
 	f.Add([]byte(seed))
-	f.Fuzz(func(t *testing.T, b []byte) {
+	fuzz.Run(f, func(t *testing.T, b []byte) {
 		whole, dripped := scan(t, bytes.NewReader(b), next), scan(t, iotest.OneByteReader(bytes.NewReader(b)), next)
 		if !slices.Equal(whole, dripped) {
 			t.Errorf("%q at once, %q byte by byte", whole, dripped)
@@ -161,11 +162,12 @@ func FuzzRELP(f *testing.F)   { fuzzFraming(f, "1 open 3 a=b\n2 syslog 1 a\n3 cl
 
 func FuzzSmallDecoders(f *testing.F) {
 	f.Add([]byte(`{"__CURSOR":"s=1","PRIORITY":["3","4"],"SYSLOG_FACILITY":"-4"}`))
+	f.Add([]byte(`{"__CURSOR":"s=1","PRIORITY":[` + strings.Repeat("0,", 20_000) + `0]}`))
 	f.Add([]byte("<191>"))
 	f.Add([]byte("AAEC\n"))
 	f.Add(place{Inode: 1}.after(0, []byte("line\n"), 1).encode())
 	rule, _ := ParseRule([]string{"*.err"})
-	f.Fuzz(func(t *testing.T, b []byte) {
+	fuzz.Run(f, func(t *testing.T, b []byte) {
 		_, facility, severity, _ := parseJournal(b)
 		rule.matches(facility, severity)
 		rule.matchesSyslog(b)

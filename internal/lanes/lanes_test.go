@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 )
 
 // Neighbouring lanes get different lengths, and each lane is used again and again.
@@ -35,7 +37,7 @@ func TestEveryHeadAndLengthGivesSHA256(t *testing.T) {
 
 func FuzzAgreesWithSum256(f *testing.F) {
 	f.Add(make([]byte, 5000), []byte("abc"), uint8(81))
-	f.Fuzz(func(t *testing.T, a, b []byte, head uint8) {
+	fuzz.Run(f, func(t *testing.T, a, b []byte, head uint8) {
 		var sums [2][32]byte
 		h := Get()
 		for i, m := range [][]byte{a, b} {

@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 )
 
 // split, referenceRoot and referencePath are the recursive definitions of
@@ -110,7 +112,8 @@ func FuzzExtend(f *testing.F) {
 	f.Add(10, 3, uint8(1), uint8(4))
 	f.Add(1<<16, 1<<16-3, uint8(3), uint8(15))
 	hashes := someLeaves(512)
-	f.Fuzz(func(t *testing.T, size, first int, count, proofLen uint8) {
+	// The input stands for up to 510 hashes, and a proof is made for each leaf.
+	fuzz.Limit{Fixed: 2 << 20}.Run(f, func(t *testing.T, size, first int, count, proofLen uint8) {
 		size %= 1 << 32
 		leaves, proof := hashes[:count], hashes[256:][:proofLen]
 		tree, ok := Extend(size, first, leaves, proof)

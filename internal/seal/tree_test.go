@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 )
 
 var message = []byte("a checkpoint's hash, 32 bytes...")
@@ -110,7 +112,7 @@ func TestAParsedTreeCarriesOn(t *testing.T) {
 
 func FuzzParseTree(f *testing.F) {
 	f.Add(NewTree().Append(nil))
-	f.Fuzz(func(t *testing.T, b []byte) {
+	fuzz.Run(f, func(t *testing.T, b []byte) {
 		if tree, err := ParseTree(b); err == nil && !bytes.Equal(tree.Append(nil), b) {
 			t.Fatal("the tree came back changed")
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 )
 
 const testFileSize = 4 << 10
@@ -179,7 +180,7 @@ func FuzzRecover(f *testing.F) {
 		endFrame(file[start:], int64(start))
 	}
 	f.Add(file)
-	f.Fuzz(func(t *testing.T, b []byte) {
+	fuzz.Run(f, func(t *testing.T, b []byte) {
 		found := &Contents{Streams: map[chain.Stream]*Stream{}}
 		group, end, err := scan(b, func(body []byte, _ int) error { return found.add(body, Place{}) })
 		if err == nil && (group > end || end > len(b)) {

@@ -9,6 +9,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/codec"
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 )
 
 // bare returns a store with no files and no catalogue: enough for a decoder.
@@ -35,7 +36,7 @@ func FuzzFields(f *testing.F) {
 	f.Add(appendRow(nil, &m, extent{1, 2}))
 	f.Add((*trail)(nil).with(&m).append(nil))
 	f.Add(appendDamage(nil, []Damage{{Stream: h.stream}, {}}, map[uint64][]int64{1: {2}}))
-	f.Fuzz(func(t *testing.T, b []byte) {
+	fuzz.Run(f, func(t *testing.T, b []byte) {
 		for _, kind := range []byte{kindCheckpoint, kindShare} {
 			if r, err := parseRecord(kind, b); err == nil && !bytes.Equal(appendRecord(nil, 1, &r), framed(1, kind, b)) {
 				t.Fatal("a record has two encodings")
@@ -61,7 +62,7 @@ func FuzzFields(f *testing.F) {
 func FuzzLog(f *testing.F) {
 	const id = 1 << 63
 	f.Add(groupOf(newHost(0).epochs(1, 2)).encode(id, 0, 0))
-	f.Fuzz(func(t *testing.T, b []byte) {
+	fuzz.Run(f, func(t *testing.T, b []byte) {
 		s, log := bare(nil), &file{id: id, log: newLogIndex()}
 		s.scanLog(log, b)
 		d := decoder{store: s, source: func(_ *file, e extent) ([]byte, error) { return e.within(b, 0), nil }}
@@ -85,7 +86,8 @@ func FuzzSegment(f *testing.F) {
 	b, err := durable.ReadFile(disk, s.path(sound))
 	must(f, err)
 	f.Add(sound.id, b)
-	f.Fuzz(func(t *testing.T, id uint64, b []byte) {
+	// A segment without a trailer is searched through a window of 1 MiB.
+	fuzz.Limit{Fixed: 2 << 20}.Run(f, func(t *testing.T, id uint64, b []byte) {
 		s, segment := bare(faultfs.New()), &file{id: id}
 		must(t, s.fs.MkdirAll("/"+segmentDir))
 		must(t, durable.WriteFile(s.fs, s.path(segment), b))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/codec"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 	"github.com/shardwitness/shardwitness/internal/trust"
 )
 
@@ -183,7 +184,7 @@ func TestNamesAndPatterns(t *testing.T) {
 func FuzzParseCluster(f *testing.F) {
 	_, c := fullCluster(f)
 	f.Add(c.Marshal())
-	f.Fuzz(func(t *testing.T, file []byte) {
+	fuzz.Run(f, func(t *testing.T, file []byte) {
 		if c, err := trust.ParseCluster(file); err == nil {
 			if _, err := trust.ParseCluster(c.Marshal()); err != nil {
 				t.Fatal(err)
@@ -197,7 +198,7 @@ func FuzzCredentials(f *testing.F) {
 	_, grant := w.Investigator("web-*", "db-1")
 	f.Add(grant.Append(nil))
 	f.Add(w.Enroll("web-1", 1).Enrollment.Append(nil))
-	f.Fuzz(func(t *testing.T, b []byte) {
+	fuzz.Run(f, func(t *testing.T, b []byte) {
 		for _, c := range []credential{new(trust.Enrollment), new(trust.Grant)} {
 			r := codec.NewReader(b)
 			if c.Read(r); r.Done() == nil && !bytes.Equal(c.Append(nil), b) {

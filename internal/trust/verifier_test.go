@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"filippo.io/edwards25519"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 )
 
 // A liar knows its own key, and may have chosen it. These are the keys and
@@ -80,7 +82,7 @@ func FuzzVerifier(f *testing.F) {
 	}
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	v := NewVerifier(PublicKey(key))
-	f.Fuzz(func(t *testing.T, message []byte, bit uint16) {
+	fuzz.Run(f, func(t *testing.T, message []byte, bit uint16) {
 		s := Sign(key, message)
 		if !v.Signed(message, s) {
 			t.Error("a good signature is refused")

@@ -13,6 +13,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/codec"
 	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -133,7 +134,7 @@ func FuzzFrames(f *testing.F) {
 		kinds[m.Kind()] = m
 		f.Add(wire.AppendFrame(nil, m))
 	}
-	f.Fuzz(func(t *testing.T, stream []byte) {
+	fuzz.Run(f, func(t *testing.T, stream []byte) {
 		conn := wire.NewConn(replay{from: bytes.NewReader(stream)})
 		for frame, err := conn.Receive(); err == nil && kinds[frame.Kind] != nil; frame, err = conn.Receive() {
 			m := blank(kinds[frame.Kind])

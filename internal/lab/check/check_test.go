@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 	"github.com/shardwitness/shardwitness/internal/lab/record"
 	"github.com/shardwitness/shardwitness/internal/lab/workload"
 	"github.com/shardwitness/shardwitness/internal/merkle"
@@ -310,7 +311,7 @@ func TestHistogramNeverFlattersAndIsClose(t *testing.T) {
 
 func FuzzHistogram(f *testing.F) {
 	f.Add([]byte("[5,1,300,2]"))
-	f.Fuzz(func(_ *testing.T, text []byte) {
+	fuzz.Run(f, func(_ *testing.T, text []byte) {
 		var h Histogram
 		if h.UnmarshalJSON(text) == nil {
 			h.Millis(0.5)

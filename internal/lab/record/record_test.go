@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 	"github.com/shardwitness/shardwitness/internal/lab/workload"
 )
 
@@ -55,5 +56,6 @@ func TestARecordCutAnywhereReadsAsAPrefix(t *testing.T) {
 func FuzzRead(f *testing.F) {
 	file, _ := sample(f)
 	f.Add(file)
-	f.Fuzz(func(_ *testing.T, file []byte) { read(bytes.NewReader(file), func(any) error { return nil }) })
+	// The reader has a table of recent hashes, of 1 MiB.
+	fuzz.Limit{Fixed: 1<<20 + 32<<10}.Run(f, func(_ *testing.T, file []byte) { read(bytes.NewReader(file), func(any) error { return nil }) })
 }

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 )
 
 func sample(t *testing.T, change func(*Workload)) *Plan {
@@ -126,7 +128,7 @@ func TestTheProjectsWorkloadsAreValid(t *testing.T) {
 
 func FuzzWorkload(f *testing.F) {
 	f.Add(Random(1).Marshal())
-	f.Fuzz(func(_ *testing.T, text []byte) {
+	fuzz.Run(f, func(_ *testing.T, text []byte) {
 		if w := new(Workload); json.Unmarshal(text, w) == nil && w.Check() == nil && w.Hosts < 1000 {
 			w.Groups()
 			p := w.Plan()

@@ -10,6 +10,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 )
 
 // A sealed is one epoch, with every server's key share.
@@ -280,7 +281,8 @@ func patched(original []byte, at uint16, patch []byte, cut uint16) []byte {
 func FuzzAddRun(f *testing.F) {
 	s := newSealed(2)
 	f.Add(uint16(66), []byte{1}, uint16(0))
-	f.Fuzz(func(t *testing.T, at uint16, patch []byte, cut uint16) {
+	// The input is only a patch to an epoch, which is proven whole.
+	fuzz.Limit{Fixed: 256 << 10}.Run(f, func(t *testing.T, at uint16, patch []byte, cut uint16) {
 		runs := s.runs(0, 3, 5, 8, 9)
 		runs[0] = patched(runs[0], at, patch, cut)
 		d := s.dossier(s.court(), runs)
@@ -295,7 +297,8 @@ func FuzzRead(f *testing.F) {
 	record := s.dossier(s.court(), s.runs(0, 1, 2, 3)).Append(nil)
 	f.Add(uint16(0), []byte{}, uint16(0))
 	f.Add(uint16(len(record)-40), []byte{1, 2, 3}, uint16(0))
-	f.Fuzz(func(t *testing.T, at uint16, patch []byte, cut uint16) {
+	// The input is only a patch to an epoch, which is proven whole.
+	fuzz.Limit{Fixed: 256 << 10}.Run(f, func(t *testing.T, at uint16, patch []byte, cut uint16) {
 		if d, err := s.court().Read(patched(record, at, patch, cut)); err == nil {
 			onlyTrue(t, d)
 		}
