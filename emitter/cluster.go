@@ -34,7 +34,10 @@ func (e *Emitter) loadCluster() error {
 // shown takes a cluster file from a server.
 func (e *Emitter) shown(ctx context.Context, file []byte) error {
 	began := time.Now()
-	cluster, err := trust.ParseCluster(file)
+	cluster, err := e.cluster.Load().Update(file)
+	if errors.Is(err, trust.ErrNotNewer) {
+		return nil
+	}
 	if err != nil {
 		return fmt.Errorf("%w: it shows a cluster file that the authority has not signed", errProtocol)
 	}
@@ -94,7 +97,7 @@ func (e *Emitter) follow(cluster *trust.Cluster) {
 // keeps a copy of one that came from a server. It returns the version on disk.
 func (e *Emitter) syncCluster(kept uint32, look bool) uint32 {
 	if look {
-		if cluster, err := identity.LoadClusterFrom(e.config.Machine.Disk(), e.config.ClusterFile); err == nil {
+		if cluster, err := identity.UpdateCluster(e.cluster.Load(), e.config.Machine.Disk(), e.config.ClusterFile); err == nil {
 			e.adopt(cluster)
 		}
 	}

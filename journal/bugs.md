@@ -49,6 +49,12 @@ Known from the threat model: with three liars, a revoked investigator only had t
 Waiting for six peers would close that, and would break "any four can rebuild". Key shares now wait for the peers during a
 server's first 3 s. A server that is cut off from them is still exposed. (`TestAServerThatMissedARevocationAsksItsPeersFirst`)
 
+### An unsigned cluster file cost a gigabyte to refuse
+
+Found by attack. The signature covered the values, so a file was parsed before it could be checked, and 4 MiB of empty
+servers allocated 1.1 GiB. Any server or host could send one, again and again. The file is now signed as bytes behind a fixed
+header; see [cluster-file.md](cluster-file.md). (`TestAFileThatTheAuthorityHasNotSignedIsNotParsed`)
+
 ## The emitter and its inputs
 
 ### The emitter did not say why nothing was saved

@@ -59,7 +59,7 @@ func (b *brief) append(out []byte) []byte {
 	return out
 }
 
-func parseBrief(body []byte) (b brief, err error) {
+func parseBrief(trusted *trust.Cluster, body []byte) (b brief, err error) {
 	r := codec.NewReader(body)
 	file, grant := r.Bytes(trust.MaxClusterSize), codec.NewReader(r.Bytes(maxGrant))
 	b.grant = new(trust.Grant)
@@ -76,7 +76,7 @@ func parseBrief(body []byte) (b brief, err error) {
 	if err := errors.Join(r.Done(), grant.Done()); err != nil {
 		return b, codec.ErrMalformed
 	}
-	b.cluster, err = trust.ParseCluster(file)
+	b.cluster, err = trusted.ParseVersion(file)
 	return b, err
 }
 

@@ -113,14 +113,16 @@ func (v *verifier) open(trusted *trust.Cluster, evidence io.Reader) (b brief, er
 	if err != nil {
 		return b, err
 	}
-	if b, err = parseBrief(first.body); err != nil {
+	b, err = parseBrief(trusted, first.body)
+	if errors.Is(err, trust.ErrOtherCluster) {
+		return b, errors.New("it is from another cluster than the cluster file names")
+	}
+	if err != nil {
 		return b, err
 	}
 	switch {
 	case first.kind != recordBrief || !b.grant.Link.Signed(first.link.signed(), first.signature):
 		return b, errUnsigned
-	case b.cluster.ID() != trusted.ID():
-		return b, errors.New("it is from another cluster than the cluster file names")
 	case b.grant.Verify(b.cluster) != nil || !b.grant.Covers(b.question.Host):
 		return b, errors.New("whoever signed it had no grant for its host")
 	}

@@ -25,13 +25,12 @@ class LastSaved:
 
 
 class Brief:
-    def __init__(self, r):
-        self.cluster, self.grant = Cluster(r.bytes()), whole(Grant, r.bytes())
+    def __init__(self, r, trusted):
+        self.cluster, self.grant = Cluster(r.bytes(), trusted), whole(Grant, r.bytes())
         self.question, self.now = read_question(r), r.time()
         self.last_saved = r.list(lambda r: whole(LastSaved, r.bytes()), 4096)
 
-    def check(self, trusted):
-        require(self.cluster.id == trusted.id, "the bundle is from another cluster")
+    def check(self):
         require(self.grant.verifies(self.cluster), "the grant is not this authority's")
         require(self.grant.covers(self.question.host), "the grant does not cover the host")
         for last in self.last_saved:
@@ -133,9 +132,9 @@ class Bundle:
         require(file.read(len(MAGIC)) == MAGIC, "this is not a bundle of evidence")
         kind, body, signature = self.record()
         require(kind == BRIEF, "the bundle does not begin with its brief")
-        self.brief = whole(Brief, body)
+        self.brief = whole(lambda r: Brief(r, trusted), body)
         self.check_signature(signature)
-        self.brief.check(trusted)
+        self.brief.check()
 
     def read(self, n):
         data = self.file.read(n)

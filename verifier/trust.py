@@ -8,88 +8,108 @@ from datetime import datetime
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
-from notation import (H, L, NAME, PATTERN, QUORUM, SERVERS, THRESHOLD, Refused, climb, listed, require, signed,
+from notation import (H, L, NAME, PATTERN, QUORUM, SERVERS, THRESHOLD, Refused, climb, require, signed,
                       sized, u8, u32, u64)
 
 Keys = namedtuple("Keys", "since_version sign unwrap")
 Server = namedtuple("Server", "address site generations")
 Hold = namedtuple("Hold", "name hosts since until")
+Allowance = namedtuple("Allowance", "hosts bytes_per_second burst_bytes")
+
+HEADER = re.compile(rb'\{\n'
+                    rb'  "format": "shardwitness/1 cluster",\n'
+                    rb'  "authority": "(?P<authority>[0-9a-f]{64})",\n'
+                    rb'  "signature": "(?P<signature>[0-9a-f]{128})",\n'
+                    rb'(?=  "version": [0-9]{1,10},\n)')
+ADDRESS = rb"[A-Za-z0-9._:\[\]-]+"
 
 
-def once_each(fields):
-    """A field that is given twice could show a person one value and a program another."""
-    require(len(dict(fields)) == len(fields), "the cluster file gives a field twice")
-    return dict(fields)
-
-
-def only(obj, fields):
-    require(isinstance(obj, dict) and set(obj) <= set(fields.split()), "the cluster file has an unknown field")
+def fields(obj, names):
+    """Checks that an object has the named fields, in that order. One whose name ends in ? is left out if it is empty."""
+    expected = [name.rstrip("?") for name in names.split() if not name.endswith("?") or obj.get(name[:-1])]
+    require(list(obj) == expected, "the cluster file has a field that is unknown, missing, empty or out of order")
     return obj
 
 
-def from_hex(text, size=32):
-    require(re.fullmatch("[0-9a-fA-F]{%d}" % (2 * size), text), "the cluster file has a bad key or signature")
+def number(value, low=1, high=2**32 - 1):
+    require(type(value) is int and low <= value <= high, "the cluster file has a number out of range")
+    return value
+
+
+def from_hex(text):
+    require(re.fullmatch("[0-9a-f]{64}", text), "the cluster file has a bad key")
     return bytes.fromhex(text)
 
 
 def from_date(text):
     if text is None:
         return 0
-    require(re.fullmatch(r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(Z|[+-]\d\d:\d\d)", text), "the cluster file has a bad date")
+    require(re.fullmatch(r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\dZ", text, re.ASCII), "the cluster file has a bad date")
     seconds = int(datetime.fromisoformat(text).timestamp())
-    require(0 <= seconds < 2**37, "the cluster file has a date out of range")
+    require(0 < seconds < 2**37, "the cluster file has a date out of range")
     return seconds
 
 
-class Cluster:
-    """A cluster file whose signature and layout have been checked."""
+def spell(values):
+    """The one spelling of a cluster file's values."""
+    return json.dumps(values, indent=2).encode() + b"\n"
 
-    def __init__(self, text):
+
+def listing(value):
+    require(isinstance(value, list), "the cluster file has something else in place of a list")
+    return value
+
+
+class Cluster:
+    """A cluster file whose signature, spelling and layout have been checked. Given a trusted one, it must be a version of that."""
+
+    def __init__(self, text, trusted=None):
         require(len(text) <= 4 << 20, "the cluster file is too large")
+        header = HEADER.match(text)
+        require(header, "the cluster file is of another format, or was reformatted")
+        self.authority, signature = (bytes.fromhex(header[name].decode()) for name in ("authority", "signature"))
+        require(trusted is None or self.authority == trusted.authority, "the bundle is from another cluster")
+        require(signed(self.authority, signature, L("cluster") + self.authority + H(text[header.end():])),
+                "the cluster file is not signed by its authority", "signature")
         try:
-            self.parse(json.loads(text.decode(), object_pairs_hook=once_each))
-            require(signed(self.authority, self.signature, self.values()),
-                    "the cluster file is not signed by its authority", "signature")
+            values = json.loads(text.decode())
+            # A field that is given twice, or an escape, could show a person one value and a program another.
+            require(spell(values) == text, "the cluster file is not spelled as an authority writes it")
+            self.parse(values)
             self.check_layout()
         except (ValueError, KeyError, TypeError, AttributeError, OverflowError, RecursionError) as error:
             raise Refused("malformed", f"the cluster file is malformed: {error!r}") from None
         self.id = H(L("cluster id") + self.authority + sized(self.name))
+        require(trusted is None or self.id == trusted.id, "the bundle is from another cluster")
 
     def parse(self, file):
-        only(file, "format name authority version retention_days expired_before servers revoked holds allowances signature")
-        require(file["format"] == "shardwitness/1 cluster", "the cluster file is of another format")
-        self.name, self.version, self.retention_days = file["name"].encode(), file["version"], file["retention_days"]
-        self.authority, self.signature = from_hex(file["authority"]), from_hex(file["signature"], 64)
-        self.revoked = [from_hex(key) for key in file.get("revoked") or []]
+        fields(file, "format authority signature version name retention_days expired_before? servers revoked? holds? allowances?")
+        self.name, self.version = file["name"].encode(), number(file["version"])
+        self.retention_days = number(file["retention_days"], high=36500)
         self.expired_before = from_date(file.get("expired_before"))
-        self.servers, self.holds = [], []
-        for server in file["servers"]:
-            only(server, "address site keys")
-            keys = [only(k, "since_version sign unwrap") for k in server["keys"]]
-            keys = [Keys(k["since_version"], from_hex(k["sign"]), from_hex(k["unwrap"])) for k in keys]
+        self.revoked = [from_hex(key) for key in listing(file.get("revoked", []))]
+        self.servers, self.holds, self.allowances = [], [], []
+        for server in listing(file["servers"]):
+            fields(server, "address site keys")
+            keys = [fields(k, "since_version sign unwrap") for k in listing(server["keys"])]
+            keys = [Keys(number(k["since_version"]), from_hex(k["sign"]), from_hex(k["unwrap"])) for k in keys]
             self.servers.append(Server(server["address"].encode(), server["site"].encode(), keys))
-        for hold in file.get("holds") or []:
-            only(hold, "name hosts since until")
+        for hold in listing(file.get("holds", [])):
+            fields(hold, "name hosts since? until?")
             self.holds.append(Hold(hold["name"].encode(), hold["hosts"].encode(),
                                    from_date(hold.get("since")), from_date(hold.get("until"))))
-        self.allowances = [only(a, "hosts bytes_per_second burst_bytes") for a in file.get("allowances") or []]
-
-    def values(self):
-        servers = [sized(s.address) + sized(s.site)
-                   + listed([u32(k.since_version) + k.sign + k.unwrap for k in s.generations]) for s in self.servers]
-        holds = [sized(h.name) + sized(h.hosts) + u64(h.since) + u64(h.until) for h in self.holds]
-        return (L("cluster") + self.authority + sized(self.name) + u32(self.version) + u32(self.retention_days)
-                + listed(servers) + listed(self.revoked) + listed(holds)
-                + (u64(self.expired_before) if self.expired_before or self.allowances else b"")
-                + b"".join(sized(a["hosts"].encode()) + u64(a["bytes_per_second"]) + u64(a["burst_bytes"])
-                           for a in self.allowances))
+        for allowance in listing(file.get("allowances", [])):
+            fields(allowance, "hosts bytes_per_second burst_bytes")
+            self.allowances.append(Allowance(allowance["hosts"].encode(), number(allowance["bytes_per_second"], 2**10, 2**34),
+                                             number(allowance["burst_bytes"], 2**21, 2**44)))
 
     def check_layout(self):
-        require(len(self.servers) == len({s.address for s in self.servers} - {b""}) == SERVERS, "not ten different servers")
-        require(1 <= self.retention_days <= 36500, "a retention out of range")
+        require(len(self.servers) == len({s.address for s in self.servers}) == SERVERS, "not ten different servers")
+        require(all(re.fullmatch(ADDRESS, s.address) for s in self.servers), "a bad address")
+        require(len(self.allowances) == len({a.hosts for a in self.allowances}) <= 1024, "too many allowances, or one twice")
         names = [self.name] + [s.site for s in self.servers] + [h.name for h in self.holds]
         require(all(re.fullmatch(NAME, name) for name in names), "a bad name")
-        require(all(re.fullmatch(PATTERN, h.hosts) for h in self.holds), "a bad pattern")
+        require(all(re.fullmatch(PATTERN, rule.hosts) for rule in self.holds + self.allowances), "a bad pattern")
         keys = [key for s in self.servers for k in s.generations for key in (k.sign, k.unwrap)]
         require(len(set(keys)) == len(keys), "a key is listed twice")
         for s in self.servers:

@@ -3,7 +3,9 @@ package chain_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -180,16 +182,35 @@ func (s *scene) batchVectors() (all []vector) {
 	return all
 }
 
+// signFile has the authority sign an edited cluster file, whatever it says.
+func (s *scene) signFile(file string) string {
+	lines := strings.SplitAfterN(file, "\n", 5)
+	digest := sha256.Sum256([]byte(lines[4]))
+	message := slices.Concat([]byte(trust.ClusterFormat+"\x00"), s.Cluster.Authority[:], digest[:])
+	lines[3] = fmt.Sprintf("  \"signature\": \"%x\",\n", ed25519.Sign(s.Authority, message))
+	return strings.Join(lines, "")
+}
+
 func (s *scene) clusterVectors() []vector {
 	file := string(s.Cluster.Marshal())
 	edit := func(old, new string) string { return strings.Replace(file, old, new, 1) }
 	return []vector{
 		{Name: "as signed", Expect: "ok", File: file},
-		{Name: "without white space", Expect: "ok", File: string(must(json.Marshal(s.Cluster)))},
+		{Name: "without white space", Expect: "malformed", File: string(must(json.Marshal(s.Cluster)))},
 		{Name: "another address", Expect: "signature", File: edit("server-3.invalid", "server-x.invalid")},
 		{Name: "a shorter retention", Expect: "signature", File: edit(`"retention_days": 90`, `"retention_days": 1`)},
 		{Name: "a narrower hold", Expect: "signature", File: edit("web-*", "web-9")},
-		{Name: "an unknown field", Expect: "malformed", File: edit(`"name"`, `"extra": 1, "name"`)},
+		{Name: "a later version", Expect: "signature", File: edit(`"version": 2`, `"version": 3`)},
+		{Name: "no last newline", Expect: "signature", File: strings.TrimSpace(file)},
+		{Name: "a signed unknown field", Expect: "malformed", File: s.signFile(edit(`"name"`, `"extra": 1,`+"\n  "+`"name"`))},
+		{Name: "a signed repeated field", Expect: "malformed", File: s.signFile(edit(`"name"`, `"retention_days": 1,`+"\n  "+`"name"`))},
+		{Name: "signed fields out of order", Expect: "malformed", File: s.signFile(edit(
+			`"name": "fixture",`+"\n  "+`"retention_days": 90`, `"retention_days": 90,`+"\n  "+`"name": "fixture"`))},
+		{Name: "a signed escape", Expect: "malformed", File: s.signFile(edit("web-*", `\u0077eb-*`))},
+		{Name: "a signed time zone", Expect: "malformed", File: s.signFile(edit(`Z"`, `+00:00"`))},
+		{Name: "a signed fraction", Expect: "malformed", File: s.signFile(edit(`"retention_days": 90`, `"retention_days": 90.0`))},
+		{Name: "a signed allowance of nothing", Expect: "malformed", File: s.signFile(edit(`"bytes_per_second": 17179869184`, `"bytes_per_second": 0`))},
+		{Name: "another retention, signed", Expect: "ok", File: s.signFile(edit(`"retention_days": 90`, `"retention_days": 1`))},
 		{Name: "another version of the format", Expect: "malformed", File: edit("shardwitness/1", "shardwitness/2")},
 	}
 }

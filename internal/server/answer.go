@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
@@ -141,12 +142,14 @@ var errPeersOnly = refuse(wire.CodeDenied, "only a server may ask that")
 
 func (r *reply) takeClusterFile(m *wire.ClusterFile) error {
 	r.unpaid += 16 * len(m.File)
-	cluster, err := trust.ParseCluster(m.File)
-	if err != nil {
-		return refuse(wire.CodeInvalid, "%v", err)
-	}
-	if cluster.ID() != r.Cluster().ID() {
+	cluster, err := r.Cluster().Update(m.File)
+	switch {
+	case errors.Is(err, trust.ErrNotNewer):
+		return nil
+	case errors.Is(err, trust.ErrOtherCluster):
 		return refuse(wire.CodeDenied, "that is the file of another cluster")
+	case err != nil:
+		return refuse(wire.CodeInvalid, "%v", err)
 	}
 	r.adopt(cluster)
 	return nil

@@ -128,7 +128,10 @@ func (s *Server) reloadCluster(seen *fileWatch) {
 		return
 	}
 	*seen = fileWatch{info.ModTime(), info.Size()}
-	cluster, err := identity.LoadClusterFrom(s.config.Machine.Disk(), s.config.ClusterFile)
+	cluster, err := identity.UpdateCluster(s.Cluster(), s.config.Machine.Disk(), s.config.ClusterFile)
+	if errors.Is(err, trust.ErrNotNewer) {
+		return
+	}
 	if err != nil {
 		s.log.Warn("ignoring the changed cluster file", "error", err)
 		return

@@ -28,6 +28,13 @@ const (
 	MaxAllowances = 1024
 )
 
+// Besides its ciphertext, each record takes room on the servers' disks. A host
+// is charged for that too, or it could flood them with empty records.
+const (
+	BatchOverhead  = 512
+	CheckpointCost = 8 << 10
+)
+
 // DefaultAllowance returns the allowance of a host that no pattern matches.
 //
 // An average host writes 15 kB a second. The rate is seventy times that, so

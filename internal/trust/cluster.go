@@ -1,11 +1,8 @@
 package trust
 
 import (
-	"bytes"
 	"crypto/ecdh"
-	"crypto/ed25519"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,33 +13,29 @@ import (
 	"github.com/shardwitness/shardwitness/internal/disperse"
 )
 
-// ClusterFormat names this version of the cluster file.
-const ClusterFormat = "shardwitness/1 cluster"
-
-// MaxClusterSize bounds a cluster file.
-const MaxClusterSize = 4 << 20
-
-// ErrTampered means that a cluster file's signature fails.
-var ErrTampered = errors.New("the cluster file was changed after the authority signed it: get a fresh copy")
-
 // A ClusterID names a cluster through all versions of its file. It commits to
 // the authority, so whatever holds one has pinned the authority.
 type ClusterID [32]byte
 
 // A Cluster is one version of the cluster file. Once signed or parsed, it is
 // shared between goroutines and must not be changed; see Successor.
+//
+// The file has the fields in this order, and the first four are its header.
 type Cluster struct {
-	Format        string      `json:"format"`
+	Format    string    `json:"format"`
+	Authority Key       `json:"authority"`
+	Signature Signature `json:"signature"`
+	Version   uint32    `json:"version"`
+
 	Name          string      `json:"name"`
-	Authority     Key         `json:"authority"`
-	Version       uint32      `json:"version"`
 	RetentionDays uint32      `json:"retention_days"`
 	ExpiredBefore time.Time   `json:"expired_before,omitzero"` // what an earlier, shorter retention may have deleted
 	Servers       []Server    `json:"servers"`
 	Revoked       []Key       `json:"revoked,omitempty"` // link keys of hosts and investigators
 	Holds         []Hold      `json:"holds,omitempty"`
 	Allowances    []Allowance `json:"allowances,omitempty"`
-	Signature     Signature   `json:"signature"`
+
+	file []byte // as it was signed or parsed
 }
 
 // A Server is one of the ten.
@@ -116,83 +109,13 @@ func (c *Cluster) Successor() *Cluster {
 	next := *c
 	next.Version++
 	next.Signature = Signature{}
+	next.file = nil
 	next.Servers, next.Revoked, next.Holds = slices.Clone(c.Servers), slices.Clone(c.Revoked), slices.Clone(c.Holds)
 	next.Allowances = slices.Clone(c.Allowances)
 	for i := range next.Servers {
 		next.Servers[i].Keys = slices.Clone(next.Servers[i].Keys)
 	}
 	return &next
-}
-
-// Sign checks c's layout and signs it.
-func (c *Cluster) Sign(authority ed25519.PrivateKey) error {
-	c.Format, c.Authority = ClusterFormat, PublicKey(authority)
-	if err := c.checkLayout(); err != nil {
-		return err
-	}
-	c.Signature = Sign(authority, c.signed())
-	return nil
-}
-
-// Marshal returns the cluster file.
-func (c *Cluster) Marshal() []byte {
-	b, err := json.MarshalIndent(c, "", "  ")
-	if err != nil {
-		panic(err) // checkLayout has refused times that JSON cannot hold
-	}
-	return append(b, '\n')
-}
-
-// ParseCluster reads a cluster file and checks that the authority that it
-// names has signed it. The caller must still know that it is the right cluster.
-func ParseCluster(file []byte) (*Cluster, error) {
-	if len(file) > MaxClusterSize {
-		return nil, errors.New("not a cluster file: too large")
-	}
-	c := new(Cluster)
-	d := json.NewDecoder(bytes.NewReader(file))
-	d.DisallowUnknownFields()
-	if err := d.Decode(c); err != nil {
-		return nil, fmt.Errorf("not a cluster file: %w", err)
-	}
-	if len(bytes.Trim(file[d.InputOffset():], " \t\r\n")) != 0 {
-		return nil, errors.New("not a cluster file: text follows its end")
-	}
-	if err := checkFields(json.NewDecoder(bytes.NewReader(file))); err != nil {
-		return nil, fmt.Errorf("not a cluster file: %w", err)
-	}
-	if c.Format != ClusterFormat {
-		return nil, fmt.Errorf("cluster file has format %q, and this program reads %q", c.Format, ClusterFormat)
-	}
-	if !c.Authority.Signed(c.signed(), c.Signature) {
-		return nil, ErrTampered
-	}
-	return c, c.checkLayout()
-}
-
-// checkFields reads one value, and refuses names that are repeated or not in lower
-// case. encoding/json takes the last of those, so a file could show a person one
-// authority and give this program another.
-func checkFields(d *json.Decoder) error {
-	opening, err := d.Token()
-	if opening != json.Delim('{') && opening != json.Delim('[') {
-		return err
-	}
-	for seen := map[string]bool{}; d.More(); {
-		if opening == json.Delim('{') {
-			token, err := d.Token()
-			name, _ := token.(string)
-			if err != nil || seen[name] || strings.Trim(name, "abcdefghijklmnopqrstuvwxyz_") != "" {
-				return fmt.Errorf("the field %q is repeated or misspelled", name)
-			}
-			seen[name] = true
-		}
-		if err := checkFields(d); err != nil {
-			return err
-		}
-	}
-	_, err = d.Token()
-	return err
 }
 
 func (c *Cluster) checkLayout() error {
@@ -202,11 +125,11 @@ func (c *Cluster) checkLayout() error {
 	if c.Version == 0 || c.RetentionDays == 0 || c.RetentionDays > 36500 {
 		return errors.New("the version must be positive, and the retention between 1 and 36500 days")
 	}
-	errs := []error{CheckName(c.Name), checkTime(c.ExpiredBefore), checkAllowances(c.Allowances)}
+	errs := []error{CheckName(c.Name), checkFileTime(c.ExpiredBefore), checkAllowances(c.Allowances)}
 	keys, addresses := map[Key]bool{}, map[string]bool{}
 	for i, s := range c.Servers {
 		errs = append(errs, CheckName(s.Site))
-		if s.Address == "" || addresses[s.Address] || len(s.Keys) == 0 {
+		if !isPlainAddress(s.Address) || addresses[s.Address] || len(s.Keys) == 0 {
 			return fmt.Errorf("server %d needs keys and an address of its own", i)
 		}
 		addresses[s.Address] = true
@@ -222,9 +145,24 @@ func (c *Cluster) checkLayout() error {
 		}
 	}
 	for _, h := range c.Holds {
-		errs = append(errs, CheckName(h.Name), CheckPattern(h.Hosts), checkTime(h.Since), checkTime(h.Until))
+		errs = append(errs, CheckName(h.Name), CheckPattern(h.Hosts), checkFileTime(h.Since), checkFileTime(h.Until))
 	}
 	return errors.Join(errs...)
+}
+
+// isPlainAddress admits only characters that JSON and a terminal show as they are.
+func isPlainAddress(address string) bool {
+	const plain = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789._-:[]"
+	return address != "" && strings.Trim(address, plain) == ""
+}
+
+// checkFileTime admits only UTC, so that a time in the file has one spelling.
+func checkFileTime(t time.Time) error {
+	_, offset := t.Zone()
+	if offset != 0 {
+		return fmt.Errorf("bad time %s: use UTC", t)
+	}
+	return checkTime(t)
 }
 
 // canWrapTo refuses the X25519 points of small order. No emitter could open an
@@ -234,37 +172,6 @@ func canWrapTo(key Key) bool {
 	public, _ := ecdh.X25519().NewPublicKey(key[:])
 	_, err := probe.ECDH(public)
 	return err == nil
-}
-
-// signed is what the signature covers. It is binary so that no two readers of
-// JSON can disagree about it.
-func (c *Cluster) signed() []byte {
-	b := append([]byte(ClusterFormat+"\x00"), c.Authority[:]...)
-	b = codec.U32(codec.U32(codec.Bytes(b, c.Name), c.Version), c.RetentionDays)
-	b = codec.Uvarint(b, len(c.Servers))
-	for _, s := range c.Servers {
-		b = codec.Uvarint(codec.Bytes(codec.Bytes(b, s.Address), s.Site), len(s.Keys))
-		for _, g := range s.Keys {
-			b = append(append(codec.U32(b, g.Since), g.Sign[:]...), g.Unwrap[:]...)
-		}
-	}
-	b = codec.Uvarint(b, len(c.Revoked))
-	for _, k := range c.Revoked {
-		b = append(b, k[:]...)
-	}
-	b = codec.Uvarint(b, len(c.Holds))
-	for _, h := range c.Holds {
-		b = appendTime(appendTime(codec.Bytes(codec.Bytes(b, h.Name), h.Hosts), h.Since), h.Until)
-	}
-	if !c.ExpiredBefore.IsZero() || len(c.Allowances) > 0 {
-		b = appendTime(b, c.ExpiredBefore)
-	}
-	for _, allowance := range c.Allowances {
-		b = codec.Bytes(b, allowance.Hosts)
-		b = codec.I64(b, allowance.BytesPerSecond)
-		b = codec.I64(b, allowance.Burst)
-	}
-	return b
 }
 
 // Signed times are whole seconds since 1970, and 0 stands for none.

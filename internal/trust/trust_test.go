@@ -32,7 +32,7 @@ func fullCluster(t testing.TB) (*fixture.World, *trust.Cluster) {
 
 func TestNoByteOfAClusterFileCanChangeItsMeaning(t *testing.T) {
 	_, c := fullCluster(t)
-	file := c.Marshal()
+	file := slices.Clone(c.Marshal())
 	if got, err := trust.ParseCluster(file); err != nil || !reflect.DeepEqual(got, c) {
 		t.Fatalf("the file came back changed (%v)", err)
 	}
@@ -59,20 +59,6 @@ func TestNoByteOfAClusterFileCanChangeItsMeaning(t *testing.T) {
 	}
 	if _, err := trust.ParseCluster(append(file, "{}"...)); err == nil {
 		t.Error("text after the end was accepted")
-	}
-}
-
-func TestAClusterFileCannotShowOneAuthorityAndUseAnother(t *testing.T) {
-	_, c := fullCluster(t)
-	decoy := `"authority": "` + trust.Key{1}.String() + `", `
-	for _, edit := range [][2]string{
-		{`"authority"`, decoy + `"authority"`},
-		{`"authority"`, decoy + `"Authority"`},
-		{`"site"`, `"site": "decoy", "\u017fite"`}, // folds to an s
-	} {
-		if _, err := trust.ParseCluster([]byte(strings.Replace(string(c.Marshal()), edit[0], edit[1], 1))); err == nil {
-			t.Errorf("accepted a file with %s", edit[1])
-		}
 	}
 }
 

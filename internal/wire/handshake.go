@@ -167,13 +167,11 @@ func DialFrom(ctx context.Context, from machine.Machine, cluster *trust.Cluster,
 // Newer returns the cluster file in file if the authority signed it and it
 // supersedes current, and otherwise nil.
 func Newer(current *trust.Cluster, file []byte) *trust.Cluster {
-	if len(file) == 0 {
+	newer, err := current.Update(file)
+	if err != nil {
 		return nil
 	}
-	if c, err := trust.ParseCluster(file); err == nil && c.Supersedes(current) {
-		return c
-	}
-	return nil
+	return newer
 }
 
 // A Caller is the other side of an accepted connection: it holds Key, and has

@@ -6,7 +6,6 @@ its bundle to the byte.
 """
 
 import functools
-import json
 import random
 import sys
 from pathlib import Path
@@ -19,7 +18,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from bundle import BLANK, BRIEF, DOSSIER, END, MAGIC, STATEMENT
 from chain import Checkpoint, Header, Ratchets
 from notation import H, L, MAC, ZEROS, listed, share_root, sized, u8, u32, u64, uvar, whole
-from trust import Cluster
+from trust import Cluster, spell
 
 SECOND = 1_000_000
 DAY = 86400 * SECOND
@@ -49,11 +48,11 @@ def make_cluster():
 
     servers = [{"address": f"s{i}.invalid:1", "site": "a", "keys": [keys(i, 1)]} for i in range(10)]
     servers[9]["keys"] = [keys("retired", 1), keys(9, 2)]
-    file = {"format": "shardwitness/1 cluster", "name": "forged", "authority": public("authority").hex(), "version": 2,
-            "retention_days": 90, "servers": servers, "signature": bytes(64).hex()}
-    draft = Cluster.__new__(Cluster)
-    draft.parse(file)
-    return json.dumps(file | {"signature": sign("authority", draft.values()).hex()}).encode()
+    authority = public("authority")
+    file = {"format": "shardwitness/1 cluster", "authority": authority.hex(), "signature": "", "version": 2,
+            "name": "forged", "retention_days": 90, "servers": servers}
+    body = spell(file).split(b"\n", 4)[4]
+    return spell(file | {"signature": sign("authority", L("cluster") + authority + H(body)).hex()})
 
 
 CLUSTER_FILE = make_cluster()

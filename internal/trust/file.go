@@ -1,0 +1,192 @@
+package trust
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strconv"
+)
+
+// ClusterFormat names this version of the cluster file.
+const ClusterFormat = "shardwitness/1 cluster"
+
+// MaxClusterSize bounds a cluster file.
+const MaxClusterSize = 4 << 20
+
+// Why a cluster file is not taken.
+var (
+	ErrTampered     = errors.New("the cluster file was changed after the authority signed it: get a fresh copy")
+	ErrOtherCluster = errors.New("the cluster file is that of another cluster")
+	ErrNotNewer     = errors.New("the cluster file is not newer than the one in use")
+
+	errNoHeader = errors.New("not a cluster file of format " + ClusterFormat + ", or one that was reformatted: copy it byte for byte")
+)
+
+// The file is JSON, but its first five lines are fixed, so that a reader finds
+// the authority, the signature and the version without a JSON parser. Any server
+// or host can send us a "cluster file", and a few megabytes of well-chosen JSON
+// cost a gigabyte to parse (R26).
+const (
+	beforeAuthority = "{\n" + `  "format": "` + ClusterFormat + "\",\n" + `  "authority": "`
+	beforeSignature = "\",\n" + `  "signature": "`
+	afterSignature  = "\",\n"
+	beforeVersion   = `  "version": `
+	afterVersion    = ",\n"
+
+	signatureOffset = len(beforeAuthority) + 2*len(Key{}) + len(beforeSignature)
+	bodyOffset      = signatureOffset + 2*len(Signature{}) + len(afterSignature)
+	longestVersion  = len("4294967295")
+)
+
+// A header is what the first lines of a cluster file claim.
+type header struct {
+	authority Key
+	signature Signature
+	version   uint32
+}
+
+// Sign checks c's layout and signs it.
+func (c *Cluster) Sign(authority ed25519.PrivateKey) error {
+	c.Format = ClusterFormat
+	c.Authority = PublicKey(authority)
+	if err := c.checkLayout(); err != nil {
+		return err
+	}
+	file := c.encode()
+	c.Signature = Sign(authority, signedMessage(c.Authority, file))
+	hex.Encode(file[signatureOffset:], c.Signature[:])
+	c.file = file
+	return nil
+}
+
+// Marshal returns the cluster file. All callers share the bytes, and must not
+// change them.
+func (c *Cluster) Marshal() []byte {
+	if c.file == nil {
+		return c.encode()
+	}
+	return c.file
+}
+
+// ParseCluster reads the cluster file that an operator has put in place, and
+// checks that the authority that it names has signed it. That decides whom the
+// program trusts. For a file from anyone else, use Update or ParseVersion.
+func ParseCluster(file []byte) (*Cluster, error) {
+	h, err := readHeader(file)
+	if err != nil {
+		return nil, err
+	}
+	return parseSigned(h, file)
+}
+
+// ParseVersion reads any version of c's cluster file. It parses nothing that
+// c's authority has not signed.
+func (c *Cluster) ParseVersion(file []byte) (*Cluster, error) { return c.parseAbove(0, file) }
+
+// Update reads a later version of c's cluster file. It parses nothing that c's
+// authority has not signed. If the file does not even claim to be later, Update
+// returns ErrNotNewer after a look at its first lines.
+func (c *Cluster) Update(file []byte) (*Cluster, error) { return c.parseAbove(c.Version, file) }
+
+func (c *Cluster) parseAbove(version uint32, file []byte) (*Cluster, error) {
+	h, err := readHeader(file)
+	if err != nil {
+		return nil, err
+	}
+	if h.authority != c.Authority {
+		return nil, ErrOtherCluster
+	}
+	if h.version <= version {
+		return nil, ErrNotNewer
+	}
+	parsed, err := parseSigned(h, file)
+	if err != nil {
+		return nil, err
+	}
+	if parsed.ID() != c.ID() {
+		return nil, ErrOtherCluster
+	}
+	return parsed, nil
+}
+
+// readHeader takes the same short time whatever follows the header.
+func readHeader(file []byte) (header, error) {
+	if len(file) > MaxClusterSize {
+		return header{}, errors.New("not a cluster file: too large")
+	}
+	rest, ok := file, true
+	skip := func(text string) {
+		var found bool
+		rest, found = bytes.CutPrefix(rest, []byte(text))
+		ok = ok && found
+	}
+	readHex := func(value []byte) {
+		digits := rest[:min(2*len(value), len(rest))]
+		rest = rest[len(digits):]
+		err := unhex(value, digits)
+		ok = ok && err == nil
+	}
+
+	var h header
+	skip(beforeAuthority)
+	readHex(h.authority[:])
+	skip(beforeSignature)
+	readHex(h.signature[:])
+	skip(afterSignature)
+	skip(beforeVersion)
+
+	line := rest[:min(longestVersion+len(afterVersion), len(rest))]
+	digits, _, ended := bytes.Cut(line, []byte(afterVersion))
+	version, err := strconv.ParseUint(string(digits), 10, 32)
+	if !ok || !ended || err != nil {
+		return header{}, errNoHeader
+	}
+	h.version = uint32(version)
+	return h, nil
+}
+
+// parseSigned checks the signature in the header, and only then parses the rest.
+func parseSigned(h header, file []byte) (*Cluster, error) {
+	if !h.authority.Signed(signedMessage(h.authority, file), h.signature) {
+		return nil, ErrTampered
+	}
+	c := new(Cluster)
+	if err := json.Unmarshal(file, c); err != nil {
+		return nil, fmt.Errorf("not a cluster file: %w", err)
+	}
+	if err := c.checkLayout(); err != nil {
+		return nil, err
+	}
+
+	// JSON has many ways to say one thing, and its readers differ over them: a field
+	// that is given twice, a name in another case, an escape, a time zone. A signer
+	// could use any of these to show a person one value and give us another. So the
+	// values have one spelling, and a file must have exactly that.
+	c.file = c.encode()
+	if !bytes.Equal(c.file, file) {
+		return nil, errors.New("the cluster file has an unknown or repeated field, or is not spelled as an authority writes it: was it made by a newer version of this program?")
+	}
+	return c, nil
+}
+
+// signedMessage returns what the authority signs: every byte after the line
+// with the signature. The lines up to there are fixed, but for the authority.
+func signedMessage(authority Key, file []byte) []byte {
+	digest := sha256.Sum256(file[bodyOffset:])
+	message := []byte(ClusterFormat + "\x00")
+	message = append(message, authority[:]...)
+	return append(message, digest[:]...)
+}
+
+// encode returns the one spelling of c's values.
+func (c *Cluster) encode() []byte {
+	file, err := json.MarshalIndent(c, "", "  ")
+	if err != nil {
+		panic(err) // checkLayout has refused times that JSON cannot hold
+	}
+	return append(file, '\n')
+}
