@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
@@ -22,13 +23,14 @@ const (
 
 // Close stops every stream cleanly, waits until all is saved, and writes each
 // host's receipts file. If ctx ends first it returns ErrUnsaved, and all that was
-// accepted is in the spool for the next start. If a host was stopped, the others
+// accepted is in the spool for the next start; if that should not be so, it
+// returns a *LostError instead. If a host was stopped, the others
 // are closed all the same and its error is returned.
 func (e *Emitter) Close(ctx context.Context) error {
 	e.closeOnce.Do(func() {
 		unsaved := e.drain(ctx)
 		disk := e.shutDown()
-		e.closeErr = cmp.Or(e.Err(), disk, unsaved)
+		e.closeErr = cmp.Or(e.Err(), e.lost(), disk, unsaved)
 		for _, h := range e.hosts {
 			if h.end(ErrClosed); h.Err() != ErrClosed {
 				e.closeErr = cmp.Or(e.closeErr, h.Err())
@@ -38,19 +40,43 @@ func (e *Emitter) Close(ctx context.Context) error {
 	return e.closeErr
 }
 
+// lost accounts for entries that were accepted and never reached the spool. No
+// other goroutine runs any longer.
+func (e *Emitter) lost() error {
+	var entries uint64
+	for _, h := range e.hosts {
+		if !h.stopped {
+			entries += h.accepted.Load() - h.spooledEntries
+		}
+	}
+	if entries > 0 {
+		return &LostError{entries}
+	}
+	return nil
+}
+
+// awaitSpooled waits until all that was cut is in the spool. It does so whatever
+// ctx says, unless the disk is full.
+func (e *Emitter) awaitSpooled(ctx context.Context) error {
+	spooled := func() bool { return e.room.unspooled.Load() == 0 }
+	err := e.await(context.Background(), func() bool { return spooled() || e.room.diskFull.Load() })
+	if err == nil && e.await(ctx, spooled) != nil {
+		return spool.ErrFull
+	}
+	return err
+}
+
 func (e *Emitter) drain(ctx context.Context) error {
 	e.closing.Store(true)
 	e.eachHost(context.Background(), runtime.GOMAXPROCS(0), (*Host).refuseMore)
 	e.room.freed.raise()
 	// The closing batch is the last that can carry its checkpoint's receipts.
 	early := e.await(ctx, e.forAll((*Host).allSaved))
-	e.eachHost(context.Background(), runtime.GOMAXPROCS(0), (*Host).stopStream)
-
-	// The spool is waited for whatever ctx says, unless its disk is full.
-	spooled := func() bool { return e.room.unspooled.Load() == 0 }
-	err := e.await(context.Background(), func() bool { return spooled() || e.room.diskFull.Load() })
-	if err == nil && e.await(ctx, spooled) != nil {
-		return fmt.Errorf("the last entries are lost: %w", spool.ErrFull)
+	// The closes overdraw the disk's room, so the entries have to have used theirs.
+	err := e.awaitSpooled(ctx)
+	if err == nil {
+		e.eachHost(context.Background(), runtime.GOMAXPROCS(0), (*Host).stopStream)
+		err = e.awaitSpooled(ctx)
 	}
 	if err == nil {
 		err = cmp.Or(early, e.await(ctx, e.forAll((*Host).allSaved)))
@@ -113,6 +139,7 @@ func (h *Host) refuseMore() error {
 func (h *Host) stopStream() error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.stopping = true
 	for h.epoch != nil {
 		end := chain.Stop
 		h.ledger.Lock()
@@ -120,6 +147,7 @@ func (h *Host) stopStream() error {
 			end = chain.More
 		}
 		h.ledger.Unlock()
+		h.promiseRoom(0, end)
 		h.cut(h.e.config.Now(), end, true)
 	}
 	return nil
@@ -153,11 +181,30 @@ func (e *Emitter) lastTrim() error {
 	for _, it := range e.saved.take(nil) {
 		it.host.report(it)
 	}
-	err := cmp.Or(e.endFile(), e.trim(true, true))
-	if errors.Is(err, spool.ErrFull) {
-		err = nil // the next start sends again what was saved
+	var err error
+	if e.lastFileIsSaved() { // otherwise it stays, and its room is the next start's
+		err = e.endFile()
 	}
-	return cmp.Or(err, e.eachHost(context.Background(), maxErasing, (*Host).writeProof))
+	// On a full disk the next start sends again what was saved, and finds room as it can.
+	err = cmp.Or(err, unlessFull(e.trim(true, true)), unlessFull(e.keepClosingRoom()))
+	return cmp.Or(err, e.eachHost(context.Background(), maxErasing, (*Host).writeLastProof))
+}
+
+func unlessFull(err error) error {
+	if errors.Is(err, spool.ErrFull) {
+		return nil
+	}
+	return err
+}
+
+// writeLastProof is writeProof, but a full disk does not fail a run that has saved everything.
+func (h *Host) writeLastProof() error {
+	err := h.writeProof()
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		h.e.log.Warn("could not refresh the receipts file", "error", err)
+		return nil
+	}
+	return err
 }
 
 func (h *Host) eraseAll() {

@@ -23,10 +23,15 @@ import (
 
 // diskOf returns a simulated disk with a host's key file on it.
 func diskOf(t testing.TB, dir string) *faultfs.FS {
-	disk, name := faultfs.New(), filepath.Join(dir, identity.TreeFile)
+	disk := faultfs.New()
+	copyKeys(t, disk, dir)
+	return disk
+}
+
+func copyKeys(t testing.TB, disk durable.FS, dir string) {
+	name := filepath.Join(dir, identity.TreeFile)
 	check(t, disk.MkdirAll(dir))
 	check(t, durable.WriteFile(disk, name, must(os.ReadFile(name))(t)))
-	return disk
 }
 
 // A copier copies a source to a host, resuming where the spool says, and notes

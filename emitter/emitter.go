@@ -67,6 +67,7 @@ type Stats struct {
 	UnsavedBytes  int64         // the part of Buffer that is taken
 	OldestUnsaved time.Duration // since the oldest unsaved batch or checkpoint was made
 	LastSave      time.Time     // of a batch or a checkpoint; zero before the first
+	DiskFull      bool          // the spool's disk has less room than the emitter wants to set aside
 	Connected     int           // servers
 }
 
@@ -80,7 +81,13 @@ type Emitter struct {
 	hosts     []*Host
 	spool     *spool.Spool
 	room      room
+	disk      diskRoom
 	metronome metronome
+
+	notesPutOff  atomic.Bool    // some host has notes that found no room on the disk
+	fullWarnings rarely         // only for the goroutine that writes the spool
+	records      []spool.Record // the same
+	stateIsShort bool           // of room on the disk; only for the goroutine that tidies
 
 	recovered bool // until then it is not known which of the spool's files are needed
 
@@ -134,6 +141,8 @@ func Open(ctx context.Context, config Config) (*Emitter, error) {
 	e.failed, e.setFailed = context.WithCancelCause(context.Background())
 	e.metronome.init(cmp.Or(config.Linger, DefaultLinger))
 	e.room.init(config.Buffer, len(config.Identities))
+	e.disk.low = newSignal()
+	e.disk.ahead = min(roomAhead, config.Buffer/4) + int64(len(config.Identities))*roomAheadPerHost
 	for i := range e.links {
 		e.links[i] = &link{e: e, server: i}
 	}
@@ -175,6 +184,7 @@ func (e *Emitter) fail(err error) {
 // Stats takes time in proportion to the number of hosts.
 func (e *Emitter) Stats() Stats {
 	s := Stats{Buffer: e.config.Buffer, UnsavedBytes: e.room.unsaved.Load()}
+	s.DiskFull = e.diskIsShort()
 	for _, h := range e.hosts {
 		hs := h.Stats()
 		s.Accepted, s.Saved, s.Refused = s.Accepted+hs.Accepted, s.Saved+hs.Saved, s.Refused+hs.Refused

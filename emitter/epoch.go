@@ -73,9 +73,13 @@ func (h *Host) turnIfDue() {
 }
 
 // turn ends the epoch, unless it is empty and room is short or many other hosts are
-// waiting: an idle host in a long outage then keeps one long epoch.
+// waiting: an idle host in a long outage then keeps one long epoch. So does
+// one whose disk is full, but it takes no entry meanwhile.
 func (h *Host) turn(now time.Time) bool {
 	if h.epoch.Sealer.NextSeq() == h.epoch.head.firstSeq && (!h.e.room.ample(h) || h.e.room.opening.Load() > mostOpening) {
+		return false
+	}
+	if !h.promiseRoom(0, chain.Turn) {
 		return false
 	}
 	h.cut(now, chain.Turn, false)
@@ -90,22 +94,29 @@ func (h *Host) cut(now time.Time, end chain.End, urgent bool) {
 }
 
 // cutOnly ends the open batch, and the epoch if need be. It returns the batch
-// if that is still to be signed. The caller holds h.mu.
+// if that is still to be signed. The caller holds h.mu, and has had the room
+// promised that it takes to end the batch in this way.
 func (h *Host) cutOnly(now time.Time, end chain.End, urgent bool) *item {
-	ep, open := h.epoch, h.open
+	ep := h.epoch
 	if end == chain.More && ep.Sealer.LastBatch() {
 		end = chain.Turn
 	}
 	if ep.Sealer.Pending() > 0 {
 		h.cutThrough.Store(ep.head.epoch) // first, so that receipts which come too late for this batch find it set
 	}
-	notes := chain.Notes{Refused: open.refused, Witnessed: h.takeWitnessed()}
+	h.loadNotes()
+	open := h.open
+	notes := chain.Notes{Refused: open.refused, Witnessed: open.witnessed}
 	draft := ep.Sealer.Cut(now.UnixMicro(), notes, end)
 	h.open = openBatch{}
 	h.e.wipeDeadKeys()
 
 	it := &item{host: h, head: ep.head, made: time.Now(), urgent: urgent, sources: open.sources,
 		cost: int64(draft.Header.Size) + batchCost + sourcesCost(open.sources), work: &work{draft: draft, signer: &ep.Signer}}
+	it.onDisk = open.onDisk
+	if end == chain.Turn {
+		it.onDisk -= checkpointRoom // that part goes with the next checkpoint
+	}
 	if n := len(notes.Witnessed); n > 0 {
 		it.notes = notes.Witnessed[n-1].Epoch
 	}
@@ -127,37 +138,11 @@ func (h *Host) cutOnly(now time.Time, end chain.End, urgent bool) *item {
 	return nil
 }
 
-// cutForNotes sends an epoch's receipts after entries that were cut without them.
-func (h *Host) cutForNotes(epoch uint32) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for h.epoch != nil && h.life.Err() == nil && h.owesNote(epoch) {
-		h.cut(h.e.config.Now(), chain.More, false)
-	}
-}
-
-func (h *Host) owesNote(epoch uint32) bool {
-	h.ledger.Lock()
-	defer h.ledger.Unlock()
-	return len(h.witnessed) > 0 && h.witnessed[0].Epoch <= epoch
-}
-
 func sourcesCost(sources []spool.Source) (n int64) {
 	for _, s := range sources {
 		n += 2 * int64(len(s.Name)+len(s.Position))
 	}
 	return n
-}
-
-func (h *Host) takeWitnessed() []chain.Witnessed {
-	h.ledger.Lock()
-	defer h.ledger.Unlock()
-	n := min(len(h.witnessed), chain.MaxWitnessed)
-	taken := h.witnessed[:n]
-	if h.witnessed = h.witnessed[n:]; len(h.witnessed) == 0 {
-		h.witnessed = nil
-	}
-	return taken
 }
 
 // sign returns once it, and every batch before it, is signed and queued for the
@@ -205,6 +190,7 @@ func (h *Host) begin(tip chain.Tip, now time.Time, length time.Duration) error {
 	h.epoch = &epoch{p.epoch, &head{c.Epoch, p.epoch.Signer.Prev, c.FirstSeq, c.Append(nil)}, now.Add(length)}
 	it := checkpointItem(h, h.epoch.head)
 	it.work = &work{record: spool.Record{Stream: h.stream(), Epoch: c.Epoch, Checkpoint: it.head.encoded}, keys: identity.ImageOf(h.tree)}
+	it.onDisk = checkpointRoom
 	h.e.room.chargeCheckpoint(h)
 	h.e.unwritten.put(it)
 	h.turning.Reset(length)

@@ -2,6 +2,7 @@ package emitter
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -40,14 +41,15 @@ type Host struct {
 	cutThrough        atomic.Uint32 // the last epoch of which entries have been cut
 	savedMore         broadcast
 
-	mu      sync.Mutex // guards the open batch, and the keys that are still to be used
-	closed  bool
-	tree    *seal.Tree
-	epoch   *epoch // nil once the stream has stopped
-	next    []chan prepared
-	open    openBatch
-	turning *time.Timer
-	sources map[string]bool // those that have a position
+	mu       sync.Mutex // guards the open batch, and the keys that are still to be used
+	closed   bool
+	stopping bool // the batches that end the stream are being cut
+	tree     *seal.Tree
+	epoch    *epoch // nil once the stream has stopped
+	next     []chan prepared
+	open     openBatch
+	turning  *time.Timer
+	sources  map[string]bool // those that have a position
 
 	// Only for the goroutine that reports saves.
 	noted    uint32 // the last epoch whose checkpoint's receipts are in a saved batch
@@ -57,16 +59,17 @@ type Host struct {
 	unsigned []*item
 
 	// Guarded by Emitter.mu.
-	unsaved  []*item // spooled, in order
-	released int     // how many of them may be sent
-	erased   uint32  // the key file has no key of this epoch or an earlier one
-	erasure  *erasure
-	erasing  bool
-	state    spool.State
-	dirty    bool // the spool's state is older
-	denied   disperse.Set
-	stopped  bool
-	proof    *proof // not yet in the receipts file
+	unsaved        []*item // spooled, in order
+	released       int     // how many of them may be sent
+	erased         uint32  // the key file has no key of this epoch or an earlier one
+	erasure        *erasure
+	erasing        bool
+	state          spool.State
+	dirty          bool // the spool's state is older
+	denied         disperse.Set
+	stopped        bool
+	spooledEntries uint64 // of this run
+	proof          *proof // not yet in the receipts file
 
 	ledger    sync.Mutex
 	witnessed []chain.Witnessed // receipts that no batch carries yet
@@ -75,10 +78,13 @@ type Host struct {
 
 // openBatch is what goes with the entries that are not yet cut.
 type openBatch struct {
-	reserved int64
-	refused  uint64
-	sources  []spool.Source
-	due      time.Duration // the tick at which to cut; zero if there is no reason to
+	reserved  int64 // of the buffer
+	onDisk    int64 // the room that is promised to it there
+	overhead  int64 // the part of onDisk that is for its record, and for a checkpoint after it
+	refused   uint64
+	witnessed []chain.Witnessed
+	sources   []spool.Source
+	due       time.Duration // the tick at which to cut; zero if there is no reason to
 }
 
 // A Mark stands for an accepted entry. It hides the sequence number, which a
@@ -107,9 +113,32 @@ func (h *Host) Stats() HostStats {
 // revoked, or meets a rival, does not stop the others.
 func (h *Host) Err() error { return context.Cause(h.life) }
 
-// Append seals an entry, which it does not keep. It waits for no disk and no
-// server. ErrBackpressure and ErrTooLarge are counted, and sealed as refusals.
-func (h *Host) Append(entry []byte) (Mark, error) { return h.append(entry, nil, false) }
+// Append seals an entry, which it does not keep. It waits for no server, and for
+// the disk only if a burst has used up the room that was set aside there.
+// ErrBackpressure and ErrTooLarge are counted, and sealed as refusals.
+func (h *Host) Append(entry []byte) (Mark, error) {
+	var answered <-chan struct{}
+	for {
+		mark, err := h.append(entry, nil, false)
+		if err == errNoDiskRoom && h.e.diskIsShort() {
+			err = ErrBackpressure
+		}
+		if err == ErrBackpressure {
+			h.Refused(1)
+		}
+		if err != errNoDiskRoom {
+			return mark, err
+		}
+		if answered != nil { // the first try does not pay for a channel
+			select {
+			case <-answered:
+			case <-h.e.running.Done():
+				return Mark{}, cmp.Or(h.Err(), ErrClosed)
+			}
+		}
+		answered = h.e.disk.answered.wait()
+	}
+}
 
 // AppendWait is Append, but waits for room.
 func (h *Host) AppendWait(ctx context.Context, entry []byte) (Mark, error) {
@@ -140,7 +169,7 @@ func (h *Host) Position(source string) []byte {
 func (h *Host) appendWait(ctx context.Context, entry []byte, at *spool.Source) (Mark, error) {
 	var freed <-chan struct{}
 	for {
-		if mark, err := h.append(entry, at, true); err != ErrBackpressure {
+		if mark, err := h.append(entry, at, true); err != ErrBackpressure && err != errNoDiskRoom {
 			return mark, err
 		}
 		if freed != nil { // the first try does not pay for a channel
@@ -170,17 +199,12 @@ func (h *Host) append(entry []byte, at *spool.Source, patient bool) (Mark, error
 	}
 	cost := int64(len(entry) + chain.EntryOverhead)
 	if !h.e.room.admit(h, cost, patient) {
-		if !patient {
-			h.refuse(1)
-		}
 		return Mark{}, ErrBackpressure
 	}
 	now := h.e.config.Now()
-	if !now.Before(h.epoch.ends) {
-		if h.cut(now, chain.Turn, false); h.epoch == nil {
-			h.e.room.charge(h, -cost)
-			return Mark{}, h.Err()
-		}
+	if err := h.prepareFor(cost+roomForPosition(at), now); err != nil {
+		h.e.room.charge(h, -cost)
+		return Mark{}, err
 	}
 	sealer := &h.epoch.Sealer
 	mark := Mark{sealer.NextSeq()}
@@ -196,6 +220,24 @@ func (h *Host) append(entry []byte, at *spool.Source, patient bool) (Mark, error
 		h.startLinger()
 	}
 	return mark, nil
+}
+
+// prepareFor turns the epoch if its time is up, and gets the open batch n more
+// bytes on the disk.
+func (h *Host) prepareFor(n int64, now time.Time) error {
+	if !now.Before(h.epoch.ends) {
+		if !h.promiseRoom(0, chain.Turn) {
+			return errNoDiskRoom
+		}
+		h.cut(now, chain.Turn, false)
+		if h.epoch == nil {
+			return h.Err()
+		}
+	}
+	if !h.promiseRoom(n, chain.More) {
+		return errNoDiskRoom
+	}
+	return nil
 }
 
 func (h *Host) writable() error {

@@ -22,6 +22,7 @@ type item struct {
 	sources []spool.Source
 	made    time.Time
 	cost    int64
+	onDisk  int64 // the room that it was promised there
 	urgent  bool
 	notes   uint32 // the last epoch whose checkpoint's receipts it carries
 	work    *work

@@ -1,12 +1,29 @@
 package emitter
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+)
 
 // What is charged to the buffer besides ciphertext. Both are more than a record
 // takes in the spool, so that they bound its bookkeeping in memory too.
 const (
 	batchCost      = 1 << 10
 	checkpointCost = 8 << 10
+)
+
+// What is promised on the disk (see diskRoom).
+const (
+	batchRoom      = 1536 // for a batch's record, without its entries, positions and notes
+	checkpointRoom = chain.MaxCheckpoint + 512
+
+	roomAhead        = 256 << 10 // the least that is kept free, unless the buffer is tiny
+	roomAheadPerHost = 4 << 10
+
+	// The closing room is enough to stop, to start again and to stop once more.
+	closingRoom        = 32 << 10
+	closingRoomPerHost = 12 << 10
 )
 
 // The default buffer grows by about half a minute of a usual host for each
@@ -41,7 +58,7 @@ type room struct {
 	unsaved   atomic.Int64
 	unspooled atomic.Int64
 	opening   atomic.Int32 // hosts with a checkpoint of this run that is not saved
-	diskFull  atomic.Bool
+	diskFull  atomic.Bool  // a write is waiting for room on the disk
 	freed     broadcast
 }
 

@@ -137,6 +137,9 @@ func (e *Emitter) recover(ctx context.Context) error {
 		files[n] = &file{number: n, size: found.Files[n]}
 		e.files = append(e.files, files[n])
 	}
+	if found.Open {
+		e.files[len(e.files)-1].open = true
+	}
 	streams := map[chain.Stream]*spool.Stream{}
 	for _, h := range e.hosts {
 		id := h.stream()
@@ -163,7 +166,14 @@ func (e *Emitter) recover(ctx context.Context) error {
 			moved, h.dirty = append(moved, h.state), false
 		}
 	}
-	if err := cmp.Or(e.spool.Save(moved), e.reserve()); err != nil {
+	if err := e.spool.Save(moved); err != nil {
+		return err
+	}
+	if err := e.reserve(); err != nil {
+		return err
+	}
+	e.disk.written(0, e.usableRoom())
+	if err := e.keepRoomAhead(); err != nil {
 		return err
 	}
 	e.recovered = true
@@ -266,5 +276,6 @@ func (h *Host) firstBegin() error {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.e.disk.overdraw(checkpointRoom)
 	return h.begin(h.tip, h.e.config.Now(), EpochLength-rand.N(EpochLength-time.Second))
 }

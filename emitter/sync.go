@@ -71,6 +71,12 @@ func (q *queue[T]) wait(ctx context.Context) bool {
 	}
 }
 
+func (q *queue[T]) isEmpty() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.values) == 0
+}
+
 // take returns all values. It reuses done, which it returned the time before.
 func (q *queue[T]) take(done []T) []T {
 	clear(done)
@@ -88,4 +94,16 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	case <-ctx.Done():
 		return false
 	}
+}
+
+// rarely spaces out a warning about a state that can last or keep coming back.
+type rarely struct{ last time.Time }
+
+// due reports whether to give the warning now.
+func (r *rarely) due() bool {
+	if time.Since(r.last) < time.Minute {
+		return false
+	}
+	r.last = time.Now()
+	return true
 }

@@ -119,16 +119,17 @@ func (e *Emitter) tidy() {
 // are not needed. Unless it is due, it waits until there is much to remove.
 func (e *Emitter) trim(due, closing bool) error {
 	e.mu.Lock()
-	spare, size := e.spareFiles(closing || e.room.diskFull.Load())
+	short := e.diskIsShort() || e.stateIsShort
+	spare, size := e.spareFiles(closing || short)
 	e.findPinning(size)
-	if e.room.diskFull.Load() && !closing {
+	if short && !closing {
 		due = len(spare) > 0 // the room that is left must go to a write that frees some
 	} else if len(spare) > 0 {
 		due = due || len(spare) >= filesInMemory/2 || e.spoolBytes() >= e.config.Buffer-2*fileSize(e.config.Buffer)
 	}
 	if !due {
 		e.mu.Unlock()
-		return nil
+		return e.reserve()
 	}
 	var states []spool.State
 	var dirty []*Host
@@ -175,9 +176,14 @@ func (e *Emitter) evict() {
 	}
 }
 
-// reserve sets aside room to record the state of every host.
+// reserve sets aside room to record the state of every host. A full disk is no error.
 func (e *Emitter) reserve() error {
-	return e.spool.Reserve(min(int64(len(e.hosts)+4)*checkpointCost, e.config.Buffer/8+checkpointCost))
+	err := e.spool.Reserve(min(int64(len(e.hosts)+4)*checkpointCost, e.config.Buffer/8+checkpointCost))
+	e.stateIsShort = errors.Is(err, spool.ErrFull)
+	if e.stateIsShort {
+		return nil
+	}
+	return err
 }
 
 // spareFiles chooses the files to remove, and returns the size of the rest. What

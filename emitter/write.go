@@ -26,32 +26,63 @@ type erasure struct {
 // write syncs signed items to the spool. What arrives during one sync makes the
 // next group.
 func (e *Emitter) write() {
-	var (
-		items   []*item
-		records []spool.Record
-		places  []spool.Place
-	)
-	for last := (time.Time{}); e.unwritten.wait(e.running) && e.running.Err() == nil; {
-		e.gather(last)
-		items, last = e.unwritten.take(items), time.Now()
-		for _, it := range items {
-			records = append(records, it.work.record)
+	var items []*item
+	var lastGroup time.Time
+	for e.awaitWriting() {
+		if err := e.keepRoomAhead(); err != nil {
+			e.fail(fmt.Errorf("setting room aside for the spool: %w", err))
+			return
 		}
-		for done, most := 0, len(items); done < len(items); {
-			var err error
-			if places, err = e.spool.Append(records[done:min(done+most, len(items))], places[:0]); err == nil {
-				e.spooled(items[done:done+len(places)], places)
-				done += len(places)
-			} else if !e.outwait(err) {
-				wipeKeys(items[done:])
-				return
-			} else {
-				most = max(most/4, 1) // the whole group may never fit
-			}
+		if e.unwritten.isEmpty() {
+			continue
 		}
-		clear(records)
-		records = records[:0]
+		e.gather(lastGroup)
+		items, lastGroup = e.unwritten.take(items), time.Now()
+		if !e.writeGroup(items) {
+			return
+		}
 	}
+}
+
+// awaitWriting waits until there is something to write, or room to ask the disk
+// for. It reports false once the emitter is stopping.
+func (e *Emitter) awaitWriting() bool {
+	var retry <-chan time.Time
+	if e.disk.isShort() {
+		retry = time.After(fullRetry)
+	}
+	if e.unwritten.isEmpty() {
+		select {
+		case <-e.unwritten.ready:
+		case <-e.disk.low:
+		case <-retry:
+		case <-e.running.Done():
+		}
+	}
+	return e.running.Err() == nil
+}
+
+// writeGroup spools items, and reports false if the emitter has to stop instead.
+func (e *Emitter) writeGroup(items []*item) bool {
+	records := e.records[:0]
+	for _, it := range items {
+		records = append(records, it.work.record)
+	}
+	e.records = records
+	defer clear(records)
+	for done, most := 0, len(items); done < len(items); {
+		places, err := e.spool.Append(records[done:min(done+most, len(items))], nil)
+		if err == nil {
+			e.spooled(items[done:done+len(places)], places)
+			done += len(places)
+		} else if e.outwait(err) {
+			most = max(most/4, 1) // the whole group may never fit
+		} else {
+			wipeKeys(items[done:])
+			return false
+		}
+	}
+	return true
 }
 
 // gather lets the tick that is under way finish, and in a busy emitter lets what
@@ -82,13 +113,16 @@ func wipeKeys(unwritten []*item) {
 	}
 }
 
-// outwait reports whether a write that failed may be tried again. A full disk is
-// backpressure. After anything else, nobody knows what the disk holds.
+// outwait reports whether a write that failed may be tried again. It may if the
+// disk was full: the closing room is used up, or the file system has not kept the
+// room that was set aside. After anything else, nobody knows what the disk holds.
 func (e *Emitter) outwait(err error) bool {
 	if errors.Is(err, spool.ErrFull) {
 		if !e.room.diskFull.Swap(true) {
 			e.log.Error("refusing entries until there is room on the disk", "error", err)
 		}
+		e.disk.written(0, 0)
+		e.disk.answered.raise()
 		if err = e.endFile(); err == nil {
 			e.untidy.raise()
 			e.progress.raise()
@@ -115,11 +149,13 @@ func (e *Emitter) endFile() error {
 
 // spooled takes items that are safe on disk, and lets them be sent.
 func (e *Emitter) spooled(items []*item, places []spool.Place) {
-	var cost int64
+	var cost, onDisk int64
 	e.mu.Lock()
 	for i, it := range items {
 		h := it.host
 		cost += it.cost
+		onDisk += it.onDisk
+		h.spooledEntries += uint64(it.header.Count)
 		e.fileOf(places[i]).add(it, places[i])
 		if it.isCheckpoint() {
 			e.eraseKey(h, &erasure{it.head.epoch, it.work.keys})
@@ -143,6 +179,7 @@ func (e *Emitter) spooled(items []*item, places []spool.Place) {
 	}
 	e.wakeLinks()
 	e.mu.Unlock()
+	e.disk.written(onDisk, e.usableRoom())
 	e.room.diskFull.Store(false)
 	e.room.unspooled.Add(-cost)
 	e.room.freed.raise()

@@ -145,6 +145,9 @@ func (o *emitOptions) feed(ctx context.Context, inputs *input.Set, e *emitter.Em
 	if err := e.Err(); err != nil {
 		return err
 	}
+	if errors.As(closeErr, new(*emitter.LostError)) {
+		return errors.Join(closeErr, inputErr)
+	}
 	if gaveUp != nil {
 		return errors.Join(gaveUp, inputErr)
 	}
@@ -176,8 +179,16 @@ func (o *emitOptions) watch(stop, abort context.Context, inputs *input.Set, e *e
 		}
 		if o.timeout > 0 && max(inputs.Waiting(), stopping) >= o.timeout && time.Since(s.LastSave) >= o.timeout {
 			return ExitError{Code: exitNotSaved, Err: fmt.Errorf(
-				"nothing could be saved for %v (%d servers are connected, and seven must acknowledge): what was accepted is in the spool, and the next start will save it",
-				o.timeout, s.Connected)}
+				"nothing could be saved for %v (%s): what was accepted is in the spool, and the next start will save it",
+				o.timeout, whyNotSaved(s))}
 		}
 	}
+}
+
+func whyNotSaved(s emitter.Stats) string {
+	why := fmt.Sprintf("%d servers are connected, and seven must acknowledge", s.Connected)
+	if s.DiskFull {
+		why += "; the spool's disk is full"
+	}
+	return why
 }

@@ -90,6 +90,20 @@ func WriteFile(fsys FS, name string, data []byte) error {
 	return fsys.SyncDir(filepath.Dir(name))
 }
 
+// WriteZeros writes n zero bytes at an offset.
+func WriteZeros(f File, offset, n int64) error {
+	zeros := make([]byte, min(n, 1<<20))
+	for n > 0 {
+		written, err := f.WriteAt(zeros[:min(n, int64(len(zeros)))], offset)
+		if err != nil {
+			return err
+		}
+		offset += int64(written)
+		n -= int64(written)
+	}
+	return nil
+}
+
 // Exists reports whether a file is there.
 func Exists(fsys FS, name string) (bool, error) {
 	f, err := fsys.Open(name, Read)

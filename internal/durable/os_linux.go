@@ -103,6 +103,24 @@ func (f osFile) Sync() error {
 	}
 }
 
+// Allocate gives f blocks for n bytes at an offset beyond all that was written,
+// so that writing there cannot find the disk full. They read as zeros. If it
+// fails, some of them may have been given.
+func Allocate(f File, offset, n int64) error {
+	if f, ok := f.(osFile); ok && n > 0 {
+		err := error(unix.EINTR)
+		for err == unix.EINTR {
+			err = unix.Fallocate(int(f.Fd()), 0, offset, n)
+		}
+		if err == nil {
+			return nil
+		} else if err != unix.EOPNOTSUPP {
+			return &os.PathError{Op: "allocate", Path: f.Name(), Err: err}
+		}
+	}
+	return WriteZeros(f, offset, n)
+}
+
 // Evict advises the kernel that what is synced of f will not be read soon.
 func Evict(f File) {
 	if f, ok := f.(osFile); ok {

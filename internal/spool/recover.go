@@ -18,6 +18,8 @@ import (
 type Contents struct {
 	Streams map[chain.Stream]*Stream
 	Files   map[uint64]int64 // the size of each file of the log
+	// Open says that the last of the files still has room, and that Append will go on in it.
+	Open bool
 }
 
 // Open locks dir and recovers the spool in it, or starts one. All that it
@@ -32,7 +34,7 @@ func Open(fsys durable.FS, dir string, fileSize int64) (*Spool, *Contents, error
 	}
 	s := &Spool{fs: fsys, dir: dir, fileSize: fileSize, lock: lock,
 		states: map[chain.Stream]State{}, readers: map[uint64]durable.File{}}
-	found := &Contents{map[chain.Stream]*Stream{}, map[uint64]int64{}}
+	found := &Contents{Streams: map[chain.Stream]*Stream{}, Files: map[uint64]int64{}}
 	if err := s.recover(found); err != nil {
 		s.Close()
 		return nil, nil, err
@@ -41,7 +43,7 @@ func Open(fsys durable.FS, dir string, fileSize int64) (*Spool, *Contents, error
 }
 
 func (s *Spool) recover(found *Contents) error {
-	_, err := s.replay(filepath.Join(s.dir, stateFile), true, func(body []byte, _ int) error {
+	err := s.reopen(&s.state, filepath.Join(s.dir, stateFile), func(body []byte, _ int) error {
 		st, err := parseState(body)
 		if before := s.states[st.Stream]; len(st.Checkpoint) == 0 && before.Epoch == st.Epoch {
 			st.Checkpoint = before.Checkpoint
@@ -52,7 +54,7 @@ func (s *Spool) recover(found *Contents) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = s.rewriteState()
 	} else if err == nil {
-		err = errors.Join(s.fs.SyncDir(s.dir), s.openState())
+		err = s.fs.SyncDir(s.dir)
 		s.stateSize = 0 // unknown, so the first Save past the least size rewrites
 	}
 	if err != nil {
@@ -61,14 +63,59 @@ func (s *Spool) recover(found *Contents) error {
 	for id, st := range s.states {
 		found.Streams[id] = &Stream{Saved: st, Last: st}
 	}
-	numbers, err := s.listLog()
-	for i := 0; i < len(numbers) && err == nil; i++ {
-		s.number = numbers[i]
-		found.Files[s.number], err = s.replay(s.logName(s.number), i == len(numbers)-1, func(body []byte, offset int) error {
-			return found.add(body, Place{s.number, uint32(offset), uint32(frameHead + len(body))})
-		})
+	if err := s.recoverLog(found); err != nil {
+		return err
 	}
-	return err
+	return s.findClosingRoom()
+}
+
+func (s *Spool) recoverLog(found *Contents) error {
+	numbers, err := s.listLog()
+	if err != nil || len(numbers) == 0 {
+		return err
+	}
+	add := func(body []byte, offset int) error {
+		return found.add(body, Place{s.number, uint32(offset), uint32(frameHead + len(body))})
+	}
+	last := len(numbers) - 1
+	for _, number := range numbers[:last] {
+		s.number = number
+		found.Files[number], err = s.replay(s.logName(number), add)
+		if err != nil {
+			return err
+		}
+	}
+	s.number = numbers[last]
+	if err := s.reopen(&s.log, s.logName(s.number), add); err != nil {
+		return err
+	}
+	found.Files[s.number] = s.log.size
+	found.Open = s.Room() > 0
+	if !found.Open {
+		return s.log.close()
+	}
+	return nil
+}
+
+// findClosingRoom takes over the closing file of an earlier run. It is written
+// once more, because a crash or a copy can leave its size without its blocks.
+func (s *Spool) findClosingRoom() error {
+	f, err := s.fs.Open(filepath.Join(s.dir, closingFile), durable.Write)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	size, err := f.Size()
+	if err == nil {
+		err = orFull(durable.Allocate(f, 0, size))
+	}
+	if err == nil {
+		s.closingRoom = size
+	} else if errors.Is(err, ErrFull) {
+		err = nil
+	}
+	return errors.Join(err, f.Close())
 }
 
 func (s *Spool) listLog() (numbers []uint64, err error) {
@@ -83,32 +130,56 @@ func (s *Spool) listLog() (numbers []uint64, err error) {
 	return numbers, err
 }
 
-// replay passes on the frames of a file and returns its size. If the file was
-// still being written, a torn end is cut off and the last group is written
-// again: it may be only in the page cache, even marked clean after a failed sync.
-func (s *Spool) replay(name string, last bool, each func(body []byte, offset int) error) (int64, error) {
+// replay passes on the frames of a file that was ended, and returns its size.
+func (s *Spool) replay(name string, each func(body []byte, offset int) error) (int64, error) {
 	b, err := durable.ReadFile(s.fs, name)
 	if err != nil {
 		return 0, err
 	}
-	group, end, err := scan(b, each)
-	if err == nil && end < len(b) && !last {
+	_, end, err := scan(b, each)
+	if err == nil && end < len(b) {
 		err = fmt.Errorf("%w at byte %d", ErrDamaged, end)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("%s: %w", name, err)
 	}
-	if !last {
-		return int64(end), nil
+	return int64(end), nil
+}
+
+// reopen passes on the frames of a file that was still being written, and gives
+// the file to an appender.
+//
+// The last group is written again: it may be only in the page cache, even marked
+// clean after a failed sync. All behind it is overwritten with zeros. That removes
+// a torn end, and keeps the room that the last run had set aside.
+func (s *Spool) reopen(a *appender, name string, each func(body []byte, offset int) error) error {
+	b, err := durable.ReadFile(s.fs, name)
+	if err != nil {
+		return err
+	}
+	group, end, err := scan(b, each)
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
 	}
 	f, err := s.fs.Open(name, durable.Write)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	if _, err = f.WriteAt(b[group:end], int64(group)); err == nil {
-		err = errors.Join(f.Truncate(int64(end)), f.Sync())
+	a.file, a.size, a.padded = f, int64(end), int64(len(b))
+	if _, err := f.WriteAt(b[group:end], int64(group)); err != nil {
+		return err
 	}
-	return int64(end), errors.Join(err, f.Close())
+	err = orFull(durable.WriteZeros(f, a.size, a.room()))
+	if errors.Is(err, ErrFull) {
+		a.padded = a.size
+	} else if err != nil {
+		return err
+	}
+	// The disk may hold more of the file than the page cache shows.
+	if err := f.Truncate(a.padded); err != nil {
+		return err
+	}
+	return f.Sync()
 }
 
 // add takes the log's next record. Each that is not saved has to follow the one

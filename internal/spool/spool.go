@@ -19,6 +19,8 @@ const (
 
 	// reserveStep bounds one write of zeros, which the log's syncs may have to wait for.
 	reserveStep = 4 << 20
+	// longState bounds what the state grows by between rewrites, or it could fill a small disk.
+	longState = 64 << 10
 )
 
 // A Spool is an open spool. One goroutine may Append while another calls Save
@@ -29,12 +31,14 @@ type Spool struct {
 	fileSize int64
 	lock     io.Closer
 
-	log    appender
-	number uint64 // of the log's last file
+	log         appender
+	number      uint64 // of the log's last file
+	closingRoom int64  // the size of the closing file
 
 	state     appender
 	states    map[chain.Stream]State
 	stateSize int64 // of the state file when it was last rewritten
+	stateRoom int64 // what a rewritten state file has to have behind its frames
 
 	mu      sync.Mutex
 	readers map[uint64]durable.File
@@ -102,38 +106,39 @@ func (s *Spool) logName(number uint64) string {
 }
 
 // Append writes and syncs as many of the records as suit the log's last file, at
-// least one, and adds their places to places. Any error but ErrFull is final.
+// least one, and adds their places to places. Records that fit into Room find the
+// disk full only on a file system that never overwrites in place. Any error but
+// ErrFull is final.
 func (s *Spool) Append(records []Record, places []Place) ([]Place, error) {
-	if s.log.file == nil || s.log.size >= s.fileSize {
-		if err := s.nextFile(); err != nil {
+	log := &s.log
+	if log.err != nil {
+		return nil, log.err
+	}
+	if log.size >= s.fileSize {
+		if err := s.startFile(s.Room()); err != nil && !errors.Is(err, ErrFull) {
 			return nil, err
 		}
 	}
-	log := &s.log
-	for i := 0; i < len(records) && log.size+int64(len(log.group)) < s.fileSize; i++ {
-		start := len(log.group)
-		log.group = records[i].append(beginFrame(log.group))
+	log.group = records[0].append(beginFrame(log.group[:0]))
+	if size := int64(len(log.group)); size > s.Room() {
+		if err := s.makeRoomFor(size); err != nil {
+			return nil, err
+		}
+	}
+	for i, start := 0, 0; ; {
 		endFrame(log.group[start:], log.size)
 		places = append(places, Place{s.number, uint32(log.size) + uint32(start), uint32(len(log.group) - start)})
+		i, start = i+1, len(log.group)
+		if i == len(records) || log.size+int64(start) >= s.fileSize {
+			break
+		}
+		log.group = records[i].append(beginFrame(log.group))
+		if int64(len(log.group)) > s.Room() {
+			log.group = log.group[:start]
+			break
+		}
 	}
 	return places, log.commit()
-}
-
-// EndFile makes the next Append start a new file, so that all earlier ones may
-// be removed. It is for the goroutine that appends.
-func (s *Spool) EndFile() error { return s.log.close() }
-
-func (s *Spool) nextFile() error {
-	if err := s.log.close(); err != nil {
-		return err
-	}
-	f, err := s.fs.Open(s.logName(s.number+1), durable.Create)
-	if err != nil {
-		return orFull(err)
-	}
-	s.log.file = f
-	s.number++
-	return s.fs.SyncDir(s.dir)
 }
 
 // Read returns the record at a place. It aliases scratch, if that is large enough.
@@ -187,26 +192,13 @@ func (s *Spool) Save(states []State) error {
 	for _, st := range states {
 		s.states[st.Stream] = st
 	}
-	if s.state.size < 4*s.stateSize+s.fileSize/16 {
+	if s.state.size < 4*s.stateSize+min(s.fileSize/16, longState) {
 		return nil
 	}
 	if err := s.rewriteState(); !errors.Is(err, ErrFull) {
 		s.state.err = err
 	}
 	return s.state.err // on a full disk the long file will do
-}
-
-// Reserve sets room aside for later calls of Save, as far as the disk has it.
-// Without that, a disk that the log has filled could never be freed.
-func (s *Spool) Reserve(n int64) error {
-	a := &s.state
-	if from := max(a.size, a.padded); a.err == nil && from < a.size+n*7/8 {
-		got, err := a.file.WriteAt(make([]byte, min(a.size+n-from, reserveStep)), from)
-		if a.padded = from + int64(got); !errors.Is(orFull(err), ErrFull) {
-			a.err = err
-		}
-	}
-	return a.err
 }
 
 // rewriteState replaces the state file by one with a single frame a stream. Each
@@ -219,27 +211,29 @@ func (s *Spool) rewriteState() error {
 		endFrame(b[start:], int64(start))
 	}
 	name := filepath.Join(s.dir, stateFile)
-	err := orFull(durable.WriteFile(s.fs, name, b))
+	frames := int64(len(b))
+	err := orFull(durable.WriteFile(s.fs, name, append(b, make([]byte, s.stateRoom)...)))
 	if err != nil && !errors.Is(err, ErrFull) {
 		return err
 	}
-	// Even a rewrite that failed may have got as far as the rename.
-	if err := errors.Join(s.fs.SyncDir(s.dir), s.openState()); err != nil {
+	if failed := s.state.close(); failed != nil {
+		return failed
+	}
+	s.stateSize = frames
+	if err == nil {
+		s.state.size, s.state.padded = frames, frames+s.stateRoom
+		s.state.file, err = s.fs.Open(name, durable.Write)
 		return err
 	}
-	return err
-}
-
-func (s *Spool) openState() (err error) {
-	if err = s.state.close(); err == nil {
-		s.state.file, err = s.fs.Open(filepath.Join(s.dir, stateFile), durable.Write)
-	}
-	if err == nil {
-		s.state.size, err = s.state.file.Size()
+	// Even a rewrite that failed may have got as far as the rename.
+	if failed := errors.Join(s.fs.SyncDir(s.dir), s.reopen(&s.state, name, skipFrame)); failed != nil {
+		return failed
 	}
 	s.stateSize = s.state.size
 	return err
 }
+
+func skipFrame([]byte, int) error { return nil }
 
 // Remove deletes a file of the log. Save must have passed every record in it. If
 // a crash brings the file back, the next Open passes over those records.

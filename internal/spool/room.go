@@ -1,0 +1,173 @@
+package spool
+
+import (
+	"errors"
+	"path/filepath"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+)
+
+// Another program can fill the disk at any moment, so free space promises
+// nothing. The spool takes blocks before it needs them, as zeros in three places:
+//
+//   - at the end of the log's last file, for the entries that are being accepted
+//   - in the closing file, for stopping cleanly and for starting again
+//   - at the end of the state file, for recording what may be removed
+const (
+	closingFile = "closing-room"
+	nextLogFile = "next-log" // a file of the log, until it has its room
+
+	// leastGrowth is the size of a block. A disk that cannot give that is full.
+	leastGrowth = 4 << 10
+)
+
+// Room returns how many bytes of records the log can take although the disk is full.
+// Like the other methods for the log's room, it is for the goroutine that appends.
+func (s *Spool) Room() int64 { return s.log.room() }
+
+// HasClosingRoom reports whether the closing file is there, and not yet used.
+func (s *Spool) HasClosingRoom() bool { return s.closingRoom > 0 }
+
+// KeepClosingRoom sets n bytes aside, unless that has been done. Append uses
+// them for a record that finds no other room. Any error but ErrFull is final.
+func (s *Spool) KeepClosingRoom(n int64) error {
+	if s.closingRoom >= n {
+		return nil
+	}
+	mode := durable.Create
+	if s.closingRoom > 0 {
+		mode = durable.Write // an earlier run had fewer hosts
+	}
+	f, err := s.fs.Open(filepath.Join(s.dir, closingFile), mode)
+	if err != nil {
+		return orFull(err)
+	}
+	err = orFull(durable.Allocate(f, s.closingRoom, n-s.closingRoom))
+	if err == nil {
+		s.closingRoom = n
+	} else if errors.Is(err, ErrFull) {
+		// A part of it is of no use, and the state may need those blocks.
+		if failed := f.Truncate(s.closingRoom); failed != nil {
+			err = failed
+		}
+	}
+	return errors.Join(err, f.Close())
+}
+
+// Grow makes Room at least n. If the disk has less, it takes what there is and
+// returns ErrFull. Any other error is final.
+func (s *Spool) Grow(n int64) error {
+	if s.log.file == nil {
+		if err := s.startFile(min(n, leastGrowth)); err != nil {
+			return err
+		}
+	}
+	for step := n - s.Room(); s.Room() < n; {
+		step = max(min(step, n-s.Room()), leastGrowth)
+		err := s.log.extend(step)
+		if errors.Is(err, ErrFull) && step > leastGrowth {
+			step /= 2
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// makeRoomFor sees to it that a record of n bytes fits into the log's last file.
+func (s *Spool) makeRoomFor(n int64) error {
+	err := s.Grow(n)
+	if !errors.Is(err, ErrFull) || s.closingRoom < n {
+		return err
+	}
+	f, err := s.fs.Open(filepath.Join(s.dir, closingFile), durable.Write)
+	if err != nil {
+		return err
+	}
+	if err := s.switchTo(f, closingFile, s.closingRoom); err != nil {
+		return err
+	}
+	s.closingRoom = 0
+	return nil
+}
+
+// startFile moves on to a new file of the log that has n bytes of room. The old
+// file gives its room back only once the new one has its own. So after ErrFull,
+// the old one can go on being used.
+func (s *Spool) startFile(n int64) error {
+	name := filepath.Join(s.dir, nextLogFile)
+	f, err := s.fs.Open(name, durable.Create)
+	if err != nil {
+		return orFull(err)
+	}
+	if err := durable.Allocate(f, 0, n); err != nil {
+		if failed := errors.Join(f.Close(), s.fs.Remove(name)); failed != nil {
+			return failed
+		}
+		return orFull(err)
+	}
+	return s.switchTo(f, nextLogFile, n)
+}
+
+// switchTo makes f, which has the given name and holds only zeros, the log's last file.
+func (s *Spool) switchTo(f durable.File, name string, room int64) error {
+	err := s.EndFile()
+	if err == nil {
+		err = orFull(s.fs.Rename(filepath.Join(s.dir, name), s.logName(s.number+1)))
+	}
+	if err != nil {
+		f.Close()
+		return err
+	}
+	s.number++
+	s.log.file, s.log.padded = f, room
+	return s.fs.SyncDir(s.dir)
+}
+
+// EndFile gives the last file's room back, and makes the next Append start a new
+// file, so that all earlier ones may be removed. It is for the goroutine that appends.
+func (s *Spool) EndFile() error {
+	log := &s.log
+	if log.file == nil {
+		return nil
+	}
+	if log.err != nil {
+		return log.close() // it stays the last file, which the next Open puts in order
+	}
+	// Only the last file may end in anything but a whole frame. So the zeros have to
+	// be gone for good before a later file exists.
+	err := log.file.Truncate(log.size)
+	if err == nil {
+		err = log.file.Sync()
+	}
+	return errors.Join(err, log.close())
+}
+
+// Reserve sets n bytes aside for later calls of Save. Without that, a disk that
+// the log has filled could never be freed. If the disk has less, Reserve takes
+// what there is and returns ErrFull. Any other error is final.
+func (s *Spool) Reserve(n int64) error {
+	s.stateRoom = min(n, reserveStep)
+	state := &s.state
+	if state.err != nil || state.room() >= n*7/8 {
+		return state.err
+	}
+	got, err := state.file.WriteAt(make([]byte, min(n-state.room(), reserveStep)), state.size+state.room())
+	state.padded = state.size + state.room() + int64(got)
+	if err = orFull(err); !errors.Is(err, ErrFull) {
+		state.err = err
+	}
+	return err
+}
+
+func (a *appender) room() int64 { return max(a.padded-a.size, 0) }
+
+// extend adds n bytes of room.
+func (a *appender) extend(n int64) error {
+	end := a.size + a.room()
+	if err := durable.Allocate(a.file, end, n); err != nil {
+		return orFull(err)
+	}
+	a.padded = end + n
+	return nil
+}
