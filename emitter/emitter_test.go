@@ -60,7 +60,7 @@ func TestManyHostsComeBackIntact(t *testing.T) {
 	want := map[string][][]byte{
 		"a": entries("a", 3000, 300),
 		"b": {{}, {0}, bytes.Repeat([]byte{0xff}, emitter.MaxEntry), []byte("\n")},
-		"c": entries("c", 10, 200<<10),
+		"c": entries("c", 40, 400<<10), // more than one epoch can hold
 		"d": entries("d", 300, 20),
 	}
 	var writers sync.WaitGroup
@@ -147,8 +147,8 @@ func TestSixServersSaveNothingAndTheSeventhDrainsTheSpool(t *testing.T) {
 	if seq := must(h.Wait(w.ctx, last))(t); seq != uint64(len(accepted)) {
 		t.Fatalf("the last entry is number %d of %d", seq, len(accepted))
 	}
-	// Three times the buffer passes through, although three servers never get it.
-	more := entries("b", 150, 10<<10)
+	// Ten times the buffer passes through, although three servers never get it.
+	more := entries("b", 500, 10<<10)
 	for some := range slices.Chunk(more, 10) {
 		w.save(h, some...)
 	}

@@ -3,7 +3,9 @@ package emitter_test
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/merkle"
 	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -190,17 +193,90 @@ func TestOneServerCountsOnce(t *testing.T) {
 }
 
 // R11. Servers that take everything and answer nothing cost the others nothing.
+//
+// Whether a write to one of them ever has to wait depends on the kernel's buffers.
+// So the stream also runs over a network on which such writes wait for ever, both
+// with batches that are written as they are queued and with ones that are only
+// written by the flush at the end of a round.
 func TestDeafServersDoNotHoldUpAStream(t *testing.T) {
 	t.Parallel()
-	w := up(t, "a")
-	w.puppets(func(*offer) answers { <-w.ctx.Done(); return nil }, 7, 8, 9)
-	c := w.config("a")
-	c.Buffer = 1 << 20
-	e := w.open(c)
-	want := entries("a", 100, 64<<10)
-	w.save(e.Hosts()[0], want...)
-	check(t, e.Close(w.ctx))
-	w.expect("a", rebuild.Intact, want)
+	for name, test := range map[string]struct {
+		size    int
+		clogged bool
+	}{
+		"they stop reading":          {64 << 10, false},
+		"a large write cannot go on": {64 << 10, true},
+		"a flush cannot go on":       {10, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := up(t, "a")
+			w.puppets(func(*offer) answers { <-w.ctx.Done(); return nil }, 7, 8, 9)
+			network := &cloggable{addresses: []string{w.Address(7), w.Address(8), w.Address(9)}}
+			c := w.config("a")
+			c.Buffer = 2 << 20
+			if test.clogged {
+				c.Machine = network
+			}
+			e := w.open(c)
+			want := entries("a", 300, test.size)
+			rest := want
+			if test.clogged {
+				eventually(t, "all ten are connected", func() bool { return e.Stats().Connected == 10 })
+				network.clogged.Store(true)
+				must(e.Hosts()[0].Append(want[0]))(t)
+				eventually(t, "a write is waiting", func() bool { return network.waiting.Load() > 0 })
+				rest = want[1:]
+			}
+			w.save(e.Hosts()[0], rest...)
+			check(t, e.Close(w.ctx))
+			w.expect("a", rebuild.Intact, want)
+		})
+	}
+}
+
+// cloggable is a machine whose writes to some addresses can be made to wait until
+// their connection is closed.
+type cloggable struct {
+	machine.Real
+	addresses []string
+	clogged   atomic.Bool
+	waiting   atomic.Int64
+}
+
+type cloggableConn struct {
+	net.Conn
+	network *cloggable
+	open    context.Context
+	close   context.CancelFunc
+}
+
+func (m *cloggable) Dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
+	conn, err := m.Real.Dial(ctx, dialer, address)
+	if err != nil || !slices.Contains(m.addresses, address) {
+		return conn, err
+	}
+	if m.clogged.Load() {
+		conn.Close()
+		return nil, errors.New("the network is clogged")
+	}
+	c := &cloggableConn{Conn: conn, network: m}
+	c.open, c.close = context.WithCancel(context.Background())
+	return c, nil
+}
+
+func (c *cloggableConn) Write(b []byte) (int, error) {
+	if !c.network.clogged.Load() {
+		return c.Conn.Write(b)
+	}
+	c.network.waiting.Add(1)
+	<-c.open.Done()
+	return 0, net.ErrClosed
+}
+
+func (c *cloggableConn) Close() error {
+	c.close()
+	return c.Conn.Close()
 }
 
 func TestAReturningServerGetsLiveOffersAndThenWhatItMissed(t *testing.T) {
