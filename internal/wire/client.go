@@ -31,7 +31,7 @@ type Client struct {
 	machine machine.Machine
 	me      *Credentials
 	cluster atomic.Pointer[trust.Cluster]
-	large   [disperse.Servers]chan struct{}
+	large   [disperse.Servers]largeFrames
 
 	mu     sync.Mutex
 	idle   [disperse.Servers][]*Conn
@@ -48,7 +48,7 @@ func NewClientOn(on machine.Machine, cluster *trust.Cluster, me *Credentials) *C
 	c := &Client{machine: on, me: me}
 	c.cluster.Store(cluster)
 	for i := range c.large {
-		c.large[i] = make(chan struct{}, maxLargeFrames)
+		c.large[i] = newLargeFrames()
 	}
 	return c
 }
@@ -110,33 +110,49 @@ func (c *Client) AskOne(ctx context.Context, server int, question, answer Messag
 	return err
 }
 
-func converse(ctx context.Context, conn *Conn, large chan struct{}, question Message, each func(Frame) error) (answered bool, err error) {
-	next := func(size int) (done bool, err error) {
-		if size > largeFrame {
-			select {
-			case large <- struct{}{}:
-				defer func() { conn.shrink(); <-large }()
-			case <-ctx.Done():
-				return false, context.Cause(ctx)
-			}
+func converse(ctx context.Context, conn *Conn, large largeFrames, question Message, each func(Frame) error) (answered bool, err error) {
+	done := false
+	take := func(f Frame) error {
+		answered = true
+		done = f.Kind == KindDone || f.Kind == KindError
+		if done {
+			return f.Decode(&Done{})
 		}
-		f, err := conn.Receive()
-		if err != nil {
-			return false, err
-		}
-		if answered = true; f.Kind == KindDone || f.Kind == KindError {
-			return true, f.Decode(&Done{})
-		}
-		return false, each(f)
+		return each(f)
 	}
 	err = conn.Send(question)
-	for done := false; err == nil && !done; {
-		var size int
-		if size, err = conn.await(); err == nil {
-			done, err = next(size)
-		}
+	for err == nil && !done {
+		err = large.receive(ctx, conn, take)
 	}
 	return answered, err
+}
+
+// largeFrames has a place for each large frame that may be coming from one server.
+type largeFrames chan struct{}
+
+func newLargeFrames() largeFrames { return make(largeFrames, maxLargeFrames) }
+
+// receive passes the next frame to use. A large one first waits for a place, and its
+// memory is let go afterwards.
+func (places largeFrames) receive(ctx context.Context, conn *Conn, use func(Frame) error) error {
+	size, err := conn.await()
+	if err != nil {
+		return err
+	}
+	if size > largeFrame {
+		select {
+		case places <- struct{}{}:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		defer func() { <-places }()
+		defer conn.shrink()
+	}
+	f, err := conn.Receive()
+	if err != nil {
+		return err
+	}
+	return use(f)
 }
 
 func (c *Client) take(ctx context.Context, server int) (conn *Conn, cluster *trust.Cluster, reused bool, err error) {
@@ -149,7 +165,7 @@ func (c *Client) take(ctx context.Context, server int) (conn *Conn, cluster *tru
 	if conn != nil {
 		return conn, cluster, true, nil
 	}
-	conn, welcome, err := DialFrom(ctx, c.machine, cluster, server, c.me)
+	conn, welcome, err := dial(ctx, c.machine, cluster, server, c.me, c.large[server])
 	if err != nil {
 		return nil, nil, false, err
 	}

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/codec"
@@ -23,6 +22,10 @@ const (
 	frameHead = 5 // a four-byte length and the kind
 	minBuffer = 2 << 10
 	maxBuffer = 256 << 10
+	// A buffer larger than smallBuffer is kept only while memory is ample, and one
+	// larger than keptBuffer never.
+	smallBuffer = 16 << 10
+	keptBuffer  = 1 << 20
 )
 
 // A Message is the body of a frame. After Read, its slices may alias the frame.
@@ -74,6 +77,7 @@ type Conn struct {
 
 	socket  *socket
 	in, out []byte
+	outHeld int  // bytes of out that the meter was charged
 	read    int  // bytes of in that were handed out
 	filled  bool // the last read used all the room that it had
 }
@@ -87,6 +91,16 @@ func NewConn(c net.Conn) *Conn {
 // Close hangs up at once. TLS's farewell is skipped, since a peer could stall
 // it, and frames say themselves where they end.
 func (c *Conn) Close() error { return c.socket.Close() }
+
+// Read is for those who use the connection without frames.
+func (c *Conn) Read(b []byte) (int, error) {
+	c.socket.tls.swallowed = 0
+	n, err := c.Conn.Read(b)
+	if err == nil {
+		err = c.socket.countRead(n)
+	}
+	return n, err
+}
 
 // Buffered reports whether a whole frame is waiting, so Receive will neither
 // block nor disturb the bodies of the frames before.
@@ -108,7 +122,18 @@ func (c *Conn) await() (int, error) {
 }
 
 // shrink lets go of the buffer, and so of the frames that were handed out.
-func (c *Conn) shrink() { c.in, c.read = slices.Clone(c.in[c.read:]), 0 }
+func (c *Conn) shrink() {
+	before := cap(c.in)
+	rest := make([]byte, len(c.in)-c.read)
+	copy(rest, c.in[c.read:])
+	c.in, c.read = rest, 0
+	c.socket.meter.Release(before - cap(rest))
+}
+
+// isWorthKeeping reports whether to keep an empty buffer for later frames.
+func (c *Conn) isWorthKeeping(buffer []byte) bool {
+	return cap(buffer) <= smallBuffer || cap(buffer) <= keptBuffer && c.socket.meter.Ample()
+}
 
 // Receive returns the next frame.
 func (c *Conn) Receive() (Frame, error) {
@@ -121,20 +146,17 @@ func (c *Conn) Receive() (Frame, error) {
 	}
 	frame := c.in[c.read:][: frameHead+size : frameHead+size]
 	c.read += len(frame)
+	c.socket.tinyReads = 0
 	return Frame{Kind(frame[frameHead-1]), frame[frameHead:]}, nil
 }
 
-// fill reads until n bytes are unread. The buffer at most doubles at a time, so
-// a peer has to send the bytes that it makes us hold.
+// fill reads until n bytes are unread.
 func (c *Conn) fill(n int) error {
 	for len(c.in)-c.read < n {
-		if c.read > 0 {
-			c.in, c.read = c.in[:copy(c.in, c.in[c.read:])], 0
+		if err := c.makeRoom(n); err != nil {
+			return err
 		}
-		if len(c.in) == cap(c.in) || c.filled && cap(c.in) < maxBuffer {
-			c.in = slices.Grow(c.in, max(2*cap(c.in), minBuffer)-len(c.in))
-		}
-		got, err := c.Conn.Read(c.in[len(c.in):cap(c.in)])
+		got, err := c.Read(c.in[len(c.in):cap(c.in)])
 		c.in = c.in[:len(c.in)+got]
 		c.filled = len(c.in) == cap(c.in)
 		if err != nil && len(c.in) < n {
@@ -144,6 +166,31 @@ func (c *Conn) fill(n int) error {
 			return err
 		}
 	}
+	return nil
+}
+
+// makeRoom readies the buffer for a read towards n bytes. The buffer at most doubles
+// at a time, so the other side has to send the bytes that it makes us hold, and the
+// meter is charged for them first.
+func (c *Conn) makeRoom(n int) error {
+	if c.read == len(c.in) && !c.isWorthKeeping(c.in) {
+		c.shrink()
+	}
+	if c.read > 0 {
+		c.in = c.in[:copy(c.in, c.in[c.read:])]
+		c.read = 0
+	}
+	meter, size := c.socket.meter, max(2*cap(c.in), minBuffer)
+	mustGrow := len(c.in) == cap(c.in)
+	if mustGrow {
+		size = min(size, n+smallBuffer)
+	} else if !c.filled || cap(c.in) >= maxBuffer || !meter.Ample() {
+		return nil
+	}
+	if err := meter.Hold(size - cap(c.in)); err != nil {
+		return err
+	}
+	c.in = append(make([]byte, 0, size), c.in...)
 	return nil
 }
 
@@ -158,10 +205,33 @@ func (c *Conn) Expect(m Message) error {
 
 // Queue adds m to what Flush will write, and flushes if that has grown large.
 func (c *Conn) Queue(m Message) error {
-	if c.out = AppendFrame(c.out, m); len(c.out) >= maxBuffer {
+	if err := c.add(m); err != nil {
+		return err
+	}
+	if len(c.out) >= maxBuffer {
 		return c.Flush()
 	}
 	return nil
+}
+
+// add encodes m. Its size is known only then, so the meter is charged just after the
+// buffer has grown, and before the other side can make anyone wait with it.
+func (c *Conn) add(m Message) error {
+	c.out = AppendFrame(c.out, m)
+	if cap(c.out) == c.outHeld {
+		return nil
+	}
+	if err := c.socket.meter.Hold(cap(c.out) - c.outHeld); err != nil {
+		c.dropOutput()
+		return err
+	}
+	c.outHeld = cap(c.out)
+	return nil
+}
+
+func (c *Conn) dropOutput() {
+	c.socket.meter.Release(c.outHeld)
+	c.out, c.outHeld = nil, 0
 }
 
 // Flush writes the queued frames.
@@ -170,15 +240,18 @@ func (c *Conn) Flush() error {
 		return nil
 	}
 	_, err := c.Conn.Write(c.out)
-	if c.out = c.out[:0]; cap(c.out) > 4*maxBuffer {
-		c.out = nil
+	c.out = c.out[:0]
+	if !c.isWorthKeeping(c.out) {
+		c.dropOutput()
 	}
 	return err
 }
 
 // Send writes m, after any queued frames.
 func (c *Conn) Send(m Message) error {
-	c.out = AppendFrame(c.out, m)
+	if err := c.add(m); err != nil {
+		return err
+	}
 	return c.Flush()
 }
 

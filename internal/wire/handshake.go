@@ -22,8 +22,10 @@ const (
 	protocol         = "shardwitness/1"
 	handshakeTimeout = 20 * time.Second
 	connectTimeout   = 2 * time.Second // the kernel retries ever more rarely, so a new dial finds a healed network sooner
-	maxHello         = 1<<20 + 64<<10  // a grant with as many names as it can hold
-	maxWelcome       = trust.MaxClusterSize + 16
+
+	maxHello          = 1 << 10
+	maxHelloWithGrant = 1<<20 + 64<<10 // with as many names as a grant can hold
+	maxWelcome        = trust.MaxClusterSize + 16
 )
 
 // A Role says what the client of a connection is.
@@ -93,6 +95,8 @@ func (c *Credentials) config() *tls.Config {
 	}
 }
 
+var errNoKey = errors.New("the other side has no Ed25519 key")
+
 // provenKey returns the key whose possession the handshake proves.
 func provenKey(s tls.ConnectionState) (trust.Key, error) {
 	if len(s.PeerCertificates) > 0 {
@@ -100,7 +104,7 @@ func provenKey(s tls.ConnectionState) (trust.Key, error) {
 			return trust.Key(key), nil
 		}
 	}
-	return trust.Key{}, errors.New("the other side has no Ed25519 key")
+	return trust.Key{}, errNoKey
 }
 
 // ErrImpostor means that something else answers at a server's address.
@@ -124,6 +128,10 @@ func Dial(ctx context.Context, cluster *trust.Cluster, server int, me *Credentia
 
 // DialFrom is Dial over the network of the given machine.
 func DialFrom(ctx context.Context, from machine.Machine, cluster *trust.Cluster, server int, me *Credentials) (*Conn, *Welcome, error) {
+	return dial(ctx, from, cluster, server, me, newLargeFrames())
+}
+
+func dial(ctx context.Context, from machine.Machine, cluster *trust.Cluster, server int, me *Credentials, large largeFrames) (*Conn, *Welcome, error) {
 	dialer := net.Dialer{Timeout: connectTimeout}
 	if me.role == RoleInvestigator {
 		dialer.Timeout = handshakeTimeout // it does not dial again, and sets its own patience
@@ -142,6 +150,10 @@ func DialFrom(ctx context.Context, from machine.Machine, cluster *trust.Cluster,
 		}
 		return nil
 	}
+	if me.role == RolePeer {
+		key := me.certificate.PrivateKey.(ed25519.PrivateKey)
+		config.NextProtos = append(config.NextProtos, passFor(key, cluster.Servers[server].Current().Sign))
+	}
 	c, welcome := NewConn(raw), new(Welcome)
 	c.Conn = tls.Client(c.socket, config)
 	stop := context.AfterFunc(ctx, func() { c.Close() })
@@ -150,7 +162,7 @@ func DialFrom(ctx context.Context, from machine.Machine, cluster *trust.Cluster,
 			return err
 		}
 		c.Limit = maxWelcome
-		return c.Expect(welcome)
+		return large.receive(ctx, c, func(f Frame) error { return f.Decode(welcome) })
 	})
 	c.Limit = MaxFrame
 	c.shrink()
@@ -184,10 +196,34 @@ type Caller struct {
 // Accept does the server's side of TLS and reads Hello. The server answers with
 // Welcome or Error. On failure raw is closed.
 func Accept(raw net.Conn, me *Credentials) (*Conn, *Caller, error) {
+	return AcceptMetered(raw, me, unmetered{}, func(*Pass) error { return nil })
+}
+
+// AcceptMetered is Accept for a server that makes strangers pay (R26). greet is called
+// when the caller's first message has come, before any work is done for it, and may
+// wait. It is given the caller's pass, unchecked, or nil.
+func AcceptMetered(raw net.Conn, me *Credentials, meter Meter, greet func(*Pass) error) (*Conn, *Caller, error) {
+	config := me.config()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return nil, greet(findPass(hello.SupportedProtos))
+	}
+	// Other curves and other kinds of key can cost ten times what the handshake was
+	// charged. The key is looked at before its signature is.
+	config.CurvePreferences = []tls.CurveID{tls.X25519MLKEM768, tls.X25519}
+	config.VerifyConnection = func(s tls.ConnectionState) error {
+		_, err := provenKey(s)
+		return err
+	}
 	c, caller := NewConn(raw), new(Caller)
-	secured := tls.Server(c.socket, me.config())
-	c.Conn, c.Limit = secured, maxHello
-	err := c.within(handshakeTimeout, func() error { return c.Expect(&caller.Hello) })
+	c.socket.meter = meter
+	secured := tls.Server(c.socket, config)
+	c.Conn = secured
+	err := c.within(handshakeTimeout, func() error {
+		if err := secured.Handshake(); err != nil {
+			return err
+		}
+		return c.expectHello(&caller.Hello)
+	})
 	if err == nil {
 		caller.Key, err = provenKey(secured.ConnectionState())
 	}
@@ -197,6 +233,18 @@ func Accept(raw net.Conn, me *Credentials) (*Conn, *Caller, error) {
 	}
 	c.Limit = MaxFrame
 	return c, caller, nil
+}
+
+// expectHello receives Hello. Only a grant can be long, so the role is looked at first.
+func (c *Conn) expectHello(hello *Hello) error {
+	if err := c.fill(frameHead + 1); err != nil {
+		return err
+	}
+	c.Limit = maxHello
+	if Role(c.in[frameHead]) == RoleInvestigator {
+		c.Limit = maxHelloWithGrant
+	}
+	return c.Expect(hello)
 }
 
 func (*Hello) Kind() Kind { return KindHello }
@@ -218,5 +266,8 @@ func (m *Welcome) Append(b []byte) []byte {
 }
 
 func (m *Welcome) Read(r *codec.Reader) {
-	m.State, m.Version, m.Cluster = chain.State(r.U8(uint8(chain.Ready))), r.U32(), append([]byte(nil), r.Rest()...)
+	m.State, m.Version, m.Cluster = chain.State(r.U8(uint8(chain.Ready))), r.U32(), nil
+	if r.Len() > 0 {
+		m.Cluster = r.Rest()
+	}
 }

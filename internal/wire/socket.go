@@ -12,6 +12,9 @@ import (
 
 var errUnread = errors.New("the other side does not read what it is sent")
 
+// unsentTimes is the memory that one unsent byte can take, as their slice grows.
+const unsentTimes = 2
+
 // A socket lies under TLS. It does not tell Go's scheduler of its reads and
 // writes, as they never block: telling it wakes the runtime's monitor thread,
 // which costs a process that is mostly idle more than the call itself.
@@ -19,6 +22,11 @@ type socket struct {
 	net.Conn
 	raw     syscall.RawConn // nil for anything but TCP
 	in, out transfer
+	meter   Meter
+
+	// Only for the goroutine that reads.
+	tls       tlsMemory
+	tinyReads int // since the last whole frame
 
 	mu       sync.Mutex // held to write, except by drain
 	limit    int        // of unsent; 0 while writes wait for room
@@ -37,7 +45,7 @@ type transfer struct {
 }
 
 func newSocket(c net.Conn) *socket {
-	s := &socket{Conn: c, in: transfer{call: syscall.SYS_READ}, out: transfer{call: syscall.SYS_WRITE}}
+	s := &socket{Conn: c, meter: unmetered{}, in: transfer{call: syscall.SYS_READ}, out: transfer{call: syscall.SYS_WRITE}}
 	if tcp, ok := c.(*net.TCPConn); ok {
 		s.raw, _ = tcp.SyscallConn() // without it, c's own calls report what is wrong
 		s.in.try, s.out.try = s.in.once, s.out.once
@@ -79,6 +87,18 @@ func (t *transfer) run(name string, poll func(func(uintptr) bool) error, b []byt
 }
 
 func (s *socket) Read(b []byte) (int, error) {
+	if err := s.tls.beforeRead(len(b), s.meter); err != nil {
+		return 0, err
+	}
+	n, err := s.read(b)
+	s.tls.swallowed += n
+	if err == nil {
+		err = s.countRead(n)
+	}
+	return n, err
+}
+
+func (s *socket) read(b []byte) (int, error) {
 	if s.raw == nil || len(b) == 0 {
 		return s.Conn.Read(b)
 	}
@@ -106,7 +126,11 @@ func (s *socket) Write(b []byte) (n int, err error) {
 	case len(s.unsent) > s.limit:
 		return n, errUnread
 	}
-	if s.unsent = append(s.unsent, b[n:]...); !s.draining {
+	if err := s.meter.Hold(unsentTimes * (len(b) - n)); err != nil {
+		return n, err
+	}
+	s.unsent = append(s.unsent, b[n:]...)
+	if !s.draining {
 		s.draining = true
 		go s.drain()
 	}
@@ -124,6 +148,7 @@ func (s *socket) drain() {
 		if _, err := s.Conn.Write(b); err != nil {
 			s.Close()
 		}
+		s.meter.Release(unsentTimes * len(b))
 		s.mu.Lock()
 	}
 	s.draining = false

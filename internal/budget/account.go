@@ -1,0 +1,189 @@
+package budget
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// An Account is what one caller uses, on all its connections together. So opening
+// more of them gains nothing.
+type Account struct {
+	budget *Budget
+	class  Class
+	origin origin // of a stranger
+
+	// Guarded by Budget.mu.
+	pool        *pool
+	held        amounts
+	rank        [resources]int
+	connections list.List
+
+	lives  atomic.Int64 // that it carries; changed under Budget.mu, since it ranks by them
+	queued atomic.Int64 // bytes that wait for a commit, or are about to
+
+	// A caller stands in each line once, however many connections it has.
+	overdrawing, reading, queueing Turn
+	reads                          chan struct{} // under way; nil if there is no limit
+
+	mu     sync.Mutex
+	spent  bucket // of its own processor time
+	served bucket // of peerReadRate
+}
+
+// weight is the number of hosts that the account counts as. One emitter may carry
+// thousands, and must not be taken for greedy.
+func (a *Account) weight() int64 { return max(a.class.terms().weight, a.lives.Load()) }
+
+// Spend charges for work that is about to be done. If the account has run out, it
+// waits until the line of its class has paid the difference.
+func (a *Account) Spend(ctx context.Context, work Work) error {
+	if a.trySpend(work) {
+		return nil
+	}
+	a.budget.waits.Add(1)
+	if err := a.overdrawing.take(ctx); err != nil {
+		return err
+	}
+	defer a.overdrawing.end()
+
+	for owed := a.adjust(work); owed > 0; {
+		paid, wait := a.budget.pacer.reserveOverdraft(a.class, owed)
+		if err := sleep(ctx, wait); err != nil {
+			return err
+		}
+		owed = a.adjust(-paid)
+	}
+	return nil
+}
+
+// Charge is for work whose cost was known only once it was done, and for fines.
+// The next Spend waits for it.
+func (a *Account) Charge(work Work) { a.adjust(work) }
+
+// Refund takes back a charge that someone else has turned out to owe.
+func (a *Account) Refund(work Work) { a.adjust(-work) }
+
+// trySpend charges for work only if the account can pay for it at once.
+func (a *Account) trySpend(work Work) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.balance() < work {
+		return false
+	}
+	a.spent.used += float64(work)
+	return true
+}
+
+// adjust adds to what has been spent, and returns by how much the account is overdrawn.
+func (a *Account) adjust(by Work) (owed Work) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	before := a.balance()
+	a.spent.used = max(0, a.spent.used+float64(by))
+	return by - before
+}
+
+// balance returns what is left to spend, which may be negative. The caller holds a.mu.
+func (a *Account) balance() Work {
+	terms, lives := a.class.terms(), Work(a.lives.Load())
+	a.spent.drain(a.budget.uptime(), float64(terms.rate+lives*ratePerLife))
+	return terms.burst + lives*burstPerLife - Work(a.spent.used)
+}
+
+// Pace charges for reading that nobody's save depends on. It gets only the processors
+// that live writes leave (R17). A liar among the peers can ask for repair for ever,
+// so a peer is also held to a rate of its own.
+func (a *Account) Pace(ctx context.Context, work Work) error {
+	if a.class == Host {
+		return a.Spend(ctx, work) // hosts are many, and must not crowd out a rebuild
+	}
+	if err := a.budget.pacer.Pay(ctx, &a.reading, work); err != nil {
+		return err
+	}
+	if a.class != Peer {
+		return nil
+	}
+	a.mu.Lock()
+	a.served.drain(a.budget.uptime(), float64(peerReadRate))
+	a.served.used += float64(work)
+	secondsAhead := a.served.used/float64(peerReadRate) - 1
+	a.mu.Unlock()
+	return sleep(ctx, time.Duration(secondsAhead*float64(time.Second)))
+}
+
+// BeginRead waits until the caller may have one more read of the disk under way.
+// Unless it fails, EndRead must follow.
+func (a *Account) BeginRead(ctx context.Context) error {
+	if a.reads == nil {
+		return nil
+	}
+	select {
+	case a.reads <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// EndRead ends what BeginRead began.
+func (a *Account) EndRead() {
+	if a.reads != nil {
+		<-a.reads
+	}
+}
+
+// Queued returns the bytes that the caller has waiting for a commit.
+func (a *Account) Queued() int64 { return a.queued.Load() }
+
+// AddQueued adds to those bytes, or takes away, and returns how many there are then.
+func (a *Account) AddQueued(bytes int64) int64 { return a.queued.Add(bytes) }
+
+// MakeWay waits until the caller may add so many bytes to the next commit. A caller
+// with little waiting never waits. All others share bulkRoom, in turn. They are told
+// how much of it they have, and pass that to Budget.Committed once their bytes are
+// on the disk.
+//
+// Unless it fails, the bytes count as queued, and the caller must take them away
+// again with AddQueued.
+func (a *Account) MakeWay(ctx context.Context, bytes int64) (bulk int64, err error) {
+	if a.queued.Add(bytes) <= smallQueue*a.weight() {
+		return 0, nil
+	}
+	a.queued.Add(-bytes)
+	if err := a.queueing.take(ctx); err != nil {
+		return 0, err
+	}
+	defer a.queueing.end()
+
+	bulk = min(bytes, bulkRoom)
+	if err := a.budget.bulk.Acquire(ctx, bulk); err != nil {
+		return 0, err
+	}
+	a.queued.Add(bytes)
+	return bulk, nil
+}
+
+// Committed gives back the room that MakeWay gave.
+func (b *Budget) Committed(bulk int64) { b.bulk.Release(bulk) }
+
+// A Turn lets those who share it stand in a line one after another. Unlike a mutex
+// it may be held while waiting, and a waiter can give up. The zero Turn is free.
+type Turn struct {
+	once  sync.Once
+	taken chan struct{}
+}
+
+func (t *Turn) take(ctx context.Context) error {
+	t.once.Do(func() { t.taken = make(chan struct{}, 1) })
+	select {
+	case t.taken <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (t *Turn) end() { <-t.taken }

@@ -1,0 +1,315 @@
+package budget
+
+import (
+	"container/list"
+	"context"
+	"net"
+	"net/netip"
+	"sync/atomic"
+)
+
+// An origin is all that is known of a stranger.
+//
+// Strangers at one address have two accounts: one for those that have said nothing,
+// and one for those whose handshake has begun. An honest caller may share its address
+// with an attacker, and is then safe from a flood of silent connections as soon as it
+// has sent its first message.
+type origin struct {
+	network netip.Prefix
+	greeted bool
+	peer    Key // in place of the address, for one that has shown a peer's pass
+}
+
+// networkOf returns an IPv4 address, or the /64 of an IPv6 one, since one machine
+// can have all of that.
+func networkOf(from net.Addr) netip.Prefix {
+	tcp, ok := from.(*net.TCPAddr)
+	if !ok {
+		return netip.Prefix{}
+	}
+	address := tcp.AddrPort().Addr().Unmap()
+	network, _ := address.Prefix(min(64, address.BitLen())) // zero for an invalid address
+	return network
+}
+
+// A Connection is one open file, and the memory that is held for it.
+type Connection struct {
+	budget     *Budget
+	hangUp     func(reason error)
+	progressed atomic.Bool // since it last came up for eviction
+	greeted    bool        // its handshake was charged to the strangers' line
+
+	// Guarded by Budget.mu. Only Greet and Admit change account, so whoever calls
+	// those may read it freely.
+	account *Account
+	place   *list.Element // among the account's connections; nil once it has ended
+	fixed   int64         // bytes that it takes at its present stage
+	buffers int64         // bytes that were asked for with Hold
+}
+
+// Arrive opens the account of a connection that has just been accepted. It never
+// refuses: if there is no room, other strangers make it.
+//
+// hangUp is called if the connection is evicted, perhaps before Arrive returns. It
+// must close the connection, and end whatever is waiting on its behalf.
+func (b *Budget) Arrive(from net.Addr, hangUp func(reason error)) *Connection {
+	c := &Connection{budget: b, hangUp: hangUp}
+	b.rearrange(func(evicted *evictions) error {
+		c.moveTo(b.strangerAt(origin{network: networkOf(from)}), silentMemory)
+		return nil
+	})
+	return c
+}
+
+// Greet charges a stranger for its handshake, and waits until it may be done. peer
+// is zero, unless the stranger has shown the pass of that peer. It then waits behind
+// nobody from its own address.
+func (c *Connection) Greet(ctx context.Context, peer Key) error {
+	b := c.budget
+	err := b.rearrange(func(*evictions) error {
+		if c.place == nil {
+			return ErrEvicted
+		}
+		from := origin{network: c.account.origin.network, greeted: true}
+		if peer != (Key{}) {
+			from = origin{peer: peer}
+		}
+		c.moveTo(b.strangerAt(from), handshakeMemory)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if err := b.pacer.payForHandshake(ctx, &c.account.overdrawing); err != nil {
+		return err
+	}
+	c.greeted = true
+	c.Progress()
+	return nil
+}
+
+// Admit moves a connection to the account of the key that it has proved, and returns
+// that account. If it fails, the connection stays a stranger's, so that the caller
+// can still be told why.
+func (c *Connection) Admit(class Class, key Key) (*Account, error) {
+	b := c.budget
+	var account *Account
+	err := b.rearrange(func(evicted *evictions) error {
+		if c.place == nil {
+			return ErrEvicted
+		}
+		account = b.accountOf(class, key)
+		if account.held[connections] >= b.maxConnections(class) {
+			// Its oldest connection may be one that a broken network has left behind.
+			evicted.add(account.stalest())
+		}
+		err := b.makeRoom(account, amounts{connections: 1, memory: admittedMemory + c.buffers}, evicted)
+		if err != nil {
+			b.turnedAway.Add(1)
+			return err
+		}
+		c.moveTo(account, admittedMemory)
+		return nil
+	})
+	// A key that can pay for its handshake does, and the strangers' line has its time
+	// back. So a whole fleet can connect at once from one address, while a thief who
+	// connects again and again soon waits like any stranger.
+	if account != nil && c.greeted && account.trySpend(handshakeWork) {
+		b.pacer.refundHandshake()
+	}
+	return account, err
+}
+
+// Hold charges for memory that is about to be allocated. If it fails, the memory
+// must not be.
+func (c *Connection) Hold(bytes int) error {
+	b := c.budget
+	return b.rearrange(func(evicted *evictions) error {
+		if c.place == nil {
+			return ErrEvicted
+		}
+		more := amounts{memory: int64(bytes)}
+		if err := b.makeRoom(c.account, more, evicted); err != nil {
+			return err
+		}
+		c.buffers += int64(bytes)
+		c.account.pool.change(c.account, more)
+		return nil
+	})
+}
+
+// Ample reports whether the connection may hold memory that would only save time.
+// Half of its pool is kept for memory that is needed, but a caller that holds little
+// for its weight does not have to care who has used the other half.
+func (c *Connection) Ample() bool {
+	b := c.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	account := c.account
+	if account.class == Stranger {
+		return false
+	}
+	isHalfFree := account.pool.held[memory] < b.limitOf(account.pool)[memory]/2
+	return isHalfFree || account.greed(memory, 0) < admittedMemory
+}
+
+// Spend is Account.Spend, on the account that the connection is on at present. It is
+// only for the goroutine that calls Greet and Admit.
+func (c *Connection) Spend(ctx context.Context, work Work) error { return c.account.Spend(ctx, work) }
+
+// Release gives back memory that was held.
+func (c *Connection) Release(bytes int) {
+	b := c.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if c.place != nil {
+		c.buffers -= int64(bytes)
+		c.account.pool.change(c.account, amounts{memory: -int64(bytes)})
+	}
+}
+
+// Progress notes that the connection is being put to use, so that its account's
+// idle ones are evicted before it.
+func (c *Connection) Progress() {
+	if !c.progressed.Load() {
+		c.progressed.Store(true)
+	}
+}
+
+// Close gives back all that the connection holds.
+func (c *Connection) Close() {
+	b := c.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	c.leave()
+}
+
+// rearrange changes who holds what, under the lock. The strangers then give way as
+// far as they must. Those who were evicted are hung up on once the lock is free.
+func (b *Budget) rearrange(change func(*evictions) error) error {
+	var evicted evictions
+	b.mu.Lock()
+	err := change(&evicted)
+	for r := range resources {
+		for b.strangers.held[r] > b.limitOf(&b.strangers)[r] {
+			evicted.add(b.strangers.greediest(r).stalest())
+		}
+	}
+	b.mu.Unlock()
+
+	for _, c := range evicted {
+		b.evicted.Add(1)
+		c.hangUp(ErrEvicted)
+	}
+	return err
+}
+
+// evictions are connections that have lost their place, and are still open.
+type evictions []*Connection
+
+func (e *evictions) add(c *Connection) {
+	c.leave()
+	*e = append(*e, c)
+}
+
+// makeRoom evicts from the account's pool until it has room for more. It evicts only
+// from accounts that are greedier than this one would be, so equals never push each
+// other out in turn: the one that comes last is refused.
+func (b *Budget) makeRoom(account *Account, more amounts, evicted *evictions) error {
+	pool := account.pool
+	shortages := [resources]error{connections: ErrNoConnections, memory: ErrNoMemory}
+	for r := range resources {
+		for pool.held[r]+more[r] > b.limitOf(pool)[r] {
+			if pool.held[connections] == 0 {
+				return shortages[r]
+			}
+			greediest := pool.greediest(r)
+			if greediest.greed(r, 0) <= account.greed(r, more[r]) {
+				return shortages[r]
+			}
+			evicted.add(greediest.stalest())
+		}
+	}
+	return nil
+}
+
+func (b *Budget) limitOf(p *pool) amounts {
+	switch p {
+	case &b.peers:
+		return b.split.peers
+	case &b.guests:
+		return b.split.guests
+	}
+	left := b.split.callers
+	for r := range resources {
+		left[r] -= b.guests.held[r]
+	}
+	return left
+}
+
+func (b *Budget) maxConnections(class Class) int64 {
+	switch class {
+	case Peer:
+		return b.split.connectionsByPeer
+	case Investigator:
+		return maxConnectionsByInvestigator
+	}
+	return maxConnectionsByHost
+}
+
+func (b *Budget) strangerAt(from origin) *Account {
+	if b.byOrigin[from] == nil {
+		b.byOrigin[from] = &Account{budget: b, class: Stranger, pool: &b.strangers, origin: from}
+	}
+	return b.byOrigin[from]
+}
+
+func (b *Budget) accountOf(class Class, key Key) *Account {
+	if known := b.byKey[key]; known != nil && known.class == class {
+		return known
+	}
+	account := &Account{budget: b, class: class, pool: &b.guests}
+	if class == Peer {
+		account.pool = &b.peers
+	}
+	if class != Investigator {
+		account.reads = make(chan struct{}, maxReadsByCaller)
+	}
+	b.byKey[key] = account
+	return account
+}
+
+// moveTo puts a connection, with its buffers, on another account.
+func (c *Connection) moveTo(account *Account, fixed int64) {
+	c.leave()
+	c.account, c.fixed = account, fixed
+	c.place = account.connections.PushBack(c)
+	account.pool.change(account, amounts{connections: 1, memory: c.fixed + c.buffers})
+}
+
+func (c *Connection) leave() {
+	if c.place == nil {
+		return
+	}
+	account := c.account
+	account.connections.Remove(c.place)
+	c.place = nil
+	account.pool.change(account, amounts{connections: -1, memory: -c.fixed - c.buffers})
+	if account.class == Stranger && account.held[connections] == 0 {
+		delete(c.budget.byOrigin, account.origin)
+	}
+}
+
+// stalest returns the connection that has gone longest without progress, or nearly:
+// the oldest is passed over, and goes to the back, if it has made any since its
+// last turn. That way progress is noted without taking a lock.
+func (a *Account) stalest() *Connection {
+	for range a.connections.Len() {
+		oldest := a.connections.Front()
+		if !oldest.Value.(*Connection).progressed.Swap(false) {
+			break
+		}
+		a.connections.MoveToBack(oldest)
+	}
+	return a.connections.Front().Value.(*Connection)
+}

@@ -1,0 +1,135 @@
+package budget
+
+import (
+	"math"
+	"time"
+)
+
+// A Life is the account of one life of a host. It pays for the first copy of each of
+// its own records, and for nothing else, so nobody can run up its bill. Its user
+// keeps it under a lock. The zero Life has written nothing.
+type Life struct {
+	// carrier is the key that last brought one of its records. The life adds to the
+	// processor time and the weight of that key, and of no other.
+	carrier *Account
+
+	// What it has used of its allowance: with live writes, and with backfill too.
+	live, all bucket
+
+	// Bytes that it has put on the disk, of which the older ones count for less.
+	space, backlog float64
+	faded          time.Duration
+
+	backfillSecond int64 // plus one, so that zero is none
+	backfillBytes  float64
+}
+
+// An Allowance is how fast a life may write.
+type Allowance struct{ PerSecond, Burst int64 }
+
+// A Room is how much is left of something on the disk.
+type Room struct{ Left, Size int64 }
+
+// A Disk says what a server's disk can still take.
+type Disk struct {
+	Space   Room // until it is full
+	Backlog Room // until too many logs wait to be rewritten
+}
+
+// CarriedBy notes that a caller has brought one of the life's records.
+func (l *Life) CarriedBy(account *Account) {
+	if l.carrier == account {
+		return
+	}
+	b := account.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if before := l.carrier; before != nil {
+		before.lives.Add(-1)
+		before.pool.change(before, amounts{}) // to rank it by its new weight
+	}
+	l.carrier = account
+	account.lives.Add(1)
+	account.pool.change(account, amounts{})
+}
+
+// IsCarried reports whether any caller has brought one of the life's records.
+func (l *Life) IsCarried() bool { return l.carrier != nil }
+
+// Draw takes bytes from the life's allowance, and reports whether there were any left.
+// The last record may overdraw it, so that none is too large ever to be taken.
+//
+// Backfill is not paced by the host's allowance as live writes are: after an outage
+// it comes all at once. So it has a burst of its own, and cannot use up the one that
+// live writes count on. The rate is for both together.
+func (l *Life) Draw(now time.Duration, allowance Allowance, bytes int64, backfill bool) bool {
+	rate := float64(allowance.PerSecond)
+	l.live.drain(now, rate)
+	l.all.drain(now, rate)
+	liveBurst := float64(allowance.Burst) + allowanceSlack*rate
+	backfillBurst := float64(allowance.Burst)
+
+	if backfill {
+		if l.all.used >= backfillBurst {
+			return false
+		}
+	} else {
+		if l.live.used >= liveBurst || l.all.used >= liveBurst+backfillBurst {
+			return false
+		}
+		l.live.used += float64(bytes)
+	}
+	l.all.used += float64(bytes)
+	return true
+}
+
+// TakeBackfillTurn reports whether the life may bring so many more bytes of backfill
+// now, and counts them if so.
+func (l *Life) TakeBackfillTurn(p *Pacer, now time.Duration, bytes int64) bool {
+	second := int64(now/time.Second) + 1
+	firstTime := second > l.backfillSecond
+	if firstTime {
+		l.backfillSecond, l.backfillBytes = second, 0
+	}
+	if l.backfillBytes >= p.backfillShare(now, firstTime) {
+		return false
+	}
+	l.backfillBytes += float64(bytes)
+	return true
+}
+
+// Stored notes that a record of the life takes so many bytes on the disk, whether
+// its host brought it or repair did.
+func (l *Life) Stored(now time.Duration, bytes int64) {
+	l.fade(now)
+	l.space += float64(bytes)
+	l.backlog += float64(bytes)
+}
+
+func (l *Life) fade(now time.Duration) {
+	elapsed := now - l.faded
+	if elapsed < time.Second {
+		return
+	}
+	l.faded = now
+	l.space *= math.Exp2(-float64(elapsed) / float64(spaceHalfLife))
+	l.backlog *= math.Exp2(-float64(elapsed) / float64(backlogHalfLife))
+}
+
+// IsHeldBack reports whether the life must leave what remains of the disk to others.
+func (l *Life) IsHeldBack(now time.Duration, disk Disk) bool {
+	l.fade(now)
+	return hadItsShare(l.space, disk.Space, spaceIsShortAt) || hadItsShare(l.backlog, disk.Backlog, backlogIsShortAt)
+}
+
+// hadItsShare reports whether room is short, and a life has lately written more than
+// half of what is left.
+//
+// The less is left, the lower that bar, so the lives that write most meet it first.
+// Any number of them stop with room to spare: for each of the others there is still
+// twice what the last to be stopped had written. And since what a life has written
+// fades, one that is held back is slowed, and not silenced.
+func hadItsShare(written float64, room Room, shortAt int64) bool {
+	isShort := room.Left < room.Size/shortAt
+	return isShort && written > float64(room.Left)/2
+}

@@ -1,0 +1,201 @@
+package budget
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+)
+
+// A Pacer spreads all work but live writes evenly over time (R17). Its rate grows
+// while there are processors to spare, and falls when there are none or commits
+// are slow. Switching the work off and on instead lets it come back in bursts.
+type Pacer struct {
+	uptime func() time.Duration
+	// The most that hosts and strangers can have beyond their own accounts, as Work
+	// a second. Spare processors are not for them: it is their attacks that get here.
+	overdraftRate, handshakeRate float64
+
+	mu       sync.Mutex
+	rate     float64
+	adjusted time.Duration
+	slow     bool // a commit was, since then
+
+	lastLive time.Duration
+	live     float64 // bytes in about the last liveMemory
+
+	work       line // repair, and the questions of peers and investigators
+	backfill   line // it is paid for afterwards and far ahead
+	overdrafts line // of hosts and strangers
+	handshakes line
+
+	// How many lives have sent backfill, in the second that is running and the one before.
+	backfillSecond                    int64
+	backfillers, backfillersOneSecAgo int
+}
+
+// A line is the time that work has been given.
+type line struct {
+	until time.Duration
+	spent Work // since the rate was adjusted
+}
+
+// reserve adds work to the line, and returns how long it has to wait.
+func (l *line) reserve(now time.Duration, work Work, rate float64) time.Duration {
+	wait := l.until - now
+	l.until = max(l.until, now) + timeFor(work, rate)
+	l.spent += work
+	return wait
+}
+
+func timeFor(work Work, rate float64) time.Duration {
+	return time.Duration(float64(work) / rate * float64(time.Second))
+}
+
+func newPacer(cores int, uptime func() time.Duration) *Pacer {
+	all := Work(cores) * Second
+	return &Pacer{
+		uptime:        uptime,
+		overdraftRate: float64(max(leastLine, all/coresPerOverdraftCore)),
+		handshakeRate: float64(max(leastLine, all/coresPerHandshakeCore)),
+		rate:          float64(Second),
+		lastLive:      -liveLull,
+	}
+}
+
+// Observe takes a commit's live bytes, its wait, and the cores that are to spare.
+func (p *Pacer) Observe(now time.Duration, live int, waited time.Duration, spare float64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.live = p.live*max(0, 1-float64(now-p.lastLive)/float64(liveMemory)) + float64(live)
+	p.lastLive = now
+	p.slow = p.slow || waited > slowCommit
+	elapsed := now - p.adjusted
+	if elapsed < paceEvery {
+		return
+	}
+	used := float64(max(p.work.spent, p.backfill.spent)) / elapsed.Seconds()
+	if p.slow {
+		p.rate = min(p.rate, used) * slowDown
+	} else {
+		p.rate *= math.Pow(speedUp, float64(min(elapsed, time.Minute))/float64(paceEvery))
+	}
+	p.rate = max(leastRate, min(p.rate, used+spare*float64(Second)))
+	p.adjusted, p.slow = now, false
+	p.work.spent, p.backfill.spent = 0, 0
+}
+
+// Pay waits for the time of some work. Those who share a turn go one after another,
+// so a liar with many connections gets no more than anyone else. Much work takes
+// several turns, so that it holds up nobody for long.
+func (p *Pacer) Pay(ctx context.Context, turn *Turn, work Work) error {
+	if err := turn.take(ctx); err != nil {
+		return err
+	}
+	defer turn.end()
+	for ; work > 0; work -= longestTurn {
+		if err := sleep(ctx, p.reserve(p.uptime(), min(work, longestTurn))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reserve returns how long some work has to wait.
+func (p *Pacer) reserve(now time.Duration, work Work) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if now-p.lastLive >= liveLull {
+		return 0
+	}
+	return p.work.reserve(now, work, p.rate)
+}
+
+// reserveOverdraft takes one turn towards what a caller owes.
+func (p *Pacer) reserveOverdraft(class Class, owed Work) (paid Work, wait time.Duration) {
+	now := p.uptime()
+	if class == Peer || class == Investigator {
+		paid = min(owed, longestTurn)
+		return paid, p.reserve(now, paid)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	paid = min(owed, longestOverdraft)
+	return paid, p.overdrafts.reserve(now, paid, p.overdraftRate)
+}
+
+func (p *Pacer) payForHandshake(ctx context.Context, turn *Turn) error {
+	if err := turn.take(ctx); err != nil {
+		return err
+	}
+	defer turn.end()
+	p.mu.Lock()
+	wait := p.handshakes.reserve(p.uptime(), handshakeWork, p.handshakeRate)
+	p.mu.Unlock()
+	return sleep(ctx, wait-handshakesAhead)
+}
+
+func (p *Pacer) refundHandshake() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.handshakes.until -= timeFor(handshakeWork, p.handshakeRate)
+}
+
+// KeptDelay returns how long the answer to so many new bytes of backfill should wait.
+// An emitter sends more only when it hears Kept, so holding that back wastes no work
+// and delays no live offer.
+func (p *Pacer) KeptDelay(now time.Duration, bytes int) time.Duration {
+	if bytes == 0 {
+		return 0
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.backfill.reserve(now, backfillTimes*Work(bytes), p.backfillRate(now))
+	// A stolen host does not wait for Kept, and could run up hours for all to wait out.
+	p.backfill.until = min(p.backfill.until, now+2*maxKeptDelay)
+	return min(p.backfill.until-now, maxKeptDelay)
+}
+
+// backfillRate returns the Work a second that backfill may have. The caller holds p.mu.
+func (p *Pacer) backfillRate(now time.Duration) float64 {
+	least := float64(backfillTimes * minBackfill)
+	if now-p.lastLive >= liveLull {
+		return least
+	}
+	return min(p.rate, max(least, backfillTimes*backfillOfLive*p.live/liveMemory.Seconds()))
+}
+
+// backfillShare returns how many bytes of backfill one life may bring in this second.
+// There is no limit until the line is full. Then each life has an equal part, so the
+// thief who filled it is refused, and the others are not. A life that asks for the
+// first time in this second says so, to be counted.
+func (p *Pacer) backfillShare(now time.Duration, firstTime bool) float64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if second := int64(now / time.Second); second > p.backfillSecond {
+		p.backfillSecond, p.backfillersOneSecAgo, p.backfillers = second, p.backfillers, 0
+	}
+	if firstTime {
+		p.backfillers++
+	}
+	if p.backfill.until-now < maxKeptDelay {
+		return math.Inf(1)
+	}
+	return p.backfillRate(now) / backfillTimes / float64(max(1, p.backfillers, p.backfillersOneSecAgo))
+}
+
+// ExpectBackfill makes repair step back for emitters that are reconnecting. They
+// resend only once their checkpoints are open again, which repair's reads would hold up.
+func (p *Pacer) ExpectBackfill() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.backfill.until = max(p.backfill.until, p.uptime())
+}
+
+// BackfillIsArriving reports whether emitters are filling holes themselves, which
+// costs a quarter of what repair would.
+func (p *Pacer) BackfillIsArriving() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.backfill.until != 0 && p.uptime()-p.backfill.until < backfillLull
+}

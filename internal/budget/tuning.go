@@ -1,0 +1,190 @@
+package budget
+
+import "time"
+
+// Nothing in this file is part of the protocol. journal/budgets.md has the
+// measurements behind the values.
+
+// Work is processor time. Its unit is what it takes to read one byte from the disk
+// and send it, so a number of bytes served is also an amount of Work.
+type Work int64
+
+// About what one core gets through in that time.
+const (
+	Second      Work = 250 << 20
+	Millisecond      = Second / 1000
+	Microsecond      = Millisecond / 1000
+)
+
+// terms are what an account may use.
+type terms struct {
+	// It may spend burst at once, and rate each second, without waiting in a line.
+	rate, burst Work
+	// weight is how many hosts' worth of connections and memory it may hold before
+	// it is as greedy as they are.
+	weight int64
+}
+
+func (c Class) terms() terms {
+	switch c {
+	case Host:
+		return terms{rate: Millisecond, burst: 20 * Millisecond, weight: 1}
+	case Investigator:
+		// One rebuild keeps dozens of connections, and must find room on a server
+		// that hosts have filled.
+		return terms{rate: 100 * Millisecond, burst: 2 * Second, weight: 64}
+	case Peer:
+		// The burst is for a peer that starts, and asks about every stream at once.
+		return terms{rate: 100 * Millisecond, burst: 2 * Second, weight: 1}
+	}
+	return terms{weight: 1}
+}
+
+// A key gets this much more processor time for each life that it carries. It is
+// enough to offer each life's checkpoint again many times over, after a restart.
+const (
+	ratePerLife  = Millisecond
+	burstPerLife = 8 * Millisecond
+)
+
+// Connections.
+const (
+	maxConnectionsByHost         = 512
+	maxConnectionsByInvestigator = 4096 // one grant may be at work on many machines
+	maxConnectionsByPeer         = 128
+	peerCount                    = 9
+
+	// ownFiles is what the server may need itself: 256 files for the store's readers,
+	// 512 for its catalogue, 64 connections to each peer, and a few more.
+	ownFiles = 1400
+	// strangerFiles is kept for handshakes however many callers are admitted, so
+	// that a peer can come in, and the surplus can be told why it cannot.
+	strangerFiles = 1000
+
+	// What a connection takes besides its buffers: a goroutine's stack, and TLS.
+	silentMemory    = 12 << 10
+	handshakeMemory = 48 << 10
+	admittedMemory  = 24 << 10
+)
+
+// MinMemory is the least that a server can work in.
+const MinMemory = 512 << 20
+
+// Lines.
+const (
+	// handshakeWork is a key exchange, a signature, and the checks of two more.
+	handshakeWork = 400 * Microsecond
+	// handshakesAhead is how far the line of handshakes may be ahead before anyone
+	// waits. Honest callers have paid from their own accounts by then.
+	handshakesAhead = 250 * time.Millisecond
+
+	// Unpaid handshakes get one core in so many, and so do the hosts that have
+	// overdrawn their accounts. Neither gets less than leastLine.
+	coresPerHandshakeCore = 8
+	coresPerOverdraftCore = 16
+	leastLine             = Second / 2
+
+	// The most that is paid in one turn, since all others in the line wait it out.
+	longestTurn      Work = 512 << 10
+	longestOverdraft      = Millisecond
+	// shortestWait saves sleeping for every small piece of work.
+	shortestWait = 4 * time.Millisecond
+
+	// peerReadRate bounds what one peer can make the server read in a second, even
+	// when there is nothing else to do.
+	peerReadRate Work = 200 << 20
+	// maxReadsByCaller keeps a peer from filling the disk's queue, in which commits
+	// would wait. Rates cannot, since the size of a read is known when it is done.
+	maxReadsByCaller = 4
+)
+
+// The pacer.
+const (
+	// leastRate is never withheld, or a server at full load could not catch up.
+	leastRate = float64(Second / 8)
+	// slowCommit is the wait for a commit above which everything else steps back.
+	slowCommit = 25 * time.Millisecond
+	paceEvery  = 50 * time.Millisecond
+	speedUp    = 1.2 // in each paceEvery
+	slowDown   = 0.7
+	// Without a live write for this long, nothing has to wait.
+	liveLull   = 300 * time.Millisecond
+	liveMemory = time.Second
+
+	// backfillTimes is the Work of checking and storing a byte that an emitter resends.
+	backfillTimes = 2
+	// Backfill may be this many times the live bytes: a stall is then made up in a
+	// third of its length, and the disk is not asked for all of it at once.
+	backfillOfLive = 3
+	minBackfill    = 16 << 20 // bytes a second
+	maxKeptDelay   = time.Second
+	backfillLull   = 300 * time.Millisecond
+)
+
+// Room in a commit, in bytes.
+const (
+	// smallQueue is what a key may have waiting, for each life that it carries,
+	// without queueing for bulkRoom.
+	smallQueue = 32 << 10
+	// bulkRoom is shared by all who bring more. It bounds what floods, however many,
+	// add to the commit that a quiet host waits for.
+	bulkRoom = 4 << 20
+)
+
+// The disk.
+const (
+	// allowanceSlack is how much more than its burst a life may write, in seconds of
+	// its rate. Offers that left the host evenly can arrive in a bunch.
+	allowanceSlack = 5
+
+	// What a life has written counts for half as much after this long. Space comes
+	// back with expiry, in days. The backlog of logs is worked off in seconds.
+	spaceHalfLife   = 24 * time.Hour
+	backlogHalfLife = 20 * time.Second
+	// Lives are held back once less than one part in so many is left.
+	spaceIsShortAt   = 4
+	backlogIsShortAt = 2
+)
+
+// A Split says how a server's limits are divided.
+type Split struct {
+	// Connections and bytes.
+	callers, guests, peers amounts
+	connectionsByPeer      int64
+
+	// Heap is the limit to give the garbage collector. The rest of the memory is for
+	// the program's code, and for the two logs that the store may be rewriting.
+	Heap int64
+	// Of the heap: what waits for a commit, the epochs in use, the catalogue's cache.
+	Queued, Ledger, Cache int64
+	// Log is the size at which the store must begin a new log.
+	Log int64
+}
+
+// Divide splits the limits. About a third of the heap is given to nobody, since
+// the collector needs room to work in.
+func Divide(limits Limits) Split {
+	files, bytes := int64(limits.OpenFiles), limits.Memory
+	s := Split{
+		connectionsByPeer: min(maxConnectionsByPeer, max(8, files/8/peerCount)),
+		Queued:            min(64<<20, bytes/64),
+		Ledger:            bytes / 16,
+		Cache:             min(128<<20, bytes/32),
+		Log:               min(256<<20, bytes/16),
+	}
+	s.Heap = bytes - 2*s.Log - 48<<20 - bytes/32
+
+	s.peers = amounts{connections: peerCount * s.connectionsByPeer, memory: min(1<<30, bytes/8)}
+	s.callers = amounts{connections: max(2, files-min(ownFiles, files/2)-s.peers[connections]), memory: bytes * 5 / 16}
+	s.guests = amounts{
+		connections: s.callers[connections] - min(strangerFiles, (s.callers[connections]+3)/4),
+		memory:      s.callers[memory] * 7 / 8,
+	}
+	return s
+}
+
+// Hosts returns how many emitters fit, if each has one quiet connection.
+func (s Split) Hosts() int64 {
+	const usualBuffers = 12 << 10
+	return min(s.guests[connections], s.guests[memory]/(admittedMemory+usualBuffers))
+}

@@ -1,0 +1,85 @@
+package wire
+
+import "errors"
+
+// A Meter is charged for what the other side makes a connection use (R26). An error
+// from it ends the connection.
+type Meter interface {
+	// Hold comes before memory is allocated, and Release after it was let go.
+	Hold(bytes int) error
+	Release(bytes int)
+	// Ample reports whether there is memory for buffers that only save time.
+	Ample() bool
+	// PayForReads is told of reads that brought almost nothing, and may wait. A frame
+	// that is sent a byte at a time costs far more than its size says.
+	PayForReads(reads int) error
+}
+
+// unmetered is the meter of a connection that nobody pays for.
+type unmetered struct{}
+
+func (unmetered) Hold(int) error        { return nil }
+func (unmetered) Release(int)           {}
+func (unmetered) Ample() bool           { return true }
+func (unmetered) PayForReads(int) error { return nil }
+
+// SetMeter charges m for the buffers that the connection has, and for all that it
+// uses from now on. Nobody may be sending or receiving.
+func (c *Conn) SetMeter(m Meter) error {
+	c.socket.meter = m
+	return m.Hold(cap(c.in) + c.outHeld + c.socket.tls.held)
+}
+
+const (
+	// A read of less than tinyRead bytes costs more than its bytes do. The meter is
+	// told when one frame has taken tinyReadsAtOnce more of them.
+	tinyRead        = 512
+	tinyReadsAtOnce = 32
+
+	// maxSwallowed is a little more than the largest TLS record. It is also ten times
+	// what our handshake takes.
+	maxSwallowed = 18 << 10
+	// TLS's buffers are charged for in steps of this size.
+	tlsMemoryStep = 2 << 10
+)
+
+var errSwallowed = errors.New("the other side sends TLS messages that carry no data")
+
+// tlsMemory estimates the buffers of the TLS library from the reads that it makes.
+//
+// The library cannot be told a limit. It would collect a quarter of a megabyte for
+// one handshake message, even after the handshake, on any number of connections.
+type tlsMemory struct {
+	swallowed     int // bytes that it has read since it last gave out any
+	mostSwallowed int
+	largestBuffer int
+	held          int
+}
+
+// beforeRead is told that the library wants to read into a buffer of this size.
+func (t *tlsMemory) beforeRead(buffer int, meter Meter) error {
+	if t.swallowed > maxSwallowed {
+		return errSwallowed
+	}
+	t.mostSwallowed = max(t.mostSwallowed, t.swallowed)
+	t.largestBuffer = max(t.largestBuffer, buffer)
+	more := t.largestBuffer + t.mostSwallowed - t.held
+	if more < tlsMemoryStep {
+		return nil
+	}
+	t.held += more
+	return meter.Hold(more)
+}
+
+// countRead notes a read of the socket, or of TLS, that brought n bytes.
+func (s *socket) countRead(n int) error {
+	if n >= tinyRead {
+		return nil
+	}
+	s.tinyReads++
+	if s.tinyReads < tinyReadsAtOnce {
+		return nil
+	}
+	s.tinyReads = 0
+	return s.meter.PayForReads(tinyReadsAtOnce)
+}
