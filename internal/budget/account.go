@@ -54,6 +54,9 @@ func (a *Account) Spend(ctx context.Context, work Work) error {
 		if err := sleep(ctx, wait); err != nil {
 			return err
 		}
+		if err := a.limitPeer(ctx, paid); err != nil {
+			return err
+		}
 		owed = a.adjust(-paid)
 	}
 	return nil
@@ -94,8 +97,7 @@ func (a *Account) balance() Work {
 }
 
 // Pace charges for reading that nobody's save depends on. It gets only the processors
-// that live writes leave (R17). A liar among the peers can ask for repair for ever,
-// so a peer is also held to a rate of its own.
+// that live writes leave (R17).
 func (a *Account) Pace(ctx context.Context, work Work) error {
 	if a.class == Host {
 		return a.Spend(ctx, work) // hosts are many, and must not crowd out a rebuild
@@ -103,6 +105,11 @@ func (a *Account) Pace(ctx context.Context, work Work) error {
 	if err := a.budget.pacer.Pay(ctx, &a.reading, work); err != nil {
 		return err
 	}
+	return a.limitPeer(ctx, work)
+}
+
+// limitPeer holds a peer to a rate of its own, since a liar can ask for repair for ever.
+func (a *Account) limitPeer(ctx context.Context, work Work) error {
 	if a.class != Peer {
 		return nil
 	}

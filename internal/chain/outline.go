@@ -88,7 +88,11 @@ func (o *Outline) Add(s Span) {
 		return // the usual case
 	}
 	for i := range o.Spans {
-		if before := o.Spans[i]; before.Join(&s) {
+		if o.Spans[i].Indexes.Last+1 != s.Indexes.First {
+			continue
+		}
+		before := o.Spans[i]
+		if before.Join(&s) {
 			s, o.Spans = before, slices.Delete(o.Spans, i, i+1)
 			break
 		}

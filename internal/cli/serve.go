@@ -6,14 +6,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
-	"runtime/debug"
 	"slices"
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/cobra"
 
+	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/server"
@@ -21,9 +20,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
-
-// usualHeap is enough for a server of 40,000 hosts.
-const usualHeap = 4 << 30
 
 func newServeCommand() *cobra.Command {
 	var config server.Config
@@ -44,20 +40,18 @@ no other step. /readyz succeeds once it has caught up.`,
 	identityFlag(cmd, &dir)
 	dirFlag(cmd, &config.Data, "data", "the `DIR` for its shares, apart from its keys")
 	cmd.Flags().StringVar(&listen, "listen", "", "the `ADDR` to listen on (default its address in the cluster file)")
-	bytesFlag(cmd, &config.HostRate, "host-rate", "the bytes of shares a second that one host may write here (0 for 256MiB)")
+	bytesFlag(cmd, &config.Limits.Memory, "memory-limit", "the most memory that it uses, whatever its callers do; at least 512MiB\n"+
+		"(0 for 8GiB, or half of what the machine or its control group has if that is less)")
 	storeFlags(cmd, &config.Store)
 	monitor, logger := monitorFlags(cmd), logFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if config.Cluster, config.Identity, err = loadClusterAndIdentity(config.ClusterFile, dir); err != nil {
 			return err
 		}
-		go adviseHugeHeap(usualHeap).prepare(cmd.Context())
-		if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-			// A collection takes a quarter of the processors while it lasts, and
-			// receipts wait for them. So spend memory, up to a point, on having few.
-			debug.SetGCPercent(200)
-			debug.SetMemoryLimit(usualHeap)
+		if config.Limits, err = serverLimits(config.Limits.Memory); err != nil {
+			return err
 		}
+		limitServerHeap(cmd.Context(), budget.Divide(config.Limits).Heap)
 		config.Logger, config.Metrics = logger(), monitor.registry
 		return serve(cmd.Context(), config, listen, monitor)
 	}
@@ -103,7 +97,8 @@ func serve(ctx context.Context, config server.Config, listen string, monitor *mo
 		return fmt.Errorf("%w: free that address, or choose another with --listen", err)
 	}
 	defer listener.Close()
-	log.Info("listening", "server", s.Index(), "address", listener.Addr().String(), "version", version())
+	log.Info("listening", "server", s.Index(), "address", listener.Addr().String(), "version", version(),
+		"memory_limit", config.Limits.Memory, "open_files", config.Limits.OpenFiles, "room_for_emitters", budget.Divide(config.Limits).Hosts())
 	// For systemd, ready means listening: waiting for peers could outlast its patience.
 	daemon.SdNotify(false, daemon.SdNotifyReady)
 	defer daemon.SdNotify(false, daemon.SdNotifyStopping)

@@ -8,30 +8,24 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/codec"
 	"github.com/shardwitness/shardwitness/internal/gate"
 	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// A caller is one TLS key. Limits apply to all its connections together, so
-// opening more of them gains nothing.
+// A caller is one TLS key, with all its connections.
 type caller struct {
-	visits map[*visit]bool // guarded by callers.mu
-	queued atomic.Int64    // bytes waiting for a commit
-
+	account  *budget.Account
+	visits   map[*visit]bool // guarded by callers.mu
 	refuting gate.Lock
-	fetches  chan struct{} // under way
-
-	mu    sync.Mutex
-	reads bucket
-
-	turn gate.Lock // with the pacer
 }
 
 // A visit is one admitted connection.
 type visit struct {
 	*caller
+	tab        *tab
 	conn       *wire.Conn
 	key        trust.Key
 	name       string
@@ -43,6 +37,16 @@ type visit struct {
 }
 
 func (v *visit) isPeer() bool { return v.enrollment == nil && v.grant == nil }
+
+func (v *visit) class() budget.Class {
+	switch {
+	case v.enrollment != nil:
+		return budget.Host
+	case v.grant != nil:
+		return budget.Investigator
+	}
+	return budget.Peer
+}
 
 // maySee reports whether v may see a host's ciphertext, headers and checkpoints.
 func (v *visit) maySee(host string) bool {
@@ -69,7 +73,9 @@ func (v *visit) receive() (wire.Frame, error) {
 	if !v.conn.Buffered() {
 		v.conn.SetReadDeadline(time.Now().Add(idleTimeout))
 	}
-	return v.conn.Receive()
+	f, err := v.conn.Receive()
+	v.tab.Progress()
+	return f, err
 }
 
 func (v *visit) send(m wire.Message) error {
@@ -78,8 +84,8 @@ func (v *visit) send(m wire.Message) error {
 }
 
 // admit checks a caller's credential. TLS has shown that it holds the key.
-func (s *Server) admit(conn *wire.Conn, who *wire.Caller) (*visit, error) {
-	cluster, v := s.Cluster(), &visit{conn: conn, key: who.Key, name: "peer"}
+func (s *Server) admit(tab *tab, conn *wire.Conn, who *wire.Caller) (*visit, error) {
+	cluster, v := s.Cluster(), &visit{tab: tab, conn: conn, key: who.Key, name: "peer"}
 	if who.Cluster != cluster.ID() {
 		return nil, refuse(wire.CodeDenied, "this server belongs to another cluster: check the cluster file")
 	}
@@ -104,7 +110,11 @@ func (s *Server) admit(conn *wire.Conn, who *wire.Caller) (*visit, error) {
 	if err := v.inForce(cluster, s.config.Now()); err != nil {
 		return nil, err
 	}
-	return v, s.callers.enter(v)
+	account, err := tab.Admit(v.class(), v.key)
+	if err != nil {
+		return nil, refuse(wire.CodeLater, "%v", err)
+	}
+	return v, s.callers.enter(v, account)
 }
 
 // mayOpen checks that a caller may have key shares (R13). A server that has just
@@ -140,18 +150,16 @@ type callers struct {
 	active sync.WaitGroup
 }
 
-func (c *callers) enter(v *visit) error {
+func (c *callers) enter(v *visit, account *budget.Account) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed {
 		return refuse(wire.CodeLater, "%v", errClosed)
 	}
-	if v.caller = c.byKey[v.key]; v.caller == nil {
-		v.caller = &caller{visits: map[*visit]bool{}, fetches: make(chan struct{}, maxFetchesByCaller)}
+	v.caller = c.byKey[v.key]
+	if v.caller == nil {
+		v.caller = &caller{account: account, visits: map[*visit]bool{}}
 		c.byKey[v.key] = v.caller
-	}
-	if n := len(v.visits); n >= maxConnsByInvestigator || n >= maxConnsByCaller && v.grant == nil {
-		return refuse(wire.CodeLater, "%s has too many connections", v.name)
 	}
 	v.visits[v] = true
 	c.active.Add(1)
@@ -161,8 +169,8 @@ func (c *callers) enter(v *visit) error {
 func (c *callers) leave(v *visit) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	// A peer's entry stays, so that hanging up does not refill its allowance.
-	if delete(v.visits, v); len(v.visits) == 0 && !v.isPeer() {
+	delete(v.visits, v)
+	if len(v.visits) == 0 {
 		delete(c.byKey, v.key)
 	}
 	c.active.Done()
@@ -185,15 +193,4 @@ func (c *callers) wait() {
 	c.closed = true
 	c.mu.Unlock()
 	c.active.Wait()
-}
-
-// A bucket meters bytes, with a second's worth as its burst. It stores only the
-// moment until which its allowance is spent.
-type bucket struct{ spentUntil time.Duration }
-
-// debt returns how long until the bucket allows more.
-func (b *bucket) debt(now time.Duration) time.Duration { return b.spentUntil - now - time.Second }
-
-func (b *bucket) spend(now time.Duration, bytes int, rate int64) {
-	b.spentUntil = max(b.spentUntil, now) + time.Duration(int64(bytes)*int64(time.Second)/rate)
 }

@@ -4,54 +4,71 @@ import (
 	"errors"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/store"
 	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// What the work behind a question and behind one answer counts for, in bytes.
-const (
-	questionCost = 16 << 10
-	answerCost   = 1 << 10
-	payEvery     = 256 << 10
-	// longestTurn is the most that is paid at once, since all other work waits it out.
-	longestTurn = 2 * payEvery
-)
-
 // A reply is the answers to one question.
 type reply struct {
 	*Server
 	visit    *visit
-	unpaid   int
+	unpaid   int // work
+	held     int // memory
 	hungUp   error
 	pressing bool // it is small, or live writes on a starting peer wait for it
 }
 
 // answer serves one question. It returns an error only if the connection is lost.
 func (s *Server) answer(v *visit, f wire.Frame) error {
+	// R26: the question is paid for first, whether or not it will be refused.
+	asking := questionCost + budget.Work(len(f.Body))
+	if err := v.account.Spend(v.tab.ctx, asking); err != nil {
+		return err
+	}
 	r := &reply{Server: s, visit: v}
+	defer r.release()
 	v.conn.SetWriteDeadline(time.Now().Add(stalledWriteTimeout))
 	err := v.inForce(s.Cluster(), s.config.Now())
+	if err == nil {
+		err = r.hold(memoryFor(f, v, s.ledger.count()))
+	}
 	if err == nil {
 		err = r.dispatch(f)
 	}
 	if r.hungUp != nil {
 		return r.hungUp
 	}
+	var end wire.Message = &wire.Done{}
 	if err != nil {
-		if asWireError(err).Code == wire.CodeFailed && s.ctx.Err() == nil {
+		end = asWireError(err)
+		if asWireError(err).Code == wire.CodeFailed && v.tab.ctx.Err() == nil {
 			s.log.Error("cannot answer", "name", v.name, "kind", f.Kind, "error", err)
 		}
-		return v.send(asWireError(err))
 	}
-	if err := v.send(&wire.Done{}); err != nil {
+	if err := v.send(end); err != nil {
 		return err
 	}
-	r.unpaid += questionCost
-	r.pay()
+	if err == nil && !r.pressing {
+		// It is paced after all. The caller keeps its own time for what is pressing.
+		v.account.Refund(asking)
+		r.unpaid += int(asking)
+	}
+	return r.pay()
+}
+
+// hold charges for memory until the answer is over.
+func (r *reply) hold(bytes int) error {
+	if err := r.visit.tab.Hold(bytes); err != nil {
+		return err
+	}
+	r.held += bytes
 	return nil
 }
+
+func (r *reply) release() { r.visit.tab.Release(r.held) }
 
 func (r *reply) dispatch(f wire.Frame) error {
 	switch f.Kind {
@@ -96,33 +113,25 @@ func (r *reply) send(m wire.Message, size int) error {
 
 // charge paces a long answer, so that it leaves room for live writes (R17).
 func (r *reply) charge(cost int) error {
-	if r.unpaid += cost; r.unpaid >= payEvery {
-		r.pay()
-		r.visit.conn.SetWriteDeadline(time.Now().Add(stalledWriteTimeout))
+	r.unpaid += cost
+	if r.unpaid < payEvery {
+		return r.visit.tab.ctx.Err()
 	}
-	return r.ctx.Err()
+	err := r.pay()
+	r.visit.conn.SetWriteDeadline(time.Now().Add(stalledWriteTimeout))
+	return err
 }
 
-// pay waits for the pacer, and holds all but investigators to a rate of their own. A
-// liar among the peers can ask for repair for ever, and so can a stolen host for status.
-func (r *reply) pay() {
-	cost, who := r.unpaid, r.visit.caller
-	for ; r.unpaid > 0 && !r.pressing; r.unpaid -= longestTurn {
-		r.pacer.pay(&who.turn, min(r.unpaid, longestTurn))
+// pay waits for the time of the work that has been done since the last payment. What
+// is pressing does not wait for the pacer, until the caller's own time has run out.
+func (r *reply) pay() error {
+	work, tab := budget.Work(r.unpaid), r.visit.tab
+	r.unpaid = 0
+	tab.Progress()
+	if r.pressing {
+		return r.visit.account.Spend(tab.ctx, work)
 	}
-	if r.unpaid = 0; r.visit.grant != nil {
-		return
-	}
-	who.mu.Lock()
-	who.reads.spend(r.uptime(), cost, peerReadRate)
-	debt := who.reads.debt(r.uptime())
-	who.mu.Unlock()
-	if debt > 0 {
-		select {
-		case <-time.After(debt):
-		case <-r.ctx.Done():
-		}
-	}
+	return r.visit.account.Pace(tab.ctx, work)
 }
 
 func (r *reply) list(l *wire.Listed) error { return r.send(l, 128*len(l.Outline.Spans)) }
@@ -141,7 +150,6 @@ func (r *reply) allow(host string) error {
 var errPeersOnly = refuse(wire.CodeDenied, "only a server may ask that")
 
 func (r *reply) takeClusterFile(m *wire.ClusterFile) error {
-	r.unpaid += 16 * len(m.File)
 	cluster, err := r.Cluster().Update(m.File)
 	switch {
 	case errors.Is(err, trust.ErrNotNewer):
@@ -226,8 +234,11 @@ func (r *reply) rivals(q *wire.AskRivals) error {
 	r.pressing = true
 	for i := range q.Bids {
 		r.visit.refuting.Lock() // a liar gets to hold one stream's lock at a time
-		rival, err := r.ledger.refute(&q.Bids[i])
+		rival, work, err := r.ledger.refute(&q.Bids[i])
 		r.visit.refuting.Unlock()
+		if err == nil {
+			err = r.charge(answerCost + int(work))
+		}
 		if err == nil && rival != nil {
 			err = r.send(&wire.Refuted{Bid: i, Rival: *rival}, questionCost)
 		}
@@ -235,7 +246,6 @@ func (r *reply) rivals(q *wire.AskRivals) error {
 			return err
 		}
 	}
-	r.unpaid += answerCost * len(q.Bids)
 	return nil
 }
 
@@ -251,20 +261,24 @@ func (r *reply) fetch(q *wire.Fetch) error {
 		r.log.Info("opening key shares", "investigator", r.visit.name, "key", r.visit.key, "from", r.visit.conn.RemoteAddr(),
 			"host", q.Stream.Host, "life", q.Stream.Life, "first_epoch", q.Epochs.First, "last_epoch", q.Epochs.Last)
 	}
-	if who := r.visit.caller; r.visit.grant == nil {
-		select {
-		case who.fetches <- struct{}{}:
-			defer func() { <-who.fetches }()
-		case <-r.ctx.Done():
-			return r.ctx.Err()
-		}
+	if err := r.visit.account.BeginRead(r.visit.tab.ctx); err != nil {
+		return err
 	}
+	defer r.visit.account.EndRead()
 	r.unpaid += fetching
 	indexes := q.Indexes
 	if q.Parts&wire.Headers == 0 {
 		indexes = chain.Only(0)
 	}
+	buffer := 0
 	return r.store.Read(q.Stream, q.Epochs, indexes, q.Parts&wire.Data != 0, func(b store.Block) error {
+		if b.Buffer > buffer {
+			// A caller that does not read its answer would keep the store's buffer.
+			if err := r.hold(b.Buffer - buffer); err != nil {
+				return err
+			}
+			buffer = b.Buffer
+		}
 		if !b.Checkpoint {
 			return r.send(&wire.HeldRun{Epoch: b.Epoch, Run: b.Bytes}, len(b.Bytes))
 		}

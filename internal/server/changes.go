@@ -81,8 +81,8 @@ func (l *ledger) sweep() {
 				l.changes.add(s.id, e.outline)
 			}
 			if !e.changed && began-e.used > drop {
-				s.drop(e)
 				s.past.add(e.outline)
+				s.unload(e)
 			}
 		}
 		s.mu.Unlock()

@@ -1,13 +1,16 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/merkle"
@@ -28,8 +31,15 @@ type committer struct {
 	mu       sync.Mutex
 	progress sync.Cond // a group was taken or finished, or the committer stopped
 	stopped  atomic.Bool
+	loans    []loan
 
 	done atomic.Uint64 // the number of the last durable group
+}
+
+// A loan is room that the budget has given to a large offer, until a group is durable.
+type loan struct {
+	group uint64
+	bulk  int64
 }
 
 func newCommitter(s *Server, watch stopwatch, on machine.Machine) *committer {
@@ -42,12 +52,44 @@ func newCommitter(s *Server, watch stopwatch, on machine.Machine) *committer {
 
 // admit waits until a caller may queue more, and reports whether there is room
 // for backfill too. A flood therefore waits in its own socket.
-func (c *committer) admit(who *caller) (backfill bool, err error) {
-	c.await(func() bool { return who.queued.Load() < maxQueuedByCaller && c.bytes.Load() < maxQueued })
+func (c *committer) admit(ctx context.Context, who *budget.Account) (backfill bool, err error) {
+	c.await(func() bool {
+		hasRoom := who.Queued() < maxQueuedByCaller && c.bytes.Load() < c.server.split.Queued
+		return hasRoom || ctx.Err() != nil
+	})
 	if c.stopped.Load() {
 		return false, errClosed
 	}
-	return c.backfill.Load() < maxQueuedBackfill && c.server.pacer.backfillAhead() < maxKeptDelay, nil
+	return c.backfill.Load() < maxQueuedBackfill, ctx.Err()
+}
+
+// repayAfter gives room back to the budget once a group is durable.
+func (c *committer) repayAfter(group uint64, bulk int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if group <= c.done.Load() {
+		c.server.budget.Committed(bulk)
+	} else {
+		c.loans = append(c.loans, loan{group, bulk})
+	}
+}
+
+// finish notes that a group is durable.
+func (c *committer) finish(group uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.done.Store(group)
+	var repaid int64
+	c.loans = slices.DeleteFunc(c.loans, func(l loan) bool {
+		if l.group <= group {
+			repaid += l.bulk
+		}
+		return l.group <= group
+	})
+	if repaid > 0 {
+		c.server.budget.Committed(repaid)
+	}
+	c.progress.Broadcast()
 }
 
 // wait returns once a group is durable.
@@ -117,14 +159,13 @@ func (c *committer) commit(g *group) error {
 	now := c.uptime()
 	waited := now - g.began - g.idled
 	load := c.load.observe(now, g.count+connectionCost*len(g.tallies), waited)
-	c.answer(g.tallies, load, c.server.pacer.keptDelay(now, g.backfill))
+	c.answer(g.tallies, load, c.server.pacer.KeptDelay(now, g.backfill))
 	if g.live > 0 {
-		c.server.pacer.observe(now, g.live, waited, c.load.spare(now))
+		c.server.pacer.Observe(now, g.live, waited, c.load.spare(now))
 	}
 	c.server.counters.committed(g.sums, now-g.began)
 	g.release()
-	c.done.Store(g.number)
-	c.announce()
+	c.finish(g.number)
 	return nil
 }
 
@@ -139,6 +180,7 @@ func (c *committer) write(records *store.Group) error {
 			return err
 		}
 		time.Sleep(100 * time.Millisecond)
+		c.announce() // so that those who wait notice if they were evicted
 	}
 	return errClosed
 }

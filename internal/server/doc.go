@@ -4,6 +4,9 @@
 // An offer goes from intake (checks), through the ledger (first writer wins), to
 // the committer (one fsync and one signature for many). Package repair fills the
 // holes, through the same ledger and committer.
+//
+// Every caller pays first (R26): package budget keeps the accounts, and costs.go
+// has the prices.
 package server
 
 import "time"
@@ -17,9 +20,8 @@ const (
 	// spaced further. A server with so little to do has the time.
 	smallGroup = 512 << 10
 	smallEvery = 12 * time.Millisecond
-	// Bytes that may wait for a commit: from one caller, from all, and of backfill.
+	// Bytes that may wait for a commit: from one caller, and of backfill.
 	maxQueuedByCaller = 4 << 20
-	maxQueued         = 64 << 20
 	maxQueuedBackfill = 2 << 20
 	// sharesAtOnce is how many shares of one connection are checked together.
 	sharesAtOnce = 16
@@ -27,25 +29,33 @@ const (
 	keptTally = 1 << 10
 	// recordCost is what a record counts for beyond its data.
 	recordCost = 512
-	// checkpointCost is what a new checkpoint counts for against its host's rate.
-	checkpointCost  = 32 << 10
-	defaultHostRate = 256 << 20
+	// framesAtOnce is the most frames of one connection that are paid for together.
+	framesAtOnce = 256
+
+	// A batch may begin a new span only in an epoch that has fewer than this, which
+	// bounds what each later batch costs here, and what the epoch costs repair and a
+	// rebuild. Backfill stops earlier, and leaves the rest to live writes.
+	maxSpans           = 64
+	maxSpansOfBackfill = 48
+
+	// A life counts as slowed for this long after it was refused.
+	slowedFor = time.Minute
+	// leastShed is the memory below which a stream has nothing worth letting go of.
+	leastShed = 4 << 10
+
+	// For a Config that names no limits.
+	defaultOpenFiles = 1 << 16
+	defaultMemory    = 4 << 30
 
 	// Repair adds at most maxQueuedRepair bytes to one commit, in chunks.
 	maxQueuedRepair = 2 << 20
 	repairChunk     = 256 << 10
-	// peerReadRate bounds, in bytes a second, what one peer can make us read.
-	peerReadRate = 200 << 20
-	// maxFetchesByCaller keeps a peer from filling the disk's queue, in which commits
-	// would wait. Rates cannot, since a read is paid for when it is done.
-	maxFetchesByCaller = 4
+	// repairTurnTime is how far repair steps back for emitters that resend.
+	repairTurnTime = 20 * time.Millisecond
 
-	maxHandshakes          = 4096
-	maxConnsByCaller       = 512
-	maxConnsByInvestigator = 4096            // one grant may be at work on many machines
-	maxUnsent              = 8 << 20         // answers that an emitter has not read
-	startingPatience       = 5 * time.Second // offers wait this long for a starting server
-	newsPatience           = 3 * time.Second // key shares wait until this long after the start for a revocation
-	idleTimeout            = 5 * time.Minute
-	stalledWriteTimeout    = time.Minute
+	maxUnsent           = 8 << 20         // answers that an emitter has not read
+	startingPatience    = 5 * time.Second // offers wait this long for a starting server
+	newsPatience        = 3 * time.Second // key shares wait until this long after the start for a revocation
+	idleTimeout         = 5 * time.Minute
+	stalledWriteTimeout = time.Minute
 )

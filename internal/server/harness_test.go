@@ -15,6 +15,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/merkle"
 	"github.com/shardwitness/shardwitness/internal/server"
+	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -87,6 +88,14 @@ func newBench(t *testing.T) *bench {
 	b.World = fixture.New(addresses...)
 	t.Cleanup(func() { b.stop(all...) })
 	return b
+}
+
+// allow replaces the cluster's allowances. No server may have started.
+func (b *bench) allow(allowances ...trust.Allowance) {
+	b.Cluster.Allowances = allowances
+	if err := b.Cluster.Sign(b.Authority); err != nil {
+		b.t.Fatal(err)
+	}
 }
 
 var all = []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/repair"
 	"github.com/shardwitness/shardwitness/internal/store"
@@ -19,15 +20,18 @@ func (h holder) Sync() error             { return h.committer.wait(h.committer.a
 func (h holder) Damaged() []store.Damage { return h.store.Damaged() }
 func (h holder) Healed(d store.Damage)   { h.store.Healed(d) }
 
-func (h holder) Worked(d time.Duration) { h.pacer.pay(&h.comparing, int(d.Seconds()*coreRate)) }
+// Paying fails only once the server has stopped, which repair sees for itself.
+func (h holder) Worked(d time.Duration) {
+	h.pacer.Pay(h.ctx, &h.comparing, budget.Work(d.Seconds()*float64(budget.Second)))
+}
 
 func (h holder) TakeTurn() {
-	h.pacer.pay(&h.filling, 2*fetching)
+	h.pacer.Pay(h.ctx, &h.filling, 2*fetching)
 	// Emitters fill a hole for a quarter of what repair would.
-	if resending := func() bool { return h.pacer.backfillAhead() > -backfillLull }; resending() {
+	if h.pacer.BackfillIsArriving() {
 		h.deferring.Lock()
 		defer h.deferring.Unlock()
-		if resending() {
+		if h.pacer.BackfillIsArriving() {
 			time.Sleep(repairTurnTime) // never a stop: the backfill may be a thief's
 		}
 	}
@@ -118,7 +122,7 @@ func (h holder) Keep(c *chain.Checkpoint, shares []chain.Share, received int64) 
 		for ; n < len(shares) && size < repairChunk; n++ {
 			size += recordCost + len(shares[n].Data)
 		}
-		h.pacer.pay(&h.filling, repairTimes*size)
+		h.pacer.Pay(h.ctx, &h.filling, repairTimes*budget.Work(size))
 		kept, err := h.keepChunk(s, c, shares[:n], size, received)
 		if entries += kept; err != nil {
 			return entries, err

@@ -100,10 +100,13 @@ func (in *intray) add(record *store.Record, claim *claim) uint64 {
 		cost += int64(len(record.Share.Data))
 	}
 	if claim != nil {
-		if h.open.tally(in.number, claim, int(cost)); claim.Priority == wire.Backfill {
+		h.open.tally(in.number, claim, int(cost))
+		// A duplicate is its sender's to pay for, and takes none of the time that all
+		// backfill shares.
+		if claim.Priority == wire.Backfill && record != nil {
 			in.backfill.Add(cost)
 		}
-		hurry = claim.out.caller.queued.Add(cost) >= maxQueuedByCaller/2 || claim.Priority == wire.Urgent
+		hurry = claim.out.account.AddQueued(cost) >= maxQueuedByCaller/2 || claim.Priority == wire.Urgent
 	}
 	if in.began.Load() == 0 {
 		in.began.Store(int64(in.uptime()))
@@ -186,7 +189,7 @@ func (in *intray) turn(g *group) {
 // release readies the tallies of a group that has been answered for a later one.
 func (g *group) release() {
 	for _, t := range g.tallies {
-		t.out.caller.queued.Add(-int64(t.bytes))
+		t.out.account.AddQueued(-int64(t.bytes))
 		if *t = (tally{ids: t.ids[:0], hashes: t.hashes[:0]}); cap(t.ids) > keptTally {
 			*t = tally{}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/prefetch"
 	"github.com/shardwitness/shardwitness/internal/store"
@@ -21,13 +22,17 @@ type intake struct {
 	visit    *visit
 	out      *outbox
 	openings openings
+	held     int // the memory that is charged for them
 
 	// These hold for one burst of frames.
 	cluster  *trust.Cluster
 	wall     time.Time
 	uptime   time.Duration
 	full     bool
+	disk     budget.Disk
 	backfill bool
+	owed     budget.Work // beyond what was paid in advance; negative for a refund
+	group    uint64      // the last that a record was added to
 }
 
 // An inspection is the outcome of a checkpoint's public-key checks.
@@ -53,30 +58,92 @@ func (s *Server) takeOffers(v *visit, f wire.Frame) (err error) {
 	}
 	for burst := []wire.Frame(nil); ; {
 		burst = append(burst[:0], f)
-		for v.conn.Buffered() {
+		for v.conn.Buffered() && len(burst) < framesAtOnce {
 			if f, err = v.conn.Receive(); err != nil {
 				return err
 			}
 			burst = append(burst, f)
 		}
-		if err := in.take(burst); err != nil {
+		if err := in.payAndTake(burst); err != nil {
+			if errors.Is(err, budget.ErrNoMemory) {
+				in.out.post(asWireError(err))
+			}
 			return err
 		}
+		clear(burst) // or they would keep a buffer that the connection has let go of
 		if f, err = v.receive(); err != nil {
 			return err
 		}
 	}
 }
 
-func (in *intake) take(burst []wire.Frame) (err error) {
-	// R16: no vote before the server has learned what its peers hold.
-	if !in.repairer.AwaitLearned(in.ctx, startingPatience) {
-		return errors.New("still starting: fewer than six peers have answered")
+// payAndTake charges the connection's key for a burst of offers, takes them, and
+// settles the difference (R26).
+//
+// The key pays for all of them first. It gets back what it paid for first copies,
+// which their lives pay for. So it is left with the bill for what was repeated, refused
+// or invalid, whichever host that named.
+func (in *intake) payAndTake(burst []wire.Frame) (err error) {
+	ctx, account := in.visit.tab.ctx, in.visit.account
+	var work budget.Work
+	var bytes int64
+	checkpoints := 0
+	for _, f := range burst {
+		work += workOf(f.Kind, len(f.Body))
+		bytes += int64(len(f.Body))
+		if f.Kind == wire.KindOfferCheckpoint {
+			checkpoints++
+		}
 	}
-	if in.backfill, err = in.committer.admit(in.visit.caller); err != nil {
+	if err := account.Spend(ctx, work); err != nil {
 		return err
 	}
-	in.cluster, in.wall, in.uptime, in.full = in.Cluster(), in.config.Now(), in.Server.uptime(), in.store.Full()
+	if err := in.holdOpenings(in.openings.used + checkpoints); err != nil {
+		return err
+	}
+	// R16: no vote before the server has learned what its peers hold.
+	if !in.repairer.AwaitLearned(ctx, startingPatience) {
+		return errors.New("still starting: fewer than six peers have answered")
+	}
+	in.backfill, err = in.committer.admit(ctx, account)
+	if err != nil {
+		return err
+	}
+	// A full disk takes nothing new, and its refusals must not wait for a commit.
+	in.full = in.store.Full()
+	if !in.full {
+		bulk, err := account.MakeWay(ctx, bytes)
+		if err != nil {
+			return err
+		}
+		defer account.AddQueued(-bytes)
+		if bulk > 0 {
+			defer func() { in.committer.repayAfter(in.group, bulk) }()
+		}
+	}
+
+	in.owed = 0
+	err = in.take(burst)
+	account.Charge(in.owed)
+	return err
+}
+
+// holdOpenings has the connection charged for the memory of so many openings.
+func (in *intake) holdOpenings(count int) error {
+	more := count*openingMemory - in.held
+	if more > 0 {
+		if err := in.visit.tab.Hold(more); err != nil {
+			return err
+		}
+	} else if more < 0 {
+		in.visit.tab.Release(-more)
+	}
+	in.held += more
+	return nil
+}
+
+func (in *intake) take(burst []wire.Frame) (err error) {
+	in.cluster, in.wall, in.uptime, in.disk = in.Cluster(), in.config.Now(), in.Server.uptime(), diskOf(in.store)
 	inspections, err := in.inspectAll(burst)
 	if err != nil {
 		return err
@@ -115,6 +182,9 @@ func (in *intake) turnDown(id uint64, err error) {
 	refusal := &wire.Refusal{ID: id, Reason: *asWireError(err)}
 	if r, ok := err.(rivalError); ok {
 		refusal.Reason.Code, refusal.Rival = wire.CodeRival, *r.Rival
+	}
+	if code := refusal.Reason.Code; code == wire.CodeInvalid || code == wire.CodeRival {
+		in.visit.account.Charge(fine)
 	}
 	in.counters.refused[refusal.Reason.Code].Add(1)
 	in.out.queue(refusal)
@@ -187,16 +257,18 @@ func (in *intake) takeCheckpoint(c *inspection) (err error) {
 	}
 	o.stream.mu.Lock()
 	defer o.stream.mu.Unlock()
+	worked := o.stream.work()
 	if o.epoch, err = o.stream.load(checkpoint.Epoch); err != nil {
 		return err
 	}
+	in.owed += o.stream.work() - worked
 	bid := wire.Bid{Stream: o.stream.id, Position: chain.Position{Epoch: checkpoint.Epoch}, Checkpoint: o.hash, Hash: o.hash, Seq: o.firstSeq}
 	// Backfill offers checkpoints again and again, which must not undo their vetting.
 	before := in.openings.find(&o.hash)
 	if o.cleared.Store(!in.repairer.Contested(&bid) || before != nil && before.cleared.Load()); !o.cleared.Load() {
-		in.pacer.expectBackfill(in.Server.uptime())
+		in.pacer.ExpectBackfill()
 	}
-	if err := in.enter(o, c.Offer, &bid, &store.Record{Checkpoint: checkpoint}, checkpointCost); err != nil {
+	if err := in.enter(o, c.Offer, &bid, &store.Record{Checkpoint: checkpoint}); err != nil {
 		return err
 	}
 	in.openings.put(o)
@@ -269,13 +341,15 @@ func (in *intake) takeShare(o *opening, m *wire.OfferShare, ticketed bool) error
 	}
 	bid := wire.Bid{Stream: o.stream.id, Position: chain.Position{Epoch: o.epoch.outline.Epoch, Index: share.Index},
 		Checkpoint: o.hash, Hash: share.Fingerprint, Seq: share.NextSeq()}
-	return in.enter(o, m.Offer, &bid, &store.Record{Share: *share}, recordCost+len(share.Data))
+	return in.enter(o, m.Offer, &bid, &store.Record{Share: *share})
 }
 
 // enter stores a checked offer unless it is held already or has a rival, and
 // arranges its answer. The stream is locked.
-func (in *intake) enter(o *opening, offer wire.Offer, bid *wire.Bid, record *store.Record, cost int) error {
+func (in *intake) enter(o *opening, offer wire.Offer, bid *wire.Bid, record *store.Record) error {
 	s, e := o.stream, o.epoch
+	worked := s.work()
+	defer func() { in.owed += s.work() - worked }()
 	if rival, err := s.rivalOf(e, bid); err != nil {
 		return err
 	} else if rival != nil {
@@ -287,11 +361,12 @@ func (in *intake) enter(o *opening, offer wire.Offer, bid *wire.Bid, record *sto
 		now = nil
 	}
 	if e.candidates(bid.Position.Index) == 0 {
-		if err := in.room(s, e, offer, record, cost); err != nil {
+		if err := in.room(s, e, offer, record); err != nil {
 			return err
 		}
 		record.Received = in.wall.UnixMicro()
 		s.put(e, record, now, in.uptime)
+		in.credit(s, e, record)
 		o.nextPrint = e.prints.slot(bid.Position.Index + 1)
 	} else if e.used = in.uptime; now != nil {
 		in.committer.add(nil, now)
@@ -302,21 +377,66 @@ func (in *intake) enter(o *opening, offer wire.Offer, bid *wire.Bid, record *sto
 	return nil
 }
 
-func (in *intake) room(s *stream, e *epoch, offer wire.Offer, record *store.Record, cost int) error {
-	switch fits, err := s.fits(e, int(record.Share.Size)); {
-	case err != nil:
+// room decides whether a record that is new may be stored now, and charges its life.
+func (in *intake) room(s *stream, e *epoch, offer wire.Offer, record *store.Record) error {
+	backfill := offer.Priority == wire.Backfill
+	fits, err := s.fits(e, int(record.Share.Size))
+	if err != nil {
 		return err
-	case !fits:
-		return refuse(wire.CodeInvalid, "the epoch is larger than the protocol allows")
-	case in.full:
-		return refuse(wire.CodeLater, "the disk is full, or has fallen too far behind")
-	case offer.Priority == wire.Backfill && !in.backfill:
-		return refuse(wire.CodeLater, "live writes come first")
-	case s.writes.debt(in.uptime) > 0:
-		return refuse(wire.CodeLater, "%s is writing faster than this server allows one host", s.id.Host)
 	}
-	s.writes.spend(in.uptime, cost, s.hostRate)
+	if !fits {
+		return refuse(wire.CodeInvalid, "the epoch is larger than the protocol allows")
+	}
+	fit := chain.Joins
+	if record.Checkpoint == nil {
+		fit = e.outline.Fit(&record.Share.SignedHeader)
+	}
+	if err := checkFit(fit, len(e.outline.Spans), backfill); err != nil {
+		return err
+	}
+	if err := in.charge(s, record, backfill); err != nil {
+		return err
+	}
+	if fit == chain.Apart {
+		in.owed += spanWork
+	}
 	return nil
+}
+
+var (
+	errContradicts = refuse(wire.CodeInvalid, "the batch does not chain to its neighbour")
+	errFragmented  = refuse(wire.CodeLater, "the epoch has too many holes here: offer the batches before this one first")
+)
+
+// checkFit keeps a thief from breaking an epoch into thousands of spans.
+//
+// An honest host's batches arrive out of order when it skips those that are saved
+// already, but leave few holes. If they ever leave too many, the batch is only put
+// off: what joins a span is always taken, so backfill and repair close the holes,
+// and the batch itself joins once the one before it is here.
+func checkFit(fit chain.Fit, spans int, backfill bool) error {
+	limit := maxSpans
+	if backfill {
+		limit = maxSpansOfBackfill
+	}
+	switch {
+	case fit == chain.Contradicts:
+		return errContradicts
+	case fit == chain.Apart && spans >= limit:
+		return errFragmented
+	}
+	return nil
+}
+
+// credit gives the connection's key its due for a first copy that was just queued.
+func (in *intake) credit(s *stream, e *epoch, record *store.Record) {
+	in.owed -= refundFor(record)
+	in.group = max(in.group, e.group)
+	// Any liar can pass on a host's checkpoint, but only the host can make a ticket.
+	// So a checkpoint does not take a life away from the key that carries it.
+	if record.Checkpoint == nil || !s.account.IsCarried() {
+		s.account.CarriedBy(in.visit.account)
+	}
 }
 
 // contested saves asking about each share: the frontier does not move.

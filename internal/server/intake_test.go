@@ -184,7 +184,7 @@ func TestKeySharesAreOnlyForAGrantThatCoversTheHost(t *testing.T) {
 
 func TestAFloodingHostIsRefusedAndItsNeighbourIsNot(t *testing.T) {
 	b := newBench(t)
-	b.tune = func(_ int, c *server.Config) { c.HostRate = 40 << 10 }
+	b.allow(trust.Allowance{Hosts: "*", BytesPerSecond: 160 << 10, Burst: trust.MinAllowanceBurst})
 	b.start(all[:7]...)
 	loud, quiet := b.Enroll("loud", 1), b.Enroll("quiet", 1)
 	l := b.dial(quiet, 0)
@@ -193,7 +193,7 @@ func TestAFloodingHostIsRefusedAndItsNeighbourIsNot(t *testing.T) {
 	for end := time.Now().Add(patience); refusal == nil && time.Now().Before(end); {
 		refusal = l.offer(loud.Batch(chain.More, make([]byte, chain.MaxEntry)))
 	}
-	if refusal == nil || refusal.Reason.Code != wire.CodeLater {
+	if refusal == nil || refusal.Reason.Code != wire.CodeOverAllowance {
 		t.Fatalf("the flood met %+v", refusal)
 	}
 	l.takes(quiet.Begin(), quiet.Batch(chain.More, []byte("one")))

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/gate"
@@ -22,12 +23,12 @@ type ledger struct {
 	store     *store.Store
 	committer *committer
 	now       func() int64
-	hostRate  int64
 
 	mu      sync.RWMutex
 	streams map[chain.Stream]*stream // only those with a verified checkpoint
 
 	changes changes
+	census  census
 }
 
 type stream struct {
@@ -36,12 +37,20 @@ type stream struct {
 	hint     store.Hint
 	verified atomic.Pointer[chain.Checkpoint] // saves most signature checks of the next
 
-	mu     gate.Lock // held while a commit is waited for, if an answer has to be read from the disk
-	last   uint32    // the highest epoch held
-	epochs map[uint32]*epoch
-	past   past
-	writes bucket
+	mu      gate.Lock // held while a commit is waited for, if an answer has to be read from the disk
+	last    uint32    // the highest epoch held
+	epochs  map[uint32]*epoch
+	past    past
+	account lifeAccount
+	worked  atomic.Int64 // see spent
 }
+
+// spent notes work that was done on the stream, beyond what every offer costs. It is
+// not the stream's to pay: whoever holds the lock and asked for it is charged by how
+// much work has grown meanwhile.
+func (s *stream) spent(work budget.Work) { s.worked.Add(int64(work)) }
+
+func (s *stream) work() budget.Work { return budget.Work(s.worked.Load()) }
 
 // An epoch is guarded by its stream's lock.
 type epoch struct {
@@ -74,8 +83,8 @@ func newEpoch(number uint32) *epoch {
 
 var errEnough = errors.New("enough")
 
-func newLedger(s *store.Store, c *committer, now func() int64, hostRate int64) *ledger {
-	l := &ledger{stopwatch: c.stopwatch, store: s, committer: c, now: now, hostRate: hostRate, streams: map[chain.Stream]*stream{}}
+func newLedger(s *store.Store, c *committer, now func() int64) *ledger {
+	l := &ledger{stopwatch: c.stopwatch, store: s, committer: c, now: now, streams: map[chain.Stream]*stream{}}
 	l.changes.from, l.changes.until = now(), now()
 	return l
 }
@@ -106,6 +115,12 @@ func (l *ledger) all() []*stream {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return slices.Collect(maps.Values(l.streams))
+}
+
+func (l *ledger) count() int {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return len(l.streams)
 }
 
 func cloneOutline(o chain.Outline) chain.Outline {
@@ -214,12 +229,14 @@ func (s *stream) fits(e *epoch, size int) (bool, error) {
 // readHeaders passes on e's stored headers at and around the given indexes.
 func (s *stream) readHeaders(e *epoch, indexes chain.Range, each func(*chain.SignedHeader)) error {
 	var shares []chain.Share
+	s.spent(lookUp)
 	return s.store.Read(s.id, chain.Only(e.outline.Epoch), indexes, false, func(b store.Block) (err error) {
 		if b.Checkpoint {
 			return nil
 		}
 		shares, err = chain.ParseRun(shares[:0], b.Bytes)
 		for i := range shares {
+			s.spent(answerCost + budget.Work(shares[i].Size/disperse.Needed)) // the store reads the data too
 			each(&shares[i].SignedHeader)
 		}
 		return err
@@ -231,6 +248,7 @@ func (s *stream) readCheckpoint(e *epoch, hash chain.Hash) (found *chain.Checkpo
 	if err := s.committer.wait(e.group); err != nil {
 		return nil, err
 	}
+	s.spent(lookUp)
 	err = s.store.Read(s.id, chain.Only(e.outline.Epoch), chain.Only(0), false, func(b store.Block) error {
 		if c, err := chain.ParseCheckpoint(b.Bytes); b.Checkpoint && err == nil && c.Hash() == hash {
 			found = c
@@ -269,6 +287,7 @@ func (s *stream) put(e *epoch, record *store.Record, claim *claim, now time.Dura
 		e.bytes += int(record.Share.Size)
 	}
 	e.outline.Received = max(e.outline.Received, record.Received)
+	s.account.Stored(now, diskFor(record))
 	e.used, e.written, e.changed = now, now, true
 	s.last = max(s.last, record.Epoch)
 	e.group = s.committer.add(record, claim)
@@ -289,13 +308,15 @@ func (s *stream) forget(epochs chain.Range) error {
 		if e.changed {
 			s.changes.add(s.id, e.outline)
 		}
-		s.drop(e)
+		s.unload(e)
 	}
 	return nil
 }
 
-func (s *stream) drop(e *epoch) {
+// unload takes an epoch out of use. Openings may still point to it, so it is emptied,
+// and must not be looked at afterwards.
+func (s *stream) unload(e *epoch) {
 	delete(s.epochs, e.outline.Epoch)
-	e.prints = prints{}
+	e.prints, e.outline.Spans = prints{}, nil
 	e.dropped.Store(true)
 }

@@ -71,5 +71,19 @@ func (s *Server) register(r prometheus.Registerer) {
 		}
 		return 0
 	})
-	gauge("connections", "Open connections.", func() float64 { return float64(len(s.callers.all())) })
+	gauge("hosts_over_allowance", "Lives that were refused in the last minute for writing more than their allowance.",
+		func() float64 { return float64(s.ledger.census.overAllowance.Load()) })
+	gauge("hosts_held_back", "Lives that were refused in the last minute to leave what remains of the disk to others.",
+		func() float64 { return float64(s.ledger.census.heldBack.Load()) })
+	gauge("epoch_memory_bytes", "Memory of the epochs that are in use.", func() float64 { return float64(s.ledger.census.memory.Load()) })
+
+	gauge("connections", "Admitted connections.", func() float64 { return float64(s.budget.Stats().Admitted) })
+	gauge("handshakes", "Connections that have not yet shown a key.", func() float64 { return float64(s.budget.Stats().Strangers) })
+	gauge("connection_memory_bytes", "Memory that connections are charged for.", func() float64 { return float64(s.budget.Stats().Memory) })
+	total := func(name, help string, value func() uint64) {
+		r.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts(opts(name, help, nil)), func() float64 { return float64(value()) }))
+	}
+	total("connections_evicted_total", "Connections that were closed to make room for others.", func() uint64 { return s.budget.Stats().Evicted })
+	total("callers_turned_away_total", "Callers with good keys for whom there was no file or no memory.", func() uint64 { return s.budget.Stats().TurnedAway })
+	total("overdrafts_total", "Requests whose caller had used up its processor time.", func() uint64 { return s.budget.Stats().Waits })
 }

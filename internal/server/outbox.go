@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -13,8 +14,8 @@ const flushAtOnce = 32
 // An outbox sends to one emitter without ever making the sender wait. An emitter
 // that does not read loses its connection.
 type outbox struct {
-	caller *caller
-	hopper int
+	account *budget.Account
+	hopper  int
 	// Its part of a group, and that group's number; guarded by its hopper's lock.
 	tally *tally
 	group uint64
@@ -25,7 +26,7 @@ type outbox struct {
 
 func newOutbox(v *visit, hopper int) *outbox {
 	v.conn.NeverWait(maxUnsent)
-	return &outbox{conn: v.conn, caller: v.caller, hopper: hopper}
+	return &outbox{conn: v.conn, account: v.account, hopper: hopper}
 }
 
 func (o *outbox) post(m wire.Message) {

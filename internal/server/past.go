@@ -49,6 +49,7 @@ func (s *stream) peek(number uint32) (*epoch, error) {
 	if e := s.recall(number); e != nil {
 		return e, nil
 	}
+	s.spent(lookUp)
 	return s.stored(number)
 }
 

@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 
+	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -82,6 +83,7 @@ func (s *stream) overlapped(bid *wire.Bid) (*wire.Rival, error) {
 				}
 			}
 		})
+		s.spent(budget.Work(checks) * signatureWork)
 		if found != nil || err != nil {
 			return &wire.Rival{Checkpoint: c.Append(nil), Header: found}, err
 		}
@@ -121,21 +123,21 @@ func orLost(err error) error {
 }
 
 // refute answers a peer that is catching up and wants to know if it may
-// acknowledge a bid.
-func (l *ledger) refute(bid *wire.Bid) (*wire.Rival, error) {
+// acknowledge a bid. It also returns the work that that took.
+func (l *ledger) refute(bid *wire.Bid) (rival *wire.Rival, work budget.Work, err error) {
 	s := l.find(bid.Stream)
 	if s == nil {
-		return nil, nil
+		return nil, 0, nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	before := s.work()
 	e, err := s.peek(bid.Position.Epoch)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		rival, err = s.rivalOf(e, bid)
 	}
-	rival, err := s.rivalOf(e, bid)
 	if err == error(errLost) {
-		return nil, nil
+		err = nil
 	}
-	return rival, err
+	return rival, s.work() - before, err
 }

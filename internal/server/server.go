@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +17,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/gate"
 	"github.com/shardwitness/shardwitness/internal/identity"
@@ -33,12 +35,13 @@ type Config struct {
 	ClusterFile string // watched for newer versions, if set
 	Identity    *identity.Identity
 	Data        string
-	// HostRate bounds the bytes of shares a second that one host may write.
-	HostRate int64
-	Store    store.Options
-	Now      func() time.Time
-	Logger   *slog.Logger
-	Metrics  prometheus.Registerer
+	// Limits are divided among the callers, the store and the rest; see budget.Divide.
+	// The process's heap is not limited here, since it may hold several servers.
+	Limits  budget.Limits
+	Store   store.Options
+	Now     func() time.Time
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 	// Machine is the real one if nil. Store.FS, if set, stands in for its disk.
 	Machine machine.Machine
 }
@@ -64,8 +67,13 @@ type Server struct {
 	counters  counters
 	adopting  gate.Lock
 
-	pacer              *pacer
-	comparing, filling gate.Lock           // repair's turns with the pacer
+	budget     *budget.Budget
+	split      budget.Split
+	passes     [disperse.Servers]atomic.Pointer[wire.Pass] // the good one of each peer, once it was shown
+	complained atomic.Int64
+
+	pacer              *budget.Pacer
+	comparing, filling budget.Turn         // repair's turns with the pacer
 	deferring          gate.Lock           // held by repair while it leaves holes to the emitters
 	repairing          *semaphore.Weighted // room for repair in a commit
 
@@ -92,9 +100,15 @@ func Open(c Config) (*Server, error) {
 	c.Store.Logger = cmp.Or(c.Store.Logger, c.Logger)
 	c.Machine = machine.OrReal(c.Machine)
 	c.Store.FS = cmp.Or(c.Store.FS, c.Machine.Disk())
-	s := &Server{stopwatch: startStopwatch(), config: c, fs: c.Store.FS, log: c.Logger}
+	c.Limits.OpenFiles = cmp.Or(c.Limits.OpenFiles, defaultOpenFiles)
+	c.Limits.Memory = cmp.Or(c.Limits.Memory, defaultMemory)
+	c.Limits.Cores = cmp.Or(c.Limits.Cores, runtime.GOMAXPROCS(0))
+	split := budget.Divide(c.Limits)
+	c.Store.LogSize = cmp.Or(c.Store.LogSize, split.Log)
+	s := &Server{stopwatch: startStopwatch(), config: c, split: split, fs: c.Store.FS, log: c.Logger}
 	s.counters.commits = newCommitHistogram()
-	s.pacer, s.repairing = newPacer(s.stopwatch), semaphore.NewWeighted(maxQueuedRepair)
+	s.budget = budget.New(c.Limits, s.uptime)
+	s.pacer, s.repairing = s.budget.Pacer(), semaphore.NewWeighted(maxQueuedRepair)
 	s.callers.byKey = map[trust.Key]*caller{}
 	if err := s.claimFolder(); err != nil {
 		return nil, err
@@ -108,7 +122,7 @@ func Open(c Config) (*Server, error) {
 	s.credentials = wire.AsServer(s.key)
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	s.committer = newCommitter(s, s.stopwatch, c.Machine)
-	s.ledger = newLedger(s.store, s.committer, s.now, cmp.Or(c.HostRate, defaultHostRate))
+	s.ledger = newLedger(s.store, s.committer, s.now)
 	s.repairer = repair.New(repair.Config{
 		Index: s.index, Client: wire.NewClientOn(c.Machine, s.Cluster(), s.credentials), Holder: holder{s},
 		FS: s.fs, Progress: filepath.Join(c.Data, "repair-progress"), Now: c.Now, Logger: s.log,
@@ -134,59 +148,18 @@ func (s *Server) keepHouse() {
 			return
 		case <-tick.C:
 			s.ledger.sweep()
+			s.ledger.takeCensus(s.split.Ledger)
 			s.reloadCluster(&watch)
 		}
 	}
 }
 
-// Serve accepts connections until ctx ends, when it returns nil, or until the
-// server cannot go on.
-func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	ctx, cancel := context.WithCancel(ctx)
-	var handlers sync.WaitGroup
-	defer handlers.Wait()
-	defer cancel()
-	defer context.AfterFunc(s.ctx, cancel)()
-	context.AfterFunc(ctx, func() { listener.Close() })
-
-	handshakes := make(chan struct{}, maxHandshakes)
-	for {
-		handshakes <- struct{}{}
-		raw, err := listener.Accept()
-		if err != nil {
-			<-handshakes
-			if ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
-				return s.failure()
-			}
-			s.log.Warn("cannot accept a connection; is the limit on open files too low?", "error", err)
-			time.Sleep(100 * time.Millisecond)
-			continue
-		}
-		handlers.Go(func() {
-			stop := context.AfterFunc(ctx, func() { raw.Close() })
-			conn, who, err := wire.Accept(raw, s.credentials)
-			stop()
-			<-handshakes
-			if err != nil {
-				s.counters.strangers.Add(1)
-				s.log.Debug("handshake failed", "from", raw.RemoteAddr(), "error", err)
-				return
-			}
-			s.Handle(ctx, conn, who)
-		})
-	}
-}
-
-// Handle serves one connection from Welcome on, and closes it.
-func (s *Server) Handle(ctx context.Context, conn *wire.Conn, who *wire.Caller) {
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	defer context.AfterFunc(s.ctx, func() { conn.Close() })()
-
-	v, err := s.admit(conn, who)
+// handle serves one connection from Welcome on.
+func (s *Server) handle(tab *tab, conn *wire.Conn, who *wire.Caller) {
+	v, err := s.admit(tab, conn, who)
 	if err != nil {
 		s.counters.strangers.Add(1)
-		s.log.Warn("connection refused", "from", conn.RemoteAddr(), "key", who.Key, "error", err)
+		s.complain("connection refused", "from", conn.RemoteAddr(), "key", who.Key, "error", err)
 		conn.SetWriteDeadline(time.Now().Add(stalledWriteTimeout))
 		conn.Send(asWireError(err))
 		return
@@ -198,7 +171,12 @@ func (s *Server) Handle(ctx context.Context, conn *wire.Conn, who *wire.Caller) 
 		welcome.Cluster = cluster.Marshal()
 	}
 	v.told.Store(cluster.Version)
-	if err = v.send(welcome); err == nil {
+	// A caller may claim an old version each time, to be sent the file again.
+	err = v.account.Spend(tab.ctx, budget.Work(len(welcome.Cluster)))
+	if err == nil {
+		err = v.send(welcome)
+	}
+	if err == nil {
 		err = s.converse(v)
 	}
 	s.log.Debug("connection ended", "from", conn.RemoteAddr(), "name", v.name, "error", err)
@@ -275,6 +253,9 @@ func refuse(code wire.Code, format string, args ...any) *wire.Error {
 func asWireError(err error) *wire.Error {
 	if e, ok := errors.AsType[*wire.Error](err); ok {
 		return e
+	}
+	if errors.Is(err, budget.ErrNoMemory) {
+		return refuse(wire.CodeLater, "%v", err)
 	}
 	return refuse(wire.CodeFailed, "%v", err)
 }

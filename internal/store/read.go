@@ -189,6 +189,9 @@ type Block struct {
 	Epoch      uint32
 	Checkpoint bool
 	Bytes      []byte // valid during the call only
+	// Buffer is the size of the memory that it was read into, which is kept for as
+	// long as the call takes.
+	Buffer int
 }
 
 // Read calls each with every epoch's checkpoints, and then with its runs that
@@ -212,7 +215,7 @@ func (s *Store) Read(name chain.Stream, epochs, indexes chain.Range, data bool, 
 			if err := s.fetch(fetched, some); err != nil {
 				return err
 			}
-			if err := d.give(some, data, each); err != nil {
+			if err := d.give(some, data, cap(fetched.buf), each); err != nil {
 				return err
 			}
 			pieces = pieces[len(some):]
@@ -232,7 +235,7 @@ func leadingEpochs(pieces []piece) []piece {
 	return pieces
 }
 
-func (d *decoder) give(pieces []piece, data bool, each func(Block) error) error {
+func (d *decoder) give(pieces []piece, data bool, buffer int, each func(Block) error) error {
 	for i := range pieces {
 		p := &pieces[i]
 		b, err := d.block(p)
@@ -240,7 +243,7 @@ func (d *decoder) give(pieces []piece, data bool, each func(Block) error) error 
 			b, err = d.withoutData(b)
 		}
 		if b != nil {
-			err = each(Block{p.epoch, p.isCheckpoint(), b})
+			err = each(Block{Epoch: p.epoch, Checkpoint: p.isCheckpoint(), Bytes: b, Buffer: buffer})
 		}
 		if err != nil {
 			return err

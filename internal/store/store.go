@@ -274,6 +274,23 @@ func (s *Store) Full() bool {
 	return s.free.Load() < s.reserve() || s.view.Load().backlog() >= s.opts.Backlog
 }
 
+// Room is how many more bytes a store takes before it is Full, and the most that
+// that could be.
+type Room struct {
+	Space, MostSpace     int64 // on the disk
+	Backlog, MostBacklog int64 // in logs that wait to be rewritten
+}
+
+// Room returns what the store can still take.
+func (s *Store) Room() Room {
+	return Room{
+		Space:       s.free.Load() - s.reserve(),
+		MostSpace:   s.total.Load(),
+		Backlog:     s.opts.Backlog - s.view.Load().backlog(),
+		MostBacklog: s.opts.Backlog,
+	}
+}
+
 // Stats describe a store. Those that count work start at zero when it opens.
 type Stats struct {
 	Streams, Logs, Segments int

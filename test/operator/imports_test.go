@@ -17,7 +17,7 @@ const module = "github.com/shardwitness/shardwitness/"
 // layers lists the product from the bottom up. A package, with those inside it,
 // may import only from layers below its own.
 var layers = [][]string{
-	{"internal/codec", "internal/lanes", "internal/durable", "internal/prefetch", "internal/gate"},
+	{"internal/codec", "internal/lanes", "internal/durable", "internal/prefetch", "internal/gate", "internal/budget"},
 	{"internal/merkle", "internal/machine"},
 	{"internal/seal", "internal/disperse"},
 	{"internal/trust"},

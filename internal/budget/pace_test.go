@@ -1,0 +1,79 @@
+package budget
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func startClock() func() time.Duration {
+	began := time.Now()
+	return func() time.Duration { return time.Since(began) }
+}
+
+func TestOtherWorkGetsTheCoresThatLiveWritesLeaveAndNeverNothing(t *testing.T) {
+	p, now := newPacer(8, startClock()), time.Duration(0)
+	const lookUp = 16 << 10
+	// settle plays ten seconds in which other work takes all that it is given, at
+	// twice the cost that the pacer assumes, and returns the cores that it ends with.
+	settle := func(free float64, waited time.Duration) (cores float64) {
+		for end := now + 10*time.Second; now < end; now += paceEvery {
+			p.Observe(now, 1, waited, free-cores)
+			done := 0
+			for ; p.work.until < now+paceEvery; done += lookUp {
+				p.reserve(now, lookUp)
+			}
+			cores += (2*float64(done)/paceEvery.Seconds()/float64(Second) - cores) / 2
+		}
+		return cores
+	}
+	const least = 2.0 * leastRate / float64(Second)
+	for _, c := range []struct {
+		free   float64
+		waited time.Duration
+		want   float64
+	}{{2, 0, 2}, {8, 0, 8}, {-1, 0, least}, {8, 2 * slowCommit, least}, {1, 0, 1}} {
+		if got := settle(c.free, c.waited); got < 0.8*c.want || got > 1.2*c.want {
+			t.Errorf("with %v cores free and commits of %v, other work gets %.2f, want %.2f", c.free, c.waited, got, c.want)
+		}
+	}
+	if wait := p.reserve(now+liveLull, 1<<30) + p.reserve(now+liveLull, 1<<30); wait > 0 {
+		t.Errorf("work waits %v although nothing is being written", wait)
+	}
+}
+
+// A stolen host can offer more backfill than there is time for.
+func TestAFloodOfBackfillIsForgottenSoonAfterItEnds(t *testing.T) {
+	p := newPacer(8, startClock())
+	for range 10_000 {
+		p.KeptDelay(p.uptime(), 4<<20)
+	}
+	if ahead := p.backfill.until - p.uptime(); ahead < maxKeptDelay || ahead > 2*maxKeptDelay {
+		t.Fatalf("other hosts' backfill and repair wait for %v", ahead)
+	}
+}
+
+// However dear the liars' questions are, they are paid for in short turns.
+func TestLiarsCannotTakeLongTurnsWithThePacer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, began := New(Limits{OpenFiles: 20_000, Memory: MinMemory, Cores: 8}, startClock()), time.Now()
+		b.pacer.rate, b.pacer.lastLive = leastRate, time.Hour
+		pay := func(times int, work Work) {
+			account := &Account{budget: b, class: Investigator}
+			for range times {
+				account.Pace(t.Context(), work)
+			}
+		}
+		var liars sync.WaitGroup
+		defer liars.Wait()
+		for range 3 {
+			liars.Go(func() { pay(20, 64<<20) })
+		}
+		const turns, payEvery = 20, 256 << 10
+		pay(turns, payEvery)
+		if rate := turns * payEvery / time.Since(began).Seconds(); rate < leastRate/10 {
+			t.Errorf("an investigator gets %.0f of %.0f bytes a second", rate, leastRate)
+		}
+	})
+}

@@ -1,0 +1,128 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// Serve accepts connections until ctx ends, when it returns nil, or until the
+// server cannot go on.
+//
+// It never stops accepting. Callers who waited in the kernel's queue would be served
+// in the order in which they came, so an attacker could keep all others behind it.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	context.AfterFunc(ctx, func() { listener.Close() })
+
+	for {
+		raw, err := listener.Accept()
+		if err != nil {
+			if ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
+				return s.failure()
+			}
+			s.complain("cannot accept a connection; is the limit on open files too low?", "error", err)
+			time.Sleep(100 * time.Millisecond)
+			continue
+		}
+		tab := s.openTab(ctx, raw)
+		handlers.Go(func() {
+			defer tab.close()
+			conn, who, err := wire.AcceptMetered(raw, s.credentials, tab, func(pass *wire.Pass) error {
+				return tab.Greet(tab.ctx, s.holderOf(pass))
+			})
+			if err != nil {
+				s.counters.strangers.Add(1)
+				s.log.Debug("handshake failed", "from", raw.RemoteAddr(), "error", err)
+				return
+			}
+			s.handle(tab, conn, who)
+		})
+	}
+}
+
+// Handle serves one connection from Welcome on, and closes it.
+func (s *Server) Handle(ctx context.Context, conn *wire.Conn, who *wire.Caller) {
+	tab := s.openTab(ctx, conn)
+	defer tab.close()
+	defer context.AfterFunc(s.ctx, func() { tab.hangUp(errClosed) })()
+	if err := conn.SetMeter(tab); err == nil {
+		s.handle(tab, conn, who)
+	}
+}
+
+// A tab is what one connection is charged on, from the moment that it is accepted.
+// It is the connection's wire.Meter.
+type tab struct {
+	*budget.Connection
+	// ctx ends when the connection is evicted, or the server stops.
+	ctx    context.Context
+	hangUp func(reason error)
+}
+
+func (s *Server) openTab(ctx context.Context, conn net.Conn) *tab {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(ctx, func() { conn.Close() })
+	hangUp := func(reason error) {
+		stop()
+		cancel(reason)
+		conn.Close() // at once, since the budget has given its file to another
+	}
+	return &tab{Connection: s.budget.Arrive(conn.RemoteAddr(), hangUp), ctx: ctx, hangUp: hangUp}
+}
+
+func (t *tab) close() {
+	t.hangUp(net.ErrClosed)
+	t.Close()
+}
+
+// PayForReads implements wire.Meter.
+func (t *tab) PayForReads(reads int) error { return t.Spend(t.ctx, budget.Work(reads)*readWork) }
+
+// holderOf returns the peer that has signed a pass for this server, or zero.
+//
+// A peer's pass is the same each time. Once it is known, forgeries in that peer's
+// name cost a comparison, and not the check of a signature.
+func (s *Server) holderOf(pass *wire.Pass) budget.Key {
+	if pass == nil {
+		return budget.Key{}
+	}
+	cluster := s.Cluster()
+	peer := cluster.IndexOf(pass.Peer)
+	if peer < 0 {
+		return budget.Key{}
+	}
+	known := s.passes[peer].Load()
+	isNewKey := known == nil || known.Peer != pass.Peer
+	if isNewKey && pass.IsFor(cluster.Servers[s.index].Current().Sign) {
+		s.passes[peer].Store(pass)
+		known = pass
+	}
+	if known == nil || *known != *pass {
+		return budget.Key{}
+	}
+	return pass.Peer
+}
+
+// complain logs a warning that outsiders can bring about, but only one a second, or
+// they could fill the operator's disk with them. The metrics count them all.
+func (s *Server) complain(message string, args ...any) {
+	if isFirstInItsSecond(&s.complained, s.uptime()) {
+		s.log.Warn(message, args...)
+	}
+}
+
+func isFirstInItsSecond(last *atomic.Int64, now time.Duration) bool {
+	second := int64(now/time.Second) + 1
+	return last.Swap(second) != second
+}

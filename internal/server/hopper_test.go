@@ -1,0 +1,84 @@
+package server
+
+import (
+	"maps"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/machine"
+	"github.com/shardwitness/shardwitness/internal/store"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+func TestOnlySmallGroupsWaitLongerAndUrgentOnesNotAtAll(t *testing.T) {
+	c, last := newCommitter(nil, startStopwatch(), machine.Real{}), time.Hour
+	expect := func(spacing time.Duration) {
+		t.Helper()
+		select {
+		case <-c.wake:
+		default:
+			t.Fatal("the committer was not woken")
+		}
+		before := c.uptime()
+		taken, early := c.take(new(group), last)
+		if due := last + spacing; taken || before+early > due || c.uptime()+early < due {
+			t.Fatalf("the group is due %v after the last, want %v", before+early-last, spacing)
+		}
+	}
+	c.add(&store.Record{}, nil)
+	expect(smallEvery)
+	c.add(&store.Record{Share: chain.Share{Data: make([]byte, smallGroup)}}, nil)
+	expect(commitEvery)
+
+	c = newCommitter(nil, startStopwatch(), machine.Real{})
+	c.add(nil, &claim{out: &outbox{account: new(budget.Account)}, Offer: wire.Offer{Priority: wire.Urgent}})
+	c.add(&store.Record{Share: chain.Share{Data: make([]byte, smallGroup)}}, nil)
+	if taken, early := c.take(new(group), last); !taken {
+		t.Fatalf("an urgent group has to wait for %v", early)
+	}
+}
+
+// A duplicate on another connection must never be answered before the first copy is durable.
+func TestWhatIsAddedLaterIsNeverInAnEarlierGroup(t *testing.T) {
+	var in intray
+	in.init(maxHoppers)
+	var order sync.Mutex // stands for a stream's lock
+	var last uint64
+	promised := map[uint64]int{}
+	var adders sync.WaitGroup
+	for range 2 * maxHoppers {
+		out := &outbox{account: new(budget.Account), hopper: in.deal()}
+		adders.Go(func() {
+			for range 2000 {
+				order.Lock()
+				number := in.add(&store.Record{}, &claim{out: out})
+				if promised[number]++; number < last {
+					t.Errorf("group %d after group %d", number, last)
+				}
+				last = number
+				order.Unlock()
+			}
+		})
+	}
+	got, g := map[uint64]int{}, new(group)
+	for total := 0; total < 2*maxHoppers*2000; {
+		g.records = store.Group{}
+		if taken, _ := in.take(g, -time.Hour); taken {
+			answers := 0
+			for _, tally := range g.tallies {
+				answers += len(tally.ids)
+			}
+			if answers != g.records.Len() {
+				t.Fatalf("group %d has %d records and %d answers", g.number, g.records.Len(), answers)
+			}
+			got[g.number], total = answers, total+answers
+			g.release()
+		}
+	}
+	if adders.Wait(); !maps.Equal(got, promised) {
+		t.Fatal("records are not in the groups that add named")
+	}
+}
