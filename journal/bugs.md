@@ -55,6 +55,26 @@ Found by attack. The signature covered the values, so a file was parsed before i
 servers allocated 1.1 GiB. Any server or host could send one, again and again. The file is now signed as bytes behind a fixed
 header; see [cluster-file.md](cluster-file.md). (`TestAFileThatTheAuthorityHasNotSignedIsNotParsed`)
 
+### An ended grant read what was written after its end
+
+Found by attack. A grant was checked when a question came. The investigator asked for a whole stream just in time, read the
+answer slowly, and got the key shares of epochs that were opened long afterwards. It is now checked at each key share. It also
+covers no epoch that came after its end, which matters when a server's clock is set back.
+(`TestAGrantThatEndsDuringAFetchOpensNothingMore`, `TestAGrantCoversNoEpochThatCameAfterItsEnd`)
+
+### A server that woke from a pause honoured a revoked grant
+
+Found by attack. Only a start made key shares wait for the peers. Three paused servers each answered a question that had been left
+in their sockets, and with one liar that made four. Whoever runs first after a pause now notices it, and the peers are asked
+again. `publish` gave up on a server that was down at the first refusal, and now keeps trying.
+(`TestAServerThatWakesFromAPauseHearsOfARevocationFirst`, `TestAServerThatWakesAloneDoesNotWaitForEver`)
+
+### A revoked host kept the connections on which it carried others
+
+Found by attack. Each offer was checked against its own host's enrollment, and the connection's own key never again. The same held
+for an enrollment that had ended. (`TestARevokedHostThatCarriesOthersLosesItsConnections`,
+`TestAHostWhoseEnrollmentHasEndedCarriesNoOthers`; `TestARevokedHostStopsAlone` shows that the carried hosts lose nothing)
+
 ## The emitter and its inputs
 
 ### The emitter did not say why nothing was saved

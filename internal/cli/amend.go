@@ -25,13 +25,16 @@ func amending(cmd *cobra.Command, amend func(a *authority.Authority, args []stri
 func newRevokeCommand() *cobra.Command {
 	var life uint32
 	cmd := &cobra.Command{
-		Use:   "revoke host|investigator NAME",
+		Use:   "revoke host|investigator NAME...",
 		Short: "Stop a host from writing, or an investigator from reading",
 		Long: `Revoke the keys of a host or an investigator, for good. What the host wrote
-before stays valid. To return under the same name, it makes new keys.`,
+before stays valid. To return under the same name, it makes new keys.
+
+An emitter that carries several hosts holds the keys of them all, and goes on
+with those that are not revoked. If that machine was taken over, name them all.`,
 		Example: `  shardwitness revoke --authority /media/vault/authority host web-1 --life 1
   shardwitness revoke --authority /media/vault/authority investigator alice`,
-		Args: cobra.ExactArgs(2),
+		Args: cobra.MinimumNArgs(2),
 	}
 	cmd.Flags().Uint32Var(&life, "life", 0, "revoke only this life of the host (default all so far)")
 	return amending(cmd, func(a *authority.Authority, args []string) (*trust.Cluster, error) {
@@ -39,9 +42,13 @@ before stays valid. To return under the same name, it makes new keys.`,
 		if role != identity.Host && role != identity.Investigator {
 			return nil, usageError("only a host or an investigator can be revoked; for a server, see 'shardwitness rekey'")
 		}
-		keys, err := a.Find(role, args[1], life)
-		if err != nil {
-			return nil, err
+		var keys []trust.Key
+		for _, name := range args[1:] {
+			found, err := a.Find(role, name, life)
+			if err != nil {
+				return nil, err
+			}
+			keys = append(keys, found...)
 		}
 		return a.Revoke(keys...)
 	})

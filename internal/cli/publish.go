@@ -1,50 +1,147 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
+// publishRetry is the pause between two attempts to hand a server the file.
+const publishRetry = 250 * time.Millisecond
+
 func newPublishCommand() *cobra.Command {
-	s := survey{publish: true}
+	var s survey
 	cmd := &cobra.Command{
 		Use:   "publish",
 		Short: "Hand a newer cluster file to the servers",
 		Long: `Hand a cluster file to all ten servers, which check its signature, put it in
 force, and pass it on to their peers and to the emitters.
 
-The exit code is 0 if all ten now have it, 3 if only some do, and 1 if none does.`,
+A server that lacks the file still honours the keys that it revokes. So publish
+keeps trying each server until --timeout, and then names those that lack it.
+
+The exit code is 0 if all ten have the file, 3 if only some do, and 1 if none does.`,
 		Example: "  shardwitness publish --cluster cluster.json --identity ~/operator",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			c, answers, err := s.run(cmd)
+			client, err := s.connect()
 			if err != nil {
 				return err
 			}
-			have := 0
-			for i, a := range answers {
-				switch {
-				case a.err != nil:
-					say(cmd, "%s", printable(a.err.Error()))
-				case a.ClusterVersion < c.Version:
-					say(cmd, "server %d: still has version %d", i, a.ClusterVersion)
-				default:
-					have++
-				}
+			defer client.Close()
+			given := client.Cluster()
+
+			answers := publishToAll(cmd.Context(), client, given.Version, s.timeout)
+			if cmd.Context().Err() != nil {
+				return errors.New("interrupted: some servers may lack the file")
 			}
-			switch have {
-			case len(answers):
-				say(cmd, "All ten servers have version %d.", c.Version)
-				return nil
-			case 0:
-				return errors.New("no server has taken the cluster file")
+			if err := deniedByFour(answers); err != nil {
+				return err
 			}
-			return ExitError{exitPartial, fmt.Errorf("%d of ten servers have version %d; the others get it from their peers once they are back", have, c.Version)}
+			s.warnIfStale(cmd, given, client.Cluster())
+			return reportPublished(cmd, given.Version, answers)
 		},
 	}
 	s.addFlags(cmd, 10*time.Second)
+	cmd.Flags().Lookup("timeout").Usage = "how long to keep trying"
 	return cmd
+}
+
+// publishToAll returns each server's last answer. One without an error says that
+// the server has the version, or a later one.
+func publishToAll(ctx context.Context, client *wire.Client, version uint32, timeout time.Duration) []answer {
+	var publishing sync.WaitGroup
+	defer publishing.Wait()
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer within %s", timeout))
+	defer cancel()
+
+	type attempt struct {
+		server int
+		answer answer
+		last   bool
+	}
+	attempts := make(chan attempt)
+	for server := range disperse.Servers {
+		publishing.Go(func() {
+			for last := false; !last; {
+				a := publishTo(ctx, client, server, version)
+				last = a.err == nil || !pause(ctx, publishRetry)
+				attempts <- attempt{server, a, last}
+			}
+		})
+	}
+
+	answers := make([]answer, disperse.Servers)
+	for trying := disperse.Servers; trying > 0; {
+		a := <-attempts
+		if a.last {
+			trying--
+		}
+		// An attempt that we have cut short says less than the one before it.
+		cutShort := ctx.Err() != nil && errors.Is(a.answer.err, context.Cause(ctx))
+		if !cutShort || answers[a.server].err == nil {
+			answers[a.server] = a.answer
+		}
+		if deniedByFour(answers) != nil {
+			cancel() // an honest server refuses this identity, so trying again is useless
+		}
+	}
+	return answers
+}
+
+func publishTo(ctx context.Context, client *wire.Client, server int, version uint32) answer {
+	file := &wire.ClusterFile{File: client.Cluster().Marshal()}
+	err := client.Ask(ctx, server, file, func(wire.Frame) error { return errors.New("an answer that was not asked for") })
+	if err != nil {
+		return answer{err: err}
+	}
+	a := askStatus(ctx, client, server)
+	if a.err == nil && a.ClusterVersion < version {
+		a.err = fmt.Errorf("server %d: still has version %d", server, a.ClusterVersion)
+	}
+	return a
+}
+
+func reportPublished(cmd *cobra.Command, version uint32, answers []answer) error {
+	var lacking []string
+	for server, a := range answers {
+		if a.err != nil {
+			say(cmd, "%s", printable(a.err.Error()))
+			lacking = append(lacking, strconv.Itoa(server))
+		}
+	}
+	if len(lacking) == 0 {
+		say(cmd, "All ten servers have version %d.", version)
+		return nil
+	}
+	if len(lacking) == len(answers) {
+		return errors.New("no server has taken the cluster file")
+	}
+
+	who := fmt.Sprintf("servers %s lack", strings.Join(lacking, ", "))
+	if len(lacking) == 1 {
+		who = fmt.Sprintf("server %s lacks", lacking[0])
+	}
+	return ExitError{exitPartial, fmt.Errorf("%d of ten servers have version %d, and %s it. "+
+		"Such a server honours revoked keys until it hears a peer: publish again, or put the file on its disk before it returns",
+		len(answers)-len(lacking), version, who)}
+}
+
+// pause waits for a time, and reports whether ctx is still alive.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
 }

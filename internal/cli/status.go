@@ -90,7 +90,7 @@ whatever the state.`,
 
 func awaitReady(cmd *cobra.Command, s *survey, wait time.Duration) (clusterStatus, error) {
 	deadline := time.Now().Add(wait)
-	for pause := 100 * time.Millisecond; ; pause = min(pause*5/4, 5*time.Second) {
+	for rest := 100 * time.Millisecond; ; rest = min(rest*5/4, 5*time.Second) {
 		c, answers, err := s.run(cmd)
 		if err != nil {
 			return clusterStatus{}, err
@@ -100,7 +100,7 @@ func awaitReady(cmd *cobra.Command, s *survey, wait time.Duration) (clusterStatu
 		}
 		select {
 		case <-cmd.Context().Done(): // the next round reports it
-		case <-time.After(min(pause, time.Until(deadline))):
+		case <-time.After(min(rest, time.Until(deadline))):
 		}
 	}
 }

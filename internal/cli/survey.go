@@ -21,7 +21,6 @@ const exitPartial = 3
 type survey struct {
 	clusterFile, identity string
 	timeout               time.Duration
-	publish               bool // first hand each server the cluster file
 	warned                sync.Once
 }
 
@@ -37,25 +36,40 @@ func (s *survey) addFlags(cmd *cobra.Command, timeout time.Duration) {
 	cmd.Flags().DurationVar(&s.timeout, "timeout", timeout, "how long to wait for a server")
 }
 
-// run returns the answers, and the newest cluster file that anyone has.
-func (s *survey) run(cmd *cobra.Command) (*trust.Cluster, []answer, error) {
+// connect returns a client that starts from the given cluster file.
+func (s *survey) connect() (*wire.Client, error) {
 	given, id, err := loadClusterAndIdentity(s.clusterFile, s.identity)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	me, err := credentialsOf(given, id)
 	if err != nil {
+		return nil, err
+	}
+	return wire.NewClient(given, me), nil
+}
+
+func (s *survey) warnIfStale(cmd *cobra.Command, given, newest *trust.Cluster) {
+	if newest.Supersedes(given) {
+		s.warned.Do(func() {
+			say(cmd, "%s has version %d, and the servers have version %d: get a fresh copy.", s.clusterFile, given.Version, newest.Version)
+		})
+	}
+}
+
+// run returns the answers, and the newest cluster file that anyone has.
+func (s *survey) run(cmd *cobra.Command) (*trust.Cluster, []answer, error) {
+	client, err := s.connect()
+	if err != nil {
 		return nil, nil, err
 	}
-	client := wire.NewClient(given, me)
+	given := client.Cluster()
 	defer client.Close()
 	answers := make([]answer, disperse.Servers)
 	s.ask(cmd.Context(), client, answers, func(int) bool { return true })
 	newest := client.Cluster()
+	s.warnIfStale(cmd, given, newest)
 	if newest != given {
-		s.warned.Do(func() {
-			say(cmd, "%s has version %d, and the servers have version %d: get a fresh copy.", s.clusterFile, given.Version, newest.Version)
-		})
 		s.ask(cmd.Context(), client, answers, func(i int) bool {
 			was, is := given.Servers[i], newest.Servers[i]
 			return was.Address != is.Address || was.Current() != is.Current()
@@ -73,19 +87,13 @@ func (s *survey) ask(ctx context.Context, client *wire.Client, answers []answer,
 	var asking sync.WaitGroup
 	for i := range answers {
 		if wanted(i) {
-			asking.Go(func() { answers[i] = s.askOne(ctx, client, i) })
+			asking.Go(func() { answers[i] = askStatus(ctx, client, i) })
 		}
 	}
 	asking.Wait()
 }
 
-func (s *survey) askOne(ctx context.Context, client *wire.Client, server int) answer {
-	if s.publish {
-		file := &wire.ClusterFile{File: client.Cluster().Marshal()}
-		if err := client.Ask(ctx, server, file, func(wire.Frame) error { return errors.New("an answer that was not asked for") }); err != nil {
-			return answer{err: err}
-		}
-	}
+func askStatus(ctx context.Context, client *wire.Client, server int) answer {
 	var status wire.Status
 	if err := client.AskOne(ctx, server, &wire.AskStatus{}, &status); err != nil {
 		return answer{err: err}

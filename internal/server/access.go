@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -117,27 +116,20 @@ func (s *Server) admit(tab *tab, conn *wire.Conn, who *wire.Caller) (*visit, err
 	return v, s.callers.enter(v, account)
 }
 
-// mayOpen checks that a caller may have key shares (R13). A server that has just
-// started may have missed a revocation, so it first hears its peers: but not for
-// long, since any four must be able to rebuild (R16).
-func (s *Server) mayOpen(v *visit) error {
-	if v.grant == nil {
-		return refuse(wire.CodeDenied, "key shares are only for the holder of a grant")
-	}
-	s.repairer.AwaitLearned(s.ctx, newsPatience-time.Since(s.opened))
-	return cmp.Or(s.ctx.Err(), v.inForce(s.Cluster(), s.config.Now()))
-}
-
-// review applies a new cluster file to those who are connected. Questions and
-// offers are checked one by one as well; this ends answers already under way,
-// and tells emitters of new keys.
+// review applies a new cluster file to those who are connected. It tells emitters
+// of new keys, and hangs up on whoever is revoked.
+//
+// A revoked host loses its connections even if they carry other hosts' offers.
+// Those hosts lose nothing: an honest emitter connects again under the key of one
+// that is still enrolled, and offers again what is unsaved.
 func (s *Server) review(cluster *trust.Cluster) {
 	update := &wire.ClusterFile{File: cluster.Marshal()}
 	for _, v := range s.callers.all() {
 		if out := v.outbox.Load(); out != nil {
 			v.told.Store(cluster.Version)
 			out.post(update)
-		} else if v.enrollment == nil && v.inForce(cluster, s.config.Now()) != nil {
+		}
+		if v.inForce(cluster, s.config.Now()) != nil {
 			v.conn.Close()
 		}
 	}

@@ -287,21 +287,12 @@ func (r *reply) fetch(q *wire.Fetch) error {
 		}
 		held := &wire.HeldCheckpoint{Checkpoint: b.Bytes}
 		if q.Parts&wire.KeyShares != 0 {
-			r.openKeyShare(held, q.Stream)
+			share, err := r.openKeyShare(r.visit, q.Stream, b)
+			if err != nil {
+				return err
+			}
+			held.KeyShare = share
 		}
 		return r.send(held, len(b.Bytes))
 	})
-}
-
-// openKeyShare adds the key share, if it opens. It goes by the host inside the
-// checkpoint, so that no fault of the store can leak another host's key.
-func (r *reply) openKeyShare(held *wire.HeldCheckpoint, granted chain.Stream) {
-	c, err := chain.ParseCheckpoint(held.Checkpoint)
-	if err != nil || c.Stream() != granted {
-		return
-	}
-	if share, _, err := r.unwrap(c); err == nil {
-		held.KeyShare = &share
-		r.counters.keyShares.Add(1)
-	}
 }

@@ -55,7 +55,16 @@ const (
 
 	maxUnsent           = 8 << 20         // answers that an emitter has not read
 	startingPatience    = 5 * time.Second // offers wait this long for a starting server
-	newsPatience        = 3 * time.Second // key shares wait until this long after the start for a revocation
 	idleTimeout         = 5 * time.Minute
 	stalledWriteTimeout = time.Minute
+)
+
+// After a start or a pause, key shares wait for the peers' cluster files (R28).
+const (
+	newsHeartbeat    = 250 * time.Millisecond
+	longestHeartbeat = time.Second            // any longer, and the process was paused
+	newsPatience     = 3 * time.Second        // for one round of asking
+	newsStragglers   = 200 * time.Millisecond // for the last three peers, once six have answered
+	newsRetry        = 50 * time.Millisecond
+	maxNewsRounds    = 3 // that one key share waits for
 )

@@ -24,6 +24,8 @@ type intake struct {
 	openings openings
 	held     int // the memory that is charged for them
 
+	carrierChecked uint32 // the version of the cluster file under which the caller was last in force
+
 	// These hold for one burst of frames.
 	cluster  *trust.Cluster
 	wall     time.Time
@@ -144,6 +146,9 @@ func (in *intake) holdOpenings(count int) error {
 
 func (in *intake) take(burst []wire.Frame) (err error) {
 	in.cluster, in.wall, in.uptime, in.disk = in.Cluster(), in.config.Now(), in.Server.uptime(), diskOf(in.store)
+	if err := in.checkCarrier(); err != nil {
+		return err
+	}
 	inspections, err := in.inspectAll(burst)
 	if err != nil {
 		return err

@@ -56,7 +56,7 @@ type Server struct {
 	key         ed25519.PrivateKey
 	credentials *wire.Credentials
 	cluster     atomic.Pointer[trust.Cluster]
-	opened      time.Time
+	news        *newsWatch
 
 	lock      io.Closer
 	store     *store.Store
@@ -127,7 +127,8 @@ func Open(c Config) (*Server, error) {
 		Index: s.index, Client: wire.NewClientOn(c.Machine, s.Cluster(), s.credentials), Holder: holder{s},
 		FS: s.fs, Progress: filepath.Join(c.Data, "repair-progress"), Now: c.Now, Logger: s.log,
 	})
-	s.opened = time.Now()
+	s.news = newNewsWatch(s.askPeersForNews)
+	s.running.Go(func() { s.news.run(s.ctx) })
 	s.running.Go(s.committer.run)
 	s.running.Go(func() { s.repairer.Run(s.ctx) })
 	s.running.Go(s.keepHouse)

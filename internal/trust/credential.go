@@ -136,6 +136,11 @@ func (g *Grant) Covers(host string) bool {
 	return slices.ContainsFunc(g.Hosts, func(pattern string) bool { return matches(pattern, host) })
 }
 
+// CoversEpochReceived reports whether g covers an epoch that servers first received
+// at a time, in microseconds (R28). A server whose clock was set back would
+// otherwise give an ended grant all that has been written since.
+func (g *Grant) CoversEpochReceived(received int64) bool { return received <= g.NotAfter.UnixMicro() }
+
 // Append appends g's encoding.
 func (g *Grant) Append(b []byte) []byte { return append(g.appendBody(b), g.Signature[:]...) }
 

@@ -1,0 +1,153 @@
+package server_test
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/server"
+	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// settableClock gives server 0 a clock that is ahead by the duration in the result.
+func (b *bench) settableClock() *atomic.Int64 {
+	ahead := new(atomic.Int64)
+	b.tune = func(index int, c *server.Config) {
+		if index == 0 {
+			c.Now = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
+		}
+	}
+	return ahead
+}
+
+// openedEpochs fetches a whole stream from server 0, and returns the epochs whose
+// key shares came. It calls meanwhile after each of them.
+func (b *bench) openedEpochs(client *wire.Client, stream chain.Stream, meanwhile func()) (epochs []uint32, err error) {
+	question := &wire.Fetch{Stream: stream, Epochs: chain.Everything, Indexes: chain.Everything,
+		Parts: wire.Checkpoints | wire.KeyShares | wire.Headers | wire.Data}
+	err = client.Ask(b.t.Context(), 0, question, func(f wire.Frame) error {
+		var held wire.HeldCheckpoint
+		if f.Decode(&held) != nil || held.KeyShare == nil {
+			return nil
+		}
+		checkpoint, err := chain.ParseCheckpoint(held.Checkpoint)
+		if err != nil {
+			return err
+		}
+		epochs = append(epochs, checkpoint.Epoch)
+		meanwhile()
+		return nil
+	})
+	return epochs, err
+}
+
+// publish has the authority amend the cluster file, and hands it to server 0.
+func (b *bench) publish(amend func(next *trust.Cluster)) {
+	b.t.Helper()
+	next := b.servers[0].Cluster().Successor()
+	amend(next)
+	if err := next.Sign(b.Authority); err != nil {
+		b.t.Fatal(err)
+	}
+	client := wire.NewClient(b.Cluster, wire.AsInvestigator(b.Investigator("*")))
+	defer client.Close()
+	if err := client.Ask(b.t.Context(), 0, &wire.ClusterFile{File: next.Marshal()}, nil); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func TestAGrantThatEndsDuringAFetchOpensNothingMore(t *testing.T) {
+	b := newBench(t)
+	ahead := b.settableClock()
+	b.start(all[:7]...)
+	h := b.Enroll("web-1", 1)
+
+	// The shares are more than the sockets hold, so the server has to wait for the reader.
+	const epochs = 12
+	l := b.dial(h, 0)
+	for range epochs {
+		l.takes(h.Begin())
+		for range 7 {
+			l.takes(h.Batch(chain.More, make([]byte, chain.MaxEntry)))
+		}
+		l.takes(h.Batch(chain.Turn))
+	}
+
+	client := wire.NewClient(b.Cluster, wire.AsInvestigator(b.Investigator("*")))
+	defer client.Close()
+	opened, err := b.openedEpochs(client, h.Stream(), func() { ahead.Store(int64(25 * time.Hour)) })
+	refusal, refused := errors.AsType[*wire.Error](err)
+	if !refused || refusal.Code != wire.CodeDenied || len(opened) == 0 || len(opened) == epochs {
+		t.Errorf("the fetch opened the epochs %v, and ended with %v", opened, err)
+	}
+}
+
+func TestAGrantCoversNoEpochThatCameAfterItsEnd(t *testing.T) {
+	b := newBench(t)
+	ahead := b.settableClock()
+	b.start(all[:7]...)
+	h := b.Enroll("web-1", 1)
+	client := wire.NewClient(b.Cluster, wire.AsInvestigator(b.Investigator("*")))
+	defer client.Close()
+
+	b.write(h, []int{0}, epoch(h, 1, chain.Turn)...)
+	ahead.Store(int64(25 * time.Hour))
+	b.write(h, []int{0}, epoch(h, 1, chain.Stop)...)
+	ahead.Store(0) // whoever holds the network can feed a server a false time
+
+	opened, err := b.openedEpochs(client, h.Stream(), func() {})
+	if err != nil || !slices.Equal(opened, []uint32{1}) {
+		t.Errorf("the fetch opened the epochs %v, and ended with %v", opened, err)
+	}
+}
+
+func TestARevokedHostThatCarriesOthersLosesItsConnections(t *testing.T) {
+	b := newBench(t)
+	b.start(all[:7]...)
+	carrier, carried := b.Enroll("gateway", 1), b.Enroll("web-1", 1)
+	writing, idle := b.dial(carrier, 0), b.dial(carrier, 0)
+	checkpoint := carried.Begin()
+	writing.takes(checkpoint)
+
+	b.publish(func(next *trust.Cluster) { next.Revoked = append(next.Revoked, carrier.Enrollment.Link) })
+	for _, l := range []*line{writing, idle} {
+		l.conn.SetDeadline(time.Now().Add(patience / 10))
+		f, err := l.conn.Receive()
+		for err == nil && f.Kind == wire.KindClusterFile {
+			f, err = l.conn.Receive()
+		}
+		if err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("the connection is still open: %v", err)
+		}
+	}
+
+	// The hosts that it carried are not revoked, and go on under their own keys.
+	b.write(carried, []int{0}, checkpoint, carried.Batch(chain.More, []byte("after")))
+}
+
+func TestAHostWhoseEnrollmentHasEndedCarriesNoOthers(t *testing.T) {
+	b := newBench(t)
+	ahead := b.settableClock()
+	b.start(all[:7]...)
+	carrier, carried := b.Enroll("gateway", 1), b.Enroll("web-1", 1)
+	carrier.Enrollment.NotAfter = time.Now().Add(time.Hour).Truncate(time.Second)
+	if err := carrier.Enrollment.Sign(b.Cluster, b.Authority); err != nil {
+		t.Fatal(err)
+	}
+	l := b.dial(carrier, 0)
+	l.takes(carried.Begin())
+
+	ahead.Store(int64(2 * time.Hour))
+	offer, _ := l.offerOf(carried.Batch(chain.More, []byte("late")), wire.Urgent)
+	if err := l.conn.Send(offer); err != nil {
+		t.Fatal(err)
+	}
+	if f, err := l.conn.Receive(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the server answered with a frame of kind %d (%v)", f.Kind, err)
+	}
+}
