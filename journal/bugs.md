@@ -75,6 +75,16 @@ Found by attack. Each offer was checked against its own host's enrollment, and t
 for an enrollment that had ended. (`TestARevokedHostThatCarriesOthersLosesItsConnections`,
 `TestAHostWhoseEnrollmentHasEndedCarriesNoOthers`; `TestARevokedHostStopsAlone` shows that the carried hosts lose nothing)
 
+### A typo could order 81 days deleted
+
+Found by attack. `retain 9` signed at once, and so did a hold on a misspelt host, which kept nothing. `retain`, `hold` and
+`release` now show their effect and ask. A hold that matches no enrolled host is refused even with `--yes`. (`authority.txtar`)
+
+### `status` exited with 0 while writes were stopped
+
+Found by attack. It also said that six more servers could be lost, where three liars leave three. See
+[operating.md](operating.md#the-two-margins). (`status.txtar`, `TestMargins`)
+
 ## The emitter and its inputs
 
 ### The emitter did not say why nothing was saved

@@ -21,9 +21,13 @@ after every use.
 ## The two margins
 
 `status` and the alert rules count the same two things. Writes: servers past `starting` whose disk is not full, less
-seven. Saved: servers that are `ready` and not full, less four. A server that is catching up counts for the first and not
-for the second, since it may lack exactly the share that is needed. Both are sums of the servers' own claims, so three
-liars can raise each by three; the alert on the second therefore fires below three, not below zero.
+seven. Saved: servers that are `ready` and not full, less three liars, less the four that a rebuild needs. A server that is
+catching up counts for the first and not for the second, since it may lack exactly the share that is needed.
+
+The second was at first "less four", with a remark that liars count among the losses. That was wrong for an operator: a healthy
+cluster said that six more could be lost, although nobody can see a liar, and only three are to spare if there are three. For
+writes the liars are not taken off. A healthy cluster would then always show a margin of zero, and a liar that stops writes
+shows at once and destroys nothing.
 
 The second margin has a known blind spot, found by trying it: a server that was re-keyed without its old keys cannot be
 refilled with the past (R15), yet becomes `ready`. It warns at every start, but no status field carries that.

@@ -2,7 +2,7 @@
 groups:
   - name: shardwitness-cluster
     rules:
-      # The two margins of 'shardwitness status'.
+      # The two margins of 'shardwitness status'. The second leaves out three liars, and the four that a rebuild needs.
       - record: shardwitness:write_margin:servers
         expr: |
           (count(shardwitness_server_state{state="starting"} == 0
@@ -10,7 +10,7 @@ groups:
       - record: shardwitness:saved_margin:servers
         expr: |
           (count(shardwitness_server_state{state="ready"} == 1
-                 and on (instance) shardwitness_server_disk_full == 0) or vector(0)) - 4
+                 and on (instance) shardwitness_server_disk_full == 0) or vector(0)) - 7
 
       - alert: ShardWitnessWritesStopped
         expr: shardwitness:write_margin:servers < 0
@@ -25,7 +25,7 @@ groups:
         annotations:
           summary: Only seven servers take writes. One more failure stops them.
       - alert: ShardWitnessSavedAtRisk
-        expr: shardwitness:saved_margin:servers < 3
+        expr: shardwitness:saved_margin:servers < 0
         for: 2m
         labels: {severity: critical}
         annotations:

@@ -151,8 +151,8 @@ func (a *Authority) Revoke(keys ...trust.Key) (*trust.Cluster, error) {
 
 // Hold places a legal hold. One name may be given to several.
 func (a *Authority) Hold(h trust.Hold) (*trust.Cluster, error) {
-	if !h.Until.IsZero() && h.Until.Before(h.Since) {
-		return nil, errors.New("the hold ends before it starts")
+	if err := h.Check(); err != nil {
+		return nil, err
 	}
 	h.Since, h.Until = h.Since.UTC(), h.Until.UTC()
 	return a.amend(func(c *trust.Cluster) error {

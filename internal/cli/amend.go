@@ -99,53 +99,6 @@ func newMoveCommand() *cobra.Command {
 	})
 }
 
-func newHoldCommand() *cobra.Command {
-	var hold trust.Hold
-	cmd := &cobra.Command{
-		Use:     "hold NAME",
-		Short:   "Keep what some hosts wrote from expiring",
-		Long:    "Place a legal hold. Repeat it under the same name to cover more hosts or periods.",
-		Example: "  shardwitness hold --authority /media/vault/authority case-17 --hosts 'web-*' --since 2027-01-01T00:00:00Z",
-		Args:    cobra.ExactArgs(1),
-	}
-	cmd.Flags().StringVar(&hold.Hosts, "hosts", "", "a host's `NAME`, in which * stands for any characters")
-	cmd.MarkFlagRequired("hosts")
-	timeFlag(cmd, &hold.Since, "since", "the start of the period (default open)")
-	timeFlag(cmd, &hold.Until, "until", "the end of the period (default open)")
-	return amending(cmd, func(a *authority.Authority, args []string) (*trust.Cluster, error) {
-		hold.Name = args[0]
-		return a.Hold(hold)
-	})
-}
-
-func newReleaseCommand() *cobra.Command {
-	return amending(&cobra.Command{
-		Use:     "release NAME",
-		Short:   "Lift a legal hold",
-		Long:    "Lift a legal hold. The servers then delete whatever only this hold has kept.",
-		Example: "  shardwitness release --authority /media/vault/authority case-17",
-		Args:    cobra.ExactArgs(1),
-	}, func(a *authority.Authority, args []string) (*trust.Cluster, error) { return a.Release(args[0]) })
-}
-
-func newRetainCommand() *cobra.Command {
-	return amending(&cobra.Command{
-		Use:   "retain DAYS",
-		Short: "Change how long servers keep what they receive",
-		Long: `Change the retention. If it gets shorter, the servers delete what is older and
-not on hold. If it gets longer, publish the file at once: what expires in the
-meantime may be reported as a gap.`,
-		Example: "  shardwitness retain --authority /media/vault/authority 180",
-		Args:    cobra.ExactArgs(1),
-	}, func(a *authority.Authority, args []string) (*trust.Cluster, error) {
-		days, err := parseNumber(args[0], "DAYS")
-		if err != nil {
-			return nil, err
-		}
-		return a.Retain(uint32(days))
-	})
-}
-
 func parseNumber(s, what string) (int, error) {
 	n, err := strconv.ParseUint(s, 10, 31)
 	if err != nil {

@@ -51,7 +51,7 @@ func showCluster(w io.Writer, file string) error {
 		fmt.Fprintf(w, "revoked\t%s\n", key)
 	}
 	for _, h := range c.Holds {
-		fmt.Fprintf(w, "hold\t%s: %s from %s until %s\n", h.Name, h.Hosts, timeOr(h.Since, "the start"), timeOr(h.Until, "released"))
+		fmt.Fprintf(w, "hold\t%s\n", describeHold(h))
 	}
 	for _, allowance := range c.Allowances {
 		fmt.Fprintf(w, "allowance\t%s: %s\n", allowance.Hosts, describeAllowance(allowance))

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -23,11 +24,22 @@ type clusterStatus struct {
 	Servers []serverStatus `json:"servers"`
 }
 
-// A margin counts the servers that can still be lost. It is negative when too
-// many are lost already.
+// A margin counts the servers that can still fail. It is negative when too many
+// have failed already.
+//
+// The two count liars differently. For writes, a liar that falls silent is one more
+// failure. For what is saved, up to three of the servers that call themselves
+// ready may hold nothing, and nobody can tell which, so they are taken off first.
 type margin struct {
 	Writes int `json:"writes"` // with entries still being saved
-	Saved  int `json:"saved"`  // with every saved entry still on four servers
+	Saved  int `json:"saved"`  // with every saved entry still on four honest servers, if three lie
+}
+
+func marginOf(acknowledging, ready int) margin {
+	return margin{
+		Writes: acknowledging - disperse.Quorum,
+		Saved:  ready - disperse.Liars - disperse.Needed,
+	}
 }
 
 type serverStatus struct {
@@ -51,18 +63,20 @@ func newStatusCommand() *cobra.Command {
 	var wait time.Duration
 	cmd := &cobra.Command{
 		Use:   "status",
-		Short: "Show each server's state, and how many more the cluster can lose",
+		Short: "Show each server's state, and how many more can fail",
 		Long: `Ask all ten servers how they are, and work out two margins:
 
-  writes  how many more servers can be lost with entries still being saved:
-          those that acknowledge, less seven
-  saved   how many more can be lost with every saved entry still there to be
-          rebuilt: those that are ready, less four. Entries of the last few
-          seconds may be on only seven, whatever this says.
+  writes  how many more servers can fail, by crashing or by lying, with entries
+          still being saved: those that acknowledge, less seven
+  saved   how many more can lose their data with every saved entry still there
+          to be rebuilt, even if three others lie: those that are ready, less
+          those three, less the four that a rebuild needs. Entries of the last
+          few seconds may be on only seven, whatever this says.
 
-Each line is that server's own claim. A server that lies is one of the lost, so
-a saved margin under three is urgent. Without --wait, the exit code is 0
-whatever the state.`,
+Each line is that server's own claim, and a liar looks like any other.
+
+The exit code is 3 if writes are stopped, or if --wait runs out. The table or the
+JSON is printed all the same.`,
 		Example: `  shardwitness status --cluster cluster.json --identity ~/operator
   shardwitness status --cluster cluster.json --identity ~/operator --json | jq .margin`,
 		Args: cobra.NoArgs,
@@ -76,10 +90,15 @@ whatever the state.`,
 			} else {
 				err = status.writeTable(cmd.OutOrStdout())
 			}
-			if err == nil && wait > 0 && !status.allReady() {
+			switch {
+			case err != nil:
+				return err
+			case status.Margin.Writes < 0:
+				return ExitError{exitPartial, errors.New("writes are stopped: fewer than seven servers acknowledge")}
+			case wait > 0 && !status.allReady():
 				return ExitError{exitPartial, fmt.Errorf("not all ten servers were ready within %s", wait)}
 			}
-			return err
+			return nil
 		},
 	}
 	s.addFlags(cmd, 2*time.Second)
@@ -105,10 +124,13 @@ func awaitReady(cmd *cobra.Command, s *survey, wait time.Duration) (clusterStatu
 	}
 }
 
-func (c clusterStatus) allReady() bool { return c.Margin.Saved == disperse.Servers-disperse.Needed }
+func (c clusterStatus) allReady() bool {
+	return c.Margin == marginOf(disperse.Servers, disperse.Servers)
+}
 
 func summarize(c *trust.Cluster, answers []answer) clusterStatus {
-	status := clusterStatus{Cluster: c.Name, Version: c.Version, Margin: margin{-disperse.Quorum, -disperse.Needed}}
+	status := clusterStatus{Cluster: c.Name, Version: c.Version}
+	acknowledging, ready := 0, 0
 	for i, a := range answers {
 		s := serverStatus{
 			Index: i, State: a.State.String(), BehindEntries: a.BehindEntries, SecondsToGo: a.secondsToGo(),
@@ -118,14 +140,15 @@ func summarize(c *trust.Cluster, answers []answer) clusterStatus {
 		if a.err != nil {
 			s.State, s.Error = unreachable, printable(strings.TrimPrefix(a.err.Error(), fmt.Sprintf("server %d: ", i)))
 		} else if a.State != chain.Starting && !a.DiskFull {
-			status.Margin.Writes++
+			acknowledging++
 			// A full disk is falling behind, even before its server has noticed.
 			if a.State == chain.Ready {
-				status.Margin.Saved++
+				ready++
 			}
 		}
 		status.Servers = append(status.Servers, s)
 	}
+	status.Margin = marginOf(acknowledging, ready)
 	return status
 }
 
@@ -156,11 +179,7 @@ func (c clusterStatus) writeTable(w io.Writer) error {
 		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.Index, s.Site, printable(s.Address), s.State, behind, toGo, free, s.notes(c.Version))
 	}
-	fmt.Fprintf(table, "\n%s\n%s\n",
-		describeMargin(c.Margin.Writes, "Writes go on if %d more of the servers are lost.", "Writes stop if one more server is lost.",
-			"WRITES HAVE STOPPED: %d more of the servers must return."),
-		describeMargin(c.Margin.Saved, "What is saved survives if %d more are lost or lie.", "What is saved is at risk if one more is lost or lies.",
-			"WHAT IS SAVED MAY BE OUT OF REACH: %d more of the servers must be ready."))
+	fmt.Fprintf(table, "\n%s\n%s\n", c.Margin.describeWrites(), c.Margin.describeSaved())
 	return table.Flush()
 }
 
@@ -181,12 +200,23 @@ func (s serverStatus) notes(version uint32) string {
 	return strings.Join(notes, "; ")
 }
 
-func describeMargin(n int, spare, none, short string) string {
+func (m margin) describeWrites() string {
 	switch {
-	case n > 0:
-		return fmt.Sprintf(spare, n)
-	case n < 0:
-		return fmt.Sprintf(short, -n)
+	case m.Writes > 0:
+		return fmt.Sprintf("Writes go on if %d more of the servers fail or lie, and stop if %d do.", m.Writes, m.Writes+1)
+	case m.Writes == 0:
+		return "Writes stop if one more server fails or lies."
 	}
-	return none
+	return fmt.Sprintf("WRITES HAVE STOPPED: %d more of the servers must return, or get room.", -m.Writes)
+}
+
+func (m margin) describeSaved() string {
+	switch {
+	case m.Saved > 0:
+		return fmt.Sprintf("If three servers lie, saved entries survive the loss of %d more, and could be lost with %d.", m.Saved, m.Saved+1)
+	case m.Saved == 0:
+		return "If three servers lie, saved entries could be lost with one more server."
+	}
+	return fmt.Sprintf("SAVED ENTRIES ARE AT RISK: if three servers lie, they depend on servers that are not ready. "+
+		"%d more must be, so wipe no disk.", -m.Saved)
 }

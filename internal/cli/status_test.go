@@ -28,7 +28,7 @@ func answersOf(states string) (answers []answer) {
 func TestMargins(t *testing.T) {
 	cluster := fixture.New().Cluster
 	for states, want := range map[string]margin{
-		"rrrrrrrrrr": {3, 6}, "rrrrrrr---": {0, 3}, "rrrrrrrccc": {3, 3}, "rrrrrrsf-d": {-1, 2}, "rrrccccccc": {3, -1},
+		"rrrrrrrrrr": {3, 3}, "rrrrrrr---": {0, 0}, "rrrrrrrccc": {3, 0}, "rrrrrrsf-d": {-1, -1}, "rrrccccccc": {3, -4},
 	} {
 		if got := summarize(cluster, answersOf(states)).Margin; got != want {
 			t.Errorf("%s: margin %+v, want %+v", states, got, want)

@@ -64,6 +64,22 @@ type Hold struct {
 // Covers reports whether the hold names host.
 func (h Hold) Covers(host string) bool { return matches(h.Hosts, host) }
 
+// Check says what is wrong with a hold that is about to be placed, if anything is.
+func (h Hold) Check() error {
+	if !h.Until.IsZero() && h.Until.Before(h.Since) {
+		return errors.New("the hold ends before it starts")
+	}
+	return errors.Join(CheckName(h.Name), CheckPattern(h.Hosts), checkTime(h.Since), checkTime(h.Until))
+}
+
+// CheckRetention admits a day to a hundred years.
+func CheckRetention(days uint32) error {
+	if days == 0 || days > 36500 {
+		return errors.New("the retention must be between 1 and 36500 days")
+	}
+	return nil
+}
+
 // Current returns the keys in force.
 func (s *Server) Current() Generation { return s.Keys[len(s.Keys)-1] }
 
@@ -122,10 +138,10 @@ func (c *Cluster) checkLayout() error {
 	if len(c.Servers) != disperse.Servers {
 		return fmt.Errorf("a cluster has exactly %d servers, not %d", disperse.Servers, len(c.Servers))
 	}
-	if c.Version == 0 || c.RetentionDays == 0 || c.RetentionDays > 36500 {
-		return errors.New("the version must be positive, and the retention between 1 and 36500 days")
+	if c.Version == 0 {
+		return errors.New("the version must be positive")
 	}
-	errs := []error{CheckName(c.Name), checkFileTime(c.ExpiredBefore), checkAllowances(c.Allowances)}
+	errs := []error{CheckName(c.Name), CheckRetention(c.RetentionDays), checkFileTime(c.ExpiredBefore), checkAllowances(c.Allowances)}
 	keys, addresses := map[Key]bool{}, map[string]bool{}
 	for i, s := range c.Servers {
 		errs = append(errs, CheckName(s.Site))

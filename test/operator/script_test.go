@@ -114,10 +114,13 @@ func appears(ts *testscript.TestScript, _ bool, args []string) {
 	}))
 }
 
-// says REGEXP ARGS... runs shardwitness until its output matches.
+// says REGEXP ARGS... runs shardwitness until its output matches, whatever its exit code.
 func says(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(eventually(func() error {
-		ts.Check(ts.Exec("shardwitness", args[1:]...))
+		err := ts.Exec("shardwitness", args[1:]...)
+		if _, exited := errors.AsType[*exec.ExitError](err); !exited {
+			ts.Check(err)
+		}
 		if !regexp.MustCompile(args[0]).MatchString(ts.ReadFile("stdout")) {
 			return fmt.Errorf("no match for %q", args[0])
 		}

@@ -1,0 +1,204 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/authority"
+	"github.com/shardwitness/shardwitness/internal/trust"
+)
+
+// namedHosts is how many hosts a message names before it only counts them.
+const namedHosts = 5
+
+func newRetainCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "retain DAYS",
+		Short: "Change how long servers keep what they receive",
+		Long: `Change the retention. If it gets shorter, the servers delete what is older and
+not on hold. If it gets longer, publish the file at once: what expires in the
+meantime may be reported as a gap.
+
+The command shows the effect, and asks before it signs.`,
+		Example: "  shardwitness retain --authority /media/vault/authority 180",
+		Args:    cobra.ExactArgs(1),
+	}
+	confirm := confirmationFlag(cmd)
+	return amending(cmd, func(a *authority.Authority, args []string) (*trust.Cluster, error) {
+		number, err := parseNumber(args[0], "DAYS")
+		if err != nil {
+			return nil, err
+		}
+		days := uint32(number)
+		if err := trust.CheckRetention(days); err != nil {
+			return nil, err
+		}
+		c, err := a.Cluster()
+		if err != nil {
+			return nil, err
+		}
+		if days == c.RetentionDays {
+			say(cmd, "The retention is already %d days.", days)
+			return a.Retain(days)
+		}
+		say(cmd, "%s", describeRetention(c, days, time.Now()))
+		if err := confirm.ask(); err != nil {
+			return nil, err
+		}
+		return a.Retain(days)
+	})
+}
+
+func describeRetention(c *trust.Cluster, days uint32, now time.Time) string {
+	change := fmt.Sprintf("The retention goes from %d to %d days.\n", c.RetentionDays, days)
+	oldest := c.Horizon(now)
+	if days > c.RetentionDays {
+		return change + fmt.Sprintf("Nothing is deleted, and what has expired before %s does not come back.\n"+
+			"The servers will need %.1f times the room.", day(oldest), float64(days)/float64(c.RetentionDays))
+	}
+
+	newOldest := now.AddDate(0, 0, -int(days))
+	change += fmt.Sprintf("The servers will DELETE up to %d days of every host's entries, for good: all that they received before %s.\n",
+		c.RetentionDays-days, day(newOldest))
+	if len(c.Holds) == 0 {
+		return change + "No legal hold keeps any of it."
+	}
+	change += "Only these legal holds keep some of it:"
+	for _, hold := range c.Holds {
+		change += "\n  " + describeHold(hold)
+	}
+	return change
+}
+
+func newHoldCommand() *cobra.Command {
+	var hold trust.Hold
+	var futureHosts bool
+	cmd := &cobra.Command{
+		Use:   "hold NAME",
+		Short: "Keep what some hosts wrote from expiring",
+		Long: `Place a legal hold. Repeat it under the same name to cover more hosts or periods.
+
+The command shows which hosts the hold covers, and asks before it signs. A
+pattern that matches no enrolled host is taken for a mistake.`,
+		Example: "  shardwitness hold --authority /media/vault/authority case-17 --hosts 'web-*' --since 2027-01-01T00:00:00Z",
+		Args:    cobra.ExactArgs(1),
+	}
+	cmd.Flags().StringVar(&hold.Hosts, "hosts", "", "a host's `NAME`, in which * stands for any characters")
+	cmd.MarkFlagRequired("hosts")
+	timeFlag(cmd, &hold.Since, "since", "the start of the period (default open)")
+	timeFlag(cmd, &hold.Until, "until", "the end of the period (default open)")
+	cmd.Flags().BoolVar(&futureHosts, "future-hosts", false, "accept a pattern that matches no host yet")
+	confirm := confirmationFlag(cmd)
+	return amending(cmd, func(a *authority.Authority, args []string) (*trust.Cluster, error) {
+		hold.Name = args[0]
+		if err := hold.Check(); err != nil {
+			return nil, err
+		}
+		c, enrolled, err := clusterAndHosts(a)
+		if err != nil {
+			return nil, err
+		}
+		covered := hostsUnder(enrolled, hold)
+		if len(covered) == 0 && !futureHosts {
+			return nil, fmt.Errorf("no enrolled host matches %s, so this hold would keep nothing: "+
+				"check the spelling with 'shardwitness show' on the authority's folder, or add --future-hosts", hold.Hosts)
+		}
+
+		say(cmd, "This places the hold %s.", describeHold(hold))
+		say(cmd, "It covers %s. Nothing of theirs from its start on expires until it is released.", describeHosts(covered))
+		if oldest := c.Horizon(time.Now()); hold.Since.Before(oldest) {
+			say(cmd, "What was received before %s may have expired already, and does not come back.", day(oldest))
+		}
+		if err := confirm.ask(); err != nil {
+			return nil, err
+		}
+		return a.Hold(hold)
+	})
+}
+
+func newReleaseCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "release NAME",
+		Short: "Lift a legal hold",
+		Long: `Lift a legal hold. The servers then delete whatever only this hold has kept.
+
+The command shows the effect, and asks before it signs.`,
+		Example: "  shardwitness release --authority /media/vault/authority case-17",
+		Args:    cobra.ExactArgs(1),
+	}
+	confirm := confirmationFlag(cmd)
+	return amending(cmd, func(a *authority.Authority, args []string) (*trust.Cluster, error) {
+		name := args[0]
+		c, enrolled, err := clusterAndHosts(a)
+		if err != nil {
+			return nil, err
+		}
+		var lifted, staying []trust.Hold
+		for _, hold := range c.Holds {
+			if hold.Name == name {
+				lifted = append(lifted, hold)
+			} else {
+				staying = append(staying, hold)
+			}
+		}
+		if len(lifted) == 0 {
+			return a.Release(name) // which says that there is none
+		}
+
+		for _, hold := range lifted {
+			say(cmd, "This lifts the hold %s.", describeHold(hold))
+		}
+		released := hostsUnder(enrolled, lifted...)
+		say(cmd, "It covers %s. The servers will DELETE, for good, what they received from them before %s.",
+			describeHosts(released), day(time.Now().Add(-c.Retention())))
+		if stillHeld := hostsUnder(released, staying...); len(stillHeld) > 0 {
+			say(cmd, "Other holds still keep their own periods of %s.", describeHosts(stillHeld))
+		}
+		if err := confirm.ask(); err != nil {
+			return nil, err
+		}
+		return a.Release(name)
+	})
+}
+
+func clusterAndHosts(a *authority.Authority) (*trust.Cluster, []string, error) {
+	c, err := a.Cluster()
+	if err != nil {
+		return nil, nil, err
+	}
+	hosts, err := a.Hosts()
+	return c, hosts, err
+}
+
+// hostsUnder returns the hosts that any of the holds covers.
+func hostsUnder(hosts []string, holds ...trust.Hold) []string {
+	var covered []string
+	for _, host := range hosts {
+		if slices.ContainsFunc(holds, func(hold trust.Hold) bool { return hold.Covers(host) }) {
+			covered = append(covered, host)
+		}
+	}
+	return covered
+}
+
+func describeHold(h trust.Hold) string {
+	return fmt.Sprintf("%s: %s from %s until %s", h.Name, h.Hosts, timeOr(h.Since, "the start"), timeOr(h.Until, "released"))
+}
+
+func describeHosts(hosts []string) string {
+	switch {
+	case len(hosts) == 0:
+		return "no enrolled host"
+	case len(hosts) == 1:
+		return fmt.Sprintf("1 enrolled host (%s)", hosts[0])
+	case len(hosts) > namedHosts:
+		return fmt.Sprintf("%d enrolled hosts (%s and others)", len(hosts), strings.Join(hosts[:namedHosts], ", "))
+	}
+	return fmt.Sprintf("%d enrolled hosts (%s)", len(hosts), strings.Join(hosts, ", "))
+}
+
+func day(t time.Time) string { return t.UTC().Format("2006-01-02 15:04 UTC") }
