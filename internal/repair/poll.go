@@ -7,9 +7,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/disperse"
 )
 
-// stragglers is how long the others get once enough peers have answered.
-const stragglers = 50 * time.Millisecond
-
 // poll asks peers side by side, and returns the answers of all that answer soon
 // after the first enough have, or of all that answer before ctx ends.
 func poll[T any](ctx context.Context, peers disperse.Set, enough int, ask func(context.Context, int) (T, error)) (answers [disperse.Servers]T, answered disperse.Set) {

@@ -1,130 +1,126 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// young is the age below which it makes no difference to expiry whether repaired
-// data is dated by seven servers or by this one.
-const young = time.Hour
-
-// A survey is what the peers say of one epoch.
+// A survey is what the peers say that they hold of a page of epochs.
 type survey struct {
-	holders  []int        // those with something in the wanted indexes, best first
-	slow     disperse.Set // those that may be up but were not waited for
-	doubtful bool
-	received int64 // R14: the fourth earliest of seven times, or zero
+	// page is as much of what was asked about as every answer covers.
+	page            chain.Range
+	asked, answered disperse.Set
+	outlines        [disperse.Servers][]*chain.Outline
 }
 
-// survey asks the peers for their outlines.
-func (r *Repairer) survey(ctx context.Context, claim *wire.Listed, wanted chain.Range, peers disperse.Set, enough int) survey {
-	ctx, cancel := context.WithTimeout(ctx, outlineTimeout)
+// A surveyAnswer is one peer's outlines, which are complete up to the epoch through.
+type surveyAnswer struct {
+	outlines []*chain.Outline
+	through  uint32
+}
+
+// survey asks the peers that put some of a page in doubt for their outlines of it.
+func (t *turn) survey(ctx context.Context, page chain.Range) *survey {
+	ctx, cancel := context.WithTimeout(ctx, t.patience())
 	defer cancel()
-	outlines, answered := poll(ctx, peers, enough, func(ctx context.Context, peer int) (o *chain.Outline, err error) {
-		_, err = r.askList(ctx, peer, &wire.AskOutlines{Stream: claim.Stream, Epochs: chain.Only(claim.Outline.Epoch)}, func(l *wire.Listed) error {
-			if o != nil {
-				return errors.New("two outlines of one epoch")
-			}
-			o = &l.Outline
-			return nil
-		})
-		r.noteAnswer(peer, err)
-		return o, err
+	s := &survey{page: page, asked: t.exam.Doubters(page)}
+
+	// The last three may be liars that never answer, so at first they are not waited
+	// for. But they may also be three of the only four holders, so after a failure they are.
+	enough := s.asked.Len()
+	if t.failures == 0 {
+		enough = max(disperse.Needed, enough-disperse.Liars)
+	}
+	answers, answered := poll(ctx, s.asked, enough, func(ctx context.Context, peer int) (surveyAnswer, error) {
+		return t.askOutlines(ctx, peer, page)
 	})
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	s := r.rank(&outlines, wanted)
-	s.slow = r.peers &^ answered
+
+	s.answered = answered
+	var ends []uint32
 	for peer := range answered.All() {
-		s.doubtful = s.doubtful || r.followers[peer].state != chain.Ready
+		s.outlines[peer] = answers[peer].outlines
+		ends = append(ends, answers[peer].through)
+	}
+
+	// If answers were cut short, the page ends where the shortest does, and the exam
+	// comes back for the rest. Liars could make every page one epoch long in that way.
+	// So on a first try, up to three that were cut shorter count as not having answered.
+	slices.Sort(ends)
+	spare := 0
+	if t.failures == 0 {
+		spare = max(0, len(ends)-enough)
+	}
+	if len(ends) > 0 {
+		s.page.Last = ends[spare]
+	}
+	for peer := range answered.All() {
+		if answers[peer].through < s.page.Last {
+			s.answered &^= disperse.Set(0).With(peer)
+			s.outlines[peer] = nil
+		}
 	}
 	return s
 }
 
-// surveyFromLists saves asking nine peers about each of many thousand epochs:
-// after a stall, their lists have just said the same. It reports false if they
-// do not say enough.
-func (r *Repairer) surveyFromLists(claim *wire.Listed) (survey, bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	var outlines [disperse.Servers]*chain.Outline
-	var wanted chain.Range
-	for peer, h := range r.untried[keyOf(claim)] {
-		if h != nil {
-			outlines[peer] = &h.Outline
+// askOutlines takes one peer's outlines, for as long as they fit into one turn.
+func (t *turn) askOutlines(ctx context.Context, peer int, page chain.Range) (surveyAnswer, error) {
+	answer := surveyAnswer{through: page.Last}
+	next := uint64(page.First)
+	spans := 0
+	question := &wire.AskOutlines{Stream: t.stream, Epochs: page}
+	err := t.repairer.client.Ask(ctx, peer, question, func(frame wire.Frame) error {
+		var listed wire.Listed
+		if err := frame.Decode(&listed); err != nil {
+			return err
 		}
-		if h != nil && &h.Listed == claim {
-			wanted = h.lack.Indexes
+		outline := &listed.Outline
+		inOrder := uint64(outline.Epoch) >= next && outline.Epoch <= page.Last
+		if listed.Stream != t.stream || !inOrder {
+			return errors.New("lists what was not asked for")
 		}
-	}
-	s := r.rank(&outlines, wanted)
-	if len(s.holders) < disperse.Needed {
-		return s, false
-	}
-	return s, s.received != 0 || !slices.ContainsFunc(s.holders, func(peer int) bool {
-		return r.Now().Sub(time.UnixMicro(outlines[peer].Received)) > young
+		next = uint64(outline.Epoch) + 1
+		if len(outline.Spans) == 0 {
+			return nil
+		}
+
+		isFull := len(answer.outlines) == catchup.PageEpochs || spans+len(outline.Spans) > maxSurveyedSpans
+		if isFull && len(answer.outlines) > 0 {
+			answer.through = outline.Epoch - 1
+			return wire.ErrEnough
+		}
+		if len(outline.Spans) > maxSurveyedSpans {
+			// No honest emitter leaves so many fragments. Its batches come before a thief's.
+			outline.Spans = slices.Clone(outline.Spans[:maxSurveyedSpans])
+		}
+		spans += len(outline.Spans)
+		answer.outlines = append(answer.outlines, outline)
+		return nil
 	})
+	return answer, err
 }
 
-// rank orders the holders: the fullest first, suspects last, and otherwise at
-// random, to spread the work. The caller holds r.mu.
-func (r *Repairer) rank(outlines *[disperse.Servers]*chain.Outline, wanted chain.Range) (s survey) {
-	var times []int64
-	var rank [disperse.Servers]uint64
-	for peer, o := range outlines {
-		if o == nil {
-			continue
-		}
-		for _, span := range o.Spans {
-			if span.Indexes.Overlaps(wanted) {
-				rank[peer] += length(chain.Range{First: max(span.Indexes.First, wanted.First), Last: min(span.Indexes.Last, wanted.Last)})
-			}
-		}
-		if rank[peer] == 0 {
-			continue
-		}
-		s.holders, times = append(s.holders, peer), append(times, o.Received)
-		if rank[peer] = min(rank[peer], length(wanted)); time.Since(r.followers[peer].suspect) < suspectFor {
-			rank[peer] = 0
+// holders returns the peers that have something in the page.
+func (s *survey) holders() disperse.Set {
+	var holders disperse.Set
+	for peer, outlines := range s.outlines {
+		if len(outlines) > 0 {
+			holders = holders.With(peer)
 		}
 	}
-	rand.Shuffle(len(s.holders), func(i, j int) { s.holders[i], s.holders[j] = s.holders[j], s.holders[i] })
-	slices.SortStableFunc(s.holders, func(a, b int) int { return cmp.Compare(rank[b], rank[a]) })
-	s.received, _ = chain.WitnessedTime(times)
-	return s
+	return holders
 }
 
-func keyOf(l *wire.Listed) epochKey { return epochKey{l.Stream, l.Outline.Epoch} }
-
-// note records a peer's hole as untried. The caller holds r.mu.
-func (r *Repairer) note(peer int, h *hole) {
-	holes := r.untried[keyOf(&h.Listed)]
-	holes[peer] = h
-	r.untried[keyOf(&h.Listed)] = holes
-}
-
-// tick takes a hole off that record. If it was filled, so are those of the peers
-// that claimed the same. The caller holds r.mu.
-func (r *Repairer) tick(h *hole) {
-	key := keyOf(&h.Listed)
-	holes := r.untried[key]
-	for peer, other := range holes {
-		if other == h || other != nil && h.outcome.filled && slices.Equal(other.Outline.Spans, h.Outline.Spans) {
-			other.moot, holes[peer] = other != h, nil
-			r.followers[peer].behind -= other.lack.Entries
-			other.lack.Entries = 0
-		}
+// absent returns the epochs of the page of which a peer that answered holds nothing.
+func (s *survey) absent(peer int) catchup.Ranges {
+	var held []chain.Range
+	for _, outline := range s.outlines[peer] {
+		held = append(held, chain.Only(outline.Epoch))
 	}
-	if r.untried[key] = holes; holes == [disperse.Servers]*hole{} {
-		delete(r.untried, key)
-	}
+	return catchup.Ranges{s.page}.Without(catchup.RangesOf(held...))
 }

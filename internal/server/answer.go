@@ -85,8 +85,8 @@ func (r *reply) dispatch(f wire.Frame) error {
 		return r.heads()
 	case wire.KindFetch:
 		return decoded(f, r.fetch)
-	case wire.KindAskChanges:
-		return decoded(f, r.changes)
+	case wire.KindAskStretches:
+		return r.stretches()
 	case wire.KindAskRivals:
 		return decoded(f, r.rivals)
 	}
@@ -136,10 +136,6 @@ func (r *reply) pay() error {
 
 func (r *reply) list(l *wire.Listed) error { return r.send(l, 128*len(l.Outline.Spans)) }
 
-func (r *reply) mark(since int64, state chain.State) error {
-	return r.send(&wire.Mark{Since: since, State: state, ClusterVersion: r.Cluster().Version}, 0)
-}
-
 func (r *reply) allow(host string) error {
 	if !r.visit.maySee(host) {
 		return refuse(wire.CodeDenied, "%s has no grant that covers %s: ask the authority for one", r.visit.name, host)
@@ -169,7 +165,7 @@ func (r *reply) statement(q *wire.AskStatement) error {
 	}
 	// The state is read first: "ready" must not vouch for an older listing.
 	cluster := r.Cluster()
-	s := chain.Statement{Question: q.Question, Server: uint8(r.index), ClusterVersion: cluster.Version, State: r.repairer.State(), Time: r.now()}
+	s := chain.Statement{Question: q.Question, Server: uint8(r.index), ClusterVersion: cluster.Version, State: r.repairer.StateFor(q.Host), Time: r.now()}
 	for _, id := range r.store.Streams(q.Host) {
 		life, err := r.store.Locate(id, q.Window)
 		if err != nil {
@@ -196,7 +192,6 @@ func (r *reply) heads() error {
 		return refuse(wire.CodeDenied, "a host may not list hosts")
 	}
 	state := r.repairer.State() // first, as in a statement
-	r.pressing = r.visit.isPeer()
 	for _, id := range r.store.Streams("") {
 		if !r.visit.maySee(id.Host) {
 			continue
@@ -209,22 +204,18 @@ func (r *reply) heads() error {
 			return err
 		}
 	}
-	return r.mark(0, state)
+	return r.send(&wire.Mark{State: state, ClusterVersion: r.Cluster().Version}, 0)
 }
 
-func (r *reply) changes(q *wire.AskChanges) error {
+func (r *reply) stretches() error {
 	if !r.visit.isPeer() {
 		return errPeersOnly
 	}
-	state := r.repairer.State()
-	if q.IfReady && state != chain.Ready {
-		return r.mark(q.Since, state)
-	}
-	next, err := r.ledger.listChanges(q, r.list, r.charge)
-	if err != nil {
-		return err
-	}
-	return r.mark(next, state)
+	// The list comes from memory, and a peer that is starting cannot vote without it.
+	r.pressing = true
+	return r.ledger.listStretches(func(part *wire.Stretches, stretches int) error {
+		return r.send(part, stretchCost*stretches)
+	})
 }
 
 func (r *reply) rivals(q *wire.AskRivals) error {

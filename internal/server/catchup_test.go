@@ -146,37 +146,29 @@ func TestRottenRecordsAreRepaired(t *testing.T) {
 	b.ready(3)
 }
 
-func TestAServerThatIsBehindListsOnlyIfPressed(t *testing.T) {
+func TestAStartingServerAnswersItsPeersFromItsDisk(t *testing.T) {
 	b := newBench(t)
 	b.start(all[:7]...)
 	h := b.Enroll("web-1", 1)
-	b.write(h, []int{0}, epoch(h, 2, chain.Turn)...)
-	peer := wire.NewClient(b.Cluster, wire.AsServer(b.Servers[9].Link()))
-	defer peer.Close()
-	ask := func(ifReady bool) (listed int, mark wire.Mark) {
-		err := peer.Ask(t.Context(), 0, &wire.AskChanges{Since: 7, Open: true, IfReady: ifReady}, func(f wire.Frame) error {
-			if f.Kind == wire.KindMark {
-				return f.Decode(&mark)
-			}
-			listed++
-			return nil
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
-		return listed, mark
-	}
-	b.ready(0)
-	if listed, mark := ask(true); mark.State == chain.Ready && (listed == 0 || mark.Since == 7) {
-		t.Errorf("a ready server listed %d epochs up to %d", listed, mark.Since)
-	}
+	b.write(h, []int{0}, slices.Concat(epoch(h, 2, chain.Turn), epoch(h, 3, chain.Turn))...)
 	b.stop(all[:7]...)
 	b.start(0)
-	if listed, mark := ask(true); listed != 0 || mark.Since != 7 || mark.State == chain.Ready {
-		t.Errorf("a starting server listed %d epochs, and ended with %+v", listed, mark)
+
+	peer := wire.NewClient(b.Cluster, wire.AsServer(b.Servers[9].Link()))
+	defer peer.Close()
+	var list wire.Stretches
+	if err := peer.AskOne(t.Context(), 0, &wire.AskStretches{}, &list); err != nil {
+		t.Fatal(err)
 	}
-	if listed, _ := ask(false); listed == 0 {
-		t.Error("a starting server does not answer its peers from its disk")
+	if state := b.servers[0].Status().State; state != chain.Starting {
+		t.Fatalf("a server without peers is %v", state)
+	}
+	if len(list.Streams) != 1 || len(list.Streams[0].Stretches) != 1 {
+		t.Fatalf("it listed %+v", list)
+	}
+	got := list.Streams[0].Stretches[0]
+	if !got.Whole || got.Epochs != (chain.Range{First: 1, Last: 2}) || got.Index != 3 {
+		t.Errorf("it listed %+v", got)
 	}
 }
 

@@ -32,6 +32,7 @@ const (
 
 	questionCost = 16 << 10
 	answerCost   = 1 << 10
+	stretchCost  = 256
 	payEvery     = 256 << 10 // of a long answer
 )
 

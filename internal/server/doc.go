@@ -47,6 +47,11 @@ const (
 	defaultOpenFiles = 1 << 16
 	defaultMemory    = 4 << 30
 
+	// An epoch stays in memory for this long after it was last used. An open one
+	// stays for longer than an idle host takes to turn it.
+	keepClosedEpoch = 10 * time.Second
+	keepOpenEpoch   = 90 * time.Second
+
 	// Repair adds at most maxQueuedRepair bytes to one commit, in chunks.
 	maxQueuedRepair = 2 << 20
 	repairChunk     = 256 << 10

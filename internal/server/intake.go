@@ -268,9 +268,12 @@ func (in *intake) takeCheckpoint(c *inspection) (err error) {
 	}
 	in.owed += o.stream.work() - worked
 	bid := wire.Bid{Stream: o.stream.id, Position: chain.Position{Epoch: checkpoint.Epoch}, Checkpoint: o.hash, Hash: o.hash, Seq: o.firstSeq}
-	// Backfill offers checkpoints again and again, which must not undo their vetting.
+	// Backfill offers a checkpoint again and again, which must not undo its peer check.
 	before := in.openings.find(&o.hash)
-	if o.cleared.Store(!in.repairer.Contested(&bid) || before != nil && before.cleared.Load()); !o.cleared.Load() {
+	alreadyChecked := before != nil && before.cleared.Load()
+	needsPeerCheck := !alreadyChecked && in.repairer.NeedsPeerCheck(&bid)
+	o.cleared.Store(!needsPeerCheck)
+	if needsPeerCheck {
 		in.pacer.ExpectBackfill()
 	}
 	if err := in.enter(o, c.Offer, &bid, &store.Record{Checkpoint: checkpoint}); err != nil {
@@ -362,7 +365,7 @@ func (in *intake) enter(o *opening, offer wire.Offer, bid *wire.Bid, record *sto
 	}
 	answer := &claim{in.out, offer, bid.Hash}
 	now := answer
-	if offer.Priority != wire.Backfill && in.repairer.Doubtful() && (!o.cleared.Load() || in.contested(o, bid)) {
+	if offer.Priority != wire.Backfill && in.needsPeerCheck(o, bid) {
 		now = nil
 	}
 	if e.candidates(bid.Position.Index) == 0 {
@@ -377,7 +380,7 @@ func (in *intake) enter(o *opening, offer wire.Offer, bid *wire.Bid, record *sto
 		in.committer.add(nil, now)
 	}
 	if now == nil {
-		return in.vet(o, *bid, *answer)
+		return in.checkWithPeers(o, *bid, *answer)
 	}
 	return nil
 }
@@ -444,22 +447,20 @@ func (in *intake) credit(s *stream, e *epoch, record *store.Record) {
 	}
 }
 
-// contested saves asking about each share: the frontier does not move.
-func (in *intake) contested(o *opening, bid *wire.Bid) bool {
-	index := bid.Position.Index
-	if o.beyond != 0 && index >= o.beyond {
+// needsPeerCheck reports whether the peers must be asked before a bid gets a receipt
+// (R16). A share beyond the frontier needs that too while its checkpoint has not been
+// cleared, since it is the checkpoint that may have a rival.
+func (in *intake) needsPeerCheck(o *opening, bid *wire.Bid) bool {
+	if in.repairer.IsSure() {
 		return false
-	} else if in.repairer.Contested(bid) {
-		return true
 	}
-	o.beyond = index
-	return false
+	return !o.cleared.Load() || in.repairer.NeedsPeerCheck(bid)
 }
 
-// vet withholds a receipt until the peers have been asked. The position is one
-// that this server may have acknowledged before, on a disk that it has lost.
-func (in *intake) vet(o *opening, bid wire.Bid, answer claim) error {
-	queued := in.repairer.Vet(bid, func(rival *wire.Rival) {
+// checkWithPeers withholds a receipt until the peers have been asked. The position is
+// one that this server may have acknowledged before, on a disk that it has lost.
+func (in *intake) checkWithPeers(o *opening, bid wire.Bid, answer claim) error {
+	queued := in.repairer.CheckWithPeers(bid, func(rival *wire.Rival) {
 		if rival != nil {
 			in.turnDown(answer.ID, rivalError{rival})
 			in.out.flush()

@@ -27,8 +27,7 @@ type ledger struct {
 	mu      sync.RWMutex
 	streams map[chain.Stream]*stream // only those with a verified checkpoint
 
-	changes changes
-	census  census
+	census census
 }
 
 type stream struct {
@@ -61,8 +60,6 @@ type epoch struct {
 	weighed scale         // how much of what was stored before it was loaded is in bytes
 	group   uint64        // the commit that its newest record is in
 	used    time.Duration
-	written time.Duration
-	changed bool // since it was last listed for peers
 	dropped atomic.Bool
 }
 
@@ -85,7 +82,6 @@ var errEnough = errors.New("enough")
 
 func newLedger(s *store.Store, c *committer, now func() int64) *ledger {
 	l := &ledger{stopwatch: c.stopwatch, store: s, committer: c, now: now, streams: map[chain.Stream]*stream{}}
-	l.changes.from, l.changes.until = now(), now()
 	return l
 }
 
@@ -174,18 +170,29 @@ func (s *stream) holds(e *epoch, checkpoint chain.Hash, index uint32, hash chain
 	if !e.outline.Holds(checkpoint, index) {
 		return false, nil
 	}
-	if index == 0 {
-		return hash == checkpoint, nil
-	}
-	if slices.ContainsFunc(e.outline.Spans, func(s chain.Span) bool { return s.Indexes.Last == index && s.Tip == hash }) {
+	if e.remembers(checkpoint, index, hash) {
 		return true, nil
 	}
-	if found, known := e.prints.recall(index, hash); found || known >= e.candidates(index) {
-		return found, nil
+	_, known := e.prints.recall(index, hash)
+	if index == 0 || known >= e.candidates(index) {
+		return false, nil
 	}
 	err := s.readHeaders(e, chain.Only(index), func(h *chain.SignedHeader) { e.prints.remember(h.Index, h.Fingerprint) })
 	found, _ := e.prints.recall(index, hash)
 	return found, err
+}
+
+// remembers is holds without the disk, so it may fail to find what is held.
+func (e *epoch) remembers(checkpoint chain.Hash, index uint32, hash chain.Hash) bool {
+	if !e.outline.Holds(checkpoint, index) {
+		return false
+	}
+	if index == 0 {
+		return hash == checkpoint
+	}
+	endsSpan := slices.ContainsFunc(e.outline.Spans, func(s chain.Span) bool { return s.Indexes.Last == index && s.Tip == hash })
+	found, _ := e.prints.recall(index, hash)
+	return endsSpan || found
 }
 
 // candidates returns how many things e has at index.
@@ -288,9 +295,38 @@ func (s *stream) put(e *epoch, record *store.Record, claim *claim, now time.Dura
 	}
 	e.outline.Received = max(e.outline.Received, record.Received)
 	s.account.Stored(now, diskFor(record))
-	e.used, e.written, e.changed = now, now, true
+	e.used = now
 	s.last = max(s.last, record.Epoch)
 	e.group = s.committer.add(record, claim)
+}
+
+// sweep drops from memory the epochs that are no longer in use.
+func (l *ledger) sweep() {
+	now := l.uptime()
+	lastDurableGroup := l.committer.done.Load()
+	for _, s := range l.all() {
+		s.mu.Lock()
+		for _, e := range s.epochs {
+			keepFor := keepClosedEpoch
+			if s.mayGrow(e) {
+				keepFor = keepOpenEpoch
+			}
+			if e.group <= lastDurableGroup && now-e.used > keepFor {
+				s.past.add(e.outline)
+				s.unload(e)
+			}
+		}
+		s.mu.Unlock()
+	}
+}
+
+// mayGrow reports whether e is the epoch that the host is still writing.
+func (s *stream) mayGrow(e *epoch) bool {
+	spans := e.outline.Spans
+	if len(spans) == 0 || e.outline.Epoch < s.last {
+		return false
+	}
+	return spans[len(spans)-1].End == chain.More
 }
 
 // forget drops what memory says of some epochs, after the disk has lost parts of them.
@@ -304,9 +340,6 @@ func (s *stream) forget(epochs chain.Range) error {
 		}
 		if err := s.committer.wait(e.group); err != nil {
 			return err
-		}
-		if e.changed {
-			s.changes.add(s.id, e.outline)
 		}
 		s.unload(e)
 	}

@@ -22,7 +22,6 @@ type opening struct {
 	enrollment *trust.Enrollment
 	expires    bool        // the enrollment does
 	inForceAt  uint32      // the cluster version under which it was last found unrevoked
-	beyond     uint32      // an index that is past the frontier, or zero
 	cleared    atomic.Bool // no peer holds a rival to it
 }
 

@@ -124,8 +124,10 @@ func Open(c Config) (*Server, error) {
 	s.committer = newCommitter(s, s.stopwatch, c.Machine)
 	s.ledger = newLedger(s.store, s.committer, s.now)
 	s.repairer = repair.New(repair.Config{
-		Index: s.index, Client: wire.NewClientOn(c.Machine, s.Cluster(), s.credentials), Holder: holder{s},
-		FS: s.fs, Progress: filepath.Join(c.Data, "repair-progress"), Now: c.Now, Logger: s.log,
+		Index:  s.index,
+		Client: wire.NewClientOn(c.Machine, s.Cluster(), s.credentials),
+		Holder: holder{s},
+		Logger: s.log,
 	})
 	s.news = newNewsWatch(s.askPeersForNews)
 	s.running.Go(func() { s.news.run(s.ctx) })

@@ -106,6 +106,9 @@ func (s *Store) Streams(host string) []chain.Stream {
 	return names
 }
 
+// StreamCount returns how many streams Streams would list for all hosts.
+func (s *Store) StreamCount() int { return s.streams.count() }
+
 // Last returns the highest epoch that was stored and has not expired, or 0.
 // Damage does not lower it.
 func (s *Store) Last(name chain.Stream) (epoch uint32) {

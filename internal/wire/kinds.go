@@ -36,7 +36,7 @@ const (
 	KindStatement
 	KindAskOutlines
 	KindAskHeads
-	KindAskChanges
+	KindAskStretches
 	KindListed
 	KindMark
 	KindFetch
@@ -44,6 +44,7 @@ const (
 	KindHeldRun
 	KindAskRivals
 	KindRefuted
+	KindStretches
 )
 
 // A Code says why a server will not do something. It is that server's claim.

@@ -66,22 +66,43 @@ type AskHeads struct{ empty }
 
 func (*AskHeads) Kind() Kind { return KindAskHeads }
 
-// AskChanges is answered by a Listed for every epoch that the server has
-// written to since a time on its own clock and has since left alone for a
-// moment, and then a Mark. It may list more. Only peers may ask.
-type AskChanges struct {
-	Since int64
-	Open  bool // also list the epochs that are being written to
-	// IfReady asks a server that is not ready to list nothing, and return Since as its mark.
-	IfReady bool
+// AskStretches is answered by Stretches, as many times as it takes to list every
+// stream that the server holds anything of. Only peers may ask.
+type AskStretches struct{ empty }
+
+func (*AskStretches) Kind() Kind { return KindAskStretches }
+
+// MaxStreamsListed bounds the streams in one Stretches.
+const MaxStreamsListed = 256
+
+// Stretches is a part of a server's list of all that it holds.
+type Stretches struct{ Streams []StreamStretches }
+
+// StreamStretches is what a server holds of one stream. It has at least one stretch.
+type StreamStretches struct {
+	Stream    chain.Stream
+	Stretches []chain.Stretch
 }
 
-func (*AskChanges) Kind() Kind { return KindAskChanges }
-func (m *AskChanges) Append(b []byte) []byte {
-	return codec.Bool(codec.Bool(codec.I64(b, m.Since), m.Open), m.IfReady)
+func (*Stretches) Kind() Kind { return KindStretches }
+
+func (m *Stretches) Append(b []byte) []byte {
+	b = codec.Uvarint(b, len(m.Streams))
+	for _, listed := range m.Streams {
+		b = listed.Stream.Append(b)
+		b = chain.AppendStretches(b, listed.Stretches)
+	}
+	return b
 }
 
-func (m *AskChanges) Read(r *codec.Reader) { m.Since, m.Open, m.IfReady = r.I64(), r.Bool(), r.Bool() }
+func (m *Stretches) Read(r *codec.Reader) {
+	const leastStreamSize = 2 + 4 + 1 + chain.LeastStretchSize
+	m.Streams = make([]StreamStretches, r.Count(MaxStreamsListed, leastStreamSize))
+	for i := range m.Streams {
+		m.Streams[i].Stream.Read(r)
+		m.Streams[i].Stretches = chain.ReadStretches(r)
+	}
+}
 
 // Listed is the outline of one epoch. It has no spans if all of the stream has expired.
 type Listed struct {
@@ -97,9 +118,8 @@ func (m *Listed) Read(r *codec.Reader) {
 	m.Outline.Read(r)
 }
 
-// A Mark ends a listing.
+// A Mark ends a list of heads.
 type Mark struct {
-	Since          int64 // for the next AskChanges
 	State          chain.State
 	ClusterVersion uint32
 }
@@ -107,11 +127,11 @@ type Mark struct {
 func (*Mark) Kind() Kind { return KindMark }
 
 func (m *Mark) Append(b []byte) []byte {
-	return codec.U32(append(codec.I64(b, m.Since), byte(m.State)), m.ClusterVersion)
+	return codec.U32(append(b, byte(m.State)), m.ClusterVersion)
 }
 
 func (m *Mark) Read(r *codec.Reader) {
-	*m = Mark{r.I64(), chain.State(r.U8(uint8(chain.Ready))), r.U32()}
+	*m = Mark{chain.State(r.U8(uint8(chain.Ready))), r.U32()}
 }
 
 // Parts says what a Fetch wants.

@@ -201,7 +201,7 @@ func TestForgetfulServerRefusesRivals(t *testing.T) {
 			s.tellPeers(liars, anyHost, denyAll)
 			var repairing atomic.Bool
 			s.tellPeers(everyone&^liars, "", &hostile.Story{Honest: true, Manner: func(q wire.Kind) hostile.Manner {
-				if q == wire.KindAskChanges && !repairing.Load() {
+				if q == wire.KindFetch && !repairing.Load() {
 					return hostile.HangUp
 				}
 				return hostile.Prompt

@@ -122,8 +122,8 @@ func beEmptyPeer(l net.Listener, me *wire.Credentials) {
 			defer conn.Close()
 			conn.Send(&wire.Welcome{State: chain.Ready, Version: who.Version})
 			for f, err := conn.Receive(); err == nil; f, err = conn.Receive() {
-				if f.Kind == wire.KindAskChanges {
-					conn.Queue(&wire.Mark{Since: time.Now().UnixMicro(), State: chain.Ready, ClusterVersion: who.Version})
+				if f.Kind == wire.KindAskStatus {
+					conn.Queue(&wire.Status{State: chain.Ready, ClusterVersion: who.Version})
 				}
 				conn.Send(&wire.Done{})
 			}

@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"internal/seal", "internal/disperse"},
 	{"internal/trust"},
 	{"internal/chain", "internal/identity"},
-	{"internal/wire", "internal/store", "internal/spool", "internal/authority"},
+	{"internal/protocol/catchup", "internal/wire", "internal/store", "internal/spool", "internal/authority"},
 	{"internal/repair"},
 	{"emitter", "internal/server", "rebuild"},
 	{"internal/input", "internal/report", "internal/export"},
@@ -32,7 +32,7 @@ var layers = [][]string{
 }
 
 // These decide what is valid, and so may do no I/O and read no clock.
-var pure = []string{"internal/codec", "internal/lanes", "internal/merkle", "internal/seal", "internal/disperse", "internal/trust", "internal/chain"}
+var pure = []string{"internal/codec", "internal/lanes", "internal/merkle", "internal/seal", "internal/disperse", "internal/trust", "internal/chain", "internal/protocol/catchup"}
 
 func within(pkg, dir string) bool { return pkg == dir || strings.HasPrefix(pkg, dir+"/") }
 

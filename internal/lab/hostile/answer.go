@@ -33,7 +33,7 @@ type inquiry struct {
 func decode(frame wire.Frame) (question wire.Message, host string) {
 	frame.Body = bytes.Clone(frame.Body)
 	statement, outlines, fetch := new(wire.AskStatement), new(wire.AskOutlines), new(wire.Fetch)
-	for _, q := range []wire.Message{statement, outlines, fetch, &wire.AskStatus{}, &wire.AskHeads{}, &wire.AskChanges{}, &wire.AskRivals{}} {
+	for _, q := range []wire.Message{statement, outlines, fetch, &wire.AskStatus{}, &wire.AskHeads{}, &wire.AskStretches{}, &wire.AskRivals{}} {
 		if q.Kind() == frame.Kind && frame.Decode(q) == nil {
 			return q, cmp.Or(statement.Host, outlines.Stream.Host, fetch.Stream.Host)
 		}
@@ -95,8 +95,10 @@ func (q *inquiry) tell(story *Story, question wire.Message) error {
 		}
 	}
 	switch question.(type) {
-	case *wire.AskHeads, *wire.AskChanges:
-		return q.tellListing(story, question)
+	case *wire.AskHeads:
+		return q.tellHeads(story, question)
+	case *wire.AskStretches:
+		return q.tellStretches(story, question)
 	}
 	if story == nil {
 		return q.ask(question, q.pass)
@@ -162,8 +164,8 @@ func queue(conn *wire.Conn, answers []wire.Message) error {
 	return nil
 }
 
-// tellListing tells each host's own story within a listing of many.
-func (q *inquiry) tellListing(general *Story, question wire.Message) error {
+// tellHeads tells each host's own story within a listing of many.
+func (q *inquiry) tellHeads(general *Story, question wire.Message) error {
 	budget, host, story := maxForgedListings, "", general
 	return q.ask(question, func(frame wire.Frame) error {
 		if mark := new(wire.Mark); frame.Kind == wire.KindMark && general != nil && frame.Decode(mark) == nil {
@@ -183,11 +185,37 @@ func (q *inquiry) tellListing(general *Story, question wire.Message) error {
 		if general != nil {
 			budget--
 		}
-		epoch := listed.Outline.Epoch
-		if question.Kind() == wire.KindAskHeads {
-			epoch = q.admitted(story, listed.Stream).Last
-		}
+		epoch := q.admitted(story, listed.Stream).Last
 		return q.epochs(story, listed.Stream, chain.Only(epoch), 0, q.tellOutline)
+	})
+}
+
+// tellStretches does the same for a peer's list. For a host whose story differs from
+// the truth, it lists the epochs that the story admits to as one stretch that promises
+// nothing. The peer then has to ask for their outlines, and hears the story there.
+func (q *inquiry) tellStretches(general *Story, question wire.Message) error {
+	budget := maxForgedListings
+	return q.ask(question, func(frame wire.Frame) error {
+		var truth, told wire.Stretches
+		if budget == 0 || frame.Decode(&truth) != nil {
+			return q.pass(frame)
+		}
+		for _, listed := range truth.Streams {
+			story := q.story(listed.Stream.Host)
+			if budget == 0 || !story.rewrites() {
+				told.Streams = append(told.Streams, listed)
+				continue
+			}
+			if general != nil {
+				budget--
+			}
+			admitted := q.admitted(story, listed.Stream)
+			if admitted.Last > 0 {
+				vague := chain.Stretch{Epochs: admitted, Index: chain.MaxEpochBatches, FirstSeq: 1, NextSeq: chain.MaxSeq}
+				told.Streams = append(told.Streams, wire.StreamStretches{Stream: listed.Stream, Stretches: []chain.Stretch{vague}})
+			}
+		}
+		return q.out.Queue(&told)
 	})
 }
 

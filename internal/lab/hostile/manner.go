@@ -106,7 +106,11 @@ func (s *session) babble(question wire.Message, n uint32, random *rand.ChaCha8) 
 	case *wire.AskOutlines:
 		listed.Stream, listed.Outline.Epoch = q.Stream, max(q.Epochs.First, 1)+n
 		return listed
-	case *wire.AskHeads, *wire.AskChanges:
+	case *wire.AskStretches:
+		ghost := chain.Stretch{Epochs: chain.Only(n + 1), Whole: true, Checkpoint: share.Checkpoint, Index: 1, Tip: share.Fingerprint}
+		stream := chain.Stream{Host: "ghost", Life: n + 1}
+		return &wire.Stretches{Streams: []wire.StreamStretches{{Stream: stream, Stretches: []chain.Stretch{ghost}}}}
+	case *wire.AskHeads:
 		listed.Stream = chain.Stream{Host: "ghost", Life: n + 1}
 		return listed
 	case *wire.AskRivals:

@@ -3,54 +3,12 @@ package repair
 import (
 	"bytes"
 	"testing"
-	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
-
-func TestUncoveredAgreesWithCountingEveryIndex(t *testing.T) {
-	for held := range 1 << 8 {
-		var own chain.Outline
-		for i := range uint32(8) {
-			if held>>i&1 == 1 {
-				own.Spans = append(own.Spans, chain.Span{Indexes: chain.Only(i)})
-			}
-		}
-		for first := range uint32(8) {
-			for last := first; last < 8; last++ {
-				var want []uint32
-				for i := first; i <= last; i++ {
-					if held>>i&1 == 0 {
-						want = append(want, i)
-					}
-				}
-				gap, some := Uncovered(&own, &chain.Span{Indexes: chain.Range{First: first, Last: last}})
-				if some != (len(want) > 0) || some && gap != (chain.Range{First: want[0], Last: want[len(want)-1]}) {
-					t.Fatalf("holding %08b of %d-%d: got %v, %v", held, first, last, gap, some)
-				}
-			}
-		}
-	}
-}
-
-func TestSnapshotsStayFewAndReachBackInProportion(t *testing.T) {
-	var all []snapshot
-	var now int64
-	for ; now < (30 * 24 * time.Hour).Microseconds(); now += saveEvery.Microseconds() {
-		all = append(thin(all, now), snapshot{time: now})
-	}
-	if len(all) > 64 {
-		t.Fatalf("%d snapshots after a month", len(all))
-	}
-	for i := range all[1:] {
-		if age, next := now-all[i].time, now-all[i+1].time; age > 4*next {
-			t.Fatalf("nothing between the ages %d and %d", next, age)
-		}
-	}
-}
 
 func served(c *chain.Checkpoint, shares ...chain.Share) []wire.Frame {
 	frames := []wire.Frame{{Kind: wire.KindHeldCheckpoint, Body: (&wire.HeldCheckpoint{Checkpoint: c.Append(nil)}).Append(nil)}}

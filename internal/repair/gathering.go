@@ -19,6 +19,8 @@ type gathering struct {
 	suspects    disperse.Set
 	checkpoints map[chain.Hash]*servedCheckpoint
 	batches     map[chain.Hash]*servedBatch
+
+	highestIndex [disperse.Servers]uint32 // that each peer has served
 }
 
 type servedCheckpoint struct {
@@ -91,6 +93,7 @@ func (g *gathering) addRun(peer int, f wire.Frame) error {
 	shares, err := chain.ParseRun(nil, m.Run)
 	for i := range shares {
 		s := &shares[i]
+		g.highestIndex[peer] = max(g.highestIndex[peer], s.Index)
 		if g.batches[s.Fingerprint] == nil {
 			g.batches[s.Fingerprint] = new(servedBatch)
 		}
@@ -167,9 +170,6 @@ func (b *servedBatch) signedLike(one int) (peers disperse.Set) {
 	}
 	return peers
 }
-
-// decodeTogether is how many batches share one pass of the code.
-const decodeTogether = 16
 
 var decoders = sync.Pool{New: func() any { return new(disperse.Decoder) }}
 

@@ -1,0 +1,32 @@
+// Package catchup decides whether a server is starting, catching up or ready, and
+// what it has to fetch from its peers (R16, R24). It does no I/O and reads no clock.
+//
+// Readiness is a comparison, never a memory. Each peer lists the stretches that it
+// holds of every stream, over and over, and the server compares each list with the
+// stretches of its own files. Nothing is written down about earlier comparisons, so
+// there is no note of progress that could outlive the data that it describes.
+//
+// The work has three steps, and the package has a file for each.
+//
+//  1. compare.go finds the epochs of which one peer may hold something that this
+//     server lacks. We call these epochs that peer's doubts.
+//  2. exam.go goes through the epochs of one stream that at least four peers put in
+//     doubt. It takes four shares to rebuild one, so there is nothing to be had from
+//     fewer. It also means that three lying servers cannot cause any work alone.
+//  3. tracker.go keeps the peers' latest doubts, hands out the turns of the exams,
+//     and view.go concludes from them what state the server is in.
+//
+// Package repair does the asking and fetching that this package calls for.
+package catchup
+
+import "github.com/shardwitness/shardwitness/internal/disperse"
+
+// Witnesses is how many of its nine peers a server must hear before it knows of
+// everything that was saved.
+//
+// A saved batch was acknowledged by seven servers. If this server was not one of
+// them, seven peers were, and at most three of those are faulty. If it was one and
+// has lost the batch, it is itself one of the three faults, so at most two of the
+// other six are. Either way four honest peers hold the batch. Only three peers are
+// left out of any six, so the six include one of those four.
+const Witnesses = disperse.Quorum - 1

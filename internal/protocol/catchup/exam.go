@@ -1,0 +1,149 @@
+package catchup
+
+import (
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+)
+
+// A Claim is what one peer has listed of a stream, if that left some epochs in doubt.
+// Nothing in it has been proven. Once made, it is not changed.
+type Claim struct {
+	Stretches []chain.Stretch
+	Doubts    Ranges
+	Entries   uint64 // an estimate of how many this server lacks
+}
+
+// An Exam goes once through the epochs of one stream that four peers put in doubt,
+// a page at a time and newest first. After each page the caller records, for each
+// epoch, whose doubts it has cleared, and whether the epoch has failed.
+//
+// An exam works on the claims as they were when it began. A stream that is being
+// written to always has newer ones, and an exam that chased those would never end.
+type Exam struct {
+	Stream chain.Stream
+
+	claims  [disperse.Servers]*Claim
+	unheard int                      // peers whose lists were not known when it began
+	doubts  [disperse.Servers]Ranges // what is left of each claim's
+
+	examined Ranges
+	failed   Ranges
+	// failedForNow says that some of the failed epochs failed because a peer did not
+	// answer. The others were served by all their holders, and did not pass the checks.
+	failedForNow bool
+	pageWidth    uint32
+}
+
+func newExam(stream chain.Stream, claims [disperse.Servers]*Claim, unheard int) *Exam {
+	e := &Exam{Stream: stream, claims: claims, unheard: unheard, pageWidth: PageEpochs}
+	for peer, claim := range claims {
+		if claim != nil {
+			e.doubts[peer] = claim.Doubts
+		}
+	}
+	return e
+}
+
+// Compare clears the doubts that what this server now holds, or may no longer keep,
+// has put an end to.
+func (e *Exam) Compare(own []chain.Stretch, keepable chain.Range, holds HoldsSpan) {
+	for peer, claim := range e.claims {
+		if len(e.doubts[peer]) > 0 {
+			remaining := Doubts(own, claim.Stretches, holds)
+			e.doubts[peer] = e.doubts[peer].Within(remaining).Within(RangesOf(keepable))
+		}
+	}
+}
+
+// NextPage returns the epochs to look at next, or false if the exam is over.
+func (e *Exam) NextPage(own []chain.Stretch) (chain.Range, bool) {
+	wanted := AtLeast(disperse.Needed, e.doubts[:]...).Without(e.examined)
+	if len(wanted) == 0 {
+		return chain.Range{}, false
+	}
+	page := wanted[len(wanted)-1]
+	if page.Last-page.First >= e.pageWidth {
+		page.First = page.Last - e.pageWidth + 1
+	}
+
+	// One epoch of an unbroken chain of our own will usually clear all before it
+	// (see Clear), so the page ends with the first such epoch that it comes to.
+	for i := min(firstReaching(own, page.Last), len(own)-1); i >= 0; i-- {
+		mine := &own[i]
+		if mine.Epochs.Last < page.First {
+			break
+		}
+		isLongChain := mine.Whole && mine.Epochs.First < mine.Epochs.Last
+		if isLongChain && mine.Epochs.First <= page.Last {
+			page.First = min(mine.Epochs.Last, page.Last)
+			break
+		}
+	}
+	return page, true
+}
+
+// Doubters returns the peers that put some of these epochs in doubt.
+func (e *Exam) Doubters(epochs chain.Range) disperse.Set {
+	var peers disperse.Set
+	for peer, doubts := range e.doubts {
+		if doubts.Overlaps(epochs) {
+			peers = peers.With(peer)
+		}
+	}
+	return peers
+}
+
+// Listed returns the outline of an epoch as a peer's list gave it, or nil if the
+// list does not say that much. For the epoch that is being written it is the better
+// one to go by: a fresh outline would show batches that are still on their way here.
+func (e *Exam) Listed(peer int, epoch uint32) *chain.Outline {
+	stretch := stretchAt(e.claims[peer].Stretches, epoch)
+	if stretch == nil || !stretch.Whole || stretch.Epochs.Last != epoch {
+		return nil
+	}
+	return &chain.Outline{Epoch: epoch, Spans: []chain.Span{*lastSpan(stretch)}}
+}
+
+// Clear records that this server holds all that a peer has of an epoch.
+//
+// If the epoch lies in an unbroken chain on both sides, the two have the same
+// checkpoint there. That commits to everything before it, so the earlier epochs are
+// cleared too, as far back as both chains reach.
+func (e *Exam) Clear(peer int, epoch uint32, own []chain.Stretch) {
+	cleared := chain.Only(epoch)
+	mine := stretchAt(own, epoch)
+	theirs := stretchAt(e.claims[peer].Stretches, epoch)
+	bothHeld := mine != nil && theirs != nil
+	if bothHeld && mine.Whole && theirs.Whole {
+		cleared.First = max(mine.Epochs.First, theirs.Epochs.First)
+	}
+	e.doubts[peer] = e.doubts[peer].Without(Ranges{cleared})
+}
+
+// ClearAbsent records that a peer has answered that it holds nothing of some epochs.
+func (e *Exam) ClearAbsent(peer int, absent Ranges) {
+	e.doubts[peer] = e.doubts[peer].Without(absent)
+}
+
+// EndPage records that a page has been looked at, and reports whether any of its
+// epochs has failed: four peers still put it in doubt. allAnswered says whether
+// every peer that was asked gave its whole answer, and wasEmpty that fewer than four
+// had anything in the page.
+func (e *Exam) EndPage(page chain.Range, allAnswered, wasEmpty bool) (failed bool) {
+	e.examined = e.examined.With(page)
+
+	remaining := AtLeast(disperse.Needed, e.doubts[:]...).Within(Ranges{page})
+	failed = len(remaining) > 0
+	if failed {
+		e.failed = e.failed.With(remaining...)
+		e.failedForNow = e.failedForNow || !allAnswered
+	}
+
+	// A stretch that is not whole can span millions of epochs that do not exist.
+	if wasEmpty && !failed {
+		e.pageWidth = min(2*e.pageWidth, maxPageWidth)
+	} else {
+		e.pageWidth = PageEpochs
+	}
+	return failed
+}

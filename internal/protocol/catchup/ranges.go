@@ -1,0 +1,130 @@
+package catchup
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+)
+
+// Ranges is a set of epoch numbers, or of indexes. Its ranges are in rising order,
+// and neither overlap nor touch. The methods never change the set that they are
+// called on.
+type Ranges []chain.Range
+
+// RangesOf returns the union of some ranges, which may come in any order.
+func RangesOf(ranges ...chain.Range) Ranges {
+	sorted := slices.Clone(ranges)
+	slices.SortFunc(sorted, func(a, b chain.Range) int { return cmp.Compare(a.First, b.First) })
+
+	var union Ranges
+	for _, next := range sorted {
+		if next.First > next.Last {
+			continue
+		}
+		if len(union) > 0 {
+			last := &union[len(union)-1]
+			if uint64(next.First) <= uint64(last.Last)+1 {
+				last.Last = max(last.Last, next.Last)
+				continue
+			}
+		}
+		union = append(union, next)
+	}
+	return union
+}
+
+// With returns the numbers that are in s or in one of the given ranges.
+func (s Ranges) With(more ...chain.Range) Ranges {
+	return RangesOf(slices.Concat(s, more)...)
+}
+
+// Without returns the numbers that are in s and not in other.
+func (s Ranges) Without(other Ranges) Ranges {
+	if len(other) == 0 {
+		return s
+	}
+	return AtLeast(2, s, other.complement())
+}
+
+// Within returns the numbers that are in both s and other.
+func (s Ranges) Within(other Ranges) Ranges {
+	if len(s) == 0 {
+		return nil
+	}
+	return AtLeast(2, s, other)
+}
+
+func (s Ranges) complement() Ranges {
+	var gaps Ranges
+	next := uint64(0)
+	for _, r := range s {
+		if next < uint64(r.First) {
+			gaps = append(gaps, chain.Range{First: uint32(next), Last: r.First - 1})
+		}
+		next = uint64(r.Last) + 1
+	}
+	if next <= uint64(chain.Everything.Last) {
+		gaps = append(gaps, chain.Range{First: uint32(next), Last: chain.Everything.Last})
+	}
+	return gaps
+}
+
+// Has reports whether n is in s.
+func (s Ranges) Has(n uint32) bool {
+	return s.Overlaps(chain.Only(n))
+}
+
+// Overlaps reports whether s and r have a number in common.
+func (s Ranges) Overlaps(r chain.Range) bool {
+	return slices.ContainsFunc(s, r.Overlaps)
+}
+
+// Count returns how many numbers are in s.
+func (s Ranges) Count() uint64 {
+	var count uint64
+	for _, r := range s {
+		count += uint64(r.Last-r.First) + 1
+	}
+	return count
+}
+
+// Hull returns the smallest range that has all of s, which must not be empty.
+func (s Ranges) Hull() chain.Range {
+	return chain.Range{First: s[0].First, Last: s[len(s)-1].Last}
+}
+
+// AtLeast returns the numbers that are in at least n of the sets. n must be positive.
+func AtLeast(n int, sets ...Ranges) Ranges {
+	// An edge is a number at which one set begins or ceases to have members.
+	type edge struct {
+		at     uint64
+		change int
+	}
+	var edges []edge
+	for _, set := range sets {
+		for _, r := range set {
+			edges = append(edges, edge{uint64(r.First), +1}, edge{uint64(r.Last) + 1, -1})
+		}
+	}
+	// Beginnings sort first, so that ranges of the result that touch come out as one.
+	slices.SortFunc(edges, func(a, b edge) int {
+		return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(b.change, a.change))
+	})
+
+	var result Ranges
+	var depth int
+	var first uint64
+	for _, e := range edges {
+		wasInside := depth >= n
+		depth += e.change
+		isInside := depth >= n
+		if isInside && !wasInside {
+			first = e.at
+		}
+		if wasInside && !isInside && first < e.at {
+			result = append(result, chain.Range{First: uint32(first), Last: uint32(e.at - 1)})
+		}
+	}
+	return result
+}

@@ -1,0 +1,152 @@
+package catchup
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+)
+
+// A View is what a Tracker concludes at one moment. It is never changed, so any
+// number of goroutines may read it.
+type View struct {
+	State chain.State
+	// BehindEntries estimates what is still to be fetched.
+	BehindEntries uint64
+	// Unrepaired counts the epochs that the server has tried and failed to get. A
+	// stream whose holders may be among the peers that are away counts as one.
+	Unrepaired uint64
+
+	mayHaveForgotten bool
+	frontier         map[chain.Stream]head
+	behindHosts      map[string]bool
+}
+
+// View returns the tracker's conclusions.
+//
+// A server is ready when it has heard six peers in this round, and no hole and no
+// stream of the frontier keeps it back (R24). A stream that does not keep the server
+// back, and is not level either, is marked by itself: see StateFor.
+func (t *Tracker) View(now time.Duration) *View {
+	v := &View{
+		State:            chain.Ready,
+		mayHaveForgotten: t.mayHaveForgotten,
+		frontier:         maps.Clone(t.frontier),
+		behindHosts:      map[string]bool{},
+	}
+
+	for stream, h := range t.holes {
+		_, inFrontier := t.frontier[stream]
+		if h.keepsServerBack(inFrontier, now) {
+			v.State = chain.CatchingUp
+		}
+		if h.isSetAside() {
+			v.Unrepaired += h.unrepairedEpochs(inFrontier)
+		} else {
+			v.BehindEntries += believedEntries(t.claimsOf(stream))
+		}
+		if !h.isBeyondRepair() {
+			v.behindHosts[stream.Host] = true
+		}
+	}
+
+	if !t.hasWitnesses() {
+		v.State = chain.CatchingUp
+		if !t.started {
+			v.State = chain.Starting
+		}
+		return v
+	}
+
+	// The streams of the frontier that are no holes have fewer than four doubters, so
+	// nothing can be fetched until another peer is heard. The holders of a saved batch
+	// may be just those that answer last, so they are given some time.
+	awaitsLists := t.unheard() > 0 && now-t.heardAt < lateLists
+	for stream := range t.frontier {
+		if t.holes[stream] != nil {
+			continue
+		}
+		v.behindHosts[stream.Host] = true
+		if awaitsLists {
+			v.State = chain.CatchingUp
+		} else {
+			v.Unrepaired++
+		}
+	}
+	return v
+}
+
+// keepsServerBack reports whether a hole keeps the whole server from being ready.
+//
+// A hole in the frontier may be something that was saved before the round began, so
+// it does until it has been filled or set aside. Later holes are normal: an emitter
+// misses a server now and then, and a stolen host can do so on purpose, all the time.
+// Those keep the server back only when it does not manage to fill them promptly.
+func (h *hole) keepsServerBack(inFrontier bool, now time.Duration) bool {
+	if h.isSetAside() {
+		return false
+	}
+	return inFrontier || now-h.foundAt > overdueAfter
+}
+
+// unrepairedEpochs returns what a hole that was set aside counts for in the status.
+// If something saved may be in it, it shows even before any epoch has failed.
+func (h *hole) unrepairedEpochs(inFrontier bool) uint64 {
+	if inFrontier {
+		return max(h.failedEpochs, 1)
+	}
+	return h.failedEpochs
+}
+
+// isBeyondRepair reports whether all that is left of a hole was served by every peer
+// that claims it, and did not pass the checks. A saved batch always passes, so what
+// is left was never saved, and waiting would not bring it.
+func (h *hole) isBeyondRepair() bool {
+	return h.failedTurns >= maxFailedTurns && !h.failedForNow && h.examinedOnce
+}
+
+// believedEntries returns the fourth highest of the peers' estimates, which three
+// liars cannot inflate.
+func believedEntries(claims [disperse.Servers]*Claim) uint64 {
+	var estimates [disperse.Servers]uint64
+	for peer, claim := range claims {
+		if claim != nil {
+			estimates[peer] = claim.Entries
+		}
+	}
+	slices.Sort(estimates[:])
+	// A stolen host chooses its sequence numbers, and the sum must not overflow.
+	const mostBelievable = 1 << 40
+	return min(estimates[disperse.Servers-disperse.Needed], mostBelievable)
+}
+
+// StateFor returns the state that the server testifies to for one host. While it
+// may still get something of that host's, it says that it is catching up, so that a
+// rebuild does not take what it lacks for absent (R20).
+func (v *View) StateFor(host string) chain.State {
+	if v.State == chain.Ready && v.behindHosts[host] {
+		return chain.CatchingUp
+	}
+	return v.State
+}
+
+// IsSure reports whether no offer at all needs a peer check.
+func (v *View) IsSure() bool {
+	return !v.mayHaveForgotten && len(v.frontier) == 0
+}
+
+// NeedsPeerCheck reports whether six peers must be asked for a rival before an offer
+// gets a receipt (R16). seq is the first sequence number of an offered checkpoint.
+//
+// A server may have acknowledged a rival on a disk that it has since lost. If that
+// rival was saved, it is within the frontier. Offers beyond the frontier, which is
+// nearly all live traffic, can therefore be acknowledged at once.
+func (v *View) NeedsPeerCheck(stream chain.Stream, position chain.Position, seq uint64) bool {
+	if v.mayHaveForgotten {
+		return true
+	}
+	h, inFrontier := v.frontier[stream]
+	return inFrontier && h.reaches(position, seq)
+}
