@@ -140,10 +140,11 @@ func (h *Host) stopStream() error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.stopping = true
+	h.queueAllNotes()
 	for h.epoch != nil {
 		end := chain.Stop
 		h.ledger.Lock()
-		if len(h.witnessed) > chain.MaxWitnessed {
+		if len(h.witnessed) > chain.MaxWitnessed || len(h.sourceNotes) > chain.MaxSourceNotes {
 			end = chain.More
 		}
 		h.ledger.Unlock()

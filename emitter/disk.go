@@ -141,9 +141,7 @@ func (e *Emitter) keepRoomAhead() error {
 		return e.outOfRoom(err)
 	}
 	e.room.freed.raise()
-	if e.notesPutOff.Swap(false) {
-		e.tasks.Go(e.cutPutOffNotes)
-	}
+	e.retryPutOffNotes()
 	return nil
 }
 

@@ -3,6 +3,7 @@
 //
 // An entry goes through these steps, each in the file named:
 //
+//	input.go    it waits, or is refused, if the host has no allowance or no room for it
 //	host.go     room is reserved, the entry is tagged, and its key is erased
 //	linger.go   its batch waits briefly for more
 //	epoch.go    the batch is cut, encrypted, dispersed and signed
@@ -37,7 +38,7 @@ const (
 
 // Why an entry is not accepted, or not saved.
 var (
-	ErrBackpressure = errors.New("the spool is full because too few servers are saving, or its disk is: try again later")
+	ErrBackpressure = errors.New("the spool or its disk is full, or the host is over its allowance: try again later")
 	ErrTooLarge     = errors.New("an entry may have at most 1 MiB: split it")
 	ErrClosed       = errors.New("the emitter is closed")
 	ErrUnsaved      = errors.New("not everything is saved yet: the spool keeps it for the next start")

@@ -68,6 +68,7 @@ type Stats struct {
 	OldestUnsaved time.Duration // since the oldest unsaved batch or checkpoint was made
 	LastSave      time.Time     // of a batch or a checkpoint; zero before the first
 	DiskFull      bool          // the spool's disk has less room than the emitter wants to set aside
+	Slowed        int           // hosts that have been held to their allowance in the last 15 s
 	Connected     int           // servers
 }
 
@@ -84,7 +85,7 @@ type Emitter struct {
 	disk      diskRoom
 	metronome metronome
 
-	notesPutOff  atomic.Bool    // some host has notes that found no room on the disk
+	notesPutOff  atomic.Bool    // some host has notes that found no room
 	fullWarnings rarely         // only for the goroutine that writes the spool
 	records      []spool.Record // the same
 	stateIsShort bool           // of room on the disk; only for the goroutine that tidies
@@ -186,6 +187,9 @@ func (e *Emitter) Stats() Stats {
 	s := Stats{Buffer: e.config.Buffer, UnsavedBytes: e.room.unsaved.Load()}
 	s.DiskFull = e.diskIsShort()
 	for _, h := range e.hosts {
+		if h.isSlowed() {
+			s.Slowed++
+		}
 		hs := h.Stats()
 		s.Accepted, s.Saved, s.Refused = s.Accepted+hs.Accepted, s.Saved+hs.Saved, s.Refused+hs.Refused
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/spool"
+	"github.com/shardwitness/shardwitness/internal/trust"
 )
 
 // maxPrepared bounds the epochs that are prepared ahead. One is enough unless
@@ -106,13 +107,15 @@ func (h *Host) cutOnly(now time.Time, end chain.End, urgent bool) *item {
 	}
 	h.loadNotes()
 	open := h.open
-	notes := chain.Notes{Refused: open.refused, Witnessed: open.witnessed}
+	notes := chain.Notes{Refused: open.refused, Witnessed: open.witnessed, Sources: open.sourceNotes}
 	draft := ep.Sealer.Cut(now.UnixMicro(), notes, end)
 	h.open = openBatch{}
 	h.e.wipeDeadKeys()
 
 	it := &item{host: h, head: ep.head, made: time.Now(), urgent: urgent, sources: open.sources,
 		cost: int64(draft.Header.Size) + batchCost + sourcesCost(open.sources), work: &work{draft: draft, signer: &ep.Signer}}
+	h.spend(int64(draft.Header.Size)+trust.BatchOverhead-open.reserved, now)
+	it.refilledBy = h.meter.refilledBy()
 	it.onDisk = open.onDisk
 	if end == chain.Turn {
 		it.onDisk -= checkpointRoom // that part goes with the next checkpoint
@@ -191,6 +194,7 @@ func (h *Host) begin(tip chain.Tip, now time.Time, length time.Duration) error {
 	it := checkpointItem(h, h.epoch.head)
 	it.work = &work{record: spool.Record{Stream: h.stream(), Epoch: c.Epoch, Checkpoint: it.head.encoded}, keys: identity.ImageOf(h.tree)}
 	it.onDisk = checkpointRoom
+	h.spend(trust.CheckpointCost, now)
 	h.e.room.chargeCheckpoint(h)
 	h.e.unwritten.put(it)
 	h.turning.Reset(length)

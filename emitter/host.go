@@ -2,9 +2,7 @@ package emitter
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -15,6 +13,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/seal"
 	"github.com/shardwitness/shardwitness/internal/spool"
+	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -37,6 +36,7 @@ type Host struct {
 	opening           atomic.Int32 // its checkpoints of this run that are not saved
 	pinning           atomic.Bool  // its unsaved batches keep the spool over its size
 	accepted, refused atomic.Uint64
+	givenUp           atomic.Uint64
 	savedThrough      atomic.Uint64
 	cutThrough        atomic.Uint32 // the last epoch of which entries have been cut
 	savedMore         broadcast
@@ -50,6 +50,17 @@ type Host struct {
 	open     openBatch
 	turning  *time.Timer
 	sources  map[string]bool // those that have a position
+
+	// Guarded by mu too.
+	direct       Input // for the host's own Append methods
+	inputs       []*Input
+	sourceNotes  []chain.SourceNote // that no batch carries yet
+	meter        meter
+	meteredUnder *trust.Cluster // from which the meter has its allowance
+
+	allowedRate   atomic.Int64 // bytes a second
+	putOffUntil   atomic.Int64 // of the emitter's uptime: four servers say that it is over its allowance
+	heldBackUntil atomic.Int64 // the same, of its own meter
 
 	// Only for the goroutine that reports saves.
 	noted    uint32 // the last epoch whose checkpoint's receipts are in a saved batch
@@ -68,6 +79,7 @@ type Host struct {
 	dirty          bool // the spool's state is older
 	denied         disperse.Set
 	stopped        bool
+	claims         overAllowanceClaims
 	spooledEntries uint64 // of this run
 	proof          *proof // not yet in the receipts file
 
@@ -78,13 +90,14 @@ type Host struct {
 
 // openBatch is what goes with the entries that are not yet cut.
 type openBatch struct {
-	reserved  int64 // of the buffer
-	onDisk    int64 // the room that is promised to it there
-	overhead  int64 // the part of onDisk that is for its record, and for a checkpoint after it
-	refused   uint64
-	witnessed []chain.Witnessed
-	sources   []spool.Source
-	due       time.Duration // the tick at which to cut; zero if there is no reason to
+	reserved    int64 // of the buffer
+	onDisk      int64 // the room that is promised to it there
+	overhead    int64 // the part of onDisk that is for its record, and for a checkpoint after it
+	refused     uint64
+	witnessed   []chain.Witnessed
+	sourceNotes []chain.SourceNote
+	sources     []spool.Source
+	due         time.Duration // the tick at which to cut; zero if there is no reason to
 }
 
 // A Mark stands for an accepted entry. It hides the sequence number, which a
@@ -95,6 +108,10 @@ type Mark struct{ seq uint64 }
 type HostStats struct {
 	Accepted, Saved, Refused uint64
 	SavedThrough             uint64 // the last sequence number saved, in any run
+	// GivenUp counts the entries of earlier runs that this one found too old to be
+	// saved: the servers have expired their epochs. They are not in SavedThrough
+	// until a later entry is saved, which leaves a hole below it.
+	GivenUp uint64
 }
 
 // Name returns the name that the host is enrolled under.
@@ -106,7 +123,7 @@ func (h *Host) FirstSeq() uint64 { return h.firstSeq }
 // Stats returns h's counts.
 func (h *Host) Stats() HostStats {
 	through := h.savedThrough.Load()
-	return HostStats{h.accepted.Load(), max(through+1, h.firstSeq) - h.firstSeq, h.refused.Load(), through}
+	return HostStats{h.accepted.Load(), max(through+1, h.firstSeq) - h.firstSeq, h.refused.Load(), through, h.givenUp.Load()}
 }
 
 // Err says why nothing more of h will be saved, or is nil. One host that is
@@ -116,43 +133,19 @@ func (h *Host) Err() error { return context.Cause(h.life) }
 // Append seals an entry, which it does not keep. It waits for no server, and for
 // the disk only if a burst has used up the room that was set aside there.
 // ErrBackpressure and ErrTooLarge are counted, and sealed as refusals.
-func (h *Host) Append(entry []byte) (Mark, error) {
-	var answered <-chan struct{}
-	for {
-		mark, err := h.append(entry, nil, false)
-		if err == errNoDiskRoom && h.e.diskIsShort() {
-			err = ErrBackpressure
-		}
-		if err == ErrBackpressure {
-			h.Refused(1)
-		}
-		if err != errNoDiskRoom {
-			return mark, err
-		}
-		if answered != nil { // the first try does not pay for a channel
-			select {
-			case <-answered:
-			case <-h.e.running.Done():
-				return Mark{}, cmp.Or(h.Err(), ErrClosed)
-			}
-		}
-		answered = h.e.disk.answered.wait()
-	}
-}
+func (h *Host) Append(entry []byte) (Mark, error) { return h.direct.Append(entry) }
 
-// AppendWait is Append, but waits for room.
+// AppendWait is Append, but waits for room, and for the host's allowance.
 func (h *Host) AppendWait(ctx context.Context, entry []byte) (Mark, error) {
-	return h.appendWait(ctx, entry, nil)
+	return h.direct.AppendWait(ctx, entry)
 }
 
 // AppendAt is AppendWait, and also records how far a source has been read. The
 // position is spooled with the entry's batch, so a crash keeps both or neither.
-// It is not encrypted. An empty position forgets the source.
+// It is not encrypted, so it must tell nothing of what entries say. An empty
+// position forgets the source.
 func (h *Host) AppendAt(ctx context.Context, entry []byte, source string, position []byte) (Mark, error) {
-	if len(source) > spool.MaxSource || len(position) > spool.MaxSource {
-		return Mark{}, fmt.Errorf("a source's name and its position may each have at most %d bytes", spool.MaxSource)
-	}
-	return h.appendWait(ctx, entry, &spool.Source{Name: source, Position: position})
+	return h.direct.AppendAt(ctx, entry, source, position)
 }
 
 // Position returns the position given with source's last spooled entry, in this
@@ -166,25 +159,17 @@ func (h *Host) Position(source string) []byte {
 	return nil
 }
 
-func (h *Host) appendWait(ctx context.Context, entry []byte, at *spool.Source) (Mark, error) {
-	var freed <-chan struct{}
-	for {
-		if mark, err := h.append(entry, at, true); err != ErrBackpressure && err != errNoDiskRoom {
-			return mark, err
-		}
-		if freed != nil { // the first try does not pay for a channel
-			select {
-			case <-freed:
-			case <-h.life.Done():
-			case <-ctx.Done():
-				return Mark{}, context.Cause(ctx)
-			}
-		}
-		freed = h.e.room.freed.wait()
+// Sources returns the names of the sources that have a position.
+func (h *Host) Sources() (names []string) {
+	h.ledger.Lock()
+	defer h.ledger.Unlock()
+	for _, source := range h.positions {
+		names = append(names, source.Name)
 	}
+	return names
 }
 
-func (h *Host) append(entry []byte, at *spool.Source, patient bool) (Mark, error) {
+func (h *Host) append(in *Input, entry []byte, at *spool.Source, patient bool) (Mark, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if err := h.writable(); err != nil {
@@ -194,14 +179,17 @@ func (h *Host) append(entry []byte, at *spool.Source, patient bool) (Mark, error
 		h.refuse(1)
 		return Mark{}, ErrTooLarge
 	}
-	if at != nil && (len(h.sources) >= spool.MaxSources && !h.sources[at.Name] || len(h.open.sources) >= 2*spool.MaxSources) {
-		return Mark{}, fmt.Errorf("a host remembers at most %d sources: forget some, with an empty position", spool.MaxSources)
+	if err := h.checkSource(at); err != nil {
+		return Mark{}, err
 	}
 	cost := int64(len(entry) + chain.EntryOverhead)
-	if !h.e.room.admit(h, cost, patient) {
+	now := h.e.config.Now()
+	if !h.withinAllowance(in, cost, now) {
+		return Mark{}, errOverAllowance
+	}
+	if in.crowdsOthers() || !h.e.room.admit(h, cost, patient) {
 		return Mark{}, ErrBackpressure
 	}
-	now := h.e.config.Now()
 	if err := h.prepareFor(cost+roomForPosition(at), now); err != nil {
 		h.e.room.charge(h, -cost)
 		return Mark{}, err
@@ -211,6 +199,7 @@ func (h *Host) append(entry []byte, at *spool.Source, patient bool) (Mark, error
 	sealer.Append(now.UnixMicro(), entry)
 	h.accepted.Add(1)
 	h.open.reserved += cost
+	in.accepted(cost)
 	if at != nil {
 		h.moveSource(*at)
 	}

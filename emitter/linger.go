@@ -131,7 +131,7 @@ func (h *Host) lingered(at time.Duration) *item {
 	switch {
 	case h.writable() != nil || h.open.due != at:
 		// That batch has been cut.
-	case h.epoch.Sealer.Pending() > 0 || h.e.room.ample(h) && h.promiseRoom(0, chain.More):
+	case h.open.onDisk > 0 || h.e.room.ample(h) && h.promiseRoom(0, chain.More):
 		return h.cutOnly(h.e.config.Now(), chain.More, false)
 	default:
 		h.open.due = 0 // refusals alone must not fill the spool: they go with the next batch

@@ -18,6 +18,13 @@ func (h *Host) loadNotes() (some bool) {
 	if len(h.witnessed) == 0 {
 		h.witnessed = nil
 	}
+	for len(h.sourceNotes) > 0 && len(h.open.sourceNotes) < chain.MaxSourceNotes {
+		if !h.promiseRoomForNote(sourceNoteRoom) {
+			break
+		}
+		h.open.sourceNotes = append(h.open.sourceNotes, h.sourceNotes[0])
+		h.sourceNotes, some = h.sourceNotes[1:], true
+	}
 	return some
 }
 
@@ -46,9 +53,21 @@ func (h *Host) owesNote(epoch uint32) bool {
 	return len(h.witnessed) > 0 && h.witnessed[0].Epoch <= epoch
 }
 
-// cutPutOffNotes sends the notes that had to wait for room on the disk.
+// retryPutOffNotes is called when there is more room, on the disk or in the buffer.
+func (e *Emitter) retryPutOffNotes() {
+	if e.notesPutOff.Swap(false) {
+		e.tasks.Go(e.cutPutOffNotes)
+	}
+}
+
+// cutPutOffNotes sends the notes that had to wait for room.
 func (e *Emitter) cutPutOffNotes() {
 	for _, h := range e.hosts {
 		h.cutForNotes(h.cutThrough.Load())
+		h.mu.Lock()
+		if h.writable() == nil {
+			h.cutForSourceNotes()
+		}
+		h.mu.Unlock()
 	}
 }

@@ -1,6 +1,7 @@
 package emitter
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,16 +17,17 @@ const maxProofs = 16
 
 // An item is a checkpoint or a batch on its way to the servers.
 type item struct {
-	host    *Host
-	head    *head
-	header  chain.SignedHeader // of a checkpoint: its hash as the fingerprint, and FirstSeq
-	sources []spool.Source
-	made    time.Time
-	cost    int64
-	onDisk  int64 // the room that it was promised there
-	urgent  bool
-	notes   uint32 // the last epoch whose checkpoint's receipts it carries
-	work    *work
+	host       *Host
+	head       *head
+	header     chain.SignedHeader // of a checkpoint: its hash as the fingerprint, and FirstSeq
+	sources    []spool.Source
+	made       time.Time
+	cost       int64
+	onDisk     int64 // the room that it was promised there
+	urgent     bool
+	refilledBy int64  // its host's meter when it was cut; zero for what an earlier run left
+	notes      uint32 // the last epoch whose checkpoint's receipts it carries
+	work       *work
 
 	// Guarded by Emitter.mu, once the item is spooled.
 	batch *chain.Batch // nil if it is only on disk
@@ -48,6 +50,10 @@ func checkpointItem(h *Host, c *head) *item {
 }
 
 func (it *item) isCheckpoint() bool { return it.header.Index == 0 }
+
+func (it *item) position() chain.Position {
+	return chain.Position{Epoch: it.head.epoch, Index: it.header.Index}
+}
 
 // A tally is what the servers have said of one checkpoint or batch.
 type tally struct {
@@ -111,6 +117,12 @@ func (e *Emitter) settle(it *item) {
 		if it.file != nil { // or else the state has passed it, and it was offered again for its receipts
 			h.state.Advance(it.head.epoch, it.head.encoded, &it.header, it.sources)
 			h.state.Noted, h.dirty = h.state.Noted || it.notes == it.head.epoch, true
+			h.state.RefilledBy = cmp.Or(it.refilledBy, h.state.RefilledBy)
+			if !it.saved() {
+				h.state.GivenUp += uint64(it.header.Count)
+			} else if it.header.Count > 0 {
+				h.state.GivenUp = 0
+			}
 			if it.file.unsaved--; it.file.unsaved == 0 && !it.file.open {
 				e.untidy.raise()
 			}
@@ -149,6 +161,7 @@ func (e *Emitter) report() {
 			e.room.refund(it)
 		}
 		e.mu.Unlock()
+		e.retryPutOffNotes()
 		e.room.freed.raise()
 		e.progress.raise()
 	}
@@ -158,6 +171,7 @@ func (h *Host) report(it *item) {
 	switch {
 	case !it.saved():
 		if it.header.Count > 0 {
+			h.givenUp.Add(uint64(it.header.Count))
 			h.e.log.Error("giving up on entries whose epoch the servers have expired", "host", h.Name(), "first", it.header.FirstSeq, "count", it.header.Count)
 		}
 	case it.isCheckpoint():
@@ -187,7 +201,9 @@ func (h *Host) announce() {
 		if n++; h.e.config.OnSaved != nil {
 			h.e.config.OnSaved(Saved{h, it.header.FirstSeq, uint64(it.header.Count), it.header.Fingerprint})
 		}
-		h.savedThrough.Store(it.header.NextSeq() - 1)
+		if it.header.Count > 0 { // the numbers before an empty batch may have been given up
+			h.savedThrough.Store(it.header.NextSeq() - 1)
+		}
 	}
 	h.withheld = slices.Delete(h.withheld, 0, n)
 	h.savedMore.raise()

@@ -238,6 +238,9 @@ func (c *conn) turnedDown(ctx context.Context, r *wire.Refusal, f *flight) {
 	case code == wire.CodeNeedCheckpoint && !it.bounced.Has(c.server): // a quiet host's epoch was forgotten
 		it.bounced = it.bounced.With(c.server)
 		c.push(f.lane, it)
+	case code == wire.CodeOverAllowance:
+		it.host.claimOverAllowance(c.server)
+		c.holdBack(it)
 	default:
 		c.refused = append(c.refused, it)
 	}

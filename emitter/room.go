@@ -17,6 +17,7 @@ const (
 const (
 	batchRoom      = 1536 // for a batch's record, without its entries, positions and notes
 	checkpointRoom = chain.MaxCheckpoint + 512
+	sourceNoteRoom = chain.MaxSourceName + 16
 
 	roomAhead        = 256 << 10 // the least that is kept free, unless the buffer is tiny
 	roomAheadPerHost = 4 << 10
@@ -49,11 +50,12 @@ const cachePerHost = 24 << 10
 // room shares out the buffer (R4, R17). It counts only what is unsaved: saved
 // batches stay in the spool only while nothing else needs their room.
 type room struct {
-	limit     int64 // for entries; the rest of the buffer is for closes and checkpoints
-	fairShare int64 // what a host may always take while there is room
-	contended int64 // the use above which hosts are held to that share
-	backlog   int64 // what may wait in memory for the disk
-	cache     int64 // bytes of shares that are kept for sending, and not read back
+	limit         int64 // for entries; the rest of the buffer is for closes and checkpoints
+	limitForNotes int64 // for batches that are cut for a source note alone
+	fairShare     int64 // what a host may always take while there is room
+	contended     int64 // the use above which hosts are held to that share
+	backlog       int64 // what may wait in memory for the disk
+	cache         int64 // bytes of shares that are kept for sending, and not read back
 
 	unsaved   atomic.Int64
 	unspooled atomic.Int64
@@ -64,6 +66,7 @@ type room struct {
 
 func (r *room) init(buffer int64, hosts int) {
 	r.limit = max(buffer-int64(hosts)*(4*batchCost+checkpointCost), buffer/2)
+	r.limitForNotes = (r.limit + buffer) / 2
 	r.fairShare, r.contended = r.limit/int64(hosts), r.limit/2
 	r.backlog, r.cache = max(buffer/2, patientUnspooled), max(buffer/4, patientUnspooled)+int64(hosts)*cachePerHost
 }

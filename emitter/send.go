@@ -65,6 +65,7 @@ type conn struct {
 	queues     [backfill][]*item
 	purgeAt    int
 	refused    []*item
+	heldBack   map[*Host][]*item // refused as over the allowance, oldest first
 	retryAt    time.Time
 	offered    [][lanes]uint32 // for each host, the checkpoint last sent in each lane
 	unanswered [lanes]int
@@ -161,7 +162,8 @@ func (c *conn) send(ctx context.Context) error {
 // pick chooses the next offers. If there are none, it may say when to look
 // again. The caller holds e.mu.
 func (c *conn) pick(round []flight, now time.Time) (_ []flight, again time.Time) {
-	if len(c.refused) > 0 && !now.Before(c.retryAt) {
+	if len(c.refused)+len(c.heldBack) > 0 && !now.Before(c.retryAt) {
+		c.offerHeldBack()
 		n := 0
 		for size := 0; n < len(c.refused) && size < retrySize; n++ {
 			size += c.refused[n].offerSize()
@@ -169,7 +171,7 @@ func (c *conn) pick(round []flight, now time.Time) (_ []flight, again time.Time)
 		c.queues[bulk] = slices.Concat(c.refused[:n], c.queues[bulk])
 		c.refused, c.retryAt = slices.Delete(c.refused, 0, n), now.Add(retryAfter)
 	}
-	if len(c.refused) > 0 {
+	if len(c.refused)+len(c.heldBack) > 0 {
 		again = c.retryAt
 	}
 	if c.unanswered == [lanes]int{} {
@@ -180,6 +182,8 @@ func (c *conn) pick(round []flight, now time.Time) (_ []flight, again time.Time)
 		for limit := c.limit(lane, now); n < len(q) && c.unanswered[lane] < limit; n++ {
 			if it := q[n]; it.done {
 				c.missed = c.missed || !it.held.Has(c.server)
+			} else if c.isBehindHeldBack(it) {
+				c.holdBack(it)
 			} else if !it.receipts.Has(c.server) {
 				round = c.board(round, lane, it)
 			}

@@ -28,6 +28,7 @@ func (e *Emitter) start(ctx context.Context) error {
 	}
 	for i := range e.config.Identities {
 		h := &Host{e: e, index: i, sources: map[string]bool{}}
+		h.direct.host = h
 		h.life, h.end = context.WithCancelCause(context.Background())
 		h.turning = time.AfterFunc(time.Hour, h.turnIfDue)
 		h.turning.Stop()
@@ -205,7 +206,7 @@ func (h *Host) resume(st *spool.Stream) error {
 	}
 	h.state, h.erased, h.positions = st.Saved, st.Last.Epoch, st.Last.Sources
 	h.tip, h.firstSeq, h.firstEpoch = st.Last.Tip, st.Last.Tip.NextSeq, st.Last.Epoch+1
-	h.savedThrough.Store(st.Saved.Tip.NextSeq - 1)
+	h.savedThrough.Store(st.Saved.Tip.NextSeq - 1 - st.Saved.GivenUp)
 	for _, s := range h.positions {
 		h.sources[s.Name] = true
 	}
@@ -276,6 +277,7 @@ func (h *Host) firstBegin() error {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.startMeter()
 	h.e.disk.overdraw(checkpointRoom)
 	return h.begin(h.tip, h.e.config.Now(), EpochLength-rand.N(EpochLength-time.Second))
 }

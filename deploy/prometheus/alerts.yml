@@ -110,6 +110,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The spool is over 80% full. When it is full, entries are refused.
+      - alert: ShardWitnessHostSlowed
+        expr: max_over_time(shardwitness_emitter_over_allowance[5m]) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The host is over its allowance, and holds its loudest input back. A flood can be an intruder's cover.
+      - alert: ShardWitnessSpoolDiskFull
+        expr: max_over_time(shardwitness_emitter_disk_full[2m]) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The spool's disk is full. Entries are pushed back or refused.
       - alert: ShardWitnessEntriesRefused
         expr: increase(shardwitness_emitter_entries_refused_total[10m]) > 0
         labels: {severity: warning}

@@ -172,6 +172,26 @@ tests:
           - exp_labels: {severity: warning, job: shardwitness-emitter, instance: web}
             exp_annotations: {summary: "The emitter does not answer. An intruder's first step looks like this."}
 
+  - name: a host is flooded for a minute, and later its disk fills
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_emitter_over_allowance{instance="web"}', values: '0x4 1 0x24'}
+      - {series: 'shardwitness_emitter_disk_full{instance="web"}', values: '0x4 1 0x9 1x14'}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: ShardWitnessHostSlowed}
+      - eval_time: 7m
+        alertname: ShardWitnessHostSlowed
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: web}
+            exp_annotations: {summary: "The host is over its allowance, and holds its loudest input back. A flood can be an intruder's cover."}
+      - {eval_time: 12m, alertname: ShardWitnessHostSlowed}
+      - {eval_time: 12m, alertname: ShardWitnessSpoolDiskFull}
+      - eval_time: 23m
+        alertname: ShardWitnessSpoolDiskFull
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: web}
+            exp_annotations: {summary: "The spool's disk is full. Entries are pushed back or refused."}
+
   - name: a server refuses offers, distrusts its clock, and has a damaged disk
     interval: 1m
     input_series:

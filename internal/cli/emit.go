@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/input"
 )
 
@@ -177,7 +178,11 @@ func (o *emitOptions) watch(stop, abort context.Context, inputs *input.Set, e *e
 		if s.OldestUnsaved < o.timeout {
 			stopping -= input.StopTime // so far it may be the inputs that take their time
 		}
-		if o.timeout > 0 && max(inputs.Waiting(), stopping) >= o.timeout && time.Since(s.LastSave) >= o.timeout {
+		waiting := inputs.Waiting()
+		if s.Slowed > 0 && s.Connected >= disperse.Quorum {
+			waiting = 0 // under a small allowance, one large entry can take longer than the timeout
+		}
+		if o.timeout > 0 && max(waiting, stopping) >= o.timeout && time.Since(s.LastSave) >= o.timeout {
 			return ExitError{Code: exitNotSaved, Err: fmt.Errorf(
 				"nothing could be saved for %v (%s): what was accepted is in the spool, and the next start will save it",
 				o.timeout, whyNotSaved(s))}
@@ -187,6 +192,9 @@ func (o *emitOptions) watch(stop, abort context.Context, inputs *input.Set, e *e
 
 func whyNotSaved(s emitter.Stats) string {
 	why := fmt.Sprintf("%d servers are connected, and seven must acknowledge", s.Connected)
+	if s.Slowed > 0 {
+		why += "; the host is over its allowance"
+	}
 	if s.DiskFull {
 		why += "; the spool's disk is full"
 	}

@@ -114,6 +114,7 @@ func parseRecord(body []byte) (*Record, error) {
 func (s *State) append(b []byte, withCheckpoint bool) []byte {
 	b = codec.U32(codec.U32(s.Stream.Append(append(b, kindState)), s.Epoch), s.Index)
 	b = codec.U64(append(append(b, s.Tip.Checkpoint[:]...), s.Tip.Batch[:]...), s.Tip.NextSeq)
+	b = codec.I64(codec.U64(b, s.GivenUp), s.RefilledBy)
 	b = codec.Bytes(appendSources(codec.Bool(b, s.Noted), s.Sources), s.Stopped[:min(len(s.Stopped), maxStopping)])
 	if withCheckpoint {
 		b = append(b, s.Checkpoint...)
@@ -131,7 +132,8 @@ func parseState(body []byte) (State, error) {
 	s.Epoch, s.Index = r.U32(), r.U32()
 	r.Fill(s.Tip.Checkpoint[:])
 	r.Fill(s.Tip.Batch[:])
-	s.Tip.NextSeq, s.Noted, s.Sources, s.Stopped = r.U64(), r.Bool(), readSources(r), r.String(maxStopping)
+	s.Tip.NextSeq, s.GivenUp, s.RefilledBy = r.U64(), r.U64(), r.I64()
+	s.Noted, s.Sources, s.Stopped = r.Bool(), readSources(r), r.String(maxStopping)
 	s.Checkpoint = bytes.Clone(r.Rest())
 	if r.Done() != nil || len(s.Checkpoint) > chain.MaxCheckpoint {
 		return State{}, fmt.Errorf("%w: a stream's state is malformed", ErrDamaged)

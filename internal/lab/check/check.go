@@ -27,7 +27,8 @@ type Conditions struct {
 	// At any time.
 	Faults  bool `json:"faults"`
 	Lied    bool `json:"lied"`
-	Overrun bool `json:"overrun"` // more than three servers were hostile at once
+	Overrun bool `json:"overrun"`          // more than three servers were hostile at once
+	Slowed  bool `json:"slowed,omitempty"` // hosts had allowances that they could exceed
 
 	Silences []Silence `json:"silences,omitempty"`
 }
@@ -41,7 +42,7 @@ type Silence struct {
 
 // ConditionsOf returns the conditions that a workload asks for.
 func ConditionsOf(w *workload.Workload) Conditions {
-	c := Conditions{Down: len(w.Rebuild.Down)}
+	c := Conditions{Down: len(w.Rebuild.Down), Slowed: len(w.Allowances) > 0}
 	for _, n := range w.Rebuild.Hostile {
 		if !slices.Contains(w.Rebuild.Down, n) {
 			c.Hostile++

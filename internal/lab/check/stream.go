@@ -192,6 +192,8 @@ func (s *stream) explains(f finding) bool {
 		return s.Lied
 	case "refused":
 		return s.counts.Refused > 0 || killed
+	case "source":
+		return s.Slowed
 	case "clock":
 		return s.slow || s.Faults || killed
 	}
