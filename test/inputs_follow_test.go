@@ -64,7 +64,12 @@ func followRotations(r *emitRig, copyTruncate bool) {
 	r.start("--follow", r.path("app.log"))
 	r.untilSaved(4)
 	r.stop()
-	r.expect("a", "b", "c, and longer than what was there", "d", "e", "f, without a newline", "g")
+	report := r.expect("a", "b", "c, and longer than what was there", "d", "e", "f, without a newline", "g")
+	for _, f := range r.sourceFindings(report) {
+		if f.First > 1 { // before that, the file did not exist yet
+			r.Errorf("a rotation is no trouble: %+v", f)
+		}
+	}
 }
 
 func followAwkwardWriters(r *emitRig) {

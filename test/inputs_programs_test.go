@@ -215,6 +215,11 @@ func journalLosesTheCursor(r *emitRig) {
 	}
 	r.logged("(no longer in the journal)")
 	r.same(r.journalMessages(0), numberedEntries(10, 30))
+	_, report := r.rebuilt(0)
+	r.expectTroubles(report, "lost at 11")
+	if cursor := string(r.spooledPosition()); strings.Contains(cursor, "x=") {
+		r.Errorf("the spool has a hash of the last record: %s", cursor)
+	}
 }
 
 func logrotateRotates(r *emitRig) {

@@ -7,12 +7,14 @@ import (
 	"io/fs"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/chain"
 )
 
@@ -59,6 +61,7 @@ func receive(stop context.Context, c datagramConn, size int, shut func(fd int) e
 type unixSyslog struct {
 	*net.UnixConn
 	path string
+	made fs.FileInfo // of path, once the socket was there
 }
 
 func listenUnix(path string) (adapter, string, error) {
@@ -75,8 +78,12 @@ func listenUnix(path string) (adapter, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
-	u := unixSyslog{c, path}
-	if err := os.Chmod(path, 0o666); err != nil { // its folder decides who may log
+	u := unixSyslog{UnixConn: c, path: path}
+	u.made, err = os.Lstat(path)
+	if err == nil {
+		err = os.Chmod(path, 0o666) // its folder decides who may log
+	}
+	if err != nil {
 		u.Close()
 		return nil, "", err
 	}
@@ -85,7 +92,24 @@ func listenUnix(path string) (adapter, string, error) {
 
 func (u unixSyslog) Close() error { return errors.Join(os.Remove(u.path), u.UnixConn.Close()) }
 
+// watchName seals a note for as long as the socket's name is gone or is another's
+// (R25). No sender can find the socket then, and nothing else would show that.
+func (u unixSyslog) watchName(stop context.Context, out *sink) {
+	for running := true; running; {
+		running = pause(stop, time.Second)
+		if now, err := os.Lstat(u.path); err != nil || !os.SameFile(now, u.made) {
+			out.warn("the socket was removed or replaced: restart the emitter to make it again")
+			out.input.Report(emitter.SourceUnreadable, 0)
+		}
+	}
+}
+
 func (u unixSyslog) run(stop context.Context, out *sink) error {
+	watching, done := context.WithCancel(stop)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer done()
+	watcher.Go(func() { u.watchName(watching, out) })
 	shut := func(fd int) error { return unix.Shutdown(fd, unix.SHUT_RD) }
 	return receive(stop, u, chain.MaxEntry+1, shut, func(message []byte) {
 		if len(message) > chain.MaxEntry {
@@ -129,7 +153,7 @@ func (u *udpSyslog) run(stop context.Context, out *sink) error {
 		}
 	}()
 	err := receive(stop, u, 1<<16, dropEverything, func(message []byte) {
-		if _, err := out.host.Append(message); err != nil {
+		if _, err := out.input.Append(message); err != nil {
 			out.warnRefused(err) // Append has counted it
 		} else {
 			out.flushFor(message)
@@ -165,6 +189,7 @@ func (u *udpSyslog) sealDrops(out *sink) error {
 	}
 	if n := info[unix.SK_MEMINFO_DROPS] - u.drops; n > 0 {
 		u.drops += n
+		out.input.Report(emitter.SourceDropped, uint64(n))
 		out.refuse(int(n), refusal("the kernel dropped datagrams: raise net.core.rmem_max, or use TCP or RELP"))
 	}
 	return nil

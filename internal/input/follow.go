@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/shardwitness/shardwitness/emitter"
 )
 
 const (
@@ -21,11 +23,14 @@ var errRewritten = errors.New("the file was truncated or rewritten")
 
 // A follower takes each line of a file as an entry, through rotations.
 type follower struct {
-	path string
-	at   place // just after the last line handed over
+	path   string
+	at     place     // just after the last line handed over; without an inode between two files
+	stored *position // of the last run, until it has been looked for
 
 	stop     context.Context
+	out      *sink
 	file     *os.File
+	gone     bool     // file has been removed or replaced, and that is reported
 	offset   int64    // of the next read
 	modified int64    // the file's time at the last read
 	next     *os.File // the one after file, once that is finished
@@ -42,29 +47,114 @@ func newFollower(path string) (adapter, string, error) {
 func (f *follower) source() string { return "file:" + f.path }
 
 func (f *follower) run(stop context.Context, out *sink) error {
-	f.stop = stop
-	if stored := out.host.Position(f.source()); stored != nil {
-		if err := f.at.decode(stored); err != nil {
+	f.stop, f.out = stop, out
+	if encoded := out.host.Position(f.source()); encoded != nil {
+		stored, err := decodePosition(encoded)
+		if err != nil {
 			return err
 		}
+		f.stored = &stored
 	}
+	defer f.keepExactPosition()
+	var troubledSince time.Time
 	for complained := ""; ; {
-		var trouble error
-		if f.file, f.at, trouble = resume(f.path, f.at, out.log); trouble == nil {
+		trouble := f.open()
+		if trouble == nil {
 			var failed error
 			if trouble, failed = f.follow(out); failed != nil && stop.Err() == nil {
 				return failed
 			}
-			complained = ""
 		}
-		if !pause(stop, followInterval) {
+		running := pause(stop, followInterval)
+		if trouble == nil || trouble == errStopped || trouble == errRewritten || trouble == errRotating {
+			troubledSince, complained = time.Time{}, ""
+		} else {
+			if troubledSince.IsZero() {
+				troubledSince = time.Now()
+			}
+			// A file may be missing for a moment while it is rotated.
+			if !running || time.Since(troubledSince) >= rotationQuiet {
+				out.input.Report(emitter.SourceUnreadable, 0)
+			}
+			if trouble.Error() != complained {
+				complained = trouble.Error()
+				out.log.Warn("waiting until the file can be read", "error", trouble)
+			}
+		}
+		if !running {
 			return nil
 		}
-		if trouble != errRewritten && trouble.Error() != complained {
-			complained = trouble.Error()
-			out.log.Warn("waiting until the file can be read", "error", trouble)
+	}
+}
+
+// keepExactPosition is for a clean stop. If the disk has no room for it, the
+// position of the last entry will do.
+func (f *follower) keepExactPosition() {
+	if f.stored != nil || f.at.Inode == 0 {
+		return
+	}
+	if f.at.Offset > 0 && f.at.Offset == f.offset {
+		f.at.Modified = max(f.at.Modified, f.modified) // it may have been touched since its last line
+	}
+	f.out.host.SetPosition(f.source(), f.at.exact().encode())
+}
+
+// open sets f.file to the version that has f.at. If that place is no longer to be
+// found, it seals a note of that and goes on with the next version.
+func (f *follower) open() error {
+	if f.stored != nil || f.at.Inode != 0 {
+		trouble, err := f.findPlace()
+		if err != nil {
+			return err
+		}
+		if trouble != 0 {
+			f.losePlace(trouble)
 		}
 	}
+	if f.at.Inode != 0 {
+		return nil
+	}
+	file, err := openNext(f.path, f.at.Modified)
+	if err != nil {
+		return err
+	}
+	f.begin(file, f.at.Modified)
+	return nil
+}
+
+func (f *follower) findPlace() (trouble emitter.Trouble, err error) {
+	all, err := versions(f.path)
+	if err != nil {
+		return 0, err
+	}
+	if f.stored != nil {
+		found, trouble, err := locate(all, *f.stored)
+		if err != nil {
+			return 0, err
+		}
+		if trouble != 0 {
+			found.Modified = f.stored.Modified
+		}
+		f.at, f.stored = found, nil
+		if f.at.Inode == 0 {
+			return trouble, nil
+		}
+	}
+	f.file, f.at, trouble, err = reopen(all, f.at)
+	return trouble, err
+}
+
+// losePlace seals a note that lines may be missing (R25), and only then moves the
+// position. So a crash in between repeats the note, and does not lose it.
+func (f *follower) losePlace(trouble emitter.Trouble) {
+	f.out.warn("the file last read was truncated, compressed or removed: any lines added to it since are lost")
+	f.out.input.Report(trouble, 0)
+	f.at = place{fileFacts: fileFacts{Modified: f.at.Modified}}
+	f.out.host.SetPosition(f.source(), f.at.coarse().encode()) // or else the next entry moves it
+}
+
+func (f *follower) begin(file *os.File, modified int64) {
+	f.file, f.at, f.gone = file, startOf(f.path, file, modified), false
 }
 
 // follow reads file after file, until there is trouble with one or the emitter has failed.
@@ -72,11 +162,13 @@ func (f *follower) follow(out *sink) (trouble, failed error) {
 	for {
 		trouble, failed = f.handOver(out)
 		f.file.Close()
-		if f.file, f.next = f.next, nil; trouble != io.EOF {
-			f.file.Close()
+		next := f.next
+		f.file, f.next = nil, nil
+		if trouble != io.EOF {
+			next.Close()
 			return trouble, failed
 		}
-		f.at = place{Inode: inodeOf(f.file), Modified: f.modified}
+		f.begin(next, f.modified)
 	}
 }
 
@@ -85,7 +177,7 @@ func (f *follower) handOver(out *sink) (trouble, failed error) {
 	in := newScanner(f, 64<<10)
 	defer in.wipe()
 	f.offset, in.offset = f.at.Offset, f.at.Offset
-	source := f.source()
+	source, lines := f.source(), f.at.Lines
 	for {
 		start := in.offset
 		line, err := in.line()
@@ -93,12 +185,14 @@ func (f *follower) handOver(out *sink) (trouble, failed error) {
 		case err == errCut: // it is read again from f.at
 		case err == errTooLarge && in.err != nil && in.err != io.EOF:
 		case err == errTooLarge:
+			lines++
 			out.refuse(1, err)
 		case err != nil:
 			return err, nil
 		default:
-			at := f.at.after(start, line[:in.offset-start], f.modified) // with its newline, if it has one
-			if _, err := out.host.AppendAt(f.stop, line, source, at.encode()); err != nil {
+			lines++
+			at := f.at.after(start, line[:in.offset-start], lines, f.modified) // with its newline, if it has one
+			if _, err := out.input.AppendAt(f.stop, line, source, at.coarse().encode()); err != nil {
 				return nil, err
 			}
 			f.at = at
@@ -129,7 +223,7 @@ func (f *follower) Read(p []byte) (int, error) {
 			return n, nil
 		}
 		if info.Size() == f.offset && (idle >= rotationQuiet || time.Since(info.ModTime()) >= rotationQuiet) {
-			if f.next, err = successor(f.path, info); err != nil {
+			if err := f.lookForNext(info); err != nil {
 				return 0, err
 			} else if f.next != nil {
 				return 0, io.EOF
@@ -138,4 +232,26 @@ func (f *follower) Read(p []byte) (int, error) {
 		pause(f.stop, followInterval)
 	}
 	return 0, errStopped
+}
+
+// lookForNext sets f.next if another file has taken over from the one described by
+// info, which has been read to its end. One that was removed or replaced is still
+// read for as long as it is written to, but the stream has to say what happened.
+func (f *follower) lookForNext(info os.FileInfo) error {
+	next, gone, err := successor(f.path, info)
+	if err != nil {
+		return err
+	}
+	f.next = next
+	if gone && !f.gone {
+		f.gone = true
+		f.out.log.Warn("the file was removed or replaced, and not rotated")
+		f.out.input.Report(emitter.SourceLost, 0)
+	}
+	if gone && next == nil {
+		if _, err := os.Stat(f.path); err != nil {
+			f.out.input.Report(emitter.SourceUnreadable, 0)
+		}
+	}
+	return nil
 }

@@ -106,14 +106,16 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 			e.Hosts()[0].Flush()
 		}
 	})
+	s.reportUnread(e.Hosts()[0], s.config.Logger)
 	for name, a := range s.adapters {
 		out := &sink{
-			emitter: e, host: e.Hosts()[0], abort: abort,
+			emitter: e, host: e.Hosts()[0], input: e.Hosts()[0].Input(name), abort: abort,
 			rule: s.config.FlushOn, linger: s.config.Linger, log: s.config.Logger.With("input", name),
 		}
 		out.log.Info("reading")
 		group.Go(func() error {
 			if err := a.run(stop, out); err != nil && abort.Err() == nil {
+				out.input.Report(emitter.SourceUnreadable, 0)
 				return fmt.Errorf("%s: %w", name, err)
 			}
 			return nil

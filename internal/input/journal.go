@@ -11,14 +11,16 @@ import (
 	"path/filepath"
 	"strconv"
 	"time"
+
+	"github.com/shardwitness/shardwitness/emitter"
 )
 
 // journal takes each of journald's records, as journalctl prints it in JSON, as
 // an entry. Its cursor is the position.
 type journal struct {
-	dir    string // empty for this machine's journal
-	source string
-	cursor string // of the last record handed over
+	dir     string // empty for this machine's journal
+	cursor  string // of the last record handed over, without its hash
+	numbers journalNumbers
 }
 
 func newJournal(dir string) (adapter, string, error) {
@@ -26,22 +28,30 @@ func newJournal(dir string) (adapter, string, error) {
 		return nil, "", err
 	}
 	if dir == "" {
-		return &journal{source: "journal"}, "of this machine", nil
+		return &journal{}, "of this machine", nil
 	}
 	dir, err := filepath.Abs(dir)
 	if err == nil {
 		_, err = os.Stat(dir)
 	}
-	return &journal{dir: dir, source: "journal:" + dir}, dir, err
+	return &journal{dir: dir}, dir, err
+}
+
+func (j *journal) source() string {
+	if j.dir == "" {
+		return "journal"
+	}
+	return "journal:" + j.dir
 }
 
 func (j *journal) run(stop context.Context, out *sink) error {
-	j.cursor = string(out.host.Position(j.source))
+	j.cursor = string(out.host.Position(j.source()))
 	for {
 		if err := j.follow(stop, out); err != nil || stop.Err() != nil {
 			return err
 		}
 		out.log.Warn("journalctl has ended, and will be started again")
+		out.input.Report(emitter.SourceUnreadable, 0)
 		if !pause(stop, 2*time.Second) {
 			return nil
 		}
@@ -90,10 +100,14 @@ func (j *journal) follow(stop context.Context, out *sink) error {
 func (j *journal) read(ctx context.Context, records io.Reader, out *sink) error {
 	in := newScanner(records, 64<<10)
 	defer in.wipe()
+	source := j.source()
+	j.numbers = journalNumbers{}
+	j.numbers.missingBefore(j.cursor)
 	for resuming := j.cursor != ""; ; {
 		line, err := in.line()
 		if err == errTooLarge {
 			out.refuse(1, err)
+			clear(j.numbers) // its number is not known, and must not count as missing too
 			continue
 		}
 		if err != nil || in.err != nil { // journalctl ends every whole record with a newline
@@ -104,13 +118,19 @@ func (j *journal) read(ctx context.Context, records io.Reader, out *sink) error 
 			out.warn("journalctl printed something that is not a record", "error", err)
 			continue
 		}
+		cursor = withoutHash(cursor)
+		missing := j.numbers.missingBefore(cursor)
 		if resuming {
 			if resuming = false; cursor == j.cursor {
 				continue
 			}
 			out.log.Warn("the last record read is no longer in the journal, so later ones may be gone unread too")
+			out.input.Report(emitter.SourceLost, missing)
+		} else if missing > 0 {
+			out.warn("records are missing from the journal", "count", missing)
+			out.input.Report(emitter.SourceDropped, missing)
 		}
-		if _, err := out.host.AppendAt(ctx, line, j.source, []byte(cursor)); err != nil {
+		if _, err := out.input.AppendAt(ctx, line, source, []byte(cursor)); err != nil {
 			return err
 		}
 		j.cursor = cursor

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"hash/crc32"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -15,25 +14,63 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/codec"
+	"golang.org/x/sys/unix"
+
+	"github.com/shardwitness/shardwitness/emitter"
 )
 
 // sampleSize bounds the two samples by which a file is recognised.
 const sampleSize = 1 << 10
 
-// A place is a position in a followed file. Names change and inodes are reused,
-// so it also has checksums of the bytes at the file's start and before Offset.
+// fileFacts say which file is being read, and tell nothing of its text.
+type fileFacts struct {
+	Inode    uint64
+	Born     int64 // zero if the file system does not say. Inodes are used again.
+	Modified int64 // the file's time at the last read. Older files have been read already.
+	// NewestRotated is when the newest rotated file was made, of those that there
+	// were when this one was begun.
+	NewestRotated int64
+}
+
+func (facts fileFacts) isOf(v version) bool { return v.inode == facts.Inode && v.born == facts.Born }
+
+// A place is where a followed file has been read to. It has checksums of the bytes
+// at the file's start and before Offset, by which a truncation is noticed whatever
+// follows it. They stay in memory, and only while those bytes are in a file: what
+// goes on the disk is a position.
 type place struct {
-	Inode      uint64
+	fileFacts
 	Offset     int64
-	Modified   int64 // the file's time then. Older files have been read already.
+	Lines      int64 // before Offset
+	Unended    bool  // the last of them had no newline
 	Head, Tail sample
 }
 
 type sample struct{ Size, Sum uint32 }
 
-// after returns the place that follows a line that begins at start.
-func (p place) after(start int64, line []byte, modified int64) place {
+func sampleOf(f *os.File, offset, size int64) (sample, error) {
+	var buf [sampleSize]byte
+	defer clear(buf[:])
+	_, err := f.ReadAt(buf[:size], offset)
+	return sample{uint32(size), crc32.ChecksumIEEE(buf[:size])}, err
+}
+
+// startOf returns the place at which a version of path begins, given that all
+// which was last modified by some time has been read.
+func startOf(path string, f *os.File, modified int64) place {
+	facts := fileFacts{Inode: inodeOf(f), Born: bornAt(int(f.Fd()), ""), Modified: modified}
+	all, _ := listVersions(path) // in a folder that cannot be listed, no copy is found either
+	for _, v := range all {
+		if !v.current {
+			facts.NewestRotated = max(facts.NewestRotated, v.made())
+		}
+	}
+	return place{fileFacts: facts}
+}
+
+// after returns the place that follows a line that begins at start, and is the
+// file's number-th.
+func (p place) after(start int64, line []byte, number, modified int64) place {
 	if start == int64(p.Head.Size) {
 		head := line[:min(len(line), sampleSize-int(start))]
 		p.Head = sample{p.Head.Size + uint32(len(head)), crc32.Update(p.Head.Sum, crc32.IEEETable, head)}
@@ -41,32 +78,27 @@ func (p place) after(start int64, line []byte, modified int64) place {
 	tail := line[max(0, len(line)-sampleSize):]
 	p.Tail = sample{uint32(len(tail)), crc32.ChecksumIEEE(tail)}
 	p.Offset, p.Modified = start+int64(len(line)), modified
+	p.Lines, p.Unended = number, line[len(line)-1] != '\n'
 	return p
 }
 
 // isIn reports whether f has the bytes that led up to p.
 func (p place) isIn(f *os.File) bool {
-	var buf [sampleSize]byte
-	defer clear(buf[:])
-	has := func(s sample, offset int64) bool {
-		_, err := f.ReadAt(buf[:s.Size], offset)
-		return err == nil && crc32.ChecksumIEEE(buf[:s.Size]) == s.Sum
+	has := func(want sample, offset int64) bool {
+		got, err := sampleOf(f, offset, int64(want.Size))
+		return err == nil && got == want
 	}
 	return has(p.Head, 0) && has(p.Tail, p.Offset-int64(p.Tail.Size))
 }
 
-func (p place) encode() []byte {
-	b := codec.U64(codec.U64(codec.U64(make([]byte, 0, 40), p.Inode), uint64(p.Offset)), uint64(p.Modified))
-	return codec.U32(codec.U32(codec.U32(codec.U32(b, p.Head.Size), p.Head.Sum), p.Tail.Size), p.Tail.Sum)
-}
-
-func (p *place) decode(b []byte) error {
-	r := codec.NewReader(b)
-	*p = place{r.U64(), int64(r.U64()), int64(r.U64()), sample{r.U32(), r.U32()}, sample{r.U32(), r.U32()}}
-	if r.Done() != nil || max(p.Head.Size, p.Tail.Size) > sampleSize || p.Offset < int64(p.Tail.Size) {
-		return errors.New("the position in the spool is not one of a followed file")
+// bornAt returns when a file was made, or zero. An empty path is for dirfd itself.
+func bornAt(dirfd int, path string) int64 {
+	var stat unix.Statx_t
+	err := unix.Statx(dirfd, path, unix.AT_EMPTY_PATH, unix.STATX_BTIME, &stat)
+	if err != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		return 0
 	}
-	return nil
+	return stat.Btime.Sec*int64(time.Second) + int64(stat.Btime.Nsec)
 }
 
 func inode(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
@@ -83,10 +115,14 @@ func inodeOf(f *os.File) uint64 {
 type version struct {
 	path     string
 	inode    uint64
+	born     int64
 	modified int64
+	size     int64
 	current  bool
-	empty    bool
 }
+
+// made returns when v was made, as nearly as the file system says.
+func (v version) made() int64 { return cmp.Or(v.born, v.modified) }
 
 // rotatedSuffix fits app.log.1 and app.log-20270131, but nothing compressed.
 var rotatedSuffix = regexp.MustCompile(`^[._-][0-9][0-9._-]*$`)
@@ -120,7 +156,14 @@ func listVersions(path string) ([]version, error) {
 		if err != nil || !info.Mode().IsRegular() {
 			continue
 		}
-		v := version{path + suffix, inode(info), info.ModTime().UnixNano(), suffix == "", info.Size() == 0}
+		v := version{
+			path:     path + suffix,
+			inode:    inode(info),
+			born:     bornAt(unix.AT_FDCWD, path+suffix),
+			modified: info.ModTime().UnixNano(),
+			size:     info.Size(),
+			current:  suffix == "",
+		}
 		if v.current {
 			current = append(current, v)
 		} else {
@@ -150,7 +193,7 @@ func (v version) open() (*os.File, error) {
 // oldestAfter returns the first version that has anything and was written after a time.
 func oldestAfter(all []version, modified int64) (version, bool) {
 	for _, v := range all {
-		if !v.empty && (v.current || v.modified > modified) {
+		if v.size > 0 && (v.current || v.modified > modified) {
 			return v, true
 		}
 	}
@@ -159,66 +202,71 @@ func oldestAfter(all []version, modified int64) (version, bool) {
 
 // successor opens the version after the one described by info. There is none
 // until it has some bytes, since until then the writer may be using the old one.
-func successor(path string, info fs.FileInfo) (*os.File, error) {
+// It also reports whether the old one is gone from the versions, and not rotated.
+func successor(path string, info fs.FileInfo) (next *os.File, gone bool, err error) {
 	if now, err := os.Stat(path); err == nil && os.SameFile(now, info) {
-		return nil, nil
+		return nil, false, nil
 	}
 	all, err := versions(path)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	since := info.ModTime().UnixNano()
+	since, gone := info.ModTime().UnixNano(), true
 	for i, v := range slices.Backward(all) {
 		if v.inode == inode(info) {
-			all, since = all[i+1:], 0
+			all, since, gone = all[i+1:], 0, false
 			break
 		}
 	}
 	if v, ok := oldestAfter(all, since); ok {
-		return v.open()
+		next, err = v.open()
 	}
-	return nil, nil
+	return next, gone, err
 }
 
 // copySlack is how much older than the last read a copy may be: the file goes on
 // growing, and being read, between its copying and its truncation.
 const copySlack = int64(time.Minute)
 
-// resume opens the version that has p: the same file under whatever name, or else
-// the copy made before it was truncated. Failing both, it starts on the next one.
-func resume(path string, p place, log *slog.Logger) (*os.File, place, error) {
-	if p.Inode == 0 && p.Offset == 0 {
-		f, err := os.Open(path)
-		return f, place{Inode: inodeOf(f)}, err
-	}
-	all, err := versions(path)
-	if err != nil {
-		return nil, p, err
-	}
+// reopen opens the version that has p: the same file under whatever name, or else
+// the copy made before it was truncated. Failing both, it says what has become of
+// the file instead.
+func reopen(all []version, p place) (*os.File, place, emitter.Trouble, error) {
 	for _, same := range []bool{true, false} {
 		for _, v := range slices.Backward(all) {
-			if same != (v.inode == p.Inode) || !same && (p.Offset == 0 || v.modified < p.Modified-copySlack) {
+			mayBeCopy := p.Offset > 0 && v.modified >= p.Modified-copySlack
+			if same != p.isOf(v) || !same && !mayBeCopy {
 				continue
 			}
 			f, err := v.open()
 			if err != nil {
-				return nil, p, err
+				return nil, p, 0, err
 			}
 			if p.isIn(f) {
-				p.Inode = v.inode
-				return f, p, nil
+				p.Inode, p.Born = v.inode, v.born
+				return f, p, 0, nil
 			}
 			f.Close()
 		}
 	}
-	v, ok := oldestAfter(all, p.Modified)
-	if !ok {
-		return nil, p, errors.New("it is empty or missing")
+	if slices.ContainsFunc(all, p.isOf) {
+		return nil, p, emitter.SourceCut, nil
 	}
-	f, err := v.open()
+	return nil, p, emitter.SourceLost, nil
+}
+
+// openNext opens the oldest version of path that was written after a time, or the
+// current one if there is no such time, or no such version.
+func openNext(path string, modified int64) (*os.File, error) {
+	if modified == 0 {
+		return os.Open(path)
+	}
+	all, err := versions(path)
 	if err != nil {
-		return nil, p, err
+		return nil, err
 	}
-	log.Warn("the file last read was truncated, compressed or removed: any lines added to it since are lost", "next", v.path)
-	return f, place{Inode: v.inode, Modified: p.Modified}, nil
+	if v, ok := oldestAfter(all, modified); ok {
+		return v.open()
+	}
+	return os.Open(path)
 }

@@ -165,14 +165,14 @@ func FuzzSmallDecoders(f *testing.F) {
 	f.Add([]byte(`{"__CURSOR":"s=1","PRIORITY":[` + strings.Repeat("0,", 20_000) + `0]}`))
 	f.Add([]byte("<191>"))
 	f.Add([]byte("AAEC\n"))
-	f.Add(place{Inode: 1}.after(0, []byte("line\n"), 1).encode())
+	f.Add(place{}.after(0, []byte("line\n"), 1, 1).coarse().encode())
 	rule, _ := ParseRule([]string{"*.err"})
 	fuzz.Run(f, func(t *testing.T, b []byte) {
 		_, facility, severity, _ := parseJournal(b)
 		rule.matches(facility, severity)
 		rule.matchesSyslog(b)
 		(&base64Lines{in: newScanner(bytes.NewReader(b), 16)}).next()
-		if p := new(place); p.decode(b) == nil && !bytes.Equal(p.encode(), b) {
+		if p, err := decodePosition(b); err == nil && !bytes.Equal(p.encode(), b) {
 			t.Error("a position does not encode to what it was decoded from")
 		}
 	})

@@ -14,6 +14,7 @@ import (
 type sink struct {
 	emitter *emitter.Emitter
 	host    *emitter.Host
+	input   *emitter.Input  // of the host, for this adapter
 	abort   context.Context // ends when it is no use waiting for the emitter any longer
 	rule    Rule
 	linger  time.Duration
@@ -24,7 +25,7 @@ type sink struct {
 
 // put hands an entry over, waiting for room.
 func (s *sink) put(ctx context.Context, entry []byte) (emitter.Mark, error) {
-	mark, err := s.host.AppendWait(ctx, entry)
+	mark, err := s.input.AppendWait(ctx, entry)
 	if err == nil {
 		s.flushFor(entry)
 	}
