@@ -468,3 +468,22 @@ data: see [the emitter's cost](emitter-cost.md).
 
 Found by comparing hostile servers with killed ones: a p99 of 300 to 800 ms against 97. *Cause:* a peer's reads were paced,
 but any number could be under way at once. *Fix:* four fetches at once for each peer. See [liars and writes](liars-and-writes.md).
+
+### A server that lost its store, and kept its marks, said "ready" for ever
+
+Found by deleting parts of a data folder, where the tests had only ever deleted all of it. The marks said how far each
+peer's list had been read, in a file of their own. With the store gone and that file left, nothing was compared again.
+After seven servers in turn, every saved entry was gone. The marks were also times, so whatever peers wrote while their
+clocks were behind lay before the mark and was never listed. There are no marks now: see
+[ready-is-a-comparison.md](ready-is-a-comparison.md). (`TestAServerThatLosesOnlyItsStoreRefills`,
+`TestWhatWasWrittenUnderWrongClocksIsRepaired`)
+
+### A full disk counted as a failure of the peers
+
+A fetch that could not be stored was retried ever more rarely, up to five minutes apart, and counted as beyond repair.
+A fault of the server's own now counts for nothing, and is tried again each second. (`TestAFullDiskIsNoReasonToGiveUpOrToWaitLong`)
+
+### A server that lost files while it ran could sign for a rival
+
+Found by reading. The peers were asked for rivals only after a start. A loss now withdraws "ready" and makes every receipt
+wait for the peers, from the moment that the store counts it. (`TestNothingHeardBeforeAPauseOrALossCounts`)

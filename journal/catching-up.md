@@ -1,5 +1,8 @@
 # Catching up: two steps, marks, and asking before voting
 
+The marks described here lost saved entries, and are gone: see [ready-is-a-comparison.md](ready-is-a-comparison.md).
+The argument for the two steps still holds.
+
 ## The problem
 
 Seven receipts less three liars leave exactly four shares. The margin comes from getting every batch to all ten, so a

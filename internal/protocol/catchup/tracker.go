@@ -381,8 +381,13 @@ func (t *Tracker) endTurn(end TurnEnded, now time.Duration) {
 		return
 	}
 	delete(t.holes, h.stream)
-	if t.fourDoubt(h.stream) {
-		t.addHole(h.stream, now) // by lists that were read during the exam
+
+	// Lists may have been read during the exam. They can show a new hole. And the exam
+	// has not cleared the doubts of peers that were first heard since it began.
+	_, inFrontier := t.frontier[h.stream]
+	hasHeardMore := t.unheard() < exam.unheard
+	if t.fourDoubt(h.stream) || inFrontier && hasHeardMore {
+		t.addHole(h.stream, now)
 	}
 }
 

@@ -1,0 +1,192 @@
+package catchup
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+)
+
+// A record is a checkpoint or a batch of a small made-up stream.
+type record struct {
+	epoch, index     uint32
+	checkpoint, prev byte
+	hash             byte
+}
+
+// forked is three epochs with a thief's branch: a rival for the last batch of the
+// first epoch, and a rival second epoch that follows from it.
+var forked = []record{
+	{epoch: 1, index: 0, checkpoint: 10, hash: 10},
+	{epoch: 1, index: 1, checkpoint: 10, prev: 10, hash: 11},
+	{epoch: 1, index: 2, checkpoint: 10, prev: 11, hash: 12},
+	{epoch: 2, index: 0, checkpoint: 20, prev: 12, hash: 20},
+	{epoch: 2, index: 1, checkpoint: 20, prev: 20, hash: 21},
+	{epoch: 3, index: 0, checkpoint: 30, prev: 21, hash: 30},
+	{epoch: 1, index: 2, checkpoint: 10, prev: 11, hash: 92},
+	{epoch: 2, index: 0, checkpoint: 93, prev: 92, hash: 93},
+}
+
+func (r record) span() chain.Span {
+	return chain.Span{
+		Checkpoint: chain.Hash{r.checkpoint},
+		Indexes:    chain.Only(r.index),
+		Prev:       chain.Hash{r.prev},
+		Tip:        chain.Hash{r.hash},
+		FirstSeq:   1,
+		NextSeq:    1,
+	}
+}
+
+// A disk holds the records of forked whose bits are set.
+type disk int
+
+func (d disk) records() []record {
+	var held []record
+	for i, r := range forked {
+		if d>>i&1 == 1 {
+			held = append(held, r)
+		}
+	}
+	return held
+}
+
+func (d disk) outline(epoch uint32) *chain.Outline {
+	outline := &chain.Outline{Epoch: epoch}
+	for _, r := range d.records() {
+		if r.epoch == epoch {
+			outline.Add(r.span())
+		}
+	}
+	return outline
+}
+
+func (d disk) stretches() []chain.Stretch {
+	var holdings chain.Holdings
+	for epoch := uint32(1); epoch <= 3; epoch++ {
+		if outline := d.outline(epoch); len(outline.Spans) > 0 {
+			holdings.Put(*outline)
+		}
+	}
+	return holdings.Stretches()
+}
+
+func (d disk) holdsHash(_ chain.Hash, index uint32, hash chain.Hash) (bool, error) {
+	return slices.ContainsFunc(d.records(), func(r record) bool { return r.index == index && hash == chain.Hash{r.hash} }), nil
+}
+
+func (d disk) holdsSpan(epoch uint32, span *chain.Span) bool {
+	lacking, _ := Lacking(d.outline(epoch), &chain.Outline{Spans: []chain.Span{*span}}, d.holdsHash)
+	return len(lacking) == 0
+}
+
+func knowsNothing(uint32, *chain.Span) bool { return false }
+
+// Every pair of disks is compared. Nothing that the peer has and we lack may go
+// unnoticed, and equal disks must not cause any work.
+func TestComparingMissesNothingOnAnyPairOfDisks(t *testing.T) {
+	disks := disk(1) << len(forked)
+	stretches := make([][]chain.Stretch, disks)
+	for d := range disks {
+		stretches[d] = d.stretches()
+	}
+	for own := range disks {
+		for theirs := range disks {
+			doubts := Doubts(stretches[own], stretches[theirs], own.holdsSpan)
+			vagueDoubts := Doubts(stretches[own], stretches[theirs], knowsNothing)
+			if own == theirs && len(vagueDoubts) > 0 {
+				t.Fatalf("two disks with %08b doubt each other's epochs %v", own, vagueDoubts)
+			}
+			lacksOf := map[uint32]bool{}
+			for _, r := range (theirs &^ own).records() {
+				lacksOf[r.epoch] = true
+				if !doubts.Has(r.epoch) || !vagueDoubts.Has(r.epoch) {
+					t.Fatalf("holding %08b against %08b, epoch %d is not in doubt", own, theirs, r.epoch)
+				}
+			}
+			for epoch := uint32(1); epoch <= 3; epoch++ {
+				lacking, _ := Lacking(own.outline(epoch), theirs.outline(epoch), own.holdsHash)
+				if lacksOf[epoch] != (len(lacking) > 0) {
+					t.Fatalf("holding %08b against %08b, epoch %d is said to lack %v", own, theirs, epoch, lacking)
+				}
+			}
+		}
+	}
+}
+
+// chainOf returns a whole stretch of a stream without forks.
+func chainOf(first, last uint32) chain.Stretch {
+	checkpoint := chain.Hash{byte(last), byte(last >> 8), byte(last >> 16)}
+	return chain.Stretch{Epochs: chain.Range{First: first, Last: last}, Whole: true, Checkpoint: checkpoint, Tip: checkpoint}
+}
+
+// Ninety days are 129,600 epochs. An exam must find one that is missing among them
+// without going through the others, even if it then cannot be fetched.
+func TestAnExamDoesNotGoThroughWhatIsHeld(t *testing.T) {
+	const last, missing = 129_600, 70_000
+	own := []chain.Stretch{chainOf(1, missing-1), chainOf(missing+1, last-1)}
+	theirs := []chain.Stretch{chainOf(1, last)}
+	var claims [10]*Claim
+	for peer := range 4 {
+		claims[peer] = &Claim{Stretches: theirs, Doubts: Doubts(own, theirs, knowsNothing)}
+	}
+
+	exam := newExam(chain.Stream{}, claims, 0)
+	var looked uint64
+	for page, more := exam.NextPage(own); more; page, more = exam.NextPage(own) {
+		looked += Ranges{page}.Count()
+		for epoch := page.First; epoch <= page.Last; epoch++ {
+			for peer := range 4 {
+				if stretchAt(own, epoch) != nil {
+					exam.Clear(peer, epoch, own)
+				}
+			}
+		}
+		exam.EndPage(page, true, false)
+	}
+	if want := RangesOf(chain.Only(missing), chain.Only(last)); !slices.Equal(exam.failed, want) {
+		t.Errorf("it found %v lacking, want %v", exam.failed, want)
+	}
+	if looked > 4 {
+		t.Errorf("it looked at %d epochs", looked)
+	}
+}
+
+func TestAnExamSkipsEpochsThatDoNotExist(t *testing.T) {
+	vague := []chain.Stretch{{Epochs: chain.Range{First: 1, Last: 1<<28 - 1}}}
+	var claims [10]*Claim
+	for peer := range 4 {
+		claims[peer] = &Claim{Stretches: vague, Doubts: Doubts(nil, vague, knowsNothing)}
+	}
+	exam := newExam(chain.Stream{}, claims, 0)
+	for pages := 0; ; pages++ {
+		page, more := exam.NextPage(nil)
+		if !more {
+			return
+		}
+		if pages > 30 {
+			t.Fatalf("after %d empty pages it is at %v", pages, page)
+		}
+		for peer := range 4 {
+			exam.ClearAbsent(peer, Ranges{page})
+		}
+		exam.EndPage(page, true, true)
+	}
+}
+
+func TestCondensingLeavesNoEpochOut(t *testing.T) {
+	var stretches []chain.Stretch
+	for i := range uint32(chain.MaxStretches) {
+		stretches = append(stretches, chainOf(10*i+1, 10*i+5))
+		condensed := Condense(stretches)
+		if len(condensed) > maxClaimStretches {
+			t.Fatalf("%d stretches are left", len(condensed))
+		}
+		for _, s := range stretches {
+			kept := stretchAt(condensed, s.Epochs.First)
+			if kept == nil || !kept.Epochs.Has(s.Epochs.Last) || kept.Whole && *kept != s {
+				t.Fatalf("%v has become %v", s, kept)
+			}
+		}
+	}
+}

@@ -1,0 +1,263 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+)
+
+const self = 9
+
+var (
+	web      = chain.Stream{Host: "web", Life: 1}
+	savedAt  = chain.Position{Epoch: 5}
+	liveAt   = chain.Position{Epoch: 6, Index: 1}
+	longTime = time.Hour
+)
+
+// A bench drives a tracker by hand.
+type bench struct {
+	*Tracker
+	t     *testing.T
+	now   time.Duration
+	turns []*Turn // handed out and not yet ended
+}
+
+func newBench(t *testing.T) *bench { return &bench{Tracker: NewTracker(self), t: t} }
+
+func (b *bench) step(event Event) { b.turns = append(b.turns, b.Step(event, b.now)...) }
+
+func (b *bench) wait(d time.Duration) {
+	b.now += d
+	b.step(Tick{})
+}
+
+// list has some peers show epoch 5 of these streams, which the server lacks.
+func (b *bench) list(peers disperse.Set, streams ...chain.Stream) {
+	for peer := range peers.All() {
+		claims := map[chain.Stream]*Claim{}
+		for _, stream := range streams {
+			claims[stream] = &Claim{Stretches: []chain.Stretch{chainOf(5, 5)}, Doubts: Ranges{chain.Only(5)}, Entries: 10}
+		}
+		b.step(ListRead{Round: b.Round(), Peer: peer, Claims: claims})
+	}
+}
+
+// endTurn ends the oldest turn, which either fills its epoch or fails at it.
+func (b *bench) endTurn(filled, allAnswered bool) {
+	b.t.Helper()
+	if len(b.turns) == 0 {
+		b.t.Fatal("no turn is under way")
+	}
+	turn := b.turns[0]
+	b.turns = b.turns[1:]
+	page := chain.Only(5)
+	if filled {
+		for peer := range turn.Exam.Doubters(page).All() {
+			turn.Exam.Clear(peer, 5, nil)
+		}
+	}
+	failed := turn.Exam.EndPage(page, allAnswered, false)
+	b.step(TurnEnded{Turn: turn, Fetched: filled, Failed: failed, Over: true})
+}
+
+func (b *bench) expect(state, stateForWeb chain.State, unrepaired uint64) {
+	b.t.Helper()
+	v := b.View(b.now)
+	if v.State != state || v.StateFor(web.Host) != stateForWeb || v.Unrepaired != unrepaired {
+		b.t.Fatalf("it is %v, %v for the host, with %d unrepaired; want %v, %v, %d",
+			v.State, v.StateFor(web.Host), v.Unrepaired, state, stateForWeb, unrepaired)
+	}
+}
+
+func peers(first, last int) disperse.Set {
+	var set disperse.Set
+	for peer := first; peer <= last; peer++ {
+		set = set.With(peer)
+	}
+	return set
+}
+
+// Each of the nine peers either has a batch that this server lacks or does not, and
+// is either heard or not. The lists come in the order of the peers, so every order of
+// arrival is among the cases too.
+func TestEveryMixOfHoldersAndSilentPeers(t *testing.T) {
+	for holders := range peers(0, 8) + 1 {
+		for heard := range peers(0, 8) + 1 {
+			b := newBench(t)
+			for peer := range heard.All() {
+				if holders.Has(peer) {
+					b.list(peers(peer, peer), web)
+				} else {
+					b.list(peers(peer, peer))
+				}
+			}
+			soon, later := b.View(0), b.View(longTime)
+			fail := func(why string) {
+				t.Fatalf("with holders %09b and heard %09b, %s", holders, heard, why)
+			}
+
+			if (soon.State == chain.Starting) != (heard.Len() < Witnesses) {
+				fail("it is " + soon.State.String())
+			}
+			if (len(b.turns) > 0) != ((holders & heard).Len() >= disperse.Needed) {
+				fail("it fetches although it cannot, or does not although it can")
+			}
+			mayBeSaved := holders.Len() >= disperse.Needed
+			if mayBeSaved && !later.NeedsPeerCheck(web, savedAt, 1) {
+				fail("a rival would get a receipt")
+			}
+			if mayBeSaved && (soon.State == chain.Ready || later.StateFor(web.Host) == chain.Ready) {
+				fail("it testifies that it has everything")
+			}
+			if mayBeSaved && later.State == chain.Ready && later.Unrepaired == 0 {
+				fail("the status hides the hole")
+			}
+			if heard.Len() >= Witnesses && later.NeedsPeerCheck(web, liveAt, 1) {
+				fail("live writes wait for the peers")
+			}
+
+			// Liars are all that claim something, or are silent.
+			liars := holders | peers(0, 8)&^heard
+			unmoved := later.StateFor(web.Host) == chain.Ready && later.IsSure() && later.Unrepaired == 0
+			if liars.Len() <= disperse.Liars && !unmoved {
+				fail("three peers have held it back")
+			}
+		}
+	}
+}
+
+func TestAFilledHoleMakesItReadyAndSure(t *testing.T) {
+	b := newBench(t)
+	b.list(peers(0, 5), web)
+	b.expect(chain.CatchingUp, chain.CatchingUp, 0)
+	b.endTurn(true, true) // it began with four lists, and so says nothing of the other two
+	b.expect(chain.CatchingUp, chain.CatchingUp, 0)
+	b.endTurn(true, true)
+	b.expect(chain.Ready, chain.Ready, 0)
+	if !b.View(b.now).IsSure() {
+		t.Error("offers still need a peer check")
+	}
+}
+
+func TestNothingHeardBeforeAPauseOrALossCounts(t *testing.T) {
+	for _, event := range []Event{Paused{}, FilesLost{}, PeerFailed{Round: 1, Peer: 0}} {
+		b := newBench(t)
+		b.list(peers(0, 5))
+		b.expect(chain.Ready, chain.Ready, 0)
+		earlier := b.Round()
+
+		b.step(event)
+		for peer := range 9 {
+			b.step(ListRead{Round: earlier, Peer: peer})
+		}
+		b.list(peers(1, 5))
+		b.expect(chain.CatchingUp, chain.CatchingUp, 0)
+		_, isLoss := event.(FilesLost)
+		if b.View(b.now).NeedsPeerCheck(web, liveAt, 1) != isLoss {
+			t.Errorf("after %T, a peer check is needed: %v", event, !isLoss)
+		}
+		b.list(peers(6, 6))
+		b.expect(chain.Ready, chain.Ready, 0)
+	}
+}
+
+func TestAHoleThatKeepsFailingIsSetAsideAndTriedAgain(t *testing.T) {
+	for _, allAnswered := range []bool{true, false} {
+		b := newBench(t)
+		b.list(peers(4, 8))
+		b.list(peers(0, 3), web)
+		for range maxFailedTurns {
+			b.expect(chain.CatchingUp, chain.CatchingUp, 0)
+			b.endTurn(false, allAnswered)
+			b.wait(longestRest)
+		}
+		stateForWeb := chain.CatchingUp
+		if allAnswered {
+			stateForWeb = chain.Ready // what is left was never saved
+		}
+		b.expect(chain.Ready, stateForWeb, 1)
+
+		// Lists that say the same again must not make it unready again.
+		b.list(peers(0, 3), web)
+		b.expect(chain.Ready, stateForWeb, 1)
+		for len(b.turns) > 0 {
+			b.endTurn(true, true)
+		}
+		b.expect(chain.Ready, chain.Ready, 0)
+	}
+}
+
+func TestAFullDiskIsNoReasonToGiveUpOrToWaitLong(t *testing.T) {
+	b := newBench(t)
+	b.list(peers(0, 8), web)
+	for range 100 {
+		turn := b.turns[0]
+		b.turns = nil
+		b.step(TurnEnded{Turn: turn, OwnFault: true})
+		b.expect(chain.CatchingUp, chain.CatchingUp, 0)
+		b.wait(ownFaultRest)
+		if len(b.turns) != 1 {
+			t.Fatal("it has not been tried again")
+		}
+	}
+}
+
+func TestALaterHoleMarksItsHostAndKeepsTheServerBackOnlyIfItLasts(t *testing.T) {
+	b := newBench(t)
+	b.list(peers(0, 8))
+	b.list(peers(0, 3), web)
+	b.expect(chain.Ready, chain.CatchingUp, 0)
+	if behind := b.View(b.now).BehindEntries; behind != 10 {
+		t.Errorf("it is behind by %d entries", behind)
+	}
+	b.wait(2 * overdueAfter)
+	b.expect(chain.CatchingUp, chain.CatchingUp, 0)
+}
+
+func TestStolenHostsLeaveTurnsForTheOthers(t *testing.T) {
+	b := newBench(t)
+	var stolen []chain.Stream
+	for life := range uint32(100) {
+		stolen = append(stolen, chain.Stream{Host: "stolen", Life: life + 1})
+	}
+	b.list(peers(0, 8), stolen...)
+	for b.View(b.now).State != chain.Ready {
+		b.endTurn(false, false)
+		b.wait(longestRest)
+	}
+	if len(b.turns) != setAsideTurns {
+		t.Fatalf("%d turns are under way", len(b.turns))
+	}
+	b.list(peers(0, 8), append(stolen, web)...)
+	if last := b.turns[len(b.turns)-1]; last.Exam.Stream != web {
+		t.Error("an honest host's hole waits for the stolen hosts")
+	}
+}
+
+// A wiped server of a very large fleet cannot keep all that its peers list. It has to
+// take writes all the same, and may not vote on its own word meanwhile.
+func TestListsThatOverflowLetItStartButNotVouch(t *testing.T) {
+	b := newBench(t)
+	for peer := range 9 {
+		b.step(ListRead{Round: b.Round(), Peer: peer, Overflowed: true})
+	}
+	b.expect(chain.CatchingUp, chain.CatchingUp, 0)
+	if !b.View(b.now).NeedsPeerCheck(web, liveAt, 1) {
+		t.Error("it votes without having compared everything")
+	}
+}
+
+// BenchmarkLevelList is the comparison of one peer's list of a fleet of 40,000 hosts.
+func BenchmarkLevelList(b *testing.B) {
+	own, theirs := []chain.Stretch{chainOf(1, 129_600)}, []chain.Stretch{chainOf(2, 129_600)}
+	for b.Loop() {
+		for range 40_000 {
+			if Doubts(own, theirs, knowsNothing).Has(129_600) {
+				b.Fatal("in doubt")
+			}
+		}
+	}
+}
