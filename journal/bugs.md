@@ -168,6 +168,13 @@ since Pebble does not run on that one. Pebble takes a failed manifest write as f
 the server stopped serving what it held and did not start again. Now a failed write only has the catalogue reopened, and
 on a full disk it is read in place while its changes stay in memory (`overlay.go`).
 
+### After a failed write, Pebble retried without a pause, or panicked
+
+Found by the first schedule of the simulator, whose clock stood still. Pebble expects the process to end when its manifest
+cannot be written. We keep it alive, and it then flushed again and again, on a whole core, until the catalogue was
+reopened. A failed sync of its folder is a panic. Each opening now writes through a fuse (`fuse.go`), which hides those two
+failures, lets no later change through, and slows the retries down (`TestTheCatalogueOutlastsADiskThatFailsAtAnyStep`).
+
 ### A silent stream kept a whole log's index alive
 
 Found by looking for the cause of a server's 2.5 GB on real machines. Each stream pointed to its part of the last log

@@ -51,3 +51,28 @@ func TestOneCallerAtATime(t *testing.T) {
 		t.Errorf("counted %d turns, want %d", count, callers*turns)
 	}
 }
+
+func TestAWriterWaitsForEarlierReadersAndHoldsUpLaterOnes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var lock RWLock
+		var callers sync.WaitGroup
+		began := time.Now()
+		call := func(enter, leave func(), want time.Duration) {
+			callers.Go(func() {
+				enter()
+				defer leave()
+				if waited := time.Since(began); waited != want {
+					t.Errorf("a caller waited %v, want %v", waited, want)
+				}
+				time.Sleep(time.Second)
+			})
+			synctest.Wait()
+		}
+		call(lock.RLock, lock.RUnlock, 0)
+		call(lock.RLock, lock.RUnlock, 0)
+		call(lock.Lock, lock.Unlock, time.Second)
+		call(lock.RLock, lock.RUnlock, 2*time.Second)
+		callers.Wait()
+	})
+}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/codec"
+	"github.com/shardwitness/shardwitness/internal/gate"
 )
 
 // The first byte of a key. Rows of fresh segments live for minutes, so they
@@ -32,7 +33,7 @@ type catalogue struct {
 	files  vfs.FS
 	logger *slog.Logger
 
-	mu       sync.RWMutex // held exclusively to close or replace db
+	mu       gate.RWLock // held exclusively to close or replace db
 	db       *pebble.DB
 	made     uint64      // how many there have been
 	closed   bool        // for good
@@ -82,7 +83,7 @@ func (c *catalogue) reopen(overlaid bool) (err error) {
 
 func (c *catalogue) options() *pebble.Options {
 	o := &pebble.Options{
-		FS: c.files, DisableWAL: true, MemTableSize: 32 << 20, CacheSize: 128 << 20, MaxOpenFiles: 512,
+		FS: c.fusedFiles(), DisableWAL: true, MemTableSize: 32 << 20, CacheSize: 128 << 20, MaxOpenFiles: 512,
 		// A write must not wait for a flush, which on a full disk never ends.
 		MemTableStopWritesThreshold: 1 << 10, L0StopWritesThreshold: 1 << 20,
 		FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLogger{c},
@@ -95,6 +96,14 @@ func (c *catalogue) options() *pebble.Options {
 		o.FS, o.DisableAutomaticCompactions = &overlay{FS: vfs.NewMem(), disk: c.files}, true
 	}
 	return o
+}
+
+// fusedFiles returns the catalogue's files behind a new fuse, if they are on a disk.
+func (c *catalogue) fusedFiles() vfs.FS {
+	if files, onDisk := c.files.(pebbleFS); onDisk {
+		return pebbleFS{disk: &fuse{FS: files.disk, onBlown: c.fail}}
+	}
+	return c.files
 }
 
 func (c *catalogue) fail(err error) {
