@@ -22,6 +22,7 @@ const (
 	PromiseQuorum  = "P5"
 	PromiseGenuine = "P6"
 	FalseAlarm     = "false-alarm" // a verdict or finding that nothing in the run explains
+	FalseReady     = "false-ready" // a server said that it was ready, and lacked what was saved
 	Progress       = "progress"    // a process crashed, or something that had to end did not
 )
 

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/troubled"
 )
 
 const (
@@ -38,12 +40,32 @@ func (c *Cluster) StartHostile(ctx context.Context, how string, servers ...int) 
 	})
 }
 
-func (c *Cluster) start(ctx context.Context, n int, how string) error {
-	cmd := exec.Command(c.Programs.Shardwitness(), "serve", "--metrics", c.MetricsAddress(n), "--pprof")
-	if how != "" {
-		cmd = exec.Command(c.Programs.Swlab(), "hostile", "--how", how, "--collusion", filepath.Join(c.Dir, "collusion"))
+// Trouble sets the clock of server n wrong, or fills its disk. It works on a running
+// server only if it was also called, perhaps with no trouble, before that started.
+func (c *Cluster) Trouble(n int, t troubled.Trouble) error {
+	return t.Write(c.serverPath(n, "trouble"))
+}
+
+// command returns the command line of server n.
+func (c *Cluster) command(n int, how string) []string {
+	troubleFile := c.serverPath(n, "trouble")
+	_, err := os.Stat(troubleFile)
+	mayHaveTrouble := err == nil
+	var args []string
+	switch {
+	case how != "":
+		args = []string{c.Programs.Swlab(), "hostile", "--how", how, "--collusion", filepath.Join(c.Dir, "collusion")}
+	case mayHaveTrouble:
+		args = []string{c.Programs.Swlab(), "troubled", "--trouble", troubleFile}
+	default:
+		args = []string{c.Programs.Shardwitness(), "serve", "--metrics", c.MetricsAddress(n), "--pprof"}
 	}
-	cmd.Args = append(cmd.Args, "--cluster", c.File(), "--identity", c.Identity(n), "--data", c.Data(n), "--listen", c.listenAddress(n))
+	return append(args, "--cluster", c.File(), "--identity", c.Identity(n), "--data", c.Data(n), "--listen", c.listenAddress(n))
+}
+
+func (c *Cluster) start(ctx context.Context, n int, how string) error {
+	args := c.command(n, how)
+	cmd := exec.Command(args[0], args[1:]...)
 	log, err := os.OpenFile(c.Log(n), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err

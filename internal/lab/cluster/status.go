@@ -63,11 +63,17 @@ func (c *Cluster) ReadySince(ctx context.Context, n int, steady time.Duration) (
 	}
 }
 
-func askReady(ctx context.Context, client *wire.Client, n int) error {
+// AskStatus returns what server n says of itself, and does not wait long for it.
+func AskStatus(ctx context.Context, client *wire.Client, n int) (status wire.Status, err error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	var status wire.Status
-	if err := client.AskOne(ctx, n, &wire.AskStatus{}, &status); err != nil {
+	err = client.AskOne(ctx, n, &wire.AskStatus{}, &status)
+	return status, err
+}
+
+func askReady(ctx context.Context, client *wire.Client, n int) error {
+	status, err := AskStatus(ctx, client, n)
+	if err != nil {
 		return err
 	}
 	if status.State != chain.Ready || status.BehindEntries > 0 {

@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,11 +16,9 @@ import (
 	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/lab/check"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
+	"github.com/shardwitness/shardwitness/internal/lab/troubled"
 	"github.com/shardwitness/shardwitness/internal/lab/workload"
 )
-
-// maxRollback bounds how much older the disk is that a rollback brings back.
-const maxRollback workload.Seconds = 10
 
 func (r *run) now() workload.Seconds { return seconds(time.Since(r.start)) }
 
@@ -33,7 +32,7 @@ func (r *run) sleepUntil(ctx context.Context, at workload.Seconds) error {
 // ended no fault begins, and all are lifted.
 func (r *run) cause(ctx, loading context.Context, i int) (struck bool, err error) {
 	f := r.workload.Faults[i]
-	if f.Do == workload.Rollback && r.sleepUntil(loading, max(f.At/2, f.At-maxRollback)) == nil {
+	if f.NeedsOlderCopy() && r.sleepUntil(loading, max(f.At/2, f.At-maxRollback)) == nil {
 		if err := r.toServers(f, func(s *server) error { return s.snapshot(i) }); err != nil {
 			return false, err
 		}
@@ -68,6 +67,12 @@ func describe(f workload.Fault) string {
 	if f.How != "" {
 		text += " (" + f.How + ")"
 	}
+	if f.Offset != 0 {
+		text += fmt.Sprintf(" (%+g s)", f.Offset)
+	}
+	if f.Running {
+		text += " while running"
+	}
 	if len(f.Servers) > 0 {
 		text += fmt.Sprint(", servers ", f.Servers)
 	}
@@ -97,7 +102,11 @@ func (r *run) watchCatchUp(ctx context.Context, i int) {
 	var wg sync.WaitGroup
 	for j, n := range servers {
 		wg.Go(func() {
+			// The sighting goes on beside the wait, so that it does not count as catching up.
+			sighted := make(chan error, 1)
+			go func() { sighted <- r.servers[n].sight(ctx, i) }()
 			since, err := r.servers[n].recovered(ctx)
+			err = errors.Join(err, <-sighted)
 			if took[j] = seconds(since.Sub(r.start) - window.End().Duration()); err != nil {
 				took[j] = -1
 			}
@@ -129,6 +138,7 @@ type server struct {
 	mu          sync.Mutex
 	faults      []int
 	state       state
+	past        past
 	silentSince time.Time
 	lost        bool // it crashed, and that has been reported
 }
@@ -136,6 +146,7 @@ type server struct {
 type state struct {
 	down, paused, cut bool
 	how               string
+	trouble           troubled.Trouble
 }
 
 func (s *server) faulty() bool {
@@ -145,11 +156,17 @@ func (s *server) faulty() bool {
 }
 
 // recovered waits until s is ready and no fault is upon it, since a liar's word is worth nothing.
+// Nor is that of a server which has not had the time to notice damage.
 func (s *server) recovered(ctx context.Context) (time.Time, error) {
 	for {
-		since, err := s.cluster.ReadySince(ctx, s.n, steady)
-		if err != nil || !s.faulty() {
+		before, _ := s.calm()
+		since, err := s.cluster.ReadySince(ctx, s.n, max(steady, time.Until(before.mayNotKnowUntil())))
+		if err != nil {
 			return since, err
+		}
+		after, calm := s.calm()
+		if calm && after.damaged.Equal(before.damaged) {
+			return since, nil
 		}
 	}
 }
@@ -166,6 +183,7 @@ func (s *server) snapshot(fault int) error {
 
 func (s *server) begin(ctx context.Context, fault int) error {
 	s.faults = append(s.faults, fault)
+	s.past.changes++
 	if err := s.settle(ctx); err != nil {
 		return err
 	}
@@ -174,12 +192,37 @@ func (s *server) begin(ctx context.Context, fault int) error {
 		return s.cluster.Wipe(s.n)
 	case workload.Rollback:
 		return s.cluster.Rollback(s.n, strconv.Itoa(fault))
+	case workload.Damage:
+		return s.damage(fault)
+	}
+	return nil
+}
+
+func (s *server) damage(fault int) error {
+	done, err := s.cluster.Damage(s.n, s.workload.Faults[fault].How, strconv.Itoa(fault), s.workload.FaultRandom(fault, s.n))
+	s.past.damaged = time.Now()
+	s.say("server %d: %s", s.n, strings.Join(done, "; "))
+	return err
+}
+
+// prepareTrouble has the servers whose clock or disk a fault will touch run in the lab's own way from the start.
+func (r *run) prepareTrouble() error {
+	for _, f := range r.workload.Faults {
+		if f.Do != workload.Clock && f.Do != workload.Full {
+			continue
+		}
+		err := r.toServers(f, func(s *server) error { return r.cluster.Trouble(s.n, troubled.Trouble{}) })
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
 func (s *server) end(ctx context.Context, fault int) error {
 	s.faults = slices.DeleteFunc(s.faults, func(i int) bool { return i == fault })
+	s.past.changes++
+	s.past.lifted = time.Now()
 	return s.settle(ctx)
 }
 
@@ -192,6 +235,12 @@ func (s *server) wanted() (want state) {
 			want.cut = true
 		case workload.Hostile:
 			want.how = f.How
+		case workload.Clock:
+			want.trouble.ClockOffset = f.Offset.Duration()
+		case workload.Full:
+			want.trouble.DiskFull = true
+		case workload.Damage:
+			want.down = want.down || !f.Running
 		default:
 			want.down = true
 		}
@@ -212,6 +261,9 @@ func (s *server) settle(ctx context.Context) error {
 		have.down = true
 	}
 	var errs []error
+	if want.trouble != have.trouble {
+		errs = append(errs, s.cluster.Trouble(s.n, want.trouble))
+	}
 	if want.cut != have.cut {
 		errs = append(errs, s.cluster.Cut(s.n, want.cut))
 	}
@@ -219,6 +271,7 @@ func (s *server) settle(ctx context.Context) error {
 		errs = append(errs, s.cluster.Stop(s.n))
 	} else {
 		if have.down || want.how != have.how {
+			s.past.started = time.Now()
 			errs, have.paused, s.lost = append(errs, s.cluster.StartHostile(ctx, want.how, s.n)), false, false
 		}
 		if want.paused && !have.paused {

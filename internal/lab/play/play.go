@@ -25,13 +25,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/workload"
 )
 
-const (
-	// steady is how long a server must say that it is ready before it is believed.
-	steady = 3 * time.Second
-	// catchUpPatience, and the length of the run, is how long servers may take to get ready.
-	catchUpPatience = 2 * time.Minute
-)
-
 // Options say how to play. Zero values work, except for Patience.
 type Options struct {
 	load.Tuning
@@ -59,8 +52,12 @@ type run struct {
 	struck  atomic.Int32
 	excused bool // the load ended while too many servers were faulty to save the rest
 
-	mu       sync.Mutex
-	silences []check.Silence
+	loadEnded   time.Time
+	allCaughtUp bool
+
+	mu        sync.Mutex
+	silences  []check.Silence
+	sightings []sighting
 }
 
 // Run plays w. A broken promise is not an error: it is in the result.
@@ -84,7 +81,11 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (result *check.Re
 	if err != nil {
 		return nil, nil, err
 	}
+	owed := r.awaitNotice(ctx, r.loadEnded)
 	if err := r.rebuild(ctx); err != nil {
+		return nil, nil, err
+	}
+	if err := r.checkHoldings(ctx, owed); err != nil {
 		return nil, nil, err
 	}
 	s, saved := r.result.Summary(r.windows), int64(r.result.SavedBytes)
@@ -132,6 +133,9 @@ func (r *run) setUp(ctx context.Context, dir string) (err error) {
 	}
 	for _, n := range cluster.All() {
 		r.servers = append(r.servers, &server{run: r, n: n})
+	}
+	if err := r.prepareTrouble(); err != nil {
+		return err
 	}
 	if err := r.cluster.Up(ctx); err != nil {
 		return err
@@ -187,6 +191,7 @@ func (r *run) write(outer context.Context) error {
 			return err
 		}
 		r.say("the load has ended")
+		r.loadEnded = time.Now()
 		r.excused = r.faulty() > disperse.Liars
 		loaded()
 		patience := catchUpPatience + r.workload.Duration.Duration()
@@ -196,14 +201,15 @@ func (r *run) write(outer context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	r.awaitReady(healing)
+	r.awaitReady(healing, steady)
 	catchingUp.Wait()
 	return outer.Err()
 }
 
-// awaitReady waits until every server has caught up.
-func (r *run) awaitReady(ctx context.Context) {
+// awaitReady waits until every server has said for some time that it has caught up.
+func (r *run) awaitReady(ctx context.Context, steady time.Duration) {
 	var wg sync.WaitGroup
+	var caughtUp atomic.Int32
 	for _, s := range r.servers {
 		wg.Go(func() {
 			if s.crashed() {
@@ -211,10 +217,13 @@ func (r *run) awaitReady(ctx context.Context) {
 			}
 			if _, err := r.cluster.ReadySince(ctx, s.n, steady); err != nil {
 				r.result.Violate(check.Progress, "%v\n%s", err, cluster.Tail(r.cluster.Log(s.n)))
+				return
 			}
+			caughtUp.Add(1)
 		})
 	}
 	wg.Wait()
+	r.allCaughtUp = caughtUp.Load() == disperse.Servers
 }
 
 // settle waits until the data folders have stopped changing in size. Servers

@@ -39,6 +39,11 @@ func Random(seed int64) *Workload {
 	for range faults {
 		w.Faults = append(w.Faults, w.randomFault(r))
 	}
+	// These kinds have a source of their own, so that a seed keeps the faults that it had before them.
+	later := rand.New(rand.NewPCG(uint64(seed), 1))
+	for range later.IntN(1+faults/2) + later.IntN(2) {
+		w.Faults = append(w.Faults, w.randomMachineFault(later))
+	}
 	slices.SortStableFunc(w.Faults, func(a, b Fault) int { return int(a.At.Duration() - b.At.Duration()) })
 	servers, liars := r.Perm(disperse.Servers), oneOf(r, 0, 1, 3, 3, 3)
 	w.Rebuild = Rebuild{Hostile: servers[:liars], How: oneOf(r, hostile.Hows...), Down: servers[liars:][:oneOf(r, 0, 0, 0, 1, 3)]}
@@ -57,6 +62,22 @@ func (w *Workload) randomFault(r *rand.Rand) Fault {
 	}
 	if f.Do == Hostile {
 		f.How = oneOf(r, hostile.Hows...)
+	}
+	return f
+}
+
+// randomMachineFault draws damage to files, a wrong clock or a full disk.
+func (w *Workload) randomMachineFault(r *rand.Rand) Fault {
+	const hour, year = 3600, 365 * 24 * 3600
+	f := Fault{Period: w.randomPeriod(r), Do: oneOf(r, Damage, Damage, Damage, Clock, Full)}
+	f.Servers = r.Perm(disperse.Servers)[:oneOf(r, 1, 3, 4, 9, 10)]
+	switch f.Do {
+	case Damage:
+		f.Servers = f.Servers[:min(len(f.Servers), oneOf(r, 1, 2, 3, 3))]
+		f.How = oneOf(r, Damages...)
+		f.Running = r.IntN(2) == 0
+	case Clock:
+		f.Offset = oneOf[Seconds](r, -year, -hour, -30, 30, hour, year)
 	}
 	return f
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
@@ -22,6 +23,7 @@ const (
 	maxHosts    = 1 << 20
 	maxRate     = 1e8
 	maxSeconds  = 1e6
+	maxOffset   = 1e8 // seconds: some three years, so the lab's grant stays in force
 	maxDuration = 6 * 3600
 	maxSize     = 16 << 20 // more than an entry may have, so that refusal can be tested
 )
@@ -95,6 +97,10 @@ type Fault struct {
 	How       string  `json:"how,omitzero"`
 	Servers   []int   `json:"servers,omitempty"`
 	HostShare float64 `json:"host_share,omitzero"`
+	// Running leaves the servers running while their files are damaged.
+	Running bool `json:"running,omitzero"`
+	// Offset is how far ahead a wrong clock is. A slow one has less than zero.
+	Offset Seconds `json:"offset_s,omitzero"`
 }
 
 // What a fault does.
@@ -105,10 +111,38 @@ const (
 	Wipe     = "wipe"
 	Rollback = "rollback"
 	Hostile  = "hostile"
+	Damage   = "damage" // to a part of the data folder
+	Clock    = "clock"
+	Full     = "full" // the disk
 )
 
+// How a data folder is damaged. The first four befall a random subset of its files.
+const (
+	MixedDamage  = "mixed" // each file in one of the next three ways
+	DeleteFiles  = "delete"
+	CutFiles     = "cut"
+	OlderFiles   = "older"
+	DeleteStore  = "store"
+	DeleteNewest = "newest"
+)
+
+// Damages lists the ways to damage a data folder.
+var Damages = []string{MixedDamage, DeleteFiles, CutFiles, OlderFiles, DeleteStore, DeleteNewest}
+
 // LosesData reports whether f's servers may lose what they have acknowledged.
-func (f Fault) LosesData() bool { return f.Do == Wipe || f.Do == Rollback || f.Do == Hostile }
+func (f Fault) LosesData() bool {
+	return slices.Contains([]string{Wipe, Rollback, Hostile, Damage}, f.Do)
+}
+
+// NeedsOlderCopy reports whether f puts back something from an earlier disk.
+func (f Fault) NeedsOlderCopy() bool {
+	return f.Do == Rollback || f.Do == Damage && (f.How == OlderFiles || f.How == MixedDamage)
+}
+
+// FaultRandom returns the source of the choices that a fault makes for one server, or for all at -1.
+func (w *Workload) FaultRandom(fault, server int) *rand.Rand {
+	return rand.New(rand.NewPCG(uint64(w.Seed), uint64(fault)<<8|uint64(server+1)))
+}
 
 // Rebuild is the servers' state during the rebuild.
 type Rebuild struct {
@@ -176,13 +210,19 @@ func (w *Workload) Check() error {
 	for i := range w.Faults {
 		f := &w.Faults[i]
 		need(f.valid() && f.Do != "", "fault %d needs do, and at_s and for_s that are not negative", i)
-		choose("do", &f.Do, Kill, Pause, Cut, Wipe, Rollback, Hostile)
+		choose("do", &f.Do, Kill, Pause, Cut, Wipe, Rollback, Hostile, Damage, Clock, Full)
 		need(areServers(f.Servers) && within(f.HostShare, 1) && (len(f.Servers) > 0 || f.HostShare > 0), "fault %d needs different servers from 0 to 9, or a host_share up to 1", i)
 		need(f.HostShare == 0 || f.Do == Kill, "fault %d: hosts can only be killed", i)
 		need(!w.WithinBudget || !f.LosesData() || len(f.Servers) <= disperse.Liars, "fault %d cannot stay within the budget of three servers", i)
 		if f.Do == Hostile {
 			choose("how", &f.How, lies...)
 		}
+		if f.Do == Damage {
+			choose("how", &f.How, Damages...)
+		}
+		need(!f.Running || f.Do == Damage, "fault %d: only damage can be done to a running server", i)
+		need((f.Offset != 0) == (f.Do == Clock), "fault %d: a clock needs offset_s, and nothing else has one", i)
+		need(math.Abs(float64(f.Offset)) <= maxOffset, "fault %d: offset_s is at most %g either way", i, maxOffset)
 	}
 	need(areServers(w.Rebuild.Hostile) && areServers(w.Rebuild.Down), "rebuild names different servers from 0 to 9")
 	if len(w.Rebuild.Hostile) > 0 {

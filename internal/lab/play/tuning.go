@@ -1,0 +1,24 @@
+package play
+
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/workload"
+)
+
+const (
+	// steady is how long a server must say that it is ready before it counts as caught up.
+	steady = 3 * time.Second
+	// catchUpPatience, and the length of the run, is how long servers may take to get ready.
+	catchUpPatience = 2 * time.Minute
+	// noticeLimit is how long a running server may take to notice that it lacks something (R24).
+	noticeLimit = 10 * time.Second
+
+	// maxRollback bounds the age of the disk, or of the files, that a fault puts back.
+	maxRollback workload.Seconds = 10
+
+	// A sighting is tried this often, and reads at most so many hosts and entries.
+	sightEvery    = 100 * time.Millisecond
+	sampleHosts   = 100
+	sampleEntries = 150_000
+)

@@ -1,0 +1,165 @@
+// Package troubled runs an honest server on a machine that is in trouble: its
+// clock is wrong, or its disk is full. The product has no flag for either, and
+// only root could cause them for real, so the server is given a clock and a disk
+// that follow a small file, which the lab rewrites while it runs.
+package troubled
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/server"
+)
+
+// lookEvery is how soon a server follows a change of its file.
+const lookEvery = 20 * time.Millisecond
+
+// Trouble is what is wrong with a machine. The zero value is nothing.
+type Trouble struct {
+	ClockOffset time.Duration `json:"clock_offset_ns"`
+	DiskFull    bool          `json:"disk_full"`
+}
+
+// Write puts t into a file, at one stroke.
+func (t Trouble) Write(name string) error {
+	text, err := json.Marshal(t)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(durable.OS, name, text)
+}
+
+// Config says which server to run.
+type Config struct {
+	ClusterFile string
+	Identity    string
+	Data        string
+	Listen      string // default: its address in the cluster file
+	TroubleFile string // as Trouble.Write leaves it
+	Logger      *slog.Logger
+}
+
+// Serve runs the server until ctx ends.
+func Serve(ctx context.Context, c Config) (err error) {
+	cluster, err := identity.LoadCluster(c.ClusterFile)
+	if err != nil {
+		return err
+	}
+	id, err := identity.Load(c.Identity)
+	if err != nil {
+		return err
+	}
+	m := &machine{file: c.TroubleFile}
+	if err := m.read(); err != nil {
+		return err
+	}
+	go m.follow(ctx, c.Logger)
+
+	config := server.Config{Cluster: cluster, ClusterFile: c.ClusterFile, Identity: id, Data: c.Data, Logger: c.Logger, Now: m.now}
+	config.Store.FS = disk{durable.OS, m}
+	s, err := server.Open(config)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.Close()) }()
+	listener, err := net.Listen("tcp", cmp.Or(c.Listen, s.Address()))
+	if err != nil {
+		return err
+	}
+	return s.Serve(ctx, listener)
+}
+
+// A machine has the trouble that its file last named.
+type machine struct {
+	file    string
+	trouble atomic.Pointer[Trouble]
+}
+
+func (m *machine) read() error {
+	text, err := os.ReadFile(m.file)
+	if err != nil {
+		return err
+	}
+	trouble := new(Trouble)
+	if err := json.Unmarshal(text, trouble); err != nil {
+		return err
+	}
+	m.trouble.Store(trouble)
+	return nil
+}
+
+func (m *machine) follow(ctx context.Context, log *slog.Logger) {
+	tick := time.NewTicker(lookEvery)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		}
+		if err := m.read(); err != nil {
+			log.Error("the lab's file cannot be read, so the trouble stays as it is", "error", err)
+			return
+		}
+	}
+}
+
+func (m *machine) now() time.Time {
+	// Add would move the monotonic reading too, which no real change of the clock does.
+	return time.Now().Round(0).Add(m.trouble.Load().ClockOffset)
+}
+
+func (m *machine) diskFull() bool { return m.trouble.Load().DiskFull }
+
+// A disk is the real one, until something else takes all its room. From then on
+// no file can grow, and what the server frees is taken at once too.
+type disk struct {
+	durable.FS
+	machine *machine
+}
+
+func (d disk) Space(dir string) (free, total int64, err error) {
+	free, total, err = d.FS.Space(dir)
+	if d.machine.diskFull() {
+		free = 0
+	}
+	return free, total, err
+}
+
+func (d disk) Open(name string, mode durable.Mode) (durable.File, error) {
+	f, err := d.FS.Open(name, mode)
+	if err != nil {
+		return nil, err
+	}
+	return file{f, name, d.machine}, nil
+}
+
+type file struct {
+	durable.File
+	name    string
+	machine *machine
+}
+
+func (f file) WriteAt(b []byte, offset int64) (int, error) {
+	if f.machine.diskFull() {
+		size, err := f.Size()
+		if err != nil {
+			return 0, err
+		}
+		if offset+int64(len(b)) > size {
+			return 0, &fs.PathError{Op: "write", Path: f.name, Err: syscall.ENOSPC}
+		}
+	}
+	return f.File.WriteAt(b, offset)
+}
