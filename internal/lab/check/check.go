@@ -49,6 +49,7 @@ func ConditionsOf(w *workload.Workload) Conditions {
 		}
 	}
 	c.SetHostile(c.Hostile)
+	c.Faults = w.HasFault(workload.Attack) || len(w.Probes) > 0
 	for _, f := range w.Faults {
 		c.Faults, c.Lied = c.Faults || len(f.Servers) > 0, c.Lied || f.Do == workload.Hostile
 		hostile := map[int]bool{}

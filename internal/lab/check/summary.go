@@ -23,7 +23,9 @@ type Summary struct {
 	BeforeMillis float64   `json:"before_faults_p99_ms,omitzero"`
 	Windows      []Window  `json:"fault_windows"`
 	Faults       int       `json:"faults_caused,omitzero"` // the load can end before one's turn comes
-	LagMillis    float64   `json:"generator_lag_ms"`       // it is part of the time to saved
+	Attacks      []Attack  `json:"attacks,omitempty"`
+	Probes       []Probe   `json:"probes,omitempty"`
+	LagMillis    float64   `json:"generator_lag_ms"` // it is part of the time to saved
 
 	// Only a run that owns the servers knows these four.
 	StoredPerByte  float64 `json:"stored_bytes_per_byte"`

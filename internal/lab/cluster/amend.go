@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"crypto/rand"
+
 	"github.com/shardwitness/shardwitness/internal/authority"
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/trust"
@@ -19,6 +21,23 @@ func (c *Cluster) Allow(allowances ...trust.Allowance) error {
 		if err != nil {
 			return err
 		}
+	}
+	return durable.WriteFile(durable.OS, c.File(), c.Trust.Marshal())
+}
+
+// RevokeStrangers makes the cluster file large, by revoking keys that nobody has. It is otherwise like Allow.
+func (c *Cluster) RevokeStrangers(count int) error {
+	a, err := authority.Open(c.Authority())
+	if err != nil || count == 0 {
+		return err
+	}
+	keys := make([]trust.Key, count)
+	for i := range keys {
+		rand.Read(keys[i][:])
+	}
+	c.Trust, err = a.Revoke(keys...)
+	if err != nil {
+		return err
 	}
 	return durable.WriteFile(durable.OS, c.File(), c.Trust.Marshal())
 }

@@ -45,6 +45,10 @@ type Cluster struct {
 	Programs Programs       // by default, the folder of the running program
 	Detached bool           // servers outlive the process that started them
 
+	// Limits on each honest server that starts from now on. Zero leaves the default.
+	OpenFiles   int
+	MemoryLimit int64 // bytes
+
 	network *network
 
 	mu    sync.Mutex
@@ -192,9 +196,12 @@ func (c *Cluster) Address(n int) string { return c.Trust.Servers[n].Address }
 // MetricsAddress returns where an honest server n serves metrics and profiles.
 func (c *Cluster) MetricsAddress(n int) string { return addToPort(c.Address(n), 2*portStep) }
 
+// BehindProxy returns where server n listens if a proxy has its address.
+func (c *Cluster) BehindProxy(n int) string { return addToPort(c.Address(n), portStep) }
+
 func (c *Cluster) listenAddress(n int) string {
 	if c.network != nil {
-		return addToPort(c.Address(n), portStep)
+		return c.BehindProxy(n)
 	}
 	return c.Address(n)
 }

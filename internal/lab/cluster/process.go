@@ -59,6 +59,13 @@ func (c *Cluster) command(n int, how string) []string {
 		args = []string{c.Programs.Swlab(), "troubled", "--trouble", troubleFile}
 	default:
 		args = []string{c.Programs.Shardwitness(), "serve", "--metrics", c.MetricsAddress(n), "--pprof"}
+		if c.MemoryLimit > 0 {
+			args = append(args, fmt.Sprint("--memory-limit=", c.MemoryLimit))
+		}
+	}
+	if c.OpenFiles > 0 && how == "" {
+		lower := fmt.Sprintf(`ulimit -n %d && exec "$@"`, c.OpenFiles)
+		args = append([]string{"/bin/sh", "-c", lower, "sh"}, args...)
 	}
 	return append(args, "--cluster", c.File(), "--identity", c.Identity(n), "--data", c.Data(n), "--listen", c.listenAddress(n))
 }

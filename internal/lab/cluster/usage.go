@@ -54,3 +54,25 @@ func procValue(pid int, file, label string) (value int64) {
 	fmt.Sscan(rest, &value)
 	return value
 }
+
+// WatchPeakRSS follows the most memory that a process has held, until stop is called.
+// The figure that a parent gets for its child is no use: it starts at the parent's own.
+func WatchPeakRSS(pid int) (stop func() int64) {
+	stopped, result := make(chan struct{}), make(chan int64)
+	go func() {
+		var peak int64
+		for {
+			peak = max(peak, procValue(pid, "status", "VmHWM:")<<10)
+			select {
+			case <-stopped:
+				result <- peak
+				return
+			case <-time.After(poll):
+			}
+		}
+	}()
+	return func() int64 {
+		close(stopped)
+		return <-result
+	}
+}

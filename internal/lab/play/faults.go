@@ -40,7 +40,7 @@ func (r *run) cause(ctx, loading context.Context, i int) (struck bool, err error
 	if r.sleepUntil(loading, f.At) != nil {
 		return false, nil
 	}
-	if r.workload.WithinBudget && f.LosesData() {
+	if r.workload.WithinBudget && f.CountsAsFaulty() {
 		if r.budget.take(loading, i, f.Servers) != nil {
 			return false, nil
 		}
@@ -54,9 +54,12 @@ func (r *run) cause(ctx, loading context.Context, i int) (struck bool, err error
 		}
 	}
 	if err = r.toServers(f, func(s *server) error { return s.begin(ctx, i) }); err == nil {
+		if f.Do == workload.Attack {
+			err = r.attack(loading, i, f)
+		}
 		r.sleepUntil(loading, f.End())
 		r.windows[i].Period = workload.Period{At: f.At, For: min(f.For, seconds((r.now() - f.At).Duration()))}
-		err = r.toServers(f, func(s *server) error { return s.end(ctx, i) })
+		err = errors.Join(err, r.toServers(f, func(s *server) error { return s.end(ctx, i) }))
 		r.say("fault %d is over", i)
 	}
 	return true, errors.Join(err, hosts.Wait())

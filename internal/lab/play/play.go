@@ -49,6 +49,7 @@ type run struct {
 	servers []*server
 	budget  budget
 	windows []check.Window
+	probes  []check.Probe
 	struck  atomic.Int32
 	excused bool // the load ended while too many servers were faulty to save the rest
 
@@ -58,6 +59,7 @@ type run struct {
 	mu        sync.Mutex
 	silences  []check.Silence
 	sightings []sighting
+	attacks   []check.Attack
 }
 
 // Run plays w. A broken promise is not an error: it is in the result.
@@ -81,16 +83,22 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (result *check.Re
 	if err != nil {
 		return nil, nil, err
 	}
+	reborn, err := r.beginNextLives(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	owed := r.awaitNotice(ctx, r.loadEnded)
 	if err := r.rebuild(ctx); err != nil {
 		return nil, nil, err
 	}
+	r.checkNextLives(ctx, reborn)
 	if err := r.checkHoldings(ctx, owed); err != nil {
 		return nil, nil, err
 	}
 	s, saved := r.result.Summary(r.windows), int64(r.result.SavedBytes)
 	s.StoredPerByte, s.WrittenPerByte = check.Ratio(stored, saved), check.Ratio(after.Written-before.Written, saved)
 	s.ServerCPU, s.ServerPeakRSS = check.Ratio(after.CPU-before.CPU, time.Second), check.Ratio(r.cluster.Usage().PeakRSS, 1e6)
+	r.result.AddAttacks(s, r.attacks, r.probes)
 	s.Faults = int(r.struck.Load())
 	return r.result, s, nil
 }
@@ -116,16 +124,21 @@ func (r *run) setUp(ctx context.Context, dir string) (err error) {
 	if err := r.cluster.Allow(r.workload.Allowances...); err != nil {
 		return err
 	}
-	r.say("%s: enrolling %d hosts in %s", r.workload.Name, r.workload.Hosts, dir)
+	if err := r.cluster.RevokeStrangers(r.workload.RevokedKeys); err != nil {
+		return err
+	}
+	r.cluster.OpenFiles, r.cluster.MemoryLimit = r.workload.ServerOpenFiles, r.workload.ServerMemory
+	hosts := slices.Concat(workload.HostNames(r.workload.AllHosts()), r.stolenHosts(), r.probeHosts())
+	r.say("%s: enrolling %d hosts in %s", r.workload.Name, len(hosts), dir)
 	err = errors.Join(
 		os.MkdirAll(r.records, 0o755),
 		os.WriteFile(r.path("workload.json"), r.workload.Marshal(), 0o644),
 		os.WriteFile(r.path("cluster.json"), r.cluster.Trust.Marshal(), 0o644),
-		r.cluster.Enroll(ctx, workload.HostNames(r.workload.AllHosts())...))
+		r.cluster.Enroll(ctx, hosts...))
 	if err == nil && r.Profiles != "" {
 		err = os.MkdirAll(r.Profiles, 0o755)
 	}
-	if err == nil && slices.ContainsFunc(r.workload.Faults, func(f workload.Fault) bool { return f.Do == workload.Cut }) {
+	if err == nil && r.workload.HasFault(workload.Cut) {
 		err = r.cluster.Proxy()
 	}
 	if err != nil {
@@ -181,6 +194,13 @@ func (r *run) write(outer context.Context) error {
 				catchingUp.Go(func() { r.watchCatchUp(healing, i) })
 			}
 			return err
+		})
+	}
+	r.probes = make([]check.Probe, len(r.workload.Probes))
+	for i := range r.probes {
+		group.Go(func() error {
+			r.probe(ctx, i)
+			return nil
 		})
 	}
 	if r.Profiles != "" {

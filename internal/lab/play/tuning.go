@@ -17,6 +17,12 @@ const (
 	// maxRollback bounds the age of the disk, or of the files, that a fault puts back.
 	maxRollback workload.Seconds = 10
 
+	// attackerStopLimit is how long an attacker may take to report once he is told to stop.
+	attackerStopLimit = time.Minute
+	// A stolen host saves so many entries in its next life, and its rebuild may take so long.
+	nextLifeLines    = 100
+	nextLifePatience = 5 * time.Minute
+
 	// A sighting is tried this often, and reads at most so many hosts and entries.
 	sightEvery    = 100 * time.Millisecond
 	sampleHosts   = 100

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/lab/attack"
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 )
 
@@ -44,6 +46,9 @@ func Random(seed int64) *Workload {
 	for range later.IntN(1+faults/2) + later.IntN(2) {
 		w.Faults = append(w.Faults, w.randomMachineFault(later))
 	}
+	for range oneOf(later, 0, 0, 1, 1, 2) {
+		w.addRandomAttack(later)
+	}
 	slices.SortStableFunc(w.Faults, func(a, b Fault) int { return int(a.At.Duration() - b.At.Duration()) })
 	servers, liars := r.Perm(disperse.Servers), oneOf(r, 0, 1, 3, 3, 3)
 	w.Rebuild = Rebuild{Hostile: servers[:liars], How: oneOf(r, hostile.Hows...), Down: servers[liars:][:oneOf(r, 0, 0, 0, 1, 3)]}
@@ -80,6 +85,31 @@ func (w *Workload) randomMachineFault(r *rand.Rand) Fault {
 		f.Offset = oneOf[Seconds](r, -year, -hour, -30, 30, hour, year)
 	}
 	return f
+}
+
+// addRandomAttack draws up to three kinds of attack, and an attacker with the keys for them.
+func (w *Workload) addRandomAttack(r *rand.Rand) {
+	kinds := attack.Kinds()
+	r.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
+	kinds = kinds[:1+r.IntN(3)]
+	f := Fault{Period: w.randomPeriod(r), Do: Attack, How: strings.Join(kinds, ",")}
+	f.For += 2
+	f.Attacker = Attacker{
+		StolenHosts: oneOf(r, 3, 10), Connections: oneOf(r, 100, 1000, 3000), Focus: oneOf(r, 0., 1),
+		Addresses: oneOf(r, 0, 1, 4), Rate: oneOf[int64](r, 2e6, 20e6), Cores: 1,
+	}
+	f.Servers = r.Perm(disperse.Servers)[:oneOf(r, 0, 1, 3)]
+	if slices.Contains(kinds, "welcomes") {
+		f.Servers = r.Perm(disperse.Servers)[:oneOf(r, 1, 3)]
+	}
+	if slices.Contains(kinds, "crowd") {
+		// More callers than open files, who all wait for a server that is then woken.
+		w.ServerOpenFiles = 512
+		f.StolenHosts = 600
+		f.For += 3
+		w.Faults = append(w.Faults, Fault{Period: Period{f.At + 1, 3}, Do: Pause, Servers: []int{r.IntN(disperse.Servers)}})
+	}
+	w.Faults = append(w.Faults, f)
 }
 
 func (w *Workload) randomPeriod(r *rand.Rand) Period {

@@ -23,7 +23,8 @@ const (
 	maxHosts    = 1 << 20
 	maxRate     = 1e8
 	maxSeconds  = 1e6
-	maxOffset   = 1e8 // seconds: some three years, so the lab's grant stays in force
+	maxOffset   = 1e8    // seconds: some three years, so the lab's grant stays in force
+	maxRevoked  = 55_000 // about as many as a cluster file has room for
 	maxDuration = 6 * 3600
 	maxSize     = 16 << 20 // more than an entry may have, so that refusal can be tested
 )
@@ -42,6 +43,12 @@ type Workload struct {
 	Bursts      []Burst `json:"bursts,omitempty"`
 	Faults      []Fault `json:"faults,omitempty"`
 	Rebuild     Rebuild `json:"rebuild"`
+	Probes      []Probe `json:"probes,omitempty"`
+	// Limits on each honest server. Zero leaves the default.
+	ServerOpenFiles int   `json:"server_open_files,omitzero"`
+	ServerMemory    int64 `json:"server_memory_limit_bytes,omitzero"`
+	// RevokedKeys makes the cluster file large, by 72 bytes each.
+	RevokedKeys int `json:"revoked_keys,omitzero"`
 	// Allowances go into the cluster file. A host that none matches is not slowed.
 	Allowances []trust.Allowance `json:"allowances,omitempty"`
 	// WithinBudget holds back a fault that loses data while it would make more
@@ -101,6 +108,7 @@ type Fault struct {
 	Running bool `json:"running,omitzero"`
 	// Offset is how far ahead a wrong clock is. A slow one has less than zero.
 	Offset Seconds `json:"offset_s,omitzero"`
+	Attacker
 }
 
 // What a fault does.
@@ -114,6 +122,7 @@ const (
 	Damage   = "damage" // to a part of the data folder
 	Clock    = "clock"
 	Full     = "full" // the disk
+	Attack   = "attack"
 )
 
 // How a data folder is damaged. The first four befall a random subset of its files.
@@ -132,6 +141,14 @@ var Damages = []string{MixedDamage, DeleteFiles, CutFiles, OlderFiles, DeleteSto
 // LosesData reports whether f's servers may lose what they have acknowledged.
 func (f Fault) LosesData() bool {
 	return slices.Contains([]string{Wipe, Rollback, Hostile, Damage}, f.Do)
+}
+
+// CountsAsFaulty reports whether f's servers are among the three that may be faulty.
+func (f Fault) CountsAsFaulty() bool { return f.LosesData() || f.Do == Attack && len(f.Servers) > 0 }
+
+// HasFault reports whether any of w's faults is of the given kind.
+func (w *Workload) HasFault(do string) bool {
+	return slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Do == do })
 }
 
 // NeedsOlderCopy reports whether f puts back something from an earlier disk.
@@ -210,20 +227,32 @@ func (w *Workload) Check() error {
 	for i := range w.Faults {
 		f := &w.Faults[i]
 		need(f.valid() && f.Do != "", "fault %d needs do, and at_s and for_s that are not negative", i)
-		choose("do", &f.Do, Kill, Pause, Cut, Wipe, Rollback, Hostile, Damage, Clock, Full)
-		need(areServers(f.Servers) && within(f.HostShare, 1) && (len(f.Servers) > 0 || f.HostShare > 0), "fault %d needs different servers from 0 to 9, or a host_share up to 1", i)
+		choose("do", &f.Do, Kill, Pause, Cut, Wipe, Rollback, Hostile, Damage, Clock, Full, Attack)
+		hasVictims := len(f.Servers) > 0 || f.HostShare > 0 || f.Do == Attack
+		need(areServers(f.Servers) && within(f.HostShare, 1) && hasVictims, "fault %d needs different servers from 0 to 9, or a host_share up to 1", i)
 		need(f.HostShare == 0 || f.Do == Kill, "fault %d: hosts can only be killed", i)
-		need(!w.WithinBudget || !f.LosesData() || len(f.Servers) <= disperse.Liars, "fault %d cannot stay within the budget of three servers", i)
+		need(!w.WithinBudget || !f.CountsAsFaulty() || len(f.Servers) <= disperse.Liars, "fault %d cannot stay within the budget of three servers", i)
 		if f.Do == Hostile {
 			choose("how", &f.How, lies...)
 		}
 		if f.Do == Damage {
 			choose("how", &f.How, Damages...)
 		}
+		if f.Do == Attack {
+			err := f.checkAttack()
+			need(err == nil, "fault %d: %w", i, err)
+		}
+		need(f.StolenHosts == 0 || f.Do == Attack, "fault %d: only an attack steals hosts", i)
 		need(!f.Running || f.Do == Damage, "fault %d: only damage can be done to a running server", i)
 		need((f.Offset != 0) == (f.Do == Clock), "fault %d: a clock needs offset_s, and nothing else has one", i)
 		need(math.Abs(float64(f.Offset)) <= maxOffset, "fault %d: offset_s is at most %g either way", i, maxOffset)
 	}
+	for i, p := range w.Probes {
+		err := p.check(w.Duration)
+		need(err == nil, "probe %d: %w", i, err)
+	}
+	need(w.ServerOpenFiles >= 0 && w.ServerMemory >= 0, "a limit on the servers may not be negative")
+	need(within(w.RevokedKeys, maxRevoked), "revoked_keys is at most %d", maxRevoked)
 	need(areServers(w.Rebuild.Hostile) && areServers(w.Rebuild.Down), "rebuild names different servers from 0 to 9")
 	if len(w.Rebuild.Hostile) > 0 {
 		choose("rebuild.how", &w.Rebuild.How, lies...)

@@ -1,0 +1,91 @@
+package attack
+
+import (
+	"context"
+	"crypto/rand"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// askForEver asks the dearest questions that its key allows, one after the other.
+// One in four connections never reads an answer, so that the server is left holding it.
+func askForEver(ctx context.Context, c *caller) {
+	key, isServer := c.anyKey()
+	conn, err := c.greet(ctx, c.target, key)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	streams := []chain.Stream{{Host: "nobody", Life: 1}}
+	if isServer {
+		streams = append(streams, c.listStreams(ctx, conn)...)
+	}
+	reads := c.number%8 >= 2
+	for c.send(ctx, conn, wire.AppendFrame(nil, question(streams, isServer))) {
+		if !reads {
+			sleep(ctx, maxRedialPause)
+		} else if !c.readAnswers(conn) {
+			return
+		}
+	}
+}
+
+// listStreams learns what there is to ask about.
+func (c *caller) listStreams(ctx context.Context, conn *wire.Conn) (streams []chain.Stream) {
+	if !c.send(ctx, conn, wire.AppendFrame(nil, &wire.AskHeads{})) {
+		return nil
+	}
+	for {
+		f, err := conn.Receive()
+		if err != nil || f.Kind == wire.KindDone || f.Kind == wire.KindError {
+			return streams
+		}
+		var listed wire.Listed
+		if f.Decode(&listed) == nil {
+			streams = append(streams, listed.Stream)
+		}
+	}
+}
+
+// readAnswers reports whether the connection still stands after the last answer.
+func (c *caller) readAnswers(conn *wire.Conn) bool {
+	for {
+		last, err := c.receive(conn)
+		if last || err != nil {
+			return err == nil
+		}
+	}
+}
+
+// question draws one. A host is refused all but the first, which is work too.
+func question(streams []chain.Stream, isServer bool) wire.Message {
+	stream := oneOf(streams)
+	everything := &wire.Fetch{Stream: stream, Epochs: chain.Everything, Indexes: chain.Everything, Parts: wire.Checkpoints | wire.Headers | wire.Data}
+	questions := []wire.Message{
+		&wire.AskStatus{},
+		&wire.AskHeads{},
+		&wire.AskStatement{Question: chain.Question{Host: stream.Host, Window: chain.Whole}},
+		&wire.AskOutlines{Stream: stream, Epochs: chain.Everything},
+		everything,
+		everything,
+		&wire.AskRivals{},
+	}
+	chosen := oneOf(questions)
+	if rivals, ok := chosen.(*wire.AskRivals); ok && isServer {
+		rivals.Bids = falseBids(streams)
+	}
+	return chosen
+}
+
+// falseBids are all for positions that are taken, so that each has to be refuted with
+// a checkpoint from the disk.
+func falseBids(streams []chain.Stream) []wire.Bid {
+	bids := make([]wire.Bid, wire.MaxBids)
+	var hash chain.Hash
+	rand.Read(hash[:])
+	for i := range bids {
+		bids[i] = wire.Bid{Stream: oneOf(streams), Position: chain.Position{Epoch: 1, Index: uint32(i % 4)}, Checkpoint: hash, Hash: hash, Seq: 1}
+	}
+	return bids
+}

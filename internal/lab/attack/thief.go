@@ -1,0 +1,138 @@
+package attack
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/seal"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// A thief has all the keys of one host, and writes its stream as no emitter would.
+type thief struct {
+	*campaign
+	id    *identity.Identity
+	key   *wire.Credentials
+	tree  *seal.Tree
+	tip   chain.Tip
+	links map[int]*link // by server
+
+	// badOffers is made once, and shared by all connections that offer it.
+	badOffers func() []byte
+}
+
+// A link is a thief's connection to one server.
+type link struct {
+	conn    *wire.Conn
+	opened  *chain.Checkpoint // the last that was offered on it
+	nextID  uint64
+	retryAt time.Time
+}
+
+func newThief(c *campaign, id *identity.Identity) (*thief, error) {
+	tree, err := identity.LoadTree(durable.OS, id.Dir)
+	if err != nil {
+		return nil, err
+	}
+	t := &thief{campaign: c, id: id, key: wire.AsEmitter(id.Link(), id.Enrollment), tree: tree, links: map[int]*link{}}
+	t.badOffers = sync.OnceValue(t.makeBadOffers)
+	t.skipAhead()
+	for _, server := range c.targets {
+		t.links[server] = new(link)
+	}
+	return t, nil
+}
+
+// skipAhead moves on to sequence numbers that no earlier epoch can have used, so that
+// the servers find nothing in the way of the next.
+func (t *thief) skipAhead() {
+	t.tip.NextSeq = 1 + uint64(t.tree.Next()-1)*chain.MaxEpochEntries
+}
+
+// finish saves which checkpoint keys are used up, so that a later attack goes on from there.
+func (t *thief) finish() error {
+	return identity.ImageOf(t.tree).Save(durable.OS, t.id.Dir)
+}
+
+// begin opens the next epoch.
+func (t *thief) begin() *chain.Epoch {
+	epoch, err := chain.PrepareEpoch(t.config.Cluster, t.id.Enrollment, t.tree.Next())
+	must(err)
+	must(epoch.Begin(t.tree, t.tip, time.Now().UnixMicro()))
+	t.tip.Checkpoint = epoch.Checkpoint.Hash()
+	t.tip.Batch = t.tip.Checkpoint
+	return epoch
+}
+
+// seal makes a faultless batch of one entry.
+func (t *thief) seal(epoch *chain.Epoch, entry []byte, end chain.End) *chain.Batch {
+	now := time.Now().UnixMicro()
+	epoch.Sealer.Append(now, entry)
+	batch := epoch.Signer.Sign(epoch.Sealer.Cut(now, chain.Notes{}, end))
+	t.tip.Batch, t.tip.NextSeq = batch.Fingerprint, batch.NextSeq()
+	return batch
+}
+
+// offer sends batches to servers, behind their checkpoint if a connection has not had
+// it yet. It waits for no answer, and offers nothing again that is lost or refused.
+func (t *thief) offer(ctx context.Context, servers []int, priority wire.Priority, checkpoint *chain.Checkpoint, batches ...*chain.Batch) {
+	reached := false
+	for _, server := range servers {
+		l := t.links[server]
+		if !t.open(ctx, l, server) {
+			continue
+		}
+		reached = true
+		frames := l.frames(server, priority, checkpoint, batches)
+		if !t.bytes.wait(ctx, len(frames)) {
+			return
+		}
+		l.conn.SetWriteDeadline(time.Now().Add(stalledWrite))
+		if _, err := l.conn.Write(frames); err != nil {
+			l.conn.Close()
+			l.conn, l.opened = nil, nil
+		}
+	}
+	if !reached {
+		sleep(ctx, maxRedialPause)
+	}
+}
+
+// open reports whether l is connected, after trying if that is due.
+func (t *thief) open(ctx context.Context, l *link, server int) bool {
+	if l.conn != nil {
+		return true
+	}
+	if time.Now().Before(l.retryAt) {
+		return false
+	}
+	conn, err := t.greet(ctx, server, t.key)
+	if err != nil {
+		l.retryAt = time.Now().Add(maxRedialPause)
+		return false
+	}
+	l.conn = conn
+	go t.drain(conn)
+	return true
+}
+
+func (l *link) frames(server int, priority wire.Priority, checkpoint *chain.Checkpoint, batches []*chain.Batch) (frames []byte) {
+	next := func() wire.Offer {
+		l.nextID++
+		return wire.Offer{ID: l.nextID, Priority: priority}
+	}
+	if l.opened != checkpoint {
+		l.opened = checkpoint
+		frames = wire.AppendFrame(frames, &wire.OfferCheckpoint{Offer: next(), Checkpoint: checkpoint.Append(nil)})
+	}
+	var share wire.OfferShare
+	for _, batch := range batches {
+		share.Set(next(), batch, server)
+		frames = wire.AppendFrame(frames, &share)
+	}
+	return frames
+}

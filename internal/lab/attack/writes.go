@@ -1,0 +1,149 @@
+package attack
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// These attacks are a stolen host's. They spend a server's disk and processors.
+
+// flood writes a faultless stream as fast as the rate allows, and heeds no backpressure.
+func flood(ctx context.Context, t *thief) {
+	t.writeStream(ctx, floodEntry, 0)
+}
+
+// joinCrowd writes a short entry now and then, as an ordinary host does. The harm is
+// in numbers: each holds a connection to every target, and calls again when it is lost.
+func joinCrowd(ctx context.Context, t *thief) {
+	t.writeStream(ctx, 300, crowdEvery)
+}
+
+func (t *thief) writeStream(ctx context.Context, entrySize int, pause time.Duration) {
+	entry := make([]byte, entrySize)
+	for ctx.Err() == nil {
+		epoch := t.begin()
+		for end := chain.More; end == chain.More && sleep(ctx, pause); {
+			if epoch.Sealer.LastBatch() {
+				end = chain.Turn
+			}
+			t.offer(ctx, t.targets, wire.Live, epoch.Checkpoint, t.seal(epoch, entry, end))
+		}
+	}
+}
+
+// emptyEpochs opens one epoch after the other. Each costs a server public-key work
+// and a place in its lists, and asks for a commit of its own.
+func emptyEpochs(ctx context.Context, t *thief) {
+	for ctx.Err() == nil {
+		t.offer(ctx, t.targets, wire.Urgent, t.begin().Checkpoint)
+	}
+}
+
+// fragments fills epochs with empty batches that have good tickets, but no signature,
+// and of which none follows the one before. Servers take a ticket in place of the
+// signature (R10), so each batch becomes a span of its own. One target in four is
+// left out, and then finds thousands of holes that it can never fill.
+func fragments(ctx context.Context, t *thief) {
+	junk := make([]byte, disperse.Unit)
+	rand.Read(junk)
+	codeword := disperse.Encode(junk)
+	servers := t.targets[len(t.targets)/4:]
+	for ctx.Err() == nil {
+		epoch := t.begin()
+		for first := 1; first <= chain.MaxEpochBatches && ctx.Err() == nil; first += burst {
+			batches := make([]*chain.Batch, burst)
+			for i := range batches {
+				batches[i] = fragment(epoch, uint32(first+i), codeword)
+			}
+			t.offer(ctx, servers, wire.Live, epoch.Checkpoint, batches...)
+		}
+	}
+}
+
+func fragment(epoch *chain.Epoch, index uint32, codeword *disperse.Codeword) *chain.Batch {
+	c := epoch.Checkpoint
+	b := &chain.Batch{Codeword: codeword}
+	b.Header = chain.Header{
+		Checkpoint: epoch.Signer.Prev, // which is the checkpoint's hash, since nothing was signed
+		Index:      index, FirstSeq: c.FirstSeq, MinTime: c.Time, MaxTime: c.Time,
+		Size: disperse.Unit, Root: codeword.Root(),
+	}
+	b.Fingerprint = b.Sum()
+	for server := range b.Tickets {
+		b.Tickets[server] = b.Ticket(&epoch.Signer.Tickets[server])
+	}
+	return b
+}
+
+// duplicates writes a few batches, and then offers them as backfill for ever. They take
+// no room, but a server that leaves its holes to emitters while backfill comes would never repair.
+func duplicates(ctx context.Context, t *thief) {
+	epoch := t.begin()
+	batches := make([]*chain.Batch, burst)
+	for i := range batches {
+		batches[i] = t.seal(epoch, make([]byte, 4<<10), chain.More)
+	}
+	t.offer(ctx, t.targets, wire.Live, epoch.Checkpoint, batches...)
+	for ctx.Err() == nil {
+		t.offer(ctx, t.targets, wire.Backfill, epoch.Checkpoint, batches...)
+	}
+}
+
+// swell gives two halves of the targets two versions of one batch, which repair then
+// brings to all. Afterwards it adds as much to that epoch as a whole one may have,
+// again and again, in the hope that the rival has made servers lose count.
+func swell(ctx context.Context, t *thief) {
+	epoch := t.begin()
+	twin := *epoch
+	half := len(t.targets) / 2
+	t.offer(ctx, t.targets[:half], wire.Urgent, epoch.Checkpoint, t.seal(epoch, []byte("one version"), chain.More))
+	t.offer(ctx, t.targets[half:], wire.Urgent, epoch.Checkpoint, t.seal(&twin, []byte("another version"), chain.More))
+
+	// Once a later epoch has begun, servers soon drop this one from their memory.
+	t.skipAhead()
+	t.offer(ctx, t.targets, wire.Urgent, t.begin().Checkpoint)
+
+	entry := make([]byte, chain.MaxEntry)
+	for {
+		for range chain.MaxEpochBytes/chain.MaxEntry - 1 {
+			t.offer(ctx, t.targets, wire.Live, epoch.Checkpoint, t.seal(epoch, entry, chain.More))
+		}
+		if !sleep(ctx, swellRest) {
+			return
+		}
+		for _, l := range t.links {
+			l.opened = nil // so that the checkpoint is offered again
+		}
+	}
+}
+
+// offerBadCheckpoints offers checkpoints of which only the last of nine signatures is wrong.
+func offerBadCheckpoints(ctx context.Context, c *caller) {
+	t := oneOf(c.thieves)
+	conn, err := c.greet(ctx, c.target, t.key)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	go c.drain(conn)
+	for c.send(ctx, conn, t.badOffers()) {
+	}
+}
+
+// makeBadOffers returns frames that all differ, so that remembering a refusal saves little.
+func (t *thief) makeBadOffers() []byte {
+	checkpoint := t.begin().Checkpoint
+	var frames [][]byte
+	for id := range uint64(burst) {
+		checkpoint.Time++
+		offer := &wire.OfferCheckpoint{Offer: wire.Offer{ID: id}, Checkpoint: checkpoint.Append(nil)}
+		frames = append(frames, wire.AppendFrame(nil, offer))
+	}
+	return slices.Concat(frames...)
+}
