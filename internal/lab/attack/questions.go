@@ -65,6 +65,7 @@ func question(streams []chain.Stream, isServer bool) wire.Message {
 	questions := []wire.Message{
 		&wire.AskStatus{},
 		&wire.AskHeads{},
+		&wire.AskStretches{},
 		&wire.AskStatement{Question: chain.Question{Host: stream.Host, Window: chain.Whole}},
 		&wire.AskOutlines{Stream: stream, Epochs: chain.Everything},
 		everything,

@@ -23,6 +23,9 @@ const (
 	burst = 16
 	// floodEntry is the size of a flood's entries, each in a batch of its own.
 	floodEntry = 64 << 10
+	// One epoch of fragments in so many is full, and the others have so many batches.
+	denseEvery      = 4
+	sparseFragments = 64
 	// crowdEvery is how often a member of a crowd writes.
 	crowdEvery = time.Second
 	// swellRest outlasts the time for which a server keeps an epoch in memory once a later one has begun.

@@ -48,7 +48,9 @@ func emptyEpochs(ctx context.Context, t *thief) {
 // fragments fills epochs with empty batches that have good tickets, but no signature,
 // and of which none follows the one before. Servers take a ticket in place of the
 // signature (R10), so each batch becomes a span of its own. One target in four is
-// left out, and then finds thousands of holes that it can never fill.
+// left out, and then finds thousands of holes that it can never fill. Most epochs
+// are short, and have only odd indexes, so that a server has no neighbour to check
+// a batch against, and no reason to turn it down.
 func fragments(ctx context.Context, t *thief) {
 	junk := make([]byte, disperse.Unit)
 	rand.Read(junk)
@@ -56,10 +58,14 @@ func fragments(ctx context.Context, t *thief) {
 	servers := t.targets[len(t.targets)/4:]
 	for ctx.Err() == nil {
 		epoch := t.begin()
-		for first := 1; first <= chain.MaxEpochBatches && ctx.Err() == nil; first += burst {
+		step, last := 2, 2*sparseFragments
+		if epoch.Checkpoint.Epoch%denseEvery == 0 {
+			step, last = 1, chain.MaxEpochBatches
+		}
+		for first := 1; first <= last && ctx.Err() == nil; first += step * burst {
 			batches := make([]*chain.Batch, burst)
 			for i := range batches {
-				batches[i] = fragment(epoch, uint32(first+i), codeword)
+				batches[i] = fragment(epoch, uint32(first+step*i), codeword)
 			}
 			t.offer(ctx, servers, wire.Live, epoch.Checkpoint, batches...)
 		}

@@ -40,10 +40,11 @@ func (p Programs) Swlab() string { return filepath.Join(string(p), "swlab") }
 
 // A Cluster is an opened folder. Calls for different servers may run at once.
 type Cluster struct {
-	Dir      string
-	Trust    *trust.Cluster // the cluster file, as it was when opened
-	Programs Programs       // by default, the folder of the running program
-	Detached bool           // servers outlive the process that started them
+	Dir       string
+	Trust     *trust.Cluster // the cluster file, as it was when opened
+	Programs  Programs       // by default, the folder of the running program
+	Detached  bool           // servers outlive the process that started them
+	WantWhole bool           // a server that has set a hole aside does not count as ready
 
 	// Limits on each honest server that starts from now on. Zero leaves the default.
 	OpenFiles   int

@@ -48,7 +48,7 @@ func (c *Cluster) ReadySince(ctx context.Context, n int, steady time.Duration) (
 	defer client.Close()
 	var since time.Time
 	for {
-		switch err = askReady(ctx, client, n); {
+		switch err = c.askReady(ctx, client, n); {
 		case err != nil:
 			since = time.Time{}
 		case since.IsZero():
@@ -71,13 +71,16 @@ func AskStatus(ctx context.Context, client *wire.Client, n int) (status wire.Sta
 	return status, err
 }
 
-func askReady(ctx context.Context, client *wire.Client, n int) error {
+func (c *Cluster) askReady(ctx context.Context, client *wire.Client, n int) error {
 	status, err := AskStatus(ctx, client, n)
 	if err != nil {
 		return err
 	}
 	if status.State != chain.Ready || status.BehindEntries > 0 {
 		return fmt.Errorf("it is %s, and %d entries behind", status.State, status.BehindEntries)
+	}
+	if c.WantWhole && status.Unrepaired > 0 {
+		return fmt.Errorf("it has %d epochs that it could not repair", status.Unrepaired)
 	}
 	return nil
 }

@@ -106,12 +106,14 @@ func newWaitCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(2),
 	}
 	steady := cmd.Flags().Duration("steady", 0, "they must stay so for this long")
+	thief := cmd.Flags().Bool("thief", false, "a stolen host has been at work, so do not wait for epochs that cannot be repaired")
 	timeout := cmd.Flags().Duration("timeout", 10*time.Minute, "give up after this long")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, servers, err := openServers(args)
 		if err != nil {
 			return err
 		}
+		c.WantWhole = !*thief
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
 		var group errgroup.Group

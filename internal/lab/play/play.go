@@ -221,13 +221,13 @@ func (r *run) write(outer context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	r.awaitReady(healing, steady)
+	r.awaitReady(healing)
 	catchingUp.Wait()
 	return outer.Err()
 }
 
 // awaitReady waits until every server has said for some time that it has caught up.
-func (r *run) awaitReady(ctx context.Context, steady time.Duration) {
+func (r *run) awaitReady(ctx context.Context) {
 	var wg sync.WaitGroup
 	var caughtUp atomic.Int32
 	for _, s := range r.servers {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/lab/check"
@@ -90,10 +92,12 @@ func (s *server) trySight(ctx context.Context, client *wire.Client, hosts []int)
 	if err != nil || status.State != chain.Ready || status.BehindEntries > 0 {
 		return false
 	}
-	if status.Unrepaired > 0 {
-		return true // it owns up to holes that it cannot fill yet; the files are still read at the end
-	}
 	for _, host := range hosts {
+		// It may own up to holes that it cannot fill yet. Those of a thief's stream are
+		// there for good, so what counts then is its word on each of our own hosts.
+		if status.Unrepaired > 0 && !saysReadyFor(ctx, client, s.n, host) {
+			return false
+		}
 		seen.held[host], err = holdings.Ask(ctx, client, s.n, host)
 		if err != nil {
 			return false
@@ -106,6 +110,13 @@ func (s *server) trySight(ctx context.Context, client *wire.Client, hosts []int)
 	defer s.run.mu.Unlock()
 	s.sightings = append(s.sightings, seen)
 	return true
+}
+
+func saysReadyFor(ctx context.Context, client *wire.Client, server, host int) bool {
+	question := &wire.AskStatement{Question: chain.Question{Host: workload.HostName(host), Window: chain.Whole}}
+	var statement wire.Statement
+	err := client.AskOne(ctx, server, question, &statement)
+	return err == nil && statement.State == chain.Ready
 }
 
 // sample chooses the hosts for the sightings after a fault. It takes all of a small
@@ -134,9 +145,20 @@ func (r *run) awaitNotice(ctx context.Context, loadEnded time.Time) time.Time {
 	cluster.Sleep(ctx, time.Until(loadEnded.Add(noticeLimit))) // the next step sees it if ctx has ended
 	ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
 	defer cancel()
-	if r.allCaughtUp {
-		r.awaitReady(ctx, 0)
+	if !r.allCaughtUp {
+		return loadEnded
 	}
+	var group errgroup.Group
+	for _, s := range r.servers {
+		group.Go(func() error {
+			err := s.sight(ctx, len(r.workload.Faults))
+			if err != nil && !s.crashed() {
+				r.result.Violate(check.Progress, "server %d was still not ready for every host, %v after the last fault:\n%s", s.n, catchUpPatience, cluster.Tail(r.cluster.Log(s.n)))
+			}
+			return err
+		})
+	}
+	r.allCaughtUp = group.Wait() == nil
 	return loadEnded
 }
 
