@@ -54,6 +54,11 @@ func forgeClusterFiles(cluster *trust.Cluster) (frames [][]byte) {
 	return frames
 }
 
+func fileIn(frame []byte) []byte {
+	head := wire.AppendFrame(nil, &wire.ClusterFile{})
+	return frame[len(head):]
+}
+
 // sendClusterFiles passes on forged and replayed files, and does not wait for the answers.
 func sendClusterFiles(ctx context.Context, c *caller) {
 	key, _ := c.anyKey()
@@ -109,8 +114,7 @@ func (c *campaign) welcome(ctx context.Context, raw net.Conn, key *wire.Credenti
 		return
 	}
 	c.tally.welcomed.Add(1)
-	frame := oneOf(c.forgeries())
-	file := frame[len(wire.AppendFrame(nil, &wire.ClusterFile{})):]
+	file := fileIn(oneOf(c.forgeries()))
 	if !c.bytes.wait(ctx, len(file)) {
 		return
 	}

@@ -37,7 +37,9 @@ func (c *Cluster) Usage() Usage {
 
 func usageOf(pid int) Usage {
 	u := Usage{Written: procValue(pid, "io", "write_bytes:")}
-	if command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)); strings.Contains(string(command), "\x00serve\x00") {
+	command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+	isHonest := !strings.Contains(string(command), "\x00hostile\x00")
+	if isHonest {
 		u.PeakRSS = procValue(pid, "status", "VmHWM:") << 10
 	}
 	if fields := statFields(fmt.Sprintf("/proc/%d/stat", pid)); len(fields) > 12 {
