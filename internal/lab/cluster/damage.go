@@ -9,19 +9,30 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-
-	"github.com/shardwitness/shardwitness/internal/lab/workload"
 )
 
+// How a data folder is damaged. The first four befall a random subset of its files.
+const (
+	MixedDamage  = "mixed" // each file in one of the next three ways
+	DeleteFiles  = "delete"
+	CutFiles     = "cut"
+	OlderFiles   = "older"
+	DeleteStore  = "store"
+	DeleteNewest = "newest"
+)
+
+// Damages lists the ways to damage a data folder.
+var Damages = []string{MixedDamage, DeleteFiles, CutFiles, OlderFiles, DeleteStore, DeleteNewest}
+
 // Damage harms a part of the data folder of server n, which may be running. How is
-// one of workload.Damages, and older files come from the named snapshot, which is
+// one of Damages, and older files come from the named snapshot, which is
 // then removed. It returns what it did to each file.
 func (c *Cluster) Damage(n int, how, snapshot string, random *rand.Rand) (done []string, err error) {
 	d := &damage{data: c.Data(n), older: c.serverPath(n, "snapshot-"+snapshot), random: random}
 	switch how {
-	case workload.DeleteStore:
+	case DeleteStore:
 		err = d.deleteStore()
-	case workload.DeleteNewest:
+	case DeleteNewest:
 		err = d.deleteNewest()
 	default:
 		err = d.harmSubset(how)
@@ -56,7 +67,7 @@ func (d *damage) deleteNewest() error {
 		names = append(names, slices.Max(segments))
 	}
 	for _, name := range names {
-		if err := d.harm(workload.DeleteFiles, name); err != nil {
+		if err := d.harm(DeleteFiles, name); err != nil {
 			return err
 		}
 	}
@@ -66,7 +77,7 @@ func (d *damage) deleteNewest() error {
 // harmSubset harms each file with the same chance, which it draws too, and at least one.
 func (d *damage) harmSubset(how string) error {
 	folders := []string{d.data}
-	if how == workload.OlderFiles || how == workload.MixedDamage {
+	if how == OlderFiles || how == MixedDamage {
 		folders = append(folders, d.older) // so that files which have since been removed can return
 	}
 	names, err := filesIn(folders)
@@ -80,8 +91,8 @@ func (d *damage) harmSubset(how string) error {
 			continue
 		}
 		way := how
-		if how == workload.MixedDamage {
-			ways := []string{workload.DeleteFiles, workload.CutFiles, workload.OlderFiles}
+		if how == MixedDamage {
+			ways := []string{DeleteFiles, CutFiles, OlderFiles}
 			way = ways[d.random.IntN(len(ways))]
 		}
 		if err := d.harm(way, name); err != nil {
@@ -113,11 +124,11 @@ func (d *damage) harm(way, name string) error {
 	var what string
 	var err error
 	switch way {
-	case workload.DeleteFiles:
+	case DeleteFiles:
 		what, err = "deleted", os.Remove(filepath.Join(d.data, name))
-	case workload.CutFiles:
+	case CutFiles:
 		what, err = d.cut(name)
-	case workload.OlderFiles:
+	case OlderFiles:
 		what, err = d.putBack(name)
 	default:
 		err = fmt.Errorf("no damage is called %q", way)

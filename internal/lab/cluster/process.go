@@ -14,8 +14,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"github.com/shardwitness/shardwitness/internal/lab/troubled"
 )
 
 const (
@@ -38,12 +36,6 @@ func (c *Cluster) StartHostile(ctx context.Context, how string, servers ...int) 
 		}
 		return c.start(ctx, n, how)
 	})
-}
-
-// Trouble sets the clock of server n wrong, or fills its disk. It works on a running
-// server only if it was also called, perhaps with no trouble, before that started.
-func (c *Cluster) Trouble(n int, t troubled.Trouble) error {
-	return t.Write(c.serverPath(n, "trouble"))
 }
 
 // command returns the command line of server n.

@@ -16,7 +16,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/lab/check"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
-	"github.com/shardwitness/shardwitness/internal/lab/troubled"
 	"github.com/shardwitness/shardwitness/internal/lab/workload"
 )
 
@@ -149,7 +148,7 @@ type server struct {
 type state struct {
 	down, paused, cut bool
 	how               string
-	trouble           troubled.Trouble
+	trouble           cluster.Trouble
 }
 
 func (s *server) faulty() bool {
@@ -214,7 +213,7 @@ func (r *run) prepareTrouble() error {
 		if f.Do != workload.Clock && f.Do != workload.Full {
 			continue
 		}
-		err := r.toServers(f, func(s *server) error { return r.cluster.Trouble(s.n, troubled.Trouble{}) })
+		err := r.toServers(f, func(s *server) error { return r.cluster.SetTrouble(s.n, cluster.Trouble{}) })
 		if err != nil {
 			return err
 		}
@@ -265,7 +264,7 @@ func (s *server) settle(ctx context.Context) error {
 	}
 	var errs []error
 	if want.trouble != have.trouble {
-		errs = append(errs, s.cluster.Trouble(s.n, want.trouble))
+		errs = append(errs, s.cluster.SetTrouble(s.n, want.trouble))
 	}
 	if want.cut != have.cut {
 		errs = append(errs, s.cluster.Cut(s.n, want.cut))

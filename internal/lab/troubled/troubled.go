@@ -19,26 +19,12 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/server"
 )
 
 // lookEvery is how soon a server follows a change of its file.
 const lookEvery = 20 * time.Millisecond
-
-// Trouble is what is wrong with a machine. The zero value is nothing.
-type Trouble struct {
-	ClockOffset time.Duration `json:"clock_offset_ns"`
-	DiskFull    bool          `json:"disk_full"`
-}
-
-// Write puts t into a file, at one stroke.
-func (t Trouble) Write(name string) error {
-	text, err := json.Marshal(t)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(durable.OS, name, text)
-}
 
 // Config says which server to run.
 type Config struct {
@@ -46,13 +32,13 @@ type Config struct {
 	Identity    string
 	Data        string
 	Listen      string // default: its address in the cluster file
-	TroubleFile string // as Trouble.Write leaves it
+	TroubleFile string // a cluster.Trouble, in JSON
 	Logger      *slog.Logger
 }
 
 // Serve runs the server until ctx ends.
 func Serve(ctx context.Context, c Config) (err error) {
-	cluster, err := identity.LoadCluster(c.ClusterFile)
+	trusted, err := identity.LoadCluster(c.ClusterFile)
 	if err != nil {
 		return err
 	}
@@ -66,7 +52,7 @@ func Serve(ctx context.Context, c Config) (err error) {
 	}
 	go m.follow(ctx, c.Logger)
 
-	config := server.Config{Cluster: cluster, ClusterFile: c.ClusterFile, Identity: id, Data: c.Data, Logger: c.Logger, Now: m.now}
+	config := server.Config{Cluster: trusted, ClusterFile: c.ClusterFile, Identity: id, Data: c.Data, Logger: c.Logger, Now: m.now}
 	config.Store.FS = disk{durable.OS, m}
 	s, err := server.Open(config)
 	if err != nil {
@@ -83,7 +69,7 @@ func Serve(ctx context.Context, c Config) (err error) {
 // A machine has the trouble that its file last named.
 type machine struct {
 	file    string
-	trouble atomic.Pointer[Trouble]
+	trouble atomic.Pointer[cluster.Trouble]
 }
 
 func (m *machine) read() error {
@@ -91,7 +77,7 @@ func (m *machine) read() error {
 	if err != nil {
 		return err
 	}
-	trouble := new(Trouble)
+	trouble := new(cluster.Trouble)
 	if err := json.Unmarshal(text, trouble); err != nil {
 		return err
 	}

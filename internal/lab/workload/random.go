@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/lab/attack"
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 )
 
@@ -79,7 +80,7 @@ func (w *Workload) randomMachineFault(r *rand.Rand) Fault {
 	switch f.Do {
 	case Damage:
 		f.Servers = f.Servers[:min(len(f.Servers), oneOf(r, 1, 2, 3, 3))]
-		f.How = oneOf(r, Damages...)
+		f.How = oneOf(r, cluster.Damages...)
 		f.Running = r.IntN(2) == 0
 	case Clock:
 		f.Offset = oneOf[Seconds](r, -year, -hour, -30, 30, hour, year)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/trust"
 )
@@ -125,19 +126,6 @@ const (
 	Attack   = "attack"
 )
 
-// How a data folder is damaged. The first four befall a random subset of its files.
-const (
-	MixedDamage  = "mixed" // each file in one of the next three ways
-	DeleteFiles  = "delete"
-	CutFiles     = "cut"
-	OlderFiles   = "older"
-	DeleteStore  = "store"
-	DeleteNewest = "newest"
-)
-
-// Damages lists the ways to damage a data folder.
-var Damages = []string{MixedDamage, DeleteFiles, CutFiles, OlderFiles, DeleteStore, DeleteNewest}
-
 // LosesData reports whether f's servers may lose what they have acknowledged.
 func (f Fault) LosesData() bool {
 	return slices.Contains([]string{Wipe, Rollback, Hostile, Damage}, f.Do)
@@ -153,7 +141,7 @@ func (w *Workload) HasFault(do string) bool {
 
 // NeedsOlderCopy reports whether f puts back something from an earlier disk.
 func (f Fault) NeedsOlderCopy() bool {
-	return f.Do == Rollback || f.Do == Damage && (f.How == OlderFiles || f.How == MixedDamage)
+	return f.Do == Rollback || f.Do == Damage && (f.How == cluster.OlderFiles || f.How == cluster.MixedDamage)
 }
 
 // FaultRandom returns the source of the choices that a fault makes for one server, or for all at -1.
@@ -236,7 +224,7 @@ func (w *Workload) Check() error {
 			choose("how", &f.How, lies...)
 		}
 		if f.Do == Damage {
-			choose("how", &f.How, Damages...)
+			choose("how", &f.How, cluster.Damages...)
 		}
 		if f.Do == Attack {
 			err := f.checkAttack()
