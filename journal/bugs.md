@@ -304,6 +304,12 @@ Found by asking how a thief could get rid of a source note. *Cause:* a rebuild f
 the last, and never looked at their numbers. A thief who kept an epoch from the servers could delete it from the spool, and chain
 the next to the clean end of the one before. *Fix:* passing over an epoch's number is an open end, in both verifiers
 (`TestASourceNoteCannotBeTakenOutWithoutAFinding`).
+### A search of the JSON lines missed `<script>` and `0>&1`
+
+Found by using the output as an investigator would; `TestPrintableTextCanBeSearchedFor`. `<`, `>` and `&` were escaped, so that
+a line could be pasted into a web page. Nobody asked for that, and `grep` found nothing where the intruder's command was. Only
+what JSON and a terminal need is escaped now, in both verifiers and in the reports. `"` and `\` still take a backslash, as JSON
+demands: `--format raw` is the way to search for those.
 
 ## Getting a rebuild done
 

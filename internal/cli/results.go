@@ -96,6 +96,7 @@ func writeReport(to *resultFile, r *rebuild.Report) error {
 func writeIndented(to io.Writer, value any) error {
 	encoder := json.NewEncoder(to)
 	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false) // or a search of the report for "<" or "&" would miss it
 	return encoder.Encode(value)
 }
 

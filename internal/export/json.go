@@ -58,10 +58,12 @@ func (c *clock) append(b []byte, t time.Time) []byte {
 	return append(b, 'Z')
 }
 
-// plain marks the bytes that stand for themselves in a JSON string that is also safe inside HTML.
+// plain marks the bytes that stand for themselves in a JSON string. The characters of
+// HTML are among them: investigators search these lines for "<script>" and "0>&1",
+// and would take an escaped one for no hit.
 var plain = func() (plain [256]bool) {
 	for c := ' '; c <= '~'; c++ {
-		plain[c] = c != '"' && c != '\\' && c != '<' && c != '>' && c != '&'
+		plain[c] = c != '"' && c != '\\'
 	}
 	return plain
 }()
@@ -71,8 +73,12 @@ func plainPrefix(text []byte) (n int) {
 	const ones, tops = 0x0101010101010101, 0x8080808080808080
 	for ; n+8 <= len(text); n += 8 {
 		x := binary.LittleEndian.Uint64(text[n:])
-		quote, angle, slash := (x|4*ones)^'&'*ones, (x|2*ones)^'>'*ones, x^'\\'*ones // '"'|4 is '&', and '<'|2 is '>'
-		if (x|(x+ones)|(x-' '*ones)|(quote-ones)|(angle-ones)|(slash-ones))&tops != 0 {
+		// Each of these sets the top bit of a byte that is of its kind.
+		aboveTilde := x | (x + ones)
+		control := x - ' '*ones
+		quote := (x ^ '"'*ones) - ones
+		backslash := (x ^ '\\'*ones) - ones
+		if (aboveTilde|control|quote|backslash)&tops != 0 {
 			break
 		}
 	}

@@ -1,5 +1,6 @@
 // Package export writes proven entries out, as they are or as JSON lines. Nothing
-// in an entry can pass for another record, for markup, or for a terminal's escape.
+// in an entry can pass for another record, or for a terminal's escape. Markup is left
+// as it is, so whoever puts an entry on a web page has to escape it.
 package export
 
 import (

@@ -140,6 +140,10 @@ func (f *folder) summarize(s *Summary) error {
 
 // encode is for this package's own values, which always have an encoding.
 func encode(value any) []byte {
-	b, _ := json.MarshalIndent(value, "", "  ")
-	return append(b, '\n')
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false) // or a search of the reports for "<" or "&" would miss it
+	encoder.Encode(value)
+	return text.Bytes()
 }

@@ -51,6 +51,19 @@ func TestOTLPProtobuf(t *testing.T) {
 	}
 }
 
+// These entries are JSON themselves, and an investigator searches them like any others.
+func TestOTLPLeavesMarkupAsItIs(t *testing.T) {
+	const typed = "<script> 0>&1"
+	fromProtobuf, _, err := splitOTLP(readProtobuf, export("shop", &logs.LogRecord{Body: text(typed)}))
+	if err != nil || !strings.Contains(fromProtobuf[0], typed) {
+		t.Errorf("from protobuf: got %q, %v", fromProtobuf, err)
+	}
+	fromJSON, _, err := splitOTLP(readJSON, []byte(fromProtobuf[0]))
+	if err != nil || !strings.Contains(fromJSON[0], typed) {
+		t.Errorf("from JSON: got %q, %v", fromJSON, err)
+	}
+}
+
 func TestOTLPKeepsWhatJSONCannotHold(t *testing.T) {
 	newer := &logs.LogRecord{Body: text("readable")}
 	newer.Body.ProtoReflect().SetUnknown(protowire.AppendString(protowire.AppendTag(nil, 99, protowire.BytesType), "new"))
