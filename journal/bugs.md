@@ -311,6 +311,12 @@ a line could be pasted into a web page. Nobody asked for that, and `grep` found 
 what JSON and a terminal need is escaped now, in both verifiers and in the reports. `"` and `\` still take a backslash, as JSON
 demands: `--format raw` is the way to search for those.
 
+### Evidence for one line disclosed 142,420, under the words "only entries from number 701"
+
+Found by reading a bundle as its recipient would; `TestAReportSaysWhatItsEvidenceDiscloses`, `TestEvidenceSaysWhatItDiscloses`.
+The page described the question, and a reader took that for the contents of the bundle. Both verifiers now count what the
+bundle's secrets open, by the bundle and not by the verdict, and the commands and the reports say it.
+
 ## Getting a rebuild done
 
 ### Three liars could fill the memory of a rebuild, and of repair

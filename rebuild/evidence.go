@@ -52,7 +52,8 @@ func (k link) signed() []byte { return append([]byte(evidenceLabel), k[:]...) }
 
 func (b *brief) append(out []byte) []byte {
 	out = codec.Bytes(codec.Bytes(out, b.cluster.Marshal()), b.grant.Append(nil))
-	out = codec.Uvarint(codec.I64(b.question.Append(out), b.now), len(b.receipts))
+	out = codec.U32(b.question.Append(out), b.onlyLife)
+	out = codec.Uvarint(codec.I64(out, b.now), len(b.receipts))
 	for _, saved := range b.receipts {
 		out = codec.Bytes(out, saved.Append(nil))
 	}
@@ -65,6 +66,7 @@ func parseBrief(trusted *trust.Cluster, body []byte) (b brief, err error) {
 	b.grant = new(trust.Grant)
 	b.grant.Read(grant)
 	b.question.Read(r)
+	b.onlyLife = r.U32()
 	b.now = r.I64()
 	for range r.Count(maxReceipts, 1) {
 		saved, err := chain.ParseLastSaved(r.Bytes(maxLastSaved))

@@ -17,16 +17,20 @@ import (
 // ErrUnknownHost means that seven servers or more hold nothing of the host.
 var ErrUnknownHost = errors.New("no server holds anything of it: check the name, and that it has emitted")
 
-var errOrder = errors.New("lives or epochs are out of order")
+var errOrder = errors.New("lives or epochs are out of order, or were not asked for")
 
 // A brief is all that a verdict depends on besides the statements and dossiers.
 type brief struct {
 	cluster  *trust.Cluster
 	grant    *trust.Grant
 	question chain.Question
-	now      int64 // the investigator's clock, which says what is old enough to expire
+	onlyLife uint32 // zero if all lives were asked for
+	now      int64  // the investigator's clock, which says what is old enough to expire
 	receipts []*chain.LastSaved
 }
+
+// asksFor reports whether a life is part of the question.
+func (b *brief) asksFor(life uint32) bool { return b.onlyLife == 0 || b.onlyLife == life }
 
 // A fold turns statements and dossiers into entries and a report (R20 to R23).
 // It does no I/O and reads no clock.
@@ -98,6 +102,9 @@ func (f *fold) Passed(life uint32) bool {
 }
 
 func (f *fold) enter(number uint32) error {
+	if !f.asksFor(number) {
+		return errOrder
+	}
 	if f.life != nil && number <= f.life.number {
 		if number < f.life.number {
 			return errOrder
@@ -162,7 +169,7 @@ func (f *fold) finish(heard int) (*Report, error) {
 	}
 	// Lives that must exist are accounted for even if no dossier came.
 	for _, number := range slices.Sorted(maps.Keys(known)) {
-		if !f.reported[number] {
+		if !f.reported[number] && f.asksFor(number) {
 			l := f.newLife(number)
 			if heard < disperse.Quorum {
 				l.hole.turnout = judge.Turnout{}
@@ -171,7 +178,7 @@ func (f *fold) finish(heard int) (*Report, error) {
 		}
 	}
 	if len(f.report.Lives) == 0 && f.findings.verdict == Intact {
-		return nil, fmt.Errorf("host %s: %w", f.question.Host, ErrUnknownHost)
+		return nil, fmt.Errorf("host %s: %w", subject(f.question.Host, f.onlyLife), ErrUnknownHost)
 	}
 	return f.complete(), nil
 }
@@ -186,6 +193,7 @@ func (f *fold) complete() *Report {
 	}
 	r.Host, r.Verdict, r.Findings, r.Omitted = f.question.Host, f.findings.verdict, f.findings.sorted(), f.findings.omitted
 	r.Cluster, r.Authority, r.Investigator, r.Rebuilt = f.cluster.Name, f.cluster.Authority.String(), f.grant.Holder, timeOf(f.now)
+	r.Life = f.onlyLife
 	if r.From = w.From; w.To != math.MaxUint64 {
 		r.To = w.To
 	}
@@ -208,6 +216,9 @@ func (f *fold) complete() *Report {
 func (f *fold) caveats() []string {
 	caveats := []string{"Every entry that was returned is proven by the host's own keys, whatever the servers did. " +
 		"That no life of the host is hidden rests on the statements of seven servers, and so on at most three of them lying."}
+	if f.onlyLife != 0 {
+		caveats = append(caveats, fmt.Sprintf("Only life %d was asked for. The verdict says nothing of the host's other lives, nor of whether it has any.", f.onlyLife))
+	}
 	if slices.ContainsFunc(f.report.Lives, func(l Life) bool { return l.Stopped }) {
 		caveats = append(caveats, "That nothing follows a clean stop rests on the same statements. The host's last receipts would show a cut there.")
 	}

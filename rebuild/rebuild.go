@@ -97,14 +97,14 @@ func (v *Investigator) examine(ctx context.Context, r *run) (*Report, error) {
 	if err := v.mayRead(req.Host); err != nil {
 		return nil, err
 	}
-	r.key, r.brief = v.key, brief{grant: v.grant, now: time.Now().UnixMicro()}
+	r.key, r.brief = v.key, brief{grant: v.grant, onlyLife: req.Life, now: time.Now().UnixMicro()}
 	if v.Now != nil {
 		r.brief.now = v.Now().UnixMicro()
 	}
 	if r.brief.receipts, err = parseReceipts(req.Receipts, req.Host); err != nil {
 		return nil, err
 	}
-	job := gather.Job{Client: v.client, Stragglers: &v.stragglers, Host: req.Host, Window: window, Evidence: req.Evidence != nil, Witnessed: !req.SkipWitnessed,
+	job := gather.Job{Client: v.client, Stragglers: &v.stragglers, Host: req.Host, Life: req.Life, Window: window, Evidence: req.Evidence != nil, Witnessed: !req.SkipWitnessed,
 		Sealed: r.sealed, Among: max(v.Among, 1), Patience: v.patience(),
 		Expect: func(epochs uint64) { r.progress.Epochs = r.progress.EpochsDone + epochs }}
 	heard, err := gather.Run(ctx, job, r)
@@ -172,10 +172,11 @@ type run struct {
 	brief  brief
 	sealed bool // it is an audit
 
-	fold     *fold
-	evidence *evidenceWriter // nil does nothing
-	progress Progress
-	shown    time.Time
+	fold      *fold
+	evidence  *evidenceWriter // nil does nothing
+	disclosed disclosures     // by the evidence
+	progress  Progress
+	shown     time.Time
 }
 
 func (r *run) Begin(cluster *trust.Cluster, question chain.Question) (err error) {
@@ -196,6 +197,9 @@ func (r *run) Statement(s *chain.Statement) error {
 }
 
 func (r *run) Dossier(d *judge.Dossier) error {
+	if r.evidence != nil {
+		r.disclosed.add(d)
+	}
 	if err := errors.Join(r.evidence.write(recordDossier, d.Append), r.fold.Dossier(d)); err != nil {
 		return err
 	}
@@ -228,6 +232,7 @@ func (r *run) finish(heard int) (*Report, error) {
 	report, err := r.fold.finish(heard)
 	if err == nil && r.evidence != nil {
 		report.EvidenceSHA256 = r.evidence.sum()
+		report.Discloses = r.disclosed
 	}
 	return report, err
 }

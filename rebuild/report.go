@@ -1,6 +1,9 @@
 package rebuild
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // A Verdict sums up a rebuild in one word.
 type Verdict string
@@ -101,6 +104,7 @@ type Report struct {
 	Caveats  []string `json:"caveats,omitempty"` // what the verdict rests on, in plain words
 
 	// What was asked for. Zero leaves a side open.
+	Life  uint32    `json:"life,omitzero"` // if set, the report says nothing of other lives
 	From  uint64    `json:"from,omitzero"`
 	To    uint64    `json:"to,omitzero"`
 	Since time.Time `json:"since,omitzero"`
@@ -117,8 +121,20 @@ type Report struct {
 
 	// EvidenceSHA256 is the hash of the evidence that was written or read.
 	EvidenceSHA256 string `json:"evidence_sha256,omitempty"`
+	// Discloses is what that evidence gives away, by life.
+	Discloses []Disclosure `json:"evidence_discloses,omitempty"`
 	// Output is filled in by whoever wrote the entries out.
 	Output *Output `json:"output,omitempty"`
+}
+
+// Subject names what the verdict is about: the host, or one life of it.
+func (r *Report) Subject() string { return subject(r.Host, r.Life) }
+
+func subject(host string, onlyLife uint32) string {
+	if onlyLife == 0 {
+		return host
+	}
+	return fmt.Sprintf("%s (life %d only)", host, onlyLife)
 }
 
 // Output identifies the bytes that a command wrote.

@@ -5,10 +5,11 @@ import (
 	"time"
 )
 
-// A Request says what to rebuild. Ranges are inclusive, apply to every life of
-// the host, and are open on a side that is left zero.
+// A Request says what to rebuild. Ranges are inclusive, apply to every life that
+// is rebuilt, and are open on a side that is left zero.
 type Request struct {
 	Host         string
+	Life         uint32    // the only life to look at; zero means all
 	From, To     uint64    // sequence numbers
 	Since, Until time.Time // the host's claimed times
 

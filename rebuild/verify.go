@@ -46,6 +46,8 @@ type verifier struct {
 	*fold
 	reader *evidenceReader
 	known  atomic.Pointer[chain.Checkpoint]
+
+	disclosed disclosures
 }
 
 // A step is a record on its way through a verifier.
@@ -176,6 +178,7 @@ func (v *verifier) apply(s *step) (heard int, err error) {
 		}
 		return -1, r.Err()
 	case recordDossier:
+		v.disclosed.add(s.dossier)
 		return -1, v.Dossier(s.dossier)
 	case recordBlank:
 		var blank judge.Blank
@@ -196,6 +199,7 @@ func (v *verifier) conclude(trusted *trust.Cluster, heard int) (*Report, error) 
 		return nil, err
 	}
 	report.Offline, report.EvidenceSHA256 = true, hex.EncodeToString(v.reader.whole.Sum(nil))
+	report.Discloses = v.disclosed
 	report.Caveats = append(report.Caveats, "That this evidence leaves out nothing that the servers showed is the word of "+v.grant.Holder+", who signed it.")
 	if report.SignerRevoked = trusted.IsRevoked(v.grant.Link); report.SignerRevoked {
 		report.Caveats = append(report.Caveats, "The authority has revoked the key that signed this evidence.")

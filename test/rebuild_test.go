@@ -78,6 +78,39 @@ func TestRebuildAndVerifyCommands(t *testing.T) {
 	expect("changed evidence", verify(), 1, "", "does not pass")
 }
 
+// Whoever hands on the evidence for one entry hands on its whole epoch, and is told so.
+func TestEvidenceSaysWhatItDiscloses(t *testing.T) {
+	t.Parallel()
+	c, dir := labtest.Up(t, "web-1"), t.TempDir()
+	if out := labtest.Emit(t, c, "web-1", strings.NewReader(strings.Repeat("entry\n", 1200))); out.Exit != 0 {
+		t.Fatalf("emit exited with %d: %s", out.Exit, out.Stderr)
+	}
+	evidence, page, folder := filepath.Join(dir, "evidence"), filepath.Join(dir, "report.html"), filepath.Join(dir, "case")
+	oneEntry := []string{"--life", "1", "--from", "701", "--to", "701"}
+	rebuilt := labtest.Rebuild(t, c, "web-1", append(oneEntry, "--evidence", evidence)...)
+	verified := labtest.Run(t, nil, labtest.Programs(t).Shardwitness(), "verify", "--cluster", c.File(), evidence, "--report", page)
+	intoFolder := labtest.Rebuild(t, c, "web-1", append(oneEntry, "--out", folder, "--keep-evidence")...)
+	pageText, err := os.ReadFile(page)
+	must(t, err)
+	summaryText, err := os.ReadFile(filepath.Join(folder, "summary.html"))
+	must(t, err)
+	for what, text := range map[string][]byte{
+		"rebuild": rebuilt.Stderr, "verify": verified.Stderr, "rebuild --out": intoFolder.Stderr, "the page": pageText, "the summary": summaryText,
+	} {
+		for _, want := range []string{"discloses 1,200 entries", "not only the 1 that", "between the numbers 1 and 1,200"} {
+			if !bytes.Contains(text, []byte(want)) {
+				t.Errorf("%s does not say %q: %.600s", what, want, text)
+			}
+		}
+	}
+	if want := "web-1 (life 1 only): intact"; !bytes.Contains(rebuilt.Stderr, []byte(want)) || !bytes.Contains(verified.Stderr, []byte(want)) {
+		t.Errorf("want %q from both commands, got %q and %q", want, rebuilt.Stderr, verified.Stderr)
+	}
+	if out := labtest.Rebuild(t, c, "web-1"); bytes.Contains(out.Stderr, []byte("disclose")) {
+		t.Errorf("without evidence nothing is disclosed, yet rebuild says %q", out.Stderr)
+	}
+}
+
 // The verdict alone would explain neither of these.
 func TestWarningsBesideTheVerdict(t *testing.T) {
 	t.Parallel()

@@ -27,8 +27,13 @@ class LastSaved:
 class Brief:
     def __init__(self, r, trusted):
         self.cluster, self.grant = Cluster(r.bytes(), trusted), whole(Grant, r.bytes())
-        self.question, self.now = read_question(r), r.time()
+        self.question = read_question(r)
+        self.only_life = r.uint(4)  # 0 if all lives were asked for
+        self.now = r.time()
         self.last_saved = r.list(lambda r: whole(LastSaved, r.bytes()), 4096)
+
+    def asks_for(self, life):
+        return self.only_life in (0, life)
 
     def check(self):
         require(self.grant.verifies(self.cluster), "the grant is not this authority's")
@@ -167,6 +172,7 @@ class Bundle:
             require(kind in (DOSSIER, BLANK), f"a record of kind {kind} is out of place")
             item = whole(Dossier if kind == DOSSIER else Blank, body)
             require(item.life >= life, "lives are out of order")
+            require(self.brief.asks_for(item.life), "it holds a life that was not asked for")
             life = item.life
             if kind == DOSSIER:
                 require((life, item.epoch) > last_dossier, "epochs are out of order")

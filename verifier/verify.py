@@ -13,6 +13,7 @@ import sys
 from datetime import datetime, timedelta
 
 from bundle import Bundle, Dossier
+from disclosure import Disclosures
 from life import MINUTE, Life
 from notation import QUORUM, Refused, require
 from trust import Cluster, Statement
@@ -31,6 +32,7 @@ class Case:
         if self.brief.cluster.expired_before:
             self.horizon = max(self.horizon, self.brief.cluster.expired_before * 1_000_000 + 10 * MINUTE)
         self.statements = {}  # by server
+        self.disclosures = Disclosures()
         self.latest = 0  # the life of the last dossier
         self.lives, self.findings, self.entries = set(), [], 0
 
@@ -65,6 +67,7 @@ class Case:
                 life = Life(self, item.life)
             if isinstance(item, Dossier):
                 self.latest = item.life
+                self.disclosures.add(item)
                 life.dossier(item)
             else:
                 life.blank(item)
@@ -81,13 +84,13 @@ class Case:
         named = {number for s in self.statements.values() for number in s.lives}
         named |= {r.checkpoint.enrollment.life for r in self.brief.last_saved}
         named |= set(range(1, min(self.latest, 4096) + 1))
-        for number in sorted(named - self.lives):
+        for number in sorted(filter(self.brief.asks_for, named - self.lives)):
             life = Life(self, number)
             if total < QUORUM:
                 life.ready = 0
             self.finish(life)
-        for number in sorted(self.lives)[1:]:
-            if number <= self.latest:
+        for number in sorted(self.lives):
+            if 1 < number <= self.latest:
                 self.add("new-life", number, 1)
 
     def report(self):
@@ -95,7 +98,9 @@ class Case:
         verdict = ("damaged" if kinds & DAMAGED else "incomplete" if "unavailable" in kinds
                    else "open" if "open-end" in kinds else "intact")
         require(self.lives or verdict != "intact", "the servers know no such host")
-        return {"host": self.host, "verdict": verdict, "entries": self.entries,
+        optional = {"life": self.brief.only_life, "evidence_discloses": self.disclosures.report()}
+        return {name: value for name, value in optional.items() if value} | {
+                "host": self.host, "verdict": verdict, "entries": self.entries,
                 "findings": sorted(self.findings, key=lambda f: (f["life"], f["first"])),
                 "authority": self.brief.cluster.authority.hex(), "investigator": self.brief.grant.holder.decode()}
 
@@ -145,7 +150,8 @@ def main(arguments, out):
             trusted = Cluster(file.read())
         with open(args.evidence, "rb") as file:
             bundle = Bundle(file, trusted)
-            report = Case(bundle, lambda *entry: out.write(FORMATS[args.format](*entry))).run()
+            case = Case(bundle, lambda *entry: out.write(FORMATS[args.format](*entry)))
+            report = case.run()
         out.flush()
         if args.report:
             with open(args.report, "w") as file:
@@ -158,7 +164,10 @@ def main(arguments, out):
         print(f"{f['kind']}: life {f['life']}, {place}", file=sys.stderr)
     if bundle.brief.grant.link in trusted.revoked:
         print("The authority has revoked the key that signed this evidence.", file=sys.stderr)
-    print("{host}: {verdict}, {entries} entries proven; evidence signed by {investigator}".format(**report), file=sys.stderr)
+    for sentence in case.disclosures.sentences():
+        print(sentence, file=sys.stderr)
+    subject = report["host"] + (f" (life {report['life']} only)" if "life" in report else "")
+    print(subject + ": {verdict}, {entries} entries proven; evidence signed by {investigator}".format(**report), file=sys.stderr)
     return EXIT[report["verdict"]]
 
 

@@ -30,7 +30,11 @@ func newRebuildCommand() *cobra.Command {
 		Short: "Get a host's entries back from the servers, and prove them",
 		Long: `Rebuild writes a host's proven entries to standard output, in order, and nothing
 else. Whatever cannot be proven is reported with its sequence numbers. Ranges
-are inclusive, and apply to each life of the host.
+are inclusive, and apply to each life of the host. With --life the other lives
+are not looked at, and the verdict says nothing of them.
+
+Evidence holds whole epochs with their secrets, so it discloses more than a range
+asks for. Rebuild says how much: read that before you hand the file on.
 
 With --out it takes many hosts, or all, and writes each into a folder of its own,
 with one summary.json and summary.html. Run the same command again to resume: hosts
@@ -53,6 +57,7 @@ The verdict is that of the worst host.
 	clusterFlag(cmd, &o.cluster)
 	identityFlag(cmd, &o.identity)
 	flags := cmd.Flags()
+	flags.Uint32Var(&o.request.Life, "life", 0, "only life `N` of the host, counting its enrollments from 1")
 	flags.Uint64Var(&o.request.From, "from", 0, "the first sequence number `N`")
 	flags.Uint64Var(&o.request.To, "to", 0, "the last sequence number `N`")
 	timeFlag(cmd, &o.request.Since, "since", "the earliest time, by the host's clock")
@@ -74,6 +79,10 @@ func (o *rebuildOptions) check(cmd *cobra.Command, hosts []string) error {
 	switch req := o.request; {
 	case cmd.Flags().Changed("to") && req.To < max(req.From, 1) || !req.Until.IsZero() && req.Until.Before(req.Since):
 		return usageError("the range ends before it begins; sequence numbers start at 1")
+	case cmd.Flags().Changed("life") && req.Life == 0:
+		return usageError("lives start at 1")
+	case req.Life != 0 && len(hosts) != 1:
+		return usageError("each host counts its own lives: give --life with one host")
 	case o.all == (len(hosts) > 0):
 		return usageError("name a host, or give --all, but not both")
 	case o.out == "" && (len(hosts) != 1 || o.keepEvidence):
@@ -114,6 +123,10 @@ func (o *rebuildOptions) many(cmd *cobra.Command, investigator *rebuild.Investig
 	}
 	for _, report := range summary.Reports {
 		warnWithheld(cmd, report)
+	}
+	sayDisclosed(cmd, summary.Reports...)
+	if req.Life != 0 {
+		say(cmd, "only life %d was asked for: the verdict says nothing of other lives", req.Life)
 	}
 	say(cmd, "%d entries proven: see %s", summary.Entries, filepath.Join(o.out, fleet.SummaryPage))
 	return conclude(cmd, summary)

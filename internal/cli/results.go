@@ -122,7 +122,15 @@ func sayFindings(cmd *cobra.Command, report *rebuild.Report) {
 		say(cmd, "WARNING: the authority has revoked the key of %s that signed this evidence. The entries are still proven, "+
 			"but that nothing was left out is only that key's word.", report.Investigator)
 	}
-	say(cmd, "%s: %s, %d entries proven", report.Host, report.Verdict, report.Entries)
+	sayDisclosed(cmd, report)
+	say(cmd, "%s: %s, %d entries proven", report.Subject(), report.Verdict, report.Entries)
+}
+
+// sayDisclosed tells whoever holds evidence what they would give away with it.
+func sayDisclosed(cmd *cobra.Command, reports ...*rebuild.Report) {
+	for _, sentence := range report.Disclosed(reports...) {
+		say(cmd, "%s", sentence)
+	}
 }
 
 // warnWithheld says why a window is open, and how to get the rest of it (R23).

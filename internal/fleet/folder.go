@@ -101,6 +101,7 @@ func (f *folder) claim() error {
 	req := f.Request
 	want := encode(struct {
 		Authority string    `json:"authority"`
+		Life      uint32    `json:"life,omitzero"`
 		From      uint64    `json:"from,omitzero"`
 		To        uint64    `json:"to,omitzero"`
 		Since     time.Time `json:"since,omitzero"`
@@ -108,7 +109,7 @@ func (f *folder) claim() error {
 		Format    string    `json:"format"`
 		Evidence  bool      `json:"evidence"`
 		Receipts  string    `json:"receipts_sha256"`
-	}{f.investigator.Authority(), req.From, req.To, req.Since.UTC(), req.Until.UTC(), f.Format, f.Evidence, fmt.Sprintf("%x", sha256.Sum256(req.Receipts))})
+	}{f.investigator.Authority(), req.Life, req.From, req.To, req.Since.UTC(), req.Until.UTC(), f.Format, f.Evidence, fmt.Sprintf("%x", sha256.Sum256(req.Receipts))})
 	got, err := os.ReadFile(f.path(orderFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		names, err := durable.OS.List(f.dir)
@@ -118,7 +119,7 @@ func (f *folder) claim() error {
 		return cmp.Or(err, durable.WriteFile(durable.OS, f.path(orderFile), want))
 	}
 	if err == nil && !bytes.Equal(got, want) {
-		return fmt.Errorf("%s was begun with another cluster, range, format, evidence or receipts: repeat those in its %s, or choose another folder", f.dir, orderFile)
+		return fmt.Errorf("%s was begun with another cluster, life, range, format, evidence or receipts: repeat those in its %s, or choose another folder", f.dir, orderFile)
 	}
 	return err
 }

@@ -58,6 +58,8 @@ type page struct {
 	Evidence bool
 	Output   bool
 
+	Disclosed []string // by the evidence
+
 	// Where the reports differ, each of these lists all values.
 	Scope, Cluster, Authority, Investigator, Source, Format string
 	Began, Ended                                            time.Time
@@ -111,6 +113,7 @@ func newPage(reports []*rebuild.Report) *page {
 	slices.SortStableFunc(p.Caveats, func(a, b caveat) int { return cmp.Compare(b.Hosts, a.Hosts) })
 	p.Caveats, p.Omitted = atMost(p.Caveats, maxRows)
 	p.describeOrigin(reports)
+	p.Disclosed = Disclosed(reports...)
 	return p
 }
 

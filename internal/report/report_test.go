@@ -105,7 +105,7 @@ func TestThePageSaysWhatTheReportSays(t *testing.T) {
 	r := damaged("web-1")
 	r.From = 1
 	got := render(t, r)
-	for _, want := range []string{"The record is damaged.", "web-1", "Only entries from number 1.", "7,499", "2,501 – 5,000", "at 10,001", "Its tag fails",
+	for _, want := range []string{"The record is damaged.", "web-1", "The verdict covers only the entries from number 1.", "7,499", "2,501 – 5,000", "at 10,001", "Its tag fails",
 		"2026-11-03 02:04:10", "2026-11-03 02:04:00", "10.0 s", "halden", "2026-11-04 03:00:00", r.Authority, r.EvidenceSHA256, r.Output.SHA256,
 		"rests on the servers", "silent", "(3 shares)", "shardwitness verify --cluster cluster.json EVIDENCE --format raw"} {
 		if !strings.Contains(got, want) {

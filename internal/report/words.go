@@ -119,6 +119,9 @@ func span(first, last uint64) string {
 
 func scope(r *rebuild.Report) string {
 	var parts []string
+	if r.Life != 0 {
+		parts = append(parts, "of life "+number(uint64(r.Life)))
+	}
 	if r.From != 0 {
 		parts = append(parts, "from number "+number(r.From))
 	}
@@ -134,7 +137,7 @@ func scope(r *rebuild.Report) string {
 	if parts == nil {
 		return "All entries"
 	}
-	return "Only entries " + strings.Join(parts, ", ")
+	return "The verdict covers only the entries " + strings.Join(parts, ", ")
 }
 
 func source(r *rebuild.Report) string {

@@ -51,6 +51,7 @@ type Job struct {
 	Client     Client
 	Stragglers *Stragglers // of the same client
 	Host       string
+	Life       uint32 // the only one to gather; zero means all
 	Window     chain.Window
 	Evidence   bool          // dossiers will be encoded
 	Witnessed  bool          // every epoch's witnessed time will be asked for
@@ -93,6 +94,9 @@ func Run(ctx context.Context, job Job, sink Sink) (heard int, err error) {
 	for life := v.nextLife(0); ; life = v.nextLife(life) {
 		if g.heard = min(g.heard, v.usable.Len()); life == 0 {
 			return g.heard, g.flushStatements()
+		}
+		if job.Life != 0 && life != job.Life {
+			continue
 		}
 		if err := g.gatherLife(ctx, life); err != nil {
 			return 0, err

@@ -65,9 +65,12 @@ def differences(first, second):
     if first.entries != second.entries:
         lines = zip(first.entries.split(b"\n"), second.entries.split(b"\n"))
         yield f"different entries: {next(((a[:400], b[:400]) for a, b in lines if a != b), None)}"
-    for field in second.report.keys() - {"findings"}:
-        if first.report[field] != second.report[field]:
-            yield f"{field} is {first.report[field]} in Go and {second.report[field]} in Python"
+    for disclosure in first.report.get("evidence_discloses", []):
+        disclosure.pop("since", None)  # only the first verifier gives the times
+        disclosure.pop("until", None)
+    for field in second.report.keys() - {"findings"} | {"life", "evidence_discloses"}:
+        if first.report.get(field) != second.report.get(field):
+            yield f"{field} is {first.report.get(field)} in Go and {second.report.get(field)} in Python"
     if sources(first.report) != sources(second.report):
         yield f"sources are {sources(first.report)} in Go and {sources(second.report)} in Python"
     a, b = covered(first.report), covered(second.report)

@@ -218,15 +218,17 @@ class Forger:
         records[at:at + 1] = self.rng.choice([[], [(kind, body)] * 2, [(kind, body + b"\0")], [(kind, body[:-1])],
                                               [(kind + 1, body)]] + [[(kind, changed)]] * 8)
 
-    def bundle(self):
+    def bundle(self, only_life=0):
+        """With only_life, the brief asks for that life alone, and the records of other lives are left out."""
         for life in self.rng.choice([[1], [1], [1], [1, 2], [1, 2], [2], [1, 3]]):
             self.life(life)
         question = self.question()
         now = self.rng.choice([START + DAY, START + 92 * DAY, self.rng.choice(self.times) + 90 * DAY - 600 * SECOND])
         grant = credential("grant", sized(b"halden") + public("investigator") + listed([sized(b"w*-*")]) + u64(1))
         self.rng.shuffle(self.last_saved)
-        brief = sized(CLUSTER_FILE) + sized(grant) + question + u64(now) + listed([sized(r) for r in self.last_saved])
-        records = self.records
+        brief = (sized(CLUSTER_FILE) + sized(grant) + question + u32(only_life) + u64(now)
+                 + listed([sized(r) for r in self.last_saved]))
+        records = [(kind, body) for kind, body in self.records if not only_life or body[:4] == u32(only_life)]
         for statement in self.statements(question):
             records.insert(self.pick(0, 0.05, self.rng.randint(0, len(records))), statement)
         records = [(BRIEF, brief), *records, (END, u8(self.pick(10, 0.05, 7, 6)))]
@@ -244,3 +246,5 @@ if __name__ == "__main__":
     (folder / "cluster.json").write_bytes(CLUSTER_FILE)
     for seed in range(first, first + count):
         (folder / f"{seed}.evidence").write_bytes(Forger(seed).bundle())
+        if seed % 8 == 0:
+            (folder / f"{seed}-one-life.evidence").write_bytes(Forger(seed).bundle(only_life=1 + seed // 8 % 2))
