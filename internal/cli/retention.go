@@ -113,6 +113,11 @@ pattern that matches no enrolled host is taken for a mistake.`,
 		if oldest := c.Horizon(time.Now()); hold.Since.Before(oldest) {
 			say(cmd, "What was received before %s may have expired already, and does not come back.", day(oldest))
 		}
+		for _, order := range c.Purges {
+			if hold.Covers(order.Host) {
+				say(cmd, "It does not undo the purge of %s.", describePurge(order))
+			}
+		}
 		if err := confirm.ask(); err != nil {
 			return nil, err
 		}

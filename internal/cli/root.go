@@ -60,7 +60,7 @@ can forge it.`,
 	addGroup(root, "identity", "On the machine that holds the keys:", newKeygenCommand(), newInstallCommand(), newShowCommand())
 	addGroup(root, "authority", "For the offline authority:",
 		newInitCommand(), newEnrollCommand(), newGrantCommand(), newRevokeCommand(), newRekeyCommand(),
-		newMoveCommand(), newHoldCommand(), newReleaseCommand(), newRetainCommand(), newAllowanceCommand())
+		newMoveCommand(), newHoldCommand(), newReleaseCommand(), newRetainCommand(), newAllowanceCommand(), newPurgeCommand())
 	return root
 }
 

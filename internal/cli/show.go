@@ -56,6 +56,9 @@ func showCluster(w io.Writer, file string) error {
 	for _, allowance := range c.Allowances {
 		fmt.Fprintf(w, "allowance\t%s: %s\n", allowance.Hosts, describeAllowance(allowance))
 	}
+	for _, order := range c.Purges {
+		fmt.Fprintf(w, "purge\t%s\n", describePurge(order))
+	}
 	fmt.Fprint(w, "\nSERVER\tADDRESS\tSITE\tKEY\tSINCE VERSION\n")
 	for i, s := range c.Servers {
 		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%d\n", i, printable(s.Address), s.Site, s.Current().Sign, s.Current().Since)

@@ -34,6 +34,7 @@ type Cluster struct {
 	Revoked       []Key       `json:"revoked,omitempty"` // link keys of hosts and investigators
 	Holds         []Hold      `json:"holds,omitempty"`
 	Allowances    []Allowance `json:"allowances,omitempty"`
+	Purges        []Purge     `json:"purges,omitempty"`
 
 	file []byte // as it was signed or parsed
 }
@@ -127,6 +128,7 @@ func (c *Cluster) Successor() *Cluster {
 	next.Signature = Signature{}
 	next.file = nil
 	next.Servers, next.Revoked, next.Holds = slices.Clone(c.Servers), slices.Clone(c.Revoked), slices.Clone(c.Holds)
+	next.Purges = slices.Clone(c.Purges)
 	next.Allowances = slices.Clone(c.Allowances)
 	for i := range next.Servers {
 		next.Servers[i].Keys = slices.Clone(next.Servers[i].Keys)
@@ -141,7 +143,7 @@ func (c *Cluster) checkLayout() error {
 	if c.Version == 0 {
 		return errors.New("the version must be positive")
 	}
-	errs := []error{CheckName(c.Name), CheckRetention(c.RetentionDays), checkFileTime(c.ExpiredBefore), checkAllowances(c.Allowances)}
+	errs := []error{CheckName(c.Name), CheckRetention(c.RetentionDays), checkFileTime(c.ExpiredBefore), checkAllowances(c.Allowances), checkPurges(c.Purges)}
 	keys, addresses := map[Key]bool{}, map[string]bool{}
 	for i, s := range c.Servers {
 		errs = append(errs, CheckName(s.Site))

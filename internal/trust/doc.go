@@ -1,6 +1,6 @@
 // Package trust defines what the offline authority signs: the cluster file,
-// with its revocations and legal holds, hosts' enrollments and investigators'
-// grants. It does no I/O and reads no clock.
+// with its revocations, legal holds, allowances and purges, hosts' enrollments and
+// investigators' grants. It does no I/O and reads no clock.
 package trust
 
 import (

@@ -24,6 +24,7 @@ func fullCluster(t testing.TB) (*fixture.World, *trust.Cluster) {
 	c.Servers[4].Keys = append(c.Servers[4].Keys, fresh)
 	c.Revoked = []trust.Key{{7}}
 	c.Holds = []trust.Hold{{Name: "case", Hosts: "web-*", Since: time.Unix(1e9, 0).UTC(), Until: time.Unix(2e9, 0).UTC()}}
+	c.Purges = []trust.Purge{{Host: "db-1", Life: 2, FromEpoch: 7, Ordered: time.Unix(2e9, 0).UTC()}}
 	if err := c.Sign(w.Authority); err != nil {
 		t.Fatal(err)
 	}
@@ -45,6 +46,7 @@ func TestNoByteOfAClusterFileCanChangeItsMeaning(t *testing.T) {
 	}
 	for name, edit := range map[string]func(*trust.Cluster){
 		"a revocation dropped": func(c *trust.Cluster) { c.Revoked = nil },
+		"a purge dropped":      func(c *trust.Cluster) { c.Purges = nil },
 		"a hold dropped":       func(c *trust.Cluster) { c.Holds = nil },
 		"a hold's end dropped": func(c *trust.Cluster) { c.Holds[0].Until = time.Time{} },
 		"a re-keying undone":   func(c *trust.Cluster) { c.Servers[4].Keys = c.Servers[4].Keys[:1] },
@@ -90,6 +92,8 @@ func TestTheAuthorityRefusesAnUnsoundLayout(t *testing.T) {
 		"an allowance of nothing":  func(c *trust.Cluster) { c.Allowances[0].BytesPerSecond = 0 },
 		"a burst below one batch":  func(c *trust.Cluster) { c.Allowances[0].Burst = 1 << 20 },
 		"one pattern twice":        func(c *trust.Cluster) { c.Allowances = append(c.Allowances, c.Allowances[0]) },
+		"a purge from epoch 0":     func(c *trust.Cluster) { c.Purges[0].FromEpoch = 0 },
+		"one life purged twice":    func(c *trust.Cluster) { c.Purges = append(c.Purges, c.Purges[0]) },
 		"an unsigned fraction":     func(c *trust.Cluster) { c.Holds[0].Since = time.Unix(1e9, 1) },
 	} {
 		c := good.Successor()

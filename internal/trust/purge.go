@@ -1,0 +1,72 @@
+package trust
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A Purge orders the servers to drop one life of a host from an epoch on (R27).
+// It is how the room that a thief has flooded is got back.
+//
+// The order stays in the cluster file for ever. It is all that tells a purged
+// stream from one that ended there, so no rebuild may be without it.
+type Purge struct {
+	Host      string    `json:"host"`
+	Life      uint32    `json:"life"`
+	FromEpoch uint32    `json:"from_epoch"`
+	Ordered   time.Time `json:"ordered"` // by the authority's clock
+}
+
+// MaxPurges bounds the orders in one cluster file.
+const MaxPurges = 4096
+
+// PurgeOf returns the order for a life, if there is one.
+func (c *Cluster) PurgeOf(host string, life uint32) (Purge, bool) {
+	i := slices.IndexFunc(c.Purges, func(p Purge) bool { return p.Host == host && p.Life == life })
+	if i < 0 {
+		return Purge{}, false
+	}
+	return c.Purges[i], true
+}
+
+// PurgesOf returns the orders for all lives of a host.
+func (c *Cluster) PurgesOf(host string) []Purge {
+	var purges []Purge
+	for _, p := range c.Purges {
+		if p.Host == host {
+			purges = append(purges, p)
+		}
+	}
+	return purges
+}
+
+// Check says what is wrong with an order, if anything is.
+func (p Purge) Check() error {
+	if p.Life == 0 || p.FromEpoch == 0 {
+		return errors.New("a purge names a life and an epoch, and both count from 1")
+	}
+	if p.Ordered.IsZero() {
+		return errors.New("a purge needs a date")
+	}
+	return errors.Join(CheckName(p.Host), checkFileTime(p.Ordered))
+}
+
+func checkPurges(purges []Purge) error {
+	if len(purges) > MaxPurges {
+		return fmt.Errorf("a cluster has at most %d purges", MaxPurges)
+	}
+	seen := make(map[Purge]bool, len(purges))
+	for _, p := range purges {
+		if err := p.Check(); err != nil {
+			return err
+		}
+		life := Purge{Host: p.Host, Life: p.Life}
+		if seen[life] {
+			return fmt.Errorf("there are two purges of %s, life %d", p.Host, p.Life)
+		}
+		seen[life] = true
+	}
+	return nil
+}
