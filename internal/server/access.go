@@ -31,7 +31,7 @@ type visit struct {
 	enrollment *trust.Enrollment // of a host
 	grant      *trust.Grant      // of an investigator; a peer has neither
 
-	told   atomic.Uint32          // the newest cluster file that it was sent
+	told   atomic.Uint32          // the newest cluster file that it was sent, or has sent
 	outbox atomic.Pointer[outbox] // once it has begun to make offers
 }
 

@@ -89,6 +89,10 @@ func (r *reply) dispatch(f wire.Frame) error {
 		return r.stretches()
 	case wire.KindAskRivals:
 		return decoded(f, r.rivals)
+	case wire.KindAskUsage:
+		return r.usage()
+	case wire.KindAskEpochSizes:
+		return decoded(f, r.epochSizes)
 	}
 	return refuse(wire.CodeInvalid, "a frame of kind %d is not a question", f.Kind)
 }
@@ -155,6 +159,7 @@ func (r *reply) takeClusterFile(m *wire.ClusterFile) error {
 	case err != nil:
 		return refuse(wire.CodeInvalid, "%v", err)
 	}
+	r.visit.told.Store(cluster.Version)
 	r.adopt(cluster)
 	return nil
 }

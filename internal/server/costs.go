@@ -44,6 +44,8 @@ const (
 	questionMemory = 32 << 10
 	// listedStreamMemory is added for each stream, if the answer goes through them all.
 	listedStreamMemory = 32
+	// usageMemory is added for each stream, to add up the room that it takes.
+	usageMemory = 128
 
 	epochMemory = 512
 	spanMemory  = 256

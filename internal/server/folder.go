@@ -104,8 +104,8 @@ func (s *Server) adopt(cluster *trust.Cluster) {
 		return
 	}
 	s.keepCluster(cluster)
-	s.cluster.Store(cluster)
-	s.store.SetPolicy(cluster)
+	previous := s.cluster.Swap(cluster)
+	s.setPolicy(previous, cluster)
 	s.repairer.Adopt(cluster)
 	s.log.Info("new cluster file", "version", cluster.Version)
 	if cluster.IndexOf(trust.PublicKey(s.key)) != s.index {

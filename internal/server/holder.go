@@ -23,10 +23,9 @@ func (h holder) Stretches(id chain.Stream) ([]chain.Stretch, error) {
 	return h.store.Stretches(id)
 }
 
-// Keepable leaves out what has expired, so that repair does not bring it back (R14).
-func (h holder) Keepable(id chain.Stream) chain.Range {
-	return chain.Range{First: h.store.Floor(id), Last: chain.Everything.Last}
-}
+// Keepable leaves out what has expired or is purged, so that repair does not bring
+// it back (R14, R27).
+func (h holder) Keepable(id chain.Stream) chain.Range { return h.store.Keepable(id) }
 
 func (h holder) CheckRoom(chain.Stream) error {
 	if h.store.Full() {
@@ -167,7 +166,7 @@ func (s *stream) refill(c *chain.Checkpoint, shares []chain.Share, received int6
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e, err := s.load(c.Epoch)
-	if err != nil || c.Epoch < s.store.Floor(s.id) {
+	if err != nil || !s.store.Keepable(s.id).Has(c.Epoch) {
 		return 0, kept, err
 	}
 	hash, now := c.Hash(), s.uptime()

@@ -113,12 +113,12 @@ func Open(c Config) (*Server, error) {
 	if err := s.claimFolder(); err != nil {
 		return nil, err
 	}
+	c.Store.Policy = s.Cluster()
 	var err error
 	if s.store, err = store.Open(filepath.Join(c.Data, "store"), c.Store); err != nil {
 		s.lock.Close()
 		return nil, err
 	}
-	s.store.SetPolicy(s.Cluster())
 	s.credentials = wire.AsServer(s.key)
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	s.committer = newCommitter(s, s.stopwatch, c.Machine)

@@ -36,6 +36,9 @@ func (d *decoder) block(p *piece) ([]byte, error) {
 		// The bytes may have been spoiled on the way.
 		b, err = (&decoder{source: d.store.readBlock}).fromSegment(p)
 	}
+	if errors.Is(err, errDamaged) && p.epoch > d.store.lastUnpurged(d.stream) {
+		return nil, nil // it was purged after the reader had looked it up
+	}
 	if errors.Is(err, errDamaged) {
 		d.store.report(p.file, p.extents[0].offset, d.stream, chain.Only(p.epoch))
 		return nil, nil

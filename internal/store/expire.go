@@ -24,11 +24,12 @@ const (
 
 var errEnough = errors.New("no need to look further")
 
-// SetPolicy sets the retention and the legal holds. Nothing expires before the
-// first call.
+// SetPolicy sets the retention, the legal holds and the purges. Nothing expires
+// until there is a policy.
 func (s *Store) SetPolicy(c *trust.Cluster) {
 	s.expiring.Lock() // once this returns, no floor is raised under the old policy
 	defer s.expiring.Unlock()
+	s.setPurges(c)
 	if s.policy.Swap(c) != c {
 		wake(s.newPolicy)
 	}
@@ -58,7 +59,7 @@ func (s *Store) expire() error {
 	if err := s.raiseFloors(policy, cutoff); err != nil {
 		return err
 	}
-	return s.purge(policy, cutoff)
+	return s.freeExpired(policy, cutoff)
 }
 
 // raiseFloors first has the server refuse the epochs that are due, and then
@@ -239,10 +240,10 @@ func (s *Store) firstHeld(name chain.Stream, parts []part, epochs chain.Range, n
 	return epochs.Last, err
 }
 
-// purge rewrites the segments in which enough has expired. One that has
+// freeExpired rewrites the segments in which enough has expired. One that has
 // nothing else leaves an empty segment, so that its going is no gap. It does
 // not wait for rewriting, which may itself be waiting for room.
-func (s *Store) purge(policy *trust.Cluster, cutoff int64) (err error) {
+func (s *Store) freeExpired(policy *trust.Cluster, cutoff int64) (err error) {
 	for _, f := range s.view.Load().segments {
 		looked := f.lookedUnder == policy && cutoff-f.lookedAt < lookEvery && (f.newest < f.lookedAt || f.newest >= cutoff)
 		if f.pieces == 0 || f.oldest >= cutoff || looked {
@@ -264,9 +265,9 @@ func (s *Store) purge(policy *trust.Cluster, cutoff int64) (err error) {
 
 func (s *Store) expiredBytes(f *file) (dead, live int64, err error) {
 	_, err = s.eachIndex(f, s.behindCommits(), func(x *index, _ extent) error {
-		floor := s.unexpired(x.stream).First
+		kept := s.unexpired(x.stream)
 		for _, p := range x.pieces {
-			if p.epoch < floor {
+			if !kept.Has(p.epoch) {
 				dead += p.size
 			} else {
 				live += p.size

@@ -49,6 +49,8 @@ type file struct {
 	lookedUnder *trust.Cluster
 	lookedAt    int64
 
+	purgedUnder atomic.Pointer[purgeOrders] // the orders that it needs no more work for
+
 	mu     sync.RWMutex
 	bad    map[int64]bool // marks: a damaged block's offset, an indexMark, or unknownMark
 	hurt   atomic.Bool    // it has marks

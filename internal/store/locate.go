@@ -87,7 +87,7 @@ func (s *Store) Before(name chain.Stream, epoch uint32) (found uint32, err error
 		return 0, nil
 	}
 	// It is nearly always the one just before, so look back in growing steps.
-	last, floor := min(epoch-1, s.Last(name)), s.unexpired(name).First
+	last, floor := min(epoch-1, s.lastStored(name)), s.unexpired(name).First
 	for step := uint64(1); found == 0 && err == nil; step *= 256 {
 		first := uint32(max(int64(last)-int64(step)+1, int64(floor)))
 		err = s.walk(name, chain.Range{First: first, Last: last}, func(parts []part, left *chain.Range) error {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/durable"
 )
 
@@ -53,6 +54,7 @@ func (s *Store) replace(f *file, old []*file, pace pacer) error {
 			f.since = g.since
 		}
 	}
+	f.purgedUnder.Store(s.purges.Load())
 	tmp := s.path(f) + tmpExt
 	err := s.writeSegment(f, tmp, old, pace)
 	if err == nil {
@@ -145,7 +147,7 @@ func (s *Store) copyLog(w *segmentWriter, log *file) error {
 		var pieces []piece
 		for st, x := range s.indexesOf(log) {
 			d.stream, pieces = x.stream, append(pieces[:0], x.pieces...)
-			if err := s.copyChapter(w, &d, pieces, st.floor.Load(), x.written); err != nil {
+			if err := s.copyChapter(w, &d, pieces, chain.Range{First: st.floor.Load(), Last: s.lastUnpurged(st.name)}, x.written); err != nil {
 				return err
 			}
 		}
@@ -201,15 +203,15 @@ func (s *Store) copySegments(w *segmentWriter, old []*file) error {
 				}
 			}
 		}
-		if err := s.copyChapter(w, &d, pieces, s.unexpired(d.stream).First, written); err != nil {
+		if err := s.copyChapter(w, &d, pieces, s.unexpired(d.stream), written); err != nil {
 			return err
 		}
 	}
 }
 
 // copyChapter tries marked pieces again, so that a passing fault loses nothing.
-func (s *Store) copyChapter(w *segmentWriter, d *decoder, pieces []piece, floor uint32, written int64) error {
-	pieces, err := s.tidy(d.stream, slices.DeleteFunc(pieces, func(p piece) bool { return p.epoch < floor }))
+func (s *Store) copyChapter(w *segmentWriter, d *decoder, pieces []piece, kept chain.Range, written int64) error {
+	pieces, err := s.tidy(d.stream, slices.DeleteFunc(pieces, func(p piece) bool { return !kept.Has(p.epoch) }))
 	if err != nil {
 		return err
 	}

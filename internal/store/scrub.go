@@ -77,9 +77,9 @@ func (s *Store) scrubSegment(f *file, pace pacer) error {
 	d := decoder{store: s, source: func(_ *file, e extent) ([]byte, error) { return in.get(e) }}
 	_, err := s.eachIndex(f, pace, func(x *index, _ extent) error {
 		d.stream = x.stream
-		floor := s.unexpired(x.stream).First
+		kept := s.unexpired(x.stream)
 		for i := range x.pieces {
-			if p := &x.pieces[i]; p.epoch >= floor {
+			if p := &x.pieces[i]; kept.Has(p.epoch) {
 				if _, err := d.block(p); err != nil {
 					return err
 				}

@@ -47,6 +47,10 @@ type Options struct {
 
 	Remote Remote
 
+	// Policy is as for SetPolicy, but holds before any background work begins. The
+	// scrub would otherwise take the holes that a purge has left for damage.
+	Policy *trust.Cluster
+
 	// manual leaves out the background work, so that tests can run its steps
 	// in an order of their choosing.
 	manual  bool
@@ -96,6 +100,7 @@ type Store struct {
 
 	clock    steadyClock
 	policy   atomic.Pointer[trust.Cluster]
+	purges   atomic.Pointer[purgeOrders]
 	expiring gate.Lock // held to change the policy or the floors
 
 	bucket   *bucket     // nil without a remote store
@@ -142,6 +147,7 @@ func Open(dir string, o Options) (*Store, error) {
 	o = o.withDefaults()
 	s := &Store{dir: dir, opts: o, fs: o.FS, started: time.Now(),
 		committed: make(chan struct{}, 1), logFull: make(chan struct{}, 1), logSealed: make(chan struct{}, 1), newPolicy: make(chan struct{}, 1)}
+	s.SetPolicy(o.Policy)
 	if o.Remote.URL != "" {
 		var err error
 		if s.bucket, err = openBucket(o.Remote); err != nil {
@@ -173,6 +179,7 @@ func (s *Store) startBackground() {
 	s.repeat("merging segments", time.Second, nil, s.mergeSegments)
 	s.repeat("scrubbing", 10*time.Second, nil, s.scrubAndRest)
 	s.repeat("expiry", 5*time.Second, s.newPolicy, s.expireAndRest)
+	s.repeat("purging", time.Second, nil, s.freePurged)
 	if s.bucket != nil {
 		s.repeat("moving segments to the remote store", 5*time.Second, nil, s.moveSegments)
 	}

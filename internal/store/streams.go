@@ -1,7 +1,6 @@
 package store
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -109,9 +108,21 @@ func (s *Store) Streams(host string) []chain.Stream {
 // StreamCount returns how many streams Streams would list for all hosts.
 func (s *Store) StreamCount() int { return s.streams.count() }
 
-// Last returns the highest epoch that was stored and has not expired, or 0.
-// Damage does not lower it.
-func (s *Store) Last(name chain.Stream) (epoch uint32) {
+// Last returns the highest epoch that was stored and is neither expired nor
+// purged, or 0. Damage does not lower it, unless the stream is purged.
+func (s *Store) Last(name chain.Stream) uint32 {
+	last, unpurged := s.lastStored(name), s.lastUnpurged(name)
+	if last <= unpurged {
+		return last
+	}
+	held, err := s.Before(name, unpurged+1)
+	if err != nil {
+		return unpurged
+	}
+	return held
+}
+
+func (s *Store) lastStored(name chain.Stream) uint32 {
 	s.catchUp()
 	if st := s.streams.find(name); st != nil && st.last.Load() >= st.floor.Load() {
 		return st.last.Load()
@@ -128,10 +139,10 @@ func (s *Store) Floor(name chain.Stream) uint32 {
 	return 0
 }
 
-// unexpired returns the epochs that readers may see.
+// unexpired returns the epochs that readers may see: not expired, and not purged.
 func (s *Store) unexpired(name chain.Stream) chain.Range {
 	if st := s.streams.find(name); st != nil {
-		return chain.Range{First: st.floor.Load(), Last: math.MaxUint32}
+		return chain.Range{First: st.floor.Load(), Last: s.lastUnpurged(name)}
 	}
 	return chain.Everything
 }

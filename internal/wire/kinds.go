@@ -45,6 +45,10 @@ const (
 	KindAskRivals
 	KindRefuted
 	KindStretches
+	KindAskUsage
+	KindUsage
+	KindAskEpochSizes
+	KindEpochSize
 )
 
 // A Code says why a server will not do something. It is that server's claim.

@@ -1,0 +1,84 @@
+package server_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+func purgeFrom(h *fixture.Host, epoch uint32) func(*trust.Cluster) {
+	return func(next *trust.Cluster) {
+		next.Revoked = append(next.Revoked, h.Enrollment.Link)
+		order := trust.Purge{Host: h.Enrollment.Host, Life: h.Enrollment.Life, FromEpoch: epoch, Ordered: time.Unix(2e9, 0).UTC()}
+		next.Purges = append(next.Purges, order)
+	}
+}
+
+func TestPurgedEpochsAreDroppedRefusedAndNotRepaired(t *testing.T) {
+	b := newBench(t)
+	b.start(all...)
+	thief, other := b.Enroll("web-1", 1), b.Enroll("web-2", 1)
+	kept, flood := epoch(thief, 3, chain.Turn), slices.Concat(epoch(thief, 3, chain.Turn), epoch(thief, 3, chain.More))
+	b.write(thief, all, slices.Concat(kept, flood)...)
+
+	// One server misses the order and keeps its disk. Another loses its disk.
+	b.stop(8)
+	b.wipe(9)
+	b.publish(purgeFrom(thief, 2))
+	b.start(8, 9)
+	for _, i := range all {
+		b.eventually("the order spreads", func() bool { return b.servers[i].Cluster().Version == 2 })
+		b.eventually("the server is level", func() bool {
+			status := b.servers[i].Status()
+			return status.State == chain.Ready && status.Unrepaired == 0 && b.missing(i, thief.Stream(), kept) == 0
+		})
+		if held := len(flood) - b.missing(i, thief.Stream(), flood); held > 0 {
+			t.Errorf("server %d serves %d purged records", i, held)
+		}
+	}
+	b.dial(other, 0).refuses(wire.CodeDenied, flood[0])
+
+	client := wire.NewClient(b.Cluster, wire.AsInvestigator(b.Investigator("*")))
+	defer client.Close()
+	err := client.Ask(t.Context(), 0, &wire.AskHeads{}, func(f wire.Frame) error {
+		var head wire.Listed
+		if f.Decode(&head) == nil && head.Stream == thief.Stream() && head.Outline.Epoch != 1 {
+			t.Errorf("the head is in epoch %d", head.Outline.Epoch)
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// What is left here ends in a clean stop, and would pass for the whole stream.
+func TestNoInvestigatorHearsOfAPurgedStreamWithoutTheOrder(t *testing.T) {
+	b := newBench(t)
+	b.start(all[:7]...)
+	h := b.Enroll("web-1", 1)
+	b.write(h, []int{0}, slices.Concat(epoch(h, 1, chain.Stop), epoch(h, 1, chain.More))...)
+	client := wire.NewClient(b.Cluster, wire.AsInvestigator(b.Investigator("*")))
+	defer client.Close()
+	lastEpoch := func() uint32 {
+		var statement wire.Statement
+		question := &wire.AskStatement{Question: chain.Question{Host: "web-1", Window: chain.Whole}}
+		if err := client.AskOne(t.Context(), 0, question, &statement); err != nil {
+			t.Fatal(err)
+		}
+		return statement.Lives[0].Epochs.Last
+	}
+	if last := lastEpoch(); last != 2 {
+		t.Fatalf("the stream ends in epoch %d", last)
+	}
+
+	b.publish(purgeFrom(h, 2))
+	if last := lastEpoch(); last != 1 || len(client.Cluster().Purges) != 1 {
+		t.Errorf("the stream ends in epoch %d, and the investigator knows of the purges %v", last, client.Cluster().Purges)
+	}
+}
