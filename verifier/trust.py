@@ -15,6 +15,7 @@ Keys = namedtuple("Keys", "since_version sign unwrap")
 Server = namedtuple("Server", "address site generations")
 Hold = namedtuple("Hold", "name hosts since until")
 Allowance = namedtuple("Allowance", "hosts bytes_per_second burst_bytes")
+Purge = namedtuple("Purge", "host life from_epoch ordered")
 
 HEADER = re.compile(rb'\{\n'
                     rb'  "format": "shardwitness/1 cluster",\n'
@@ -83,12 +84,12 @@ class Cluster:
         require(trusted is None or self.id == trusted.id, "the bundle is from another cluster")
 
     def parse(self, file):
-        fields(file, "format authority signature version name retention_days expired_before? servers revoked? holds? allowances?")
+        fields(file, "format authority signature version name retention_days expired_before? servers revoked? holds? allowances? purges?")
         self.name, self.version = file["name"].encode(), number(file["version"])
         self.retention_days = number(file["retention_days"], high=36500)
         self.expired_before = from_date(file.get("expired_before"))
         self.revoked = [from_hex(key) for key in listing(file.get("revoked", []))]
-        self.servers, self.holds, self.allowances = [], [], []
+        self.servers, self.holds, self.allowances, self.purges = [], [], [], []
         for server in listing(file["servers"]):
             fields(server, "address site keys")
             keys = [fields(k, "since_version sign unwrap") for k in listing(server["keys"])]
@@ -102,12 +103,17 @@ class Cluster:
             fields(allowance, "hosts bytes_per_second burst_bytes")
             self.allowances.append(Allowance(allowance["hosts"].encode(), number(allowance["bytes_per_second"], 2**10, 2**34),
                                              number(allowance["burst_bytes"], 2**21, 2**44)))
+        for purge in listing(file.get("purges", [])):
+            fields(purge, "host life from_epoch ordered")
+            require(purge["ordered"], "a purge has no date")
+            self.purges.append(Purge(purge["host"].encode(), number(purge["life"]), number(purge["from_epoch"]), from_date(purge["ordered"])))
 
     def check_layout(self):
         require(len(self.servers) == len({s.address for s in self.servers}) == SERVERS, "not ten different servers")
         require(all(re.fullmatch(ADDRESS, s.address) for s in self.servers), "a bad address")
         require(len(self.allowances) == len({a.hosts for a in self.allowances}) <= 1024, "too many allowances, or one twice")
-        names = [self.name] + [s.site for s in self.servers] + [h.name for h in self.holds]
+        require(len(self.purges) == len({(p.host, p.life) for p in self.purges}) <= 4096, "too many purges, or one life twice")
+        names = [self.name] + [s.site for s in self.servers] + [h.name for h in self.holds] + [p.host for p in self.purges]
         require(all(re.fullmatch(NAME, name) for name in names), "a bad name")
         require(all(re.fullmatch(PATTERN, rule.hosts) for rule in self.holds + self.allowances), "a bad pattern")
         keys = [key for s in self.servers for k in s.generations for key in (k.sign, k.unwrap)]

@@ -85,8 +85,8 @@ func TestAPurgeFreesRoomThatNoRewriteCould(t *testing.T) {
 	}
 	must(t, s.merge(s.view.Load().segments, s.behindCommits()))
 	left.check(t, s)
-	s.SetPolicy(&trust.Cluster{})
-	left.check(t, s)
+	s.SetPolicy(&trust.Cluster{}) // which would show whatever is only hidden
+	left.checkRange(t, s, thief, chain.Everything)
 }
 
 func TestAPurgeRewritesWhatItCannotPunch(t *testing.T) {
