@@ -84,21 +84,11 @@ func (l *loudness) fade(now time.Time) {
 	l.rate, l.at = l.rate/(1+elapsed+elapsed*elapsed), now
 }
 
-// overAllowanceClaims has, for each server, the time since the emitter began until
-// which it has said that a host is over its allowance.
-type overAllowanceClaims [disperse.Servers]time.Duration
-
-// believedUntil returns until when four servers say so. They include an honest
-// one, so three liars cannot slow a host.
-func (claims overAllowanceClaims) believedUntil() time.Duration {
-	slices.Sort(claims[:])
-	return claims[disperse.Servers-1-disperse.Liars]
-}
-
-// claimOverAllowance notes that a server puts h off. The caller holds e.mu.
+// claimOverAllowance notes that a server puts h off. It takes four to slow
+// a host. The caller holds e.mu.
 func (h *Host) claimOverAllowance(server int) {
-	h.claims[server] = h.e.uptime() + claimLasts
-	h.putOffUntil.Store(int64(h.claims.believedUntil()))
+	h.overAllowance[server] = h.e.uptime() + claimLasts
+	h.putOffUntil.Store(int64(h.overAllowance.believedUntil()))
 }
 
 func (e *Emitter) uptime() time.Duration { return time.Since(e.metronome.origin) }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
@@ -31,18 +30,22 @@ func (e *Emitter) loadCluster() error {
 	return nil
 }
 
-// shown takes a cluster file from a server.
-func (e *Emitter) shown(ctx context.Context, file []byte) error {
-	began := time.Now()
+// shown takes a cluster file from a server. An honest server shows each version
+// once, and others may well have shown it first. One that shows more files than
+// there have been new versions waits for each.
+func (c *conn) shown(ctx context.Context, file []byte) error {
+	e := c.e
 	cluster, err := e.cluster.Load().Update(file)
-	if errors.Is(err, trust.ErrNotNewer) {
-		return nil
-	}
-	if err != nil {
+	if err == nil {
+		e.adopt(cluster)
+	} else if !errors.Is(err, trust.ErrNotNewer) {
 		return fmt.Errorf("%w: it shows a cluster file that the authority has not signed", errProtocol)
 	}
-	if !e.adopt(cluster) {
-		sleep(ctx, liarRest*time.Since(began))
+	current := e.cluster.Load()
+	c.wire.Limit = max(c.wire.Limit, usualFrame(current))
+	c.filesShown++
+	if c.filesShown > current.Version-c.firstVersion+1 { // the one in the Welcome may come again
+		sleep(ctx, staleFileRest)
 	}
 	return nil
 }

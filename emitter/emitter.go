@@ -84,6 +84,7 @@ type Emitter struct {
 	room      room
 	disk      diskRoom
 	metronome metronome
+	scratches sync.Pool // for reading batches back
 
 	notesPutOff  atomic.Bool    // some host has notes that found no room
 	fullWarnings rarely         // only for the goroutine that writes the spool
@@ -111,14 +112,15 @@ type Emitter struct {
 	untidy    signal
 	progress  broadcast // something was spooled, erased, saved or kept
 
-	mu       sync.Mutex
-	files    []*file // of the spool, oldest first
-	cached   int64   // bytes of shares that unsaved items keep in memory
-	unsaved  int     // items that were released
-	moved    time.Time
-	lastSave time.Time
-	stopped  int  // hosts
-	pinned   bool // some host may be held back by findPinning
+	mu          sync.Mutex
+	files       []*file // of the spool, oldest first
+	cached      int64   // bytes of shares that unsaved items keep in memory
+	unsaved     int     // items that were released
+	moved       time.Time
+	lastSave    time.Time
+	largeFrames claims // that a frame above the usual size is needed
+	stopped     int    // hosts
+	pinned      bool   // some host may be held back by findPinning
 }
 
 // Open recovers the spool and opens a new epoch for each host. It does not wait
@@ -142,6 +144,7 @@ func Open(ctx context.Context, config Config) (*Emitter, error) {
 	e.failed, e.setFailed = context.WithCancelCause(context.Background())
 	e.metronome.init(cmp.Or(config.Linger, DefaultLinger))
 	e.room.init(config.Buffer, len(config.Identities))
+	e.scratches.New = func() any { return new(scratch) }
 	e.disk.low = newSignal()
 	e.disk.ahead = min(roomAhead, config.Buffer/4) + int64(len(config.Identities))*roomAheadPerHost
 	for i := range e.links {

@@ -79,7 +79,7 @@ type Host struct {
 	dirty          bool // the spool's state is older
 	denied         disperse.Set
 	stopped        bool
-	claims         overAllowanceClaims
+	overAllowance  claims
 	spooledEntries uint64 // of this run
 	proof          *proof // not yet in the receipts file
 

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/disperse"
-	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -37,6 +36,7 @@ type link struct {
 	down       bool // the last attempt to connect has failed
 	gone       bool // so has one that began after Close did
 	complained time.Time
+	waste      waste
 	patience   int // grows while a server is reachable but slow, so that it is not made slower
 }
 
@@ -53,6 +53,7 @@ func (l *link) run() {
 		if e.running.Err() != nil {
 			return
 		}
+		l.noteLargeFrame(err)
 		l.load.Store(math.MaxUint8) // it is as little help as the busiest
 		e.mu.Lock()
 		news := !l.down || lasted > 0
@@ -70,7 +71,11 @@ func (l *link) run() {
 			wait = 0
 		}
 		// A liar gets no quick second chance to make this emitter work.
-		if errors.Is(err, errProtocol) && !sleep(e.running, redialLate) || !l.pause(wait) {
+		lied := errors.Is(err, errProtocol)
+		if errors.Is(err, wire.ErrLargeFrame) {
+			lied = e.frameLimit() < wire.MaxWelcome
+		}
+		if lied && !sleep(e.running, redialLate) || !l.pause(wait) {
 			return
 		}
 		wait = min(2*wait+redialSoon, redialLate)
@@ -99,18 +104,17 @@ func (l *link) pause(wait time.Duration) bool {
 func (l *link) connect(speaker *Host, serial uint32) (lasted time.Duration, err error) {
 	e := l.e
 	cluster := e.cluster.Load()
-	wc, welcome, err := wire.DialFrom(e.running, e.config.Machine, cluster, l.server, speaker.credentials())
+	wc, welcome, err := wire.DialWithLimit(e.running, e.config.Machine, cluster, l.server, speaker.credentials(), e.frameLimit())
 	if err != nil {
 		return 0, err
 	}
 	start := time.Now()
 	ctx, hangUp := context.WithCancelCause(e.running)
 	c := &conn{link: l, wire: wc, serial: serial, peer: cluster.Servers[l.server], hangUp: hangUp, wake: newSignal(),
-		offered: make([][lanes]uint32, len(e.hosts)), missed: true, answered: start}
-	wc.Limit = trust.MaxClusterSize
+		offered: make([][lanes]uint32, len(e.hosts)), missed: true, answered: start, firstVersion: cluster.Version}
 	context.AfterFunc(ctx, func() { reset(wc) })
 	if len(welcome.Cluster) > 0 {
-		if err := e.shown(ctx, welcome.Cluster); err != nil {
+		if err := c.shown(ctx, welcome.Cluster); err != nil {
 			hangUp(err)
 		}
 	}

@@ -63,7 +63,7 @@ func TestTheLoudestInputIsHeldBackFirst(t *testing.T) {
 
 func TestThreeClaimsAreNotBelieved(t *testing.T) {
 	for claimants := range disperse.Everyone + 1 {
-		var claims overAllowanceClaims
+		var claims claims
 		for server := range claims {
 			if claimants.Has(server) {
 				claims[server] = time.Hour

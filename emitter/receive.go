@@ -65,7 +65,7 @@ func (c *conn) receive(ctx context.Context) error {
 					c.turnedDown(ctx, &refusal, &flights[0])
 				}
 			case wire.KindClusterFile:
-				err = c.e.shown(ctx, frame.Body)
+				err = c.shown(ctx, frame.Body)
 			default:
 				if err = frame.Decode(&wire.Ping{}); err == nil {
 					err = c.echoed()
@@ -230,12 +230,13 @@ func (c *conn) turnedDown(ctx context.Context, r *wire.Refusal, f *flight) {
 		it.expired = it.expired.With(c.server)
 		e.settle(it)
 	}
+	overdrawn := c.chargeRefusal(f, code, now)
 	switch {
 	case f.preface:
 	case it.done:
 		c.missed = c.missed || passing
 		c.rest(retryAfter)
-	case code == wire.CodeNeedCheckpoint && !it.bounced.Has(c.server): // a quiet host's epoch was forgotten
+	case code == wire.CodeNeedCheckpoint && !it.bounced.Has(c.server) && !overdrawn: // a quiet host's epoch was forgotten
 		it.bounced = it.bounced.With(c.server)
 		c.push(f.lane, it)
 	case code == wire.CodeOverAllowance:

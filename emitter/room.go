@@ -68,7 +68,9 @@ func (r *room) init(buffer int64, hosts int) {
 	r.limit = max(buffer-int64(hosts)*(4*batchCost+checkpointCost), buffer/2)
 	r.limitForNotes = (r.limit + buffer) / 2
 	r.fairShare, r.contended = r.limit/int64(hosts), r.limit/2
-	r.backlog, r.cache = max(buffer/2, patientUnspooled), max(buffer/4, patientUnspooled)+int64(hosts)*cachePerHost
+	r.backlog = max(buffer/2, patientUnspooled)
+	cache := min(buffer/4, largestCache+int64(hosts-1)*largestCachePerHost)
+	r.cache = max(cache, patientUnspooled) + int64(hosts)*cachePerHost
 }
 
 // admit reserves n bytes for h, if it may have them.

@@ -1,6 +1,9 @@
 package emitter
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 // One host in a long outage must go on sealing its silence, however many of its
 // checkpoints are waiting.
@@ -18,5 +21,21 @@ func TestOpeningCountsHostsAndNotCheckpoints(t *testing.T) {
 		if r.refund(checkpointItem(step.host, &head{epoch: step.epoch})); r.opening.Load() != step.opening {
 			t.Fatalf("%d hosts count as opening after epoch %d is saved, want %d", r.opening.Load(), step.epoch, step.opening)
 		}
+	}
+}
+
+// Three servers that are silent for hours must not make a quiet host remember every
+// batch that they lack, although its spool has room for all of them.
+func TestBatchesThatServersLackAreForgottenOldestFirst(t *testing.T) {
+	const perFile = backfillItems / 2
+	e := &Emitter{config: Config{Buffer: DefaultBuffer}, hosts: []*Host{{}}}
+	for number := range uint64(5) {
+		f := &file{number: number, size: perFile << 10}
+		f.lacking[7], f.lacking[8], f.lacking[9] = perFile, perFile, perFile
+		e.files = append(e.files, f)
+	}
+	spare, _ := e.spareFiles(false)
+	if !slices.Equal(spare, e.files[:3]) {
+		t.Errorf("%d files would be removed, want the oldest three", len(spare))
 	}
 }

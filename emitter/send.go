@@ -59,7 +59,10 @@ type conn struct {
 	wake   signal
 	heard  atomic.Bool
 
-	verifier *trust.Verifier // only for the goroutine that receives
+	// Only for the goroutine that receives.
+	verifier     *trust.Verifier
+	firstVersion uint32 // of the cluster file, when it was dialled
+	filesShown   uint32
 
 	// Guarded by Emitter.mu.
 	queues     [backfill][]*item
@@ -272,7 +275,8 @@ func (it *item) offerSize() int {
 // write sends a round, which is all of one lane.
 func (c *conn) write(round []flight, share *wire.OfferShare, began time.Time) error {
 	c.launch(round)
-	var scratch scratch
+	scratch := c.e.scratches.Get().(*scratch)
+	defer c.e.scratches.Put(scratch)
 	for _, f := range round {
 		o := wire.Offer{ID: f.id, Priority: wire.Live}
 		if f.lane == backfill {
@@ -285,7 +289,7 @@ func (c *conn) write(round []flight, share *wire.OfferShare, began time.Time) er
 			m = &wire.OfferCheckpoint{Offer: o, Checkpoint: f.item.head.encoded}
 		} else if f.batch != nil {
 			share.Set(o, f.batch, c.server)
-		} else if batch := c.e.readBack(f.item, &scratch); batch != nil {
+		} else if batch := c.e.readBack(f.item, scratch); batch != nil {
 			share.Set(o, batch, c.server)
 		} else {
 			c.withdraw(o.ID)

@@ -3,18 +3,22 @@ package emitter_test
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/authority"
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -202,4 +206,31 @@ func TestThreeServersGetLittleOfAnEmitter(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A cluster file that has grown by more than three liars may claim still gets through.
+func TestAMuchLargerClusterFileIsTakenFromFourServers(t *testing.T) {
+	t.Parallel()
+	w := up(t, "a")
+	c := w.config("a")
+	c.ClusterFile = filepath.Join(t.TempDir(), "stale.json")
+	check(t, os.WriteFile(c.ClusterFile, must(os.ReadFile(w.File()))(t), 0o600))
+	e := w.open(c)
+	w.save(e.Hosts()[0], []byte("before"))
+
+	keys := make([]trust.Key, 8000)
+	for i := range keys {
+		rand.Read(keys[i][:])
+	}
+	next := must(must(authority.Open(w.Authority()))(t).Revoke(keys...))(t)
+	client := must(w.Client())(t)
+	defer client.Close()
+	for n := range cluster.All() {
+		check(t, client.Ask(w.ctx, n, &wire.ClusterFile{File: next.Marshal()}, nil))
+	}
+	eventually(t, "the emitter has the new file", func() bool {
+		kept, _ := os.ReadFile(filepath.Join(w.Host("a"), "spool", "newest-cluster.json"))
+		return bytes.Equal(kept, next.Marshal())
+	})
+	w.save(e.Hosts()[0], []byte("after"))
 }

@@ -190,12 +190,29 @@ func (e *Emitter) reserve() error {
 // is saved but missing on some server stays, for backfill, while there is room.
 func (e *Emitter) spareFiles(all bool) (spare []*file, size int64) {
 	size = e.spoolBytes()
+	items := 0
 	for _, f := range e.files {
-		if !f.open && f.unsaved == 0 && (all || f.lacking == [disperse.Servers]int{} || size > e.config.Buffer-3*fileSize(e.config.Buffer)) {
-			spare, size = append(spare, f), size-f.size
+		items += f.waitingForBackfill()
+	}
+	for _, f := range e.files {
+		if f.open || f.unsaved > 0 {
+			continue
+		}
+		diskIsCrowded := size > e.config.Buffer-3*fileSize(e.config.Buffer)
+		memoryIsCrowded := items > backfillItems+len(e.hosts)*backfillItemsPerHost
+		if all || f.waitingForBackfill() == 0 || diskIsCrowded || memoryIsCrowded {
+			spare = append(spare, f)
+			size -= f.size
+			items -= f.waitingForBackfill()
 		}
 	}
 	return spare, size
+}
+
+// waitingForBackfill returns about how many of f's items are saved, and in memory
+// only because some server lacks them.
+func (f *file) waitingForBackfill() int {
+	return max(slices.Max(f.lacking[:])-f.unsaved, 0)
 }
 
 // findPinning holds back the hosts whose few unsaved batches keep old files, full

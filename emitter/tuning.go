@@ -26,3 +26,29 @@ const crowdingShare = 4
 // troubleEvery is how often a trouble that lasts is sealed. A batch every ten
 // seconds fits into the least allowance.
 const troubleEvery = 10 * time.Second
+
+// What a server can have an emitter do in vain (R26).
+const (
+	wasteRate        = 512 << 10 // bytes of refused offers a second
+	wasteRatePerHost = 16 << 10  // twice the shares of a usual host
+	refusalCost      = 1 << 10   // for each, besides its bytes
+	wasteCredit      = 2 * time.Second
+	longestWasteRest = 2 * time.Second // which pays for one retry of retrySize
+
+	largestAck      = 256 << 10 // three bytes for each offer of a whole commit, and its proof
+	largeFrameLasts = 30 * time.Second
+	// staleFileRest is what a server waits for each cluster file that it cannot have
+	// had a reason to show.
+	staleFileRest = time.Second
+)
+
+// What is kept in memory, so that servers that are slow or silent cannot make it grow.
+const (
+	// Shares of unsaved batches, at most. The rest are read back from the spool.
+	largestCache        = 16 << 20
+	largestCachePerHost = 256 << 10
+	// Saved batches that some server lacks, at about 600 bytes each. The oldest
+	// beyond that are left to repair. This is ten minutes of one busy host.
+	backfillItems        = 8192
+	backfillItemsPerHost = 512
+)

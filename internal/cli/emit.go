@@ -95,6 +95,7 @@ func (o *emitOptions) openInputs(cmd *cobra.Command, log *slog.Logger) (*input.S
 
 func (o *emitOptions) run(cmd *cobra.Command, log *slog.Logger) error {
 	slackenTimers()
+	go limitEmitHeap(cmd.Context())
 	inputs, err := o.openInputs(cmd, log)
 	if err != nil {
 		return err

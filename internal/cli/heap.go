@@ -33,6 +33,38 @@ func shapeRebuildHeap() {
 }
 
 const (
+	// emitLimit keeps an emitter within 64 MB, with the program's own pages.
+	emitLimit      = 42 << 20
+	emitLimitEvery = time.Second
+)
+
+// limitEmitHeap has the collector work harder as an emitter nears its limit, until
+// ctx ends. An emitter can rightly need more, for large requests or in a long
+// outage. A fixed limit would then have the collector take half of every core, so
+// the limit follows what stays in use.
+func limitEmitHeap(ctx context.Context) {
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	var before, limit int64
+	for ticks := time.Tick(emitLimitEvery); ; {
+		metrics.Read(live)
+		now := int64(live[0].Value.Uint64())
+		if wanted := max(emitLimit, 2*min(before, now)); wanted != limit {
+			limit = wanted
+			debug.SetMemoryLimit(limit)
+		}
+		before = now
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+	}
+}
+
+const (
 	heapPiece    = 8 << 20
 	hugePage     = 2 << 20
 	prepareEvery = 100 * time.Millisecond

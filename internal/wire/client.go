@@ -165,7 +165,7 @@ func (c *Client) take(ctx context.Context, server int) (conn *Conn, cluster *tru
 	if conn != nil {
 		return conn, cluster, true, nil
 	}
-	conn, welcome, err := dial(ctx, c.machine, cluster, server, c.me, c.large[server])
+	conn, welcome, err := dial(ctx, c.machine, cluster, server, c.me, c.large[server], MaxFrame)
 	if err != nil {
 		return nil, nil, false, err
 	}

@@ -18,6 +18,9 @@ import (
 // MaxFrame bounds the body of a frame.
 const MaxFrame = 12 << 20
 
+// ErrLargeFrame means that a frame is above its connection's Limit.
+var ErrLargeFrame = fmt.Errorf("%w", codec.ErrMalformed)
+
 const (
 	frameHead = 5 // a four-byte length and the kind
 	minBuffer = 2 << 10
@@ -116,7 +119,7 @@ func (c *Conn) await() (int, error) {
 	}
 	size := int(binary.BigEndian.Uint32(c.in[c.read:]))
 	if size > c.Limit {
-		return 0, fmt.Errorf("frame of %d bytes, over the limit of %d: %w", size, c.Limit, codec.ErrMalformed)
+		return 0, fmt.Errorf("frame of %d bytes, over the limit of %d: %w", size, c.Limit, ErrLargeFrame)
 	}
 	return size, nil
 }

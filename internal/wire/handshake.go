@@ -25,7 +25,6 @@ const (
 
 	maxHello          = 1 << 10
 	maxHelloWithGrant = 1<<20 + 64<<10 // with as many names as a grant can hold
-	maxWelcome        = trust.MaxClusterSize + 16
 )
 
 // A Role says what the client of a connection is.
@@ -126,12 +125,21 @@ func Dial(ctx context.Context, cluster *trust.Cluster, server int, me *Credentia
 	return DialFrom(ctx, machine.Real{}, cluster, server, me)
 }
 
+// MaxWelcome bounds a Welcome, which may carry a cluster file.
+const MaxWelcome = trust.MaxClusterSize + 16
+
 // DialFrom is Dial over the network of the given machine.
 func DialFrom(ctx context.Context, from machine.Machine, cluster *trust.Cluster, server int, me *Credentials) (*Conn, *Welcome, error) {
-	return dial(ctx, from, cluster, server, me, newLargeFrames())
+	return dial(ctx, from, cluster, server, me, newLargeFrames(), MaxFrame)
 }
 
-func dial(ctx context.Context, from machine.Machine, cluster *trust.Cluster, server int, me *Credentials, large largeFrames) (*Conn, *Welcome, error) {
+// DialWithLimit is DialFrom for a caller that takes no frame above limit bytes,
+// from the Welcome on.
+func DialWithLimit(ctx context.Context, from machine.Machine, cluster *trust.Cluster, server int, me *Credentials, limit int) (*Conn, *Welcome, error) {
+	return dial(ctx, from, cluster, server, me, newLargeFrames(), limit)
+}
+
+func dial(ctx context.Context, from machine.Machine, cluster *trust.Cluster, server int, me *Credentials, large largeFrames, limit int) (*Conn, *Welcome, error) {
 	dialer := net.Dialer{Timeout: connectTimeout}
 	if me.role == RoleInvestigator {
 		dialer.Timeout = handshakeTimeout // it does not dial again, and sets its own patience
@@ -161,10 +169,10 @@ func dial(ctx context.Context, from machine.Machine, cluster *trust.Cluster, ser
 		if err := c.Send(&Hello{me.role, cluster.ID(), cluster.Version, me.credential}); err != nil {
 			return err
 		}
-		c.Limit = maxWelcome
+		c.Limit = min(limit, MaxWelcome)
 		return large.receive(ctx, c, func(f Frame) error { return f.Decode(welcome) })
 	})
-	c.Limit = MaxFrame
+	c.Limit = limit
 	c.shrink()
 	if !stop() {
 		err = context.Cause(ctx)
