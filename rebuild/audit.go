@@ -9,7 +9,8 @@ import (
 
 // auditCaveat says what an audit leaves unchecked.
 const auditCaveat = "An audit checks checkpoints and signed headers, and takes four servers' word that they hold the shares. " +
-	"Only a rebuild finds shares or key shares that were spoiled, entries whose tags fail, and the receipts that decide a fork."
+	"Only a rebuild finds shares or key shares that were spoiled, entries whose tags fail, " +
+	"and the receipts that decide a fork or show that a clock is wrong."
 
 // Audit checks a host's chain of checkpoints and headers for a period, whose
 // sides are open where they are zero. It gathers and judges as Rebuild does, but
@@ -25,7 +26,7 @@ func (v *Investigator) Audit(ctx context.Context, host string, since, until time
 
 // skim is release for a batch of which only the header is known.
 func (l *life) skim(b *judge.Batch) {
-	l.see(b.MinTime)
+	l.see(b.MinTime, b.Count > 0)
 	if span := b.Span(); b.Count > 0 && l.window.Touches(&span) {
 		if l.passed {
 			l.reopen(max(b.FirstSeq, l.window.From))
@@ -36,7 +37,7 @@ func (l *life) skim(b *judge.Batch) {
 		}
 	}
 	l.next = b.NextSeq()
-	l.see(b.MaxTime)
+	l.see(b.MaxTime, b.Count > 0)
 }
 
 // IsTail reports whether f is the open end that a life has for as long as its host runs.

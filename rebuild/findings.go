@@ -10,7 +10,7 @@ import (
 
 // Bounds on a report, for each kind of finding and for each life.
 const (
-	maxFindings  = 50_000 // of a kind that decides the verdict
+	maxFindings  = 50_000 // of a kind that decides the verdict, and of stops
 	maxRemarks   = 1_000  // of a kind that does not
 	maxStretches = 512
 )
@@ -37,9 +37,7 @@ const (
 	sayFork         = "the host's keys signed two versions, and no receipts choose between them"
 	sayStray        = "these entries claim a time inside the window, but come after the host's clock had passed its end"
 	sayReopened     = "the host's clock had passed the end of the window, and is back inside it here: rebuild without the end to get these entries"
-	sayEndsEarly    = "the host's clock passes the end of the window here, well before the servers' did: what follows may have happened inside it"
 	sayBackwards    = "the host's clock runs backwards here"
-	sayDisagrees    = "the host's clock differs from the servers' by more than two minutes"
 	sayRejected     = "servers offered shares here that did not pass, and none of them was used"
 	sayFailedRival  = "something else signed with the host's keys claims this position, and does not pass"
 	sayAwaitedRival = "the host's keys also signed a rival of the batch that starts here, and servers that are silent or behind could supply it"
@@ -48,6 +46,22 @@ const (
 	sayExpiredEarly = "only the servers' clocks make the entries from here on old enough to expire: the host's clock was ahead, or four servers or more lie"
 	sayAllExpired   = "the servers say that all of this life has expired, and nothing sealed is left to show where it ended"
 	sayNewLife      = "the host was enrolled again, and its numbers start again from 1"
+)
+
+// What the findings about stops and clocks say (R25).
+const (
+	sayStopped             = "the emitter was stopped: nothing that happened in this time was sealed before its end"
+	sayStoppedBetweenLives = "the emitter was stopped, and nothing was sealed until another life of the host began"
+	sayStillStopped        = "the emitter was stopped, and had not been started again when this was rebuilt"
+	sayNotRecording        = "the host was not recording at the end of the window: what it logged in the window may have been sealed later, or never"
+	sayNotYetRecording     = "the host had not begun to record by the end of the window, if its clock was right"
+	sayBrokenBefore        = "the chain is not proven before this number, and only the host's clock puts that before the window: rebuild without the start"
+	sayDisplaced           = "the host's clock is behind here, so entries that claim a time before the window may truly be in it: rebuild without the start"
+	sayEndsEarly           = "what follows claims a time after the window, and may truly be in it: rebuild without the end"
+	sayJumpsAhead          = "the host's clock passes the end of the window too soon here, or its emitter was frozen until after that end"
+	sayUnconfirmed         = "the host's clock jumps over the end of the window here, and no later receipts show that it was right"
+	sayAhead               = "the host's clock is more than two minutes ahead of the servers'"
+	sayBehind              = "the host's clock is more than two minutes behind the servers'"
 )
 
 // findings collects a report's findings, and joins each to the one before of its
@@ -67,9 +81,10 @@ func newFindings() findings {
 
 func (s *findings) add(f Finding) {
 	s.verdict = s.verdict.Worse(f.Kind.Verdict())
-	remark := f.Kind.Verdict() == Intact
+	// Stops are never joined, or an intruder could hide a long one among short ones.
+	remark := f.Kind.Verdict() == Intact && f.Kind != Stopped
 	full := s.counts[f.Kind] >= maxFindings || remark && s.counts[f.Kind] >= maxRemarks
-	if i, ok := s.latest[f.Kind]; ok {
+	if i, ok := s.latest[f.Kind]; ok && f.Since.IsZero() {
 		last := &s.list[i]
 		near := last.First <= f.First && f.First <= max(last.Last+1, last.First) && (last.Last == 0) == (f.Last == 0)
 		if last.Life == f.Life && last.Detail == f.Detail && (near && (f.Last != 0 || f.First == last.First) || full && remark) {

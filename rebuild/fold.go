@@ -49,6 +49,7 @@ type fold struct {
 	reported   map[uint32]bool
 	latest     uint32 // the last life of which something signed was seen
 	expired    bool
+	records    []lifeRecord // of the lives that are in the report
 }
 
 func newFold(b brief, each func(Entry) error, apart func(Entry, string)) (*fold, error) {
@@ -96,9 +97,14 @@ func (f *fold) Blank(b *judge.Blank) error {
 	return nil
 }
 
-// Passed reports whether the window's right edge is proven in a life.
+// Passed reports whether the window's right edge is proven in a life. That takes
+// one checkpoint beyond it, whose receipts show whether the host's clock was ahead.
+// An audit sees no receipts, and does not wait for them.
 func (f *fold) Passed(life uint32) bool {
-	return f.life != nil && f.life.number == life && f.life.passed
+	if f.life == nil || f.life.number != life || !f.life.passed {
+		return false
+	}
+	return f.sealed || !f.life.watch.AwaitsConfirmation()
 }
 
 func (f *fold) enter(number uint32) error {
@@ -177,6 +183,7 @@ func (f *fold) finish(heard int) (*Report, error) {
 			l.finish()
 		}
 	}
+	f.reportRecording()
 	if len(f.report.Lives) == 0 && f.findings.verdict == Intact {
 		return nil, fmt.Errorf("host %s: %w", subject(f.question.Host, f.onlyLife), ErrUnknownHost)
 	}

@@ -111,6 +111,9 @@ func damage(lack judge.Lack) (Kind, string) {
 func (l *life) bridge(first uint64, time int64, linked bool) {
 	switch {
 	case !l.inside(time):
+		if first > l.next || !linked {
+			l.watchBreak(first)
+		}
 	case first > l.next:
 		l.hole.split(max(l.next, l.forked), first, func(p piece) {
 			kind, detail := damage(p.lack)

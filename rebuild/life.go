@@ -7,16 +7,12 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/recording"
 	"github.com/shardwitness/shardwitness/rebuild/internal/judge"
 )
 
-// Tolerances for clocks, in microseconds.
-const (
-	backwardsBy = int64(time.Millisecond / time.Microsecond)
-	disagreesBy = int64(2 * time.Minute / time.Microsecond)
-	overdueBy   = int64(time.Minute/time.Microsecond) + disagreesBy // an epoch lasts a minute
-	expirySlack = int64(10 * time.Minute / time.Microsecond)
-)
+// expirySlack allows for servers whose clocks are ahead of the investigator's.
+const expirySlack = int64(10 * time.Minute / time.Microsecond)
 
 // A life is the fold's place in one stream.
 type life struct {
@@ -37,7 +33,6 @@ type life struct {
 	end        chain.End
 	next       uint64 // the first number after it
 	clock      int64  // its time
-	begun      int64  // when the servers saw its checkpoint, if its notes say
 
 	hole     hole
 	missed   frontier            // of what was signed and did not open
@@ -48,11 +43,15 @@ type life struct {
 
 	entered, passed bool // the window's left edge in time, and its right edge
 	reopened        bool // something after that edge claims a time inside
+
+	watch  *recording.Watch
+	record lifeRecord
 }
 
 func (f *fold) newLife(number uint32) *life {
 	return &life{fold: f, window: f.question.Window, number: number, testimony: f.testify(number), heard: disperse.Servers,
-		tips: make([]chain.Hash, 1), nextEpoch: 1, next: 1, clock: math.MinInt64, begun: math.MaxInt64, hole: hole{turnout: judge.Full}}
+		tips: make([]chain.Hash, 1), nextEpoch: 1, next: 1, clock: math.MinInt64, hole: hole{turnout: judge.Full},
+		watch: recording.NewWatch(f.timeWindow(), f.question.Window.From), record: lifeRecord{number: number}}
 }
 
 func (l *life) count(t judge.Turnout) {
@@ -97,30 +96,42 @@ func (l *life) take(d *judge.Dossier) error {
 		return nil
 	}
 	linked := c.PrevCheckpoint == l.checkpoint && slices.Contains(l.tips, c.PrevBatch)
-	if linked && c.FirstSeq == l.next && l.end == chain.More && l.position.Epoch != 0 && l.forked == 0 && l.inside(c.Time) {
-		l.note(OpenEnd, l.next, l.next, sayCrash)
-	}
-	// An emitter uses every epoch number in turn. A thief who deletes epochs that no
-	// server has seen yet can chain to the one before them, but their keys are gone.
-	skipsEpochs := linked && c.FirstSeq == l.next && c.Epoch > l.nextEpoch
-	if skipsEpochs && l.forked == 0 && l.inside(c.Time) {
-		l.note(OpenEnd, l.next, l.next, saySkipped)
+	adjoins := linked && c.FirstSeq == l.next && l.forked == 0
+	if adjoins {
+		l.checkBoundary(br)
 	}
 	l.bridge(c.FirstSeq, c.Time, linked)
+	l.watchCheckpoint(br, l.joinOf(c, adjoins))
 	l.accepted(d, 0, br.Hash)
 	l.checkpoint, l.end = br.Hash, chain.More
 	l.nextEpoch = c.Epoch + 1
-	seen, dated := br.Witness.Claim()
-	if l.begun = math.MaxInt64; dated {
-		l.begun = seen
-	}
-	l.see(c.Time)
-	if dated && (seen > c.Time+disagreesBy || seen < c.Time-disagreesBy) && !l.passed {
-		if s := d.Span(); l.inside(s.MaxTime) {
-			l.note(Clock, c.FirstSeq, s.NextSeq, sayDisagrees)
-		}
+	begun, dated := br.Witness.Claim()
+	if dated && recording.Lead(c.Time, begun) > recording.Skew {
+		l.reportSkew(d, br, sayAhead)
 	}
 	return l.takeBatches(d, br)
+}
+
+// checkBoundary reports what may have been destroyed, unsaved, between the fold's
+// place and a checkpoint that adjoins it (R22).
+func (l *life) checkBoundary(br *judge.Branch) {
+	crashed := l.end == chain.More && l.position.Epoch != 0
+	// An emitter uses every epoch number in turn. A thief who deletes epochs that no
+	// server has seen yet can chain to the one before them, but their keys are gone.
+	skipsEpochs := br.Checkpoint.Epoch > l.nextEpoch
+	if !crashed && !skipsEpochs {
+		return
+	}
+	if !l.inside(br.Checkpoint.Time) {
+		l.watchBreak(l.next)
+		return
+	}
+	if crashed {
+		l.reportCrash(br)
+	}
+	if skipsEpochs {
+		l.note(OpenEnd, l.next, l.next, saySkipped)
+	}
 }
 
 // old reports whether a checkpoint was sealed before the retention period.
@@ -172,8 +183,10 @@ func (l *life) release(br *judge.Branch, b *judge.Batch) error {
 		if !e.Valid {
 			if l.inside(b.MaxTime) {
 				l.note(Altered, e.Seq, e.Seq+1, sayTag)
+			} else {
+				l.watchBreak(e.Seq)
 			}
-		} else if l.see(e.Time); member(w, e) {
+		} else if l.see(e.Time, true); member(w, e) {
 			out.Seq, out.Time, out.Data = e.Seq, timeOf(e.Time), e.Data
 			if l.passed {
 				l.reopen(e.Seq)
@@ -188,7 +201,7 @@ func (l *life) release(br *judge.Branch, b *judge.Batch) error {
 		l.passed = l.passed || l.next > w.To
 	}
 	if b.Count == 0 {
-		l.see(b.MinTime)
+		l.see(b.MinTime, false)
 	}
 	if n := b.Contents.Notes.Refused; n > 0 && l.inside(b.MaxTime) && b.NextSeq() >= w.From {
 		l.findings.add(Finding{Kind: Refused, Life: l.number, First: b.NextSeq(), Count: n, Detail: sayRefused, Time: l.lastTime()})
@@ -224,12 +237,14 @@ func (l *life) export(e Entry, why string) {
 }
 
 // see moves the clock to a proven time, which may prove an edge of the window (R23).
-func (l *life) see(now int64) {
-	if now < l.clock && uint64(l.clock-now) > uint64(backwardsBy) && l.entered && !l.passed {
-		l.note(Clock, l.next, l.next, sayBackwards)
-	}
-	if until := l.window.Until; now > until && !l.passed && l.begun < until && uint64(until-l.begun) > uint64(overdueBy) {
-		l.note(Clock, l.next, l.next, sayEndsEarly)
+func (l *life) see(now int64, isEntry bool) {
+	if !l.passed {
+		runsBackwards := now < l.clock && uint64(l.clock-now) > uint64(recording.Jitter)
+		if runsBackwards && l.entered {
+			l.note(Clock, l.next, l.next, sayBackwards)
+		}
+		l.watch.Time(now, isEntry, l.next)
+		l.record.span.Last = max(l.record.span.Last, now)
 	}
 	l.clock, l.entered, l.passed = now, l.entered || now >= l.window.Since, l.passed || now > l.window.Until
 }
@@ -299,7 +314,15 @@ func (l *life) finish() {
 	if l.number <= l.latest || l.listed || len(l.receiptsAhead()) > 0 {
 		l.reported[l.number] = true
 		stopped := !l.passed && l.finishTail()
-		l.report.Lives = append(l.report.Lives, Life{Life: l.number, Entries: l.entries, Stopped: stopped, Proven: l.proven.dated()})
+		l.reportDoubts(stopped)
+		reported := Life{Life: l.number, Entries: l.entries, Stopped: stopped, Proven: l.proven.dated()}
+		if l.record.span.FromStart {
+			reported.Began = timeOf(l.record.span.First)
+		}
+		if stopped {
+			reported.StoppedAt = timeOf(l.clock)
+		}
+		l.report.Lives = append(l.report.Lives, reported)
 	}
 	if l.heard < disperse.Quorum {
 		l.findings.add(Finding{Kind: Unavailable, Life: l.number, First: l.next, Detail: sayFewServers, Time: l.lastTime()})

@@ -50,6 +50,7 @@ const (
 	Refused       Kind = "refused"        // the host turned entries away, before First
 	Expired       Kind = "expired"        // deleted after the retention period
 	Clock         Kind = "clock"          // the host's times run backwards, or disagree with the servers'
+	Stopped       Kind = "stopped"        // the emitter was not running from Since to Until, before First
 	NewLife       Kind = "new-life"       // the host was enrolled again
 	Source        Kind = "source"         // an input of the host was cut, lost, unreadable or held back, before First
 )
@@ -83,6 +84,16 @@ type Finding struct {
 	Trouble Trouble `json:"trouble,omitzero"`
 	// Time is the host's last proven time before the finding, for a timeline.
 	Time time.Time `json:"time,omitzero"`
+
+	// Since and Until are the ends of a stop, or of the silence after a crash, by
+	// the host's clock. If a stop is Ongoing, Until is the time of the rebuild.
+	Since   time.Time `json:"since,omitzero"`
+	Until   time.Time `json:"until,omitzero"`
+	Ongoing bool      `json:"ongoing,omitzero"`
+	// When the servers saw the checkpoints of the last epoch before it and of the
+	// first after it, if known. Outside an outage, it lay between these two.
+	SinceWitnessed time.Time `json:"since_witnessed,omitzero"`
+	UntilWitnessed time.Time `json:"until_witnessed,omitzero"`
 }
 
 // A Report says what a rebuild proved and what it could not. Only names that
@@ -102,6 +113,8 @@ type Report struct {
 	Withheld uint64   `json:"entries_withheld,omitzero"`
 	Lives    []Life   `json:"lives"`
 	Caveats  []string `json:"caveats,omitempty"` // what the verdict rests on, in plain words
+
+	NotRecording Interruptions `json:"not_recording,omitzero"`
 
 	// What was asked for. Zero leaves a side open.
 	Life  uint32    `json:"life,omitzero"` // if set, the report says nothing of other lives
@@ -150,6 +163,9 @@ type Life struct {
 	Entries uint64    `json:"entries"`
 	Stopped bool      `json:"stopped"` // the last thing proven is a clean stop
 	Proven  []Stretch `json:"proven"`  // in order
+	// When it began and when it stopped for good, by the host's clock, if that was read.
+	Began     time.Time `json:"began,omitzero"`
+	StoppedAt time.Time `json:"stopped_at,omitzero"`
 }
 
 // A Stretch is a part of a life whose valid entries run from First to Last. It

@@ -136,6 +136,7 @@ func (l *life) takeBatches(d *judge.Dossier, br *judge.Branch) error {
 				l.fork(br, rest)
 				return nil
 			}
+			l.watchReceipts(d, br, b)
 			if err := l.release(br, b); err != nil {
 				return err
 			}

@@ -2,6 +2,7 @@
 
 from chain import Checkpoint, Contents, Header, Ratchets
 from notation import H, L, SERVERS, ZEROS, Refused, require, share_root, signed, u8, whole
+from recording import seen_at
 from trust import Cluster, Grant, Statement, read_question, read_receipts, rising, witnessed_time
 
 MAGIC = b"shardwitness/1 evidence\n"
@@ -83,6 +84,7 @@ class Branch:
         noted = [receipts for b in self.batches if b.contents
                  for digest, receipts in b.contents.notes.receipts if digest == self.hash]
         self.receipt_sets = [self.borrowed] + noted[:8]
+        self.begun = seen_at(next((receipts for receipts in self.receipt_sets if receipts), []))
         for receipts in self.receipt_sets:
             if self.witnessed is None:
                 self.witnessed = witnessed_time(cluster, c.cluster_version, self.hash, receipts)

@@ -6,9 +6,10 @@ from itertools import groupby
 from bundle import ABSENT, AWAITED, DOUBTFUL, SPOILED
 from chain import STOP, TURN
 from notation import QUORUM, SERVERS, THRESHOLD, ZEROS
+from recording import JITTER, SKEW, Watch, clamp, seen_at
 
 DAMAGE = {ABSENT: "gap", DOUBTFUL: "altered", SPOILED: "altered", AWAITED: "unavailable"}
-MILLISECOND, MINUTE = 1000, 60_000_000
+MINUTE = 60_000_000
 
 
 @dataclass
@@ -35,7 +36,7 @@ class Life:
         self.entered = self.passed = False
         self.reopened = False  # something after that edge claims a time inside
         self.clock = None  # the last proven time
-        self.begun = None  # when the servers saw the last accepted checkpoint
+        self.watch = Watch(self)
 
     # What the statements and the emitter's last receipts say.
 
@@ -63,11 +64,11 @@ class Life:
     def member(self, entry):
         return self.window.first <= entry.seq <= self.window.last and self.window.since <= entry.time <= self.window.until
 
-    def see(self, time):
-        if self.clock is not None and time < self.clock - MILLISECOND and self.inside(time):
+    def see(self, time, is_entry=False):
+        if self.clock is not None and time < self.clock - JITTER and self.inside(time):
             self.note("clock", self.next, self.next)
-        if not self.passed and self.begun is not None and self.begun + 3 * MINUTE < self.window.until < time:
-            self.note("clock", self.next, self.next)
+        if not self.passed:
+            self.watch.time(time, is_entry)
         self.clock = time
         self.entered |= time >= self.window.since
         self.passed |= time > self.window.until
@@ -133,6 +134,8 @@ class Life:
                     self.note(DAMAGE[lack], low, high)
             elif not linked and not self.forked:
                 self.note(DAMAGE[self.worst()], first, first)
+        elif first > self.next or not linked:
+            self.watch.break_at(first)
         self.advance(max(self.next, first))
 
     def accept(self, d, index, digest):
@@ -183,19 +186,19 @@ class Life:
                 self.miss(b)
             return
         linked = c.prev_checkpoint == self.checkpoint and c.prev_batch in self.tips
-        unsealed = not self.close and self.position != (0, 0) and not self.forked
-        if linked and c.first_seq == self.next and unsealed and self.inside(c.time):
-            self.note("open-end", self.next, self.next)  # R22: a crash
-        skips_epochs = linked and c.first_seq == self.next and c.epoch > self.next_epoch
-        if skips_epochs and not self.forked and self.inside(c.time):
-            self.note("open-end", self.next, self.next)  # R22: epochs were passed over
+        adjoins = linked and c.first_seq == self.next and not self.forked
+        crashed = adjoins and not self.close and self.position != (0, 0)
+        skipped = adjoins and c.epoch > self.next_epoch
+        if (crashed or skipped) and self.inside(c.time):
+            self.note("open-end", self.next, self.next)  # R22
+        elif crashed or skipped:
+            self.watch.break_at(self.next)
         self.bridge(c.first_seq, c.time, linked)
+        self.watch.checkpoint(br, self.close if adjoins else 0)
         self.accept(d, 0, br.hash)
         self.checkpoint, self.close, self.next_epoch = br.hash, 0, c.epoch + 1
-        times = sorted(r.time for r in next((s for s in br.receipt_sets if s), []))
-        self.begun = times[THRESHOLD - 1] if len(times) >= QUORUM else None
-        self.see(c.time)
-        self.compare_clocks(d, br)
+        if br.begun is not None and clamp(c.time) - clamp(br.begun) > SKEW:
+            self.wrong_clock(d, br)
         self.batches(d, br)
 
     def expire(self, c):
@@ -207,12 +210,20 @@ class Life:
         self.next_epoch = c.epoch
         self.advance(c.first_seq)
 
-    def compare_clocks(self, d, br):
-        c = br.checkpoint
-        if self.begun is not None and abs(c.time - self.begun) > 2 * MINUTE:
-            batches = [b for rival in d.branches for b in rival.batches]
-            if self.inside(max([c.time] + [b.max_time for b in batches])):
-                self.note("clock", c.first_seq, max([0] + [b.next_seq for b in batches]))
+    def wrong_clock(self, d, br):
+        """Says of a whole epoch that the host's clock was wrong in it."""
+        spans = [(rival.checkpoint.time, rival.checkpoint.first_seq) for rival in d.branches]
+        spans += [(b.max_time, b.next_seq) for rival in d.branches for b in rival.batches]
+        if self.inside(max(time for time, _ in spans)):
+            self.note("clock", br.checkpoint.first_seq, max(end for _, end in spans))
+
+    def carried_receipts(self, d, br, b):
+        for _, receipts in b.contents.notes.receipts:
+            seen = seen_at(receipts)
+            if seen is not None and not self.passed:
+                self.watch.receipts(seen, b.max_time)
+                if clamp(seen) - clamp(b.max_time) > SKEW:
+                    self.wrong_clock(d, br)
 
     # Rival checkpoints (R21).
 
@@ -291,6 +302,7 @@ class Life:
             if forks:
                 self.fork(br, [b for b in br.batches if b.index >= index])
                 return
+            self.carried_receipts(d, br, holder)
             self.entries(br, holder)
             self.accept(d, index, holder.fingerprint)
             self.close = holder.contents.close
@@ -334,7 +346,7 @@ class Life:
     def entries(self, br, b):
         for entry in b.contents.entries:
             if entry.valid:
-                self.see(entry.time)
+                self.see(entry.time, is_entry=True)
                 if self.member(entry) and not self.passed:
                     self.case.output(self.number, entry, br.witnessed)
                 elif self.member(entry):
@@ -342,6 +354,8 @@ class Life:
                     self.note("clock", entry.seq, entry.seq + 1)
             elif self.inside(b.max_time):
                 self.note("altered", entry.seq, entry.seq + 1)
+            else:
+                self.watch.break_at(entry.seq)
             self.advance(entry.seq + 1)
         if b.count == 0:
             self.see(b.min_time)
@@ -358,6 +372,8 @@ class Life:
         exists = self.number <= self.case.latest or len(self.held()) >= THRESHOLD or bool(self.ahead())
         if exists and not self.passed:
             self.tail()
+        if exists:
+            self.watch.end()
         if self.heard < QUORUM:
             self.finding("unavailable", self.next)  # R18
         return exists
@@ -392,6 +408,8 @@ class Life:
                 self.finding("open-end", first)
         elif self.close != STOP or self.pieces or ahead or self.forked or self.head() > self.epoch:
             self.finding("open-end", first)
+        else:
+            self.watch.stopped_at = self.clock
 
 
 def fourth_highest(numbers):

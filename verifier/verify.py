@@ -16,6 +16,7 @@ from bundle import Bundle, Dossier
 from disclosure import Disclosures
 from life import MINUTE, Life
 from notation import QUORUM, Refused, require
+from recording import nobody_recording, stops_between
 from trust import Cluster, Statement
 
 EXIT = {"intact": 0, "incomplete": 3, "damaged": 4, "open": 5}
@@ -34,7 +35,7 @@ class Case:
         self.statements = {}  # by server
         self.disclosures = Disclosures()
         self.latest = 0  # the life of the last dossier
-        self.lives, self.findings, self.entries = set(), [], 0
+        self.lives, self.findings, self.entries = {}, [], 0
 
     def add(self, kind, life, first, last=None):
         before = self.findings[-1] if self.findings else {}
@@ -47,13 +48,18 @@ class Case:
         finding = {"kind": "source", "life": life, "first": first, "source": note.source, "trouble": note.trouble}
         self.findings.append(finding | ({"count": note.count} if note.count else {}))
 
+    def add_stop(self, life, first, times, ongoing):
+        finding = {"kind": "stopped", "life": life, "first": first}
+        finding |= {field: rfc3339(time) for field, time in times.items() if time is not None}
+        self.findings.append(finding | ({"ongoing": True} if ongoing else {}))
+
     def output(self, life, entry, witnessed):
         self.entries += 1
         self.write(self.host, life, entry, witnessed)
 
     def finish(self, life):
         if life.finish():
-            self.lives.add(life.number)
+            self.lives[life.number] = life
 
     def run(self):
         life = None
@@ -84,11 +90,14 @@ class Case:
         named = {number for s in self.statements.values() for number in s.lives}
         named |= {r.checkpoint.enrollment.life for r in self.brief.last_saved}
         named |= set(range(1, min(self.latest, 4096) + 1))
-        for number in sorted(filter(self.brief.asks_for, named - self.lives)):
+        for number in sorted(filter(self.brief.asks_for, named - self.lives.keys())):
             life = Life(self, number)
             if total < QUORUM:
                 life.ready = 0
             self.finish(life)
+        watches = [self.lives[number].watch for number in sorted(self.lives)]
+        stops_between(watches)
+        nobody_recording(watches)
         for number in sorted(self.lives):
             if 1 < number <= self.latest:
                 self.add("new-life", number, 1)
@@ -138,6 +147,21 @@ def jsonl(host, life, entry, witnessed):
 FORMATS = {"jsonl": jsonl, "raw": raw}
 
 
+# The findings that leave the verdict alone, and yet mean that the entries may not be all that happened.
+RESERVATIONS = {"stopped": "the host was not always recording", "source": "an input of the host had trouble",
+                "refused": "the host refused entries", "clock": "the host's clock was wrong", "expired": "entries have expired"}
+
+
+def verdict_line(report):
+    kinds = {finding["kind"] for finding in report["findings"]}
+    reservations = ", and ".join(text for kind, text in RESERVATIONS.items() if kind in kinds)
+    subject = report["host"] + (f" (life {report['life']} only)" if "life" in report else "")
+    line = subject + ": {verdict}, {entries} entries proven".format(**report)
+    if reservations:
+        line += f", but {reservations}"
+    return f"{line}; evidence signed by {report['investigator']}"
+
+
 def main(arguments, out):
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("evidence", help="a file from 'shardwitness rebuild --evidence'")
@@ -161,13 +185,14 @@ def main(arguments, out):
         return 1
     for f in report["findings"]:
         place = f"{f['first']} to {f['last']}" if "last" in f else f"at {f['first']}"
+        if f["kind"] == "stopped":
+            place += f", from {f['since']} to {f['until']}"
         print(f"{f['kind']}: life {f['life']}, {place}", file=sys.stderr)
     if bundle.brief.grant.link in trusted.revoked:
         print("The authority has revoked the key that signed this evidence.", file=sys.stderr)
     for sentence in case.disclosures.sentences():
         print(sentence, file=sys.stderr)
-    subject = report["host"] + (f" (life {report['life']} only)" if "life" in report else "")
-    print(subject + ": {verdict}, {entries} entries proven; evidence signed by {investigator}".format(**report), file=sys.stderr)
+    print(verdict_line(report), file=sys.stderr)
     return EXIT[report["verdict"]]
 
 

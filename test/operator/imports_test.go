@@ -17,7 +17,7 @@ const module = "github.com/shardwitness/shardwitness/"
 // layers lists the product from the bottom up. A package, with those inside it,
 // may import only from layers below its own.
 var layers = [][]string{
-	{"internal/codec", "internal/lanes", "internal/durable", "internal/prefetch", "internal/gate", "internal/budget"},
+	{"internal/codec", "internal/lanes", "internal/durable", "internal/prefetch", "internal/protocol/recording", "internal/gate", "internal/budget"},
 	{"internal/merkle", "internal/machine"},
 	{"internal/seal", "internal/disperse"},
 	{"internal/trust"},
@@ -32,7 +32,8 @@ var layers = [][]string{
 }
 
 // These decide what is valid, and so may do no I/O and read no clock.
-var pure = []string{"internal/codec", "internal/lanes", "internal/merkle", "internal/seal", "internal/disperse", "internal/trust", "internal/chain", "internal/protocol/catchup"}
+var pure = []string{"internal/codec", "internal/lanes", "internal/merkle", "internal/seal", "internal/disperse", "internal/trust", "internal/chain", "internal/protocol/catchup",
+	"internal/protocol/recording"}
 
 func within(pkg, dir string) bool { return pkg == dir || strings.HasPrefix(pkg, dir+"/") }
 

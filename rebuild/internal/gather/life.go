@@ -161,6 +161,11 @@ func (l *life) anchor(ctx context.Context, began uint32, d *judge.Dossier) error
 	if len(d.Branches) > 1 || d.Branches[0].Lack != judge.None {
 		return rewind(began)
 	}
+	// A thief can date a faked crash before the window, and some empty epochs after
+	// it. Only the servers' receipts show that d itself is older than the window (R25).
+	if !l.Sealed && !d.Branches[0].SettlesStart(l.Window.Since) {
+		return rewind(began)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	byNumber := chain.Whole

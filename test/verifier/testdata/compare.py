@@ -10,6 +10,7 @@ import subprocess
 import sys
 import tempfile
 from collections import Counter, namedtuple
+from datetime import datetime
 from pathlib import Path
 
 import verify
@@ -54,6 +55,14 @@ def sources(report):
                   for f in report["findings"] if f["kind"] == "source")
 
 
+def stops(report):
+    """All that the findings about stops say. The two verifiers write a time with different numbers of decimals."""
+    fields = ("since", "until", "since_witnessed", "until_witnessed")
+    return sorted((f["life"], f["first"], f.get("ongoing", False),
+                   [str(datetime.fromisoformat(f[field])) if field in f else "" for field in fields])
+                  for f in report["findings"] if f["kind"] == "stopped")
+
+
 def differences(first, second):
     if first.exit != second.exit:
         yield f"exit {first.exit} in Go and {second.exit} in Python:\n{first.messages}{second.messages}"
@@ -71,6 +80,8 @@ def differences(first, second):
     for field in second.report.keys() - {"findings"} | {"life", "evidence_discloses"}:
         if first.report.get(field) != second.report.get(field):
             yield f"{field} is {first.report.get(field)} in Go and {second.report.get(field)} in Python"
+    if stops(first.report) != stops(second.report):
+        yield f"stops are {stops(first.report)} in Go and {stops(second.report)} in Python"
     if sources(first.report) != sources(second.report):
         yield f"sources are {sources(first.report)} in Go and {sources(second.report)} in Python"
     a, b = covered(first.report), covered(second.report)

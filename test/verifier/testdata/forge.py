@@ -85,12 +85,12 @@ class Forger:
         return self.rng.choice(others) if self.odd(chance) else usual
 
     def tick(self, time):
-        step = self.pick(SECOND, 0.05, 0, -1000, -1001, -5 * SECOND, 300 * SECOND, 2**58 - time, -2**58 - time, -1 - time)
+        step = self.pick(SECOND, 0.07, 0, 30 * SECOND, 70 * SECOND, -30 * SECOND, -1000, -1001, -5 * SECOND, 300 * SECOND, 2**58 - time, -2**58 - time, -1 - time)
         self.times.append(time + step)
         return self.times[-1]
 
     def some_receipts(self, digest, time):
-        return receipts(self.pick(digest, 0.05, ZEROS), time + self.pick(0, 0.1, 200 * SECOND, -200 * SECOND, -DAY),
+        return receipts(self.pick(digest, 0.05, ZEROS), time + self.pick(0, 0.25, 11 * SECOND, -11 * SECOND, -30 * SECOND, 200 * SECOND, -200 * SECOND, -DAY),
                         self.pick(range(7), 0.1, range(6), range(3), range(3, 10)))
 
     def checkpoint(self, life, epoch, tip):
@@ -169,12 +169,14 @@ class Forger:
         return bytes(self.pick((10, 10), 0.06, (7, 7), (10, 6), (6, 6), (0, 0)))
 
     def life(self, life):
-        tips, epochs = [SimpleNamespace(checkpoint=ZEROS, prev=ZEROS, seq=1, time=START)], self.rng.randint(1, 4)
+        began = self.rng.choice([START, self.times[-1], self.times[-1] + 30 * SECOND])  # beside the last life, or after it
+        tips, epochs = [SimpleNamespace(checkpoint=ZEROS, prev=ZEROS, seq=1, time=began)], self.rng.randint(1, 4)
         self.heads[life], absent = epochs, self.odd(0.1)
         for epoch in range(1, epochs + 1):
             if epoch < epochs and self.odd(0.03):
                 continue  # the next epoch chains to the one before this
-            branches = sorted(self.branch(life, epoch, self.rng.choice(tips), 2 if epoch == epochs else 1)
+            stops = epoch == epochs or self.rng.random() < 0.25
+            branches = sorted(self.branch(life, epoch, self.rng.choice(tips), 2 if stops else 1)
                               for _ in range(self.pick(1, 0.12, 2, 2, 3)))
             tips = [tip for _, _, tip in branches]
             if absent or self.odd(0.1):
@@ -197,6 +199,9 @@ class Forger:
         ends = [a + 190 * SECOND for a, b in steps if b - a >= 300 * SECOND] + [b for a, b in steps if b < a]
         if ends and self.rng.random() < 0.5:
             edges = [0, 2**64 - 1, -2**63, self.rng.choice(ends)]
+        elif self.rng.random() < 0.4:  # or put both edges near any two times
+            since, until = (time + self.rng.choice([-1, 0, 1, 20 * SECOND]) for time in times)
+            edges = [0, 2**64 - 1, min(since, until), self.rng.choice([until, until, 2**63 - 1])]
         return ZEROS + sized(HOST) + b"".join(map(u64, edges))
 
     def statements(self, question):

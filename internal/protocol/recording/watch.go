@@ -1,0 +1,226 @@
+package recording
+
+// A Join says how a checkpoint follows what was accepted before it.
+type Join int
+
+// The ways in which a checkpoint can follow.
+const (
+	AfterBreak  Join = iota // a crash, a hole, or epochs that were not read
+	AfterTurn               // the emitter ran on
+	AfterStop               // the emitter stopped cleanly, and was started again
+	AtLifeStart             // nothing comes before it
+)
+
+// A Checkpoint is what a Watch needs to know of one.
+type Checkpoint struct {
+	Join  Join
+	Time  int64 // the host's claim
+	Begun int64 // when the servers saw it, if Dated
+	Dated bool
+}
+
+// Doubts are a life's reasons why a window is not proven. Each is a place, which
+// is the sequence number that comes next there, or zero if there is no such doubt.
+type Doubts struct {
+	// Broken is a break in the chain that only the host's word puts before the window.
+	Broken uint64
+	// Displaced is the first entry that claims a time before the window, and may
+	// truly be in it.
+	Displaced uint64
+	// Early is where the clock passed the window's end before that end had come.
+	Early uint64
+	// Unconfirmed is where the clock jumped over the window's end, and no later
+	// receipts show whether it was right.
+	Unconfirmed uint64
+	// Absent is where the window's end falls while this life was not recording.
+	// That is a doubt only if no other life was.
+	Absent uint64
+}
+
+// A Watch follows the clock of one life, up to the end of a window. Its caller
+// tells it of what is accepted, in order, and calls nothing but Confirm once the
+// window has been passed.
+type Watch struct {
+	window   Window
+	firstSeq uint64 // entries below it are not asked for
+	doubts   Doubts
+
+	// The leads of the first checkpoint that had one, and of the last.
+	usualLead    int64
+	hasUsualLead bool
+	lead         int64
+
+	// The open epoch, if the emitter has been running since its checkpoint.
+	running    bool
+	opened     int64
+	hasEntries bool
+
+	notBefore int64 // the true time is at least this
+	restarted bool  // there was a clean stop, and no receipts have been carried since
+	edge      *edge
+}
+
+// An edge is a passing of the window's end that no later checkpoint has confirmed.
+type edge struct {
+	place    uint64
+	claimed  int64
+	earliest int64 // the true time at which it can have been, at the earliest
+	overran  bool
+}
+
+// NewWatch returns the watch of a life whose entries are asked for from firstSeq on.
+func NewWatch(window Window, firstSeq uint64) *Watch {
+	return &Watch{window: window, firstSeq: firstSeq, notBefore: -farthest}
+}
+
+func (w *Watch) isAhead(lead int64) bool {
+	if !w.hasUsualLead {
+		return lead > Skew
+	}
+	return lead > tolerance(w.usualLead)
+}
+
+func (w *Watch) isBehind(lag int64) bool {
+	if !w.hasUsualLead {
+		return lag > Skew
+	}
+	return lag > tolerance(-w.usualLead)
+}
+
+// Break takes a crash or damage that the host's times put before the window.
+func (w *Watch) Break(place uint64) {
+	if w.window.HasSince {
+		w.doubts.Broken = place
+	}
+}
+
+// IsBroken reports whether a break still stands. Checking a checkpoint's seven
+// receipts is costly, and Witnessed needs them only then.
+func (w *Watch) IsBroken() bool {
+	return w.doubts.Broken != 0
+}
+
+// Witnessed takes the checked, witnessed time of the last checkpoint.
+func (w *Watch) Witnessed(time int64) {
+	if Anchors(time, w.window.Since) {
+		w.doubts.Broken = 0
+	}
+}
+
+// Begin takes a checkpoint, before its time is given to Time.
+func (w *Watch) Begin(c Checkpoint, place uint64) {
+	wasNotRecording := c.Join == AfterStop || c.Join == AtLifeStart
+	if wasNotRecording && w.window.endsBefore(Clamp(c.Time)) {
+		w.doubts.Absent = place
+	}
+	if c.Dated && !w.hasUsualLead {
+		w.usualLead = Lead(c.Time, c.Begun)
+		w.hasUsualLead = true
+	}
+	if c.Join != AfterTurn {
+		w.running = false
+		w.lead = 0
+	}
+	if c.Join == AfterStop {
+		w.restarted = true
+	}
+}
+
+// Open takes a checkpoint again after its time, unless that passed the window.
+func (w *Watch) Open(c Checkpoint) {
+	w.running = true
+	w.opened = Clamp(c.Time)
+	w.hasEntries = false
+	if c.Dated {
+		w.lead = Lead(c.Time, c.Begun)
+	}
+}
+
+// Receipts takes the time at which the servers signed some receipts, and the latest
+// time of the batch that carries them, before that batch's own times.
+func (w *Watch) Receipts(seen, claimed int64, place uint64) {
+	if w.isBehind(Lag(claimed, seen)) {
+		w.notBefore = max(w.notBefore, Clamp(seen))
+		// An intruder who puts the clock back during a stop makes the stop look short.
+		if w.restarted && w.window.endsBefore(Clamp(seen)) {
+			w.doubts.Absent = place
+		}
+	}
+	w.restarted = false
+}
+
+// Time takes a time that the host sealed.
+func (w *Watch) Time(claimed int64, isEntry bool, place uint64) {
+	claimed = Clamp(claimed)
+	w.hasEntries = w.hasEntries || isEntry
+	switch {
+	case w.window.endsBefore(claimed):
+		w.pass(claimed, place)
+	case claimed < w.notBefore-Jitter:
+		isFirst := w.doubts.Displaced == 0 && place >= w.firstSeq
+		if isFirst && mayBeDisplaced(w.window, claimed, w.notBefore) {
+			w.doubts.Displaced = place
+		}
+	default:
+		w.notBefore = max(w.notBefore, claimed)
+		if w.notBefore < w.window.Since {
+			// The clock has caught up, and the window is still to come.
+			w.doubts.Displaced = 0
+		}
+	}
+}
+
+// pass judges the first time that comes after the window's end, as far as it can be
+// judged without a later checkpoint.
+func (w *Watch) pass(claimed int64, place uint64) {
+	outlastsItsEpoch := w.running && w.hasEntries && overruns(w.opened, w.window.Until)
+	wasAhead := w.isAhead(w.lead) && claimed-w.lead <= w.window.Until
+	if outlastsItsEpoch || wasAhead || w.window.endsInTheFuture() {
+		w.doubts.Early = place
+		return
+	}
+	w.edge = &edge{place: place, claimed: claimed, earliest: -farthest}
+	if w.running {
+		w.edge.earliest = w.opened - max(0, w.lead) - Step
+		w.edge.overran = overruns(w.opened, claimed)
+	}
+}
+
+// AwaitsConfirmation reports whether a later checkpoint could still show that the
+// clock passed the window's end too soon.
+func (w *Watch) AwaitsConfirmation() bool {
+	return w.edge != nil
+}
+
+// Confirm takes any checkpoint after its time, even beyond the window.
+//
+// One without receipts ends the wait, unless the clock seemed to jump. Then the
+// wait lasts through a backlog, whose receipts come only once the outage is over.
+func (w *Watch) Confirm(c Checkpoint) {
+	if w.edge == nil || !c.Dated && w.edge.overran {
+		return
+	}
+	if c.Dated {
+		lead := Lead(c.Time, c.Begun)
+		if w.isAhead(lead) && passedTooSoon(w.window, w.edge.claimed, lead, w.edge.earliest) {
+			w.doubts.Early = w.edge.place
+		}
+	}
+	w.edge = nil
+}
+
+// StopForGood takes a clean stop that nothing follows.
+func (w *Watch) StopForGood(claimed int64, place uint64) {
+	if w.window.HasUntil && Clamp(claimed) < w.window.Until {
+		w.doubts.Absent = place
+	}
+}
+
+// Doubts returns what stands when no more of the life is to come.
+func (w *Watch) Doubts() Doubts {
+	doubts := w.doubts
+	if w.edge != nil && w.edge.overran {
+		doubts.Unconfirmed = w.edge.place
+	}
+	return doubts
+}
