@@ -42,3 +42,17 @@ func (l *life) skim(b *judge.Batch) {
 
 // IsTail reports whether f is the open end that a life has for as long as its host runs.
 func (f Finding) IsTail() bool { return f.Kind == OpenEnd && f.Detail == sayOpen }
+
+// LastStop describes the clean stop that ends l as a finding that goes on until now.
+func (l Life) LastStop(now time.Time) Finding {
+	return Finding{
+		Kind:    Stopped,
+		Life:    l.Life,
+		First:   l.Next,
+		Detail:  sayStillStopped,
+		Time:    l.StoppedAt,
+		Since:   l.StoppedAt,
+		Until:   now,
+		Ongoing: true,
+	}
+}

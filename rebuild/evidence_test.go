@@ -79,11 +79,11 @@ func TestAnInvestigatorCannotMakeACutStreamIntact(t *testing.T) {
 	all := records(t, s.run(t, chain.Whole, nil).evidence.Bytes())
 	first := slices.IndexFunc(all, func(r *record) bool { return r.kind == recordDossier })
 	for want, kept := range map[string][]*record{
-		"damaged; valid 7-18; gap 1-6":           slices.Concat(all[:first], all[first+1:]),
-		"damaged; valid 1-6 13-18; gap 7-12":     slices.Concat(all[:first+1], all[first+2:]),
-		"open; valid 1-12; open-end 13":          slices.Concat(all[:first+2], all[first+3:]),
-		"open; valid; open-end 1":                slices.Concat(all[:first], all[first+4:]),
-		"incomplete; valid 1-12; unavailable 13": slices.Concat(all[:4], all[first:first+2], all[first+3:]),
+		"damaged; valid 7-18; gap 1-6; stopped 13":          slices.Concat(all[:first], all[first+1:]),
+		"damaged; valid 1-6 13-18; gap 7-12":                slices.Concat(all[:first+1], all[first+2:]),
+		"open; valid 1-12; stopped 7; open-end 13":          slices.Concat(all[:first+2], all[first+3:]),
+		"open; valid; open-end 1":                           slices.Concat(all[:first], all[first+4:]),
+		"incomplete; valid 1-12; stopped 7; unavailable 13": slices.Concat(all[:4], all[first:first+2], all[first+3:]),
 	} {
 		o, err := s.verify(t, s.forge(t, kept))
 		check(t, err)

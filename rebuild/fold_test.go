@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -45,6 +46,15 @@ func TestEveryLossIsNamedExactly(t *testing.T) {
 
 func (s *script) accountsFor(t *testing.T, o *outcome, first, last uint64, exact bool) {
 	t.Helper()
+	// These hosts seal no receipts, so only their word puts a loss before a window of time.
+	isBreak := func(f Finding) bool { return f.Detail == sayBrokenBefore }
+	lostBefore := slices.ContainsFunc(slices.Collect(maps.Keys(s.hidden)), func(p chain.Position) bool {
+		return uint64(p.Epoch-1)*6+uint64(max(p.Index, 1))*3 < first
+	})
+	if slices.ContainsFunc(o.Findings, isBreak) && (exact || !lostBefore) || !exact && lostBefore && o.Verdict == Intact {
+		t.Fatalf("window %d-%d, without %v: %v", first, last, s.hidden, o)
+	}
+	o.Findings = slices.DeleteFunc(o.Findings, isBreak)
 	for seq := uint64(1); seq <= 18; seq++ {
 		n := uint32(seq-1)/6 + 1
 		member, there := first <= seq && seq <= last, !s.hidden[at(n, 0)] && !s.hidden[at(n, uint32(seq-1)%6/3+1)]
@@ -77,8 +87,8 @@ func TestEverySetOfSilentServers(t *testing.T) {
 
 func TestEnds(t *testing.T) {
 	s := host(t).epoch(chain.Stop).epoch(chain.More).begin().batch(3, chain.More).batch(0, chain.Stop)
-	s.run(t, chain.Whole, nil).is(t, "open; valid 1-15; open-end 13")
-	s.run(t, numbers(2, 12), nil).is(t, "intact; valid 2-12")
+	s.run(t, chain.Whole, nil).is(t, "open; valid 1-15; stopped 7; open-end 13")
+	s.run(t, numbers(2, 12), nil).is(t, "intact; valid 2-12; stopped 7")
 	s.run(t, numbers(13, 14), nil).is(t, "open; valid 13-14; open-end 13")
 	s.run(t, numbers(14, 99), nil).is(t, "intact; valid 14-15")
 
@@ -171,12 +181,11 @@ func TestClocks(t *testing.T) {
 
 // An investigator who is told "intact" concludes that the host said no more in that time.
 func TestAWindowIsNotIntactIfLaterEntriesClaimIt(t *testing.T) {
-	const year = 365 * 24 * 3600e6
-	s := host(t).epoch(chain.Stop)
-	window := times(s.Now+1, s.Now+3600e6)
-	s.Now += year
-	s.epoch(chain.Stop)
-	s.Now -= year
+	s := host(t).epoch(chain.Turn)
+	window := times(s.Now+1, s.Now+30e6)
+	s.Now += 40e6 // too small a step to be noticed by itself
+	s.epoch(chain.Turn)
+	s.Now -= 40e6
 	s.epoch(chain.Stop)
 	s.run(t, window, nil).is(t, "open; valid; open-end 13; clock 13-18; 6 apart")
 	s.epochs[2].rotten = true
@@ -190,7 +199,7 @@ func TestAWindowThatEndsBeforeTheServersTimeSaysSo(t *testing.T) {
 	s.batch(3, chain.More, s.witnessed(s.epochs[0], s.Now))
 	s.Now += 2 * 3600e6
 	s.batch(3, chain.Stop)
-	s.run(t, window, nil).is(t, "intact; valid 1-3; clock 4")
+	s.run(t, window, nil).is(t, "open; valid 1-3; open-end 4; clock 4")
 }
 
 func TestSixReceiptsWitnessNothing(t *testing.T) {
@@ -260,7 +269,7 @@ func TestExpiryOnTheServersTimesAloneIsNotIntact(t *testing.T) {
 
 	// Nor may they have the rebuild drop what the other six still hold.
 	s.floor = 3
-	s.run(t, chain.Whole, nil).is(t, "intact; valid 1-9; clock 7-9")
+	s.run(t, chain.Whole, nil).is(t, "intact; valid 1-9; stopped 7; clock 7-9")
 }
 
 func TestReportsAreBounded(t *testing.T) {

@@ -35,15 +35,15 @@ func TestDamageAtTheTailLeavesTheEndOpen(t *testing.T) {
 	cut.run(t, chain.Whole, stale).is(t, "damaged; valid 1-6; truncated 7-9; open-end 10")
 	cut.run(t, numbers(2, 9), stale).is(t, "damaged; valid 2-6; truncated 7-9")
 	cut.run(t, chain.Whole, s.lastSaved()).is(t, "damaged; valid 1-6; truncated 7-12")
-	s.without(at(2, 2), at(2, 3)).run(t, chain.Whole, empty).is(t, "damaged; valid 1-9; truncated 10; open-end 10")
+	s.without(at(2, 2), at(2, 3)).run(t, chain.Whole, empty).is(t, "damaged; valid 1-9; stopped 7; truncated 10; open-end 10")
 
 	// One server still shows the stop, but nothing names the entries just before it.
 	s.epochs[1].lacking = 0b1111111110
 	s.run(t, chain.Whole, stale).is(t, "damaged; valid 1-6; truncated 7-9; open-end 10")
 
 	s.epochs[1].lacking, s.epochs[1].rotten = 0, true
-	s.run(t, chain.Whole, nil).is(t, "damaged; valid 1-6; altered 7-12")
-	s.without(at(2, 3)).run(t, chain.Whole, nil).is(t, "damaged; valid 1-6; altered 7-9; open-end 10")
+	s.run(t, chain.Whole, nil).is(t, "damaged; valid 1-6; stopped 7; altered 7-12")
+	s.without(at(2, 3)).run(t, chain.Whole, nil).is(t, "damaged; valid 1-6; stopped 7; altered 7-9; open-end 10")
 }
 
 // The epochs before the fork's receipts were sealed while no server could be

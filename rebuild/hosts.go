@@ -29,6 +29,11 @@ type Head struct {
 	Revoked bool      `json:"revoked"`
 }
 
+// Patterns returns the patterns of the hosts that the grant covers.
+func (v *Investigator) Patterns() []string {
+	return slices.Clone(v.grant.Hosts)
+}
+
 // Hosts takes a census. Nothing is in it but what a host has signed, so no number
 // of servers can invent a host or make it look alive. It asks for no key shares.
 func (v *Investigator) Hosts(ctx context.Context) (*Census, error) {

@@ -315,7 +315,7 @@ func (l *life) finish() {
 		l.reported[l.number] = true
 		stopped := !l.passed && l.finishTail()
 		l.reportDoubts(stopped)
-		reported := Life{Life: l.number, Entries: l.entries, Stopped: stopped, Proven: l.proven.dated()}
+		reported := Life{Life: l.number, Entries: l.entries, Stopped: stopped, Proven: l.proven.dated(), Next: l.next}
 		if l.record.span.FromStart {
 			reported.Began = timeOf(l.record.span.First)
 		}

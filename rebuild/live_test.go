@@ -79,6 +79,18 @@ func expect(t *testing.T, r *rebuild.Report, verdict rebuild.Verdict, entries ui
 	}
 }
 
+// expectEarlyEnd is for a window that the writer's fast clock ends before the true
+// time does (R25). That one open end must be all that keeps it from being intact.
+func expectEarlyEnd(t *testing.T, r *rebuild.Report, entries, place uint64) {
+	t.Helper()
+	expect(t, r, rebuild.Open, entries)
+	for _, f := range r.Findings {
+		if f.Kind != rebuild.Clock && (f.Kind != rebuild.OpenEnd || f.First != place) {
+			t.Errorf("the only open end should be at %d: %+v", place, f)
+		}
+	}
+}
+
 func connect(t *testing.T, c *cluster.Cluster) *rebuild.Investigator {
 	v := must(rebuild.Connect(c.File(), c.Investigator()))(t)
 	t.Cleanup(func() { v.Close() })
@@ -108,12 +120,18 @@ func TestRangesOverManyEpochs(t *testing.T) {
 	}
 	for _, r := range [][2]int{{1, 1}, {2, 7}, {200, 200}, {201, 330}, {n - 1, n}} {
 		expect(t, rebuilt(t, v, rebuild.Request{Host: "web-1", From: uint64(r[0]), To: uint64(r[1])}, uint64(r[0])), rebuild.Intact, uint64(r[1]-r[0]+1))
-		expect(t, rebuilt(t, v, rebuild.Request{Host: "web-1", Since: timeOf(r[0]), Until: timeOf(r[1])}, uint64(r[0])), rebuild.Intact, uint64(r[1]-r[0]+1))
+		byTime := rebuilt(t, v, rebuild.Request{Host: "web-1", Since: timeOf(r[0]), Until: timeOf(r[1])}, uint64(r[0]))
+		if r[0] == 1 || r[1] == n {
+			// The clock is not yet far ahead at the first entry, and nothing follows the last.
+			expect(t, byTime, rebuild.Intact, uint64(r[1]-r[0]+1))
+		} else {
+			expectEarlyEnd(t, byTime, uint64(r[1]-r[0]+1), uint64(r[1]+1))
+		}
 	}
-	expect(t, rebuilt(t, v, rebuild.Request{Host: "web-1", Until: start.Add(-time.Hour)}, 1), rebuild.Intact, 0)
+	expect(t, rebuilt(t, v, rebuild.Request{Host: "web-1", Until: start.Add(-time.Hour)}, 1), rebuild.Open, 0)
 	expect(t, rebuilt(t, v, rebuild.Request{Host: "web-1", Since: timeOf(n + 99)}, 1), rebuild.Intact, 0)
-	expect(t, rebuilt(t, v, rebuild.Request{Host: "web-1", Since: timeOf(9).Add(1), Until: timeOf(10).Add(-1)}, 1), rebuild.Intact, 0)
-	expect(t, rebuilt(t, v, rebuild.Request{Host: "web-1", From: 100, Until: timeOf(120)}, 100), rebuild.Intact, 21)
+	expectEarlyEnd(t, rebuilt(t, v, rebuild.Request{Host: "web-1", Since: timeOf(9).Add(1), Until: timeOf(10).Add(-1)}, 1), 0, 10)
+	expectEarlyEnd(t, rebuilt(t, v, rebuild.Request{Host: "web-1", From: 100, Until: timeOf(120)}, 100), 21, 121)
 
 	if _, err := v.Rebuild(t.Context(), rebuild.Request{Host: "web-2"}, nil); !errors.Is(err, rebuild.ErrUnknownHost) {
 		t.Errorf("an unknown host gave %v", err)

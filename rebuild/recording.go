@@ -140,7 +140,7 @@ func (f *fold) reportStop(life uint32, place uint64, stop Finding) {
 // leaves, and keeps what reportRecording needs of it.
 func (l *life) reportDoubts(stoppedForGood bool) {
 	if stoppedForGood {
-		l.watch.StopForGood(l.clock, l.next)
+		l.watch.StopForGood(l.next)
 		l.record.span.Stopped = true
 		l.record.span.StoppedAt = l.clock
 	}
@@ -226,5 +226,5 @@ func (n *Interruptions) add(f Finding) {
 	default:
 		n.Crashes++
 	}
-	n.Seconds += max(0, f.Until.Sub(f.Since).Seconds())
+	n.Seconds += f.seconds()
 }

@@ -166,6 +166,8 @@ type Life struct {
 	// When it began and when it stopped for good, by the host's clock, if that was read.
 	Began     time.Time `json:"began,omitzero"`
 	StoppedAt time.Time `json:"stopped_at,omitzero"`
+	// Next is the number after the last one that was read, in the window or not.
+	Next uint64 `json:"next"`
 }
 
 // A Stretch is a part of a life whose valid entries run from First to Last. It

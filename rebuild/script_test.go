@@ -76,6 +76,16 @@ func (s *script) batch(entries int, end chain.End, notes ...chain.Notes) *script
 // epoch seals two batches of three entries.
 func (s *script) epoch(end chain.End) *script { return s.begin().batch(3, chain.More).batch(3, end) }
 
+// dated is epoch, with the receipts that an emitter with a right clock would seal.
+func (s *script) dated(end chain.End) *script { return s.datedBy(0, end) }
+
+// datedBy is dated, with servers that see the checkpoint some time after it claims to be sealed.
+func (s *script) datedBy(after time.Duration, end chain.End) *script {
+	s.begin()
+	receipts := s.witnessed(s.epochs[len(s.epochs)-1], s.Now+after.Microseconds())
+	return s.batch(3, chain.More, receipts).batch(3, end)
+}
+
 // thief copies the host between two batches. What both write is shown.
 func (s *script) thief() *script {
 	t, host, open := *s, *s.Host, *s.Epoch

@@ -106,9 +106,9 @@ func TestExpiryOvertakesARebuild(t *testing.T) {
 			}
 		}
 	}
-	v.outcome(t, Request{}, expired).is(t, "intact; valid 13-24; expired 1-12")
+	v.outcome(t, Request{}, expired).is(t, "intact; valid 13-24; expired 1-12; stopped 19")
 	v.outcome(t, Request{From: 5, To: 14}, nil).is(t, "intact; valid 13-14; expired 5-12")
-	v.outcome(t, Request{Since: today}, nil).is(t, "intact; valid 19-24")
+	v.outcome(t, Request{Since: today}, nil).is(t, "intact; valid 19-24; stopped 19")
 }
 
 // Epoch numbers may jump, also across pages of outlines. Only a thief makes them
@@ -118,9 +118,9 @@ func TestSparseEpochs(t *testing.T) {
 	s := newScript(w, "web-1")
 	for _, epoch := range []uint32{1, 2048, 2049, 4500} {
 		s.Tree.EraseThrough(epoch - 1)
-		s.epoch(chain.Turn)
+		s.dated(chain.Turn)
 	}
-	v := s.epoch(chain.Stop).serve(t, w.Cluster, listeners)
+	v := s.dated(chain.Stop).serve(t, w.Cluster, listeners)
 	v.outcome(t, Request{}, nil).is(t, "open; valid 1-30; open-end 7; open-end 19")
 	for i, e := range s.epochs {
 		first, sealed := e.checkpoint.FirstSeq, time.UnixMicro(e.checkpoint.Time)

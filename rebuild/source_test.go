@@ -51,7 +51,7 @@ func TestASourceNoteCannotBeTakenOutWithoutAFinding(t *testing.T) {
 		before := s.Tip
 		s.begin().batch(0, chain.Stop, emptied)
 		s.Tip, s.epochs = before, s.epochs[:1]
-		s.epoch(chain.Stop).run(t, chain.Whole, nil).is(t, "open; valid 1-12; open-end 7")
+		s.epoch(chain.Stop).run(t, chain.Whole, nil).is(t, "open; valid 1-12; open-end 7; stopped 7")
 	})
 }
 
@@ -73,5 +73,5 @@ func TestASourceNoteWithAnUnprintableNameIsMalformed(t *testing.T) {
 	s := host(t).begin().batch(1, chain.Stop, sourceNotes(chain.SourceLost, chain.SourceName(name)))
 	s.run(t, chain.Whole, nil).is(t, "intact; valid 1-1; source 2")
 	s.begin().batch(1, chain.Stop, sourceNotes(chain.SourceLost, name))
-	s.run(t, chain.Whole, nil).is(t, "open; valid 1-2; source 2; open-end 3")
+	s.run(t, chain.Whole, nil).is(t, "open; valid 1-2; source 2; stopped 2; open-end 3")
 }

@@ -101,7 +101,8 @@ class Watch:
         self.last_witnessed = br.witnessed
         if not life.passed:
             begins_life = life.position == (0, 0) and c.prev_checkpoint == ZEROS
-            if (close == STOP or begins_life) and self.is_after_window(c.time):
+            stopped_before_the_end = close == STOP and clamp(life.clock) < self.until
+            if (stopped_before_the_end or begins_life) and self.is_after_window(c.time):
                 self.absent = life.next
             if self.usual is None:
                 self.usual = lead

@@ -27,7 +27,9 @@ func newAuditCommand() *cobra.Command {
 		Short: "Check every host's chain of checkpoints, without decrypting anything",
 		Long: `Audit checks, for a period, the signed checkpoints and headers of every host that
 the grant covers, or of those named. It lists the hosts and positions that need a
-look. The open end of a host that is running is not listed.
+look: damage, crashes, wrong clocks, troubles with inputs, and every time that the
+emitter was stopped. The open end of a host that is running is not listed, and nor
+is a last stop that is more recent than --silent-after.
 
 It asks for no key shares and no data, and takes four servers' word that they hold
 them. So only 'rebuild' finds shares that were spoiled and entries whose tags fail.
@@ -67,6 +69,7 @@ func (o *auditOptions) run(cmd *cobra.Command, hosts []string) error {
 		return err
 	}
 	summary.Reports = slices.DeleteFunc(summary.Reports, func(r *rebuild.Report) bool {
+		o.addLastStop(r)
 		r.Findings = slices.DeleteFunc(r.Findings, func(f rebuild.Finding) bool { return !o.needsLook(r, f) })
 		return len(r.Findings) == 0
 	})
@@ -87,7 +90,23 @@ func (o *auditOptions) needsLook(r *rebuild.Report, f rebuild.Finding) bool {
 	if f.IsTail() && f.Life == r.Lives[len(r.Lives)-1].Life {
 		return r.Rebuilt.Sub(f.Time).Abs() > o.silence
 	}
-	return f.Kind.Verdict() != rebuild.Intact || f.Kind == rebuild.Clock
+	return isListed(f.Kind)
+}
+
+func isListed(kind rebuild.Kind) bool {
+	return kind.Verdict() != rebuild.Intact || kind == rebuild.Clock || kind == rebuild.Stopped || kind == rebuild.Source
+}
+
+// addLastStop lists a host that was stopped a while ago and never started again. A
+// rebuild does not call that a finding, but it is how a silenced host looks in a fleet.
+func (o *auditOptions) addLastStop(r *rebuild.Report) {
+	if len(r.Lives) == 0 || !r.NotRecording.StoppedSince.IsZero() || !o.until.IsZero() {
+		return
+	}
+	last := r.Lives[len(r.Lives)-1]
+	if last.Stopped && r.Rebuilt.Sub(last.StoppedAt).Abs() > o.silence {
+		r.Findings = append(r.Findings, last.LastStop(r.Rebuilt))
+	}
 }
 
 func writeFindings(w io.Writer, reports []*rebuild.Report) error {
@@ -95,15 +114,11 @@ func writeFindings(w io.Writer, reports []*rebuild.Report) error {
 	fmt.Fprintln(table, "HOST\tFINDING\tAFTER\tWHERE AND WHAT")
 	for _, r := range reports {
 		for _, f := range r.Findings {
-			after := "-"
-			if !f.Time.IsZero() {
-				after = f.Time.Format(time.RFC3339)
-			}
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s%s\n", r.Host, f.Kind, after, placeOf(f), f.Detail)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s%s\n", r.Host, f.Kind, stampOrDash(f.Time), placeOf(f), detailOf(f))
 		}
 		var more uint64
 		for kind, n := range r.Omitted {
-			if kind.Verdict() != rebuild.Intact || kind == rebuild.Clock {
+			if isListed(kind) {
 				more += n
 			}
 		}

@@ -3,26 +3,54 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardwitness/shardwitness/internal/fleet"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
 // defaultSilence is five epochs: even an idle emitter opens one every minute.
 const defaultSilence = 5 * time.Minute
 
+// Looking back reads every header of every host for the period. By default the
+// hosts share a fixed amount of that work, so that the list stays quick in a large fleet.
+const (
+	sharedLookBack  = 100 * time.Hour
+	longestLookBack = 24 * time.Hour
+	leastLookBack   = 5 * time.Minute
+	lookBackJobs    = 32
+)
+
+type hostsOptions struct {
+	cluster, identity string
+	silence, lookBack time.Duration
+	asJSON            bool
+}
+
+// A hostList is what 'hosts --json' writes.
+type hostList struct {
+	Complete bool `json:"complete"`
+	// LookedBackTo is zero if the hosts' recent past was not looked at.
+	LookedBackTo time.Time    `json:"looked_back_to,omitzero"`
+	Lives        []listedLife `json:"lives"`
+}
+
 type listedLife struct {
 	rebuild.Head
 	State  string `json:"state"`
 	Silent bool   `json:"silent"`
+	// Findings are the first of its recent stops, crashes and troubles with inputs.
+	Findings []rebuild.Finding `json:"findings,omitempty"`
+	// Lately sums those up for the whole host, in the row of its last life.
+	Lately []string `json:"lately,omitempty"`
 }
 
 func newHostsCommand() *cobra.Command {
-	var cluster, identity string
-	var silence time.Duration
-	var asJSON bool
+	var o hostsOptions
 	cmd := &cobra.Command{
 		Use:   "hosts",
 		Short: "List every host and life with its last sealed time, and flag the silent ones",
@@ -36,48 +64,141 @@ signature, so no server can invent one, and three cannot hide one. The states ar
   revoked   the authority has revoked it
   replaced  it has a later life
 
-It exits with 3 if fewer than seven servers answered, and otherwise with 0.`,
+A host that runs now may have been stopped a while ago. The last column gives the
+stops, crashes and troubles with inputs of the period that --look-back sets. By
+default that is a day for up to 4 hosts, an hour for 100, and none above 1,200.
+
+It exits with 3 if fewer than seven servers answered, with 1 if no server holds a
+host that the grant covers, and otherwise with 0.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			investigator, err := rebuild.Connect(cluster, identity)
-			if err != nil {
-				return err
-			}
-			defer investigator.Close()
-			began := time.Now()
-			census, err := investigator.Hosts(cmd.Context())
-			if err != nil {
-				return err
-			}
-			lives := classify(census.Heads, began.Add(-silence), time.Now().Add(silence))
-			if asJSON {
-				err = writeIndented(cmd.OutOrStdout(), map[string]any{"complete": census.Complete, "lives": lives})
-			} else {
-				err = writeLives(cmd.OutOrStdout(), lives)
-			}
-			if err != nil || census.Complete {
-				return err
-			}
-			say(cmd, sayUnlisted)
-			return exitOn(rebuild.Incomplete)
-		},
+		RunE: o.run,
 	}
-	clusterFlag(cmd, &cluster)
-	identityFlag(cmd, &identity)
-	silenceFlag(cmd, &silence)
-	cmd.Flags().BoolVar(&asJSON, "json", false, "write JSON")
+	clusterFlag(cmd, &o.cluster)
+	identityFlag(cmd, &o.identity)
+	silenceFlag(cmd, &o.silence)
+	cmd.Flags().DurationVar(&o.lookBack, "look-back", 0, "how far back to look for stops; 0 is not at all (default: by the number of hosts)")
+	cmd.Flags().BoolVar(&o.asJSON, "json", false, "write JSON")
 	return cmd
+}
+
+func (o *hostsOptions) run(cmd *cobra.Command, _ []string) error {
+	investigator, err := rebuild.Connect(o.cluster, o.identity)
+	if err != nil {
+		return err
+	}
+	defer investigator.Close()
+	began := time.Now()
+	census, err := investigator.Hosts(cmd.Context())
+	if err != nil {
+		return err
+	}
+	if census.Complete && len(census.Heads) == 0 {
+		return fleet.NoHostsError(investigator)
+	}
+	list := hostList{Complete: census.Complete, Lives: classify(census.Heads, began.Add(-o.silence), time.Now().Add(o.silence))}
+	hosts := list.hostNames()
+	if !cmd.Flags().Changed("look-back") {
+		o.lookBack = defaultLookBack(len(hosts))
+	}
+	if o.lookBack > 0 && len(hosts) > 0 {
+		list.LookedBackTo = began.Add(-o.lookBack).UTC().Truncate(time.Second)
+		if err := list.addRecentPast(cmd, investigator); err != nil {
+			return err
+		}
+	}
+	if o.asJSON {
+		err = writeIndented(cmd.OutOrStdout(), list)
+	} else {
+		err = writeLives(cmd.OutOrStdout(), list.Lives)
+	}
+	if err != nil {
+		return err
+	}
+	if list.LookedBackTo.IsZero() {
+		say(cmd, "earlier stops and troubles with inputs were not looked for: use --look-back, or 'shardwitness audit'")
+	} else {
+		say(cmd, "stops and troubles with inputs were looked for back to %s", list.LookedBackTo.Format(time.RFC3339))
+	}
+	if !list.Complete {
+		say(cmd, sayUnlisted)
+		return exitOn(rebuild.Incomplete)
+	}
+	return nil
 }
 
 func silenceFlag(cmd *cobra.Command, silence *time.Duration) {
 	cmd.Flags().DurationVar(silence, "silent-after", defaultSilence, "how long a host may seal nothing and still count as running")
 }
 
+// defaultLookBack returns each host's part of sharedLookBack, or zero if that is too little to tell anything.
+func defaultLookBack(hosts int) time.Duration {
+	each := sharedLookBack / time.Duration(max(hosts, 1))
+	if each < leastLookBack {
+		return 0
+	}
+	return min(each, longestLookBack)
+}
+
+func (list *hostList) hostNames() []string {
+	var names []string
+	for _, l := range list.Lives {
+		names = append(names, l.Host)
+	}
+	return slices.Compact(names)
+}
+
+// addRecentPast audits the hosts, and notes when they were not recording (R25).
+func (list *hostList) addRecentPast(cmd *cobra.Command, investigator *rebuild.Investigator) error {
+	bar := newProgressBar(cmd, "looking back", "hosts")
+	round := fleet.Round{Investigator: investigator, Hosts: list.hostNames(), Jobs: lookBackJobs, Progress: bar.show}
+	summary, err := round.Audit(cmd.Context(), list.LookedBackTo, time.Time{})
+	bar.close()
+	if err != nil {
+		return err
+	}
+	reports := map[string]*rebuild.Report{}
+	for _, r := range summary.Reports {
+		reports[r.Host] = r
+	}
+	for i := range list.Lives {
+		l := &list.Lives[i]
+		r := reports[l.Host]
+		if r == nil {
+			continue // a server showed a checkpoint of it that was never saved
+		}
+		for _, f := range r.Findings {
+			isInterruption := !f.Since.IsZero() && !f.Ongoing
+			if f.Life == l.Life && (isInterruption || f.Kind == rebuild.Source) {
+				l.Findings = append(l.Findings, f)
+			}
+		}
+		if l.State != "replaced" {
+			l.Lately = describeRecentPast(r)
+		}
+	}
+	return nil
+}
+
+func describeRecentPast(r *rebuild.Report) []string {
+	var parts []string
+	if r.NotRecording.Stops+r.NotRecording.Crashes > 0 {
+		parts = append(parts, fmt.Sprint("not recording for ", r.NotRecording))
+	}
+	if r.Count(rebuild.Source) > 0 {
+		parts = append(parts, "trouble with a source")
+	}
+	// Without this, an empty column would pass for a host that had nothing to report.
+	if r.Verdict == rebuild.Damaged || r.Verdict == rebuild.Incomplete {
+		parts = append(parts, fmt.Sprintf("%s: see 'audit'", r.Verdict))
+	}
+	return parts
+}
+
 // classify calls a life running if its last sealed time lies between two others.
 func classify(heads []rebuild.Head, earliest, latest time.Time) []listedLife {
 	lives := []listedLife{}
 	for i, head := range heads {
-		l := listedLife{head, "running", head.Sealed.Before(earliest) || head.Sealed.After(latest)}
+		l := listedLife{Head: head, State: "running", Silent: head.Sealed.Before(earliest) || head.Sealed.After(latest)}
 		switch {
 		case i+1 < len(heads) && heads[i+1].Host == head.Host:
 			l.State, l.Silent = "replaced", false
@@ -97,12 +218,16 @@ func classify(heads []rebuild.Head, earliest, latest time.Time) []listedLife {
 
 func writeLives(w io.Writer, lives []listedLife) error {
 	table := newTable(w)
-	fmt.Fprintln(table, "HOST\tLIFE\tLAST ENTRY\tLAST SEALED\tSTATE")
+	fmt.Fprintln(table, "HOST\tLIFE\tLAST ENTRY\tLAST SEALED\tSTATE\tLATELY")
 	for _, l := range lives {
 		if l.Silent && l.State != "silent" {
 			l.State += ", silent"
 		}
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\n", l.Host, l.Life, l.LastSeq, l.Sealed.Format(time.RFC3339), l.State)
+		lately := "-"
+		if len(l.Lately) > 0 {
+			lately = strings.Join(l.Lately, "; ")
+		}
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%s\n", l.Host, l.Life, l.LastSeq, l.Sealed.Format(time.RFC3339), l.State, lately)
 	}
 	return table.Flush()
 }

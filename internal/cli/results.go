@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
@@ -24,7 +25,10 @@ const verdictHelp = `The exit code is the verdict:
   0  intact      everything asked for is proven, edges included
   3  incomplete  too few servers answered: try again
   4  damaged     at least one gap, alteration, insertion, truncation or fork
-  5  open        all is valid, but the stream, an epoch or the window has no proven end`
+  5  open        all is valid, but the stream, an epoch or the window has no proven end
+
+A stop between two runs leaves the verdict alone, and is named in the last line. A
+window is open if the host was not recording at its end, or its clock cuts it short.`
 
 // outputOptions are what rebuild and verify share.
 type outputOptions struct{ format, report, apart string }
@@ -107,7 +111,7 @@ func sayFindings(cmd *cobra.Command, report *rebuild.Report) {
 		for _, f := range report.Findings {
 			if shown < findingsShown && deciding == (f.Kind.Verdict() != rebuild.Intact) {
 				shown++
-				say(cmd, "%s: %s%s", f.Kind, placeOf(f), f.Detail)
+				say(cmd, "%s: %s%s", f.Kind, placeOf(f), detailOf(f))
 			}
 		}
 	}
@@ -123,7 +127,43 @@ func sayFindings(cmd *cobra.Command, report *rebuild.Report) {
 			"but that nothing was left out is only that key's word.", report.Investigator)
 	}
 	sayDisclosed(cmd, report)
-	say(cmd, "%s: %s, %d entries proven", report.Subject(), report.Verdict, report.Entries)
+	say(cmd, "%s", verdictLine(report))
+}
+
+// verdictLine is the last thing said, and for many readers the only one. So it
+// gives the reservations too: "intact" alone would pass for "nothing happened" (R25).
+func verdictLine(report *rebuild.Report) string {
+	line := fmt.Sprintf("%s: %s, %d entries proven", report.Subject(), report.Verdict, report.Entries)
+	var clauses []string
+	for _, reservation := range report.Reservations() {
+		clauses = append(clauses, reservation.Text)
+	}
+	if len(clauses) == 0 {
+		return line
+	}
+	return line + ", but " + strings.Join(clauses, ", and ")
+}
+
+// detailOf gives a finding's text, with its times or the input that it names.
+func detailOf(f rebuild.Finding) string {
+	switch {
+	case !f.Since.IsZero():
+		times := fmt.Sprintf("%s, from %s to %s", f.Length(), stampOrDash(f.Since), stampOrDash(f.Until))
+		if !f.SinceWitnessed.IsZero() || !f.UntilWitnessed.IsZero() {
+			times += fmt.Sprintf("; witnessed: %s to %s", stampOrDash(f.SinceWitnessed), stampOrDash(f.UntilWitnessed))
+		}
+		return fmt.Sprintf("%s (%s)", f.Detail, times)
+	case f.Source != "":
+		return fmt.Sprintf("%s (%s)", f.Detail, f.Source)
+	}
+	return f.Detail
+}
+
+func stampOrDash(t time.Time) string {
+	if t.IsZero() {
+		return "-"
+	}
+	return t.Format(time.RFC3339)
 }
 
 // sayDisclosed tells whoever holds evidence what they would give away with it.

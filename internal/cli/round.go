@@ -31,8 +31,14 @@ func conclude(cmd *cobra.Command, s *fleet.Summary) error {
 	if s.Unlisted {
 		say(cmd, sayUnlisted)
 	}
-	say(cmd, "%s: %d hosts intact, %d open, %d incomplete, %d damaged", s.Verdict,
+	line := fmt.Sprintf("%s: %d hosts intact, %d open, %d incomplete, %d damaged", s.Verdict,
 		s.Tally[rebuild.Intact], s.Tally[rebuild.Open], s.Tally[rebuild.Incomplete], s.Tally[rebuild.Damaged])
+	if s.Reserved > 0 {
+		line += fmt.Sprintf(", but %d were not always recording, or had trouble with a source", s.Reserved)
+	}
+	if len(s.Tally) > 0 || s.Unlisted { // no verdict is said of no host
+		say(cmd, "%s", line)
+	}
 	if len(s.Unknown) > 0 {
 		return fmt.Errorf("host %s: %w", strings.Join(s.Unknown, ", "), rebuild.ErrUnknownHost)
 	}

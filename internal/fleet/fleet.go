@@ -4,7 +4,9 @@ package fleet
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,8 +18,8 @@ import (
 
 // Bounds on the findings that a summary keeps of one host. The rest are counted.
 const (
-	maxDeciding = 100
-	maxRemarks  = 3 // of each kind that leaves the verdict alone
+	maxDeciding = 100 // also of stops, and of troubles with inputs
+	maxRemarks  = 3   // of each other kind
 )
 
 const sayUnsaved = "a server showed a checkpoint that this host signed, and seven hold nothing of it: it was never saved, or all of it is lost"
@@ -36,11 +38,20 @@ type Summary struct {
 	Verdict rebuild.Verdict         `json:"verdict"` // the worst
 	Tally   map[rebuild.Verdict]int `json:"hosts_by_verdict"`
 	Entries uint64                  `json:"entries"`
+	// Reserved counts the hosts that were not always recording, or had trouble with an input.
+	Reserved int `json:"hosts_not_always_recording"`
 	// Unlisted means that all hosts were asked for, and too few servers listed theirs.
 	Unlisted bool              `json:"hosts_may_be_missing"`
 	Unknown  []string          `json:"unknown_hosts,omitempty"` // named, and held by no server
 	Kept     int               `json:"kept_from_before,omitzero"`
 	Reports  []*rebuild.Report `json:"hosts"` // by name, and abridged
+}
+
+// NoHostsError is for a census that seven servers completed, and that is empty. An
+// empty answer with exit code 0 would pass for a fleet in which nothing is wrong.
+func NoHostsError(investigator *rebuild.Investigator) error {
+	return fmt.Errorf("no server holds a host that the grant covers, which is %.200q: check the grant, and that the hosts have emitted",
+		strings.Join(investigator.Patterns(), " "))
 }
 
 // Audit audits each host for a period.
@@ -68,7 +79,7 @@ func (r Round) run(ctx context.Context, known []string, examine func(context.Con
 	}
 	slices.Sort(hosts)
 	if hosts = slices.Compact(hosts); len(hosts) == 0 && !s.Unlisted {
-		return nil, errors.New("no server holds a host that the grant covers")
+		return nil, NoHostsError(r.Investigator)
 	}
 	reports, err := r.each(ctx, hosts, examine)
 	if err != nil {
@@ -83,8 +94,16 @@ func (r Round) run(ctx context.Context, known []string, examine func(context.Con
 		}
 		s.Verdict, s.Entries, s.Reports = s.Verdict.Worse(report.Verdict), s.Entries+report.Entries, append(s.Reports, report)
 		s.Tally[report.Verdict]++
+		if missedSomething(report) {
+			s.Reserved++
+		}
 	}
 	return s, nil
+}
+
+// missedSomething reports whether a host's own record says that it is not all that was logged (R25).
+func missedSomething(r *rebuild.Report) bool {
+	return r.NotRecording != rebuild.Interruptions{} || r.Count(rebuild.Source) > 0
 }
 
 // each returns the hosts' reports, with nil for one that is unknown.
@@ -125,12 +144,20 @@ func standIn(name string, kind rebuild.Kind, detail string) *rebuild.Report {
 	return &rebuild.Report{Host: name, Verdict: kind.Verdict(), Findings: []rebuild.Finding{{Kind: kind, Detail: detail}}, Lives: []rebuild.Life{}, Rebuilt: time.Now().UTC()}
 }
 
+func mostKept(kind rebuild.Kind) int {
+	if kind.Verdict() != rebuild.Intact || kind == rebuild.Stopped || kind == rebuild.Source {
+		return maxDeciding
+	}
+	return maxRemarks
+}
+
 // abridge bounds a report, so that tens of thousands fit into memory. The bound is
 // for each kind, so a long row of crashes cannot push out a gap.
 func abridge(r *rebuild.Report) *rebuild.Report {
 	kept, counts := []rebuild.Finding{}, map[rebuild.Kind]int{}
 	for _, f := range r.Findings {
-		if counts[f.Kind]++; counts[f.Kind] <= maxRemarks || counts[f.Kind] <= maxDeciding && f.Kind.Verdict() != rebuild.Intact {
+		counts[f.Kind]++
+		if counts[f.Kind] <= mostKept(f.Kind) {
 			kept = append(kept, f)
 			continue
 		}

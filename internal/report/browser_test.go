@@ -14,6 +14,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/shardwitness/shardwitness/rebuild"
 )
 
 var keep = flag.String("keep", "", "a folder in which to keep the pages, screenshots and prints")
@@ -73,7 +75,7 @@ func colours(img image.Image, y int) string {
 	var tones []byte
 	for x := range img.Bounds().Dx() {
 		r, g, b, _ := img.At(x, y).RGBA()
-		tone := map[[3]uint32]byte{{0x8f, 0xcd, 0xb3}: 'P', {0xb3, 0x26, 0x1e}: 'M', {0x3f, 0x76, 0xc6}: 'O'}[[3]uint32{r >> 8, g >> 8, b >> 8}]
+		tone := map[[3]uint32]byte{{0x8f, 0xcd, 0xb3}: 'P', {0xb3, 0x26, 0x1e}: 'M', {0x3f, 0x76, 0xc6}: 'O', {0x6b, 0x3f, 0xa0}: 'S'}[[3]uint32{r >> 8, g >> 8, b >> 8}]
 		if tone != 0 && !bytes.HasSuffix(tones, []byte{tone}) {
 			tones = append(tones, tone)
 		}
@@ -81,8 +83,9 @@ func colours(img image.Image, y int) string {
 	return string(tones)
 }
 
-func TestBrowserDrawsTheTimeline(t *testing.T) {
-	_, stem := browse(t, render(t, damaged("web-1")), func(stem string) string { return "--screenshot=" + stem + ".png" })
+// drawsABar reports whether the page of a report has a row of pixels with the given tones.
+func drawsABar(t *testing.T, r *rebuild.Report, tones string) bool {
+	_, stem := browse(t, render(t, r), func(stem string) string { return "--screenshot=" + stem + ".png" })
 	file, err := os.ReadFile(stem + ".png")
 	if err != nil {
 		t.Fatal(err)
@@ -92,11 +95,23 @@ func TestBrowserDrawsTheTimeline(t *testing.T) {
 		t.Fatal(err)
 	}
 	for y := range img.Bounds().Dy() {
-		if colours(img, y) == "PMPMPO" {
-			return
+		if colours(img, y) == tones {
+			return true
 		}
 	}
-	t.Fatal("no bar shows proven, missing, proven, one altered entry, proven and open")
+	return false
+}
+
+func TestBrowserDrawsTheTimeline(t *testing.T) {
+	if !drawsABar(t, damaged("web-1"), "PMPMPO") {
+		t.Fatal("no bar shows proven, missing, proven, one altered entry, proven and open")
+	}
+}
+
+func TestBrowserDrawsAStop(t *testing.T) {
+	if !drawsABar(t, silenced("web-1"), "PSPSP") {
+		t.Fatal("no bar shows a stop and a note about an input between proven stretches")
+	}
 }
 
 func TestBrowserPrintsAThousandHosts(t *testing.T) {

@@ -80,7 +80,7 @@ func newHost(r *rebuild.Report, maxRows int) *host {
 func routine(r *rebuild.Report) bool {
 	counts := countKinds(r)
 	delete(counts, rebuild.RejectedShare)
-	return len(counts) == 0 || len(counts) == 1 && counts[rebuild.OpenEnd] == 1
+	return len(counts) == 0 || len(counts) == 1 && counts[rebuild.OpenEnd] == 1 && r.NotRecording.Crashes == 0
 }
 
 func countKinds(r *rebuild.Report) map[rebuild.Kind]uint64 {

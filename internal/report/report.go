@@ -60,6 +60,9 @@ type page struct {
 
 	Disclosed []string // by the evidence
 
+	Reservations []string
+	Reserved     bool // the verdict is intact, and they change its headline
+
 	// Where the reports differ, each of these lists all values.
 	Scope, Cluster, Authority, Investigator, Source, Format string
 	Began, Ended                                            time.Time
@@ -101,6 +104,7 @@ func newPage(reports []*rebuild.Report) *page {
 		return cmp.Or(slices.Index(worstFirst, a.Verdict)-slices.Index(worstFirst, b.Verdict), cmp.Compare(a.Host, b.Host))
 	})
 	p.Words, p.Period = verdictWording[p.Verdict], timeAxis(all)
+	p.addReservations(reports)
 	for i, h := range p.Hosts {
 		h.ID, h.Overview = i, p.Period.draw(h.segments, byTime)
 	}

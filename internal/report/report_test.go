@@ -192,3 +192,37 @@ func TestAnyNumbersAndTimesStayOnTheBar(t *testing.T) {
 		}
 	}
 }
+
+// silenced is intact, and was stopped for the second quarter of its time.
+func silenced(name string) *rebuild.Report {
+	r := intact(name)
+	r.NotRecording = rebuild.Interruptions{Stops: 1, Seconds: 250}
+	r.Findings = []rebuild.Finding{
+		{Kind: rebuild.Stopped, Life: 1, First: 2501, Time: at(2500), Since: at(2500), Until: at(5000),
+			SinceWitnessed: at(2400), UntilWitnessed: at(5001), Detail: "the emitter was stopped"},
+		{Kind: rebuild.Source, Life: 1, First: 7501, Time: at(7500), Source: "follow /var/log/auth.log", Detail: "an input was truncated"},
+	}
+	return r
+}
+
+func TestAStopChangesTheHeadline(t *testing.T) {
+	for name, c := range map[string]struct {
+		reports []*rebuild.Report
+		wants   []string
+	}{
+		"alone": {[]*rebuild.Report{silenced("web-1")},
+			[]string{"The host was not recording for 4m10s (1 stop).", "trouble with an input (1 note)", "from 2026-11-03 02:04:10 to 2026-11-03 02:08:20"}},
+		"in a fleet": {[]*rebuild.Report{intact("web-1"), silenced("web-2")},
+			[]string{"1 host: not recording at times.", "1 host: trouble with an input."}},
+	} {
+		page := render(t, c.reports...)
+		if strings.Contains(page, "The record is intact.") {
+			t.Errorf("%s: the headline is the plain one", name)
+		}
+		for _, want := range append(c.wants, "there are times with no recording", `class="stopped" style="left:24.99%;width:25.01%"`) {
+			if !strings.Contains(page, want) {
+				t.Errorf("%s: the page lacks %q", name, want)
+			}
+		}
+	}
+}

@@ -24,6 +24,8 @@ type look string
 const (
 	proven   look = "proven"
 	expired  look = "expired"
+	stopped  look = "stopped"
+	troubled look = "stopped source"
 	open     look = "open"
 	waiting  look = "incomplete"
 	missing  look = "damaged"
@@ -32,7 +34,7 @@ const (
 )
 
 // paintOrder puts the worse over the better.
-var paintOrder = []look{expired, proven, open, waiting, inserted, missing}
+var paintOrder = []look{expired, proven, stopped, troubled, open, waiting, inserted, missing}
 
 // A segment is a stretch of one life, by number and by the host's time.
 type segment struct {
@@ -55,6 +57,10 @@ func segmentsOf(life rebuild.Life, findings []rebuild.Finding) (all []segment) {
 			continue
 		}
 		s := segment{look: words.Look, title: words.Name + ": " + position(f), first: f.First, next: max(f.First, f.Last+1), from: f.Time}
+		if !f.Since.IsZero() || s.look == troubled {
+			all = append(all, datedByItself(s, f))
+			continue
+		}
 		after := sort.Search(len(life.Proven), func(i int) bool { return life.Proven[i].Last >= s.next })
 		if s.from.IsZero() && after > 0 {
 			s.from = life.Proven[after-1].LastTime
@@ -73,6 +79,17 @@ func segmentsOf(life rebuild.Life, findings []rebuild.Finding) (all []segment) {
 		return slices.Index(paintOrder, a.look) - slices.Index(paintOrder, b.look)
 	})
 	return all
+}
+
+// datedByItself is for a stop or a crash, which has both its ends, and for a note,
+// which is a moment. They can lie inside a stretch of entries that has no hole.
+func datedByItself(s segment, f rebuild.Finding) segment {
+	s.to = s.from
+	if !f.Since.IsZero() {
+		s.from, s.to = earlier(f.Since, f.Until), later(f.Since, f.Until)
+		s.title += ", " + f.Length()
+	}
+	return s
 }
 
 // A scale places a segment, and says whether it runs on past its known end.

@@ -21,7 +21,7 @@ var verdictWording = map[rebuild.Verdict]verdictWords{
 	rebuild.Intact: {"The record is intact.",
 		"Everything that was asked for is proven, from its beginning to its end. Nothing in it was changed, added or, short of expiry, removed after it was sealed."},
 	rebuild.Open: {"The record is sound, but has an open end.",
-		"Every entry that was returned is proven. In at least one place nothing shows that no more were written: the host is still running, or it crashed, or its record was cut short there."},
+		"Every entry that was returned is proven. In at least one place nothing shows that no more were written: the host is still running, or it crashed, or its record was cut short there. A window is also open if the host was not recording at its end, or if the host's clock may have put entries outside it."},
 	rebuild.Incomplete: {"The record could not be fully checked.",
 		"Too few servers answered. Every entry that was returned is proven, but there may be more. This does not show damage: rebuild again when more servers are up."},
 	rebuild.Damaged: {"The record is damaged.",
@@ -43,7 +43,8 @@ var kindWording = map[rebuild.Kind]kindWords{
 	rebuild.OpenEnd:       {"Open end", open},
 	rebuild.RejectedShare: {"Rejected share", note},
 	rebuild.Refused:       {"Refused", note},
-	rebuild.Source:        {"Source", note},
+	rebuild.Source:        {"Source", troubled},
+	rebuild.Stopped:       {"Stopped", stopped},
 	rebuild.Expired:       {"Expired", expired},
 	rebuild.Clock:         {"Clock", note},
 	rebuild.NewLife:       {"New life", note},
@@ -93,21 +94,40 @@ func position(f rebuild.Finding) string {
 
 // explain makes a sentence of a finding's detail.
 func explain(f rebuild.Finding) string {
-	text := printable(f.Detail)
-	if first, size := utf8.DecodeRuneInString(text); size > 0 {
-		text = string(unicode.ToUpper(first)) + text[size:]
-	}
+	text := capitalized(printable(f.Detail))
 	switch {
+	case !f.Since.IsZero():
+		text += ". " + period(f)
 	case f.Kind == rebuild.Refused:
 		text += " (" + counted(f.Count, "entry", "entries") + ")"
 	case f.Kind == rebuild.Source && f.Count > 0:
 		text += " (" + printable(f.Source) + ", " + counted(f.Count, "entry", "entries") + ")"
-	case f.Kind == rebuild.Source:
+	case f.Kind == rebuild.Source && f.Source != "":
 		text += " (" + printable(f.Source) + ")"
 	case f.Kind == rebuild.RejectedShare && f.Count > 0:
 		text += " (" + counted(f.Count, "share", "shares") + ")"
 	}
 	return text + "."
+}
+
+// period gives both ends of a time in which the host was not recording.
+func period(f rebuild.Finding) string {
+	text := fmt.Sprintf("No recording for %s, from %s to %s by the host's clock", f.Length(), stamp(f.Since), stamp(f.Until))
+	if !f.SinceWitnessed.IsZero() {
+		text += ". The servers saw the last epoch before it begin at " + stamp(f.SinceWitnessed)
+	}
+	if !f.UntilWitnessed.IsZero() {
+		text += ". They saw recording resume at " + stamp(f.UntilWitnessed)
+	}
+	return text
+}
+
+func capitalized(text string) string {
+	first, size := utf8.DecodeRuneInString(text)
+	if size == 0 {
+		return text
+	}
+	return string(unicode.ToUpper(first)) + text[size:]
 }
 
 func span(first, last uint64) string {

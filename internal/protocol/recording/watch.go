@@ -55,6 +55,7 @@ type Watch struct {
 	opened     int64
 	hasEntries bool
 
+	clock     int64 // the last time that was claimed
 	notBefore int64 // the true time is at least this
 	restarted bool  // there was a clean stop, and no receipts have been carried since
 	edge      *edge
@@ -109,7 +110,8 @@ func (w *Watch) Witnessed(time int64) {
 
 // Begin takes a checkpoint, before its time is given to Time.
 func (w *Watch) Begin(c Checkpoint, place uint64) {
-	wasNotRecording := c.Join == AfterStop || c.Join == AtLifeStart
+	stoppedBeforeTheEnd := c.Join == AfterStop && w.clock < w.window.Until
+	wasNotRecording := stoppedBeforeTheEnd || c.Join == AtLifeStart
 	if wasNotRecording && w.window.endsBefore(Clamp(c.Time)) {
 		w.doubts.Absent = place
 	}
@@ -152,6 +154,7 @@ func (w *Watch) Receipts(seen, claimed int64, place uint64) {
 // Time takes a time that the host sealed.
 func (w *Watch) Time(claimed int64, isEntry bool, place uint64) {
 	claimed = Clamp(claimed)
+	w.clock = claimed
 	w.hasEntries = w.hasEntries || isEntry
 	switch {
 	case w.window.endsBefore(claimed):
@@ -210,8 +213,8 @@ func (w *Watch) Confirm(c Checkpoint) {
 }
 
 // StopForGood takes a clean stop that nothing follows.
-func (w *Watch) StopForGood(claimed int64, place uint64) {
-	if w.window.HasUntil && Clamp(claimed) < w.window.Until {
+func (w *Watch) StopForGood(place uint64) {
+	if w.window.HasUntil && w.clock < w.window.Until {
 		w.doubts.Absent = place
 	}
 }

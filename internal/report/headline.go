@@ -1,0 +1,59 @@
+package report
+
+import (
+	"slices"
+
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// A reservationWords is what a page says of one kind of reservation.
+type reservationWords struct {
+	kind     rebuild.Kind
+	headline string // takes the place of "The record is intact."; empty leaves that
+	inFleet  string // follows a number of hosts
+}
+
+// reservationWording has the weightiest first.
+var reservationWording = []reservationWords{
+	{rebuild.Stopped, "What was sealed is intact, but there are times with no recording.", "not recording at times"},
+	{rebuild.Source, "What was sealed is intact, but not all input may have reached it.", "trouble with an input"},
+	{rebuild.Refused, "What was sealed is intact, but entries were turned away.", "entries refused"},
+	{rebuild.Clock, "What was sealed is intact, but its times cannot all be right.", "a wrong clock"},
+	{rebuild.Expired, "", "entries expired"},
+}
+
+const reservedMeaning = "Nothing was changed, added or, short of expiry, removed after it was sealed. " +
+	"That does not make it all that happened: what was never sealed leaves no trace but the findings below."
+
+// addReservations lists under the headline why the proven entries may not be all
+// that happened (R25). A reader who sees only a green "intact" stops reading, so
+// such a page also gets another headline and another colour.
+func (p *page) addReservations(reports []*rebuild.Report) {
+	for _, words := range reservationWording {
+		var hosts uint64
+		for _, r := range reports {
+			if hasReservation(r, words.kind) {
+				hosts++
+			}
+		}
+		if hosts == 0 {
+			continue
+		}
+		if p.Fleet {
+			p.Reservations = append(p.Reservations, counted(hosts, "host", "hosts")+": "+words.inFleet+".")
+		}
+		if p.Verdict == rebuild.Intact && !p.Reserved && words.headline != "" {
+			p.Reserved = true
+			p.Words = verdictWords{Headline: words.headline, Meaning: reservedMeaning}
+		}
+	}
+	if !p.Fleet {
+		for _, reservation := range reports[0].Reservations() {
+			p.Reservations = append(p.Reservations, capitalized(reservation.Text)+".")
+		}
+	}
+}
+
+func hasReservation(r *rebuild.Report, kind rebuild.Kind) bool {
+	return slices.ContainsFunc(r.Reservations(), func(one rebuild.Reservation) bool { return one.Kind == kind })
+}
