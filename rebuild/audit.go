@@ -38,6 +38,9 @@ func (l *life) skim(b *judge.Batch) {
 	}
 	l.next = b.NextSeq()
 	l.see(b.MaxTime, b.Count > 0)
+	if b.Troubled && l.inside(b.MaxTime) {
+		l.findings.addSource(Finding{Kind: Source, Life: l.number, First: l.next, Detail: sayTroubled, Time: l.lastTime()})
+	}
 }
 
 // IsTail reports whether f is the open end that a life has for as long as its host runs.

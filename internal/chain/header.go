@@ -32,6 +32,7 @@ type Header struct {
 	MinTime, MaxTime int64  // of its entries, or when it was cut if it has none
 	Size             uint32 // of the ciphertext
 	End              End    // only a claim until the close inside is checked
+	Troubled         bool   // it has a source note, as an audit needs to know without any key
 	Prev             Hash   // the fingerprint before, or the checkpoint's hash
 	Root             Hash   // of the ten shares
 }
@@ -39,18 +40,31 @@ type Header struct {
 // NextSeq returns the sequence number that follows the batch.
 func (h *Header) NextSeq() uint64 { return h.FirstSeq + uint64(h.Count) }
 
+// troubledFlag shares a byte with a header's End.
+const troubledFlag = 4
+
+func (h *Header) flags() byte {
+	if h.Troubled {
+		return byte(h.End) | troubledFlag
+	}
+	return byte(h.End)
+}
+
 // AppendRootless appends all of h but the root, which a server computes itself.
 func (h *Header) AppendRootless(b []byte) []byte {
 	b = codec.U32(codec.U64(codec.U32(append(b, h.Checkpoint[:]...), h.Index), h.FirstSeq), h.Count)
 	b = codec.U32(codec.I64(codec.I64(b, h.MinTime), h.MaxTime), h.Size)
-	return append(append(b, byte(h.End)), h.Prev[:]...)
+	return append(append(b, h.flags()), h.Prev[:]...)
 }
 
 // ReadRootless is the inverse of AppendRootless.
 func (h *Header) ReadRootless(r *codec.Reader) {
 	r.Fill(h.Checkpoint[:])
 	h.Index, h.FirstSeq, h.Count = r.U32(), r.U64(), r.U32()
-	h.MinTime, h.MaxTime, h.Size, h.End = r.I64(), r.I64(), r.U32(), End(r.U8(uint8(Stop)))
+	h.MinTime, h.MaxTime, h.Size = r.I64(), r.I64(), r.U32()
+	flags := r.U8(troubledFlag | uint8(Stop))
+	h.End = End(flags &^ troubledFlag)
+	h.Troubled = flags&troubledFlag != 0
 	r.Fill(h.Prev[:])
 	if !h.wellFormed() {
 		r.Fail()
@@ -68,7 +82,7 @@ func (h *Header) Sum() Hash {
 }
 
 func (h *Header) wellFormed() bool {
-	return h.Index >= 1 && h.Index <= MaxEpochBatches &&
+	return h.Index >= 1 && h.Index <= MaxEpochBatches && h.End <= Stop &&
 		h.FirstSeq >= 1 && h.FirstSeq <= MaxSeq && h.Count <= h.Size/minEntrySize &&
 		h.Size > 0 && h.Size <= MaxBatch && h.Size%disperse.Unit == 0 && h.MinTime <= h.MaxTime
 }

@@ -24,6 +24,10 @@ func RunLen(shares []Share) int {
 	return n
 }
 
+// packedTroubled lies above a run's packed size, so that only the rare header with
+// a source note pays for it.
+const packedTroubled = 1 << 16
+
 // AppendRun appends shares, which must make one run. Either all have their
 // data or none has.
 func AppendRun(b []byte, shares []Share) []byte {
@@ -33,7 +37,11 @@ func AppendRun(b []byte, shares []Share) []byte {
 	var last int64
 	for i := range shares {
 		s := &shares[i]
-		b = codec.Uvarint(codec.Uvarint(b, s.Count), s.Size/disperse.Unit<<2|uint32(s.End))
+		packed := s.Size/disperse.Unit<<2 | uint32(s.End)
+		if s.Troubled {
+			packed |= packedTroubled
+		}
+		b = codec.Uvarint(codec.Uvarint(b, s.Count), packed)
 		b = codec.Varint(codec.Varint(b, s.MinTime-last), s.MaxTime-s.MinTime)
 		b = append(append(b, s.Root[:]...), s.Signature[:]...)
 		last = s.MaxTime
@@ -58,13 +66,15 @@ func ParseRunWith(dst []Share, run []byte, sum func(*Header) Hash) ([]Share, err
 	next.Index, next.FirstSeq = uint32(r.Uvarint(MaxEpochBatches)), r.Uvarint(MaxSeq)
 	for range r.Count(MaxEpochBatches, minRunHeader) {
 		next.Count = uint32(r.Uvarint(MaxEpochEntries))
-		packed := uint32(r.Uvarint(MaxBatch/disperse.Unit<<2 | 3))
+		packed := uint32(r.Uvarint(packedTroubled | MaxBatch/disperse.Unit<<2 | 3))
+		next.Troubled = packed&packedTroubled != 0
+		packed &^= packedTroubled
 		next.Size, next.End = packed>>2*disperse.Unit, End(packed&3)
 		next.MinTime = next.MaxTime + r.Varint()
 		next.MaxTime = next.MinTime + r.Varint()
 		r.Fill(next.Root[:])
 		r.Fill(next.Signature[:])
-		if !next.wellFormed() || next.End > Stop {
+		if !next.wellFormed() {
 			r.Fail()
 			break
 		}

@@ -168,6 +168,7 @@ func (s *Sealer) Cut(now int64, notes Notes, end End) *Draft {
 
 	d := &Draft{Header: s.open, ciphertext: s.body[:size]}
 	d.Header.Size, d.Header.End = uint32(size), end
+	d.Header.Troubled = len(notes.Sources) > 0
 	if d.Header.Count == 0 {
 		d.Header.MinTime, d.Header.MaxTime = now, now
 	}
@@ -204,7 +205,7 @@ const boundSize = 32 + 4 + 8 + 4 + 8 + 8 + 1
 func (h *Header) appendBound(b []byte) []byte {
 	b = append(b, h.Checkpoint[:]...)
 	b = codec.U32(codec.U64(codec.U32(b, h.Index), h.FirstSeq), h.Count)
-	return append(codec.I64(codec.I64(b, h.MinTime), h.MaxTime), byte(h.End))
+	return append(codec.I64(codec.I64(b, h.MinTime), h.MaxTime), h.flags())
 }
 
 // Disperse computes the shares. Drafts may be dispersed in parallel; Sign does

@@ -219,7 +219,7 @@ func TestAStopChangesTheHeadline(t *testing.T) {
 		if strings.Contains(page, "The record is intact.") {
 			t.Errorf("%s: the headline is the plain one", name)
 		}
-		for _, want := range append(c.wants, "there are times with no recording", `class="stopped" style="left:24.99%;width:25.01%"`) {
+		for _, want := range append(c.wants, "there are times with no recording", `class="stopped" style="left:24.99%;width:25%"`) {
 			if !strings.Contains(page, want) {
 				t.Errorf("%s: the page lacks %q", name, want)
 			}

@@ -135,11 +135,12 @@ class Forger:
             times.append(time := self.tick(time))
         low, high = min(times or [time]), max(times or [time])
         front = c.hash + u32(index) + u64(first) + u32(len(times)) + u64(low) + u64(self.pick(high, 0.02, low))
+        flags = u8(end + self.pick(0, 0.1, 4))
         nonce, key = self.rng.randbytes(12), self.pick(keys.batch_key(index), 0.03, ZEROS)
-        text = nonce + AESGCM(key).encrypt(nonce, self.plaintext(c, keys, first, times, end), front + u8(end))
+        text = nonce + AESGCM(key).encrypt(nonce, self.plaintext(c, keys, first, times, end), front + flags)
         copies = []
         for prev in [self.pick(tip.prev, 0.03, ZEROS)] + self.pick([], 0.05, [self.rng.randbytes(32)]):
-            header = front + u32(len(text)) + u8(end) + prev + share_root(text)
+            header = front + u32(len(text)) + flags + prev + share_root(text)
             header += self.pick(sign("header", H(L("header") + header)), 0.004, bytes(64))
             copies.append((whole(Header, header), header, text))
         prev = self.rng.choice(copies)[0].fingerprint
