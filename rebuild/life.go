@@ -245,6 +245,8 @@ func (l *life) see(now int64, isEntry bool) {
 		}
 		l.watch.Time(now, isEntry, l.next)
 		l.record.span.Last = max(l.record.span.Last, now)
+	} else {
+		l.watch.ConfirmByTime(now)
 	}
 	l.clock, l.entered, l.passed = now, l.entered || now >= l.window.Since, l.passed || now > l.window.Until
 }

@@ -65,7 +65,7 @@ func (l *life) watchCheckpoint(br *judge.Branch, join recording.Join) {
 		l.watch.Begin(c, l.next)
 	}
 	l.see(c.Time, false)
-	l.watch.Confirm(c)
+	l.watch.ConfirmByCheckpoint(c)
 	if !l.passed {
 		l.watch.Open(c)
 	}
@@ -87,10 +87,11 @@ func (l *life) watchBreak(place uint64) {
 
 // watchReceipts compares a batch's time with that of the receipts which it carries.
 func (l *life) watchReceipts(d *judge.Dossier, br *judge.Branch, b *judge.Batch) {
-	if l.passed {
-		return
-	}
 	for seen := range b.ReceiptTimes() {
+		if l.passed {
+			l.watch.ConfirmByReceipts(seen, b.MaxTime)
+			continue
+		}
 		l.watch.Receipts(seen, b.MaxTime, l.next)
 		if recording.Lag(b.MaxTime, seen) > recording.Skew {
 			l.reportSkew(d, br, sayBehind)

@@ -224,6 +224,24 @@ func TestAStepInsideAnEpoch(t *testing.T) {
 	})
 }
 
+func TestAStepThatIsUndoneBetweenTwoCheckpoints(t *testing.T) {
+	s := host(t).dated(chain.More)
+	step := s.wait(30 * second)
+	s.batch(3, chain.More).wait(-25 * second)
+	s.batch(3, chain.Turn).dated(chain.Stop)
+	s.run(t, times(step-minute, step+2*second), nil).is(t, "open; valid 1-6; open-end 7; clock 7")
+}
+
+func TestAStepDuringAnOutage(t *testing.T) {
+	s := host(t).dated(chain.Turn)
+	s.later = 9 * time.Hour
+	step := s.wait(2 * hour)
+	s.begin().batch(3, chain.More).wait(30 * second)
+	s.batch(3, chain.Stop, s.witnessed(s.epochs[1], s.Now-2*hour))
+	s.run(t, times(step-minute, step+10*second), nil).is(t, "open; valid 1-6; open-end 7; clock 7")
+	s.run(t, times(step-minute, step+second/2), nil).is(t, "intact; valid 1-6")
+}
+
 func TestAClockPutBackDuringAStopDoesNotHideIt(t *testing.T) {
 	s := host(t).dated(chain.Stop)
 	stop := s.Now

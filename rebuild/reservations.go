@@ -37,7 +37,7 @@ func (r *Report) Reservations() []Reservation {
 		add(Refused, "the host refused entries")
 	}
 	if r.Count(Clock) > 0 {
-		add(Clock, "the host's clock was wrong")
+		add(Clock, "the host's clock looks wrong")
 	}
 	if r.Count(Expired) > 0 {
 		add(Expired, "entries have expired")

@@ -124,7 +124,7 @@ func TestAWrongClockLeavesAWindowOpen(t *testing.T) {
 			until := time.Now().Add(test.endsIn)
 			must(t, e.Close(t.Context()))
 			want := fmt.Sprintf("open, %d entries proven", test.entries)
-			investigate(t, c, 5, rebuildWindow(host, since, until), want, "the host's clock was wrong")
+			investigate(t, c, 5, rebuildWindow(host, since, until), want, "the host's clock looks wrong")
 		})
 	}
 }

@@ -69,6 +69,8 @@ class Life:
             self.note("clock", self.next, self.next)
         if not self.passed:
             self.watch.time(time, is_entry)
+        else:
+            self.watch.confirm_by_time(time)
         self.clock = time
         self.entered |= time >= self.window.since
         self.passed |= time > self.window.until
@@ -220,7 +222,9 @@ class Life:
     def carried_receipts(self, d, br, b):
         for _, receipts in b.contents.notes.receipts:
             seen = seen_at(receipts)
-            if seen is not None and not self.passed:
+            if seen is not None and self.passed:
+                self.watch.confirm_by_receipts(seen, b.max_time)
+            elif seen is not None:
                 self.watch.receipts(seen, b.max_time)
                 if clamp(seen) - clamp(b.max_time) > SKEW:
                     self.wrong_clock(d, br)

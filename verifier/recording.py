@@ -10,7 +10,7 @@ EPOCH, STEP, SKEW, JITTER = 60 * SECOND, 10 * SECOND, 120 * SECOND, SECOND // 10
 FARTHEST = 2**60
 
 # The host's clock has passed the window's end, and no later checkpoint has confirmed it yet.
-Edge = namedtuple("Edge", "time place overran earliest")
+Edge = namedtuple("Edge", "time place overran earliest suspect", defaults=[False])
 
 
 def clamp(time):
@@ -110,7 +110,7 @@ class Watch:
                 self.opened, self.lead = None, 0
             self.restarted |= close == STOP
         life.see(c.time)
-        self.confirm(lead)
+        self.confirm_by_checkpoint(lead)
         if not life.passed:
             self.opened, self.busy = clamp(c.time), False
             if lead is not None:
@@ -118,13 +118,28 @@ class Watch:
         if br.witnessed is not None and clamp(br.witnessed) < self.since:
             self.broken = None
 
-    def confirm(self, lead):
-        if self.edge and lead is not None:
-            if self.is_ahead(lead) and self.edge.earliest <= self.edge.time - lead <= self.until:
+    def confirm_by_checkpoint(self, lead):
+        edge = self.edge
+        if not edge or edge.suspect or lead is None and edge.overran:
+            return
+        self.edge = None
+        if lead is not None and self.is_ahead(lead) and edge.time - lead >= edge.earliest:
+            if edge.time - lead <= self.until:
+                self.early = edge.place
+            else:
+                self.edge = edge._replace(suspect=True)  # an outage could have hidden the rest of the lead
+
+    def confirm_by_receipts(self, seen, max_time):
+        if self.edge and self.edge.suspect:
+            if self.edge.time - (clamp(max_time) - clamp(seen)) <= self.until:
                 self.early = self.edge.place
             self.edge = None
-        elif self.edge and not self.edge.overran:
-            self.edge = None
+
+    def confirm_by_time(self, time):
+        if self.edge:
+            lead = clamp(self.life.clock) - clamp(time)
+            if lead > STEP and self.edge.earliest <= self.edge.time - lead <= self.until:
+                self.early, self.edge = self.edge.place, None
 
     def stop(self, since, until, until_witnessed, ongoing=False):
         life = self.life
@@ -143,7 +158,7 @@ class Watch:
         if self.early:
             self.doubt("open-end", self.early)
             self.doubt("clock", self.early)
-        elif self.edge and self.edge.overran:
+        elif self.edge and (self.edge.overran or self.edge.suspect):
             self.doubt("open-end", self.edge.place)
         if self.has_until and self.stopped_at is not None and clamp(self.stopped_at) < self.until:
             self.absent = self.life.next

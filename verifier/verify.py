@@ -149,7 +149,7 @@ FORMATS = {"jsonl": jsonl, "raw": raw}
 
 # The findings that leave the verdict alone, and yet mean that the entries may not be all that happened.
 RESERVATIONS = {"stopped": "the host was not always recording", "source": "an input of the host had trouble",
-                "refused": "the host refused entries", "clock": "the host's clock was wrong", "expired": "entries have expired"}
+                "refused": "the host refused entries", "clock": "the host's clock looks wrong", "expired": "entries have expired"}
 
 
 def verdict_line(report):

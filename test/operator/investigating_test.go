@@ -21,7 +21,8 @@ func TestInvestigatorsGuide(t *testing.T) {
 		t.Errorf("%d entries were verified, and %d saved", got, want)
 	}
 	hash := func(s string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(s))) }
-	for _, want := range []string{"The record is intact.", "halden", hash(entries), hash(file("web-1.evidence"))} {
+	// The deployment guide runs the emitter once by hand, before it starts the service.
+	for _, want := range []string{"What was sealed is intact", "(1 stop)", "halden", hash(entries), hash(file("web-1.evidence"))} {
 		if !strings.Contains(page, want) {
 			t.Errorf("the report lacks %q", want)
 		}

@@ -101,13 +101,15 @@ func overruns(opened, time int64) bool {
 
 // passedTooSoon reports whether a clock with the given lead, which first passed
 // the end of w by claiming the time passed, did so before that end had truly come.
-//
-// The lead is measured up to an epoch later. If it would date the passing before
-// earliest, when its epoch truly began, the clock was moved only afterwards, and
-// the window is not affected.
-func passedTooSoon(w Window, passed, lead, earliest int64) bool {
-	trueTime := passed - lead
-	return earliest <= trueTime && trueTime <= w.Until
+func passedTooSoon(w Window, passed, lead int64) bool {
+	return passed-lead <= w.Until
+}
+
+// steppedAfterwards reports whether a lead, which is measured up to an epoch after
+// the clock claimed the time passed, must have arisen in between. Otherwise it would
+// date that moment before earliest, when its epoch truly began.
+func steppedAfterwards(passed, lead, earliest int64) bool {
+	return passed-lead < earliest
 }
 
 // mayBeDisplaced reports whether something that claims a time before w may truly

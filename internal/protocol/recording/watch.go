@@ -38,8 +38,8 @@ type Doubts struct {
 }
 
 // A Watch follows the clock of one life, up to the end of a window. Its caller
-// tells it of what is accepted, in order, and calls nothing but Confirm once the
-// window has been passed.
+// tells it of what is accepted, in order. Once the window has been passed, it calls
+// only the methods whose names start with Confirm.
 type Watch struct {
 	window   Window
 	firstSeq uint64 // entries below it are not asked for
@@ -66,7 +66,10 @@ type edge struct {
 	place    uint64
 	claimed  int64
 	earliest int64 // the true time at which it can have been, at the earliest
-	overran  bool
+	overran  bool  // the clock seemed to jump
+	// suspect says that a later checkpoint was ahead, by too little to put the edge
+	// before the window's end. An outage could have hidden the rest of its lead.
+	suspect bool
 }
 
 // NewWatch returns the watch of a life whose entries are asked for from firstSeq on.
@@ -177,7 +180,7 @@ func (w *Watch) Time(claimed int64, isEntry bool, place uint64) {
 // judged without a later checkpoint.
 func (w *Watch) pass(claimed int64, place uint64) {
 	outlastsItsEpoch := w.running && w.hasEntries && overruns(w.opened, w.window.Until)
-	wasAhead := w.isAhead(w.lead) && claimed-w.lead <= w.window.Until
+	wasAhead := w.isAhead(w.lead) && passedTooSoon(w.window, claimed, w.lead)
 	if outlastsItsEpoch || wasAhead || w.window.endsInTheFuture() {
 		w.doubts.Early = place
 		return
@@ -195,20 +198,59 @@ func (w *Watch) AwaitsConfirmation() bool {
 	return w.edge != nil
 }
 
-// Confirm takes any checkpoint after its time, even beyond the window.
+// ConfirmByCheckpoint takes any checkpoint, after its time.
 //
 // One without receipts ends the wait, unless the clock seemed to jump. Then the
 // wait lasts through a backlog, whose receipts come only once the outage is over.
-func (w *Watch) Confirm(c Checkpoint) {
-	if w.edge == nil || !c.Dated && w.edge.overran {
+func (w *Watch) ConfirmByCheckpoint(c Checkpoint) {
+	if w.edge == nil || w.edge.suspect {
 		return
 	}
-	if c.Dated {
-		lead := Lead(c.Time, c.Begun)
-		if w.isAhead(lead) && passedTooSoon(w.window, w.edge.claimed, lead, w.edge.earliest) {
-			w.doubts.Early = w.edge.place
+	if !c.Dated {
+		if !w.edge.overran {
+			w.edge = nil
 		}
+		return
 	}
+	lead := Lead(c.Time, c.Begun)
+	switch {
+	case !w.isAhead(lead) || steppedAfterwards(w.edge.claimed, lead, w.edge.earliest):
+		w.edge = nil
+	case passedTooSoon(w.window, w.edge.claimed, lead):
+		w.endEarly()
+	default:
+		w.edge.suspect = true
+	}
+}
+
+// ConfirmByReceipts is Receipts beyond the window. The batch was sealed after its
+// receipts, so the clock was ahead by no more than the difference of their times.
+func (w *Watch) ConfirmByReceipts(seen, claimed int64) {
+	if w.edge == nil || !w.edge.suspect {
+		return
+	}
+	if passedTooSoon(w.window, w.edge.claimed, Lead(claimed, seen)) {
+		w.endEarly()
+	}
+	w.edge = nil
+}
+
+// ConfirmByTime is Time beyond the window. An intruder may put the clock forward and
+// back again between two checkpoints. Then only the step back shows its lead.
+func (w *Watch) ConfirmByTime(claimed int64) {
+	claimed = Clamp(claimed)
+	lead := w.clock - claimed
+	w.clock = claimed
+	if w.edge == nil || lead <= Step || steppedAfterwards(w.edge.claimed, lead, w.edge.earliest) {
+		return
+	}
+	if passedTooSoon(w.window, w.edge.claimed, lead) {
+		w.endEarly()
+	}
+}
+
+func (w *Watch) endEarly() {
+	w.doubts.Early = w.edge.place
 	w.edge = nil
 }
 
@@ -222,7 +264,7 @@ func (w *Watch) StopForGood(place uint64) {
 // Doubts returns what stands when no more of the life is to come.
 func (w *Watch) Doubts() Doubts {
 	doubts := w.doubts
-	if w.edge != nil && w.edge.overran {
+	if w.edge != nil && (w.edge.overran || w.edge.suspect) {
 		doubts.Unconfirmed = w.edge.place
 	}
 	return doubts
