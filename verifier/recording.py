@@ -138,7 +138,7 @@ class Watch:
     def confirm_by_time(self, time):
         if self.edge:
             lead = clamp(self.life.clock) - clamp(time)
-            if lead > STEP and self.edge.earliest <= self.edge.time - lead <= self.until:
+            if lead > STEP and self.edge.time - lead >= self.edge.earliest:
                 self.early, self.edge = self.edge.place, None
 
     def stop(self, since, until, until_witnessed, ongoing=False):

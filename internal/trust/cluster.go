@@ -104,7 +104,8 @@ func (c *Cluster) Retention() time.Duration { return time.Duration(c.RetentionDa
 
 // Horizon returns the time up to which data may rightly have expired by now.
 func (c *Cluster) Horizon(now time.Time) time.Time {
-	if horizon := now.Add(-c.Retention()); horizon.After(c.ExpiredBefore) {
+	horizon := now.Add(-c.Retention())
+	if c.ExpiredBefore.IsZero() || horizon.After(c.ExpiredBefore) {
 		return horizon
 	}
 	return c.ExpiredBefore

@@ -236,15 +236,13 @@ func (w *Watch) ConfirmByReceipts(seen, claimed int64) {
 }
 
 // ConfirmByTime is Time beyond the window. An intruder may put the clock forward and
-// back again between two checkpoints. Then only the step back shows its lead.
+// back again between two checkpoints. Then only the step back shows that it was ahead,
+// and not by how much at most, so the edge cannot be cleared.
 func (w *Watch) ConfirmByTime(claimed int64) {
 	claimed = Clamp(claimed)
 	lead := w.clock - claimed
 	w.clock = claimed
-	if w.edge == nil || lead <= Step || steppedAfterwards(w.edge.claimed, lead, w.edge.earliest) {
-		return
-	}
-	if passedTooSoon(w.window, w.edge.claimed, lead) {
+	if w.edge != nil && lead > Step && !steppedAfterwards(w.edge.claimed, lead, w.edge.earliest) {
 		w.endEarly()
 	}
 }
