@@ -71,11 +71,10 @@ groups:
         annotations:
           summary: Nothing expires, because the clock has jumped.
       - alert: ShardWitnessDiskDamaged
-        expr: shardwitness_server_damaged_blocks > 0
-        for: 30m
+        expr: increase(shardwitness_server_damaged_files_total[30m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: The disk has lost data that is still not repaired.
+          summary: Files of the store have been damaged, cut or deleted.
       - alert: ShardWitnessDiskFull
         expr: shardwitness_server_disk_full == 1
         labels: {severity: critical}

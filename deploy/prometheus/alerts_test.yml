@@ -199,8 +199,8 @@ tests:
       - {series: 'shardwitness_server_refusals_total{instance="0",reason="need-checkpoint"}', values: '0+5x70'}
       - {series: 'shardwitness_server_refusals_total{instance="0",reason="later"}', values: '0x5 90x64'}
       - {series: 'shardwitness_server_expiry_paused{instance="0"}', values: '1x70'}
-      - {series: 'shardwitness_server_damaged_blocks{instance="0"}', values: '2x70'}
-      - {series: 'shardwitness_server_damaged_blocks{instance="1"}', values: '2x10 0x59'}
+      - {series: 'shardwitness_server_damaged_files_total{instance="0"}', values: '0x20 2x49'}
+      - {series: 'shardwitness_server_damaged_files_total{instance="1"}', values: '0x2 2x67'}
     alert_rule_test:
       - eval_time: 22m
         alertname: ShardWitnessOffersRefused
@@ -216,4 +216,4 @@ tests:
         alertname: ShardWitnessDiskDamaged
         exp_alerts:
           - exp_labels: {severity: warning, instance: "0"}
-            exp_annotations: {summary: "The disk has lost data that is still not repaired."}
+            exp_annotations: {summary: "Files of the store have been damaged, cut or deleted."}

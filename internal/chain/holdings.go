@@ -103,7 +103,7 @@ func (h *Holdings) Doubt(epochs Range) {
 	var apart []Range
 	for _, g := range h.doubts {
 		if widen(g).Overlaps(epochs) {
-			epochs = hull(epochs, g)
+			epochs = epochs.Hull(g)
 		} else {
 			apart = append(apart, g)
 		}
@@ -127,11 +127,17 @@ func (h *Holdings) Doubt(epochs Range) {
 // Doubts returns the epochs that are in doubt. The caller must not change them.
 func (h *Holdings) Doubts() []Range { return h.doubts }
 
-// Undigested returns the epochs whose digest is not known. The owner can make
-// it known in the way that it ends a doubt, whenever it has the time.
+// Undigested returns the epochs whose digest is not known, or that no longer
+// need one because there is room for their detail again. The owner can read them
+// as it does to end a doubt, whenever it has the time.
 func (h *Holdings) Undigested() (epochs []Range) {
+	hasRoom := len(h.sections) <= MaxStretches/2
 	for i := range h.sections {
-		if s := &h.sections[i]; s.spans == nil && s.digest == (Hash{}) {
+		s := &h.sections[i]
+		if s.spans != nil {
+			continue
+		}
+		if s.digest == (Hash{}) || hasRoom && s.epochs.First < s.epochs.Last {
 			epochs = append(epochs, s.epochs)
 		}
 	}
@@ -386,7 +392,7 @@ func (s *section) absorbUnknown(other *section) {
 	} else if other.epochs.Last == s.epochs.Last {
 		s.index = max(s.index, other.lastIndex())
 	}
-	s.epochs = hull(s.epochs, other.epochs)
+	s.epochs = s.epochs.Hull(other.epochs)
 	s.firstSeq, s.nextSeq = min(s.firstSeq, other.firstSeq), max(s.nextSeq, other.nextSeq)
 }
 
@@ -402,7 +408,8 @@ func (s *section) stretch() Stretch {
 
 func covers(g, h Range) bool { return g.First <= h.First && h.Last <= g.Last }
 
-func hull(g, h Range) Range { return Range{min(g.First, h.First), max(g.Last, h.Last)} }
+// Hull returns the smallest range that covers g and h.
+func (g Range) Hull(h Range) Range { return Range{min(g.First, h.First), max(g.Last, h.Last)} }
 
 // widen returns g with the numbers next to it.
 func widen(g Range) Range { return Range{max(g.First, 1) - 1, min(g.Last, math.MaxUint32-1) + 1} }

@@ -32,6 +32,7 @@ const (
 // new, renamed or removed name before SyncDir does.
 type FS interface {
 	Open(name string, mode Mode) (File, error)
+	Stat(name string) (Info, error) // needs no file descriptor
 	Rename(from, to string) error
 	Remove(name string) error
 	MkdirAll(dir string) error // makes the new folders durable too
@@ -39,6 +40,13 @@ type FS interface {
 	SyncDir(dir string) error
 	Lock(dir string) (io.Closer, error)
 	Space(dir string) (free, total int64, err error)
+}
+
+// An Info describes what a name leads to: a file, or a folder.
+type Info struct {
+	Size     int64
+	Identity uint64 // differs from that of all others which exist or are open
+	Changed  int64  // differs after a file was written, cut or renamed; not for telling the time
 }
 
 // A File is an open file. After a failed Sync its contents are unknown, and

@@ -61,7 +61,8 @@ func (s *Server) register(r prometheus.Registerer) {
 	for code, reason := range [...]string{"invalid", "denied", "need-checkpoint", "rival", "expired", "later", "failed", "over-allowance"} {
 		counter("refusals_total", "Offers turned down.", prometheus.Labels{"reason": reason}, &c.refused[code])
 	}
-	gauge("damaged_blocks", "Ranges that the disk has lost and repair has not yet refilled.", func() float64 { return float64(s.store.Stats().Damaged) })
+	damaged := opts("damaged_files_total", "Files of the store that were found damaged, cut or deleted.", nil)
+	r.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts(damaged), func() float64 { return float64(s.store.Stats().Damaged) }))
 	gauge("backlog_bytes", "Bytes in logs that are not yet rewritten into segments.", func() float64 { return float64(s.store.Stats().Backlog) })
 	gauge("local_bytes", "Bytes in local segments.", func() float64 { st := s.store.Stats(); return float64(st.FreshBytes + st.MergedBytes) })
 	gauge("remote_bytes", "Bytes in segments that have moved to the object store.", func() float64 { return float64(s.store.Stats().RemoteBytes) })

@@ -221,7 +221,7 @@ func BenchmarkStartOld(b *testing.B) {
 	settle(b, s)
 	for n := range uint64(68_000) {
 		f := newFile(n+2, n+2, 2)
-		must(b, errors.Join(os.WriteFile(s.path(f), nil, 0o600), s.catalogue.db.Set(segmentKey(f.id), f.segmentInfo.append(nil), pebble.NoSync)))
+		must(b, errors.Join(os.WriteFile(s.path(f), nil, 0o600), s.catalogue.db.Set(segmentKey(f.id), f.appendSaved(nil), pebble.NoSync)))
 	}
 	must(b, s.Close())
 	reportStart(b, dir)

@@ -100,6 +100,35 @@ func (b *bucket) readAt(ctx context.Context, name string, buf []byte, offset int
 	return buf[:n], remoteError(err)
 }
 
+// list calls each for every object under the prefix.
+func (b *bucket) list(ctx context.Context, each func(name string, size int64)) error {
+	prefix := strings.TrimSuffix(b.key(labelName), labelName)
+	// The time limit begins again with each object, and so is one for each page.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	limit := time.AfterFunc(b.timeout, cancel)
+	defer limit.Stop()
+	for object := range b.client.Client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, MaxKeys: objectsPerPage}) {
+		if object.Err != nil {
+			return remoteError(object.Err)
+		}
+		each(strings.TrimPrefix(object.Key, prefix), object.Size)
+		limit.Reset(b.timeout)
+	}
+	return remoteError(ctx.Err())
+}
+
+// size returns 0 for an object that is missing from the right bucket.
+func (b *bucket) size(ctx context.Context, name string) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, b.timeout)
+	defer cancel()
+	info, err := b.client.StatObject(ctx, b.name, b.key(name), minio.StatObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return 0, b.checkLabel(ctx)
+	}
+	return info.Size, remoteError(err)
+}
+
 func (b *bucket) checkLabel(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()

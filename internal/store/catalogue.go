@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,37 +12,94 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/codec"
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/gate"
 )
 
 // The first byte of a key. Rows of fresh segments live for minutes, so they
 // are kept apart, and their coming and going does not churn the rest.
 const (
-	keySegment = 'f'
-	keyMerged  = 'm'
-	keyFresh   = 'n'
-	keyTrail   = 's'
+	keyContents = 'c'
+	keySegment  = 'f'
+	keyStream   = 'h'
+	keyMerged   = 'm'
+	keyFresh    = 'n'
 )
 
 // A catalogue finds the segments that hold a chapter of a stream. It has no
-// log of its own: a segment's key is written after its rows, so whichever keys
-// survive a crash say which segments need no second listing.
+// log of its own: a segment's key is written after its rows, and together with
+// the holdings of its streams. So whichever keys survive a crash say which
+// segments need no second listing.
 type catalogue struct {
 	dir    string
 	files  vfs.FS
+	onDisk bool // files is the store's own file system
 	logger *slog.Logger
 
 	mu       gate.RWLock // held exclusively to close or replace db
 	db       *pebble.DB
 	made     uint64      // how many there have been
+	complete bool        // it has been reconciled with the segments
 	closed   bool        // for good
 	overlaid atomic.Bool // its changes stay in memory, since the disk is full
 	damaged  atomic.Bool // it must be made again
 	stuck    atomic.Bool // it can be read, but must be reopened to be written
 
-	listing  sync.Mutex   // held to change trails
+	saving   gate.Lock    // held to write the account
+	unsaved  atomic.Bool  // some of the account is only in Pebble's memory
 	nextSave atomic.Int64 // on the clock of Store.elapsed
+
+	shortages atomic.Uint64 // how often Pebble has met one
 }
+
+// errNoCatalogue means that the catalogue must be opened again before it is used.
+var errNoCatalogue = errors.New("the catalogue could not be opened")
+
+func newCatalogue(dir string, o Options) *catalogue {
+	c := &catalogue{dir: dir, logger: o.Logger}
+	// Pebble writes from goroutines of its own. So a test that numbers the steps
+	// of a simulated disk, to fail each in turn, has its files kept in memory.
+	c.onDisk = !o.manual || o.FS == durable.OS || o.catalogueOnDisk
+	if c.onDisk {
+		c.files = pebbleFS{disk: catalogueDisk{o.FS, c}}
+	} else {
+		c.files = vfs.NewMem()
+	}
+	return c
+}
+
+// ranShort reports whether err may come of a shortage, since the count of those
+// was before. Pebble often passes on only the text of an error.
+func (c *catalogue) ranShort(before uint64, err error) bool {
+	return isShortage(err) || c.shortages.Load() != before
+}
+
+// A catalogueDisk tells the catalogue of the failures that Pebble meets.
+type catalogueDisk struct {
+	durable.FS
+	catalogue *catalogue
+}
+
+func (d catalogueDisk) noting(err error) error {
+	if isShortage(err) {
+		d.catalogue.shortages.Add(1)
+	}
+	return err
+}
+
+func (d catalogueDisk) Open(name string, mode durable.Mode) (durable.File, error) {
+	f, err := d.FS.Open(name, mode)
+	return f, d.noting(err)
+}
+
+func (d catalogueDisk) List(dir string) ([]string, error) {
+	names, err := d.FS.List(dir)
+	return names, d.noting(err)
+}
+
+func (d catalogueDisk) MkdirAll(dir string) error { return d.noting(d.FS.MkdirAll(dir)) }
+
+func (d catalogueDisk) SyncDir(dir string) error { return d.noting(d.FS.SyncDir(dir)) }
 
 // saveEvery bounds what a start after a crash has to list again. Left to itself
 // Pebble saves when its memory is full, which takes months with a few hosts.
@@ -51,7 +107,9 @@ const saveEvery = 10 * time.Second
 
 // save begins to write out what is in memory, unless it has just done so. The caller holds mu.
 func (c *catalogue) save(now time.Duration) {
-	if due := c.nextSave.Load(); int64(now) >= due && c.nextSave.CompareAndSwap(due, int64(now+saveEvery)) {
+	due := c.nextSave.Load()
+	if c.unsaved.Load() && int64(now) >= due && c.nextSave.CompareAndSwap(due, int64(now+saveEvery)) {
+		c.unsaved.Store(false)
 		c.db.AsyncFlush() // it only saves time, and Pebble reports a failure to fail
 	}
 }
@@ -64,6 +122,8 @@ func (c *catalogue) reopen(overlaid bool) (err error) {
 			c.db, err = nil, fmt.Errorf("catalogue: %v", p) // Pebble may panic on a damaged manifest
 		}
 	}()
+	c.made++
+	c.complete = false
 	if c.db != nil {
 		c.db.Close()
 		c.db = nil
@@ -73,17 +133,25 @@ func (c *catalogue) reopen(overlaid bool) (err error) {
 			return err
 		}
 	}
-	c.made++
 	c.damaged.Store(false)
 	c.stuck.Store(false)
 	c.overlaid.Store(overlaid)
-	c.db, err = pebble.Open(c.dir, c.options())
+	options, compactions := c.options(), &compactionScheduler{failed: c.hasFailed}
+	options.Experimental.CompactionScheduler = compactions
+	c.db, err = pebble.Open(c.dir, options)
+	if err == nil {
+		compactions.start()
+	}
 	return err
+}
+
+func (c *catalogue) hasFailed() bool {
+	return c.stuck.Load() || c.damaged.Load()
 }
 
 func (c *catalogue) options() *pebble.Options {
 	o := &pebble.Options{
-		FS: c.fusedFiles(), DisableWAL: true, MemTableSize: 32 << 20, CacheSize: 128 << 20, MaxOpenFiles: 512,
+		FS: c.fusedFiles(), DisableWAL: true, MemTableSize: catalogueMemTable, CacheSize: catalogueCache, MaxOpenFiles: catalogueFiles,
 		// A write must not wait for a flush, which on a full disk never ends.
 		MemTableStopWritesThreshold: 1 << 10, L0StopWritesThreshold: 1 << 20,
 		FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLogger{c},
@@ -136,8 +204,8 @@ func (c *catalogue) close() {
 func (c *catalogue) usable() error {
 	if c.closed {
 		return ErrClosed
-	} else if c.db == nil || c.damaged.Load() {
-		return errors.New("the catalogue is damaged")
+	} else if !c.complete || c.damaged.Load() {
+		return errNoCatalogue
 	}
 	return nil
 }
@@ -167,6 +235,40 @@ func (c *catalogue) scan(lower, upper []byte, each func(key, value *codec.Reader
 	return errors.Join(err, it.Close())
 }
 
+// scanAll calls each for all keys of one kind.
+func (c *catalogue) scanAll(kind byte, each func(key, value *codec.Reader)) error {
+	return c.scan([]byte{kind}, []byte{kind + 1}, func(key, value *codec.Reader) bool {
+		each(key, value)
+		return true
+	})
+}
+
+// contents calls each with the stream and the epochs of every index that a
+// segment had when it was listed. That needs nothing of the segment itself.
+func (c *catalogue) contents(f *file, each func(chain.Stream, chain.Range) error) (found bool, err error) {
+	value, closer, err := c.db.Get(contentsKey(f.id))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer closer.Close()
+	r := codec.NewReader(value)
+	for r.Len() > 0 {
+		var name chain.Stream
+		var epochs chain.Range
+		name.Read(r)
+		epochs.Read(r)
+		if r.Err() != nil {
+			return false, r.Err()
+		}
+		if err := each(name, epochs); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
 // suffixOf returns how much of a lower bound varies among the keys in range.
 func suffixOf(lower []byte) int {
 	if lower[0] == keyFresh || lower[0] == keyMerged {
@@ -181,12 +283,23 @@ func rowPrefix(b []byte, tier byte, st chain.Stream, chapter uint32) []byte {
 	return codec.U32(codec.U32(append(append(append(b, tier), st.Host...), 0), st.Life), chapter)
 }
 
-func rowKey(b []byte, f *file, x *index) []byte {
-	tier := byte(keyMerged)
+func rowKey(b []byte, tier byte, st chain.Stream, chapter uint32, id uint64) []byte {
+	return codec.U64(rowPrefix(b, tier, st, chapter), id)
+}
+
+func (f *file) tier() byte {
 	if f.generation == 0 {
-		tier = keyFresh
+		return keyFresh
 	}
-	return codec.U64(rowPrefix(b, tier, x.stream, x.chapter()), f.id)
+	return keyMerged
+}
+
+// possibleTiers is tier, but also for a segment of which only the id is known.
+func (f *file) possibleTiers() []byte {
+	if f.first == 0 {
+		return []byte{keyFresh, keyMerged}
+	}
+	return []byte{f.tier()}
 }
 
 func appendRow(b []byte, m *summary, at extent) []byte {
@@ -223,18 +336,14 @@ func readRow(r *codec.Reader, chapter uint32) (p part) {
 
 // find returns the parts of v's segments in some chapters. It stops after
 // about limit chapters; through is the last one for which the answer is whole.
-func (c *catalogue) find(v *view, st chain.Stream, chapters chain.Range, limit int) (parts []part, through uint32, made uint64, err error) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	if err := c.usable(); err != nil {
-		return nil, 0, c.made, err
-	}
+// The caller holds mu.
+func (c *catalogue) find(v *view, st chain.Stream, chapters chain.Range, limit int) (parts []part, through uint32, err error) {
 	through = chapters.Last
 	for _, tier := range []byte{keyMerged, keyFresh} {
 		seen, last := 0, uint32(0)
 		err := c.scan(rowPrefix(nil, tier, st, chapters.First), rowPrefix(nil, tier, st, through+1), func(key, value *codec.Reader) bool {
 			chapter, f := key.U32(), v.byID[key.U64()]
-			if f == nil {
+			if f == nil || f.gone.Load() {
 				return true
 			} else if seen == 0 || chapter != last {
 				if seen++; seen > limit {
@@ -248,10 +357,10 @@ func (c *catalogue) find(v *view, st chain.Stream, chapters chain.Range, limit i
 			return true
 		})
 		if err != nil {
-			return nil, 0, c.made, err
+			return nil, 0, err
 		}
 	}
-	return parts, through, c.made, nil
+	return parts, through, nil
 }
 
 // pebbleLogger drops Pebble's chatter, and does not let it end the process

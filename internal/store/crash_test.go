@@ -227,7 +227,7 @@ func TestANearlyFullDiskPushesBackAndDeletesNothing(t *testing.T) {
 	must(t, errors.Join(s.measureSpace(), s.Append(records[:1])))
 	m.add(records[0])
 	s = open(t, "/data", Options{FS: disk.Crash(faultfs.LoseAll, 0), manual: true})
-	if m.check(t, s); s.Full() || len(s.Damaged()) > 0 {
+	if m.check(t, s); s.Full() || s.Losses() > 0 {
 		t.Fatal(s.Stats())
 	}
 }

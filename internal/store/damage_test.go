@@ -69,32 +69,30 @@ func survives(t *testing.T, dir string, m model) (lost int) {
 		if got, want := outlines(t, s, st, chain.Everything), held.outlines(st, chain.Everything); !reflect.DeepEqual(got, want) {
 			t.Fatalf("%v: outlines promise %v, and Read gives %v", st, got, want)
 		}
+		held.checkStretches(t, s, st)
 	}
 	must(t, s.Close())
 	s = open(t, dir, Options{manual: true, FanIn: 2})
-	damage := s.Damaged()
+	// A scan of a log may save records that shared a piece with a damaged one.
+	before := len(held)
+	if held = tellsTheTruth(t, s, m); len(held) < before {
+		t.Fatalf("held %d records, and %d after a restart", before, len(held))
+	}
 	for tip, r := range m {
 		if _, ok := held[tip]; ok {
 			continue
-		} else if !slices.ContainsFunc(damage, func(d Damage) bool {
-			return d.Stream == chain.Stream{} || d.Stream == r.Stream && d.Epochs.Has(r.Epoch)
-		}) {
-			t.Fatalf("%v epoch %d is lost in silence: %v", r.Stream, r.Epoch, damage)
 		}
 		must(t, s.Append([]Record{r}))
-		lost++
 	}
+	lost = len(m) - before
 	m.check(t, s)
 	settle(t, s)
 	must(t, s.mergeSegments())
-	for _, d := range s.Damaged() {
-		s.Healed(d)
-	}
 	must(t, s.Close())
 	s = open(t, dir, Options{manual: true})
 	must(t, s.scrub(s.unpaced()))
-	if m.check(t, s); len(s.Damaged()) > 0 {
-		t.Fatal("damage comes back:", s.Damaged())
+	if m.check(t, s); s.Losses() > 0 {
+		t.Fatal("damage comes back:", s.TakeLosses())
 	}
 	return lost
 }
@@ -148,21 +146,10 @@ func TestTheScrubFindsRotUnasked(t *testing.T) {
 	segments, _ := filesIn(t, filepath.Join(dir, segmentDir))
 	flip(t, filepath.Join(dir, segmentDir, segments[0]), func(int) int { return 10 })
 	s := open(t, dir, Options{})
-	eventually(t, "the rot is found", func() bool { return s.Stats().Damaged > 0 })
-	want := []Damage{{Stream: newHost(0).stream, Epochs: chain.Only(1)}}
-	if got := s.Damaged(); !reflect.DeepEqual(got, want) {
+	eventually(t, "the rot is found", func() bool { return s.Losses() > 1 })
+	want := []Loss{{Stream: newHost(0).stream, Epochs: chain.Only(1)}}
+	if got := s.TakeLosses(); !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %v, want %v", got, want)
-	}
-}
-
-func TestDamageThatHappensAgainOutlivesHealed(t *testing.T) {
-	s := open(t, t.TempDir(), Options{manual: true})
-	d := Damage{Epochs: chain.Everything}
-	s.damage.add(d)
-	s.Damaged()
-	s.damage.add(d)
-	if s.Healed(d); len(s.Damaged()) != 1 {
-		t.Fatal("the second time was forgotten")
 	}
 }
 
@@ -200,7 +187,7 @@ func TestASegmentThatIsDeletedWhileOpenIsNoLongerListed(t *testing.T) {
 		must(t, os.Remove(s.path(f)))
 	}
 	must(t, s.scrub(s.unpaced()))
-	if damage, after := len(s.Damaged()), listed(); before == 0 || damage == 0 || after > 0 {
+	if damage, after := s.Losses(), listed(); before == 0 || damage == 0 || after > 0 {
 		t.Fatalf("%d reports of damage, and %d of %d epochs are still listed", damage, after, before)
 	}
 }

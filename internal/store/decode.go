@@ -40,7 +40,7 @@ func (d *decoder) block(p *piece) ([]byte, error) {
 		return nil, nil // it was purged after the reader had looked it up
 	}
 	if errors.Is(err, errDamaged) {
-		d.store.report(p.file, p.extents[0].offset, d.stream, chain.Only(p.epoch))
+		d.store.report(p.file, p.extents[0].offset, Loss{d.stream, chain.Only(p.epoch)})
 		return nil, nil
 	}
 	return b, err

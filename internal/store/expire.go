@@ -141,8 +141,11 @@ func (s *Store) commitFloors(policy *trust.Cluster, due map[*stream]uint32) erro
 	if err := s.writeState(floorsFile, kindFloors, b); err != nil {
 		return err
 	}
+	s.account.mu.Lock()
+	defer s.account.mu.Unlock()
 	for st, floor := range due {
 		raise(&st.floor, floor)
+		s.account.streamChanged(st)
 	}
 	return nil
 }

@@ -73,8 +73,8 @@ func TestExpiryFreesTheDiskAndKeepsDayNinety(t *testing.T) {
 	s = open(t, dir, clockAt(at(today)))
 	wantFloor(t, s, m, h.stream, 55)
 	wantFloor(t, s, m, dead.stream, 3)
-	if len(s.Streams("")) != 2 || s.Last(dead.stream) != 3 || len(s.Damaged()) > 0 {
-		t.Fatal(s.Streams(""), s.Last(dead.stream), s.Damaged())
+	if len(s.Streams("")) != 2 || s.Last(dead.stream) != 3 || s.Losses() > 0 {
+		t.Fatal(s.Streams(""), s.Last(dead.stream), s.TakeLosses())
 	}
 }
 

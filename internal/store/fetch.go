@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"io/fs"
 	"slices"
 	"sync"
 	"syscall"
@@ -23,7 +22,7 @@ var errRetired = errors.New("the file was replaced while it was being read")
 
 // isLoss tells bytes that are gone from a reason to try again later.
 func isLoss(err error) bool {
-	return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, io.EOF) || isMissing(err) || errors.Is(err, syscall.EIO)
 }
 
 // isShortage reports whether the process has run out of something, which is
@@ -44,6 +43,8 @@ func (s *Store) readAt(f *file, buf []byte, offset int64, mode durable.Mode) ([]
 	case err == nil:
 	case f.retired.Load():
 		return nil, errRetired
+	case isMissing(err):
+		s.loseFile(f)
 	case mode == durable.Direct && n%durable.Block != 0:
 		// The end of a file that was cut in the middle of a block.
 	case !isLoss(err):

@@ -32,7 +32,7 @@ const (
 
 // A file is a log or a segment. Logs are numbered from 1, and a segment's name
 // says which logs' records it holds. So a file that has been replaced is told
-// by its name, and one that has been deleted by the gap that it leaves.
+// by its name.
 type file struct {
 	first, last uint64 // log numbers
 	generation  uint32 // 0 for a log and its first rewrite; above all that it replaces
@@ -42,8 +42,14 @@ type file struct {
 	remote bool      // only its indexes are here; its blocks are in the remote store
 	segmentInfo
 
-	retired atomic.Bool // replaced: a reader who misses it must look again
-	claimed bool        // by work that will replace it; under viewMu
+	retired atomic.Bool  // replaced: a reader who misses it must look again
+	changed atomic.Int64 // a segment's durable.Info.Changed, when it was last looked into
+	claimed bool         // by work that will replace it; under viewMu
+
+	// Under the account's lock.
+	described bool // segmentInfo is set
+	counted   bool // the streams' holdings include it
+	untraced  bool // it waits in the account's list of that name
 
 	// When expiry last found too little in it to free.
 	lookedUnder *trust.Cluster
@@ -51,9 +57,13 @@ type file struct {
 
 	purgedUnder atomic.Pointer[purgeOrders] // the orders that it needs no more work for
 
+	hurt atomic.Bool // it has lost something, in one of these ways:
+	gone atomic.Bool // its name has been deleted
+
 	mu     sync.RWMutex
 	bad    map[int64]bool // marks: a damaged block's offset, an indexMark, or unknownMark
-	hurt   atomic.Bool    // it has marks
+	cut    bool           // a log's records, or a segment's blocks, end early:
+	cutTo  int64          // here
 	hurtAt time.Time
 }
 
@@ -115,20 +125,35 @@ func (f *file) isBad(offset int64) bool {
 	}
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	return f.bad[offset]
+	return f.bad[offset] || f.gone.Load()
 }
 
-// markBad reports whether the damage is news.
-func (f *file) markBad(offset int64) bool {
+// isCutAt reports whether f's blocks are known not to reach as far as end.
+func (f *file) isCutAt(end int64) bool {
+	if !f.hurt.Load() {
+		return false
+	}
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.cut && f.cutTo < end
+}
+
+// cutAt is called by way of mark.
+func (f *file) cutAt(size int64) {
+	if !f.cut || size < f.cutTo {
+		f.cut, f.cutTo = true, size
+	}
+}
+
+// mark calls change to record what f has lost. See Store.hurt.
+func (f *file) mark(change func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.bad == nil {
 		f.bad, f.hurtAt = map[int64]bool{}, time.Now()
 	}
-	known := f.bad[offset]
-	f.bad[offset] = true
 	f.hurt.Store(true)
-	return !known
+	change()
 }
 
 // compareFiles puts a file before all that it replaces.
@@ -144,6 +169,20 @@ type view struct {
 	merges   uint64 // how often segments have been replaced
 }
 
+func (v *view) has(f *file) bool { return v.byID[f.id] == f || slices.Contains(v.logs, f) }
+
+// overlaps reports whether f shares a log number with a file of v, or with a log to come.
+func (v *view) overlaps(f *file) bool {
+	if f.last >= v.logs[len(v.logs)-1].first {
+		return true
+	}
+	if slices.ContainsFunc(v.logs, func(g *file) bool { return f.first <= g.first && g.first <= f.last }) {
+		return true
+	}
+	at, _ := slices.BinarySearchFunc(v.segments, f.first, func(g *file, first uint64) int { return cmp.Compare(g.last, first) })
+	return at < len(v.segments) && v.segments[at].first <= f.last
+}
+
 // publishLog makes a new view that ends with f.
 func (s *Store) publishLog(f *file) {
 	s.viewMu.Lock()
@@ -154,14 +193,29 @@ func (s *Store) publishLog(f *file) {
 }
 
 // publish makes a new view in which the segment f takes the place of replaced.
-func (s *Store) publish(f *file, replaced []*file) {
+func (s *Store) publish(f *file, replaced []*file, l *listing) {
+	a := &s.account
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	s.count(f, l)
+	for _, g := range replaced {
+		if g.log != nil {
+			continue
+		}
+		a.fileChanged(g)
+		if g.hurt.Load() {
+			// What was taken for lost may have been read after all.
+			a.leaveToTrace(f)
+		}
+	}
+
 	s.viewMu.Lock()
 	defer s.viewMu.Unlock()
 	for _, g := range replaced {
 		defer g.retired.Store(true)
 	}
 	old := s.view.Load()
-	gone := func(g *file) bool { return f.first <= g.first && g.last <= f.last }
+	gone := func(g *file) bool { return slices.Contains(replaced, g) }
 	segments, merges := slices.DeleteFunc(slices.Clone(old.segments), gone), old.merges
 	if len(segments) < len(old.segments) {
 		merges++

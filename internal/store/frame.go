@@ -26,7 +26,6 @@ const (
 	kindLogEnd
 	kindDirectory
 	kindTrailer
-	kindDamage
 	kindFloors
 	kindClock
 	kindScrub

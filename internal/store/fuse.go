@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"strings"
@@ -42,15 +43,21 @@ func (f *fuse) Open(name string, mode durable.Mode) (durable.File, error) {
 	if mode == durable.Read {
 		return f.FS.Open(name, mode)
 	}
-	if f.isBlown() {
-		time.Sleep(blownPause) // every retry of Pebble's starts here
-		return nil, *f.cause.Load()
+	// A marker is an empty file whose name says which manifest is in force.
+	base := filepath.Base(name)
+	isManifest := strings.HasPrefix(base, "MANIFEST") || strings.HasPrefix(base, "marker.")
+	if !f.isBlown() {
+		file, err := f.FS.Open(name, mode)
+		if f.watch(err) == nil {
+			return fusedFile{File: file, fuse: f, isManifest: isManifest}, nil
+		}
 	}
-	file, err := f.FS.Open(name, mode)
-	if err != nil {
-		return nil, f.watch(err)
+	if isManifest {
+		// Pebble does not return from Open until it has begun a manifest.
+		return discardedFile{}, nil
 	}
-	return fusedFile{File: file, fuse: f, isManifest: strings.HasPrefix(filepath.Base(name), "MANIFEST")}, nil
+	time.Sleep(blownPause) // every retry of Pebble's starts here
+	return nil, *f.cause.Load()
 }
 
 // Remove keeps a file that the manifest on the disk may still name.
@@ -97,3 +104,13 @@ func (f fusedFile) Sync() error {
 	}
 	return err
 }
+
+// A discardedFile takes whatever is written, and keeps none of it.
+type discardedFile struct{}
+
+func (discardedFile) WriteAt(b []byte, _ int64) (int, error) { return len(b), nil }
+func (discardedFile) ReadAt([]byte, int64) (int, error)      { return 0, io.EOF }
+func (discardedFile) Size() (int64, error)                   { return 0, nil }
+func (discardedFile) Truncate(int64) error                   { return nil }
+func (discardedFile) Sync() error                            { return nil }
+func (discardedFile) Close() error                           { return nil }

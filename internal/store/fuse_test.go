@@ -26,6 +26,7 @@ func TestTheCatalogueOutlastsADiskThatFailsAtAnyStep(t *testing.T) {
 		if db, err := pebble.Open(c.dir, options); err == nil {
 			c.db = db
 			db.Set([]byte("key"), []byte("value"), pebble.NoSync)
+			c.unsaved.Store(true)
 			c.save(0)
 			time.Sleep(2 * blownPause)
 			c.close()

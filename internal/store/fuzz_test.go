@@ -34,8 +34,10 @@ func FuzzFields(f *testing.F) {
 	f.Add(appendRecord(nil, 1, &records[1])[frameHeader+1:])
 	f.Add(x.appendFrame(nil, 1)[frameHeader+1:])
 	f.Add(appendRow(nil, &m, extent{1, 2}))
-	f.Add((*trail)(nil).with(&m).append(nil))
-	f.Add(appendDamage(nil, []Damage{{Stream: h.stream}, {}}, map[uint64][]int64{1: {2}}))
+	var held chain.Holdings
+	held.Add(1, &x.pieces[0].span)
+	f.Add(savedStream{holdings: &held}.append(nil))
+	f.Add(file.appendSaved(nil))
 	fuzz.Run(f, func(t *testing.T, b []byte) {
 		for _, kind := range []byte{kindCheckpoint, kindShare} {
 			if r, err := parseRecord(kind, b); err == nil && !bytes.Equal(appendRecord(nil, 1, &r), framed(1, kind, b)) {
@@ -53,15 +55,19 @@ func FuzzFields(f *testing.F) {
 		if p := readRow(r, 7); r.Err() == nil && !epochsOf(7).Has(p.bounds().Last) {
 			t.Fatal("a row reaches out of its chapter")
 		}
-		readTrail(codec.NewReader(b)).with(&m)
-		readDamage(codec.NewReader(b))
+		readSavedSegment(codec.NewReader(b))
+		r = codec.NewReader(b)
+		if saved := readSavedStream(r); r.Done() == nil {
+			saved.holdings.Add(1, &x.pieces[0].span)
+			saved.holdings.Stretches()
+		}
 	})
 }
 
 // FuzzLog checks that whatever a scan indexes can then be read.
 func FuzzLog(f *testing.F) {
 	const id = 1 << 63
-	f.Add(groupOf(newHost(0).epochs(1, 2)).encode(id, 0, 0))
+	f.Add(groupOf(newHost(0).epochs(1, 2)).encode(id, 0))
 	fuzz.Run(f, func(t *testing.T, b []byte) {
 		s, log := bare(nil), &file{id: id, log: newLogIndex()}
 		s.scanLog(log, b)

@@ -78,12 +78,12 @@ func (g *Group) Absorb(other *Group) {
 
 // encode returns what to write to a log: the records, a closing frame, and zeros to the
 // end of the block, so that no later write touches a block with acknowledged bytes.
-func (g *Group) encode(id uint64, written, previous int64) []byte {
+func (g *Group) encode(id uint64, written int64) []byte {
 	b := g.frames
 	for i := range g.entries {
 		binary.BigEndian.PutUint64(b[g.entries[i].at.offset:], id)
 	}
-	b = endFrame(codec.I64(codec.I64(beginFrame(b, id, kindCommit), written), previous), len(b))
+	b = endFrame(codec.I64(beginFrame(b, id, kindCommit), written), len(b))
 	padded := b[:alignUp(int64(len(b)))]
 	clear(padded[len(b):])
 	return padded

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"math"
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
@@ -103,39 +102,4 @@ func (s *Store) Before(name chain.Stream, epoch uint32) (found uint32, err error
 		last = first - 1
 	}
 	return found, err
-}
-
-// WrittenSince returns the epochs that were appended to since a time by this
-// store's clock, in order. It may return more, but never fewer.
-func (s *Store) WrittenSince(name chain.Stream, since int64) (epochs []chain.Range, err error) {
-	s.catchUp()
-	st := s.streams.find(name)
-	if st == nil {
-		return nil, nil
-	}
-	// Logs come first: one that is rewritten meanwhile is in the trail by then.
-	first := uint32(math.MaxUint32)
-	for _, f := range s.view.Load().logs {
-		f.log.mu.RLock()
-		if parts := f.log.parts[st]; len(parts) > 0 {
-			first = min(first, epochsOf(parts[0].chapter).First)
-		}
-		f.log.mu.RUnlock()
-	}
-	if chapter, ok := st.trail.Load().firstSince(since); ok {
-		first = min(first, epochsOf(chapter).First)
-	}
-	err = s.walk(name, chain.Range{First: first, Last: math.MaxUint32}, func(parts []part, left *chain.Range) error {
-		var all summary
-		for i := range parts {
-			if parts[i].written >= since {
-				all.join(&parts[i].summary)
-			}
-		}
-		for _, g := range all.held(*left) {
-			epochs = addRange(epochs, g)
-		}
-		return nil
-	})
-	return epochs, err
 }

@@ -22,10 +22,11 @@ const (
 
 // A logWriter appends to the newest log.
 type logWriter struct {
+	turning gate.Lock // held to start a log
+
 	mu        gate.Lock
 	file      *file
 	out       durable.File
-	previous  int64         // the size of the log before, so that its truncation shows
 	written   int64         // the time of the last commit; it never goes back
 	waryUntil time.Duration // records may have waited for room; by elapsed
 
@@ -35,26 +36,67 @@ type logWriter struct {
 // Append commits records as one group.
 func (s *Store) Append(records []Record) error { return s.Commit(groupOf(records)) }
 
+// errLogChanged means that someone has deleted, cut or replaced the newest log.
+var errLogChanged = errors.New("the log is no longer as it was written")
+
 // Commit stores a group with one write and one fsync, shows it to readers, and
 // empties it. After any error but ErrFull the store takes nothing more.
 func (s *Store) Commit(g *Group) error {
+	for range commitAttempts {
+		log, err := s.commitToNewestLog(g)
+		if !errors.Is(err, errLogChanged) {
+			return err
+		}
+		err = s.checkLog(log)
+		log.log.abandoned.Store(true)
+		err = errors.Join(err, s.turn())
+		if err != nil {
+			s.opts.Logger.Warn("cannot start a log in place of one that was changed", "error", err)
+			break
+		}
+	}
+	return ErrFull // nothing is stored, and the caller may try again
+}
+
+func (s *Store) commitToNewestLog(g *Group) (log *file, err error) {
 	w := &s.writer
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err := s.failure.Load(); err != nil {
-		return *err
+		return nil, *err
 	} else if g.Len() == 0 {
-		return nil
+		return nil, nil
 	}
-	err := s.commit(g)
-	if errors.Is(err, ErrFull) {
+	err = s.commit(g)
+	if errors.Is(err, ErrFull) || errors.Is(err, errLogChanged) {
 		w.waryUntil = s.elapsed() + closingTime
 	} else if err != nil {
 		err = fmt.Errorf("the log cannot be written; check the disk, then start the server again: %w", err)
 		s.failure.Store(&err)
 	}
-	return err
+	return w.file, err
 }
+
+// expectLog fails unless the newest log's name leads to the file that is being
+// written, and that has the given size. A write to a deleted file succeeds, and
+// so does one past the end of a file that was cut, so neither would tell.
+func (s *Store) expectLog(size int64) error {
+	f := s.writer.file
+	if f.needsSuccessor() {
+		return errLogChanged
+	}
+	found, err := s.fs.Stat(s.path(f))
+	if err != nil && !isMissing(err) && !isShortage(err) {
+		return err
+	}
+	if err != nil || found.Identity != f.log.identity || found.Size != size {
+		return errLogChanged
+	}
+	return nil
+}
+
+// needsSuccessor reports whether a log must take no more records.
+func (f *file) needsSuccessor() bool { return f.hurt.Load() || f.log.abandoned.Load() }
 
 func (s *Store) commit(g *Group) error {
 	w := &s.writer
@@ -68,11 +110,17 @@ func (s *Store) commit(g *Group) error {
 	now := s.opts.Now().UnixMicro()
 	s.redate(g, now)
 	w.written = max(w.written, now)
-	encoded, offset := g.encode(w.file.id, w.written, w.previous), w.file.log.size.Load()
+	encoded, offset := g.encode(w.file.id, w.written), w.file.log.size.Load()
+	if err := s.expectLog(offset); err != nil {
+		return err
+	}
 	if err := w.write(encoded, offset); err != nil {
 		if errors.Is(err, ErrFull) {
 			s.free.Store(0)
 		}
+		return err
+	}
+	if err := s.expectLog(offset + int64(len(encoded))); err != nil {
 		return err
 	}
 	c := s.indexer.newCommit()
@@ -148,14 +196,21 @@ func (s *Store) turnIfDue() error {
 	return s.turn()
 }
 
-// turn starts a new log, unless the last one is empty. The file is made first,
-// so Append never waits for that.
+// turn starts a new log, unless the last one is empty and sound. The file is
+// made first, so Append never waits for that.
 func (s *Store) turn() error {
+	s.writer.turning.Lock()
+	defer s.writer.turning.Unlock()
 	logs := s.view.Load().logs
-	if last := logs[len(logs)-1]; last.log.size.Load() > 0 {
-		return s.startLog(last.last + 1)
+	last := logs[len(logs)-1]
+	if last.needsSuccessor() {
+		if err := s.makeFolders(); err != nil {
+			return err
+		}
+	} else if last.log.size.Load() == 0 {
+		return nil
 	}
-	return nil
+	return s.startLog(last.last + 1)
 }
 
 func (s *Store) startLog(number uint64) error {
@@ -165,15 +220,17 @@ func (s *Store) startLog(number uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := s.fs.SyncDir(filepath.Join(s.dir, logDir)); err != nil {
+	made, err := s.fs.Stat(s.path(f))
+	if err == nil {
+		err = s.fs.SyncDir(filepath.Join(s.dir, logDir))
+	}
+	if err != nil {
 		return errors.Join(err, out.Close(), s.fs.Remove(s.path(f)))
 	}
+	f.log.identity = made.Identity
 	w := &s.writer
 	w.mu.Lock()
 	old := w.out
-	if w.file != nil {
-		w.previous = w.file.log.size.Load()
-	}
 	w.file, w.out = f, out
 	w.due.Store(0)
 	s.publishLog(f)
@@ -185,7 +242,7 @@ func (s *Store) startLog(number uint64) error {
 	return old.Close()
 }
 
-// closeLog ends the log with an empty successor, whose name shows that it existed.
+// closeLog ends the log with an empty successor, so that its index can be saved.
 func (s *Store) closeLog() (err error) {
 	w := &s.writer
 	w.mu.Lock()

@@ -20,6 +20,9 @@ const (
 
 // A logIndex says where a log's records are. It is all that is kept of them in memory.
 type logIndex struct {
+	abandoned atomic.Bool // a commit found the file changed
+	identity  uint64      // of the file that was written, or found at the start
+
 	size  atomic.Int64
 	mu    sync.RWMutex
 	parts map[*stream][]*logPart // by chapter
@@ -196,7 +199,7 @@ func (p *logPart) add(f *file, e *logEntry, written int64) {
 	for i := len(p.pieces) - 1; i >= max(0, len(p.pieces)-4); i-- {
 		run := &p.pieces[i]
 		if run.epoch == e.epoch && !run.isCheckpoint() && run.size+e.at.length <= maxRun &&
-			!f.isBad(run.extents[0].offset) && run.span.Join(&e.span) {
+			!f.hurt.Load() && run.span.Join(&e.span) {
 			run.extents, run.size, run.received = append(run.extents, e.at), run.size+e.at.length, max(run.received, e.received)
 			return
 		}

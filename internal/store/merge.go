@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+	"slices"
 	"time"
 )
 
@@ -30,7 +32,7 @@ func (s *Store) mergeSegments() error {
 // one gets time first, in case its store stops giving wrong bytes.
 func (s *Store) mendSegments(pace pacer) error {
 	for _, f := range s.view.Load().segments {
-		if !f.hurt.Load() || f.size+f.remoteSize > s.free.Load()-s.reserve() {
+		if !f.hurt.Load() || isGone(f) || f.size+f.remoteSize > s.free.Load()-s.reserve() {
 			continue
 		} else if f.remote && !s.opts.manual && time.Since(f.hurtAt) < remoteGrace {
 			continue
@@ -62,7 +64,11 @@ func (s *Store) merge(group []*file, pace pacer) error {
 	for _, g := range group {
 		f.generation = max(f.generation, g.generation+1)
 	}
-	return s.replace(f, group, pace)
+	err := s.replace(f, group, pace)
+	if errors.Is(err, errGone) {
+		return nil // tidySegments takes it out of the view
+	}
+	return err
 }
 
 // Segments are merged with neighbours of their own rank, so that a record is
@@ -117,7 +123,10 @@ func (s *Store) group(segments []*file, limit int64) (group []*file, complete bo
 		if size += f.size; n == s.opts.FanIn || size > limit || late {
 			return segments[:n], true
 		} else if f.first != segments[n-1].last+1 {
-			return nil, false // a log between them is still being rewritten
+			// A log between them is still being rewritten, or files have been
+			// deleted. No merge covers such a gap, so that they can be put back.
+			isBetween := func(log *file) bool { return segments[n-1].last < log.first && log.first < f.first }
+			return segments[:n], !slices.ContainsFunc(s.view.Load().logs, isBetween)
 		} else if s.rank(f) != rank {
 			return segments[:n], s.rank(f) > rank || rank == rankEmpty
 		}

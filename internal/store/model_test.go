@@ -18,13 +18,12 @@ import (
 type trial struct {
 	*testing.T
 	*rand.Rand
-	dir     string
-	store   *Store
-	hosts   []*host
-	model   model
-	late    []Record
-	now     int64
-	written map[chain.Stream]map[uint32]int64
+	dir   string
+	store *Store
+	hosts []*host
+	model model
+	late  []Record
+	now   int64
 }
 
 func TestRandomHistoriesMatchAModel(t *testing.T) {
@@ -32,10 +31,9 @@ func TestRandomHistoriesMatchAModel(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := &trial{T: t, Rand: rand.New(rand.NewPCG(seed, 1)), dir: t.TempDir(), model: model{},
-				now: 1_800_000_000e6, written: map[chain.Stream]map[uint32]int64{}}
+				now: 1_800_000_000e6}
 			for n := range 4 {
 				r.hosts = append(r.hosts, newHost(n))
-				r.written[r.hosts[n].stream] = map[uint32]int64{}
 			}
 			r.open()
 			for range 150 {
@@ -43,7 +41,7 @@ func TestRandomHistoriesMatchAModel(t *testing.T) {
 				r.ask(r.hosts[r.IntN(len(r.hosts))])
 			}
 			r.model.check(t, r.store)
-			if d := r.store.Damaged(); len(d) > 0 {
+			if d := r.store.TakeLosses(); r.store.Losses() > 0 {
 				t.Fatal("false alarm:", d)
 			}
 		})
@@ -55,7 +53,7 @@ func (r *trial) open() {
 }
 
 func (r *trial) step() {
-	r.now += r.Int64N(trailStep)
+	r.now += r.Int64N((10 * time.Minute).Microseconds())
 	switch n := r.IntN(20); {
 	case n < 11:
 		r.append()
@@ -66,6 +64,9 @@ func (r *trial) step() {
 	case n < 18:
 		must(r, r.store.mergeSegments())
 	default:
+		if r.store.Losses() > 0 {
+			r.Fatal("false alarm:", r.store.TakeLosses())
+		}
 		must(r, r.store.Close())
 		if r.IntN(2) == 0 {
 			must(r, os.RemoveAll(filepath.Join(r.dir, catalogueDir)))
@@ -105,9 +106,6 @@ func (r *trial) append() {
 	}
 	must(r, r.store.Append(records))
 	r.model.add(records...)
-	for _, rec := range records {
-		r.written[rec.Stream][rec.Epoch] = r.now
-	}
 }
 
 func (r *trial) ask(h *host) {
@@ -142,14 +140,5 @@ func (r *trial) ask(h *host) {
 	}
 	if got, err := r.store.Before(h.stream, a); err != nil || got != before {
 		r.Fatalf("Before(%d) = %d, %v; want %d", a, got, err, before)
-	}
-
-	since := r.now - r.Int64N(20*trailStep)
-	ranges, err := r.store.WrittenSince(h.stream, since)
-	must(r, err)
-	for epoch, at := range r.written[h.stream] {
-		if at >= since && !slices.ContainsFunc(ranges, func(g chain.Range) bool { return g.Has(epoch) }) {
-			r.Fatalf("WrittenSince leaves out epoch %d: %v", epoch, ranges)
-		}
 	}
 }

@@ -43,6 +43,14 @@ type piece struct {
 
 func (p *piece) isCheckpoint() bool { return p.span.Indexes.First == 0 }
 
+// isLost reports whether p is known to be damaged, or to be no longer in its file.
+func (p *piece) isLost() bool {
+	if !p.file.hurt.Load() {
+		return false
+	}
+	return p.file.isBad(p.extents[0].offset) || p.file.isCutAt(p.extents[len(p.extents)-1].end())
+}
+
 func comparePieces(a, b piece) int {
 	if c := cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.span.Indexes.First, b.span.Indexes.First)); c != 0 {
 		return c

@@ -55,20 +55,14 @@ func (s *Store) parts(name chain.Stream, epochs chain.Range, limit int) (parts [
 
 // segmentParts returns a view and, up to the chapter through, its segments' parts.
 func (s *Store) segmentParts(name chain.Stream, chapters chain.Range, limit int) (v *view, parts []part, through uint32, err error) {
-	for failures := 0; ; {
-		v = s.view.Load()
-		var made uint64
-		parts, through, made, err = s.catalogue.find(v, name, chapters, limit)
-		if err == nil && s.view.Load().merges == v.merges {
-			return v, parts, through, nil // otherwise rows of v may have gone
-		} else if err == nil {
-			continue
-		}
-		if failures++; errors.Is(err, ErrClosed) || isShortage(err) || failures > 2 {
-			return nil, nil, 0, err
-		}
-		if err := s.remakeCatalogue(made, err); err != nil {
-			return nil, nil, 0, err
+	for {
+		err = s.withCatalogue(func() (err error) {
+			v = s.view.Load()
+			parts, through, err = s.catalogue.find(v, name, chapters, limit)
+			return err
+		})
+		if err != nil || s.view.Load().merges == v.merges {
+			return v, parts, through, err // otherwise rows of v may have gone
 		}
 	}
 }
@@ -78,7 +72,7 @@ func (s *Store) segmentParts(name chain.Stream, chapters chain.Range, limit int)
 func (s *Store) pieces(name chain.Stream, parts []part, epochs chain.Range) (pieces []piece, err error) {
 	keep := func(from []piece) {
 		for i := range from {
-			if p := &from[i]; epochs.Has(p.epoch) && !p.file.isBad(p.extents[0].offset) {
+			if p := &from[i]; epochs.Has(p.epoch) && !p.isLost() {
 				pieces = append(pieces, *p)
 			}
 		}
@@ -91,7 +85,7 @@ func (s *Store) pieces(name chain.Stream, parts []part, epochs chain.Range) (pie
 			keep(p.inLog.pieces)
 			p.file.log.mu.RUnlock()
 			continue
-		} else if p.file.isBad(indexMark(p.index.offset)) {
+		} else if p.file.isBad(indexMark(p.index.offset)) || !p.file.remote && p.file.isCutAt(p.index.end()) {
 			continue
 		}
 		b, err := s.readExtent(p.file, p.index)
@@ -100,8 +94,8 @@ func (s *Store) pieces(name chain.Stream, parts []part, epochs chain.Range) (pie
 		}
 		if x, err := s.parsed.index(b, p.file, p.index.offset); err == nil {
 			keep(x.pieces)
-		} else {
-			s.report(p.file, indexMark(p.index.offset), name, p.bounds())
+		} else if !p.file.gone.Load() {
+			s.report(p.file, indexMark(p.index.offset), Loss{name, p.bounds()})
 		}
 	}
 	return s.tidy(name, pieces)
@@ -197,7 +191,7 @@ type Block struct {
 
 // Read calls each with every epoch's checkpoints, and then with its runs that
 // reach into indexes, whole. Without data the runs have headers only. Damaged
-// blocks are left out, and reported by Damaged.
+// blocks are left out, and counted by Losses.
 func (s *Store) Read(name chain.Stream, epochs, indexes chain.Range, data bool, each func(Block) error) error {
 	fetched := hauls.Get().(*haul)
 	defer fetched.release()

@@ -17,14 +17,7 @@ import (
 const scannedAtOnce = 4
 
 func (s *Store) recover() error {
-	for _, dir := range []string{logDir, segmentDir} {
-		// After a kill, names may be visible that a power cut would still undo.
-		dir = filepath.Join(s.dir, dir)
-		if err := errors.Join(s.fs.MkdirAll(dir), s.fs.SyncDir(dir)); err != nil {
-			return err
-		}
-	}
-	if err := errors.Join(s.fs.SyncDir(s.dir), s.measureSpace()); err != nil {
+	if err := errors.Join(s.makeFolders(), s.measureSpace()); err != nil {
 		return err
 	}
 	segments, err := s.listSegments()
@@ -36,18 +29,25 @@ func (s *Store) recover() error {
 		return err
 	}
 	s.view.Store(newView(logs, segments, 0))
-	for _, step := range []func() error{s.loadDamage, s.loadFloors, s.openCatalogue, s.recoverLogs, s.loadClock} {
+	for _, step := range []func() error{s.loadFloors, s.reconcile, s.checkNewestSegments, s.recoverLogs, s.loadClock} {
 		if err := step(); err != nil {
 			return err
 		}
 	}
-	if err := s.fillGaps(next); err != nil {
-		return err
-	}
-	if len(logs) > 0 && logs[len(logs)-1].last == next-1 {
-		s.writer.previous = logs[len(logs)-1].log.size.Load()
-	}
 	return s.startLog(next)
+}
+
+// checkNewestSegments keeps a start from taking longer the more days are kept.
+// The first look at the files, which follows at once, checks all the others.
+func (s *Store) checkNewestSegments() error {
+	segments := s.view.Load().segments
+	for _, f := range segments[max(0, len(segments)-checkedAtStart):] {
+		if err := s.checkSegment(f); err != nil {
+			return err
+		}
+	}
+	s.checker.allDue = true
+	return nil
 }
 
 // listSegments returns the segments in force, and removes those that a crash
@@ -138,41 +138,23 @@ func (s *Store) syncLog(f *file) (int64, error) {
 	if err := in.Sync(); err != nil {
 		return 0, err
 	}
-	return in.Size()
-}
-
-// fillGaps reports the files that have been deleted, and puts an empty segment
-// in their place so that they are reported once.
-func (s *Store) fillGaps(next uint64) error {
-	v := s.view.Load()
-	files := slices.SortedFunc(slices.Values(slices.Concat(v.segments, v.logs)), compareFiles)
-	expected, since := uint64(1), int64(0)
-	for _, f := range append(files, &file{first: next}) {
-		if f.first > expected {
-			gap := newFile(expected, f.first-1, 0)
-			s.reportUnknown(gap, since, "files are missing")
-			if err := unlessFull(s.replace(gap, nil, s.unpaced())); err != nil {
-				return err
-			}
-		}
-		expected, since = f.last+1, f.since
-	}
-	return unlessFull(s.saveDamage())
+	found, err := s.fs.Stat(s.path(f))
+	f.log.identity = found.Identity
+	return found.Size, err
 }
 
 func (s *Store) recoverLogs() error {
 	logs := s.view.Load().logs
-	previous := make([]int64, len(logs))
 	var g errgroup.Group
 	g.SetLimit(scannedAtOnce)
-	for i, f := range logs {
+	for _, f := range logs {
 		g.Go(func() (err error) {
 			if s.loadLogIndex(f) {
 				return nil
 			}
 			f.log.parts = newLogIndex().parts
 			return s.withLog(f, s.unpaced(), func(b []byte) error {
-				previous[i] = s.scanLog(f, b)
+				s.scanLog(f, b)
 				return nil
 			})
 		})
@@ -180,10 +162,7 @@ func (s *Store) recoverLogs() error {
 	if err := g.Wait(); err != nil {
 		return err
 	}
-	for i, f := range logs {
-		if i+1 < len(logs) && logs[i+1].first == f.last+1 && previous[i+1] > f.log.size.Load() {
-			s.reportUnknown(f, f.since, "a log has been cut short")
-		}
+	for _, f := range logs {
 		for st, parts := range f.log.parts {
 			raise(&st.last, parts[len(parts)-1].bounds().Last)
 		}
@@ -191,17 +170,17 @@ func (s *Store) recoverLogs() error {
 	return nil
 }
 
-// scanLog indexes every sound record of a log, and returns the size that it
-// gives for the log before. A torn last commit cannot be told from a rotten
-// one that was acknowledged, so it is reported like any other damage.
-func (s *Store) scanLog(f *file, b []byte) (previous int64) {
+// scanLog indexes every sound record of a log. A torn last commit cannot be told
+// from a rotten one that was acknowledged, and need not be: the server finds out
+// from its peers whether it lacks anything.
+func (s *Store) scanLog(f *file, b []byte) {
 	var open []*logPart // written by a commit whose closing frame is still to come
 	var last int64
 	whole := int64(len(b)) == f.log.size.Load() && len(b)%durable.Block == 0
 	for at := 0; at < len(b); {
 		kind, fields, size := parseFrame(b[at:], f.id)
 		if r := codec.NewReader(fields); kind == kindCommit {
-			last, previous = r.I64(), r.I64()
+			last = r.I64()
 			for _, p := range open {
 				p.written = last
 			}
@@ -222,19 +201,8 @@ func (s *Store) scanLog(f *file, b []byte) (previous int64) {
 		p.written = max(last, s.opts.Now().UnixMicro())
 	}
 	if !whole || len(open) > 0 {
-		s.reportUnknown(f, s.writtenBefore(f), "a log is torn or damaged")
+		s.opts.Logger.Warn("a log is torn or damaged: what is lost will be repaired", "file", f.stem())
 	}
-	return previous
-}
-
-// writtenBefore returns a time before all of f's records were appended.
-func (s *Store) writtenBefore(f *file) (since int64) {
-	for _, g := range s.view.Load().segments {
-		if g.last < f.first && g.pieces > 0 {
-			since = g.since
-		}
-	}
-	return since
 }
 
 // indexWaitingLogs keeps a backlog from slowing the next start.
@@ -259,12 +227,12 @@ func (s *Store) indexLogs() error {
 func (s *Store) saveLogIndex(f *file) error {
 	f.log.saving.Lock()
 	defer f.log.saving.Unlock()
+	if f.hurt.Load() {
+		// The index would promise what is lost. Without one, a start scans the log.
+		return s.remove(s.pathOf(f, logIndexExt))
+	}
 	if f.log.saved || f.retired.Load() {
 		return nil
-	}
-	// With an index the log is not scanned again, so what the scan found must be kept.
-	if err := s.saveDamage(); err != nil {
-		return err
 	}
 	var b []byte
 	for _, x := range s.indexesOf(f) {
@@ -296,10 +264,7 @@ func (s *Store) loadLogIndex(f *file) bool {
 	}
 	r := frameFields(b, f.id, kindLogEnd)
 	size, since := r.I64(), r.I64()
-	if r.Done() != nil {
-		return false
-	} else if size != f.log.size.Load() {
-		s.reportUnknown(f, since, "a log has been cut short")
+	if r.Done() != nil || size != f.log.size.Load() {
 		return false
 	}
 	f.since, f.log.saved = since, true

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -112,6 +113,43 @@ func (s *Store) copyIndexes(w *segmentWriter, old *file) error {
 		return w.err
 	})
 	return err
+}
+
+// checkObjects compares the remote segments with the objects that exist. A
+// listing may lag behind, so an object that it lacks is asked for by name.
+func (s *Store) checkObjects() error {
+	unseen := map[string]*file{}
+	for _, f := range s.view.Load().segments {
+		if f.remote {
+			unseen[f.object()] = f
+		}
+	}
+	if len(unseen) == 0 {
+		return nil
+	}
+	err := s.bucket.list(s.ctx, func(name string, size int64) {
+		if f := unseen[name]; f != nil && size == f.remoteSize {
+			delete(unseen, name)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for _, f := range slices.SortedFunc(maps.Values(unseen), compareFiles) {
+		if f.isCutAt(1) {
+			continue
+		}
+		size, err := s.bucket.size(s.ctx, f.object())
+		if err != nil {
+			return err
+		}
+		if size < f.remoteSize {
+			s.loseBlocks(f, size)
+		} else if size > f.remoteSize {
+			s.loseBlocks(f, 0) // it is another object
+		}
+	}
+	return nil
 }
 
 // removeUnwanted removes the objects of failed moves and of replaced segments.

@@ -127,8 +127,8 @@ func TestSegmentsMoveAreReadAndExpire(t *testing.T) {
 	s.SetPolicy(&trust.Cluster{RetentionDays: 89})
 	must(t, errors.Join(s.expire(), s.moveSegments()))
 	wantFloor(t, s, m, h.stream, 11)
-	if n := len(remote.segments("server")); n != 10 || len(s.Damaged()) > 0 {
-		t.Fatalf("%d objects; %v", n, s.Damaged())
+	if n := len(remote.segments("server")); n != 10 || s.Losses() > 0 {
+		t.Fatalf("%d objects; %v", n, s.TakeLosses())
 	}
 	must(t, s.Close())
 	if _, err := Open(dir, Options{}); err == nil || !strings.Contains(err.Error(), "--remote") {
@@ -168,8 +168,8 @@ func TestAFailingRemoteIsAnErrorAndNeverAbsence(t *testing.T) {
 		s = open(t, dir, o)
 		err := s.Read(h.stream, chain.Everything, chain.Everything, true, func(Block) error { return nil })
 		must(t, s.scrub(s.unpaced()))
-		if !errors.Is(err, ErrRemote) || len(s.Damaged()) > 0 || len(outlines(t, s, h.stream, chain.Everything)) != 100 {
-			t.Fatalf("state %d: %v; %v", state, err, s.Damaged())
+		if !errors.Is(err, ErrRemote) || s.Losses() > 0 || len(outlines(t, s, h.stream, chain.Everything)) != 100 {
+			t.Fatalf("state %d: %v; %v", state, err, s.TakeLosses())
 		}
 	}
 }
@@ -183,23 +183,22 @@ func TestWrongOrMissingRemoteBytesAreHoles(t *testing.T) {
 
 	// Bytes that were wrong only for a while cost nothing.
 	remote.state.Store(spoiling)
-	if got := readBack(t, s, m, h.stream, chain.Everything); len(got) == len(m) || len(s.Damaged()) == 0 {
+	if got := readBack(t, s, m, h.stream, chain.Everything); len(got) == len(m) || s.Losses() == 0 {
 		t.Fatal("wrong bytes went unnoticed")
 	}
 	remote.state.Store(up)
 	must(t, errors.Join(s.mergeSegments(), s.moveSegments()))
 	m.check(t, s)
-	for _, d := range s.Damaged() {
-		s.Healed(d)
-	}
+	s.TakeLosses()
 
 	objects := remote.segments("server")
 	flip(t, objects[0], func(int) int { return 0 })
 	must(t, errors.Join(os.Remove(objects[1]), os.Truncate(objects[2], 0), s.scrub(s.unpaced())))
-	if len(s.Damaged()) != 1+10+10 {
-		t.Fatal(s.Damaged())
+	losses := s.TakeLosses()
+	if len(losses) != 1+10+10 {
+		t.Fatal(losses)
 	}
-	for _, d := range s.Damaged() {
+	for _, d := range losses {
 		must(t, s.Append(m.of(d.Stream, d.Epochs)))
 	}
 	settle(t, s)

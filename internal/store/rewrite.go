@@ -25,7 +25,12 @@ func (s *Store) rewriteLogs() error {
 		}
 		for _, log := range logs[:len(logs)-1] {
 			g.Go(func() error {
-				return s.replace(newFile(log.first, log.last, 0), []*file{log}, s.whileKeepingUp())
+				err := s.replace(newFile(log.first, log.last, 0), []*file{log}, s.whileKeepingUp())
+				if errors.Is(err, errGone) {
+					s.dropLog(log)
+					return nil
+				}
+				return err
 			})
 		}
 		if err := g.Wait(); err != nil {
@@ -49,6 +54,9 @@ func (s *Store) lag() float64 {
 // the rename leaves a temporary file; one after it leaves files whose numbers f
 // covers. The next start removes either.
 func (s *Store) replace(f *file, old []*file, pace pacer) error {
+	if slices.ContainsFunc(old, isGone) {
+		return errGone
+	}
 	for _, g := range old {
 		if f.since == 0 || g.since != 0 && g.since < f.since {
 			f.since = g.since
@@ -57,8 +65,8 @@ func (s *Store) replace(f *file, old []*file, pace pacer) error {
 	f.purgedUnder.Store(s.purges.Load())
 	tmp := s.path(f) + tmpExt
 	err := s.writeSegment(f, tmp, old, pace)
-	if err == nil {
-		err = s.saveDamage()
+	if slices.ContainsFunc(old, isGone) {
+		err = errGone
 	}
 	if err == nil {
 		if err = s.fs.Rename(tmp, s.path(f)); err == nil {

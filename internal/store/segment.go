@@ -173,6 +173,9 @@ func (s *Store) sizeOf(f *file) (int64, error) {
 	in, err := s.fs.Open(s.path(f), durable.Read)
 	if isLoss(err) && f.retired.Load() {
 		return 0, errRetired
+	} else if isMissing(err) {
+		s.loseFile(f)
+		return 0, nil
 	} else if isLoss(err) {
 		return 0, nil
 	} else if err != nil {
@@ -258,7 +261,7 @@ func (s *Store) openCursor(f *file, pace pacer) (*cursor, error) {
 
 // lose reports an index whose stream cannot be read any more.
 func (c *cursor) lose(mark int64) {
-	c.store.reportMark(c.file, mark, Damage{Epochs: chain.Everything, Since: c.store.writtenBefore(c.file)})
+	c.store.report(c.file, mark, lossOfAnything)
 }
 
 // next moves to the next sound index, and returns io.EOF after the last.

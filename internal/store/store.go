@@ -12,8 +12,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/gate"
@@ -53,8 +51,9 @@ type Options struct {
 
 	// manual leaves out the background work, so that tests can run its steps
 	// in an order of their choosing.
-	manual  bool
-	closing func() // runs in place of waiting for closingTime
+	manual          bool
+	closing         func() // runs in place of waiting for closingTime
+	catalogueOnDisk bool   // even where newCatalogue would keep it in memory
 }
 
 func (o Options) withDefaults() Options {
@@ -71,16 +70,6 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
-// catalogueFiles returns where Pebble keeps its files. It writes them from
-// goroutines of its own, so a test that numbers the steps of a simulated disk,
-// to fail each in turn, has them kept in memory.
-func (o Options) catalogueFiles() vfs.FS {
-	if o.manual && o.FS != durable.OS {
-		return vfs.NewMem()
-	}
-	return pebbleFS{disk: o.FS}
-}
-
 // A Store holds what one server has received. All its methods may be called
 // at once.
 type Store struct {
@@ -92,11 +81,15 @@ type Store struct {
 	viewMu    sync.Mutex // held to replace the view
 	streams   streamTable
 	catalogue *catalogue
-	damage    damageList
 	losses    lossList
+	account   account
+	small     smallFiles
 	handles   handles
 	parsed    parsedIndexes
 	scratch   scratch
+
+	checker       checker
+	mayHaveStrays atomic.Bool // there may be segments on the disk that the view lacks
 
 	clock    steadyClock
 	policy   atomic.Pointer[trust.Cluster]
@@ -125,7 +118,7 @@ type Store struct {
 	newPolicy  chan struct{}
 }
 
-type counters struct{ logged, rewritten, merged, scrubbed atomic.Int64 }
+type counters struct{ logged, rewritten, merged, scrubbed, damaged atomic.Int64 }
 
 // A Record is a checkpoint, if it has one, or else a share.
 type Record struct {
@@ -142,7 +135,7 @@ type Record struct {
 type Hint struct{ stream *stream }
 
 // Open recovers the store in dir, which the caller has locked, and starts its
-// background work. Damage does not keep it from opening; see Damaged.
+// background work. Damage does not keep it from opening: it then holds less.
 func Open(dir string, o Options) (*Store, error) {
 	o = o.withDefaults()
 	s := &Store{dir: dir, opts: o, fs: o.FS, started: time.Now(),
@@ -157,7 +150,7 @@ func Open(dir string, o Options) (*Store, error) {
 	}
 	s.indexer.queue, s.indexer.spare = make(chan *commit, maxUnindexed), make(chan *commit, spareCommits)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.catalogue = &catalogue{dir: filepath.Join(dir, catalogueDir), files: o.catalogueFiles(), logger: o.Logger}
+	s.catalogue = newCatalogue(filepath.Join(dir, catalogueDir), o)
 	if err := s.recover(); err != nil {
 		s.cancel()
 		s.handles.close()
@@ -176,12 +169,16 @@ func (s *Store) startBackground() {
 	s.repeat("rewriting a log", time.Second, s.logSealed, s.rewriteLogs)
 	s.repeat("housekeeping", time.Second, nil, s.keepHouse)
 	s.repeat("reopening the catalogue", 250*time.Millisecond, nil, s.tendCatalogue)
+	s.repeat("checking the files", checkEvery, nil, s.keepChecking)
+	s.repeat("tidying the segments", checkEvery, nil, s.tidySegments)
+	s.repeat("reading what is in doubt", checkEvery, nil, s.readUnread)
 	s.repeat("merging segments", time.Second, nil, s.mergeSegments)
 	s.repeat("scrubbing", 10*time.Second, nil, s.scrubAndRest)
 	s.repeat("expiry", 5*time.Second, s.newPolicy, s.expireAndRest)
 	s.repeat("purging", time.Second, nil, s.freePurged)
 	if s.bucket != nil {
 		s.repeat("moving segments to the remote store", 5*time.Second, nil, s.moveSegments)
+		s.repeat("checking the remote store", listObjectsEvery, nil, s.checkObjects)
 	}
 }
 
@@ -190,7 +187,9 @@ func (s *Store) Close() (err error) {
 	s.closing.Do(func() {
 		s.cancel()
 		s.background.Wait()
-		err = errors.Join(unlessFull(s.closeLog()), unlessFull(s.saveDamage()))
+		err = unlessFull(s.closeLog())
+		s.saveAccountIfOpen()
+		s.checker.stopWatching()
 		s.catalogue.close()
 		s.handles.close()
 		s.scratch.release(0)
@@ -249,7 +248,7 @@ func (s *Store) elapsed() time.Duration { return time.Since(s.started) }
 
 func (s *Store) keepHouse() error {
 	s.scratch.release(2 * s.opts.LogAge)
-	return errors.Join(s.measureSpace(), s.saveDamage(), s.tickClock(), s.indexWaitingLogs())
+	return errors.Join(s.measureSpace(), s.tickClock(), s.indexWaitingLogs())
 }
 
 func (s *Store) measureSpace() error {
@@ -306,7 +305,7 @@ type Stats struct {
 	MergedBytes             int64 // in those that have
 	RemoteBytes             int64
 	CatalogueBytes          int64
-	Damaged                 int
+	Damaged                 int64 // files that were found damaged, cut or deleted
 	Full                    bool
 	ExpiryPaused            bool // the clock has jumped
 
@@ -317,7 +316,7 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	v := s.view.Load()
 	st := Stats{Streams: s.streams.count(), Logs: len(v.logs), Segments: len(v.segments), Backlog: v.backlog(),
-		CatalogueBytes: s.catalogue.size(), Damaged: s.damage.count(), Full: s.Full(), ExpiryPaused: s.clock.paused.Load(),
+		CatalogueBytes: s.catalogue.size(), Damaged: s.counts.damaged.Load(), Full: s.Full(), ExpiryPaused: s.clock.paused.Load(),
 		Logged: s.counts.logged.Load(), Rewritten: s.counts.rewritten.Load(),
 		Merged: s.counts.merged.Load(), Scrubbed: s.counts.scrubbed.Load()}
 	for _, f := range v.segments {

@@ -44,7 +44,7 @@ func TestReadersSeeEverythingWhileFilesAreReplaced(t *testing.T) {
 	}
 	wg.Wait()
 	eventually(t, "the idle log is rewritten", func() bool { return s.Stats().Backlog == 0 })
-	if d := s.Damaged(); len(d) > 0 {
+	if d := s.TakeLosses(); s.Losses() > 0 {
 		t.Fatal("false alarm:", d)
 	}
 	must(t, s.Close())
@@ -124,7 +124,7 @@ func TestAReplacedLogThatIsCutShortIsNoDamage(t *testing.T) {
 	}
 	must(t, s.Close())
 	s = open(t, dir, Options{manual: true})
-	if m.check(t, s); len(s.Damaged()) > 0 {
-		t.Fatal("false alarm:", s.Damaged())
+	if m.check(t, s); s.Losses() > 0 {
+		t.Fatal("false alarm:", s.TakeLosses())
 	}
 }

@@ -13,13 +13,14 @@ type stream struct {
 	name        chain.Stream
 	last, floor atomic.Uint32
 	closing     atomic.Uint32 // a floor that is about to take effect
-	trail       atomic.Pointer[trail]
-	listed      *trail // what the catalogue has of it
 
 	// The part that was last appended to, which saves a second lookup a record.
 	// Only the indexer uses these.
 	part   *logPart
 	partOf uint64
+
+	account   streamAccount
+	restUntil atomic.Int64 // its doubts are left alone until then, by elapsed
 }
 
 func raise(n *atomic.Uint32, to uint32) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -33,6 +34,31 @@ func (m model) checkStretches(t testing.TB, s *Store, st chain.Stream) {
 	t.Helper()
 	got, err := s.Stretches(st)
 	must(t, err)
+	m.expectStretches(t, st, got)
+}
+
+// tellsTheTruth asks for the stretches first, when no read has yet come across
+// any damage, and fails unless reading then gives just that. It returns what is held.
+func tellsTheTruth(t testing.TB, s *Store, known model) model {
+	t.Helper()
+	claimed := map[chain.Stream][]chain.Stretch{}
+	for _, st := range known.streams() {
+		var err error
+		claimed[st], err = s.Stretches(st)
+		must(t, err)
+	}
+	held := model{}
+	for st := range claimed {
+		maps.Copy(held, readBack(t, s, known, st, chain.Everything))
+	}
+	for st, stretches := range claimed {
+		held.expectStretches(t, st, stretches)
+	}
+	return held
+}
+
+func (m model) expectStretches(t testing.TB, st chain.Stream, got []chain.Stretch) {
+	t.Helper()
 	for i := range got {
 		got[i].FirstSeq, got[i].NextSeq = 0, 0
 		if !got[i].Whole {

@@ -59,6 +59,7 @@ func (f *FS) rename(op string, r renaming) error {
 		r.step = f.steps
 		if delete(f.names, r.from); r.to != "" {
 			f.names[r.to] = r.node
+			r.node.changed = f.steps
 		}
 		if persist {
 			r.apply(f.disk)
@@ -134,7 +135,7 @@ func (f *FS) afterCrash(loss Loss, seed uint64) *FS {
 	for _, name := range slices.Sorted(maps.Keys(disk)) {
 		if old := disk[name].node; old != nil {
 			data := old.after(keep)
-			n := &node{data: data, disk: bytes.Clone(data)}
+			n := &node{data: data, disk: bytes.Clone(data), changed: old.changed}
 			next.names[name], next.disk[name] = n, entry{node: n}
 		}
 	}
@@ -169,7 +170,7 @@ func (f *FS) Kill() *FS {
 	next, copies := f.successor(), map[*node]*node{nil: nil}
 	clone := func(n *node) *node {
 		if _, ok := copies[n]; !ok {
-			copies[n] = &node{bytes.Clone(n.data), bytes.Clone(n.disk), slices.Clone(n.unsynced)}
+			copies[n] = &node{data: bytes.Clone(n.data), disk: bytes.Clone(n.disk), unsynced: slices.Clone(n.unsynced), changed: n.changed}
 		}
 		return copies[n]
 	}

@@ -40,6 +40,8 @@ type FS struct {
 	locks    map[string]bool
 	capacity int64
 
+	identities uint64 // how many have been given
+
 	steps  int
 	fault  Fault // with Step counted from the start
 	failed string
@@ -161,6 +163,26 @@ func (f *FS) Open(name string, mode durable.Mode) (durable.File, error) {
 		return nil, err
 	}
 	return h, nil
+}
+
+// Stat implements durable.FS. Folders cannot be renamed here, and all have the
+// identity 0.
+func (f *FS) Stat(name string) (info durable.Info, err error) {
+	err = f.enter("stat", name, func(name string) error {
+		n := f.names[name]
+		if n == nil && f.dirs[name] {
+			return nil
+		} else if n == nil {
+			return syscall.ENOENT
+		}
+		if n.identity == 0 {
+			f.identities++
+			n.identity = f.identities
+		}
+		info = durable.Info{Size: int64(len(n.data)), Identity: n.identity, Changed: int64(n.changed)}
+		return nil
+	})
+	return info, err
 }
 
 // Rename implements durable.FS, for files. A rename between two folders is safe

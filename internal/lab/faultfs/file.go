@@ -15,6 +15,9 @@ type node struct {
 	data     []byte // what the process sees
 	disk     []byte // what is on the disk for certain
 	unsynced []change
+
+	identity uint64 // given when it is first asked for
+	changed  int    // the step that last changed or renamed it
 }
 
 // A change writes data at an offset, or truncates there.
@@ -76,6 +79,7 @@ func (h *file) change(op string, c change) error {
 	}
 	return h.fs.step(op, h.name, func(persist bool) {
 		n := h.node
+		n.changed = h.fs.steps
 		n.data, n.unsynced = c.apply(n.data), append(n.unsynced, c)
 		if persist {
 			n.sync()

@@ -1,0 +1,335 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+)
+
+// A checker is the state of checkFiles, which compares what the store believes
+// with the files that exist (R24). Anyone with access to the disk may delete
+// them, cut them, or put back older copies, and need not stop the server first.
+type checker struct {
+	folder uint64         // the identity of the segments' folder
+	watch  *durable.Watch // nil if there is none
+	next   int            // the place in the view at which the next turn begins
+
+	// allDue says that changes may have been missed, so that every segment must
+	// be checked at once.
+	allDue bool
+
+	// The catalogue's files, as they were last seen.
+	made         uint64
+	manifestName string
+	manifest     durable.Info
+	nextTable    int
+}
+
+func (c *checker) stopWatching() {
+	if c.watch != nil {
+		c.watch.Close()
+		c.watch = nil
+	}
+}
+
+// isMissing reports whether an error says that a name leads nowhere.
+func isMissing(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+}
+
+// keepChecking never rests longer after a failure, unlike other background work:
+// a loss must be noticed in time, whatever else is wrong with the disk.
+func (s *Store) keepChecking() error {
+	err := s.checkFiles()
+	if err != nil && s.ctx.Err() == nil {
+		s.opts.Logger.Warn("cannot check all of the store's files", "error", err)
+	}
+	return nil
+}
+
+// checkFiles takes one look at the files. Each step runs even if others fail.
+func (s *Store) checkFiles() error {
+	return errors.Join(s.checkFolders(), s.checkLogs(), s.checkSegments(), s.checkSmallFiles(),
+		s.checkCatalogue(), s.saveFindings())
+}
+
+// saveFindings makes the losses takeable, and has the catalogue remember them.
+func (s *Store) saveFindings() error {
+	return s.withCatalogue(func() error {
+		err := s.saveAccount()
+		s.catalogue.save(s.elapsed())
+		return err
+	})
+}
+
+// makeFolders also syncs them. After a kill, names may be visible that a power
+// cut would still undo.
+func (s *Store) makeFolders() error {
+	for _, dir := range []string{logDir, segmentDir} {
+		dir = filepath.Join(s.dir, dir)
+		if err := errors.Join(s.fs.MkdirAll(dir), s.fs.SyncDir(dir)); err != nil {
+			return err
+		}
+	}
+	return s.fs.SyncDir(s.dir)
+}
+
+func (s *Store) checkFolders() error {
+	c := &s.checker
+	folder, err := s.fs.Stat(filepath.Join(s.dir, segmentDir))
+	if err != nil && !isMissing(err) {
+		return err
+	}
+	if err == nil && folder.Identity == c.folder {
+		return nil
+	}
+	// A watch would go on reporting on the old folder, wherever that is now.
+	c.stopWatching()
+	c.folder, c.allDue = folder.Identity, true
+	if err != nil {
+		return s.makeFolders()
+	}
+	return nil
+}
+
+func (s *Store) checkLogs() (err error) {
+	logs := s.view.Load().logs
+	for _, f := range logs {
+		err = errors.Join(err, s.checkLog(f))
+		if f.hurt.Load() {
+			err = errors.Join(err, s.saveLogIndex(f))
+		}
+	}
+	if logs[len(logs)-1].hurt.Load() {
+		err = errors.Join(err, s.turn())
+	}
+	return err
+}
+
+// checkLog looks at a log that may be growing. An older copy of a log is a
+// shorter one, so what it still has stays readable.
+func (s *Store) checkLog(f *file) error {
+	committed := f.log.size.Load() // before the look, so that a commit cannot seem lost
+	found, err := s.fs.Stat(s.path(f))
+	if isMissing(err) {
+		s.loseFile(f)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	sound := min(found.Size, committed)
+	replaced := found.Identity != f.log.identity
+	if replaced && !f.isCutAt(sound+1) {
+		s.handles.drop(f)
+		first, err := s.readExtent(f, extent{0, 8})
+		if err != nil {
+			return unlessRetired(err)
+		}
+		if len(first) < 8 || binary.BigEndian.Uint64(first) != f.id {
+			sound = 0
+		}
+	}
+	if replaced || sound < committed {
+		s.loseBlocks(f, sound)
+	}
+	return nil
+}
+
+func unlessRetired(err error) error {
+	if errors.Is(err, errRetired) {
+		return nil
+	}
+	return err
+}
+
+// checkSegments costs the same however many there are, as long as the kernel
+// reports changes. The turns through all of them are for what it does not report,
+// such as changes from another machine, or through another name for the file.
+func (s *Store) checkSegments() (err error) {
+	c, v := &s.checker, s.view.Load()
+	due := s.reportedSegments(v)
+	atOnce := checkedAtOnce
+	if c.watch == nil {
+		atOnce = max(atOnce, len(v.segments)/unwatchedTurns+1)
+	}
+	if c.allDue {
+		c.next, atOnce = 0, len(v.segments)
+	}
+	// The turn goes from the oldest to the newest, and a merge moves the later
+	// segments forward. Those that it passes over are new, or few.
+	first := min(c.next, len(v.segments))
+	c.next = min(first+atOnce, len(v.segments))
+	due = append(due, v.segments[first:c.next]...)
+	if c.next == len(v.segments) {
+		c.next = 0
+		if c.watch == nil || c.allDue {
+			s.mayHaveStrays.Store(true)
+		}
+	}
+
+	c.allDue = false
+	for _, f := range slices.Backward(due) {
+		if failure := s.checkSegment(f); failure != nil {
+			c.allDue, err = true, failure
+		}
+		if s.ctx.Err() != nil {
+			return ErrClosed
+		}
+	}
+	return err
+}
+
+// reportedSegments returns the segments that the kernel says have changed.
+func (s *Store) reportedSegments(v *view) (reported []*file) {
+	c := &s.checker
+	if c.watch != nil {
+		names, complete := c.watch.Changes()
+		for _, name := range slices.Sorted(maps.Keys(names)) {
+			f, ext := parseName(name)
+			if f == nil || ext != segmentExt && ext != remoteExt {
+				continue
+			}
+			if known := s.view.Load().byID[f.id]; known != nil {
+				reported = append(reported, known)
+			} else if !s.view.Load().overlaps(f) {
+				s.mayHaveStrays.Store(true)
+			}
+		}
+		if complete {
+			return reported
+		}
+		c.stopWatching()
+		c.allDue = true
+	}
+	if len(v.segments) > checkedAtOnce*unwatchedTurns {
+		watch, err := durable.WatchFolder(s.fs, filepath.Join(s.dir, segmentDir))
+		if err == nil {
+			c.watch, c.allDue = watch, true
+		}
+	}
+	return reported
+}
+
+// checkSegment reads nothing of a file that has not been touched since it was
+// last found sound. A segment never changes, and its name has its id, so any
+// copy with the right size and trailer is the segment. Bytes that are wrong in
+// its middle are rot, which reads and the scrub find.
+func (s *Store) checkSegment(f *file) error {
+	found, err := s.fs.Stat(s.path(f))
+	if isMissing(err) {
+		s.loseFile(f)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if found.Size == f.size && found.Changed == f.changed.Load() {
+		return nil
+	}
+	s.handles.drop(f)
+	whole, err := s.hasTrailer(f, f.size)
+	if err != nil {
+		return unlessRetired(err)
+	}
+	if whole {
+		f.changed.Store(found.Changed)
+		s.account.mu.Lock()
+		s.account.fileChanged(f)
+		s.account.mu.Unlock()
+		return nil
+	}
+	if found.Size < f.size && !f.remote {
+		s.loseBlocks(f, found.Size)
+	}
+	// Each change may have taken more than the one before.
+	if f.changed.Swap(found.Changed) != found.Changed || !f.isBad(unknownMark) {
+		s.hurt(f, lossOfAnything, "a segment has been changed", func() { f.bad[unknownMark] = true })
+	}
+	return nil
+}
+
+func (s *Store) hasTrailer(f *file, size int64) (bool, error) {
+	b, err := s.readExtent(f, extent{max(0, size-trailerSize), trailerSize})
+	kind, _, _ := parseFrame(b, f.id)
+	return kind == kindTrailer, err
+}
+
+// checkCatalogue has the catalogue opened again if its files are not as Pebble
+// left them. Pebble would go on with those that it has open, and the next start
+// would have to make it again from all the segments.
+func (s *Store) checkCatalogue() error {
+	c := s.catalogue
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if c.usable() != nil || c.overlaid.Load() || !c.onDisk {
+		return nil
+	}
+	// Pebble changes its files too, but is done with that in a moment.
+	for range 3 {
+		sound, err := s.catalogueIsSound()
+		if sound || err != nil {
+			return err
+		}
+	}
+	c.fail(errors.New("its files have been changed"))
+	return nil
+}
+
+func (s *Store) catalogueIsSound() (bool, error) {
+	c := s.catalogue
+	names, err := s.fs.List(c.dir)
+	if err != nil {
+		return false, unlessMissing(err)
+	}
+	// An empty file's name says which manifest lists the tables. A manifest only grows.
+	var manifestName string
+	for _, name := range names {
+		if strings.HasPrefix(name, "marker.manifest.") {
+			manifestName = filepath.Ext(name)[1:]
+		}
+	}
+	hasFormat := slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "marker.format-version.") })
+	if manifestName == "" || !hasFormat {
+		return false, nil
+	}
+	manifest, err := s.fs.Stat(filepath.Join(c.dir, manifestName))
+	if err != nil {
+		return false, unlessMissing(err)
+	}
+	before := &s.checker
+	if before.made == c.made && before.manifestName == manifestName {
+		if manifest.Identity != before.manifest.Identity || manifest.Size < before.manifest.Size {
+			return false, nil
+		}
+	}
+	before.made, before.manifestName, before.manifest = c.made, manifestName, manifest
+
+	levels, err := c.db.SSTables()
+	if err != nil {
+		return false, err
+	}
+	tables := slices.Concat(levels...)
+	for range min(len(tables), checkedAtOnce) {
+		before.nextTable = (before.nextTable + 1) % len(tables)
+		table := &tables[before.nextTable]
+		found, err := s.fs.Stat(filepath.Join(c.dir, table.BackingSSTNum.String()+".sst"))
+		if err != nil || !table.Virtual && uint64(found.Size) != table.Size {
+			before.nextTable += len(tables) - 1 // begin with it next time
+			return false, unlessMissing(err)
+		}
+	}
+	return true, nil
+}
+
+func unlessMissing(err error) error {
+	if isMissing(err) {
+		return nil
+	}
+	return err
+}

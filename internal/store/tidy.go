@@ -1,0 +1,130 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"path/filepath"
+	"slices"
+)
+
+// errGone stops work that would replace a file which has been deleted. Someone
+// may only have moved it away, and its replacement would keep it from counting
+// when they bring it back.
+var errGone = errors.New("a file has been deleted")
+
+func isGone(f *file) bool { return f.gone.Load() }
+
+// tidySegments takes deleted segments out of the view and the catalogue, and
+// takes in those that have been put back.
+func (s *Store) tidySegments() error {
+	s.dropGoneSegments()
+	s.unlistDropped()
+	if !s.mayHaveStrays.Swap(false) {
+		return nil
+	}
+	err := s.adoptStrays()
+	if err != nil {
+		s.mayHaveStrays.Store(true)
+	}
+	return err
+}
+
+// dropGoneSegments changes nothing for readers, who already pass over them.
+func (s *Store) dropGoneSegments() {
+	if !slices.ContainsFunc(s.view.Load().segments, isGone) {
+		return
+	}
+	a := &s.account
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	s.viewMu.Lock()
+	defer s.viewMu.Unlock()
+	old := s.view.Load()
+	var kept []*file
+	for _, f := range old.segments {
+		if isGone(f) && !f.claimed {
+			a.dropped = append(a.dropped, f)
+			defer f.retired.Store(true)
+		} else {
+			kept = append(kept, f)
+		}
+	}
+	s.view.Store(newView(old.logs, kept, old.merges+1))
+}
+
+// dropLog takes a deleted log, which is no longer appended to, out of the view.
+func (s *Store) dropLog(f *file) {
+	s.viewMu.Lock()
+	v := *s.view.Load()
+	v.logs = slices.DeleteFunc(slices.Clone(v.logs), func(g *file) bool { return g == f })
+	s.view.Store(&v)
+	s.viewMu.Unlock()
+	f.retired.Store(true)
+	s.catchUp()
+	s.forgetLog(f)
+	f.log.saving.Lock()
+	defer f.log.saving.Unlock()
+	s.remove(s.pathOf(f, logIndexExt)) // one that stays is never read
+}
+
+func (s *Store) unlistDropped() {
+	a := &s.account
+	a.mu.Lock()
+	dropped := a.dropped
+	a.dropped = nil
+	a.mu.Unlock()
+	if len(dropped) > max(maxTraced, len(s.view.Load().segments)) {
+		s.catalogue.damaged.Store(true) // it is quicker to list what is left
+		return
+	}
+	for _, f := range dropped {
+		if f.remote {
+			s.opts.Logger.Warn("the indexes of a remote segment are lost: delete its object once the server is ready", "object", f.object())
+		}
+		// An older catalogue may have named a segment that has since been put back.
+		if s.view.Load().byID[f.id] == nil && s.ctx.Err() == nil {
+			s.unlist(f)
+		}
+	}
+}
+
+// adoptStrays enters the segments that the store did not make, if they are whole
+// and fit into a gap. The others are left for the next start to judge.
+func (s *Store) adoptStrays() (failure error) {
+	names, err := s.fs.List(filepath.Join(s.dir, segmentDir))
+	if err != nil {
+		return unlessMissing(err)
+	}
+	var strays []*file
+	for _, name := range names {
+		f, ext := parseName(name)
+		readable := ext == segmentExt || ext == remoteExt && s.bucket != nil
+		if f != nil && readable && s.view.Load().byID[f.id] == nil {
+			strays = append(strays, f)
+		}
+	}
+	slices.SortFunc(strays, compareFiles)
+	for _, f := range strays {
+		failure = cmp.Or(failure, s.adopt(f))
+	}
+	return failure
+}
+
+func (s *Store) adopt(f *file) error {
+	if s.view.Load().overlaps(f) {
+		return nil
+	}
+	size, err := s.sizeOf(f)
+	whole := false
+	if err == nil {
+		whole, err = s.hasTrailer(f, size) // it may still be being copied
+	}
+	if whole {
+		s.opts.Logger.Info("a segment has been put back", "file", f.stem())
+		err = s.enter(f, nil)
+	}
+	if !whole || err != nil {
+		s.handles.drop(f)
+	}
+	return err
+}

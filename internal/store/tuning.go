@@ -1,0 +1,49 @@
+package store
+
+import "time"
+
+// How the store looks after its files. See docs/storage.md, section 7.
+const (
+	// checkEvery is the time between two looks at the files.
+	checkEvery = time.Second
+
+	// Each look covers this many segments in turn, besides those that the kernel
+	// has reported. A store that is covered in unwatchedTurns looks asks for no
+	// reports, and one that cannot have them is covered in that many anyway.
+	checkedAtOnce  = 256
+	unwatchedTurns = 4
+
+	// checkedAtStart is how many of the newest segments a start checks before it
+	// returns. The first look checks the others.
+	checkedAtStart = 1024
+
+	// The remote store's objects are listed at this interval, a page at a time.
+	listObjectsEvery = 30 * time.Second
+	objectsPerPage   = 1000
+
+	// maxTraced is how many lost segments are traced to their streams one by
+	// one. If more go at once, all epochs of all streams are in doubt.
+	maxTraced = 1024
+
+	// maxLosses is how many losses wait to be taken. More become a loss of anything.
+	maxLosses = 1 << 16
+
+	// commitAttempts is how many logs in a row may be deleted under one commit
+	// before its caller is told to try again later.
+	commitAttempts = 3
+)
+
+// What doubts about a stream may cost. A stolen host can make its own stream
+// slow to read, and put it in doubt again and again.
+const (
+	slowReread          = 100 * time.Millisecond
+	restAfterSlowReread = 20 // times as long, for that stream
+	restAfterReread     = 2  // times as long, for the background work as a whole
+)
+
+// The catalogue's share of the process.
+const (
+	catalogueFiles    = 512
+	catalogueCache    = 128 << 20
+	catalogueMemTable = 32 << 20
+)
