@@ -40,6 +40,11 @@ func (s *Server) claimFolder() (err error) {
 			s.lock.Close()
 		}
 	}()
+	locked, err := s.fs.Stat(dir)
+	if err != nil {
+		return err
+	}
+	s.folder = folderCheck{locked: locked.Identity, sound: map[string]durable.Info{}}
 	cluster := s.config.Cluster
 	kept, _ := durable.ReadFile(s.fs, filepath.Join(dir, clusterCopy)) // peers pass it on again if it is lost
 	if newer := wire.Newer(cluster, kept); newer != nil {

@@ -59,6 +59,7 @@ type Server struct {
 	news        *newsWatch
 
 	lock      io.Closer
+	folder    folderCheck
 	store     *store.Store
 	ledger    *ledger
 	committer *committer
@@ -152,6 +153,7 @@ func (s *Server) keepHouse() {
 		case <-tick.C:
 			s.ledger.sweep()
 			s.ledger.takeCensus(s.split.Ledger)
+			s.checkFolder()
 			s.reloadCluster(&watch)
 		}
 	}

@@ -1,0 +1,51 @@
+package server_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/store"
+)
+
+func TestARunningServerRefillsItsDeletedDataFolder(t *testing.T) {
+	b := newBench(t)
+	b.start(all[:7]...)
+	h := b.Enroll("web-1", 1)
+	items := slices.Concat(epoch(h, 5, chain.Turn), epoch(h, 3, chain.More))
+	b.write(h, all[:7], items...)
+
+	// A move leaves the server its open files, and takes every name at once.
+	if err := os.Rename(b.data(0), b.data(0)+"-away"); err != nil {
+		t.Fatal(err)
+	}
+	b.eventually("the server's own files are back", func() bool {
+		owner, _ := os.ReadFile(filepath.Join(b.data(0), "owner"))
+		cluster, _ := os.ReadFile(filepath.Join(b.data(0), "cluster.json"))
+		return len(owner) > 0 && bytes.Equal(cluster, b.servers[0].Cluster().Marshal())
+	})
+	if _, err := durable.OS.Lock(b.data(0)); !errors.Is(err, durable.ErrLocked) {
+		t.Fatal("the new folder is not locked:", err)
+	}
+
+	b.eventually("the shares are in the new folder", func() bool {
+		copied := t.TempDir()
+		os.CopyFS(copied, os.DirFS(filepath.Join(b.data(0), "store"))) // it may miss a file that is being replaced
+		kept, err := store.Open(copied, store.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer kept.Close()
+		held, _ := kept.Stretches(h.Stream())
+		return len(held) == 1 && held[0].Whole && held[0].Epochs == chain.Range{First: 1, Last: 2} && held[0].Index == 3
+	})
+	b.ready(0)
+	if n := b.missing(0, h.Stream(), items); n > 0 {
+		t.Fatalf("the server lacks %d of %d", n, len(items))
+	}
+}
