@@ -442,3 +442,21 @@ func TestAThiefsBrokenChainTakesLittleRoom(t *testing.T) {
 	look(t, s)
 	m.checkStretches(t, s, h.stream)
 }
+
+func TestStretchesFollowAPurge(t *testing.T) {
+	t.Parallel()
+	dir, h := t.TempDir(), newHost(0)
+	s := open(t, dir, Options{manual: true, FanIn: 2})
+	m := fillWithSegments(t, s, h, 4)
+	inLog := h.epochs(1, 1)
+	must(t, s.Append(inLog))
+	m.add(inLog...)
+	s.SetPolicy(&trust.Cluster{Purges: []trust.Purge{{Host: h.stream.Host, Life: h.stream.Life, FromEpoch: 3}}})
+	if held := tellsTheTruth(t, s, m); len(held) != 4 {
+		t.Fatalf("%d records are held", len(held))
+	}
+	// A server that has lost its newest cluster file starts without the order.
+	must(t, s.mergeSegments())
+	must(t, s.Close())
+	tellsTheTruth(t, open(t, dir, Options{manual: true}), m)
+}

@@ -142,6 +142,7 @@ type savedSegment struct {
 // A savedStream is the value of a stream's key.
 type savedStream struct {
 	last, floor uint32
+	unpurged    uint32 // the holdings leave out all later epochs
 	holdings    *chain.Holdings
 }
 
@@ -169,13 +170,16 @@ func (s *Store) loadAccount() (unlisted []*file, err error) {
 	defer a.mu.Unlock()
 	a.changedStreams, a.changedFiles = nil, nil
 	for _, st := range s.streams.inOrder() {
-		saved := streams[st]
+		saved, found := streams[st]
 		st.account = streamAccount{holdings: saved.holdings}
 		a.noteIfUnread(st)
 		raise(&st.last, saved.last)
 		raise(&st.floor, saved.floor)
 		if st.floor.Load() > saved.floor {
 			a.streamChanged(st)
+		}
+		if found {
+			s.followPurge(st, saved.unpurged)
 		}
 	}
 	for _, f := range a.untraced {
@@ -247,7 +251,7 @@ func (s *Store) saveAccount() error {
 	}
 	streams := make(map[*stream]savedStream, len(a.changedStreams))
 	for st := range a.changedStreams {
-		streams[st] = savedStream{st.last.Load(), st.floor.Load(), st.account.holdings}
+		streams[st] = savedStream{st.last.Load(), st.floor.Load(), s.lastUnpurged(st.name), st.account.holdings}
 	}
 	segments := map[uint64][]byte{} // nil for those that no longer count
 	for id, f := range a.changedFiles {
@@ -385,8 +389,11 @@ func (s *Store) addIndex(l *listing, st *stream, x *index, epochs chain.Range) {
 	}
 	listed := &l.streams[len(l.streams)-1]
 	listed.epochs = listed.epochs.Hull(epochs)
+	unpurged := s.lastUnpurged(st.name)
 	for i := range x.pieces {
-		listed.with.Add(x.pieces[i].epoch, &x.pieces[i].span)
+		if p := &x.pieces[i]; p.epoch <= unpurged {
+			listed.with.Add(p.epoch, &p.span)
+		}
 	}
 }
 
@@ -487,7 +494,7 @@ func readSavedSegment(r *codec.Reader) (saved savedSegment) {
 // append writes the floor with the holdings. They count records below it that
 // merges have since removed, so it must not fall if the floors file is lost.
 func (saved savedStream) append(b []byte) []byte {
-	b = codec.U32(codec.U32(b, saved.last), saved.floor)
+	b = codec.U32(codec.U32(codec.U32(b, saved.last), saved.floor), saved.unpurged)
 	if saved.holdings == nil {
 		return new(chain.Holdings).Append(b)
 	}
@@ -495,7 +502,7 @@ func (saved savedStream) append(b []byte) []byte {
 }
 
 func readSavedStream(r *codec.Reader) savedStream {
-	saved := savedStream{last: r.U32(), floor: r.U32(), holdings: new(chain.Holdings)}
+	saved := savedStream{last: r.U32(), floor: r.U32(), unpurged: r.U32(), holdings: new(chain.Holdings)}
 	saved.holdings.Read(r)
 	return saved
 }

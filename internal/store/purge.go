@@ -34,14 +34,31 @@ func (s *Store) setPurges(c *trust.Cluster) {
 		}
 	}
 	old := s.purges.Load()
-	if old == nil || !maps.Equal(old.from, orders.from) {
-		s.purges.Store(orders)
+	if old != nil && maps.Equal(old.from, orders.from) {
+		return
+	}
+	s.account.mu.Lock()
+	defer s.account.mu.Unlock()
+	s.purges.Store(orders)
+	for _, st := range s.streams.inOrder() {
+		s.followPurge(st, old.lastUnpurged(st.name))
+	}
+}
+
+// followPurge brings a stream's holdings, which reach up to an epoch, into line
+// with the orders. The caller holds the account's lock.
+func (s *Store) followPurge(st *stream, reach uint32) {
+	unpurged := s.lastUnpurged(st.name)
+	if agreed := min(reach, unpurged); reach != unpurged && agreed < st.last.Load() {
+		s.account.doubt(st, chain.Range{First: agreed + 1, Last: st.last.Load()})
 	}
 }
 
 // lastUnpurged returns the highest epoch that no order covers.
-func (s *Store) lastUnpurged(name chain.Stream) uint32 {
-	if from, purged := s.purges.Load().from[name]; purged {
+func (s *Store) lastUnpurged(name chain.Stream) uint32 { return s.purges.Load().lastUnpurged(name) }
+
+func (o *purgeOrders) lastUnpurged(name chain.Stream) uint32 {
+	if from, purged := o.from[name]; purged {
 		return from - 1
 	}
 	return math.MaxUint32

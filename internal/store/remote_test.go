@@ -194,7 +194,7 @@ func TestWrongOrMissingRemoteBytesAreHoles(t *testing.T) {
 	objects := remote.segments("server")
 	flip(t, objects[0], func(int) int { return 0 })
 	must(t, errors.Join(os.Remove(objects[1]), os.Truncate(objects[2], 0), s.scrub(s.unpaced())))
-	losses := s.TakeLosses()
+	losses := slices.Compact(s.TakeLosses()) // there is one for each block
 	if len(losses) != 1+10+10 {
 		t.Fatal(losses)
 	}
@@ -258,5 +258,25 @@ func TestRealServersRebuildAndRepairFromTheRemoteStore(t *testing.T) {
 	}
 	if out := labtest.Rebuild(t, c, "web", "--format", "raw"); string(out.Stdout) != lines {
 		t.Fatalf("three servers' remote shares and the repaired server's gave %d bytes: %s", len(out.Stdout), out.Stderr)
+	}
+}
+
+func TestMissingOrCutObjectsAreNoticedWithoutARead(t *testing.T) {
+	t.Parallel()
+	remote, h := startS3(t), newHost(0)
+	s := open(t, t.TempDir(), remote.options())
+	m := history(t, s, h)
+	must(t, errors.Join(s.moveSegments(), s.checkObjects()))
+	remote.state.Store(down)
+	if err := s.checkObjects(); !errors.Is(err, ErrRemote) || s.Losses() > 0 {
+		t.Fatalf("%v; %v", err, s.TakeLosses())
+	}
+	remote.state.Store(up)
+
+	objects := remote.segments("server")
+	must(t, errors.Join(os.Remove(objects[1]), os.Truncate(objects[3], 10_000), s.checkObjects()))
+	held := tellsTheTruth(t, s, m)
+	if lost := len(m) - len(held); lost <= 30 || lost >= 60 {
+		t.Fatalf("%d records are lost, of two objects with 30 each", lost)
 	}
 }

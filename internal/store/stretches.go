@@ -100,8 +100,8 @@ func (a *account) fileChanged(f *file) {
 	a.changedFiles[f.id] = f
 }
 
-// Stretches sums up all that is committed of a stream, and neither damaged nor
-// expired. It reads nothing from the disk, unless the stream has just had a
+// Stretches sums up all that is committed of a stream, and not damaged,
+// expired or purged. It reads nothing from the disk, unless the stream has just had a
 // loss, a rival or a record twice.
 func (s *Store) Stretches(name chain.Stream) ([]chain.Stretch, error) {
 	s.catchUp()
@@ -119,11 +119,12 @@ func (s *Store) Stretches(name chain.Stream) ([]chain.Stretch, error) {
 		inSegments = settled
 	}
 
-	held, floor := cloneOf(inSegments), st.floor.Load()
+	held := cloneOf(inSegments)
+	kept := chain.Range{First: st.floor.Load(), Last: s.lastUnpurged(name)}
 	for _, f := range v.logs {
-		addLog(held, f, st)
+		addLog(held, f, st, kept)
 	}
-	held.Expire(floor)
+	held.Expire(kept.First)
 	if len(held.Doubts()) > 0 {
 		held = s.settleBriefly(st, held, segmentsAndLogs)
 	}
@@ -146,12 +147,12 @@ func (s *Store) accountOf(st *stream) (*view, *chain.Holdings, error) {
 	}
 }
 
-func addLog(held *chain.Holdings, f *file, st *stream) {
+func addLog(held *chain.Holdings, f *file, st *stream, kept chain.Range) {
 	f.log.mu.RLock()
 	defer f.log.mu.RUnlock()
 	for _, part := range f.log.parts[st] {
 		for i := range part.pieces {
-			if p := &part.pieces[i]; !p.isLost() {
+			if p := &part.pieces[i]; kept.Has(p.epoch) && !p.isLost() {
 				held.Add(p.epoch, &p.span)
 			}
 		}
@@ -203,7 +204,8 @@ func (s *Store) settleBriefly(st *stream, held *chain.Holdings, files scope) *ch
 
 // isBrief reports whether only a few chapters hold any of the epochs.
 func (s *Store) isBrief(st *stream, epochs chain.Range) bool {
-	if chapterOf(epochs.Last)-chapterOf(epochs.First) < chaptersStep {
+	epochs = intersect(epochs, s.unexpired(st.name))
+	if epochs.First > epochs.Last || chapterOf(epochs.Last)-chapterOf(epochs.First) < chaptersStep {
 		return true
 	}
 	_, done, err := s.parts(st.name, epochs, chaptersStep)
