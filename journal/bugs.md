@@ -506,3 +506,9 @@ A fault of the server's own now counts for nothing, and is tried again each seco
 
 Found by reading. The peers were asked for rivals only after a start. A loss now withdraws "ready" and makes every receipt
 wait for the peers, from the moment that the store counts it. (`TestNothingHeardBeforeAPauseOrALossCounts`)
+
+### Six servers stopped being ready the moment that four others were killed
+
+Found by `TestFleet`, soon after the marks were replaced. One refused connection counted as the loss of a peer, so the six
+began to compare anew, and were not yet done when the four had restarted. A rebuild at that moment was incomplete. A peer
+now has to be out of reach for five seconds, as before.

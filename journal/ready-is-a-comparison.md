@@ -53,7 +53,7 @@ It can also write to four servers only, for ever, so that the others always have
 
 - A stream gets one page of 64 epochs at a turn, and then goes to the back of the queue.
 - After three failed turns it is set aside: it shows in `status`, is tried at least every minute, and shares 4 of the 64 turns.
-- A hole that is found when the server is already ready marks its own host, and makes the whole server unready only after 10 s.
+- A hole that is found when the server is already ready marks only its own host, and counts as entries behind.
 
 ## Wrong guesses
 
@@ -67,3 +67,9 @@ It can also write to four servers only, for ever, so that the others always have
   batches that are still on their way, so every exam would end in a fetch. The exam goes by the list, which is older.
 - *Wait for the last three peers only if their connections are still open.* Servers that restart together refuse
   connections for a moment, and the holders of a saved batch may be just those. They get five seconds whatever they do.
+- *A later hole should make the server unready if it is still being filled after ten seconds.* Built, and then attacked
+  with 100 stolen hosts that wrote fragments. Servers went in and out of "ready" for over a minute after the attack had
+  ended. The server never acknowledged what is in a later hole, so no promise needs it to say anything but that it is behind.
+- *A turn that stores something is a success.* Each epoch of unsigned batches still has a good checkpoint, so every turn
+  at a thief's stream stored something, and the stream was never set aside. In the same attack a restarted server stayed
+  "catching up" until the end. A turn now fails if any of its epochs does, and a stream that has been tried stays so.

@@ -19,8 +19,9 @@ type follower struct {
 	peer     int
 	round    uint64
 
-	listed int           // stretches in the last list, or in as much of it as was read
-	unpaid time.Duration // spent comparing since live writes last had their turn
+	failingSince time.Time     // the first failure since a list was last read
+	listed       int           // stretches in the last list, or in as much of it as was read
+	unpaid       time.Duration // spent comparing since live writes last had their turn
 }
 
 func (f *follower) run(ctx context.Context) {
@@ -32,7 +33,9 @@ func (f *follower) run(ctx context.Context) {
 			return
 		}
 		f.repairer.log.Debug("following a peer", "peer", f.peer, "error", err)
-		f.repairer.tell(ctx, catchup.PeerFailed{Round: f.round, Peer: f.peer})
+		if f.hasFallenSilent(err) {
+			f.repairer.tell(ctx, catchup.PeerFailed{Round: f.round, Peer: f.peer})
+		}
 
 		// A liar that breaks off a long list must not get to begin the next any sooner.
 		rest := redial
@@ -44,6 +47,15 @@ func (f *follower) run(ctx context.Context) {
 		}
 		redial = min(redial*3/2, longestRedial)
 	}
+}
+
+// hasFallenSilent reports, after a failure, whether the peer has now been out of reach
+// for silentAfter. One that only restarts should not send this server back to catching up.
+func (f *follower) hasFallenSilent(err error) bool {
+	if f.failingSince.IsZero() {
+		f.failingSince = time.Now()
+	}
+	return errors.Is(err, context.DeadlineExceeded) || time.Since(f.failingSince) >= silentAfter
 }
 
 // keepInTouch reads the peer's lists until it fails to answer. In a large fleet the
@@ -126,6 +138,7 @@ func (f *follower) compareList(ctx context.Context) error {
 		}
 	}
 	f.repairer.tell(ctx, catchup.ListRead{Round: f.round, Peer: f.peer, Claims: claims, Overflowed: overflowed})
+	f.failingSince = time.Time{}
 	return nil
 }
 

@@ -126,7 +126,7 @@ func New(c Config) *Repairer {
 		largeFetches: semaphore.NewWeighted(maxLargeFetches),
 		decoders:     semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/4))),
 	}
-	r.published.Store(&publication{view: catchup.NewTracker(c.Index).View(0), at: time.Now()})
+	r.published.Store(&publication{view: catchup.NewTracker(c.Index).View(), at: time.Now()})
 	return r
 }
 
@@ -290,7 +290,7 @@ func (o *owner) beginRound(ctx context.Context) {
 
 func (o *owner) publish(now time.Duration) {
 	r := o.repairer
-	view := o.tracker.View(now)
+	view := o.tracker.View()
 	before := r.published.Load().view.State
 
 	// Revocations and holds are part of what was missed, so they come before any vote.

@@ -31,7 +31,7 @@ const (
 
 	// After a failure a peer is asked again, at first soon and then less often.
 	firstRedial   = 10 * time.Millisecond
-	longestRedial = 250 * time.Millisecond
+	longestRedial = 100 * time.Millisecond
 
 	// A list is read again after restForStretch for each of its stretches, within these
 	// bounds. For 40,000 streams that is every 20 seconds.

@@ -30,6 +30,9 @@ type Tracker struct {
 	frontier map[chain.Stream]head
 
 	holes map[chain.Stream]*hole
+	// tried has the streams that the server has tried and failed to fill in this round.
+	// They stay in it, or a thief could make the server unready again and again.
+	tried map[chain.Stream]bool
 	// The holes that are due for a turn, in the order in which they get it.
 	queue, setAsideQueue []*hole
 	resting              []*hole
@@ -54,28 +57,34 @@ const (
 // A hole is a stream that four peers put in doubt.
 type hole struct {
 	stream  chain.Stream
-	foundAt time.Duration
 	exam    *Exam // nil between exams; it belongs to the turn while one is running
 	running bool
 	dueAt   time.Duration
 
-	// These count turns in a row in which nothing was fetched.
+	// These count the turns since the last that fetched something and failed at nothing.
 	failedTurns, fruitlessTurns int
+	failedExams                 int
 
 	// These describe the epochs that the last exam, or the present one, has failed at.
 	failedEpochs uint64
 	failedForNow bool
-	examinedOnce bool // an exam has gone through all of it
 }
 
-// isSetAside reports whether the server has tried and failed to fill a hole (R24).
+// isSetAside reports whether the turns at a hole have stopped leading anywhere.
 //
 // A stolen host can leave batches on four servers that can never be rebuilt, or so
-// many fragments that comparing them takes hours. That must not keep the server from
-// becoming ready for all other hosts. While fetching succeeds, on the other hand,
-// the server really is behind, and the host has paid for it from its allowance.
+// many fragments that comparing them takes hours. Such streams share a few turns.
 func (h *hole) isSetAside() bool {
 	return h.failedTurns >= maxFailedTurns || h.fruitlessTurns >= maxFruitlessTurns
+}
+
+// hasBeenTried reports whether the server has tried and failed to fill a hole (R24).
+//
+// While fetching succeeds the server really is behind, and the host has paid for that
+// from its allowance. But a thief could add a little that succeeds before each exam,
+// to keep its stream from being set aside, so exams that fail are counted too.
+func (h *hole) hasBeenTried() bool {
+	return h.isSetAside() || h.failedExams >= maxFailedTurns
 }
 
 // NewTracker returns the tracker of server number self, which has just started.
@@ -169,6 +178,7 @@ func (t *Tracker) Step(event Event, now time.Duration) []*Turn {
 		}
 	case Tick:
 		t.wakeRested(now)
+		t.stopAwaitingHolders(now)
 	}
 	return t.nextTurns()
 }
@@ -178,6 +188,7 @@ func (t *Tracker) beginRound() {
 	t.round++
 	t.peers = [disperse.Servers]peerState{}
 	t.holes = map[chain.Stream]*hole{}
+	t.tried = map[chain.Stream]bool{}
 	t.queue, t.setAsideQueue, t.resting = nil, nil, nil
 	t.running, t.runningSetAside = 0, 0
 }
@@ -239,7 +250,7 @@ func (t *Tracker) setPeer(peer int, state peerState, now time.Duration) {
 	}
 	slices.SortFunc(found, chain.Stream.Compare)
 	for _, stream := range found {
-		t.addHole(stream, now)
+		t.addHole(stream)
 	}
 
 	if t.hasWitnesses() {
@@ -275,8 +286,8 @@ func (t *Tracker) fourDoubt(stream chain.Stream) bool {
 	return len(doubts) >= disperse.Needed && len(AtLeast(disperse.Needed, doubts...)) > 0
 }
 
-func (t *Tracker) addHole(stream chain.Stream, now time.Duration) {
-	h := &hole{stream: stream, foundAt: now}
+func (t *Tracker) addHole(stream chain.Stream) {
+	h := &hole{stream: stream}
 	t.holes[stream] = h
 	t.queue = append(t.queue, h)
 }
@@ -354,12 +365,18 @@ func (t *Tracker) endTurn(end TurnEnded, now time.Duration) {
 		return
 	}
 	switch {
-	case end.Fetched:
-		h.failedTurns, h.fruitlessTurns = 0, 0
 	case end.Failed:
 		h.failedTurns++
+	case end.Fetched:
+		h.failedTurns, h.fruitlessTurns = 0, 0
 	default:
 		h.fruitlessTurns++
+	}
+	if end.Over && len(exam.failed) > 0 {
+		h.failedExams++
+	}
+	if h.hasBeenTried() {
+		t.tried[h.stream] = true
 	}
 
 	if !end.Over {
@@ -373,7 +390,7 @@ func (t *Tracker) endTurn(end TurnEnded, now time.Duration) {
 		return
 	}
 
-	h.exam, h.examinedOnce = nil, true
+	h.exam = nil
 	h.failedEpochs, h.failedForNow = exam.failed.Count(), exam.failedForNow
 	t.takeFindings(exam)
 	if h.failedEpochs > 0 && t.fourDoubt(h.stream) {
@@ -387,7 +404,32 @@ func (t *Tracker) endTurn(end TurnEnded, now time.Duration) {
 	_, inFrontier := t.frontier[h.stream]
 	hasHeardMore := t.unheard() < exam.unheard
 	if t.fourDoubt(h.stream) || inFrontier && hasHeardMore {
-		t.addHole(h.stream, now)
+		t.addHole(h.stream)
+	}
+	if inFrontier && !hasHeardMore && !t.awaitsLists(now) {
+		t.tried[h.stream] = true // only the peers that are away can have what is left
+	}
+}
+
+// awaitsLists reports whether more peers may be about to be heard. The holders of a
+// saved batch may be just those that answer last, so they are given some time.
+func (t *Tracker) awaitsLists(now time.Duration) bool {
+	if !t.hasWitnesses() {
+		return true
+	}
+	return t.unheard() > 0 && now-t.heardAt < lateLists
+}
+
+// stopAwaitingHolders counts the streams of the frontier that are no holes as tried.
+// Fewer than four peers put them in doubt, so nothing can be fetched until another is heard.
+func (t *Tracker) stopAwaitingHolders(now time.Duration) {
+	if t.awaitsLists(now) {
+		return
+	}
+	for stream := range t.frontier {
+		if t.holes[stream] == nil {
+			t.tried[stream] = true
+		}
 	}
 }
 

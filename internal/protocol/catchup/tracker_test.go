@@ -65,7 +65,7 @@ func (b *bench) endTurn(filled, allAnswered bool) {
 
 func (b *bench) expect(state, stateForWeb chain.State, unrepaired uint64) {
 	b.t.Helper()
-	v := b.View(b.now)
+	v := b.View()
 	if v.State != state || v.StateFor(web.Host) != stateForWeb || v.Unrepaired != unrepaired {
 		b.t.Fatalf("it is %v, %v for the host, with %d unrepaired; want %v, %v, %d",
 			v.State, v.StateFor(web.Host), v.Unrepaired, state, stateForWeb, unrepaired)
@@ -94,7 +94,9 @@ func TestEveryMixOfHoldersAndSilentPeers(t *testing.T) {
 					b.list(peers(peer, peer))
 				}
 			}
-			soon, later := b.View(0), b.View(longTime)
+			soon := b.View()
+			b.wait(longTime)
+			later := b.View()
 			fail := func(why string) {
 				t.Fatalf("with holders %09b and heard %09b, %s", holders, heard, why)
 			}
@@ -137,7 +139,7 @@ func TestAFilledHoleMakesItReadyAndSure(t *testing.T) {
 	b.expect(chain.CatchingUp, chain.CatchingUp, 0)
 	b.endTurn(true, true)
 	b.expect(chain.Ready, chain.Ready, 0)
-	if !b.View(b.now).IsSure() {
+	if !b.View().IsSure() {
 		t.Error("offers still need a peer check")
 	}
 }
@@ -156,7 +158,7 @@ func TestNothingHeardBeforeAPauseOrALossCounts(t *testing.T) {
 		b.list(peers(1, 5))
 		b.expect(chain.CatchingUp, chain.CatchingUp, 0)
 		_, isLoss := event.(FilesLost)
-		if b.View(b.now).NeedsPeerCheck(web, liveAt, 1) != isLoss {
+		if b.View().NeedsPeerCheck(web, liveAt, 1) != isLoss {
 			t.Errorf("after %T, a peer check is needed: %v", event, !isLoss)
 		}
 		b.list(peers(6, 6))
@@ -205,16 +207,46 @@ func TestAFullDiskIsNoReasonToGiveUpOrToWaitLong(t *testing.T) {
 	}
 }
 
-func TestALaterHoleMarksItsHostAndKeepsTheServerBackOnlyIfItLasts(t *testing.T) {
+func TestALaterHoleMarksOnlyItsHost(t *testing.T) {
 	b := newBench(t)
 	b.list(peers(0, 8))
 	b.list(peers(0, 3), web)
 	b.expect(chain.Ready, chain.CatchingUp, 0)
-	if behind := b.View(b.now).BehindEntries; behind != 10 {
+	if behind := b.View().BehindEntries; behind != 10 {
 		t.Errorf("it is behind by %d entries", behind)
 	}
-	b.wait(2 * overdueAfter)
+	b.wait(longTime)
+	b.expect(chain.Ready, chain.CatchingUp, 0)
+}
+
+// The thief's stream has an epoch that can never be filled, and always something new that can.
+func TestAThiefCannotKeepItUnreadyByLettingSomeFetchesSucceed(t *testing.T) {
+	b := newBench(t)
+	b.list(peers(4, 8))
+	b.list(peers(0, 3), web)
+	for exams := range 20 {
+		turn := b.turns[0]
+		b.turns = nil
+		b.step(TurnEnded{Turn: turn, Fetched: true})
+		if exams >= maxFailedTurns {
+			b.expect(chain.Ready, chain.CatchingUp, 1)
+		}
+		b.endTurn(false, true)
+		b.wait(longestRest)
+	}
+}
+
+func TestAThiefCannotMakeItUnreadyAgainWhileThreePeersAreAway(t *testing.T) {
+	b := newBench(t)
+	b.list(peers(1, 5))
+	b.list(peers(0, 0), web)
 	b.expect(chain.CatchingUp, chain.CatchingUp, 0)
+	b.wait(lateLists)
+	b.expect(chain.Ready, chain.CatchingUp, 1)
+	b.list(peers(1, 3), web)
+	b.expect(chain.Ready, chain.CatchingUp, 1)
+	b.endTurn(true, true)
+	b.expect(chain.Ready, chain.Ready, 0)
 }
 
 func TestStolenHostsLeaveTurnsForTheOthers(t *testing.T) {
@@ -224,7 +256,7 @@ func TestStolenHostsLeaveTurnsForTheOthers(t *testing.T) {
 		stolen = append(stolen, chain.Stream{Host: "stolen", Life: life + 1})
 	}
 	b.list(peers(0, 8), stolen...)
-	for b.View(b.now).State != chain.Ready {
+	for b.View().State != chain.Ready {
 		b.endTurn(false, false)
 		b.wait(longestRest)
 	}
@@ -245,7 +277,7 @@ func TestListsThatOverflowLetItStartButNotVouch(t *testing.T) {
 		b.step(ListRead{Round: b.Round(), Peer: peer, Overflowed: true})
 	}
 	b.expect(chain.CatchingUp, chain.CatchingUp, 0)
-	if !b.View(b.now).NeedsPeerCheck(web, liveAt, 1) {
+	if !b.View().NeedsPeerCheck(web, liveAt, 1) {
 		t.Error("it votes without having compared everything")
 	}
 }

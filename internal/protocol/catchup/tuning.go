@@ -20,7 +20,7 @@ const (
 	setAsideTurns = 4
 
 	// A stream is set aside after so many turns in a row that failed, or that found
-	// nothing to fetch. It is still tried, but no longer keeps the server unready.
+	// nothing to fetch. It is still tried, but less often.
 	maxFailedTurns    = 3
 	maxFruitlessTurns = 16
 
@@ -35,8 +35,4 @@ const (
 	// lateLists is how long the lists of the last three peers are waited for, once
 	// six have been read.
 	lateLists = 5 * time.Second
-
-	// overdueAfter is how long a server stays ready while it works on a hole that it
-	// found when it was ready already.
-	overdueAfter = 10 * time.Second
 )

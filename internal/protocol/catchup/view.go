@@ -3,7 +3,6 @@ package catchup
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
@@ -29,7 +28,7 @@ type View struct {
 // A server is ready when it has heard six peers in this round, and no hole and no
 // stream of the frontier keeps it back (R24). A stream that does not keep the server
 // back, and is not level either, is marked by itself: see StateFor.
-func (t *Tracker) View(now time.Duration) *View {
+func (t *Tracker) View() *View {
 	v := &View{
 		State:            chain.Ready,
 		mayHaveForgotten: t.mayHaveForgotten,
@@ -39,12 +38,13 @@ func (t *Tracker) View(now time.Duration) *View {
 
 	for stream, h := range t.holes {
 		_, inFrontier := t.frontier[stream]
-		if h.keepsServerBack(inFrontier, now) {
+		if keepsServerBack(inFrontier, t.tried[stream]) {
 			v.State = chain.CatchingUp
 		}
-		if h.isSetAside() {
+		if t.tried[stream] {
 			v.Unrepaired += h.unrepairedEpochs(inFrontier)
-		} else {
+		}
+		if !h.isSetAside() {
 			v.BehindEntries += believedEntries(t.claimsOf(stream))
 		}
 		if !h.isBeyondRepair() {
@@ -60,19 +60,16 @@ func (t *Tracker) View(now time.Duration) *View {
 		return v
 	}
 
-	// The streams of the frontier that are no holes have fewer than four doubters, so
-	// nothing can be fetched until another peer is heard. The holders of a saved batch
-	// may be just those that answer last, so they are given some time.
-	awaitsLists := t.unheard() > 0 && now-t.heardAt < lateLists
+	// These have fewer than four doubters, and wait for the peers that are away.
 	for stream := range t.frontier {
 		if t.holes[stream] != nil {
 			continue
 		}
 		v.behindHosts[stream.Host] = true
-		if awaitsLists {
-			v.State = chain.CatchingUp
-		} else {
+		if t.tried[stream] {
 			v.Unrepaired++
+		} else {
+			v.State = chain.CatchingUp
 		}
 	}
 	return v
@@ -80,18 +77,17 @@ func (t *Tracker) View(now time.Duration) *View {
 
 // keepsServerBack reports whether a hole keeps the whole server from being ready.
 //
-// A hole in the frontier may be something that was saved before the round began, so
-// it does until it has been filled or set aside. Later holes are normal: an emitter
-// misses a server now and then, and a stolen host can do so on purpose, all the time.
-// Those keep the server back only when it does not manage to fill them promptly.
-func (h *hole) keepsServerBack(inFrontier bool, now time.Duration) bool {
-	if h.isSetAside() {
-		return false
-	}
-	return inFrontier || now-h.foundAt > overdueAfter
+// A hole in the frontier may be something that this server acknowledged and has lost,
+// so it does until the server has filled it, or has tried and failed.
+//
+// A later hole is of something that this server has never acknowledged. It marks its
+// own host, and counts in BehindEntries. If it did more, one stolen host could keep
+// six servers from ever being ready, by writing only to the other four.
+func keepsServerBack(inFrontier, hasBeenTried bool) bool {
+	return inFrontier && !hasBeenTried
 }
 
-// unrepairedEpochs returns what a hole that was set aside counts for in the status.
+// unrepairedEpochs returns what a hole that has been tried counts for in the status.
 // If something saved may be in it, it shows even before any epoch has failed.
 func (h *hole) unrepairedEpochs(inFrontier bool) uint64 {
 	if inFrontier {
@@ -104,7 +100,7 @@ func (h *hole) unrepairedEpochs(inFrontier bool) uint64 {
 // that claims it, and did not pass the checks. A saved batch always passes, so what
 // is left was never saved, and waiting would not bring it.
 func (h *hole) isBeyondRepair() bool {
-	return h.failedTurns >= maxFailedTurns && !h.failedForNow && h.examinedOnce
+	return h.failedTurns >= maxFailedTurns && !h.failedForNow && h.failedExams > 0
 }
 
 // believedEntries returns the fourth highest of the peers' estimates, which three
