@@ -94,8 +94,8 @@ func TestTheLabNoticesRealLoss(t *testing.T) {
 	s := playWorkload(t, 1, smallWorkload(t, `"duration_s": 3, "faults": [
 		{"at_s": 2, "for_s": 9, "do": "kill", "host_share": 1},
 		{"at_s": 2.5, "for_s": 0.2, "do": "wipe", "servers": [0, 1, 2, 3, 4, 5, 6]}]`))
-	if s.Broken[check.PromiseSaved] == 0 {
-		t.Errorf("want a violation of P1: %+v", s)
+	if s.Broken[check.PromiseSaved] == 0 || s.Broken[check.FalseReady] == 0 {
+		t.Errorf("want a violation of P1, and servers that are ready without what was saved: %+v", s)
 	}
 }
 

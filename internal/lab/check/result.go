@@ -23,6 +23,7 @@ const (
 	PromiseGenuine = "P6"
 	FalseAlarm     = "false-alarm" // a verdict or finding that nothing in the run explains
 	FalseReady     = "false-ready" // a server said that it was ready, and lacked what was saved
+	Memory         = "memory"      // a process held more than its limit
 	Progress       = "progress"    // a process crashed, or something that had to end did not
 )
 

@@ -51,9 +51,9 @@ func (c *Cluster) command(n int, how string) []string {
 		args = []string{c.Programs.Swlab(), "troubled", "--trouble", troubleFile}
 	default:
 		args = []string{c.Programs.Shardwitness(), "serve", "--metrics", c.MetricsAddress(n), "--pprof"}
-		if c.MemoryLimit > 0 {
-			args = append(args, fmt.Sprint("--memory-limit=", c.MemoryLimit))
-		}
+	}
+	if c.MemoryLimit > 0 && how == "" {
+		args = append(args, fmt.Sprint("--memory-limit=", c.MemoryLimit))
 	}
 	if c.OpenFiles > 0 && how == "" {
 		lower := fmt.Sprintf(`ulimit -n %d && exec "$@"`, c.OpenFiles)

@@ -29,6 +29,7 @@ while it runs. This one sets the clock an hour back, and fills the disk:
 	f.StringVar(&c.Data, "data", "", "the server's data")
 	f.StringVar(&c.Listen, "listen", "", "where to listen (default: its address in the cluster file)")
 	f.StringVar(&c.TroubleFile, "trouble", "", "the `file` that says what is wrong")
+	f.Int64Var(&c.MemoryLimit, "memory-limit", 0, "the most `bytes` of memory that it uses")
 	for _, name := range []string{"cluster", "identity", "data", "trouble"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}

@@ -95,6 +95,10 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (result *check.Re
 	if err := r.checkHoldings(ctx, owed); err != nil {
 		return nil, nil, err
 	}
+	peak, limit := r.cluster.Usage().PeakRSS, r.workload.ServerMemory
+	if limit > 0 && peak > limit {
+		r.result.Violate(check.Memory, "a server held %d bytes, and its limit is %d", peak, limit)
+	}
 	s, saved := r.result.Summary(r.windows), int64(r.result.SavedBytes)
 	s.StoredPerByte, s.WrittenPerByte = check.Ratio(stored, saved), check.Ratio(after.Written-before.Written, saved)
 	s.ServerCPU, s.ServerPeakRSS = check.Ratio(after.CPU-before.CPU, time.Second), check.Ratio(r.cluster.Usage().PeakRSS, 1e6)

@@ -80,6 +80,13 @@ func (r *run) probe(ctx context.Context, i int) {
 		outcome.Took = -1
 		r.result.Violate(check.Progress, "probe %d (%s) did not succeed within %g s: %v", i, p.Do, p.For, err)
 	}
+	limit := float64(emitMemory)
+	if p.Do == workload.RebuildProbe {
+		limit = rebuildMemory
+	}
+	if outcome.PeakRSS > limit {
+		r.result.Violate(check.Memory, "probe %d (%s) held %g MB, and may hold %g", i, p.Do, outcome.PeakRSS, limit)
+	}
 	r.say("probe %d (%s) took %g s", i, p.Do, outcome.Took)
 }
 

@@ -17,6 +17,10 @@ const (
 	// maxRollback bounds the age of the disk, or of the files, that a fault puts back.
 	maxRollback workload.Seconds = 10
 
+	// What an emit and a rebuild may hold, in MB, whatever an attacker does (R26).
+	emitMemory    = 64
+	rebuildMemory = 1 << 30 / 1e6
+
 	// attackerStopLimit is how long an attacker may take to report once he is told to stop.
 	attackerStopLimit = time.Minute
 	// A stolen host saves so many entries in its next life, and its rebuild may take so long.

@@ -13,10 +13,12 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime/debug"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
@@ -33,6 +35,7 @@ type Config struct {
 	Data        string
 	Listen      string // default: its address in the cluster file
 	TroubleFile string // a cluster.Trouble, in JSON
+	MemoryLimit int64  // bytes; zero leaves the default
 	Logger      *slog.Logger
 }
 
@@ -54,6 +57,9 @@ func Serve(ctx context.Context, c Config) (err error) {
 
 	config := server.Config{Cluster: trusted, ClusterFile: c.ClusterFile, Identity: id, Data: c.Data, Logger: c.Logger, Now: m.now}
 	config.Store.FS = disk{durable.OS, m}
+	if config.Limits, err = applyLimits(c.MemoryLimit); err != nil {
+		return err
+	}
 	s, err := server.Open(config)
 	if err != nil {
 		return err
@@ -64,6 +70,19 @@ func Serve(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	return s.Serve(ctx, listener)
+}
+
+// applyLimits holds the process to its limits, as 'shardwitness serve' does.
+func applyLimits(memory int64) (budget.Limits, error) {
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		return budget.Limits{}, err
+	}
+	limits := budget.Limits{OpenFiles: int(min(files.Cur, 1<<30)), Memory: memory}
+	if memory > 0 {
+		debug.SetMemoryLimit(budget.Divide(limits).Heap)
+	}
+	return limits, nil
 }
 
 // A machine has the trouble that its file last named.

@@ -111,6 +111,7 @@ func (w *Workload) addRandomAttack(r *rand.Rand) {
 		w.Faults = append(w.Faults, Fault{Period: Period{f.At + 1, 3}, Do: Pause, Servers: []int{r.IntN(disperse.Servers)}})
 	}
 	w.Faults = append(w.Faults, f)
+	w.ServerMemory = 512 << 20 // the least that a server takes
 }
 
 func (w *Workload) randomPeriod(r *rand.Rand) Period {
