@@ -71,6 +71,15 @@ func TestWrongClocksAndFullDisksLeaveNoHole(t *testing.T) {
 	}
 }
 
+// Each of the ten loses a part of its files in turn, stopped or running.
+func TestDamagedFilesAreRefilledBeforeAServerIsReady(t *testing.T) {
+	t.Parallel()
+	s := playWorkload(t, 0, "../workloads/damaged-files.json")
+	if s.Faults < 7 || s.Saved != s.Offered || s.Rebuilt != s.Saved {
+		t.Errorf("want most faults caused, and everything saved and rebuilt: %+v", s)
+	}
+}
+
 func TestOnlyALabsOwnServersCanBeAttacked(t *testing.T) {
 	t.Parallel()
 	c, other := labtest.Create(t), labtest.Create(t)

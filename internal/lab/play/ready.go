@@ -89,13 +89,14 @@ func (s *server) trySight(ctx context.Context, client *wire.Client, hosts []int)
 	}
 	seen := sighting{server: s.n, at: s.now(), owed: before.owed(time.Now()), held: map[int]*holdings.Held{}}
 	status, err := cluster.AskStatus(ctx, client, s.n)
-	if err != nil || status.State != chain.Ready || status.BehindEntries > 0 {
+	if err != nil || status.State != chain.Ready {
 		return false
 	}
+	admitsHoles := status.BehindEntries > 0 || status.Unrepaired > 0
 	for _, host := range hosts {
-		// It may own up to holes that it cannot fill yet. Those of a thief's stream are
-		// there for good, so what counts then is its word on each of our own hosts.
-		if status.Unrepaired > 0 && !saysReadyFor(ctx, client, s.n, host) {
+		// A thief can keep holes in his own stream for ever. So if the server owns up
+		// to some, what counts is its word on each of our own hosts.
+		if admitsHoles && !saysReadyFor(ctx, client, s.n, host) {
 			return false
 		}
 		seen.held[host], err = holdings.Ask(ctx, client, s.n, host)
