@@ -41,6 +41,7 @@ type Investigator struct {
 	grant      *trust.Grant
 	client     *wire.Client
 	stragglers gather.Stragglers
+	memory     *gather.Memory
 }
 
 // Connect loads a cluster file and an investigator's identity. It calls the
@@ -69,7 +70,7 @@ func ConnectOn(on machine.Machine, clusterFile, identityDir string) (*Investigat
 }
 
 func newInvestigator(on machine.Machine, cluster *trust.Cluster, key ed25519.PrivateKey, grant *trust.Grant) *Investigator {
-	return &Investigator{key: key, grant: grant, client: wire.NewClientOn(on, cluster, wire.AsInvestigator(key, grant))}
+	return &Investigator{key: key, grant: grant, memory: gather.NewMemory(), client: wire.NewClientOn(on, cluster, wire.AsInvestigator(key, grant))}
 }
 
 // Authority returns the key that all proofs rest on, in hexadecimal.
@@ -104,7 +105,7 @@ func (v *Investigator) examine(ctx context.Context, r *run) (*Report, error) {
 	if r.brief.receipts, err = parseReceipts(req.Receipts, req.Host); err != nil {
 		return nil, err
 	}
-	job := gather.Job{Client: v.client, Stragglers: &v.stragglers, Host: req.Host, Life: req.Life, Window: window, Evidence: req.Evidence != nil, Witnessed: !req.SkipWitnessed,
+	job := gather.Job{Client: v.client, Stragglers: &v.stragglers, Memory: v.memory, Host: req.Host, Life: req.Life, Window: window, Evidence: req.Evidence != nil, Witnessed: !req.SkipWitnessed,
 		Sealed: r.sealed, Among: max(v.Among, 1), Patience: v.patience(),
 		Expect: func(epochs uint64) { r.progress.Epochs = r.progress.EpochsDone + epochs }}
 	heard, err := gather.Run(ctx, job, r)

@@ -161,7 +161,7 @@ func (s *script) dossiers() (dossiers []*judge.Dossier) {
 	}
 	for _, c := range cases {
 		c.Try(0, true)
-		if d, _ := c.Close(&judge.Poll{Fetched: up, Usable: up, Ready: up, Horizon: chain.MaxEpochBatches}); len(d.Branches) > 0 {
+		if d := c.Close(&judge.Poll{Fetched: up, Usable: up, Ready: up, Horizon: chain.MaxEpochBatches}); len(d.Branches) > 0 {
 			dossiers = append(dossiers, d)
 		}
 	}

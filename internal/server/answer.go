@@ -18,7 +18,8 @@ type reply struct {
 	unpaid   int // work
 	held     int // memory
 	hungUp   error
-	pressing bool // it is small, or live writes on a starting peer wait for it
+	flushed  time.Duration // the uptime when the caller last heard something
+	pressing bool          // it is small, or live writes on a starting peer wait for it
 }
 
 // answer serves one question. It returns an error only if the connection is lost.
@@ -28,7 +29,7 @@ func (s *Server) answer(v *visit, f wire.Frame) error {
 	if err := v.account.Spend(v.tab.ctx, asking); err != nil {
 		return err
 	}
-	r := &reply{Server: s, visit: v}
+	r := &reply{Server: s, visit: v, flushed: s.uptime()}
 	defer r.release()
 	v.conn.SetWriteDeadline(time.Now().Add(stalledWriteTimeout))
 	err := v.inForce(s.Cluster(), s.config.Now())
@@ -109,7 +110,14 @@ func decoded[T any, M interface {
 }
 
 func (r *reply) send(m wire.Message, size int) error {
-	if r.hungUp = r.visit.conn.Queue(m); r.hungUp != nil {
+	r.hungUp = r.visit.conn.Queue(m)
+	// A thief can make a stream's epochs slow to read, and short to list. The caller must
+	// see that the answer moves, or it would give up on the later epochs too.
+	if now := r.uptime(); r.hungUp == nil && now-r.flushed >= flushEvery {
+		r.flushed = now
+		r.hungUp = r.visit.conn.Flush()
+	}
+	if r.hungUp != nil {
 		return r.hungUp
 	}
 	return r.charge(answerCost + size)

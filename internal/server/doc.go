@@ -61,6 +61,7 @@ const (
 	maxUnsent           = 8 << 20         // answers that an emitter has not read
 	startingPatience    = 5 * time.Second // offers wait this long for a starting server
 	idleTimeout         = 5 * time.Minute
+	flushEvery          = time.Second // in an answer that is slow to make
 	stalledWriteTimeout = time.Minute
 )
 

@@ -48,7 +48,7 @@ func (s *Store) locate(name chain.Stream, w chain.Window) (chain.Life, error) {
 }
 
 func (s *Store) locateExactly(life *chain.Life, name chain.Stream, parts []part, epochs chain.Range, w chain.Window) error {
-	pieces, err := s.pieces(name, parts, epochs)
+	pieces, err := s.untidyPieces(name, parts, epochs) // a span that is there twice changes nothing
 	for epoch := range byEpoch(pieces) {
 		o := outline(epoch)
 		for i := range o.Spans {

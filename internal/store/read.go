@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"iter"
@@ -69,7 +70,19 @@ func (s *Store) segmentParts(name chain.Stream, chapters chain.Range, limit int)
 
 // pieces returns, tidied and without those known to be damaged, what some
 // parts of one chapter hold of the epochs.
-func (s *Store) pieces(name chain.Stream, parts []part, epochs chain.Range) (pieces []piece, err error) {
+func (s *Store) pieces(name chain.Stream, parts []part, epochs chain.Range) ([]piece, error) {
+	pieces, err := s.untidyPieces(name, parts, epochs)
+	if err != nil {
+		return nil, err
+	}
+	return s.tidy(name, pieces)
+}
+
+// untidyPieces is pieces from the indexes alone: they are sorted, and may repeat each other.
+//
+// Tidying reads the whole of every epoch that has rivals, and a thief can give a chapter
+// 256 of those. So whoever answers a question tidies only what it is about to give out.
+func (s *Store) untidyPieces(name chain.Stream, parts []part, epochs chain.Range) (pieces []piece, err error) {
 	keep := func(from []piece) {
 		for i := range from {
 			if p := &from[i]; epochs.Has(p.epoch) && !p.isLost() {
@@ -98,7 +111,8 @@ func (s *Store) pieces(name chain.Stream, parts []part, epochs chain.Range) (pie
 			s.report(p.file, indexMark(p.index.offset), Loss{name, p.bounds()})
 		}
 	}
-	return s.tidy(name, pieces)
+	slices.SortFunc(pieces, comparePieces)
+	return pieces, nil
 }
 
 // walk calls visit with the parts of each chapter in turn, and with the epochs
@@ -131,12 +145,20 @@ func (s *Store) walk(name chain.Stream, epochs chain.Range, visit func(parts []p
 // Outlines calls each, in order, for those of the epochs that are held.
 func (s *Store) Outlines(name chain.Stream, epochs chain.Range, each func(chain.Outline) error) error {
 	return s.walk(name, epochs, func(parts []part, left *chain.Range) error {
-		pieces, err := s.pieces(name, parts, *left)
+		pieces, err := s.untidyPieces(name, parts, *left)
 		if err != nil {
 			return err
 		}
 		for epoch := range byEpoch(pieces) {
-			if err := each(outline(epoch)); err != nil {
+			left.First = epoch[0].epoch
+			tidied, err := s.tidy(name, epoch)
+			if err != nil {
+				return err
+			}
+			if len(tidied) == 0 {
+				continue // all of it has turned out to be damaged
+			}
+			if err := each(outline(tidied)); err != nil {
 				return err
 			}
 		}
@@ -160,8 +182,29 @@ func linkedOutline(pieces []piece) chain.Outline {
 	o := chain.Outline{Epoch: pieces[0].epoch, Received: pieces[0].received}
 	for i := range pieces {
 		o.Received = max(o.Received, pieces[i].received)
-		o.Add(pieces[i].span)
 	}
+
+	// The pieces are sorted, so each can only extend a span that is there already. Looking
+	// for that one as Outline.Add does would let a thief's fragments cost their square.
+	o.Spans = []chain.Span{pieces[0].span}
+	endingIn := map[chain.Hash]int{} // all spans but the one that was last begun or extended
+	current := 0
+	for i := 1; i < len(pieces); i++ {
+		next := &pieces[i].span
+		if o.Spans[current].Join(next) {
+			continue
+		}
+		endingIn[o.Spans[current].Tip] = current
+		if before, found := endingIn[next.Prev]; found && o.Spans[before].Join(next) {
+			current = before
+		} else {
+			current = len(o.Spans)
+			o.Spans = append(o.Spans, *next)
+		}
+	}
+	slices.SortFunc(o.Spans, func(a, b chain.Span) int {
+		return cmp.Or(cmp.Compare(a.Indexes.First, b.Indexes.First), bytes.Compare(a.Tip[:], b.Tip[:]))
+	})
 	return o
 }
 
@@ -197,23 +240,29 @@ func (s *Store) Read(name chain.Stream, epochs, indexes chain.Range, data bool, 
 	defer fetched.release()
 	d := decoder{store: s, stream: name, source: fetched.get}
 	return s.walk(name, epochs, func(parts []part, left *chain.Range) error {
-		pieces, err := s.pieces(name, parts, *left)
+		pieces, err := s.untidyPieces(name, parts, *left)
 		if err != nil {
 			return err
 		}
-		pieces = slices.DeleteFunc(pieces, func(p piece) bool { return !p.isCheckpoint() && !p.span.Indexes.Overlaps(indexes) })
+		unwanted := func(p piece) bool { return !p.isCheckpoint() && !p.span.Indexes.Overlaps(indexes) }
+		pieces = slices.DeleteFunc(pieces, unwanted)
 		for len(pieces) > 0 {
 			// Whole epochs are fetched before any is given out, so that a
 			// second attempt can start at an epoch's edge.
 			some := leadingEpochs(pieces)
+			pieces = pieces[len(some):]
 			left.First = some[0].epoch
+			some, err := s.tidy(name, some)
+			if err != nil {
+				return err
+			}
+			some = slices.DeleteFunc(some, unwanted) // tidying splits runs
 			if err := s.fetch(fetched, some); err != nil {
 				return err
 			}
 			if err := d.give(some, data, cap(fetched.buf), each); err != nil {
 				return err
 			}
-			pieces = pieces[len(some):]
 		}
 		return nil
 	})

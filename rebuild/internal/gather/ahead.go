@@ -8,14 +8,6 @@ import (
 	"github.com/shardwitness/shardwitness/rebuild/internal/judge"
 )
 
-const (
-	// maxKept bounds the sets of receipts that are kept for forks yet to come.
-	maxKept = 1 << 14
-	// maxRereads bounds how often, in one life, epochs are read again because
-	// their notes did not all fit. A thief could otherwise ask that for each fork.
-	maxRereads = 4
-)
-
 var errLookedEnough = errors.New("looked far enough ahead")
 
 // A lookahead is what later epochs' notes say of earlier checkpoints. After an
@@ -25,45 +17,53 @@ type lookahead struct {
 	forked  bool   // the last epoch is a fork that nothing settled, or follows one
 	through uint32 // the last epoch whose notes were read
 	kept    map[chain.Hash][][]chain.Receipt
-	size    int
+	room    int  // for more sets in kept
 	lossy   bool // some did not fit
 	rereads int
 }
 
 // settle finds the receipts that decide between d's checkpoints (R21), reading
 // on beyond the window if it must. Only a copy of a host's keys can cause that.
-func (l *life) settle(ctx context.Context, d *judge.Dossier) error {
-	a := &l.ahead
-	if l.Sealed || len(d.Branches) == 1 && !a.forked {
+func (a *lookahead) settle(ctx context.Context, l *life, d *judge.Dossier) error {
+	contested := len(d.Branches) > 1 || a.forked
+	if l.Sealed || !contested {
 		return nil
 	}
-	if a.forked = !d.Saved() && !a.lend(d); !a.forked {
+	a.forked = !d.Saved() && !a.lend(d)
+	if !a.forked {
 		return nil
 	}
-	if again := a.lossy && a.rereads < maxRereads; again || a.through <= d.Epoch {
-		if again {
-			a.rereads++
-		}
-		a.through, a.kept, a.size, a.lossy = d.Epoch, map[chain.Hash][][]chain.Receipt{}, 0, false
+
+	reread := a.lossy && a.rereads < maxRereads
+	if reread {
+		a.rereads++
 	}
-	v, fruitless := l.panel.view(), 0
+	if reread || a.through <= d.Epoch {
+		a.through = d.Epoch
+		a.kept = map[chain.Hash][][]chain.Receipt{}
+		a.room = maxKept / l.Among
+		a.lossy = false
+	}
+
 	read := func(it item) error {
-		defer it.free()
-		if fruitless += it.dense; len(it.Branches) > 0 {
-			fruitless, a.through = 0, it.Epoch
+		if it.signed() {
+			a.through = it.Epoch
 			a.take(d, it.Dossier)
 		}
-		if !a.forked || fruitless > maxFruitless {
+		if !a.forked {
 			return errLookedEnough
 		}
 		return nil
 	}
+	v := l.panel.view(0)
 	head := v.head(l.stream.Life, v.needed)
 	for step := uint32(2); a.through < head; step = min(4*step, head) {
 		epochs := chain.Range{First: a.through + 1, Last: min(a.through+step, head)}
-		if err := l.sweep(ctx, epochs, chain.MaxEpochBatches, read); errors.Is(err, errLookedEnough) {
+		err := l.sweep(ctx, epochs, chain.MaxEpochBatches, read)
+		if errors.Is(err, errLookedEnough) {
 			return nil
-		} else if err != nil {
+		}
+		if err != nil {
 			return err
 		}
 		a.through = epochs.Last
@@ -87,8 +87,9 @@ func (a *lookahead) take(d, later *judge.Dossier) {
 		switch {
 		case n.Epoch == d.Epoch:
 			a.forked = !d.Lend(n.Checkpoint, n.Receipts) && a.forked
-		case a.size < maxKept:
-			a.kept[n.Checkpoint], a.size = append(a.kept[n.Checkpoint], n.Receipts), a.size+1
+		case a.room > 0:
+			a.kept[n.Checkpoint] = append(a.kept[n.Checkpoint], n.Receipts)
+			a.room--
 		default:
 			a.lossy = true
 		}

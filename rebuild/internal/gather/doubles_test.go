@@ -38,19 +38,26 @@ var long = sync.OnceValue(func() *stream { return newStream(7 * chunkSize / epoc
 
 func newStream(n int) *stream { return newLife(1, n) }
 
-func newLife(life uint32, n int) *stream {
-	s := &stream{Host: fixture.New().Enroll("web-1", life)}
+func newLife(life uint32, n int) *stream { return newLifeIn(fixture.New(), life, n) }
+
+func newLifeIn(w *fixture.World, life uint32, n int) *stream {
+	s := &stream{Host: w.Enroll("web-1", life)}
 	for range n {
-		e := sealed{Checkpoint: s.Begin(), batch: s.Batch(chain.Turn, []byte("entry"))}
-		for server, id := range s.World.Servers {
-			var err error
-			if e.keyShares[server], _, err = e.Unwrap(server, id.Keys[0].Unwrap); err != nil {
-				panic(err)
-			}
-		}
-		s.epochs = append(s.epochs, e)
+		s.seal(chain.Turn, []byte("entry"))
 	}
 	return s
+}
+
+// seal begins an epoch with a batch of one entry.
+func (s *stream) seal(end chain.End, entry []byte) {
+	e := sealed{Checkpoint: s.Begin(), batch: s.Batch(end, entry)}
+	for server, id := range s.World.Servers {
+		var err error
+		if e.keyShares[server], _, err = e.Unwrap(server, id.Keys[0].Unwrap); err != nil {
+			panic(err)
+		}
+	}
+	s.epochs = append(s.epochs, e)
 }
 
 // A call is one question to one server.
@@ -182,6 +189,10 @@ type group struct {
 // rebuild gathers the whole stream, with the least room to work ahead, so that a
 // short one has as many steps in a row as a long one would.
 func (s *stream) rebuild(t *testing.T, groups ...group) *trial {
+	return s.rebuildWindow(t, chain.Whole, groups...)
+}
+
+func (s *stream) rebuildWindow(t *testing.T, window chain.Window, groups ...group) *trial {
 	r, next := &trial{stream: s, heard: disperse.Servers}, 0
 	for _, g := range groups {
 		for range g.n {
@@ -190,7 +201,7 @@ func (s *stream) rebuild(t *testing.T, groups ...group) *trial {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		job := Job{Client: r, Host: "web-1", Window: chain.Whole, Among: 32, Patience: patience, Expect: func(uint64) {}}
+		job := Job{Client: r, Host: "web-1", Window: window, Among: 32, Patience: patience, Expect: func(uint64) {}}
 		if _, err := Run(t.Context(), job, r); err != nil {
 			t.Error(err)
 		}

@@ -6,6 +6,11 @@
 // few epochs each, side by side. Statements and outlines are only claims, and
 // one rule covers both: go on once seven servers claim nothing that has not been
 // looked at, because any seven include an honest holder of all that was saved (R18).
+//
+// No epoch and no life may cost another one its entries, whatever a thief has planted on
+// honest servers. So nothing that a server does keeps it from being asked for a share that
+// is missing: see whomToDoubt for what is held against it, asker for how long it is waited
+// for, and Memory for what becomes of an answer that finds no room.
 package gather
 
 import (
@@ -13,7 +18,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
@@ -50,6 +54,7 @@ type Client interface {
 type Job struct {
 	Client     Client
 	Stragglers *Stragglers // of the same client
+	Memory     *Memory     // of the jobs that run side by side; nil if there are no others
 	Host       string
 	Life       uint32 // the only one to gather; zero means all
 	Window     chain.Window
@@ -62,50 +67,87 @@ type Job struct {
 	Expect func(epochs uint64)
 }
 
+// A gathering is one run of a job.
 type gathering struct {
 	Job
 	sink    Sink
+	asker   *asker
 	roster  *roster
+	account *account
 	panel   *panel
 	cluster *trust.Cluster
-	used    atomic.Int64 // of the memory budget
-	heard   int
-	passed  [disperse.Servers]*chain.Statement
+
+	heard  int // the fewest usable statements that a choice of where to look has rested on
+	passed [disperse.Servers]*chain.Statement
 }
 
 // Run gathers into sink. It returns the fewest usable statements that any of its
 // choices of where to look rested on.
 func Run(ctx context.Context, job Job, sink Sink) (heard int, err error) {
+	return newGathering(job, sink).run(ctx)
+}
+
+func newGathering(job Job, sink Sink) *gathering {
+	if job.Memory == nil {
+		job.Memory = NewMemory()
+	}
+	return &gathering{
+		Job:     job,
+		sink:    sink,
+		roster:  newRoster(job.Patience),
+		account: newAccount(job.Memory, job.Among),
+		heard:   disperse.Servers,
+	}
+}
+
+func (g *gathering) run(ctx context.Context) (heard int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	g := &gathering{Job: job, sink: sink, roster: newRoster(job.Client, job.Patience, job.Stragglers), heard: disperse.Servers}
-	g.panel = convene(ctx, g.roster, job.Host, job.Window)
-	v, err := g.panel.quorum(ctx)
+	defer g.account.repay()
+	g.asker = &asker{lifetime: ctx, client: g.Client, patience: g.Patience, stragglers: g.Stragglers, host: g.Host}
+
+	g.panel = convene(ctx, g.asker, g.Host, g.Window)
+	v, err := g.panel.quorum(ctx, 0)
 	if err != nil {
 		return 0, err
 	}
 	if reason := denial(g.panel.failures()); reason != nil && v.spoke.Len() < disperse.Needed {
 		return 0, fmt.Errorf("%w: %w", ErrDenied, reason)
 	}
-	g.cluster = job.Client.Cluster()
-	if err := sink.Begin(g.cluster, g.panel.question); err != nil {
+	g.cluster = g.Client.Cluster()
+	if err := g.sink.Begin(g.cluster, g.panel.question); err != nil {
 		return 0, err
 	}
-	for life := v.nextLife(0); ; life = v.nextLife(life) {
-		if g.heard = min(g.heard, v.usable.Len()); life == 0 {
-			return g.heard, g.flushStatements()
+	if err := g.gatherLives(ctx); err != nil {
+		return 0, err
+	}
+	return g.heard, g.flushStatements()
+}
+
+// gatherLives goes through the lives that are asked for and that may have been saved.
+// Statements keep coming in meanwhile, and may show that a life need not be looked at.
+func (g *gathering) gatherLives(ctx context.Context) error {
+	for number := uint32(0); ; {
+		v, err := g.panel.quorum(ctx, 0)
+		if err != nil {
+			return err
 		}
-		if job.Life != 0 && life != job.Life {
+		g.relyOn(&v)
+		number = v.nextLife(number)
+		if number == 0 {
+			return nil
+		}
+		if g.Life != 0 && number != g.Life {
 			continue
 		}
-		if err := g.gatherLife(ctx, life); err != nil {
-			return 0, err
-		}
-		if v, err = g.panel.quorum(ctx); err != nil {
-			return 0, err
+		if err := g.gatherLife(ctx, number); err != nil {
+			return err
 		}
 	}
 }
+
+// relyOn notes that a choice of where to look rests on the statements of a view.
+func (g *gathering) relyOn(v *view) { g.heard = min(g.heard, v.usable.Len()) }
 
 // flushStatements passes on the statements that are new, and say something new.
 func (g *gathering) flushStatements() error {

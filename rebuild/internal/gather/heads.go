@@ -18,16 +18,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-const (
-	maxStreams  = 1 << 19 // in one server's listing
-	showsAtOnce = 8       // for each server
-	maxUnsigned = 16      // headers that are tried, from the last, before the checkpoint has to do
-)
-
-var (
-	errStarting = errors.New("it is still starting")
-	errNotShown = errors.New("it does not show what it lists")
-)
+var errStarting = errors.New("it is still starting")
 
 // A Head is the last signed part of a stream.
 type Head struct {
@@ -41,7 +32,7 @@ type Head struct {
 
 // A census is the union of the heads that servers have shown.
 type census struct {
-	roster  *roster
+	asker   *asker
 	covered func(host string) bool
 
 	mu    sync.Mutex
@@ -58,7 +49,7 @@ type lead struct {
 // servers that showed all that they list. Each server must back its own list, so
 // a liar's inventions hold up nobody but itself, and seven that finish are enough.
 func Heads(ctx context.Context, client Client, patience time.Duration, covered func(host string) bool) (heads []Head, heard int, err error) {
-	c := &census{roster: newRoster(client, patience, nil), covered: covered, heads: map[chain.Stream]Head{}}
+	c := &census{asker: &asker{lifetime: ctx, client: client, patience: patience}, covered: covered, heads: map[chain.Stream]Head{}}
 	asking, enough := context.WithCancel(ctx)
 	defer enough()
 	results := make(chan error, disperse.Servers)
@@ -100,7 +91,7 @@ func (c *census) hear(ctx context.Context, server int) error {
 		if l := leads[(i+server*len(leads)/disperse.Servers)%len(leads)]; !c.reached(l) {
 			// An honest server lists a new epoch a moment before it can be read.
 			group.Go(func() error {
-				return persist(ctx, errNotShown, c.roster.patience, func() error { return c.show(ctx, server, l) })
+				return persist(ctx, errNotShown, c.asker.patience, func() error { return c.show(ctx, server, l) })
 			})
 		}
 	}
@@ -119,9 +110,10 @@ func persist(ctx context.Context, passing error, limit time.Duration, try func()
 
 func (c *census) list(ctx context.Context, server int) (leads []lead, err error) {
 	var mark wire.Mark
-	frames := 0
-	err = c.roster.ask(ctx, server, &wire.AskHeads{}, func(f wire.Frame) error {
-		if frames++; frames > maxStreams {
+	frames, nameBytes := 0, 0
+	err = c.asker.ask(ctx, server, &wire.AskHeads{}, func(f wire.Frame) error {
+		frames++
+		if frames > maxStreams || nameBytes > maxNameBytes {
 			return errTooMuch
 		}
 		if f.Kind == wire.KindMark {
@@ -130,6 +122,7 @@ func (c *census) list(ctx context.Context, server int) (leads []lead, err error)
 		var m wire.Listed
 		err := f.Decode(&m)
 		if err == nil && len(m.Outline.Spans) > 0 && c.covered(m.Stream.Host) {
+			nameBytes += len(m.Stream.Host)
 			leads = append(leads, lead{m.Stream, chain.Position{Epoch: m.Outline.Epoch, Index: m.Outline.Last()}})
 		}
 		return err
@@ -157,7 +150,7 @@ func (c *census) show(ctx context.Context, server int, l lead) error {
 	size := 0
 	question := &wire.Fetch{Stream: l.Stream, Epochs: chain.Only(l.Epoch), Parts: wire.Checkpoints | wire.Headers,
 		Indexes: chain.Range{First: l.Index - min(l.Index, maxUnsigned), Last: chain.MaxEpochBatches}}
-	err := c.roster.ask(ctx, server, question, func(f wire.Frame) (err error) {
+	err := c.asker.ask(ctx, server, question, func(f wire.Frame) (err error) {
 		if size += max(len(f.Body), minPiece); size > maxFetch {
 			return errTooMuch
 		}
@@ -171,7 +164,7 @@ func (c *census) show(ctx context.Context, server int, l lead) error {
 			return err
 		}
 		var m wire.HeldCheckpoint
-		if err := f.Decode(&m); err != nil || len(checkpoints) == 2*chain.MaxCandidates {
+		if err := f.Decode(&m); err != nil || len(checkpoints) == maxCheckpoints {
 			return err
 		}
 		k, err := chain.ParseCheckpoint(m.Checkpoint)
@@ -185,7 +178,7 @@ func (c *census) show(ctx context.Context, server int, l lead) error {
 	}
 	err = errNotShown
 	for _, k := range checkpoints {
-		if k.Verify(c.roster.client.Cluster(), nil) == nil {
+		if k.Verify(c.asker.client.Cluster(), nil) == nil {
 			c.add(headOf(k, shares))
 			err = nil
 		}

@@ -1,7 +1,6 @@
 package gather
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -9,92 +8,61 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
-	"github.com/shardwitness/shardwitness/internal/wire"
 	"github.com/shardwitness/shardwitness/rebuild/internal/judge"
-)
-
-const (
-	pageWidth   = 2048    // epoch numbers asked about at once, where they are dense
-	maxOutlines = 4096    // taken from one server for one page
-	maxSpans    = 1 << 16 // the same
-	// readyGrace is how long a page waits for seven ready servers once it has
-	// seven usable ones. Only the ready can testify that something is absent.
-	readyGrace = 100 * time.Millisecond
 )
 
 // A page is the servers' outlines of some epochs. It is made as soon as seven
 // are in, and late ones are still added until it is closed.
 type page struct {
-	epochs   chain.Range
-	listed   []uint32      // the epochs in it that may have been saved
-	turnout  judge.Turnout // for the others
-	dense    int           // epochs in the fourth longest listing, which liars cannot inflate
-	listings [disperse.Servers]atomic.Pointer[listing]
-	changed  signal
-	close    context.CancelFunc
-	summon   context.CancelFunc // asks the servers that were held in reserve
+	epochs  chain.Range
+	listed  []uint32      // the epochs in it that may have been saved
+	turnout judge.Turnout // for the others
+
+	listings  [disperse.Servers]atomic.Pointer[listing]
+	changed   signal
+	close     context.CancelFunc
+	summon    context.CancelFunc // asks the servers that were held in reserve
+	anySigned bool               // among the dossiers that have been passed on
 }
 
-// A listing is one server's answer. It is complete for the epochs up to through.
-type listing struct {
-	state    chain.State
-	through  uint32
-	outlines []chain.Outline
-	period   period
-}
+// listings has nil for the servers whose answers are still to come.
+type listings [disperse.Servers]*listing
 
-var nothing chain.Outline
-
-// at returns the outline of an epoch, or nil if the server did not get that far.
-func (l *listing) at(epoch uint32) *chain.Outline {
-	if l == nil || epoch > l.through {
-		return nil
-	}
-	if i, ok := slices.BinarySearchFunc(l.outlines, epoch, func(o chain.Outline, e uint32) int { return cmp.Compare(o.Epoch, e) }); ok {
-		return &l.outlines[i]
-	}
-	return &nothing
-}
-
-func (l *life) list(ctx context.Context, server int, epochs chain.Range) *listing {
-	state, ok := l.panel.state(ctx, server)
-	if !ok || ctx.Err() != nil {
-		return &listing{}
-	}
-	got, began, next, spans := &listing{state: state, through: epochs.Last}, time.Now(), uint64(epochs.First), 0
-	err := l.roster.ask(ctx, server, &wire.AskOutlines{Stream: l.stream, Epochs: epochs}, func(f wire.Frame) error {
-		var m wire.Listed
-		if err := f.Decode(&m); err != nil {
+// pages surveys a range, and passes each page on. Pages widen where epochs are
+// sparse, so a head that is far away, or invented, costs only a few of them.
+func (l *life) pages(ctx context.Context, epochs chain.Range, each func(*page) error) error {
+	narrow := uint64(l.listingWidth())
+	for width := narrow; epochs.First <= epochs.Last; {
+		last := min(uint64(epochs.First)+width-1, uint64(epochs.Last))
+		p, err := l.survey(ctx, chain.Range{First: epochs.First, Last: uint32(last)})
+		if err != nil {
 			return err
 		}
-		o := m.Outline
-		if m.Stream != l.stream || uint64(o.Epoch) < next || o.Epoch > epochs.Last || len(o.Spans) == 0 {
-			return errJunk
+		if uint64(p.density(l.roster.caughtServers())) > narrow/64 {
+			width = narrow
+		} else {
+			width = min(width*64, 1<<32)
 		}
-		if next, spans = uint64(o.Epoch)+1, spans+len(o.Spans); len(got.outlines) == maxOutlines || spans > maxSpans {
-			got.through = max(o.Epoch, 1) - 1
-			return wire.ErrEnough
+		epochs.First = p.epochs.Last + 1
+		if err := each(p); err != nil {
+			return err
 		}
-		got.outlines = append(got.outlines, o)
-		return nil
-	})
-	if err != nil {
-		return &listing{}
 	}
-	got.period = since(began)
-	l.listing[server].Add(int64(time.Since(began)))
-	return got
+	return nil
 }
 
 // survey makes the page that starts with the given epochs. It covers fewer if
-// honest servers hold too many of them.
+// honest servers hold too many of them, or are too slow to list them all.
 func (l *life) survey(ctx context.Context, epochs chain.Range) (*page, error) {
 	p := new(page)
 	ctx, p.close = context.WithCancel(ctx)
-	reserve := l.roster.reserve()
 	var summoned context.Context
 	summoned, p.summon = context.WithCancel(ctx)
-	defer time.AfterFunc(hedgeAfter, p.summon).Stop()
+	hedge := time.AfterFunc(hedgeAfter, p.summon)
+	defer hedge.Stop()
+
+	began := time.Now()
+	reserve, doubted, caught := l.roster.reserve(), l.roster.doubted(), l.roster.caughtServers()
 	for server := range disperse.Servers {
 		go func() {
 			if reserve.Has(server) {
@@ -104,81 +72,142 @@ func (l *life) survey(ctx context.Context, epochs chain.Range) (*page, error) {
 			p.changed.fire()
 		}()
 	}
-	var grace <-chan time.Time
-	for late := false; ; {
+
+	// Each of these begins a short wait, for answers that would be better to have than not.
+	var waitForReady, waitForDoubted <-chan time.Time
+	var waitedForReady, waitedForDoubted bool
+	for {
 		changed := p.changed.next()
-		listings, pending := p.snapshot()
-		p.tally(epochs, &listings)
-		if pending == 0 || p.turnout.Ready >= disperse.Quorum || late && p.turnout.Heard >= disperse.Quorum {
-			p.pick(&listings)
+		got, pending := p.snapshot()
+		p.epochs = chain.Range{First: epochs.First, Last: got.end(epochs, caught)}
+		p.turnout = got.turnout(p.epochs.Last)
+		sevenHeard := p.turnout.Heard >= disperse.Quorum
+		// Doubt is safe as long as everyone else is heard out: see whomToDoubt.
+		onlyDoubtedLeft := pending&^doubted == 0 && got.brokenOff(epochs.First, p.epochs.Last)&^doubted == 0
+
+		complete := pending == 0 || p.turnout.Ready >= disperse.Quorum
+		goodEnough := sevenHeard && waitedForReady || onlyDoubtedLeft && waitedForDoubted
+		if complete || goodEnough {
+			p.listed = got.union(p.epochs.Last)
 			l.roster.lagged(pending)
 			return p, context.Cause(ctx)
 		}
+
 		if pending&^reserve == 0 {
 			p.summon()
 		}
-		if grace == nil && p.turnout.Heard >= disperse.Quorum {
-			grace = time.After(readyGrace)
+		if sevenHeard && waitForReady == nil {
+			waitForReady = time.After(readyGrace)
+		}
+		if onlyDoubtedLeft && waitForDoubted == nil {
+			waitForDoubted = time.After(hedgeAfter + 2*time.Since(began))
 		}
 		select {
 		case <-changed:
-		case <-grace:
-			late = true
+		case <-waitForReady:
+			waitedForReady = true
+		case <-waitForDoubted:
+			waitedForDoubted = true
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}
 	}
 }
 
-func (p *page) snapshot() (listings [disperse.Servers]*listing, pending disperse.Set) {
-	for server := range listings {
-		if listings[server] = p.listings[server].Load(); listings[server] == nil {
+func (p *page) snapshot() (got listings, pending disperse.Set) {
+	for server := range got {
+		got[server] = p.listings[server].Load()
+		if got[server] == nil {
 			pending = pending.With(server)
 		}
 	}
-	return listings, pending
+	return got, pending
 }
 
-// tally decides where the page ends, and counts those who got that far. Three
-// liars cannot shorten it by flooding: they only stop counting.
-func (p *page) tally(asked chain.Range, listings *[disperse.Servers]*listing) {
+// end returns the last epoch of the page: that of the fourth shortest listing.
+//
+// Three liars cannot shorten a page by flooding: they only stop counting. And of the
+// four servers whose shares an entry needs, at least one has listed all of the page.
+func (got *listings) end(asked chain.Range, caught disperse.Set) uint32 {
 	var ends []uint32
-	for _, l := range listings {
-		if l != nil && l.through >= asked.First {
+	for server, l := range got {
+		if l.covers(asked.First) && !caught.Has(server) {
 			ends = append(ends, l.through)
 		}
 	}
-	p.epochs, p.turnout = asked, judge.Turnout{}
-	if slices.Sort(ends); len(ends) > disperse.Liars {
-		p.epochs.Last = ends[disperse.Liars]
+	mayBeShort := max(disperse.Liars-caught.Len(), 0)
+	if len(ends) <= mayBeShort {
+		return asked.Last
 	}
-	for _, l := range listings {
-		if l != nil && l.through >= p.epochs.Last && l.state != chain.Starting {
-			p.turnout.Heard++
-			if l.state == chain.Ready {
-				p.turnout.Ready++
-			}
-		}
-	}
+	slices.Sort(ends)
+	return ends[mayBeShort]
 }
 
-// pick takes the union of the listed epochs, less those that seven servers do not have.
-func (p *page) pick(listings *[disperse.Servers]*listing) {
-	for _, l := range listings {
-		for i := 0; l != nil && i < len(l.outlines) && l.outlines[i].Epoch <= p.epochs.Last; i++ {
-			p.listed = append(p.listed, l.outlines[i].Epoch)
+// brokenOff returns the servers whose listings get to first, and not to last.
+func (got *listings) brokenOff(first, last uint32) (servers disperse.Set) {
+	for server, l := range got {
+		if l.covers(first) && !l.covers(last) {
+			servers = servers.With(server)
 		}
 	}
-	slices.Sort(p.listed)
-	p.listed = slices.DeleteFunc(slices.Compact(p.listed), func(epoch uint32) bool {
-		without := 0
-		for _, l := range listings {
-			if l.at(epoch) == &nothing && l.state == chain.Ready {
-				without++
+	return servers
+}
+
+// turnout counts the servers whose listings get as far as an epoch.
+func (got *listings) turnout(last uint32) (t judge.Turnout) {
+	for _, l := range got {
+		if !l.covers(last) || l.state == chain.Starting {
+			continue
+		}
+		t.Heard++
+		if l.state == chain.Ready {
+			t.Ready++
+		}
+	}
+	return t
+}
+
+// union returns the listed epochs up to last, less those that seven ready servers do not have.
+func (got *listings) union(last uint32) (epochs []uint32) {
+	for _, l := range got {
+		if l == nil {
+			continue
+		}
+		for i := range l.holdings {
+			if epoch := l.holdings[i].outline.Epoch; epoch <= last {
+				epochs = append(epochs, epoch)
 			}
 		}
-		return without >= disperse.Quorum
+	}
+	slices.Sort(epochs)
+	return slices.DeleteFunc(slices.Compact(epochs), func(epoch uint32) bool {
+		denials := 0
+		for _, l := range got {
+			if l.denies(epoch) && l.state == chain.Ready {
+				denials++
+			}
+		}
+		return denials >= disperse.Quorum
 	})
+}
+
+// density returns the epochs in the fourth longest listing, which liars cannot inflate.
+func (p *page) density(caught disperse.Set) int {
+	var counts [disperse.Servers]int
+	for server := range (p.listers() &^ caught).All() {
+		counts[server] = len(p.listings[server].Load().holdings)
+	}
+	return fourthHighest(counts)
+}
+
+// listers returns the servers that have listed anything.
+func (p *page) listers() (servers disperse.Set) {
+	for server := range p.listings {
+		if l := p.listings[server].Load(); l != nil && len(l.holdings) > 0 {
+			servers = servers.With(server)
+		}
+	}
+	return servers
 }
 
 // An extent is how much the servers say that they hold of an epoch.
@@ -191,13 +220,9 @@ type extent struct {
 func (p *page) extent(epoch uint32) (x extent) {
 	var parts, entries [disperse.Servers]int
 	for server := range p.listings {
-		if o := p.listings[server].Load().at(epoch); o != nil && o != &nothing {
+		if h := p.listings[server].Load().at(epoch); h != nil {
 			x.holders = x.holders.With(server)
-			for i := range o.Spans {
-				s := &o.Spans[i]
-				parts[server] += int(s.Indexes.Last-s.Indexes.First) + 1
-				entries[server] += int(s.NextSeq - s.FirstSeq)
-			}
+			parts[server], entries[server] = h.parts, h.entries
 		}
 	}
 	x.parts, x.entries = fourthHighest(parts), fourthHighest(entries)
@@ -212,30 +237,4 @@ func (p *page) extent(epoch uint32) (x extent) {
 func fourthHighest(values [disperse.Servers]int) int {
 	slices.Sort(values[:])
 	return values[disperse.Servers-disperse.Needed]
-}
-
-// pages surveys a range, and passes each page on. Pages widen where epochs are
-// sparse, so a head that is far away, or invented, costs only a few of them.
-func (l *life) pages(ctx context.Context, epochs chain.Range, each func(*page) error) error {
-	for width := uint64(pageWidth); epochs.First <= epochs.Last; {
-		p, err := l.survey(ctx, chain.Range{First: epochs.First, Last: uint32(min(uint64(epochs.First)+width-1, uint64(epochs.Last)))})
-		if err != nil {
-			return err
-		}
-		var counts [disperse.Servers]int
-		for server := range counts {
-			if got := p.listings[server].Load(); got != nil {
-				counts[server] = len(got.outlines)
-			}
-		}
-		p.dense = fourthHighest(counts)
-		if width = min(width*64, 1<<32); p.dense > pageWidth/64 {
-			width = pageWidth
-		}
-		epochs.First = p.epochs.Last + 1
-		if err := each(p); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -1,9 +1,11 @@
 package gather
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,34 +14,48 @@ import (
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// startGrace is how long servers get to leave Starting, if they are needed.
-const startGrace = 4 * time.Second
-
 // A panel is the ten servers' statements on one question. They keep coming in,
 // and those of servers that are not ready are asked for again.
 type panel struct {
-	roster   *roster
+	asker    *asker
 	question chain.Question
 	began    time.Time
 	answers  [disperse.Servers]atomic.Pointer[answer] // nil until the first attempt ends
 	changed  signal
-	struck   disperse.Set // claimed what they could not show, and no longer count
 }
 
+// An answer is how one attempt to get a server's statement ended.
 type answer struct {
 	statement *chain.Statement
-	lives     map[uint32]*chain.Life
 	err       error // where there is no statement
+
+	examining atomic.Bool
+	examined  chan struct{} // closed once its examination has a result
+}
+
+// life returns what the statement says of a life, or nil.
+func (a *answer) life(number uint32) *chain.Life {
+	if from := a.livesFrom(number); len(from) > 0 && from[0].Life == number {
+		return &from[0]
+	}
+	return nil
+}
+
+// livesFrom returns the statement's lives from a number on.
+func (a *answer) livesFrom(number uint32) []chain.Life {
+	lives := a.statement.Lives
+	at, _ := slices.BinarySearchFunc(lives, number, func(l chain.Life, n uint32) int { return cmp.Compare(l.Life, n) })
+	return lives[at:]
 }
 
 // convene asks for statements until ctx ends.
-func convene(ctx context.Context, r *roster, host string, window chain.Window) *panel {
-	p := &panel{roster: r, question: chain.Question{Host: host, Window: window}, began: time.Now()}
+func convene(ctx context.Context, a *asker, host string, window chain.Window) *panel {
+	p := &panel{asker: a, question: chain.Question{Host: host, Window: window}, began: time.Now()}
 	rand.Read(p.question.Nonce[:])
 	for server := range disperse.Servers {
 		go func() {
 			for pause := 50 * time.Millisecond; !p.hear(ctx, server) && sleep(ctx, pause) == nil; {
-				pause = min(pause+pause/4, 5*time.Second)
+				pause = min(pause+pause/4, longestPause)
 			}
 		}()
 	}
@@ -48,9 +64,9 @@ func convene(ctx context.Context, r *roster, host string, window chain.Window) *
 
 // hear asks one server, and reports whether it is ready.
 func (p *panel) hear(ctx context.Context, server int) bool {
-	cluster := p.roster.client.Cluster()
+	cluster := p.asker.client.Cluster()
 	var s *chain.Statement
-	err := p.roster.ask(ctx, server, &wire.AskStatement{Question: p.question}, func(f wire.Frame) error {
+	err := p.asker.ask(ctx, server, &wire.AskStatement{Question: p.question}, func(f wire.Frame) error {
 		if s != nil {
 			return errors.New("more than one statement")
 		}
@@ -58,19 +74,16 @@ func (p *panel) hear(ctx context.Context, server int) bool {
 		s = &m.Statement
 		return f.Decode(m)
 	})
-	now := p.roster.client.Cluster()
+	now := p.asker.client.Cluster()
 	if err == nil && (s == nil || s.Question != p.question || int(s.Server) != server || !s.Verify(now, now.Version)) {
 		err = errors.New("its statement is not a signed answer to the question")
 	}
 	if err != nil && now != cluster {
 		return p.hear(ctx, server) // the newer cluster file may have its keys
 	}
-	a := &answer{err: err}
+	a := &answer{err: err, examined: make(chan struct{})}
 	if err == nil {
-		a.statement, a.lives = s, make(map[uint32]*chain.Life)
-		for i := range s.Lives {
-			a.lives[s.Lives[i].Life] = &s.Lives[i]
-		}
+		a.statement = s
 	}
 	if old := p.answers[server].Load(); old == nil || old.statement == nil || err == nil && s.State >= old.statement.State {
 		p.answers[server].Store(a)
@@ -109,13 +122,14 @@ type view struct {
 	pending, behind disperse.Set
 }
 
-func (p *panel) view() (v view) {
-	for server := range p.answers {
+// view returns the answers so far, as if the servers in without were silent.
+func (p *panel) view(without disperse.Set) (v view) {
+	for server := range (disperse.Everyone &^ without).All() {
 		a := p.answers[server].Load()
 		switch {
 		case a == nil:
 			v.pending = v.pending.With(server)
-		case a.statement != nil && !p.struck.Has(server):
+		case a.statement != nil:
 			v.answers[server], v.spoke = a, v.spoke.With(server)
 			if a.statement.State != chain.Starting {
 				v.usable = v.usable.With(server)
@@ -128,11 +142,12 @@ func (p *panel) view() (v view) {
 	return v
 }
 
-// quorum waits for seven usable statements, for as long as they may still come.
-func (p *panel) quorum(ctx context.Context) (view, error) {
+// quorum waits for seven usable statements from servers that are not in without, for
+// as long as they may still come.
+func (p *panel) quorum(ctx context.Context, without disperse.Set) (view, error) {
 	for {
 		changed := p.changed.next()
-		v := p.view()
+		v := p.view(without)
 		var grace <-chan time.Time
 		if left := time.Until(p.began.Add(startGrace)); left > 0 && v.spoke.Len() >= disperse.Quorum {
 			grace = time.After(left)

@@ -3,15 +3,9 @@ package gather
 import (
 	"context"
 	"sync/atomic"
-	"time"
 
 	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/wire"
-)
-
-const (
-	maxStragglers  = 32 // for each server
-	stragglerGrace = 200 * time.Millisecond
 )
 
 // Stragglers counts the answers that nobody waits for any more, and that may

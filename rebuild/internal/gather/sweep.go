@@ -10,164 +10,226 @@ import (
 	"github.com/shardwitness/shardwitness/rebuild/internal/judge"
 )
 
-// How the work is cut up, in bytes that four servers are expected to send.
-const (
-	chunkSize  = 2 << 20
-	inFlight   = 96 << 20
-	epochCost  = 32 << 10 // of its checkpoints, with their signatures counted as bytes
-	batchCost  = 4 * 104  // of its headers
-	firstGuess = 400      // bytes of ciphertext for an entry, until some have been seen
-)
-
-// scouts is how many chunks go ahead before one has shown which servers are good.
-// Each of them asks seven, and opens as many connections.
-const scouts = 4
-
-// An item is a dossier on its way out. One without branches stands for epochs
-// where nothing signed was found.
+// An item is a dossier on its way out. It lasts until the function that it was passed to
+// returns, unless that function keeps its lease.
 type item struct {
 	*judge.Dossier
-	// arena holds the entries of this item and of some before it. It is nil if it
-	// also holds those of later ones.
-	arena *judge.Arena
-	dense int // of the page, in the item that ends one
+	lease *lease
 }
 
-func (it item) free() {
-	if it.arena != nil {
-		it.arena.Free()
-	}
-}
+// signed reports false for an item that stands for epochs where nothing signed was found.
+func (it item) signed() bool { return len(it.Branches) > 0 }
 
-// A job is a chunk's place in the order. One without epochs ends its page.
-type job struct {
+// A task is a chunk's place in the order. One without epochs ends its page.
+type task struct {
 	page    *page
 	numbers []uint32
 	weight  int64
-	done    chan struct{}
 
-	items []item
-	size  int64 // charged to the budget
-	err   error
+	done chan struct{} // closed once the rest is set
+	result
+	err error
 }
 
-// sweep passes on the dossiers of a range in order, and works ahead on all cores.
-func (l *life) sweep(ctx context.Context, epochs chain.Range, horizon uint32, each func(item) error) (err error) {
+// A sweep passes on the dossiers of a range in order, and works ahead on all cores.
+type sweep struct {
+	life    *life
+	horizon uint32
+
+	tasks     chan *task
+	room      *semaphore.Weighted // for the weights of the tasks that are planned
+	roomSize  int64
+	pageAhead chan struct{} // holds a token while a page is planned and not yet passed on
+}
+
+func (l *life) sweep(ctx context.Context, epochs chain.Range, horizon uint32, each func(item) error) error {
 	ctx, cancel := context.WithCancel(ctx)
-	allowed := int64(inFlight / l.Among)
-	room := semaphore.NewWeighted(allowed)
-	jobs := make(chan *job, max(min(8+2*runtime.GOMAXPROCS(0), 64)/l.Among, 2))
-	var planned error
-	go func() {
-		defer close(jobs)
-		var scout *job
-		sent := 0
-		planned = l.pages(ctx, epochs, func(p *page) error {
-			for numbers := p.listed; ; {
-				j := l.cut(p, numbers)
-				j.weight = min(j.weight, allowed)
-				if err := room.Acquire(ctx, j.weight); err != nil {
-					return err
-				}
-				if sent++; sent == scouts+1 {
-					select {
-					case <-scout.done:
-					case <-ctx.Done():
-					}
-				} else if sent == 1 {
-					scout = j
-				}
-				jobs <- j
-				go l.work(ctx, j, horizon, false)
-				if numbers = numbers[len(j.numbers):]; len(j.numbers) == 0 {
-					return nil
-				}
-			}
-		})
-	}()
 	defer cancel()
-	for j := range jobs {
-		if <-j.done; err == nil {
-			if err = l.pass(ctx, j, horizon, each); err != nil {
-				cancel()
+	tasksAhead := max(min(8+2*runtime.GOMAXPROCS(0), 64)/l.Among, 2)
+	s := &sweep{life: l, horizon: horizon, tasks: make(chan *task, tasksAhead), pageAhead: make(chan struct{}, 1)}
+	s.roomSize = min(inFlight, l.account.share/memoryFor(1))
+	s.room = semaphore.NewWeighted(s.roomSize)
+
+	var planErr, passErr error
+	go func() {
+		defer close(s.tasks)
+		planErr = s.plan(ctx, epochs)
+	}()
+	// After an error the tasks that are under way are still waited for, to free their memory.
+	for t := range s.tasks {
+		<-t.done
+		if passErr == nil {
+			passErr = s.pass(ctx, t, each)
+		}
+		if passErr != nil {
+			cancel()
+		}
+		t.lease.release()
+		s.room.Release(min(t.weight, s.roomSize))
+		if len(t.numbers) == 0 {
+			<-s.pageAhead
+		}
+	}
+	if passErr != nil {
+		return passErr
+	}
+	return planErr
+}
+
+// plan surveys the range, cuts each page into tasks, and starts them as there is room.
+func (s *sweep) plan(ctx context.Context, epochs chain.Range) error {
+	var first *task
+	started := 0
+	return s.life.pages(ctx, epochs, func(p *page) error {
+		for numbers := p.listed; len(numbers) > 0; {
+			t := s.life.nextTask(p, numbers)
+			numbers = numbers[len(t.numbers):]
+			if started == 0 {
+				first = t
+			} else if started == scouts {
+				<-first.done
 			}
-		}
-		l.used.Add(-j.size)
-		room.Release(j.weight)
-	}
-	if err != nil {
-		return err
-	}
-	return planned
-}
-
-// cut makes a job of the first few epochs.
-func (l *life) cut(p *page, numbers []uint32) *job {
-	j := &job{page: p, done: make(chan struct{})}
-	for len(j.numbers) < len(numbers) {
-		x := p.extent(numbers[len(j.numbers)])
-		if l.Sealed {
-			x.entries = 0
-		}
-		weight := min(int64(x.entries)*l.entrySize.Load(), chain.MaxEpochBytes) + int64(min(x.parts, chain.MaxEpochBatches))*batchCost + epochCost
-		if j.weight > 0 && j.weight+weight > chunkSize {
-			break
-		}
-		j.weight, j.numbers = j.weight+weight, numbers[:len(j.numbers)+1]
-	}
-	return j
-}
-
-func (l *life) work(ctx context.Context, j *job, horizon uint32, urgent bool) {
-	defer close(j.done)
-	if len(j.numbers) == 0 {
-		return
-	}
-	c := &chunk{life: l, page: j.page, horizon: horizon, urgent: urgent, alone: urgent && len(j.numbers) == 1}
-	var dossiers []*judge.Dossier
-	if dossiers, j.err = c.run(ctx, j.numbers); len(dossiers) == 0 {
-		return
-	}
-	var entries, bytes int
-	for _, d := range dossiers {
-		if _, n, size := d.Opened(); !l.Sealed {
-			entries, bytes = entries+n, bytes+size
-		}
-		d.Turnout = d.Min(j.page.turnout)
-		j.items = append(j.items, item{Dossier: d})
-	}
-	j.items[len(j.items)-1].arena = &c.court.Arena
-	if j.size = int64(bytes + 48*entries); entries > 0 {
-		l.entrySize.Store(int64(bytes / entries))
-	}
-	l.used.Add(j.size)
-}
-
-// pass hands on a job's dossiers, and does now what did not fit into memory before.
-func (l *life) pass(ctx context.Context, j *job, horizon uint32, each func(item) error) error {
-	if len(j.numbers) == 0 {
-		j.page.close()
-		return each(item{Dossier: &judge.Dossier{Turnout: j.page.turnout}, dense: j.page.dense})
-	}
-	rest, part := j.numbers, j
-	for {
-		if part.err != nil {
-			return part.err
-		}
-		for _, it := range part.items {
-			if err := each(it); err != nil {
+			started++
+			if err := s.room.Acquire(ctx, min(t.weight, s.roomSize)); err != nil {
 				return err
 			}
+			s.tasks <- t
+			go s.workAhead(ctx, t)
 		}
-		if rest = rest[len(part.items):]; len(rest) == 0 {
-			return nil
+
+		// Listings take memory too, so no more than two pages exist at a time.
+		s.pageAhead <- struct{}{}
+		end := &task{page: p, done: make(chan struct{})}
+		close(end.done)
+		s.tasks <- end
+		return nil
+	})
+}
+
+// nextTask makes a task of the first few epochs.
+func (l *life) nextTask(p *page, numbers []uint32) *task {
+	t := &task{page: p, done: make(chan struct{})}
+	most := min(chunkSize, l.account.share/4)
+	for i, number := range numbers {
+		weight := l.weigh(p.extent(number))
+		if i > 0 && t.weight+weight > most {
+			break
 		}
-		next := l.cut(j.page, rest)
-		if part != j && len(part.items) == 0 {
-			next.numbers = rest[:1]
+		t.weight += weight
+		t.numbers = numbers[:i+1]
+	}
+	return t
+}
+
+// weigh estimates the memory that an epoch takes, as if it had no rivals.
+func (l *life) weigh(x extent) int64 {
+	weight := epochCost + int64(min(x.parts, chain.MaxEpochBatches))*batchCost
+	if !l.Sealed {
+		weight += min(int64(x.entries)*l.entrySize.Load(), chain.MaxEpochBytes)
+	}
+	return weight
+}
+
+// workAhead does what it can of a task within the job's own share of the memory.
+func (s *sweep) workAhead(ctx context.Context, t *task) {
+	defer close(t.done)
+	share := s.life.account.share
+	if memoryFor(t.weight) <= share {
+		t.result, t.err = s.runChunk(ctx, t.page, t.numbers, share)
+	}
+}
+
+func (s *sweep) runChunk(ctx context.Context, p *page, numbers []uint32, limit int64) (result, error) {
+	c := &chunk{life: s.life, page: p, horizon: s.horizon, limit: limit}
+	r, err := c.run(ctx, numbers)
+	var entries, bytes int
+	for _, d := range r.dossiers {
+		_, n, size := d.Opened()
+		entries += n
+		bytes += size
+	}
+	if entries > 0 && !s.life.Sealed {
+		s.life.entrySize.Store(int64(bytes/entries + judge.EntrySize))
+	}
+	return r, err
+}
+
+// pass hands on a task's dossiers, and does now what could not be done ahead.
+func (s *sweep) pass(ctx context.Context, t *task, each func(item) error) error {
+	if len(t.numbers) == 0 {
+		return s.endPage(t.page, each)
+	}
+	if t.err != nil {
+		return t.err
+	}
+	if err := t.page.passOn(t.result, each); err != nil {
+		return err
+	}
+	rest := t.numbers[len(t.dossiers):]
+	t.lease.release()
+	t.result = result{}
+
+	for len(rest) > 0 {
+		r, err := s.workNow(ctx, t.page, rest)
+		if err != nil {
+			return err
 		}
-		part = next
-		l.work(ctx, part, horizon, true)
-		l.used.Add(-part.size)
+		err = t.page.passOn(r, each)
+		r.lease.release()
+		if err != nil {
+			return err
+		}
+		rest = rest[len(r.dossiers):]
+	}
+	s.life.account.repayIfPossible()
+	return nil
+}
+
+func (p *page) passOn(r result, each func(item) error) error {
+	for _, d := range r.dossiers {
+		d.Turnout = d.Min(p.turnout)
+		it := item{d, r.lease}
+		p.anySigned = p.anySigned || it.signed()
+		if err := each(it); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// endPage passes on the turnout for the epochs of a page that nobody listed.
+func (s *sweep) endPage(p *page, each func(item) error) error {
+	p.close()
+	if !p.anySigned {
+		// Liars can list epochs that do not exist up to the head that they claim.
+		s.life.examineSoon(p.listers())
+	}
+	return each(item{Dossier: &judge.Dossier{Turnout: p.turnout}})
+}
+
+// workNow settles at least the first of some epochs. Everything waits for it, so it
+// borrows the memory that it needs, and then asks for less and less at a time.
+func (s *sweep) workNow(ctx context.Context, p *page, numbers []uint32) (result, error) {
+	account := s.life.account
+	t := s.life.nextTask(p, numbers)
+	numbers = t.numbers
+	for loan := loanFor(t.weight); ; {
+		if err := account.borrow(ctx, loan); err != nil {
+			return result{}, err
+		}
+		r, err := s.runChunk(ctx, p, numbers, account.limit())
+		switch {
+		case err != nil || len(r.dossiers) > 0:
+			return r, err
+		case len(numbers) > 1:
+			numbers = numbers[:1]
+		case r.noRoom && account.loan < largestLoan:
+			loan = account.loan + 1
+		default:
+			if err := account.borrow(ctx, largestLoan); err != nil {
+				return result{}, err
+			}
+			return s.life.readInSlices(ctx, p, numbers[0], s.horizon)
+		}
 	}
 }

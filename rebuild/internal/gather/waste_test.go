@@ -16,9 +16,8 @@ import (
 
 const (
 	justInTime = patience - time.Second
-	// bound is what liars may add whose answers take up to the patience: their two
-	// accounts, the free failure, and the last fetch of each account, with its tries.
-	bound = (maxMisled + maxLost + 3*maxTries) * patience
+	// bound is what liars may add whose answers take up to the patience.
+	bound = 17 * patience
 )
 
 func hangUp(*call) error { return io.EOF }
@@ -146,7 +145,7 @@ func TestSlowHoldersAreNeverGivenUpOn(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := s.rebuild(t, append(holders, group{3, liar}, group{3, empty})...)
-			if r.entries != len(s.epochs) || r.heard < disperse.Quorum || r.took < maxLost*patience {
+			if r.entries != len(s.epochs) || r.heard < disperse.Quorum || r.took < 6*patience {
 				t.Errorf("%d of %d entries, on the word of %d servers, after %v", r.entries, len(s.epochs), r.heard, r.took)
 			}
 		})

@@ -9,7 +9,8 @@ import (
 	"github.com/shardwitness/shardwitness/internal/trust"
 )
 
-// maxHeaders bounds what one server may offer of one epoch.
+// maxHeaders bounds what one server may offer to one case. An honest server can hold
+// more of an epoch than that, which then takes a case for each slice of it.
 const maxHeaders = 4 * chain.MaxEpochBatches
 
 // Batches are decoded in groups that fit into the processor's nearest cache.
@@ -23,6 +24,7 @@ const (
 type Case struct {
 	court    *Court
 	epoch    uint32
+	indexes  chain.Range // of the batches that it is about
 	branches []*branch
 	byIndex  []*candidate // each heads a list of rivals
 	fresh    bool         // headers or checkpoints came since the last try
@@ -35,6 +37,13 @@ type Case struct {
 	Wrong disperse.Set
 	// Excess is the servers that offered too much for all of it to be looked at.
 	Excess disperse.Set
+	// Liars is the servers that offered what no honest one does, whatever a thief has given
+	// it: something that has no place, a batch twice, or a batch without its checkpoint.
+	Liars disperse.Set
+	// Reached is the first index of the last run that was taken from each server.
+	Reached [disperse.Servers]uint32
+	// Starved means that the court had no room for something. The case must not be closed.
+	Starved bool
 }
 
 type branch struct {
@@ -60,10 +69,19 @@ type candidate struct {
 	offered, tried disperse.Set
 	wrong          disperse.Set
 	decoded        bool
+	hasRoom        bool // to be opened
 }
 
 // NewCase opens the case of one epoch.
-func (c *Court) NewCase(epoch uint32) *Case { return &Case{court: c, epoch: epoch} }
+func (c *Court) NewCase(epoch uint32) *Case {
+	return &Case{court: c, epoch: epoch, indexes: chain.Everything}
+}
+
+// Restrict makes c the case of one slice of its epoch. Other batches are passed over.
+func (c *Case) Restrict(indexes chain.Range) { c.indexes = indexes }
+
+// Headers returns how many headers a server has offered.
+func (c *Case) Headers(server int) int { return c.headers[server] }
 
 // AddCheckpoint takes what a server offers as the epoch's checkpoint, and its key share.
 func (c *Case) AddCheckpoint(server int, raw []byte, keyShare *disperse.Secret) {
@@ -125,6 +143,7 @@ func (c *Case) branch(hash chain.Hash) *branch {
 // AddJunk notes that a server offered something that has no place at all.
 func (c *Case) AddJunk(server int) {
 	c.Wrong = c.Wrong.With(server)
+	c.Liars = c.Liars.With(server)
 	c.unplaced++
 }
 
@@ -135,17 +154,35 @@ func (c *Case) AddRun(server int, run []byte) {
 		c.AddJunk(server)
 		return
 	}
-	if c.headers[server] += len(shares); c.headers[server] > maxHeaders {
+	if c.branch(shares[0].Checkpoint) == nil {
+		c.Liars = c.Liars.With(server) // a server sends its checkpoints first
+	}
+	first := shares[0].Index
+	shares = slices.DeleteFunc(shares, func(s chain.Share) bool { return !c.indexes.Has(s.Index) })
+	if len(shares) == 0 || c.Starved {
+		return
+	}
+	c.headers[server] += len(shares)
+	if c.headers[server] > maxHeaders {
 		c.Excess = c.Excess.With(server)
 		return
 	}
-	if n := int(shares[len(shares)-1].Index) + 1; n > len(c.byIndex) {
-		c.byIndex = append(c.byIndex, make([]*candidate, n-len(c.byIndex))...)
+	c.Reached[server] = first
+	if more := int(shares[len(shares)-1].Index) + 1 - len(c.byIndex); more > 0 {
+		if !c.mayTake(more * pointerSize) {
+			return
+		}
+		c.byIndex = append(c.byIndex, make([]*candidate, more)...)
 	}
 	for i := range shares {
 		c.addShare(server, &shares[i])
 	}
 	c.fresh = true
+}
+
+func (c *Case) mayTake(bytes int) bool {
+	c.Starved = c.Starved || !c.court.mayTake(bytes)
+	return !c.Starved
 }
 
 // fingerprint hashes a header unless another server has offered the very same.
@@ -170,11 +207,16 @@ func (c *Case) addShare(server int, s *chain.Share) {
 	switch {
 	case k == nil && own >= 2*chain.MaxCandidates:
 		c.Excess = c.Excess.With(server)
+		c.Liars = c.Liars.With(server)
 		return
 	case k == nil:
+		if !c.mayTake(candidateSize) {
+			return
+		}
 		k = &c.court.Arena.candidates.take(1)[0]
 		k.SignedHeader, k.rival, c.byIndex[s.Index] = s.SignedHeader, c.byIndex[s.Index], k
 	case k.offered.Has(server):
+		c.Liars = c.Liars.With(server)
 		return
 	case k.branch == nil && s.Signature != k.Signature && !slices.Contains(k.signatures, s.Signature):
 		// A liar that answers first must not bury a true header under a false signature.
@@ -209,6 +251,9 @@ func (c *Case) all(yield func(*candidate) bool) {
 // to be thorough, it gives up at a batch that fails: more shares are needed then
 // anyway, and with them the rest takes fewer attempts.
 func (c *Case) Try(suspects disperse.Set, thorough bool) {
+	if c.Starved {
+		return
+	}
 	if c.fresh {
 		c.fresh = false
 		c.vouch()
@@ -232,6 +277,10 @@ func (c *Case) Try(suspects disperse.Set, thorough bool) {
 		if k.decoded || k.branch == nil || k.branch.opener == nil || k.offered == k.tried || k.offered.Len() < disperse.Needed {
 			continue
 		}
+		if !k.hasRoom && !c.mayTake(c.court.sizeOpened(&k.Header)) {
+			return
+		}
+		k.hasRoom = true
 		if len(group) == groupBatches || size >= groupBytes {
 			if !c.decode(group, suspects, thorough) {
 				return

@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"unsafe"
+
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/trust"
@@ -17,10 +19,48 @@ type Court struct {
 	// signed, and offered by four servers, passes as if it had opened.
 	Sealed bool
 	Arena  Arena // holds the dossiers' entries
+	// Room is asked before the court takes more memory, and may refuse. Nil never does.
+	Room func(bytes int) bool
 
+	prepaid int // bytes that Room has granted, and that are not taken yet
 	decoder disperse.Decoder
 	targets [groupBatches]disperse.Target
 	shares  []chain.Share
+}
+
+// The memory that one of each takes, besides its bytes.
+const (
+	EntrySize     = int(unsafe.Sizeof(chain.Entry{}))
+	candidateSize = int(unsafe.Sizeof(candidate{}))
+	pointerSize   = int(unsafe.Sizeof(&candidate{}))
+)
+
+// roomStep is the least that Room is asked for, so that it is not asked for every header.
+const roomStep = 32 << 10
+
+// mayTake reports whether there is room for so many more bytes, and books them if so.
+func (c *Court) mayTake(bytes int) bool {
+	if c.Room == nil {
+		return true
+	}
+	if bytes > c.prepaid {
+		step := max(bytes, roomStep)
+		if !c.Room(step) {
+			return false
+		}
+		c.prepaid += step
+	}
+	c.prepaid -= bytes
+	return true
+}
+
+// sizeOpened returns the memory that open takes for a batch.
+func (c *Court) sizeOpened(h *chain.Header) int {
+	size := int(h.Size) + int(h.Count)*EntrySize
+	if c.Evidence {
+		size += int(h.Size)
+	}
+	return size
 }
 
 func (c *Court) verify(checkpoint *chain.Checkpoint) bool {

@@ -119,7 +119,7 @@ func (s *sealed) askUntilSettled(t *testing.T, random *rand.Rand, liars, holders
 		p.Outlines[server], p.Fetched = s.outline(len(shares)), p.Fetched.With(server)
 	}
 	c.Try(0, true)
-	if d, _ := c.Close(p); !slices.Equal(lacks(d), []Lack{None}) || !d.Branches[0].Batches[0].Sound || d.Heard < disperse.Quorum || c.Wrong&^liars != 0 {
+	if d := c.Close(p); !slices.Equal(lacks(d), []Lack{None}) || !d.Branches[0].Batches[0].Sound || d.Heard < disperse.Quorum || c.Wrong&^liars != 0 {
 		t.Fatalf("holders %010b: lacks %v, %+v, blamed %010b", holders, lacks(d), d.Turnout, c.Wrong)
 	}
 }
@@ -176,7 +176,7 @@ func TestABadlySignedLastHeaderHidesNothing(t *testing.T) {
 		s.offer(c, server, shares)
 	}
 	c.Try(0, true)
-	d, _ := c.Close(allAnswered())
+	d := c.Close(allAnswered())
 	if !slices.Equal(lacks(d), []Lack{None, None, None}) || !slices.Equal(d.Forged, []chain.Range{{First: 4, Last: 5}}) ||
 		!slices.Equal(d.Rejected, []Rejection{{7, 10, 20}}) {
 		t.Fatalf("lacks %v, forged %v, rejected %v", lacks(d), d.Forged, d.Rejected)
@@ -246,7 +246,7 @@ func (s *sealed) dossier(court *Court, runs *[disperse.Servers][]byte) *Dossier 
 		}
 	}
 	c.Try(0, true)
-	d, _ := c.Close(allAnswered())
+	d := c.Close(allAnswered())
 	return d
 }
 

@@ -19,7 +19,7 @@ type Poll struct {
 	Fetched  disperse.Set                     // have sent all that they are going to
 	Usable   disperse.Set                     // were past starting when they were asked
 	Ready    disperse.Set                     // were caught up, too
-	// Doubted is up to three servers that are asked only for shares that are missing,
+	// Doubted is the servers that are asked only for shares that are missing,
 	// and no longer to explain their outlines.
 	Doubted disperse.Set
 	// Horizon is the last index that can have been saved when the rebuild began.
@@ -90,12 +90,7 @@ func (p *Poll) without(checkpoint chain.Hash, index uint32) disperse.Set {
 // or beyond the reach of all who remain.
 func (c *Case) Wanted(p *Poll) (wanted disperse.Set) {
 	if heard := c.heard(p); (heard & p.Usable).Len() < disperse.Quorum {
-		wanted = disperse.Everyone &^ heard
-		for server := range p.Doubted.All() {
-			if p.Outlines[server] != nil {
-				wanted &^= 1 << server
-			}
-		}
+		wanted = disperse.Everyone &^ heard &^ p.Doubted
 	}
 	seek := func(offered disperse.Set, checkpoint chain.Hash, index uint32) {
 		if could := disperse.Everyone &^ p.without(checkpoint, index); (offered | could).Len() >= disperse.Needed {
@@ -116,11 +111,10 @@ func (c *Case) Wanted(p *Poll) (wanted disperse.Set) {
 }
 
 // Close ends the case, after a thorough try. The dossier has no branches if
-// nothing was signed. Close also returns, for each server, what it has made up:
-// unsigned checkpoints, and headers under no signed one, that fewer than four offered.
-func (c *Case) Close(p *Poll) (d *Dossier, invented [disperse.Servers]int) {
+// nothing was signed.
+func (c *Case) Close(p *Poll) *Dossier {
 	heard := c.heard(p)
-	d = &Dossier{Life: c.court.Stream.Life, Epoch: c.epoch, Turnout: Turnout{(heard & p.Usable).Len(), (heard & p.Ready).Len()}}
+	d := &Dossier{Life: c.court.Stream.Life, Epoch: c.epoch, Turnout: Turnout{(heard & p.Usable).Len(), (heard & p.Ready).Len()}}
 	for _, br := range c.branches {
 		if !br.unlocked {
 			br.Lack = lackOf(br.offered, p.Ready&p.without(br.Hash, 0))
@@ -142,7 +136,8 @@ func (c *Case) Close(p *Poll) (d *Dossier, invented [disperse.Servers]int) {
 		slices.SortFunc(br.Batches, compareBatches)
 	}
 	c.court.witness(d)
-	return d, c.reject(d)
+	c.reject(d)
+	return d
 }
 
 func compareBatches(a, b *Batch) int {
@@ -164,15 +159,7 @@ func (k *candidate) lack(p *Poll) Lack {
 }
 
 // reject fills in what was offered and did not pass.
-func (c *Case) reject(d *Dossier) (invented [disperse.Servers]int) {
-	charge := func(servers disperse.Set, each func(server int) int) {
-		if servers.Len() < disperse.Needed {
-			for server := range servers.All() {
-				invented[server] += each(server)
-			}
-		}
-	}
-	charge(c.forgers, func(server int) int { return c.checkpoints[server] })
+func (c *Case) reject(d *Dossier) {
 	d.forge(0, c.forgers)
 	whole := Rejection{Count: c.unplaced}
 	for _, br := range c.branches {
@@ -194,10 +181,7 @@ func (c *Case) reject(d *Dossier) (invented [disperse.Servers]int) {
 				continue
 			}
 			forgers, r.Count = forgers|k.offered, r.Count+uint64(k.offered.Len())
-			// Under a signed checkpoint, a thief's tickets get any header past an honest server.
-			if br := c.branch(k.Checkpoint); br == nil {
-				charge(k.offered, func(int) int { return 1 })
-			} else if r.First == 0 && k.Within(br.Checkpoint.FirstSeq) {
+			if br := c.branch(k.Checkpoint); br != nil && r.First == 0 && k.Within(br.Checkpoint.FirstSeq) {
 				r.First, r.Last = k.FirstSeq, k.NextSeq()-1 // where it claims to belong
 			}
 		}
@@ -207,17 +191,20 @@ func (c *Case) reject(d *Dossier) (invented [disperse.Servers]int) {
 			d.addRejection(r)
 		}
 	}
-	return invented
 }
 
 func (d *Dossier) forge(index uint32, by disperse.Set) {
-	if by.Len() < disperse.Needed {
-		return
+	if by.Len() >= disperse.Needed {
+		d.addForged(chain.Only(index))
 	}
-	if n := len(d.Forged); n > 0 && d.Forged[n-1].Last+1 == index {
-		d.Forged[n-1].Last = index
+}
+
+// addForged adds those of some indexes that come after all that are there.
+func (d *Dossier) addForged(indexes chain.Range) {
+	if n := len(d.Forged); n > 0 && indexes.First <= d.Forged[n-1].Last+1 {
+		d.Forged[n-1].Last = max(d.Forged[n-1].Last, indexes.Last)
 	} else {
-		d.Forged = append(d.Forged, chain.Only(index))
+		d.Forged = append(d.Forged, indexes)
 	}
 }
 

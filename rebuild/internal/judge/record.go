@@ -112,7 +112,7 @@ func (c *Court) readBranch(r *codec.Reader, epoch uint32) (*Branch, error) {
 	if br.borrowed = chain.ReadReceipts(r); len(br.borrowed) > 0 {
 		br.Witness = c.note(nil, checkpoint.ClusterVersion, br.Hash, br.borrowed)
 	}
-	for i := range r.Count(disperse.Servers*maxHeaders, chain.HeaderSize) {
+	for i := range r.Count(disperse.Servers*(chain.MaxHeldBatches+maxHeaders), chain.HeaderSize) {
 		b := &c.Arena.candidates.take(1)[0].Batch
 		b.Read(r)
 		if b.Lack = Lack(r.U8(uint8(Awaited))); b.Lack == None {
