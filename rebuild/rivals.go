@@ -131,7 +131,10 @@ func (l *life) takeBatches(d *judge.Dossier, br *judge.Branch) error {
 		}
 		if b != nil {
 			l.hole.forged = l.hole.forged || forgedBetween(d, l.position.Index, b.Index)
-			l.bridge(b.FirstSeq, b.MinTime, forked || slices.Contains(l.tips, b.Prev))
+			// The hash alone is no link: a thief has the header key, and could chain past a
+			// batch that has notes and no entries. Its index is bound to its ciphertext.
+			linked := slices.Contains(l.tips, b.Prev) && b.Index == l.position.Index+1
+			l.bridge(b.FirstSeq, b.MinTime, forked || linked)
 			if forked {
 				l.fork(br, rest)
 				return nil

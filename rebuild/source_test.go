@@ -44,6 +44,16 @@ func TestASourceNoteCannotBeTakenOutWithoutAFinding(t *testing.T) {
 		s.begin().batch(3, chain.Stop)
 		s.without(at(1, 2)).run(t, chain.Whole, nil).is(t, "open; valid 1-6; open-end 4")
 	})
+	// The thief has the header key and the keys of the batches to come. A batch
+	// without entries has used no number that would be missed.
+	t.Run("the next batch is chained past it", func(t *testing.T) {
+		s := host(t).begin().batch(3, chain.More)
+		before := s.Tip.Batch
+		s.batch(0, chain.More, emptied)
+		s.Epoch.Signer.Prev = before
+		s.batch(3, chain.Stop)
+		s.without(at(1, 2)).run(t, chain.Whole, nil).is(t, "damaged; valid 1-6; gap 4")
+	})
 	// The thief deletes an epoch from the spool before any server has seen it, and
 	// chains the next one to the clean stop before it.
 	t.Run("its whole epoch is passed over", func(t *testing.T) {

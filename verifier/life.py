@@ -302,7 +302,8 @@ class Life:
             if not holder:
                 continue
             self.forged |= forged_before(index)
-            self.bridge(holder.first_seq, holder.min_time, forks or holder.prev in self.tips)
+            linked = holder.prev in self.tips and index == self.position[1] + 1
+            self.bridge(holder.first_seq, holder.min_time, forks or linked)
             if forks:
                 self.fork(br, [b for b in br.batches if b.index >= index])
                 return
