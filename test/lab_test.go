@@ -67,6 +67,14 @@ func TestEveryKindOfFaultUnderLoad(t *testing.T) {
 	}
 }
 
+func TestHostsWithFullDisksLoseNothingThatTheyAccepted(t *testing.T) {
+	t.Parallel()
+	s := playWorkload(t, 0, "../workloads/full-spools.json")
+	if s.Refused == 0 || s.Saved+s.Refused != s.Offered || s.Verdicts["intact"] != 8 {
+		t.Errorf("want every entry saved or refused, some refused, and every stream stopped cleanly: %+v", s)
+	}
+}
+
 func TestKillingAllServersAndHostsLosesNothingSaved(t *testing.T) {
 	t.Parallel()
 	s := playWorkload(t, 0, "--hosts-per-emitter", "1", smallWorkload(t, `"duration_s": 6, "faults": [

@@ -83,7 +83,7 @@ After a crash the same command goes on, and leaves out what was due meanwhile.`,
 		if groups := config.Workload.Groups(); *group >= len(groups) {
 			return fmt.Errorf("the workload has only %d groups", len(groups))
 		} else if *group >= 0 {
-			hosts = groups[*group].Hosts
+			hosts, config.Faults = groups[*group].Hosts, groups[*group].Faults
 		}
 		config.Hosts, config.Part, config.Records = slice.Take(hosts), slice.Part(*group), records(config.Cluster)
 		config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))

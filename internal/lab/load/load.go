@@ -42,6 +42,7 @@ type Config struct {
 	Cluster  *cluster.Cluster
 	Workload *workload.Workload
 	Hosts    []int
+	Faults   []int  // of the workload, that befall these hosts
 	Records  string // a folder
 	Part     string // names these hosts' records in it
 	Buffered bool   // as in record.Create
@@ -57,6 +58,7 @@ type loader struct {
 	plan     *workload.Plan
 	record   *record.Writer
 	heap     *heap
+	machine  fillingMachine
 	numbers  map[string]int // of the hosts, by name
 	emitters []*emitter.Emitter
 	lastSave atomic.Int64 // Unix microseconds
@@ -72,6 +74,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	for _, host := range l.Hosts {
 		l.numbers[workload.HostName(host)] = host
 	}
+	for _, i := range l.Faults {
+		if fault := l.Workload.Faults[i]; fault.Do == workload.Full {
+			l.machine.periods = append(l.machine.periods, fault.Period)
+		}
+	}
 	starts, err := l.createRecord()
 	if err != nil {
 		return err
@@ -81,6 +88,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
+	l.machine.start.Store(&begin.Start)
 	l.record.Begin(begin)
 	stopWatching := l.watch(ctx, begin.Start)
 	defer stopWatching()
@@ -143,6 +151,9 @@ func (l *loader) open(ctx context.Context) error {
 	l.emitters = make([]*emitter.Emitter, len(groups))
 	return together(len(groups), func(i int) (err error) {
 		config := emitter.Config{ClusterFile: l.Cluster.File(), Buffer: l.Buffer, Linger: l.Linger, Logger: l.Logger, OnSaved: l.saved, OnAck: l.acknowledged}
+		if len(l.machine.periods) > 0 {
+			config.Machine = &l.machine
+		}
 		for _, host := range groups[i] {
 			config.Identities = append(config.Identities, l.Cluster.Host(workload.HostName(host)))
 		}

@@ -80,8 +80,10 @@ func (r *run) startLoads(ctx context.Context) error {
 	}
 	for i, g := range w.Groups() {
 		of := min(max(processes*len(g.Hosts)/w.Hosts, 1), len(g.Hosts))
+		// A load process fills its own disk.
+		killers := slices.DeleteFunc(slices.Clone(g.Faults), func(i int) bool { return w.Faults[i].Do == workload.Full })
 		for index := range of {
-			l := &loadProcess{run: r, group: i, slice: workload.Slice{Index: index, Of: of}, faults: g.Faults}
+			l := &loadProcess{run: r, group: i, slice: workload.Slice{Index: index, Of: of}, faults: killers}
 			if err := l.launch(ctx, "-"); err != nil {
 				return err
 			}

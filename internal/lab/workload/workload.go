@@ -218,7 +218,7 @@ func (w *Workload) Check() error {
 		choose("do", &f.Do, Kill, Pause, Cut, Wipe, Rollback, Hostile, Damage, Clock, Full, Attack)
 		hasVictims := len(f.Servers) > 0 || f.HostShare > 0 || f.Do == Attack
 		need(areServers(f.Servers) && within(f.HostShare, 1) && hasVictims, "fault %d needs different servers from 0 to 9, or a host_share up to 1", i)
-		need(f.HostShare == 0 || f.Do == Kill, "fault %d: hosts can only be killed", i)
+		need(f.HostShare == 0 || f.Do == Kill || f.Do == Full, "fault %d: hosts can only be killed, or have their disks filled", i)
 		need(!w.WithinBudget || !f.CountsAsFaulty() || len(f.Servers) <= disperse.Liars, "fault %d cannot stay within the budget of three servers", i)
 		if f.Do == Hostile {
 			choose("how", &f.How, lies...)
