@@ -21,6 +21,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [emitter-cost.md](emitter-cost.md) | Busy, idle and quiet emitters, and servers that come back |
 | [linger.md](linger.md) | How long a batch waits |
 | [inputs.md](inputs.md) | Keep the bytes, answer only once saved |
+| [host.md](host.md) | Room on the disk, positions that confirm no guess, slowing the loudest input, and hostile servers |
 | [baseline.md](baseline.md) | The version that all others are measured against |
 | [one-machine.md](one-machine.md) | Where the write path's CPU goes |
 | [real-machines.md](real-machines.md) | 40,000 hosts, three sites, and the knee |

@@ -154,6 +154,33 @@ Found by the re-keying runbook's test, once, on a loaded machine. *Cause, from i
 the server, `Close` waited only for those that were connected, and the test turned six others off before repair had run.
 *Fix:* `Close` dials every server once more, and waits up to five seconds for those that keep answering.
 
+### With a full disk, accepted entries were lost and said to be in the spool
+
+*Cause:* room was reserved in the buffer and not on the disk, and `emit` printed its usual message whatever `Close` said. *Fix:*
+the spool takes its blocks first ([host.md](host.md)). If a file system loses them all the same, the entries are counted and the
+exit code is 1 (`TestWhatIsAcceptedHasItsRoomOnTheDisk`, `TestEntriesThatADiskLosesAfterAllAreCounted`, `disks/spool.txtar`). The
+test also showed that a run which had saved everything failed if `receipts.pem` found no room.
+
+### The spool confirmed guesses at saved text
+
+*Cause:* a followed file's position had CRCs of its first KiB and of its last line, and a journal's cursor has a hash of its record.
+*Fix:* positions count lines, and cursors lose the hash (`TestAPositionTellsNothingOfTheText`, `TestACursorLosesItsHash`).
+
+### A log that was emptied left no trace in the stream
+
+*Cause:* the emitter only warned, in a log that the intruder also had. *Fix:* source notes (R25, `TestTroubleWithAnInputIsAFinding`).
+
+### Three servers could take 250 MB and three cores of an emitter
+
+*Cause:* cluster files that were nothing new were read as fast as they came, at 4 MiB each. Refused offers were made again without
+a limit, and every batch that a silent server lacked was remembered for as long as the spool had room. *Fix:* see
+[host.md](host.md) (`TestThreeServersGetLittleOfAnEmitter`, `TestBatchesThatServersLackAreForgottenOldestFirst`).
+
+### `saved_through` named entries that had been given up
+
+*Cause:* it followed the position in the stream, which also passes batches whose epoch has expired. *Fix:* it moves only with
+entries that are saved, in this run and the next, and `GivenUp` counts the others (`TestEntriesThatWereGivenUpAreNotCalledSaved`).
+
 ## The store
 
 ### A log cut inside a commit's padding lost records in silence
@@ -298,11 +325,12 @@ Unicode tables do not call graphic; the specification and the second verifier es
 were equal, but a third party could not reproduce the report's hash, and a new Unicode version would have changed it. All three
 now have one fixed list. (`TestHonestServers` in `test/verifier` gives both verifiers every character.)
 
-### A thief could destroy whole epochs that were not yet saved, and the stream was intact
+### A thief could destroy notes, or whole epochs, that were not yet saved, and the stream was intact
 
 Found by asking how a thief could get rid of a source note. *Cause:* a rebuild followed the hashes that chain one checkpoint to
 the last, and never looked at their numbers. A thief who kept an epoch from the servers could delete it from the spool, and chain
-the next to the clean end of the one before. *Fix:* passing over an epoch's number is an open end, in both verifiers
+the next to the clean end of the one before. With the header key, the same could be done to a batch that had notes and no entries.
+*Fix:* passing over an epoch's number is an open end, and passing over a batch's is a gap, in both verifiers
 (`TestASourceNoteCannotBeTakenOutWithoutAFinding`).
 ### A search of the JSON lines missed `<script>` and `0>&1`
 
@@ -412,6 +440,12 @@ Found by the outside check, which read each change to a landed test. Expiry was 
 half, though it leaves 47%. A status with servers paused could be asked for until it was right. Both are as they were.
 The checker's independence was a search for two strings, while it shared the product's cluster id and names of findings.
 Now one file of it knows the product, and `TestTheCheckerStandsApart` lists what that file may take.
+
+### Three more tests had been shrunk, and one of them could not fail
+
+Commit 586a1b1 cut the sizes of three emitter tests without saying so. They are back. `TestDeafServersDoNotHoldUpAStream` passed even
+with `Emitter.mu` held over the last flush of a round, since the kernel took all that was written. It now also runs over connections
+whose writes wait for ever, and fails with that change.
 
 ### A test put the liars first by 50 ms
 

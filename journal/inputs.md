@@ -70,6 +70,7 @@ its original bytes beside the JSON when that cannot hold everything.
 Inodes are reused, and `copytruncate` keeps the inode while the lines move to another. A position therefore has checksums
 of the file's start and of the last line read, and they are checked after every read, since a truncated file can be longer
 than the old offset again by the next look. Rotated files are ordered by time, because some tools count up and others down.
+The checksums are now kept [only in memory](host.md#a-position-that-confirms-no-guess).
 
 ## journalctl: a second wrong guess
 

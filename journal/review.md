@@ -62,7 +62,8 @@ Reasoned, not built.
   signatures in every epoch, or read a whole life for a window. That costs time, in a run that is incomplete anyway.
 - A rebuild looks at 32,768 headers of one epoch from a server, and a thief with three servers can give honest ones 57,344.
   The true batches come first, but the verdict is then at best incomplete.
-- `HostStats.SavedThrough` passes over batches of an earlier run that were given up as expired. `OnSaved` and `Wait` do not.
+- `HostStats.SavedThrough` passed over batches of an earlier run that were given up as expired. That is
+  [fixed](bugs.md#saved_through-named-entries-that-had-been-given-up).
 
 # A second review, after the work on speed
 

@@ -121,8 +121,11 @@ func (o *emitOptions) run(cmd *cobra.Command, log *slog.Logger) error {
 
 	err = o.feed(cmd.Context(), inputs, e)
 	s := e.Hosts()[0].Stats()
-	fmt.Fprintf(cmd.OutOrStdout(), `{"accepted": %d, "saved": %d, "refused": %d, "saved_through": %d}`+"\n",
-		s.Accepted, s.Saved, s.Refused, s.SavedThrough)
+	counts := fmt.Sprintf(`"accepted": %d, "saved": %d, "refused": %d, "saved_through": %d`, s.Accepted, s.Saved, s.Refused, s.SavedThrough)
+	if s.GivenUp > 0 {
+		counts += fmt.Sprintf(`, "given_up": %d`, s.GivenUp)
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "{%s}\n", counts)
 	return err
 }
 
