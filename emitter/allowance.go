@@ -59,6 +59,16 @@ func (m *meter) admits(cost int64, loudness float64, behind bool) bool {
 	return burst-m.spent >= float64(cost)+mustLeave
 }
 
+// overfillsBacklog reports whether a slowed host has to hold an entry back because
+// of what it has unsaved, whatever its meter says. The servers may be slower than
+// the allowance, and all that a flood piles up delays the entries after it. Past
+// the limit each input keeps a trickle, so that the host is never silenced.
+func overfillsBacklog(rate, unsaved, cost int64, loudness float64) bool {
+	limit := max(float64(rate)*slowedBacklog.Seconds(), leastSlowedBacklog)
+	trickle := max(float64(rate)/trickleShare, leastTrickle)
+	return float64(unsaved) > limit && loudness+float64(cost) > trickle
+}
+
 // refilledBy returns the Unix time by which the whole burst is back. It goes on
 // the disk, so it is in whole seconds: anything finer would tell an entry's length.
 func (m *meter) refilledBy() int64 {
@@ -122,7 +132,8 @@ func (h *Host) withinAllowance(in *Input, cost int64, now time.Time) bool {
 	behind := h.isBehind()
 	h.meter.refill(now, behind)
 	in.loudness.fade(now)
-	if h.meter.admits(cost, in.loudness.rate, behind) {
+	tooMuchUnsaved := overfillsBacklog(h.allowedRate.Load(), h.unsavedBytes.Load(), cost, in.loudness.rate) && h.isSlowed()
+	if !tooMuchUnsaved && h.meter.admits(cost, in.loudness.rate, behind) {
 		return true
 	}
 	h.heldBackUntil.Store(int64(h.e.uptime() + slowedLasts))

@@ -278,3 +278,35 @@ func TestEntriesThatWereGivenUpAreNotCalledSaved(t *testing.T) {
 		t.Errorf("the next entry has the number %d", last)
 	}
 }
+
+// R27. A host is slowed, and then its servers stall. The flood must not pile up in
+// front of the entries that matter.
+func TestASlowedHostKeepsLittleUnsaved(t *testing.T) {
+	t.Parallel()
+	w := tightWorld(t)
+	w.puppets(honest, 0, 1, 2, 3, 4, 5, 6)
+	c := w.config("a")
+	var ahead atomic.Int64
+	began := time.Now()
+	c.Now = func() time.Time { return began.Add(time.Duration(ahead.Load())) }
+	c.Linger = 100 * time.Millisecond
+	e := w.open(c)
+	h := e.Hosts()[0]
+	loud, quiet := h.Input("udp"), h.Input("auth")
+	floodUntilRefused := func() {
+		for err := error(nil); err == nil; {
+			_, err = loud.Append(make([]byte, 4<<10))
+		}
+	}
+	floodUntilRefused()
+	w.save(h, nil)
+	w.stop(6)
+	for range 120 {
+		ahead.Add(int64(100 * time.Millisecond))
+		floodUntilRefused()
+		must(quiet.Append([]byte("a login")))(t)
+	}
+	if unsaved := e.Stats().UnsavedBytes; unsaved > 5*allowedRate {
+		t.Errorf("after twelve seconds of flood, %d bytes are unsaved", unsaved)
+	}
+}

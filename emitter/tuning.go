@@ -10,6 +10,14 @@ const (
 	behindAfter        = 2500 * time.Millisecond
 	savedUpWhileBehind = 2 * time.Second
 
+	// With slowedBacklog of its allowance unsaved, a slowed host takes only a trickle
+	// from each input. The least values are for allowances so small that a single
+	// checkpoint, or a single line, would pass them.
+	slowedBacklog      = 4 * time.Second
+	leastSlowedBacklog = 32 << 10
+	trickleShare       = 32 // of the rate
+	leastTrickle       = 2 << 10
+
 	// largestReserve is as much of a burst as is ever kept from loud inputs. It has
 	// room for the largest entry.
 	largestReserve = 2 << 20

@@ -70,6 +70,10 @@ granted. New offers now queue behind older ones that were put off.
 The rule asks for at most five seconds unsaved, and also that a host is never silenced. After a long outage the two conflict. The
 host then takes half its rate until the backlog is down, so a quiet input is heard and the backlog shrinks.
 
+We thought that this kept the five seconds. Under the race detector on a loaded machine it did not: servers that are merely slow
+claim nothing, and the flood piled up at the allowed rate. A slowed host now looks at its backlog too, and past four seconds leaves each
+input a trickle (`TestASlowedHostKeepsLittleUnsaved`).
+
 ## What three servers can get out of an emitter
 
 A real `emit` took 64 MB of lines as fast as it could, and then 50 a second for 4 s (`TestThreeServersGetLittleOfAnEmitter`).
