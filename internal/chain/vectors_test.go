@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -62,6 +63,7 @@ type result struct {
 	Invalid        []uint64      `json:"invalid,omitempty"`
 	End            chain.End     `json:"end,omitempty"`
 	Refused        uint64        `json:"refused,omitempty"`
+	Sources        []string      `json:"sources,omitempty"` // each as "trouble count name"
 	Witnessed      int64         `json:"witnessed,omitempty"`
 	KeyShare       hexBytes      `json:"key_share,omitempty"`
 	Ticket         hexBytes      `json:"ticket,omitempty"`
@@ -167,6 +169,9 @@ func checkBatch(cluster *trust.Cluster, v *vector) (string, result) {
 		return "decrypt", res
 	}
 	res.End, res.Refused = contents.End, contents.Notes.Refused
+	for _, n := range contents.Notes.Sources {
+		res.Sources = append(res.Sources, fmt.Sprintf("%d %d %s", n.Trouble, n.Count, n.Source))
+	}
 	for _, w := range contents.Notes.Witnessed {
 		res.Witnessed, _ = chain.Saved(cluster, c.ClusterVersion, w.Checkpoint, w.Receipts)
 	}

@@ -54,6 +54,7 @@ func newScene() *scene {
 	h.Now -= 5000 // the clock runs backwards, so the next delta is negative
 	s.batches = append(s.batches, h.Batch(chain.More, []byte("alpha"), []byte{}, []byte{0, 0xff, '\n'}))
 	notes := chain.Notes{Refused: 5, Witnessed: []chain.Witnessed{{Epoch: 0x123, Checkpoint: s.checkpoint.Hash(), Receipts: s.receipts(s.checkpoint.Hash())[:7]}}}
+	notes.Sources = []chain.SourceNote{{Trouble: chain.SourceDropped, Count: 5, Source: "syslog udp://127.0.0.1:514"}}
 	s.batches = append(s.batches, h.Epoch.Signer.Sign(h.Epoch.Sealer.Cut(h.Now, notes, chain.More)))
 	s.batches = append(s.batches, h.Batch(chain.Stop, bytes.Repeat([]byte("long "), 60)))
 	return s

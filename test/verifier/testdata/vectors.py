@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-from chain import Checkpoint, Contents, Header, Ratchets
+from chain import TROUBLES, Checkpoint, Contents, Header, Ratchets
 from notation import CODE, H, MAC, TIMES, Refused, combine, require, share_root, ten_shares, u8, u32, u64, whole, wrap
 from trust import Cluster, Statement, read_receipts, witnessed_time
 
@@ -54,6 +54,7 @@ def batches(case, result):
     got = Contents(c, ratchets, header, ciphertext)
     result.update(entries=[{"seq": e.seq, "time": e.time, "data": e.data.hex()} for e in got.entries if e.valid],
                   invalid=[e.seq for e in got.entries if not e.valid], end=got.close, refused=got.notes.refused)
+    result["sources"] = [f"{TROUBLES.index(n.trouble) + 1} {n.count} {n.source}" for n in got.notes.sources]
     for digest, saved in got.notes.receipts:
         result["witnessed"] = witnessed_time(CLUSTER, c.cluster_version, digest, saved)
     require(got.sound, "", "entry")
@@ -116,8 +117,9 @@ def read_run(r):
     for n in range(r.uvar(8192)):
         count, packed, low = r.uvar(), r.uvar(), wrap(time + r.svar())
         time = wrap(low + r.svar())
+        troubled, packed = divmod(packed, 65536)
         header = whole(Header, checkpoint + u32(index + n) + u64(seq) + u32(count) + u64(low) + u64(time)
-                       + u32(packed // 4 * 256) + u8(packed % 4) + prev + r.take(32 + 64))
+                       + u32(packed // 4 * 256) + u8(packed % 4 + 4 * troubled) + prev + r.take(32 + 64))
         prev, seq = header.fingerprint, header.next_seq
         headers.append(header)
     if not r.done():
