@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
@@ -55,7 +56,8 @@ func (s *Server) claimFolder() (err error) {
 	if s.index, s.key = placeIn(cluster, s.config.Identity); s.key == nil {
 		return fmt.Errorf("version %d of the cluster file has no server with the keys in %s: check both paths, or have the authority add these keys", cluster.Version, s.config.Identity.Dir)
 	}
-	if err := s.checkOwner(cluster.ID()); err != nil {
+	// A server with a full disk must still serve. checkFolder writes the file later.
+	if err := s.checkOwner(cluster.ID()); err != nil && !errors.Is(err, syscall.ENOSPC) {
 		return err
 	}
 	if !bytes.Equal(kept, cluster.Marshal()) {

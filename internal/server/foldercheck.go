@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"syscall"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 )
@@ -25,7 +26,7 @@ func (s *Server) checkFolder() {
 	_, ofTheDisk := errors.AsType[*fs.PathError](err)
 	if err != nil && !ofTheDisk {
 		s.fail(err)
-	} else if err != nil {
+	} else if err != nil && !errors.Is(err, syscall.ENOSPC) {
 		s.log.Warn("cannot check the data folder", "error", err)
 	}
 }

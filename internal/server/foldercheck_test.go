@@ -10,6 +10,8 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/store"
 )
 
@@ -48,4 +50,17 @@ func TestARunningServerRefillsItsDeletedDataFolder(t *testing.T) {
 	if n := b.missing(0, h.Stream(), items); n > 0 {
 		t.Fatalf("the server lacks %d of %d", n, len(items))
 	}
+}
+
+func TestAServerStartsOnAFullDiskAndWritesItsOwnerLater(t *testing.T) {
+	b := newBench(t)
+	disk := faultfs.New()
+	disk.SetCapacity(0)
+	b.tune = func(_ int, c *server.Config) { c.Store.FS = disk }
+	b.start(0)
+	disk.SetCapacity(1 << 40)
+	b.eventually("the owner is written", func() bool {
+		owner, _ := durable.ReadFile(disk, filepath.Join(b.data(0), "owner"))
+		return len(owner) > 0
+	})
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"flag"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -12,8 +13,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 )
@@ -211,18 +210,91 @@ func BenchmarkStartBehind(b *testing.B) {
 	reportStart(b, dir)
 }
 
-// BenchmarkStartOld starts with as many segments as hold 1.17 PB. A start reads
-// only their names and their keys in the catalogue, so the files are empty.
-func BenchmarkStartOld(b *testing.B) {
-	dir := b.TempDir()
-	s, err := Open(dir, Options{manual: true})
-	must(b, err)
-	newTraffic(*benchStreams).fill(b, s, s.opts.LogSize)
-	settle(b, s)
-	for n := range uint64(68_000) {
-		f := newFile(n+2, n+2, 2)
-		must(b, errors.Join(os.WriteFile(s.path(f), nil, 0o600), s.catalogue.db.Set(segmentKey(f.id), f.appendSaved(nil), pebble.NoSync)))
+// BenchmarkSegments starts and checks stores with more and more segments. 68,000
+// of them hold 1.17 PB. Neither reads a segment, so these are empty.
+func BenchmarkSegments(b *testing.B) {
+	for _, segments := range []int{1000, 10_000, 68_000} {
+		b.Run(fmt.Sprint(segments), func(b *testing.B) {
+			dir := b.TempDir()
+			s := open(b, dir, Options{manual: true})
+			addEmptySegments(b, s, segments)
+			must(b, s.Close())
+			reportCPU(b, "start", func() { s = open(b, dir, Options{manual: true}) })
+			reportCPU(b, "first-look", func() { look(b, s) })
+			reportCPU(b, "100-looks", func() {
+				for range 100 {
+					look(b, s)
+				}
+			})
+		})
 	}
-	must(b, s.Close())
-	reportStart(b, dir)
+}
+
+// reportCPU goes by CPU time, which a busy machine disturbs the least.
+func reportCPU(b *testing.B, what string, work func()) {
+	runtime.GC()
+	before := cpuTime()
+	work()
+	b.ReportMetric(milliseconds(cpuTime()-before), what+"-cpu-ms")
+}
+
+// BenchmarkDays gives ten streams an epoch a minute, and a segment a day.
+func BenchmarkDays(b *testing.B) {
+	for _, days := range []int{1, 30} {
+		b.Run(fmt.Sprint(days), func(b *testing.B) {
+			dir, hosts := b.TempDir(), newTraffic(10).hosts
+			s := open(b, dir, Options{manual: true})
+			for range days {
+				for _, h := range hosts {
+					must(b, s.Append(h.epochs(24*60, 1)))
+				}
+				settle(b, s)
+			}
+			must(b, s.Close())
+			reportCPU(b, "start", func() { s = open(b, dir, Options{manual: true}) })
+			reportCPU(b, "stretches", func() { askForStretches(b, s, hosts) })
+			must(b, os.Remove(s.path(s.view.Load().segments[days/2])))
+			reportCPU(b, "loss", func() { look(b, s) })
+			must(b, errors.Join(s.Close(), os.RemoveAll(s.catalogue.dir)))
+			reportCPU(b, "start-without-catalogue", func() { open(b, dir, Options{manual: true}) })
+		})
+	}
+}
+
+func askForStretches(b *testing.B, s *Store, hosts []*host) {
+	for _, h := range hosts {
+		_, err := s.Stretches(h.stream)
+		must(b, err)
+	}
+}
+
+// BenchmarkStretches asks once for each of many streams, which have records in a
+// segment and in two logs. Then the segment is deleted.
+func BenchmarkStretches(b *testing.B) {
+	s, hosts := open(b, b.TempDir(), Options{manual: true}), newTraffic(*benchStreams).hosts
+	for log := range 3 {
+		var records []Record
+		for _, h := range hosts {
+			if log == 0 {
+				records = append(records, h.begin(0))
+			}
+			records = append(records, h.share(1), h.share(1))
+		}
+		must(b, errors.Join(s.Append(records), s.turn()))
+		if log == 0 {
+			reportCPU(b, "rewrite", func() { must(b, s.rewriteLogs()) })
+		}
+	}
+	s.catchUp()
+	reportCPU(b, "all-streams", func() { askForStretches(b, s, hosts) })
+	must(b, os.Remove(s.path(s.view.Load().segments[0])))
+	reportCPU(b, "loss", func() { look(b, s) })
+}
+
+// BenchmarkExpectLog is what a commit spends, twice, on knowing that its log has a name.
+func BenchmarkExpectLog(b *testing.B) {
+	s := open(b, b.TempDir(), Options{manual: true})
+	for b.Loop() {
+		must(b, s.expectLog(0))
+	}
 }

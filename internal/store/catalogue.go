@@ -33,7 +33,8 @@ const (
 type catalogue struct {
 	dir    string
 	files  vfs.FS
-	onDisk bool // files is the store's own file system
+	onDisk bool  // files is the store's own file system
+	cache  int64 // bytes
 	logger *slog.Logger
 
 	mu       gate.RWLock // held exclusively to close or replace db
@@ -56,7 +57,7 @@ type catalogue struct {
 var errNoCatalogue = errors.New("the catalogue could not be opened")
 
 func newCatalogue(dir string, o Options) *catalogue {
-	c := &catalogue{dir: dir, logger: o.Logger}
+	c := &catalogue{dir: dir, cache: o.CatalogueCache, logger: o.Logger}
 	// Pebble writes from goroutines of its own. So a test that numbers the steps
 	// of a simulated disk, to fail each in turn, has its files kept in memory.
 	c.onDisk = !o.manual || o.FS == durable.OS || o.catalogueOnDisk
@@ -151,7 +152,7 @@ func (c *catalogue) hasFailed() bool {
 
 func (c *catalogue) options() *pebble.Options {
 	o := &pebble.Options{
-		FS: c.fusedFiles(), DisableWAL: true, MemTableSize: catalogueMemTable, CacheSize: catalogueCache, MaxOpenFiles: catalogueFiles,
+		FS: c.fusedFiles(), DisableWAL: true, MemTableSize: uint64(c.cache / memTablesInCache), CacheSize: c.cache, MaxOpenFiles: catalogueFiles,
 		// A write must not wait for a flush, which on a full disk never ends.
 		MemTableStopWritesThreshold: 1 << 10, L0StopWritesThreshold: 1 << 20,
 		FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLogger{c},

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io/fs"
@@ -19,7 +20,8 @@ import (
 type checker struct {
 	folder uint64         // the identity of the segments' folder
 	watch  *durable.Watch // nil if there is none
-	next   int            // the place in the view at which the next turn begins
+	next   uint64         // the log number at which the next turn begins
+	failed []*file        // segments that could not be checked at the last look
 
 	// allDue says that changes may have been missed, so that every segment must
 	// be checked at once.
@@ -57,16 +59,7 @@ func (s *Store) keepChecking() error {
 // checkFiles takes one look at the files. Each step runs even if others fail.
 func (s *Store) checkFiles() error {
 	return errors.Join(s.checkFolders(), s.checkLogs(), s.checkSegments(), s.checkSmallFiles(),
-		s.checkCatalogue(), s.saveFindings())
-}
-
-// saveFindings makes the losses takeable, and has the catalogue remember them.
-func (s *Store) saveFindings() error {
-	return s.withCatalogue(func() error {
-		err := s.saveAccount()
-		s.catalogue.save(s.elapsed())
-		return err
-	})
+		s.checkCatalogue(), s.withCatalogue(s.saveIfDue))
 }
 
 // makeFolders also syncs them. After a kill, names may be visible that a power
@@ -154,7 +147,7 @@ func unlessRetired(err error) error {
 // such as changes from another machine, or through another name for the file.
 func (s *Store) checkSegments() (err error) {
 	c, v := &s.checker, s.view.Load()
-	due := s.reportedSegments(v)
+	due := append(s.reportedSegments(v), c.failed...)
 	atOnce := checkedAtOnce
 	if c.watch == nil {
 		atOnce = max(atOnce, len(v.segments)/unwatchedTurns+1)
@@ -162,23 +155,25 @@ func (s *Store) checkSegments() (err error) {
 	if c.allDue {
 		c.next, atOnce = 0, len(v.segments)
 	}
-	// The turn goes from the oldest to the newest, and a merge moves the later
-	// segments forward. Those that it passes over are new, or few.
-	first := min(c.next, len(v.segments))
-	c.next = min(first+atOnce, len(v.segments))
-	due = append(due, v.segments[first:c.next]...)
-	if c.next == len(v.segments) {
+	first, _ := slices.BinarySearchFunc(v.segments, c.next, func(f *file, next uint64) int { return cmp.Compare(f.last, next) })
+	end := min(first+atOnce, len(v.segments))
+	due = append(due, v.segments[first:end]...)
+	if end < len(v.segments) {
+		c.next = v.segments[end].last
+	} else {
 		c.next = 0
 		if c.watch == nil || c.allDue {
 			s.mayHaveStrays.Store(true)
 		}
 	}
 
-	c.allDue = false
+	c.allDue, c.failed = false, nil
 	for _, f := range slices.Backward(due) {
-		if failure := s.checkSegment(f); failure != nil {
-			c.allDue, err = true, failure
+		failure := s.checkSegment(f)
+		if failure != nil && !f.retired.Load() && !slices.Contains(c.failed, f) && len(c.failed) < checkedAtOnce {
+			c.failed = append(c.failed, f)
 		}
+		err = cmp.Or(err, failure)
 		if s.ctx.Err() != nil {
 			return ErrClosed
 		}

@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -10,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -175,6 +178,7 @@ func (v *vandal) work() {
 	case 4:
 		must(v, v.store.mergeSegments())
 	case 5:
+		must(v, v.store.saveAccount())
 		must(v, v.store.catalogue.db.Flush())
 		v.copies = append(v.copies, copyOf(v, v.dir))
 	}
@@ -269,6 +273,58 @@ func TestAStoreThatIsDeletedWhileItRunsNoticesAndGoesOn(t *testing.T) {
 	})
 	must(t, s.Close())
 	all.check(t, open(t, dir, Options{manual: true}))
+}
+
+// Here the harm falls into the middle of commits, rewrites, merges and reads.
+func TestFilesMayBeHarmedWhileAllTheBackgroundIsAtWork(t *testing.T) {
+	for seed := range uint64(*vandalSeeds / 4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			v := &vandal{T: t, Rand: rand.New(rand.NewPCG(seed, 3)), dir: filepath.Join(t.TempDir(), "store")}
+			v.store = open(t, v.dir, Options{LogSize: 16 << 10, FanIn: 3})
+			h, all := newHost(0), model{}
+			ctx, stop := context.WithCancel(t.Context())
+			var writer sync.WaitGroup
+			writer.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+					records := h.epochs(1, 2)
+					all.add(records...)
+					if err := v.store.Append(records); err != nil && !errors.Is(err, ErrFull) {
+						t.Error(err)
+					}
+					v.store.Stretches(h.stream) // it may fail while the catalogue is being deleted
+				}
+			})
+			for range 6 {
+				time.Sleep(time.Duration(v.IntN(500)) * time.Millisecond)
+				v.copies = append(v.copies, copyOf(t, v.dir))
+				time.Sleep(time.Duration(v.IntN(500)) * time.Millisecond)
+				v.harm()
+			}
+			stop()
+			writer.Wait()
+
+			// A server goes by the stretches alone, so no read may be needed to put them right.
+			time.Sleep(3 * checkEvery)
+			eventually(t, "the store is refilled", func() bool {
+				stretches, err := v.store.Stretches(h.stream)
+				lacking := all.of(h.stream, chain.Everything)
+				lacking = slices.DeleteFunc(lacking, func(r Record) bool {
+					return slices.ContainsFunc(stretches, func(g chain.Stretch) bool {
+						return g.Whole && g.Epochs.Has(r.Epoch) && (r.Epoch < g.Epochs.Last || r.Share.Index <= g.Index)
+					})
+				})
+				if err == nil && len(lacking) > 0 {
+					v.store.Append(lacking)
+					time.Sleep(100 * time.Millisecond)
+				}
+				return len(lacking) == 0 && v.store.Stats().Backlog == 0
+			})
+			if held := readBack(t, v.store, all, h.stream, chain.Everything); len(held) != len(all) {
+				t.Fatalf("the stretches are whole, and %d of %d records can be read", len(held), len(all))
+			}
+		})
+	}
 }
 
 // fillWithSegments gives a store so many segments, of one epoch each.

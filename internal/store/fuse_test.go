@@ -19,7 +19,7 @@ func TestTheCatalogueOutlastsADiskThatFailsAtAnyStep(t *testing.T) {
 	for step, struck := 1, true; struck; step++ {
 		disk := faultfs.New()
 		disk.Fail(faultfs.Fault{Step: step, Halt: true})
-		c := &catalogue{dir: "/catalogue", files: pebbleFS{disk: disk}, logger: slog.New(slog.DiscardHandler)}
+		c := &catalogue{dir: "/catalogue", cache: defaultCatalogueCache, files: pebbleFS{disk: disk}, logger: slog.New(slog.DiscardHandler)}
 		var retries atomic.Int64
 		options := c.options()
 		options.EventListener.FlushBegin = func(pebble.FlushInfo) { retries.Add(1) }
@@ -35,7 +35,7 @@ func TestTheCatalogueOutlastsADiskThatFailsAtAnyStep(t *testing.T) {
 			t.Errorf("after failing to %s, Pebble tried %d times to save", disk.Failed(), retries.Load())
 		}
 		struck = disk.Failed() != ""
-		c = &catalogue{dir: c.dir, files: pebbleFS{disk: disk.Crash(faultfs.Tear, uint64(step))}, logger: c.logger}
+		c = &catalogue{dir: c.dir, cache: c.cache, files: pebbleFS{disk: disk.Crash(faultfs.Tear, uint64(step))}, logger: c.logger}
 		if err := c.reopen(false); err != nil {
 			t.Errorf("after failing to %s: %v", disk.Failed(), err)
 		}

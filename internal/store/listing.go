@@ -119,7 +119,7 @@ func (s *Store) reconcileOnce(overlaid bool) error {
 		s.account.mu.Lock()
 		s.count(f, l)
 		s.account.mu.Unlock()
-		if err := s.saveAccount(); err != nil {
+		if err := s.saveIfDue(); err != nil {
 			return err
 		}
 	}
@@ -292,6 +292,18 @@ func (s *Store) saveAccount() error {
 	return err
 }
 
+// saveIfDue writes the account only when Pebble is about to write to the disk,
+// since most streams change with each of the many segments in between. The caller
+// holds the catalogue's lock.
+func (s *Store) saveIfDue() error {
+	if int64(s.elapsed()) < s.catalogue.nextSave.Load() {
+		return s.traceLosses()
+	}
+	err := s.saveAccount()
+	s.catalogue.save(s.elapsed())
+	return err
+}
+
 // saveAccountIfOpen is for a store that closes. A failure only costs the next start time.
 func (s *Store) saveAccountIfOpen() {
 	c := s.catalogue
@@ -329,10 +341,9 @@ func (s *Store) listAndPublish(f *file, old []*file, addsRecords bool) error {
 	}
 	s.publish(f, old, l)
 	// The segment is in force now, whatever becomes of the catalogue.
-	if err := s.saveAccount(); err != nil {
+	if err := s.saveIfDue(); err != nil {
 		s.catalogue.fail(err)
 	}
-	s.catalogue.save(s.elapsed())
 	return nil
 }
 

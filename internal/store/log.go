@@ -47,12 +47,14 @@ func (s *Store) Commit(g *Group) error {
 		if !errors.Is(err, errLogChanged) {
 			return err
 		}
-		err = s.checkLog(log)
+		s.checkLog(log) // if it fails, the next look at the files makes up for it
 		log.log.abandoned.Store(true)
-		err = errors.Join(err, s.turn())
-		if err != nil {
-			s.opts.Logger.Warn("cannot start a log in place of one that was changed", "error", err)
+		err = s.turn()
+		mayPass := isMissing(err) || isShortage(err) || errors.Is(err, syscall.ENOSPC)
+		if mayPass {
 			break
+		} else if err != nil {
+			return s.failForGood(err)
 		}
 	}
 	return ErrFull // nothing is stored, and the caller may try again
@@ -71,10 +73,15 @@ func (s *Store) commitToNewestLog(g *Group) (log *file, err error) {
 	if errors.Is(err, ErrFull) || errors.Is(err, errLogChanged) {
 		w.waryUntil = s.elapsed() + closingTime
 	} else if err != nil {
-		err = fmt.Errorf("the log cannot be written; check the disk, then start the server again: %w", err)
-		s.failure.Store(&err)
+		err = s.failForGood(err)
 	}
 	return w.file, err
+}
+
+func (s *Store) failForGood(cause error) error {
+	err := fmt.Errorf("the log cannot be written; check the disk, then start the server again: %w", cause)
+	s.failure.Store(&err)
+	return err
 }
 
 // expectLog fails unless the newest log's name leads to the file that is being

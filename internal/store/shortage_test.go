@@ -64,7 +64,7 @@ func (d *failingDisk) SyncDir(dir string) error {
 // compaction as soon as it is opened, and has a key that nothing would make again.
 func sampleThatNeedsCompacting(t *testing.T) (dir string, m model) {
 	dir, m = sample(t)
-	options := (&catalogue{files: pebbleFS{disk: durable.OS}}).options()
+	options := (&catalogue{cache: defaultCatalogueCache, files: pebbleFS{disk: durable.OS}}).options()
 	options.DisableAutomaticCompactions = true
 	db, err := pebble.Open(filepath.Join(dir, catalogueDir), options)
 	must(t, err)

@@ -36,6 +36,8 @@ type Options struct {
 	Backlog int64         // bytes of logs at which the store is Full (4 GiB)
 	Reserve int64         // free bytes at which it is Full (1 GiB; less on a small disk)
 
+	CatalogueCache int64 // bytes of the catalogue that are kept in memory (128 MiB)
+
 	SegmentSize int64 // segments are merged up to this size (16 GiB),
 	FanIn       int   // this many at a time (64)
 
@@ -66,6 +68,7 @@ func (o Options) withDefaults() Options {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.LogSize, o.Backlog = cmp.Or(o.LogSize, 256<<20), cmp.Or(o.Backlog, 4<<30)
 	o.LogAge, o.LogIdle = cmp.Or(o.LogAge, 15*time.Second), cmp.Or(o.LogIdle, 2*time.Second)
+	o.CatalogueCache = cmp.Or(o.CatalogueCache, defaultCatalogueCache)
 	o.SegmentSize, o.FanIn = cmp.Or(o.SegmentSize, 16<<30), max(2, cmp.Or(o.FanIn, 64))
 	return o
 }

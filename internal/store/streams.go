@@ -19,8 +19,10 @@ type stream struct {
 	part   *logPart
 	partOf uint64
 
-	account   streamAccount
-	restUntil atomic.Int64 // its doubts are left alone until then, by elapsed
+	account streamAccount
+
+	// Time for reading what is in doubt: within Stretches, and in the background.
+	briefReads, longReads timeShare
 }
 
 func raise(n *atomic.Uint32, to uint32) {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
@@ -182,12 +183,13 @@ const (
 
 // settleBriefly returns holdings without those doubts that a few reads can end.
 // The others stay, and make the answer vague, which is safe. So do all of a
-// stream that has just been slow to read: its host may have made it so.
+// stream that has used up its time for reading.
 func (s *Store) settleBriefly(st *stream, held *chain.Holdings, files scope) *chain.Holdings {
-	if s.isResting(st) {
+	began := s.elapsed()
+	if !st.briefReads.allows(began) {
 		return held
 	}
-	defer s.restIfSlow(st, s.elapsed())
+	defer s.chargeSince(began, &st.briefReads, briefReadsShare)
 	for _, epochs := range held.Doubts() {
 		if !s.isBrief(st, epochs) {
 			continue
@@ -212,13 +214,24 @@ func (s *Store) isBrief(st *stream, epochs chain.Range) bool {
 	return done && err == nil
 }
 
-func (s *Store) isResting(st *stream) bool { return int64(s.elapsed()) < st.restUntil.Load() }
+// A timeShare lets one stream have a part of the time, and some more in a burst.
+type timeShare struct {
+	paidOffAt atomic.Int64 // on the clock of Store.elapsed
+}
 
-func (s *Store) restIfSlow(st *stream, began time.Duration) {
-	now := s.elapsed()
-	if took := now - began; took > slowReread && !s.opts.manual {
-		st.restUntil.Store(int64(now + restAfterSlowReread*took))
+func (t *timeShare) allows(now time.Duration) bool {
+	return time.Duration(t.paidOffAt.Load()) <= now+readsCredit
+}
+
+// chargeSince charges for work, of which a stream may do one part in so many.
+// The debt is bounded, since the process may have been paused meanwhile.
+func (s *Store) chargeSince(began time.Duration, t *timeShare, oneIn time.Duration) {
+	if s.opts.manual {
+		return // what such a test sees must not depend on the machine's load
 	}
+	now := s.elapsed()
+	paidOffAt := max(time.Duration(t.paidOffAt.Load()), now) + oneIn*(now-began)
+	t.paidOffAt.Store(int64(min(paidOffAt, now+maxReadsDebt)))
 }
 
 // reread returns a copy of held in which some epochs are as the indexes have them.
@@ -282,14 +295,14 @@ func (s *Store) readUnread() (failure error) {
 
 	var owed time.Duration // timers are coarse, so short rests are saved up
 	for _, st := range streams {
-		if s.isResting(st) {
+		began := s.elapsed()
+		if !st.longReads.allows(began) {
 			continue
 		}
-		began := s.elapsed()
 		failure = cmp.Or(failure, s.readAgain(st))
-		s.restIfSlow(st, began)
-		owed += restAfterReread * (s.elapsed() - began)
-		if owed < slowReread || s.opts.manual {
+		s.chargeSince(began, &st.longReads, longReadsShare)
+		owed += restAfterLongRead * min(s.elapsed()-began, time.Second)
+		if owed < shortestRest || s.opts.manual {
 			continue
 		}
 		if err := s.sleep(owed); err != nil {

@@ -36,14 +36,19 @@ const (
 // What doubts about a stream may cost. A stolen host can make its own stream
 // slow to read, and put it in doubt again and again.
 const (
-	slowReread          = 100 * time.Millisecond
-	restAfterSlowReread = 20 // times as long, for that stream
-	restAfterReread     = 2  // times as long, for the background work as a whole
+	briefReadsShare = 200 // within Stretches, a stream gets one part in this many of the time,
+	longReadsShare  = 20  // and in the background one in this many
+
+	readsCredit  = 10 * time.Second // how far a stream may draw on its shares ahead of time
+	maxReadsDebt = time.Minute
+
+	restAfterLongRead = 2 // times as long as it took, for all streams together
+	shortestRest      = 20 * time.Millisecond
 )
 
 // The catalogue's share of the process.
 const (
-	catalogueFiles    = 512
-	catalogueCache    = 128 << 20
-	catalogueMemTable = 32 << 20
+	catalogueFiles        = 512
+	defaultCatalogueCache = 128 << 20
+	memTablesInCache      = 4 // a table that is being filled takes this part of the cache
 )
