@@ -34,6 +34,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [expiry.md](expiry.md) | Deleting by a clock that cannot be trusted |
 | [remote-tier.md](remote-tier.md) | Old segments in an object store |
 | [catching-up.md](catching-up.md) | Why two steps are enough, and how holes were first found |
+| [lost-files.md](lost-files.md) | A store that says what its files really hold |
 | [ready-is-a-comparison.md](ready-is-a-comparison.md) | Stretches in place of marks: readiness that cannot outlive the data |
 | [pacing.md](pacing.md) | Giving way to live writes |
 | [resend-or-repair.md](resend-or-repair.md) | Emitters against peers |

@@ -183,6 +183,31 @@ entries that are saved, in this run and the next, and `GivenUp` counts the other
 
 ## The store
 
+### Files that were deleted under a running server went unnoticed
+
+A deleted segment was still listed until the scrub came to it, and commits went on into a deleted log and were acknowledged.
+The store now checks its files each second, and each commit checks its log ([lost-files.md](lost-files.md);
+`TestAnySubsetOfFilesMayBeHarmedStoppedOrRunning`, `TestARunningServerRefillsItsDeletedDataFolder`).
+
+### Running out of open files ended in "integer divide by zero"
+
+Found with 16,000 emitters and a paused server. Pebble's `Open` starts its compaction scheduler, and does not stop it if a later
+step fails. A tenth of a second later that scheduler started a compaction in the database that had been torn down. The catalogue now
+gives Pebble a scheduler that waits until `Open` has succeeded. `TestAFailingDiskNeverPanicsAndAShortageIsNoDamage` lets
+the failure begin at each call in turn, and gives this very panic with Pebble's own scheduler. It found two more bugs:
+
+- A shortage while the catalogue was being opened again had it deleted and made again from every segment.
+- `Open` never returned if it could not create its manifest, and held the catalogue's lock meanwhile. The fuse now hides that failure too.
+
+### A restart forgot the rot in a waiting log
+
+Found when `TestAnyFileMayBeFlippedCutOrDeleted` began to ask for stretches before reading. The log's saved index still promised the
+damaged records. A damaged log now loses its index, so that a start scans it.
+
+### A server without its owner file did not start on a full disk
+
+Found by the soak. It now starts, and writes the file when there is room (`TestAServerStartsOnAFullDiskAndWritesItsOwnerLater`).
+
 ### A log cut inside a commit's padding lost records in silence
 
 Found by `TestAnyFileMayBeFlippedCutOrDeleted`. The scan saw whole commits and then the end of the file, so it reported

@@ -469,6 +469,33 @@ func TestStartingCheckingAndStretchesReadNoSegment(t *testing.T) {
 	}
 }
 
+// Pebble goes on with the files that it has open. Unless the store notices, the
+// next start has to read the indexes of every segment.
+func TestTheCatalogueIsMendedWhileTheStoreRuns(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{"*.sst", "MANIFEST-*", "marker.manifest.*", "marker.format-version.*"} {
+		dir := t.TempDir()
+		s := open(t, dir, Options{manual: true})
+		m := fillWithSegments(t, s, newHost(0), 3)
+		must(t, errors.Join(s.saveAccount(), s.catalogue.db.Flush()))
+		look(t, s)
+		m.check(t, s)
+		paths, _ := filepath.Glob(filepath.Join(s.catalogue.dir, pattern))
+		for _, path := range paths {
+			must(t, os.Remove(path))
+		}
+		look(t, s)
+		must(t, s.Close())
+
+		disk := countingDisk{durable.OS, new(int)}
+		s = open(t, dir, Options{FS: disk, manual: true, catalogueOnDisk: true})
+		if len(paths) == 0 || *disk.read > 0 {
+			t.Fatalf("without %d of %s, the next start read %d bytes", len(paths), pattern, *disk.read)
+		}
+		m.check(t, s)
+	}
+}
+
 func TestAThiefsBrokenChainTakesLittleRoom(t *testing.T) {
 	t.Parallel()
 	s, h, m := open(t, t.TempDir(), Options{manual: true}), newHost(0), model{}
@@ -503,7 +530,7 @@ func TestStretchesFollowAPurge(t *testing.T) {
 	t.Parallel()
 	dir, h := t.TempDir(), newHost(0)
 	s := open(t, dir, Options{manual: true, FanIn: 2})
-	m := fillWithSegments(t, s, h, 4)
+	m := fillWithSegments(t, s, h, 5) // the last one will not be merged
 	inLog := h.epochs(1, 1)
 	must(t, s.Append(inLog))
 	m.add(inLog...)

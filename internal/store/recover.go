@@ -104,8 +104,8 @@ func (s *Store) listLogs(segments []*file) (logs []*file, next uint64, err error
 		} else if f != nil && ext == logExt {
 			f.log = newLogIndex()
 			logs = append(logs, f)
-		} else if f != nil {
-			next = max(next, f.last+1) // an index, even if its log is missing
+		} else if f != nil && !slices.Contains(names, f.stem()+logExt) {
+			err = errors.Join(err, s.fs.Remove(filepath.Join(dir, name))) // an index without its log
 		}
 	}
 	if err != nil {
