@@ -73,7 +73,7 @@ func TestDeploymentGuideAndRunbooksUnderLoad(t *testing.T) {
 		l.pause(t)
 		hosts[i].stop()
 	}
-	s.follow(runbooks, "")
+	s.follow(runbooks, "The disks are full") // which TestTheRunbookForFullDisks follows
 	hosts[1].isRefused("echo late | shardwitness emit --cluster /etc/shardwitness/cluster.json --identity /var/lib/shardwitness-emitter/identity")
 	for _, l := range loads {
 		if got := investigator.run(rebuild + l.host.name); got != l.saved.String() {
