@@ -370,6 +370,21 @@ Found by reading a bundle as its recipient would; `TestAReportSaysWhatItsEvidenc
 The page described the question, and a reader took that for the contents of the bundle. Both verifiers now count what the
 bundle's secrets open, by the bundle and not by the verdict, and the commands and the reports say it.
 
+### Retired keys made a rival look saved
+
+Found by review, and then shown by a test. Receipts counted under every key since the version that a checkpoint names, and a thief
+on the host names what they like. With keys stolen from seven servers over the years, all long retired, the thief could turn a saved
+epoch into a fork, have their own entries pass as valid against one without receipts, and choose the witnessed time. Receipts are now
+judged by the highest version that an accepted checkpoint of the life has named. (`TestRetiredKeysCannotMakeARivalLookSaved`)
+
+Two other fixes were considered and not built. If the rival with the newer version simply won, later thefts of keys would turn a fork
+into a false entry that is valid. If servers refused a version that goes back, an honest host that had lost its newest cluster file
+could never save what it had already sealed.
+
+### No order could get a full cluster writing again
+
+Found by attack: revoking a host that had filled the disks freed nothing. See [purges.md](purges.md). (`TestTheRunbookForFullDisks`)
+
 ## Getting a rebuild done
 
 ### Three liars could fill the memory of a rebuild, and of repair

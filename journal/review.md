@@ -54,8 +54,9 @@ Reasoned, not built.
   verdict intact. The threat model says so now.
 - A thief can date a faked crash just before a window, which is then intact although unsaved entries in it were destroyed.
   A rebuild of the whole life shows the crash. That is in the threat model too.
-- A thief chooses the cluster file version in a checkpoint, and receipts for it count under every signing key since. Seven
-  servers' keys of any generations therefore make a rival look saved.
+- A thief chose the cluster file version in a checkpoint, so seven servers' keys of any generations made a rival look saved.
+  Fixed since: the version never goes back within a life (R21; see [bugs.md](bugs.md#retired-keys-made-a-rival-look-saved)). A
+  window that begins after the theft cannot know the earlier version, which the threat model says.
 - If a host goes on writing after its memory was copied, the copy can sign a header at the end of an epoch that has no
   close, and later saved entries become `inserted` (R21). They are exported apart, not lost.
 - The price of the first two fixes: with three liars *and* a fourth server down, liars can make a rebuild check bad

@@ -45,6 +45,7 @@ const (
 	sayExpired      = "deleted after the retention period, as four servers or more attest"
 	sayExpiredEarly = "only the servers' clocks make the entries from here on old enough to expire: the host's clock was ahead, or four servers or more lie"
 	sayAllExpired   = "the servers say that all of this life has expired, and nothing sealed is left to show where it ended"
+	sayPurged       = "the authority ordered epoch %d and all later ones to be purged, in a signed order of %s"
 	sayNewLife      = "the host was enrolled again, and its numbers start again from 1"
 )
 

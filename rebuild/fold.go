@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
@@ -97,14 +98,9 @@ func (f *fold) Blank(b *judge.Blank) error {
 	return nil
 }
 
-// Passed reports whether the window's right edge is proven in a life. That takes
-// one checkpoint beyond it, whose receipts show whether the host's clock was ahead.
-// An audit sees no receipts, and does not wait for them.
+// Passed reports whether the window's right edge is proven in a life.
 func (f *fold) Passed(life uint32) bool {
-	if f.life == nil || f.life.number != life || !f.life.passed {
-		return false
-	}
-	return f.sealed || !f.life.watch.AwaitsConfirmation()
+	return f.life != nil && f.life.number == life && f.life.isPastWindow()
 }
 
 func (f *fold) enter(number uint32) error {
@@ -162,6 +158,10 @@ func (f *fold) finish(heard int) (*Report, error) {
 	}
 	for _, saved := range f.receipts {
 		known[saved.Checkpoint.Enrollment.Life] = true
+	}
+	f.report.Purges = f.purgeOrders()
+	for _, order := range f.report.Purges {
+		known[order.Life] = true
 	}
 	for number := range min(f.latest, chain.MaxLives) {
 		known[number+1] = true
@@ -231,6 +231,10 @@ func (f *fold) caveats() []string {
 	}
 	if f.expired && slices.ContainsFunc(f.cluster.Holds, func(h trust.Hold) bool { return h.Covers(f.question.Host) }) {
 		caveats = append(caveats, "Entries have expired although a legal hold names this host: compare its period, and when it was placed.")
+	}
+	for _, order := range f.report.Purges {
+		caveats = append(caveats, fmt.Sprintf("In life %d, "+sayPurged+". It is in version %d of the cluster file. "+
+			"Nothing shows what those epochs held, or what times they claimed.", order.Life, order.FromEpoch, order.Ordered.Format(time.RFC3339), order.ClusterVersion))
 	}
 	return append(caveats, "Times are the host's own claims. What it sealed after it was taken over is its intruder's word.")
 }

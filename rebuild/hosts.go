@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/rebuild/internal/gather"
 )
 
@@ -27,6 +28,9 @@ type Head struct {
 	Sealed  time.Time `json:"last_sealed"` // the host's claim
 	Stopped bool      `json:"stopped"`     // its header says that the emitter stopped cleanly
 	Revoked bool      `json:"revoked"`
+	// PurgedFrom is the first epoch that the authority has purged, or zero. If nothing
+	// is left of the life, Epoch and Sealed are zero.
+	PurgedFrom uint32 `json:"purged_from_epoch,omitzero"`
 }
 
 // Patterns returns the patterns of the hosts that the grant covers.
@@ -34,8 +38,9 @@ func (v *Investigator) Patterns() []string {
 	return slices.Clone(v.grant.Hosts)
 }
 
-// Hosts takes a census. Nothing is in it but what a host has signed, so no number
-// of servers can invent a host or make it look alive. It asks for no key shares.
+// Hosts takes a census. Nothing is in it but what a host or the authority has signed,
+// so no number of servers can invent a host or make it look alive. It asks for no
+// key shares.
 func (v *Investigator) Hosts(ctx context.Context) (*Census, error) {
 	if err := v.grant.InForce(v.client.Cluster(), time.Now()); err != nil {
 		return nil, err
@@ -44,9 +49,28 @@ func (v *Investigator) Hosts(ctx context.Context) (*Census, error) {
 	if err != nil {
 		return nil, err
 	}
-	census, revoked := &Census{Complete: heard >= disperse.Quorum}, v.client.Cluster().Revoked
+	cluster := v.client.Cluster()
+	census := &Census{Complete: heard >= disperse.Quorum}
 	for _, h := range heads {
-		census.Heads = append(census.Heads, Head{h.Host, h.Life, h.Epoch, h.NextSeq - 1, timeOf(h.Time), h.End == chain.Stop, slices.Contains(revoked, h.Link)})
+		census.Heads = append(census.Heads, Head{Host: h.Host, Life: h.Life, Epoch: h.Epoch, LastSeq: h.NextSeq - 1,
+			Sealed: timeOf(h.Time), Stopped: h.End == chain.Stop, Revoked: cluster.IsRevoked(h.Link)})
+	}
+	for _, order := range cluster.Purges {
+		if v.grant.Covers(order.Host) {
+			census.markPurged(order)
+		}
 	}
 	return census, nil
+}
+
+// markPurged adds a life of which nothing is left, so that a purge cannot take a
+// host out of an audit of the whole fleet.
+func (c *Census) markPurged(order trust.Purge) {
+	i, found := slices.BinarySearchFunc(c.Heads, order, func(h Head, order trust.Purge) int {
+		return chain.Stream{Host: h.Host, Life: h.Life}.Compare(chain.Stream{Host: order.Host, Life: order.Life})
+	})
+	if !found {
+		c.Heads = slices.Insert(c.Heads, i, Head{Host: order.Host, Life: order.Life, Revoked: true})
+	}
+	c.Heads[i].PurgedFrom = order.FromEpoch
 }

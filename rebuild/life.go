@@ -8,6 +8,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/recording"
+	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/rebuild/internal/judge"
 )
 
@@ -24,6 +25,10 @@ type life struct {
 	epoch   uint32 // of the last dossier
 	proven  stretches
 	entries uint64
+
+	purge     *trust.Purge       // nil unless the authority has ordered one
+	lastSaved []*chain.LastSaved // those of the host's receipts that count for this life
+	version   uint32             // of the cluster file: the highest that an accepted checkpoint names
 
 	// The last thing that was accepted.
 	position   chain.Position
@@ -49,9 +54,25 @@ type life struct {
 }
 
 func (f *fold) newLife(number uint32) *life {
-	return &life{fold: f, window: f.question.Window, number: number, testimony: f.testify(number), heard: disperse.Servers,
+	l := &life{fold: f, window: f.question.Window, number: number, testimony: f.testify(number), heard: disperse.Servers,
 		tips: make([]chain.Hash, 1), nextEpoch: 1, next: 1, clock: math.MinInt64, hole: hole{turnout: judge.Full},
 		watch: recording.NewWatch(f.timeWindow(), f.question.Window.From), record: lifeRecord{number: number}}
+	if order, isPurged := f.cluster.PurgeOf(f.question.Host, number); isPurged {
+		l.purge = &order
+	}
+	for _, saved := range f.receipts {
+		if saved.Checkpoint.Enrollment.Life == number && !l.isPurged(saved.Checkpoint.Epoch) {
+			l.lastSaved = append(l.lastSaved, saved)
+		}
+	}
+	return l
+}
+
+// isPastWindow reports whether the window's right edge is proven. That takes one
+// checkpoint beyond it, whose receipts show whether the host's clock was ahead. An
+// audit sees no receipts, and does not wait for them.
+func (l *life) isPastWindow() bool {
+	return l.passed && (l.sealed || !l.watch.AwaitsConfirmation())
 }
 
 func (l *life) count(t judge.Turnout) {
@@ -62,6 +83,10 @@ func (l *life) count(t judge.Turnout) {
 func (l *life) take(d *judge.Dossier) error {
 	l.epoch = d.Epoch
 	l.count(d.Turnout)
+	if l.isPurged(d.Epoch) {
+		return nil
+	}
+	l.dropRetiredKeys(d)
 	lapsed := l.lapsed
 	if l.lapsed = nil; d.Epoch < l.floor && !slices.ContainsFunc(d.Branches, func(br *judge.Branch) bool { return !l.old(br) }) {
 		for _, br := range d.Branches {
@@ -105,6 +130,7 @@ func (l *life) take(d *judge.Dossier) error {
 	l.accepted(d, 0, br.Hash)
 	l.checkpoint, l.end = br.Hash, chain.More
 	l.nextEpoch = c.Epoch + 1
+	l.raiseVersion(c.ClusterVersion)
 	begun, dated := br.Witness.Claim()
 	if dated && recording.Lead(c.Time, begun) > recording.Skew {
 		l.reportSkew(d, br, sayAhead)
@@ -301,9 +327,9 @@ func (l *life) reject(r judge.Rejection) {
 
 // receiptsAhead returns the host's receipts for positions after the fold's place.
 func (l *life) receiptsAhead() (ahead []*chain.LastSaved) {
-	for _, saved := range l.receipts {
+	for _, saved := range l.lastSaved {
 		c := saved.Checkpoint
-		if c.Enrollment.Life == l.number && l.position.Compare(chain.Position{Epoch: c.Epoch, Index: saved.Header.Index}) < 0 {
+		if l.position.Compare(chain.Position{Epoch: c.Epoch, Index: saved.Header.Index}) < 0 {
 			ahead = append(ahead, saved)
 		}
 	}
@@ -313,9 +339,15 @@ func (l *life) receiptsAhead() (ahead []*chain.LastSaved) {
 // finish accounts for the end of the life, and adds the life to the report.
 func (l *life) finish() {
 	// The authority counts lives from 1, so a later one shows that this one was enrolled.
-	if l.number <= l.latest || l.listed || len(l.receiptsAhead()) > 0 {
+	wasEnrolled := l.number <= l.latest || l.purge != nil
+	if wasEnrolled || l.listed || len(l.receiptsAhead()) > 0 {
 		l.reported[l.number] = true
-		stopped := !l.passed && l.finishTail()
+		stopped := false
+		if l.purge != nil {
+			l.finishPurged()
+		} else if !l.passed {
+			stopped = l.finishTail()
+		}
 		l.reportDoubts(stopped)
 		reported := Life{Life: l.number, Entries: l.entries, Stopped: stopped, Proven: l.proven.dated(), Next: l.next}
 		if l.record.span.FromStart {

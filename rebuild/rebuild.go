@@ -112,6 +112,9 @@ func (v *Investigator) examine(ctx context.Context, r *run) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkPurgesUnchanged(r.brief.cluster, v.client.Cluster(), req.Host); err != nil {
+		return nil, err
+	}
 	return r.finish(heard)
 }
 

@@ -13,7 +13,7 @@ const (
 	Intact     Verdict = "intact"     // everything asked for is proven, edges included
 	Open       Verdict = "open"       // all is valid, but the stream, an epoch in it or the window has no proven end
 	Incomplete Verdict = "incomplete" // too few servers answered: try again
-	Damaged    Verdict = "damaged"    // at least one gap, alteration, insertion, truncation or fork
+	Damaged    Verdict = "damaged"    // at least one gap, alteration, insertion, truncation, fork or purge
 )
 
 // ExitCode returns the status with which the commands exit on v.
@@ -40,6 +40,7 @@ const (
 	Inserted    Kind = "inserted"    // signed entries claim numbers that are not theirs
 	Truncated   Kind = "truncated"   // receipts show that they were saved, and nothing later is proven
 	Fork        Kind = "fork"        // two signed versions, and no receipts to choose between them
+	Purged      Kind = "purged"      // the authority had the servers drop the rest of the life, from First on
 	Unavailable Kind = "unavailable" // servers that are silent or behind could still supply them
 	OpenEnd     Kind = "open-end"    // nothing proves that the stream, an epoch or a window, ends before First
 )
@@ -58,7 +59,7 @@ const (
 // Verdict returns the best verdict that a report with a finding of kind k can have.
 func (k Kind) Verdict() Verdict {
 	switch k {
-	case Gap, Altered, Inserted, Truncated, Fork:
+	case Gap, Altered, Inserted, Truncated, Fork, Purged:
 		return Damaged
 	case Unavailable:
 		return Incomplete
@@ -115,6 +116,8 @@ type Report struct {
 	Caveats  []string `json:"caveats,omitempty"` // what the verdict rests on, in plain words
 
 	NotRecording Interruptions `json:"not_recording,omitzero"`
+	// Purges are the orders for the lives that were asked for, in the window or not.
+	Purges []PurgeOrder `json:"purges,omitempty"`
 
 	// What was asked for. Zero leaves a side open.
 	Life  uint32    `json:"life,omitzero"` // if set, the report says nothing of other lives

@@ -20,6 +20,9 @@ func (r *Report) Reservations() []Reservation {
 	add := func(kind Kind, format string, args ...any) {
 		all = append(all, Reservation{Kind: kind, Text: fmt.Sprintf(format, args...)})
 	}
+	for _, order := range r.Purges {
+		add(Purged, "the authority has purged life %d from epoch %d on", order.Life, order.FromEpoch)
+	}
 	if r.NotRecording.Stops+r.NotRecording.Crashes > 0 {
 		add(Stopped, "the host was not recording for %s", r.NotRecording)
 	}

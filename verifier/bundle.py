@@ -21,8 +21,11 @@ class LastSaved:
         c.verify(cluster)
         require(c.enrollment.host == host, "the last receipts are another host's")
         require(self.header.signed_under(c), "the last receipts are for a header that is not signed")
-        require(witnessed_time(cluster, c.cluster_version, self.header.fingerprint, self.receipts) is not None,
-                "the last receipts do not show a save")
+        require(self.saved_from(cluster, 0), "the last receipts do not show a save")
+
+    def saved_from(self, cluster, version):
+        version = max(version, self.checkpoint.cluster_version)
+        return witnessed_time(cluster, version, self.header.fingerprint, self.receipts) is not None
 
 
 class Brief:
@@ -85,9 +88,14 @@ class Branch:
                  for digest, receipts in b.contents.notes.receipts if digest == self.hash]
         self.receipt_sets = [self.borrowed] + noted[:8]
         self.begun = seen_at(next((receipts for receipts in self.receipt_sets if receipts), []))
+        self.witness(cluster, c.cluster_version)
+
+    def witness(self, cluster, version):
+        """Sets the witnessed time, counting only the servers' keys from that version on."""
+        self.witnessed = None
         for receipts in self.receipt_sets:
             if self.witnessed is None:
-                self.witnessed = witnessed_time(cluster, c.cluster_version, self.hash, receipts)
+                self.witnessed = witnessed_time(cluster, version, self.hash, receipts)
 
     def check_headers(self):
         followers = {}  # the headers that have passed, by their prev

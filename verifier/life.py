@@ -37,6 +37,10 @@ class Life:
         self.reopened = False  # something after that edge claims a time inside
         self.clock = None  # the last proven time
         self.watch = Watch(self)
+        self.purged_from = case.purges.get(number)  # the first epoch that the authority has purged
+        self.version = 0  # of the cluster file: the highest that an accepted checkpoint names
+        self.last_saved = [r for r in case.brief.last_saved
+                           if r.checkpoint.enrollment.life == number and not self.purged(r.checkpoint.epoch)]
 
     # What the statements and the emitter's last receipts say.
 
@@ -50,8 +54,16 @@ class Life:
         return fourth_highest([held.epochs[1] for held in self.held()])
 
     def ahead(self):
-        return [r for r in self.case.brief.last_saved
-                if r.checkpoint.enrollment.life == self.number and (r.checkpoint.epoch, r.header.index) > self.position]
+        return [r for r in self.last_saved if (r.checkpoint.epoch, r.header.index) > self.position]
+
+    def purged(self, epoch):
+        return self.purged_from is not None and epoch >= self.purged_from
+
+    def raise_version(self, version):
+        """R21: receipts no longer count under keys that were retired by this version."""
+        if version > self.version:
+            self.version = version
+            self.last_saved = [r for r in self.last_saved if r.saved_from(self.case.brief.cluster, version)]
 
     def old(self, br):
         return br.checkpoint.time <= self.case.horizon
@@ -161,6 +173,11 @@ class Life:
 
     def dossier(self, d):
         self.epoch, self.heard, self.ready = d.epoch, min(self.heard, d.heard), min(self.ready, d.ready)
+        if self.purged(d.epoch):  # R27
+            return
+        for br in d.branches:
+            if br.checkpoint.cluster_version < self.version:
+                br.witness(self.case.brief.cluster, self.version)
         before, self.lapsed = self.lapsed, set()
         if d.epoch < self.floor() and all(self.old(br) for br in d.branches):  # R14
             self.lapsed = {br.hash for br in d.branches}
@@ -199,6 +216,7 @@ class Life:
         self.watch.checkpoint(br, self.close if adjoins else 0)
         self.accept(d, 0, br.hash)
         self.checkpoint, self.close, self.next_epoch = br.hash, 0, c.epoch + 1
+        self.raise_version(c.cluster_version)
         if br.begun is not None and clamp(c.time) - clamp(br.begun) > SKEW:
             self.wrong_clock(d, br)
         self.batches(d, br)
@@ -374,14 +392,27 @@ class Life:
 
     def finish(self):
         """Returns whether the life is in the report."""
-        exists = self.number <= self.case.latest or len(self.held()) >= THRESHOLD or bool(self.ahead())
-        if exists and not self.passed:
+        enrolled = self.number <= self.case.latest or self.purged_from is not None
+        exists = enrolled or len(self.held()) >= THRESHOLD or bool(self.ahead())
+        if self.purged_from is not None:
+            self.purged_tail()
+        elif exists and not self.passed:
             self.tail()
         if exists:
             self.watch.end()
         if self.heard < QUORUM:
             self.finding("unavailable", self.next)  # R18
         return exists
+
+    def purged_tail(self):
+        """R27: a purged life has no proven end, and the order explains nothing below its epoch."""
+        if self.passed and not self.watch.edge:
+            return
+        closed = self.position[0] == 0 or self.close
+        reaches = self.position[0] == self.purged_from - 1 and closed and not (self.pieces or self.forked or self.ahead())
+        if not self.passed and not reaches:
+            self.tail()
+        self.finding("purged", max(self.next, self.forked, self.window.first))
 
     def tail(self):
         first, ahead = max(self.next, self.forked), self.ahead()
@@ -413,7 +444,7 @@ class Life:
                 self.finding("open-end", first)
         elif self.close != STOP or self.pieces or ahead or self.forked or self.head() > self.epoch:
             self.finding("open-end", first)
-        else:
+        elif self.purged_from is None:
             self.watch.stopped_at = self.clock
 
 

@@ -20,7 +20,7 @@ from recording import nobody_recording, stops_between
 from trust import Cluster, Statement
 
 EXIT = {"intact": 0, "incomplete": 3, "damaged": 4, "open": 5}
-DAMAGED = {"gap", "altered", "inserted", "truncated", "fork"}
+DAMAGED = {"gap", "altered", "inserted", "truncated", "fork", "purged"}
 
 
 class Case:
@@ -32,6 +32,8 @@ class Case:
         self.horizon = self.brief.now - self.brief.cluster.retention_days * 24 * 60 * MINUTE + 10 * MINUTE
         if self.brief.cluster.expired_before:
             self.horizon = max(self.horizon, self.brief.cluster.expired_before * 1_000_000 + 10 * MINUTE)
+        self.orders = [p for p in self.brief.cluster.purges if p.host == self.brief.question.host and self.brief.asks_for(p.life)]
+        self.purges = {p.life: p.from_epoch for p in self.orders}
         self.statements = {}  # by server
         self.disclosures = Disclosures()
         self.latest = 0  # the life of the last dossier
@@ -89,6 +91,7 @@ class Case:
             self.add("unavailable", 0, 0)
         named = {number for s in self.statements.values() for number in s.lives}
         named |= {r.checkpoint.enrollment.life for r in self.brief.last_saved}
+        named |= set(self.purges)
         named |= set(range(1, min(self.latest, 4096) + 1))
         for number in sorted(filter(self.brief.asks_for, named - self.lives.keys())):
             life = Life(self, number)
@@ -107,7 +110,9 @@ class Case:
         verdict = ("damaged" if kinds & DAMAGED else "incomplete" if "unavailable" in kinds
                    else "open" if "open-end" in kinds else "intact")
         require(self.lives or verdict != "intact", "the servers know no such host")
-        optional = {"life": self.brief.only_life, "evidence_discloses": self.disclosures.report()}
+        purges = [{"life": p.life, "from_epoch": p.from_epoch, "ordered": rfc3339(p.ordered * 1_000_000)[:19] + "Z",
+                   "cluster_version": self.brief.cluster.version} for p in self.orders]
+        optional = {"life": self.brief.only_life, "purges": purges, "evidence_discloses": self.disclosures.report()}
         return {name: value for name, value in optional.items() if value} | {
                 "host": self.host, "verdict": verdict, "entries": self.entries,
                 "findings": sorted(self.findings, key=lambda f: (f["life"], f["first"])),
@@ -188,6 +193,8 @@ def main(arguments, out):
         if f["kind"] == "stopped":
             place += f", from {f['since']} to {f['until']}"
         print(f"{f['kind']}: life {f['life']}, {place}", file=sys.stderr)
+    for order in report.get("purges", []):
+        print("The authority has purged life {life} from epoch {from_epoch} on, by an order of {ordered}.".format(**order), file=sys.stderr)
     if bundle.brief.grant.link in trusted.revoked:
         print("The authority has revoked the key that signed this evidence.", file=sys.stderr)
     for sentence in case.disclosures.sentences():

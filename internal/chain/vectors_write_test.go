@@ -43,6 +43,7 @@ func newScene() *scene {
 	s.Servers[9].Keys = []identity.Generation{spare.Servers[9].Keys[0]}
 	s.Cluster.Revoked = []trust.Key{spare.Cluster.Authority}
 	s.Cluster.Holds = []trust.Hold{{Name: "case-7", Hosts: "web-*", Since: time.Unix(1790000000, 0).UTC()}}
+	s.Cluster.Purges = []trust.Purge{{Host: "db-1", Life: 2, FromEpoch: 4711, Ordered: time.Unix(1790000000, 0).UTC()}}
 	must(0, s.Cluster.Sign(s.Authority))
 
 	h := s.Enroll("web-1", 2)
@@ -211,6 +212,8 @@ func (s *scene) clusterVectors() []vector {
 		{Name: "a signed time zone", Expect: "malformed", File: s.signFile(edit(`Z"`, `+00:00"`))},
 		{Name: "a signed fraction", Expect: "malformed", File: s.signFile(edit(`"retention_days": 90`, `"retention_days": 90.0`))},
 		{Name: "a signed allowance of nothing", Expect: "malformed", File: s.signFile(edit(`"bytes_per_second": 17179869184`, `"bytes_per_second": 0`))},
+		{Name: "an earlier purge", Expect: "signature", File: edit(`"from_epoch": 4711`, `"from_epoch": 1`)},
+		{Name: "a signed purge from epoch 0", Expect: "malformed", File: s.signFile(edit(`"from_epoch": 4711`, `"from_epoch": 0`))},
 		{Name: "another retention, signed", Expect: "ok", File: s.signFile(edit(`"retention_days": 90`, `"retention_days": 1`))},
 		{Name: "another version of the format", Expect: "malformed", File: edit("shardwitness/1", "shardwitness/2")},
 	}

@@ -63,6 +63,7 @@ signature, so no server can invent one, and three cannot hide one. The states ar
   ahead     its last time lies in the future, and so shows nothing; flagged as silent
   revoked   the authority has revoked it
   replaced  it has a later life
+  purged    the authority has revoked it, and had the servers drop its end
 
 A host that runs now may have been stopped a while ago. The last column gives the
 stops, crashes and troubles with inputs of the period that --look-back sets. By
@@ -172,7 +173,8 @@ func (list *hostList) addRecentPast(cmd *cobra.Command, investigator *rebuild.In
 				l.Findings = append(l.Findings, f)
 			}
 		}
-		if l.State != "replaced" {
+		isLastLife := i+1 == len(list.Lives) || list.Lives[i+1].Host != l.Host
+		if isLastLife {
 			l.Lately = describeRecentPast(r)
 		}
 	}
@@ -200,6 +202,8 @@ func classify(heads []rebuild.Head, earliest, latest time.Time) []listedLife {
 	for i, head := range heads {
 		l := listedLife{Head: head, State: "running", Silent: head.Sealed.Before(earliest) || head.Sealed.After(latest)}
 		switch {
+		case head.PurgedFrom != 0:
+			l.State, l.Silent = "purged", false
 		case i+1 < len(heads) && heads[i+1].Host == head.Host:
 			l.State, l.Silent = "replaced", false
 		case head.Revoked:
@@ -227,7 +231,7 @@ func writeLives(w io.Writer, lives []listedLife) error {
 		if len(l.Lately) > 0 {
 			lately = strings.Join(l.Lately, "; ")
 		}
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%s\n", l.Host, l.Life, l.LastSeq, l.Sealed.Format(time.RFC3339), l.State, lately)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%s\n", l.Host, l.Life, l.LastSeq, stampOrDash(l.Sealed), l.State, lately)
 	}
 	return table.Flush()
 }

@@ -24,7 +24,7 @@ const findingsShown = 20
 const verdictHelp = `The exit code is the verdict:
   0  intact      everything asked for is proven, edges included
   3  incomplete  too few servers answered: try again
-  4  damaged     at least one gap, alteration, insertion, truncation or fork
+  4  damaged     at least one gap, alteration, insertion, truncation, fork or purge
   5  open        all is valid, but the stream, an epoch or the window has no proven end
 
 A stop between two runs leaves the verdict alone, and is named in the last line. A
@@ -185,6 +185,8 @@ func placeOf(f rebuild.Finding) string {
 	switch {
 	case f.Life == 0:
 		return ""
+	case f.Kind == rebuild.Purged:
+		return fmt.Sprintf("life %d, from %d: ", f.Life, f.First)
 	case f.Last == 0:
 		return fmt.Sprintf("life %d, at %d: ", f.Life, f.First)
 	}

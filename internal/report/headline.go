@@ -15,6 +15,7 @@ type reservationWords struct {
 
 // reservationWording has the weightiest first.
 var reservationWording = []reservationWords{
+	{rebuild.Purged, "What was asked for is intact, but the authority has purged what came later.", "purged by the authority"},
 	{rebuild.Stopped, "What was sealed is intact, but there are times with no recording.", "not recording at times"},
 	{rebuild.Source, "What was sealed is intact, but not all input may have reached it.", "trouble with an input"},
 	{rebuild.Refused, "What was sealed is intact, but entries were turned away.", "entries refused"},

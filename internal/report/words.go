@@ -39,6 +39,7 @@ var kindWording = map[rebuild.Kind]kindWords{
 	rebuild.Inserted:      {"Inserted", inserted},
 	rebuild.Truncated:     {"Truncated", missing},
 	rebuild.Fork:          {"Fork", missing},
+	rebuild.Purged:        {"Purged", missing},
 	rebuild.Unavailable:   {"Unavailable", waiting},
 	rebuild.OpenEnd:       {"Open end", open},
 	rebuild.RejectedShare: {"Rejected share", note},
@@ -86,7 +87,7 @@ func position(f rebuild.Finding) string {
 		return "whole life"
 	case f.Last >= f.First:
 		return span(f.First, f.Last)
-	case f.Kind == rebuild.Unavailable || f.Kind == rebuild.Expired:
+	case f.Kind == rebuild.Unavailable || f.Kind == rebuild.Expired || f.Kind == rebuild.Purged:
 		return "from " + number(f.First)
 	}
 	return "at " + number(f.First)

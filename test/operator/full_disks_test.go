@@ -107,4 +107,16 @@ func TestTheRunbookForFullDisks(t *testing.T) {
 			t.Errorf("%s:\n%.2000s", command, got)
 		}
 	}
+
+	// A host of which nothing is left does not drop out of the lists.
+	s.on("the authority")[0].run("shardwitness purge --authority /var/lib/shardwitness-authority web-2 --life 1 --from-epoch 1 --yes\n" +
+		"cp /var/lib/shardwitness-authority/cluster.json /media/exchange/")
+	operator.run("shardwitness publish --cluster /media/exchange/cluster.json --identity ~/identity --timeout 3m")
+	const flags = " --cluster /etc/shardwitness/cluster.json --identity ~/identity"
+	if got := investigator.run("shardwitness hosts" + flags); !regexp.MustCompile(`(?m)^web-2 +1 +0 +- +purged`).MatchString(got) {
+		t.Errorf("the hosts are:\n%s", got)
+	}
+	if got := investigator.run("shardwitness audit" + flags + " 2>&1 && exit 1; test $? = 4"); !regexp.MustCompile(`(?m)^web-2 .*purged`).MatchString(got) {
+		t.Errorf("the audit says:\n%s", got)
+	}
 }

@@ -54,8 +54,8 @@ func TestRandomBundles(t *testing.T) {
 					t.Errorf("no bundle gave exit code %d", exit)
 				}
 			}
-			if len(got.Kinds) != 14 {
-				t.Errorf("there are fourteen kinds of finding, and the bundles had %v", got.Kinds)
+			if len(got.Kinds) != 15 {
+				t.Errorf("there are fifteen kinds of finding, and the bundles had %v", got.Kinds)
 			}
 		})
 	}

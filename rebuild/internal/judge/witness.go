@@ -39,6 +39,15 @@ func (w *Witness) Time() (time int64, saved bool) {
 	return w.time, w.saved
 }
 
+// FromVersion returns the same receipts, to be judged only under the keys that
+// servers have had from a version of the cluster file on.
+func (w *Witness) FromVersion(version uint32) *Witness {
+	if w == nil || version <= w.version {
+		return w
+	}
+	return &Witness{cluster: w.cluster, version: version, hash: w.hash, sets: w.sets}
+}
+
 // Claim is Time on the host's word alone. That is enough to remark on its clock,
 // since whoever could forge the receipts could also set the clock.
 func (w *Witness) Claim() (time int64, ok bool) {

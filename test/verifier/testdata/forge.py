@@ -41,8 +41,8 @@ def sign(name, message):
     return private(name).sign(message)
 
 
-def make_cluster():
-    """Server 9 was re-keyed in version 2."""
+def make_cluster(purges=()):
+    """Server 9 was re-keyed in version 2. Version 3 has purges, each a life and an epoch."""
     def keys(name, version):
         return {"since_version": version, "sign": public(name).hex(), "unwrap": H(public(name)).hex()}
 
@@ -51,6 +51,9 @@ def make_cluster():
     authority = public("authority")
     file = {"format": "shardwitness/1 cluster", "authority": authority.hex(), "signature": "", "version": 2,
             "name": "forged", "retention_days": 90, "servers": servers}
+    if purges:
+        orders = [{"host": HOST.decode(), "life": life, "from_epoch": epoch, "ordered": "2027-02-01T00:00:00Z"} for life, epoch in purges]
+        file |= {"version": 3, "purges": orders}
     body = spell(file).split(b"\n", 4)[4]
     return spell(file | {"signature": sign("authority", L("cluster") + authority + H(body)).hex()})
 
@@ -63,9 +66,11 @@ def credential(use, body):
     return CLUSTER_ID + body + sign("authority", L(use) + CLUSTER_ID + body)
 
 
-def receipts(digest, time, servers=range(7)):
+def receipts(digest, time, servers=range(7), retired=False):
+    if retired:
+        servers = range(3, 10)
     commits = [(i, u8(i) + u64(time + i) + u32(1)) for i in servers]
-    return listed([commit + sign(i, L("commit") + CLUSTER_ID + commit + digest) + b"\0\0" for i, commit in commits])
+    return listed([commit + sign("retired" if retired and i == 9 else i, L("commit") + CLUSTER_ID + commit + digest) + b"\0\0" for i, commit in commits])
 
 
 def note(kind, body):
@@ -75,6 +80,8 @@ def note(kind, body):
 class Forger:
     def __init__(self, seed):
         self.rng = random.Random(seed)
+        self.orders = random.Random(f"orders {seed}")  # for what the authority did, and the version that a checkpoint names
+        self.retired = False  # the open epoch names version 1, and a retired key signs for it
         self.malice = self.rng.choice([0.2, 0.5, 1, 1, 2])
         self.records, self.last_saved, self.heads, self.times = [], [], {}, [START]
 
@@ -91,13 +98,14 @@ class Forger:
 
     def some_receipts(self, digest, time):
         return receipts(self.pick(digest, 0.05, ZEROS), time + self.pick(0, 0.25, 11 * SECOND, -11 * SECOND, -30 * SECOND, 200 * SECOND, -200 * SECOND, -DAY),
-                        self.pick(range(7), 0.1, range(6), range(3), range(3, 10)))
+                        self.pick(range(7), 0.1, range(6), range(3), range(3, 10)), self.retired)
 
     def checkpoint(self, life, epoch, tip):
+        self.retired = self.orders.random() < 0.15
         secret, root = self.rng.randbytes(32), public(("root", life))
         context = CLUSTER_ID + sized(HOST) + u32(life) + u32(epoch)
         body = (credential("enrollment", sized(HOST) + u32(life) + root + public("link") + u64(0))
-                + u32(2) + u32(epoch) + u64(self.tick(tip.time)) + u64(max(1, tip.seq + self.pick(0, 0.06, -2, -1, 2)))
+                + u32(1 if self.retired else 2) + u32(epoch) + u64(self.tick(tip.time)) + u64(max(1, tip.seq + self.pick(0, 0.06, -2, -1, 2)))
                 + self.pick(tip.checkpoint, 0.03, ZEROS) + self.pick(tip.prev, 0.04, tip.checkpoint, ZEROS)
                 + public("header") + H(L("secret") + context + secret) + bytes(1120))
         parent, path = ("root", life), b""
@@ -158,7 +166,7 @@ class Forger:
             tips = [after for _, after in made]
             for header, signed_header, text in [copy for copies, _ in made for copy in copies]:
                 if self.odd(0.06):
-                    self.last_saved.append(sized(raw) + signed_header + receipts(header.fingerprint, c.time))
+                    self.last_saved.append(sized(raw) + signed_header + receipts(header.fingerprint, c.time, retired=self.retired))
                 missing = lack or self.pick(0, 0.1, 1, 2, 3, 4)
                 if not self.odd(0.06):
                     batches.append((index, header.fingerprint, signed_header + u8(missing) + (b"" if missing else text)))
@@ -232,7 +240,8 @@ class Forger:
         now = self.rng.choice([START + DAY, START + 92 * DAY, self.rng.choice(self.times) + 90 * DAY - 600 * SECOND])
         grant = credential("grant", sized(b"halden") + public("investigator") + listed([sized(b"w*-*")]) + u64(1))
         self.rng.shuffle(self.last_saved)
-        brief = (sized(CLUSTER_FILE) + sized(grant) + question + u32(only_life) + u64(now)
+        purges = [(life, self.orders.randint(1, 5)) for life in (1, 2, 3) if self.orders.random() < 0.07]
+        brief = (sized(make_cluster(purges)) + sized(grant) + question + u32(only_life) + u64(now)
                  + listed([sized(r) for r in self.last_saved]))
         records = [(kind, body) for kind, body in self.records if not only_life or body[:4] == u32(only_life)]
         for statement in self.statements(question):

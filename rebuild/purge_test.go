@@ -1,0 +1,68 @@
+package rebuild
+
+import (
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/trust"
+)
+
+// purgedFrom returns the script in a cluster whose authority has purged it from an epoch on.
+func (s *script) purgedFrom(t *testing.T, epoch uint32) *script {
+	world, host, purged := *s.World, *s.Host, *s
+	world.Cluster = world.Cluster.Successor()
+	world.Cluster.Purges = []trust.Purge{{Host: s.Enrollment.Host, Life: 1, FromEpoch: epoch, Ordered: time.Unix(2e9, 0).UTC()}}
+	check(t, world.Cluster.Sign(world.Authority))
+	host.World, purged.Host = &world, &host
+	return &purged
+}
+
+func TestAPurgedRangeIsNeverIntact(t *testing.T) {
+	t.Parallel()
+	s := newScript(fixture.New(), "web-1").epoch(chain.Turn).epoch(chain.Stop).epoch(chain.Turn).epoch(chain.Stop)
+	dropped := s.without(at(3, 0), at(4, 0))
+	dropped.run(t, chain.Whole, nil).is(t, "intact; valid 1-12") // which is why the order is needed
+
+	o := dropped.purgedFrom(t, 3).run(t, chain.Whole, nil).is(t, "damaged; valid 1-12; purged 13")
+	if len(o.Purges) != 1 || o.Purges[0].FromEpoch != 3 || o.Lives[0].Stopped {
+		t.Errorf("the report has the orders %+v, and the lives %+v", o.Purges, o.Lives)
+	}
+
+	// Neither receipts nor servers that still hold the epochs change the answer.
+	dropped.purgedFrom(t, 3).run(t, chain.Whole, s.lastSaved()).is(t, "damaged; valid 1-12; purged 13")
+	s.purgedFrom(t, 3).run(t, chain.Whole, nil).is(t, "damaged; valid 1-12; purged 13")
+
+	dropped.purgedFrom(t, 3).run(t, numbers(10, 13), nil).is(t, "damaged; valid 10-12; purged 13")
+	dropped.purgedFrom(t, 3).run(t, numbers(20, 22), nil).is(t, "damaged; valid; purged 20")
+	dropped.purgedFrom(t, 3).run(t, times(s.Now, math.MaxInt64), nil).is(t, "damaged; valid; purged 13")
+	s.without(at(1, 0), at(2, 0), at(3, 0), at(4, 0)).purgedFrom(t, 1).run(t, chain.Whole, nil).is(t, "damaged; valid; purged 1")
+
+	// A range that ends before the purge is proven, and its report still shows the order.
+	if o := dropped.purgedFrom(t, 3).run(t, numbers(1, 12), nil).is(t, "intact; valid 1-12"); len(o.Purges) != 1 {
+		t.Error("the report does not show the order")
+	}
+}
+
+func TestAPurgeHidesNoOtherLoss(t *testing.T) {
+	t.Parallel()
+	s := newScript(fixture.New(), "web-1").epoch(chain.Turn).epoch(chain.Turn)
+	receipts := s.lastSaved()
+	s = s.epoch(chain.Stop).purgedFrom(t, 3)
+	s.without(at(2, 0), at(3, 0)).run(t, chain.Whole, nil).is(t, "damaged; valid 1-6; open-end 7; purged 7")
+	s.without(at(2, 2), at(3, 0)).run(t, chain.Whole, receipts).is(t, "damaged; valid 1-9; truncated 10-12; purged 10; open-end 13")
+	s.without(at(1, 2), at(3, 0)).run(t, chain.Whole, nil).is(t, "damaged; valid 1-3 7-12; gap 4-6; purged 13")
+}
+
+func TestARebuildThatAPurgeOvertakesGivesNoVerdict(t *testing.T) {
+	t.Parallel()
+	s := newScript(fixture.New(), "web-1")
+	before, after := s.World.Cluster, s.purgedFrom(t, 3).World.Cluster
+	if err := checkPurgesUnchanged(before, after, "web-1"); !errors.Is(err, errPurgedMeanwhile) {
+		t.Errorf("the purged host: %v", err)
+	}
+	check(t, checkPurgesUnchanged(before, after, "web-2"))
+}

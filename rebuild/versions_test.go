@@ -1,0 +1,56 @@
+package rebuild
+
+import (
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+)
+
+// rekeyed returns a world in which every server has new keys.
+func rekeyed(t *testing.T, old *fixture.World) *fixture.World {
+	fresh := fixture.New()
+	fresh.Authority = old.Authority
+	next := old.Cluster.Successor()
+	for i := range next.Servers {
+		keys := fresh.Cluster.Servers[i].Current()
+		keys.Since = next.Version
+		next.Servers[i].Keys = append(next.Servers[i].Keys, keys)
+		fresh.Servers[i].Keys = []identity.Generation{fresh.Servers[i].Keys[0]}
+	}
+	check(t, next.Sign(old.Authority))
+	fresh.Cluster = next
+	return fresh
+}
+
+// Seven servers were taken and re-keyed, one after another, before the host was. The
+// thief names the cluster file of those days, and signs receipts with the retired keys.
+func TestRetiredKeysCannotMakeARivalLookSaved(t *testing.T) {
+	t.Parallel()
+	retired := fixture.New()
+	host := newScript(rekeyed(t, retired), "web-1").epoch(chain.Turn)
+	thief := host.thief()
+	thief.World = retired
+	thief.begin()
+	thief.batch(3, chain.Stop, thief.witnessed(thief.epochs[1], thief.Now))
+
+	unsaved := host.thief()
+	unsaved.says = "entry"
+	host.begin()
+	host.batch(3, chain.Stop, host.witnessed(host.epochs[1], host.Now))
+
+	const want = "damaged; valid 1-9; inserted 7-9; 3 apart"
+	host.with(thief).run(t, chain.Whole, nil).is(t, want)
+	host.with(thief).run(t, chain.Whole, thief.lastSaved()).is(t, want)
+
+	// Nor do they win against a checkpoint without receipts, or date one that has no rival.
+	before := *host
+	before.epochs = host.epochs[:1]
+	before.with(unsaved.begin().batch(3, chain.Stop)).with(thief).run(t, chain.Whole, nil).is(t, "damaged; valid 1-6; fork 7-9; open-end 10; 6 apart")
+	for _, e := range before.with(thief).run(t, chain.Whole, nil).valid {
+		if !e.Witnessed.IsZero() {
+			t.Errorf("entry %d passes as witnessed", e.Seq)
+		}
+	}
+}
