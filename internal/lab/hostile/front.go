@@ -10,6 +10,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/codec"
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -35,8 +36,13 @@ type Front struct {
 
 // NewFront returns a front for s, whose keys are id.
 func NewFront(s *server.Server, id *identity.Identity, ring *Ring, script Script) *Front {
+	return NewFrontOn(machine.Real{}, s, id, ring, script)
+}
+
+// NewFrontOn is NewFront for a server that calls the other members from the given machine.
+func NewFrontOn(on machine.Machine, s *server.Server, id *identity.Identity, ring *Ring, script Script) *Front {
 	me := wire.AsServer(id.Link())
-	return &Front{server: s, index: s.Index(), key: id.Link(), me: me, client: wire.NewClient(s.Cluster(), me), ring: ring, script: script}
+	return &Front{server: s, index: s.Index(), key: id.Link(), me: me, client: wire.NewClientOn(on, s.Cluster(), me), ring: ring, script: script}
 }
 
 // Serve answers on l until ctx ends, and then closes it.

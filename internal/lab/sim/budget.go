@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/disperse"
+)
+
+// noticeTime is how long a running server may take to notice that a file is gone (R24).
+const noticeTime = 10 * time.Second
+
+// losses is what the simulator has taken from one server's disk.
+//
+// The promises hold while at most three servers are faulty. A server is faulty
+// while it lies, and from a loss of data until it is refilled (R16). The simulator
+// keeps that count from the disks themselves, and never from what a server says.
+type losses struct {
+	last         time.Time
+	whileRunning time.Time // the last that came without a stop
+	unfilled     bool
+}
+
+// isRecentWhileRunning reports whether the server may not yet know of a loss.
+func (l *losses) isRecentWhileRunning() bool {
+	return !l.whileRunning.IsZero() && time.Since(l.whileRunning) <= noticeTime
+}
+
+// mayHaveSwallowed reports whether an item may have been written to a file that
+// was already deleted, before the server had to notice.
+func (l *losses) mayHaveSwallowed(it *item) bool {
+	return !l.whileRunning.IsZero() && !it.written.After(l.whileRunning.Add(noticeTime))
+}
+
+// noteLoss counts n as faulty, because it has lost data or is about to.
+func (n *node) noteLoss() {
+	n.losses.last, n.losses.unfilled = time.Now(), true
+	if n.process != nil {
+		n.losses.whileRunning = time.Now()
+	}
+}
+
+func (n *node) isFaulty() bool { return n.lie != "" || n.losses.unfilled }
+
+// canAffordToLose reports whether there would still be at most three faulty
+// servers if n were one of them.
+func (w *world) canAffordToLose(n *node) bool {
+	others := 0
+	for _, other := range w.nodes {
+		other.endLossIfRefilled()
+		if other != n && other.isFaulty() {
+			others++
+		}
+	}
+	return others < disperse.Liars
+}
+
+// endLossIfRefilled stops counting n as faulty once it again holds all that is
+// saved, and all that it has given a receipt for: that may yet be saved by it.
+func (n *node) endLossIfRefilled() {
+	if !n.losses.unfilled || n.lie != "" || n.losses.isRecentWhileRunning() {
+		return
+	}
+	for _, it := range n.world.record.items {
+		isOwed := it.hasReceiptFrom(n) || !it.savedAt.IsZero()
+		if isOwed && !it.mayHaveExpired() && !n.hasSynced(it) {
+			return
+		}
+	}
+	n.losses.unfilled = false
+	n.world.tell("%s is refilled, and no longer counts as a fault", n.name)
+	n.world.saw("a server was refilled")
+}

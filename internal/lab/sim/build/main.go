@@ -1,0 +1,117 @@
+// Build makes bin/sim, the simulator that repeats bit for bit. With -planted it
+// makes one for each planted bug instead, and shows that each is caught. Run it
+// from the root of the repository.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+
+	"github.com/shardwitness/shardwitness/internal/lab/sim/overlay"
+	"github.com/shardwitness/shardwitness/internal/lab/sim/planted"
+)
+
+var (
+	strict  = flag.Bool("strict", false, "make waiting for a mutex whose holder sleeps a hang, as it is on stock Go")
+	bugs    = flag.String("planted", "", "hunt the planted bugs whose names match this pattern")
+	seeds   = flag.String("seeds", "1-1000", "the schedules in which each planted bug must be caught")
+	workers = flag.Int("workers", runtime.GOMAXPROCS(0), "how many schedules to play at once")
+)
+
+func main() {
+	flag.Parse()
+	var err error
+	if *bugs == "" {
+		err = build(filepath.Join("bin", "sim"), nil)
+	} else {
+		err = huntAll()
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+// build makes the simulator, with a bug in the product unless that is nil.
+func build(program string, bug *planted.Bug) error {
+	files, err := overlay.Runtime(*strict)
+	if err != nil {
+		return err
+	}
+	root, err := os.Getwd()
+	if err != nil {
+		return err
+	}
+	if bug != nil {
+		if err := bug.Plant(root, files); err != nil {
+			return err
+		}
+	}
+	copies, err := os.MkdirTemp("", "overlay")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(copies)
+	index, err := files.Write(copies)
+	if err != nil {
+		return err
+	}
+	compile := exec.Command("go", "test", "-c", "-vet=off", "-trimpath", "-tags=exactreplay", "-overlay="+index, "-o", program, "./internal/lab/sim")
+	// Erasing dead keys costs time, and no thief in the simulator reads memory. Fixing
+	// the experiments here also gives everyone the same traces.
+	compile.Env = append(os.Environ(), "CGO_ENABLED=0", "GOEXPERIMENT=")
+	compile.Stdout, compile.Stderr = os.Stderr, os.Stderr
+	return compile.Run()
+}
+
+func huntAll() error {
+	pattern, err := regexp.Compile(*bugs)
+	if err != nil {
+		return err
+	}
+	hunted, missed := 0, 0
+	for _, bug := range planted.Bugs {
+		if !pattern.MatchString(bug.Name) {
+			continue
+		}
+		hunted++
+		catch, err := hunt(&bug)
+		if err != nil {
+			missed++
+			fmt.Printf("MISSED %s: %s\n    %v\n", bug.Name, bug.Story, err)
+		} else {
+			fmt.Printf("caught %s: %s\n    %s\n", bug.Name, bug.Story, catch)
+		}
+	}
+	fmt.Printf(`{"planted": %d, "caught": %d}`+"\n", hunted, hunted-missed)
+	if missed > 0 || hunted == 0 {
+		return errors.New("not every planted bug was caught, or none has such a name")
+	}
+	return nil
+}
+
+var failure = regexp.MustCompile(`(?m)^seed (\d+) FAILED .*`)
+
+// hunt plays schedules with a bug until one fails. That counts only if the same
+// schedule passes without the bug.
+func hunt(bug *planted.Bug) (catch string, err error) {
+	program := filepath.Join("bin", "sim-planted")
+	if err := build(program, bug); err != nil {
+		return "", err
+	}
+	output, _ := exec.Command(program, "-seeds", *seeds, "-workers", fmt.Sprint(*workers), "-until-failure").Output() // it fails if all goes well
+	found := failure.FindStringSubmatch(string(output))
+	if found == nil {
+		return "", fmt.Errorf("the schedules %s all passed", *seeds)
+	}
+	if exec.Command(filepath.Join("bin", "sim"), "-seeds", found[1]).Run() != nil {
+		return "", fmt.Errorf("seed %s fails in bin/sim too, without the bug", found[1])
+	}
+	return found[0], nil
+}

@@ -1,0 +1,217 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// An outcome is what one rebuild of one host returned.
+type outcome struct {
+	stream       *stream
+	occasion     string
+	savedThrough uint64 // when it began
+	report       *rebuild.Report
+	valid        map[uint64]string
+	lastValid    uint64
+	apart        map[string]bool
+}
+
+func (o *outcome) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "the rebuild of %s %s is %s, with %d of %d saved entries", o.stream.name, o.occasion, o.report.Verdict, len(o.valid), o.savedThrough)
+	for _, f := range o.report.Findings {
+		if f.Kind.Verdict() != rebuild.Intact || f.Kind == rebuild.Expired {
+			fmt.Fprintf(&text, "; %s %d-%d", f.Kind, f.First, f.Last)
+		}
+	}
+	return text.String()
+}
+
+// rebuildAll rebuilds every host, and hands each outcome to judge.
+func (w *world) rebuildAll(occasion string, judge func(*outcome)) {
+	investigator, err := rebuild.ConnectOn(w.office, clusterFile, investigatorDir)
+	check(err)
+	defer investigator.Close()
+	for _, s := range w.streams {
+		if o := w.rebuild(investigator, s, occasion); o != nil {
+			w.tell("%v", o)
+			w.saw("a rebuild " + occasion + " was " + string(o.report.Verdict))
+			w.checkNothingFalse(o)
+			judge(o)
+		}
+	}
+}
+
+// rebuild returns nil if the rebuild came to no verdict, which breaks a promise.
+func (w *world) rebuild(investigator *rebuild.Investigator, s *stream, occasion string) *outcome {
+	const patience = 10 * time.Minute
+	o := &outcome{stream: s, occasion: occasion, savedThrough: s.savedThrough, valid: map[uint64]string{}, apart: map[string]bool{}}
+	request := rebuild.Request{Host: s.name, Apart: func(e rebuild.Entry, _ string) { o.apart[string(e.Data)] = true }}
+	take := func(e rebuild.Entry) error {
+		if e.Seq <= o.lastValid {
+			return fmt.Errorf("entry %d came after entry %d", e.Seq, o.lastValid)
+		}
+		o.valid[e.Seq], o.lastValid = string(e.Data), e.Seq
+		return nil
+	}
+	var err error
+	w.unlocked(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		defer cancel()
+		o.report, err = investigator.Rebuild(ctx, request, take)
+	})
+	if err != nil {
+		w.violated("P2", "the rebuild of %s %s failed: %v", s.name, occasion, err)
+		return nil
+	}
+	return o
+}
+
+// checkNothingFalse is P6 and half of P2, which hold whatever the servers do: a
+// valid entry is one that a holder of the host's keys wrote under that number, and
+// no entry that is missing before the last valid one goes unreported.
+func (w *world) checkNothingFalse(o *outcome) {
+	s := o.stream
+	last := min(o.lastValid, s.lastWritten())
+	for seq := uint64(1); seq <= last; seq++ {
+		if _, isValid := o.valid[seq]; !isValid && o.findingAt(seq) == nil {
+			w.violated("P2", "%v: entry %d is missing, and no finding says so", o, seq)
+		}
+	}
+	for _, seq := range slices.Sorted(maps.Keys(o.valid)) {
+		data := o.valid[seq]
+		if !slices.Contains(s.written[seq], data) {
+			w.violated("P6", "%v: it returns as entry %d what nobody wrote there: %.60q", o, seq, data)
+		}
+		if saved, isSaved := s.saved[seq]; isSaved && saved != data && s.isSafe(seq) {
+			w.violated("P4", "%v: it returns %.60q in place of the saved %.60q", o, data, saved)
+		}
+	}
+}
+
+// isSafe reports whether an entry was written while only the host had its keys.
+func (s *stream) isSafe(seq uint64) bool { return !s.stolen || seq <= s.safeThrough }
+
+// findingAt returns the finding that says why an entry is not valid, or nil.
+func (o *outcome) findingAt(seq uint64) *rebuild.Finding {
+	for i, f := range o.report.Findings {
+		explains := f.Kind.Verdict() != rebuild.Intact || f.Kind == rebuild.Expired
+		if explains && f.First <= seq && seq <= o.lastOf(&f) {
+			return &o.report.Findings[i]
+		}
+	}
+	return nil
+}
+
+// lastOf returns the last entry that a finding is about. One that names none is
+// about all up to the next valid entry.
+func (o *outcome) lastOf(f *rebuild.Finding) uint64 {
+	if f.Last != 0 {
+		return f.Last
+	}
+	last := uint64(math.MaxUint64)
+	for seq := range o.valid {
+		if seq >= f.First {
+			last = min(last, seq-1)
+		}
+	}
+	return last
+}
+
+// firstLost returns the first saved entry that did not come back, or zero.
+//
+// An entry may have expired, if the rebuild says so. One that was saved after the
+// host's keys were stolen may be in a fork, or lose to a lower epoch (R21): it
+// must then still be exported, apart.
+func (o *outcome) firstLost() uint64 {
+	s := o.stream
+	for seq := uint64(1); seq <= o.savedThrough; seq++ {
+		saved, isSaved := s.saved[seq]
+		if !isSaved || o.valid[seq] == saved {
+			continue
+		}
+		finding := o.findingAt(seq)
+		hasExpired := seq <= s.expiresThrough && finding != nil
+		isSetApart := !s.isSafe(seq) && o.apart[saved] && o.report.Verdict == rebuild.Damaged
+		if !hasExpired && !isSetApart {
+			return seq
+		}
+	}
+	return 0
+}
+
+// checkNoFalseAlarm checks that three faulty servers cannot make a host's saved
+// entries look damaged. Beyond the last of them, liars can choose the finding (R20).
+func (w *world) checkNoFalseAlarm(o *outcome) {
+	for _, f := range o.report.Findings {
+		if f.Kind.Verdict() == rebuild.Damaged && !o.stream.stolen && f.First <= o.savedThrough {
+			w.violated("P1", "%v, although at most three servers are faulty: %s", o, f.Detail)
+		}
+	}
+}
+
+// judgeAmidFaults allows a rebuild to lack saved entries only if it says "try again".
+func (w *world) judgeAmidFaults(o *outcome) {
+	w.checkNoFalseAlarm(o)
+	asksToTryAgain := o.report.Verdict == rebuild.Incomplete || slices.ContainsFunc(o.report.Findings, func(f rebuild.Finding) bool {
+		return f.Kind == rebuild.Unavailable
+	})
+	if lost := o.firstLost(); lost != 0 && !asksToTryAgain {
+		w.violated("P1", "%v: the saved entry %d is missing", o, lost)
+	}
+}
+
+// judgeHealed demands every saved entry (P1), and the verdict that the host's history deserves.
+func (w *world) judgeHealed(o *outcome) {
+	s, verdict := o.stream, o.report.Verdict
+	if lost := o.firstLost(); lost != 0 {
+		w.violated("P1", "%v: the saved entry %d is missing", o, lost)
+	}
+	if slices.ContainsFunc(o.report.Findings, func(f rebuild.Finding) bool { return f.Kind == rebuild.Expired }) {
+		w.saw("entries had expired")
+	}
+	if s.stolen {
+		return
+	}
+	mayBeOpen := s.crashed || s.clockJumped
+	if verdict != rebuild.Intact && !(verdict == rebuild.Open && mayBeOpen) {
+		w.violated("P2", "%v, although the host stopped cleanly and seven servers are honest and ready", o)
+	}
+}
+
+// judgeFromFour is the second half of P3: any four servers can rebuild. They are too
+// few to show that nothing more exists, so the verdict must not be intact (R18).
+func (w *world) judgeFromFour(o *outcome) {
+	w.checkNoFalseAlarm(o)
+	if lost := o.firstLost(); lost != 0 {
+		w.violated("P3", "%v: the saved entry %d is missing", o, lost)
+	}
+	if o.report.Verdict == rebuild.Intact {
+		w.violated("R18", "%v, on the word of four servers", o)
+	}
+}
+
+// judgeOverrun is for more liars than the promises allow for. They can withhold
+// anything, and hide all that came after an earlier clean stop (R22), but a rebuild
+// that lacks other saved entries must not be intact (P2).
+func (w *world) judgeOverrun(o *outcome) {
+	lost := o.firstLost()
+	if lost != 0 && o.report.Verdict == rebuild.Intact && !w.record.hasStopBefore(o.stream, lost) {
+		w.violated("P2", "%v: the saved entry %d is missing", o, lost)
+	}
+}
+
+// hasStopBefore reports whether a stream was stopped cleanly just before an entry.
+func (r *record) hasStopBefore(s *stream, seq uint64) bool {
+	return slices.ContainsFunc(r.items, func(it *item) bool {
+		return it.stream == s && it.header.End == chain.Stop && it.header.NextSeq() == seq
+	})
+}

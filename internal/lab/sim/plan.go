@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+)
+
+// A plan is what a seed draws before anything runs. Each kind of fault is off in
+// about half of all plans. With all of them on, the commonest would drown the rest,
+// and a bug that needs the same two faults several times over would stay hidden.
+type plan struct {
+	weights      []int // how often each of faultKinds strikes, among them
+	length       time.Duration
+	faultEvery   time.Duration // on average
+	longestFault time.Duration
+	liarsAtStart int
+	lies         []string
+
+	// hasOutage says that everything is switched off for two days, halfway through.
+	hasOutage      bool
+	retentionDays  uint32
+	holdsFirstHost bool
+
+	hostsByEmitter []int
+	entryEvery     time.Duration // on average, for each host
+	entriesByEpoch int           // on average
+	buffer         int64
+
+	longestDistance time.Duration
+	longestSync     time.Duration
+	logSize         int64
+	logAge          time.Duration
+	fanIn           int
+}
+
+// The names of two faults that a plan can also begin with, or hold outside faultKinds.
+const (
+	liarFault   = "liar"
+	expiryFault = "expiry"
+)
+
+func drawPlan(seed uint64, without []string) plan {
+	const ms = time.Millisecond
+	d := newDice(seed, planDice)
+	p := plan{
+		length:       d.between(8*time.Second, 20*time.Second),
+		faultEvery:   pick(d, 400*ms, 800*ms, 1500*ms),
+		longestFault: pick(d, 500*ms, 3000*ms, 8000*ms),
+		liarsAtStart: pick(d, 0, 0, 1, 2, 3, 3),
+		lies:         shuffled(d, hostile.Hows)[:pick(d, 1, 1, 3)],
+
+		hasOutage:      d.oneIn(6) && !slices.Contains(without, expiryFault),
+		retentionDays:  pick[uint32](d, 1, 1, 1, 90),
+		holdsFirstHost: d.oneIn(3),
+
+		hostsByEmitter: pick(d, []int{1, 1}, []int{1, 1}, []int{2, 1}, []int{1, 1, 1}),
+		entryEvery:     pick(d, 200*ms, 500*ms, 1000*ms),
+		entriesByEpoch: pick(d, 6, 15, 50),
+		buffer:         pick[int64](d, 24<<10, 64<<10, 256<<10),
+
+		longestDistance: pick(d, ms/5, 2*ms, 8*ms),
+		longestSync:     pick(d, ms, 5*ms, 30*ms),
+		logSize:         pick[int64](d, 64<<10, 256<<10),
+		logAge:          pick(d, 3*time.Second, 15*time.Second),
+		fanIn:           pick(d, 2, 3, 64),
+	}
+	if !p.hasOutage {
+		p.retentionDays = 90
+	}
+	for _, kind := range faultKinds {
+		weight := pick(d, 1, 2, 6)
+		if !d.oneIn(kind.inOneOf) || slices.Contains(without, kind.name) {
+			weight = 0
+		}
+		if kind.name == liarFault && weight == 0 {
+			p.liarsAtStart = 0
+		}
+		p.weights = append(p.weights, weight)
+	}
+	return p
+}
+
+// drawFault returns the next kind of fault, or nil if the plan has none.
+func (p *plan) drawFault(d *dice) *faultKind {
+	var lots []*faultKind
+	for i, weight := range p.weights {
+		lots = append(lots, slices.Repeat([]*faultKind{&faultKinds[i]}, weight)...)
+	}
+	if len(lots) == 0 {
+		return nil
+	}
+	return pick(d, lots...)
+}
+
+func (p *plan) String() string {
+	var faults []string
+	for i, weight := range p.weights {
+		if weight > 0 {
+			faults = append(faults, fmt.Sprintf("%s (%d)", faultKinds[i].name, weight))
+		}
+	}
+	return fmt.Sprintf("for %v, a fault every %v of: %s; hosts by emitter %v, each with an entry every %v; retention %d days",
+		p.length.Round(time.Second), p.faultEvery, strings.Join(faults, ", "), p.hostsByEmitter, p.entryEvery, p.retentionDays)
+}
+
+// FaultNames lists every kind of fault.
+func FaultNames() []string {
+	names := []string{expiryFault}
+	for _, kind := range faultKinds {
+		names = append(names, kind.name)
+	}
+	return names
+}

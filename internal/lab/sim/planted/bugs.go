@@ -1,0 +1,4 @@
+package planted
+
+// Bugs lists them all.
+var Bugs = []Bug{}

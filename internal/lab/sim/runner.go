@@ -1,0 +1,180 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// A Runner plays many schedules, each in a process of its own. A schedule then
+// inherits nothing from the one before, not even the contents of a pool, and a
+// panic or a hang in the product is one failure with a seed like any other.
+type Runner struct {
+	// Command returns the program and the arguments that play one seed. It must write
+	// the story to standard error, and a Report as the first line of standard output.
+	Command  func(seed uint64) []string
+	Workers  int
+	Patience time.Duration // in real time, for one schedule
+}
+
+// A Report is how one schedule went.
+type Report struct {
+	Result
+	Violation *Violation `json:"violation,omitempty"`
+
+	Seed  uint64 `json:"-"`
+	Story string `json:"-"` // kept only for a failure
+}
+
+// The rules that a schedule breaks if it does not come to its end.
+const (
+	crashRule = "crash"
+	hangRule  = "hang"
+)
+
+// Play runs one schedule, and copies its story to story as it goes.
+func (r *Runner) Play(ctx context.Context, seed uint64, story io.Writer) Report {
+	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
+	command := r.Command(seed)
+	child := exec.CommandContext(ctx, command[0], command[1:]...)
+	// With one thread, and no collector that starts by itself, nothing but the
+	// program decides which goroutine runs next. The limit is far above what a
+	// schedule needs, and is there for one that spins.
+	child.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB", "GODEBUG=", "GOTRACEBACK=all")
+	child.Cancel = func() error { return child.Process.Signal(syscall.SIGQUIT) } // it then shows its goroutines
+	child.WaitDelay = 10 * time.Second
+	var output, told bytes.Buffer
+	child.Stdout, child.Stderr = &output, io.MultiWriter(&told, story)
+	err := child.Run()
+
+	report := Report{Seed: seed}
+	hasReported := json.NewDecoder(bytes.NewReader(output.Bytes())).Decode(&report) == nil
+	switch {
+	case report.Violation != nil:
+	case hasReported && err == nil:
+		return report
+	case ctx.Err() != nil || strings.Contains(told.String(), "all goroutines are asleep"):
+		report.Violation = &Violation{Rule: hangRule, Detail: "the clock stood still: a goroutine spins, or waits for a sync.Mutex whose holder sleeps"}
+	default:
+		report.Violation = &Violation{Rule: crashRule, Detail: fmt.Sprintf("%v: %s", err, firstComplaint(told.String()+output.String()))}
+	}
+	report.Story = told.String()
+	if report.Violation.Rule == crashRule {
+		report.Story += output.String()
+	}
+	return report
+}
+
+// firstComplaint finds the line with which the runtime gave up.
+func firstComplaint(output string) string {
+	for line := range strings.Lines(output) {
+		for _, start := range []string{"panic:", "fatal error:", "WARNING: DATA RACE"} {
+			if strings.HasPrefix(line, start) {
+				return strings.TrimSpace(line)
+			}
+		}
+	}
+	return "see its story"
+}
+
+// PlayAll runs the schedules from first to last. It calls each with their reports,
+// in the order of the seeds, until that returns false.
+func (r *Runner) PlayAll(first, last uint64, each func(Report) (goOn bool)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var workers errgroup.Group
+	workers.SetLimit(r.Workers)
+	// Workers may run well ahead of a slow schedule, whose report has to come first.
+	pending := make(chan chan Report, 64*r.Workers)
+	go func() {
+		defer close(pending)
+		for seed := first; seed <= last && ctx.Err() == nil; seed++ {
+			report := make(chan Report, 1)
+			pending <- report
+			workers.Go(func() error {
+				report <- r.Play(ctx, seed, io.Discard)
+				return nil
+			})
+		}
+	}()
+	for report := range pending {
+		if got := <-report; ctx.Err() == nil && !each(got) {
+			cancel()
+		}
+	}
+	cancel()
+}
+
+// A Summary adds up the reports of many schedules.
+type Summary struct {
+	Schedules, Failed int
+	Faults, Seen      map[string]int
+	traces            [sha256.Size]byte
+}
+
+// Add takes the next report. The trace depends on their order.
+func (s *Summary) Add(report Report) {
+	if s.Schedules == 0 {
+		s.Faults, s.Seen = map[string]int{}, map[string]int{}
+	}
+	s.Schedules++
+	if report.Violation != nil {
+		s.Failed++
+	}
+	for kind, times := range report.Faults {
+		s.Faults[kind] += times
+	}
+	for what, times := range report.Seen {
+		s.Seen[what] += times
+	}
+	s.traces = sha256.Sum256(fmt.Appendf(s.traces[:], "%d %s", report.Seed, report.Trace))
+}
+
+// Coverage says how often each fault struck, and each check was made.
+func (s *Summary) Coverage() string {
+	var text strings.Builder
+	for _, counts := range []map[string]int{s.Faults, s.Seen} {
+		for _, what := range slices.Sorted(maps.Keys(counts)) {
+			fmt.Fprintf(&text, "%10d  %s\n", counts[what], what)
+		}
+		text.WriteString("\n")
+	}
+	return text.String()
+}
+
+// String returns the summary as one line of JSON.
+func (s *Summary) String() string {
+	faults := 0
+	for _, times := range s.Faults {
+		faults += times
+	}
+	return fmt.Sprintf(`{"schedules": %d, "failed": %d, "faults": %d, "trace": %q}`, s.Schedules, s.Failed, faults, hex.EncodeToString(s.traces[:16]))
+}
+
+// ParseSeeds reads a seed, as in "7", or a range of them, as in "1-200".
+func ParseSeeds(text string) (first, last uint64, err error) {
+	from, to, isRange := strings.Cut(text, "-")
+	if !isRange {
+		to = from
+	}
+	first, firstErr := strconv.ParseUint(from, 10, 63)
+	last, lastErr := strconv.ParseUint(to, 10, 63)
+	if firstErr != nil || lastErr != nil || first > last {
+		return 0, 0, fmt.Errorf("%q is neither a seed nor a range of seeds, such as 1-200", text)
+	}
+	return first, last, nil
+}

@@ -1,0 +1,210 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+)
+
+const (
+	// healingTime is how long anything may take once all faults are mended.
+	healingTime = 3 * time.Minute
+	outageTime  = 48 * time.Hour
+	// expiryTime is enough for servers to delete what is due.
+	expiryTime = 12 * time.Second
+	restEvery  = 10 * time.Second
+)
+
+// Run plays one schedule. It must be called in a synctest bubble of its own.
+func Run(options Options) Result {
+	w := newWorld(options)
+	w.locked(w.play)
+	w.running.Wait()
+	time.Sleep(time.Hour) // for timers that outlive their owners
+	w.result.Trace = w.trace.sum()
+	return w.result
+}
+
+func (w *world) play() {
+	w.tell("seed %d: %v", w.options.Seed, &w.plan)
+	w.startAll()
+	for _, n := range w.nodes {
+		w.spawn(&w.running, func() { w.watchReadiness(n) })
+	}
+	w.spawn(&w.running, w.rest)
+	for range w.plan.liarsAtStart {
+		(&fault{world: w, kind: liarFault}).takeOver()
+	}
+
+	if w.plan.hasOutage {
+		w.strikeFor(w.plan.length / 2)
+		w.sufferOutage()
+		w.strikeFor(max(w.plan.length/2, expiryTime))
+	} else {
+		w.strikeFor(w.plan.length)
+	}
+
+	w.tell("all faults are mended, but the liars go on")
+	w.stopEmitters()
+	w.awaitConvergence()
+	w.rebuildAll("after healing", w.judgeHealed)
+
+	w.tell("the liars are restarted as honest servers")
+	w.endLies()
+	w.awaitConvergence()
+	for _, n := range w.nodes {
+		w.checkServes(n)
+	}
+	w.checkDisksKeepSecrets()
+	w.checkKeySharesAreRefused()
+	w.rebuildFromFour()
+	w.rebuildOverrun()
+
+	w.ended = true
+	for _, c := range w.computers {
+		c.cutPower(faultfs.LoseAll)
+	}
+}
+
+func (w *world) startAll() {
+	for _, n := range w.nodes {
+		n.start()
+	}
+	for _, c := range w.carriers {
+		c.start()
+	}
+}
+
+// strikeFor lets the plan's faults strike for a time, and waits until all are mended.
+func (w *world) strikeFor(length time.Duration) {
+	var sendThievesHome context.CancelFunc
+	w.thieving, sendThievesHome = context.WithCancel(context.Background())
+	defer sendThievesHome()
+	for end := time.Now().Add(length); time.Now().Before(end); {
+		w.sleep(w.dice.between(0, 2*w.plan.faultEvery))
+		if kind := w.plan.drawFault(w.dice); kind != nil {
+			f := &fault{world: w, kind: kind.name, lasts: w.dice.between(0, w.plan.longestFault).Round(time.Millisecond)}
+			w.spawn(&w.faulting, func() { kind.strike(f) })
+		}
+	}
+	w.unlocked(w.faulting.Wait)
+	w.sleep(time.Second) // so that thieves get their turn with the last server to come back
+}
+
+// sufferOutage switches everything off for two days, which cost nothing to
+// simulate. With a retention of one, all that was written so far is then due to expire.
+func (w *world) sufferOutage() {
+	w.result.Faults[expiryFault]++
+	w.tell("%s: everything is switched off for %v", expiryFault, outageTime)
+	for _, c := range w.carriers {
+		if w.dice.oneIn(4) {
+			c.noteCrash()
+			c.cutPower(faultfs.Tear)
+		} else {
+			c.stop(2 * time.Second)
+		}
+	}
+	for _, n := range w.nodes {
+		n.cutPower(faultfs.Tear)
+	}
+	for i, s := range w.streams {
+		isHeld := i == 0 && w.plan.holdsFirstHost
+		if w.cluster.Retention() < outageTime && !isHeld {
+			s.expiresUpTo, s.expiresThrough = time.Now().Add(time.Nanosecond), s.lastWritten()
+		}
+	}
+	w.outageEnds = time.Now().Add(outageTime)
+	w.sleepThroughOutage()
+	for _, n := range w.nodes {
+		n.clockIs = time.Now()
+	}
+	w.startAll()
+}
+
+// sleepThroughOutage keeps a goroutine that looks at something often from doing so for two days.
+func (w *world) sleepThroughOutage() {
+	if time.Now().Before(w.outageEnds) {
+		w.sleep(time.Until(w.outageEnds))
+	}
+}
+
+// stopEmitters checks that a healed cluster saves all that the hosts have accepted
+// (P5), and that of a host and its clone at most one gets to the end (R7).
+func (w *world) stopEmitters() {
+	var stopping sync.WaitGroup
+	closedBy := map[*stream]*carrier{}
+	for _, c := range w.carriers {
+		w.spawn(&stopping, func() {
+			w.await(healingTime, func() bool { return c.process == nil || c.emitter != nil && c.emitter.Err() == nil })
+			wasRunning := c.process != nil
+			err := c.stop(c.patienceToStop())
+			w.tell("%s has stopped (error: %v)", c.name, err)
+			if err != nil && !c.isStolen() {
+				w.violated("P5", "after healing, %s cannot save what it has accepted: %v", c.name, err)
+			}
+			if wasRunning && errors.Is(err, emitter.ErrUnsaved) {
+				w.saw("a host whose keys were stolen could neither save nor stop")
+			}
+			s := c.writers[0].stream
+			if err == nil && closedBy[s] != nil {
+				w.violated("R7", "%s and %s have both saved all that they wrote as %s", closedBy[s].name, c.name, s.name)
+			} else if err == nil {
+				closedBy[s] = c
+			}
+		})
+	}
+	w.unlocked(stopping.Wait)
+}
+
+// patienceToStop is short for a host whose keys were stolen: nothing promises that it can still write.
+func (c *carrier) patienceToStop() time.Duration {
+	if c.isStolen() {
+		return 10 * time.Second
+	}
+	return healingTime
+}
+
+func (w *world) endLies() {
+	for _, n := range w.nodes {
+		if n.lie != "" {
+			n.kill()
+			n.setLie("")
+			n.cluster = w.cluster
+			n.start()
+		}
+	}
+}
+
+func (w *world) rebuildFromFour() {
+	w.office.setUnreachable(shuffled(w.dice, w.serverComputers())[disperse.Needed:])
+	w.rebuildAll("from four servers", w.judgeFromFour)
+	w.office.setUnreachable(nil)
+}
+
+// rebuildOverrun lets seven servers or all ten lie together. They can open every
+// batch, and seal any entries in its place, with good tags (P6).
+func (w *world) rebuildOverrun() {
+	lie := pick(w.dice, "edit", "drop", "reorder", "invent", "truncate", "bad-key", "mixed")
+	liars := shuffled(w.dice, w.nodes)[:pick(w.dice, disperse.Quorum, disperse.Servers)]
+	w.tell("%d servers are taken over (%s)", len(liars), lie)
+	for _, n := range liars {
+		n.setLie(lie)
+		n.stopServing()
+	}
+	w.sleep(time.Millisecond)
+	w.rebuildAll("with too many liars", w.judgeOverrun)
+}
+
+// rest calls Options.AtRest now and then.
+func (w *world) rest() {
+	for w.options.AtRest != nil && !w.ended {
+		w.sleep(restEvery)
+		w.sleepThroughOutage()
+		w.unlocked(w.options.AtRest)
+	}
+}

@@ -1,0 +1,244 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/seal"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// A thief has a copy of a host's disk. Unlike a clone it is no emitter: it signs
+// whatever it likes, does not stop when it is refused, and offers it all again to
+// each server that comes back, in the hope that one has forgotten.
+type thief struct {
+	world    *world
+	process  *process
+	stream   *stream
+	identity *identity.Identity
+	keys     *seal.Tree
+	savedSeq uint64 // the last entry that the host had saved
+}
+
+// A forgery is a signed checkpoint or batch of a thief's.
+type forgery struct {
+	*item
+	batch *chain.Batch // nil for a checkpoint
+}
+
+// A branch is a checkpoint and its batches, in the order in which to offer them.
+type branch []forgery
+
+// newThief copies the disk of a stream's emitter.
+func (w *world) newThief(from *carrier, s *stream) *thief {
+	s.markStolen()
+	for _, wr := range from.writers {
+		wr.stream.markStolen()
+	}
+	computer := w.newComputer(fmt.Sprint("thief-", len(w.computers)))
+	computer.replaceDisk(from.disk.Image(faultfs.KeepAll, 0))
+	t := &thief{world: w, process: computer.startProcess(), stream: s, savedSeq: s.savedThrough}
+	var err error
+	t.identity, err = identity.LoadFrom(computer.disk, s.dir)
+	check(err)
+	t.keys, err = identity.LoadTree(computer.disk, s.dir)
+	check(err)
+	return t
+}
+
+// A scheme is one way to use stolen keys. It returns what to offer first, and
+// what to add once that has had time to be saved.
+type scheme struct {
+	name  string
+	forge func(*thief) (first, later branch)
+}
+
+var schemes = []scheme{
+	{"goes on from the last saved entry, in the host's next epoch", func(t *thief) (first, later branch) {
+		_, forged := t.open(0, t.savedSeq+1)
+		return nil, forged
+	}},
+	{"numbers its entries from 1 again, in the host's next epoch", func(t *thief) (first, later branch) {
+		_, forged := t.open(0, 1)
+		return nil, forged
+	}},
+	{"numbers its entries from 1 again, in an epoch far ahead", func(t *thief) (first, later branch) {
+		_, forged := t.open(farEpochs, 1)
+		return forged, nil
+	}},
+	{"signs two checkpoints for one epoch", func(t *thief) (first, later branch) {
+		_, first = t.open(farEpochs, farSeq)
+		_, later = t.open(farEpochs, farSeq)
+		return first, later
+	}},
+	{"signs two batches for one position", (*thief).forkBatch},
+	{"goes on in one epoch after it has opened the next", (*thief).overrun},
+	{"offers what no server may take", (*thief).forgeFlaws},
+}
+
+// A thief can work this far ahead of the host, which then goes on undisturbed.
+const (
+	farEpochs = 1000
+	farSeq    = 1 << 20
+)
+
+// prepare returns an epoch some way after the first for which the thief has a key,
+// and a copy of the keys that is ready to sign it.
+func (t *thief) prepare(ahead uint32) (*chain.Epoch, *seal.Tree) {
+	keys := *t.keys
+	if ahead > 0 {
+		keys.EraseThrough(keys.Next() + ahead - 1)
+	}
+	epoch, err := chain.PrepareEpoch(t.world.cluster, t.identity.Enrollment, keys.Next())
+	check(err)
+	return epoch, &keys
+}
+
+// begin signs an epoch's checkpoint, as if it followed an epoch that nobody has.
+func (t *thief) begin(epoch *chain.Epoch, keys *seal.Tree, firstSeq uint64) forgery {
+	tip := chain.Tip{Checkpoint: chain.Hash{1}, Batch: chain.Hash{1}, NextSeq: firstSeq}
+	check(epoch.Begin(keys, tip, time.Now().UnixMicro()))
+	return forgery{item: t.world.record.addCheckpoint(t.stream, epoch.Checkpoint)}
+}
+
+// open signs a checkpoint and a first batch.
+func (t *thief) open(ahead uint32, firstSeq uint64) (*chain.Epoch, branch) {
+	epoch, keys := t.prepare(ahead)
+	checkpoint := t.begin(epoch, keys, firstSeq)
+	return epoch, branch{checkpoint, t.seal(epoch)}
+}
+
+// seal signs the next batch of an epoch, with one entry.
+func (t *thief) seal(epoch *chain.Epoch) forgery {
+	record, seq, now := &t.world.record, epoch.Sealer.NextSeq(), time.Now().UnixMicro()
+	entry := fmt.Sprintf("%s entry of a thief, number %d", entryMarker, len(record.items))
+	t.stream.written[seq] = append(t.stream.written[seq], entry)
+	epoch.Sealer.Append(now, []byte(entry))
+	batch := epoch.Signer.Sign(epoch.Sealer.Cut(now, chain.Notes{}, chain.More))
+	return forgery{record.addBatch(&batch.SignedHeader, batch.Codeword), batch}
+}
+
+// forkBatch does what a host does when it is resumed twice from one snapshot of its memory.
+func (t *thief) forkBatch() (first, later branch) {
+	epoch, common := t.open(farEpochs, farSeq)
+	snapshot := *epoch
+	return append(slices.Clone(common), t.seal(epoch)), append(common, t.seal(&snapshot))
+}
+
+// overrun signs a batch that runs into the sequence numbers of the next checkpoint.
+func (t *thief) overrun() (first, later branch) {
+	epoch, lower := t.open(farEpochs, farSeq)
+	_, higher := t.open(farEpochs+1, epoch.Sealer.NextSeq())
+	return append(slices.Clone(lower), higher...), append(lower, t.seal(epoch))
+}
+
+// forgeFlaws makes one offer for each check of R8.
+func (t *thief) forgeFlaws() (first, later branch) {
+	epoch, sound := t.open(farEpochs, farSeq)
+	badTicket := t.seal(epoch)
+	badTicket.flaw = "its ticket is wrong"
+	clear(badTicket.batch.Tickets[:])
+
+	epoch, keys := t.prepare(farEpochs + 1)
+	for server := range epoch.Checkpoint.KeyShares {
+		epoch.Checkpoint.KeyShares[server].Commitment[0]++
+	}
+	badKeyShare := t.begin(epoch, keys, 2*farSeq)
+	badKeyShare.flaw = "its key share does not match its commitment"
+
+	epoch, keys = t.prepare(farEpochs + 2)
+	badSignature := t.begin(epoch, keys, 3*farSeq)
+	badSignature.flaw = "its signature is wrong"
+	badSignature.checkpoint.Signature[0]++
+
+	return append(sound, badTicket, badKeyShare, badSignature), nil
+}
+
+// work offers a scheme's forgeries to all ten servers, until ctx ends.
+func (t *thief) work(ctx context.Context, s scheme) {
+	w := t.world
+	first, later := s.forge(t)
+	// Some servers hear nothing of the first branch, and so may take the second.
+	skipped := w.dice.below(disperse.Servers / 2)
+	laterFrom := time.Now().Add(w.dice.between(0, 3*time.Second))
+	for rank, n := range shuffled(w.dice, w.nodes) {
+		w.spawn(&w.running, func() {
+			if rank >= skipped {
+				t.offer(ctx, n, first, laterFrom)
+			}
+			w.sleep(time.Until(laterFrom))
+			for ctx.Err() == nil {
+				t.offer(ctx, n, append(slices.Clone(later), first...), time.Time{})
+				w.sleep(t.pauseFor(n))
+			}
+		})
+	}
+}
+
+// pauseFor says how soon the thief calls a server again. It wants to be the first
+// to reach an honest one that comes back, and has no use for a liar who hangs up.
+func (t *thief) pauseFor(n *node) time.Duration {
+	if n.lie == "" && !n.isOpen() {
+		return 20 * time.Millisecond
+	}
+	return 2 * time.Second
+}
+
+// offer makes one connection, offers the forgeries on it, and notes the receipts.
+// It returns when the connection breaks or, unless that is zero, at the given time.
+func (t *thief) offer(ctx context.Context, n *node, forgeries branch, until time.Time) {
+	w, cluster := t.world, t.world.cluster
+	if len(forgeries) == 0 {
+		return
+	}
+	w.unlocked(func() {
+		conn, _, err := wire.DialFrom(ctx, t.process, cluster, n.index, wire.AsEmitter(t.identity.Link(), t.identity.Enrollment))
+		if err != nil {
+			return
+		}
+		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { conn.Close() })()
+		conn.SetDeadline(until)
+		for id, f := range forgeries {
+			conn.Queue(f.offer(uint64(id), n.index))
+		}
+		for err = conn.Flush(); err == nil; {
+			var frame wire.Frame
+			if frame, err = conn.Receive(); err == nil {
+				w.locked(func() { t.noteAnswer(n, frame, forgeries) })
+			}
+		}
+	})
+}
+
+func (f forgery) offer(id uint64, server int) wire.Message {
+	if f.batch == nil {
+		return &wire.OfferCheckpoint{Offer: wire.Offer{ID: id}, Checkpoint: f.checkpoint.Append(nil)}
+	}
+	m := new(wire.OfferShare)
+	m.Set(wire.Offer{ID: id}, f.batch, server)
+	return m
+}
+
+// noteAnswer does not check signatures: an honest server's are good, and a liar
+// would sign for a thief anyway.
+func (t *thief) noteAnswer(n *node, frame wire.Frame, forgeries branch) {
+	var ack wire.Ack
+	if frame.Kind == wire.KindRefusal {
+		t.world.saw("a thief was refused")
+	}
+	if frame.Kind != wire.KindAck || frame.Decode(&ack) != nil {
+		return
+	}
+	for _, id := range ack.IDs {
+		if id < uint64(len(forgeries)) {
+			t.world.noteReceipt(n, forgeries[id].item)
+		}
+	}
+}
