@@ -226,6 +226,7 @@ Found by the first schedule of the simulator, whose clock stood still. Pebble ex
 cannot be written. We keep it alive, and it then flushed again and again, on a whole core, until the catalogue was
 reopened. A failed sync of its folder is a panic. Each opening now writes through a fuse (`fuse.go`), which hides those two
 failures, lets no later change through, and slows the retries down (`TestTheCatalogueOutlastsADiskThatFailsAtAnyStep`).
+A later schedule showed that an opening which failed also left a goroutine behind, and with it the whole database.
 
 ### A silent stream kept a whole log's index alive
 
@@ -500,6 +501,14 @@ stalled for up to 1.1 s, and no accept queue overflowed. We first made the test 
 also gives up on a server after one failed attempt. *Fix:* `Dial` tries once more after a timeout. (`TestAStallWhileConnectingIsNotTakenForADeadServer`)
 
 ## Repair, and sharing a server
+
+### Two entries could both be saved under one number
+
+Found by the simulator, with a thief, in 4 of its first 130 schedules. A server looked for another epoch that has an offer's
+sequence numbers only if the offer was new to it. But repair stores whatever four peers serve, and an offer is stored
+before its peer check. Offered again, it counted as a duplicate and got its receipt. So a batch and the checkpoint that it
+runs into could each get seven, against R9, and the lower epoch then displaced saved entries of the higher. The test is
+now made for every receipt (`TestRepairDoesNotEarnAReceiptForNumbersThatAreTaken`).
 
 ### Liars could keep a server behind by stalling
 

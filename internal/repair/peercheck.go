@@ -22,7 +22,7 @@ type pendingBid struct {
 // never calls decide, if too many bids are waiting.
 func (r *Repairer) CheckWithPeers(bid wire.Bid, decide func(*wire.Rival)) bool {
 	select {
-	case r.bids <- pendingBid{bid, decide}:
+	case r.bids <- &pendingBid{bid, decide}:
 		return true
 	default:
 		return false
@@ -52,12 +52,12 @@ func (r *Repairer) takeBids(ctx context.Context) []pendingBid {
 	case <-ctx.Done():
 		return nil
 	case first := <-r.bids:
-		pending = append(pending, first)
+		pending = append(pending, *first)
 	}
 	for len(pending) < wire.MaxBids {
 		select {
 		case next := <-r.bids:
-			pending = append(pending, next)
+			pending = append(pending, *next)
 		default:
 			return pending
 		}

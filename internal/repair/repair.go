@@ -93,7 +93,7 @@ type Repairer struct {
 	published atomic.Pointer[publication]
 	started   chan struct{} // closed once the server is past starting
 
-	bids       chan pendingBid
+	bids       chan *pendingBid
 	reputation reputation
 
 	// These bound the memory and the processors that all turns take together.
@@ -121,7 +121,7 @@ func New(c Config) *Repairer {
 		events:       make(chan catchup.Event),
 		losses:       make(chan uint64),
 		started:      make(chan struct{}),
-		bids:         make(chan pendingBid, maxPendingBids),
+		bids:         make(chan *pendingBid, maxPendingBids),
 		fetches:      semaphore.NewWeighted(maxFetches),
 		largeFetches: semaphore.NewWeighted(maxLargeFetches),
 		decoders:     semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/4))),

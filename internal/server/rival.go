@@ -22,13 +22,15 @@ func (s *stream) rivalOf(e *epoch, bid *wire.Bid) (*wire.Rival, error) {
 	}
 	index := bid.Position.Index
 	switch n := e.candidates(index); {
-	case n == 0 && index == 0:
-		return s.overlapped(bid)
 	case n == 0:
-		return s.overrun(bid)
+		return s.rivalForNumbers(bid)
 	case n == 1:
-		if same, err := s.holds(e, bid.Checkpoint, index, bid.Hash); same || err != nil {
+		same, err := s.holds(e, bid.Checkpoint, index, bid.Hash)
+		if err != nil {
 			return nil, err
+		}
+		if same {
+			return s.rivalForNumbers(bid)
 		}
 	}
 	if err := s.committer.wait(e.group); err != nil {
@@ -44,8 +46,12 @@ func (s *stream) rivalOf(e *epoch, bid *wire.Bid) (*wire.Rival, error) {
 		return nil, err
 	}
 	if other == nil {
-		if same, err := s.holds(e, bid.Checkpoint, index, bid.Hash); same || err != nil {
+		same, err := s.holds(e, bid.Checkpoint, index, bid.Hash)
+		if err != nil {
 			return nil, err
+		}
+		if same {
+			return s.rivalForNumbers(bid)
 		}
 		return nil, errLost
 	}
@@ -53,6 +59,22 @@ func (s *stream) rivalOf(e *epoch, bid *wire.Bid) (*wire.Rival, error) {
 }
 
 var errLost = refuse(wire.CodeLater, "what this server held at that position is being repaired")
+
+// rivalForNumbers returns a part of another epoch that has the bid's sequence numbers.
+//
+// It is asked also of a bid that is held already. Holding something does not show that
+// it once passed this test: repair keeps whatever four peers serve (R15), and an offer
+// is stored while its peer check is still to come (R16).
+func (s *stream) rivalForNumbers(bid *wire.Bid) (*wire.Rival, error) {
+	isCheckpoint := bid.Position.Index == 0
+	if isCheckpoint {
+		rival, err := s.overlapped(bid)
+		if rival != nil || err != nil {
+			return rival, err
+		}
+	}
+	return s.overrun(bid)
+}
 
 // overlapped finds a validly signed part of an earlier epoch that has used the
 // sequence numbers at which a new checkpoint starts.
@@ -91,9 +113,9 @@ func (s *stream) overlapped(bid *wire.Bid) (*wire.Rival, error) {
 	return nil, nil
 }
 
-// overrun finds a later checkpoint whose sequence numbers a batch runs into. A
-// host resumed from a memory snapshot writes such batches, and since the lower
-// epoch wins, they would displace entries that were saved.
+// overrun finds a later checkpoint whose sequence numbers a bid runs into. A host
+// resumed from a memory snapshot writes such batches, and since the lower epoch
+// wins, they would displace entries that were saved.
 func (s *stream) overrun(bid *wire.Bid) (*wire.Rival, error) {
 	e, err := s.after(bid.Position.Epoch)
 	if e == nil || err != nil {

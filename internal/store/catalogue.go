@@ -161,6 +161,9 @@ func (c *catalogue) options() *pebble.Options {
 			BackgroundError: c.fail,
 		},
 	}
+	// Pebble's usual scheduler has a goroutine that an Open which fails never stops. It is
+	// for a limit on compactions that changes, and ours does not.
+	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	if c.overlaid.Load() {
 		o.FS, o.DisableAutomaticCompactions = &overlay{FS: vfs.NewMem(), disk: c.files}, true
 	}

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,6 +16,10 @@ import (
 // Pebble must neither panic nor retry without a pause, and what it leaves must open.
 func TestTheCatalogueOutlastsADiskThatFailsAtAnyStep(t *testing.T) {
 	t.Parallel()
+	synctest.Test(t, failCatalogueAtEachStep) // which also fails if a goroutine is left behind
+}
+
+func failCatalogueAtEachStep(t *testing.T) {
 	const mostRetries = 1000
 	for step, struck := 1, true; struck; step++ {
 		disk := faultfs.New()
