@@ -3,7 +3,7 @@ export GOEXPERIMENT := runtimesecret
 
 BUILD := CGO_ENABLED=0 go build -trimpath
 
-.PHONY: build demo test soak bench lint fuzz dist clean
+.PHONY: build demo test sim planted soak bench lint fuzz dist clean
 
 # Two static programs: bin/shardwitness, the product, and bin/swlab.
 build:
@@ -17,6 +17,17 @@ demo: build
 # Few packages at a time, since most of them start clusters of their own.
 test:
 	go test -p 3 -timeout 30m $(TESTFLAGS) ./...
+
+# Seeded schedules of faults in the simulator, on all cores: see docs/simulator.md.
+SEEDS ?= 1-200
+sim:
+	@go run ./internal/lab/sim/build
+	@bin/sim -seeds $(SEEDS) $(SIMFLAGS)
+
+# Shows that the simulator catches each planted bug whose name matches BUGS.
+BUGS ?= .
+planted:
+	@go run ./internal/lab/sim/build -planted '$(BUGS)' $(SIMFLAGS)
 
 # Random fault schedules, with new seeds each time. SOAKFLAGS='--seed N --runs 1' repeats one.
 soak: build

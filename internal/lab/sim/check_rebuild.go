@@ -26,10 +26,13 @@ type outcome struct {
 
 func (o *outcome) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "the rebuild of %s %s is %s, with %d of %d saved entries", o.stream.name, o.occasion, o.report.Verdict, len(o.valid), o.savedThrough)
+	fmt.Fprintf(&text, "the rebuild of %s %s is %s, with %d valid entries, where %d were saved", o.stream.name, o.occasion, o.report.Verdict, len(o.valid), o.savedThrough)
 	for _, f := range o.report.Findings {
 		if f.Kind.Verdict() != rebuild.Intact || f.Kind == rebuild.Expired {
-			fmt.Fprintf(&text, "; %s %d-%d", f.Kind, f.First, f.Last)
+			fmt.Fprintf(&text, "; %s %d-", f.Kind, f.First)
+			if f.Last != 0 {
+				fmt.Fprint(&text, f.Last)
+			}
 		}
 	}
 	return text.String()

@@ -55,7 +55,9 @@ func (r *Runner) Play(ctx context.Context, seed uint64, story io.Writer) Report 
 	// With one thread, and no collector that starts by itself, nothing but the
 	// program decides which goroutine runs next. The limit is far above what a
 	// schedule needs, and is there for one that spins.
-	child.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB", "GODEBUG=", "GOTRACEBACK=all")
+	child.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB", "GOTRACEBACK=all")
+	// A third of a schedule's time goes into TLS handshakes, and this makes them cheaper.
+	child.Env = append(child.Env, "GODEBUG=tlsmlkem=0")
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGQUIT) } // it then shows its goroutines
 	child.WaitDelay = 10 * time.Second
 	var output, told bytes.Buffer

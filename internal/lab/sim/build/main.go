@@ -1,5 +1,5 @@
 // Build makes bin/sim, the simulator that repeats bit for bit. With -planted it
-// makes one for each planted bug instead, and shows that each is caught. Run it
+// also makes one for each planted bug, and shows that each is caught. Run it
 // from the root of the repository.
 package main
 
@@ -26,10 +26,8 @@ var (
 
 func main() {
 	flag.Parse()
-	var err error
-	if *bugs == "" {
-		err = build(filepath.Join("bin", "sim"), nil)
-	} else {
+	err := build(filepath.Join("bin", "sim"), nil)
+	if err == nil && *bugs != "" {
 		err = huntAll()
 	}
 	if err != nil {

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+	"testing/synctest"
+
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+)
+
+// TestSchedules plays the first seeds on stock Go, where a goroutine that waits for a
+// mutex whose holder sleeps is a hang. It leaves half of the cores to other tests.
+func TestSchedules(t *testing.T) {
+	runner := newRunner()
+	runner.Workers = max(runtime.GOMAXPROCS(0)/2, 1)
+	var summary Summary
+	runner.PlayAll(1, schedulesInTests, func(report Report) bool {
+		summary.Add(report)
+		if v := report.Violation; v != nil {
+			t.Errorf("%sseed %d broke %s: %s\nOn stock Go no two runs are alike. To find one that replays exactly: make sim SEEDS=1-1000",
+				shortened(report.Story), report.Seed, v.Rule, v.Detail)
+		}
+		return !t.Failed()
+	})
+	t.Logf("%s%v", summary.Coverage(), &summary)
+	if t.Failed() || raceDetector {
+		return
+	}
+	// A simulator in which nothing happens would pass too.
+	for _, kind := range FaultNames() {
+		if summary.Faults[kind] == 0 && kind != "rebuild" {
+			t.Errorf("the fault %s never struck", kind)
+		}
+	}
+	wanted := []string{
+		"a save was checked", "a claim to be ready was checked", "a server was refilled", "an entry was refused", "entries had expired",
+		"a thief was refused", "a copy of a host stopped", "a rebuild after healing was intact", "a rebuild amid faults was incomplete",
+		"a rebuild with too many liars was damaged",
+	}
+	for _, lie := range hostile.Hows {
+		wanted = append(wanted, "a server lied: "+lie)
+	}
+	for _, what := range wanted {
+		if summary.Seen[what] == 0 {
+			t.Errorf("it never happened that %s", what)
+		}
+	}
+}
+
+// Anything global in the product, such as a pool of channels or a goroutine that is
+// started once, would tie these bubbles together, and the runtime would end the test.
+func TestWorldsShareNothing(t *testing.T) {
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			broken := func(v Violation, _ Result) { t.Errorf("%s: %s", v.Rule, v.Detail) }
+			synctest.Test(t, func(t *testing.T) { Run(Options{Seed: seed, Story: t.Output(), Broken: broken}) })
+		})
+	}
+}
+
+func TestParseSeeds(t *testing.T) {
+	for text, want := range map[string][2]uint64{"7": {7, 7}, "1-200": {1, 200}} {
+		if first, last, err := ParseSeeds(text); err != nil || [2]uint64{first, last} != want {
+			t.Errorf("%q gives %d to %d, and the error %v", text, first, last, err)
+		}
+	}
+	for _, text := range []string{"", "-3", "5-", "9-8", "1-2-3"} {
+		if _, _, err := ParseSeeds(text); err == nil {
+			t.Errorf("%q was taken", text)
+		}
+	}
+}
