@@ -19,14 +19,15 @@ import (
 // bubble, or seed crypto/rand.
 
 var (
-	seedsFlag    = flag.String("seeds", "", "play these schedules, such as 1-200, and sum them up")
-	replayFlag   = flag.Uint64("replay", 0, "play the schedule of this seed, and tell its story")
-	logsFlag     = flag.Bool("logs", false, "put the logs of the servers and the emitters into the story")
-	withoutFlag  = flag.String("without", "", "leave out these kinds of fault, with commas between: "+strings.Join(FaultNames(), ", "))
-	workersFlag  = flag.Int("workers", runtime.GOMAXPROCS(0), "how many schedules to play at once")
-	firstFlag    = flag.Bool("until-failure", false, "stop at the first schedule that fails")
-	patienceFlag = flag.Duration("patience", 5*time.Minute, "the real time after which a schedule counts as hung")
-	childFlag    = flag.Uint64("child", 1, "the seed that TestOneSchedule plays")
+	seedsFlag      = flag.String("seeds", "", "play these schedules, such as 1-200, and sum them up")
+	replayFlag     = flag.Uint64("replay", 0, "play the schedule of this seed, and tell its story")
+	logsFlag       = flag.Bool("logs", false, "put the logs of the servers and the emitters into the story")
+	everythingFlag = flag.Bool("everything", false, "put every packet and every sync into the story")
+	withoutFlag    = flag.String("without", "", "leave out these kinds of fault, with commas between: "+strings.Join(FaultNames(), ", "))
+	workersFlag    = flag.Int("workers", runtime.GOMAXPROCS(0), "how many schedules to play at once")
+	firstFlag      = flag.Bool("until-failure", false, "stop at the first schedule that fails")
+	patienceFlag   = flag.Duration("patience", 5*time.Minute, "the real time after which a schedule counts as hung")
+	childFlag      = flag.Uint64("child", 1, "the seed that TestOneSchedule plays")
 )
 
 func TestMain(m *testing.M) {
@@ -60,7 +61,10 @@ func newRunner() *Runner {
 	program, err := os.Executable()
 	check(err)
 	command := func(seed uint64) []string {
-		return []string{program, "-test.run=^TestOneSchedule$", fmt.Sprint("-child=", seed), fmt.Sprint("-logs=", *logsFlag), "-without=" + *withoutFlag}
+		return []string{
+			program, "-test.run=^TestOneSchedule$", fmt.Sprint("-child=", seed), "-without=" + *withoutFlag,
+			fmt.Sprint("-logs=", *logsFlag), fmt.Sprint("-everything=", *everythingFlag),
+		}
 	}
 	return &Runner{Command: command, Workers: max(*workersFlag, 1), Patience: *patienceFlag}
 }
@@ -126,7 +130,7 @@ func replay() (exitCode int) {
 
 // TestOneSchedule is what a Runner's processes run. Among the other tests it plays seed 1.
 func TestOneSchedule(t *testing.T) {
-	options := Options{Seed: *childFlag, Without: without(), Story: t.Output(), Logs: *logsFlag}
+	options := Options{Seed: *childFlag, Without: without(), Story: t.Output(), Logs: *logsFlag, Everything: *everythingFlag}
 	options.Broken = func(v Violation, _ Result) { t.Errorf("%s: %s", v.Rule, v.Detail) }
 	if isSet("child") {
 		options.Story = os.Stderr

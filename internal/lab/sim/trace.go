@@ -14,15 +14,16 @@ import (
 // A trace is a hash of all that happens: each packet, each sync and each line of
 // the story, with its time. Two runs with one trace did the very same.
 type trace struct {
-	began time.Time
-	story io.Writer // gets what a person would want to know
+	began    time.Time
+	story    io.Writer // gets what a person would want to know
+	tellsAll bool      // the story also gets all that is hashed
 
 	mu   sync.Mutex
 	hash hash.Hash
 }
 
-func newTrace(story io.Writer) *trace {
-	return &trace{began: time.Now(), story: story, hash: sha256.New()}
+func newTrace(story io.Writer, tellsAll bool) *trace {
+	return &trace{began: time.Now(), story: story, tellsAll: tellsAll, hash: sha256.New()}
 }
 
 // add records that something happened on a computer.
@@ -33,6 +34,9 @@ func (t *trace) add(where string, what []byte) {
 	head = binary.BigEndian.AppendUint32(head, uint32(len(what)))
 	t.hash.Write(append(head, where...))
 	t.hash.Write(what)
+	if t.tellsAll && where != "" {
+		fmt.Fprintf(t.story, "%v %s %q\n", time.Since(t.began), where, what)
+	}
 }
 
 // tell adds a line to the story, and to the hash.

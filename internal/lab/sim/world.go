@@ -33,6 +33,8 @@ type Options struct {
 	Without []string  // kinds of fault to leave out, to find the one that matters
 	Story   io.Writer // gets a line for each thing that happens
 	Logs    bool      // the story also has the logs of the servers and the emitters
+	// Everything adds each packet and each sync, to find where two runs begin to differ.
+	Everything bool
 	// Broken is called with the first promise that is broken. The schedule goes on
 	// if it returns, but nothing that follows can be trusted.
 	Broken func(Violation, Result)
@@ -92,7 +94,7 @@ type world struct {
 }
 
 func newWorld(options Options) *world {
-	w := &world{options: options, plan: drawPlan(options.Seed, options.Without), trace: newTrace(options.Story)}
+	w := &world{options: options, plan: drawPlan(options.Seed, options.Without), trace: newTrace(options.Story, options.Everything)}
 	w.dice = newDice(options.Seed, faultDice)
 	w.workloadDice = newDice(options.Seed, workloadDice)
 	w.diskDice = newDice(options.Seed, diskDice)
