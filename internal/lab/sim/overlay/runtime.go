@@ -39,6 +39,11 @@ var changes = []change{
 	// Every 61st goroutine comes from the global queue, and the runtime's own count among them.
 	{"runtime/proc.go", 1, "if pp.schedtick%61 == 0 &&", "if !bubblesSeeded && pp.schedtick%61 == 0 &&"},
 
+	// A full run queue sheds half of its goroutines to the global one, and the runtime's
+	// own goroutines decide when it is full. It is now too long to fill.
+	{"runtime/runtime2.go", 1, "[256]guintptr", "[16384]guintptr"},
+	{"runtime/proc.go", 1, "batch *[256]guintptr", "batch *[16384]guintptr"},
+
 	// A mutex changes whom it wakes once someone has waited for a real millisecond.
 	{"runtime/sema.go", 1, "func internal_sync_nanotime() int64 {\n", "func internal_sync_nanotime() int64 {\n\tif bubble := getg().bubble; bubble != nil {\n\t\treturn bubble.now\n\t}\n"},
 
