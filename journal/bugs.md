@@ -502,6 +502,12 @@ also gives up on a server after one failed attempt. *Fix:* `Dial` tries once mor
 
 ## Repair, and sharing a server
 
+### A server with a full disk could not be stopped
+
+Found by the simulator. To show a rival, a server waits until what it holds has been written. `Serve` waited for that
+caller, and the commit gave up only at `Close`, which came after `Serve`. So SIGTERM did nothing until someone made room.
+The end of `Serve`'s context now stops the server (`TestAServerStopsAlthoughARefusalWaitsForAFullDisk`).
+
 ### Two entries could both be saved under one number
 
 Found by the simulator, with a thief, in 4 of its first 130 schedules. A server looked for another epoch that has an offer's

@@ -13,11 +13,13 @@ import (
 )
 
 // Serve accepts connections until ctx ends, when it returns nil, or until the
-// server cannot go on.
+// server cannot go on. The end of ctx also stops the server, which then only needs closing.
 //
 // It never stops accepting. Callers who waited in the kernel's queue would be served
 // in the order in which they came, so an attacker could keep all others behind it.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	// A caller may be waiting for a commit, which on a full disk only a stop can end.
+	defer context.AfterFunc(ctx, func() { s.stop(errClosed) })()
 	ctx, cancel := context.WithCancel(ctx)
 	var handlers sync.WaitGroup
 	defer handlers.Wait()

@@ -2,8 +2,11 @@ package server_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -40,3 +43,47 @@ func TestACheckpointCannotStartBeyondALaterOne(t *testing.T) {
 	b.write(h, []int{0}, h.Begin())
 	b.dial(h, 0).refuses(wire.CodeRival, thief.Begin())
 }
+
+// To show a rival, the server waits until what it holds is on the disk. On a full
+// disk that takes as long as it takes someone to make room.
+func TestAServerStopsAlthoughARefusalWaitsForAFullDisk(t *testing.T) {
+	b := newBench(t)
+	disk := faultfs.New()
+	b.tune = func(i int, c *server.Config) {
+		if i == 0 {
+			c.Store.FS = fullDisk{disk}
+		}
+	}
+	b.start(all[:7]...)
+	b.ready(0)
+	h := b.Enroll("web-1", 1)
+	copied := clone(h)
+	l := b.dial(h, 0)
+	disk.SetCapacity(disk.Used())
+	first, _ := l.offerOf(h.Begin(), wire.Urgent)
+	rival, _ := l.offerOf(copied.Begin(), wire.Urgent)
+	l.conn.Queue(first)
+	l.conn.Send(rival)
+	l.conn.SetDeadline(time.Now().Add(300 * time.Millisecond))
+	if f, err := l.conn.Receive(); err == nil {
+		t.Fatalf("the server answered with a frame of kind %d, so nothing waits", f.Kind)
+	}
+
+	stopped := make(chan struct{})
+	go func() {
+		b.stop(0)
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+	case <-time.After(patience):
+		t.Error("the server does not stop")
+		disk.SetCapacity(1 << 40)
+		<-stopped
+	}
+}
+
+// A fullDisk always claims to have room, as one does that has filled a moment ago.
+type fullDisk struct{ *faultfs.FS }
+
+func (fullDisk) Space(string) (free, total int64, err error) { return 1 << 40, 1 << 40, nil }

@@ -27,8 +27,8 @@ type node struct {
 
 	server  *server.Server // nil unless it is open
 	started time.Time      // when its process did
-	// stopServing makes the server listen anew, and so take up or drop its lie.
-	stopServing context.CancelFunc
+	// Closing port makes the server listen anew, and so take up or drop its lie.
+	port *listener
 
 	lie     string // one of hostile.Hows, or empty
 	claimed bool   // by a fault that stops or starts it
@@ -84,7 +84,7 @@ func (n *node) run(p *process) (err error) {
 	return err
 }
 
-// serve answers callers, truthfully or not, until stopServing is called or the process ends.
+// serve answers callers, truthfully or not, until its port is closed or the process ends.
 func (n *node) serve(p *process, s *server.Server) (err error) {
 	w, serve := n.world, s.Serve
 	if n.lie != "" {
@@ -92,12 +92,11 @@ func (n *node) serve(p *process, s *server.Server) (err error) {
 		check(err)
 		script := func(*wire.Caller, string) *hostile.Story { return story }
 		serve = hostile.NewFrontOn(p, s, n.keys, &w.ring, script).Serve
+		defer context.AfterFunc(p.ctx, func() { s.Close() })() // a front does not stop its server
 	}
-	ctx, stop := context.WithCancel(p.ctx)
-	defer stop()
-	n.stopServing = stop
-	listener := w.network.listen(p, n.lie != "")
-	w.unlocked(func() { err = serve(ctx, listener) })
+	port := w.network.listen(p, n.lie != "")
+	n.port = port
+	w.unlocked(func() { err = serve(p.ctx, port) })
 	return err
 }
 

@@ -24,7 +24,9 @@ const (
 func Run(options Options) Result {
 	w := newWorld(options)
 	w.locked(w.play)
+	stuck := time.AfterFunc(time.Hour, func() { panic("a program has not ended, an hour after it was stopped") })
 	w.running.Wait()
+	stuck.Stop()
 	time.Sleep(time.Hour) // for timers that outlive their owners
 	w.result.Trace = w.trace.sum()
 	return w.result
@@ -194,7 +196,7 @@ func (w *world) rebuildOverrun() {
 	w.tell("%d servers are taken over (%s)", len(liars), lie)
 	for _, n := range liars {
 		n.setLie(lie)
-		n.stopServing()
+		n.port.Close()
 	}
 	w.sleep(time.Millisecond)
 	w.rebuildAll("with too many liars", w.judgeOverrun)
