@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -53,7 +54,8 @@ func (w *world) rebuildAll(occasion string, judge func(*outcome)) {
 	}
 }
 
-// rebuild returns nil if the rebuild came to no verdict, which breaks a promise.
+// rebuild returns nil if the rebuild came to no verdict. That breaks a promise,
+// unless nothing of the host is saved yet.
 func (w *world) rebuild(investigator *rebuild.Investigator, s *stream, occasion string) *outcome {
 	const patience = 10 * time.Minute
 	o := &outcome{stream: s, occasion: occasion, savedThrough: s.savedThrough, valid: map[uint64]string{}, apart: map[string]bool{}}
@@ -71,7 +73,9 @@ func (w *world) rebuild(investigator *rebuild.Investigator, s *stream, occasion 
 		defer cancel()
 		o.report, err = investigator.Rebuild(ctx, request, take)
 	})
-	if err != nil {
+	if errors.Is(err, rebuild.ErrUnknownHost) && o.savedThrough == 0 {
+		return nil
+	} else if err != nil {
 		w.violated("P2", "the rebuild of %s %s failed: %v", s.name, occasion, err)
 		return nil
 	}

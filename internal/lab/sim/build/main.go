@@ -103,7 +103,7 @@ func hunt(bug *planted.Bug) (catch string, err error) {
 	if err := build(program, bug); err != nil {
 		return "", err
 	}
-	output, _ := exec.Command(program, "-seeds", *seeds, "-workers", fmt.Sprint(*workers), "-until-failure").Output() // it fails if all goes well
+	output, _ := exec.Command(program, "-seeds", *seeds, "-workers", fmt.Sprint(*workers), "-until-failure", "-patience=1m").Output() // it fails if all goes well
 	found := failure.FindStringSubmatch(string(output))
 	if found == nil {
 		return "", fmt.Errorf("the schedules %s all passed", *seeds)

@@ -1,4 +1,118 @@
 package planted
 
-// Bugs lists them all.
-var Bugs = []Bug{}
+import "slices"
+
+// Bugs lists them all. An edit keeps every name in use that the old text used, or
+// the product would not compile: hence "false &&" where a line could have been deleted.
+var Bugs = slices.Concat(inTheEmitter, inTheIntake, inTheStore, inCatchingUp, inTheRebuild)
+
+var inTheEmitter = []Bug{
+	{"four-receipts", "an emitter takes four receipts for a save", []Edit{{
+		`t.receipts.Len() >= disperse.Quorum`,
+		`t.receipts.Len() >= disperse.Needed`}}},
+	{"six-receipts", "an emitter takes six receipts for a save", []Edit{{
+		`t.receipts.Len() >= disperse.Quorum`,
+		`t.receipts.Len() >= disperse.Quorum-1`}}},
+	{"spool-not-synced", "an emitter sends what its spool has not synced", []Edit{{
+		`a.size += int64(len(group)) return a.file.Sync()`,
+		`a.size += int64(len(group)); return nil`}}},
+	{"key-not-erased", "a used checkpoint key stays on the host's disk", []Edit{{
+		`err := job.keys.Save(e.config.fs, h.identity.Dir); err != nil`,
+		`err := error(nil); err != nil`}}},
+	{"sent-before-erased", "an epoch is sent before its checkpoint key is gone from the disk", []Edit{{
+		`h.unsaved[h.released].head.epoch <= h.erased`,
+		`true`}}},
+	{"no-backpressure", "an emitter accepts entries beyond its buffer", []Edit{{
+		`if used-n >= r.contended &&`,
+		`if false && used-n >= r.contended &&`}}},
+	{"believes-any-rival", "a liar's bare claim of a rival stops a host", []Edit{{
+		`if !foreign || c.Verify(e.cluster.Load(), nil) != nil {`,
+		`if false && !foreign {`}}},
+	{"entry-in-the-clear", "a batch's entries are not encrypted", []Edit{{
+		`s.BatchKey.Cipher().Seal(nonce, nonce, s.body[nonceSize:], bound)`,
+		`_ = bound`}, {
+		`o.batchKeys[h.Index-1].Cipher().Open(plaintext[:0], ciphertext[:nonceSize], ciphertext[nonceSize:], h.appendBound(o.bound[:0]))`,
+		`append(plaintext[:0], ciphertext[nonceSize:len(ciphertext)-gcmTagSize]...), error(nil)`}}},
+}
+
+var inTheIntake = []Bug{
+	{"skipped-peer-check", "a server that may have forgotten a rival does not ask its peers", []Edit{{
+		`if offer.Priority != wire.Backfill && in.needsPeerCheck(o, bid) {`,
+		`if false && in.needsPeerCheck(o, bid) {`}}},
+	{"peer-check-ignored", "a server gives a receipt although its peers show a rival", []Edit{{
+		`pending[i].decide(rival)`,
+		`_ = rival; pending[i].decide(nil)`}}},
+	{"receipt-before-sync", "a server signs while its commit is still being written", []Edit{{
+		`if err := c.write(&g.records); err != nil {`,
+		`c.answer(g.tallies, 0, 0); if err := c.write(&g.records); err != nil {`}, {
+		`c.answer(g.tallies, load, c.server.pacer.KeptDelay(now, g.backfill))`,
+		`_ = load`}}},
+	{"second-writer-wins", "a server takes a second checkpoint for one epoch", []Edit{{
+		`} else if rival != nil { return rivalError{rival} }`,
+		`} else if rival != nil && record.Checkpoint == nil { return rivalError{rival} }`}}},
+	{"numbers-reused", "a server takes a checkpoint that reuses an earlier epoch's numbers", []Edit{{
+		`if span.NextSeq <= bid.Seq {`,
+		`if true || span.NextSeq <= bid.Seq {`}}},
+	{"numbers-overrun", "a server takes a batch that runs into a later epoch's numbers", []Edit{{
+		`if span.Indexes.First == 0 && span.FirstSeq < bid.Seq {`,
+		`if false && span.FirstSeq < bid.Seq {`}}},
+	{"ticket-not-checked", "a server takes a share with a wrong ticket", []Edit{{
+		`if !ticketed || !share.Within(o.firstSeq) {`,
+		`if !share.Within(o.firstSeq) {`}}},
+	{"key-share-not-checked", "a server takes a key share that does not match its commitment", []Edit{{
+		`if err != nil || !c.IsKeyShare(server, (*disperse.Secret)(share)) {`,
+		`if err != nil {`}}},
+	{"old-keys-forgotten", "a server that was re-keyed tries only its newest key", []Edit{{
+		`for i := len(keys) - 1; i >= 0; i-- { if share, ticket, err = c.Unwrap(`,
+		`for i := len(keys) - 1; i == len(keys)-1; i-- { if share, ticket, err = c.Unwrap(`}}},
+	{"any-grant-will-do", "a grant for one host opens the key shares of all", []Edit{{
+		`v.grant != nil && v.grant.Covers(host)`,
+		`v.grant != nil`}}},
+}
+
+var inTheStore = []Bug{
+	{"log-not-synced", "a commit is written and never synced", []Edit{{
+		`return err } return w.out.Sync() } // parseRecord`,
+		"return err }\nreturn nil }\n// parseRecord"}}},
+	{"log-name-not-synced", "a new log's name is not synced", []Edit{{
+		`err = s.fs.SyncDir(filepath.Join(s.dir, logDir))`,
+		`_ = filepath.Join(s.dir, logDir)`}}},
+	{"segment-name-not-synced", "a log is removed before its segment's name is synced", []Edit{{
+		`err == nil { err = s.fs.SyncDir(filepath.Join(s.dir, segmentDir)) } } if err == nil { err = s.enter(f, old)`,
+		"err == nil { _ = filepath.Join(s.dir, segmentDir) } }\nif err == nil { err = s.enter(f, old)"}}},
+	{"expires-early", "data expires after a hundredth of the retention", []Edit{{
+		`cutoff := s.clock.now.Load() - policy.Retention().Microseconds()`,
+		`cutoff := s.clock.now.Load() - policy.Retention().Microseconds()/100`}}},
+	{"hold-ignored", "data under a legal hold expires", []Edit{{
+		`return !h.Covers(st.name.Host)`,
+		`return true`}}},
+}
+
+var inCatchingUp = []Bug{
+	{"ready-with-holes", "a server says that it is ready as soon as it has heard its peers", []Edit{{
+		`if keepsServerBack(inFrontier, t.tried[stream]) {`,
+		`if false && keepsServerBack(inFrontier, t.tried[stream]) {`}}},
+	{"two-witnesses", "a server makes do with the word of two peers", []Edit{{
+		`const Witnesses = disperse.Quorum - 1`,
+		`const Witnesses = disperse.Quorum - 5`}}},
+	{"loss-not-noticed", "a running server goes on believing in a file that it has lost", []Edit{{
+		`func (h holder) Losses() uint64 { return h.store.Losses() }`,
+		`func (h holder) Losses() uint64 { return 0 }`}}},
+	{"repair-drops-a-batch", "repair leaves out every seventh batch", []Edit{{
+		`if !held && e.candidates(share.Index) < chain.MaxCandidates {`,
+		`if !held && share.Index%7 != 0 {`}}},
+}
+
+var inTheRebuild = []Bug{
+	{"headers-not-checked", "a rebuild takes a header that the host has not signed", []Edit{{
+		`if k.SignedUnder(br.Checkpoint, br.Hash) { k.branch = br`,
+		`if true { k.branch = br`}}},
+	{"gap-not-reported", "a rebuild passes over missing entries in silence", []Edit{{
+		`kind, detail := damage(p.lack) l.note(kind, p.first, p.next, detail) })`,
+		`})`}}},
+	{"silence-is-a-gap", "a rebuild calls missing what silent servers may have", []Edit{{
+		`case h.turnout.Ready < disperse.Quorum: return judge.Awaited`,
+		`case h.turnout.Ready < disperse.Needed: return judge.Awaited`}, {
+		`if l.heard < disperse.Quorum {`,
+		`if l.heard < disperse.Needed {`}}},
+}

@@ -42,6 +42,7 @@ func (b *Bug) Plant(root string, files overlay.Files) error {
 
 func (e Edit) apply(sources []string, files overlay.Files) error {
 	words := strings.Fields(e.Old)
+	firstWord := words[0]
 	for i, word := range words {
 		words[i] = regexp.QuoteMeta(word)
 	}
@@ -51,6 +52,9 @@ func (e Edit) apply(sources []string, files overlay.Files) error {
 		contents, err := files.Read(path)
 		if err != nil {
 			return err
+		}
+		if !strings.Contains(contents, firstWord) {
+			continue
 		}
 		if matches := len(pattern.FindAllStringIndex(contents, -1)); matches > 0 {
 			found += matches

@@ -1,0 +1,30 @@
+//go:build integration
+
+package sim
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+// This test has the tag because it compiles the whole standard library once more.
+func TestMakeSimRepeatsBitForBit(t *testing.T) {
+	lastLine := func(variables ...string) string {
+		command := exec.Command("make", append([]string{"--silent", "sim"}, variables...)...)
+		command.Dir = "../../.."
+		output, err := command.Output()
+		if err != nil {
+			t.Fatalf("%v: %v\n%s", command, err, output)
+		}
+		lines := strings.Split(strings.TrimSpace(string(output)), "\n")
+		return lines[len(lines)-1]
+	}
+	first := lastLine("SEEDS=1-12")
+	if !strings.HasPrefix(first, `{"schedules": 12, "failed": 0, "faults": `) {
+		t.Errorf("the last line is %s", first)
+	}
+	if again := lastLine("SEEDS=1-12", "SIMFLAGS=-logs -workers 3"); again != first {
+		t.Errorf("two runs differ:\n%s\n%s", first, again)
+	}
+}
