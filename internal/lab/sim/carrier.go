@@ -38,6 +38,7 @@ type writer struct {
 	accepted map[uint64]string // by sequence number, as far as a crash has not taken them back
 	nextSeq  uint64
 	saved    uint64 // the last entry that this writer was told is saved
+	floods   bool   // it is about to offer more than the whole buffer, at one moment
 }
 
 func hostName(number int) string { return fmt.Sprint("host-", number) }
@@ -170,7 +171,13 @@ func (c *carrier) resume(wr *writer, host *emitter.Host) {
 // write gives a host entries at random moments, for as long as the process runs.
 func (c *carrier) write(p *process, wr *writer, host *emitter.Host) {
 	w, dice := c.world, c.world.workloadDice
-	for serial := 1; ; serial++ {
+	serial := 0
+	offer := func(size int) {
+		serial++
+		entry := fmt.Sprintf("%s entry %d of %s in run %d of %s ", entryMarker, serial, wr.stream.name, c.run, c.name)
+		c.append(p, wr, host, entry+strings.Repeat("x", size))
+	}
+	for {
 		w.sleep(dice.between(0, 2*w.plan.entryEvery))
 		if !p.isAlive() || c.closing {
 			return
@@ -179,7 +186,14 @@ func (c *carrier) write(p *process, wr *writer, host *emitter.Host) {
 		if dice.oneIn(40) {
 			size = dice.below(8 << 10)
 		}
-		c.append(p, wr, host, fmt.Sprintf("%s entry %d of %s in run %d of %s %s", entryMarker, serial, wr.stream.name, c.run, c.name, strings.Repeat("x", size)))
+		offer(size)
+		if wr.floods {
+			wr.floods = false
+			const entries = 24
+			for i := 0; i < entries && p.isAlive(); i++ {
+				offer(int(w.plan.buffer) / (entries - 4))
+			}
+		}
 		if dice.oneIn(w.plan.entriesByEpoch) {
 			w.unlocked(host.Turn)
 		} else if dice.oneIn(10) {

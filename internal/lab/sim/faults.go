@@ -46,6 +46,7 @@ var faultKinds = []faultKind{
 	{liarFault, 2, (*fault).takeOver},
 	{"host-crash", 2, (*fault).crashHost},
 	{"host-restart", 3, (*fault).restartHost},
+	{"flood", 4, (*fault).floodHost},
 	{"clone", 4, (*fault).cloneHost},
 	{"thief", 3, (*fault).robHost},
 	{"rebuild", 3, (*fault).rebuildMeanwhile},
@@ -57,6 +58,7 @@ const (
 	maxClones    = 2
 	maxThieves   = 2
 	maxRebuilds  = 2
+	maxFloods    = 1
 )
 
 // A fault is one strike of one kind.
@@ -404,6 +406,15 @@ func (f *fault) restartHost() {
 		f.tell("%s has stopped (error: %v)", c.name, c.stop(f.lasts))
 		c.start()
 	})
+}
+
+func (f *fault) floodHost() {
+	if f.hasStruck(maxFloods) {
+		return
+	}
+	wr := pick(f.dice, pick(f.dice, f.carriers...).writers...)
+	f.announce("%s is about to write more than its buffer holds", wr.stream.name)
+	wr.floods = true
 }
 
 // cloneHost starts a second emitter from a copy of a disk, while the first goes on.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"context"
 	"errors"
 	"syscall"
 	"time"
@@ -92,7 +91,9 @@ func (n *node) serve(p *process, s *server.Server) (err error) {
 		check(err)
 		script := func(*wire.Caller, string) *hostile.Story { return story }
 		serve = hostile.NewFrontOn(p, s, n.keys, &w.ring, script).Serve
-		defer context.AfterFunc(p.ctx, func() { s.Close() })() // a front does not stop its server
+		// The front takes the server's callers, and Serve is left with stopping it in the end.
+		deaf := &listener{network: w.network, owner: p, changed: newSignal()}
+		w.running.Go(func() { s.Serve(p.ctx, deaf) })
 	}
 	port := w.network.listen(p, n.lie != "")
 	n.port = port

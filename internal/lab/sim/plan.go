@@ -60,7 +60,7 @@ func drawPlan(seed uint64, without []string) plan {
 		hostsByEmitter: pick(d, []int{1, 1}, []int{1, 1}, []int{2, 1}, []int{1, 1, 1}),
 		entryEvery:     pick(d, 200*ms, 500*ms, 1000*ms),
 		entriesByEpoch: pick(d, 6, 15, 50),
-		buffer:         pick[int64](d, 24<<10, 64<<10, 256<<10),
+		buffer:         pick[int64](d, 24<<10, 64<<10, 128<<10),
 
 		longestDistance: pick(d, ms/5, 2*ms, 8*ms),
 		longestSync:     pick(d, ms, 5*ms, 30*ms),
