@@ -75,6 +75,14 @@ func TestHostsWithFullDisksLoseNothingThatTheyAccepted(t *testing.T) {
 	}
 }
 
+func TestHostsThatStopAndClocksThatStep(t *testing.T) {
+	t.Parallel()
+	s := playWorkload(t, 0, "../workloads/stops-and-steps.json")
+	if s.Findings["stopped"] == 0 || s.Findings["clock"] == 0 || s.WindowVerdicts["open"] == 0 || s.WindowVerdicts["intact"] == 0 {
+		t.Errorf("the run did too little: %+v", s)
+	}
+}
+
 func TestKillingAllServersAndHostsLosesNothingSaved(t *testing.T) {
 	t.Parallel()
 	s := playWorkload(t, 0, "--hosts-per-emitter", "1", smallWorkload(t, `"duration_s": 6, "faults": [

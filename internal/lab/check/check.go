@@ -30,6 +30,8 @@ type Conditions struct {
 	Overrun bool `json:"overrun"`          // more than three servers were hostile at once
 	Slowed  bool `json:"slowed,omitempty"` // hosts had allowances that they could exceed
 
+	WrongClocks bool `json:"wrong_clocks,omitempty"` // of servers
+
 	Silences []Silence `json:"silences,omitempty"`
 }
 
@@ -52,6 +54,7 @@ func ConditionsOf(w *workload.Workload) Conditions {
 	c.Faults = w.HasFault(workload.Attack) || len(w.Probes) > 0
 	for _, f := range w.Faults {
 		c.Faults, c.Lied = c.Faults || len(f.Servers) > 0, c.Lied || f.Do == workload.Hostile
+		c.WrongClocks = c.WrongClocks || f.Do == workload.Clock && len(f.Servers) > 0
 		hostile := map[int]bool{}
 		for _, g := range w.Faults {
 			for _, n := range g.Servers {
@@ -109,6 +112,9 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		began, before := time.Now(), cpuTime()
 		err = forEach(ctx, hosts, config.Parallel, func(_ int, h *history) error { return c.compare(ctx, h) })
 		c.result.RebuildTime, c.result.RebuildCPU = time.Since(began), cpuTime()-before
+	}
+	if err == nil && config.Windows != nil {
+		err = c.checkWindows(ctx, config.Windows, hosts, max(config.Parallel, 1))
 	}
 	for _, h := range hosts {
 		h.counts.Hosts = 1

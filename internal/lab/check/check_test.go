@@ -39,6 +39,9 @@ type story struct {
 	leaveOut uint64 // the save that begins with this number
 	rewind   int    // after a kill, reuse this many saved numbers
 	killed   bool
+	stopped  bool // cleanly, for a while
+	// windowVerdict says what a window gets. If it is nil, none is asked for.
+	windowVerdict func(since, until time.Duration) rebuild.Verdict
 }
 
 func newStory(t *testing.T) *story {
@@ -52,6 +55,13 @@ func newStory(t *testing.T) *story {
 }
 
 func (s *story) tell() {
+	if s.stopped {
+		s.live(0, time.Second, true)
+		s.find(rebuild.Intact, rebuild.Stopped, uint64(len(s.entries)+1), 0)
+		s.report.Findings[0].Since, s.report.Findings[0].Until = s.start.Add(time.Second), s.start.Add(1200*time.Millisecond)
+		s.live(1200*time.Millisecond, 2*time.Second, true)
+		return
+	}
 	if !s.killed {
 		s.live(0, 2*time.Second, true)
 		return
@@ -70,7 +80,7 @@ func (s *story) live(from, until time.Duration, stop bool) {
 	}
 	defer w.Close()
 	s.starts++
-	w.Begin(record.Begin{Workload: s.plan.Workload, Start: s.start, From: from, Hosts: []int{0}, FirstSeqs: []uint64{uint64(len(s.entries) + 1)}, Emitters: 1})
+	w.Begin(record.Begin{Workload: s.plan.Workload, Start: s.start, From: from, Opened: s.start.Add(from), Hosts: []int{0}, FirstSeqs: []uint64{uint64(len(s.entries) + 1)}, Emitters: 1})
 	w.Offering(record.Offering{Until: until})
 	schedule := s.plan.Schedule(0)
 	var batch [][]byte
@@ -87,7 +97,7 @@ func (s *story) live(from, until time.Duration, stop bool) {
 		}
 	}
 	if stop {
-		w.End(record.End{Stopped: true})
+		w.End(record.End{Stopped: true, Time: s.start.Add(until + 50*time.Millisecond)})
 	}
 }
 
@@ -125,7 +135,7 @@ func (s *story) lose(first, last uint64) {
 
 func (s *story) check() *Result {
 	result, err := Run(s.t.Context(), Config{
-		Cluster: s.world.Cluster, Records: s.dir,
+		Cluster: s.world.Cluster, Records: s.dir, Windows: s.windows(),
 		Conditions: func(*workload.Workload) (Conditions, error) { return s.conditions, nil },
 		Rebuild: func(_ context.Context, _ rebuild.Request, each func(rebuild.Entry) error) (*rebuild.Report, error) {
 			for _, e := range s.entries {
@@ -139,6 +149,37 @@ func (s *story) check() *Result {
 		s.t.Fatal(err)
 	}
 	return result
+}
+
+// windows gives every window all the entries, and the verdict that the test has chosen.
+func (s *story) windows() Rebuilder {
+	if s.windowVerdict == nil {
+		return nil
+	}
+	return func(_ context.Context, request rebuild.Request, each func(rebuild.Entry) error) (*rebuild.Report, error) {
+		for _, e := range s.entries {
+			each(e)
+		}
+		return &rebuild.Report{Verdict: s.windowVerdict(request.Since.Sub(s.start), request.Until.Sub(s.start))}, nil
+	}
+}
+
+func stop(s *story) { s.stopped = true }
+
+// intactIf answers each window by its end.
+func intactIf(isIntact func(until time.Duration) bool) func(*story) {
+	return func(s *story) {
+		s.windowVerdict = func(_, until time.Duration) rebuild.Verdict {
+			if isIntact(until) {
+				return rebuild.Intact
+			}
+			return rebuild.Open
+		}
+	}
+}
+
+func duringTheRuns(until time.Duration) bool {
+	return 0 <= until && until < time.Second || 1200*time.Millisecond <= until && until < 2*time.Second
 }
 
 func (s *story) silence(servers uint8, from, to time.Duration) {
@@ -207,6 +248,15 @@ var plantings = []struct {
 	{"a kill", kill, nil, ""},
 	{"a number reused after a kill", func(s *story) { s.killed, s.rewind = true, 5 }, nil, PromiseOrder},
 	{"an open end in the wrong place", kill, func(s *story) { s.report.Findings[0].First-- }, FalseAlarm},
+
+	{"a stop", stop, intactIf(duringTheRuns), ""},
+	{"a stop that is not reported", stop, func(s *story) { s.report.Findings = nil }, Misleading},
+	{"a stop that is made shorter", stop, func(s *story) { s.report.Findings[0].Until = s.report.Findings[0].Since }, Misleading},
+	{"a stop that was none", nil, func(s *story) { s.find(rebuild.Intact, rebuild.Stopped, 6, 0) }, FalseAlarm},
+	{"an intact window in a stop", stop, intactIf(func(until time.Duration) bool { return 0 <= until && until < 2*time.Second }), Misleading},
+	{"an intact window after the last stop", stop, intactIf(func(until time.Duration) bool { return duringTheRuns(until) || until > 2*time.Second }), Misleading},
+	{"an open window in a run", stop, intactIf(func(time.Duration) bool { return false }), FalseAlarm},
+	{"a wrong clock for a backlog", nil, func(s *story) { s.conditions.Faults = true; s.find(rebuild.Intact, rebuild.Clock, 3, 3) }, FalseAlarm},
 
 	{"an open end without a kill", nil, func(s *story) { s.find(rebuild.Open, rebuild.OpenEnd, uint64(len(s.entries)+1), 0) }, FalseAlarm},
 	{"a fork", nil, func(s *story) { s.conditions.SetHostile(3); s.find(rebuild.Damaged, rebuild.Fork, 3, 3) }, FalseAlarm},

@@ -16,7 +16,7 @@ type history struct {
 	name         string
 	runs         []run  // in order
 	savedThrough uint64 // the highest number that was reported as saved
-	slow         bool   // an entry waited long enough to explain a finding about clocks
+	faults       workload.HostFaults
 	counts       Counts
 }
 
@@ -28,6 +28,9 @@ type run struct {
 }
 
 func (r run) stopped() bool { return r.end != nil && r.end.Stopped }
+
+// at returns the true time of a moment of the schedules.
+func (r run) at(moment time.Duration) time.Time { return r.begin.Start.Add(moment) }
 
 // A walk steps through the entries that a host was offered, in order.
 type walk struct {
@@ -86,12 +89,13 @@ func (w *walk) seek(seq uint64) bool {
 func (c *checker) histories(processes []*process) []*history {
 	byHost, reported := map[int]*history{}, map[int][]save{}
 	var all []*history
+	faults := c.result.Workload.HostFaults()
 	for _, p := range processes {
 		for i := 0; p.begin != nil && i < len(p.begin.Hosts); i++ {
 			host, first := p.begin.Hosts[i], p.begin.FirstSeqs[i]
 			h := byHost[host]
 			if h == nil {
-				h = &history{host: host, name: workload.HostName(host)}
+				h = &history{host: host, name: workload.HostName(host), faults: faults[host]}
 				byHost[host], all = h, append(all, h)
 			} else {
 				h.runs[len(h.runs)-1].limit = first
@@ -184,7 +188,6 @@ func (c *checker) account(h *history) {
 }
 
 func (c *checker) observe(h *history, a workload.Arrival, took time.Duration) {
-	h.slow = h.slow || took > 5*time.Second
 	c.result.BySecond[min(int(a.At/time.Second), len(c.result.BySecond)-1)].Observe(took)
 	if c.plan.Quiet(h.host) {
 		c.result.Quiet.Observe(took)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/workload"
 	"github.com/shardwitness/shardwitness/internal/trust"
@@ -24,6 +25,7 @@ type Config struct {
 	Cluster *trust.Cluster
 	Records string    // a folder
 	Rebuild Rebuilder // nil checks the records alone
+	Windows Rebuilder // rebuilds windows of time; nil asks for none
 	// Conditions is asked once the records have told the workload.
 	Conditions func(*workload.Workload) (Conditions, error)
 	Parallel   int // hosts that are rebuilt at once; 0 chooses by the cores
@@ -41,7 +43,16 @@ func (config Config) keys() keys {
 
 // ask rebuilds a host from a number on.
 func (r Rebuilder) ask(ctx context.Context, host string, from uint64, each func(entry)) (*answer, error) {
-	report, err := r(ctx, rebuild.Request{Host: host, From: from}, func(e rebuild.Entry) error {
+	return r.answer(ctx, rebuild.Request{Host: host, From: from}, each)
+}
+
+// askWindow rebuilds a host from one time to another.
+func (r Rebuilder) askWindow(ctx context.Context, host string, since, until time.Time, each func(entry)) (*answer, error) {
+	return r.answer(ctx, rebuild.Request{Host: host, Since: since, Until: until}, each)
+}
+
+func (r Rebuilder) answer(ctx context.Context, request rebuild.Request, each func(entry)) (*answer, error) {
+	report, err := r(ctx, request, func(e rebuild.Entry) error {
 		each(entry{e.Host, e.Life, e.Seq, e.Data})
 		return nil
 	})
@@ -50,7 +61,7 @@ func (r Rebuilder) ask(ctx context.Context, host string, from uint64, each func(
 	}
 	a := &answer{Verdict: string(report.Verdict), Entries: report.Entries, Abridged: len(report.Omitted) > 0}
 	for _, f := range report.Findings {
-		a.Findings = append(a.Findings, finding{string(f.Kind), f.Detail, f.First, f.Last, f.Count})
+		a.Findings = append(a.Findings, finding{string(f.Kind), f.Detail, f.First, f.Last, f.Count, f.Since, f.Until})
 	}
 	return a, nil
 }

@@ -22,6 +22,7 @@ const (
 	PromiseQuorum  = "P5"
 	PromiseGenuine = "P6"
 	FalseAlarm     = "false-alarm" // a verdict or finding that nothing in the run explains
+	Misleading     = "misleading"  // an answer hides that a host was not recording, or that its clock was wrong
 	FalseReady     = "false-ready" // a server said that it was ready, and lacked what was saved
 	Memory         = "memory"      // a process held more than its limit
 	Progress       = "progress"    // a process crashed, or something that had to end did not
@@ -55,10 +56,11 @@ func (c *Counts) add(d Counts) {
 type Result struct {
 	Workload *workload.Workload `json:"workload"`
 	Counts
-	Violations map[string]uint64 `json:"violations"` // by what they break
-	Examples   []string          `json:"examples"`
-	Verdicts   map[string]uint64 `json:"verdicts"`
-	Findings   map[string]uint64 `json:"findings"`
+	Violations     map[string]uint64 `json:"violations"` // by what they break
+	Examples       []string          `json:"examples"`
+	Verdicts       map[string]uint64 `json:"verdicts"`
+	Findings       map[string]uint64 `json:"findings"`
+	WindowVerdicts map[string]uint64 `json:"window_verdicts"`
 
 	// Times to saved.
 	BySecond []Histogram `json:"by_second"` // of scheduled arrival
@@ -76,7 +78,8 @@ type Result struct {
 
 // NewResult returns the result of nothing.
 func NewResult() *Result {
-	return &Result{Violations: map[string]uint64{}, Verdicts: map[string]uint64{}, Findings: map[string]uint64{}}
+	return &Result{Violations: map[string]uint64{}, Verdicts: map[string]uint64{}, Findings: map[string]uint64{},
+		WindowVerdicts: map[string]uint64{}}
 }
 
 func (r *Result) adopt(w *workload.Workload) error {
@@ -118,6 +121,7 @@ func (r *Result) Merge(other *Result) error {
 	r.add(other.Counts)
 	addCounts(r.Violations, other.Violations)
 	addCounts(r.Verdicts, other.Verdicts)
+	addCounts(r.WindowVerdicts, other.WindowVerdicts)
 	addCounts(r.Findings, other.Findings)
 	r.Examples = slices.Concat(r.Examples, other.Examples)
 	r.Examples = r.Examples[:min(len(r.Examples), maxExamples)]

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/workload"
 )
 
 // A rebuild that takes longer than this, and a second for each slowestRate entries, counts as stuck.
@@ -37,6 +39,7 @@ type answer struct {
 type finding struct {
 	Kind, Detail       string
 	First, Last, Count uint64
+	Since, Until       time.Time
 }
 
 // A stream is a host's rebuild, while it is compared with what was sent.
@@ -67,6 +70,8 @@ func (c *checker) compare(ctx context.Context, h *history) error {
 	s.judgeMissing(report)
 	s.judgeFindings(report)
 	s.judgeVerdict(report)
+	s.judgeStops(report)
+	s.judgeClock(report)
 	c.result.update(func() {
 		c.result.Verdicts[report.Verdict]++
 		for _, f := range report.Findings {
@@ -183,6 +188,7 @@ func (s *stream) explains(f finding) bool {
 	switch f.Kind {
 	case "open-end":
 		crashed := slices.ContainsFunc(s.runs, func(r run) bool { return !r.stopped() && r.limit == f.First })
+		crashed = crashed || s.mayHaveDiedStarting() && s.explainsStop(f.First)
 		return crashed || s.dead() && f.First == s.last+1 || unsaved || !s.mustRebuild()
 	case "unavailable":
 		return unsaved || !s.canTestify()
@@ -195,7 +201,9 @@ func (s *stream) explains(f finding) bool {
 	case "source":
 		return s.Slowed
 	case "clock":
-		return s.slow || s.Faults || killed
+		return s.faults.Has(workload.Clock) || s.WrongClocks || s.Overrun // a backlog is no cause
+	case "stopped":
+		return s.explainsStop(f.First)
 	}
 	// No host of the lab is stolen or enrolled twice, and nothing is old enough to expire.
 	return s.Overrun && f.Kind == "truncated"
@@ -222,7 +230,7 @@ func (s *stream) judgeVerdict(report *answer) {
 	switch {
 	case !slices.Contains(allowed, report.Verdict):
 		s.violate(FalseAlarm, "the verdict is %s, with %s, and should be %s", report.Verdict, describe(report), allowed[0])
-	case report.Verdict == "intact" && last.end == nil && last.until < s.plan.Duration.Duration():
+	case report.Verdict == "intact" && last.end == nil && last.until < s.faults.FirstStop(last.begin.From, s.plan.Duration):
 		s.violate(PromiseOrder, "the verdict is intact, although the host was killed before it could stop")
 	case report.Entries != s.counts.Rebuilt:
 		s.violate(PromiseOrder, "%d entries came back, and the report says %d", s.counts.Rebuilt, report.Entries)

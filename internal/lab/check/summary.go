@@ -11,11 +11,13 @@ import (
 type Summary struct {
 	Name string `json:"name"`
 	Counts
-	Violations  uint64            `json:"violations"`
-	Broken      map[string]uint64 `json:"violations_by_promise,omitempty"`
-	Verdicts    map[string]uint64 `json:"verdicts"`
-	Findings    map[string]uint64 `json:"findings,omitempty"`
-	HostsShared string            `json:"hosts_shared"`
+	Violations uint64            `json:"violations"`
+	Broken     map[string]uint64 `json:"violations_by_promise,omitempty"`
+	Verdicts   map[string]uint64 `json:"verdicts"`
+	Findings   map[string]uint64 `json:"findings,omitempty"`
+	// WindowVerdicts are those of the windows of time that the checker asked for.
+	WindowVerdicts map[string]uint64 `json:"window_verdicts,omitempty"`
+	HostsShared    string            `json:"hosts_shared"`
 
 	SavedMillis  Quantiles `json:"saved_ms"`
 	QuietMillis  float64   `json:"quiet_hosts_p99_ms"`
@@ -61,13 +63,14 @@ func (r *Result) Summary(windows []Window) *Summary {
 	all := r.During(workload.Period{For: r.Workload.Duration})
 	s := &Summary{
 		Name: r.Workload.Name, Counts: r.Counts, Broken: r.Violations, Verdicts: r.Verdicts, Findings: r.Findings,
-		HostsShared:  "within each emitter: ten connections, a spool and a cache of checked signatures",
-		SavedMillis:  Quantiles{all.Millis(0.5), all.Millis(0.99), all.Millis(0.999), all.Millis(1)},
-		QuietMillis:  r.Quiet.Millis(0.99),
-		UrgentMillis: r.Urgent.Millis(0.99),
-		Windows:      []Window{},
-		LagMillis:    Ratio(r.Lag, time.Millisecond),
-		EmitterCPU:   Ratio(r.EmitterCPU, time.Second), EmitterPeakRSS: Ratio(r.EmitterPeakRSS, 1e6),
+		WindowVerdicts: r.WindowVerdicts,
+		HostsShared:    "within each emitter: ten connections, a spool and a cache of checked signatures",
+		SavedMillis:    Quantiles{all.Millis(0.5), all.Millis(0.99), all.Millis(0.999), all.Millis(1)},
+		QuietMillis:    r.Quiet.Millis(0.99),
+		UrgentMillis:   r.Urgent.Millis(0.99),
+		Windows:        []Window{},
+		LagMillis:      Ratio(r.Lag, time.Millisecond),
+		EmitterCPU:     Ratio(r.EmitterCPU, time.Second), EmitterPeakRSS: Ratio(r.EmitterPeakRSS, 1e6),
 		RebuiltPerS: math.Round(Ratio(float64(r.Rebuilt), r.RebuildTime.Seconds())), RebuildCPU: Ratio(r.RebuildCPU, time.Second),
 	}
 	if r.Emitters == r.Hosts {

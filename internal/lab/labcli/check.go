@@ -45,6 +45,7 @@ unless flags say otherwise.`,
 		defer investigator.Close()
 		if !*skip {
 			config.Rebuild = investigator.Rebuild
+			config.Windows = investigator.Rebuild
 		}
 		if *keep && !*skip {
 			config.Rebuild = check.Keeping(config.Rebuild, filepath.Join(config.Records, "rebuilt"))

@@ -70,7 +70,8 @@ After a crash the same command goes on, and leaves out what was due meanwhile.`,
 	flags, loadWorkload, slice, records := cmd.Flags(), workloadFlags(cmd), sliceFlag(cmd), recordFlag(cmd)
 	tuningFlags(cmd, &config.Tuning)
 	start := flags.String("start", "", "the `time` of the first arrival, in RFC 3339 or Unix seconds; - prints a line when ready and then reads it (default: when ready)")
-	group := flags.Int("group", -1, "slice only this group of hosts: those that the same faults kill")
+	group := flags.Int("group", -1, "slice only this group of hosts: those that the same faults befall, and step their clocks as those say")
+	flags.DurationVar(&config.StopAt, "stop-at", 0, "stop cleanly this long after the start (default: at the workload's end)")
 	flags.BoolVar(&config.Buffered, "buffer-record", false, "write the record in the background: cheaper, but only for a process that nothing will kill")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if config.Workload, err = loadWorkload(args[1]); err != nil {
@@ -84,6 +85,7 @@ After a crash the same command goes on, and leaves out what was due meanwhile.`,
 			return fmt.Errorf("the workload has only %d groups", len(groups))
 		} else if *group >= 0 {
 			hosts, config.Faults = groups[*group].Hosts, groups[*group].Faults
+			config.HostFaults = config.Workload.HostFaults()[hosts[0]]
 		}
 		config.Hosts, config.Part, config.Records = slice.Take(hosts), slice.Part(*group), records(config.Cluster)
 		config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))

@@ -63,6 +63,9 @@ func (l *loader) generate(ctx context.Context, begin record.Begin, hosts []*emit
 
 func (g *generator) run(ctx context.Context) error {
 	end := g.Workload.Duration.Duration()
+	if g.StopAt > 0 {
+		end = min(end, g.StopAt)
+	}
 	for next := time.Duration(0); ; {
 		if err := cluster.Sleep(ctx, next-time.Since(g.start)); err != nil {
 			return err

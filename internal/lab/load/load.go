@@ -39,14 +39,16 @@ type Tuning struct {
 // Config says what to play.
 type Config struct {
 	Tuning
-	Cluster  *cluster.Cluster
-	Workload *workload.Workload
-	Hosts    []int
-	Faults   []int  // of the workload, that befall these hosts
-	Records  string // a folder
-	Part     string // names these hosts' records in it
-	Buffered bool   // as in record.Create
-	Logger   *slog.Logger
+	Cluster    *cluster.Cluster
+	Workload   *workload.Workload
+	Hosts      []int
+	Faults     []int  // of the workload, that befall these hosts
+	Records    string // a folder
+	Part       string // names these hosts' records in it
+	Buffered   bool   // as in record.Create
+	Logger     *slog.Logger
+	HostFaults workload.HostFaults // of these hosts; their clock follows them
+	StopAt     time.Duration       // when to stop cleanly, if before the workload's end
 	// Start returns time zero of the schedules. A first start calls it once
 	// all hosts' checkpoints are saved. A part that has been started before
 	// calls it at once, and leaves out what was due while it was dead.
@@ -61,8 +63,9 @@ type loader struct {
 	machine  fillingMachine
 	numbers  map[string]int // of the hosts, by name
 	emitters []*emitter.Emitter
-	lastSave atomic.Int64 // Unix microseconds
-	lag      atomic.Int64 // nanoseconds
+	start    atomic.Pointer[time.Time] // nil until it is known
+	lastSave atomic.Int64              // Unix microseconds
+	lag      atomic.Int64              // nanoseconds
 }
 
 // Run plays the hosts to the end of the workload, and stops their streams.
@@ -97,7 +100,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	err = l.close(ctx)
 	if err == nil || errors.Is(err, emitter.ErrUnsaved) {
-		l.record.End(record.End{Stopped: err == nil})
+		l.record.End(record.End{Stopped: err == nil, Time: time.Now()})
 		return ctx.Err()
 	}
 	return err
@@ -116,7 +119,15 @@ func (l *loader) createRecord() (starts int, err error) {
 }
 
 func (l *loader) prepare(ctx context.Context, again bool) (record.Begin, []*emitter.Host, error) {
-	begin := record.Begin{Workload: l.Workload, Hosts: l.Hosts}
+	begin := record.Begin{Workload: l.Workload, Hosts: l.Hosts, Opened: time.Now()}
+	if again {
+		// The first checkpoint of this start needs the clock that the faults give it.
+		start, err := l.Start()
+		if err != nil {
+			return begin, nil, err
+		}
+		l.start.Store(&start)
+	}
 	if err := l.open(ctx); err != nil {
 		return begin, nil, err
 	}
@@ -132,14 +143,32 @@ func (l *loader) prepare(ctx context.Context, again bool) (record.Begin, []*emit
 		}
 	}
 	l.heap = reserveHeap(len(hosts), l.rate(), !again)
-	var err error
-	if begin.Start, err = l.Start(); again {
+	begin.Emitters = len(l.emitters)
+	if again {
+		begin.Start = *l.start.Load()
 		begin.From = max(time.Since(begin.Start), 1)
-	} else if late := time.Since(begin.Start); err == nil && late > 0 {
+		return begin, hosts, nil
+	}
+	start, err := l.Start()
+	if err != nil {
+		return begin, nil, err
+	}
+	if late := time.Since(start); late > 0 {
 		l.Logger.Warn("ready only after the start: the delay will count as time to saved", "late", late)
 	}
-	begin.Emitters = len(l.emitters)
-	return begin, hosts, err
+	l.start.Store(&start)
+	begin.Start = start
+	return begin, hosts, nil
+}
+
+// wrongClock is the hosts' clock, as their faults set it.
+func (l *loader) wrongClock() time.Time {
+	now := time.Now()
+	start := l.start.Load()
+	if start == nil {
+		return now
+	}
+	return now.Add(l.HostFaults.ClockOffset(now.Sub(*start)))
 }
 
 func (l *loader) open(ctx context.Context) error {
@@ -153,6 +182,9 @@ func (l *loader) open(ctx context.Context) error {
 		config := emitter.Config{ClusterFile: l.Cluster.File(), Buffer: l.Buffer, Linger: l.Linger, Logger: l.Logger, OnSaved: l.saved, OnAck: l.acknowledged}
 		if len(l.machine.periods) > 0 {
 			config.Machine = &l.machine
+		}
+		if l.HostFaults.Has(workload.Clock) {
+			config.Now = l.wrongClock
 		}
 		for _, host := range groups[i] {
 			config.Identities = append(config.Identities, l.Cluster.Host(workload.HostName(host)))

@@ -49,7 +49,7 @@ func (r *run) cause(ctx, loading context.Context, i int) (struck bool, err error
 	var hosts errgroup.Group
 	for _, l := range r.loads {
 		if slices.Contains(l.faults, i) {
-			hosts.Go(func() error { return l.die(ctx, f.Period) })
+			hosts.Go(func() error { return l.interrupt(ctx, f) })
 		}
 	}
 	if err = r.toServers(f, func(s *server) error { return s.begin(ctx, i) }); err == nil {

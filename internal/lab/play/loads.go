@@ -40,10 +40,11 @@ type loadProcess struct {
 	*run
 	group  int
 	slice  workload.Slice
-	faults []int // that kill it
+	faults []int // that kill it or stop it
 
 	mu      sync.Mutex
-	holding int // how many of them are upon it
+	holding int                // how many of them are upon it
+	stops   []workload.Seconds // the times of the clean stops that are still to come
 	current *child
 }
 
@@ -80,10 +81,9 @@ func (r *run) startLoads(ctx context.Context) error {
 	}
 	for i, g := range w.Groups() {
 		of := min(max(processes*len(g.Hosts)/w.Hosts, 1), len(g.Hosts))
-		// A load process fills its own disk.
-		killers := slices.DeleteFunc(slices.Clone(g.Faults), func(i int) bool { return w.Faults[i].Do == workload.Full })
 		for index := range of {
-			l := &loadProcess{run: r, group: i, slice: workload.Slice{Index: index, Of: of}, faults: killers}
+			l := &loadProcess{run: r, group: i, slice: workload.Slice{Index: index, Of: of}}
+			l.expect(g.Faults)
 			if err := l.launch(ctx, "-"); err != nil {
 				return err
 			}
@@ -106,6 +106,19 @@ func (r *run) startLoads(ctx context.Context) error {
 	return nil
 }
 
+// expect notes the faults that end the process. It sets its own clock, and fills its own disk.
+func (l *loadProcess) expect(faults []int) {
+	for _, i := range faults {
+		f := l.workload.Faults[i]
+		if f.Do == workload.Kill || f.Do == workload.Stop {
+			l.faults = append(l.faults, i)
+		}
+		if f.Do == workload.Stop {
+			l.stops = append(l.stops, f.At)
+		}
+	}
+}
+
 func (l *loadProcess) name() string    { return l.slice.Part(l.group) }
 func (l *loadProcess) logName() string { return l.path(l.name() + ".log") }
 
@@ -114,6 +127,9 @@ func (l *loadProcess) launch(ctx context.Context, start string) error {
 		fmt.Sprint("--group=", l.group), fmt.Sprint("--slice=", l.slice), fmt.Sprint("--buffer-record=", len(l.faults) == 0),
 		fmt.Sprint("--hosts-per-emitter=", l.HostsPerEmitter), fmt.Sprint("--linger=", l.Linger),
 		fmt.Sprint("--buffer=", l.Buffer), fmt.Sprint("--patience=", l.Patience))
+	if len(l.stops) > 0 {
+		cmd.Args = append(cmd.Args, fmt.Sprint("--stop-at=", max(slices.Min(l.stops).Duration(), time.Nanosecond)))
+	}
 	cmd.Args = append(cmd.Args, l.profileFlag("load-"+l.name())...)
 	log, err := os.OpenFile(l.logName(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
@@ -150,10 +166,26 @@ func (l *loadProcess) kill() {
 	<-l.current.done
 }
 
-// die kills the process for a period. It comes back unless the run is over by then.
-func (l *loadProcess) die(ctx context.Context, p workload.Period) error {
-	l.kill()
-	if p.End() >= l.workload.Duration || l.sleepUntil(ctx, p.End()) != nil {
+// awaitStop waits until the process has made the clean stop that it was launched with.
+func (l *loadProcess) awaitStop(at workload.Seconds) {
+	l.mu.Lock()
+	l.holding++
+	i := slices.Index(l.stops, at)
+	l.stops = slices.Delete(l.stops, i, i+1)
+	stopping := l.current
+	l.mu.Unlock()
+	<-stopping.done
+}
+
+// interrupt kills or stops the process for a fault's period. It comes back unless the
+// run is over by then.
+func (l *loadProcess) interrupt(ctx context.Context, f workload.Fault) error {
+	if f.Do == workload.Stop {
+		l.awaitStop(f.At)
+	} else {
+		l.kill()
+	}
+	if f.End() >= l.workload.Duration || l.sleepUntil(ctx, f.End()) != nil {
 		return nil
 	}
 	l.mu.Lock()
@@ -181,18 +213,16 @@ func (r *run) awaitLoads(ctx context.Context) error {
 func (l *loadProcess) busy() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.holding > 0 {
-		return !slices.ContainsFunc(l.faults, func(i int) bool {
-			f := l.workload.Faults[i]
-			return f.End() >= l.workload.Duration && f.At <= l.now()
-		})
-	}
 	select {
 	case <-l.current.done:
-		return false
 	default:
 		return true
 	}
+	isGoneForGood := slices.ContainsFunc(l.faults, func(i int) bool {
+		f := l.workload.Faults[i]
+		return f.End() >= l.workload.Duration && f.At <= l.now()
+	})
+	return l.holding > 0 && !isGoneForGood
 }
 
 // profileServers fetches each server's CPU profile for most of the run. Those

@@ -38,6 +38,7 @@ type Begin struct {
 	Workload  *workload.Workload `json:"workload"`
 	Start     time.Time          `json:"start"`   // time zero of the schedules
 	From      time.Duration      `json:"from_ns"` // earlier arrivals are left out
+	Opened    time.Time          `json:"opened"`  // the process sealed nothing before this
 	Hosts     []int              `json:"hosts"`
 	FirstSeqs []uint64           `json:"first_seqs"` // the number that each host's first entry will get
 	Emitters  int                `json:"emitters"`   // the hosts of one share its connections and spool
@@ -86,7 +87,8 @@ type Usage struct {
 
 // End says that the process ended of its own accord, having offered all that Offering announced.
 type End struct {
-	Stopped bool `json:"stopped"` // everything was saved, and every stream stopped cleanly
+	Stopped bool      `json:"stopped"` // everything was saved, and every stream stopped cleanly
+	Time    time.Time `json:"time"`    // it sealed nothing after this
 }
 
 // A cache lets a hash that comes ten times be written once. Writer and reader

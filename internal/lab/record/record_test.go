@@ -29,14 +29,14 @@ func sample(t testing.TB) (file []byte, events []any) {
 	w.Offering(Offering{time.Second})
 	w.Refused(Refused{0, 3})
 	w.Usage(Usage{CPU: 1})
-	w.End(End{true})
+	w.End(End{Stopped: true})
 	w.Ack(&ack)
 	w.Ack(&ack)
 	w.Saved(saved)
 	if file, err = os.ReadFile(name); err != nil {
 		t.Fatal(err)
 	}
-	return file, []any{&begin, &Offering{time.Second}, &Refused{0, 3}, &Usage{CPU: 1}, &End{true}, &ack, &ack, &saved}
+	return file, []any{&begin, &Offering{time.Second}, &Refused{0, 3}, &Usage{CPU: 1}, &End{Stopped: true}, &ack, &ack, &saved}
 }
 
 func TestARecordCutAnywhereReadsAsAPrefix(t *testing.T) {

@@ -51,6 +51,11 @@ func Random(seed int64) *Workload {
 		w.addRandomAttack(later)
 	}
 	slices.SortStableFunc(w.Faults, func(a, b Fault) int { return int(a.At.Duration() - b.At.Duration()) })
+	// These come last, since a fault's place in the list decides which hosts it picks.
+	ofHosts := rand.New(rand.NewPCG(uint64(seed), 2))
+	for range oneOf(ofHosts, 0, 1, 1, 2, 3) {
+		w.Faults = append(w.Faults, w.randomHostFault(ofHosts))
+	}
 	servers, liars := r.Perm(disperse.Servers), oneOf(r, 0, 1, 3, 3, 3)
 	w.Rebuild = Rebuild{Hostile: servers[:liars], How: oneOf(r, hostile.Hows...), Down: servers[liars:][:oneOf(r, 0, 0, 0, 1, 3)]}
 	return w

@@ -115,6 +115,7 @@ type Fault struct {
 // What a fault does.
 const (
 	Kill     = "kill"
+	Stop     = "stop" // of hosts, cleanly
 	Pause    = "pause"
 	Cut      = "cut"
 	Wipe     = "wipe"
@@ -215,10 +216,12 @@ func (w *Workload) Check() error {
 	for i := range w.Faults {
 		f := &w.Faults[i]
 		need(f.valid() && f.Do != "", "fault %d needs do, and at_s and for_s that are not negative", i)
-		choose("do", &f.Do, Kill, Pause, Cut, Wipe, Rollback, Hostile, Damage, Clock, Full, Attack)
+		choose("do", &f.Do, Kill, Stop, Pause, Cut, Wipe, Rollback, Hostile, Damage, Clock, Full, Attack)
 		hasVictims := len(f.Servers) > 0 || f.HostShare > 0 || f.Do == Attack
 		need(areServers(f.Servers) && within(f.HostShare, 1) && hasVictims, "fault %d needs different servers from 0 to 9, or a host_share up to 1", i)
-		need(f.HostShare == 0 || f.Do == Kill || f.Do == Full, "fault %d: hosts can only be killed, or have their disks filled", i)
+		befallsHosts := slices.Contains([]string{Kill, Stop, Clock, Full}, f.Do)
+		need(f.HostShare == 0 || befallsHosts, "fault %d: hosts can only be killed, stopped, or given a wrong clock or a full disk", i)
+		need(f.Do != Stop || len(f.Servers) == 0, "fault %d: only hosts stop cleanly", i)
 		need(!w.WithinBudget || !f.CountsAsFaulty() || len(f.Servers) <= disperse.Liars, "fault %d cannot stay within the budget of three servers", i)
 		if f.Do == Hostile {
 			choose("how", &f.How, lies...)
@@ -277,7 +280,7 @@ func HostNames(hosts []int) (names []string) {
 // Quiet reports whether a host is among the tenth that send least.
 func (w *Workload) Quiet(host int) bool { return host >= w.Hosts-(w.Hosts+9)/10 }
 
-// A Group is the hosts that the same faults kill.
+// A Group is the hosts that the same faults befall.
 type Group struct {
 	Hosts  []int
 	Faults []int // places in Workload.Faults
