@@ -101,3 +101,25 @@ func TestOneLaterBatchSettlesManyForks(t *testing.T) {
 	v.outcome(t, Request{}, nil).is(t, "damaged; valid 1-45; inserted 7-36; 30 apart")
 	v.outcome(t, Request{From: 20, To: 26}, nil).is(t, "damaged; valid 20-26; inserted 20-26; 7 apart")
 }
+
+// A host's memory is copied. The host crashes and writes on, and the copy then adds
+// a batch to the epoch that has no close, with the numbers of saved entries (R21).
+func TestACopyCannotDisplaceTheEpochAfterACrash(t *testing.T) {
+	s := host(t).dated(chain.More)
+	copied := s.thief().batch(4, chain.More)
+	unsaved := *s.thief().epoch(chain.Stop)
+	s.dated(chain.Turn).dated(chain.Stop)
+	s.with(copied).run(t, chain.Whole, nil).is(t, "damaged; valid 1-18; inserted 7-10; open-end 7; 4 apart")
+
+	// With fewer than four servers behind it, the batch is a header and no more.
+	copied.epochs[0].lacking = 0b1111111000
+	s.with(copied).run(t, chain.Whole, nil).is(t, "open; valid 1-18; rejected-share 7-10; open-end 7")
+
+	// Without seven receipts, a later epoch overrules nothing.
+	copied.epochs[0].lacking = 0
+	shown := s.with(copied).without(at(3, 0))
+	shown.epochs[1] = unsaved.epochs[1]
+	if o := shown.run(t, chain.Whole, nil); o.String() != "damaged; valid 1-10; inserted 7-12; open-end 11; 6 apart" {
+		t.Errorf("an epoch that was not saved gives %v", o)
+	}
+}

@@ -12,9 +12,6 @@ import (
 	"github.com/shardwitness/shardwitness/rebuild/internal/judge"
 )
 
-// expirySlack allows for servers whose clocks are ahead of the investigator's.
-const expirySlack = int64(10 * time.Minute / time.Microsecond)
-
 // A life is the fold's place in one stream.
 type life struct {
 	*fold
@@ -44,7 +41,9 @@ type life struct {
 	reserved uint64              // numbers below it are claimed by signed headers that did not open
 	forked   uint64              // if not zero, the chain broke at a fork that covers the numbers below it
 	barred   map[chain.Hash]Kind // the last epoch's checkpoints whose successors need receipts
-	lapsed   []chain.Hash        // the last epoch's checkpoints, if it has expired
+	// lapsed has the last epoch's checkpoints if it has expired, and whether each is proven old.
+	lapsed   map[chain.Hash]bool
+	sawYoung bool // a checkpoint has claimed to be within the retention period
 
 	entered, passed bool // the window's left edge in time, and its right edge
 	reopened        bool // something after that edge claims a time inside
@@ -88,12 +87,16 @@ func (l *life) take(d *judge.Dossier) error {
 	}
 	l.dropRetiredKeys(d)
 	lapsed := l.lapsed
-	if l.lapsed = nil; d.Epoch < l.floor && !slices.ContainsFunc(d.Branches, func(br *judge.Branch) bool { return !l.old(br) }) {
+	l.lapsed = nil
+	if l.hasLapsed(d) {
+		l.lapsed = map[chain.Hash]bool{}
 		for _, br := range d.Branches {
-			l.lapsed = append(l.lapsed, br.Hash)
+			l.lapsed[br.Hash] = l.provenOld(br)
 		}
 		return nil // R14: nothing is taken from below the floor
 	}
+	followsYoung := l.sawYoung
+	l.sawYoung = l.sawYoung || slices.ContainsFunc(d.Branches, l.claimsYoung)
 	for _, r := range d.Rejected {
 		l.reject(r)
 	}
@@ -108,15 +111,19 @@ func (l *life) take(d *judge.Dossier) error {
 	}
 	c := br.Checkpoint
 	if d.Epoch <= l.floor && c.PrevCheckpoint != l.checkpoint {
-		if sealed := l.old(br) || slices.Contains(lapsed, c.PrevCheckpoint); sealed || l.witnessedOld(br) {
-			l.expire(c, sealed)
+		parentIsProvenOld, parentHasLapsed := lapsed[c.PrevCheckpoint]
+		if !l.claimsYoung(br) || parentHasLapsed || l.witnessedOld(br) {
+			isProven := l.provenOld(br) || parentIsProvenOld
+			l.expire(c, isProven && !followsYoung)
 		}
 	}
 	if br.Lack != judge.None {
 		l.hole.add(piece{c.FirstSeq, c.FirstSeq, br.Lack})
 		l.missed.add(chain.Position{Epoch: d.Epoch}, chain.More)
 		for _, b := range br.Batches {
-			l.miss(b)
+			if !br.Overrules(b) {
+				l.miss(b)
+			}
 		}
 		return nil
 	}
@@ -158,33 +165,6 @@ func (l *life) checkBoundary(br *judge.Branch) {
 	if skipsEpochs {
 		l.note(OpenEnd, l.next, l.next, saySkipped)
 	}
-}
-
-// old reports whether a checkpoint was sealed before the retention period.
-func (l *life) old(br *judge.Branch) bool { return br.Checkpoint.Time <= l.horizon() }
-
-// witnessedOld is old by the servers' clocks. That is how a host whose own clock
-// is ahead expires, but four liars can backdate their receipts.
-func (l *life) witnessedOld(br *judge.Branch) bool {
-	seen, saved := br.Witness.Time()
-	return saved && seen <= l.horizon()
-}
-
-func (l *life) horizon() int64 {
-	return l.cluster.Horizon(time.UnixMicro(l.now)).UnixMicro() + expirySlack
-}
-
-// expire accounts for everything before c as expired, and takes up the chain there.
-// Unless a sealed time bears that out, the range is not intact.
-func (l *life) expire(c *chain.Checkpoint, sealed bool) {
-	if l.inside(c.Time) && c.FirstSeq > l.next && l.note(Expired, l.next, c.FirstSeq, sayExpired) && !sealed {
-		first := max(l.next, l.window.From)
-		l.note(OpenEnd, first, first, sayExpiredEarly)
-	}
-	l.expired, l.hole.pieces, l.hole.forged = true, nil, false
-	l.checkpoint, l.tips, l.end, l.next = c.PrevCheckpoint, append(l.tips[:0], c.PrevBatch), chain.Turn, c.FirstSeq
-	l.nextEpoch = c.Epoch
-	l.passed = l.passed || l.next > l.window.To
 }
 
 // accepted moves the fold's place to a checkpoint or a batch.

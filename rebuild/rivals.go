@@ -226,8 +226,16 @@ func (c *contest) objection(b *judge.Batch) string {
 		return sayLost
 	case saved == nil && c.lost[b.Prev]:
 		return sayDescended
+	case c.isOverruled(b):
+		return sayOverruled
 	}
 	return ""
+}
+
+// isOverruled reports whether b takes numbers from a saved checkpoint of the next
+// epoch, and has no receipts of its own to set against that.
+func (c *contest) isOverruled(b *judge.Batch) bool {
+	return c.branch.Overrules(b) && c.saved[b.Index] == nil
 }
 
 // decide returns the batch that holds a position, or nil, and reports its rivals.
@@ -265,7 +273,7 @@ func (c *contest) dismiss(b *judge.Batch, taken bool) {
 	switch why := c.objection(b); {
 	case b.Lack == judge.None && why != "" && (b.Sound || !taken):
 		c.setApart(Inserted, c.branch, b.FirstSeq, []*judge.Batch{b}, why)
-	case b.Lack != judge.None && !taken && c.end == chain.More:
+	case b.Lack != judge.None && !taken && c.end == chain.More && !c.isOverruled(b):
 		c.miss(b)
 	case b.Lack == judge.Awaited && taken && why == "" && c.inside(b.MaxTime):
 		c.note(Unavailable, b.FirstSeq, b.FirstSeq, sayAwaitedRival)

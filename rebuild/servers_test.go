@@ -92,7 +92,7 @@ func TestExpiryOvertakesARebuild(t *testing.T) {
 	w, listeners := listen(t)
 	s, today := newScript(w, "web-1"), time.Now().Add(-time.Minute)
 	s.Now = today.AddDate(0, 0, -100).UnixMicro()
-	s.epoch(chain.Turn).epoch(chain.Turn).epoch(chain.Stop)
+	s.dated(chain.Turn).dated(chain.Turn).dated(chain.Stop)
 	s.Now = today.UnixMicro()
 	v := s.epoch(chain.Stop).serve(t, w.Cluster, listeners)
 	expired := func() {

@@ -66,7 +66,10 @@ class Branch:
     def __init__(self, r):
         self.checkpoint, self.lack = whole(Checkpoint, r.bytes()), r.uint(1, high=AWAITED)
         self.secret = None if self.lack else r.take(32)
-        self.borrowed, self.batches = read_receipts(r), r.list(Batch, 2**30)
+        self.borrowed, successor = read_receipts(r), r.bytes()
+        self.successor = whole(Checkpoint, successor) if successor else None
+        self.successor_receipts = read_receipts(r) if successor else None
+        self.batches = r.list(Batch, 2**30)
         self.hash, self.witnessed = self.checkpoint.hash, None
         require(rising([(b.index, b.fingerprint) for b in self.batches]), "batches are out of order")
 
@@ -74,6 +77,8 @@ class Branch:
         c = self.checkpoint
         c.verify(cluster)
         self.check_headers()
+        if self.successor:
+            self.check_successor(cluster)
         ratchets = None if self.lack else Ratchets(c, self.secret)
         for b in self.batches:
             if b.lack:
@@ -96,6 +101,18 @@ class Branch:
         for receipts in self.receipt_sets:
             if self.witnessed is None:
                 self.witnessed = witnessed_time(cluster, version, self.hash, receipts)
+
+    def check_successor(self, cluster):
+        c, s = self.checkpoint, self.successor
+        s.verify(cluster)
+        require((s.enrollment.host, s.enrollment.life, s.epoch, s.prev_checkpoint)
+                == (c.enrollment.host, c.enrollment.life, c.epoch + 1, self.hash), "a successor does not follow its checkpoint")
+        require(witnessed_time(cluster, s.cluster_version, s.hash, self.successor_receipts) is not None,
+                "a successor was not saved")
+
+    def overrules(self, b):
+        """Whether a batch takes numbers from the saved checkpoint of the next epoch (R21)."""
+        return self.successor is not None and b.next_seq > self.successor.first_seq
 
     def check_headers(self):
         followers = {}  # the headers that have passed, by their prev

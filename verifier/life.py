@@ -31,7 +31,8 @@ class Life:
         self.pieces, self.ready, self.forged = [], SERVERS, False
         self.reserved = self.forked = self.epoch = 0
         self.missed = (0, 0, True)  # the last thing signed and not opened: epoch, index, and "no clean stop"
-        self.heard, self.barred, self.lapsed = SERVERS, {}, set()
+        self.heard, self.barred, self.lapsed = SERVERS, {}, {}
+        self.saw_young = False  # a checkpoint has claimed to be within the retention period
         # Whether the window's left edge in time, and its right edge, have been reached.
         self.entered = self.passed = False
         self.reopened = False  # something after that edge claims a time inside
@@ -67,6 +68,12 @@ class Life:
 
     def old(self, br):
         return br.checkpoint.time <= self.case.horizon
+
+    def witnessed_old(self, br):
+        return br.witnessed is not None and br.witnessed <= self.case.horizon
+
+    def young(self, br):
+        return not self.old(br) or br.witnessed is not None and br.witnessed > self.case.horizon
 
     # The window.
 
@@ -178,10 +185,12 @@ class Life:
         for br in d.branches:
             if br.checkpoint.cluster_version < self.version:
                 br.witness(self.case.brief.cluster, self.version)
-        before, self.lapsed = self.lapsed, set()
-        if d.epoch < self.floor() and all(self.old(br) for br in d.branches):  # R14
-            self.lapsed = {br.hash for br in d.branches}
+        before, self.lapsed = self.lapsed, {}
+        if d.epoch < self.floor() and not any(self.young(br) for br in d.branches):  # R14
+            self.lapsed = {br.hash: self.witnessed_old(br) for br in d.branches}
             return
+        follows_young = self.saw_young
+        self.saw_young |= not all(self.old(br) for br in d.branches)
         for first, last, _ in d.rejected:
             self.rejected(first, last)
         for r in self.ahead():
@@ -191,18 +200,21 @@ class Life:
         if not br:
             return
         c = br.checkpoint
-        sealed = self.old(br) or c.prev_checkpoint in before
-        witnessed = br.witnessed is not None and br.witnessed <= self.case.horizon
-        if d.epoch <= self.floor() and c.prev_checkpoint != self.checkpoint and (sealed or witnessed):
+        may_be_old = self.old(br) or c.prev_checkpoint in before or self.witnessed_old(br)
+        if d.epoch <= self.floor() and c.prev_checkpoint != self.checkpoint and may_be_old:
+            proven = (self.old(br) and self.witnessed_old(br) or before.get(c.prev_checkpoint)) and not follows_young
             first = max(self.next, self.window.first)
-            if not sealed and self.inside(c.time) and first < c.first_seq:  # on the servers' clocks alone
+            if not proven and not self.inside(c.time):
+                self.watch.break_at(c.first_seq)
+            elif not proven and first < c.first_seq:
                 self.note("open-end", first, first)
             self.expire(c)
         if br.lack:
             self.add(c.first_seq, c.first_seq, br.lack)
             self.missed = max(self.missed, (d.epoch, 0, True))
             for b in br.batches:
-                self.miss(b)
+                if not br.overrules(b):
+                    self.miss(b)
             return
         linked = c.prev_checkpoint == self.checkpoint and c.prev_batch in self.tips
         adjoins = linked and c.first_seq == self.next and not self.forked
@@ -302,7 +314,7 @@ class Life:
         saved, lost = self.saved_headers(br), set()
 
         def barred(b):
-            overruled = not b.twin_of(saved[b.index]) if b.index in saved else b.prev in lost
+            overruled = not b.twin_of(saved[b.index]) if b.index in saved else b.prev in lost or br.overrules(b)
             return self.close or b.first_seq < self.next or overruled
 
         def forged_before(index):
@@ -316,7 +328,7 @@ class Life:
             holder = self.earliest(standing)
             forks = any(not b.twin_of(holder) for b in standing)
             if not forks:
-                self.dismiss(br, [b for b in rivals if not (holder and b.twin_of(holder))], holder, barred, lost)
+                self.dismiss(br, [b for b in rivals if not (holder and b.twin_of(holder))], holder, barred, lost, saved)
             if not holder:
                 continue
             self.forged |= forged_before(index)
@@ -350,7 +362,7 @@ class Life:
                 holder = b
         return holder
 
-    def dismiss(self, br, losers, holder, barred, lost):
+    def dismiss(self, br, losers, holder, barred, lost, saved):
         """Accounts for the batches that do not hold their position."""
         for b in losers:
             if b.contents:
@@ -358,7 +370,7 @@ class Life:
                 if barred(b) and (b.sound or not holder):
                     self.apart("inserted", br, b.first_seq, [b])
                     continue
-            elif not holder and not self.close:
+            elif not holder and not self.close and (b.index in saved or not br.overrules(b)):
                 self.miss(b)
                 continue
             elif holder and b.lack == AWAITED and not barred(b) and self.inside(b.max_time):

@@ -82,8 +82,9 @@ type Branch struct {
 	Secret     disperse.Secret
 	Batches    []*Batch // by index, then fingerprint
 
-	Witness  *Witness
-	borrowed []chain.Receipt // its receipts, if they came from a later epoch's notes
+	Witness   *Witness
+	borrowed  []chain.Receipt // its receipts, if they came from a later epoch's notes
+	successor *successor      // nil unless it overrules one of the batches
 }
 
 // A Batch has a header that the host signed. Unless Lack says otherwise, it

@@ -49,7 +49,8 @@ func (d *Dossier) Append(b []byte) []byte {
 		if b = append(codec.Bytes(b, br.Checkpoint.Append(nil)), byte(br.Lack)); br.Lack == None {
 			b = append(b, br.Secret[:]...)
 		}
-		b = codec.Uvarint(chain.AppendReceipts(b, br.borrowed), len(br.Batches))
+		b = br.successor.append(chain.AppendReceipts(b, br.borrowed))
+		b = codec.Uvarint(b, len(br.Batches))
 		for _, k := range br.Batches {
 			if b = k.SignedHeader.Append(b); k.ciphertext != nil {
 				b = append(append(b, byte(None)), k.ciphertext...)
@@ -111,6 +112,9 @@ func (c *Court) readBranch(r *codec.Reader, epoch uint32) (*Branch, error) {
 	}
 	if br.borrowed = chain.ReadReceipts(r); len(br.borrowed) > 0 {
 		br.Witness = c.note(nil, checkpoint.ClusterVersion, br.Hash, br.borrowed)
+	}
+	if br.successor, err = c.readSuccessor(r, br); err != nil {
+		return nil, err
 	}
 	for i := range r.Count(disperse.Servers*(chain.MaxHeldBatches+maxHeaders), chain.HeaderSize) {
 		b := &c.Arena.candidates.take(1)[0].Batch

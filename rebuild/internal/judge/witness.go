@@ -100,8 +100,10 @@ func (c *Court) witness(d *Dossier) {
 
 // Borrow gives d's checkpoints the receipts in the next epoch's notes, if they
 // have none: a short epoch can end before its own are in.
+// It also gives them their successors, where those matter.
 func (d *Dossier) Borrow(next *Dossier) {
 	for _, br := range d.Branches {
+		br.findSuccessor(next)
 		for _, w := range next.earlier {
 			if br.Witness != nil || w.hash != br.Hash {
 				continue

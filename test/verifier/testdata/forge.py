@@ -171,8 +171,16 @@ class Forger:
                 if not self.odd(0.06):
                     batches.append((index, header.fingerprint, signed_header + u8(missing) + (b"" if missing else text)))
         borrowed = self.some_receipts(c.hash, c.time) if self.odd(0.1) else b"\0"
-        body = sized(raw) + u8(lack) + (b"" if lack else secret) + borrowed + listed([b[2] for b in sorted(batches)])
+        body = sized(raw) + u8(lack) + (b"" if lack else secret) + borrowed + self.successor(life, c, tips[0]) + listed([b[2] for b in sorted(batches)])
         return c.hash, body, tips[0]
+
+    def successor(self, life, c, tip):
+        """Now and then, a saved checkpoint of the next epoch that starts inside this one."""
+        if not self.odd(0.08):
+            return b"\0"
+        inside = SimpleNamespace(**vars(tip) | {"seq": self.rng.randint(c.first_seq, max(c.first_seq, tip.seq))})
+        raw, _ = self.checkpoint(life, c.epoch + self.pick(1, 0.05, 2), inside)
+        return sized(raw) + self.some_receipts(whole(Checkpoint, raw).hash, tip.time)
 
     def turnout(self):
         return bytes(self.pick((10, 10), 0.06, (7, 7), (10, 6), (6, 6), (0, 0)))

@@ -1,0 +1,74 @@
+package rebuild
+
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/rebuild/internal/judge"
+)
+
+// This file tells expiry from tampering that four servers pass off as expiry (R14).
+
+// expirySlack allows for servers whose clocks are ahead of the investigator's.
+const expirySlack = int64(10 * time.Minute / time.Microsecond)
+
+// horizon is the latest time that is old enough to have expired.
+func (l *life) horizon() int64 {
+	return l.cluster.Horizon(time.UnixMicro(l.now)).UnixMicro() + expirySlack
+}
+
+// claimsYoung reports whether a checkpoint is within the retention period by the host's clock.
+func (l *life) claimsYoung(br *judge.Branch) bool {
+	return br.Checkpoint.Time > l.horizon()
+}
+
+// witnessedOld reports whether seven receipts put a checkpoint before the retention period.
+func (l *life) witnessedOld(br *judge.Branch) bool {
+	seen, saved := br.Witness.Time()
+	return saved && seen <= l.horizon()
+}
+
+// provenOld reports whether the host and the servers agree that a checkpoint is old.
+// Neither is enough: a thief or a wrong clock can backdate the claim, and four liars
+// their receipts. An audit sees no receipts, and goes by the claim.
+func (l *life) provenOld(br *judge.Branch) bool {
+	return !l.claimsYoung(br) && (l.sealed || l.witnessedOld(br))
+}
+
+// hasLapsed reports whether an epoch lies below the floor, and nothing shows it to be
+// young. Four liars must not have a rebuild drop what honest servers still hold.
+func (l *life) hasLapsed(d *judge.Dossier) bool {
+	if d.Epoch >= l.floor {
+		return false
+	}
+	for _, br := range d.Branches {
+		seen, saved := br.Witness.Time()
+		if l.claimsYoung(br) || saved && seen > l.horizon() {
+			return false
+		}
+	}
+	return true
+}
+
+// expire accounts for everything before c as expired, and takes up the chain there.
+// Unless it is proven that all of that was old, the range is not intact.
+func (l *life) expire(c *chain.Checkpoint, isProven bool) {
+	if l.inside(c.Time) {
+		isInWindow := c.FirstSeq > l.next && l.note(Expired, l.next, c.FirstSeq, sayExpired)
+		if isInWindow && !isProven {
+			first := max(l.next, l.window.From)
+			l.note(OpenEnd, first, first, sayExpiredEarly)
+		}
+	} else if !isProven {
+		l.watchBreak(c.FirstSeq)
+	}
+	l.expired = true
+	l.hole.pieces = nil
+	l.hole.forged = false
+	l.checkpoint = c.PrevCheckpoint
+	l.tips = append(l.tips[:0], c.PrevBatch)
+	l.end = chain.Turn
+	l.next = c.FirstSeq
+	l.nextEpoch = c.Epoch
+	l.passed = l.passed || l.next > l.window.To
+}
