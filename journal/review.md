@@ -50,15 +50,16 @@ than seven checked receipts. Nor was one for three servers, without a thief, to 
 
 Reasoned, not built.
 
-- Four servers and one checkpoint whose sealed time is months too old can have all before it called expired, with the
-  verdict intact. The threat model says so now.
-- A thief can date a faked crash just before a window, which is then intact although unsaved entries in it were destroyed.
-  A rebuild of the whole life shows the crash. That is in the threat model too.
+- *Fixed since, as far as it can be.* Four servers and one checkpoint whose sealed time is months too old could have all before it
+  called expired, with the verdict intact. Expiry now needs old receipts too (R14). The threat model shows why four that already
+  lie when that checkpoint is signed cannot be caught. `TestOneOldCheckpointDoesNotMakeExpiryIntact`
+- *Fixed since.* A thief could date a faked crash just before a window, which was then intact although unsaved entries in it were
+  destroyed. Receipts now have to put a crash before the window (R25). `TestACrashDatedBeforeAWindowLeavesItOpen`
 - A thief chose the cluster file version in a checkpoint, so seven servers' keys of any generations made a rival look saved.
   Fixed since: the version never goes back within a life (R21; see [bugs.md](bugs.md#retired-keys-made-a-rival-look-saved)). A
   window that begins after the theft cannot know the earlier version, which the threat model says.
-- If a host goes on writing after its memory was copied, the copy can sign a header at the end of an epoch that has no
-  close, and later saved entries become `inserted` (R21). They are exported apart, not lost.
+- *Fixed since.* If a host went on writing after its memory was copied, the copy could sign a header at the end of an epoch that has no
+  close, and later saved entries became `inserted`. The next epoch's receipts now overrule it (R21). `TestACopyCannotDisplaceTheEpochAfterACrash`
 - The price of the first two fixes: with three liars *and* a fourth server down, liars can make a rebuild check bad
   signatures in every epoch, or read a whole life for a window. That costs time, in a run that is incomplete anyway.
 - A rebuild looks at 32,768 headers of one epoch from a server, and a thief with three servers can give honest ones 57,344.
@@ -114,5 +115,5 @@ Reasoned, not built.
 - An honest server whose answer found no room in a rebuild's memory is charged as if it had misled. At worst it is doubted,
   and an epoch that ended in a crash is incomplete where it would be open.
 - A life that was never saved still costs the honest server that holds it up to 10 s of its 60. Six of those in one host would drop it.
-- An idle host keeps one long epoch through an outage. A window that ends three minutes or more into it can get a `clock`
-  finding although the clock is right. The verdict stays.
+- *Fixed since.* An idle host keeps one long epoch through an outage, and a window that ended in it could get a `clock` finding although
+  the clock was right. A clock is now called wrong only where receipts contradict it (R25). `TestAnOutageIsNoAlarm`
