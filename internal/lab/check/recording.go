@@ -151,8 +151,8 @@ func (h *history) windows(sealings []sealing) []window {
 
 // checkWindows rebuilds windows of some hosts, once all have been rebuilt whole.
 func (c *checker) checkWindows(ctx context.Context, rebuilder Rebuilder, hosts []*history, parallel int) error {
-	if !c.mustRebuild() {
-		return nil
+	if !c.canTestify() {
+		return nil // no window need be intact then, and liars can hold up each of them for a minute
 	}
 	chosen := slices.DeleteFunc(slices.Clone(hosts), func(h *history) bool { return len(h.faults) == 0 })
 	chosen = chosen[:min(len(chosen), hostsWithWindows)]
@@ -201,7 +201,7 @@ func (c *checker) checkWindow(ctx context.Context, rebuilder Rebuilder, h *histo
 		}
 	}
 	everDied := slices.ContainsFunc(h.runs, func(r run) bool { return !r.stopped() }) || h.mayHaveDiedStarting()
-	hasNoExcuse := !everDied && !hasWrongClock && !c.WrongClocks && c.canTestify()
+	hasNoExcuse := !everDied && !hasWrongClock && !c.WrongClocks
 	if w.end == endRecorded && hasNoExcuse && !isIntact {
 		violate(FalseAlarm, "the host was recording with a right clock, and the verdict is %s, with %s", report.Verdict, describe(report))
 	}
