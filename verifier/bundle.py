@@ -107,6 +107,7 @@ class Branch:
         s.verify(cluster)
         require((s.enrollment.host, s.enrollment.life, s.epoch, s.prev_checkpoint)
                 == (c.enrollment.host, c.enrollment.life, c.epoch + 1, self.hash), "a successor does not follow its checkpoint")
+        require(s.cluster_version >= c.cluster_version, "a successor names an older cluster file")
         require(witnessed_time(cluster, s.cluster_version, s.hash, self.successor_receipts) is not None,
                 "a successor was not saved")
 

@@ -34,8 +34,11 @@ func takesNumbersOf(b *Batch, c *chain.Checkpoint) bool {
 	return b.NextSeq() > c.FirstSeq
 }
 
+// isFollowedBy reports whether c comes right after br. A thief could name an older
+// cluster file in it, to have its receipts count under keys that were stolen and retired.
 func (br *Branch) isFollowedBy(c *chain.Checkpoint) bool {
-	return c.Epoch == br.Checkpoint.Epoch+1 && c.PrevCheckpoint == br.Hash
+	isNext := c.Epoch == br.Checkpoint.Epoch+1 && c.PrevCheckpoint == br.Hash
+	return isNext && c.ClusterVersion >= br.Checkpoint.ClusterVersion
 }
 
 // findSuccessor looks in the next dossier for a successor that overrules one of br's
