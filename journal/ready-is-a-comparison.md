@@ -73,3 +73,6 @@ It can also write to four servers only, for ever, so that the others always have
 - *A turn that stores something is a success.* Each epoch of unsigned batches still has a good checkpoint, so every turn
   at a thief's stream stored something, and the stream was never set aside. In the same attack a restarted server stayed
   "catching up" until the end. A turn now fails if any of its epochs does, and a stream that has been tried stays so.
+- *An exam that finds nothing costs so little that it can be repeated with every list.* A server that holds more of a
+  thief's fragments than its peers has those epochs in doubt for ever. It examined them each second, and so said "1 entry
+  behind" most of the time, which would have kept an operator waiting. Such epochs are now looked at once a minute.

@@ -82,6 +82,17 @@ func (e *Exam) NextPage(own []chain.Stretch) (chain.Range, bool) {
 	return page, true
 }
 
+// doubtedAtFirst returns the epochs that four peers put in doubt when the exam began.
+func (e *Exam) doubtedAtFirst() Ranges {
+	var doubts []Ranges
+	for _, claim := range e.claims {
+		if claim != nil {
+			doubts = append(doubts, claim.Doubts)
+		}
+	}
+	return AtLeast(disperse.Needed, doubts...)
+}
+
 // Doubters returns the peers that put some of these epochs in doubt.
 func (e *Exam) Doubters(epochs chain.Range) disperse.Set {
 	var peers disperse.Set

@@ -32,7 +32,8 @@ type Tracker struct {
 	holes map[chain.Stream]*hole
 	// tried has the streams that the server has tried and failed to fill in this round.
 	// They stay in it, or a thief could make the server unready again and again.
-	tried map[chain.Stream]bool
+	tried       map[chain.Stream]bool
+	falseAlarms map[chain.Stream]falseAlarm
 	// The holes that are due for a turn, in the order in which they get it.
 	queue, setAsideQueue []*hole
 	resting              []*hole
@@ -54,12 +55,28 @@ const (
 	heard                      // all of its latest list has been compared
 )
 
+// A falseAlarm is the epochs of a stream in which an exam has found nothing lacking.
+//
+// Stretches show that two servers differ, but not which of them has more. So a server
+// that holds more of a stolen host's fragments than its peers finds the same epochs in
+// doubt in every list. It looks at them again only now and then, and does not call
+// itself behind meanwhile. This never settles a stream of the frontier.
+type falseAlarm struct {
+	epochs    Ranges
+	recheckAt time.Duration
+}
+
 // A hole is a stream that four peers put in doubt.
 type hole struct {
 	stream  chain.Stream
 	exam    *Exam // nil between exams; it belongs to the turn while one is running
 	running bool
 	dueAt   time.Duration
+
+	// isRecheck says that it has only the epochs of a false alarm.
+	isRecheck bool
+	// hasFetched says that some turn has stored something.
+	hasFetched bool
 
 	// These count the turns since the last that fetched something and failed at nothing.
 	failedTurns, fruitlessTurns int
@@ -189,6 +206,7 @@ func (t *Tracker) beginRound() {
 	t.peers = [disperse.Servers]peerState{}
 	t.holes = map[chain.Stream]*hole{}
 	t.tried = map[chain.Stream]bool{}
+	t.falseAlarms = map[chain.Stream]falseAlarm{}
 	t.queue, t.setAsideQueue, t.resting = nil, nil, nil
 	t.running, t.runningSetAside = 0, 0
 }
@@ -250,7 +268,9 @@ func (t *Tracker) setPeer(peer int, state peerState, now time.Duration) {
 	}
 	slices.SortFunc(found, chain.Stream.Compare)
 	for _, stream := range found {
-		t.addHole(stream)
+		if !t.isFalseAlarm(stream) || now >= t.falseAlarms[stream].recheckAt {
+			t.addHole(stream)
+		}
 	}
 
 	if t.hasWitnesses() {
@@ -286,8 +306,19 @@ func (t *Tracker) fourDoubt(stream chain.Stream) bool {
 	return len(doubts) >= disperse.Needed && len(AtLeast(disperse.Needed, doubts...)) > 0
 }
 
+// isFalseAlarm reports whether an exam has already found nothing lacking in any of the
+// epochs of a stream that four peers put in doubt.
+func (t *Tracker) isFalseAlarm(stream chain.Stream) bool {
+	alarm, hasBeenOne := t.falseAlarms[stream]
+	if !hasBeenOne {
+		return false
+	}
+	doubted := AtLeast(disperse.Needed, t.doubtsOf(stream)...)
+	return len(doubted.Without(alarm.epochs)) == 0
+}
+
 func (t *Tracker) addHole(stream chain.Stream) {
-	h := &hole{stream: stream}
+	h := &hole{stream: stream, isRecheck: t.isFalseAlarm(stream)}
 	t.holes[stream] = h
 	t.queue = append(t.queue, h)
 }
@@ -364,6 +395,11 @@ func (t *Tracker) endTurn(end TurnEnded, now time.Duration) {
 		t.rest(h, now+ownFaultRest)
 		return
 	}
+	if end.Fetched || end.Failed {
+		h.isRecheck = false
+		delete(t.falseAlarms, h.stream)
+	}
+	h.hasFetched = h.hasFetched || end.Fetched
 	switch {
 	case end.Failed:
 		h.failedTurns++
@@ -398,12 +434,21 @@ func (t *Tracker) endTurn(end TurnEnded, now time.Duration) {
 		return
 	}
 	delete(t.holes, h.stream)
+	askedPeers := len(exam.examined) > 0
+	if askedPeers && !h.hasFetched && h.failedExams == 0 {
+		epochs := t.falseAlarms[h.stream].epochs.With(exam.doubtedAtFirst()...)
+		if len(epochs) > maxFalseAlarmRanges {
+			epochs = exam.doubtedAtFirst()
+		}
+		t.falseAlarms[h.stream] = falseAlarm{epochs: epochs, recheckAt: now + longestRest}
+	}
 
 	// Lists may have been read during the exam. They can show a new hole. And the exam
 	// has not cleared the doubts of peers that were first heard since it began.
 	_, inFrontier := t.frontier[h.stream]
 	hasHeardMore := t.unheard() < exam.unheard
-	if t.fourDoubt(h.stream) || inFrontier && hasHeardMore {
+	hasNewHole := t.fourDoubt(h.stream) && !t.isFalseAlarm(h.stream)
+	if hasNewHole || inFrontier && hasHeardMore {
 		t.addHole(h.stream)
 	}
 	if inFrontier && !hasHeardMore && !t.awaitsLists(now) {

@@ -249,6 +249,36 @@ func TestAThiefCannotMakeItUnreadyAgainWhileThreePeersAreAway(t *testing.T) {
 	b.expect(chain.Ready, chain.Ready, 0)
 }
 
+func TestHoldingMoreThanThePeersIsNotBeingBehind(t *testing.T) {
+	b := newBench(t)
+	b.list(peers(0, 8))
+	b.list(peers(0, 3), web)
+	turn := b.turns[0]
+	b.turns = nil
+	for peer := range 4 {
+		turn.Exam.Clear(peer, 5, nil)
+	}
+	turn.Exam.EndPage(chain.Only(5), true, false)
+	b.step(TurnEnded{Turn: turn, Over: true})
+
+	b.list(peers(0, 3), web)
+	if len(b.turns) != 0 {
+		t.Fatal("it looks again at once")
+	}
+	b.wait(longestRest)
+	b.list(peers(0, 3), web)
+	if len(b.turns) != 1 {
+		t.Fatal("it never looks again")
+	}
+	b.expect(chain.Ready, chain.Ready, 0)
+
+	// What it found before a loss says nothing of what it holds after it.
+	b.turns = nil
+	b.step(FilesLost{})
+	b.list(peers(0, 8), web)
+	b.expect(chain.CatchingUp, chain.CatchingUp, 0)
+}
+
 func TestStolenHostsLeaveTurnsForTheOthers(t *testing.T) {
 	b := newBench(t)
 	var stolen []chain.Stream

@@ -32,6 +32,9 @@ const (
 	// not grow, so that the server goes on at once when the disk has room again.
 	ownFaultRest = time.Second
 
+	// maxFalseAlarmRanges bounds what is remembered of one stream's false alarms.
+	maxFalseAlarmRanges = 512
+
 	// lateLists is how long the lists of the last three peers are waited for, once
 	// six have been read.
 	lateLists = 5 * time.Second

@@ -44,6 +44,9 @@ func (t *Tracker) View() *View {
 		if t.tried[stream] {
 			v.Unrepaired += h.unrepairedEpochs(inFrontier)
 		}
+		if h.isRecheck && !inFrontier {
+			continue
+		}
 		if !h.isSetAside() {
 			v.BehindEntries += believedEntries(t.claimsOf(stream))
 		}
