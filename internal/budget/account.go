@@ -25,8 +25,8 @@ type Account struct {
 	queued atomic.Int64 // bytes that wait for a commit, or are about to
 
 	// A caller stands in each line once, however many connections it has.
-	overdrawing, reading, queueing Turn
-	reads                          chan struct{} // under way; nil if there is no limit
+	greeting, overdrawing, reading, queueing Turn
+	reads                                    chan struct{} // under way; nil if there is no limit
 
 	mu     sync.Mutex
 	spent  bucket // of its own processor time

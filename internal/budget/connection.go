@@ -10,15 +10,23 @@ import (
 
 // An origin is all that is known of a stranger.
 //
-// Strangers at one address have two accounts: one for those that have said nothing,
-// and one for those whose handshake has begun. An honest caller may share its address
-// with an attacker, and is then safe from a flood of silent connections as soon as it
-// has sent its first message.
+// Strangers at one address have an account for each stage that they can be at. An
+// honest caller may share its address with an attacker, and then competes only with
+// those of the attacker's connections that look just like its own.
 type origin struct {
 	network netip.Prefix
-	greeted bool
+	stage   stage
 	peer    Key // in place of the address, for one that has shown a peer's pass
 }
+
+// A stage is how far a stranger has got.
+type stage uint8
+
+const (
+	silent  stage = iota
+	greeted       // its handshake has begun
+	verbose       // it is sending more than any host or peer has to
+)
 
 // networkOf returns an IPv4 address, or the /64 of an IPv6 one, since one machine
 // can have all of that.
@@ -37,10 +45,10 @@ type Connection struct {
 	budget     *Budget
 	hangUp     func(reason error)
 	progressed atomic.Bool // since it last came up for eviction
-	greeted    bool        // its handshake was charged to the strangers' line
+	charged    bool        // its handshake was charged to the strangers' line
 
-	// Guarded by Budget.mu. Only Greet and Admit change account, so whoever calls
-	// those may read it freely.
+	// Guarded by Budget.mu. Only a stranger's account changes, and only by a call of
+	// the one goroutine that serves it, which may therefore read it freely.
 	account *Account
 	place   *list.Element // among the account's connections; nil once it has ended
 	fixed   int64         // bytes that it takes at its present stage
@@ -70,7 +78,7 @@ func (c *Connection) Greet(ctx context.Context, peer Key) error {
 		if c.place == nil {
 			return ErrEvicted
 		}
-		from := origin{network: c.account.origin.network, greeted: true}
+		from := origin{network: c.account.origin.network, stage: greeted}
 		if peer != (Key{}) {
 			from = origin{peer: peer}
 		}
@@ -80,10 +88,10 @@ func (c *Connection) Greet(ctx context.Context, peer Key) error {
 	if err != nil {
 		return err
 	}
-	if err := b.pacer.payForHandshake(ctx, &c.account.overdrawing); err != nil {
+	if err := b.pacer.payForHandshake(ctx, &c.account.greeting); err != nil {
 		return err
 	}
-	c.greeted = true
+	c.charged = true
 	c.Progress()
 	return nil
 }
@@ -114,14 +122,15 @@ func (c *Connection) Admit(class Class, key Key) (*Account, error) {
 	// A key that can pay for its handshake does, and the strangers' line has its time
 	// back. So a whole fleet can connect at once from one address, while a thief who
 	// connects again and again soon waits like any stranger.
-	if account != nil && c.greeted && account.trySpend(handshakeWork) {
+	if account != nil && c.charged && account.trySpend(handshakeWork) {
 		b.pacer.refundHandshake()
 	}
 	return account, err
 }
 
 // Hold charges for memory that is about to be allocated. If it fails, the memory
-// must not be.
+// must not be. A stranger is never refused for what others at its address hold: the
+// stalest of them make room.
 func (c *Connection) Hold(bytes int) error {
 	b := c.budget
 	return b.rearrange(func(evicted *evictions) error {
@@ -129,8 +138,14 @@ func (c *Connection) Hold(bytes int) error {
 			return ErrEvicted
 		}
 		more := amounts{memory: int64(bytes)}
-		if err := b.makeRoom(c.account, more, evicted); err != nil {
-			return err
+		if c.account.class != Stranger {
+			if err := b.makeRoom(c.account, more, evicted); err != nil {
+				return err
+			}
+		} else if c.buffers+int64(bytes) > usualGreeting && c.account.origin.stage != verbose {
+			from := c.account.origin
+			from.stage = verbose
+			c.moveTo(b.strangerAt(from), c.fixed)
 		}
 		c.buffers += int64(bytes)
 		c.account.pool.change(c.account, more)
@@ -219,7 +234,14 @@ func (b *Budget) makeRoom(account *Account, more amounts, evicted *evictions) er
 	pool := account.pool
 	shortages := [resources]error{connections: ErrNoConnections, memory: ErrNoMemory}
 	for r := range resources {
-		for pool.held[r]+more[r] > b.limitOf(pool)[r] {
+		if more[r] == 0 {
+			continue
+		}
+		limit := b.limitOf(pool)[r]
+		if account.class == Host {
+			limit -= b.split.investigators[r]
+		}
+		for pool.held[r]+more[r] > limit {
 			if pool.held[connections] == 0 {
 				return shortages[r]
 			}

@@ -15,6 +15,7 @@ type Pacer struct {
 	// The most that hosts and strangers can have beyond their own accounts, as Work
 	// a second. Spare processors are not for them: it is their attacks that get here.
 	overdraftRate, handshakeRate float64
+	greetingRate                 float64
 
 	mu       sync.Mutex
 	rate     float64
@@ -27,7 +28,8 @@ type Pacer struct {
 	work       line // repair, and the questions of peers and investigators
 	backfill   line // it is paid for afterwards and far ahead
 	overdrafts line // of hosts and strangers
-	handshakes line
+	handshakes line // that no key has paid for
+	greetings  line // all handshakes
 
 	// How many lives have sent backfill, in the second that is running and the one before.
 	backfillSecond                    int64
@@ -58,6 +60,7 @@ func newPacer(cores int, uptime func() time.Duration) *Pacer {
 		uptime:        uptime,
 		overdraftRate: float64(max(leastLine, all/coresPerOverdraftCore)),
 		handshakeRate: float64(max(leastLine, all/coresPerHandshakeCore)),
+		greetingRate:  float64(max(leastLine, all/coresPerGreetingCore)),
 		rate:          float64(Second),
 		lastLive:      -liveLull,
 	}
@@ -130,9 +133,11 @@ func (p *Pacer) payForHandshake(ctx context.Context, turn *Turn) error {
 	}
 	defer turn.end()
 	p.mu.Lock()
-	wait := p.handshakes.reserve(p.uptime(), handshakeWork, p.handshakeRate)
+	now := p.uptime()
+	unpaid := p.handshakes.reserve(now, handshakeWork, p.handshakeRate) - handshakesAhead
+	all := p.greetings.reserve(now, handshakeWork, p.greetingRate)
 	p.mu.Unlock()
-	return sleep(ctx, wait-handshakesAhead)
+	return sleep(ctx, max(unpaid, all))
 }
 
 func (p *Pacer) refundHandshake() {

@@ -28,7 +28,7 @@ type terms struct {
 func (c Class) terms() terms {
 	switch c {
 	case Host:
-		return terms{rate: Millisecond, burst: 20 * Millisecond, weight: 1}
+		return terms{rate: Millisecond, burst: 8 * Millisecond, weight: 1}
 	case Investigator:
 		// One rebuild keeps dozens of connections, and must find room on a server
 		// that hosts have filled.
@@ -60,11 +60,15 @@ const (
 	// strangerFiles is kept for handshakes however many callers are admitted, so
 	// that a peer can come in, and the surplus can be told why it cannot.
 	strangerFiles = 1000
+	// investigatorFiles lets a rebuild begin on a full server without evicting a host.
+	investigatorFiles = 128
 
 	// What a connection takes besides its buffers: a goroutine's stack, and TLS.
 	silentMemory    = 12 << 10
 	handshakeMemory = 48 << 10
 	admittedMemory  = 24 << 10
+	// usualGreeting is more buffers than the handshake of a host or a peer needs.
+	usualGreeting = 16 << 10
 )
 
 // MinMemory is the least that a server can work in.
@@ -83,6 +87,10 @@ const (
 	coresPerHandshakeCore = 8
 	coresPerOverdraftCore = 16
 	leastLine             = Second / 2
+
+	// All handshakes together, paid for or not, get one core in so many. A fleet that
+	// connects at once then leaves the rest to the hosts that are connected.
+	coresPerGreetingCore = 2
 
 	// The most that is paid in one turn, since all others in the line wait it out.
 	longestTurn      Work = 512 << 10
@@ -150,6 +158,7 @@ const (
 type Split struct {
 	// Connections and bytes.
 	callers, guests, peers amounts
+	investigators          amounts // the part of the guests' that hosts must leave free
 	connectionsByPeer      int64
 
 	// Heap is the limit to give the garbage collector. The rest of the memory is for
@@ -180,11 +189,13 @@ func Divide(limits Limits) Split {
 		connections: s.callers[connections] - min(strangerFiles, (s.callers[connections]+3)/4),
 		memory:      s.callers[memory] * 7 / 8,
 	}
+	s.investigators = amounts{connections: min(investigatorFiles, s.guests[connections]/8), memory: s.guests[memory] / 8}
 	return s
 }
 
 // Hosts returns how many emitters fit, if each has one quiet connection.
 func (s Split) Hosts() int64 {
 	const usualBuffers = 12 << 10
-	return min(s.guests[connections], s.guests[memory]/(admittedMemory+usualBuffers))
+	files, bytes := s.guests[connections]-s.investigators[connections], s.guests[memory]-s.investigators[memory]
+	return min(files, bytes/(admittedMemory+usualBuffers))
 }

@@ -88,8 +88,10 @@ func (t *tab) close() {
 	t.Close()
 }
 
-// PayForReads implements wire.Meter.
-func (t *tab) PayForReads(reads int) error { return t.Spend(t.ctx, budget.Work(reads)*readWork) }
+// PayAhead implements wire.Meter.
+func (t *tab) PayAhead(reads, bytes int) error {
+	return t.Spend(t.ctx, budget.Work(reads)*readWork+budget.Work(bytes))
+}
 
 // holderOf returns the peer that has signed a pass for this server, or zero.
 //

@@ -190,6 +190,11 @@ func (c *Conn) makeRoom(n int) error {
 	} else if !c.filled || cap(c.in) >= maxBuffer || !meter.Ample() {
 		return nil
 	}
+	if mustGrow && size > smallBuffer {
+		if err := meter.PayAhead(0, size); err != nil {
+			return err
+		}
+	}
 	if err := meter.Hold(size - cap(c.in)); err != nil {
 		return err
 	}

@@ -10,18 +10,19 @@ type Meter interface {
 	Release(bytes int)
 	// Ample reports whether there is memory for buffers that only save time.
 	Ample() bool
-	// PayForReads is told of reads that brought almost nothing, and may wait. A frame
-	// that is sent a byte at a time costs far more than its size says.
-	PayForReads(reads int) error
+	// PayAhead is told of work for a frame that is not whole yet, and may never be:
+	// reads that brought almost nothing, or bytes that room is about to be made for.
+	// It may wait.
+	PayAhead(reads, bytes int) error
 }
 
 // unmetered is the meter of a connection that nobody pays for.
 type unmetered struct{}
 
-func (unmetered) Hold(int) error        { return nil }
-func (unmetered) Release(int)           {}
-func (unmetered) Ample() bool           { return true }
-func (unmetered) PayForReads(int) error { return nil }
+func (unmetered) Hold(int) error          { return nil }
+func (unmetered) Release(int)             {}
+func (unmetered) Ample() bool             { return true }
+func (unmetered) PayAhead(int, int) error { return nil }
 
 // SetMeter charges m for the buffers that the connection has, and for all that it
 // uses from now on. Nobody may be sending or receiving.
@@ -81,5 +82,5 @@ func (s *socket) countRead(n int) error {
 		return nil
 	}
 	s.tinyReads = 0
-	return s.meter.PayForReads(tinyReadsAtOnce)
+	return s.meter.PayAhead(tinyReadsAtOnce, 0)
 }
