@@ -25,12 +25,13 @@ type Account struct {
 	queued atomic.Int64 // bytes that wait for a commit, or are about to
 
 	// A caller stands in each line once, however many connections it has.
-	greeting, overdrawing, reading, queueing Turn
-	reads                                    chan struct{} // under way; nil if there is no limit
+	showing, greeting, overdrawing, reading, queueing Turn
+	reads                                             chan struct{} // under way; nil if there is no limit
 
-	mu     sync.Mutex
-	spent  bucket // of its own processor time
-	served bucket // of peerReadRate
+	mu         sync.Mutex
+	spent      bucket // of its own processor time
+	handshakes bucket
+	served     bucket // of peerReadRate
 }
 
 // weight is the number of hosts that the account counts as. One emitter may carry
@@ -51,7 +52,7 @@ func (a *Account) Spend(ctx context.Context, work Work) error {
 
 	for owed := a.adjust(work); owed > 0; {
 		paid, wait := a.budget.pacer.reserveOverdraft(a.class, owed)
-		if err := sleep(ctx, wait); err != nil {
+		if err := a.overdrawing.sleep(ctx, wait); err != nil {
 			return err
 		}
 		if err := a.limitPeer(ctx, paid); err != nil {
@@ -181,6 +182,8 @@ func (b *Budget) Committed(bulk int64) { b.bulk.Release(bulk) }
 type Turn struct {
 	once  sync.Once
 	taken chan struct{}
+	// abandoned is until when the last holder would have slept, had it not given up.
+	abandoned time.Time
 }
 
 func (t *Turn) take(ctx context.Context) error {
@@ -193,4 +196,28 @@ func (t *Turn) take(ctx context.Context) error {
 	}
 }
 
-func (t *Turn) end() { <-t.taken }
+// sleep is for the holder, while it waits for the time that a line has given it.
+func (t *Turn) sleep(ctx context.Context, wait time.Duration) error {
+	if wait <= shortestWait {
+		return context.Cause(ctx)
+	}
+	until := time.Now().Add(wait)
+	err := sleep(ctx, wait)
+	if err != nil {
+		t.abandoned = until
+	}
+	return err
+}
+
+// end frees the turn. If its holder gave up, that happens only once its time in the
+// line has come. A caller could otherwise book any number of turns, by having the
+// connections that hold them evicted.
+func (t *Turn) end() {
+	if t.abandoned.IsZero() {
+		<-t.taken
+		return
+	}
+	left := time.Until(t.abandoned)
+	t.abandoned = time.Time{}
+	time.AfterFunc(left, func() { <-t.taken })
+}

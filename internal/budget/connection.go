@@ -16,7 +16,7 @@ import (
 type origin struct {
 	network netip.Prefix
 	stage   stage
-	peer    Key // in place of the address, for one that has shown a peer's pass
+	holder  Key // in place of the address, for one that has shown a pass
 }
 
 // A stage is how far a stranger has got.
@@ -45,7 +45,7 @@ type Connection struct {
 	budget     *Budget
 	hangUp     func(reason error)
 	progressed atomic.Bool // since it last came up for eviction
-	charged    bool        // its handshake was charged to the strangers' line
+	unpaid     bool        // its handshake was charged to the strangers' line
 
 	// Guarded by Budget.mu. Only a stranger's account changes, and only by a call of
 	// the one goroutine that serves it, which may therefore read it freely.
@@ -67,33 +67,6 @@ func (b *Budget) Arrive(from net.Addr, hangUp func(reason error)) *Connection {
 		return nil
 	})
 	return c
-}
-
-// Greet charges a stranger for its handshake, and waits until it may be done. peer
-// is zero, unless the stranger has shown the pass of that peer. It then waits behind
-// nobody from its own address.
-func (c *Connection) Greet(ctx context.Context, peer Key) error {
-	b := c.budget
-	err := b.rearrange(func(*evictions) error {
-		if c.place == nil {
-			return ErrEvicted
-		}
-		from := origin{network: c.account.origin.network, stage: greeted}
-		if peer != (Key{}) {
-			from = origin{peer: peer}
-		}
-		c.moveTo(b.strangerAt(from), handshakeMemory)
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	if err := b.pacer.payForHandshake(ctx, &c.account.greeting); err != nil {
-		return err
-	}
-	c.charged = true
-	c.Progress()
-	return nil
 }
 
 // Admit moves a connection to the account of the key that it has proved, and returns
@@ -119,11 +92,8 @@ func (c *Connection) Admit(class Class, key Key) (*Account, error) {
 		c.moveTo(account, admittedMemory)
 		return nil
 	})
-	// A key that can pay for its handshake does, and the strangers' line has its time
-	// back. So a whole fleet can connect at once from one address, while a thief who
-	// connects again and again soon waits like any stranger.
-	if account != nil && c.charged && account.trySpend(handshakeWork) {
-		b.pacer.refundHandshake()
+	if account != nil {
+		c.settleHandshake(account)
 	}
 	return account, err
 }

@@ -12,10 +12,9 @@ import (
 // are slow. Switching the work off and on instead lets it come back in bursts.
 type Pacer struct {
 	uptime func() time.Duration
-	// The most that hosts and strangers can have beyond their own accounts, as Work
-	// a second. Spare processors are not for them: it is their attacks that get here.
-	overdraftRate, handshakeRate float64
-	greetingRate                 float64
+	// overdraftRate is the most Work a second that hosts can have beyond their own
+	// accounts. Spare processors are not for them: it is their attacks that get here.
+	overdraftRate float64
 
 	mu       sync.Mutex
 	rate     float64
@@ -28,8 +27,8 @@ type Pacer struct {
 	work       line // repair, and the questions of peers and investigators
 	backfill   line // it is paid for afterwards and far ahead
 	overdrafts line // of hosts and strangers
-	handshakes line // that no key has paid for
-	greetings  line // all handshakes
+
+	passes, unpaidHandshakes, allHandshakes strangersLine
 
 	// How many lives have sent backfill, in the second that is running and the one before.
 	backfillSecond                    int64
@@ -55,14 +54,15 @@ func timeFor(work Work, rate float64) time.Duration {
 }
 
 func newPacer(cores int, uptime func() time.Duration) *Pacer {
-	all := Work(cores) * Second
+	oneCoreIn := func(so Work) float64 { return float64(max(leastLine, Work(cores)*Second/so)) }
 	return &Pacer{
-		uptime:        uptime,
-		overdraftRate: float64(max(leastLine, all/coresPerOverdraftCore)),
-		handshakeRate: float64(max(leastLine, all/coresPerHandshakeCore)),
-		greetingRate:  float64(max(leastLine, all/coresPerGreetingCore)),
-		rate:          float64(Second),
-		lastLive:      -liveLull,
+		uptime:           uptime,
+		overdraftRate:    oneCoreIn(coresPerOverdraftCore),
+		rate:             float64(Second),
+		lastLive:         -liveLull,
+		passes:           strangersLine{rate: oneCoreIn(coresPerPassCore)},
+		unpaidHandshakes: strangersLine{rate: oneCoreIn(coresPerUnpaidCore), ahead: handshakesAhead},
+		allHandshakes:    strangersLine{rate: oneCoreIn(coresPerHandshakeCore)},
 	}
 }
 
@@ -97,7 +97,7 @@ func (p *Pacer) Pay(ctx context.Context, turn *Turn, work Work) error {
 	}
 	defer turn.end()
 	for ; work > 0; work -= longestTurn {
-		if err := sleep(ctx, p.reserve(p.uptime(), min(work, longestTurn))); err != nil {
+		if err := turn.sleep(ctx, p.reserve(p.uptime(), min(work, longestTurn))); err != nil {
 			return err
 		}
 	}
@@ -125,25 +125,6 @@ func (p *Pacer) reserveOverdraft(class Class, owed Work) (paid Work, wait time.D
 	defer p.mu.Unlock()
 	paid = min(owed, longestOverdraft)
 	return paid, p.overdrafts.reserve(now, paid, p.overdraftRate)
-}
-
-func (p *Pacer) payForHandshake(ctx context.Context, turn *Turn) error {
-	if err := turn.take(ctx); err != nil {
-		return err
-	}
-	defer turn.end()
-	p.mu.Lock()
-	now := p.uptime()
-	unpaid := p.handshakes.reserve(now, handshakeWork, p.handshakeRate) - handshakesAhead
-	all := p.greetings.reserve(now, handshakeWork, p.greetingRate)
-	p.mu.Unlock()
-	return sleep(ctx, max(unpaid, all))
-}
-
-func (p *Pacer) refundHandshake() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.handshakes.until -= timeFor(handshakeWork, p.handshakeRate)
 }
 
 // KeptDelay returns how long the answer to so many new bytes of backfill should wait.

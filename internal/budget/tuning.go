@@ -23,19 +23,21 @@ type terms struct {
 	// weight is how many hosts' worth of connections and memory it may hold before
 	// it is as greedy as they are.
 	weight int64
+	// It pays for so many handshakes at once, and for so many a second.
+	handshakes, handshakesPerSecond float64
 }
 
 func (c Class) terms() terms {
 	switch c {
 	case Host:
-		return terms{rate: Millisecond, burst: 8 * Millisecond, weight: 1}
+		return terms{rate: Millisecond, burst: 8 * Millisecond, weight: 1, handshakes: 8, handshakesPerSecond: 1}
 	case Investigator:
 		// One rebuild keeps dozens of connections, and must find room on a server
 		// that hosts have filled.
-		return terms{rate: 100 * Millisecond, burst: 2 * Second, weight: 64}
+		return terms{rate: 100 * Millisecond, burst: 2 * Second, weight: 64, handshakes: 512, handshakesPerSecond: 100}
 	case Peer:
 		// The burst is for a peer that starts, and asks about every stream at once.
-		return terms{rate: 100 * Millisecond, burst: 2 * Second, weight: 1}
+		return terms{rate: 100 * Millisecond, burst: 2 * Second, weight: 1, handshakes: 256, handshakesPerSecond: 50}
 	}
 	return terms{weight: 1}
 }
@@ -76,21 +78,21 @@ const MinMemory = 512 << 20
 
 // Lines.
 const (
-	// handshakeWork is a key exchange, a signature, and the checks of two more.
-	handshakeWork = 400 * Microsecond
-	// handshakesAhead is how far the line of handshakes may be ahead before anyone
-	// waits. Honest callers have paid from their own accounts by then.
+	// handshakeWork is two key exchanges, a signature and the checks of two more.
+	handshakeWork = 800 * Microsecond
+	// passWork is one key exchange and the checks of two signatures.
+	passWork = 250 * Microsecond
+	// handshakesAhead is how far the line of unpaid handshakes may be ahead before
+	// anyone waits. Honest callers have paid from their own accounts by then.
 	handshakesAhead = 250 * time.Millisecond
 
-	// Unpaid handshakes get one core in so many, and so do the hosts that have
-	// overdrawn their accounts. Neither gets less than leastLine.
-	coresPerHandshakeCore = 8
+	// Each line gets one core in so many, and never less than leastLine. So a fleet
+	// that connects at once leaves half of the machine to those who are connected.
+	coresPerHandshakeCore = 2
+	coresPerPassCore      = 4
+	coresPerUnpaidCore    = 16
 	coresPerOverdraftCore = 16
 	leastLine             = Second / 2
-
-	// All handshakes together, paid for or not, get one core in so many. A fleet that
-	// connects at once then leaves the rest to the hosts that are connected.
-	coresPerGreetingCore = 2
 
 	// The most that is paid in one turn, since all others in the line wait it out.
 	longestTurn      Work = 512 << 10

@@ -82,9 +82,24 @@ func (v *visit) send(m wire.Message) error {
 	return v.conn.Send(m)
 }
 
-// admit checks a caller's credential. TLS has shown that it holds the key.
+// admit lets a caller in, if its credential is good and there is room. TLS has shown
+// that it holds the key.
 func (s *Server) admit(tab *tab, conn *wire.Conn, who *wire.Caller) (*visit, error) {
-	cluster, v := s.Cluster(), &visit{tab: tab, conn: conn, key: who.Key, name: "peer"}
+	v, err := s.identify(who)
+	if err != nil {
+		return nil, err
+	}
+	v.tab, v.conn = tab, conn
+	account, err := tab.Admit(v.class(), v.key)
+	if err != nil {
+		return nil, refuse(wire.CodeLater, "%v", err)
+	}
+	return v, s.callers.enter(v, account)
+}
+
+// identify checks a caller's credential, and returns a visit that has no connection yet.
+func (s *Server) identify(who *wire.Caller) (*visit, error) {
+	cluster, v := s.Cluster(), &visit{key: who.Key, name: "peer"}
 	if who.Cluster != cluster.ID() {
 		return nil, refuse(wire.CodeDenied, "this server belongs to another cluster: check the cluster file")
 	}
@@ -109,11 +124,7 @@ func (s *Server) admit(tab *tab, conn *wire.Conn, who *wire.Caller) (*visit, err
 	if err := v.inForce(cluster, s.config.Now()); err != nil {
 		return nil, err
 	}
-	account, err := tab.Admit(v.class(), v.key)
-	if err != nil {
-		return nil, refuse(wire.CodeLater, "%v", err)
-	}
-	return v, s.callers.enter(v, account)
+	return v, nil
 }
 
 // review applies a new cluster file to those who are connected. It tells emitters

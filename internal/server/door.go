@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -40,8 +41,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		tab := s.openTab(ctx, raw)
 		handlers.Go(func() {
 			defer tab.close()
-			conn, who, err := wire.AcceptMetered(raw, s.credentials, tab, func(pass *wire.Pass) error {
-				return tab.Greet(tab.ctx, s.holderOf(pass))
+			conn, who, err := wire.AcceptMetered(raw, s.credentials, tab, func(g wire.Greeting) error {
+				return s.greet(tab, g)
 			})
 			if err != nil {
 				s.counters.strangers.Add(1)
@@ -93,29 +94,59 @@ func (t *tab) PayAhead(reads, bytes int) error {
 	return t.Spend(t.ctx, budget.Work(reads)*readWork+budget.Work(bytes))
 }
 
-// holderOf returns the peer that has signed a pass for this server, or zero.
-//
-// A peer's pass is the same each time. Once it is known, forgeries in that peer's
-// name cost a comparison, and not the check of a signature.
-func (s *Server) holderOf(pass *wire.Pass) budget.Key {
-	if pass == nil {
-		return budget.Key{}
+// greet has a stranger pay for its handshake. One whose pass is bad is only treated
+// as if it had shown none.
+func (s *Server) greet(tab *tab, g wire.Greeting) error {
+	var holder budget.Holder
+	if g.Peer != nil {
+		holder = s.holderOfPeerPass(g.Peer)
+	} else if g.IsSealed() {
+		worthChecking, err := tab.PayToShowPass(tab.ctx)
+		if err != nil {
+			return err
+		}
+		if worthChecking {
+			holder = s.holderOfSealedPass(g)
+		}
 	}
-	cluster := s.Cluster()
-	peer := cluster.IndexOf(pass.Peer)
+	return tab.Greet(tab.ctx, holder)
+}
+
+// holderOfPeerPass checks a peer's pass without waiting in any line, since no crowd may
+// keep a peer out. The pass is the same each time. Once it is known, forgeries in that
+// peer's name cost a comparison, and not the check of a signature.
+func (s *Server) holderOfPeerPass(pass *wire.Pass) budget.Holder {
+	peer := s.Cluster().IndexOf(pass.Key)
 	if peer < 0 {
-		return budget.Key{}
+		return budget.Holder{}
 	}
 	known := s.passes[peer].Load()
-	isNewKey := known == nil || known.Peer != pass.Peer
-	if isNewKey && pass.IsFor(cluster.Servers[s.index].Current().Sign) {
+	isNewKey := known == nil || known.Key != pass.Key
+	if isNewKey && pass.IsFor(trust.PublicKey(s.key)) {
 		s.passes[peer].Store(pass)
 		known = pass
 	}
 	if known == nil || *known != *pass {
-		return budget.Key{}
+		return budget.Holder{}
 	}
-	return pass.Peer
+	return budget.Holder{Class: budget.Peer, Key: pass.Key}
+}
+
+func (s *Server) holderOfSealedPass(g wire.Greeting) budget.Holder {
+	mine := trust.PublicKey(s.key)
+	for _, keys := range s.config.Identity.Keys {
+		if trust.PublicKey(keys.Sign) != mine {
+			continue
+		}
+		who, err := g.Open(mine, keys.Unwrap)
+		if err != nil {
+			break
+		}
+		if v, err := s.identify(who); err == nil {
+			return budget.Holder{Class: v.class(), Key: v.key}
+		}
+	}
+	return budget.Holder{}
 }
 
 // complain logs a warning that outsiders can bring about, but only one a second, or

@@ -78,11 +78,12 @@ type Conn struct {
 	// Limit is the largest body that Receive accepts.
 	Limit int
 
-	socket  *socket
-	in, out []byte
-	outHeld int  // bytes of out that the meter was charged
-	read    int  // bytes of in that were handed out
-	filled  bool // the last read used all the room that it had
+	socket    *socket
+	in, out   []byte
+	outHeld   int  // bytes of out that the meter was charged
+	read      int  // bytes of in that were handed out
+	lastFrame int  // the size of the last of them
+	filled    bool // the last read used all the room that it had
 }
 
 // NewConn frames c.
@@ -149,7 +150,7 @@ func (c *Conn) Receive() (Frame, error) {
 	}
 	frame := c.in[c.read:][: frameHead+size : frameHead+size]
 	c.read += len(frame)
-	c.socket.tinyReads = 0
+	c.lastFrame, c.socket.tinyReads = size, 0
 	return Frame{Kind(frame[frameHead-1]), frame[frameHead:]}, nil
 }
 
@@ -176,7 +177,9 @@ func (c *Conn) fill(n int) error {
 // at a time, so the other side has to send the bytes that it makes us hold, and the
 // meter is charged for them first.
 func (c *Conn) makeRoom(n int) error {
-	if c.read == len(c.in) && !c.isWorthKeeping(c.in) {
+	// A host that sends one large batch after another keeps its buffer for them.
+	isInUse := c.lastFrame > cap(c.in)/8 && cap(c.in) <= keptBuffer
+	if c.read == len(c.in) && !isInUse && !c.isWorthKeeping(c.in) {
 		c.shrink()
 	}
 	if c.read > 0 {

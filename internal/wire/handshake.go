@@ -146,8 +146,14 @@ func dial(ctx context.Context, from machine.Machine, cluster *trust.Cluster, ser
 	} else if me.role == RoleEmitter {
 		dialer.Control = preferCubic
 	}
+	hello := &Hello{me.role, cluster.ID(), cluster.Version, me.credential}
 	raw, err := connect(ctx, from, &dialer, cluster.Servers[server].Address)
 	if err != nil {
+		return nil, nil, fmt.Errorf("server %d: %w", server, err)
+	}
+	pass, err := greeting(me.certificate.PrivateKey.(ed25519.PrivateKey), hello, cluster.Servers[server].Current())
+	if err != nil {
+		raw.Close()
 		return nil, nil, fmt.Errorf("server %d: %w", server, err)
 	}
 	config := me.config()
@@ -158,15 +164,12 @@ func dial(ctx context.Context, from machine.Machine, cluster *trust.Cluster, ser
 		}
 		return nil
 	}
-	if me.role == RolePeer {
-		key := me.certificate.PrivateKey.(ed25519.PrivateKey)
-		config.NextProtos = append(config.NextProtos, passFor(key, cluster.Servers[server].Current().Sign))
-	}
+	config.NextProtos = append(config.NextProtos, pass...)
 	c, welcome := NewConn(raw), new(Welcome)
 	c.Conn = tls.Client(c.socket, config)
 	stop := context.AfterFunc(ctx, func() { c.Close() })
 	err = c.within(handshakeTimeout, func() error {
-		if err := c.Send(&Hello{me.role, cluster.ID(), cluster.Version, me.credential}); err != nil {
+		if err := c.Send(hello); err != nil {
 			return err
 		}
 		c.Limit = min(limit, MaxWelcome)
@@ -204,16 +207,16 @@ type Caller struct {
 // Accept does the server's side of TLS and reads Hello. The server answers with
 // Welcome or Error. On failure raw is closed.
 func Accept(raw net.Conn, me *Credentials) (*Conn, *Caller, error) {
-	return AcceptMetered(raw, me, unmetered{}, func(*Pass) error { return nil })
+	return AcceptMetered(raw, me, unmetered{}, func(Greeting) error { return nil })
 }
 
 // AcceptMetered is Accept for a server that makes strangers pay (R26). greet is called
 // when the caller's first message has come, before any work is done for it, and may
-// wait. It is given the caller's pass, unchecked, or nil.
-func AcceptMetered(raw net.Conn, me *Credentials, meter Meter, greet func(*Pass) error) (*Conn, *Caller, error) {
+// wait.
+func AcceptMetered(raw net.Conn, me *Credentials, meter Meter, greet func(Greeting) error) (*Conn, *Caller, error) {
 	config := me.config()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return nil, greet(findPass(hello.SupportedProtos))
+		return nil, greet(readGreeting(hello.SupportedProtos))
 	}
 	// Other curves and other kinds of key can cost ten times what the handshake was
 	// charged. The key is looked at before its signature is.

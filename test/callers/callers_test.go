@@ -60,8 +60,9 @@ func (r *rig) withstands(victim *bystander, m move, felt string) {
 	ctx, end := context.WithCancel(r.patient())
 	defer end()
 
-	began, before := time.Now(), r.processorTime()
 	attack(ctx, &running, *connections, m)
+	r.must(cluster.Sleep(ctx, *settle))
+	began, before := time.Now(), r.processorTime()
 	var p99 time.Duration
 	var troubled error
 	running.Go(func() { p99, troubled = victim.write(ctx) })

@@ -26,6 +26,7 @@ import (
 var (
 	connections = flag.Int("connections", 1500, "that the attacker keeps open")
 	length      = flag.Duration("for", 2*time.Second, "how long each attack lasts, at least")
+	settle      = flag.Duration("settle", 0, "how long it has gone on before anything is measured")
 	burst       = flag.Int64("burst", trust.MinAllowanceBurst, "of a stolen host's allowance")
 	cores       = flag.Int("cores", 4, "that the server under attack may use")
 )
