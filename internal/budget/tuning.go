@@ -67,14 +67,18 @@ const (
 
 	// What a connection takes besides its buffers: a goroutine's stack, and TLS.
 	silentMemory    = 12 << 10
-	handshakeMemory = 48 << 10
+	handshakeMemory = 32 << 10
 	admittedMemory  = 24 << 10
 	// usualGreeting is more buffers than the handshake of a host or a peer needs.
 	usualGreeting = 16 << 10
 )
 
-// MinMemory is the least that a server can work in.
-const MinMemory = 512 << 20
+const (
+	// MinMemory is the least that a server can work in.
+	MinMemory = 512 << 20
+	// MinOpenFiles is the least at which a large store is sure of its files.
+	MinOpenFiles = 2 * ownFiles
+)
 
 // Lines.
 const (
@@ -170,10 +174,12 @@ type Split struct {
 	Queued, Ledger, Cache int64
 	// Log is the size at which the store must begin a new log.
 	Log int64
+	// Repair is the part that repair may have of what it would use on a large machine.
+	Repair float64
 }
 
-// Divide splits the limits. About a third of the heap is given to nobody, since
-// the collector needs room to work in.
+// Divide splits the limits. The parts of the heap add up to less than the heap, so
+// that the collector has room to work in even when every part is used up.
 func Divide(limits Limits) Split {
 	files, bytes := int64(limits.OpenFiles), limits.Memory
 	s := Split{
@@ -183,10 +189,12 @@ func Divide(limits Limits) Split {
 		Cache:             min(128<<20, bytes/32),
 		Log:               min(256<<20, bytes/16),
 	}
+	const repairMemory = 512 << 20
+	s.Repair = min(1, float64(bytes/8)/repairMemory, float64(s.connectionsByPeer)/maxConnectionsByPeer)
 	s.Heap = bytes - 2*s.Log - 48<<20 - bytes/32
 
-	s.peers = amounts{connections: peerCount * s.connectionsByPeer, memory: min(1<<30, bytes/8)}
-	s.callers = amounts{connections: max(2, files-min(ownFiles, files/2)-s.peers[connections]), memory: bytes * 5 / 16}
+	s.peers = amounts{connections: peerCount * s.connectionsByPeer, memory: min(1<<30, bytes*3/32)}
+	s.callers = amounts{connections: max(2, files-min(ownFiles, files/2)-s.peers[connections]), memory: bytes*3/8 - 64<<20}
 	s.guests = amounts{
 		connections: s.callers[connections] - min(strangerFiles, (s.callers[connections]+3)/4),
 		memory:      s.callers[memory] * 7 / 8,

@@ -82,6 +82,9 @@ func serve(ctx context.Context, config server.Config, listen string, monitor *mo
 		}
 	}()
 	go serveThrift.run(ctx)
+	if config.Limits.OpenFiles < budget.MinOpenFiles {
+		log.Warn("the limit on open files is too low for a large store: raise it", "limit", config.Limits.OpenFiles, "least", budget.MinOpenFiles)
+	}
 	warnOfLostKeys(log, s.Cluster().Servers[s.Index()], config.Identity)
 	monitor.registry.MustRegister(statusCollector{s})
 	stop, err := monitor.start(log, func() error { return readiness(s.Status()) })

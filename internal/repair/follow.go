@@ -153,7 +153,7 @@ func (f *follower) readList(ctx context.Context) (claims map[chain.Stream]*catch
 	defer patience.Stop()
 
 	claims = map[chain.Stream]*catchup.Claim{}
-	room := spareStretches + 2*f.repairer.holder.StreamCount()
+	room := f.repairer.spareStretches + 2*f.repairer.holder.StreamCount()
 	f.listed = 0
 	err = f.repairer.client.Ask(ctx, f.peer, &wire.AskStretches{}, func(frame wire.Frame) error {
 		// The peer is not to blame for the time that this server takes.

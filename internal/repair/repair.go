@@ -78,15 +78,28 @@ type Config struct {
 	Client *wire.Client
 	Holder Holder
 	Logger *slog.Logger
+	// Scale is for a server that is short of memory or of open files. It is the part of
+	// the usual fetches and claims that repair may have, which take half a gigabyte
+	// when peers lie. Zero stands for all.
+	Scale float64
+}
+
+// scaled returns the part of a usual limit that c allows, and at least one.
+func (c Config) scaled(usual int) int {
+	if c.Scale == 0 {
+		return usual
+	}
+	return max(1, int(c.Scale*float64(usual)))
 }
 
 // A Repairer catches up, and stays caught up.
 type Repairer struct {
-	client *wire.Client
-	holder Holder
-	log    *slog.Logger
-	index  int
-	peers  disperse.Set
+	client         *wire.Client
+	holder         Holder
+	log            *slog.Logger
+	index          int
+	peers          disperse.Set
+	spareStretches int
 
 	events    chan catchup.Event
 	losses    chan uint64 // the store's count, once the ledger has forgotten those losses
@@ -113,18 +126,19 @@ type publication struct {
 // New returns a Repairer in the state Starting.
 func New(c Config) *Repairer {
 	r := &Repairer{
-		client:       c.Client,
-		holder:       c.Holder,
-		log:          c.Logger,
-		index:        c.Index,
-		peers:        disperse.Everyone &^ disperse.Set(0).With(c.Index),
-		events:       make(chan catchup.Event),
-		losses:       make(chan uint64),
-		started:      make(chan struct{}),
-		bids:         make(chan *pendingBid, maxPendingBids),
-		fetches:      semaphore.NewWeighted(maxFetches),
-		largeFetches: semaphore.NewWeighted(maxLargeFetches),
-		decoders:     semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/4))),
+		client:         c.Client,
+		holder:         c.Holder,
+		log:            c.Logger,
+		index:          c.Index,
+		peers:          disperse.Everyone &^ disperse.Set(0).With(c.Index),
+		events:         make(chan catchup.Event),
+		losses:         make(chan uint64),
+		started:        make(chan struct{}),
+		bids:           make(chan *pendingBid, maxPendingBids),
+		spareStretches: c.scaled(spareStretches),
+		fetches:        semaphore.NewWeighted(int64(c.scaled(maxFetches))),
+		largeFetches:   semaphore.NewWeighted(int64(c.scaled(maxLargeFetches))),
+		decoders:       semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/4))),
 	}
 	r.published.Store(&publication{view: catchup.NewTracker(c.Index).View(), at: time.Now()})
 	return r

@@ -27,8 +27,10 @@ func (h holder) Stretches(id chain.Stream) ([]chain.Stretch, error) {
 // it back (R14, R27).
 func (h holder) Keepable(id chain.Stream) chain.Range { return h.store.Keepable(id) }
 
-func (h holder) CheckRoom(chain.Stream) error {
-	if h.store.Full() {
+func (h holder) CheckRoom(id chain.Stream) error {
+	// A thief that is held back here could otherwise write to four others, and have
+	// repair bring it all in.
+	if h.store.Full() || h.ledger.heldBack(id) {
 		return store.ErrFull
 	}
 	return nil

@@ -130,6 +130,7 @@ func Open(c Config) (*Server, error) {
 		Client: wire.NewClientOn(c.Machine, s.Cluster(), s.credentials),
 		Holder: holder{s},
 		Logger: s.log,
+		Scale:  split.Repair,
 	})
 	s.news = newNewsWatch(s.askPeersForNews)
 	s.running.Go(func() { s.news.run(s.ctx) })

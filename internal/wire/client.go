@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/machine"
@@ -19,6 +22,9 @@ const (
 	// a liar could leave one unfinished on every connection. Honest ones are rare.
 	largeFrame     = MaxOffer + 4<<10
 	maxLargeFrames = 2
+	// A server that hangs up on a handshake is tried so many times.
+	maxKnocks  = 64
+	knockEvery = 10 * time.Millisecond
 )
 
 // ErrEnough may be returned by the callback of Ask to stop without an error.
@@ -165,7 +171,7 @@ func (c *Client) take(ctx context.Context, server int) (conn *Conn, cluster *tru
 	if conn != nil {
 		return conn, cluster, true, nil
 	}
-	conn, welcome, err := dial(ctx, c.machine, cluster, server, c.me, c.large[server], MaxFrame)
+	conn, welcome, err := c.dial(ctx, cluster, server)
 	if err != nil {
 		return nil, nil, false, err
 	}
@@ -173,6 +179,27 @@ func (c *Client) take(ctx context.Context, server int) (conn *Conn, cluster *tru
 		c.Adopt(newer)
 	}
 	return conn, cluster, false, nil
+}
+
+// dial connects, and tries again if the server hangs up before Welcome. That is what
+// a server does to some of those at its door while it is flooded, and our caller would
+// otherwise take it for one that is down.
+func (c *Client) dial(ctx context.Context, cluster *trust.Cluster, server int) (*Conn, *Welcome, error) {
+	for tries := 1; ; tries++ {
+		conn, welcome, err := dial(ctx, c.machine, cluster, server, c.me, c.large[server], MaxFrame)
+		if !wasHungUpOn(err) || tries == maxKnocks {
+			return conn, welcome, err
+		}
+		select {
+		case <-time.After(knockEvery):
+		case <-ctx.Done():
+			return nil, nil, err
+		}
+	}
+}
+
+func wasHungUpOn(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 
 // put keeps a connection that was made under the given cluster file.

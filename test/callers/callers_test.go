@@ -79,8 +79,8 @@ func (r *rig) withstands(victim *bystander, m move, felt string) {
 		r.Errorf("a host that was connected: %v", troubled)
 	}
 	peak := r.peakMemory()
-	if peak > memoryLimit {
-		r.Errorf("the server took %d MiB, and its limit is %d", peak>>20, memoryLimit>>20)
+	if peak > *memoryLimit {
+		r.Errorf("the server took %d MiB, and its limit is %d", peak>>20, *memoryLimit>>20)
 	}
 	r.Logf("%.2f cores, %d MiB, a bystander's p99 %v; %s", used, peak>>20, p99.Round(time.Millisecond), took)
 }

@@ -28,13 +28,13 @@ var (
 	length      = flag.Duration("for", 2*time.Second, "how long each attack lasts, at least")
 	settle      = flag.Duration("settle", 0, "how long it has gone on before anything is measured")
 	burst       = flag.Int64("burst", trust.MinAllowanceBurst, "of a stolen host's allowance")
+	memoryLimit = flag.Int64("memory", 512<<20, "that the server under attack may use")
 	cores       = flag.Int("cores", 4, "that the server under attack may use")
 )
 
 const (
 	target      = 0
 	stolenHosts = 100
-	memoryLimit = 512 << 20
 	// patience is how long anything may take before a test calls it a hang.
 	patience = 3 * time.Minute
 )
@@ -88,7 +88,7 @@ func (r *rig) startTarget(openFiles int) {
 	c := r.cluster
 	cmd := labtest.Command(r.Context(), "sh", "-c", script, "sh", c.Programs.Shardwitness(), "serve",
 		"--cluster", c.File(), "--identity", c.Identity(target), "--data", c.Data(target),
-		"--metrics", c.MetricsAddress(target), "--pprof", "--memory-limit", strconv.Itoa(memoryLimit))
+		"--metrics", c.MetricsAddress(target), "--pprof", "--memory-limit", fmt.Sprint(*memoryLimit))
 	log, err := os.Create(c.Log(target))
 	r.must(err)
 	defer log.Close()
