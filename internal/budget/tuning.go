@@ -191,7 +191,7 @@ func Divide(limits Limits) Split {
 	}
 	const repairMemory = 512 << 20
 	s.Repair = min(1, float64(bytes/8)/repairMemory, float64(s.connectionsByPeer)/maxConnectionsByPeer)
-	s.Heap = bytes - 2*s.Log - 48<<20 - bytes/32
+	s.Heap = bytes - 2*s.Log - 48<<20 - bytes/16
 
 	s.peers = amounts{connections: peerCount * s.connectionsByPeer, memory: min(1<<30, bytes*3/32)}
 	s.callers = amounts{connections: max(2, files-min(ownFiles, files/2)-s.peers[connections]), memory: bytes*3/8 - 64<<20}

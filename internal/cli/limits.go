@@ -67,7 +67,10 @@ func availableMemory() int64 {
 // bounds what is alive.
 func limitServerHeap(ctx context.Context, heap int64) {
 	// The kernel refills the holes in huge pages, so they stop well short of the limit.
-	go adviseHugeHeap(int(min(usualHeap, heap*2/3))).prepare(ctx)
+	const margin = 1 << 30
+	if heap > margin {
+		go adviseHugeHeap(int(min(usualHeap, heap-margin))).prepare(ctx)
+	}
 	if os.Getenv("GOGC") == "" {
 		// A collection takes a quarter of the processors while it lasts, and
 		// receipts wait for them. So spend memory, up to a point, on having few.

@@ -1,0 +1,103 @@
+package budget
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+var allowance = Allowance{PerSecond: 1 << 20, Burst: 8 << 20}
+
+func TestAFloodGetsItsAllowanceAndNeverNothing(t *testing.T) {
+	for _, backfill := range []bool{false, true} {
+		var life Life
+		var total, inTheLastSecond int64
+		const seconds, record = 100, 64 << 10
+		for now := time.Duration(0); now < seconds*time.Second; now += time.Millisecond {
+			// A thief tries both kinds of offer.
+			for life.Draw(now, allowance, record, backfill) || life.Draw(now, allowance, record, false) {
+				total += record
+				if now >= (seconds-1)*time.Second {
+					inTheLastSecond += record
+				}
+			}
+		}
+		most := 2*allowance.Burst + (seconds+allowanceSlack)*allowance.PerSecond + record
+		if total > most || inTheLastSecond < allowance.PerSecond-record {
+			t.Errorf("%d bytes in all, of at most %d, and %d in the last second", total, most, inTheLastSecond)
+		}
+	}
+}
+
+// The network delays offers by up to four seconds, and backfill takes all that it can.
+func TestAHostThatPacesItselfIsNeverRefused(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	var life Life
+	var own bucket
+	var arrived time.Duration
+	for sent := time.Duration(0); sent < time.Hour; sent += time.Duration(random.IntN(300)) * time.Millisecond {
+		own.drain(sent, float64(allowance.PerSecond))
+		size := 1 + random.Int64N(2<<20)
+		if own.used+float64(size) > float64(allowance.Burst) {
+			continue
+		}
+		own.used += float64(size)
+		if random.IntN(50) == 0 {
+			arrived = max(arrived, sent+4*time.Second)
+		}
+		arrived = max(arrived, sent)
+		for life.Draw(arrived, allowance, 2<<20, true) {
+		}
+		if !life.Draw(arrived, allowance, size, false) {
+			t.Fatalf("refused after %v", sent)
+		}
+	}
+}
+
+func TestFloodsLeaveTheLastRoomToOthers(t *testing.T) {
+	for _, floods := range []int{1, 3, 100} {
+		const size, record = 256 << 20, 64 << 10
+		disk := Disk{Space: Room{size, size}, Backlog: Room{1, 1}}
+		lives := make([]Life, floods)
+		for wrote := true; wrote; {
+			wrote = false
+			for i := range lives {
+				if !lives[i].IsHeldBack(0, disk) {
+					lives[i].Stored(0, record)
+					disk.Space.Left -= record
+					wrote = true
+				}
+			}
+		}
+		if disk.Space.Left < size/int64(floods+4) || disk.Space.Left > size/spaceIsShortAt {
+			t.Errorf("%d floods leave %d of %d bytes", floods, disk.Space.Left, size)
+		}
+		var quiet Life
+		quiet.Stored(0, record)
+		if quiet.IsHeldBack(0, disk) || lives[0].IsHeldBack(4*spaceHalfLife, disk) {
+			t.Errorf("with %d floods a quiet host is held back, or a flood for ever", floods)
+		}
+	}
+}
+
+func TestAThiefsBackfillLeavesOthersTheirPart(t *testing.T) {
+	now := time.Duration(0)
+	p := newPacer(8, func() time.Duration { return now })
+	var thief, honest Life
+	refused := 0
+	for ; now < 10*time.Second; now += 10 * time.Millisecond {
+		for range 20 {
+			if thief.TakeBackfillTurn(p, now, 256<<10) {
+				p.KeptDelay(now, 256<<10)
+			} else {
+				refused++
+			}
+		}
+		if !honest.TakeBackfillTurn(p, now, 10<<10) {
+			t.Fatalf("an honest host's backfill is refused after %v", now)
+		}
+	}
+	if refused < 19_000 {
+		t.Errorf("the thief was refused only %d times of 20,000", refused)
+	}
+}

@@ -1,0 +1,107 @@
+package wire_test
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"net"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+var errNoMore = errors.New("no more")
+
+// A purse is a meter with so much memory.
+type purse struct{ left int }
+
+func (p *purse) Hold(bytes int) error {
+	if bytes > p.left {
+		return errNoMore
+	}
+	p.left -= bytes
+	return nil
+}
+
+func (p *purse) Release(bytes int) { p.left += bytes }
+func (p *purse) Ample() bool       { return false }
+
+func (p *purse) PayAhead(int, int) error { return nil }
+
+func TestAFrameIsChargedForBeforeItIsTakenIn(t *testing.T) {
+	frame := wire.AppendFrame(nil, &wire.ClusterFile{File: make([]byte, trust.MaxClusterSize)})
+	sent := bytes.NewReader(frame)
+	conn := wire.NewConn(replay{from: sent})
+	conn.SetMeter(&purse{left: 1 << 20})
+	if _, err := conn.Receive(); !errors.Is(err, errNoMore) || len(frame)-sent.Len() > 1<<20 {
+		t.Errorf("%v, after %d bytes", err, len(frame)-sent.Len())
+	}
+}
+
+// accepted runs a server's side of a handshake with whatever the client does.
+func accepted(t *testing.T, client func(w *fixture.World), greet func(*fixture.World, wire.Greeting)) error {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	w := fixture.New(listener.Addr().String())
+	go client(w)
+	raw, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer raw.Close()
+	_, _, err = wire.AcceptMetered(raw, wire.AsServer(w.Servers[0].Link()), &purse{left: 64 << 10}, func(g wire.Greeting) error {
+		greet(w, g)
+		return nil
+	})
+	return err
+}
+
+func TestAStrangerCannotMakeTLSCollectALongMessage(t *testing.T) {
+	err := accepted(t, func(w *fixture.World) {
+		chain := tls.Certificate{Certificate: [][]byte{make([]byte, 200<<10)}, PrivateKey: w.Servers[1].Link()}
+		config := &tls.Config{InsecureSkipVerify: true, GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &chain, nil }}
+		if conn, err := tls.Dial("tcp", w.Cluster.Servers[0].Address, config); err == nil {
+			conn.Read(make([]byte, 1)) // until the server hangs up
+			conn.Close()
+		}
+	}, func(*fixture.World, wire.Greeting) {})
+	if err == nil || !errors.Is(err, errNoMore) && !bytes.Contains([]byte(err.Error()), []byte("carry no data")) {
+		t.Errorf("the handshake ends with %v", err)
+	}
+}
+
+func TestAPassNamesItsHolderToOneServerOnly(t *testing.T) {
+	keysOf := func(w *fixture.World, i int) trust.Key { return w.Cluster.Servers[i].Current().Sign }
+	err := accepted(t, func(w *fixture.World) {
+		wire.Dial(t.Context(), w.Cluster, 0, wire.AsServer(w.Servers[5].Link()))
+	}, func(w *fixture.World, g wire.Greeting) {
+		if g.Peer == nil || g.Peer.Key != keysOf(w, 5) || !g.Peer.IsFor(keysOf(w, 0)) || g.Peer.IsFor(keysOf(w, 1)) {
+			t.Errorf("a peer's pass is %+v", g.Peer)
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+	err = accepted(t, func(w *fixture.World) {
+		h := w.Enroll("web-1", 1)
+		wire.Dial(t.Context(), w.Cluster, 0, wire.AsEmitter(h.Key, h.Enrollment))
+	}, func(w *fixture.World, g wire.Greeting) {
+		who, err := g.Open(keysOf(w, 0), w.Servers[0].Keys[0].Unwrap)
+		if err != nil || !bytes.Contains(who.Credential, []byte("web-1")) || !bytes.Contains(who.Credential, who.Key[:]) {
+			t.Errorf("a host's pass gives %+v, %v", who, err)
+		}
+		_, unreadable := g.Open(keysOf(w, 0), w.Servers[1].Keys[0].Unwrap)
+		_, passedOn := g.Open(keysOf(w, 1), w.Servers[0].Keys[0].Unwrap)
+		if unreadable == nil || passedOn == nil {
+			t.Error("another server can read or use the pass")
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
