@@ -33,7 +33,7 @@ func (c *Connection) PayToShowPass(ctx context.Context) (bool, error) {
 	if err := c.beginHandshake(Holder{}); err != nil {
 		return false, err
 	}
-	return true, p.stand(ctx, &c.account.showing, &p.passes, passWork)
+	return true, p.stand(ctx, &c.account.showing, passWork, &p.passes)
 }
 
 // Greet charges a stranger for its handshake, and waits until it may be done.
@@ -52,13 +52,12 @@ func (c *Connection) Greet(ctx context.Context, holder Holder) error {
 	if prepaid && holder.Class == Peer {
 		return nil // peers are few, and do not wait even for an honest crowd
 	}
+	lines := []*strangersLine{&p.allHandshakes}
 	if !prepaid {
-		if err := p.stand(ctx, &c.account.greeting, &p.unpaidHandshakes, handshakeWork); err != nil {
-			return err
-		}
+		lines = append(lines, &p.unpaidHandshakes)
 		c.unpaid = true
 	}
-	err := p.stand(ctx, &c.account.greeting, &p.allHandshakes, handshakeWork)
+	err := p.stand(ctx, &c.account.greeting, handshakeWork, lines...)
 	c.Progress()
 	return err
 }
@@ -110,19 +109,25 @@ type strangersLine struct {
 	ahead time.Duration
 }
 
-// stand waits in a line for the time of some work. A stranger that is evicted meanwhile
-// gives its time back, or a flood could book the line for hours without being served.
-func (p *Pacer) stand(ctx context.Context, turn *Turn, l *strangersLine, work Work) error {
+// stand waits in some lines at once for the time of some work. A stranger that is evicted
+// meanwhile gives its time back, or a flood could book hours without being served.
+func (p *Pacer) stand(ctx context.Context, turn *Turn, work Work, lines ...*strangersLine) error {
 	if err := turn.take(ctx); err != nil {
 		return err
 	}
 	defer turn.end()
+	var wait time.Duration
 	p.mu.Lock()
-	wait := l.reserve(p.uptime(), work, l.rate) - l.ahead
+	for _, l := range lines {
+		wait = max(wait, l.reserve(p.uptime(), work, l.rate)-l.ahead)
+	}
 	p.mu.Unlock()
+
 	err := sleep(ctx, wait)
 	if err != nil {
-		p.giveBack(l, work)
+		for _, l := range lines {
+			p.giveBack(l, work)
+		}
 	}
 	return err
 }

@@ -194,6 +194,7 @@ func (r *reply) outlines(q *wire.AskOutlines) error {
 	if err := r.allow(q.Stream.Host); err != nil {
 		return err
 	}
+	r.unpaid += int(r.ledger.lookUpWork(q.Stream)) - lookUp // the question has paid for a plain one
 	if r.visit.isPeer() {
 		return r.ledger.listForPeer(q.Stream, q.Epochs, r.list)
 	}
@@ -269,7 +270,7 @@ func (r *reply) fetch(q *wire.Fetch) error {
 		return err
 	}
 	defer r.visit.account.EndRead()
-	r.unpaid += fetching
+	r.unpaid += fetching - lookUp + int(r.ledger.lookUpWork(q.Stream))
 	indexes := q.Indexes
 	if q.Parts&wire.Headers == 0 {
 		indexes = chain.Only(0)

@@ -27,6 +27,9 @@ const (
 
 	lookUp   = 16 << 10 // finding an epoch on the disk
 	fetching = 4 * lookUp
+	// Each fragment of a stream adds to that, up to as many as one index can have.
+	fragmentWork  = budget.Microsecond
+	mostFragments = 256 * maxSpans
 	// repairTimes is the work of fetching, decoding and storing one byte.
 	repairTimes = 6
 

@@ -36,18 +36,33 @@ type stream struct {
 	hint     store.Hint
 	verified atomic.Pointer[chain.Checkpoint] // saves most signature checks of the next
 
-	mu      gate.Lock // held while a commit is waited for, if an answer has to be read from the disk
-	last    uint32    // the highest epoch held
-	epochs  map[uint32]*epoch
-	past    past
-	account lifeAccount
-	worked  atomic.Int64 // see spent
+	mu        gate.Lock // held while a commit is waited for, if an answer has to be read from the disk
+	last      uint32    // the highest epoch held
+	epochs    map[uint32]*epoch
+	past      past
+	account   lifeAccount
+	worked    atomic.Int64 // see spent
+	fragments atomic.Int64 // spans that were begun apart from the others, since the start
 }
 
 // spent notes work that was done on the stream, beyond what every offer costs. It is
 // not the stream's to pay: whoever holds the lock and asked for it is charged by how
 // much work has grown meanwhile.
 func (s *stream) spent(work budget.Work) { s.worked.Add(int64(work)) }
+
+// lookUpWork returns what it takes to find one of the stream's epochs on the disk. The
+// store reads an index for that, which a thief can make long with fragments.
+func (s *stream) lookUpWork() budget.Work {
+	return lookUp + fragmentWork*budget.Work(min(s.fragments.Load(), mostFragments))
+}
+
+// lookUpWork is the same for a stream of which nothing may be held.
+func (l *ledger) lookUpWork(id chain.Stream) budget.Work {
+	if s := l.find(id); s != nil {
+		return s.lookUpWork()
+	}
+	return lookUp
+}
 
 func (s *stream) work() budget.Work { return budget.Work(s.worked.Load()) }
 
@@ -236,7 +251,7 @@ func (s *stream) fits(e *epoch, size int) (bool, error) {
 // readHeaders passes on e's stored headers at and around the given indexes.
 func (s *stream) readHeaders(e *epoch, indexes chain.Range, each func(*chain.SignedHeader)) error {
 	var shares []chain.Share
-	s.spent(lookUp)
+	s.spent(s.lookUpWork())
 	return s.store.Read(s.id, chain.Only(e.outline.Epoch), indexes, false, func(b store.Block) (err error) {
 		if b.Checkpoint {
 			return nil
@@ -252,10 +267,14 @@ func (s *stream) readHeaders(e *epoch, indexes chain.Range, each func(*chain.Sig
 
 // readCheckpoint returns one of e's checkpoints, or nil if the disk has lost it.
 func (s *stream) readCheckpoint(e *epoch, hash chain.Hash) (found *chain.Checkpoint, err error) {
+	// A liar can ask for this again and again, and the stream's writes wait meanwhile.
+	if newest := s.verified.Load(); newest != nil && newest.Hash() == hash {
+		return newest, nil
+	}
 	if err := s.committer.wait(e.group); err != nil {
 		return nil, err
 	}
-	s.spent(lookUp)
+	s.spent(s.lookUpWork())
 	err = s.store.Read(s.id, chain.Only(e.outline.Epoch), chain.Only(0), false, func(b store.Block) error {
 		if c, err := chain.ParseCheckpoint(b.Bytes); b.Checkpoint && err == nil && c.Hash() == hash {
 			found = c
@@ -289,7 +308,11 @@ func (s *stream) put(e *epoch, record *store.Record, claim *claim, now time.Dura
 	if record.Checkpoint != nil {
 		e.outline.Add(record.Checkpoint.Span())
 	} else {
+		spans := len(e.outline.Spans)
 		e.outline.Add(record.Share.Span())
+		if len(e.outline.Spans) > spans {
+			s.fragments.Add(1)
+		}
 		e.prints.remember(record.Share.Index, record.Share.Fingerprint)
 		e.bytes += int(record.Share.Size)
 	}

@@ -49,7 +49,7 @@ func (s *stream) peek(number uint32) (*epoch, error) {
 	if e := s.recall(number); e != nil {
 		return e, nil
 	}
-	s.spent(lookUp)
+	s.spent(s.lookUpWork())
 	return s.stored(number)
 }
 
