@@ -110,25 +110,25 @@ func TestTheGreediestKeyLosesItsIdleConnectionsAndEqualsAreTurnedAway(t *testing
 	}
 }
 
-func TestAnEmitterOfManyHostsIsNotTakenForGreedy(t *testing.T) {
-	b := newBudget(20_000)
+func TestThievesMakeRoomForAnEmitterOfManyHosts(t *testing.T) {
+	b := New(Limits{OpenFiles: 20_000, Memory: MinMemory}, startClock())
 	carrier, account := admit(t, b, Host, 0)
 	for range 1000 {
 		new(Life).CarriedBy(account)
 	}
-	part := int(b.split.guests[memory] / 4)
-	if err := carrier.Hold(2 * part); err != nil {
-		t.Fatal(err)
+	for key := 1; key <= 100; key++ {
+		thief, _ := admit(t, b, Host, key)
+		megabytes := 0
+		for thief.Hold(1<<20) == nil {
+			megabytes++
+		}
+		if megabytes > 6 {
+			t.Fatalf("one key holds %d MiB", megabytes)
+		}
 	}
-	thief, _ := admit(t, b, Host, 1)
-	if err := thief.Hold(part); err != nil {
-		t.Fatal(err)
-	}
-	if err := thief.Hold(part); !errors.Is(err, ErrNoMemory) {
-		t.Errorf("the thief gets %v", err)
-	}
-	if err := carrier.Hold(part); err != nil || !thief.isEvicted() {
-		t.Errorf("the emitter gets %v, and the thief is evicted: %v", err, thief.isEvicted())
+	evicted := b.Stats().Evicted
+	if err := carrier.Hold(32 << 20); err != nil || b.Stats().Evicted == evicted {
+		t.Errorf("the emitter gets %v, with %+v", err, b.Stats())
 	}
 }
 

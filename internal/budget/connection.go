@@ -109,6 +109,9 @@ func (c *Connection) Hold(bytes int) error {
 		}
 		more := amounts{memory: int64(bytes)}
 		if c.account.class != Stranger {
+			if !c.account.mayBuffer(int64(bytes)) {
+				return ErrNoMemory
+			}
 			if err := b.makeRoom(c.account, more, evicted); err != nil {
 				return err
 			}
@@ -121,6 +124,14 @@ func (c *Connection) Hold(bytes int) error {
 		c.account.pool.change(c.account, more)
 		return nil
 	})
+}
+
+// mayBuffer reports whether the account is within its own limit with so many more bytes
+// of buffers. The pool's limit alone would let a few thieves fill a large server's
+// memory, and the collector's work would then slow everyone.
+func (a *Account) mayBuffer(more int64) bool {
+	buffers := a.held[memory] - a.held[connections]*admittedMemory
+	return buffers+more <= a.class.terms().buffers+a.lives.Load()*buffersPerLife
 }
 
 // Ample reports whether the connection may hold memory that would only save time.

@@ -23,6 +23,8 @@ type terms struct {
 	// weight is how many hosts' worth of connections and memory it may hold before
 	// it is as greedy as they are.
 	weight int64
+	// buffers is the most memory that it may hold, beyond that of its bare connections.
+	buffers int64
 	// It pays for so many handshakes at once, and for so many a second.
 	handshakes, handshakesPerSecond float64
 }
@@ -30,23 +32,37 @@ type terms struct {
 func (c Class) terms() terms {
 	switch c {
 	case Host:
-		return terms{rate: Millisecond, burst: 8 * Millisecond, weight: 1, handshakes: 8, handshakesPerSecond: 1}
+		// It has buffers for the largest cluster file, which any identity may publish.
+		return terms{
+			rate: Millisecond, burst: 8 * Millisecond,
+			weight: 1, buffers: 6 << 20,
+			handshakes: 8, handshakesPerSecond: 1,
+		}
 	case Investigator:
 		// One rebuild keeps dozens of connections, and must find room on a server
 		// that hosts have filled.
-		return terms{rate: 100 * Millisecond, burst: 2 * Second, weight: 64, handshakes: 512, handshakesPerSecond: 100}
+		return terms{
+			rate: 100 * Millisecond, burst: 2 * Second,
+			weight: 64, buffers: 1 << 40,
+			handshakes: 512, handshakesPerSecond: 100,
+		}
 	case Peer:
 		// The burst is for a peer that starts, and asks about every stream at once.
-		return terms{rate: 100 * Millisecond, burst: 2 * Second, weight: 1, handshakes: 256, handshakesPerSecond: 50}
+		return terms{
+			rate: 100 * Millisecond, burst: 2 * Second,
+			weight: 1, buffers: 96 << 20,
+			handshakes: 256, handshakesPerSecond: 50,
+		}
 	}
 	return terms{weight: 1}
 }
 
-// A key gets this much more processor time for each life that it carries. It is
-// enough to offer each life's checkpoint again many times over, after a restart.
+// A key gets this much more for each life that it carries. The time is enough to offer
+// each life's checkpoint again many times over, after a restart.
 const (
-	ratePerLife  = Millisecond
-	burstPerLife = 8 * Millisecond
+	ratePerLife    = Millisecond
+	burstPerLife   = 8 * Millisecond
+	buffersPerLife = 64 << 10
 )
 
 // Connections.
