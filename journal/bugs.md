@@ -515,6 +515,25 @@ sequence numbers only if the offer was new to it. But repair stores whatever fou
 before its peer check. Offered again, it counted as a duplicate and got its receipt. So a batch and the checkpoint that it
 runs into could each get seven, against R9, and the lower epoch then displaced saved entries of the higher. The test is
 now made for every receipt (`TestRepairDoesNotEarnAReceiptForNumbersThatAreTaken`).
+### Idle connections kept everyone out, and an honest crowd took the store's files
+A server stopped accepting while 4,096 handshakes were open, and admitted callers until it had no file left. 9,000 silent
+connections stopped all saves, and 16,000 emitters crashed a server that woke from a pause. It now evicts from the greediest
+caller, and keeps reserves ([budgets.md](budgets.md)). `TestMoreCallersThanOpenFiles`, and the attack "silence" in `test/callers`.
+
+### Whatever a server refused was free
+Badly signed checkpoints, duplicates and refused questions were charged to nobody, and duplicates used up the time that all
+backfill shares. The key that sends them now pays first. `TestNoAttackStopsAServerOrTakesItPastItsMemory`.
+
+### Batches that chained to nothing cost the square of their number
+Each began a span, and each later one looked through all spans: 36 MB cost 488 s. Such a batch is now refused, and an epoch
+gets at most 64 spans from offers. `TestABatchThatContradictsItsNeighbourIsRefused`, `TestHolesInAnEpochAreBoundedAndEveryOrderEndsWhole`.
+
+### One host could fill all ten disks
+Its limit was more than the whole fleet writes, and a full disk refused everyone alike. Hosts now have allowances, and those
+that write most are held back first. `TestOneFloodCannotTakeTheLastRoomOfASmallDisk`.
+
+### A thief could keep any number of epochs in a server's memory
+Offering one again kept it loaded. Found by reading. `TestAThiefCannotKeepAnyNumberOfEpochsInMemory`.
 
 ### Liars could keep a server behind by stalling
 

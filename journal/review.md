@@ -112,6 +112,7 @@ The reviewer also fixed a loss of saved entries that the checker had found: see 
 Reasoned, not built.
 
 - While a thief floods a server with duplicates as backfill, other hosts' backfill is refused, and repair gets 50 turns a second.
+  Since fixed: see [budgets.md](budgets.md).
 - An honest server whose answer found no room in a rebuild's memory is charged as if it had misled. At worst it is doubted,
   and an epoch that ended in a crash is incomplete where it would be open.
 - A life that was never saved still costs the honest server that holds it up to 10 s of its 60. Six of those in one host would drop it.

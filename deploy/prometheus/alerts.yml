@@ -64,6 +64,26 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The server keeps refusing what some host sends.
+      - alert: ShardWitnessHostOverAllowance
+        # An emitter paces itself, so this is a thief, or the backlog of a long outage.
+        expr: shardwitness_server_hosts_over_allowance > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A host writes more than its allowance, and the server is slowing it.
+      - alert: ShardWitnessHostsHeldBack
+        expr: shardwitness_server_hosts_held_back > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The disk is nearly full or too slow, so the hosts that write most are held back.
+      - alert: ShardWitnessCallersTurnedAway
+        expr: |
+          rate(shardwitness_server_callers_turned_away_total[5m]) > 0
+            or rate(shardwitness_server_connections_evicted_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The server has more callers than it has open files or memory for.
       - alert: ShardWitnessExpiryPaused
         expr: shardwitness_server_expiry_paused == 1
         for: 1h

@@ -217,3 +217,30 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: "0"}
             exp_annotations: {summary: "Files of the store have been damaged, cut or deleted."}
+
+  - name: a server slows one host, holds others back, and runs short of connections
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_server_hosts_over_allowance{instance="0"}', values: '0x5 1x20'}
+      - {series: 'shardwitness_server_hosts_over_allowance{instance="1"}', values: '0x18 1 0x6'}
+      - {series: 'shardwitness_server_hosts_held_back{instance="0"}', values: '0x19 3x6'}
+      - {series: 'shardwitness_server_hosts_held_back{instance="1"}', values: '0x26'}
+      - {series: 'shardwitness_server_callers_turned_away_total{instance="0"}', values: '0+9x26'}
+      - {series: 'shardwitness_server_connections_evicted_total{instance="0"}', values: '0+900x26'}
+      - {series: 'shardwitness_server_connections_evicted_total{instance="1"}', values: '0x17 40x8'}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: ShardWitnessHostOverAllowance
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "0"}
+            exp_annotations: {summary: "A host writes more than its allowance, and the server is slowing it."}
+      - eval_time: 20m
+        alertname: ShardWitnessHostsHeldBack
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: "0"}
+            exp_annotations: {summary: "The disk is nearly full or too slow, so the hosts that write most are held back."}
+      - eval_time: 20m
+        alertname: ShardWitnessCallersTurnedAway
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "0"}
+            exp_annotations: {summary: "The server has more callers than it has open files or memory for."}
