@@ -30,6 +30,9 @@ type Pacer struct {
 
 	passes, unpaidHandshakes, allHandshakes strangersLine
 
+	yielding Turn
+	yielded  bucket // seconds for which repair has waited for backfill
+
 	// How many lives have sent backfill, in the second that is running and the one before.
 	backfillSecond                    int64
 	backfillers, backfillersOneSecAgo int
@@ -178,10 +181,28 @@ func (p *Pacer) ExpectBackfill() {
 	p.backfill.until = max(p.backfill.until, p.uptime())
 }
 
-// BackfillIsArriving reports whether emitters are filling holes themselves, which
-// costs a quarter of what repair would.
-func (p *Pacer) BackfillIsArriving() bool {
+// YieldToBackfill makes repair wait a moment while emitters are filling holes
+// themselves, which costs a quarter of what repair would.
+//
+// It slows repair down, but never pauses it, and not for long. A stolen host can
+// resend for ever, and would then keep this server from catching up.
+func (p *Pacer) YieldToBackfill(ctx context.Context) error {
+	if err := p.yielding.take(ctx); err != nil {
+		return err
+	}
+	defer p.yielding.end()
+	return sleep(ctx, p.reserveYield())
+}
+
+func (p *Pacer) reserveYield() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.backfill.until != 0 && p.uptime()-p.backfill.until < backfillLull
+	now := p.uptime()
+	p.yielded.drain(now, yieldedShare)
+	isArriving := p.backfill.until != 0 && now-p.backfill.until < backfillLull
+	if !isArriving || p.yielded.used >= longestYielding.Seconds() {
+		return 0
+	}
+	p.yielded.used += yieldTime.Seconds()
+	return yieldTime
 }

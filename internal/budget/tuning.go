@@ -149,6 +149,12 @@ const (
 	minBackfill    = 16 << 20 // bytes a second
 	maxKeptDelay   = time.Second
 	backfillLull   = 300 * time.Millisecond
+
+	// While backfill arrives, each turn of repair waits yieldTime. Once that has come to
+	// longestYielding, repair waits for no more than yieldedShare of the time.
+	yieldTime       = 20 * time.Millisecond
+	longestYielding = time.Minute
+	yieldedShare    = 0.1
 )
 
 // Room in a commit, in bytes.

@@ -55,8 +55,6 @@ const (
 	// Repair adds at most maxQueuedRepair bytes to one commit, in chunks.
 	maxQueuedRepair = 2 << 20
 	repairChunk     = 256 << 10
-	// repairTurnTime is how far repair steps back for emitters that resend.
-	repairTurnTime = 20 * time.Millisecond
 
 	maxUnsent           = 8 << 20         // answers that an emitter has not read
 	startingPatience    = 5 * time.Second // offers wait this long for a starting server

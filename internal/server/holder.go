@@ -43,14 +43,7 @@ func (h holder) Worked(d time.Duration) {
 
 func (h holder) TakeTurn() {
 	h.pacer.Pay(h.ctx, &h.filling, 2*fetching)
-	// Emitters fill a hole for a quarter of what repair would.
-	if h.pacer.BackfillIsArriving() {
-		h.deferring.Lock()
-		defer h.deferring.Unlock()
-		if h.pacer.BackfillIsArriving() {
-			time.Sleep(repairTurnTime) // never a stop: the backfill may be a thief's
-		}
-	}
+	h.pacer.YieldToBackfill(h.ctx)
 }
 
 func (h holder) ForgetLosses() error {

@@ -75,7 +75,6 @@ type Server struct {
 
 	pacer              *budget.Pacer
 	comparing, filling budget.Turn         // repair's turns with the pacer
-	deferring          gate.Lock           // held by repair while it leaves holes to the emitters
 	repairing          *semaphore.Weighted // room for repair in a commit
 
 	ctx     context.Context // ends at Close, or with the error that the server died of

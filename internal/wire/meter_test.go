@@ -2,12 +2,16 @@ package wire_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"errors"
 	"net"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 	"github.com/shardwitness/shardwitness/internal/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -103,5 +107,68 @@ func TestAPassNamesItsHolderToOneServerOnly(t *testing.T) {
 	})
 	if err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAClientKnocksAgainAtAServerThatHangsUpOnIt(t *testing.T) {
+	s := newStand(t)
+	go func() {
+		for range 3 {
+			if raw, err := s.listener.Accept(); err == nil {
+				raw.Close()
+			}
+		}
+		s.serve(t, s.Servers[0].Link(), func(c *wire.Conn) {
+			welcome(c)
+			c.Receive()
+			c.Send(&wire.Done{})
+		})
+	}()
+	client := wire.NewClient(s.Cluster, wire.AsInvestigator(s.Investigator("*")))
+	defer client.Close()
+	if err := client.Ask(t.Context(), 0, &wire.AskStatus{}, nil); err != nil {
+		t.Error(err)
+	}
+}
+
+// A liar leaves the largest Welcome unfinished on every connection.
+func TestAClientTakesInFewLargeWelcomesAtOnce(t *testing.T) {
+	const questions = 32
+	s := newStand(t)
+	defer s.listener.Close()
+	frame := wire.AppendFrame(nil, &wire.Welcome{Cluster: make([]byte, trust.MaxClusterSize)})
+	ctx, giveUp := context.WithCancel(t.Context())
+	var begun sync.WaitGroup
+	begun.Add(questions)
+	go func() {
+		for range questions {
+			raw, err := s.listener.Accept()
+			if err != nil {
+				return
+			}
+			defer raw.Close()
+			go func() {
+				conn, _, err := wire.Accept(raw, wire.AsServer(s.Servers[0].Link()))
+				begun.Done()
+				if err == nil {
+					conn.Write(frame[:len(frame)-1])
+				}
+			}()
+		}
+		<-ctx.Done()
+	}()
+	client := wire.NewClient(s.Cluster, wire.AsInvestigator(s.Investigator("*")))
+	allocated := fuzz.AllocatedBy(func() {
+		var asking sync.WaitGroup
+		for range questions {
+			asking.Go(func() { client.Ask(ctx, 0, &wire.AskStatus{}, nil) })
+		}
+		begun.Wait()
+		time.Sleep(500 * time.Millisecond)
+		giveUp()
+		asking.Wait()
+	})
+	if allocated > questions*trust.MaxClusterSize/2 {
+		t.Errorf("%d MiB were allocated", allocated>>20)
 	}
 }

@@ -1,0 +1,102 @@
+# Every caller pays
+
+All figures here are from one busy machine of 32 cores, with a load average between 40 and 180. They show what is bounded,
+and not how fast anything is.
+
+## The problem
+
+The lab's liars only answered questions. Attacks by hand at d5a6eaf showed that each of these stopped the main job:
+
+| | |
+|---|---|
+| 9,000 silent connections, with three servers down | nothing saved for 120 s |
+| 16,000 honest emitters, and a server that woke from a pause | it ran out of files, and died |
+| unsigned 4 MiB frames | 16 GiB in 33 s |
+| one host at the default rate | all ten disks full |
+| 36 MB of batches that chained to nothing | 488 s of processor time |
+
+The server had eleven limits, each added for one case. None knew of the others, and refusals were free. So R26 and R27 are
+one package, `internal/budget`, with one rule for things that are held, one for time, and one for the disk.
+
+## Connections and memory
+
+| option | |
+|---|---|
+| A limit for each address | Not built. 16,000 honest emitters may share one, and so may the attacker. |
+| Refuse newcomers when full | What we had. Whoever comes first keeps the rest out. |
+| Evict the oldest of all | Not built. A flood then turns over the honest callers too. |
+| **Evict the stalest of the greediest** | Chosen. Equals never evict each other, so an honest surplus is refused and does not churn. |
+
+Wrong guesses:
+
+- *One account for each address is enough.* With unfinished 1 MiB grants coming from the same address, an investigator's
+  handshake was refused its 2 KiB, and a rebuild ended incomplete. Strangers now have an account for each stage, and are
+  never refused for what their neighbours hold.
+- *An investigator can simply outweigh a host.* On a full server it evicted the one host that was writing. It has a reserve.
+- *The pool's limit is enough.* Ten keys filled the 2.3 GiB of a default server with unfinished frames, and the other hosts'
+  p99 went from 97 to 639 ms. A host's key may now hold 6 MiB.
+- *A frame can be charged when it is whole.* One that never ends was read for nothing, on 2.9 of 4 cores. Room for a large frame is
+  now paid for before it is made: 1.9 cores.
+
+The TLS library cannot be given a limit, and collects up to 256 KiB for one message. The socket under it therefore hangs up after
+18 KiB that yield no data, and charges for the buffers that it is asked to read into.
+
+## Handshakes
+
+One costs about 0.8 ms, and comes before the key. Round robin between addresses protects everyone but those who share the
+attacker's. With 1,500 connections in a loop such a host waited 1.0 s, and with 15,000 it would wait ten times as long.
+
+| option | |
+|---|---|
+| Serve the newest first | Reasoned. It wins only while the attacker waits for its answers. |
+| Puzzles | Reasoned. The attacker has more cores than a host. |
+| Tickets from an earlier connection | No use to a new host, or to a peer that has restarted. |
+| **A pass in the first message** | Chosen. It costs a third of a handshake, and is looked at only while strangers queue. |
+
+Against 15,000 half handshakes from its own address, a new host then saved in 0.2 s. Against 15,000 connections with stolen
+keys, on a server with room for 3,000, it took 1.4 to 4.5 s. There the queue for passes overflows, and honest callers get in by trying again.
+A rebuild did not try again, and ended incomplete in six attacks of six. `wire.Client` now does.
+
+A peer's pass is checked outside any line. Until a peer has shown its own once, a forgery in its name costs a signature check
+that nobody pays for. That is about what accepting the connection costs.
+
+A first version made a stranger queue twice, and a simulated fleet of 16,000 took 28 s to connect. It takes under 4 s on
+eight cores.
+
+## Processor time
+
+The difficulty is the honest emitter that carries 2,500 hosts. After a restart it repeats 2,500 checkpoints, and looks like an attack.
+
+| option | |
+|---|---|
+| A budget for each key that is large enough for it | A hundred stolen keys would have a hundred times that. |
+| Charge the host that an offer names | Any liar has every host's checkpoints, and could run up their bills. |
+| **A small budget for each life that the key carries** | Chosen. A life counts for one key only: the one that last brought a new share of it. |
+
+Prices are fixed and not measured, since on a busy machine a clock charges the honest for the time of others. That misses
+work which depends on what is stored. Liars' questions about a fragmented stream took 39 of a server's 124 s, at the price of a
+plain look-up. Each fragment now adds to the price.
+
+Duplicates no longer count as backfill. When the line of backfill is full, each life has an equal part of it. Repair steps back for
+backfill for a minute, and after that a tenth of the time, whoever sends it.
+
+On the write path, with 50,000 shares a second from 10,000 hosts, three alternating runs gave 10.4, 12.2 and 11.6 µs a share before,
+and 12.3, 12.5 and 12.6 after. A profile gives the budget 3% of the server's time, a third of which is the census of streams.
+
+## Fragments
+
+Checking the signature of a batch that begins a span does not help: a thief has the header key. An index of the spans would
+make intake cheap, and leave the cost to repair and to rebuilds. So the spans are bounded, at 64 from offers, and a scan of them is
+a constant. A batch that joins a span is always taken, which is why no order of arrival is refused for good.
+
+## The disk
+
+A fixed share of the disk for each host would waste most of it, as hosts differ a thousandfold. A fixed reserve for quiet hosts needs
+to know who is quiet. Holding back a life that has written more than half of what is left needs neither: one flood leaves a quarter of the
+disk, and a hundred leave a hundredth or more. What a life has written is kept in memory only, so a restart forgets it.
+
+## Not bounded by the budget
+
+The index of one chapter that a question makes the store parse is not charged as memory, and the kernel's socket buffers are not
+counted. `test/callers` holds sixteen attacks to a limit of 512 MiB. The highest peak was 503 MiB, with 15,000 connections and a
+collector that the machine starved. The collector's limit was then lowered by 16 MiB, and huge pages are not used below 1 GiB.
