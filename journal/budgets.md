@@ -97,6 +97,10 @@ disk, and a hundred leave a hundredth or more. What a life has written is kept i
 
 ## Not bounded by the budget
 
-The index of one chapter that a question makes the store parse is not charged as memory, and the kernel's socket buffers are not
-counted. `test/callers` holds sixteen attacks to a limit of 512 MiB. The highest peak was 503 MiB, with 15,000 connections and a
+The store's own memory is sized from the limit, and charged to nobody. A thief can swell it: by the index of a chapter that a
+question makes it parse, by half a megabyte for each stream whose chain it breaks, and by the indexes of logs while rewriting is
+behind. All three have bounds, but by arithmetic those could together pass the smallest limit. No attack of ours got there. The
+kernel's socket buffers are not counted.
+
+`test/callers` holds sixteen attacks to a limit of 512 MiB. The highest peak was 503 MiB, with 15,000 connections and a
 collector that the machine starved. The collector's limit was then lowered by 16 MiB, and huge pages are not used below 1 GiB.

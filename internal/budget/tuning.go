@@ -196,6 +196,10 @@ type Split struct {
 	Queued, Ledger, Cache int64
 	// Log is the size at which the store must begin a new log.
 	Log int64
+	// Backlog is the bytes of logs that may wait to be rewritten, with their indexes in
+	// memory. FanIn is how many segments are merged at once, each through a buffer.
+	Backlog int64
+	FanIn   int
 	// Repair is the part that repair may have of what it would use on a large machine.
 	Repair float64
 }
@@ -209,11 +213,13 @@ func Divide(limits Limits) Split {
 		Queued:            min(64<<20, bytes/64),
 		Ledger:            bytes / 16,
 		Cache:             min(128<<20, bytes/32),
+		Backlog:           min(4<<30, bytes/2),
+		FanIn:             int(min(64, bytes/(32<<20))),
 		Log:               min(256<<20, bytes/16),
 	}
 	const repairMemory = 512 << 20
 	s.Repair = min(1, float64(bytes/8)/repairMemory, float64(s.connectionsByPeer)/maxConnectionsByPeer)
-	s.Heap = bytes - 2*s.Log - 48<<20 - bytes/16
+	s.Heap = bytes - 2*(s.Log+s.Log/8) - 48<<20 - bytes/16
 
 	s.peers = amounts{connections: peerCount * s.connectionsByPeer, memory: min(1<<30, bytes*3/32)}
 	s.callers = amounts{connections: max(2, files-min(ownFiles, files/2)-s.peers[connections]), memory: bytes*3/8 - 64<<20}

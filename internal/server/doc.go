@@ -45,7 +45,7 @@ const (
 
 	// For a Config that names no limits.
 	defaultOpenFiles = 1 << 16
-	defaultMemory    = 4 << 30
+	defaultMemory    = 8 << 30
 
 	// An epoch stays in memory for this long after it was last used. An open one
 	// stays for longer than an idle host takes to turn it.

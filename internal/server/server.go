@@ -105,6 +105,8 @@ func Open(c Config) (*Server, error) {
 	c.Limits.Cores = cmp.Or(c.Limits.Cores, runtime.GOMAXPROCS(0))
 	split := budget.Divide(c.Limits)
 	c.Store.LogSize = cmp.Or(c.Store.LogSize, split.Log)
+	c.Store.Backlog = cmp.Or(c.Store.Backlog, split.Backlog)
+	c.Store.FanIn = cmp.Or(c.Store.FanIn, split.FanIn)
 	c.Store.CatalogueCache = cmp.Or(c.Store.CatalogueCache, split.Cache)
 	s := &Server{stopwatch: startStopwatch(), config: c, split: split, fs: c.Store.FS, log: c.Logger}
 	s.counters.commits = newCommitHistogram()
