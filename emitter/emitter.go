@@ -84,6 +84,7 @@ type Emitter struct {
 	room      room
 	disk      diskRoom
 	metronome metronome
+	freezes   freezeDetector
 	scratches sync.Pool // for reading batches back
 
 	notesPutOff  atomic.Bool    // some host has notes that found no room

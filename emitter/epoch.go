@@ -66,7 +66,8 @@ func (h *Host) turnIfDue() {
 	if h.writable() != nil {
 		return
 	}
-	if now := h.e.config.Now(); now.Before(h.epoch.ends) {
+	now := h.e.config.Now()
+	if !h.mustTurn(now) {
 		h.turning.Reset(min(max(h.epoch.ends.Sub(now), time.Second), EpochLength))
 	} else if !h.turn(now) {
 		h.turning.Reset(time.Second + rand.N(min(time.Duration(len(h.e.hosts))*turnSpacing, EpochLength)))
@@ -102,13 +103,23 @@ func (h *Host) cutOnly(now time.Time, end chain.End, urgent bool) *item {
 	if end == chain.More && ep.Sealer.LastBatch() {
 		end = chain.Turn
 	}
+	// After a freeze the batch says that the emitter stopped, although an epoch follows at once.
+	sealedEnd, sealedAt := end, now
+	frozen := h.unsealedFreeze(now)
+	if frozen != nil && (end != chain.More || h.promiseRoom(0, chain.Turn)) {
+		sealedEnd, sealedAt = chain.Stop, h.sealFreeze(frozen)
+		if end == chain.More {
+			end = chain.Turn
+		}
+	}
+	h.sealedAt = now
 	if ep.Sealer.Pending() > 0 {
 		h.cutThrough.Store(ep.head.epoch) // first, so that receipts which come too late for this batch find it set
 	}
 	h.loadNotes()
 	open := h.open
 	notes := chain.Notes{Refused: open.refused, Witnessed: open.witnessed, Sources: open.sourceNotes}
-	draft := ep.Sealer.Cut(now.UnixMicro(), notes, end)
+	draft := ep.Sealer.Cut(sealedAt.UnixMicro(), notes, sealedEnd)
 	h.open = openBatch{}
 	h.e.wipeDeadKeys()
 
@@ -189,6 +200,7 @@ func (h *Host) begin(tip chain.Tip, now time.Time, length time.Duration) error {
 		p.erase()
 		return p.err
 	}
+	h.sealedAt = now
 	c := p.epoch.Checkpoint
 	h.epoch = &epoch{p.epoch, &head{c.Epoch, p.epoch.Signer.Prev, c.FirstSeq, c.Append(nil)}, now.Add(length)}
 	it := checkpointItem(h, h.epoch.head)

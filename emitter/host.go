@@ -41,15 +41,17 @@ type Host struct {
 	cutThrough        atomic.Uint32 // the last epoch of which entries have been cut
 	savedMore         broadcast
 
-	mu       sync.Mutex // guards the open batch, and the keys that are still to be used
-	closed   bool
-	stopping bool // the batches that end the stream are being cut
-	tree     *seal.Tree
-	epoch    *epoch // nil once the stream has stopped
-	next     []chan prepared
-	open     openBatch
-	turning  *time.Timer
-	sources  map[string]bool // those that have a position
+	mu            sync.Mutex // guards the open batch, and the keys that are still to be used
+	closed        bool
+	stopping      bool // the batches that end the stream are being cut
+	tree          *seal.Tree
+	epoch         *epoch // nil once the stream has stopped
+	next          []chan prepared
+	open          openBatch
+	sealedAt      time.Time // the latest time in the stream
+	sealedFreezes int       // how many of the emitter's freezes the stream shows
+	turning       *time.Timer
+	sources       map[string]bool // those that have a position
 
 	// Guarded by mu too.
 	direct       Input // for the host's own Append methods
@@ -197,6 +199,7 @@ func (h *Host) append(in *Input, entry []byte, at *spool.Source, patient bool) (
 	sealer := &h.epoch.Sealer
 	mark := Mark{sealer.NextSeq()}
 	sealer.Append(now.UnixMicro(), entry)
+	h.sealedAt = now
 	h.accepted.Add(1)
 	h.open.reserved += cost
 	in.accepted(cost)
@@ -214,7 +217,7 @@ func (h *Host) append(in *Input, entry []byte, at *spool.Source, patient bool) (
 // prepareFor turns the epoch if its time is up, and gets the open batch n more
 // bytes on the disk.
 func (h *Host) prepareFor(n int64, now time.Time) error {
-	if !now.Before(h.epoch.ends) {
+	if h.mustTurn(now) {
 		if !h.promiseRoom(0, chain.Turn) {
 			return errNoDiskRoom
 		}

@@ -55,7 +55,7 @@ func (e *Emitter) start(ctx context.Context) error {
 	if err = cmp.Or(e.Err(), err); err != nil {
 		return err
 	}
-	for _, task := range []func(){e.report, e.tidy, e.watch} {
+	for _, task := range []func(){e.report, e.tidy, e.watch, e.watchForFreezes} {
 		e.tasks.Go(task)
 	}
 	for _, l := range e.links {

@@ -60,3 +60,10 @@ const (
 	backfillItems        = 8192
 	backfillItemsPerHost = 512
 )
+
+// An emitter that has not run for frozenAfter seals that as a stop (R25). A machine
+// that is merely overloaded stalls for less.
+const (
+	frozenAfter = 10 * time.Second
+	awakeEvery  = time.Second
+)

@@ -263,6 +263,43 @@ handle that was still open, found nothing missing, and called it healed. A repor
 
 ## Verdicts and output
 
+### A host that was silenced, or had its clock set, was "intact"
+
+Stop the emitter, act, empty the log and start it again: no finding, a green timeline, and "intact, 0 entries" for the window
+around it. A clock put forward or back did the same, and so did SIGSTOP. The rebuild proved that nothing sealed was missing, and
+never asked whether anything was being sealed. That is now R25; see [not-recording.md](not-recording.md).
+`TestASilencedHostIsNeverJustIntact`, `TestAWrongClockLeavesAWindowOpen`, `TestAFrozenEmitterIsReportedAsStopped`.
+
+### A faked crash could be dated out of a window
+
+`TestACrashDatedBeforeAWindowLeavesItOpen`. A crash counted only if the next checkpoint claimed a time in the window, and the
+thief signs that checkpoint. It now counts until the servers have seen a later checkpoint before the window began.
+
+### An outage looked like a wrong clock
+
+`TestAnOutageIsNoAlarm`. A checkpoint that was seen late, or an epoch that lasted long, gave a `clock` finding. Neither contradicts
+the host's clock. Only a checkpoint that is seen early does, or a batch that is older than the receipts in it.
+
+### One backdated checkpoint let four servers pass a cut off as expiry
+
+`TestOneOldCheckpointDoesNotMakeExpiryIntact`. The sealed time at the floor was taken as proof, and a rebuild even dropped epochs
+that honest servers still held. The receipts must now be old too, and no earlier checkpoint may be young.
+
+### A copy of a host could displace what was saved after a crash
+
+`TestACopyCannotDisplaceTheEpochAfterACrash`. The lower epoch always won, so one batch added to an epoch without a close turned the
+next epoch's saved entries into an insertion. A saved checkpoint now overrules such a batch, and goes into the evidence with it.
+
+### `hosts` was content with nothing
+
+`TestAGrantThatCoversNoHostIsAnError`. It printed an empty table and exited with 0. `audit` and `rebuild --out` failed, but first said
+"intact: 0 hosts" if every host named was unknown.
+
+### The verifiers differed on a rebuild dated before the year 1
+
+`TestRandomBundles`, at its seed 482 once the forger had more ways to move a clock. Go took a missing `expired_before` for the
+year 1, which was then later than the horizon.
+
 ### A thief's entries passed as valid in a time window
 
 Found by reading the rebuild as an intruder, and shown by `TestReusedNumbersInALaterWindow`: the verdict was "intact", with

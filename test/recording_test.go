@@ -97,12 +97,13 @@ func TestAWrongClockLeavesAWindowOpen(t *testing.T) {
 		endsIn  time.Duration
 		entries int
 	}{
-		"forward":          {[]time.Duration{0, far, far}, 30 * time.Minute, 10},
-		"forward-ends-now": {[]time.Duration{0, far, far}, 0, 10},
-		"forward-and-back": {[]time.Duration{0, far, 0}, 30 * time.Minute, 10},
-		"ahead":            {[]time.Duration{far, far, far}, 30 * time.Minute, 0},
-		"behind":           {[]time.Duration{-far, -far, -far}, 30 * time.Minute, 0},
-		"back-and-forward": {[]time.Duration{0, -far, 0}, 0, 20},
+		"forward":           {[]time.Duration{0, far, far}, 30 * time.Minute, 10},
+		"forward-ends-soon": {[]time.Duration{0, far, far}, 2 * time.Minute, 10},
+		"forward-ends-now":  {[]time.Duration{0, far, far}, 0, 10},
+		"forward-and-back":  {[]time.Duration{0, far, 0}, 30 * time.Minute, 10},
+		"ahead":             {[]time.Duration{far, far, far}, 30 * time.Minute, 0},
+		"behind":            {[]time.Duration{-far, -far, -far}, 30 * time.Minute, 0},
+		"back-and-forward":  {[]time.Duration{0, -far, 0}, 0, 20},
 	} {
 		must(t, c.Enroll(t.Context(), host))
 		t.Run(host, func(t *testing.T) {
@@ -144,4 +145,38 @@ func TestAGrantThatCoversNoHostIsAnError(t *testing.T) {
 			t.Errorf("%s gives a verdict on nothing:\n%s", args, output)
 		}
 	}
+}
+
+// SIGSTOP silences an emitter as well as a clean stop does, and needs no restart.
+func TestAFrozenEmitterIsReportedAsStopped(t *testing.T) {
+	t.Parallel()
+	const frozenFor = 12 * time.Second
+	// What the host does first on waking differs: seal an entry, nothing, or stop.
+	afterWaking := func(lines string, wait time.Duration) func(*emitRig) {
+		return func(r *emitRig) {
+			r.start()
+			fmt.Fprintln(r.stdin, "before")
+			r.untilSaved(1)
+			must(r, r.cmd.Process.Signal(syscall.SIGSTOP))
+			time.Sleep(100 * time.Millisecond) // the signal takes effect a moment later
+			frozen := time.Now()
+			fmt.Fprint(r.stdin, lines)
+			time.Sleep(frozenFor)
+			must(r, r.cmd.Process.Signal(syscall.SIGCONT))
+			time.Sleep(wait)
+			must(r, r.stdin.Close())
+			must(r, r.cmd.Wait())
+			inside := rebuildWindow(r.host, frozen.Add(2*time.Second), frozen.Add(frozenFor/2))
+			investigate(r.T, r.c, 5, inside, "open, 0 entries proven", "stopped: life 1, at 2")
+			whole := investigate(r.T, r.c, 0, []string{"rebuild", r.host})
+			if strings.Contains(whole, "clock") || lines != "" && !strings.Contains(whole, "(1 stop)") {
+				r.Errorf("the whole stream gives:\n%s", whole)
+			}
+		}
+	}
+	runOnHosts(t, map[string]func(*emitRig){
+		"busy":     afterWaking("during\n", 0),
+		"idle":     afterWaking("", 2*time.Second),
+		"stopping": afterWaking("", 0),
+	})
 }
