@@ -47,7 +47,7 @@ func TestAStopIsReportedWithBothEnds(t *testing.T) {
 	if want := []int64{stop, restart, began + 40_000, restart + 70_000}; !slices.Equal(got, want) {
 		t.Errorf("the stop has the times %v, want %v", got, want)
 	}
-	if want := []Reservation{{Stopped, "the host was not recording for 10m1s (1 stop)"}}; !slices.Equal(o.Reservations(), want) {
+	if want := []Reservation{{Stopped, "the host was not recording for 10m1s (stopped once)"}}; !slices.Equal(o.Reservations(), want) {
 		t.Errorf("the reservations are %q", o.Reservations())
 	}
 }

@@ -34,7 +34,7 @@ func (r *Report) Reservations() []Reservation {
 		add(Stopped, "the host began to record only at %s", began.Format(time.RFC3339))
 	}
 	if r.Count(Source) > 0 {
-		add(Source, "the host had trouble with an input (%s)", counted(r.Count(Source), "note", "notes"))
+		add(Source, "the host had trouble with a source %s", howOften(r.Count(Source)))
 	}
 	if r.Count(Refused) > 0 {
 		add(Refused, "the host refused entries")
@@ -69,10 +69,10 @@ func (r *Report) beganInsideWindow() (began time.Time, isLate bool) {
 	return earliest.Began, earliest.Began.After(r.Since)
 }
 
-// String gives the length and the number, as in "2m14s (2 stops, 1 crash)".
+// String gives the length and the number, as in "2m14s (stopped 2 times, crashed once)".
 func (n Interruptions) String() string {
-	stops := counted(n.Stops, "stop", "stops")
-	crashes := counted(n.Crashes, "crash", "crashes")
+	stops := "stopped " + howOften(n.Stops)
+	crashes := "crashed " + howOften(n.Crashes)
 	switch {
 	case n.Crashes == 0:
 		return fmt.Sprintf("%s (%s)", spellSeconds(n.Seconds), stops)
@@ -101,9 +101,9 @@ func spellSeconds(seconds float64) string {
 	return (time.Duration(max(1, math.Ceil(seconds))) * time.Second).String()
 }
 
-func counted(n uint64, one, many string) string {
+func howOften(n uint64) string {
 	if n == 1 {
-		return "1 " + one
+		return "once"
 	}
-	return fmt.Sprintf("%d %s", n, many)
+	return fmt.Sprintf("%d times", n)
 }

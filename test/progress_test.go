@@ -56,7 +56,7 @@ func TestProgressIsShownOnATerminalAndNowhereElse(t *testing.T) {
 	entries, err := io.ReadAll(stdout)
 	must(t, err)
 	rest, _ := io.ReadAll(shown)
-	verdictLine := regexp.MustCompile(`web-1: intact, 20001 entries proven, but the host was not recording for \w+ \(1 stop\)\r\n$`)
+	verdictLine := regexp.MustCompile(`web-1: intact, 20001 entries proven, but the host was not recording for \w+ \(stopped once\)\r\n$`)
 	if err := cmd.Wait(); err != nil || string(entries) != first+second || !verdictLine.Match(rest) {
 		t.Errorf("%v, with %d bytes of entries; the terminal ends in %q", err, len(entries), rest)
 	}

@@ -58,7 +58,7 @@ func TestASilencedHostIsNeverJustIntact(t *testing.T) {
 	until := since.Add(time.Microsecond)
 	runUntilSaved("after\n")
 
-	reservations := []string{"web-1: intact, 2 entries proven, but the host was not recording for", "trouble with an input"}
+	reservations := []string{"web-1: intact, 2 entries proven, but the host was not recording for", "trouble with a source"}
 	investigate(t, c, 0, []string{"rebuild", "web-1", "--report", r.path("report.json"), "--evidence", r.path("evidence")}, reservations...)
 	var report rebuild.Report
 	text, err := os.ReadFile(r.path("report.json"))
@@ -79,7 +79,7 @@ func TestASilencedHostIsNeverJustIntact(t *testing.T) {
 	investigate(t, c, 5, rebuildWindow("web-1", since, until), "open, 0 entries proven", "not recording at the end of the window")
 	investigate(t, c, 0, []string{"audit"}, "web-1  stopped", "web-1  source", "hosts that need a look: 1", "but 1 were not always recording")
 	investigate(t, c, 0, []string{"audit", "quiet", "--silent-after", "1us"}, "quiet  stopped")
-	investigate(t, c, 0, []string{"hosts"}, "(1 stop); trouble with a source")
+	investigate(t, c, 0, []string{"hosts"}, "(stopped once); trouble with a source")
 	if output := investigate(t, c, 0, []string{"rebuild", "quiet"}); !strings.HasSuffix(output, "quiet: intact, 1 entries proven\n") {
 		t.Errorf("a stream that has merely stopped raises an alarm:\n%s", output)
 	}
@@ -169,7 +169,7 @@ func TestAFrozenEmitterIsReportedAsStopped(t *testing.T) {
 			inside := rebuildWindow(r.host, frozen.Add(2*time.Second), frozen.Add(frozenFor/2))
 			investigate(r.T, r.c, 5, inside, "open, 0 entries proven", "stopped: life 1, at 2")
 			whole := investigate(r.T, r.c, 0, []string{"rebuild", r.host})
-			if strings.Contains(whole, "clock") || lines != "" && !strings.Contains(whole, "(1 stop)") {
+			if strings.Contains(whole, "clock") || lines != "" && !strings.Contains(whole, "(stopped once)") {
 				r.Errorf("the whole stream gives:\n%s", whole)
 			}
 		}

@@ -153,7 +153,7 @@ FORMATS = {"jsonl": jsonl, "raw": raw}
 
 
 # The findings that leave the verdict alone, and yet mean that the entries may not be all that happened.
-RESERVATIONS = {"stopped": "the host was not always recording", "source": "an input of the host had trouble",
+RESERVATIONS = {"stopped": "the host was stopped for a time", "source": "the host had trouble with a source",
                 "refused": "the host refused entries", "clock": "the host's clock looks wrong", "expired": "entries have expired"}
 
 

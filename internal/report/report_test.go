@@ -211,7 +211,7 @@ func TestAStopChangesTheHeadline(t *testing.T) {
 		wants   []string
 	}{
 		"alone": {[]*rebuild.Report{silenced("web-1")},
-			[]string{"The host was not recording for 4m10s (1 stop).", "trouble with an input (1 note)", "from 2026-11-03 02:04:10 to 2026-11-03 02:08:20"}},
+			[]string{"The host was not recording for 4m10s (stopped once).", "trouble with a source once", "from 2026-11-03 02:04:10 to 2026-11-03 02:08:20"}},
 		"in a fleet": {[]*rebuild.Report{intact("web-1"), silenced("web-2")},
 			[]string{"1 host: not recording at times.", "1 host: trouble with an input."}},
 	} {

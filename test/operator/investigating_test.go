@@ -22,7 +22,7 @@ func TestInvestigatorsGuide(t *testing.T) {
 	}
 	hash := func(s string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(s))) }
 	// The deployment guide runs the emitter once by hand, before it starts the service.
-	for _, want := range []string{"What was sealed is intact", "(1 stop)", "halden", hash(entries), hash(file("web-1.evidence"))} {
+	for _, want := range []string{"What was sealed is intact", "(stopped once)", "halden", hash(entries), hash(file("web-1.evidence"))} {
 		if !strings.Contains(page, want) {
 			t.Errorf("the report lacks %q", want)
 		}
