@@ -88,7 +88,7 @@ func TestHolesInAnEpochAreBoundedAndEveryOrderEndsWhole(t *testing.T) {
 	}
 }
 
-// The allowance has room for 250 checkpoints. Nothing is refilled in the meantime.
+// The allowance has room for 250 checkpoints, or two large batches.
 func TestNobodyCanUseUpAnothersAllowance(t *testing.T) {
 	b := newBench(t)
 	b.allow(trust.Allowance{Hosts: "*", BytesPerSecond: trust.MinAllowanceRate, Burst: trust.MinAllowanceBurst})
@@ -107,7 +107,8 @@ func TestNobodyCanUseUpAnothersAllowance(t *testing.T) {
 		l.refuses(wire.CodeInvalid, &forged)
 	}
 	own := b.dial(victim, 0)
-	own.takes(c, victim.Batch(chain.More, make([]byte, chain.MaxEntry)))
+	// The last of these overdraws the allowance by what comes back in eight minutes.
+	own.takes(c, victim.Batch(chain.More, make([]byte, chain.MaxEntry/2)), victim.Batch(chain.More, make([]byte, chain.MaxEntry)))
 	if metric("hosts_over_allowance") != 0 {
 		t.Error("a host counts as over its allowance")
 	}
