@@ -26,6 +26,7 @@ const (
 	maxRecord     = 1 << 30
 	maxGrant      = 2 << 20
 	maxLastSaved  = 16 << 10
+	keptBuffer    = 4 << 20
 )
 
 const (
@@ -106,6 +107,9 @@ func (w *evidenceWriter) write(kind byte, appendBody func([]byte) []byte) error 
 	b = append(b, ed25519.Sign(w.key, w.link.signed())...)
 	w.whole.Write(b)
 	w.buffer = b[:0]
+	if cap(b) > keptBuffer && cap(b) > 4*len(b) {
+		w.buffer = nil // one swollen epoch must not hold its memory for the rest of the host
+	}
 	if _, err := w.to.Write(b); err != nil {
 		return fmt.Errorf("writing the evidence: %w", err)
 	}

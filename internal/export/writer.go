@@ -32,6 +32,7 @@ type Options struct {
 	Format   string
 	Terminal bool // raw entries are shown with their control characters escaped
 	Hash     bool // compute the SHA-256 of all that is written
+	Among    int  // so many writers run side by side, and divide the memory that one would have
 }
 
 // A Writer formats blocks of entries on all cores, and writes them in order.
@@ -55,7 +56,7 @@ type block struct {
 
 // NewWriter returns a Writer, which must be closed.
 func NewWriter(to io.Writer, o Options) *Writer {
-	ahead := min(runtime.GOMAXPROCS(0), 16)
+	ahead := max(min(runtime.GOMAXPROCS(0), 16)/max(o.Among, 1), 1)
 	w := &Writer{options: o, to: to, open: new(block), full: make(chan *block, ahead), spare: make(chan *block, ahead+2), closed: make(chan struct{})}
 	if o.Hash {
 		w.hash = sha256.New()

@@ -108,7 +108,7 @@ func (f *folder) write(ctx context.Context, dir, host string) (*rebuild.Report, 
 		}
 		apart.Write(export.AppendApart(nil, e, why)) // sync reports a failure
 	}
-	out := export.NewWriter(files.create(f.entriesFile()), export.Options{Format: f.Format, Hash: true})
+	out := export.NewWriter(files.create(f.entriesFile()), export.Options{Format: f.Format, Hash: true, Among: f.investigator.Among})
 	report, err := f.investigator.Rebuild(ctx, req, out.Add)
 	output, closing := out.Close()
 	if err = cmp.Or(files.err, err, closing); err != nil {

@@ -85,6 +85,8 @@ func Named(how string, ring *Ring, server int) (*Story, error) {
 		return slow(server), nil
 	case "mixed":
 		return mixed(ring, server), nil
+	case Overflow:
+		return overflow(server), nil
 	}
 	return nil, fmt.Errorf("no lie is called %q: choose from %s", how, strings.Join(Hows, ", "))
 }

@@ -26,7 +26,7 @@ func newHostileCommand() *cobra.Command {
 	f.StringVar(&c.Identity, "identity", "", "the real server's keys")
 	f.StringVar(&c.Data, "data", "", "the real server's data")
 	f.StringVar(&c.Listen, "listen", "", "where to listen (default: its address in the cluster file)")
-	f.StringVar(&c.How, "how", "mixed", strings.Join(hostile.Hows, ", "))
+	f.StringVar(&c.How, "how", "mixed", strings.Join(hostile.Hows, ", ")+", or "+hostile.Overflow)
 	f.StringVar(&c.Collusion, "collusion", "", "a folder that all hostile servers of the cluster share")
 	for _, name := range []string{"cluster", "identity", "data", "collusion"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))

@@ -8,6 +8,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/codec"
 	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/trust"
 )
 
 // maxBranches bounds the checkpoints of one epoch: all that ten servers may offer.
@@ -36,6 +37,9 @@ func (k *Blank) Read(r *codec.Reader) {
 
 // Append appends d's encoding. Its court must have kept the evidence.
 func (d *Dossier) Append(b []byte) []byte {
+	// Growing b step by step would take a large epoch's memory several times over.
+	batches, _, size := d.Opened()
+	b = slices.Grow(b, size+batches*(chain.HeaderSize+len(trust.Signature{})+1)+roomStep)
 	b = codec.Uvarint(d.Turnout.append(codec.U32(codec.U32(b, d.Life), d.Epoch)), len(d.Forged))
 	for _, g := range d.Forged {
 		b = g.Append(b)
