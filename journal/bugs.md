@@ -481,6 +481,26 @@ long the search takes: the next life then came back with 0 of 3 entries. Slow se
 without a liar. Now only those pay who claimed to hold epochs, for their own answers or at most 10 s of the search.
 (`TestAnEmptyLifeIsNotHeldAgainstHonestServers`)
 
+### A swollen epoch, or lives that were never saved, cost a host all that came after
+
+Found by an attack on the running cluster, and by review; `TestNoEpochCostsAnotherItsEntries`,
+`TestLivesThatWereNeverSavedCostNoLaterOne`, `TestAServerThatComesBackIsUsedAgain`. A rebuild stopped asking a server that had sent
+too much, run out of time, or wasted a minute. A thief could bring each of these about on honest servers, and 0 to 3 of 8
+entries came back. This was the fourth bug of its kind, so the punishment went, and not just the case: see
+[no epoch costs another](no-epoch-costs-another.md).
+
+### With a fourth server down, liars had a whole life read for a window, and their junk checked in every epoch
+
+Found by review; `TestLiarsCannotHaveAWholeLifeReadForAWindow` (448 epochs for one), `TestQuickJunkIsNotAskedForInEveryEpoch`.
+Only the time that an answer took to come was counted, and junk comes quickly. The second test then found that a doubted
+server was asked after all whenever the others were late.
+
+### One rival in each epoch made a server read a whole chapter for any question
+
+Found by reading; `TestRivalsAreSortedOutOneEpochAtATime`. The store sorted out the rivals of up to 256 epochs before it gave
+its first answer: 97 MB for 40 epochs of 1 MB, also for a statement. A thief could so have kept honest servers silent for longer
+than a rebuild waits. It now takes one epoch at a time, and none for a statement.
+
 ## The lab and the tests
 
 ### Three decoders allocated out of all proportion

@@ -60,10 +60,11 @@ Reasoned, not built.
   window that begins after the theft cannot know the earlier version, which the threat model says.
 - *Fixed since.* If a host went on writing after its memory was copied, the copy could sign a header at the end of an epoch that has no
   close, and later saved entries became `inserted`. The next epoch's receipts now overrule it (R21). `TestACopyCannotDisplaceTheEpochAfterACrash`
-- The price of the first two fixes: with three liars *and* a fourth server down, liars can make a rebuild check bad
-  signatures in every epoch, or read a whole life for a window. That costs time, in a run that is incomplete anyway.
-- A rebuild looks at 32,768 headers of one epoch from a server, and a thief with three servers can give honest ones 57,344.
-  The true batches come first, but the verdict is then at best incomplete.
+- *Fixed since.* With three liars and a fourth server down, liars could make a rebuild check bad signatures in every epoch,
+  or read a whole life for a window. The checking now counts against them, and a detour ends at 256 epochs. They can still
+  have signatures checked where shares are missing: the threat model says why.
+- *Fixed since.* A rebuild looked at 32,768 headers of one epoch from a server, and a thief with three servers can give honest
+  ones 57,344. Such an epoch is now [read in slices](no-epoch-costs-another.md).
 - `HostStats.SavedThrough` passed over batches of an earlier run that were given up as expired. That is
   [fixed](bugs.md#saved_through-named-entries-that-had-been-given-up).
 
@@ -113,8 +114,9 @@ Reasoned, not built.
 
 - While a thief floods a server with duplicates as backfill, other hosts' backfill is refused, and repair gets 50 turns a second.
   Since fixed: see [budgets.md](budgets.md).
-- An honest server whose answer found no room in a rebuild's memory is charged as if it had misled. At worst it is doubted,
-  and an epoch that ended in a crash is incomplete where it would be open.
-- A life that was never saved still costs the honest server that holds it up to 10 s of its 60. Six of those in one host would drop it.
+- *Fixed since.* An honest server whose answer found no room in a rebuild's memory could be charged as if it had misled. Lack of
+  room and too long an answer are now different things (`TestLackOfRoomIsNobodysFault`). The charge itself was not reproduced.
+- *Fixed since.* Six lives that were never saved got the honest server that held them dropped. No server is dropped any more,
+  and such a life is [not held against it](no-epoch-costs-another.md).
 - *Fixed since.* An idle host keeps one long epoch through an outage, and a window that ended in it could get a `clock` finding although
   the clock was right. A clock is now called wrong only where receipts contradict it (R25). `TestAnOutageIsNoAlarm`

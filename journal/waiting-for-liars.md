@@ -38,3 +38,5 @@ Only the last was built.
 
 The price: a server that fails for a minute in all is not asked again in that rebuild, where it used to come back after a
 pause. docs/threat-model.md has the bound, and what it leaves out.
+
+That price turned out too high, and the second account is gone: see [no epoch costs another](no-epoch-costs-another.md).
