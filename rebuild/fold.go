@@ -187,7 +187,10 @@ func (f *fold) finish(heard int) (*Report, error) {
 	if len(f.report.Lives) == 0 && f.findings.verdict == Intact {
 		return nil, fmt.Errorf("host %s: %w", subject(f.question.Host, f.onlyLife), ErrUnknownHost)
 	}
-	return f.complete(), nil
+	// A pointer into the fold would keep all of it alive, with megabytes of liars' statements,
+	// for as long as a fleet's summary keeps the report.
+	report := *f.complete()
+	return &report, nil
 }
 
 func (f *fold) complete() *Report {

@@ -27,8 +27,9 @@ import (
 )
 
 var (
-	heavyHosts = flag.Int("heavy-hosts", 1, "how many of the 100 stolen hosts plant each of the heavy kinds of epoch, up to 16")
-	plantJobs  = flag.Int("planted-jobs", 8, "the --jobs of the rebuilds of those hosts")
+	heavyHosts    = flag.Int("heavy-hosts", 1, "how many of the 100 stolen hosts plant each of the heavy kinds of epoch, up to 16")
+	plantedEpochs = flag.Int("planted-epochs", 1, "how many such epochs each of them plants in a row")
+	plantJobs     = flag.Int("planted-jobs", 8, "the --jobs of the rebuilds of those hosts")
 )
 
 // A planting returns the batches that a thief adds to an open epoch, after one true batch.
@@ -116,8 +117,11 @@ func plant(c *cluster.Cluster, stores []*store.Store, name string, thief plantin
 		}
 	}
 	keep(h.Begin(), h.Batch(chain.Turn, []byte("before the theft")))
-	checkpoint, first := h.Begin(), h.Batch(chain.More, []byte("in the stolen epoch"))
-	keep(checkpoint, append([]*chain.Batch{first}, thief(h)...)...)
+	for range *plantedEpochs {
+		checkpoint := h.Begin()
+		first := h.Batch(chain.More, []byte("in the stolen epoch"))
+		keep(checkpoint, append([]*chain.Batch{first}, thief(h)...)...)
+	}
 	keep(h.Begin(), h.Batch(chain.Stop, []byte("after it")))
 	return err
 }

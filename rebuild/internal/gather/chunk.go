@@ -51,6 +51,8 @@ type epoch struct {
 type result struct {
 	dossiers []*judge.Dossier
 	lease    *lease
+	sliced   bool
+
 	// If there are no dossiers, these say why the first epoch was given up.
 	noRoom  bool
 	tooLong disperse.Set

@@ -147,6 +147,9 @@ func (o *outlet) retry(ctx context.Context, next item) error {
 	if o.retrying || o.retries >= maxRetries {
 		return nil
 	}
+	if o.held.swollen {
+		return nil // a thief made that hole, and reading it twice would take twice the memory
+	}
 	tip, hasHole := before.Tip()
 	epochs := chain.Only(before.Epoch)
 	horizon := uint32(chain.MaxEpochBatches)

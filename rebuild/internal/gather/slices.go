@@ -112,5 +112,5 @@ func (l *life) readInSlices(ctx context.Context, p *page, number, horizon uint32
 		r.lease.release()
 		s.moveOn()
 	}
-	return result{dossiers: []*judge.Dossier{whole.Close()}, lease: kept}, nil
+	return result{dossiers: []*judge.Dossier{whole.Close()}, lease: kept, sliced: true}, nil
 }

@@ -14,7 +14,8 @@ import (
 // returns, unless that function keeps its lease.
 type item struct {
 	*judge.Dossier
-	lease *lease
+	lease   *lease
+	swollen bool // it was read in slices
 }
 
 // signed reports false for an item that stands for epochs where nothing signed was found.
@@ -188,7 +189,7 @@ func (s *sweep) pass(ctx context.Context, t *task, each func(item) error) error 
 func (p *page) passOn(r result, each func(item) error) error {
 	for _, d := range r.dossiers {
 		d.Turnout = d.Min(p.turnout)
-		it := item{d, r.lease}
+		it := item{Dossier: d, lease: r.lease, swollen: r.sliced}
 		p.anySigned = p.anySigned || it.signed()
 		if err := each(it); err != nil {
 			return err
