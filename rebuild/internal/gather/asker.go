@@ -142,7 +142,13 @@ func (a *asker) askInTime(ctx context.Context, server int, question wire.Message
 }
 
 // mayPass reports whether an answer failed for a reason that may be gone at the next try.
-func mayPass(err error) bool {
+// A server that is too slow from the start gets no second wait for the same question.
+func (a *asker) mayPass(server int, err error) bool {
+	if errors.Is(err, errSlow) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		return a.answered.Has(server)
+	}
 	return err != nil && !isJunk(err) && !errors.Is(err, errSilent)
 }
 

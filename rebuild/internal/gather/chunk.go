@@ -264,7 +264,11 @@ func (c *chunk) giveUp(e *epoch) {
 // every epoch is settled.
 func (c *chunk) review(ctx context.Context) (done bool) {
 	got, pending := c.page.snapshot()
-	suspects, doubted := c.life.roster.suspected(), c.life.roster.doubted()
+	suspects := c.life.roster.suspected()
+	// A server that has failed to give a statement is down, and could not count among
+	// the seven anyway. Like a doubted one, it is asked only for shares that are missing.
+	v := c.life.panel.view(0)
+	doubted := c.life.roster.doubted() | disperse.Everyone&^v.spoke&^v.pending
 	var asks [disperse.Servers][]*epoch
 	done = true
 	for _, e := range c.epochs {

@@ -58,7 +58,7 @@ func (f *fetch) run(ctx context.Context, l *life, p *page) {
 
 		// A server that gave no listing is probably down, and not worth a second try.
 		isUp := p.listings[f.server].Load().covers(p.epochs.First)
-		return isUp && mayPass(f.err) && !f.stoppedShort()
+		return isUp && l.asker.mayPass(f.server, f.err) && !f.stoppedShort()
 	})
 	f.took = time.Since(f.began)
 }

@@ -94,7 +94,7 @@ func newGathering(job Job, sink Sink) *gathering {
 	return &gathering{
 		Job:     job,
 		sink:    sink,
-		roster:  newRoster(job.Patience),
+		roster:  &roster{allowance: job.Patience},
 		account: newAccount(job.Memory, job.Among),
 		heard:   disperse.Servers,
 	}

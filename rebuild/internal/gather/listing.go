@@ -87,7 +87,7 @@ func (l *life) list(ctx context.Context, server int, epochs chain.Range) *listin
 		// An answer that ran out of time is good as far as it got. Asking for the same
 		// again would only meet the same epochs, which a thief has made slow to list.
 		madeProgress := errors.Is(err, errSlow) && len(got.holdings) > 0
-		return mayPass(err) && !madeProgress
+		return l.asker.mayPass(server, err) && !madeProgress
 	})
 	if err != nil && ctx.Err() == nil {
 		l.waste(only(server), began)

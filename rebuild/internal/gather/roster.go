@@ -13,7 +13,7 @@ import (
 // ask first, and whom not to wait for. It never decides what is true, and it never
 // keeps a server from being asked for a share that is missing.
 type roster struct {
-	allowance time.Duration // of wasted time, for each server
+	allowance time.Duration // of wasted time, for each server; one answer that runs out of time uses it up
 
 	mu       sync.Mutex
 	suspects disperse.Set // offered something wrong, or did not show what they claimed
@@ -24,10 +24,6 @@ type roster struct {
 	cost        [disperse.Servers]time.Duration // of a fetch, lately
 	wasted      [disperse.Servers]time.Duration
 	wastedUntil [disperse.Servers]time.Time // the end of what is counted in wasted
-}
-
-func newRoster(patience time.Duration) *roster {
-	return &roster{allowance: wastedPatiences * patience}
 }
 
 // waste holds the time from since until now against a server, and reports whether that

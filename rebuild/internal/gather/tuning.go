@@ -39,8 +39,6 @@ const (
 
 // What is done on a doubtful word.
 const (
-	// wastedPatiences is how many times the patience a server may waste before it is doubted.
-	wastedPatiences = 2
 	// maxUnchecked epochs are simply read on the word of three servers or fewer. For
 	// more, they must first show that the far ends are as they say.
 	maxUnchecked = 16
