@@ -36,7 +36,6 @@ type asker struct {
 	host       string      // that the questions are about; without one, no silence is remembered
 
 	mu       sync.Mutex
-	answered disperse.Set // have answered more than a statement
 	silences [disperse.Servers]*silence
 }
 
@@ -64,16 +63,9 @@ func (a *asker) ask(ctx context.Context, server int, question wire.Message, each
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if err == nil && question.Kind() != wire.KindAskStatement {
-		a.answered = a.answered.With(server)
-	}
 	if errors.Is(err, errSlow) && a.silences[server] == nil && a.host != "" {
-		// A server that has been of use is worth a second wait: it may only be paused.
-		hope := a.patience / 5
-		if a.answered.Has(server) {
-			hope = a.patience
-		}
-		a.silences[server] = &silence{ended: make(chan struct{}), hopeful: time.Now().Add(hope)}
+		// The server may only be paused, so whoever still needs it waits once more.
+		a.silences[server] = &silence{ended: make(chan struct{}), hopeful: time.Now().Add(a.patience)}
 		go a.watchSilence(server, a.trivialLike(question))
 	}
 	return err
@@ -142,13 +134,7 @@ func (a *asker) askInTime(ctx context.Context, server int, question wire.Message
 }
 
 // mayPass reports whether an answer failed for a reason that may be gone at the next try.
-// A server that is too slow from the start gets no second wait for the same question.
-func (a *asker) mayPass(server int, err error) bool {
-	if errors.Is(err, errSlow) {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		return a.answered.Has(server)
-	}
+func mayPass(err error) bool {
 	return err != nil && !isJunk(err) && !errors.Is(err, errSilent)
 }
 

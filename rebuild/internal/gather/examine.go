@@ -68,7 +68,7 @@ func (g *gathering) examine(a *answer) {
 		var err error
 		tryAgain(ctx, func() bool {
 			err = g.showHeads(ctx, statement)
-			return g.asker.mayPass(server, err) && !errors.Is(err, errNotShown)
+			return mayPass(err) && !errors.Is(err, errNotShown)
 		})
 		if err != nil {
 			g.roster.waste(server, began)

@@ -55,10 +55,11 @@ func (f *fetch) run(ctx context.Context, l *life, p *page) {
 		f.free()
 		f.arena = f.account.newArena()
 		f.err = l.asker.ask(ctx, f.server, f.question, f.receive)
+		l.noteTimeout(p, f.server, f.began, f.err)
 
 		// A server that gave no listing is probably down, and not worth a second try.
 		isUp := p.listings[f.server].Load().covers(p.epochs.First)
-		return isUp && l.asker.mayPass(f.server, f.err) && !f.stoppedShort()
+		return isUp && mayPass(f.err) && !f.stoppedShort()
 	})
 	f.took = time.Since(f.began)
 }

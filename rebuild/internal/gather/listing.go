@@ -73,7 +73,7 @@ func (l *listing) add(o chain.Outline) {
 func (g *gathering) listingWidth() int { return pageWidth * usualJobs / max(g.Among, usualJobs) }
 
 // list asks a server for its outlines of some epochs.
-func (l *life) list(ctx context.Context, server int, epochs chain.Range) *listing {
+func (l *life) list(ctx context.Context, p *page, server int, epochs chain.Range) *listing {
 	state, spoke := l.panel.state(ctx, server)
 	if !spoke || ctx.Err() != nil {
 		return &listing{}
@@ -84,10 +84,11 @@ func (l *life) list(ctx context.Context, server int, epochs chain.Range) *listin
 	tryAgain(ctx, func() bool {
 		got = &listing{state: state, began: began, spareSpans: maxSpareSpans * l.listingWidth() / pageWidth}
 		err = l.receiveListing(ctx, server, epochs, got)
+		l.noteTimeout(p, server, began, err)
 		// An answer that ran out of time is good as far as it got. Asking for the same
 		// again would only meet the same epochs, which a thief has made slow to list.
 		madeProgress := errors.Is(err, errSlow) && len(got.holdings) > 0
-		return l.asker.mayPass(server, err) && !madeProgress
+		return mayPass(err) && !madeProgress
 	})
 	if err != nil && ctx.Err() == nil {
 		l.waste(only(server), began)

@@ -2,6 +2,7 @@ package gather
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -62,13 +63,13 @@ func (l *life) survey(ctx context.Context, epochs chain.Range) (*page, error) {
 	defer hedge.Stop()
 
 	began := time.Now()
-	reserve, doubted, caught := l.roster.reserve(), l.roster.doubted(), l.roster.caughtServers()
+	reserve := l.roster.reserve()
 	for server := range disperse.Servers {
 		go func() {
 			if reserve.Has(server) {
 				<-summoned.Done()
 			}
-			p.listings[server].Store(l.list(ctx, server, epochs))
+			p.listings[server].Store(l.list(ctx, p, server, epochs))
 			p.changed.fire()
 		}()
 	}
@@ -76,10 +77,13 @@ func (l *life) survey(ctx context.Context, epochs chain.Range) (*page, error) {
 	// Each of these begins a short wait, for answers that would be better to have than not.
 	var waitForReady, waitForDoubted <-chan time.Time
 	var waitedForReady, waitedForDoubted bool
+	var slowestAnswer time.Duration
+	pendingBefore := disperse.Everyone
 	for {
 		changed := p.changed.next()
 		got, pending := p.snapshot()
-		p.epochs = chain.Range{First: epochs.First, Last: got.end(epochs, caught)}
+		doubted := l.roster.doubted()
+		p.epochs = chain.Range{First: epochs.First, Last: got.end(epochs, l.roster.caughtServers())}
 		p.turnout = got.turnout(p.epochs.Last)
 		sevenHeard := p.turnout.Heard >= disperse.Quorum
 		// Doubt is safe as long as everyone else is heard out: see whomToDoubt.
@@ -93,6 +97,9 @@ func (l *life) survey(ctx context.Context, epochs chain.Range) (*page, error) {
 			return p, context.Cause(ctx)
 		}
 
+		if pending != pendingBefore {
+			pendingBefore, slowestAnswer = pending, time.Since(began)
+		}
 		if pending&^reserve == 0 {
 			p.summon()
 		}
@@ -100,7 +107,7 @@ func (l *life) survey(ctx context.Context, epochs chain.Range) (*page, error) {
 			waitForReady = time.After(readyGrace)
 		}
 		if onlyDoubtedLeft && waitForDoubted == nil {
-			waitForDoubted = time.After(hedgeAfter + 2*time.Since(began))
+			waitForDoubted = time.After(hedgeAfter + 2*slowestAnswer)
 		}
 		select {
 		case <-changed:
@@ -111,6 +118,15 @@ func (l *life) survey(ctx context.Context, epochs chain.Range) (*page, error) {
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}
+	}
+}
+
+// noteTimeout charges a try that ran out of time, without waiting for the next tries. The
+// server may be doubted now, and then nobody need wait for those unless shares are missing.
+func (l *life) noteTimeout(p *page, server int, began time.Time, err error) {
+	if errors.Is(err, errSlow) {
+		l.waste(only(server), began)
+		p.changed.fire()
 	}
 }
 
