@@ -56,7 +56,11 @@ tests: twins, and a copy's own checkpoints. One remains, and is in the threat mo
 `rebuild --all --keep-evidence`. The collector is told to stay under 800 MiB and otherwise lets the heap double, so a peak near 800
 says only that the live heap stayed below that.
 
-MEASURED
+| 4 hosts with heavy epochs, and 96 with unsigned or fragmented ones | peak RSS, MiB | seconds |
+|---|---|---|
+| all hosts | 773 | 13 |
+| all hosts, `--jobs 64` | 833 | 11 |
+| the heavy hosts, with a fourth server down | 675 | 26 |
 
 The sum of all bounds, if each were met at the same moment, is more than 1 GiB (reasoned): the job with the largest loan can hold
 three dossiers while it looks ahead for the receipts of a fork. No test has come near that.
@@ -77,7 +81,9 @@ three dossiers while it looks ahead for the receipts of a fork. No test has come
 |---|---|---|
 | 1.5M entries of one host, CPU seconds (three runs) | 3.1 to 3.6 | 3.0 to 3.1 |
 | 60 hosts of 10,000 entries, `rebuild --all`, seconds (two runs) | 1.2, 1.6 | 0.6, 1.3 |
-LIARS
+| one small host, three servers down and three `slow`, seconds | 20 | 20 |
+| the same with `garbage` | 10 | 11 |
+| the same with `mixed`, which stalls on one question in twelve | 10 | 10, 20 |
 
 A server whose shares are needed is now waited for in every epoch, where it used to be dropped after a minute. What is learned of
 a server is still forgotten from one host to the next. With eight hosts at a time, only two can work on full 16 MiB epochs at once
