@@ -27,7 +27,7 @@ var (
 	workersFlag    = flag.Int("workers", runtime.GOMAXPROCS(0), "how many schedules to play at once")
 	firstFlag      = flag.Bool("until-failure", false, "stop at the first schedule that fails")
 	patienceFlag   = flag.Duration("patience", 3*time.Minute, "the real time after which a schedule counts as hung")
-	childFlag      = flag.Uint64("child", 1, "the seed that TestOneSchedule plays")
+	childFlag      = flag.Uint64("child", 0, "play this seed as one process of a Runner")
 )
 
 func TestMain(m *testing.M) {
@@ -66,7 +66,7 @@ func newRunner() *Runner {
 			fmt.Sprint("-logs=", *logsFlag), fmt.Sprint("-everything=", *everythingFlag),
 		}
 	}
-	return &Runner{Command: command, Workers: max(*workersFlag, 1), Patience: *patienceFlag}
+	return &Runner{Command: command, Exact: exactReplay, Workers: max(*workersFlag, 1), Patience: *patienceFlag}
 }
 
 func playSeeds() (exitCode int) {
@@ -128,16 +128,32 @@ func replay() (exitCode int) {
 	return summary.Failed
 }
 
-// TestOneSchedule is what a Runner's processes run. Among the other tests it plays seed 1.
+// TestOneSchedule is what a Runner's processes run. Among the other tests it plays
+// two schedules at once. Anything global in the product, such as a pool of channels
+// or a goroutine that is started once, would tie their bubbles together, and the
+// runtime would end the test.
 func TestOneSchedule(t *testing.T) {
-	options := Options{Seed: *childFlag, Without: without(), Story: t.Output(), Logs: *logsFlag, Everything: *everythingFlag}
-	options.Broken = func(v Violation, _ Result) { t.Errorf("%s: %s", v.Rule, v.Detail) }
 	if isSet("child") {
-		options.Story = os.Stderr
-		options.Broken = func(v Violation, result Result) {
-			printReport(Report{Result: result, Violation: &v})
-			os.Exit(1)
-		}
+		playAsChild(t)
+		return
+	}
+	t.Parallel()
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprint("beside another, with seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			broken := func(v Violation, _ Result) { t.Errorf("%s: %s", v.Rule, v.Detail) }
+			synctest.Test(t, func(t *testing.T) { Run(Options{Seed: seed, Story: t.Output(), Broken: broken}) })
+		})
+	}
+}
+
+func playAsChild(t *testing.T) {
+	options := Options{Seed: *childFlag, Without: without(), Story: os.Stderr, Logs: *logsFlag, Everything: *everythingFlag}
+	options.Broken = func(v Violation, result Result) {
+		printReport(Report{Result: result, Violation: &v})
+		os.Exit(1)
+	}
+	if exactReplay {
 		// The collector is off. At this moment it cannot change who runs next.
 		options.AtRest = func() {
 			synctest.Wait()
@@ -148,9 +164,7 @@ func TestOneSchedule(t *testing.T) {
 	seedRuntime(options.Seed)
 	var result Result
 	synctest.Test(t, func(*testing.T) { result = Run(options) })
-	if isSet("child") {
-		printReport(Report{Result: result})
-	}
+	printReport(Report{Result: result})
 }
 
 func printReport(report Report) { check(json.NewEncoder(os.Stdout).Encode(report)) }

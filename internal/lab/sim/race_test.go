@@ -2,8 +2,8 @@
 
 package sim
 
-// The race detector makes a schedule about ten times dearer.
+// The race detector makes a schedule about fifteen times dearer.
 const (
 	raceDetector     = true
-	schedulesInTests = 20
+	schedulesInTests = 10
 )

@@ -27,6 +27,7 @@ type Runner struct {
 	// Command returns the program and the arguments that play one seed. It must write
 	// the story to standard error, and a Report as the first line of standard output.
 	Command  func(seed uint64) []string
+	Exact    bool // that program has the runtime that repeats
 	Workers  int
 	Patience time.Duration // in real time, for one schedule
 }
@@ -52,12 +53,7 @@ func (r *Runner) Play(ctx context.Context, seed uint64, story io.Writer) Report 
 	defer cancel()
 	command := r.Command(seed)
 	child := exec.CommandContext(ctx, command[0], command[1:]...)
-	// With one thread, and no collector that starts by itself, nothing but the
-	// program decides which goroutine runs next. The limit is far above what a
-	// schedule needs, and is there for one that spins.
-	child.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB", "GOTRACEBACK=all")
-	// A third of a schedule's time goes into TLS handshakes, and this makes them cheaper.
-	child.Env = append(child.Env, "GODEBUG=tlsmlkem=0")
+	child.Env = append(os.Environ(), r.environment()...)
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGQUIT) } // it then shows its goroutines
 	child.WaitDelay = 10 * time.Second
 	var output, told bytes.Buffer
@@ -80,6 +76,18 @@ func (r *Runner) Play(ctx context.Context, seed uint64, story io.Writer) Report 
 		report.Story += output.String()
 	}
 	return report
+}
+
+func (r *Runner) environment() []string {
+	// A third of a schedule's time goes into TLS handshakes, and ML-KEM adds to that.
+	common := []string{"GOMAXPROCS=1", "GOTRACEBACK=all", "GODEBUG=tlsmlkem=0"}
+	if !r.Exact {
+		return common
+	}
+	// With one thread, and no collector that starts by itself, nothing but the program
+	// decides which goroutine runs next. The limit is far above what a schedule needs,
+	// and is there for one that spins.
+	return append(common, "GOGC=off", "GOMEMLIMIT=2GiB")
 }
 
 // firstComplaint finds the line with which the runtime gave up.

@@ -1,10 +1,8 @@
 package sim
 
 import (
-	"fmt"
 	"runtime"
 	"testing"
-	"testing/synctest"
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 )
@@ -12,7 +10,11 @@ import (
 // TestSchedules plays the first seeds on stock Go, where a goroutine that waits for a
 // mutex whose holder sleeps is a hang. It leaves half of the cores to other tests.
 func TestSchedules(t *testing.T) {
+	t.Parallel()
 	runner := newRunner()
+	if raceDetector {
+		runner.Patience *= 5
+	}
 	runner.Workers = max(runtime.GOMAXPROCS(0)/2, 1)
 	var summary Summary
 	runner.PlayAll(1, schedulesInTests, func(report Report) bool {
@@ -45,18 +47,6 @@ func TestSchedules(t *testing.T) {
 		if summary.Seen[what] == 0 {
 			t.Errorf("it never happened that %s", what)
 		}
-	}
-}
-
-// Anything global in the product, such as a pool of channels or a goroutine that is
-// started once, would tie these bubbles together, and the runtime would end the test.
-func TestWorldsShareNothing(t *testing.T) {
-	for seed := range uint64(2) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			broken := func(v Violation, _ Result) { t.Errorf("%s: %s", v.Rule, v.Detail) }
-			synctest.Test(t, func(t *testing.T) { Run(Options{Seed: seed, Story: t.Output(), Broken: broken}) })
-		})
 	}
 }
 
