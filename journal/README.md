@@ -58,6 +58,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 |---|---|
 | [lab.md](lab.md) | A checker that can fail |
 | [attacks.md](attacks.md) | Playing the intruder |
+| [attacking-the-lab.md](attacking-the-lab.md) | Attacks and damaged files as faults, and a "ready" that is compared |
 | [second-verifier.md](second-verifier.md) | A verifier from the documents alone |
 | [review.md](review.md) | A review of the cryptography and the quorum rules |
 | [bugs.md](bugs.md) | Every bug that was found, and how |
