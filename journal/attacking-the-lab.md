@@ -61,7 +61,7 @@ Servers had their default memory limit, which is 8 GiB now.
 | `flood`, 100 MB/s | all 2.8 GB were taken; p99 unharmed | not run alone |
 | `duplicates`, 100 MB/s at a wiped server | it refilled in 2.6 s, against 1.1 s without | 1.3 s |
 | `crowd.json` | a ready server served nothing, and a restarted one never left "starting" | no violation |
-| `thief.json` | the host's next life did not come back | THIEF |
+| `thief.json` | the host's next life did not come back | it did, and 2,404 of the thief's 2,750 offers were refused |
 | `damaged-files.json` | 51 times `false-ready`, though every rebuild was intact | no violation |
 | `clocks-and-disks.json` | 18 times `false-ready` | no violation |
 
