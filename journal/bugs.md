@@ -572,6 +572,10 @@ sequence numbers only if the offer was new to it. But repair stores whatever fou
 before its peer check. Offered again, it counted as a duplicate and got its receipt. So a batch and the checkpoint that it
 runs into could each get seven, against R9, and the lower epoch then displaced saved entries of the higher. The test is
 now made for every receipt (`TestRepairDoesNotEarnAReceiptForNumbersThatAreTaken`).
+
+One schedule in the next thousand showed that only the nearest epoch was looked at, so a thief's epoch in between hid a
+rival. That could not touch what an emitter reports as saved, but R9 promises more. A server now looks at up to eight
+epochs on either side, where its stretches say that it is worth it (`TestAnEpochInBetweenDoesNotHideARival`).
 ### Idle connections kept everyone out, and an honest crowd took the store's files
 A server stopped accepting while 4,096 handshakes were open, and admitted callers until it had no file left. 9,000 silent
 connections stopped all saves, and 16,000 emitters crashed a server that woke from a pause. It now evicts from the greediest

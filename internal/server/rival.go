@@ -11,6 +11,13 @@ import (
 // maxOverlapChecks bounds the signatures checked for one overlapping checkpoint.
 const maxOverlapChecks = 16
 
+// maxEpochsCompared bounds the epochs on either side of a bid in which a rival is
+// looked for. A thief can leave thousands that would each have to be read.
+//
+// What an emitter reports as saved needs only the nearest. It has saved every epoch
+// before its own, so whatever takes its numbers is a rival to a neighbour in its chain.
+const maxEpochsCompared = 8
+
 // rivalOf returns what this server holds against a bid in epoch e, or nil (R9).
 // Where repair has brought in two candidates, both lose: the server cannot tell
 // which of them it acknowledged before its disk was lost.
@@ -78,11 +85,58 @@ func (s *stream) rivalForNumbers(bid *wire.Bid) (*wire.Rival, error) {
 
 // overlapped finds a validly signed part of an earlier epoch that has used the
 // sequence numbers at which a new checkpoint starts.
+//
+// In one chain the nearest epoch has the highest numbers. But repair may have brought
+// in a thief's epoch with lower ones, so the stretches say whether to look behind it.
 func (s *stream) overlapped(bid *wire.Bid) (*wire.Rival, error) {
-	e, err := s.before(bid.Position.Epoch)
-	if e == nil || err != nil {
-		return nil, err
+	below := bid.Position.Epoch
+	for range maxEpochsCompared {
+		e, err := s.before(below)
+		if e == nil || err != nil {
+			return nil, err
+		}
+		rival, err := s.overlappedIn(e, bid)
+		if rival != nil || err != nil {
+			return rival, err
+		}
+		stretches, err := s.store.Stretches(s.id)
+		if err != nil {
+			return nil, err
+		}
+		suspect, found := earlierSuspect(stretches, e.outline.Epoch, bid.Seq)
+		if !found {
+			break
+		}
+		below = suspect + 1
 	}
+	return nil, nil
+}
+
+// earlierSuspect returns the highest epoch below a cleared one that may have used the
+// number seq. An unbroken chain that includes the cleared epoch has not.
+func earlierSuspect(stretches []chain.Stretch, cleared uint32, seq uint64) (epoch uint32, found bool) {
+	for _, stretch := range slices.Backward(stretches) {
+		isVouchedFor := stretch.Whole && stretch.Epochs.Has(cleared)
+		if stretch.Epochs.First < cleared && stretch.NextSeq > seq && !isVouchedFor {
+			return min(stretch.Epochs.Last, cleared-1), true
+		}
+	}
+	return 0, false
+}
+
+// laterSuspect is earlierSuspect for the lowest epoch above that may start before seq.
+func laterSuspect(stretches []chain.Stretch, cleared uint32, seq uint64) (epoch uint32, found bool) {
+	for _, stretch := range stretches {
+		isVouchedFor := stretch.Whole && stretch.Epochs.Has(cleared)
+		if stretch.Epochs.Last > cleared && stretch.FirstSeq < seq && !isVouchedFor {
+			return max(stretch.Epochs.First, cleared+1), true
+		}
+	}
+	return 0, false
+}
+
+// overlappedIn is overlapped for one earlier epoch.
+func (s *stream) overlappedIn(e *epoch, bid *wire.Bid) (*wire.Rival, error) {
 	for _, span := range slices.Clone(e.outline.Spans) {
 		if span.NextSeq <= bid.Seq {
 			continue
@@ -117,14 +171,30 @@ func (s *stream) overlapped(bid *wire.Bid) (*wire.Rival, error) {
 // resumed from a memory snapshot writes such batches, and since the lower epoch
 // wins, they would displace entries that were saved.
 func (s *stream) overrun(bid *wire.Bid) (*wire.Rival, error) {
-	e, err := s.after(bid.Position.Epoch)
-	if e == nil || err != nil {
-		return nil, err
-	}
-	for _, span := range e.outline.Spans {
-		if span.Indexes.First == 0 && span.FirstSeq < bid.Seq {
-			return s.exhibit(e, span.Checkpoint, nil)
+	above := bid.Position.Epoch
+	for range maxEpochsCompared {
+		e, err := s.after(above)
+		if e == nil || err != nil {
+			return nil, err
 		}
+		for _, span := range e.outline.Spans {
+			if span.Indexes.First == 0 && span.FirstSeq < bid.Seq {
+				return s.exhibit(e, span.Checkpoint, nil)
+			}
+		}
+		// The usual case when an emitter resends, which must stay cheap.
+		if e.outline.Epoch == s.last {
+			break
+		}
+		stretches, err := s.store.Stretches(s.id)
+		if err != nil {
+			return nil, err
+		}
+		suspect, found := laterSuspect(stretches, e.outline.Epoch, bid.Seq)
+		if !found {
+			break
+		}
+		above = suspect - 1
 	}
 	return nil, nil
 }

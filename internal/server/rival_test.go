@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -87,3 +88,30 @@ func TestAServerStopsAlthoughARefusalWaitsForAFullDisk(t *testing.T) {
 type fullDisk struct{ *faultfs.FS }
 
 func (fullDisk) Space(string) (free, total int64, err error) { return 1 << 40, 1 << 40, nil }
+
+// Repair brings in a thief's epoch that lies between an offer and its rival.
+func TestAnEpochInBetweenDoesNotHideARival(t *testing.T) {
+	b := newBench(t)
+	b.start(all...)
+	// begin signs a checkpoint with any number, that starts at any entry.
+	begin := func(h *fixture.Host, number uint32, firstSeq uint64) *chain.Checkpoint {
+		thief := clone(h)
+		thief.Tree.EraseThrough(number - 1)
+		thief.Tip.NextSeq = firstSeq
+		return thief.Begin()
+	}
+	plantBetween := func(h *fixture.Host, between *chain.Checkpoint) {
+		b.write(h, all[6:], between)
+		b.eventually("repair", func() bool { return b.missing(0, h.Stream(), []any{between}) == 0 })
+	}
+
+	h := b.Enroll("web-1", 1)
+	b.write(h, all[:1], epoch(h, 1, chain.More)...)
+	plantBetween(h, begin(h, 5, 1))
+	b.dial(h, 0).refuses(wire.CodeRival, begin(h, 9, 1))
+
+	h = b.Enroll("web-2", 1)
+	b.write(h, all[:1], begin(h, 9, 1))
+	plantBetween(h, begin(h, 5, 1000))
+	b.dial(h, 0).refuses(wire.CodeRival, begin(h, 2, 10))
+}
