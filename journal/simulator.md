@@ -1,0 +1,84 @@
+# A simulator that replays any fault
+
+[docs/simulator.md](../docs/simulator.md) says how to use it. All times here were measured on a 32-core machine with a
+load of 70 to 120 from other work, so they are upper bounds.
+
+## The problem
+
+Most of our real bugs were in the bookkeeping of "saved", "ready" and "rival", and needed two or three faults at once. The
+soak finds such bugs with real processes, but a run takes minutes, and a failure does not come back when it is asked to.
+
+## What to simulate
+
+| Option | |
+|---|---|
+| A model of the protocol | It checks the design. Our bugs were in the code. Not tried. |
+| Rewrite every part as a state machine, under a scheduler of our own | Exact by construction, but it is a rewrite of the product, and leaves out TLS and Pebble. Not tried. |
+| **The real programs in a `synctest` bubble** | Chosen. The product needed one interface, `machine.Machine`, and a clock for each server. |
+
+A bubble's clock does not move while a goroutine waits for a `sync.Mutex`. The log's writer, a stream in the ledger, the
+catalogue and a few others hold a lock across a sync or a commit. Changing the runtime to allow that is three lines, but the
+tests must also run on stock Go. So those locks became a `gate.Lock`, which waits on a condition variable. That names the
+waiting and does not remove it: a stream's lock is still held while a refusal waits for the commit of what it has to show.
+
+## How the checker knows what is synced
+
+| Option | |
+|---|---|
+| Ask the server | It would believe just the memory that has been wrong before. |
+| Open a store on a crash image of each disk, at each save | The truest, but ten openings of Pebble for each of some hundred saves. Reasoned to be several times the cost of all else. |
+| **Search the synced bytes for the share** | Chosen: 4% of a schedule's time. It knows no format, and works for logs and segments alike. |
+
+Bytes can be on a disk and not be found. So at the end every server is also asked for everything.
+
+The shares come from the host's spool, which is opened on a crash image after each sync. That checks R6 for nothing: a
+receipt for something that the checker has never seen means that it was sent before it was synced.
+
+## Repeating bit for bit
+
+The changes to the runtime are, each with its reason, in `internal/lab/sim/overlay/runtime.go`. Two were not obvious.
+
+- **Maps with pointers for keys** are ordered by address. Sorting each such loop in the product would need care for ever, and
+  would not reach `context` or Pebble. The overlay gives all such keys one hash.
+- **One seed in twenty had two traces**, about 70% and 30% of the time, with the same story. The difference went away whenever
+  we logged enough to find it. Our guess was the run queue: it sheds goroutines when it is full at 256, and the runtime's
+  scavenger takes a place in it by the real clock. With a longer queue, 36 runs of that seed of 36 agreed. The cause was not
+  shown more directly than that.
+
+Each schedule has a process of its own. That costs a start, and in return no pool or cache carries over, and a panic
+has a seed. The collector is off, and runs only when the bubble is at rest.
+
+## What it costs
+
+A schedule takes about 3 s of one core on that machine. We had hoped for half a second. The profile is flat: TLS handshakes
+are 28% (without ML-KEM, which the simulator turns off), the liars' forging 17%, and allocation 11%. Liars that send junk
+without end are held to 16 KiB a second on each connection. Under the race detector a schedule takes about half a minute, so
+the tests then play 10 and not 200.
+
+## Can it fail?
+
+Thirty bugs are planted. At first 29 were caught, all within 44 schedules and 16 of them within 3. The one that was
+missed, in 120, was an emitter without backpressure: no host wrote enough to fill even a small buffer. That is why there is
+a fault `flood`. The hardest to catch are those that need a thief and a lost disk together, such as the skipped peer check.
+
+## What it found
+
+The first four are in [bugs.md](bugs.md).
+
+| | Schedules |
+|---|---|
+| Two epochs could both be saved with one sequence number | 4 of the first 230 |
+| Pebble spun or panicked after a failed write, and a failed opening left a goroutine behind | all; 2 of 230 |
+| A server with a full disk could not be stopped | 1 of 60 |
+| An epoch in between hid a rival | 1 of the next 1,000 |
+| **A thief's old epoch can raise a floor above the host's new ones.** Not fixed. | 1 of that 1,000 |
+
+The last needs a thief with a host's keys, and a server that then gets nothing from that host for a whole retention period.
+The thief's epoch, with a high number, is then the newest that is due, and becomes the floor (R14). The server refuses the
+host's own next epoch as expired, from the emitter and from repair, for ever. If four servers do that, the host cannot write.
+If fewer do, its batches are saved with less margin. By reasoning alone, one such server and three liars also make the four
+that a rebuild wants for a floor, and it would then call those batches expired.
+
+Keeping a floor from crossing a hole is no cure, since the thief can use the very next numbers. It needs a change of R14: a
+floor must give way to an epoch that is provably young, on a server and in a rebuild. The check has been left as it is, so
+such a schedule fails, with "convergence" and a thief and an expiry in its story.
