@@ -567,7 +567,7 @@ The end of `Serve`'s context now stops the server (`TestAServerStopsAlthoughARef
 
 ### Two entries could both be saved under one number
 
-Found by the simulator, with a thief, in 4 of its first 130 schedules. A server looked for another epoch that has an offer's
+Found by the simulator, with a thief, in 4 of its first 230 schedules. A server looked for another epoch that has an offer's
 sequence numbers only if the offer was new to it. But repair stores whatever four peers serve, and an offer is stored
 before its peer check. Offered again, it counted as a duplicate and got its receipt. So a batch and the checkpoint that it
 runs into could each get seven, against R9, and the lower epoch then displaced saved entries of the higher. The test is
