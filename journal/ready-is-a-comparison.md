@@ -26,9 +26,9 @@ Only the last was built. The others were given up on paper.
 | **Stretches** | The host has already made the hash: each checkpoint names the end of the epoch before, so the last fingerprint of an unbroken chain commits to all of it. A server only has to know where its own chain is unbroken. |
 
 A stream without holes is one stretch, however old it is. So a peer's *whole* holdings fit into about 100 bytes a stream,
-4 MB for the fleet, and comparing that list takes 1.7 ms (`BenchmarkLevelList`, on a busy machine; the rule alone, without
-decoding or the store's lookups). At that price there is no need for a list of changes at all. Each server simply reads
-everything from everyone, every 20 seconds at full size. The marks, their file, their snapshots, the ledger's list of
+4 MB for the fleet, and making and comparing it takes about a fifth of a second (extrapolated from 5 µs a stream in a profile
+of 2,000 hosts, on a busy machine). At that price there is no need for a list of changes at all. Each server simply reads
+everything from everyone, every 30 seconds at full size. The marks, their file, their snapshots, the ledger's list of
 changes, and the store's index by time of writing are all gone.
 
 ## What else fell out of it
@@ -76,3 +76,9 @@ It can also write to four servers only, for ever, so that the others always have
 - *An exam that finds nothing costs so little that it can be repeated with every list.* A server that holds more of a
   thief's fragments than its peers has those epochs in doubt for ever. It examined them each second, and so said "1 entry
   behind" most of the time, which would have kept an operator waiting. Such epochs are now looked at once a minute.
+- *A list is so cheap that 2,000 streams can be read each second.* The rule alone takes 43 ns a stream
+  (`BenchmarkLevelList`), and that figure misled me: the store's lookups miss the cache, and take a hundred times as long.
+  On `peak`, three runs each on a quiet machine, the ten servers took 199 to 208 CPU seconds against 142 to 163 at d5a6eaf,
+  with the same p99 (99 to 100 ms against 98 to 117). A profile put a third of their time into lists. The rest between two
+  lists is now 2 ms a stream, four times what it was. With a first version of `Store.Stretches`, which read the indexes, it
+  had been 929 to 993 CPU seconds.

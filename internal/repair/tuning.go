@@ -34,10 +34,10 @@ const (
 	longestRedial = 100 * time.Millisecond
 
 	// A list is read again after restForStretch for each of its stretches, within these
-	// bounds. For 40,000 streams that is every 20 seconds.
-	restForStretch   = 500 * time.Microsecond
+	// bounds. For 40,000 streams that is every 30 seconds.
+	restForStretch   = 2 * time.Millisecond
 	shortestListRest = time.Second
-	longestListRest  = time.Minute
+	longestListRest  = 30 * time.Second
 	// maxListed ends a list that a liar would keep going for ever.
 	maxListed = 1 << 22
 	// The claims of one peer may have spareStretches stretches, and two more for each
