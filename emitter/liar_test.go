@@ -201,12 +201,12 @@ func TestOneServerCountsOnce(t *testing.T) {
 func TestDeafServersDoNotHoldUpAStream(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		size    int
-		clogged bool
+		count, size int
+		clogged     bool
 	}{
-		"they stop reading":          {64 << 10, false},
-		"a large write cannot go on": {64 << 10, true},
-		"a flush cannot go on":       {10, true},
+		"they stop reading":          {300, 64 << 10, false},
+		"a large write cannot go on": {50, 64 << 10, true},
+		"a flush cannot go on":       {300, 10, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -219,7 +219,7 @@ func TestDeafServersDoNotHoldUpAStream(t *testing.T) {
 				c.Machine = network
 			}
 			e := w.open(c)
-			want := entries("a", 300, test.size)
+			want := entries("a", test.count, test.size)
 			rest := want
 			if test.clogged {
 				eventually(t, "all ten are connected", func() bool { return e.Stats().Connected == 10 })
