@@ -60,9 +60,9 @@ func TestAGreedyDecoderFailsItsFuzzer(t *testing.T) {
 
 func TestNoFuzzerForgetsTheLimit(t *testing.T) {
 	files := token.NewFileSet()
-	err := filepath.WalkDir("../../..", func(name string, _ fs.DirEntry, err error) error {
+	err := filepath.WalkDir("../../..", func(name string, _ fs.DirEntry, _ error) error {
 		if !strings.HasSuffix(name, "_test.go") {
-			return nil // other tests make and remove folders meanwhile
+			return nil // errors too, since other tests make and remove folders meanwhile
 		}
 		file, err := parser.ParseFile(files, name, nil, parser.SkipObjectResolution)
 		if err != nil {
