@@ -61,6 +61,9 @@ says only that the live heap stayed below that.
 | all hosts | 773 | 13 |
 | all hosts, `--jobs 64` | 833 | 11 |
 | the heavy hosts, with a fourth server down | 675 | 26 |
+| all hosts, of which 16 have two heavy epochs in a row (`-heavy-hosts 4 -planted-epochs 2`) | 827 | 66 |
+
+That last run was stopped at a limit of three minutes, before its part with a fourth server down had ended.
 
 The sum of all bounds, if each were met at the same moment, is more than 1 GiB (reasoned): the job with the largest loan can hold
 three dossiers while it looks ahead for the receipts of a fork. No test has come near that.

@@ -2,8 +2,10 @@ package gather
 
 import (
 	"bytes"
+	"context"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,6 +26,9 @@ type kept struct {
 	more     []*chain.Batch       // after the first
 	unsigned []chain.SignedHeader // with good tickets, and shares of zeros
 	chokes   bool                 // the server takes for ever to read it
+
+	encoding sync.Once
+	encoded  [disperse.Servers][]run
 }
 
 // write seals n epochs of a life, each with one entry.
@@ -55,16 +60,37 @@ func (k *kept) plant(versions, last int, size uint32) {
 
 var zeros = make([]byte, chain.MaxBatch/disperse.Needed)
 
-func (k *kept) shares(server int) []chain.Share {
-	var shares []chain.Share
-	for _, h := range k.unsigned {
-		shares = append(shares, chain.Share{SignedHeader: h, Data: zeros[:h.Size/disperse.Needed]})
-	}
-	for _, b := range append([]*chain.Batch{k.batch}, k.more...) {
-		shares = append(shares, fixture.ShareOf(b, server))
-	}
-	slices.SortStableFunc(shares, func(a, b chain.Share) int { return int(a.Index) - int(b.Index) })
-	return shares
+// A run is one share, ready to be sent.
+type run struct {
+	index uint32
+	frame wire.Frame
+}
+
+func (k *kept) runOf(share chain.Share) run {
+	m := &wire.HeldRun{Epoch: k.Epoch, Run: chain.AppendRun(nil, []chain.Share{share})}
+	return run{share.Index, wire.Frame{Kind: m.Kind(), Body: m.Append(nil)}}
+}
+
+// runs returns a server's shares by index. They are encoded once, since an epoch that is
+// read in slices is asked for again and again.
+func (k *kept) runs(server int) []run {
+	k.encoding.Do(func() {
+		var unsigned []run
+		for _, h := range k.unsigned {
+			unsigned = append(unsigned, k.runOf(chain.Share{SignedHeader: h, Data: zeros[:h.Size/disperse.Needed]}))
+		}
+		byIndex := func(a, b run) int { return int(a.index) - int(b.index) }
+		slices.SortFunc(unsigned, byIndex)
+		for holder := range k.encoded {
+			runs := slices.Clone(unsigned)
+			for _, b := range append([]*chain.Batch{k.batch}, k.more...) {
+				after, _ := slices.BinarySearchFunc(runs, run{index: b.Index + 1}, byIndex)
+				runs = slices.Insert(runs, after, k.runOf(fixture.ShareOf(b, holder)))
+			}
+			k.encoded[holder] = runs
+		}
+	})
+	return k.encoded[server]
 }
 
 func (k *kept) outline() chain.Outline {
@@ -130,12 +156,21 @@ func (k *kept) send(c *call, q *wire.Fetch) error {
 		return sleep(c, time.Hour)
 	}
 	err := c.send(&wire.HeldCheckpoint{Checkpoint: k.Append(nil), KeyShare: &k.keyShares[c.server]})
-	for _, share := range k.shares(c.server) {
-		if err == nil && q.Parts&wire.Headers != 0 && q.Indexes.Has(share.Index) {
-			err = c.send(&wire.HeldRun{Epoch: k.Epoch, Run: chain.AppendRun(nil, []chain.Share{share})})
+	if err != nil || q.Parts&wire.Headers == 0 {
+		return err
+	}
+	for _, r := range k.runs(c.server) {
+		if !q.Indexes.Has(r.index) {
+			continue
+		}
+		if err := context.Cause(c); err != nil {
+			return err
+		}
+		if err := c.each(r.frame); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // Whatever a thief has planted in one epoch, the entries before it, in it, after it and
