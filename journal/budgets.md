@@ -34,7 +34,7 @@ Wrong guesses:
   never refused for what their neighbours hold.
 - *An investigator can simply outweigh a host.* On a full server it evicted the one host that was writing. It has a reserve.
 - *The pool's limit is enough.* Ten keys filled the 2.3 GiB of a default server with unfinished frames, and the other hosts'
-  p99 went from 97 to 639 ms. A host's key may now hold 6 MiB.
+  p99 went from 97 to 639 ms. A host's key may now hold 6 MiB, and the same attack takes it from 96 to 103 ms.
 - *A frame can be charged when it is whole.* One that never ends was read for nothing, on 2.9 of 4 cores. Room for a large frame is
   now paid for before it is made: 1.9 cores.
 
