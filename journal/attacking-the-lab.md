@@ -43,7 +43,8 @@ disk is harsher than a real one in that freed room is gone at once, and kinder i
 
 *Before* is the product without the budgets, the comparison of stretches and the signed header of the cluster file. Each attack ran
 alone for 29 s against ten hosts, with three servers silent, ten stolen hosts and two cores. The p99 without it was 96 to 117 ms.
-Servers had their default memory limit, which is 8 GiB now.
+Servers had their default memory limit, which is 8 GiB now. *After* is 8f99c8d, the first version with all three, and a later
+one for `thief.json` and `damaged-files.json`. `strangers` and `half-frames` got further fixes, and were not run alone again.
 
 | Attack | Before | After |
 |---|---|---|
@@ -77,11 +78,33 @@ servers silent, one more is enough.
 
 - A server that had lost its `owner` file would not start on a full disk (the soak, in 3 of 90 schedules).
 - With `store/` deleted under it, a server went on saying "ready". The comparison with the peers was in place by then, but not the check of the files.
+- Under the siege a server went 5% over its memory limit, and a rebuild 50% over its own.
 - Thieves' holes sent servers back and forth between "ready" and "catching up", for more than a minute after the attack had ended.
 
 ## The siege
 
-SIEGE
+`swlab run workloads/siege.json`, as the fixes came in. The workload was the same each time. It was not run against the product
+of before, which single kinds already stop.
+
+| | c12461a | 2f91698 | e4dc468 | e6a29f9 | Wanted |
+|---|---|---|---|---|---|
+| p99 before and during, ms | | | 99, 1,147 | 99, 285 | within 1.5 times |
+| A new host's whole `emit`, s | 1.1 to 1.7 | 1.1 to 1.5 | 1.1 to 1.2 | 1.1 to 1.5 | 2 |
+| A restarted server is ready, s | not in 16 | 6.1 | 5.9 | 5.7 | |
+| A rebuild of 200 hosts ends, s | 35 | 20 | 20 | 27 | |
+| Server, MB | | | 1,130 | 877 | 1,074 |
+| `emit`, MB | | | 34 | 34 | 64 |
+| `rebuild`, MB | | | 1,598 | 283 | 1,074 |
+| The attacker's CPU, s of 260 allowed | | | 161 | 167 | |
+| Violations | | | 2, of memory | none | |
+
+The first two runs were stopped after 175 s, when the servers had still not all said that they were behind in nothing. So they have no last line.
+
+**The p99 misses its mark here.** Ten servers, the attacker and much else shared the processors, so this neither shows nor rules
+out that it holds on a quiet machine. It was worst in the attack's first half minute, and 110 to 160 ms in the seconds sampled after that.
+
+The attacker tries for 15,000 connections, but a server with 1 GiB keeps hanging up on him. The most that each kind had open add up to
+12,400. The seconds from a restart until "ready" are left out of the p99, although the server takes writes again well before that.
 
 ## Fuzzers that count what they allocate
 
