@@ -77,6 +77,9 @@ Prices are fixed and not measured, since on a busy machine a clock charges the h
 work which depends on what is stored. Liars' questions about a fragmented stream took 39 of a server's 124 s, at the price of a
 plain look-up. Each fragment now adds to the price.
 
+Pricing frames alone missed the cost of waking for them and answering: duplicates on 1,500 connections took 3.0 cores. With a
+price for each burst that brings nothing new, they take 0.7.
+
 Duplicates no longer count as backfill. When the line of backfill is full, each life has an equal part of it. Repair steps back for
 backfill for a minute, and after that a tenth of the time, whoever sends it.
 
@@ -104,3 +107,7 @@ kernel's socket buffers are not counted.
 
 `test/callers` holds sixteen attacks to a limit of 512 MiB. The highest peak was 503 MiB, with 15,000 connections and a
 collector that the machine starved. The collector's limit was then lowered by 16 MiB, and huge pages are not used below 1 GiB.
+After that, five of the attacks with 15,000 connections peaked at 345 to 404 MiB.
+
+What still hurts is what the allowances permit. With a hundred hosts writing the smallest batches at the default rate, on 15,000
+connections to a server of four cores and 512 MiB, a new host took 18 s to save. With 1,500 connections it took 0.3 s.

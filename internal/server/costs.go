@@ -17,6 +17,9 @@ const (
 	readWork      = 5 * budget.Microsecond // one read of a socket
 	frameWork     = 3 * budget.Microsecond // checking a share and answering it, apart from its bytes
 	signatureWork = 60 * budget.Microsecond
+	// burstWork is waking for a connection's frames, and one write to answer them. It is
+	// refunded if any of them is a first copy.
+	burstWork = 100 * budget.Microsecond
 	// checkpointWork is up to nine signatures, and the opening of a key share.
 	checkpointWork = 500 * budget.Microsecond
 	// spanWork is what one more span of an epoch costs, each time that peers compare it.

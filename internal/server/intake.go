@@ -27,14 +27,15 @@ type intake struct {
 	carrierChecked uint32 // the version of the cluster file under which the caller was last in force
 
 	// These hold for one burst of frames.
-	cluster  *trust.Cluster
-	wall     time.Time
-	uptime   time.Duration
-	full     bool
-	disk     budget.Disk
-	backfill bool
-	owed     budget.Work // beyond what was paid in advance; negative for a refund
-	group    uint64      // the last that a record was added to
+	cluster    *trust.Cluster
+	wall       time.Time
+	uptime     time.Duration
+	full       bool
+	disk       budget.Disk
+	backfill   bool
+	owed       budget.Work // beyond what was paid in advance; negative for a refund
+	broughtNew bool        // any first copy
+	group      uint64      // the last that a record was added to
 }
 
 // An inspection is the outcome of a checkpoint's public-key checks.
@@ -87,7 +88,7 @@ func (s *Server) takeOffers(v *visit, f wire.Frame) (err error) {
 // or invalid, whichever host that named.
 func (in *intake) payAndTake(burst []wire.Frame) (err error) {
 	ctx, account := in.visit.tab.ctx, in.visit.account
-	var work budget.Work
+	work := burstWork
 	var bytes int64
 	checkpoints := 0
 	for _, f := range burst {
@@ -124,8 +125,11 @@ func (in *intake) payAndTake(burst []wire.Frame) (err error) {
 		}
 	}
 
-	in.owed = 0
+	in.owed, in.broughtNew = 0, false
 	err = in.take(burst)
+	if in.broughtNew {
+		in.owed -= burstWork
+	}
 	account.Charge(in.owed)
 	return err
 }
@@ -439,6 +443,7 @@ func checkFit(fit chain.Fit, spans int, backfill bool) error {
 // credit gives the connection's key its due for a first copy that was just queued.
 func (in *intake) credit(s *stream, e *epoch, record *store.Record) {
 	in.owed -= refundFor(record)
+	in.broughtNew = true
 	in.group = max(in.group, e.group)
 	// Any liar can pass on a host's checkpoint, but only the host can make a ticket.
 	// So a checkpoint does not take a life away from the key that carries it.
