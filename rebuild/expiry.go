@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
@@ -35,19 +36,54 @@ func (l *life) provenOld(br *judge.Branch) bool {
 	return !l.claimsYoung(br) && (l.sealed || l.witnessedOld(br))
 }
 
-// hasLapsed reports whether an epoch lies below the floor, and nothing shows it to be
-// young. Four liars must not have a rebuild drop what honest servers still hold.
-func (l *life) hasLapsed(d *judge.Dossier) bool {
-	if d.Epoch >= l.floor {
-		return false
+// witnessedYoung reports whether seven receipts put a checkpoint within the retention period.
+func (l *life) witnessedYoung(br *judge.Branch) bool {
+	seen, saved := br.Witness.Time()
+	return saved && seen > l.horizon()
+}
+
+// provenYoung reports whether the host and the servers agree that a checkpoint is young.
+// Epochs expire oldest first, so nothing after such a one has expired, whoever says so.
+func (l *life) provenYoung(br *judge.Branch) bool {
+	return l.claimsYoung(br) && (l.sealed || l.witnessedYoung(br))
+}
+
+// outlivesFloor reports whether a checkpoint stands although it is below the floor.
+//
+// Four liars must not have a rebuild drop what honest servers still hold, so either
+// of its times may show that it is young. But the host's claim alone will not do. The
+// checkpoint that was saved at an expired position is gone, so a thief's would meet no
+// rival there, and would then displace the later epochs whose numbers it takes (R21).
+func (l *life) outlivesFloor(br *judge.Branch) bool {
+	if l.witnessedYoung(br) {
+		return true
 	}
+	// An audit sees no receipts, and passes on no entries.
+	return l.claimsYoung(br) && (l.sealed || br.IsInSavedChain())
+}
+
+// mayHaveExpired reports whether the epochs before a given one may have expired.
+func (l *life) mayHaveExpired(below uint32) bool {
+	return below <= l.floor && !l.floorIsRefuted
+}
+
+// hasLapsed reports whether an epoch lies below the floor, and nothing of it stands there.
+func (l *life) hasLapsed(d *judge.Dossier) bool {
+	return l.mayHaveExpired(d.Epoch+1) && !slices.ContainsFunc(d.Branches, l.outlivesFloor)
+}
+
+// lapse passes over an epoch that has lapsed. What claims to be young in it is exported
+// apart, and keeps the expiry from counting as proven.
+func (l *life) lapse(d *judge.Dossier) {
+	l.lapsed = map[chain.Hash]bool{}
 	for _, br := range d.Branches {
-		seen, saved := br.Witness.Time()
-		if l.claimsYoung(br) || saved && seen > l.horizon() {
-			return false
+		if l.claimsYoung(br) {
+			l.sawYoung = true
+			l.setApart(RejectedShare, br, br.Checkpoint.FirstSeq, br.Batches, sayBelowFloor)
+		} else {
+			l.lapsed[br.Hash] = l.provenOld(br)
 		}
 	}
-	return true
 }
 
 // expire accounts for everything before c as expired, and takes up the chain there.

@@ -43,6 +43,7 @@ const (
 	sayFailedRival  = "something else signed with the host's keys claims this position, and does not pass"
 	sayAwaitedRival = "the host's keys also signed a rival of the batch that starts here, and servers that are silent or behind could supply it"
 	sayRefused      = "the host refused entries here; they have no numbers"
+	sayBelowFloor   = "signed with the host's keys at a position that has expired, and nothing shows that it was saved"
 	sayExpired      = "deleted after the retention period, as four servers or more attest"
 	sayExpiredEarly = "the host's times and the servers' receipts do not both show that the entries from here on were old enough to expire: its clock was wrong, or four servers or more lie"
 	sayAllExpired   = "the servers say that all of this life has expired, and nothing sealed is left to show where it ended"

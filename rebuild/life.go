@@ -44,6 +44,8 @@ type life struct {
 	// lapsed has the last epoch's checkpoints if it has expired, and whether each is proven old.
 	lapsed   map[chain.Hash]bool
 	sawYoung bool // a checkpoint has claimed to be within the retention period
+	// floorIsRefuted says that an epoch at or below the floor was proven young.
+	floorIsRefuted bool
 
 	entered, passed bool // the window's left edge in time, and its right edge
 	reopened        bool // something after that edge claims a time inside
@@ -89,11 +91,12 @@ func (l *life) take(d *judge.Dossier) error {
 	lapsed := l.lapsed
 	l.lapsed = nil
 	if l.hasLapsed(d) {
-		l.lapsed = map[chain.Hash]bool{}
-		for _, br := range d.Branches {
-			l.lapsed[br.Hash] = l.provenOld(br)
-		}
+		l.lapse(d)
 		return nil // R14: nothing is taken from below the floor
+	}
+	mayFollowExpiry := l.mayHaveExpired(d.Epoch)
+	if mayFollowExpiry && slices.ContainsFunc(d.Branches, l.provenYoung) {
+		l.floorIsRefuted = true
 	}
 	followsYoung := l.sawYoung
 	l.sawYoung = l.sawYoung || slices.ContainsFunc(d.Branches, l.claimsYoung)
@@ -110,7 +113,7 @@ func (l *life) take(d *judge.Dossier) error {
 		return nil
 	}
 	c := br.Checkpoint
-	if d.Epoch <= l.floor && c.PrevCheckpoint != l.checkpoint {
+	if mayFollowExpiry && c.PrevCheckpoint != l.checkpoint {
 		parentIsProvenOld, parentHasLapsed := lapsed[c.PrevCheckpoint]
 		if !l.claimsYoung(br) || parentHasLapsed || l.witnessedOld(br) {
 			isProven := l.provenOld(br) || parentIsProvenOld

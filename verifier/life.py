@@ -33,6 +33,7 @@ class Life:
         self.missed = (0, 0, True)  # the last thing signed and not opened: epoch, index, and "no clean stop"
         self.heard, self.barred, self.lapsed = SERVERS, {}, {}
         self.saw_young = False  # a checkpoint has claimed to be within the retention period
+        self.floor_is_refuted = False  # an epoch at or below the floor was proven young
         # Whether the window's left edge in time, and its right edge, have been reached.
         self.entered = self.passed = False
         self.reopened = False  # something after that edge claims a time inside
@@ -72,8 +73,24 @@ class Life:
     def witnessed_old(self, br):
         return br.witnessed is not None and br.witnessed <= self.case.horizon
 
-    def young(self, br):
-        return not self.old(br) or br.witnessed is not None and br.witnessed > self.case.horizon
+    def witnessed_young(self, br):
+        return br.witnessed is not None and br.witnessed > self.case.horizon
+
+    def outlives_floor(self, br):
+        """Whether a checkpoint stands although it is below the floor. A thief's claim alone must not do (R14)."""
+        in_saved_chain = br.witnessed is not None or br.successor is not None
+        return self.witnessed_young(br) or not self.old(br) and in_saved_chain
+
+    def may_have_expired(self, below):
+        return below <= self.floor() and not self.floor_is_refuted
+
+    def lapse(self, d):
+        for br in d.branches:
+            if self.old(br):
+                self.lapsed[br.hash] = self.witnessed_old(br)
+            else:
+                self.saw_young = True
+                self.apart("rejected-share", br, br.checkpoint.first_seq, br.batches)
 
     # The window.
 
@@ -186,9 +203,12 @@ class Life:
             if br.checkpoint.cluster_version < self.version:
                 br.witness(self.case.brief.cluster, self.version)
         before, self.lapsed = self.lapsed, {}
-        if d.epoch < self.floor() and not any(self.young(br) for br in d.branches):  # R14
-            self.lapsed = {br.hash: self.witnessed_old(br) for br in d.branches}
+        if self.may_have_expired(d.epoch + 1) and not any(self.outlives_floor(br) for br in d.branches):  # R14
+            self.lapse(d)
             return
+        may_follow_expiry = self.may_have_expired(d.epoch)
+        if may_follow_expiry and any(not self.old(br) and self.witnessed_young(br) for br in d.branches):
+            self.floor_is_refuted = True
         follows_young = self.saw_young
         self.saw_young |= not all(self.old(br) for br in d.branches)
         for first, last, _ in d.rejected:
@@ -201,7 +221,7 @@ class Life:
             return
         c = br.checkpoint
         may_be_old = self.old(br) or c.prev_checkpoint in before or self.witnessed_old(br)
-        if d.epoch <= self.floor() and c.prev_checkpoint != self.checkpoint and may_be_old:
+        if may_follow_expiry and c.prev_checkpoint != self.checkpoint and may_be_old:
             proven = (self.old(br) and self.witnessed_old(br) or before.get(c.prev_checkpoint)) and not follows_young
             first = max(self.next, self.window.first)
             if not proven and not self.inside(c.time):

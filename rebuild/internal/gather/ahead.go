@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/rebuild/internal/judge"
 )
 
@@ -24,8 +25,11 @@ type lookahead struct {
 
 // settle finds the receipts that decide between d's checkpoints (R21), reading
 // on beyond the window if it must. Only a copy of a host's keys can cause that.
+//
+// It does the same for an epoch below the floor that can still be opened, since only
+// its receipts can show that it has not expired (R14).
 func (a *lookahead) settle(ctx context.Context, l *life, d *judge.Dossier) error {
-	contested := len(d.Branches) > 1 || a.forked
+	contested := len(d.Branches) > 1 || a.forked || l.opensBelowFloor(d)
 	if l.Sealed || !contested {
 		return nil
 	}
@@ -69,6 +73,23 @@ func (a *lookahead) settle(ctx context.Context, l *life, d *judge.Dossier) error
 		a.through = epochs.Last
 	}
 	return nil
+}
+
+// opensBelowFloor reports whether some of d was decrypted, although four servers say
+// that it has expired.
+func (l *life) opensBelowFloor(d *judge.Dossier) bool {
+	v := l.panel.view(0)
+	var attesting disperse.Set
+	for server := range v.holders(d.Life).All() {
+		if v.answers[server].life(d.Life).Floor > d.Epoch {
+			attesting = attesting.With(server)
+		}
+	}
+	if !backed(attesting) {
+		return false
+	}
+	batches, _, _ := d.Opened()
+	return batches > 0
 }
 
 // lend reports whether receipts that were kept save one of d's checkpoints.

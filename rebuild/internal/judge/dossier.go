@@ -84,7 +84,7 @@ type Branch struct {
 
 	Witness   *Witness
 	borrowed  []chain.Receipt // its receipts, if they came from a later epoch's notes
-	successor *successor      // nil unless it overrules one of the batches
+	successor *successor      // nil unless it overrules one of the batches, or stands in for receipts
 }
 
 // A Batch has a header that the host signed. Unless Lack says otherwise, it

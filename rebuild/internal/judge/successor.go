@@ -41,12 +41,20 @@ func (br *Branch) isFollowedBy(c *chain.Checkpoint) bool {
 	return isNext && c.ClusterVersion >= br.Checkpoint.ClusterVersion
 }
 
-// findSuccessor looks in the next dossier for a successor that overrules one of br's
-// batches. With an honest host there is none, and no receipts are checked.
+// IsInSavedChain reports whether seven receipts cover br's checkpoint, or its successor.
+func (br *Branch) IsInSavedChain() bool {
+	_, saved := br.Witness.Time()
+	return saved || br.successor != nil
+}
+
+// findSuccessor looks in the next dossier for br's successor, if that matters: where it
+// overrules one of br's batches, or where br has no receipts of its own (R14). With an
+// honest host both are rare, and otherwise no receipts are checked.
 func (br *Branch) findSuccessor(next *Dossier) {
 	for _, later := range next.Branches {
 		overlaps := func(b *Batch) bool { return takesNumbersOf(b, later.Checkpoint) }
-		if !br.isFollowedBy(later.Checkpoint) || !slices.ContainsFunc(br.Batches, overlaps) {
+		matters := br.Witness == nil || slices.ContainsFunc(br.Batches, overlaps)
+		if !matters || !br.isFollowedBy(later.Checkpoint) {
 			continue
 		}
 		_, saved := later.Witness.Time()

@@ -103,7 +103,6 @@ func (c *Court) witness(d *Dossier) {
 // It also gives them their successors, where those matter.
 func (d *Dossier) Borrow(next *Dossier) {
 	for _, br := range d.Branches {
-		br.findSuccessor(next)
 		for _, w := range next.earlier {
 			if br.Witness != nil || w.hash != br.Hash {
 				continue
@@ -122,6 +121,7 @@ func (d *Dossier) Borrow(next *Dossier) {
 				br.Witness, br.borrowed = w, w.sets[0]
 			}
 		}
+		br.findSuccessor(next)
 	}
 }
 
