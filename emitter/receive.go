@@ -205,7 +205,7 @@ func (c *conn) turnedDown(ctx context.Context, r *wire.Refusal, f *flight) {
 	switch code {
 	case wire.CodeDenied:
 		it.host.deny(c.server, &r.Reason)
-	case wire.CodeRival:
+	case wire.CodeRival, wire.CodeExpired: // the second shows a later checkpoint, which may be a thief's
 		began := time.Now()
 		it.host.meetRival(it, &r.Rival)
 		rest := liarRest * time.Since(began)

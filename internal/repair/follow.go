@@ -167,6 +167,7 @@ func (f *follower) readList(ctx context.Context) (claims map[chain.Stream]*catch
 		f.listed += wire.MaxStreamsListed / 16 // so that even empty parts come to an end
 		for _, listed := range part.Streams {
 			f.listed += len(listed.Stretches)
+			f.repairer.holder.NoteClosed(f.peer, listed.Stream, listed.Closed)
 			claim, err := f.compare(listed.Stream, listed.Stretches)
 			if err != nil {
 				return err

@@ -37,6 +37,8 @@ type Holder interface {
 	Stretches(chain.Stream) ([]chain.Stretch, error)
 	// Keepable returns the epochs of a stream that have not expired or been purged.
 	Keepable(chain.Stream) chain.Range
+	// NoteClosed passes on the epoch below which a peer says that it has closed a stream (R14).
+	NoteClosed(peer int, stream chain.Stream, closed uint32)
 	// Remembers reports whether it knows, without reading its disk, that it holds
 	// the last part of a span.
 	Remembers(stream chain.Stream, epoch uint32, span *chain.Span) bool

@@ -169,7 +169,7 @@ func (s *stream) refill(c *chain.Checkpoint, shares []chain.Share, received int6
 		if e.candidates(0) >= chain.MaxCandidates {
 			return 0, kept, nil
 		}
-		s.put(e, &store.Record{Checkpoint: c, Received: received}, nil, now)
+		s.put(e, &store.Record{Checkpoint: c, Received: received, Repaired: true}, nil, now)
 		kept.Records++
 	}
 	for i := range shares {
@@ -179,7 +179,7 @@ func (s *stream) refill(c *chain.Checkpoint, shares []chain.Share, received int6
 			return 0, kept, err
 		}
 		if !held && e.candidates(share.Index) < chain.MaxCandidates {
-			s.put(e, &store.Record{Share: *share, Received: received}, nil, now)
+			s.put(e, &store.Record{Share: *share, Received: received, Repaired: true}, nil, now)
 			kept.Records++
 			kept.Entries += uint64(share.Count)
 		}

@@ -192,6 +192,9 @@ func (in *intake) turnDown(id uint64, err error) {
 	if r, ok := err.(rivalError); ok {
 		refusal.Reason.Code, refusal.Rival = wire.CodeRival, *r.Rival
 	}
+	if expired, ok := err.(expiredError); ok {
+		refusal.Rival = expired.shown
+	}
 	if code := refusal.Reason.Code; code == wire.CodeInvalid || code == wire.CodeRival {
 		in.visit.account.Charge(fine)
 	}
@@ -261,16 +264,17 @@ func (in *intake) takeCheckpoint(c *inspection) (err error) {
 	checkpoint := c.checkpoint
 	o := &opening{stream: in.ledger.stream(checkpoint.Stream()), hash: checkpoint.Hash(), firstSeq: checkpoint.FirstSeq,
 		ticket: c.ticket, enrollment: new(checkpoint.Enrollment), expires: !checkpoint.Enrollment.NotAfter.IsZero(), inForceAt: in.cluster.Version}
-	if floor := in.store.Floor(o.stream.id); checkpoint.Epoch < floor {
-		return refuse(wire.CodeExpired, "epochs below %d have expired", floor)
-	}
 	o.stream.mu.Lock()
 	defer o.stream.mu.Unlock()
 	worked := o.stream.work()
-	if o.epoch, err = o.stream.load(checkpoint.Epoch); err != nil {
-		return err
+	err = o.stream.checkOpen(checkpoint.Epoch)
+	if err == nil {
+		o.epoch, err = o.stream.load(checkpoint.Epoch)
 	}
 	in.owed += o.stream.work() - worked
+	if err != nil {
+		return err
+	}
 	bid := wire.Bid{Stream: o.stream.id, Position: chain.Position{Epoch: checkpoint.Epoch}, Checkpoint: o.hash, Hash: o.hash, Seq: o.firstSeq}
 	// Backfill offers a checkpoint again and again, which must not undo its peer check.
 	before := in.openings.find(&o.hash)
@@ -362,6 +366,13 @@ func (in *intake) enter(o *opening, offer wire.Offer, bid *wire.Bid, record *sto
 	s, e := o.stream, o.epoch
 	worked := s.work()
 	defer func() { in.owed += s.work() - worked }()
+	// A thief can keep an epoch in use for as long as it takes to be closed. The highest
+	// epoch never is, so live writes are spared the look.
+	if bid.Position.Epoch < s.last {
+		if err := s.checkOpen(bid.Position.Epoch); err != nil {
+			return err
+		}
+	}
 	if rival, err := s.rivalOf(e, bid); err != nil {
 		return err
 	} else if rival != nil {

@@ -18,7 +18,7 @@ func (l *ledger) listStretches(each func(part *wire.Stretches, stretches int) er
 		if len(stretches) == 0 {
 			continue
 		}
-		part.Streams = append(part.Streams, wire.StreamStretches{Stream: id, Stretches: stretches})
+		part.Streams = append(part.Streams, wire.StreamStretches{Stream: id, Closed: l.store.Closed(id), Stretches: stretches})
 		count += len(stretches)
 		if count >= wire.MaxStreamsListed {
 			if err := each(&part, count); err != nil {

@@ -62,6 +62,7 @@ type Server struct {
 	folder    folderCheck
 	store     *store.Store
 	ledger    *ledger
+	closings  closingTable
 	committer *committer
 	repairer  *repair.Repairer
 	callers   callers
@@ -117,6 +118,7 @@ func Open(c Config) (*Server, error) {
 		return nil, err
 	}
 	c.Store.Policy = s.Cluster()
+	c.Store.HighestFloor = s.highestFloor
 	var err error
 	if s.store, err = store.Open(filepath.Join(c.Data, "store"), c.Store); err != nil {
 		s.lock.Close()

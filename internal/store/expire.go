@@ -15,8 +15,8 @@ import (
 const (
 	floorsFile = "floors"
 
-	// closingTime lets a record that the server has checked against the old
-	// floor reach Append before the new one takes effect.
+	// closingTime lets a record that the server has found to be in an open
+	// epoch reach Append before that epoch is closed.
 	closingTime = 5 * time.Second
 
 	lookEvery = int64(6 * time.Hour / time.Microsecond)
@@ -43,7 +43,8 @@ func (s *Store) expireAndRest() error {
 	return s.sleep(min(time.Hour, time.Duration(s.streams.count())*100*time.Millisecond))
 }
 
-// expire raises floors (R14), and then frees the room of what is below them.
+// expire closes the epochs that are due, raises the floors (R14), and then frees the
+// room of what is below them.
 func (s *Store) expire() error {
 	if err := s.tickClock(); err != nil {
 		return err
@@ -56,46 +57,77 @@ func (s *Store) expire() error {
 	if !slices.ContainsFunc(s.view.Load().segments, func(f *file) bool { return f.pieces > 0 && f.oldest < cutoff }) {
 		return nil
 	}
+	if err := s.closeWhatIsDue(policy, cutoff); err != nil {
+		return err
+	}
 	if err := s.raiseFloors(policy, cutoff); err != nil {
 		return err
 	}
 	return s.freeExpired(policy, cutoff)
 }
 
-// raiseFloors first has the server refuse the epochs that are due, and then
+// closeWhatIsDue first has the server refuse the epochs that are due, and then
 // looks at them again: a late batch that got in meanwhile keeps its epoch.
-func (s *Store) raiseFloors(policy *trust.Cluster, cutoff int64) error {
-	due := map[*stream]uint32{}
+func (s *Store) closeWhatIsDue(policy *trust.Cluster, cutoff int64) error {
+	proposed := map[*stream]uint32{}
 	defer func() {
-		for st := range due {
+		for st := range proposed {
 			st.closing.Store(0)
 		}
 	}()
 	for _, name := range s.Streams("") {
 		st := s.streams.find(name)
-		floor, err := s.floorDue(st, policy, cutoff)
+		due, err := s.lastDue(st, math.MaxUint32, policy, cutoff)
 		if err != nil {
 			return err
-		} else if floor > max(1, st.floor.Load()) {
-			due[st] = floor
-			st.closing.Store(floor)
+		}
+		if due > max(1, st.closedBelow()) {
+			proposed[st] = due
+			st.closing.Store(due)
 		}
 	}
-	if len(due) == 0 {
+	if len(proposed) == 0 {
 		return nil
 	}
 	if err := s.awaitClosing(); err != nil {
 		return err
 	}
-	for st, proposed := range due {
-		floor, err := s.floorDue(st, policy, cutoff)
-		if due[st] = min(floor, proposed); err != nil {
+	changes := map[*stream]expiryMarks{}
+	for st, limit := range proposed {
+		due, err := s.lastDue(st, limit, policy, cutoff)
+		if err != nil {
 			return err
-		} else if floor == 1 {
-			due[st] = 0
+		}
+		if due > 1 {
+			changes[st] = expiryMarks{closed: due}
 		}
 	}
-	return s.commitFloors(policy, due)
+	return s.commitMarks(policy, changes)
+}
+
+// raiseFloors hides the epochs that are closed, as far as the peers have closed them too.
+// It looks at them once more, since repair may have brought in something young.
+func (s *Store) raiseFloors(policy *trust.Cluster, cutoff int64) error {
+	changes := map[*stream]expiryMarks{}
+	for _, name := range s.Streams("") {
+		st := s.streams.find(name)
+		limit := st.closedBelow()
+		if s.opts.HighestFloor != nil {
+			limit = min(limit, s.opts.HighestFloor(name, limit))
+		}
+		floor := max(1, st.floor.Load())
+		if limit <= floor {
+			continue
+		}
+		due, err := s.lastDue(st, limit, policy, cutoff)
+		if err != nil {
+			return err
+		}
+		if due > floor {
+			changes[st] = expiryMarks{floor: due}
+		}
+	}
+	return s.commitMarks(policy, changes)
 }
 
 // awaitClosing waits in steps, each of which outlasts a commit that is under
@@ -114,18 +146,29 @@ func (s *Store) awaitClosing() error {
 	return nil
 }
 
-// checkFloors is for records that may have waited for room for longer than
+// checkStillOpen is for records that may have waited for room for longer than
 // closingTime. Expiry cannot wait for them, since it is what makes room.
-func (s *Store) checkFloors(g *Group) error {
+func (s *Store) checkStillOpen(g *Group) error {
 	for i := range g.entries {
-		if e := &g.entries[i]; e.epoch < s.Floor(e.stream) {
+		e := &g.entries[i]
+		if !e.repaired && e.epoch < s.OpenFrom(e.stream) {
 			return fmt.Errorf("epoch %d of %v expired while a record of it waited for room", e.epoch, e.stream)
 		}
 	}
 	return nil
 }
 
-func (s *Store) commitFloors(policy *trust.Cluster, due map[*stream]uint32) error {
+// expiryMarks says how far a stream has expired. Neither mark ever falls.
+type expiryMarks struct {
+	floor  uint32 // epochs below it are hidden, and their room is freed
+	closed uint32 // epochs below it get no receipt
+}
+
+// commitMarks raises the marks of some streams, on the disk first.
+func (s *Store) commitMarks(policy *trust.Cluster, changes map[*stream]expiryMarks) error {
+	if len(changes) == 0 {
+		return nil
+	}
 	s.expiring.Lock()
 	defer s.expiring.Unlock()
 	if s.policy.Load() != policy {
@@ -134,8 +177,12 @@ func (s *Store) commitFloors(policy *trust.Cluster, due map[*stream]uint32) erro
 	var b []byte
 	for _, name := range s.Streams("") {
 		st := s.streams.find(name)
-		if floor := max(st.floor.Load(), due[st]); floor > 0 {
-			b = codec.U32(name.Append(b), floor)
+		floor := max(st.floor.Load(), changes[st].floor)
+		closed := max(st.closedBelow(), changes[st].closed)
+		if closed > 0 {
+			b = name.Append(b)
+			b = codec.U32(b, floor)
+			b = codec.U32(b, closed)
 		}
 	}
 	if err := s.writeState(floorsFile, kindFloors, b); err != nil {
@@ -143,8 +190,9 @@ func (s *Store) commitFloors(policy *trust.Cluster, due map[*stream]uint32) erro
 	}
 	s.account.mu.Lock()
 	defer s.account.mu.Unlock()
-	for st, floor := range due {
-		raise(&st.floor, floor)
+	for st, marks := range changes {
+		raise(&st.closed, marks.closed)
+		raise(&st.floor, marks.floor)
 		s.account.streamChanged(st)
 	}
 	return nil
@@ -158,21 +206,24 @@ func (s *Store) loadFloors() error {
 	for r != nil && r.Len() > 0 {
 		var name chain.Stream
 		name.Read(r)
-		if floor := r.U32(); r.Err() == nil {
-			s.streams.ensure(name).floor.Store(floor)
+		marks := expiryMarks{floor: r.U32(), closed: r.U32()}
+		if r.Err() == nil {
+			st := s.streams.ensure(name)
+			st.floor.Store(marks.floor)
+			st.closed.Store(marks.closed)
 		}
 	}
 	return err
 }
 
-// floorDue returns the last of the leading epochs that are old enough to go.
+// lastDue returns the last of the leading epochs, up to limit, that are old enough to go.
 // That one stays: its sealed time is how a rebuild knows that what is missing
 // before it was old enough too, even if the host was off for weeks afterwards.
 // An epoch is as old as its newest record, so a checkpoint stays with its batches.
-func (s *Store) floorDue(st *stream, policy *trust.Cluster, cutoff int64) (uint32, error) {
+func (s *Store) lastDue(st *stream, limit uint32, policy *trust.Cluster, cutoff int64) (uint32, error) {
 	holds := slices.DeleteFunc(slices.Clone(policy.Holds), func(h trust.Hold) bool { return !h.Covers(st.name.Host) })
 	floor := st.floor.Load()
-	err := s.walk(st.name, chain.Everything, func(parts []part, left *chain.Range) error {
+	err := s.walk(st.name, chain.Range{Last: limit}, func(parts []part, left *chain.Range) error {
 		keep, err := s.firstYoung(st.name, parts, *left, cutoff)
 		if err == nil && len(holds) > 0 {
 			keep, err = s.firstHeld(st.name, parts, chain.Range{First: left.First, Last: keep}, floor+1, holds)
@@ -181,7 +232,7 @@ func (s *Store) floorDue(st *stream, policy *trust.Cluster, cutoff int64) (uint3
 			return err
 		}
 		for i := range parts {
-			if held := parts[i].held(chain.Range{First: left.First, Last: keep - 1}); keep > 0 && len(held) > 0 {
+			if held := parts[i].held(chain.Range{First: left.First, Last: min(keep-1, limit)}); keep > 0 && len(held) > 0 {
 				floor = max(floor, held[len(held)-1].Last)
 			}
 		}

@@ -119,7 +119,7 @@ func TestALateBatchKeepsItsCheckpoint(t *testing.T) {
 	settle(t, s)
 	s.SetPolicy(ninetyDays)
 	s.opts.closing = func() {
-		if s.Floor(h.stream) != 5 {
+		if s.OpenFrom(h.stream) != 5 {
 			t.Error("the server is not told to refuse the epochs that are due")
 		}
 		must(t, s.Append(late))
@@ -142,6 +142,30 @@ func TestABatchThatWaitsForRoomIsNotAcknowledgedBelowTheFloor(t *testing.T) {
 	}
 	if s.opts.Reserve = 1; s.Append(late) == nil {
 		t.Fatal("it was taken, though no reader will see it")
+	}
+}
+
+func TestWhatIsClosedStaysUntilThePeersHaveClosedItToo(t *testing.T) {
+	t.Parallel()
+	dir, h, agreed := t.TempDir(), newHost(0), uint32(0)
+	options := clockAt(at(today))
+	options.HighestFloor = func(chain.Stream, uint32) uint32 { return agreed }
+	s := open(t, dir, options)
+	m := history(t, s, h)
+	s.SetPolicy(ninetyDays)
+	must(t, s.expire())
+	must(t, s.Close())
+
+	s = open(t, dir, options)
+	if closed := s.Closed(h.stream); closed != 10 || s.OpenFrom(h.stream) != 10 || !s.Keepable(h.stream).Has(1) {
+		t.Fatalf("after a restart it is closed below %d, and repair may bring %v", closed, s.Keepable(h.stream))
+	}
+	wantFloor(t, s, m, h.stream, 0)
+	s.SetPolicy(ninetyDays)
+	for _, step := range []struct{ agreed, floor uint32 }{{6, 6}, {2, 6}, {50, 10}} {
+		agreed = step.agreed
+		must(t, s.expire())
+		wantFloor(t, s, m, h.stream, step.floor)
 	}
 }
 

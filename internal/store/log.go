@@ -110,7 +110,7 @@ func (s *Store) commit(g *Group) error {
 	if s.free.Load() < s.reserve()/2 || s.view.Load().backlog() >= 2*s.opts.Backlog {
 		return ErrFull
 	} else if s.elapsed() < w.waryUntil {
-		if err := s.checkFloors(g); err != nil {
+		if err := s.checkStillOpen(g); err != nil {
 			return err
 		}
 	}

@@ -46,6 +46,7 @@ type logEntry struct {
 	stream   chain.Stream
 	hint     *Hint
 	epoch    uint32
+	repaired bool
 	received int64
 	span     chain.Span
 	at       extent
@@ -53,9 +54,9 @@ type logEntry struct {
 
 func entryOf(r *Record, at extent) logEntry {
 	if r.Checkpoint != nil {
-		return logEntry{r.Stream, r.Hint, r.Epoch, r.Received, r.Checkpoint.LinkedSpan(), at}
+		return logEntry{r.Stream, r.Hint, r.Epoch, r.Repaired, r.Received, r.Checkpoint.LinkedSpan(), at}
 	}
-	return logEntry{r.Stream, r.Hint, r.Epoch, r.Received, r.Share.Span(), at}
+	return logEntry{r.Stream, r.Hint, r.Epoch, r.Repaired, r.Received, r.Share.Span(), at}
 }
 
 // A commit is on the disk, and waits to be indexed.

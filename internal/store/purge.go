@@ -64,8 +64,8 @@ func (o *purgeOrders) lastUnpurged(name chain.Stream) uint32 {
 	return math.MaxUint32
 }
 
-// Keepable returns the epochs of a stream that the server may take. It leaves
-// out those that have expired or are about to, and those that are purged.
+// Keepable returns the epochs of a stream that repair may bring in. It leaves out
+// those that have expired or are purged, but not those that are only closed.
 func (s *Store) Keepable(name chain.Stream) chain.Range {
 	return chain.Range{First: s.Floor(name), Last: s.lastUnpurged(name)}
 }

@@ -51,6 +51,10 @@ type Options struct {
 	// scrub would otherwise take the holes that a purge has left for damage.
 	Policy *trust.Cluster
 
+	// HighestFloor says how far the peers agree to the deletion of a stream that is closed
+	// here below a given epoch (R14). It is nil for a store that has no peers.
+	HighestFloor func(name chain.Stream, closed uint32) uint32
+
 	// manual leaves out the background work, so that tests can run its steps
 	// in an order of their choosing.
 	manual          bool
@@ -131,6 +135,7 @@ type Record struct {
 	Checkpoint *chain.Checkpoint
 	Share      chain.Share
 	Hint       *Hint // optional
+	Repaired   bool  // it gets no receipt, so its epoch may be closed
 }
 
 // A Hint saves the store from looking a stream up by name for each record. The

@@ -12,7 +12,8 @@ import (
 type stream struct {
 	name        chain.Stream
 	last, floor atomic.Uint32
-	closing     atomic.Uint32 // a floor that is about to take effect
+	closed      atomic.Uint32 // see Closed
+	closing     atomic.Uint32 // what closed is about to become
 
 	// The part that was last appended to, which saves a second lookup a record.
 	// Only the indexer uses these.
@@ -24,6 +25,9 @@ type stream struct {
 	// Time for reading what is in doubt: within Stretches, and in the background.
 	briefReads, longReads timeShare
 }
+
+// closedBelow also goes by the floor, which the catalogue keeps if the floors file is lost.
+func (st *stream) closedBelow() uint32 { return max(st.closed.Load(), st.floor.Load()) }
 
 func raise(n *atomic.Uint32, to uint32) {
 	for old := n.Load(); old < to && !n.CompareAndSwap(old, to); old = n.Load() {
@@ -133,11 +137,28 @@ func (s *Store) lastStored(name chain.Stream) uint32 {
 	return 0
 }
 
-// Floor returns the epoch below which the server must take nothing, or 0. It
-// rises a few seconds before readers lose those epochs and Locate says so.
+// Floor returns the epoch below which a stream has expired, or 0.
 func (s *Store) Floor(name chain.Stream) uint32 {
 	if st := s.streams.find(name); st != nil {
-		return max(st.closing.Load(), st.floor.Load())
+		return st.floor.Load()
+	}
+	return 0
+}
+
+// Closed returns the epoch below which the server has promised to give no more receipts,
+// or 0. All that it held there was old enough to expire when it made that promise (R14).
+func (s *Store) Closed(name chain.Stream) uint32 {
+	if st := s.streams.find(name); st != nil {
+		return st.closedBelow()
+	}
+	return 0
+}
+
+// OpenFrom returns the epoch below which the server must refuse offers, or 0. It rises
+// a few seconds before Closed does.
+func (s *Store) OpenFrom(name chain.Stream) uint32 {
+	if st := s.streams.find(name); st != nil {
+		return max(st.closing.Load(), st.closedBelow())
 	}
 	return 0
 }

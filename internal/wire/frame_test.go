@@ -41,7 +41,7 @@ func samples() []wire.Message {
 		&wire.AskOutlines{Stream: stream, Epochs: some}, &wire.AskHeads{}, &wire.AskStretches{},
 		&wire.AskUsage{}, &wire.Usage{Stream: stream, Bytes: 1},
 		&wire.AskEpochSizes{Stream: stream}, &wire.EpochSize{Epoch: 1, Received: 2, FirstSeq: 3, Bytes: 4},
-		&wire.Stretches{Streams: []wire.StreamStretches{{Stream: stream, Stretches: []chain.Stretch{
+		&wire.Stretches{Streams: []wire.StreamStretches{{Stream: stream, Closed: 3, Stretches: []chain.Stretch{
 			{Epochs: chain.Range{First: 1, Last: 4}, Whole: true, Checkpoint: c.Hash(), Index: 2, Tip: b.Fingerprint, FirstSeq: 1, NextSeq: 9},
 			{Epochs: chain.Only(7), Index: 3, Tip: chain.Hash{5}, FirstSeq: 20, NextSeq: 30},
 		}}}},
