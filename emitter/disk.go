@@ -4,8 +4,8 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/shardwitness/shardwitness/internal/chain"
-	"github.com/shardwitness/shardwitness/internal/spool"
+	"github.com/shardwitness/shardwitness/internal/host/spool"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // errNoDiskRoom is why an entry is not accepted while the room on the disk is all

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/chain"
-	"github.com/shardwitness/shardwitness/internal/spool"
+	"github.com/shardwitness/shardwitness/internal/host/spool"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // An Input is one of the ways by which a host gets entries, such as a file or a

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/disperse"
-	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // R27. Inputs offer entries for two minutes of a made-up clock. In the second

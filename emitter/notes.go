@@ -1,6 +1,6 @@
 package emitter
 
-import "github.com/shardwitness/shardwitness/internal/chain"
+import "github.com/shardwitness/shardwitness/internal/protocol/chain"
 
 // loadNotes moves the notes that are waiting into the open batch, as far as it can
 // carry them and the disk has room. It reports whether it moved any. The caller

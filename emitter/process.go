@@ -3,7 +3,7 @@ package emitter
 import (
 	"golang.org/x/sys/unix"
 
-	"github.com/shardwitness/shardwitness/internal/seal"
+	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 )
 
 // forbidCoreDumps keeps live keys and plaintext off the disk. Lowering a limit

@@ -4,9 +4,9 @@ import (
 	"math/bits"
 	"testing"
 
-	"github.com/shardwitness/shardwitness/internal/chain"
-	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 func TestSevenReceiptsSaveAndNothingElseDoes(t *testing.T) {

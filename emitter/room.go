@@ -3,7 +3,7 @@ package emitter
 import (
 	"sync/atomic"
 
-	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // What is charged to the buffer besides ciphertext. Both are more than a record

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // A Trouble is what went wrong with an input.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/shardwitness/shardwitness/rebuild/internal/judge"
+	"github.com/shardwitness/shardwitness/internal/protocol/judge"
 )
 
 // auditCaveat says what an audit leaves unchecked.

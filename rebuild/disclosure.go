@@ -3,8 +3,8 @@ package rebuild
 import (
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/chain"
-	"github.com/shardwitness/shardwitness/rebuild/internal/judge"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/judge"
 )
 
 // A Disclosure is what evidence gives away of one life. That is usually far more than

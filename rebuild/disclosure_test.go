@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // Each run also has its evidence verified, which must give the same report.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardwitness/shardwitness/rebuild/internal/judge"
+	"github.com/shardwitness/shardwitness/internal/protocol/judge"
 )
 
 // Bounds on a report, for each kind of finding and for each life.

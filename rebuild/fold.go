@@ -9,10 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/chain"
-	"github.com/shardwitness/shardwitness/internal/disperse"
-	"github.com/shardwitness/shardwitness/internal/trust"
-	"github.com/shardwitness/shardwitness/rebuild/internal/judge"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/judge"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // ErrUnknownHost means that seven servers or more hold nothing of the host.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // Of the seven servers that saved epoch 2, three forgot it and three are down.

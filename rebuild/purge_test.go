@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // purgedFrom returns the script in a cluster whose authority has purged it from an epoch on.

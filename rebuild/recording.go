@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/judge"
 	"github.com/shardwitness/shardwitness/internal/protocol/recording"
-	"github.com/shardwitness/shardwitness/rebuild/internal/judge"
 )
 
 // This file tells the rules of package recording what the fold accepts, and turns

@@ -1,8 +1,8 @@
 package rebuild
 
 import (
-	"github.com/shardwitness/shardwitness/internal/chain"
-	"github.com/shardwitness/shardwitness/rebuild/internal/judge"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/judge"
 )
 
 // A Trouble says what went wrong with the input that a Source finding names.

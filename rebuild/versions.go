@@ -3,8 +3,8 @@ package rebuild
 import (
 	"slices"
 
-	"github.com/shardwitness/shardwitness/internal/chain"
-	"github.com/shardwitness/shardwitness/rebuild/internal/judge"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/judge"
 )
 
 // A receipt counts under any key that its server has had since the version of the

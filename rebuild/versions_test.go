@@ -3,9 +3,9 @@ package rebuild
 import (
 	"testing"
 
-	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // rekeyed returns a world in which every server has new keys.

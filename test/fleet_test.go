@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/fleet"
+	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/rebuild"

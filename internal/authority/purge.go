@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
-	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // CheckPurge says why Purge would refuse an order, if it would. It signs nothing.

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardwitness/shardwitness/emitter"
-	"github.com/shardwitness/shardwitness/internal/disperse"
-	"github.com/shardwitness/shardwitness/internal/input"
+	"github.com/shardwitness/shardwitness/internal/host/input"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 // exitNotSaved is EX_TEMPFAIL: nothing accepted is lost, and a later start can save it.

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"github.com/shardwitness/shardwitness/internal/export"
-	"github.com/shardwitness/shardwitness/internal/report"
+	"github.com/shardwitness/shardwitness/internal/investigate/export"
+	"github.com/shardwitness/shardwitness/internal/investigate/report"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
-	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 func create(t testing.TB, role Role) (*Identity, Request) {

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
-	"github.com/shardwitness/shardwitness/internal/seal"
+	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 )
 
 // The tree file holds two copies of the tree, each followed by its SHA-256.

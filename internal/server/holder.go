@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
-	"github.com/shardwitness/shardwitness/internal/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
-	"github.com/shardwitness/shardwitness/internal/repair"
-	"github.com/shardwitness/shardwitness/internal/store"
-	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/repair"
+	"github.com/shardwitness/shardwitness/internal/server/store"
 )
 
 // holder is the server as repair sees it.

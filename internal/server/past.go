@@ -3,7 +3,7 @@ package server
 import (
 	"slices"
 
-	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 const (

@@ -1,6 +1,6 @@
 package server
 
-import "github.com/shardwitness/shardwitness/internal/chain"
+import "github.com/shardwitness/shardwitness/internal/protocol/chain"
 
 // prints are the fingerprints that are known of one epoch, by index. They are
 // most of a busy server's memory, so they lie in pages that are never copied.

@@ -12,7 +12,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 )
 
 // MaxFrame bounds the body of a frame.

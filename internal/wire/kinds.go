@@ -3,7 +3,7 @@ package wire
 import (
 	"strings"
 
-	"github.com/shardwitness/shardwitness/internal/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 )
 
 // A Kind says which message a frame holds.

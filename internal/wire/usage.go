@@ -1,8 +1,8 @@
 package wire
 
 import (
-	"github.com/shardwitness/shardwitness/internal/chain"
-	"github.com/shardwitness/shardwitness/internal/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 )
 
 // MaxUsages bounds the answers to AskUsage.

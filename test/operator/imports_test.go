@@ -14,38 +14,42 @@ import (
 
 const module = "github.com/shardwitness/shardwitness/"
 
-// layers lists the product from the bottom up. A package, with those inside it,
-// may import only from layers below its own.
+// layers lists the product from the bottom up. A package may import only from layers
+// below its own. One that is not listed counts as a part of the package around it.
 var layers = [][]string{
-	{"internal/codec", "internal/lanes", "internal/durable", "internal/prefetch", "internal/protocol/recording", "internal/gate", "internal/budget"},
-	{"internal/merkle", "internal/machine"},
-	{"internal/seal", "internal/disperse"},
-	{"internal/trust"},
-	{"internal/chain", "internal/identity"},
-	{"internal/protocol/catchup", "internal/wire", "internal/store", "internal/spool", "internal/authority"},
-	{"internal/repair"},
+	{"internal/protocol/codec", "internal/protocol/recording"},
+	{"internal/tune/lanes", "internal/tune/prefetch", "internal/durable", "internal/gate", "internal/budget"},
+	{"internal/protocol/merkle", "internal/machine"},
+	{"internal/protocol/seal", "internal/protocol/disperse"},
+	{"internal/protocol/trust"},
+	{"internal/protocol/chain", "internal/identity"},
+	{"internal/protocol/catchup"},
+	{"internal/protocol/judge"},
+	{"internal/wire", "internal/authority", "internal/server/store", "internal/host/spool"},
+	{"internal/server/repair", "internal/investigate/gather"},
 	{"emitter", "internal/server", "rebuild"},
-	{"internal/input", "internal/report", "internal/export"},
-	{"internal/fleet"},
+	{"internal/host/input", "internal/investigate/report", "internal/investigate/export"},
+	{"internal/investigate/fleet"},
 	{"internal/cli"},
 	{"cmd/shardwitness"},
 }
 
-// These decide what is valid, and so may do no I/O and read no clock.
-var pure = []string{"internal/codec", "internal/lanes", "internal/merkle", "internal/seal", "internal/disperse", "internal/trust", "internal/chain", "internal/protocol/catchup",
-	"internal/protocol/recording"}
+// isPure reports whether a package decides what is valid, and so may do no I/O and read no clock.
+func isPure(pkg string) bool { return within(pkg, "internal/protocol") || pkg == "internal/tune/lanes" }
 
 func within(pkg, dir string) bool { return pkg == dir || strings.HasPrefix(pkg, dir+"/") }
 
+// place returns the layer of the innermost listed package that has pkg, and its name.
 func place(pkg string) (layer int, top string) {
+	layer = -1
 	for i, dirs := range layers {
 		for _, dir := range dirs {
-			if within(pkg, dir) {
-				return i, dir
+			if within(pkg, dir) && len(dir) > len(top) {
+				layer, top = i, dir
 			}
 		}
 	}
-	return -1, ""
+	return layer, top
 }
 
 type goPackage struct {
@@ -90,7 +94,8 @@ func TestImportsRunDownward(t *testing.T) {
 		}
 		for _, imported := range p.imports {
 			imported, ours := strings.CutPrefix(imported, module)
-			if below, _ := place(imported); ours && !within(imported, top) && (below < 0 || below >= layer) {
+			below, importedTop := place(imported)
+			if ours && importedTop != top && (below < 0 || below >= layer) {
 				t.Errorf("%s imports %s, which is not below it", p.path, imported)
 			}
 		}
@@ -102,7 +107,7 @@ func TestOnlyDurableSyncsAndTheCoreIsPure(t *testing.T) {
 		if p.path != "internal/durable" {
 			forbid(t, p, "unix.Fsync", "unix.Fdatasync", "syscall.Fsync", "syscall.Fdatasync", "O_SYNC", "O_DSYNC")
 		}
-		if !slices.Contains(pure, p.path) {
+		if !isPure(p.path) {
 			continue
 		}
 		forbid(t, p, "time.Now(", "time.Since(", "time.Until(")
@@ -125,7 +130,7 @@ func TestTheCheckerStandsApart(t *testing.T) {
 		must(t, err)
 		allowed := []string{"internal/lab/record", "internal/lab/workload"}
 		if name == "product.go" {
-			allowed = append(allowed, "rebuild", "internal/trust")
+			allowed = append(allowed, "rebuild", "internal/protocol/trust")
 		}
 		for _, spec := range file.Imports {
 			if path, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), module); ours && (spec.Name != nil || !slices.Contains(allowed, path)) {

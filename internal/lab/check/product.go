@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/workload"
-	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 

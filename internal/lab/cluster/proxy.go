@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 // Proxy puts a relay, run by this process, at each server's address, so that

@@ -7,7 +7,7 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"github.com/shardwitness/shardwitness/internal/trust"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // forgersKey signs what the liars make up. Hosts' keys are the one thing that

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 )
 
 // List returns the records in a folder, those of one part in the order of its starts.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 )
 
 // maxPending bounds what a buffered writer holds while its disk is slow.

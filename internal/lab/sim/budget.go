@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 // noticeTime is how long a running server may take to notice that a file is gone (R24).

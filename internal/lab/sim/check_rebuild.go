@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 

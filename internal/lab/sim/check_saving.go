@@ -3,9 +3,9 @@ package sim
 import (
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 // noteReceipt takes a receipt that an emitter or a thief has been given, and

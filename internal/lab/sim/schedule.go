@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
-	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 const (

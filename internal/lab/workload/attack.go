@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/lab/attack"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 // What an attacker has, unless the workload or the command line says otherwise.

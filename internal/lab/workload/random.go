@@ -6,10 +6,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/shardwitness/shardwitness/internal/disperse"
 	"github.com/shardwitness/shardwitness/internal/lab/attack"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 // Random returns a small workload with faults drawn from the seed. Any number

@@ -19,7 +19,7 @@
 // Package repair does the asking and fetching that this package calls for.
 package catchup
 
-import "github.com/shardwitness/shardwitness/internal/disperse"
+import "github.com/shardwitness/shardwitness/internal/protocol/disperse"
 
 // Witnesses is how many of its nine peers a server must hear before it knows of
 // everything that was saved.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/shardwitness/shardwitness/internal/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // Ranges is a set of epoch numbers, or of indexes. Its ranges are in rising order,

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/shardwitness/shardwitness/internal/chain"
-	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 // A View is what a Tracker concludes at one moment. It is never changed, so any

@@ -8,7 +8,7 @@ package expiry
 import (
 	"slices"
 
-	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 // Closings has, for each server, the epoch of one stream below which it says that it

@@ -3,7 +3,7 @@ package expiry
 import (
 	"testing"
 
-	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 func TestAFloorTakesSevenServers(t *testing.T) {

@@ -1,0 +1,196 @@
+package input
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+type datagramConn interface {
+	net.Conn
+	syscall.Conn
+}
+
+// receive calls each for every datagram, cut to size bytes. When stop ends, shut
+// turns new ones away, and receive returns once the socket's queue is empty.
+func receive(stop context.Context, c datagramConn, size int, shut func(fd int) error, each func([]byte)) error {
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return err
+	}
+	buf := make([]byte, size)
+	readQueue := func(fd uintptr, more func() bool) {
+		for more() {
+			n, err := unix.Read(int(fd), buf)
+			if err != nil {
+				return
+			}
+			each(buf[:n])
+			clear(buf[:n])
+		}
+	}
+	defer context.AfterFunc(stop, func() { c.SetReadDeadline(time.Now()) })()
+	err = raw.Read(func(fd uintptr) bool {
+		readQueue(fd, func() bool { return stop.Err() == nil })
+		return stop.Err() != nil
+	})
+	if stop.Err() == nil {
+		return err
+	}
+	raw.Control(func(fd uintptr) {
+		if err = shut(int(fd)); err == nil {
+			readQueue(fd, func() bool { return true })
+		}
+	})
+	return err
+}
+
+// unixSyslog is a socket like /dev/log. While it is not read, its senders block.
+type unixSyslog struct {
+	*net.UnixConn
+	path string
+	made fs.FileInfo // of path, once the socket was there
+}
+
+func listenUnix(path string) (adapter, string, error) {
+	address := &net.UnixAddr{Net: "unixgram", Name: path}
+	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSocket {
+		// A socket that nobody listens on is left from a crash.
+		if c, err := net.DialUnix(address.Net, nil, address); err == nil {
+			c.Close()
+		} else if errors.Is(err, unix.ECONNREFUSED) {
+			os.Remove(path)
+		}
+	}
+	c, err := net.ListenUnixgram(address.Net, address)
+	if err != nil {
+		return nil, "", err
+	}
+	u := unixSyslog{UnixConn: c, path: path}
+	u.made, err = os.Lstat(path)
+	if err == nil {
+		err = os.Chmod(path, 0o666) // its folder decides who may log
+	}
+	if err != nil {
+		u.Close()
+		return nil, "", err
+	}
+	return u, "unix://" + path, nil
+}
+
+func (u unixSyslog) Close() error { return errors.Join(os.Remove(u.path), u.UnixConn.Close()) }
+
+// watchName seals a note for as long as the socket's name is gone or is another's
+// (R25). No sender can find the socket then, and nothing else would show that.
+func (u unixSyslog) watchName(stop context.Context, out *sink) {
+	for running := true; running; {
+		running = pause(stop, time.Second)
+		if now, err := os.Lstat(u.path); err != nil || !os.SameFile(now, u.made) {
+			out.warn("the socket was removed or replaced: restart the emitter to make it again")
+			out.input.Report(emitter.SourceUnreadable, 0)
+		}
+	}
+}
+
+func (u unixSyslog) run(stop context.Context, out *sink) error {
+	watching, done := context.WithCancel(stop)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer done()
+	watcher.Go(func() { u.watchName(watching, out) })
+	shut := func(fd int) error { return unix.Shutdown(fd, unix.SHUT_RD) }
+	return receive(stop, u, chain.MaxEntry+1, shut, func(message []byte) {
+		if len(message) > chain.MaxEntry {
+			out.refuse(1, errTooLarge)
+		} else if _, err := out.put(out.abort, message); err != nil {
+			out.refuse(1, errGaveUp)
+		}
+	})
+}
+
+// udpSyslog cannot push back, so it counts what it and the kernel have to drop.
+type udpSyslog struct {
+	*net.UDPConn
+	drops uint32 // of the kernel's, how many are sealed
+}
+
+func listenUDP(address string) (adapter, string, error) {
+	if address == ":" {
+		return nil, "", errNoPort
+	}
+	c, err := net.ListenPacket("udp", Loopback(address))
+	if err != nil {
+		return nil, "", err
+	}
+	u := &udpSyslog{UDPConn: c.(*net.UDPConn)}
+	u.SetReadBuffer(4 << 20) // or as much as net.core.rmem_max allows
+	return u, "udp://" + c.LocalAddr().String(), nil
+}
+
+func (u *udpSyslog) run(stop context.Context, out *sink) error {
+	reading, done := context.WithCancel(context.Background())
+	counted := make(chan struct{})
+	go func() {
+		defer close(counted)
+		for more := true; more; {
+			more = pause(reading, time.Second)
+			if err := u.sealDrops(out); err != nil {
+				out.log.Warn("datagrams that the kernel drops will not be counted", "error", err)
+				return
+			}
+		}
+	}()
+	err := receive(stop, u, 1<<16, dropEverything, func(message []byte) {
+		if _, err := out.input.Append(message); err != nil {
+			out.warnRefused(err) // Append has counted it
+		} else {
+			out.flushFor(message)
+		}
+	})
+	done()
+	<-counted
+	return err
+}
+
+// dropEverything attaches a filter that passes nothing. The kernel counts what it drops.
+func dropEverything(fd int) error {
+	filter := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &filter)
+}
+
+// sealDrops asks the kernel for its count. The better known SO_RXQ_OVFL reports
+// it only with the next datagram, and after a burst there may be none.
+func (u *udpSyslog) sealDrops(out *sink) error {
+	raw, err := u.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var info [unix.SK_MEMINFO_VARS]uint32
+	var errno syscall.Errno
+	size := uint32(unsafe.Sizeof(info))
+	raw.Control(func(fd uintptr) {
+		_, _, errno = unix.Syscall6(unix.SYS_GETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_MEMINFO,
+			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	})
+	if errno != 0 {
+		return fmt.Errorf("SO_MEMINFO: %w", errno)
+	}
+	if n := info[unix.SK_MEMINFO_DROPS] - u.drops; n > 0 {
+		u.drops += n
+		out.input.Report(emitter.SourceDropped, uint64(n))
+		out.refuse(int(n), refusal("the kernel dropped datagrams: raise net.core.rmem_max, or use TCP or RELP"))
+	}
+	return nil
+}

@@ -1,0 +1,210 @@
+package input
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+const (
+	maxBody   = 16 << 20 // as sent, and again once unzipped
+	maxBodies = 8        // that one listener holds at once
+
+	// stallTime is how long an entry may stay unsaved before clients are told to
+	// come back later. It is half of what OpenTelemetry's exporters wait.
+	stallTime = 5 * time.Second
+)
+
+// A rejection is an answer other than 200.
+type rejection struct {
+	status  int
+	message string
+}
+
+func (r rejection) Error() string { return r.message }
+
+func (r rejection) temporary() bool {
+	return r.status == http.StatusTooManyRequests || r.status == http.StatusServiceUnavailable
+}
+
+var (
+	errBusy     = rejection{http.StatusTooManyRequests, "the emitter is behind, and took nothing of this request: send it again later"}
+	errNotSaved = rejection{http.StatusServiceUnavailable, "not saved in time: send it again later, which may repeat some entries"}
+	errBodySize = rejection{http.StatusRequestEntityTooLarge, "the request is too large, and nothing of it was taken: send fewer entries at a time"}
+	errLineSize = rejection{http.StatusRequestEntityTooLarge, errTooLarge.Error() + ". Nothing of this request was taken"}
+)
+
+// An httpFormat is what differs between the inputs over HTTP.
+type httpFormat interface {
+	// lines turns a body into entries, one on each line, and says whether the flush rule picks any.
+	lines(r *http.Request, body []byte, rule *Rule) (lines []byte, flush bool, err error)
+	// answer writes the response. problem is empty with status 200.
+	answer(w http.ResponseWriter, r *http.Request, status int, problem string)
+}
+
+// web answers 200 only once every entry of a request is saved (P1).
+type web struct {
+	net.Listener
+	route  string
+	format httpFormat
+	bodies chan struct{}
+}
+
+func listenHTTP(address, route string, format httpFormat) (adapter, string, error) {
+	l, err := listenTCP(address)
+	if err != nil {
+		return nil, "", err
+	}
+	return &web{l, route, format, make(chan struct{}, maxBodies)}, "http://" + l.Addr().String(), nil
+}
+
+func (h *web) run(stop context.Context, out *sink) error {
+	mux := http.NewServeMux()
+	mux.HandleFunc(h.route, func(w http.ResponseWriter, r *http.Request) { h.handle(w, r, out) })
+	server := &http.Server{
+		Handler:           mux,
+		BaseContext:       func(net.Listener) context.Context { return out.abort },
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          slog.NewLogLogger(out.log.Handler(), slog.LevelDebug),
+	}
+	defer server.Close()
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(h.Listener) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-stop.Done():
+	}
+	// Requests under way get their answer, unless their client is too slow.
+	finishing, cancel := context.WithTimeout(out.abort, StopTime)
+	defer cancel()
+	server.Shutdown(finishing)
+	return nil
+}
+
+func (h *web) handle(w http.ResponseWriter, r *http.Request, out *sink) {
+	client := http.NewResponseController(w)
+	client.SetReadDeadline(time.Now().Add(answerTimeout))
+	last, err := h.take(w, r, out)
+	if last != nil {
+		client.SetReadDeadline(time.Time{}) // or it would cancel the request
+		ctx, cancel := out.untilStalled(r.Context())
+		defer cancel()
+		if _, err = out.host.Wait(ctx, *last); err != nil {
+			err = errNotSaved
+		}
+	}
+	no := rejection{status: http.StatusOK}
+	if err != nil && !errors.As(err, &no) {
+		no = rejection{http.StatusBadRequest, "nothing of this request was taken: " + err.Error()}
+	}
+	if no.temporary() {
+		w.Header().Set("Retry-After", "2")
+	} else if err != nil {
+		out.refuse(1, err) // the client will drop it, and how many entries it held is not known
+	}
+	client.SetWriteDeadline(time.Now().Add(answerTimeout))
+	h.format.answer(w, r, no.status, no.message)
+}
+
+// take hands a request's entries over. If all went in, it returns the last.
+func (h *web) take(w http.ResponseWriter, r *http.Request, out *sink) (last *emitter.Mark, err error) {
+	// During an outage, each retry would add another copy to the spool.
+	if out.stalled() {
+		return nil, errBusy
+	}
+	select {
+	case h.bodies <- struct{}{}:
+		defer func() { <-h.bodies }()
+	case <-time.After(stallTime):
+		return nil, errBusy
+	}
+	body, err := readBody(w, r)
+	defer clear(body)
+	if err != nil {
+		return nil, err
+	}
+	lines, flush, err := h.format.lines(r, body, &out.rule)
+	defer clear(lines)
+	if err != nil || len(lines) == 0 {
+		return nil, err
+	}
+	entries := bytes.TrimSuffix(lines, newline)
+	for entry := range bytes.SplitSeq(entries, newline) {
+		if len(entry) > chain.MaxEntry {
+			return nil, errLineSize
+		}
+	}
+	ctx, cancel := out.untilStalled(r.Context())
+	defer cancel()
+	var mark emitter.Mark
+	for entry := range bytes.SplitSeq(entries, newline) {
+		if mark, err = out.put(ctx, entry); err != nil {
+			return nil, errNotSaved
+		}
+	}
+	if flush {
+		out.host.Flush()
+	}
+	return &mark, nil
+}
+
+var newline = []byte{'\n'}
+
+// readBody returns what it has read also with an error, to be wiped.
+func readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+	var body io.Reader = http.MaxBytesReader(w, r.Body, maxBody)
+	switch r.Header.Get("Content-Encoding") {
+	case "", "identity":
+	case "gzip":
+		var err error
+		if body, err = gzip.NewReader(body); err != nil {
+			return nil, err
+		}
+	default:
+		return nil, rejection{http.StatusUnsupportedMediaType, "Content-Encoding must be gzip or absent"}
+	}
+	in := newScanner(body, 16<<10)
+	b := in.peek(maxBody + 1)
+	if len(b) > maxBody || errors.As(in.err, new(*http.MaxBytesError)) {
+		return in.buf, errBodySize
+	}
+	if in.err != io.EOF {
+		return b, fmt.Errorf("reading its body: %w", in.err)
+	}
+	return b, nil
+}
+
+// jsonLines takes each line of a body as an entry. A line that is not JSON is kept all the same.
+type jsonLines struct{}
+
+func listenLines(address string) (adapter, string, error) {
+	return listenHTTP(address, "POST /", jsonLines{})
+}
+
+func (jsonLines) lines(r *http.Request, body []byte, _ *Rule) ([]byte, bool, error) {
+	// Any web page can make a browser on this host post to loopback. Browsers
+	// then send an Origin, and log shippers never do.
+	if r.Header.Get("Origin") != "" {
+		return nil, false, rejection{http.StatusForbidden, "requests from web pages are not taken"}
+	}
+	return body, false, nil
+}
+
+func (jsonLines) answer(w http.ResponseWriter, _ *http.Request, status int, problem string) {
+	if status != http.StatusOK {
+		http.Error(w, problem, status)
+	}
+}

@@ -1,0 +1,162 @@
+package input
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+const (
+	// relpWindow bounds the unanswered commands of a connection. Beyond it, it is not read.
+	relpWindow = 8192
+	// answerTimeout is how long a client may leave an answer unread.
+	answerTimeout = 30 * time.Second
+
+	relpOK     = "200 OK"
+	relpOffers = relpOK + "\nrelp_version=0\nrelp_software=shardwitness\ncommands=syslog"
+)
+
+var errNotRELP = errors.New("this is not RELP: for plain syslog, listen with --syslog")
+
+func listenRELP(address string) (adapter, string, error) { return listenStreams(address, serveRELP) }
+
+// A relpFrame is "number command length[ data]\n".
+type relpFrame struct {
+	number  int
+	command string
+	data    []byte
+}
+
+// relpFrame returns the next frame. With errTooLarge it lacks only its data.
+func (s *scanner) relpFrame() (f relpFrame, err error) {
+	number, end := s.number(0)
+	if end == 0 || !s.has(end, ' ') {
+		return f, s.notRELP()
+	}
+	start := end + 1
+	for end = start; !s.has(end, ' '); end++ {
+		if end-start == 32 {
+			return f, s.notRELP()
+		}
+	}
+	f = relpFrame{number: number, command: string(s.peek(end)[start:])}
+	start = end + 1
+	length, end := s.number(start)
+	if s.has(end, ' ') {
+		end++
+	} else if length > 0 || end == start {
+		return f, s.notRELP()
+	}
+	if length > chain.MaxEntry {
+		s.skip(end + length + 1)
+		return f, errTooLarge
+	}
+	if !s.has(end+length, '\n') {
+		return f, s.notRELP()
+	}
+	f.data = s.take(end + length + 1)[end : end+length]
+	return f, nil
+}
+
+// notRELP tells a stream that is wrong from one that has merely ended.
+func (s *scanner) notRELP() error {
+	if s.err != nil {
+		return s.err
+	}
+	return errNotRELP
+}
+
+// A relpAnswer is owed to the client, and is due once the entry, if any, is saved.
+type relpAnswer struct {
+	number int
+	text   string
+	entry  *emitter.Mark
+}
+
+// serveRELP answers a message only once it is saved (P1). Whatever is left
+// unanswered, the client sends again on its next connection.
+func serveRELP(stop context.Context, c net.Conn, out *sink) {
+	session, hangUp := context.WithCancel(out.abort)
+	defer hangUp()
+	owed := make(chan relpAnswer, relpWindow)
+	go func() {
+		defer close(owed)
+		err := readRELP(session, stop, c, out, owed)
+		if err == errNotRELP {
+			out.refuse(1, err)
+		}
+		if err != nil && stop.Err() == nil {
+			// The client is gone or confused. During an outage its connections
+			// would otherwise pile up here, waiting to be answered.
+			time.AfterFunc(stallTime, hangUp)
+		}
+	}()
+	if answerRELP(session, c, out, owed) == nil {
+		io.WriteString(c, "0 serverclose 0\n")
+		// Closing with commands unread resets the connection, which can take
+		// the last answers with it.
+		c.SetReadDeadline(time.Now().Add(grace))
+		in := newScanner(c, 4<<10)
+		for in.fill() {
+			in.take(in.buffered())
+		}
+	}
+	hangUp()
+	c.Close()
+	for range owed {
+	}
+}
+
+func readRELP(session, stop context.Context, c net.Conn, out *sink, owed chan<- relpAnswer) error {
+	in := newScanner(c, 16<<10)
+	defer in.wipe()
+	for stop.Err() == nil {
+		f, err := in.relpFrame()
+		answer := relpAnswer{number: f.number, text: relpOK}
+		switch {
+		case err == errTooLarge:
+			out.refuse(1, err)
+			answer.text = "500 the message is larger than 1 MiB"
+		case err != nil:
+			return err
+		case f.command == "syslog":
+			mark, err := out.put(session, f.data)
+			if err != nil {
+				return err
+			}
+			answer.entry = &mark
+		case f.command == "open":
+			answer.text = relpOffers
+		case f.command == "close":
+			owed <- answer
+			return nil
+		default:
+			answer.text = "500 only open, syslog and close are supported"
+		}
+		owed <- answer
+	}
+	return nil
+}
+
+func answerRELP(session context.Context, c net.Conn, out *sink, owed <-chan relpAnswer) error {
+	var frame []byte
+	for answer := range owed {
+		if answer.entry != nil {
+			if _, err := out.host.Wait(session, *answer.entry); err != nil {
+				return err
+			}
+		}
+		frame = fmt.Appendf(frame[:0], "%d rsp %d %s\n", answer.number, len(answer.text), answer.text)
+		c.SetWriteDeadline(time.Now().Add(answerTimeout))
+		if _, err := c.Write(frame); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,192 @@
+package input
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+const refused = "(refused)"
+
+var largest = strings.Repeat("x", chain.MaxEntry)
+
+// scan collects what next yields, and checks that the scanner has kept none of it.
+func scan(t *testing.T, r io.Reader, next func(*scanner) ([]byte, error)) (got []string) {
+	in := newScanner(r, 16)
+	for {
+		entry, err := next(in)
+		if errors.As(err, new(refusal)) {
+			got = append(got, refused)
+		} else if err == nil {
+			got = append(got, string(entry))
+		} else {
+			break
+		}
+	}
+	if len(bytes.Trim(in.buf[:in.start], "\x00"))+len(bytes.Trim(in.buf[in.stop:], "\x00")) > 0 {
+		t.Errorf("bytes that were handed over are still in the buffer")
+	}
+	return got
+}
+
+type scanCase struct {
+	name, input string
+	want        []string
+}
+
+func testScanner(t *testing.T, next func(*scanner) ([]byte, error), cases []scanCase) {
+	for _, c := range cases {
+		for _, shape := range []func(io.Reader) io.Reader{iotest.HalfReader, iotest.DataErrReader, iotest.OneByteReader} {
+			if got := scan(t, shape(strings.NewReader(c.input)), next); !slices.Equal(got, c.want) {
+				t.Errorf("%s: got %.40q, want %.40q", c.name, got, c.want)
+			}
+			if len(c.input) > 1000 {
+				break
+			}
+		}
+	}
+}
+
+func TestLines(t *testing.T) {
+	testScanner(t, (*scanner).line, []scanCase{
+		{"nothing", "", nil},
+		{"odd bytes", "a\r\n\n\x00\xff\nlast", []string{"a\r", "", "\x00\xff", "last"}},
+		{"the largest", largest + "\n" + largest, []string{largest, largest}},
+		{"one byte more", "a\n" + largest + "y\nb\n", []string{"a", refused, "b"}},
+		{"far more", largest + largest + largest + "\nb", []string{refused, "b"}},
+		{"oversize at the end", "a\n" + largest + "y", []string{"a", refused}},
+	})
+}
+
+func TestBrokenStreamYieldsNoPartOfALine(t *testing.T) {
+	r := io.MultiReader(strings.NewReader("whole\nhal"), iotest.ErrReader(errStopped))
+	if got := scan(t, r, (*scanner).line); !slices.Equal(got, []string{"whole", refused}) {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestSyslogFraming(t *testing.T) {
+	testScanner(t, (*scanner).syslogMessage, []scanCase{
+		{"both, mixed", "<1>a\n6 <2>b\nc4 <3>d<4>e\r\n", []string{"<1>a", "<2>b\nc", "<3>d", "<4>e\r"}},
+		{"a stray number", "404 not found\n7\n0 <\n<1>a\n", []string{"404 not found", "7", "0 <", "<1>a"}},
+		{"a count that is no count", "12345678901234567890 <1>a\n", []string{"12345678901234567890 <1>a"}},
+		{"a short frame", "50 <1>a", []string{"50 <1>a"}},
+		{"the largest", "1048576 <" + largest[1:], []string{"<" + largest[1:]}},
+		{"oversize", "1048577 <" + largest + "<1>a\n", []string{refused, "<1>a"}},
+	})
+}
+
+func relpText(in *scanner) ([]byte, error) {
+	f, err := in.relpFrame()
+	return fmt.Appendf(nil, "%d/%s/%s", f.number, f.command, f.data), err
+}
+
+func TestRELPFraming(t *testing.T) {
+	testScanner(t, relpText, []scanCase{
+		{"a session", "1 open 3 a=b\n2 syslog 3 a\nb\n3 syslog 0\n4 close 0 \n", []string{"1/open/a=b", "2/syslog/a\nb", "3/syslog/", "4/close/"}},
+		{"oversize", "1 syslog 1048577 y" + largest + "\n2 close 0\n", []string{refused, "2/close/"}},
+		{"a wrong length", "1 syslog 1 ab\n2 close 0\n", nil},
+		{"cut short", "1 syslog 5 ab", nil},
+		{"plain syslog", "<13>hello\n", nil},
+	})
+}
+
+func TestRule(t *testing.T) {
+	rule, err := ParseRule([]string{"auth", "kern.warning", "*.crit"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for entry, want := range map[string]bool{
+		"<39>auth.debug": true, "<4>kern.warning": true, "<5>kern.notice": false, "<186>local7.crit": true, "<187>": false,
+		"<999>": false, "<>": false, "<4": false, "4>": false, "": false,
+	} {
+		if rule.matchesSyslog([]byte(entry)) != want {
+			t.Errorf("%q: want %v", entry, want)
+		}
+	}
+	if !rule.matchesOTLP(21) || rule.matchesOTLP(17) || rule.matchesOTLP(0) {
+		t.Error("*.crit should pick OpenTelemetry's FATAL, and not ERROR")
+	}
+	for _, bad := range []string{"oauth", "auth.loud", ""} {
+		if _, err := ParseRule([]string{bad}); err == nil {
+			t.Errorf("%q was accepted", bad)
+		}
+	}
+}
+
+func TestListenersDefaultToLoopback(t *testing.T) {
+	for address, want := range map[string]string{"514": "127.0.0.1:514", ":514": "127.0.0.1:514", "0.0.0.0:514": "0.0.0.0:514", "[::]:514": "[::]:514"} {
+		if got := Loopback(address); got != want {
+			t.Errorf("%s became %s", address, got)
+		}
+	}
+	for _, c := range []Config{{RELP: []string{""}}, {OTLP: []string{":"}}, {Syslog: []string{"udp://:"}}, {Syslog: []string{"udp://"}}} {
+		if s, err := Open(c); err == nil {
+			s.Close()
+			t.Errorf("%+v was accepted", c)
+		}
+	}
+}
+
+func FuzzLines(f *testing.F) {
+	f.Add([]byte("a\r\n\nsomething longer than the buffer\nb"))
+	fuzz.Run(f, func(t *testing.T, b []byte) {
+		got := strings.Join(scan(t, iotest.HalfReader(bytes.NewReader(b)), (*scanner).line), "\n")
+		if len(b) <= chain.MaxEntry && got != strings.TrimSuffix(string(b), "\n") {
+			t.Errorf("got %q", got)
+		}
+	})
+}
+
+// fuzzFraming checks that how bytes are split over packets changes nothing.
+func fuzzFraming(f *testing.F, seed string, next func(*scanner) ([]byte, error)) {
+	f.Add([]byte(seed))
+	fuzz.Run(f, func(t *testing.T, b []byte) {
+		whole, dripped := scan(t, bytes.NewReader(b), next), scan(t, iotest.OneByteReader(bytes.NewReader(b)), next)
+		if !slices.Equal(whole, dripped) {
+			t.Errorf("%q at once, %q byte by byte", whole, dripped)
+		}
+	})
+}
+
+func FuzzSyslog(f *testing.F) { fuzzFraming(f, "<1>a\n6 <2>b\nc9999999 <", (*scanner).syslogMessage) }
+func FuzzRELP(f *testing.F)   { fuzzFraming(f, "1 open 3 a=b\n2 syslog 1 a\n3 close 0\n", relpText) }
+
+func FuzzSmallDecoders(f *testing.F) {
+	f.Add([]byte(`{"__CURSOR":"s=1","PRIORITY":["3","4"],"SYSLOG_FACILITY":"-4"}`))
+	f.Add([]byte(`{"__CURSOR":"s=1","PRIORITY":[` + strings.Repeat("0,", 20_000) + `0]}`))
+	f.Add([]byte("<191>"))
+	f.Add([]byte("AAEC\n"))
+	f.Add(place{}.after(0, []byte("line\n"), 1, 1).coarse().encode())
+	rule, _ := ParseRule([]string{"*.err"})
+	fuzz.Run(f, func(t *testing.T, b []byte) {
+		_, facility, severity, _ := parseJournal(b)
+		rule.matches(facility, severity)
+		rule.matchesSyslog(b)
+		(&base64Lines{in: newScanner(bytes.NewReader(b), 16)}).next()
+		if p, err := decodePosition(b); err == nil && !bytes.Equal(p.encode(), b) {
+			t.Error("a position does not encode to what it was decoded from")
+		}
+	})
+}
+
+func BenchmarkLines(b *testing.B) {
+	const lines = 10_000
+	text := strings.Repeat(largest[:299]+"\n", lines)
+	b.SetBytes(int64(len(text)))
+	for b.Loop() {
+		in := newScanner(strings.NewReader(text), 64<<10)
+		for range lines {
+			in.line()
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*lines), "ns/line")
+}

@@ -1,0 +1,113 @@
+package input
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"io"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+// grace is how long a writer gets to finish what it was sending when the inputs are stopped.
+const grace = 500 * time.Millisecond
+
+var errStopped = errors.New("stopped")
+
+// stdin takes each line of a stream as an entry.
+type stdin struct {
+	r      io.Reader
+	base64 bool
+
+	stop     context.Context
+	pipe     *pipe // r, if it may have to be waited for
+	midLine  bool
+	deadline time.Time                 // for finishing a line, once stopped
+	readAt   atomic.Pointer[time.Time] // of the lines that are being handed over; nil between them
+}
+
+func (s *stdin) run(stop context.Context, out *sink) (err error) {
+	defer s.readAt.Store(nil)
+	s.stop = stop
+	if s.pipe, err = openPipe(s.r); err != nil {
+		return err
+	} else if s.pipe != nil {
+		s.r = s.pipe
+		defer s.pipe.Close()
+		defer context.AfterFunc(stop, func() { s.pipe.SetReadDeadline(time.Now()) })()
+	}
+	in := newScanner(s, 64<<10)
+	next := in.line
+	if s.base64 {
+		lines := &base64Lines{in: in}
+		defer lines.wipe()
+		next = lines.next
+	}
+	if err := out.drain(in, next); err != io.EOF && err != errStopped {
+		return err
+	}
+	return nil
+}
+
+func (s *stdin) waiting() time.Duration {
+	if at := s.readAt.Load(); at != nil {
+		return time.Since(*at)
+	}
+	return 0
+}
+
+// Read never leaves a read in flight, whose bytes a stop would lose. Once
+// stopped, it goes byte by byte to the end of the line, so that whoever reads
+// the pipe next starts with a whole one.
+func (s *stdin) Read(p []byte) (int, error) {
+	s.readAt.Store(nil)
+	for {
+		if s.stop.Err() != nil {
+			if s.deadline.IsZero() {
+				s.deadline = time.Now().Add(grace)
+			}
+			if !s.midLine || time.Now().After(s.deadline) {
+				return 0, errStopped
+			}
+			if p = p[:1]; s.pipe != nil {
+				s.pipe.SetReadDeadline(s.deadline)
+			}
+		}
+		n, err := s.r.Read(p)
+		if n > 0 {
+			s.midLine = p[n-1] != '\n'
+			s.readAt.Store(new(time.Now()))
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return n, err
+		}
+	}
+}
+
+// base64Lines decodes entries that may hold newlines.
+type base64Lines struct {
+	in    *scanner
+	entry []byte
+}
+
+func (b *base64Lines) wipe() { clear(b.entry) }
+
+func (b *base64Lines) next() ([]byte, error) {
+	b.wipe()
+	line, err := b.in.lineOf(base64.StdEncoding.EncodedLen(chain.MaxEntry) + len("\r"))
+	if err != nil {
+		return nil, err
+	}
+	b.entry = append(b.entry[:0], make([]byte, base64.StdEncoding.DecodedLen(len(line)))...)
+	n, err := base64.StdEncoding.Decode(b.entry, line)
+	if err != nil {
+		return nil, refusal("a line is not standard, padded base64")
+	}
+	if n > chain.MaxEntry {
+		return nil, errTooLarge
+	}
+	return b.entry[:n], nil
+}

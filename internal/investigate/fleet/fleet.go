@@ -1,0 +1,171 @@
+// Package fleet audits or rebuilds many hosts side by side, and sums them up.
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// Bounds on the findings that a summary keeps of one host. The rest are counted.
+const (
+	maxDeciding = 100 // also of stops, and of troubles with inputs
+	maxRemarks  = 3   // of each other kind
+)
+
+const sayUnsaved = "a server showed a checkpoint that this host signed, and seven hold nothing of it: it was never saved, or all of it is lost"
+
+// A Round goes through some hosts.
+type Round struct {
+	Investigator *rebuild.Investigator
+	Hosts        []string // none means all that the grant covers
+	Jobs         int      // hosts at a time
+	// Progress is called after each host, by one goroutine at a time.
+	Progress func(done, total int)
+}
+
+// A Summary is the outcome of a round.
+type Summary struct {
+	Verdict rebuild.Verdict         `json:"verdict"` // the worst
+	Tally   map[rebuild.Verdict]int `json:"hosts_by_verdict"`
+	Entries uint64                  `json:"entries"`
+	// Reserved counts the hosts that were not always recording, or had trouble with an input.
+	Reserved int `json:"hosts_not_always_recording"`
+	// Unlisted means that all hosts were asked for, and too few servers listed theirs.
+	Unlisted bool              `json:"hosts_may_be_missing"`
+	Unknown  []string          `json:"unknown_hosts,omitempty"` // named, and held by no server
+	Kept     int               `json:"kept_from_before,omitzero"`
+	Reports  []*rebuild.Report `json:"hosts"` // by name, and abridged
+}
+
+// NoHostsError is for a census that seven servers completed, and that is empty. An
+// empty answer with exit code 0 would pass for a fleet in which nothing is wrong.
+func NoHostsError(investigator *rebuild.Investigator) error {
+	return fmt.Errorf("no server holds a host that the grant covers, which is %.200q: check the grant, and that the hosts have emitted",
+		strings.Join(investigator.Patterns(), " "))
+}
+
+// Audit audits each host for a period.
+func (r Round) Audit(ctx context.Context, since, until time.Time) (*Summary, error) {
+	return r.run(ctx, nil, func(ctx context.Context, host string) (*rebuild.Report, error) {
+		return r.Investigator.Audit(ctx, host, since, until)
+	})
+}
+
+// run examines every host. Known hosts count among all, whether or not servers still list them.
+func (r Round) run(ctx context.Context, known []string, examine func(context.Context, string) (*rebuild.Report, error)) (*Summary, error) {
+	s := &Summary{Verdict: rebuild.Intact, Tally: map[rebuild.Verdict]int{}, Reports: []*rebuild.Report{}}
+	hosts := slices.Clone(r.Hosts)
+	if len(hosts) == 0 {
+		census, err := r.Investigator.Hosts(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if hosts, s.Unlisted = known, !census.Complete; s.Unlisted {
+			s.Verdict = rebuild.Incomplete
+		}
+		for _, head := range census.Heads {
+			hosts = append(hosts, head.Host)
+		}
+	}
+	slices.Sort(hosts)
+	if hosts = slices.Compact(hosts); len(hosts) == 0 && !s.Unlisted {
+		return nil, NoHostsError(r.Investigator)
+	}
+	reports, err := r.each(ctx, hosts, examine)
+	if err != nil {
+		return nil, err
+	}
+	for i, report := range reports {
+		if report == nil && len(r.Hosts) > 0 {
+			s.Unknown = append(s.Unknown, hosts[i])
+			continue
+		} else if report == nil {
+			report = standIn(hosts[i], rebuild.OpenEnd, sayUnsaved)
+		}
+		s.Verdict, s.Entries, s.Reports = s.Verdict.Worse(report.Verdict), s.Entries+report.Entries, append(s.Reports, report)
+		s.Tally[report.Verdict]++
+		if missedSomething(report) {
+			s.Reserved++
+		}
+	}
+	return s, nil
+}
+
+// missedSomething reports whether a host's own record says that it is not all that was logged (R25).
+func missedSomething(r *rebuild.Report) bool {
+	return r.NotRecording != rebuild.Interruptions{} || r.Count(rebuild.Source) > 0
+}
+
+// each returns the hosts' reports, with nil for one that is unknown.
+func (r Round) each(ctx context.Context, hosts []string, examine func(context.Context, string) (*rebuild.Report, error)) ([]*rebuild.Report, error) {
+	for _, host := range hosts {
+		if err := trust.CheckName(host); err != nil { // names become paths
+			return nil, err
+		}
+	}
+	r.Investigator.Among = min(r.Jobs, len(hosts))
+	group, working := errgroup.WithContext(ctx)
+	group.SetLimit(r.Jobs)
+	var mu sync.Mutex
+	reports, done := make([]*rebuild.Report, len(hosts)), 0
+	for i := 0; i < len(hosts) && working.Err() == nil; i++ {
+		group.Go(func() error {
+			report, err := examine(working, hosts[i])
+			if err == nil {
+				reports[i] = abridge(report)
+			} else if !errors.Is(err, rebuild.ErrUnknownHost) {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			done++
+			r.Progress(done, len(hosts))
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return reports, context.Cause(ctx)
+}
+
+// standIn is the report of something that could not be examined.
+func standIn(name string, kind rebuild.Kind, detail string) *rebuild.Report {
+	return &rebuild.Report{Host: name, Verdict: kind.Verdict(), Findings: []rebuild.Finding{{Kind: kind, Detail: detail}}, Lives: []rebuild.Life{}, Rebuilt: time.Now().UTC()}
+}
+
+func mostKept(kind rebuild.Kind) int {
+	if kind.Verdict() != rebuild.Intact || kind == rebuild.Stopped || kind == rebuild.Source {
+		return maxDeciding
+	}
+	return maxRemarks
+}
+
+// abridge bounds a report, so that tens of thousands fit into memory. The bound is
+// for each kind, so a long row of crashes cannot push out a gap.
+func abridge(r *rebuild.Report) *rebuild.Report {
+	kept, counts := []rebuild.Finding{}, map[rebuild.Kind]int{}
+	for _, f := range r.Findings {
+		counts[f.Kind]++
+		if counts[f.Kind] <= mostKept(f.Kind) {
+			kept = append(kept, f)
+			continue
+		}
+		if r.Omitted == nil {
+			r.Omitted = map[rebuild.Kind]uint64{}
+		}
+		r.Omitted[f.Kind]++
+	}
+	r.Findings, r.Servers = kept, nil
+	return r
+}

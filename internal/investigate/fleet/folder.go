@@ -1,0 +1,150 @@
+package fleet
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/investigate/report"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// What a folder holds. A host is written under partialDir and moved to hostsDir
+// once it is whole and synced, so a crash leaves it either done or not begun.
+const (
+	SummaryPage = "summary.html"
+	summaryFile = "summary.json"
+	orderFile   = "order.json"
+	hostsDir    = "hosts"
+	partialDir  = "partial"
+	earlierDir  = "earlier"
+)
+
+const sayUnlisted = "fewer than seven servers listed their hosts, so there may be more: try again when more are up"
+
+// An Order says what to write of each host.
+type Order struct {
+	Request  rebuild.Request // its ranges, and the receipts of any number of hosts
+	Format   string
+	Evidence bool
+}
+
+type folder struct {
+	Order
+	dir          string
+	investigator *rebuild.Investigator
+	receipts     map[string][]*chain.LastSaved
+	kept         atomic.Int64
+}
+
+// Rebuild writes each host into dir, and then the summary. It resumes where an
+// earlier round with the same order ended, however it ended.
+func (r Round) Rebuild(ctx context.Context, dir string, order Order) (*Summary, error) {
+	receipts, err := chain.ParseReceiptsFile(order.Request.Receipts)
+	if err != nil {
+		return nil, err
+	} else if order.Request.Receipts != nil && len(receipts) == 0 {
+		return nil, errors.New("found no receipts: join the receipts.pem files from the hosts' identity folders")
+	}
+	f := &folder{Order: order, dir: dir, investigator: r.Investigator, receipts: receipts}
+	if err := durable.OS.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	lock, err := durable.OS.Lock(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	known, err := f.prepare()
+	if err != nil {
+		return nil, err
+	}
+	s, err := r.run(ctx, slices.AppendSeq(known, maps.Keys(receipts)), f.host)
+	if err != nil {
+		return nil, err
+	}
+	s.Kept = int(f.kept.Load())
+	return s, f.summarize(s)
+}
+
+func (f *folder) path(names ...string) string { return filepath.Join(f.dir, filepath.Join(names...)) }
+
+// prepare claims the folder, clears away what is unfinished, and returns the hosts in it.
+func (f *folder) prepare() (hosts []string, err error) {
+	if err := f.claim(); err != nil {
+		return nil, err
+	}
+	for _, stale := range []string{summaryFile, SummaryPage, partialDir} {
+		err = errors.Join(err, os.RemoveAll(f.path(stale)))
+	}
+	if err = errors.Join(err, durable.OS.MkdirAll(f.path(hostsDir))); err != nil {
+		return nil, err
+	}
+	return durable.OS.List(f.path(hostsDir))
+}
+
+// claim sees to it that one summary never mixes the answers to different questions.
+func (f *folder) claim() error {
+	req := f.Request
+	want := encode(struct {
+		Authority string    `json:"authority"`
+		Life      uint32    `json:"life,omitzero"`
+		From      uint64    `json:"from,omitzero"`
+		To        uint64    `json:"to,omitzero"`
+		Since     time.Time `json:"since,omitzero"`
+		Until     time.Time `json:"until,omitzero"`
+		Format    string    `json:"format"`
+		Evidence  bool      `json:"evidence"`
+		Receipts  string    `json:"receipts_sha256"`
+	}{f.investigator.Authority(), req.Life, req.From, req.To, req.Since.UTC(), req.Until.UTC(), f.Format, f.Evidence, fmt.Sprintf("%x", sha256.Sum256(req.Receipts))})
+	got, err := os.ReadFile(f.path(orderFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		names, err := durable.OS.List(f.dir)
+		if slices.ContainsFunc([]string{summaryFile, SummaryPage, hostsDir, partialDir}, func(ours string) bool { return slices.Contains(names, ours) }) {
+			return fmt.Errorf("%s holds files that a rebuild would replace: choose another folder", f.dir)
+		}
+		return cmp.Or(err, durable.WriteFile(durable.OS, f.path(orderFile), want))
+	}
+	if err == nil && !bytes.Equal(got, want) {
+		return fmt.Errorf("%s was begun with another cluster, life, range, format, evidence or receipts: repeat those in its %s, or choose another folder", f.dir, orderFile)
+	}
+	return err
+}
+
+func (f *folder) summarize(s *Summary) error {
+	reports := slices.Clip(s.Reports)
+	if s.Unlisted {
+		reports = append(reports, standIn("(other hosts)", rebuild.Unavailable, sayUnlisted))
+	}
+	for _, host := range s.Unknown {
+		reports = append(reports, standIn(host, rebuild.Unavailable, rebuild.ErrUnknownHost.Error()))
+	}
+	var page bytes.Buffer
+	if err := errors.Join(report.WriteHTML(&page, reports...), os.RemoveAll(f.path(partialDir)), durable.OS.SyncDir(f.path(hostsDir))); err != nil {
+		return err
+	}
+	return errors.Join(durable.WriteFile(durable.OS, f.path(SummaryPage), page.Bytes()), durable.WriteFile(durable.OS, f.path(summaryFile), encode(s)))
+}
+
+// encode is for this package's own values, which always have an encoding.
+func encode(value any) []byte {
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false) // or a search of the reports for "<" or "&" would miss it
+	encoder.Encode(value)
+	return text.Bytes()
+}

@@ -1,0 +1,211 @@
+package gather
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/judge"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+const patience = 10 * time.Second
+
+// A stream is what a host has sealed: one entry in each epoch. These tests are about
+// minutes and hours, so its servers answer from memory, on the clock of synctest.
+// test/attack has real ones.
+type stream struct {
+	*fixture.Host
+	epochs []sealed
+}
+
+type sealed struct {
+	*chain.Checkpoint
+	keyShares [disperse.Servers]disperse.Secret
+	batch     *chain.Batch
+}
+
+// long takes seven chunks.
+var long = sync.OnceValue(func() *stream { return newStream(7 * chunkSize / epochCost) })
+
+func newStream(n int) *stream { return newLife(1, n) }
+
+func newLife(life uint32, n int) *stream { return newLifeIn(fixture.New(), life, n) }
+
+func newLifeIn(w *fixture.World, life uint32, n int) *stream {
+	s := &stream{Host: w.Enroll("web-1", life)}
+	for range n {
+		s.seal(chain.Turn, []byte("entry"))
+	}
+	return s
+}
+
+// seal begins an epoch with a batch of one entry.
+func (s *stream) seal(end chain.End, entry []byte) {
+	e := sealed{Checkpoint: s.Begin(), batch: s.Batch(end, entry)}
+	for server, id := range s.World.Servers {
+		var err error
+		if e.keyShares[server], _, err = e.Unwrap(server, id.Keys[0].Unwrap); err != nil {
+			panic(err)
+		}
+	}
+	s.epochs = append(s.epochs, e)
+}
+
+// A call is one question to one server.
+type call struct {
+	context.Context
+	*stream
+	server   int
+	question wire.Message
+	each     func(wire.Frame) error
+}
+
+// A conduct is how a server answers.
+type conduct func(*call) error
+
+func (c *call) send(answers ...wire.Message) error {
+	for _, m := range answers {
+		if err := cmp.Or(context.Cause(c), c.each(wire.Frame{Kind: m.Kind(), Body: m.Append(nil)})); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *call) statement(lives ...chain.Life) wire.Message {
+	m := &wire.Statement{Statement: chain.Statement{Question: c.question.(*wire.AskStatement).Question,
+		Server: uint8(c.server), ClusterVersion: 1, State: chain.Ready, Lives: lives}}
+	m.Sign(c.World.Cluster.ID(), c.World.Servers[c.server].Link())
+	return m
+}
+
+func (c *call) life() chain.Life {
+	all := chain.Range{First: 1, Last: c.epochs[len(c.epochs)-1].Epoch}
+	return chain.Life{Life: c.Stream().Life, Epochs: all, Start: 1, Touched: []chain.Range{all}}
+}
+
+// truth returns what a holder of the whole stream answers.
+func (c *call) truth() (answers []wire.Message) {
+	if c.question.Kind() == wire.KindAskStatement {
+		return []wire.Message{c.statement(c.life())}
+	}
+	for _, e := range c.epochs {
+		switch q := c.question.(type) {
+		case *wire.AskOutlines:
+			if q.Stream == c.Stream() && q.Epochs.Has(e.Epoch) {
+				m := &wire.Listed{Stream: q.Stream, Outline: chain.Outline{Epoch: e.Epoch}}
+				m.Outline.Add(e.Span())
+				m.Outline.Add(e.batch.Span())
+				answers = append(answers, m)
+			}
+		case *wire.Fetch:
+			if q.Stream == c.Stream() && q.Epochs.Has(e.Epoch) {
+				answers = append(answers, &wire.HeldCheckpoint{Checkpoint: e.Append(nil), KeyShare: &e.keyShares[c.server]},
+					&wire.HeldRun{Epoch: e.Epoch, Run: chain.AppendRun(nil, []chain.Share{fixture.ShareOf(e.batch, c.server)})})
+			}
+		}
+	}
+	return answers
+}
+
+func honest(c *call) error { return c.send(c.truth()...) }
+
+func down(*call) error { return errors.New("connection refused") }
+
+func empty(c *call) error {
+	if c.question.Kind() == wire.KindAskStatement {
+		return c.send(c.statement())
+	}
+	return nil
+}
+
+// on answers one kind of question in one way, and the others in another.
+func on(kind wire.Kind, these, others conduct) conduct {
+	return func(c *call) error {
+		if c.question.Kind() == kind {
+			return these(c)
+		}
+		return others(c)
+	}
+}
+
+func after(delay time.Duration, then conduct) conduct {
+	return func(c *call) error {
+		if err := sleep(c, delay); err != nil {
+			return err
+		}
+		return then(c)
+	}
+}
+
+// A trial is a rebuild: it is the client and the sink.
+type trial struct {
+	*stream
+	servers [disperse.Servers]conduct
+
+	took           time.Duration
+	entries, heard int
+}
+
+func (r *trial) Cluster() *trust.Cluster { return r.World.Cluster }
+
+func (r *trial) Ask(ctx context.Context, server int, question wire.Message, each func(wire.Frame) error) error {
+	if err := r.servers[server](&call{ctx, r.stream, server, question, each}); !errors.Is(err, wire.ErrEnough) {
+		return err
+	}
+	return nil
+}
+
+func (*trial) Begin(*trust.Cluster, chain.Question) error { return nil }
+func (*trial) Statement(*chain.Statement) error           { return nil }
+func (*trial) Passed(uint32) bool                         { return false }
+
+func (r *trial) Blank(b *judge.Blank) error {
+	r.heard = min(r.heard, b.Heard)
+	return nil
+}
+
+func (r *trial) Dossier(d *judge.Dossier) error {
+	_, entries, _ := d.Opened()
+	r.entries, r.heard = r.entries+entries, min(r.heard, d.Heard)
+	return nil
+}
+
+// A group is some servers that behave alike.
+type group struct {
+	n int
+	conduct
+}
+
+// rebuild gathers the whole stream, with the least room to work ahead, so that a
+// short one has as many steps in a row as a long one would.
+func (s *stream) rebuild(t *testing.T, groups ...group) *trial {
+	return s.rebuildWindow(t, chain.Whole, groups...)
+}
+
+func (s *stream) rebuildWindow(t *testing.T, window chain.Window, groups ...group) *trial {
+	r, next := &trial{stream: s, heard: disperse.Servers}, 0
+	for _, g := range groups {
+		for range g.n {
+			r.servers[next], next = g.conduct, next+1
+		}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		job := Job{Client: r, Host: "web-1", Window: window, Among: 32, Patience: patience, Expect: func(uint64) {}}
+		if _, err := Run(t.Context(), job, r); err != nil {
+			t.Error(err)
+		}
+		r.took = time.Since(began)
+	})
+	return r
+}

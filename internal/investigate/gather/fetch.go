@@ -1,0 +1,124 @@
+package gather
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/judge"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// maxCheckpoints is how many a server may offer for one epoch: twice what an honest one keeps.
+const maxCheckpoints = 2 * chain.MaxCandidates
+
+var (
+	errTooMuch = errors.New("more than one answer may hold")
+	errNoRoom  = errors.New("no room for it now")
+)
+
+// A fetch is one server's answer about some of a chunk's epochs.
+type fetch struct {
+	server   int
+	epochs   []*epoch
+	question *wire.Fetch
+	began    time.Time
+	taken    bool // by the chunk
+
+	// The rest belongs to the fetch's own goroutine until it is delivered.
+	account     *account
+	limit       int64 // of the account
+	state       chain.State
+	pieces      []piece
+	arena       judge.Arena
+	size        int64
+	checkpoints int
+	reached     uint32 // the epoch of the last frame
+	took        time.Duration
+	err         error
+}
+
+// A piece is a checkpoint or a run.
+type piece struct {
+	epoch      uint32
+	checkpoint bool
+	bytes      []byte
+	keyShare   *disperse.Secret
+}
+
+// run gets the answer, or as much of it as comes.
+func (f *fetch) run(ctx context.Context, l *life, p *page) {
+	f.state, _ = l.panel.state(ctx, f.server)
+	tryAgain(ctx, func() bool {
+		f.free()
+		f.arena = f.account.newArena()
+		f.err = l.asker.ask(ctx, f.server, f.question, f.receive)
+		l.noteTimeout(p, f.server, f.began, f.err)
+
+		// A server that gave no listing is probably down, and not worth a second try.
+		isUp := p.listings[f.server].Load().covers(p.epochs.First)
+		return isUp && mayPass(f.err) && !f.stoppedShort()
+	})
+	f.took = time.Since(f.began)
+}
+
+// stoppedShort reports whether the answer is good as far as it got, and the rest of it
+// should be asked for in smaller pieces. A thief may have made one of its epochs
+// long or slow to read, and that must not cost the others.
+func (f *fetch) stoppedShort() bool {
+	tooSlowForAll := errors.Is(f.err, errSlow) && len(f.epochs) > 1
+	return tooSlowForAll || errors.Is(f.err, errTooMuch) || errors.Is(f.err, errNoRoom)
+}
+
+func (f *fetch) receive(frame wire.Frame) error {
+	p, err := f.decode(frame)
+	if err != nil {
+		return err
+	}
+	f.reached = p.epoch
+	size := int64(max(len(p.bytes), minPiece))
+	if f.size+size > maxFetch {
+		return errTooMuch
+	}
+	if !f.account.take(size, f.limit) {
+		return errNoRoom
+	}
+	f.size += size
+	p.bytes = f.arena.Copy(p.bytes)
+	f.pieces = append(f.pieces, p)
+	return nil
+}
+
+// decode returns a piece that aliases the frame.
+func (f *fetch) decode(frame wire.Frame) (piece, error) {
+	if frame.Kind != wire.KindHeldCheckpoint {
+		var m wire.HeldRun
+		err := frame.Decode(&m)
+		return piece{epoch: m.Epoch, bytes: m.Run}, err
+	}
+	var m wire.HeldCheckpoint
+	if err := frame.Decode(&m); err != nil {
+		return piece{}, err
+	}
+	f.checkpoints++
+	asked := int(f.question.Epochs.Last-f.question.Epochs.First) + 1
+	if f.checkpoints > maxCheckpoints*asked {
+		return piece{}, errJunk
+	}
+	// One that cannot be read is put down to the epoch that the answer has got to.
+	p := piece{epoch: f.reached, checkpoint: true, bytes: m.Checkpoint, keyShare: m.KeyShare}
+	if c, err := chain.ParseCheckpoint(m.Checkpoint); err == nil {
+		p.epoch = c.Epoch
+	}
+	return p, nil
+}
+
+// free forgets the answer, and gives back its memory.
+func (f *fetch) free() {
+	f.account.giveBack(f.size)
+	f.arena.Free()
+	f.pieces = nil
+	f.size, f.checkpoints, f.reached = 0, 0, 0
+}

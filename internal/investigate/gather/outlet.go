@@ -1,0 +1,200 @@
+package gather
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/judge"
+)
+
+// An outlet passes the epochs of a life on to the sink. It holds each one back until the
+// next has come, since the next may carry its receipts, or show that it has a hole.
+type outlet struct {
+	life     *life
+	liveFrom uint32 // epochs from here on may still be being written
+
+	held      item        // has no dossier if nothing is held
+	blank     judge.Blank // for the epochs since held in which nothing signed was found
+	anySigned bool
+	ahead     lookahead
+
+	retries   int
+	retrying  bool
+	refreshes int
+}
+
+// take receives the next item of a sweep.
+func (o *outlet) take(ctx context.Context, it item) error {
+	if it.signed() {
+		o.anySigned = true
+		return o.advance(ctx, it)
+	}
+	o.blank.Turnout = o.blank.Min(it.Turnout)
+	if len(it.Forged) > 0 {
+		o.blank.Forged = true
+	}
+	for _, r := range it.Rejected {
+		o.blank.Rejected += r.Count
+	}
+	return nil
+}
+
+// flushIfPast passes on the held epoch if it goes beyond a window's end, so that the
+// sink can say whether that proves the edge.
+func (o *outlet) flushIfPast(ctx context.Context, window chain.Window) error {
+	if o.held.Dossier == nil {
+		return nil
+	}
+	span := o.held.Span()
+	if span.NextSeq <= window.To && span.MaxTime <= window.Until {
+		return nil
+	}
+	return o.advance(ctx, item{})
+}
+
+// close passes on the last epoch, and the blank that ends every life.
+func (o *outlet) close(ctx context.Context) error {
+	if err := o.advance(ctx, item{}); err != nil {
+		return err
+	}
+	return o.flushBlank()
+}
+
+// advance passes on the epoch that is held, and holds next, which may be empty.
+func (o *outlet) advance(ctx context.Context, next item) error {
+	if err := o.retry(ctx, next); err != nil {
+		return err
+	}
+	if next.Dossier != nil && o.refreshes < maxRetries && o.overtakenByExpiry(next.Dossier) {
+		o.refreshes++
+		o.life.panel.refresh(ctx)
+	}
+	if d := o.held.Dossier; d != nil {
+		if next.Dossier != nil {
+			d.Borrow(next.Dossier)
+		}
+		if err := o.ahead.settle(ctx, o.life, d); err != nil {
+			return err
+		}
+		if err := o.life.flushStatements(); err != nil {
+			return err
+		}
+		if err := o.life.sink.Dossier(d); err != nil {
+			return err
+		}
+	}
+	o.hold(next)
+
+	// A blank that seven ready servers agree on says nothing, and is left out.
+	if o.blank.Ready < disperse.Quorum || o.blank.Forged || o.blank.Rejected > 0 {
+		return o.flushBlank()
+	}
+	return nil
+}
+
+func (o *outlet) hold(it item) {
+	it.lease.keep()
+	o.held.lease.release()
+	o.held = it
+}
+
+func (o *outlet) flushBlank() error {
+	blank := o.blank
+	o.blank = judge.Blank{Life: blank.Life, Turnout: judge.Full}
+	if err := o.life.flushStatements(); err != nil {
+		return err
+	}
+	return o.life.sink.Blank(&blank)
+}
+
+// overtakenByExpiry reports whether what is missing before an epoch may have expired
+// since the servers gave their statements. Only newer statements can attest that (R14).
+func (o *outlet) overtakenByExpiry(next *judge.Dossier) bool {
+	checkpoint := next.Branches[0].Checkpoint
+	var tip chain.Hash
+	if o.held.Dossier != nil {
+		tip, _ = o.held.Tip()
+	}
+	if checkpoint.PrevBatch == tip {
+		return false // nothing is missing
+	}
+
+	number := o.life.stream.Life
+	nearlyDue := (o.life.cluster.Retention() - 24*time.Hour).Microseconds()
+	v := o.life.panel.view(0)
+	var expiring, attesting disperse.Set
+	for server := range v.holders(number).All() {
+		a := v.answers[server]
+		if checkpoint.Time < a.statement.Time-nearlyDue {
+			expiring = expiring.With(server)
+		}
+		if a.life(number).Floor >= checkpoint.Epoch {
+			attesting = attesting.With(server)
+		}
+	}
+	return backed(expiring) && !backed(attesting)
+}
+
+// retry reads the held epoch again, and those between it and next, if there is a hole
+// that may have been filled since: by a host that is running, or a server that was behind.
+func (o *outlet) retry(ctx context.Context, next item) error {
+	before := o.held.Dossier
+	if before == nil || len(before.Branches) > 1 {
+		return nil
+	}
+	if o.retrying || o.retries >= maxRetries {
+		return nil
+	}
+	if o.held.swollen {
+		return nil // a thief made that hole, and reading it twice would take twice the memory
+	}
+	tip, hasHole := before.Tip()
+	epochs := chain.Only(before.Epoch)
+	horizon := uint32(chain.MaxEpochBatches)
+	if next.Dossier != nil {
+		hasHole = hasHole || next.Branches[0].Checkpoint.PrevBatch != tip
+		epochs.Last = next.Epoch - 1
+	} else if before.Heard >= disperse.Quorum {
+		// A running host has written more by now. Waiting for that too would never end.
+		horizon = lastIndex(before.Branches[0])
+	}
+	if !hasHole {
+		return nil
+	}
+	nearHead := epochs.Last+2 >= o.liveFrom
+	if !nearHead && o.life.panel.view(0).behind == 0 {
+		return nil
+	}
+
+	if err := sleep(ctx, retryAfter); err != nil {
+		return err
+	}
+	o.retries++
+	o.retrying = true
+	defer func() { o.retrying = false }()
+	return o.life.sweep(ctx, epochs, horizon, func(it item) error {
+		if it.Epoch != epochs.First {
+			return o.take(ctx, it)
+		}
+		if atLeastAsGood(it, before) {
+			o.hold(it)
+		}
+		return nil
+	})
+}
+
+func lastIndex(br *judge.Branch) uint32 {
+	if len(br.Batches) == 0 {
+		return 0
+	}
+	return br.Batches[len(br.Batches)-1].Index
+}
+
+// atLeastAsGood reports whether a second reading of an epoch may replace the first.
+func atLeastAsGood(second item, first *judge.Dossier) bool {
+	openedBefore, _, _ := first.Opened()
+	openedNow, _, _ := second.Opened()
+	return second.signed() && openedNow >= openedBefore && second.Heard >= min(first.Heard, disperse.Quorum)
+}

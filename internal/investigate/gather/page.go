@@ -1,0 +1,256 @@
+package gather
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/judge"
+)
+
+// A page is the servers' outlines of some epochs. It is made as soon as seven
+// are in, and late ones are still added until it is closed.
+type page struct {
+	epochs  chain.Range
+	listed  []uint32      // the epochs in it that may have been saved
+	turnout judge.Turnout // for the others
+
+	listings  [disperse.Servers]atomic.Pointer[listing]
+	changed   signal
+	close     context.CancelFunc
+	summon    context.CancelFunc // asks the servers that were held in reserve
+	anySigned bool               // among the dossiers that have been passed on
+}
+
+// listings has nil for the servers whose answers are still to come.
+type listings [disperse.Servers]*listing
+
+// pages surveys a range, and passes each page on. Pages widen where epochs are
+// sparse, so a head that is far away, or invented, costs only a few of them.
+func (l *life) pages(ctx context.Context, epochs chain.Range, each func(*page) error) error {
+	narrow := uint64(l.listingWidth())
+	for width := narrow; epochs.First <= epochs.Last; {
+		last := min(uint64(epochs.First)+width-1, uint64(epochs.Last))
+		p, err := l.survey(ctx, chain.Range{First: epochs.First, Last: uint32(last)})
+		if err != nil {
+			return err
+		}
+		if uint64(p.density(l.roster.caughtServers())) > narrow/64 {
+			width = narrow
+		} else {
+			width = min(width*64, 1<<32)
+		}
+		epochs.First = p.epochs.Last + 1
+		if err := each(p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// survey makes the page that starts with the given epochs. It covers fewer if
+// honest servers hold too many of them, or are too slow to list them all.
+func (l *life) survey(ctx context.Context, epochs chain.Range) (*page, error) {
+	p := new(page)
+	ctx, p.close = context.WithCancel(ctx)
+	var summoned context.Context
+	summoned, p.summon = context.WithCancel(ctx)
+	hedge := time.AfterFunc(hedgeAfter, p.summon)
+	defer hedge.Stop()
+
+	began := time.Now()
+	reserve := l.roster.reserve()
+	for server := range disperse.Servers {
+		go func() {
+			if reserve.Has(server) {
+				<-summoned.Done()
+			}
+			p.listings[server].Store(l.list(ctx, p, server, epochs))
+			p.changed.fire()
+		}()
+	}
+
+	// Each of these begins a short wait, for answers that would be better to have than not.
+	var waitForReady, waitForDoubted <-chan time.Time
+	var waitedForReady, waitedForDoubted bool
+	var slowestAnswer time.Duration
+	pendingBefore := disperse.Everyone
+	for {
+		changed := p.changed.next()
+		got, pending := p.snapshot()
+		doubted := l.roster.doubted()
+		p.epochs = chain.Range{First: epochs.First, Last: got.end(epochs, l.roster.caughtServers())}
+		p.turnout = got.turnout(p.epochs.Last)
+		sevenHeard := p.turnout.Heard >= disperse.Quorum
+		// Doubt is safe as long as everyone else is heard out: see whomToDoubt.
+		onlyDoubtedLeft := pending&^doubted == 0 && got.brokenOff(epochs.First, p.epochs.Last)&^doubted == 0
+
+		complete := pending == 0 || p.turnout.Ready >= disperse.Quorum
+		goodEnough := sevenHeard && waitedForReady || onlyDoubtedLeft && waitedForDoubted
+		if complete || goodEnough {
+			p.listed = got.union(p.epochs.Last)
+			l.roster.lagged(pending)
+			return p, context.Cause(ctx)
+		}
+
+		if pending != pendingBefore {
+			pendingBefore, slowestAnswer = pending, time.Since(began)
+		}
+		if pending&^reserve == 0 {
+			p.summon()
+		}
+		if sevenHeard && waitForReady == nil {
+			waitForReady = time.After(readyGrace)
+		}
+		if onlyDoubtedLeft && waitForDoubted == nil {
+			waitForDoubted = time.After(hedgeAfter + 2*slowestAnswer)
+		}
+		select {
+		case <-changed:
+		case <-waitForReady:
+			waitedForReady = true
+		case <-waitForDoubted:
+			waitedForDoubted = true
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// noteTimeout charges a try that ran out of time, without waiting for the next tries. The
+// server may be doubted now, and then nobody need wait for those unless shares are missing.
+func (l *life) noteTimeout(p *page, server int, began time.Time, err error) {
+	if errors.Is(err, errSlow) {
+		l.waste(only(server), began)
+		p.changed.fire()
+	}
+}
+
+func (p *page) snapshot() (got listings, pending disperse.Set) {
+	for server := range got {
+		got[server] = p.listings[server].Load()
+		if got[server] == nil {
+			pending = pending.With(server)
+		}
+	}
+	return got, pending
+}
+
+// end returns the last epoch of the page: that of the fourth shortest listing.
+//
+// Three liars cannot shorten a page by flooding: they only stop counting. And of the
+// four servers whose shares an entry needs, at least one has listed all of the page.
+func (got *listings) end(asked chain.Range, caught disperse.Set) uint32 {
+	var ends []uint32
+	for server, l := range got {
+		if l.covers(asked.First) && !caught.Has(server) {
+			ends = append(ends, l.through)
+		}
+	}
+	mayBeShort := max(disperse.Liars-caught.Len(), 0)
+	if len(ends) <= mayBeShort {
+		return asked.Last
+	}
+	slices.Sort(ends)
+	return ends[mayBeShort]
+}
+
+// brokenOff returns the servers whose listings get to first, and not to last.
+func (got *listings) brokenOff(first, last uint32) (servers disperse.Set) {
+	for server, l := range got {
+		if l.covers(first) && !l.covers(last) {
+			servers = servers.With(server)
+		}
+	}
+	return servers
+}
+
+// turnout counts the servers whose listings get as far as an epoch.
+func (got *listings) turnout(last uint32) (t judge.Turnout) {
+	for _, l := range got {
+		if !l.covers(last) || l.state == chain.Starting {
+			continue
+		}
+		t.Heard++
+		if l.state == chain.Ready {
+			t.Ready++
+		}
+	}
+	return t
+}
+
+// union returns the listed epochs up to last, less those that seven ready servers do not have.
+func (got *listings) union(last uint32) (epochs []uint32) {
+	for _, l := range got {
+		if l == nil {
+			continue
+		}
+		for i := range l.holdings {
+			if epoch := l.holdings[i].outline.Epoch; epoch <= last {
+				epochs = append(epochs, epoch)
+			}
+		}
+	}
+	slices.Sort(epochs)
+	return slices.DeleteFunc(slices.Compact(epochs), func(epoch uint32) bool {
+		denials := 0
+		for _, l := range got {
+			if l.denies(epoch) && l.state == chain.Ready {
+				denials++
+			}
+		}
+		return denials >= disperse.Quorum
+	})
+}
+
+// density returns the epochs in the fourth longest listing, which liars cannot inflate.
+func (p *page) density(caught disperse.Set) int {
+	var counts [disperse.Servers]int
+	for server := range (p.listers() &^ caught).All() {
+		counts[server] = len(p.listings[server].Load().holdings)
+	}
+	return fourthHighest(counts)
+}
+
+// listers returns the servers that have listed anything.
+func (p *page) listers() (servers disperse.Set) {
+	for server := range p.listings {
+		if l := p.listings[server].Load(); l != nil && len(l.holdings) > 0 {
+			servers = servers.With(server)
+		}
+	}
+	return servers
+}
+
+// An extent is how much the servers say that they hold of an epoch.
+type extent struct {
+	holders        disperse.Set
+	lacking        disperse.Set // hold less than the fourth fullest
+	parts, entries int          // at the fourth fullest, which liars cannot inflate
+}
+
+func (p *page) extent(epoch uint32) (x extent) {
+	var parts, entries [disperse.Servers]int
+	for server := range p.listings {
+		if h := p.listings[server].Load().at(epoch); h != nil {
+			x.holders = x.holders.With(server)
+			parts[server], entries[server] = h.parts, h.entries
+		}
+	}
+	x.parts, x.entries = fourthHighest(parts), fourthHighest(entries)
+	for server, n := range parts {
+		if n < x.parts {
+			x.lacking = x.lacking.With(server)
+		}
+	}
+	return x
+}
+
+func fourthHighest(values [disperse.Servers]int) int {
+	slices.Sort(values[:])
+	return values[disperse.Servers-disperse.Needed]
+}

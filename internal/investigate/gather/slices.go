@@ -1,0 +1,116 @@
+package gather
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/judge"
+)
+
+// A slice is some indexes of a swollen epoch, together with what each server has sent of
+// the epoch so far. A nil slice stands for whole epochs.
+//
+// With a thief's rivals an honest server can hold ten epochs in one (chain.MaxHeldBytes),
+// and the true batches may be anywhere among them. That is too much to hold from ten
+// servers at once, so it is read a few indexes at a time.
+type slice struct {
+	indexes chain.Range
+	// Of the servers whose answers have made these indexes fewer, the last one ends the slice.
+	narrowedBy, endedBy disperse.Set
+
+	cuts    [disperse.Servers]int // slices that each has ended
+	headers [disperse.Servers]int
+}
+
+// indivisible reports whether no smaller question can be asked.
+func (s *slice) indivisible() bool { return s != nil && s.indexes.First == s.indexes.Last }
+
+// barredServers returns the servers that have sent more of the epoch than an honest one
+// can hold. They are asked nothing more about it, and lose nothing beyond it.
+func (s *slice) barredServers() (barred disperse.Set) {
+	if s == nil {
+		return 0
+	}
+	for server := range disperse.Servers {
+		if s.cuts[server] > maxCuts || s.headers[server] > chain.MaxHeldBatches {
+			barred = barred.With(server)
+		}
+	}
+	return barred
+}
+
+// count adds up the headers of a slice that is settled.
+func (s *slice) count(c *judge.Case) {
+	if s == nil {
+		return
+	}
+	for server := range s.headers {
+		s.headers[server] += c.Headers(server)
+	}
+}
+
+// narrow shortens a slice that was given up: to what fitted into the shortest of the
+// answers that were too long, or else, since there was no room, to half.
+//
+// A server pays only for a slice that it ends, since its own bytes are then behind us. If
+// it paid for every answer that was too long, liars could use up an honest server's cuts
+// by making the slices tiny. But what fitted once must fit again, so a second cut is paid at once.
+func (s *slice) narrow(r *result) {
+	first, last := s.indexes.First, s.indexes.Last
+	if r.tooLong == 0 {
+		s.indexes.Last = first + (last-first)/2
+		s.endedBy = 0
+		return
+	}
+	shortest := slices.MinFunc(slices.Collect(r.tooLong.All()), func(a, b int) int { return cmp.Compare(r.reached[a], r.reached[b]) })
+	if s.narrowedBy.Has(shortest) {
+		s.cuts[shortest]++
+	}
+	s.narrowedBy = s.narrowedBy.With(shortest)
+	s.endedBy = only(shortest)
+	next := min(r.reached[shortest], last)
+	s.indexes.Last = max(next, first+1) - 1
+}
+
+// moveOn goes from a slice that is settled to all the indexes after it.
+func (s *slice) moveOn() {
+	for server := range s.endedBy.All() {
+		s.cuts[server]++
+	}
+	s.narrowedBy, s.endedBy = 0, 0
+	s.indexes = chain.Range{First: s.indexes.Last + 1, Last: chain.MaxEpochBatches}
+}
+
+// readInSlices settles one epoch, however much of it the servers hold. The job has the
+// largest loan.
+func (l *life) readInSlices(ctx context.Context, p *page, number, horizon uint32) (result, error) {
+	whole := judge.Collector{Cluster: l.cluster, Sealed: l.Sealed, Eager: l.Witnessed}
+	kept := &lease{account: l.account, users: 1}
+	s := &slice{indexes: chain.Range{First: 1, Last: chain.MaxEpochBatches}}
+	for s.indexes.First <= chain.MaxEpochBatches {
+		c := &chunk{life: l, page: p, horizon: horizon, limit: l.account.limit(), slice: s}
+		if s.indivisible() {
+			c.limit = math.MaxInt64 // what ten answers can hold of one index is bound enough
+		}
+		r, err := c.run(ctx, []uint32{number})
+		if err != nil {
+			kept.release()
+			return result{}, err
+		}
+		if len(r.dossiers) == 0 {
+			s.narrow(&r)
+			continue
+		}
+
+		size := int64(whole.Add(r.dossiers[0]))
+		l.account.take(size, math.MaxInt64) // the collector has its own bound
+		kept.size += size
+		r.lease.release()
+		s.moveOn()
+	}
+	return result{dossiers: []*judge.Dossier{whole.Close()}, lease: kept, sliced: true}, nil
+}

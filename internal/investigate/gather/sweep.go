@@ -1,0 +1,236 @@
+package gather
+
+import (
+	"context"
+	"runtime"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/judge"
+)
+
+// An item is a dossier on its way out. It lasts until the function that it was passed to
+// returns, unless that function keeps its lease.
+type item struct {
+	*judge.Dossier
+	lease   *lease
+	swollen bool // it was read in slices
+}
+
+// signed reports false for an item that stands for epochs where nothing signed was found.
+func (it item) signed() bool { return len(it.Branches) > 0 }
+
+// A task is a chunk's place in the order. One without epochs ends its page.
+type task struct {
+	page    *page
+	numbers []uint32
+	weight  int64
+
+	done chan struct{} // closed once the rest is set
+	result
+	err error
+}
+
+// A sweep passes on the dossiers of a range in order, and works ahead on all cores.
+type sweep struct {
+	life    *life
+	horizon uint32
+
+	tasks     chan *task
+	room      *semaphore.Weighted // for the weights of the tasks that are planned
+	roomSize  int64
+	pageAhead chan struct{} // holds a token while a page is planned and not yet passed on
+}
+
+func (l *life) sweep(ctx context.Context, epochs chain.Range, horizon uint32, each func(item) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasksAhead := max(min(8+2*runtime.GOMAXPROCS(0), 64)/l.Among, 2)
+	s := &sweep{life: l, horizon: horizon, tasks: make(chan *task, tasksAhead), pageAhead: make(chan struct{}, 1)}
+	s.roomSize = min(inFlight, l.account.share/memoryFor(1))
+	s.room = semaphore.NewWeighted(s.roomSize)
+
+	var planErr, passErr error
+	go func() {
+		defer close(s.tasks)
+		planErr = s.plan(ctx, epochs)
+	}()
+	// After an error the tasks that are under way are still waited for, to free their memory.
+	for t := range s.tasks {
+		<-t.done
+		if passErr == nil {
+			passErr = s.pass(ctx, t, each)
+		}
+		if passErr != nil {
+			cancel()
+		}
+		t.lease.release()
+		s.room.Release(min(t.weight, s.roomSize))
+		if len(t.numbers) == 0 {
+			<-s.pageAhead
+		}
+	}
+	if passErr != nil {
+		return passErr
+	}
+	return planErr
+}
+
+// plan surveys the range, cuts each page into tasks, and starts them as there is room.
+func (s *sweep) plan(ctx context.Context, epochs chain.Range) error {
+	var first *task
+	started := 0
+	return s.life.pages(ctx, epochs, func(p *page) error {
+		for numbers := p.listed; len(numbers) > 0; {
+			t := s.life.nextTask(p, numbers)
+			numbers = numbers[len(t.numbers):]
+			if started == 0 {
+				first = t
+			} else if started == scouts {
+				<-first.done
+			}
+			started++
+			if err := s.room.Acquire(ctx, min(t.weight, s.roomSize)); err != nil {
+				return err
+			}
+			s.tasks <- t
+			go s.workAhead(ctx, t)
+		}
+
+		// Listings take memory too, so no more than two pages exist at a time.
+		s.pageAhead <- struct{}{}
+		end := &task{page: p, done: make(chan struct{})}
+		close(end.done)
+		s.tasks <- end
+		return nil
+	})
+}
+
+// nextTask makes a task of the first few epochs.
+func (l *life) nextTask(p *page, numbers []uint32) *task {
+	t := &task{page: p, done: make(chan struct{})}
+	most := min(chunkSize, l.account.share/4)
+	for i, number := range numbers {
+		weight := l.weigh(p.extent(number))
+		if i > 0 && t.weight+weight > most {
+			break
+		}
+		t.weight += weight
+		t.numbers = numbers[:i+1]
+	}
+	return t
+}
+
+// weigh estimates the memory that an epoch takes, as if it had no rivals.
+func (l *life) weigh(x extent) int64 {
+	weight := epochCost + int64(min(x.parts, chain.MaxEpochBatches))*batchCost
+	if !l.Sealed {
+		weight += min(int64(x.entries)*l.entrySize.Load(), chain.MaxEpochBytes)
+	}
+	return weight
+}
+
+// workAhead does what it can of a task within the job's own share of the memory.
+func (s *sweep) workAhead(ctx context.Context, t *task) {
+	defer close(t.done)
+	share := s.life.account.share
+	if memoryFor(t.weight) <= share {
+		t.result, t.err = s.runChunk(ctx, t.page, t.numbers, share)
+	}
+}
+
+func (s *sweep) runChunk(ctx context.Context, p *page, numbers []uint32, limit int64) (result, error) {
+	c := &chunk{life: s.life, page: p, horizon: s.horizon, limit: limit}
+	r, err := c.run(ctx, numbers)
+	var entries, bytes int
+	for _, d := range r.dossiers {
+		_, n, size := d.Opened()
+		entries += n
+		bytes += size
+	}
+	if entries > 0 && !s.life.Sealed {
+		s.life.entrySize.Store(int64(bytes/entries + judge.EntrySize))
+	}
+	return r, err
+}
+
+// pass hands on a task's dossiers, and does now what could not be done ahead.
+func (s *sweep) pass(ctx context.Context, t *task, each func(item) error) error {
+	if len(t.numbers) == 0 {
+		return s.endPage(t.page, each)
+	}
+	if t.err != nil {
+		return t.err
+	}
+	if err := t.page.passOn(t.result, each); err != nil {
+		return err
+	}
+	rest := t.numbers[len(t.dossiers):]
+	t.lease.release()
+	t.result = result{}
+
+	for len(rest) > 0 {
+		r, err := s.workNow(ctx, t.page, rest)
+		if err != nil {
+			return err
+		}
+		err = t.page.passOn(r, each)
+		r.lease.release()
+		if err != nil {
+			return err
+		}
+		rest = rest[len(r.dossiers):]
+	}
+	s.life.account.repayIfPossible()
+	return nil
+}
+
+func (p *page) passOn(r result, each func(item) error) error {
+	for _, d := range r.dossiers {
+		d.Turnout = d.Min(p.turnout)
+		it := item{Dossier: d, lease: r.lease, swollen: r.sliced}
+		p.anySigned = p.anySigned || it.signed()
+		if err := each(it); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// endPage passes on the turnout for the epochs of a page that nobody listed.
+func (s *sweep) endPage(p *page, each func(item) error) error {
+	p.close()
+	if !p.anySigned {
+		// Liars can list epochs that do not exist up to the head that they claim.
+		s.life.examineSoon(p.listers())
+	}
+	return each(item{Dossier: &judge.Dossier{Turnout: p.turnout}})
+}
+
+// workNow settles at least the first of some epochs. Everything waits for it, so it
+// borrows the memory that it needs, and then asks for less and less at a time.
+func (s *sweep) workNow(ctx context.Context, p *page, numbers []uint32) (result, error) {
+	account := s.life.account
+	t := s.life.nextTask(p, numbers)
+	numbers = t.numbers
+	for loan := loanFor(t.weight); ; {
+		if err := account.borrow(ctx, loan); err != nil {
+			return result{}, err
+		}
+		r, err := s.runChunk(ctx, p, numbers, account.limit())
+		switch {
+		case err != nil || len(r.dossiers) > 0:
+			return r, err
+		case len(numbers) > 1:
+			numbers = numbers[:1]
+		case r.noRoom && account.loan < largestLoan:
+			loan = account.loan + 1
+		default:
+			if err := account.borrow(ctx, largestLoan); err != nil {
+				return result{}, err
+			}
+			return s.life.readInSlices(ctx, p, numbers[0], s.horizon)
+		}
+	}
+}

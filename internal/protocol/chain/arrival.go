@@ -1,0 +1,50 @@
+package chain
+
+import (
+	"crypto/sha256"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
+	"github.com/shardwitness/shardwitness/internal/protocol/seal"
+	"github.com/shardwitness/shardwitness/internal/tune/lanes"
+)
+
+// An Arrival is a share as its emitter sends it: without a root or a fingerprint,
+// so that a good ticket shows that the share is good too.
+type Arrival struct {
+	Share  *Share
+	Path   []Hash
+	Ticket seal.Tag
+	Key    *TicketKey // of the checkpoint that the share names
+	Good   bool
+}
+
+// CheckArrivals fills in the roots and the fingerprints of one server's shares,
+// and finds which are good: those whose paths fit and whose tickets pass. It
+// hashes them side by side, which pays from about three on.
+func CheckArrivals(server int, arrivals []Arrival) {
+	h := lanes.Get()
+	defer h.Close()
+	for i := range arrivals {
+		disperse.AddLeaf(h, &arrivals[i].Share.Root, arrivals[i].Share.Data)
+	}
+	h.Flush()
+	length := merkle.ClimbAll(h, disperse.Servers, server, len(arrivals), func(i int) (*Hash, []Hash) {
+		return &arrivals[i].Share.Root, arrivals[i].Path
+	})
+	for i := range arrivals {
+		var b [len(headerLabel) + HeaderSize]byte
+		s := arrivals[i].Share
+		s.Header.Append(append(b[:0], headerLabel...))
+		h.Add((*[sha256.Size]byte)(&s.Fingerprint), b[:len(b)-len(s.Root)], s.Root[:])
+	}
+	h.Flush()
+	checker := seal.GetChecker()
+	defer checker.Close()
+	for i := range arrivals {
+		a := &arrivals[i]
+		if a.Good = false; len(a.Path) == length {
+			checker.Add((*[32]byte)(a.Key), a.Share.Fingerprint[:], a.Share.Signature[:], a.Ticket[:], &a.Good)
+		}
+	}
+}

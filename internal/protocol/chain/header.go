@@ -1,0 +1,145 @@
+package chain
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/seal"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// An End says whether a batch is the last of its epoch.
+type End uint8
+
+// The ways in which a batch can end.
+const (
+	More End = iota // more batches may follow
+	Turn            // the epoch is closed and the next one opens at once
+	Stop            // the epoch is closed and the emitter is stopping
+)
+
+// HeaderSize is the length of an encoded Header.
+const HeaderSize = 32 + 4 + 8 + 4 + 8 + 8 + 4 + 1 + 32 + 32
+
+// A Header describes a batch to those who cannot decrypt it.
+type Header struct {
+	Checkpoint       Hash
+	Index            uint32 // from 1
+	FirstSeq         uint64 // of its first entry, or of the next to come if it has none
+	Count            uint32
+	MinTime, MaxTime int64  // of its entries, or when it was cut if it has none
+	Size             uint32 // of the ciphertext
+	End              End    // only a claim until the close inside is checked
+	Troubled         bool   // it has a source note, as an audit needs to know without any key
+	Prev             Hash   // the fingerprint before, or the checkpoint's hash
+	Root             Hash   // of the ten shares
+}
+
+// NextSeq returns the sequence number that follows the batch.
+func (h *Header) NextSeq() uint64 { return h.FirstSeq + uint64(h.Count) }
+
+// troubledFlag shares a byte with a header's End.
+const troubledFlag = 4
+
+func (h *Header) flags() byte {
+	if h.Troubled {
+		return byte(h.End) | troubledFlag
+	}
+	return byte(h.End)
+}
+
+// AppendRootless appends all of h but the root, which a server computes itself.
+func (h *Header) AppendRootless(b []byte) []byte {
+	b = codec.U32(codec.U64(codec.U32(append(b, h.Checkpoint[:]...), h.Index), h.FirstSeq), h.Count)
+	b = codec.U32(codec.I64(codec.I64(b, h.MinTime), h.MaxTime), h.Size)
+	return append(append(b, h.flags()), h.Prev[:]...)
+}
+
+// ReadRootless is the inverse of AppendRootless.
+func (h *Header) ReadRootless(r *codec.Reader) {
+	r.Fill(h.Checkpoint[:])
+	h.Index, h.FirstSeq, h.Count = r.U32(), r.U64(), r.U32()
+	h.MinTime, h.MaxTime, h.Size = r.I64(), r.I64(), r.U32()
+	flags := r.U8(troubledFlag | uint8(Stop))
+	h.End = End(flags &^ troubledFlag)
+	h.Troubled = flags&troubledFlag != 0
+	r.Fill(h.Prev[:])
+	if !h.wellFormed() {
+		r.Fail()
+	}
+}
+
+// Append appends h's encoding.
+func (h *Header) Append(b []byte) []byte { return append(h.AppendRootless(b), h.Root[:]...) }
+
+const headerLabel = "shardwitness/1 header\x00"
+
+// Sum returns the batch's fingerprint.
+func (h *Header) Sum() Hash {
+	return sha256.Sum256(h.Append(append(make([]byte, 0, len(headerLabel)+HeaderSize), headerLabel...)))
+}
+
+func (h *Header) wellFormed() bool {
+	return h.Index >= 1 && h.Index <= MaxEpochBatches && h.End <= Stop &&
+		h.FirstSeq >= 1 && h.FirstSeq <= MaxSeq && h.Count <= h.Size/minEntrySize &&
+		h.Size > 0 && h.Size <= MaxBatch && h.Size%disperse.Unit == 0 && h.MinTime <= h.MaxTime
+}
+
+// Within reports whether h's sequence numbers can belong to the epoch that
+// starts at firstSeq.
+func (h *Header) Within(firstSeq uint64) bool {
+	return h.wellFormed() && h.FirstSeq >= firstSeq && h.NextSeq()-firstSeq <= MaxEpochEntries
+}
+
+// A SignedHeader proves that a host wrote a batch.
+type SignedHeader struct {
+	Header
+	Fingerprint Hash // Header.Sum(), computed by whoever decodes or makes it
+	Signature   trust.Signature
+}
+
+// Append appends the header and its signature.
+func (s *SignedHeader) Append(b []byte) []byte { return append(s.Header.Append(b), s.Signature[:]...) }
+
+// Read decodes s and computes its fingerprint.
+func (s *SignedHeader) Read(r *codec.Reader) {
+	s.ReadRootless(r)
+	r.Fill(s.Root[:])
+	r.Fill(s.Signature[:])
+	s.Fingerprint = s.Sum()
+}
+
+// SignedUnder reports whether s belongs to the checkpoint c, whose hash is
+// given, and is signed with its header key.
+func (s *SignedHeader) SignedUnder(c *Checkpoint, hash Hash) bool {
+	return s.Checkpoint == hash && s.Within(c.FirstSeq) && c.HeaderKey.Signed(s.Fingerprint[:], s.Signature)
+}
+
+// Follows reports whether s is the very next batch after prev in one epoch. If
+// so, a good signature on s vouches for prev too.
+func (s *SignedHeader) Follows(prev *SignedHeader) bool {
+	return s.Prev == prev.Fingerprint && s.Checkpoint == prev.Checkpoint &&
+		s.Index == prev.Index+1 && s.FirstSeq == prev.NextSeq()
+}
+
+// Ticket returns what lets one server accept s without checking its signature.
+func (s *SignedHeader) Ticket(key *TicketKey) seal.Tag {
+	return seal.MAC((*[32]byte)(key), s.Fingerprint[:], s.Signature[:])
+}
+
+func sameTag(want seal.Tag, got []byte) bool { return subtle.ConstantTimeCompare(want[:], got) == 1 }
+
+// A Share is what one server keeps of a batch.
+type Share struct {
+	SignedHeader
+	Data []byte // a quarter of Size; nil where only headers were asked for
+}
+
+// A Batch is sealed and ready to be spooled and sent.
+type Batch struct {
+	SignedHeader
+	Tickets  [disperse.Servers]seal.Tag
+	Codeword *disperse.Codeword
+}

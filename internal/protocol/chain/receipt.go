@@ -1,0 +1,178 @@
+package chain
+
+import (
+	"crypto/ed25519"
+	"encoding/pem"
+	"fmt"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// MaxCommit bounds the fingerprints under one signature.
+const MaxCommit = 1 << 16
+
+// A Commit is a server's signed word that it has synced a group of checkpoints
+// and shares. The leaves of its tree are their hashes and fingerprints.
+type Commit struct {
+	Server    uint8
+	Time      int64
+	Size      uint32
+	Signature trust.Signature
+}
+
+func (c *Commit) signed(cluster trust.ClusterID, root Hash) []byte {
+	b := append(append(make([]byte, 0, 128), "shardwitness/1 commit\x00"...), cluster[:]...)
+	return append(codec.U32(codec.I64(append(b, c.Server), c.Time), c.Size), root[:]...)
+}
+
+// Sign signs c over the root of its tree.
+func (c *Commit) Sign(cluster trust.ClusterID, root Hash, key ed25519.PrivateKey) {
+	c.Signature = trust.Sign(key, c.signed(cluster, root))
+}
+
+// Verify reports whether c's server signed it over root, with a key that was in
+// force at the given version of the cluster file or since.
+func (c *Commit) Verify(cluster *trust.Cluster, version uint32, root Hash) bool {
+	return int(c.Server) < disperse.Servers && signedByServer(cluster, int(c.Server), version, c.signed(cluster.ID(), root), c.Signature)
+}
+
+// VerifyWith is Verify for a caller that checks many commits of one server, and
+// has a verifier for its key.
+func (c *Commit) VerifyWith(server *trust.Verifier, cluster trust.ClusterID, root Hash) bool {
+	return server.Signed(c.signed(cluster, root), c.Signature)
+}
+
+func signedByServer(cluster *trust.Cluster, server int, version uint32, message []byte, s trust.Signature) bool {
+	return slices.ContainsFunc(cluster.Servers[server].From(version), func(g trust.Generation) bool {
+		return g.Sign.Signed(message, s)
+	})
+}
+
+// Append appends c's encoding.
+func (c *Commit) Append(b []byte) []byte {
+	return append(codec.U32(codec.I64(append(b, c.Server), c.Time), c.Size), c.Signature[:]...)
+}
+
+// Read decodes c.
+func (c *Commit) Read(r *codec.Reader) {
+	c.Server, c.Time, c.Size = r.U8(disperse.Servers-1), r.I64(), r.U32()
+	r.Fill(c.Signature[:])
+	if c.Size == 0 || c.Size > MaxCommit {
+		r.Fail()
+	}
+}
+
+// A Receipt shows anyone that a server acknowledged one hash.
+type Receipt struct {
+	Commit
+	Leaf uint32
+	Path []Hash
+}
+
+// Covers reports whether r is a good receipt for hash; version is as in Verify.
+func (r *Receipt) Covers(cluster *trust.Cluster, version uint32, hash Hash) bool {
+	root, ok := merkle.Climb(int(r.Size), int(r.Leaf), hash, r.Path)
+	return ok && r.Verify(cluster, version, root)
+}
+
+// AppendReceipts appends a list of at most ten receipts.
+func AppendReceipts(b []byte, receipts []Receipt) []byte {
+	b = codec.Uvarint(b, len(receipts))
+	for i := range receipts {
+		b = AppendHashes(codec.Uvarint(receipts[i].Commit.Append(b), receipts[i].Leaf), receipts[i].Path)
+	}
+	return b
+}
+
+// ReadReceipts is the inverse of AppendReceipts.
+func ReadReceipts(r *codec.Reader) []Receipt {
+	receipts := make([]Receipt, r.Count(disperse.Servers, 77))
+	for i := range receipts {
+		receipts[i].Commit.Read(r)
+		receipts[i].Leaf = uint32(r.Uvarint(MaxCommit - 1))
+		receipts[i].Path = ReadHashes(r, nil, 16)
+	}
+	return receipts
+}
+
+// Saved reports whether seven different servers have given good receipts for
+// hash, and if so returns the witnessed time.
+func Saved(cluster *trust.Cluster, version uint32, hash Hash, receipts []Receipt) (witnessed int64, ok bool) {
+	var seen disperse.Set
+	var times []int64
+	for i := range receipts {
+		if r := &receipts[i]; !seen.Has(int(r.Server)) && r.Covers(cluster, version, hash) {
+			seen, times = seen.With(int(r.Server)), append(times, r.Time)
+		}
+	}
+	return WitnessedTime(times)
+}
+
+// WitnessedTime returns the fourth earliest of at least seven servers' times.
+// Three liars cannot move it outside the times of the honest ones.
+func WitnessedTime(times []int64) (int64, bool) {
+	if len(times) < disperse.Quorum {
+		return 0, false
+	}
+	return slices.Sorted(slices.Values(times))[disperse.Liars], true
+}
+
+// LastSaved is an emitter's proof of how far its stream was saved. With it, a
+// rebuild can tell a tail that was cut off from one that was never written.
+type LastSaved struct {
+	Checkpoint *Checkpoint
+	Header     SignedHeader
+	Receipts   []Receipt
+}
+
+const lastSavedPEM = "SHARDWITNESS RECEIPTS"
+
+// PEM returns l as a block of a receipts file.
+func (l *LastSaved) PEM() []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: lastSavedPEM, Bytes: l.Append(nil)})
+}
+
+// ParseReceiptsFile sorts the blocks of any number of joined receipts files by host.
+func ParseReceiptsFile(file []byte) (map[string][]*LastSaved, error) {
+	byHost := map[string][]*LastSaved{}
+	for block, rest := pem.Decode(file); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != lastSavedPEM {
+			continue
+		}
+		l, err := ParseLastSaved(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("the receipts are damaged: %w", err)
+		}
+		host := l.Checkpoint.Enrollment.Host
+		byHost[host] = append(byHost[host], l)
+	}
+	return byHost, nil
+}
+
+// Append appends l's encoding.
+func (l *LastSaved) Append(b []byte) []byte {
+	return AppendReceipts(l.Header.Append(codec.Bytes(b, l.Checkpoint.Append(nil))), l.Receipts)
+}
+
+// ParseLastSaved is the inverse of Append.
+func ParseLastSaved(b []byte) (*LastSaved, error) {
+	l, r := new(LastSaved), codec.NewReader(b)
+	checkpoint := r.Bytes(MaxCheckpoint)
+	l.Header.Read(r)
+	l.Receipts = ReadReceipts(r)
+	err := r.Done()
+	if err == nil {
+		l.Checkpoint, err = ParseCheckpoint(checkpoint)
+	}
+	return l, err
+}
+
+// Valid reports whether the host signed l's batch and seven servers saved it.
+func (l *LastSaved) Valid(cluster *trust.Cluster) bool {
+	_, saved := Saved(cluster, l.Checkpoint.ClusterVersion, l.Header.Fingerprint, l.Receipts)
+	return saved && l.Checkpoint.Verify(cluster, nil) == nil && l.Header.SignedUnder(l.Checkpoint, l.Checkpoint.Hash())
+}

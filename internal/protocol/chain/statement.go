@@ -1,0 +1,145 @@
+package chain
+
+import (
+	"crypto/ed25519"
+	"math"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// Bounds on a statement.
+const (
+	MaxLives  = 1 << 12
+	MaxRanges = 64 // a server with more joins the closest
+)
+
+// A State is how far a server has caught up.
+type State uint8
+
+// The states, in the order in which a server goes through them.
+const (
+	Starting   State = iota // has not learned what its peers hold: its silence means nothing
+	CatchingUp              // takes writes; what it lacks, it may still get
+	Ready                   // holds all that repair could get; what it lacks is absent
+)
+
+func (s State) String() string { return [...]string{"starting", "catching-up", "ready"}[s] }
+
+// A Window selects entries by sequence number and by claimed time, inclusive.
+type Window struct {
+	From, To     uint64
+	Since, Until int64
+}
+
+// Whole is the window that excludes nothing.
+var Whole = Window{0, math.MaxUint64, math.MinInt64, math.MaxInt64}
+
+// Reached reports whether s ends at or after the window's start.
+func (w Window) Reached(s *Span) bool { return s.NextSeq > w.From && s.MaxTime >= w.Since }
+
+// Touches reports whether s may hold an entry of the window.
+func (w Window) Touches(s *Span) bool {
+	return w.Reached(s) && s.FirstSeq <= w.To && s.MinTime <= w.Until
+}
+
+// Append appends w's encoding.
+func (w Window) Append(b []byte) []byte {
+	return codec.I64(codec.I64(codec.U64(codec.U64(b, w.From), w.To), w.Since), w.Until)
+}
+
+// Read decodes w.
+func (w *Window) Read(r *codec.Reader) { *w = Window{r.U64(), r.U64(), r.I64(), r.I64()} }
+
+// A Question asks a server for a Statement.
+type Question struct {
+	Nonce  [32]byte
+	Host   string
+	Window Window
+}
+
+// Append appends q's encoding.
+func (q *Question) Append(b []byte) []byte {
+	return q.Window.Append(codec.Bytes(append(b, q.Nonce[:]...), q.Host))
+}
+
+// Read decodes q.
+func (q *Question) Read(r *codec.Reader) {
+	r.Fill(q.Nonce[:])
+	q.Host = trust.ReadName(r)
+	q.Window.Read(r)
+}
+
+// A Statement is a server's signed word on what it holds of one host.
+type Statement struct {
+	Question
+	Server         uint8
+	ClusterVersion uint32
+	Time           int64
+	State          State
+	Lives          []Life // in order
+	Signature      trust.Signature
+}
+
+// A Life is what a server holds of one stream.
+type Life struct {
+	Life    uint32
+	Floor   uint32  // epochs below it have expired here; 0 if none has
+	Epochs  Range   // the lowest and the highest held; zero if all have expired
+	Start   uint32  // the lowest epoch that reaches the window; 0 if none does
+	Touched []Range // the epochs that touch the window, in order
+}
+
+func (s *Statement) appendBody(b []byte) []byte {
+	b = codec.I64(codec.U32(append(s.Question.Append(b), s.Server), s.ClusterVersion), s.Time)
+	b = codec.Uvarint(append(b, byte(s.State)), len(s.Lives))
+	for _, l := range s.Lives {
+		b = codec.U32(l.Epochs.Append(codec.U32(codec.U32(b, l.Life), l.Floor)), l.Start)
+		b = codec.Uvarint(b, len(l.Touched))
+		for _, g := range l.Touched {
+			b = g.Append(b)
+		}
+	}
+	return b
+}
+
+func (s *Statement) signed(cluster trust.ClusterID) []byte {
+	return s.appendBody(append([]byte("shardwitness/1 statement\x00"), cluster[:]...))
+}
+
+// Sign signs s.
+func (s *Statement) Sign(cluster trust.ClusterID, key ed25519.PrivateKey) {
+	s.Signature = trust.Sign(key, s.signed(cluster))
+}
+
+// Verify reports whether s's server signed it, with a key that was in force at
+// the given version of the cluster file or since.
+func (s *Statement) Verify(cluster *trust.Cluster, version uint32) bool {
+	return int(s.Server) < disperse.Servers && signedByServer(cluster, int(s.Server), version, s.signed(cluster.ID()), s.Signature)
+}
+
+// Append appends s's encoding.
+func (s *Statement) Append(b []byte) []byte { return append(s.appendBody(b), s.Signature[:]...) }
+
+// Read decodes s.
+func (s *Statement) Read(r *codec.Reader) {
+	s.Question.Read(r)
+	s.Server, s.ClusterVersion, s.Time = r.U8(disperse.Servers-1), r.U32(), r.I64()
+	s.State = State(r.U8(uint8(Ready)))
+	s.Lives = make([]Life, r.Count(MaxLives, 21))
+	for i := range s.Lives {
+		l := &s.Lives[i]
+		l.Life, l.Floor = r.U32(), r.U32()
+		if l.Life == 0 || i > 0 && l.Life <= s.Lives[i-1].Life {
+			r.Fail() // lives count from 1 and rise, or one server could attest a floor several times
+		}
+		l.Epochs.Read(r)
+		l.Start = r.U32()
+		l.Touched = make([]Range, r.Count(MaxRanges, 8))
+		for j := range l.Touched {
+			l.Touched[j].Read(r)
+		}
+	}
+	r.Fill(s.Signature[:])
+}

@@ -1,0 +1,330 @@
+package chain_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
+	"github.com/shardwitness/shardwitness/internal/protocol/seal"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// A scene is one real epoch, with every key kept so that it can be forged.
+type scene struct {
+	*fixture.World
+	retired    ed25519.PrivateKey // server 9's signing key in version 1
+	checkpoint *chain.Checkpoint
+	secret     disperse.Secret
+	headerKey  ed25519.PrivateKey
+	batches    []*chain.Batch
+}
+
+func newScene() *scene {
+	s := &scene{World: fixture.New()}
+	s.retired = s.Servers[9].Link()
+	spare := fixture.New()
+	s.Cluster = s.Cluster.Successor()
+	fresh := spare.Cluster.Servers[9].Current()
+	fresh.Since = 2
+	s.Cluster.Servers[9].Keys = append(s.Cluster.Servers[9].Keys, fresh)
+	s.Servers[9].Keys = []identity.Generation{spare.Servers[9].Keys[0]}
+	s.Cluster.Revoked = []trust.Key{spare.Cluster.Authority}
+	s.Cluster.Holds = []trust.Hold{{Name: "case-7", Hosts: "web-*", Since: time.Unix(1790000000, 0).UTC()}}
+	s.Cluster.Purges = []trust.Purge{{Host: "db-1", Life: 2, FromEpoch: 4711, Ordered: time.Unix(1790000000, 0).UTC()}}
+	must(0, s.Cluster.Sign(s.Authority))
+
+	h := s.Enroll("web-1", 2)
+	h.Tree.EraseThrough(0x122)
+	h.Now, h.Tip = 1790000000_000000, chain.Tip{Checkpoint: chain.Hash{1}, Batch: chain.Hash{2}, NextSeq: 1001}
+	s.checkpoint = h.Begin()
+	s.secret, s.headerKey = s.Secret(s.checkpoint), slices.Clone(h.Epoch.Signer.Key)
+	s.batches = append(s.batches, h.Batch(chain.More, []byte("first")))
+	h.Now -= 5000 // the clock runs backwards, so the next delta is negative
+	s.batches = append(s.batches, h.Batch(chain.More, []byte("alpha"), []byte{}, []byte{0, 0xff, '\n'}))
+	notes := chain.Notes{Refused: 5, Witnessed: []chain.Witnessed{{Epoch: 0x123, Checkpoint: s.checkpoint.Hash(), Receipts: s.receipts(s.checkpoint.Hash())[:7]}}}
+	notes.Sources = []chain.SourceNote{{Trouble: chain.SourceDropped, Count: 5, Source: "syslog udp://127.0.0.1:514"}}
+	s.batches = append(s.batches, h.Epoch.Signer.Sign(h.Epoch.Sealer.Cut(h.Now, notes, chain.More)))
+	s.batches = append(s.batches, h.Batch(chain.Stop, bytes.Repeat([]byte("long "), 60)))
+	return s
+}
+
+// receipts returns every server's receipt for hash. Server i's time is 100-i,
+// and its commit has i+1 leaves.
+func (s *scene) receipts(hash chain.Hash) (all []chain.Receipt) {
+	for i := range s.Servers {
+		all = append(all, s.receipt(i, s.Servers[i].Link(), hash))
+	}
+	return all
+}
+
+func (s *scene) receipt(server int, key ed25519.PrivateKey, hash chain.Hash) chain.Receipt {
+	leaves, at := make([]chain.Hash, server+1), server*2/3
+	leaves[at] = hash
+	tree := merkle.Build(leaves)
+	r := chain.Receipt{Leaf: uint32(at), Path: tree.AppendProof(nil, at, at+1),
+		Commit: chain.Commit{Server: uint8(server), Time: 1790000000_000100 - int64(server), Size: uint32(len(leaves))}}
+	r.Sign(s.Cluster.ID(), tree.Root(), key)
+	return r
+}
+
+// resign is what a thief on the host can do.
+func (s *scene) resign(b *chain.Batch, edit func(*chain.Header)) *chain.Batch {
+	forged := *b
+	edit(&forged.Header)
+	forged.Fingerprint = forged.Sum()
+	forged.Signature = trust.Sign(s.headerKey, forged.Fingerprint[:])
+	return &forged
+}
+
+// reseal is what a thief and four servers can do together.
+func (s *scene) reseal(b *chain.Batch, edit func(h *chain.Header, plaintext []byte)) *chain.Batch {
+	_, key := seal.Ratchets(s.secret[:], s.checkpoint.Context("epoch"))
+	for range b.Index - 1 {
+		key.Step()
+	}
+	old := b.Codeword.Ciphertext()
+	plaintext := must(key.Cipher().Open(nil, old[:12], old[12:], b.Bound()))
+	var word *disperse.Codeword
+	forged := s.resign(b, func(h *chain.Header) {
+		edit(h, plaintext)
+		word = disperse.Encode(key.Cipher().Seal(slices.Clone(old[:12]), old[:12], plaintext, h.Bound()))
+		h.Root = word.Root()
+	})
+	forged.Codeword = word
+	return forged
+}
+
+func flipped(b []byte, at int) hexBytes {
+	b = slices.Clone(b)
+	b[(at+len(b))%len(b)] ^= 1
+	return b
+}
+
+func (s *scene) batchVectors() (all []vector) {
+	add := func(name, expect string, b *chain.Batch, edits ...func(*vector)) {
+		v := vector{Name: name, Expect: expect, Checkpoint: s.checkpoint.Append(nil), Header: b.Append(nil), Secret: s.secret[:], Shares: map[int]hexBytes{}}
+		for _, i := range []int{1, 4, 7, 9} {
+			v.Shares[i] = b.Codeword.Share(i)
+		}
+		for _, edit := range edits {
+			edit(&v)
+		}
+		all = append(all, v)
+	}
+	b, last := s.batches[1], s.batches[3]
+	checkpoint := func(edit func(*chain.Checkpoint)) func(*vector) {
+		return func(v *vector) { c := *s.checkpoint; edit(&c); v.Checkpoint = c.Append(nil) }
+	}
+	allTen := func(v *vector) {
+		for i := range disperse.Servers {
+			v.Shares[i] = b.Codeword.Share(i)
+		}
+	}
+	add("three entries, from all ten shares", "ok", b, allTen)
+	add("the first batch of its epoch", "ok", s.batches[0])
+	add("notes and no entries", "ok", s.batches[2])
+	add("a clean stop", "ok", last)
+	add("six wrong shares of ten", "ok", b, allTen, func(v *vector) {
+		for _, i := range []int{0, 1, 2, 4, 6, 8} {
+			v.Shares[i] = flipped(v.Shares[i], i)
+		}
+	})
+	add("the same batch under another prev", "ok", s.resign(b, func(h *chain.Header) { h.Prev[0]++ }))
+	add("a byte after the checkpoint", "malformed", b, func(v *vector) { v.Checkpoint = append(v.Checkpoint, 0) })
+	add("epoch 0", "malformed", b, checkpoint(func(c *chain.Checkpoint) { c.Epoch = 0 }))
+	add("index 0", "malformed", s.resign(b, func(h *chain.Header) { h.Index = 0 }))
+	add("more entries than fit", "malformed", s.resign(b, func(h *chain.Header) { h.Count = 15 }))
+	add("renamed to another host", "enrollment", b, checkpoint(func(c *chain.Checkpoint) { c.Enrollment.Host = "web-2" }))
+	add("from another cluster", "enrollment", b, func(v *vector) { v.Checkpoint = fixture.New().Enroll("web-1", 2).Begin().Append(nil) })
+	add("a backdated checkpoint", "checkpoint-signature", b, checkpoint(func(c *chain.Checkpoint) { c.Time-- }))
+	add("a bad certificate", "checkpoint-signature", b, checkpoint(func(c *chain.Checkpoint) { c.Path[3].Signature[0]++ }))
+	add("a later key signs an earlier epoch", "checkpoint-signature", b, checkpoint(func(c *chain.Checkpoint) {
+		h := s.Enroll("web-1", 2)
+		h.Tree.EraseThrough(c.Epoch)
+		c.Enrollment = *h.Enrollment
+		c.Path, c.Signature, _ = h.Tree.Sign(slice(c.Hash()))
+	}))
+	add("a bad header signature", "header-signature", b, func(v *vector) { v.Header = flipped(v.Header, -40) })
+	add("a header of another checkpoint", "header-signature", s.resign(b, func(h *chain.Header) { h.Checkpoint[0]++ }))
+	add("numbers from before its epoch", "header-signature", s.resign(b, func(h *chain.Header) { h.FirstSeq = 1000 }))
+	add("three shares", "root", b, func(v *vector) { delete(v.Shares, 4) })
+	add("one wrong share of four", "root", b, func(v *vector) { v.Shares[7] = flipped(v.Shares[7], 0) })
+	var leaves []chain.Hash
+	for i := range disperse.Servers - 1 {
+		leaves = append(leaves, disperse.Leaf(b.Codeword.Share(i)))
+	}
+	stray := flipped(b.Codeword.Share(9), 0)
+	add("signed shares that are not one codeword", "root",
+		s.resign(b, func(h *chain.Header) { h.Root = merkle.Build(append(leaves, disperse.Leaf(stray))).Root() }),
+		allTen, func(v *vector) { v.Shares[9] = stray })
+	add("another secret", "secret", b, func(v *vector) { v.Secret = flipped(v.Secret, 0) })
+	add("moved to another index", "decrypt", s.resign(b, func(h *chain.Header) { h.Index++ }))
+	add("a lower count", "decrypt", s.resign(b, func(h *chain.Header) { h.Count-- }))
+	add("other times", "decrypt", s.resign(b, func(h *chain.Header) { h.MaxTime++ }))
+	add("a stop turned into a turn", "decrypt", s.resign(last, func(h *chain.Header) { h.End = chain.Turn }))
+	add("one edited entry", "entry", s.reseal(b, func(_ *chain.Header, p []byte) { p[bytes.Index(p, []byte("alpha"))] = 'A' }))
+	add("entries moved to other numbers", "entry", s.reseal(b, func(h *chain.Header, _ []byte) { h.FirstSeq++ }))
+	add("an entry outside its header's times", "entry", s.reseal(b, func(h *chain.Header, _ []byte) { h.MaxTime-- }))
+	add("a length that runs past the end", "entry", s.reseal(b, func(_ *chain.Header, p []byte) { copy(p[bytes.Index(p, []byte("alpha"))+21:], "\xff\x7f") }))
+	add("an end without a close", "close", s.reseal(b, func(h *chain.Header, _ []byte) { h.End = chain.Stop }))
+	add("the close of a stop under a turn", "close", s.reseal(last, func(h *chain.Header, _ []byte) { h.End = chain.Turn }))
+	return all
+}
+
+// signFile has the authority sign an edited cluster file, whatever it says.
+func (s *scene) signFile(file string) string {
+	lines := strings.SplitAfterN(file, "\n", 5)
+	digest := sha256.Sum256([]byte(lines[4]))
+	message := slices.Concat([]byte(trust.ClusterFormat+"\x00"), s.Cluster.Authority[:], digest[:])
+	lines[3] = fmt.Sprintf("  \"signature\": \"%x\",\n", ed25519.Sign(s.Authority, message))
+	return strings.Join(lines, "")
+}
+
+func (s *scene) clusterVectors() []vector {
+	file := string(s.Cluster.Marshal())
+	edit := func(old, new string) string { return strings.Replace(file, old, new, 1) }
+	return []vector{
+		{Name: "as signed", Expect: "ok", File: file},
+		{Name: "without white space", Expect: "malformed", File: string(must(json.Marshal(s.Cluster)))},
+		{Name: "another address", Expect: "signature", File: edit("server-3.invalid", "server-x.invalid")},
+		{Name: "a shorter retention", Expect: "signature", File: edit(`"retention_days": 90`, `"retention_days": 1`)},
+		{Name: "a narrower hold", Expect: "signature", File: edit("web-*", "web-9")},
+		{Name: "a later version", Expect: "signature", File: edit(`"version": 2`, `"version": 3`)},
+		{Name: "no last newline", Expect: "signature", File: strings.TrimSpace(file)},
+		{Name: "a signed unknown field", Expect: "malformed", File: s.signFile(edit(`"name"`, `"extra": 1,`+"\n  "+`"name"`))},
+		{Name: "a signed repeated field", Expect: "malformed", File: s.signFile(edit(`"name"`, `"retention_days": 1,`+"\n  "+`"name"`))},
+		{Name: "signed fields out of order", Expect: "malformed", File: s.signFile(edit(
+			`"name": "fixture",`+"\n  "+`"retention_days": 90`, `"retention_days": 90,`+"\n  "+`"name": "fixture"`))},
+		{Name: "a signed escape", Expect: "malformed", File: s.signFile(edit("web-*", `\u0077eb-*`))},
+		{Name: "a signed time zone", Expect: "malformed", File: s.signFile(edit(`Z"`, `+00:00"`))},
+		{Name: "a signed fraction", Expect: "malformed", File: s.signFile(edit(`"retention_days": 90`, `"retention_days": 90.0`))},
+		{Name: "a signed allowance of nothing", Expect: "malformed", File: s.signFile(edit(`"bytes_per_second": 17179869184`, `"bytes_per_second": 0`))},
+		{Name: "an earlier purge", Expect: "signature", File: edit(`"from_epoch": 4711`, `"from_epoch": 1`)},
+		{Name: "a signed purge from epoch 0", Expect: "malformed", File: s.signFile(edit(`"from_epoch": 4711`, `"from_epoch": 0`))},
+		{Name: "another retention, signed", Expect: "ok", File: s.signFile(edit(`"retention_days": 90`, `"retention_days": 1`))},
+		{Name: "another version of the format", Expect: "malformed", File: edit("shardwitness/1", "shardwitness/2")},
+	}
+}
+
+func (s *scene) keyVectors() (unwrap, secrets []vector) {
+	open := func(name, expect string, c *chain.Checkpoint, server, key int) vector {
+		return vector{Name: name, Expect: expect, Checkpoint: c.Append(nil), Header: s.batches[0].Append(nil), Server: &server, UnwrapKey: s.Servers[key].Keys[0].Unwrap.Bytes()}
+	}
+	moved, uncommitted := *s.checkpoint, *s.checkpoint
+	moved.Enrollment.Host = "web-2"
+	uncommitted.KeyShares[5].Commitment[0]++
+	unwrap = []vector{
+		open("its own share", "ok", s.checkpoint, 5, 5),
+		open("another server's share", "key-share", s.checkpoint, 4, 5),
+		open("a share copied to another host's checkpoint", "key-share", &moved, 5, 5),
+		open("a share that does not match its commitment", "key-share", &uncommitted, 5, 5),
+	}
+	combine := func(name, expect string, wrong int, servers ...int) vector {
+		v := vector{Name: name, Expect: expect, Checkpoint: s.checkpoint.Append(nil), Shares: map[int]hexBytes{}}
+		for n, i := range servers {
+			share, _, _ := s.checkpoint.Unwrap(i, s.Servers[i].Keys[0].Unwrap)
+			if v.Shares[i] = share[:]; n < wrong {
+				v.Shares[i] = flipped(share[:], 0)
+			}
+		}
+		return v
+	}
+	return unwrap, []vector{
+		combine("four key shares", "ok", 0, 0, 3, 8, 9),
+		combine("three wrong of seven", "ok", 3, 0, 1, 2, 3, 4, 5, 6),
+		combine("three key shares", "secret", 0, 0, 3, 8),
+		combine("one wrong of four", "secret", 1, 0, 3, 8, 9),
+	}
+}
+
+func (s *scene) receiptVectors() []vector {
+	hash := s.batches[0].Fingerprint
+	good := s.receipts(hash)
+	with := func(name, expect string, version uint32, extra ...chain.Receipt) vector {
+		return vector{Name: name, Expect: expect, Version: version, Hash: hash[:], Bytes: chain.AppendReceipts(nil, slices.Concat(good[:6], extra))}
+	}
+	redated, moved := good[6], good[6]
+	redated.Time++
+	moved.Leaf++
+	return []vector{
+		with("seven", "ok", 2, good[6]),
+		with("ten", "ok", 2, good[6:]...),
+		with("a bad one before the seventh", "ok", 2, redated, good[6]),
+		with("a key in force at the checkpoint's version", "ok", 1, s.receipt(9, s.retired, hash)),
+		with("a key retired before it", "not-saved", 2, s.receipt(9, s.retired, hash)),
+		with("six", "not-saved", 2),
+		with("one server twice", "not-saved", 2, good[5]),
+		with("one signed by another server", "not-saved", 2, s.receipt(6, s.Servers[5].Link(), hash)),
+		with("one for another batch", "not-saved", 2, s.receipts(s.batches[1].Fingerprint)[6]),
+		with("one with another time", "not-saved", 2, redated),
+		with("one at another leaf", "not-saved", 2, moved),
+		with("eleven", "malformed", 2, good[5:]...),
+	}
+}
+
+func (s *scene) statementVectors() []vector {
+	life := chain.Life{Life: 2, Floor: 7, Epochs: chain.Range{First: 7, Last: 291}, Start: 9, Touched: []chain.Range{{First: 9, Last: 20}, chain.Only(291)}}
+	say := func(name, expect string, key ed25519.PrivateKey, lives ...chain.Life) vector {
+		st := chain.Statement{Question: chain.Question{Nonce: [32]byte{1, 2, 3}, Host: "web-1", Window: chain.Whole},
+			Server: 9, ClusterVersion: 2, Time: 1790000100_000000, State: chain.Ready, Lives: lives}
+		st.Sign(s.Cluster.ID(), key)
+		return vector{Name: name, Expect: expect, Version: 2, Bytes: st.Append(nil)}
+	}
+	key := s.Servers[9].Link()
+	replayed := say("another nonce", "signature", key, life)
+	replayed.Bytes = flipped(replayed.Bytes, 0)
+	return []vector{
+		say("two lives", "ok", key, chain.Life{Life: 1, Floor: 40}, life),
+		say("an unknown host", "ok", key),
+		replayed,
+		say("a retired key", "signature", s.retired, life),
+		say("one life twice", "malformed", key, life, life),
+	}
+}
+
+func (s *scene) runVectors() []vector {
+	var shares, headers []chain.Share
+	for _, b := range s.batches {
+		shares, headers = append(shares, fixture.ShareOf(b, 6)), append(headers, chain.Share{SignedHeader: b.SignedHeader})
+	}
+	run := chain.AppendRun(nil, shares)
+	return []vector{
+		{Name: "four shares", Expect: "ok", Bytes: run},
+		{Name: "three headers", Expect: "ok", Bytes: chain.AppendRun(nil, headers[1:])},
+		{Name: "a byte short", Expect: "malformed", Bytes: run[:len(run)-1]},
+		{Name: "a uvar that is not minimal", Expect: "malformed", Bytes: slices.Concat(run[:64], []byte{0x81, 0}, run[65:])},
+	}
+}
+
+// writeVectors takes each outcome from the lists above, and each result from
+// the code: from then on the files hold the code to it.
+func writeVectors(t *testing.T) {
+	s := newScene()
+	unwrap, secrets := s.keyVectors()
+	files := map[string][]byte{"cluster": s.Cluster.Marshal()}
+	for kind, vectors := range map[string][]vector{"clusters": s.clusterVectors(), "batches": s.batchVectors(), "unwrap": unwrap,
+		"secrets": secrets, "receipts": s.receiptVectors(), "statements": s.statementVectors(), "runs": s.runVectors()} {
+		for i := range vectors {
+			_, vectors[i].Result = checks[kind](s.Cluster, &vectors[i])
+		}
+		files[kind] = append(must(json.MarshalIndent(vectors, "", "  ")), '\n')
+	}
+	for kind, b := range files {
+		if err := os.WriteFile(filepath.Join(vectorDir, kind+".json"), b, 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,221 @@
+package trust
+
+import (
+	"crypto/ecdh"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// A ClusterID names a cluster through all versions of its file. It commits to
+// the authority, so whatever holds one has pinned the authority.
+type ClusterID [32]byte
+
+// A Cluster is one version of the cluster file. Once signed or parsed, it is
+// shared between goroutines and must not be changed; see Successor.
+//
+// The file has the fields in this order, and the first four are its header.
+type Cluster struct {
+	Format    string    `json:"format"`
+	Authority Key       `json:"authority"`
+	Signature Signature `json:"signature"`
+	Version   uint32    `json:"version"`
+
+	Name          string      `json:"name"`
+	RetentionDays uint32      `json:"retention_days"`
+	ExpiredBefore time.Time   `json:"expired_before,omitzero"` // what an earlier, shorter retention may have deleted
+	Servers       []Server    `json:"servers"`
+	Revoked       []Key       `json:"revoked,omitempty"` // link keys of hosts and investigators
+	Holds         []Hold      `json:"holds,omitempty"`
+	Allowances    []Allowance `json:"allowances,omitempty"`
+	Purges        []Purge     `json:"purges,omitempty"`
+
+	file []byte // as it was signed or parsed
+}
+
+// A Server is one of the ten.
+type Server struct {
+	Address string       `json:"address"`
+	Site    string       `json:"site"`
+	Keys    []Generation `json:"keys"` // oldest first; the last is in force
+}
+
+// A Generation is a server's keys from one version of the cluster file on.
+type Generation struct {
+	Since  uint32 `json:"since_version"`
+	Sign   Key    `json:"sign"`   // Ed25519: TLS, receipts, statements
+	Unwrap Key    `json:"unwrap"` // X25519: key shares
+}
+
+// A Hold keeps what matching hosts wrote in a period from expiring. A zero
+// time leaves that side open.
+type Hold struct {
+	Name  string    `json:"name"`
+	Hosts string    `json:"hosts"` // a pattern, as in a Grant
+	Since time.Time `json:"since,omitzero"`
+	Until time.Time `json:"until,omitzero"`
+}
+
+// Covers reports whether the hold names host.
+func (h Hold) Covers(host string) bool { return matches(h.Hosts, host) }
+
+// Check says what is wrong with a hold that is about to be placed, if anything is.
+func (h Hold) Check() error {
+	if !h.Until.IsZero() && h.Until.Before(h.Since) {
+		return errors.New("the hold ends before it starts")
+	}
+	return errors.Join(CheckName(h.Name), CheckPattern(h.Hosts), checkTime(h.Since), checkTime(h.Until))
+}
+
+// CheckRetention admits a day to a hundred years.
+func CheckRetention(days uint32) error {
+	if days == 0 || days > 36500 {
+		return errors.New("the retention must be between 1 and 36500 days")
+	}
+	return nil
+}
+
+// Current returns the keys in force.
+func (s *Server) Current() Generation { return s.Keys[len(s.Keys)-1] }
+
+// From returns the generations that were in force at version or since.
+func (s *Server) From(version uint32) []Generation {
+	i := len(s.Keys) - 1
+	for i > 0 && s.Keys[i].Since > version {
+		i--
+	}
+	return s.Keys[i:]
+}
+
+// ID returns the cluster's identifier.
+func (c *Cluster) ID() ClusterID {
+	b := append(make([]byte, 0, 128), "shardwitness/1 cluster id\x00"...)
+	return sha256.Sum256(codec.Bytes(append(b, c.Authority[:]...), c.Name))
+}
+
+// Retention returns how long servers keep what they receive.
+func (c *Cluster) Retention() time.Duration { return time.Duration(c.RetentionDays) * 24 * time.Hour }
+
+// Horizon returns the time up to which data may rightly have expired by now.
+func (c *Cluster) Horizon(now time.Time) time.Time {
+	horizon := now.Add(-c.Retention())
+	if c.ExpiredBefore.IsZero() || horizon.After(c.ExpiredBefore) {
+		return horizon
+	}
+	return c.ExpiredBefore
+}
+
+// IndexOf returns the server whose signing key in force is key, or -1.
+func (c *Cluster) IndexOf(key Key) int {
+	return slices.IndexFunc(c.Servers, func(s Server) bool { return s.Current().Sign == key })
+}
+
+// IsRevoked reports whether the authority has revoked a link key.
+func (c *Cluster) IsRevoked(key Key) bool { return slices.Contains(c.Revoked, key) }
+
+// Supersedes reports whether c is a later version of old.
+func (c *Cluster) Supersedes(old *Cluster) bool { return c.ID() == old.ID() && c.Version > old.Version }
+
+// Successor returns an unsigned copy of c with the next version number.
+func (c *Cluster) Successor() *Cluster {
+	next := *c
+	next.Version++
+	next.Signature = Signature{}
+	next.file = nil
+	next.Servers, next.Revoked, next.Holds = slices.Clone(c.Servers), slices.Clone(c.Revoked), slices.Clone(c.Holds)
+	next.Purges = slices.Clone(c.Purges)
+	next.Allowances = slices.Clone(c.Allowances)
+	for i := range next.Servers {
+		next.Servers[i].Keys = slices.Clone(next.Servers[i].Keys)
+	}
+	return &next
+}
+
+func (c *Cluster) checkLayout() error {
+	if len(c.Servers) != disperse.Servers {
+		return fmt.Errorf("a cluster has exactly %d servers, not %d", disperse.Servers, len(c.Servers))
+	}
+	if c.Version == 0 {
+		return errors.New("the version must be positive")
+	}
+	errs := []error{CheckName(c.Name), CheckRetention(c.RetentionDays), checkFileTime(c.ExpiredBefore), checkAllowances(c.Allowances), checkPurges(c.Purges)}
+	keys, addresses := map[Key]bool{}, map[string]bool{}
+	for i, s := range c.Servers {
+		errs = append(errs, CheckName(s.Site))
+		if !isPlainAddress(s.Address) || addresses[s.Address] || len(s.Keys) == 0 {
+			return fmt.Errorf("server %d needs keys and an address of its own", i)
+		}
+		addresses[s.Address] = true
+		var last uint32
+		for _, g := range s.Keys {
+			if keys[g.Sign] || keys[g.Unwrap] || g.Since <= last || g.Since > c.Version {
+				return fmt.Errorf("server %d repeats a key, or lists its keys out of order: make new keys on that server", i)
+			}
+			keys[g.Sign], keys[g.Unwrap], last = true, true, g.Since
+		}
+		if !canWrapTo(s.Current().Unwrap) {
+			return fmt.Errorf("nothing can be encrypted to the unwrap key of server %d: make new keys on that server", i)
+		}
+	}
+	for _, h := range c.Holds {
+		errs = append(errs, CheckName(h.Name), CheckPattern(h.Hosts), checkFileTime(h.Since), checkFileTime(h.Until))
+	}
+	return errors.Join(errs...)
+}
+
+// isPlainAddress admits only characters that JSON and a terminal show as they are.
+func isPlainAddress(address string) bool {
+	const plain = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789._-:[]"
+	return address != "" && strings.Trim(address, plain) == ""
+}
+
+// checkFileTime admits only UTC, so that a time in the file has one spelling.
+func checkFileTime(t time.Time) error {
+	_, offset := t.Zone()
+	if offset != 0 {
+		return fmt.Errorf("bad time %s: use UTC", t)
+	}
+	return checkTime(t)
+}
+
+// canWrapTo refuses the X25519 points of small order. No emitter could open an
+// epoch with one in the file, so a single server could stop all writes.
+func canWrapTo(key Key) bool {
+	probe, _ := ecdh.X25519().NewPrivateKey(make([]byte, len(key))) // fails only on the length
+	public, _ := ecdh.X25519().NewPublicKey(key[:])
+	_, err := probe.ECDH(public)
+	return err == nil
+}
+
+// Signed times are whole seconds since 1970, and 0 stands for none.
+func appendTime(b []byte, t time.Time) []byte {
+	if t.IsZero() {
+		return codec.I64(b, 0)
+	}
+	return codec.I64(b, t.Unix())
+}
+
+func readTime(r *codec.Reader) time.Time {
+	s := r.I64()
+	if s == 0 {
+		return time.Time{}
+	}
+	t := time.Unix(s, 0).UTC()
+	if s < 0 || checkTime(t) != nil {
+		r.Fail()
+	}
+	return t
+}
+
+func checkTime(t time.Time) error {
+	if !t.IsZero() && (t.Unix() <= 0 || t.Unix() >= 1<<37 || t.Nanosecond() != 0) {
+		return fmt.Errorf("bad time %s: use whole seconds after 1970", t)
+	}
+	return nil
+}

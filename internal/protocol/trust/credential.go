@@ -1,0 +1,191 @@
+package trust
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+)
+
+// Why a credential is not accepted.
+var (
+	ErrForeign = errors.New("not signed by this cluster's authority: check that the identity and the cluster file belong together")
+	ErrExpired = errors.New("expired: ask the authority for a new one")
+	ErrRevoked = errors.New("revoked by the authority: make new keys and ask for a new one")
+)
+
+// MaxGrantHosts bounds the patterns in one grant.
+const MaxGrantHosts = 4096
+
+// An Enrollment starts one life of a host.
+type Enrollment struct {
+	Cluster   ClusterID
+	Host      string
+	Life      uint32    // from 1
+	Root      Key       // of the tree of checkpoint keys
+	Link      Key       // the host's TLS key
+	NotAfter  time.Time // when it may no longer write; zero for never
+	Signature Signature
+}
+
+func (e *Enrollment) appendBody(b []byte) []byte {
+	b = codec.U32(codec.Bytes(append(b, e.Cluster[:]...), e.Host), e.Life)
+	return appendTime(append(append(b, e.Root[:]...), e.Link[:]...), e.NotAfter)
+}
+
+func (e *Enrollment) signed() []byte { return e.appendBody([]byte("shardwitness/1 enrollment\x00")) }
+
+// Sign signs e for cluster c.
+func (e *Enrollment) Sign(c *Cluster, authority ed25519.PrivateKey) error {
+	if e.Life == 0 {
+		return errors.New("lives count from 1")
+	}
+	e.Cluster = c.ID()
+	e.Signature = Sign(authority, e.signed())
+	return errors.Join(CheckName(e.Host), checkTime(e.NotAfter), e.Verify(c))
+}
+
+// Verify checks that c's authority signed e. That stays true for ever: neither
+// expiry nor revocation voids what the host wrote before.
+func (e *Enrollment) Verify(c *Cluster) error {
+	if e.Cluster != c.ID() || !c.Authority.Signed(e.signed(), e.Signature) {
+		return fmt.Errorf("enrollment of %s is %w", e.Host, ErrForeign)
+	}
+	return nil
+}
+
+// InForce checks that a verified enrollment may still write.
+func (e *Enrollment) InForce(c *Cluster, now time.Time) error {
+	if err := inForce(c, e.Link, e.NotAfter, now); err != nil {
+		return fmt.Errorf("enrollment of %s, life %d, is %w", e.Host, e.Life, err)
+	}
+	return nil
+}
+
+// Append appends e's encoding.
+func (e *Enrollment) Append(b []byte) []byte { return append(e.appendBody(b), e.Signature[:]...) }
+
+// Read decodes e.
+func (e *Enrollment) Read(r *codec.Reader) {
+	r.Fill(e.Cluster[:])
+	e.Host, e.Life = ReadName(r), r.U32()
+	r.Fill(e.Root[:])
+	r.Fill(e.Link[:])
+	e.NotAfter = readTime(r)
+	r.Fill(e.Signature[:])
+}
+
+// A Grant lets the holder of a TLS key read some hosts until a time.
+type Grant struct {
+	Cluster   ClusterID
+	Holder    string
+	Link      Key
+	Hosts     []string // names, in which * stands for any characters
+	NotAfter  time.Time
+	Signature Signature
+}
+
+func (g *Grant) appendBody(b []byte) []byte {
+	b = append(codec.Bytes(append(b, g.Cluster[:]...), g.Holder), g.Link[:]...)
+	b = codec.Uvarint(b, len(g.Hosts))
+	for _, h := range g.Hosts {
+		b = codec.Bytes(b, h)
+	}
+	return appendTime(b, g.NotAfter)
+}
+
+func (g *Grant) signed() []byte { return g.appendBody([]byte("shardwitness/1 grant\x00")) }
+
+// Sign signs g for cluster c.
+func (g *Grant) Sign(c *Cluster, authority ed25519.PrivateKey) error {
+	if g.NotAfter.IsZero() || len(g.Hosts) > MaxGrantHosts {
+		return fmt.Errorf("a grant needs an end, and names at most %d hosts or patterns", MaxGrantHosts)
+	}
+	g.Cluster = c.ID()
+	g.Signature = Sign(authority, g.signed())
+	errs := []error{CheckName(g.Holder), checkTime(g.NotAfter), g.Verify(c)}
+	for _, h := range g.Hosts {
+		errs = append(errs, CheckPattern(h))
+	}
+	return errors.Join(errs...)
+}
+
+// Verify checks that c's authority signed g.
+func (g *Grant) Verify(c *Cluster) error {
+	if g.Cluster != c.ID() || !c.Authority.Signed(g.signed(), g.Signature) {
+		return fmt.Errorf("grant of %s is %w", g.Holder, ErrForeign)
+	}
+	return nil
+}
+
+// InForce checks that a verified grant may still be used.
+func (g *Grant) InForce(c *Cluster, now time.Time) error {
+	if err := inForce(c, g.Link, g.NotAfter, now); err != nil {
+		return fmt.Errorf("grant of %s is %w", g.Holder, err)
+	}
+	return nil
+}
+
+// Covers reports whether g names host.
+func (g *Grant) Covers(host string) bool {
+	return slices.ContainsFunc(g.Hosts, func(pattern string) bool { return matches(pattern, host) })
+}
+
+// CoversEpochReceived reports whether g covers an epoch that servers first received
+// at a time, in microseconds (R28). A server whose clock was set back would
+// otherwise give an ended grant all that has been written since.
+func (g *Grant) CoversEpochReceived(received int64) bool { return received <= g.NotAfter.UnixMicro() }
+
+// Append appends g's encoding.
+func (g *Grant) Append(b []byte) []byte { return append(g.appendBody(b), g.Signature[:]...) }
+
+// Read decodes g.
+func (g *Grant) Read(r *codec.Reader) {
+	r.Fill(g.Cluster[:])
+	g.Holder = ReadName(r)
+	r.Fill(g.Link[:])
+	g.Hosts = make([]string, r.Count(MaxGrantHosts, 2))
+	for i := range g.Hosts {
+		g.Hosts[i] = r.String(MaxName)
+	}
+	g.NotAfter = readTime(r)
+	r.Fill(g.Signature[:])
+}
+
+// ReadName decodes a name that passes CheckName.
+func ReadName(r *codec.Reader) string {
+	name := r.String(MaxName)
+	if CheckName(name) != nil {
+		r.Fail()
+		return ""
+	}
+	return name
+}
+
+// CheckPattern admits a name in which * stands for any characters.
+func CheckPattern(pattern string) error {
+	if CheckName(strings.ReplaceAll(pattern, "*", "x")) != nil {
+		return fmt.Errorf("bad host pattern %q: use a host name, with * for any characters", pattern)
+	}
+	return nil
+}
+
+func matches(pattern, host string) bool {
+	ok, err := path.Match(pattern, host)
+	return ok && err == nil
+}
+
+func inForce(c *Cluster, link Key, notAfter, now time.Time) error {
+	switch {
+	case c.IsRevoked(link):
+		return ErrRevoked
+	case !notAfter.IsZero() && now.After(notAfter):
+		return ErrExpired
+	}
+	return nil
+}

@@ -1,0 +1,220 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// A follower compares one peer's list with the store, over and over, for the length
+// of a round. Each peer has its own, so a liar can waste only its own.
+type follower struct {
+	repairer *Repairer
+	peer     int
+	round    uint64
+
+	failingSince time.Time     // the first failure since a list was last read
+	listed       int           // stretches in the last list, or in as much of it as was read
+	unpaid       time.Duration // spent comparing since live writes last had their turn
+}
+
+func (f *follower) run(ctx context.Context) {
+	redial := firstRedial
+	for {
+		f.listed = 0
+		err := f.keepInTouch(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		f.repairer.log.Debug("following a peer", "peer", f.peer, "error", err)
+		if f.hasFallenSilent(err) {
+			f.repairer.tell(ctx, catchup.PeerFailed{Round: f.round, Peer: f.peer})
+		}
+
+		// A liar that breaks off a long list must not get to begin the next any sooner.
+		rest := redial
+		if f.listed > 2*f.repairer.holder.StreamCount()+wire.MaxStreamsListed {
+			rest = max(rest, f.listRest())
+		}
+		if !sleep(ctx, rest) {
+			return
+		}
+		redial = min(redial*3/2, longestRedial)
+	}
+}
+
+// hasFallenSilent reports, after a failure, whether the peer has now been out of reach
+// for silentAfter. One that only restarts should not send this server back to catching up.
+func (f *follower) hasFallenSilent(err error) bool {
+	if f.failingSince.IsZero() {
+		f.failingSince = time.Now()
+	}
+	return errors.Is(err, context.DeadlineExceeded) || time.Since(f.failingSince) >= silentAfter
+}
+
+// keepInTouch reads the peer's lists until it fails to answer. In a large fleet the
+// lists are far apart, so the peer is also asked for its status in between.
+func (f *follower) keepInTouch(ctx context.Context) error {
+	// One question first, so that a peer that is down costs one attempt and not two.
+	if err := f.ping(ctx); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		for sleep(ctx, pingEvery) {
+			if err := f.ping(ctx); err != nil {
+				return err
+			}
+		}
+		return ctx.Err()
+	})
+	group.Go(func() error {
+		for {
+			if err := f.compareList(ctx); err != nil {
+				return err
+			}
+			if !sleep(ctx, f.listRest()) {
+				return ctx.Err()
+			}
+		}
+	})
+	return group.Wait()
+}
+
+func (f *follower) listRest() time.Duration {
+	rest := time.Duration(f.listed) * restForStretch
+	return min(max(rest, shortestListRest), longestListRest)
+}
+
+// ping asks for the peer's status, and passes on the cluster file if it has an older one.
+func (f *follower) ping(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, silentAfter)
+	defer cancel()
+	client := f.repairer.client
+	var status wire.Status
+	if err := client.AskOne(ctx, f.peer, &wire.AskStatus{}, &status); err != nil {
+		return err
+	}
+	cluster := client.Cluster()
+	if status.ClusterVersion < cluster.Version {
+		err := client.Ask(ctx, f.peer, &wire.ClusterFile{File: cluster.Marshal()}, func(wire.Frame) error { return wire.ErrEnough })
+		if err != nil {
+			f.repairer.log.Debug("passing on the cluster file", "peer", f.peer, "error", err)
+		}
+	}
+	return nil
+}
+
+// compareList reads the peer's list once, and reports what it leaves in doubt.
+func (f *follower) compareList(ctx context.Context) error {
+	claims, overflowed, err := f.readList(ctx)
+	if err != nil {
+		return err
+	}
+
+	// A stream that is being written to often has a batch that the peer has synced and
+	// this server is about to. That is no hole, so the doubts get a second look.
+	if len(claims) > 0 && !sleep(ctx, inFlight) {
+		return ctx.Err()
+	}
+	for stream, first := range claims {
+		second, err := f.compare(stream, first.Stretches)
+		if err != nil {
+			return err
+		}
+		if second != nil {
+			second.Doubts = second.Doubts.Within(first.Doubts)
+		}
+		if second == nil || len(second.Doubts) == 0 {
+			delete(claims, stream)
+		} else {
+			claims[stream] = second
+		}
+	}
+	f.repairer.tell(ctx, catchup.ListRead{Round: f.round, Peer: f.peer, Claims: claims, Overflowed: overflowed})
+	f.failingSince = time.Time{}
+	return nil
+}
+
+var errEndlessList = errors.New("lists more streams than any fleet has")
+
+// readList returns the claims in the peer's list. It stops early, and says so, when
+// there are more than it may keep: the rest comes once those have been fetched.
+func (f *follower) readList(ctx context.Context) (claims map[chain.Stream]*catchup.Claim, overflowed bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	patience := time.AfterFunc(listPatience, cancel)
+	defer patience.Stop()
+
+	claims = map[chain.Stream]*catchup.Claim{}
+	room := f.repairer.spareStretches + 2*f.repairer.holder.StreamCount()
+	f.listed = 0
+	err = f.repairer.client.Ask(ctx, f.peer, &wire.AskStretches{}, func(frame wire.Frame) error {
+		// The peer is not to blame for the time that this server takes.
+		patience.Stop()
+		defer patience.Reset(listPatience)
+
+		var part wire.Stretches
+		if err := frame.Decode(&part); err != nil {
+			return err
+		}
+		f.listed += wire.MaxStreamsListed / 16 // so that even empty parts come to an end
+		for _, listed := range part.Streams {
+			f.listed += len(listed.Stretches)
+			f.repairer.holder.NoteClosed(f.peer, listed.Stream, listed.Closed)
+			claim, err := f.compare(listed.Stream, listed.Stretches)
+			if err != nil {
+				return err
+			}
+			if claim != nil {
+				claims[listed.Stream] = claim
+				room -= len(claim.Stretches)
+			}
+		}
+		if f.listed > maxListed {
+			return errEndlessList
+		}
+		if room < 0 {
+			overflowed = true
+			return wire.ErrEnough
+		}
+		return nil
+	})
+	return claims, overflowed, err
+}
+
+// compare returns the peer's claim on one stream, or nil if it leaves nothing in
+// doubt. It reads no disk, so that one peer alone cannot cause any reads.
+func (f *follower) compare(stream chain.Stream, theirs []chain.Stretch) (*catchup.Claim, error) {
+	defer f.pay(time.Now())
+	holder := f.repairer.holder
+	own, err := holder.Stretches(stream)
+	if err != nil {
+		return nil, err
+	}
+	remembers := func(epoch uint32, span *chain.Span) bool { return holder.Remembers(stream, epoch, span) }
+	doubts := catchup.Doubts(own, theirs, remembers)
+	if len(doubts) == 0 {
+		return nil, nil
+	}
+	doubts = doubts.Within(catchup.RangesOf(holder.Keepable(stream)))
+	if len(doubts) == 0 {
+		return nil, nil
+	}
+	return &catchup.Claim{Stretches: catchup.Condense(theirs), Doubts: doubts, Entries: catchup.EntriesBehind(own, theirs, doubts)}, nil
+}
+
+// pay accounts for the comparing since began, and lets live writes go first.
+func (f *follower) pay(began time.Time) {
+	f.unpaid += time.Since(began)
+	if f.unpaid >= payEvery {
+		f.repairer.holder.Worked(f.unpaid)
+		f.unpaid = 0
+	}
+}

@@ -1,0 +1,62 @@
+package repair
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+func served(c *chain.Checkpoint, shares ...chain.Share) []wire.Frame {
+	frames := []wire.Frame{{Kind: wire.KindHeldCheckpoint, Body: (&wire.HeldCheckpoint{Checkpoint: c.Append(nil)}).Append(nil)}}
+	for i := range shares {
+		run := &wire.HeldRun{Epoch: c.Epoch, Run: chain.AppendRun(nil, shares[i:i+1])}
+		frames = append(frames, wire.Frame{Kind: wire.KindHeldRun, Body: run.Append(nil)})
+	}
+	return frames
+}
+
+func TestThreeLiarsCannotPoisonWhatIsKept(t *testing.T) {
+	w := fixture.New()
+	h := w.Enroll("web-1", 1)
+	c := h.Begin()
+	batches := []*chain.Batch{h.Batch(chain.More, []byte("one")), h.Batch(chain.More, []byte("two"))}
+	check := func(c *chain.Checkpoint) error { return c.Verify(w.Cluster, nil) }
+	const me = 9
+	for name, lie := range map[string]func(*chain.Checkpoint, *chain.Share){
+		"data":                 func(_ *chain.Checkpoint, s *chain.Share) { s.Data = bytes.Repeat([]byte{1}, len(s.Data)) },
+		"signature":            func(_ *chain.Checkpoint, s *chain.Share) { s.Signature[0]++ },
+		"checkpoint signature": func(c *chain.Checkpoint, _ *chain.Share) { c.Signature[0]++ },
+		"header":               func(_ *chain.Checkpoint, s *chain.Share) { s.Root[0]++ },
+	} {
+		g, kept := newGathering(h.Stream(), c.Epoch), 0
+		for peer := range disperse.Quorum {
+			own := *c
+			shares := []chain.Share{fixture.ShareOf(batches[0], peer), fixture.ShareOf(batches[1], peer)}
+			if peer < disperse.Liars {
+				lie(&own, &shares[0])
+			}
+			if err := g.add(peer, served(&own, shares...)); err != nil {
+				t.Fatal(err)
+			}
+			all, _ := g.rebuild(me, check)
+			for _, one := range all {
+				if peer < disperse.Liars || check(one.checkpoint) != nil {
+					t.Fatalf("%s: kept a checkpoint that is bad, or that too few served", name)
+				}
+				for _, s := range one.shares {
+					want := batches[s.Index-1]
+					if kept++; s.SignedHeader != want.SignedHeader || !bytes.Equal(s.Data, want.Codeword.Share(me)) {
+						t.Fatalf("%s: kept a wrong share of batch %d", name, s.Index)
+					}
+				}
+			}
+		}
+		if kept != len(batches) {
+			t.Errorf("%s: kept %d shares", name, kept)
+		}
+	}
+}

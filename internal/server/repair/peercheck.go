@@ -1,0 +1,142 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// A pendingBid waits for its peer check.
+type pendingBid struct {
+	bid    wire.Bid
+	decide func(*wire.Rival)
+}
+
+// CheckWithPeers asks at least six peers whether they hold a rival to bid (R16). It
+// later calls decide with a validly signed one, or with nil. It reports false, and
+// never calls decide, if too many bids are waiting.
+func (r *Repairer) CheckWithPeers(bid wire.Bid, decide func(*wire.Rival)) bool {
+	select {
+	case r.bids <- &pendingBid{bid, decide}:
+		return true
+	default:
+		return false
+	}
+}
+
+// checkBids puts all the bids that are waiting into one question, again and again.
+func (r *Repairer) checkBids(ctx context.Context) {
+	for {
+		pending := r.takeBids(ctx)
+		if pending == nil {
+			return
+		}
+		for !r.decideBids(ctx, pending) {
+			if !sleep(ctx, 2*heartbeat) {
+				return
+			}
+		}
+	}
+}
+
+// takeBids waits for one bid, and returns it with those behind it. It returns nil
+// once ctx has ended.
+func (r *Repairer) takeBids(ctx context.Context) []pendingBid {
+	var pending []pendingBid
+	select {
+	case <-ctx.Done():
+		return nil
+	case first := <-r.bids:
+		pending = append(pending, *first)
+	}
+	for len(pending) < wire.MaxBids {
+		select {
+		case next := <-r.bids:
+			pending = append(pending, *next)
+		default:
+			return pending
+		}
+	}
+	return pending
+}
+
+// decideBids reports false, and decides nothing, if fewer than six peers answer.
+func (r *Repairer) decideBids(ctx context.Context, pending []pendingBid) bool {
+	question := new(wire.AskRivals)
+	for i := range pending {
+		question.Bids = append(question.Bids, pending[i].bid)
+	}
+	peers := r.peers &^ r.reputation.shunned()
+	if peers.Len() < catchup.Witnesses {
+		peers = r.peers
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, peerCheckTimeout)
+	defer cancel()
+	rivals, answered := poll(ctx, peers, catchup.Witnesses, func(ctx context.Context, peer int) (map[int]*wire.Rival, error) {
+		return r.askRivals(ctx, peer, question)
+	})
+	r.reputation.shun(peers &^ answered)
+	if answered.Len() < catchup.Witnesses {
+		return false
+	}
+
+	for i := range pending {
+		var rival *wire.Rival
+		for peer := range answered.All() {
+			if rivals[peer][i] != nil {
+				rival = rivals[peer][i]
+			}
+		}
+		pending[i].decide(rival)
+	}
+	return true
+}
+
+// askRivals returns the true rivals that one peer shows, by the place of their bid.
+func (r *Repairer) askRivals(ctx context.Context, peer int, question *wire.AskRivals) (map[int]*wire.Rival, error) {
+	found := map[int]*wire.Rival{}
+	last := -1
+	err := r.client.Ask(ctx, peer, question, func(f wire.Frame) error {
+		var m wire.Refuted
+		if err := f.Decode(&m); err != nil {
+			return err
+		}
+		if m.Bid <= last || m.Bid >= len(question.Bids) {
+			return errors.New("refutes what was not asked")
+		}
+		last = m.Bid
+		// An honest peer may hold a badly signed header, so showing one is no lie.
+		if Refutes(r.client.Cluster(), &m.Rival, &question.Bids[m.Bid]) {
+			m.Rival.Checkpoint = slices.Clone(m.Rival.Checkpoint)
+			found[m.Bid] = &m.Rival
+		}
+		return ctx.Err()
+	})
+	return found, err
+}
+
+// Refutes reports whether rival is validly signed by the bidding host and
+// cannot be in one chain with bid.
+func Refutes(cluster *trust.Cluster, rival *wire.Rival, bid *wire.Bid) bool {
+	c, err := chain.ParseCheckpoint(rival.Checkpoint)
+	if err != nil || c.Stream() != bid.Stream {
+		return false
+	}
+	hash, h := c.Hash(), rival.Header
+	var clash bool
+	switch {
+	case c.Epoch == bid.Position.Epoch:
+		clash = hash != bid.Checkpoint || h != nil && h.Index == bid.Position.Index && h.Fingerprint != bid.Hash
+	case c.Epoch > bid.Position.Epoch:
+		clash = c.FirstSeq < bid.Seq
+	default:
+		clash = c.FirstSeq > bid.Seq || h != nil && h.NextSeq() > bid.Seq
+	}
+	return clash && c.Verify(cluster, nil) == nil && (h == nil || h.SignedUnder(c, hash))
+}

@@ -1,0 +1,382 @@
+// Package repair keeps one server level with its peers, moving only ciphertext and
+// checkpoints (R15). Package catchup makes the decisions, and this one does the asking.
+//
+// One goroutine, Repairer.Run, owns the state. All others only send it events:
+//
+//   - a follower for each peer compares that peer's list with the store (follow.go);
+//   - a watcher passes on what the store has lost (Repairer.watchLosses);
+//   - each turn surveys a page of one stream's epochs (turn.go, survey.go), and
+//     rebuilds this server's share of what it lacks from four others (fetch.go).
+//
+// The rest of the server reads the views that Run publishes. Where a view says so,
+// the peers are asked for rivals before an offer gets a receipt (peercheck.go).
+package repair
+
+import (
+	"context"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// A Holder is the server that is being repaired.
+type Holder interface {
+	// StreamCount returns how many streams it holds something of.
+	StreamCount() int
+	// Stretches sums up what its files hold of a stream.
+	Stretches(chain.Stream) ([]chain.Stretch, error)
+	// Keepable returns the epochs of a stream that have not expired or been purged.
+	Keepable(chain.Stream) chain.Range
+	// NoteClosed passes on the epoch below which a peer says that it has closed a stream (R14).
+	NoteClosed(peer int, stream chain.Stream, closed uint32)
+	// Remembers reports whether it knows, without reading its disk, that it holds
+	// the last part of a span.
+	Remembers(stream chain.Stream, epoch uint32, span *chain.Span) bool
+	// Lacking returns the indexes at which an outline shows something that is not
+	// on its disk.
+	Lacking(chain.Stream, *chain.Outline) (catchup.Ranges, error)
+
+	// Losses returns a number that rises before anything that was held goes missing.
+	Losses() uint64
+	// ForgetLosses stops it from believing that it has what its files have lost.
+	ForgetLosses() error
+
+	// Check verifies a checkpoint, and that this server's key share opens.
+	Check(*chain.Checkpoint) error
+	// CheckRoom fails if it could not store more of a stream just now.
+	CheckRoom(chain.Stream) error
+	// Keep makes a checked checkpoint and its shares durable, and returns how much of
+	// that was new. A received time of zero means now.
+	Keep(c *chain.Checkpoint, shares []chain.Share, received int64) (Kept, error)
+
+	// Worked returns when live writes can spare so much time for comparing (R17).
+	Worked(time.Duration)
+	// TakeTurn is the same before a fetch.
+	TakeTurn()
+
+	// Adopt switches to a cluster file, if it is newer.
+	Adopt(*trust.Cluster)
+}
+
+// Kept counts what repair has added to the store.
+type Kept struct {
+	Records int // checkpoints and shares
+	Entries uint64
+}
+
+// Config describes a Repairer.
+type Config struct {
+	Index  int
+	Client *wire.Client
+	Holder Holder
+	Logger *slog.Logger
+	// Scale is for a server that is short of memory or of open files. It is the part of
+	// the usual fetches and claims that repair may have, which take half a gigabyte
+	// when peers lie. Zero stands for all.
+	Scale float64
+}
+
+// scaled returns the part of a usual limit that c allows, and at least one.
+func (c Config) scaled(usual int) int {
+	if c.Scale == 0 {
+		return usual
+	}
+	return max(1, int(c.Scale*float64(usual)))
+}
+
+// A Repairer catches up, and stays caught up.
+type Repairer struct {
+	client         *wire.Client
+	holder         Holder
+	log            *slog.Logger
+	index          int
+	peers          disperse.Set
+	spareStretches int
+
+	events    chan catchup.Event
+	losses    chan uint64 // the store's count, once the ledger has forgotten those losses
+	published atomic.Pointer[publication]
+	started   chan struct{} // closed once the server is past starting
+
+	bids       chan *pendingBid
+	reputation reputation
+
+	// These bound the memory and the processors that all turns take together.
+	fetches, largeFetches, decoders *semaphore.Weighted
+
+	repairedEntries atomic.Uint64
+}
+
+// A publication is a view, with what a reader needs to tell whether it still holds.
+type publication struct {
+	view   *catchup.View
+	at     time.Time
+	losses uint64 // the store's count that the view has taken into account
+	rate   uint64 // entries repaired in a second, lately
+}
+
+// New returns a Repairer in the state Starting.
+func New(c Config) *Repairer {
+	r := &Repairer{
+		client:         c.Client,
+		holder:         c.Holder,
+		log:            c.Logger,
+		index:          c.Index,
+		peers:          disperse.Everyone &^ disperse.Set(0).With(c.Index),
+		events:         make(chan catchup.Event),
+		losses:         make(chan uint64),
+		started:        make(chan struct{}),
+		bids:           make(chan *pendingBid, maxPendingBids),
+		spareStretches: c.scaled(spareStretches),
+		fetches:        semaphore.NewWeighted(int64(c.scaled(maxFetches))),
+		largeFetches:   semaphore.NewWeighted(int64(c.scaled(maxLargeFetches))),
+		decoders:       semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/4))),
+	}
+	r.published.Store(&publication{view: catchup.NewTracker(c.Index).View(), at: time.Now()})
+	return r
+}
+
+// Adopt switches to a newer cluster file.
+func (r *Repairer) Adopt(c *trust.Cluster) { r.client.Adopt(c) }
+
+// Status fills in the parts of a status that are about catching up.
+func (r *Repairer) Status() wire.Status {
+	p := r.published.Load()
+	return wire.Status{
+		State:         r.stateNow(p, p.view.State),
+		BehindEntries: p.view.BehindEntries,
+		Unrepaired:    p.view.Unrepaired,
+		RepairRate:    p.rate,
+	}
+}
+
+// State says how far the server has caught up.
+func (r *Repairer) State() chain.State { return r.Status().State }
+
+// StateFor says how far the server has caught up with one host.
+func (r *Repairer) StateFor(host string) chain.State {
+	p := r.published.Load()
+	return r.stateNow(p, p.view.StateFor(host))
+}
+
+// stateNow withdraws a "ready" that Run has had no chance to withdraw itself. After
+// a pause, or a loss of files, a question may be answered before Run has noticed.
+func (r *Repairer) stateNow(p *publication, state chain.State) chain.State {
+	outOfDate := wasPausedSince(p.at) || p.losses != r.holder.Losses()
+	if state == chain.Ready && outOfDate {
+		return chain.CatchingUp
+	}
+	return state
+}
+
+// wasPausedSince reports whether more time has passed than a running process lets
+// pass between two views. The monotonic clock stands still while a machine is
+// suspended, so the wall clock is asked too. It can only ever raise a doubt.
+func wasPausedSince(then time.Time) bool {
+	now := time.Now()
+	byWallClock := now.Round(0).Sub(then.Round(0))
+	return now.Sub(then) > pausedAfter || byWallClock > pausedAfter
+}
+
+// IsSure reports whether no offer at all needs a peer check.
+func (r *Repairer) IsSure() bool {
+	p := r.published.Load()
+	return p.view.IsSure() && p.losses == r.holder.Losses()
+}
+
+// NeedsPeerCheck reports whether a bid must pass CheckWithPeers before it gets a receipt.
+func (r *Repairer) NeedsPeerCheck(bid *wire.Bid) bool {
+	p := r.published.Load()
+	if p.losses != r.holder.Losses() {
+		return true
+	}
+	return p.view.NeedsPeerCheck(bid.Stream, bid.Position, bid.Seq)
+}
+
+// AwaitLearned reports whether the server is past starting, and waits a while for
+// that if it is not.
+func (r *Repairer) AwaitLearned(ctx context.Context, patience time.Duration) bool {
+	select {
+	case <-r.started:
+		return true
+	default:
+	}
+	select {
+	case <-r.started:
+		return true
+	case <-time.After(patience):
+		return false
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Run works until ctx ends.
+func (r *Repairer) Run(ctx context.Context) {
+	defer r.client.Close()
+	o := &owner{repairer: r, tracker: catchup.NewTracker(r.index), began: time.Now(), lastStep: time.Now()}
+	defer o.workers.Wait()
+
+	o.workers.Go(func() { r.watchLosses(ctx) })
+	for range peerCheckers {
+		o.workers.Go(func() { r.checkBids(ctx) })
+	}
+	o.beginRound(ctx)
+	defer func() { o.endRound() }()
+
+	heartbeats := time.NewTicker(heartbeat)
+	defer heartbeats.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case event := <-r.events:
+			o.step(ctx, event)
+		case o.losses = <-r.losses:
+			o.step(ctx, catchup.FilesLost{})
+		case <-heartbeats.C:
+			o.step(ctx, catchup.Tick{})
+		}
+	}
+}
+
+// An owner is the state of Run. No other goroutine touches it.
+type owner struct {
+	repairer *Repairer
+	tracker  *catchup.Tracker
+	workers  sync.WaitGroup
+	began    time.Time
+	lastStep time.Time
+	losses   uint64
+
+	round    uint64
+	roundCtx context.Context // ends with the round, and with it all that works for the round
+	endRound context.CancelFunc
+
+	rate rateMeter
+}
+
+// step gives the tracker one event, and carries out what follows.
+func (o *owner) step(ctx context.Context, event catchup.Event) {
+	now := time.Since(o.began)
+	if wasPausedSince(o.lastStep) {
+		o.repairer.log.Warn("the process was paused; comparing with the peers again")
+		o.tracker.Step(catchup.Paused{}, now)
+	}
+	o.lastStep = time.Now()
+	turns := o.tracker.Step(event, now)
+
+	isNewRound := o.tracker.Round() != o.round
+	if isNewRound {
+		o.endRound()
+		o.beginRound(ctx)
+	}
+	roundCtx := o.roundCtx
+	for _, turn := range turns {
+		o.workers.Go(func() { o.repairer.tell(roundCtx, o.repairer.takeTurn(roundCtx, turn)) })
+	}
+
+	// A view takes time in proportion to the holes, so with many it is made less often.
+	sinceLastView := time.Since(o.repairer.published.Load().at)
+	rest := min(time.Duration(o.tracker.Holes())*viewRestForHole, longestViewRest)
+	if isNewRound || sinceLastView >= rest {
+		o.publish(now)
+	}
+}
+
+func (o *owner) beginRound(ctx context.Context) {
+	round := o.tracker.Round()
+	roundCtx, endRound := context.WithCancel(ctx)
+	o.round, o.roundCtx, o.endRound = round, roundCtx, endRound
+	for peer := range o.repairer.peers.All() {
+		f := &follower{repairer: o.repairer, peer: peer, round: round}
+		o.workers.Go(func() { f.run(roundCtx) })
+	}
+}
+
+func (o *owner) publish(now time.Duration) {
+	r := o.repairer
+	view := o.tracker.View()
+	before := r.published.Load().view.State
+
+	// Revocations and holds are part of what was missed, so they come before any vote.
+	r.holder.Adopt(r.client.Cluster())
+	rate := o.rate.observe(r.repairedEntries.Load(), now)
+	r.published.Store(&publication{view: view, at: o.lastStep, losses: o.losses, rate: rate})
+
+	if view.State == before {
+		return
+	}
+	if before == chain.Starting {
+		close(r.started)
+	}
+	r.log.Info("state changed", "state", view.State.String(), "behind_entries", view.BehindEntries, "unrepaired_epochs", view.Unrepaired)
+}
+
+// tell sends an event to Run, unless the round that it belongs to is over.
+func (r *Repairer) tell(roundCtx context.Context, event catchup.Event) {
+	select {
+	case r.events <- event:
+	case <-roundCtx.Done():
+	}
+}
+
+// watchLosses begins a new round whenever the store has lost something. The ledger
+// has to forget it first, or the comparison would find it held. That can take as
+// long as a commit, so it is not left to Run.
+func (r *Repairer) watchLosses(ctx context.Context) {
+	var told uint64
+	for ctx.Err() == nil {
+		count := r.holder.Losses()
+		if count == told || r.holder.ForgetLosses() != nil {
+			sleep(ctx, heartbeat)
+			continue
+		}
+		select {
+		case r.losses <- count:
+			told = count
+		case <-ctx.Done():
+		}
+		sleep(ctx, heartbeat) // a failing disk reports many losses, one after another
+	}
+}
+
+// A rateMeter smooths the growth of a count over about rateMemory.
+type rateMeter struct {
+	count     uint64
+	at        time.Duration
+	perSecond float64
+}
+
+func (m *rateMeter) observe(count uint64, now time.Duration) uint64 {
+	elapsed := now - m.at
+	if elapsed >= heartbeat {
+		latest := float64(count-m.count) / elapsed.Seconds()
+		weight := min(1, elapsed.Seconds()/rateMemory.Seconds())
+		m.perSecond += (latest - m.perSecond) * weight
+		m.count, m.at = count, now
+	}
+	return uint64(m.perSecond)
+}
+
+// sleep waits for d, and reports whether ctx is still alive.
+func sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+		return false
+	case <-timer.C:
+		return true
+	}
+}

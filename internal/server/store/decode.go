@@ -1,0 +1,163 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// A decoder turns the pieces of one stream into checked blocks.
+type decoder struct {
+	store  *Store
+	stream chain.Stream
+	source source
+
+	shares []chain.Share
+	run    []byte
+	frames [][]byte
+	warmed byte
+}
+
+// block returns p's checkpoint or run, which is valid until the next call. If
+// p is damaged, it reports that and returns nothing.
+func (d *decoder) block(p *piece) ([]byte, error) {
+	if p.file == nil {
+		return p.block, nil
+	}
+	read := d.fromSegment
+	if p.file.log != nil {
+		read = d.fromLog
+	}
+	b, err := read(p)
+	if errors.Is(err, errDamaged) && p.file.remote {
+		// The bytes may have been spoiled on the way.
+		b, err = (&decoder{source: d.store.readBlock}).fromSegment(p)
+	}
+	if errors.Is(err, errDamaged) && p.epoch > d.store.lastUnpurged(d.stream) {
+		return nil, nil // it was purged after the reader had looked it up
+	}
+	if errors.Is(err, errDamaged) {
+		d.store.report(p.file, p.extents[0].offset, Loss{d.stream, chain.Only(p.epoch)})
+		return nil, nil
+	}
+	return b, err
+}
+
+func (d *decoder) fromSegment(p *piece) ([]byte, error) {
+	b, err := d.source(p.file, p.extents[0])
+	if err == nil && (int64(len(b)) != p.size || checksum(b) != p.sum) {
+		err = errDamaged
+	}
+	return b, err
+}
+
+// fromLog relies on a log's source holding all of a piece at once.
+func (d *decoder) fromLog(p *piece) ([]byte, error) {
+	d.shares = slices.Grow(d.shares[:0], len(p.extents))[:len(p.extents)]
+	d.frames = d.frames[:0]
+	for _, e := range p.extents {
+		b, err := d.source(p.file, e)
+		if err != nil {
+			return nil, err
+		}
+		d.frames = append(d.frames, b)
+	}
+	for _, b := range d.frames { // start to fetch them all before any is needed
+		for i := 0; i < len(b); i += 64 {
+			d.warmed += b[i]
+		}
+	}
+	for i, b := range d.frames {
+		_, fields, _ := parseFrame(b, p.file.id)
+		r := codec.NewReader(fields)
+		r.Bytes(trust.MaxName)
+		r.Take(4 + 4 + 8) // life, epoch and time received: the index has them
+		if p.isCheckpoint() && r.Err() == nil {
+			return r.Rest(), nil
+		}
+		if readShare(r, &d.shares[i]); r.Err() != nil {
+			return nil, errDamaged
+		}
+	}
+	d.run = chain.AppendRun(d.run[:0], d.shares)
+	return d.run, nil
+}
+
+// withoutData returns the headers of a run, valid until the next call.
+func (d *decoder) withoutData(run []byte) (_ []byte, err error) {
+	if d.shares, err = chain.ParseRun(d.shares[:0], run); err != nil {
+		return nil, err
+	}
+	for i := range d.shares {
+		d.shares[i].Data = nil
+	}
+	d.run = chain.AppendRun(d.run[:0], d.shares)
+	return d.run, nil
+}
+
+// tidy sorts pieces, and leaves out those that are stored twice.
+// Only the shares themselves tell a duplicate from a rival, so in an epoch
+// whose runs overlap, and nowhere else, it reads them.
+func (s *Store) tidy(st chain.Stream, pieces []piece) ([]piece, error) {
+	slices.SortFunc(pieces, comparePieces)
+	if !overlap(pieces) {
+		return pieces, nil
+	}
+	var tidied []piece
+	for epoch := range byEpoch(pieces) {
+		if overlap(epoch) {
+			var err error
+			if epoch, err = s.untangle(st, epoch); err != nil {
+				return nil, err
+			}
+		}
+		tidied = append(tidied, epoch...)
+	}
+	return tidied, nil
+}
+
+// overlap reports whether two of the sorted pieces share a position.
+func overlap(pieces []piece) bool {
+	for i := 1; i < len(pieces); i++ {
+		if pieces[i].epoch == pieces[i-1].epoch && pieces[i].span.Indexes.First <= pieces[i-1].span.Indexes.Last {
+			return true
+		}
+	}
+	return false
+}
+
+// untangle returns each distinct checkpoint and share of one epoch as a piece
+// in memory.
+func (s *Store) untangle(st chain.Stream, pieces []piece) (single []piece, err error) {
+	d := decoder{store: s, stream: st, source: s.readBlock}
+	var shares []chain.Share
+	for i := range pieces {
+		p := &pieces[i]
+		block, err := d.block(p)
+		if err != nil {
+			return nil, err
+		} else if block == nil {
+			continue
+		} else if p.isCheckpoint() {
+			single = append(single, p.inMemory(p.span, block))
+			continue
+		}
+		if shares, err = chain.ParseRun(shares[:0], block); err != nil {
+			return nil, err
+		}
+		for j := range shares {
+			single = append(single, p.inMemory(shares[j].Span(), chain.AppendRun(nil, shares[j:j+1])))
+		}
+	}
+	slices.SortFunc(single, comparePieces)
+	return slices.CompactFunc(single, func(a, b piece) bool { return a.span.Tip == b.span.Tip }), nil
+}
+
+// inMemory returns a part of p as a piece of its own. Its size matters as much as
+// that of a piece in a file: the server bounds an epoch by what Size returns.
+func (p *piece) inMemory(span chain.Span, block []byte) piece {
+	return piece{epoch: p.epoch, received: p.received, span: span, size: int64(len(block)), block: block}
+}

@@ -1,0 +1,263 @@
+package store
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// The folders of a store, and the endings of the files in them.
+const (
+	logDir       = "log"
+	segmentDir   = "segments"
+	catalogueDir = "catalogue"
+
+	logExt      = ".log"
+	logIndexExt = ".index"
+	segmentExt  = ".segment"
+	remoteExt   = ".remote"
+	unwantedExt = ".unwanted"
+	tmpExt      = ".tmp"
+)
+
+// A file is a log or a segment. Logs are numbered from 1, and a segment's name
+// says which logs' records it holds. So a file that has been replaced is told
+// by its name.
+type file struct {
+	first, last uint64 // log numbers
+	generation  uint32 // 0 for a log and its first rewrite; above all that it replaces
+	id          uint64 // random
+
+	log    *logIndex // nil for a segment
+	remote bool      // only its indexes are here; its blocks are in the remote store
+	segmentInfo
+
+	retired atomic.Bool  // replaced: a reader who misses it must look again
+	changed atomic.Int64 // a segment's durable.Info.Changed, when it was last looked into
+	claimed bool         // by work that will replace it; under viewMu
+
+	// Under the account's lock.
+	described bool // segmentInfo is set
+	counted   bool // the streams' holdings include it
+	untraced  bool // it waits in the account's list of that name
+
+	// When expiry last found too little in it to free.
+	lookedUnder *trust.Cluster
+	lookedAt    int64
+
+	purgedUnder atomic.Pointer[purgeOrders] // the orders that it needs no more work for
+
+	hurt atomic.Bool // it has lost something, in one of these ways:
+	gone atomic.Bool // its name has been deleted
+
+	mu     sync.RWMutex
+	bad    map[int64]bool // marks: a damaged block's offset, an indexMark, or unknownMark
+	cut    bool           // a log's records, or a segment's blocks, end early:
+	cutTo  int64          // here
+	hurtAt time.Time
+}
+
+// segmentInfo is what is known of a segment without reading it.
+type segmentInfo struct {
+	size, remoteSize int64
+	pieces           uint64
+	since, written   int64 // when its records were appended
+	oldest, newest   int64 // when they were received
+}
+
+func newFile(first, last uint64, generation uint32) *file {
+	var id [8]byte
+	rand.Read(id[:])
+	id[0] |= 0x80 // padding must never look like an id
+	return &file{first: first, last: last, generation: generation, id: binary.BigEndian.Uint64(id[:])}
+}
+
+func (f *file) stem() string {
+	return fmt.Sprintf("%012d-%012d-%d-%016x", f.first, f.last, f.generation, f.id)
+}
+
+// parseName returns nil for a name that the store did not make.
+func parseName(name string) (f *file, ext string) {
+	f, ext = new(file), filepath.Ext(name)
+	stem := strings.TrimSuffix(name, ext)
+	_, err := fmt.Sscanf(stem, "%d-%d-%d-%x", &f.first, &f.last, &f.generation, &f.id)
+	if err != nil || f.stem() != stem || f.first == 0 || f.first > f.last || f.last > math.MaxInt64 {
+		return nil, ext
+	}
+	f.remote = ext == remoteExt
+	return f, ext
+}
+
+func (s *Store) pathOf(f *file, ext string) string {
+	if ext == logExt || ext == logIndexExt {
+		return filepath.Join(s.dir, logDir, f.stem()+ext)
+	}
+	return filepath.Join(s.dir, segmentDir, f.stem()+ext)
+}
+
+func (s *Store) path(f *file) string {
+	if f.log != nil {
+		return s.pathOf(f, logExt)
+	} else if f.remote {
+		return s.pathOf(f, remoteExt)
+	}
+	return s.pathOf(f, segmentExt)
+}
+
+// unknownMark is for damage that has no place, such as a missing directory.
+const unknownMark = -1
+
+func indexMark(offset int64) int64 { return unknownMark - 1 - offset }
+
+func (f *file) isBad(offset int64) bool {
+	if !f.hurt.Load() {
+		return false
+	}
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.bad[offset] || f.gone.Load()
+}
+
+// isCutAt reports whether f's blocks are known not to reach as far as end.
+func (f *file) isCutAt(end int64) bool {
+	if !f.hurt.Load() {
+		return false
+	}
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.cut && f.cutTo < end
+}
+
+// cutAt is called by way of mark.
+func (f *file) cutAt(size int64) {
+	if !f.cut || size < f.cutTo {
+		f.cut, f.cutTo = true, size
+	}
+}
+
+// mark calls change to record what f has lost. See Store.hurt.
+func (f *file) mark(change func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.bad == nil {
+		f.bad, f.hurtAt = map[int64]bool{}, time.Now()
+	}
+	f.hurt.Store(true)
+	change()
+}
+
+// compareFiles puts a file before all that it replaces.
+func compareFiles(a, b *file) int {
+	return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last), cmp.Compare(b.generation, a.generation))
+}
+
+// A view is the files of a store at one moment. It never changes.
+type view struct {
+	logs     []*file // oldest first; the last one is being appended to
+	segments []*file // oldest first
+	byID     map[uint64]*file
+	merges   uint64 // how often segments have been replaced
+}
+
+func (v *view) has(f *file) bool { return v.byID[f.id] == f || slices.Contains(v.logs, f) }
+
+// overlaps reports whether f shares a log number with a file of v, or with a log to come.
+func (v *view) overlaps(f *file) bool {
+	if f.last >= v.logs[len(v.logs)-1].first {
+		return true
+	}
+	if slices.ContainsFunc(v.logs, func(g *file) bool { return f.first <= g.first && g.first <= f.last }) {
+		return true
+	}
+	at, _ := slices.BinarySearchFunc(v.segments, f.first, func(g *file, first uint64) int { return cmp.Compare(g.last, first) })
+	return at < len(v.segments) && v.segments[at].first <= f.last
+}
+
+// publishLog makes a new view that ends with f.
+func (s *Store) publishLog(f *file) {
+	s.viewMu.Lock()
+	defer s.viewMu.Unlock()
+	v := *s.view.Load()
+	v.logs = append(slices.Clip(v.logs), f)
+	s.view.Store(&v)
+}
+
+// publish makes a new view in which the segment f takes the place of replaced.
+func (s *Store) publish(f *file, replaced []*file, l *listing) {
+	a := &s.account
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	s.count(f, l)
+	for _, g := range replaced {
+		if g.log != nil {
+			continue
+		}
+		a.fileChanged(g)
+		if g.hurt.Load() {
+			// What was taken for lost may have been read after all.
+			a.leaveToTrace(f)
+		}
+	}
+
+	s.viewMu.Lock()
+	defer s.viewMu.Unlock()
+	for _, g := range replaced {
+		defer g.retired.Store(true)
+	}
+	old := s.view.Load()
+	gone := func(g *file) bool { return slices.Contains(replaced, g) }
+	segments, merges := slices.DeleteFunc(slices.Clone(old.segments), gone), old.merges
+	if len(segments) < len(old.segments) {
+		merges++
+	}
+	at, _ := slices.BinarySearchFunc(segments, f, compareFiles)
+	s.view.Store(newView(slices.DeleteFunc(slices.Clone(old.logs), gone), slices.Insert(segments, at, f), merges))
+}
+
+// withClaim runs work, unless other work may replace one of the files or has.
+func (s *Store) withClaim(files []*file, work func() error) error {
+	claim := func(claimed bool) {
+		for _, f := range files {
+			f.claimed = claimed
+		}
+	}
+	s.viewMu.Lock()
+	taken := slices.ContainsFunc(files, func(f *file) bool { return f.claimed || f.retired.Load() })
+	if !taken {
+		claim(true)
+	}
+	if s.viewMu.Unlock(); taken {
+		return nil
+	}
+	err := work()
+	s.viewMu.Lock()
+	defer s.viewMu.Unlock()
+	claim(false)
+	return err
+}
+
+func newView(logs, segments []*file, merges uint64) *view {
+	v := &view{logs, segments, make(map[uint64]*file, len(segments)), merges}
+	for _, f := range segments {
+		v.byID[f.id] = f
+	}
+	return v
+}
+
+// backlog returns the bytes that wait to be rewritten.
+func (v *view) backlog() (n int64) {
+	for _, f := range v.logs {
+		n += f.log.size.Load()
+	}
+	return n
+}

@@ -1,0 +1,122 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
+)
+
+const (
+	// recordOverhead bounds a record's frame, but for its host name and its
+	// checkpoint or share data.
+	recordOverhead = frameHeader + 32 + chain.HeaderSize + 64
+	// closingSize bounds what a commit adds to its records.
+	closingSize = recordOverhead + durable.Block
+	usualRecord = 1 << 10
+	// The most memory that a group keeps once it is committed, or absorbed.
+	keptGroup = 64 << 20
+	keptPart  = 16 << 20
+)
+
+// A Group gathers the records of one commit. Each is encoded as it comes, while
+// it is in the cache, into the memory that the disk will read. The zero value is
+// an empty group.
+type Group struct {
+	frames  []byte     // aligned; their ids are filled in when the log is known
+	entries []logEntry // their offsets are within frames
+}
+
+func groupOf(records []Record) *Group {
+	g := new(Group)
+	for i := range records {
+		g.Add(&records[i])
+	}
+	return g
+}
+
+// Len returns the number of records in g.
+func (g *Group) Len() int { return len(g.entries) }
+
+// Add copies a record into g.
+func (g *Group) Add(r *Record) {
+	start := len(g.frames)
+	need := start + recordOverhead + len(r.Stream.Host) + len(r.Share.Data) + closingSize
+	if r.Checkpoint != nil {
+		need += chain.MaxCheckpoint
+	}
+	g.grow(need)
+	g.frames = appendRecord(g.frames, 0, r)
+	g.entries = append(g.entries, entryOf(r, extent{int64(start), int64(len(g.frames) - start)}))
+	prefetch.ToWrite(g.frames[len(g.frames):min(len(g.frames)+usualRecord, cap(g.frames))])
+	prefetch.ToWrite(g.entries[len(g.entries):min(len(g.entries)+1, cap(g.entries))])
+}
+
+func (g *Group) grow(need int) {
+	if need > cap(g.frames) {
+		g.frames = append(durable.Aligned(2 * need)[:0], g.frames...)
+	}
+}
+
+// Absorb moves the records of another group to the end of g.
+func (g *Group) Absorb(other *Group) {
+	if other.Len() == 0 {
+		return
+	}
+	start, first := len(g.frames), len(g.entries)
+	g.grow(start + len(other.frames) + closingSize)
+	g.frames, g.entries = append(g.frames, other.frames...), append(g.entries, other.entries...)
+	for i := first; i < len(g.entries); i++ {
+		g.entries[i].at.offset += int64(start)
+	}
+	if other.frames, other.entries = other.frames[:0], other.entries[:0]; cap(other.frames) > keptPart {
+		*other = Group{}
+	}
+}
+
+// encode returns what to write to a log: the records, a closing frame, and zeros to the
+// end of the block, so that no later write touches a block with acknowledged bytes.
+func (g *Group) encode(id uint64, written int64) []byte {
+	b := g.frames
+	for i := range g.entries {
+		binary.BigEndian.PutUint64(b[g.entries[i].at.offset:], id)
+	}
+	b = endFrame(codec.I64(beginFrame(b, id, kindCommit), written), len(b))
+	padded := b[:alignUp(int64(len(b)))]
+	clear(padded[len(b):])
+	return padded
+}
+
+// postdate makes every record one that was received no earlier than at a time.
+func (g *Group) postdate(earliest int64) {
+	for i := range g.entries {
+		e := &g.entries[i]
+		e.received = max(e.received, earliest)
+		start := int(e.at.offset)
+		appendRecordHead(g.frames[:start], 0, g.frames[start+frameHeader], e.stream, e.epoch, e.received)
+		endFrame(g.frames[:e.at.end()], start)
+	}
+}
+
+// handOver empties g into c, once it has been written to a log at an offset.
+func (g *Group) handOver(c *commit, offset int64) {
+	c.offset, c.entries, g.entries = offset, g.entries, c.entries[:0]
+	if g.frames = g.frames[:0]; cap(g.frames) > keptGroup {
+		*g = Group{}
+	}
+}
+
+func appendRecordHead(b []byte, id uint64, kind byte, stream chain.Stream, epoch uint32, received int64) []byte {
+	return codec.I64(codec.U32(stream.Append(beginFrame(b, id, kind)), epoch), received)
+}
+
+func appendRecord(b []byte, id uint64, r *Record) []byte {
+	start := len(b)
+	if r.Checkpoint != nil {
+		return endFrame(r.Checkpoint.Append(appendRecordHead(b, id, kindCheckpoint, r.Stream, r.Epoch, r.Received)), start)
+	}
+	b = r.Share.SignedHeader.Append(appendRecordHead(b, id, kindShare, r.Stream, r.Epoch, r.Received))
+	return endFrame(append(b, r.Share.Data...), start)
+}

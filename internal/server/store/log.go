@@ -1,0 +1,262 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/gate"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+)
+
+const (
+	smallLog     = 64 << 20
+	logPerStream = 8 << 10
+)
+
+// A logWriter appends to the newest log.
+type logWriter struct {
+	turning gate.Lock // held to start a log
+
+	mu        gate.Lock
+	file      *file
+	out       durable.File
+	written   int64         // the time of the last commit; it never goes back
+	waryUntil time.Duration // records may have waited for room; by elapsed
+
+	due atomic.Int64 // when the log is old enough to rewrite, by elapsed; 0 while it is empty
+}
+
+// Append commits records as one group.
+func (s *Store) Append(records []Record) error { return s.Commit(groupOf(records)) }
+
+// errLogChanged means that someone has deleted, cut or replaced the newest log.
+var errLogChanged = errors.New("the log is no longer as it was written")
+
+// Commit stores a group with one write and one fsync, shows it to readers, and
+// empties it. After any error but ErrFull the store takes nothing more.
+func (s *Store) Commit(g *Group) error {
+	for range commitAttempts {
+		log, err := s.commitToNewestLog(g)
+		if !errors.Is(err, errLogChanged) {
+			return err
+		}
+		s.checkLog(log) // if it fails, the next look at the files makes up for it
+		log.log.abandoned.Store(true)
+		err = s.turn()
+		mayPass := isMissing(err) || isShortage(err) || errors.Is(err, syscall.ENOSPC)
+		if mayPass {
+			break
+		} else if err != nil {
+			return s.failForGood(err)
+		}
+	}
+	return ErrFull // nothing is stored, and the caller may try again
+}
+
+func (s *Store) commitToNewestLog(g *Group) (log *file, err error) {
+	w := &s.writer
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err := s.failure.Load(); err != nil {
+		return nil, *err
+	} else if g.Len() == 0 {
+		return nil, nil
+	}
+	err = s.commit(g)
+	if errors.Is(err, ErrFull) || errors.Is(err, errLogChanged) {
+		w.waryUntil = s.elapsed() + closingTime
+	} else if err != nil {
+		err = s.failForGood(err)
+	}
+	return w.file, err
+}
+
+func (s *Store) failForGood(cause error) error {
+	err := fmt.Errorf("the log cannot be written; check the disk, then start the server again: %w", cause)
+	s.failure.Store(&err)
+	return err
+}
+
+// expectLog fails unless the newest log's name leads to the file that is being
+// written, and that has the given size. A write to a deleted file succeeds, and
+// so does one past the end of a file that was cut, so neither would tell.
+func (s *Store) expectLog(size int64) error {
+	f := s.writer.file
+	if f.needsSuccessor() {
+		return errLogChanged
+	}
+	found, err := s.fs.Stat(s.path(f))
+	if err != nil && !isMissing(err) && !isShortage(err) {
+		return err
+	}
+	if err != nil || found.Identity != f.log.identity || found.Size != size {
+		return errLogChanged
+	}
+	return nil
+}
+
+// needsSuccessor reports whether a log must take no more records.
+func (f *file) needsSuccessor() bool { return f.hurt.Load() || f.log.abandoned.Load() }
+
+func (s *Store) commit(g *Group) error {
+	w := &s.writer
+	if s.free.Load() < s.reserve()/2 || s.view.Load().backlog() >= 2*s.opts.Backlog {
+		return ErrFull
+	} else if s.elapsed() < w.waryUntil {
+		if err := s.checkStillOpen(g); err != nil {
+			return err
+		}
+	}
+	now := s.opts.Now().UnixMicro()
+	s.redate(g, now)
+	w.written = max(w.written, now)
+	encoded, offset := g.encode(w.file.id, w.written), w.file.log.size.Load()
+	if err := s.expectLog(offset); err != nil {
+		return err
+	}
+	if err := w.write(encoded, offset); err != nil {
+		if errors.Is(err, ErrFull) {
+			s.free.Store(0)
+		}
+		return err
+	}
+	if err := s.expectLog(offset + int64(len(encoded))); err != nil {
+		return err
+	}
+	c := s.indexer.newCommit()
+	c.log, c.written = w.file, w.written
+	g.handOver(c, offset)
+	s.enqueue(c)
+	size := w.file.log.size.Add(int64(len(encoded)))
+	s.free.Add(-int64(len(encoded)))
+	s.counts.logged.Add(int64(len(encoded)))
+	s.lastAppend.Store(int64(s.elapsed()))
+	if offset == 0 {
+		w.file.since = w.written
+		// Servers that started together should not all rewrite together.
+		w.due.Store(int64(s.elapsed() + s.opts.LogAge/2 + rand.N(s.opts.LogAge)))
+	}
+	if size >= s.logSize() {
+		wake(s.logFull)
+	}
+	return nil
+}
+
+func alignUp(n int64) int64 { return (n + durable.Block - 1) &^ (durable.Block - 1) }
+
+func (w *logWriter) write(b []byte, offset int64) error {
+	_, err := w.out.WriteAt(b, offset)
+	if errors.Is(err, syscall.ENOSPC) && w.out.Truncate(offset) == nil {
+		return ErrFull
+	} else if err != nil {
+		return err
+	}
+	return w.out.Sync()
+}
+
+// parseRecord decodes the fields of a record's frame. The data aliases them.
+func parseRecord(kind byte, fields []byte) (rec Record, err error) {
+	r := codec.NewReader(fields)
+	rec.Stream.Read(r)
+	rec.Epoch, rec.Received = r.U32(), r.I64()
+	switch kind {
+	case kindCheckpoint:
+		rec.Checkpoint, err = chain.ParseCheckpoint(r.Rest())
+	case kindShare:
+		readShare(r, &rec.Share)
+		rec.Share.Fingerprint = rec.Share.Sum()
+	default:
+		r.Fail()
+	}
+	return rec, errors.Join(err, r.Done())
+}
+
+// readShare leaves out the fingerprint, which rewriting can do without.
+func readShare(r *codec.Reader, share *chain.Share) {
+	share.ReadRootless(r)
+	r.Fill(share.Root[:])
+	r.Fill(share.Signature[:])
+	share.Data = r.Rest()
+}
+
+// logSize is the size at which a log is rewritten. That takes as much memory, and
+// each stream in it costs an index and a row, so it grows with the streams.
+func (s *Store) logSize() int64 {
+	return min(s.opts.LogSize, max(smallLog, logPerStream*int64(s.streams.count())))
+}
+
+// turnIfDue starts a new log if the current one is ready to be rewritten.
+func (s *Store) turnIfDue() error {
+	logs, now := s.view.Load().logs, s.elapsed()
+	size, due := logs[len(logs)-1].log.size.Load(), time.Duration(s.writer.due.Load())
+	idle := now - time.Duration(s.lastAppend.Load())
+	if due == 0 || size < s.logSize() && now < due && idle < s.opts.LogIdle {
+		return nil
+	}
+	return s.turn()
+}
+
+// turn starts a new log, unless the last one is empty and sound. The file is
+// made first, so Append never waits for that.
+func (s *Store) turn() error {
+	s.writer.turning.Lock()
+	defer s.writer.turning.Unlock()
+	logs := s.view.Load().logs
+	last := logs[len(logs)-1]
+	if last.needsSuccessor() {
+		if err := s.makeFolders(); err != nil {
+			return err
+		}
+	} else if last.log.size.Load() == 0 {
+		return nil
+	}
+	return s.startLog(last.last + 1)
+}
+
+func (s *Store) startLog(number uint64) error {
+	f := newFile(number, number, 0)
+	f.log = newLogIndex()
+	out, err := s.fs.Open(s.path(f), durable.Create|durable.Direct)
+	if err != nil {
+		return err
+	}
+	made, err := s.fs.Stat(s.path(f))
+	if err == nil {
+		err = s.fs.SyncDir(filepath.Join(s.dir, logDir))
+	}
+	if err != nil {
+		return errors.Join(err, out.Close(), s.fs.Remove(s.path(f)))
+	}
+	f.log.identity = made.Identity
+	w := &s.writer
+	w.mu.Lock()
+	old := w.out
+	w.file, w.out = f, out
+	w.due.Store(0)
+	s.publishLog(f)
+	w.mu.Unlock()
+	wake(s.logSealed)
+	if old == nil {
+		return nil
+	}
+	return old.Close()
+}
+
+// closeLog ends the log with an empty successor, so that its index can be saved.
+func (s *Store) closeLog() (err error) {
+	w := &s.writer
+	w.mu.Lock()
+	failed := !s.failure.CompareAndSwap(nil, &ErrClosed)
+	w.mu.Unlock()
+	if !failed {
+		err = errors.Join(s.turn(), s.indexLogs())
+	}
+	return errors.Join(err, w.out.Close())
+}

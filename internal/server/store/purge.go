@@ -1,0 +1,212 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// A purge (R27) takes two steps. Readers lose the purged epochs at once, and no
+// rewrite or merge copies them. Their room is then got back in the background.
+//
+// The store keeps no note of either step. The orders are in the cluster file for
+// ever, and doing the second step again does no harm.
+
+var errNoRoomToPurge = errors.New("this file system cannot free a part of a file, and there is no room to rewrite one: free some room")
+
+// purgeOrders gives the first purged epoch of each purged stream. It never changes.
+type purgeOrders struct{ from map[chain.Stream]uint32 }
+
+// setPurges keeps the orders that it has if the new ones are the same, so that
+// no segment is looked at again for a cluster file that changes something else.
+func (s *Store) setPurges(c *trust.Cluster) {
+	orders := &purgeOrders{from: map[chain.Stream]uint32{}}
+	if c != nil {
+		for _, p := range c.Purges {
+			orders.from[chain.Stream{Host: p.Host, Life: p.Life}] = p.FromEpoch
+		}
+	}
+	old := s.purges.Load()
+	if old != nil && maps.Equal(old.from, orders.from) {
+		return
+	}
+	s.account.mu.Lock()
+	defer s.account.mu.Unlock()
+	s.purges.Store(orders)
+	for _, st := range s.streams.inOrder() {
+		s.followPurge(st, old.lastUnpurged(st.name))
+	}
+}
+
+// followPurge brings a stream's holdings, which reach up to an epoch, into line
+// with the orders. The caller holds the account's lock.
+func (s *Store) followPurge(st *stream, reach uint32) {
+	unpurged := s.lastUnpurged(st.name)
+	if agreed := min(reach, unpurged); reach != unpurged && agreed < st.last.Load() {
+		s.account.doubt(st, chain.Range{First: agreed + 1, Last: st.last.Load()})
+	}
+}
+
+// lastUnpurged returns the highest epoch that no order covers.
+func (s *Store) lastUnpurged(name chain.Stream) uint32 { return s.purges.Load().lastUnpurged(name) }
+
+func (o *purgeOrders) lastUnpurged(name chain.Stream) uint32 {
+	if from, purged := o.from[name]; purged {
+		return from - 1
+	}
+	return math.MaxUint32
+}
+
+// Keepable returns the epochs of a stream that repair may bring in. It leaves out
+// those that have expired or are purged, but not those that are only closed.
+func (s *Store) Keepable(name chain.Stream) chain.Range {
+	return chain.Range{First: s.Floor(name), Last: s.lastUnpurged(name)}
+}
+
+// freePurged gets back the room of purged epochs, in each segment that was
+// written before the orders came. Logs need nothing: they are about to be rewritten.
+func (s *Store) freePurged() error {
+	orders := s.purges.Load()
+	if len(orders.from) == 0 {
+		return nil
+	}
+	isDone := func(f *file) bool { return f.purgedUnder.Load() == orders }
+	segments := slices.DeleteFunc(slices.Clone(s.view.Load().segments), isDone)
+	if len(segments) == 0 {
+		return nil
+	}
+	purged, err := s.findPurged(orders)
+	if err != nil {
+		return err
+	}
+
+	// Where a segment has to be rewritten, the small ones make room for the large.
+	slices.SortFunc(segments, func(a, b *file) int { return cmp.Compare(a.size, b.size) })
+	var firstErr error
+	for _, f := range segments {
+		err := s.withClaim([]*file{f}, func() error {
+			if err := s.freePurgedIn(f, purged[f]); err != nil {
+				return err
+			}
+			f.purgedUnder.Store(orders)
+			return nil
+		})
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return firstErr
+}
+
+// A purgedIndex is an index of a segment that lists purged epochs.
+type purgedIndex struct {
+	at        extent
+	fromEpoch uint32
+}
+
+// findPurged asks the catalogue, so that only the purged streams' indexes are read.
+func (s *Store) findPurged(orders *purgeOrders) (map[*file][]purgedIndex, error) {
+	found := map[*file][]purgedIndex{}
+	for name, from := range orders.from {
+		left := chain.Range{First: from, Last: math.MaxUint32}
+		for {
+			parts, done, err := s.parts(name, left, chaptersStep)
+			if err != nil {
+				return nil, err
+			}
+			for _, p := range parts {
+				if p.inLog == nil && len(p.held(left)) > 0 {
+					found[p.file] = append(found[p.file], purgedIndex{p.index, from})
+				}
+			}
+			if done || len(parts) == 0 {
+				break
+			}
+			left.First = epochsOf(parts[len(parts)-1].chapter).Last + 1
+		}
+	}
+	return found, nil
+}
+
+// freePurgedIn punches holes where the purged blocks of a segment lie. A flood
+// may be a tenth of each of many large segments, and a full disk has no room to
+// copy the other nine tenths of even one. So rewriting is only for a segment that
+// cannot be punched.
+func (s *Store) freePurgedIn(f *file, indexes []purgedIndex) error {
+	blocks, err := s.purgedBlocks(f, indexes)
+	if err != nil || len(blocks) == 0 {
+		return err
+	}
+	if !f.remote {
+		err := s.punch(f, blocks)
+		if !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+	}
+
+	var dead int64
+	for _, e := range blocks {
+		dead += e.length
+	}
+	live := f.size + f.remoteSize - dead
+	isWorthIt := 3*dead > live || !f.remote && s.Full()
+	if !isWorthIt {
+		return nil // it goes when the segment is merged or expires
+	}
+	if live > s.free.Load()-s.reserve()/2 {
+		return errNoRoomToPurge
+	}
+	return s.merge([]*file{f}, s.behindCommits())
+}
+
+// purgedBlocks returns where the purged blocks lie. Neighbours are joined.
+func (s *Store) purgedBlocks(f *file, indexes []purgedIndex) (blocks []extent, err error) {
+	slices.SortFunc(indexes, func(a, b purgedIndex) int { return cmp.Compare(a.at.offset, b.at.offset) })
+	for _, purged := range indexes {
+		frame, err := s.readExtent(f, purged.at)
+		if err != nil {
+			return nil, err
+		}
+		x, err := parseIndex(frame, f)
+		if err != nil {
+			continue // the scrub reports it, and its blocks go when the segment is mended
+		}
+		for _, p := range x.pieces {
+			if p.epoch < purged.fromEpoch {
+				continue
+			}
+			block, last := p.extents[0], len(blocks)-1
+			if last >= 0 && blocks[last].end() == block.offset {
+				blocks[last].length += block.length
+			} else {
+				blocks = append(blocks, block)
+			}
+		}
+	}
+	return blocks, nil
+}
+
+// punch needs no fsync. If a crash undoes it, the next start punches again.
+func (s *Store) punch(f *file, blocks []extent) error {
+	out, err := s.fs.Open(s.path(f), durable.Write)
+	if err != nil {
+		return err
+	}
+	defer out.Close()
+	pace := s.behindCommits()
+	for _, e := range blocks {
+		began := time.Now()
+		if err := durable.Punch(out, e.offset, e.length); err != nil {
+			return err
+		}
+		if err := pace(0, time.Since(began)); err != nil {
+			return err
+		}
+	}
+	return s.measureSpace()
+}

@@ -1,0 +1,175 @@
+package store
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+func purging(name chain.Stream, from uint32) *trust.Cluster {
+	return &trust.Cluster{Purges: []trust.Purge{{Host: name.Host, Life: name.Life, FromEpoch: from}}}
+}
+
+// roomTaken returns the bytes that the segments take on the disk, without their holes.
+func roomTaken(t *testing.T, dir string) (bytes int64) {
+	names, err := filepath.Glob(filepath.Join(dir, segmentDir, "*"))
+	must(t, err)
+	for _, name := range names {
+		info, err := os.Stat(name)
+		must(t, err)
+		bytes += 512 * info.Sys().(*syscall.Stat_t).Blocks
+	}
+	return bytes
+}
+
+// flooded fills three segments and the log, in each of which the thief's stream lies
+// between two others. It returns what must be left after a purge from epoch 300 on.
+func flooded(t *testing.T, s *Store) (thief chain.Stream, left model, floodBytes int64) {
+	before, flooder, after := newHost(0), newHost(2), newHost(4)
+	left = model{}
+	for round := range 4 {
+		records := before.epochs(20, 4)
+		if round == 0 {
+			records = append(records, flooder.epochs(299, 0)...)
+		}
+		records = append(records, after.epochs(20, 4)...)
+		left.add(records...)
+
+		flood := flooder.epochs(150, 8)
+		must(t, s.Append(append(records, flood...)))
+		if round < 3 {
+			settle(t, s)
+			for _, r := range flood {
+				floodBytes += int64(len(r.Share.Data))
+			}
+		}
+	}
+	return flooder.stream, left, floodBytes
+}
+
+func TestAPurgeFreesRoomThatNoRewriteCould(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	options := Options{manual: true}
+	s := open(t, dir, options)
+	thief, left, floodBytes := flooded(t, s)
+	s.opts.Reserve = 1 << 60 // so that nothing fits
+	before := roomTaken(t, dir)
+
+	options.Policy = purging(thief, 300)
+	s.SetPolicy(options.Policy)
+	left.check(t, s)
+	if life, err := s.Locate(thief, chain.Whole); err != nil || life.Epochs.Last != 299 || s.Keepable(thief).Has(300) {
+		t.Errorf("the store still has or takes purged epochs: %+v (%v)", life, err)
+	}
+	must(t, s.freePurged())
+	if freed := before - roomTaken(t, dir); freed < floodBytes {
+		t.Errorf("freed %d bytes of %d", freed, floodBytes)
+	}
+
+	// The holes are no damage, now or after a start, and the log's part is not copied.
+	for range 2 {
+		must(t, s.scrub(s.behindCommits()))
+		left.check(t, s)
+		if s.Losses() != 0 {
+			t.Fatal("the store takes the holes for a loss")
+		}
+		must(t, s.Close())
+		s = open(t, dir, options)
+		settle(t, s)
+	}
+	must(t, s.merge(s.view.Load().segments, s.behindCommits()))
+	left.check(t, s)
+	s.SetPolicy(&trust.Cluster{}) // which would show whatever is only hidden
+	left.checkRange(t, s, thief, chain.Everything)
+}
+
+func TestAPurgeRewritesWhatItCannotPunch(t *testing.T) {
+	t.Parallel()
+	dir, backup := t.TempDir(), filepath.Join(t.TempDir(), "backup")
+	s := open(t, dir, Options{manual: true})
+	thief, left, _ := flooded(t, s)
+	linked := s.path(s.view.Load().segments[1])
+	must(t, os.Link(linked, backup))
+	want, err := os.ReadFile(backup)
+	must(t, err)
+
+	s.SetPolicy(purging(thief, 300))
+	must(t, s.freePurged())
+	left.check(t, s)
+	if _, err := os.Stat(linked); err == nil {
+		t.Error("the segment was not rewritten")
+	}
+	if got, err := os.ReadFile(backup); err != nil || string(got) != string(want) {
+		t.Errorf("the backup was changed (%v)", err)
+	}
+}
+
+func TestAReadThatAPurgeOvertakesFindsNoDamage(t *testing.T) {
+	t.Parallel()
+	s := open(t, t.TempDir(), Options{manual: true})
+	h := newHost(0)
+	must(t, s.Append(h.epochs(200, 40))) // one chapter, which takes several reads
+	settle(t, s)
+	must(t, s.Read(h.stream, chain.Everything, chain.Everything, true, func(Block) error {
+		s.SetPolicy(purging(h.stream, 2))
+		return s.freePurged()
+	}))
+	if s.Losses() != 0 {
+		t.Error("the store takes the holes for a loss")
+	}
+}
+
+func TestTheLastEpochOfAPurgedStreamIsOneThatIsHeld(t *testing.T) {
+	t.Parallel()
+	s := open(t, t.TempDir(), Options{manual: true})
+	h := newHost(0)
+	must(t, s.Append(append(h.epochs(3, 1), h.begin(1000))))
+	for _, test := range []struct{ from, last uint32 }{{2000, 1004}, {1004, 3}, {3, 2}, {1, 0}} {
+		s.SetPolicy(purging(h.stream, test.from))
+		if got := s.Last(h.stream); got != test.last {
+			t.Errorf("purged from %d, the last epoch is %d, want %d", test.from, got, test.last)
+		}
+	}
+}
+
+func TestUsageFindsWhoTakesTheRoom(t *testing.T) {
+	t.Parallel()
+	s := open(t, t.TempDir(), Options{manual: true})
+	hosts := []*host{newHost(0), newHost(2), newHost(4)}
+	want := map[chain.Stream]int64{}
+	for range 8 {
+		for i, h := range hosts {
+			must(t, s.Append(h.epochs(1+299*i, 1))) // enough for several clusters
+		}
+		settle(t, s)
+	}
+	for _, h := range hosts {
+		must(t, s.EpochSizes(h.stream, chain.Everything, func(e EpochSize) error {
+			want[h.stream] += e.Bytes
+			return nil
+		}))
+	}
+	free := func(int) error { return nil }
+	if got, err := s.Usage(free); err != nil || !maps.Equal(got, want) {
+		t.Errorf("the usage is %v, want %v (%v)", got, want, err)
+	}
+
+	sampled, err := s.usage(0, 64, free)
+	must(t, err)
+	for _, h := range hosts[1:] {
+		if ratio := float64(sampled[h.stream]) / float64(want[h.stream]); ratio < 0.8 || ratio > 1.25 {
+			t.Errorf("%v takes %d bytes, and a sample says %d", h.stream, want[h.stream], sampled[h.stream])
+		}
+	}
+
+	s.SetPolicy(purging(hosts[2].stream, 1))
+	if got, _ := s.Usage(free); got[hosts[2].stream] != 0 {
+		t.Errorf("a purged stream takes %d bytes", got[hosts[2].stream])
+	}
+}

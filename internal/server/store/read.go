@@ -1,0 +1,297 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+const (
+	readAhead    = 1 << 20 // bytes of whole epochs that Read fetches at once
+	chaptersStep = 16      // chapters that a walk looks up at once
+)
+
+// A part is what one file holds of one chapter of one stream.
+type part struct {
+	summary
+	file  *file
+	index extent   // in a segment
+	inLog *logPart // in a log
+}
+
+func byChapter(parts []part) iter.Seq[[]part] {
+	return groups(parts, func(p *part) uint32 { return p.chapter })
+}
+
+// parts returns, by chapter, the parts that hold any of the epochs. If there
+// are many, it may stop after limit chapters; done is then false.
+func (s *Store) parts(name chain.Stream, epochs chain.Range, limit int) (parts []part, done bool, err error) {
+	s.catchUp()
+	st := s.streams.find(name)
+	if st == nil || epochs.First > epochs.Last {
+		return nil, true, nil
+	}
+	chapters := chain.Range{First: chapterOf(epochs.First), Last: chapterOf(epochs.Last)}
+	v, parts, through, err := s.segmentParts(name, chapters, limit)
+	if err != nil {
+		return nil, false, err
+	}
+	for _, f := range v.logs {
+		f.log.mu.RLock()
+		for _, p := range f.log.parts[st] {
+			if chapters.Has(p.chapter) {
+				parts = append(parts, part{summary: p.summary, file: f, inLog: p})
+			}
+		}
+		f.log.mu.RUnlock()
+	}
+	parts = slices.DeleteFunc(parts, func(p part) bool { return p.chapter > through })
+	slices.SortStableFunc(parts, func(a, b part) int { return cmp.Compare(a.chapter, b.chapter) })
+	return parts, through == chapters.Last, nil
+}
+
+// segmentParts returns a view and, up to the chapter through, its segments' parts.
+func (s *Store) segmentParts(name chain.Stream, chapters chain.Range, limit int) (v *view, parts []part, through uint32, err error) {
+	for {
+		err = s.withCatalogue(func() (err error) {
+			v = s.view.Load()
+			parts, through, err = s.catalogue.find(v, name, chapters, limit)
+			return err
+		})
+		if err != nil || s.view.Load().merges == v.merges {
+			return v, parts, through, err // otherwise rows of v may have gone
+		}
+	}
+}
+
+// pieces returns, tidied and without those known to be damaged, what some
+// parts of one chapter hold of the epochs.
+func (s *Store) pieces(name chain.Stream, parts []part, epochs chain.Range) ([]piece, error) {
+	pieces, err := s.untidyPieces(name, parts, epochs)
+	if err != nil {
+		return nil, err
+	}
+	return s.tidy(name, pieces)
+}
+
+// untidyPieces is pieces from the indexes alone: they are sorted, and may repeat each other.
+//
+// Tidying reads the whole of every epoch that has rivals, and a thief can give a chapter
+// 256 of those. So whoever answers a question tidies only what it is about to give out.
+func (s *Store) untidyPieces(name chain.Stream, parts []part, epochs chain.Range) (pieces []piece, err error) {
+	keep := func(from []piece) {
+		for i := range from {
+			if p := &from[i]; epochs.Has(p.epoch) && !p.isLost() {
+				pieces = append(pieces, *p)
+			}
+		}
+	}
+	for _, p := range parts {
+		if len(p.held(epochs)) == 0 {
+			continue
+		} else if p.inLog != nil {
+			p.file.log.mu.RLock()
+			keep(p.inLog.pieces)
+			p.file.log.mu.RUnlock()
+			continue
+		} else if p.file.isBad(indexMark(p.index.offset)) || !p.file.remote && p.file.isCutAt(p.index.end()) {
+			continue
+		}
+		b, err := s.readExtent(p.file, p.index)
+		if err != nil {
+			return nil, err
+		}
+		if x, err := s.parsed.index(b, p.file, p.index.offset); err == nil {
+			keep(x.pieces)
+		} else if !p.file.gone.Load() {
+			s.report(p.file, indexMark(p.index.offset), Loss{name, p.bounds()})
+		}
+	}
+	slices.SortFunc(pieces, comparePieces)
+	return pieces, nil
+}
+
+// walk calls visit with the parts of each chapter in turn, and with the epochs
+// that are still wanted. No file is held open or kept alive meanwhile, so a
+// slow visitor holds up nobody. If a file is replaced under it, visit is called
+// again, and must have moved left.First past the epochs that it has dealt with.
+func (s *Store) walk(name chain.Stream, epochs chain.Range, visit func(parts []part, left *chain.Range) error) error {
+	for left := epochs; ; {
+		left = intersect(left, s.unexpired(name))
+		parts, done, err := s.parts(name, left, chaptersStep)
+		if err != nil {
+			return err
+		}
+		for chapter := range byChapter(parts) {
+			if err = visit(chapter, &left); err != nil {
+				break
+			}
+			last := epochsOf(chapter[0].chapter).Last
+			if last >= left.Last {
+				return nil
+			}
+			left.First = last + 1
+		}
+		if !errors.Is(err, errRetired) && (err != nil || done) {
+			return err
+		}
+	}
+}
+
+// Outlines calls each, in order, for those of the epochs that are held.
+func (s *Store) Outlines(name chain.Stream, epochs chain.Range, each func(chain.Outline) error) error {
+	return s.walk(name, epochs, func(parts []part, left *chain.Range) error {
+		pieces, err := s.untidyPieces(name, parts, *left)
+		if err != nil {
+			return err
+		}
+		for epoch := range byEpoch(pieces) {
+			left.First = epoch[0].epoch
+			tidied, err := s.tidy(name, epoch)
+			if err != nil {
+				return err
+			}
+			if len(tidied) == 0 {
+				continue // all of it has turned out to be damaged
+			}
+			if err := each(outline(tidied)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// outline returns the outline of one epoch's pieces, as the protocol has it.
+func outline(pieces []piece) chain.Outline {
+	o := linkedOutline(pieces)
+	for i := range o.Spans {
+		if o.Spans[i].Indexes.First == 0 {
+			o.Spans[i].Prev = chain.Hash{}
+		}
+	}
+	return o
+}
+
+// linkedOutline is outline, but each checkpoint names the end of the epoch before.
+func linkedOutline(pieces []piece) chain.Outline {
+	o := chain.Outline{Epoch: pieces[0].epoch, Received: pieces[0].received}
+	for i := range pieces {
+		o.Received = max(o.Received, pieces[i].received)
+	}
+
+	// The pieces are sorted, so each can only extend a span that is there already. Looking
+	// for that one as Outline.Add does would let a thief's fragments cost their square.
+	o.Spans = []chain.Span{pieces[0].span}
+	endingIn := map[chain.Hash]int{} // all spans but the one that was last begun or extended
+	current := 0
+	for i := 1; i < len(pieces); i++ {
+		next := &pieces[i].span
+		if o.Spans[current].Join(next) {
+			continue
+		}
+		endingIn[o.Spans[current].Tip] = current
+		if before, found := endingIn[next.Prev]; found && o.Spans[before].Join(next) {
+			current = before
+		} else {
+			current = len(o.Spans)
+			o.Spans = append(o.Spans, *next)
+		}
+	}
+	slices.SortFunc(o.Spans, func(a, b chain.Span) int {
+		return cmp.Or(cmp.Compare(a.Indexes.First, b.Indexes.First), bytes.Compare(a.Tip[:], b.Tip[:]))
+	})
+	return o
+}
+
+// Size returns the bytes that an epoch's records take. That is more than their
+// shares, and needs only the index.
+func (s *Store) Size(name chain.Stream, epoch uint32) (size int64, err error) {
+	err = s.walk(name, chain.Only(epoch), func(parts []part, left *chain.Range) error {
+		pieces, err := s.pieces(name, parts, *left)
+		for i := range pieces {
+			size += pieces[i].size
+		}
+		return err
+	})
+	return size, err
+}
+
+// A Block is an encoded checkpoint, or a run of shares.
+type Block struct {
+	Epoch      uint32
+	Checkpoint bool
+	Received   int64  // when servers first got its newest record
+	Bytes      []byte // valid during the call only
+	// Buffer is the size of the memory that it was read into, which is kept for as
+	// long as the call takes.
+	Buffer int
+}
+
+// Read calls each with every epoch's checkpoints, and then with its runs that
+// reach into indexes, whole. Without data the runs have headers only. Damaged
+// blocks are left out, and counted by Losses.
+func (s *Store) Read(name chain.Stream, epochs, indexes chain.Range, data bool, each func(Block) error) error {
+	fetched := hauls.Get().(*haul)
+	defer fetched.release()
+	d := decoder{store: s, stream: name, source: fetched.get}
+	return s.walk(name, epochs, func(parts []part, left *chain.Range) error {
+		pieces, err := s.untidyPieces(name, parts, *left)
+		if err != nil {
+			return err
+		}
+		unwanted := func(p piece) bool { return !p.isCheckpoint() && !p.span.Indexes.Overlaps(indexes) }
+		pieces = slices.DeleteFunc(pieces, unwanted)
+		for len(pieces) > 0 {
+			// Whole epochs are fetched before any is given out, so that a
+			// second attempt can start at an epoch's edge.
+			some := leadingEpochs(pieces)
+			pieces = pieces[len(some):]
+			left.First = some[0].epoch
+			some, err := s.tidy(name, some)
+			if err != nil {
+				return err
+			}
+			some = slices.DeleteFunc(some, unwanted) // tidying splits runs
+			if err := s.fetch(fetched, some); err != nil {
+				return err
+			}
+			if err := d.give(some, data, cap(fetched.buf), each); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func leadingEpochs(pieces []piece) []piece {
+	var size int64
+	for i := range pieces {
+		if size >= readAhead && pieces[i].epoch != pieces[i-1].epoch {
+			return pieces[:i]
+		}
+		size += pieces[i].size
+	}
+	return pieces
+}
+
+func (d *decoder) give(pieces []piece, data bool, buffer int, each func(Block) error) error {
+	for i := range pieces {
+		p := &pieces[i]
+		b, err := d.block(p)
+		if b != nil && !data && !p.isCheckpoint() {
+			b, err = d.withoutData(b)
+		}
+		if b != nil {
+			err = each(Block{Epoch: p.epoch, Checkpoint: p.isCheckpoint(), Received: p.received, Bytes: b, Buffer: buffer})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,272 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+)
+
+// scannedAtOnce is how many logs a start reads side by side. So many need no saved index.
+const scannedAtOnce = 4
+
+func (s *Store) recover() error {
+	if err := errors.Join(s.makeFolders(), s.measureSpace()); err != nil {
+		return err
+	}
+	segments, err := s.listSegments()
+	if err != nil {
+		return err
+	}
+	logs, next, err := s.listLogs(segments)
+	if err != nil {
+		return err
+	}
+	s.view.Store(newView(logs, segments, 0))
+	for _, step := range []func() error{s.loadFloors, s.reconcile, s.checkNewestSegments, s.recoverLogs, s.loadClock} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return s.startLog(next)
+}
+
+// checkNewestSegments keeps a start from taking longer the more days are kept.
+// The first look at the files, which follows at once, checks all the others.
+func (s *Store) checkNewestSegments() error {
+	segments := s.view.Load().segments
+	for _, f := range segments[max(0, len(segments)-checkedAtStart):] {
+		if err := s.checkSegment(f); err != nil {
+			return err
+		}
+	}
+	s.checker.allDue = true
+	return nil
+}
+
+// listSegments returns the segments in force, and removes those that a crash
+// left unfinished or kept from being removed.
+func (s *Store) listSegments() (live []*file, err error) {
+	dir := filepath.Join(s.dir, segmentDir)
+	names, err := s.fs.List(dir)
+	if err != nil {
+		return nil, err
+	}
+	var found []*file
+	for _, name := range names {
+		if f, ext := parseName(name); f != nil && f.remote && s.bucket == nil {
+			return nil, errors.New("it has moved segments to a remote store: say which, with --remote")
+		} else if f != nil && (ext == segmentExt || f.remote) {
+			found = append(found, f)
+		} else if ext == tmpExt {
+			err = errors.Join(err, s.fs.Remove(filepath.Join(dir, name)))
+		}
+	}
+	slices.SortFunc(found, compareFiles)
+	for _, f := range found {
+		if len(live) > 0 && f.last <= live[len(live)-1].last {
+			err = errors.Join(err, s.removeSegment(f))
+		} else {
+			live = append(live, f)
+		}
+	}
+	return live, err
+}
+
+func (s *Store) remove(path string) error {
+	if err := s.fs.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// listLogs returns the logs that have not been rewritten, and the number of
+// the next one. The last is reused if it is empty, and so is not returned.
+func (s *Store) listLogs(segments []*file) (logs []*file, next uint64, err error) {
+	dir := filepath.Join(s.dir, logDir)
+	names, err := s.fs.List(dir)
+	if err != nil {
+		return nil, 0, err
+	}
+	if next = 1; len(segments) > 0 {
+		next = segments[len(segments)-1].last + 1
+	}
+	for _, name := range names {
+		f, ext := parseName(name)
+		if ext == tmpExt || f != nil && slices.ContainsFunc(segments, func(g *file) bool { return g.first <= f.first && f.last <= g.last }) {
+			err = errors.Join(err, s.fs.Remove(filepath.Join(dir, name)))
+		} else if f != nil && ext == logExt {
+			f.log = newLogIndex()
+			logs = append(logs, f)
+		} else if f != nil && !slices.Contains(names, f.stem()+logExt) {
+			err = errors.Join(err, s.fs.Remove(filepath.Join(dir, name))) // an index without its log
+		}
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	slices.SortFunc(logs, compareFiles)
+	var kept []*file
+	for _, f := range logs {
+		size, err := s.syncLog(f)
+		if err != nil {
+			return nil, 0, err
+		}
+		if f.log.size.Store(size); size > 0 {
+			kept, next = append(kept, f), max(next, f.last+1)
+		} else if next = max(next, f.last); s.fs.Remove(s.path(f)) != nil {
+			return nil, 0, fmt.Errorf("cannot remove the empty log %s", s.path(f))
+		}
+	}
+	return kept, next, nil
+}
+
+// syncLog returns a log's size. A killed process may have left a commit that
+// was written but not synced, and the server will acknowledge what it finds.
+func (s *Store) syncLog(f *file) (int64, error) {
+	in, err := s.fs.Open(s.path(f), durable.Write)
+	if err != nil {
+		return 0, err
+	}
+	defer in.Close()
+	if err := in.Sync(); err != nil {
+		return 0, err
+	}
+	found, err := s.fs.Stat(s.path(f))
+	f.log.identity = found.Identity
+	return found.Size, err
+}
+
+func (s *Store) recoverLogs() error {
+	logs := s.view.Load().logs
+	var g errgroup.Group
+	g.SetLimit(scannedAtOnce)
+	for _, f := range logs {
+		g.Go(func() (err error) {
+			if s.loadLogIndex(f) {
+				return nil
+			}
+			f.log.parts = newLogIndex().parts
+			return s.withLog(f, s.unpaced(), func(b []byte) error {
+				s.scanLog(f, b)
+				return nil
+			})
+		})
+	}
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	for _, f := range logs {
+		for st, parts := range f.log.parts {
+			raise(&st.last, parts[len(parts)-1].bounds().Last)
+		}
+	}
+	return nil
+}
+
+// scanLog indexes every sound record of a log. A torn last commit cannot be told
+// from a rotten one that was acknowledged, and need not be: the server finds out
+// from its peers whether it lacks anything.
+func (s *Store) scanLog(f *file, b []byte) {
+	var open []*logPart // written by a commit whose closing frame is still to come
+	var last int64
+	whole := int64(len(b)) == f.log.size.Load() && len(b)%durable.Block == 0
+	for at := 0; at < len(b); {
+		kind, fields, size := parseFrame(b[at:], f.id)
+		if r := codec.NewReader(fields); kind == kindCommit {
+			last = r.I64()
+			for _, p := range open {
+				p.written = last
+			}
+			if f.since == 0 {
+				f.since = last
+			}
+			open, at = open[:0], int(alignUp(int64(at+size)))
+		} else if rec, err := parseRecord(kind, fields); err == nil {
+			p := f.log.part(s.streams.ensure(rec.Stream), chapterOf(rec.Epoch))
+			e := entryOf(&rec, extent{int64(at), int64(size)})
+			p.add(f, &e, last)
+			open, at = append(open, p), at+size
+		} else {
+			whole, at = false, at+skipDamage(b[at:], f.id)
+		}
+	}
+	for _, p := range open {
+		p.written = max(last, s.opts.Now().UnixMicro())
+	}
+	if !whole || len(open) > 0 {
+		s.opts.Logger.Warn("a log is torn or damaged: what is lost will be repaired", "file", f.stem())
+	}
+}
+
+// indexWaitingLogs keeps a backlog from slowing the next start.
+func (s *Store) indexWaitingLogs() error {
+	if len(s.view.Load().logs) <= scannedAtOnce {
+		return nil
+	}
+	return s.indexLogs()
+}
+
+// indexLogs saves the index of each log that is no longer appended to.
+func (s *Store) indexLogs() error {
+	logs := s.view.Load().logs
+	for _, f := range slices.Backward(logs[:len(logs)-1]) {
+		if err := s.saveLogIndex(f); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) saveLogIndex(f *file) error {
+	f.log.saving.Lock()
+	defer f.log.saving.Unlock()
+	if f.hurt.Load() {
+		// The index would promise what is lost. Without one, a start scans the log.
+		return s.remove(s.pathOf(f, logIndexExt))
+	}
+	if f.log.saved || f.retired.Load() {
+		return nil
+	}
+	var b []byte
+	for _, x := range s.indexesOf(f) {
+		b = x.appendFrame(b, f.id)
+	}
+	b = endFrame(codec.I64(codec.I64(beginFrame(b, f.id, kindLogEnd), f.log.size.Load()), f.since), len(b))
+	err := durable.WriteFile(s.fs, s.pathOf(f, logIndexExt), b)
+	f.log.saved = err == nil
+	return err
+}
+
+// loadLogIndex reports whether f has a sound index on disk.
+func (s *Store) loadLogIndex(f *file) bool {
+	b, err := durable.ReadFile(s.fs, s.pathOf(f, logIndexExt))
+	if err != nil {
+		return false
+	}
+	for {
+		kind, _, size := parseFrame(b, f.id)
+		if kind != kindIndex {
+			break
+		}
+		x, err := parseIndex(b, f)
+		if err != nil {
+			return false
+		}
+		*f.log.part(s.streams.ensure(x.stream), x.chapter()) = logPart{summary: summarize(x.pieces, x.written), pieces: x.pieces}
+		b = b[size:]
+	}
+	r := frameFields(b, f.id, kindLogEnd)
+	size, since := r.I64(), r.I64()
+	if r.Done() != nil || size != f.log.size.Load() {
+		return false
+	}
+	f.since, f.log.saved = since, true
+	return true
+}

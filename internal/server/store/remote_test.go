@@ -1,0 +1,282 @@
+//go:build integration
+
+package store
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+
+	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/labtest"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// The ways in which the way to the S3 server can be.
+const (
+	up = iota
+	down
+	silent
+	spoiling
+)
+
+// An s3 is a real S3 server, versitygw, behind a proxy that can misbehave.
+type s3 struct {
+	remote  Remote
+	objects string // the folder in which the server keeps the bucket
+	state   atomic.Int32
+}
+
+func startS3(t *testing.T) *s3 {
+	build := exec.Command("go", "tool", "-n", "versitygw")
+	build.Dir, build.Stderr, build.Env = "../../../tools/s3", os.Stderr, append(os.Environ(), "CGO_ENABLED=0", "GOFLAGS=")
+	program, err := build.Output()
+	must(t, err)
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	address, root := free.Addr().String(), t.TempDir()
+	free.Close()
+	server := exec.Command(strings.TrimSpace(string(program)), "--access", "tester", "--secret", "not-a-secret", "--port", address, "--quiet",
+		"posix", "--sidecar", t.TempDir(), root)
+	server.Stderr, server.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	must(t, server.Start())
+	t.Cleanup(func() { server.Process.Kill(); server.Wait() })
+
+	s := &s3{objects: filepath.Join(root, "logs")}
+	proxy := httptest.NewServer(s.proxy(address))
+	t.Cleanup(proxy.Close)
+	s.remote = Remote{URL: proxy.URL + "/logs/server", AccessKey: "tester", SecretKey: "not-a-secret", After: -time.Hour}
+	b, err := openBucket(s.remote)
+	must(t, err)
+	eventually(t, "the S3 server answers", func() bool { return b.client.MakeBucket(t.Context(), "logs", minio.MakeBucketOptions{}) == nil })
+	return s
+}
+
+type spoiler struct{ http.ResponseWriter }
+
+func (w spoiler) Write(b []byte) (int, error) {
+	b = slices.Clone(b)
+	b[len(b)/2] ^= 1
+	return w.ResponseWriter.Write(b)
+}
+
+func (s *s3) proxy(address string) http.HandlerFunc {
+	next := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
+	next.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
+	return func(w http.ResponseWriter, r *http.Request) {
+		switch state := s.state.Load(); {
+		case state == down:
+			panic(http.ErrAbortHandler)
+		case state == silent && r.Method == http.MethodGet:
+			<-r.Context().Done()
+		case state == spoiling && r.Header.Get("Range") != "":
+			next.ServeHTTP(spoiler{w}, r)
+		default:
+			next.ServeHTTP(w, r)
+		}
+	}
+}
+
+// segments returns the paths of the objects under a prefix.
+func (s *s3) segments(prefix string) []string {
+	paths, _ := filepath.Glob(filepath.Join(s.objects, prefix, "*"+segmentExt))
+	return paths
+}
+
+func (s *s3) options() Options {
+	o := clockAt(at(today))
+	o.Remote = s.remote
+	return o
+}
+
+func TestSegmentsMoveAreReadAndExpire(t *testing.T) {
+	t.Parallel()
+	remote, dir, h := startS3(t), t.TempDir(), newHost(0)
+	s := open(t, dir, remote.options())
+	m := history(t, s, h)
+	large := h.epochs(1, 0) // an upload in several parts
+	for range 80 {
+		large = append(large, h.share(4096))
+	}
+	must(t, s.Append(large))
+	m.add(large...)
+	settle(t, s)
+	must(t, s.moveSegments())
+	if _, local := filesIn(t, filepath.Join(dir, segmentDir)); len(remote.segments("server")) != 11 || local > s.Stats().RemoteBytes/100 {
+		t.Fatalf("%d bytes are still local: %+v", local, s.Stats())
+	}
+	m.check(t, s)
+	must(t, s.scrub(s.unpaced()))
+
+	s.SetPolicy(&trust.Cluster{RetentionDays: 89})
+	must(t, errors.Join(s.expire(), s.moveSegments()))
+	wantFloor(t, s, m, h.stream, 11)
+	if n := len(remote.segments("server")); n != 10 || s.Losses() > 0 {
+		t.Fatalf("%d objects; %v", n, s.TakeLosses())
+	}
+	must(t, s.Close())
+	if _, err := Open(dir, Options{}); err == nil || !strings.Contains(err.Error(), "--remote") {
+		t.Fatal("opened without its remote store:", err)
+	}
+}
+
+func TestSegmentsMoveUnasked(t *testing.T) {
+	t.Parallel()
+	s := open(t, t.TempDir(), Options{Remote: startS3(t).remote, LogIdle: time.Millisecond})
+	must(t, s.Append(newHost(0).epochs(1, 1)))
+	eventually(t, "the segment has moved", func() bool { return s.Stats().RemoteBytes > 0 })
+}
+
+func TestAFailingRemoteIsAnErrorAndNeverAbsence(t *testing.T) {
+	t.Parallel()
+	remote, dir, h := startS3(t), t.TempDir(), newHost(0)
+	s := open(t, dir, remote.options())
+	m := history(t, s, h)
+	for _, state := range []int32{down, spoiling} {
+		remote.state.Store(state)
+		if err := s.moveSegments(); !errors.Is(err, ErrRemote) || s.Stats().RemoteBytes > 0 {
+			t.Fatalf("state %d: %v; %+v", state, err, s.Stats())
+		}
+		m.check(t, s)
+	}
+	remote.state.Store(up)
+	if must(t, s.moveSegments()); len(remote.segments("server")) != 10 {
+		t.Fatal("the spoiled upload is still there:", remote.segments("server"))
+	}
+	for state, prefix := range []string{up: "-mistyped", down: "", silent: ""} {
+		must(t, s.Close())
+		must(t, os.RemoveAll(filepath.Join(dir, catalogueDir)))
+		remote.state.Store(int32(state))
+		o := remote.options()
+		o.Remote.URL, o.Remote.Timeout = o.Remote.URL+prefix, 500*time.Millisecond
+		s = open(t, dir, o)
+		err := s.Read(h.stream, chain.Everything, chain.Everything, true, func(Block) error { return nil })
+		must(t, s.scrub(s.unpaced()))
+		if !errors.Is(err, ErrRemote) || s.Losses() > 0 || len(outlines(t, s, h.stream, chain.Everything)) != 100 {
+			t.Fatalf("state %d: %v; %v", state, err, s.TakeLosses())
+		}
+	}
+}
+
+func TestWrongOrMissingRemoteBytesAreHoles(t *testing.T) {
+	t.Parallel()
+	remote, h := startS3(t), newHost(0)
+	s := open(t, t.TempDir(), remote.options())
+	m := history(t, s, h)
+	must(t, s.moveSegments())
+
+	// Bytes that were wrong only for a while cost nothing.
+	remote.state.Store(spoiling)
+	if got := readBack(t, s, m, h.stream, chain.Everything); len(got) == len(m) || s.Losses() == 0 {
+		t.Fatal("wrong bytes went unnoticed")
+	}
+	remote.state.Store(up)
+	must(t, errors.Join(s.mergeSegments(), s.moveSegments()))
+	m.check(t, s)
+	s.TakeLosses()
+
+	objects := remote.segments("server")
+	flip(t, objects[0], func(int) int { return 0 })
+	must(t, errors.Join(os.Remove(objects[1]), os.Truncate(objects[2], 0), s.scrub(s.unpaced())))
+	losses := slices.Compact(s.TakeLosses()) // there is one for each block
+	if len(losses) != 1+10+10 {
+		t.Fatal(losses)
+	}
+	for _, d := range losses {
+		must(t, s.Append(m.of(d.Stream, d.Epochs)))
+	}
+	settle(t, s)
+	must(t, errors.Join(s.mergeSegments(), s.moveSegments()))
+	m.check(t, s)
+}
+
+func TestFailingEveryStepOfAMoveLosesNothing(t *testing.T) {
+	t.Parallel()
+	remote := startS3(t)
+	for _, fault := range []faultfs.Fault{{}, {Persist: true}, {Halt: true}, {Halt: true, Persist: true}} {
+		for _, loss := range []faultfs.Loss{faultfs.LoseAll, faultfs.Tear} {
+			name, lives := fmt.Sprint(fault.Halt, "-", fault.Persist, "-", loss), 0
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				// One crash for each life, since recovering changes the bucket.
+				failEveryStep(t, fault, []faultfs.Loss{loss}, func() Options {
+					o := remote.options()
+					lives++
+					o.Remote.URL += fmt.Sprint("-", name, "-", lives)
+					return o
+				})
+			})
+		}
+	}
+}
+
+func TestRealServersRebuildAndRepairFromTheRemoteStore(t *testing.T) {
+	t.Parallel()
+	remote, c := startS3(t), labtest.Up(t, "web")
+	lines := strings.Repeat("an entry\n", 5000)
+	if out := labtest.Emit(t, c, "web", strings.NewReader(lines)); out.Exit != 0 {
+		t.Fatalf("%s", out.Stderr)
+	}
+	must(t, c.Down())
+	var servers []*exec.Cmd
+	for n := range 9 {
+		cmd := labtest.Command(t.Context(), c.Programs.Shardwitness(), "serve", "--cluster", c.File(), "--identity", c.Identity(n),
+			"--data", c.Data(n), "--remote", fmt.Sprint(remote.remote.URL, n), "--remote-after", "1ms")
+		cmd.Env = append(os.Environ(), "AWS_ACCESS_KEY_ID="+remote.remote.AccessKey, "AWS_SECRET_ACCESS_KEY="+remote.remote.SecretKey)
+		must(t, cmd.Start())
+		t.Cleanup(func() { cmd.Wait() })
+		servers = append(servers, cmd)
+	}
+	for n := range servers {
+		must(t, c.WaitReady(t.Context(), n))
+		eventually(t, "all has moved", func() bool {
+			logs, _ := filepath.Glob(filepath.Join(c.Data(n), "store", logDir, "*"+logExt))
+			local, _ := filepath.Glob(filepath.Join(c.Data(n), "store", segmentDir, "*"+segmentExt))
+			info, err := os.Stat(logs[0])
+			return err == nil && info.Size() == 0 && len(local) == 0 && len(remote.segments(fmt.Sprint("server", n))) > 0
+		})
+	}
+	must(t, errors.Join(c.Wipe(9), c.Start(t.Context(), 9), c.WaitReady(t.Context(), 9)))
+	for _, cmd := range servers[3:] {
+		must(t, cmd.Process.Kill())
+	}
+	if out := labtest.Rebuild(t, c, "web", "--format", "raw"); string(out.Stdout) != lines {
+		t.Fatalf("three servers' remote shares and the repaired server's gave %d bytes: %s", len(out.Stdout), out.Stderr)
+	}
+}
+
+func TestMissingOrCutObjectsAreNoticedWithoutARead(t *testing.T) {
+	t.Parallel()
+	remote, h := startS3(t), newHost(0)
+	s := open(t, t.TempDir(), remote.options())
+	m := history(t, s, h)
+	must(t, errors.Join(s.moveSegments(), s.checkObjects()))
+	remote.state.Store(down)
+	if err := s.checkObjects(); !errors.Is(err, ErrRemote) || s.Losses() > 0 {
+		t.Fatalf("%v; %v", err, s.TakeLosses())
+	}
+	remote.state.Store(up)
+
+	objects := remote.segments("server")
+	must(t, errors.Join(os.Remove(objects[1]), os.Truncate(objects[3], 10_000), s.checkObjects()))
+	held := tellsTheTruth(t, s, m)
+	if lost := len(m) - len(held); lost <= 30 || lost >= 60 {
+		t.Fatalf("%d records are lost, of two objects with 30 each", lost)
+	}
+}

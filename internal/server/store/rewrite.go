@@ -1,0 +1,227 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+// rewriteLogs turns each log but the newest into a segment. The further behind
+// it is, the less it gives way; and it takes two logs at once if two wait, so
+// that one is being sorted while the other is being read or written.
+func (s *Store) rewriteLogs() error {
+	for logs := s.view.Load().logs; len(logs) > 1; logs = s.view.Load().logs {
+		var g errgroup.Group
+		if g.SetLimit(2); s.opts.manual {
+			g.SetLimit(1)
+		}
+		for _, log := range logs[:len(logs)-1] {
+			g.Go(func() error {
+				err := s.replace(newFile(log.first, log.last, 0), []*file{log}, s.whileKeepingUp())
+				if errors.Is(err, errGone) {
+					s.dropLog(log)
+					return nil
+				}
+				return err
+			})
+		}
+		if err := g.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) whileKeepingUp() pacer {
+	return s.yielding(func() float64 { return max(0, 1-s.lag()) })
+}
+
+// lag is 0 when no log waits, and 1 when rewriting needs the disk to itself.
+func (s *Store) lag() float64 {
+	return 4 * float64(s.view.Load().backlog()) / float64(s.opts.Backlog)
+}
+
+// replace writes the segment f from what is sound and unexpired in old, which
+// is one log or neighbouring segments, and then removes them. A crash before
+// the rename leaves a temporary file; one after it leaves files whose numbers f
+// covers. The next start removes either.
+func (s *Store) replace(f *file, old []*file, pace pacer) error {
+	if slices.ContainsFunc(old, isGone) {
+		return errGone
+	}
+	for _, g := range old {
+		if f.since == 0 || g.since != 0 && g.since < f.since {
+			f.since = g.since
+		}
+	}
+	f.purgedUnder.Store(s.purges.Load())
+	tmp := s.path(f) + tmpExt
+	err := s.writeSegment(f, tmp, old, pace)
+	if slices.ContainsFunc(old, isGone) {
+		err = errGone
+	}
+	if err == nil {
+		if err = s.fs.Rename(tmp, s.path(f)); err == nil {
+			err = s.fs.SyncDir(filepath.Join(s.dir, segmentDir))
+		}
+	}
+	if err == nil {
+		err = s.enter(f, old)
+	}
+	if err != nil {
+		s.handles.drop(f)
+		return errors.Join(err, s.remove(tmp), s.remove(s.path(f)))
+	}
+	for _, g := range old {
+		err = errors.Join(err, s.discard(g))
+	}
+	return errors.Join(err, s.measureSpace())
+}
+
+func (s *Store) discard(f *file) error {
+	if f.log == nil {
+		s.unlist(f)
+		s.handles.drop(f)
+		return s.removeSegment(f)
+	}
+	s.handles.drop(f)
+	s.forgetLog(f)
+	f.log.saving.Lock()
+	defer f.log.saving.Unlock()
+	return errors.Join(s.remove(s.pathOf(f, logIndexExt)), s.removeLarge(f))
+}
+
+// removeSegment leaves a remote one's object to be removed in the background.
+func (s *Store) removeSegment(f *file) error {
+	if f.remote {
+		defer s.unwanted.Store(true)
+		if err := durable.WriteFile(s.fs, s.pathOf(f, unwantedExt), nil); err != nil {
+			return err
+		}
+	}
+	return s.removeLarge(f)
+}
+
+// removeLarge is for a file that has been replaced: a reader who finds it cut short looks again.
+func (s *Store) removeLarge(f *file) error {
+	pace := s.whileKeepingUp()
+	err := durable.RemoveGently(s.fs, s.path(f), func(took time.Duration) bool { return pace(0, took) == nil })
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (s *Store) writeSegment(f *file, path string, old []*file, pace pacer) error {
+	out, err := s.fs.Open(path, durable.Create|durable.Direct)
+	if err != nil {
+		return err
+	}
+	size := int64(durable.Block)
+	for _, g := range old {
+		if size += g.size + g.remoteSize; g.log != nil {
+			size += g.log.size.Load()
+		}
+	}
+	w := &segmentWriter{file: f, out: out, pace: pace, buf: durable.Aligned(int(min(ioChunk, alignUp(size))))[:0]}
+	count := &s.counts.merged
+	if len(old) == 1 && old[0].log != nil {
+		count, err = &s.counts.rewritten, s.copyLog(w, old[0])
+	} else if f.remote {
+		err = s.copyIndexes(w, old[0])
+	} else {
+		err = s.copySegments(w, old)
+	}
+	if err == nil {
+		err = w.finish()
+	}
+	count.Add(f.size)
+	return errors.Join(err, out.Close())
+}
+
+// copyLog reads the log in one pass, since picking each stream's records off
+// the disk would be a read for every record.
+func (s *Store) copyLog(w *segmentWriter, log *file) error {
+	return s.withLog(log, w.pace, func(b []byte) error {
+		d := decoder{store: s, source: func(_ *file, e extent) ([]byte, error) { return e.within(b, 0), nil }}
+		var pieces []piece
+		for st, x := range s.indexesOf(log) {
+			d.stream, pieces = x.stream, append(pieces[:0], x.pieces...)
+			if err := s.copyChapter(w, &d, pieces, chain.Range{First: st.floor.Load(), Last: s.lastUnpurged(st.name)}, x.written); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// withLog calls use with all of a log.
+func (s *Store) withLog(log *file, pace pacer, use func([]byte) error) error {
+	if err := s.sleep(0); err != nil {
+		return err
+	}
+	size := log.log.size.Load()
+	buf, err := s.scratch.take(alignUp(size), s.opts.LogSize+s.opts.LogSize/8)
+	if err != nil {
+		return err
+	}
+	defer s.scratch.giveBack(buf)
+	b, err := s.sweep(log, pace, buf).get(extent{0, size})
+	if err != nil {
+		return err
+	}
+	return use(b)
+}
+
+func (s *Store) copySegments(w *segmentWriter, old []*file) error {
+	var cursors []*cursor
+	sweeps := map[*file]*sweep{}
+	for _, f := range old {
+		c, err := s.openCursor(f, w.pace)
+		if err == nil {
+			err = c.next()
+		}
+		if err != nil && err != io.EOF {
+			return err
+		}
+		cursors, sweeps[f] = append(cursors, c), s.sweepBlocks(f, w.pace)
+	}
+	d := decoder{store: s, source: func(f *file, e extent) ([]byte, error) { return sweeps[f].get(e) }}
+	var pieces []piece
+	for {
+		if cursors = slices.DeleteFunc(cursors, func(c *cursor) bool { return c.index == nil }); len(cursors) == 0 {
+			return nil
+		}
+		least := slices.MinFunc(cursors, func(a, b *cursor) int { return a.index.compare(b.index) }).index
+		d.stream, pieces = least.stream, pieces[:0]
+		written := least.written
+		for _, c := range cursors {
+			if c.index.compare(least) == 0 {
+				pieces, written = append(pieces, c.index.pieces...), max(written, c.index.written)
+				if err := c.next(); err != nil && err != io.EOF {
+					return err
+				}
+			}
+		}
+		if err := s.copyChapter(w, &d, pieces, s.unexpired(d.stream), written); err != nil {
+			return err
+		}
+	}
+}
+
+// copyChapter tries marked pieces again, so that a passing fault loses nothing.
+func (s *Store) copyChapter(w *segmentWriter, d *decoder, pieces []piece, kept chain.Range, written int64) error {
+	pieces, err := s.tidy(d.stream, slices.DeleteFunc(pieces, func(p piece) bool { return !kept.Has(p.epoch) }))
+	if err != nil {
+		return err
+	}
+	return w.addChapter(d, pieces, written)
+}

@@ -1,0 +1,91 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/gate"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+)
+
+// stateID is the id in the frames of the small files that have fixed names.
+const stateID = 0x7377_7374_6f72_6531 // "swstore1"
+
+// smallFiles remembers what the files with fixed names should hold, so that they
+// can be written again if someone deletes or changes them.
+type smallFiles struct {
+	mu     gate.Lock
+	byName map[string]*smallFile
+}
+
+type smallFile struct {
+	frame []byte
+	sound durable.Info // as it was when it was last found to hold the frame
+}
+
+// remember is called with mu held.
+func (f *smallFiles) remember(name string, frame []byte) {
+	if f.byName == nil {
+		f.byName = map[string]*smallFile{}
+	}
+	f.byName[name] = &smallFile{frame: frame}
+}
+
+func (s *Store) writeState(name string, kind byte, fields []byte) error {
+	frame := endFrame(append(beginFrame(nil, stateID, kind), fields...), 0)
+	s.small.mu.Lock()
+	defer s.small.mu.Unlock()
+	err := durable.WriteFile(s.fs, filepath.Join(s.dir, name), frame)
+	if err == nil {
+		s.small.remember(name, frame)
+	}
+	return err
+}
+
+// readState returns no reader if there is no such file, and a failed one if
+// it is damaged.
+func (s *Store) readState(name string, kind byte) (*codec.Reader, error) {
+	s.small.mu.Lock()
+	defer s.small.mu.Unlock()
+	b, err := durable.ReadFile(s.fs, filepath.Join(s.dir, name))
+	if isMissing(err) {
+		return nil, nil
+	} else if err != nil && !isLoss(err) {
+		return nil, err
+	}
+	r := frameFields(b, stateID, kind)
+	if r.Err() == nil && s.small.byName[name] == nil {
+		s.small.remember(name, b)
+	}
+	return r, nil
+}
+
+func (s *Store) checkSmallFiles() (err error) {
+	s.small.mu.Lock()
+	defer s.small.mu.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(s.small.byName)) {
+		err = errors.Join(err, s.checkSmallFile(filepath.Join(s.dir, name), s.small.byName[name]))
+	}
+	return unlessFull(err)
+}
+
+func (s *Store) checkSmallFile(path string, want *smallFile) error {
+	found, err := s.fs.Stat(path)
+	if err == nil && found == want.sound {
+		return nil
+	}
+	b, err := durable.ReadFile(s.fs, path)
+	if err != nil && !isLoss(err) {
+		return err
+	}
+	if bytes.Equal(b, want.frame) {
+		want.sound = found
+		return nil
+	}
+	s.opts.Logger.Warn("a file has been deleted or changed, and is being written again", "file", path)
+	return durable.WriteFile(s.fs, path, want.frame)
+}

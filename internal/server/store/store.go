@@ -1,0 +1,338 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/gate"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// Why a store takes no records.
+var (
+	ErrFull   = errors.New("the disk is nearly full, or too slow to keep up: add space, or shorten the retention")
+	ErrClosed = errors.New("the store is closed")
+)
+
+// Options configure a store. The zero value of each is its default.
+type Options struct {
+	FS     durable.FS
+	Now    func() time.Time
+	Logger *slog.Logger
+
+	LogSize int64         // a log is rewritten once it is this large (256 MiB; down to 64 with few streams),
+	LogAge  time.Duration // or about this old (15 s),
+	LogIdle time.Duration // or has had no record for this long (2 s)
+	Backlog int64         // bytes of logs at which the store is Full (4 GiB)
+	Reserve int64         // free bytes at which it is Full (1 GiB; less on a small disk)
+
+	CatalogueCache int64 // bytes of the catalogue that are kept in memory (128 MiB)
+
+	SegmentSize int64 // segments are merged up to this size (16 GiB),
+	FanIn       int   // this many at a time (64)
+
+	// ClockIs is the operator's word for today's date. If the clock agrees
+	// with it, expiry goes on from there, even after a jump.
+	ClockIs time.Time
+
+	Remote Remote
+
+	// Policy is as for SetPolicy, but holds before any background work begins. The
+	// scrub would otherwise take the holes that a purge has left for damage.
+	Policy *trust.Cluster
+
+	// HighestFloor says how far the peers agree to the deletion of a stream that is closed
+	// here below a given epoch (R14). It is nil for a store that has no peers.
+	HighestFloor func(name chain.Stream, closed uint32) uint32
+
+	// manual leaves out the background work, so that tests can run its steps
+	// in an order of their choosing.
+	manual          bool
+	closing         func() // runs in place of waiting for closingTime
+	catalogueOnDisk bool   // even where newCatalogue would keep it in memory
+}
+
+func (o Options) withDefaults() Options {
+	if o.FS == nil {
+		o.FS = durable.OS
+	}
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.LogSize, o.Backlog = cmp.Or(o.LogSize, 256<<20), cmp.Or(o.Backlog, 4<<30)
+	o.LogAge, o.LogIdle = cmp.Or(o.LogAge, 15*time.Second), cmp.Or(o.LogIdle, 2*time.Second)
+	o.CatalogueCache = cmp.Or(o.CatalogueCache, defaultCatalogueCache)
+	o.SegmentSize, o.FanIn = cmp.Or(o.SegmentSize, 16<<30), max(2, cmp.Or(o.FanIn, 64))
+	return o
+}
+
+// A Store holds what one server has received. All its methods may be called
+// at once.
+type Store struct {
+	dir  string
+	opts Options
+	fs   durable.FS
+
+	view      atomic.Pointer[view]
+	viewMu    sync.Mutex // held to replace the view
+	streams   streamTable
+	catalogue *catalogue
+	losses    lossList
+	account   account
+	small     smallFiles
+	handles   handles
+	parsed    parsedIndexes
+	scratch   scratch
+
+	checker       checker
+	mayHaveStrays atomic.Bool // there may be segments on the disk that the view lacks
+
+	clock    steadyClock
+	policy   atomic.Pointer[trust.Cluster]
+	purges   atomic.Pointer[purgeOrders]
+	expiring gate.Lock // held to change the policy or the floors
+
+	bucket   *bucket     // nil without a remote store
+	unwanted atomic.Bool // there may be objects to remove
+
+	writer     logWriter
+	indexer    indexer
+	lastAppend atomic.Int64 // on the clock of elapsed
+	failure    atomic.Pointer[error]
+
+	free, total atomic.Int64
+	counts      counters
+
+	started    time.Time
+	ctx        context.Context // ends when the store closes
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+	closing    sync.Once
+	committed  chan struct{}
+	logFull    chan struct{}
+	logSealed  chan struct{}
+	newPolicy  chan struct{}
+}
+
+type counters struct{ logged, rewritten, merged, scrubbed, damaged atomic.Int64 }
+
+// A Record is a checkpoint, if it has one, or else a share.
+type Record struct {
+	Stream     chain.Stream
+	Epoch      uint32
+	Received   int64 // when servers first got it: expiry goes by this (R14)
+	Checkpoint *chain.Checkpoint
+	Share      chain.Share
+	Hint       *Hint // optional
+	Repaired   bool  // it gets no receipt, so its epoch may be closed
+}
+
+// A Hint saves the store from looking a stream up by name for each record. The
+// caller keeps one for each stream of one store, and never looks inside.
+type Hint struct{ stream *stream }
+
+// Open recovers the store in dir, which the caller has locked, and starts its
+// background work. Damage does not keep it from opening: it then holds less.
+func Open(dir string, o Options) (*Store, error) {
+	o = o.withDefaults()
+	s := &Store{dir: dir, opts: o, fs: o.FS, started: time.Now(),
+		committed: make(chan struct{}, 1), logFull: make(chan struct{}, 1), logSealed: make(chan struct{}, 1), newPolicy: make(chan struct{}, 1)}
+	s.SetPolicy(o.Policy)
+	if o.Remote.URL != "" {
+		var err error
+		if s.bucket, err = openBucket(o.Remote); err != nil {
+			return nil, err
+		}
+		s.unwanted.Store(true)
+	}
+	s.indexer.queue, s.indexer.spare = make(chan *commit, maxUnindexed), make(chan *commit, spareCommits)
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.catalogue = newCatalogue(filepath.Join(dir, catalogueDir), o)
+	if err := s.recover(); err != nil {
+		s.cancel()
+		s.handles.close()
+		s.catalogue.close()
+		return nil, fmt.Errorf("opening the store in %s: %w", dir, err)
+	}
+	if !o.manual {
+		s.startBackground()
+	}
+	return s, nil
+}
+
+func (s *Store) startBackground() {
+	s.repeat("indexing", time.Second, s.committed, func() error { s.catchUp(); return nil })
+	s.repeat("starting a log", 100*time.Millisecond, s.logFull, s.turnIfDue)
+	s.repeat("rewriting a log", time.Second, s.logSealed, s.rewriteLogs)
+	s.repeat("housekeeping", time.Second, nil, s.keepHouse)
+	s.repeat("reopening the catalogue", 250*time.Millisecond, nil, s.tendCatalogue)
+	s.repeat("checking the files", checkEvery, nil, s.keepChecking)
+	s.repeat("tidying the segments", checkEvery, nil, s.tidySegments)
+	s.repeat("reading what is in doubt", checkEvery, nil, s.readUnread)
+	s.repeat("merging segments", time.Second, nil, s.mergeSegments)
+	s.repeat("scrubbing", 10*time.Second, nil, s.scrubAndRest)
+	s.repeat("expiry", 5*time.Second, s.newPolicy, s.expireAndRest)
+	s.repeat("purging", time.Second, nil, s.freePurged)
+	if s.bucket != nil {
+		s.repeat("moving segments to the remote store", 5*time.Second, nil, s.moveSegments)
+		s.repeat("checking the remote store", listObjectsEvery, nil, s.checkObjects)
+	}
+}
+
+// Close stops the background work. What is left of it is done after the next Open.
+func (s *Store) Close() (err error) {
+	s.closing.Do(func() {
+		s.cancel()
+		s.background.Wait()
+		err = unlessFull(s.closeLog())
+		s.saveAccountIfOpen()
+		s.checker.stopWatching()
+		s.catalogue.close()
+		s.handles.close()
+		s.scratch.release(0)
+	})
+	return err
+}
+
+// repeat runs work at an interval, and when woken. Background work never
+// removes anything before its replacement is safe, so after a failure it can
+// simply start again.
+func (s *Store) repeat(what string, every time.Duration, wake <-chan struct{}, work func() error) {
+	s.background.Go(func() {
+		tick := time.NewTicker(every)
+		defer tick.Stop()
+		for pause := time.Second; ; {
+			if err := work(); err == nil {
+				pause = time.Second
+			} else if s.ctx.Err() == nil {
+				s.opts.Logger.Error(what+" failed, and will be tried again", "error", err)
+				s.sleep(pause)
+				pause = min(2*pause, time.Minute)
+				continue
+			}
+			select {
+			case <-s.ctx.Done():
+				return
+			case <-tick.C:
+			case <-wake:
+			}
+		}
+	})
+}
+
+func wake(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Store) sleep(d time.Duration) error {
+	if d > 0 {
+		select {
+		case <-s.ctx.Done():
+		case <-time.After(d):
+		}
+	}
+	if s.ctx.Err() != nil {
+		return ErrClosed
+	}
+	return nil
+}
+
+// elapsed is a clock that nobody can set.
+func (s *Store) elapsed() time.Duration { return time.Since(s.started) }
+
+func (s *Store) keepHouse() error {
+	s.scratch.release(2 * s.opts.LogAge)
+	return errors.Join(s.measureSpace(), s.tickClock(), s.indexWaitingLogs())
+}
+
+func (s *Store) measureSpace() error {
+	free, total, err := s.fs.Space(s.dir)
+	if err == nil {
+		s.free.Store(free)
+		s.total.Store(total)
+	}
+	return err
+}
+
+// Space returns the disk's free and total bytes, as of a moment ago.
+func (s *Store) Space() (free, total int64) { return s.free.Load(), s.total.Load() }
+
+// unlessFull is for steps that can wait, so that a store on a full disk still
+// opens, serves what it holds, and closes.
+func unlessFull(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		return nil
+	}
+	return err
+}
+
+func (s *Store) reserve() int64 { return cmp.Or(s.opts.Reserve, min(1<<30, s.total.Load()/16)) }
+
+// Full reports whether the server should push back, because the disk is nearly
+// full or rewriting is too far behind. Append takes a little more after that.
+func (s *Store) Full() bool {
+	return s.free.Load() < s.reserve() || s.view.Load().backlog() >= s.opts.Backlog
+}
+
+// Room is how many more bytes a store takes before it is Full, and the most that
+// that could be.
+type Room struct {
+	Space, MostSpace     int64 // on the disk
+	Backlog, MostBacklog int64 // in logs that wait to be rewritten
+}
+
+// Room returns what the store can still take.
+func (s *Store) Room() Room {
+	return Room{
+		Space:       s.free.Load() - s.reserve(),
+		MostSpace:   s.total.Load(),
+		Backlog:     s.opts.Backlog - s.view.Load().backlog(),
+		MostBacklog: s.opts.Backlog,
+	}
+}
+
+// Stats describe a store. Those that count work start at zero when it opens.
+type Stats struct {
+	Streams, Logs, Segments int
+	Backlog                 int64 // bytes in logs
+	FreshBytes              int64 // in local segments that have not been merged
+	MergedBytes             int64 // in those that have
+	RemoteBytes             int64
+	CatalogueBytes          int64
+	Damaged                 int64 // files that were found damaged, cut or deleted
+	Full                    bool
+	ExpiryPaused            bool // the clock has jumped
+
+	Logged, Rewritten, Merged, Scrubbed int64 // bytes of work
+}
+
+// Stats returns figures for metrics.
+func (s *Store) Stats() Stats {
+	v := s.view.Load()
+	st := Stats{Streams: s.streams.count(), Logs: len(v.logs), Segments: len(v.segments), Backlog: v.backlog(),
+		CatalogueBytes: s.catalogue.size(), Damaged: s.counts.damaged.Load(), Full: s.Full(), ExpiryPaused: s.clock.paused.Load(),
+		Logged: s.counts.logged.Load(), Rewritten: s.counts.rewritten.Load(),
+		Merged: s.counts.merged.Load(), Scrubbed: s.counts.scrubbed.Load()}
+	for _, f := range v.segments {
+		if st.RemoteBytes += f.remoteSize; f.generation > 0 {
+			st.MergedBytes += f.size
+		} else {
+			st.FreshBytes += f.size
+		}
+	}
+	return st
+}

@@ -1,0 +1,172 @@
+package store
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+// A stream is all that is kept in memory for one life of one host.
+type stream struct {
+	name        chain.Stream
+	last, floor atomic.Uint32
+	closed      atomic.Uint32 // see Closed
+	closing     atomic.Uint32 // what closed is about to become
+
+	// The part that was last appended to, which saves a second lookup a record.
+	// Only the indexer uses these.
+	part   *logPart
+	partOf uint64
+
+	account streamAccount
+
+	// Time for reading what is in doubt: within Stretches, and in the background.
+	briefReads, longReads timeShare
+}
+
+// closedBelow also goes by the floor, which the catalogue keeps if the floors file is lost.
+func (st *stream) closedBelow() uint32 { return max(st.closed.Load(), st.floor.Load()) }
+
+func raise(n *atomic.Uint32, to uint32) {
+	for old := n.Load(); old < to && !n.CompareAndSwap(old, to); old = n.Load() {
+	}
+}
+
+type streamTable struct {
+	mu     sync.RWMutex
+	byName map[chain.Stream]*stream
+	lives  map[string][]chain.Stream
+	all    []*stream // as they came
+
+	sorting sync.Mutex
+	sorted  []*stream // the first of all, by name
+}
+
+// inOrder returns all streams by name. Nobody may change the result.
+func (t *streamTable) inOrder() []*stream {
+	t.sorting.Lock()
+	defer t.sorting.Unlock()
+	t.mu.RLock()
+	added := slices.Clone(t.all[len(t.sorted):])
+	t.mu.RUnlock()
+	if len(added) == 0 {
+		return t.sorted
+	}
+	byName := func(a, b *stream) int { return a.name.Compare(b.name) }
+	slices.SortFunc(added, byName)
+	merged, rest := make([]*stream, 0, len(t.sorted)+len(added)), t.sorted
+	for _, st := range added {
+		n, _ := slices.BinarySearchFunc(rest, st, byName)
+		merged, rest = append(append(merged, rest[:n]...), st), rest[n:]
+	}
+	t.sorted = append(merged, rest...)
+	return t.sorted
+}
+
+// find returns nil for a stream that was never written.
+func (t *streamTable) find(name chain.Stream) *stream {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.byName[name]
+}
+
+func (t *streamTable) ensure(name chain.Stream) *stream {
+	if st := t.find(name); st != nil {
+		return st
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.byName == nil {
+		t.byName, t.lives = map[chain.Stream]*stream{}, map[string][]chain.Stream{}
+	}
+	if t.byName[name] == nil {
+		t.byName[name] = &stream{name: name}
+		t.all = append(t.all, t.byName[name])
+		t.lives[name.Host] = append(t.lives[name.Host], name)
+	}
+	return t.byName[name]
+}
+
+func (t *streamTable) count() int {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return len(t.byName)
+}
+
+// Streams returns the lives of host, or of all hosts if it is empty, in order.
+func (s *Store) Streams(host string) []chain.Stream {
+	s.catchUp()
+	if host == "" {
+		var names []chain.Stream
+		for _, st := range s.streams.inOrder() {
+			names = append(names, st.name)
+		}
+		return names
+	}
+	s.streams.mu.RLock()
+	names := slices.Clone(s.streams.lives[host])
+	s.streams.mu.RUnlock()
+	slices.SortFunc(names, chain.Stream.Compare)
+	return names
+}
+
+// StreamCount returns how many streams Streams would list for all hosts.
+func (s *Store) StreamCount() int { return s.streams.count() }
+
+// Last returns the highest epoch that was stored and is neither expired nor
+// purged, or 0. Damage does not lower it, unless the stream is purged.
+func (s *Store) Last(name chain.Stream) uint32 {
+	last, unpurged := s.lastStored(name), s.lastUnpurged(name)
+	if last <= unpurged {
+		return last
+	}
+	held, err := s.Before(name, unpurged+1)
+	if err != nil {
+		return unpurged
+	}
+	return held
+}
+
+func (s *Store) lastStored(name chain.Stream) uint32 {
+	s.catchUp()
+	if st := s.streams.find(name); st != nil && st.last.Load() >= st.floor.Load() {
+		return st.last.Load()
+	}
+	return 0
+}
+
+// Floor returns the epoch below which a stream has expired, or 0.
+func (s *Store) Floor(name chain.Stream) uint32 {
+	if st := s.streams.find(name); st != nil {
+		return st.floor.Load()
+	}
+	return 0
+}
+
+// Closed returns the epoch below which the server has promised to give no more receipts,
+// or 0. All that it held there was old enough to expire when it made that promise (R14).
+func (s *Store) Closed(name chain.Stream) uint32 {
+	if st := s.streams.find(name); st != nil {
+		return st.closedBelow()
+	}
+	return 0
+}
+
+// OpenFrom returns the epoch below which the server must refuse offers, or 0. It rises
+// a few seconds before Closed does.
+func (s *Store) OpenFrom(name chain.Stream) uint32 {
+	if st := s.streams.find(name); st != nil {
+		return max(st.closing.Load(), st.closedBelow())
+	}
+	return 0
+}
+
+// unexpired returns the epochs that readers may see: not expired, and not purged.
+func (s *Store) unexpired(name chain.Stream) chain.Range {
+	if st := s.streams.find(name); st != nil {
+		return chain.Range{First: st.floor.Load(), Last: s.lastUnpurged(name)}
+	}
+	return chain.Everything
+}

@@ -1,0 +1,178 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+// The indexes of a full store are terabytes, so Usage reads a sample of them. A
+// host that takes a hundredth of the disk is met twenty times.
+const (
+	usageExactUpTo = 1 << 30 // bytes of segments
+	usageSamples   = 2048
+)
+
+// Usage returns about how many bytes each stream takes on this disk, leaving out
+// what has expired or is purged. It calls charge with the bytes that it reads.
+func (s *Store) Usage(charge func(bytes int) error) (map[chain.Stream]int64, error) {
+	return s.usage(usageExactUpTo, usageSamples, charge)
+}
+
+func (s *Store) usage(exactUpTo, samples int64, charge func(bytes int) error) (map[chain.Stream]int64, error) {
+	u := usageCount{store: s, charge: charge, bytes: map[chain.Stream]int64{}}
+	s.catchUp()
+	v := s.view.Load()
+	for _, log := range v.logs {
+		u.addLog(log)
+	}
+	segments := slices.DeleteFunc(slices.Clone(v.segments), func(f *file) bool { return f.remote })
+	var total int64
+	for _, f := range segments {
+		total += f.size
+	}
+	if total > exactUpTo {
+		return u.bytes, u.sample(segments, total/samples)
+	}
+	for _, f := range segments {
+		if err := u.addSegment(f); err != nil && !errors.Is(err, errRetired) {
+			return nil, err
+		}
+	}
+	return u.bytes, nil
+}
+
+// A usageCount adds up the bytes of streams. It passes over a file that is
+// replaced meanwhile, which an estimate can bear.
+type usageCount struct {
+	store  *Store
+	charge func(bytes int) error
+	bytes  map[chain.Stream]int64
+}
+
+func (u *usageCount) add(name chain.Stream, pieces []piece, weight float64) {
+	kept := u.store.unexpired(name)
+	var size int64
+	for i := range pieces {
+		if kept.Has(pieces[i].epoch) {
+			size += pieces[i].size
+		}
+	}
+	if size > 0 {
+		u.bytes[name] += int64(float64(size) * weight)
+	}
+}
+
+func (u *usageCount) addLog(log *file) {
+	for _, st := range u.store.streams.inOrder() {
+		log.log.mu.RLock()
+		parts := log.log.parts[st]
+		for _, p := range parts {
+			u.add(st.name, p.pieces, 1)
+		}
+		log.log.mu.RUnlock()
+	}
+}
+
+func (u *usageCount) addSegment(f *file) error {
+	d, err := u.store.readDirectory(f, u.store.behindCommits())
+	if err != nil {
+		return err
+	}
+	for _, cluster := range d.clusters {
+		if err := u.addCluster(f, cluster, 1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sample lays the segments end to end, and looks at one place in every stride
+// bytes. What it finds there stands for the whole stride.
+//
+// Every segment has the hosts in the same order, so places at equal distances
+// could meet the same hosts each time. Steps of the golden ratio spread them.
+func (u *usageCount) sample(segments []*file, stride int64) error {
+	var passed int64 // bytes of the segments that were left behind
+	for n := int64(0); ; n++ {
+		_, within := math.Modf(float64(n) * math.Phi)
+		place := n*stride + int64(within*float64(stride))
+		for len(segments) > 0 && place >= passed+segments[0].size {
+			passed += segments[0].size
+			segments = segments[1:]
+		}
+		if len(segments) == 0 {
+			return nil
+		}
+		if err := u.addSample(segments[0], place-passed, stride); err != nil && !errors.Is(err, errRetired) {
+			return err
+		}
+	}
+}
+
+// addSample counts the cluster that lists the blocks around an offset.
+func (u *usageCount) addSample(f *file, offset, stride int64) error {
+	d, err := u.store.readDirectory(f, u.store.behindCommits())
+	if err != nil {
+		return err
+	}
+	i := sort.Search(len(d.clusters), func(i int) bool { return d.clusters[i].end() > offset })
+	if i == len(d.clusters) {
+		return nil // the directory itself
+	}
+	covered := d.clusters[i].end()
+	if i > 0 {
+		covered -= d.clusters[i-1].end()
+	}
+	return u.addCluster(f, d.clusters[i], float64(stride)/float64(covered))
+}
+
+func (u *usageCount) addCluster(f *file, cluster extent, weight float64) error {
+	if err := u.charge(int(cluster.length)); err != nil {
+		return err
+	}
+	c := &cursor{store: u.store, file: f, directory: directory{clusters: []extent{cluster}}, room: new(index)}
+	for {
+		err := c.next()
+		if err == io.EOF {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		u.add(c.index.stream, c.index.pieces, weight)
+	}
+}
+
+// An EpochSize says how much room an epoch takes, and where it is in its stream.
+type EpochSize struct {
+	Epoch    uint32
+	Received int64 // when servers first got any of it
+	FirstSeq uint64
+	Bytes    int64
+}
+
+// EpochSizes calls each, in order, for those of the epochs that are held.
+func (s *Store) EpochSizes(name chain.Stream, epochs chain.Range, each func(EpochSize) error) error {
+	return s.walk(name, epochs, func(parts []part, left *chain.Range) error {
+		pieces, err := s.pieces(name, parts, *left)
+		if err != nil {
+			return err
+		}
+		for epoch := range byEpoch(pieces) {
+			size := EpochSize{Epoch: epoch[0].epoch, Received: epoch[0].received, FirstSeq: epoch[0].span.FirstSeq}
+			for i := range epoch {
+				size.Received = min(size.Received, epoch[i].received)
+				size.Bytes += epoch[i].size
+			}
+			if err := each(size); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
