@@ -37,7 +37,7 @@ func TestSchedules(t *testing.T) {
 	}
 	wanted := []string{
 		"a save was checked", "a claim to be ready was checked", "a server was refilled", "an entry was refused", "entries had expired",
-		"a thief was refused", "a copy of a host stopped", "a rebuild after healing was intact", "a rebuild amid faults was incomplete",
+		"a thief was refused", "a copy of a host stopped", "a rebuild after healing was intact", "a rebuild amid faults was open",
 		"a rebuild with too many liars was damaged",
 	}
 	for _, lie := range hostile.Hows {
