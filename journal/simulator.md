@@ -59,7 +59,17 @@ the tests then play 10 and not 200.
 
 Thirty bugs are planted. At first 29 were caught, all within 44 schedules and 16 of them within 3. The one that was
 missed, in 120, was an emitter without backpressure: no host wrote enough to fill even a small buffer. That is why there is
-a fault `flood`. The hardest to catch are those that need a thief and a lost disk together, such as the skipped peer check.
+a fault `flood`, with which all thirty are caught. The hardest to catch are those that need a thief and a lost disk together, such as the skipped peer check.
+
+## Where it was wrong itself
+
+A run of 9,600 schedules showed three mistakes of the simulator's own.
+
+- The overlay let a map's table grow to 32,768 slots, and the runtime counts its room in 16 bits. A liar's endless list
+  then ended in a panic, in 21 schedules. The limit is 8,192.
+- A liar that extends an epoch with two checkpoints stepped one's ratchet towards an entry of the other, for ever.
+- The checker held that a host and its clone can never both stop cleanly. They can, if the host writes no entry after it
+  was copied: nothing is then a rival, and the rebuild reports the broken link. It now demands that they wrote no rivals.
 
 ## What it found
 

@@ -171,7 +171,8 @@ func (e *Epoch) Extend() {
 		s.Header = chain.Header{Checkpoint: last.Checkpoint, Index: last.Indexes.Last + 1, FirstSeq: last.NextSeq, Count: 1,
 			MinTime: last.MaxTime, MaxTime: last.MaxTime, Size: disperse.Unit, Prev: last.Tip}
 		var codeword *disperse.Codeword
-		if l := e.plunder(); l.opener != nil {
+		// Of rival checkpoints the ring has opened only the first, whose keys fit no other.
+		if l := e.plunder(); l.opener != nil && l.checkpoint.Hash() == last.Checkpoint {
 			codeword = l.seal(&s.Header, []chain.Entry{{Seq: s.FirstSeq, Time: s.MinTime, Data: []byte(invented)}}, nil)
 		}
 		e.cover(&s, codeword)

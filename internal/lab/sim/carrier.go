@@ -30,6 +30,8 @@ type carrier struct {
 	run     int              // counts its emitters
 	closing bool             // the emitter is stopping cleanly
 	claimed bool             // by a fault that stops or starts it
+
+	spooledItems []*item // those that were first seen in its spool
 }
 
 // A writer is one carrier's view of one stream. A clone has another.
@@ -253,25 +255,23 @@ func (c *carrier) readSpool(p *process) {
 	for _, wr := range c.writers {
 		if found := contents.Streams[wr.stream.id]; found != nil {
 			for _, pending := range found.Unsaved {
-				w.record.addSpooled(wr.stream, synced, pending)
+				if w.record.byHash[pending.Header.Fingerprint] == nil {
+					c.spooledItems = append(c.spooledItems, w.record.addSpooled(wr.stream, synced, pending))
+				}
 			}
 		}
 	}
 }
 
-func (r *record) addSpooled(s *stream, from *spool.Spool, pending spool.Pending) {
-	if r.byHash[pending.Header.Fingerprint] != nil {
-		return
-	}
+func (r *record) addSpooled(s *stream, from *spool.Spool, pending spool.Pending) *item {
 	if pending.Checkpoint != nil {
 		checkpoint, err := chain.ParseCheckpoint(pending.Checkpoint)
 		check(err)
-		r.addCheckpoint(s, checkpoint)
-		return
+		return r.addCheckpoint(s, checkpoint)
 	}
 	batch, err := from.Read(nil, pending.Place)
 	check(err)
-	r.addBatch(&batch.Header, disperse.Encode(slices.Clone(batch.Ciphertext)))
+	return r.addBatch(&batch.Header, disperse.Encode(slices.Clone(batch.Ciphertext)))
 }
 
 // spooled returns the item with a hash, which must have been synced before it was sent (R6).

@@ -136,10 +136,10 @@ func (w *world) sleepThroughOutage() {
 }
 
 // stopEmitters checks that a healed cluster saves all that the hosts have accepted
-// (P5), and that of a host and its clone at most one gets to the end (R7).
+// (P5), and that a host and its clone cannot both get to the end (R7).
 func (w *world) stopEmitters() {
 	var stopping sync.WaitGroup
-	closedBy := map[*stream]*carrier{}
+	var closed []*carrier
 	for _, c := range w.carriers {
 		w.spawn(&stopping, func() {
 			w.await(healingTime, func() bool { return c.process == nil || c.emitter != nil && c.emitter.Err() == nil })
@@ -152,15 +152,31 @@ func (w *world) stopEmitters() {
 			if wasRunning && errors.Is(err, emitter.ErrUnsaved) {
 				w.saw("a host whose keys were stolen could neither save nor stop")
 			}
-			s := c.writers[0].stream
-			if err == nil && closedBy[s] != nil {
-				w.violated("R7", "%s and %s have both saved all that they wrote as %s", closedBy[s].name, c.name, s.name)
-			} else if err == nil {
-				closedBy[s] = c
+			if err == nil {
+				w.checkWroteNoRivals(c, closed)
+				closed = append(closed, c)
 			}
 		})
 	}
 	w.unlocked(stopping.Wait)
+}
+
+// checkWroteNoRivals is for an emitter that has saved all that it wrote, as some others
+// have. A host and its clone can both do so only if neither has written anything that
+// contradicts the other: say, the host was refusing entries, and only closed its epoch.
+func (w *world) checkWroteNoRivals(c *carrier, others []*carrier) {
+	for _, other := range others {
+		for _, mine := range c.spooledItems {
+			for _, theirs := range other.spooledItems {
+				if mine.isRivalOf(theirs) && !mine.mayHaveExpired() && !theirs.mayHaveExpired() {
+					w.violated("R7", "%s and %s have both saved all that they wrote, with the rivals %v and %v", c.name, other.name, mine, theirs)
+				}
+			}
+		}
+		if other.writers[0].stream == c.writers[0].stream {
+			w.saw("a host and its clone both stopped cleanly")
+		}
+	}
 }
 
 // patienceToStop is short for a host whose keys were stolen: nothing promises that it can still write.

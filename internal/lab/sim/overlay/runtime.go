@@ -49,12 +49,13 @@ var changes = []change{
 
 	// The order of a map with pointers for keys depends on where its keys happen to
 	// lie in memory. Such keys now all have one hash. A table of equal hashes can never
-	// be split, so tables may grow far larger than any such map in a schedule.
+	// be split, so tables may grow as large as the runtime can count, which is far larger
+	// than any such map in a schedule.
 	{"internal/runtime/maps/map.go", 5, "typ.Hasher(", "hashWithoutAddresses(typ, "},
 	{"internal/runtime/maps/runtime.go", 3, "typ.Hasher(", "hashWithoutAddresses(typ, "},
 	{"internal/runtime/maps/runtime_fast64.go", 4, "typ.Hasher(", "hashWithoutAddresses(typ, "},
 	{"internal/runtime/maps/table.go", 4, "typ.Hasher(", "hashWithoutAddresses(typ, "},
-	{"internal/runtime/maps/table.go", 1, "const maxTableCapacity = 1024\n", "const maxTableCapacity = 32768\n" + addressFreeHash},
+	{"internal/runtime/maps/table.go", 1, "const maxTableCapacity = 1024\n", "const maxTableCapacity = 8192\n" + addressFreeHash},
 }
 
 // mutexWaitsAreIdle lets a bubble's clock move while a goroutine waits for a mutex.
