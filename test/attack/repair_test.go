@@ -190,7 +190,7 @@ func TestForgetfulServerRefusesRivals(t *testing.T) {
 			s.start(t, forgetful)
 			h.to = everyone &^ laggards
 			rivalBatch, rivalEpoch := h.clone(t), h.clone(t)
-			h.batch(perBatch, chain.More)
+			forgotten := h.batch(perBatch, chain.More)
 			h.save(t)
 
 			s.stop(forgetful)
@@ -200,7 +200,7 @@ func TestForgetfulServerRefusesRivals(t *testing.T) {
 			}
 			s.tellPeers(liars, anyHost, denyAll)
 			var repairing atomic.Bool
-			s.tellPeers(everyone&^liars, "", &hostile.Story{Honest: true, Manner: func(q wire.Kind) hostile.Manner {
+			s.tellPeers(everyone&^liars, anyHost, &hostile.Story{Honest: true, Manner: func(q wire.Kind) hostile.Manner {
 				if q == wire.KindFetch && !repairing.Load() {
 					return hostile.HangUp
 				}
@@ -209,16 +209,31 @@ func TestForgetfulServerRefusesRivals(t *testing.T) {
 			s.start(t, laggards|forgetful)
 			rivalBatch.to, rivalEpoch.to = forgetful, forgetful
 			rivals := []*part{rivalBatch.batch(perBatch, chain.More), rivalEpoch.begin()}
-			for _, when := range []string{"while it catches up", "once it is ready"} {
+			refusesRivals := func(when string) {
 				for i, thief := range []*host{rivalBatch, rivalEpoch} {
 					thief.sent = len(thief.parts) - 1
 					if thief.offer(t); rivals[i].acked != 0 {
 						t.Fatalf("%s, it acknowledged rival %d for a saved position", when, i)
 					}
 				}
-				repairing.Store(true)
-				s.waitReady(t, forgetful)
 			}
+			hasItBack := func() bool {
+				isForgotten := func(share chain.Share) bool { return share.Fingerprint == forgotten.hash() }
+				return slices.ContainsFunc(s.shares(t, index, h.Stream()), isForgotten)
+			}
+			refusesRivals("while it catches up")
+
+			// A server that has tried and failed is ready too (R24).
+			s.waitReady(t, forgetful)
+			refusesRivals("once it has failed to fetch the batch")
+			if hasItBack() {
+				t.Fatal("the test has not held repair back")
+			}
+
+			repairing.Store(true)
+			eventually(t, "it has the batch back", hasItBack)
+			s.waitReady(t, forgetful)
+			refusesRivals("once it has the batch back")
 		})
 	}
 }
