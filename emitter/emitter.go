@@ -15,6 +15,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -138,6 +139,9 @@ func Open(ctx context.Context, config Config) (*Emitter, error) {
 		config.Now = time.Now
 	}
 	forbidCoreDumps()
+	if !seal.Erases {
+		warnThatKeysStay(config.Logger)
+	}
 	e := &Emitter{config: config, log: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		erasing: make(chan struct{}, maxErasing), untidy: newSignal(), hurry: newSignal()}
 	e.unwritten.ready, e.saved.ready = newSignal(), newSignal()

@@ -1,6 +1,9 @@
 package emitter
 
 import (
+	"cmp"
+	"log/slog"
+
 	"golang.org/x/sys/unix"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/seal"
@@ -16,4 +19,11 @@ func (e *Emitter) wipeDeadKeys() {
 	if seal.Erases {
 		e.config.Machine.WipeDeadKeys()
 	}
+}
+
+// warnThatKeysStay tells a program that it was built without key erasure. Nothing
+// else would show that: all works, until a thief reads the process's memory. A
+// program that gave no logger is told through the default one.
+func warnThatKeysStay(logger *slog.Logger) {
+	cmp.Or(logger, slog.Default()).Warn("this program was built without key erasure, so an intruder may find used keys in its memory and forge earlier entries: build it with GOEXPERIMENT=runtimesecret")
 }

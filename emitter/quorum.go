@@ -8,7 +8,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/host/spool"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
 // maxProofs bounds a host's unsaved batches that keep their receipts. They are
@@ -30,13 +30,13 @@ type item struct {
 	work       *work
 
 	// Guarded by Emitter.mu, once the item is spooled.
-	batch *chain.Batch // nil if it is only on disk
-	file  *file
-	place spool.Place
-	slot  int // in file.items
-	tally
+	batch      *chain.Batch // nil if it is only on disk
+	file       *file
+	place      spool.Place
+	slot       int // in file.items
+	tally      quorum.Tally
 	keepsVotes bool
-	votes      []vote
+	votes      []quorum.Receipt
 	bounced    disperse.Set             // servers that have asked for its checkpoint
 	held       disperse.Set             // servers that need not be sent it again
 	sentOn     [disperse.Servers]uint32 // the connection on which it awaits an answer
@@ -55,48 +55,15 @@ func (it *item) position() chain.Position {
 	return chain.Position{Epoch: it.head.epoch, Index: it.header.Index}
 }
 
-// A tally is what the servers have said of one checkpoint or batch.
-type tally struct {
-	receipts disperse.Set // checked
-	expired  disperse.Set // merely claimed
-}
-
-// saved is R11.
-func (t tally) saved() bool { return t.receipts.Len() >= disperse.Quorum }
-
-// settled reports whether there is nothing left to wait for. Four servers that
-// call an epoch expired include an honest one, and leave too few to save it.
-func (t tally) settled() bool { return t.saved() || t.expired.Len() > disperse.Liars }
-
-// A vote is a receipt whose path has not been worked out, as few ever need be.
-type vote struct {
-	commit *commit
-	leaf   int
-}
-
-type commit struct {
-	chain.Commit
-	tree *merkle.Tree
-}
-
-func receiptsOf(votes []vote) []chain.Receipt {
-	receipts := make([]chain.Receipt, len(votes))
-	for i, v := range votes {
-		receipts[i] = chain.Receipt{Commit: v.commit.Commit, Leaf: uint32(v.leaf), Path: v.commit.tree.AppendProof(nil, v.leaf, v.leaf+1)}
-	}
-	return receipts
-}
-
 // count takes a checked receipt. The caller holds e.mu.
-func (e *Emitter) count(it *item, server int, v vote) {
+func (e *Emitter) count(it *item, server int, v quorum.Receipt) {
 	it.host.denied &^= disperse.Set(0).With(server)
-	if it.done || it.receipts.Has(server) {
+	if it.done || !it.tally.Count(it.header.Fingerprint, v) {
 		return
 	}
-	it.receipts = it.receipts.With(server)
 	if it.keepsVotes {
 		if it.votes == nil {
-			it.votes = make([]vote, 0, disperse.Quorum)
+			it.votes = make([]quorum.Receipt, 0, disperse.Quorum)
 		}
 		it.votes = append(it.votes, v)
 	}
@@ -106,7 +73,7 @@ func (e *Emitter) count(it *item, server int, v vote) {
 // settle passes on it, and whatever waited behind it, once its tally allows. A
 // checkpoint comes before its batches, so none of them is reported before it.
 func (e *Emitter) settle(it *item) {
-	if it.done || !it.settled() {
+	if it.done || !it.tally.Settled() {
 		return
 	}
 	e.finish(it)
@@ -118,7 +85,7 @@ func (e *Emitter) settle(it *item) {
 			h.state.Advance(it.head.epoch, it.head.encoded, &it.header, it.sources)
 			h.state.Noted, h.dirty = h.state.Noted || it.notes == it.head.epoch, true
 			h.state.RefilledBy = cmp.Or(it.refilledBy, h.state.RefilledBy)
-			if !it.saved() {
+			if !it.tally.Saved() {
 				h.state.GivenUp += uint64(it.header.Count)
 			} else if it.header.Count > 0 {
 				h.state.GivenUp = 0
@@ -151,7 +118,7 @@ func (e *Emitter) report() {
 		e.mu.Lock()
 		e.moved = time.Now()
 		for _, it := range items {
-			if it.saved() {
+			if it.tally.Saved() {
 				e.lastSave = e.moved
 				if len(it.votes) > 0 && !it.isCheckpoint() {
 					it.host.proof = &proof{it.head, it.header, it.votes}
@@ -169,13 +136,13 @@ func (e *Emitter) report() {
 
 func (h *Host) report(it *item) {
 	switch {
-	case !it.saved():
+	case !it.tally.Saved():
 		if it.header.Count > 0 {
 			h.givenUp.Add(uint64(it.header.Count))
 			h.e.log.Error("giving up on entries whose epoch the servers have expired", "host", h.Name(), "first", it.header.FirstSeq, "count", it.header.Count)
 		}
 	case it.isCheckpoint():
-		w := chain.Witnessed{Epoch: it.head.epoch, Checkpoint: it.head.hash, Receipts: receiptsOf(it.votes)}
+		w := chain.Witnessed{Epoch: it.head.epoch, Checkpoint: it.head.hash, Receipts: quorum.WithPaths(it.votes)}
 		h.ledger.Lock()
 		h.witnessed = append(h.witnessed, w)
 		h.ledger.Unlock()
@@ -195,7 +162,7 @@ func (h *Host) report(it *item) {
 func (h *Host) announce() {
 	n := 0
 	for _, it := range h.withheld {
-		if it.header.Count > 0 && it.head.epoch > h.noted {
+		if !quorum.Reportable(it.head.epoch, it.header.Count > 0, h.noted) {
 			break
 		}
 		if n++; h.e.config.OnSaved != nil {

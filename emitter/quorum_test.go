@@ -1,25 +1,11 @@
 package emitter
 
 import (
-	"math/bits"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
-
-func TestSevenReceiptsSaveAndNothingElseDoes(t *testing.T) {
-	for receipts := range disperse.Everyone + 1 {
-		for expired := range disperse.Everyone + 1 {
-			got := tally{receipts, expired}
-			saved := bits.OnesCount16(uint16(receipts)) >= 7
-			if got.saved() != saved || got.settled() != (saved || bits.OnesCount16(uint16(expired)) >= 4) {
-				t.Fatalf("receipts %010b, expired %010b: saved %v, settled %v", receipts, expired, got.saved(), got.settled())
-			}
-		}
-	}
-}
 
 // A past is everything that a host wrote.
 type past struct {

@@ -6,14 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
-	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
-	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -131,9 +128,9 @@ func (c *conn) acknowledged(ack *wire.Ack, raw []byte, flights []flight) error {
 	for i := range flights {
 		hashes[i] = flights[i].hash()
 	}
-	cluster := e.cluster.Load()
-	tree, ok := merkle.Extend(int(ack.Commit.Size), int(ack.First), hashes, ack.Proof)
-	if !ok || int(ack.Commit.Server) != c.server || !ack.Commit.VerifyWith(c.verifierUnder(cluster), cluster.ID(), tree.Root()) {
+	signed := quorum.SignedCommit{Commit: ack.Commit, First: int(ack.First), Proof: ack.Proof}
+	checked, ok := quorum.Check(e.cluster.Load(), c.server, signed, hashes)
+	if !ok {
 		return fmt.Errorf("%w: its receipt does not verify", errProtocol)
 	}
 	if e.config.OnAck != nil {
@@ -143,31 +140,15 @@ func (c *conn) acknowledged(ack *wire.Ack, raw []byte, flights []flight) error {
 		}
 		e.config.OnAck(a)
 	}
-	signed := &commit{ack.Commit, tree}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for i, f := range flights {
 		if !f.preface {
-			e.count(f.item, c.server, vote{signed, int(ack.First) + i})
+			e.count(f.item, c.server, checked.Receipt(i))
 		}
 	}
 	c.keptLocked(flights)
 	return nil
-}
-
-// verifiers has the last that was made for each server. They are large, so the
-// emitters of one process share them.
-var verifiers [disperse.Servers]atomic.Pointer[trust.Verifier]
-
-func (c *conn) verifierUnder(cluster *trust.Cluster) *trust.Verifier {
-	key := cluster.Servers[c.server].Current().Sign
-	if c.verifier == nil || c.verifier.Key() != key {
-		if c.verifier = verifiers[c.server].Load(); c.verifier == nil || c.verifier.Key() != key {
-			c.verifier = trust.NewVerifier(key)
-			verifiers[c.server].Store(c.verifier)
-		}
-	}
-	return c.verifier
 }
 
 func (c *conn) kept(flights []flight) error {
@@ -227,7 +208,7 @@ func (c *conn) turnedDown(ctx context.Context, r *wire.Refusal, f *flight) {
 	}
 	c.answer(f, it.done && !passing)
 	if code == wire.CodeExpired && it.head.epoch < it.host.firstEpoch && !it.done {
-		it.expired = it.expired.With(c.server)
+		it.tally.CallExpired(c.server)
 		e.settle(it)
 	}
 	overdrawn := c.chargeRefusal(f, code, now)
@@ -252,7 +233,7 @@ func (c *conn) turnedDown(ctx context.Context, r *wire.Refusal, f *flight) {
 func (h *Host) deny(server int, reason *wire.Error) {
 	h.e.mu.Lock()
 	h.denied = h.denied.With(server)
-	believed := h.denied.Len() > disperse.Liars
+	believed := quorum.Believed(h.denied)
 	h.e.mu.Unlock()
 	if believed {
 		h.stop(fmt.Errorf("%s: %w: %w", h.Name(), ErrDenied, reason))

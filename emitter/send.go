@@ -60,7 +60,6 @@ type conn struct {
 	heard  atomic.Bool
 
 	// Only for the goroutine that receives.
-	verifier     *trust.Verifier
 	firstVersion uint32 // of the cluster file, when it was dialled
 	filesShown   uint32
 
@@ -187,7 +186,7 @@ func (c *conn) pick(round []flight, now time.Time) (_ []flight, again time.Time)
 				c.missed = c.missed || !it.held.Has(c.server)
 			} else if c.isBehindHeldBack(it) {
 				c.holdBack(it)
-			} else if !it.receipts.Has(c.server) {
+			} else if !it.tally.HasReceiptFrom(c.server) {
 				round = c.board(round, lane, it)
 			}
 		}
@@ -241,7 +240,7 @@ func (c *conn) pickBackfill(round []flight, now time.Time) []flight {
 			if budget--; budget < 0 || c.unanswered[backfill] >= limit {
 				return round
 			}
-			if it := f.items[c.cursor.slot]; it != nil && it.saved() && !it.held.Has(c.server) && it.sentOn[c.server] != c.serial {
+			if it := f.items[c.cursor.slot]; it != nil && it.tally.Saved() && !it.held.Has(c.server) && it.sentOn[c.server] != c.serial {
 				round = c.board(round, backfill, it)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/host/spool"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
 // ReceiptsFile, in a host's identity folder, proves how far its stream was
@@ -235,7 +236,7 @@ func (e *Emitter) findPinning(size int64) {
 type proof struct {
 	head   *head
 	header chain.SignedHeader
-	votes  []vote
+	votes  []quorum.Receipt
 }
 
 // writeProof refreshes h's receipts file, if more has been saved since.
@@ -251,7 +252,7 @@ func (h *Host) writeProof() error {
 	if err != nil {
 		return err
 	}
-	last := chain.LastSaved{Checkpoint: c, Header: p.header, Receipts: receiptsOf(p.votes)}
+	last := chain.LastSaved{Checkpoint: c, Header: p.header, Receipts: quorum.WithPaths(p.votes)}
 	file := last.PEM()
 	return durable.WriteFile(h.e.config.fs, filepath.Join(h.identity.Dir, ReceiptsFile), file)
 }

@@ -98,7 +98,7 @@ The reviewer also fixed a loss of saved entries that the checker had found: see 
 | | why |
 |---|---|
 | `seal.Sign` | It follows RFC 8032 with the library's constant-time arithmetic, and the compiler puts nothing of it on the heap. It is worth its 20 lines: `ed25519.Sign` caches a copy of a key that has to be erased. |
-| `trust.Verifier` | The standard library's equation and rules of encoding, on public values only, and tested on the points where verifiers differ. Only emitters use it; a rebuild and `verifier/` never do. |
+| `trust.Verifier` (since removed) | The standard library's equation and rules of encoding, on public values only, and tested on the points where verifiers differ. Only emitters use it; a rebuild and `verifier/` never do. |
 | `lanes`, `seal.Checker` | No key of a host's passes through them. `lanes` reads a hash's marshalled state, which is the one place that leans on a layout; its test fails if that moves. |
 | CIRCL's X25519 | It refuses the same points. It gains the least, 16 µs a key share, and is the one that I would drop first: it puts a server's long-lived key through more assembly. |
 | Checks that are skipped | A checkpoint or a header is taken as known only if it equals, in every field, one that has passed. A restarted server believes the checkpoints on its own disk, and a disk that lies makes it one of the three faults anyway. |

@@ -23,6 +23,7 @@ var layers = [][]string{
 	{"internal/protocol/seal", "internal/protocol/disperse"},
 	{"internal/protocol/trust"},
 	{"internal/protocol/chain", "internal/identity"},
+	{"internal/protocol/quorum"},
 	{"internal/protocol/catchup"},
 	{"internal/protocol/judge"},
 	{"internal/wire", "internal/authority", "internal/server/store", "internal/host/spool"},

@@ -40,12 +40,6 @@ func (c *Commit) Verify(cluster *trust.Cluster, version uint32, root Hash) bool 
 	return int(c.Server) < disperse.Servers && signedByServer(cluster, int(c.Server), version, c.signed(cluster.ID(), root), c.Signature)
 }
 
-// VerifyWith is Verify for a caller that checks many commits of one server, and
-// has a verifier for its key.
-func (c *Commit) VerifyWith(server *trust.Verifier, cluster trust.ClusterID, root Hash) bool {
-	return server.Signed(c.signed(cluster, root), c.Signature)
-}
-
 func signedByServer(cluster *trust.Cluster, server int, version uint32, message []byte, s trust.Signature) bool {
 	return slices.ContainsFunc(cluster.Servers[server].From(version), func(g trust.Generation) bool {
 		return g.Sign.Signed(message, s)

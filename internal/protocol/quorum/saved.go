@@ -1,0 +1,149 @@
+package quorum
+
+import (
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// This file is R11, in the order in which a host applies it:
+//
+//	Check        a server's signature becomes receipts
+//	Tally.Count  a receipt counts once, and only for its own fingerprint
+//	Tally.Saved  seven of them save a batch or a checkpoint
+//	Reportable   the caller hears of it in order, and after the checkpoint's receipts are saved
+
+// A SignedCommit is what a server sends to acknowledge some hashes: its signature
+// over a tree, and the proof that they are that tree's leaves from First on.
+type SignedCommit struct {
+	Commit chain.Commit
+	First  int
+	Proof  []chain.Hash
+}
+
+// Checked is a commit that has passed Check. Nothing else can make one, so a
+// receipt that nobody has checked cannot be counted by mistake.
+type Checked struct {
+	commit chain.Commit
+	tree   *merkle.Tree
+	first  int
+	hashes []chain.Hash
+}
+
+// Check reports whether the given server has signed for these very hashes. The
+// result keeps the slice of hashes.
+//
+// The hashes are the ones that the host offered, never ones that the server names,
+// so an old receipt or one for another batch does not verify. The signature covers
+// the cluster's ID and the server's number, so a liar cannot pass on a receipt from
+// another cluster or from another server. Only the server's current key will do,
+// because an earlier one may have been retired for being stolen.
+func Check(cluster *trust.Cluster, server int, signed SignedCommit, hashes []chain.Hash) (*Checked, bool) {
+	if int(signed.Commit.Server) != server {
+		return nil, false
+	}
+	tree, ok := merkle.Extend(int(signed.Commit.Size), signed.First, hashes, signed.Proof)
+	if !ok {
+		return nil, false
+	}
+	if !signed.Commit.Verify(cluster, cluster.Version, tree.Root()) {
+		return nil, false
+	}
+	return &Checked{commit: signed.Commit, tree: tree, first: signed.First, hashes: hashes}, true
+}
+
+// Receipt returns the receipt for one of the hashes that were checked.
+func (c *Checked) Receipt(index int) Receipt { return Receipt{checked: c, index: index} }
+
+// A Receipt is one server's checked word that it has synced one hash.
+type Receipt struct {
+	checked *Checked
+	index   int
+}
+
+// Server returns the server that signed r.
+func (r Receipt) Server() int { return int(r.checked.commit.Server) }
+
+// WithPaths returns receipts in the form that anyone can verify. Their paths are
+// worked out only now, because few receipts are ever shown to anyone.
+func WithPaths(receipts []Receipt) []chain.Receipt {
+	portable := make([]chain.Receipt, len(receipts))
+	for i, r := range receipts {
+		leaf := r.checked.first + r.index
+		path := r.checked.tree.AppendProof(nil, leaf, leaf+1)
+		portable[i] = chain.Receipt{Commit: r.checked.commit, Leaf: uint32(leaf), Path: path}
+	}
+	return portable
+}
+
+// A Tally is what the servers have said of one batch or checkpoint. It holds sets
+// and not counts, so a server that repeats itself still counts once.
+type Tally struct {
+	receipts disperse.Set // checked
+	expired  disperse.Set // merely claimed
+}
+
+// Count adds a receipt to the tally of the given fingerprint. It reports false,
+// and adds nothing, if the receipt is for another or its server has been counted.
+func (t *Tally) Count(fingerprint chain.Hash, r Receipt) bool {
+	if r.checked.hashes[r.index] != fingerprint {
+		return false
+	}
+	if t.receipts.Has(r.Server()) {
+		return false
+	}
+	t.receipts = t.receipts.With(r.Server())
+	return true
+}
+
+// HasReceiptFrom reports whether a receipt of the server has been counted.
+func (t Tally) HasReceiptFrom(server int) bool { return t.receipts.Has(server) }
+
+// Saved reports whether seven different servers have given a checked receipt.
+//
+// Three of the seven may have lied, and kept nothing. That leaves four honest
+// servers with a synced share each, which is what a rebuild needs. With six it
+// could leave three. To ask for eight would let three silent servers stop all writes.
+func (t Tally) Saved() bool {
+	return t.receipts.Len() >= disperse.Quorum
+}
+
+// CallExpired notes a server's claim that the epoch is too old to be stored.
+func (t *Tally) CallExpired(server int) { t.expired = t.expired.With(server) }
+
+// Settled reports whether there is nothing left to wait for: it is saved, or it
+// never will be.
+//
+// Four servers that call an epoch expired include an honest one, and leave only six
+// that could give a receipt. Three do not settle it, or liars could make a host give
+// up on its entries. What is settled without being saved is never reported as saved.
+func (t Tally) Settled() bool {
+	return t.Saved() || Believed(t.expired)
+}
+
+// InOrder returns how many of a host's items, given oldest first, may be passed on:
+// those before the first that is not ready.
+//
+// A caller that is told "entry 900 is saved" drops its own copy of all entries up to
+// 900. So nothing may overtake an earlier batch, or the checkpoint of its own epoch.
+func InOrder[Item any](items []Item, ready func(Item) bool) int {
+	for i, item := range items {
+		if !ready(item) {
+			return i
+		}
+	}
+	return len(items)
+}
+
+// Reportable reports whether the caller may be told of a saved batch of the given
+// epoch. receiptsSavedThrough is the last epoch whose checkpoint's own seven receipts
+// are sealed in a batch that is saved.
+//
+// Until they are, whoever has an old copy of the host's key file could sign a second
+// checkpoint for the epoch. A rebuild could not tell which is the true one, and would
+// call the batch part of a fork (R21). A batch without entries has nothing to lose
+// that way. Nearly always an epoch's first batch carries the receipts, and nothing waits.
+func Reportable(epoch uint32, hasEntries bool, receiptsSavedThrough uint32) bool {
+	return !hasEntries || epoch <= receiptsSavedThrough
+}

@@ -1,0 +1,175 @@
+package quorum_test
+
+import (
+	"crypto/ed25519"
+	"math/bits"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// The hashes that every server is offered. The tally is always that of the second.
+var (
+	otherBatch = chain.Hash{1}
+	ourBatch   = chain.Hash{2}
+	offered    = []chain.Hash{otherBatch, ourBatch}
+)
+
+func serversIn(set disperse.Set) int { return bits.OnesCount16(uint16(set)) }
+
+// signCommit signs a tree that has another host's hash before the offered ones.
+func signCommit(cluster trust.ClusterID, named int, key ed25519.PrivateKey) quorum.SignedCommit {
+	tree := merkle.Build([]chain.Hash{{9}, otherBatch, ourBatch})
+	commit := chain.Commit{Server: uint8(named), Size: 3}
+	commit.Sign(cluster, tree.Root(), key)
+	return quorum.SignedCommit{Commit: commit, First: 1, Proof: tree.AppendProof(nil, 1, 3)}
+}
+
+func checkedByAll(t *testing.T, w *fixture.World) (all [disperse.Servers]*quorum.Checked) {
+	for server := range all {
+		signed := signCommit(w.Cluster.ID(), server, w.Servers[server].Link())
+		checked, ok := quorum.Check(w.Cluster, server, signed, offered)
+		if !ok {
+			t.Fatalf("the honest commit of server %d does not pass", server)
+		}
+		all[server] = checked
+	}
+	return all
+}
+
+// Every set of servers gives its receipt twice, every server gives one for another
+// batch, and every set calls the epoch expired.
+func TestSevenReceiptsSaveAndNothingElseDoes(t *testing.T) {
+	t.Parallel()
+	checked := checkedByAll(t, fixture.New())
+	for receipts := range disperse.Everyone + 1 {
+		var counted quorum.Tally
+		for server := range disperse.Servers {
+			if counted.Count(ourBatch, checked[server].Receipt(0)) {
+				t.Fatal("a receipt for another batch was counted")
+			}
+		}
+		for server := range receipts.All() {
+			first := counted.Count(ourBatch, checked[server].Receipt(1))
+			again := counted.Count(ourBatch, checked[server].Receipt(1))
+			if !first || again {
+				t.Fatalf("the receipt of server %d counts: %v, and again: %v", server, first, again)
+			}
+		}
+		for expired := range disperse.Everyone + 1 {
+			tally := counted
+			for server := range expired.All() {
+				tally.CallExpired(server)
+			}
+			saved := serversIn(receipts) >= 7
+			settled := saved || serversIn(expired) >= 4
+			if tally.Saved() != saved || tally.Settled() != settled {
+				t.Fatalf("receipts %010b, expired %010b: saved %v, settled %v", receipts, expired, tally.Saved(), tally.Settled())
+			}
+		}
+	}
+}
+
+// The argument of Saved, for every set of receipts and every three liars.
+func TestWhatIsSavedOutlivesAnyThreeLiars(t *testing.T) {
+	t.Parallel()
+	checked := checkedByAll(t, fixture.New())
+	for receipts := range disperse.Everyone + 1 {
+		var tally quorum.Tally
+		for server := range receipts.All() {
+			tally.Count(ourBatch, checked[server].Receipt(1))
+		}
+		for liars := range disperse.Everyone + 1 {
+			if serversIn(liars) > 3 {
+				continue
+			}
+			if tally.Saved() && serversIn(receipts&^liars) < disperse.Needed {
+				t.Fatalf("saved by %010b, and lost if %010b lie", receipts, liars)
+			}
+			if receipts == disperse.Everyone&^liars && !tally.Saved() {
+				t.Fatalf("%010b can stop a save by saying nothing", liars)
+			}
+		}
+	}
+}
+
+func TestACommitPassesOnlyInItsSignersOwnName(t *testing.T) {
+	t.Parallel()
+	w := fixture.New()
+	for named := range disperse.Servers {
+		for signer := range disperse.Servers {
+			signed := signCommit(w.Cluster.ID(), named, w.Servers[signer].Link())
+			for sender := range disperse.Servers {
+				_, ok := quorum.Check(w.Cluster, sender, signed, offered)
+				if ok != (named == sender && signer == sender) {
+					t.Fatalf("sent by %d, in the name of %d, signed by %d: passes is %v", sender, named, signer, ok)
+				}
+			}
+		}
+	}
+}
+
+func TestACommitPassesOnlyForItsHashesItsClusterAndACurrentKey(t *testing.T) {
+	t.Parallel()
+	w := fixture.New()
+	key := w.Servers[0].Link()
+	honest := signCommit(w.Cluster.ID(), 0, key)
+	for name, hashes := range map[string][]chain.Hash{
+		"another hash":  {otherBatch, {3}},
+		"another order": {ourBatch, otherBatch},
+		"one more":      {otherBatch, ourBatch, ourBatch},
+		"none":          nil,
+	} {
+		if _, ok := quorum.Check(w.Cluster, 0, honest, hashes); ok {
+			t.Errorf("it passes for %s", name)
+		}
+	}
+	if _, ok := quorum.Check(w.Cluster, 0, signCommit(trust.ClusterID{1}, 0, key), offered); ok {
+		t.Error("it passes for another cluster")
+	}
+	w.Cluster.Version = 2
+	w.Cluster.Servers[0].Keys = append(w.Cluster.Servers[0].Keys, trust.Generation{Since: 2})
+	if _, ok := quorum.Check(w.Cluster, 0, honest, offered); ok {
+		t.Error("it passes under a key that was retired")
+	}
+}
+
+func TestReceiptsWithPathsConvinceAnyone(t *testing.T) {
+	t.Parallel()
+	w := fixture.New()
+	var receipts []quorum.Receipt
+	for _, checked := range checkedByAll(t, w) {
+		receipts = append(receipts, checked.Receipt(1))
+	}
+	if _, saved := chain.Saved(w.Cluster, 1, ourBatch, quorum.WithPaths(receipts[:7])); !saved {
+		t.Error("seven receipts do not verify")
+	}
+}
+
+func TestNothingOvertakesWhatIsNotReady(t *testing.T) {
+	t.Parallel()
+	items := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}
+	for ready := range disperse.Everyone + 1 {
+		want := bits.TrailingZeros16(^uint16(ready))
+		if got := quorum.InOrder(items, ready.Has); got != want {
+			t.Fatalf("with %010b ready, %d are passed on, want %d", ready, got, want)
+		}
+	}
+}
+
+func TestEntriesWaitForTheirCheckpointsReceipts(t *testing.T) {
+	t.Parallel()
+	for receiptsSavedThrough, want := range map[uint32]bool{0: false, 4: false, 5: true, 6: true} {
+		if quorum.Reportable(5, true, receiptsSavedThrough) != want {
+			t.Errorf("entries of epoch 5 with receipts saved through %d: want reportable %v", receiptsSavedThrough, want)
+		}
+		if !quorum.Reportable(5, false, receiptsSavedThrough) {
+			t.Errorf("an empty batch waits, with receipts saved through %d", receiptsSavedThrough)
+		}
+	}
+}
