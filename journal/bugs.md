@@ -495,6 +495,14 @@ Found by review; `TestLiarsCannotHaveAWholeLifeReadForAWindow` (448 epochs for o
 Only the time that an answer took to come was counted, and junk comes quickly. The second test then found that a doubted
 server was asked after all whenever the others were late.
 
+### A rebuild waited for liars whose claim no longer mattered
+
+Found by a fall in `rebuilt_per_s` at the same processor time, and placed by sampling the goroutines;
+`TestNobodyWaitsForLiarsOnceSevenDenyTheirInvention`. Three liars invent a life. While one honest statement is still on its way,
+that life might have been saved, so the liars are asked to show its checkpoint. The rebuild then waited for their answer, which
+they can put off for three times the patience, although the seventh denial came a moment later. Among 2,000 hosts a few always
+met this, and they set the time of the whole. The wait now also ends when seven statements deny the life.
+
 ### One rival in each epoch made a server read a whole chapter for any question
 
 Found by reading; `TestRivalsAreSortedOutOneEpochAtATime`. The store sorted out the rivals of up to 256 epochs before it gave

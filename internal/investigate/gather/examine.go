@@ -40,21 +40,6 @@ func (g *gathering) examineSoon(servers disperse.Set) {
 	}
 }
 
-// passes waits for the examination of a statement, and reports how it went.
-func (g *gathering) passes(ctx context.Context, a *answer) (bool, error) {
-	server := int(a.statement.Server)
-	if g.roster.caughtServers().Has(server) {
-		return false, nil
-	}
-	g.examine(a)
-	select {
-	case <-a.examined:
-		return !g.roster.caughtServers().Has(server), nil
-	case <-ctx.Done():
-		return false, context.Cause(ctx)
-	}
-}
-
 // examine examines a statement in the background, once. If the server could not be
 // reached it goes on trying, so that one that was only down clears itself.
 func (g *gathering) examine(a *answer) {

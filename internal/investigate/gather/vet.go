@@ -25,7 +25,7 @@ func (l *life) vet(ctx context.Context, p *panel, uncheckedStart int) (view, err
 		if err != nil {
 			return v, err
 		}
-		failed, err := l.checkExistence(ctx, &v)
+		v, failed, err := l.checkExistence(ctx, p, v, invented|mistaken)
 		if err != nil {
 			return v, err
 		}
@@ -51,27 +51,41 @@ func (l *life) vet(ctx context.Context, p *panel, uncheckedStart int) (view, err
 // checkExistence returns the servers that name a life which may be their invention, and
 // that cannot back their statements. Those are all caught or doubted, so it is safe to
 // do without them (see whomToDoubt).
-func (l *life) checkExistence(ctx context.Context, v *view) (failed disperse.Set, err error) {
-	holders := v.holders(l.stream.Life)
+//
+// Liars choose how long their examination takes. Honest statements are usually still on
+// their way, and once seven deny the life, its examination no longer matters. So
+// checkExistence watches for those too, and returns the statements to go on with.
+func (l *life) checkExistence(ctx context.Context, p *panel, v view, setAside disperse.Set) (_ view, failed disperse.Set, err error) {
+	number := l.stream.Life
+	holders := v.holders(number)
 	if !v.needed(holders) || backed(holders&^l.roster.caughtServers()) {
-		return 0, nil
+		return v, 0, nil
 	}
-	if doubted := l.roster.doubted(); holders&^doubted == 0 {
-		return holders, nil
+	if holders&^l.roster.doubted() == 0 {
+		return v, holders, nil
 	}
 	for server := range holders.All() {
 		l.examine(v.answers[server]) // all at once
 	}
+
 	for server := range holders.All() {
-		passed, err := l.passes(ctx, v.answers[server])
-		if err != nil {
-			return 0, err
+		for examined := false; !examined && !l.roster.caughtServers().Has(server); {
+			changed := p.changed.next()
+			latest := p.view(setAside)
+			if !latest.needed(latest.holders(number)) {
+				return latest, 0, nil
+			}
+			select {
+			case <-v.answers[server].examined:
+				examined = true
+			case <-changed:
+			case <-ctx.Done():
+				return v, 0, context.Cause(ctx)
+			}
 		}
-		if !passed {
-			failed = failed.With(server)
-		}
+		failed |= only(server) & l.roster.caughtServers()
 	}
-	return failed, nil
+	return v, failed, nil
 }
 
 // probedEpochs sums up what the host signed in the epochs that were read to check a

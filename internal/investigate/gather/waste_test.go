@@ -182,3 +182,27 @@ func TestAnEmptyLifeIsNotHeldAgainstHonestServers(t *testing.T) {
 		})
 	}
 }
+
+// Until the seventh honest statement is in, a life that three liars invent might have been
+// saved. Once it is in, the rebuild must not go on waiting for them to back their claim.
+func TestNobodyWaitsForLiarsOnceSevenDenyTheirInvention(t *testing.T) {
+	t.Parallel()
+	s := newStream(3)
+	const late = time.Second
+	stallsOnInvention := func(c *call) error {
+		if c.question.(*wire.Fetch).Stream.Life == 2 {
+			return after(time.Hour, hangUp)(c)
+		}
+		return honest(c)
+	}
+	invents := func(c *call) error {
+		invented := c.life()
+		invented.Life = 2
+		return c.send(c.statement(c.life(), invented))
+	}
+	liar := on(wire.KindAskStatement, invents, on(wire.KindFetch, stallsOnInvention, honest))
+	r := s.rebuild(t, group{3, liar}, group{6, honest}, group{1, on(wire.KindAskStatement, after(late, honest), honest)})
+	if r.took > 2*late || r.entries != len(s.epochs) {
+		t.Errorf("%d of %d entries after %v, although the seventh honest statement came after %v", r.entries, len(s.epochs), r.took, late)
+	}
+}
