@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/conflict"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -22,9 +23,11 @@ const maxEpochsCompared = 8
 // Where repair has brought in two candidates, both lose: the server cannot tell
 // which of them it acknowledged before its disk was lost.
 func (s *stream) rivalOf(e *epoch, bid *wire.Bid) (*wire.Rival, error) {
+	part := bid.Part()
 	for i := range e.outline.Spans {
-		if other := e.outline.Spans[i].Checkpoint; other != bid.Checkpoint {
-			return s.exhibit(e, other, nil)
+		span := &e.outline.Spans[i]
+		if conflict.Between(conflict.LastOf(e.outline.Epoch, span), part) == conflict.TwoCheckpoints {
+			return s.exhibit(e, span.Checkpoint, nil)
 		}
 	}
 	index := bid.Position.Index
@@ -45,7 +48,7 @@ func (s *stream) rivalOf(e *epoch, bid *wire.Bid) (*wire.Rival, error) {
 	}
 	var other *chain.SignedHeader
 	err := s.readHeaders(e, chain.Only(index), func(h *chain.SignedHeader) {
-		if h.Index == index && h.Fingerprint != bid.Hash {
+		if conflict.Between(conflict.OfBatch(e.outline.Epoch, h), part) == conflict.TwoBatches {
 			other = new(*h)
 		}
 	})
@@ -103,7 +106,7 @@ func (s *stream) overlapped(bid *wire.Bid) (*wire.Rival, error) {
 		if err != nil {
 			return nil, err
 		}
-		suspect, found := earlierSuspect(stretches, e.outline.Epoch, bid.Seq)
+		suspect, found := conflict.EarlierSuspect(stretches, e.outline.Epoch, bid.Part())
 		if !found {
 			break
 		}
@@ -112,40 +115,17 @@ func (s *stream) overlapped(bid *wire.Bid) (*wire.Rival, error) {
 	return nil, nil
 }
 
-// earlierSuspect returns the highest epoch below a cleared one that may have used the
-// number seq. An unbroken chain that includes the cleared epoch has not.
-func earlierSuspect(stretches []chain.Stretch, cleared uint32, seq uint64) (epoch uint32, found bool) {
-	for _, stretch := range slices.Backward(stretches) {
-		isVouchedFor := stretch.Whole && stretch.Epochs.Has(cleared)
-		if stretch.Epochs.First < cleared && stretch.NextSeq > seq && !isVouchedFor {
-			return min(stretch.Epochs.Last, cleared-1), true
-		}
-	}
-	return 0, false
-}
-
-// laterSuspect is earlierSuspect for the lowest epoch above that may start before seq.
-func laterSuspect(stretches []chain.Stretch, cleared uint32, seq uint64) (epoch uint32, found bool) {
-	for _, stretch := range stretches {
-		isVouchedFor := stretch.Whole && stretch.Epochs.Has(cleared)
-		if stretch.Epochs.Last > cleared && stretch.FirstSeq < seq && !isVouchedFor {
-			return max(stretch.Epochs.First, cleared+1), true
-		}
-	}
-	return 0, false
-}
-
 // overlappedIn is overlapped for one earlier epoch.
 func (s *stream) overlappedIn(e *epoch, bid *wire.Bid) (*wire.Rival, error) {
 	for _, span := range slices.Clone(e.outline.Spans) {
-		if span.NextSeq <= bid.Seq {
+		if !conflict.Rivals(conflict.LastOf(e.outline.Epoch, &span), bid.Part()) {
 			continue
 		}
 		c, err := s.readCheckpoint(e, span.Checkpoint)
 		if c == nil || err != nil {
 			return nil, orLost(err)
 		}
-		if c.FirstSeq > bid.Seq {
+		if conflict.Rivals(conflict.OfCheckpoint(c.Epoch, span.Checkpoint, c.FirstSeq), bid.Part()) {
 			return &wire.Rival{Checkpoint: c.Append(nil)}, nil
 		}
 		// Headers come in unverified, on a ticket. A thief's badly signed ones
@@ -153,7 +133,7 @@ func (s *stream) overlappedIn(e *epoch, bid *wire.Bid) (*wire.Rival, error) {
 		var found *chain.SignedHeader
 		checks := 0
 		err = s.readHeaders(e, span.Indexes, func(h *chain.SignedHeader) {
-			if found == nil && h.NextSeq() > bid.Seq && checks < maxOverlapChecks {
+			if found == nil && conflict.Rivals(conflict.OfBatch(c.Epoch, h), bid.Part()) && checks < maxOverlapChecks {
 				if checks++; h.SignedUnder(c, span.Checkpoint) {
 					found = new(*h)
 				}
@@ -178,7 +158,8 @@ func (s *stream) overrun(bid *wire.Bid) (*wire.Rival, error) {
 			return nil, err
 		}
 		for _, span := range e.outline.Spans {
-			if span.Indexes.First == 0 && span.FirstSeq < bid.Seq {
+			checkpoint := conflict.OfCheckpoint(e.outline.Epoch, span.Checkpoint, span.FirstSeq)
+			if span.Indexes.First == 0 && conflict.Rivals(checkpoint, bid.Part()) {
 				return s.exhibit(e, span.Checkpoint, nil)
 			}
 		}
@@ -190,7 +171,7 @@ func (s *stream) overrun(bid *wire.Bid) (*wire.Rival, error) {
 		if err != nil {
 			return nil, err
 		}
-		suspect, found := laterSuspect(stretches, e.outline.Epoch, bid.Seq)
+		suspect, found := conflict.LaterSuspect(stretches, e.outline.Epoch, bid.Part())
 		if !found {
 			break
 		}

@@ -3,6 +3,7 @@ package wire
 import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/conflict"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
@@ -213,6 +214,11 @@ type Bid struct {
 	Checkpoint chain.Hash
 	Hash       chain.Hash // the fingerprint, or Checkpoint again
 	Seq        uint64     // a checkpoint's first sequence number, or the one that follows a batch
+}
+
+// Part returns the bid as package conflict compares it.
+func (b *Bid) Part() conflict.Part {
+	return conflict.Part{Position: b.Position, Checkpoint: b.Checkpoint, Hash: b.Hash, NextSeq: b.Seq}
 }
 
 // AskRivals asks a peer whether it holds anything that stands against these

@@ -24,7 +24,7 @@ var layers = [][]string{
 	{"internal/protocol/trust"},
 	{"internal/protocol/chain", "internal/identity"},
 	{"internal/protocol/quorum"},
-	{"internal/protocol/catchup"},
+	{"internal/protocol/conflict", "internal/protocol/expiry", "internal/protocol/catchup"},
 	{"internal/protocol/judge"},
 	{"internal/wire", "internal/authority", "internal/server/store", "internal/host/spool"},
 	{"internal/server/repair", "internal/investigate/gather"},

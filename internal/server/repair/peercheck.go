@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/conflict"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -112,7 +113,7 @@ func (r *Repairer) askRivals(ctx context.Context, peer int, question *wire.AskRi
 		}
 		last = m.Bid
 		// An honest peer may hold a badly signed header, so showing one is no lie.
-		if Refutes(r.client.Cluster(), &m.Rival, &question.Bids[m.Bid]) {
+		if refutes(r.client.Cluster(), &m.Rival, &question.Bids[m.Bid]) {
 			m.Rival.Checkpoint = slices.Clone(m.Rival.Checkpoint)
 			found[m.Bid] = &m.Rival
 		}
@@ -121,22 +122,12 @@ func (r *Repairer) askRivals(ctx context.Context, peer int, question *wire.AskRi
 	return found, err
 }
 
-// Refutes reports whether rival is validly signed by the bidding host and
-// cannot be in one chain with bid.
-func Refutes(cluster *trust.Cluster, rival *wire.Rival, bid *wire.Bid) bool {
-	c, err := chain.ParseCheckpoint(rival.Checkpoint)
-	if err != nil || c.Stream() != bid.Stream {
+// refutes reports whether what a peer shows is a validly signed rival to a bid.
+func refutes(cluster *trust.Cluster, shown *wire.Rival, bid *wire.Bid) bool {
+	checkpoint, err := chain.ParseCheckpoint(shown.Checkpoint)
+	if err != nil {
 		return false
 	}
-	hash, h := c.Hash(), rival.Header
-	var clash bool
-	switch {
-	case c.Epoch == bid.Position.Epoch:
-		clash = hash != bid.Checkpoint || h != nil && h.Index == bid.Position.Index && h.Fingerprint != bid.Hash
-	case c.Epoch > bid.Position.Epoch:
-		clash = c.FirstSeq < bid.Seq
-	default:
-		clash = c.FirstSeq > bid.Seq || h != nil && h.NextSeq() > bid.Seq
-	}
-	return clash && c.Verify(cluster, nil) == nil && (h == nil || h.SignedUnder(c, hash))
+	evidence := conflict.Evidence{Checkpoint: checkpoint, Header: shown.Header}
+	return evidence.Refutes(cluster, bid.Stream, bid.Part())
 }

@@ -51,11 +51,11 @@ var inTheIntake = []Bug{
 		`} else if rival != nil { return rivalError{rival} }`,
 		`} else if rival != nil && record.Checkpoint == nil { return rivalError{rival} }`}}},
 	{"numbers-reused", "a server takes a checkpoint that reuses an earlier epoch's numbers", []Edit{{
-		`if span.NextSeq <= bid.Seq {`,
-		`if true || span.NextSeq <= bid.Seq {`}}},
+		`if !conflict.Rivals(conflict.LastOf(e.outline.Epoch, &span), bid.Part()) {`,
+		`if true {`}}},
 	{"numbers-overrun", "a server takes a batch that runs into a later epoch's numbers", []Edit{{
-		`if span.Indexes.First == 0 && span.FirstSeq < bid.Seq {`,
-		`if false && span.FirstSeq < bid.Seq {`}}},
+		`if span.Indexes.First == 0 && conflict.Rivals(checkpoint, bid.Part()) {`,
+		`if false && conflict.Rivals(checkpoint, bid.Part()) {`}}},
 	{"ticket-not-checked", "a server takes a share with a wrong ticket", []Edit{{
 		`if !ticketed || !share.Within(o.firstSeq) {`,
 		`if !share.Within(o.firstSeq) {`}}},
