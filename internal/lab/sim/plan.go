@@ -21,9 +21,10 @@ type plan struct {
 	lies         []string
 
 	// hasOutage says that everything is switched off for two days, halfway through.
-	hasOutage      bool
-	retentionDays  uint32
-	holdsFirstHost bool
+	hasOutage       bool
+	retentionDays   uint32
+	holdsFirstHost  bool
+	hasDormantThief bool
 
 	hostsByEmitter []int
 	entryEvery     time.Duration // on average, for each host
@@ -81,6 +82,8 @@ func drawPlan(seed uint64, without []string) plan {
 		}
 		p.weights = append(p.weights, weight)
 	}
+	expires := p.hasOutage && p.retentionDays == 1
+	p.hasDormantThief = expires && d.oneIn(2) && !slices.Contains(without, dormantThiefFault)
 	return p
 }
 
@@ -109,7 +112,7 @@ func (p *plan) String() string {
 
 // FaultNames lists every kind of fault.
 func FaultNames() []string {
-	names := []string{expiryFault}
+	names := []string{expiryFault, dormantThiefFault}
 	for _, kind := range faultKinds {
 		names = append(names, kind.name)
 	}

@@ -111,6 +111,9 @@ func (w *world) sufferOutage() {
 			c.stop(2 * time.Second)
 		}
 	}
+	if w.plan.hasDormantThief {
+		w.plantEpochs()
+	}
 	for _, n := range w.nodes {
 		n.cutPower(faultfs.Tear)
 	}
@@ -125,7 +128,11 @@ func (w *world) sufferOutage() {
 	for _, n := range w.nodes {
 		n.clockIs = time.Now()
 	}
-	w.startAll()
+	if w.plan.hasDormantThief {
+		w.startWithSilentHost()
+	} else {
+		w.startAll()
+	}
 }
 
 // sleepThroughOutage keeps a goroutine that looks at something often from doing so for two days.

@@ -83,6 +83,9 @@ var inTheStore = []Bug{
 	{"expires-early", "data expires after a hundredth of the retention", []Edit{{
 		`cutoff := s.clock.now.Load() - policy.Retention().Microseconds()`,
 		`cutoff := s.clock.now.Load() - policy.Retention().Microseconds()/100`}}},
+	{"floor-without-peers", "a server deletes what it has closed, whatever its peers have", []Edit{{
+		`return c[disperse.Servers-disperse.Quorum]`,
+		`return c[disperse.Servers-1]`}}},
 	{"hold-ignored", "data under a legal hold expires", []Edit{{
 		`return !h.Covers(st.name.Host)`,
 		`return true`}}},

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/disperse"
+)
+
+// dormantThiefFault is a thief whose epochs grow old while their host is silent. It is
+// part of an outage, since the ordinary thief meets one too seldom to guard R14.
+const dormantThiefFault = "dormant-thief"
+
+const (
+	// plantingTime is how long the thief waits for a server's receipts.
+	plantingTime = time.Second
+	// silenceTime is enough for servers to close what is due, and then to delete it.
+	silenceTime = 20 * time.Second
+)
+
+// plantEpochs leaves two epochs of the first emitter's last host on some servers, just
+// before an outage. They have either the host's very next numbers, or far higher ones.
+// Repair spreads them only if four servers have them.
+func (w *world) plantEpochs() {
+	victim := w.carriers[0]
+	t := w.newThief(victim, victim.writers[len(victim.writers)-1].stream)
+	ahead := pick[uint32](w.dice, 0, farEpochs)
+	epoch, lower := t.open(ahead, farSeq)
+	_, higher := t.open(ahead+1, epoch.Sealer.NextSeq())
+	targets := shuffled(w.dice, w.nodes)[:pick(w.dice, 1, 2, disperse.Liars, disperse.Quorum)]
+
+	w.result.Faults[dormantThiefFault]++
+	w.tell("%s: %s leaves epochs of %s from %d on with %d servers",
+		dormantThiefFault, t.process.computer.name, t.stream.name, t.keys.Next()+ahead, len(targets))
+	for _, n := range targets {
+		t.offer(context.Background(), n, slices.Concat(lower, higher), time.Now().Add(plantingTime))
+	}
+}
+
+// startWithSilentHost ends an outage, but starts the thief's victim only once the
+// servers have had the time to expire what they hold of it.
+func (w *world) startWithSilentHost() {
+	for _, n := range w.nodes {
+		n.start()
+	}
+	for _, c := range w.carriers[1:] {
+		c.start()
+	}
+	w.sleep(silenceTime)
+	w.carriers[0].start()
+}
