@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 // dormantThiefFault is a thief whose epochs grow old while their host is silent. It is

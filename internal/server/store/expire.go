@@ -185,6 +185,11 @@ func (s *Store) commitMarks(policy *trust.Cluster, changes map[*stream]expiryMar
 			b = codec.U32(b, closed)
 		}
 	}
+	// A write that fails may still have taken effect, and the next start would then
+	// vouch for epochs in which receipts were given since.
+	for st, marks := range changes {
+		raise(&st.perhapsClosed, marks.closed)
+	}
 	if err := s.writeState(floorsFile, kindFloors, b); err != nil {
 		return err
 	}

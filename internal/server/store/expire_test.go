@@ -4,9 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -166,6 +168,38 @@ func TestWhatIsClosedStaysUntilThePeersHaveClosedItToo(t *testing.T) {
 		agreed = step.agreed
 		must(t, s.expire())
 		wantFloor(t, s, m, h.stream, step.floor)
+	}
+}
+
+// An unsyncedFolder is a disk on which renaming works, and syncing a folder can fail.
+type unsyncedFolder struct {
+	durable.FS
+	failing bool
+}
+
+func (d *unsyncedFolder) SyncDir(dir string) error {
+	if d.failing {
+		return syscall.EIO
+	}
+	return d.FS.SyncDir(dir)
+}
+
+// The next start finds the new floors file, so nothing may be acknowledged against it meanwhile.
+func TestEpochsStayRefusedIfAFailedWriteMayHaveClosedThem(t *testing.T) {
+	t.Parallel()
+	h, disk := newHost(0), &unsyncedFolder{FS: durable.OS}
+	options := clockAt(at(today))
+	options.FS = disk
+	options.closing = func() { disk.failing = true }
+	s := open(t, t.TempDir(), options)
+	history(t, s, h)
+	s.SetPolicy(ninetyDays)
+	if err := s.expire(); !errors.Is(err, syscall.EIO) {
+		t.Fatal("the write did not fail:", err)
+	}
+	disk.failing = false
+	if s.OpenFrom(h.stream) != 10 || s.Closed(h.stream) != 0 {
+		t.Fatalf("it takes offers from epoch %d on, and tells its peers %d", s.OpenFrom(h.stream), s.Closed(h.stream))
 	}
 }
 

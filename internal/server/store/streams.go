@@ -10,10 +10,11 @@ import (
 
 // A stream is all that is kept in memory for one life of one host.
 type stream struct {
-	name        chain.Stream
-	last, floor atomic.Uint32
-	closed      atomic.Uint32 // see Closed
-	closing     atomic.Uint32 // what closed is about to become
+	name          chain.Stream
+	last, floor   atomic.Uint32
+	closed        atomic.Uint32 // see Closed
+	closing       atomic.Uint32 // what closed is about to become
+	perhapsClosed atomic.Uint32 // the highest closed that the disk may have
 
 	// The part that was last appended to, which saves a second lookup a record.
 	// Only the indexer uses these.
@@ -158,7 +159,7 @@ func (s *Store) Closed(name chain.Stream) uint32 {
 // a few seconds before Closed does.
 func (s *Store) OpenFrom(name chain.Stream) uint32 {
 	if st := s.streams.find(name); st != nil {
-		return max(st.closing.Load(), st.closedBelow())
+		return max(st.closing.Load(), st.perhapsClosed.Load(), st.closedBelow())
 	}
 	return 0
 }
