@@ -17,18 +17,20 @@ const (
 	plantingTime = time.Second
 	// silenceTime is enough for servers to close what is due, and then to delete it.
 	silenceTime = 20 * time.Second
+	// writingTime is enough for a host to start and to save a few entries.
+	writingTime = 3 * time.Second
 )
 
 // plantEpochs leaves two epochs of the first emitter's last host on some servers, just
 // before an outage. They have either the host's very next numbers, or far higher ones.
 // Repair spreads them only if four servers have them.
-func (w *world) plantEpochs() {
+func (w *world) plantEpochs() (targets []*node) {
 	victim := w.carriers[0]
 	t := w.newThief(victim, victim.writers[len(victim.writers)-1].stream)
 	ahead := pick[uint32](w.dice, 0, farEpochs)
 	epoch, lower := t.open(ahead, farSeq)
 	_, higher := t.open(ahead+1, epoch.Sealer.NextSeq())
-	targets := shuffled(w.dice, w.nodes)[:pick(w.dice, 1, 2, disperse.Liars, disperse.Quorum)]
+	targets = shuffled(w.dice, w.nodes)[:pick(w.dice, 1, 2, disperse.Liars, disperse.Quorum)]
 
 	w.result.Faults[dormantThiefFault]++
 	w.tell("%s: %s leaves epochs of %s from %d on with %d servers",
@@ -36,11 +38,15 @@ func (w *world) plantEpochs() {
 	for _, n := range targets {
 		t.offer(context.Background(), n, slices.Concat(lower, higher), time.Now().Add(plantingTime))
 	}
+	return targets
 }
 
 // startWithSilentHost ends an outage, but starts the thief's victim only once the
 // servers have had the time to expire what they hold of it.
-func (w *world) startWithSilentHost() {
+//
+// Up to three of the thief's targets are down just then. They would show the host the
+// thief's checkpoint, and it would stop before it had saved anything (R7).
+func (w *world) startWithSilentHost(targets []*node) {
 	for _, n := range w.nodes {
 		n.start()
 	}
@@ -48,5 +54,14 @@ func (w *world) startWithSilentHost() {
 		c.start()
 	}
 	w.sleep(silenceTime)
+	away := targets[:min(len(targets), disperse.Liars)]
+	for _, n := range away {
+		w.tell("%s is down while %s comes back", n.name, w.carriers[0].name)
+		n.kill()
+	}
 	w.carriers[0].start()
+	w.sleep(writingTime)
+	for _, n := range away {
+		n.start()
+	}
 }

@@ -111,8 +111,9 @@ func (w *world) sufferOutage() {
 			c.stop(2 * time.Second)
 		}
 	}
+	var thiefsTargets []*node
 	if w.plan.hasDormantThief {
-		w.plantEpochs()
+		thiefsTargets = w.plantEpochs()
 	}
 	for _, n := range w.nodes {
 		n.cutPower(faultfs.Tear)
@@ -129,7 +130,7 @@ func (w *world) sufferOutage() {
 		n.clockIs = time.Now()
 	}
 	if w.plan.hasDormantThief {
-		w.startWithSilentHost()
+		w.startWithSilentHost(thiefsTargets)
 	} else {
 		w.startAll()
 	}
