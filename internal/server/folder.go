@@ -66,6 +66,15 @@ func (s *Server) claimFolder() (err error) {
 	return nil
 }
 
+// explainFullDisk says what to do about a start that has failed for lack of room. A store
+// that exists starts with none, but its folders cannot be made without any.
+func explainFullDisk(err error, dir string) error {
+	if !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	return fmt.Errorf("the disk is too full to set up the data folder %s: free some room on it, and start the server again: %w", dir, err)
+}
+
 func placeIn(cluster *trust.Cluster, id *identity.Identity) (int, ed25519.PrivateKey) {
 	for _, g := range id.Keys {
 		if i := cluster.IndexOf(trust.PublicKey(g.Sign)); i >= 0 {

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -63,4 +65,29 @@ func TestAServerStartsOnAFullDiskAndWritesItsOwnerLater(t *testing.T) {
 		owner, _ := durable.ReadFile(disk, filepath.Join(b.data(0), "owner"))
 		return len(owner) > 0
 	})
+}
+
+// A diskWithoutRoom cannot make the folders whose names contain some text.
+type diskWithoutRoom struct {
+	durable.FS
+	forFolder string
+}
+
+func (d diskWithoutRoom) MkdirAll(dir string) error {
+	if strings.Contains(dir, d.forFolder) {
+		return syscall.ENOSPC
+	}
+	return d.FS.MkdirAll(dir)
+}
+
+func TestAServerThatHasNoRoomForItsFoldersSaysWhatToDo(t *testing.T) {
+	b := newBench(t)
+	for _, folder := range []string{"/data", "/data/store"} {
+		config := server.Config{Cluster: b.Cluster, Identity: b.Servers[0], Data: "/data"}
+		config.Store.FS = diskWithoutRoom{faultfs.New(), folder}
+		_, err := server.Open(config)
+		if !errors.Is(err, syscall.ENOSPC) || !strings.Contains(err.Error(), "free some room") {
+			t.Errorf("without room for %s: %v", folder, err)
+		}
+	}
 }

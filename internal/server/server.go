@@ -115,14 +115,14 @@ func Open(c Config) (*Server, error) {
 	s.pacer, s.repairing = s.budget.Pacer(), semaphore.NewWeighted(maxQueuedRepair)
 	s.callers.byKey = map[trust.Key]*caller{}
 	if err := s.claimFolder(); err != nil {
-		return nil, err
+		return nil, explainFullDisk(err, c.Data)
 	}
 	c.Store.Policy = s.Cluster()
 	c.Store.HighestFloor = s.highestFloor
 	var err error
 	if s.store, err = store.Open(filepath.Join(c.Data, "store"), c.Store); err != nil {
 		s.lock.Close()
-		return nil, err
+		return nil, explainFullDisk(err, c.Data)
 	}
 	s.credentials = wire.AsServer(s.key)
 	s.ctx, s.stop = context.WithCancelCause(context.Background())

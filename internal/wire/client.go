@@ -187,7 +187,7 @@ func (c *Client) take(ctx context.Context, server int) (conn *Conn, cluster *tru
 func (c *Client) dial(ctx context.Context, cluster *trust.Cluster, server int) (*Conn, *Welcome, error) {
 	for tries := 1; ; tries++ {
 		conn, welcome, err := dial(ctx, c.machine, cluster, server, c.me, c.large[server], MaxFrame)
-		if !wasHungUpOn(err) || tries == maxKnocks {
+		if !WasHungUpOn(err) || tries == maxKnocks {
 			return conn, welcome, err
 		}
 		select {
@@ -198,7 +198,8 @@ func (c *Client) dial(ctx context.Context, cluster *trust.Cluster, server int) (
 	}
 }
 
-func wasHungUpOn(err error) bool {
+// WasHungUpOn reports whether an error says that the other side took a connection and ended it.
+func WasHungUpOn(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 

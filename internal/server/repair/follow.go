@@ -18,6 +18,7 @@ type follower struct {
 	repairer *Repairer
 	peer     int
 	round    uint64
+	redialer redialer
 
 	failingSince time.Time     // the first failure since a list was last read
 	listed       int           // stretches in the last list, or in as much of it as was read
@@ -25,7 +26,6 @@ type follower struct {
 }
 
 func (f *follower) run(ctx context.Context) {
-	redial := firstRedial
 	for {
 		f.listed = 0
 		err := f.keepInTouch(ctx)
@@ -38,16 +38,32 @@ func (f *follower) run(ctx context.Context) {
 		}
 
 		// A liar that breaks off a long list must not get to begin the next any sooner.
-		rest := redial
+		rest := f.redialer.restAfter(err)
 		if f.listed > 2*f.repairer.holder.StreamCount()+wire.MaxStreamsListed {
 			rest = max(rest, f.listRest())
 		}
 		if !sleep(ctx, rest) {
 			return
 		}
-		redial = min(redial*3/2, longestRedial)
 	}
 }
+
+// A redialer says how long to rest before a peer is called again.
+type redialer struct{ last time.Duration }
+
+// restAfter grows with each failure. A peer that is down costs next to nothing to call,
+// and must be found soon after it is back. One that hangs up costs a handshake each time.
+func (r *redialer) restAfter(failure error) time.Duration {
+	longest := longestRedial
+	if wire.WasHungUpOn(failure) {
+		longest = longestRedialAfterHangUp
+	}
+	r.last = min(max(r.last*3/2, firstRedial), longest)
+	return r.last
+}
+
+// reset is for a peer that has answered in full.
+func (r *redialer) reset() { r.last = 0 }
 
 // hasFallenSilent reports, after a failure, whether the peer has now been out of reach
 // for silentAfter. One that only restarts should not send this server back to catching up.
@@ -139,6 +155,7 @@ func (f *follower) compareList(ctx context.Context) error {
 	}
 	f.repairer.tell(ctx, catchup.ListRead{Round: f.round, Peer: f.peer, Claims: claims, Overflowed: overflowed})
 	f.failingSince = time.Time{}
+	f.redialer.reset()
 	return nil
 }
 

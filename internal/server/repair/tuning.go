@@ -30,8 +30,9 @@ const (
 	listPatience = 30 * time.Second
 
 	// After a failure a peer is asked again, at first soon and then less often.
-	firstRedial   = 10 * time.Millisecond
-	longestRedial = 100 * time.Millisecond
+	firstRedial              = 10 * time.Millisecond
+	longestRedial            = 100 * time.Millisecond
+	longestRedialAfterHangUp = time.Second
 
 	// A list is read again after restForStretch for each of its stretches, within these
 	// bounds. For 40,000 streams that is every 30 seconds.
