@@ -32,6 +32,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [write-once.md](write-once.md) | Writing twice against writing once |
 | [second-merge.md](second-merge.md) | Large segments, and the catalogue's size |
 | [expiry.md](expiry.md) | Deleting by a clock that cannot be trusted |
+| [floors.md](floors.md) | Why no server deletes before seven have closed |
 | [purges.md](purges.md) | Getting back the room that a flood has taken |
 | [remote-tier.md](remote-tier.md) | Old segments in an object store |
 | [catching-up.md](catching-up.md) | Why two steps are enough, and how holes were first found |

@@ -261,7 +261,29 @@ none of 1,500 saved entries was left. The scrub opens a file afresh, and reporte
 handle that was still open, found nothing missing, and called it healed. A report of damage now closes that handle first.
 (`TestASegmentThatIsDeletedWhileOpenIsNoLongerListed`)
 
+### A thief's old epoch raised a floor above the host's new ones
+
+Found by the simulator; `TestAThiefsOldEpochDoesNotRaiseAFloorAboveTheHost`. The server then refused the host for ever, and
+took none of its batches by repair. A floor now needs seven servers: see [floors.md](floors.md).
+
+### A failed write of the floors lost an acknowledged checkpoint
+
+Found by the simulator; `TestEpochsStayRefusedIfAFailedWriteMayHaveClosedThem`. The new file was renamed, and the sync of its
+folder failed. The server went back to the old floor in memory and gave a receipt below the new one, which the next start read.
+The epochs now stay refused from the moment that the write is tried.
+
 ## Verdicts and output
+
+### A thief's checkpoint in an expired position was valid
+
+Found by reasoning about floors; `TestARivalInAnExpiredPositionIsNotValid`. Below the floor, a checkpoint's own claim to be young
+made it stand, and the true one was gone. Its entries came out as valid, and those that the host had saved since as inserted.
+Three liars could do the second half with a signed header alone. It now takes receipts.
+
+### Missing entries were called expired after young ones
+
+Found in the same way; `TestNothingExpiresAfterAnEpochThatIsProvenYoung`. Under a floor at a thief's old epoch, all that was
+missing before that epoch was reported as expired. An epoch that is proven young now ends expiry for its life.
 
 ### A host that was silenced, or had its clock set, was "intact"
 

@@ -19,6 +19,8 @@ Such records are dated by the steady clock.
 
 ## The floor
 
+A floor now also waits for six peers: see [floors.md](floors.md).
+
 We first raised a floor in one step. But the server checks a batch against the floor and commits it a moment later, and a host that
 was off for 90 days does send such batches. It would have been acknowledged and then hidden. Now the server refuses the epochs first, and
 five seconds later the store looks at them again. Writing this down showed a hole: such a batch may wait longer than that for room

@@ -81,7 +81,7 @@ The first four are in [bugs.md](bugs.md).
 | Pebble spun or panicked after a failed write, and a failed opening left a goroutine behind | all; 2 of 230 |
 | A server with a full disk could not be stopped | 1 of 60 |
 | An epoch in between hid a rival | 1 of the next 1,000 |
-| **A thief's old epoch can raise a floor above the host's new ones.** Not fixed. | 1 of that 1,000 |
+| **A thief's old epoch can raise a floor above the host's new ones.** | 1 of that 1,000 |
 
 The last needs a thief with a host's keys, and a server that then gets nothing from that host for a whole retention period.
 The thief's epoch, with a high number, is then the newest that is due, and becomes the floor (R14). The server refuses the
@@ -89,6 +89,5 @@ host's own next epoch as expired, from the emitter and from repair, for ever. If
 If fewer do, its batches are saved with less margin. By reasoning alone, one such server and three liars also make the four
 that a rebuild wants for a floor, and it would then call those batches expired.
 
-Keeping a floor from crossing a hole is no cure, since the thief can use the very next numbers. It needs a change of R14: a
-floor must give way to an epoch that is provably young, on a server and in a rebuild. The check has been left as it is, so
-such a schedule fails, with "convergence" and a thief and an expiry in its story.
+Keeping a floor from crossing a hole is no cure, since the thief can use the very next numbers. It took a change of R14,
+which is in [floors.md](floors.md).
