@@ -53,7 +53,7 @@ const (
 	ownHosts // whose streams it writes, so that no other kind may
 )
 
-// A kind is one way to attack. It has one of the three functions.
+// A kind is one way to attack. It has at least one of the three functions.
 type kind struct {
 	name  string
 	needs need
@@ -78,6 +78,7 @@ func kinds() []kind {
 		{name: "bad-checkpoints", needs: ownHosts, connection: offerBadCheckpoints},
 		{name: "flood", needs: ownHosts, write: flood},
 		{name: "fragments", needs: ownHosts, write: fragments},
+		{name: "tiny-batches", needs: ownHosts, connection: tinyBatchesToOne, write: tinyBatchesToAll},
 		{name: "duplicates", needs: ownHosts, write: duplicates},
 		{name: "epochs", needs: ownHosts, write: emptyEpochs},
 		{name: "crowd", needs: ownHosts, write: joinCrowd},

@@ -17,9 +17,12 @@ type thief struct {
 	*campaign
 	id    *identity.Identity
 	key   *wire.Credentials
-	tree  *seal.Tree
-	tip   chain.Tip
 	links map[int]*link // by server
+
+	// mu is for a kind in which several connections begin epochs of one host.
+	mu   sync.Mutex
+	tree *seal.Tree
+	tip  chain.Tip
 
 	// badOffers is made once, and shared by all connections that offer it.
 	badOffers func() []byte
@@ -66,6 +69,14 @@ func (t *thief) begin() *chain.Epoch {
 	t.tip.Checkpoint = epoch.Checkpoint.Hash()
 	t.tip.Batch = t.tip.Checkpoint
 	return epoch
+}
+
+// beginApart opens an epoch that may be written while others are.
+func (t *thief) beginApart() *chain.Epoch {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.skipAhead()
+	return t.begin()
 }
 
 // seal makes a faultless batch of one entry.

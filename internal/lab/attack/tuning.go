@@ -21,6 +21,8 @@ const (
 
 	// Small messages are sent this many at a time.
 	burst = 16
+	// tinyBurst is that for the smallest batches. It divides the batches of an epoch.
+	tinyBurst = 128
 	// floodEntry is the size of a flood's entries, each in a batch of its own.
 	floodEntry = 64 << 10
 	// One epoch of fragments in so many is full, and the others have so many batches.

@@ -3,6 +3,7 @@ package attack
 import (
 	"context"
 	"crypto/rand"
+	"iter"
 	"slices"
 	"time"
 
@@ -52,9 +53,7 @@ func emptyEpochs(ctx context.Context, t *thief) {
 // are short, and have only odd indexes, so that a server has no neighbour to check
 // a batch against, and no reason to turn it down.
 func fragments(ctx context.Context, t *thief) {
-	junk := make([]byte, disperse.Unit)
-	rand.Read(junk)
-	codeword := disperse.Encode(junk)
+	codeword := smallestCodeword()
 	servers := t.targets[len(t.targets)/4:]
 	for ctx.Err() == nil {
 		epoch := t.begin()
@@ -65,18 +64,26 @@ func fragments(ctx context.Context, t *thief) {
 		for first := 1; first <= last && ctx.Err() == nil; first += step * burst {
 			batches := make([]*chain.Batch, burst)
 			for i := range batches {
-				batches[i] = fragment(epoch, uint32(first+step*i), codeword)
+				batches[i] = unsignedBatch(epoch, uint32(first+step*i), chain.Hash{}, codeword)
 			}
 			t.offer(ctx, servers, wire.Live, epoch.Checkpoint, batches...)
 		}
 	}
 }
 
-func fragment(epoch *chain.Epoch, index uint32, codeword *disperse.Codeword) *chain.Batch {
+func smallestCodeword() *disperse.Codeword {
+	junk := make([]byte, disperse.Unit)
+	rand.Read(junk)
+	return disperse.Encode(junk)
+}
+
+// unsignedBatch has no entries and no signature, but good tickets.
+func unsignedBatch(epoch *chain.Epoch, index uint32, previous chain.Hash, codeword *disperse.Codeword) *chain.Batch {
 	c := epoch.Checkpoint
 	b := &chain.Batch{Codeword: codeword}
 	b.Header = chain.Header{
 		Checkpoint: epoch.Signer.Prev, // which is the checkpoint's hash, since nothing was signed
+		Prev:       previous,
 		Index:      index, FirstSeq: c.FirstSeq, MinTime: c.Time, MaxTime: c.Time,
 		Size: disperse.Unit, Root: codeword.Root(),
 	}
@@ -85,6 +92,59 @@ func fragment(epoch *chain.Epoch, index uint32, codeword *disperse.Codeword) *ch
 		b.Tickets[server] = b.Ticket(&epoch.Signer.Tickets[server])
 	}
 	return b
+}
+
+// tinyBatchesToAll fills epochs with the smallest batches that chain. A server's work
+// goes by the batch, so this gets the most work out of it for a host's allowance.
+func tinyBatchesToAll(ctx context.Context, t *thief) {
+	for ctx.Err() == nil {
+		epoch := t.beginApart()
+		for batches := range tinyBatches(epoch) {
+			if ctx.Err() != nil {
+				return
+			}
+			t.offer(ctx, t.targets, wire.Live, epoch.Checkpoint, batches...)
+		}
+	}
+}
+
+// tinyBatchesToOne does the same on one of many connections, with epochs that no
+// other server is given.
+func tinyBatchesToOne(ctx context.Context, c *caller) {
+	t := oneOf(c.thieves)
+	conn, err := c.greet(ctx, c.target, t.key)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	go c.drain(conn)
+	l := &link{conn: conn}
+	for {
+		epoch := t.beginApart()
+		for batches := range tinyBatches(epoch) {
+			if !c.send(ctx, conn, l.frames(c.target, wire.Live, epoch.Checkpoint, batches)) {
+				return
+			}
+		}
+	}
+}
+
+// tinyBatches yields as many batches as an epoch may have, some at a time.
+func tinyBatches(epoch *chain.Epoch) iter.Seq[[]*chain.Batch] {
+	return func(yield func([]*chain.Batch) bool) {
+		codeword := smallestCodeword()
+		previous := epoch.Checkpoint.Hash()
+		for first := 1; first <= chain.MaxEpochBatches; first += tinyBurst {
+			batches := make([]*chain.Batch, tinyBurst)
+			for i := range batches {
+				batches[i] = unsignedBatch(epoch, uint32(first+i), previous, codeword)
+				previous = batches[i].Fingerprint
+			}
+			if !yield(batches) {
+				return
+			}
+		}
+	}
 }
 
 // duplicates writes a few batches, and then offers them as backfill for ever. They take
