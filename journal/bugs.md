@@ -711,3 +711,20 @@ wait for the peers, from the moment that the store counts it. (`TestNothingHeard
 Found by `TestFleet`, soon after the marks were replaced. One refused connection counted as the loss of a peer, so the six
 began to compare anew, and were not yet done when the four had restarted. A rebuild at that moment was incomplete. A peer
 now has to be out of reach for five seconds, as before.
+
+### A thief could bury saved entries, and wiped servers said "ready" without having tried them
+
+Found by an independent check, an hour after the marks were replaced. See the wrong guesses in
+[ready-is-a-comparison.md](ready-is-a-comparison.md). My first test of it passed on the faulty code, because five peers
+without the thief's epochs answered first. (`TestAThiefCannotBuryWhatWasSaved`)
+
+### A flood that was held back kept small servers from ever being ready
+
+Found by the same check. Repair took "this life may not have more of the disk" for a full disk, which never counts as a try.
+(`TestAStreamThatIsHeldBackLeavesItReadyAndBehind`)
+
+### Four stolen hosts stopped all receipts of a server that had restarted
+
+Found by the same check, with three servers silent. The offers that wait for a peer check stood in one line, and a
+repeated offer cost its sender 3 µs. An honest host saved 68 entries in a minute. Each stream now has a line of its own,
+and those with a proven rival share a slow lane. (`TestStolenHostsCannotCrowdOutAnotherHostsPeerCheck`)

@@ -57,9 +57,11 @@ It can also write to four servers only, for ever, so that the others always have
 
 ## Wrong guesses
 
-- *Go through a stream oldest first, since a thief's junk comes last.* A server that has lost an old key can never take
-  the oldest epochs, and would have been set aside before it came to those that it can take. Newest first delays only the
-  stolen host's own past, on a server that says that it lacks it.
+- *Go through a stream newest first, so that a server that has lost an old key comes to the epochs that it can take.*
+  I thought that this would only delay a stolen host's own past. An independent check lost saved entries with it, and
+  without a lying server: a thief added 6,000 epochs with bad signatures, and a wiped server set the stream aside after the
+  newest 192. It said "ready, 0 behind" after a second, and seven such servers in turn left nothing. Exams now go oldest
+  first, and a server is behind until every epoch has been tried, which `status --wait` and its margin go by.
 - *Let a peer's first list make the server unready again, since a late peer may be the fourth holder.* A liar could then
   keep a server unready by connecting again and again. Whether a hole holds the server back now depends only on the
   frontier, which a liar cannot add to once six peers have been heard.

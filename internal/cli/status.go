@@ -69,9 +69,10 @@ func newStatusCommand() *cobra.Command {
   writes  how many more servers can fail, by crashing or by lying, with entries
           still being saved: those that acknowledge, less seven
   saved   how many more can lose their data with every saved entry still there
-          to be rebuilt, even if three others lie: those that are ready, less
-          those three, less the four that a rebuild needs. Entries of the last
-          few seconds may be on only seven, whatever this says.
+          to be rebuilt, even if three others lie: those that are ready and
+          behind in nothing, less those three, less the four that a rebuild
+          needs. Entries of the last few seconds may be on only seven, whatever
+          this says.
 
 Each line is that server's own claim, and a liar looks like any other.
 
@@ -141,8 +142,9 @@ func summarize(c *trust.Cluster, answers []answer) clusterStatus {
 			s.State, s.Error = unreachable, printable(strings.TrimPrefix(a.err.Error(), fmt.Sprintf("server %d: ", i)))
 		} else if a.State != chain.Starting && !a.DiskFull {
 			acknowledging++
-			// A full disk is falling behind, even before its server has noticed.
-			if a.State == chain.Ready {
+			// A full disk is falling behind, even before its server has noticed. And a
+			// server that is ready may still be fetching some hosts' entries (R24).
+			if a.State == chain.Ready && a.BehindEntries == 0 {
 				ready++
 			}
 		}
@@ -192,7 +194,7 @@ func (s serverStatus) notes(version uint32) string {
 		notes = append(notes, "disk full: refusing writes")
 	}
 	if s.Unrepaired > 0 {
-		notes = append(notes, fmt.Sprintf("epochs beyond repair: %d", s.Unrepaired))
+		notes = append(notes, fmt.Sprintf("epochs that it has tried and failed to get: %d", s.Unrepaired))
 	}
 	if s.ClusterVersion != version {
 		notes = append(notes, fmt.Sprintf("has cluster file version %d, not %d", s.ClusterVersion, version))

@@ -28,10 +28,13 @@ func (h holder) Stretches(id chain.Stream) ([]chain.Stretch, error) {
 func (h holder) Keepable(id chain.Stream) chain.Range { return h.store.Keepable(id) }
 
 func (h holder) CheckRoom(id chain.Stream) error {
+	if h.store.Full() {
+		return store.ErrFull
+	}
 	// A thief that is held back here could otherwise write to four others, and have
 	// repair bring it all in.
-	if h.store.Full() || h.ledger.heldBack(id) {
-		return store.ErrFull
+	if h.ledger.heldBack(id) {
+		return repair.ErrHeldBack
 	}
 	return nil
 }

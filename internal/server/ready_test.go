@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -177,4 +178,31 @@ func TestAHoleWhoseHoldersAreAwayMarksItsOwnHostAndIsTriedAgain(t *testing.T) {
 	b.eventually("the mark is gone", func() bool {
 		return b.servers[8].Status().Unrepaired == 0 && b.stateFor(8, "thin") == chain.Ready
 	})
+}
+
+// The thief's epochs fail, and there are far more of them than a server tries before
+// it gives up on a stream. What was saved lies beneath them.
+func TestAThiefCannotBuryWhatWasSaved(t *testing.T) {
+	b := newBench(t)
+	b.start(all[:9]...)
+	h := b.Enroll("web-1", 1)
+	beforeTheft := slices.Concat(epoch(h, 2, chain.Turn), epoch(h, 2, chain.Turn))
+	b.write(h, all[:9], beforeTheft...)
+	var junk []any
+	for range 400 {
+		junk = append(junk, h.Begin(), unsignedBatch(h))
+	}
+	afterTheft := epoch(h, 2, chain.Turn)
+	var writers sync.WaitGroup
+	for _, i := range all[:9] {
+		writers.Go(func() { b.write(h, []int{i}, slices.Concat(junk, afterTheft)...) })
+	}
+	writers.Wait()
+
+	b.start(9)
+	b.readyAndHolding(9, h.Stream(), beforeTheft)
+	b.eventually("it is behind in nothing", func() bool { return b.servers[9].Status().BehindEntries == 0 })
+	if n := b.missing(9, h.Stream(), afterTheft); n > 0 {
+		t.Errorf("it says that it is behind in nothing, and has not tried %d that it could get", n)
+	}
 }

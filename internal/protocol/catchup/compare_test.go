@@ -132,9 +132,9 @@ func TestAnExamDoesNotGoThroughWhatIsHeld(t *testing.T) {
 	}
 
 	exam := newExam(chain.Stream{}, claims, 0)
-	var looked uint64
+	pages := 0
 	for page, more := exam.NextPage(own); more; page, more = exam.NextPage(own) {
-		looked += Ranges{page}.Count()
+		pages++
 		for epoch := page.First; epoch <= page.Last; epoch++ {
 			for peer := range 4 {
 				if stretchAt(own, epoch) != nil {
@@ -147,8 +147,32 @@ func TestAnExamDoesNotGoThroughWhatIsHeld(t *testing.T) {
 	if want := RangesOf(chain.Only(missing), chain.Only(last)); !slices.Equal(exam.failed, want) {
 		t.Errorf("it found %v lacking, want %v", exam.failed, want)
 	}
-	if looked > 4 {
-		t.Errorf("it looked at %d epochs", looked)
+	if pages > 2 {
+		t.Errorf("it looked at %d pages", pages)
+	}
+}
+
+// The peers' chain parts from ours in the middle, and none of their branch can be fetched.
+func TestAnExamFindsAForkWithoutGoingThroughWhatIsBeforeIt(t *testing.T) {
+	const last, fork = 129_600, 129_000
+	own, theirs := []chain.Stretch{chainOf(1, last)}, []chain.Stretch{chainOf(1, last+1)}
+	var claims [10]*Claim
+	for peer := range 4 {
+		claims[peer] = &Claim{Stretches: theirs, Doubts: Doubts(own, theirs, knowsNothing)}
+	}
+	exam := newExam(chain.Stream{}, claims, 0)
+	pages := 0
+	for page, more := exam.NextPage(own); more; page, more = exam.NextPage(own) {
+		pages++
+		for epoch := page.First; epoch <= min(page.Last, fork-1); epoch++ {
+			for peer := range 4 {
+				exam.Clear(peer, epoch, own)
+			}
+		}
+		exam.EndPage(page, true, false)
+	}
+	if want := (Ranges{{First: fork, Last: last + 1}}); !slices.Equal(exam.failed, want) || pages > 40 {
+		t.Errorf("after %d pages it found %v lacking, want %v", pages, exam.failed, want)
 	}
 }
 

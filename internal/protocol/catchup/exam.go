@@ -14,8 +14,12 @@ type Claim struct {
 }
 
 // An Exam goes once through the epochs of one stream that four peers put in doubt,
-// a page at a time and newest first. After each page the caller records, for each
-// epoch, whose doubts it has cleared, and whether the epoch has failed.
+// a page at a time. After each page the caller records, for each epoch, whose doubts
+// it has cleared, and whether the epoch has failed.
+//
+// It goes oldest first. A thief can add any number of epochs that fail, but only after
+// those of the true host, whose keys are erased (P4). So all that was saved before the
+// theft has been tried by the time that the server gives up on the stream.
 //
 // An exam works on the claims as they were when it began. A stream that is being
 // written to always has newer ones, and an exam that chased those would never end.
@@ -61,25 +65,30 @@ func (e *Exam) NextPage(own []chain.Stretch) (chain.Range, bool) {
 	if len(wanted) == 0 {
 		return chain.Range{}, false
 	}
-	page := wanted[len(wanted)-1]
-	if page.Last-page.First >= e.pageWidth {
-		page.First = page.Last - e.pageWidth + 1
+	page := wanted[0]
+	mine := stretchAt(own, page.First)
+	if mine != nil && mine.Whole {
+		page.First = e.probe(chain.Range{First: page.First, Last: min(page.Last, mine.Epochs.Last)})
 	}
-
-	// One epoch of an unbroken chain of our own will usually clear all before it
-	// (see Clear), so the page ends with the first such epoch that it comes to.
-	for i := min(firstReaching(own, page.Last), len(own)-1); i >= 0; i-- {
-		mine := &own[i]
-		if mine.Epochs.Last < page.First {
-			break
-		}
-		isLongChain := mine.Whole && mine.Epochs.First < mine.Epochs.Last
-		if isLongChain && mine.Epochs.First <= page.Last {
-			page.First = min(mine.Epochs.Last, page.Last)
-			break
-		}
+	if page.Last-page.First >= e.pageWidth {
+		page.Last = page.First + e.pageWidth - 1
 	}
 	return page, true
+}
+
+// probe returns where to begin among doubted epochs that lie in an unbroken chain of
+// our own. One of them usually clears all before it (see Clear), so the last comes first.
+// If that has been tried, the peers' chains part from ours earlier, and halving finds where.
+func (e *Exam) probe(doubted chain.Range) uint32 {
+	width := doubted.Last - doubted.First
+	switch {
+	case width < e.pageWidth:
+		return doubted.First
+	case e.examined.Has(doubted.Last + 1):
+		return doubted.First + width/2
+	default:
+		return doubted.Last
+	}
 }
 
 // doubtedAtFirst returns the epochs that four peers put in doubt when the exam began.

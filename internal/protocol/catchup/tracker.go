@@ -148,6 +148,7 @@ type TurnEnded struct {
 	Fetched  bool // something new was stored
 	Failed   bool // an epoch of the page has failed
 	OwnFault bool // this server could not read or store, so the page has to be done again
+	HeldBack bool // the disk is nearly full, and this stream may not have more of it
 	Over     bool // the exam has no more pages
 }
 
@@ -391,6 +392,9 @@ func (t *Tracker) endTurn(end TurnEnded, now time.Duration) {
 		t.runningSetAside--
 	}
 
+	if end.HeldBack {
+		t.tried[h.stream] = true // or a stolen host's flood would keep a small server unready
+	}
 	if end.OwnFault {
 		t.rest(h, now+ownFaultRest)
 		return

@@ -207,6 +207,16 @@ func TestAFullDiskIsNoReasonToGiveUpOrToWaitLong(t *testing.T) {
 	}
 }
 
+func TestAStreamThatIsHeldBackLeavesItReadyAndBehind(t *testing.T) {
+	b := newBench(t)
+	b.list(peers(0, 8), web)
+	b.step(TurnEnded{Turn: b.turns[0], OwnFault: true, HeldBack: true})
+	b.expect(chain.Ready, chain.CatchingUp, 1)
+	if b.View().BehindEntries == 0 {
+		t.Error("it says that it is behind in nothing")
+	}
+}
+
 func TestALaterHoleMarksOnlyItsHost(t *testing.T) {
 	b := newBench(t)
 	b.list(peers(0, 8))

@@ -22,7 +22,7 @@ const (
 	// A stream is set aside after so many turns in a row that failed, or that found
 	// nothing to fetch. It is still tried, but less often.
 	maxFailedTurns    = 3
-	maxFruitlessTurns = 16
+	maxFruitlessTurns = 256
 
 	// A failed turn is followed by a rest of firstRest, which doubles with each
 	// further one, up to longestRest.

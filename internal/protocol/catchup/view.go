@@ -47,7 +47,9 @@ func (t *Tracker) View() *View {
 		if h.isRecheck && !inFrontier {
 			continue
 		}
-		if !h.isSetAside() {
+		// An operator waits for this figure to fall to zero before touching another
+		// server, so it stays up for as long as any epoch has not been tried at all.
+		if !h.isSetAside() || h.failedExams == 0 {
 			v.BehindEntries += believedEntries(t.claimsOf(stream))
 		}
 		if !h.isBeyondRepair() {

@@ -16,24 +16,21 @@ import (
 type pendingBid struct {
 	bid    wire.Bid
 	decide func(*wire.Rival)
+
+	refuted bool // set once it has been decided, if a peer has shown a rival
 }
 
 // CheckWithPeers asks at least six peers whether they hold a rival to bid (R16). It
 // later calls decide with a validly signed one, or with nil. It reports false, and
-// never calls decide, if too many bids are waiting.
+// never calls decide, if too many bids of that stream are waiting.
 func (r *Repairer) CheckWithPeers(bid wire.Bid, decide func(*wire.Rival)) bool {
-	select {
-	case r.bids <- &pendingBid{bid, decide}:
-		return true
-	default:
-		return false
-	}
+	return r.bids.add(pendingBid{bid: bid, decide: decide})
 }
 
-// checkBids puts all the bids that are waiting into one question, again and again.
-func (r *Repairer) checkBids(ctx context.Context) {
+// checkBids puts the bids that wait in one lane into one question, again and again.
+func (r *Repairer) checkBids(ctx context.Context, l *lane) {
 	for {
-		pending := r.takeBids(ctx)
+		pending := r.bids.take(ctx, l)
 		if pending == nil {
 			return
 		}
@@ -42,28 +39,11 @@ func (r *Repairer) checkBids(ctx context.Context) {
 				return
 			}
 		}
-	}
-}
-
-// takeBids waits for one bid, and returns it with those behind it. It returns nil
-// once ctx has ended.
-func (r *Repairer) takeBids(ctx context.Context) []pendingBid {
-	var pending []pendingBid
-	select {
-	case <-ctx.Done():
-		return nil
-	case first := <-r.bids:
-		pending = append(pending, *first)
-	}
-	for len(pending) < wire.MaxBids {
-		select {
-		case next := <-r.bids:
-			pending = append(pending, *next)
-		default:
-			return pending
+		r.bids.finish(pending)
+		if !sleep(ctx, l.rest) {
+			return
 		}
 	}
-	return pending
 }
 
 // decideBids reports false, and decides nothing, if fewer than six peers answer.
@@ -94,6 +74,7 @@ func (r *Repairer) decideBids(ctx context.Context, pending []pendingBid) bool {
 				rival = rivals[peer][i]
 			}
 		}
+		pending[i].refuted = rival != nil
 		pending[i].decide(rival)
 	}
 	return true

@@ -14,6 +14,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"runtime"
 	"sync"
@@ -68,6 +69,9 @@ type Holder interface {
 	Adopt(*trust.Cluster)
 }
 
+// ErrHeldBack is what CheckRoom returns if there is room, but not for this stream (R27).
+var ErrHeldBack = errors.New("the disk is nearly full, and this life has taken much of it")
+
 // Kept counts what repair has added to the store.
 type Kept struct {
 	Records int // checkpoints and shares
@@ -108,7 +112,7 @@ type Repairer struct {
 	published atomic.Pointer[publication]
 	started   chan struct{} // closed once the server is past starting
 
-	bids       chan *pendingBid
+	bids       *bidQueue
 	reputation reputation
 
 	// These bound the memory and the processors that all turns take together.
@@ -136,7 +140,7 @@ func New(c Config) *Repairer {
 		events:         make(chan catchup.Event),
 		losses:         make(chan uint64),
 		started:        make(chan struct{}),
-		bids:           make(chan *pendingBid, maxPendingBids),
+		bids:           newBidQueue(),
 		spareStretches: c.scaled(spareStretches),
 		fetches:        semaphore.NewWeighted(int64(c.scaled(maxFetches))),
 		largeFetches:   semaphore.NewWeighted(int64(c.scaled(maxLargeFetches))),
@@ -229,8 +233,9 @@ func (r *Repairer) Run(ctx context.Context) {
 
 	o.workers.Go(func() { r.watchLosses(ctx) })
 	for range peerCheckers {
-		o.workers.Go(func() { r.checkBids(ctx) })
+		o.workers.Go(func() { r.checkBids(ctx, &r.bids.ordinary) })
 	}
+	o.workers.Go(func() { r.checkBids(ctx, &r.bids.forked) })
 	o.beginRound(ctx)
 	defer func() { o.endRound() }()
 

@@ -91,7 +91,17 @@ const (
 
 // Peer checks.
 const (
-	maxPendingBids   = 1 << 16
+	// A stream may have spareBids waiting whatever the others do. Beyond that it may
+	// have up to maxStreamBids, while all together have fewer than maxPendingBids.
+	spareBids      = 4
+	maxStreamBids  = 256
+	maxPendingBids = 1 << 16
+	// One question has at most bidsAtATurn of one stream.
+	bidsAtATurn = 16
+	// Streams with a proven rival share one question of maxForkedBids each forkedRest.
+	maxForkedBids = 16
+	forkedRest    = 100 * time.Millisecond
+
 	peerCheckers     = 4
 	peerCheckTimeout = 10 * time.Second
 )

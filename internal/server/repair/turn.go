@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -29,6 +30,7 @@ func (r *Repairer) takeTurn(ctx context.Context, order *catchup.Turn) catchup.Tu
 	err := t.run(ctx)
 	if err != nil {
 		t.end.OwnFault = true
+		t.end.HeldBack = errors.Is(err, ErrHeldBack)
 		r.log.Debug("cannot repair just now", "stream", t.stream, "error", err)
 	}
 	return t.end
@@ -123,7 +125,7 @@ func (t *turn) doPage(ctx context.Context, asked chain.Range) error {
 	return nil
 }
 
-// planFetches sorts a survey's outlines by epoch, newest first.
+// planFetches sorts a survey's outlines by epoch, oldest first.
 func (t *turn) planFetches(s *survey) []*epochFetch {
 	byEpoch := map[uint32]*epochFetch{}
 	var fetches []*epochFetch
@@ -146,6 +148,6 @@ func (t *turn) planFetches(s *survey) []*epochFetch {
 			}
 		}
 	}
-	slices.SortFunc(fetches, func(a, b *epochFetch) int { return int(b.epoch) - int(a.epoch) })
+	slices.SortFunc(fetches, func(a, b *epochFetch) int { return int(a.epoch) - int(b.epoch) })
 	return fetches
 }

@@ -88,8 +88,7 @@ func (s *Store) traceLosses() error {
 	if slices.ContainsFunc(files, func(f *file) bool { return f.log != nil }) {
 		// A commit that is under way may still be added to the log. Its records
 		// must not outlive the loss in the server's caches.
-		s.writer.mu.Lock()
-		s.writer.mu.Unlock()
+		s.awaitCommitUnderWay()
 	}
 
 	a.mu.Lock()
@@ -131,4 +130,10 @@ func (s *Store) contentsOfAll(segments []*file) (all []Loss, known bool, err err
 		}
 	}
 	return all, known, nil
+}
+
+// awaitCommitUnderWay returns once a commit that had begun has ended.
+func (s *Store) awaitCommitUnderWay() {
+	s.writer.mu.Lock()
+	defer s.writer.mu.Unlock()
 }
