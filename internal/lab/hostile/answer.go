@@ -190,9 +190,7 @@ func (q *inquiry) tellHeads(general *Story, question wire.Message) error {
 	})
 }
 
-// tellStretches does the same for a peer's list. For a host whose story differs from
-// the truth, it lists the epochs that the story admits to as one stretch that promises
-// nothing. The peer then has to ask for their outlines, and hears the story there.
+// tellStretches does the same for a peer's list.
 func (q *inquiry) tellStretches(general *Story, question wire.Message) error {
 	budget := maxForgedListings
 	return q.ask(question, func(frame wire.Frame) error {
@@ -209,14 +207,36 @@ func (q *inquiry) tellStretches(general *Story, question wire.Message) error {
 			if general != nil {
 				budget--
 			}
-			admitted := q.admitted(story, listed.Stream)
-			if admitted.Last > 0 {
-				vague := chain.Stretch{Epochs: admitted, Index: chain.MaxEpochBatches, FirstSeq: 1, NextSeq: chain.MaxSeq}
-				told.Streams = append(told.Streams, wire.StreamStretches{Stream: listed.Stream, Stretches: []chain.Stretch{vague}})
+			stretches := q.forgeStretches(story, listed.Stream)
+			if len(stretches) > 0 {
+				told.Streams = append(told.Streams, wire.StreamStretches{Stream: listed.Stream, Stretches: stretches})
 			}
 		}
 		return q.out.Queue(&told)
 	})
+}
+
+// forgeStretches lists the story's last epoch exactly as a server that held it would,
+// because a peer goes by the list for that epoch. The epochs before it are one stretch
+// that promises nothing. The peer has to ask for their outlines, and hears the story there.
+func (q *inquiry) forgeStretches(story *Story, stream chain.Stream) []chain.Stretch {
+	admitted := q.admitted(story, stream)
+	if admitted.Last == 0 {
+		return nil
+	}
+	var lastEpoch chain.Holdings
+	_ = q.epochs(story, stream, chain.Only(admitted.Last), 0, func(e *Epoch) error { // what cannot be read is not shown
+		lastEpoch.Put(e.outline())
+		return nil
+	})
+	stretches := lastEpoch.Stretches()
+
+	earlier := chain.Range{First: max(admitted.First, 1), Last: admitted.Last - 1}
+	if earlier.First > earlier.Last {
+		return stretches
+	}
+	vague := chain.Stretch{Epochs: earlier, Index: chain.MaxEpochBatches, FirstSeq: 1, NextSeq: chain.MaxSeq}
+	return slices.Insert(stretches, 0, vague)
 }
 
 func (q *inquiry) tellStatement(story *Story, question *wire.AskStatement) error {
