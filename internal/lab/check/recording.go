@@ -151,17 +151,28 @@ func (h *history) windows(sealings []sealing) []window {
 
 // checkWindows rebuilds windows of some hosts, once all have been rebuilt whole.
 func (c *checker) checkWindows(ctx context.Context, rebuilder Rebuilder, hosts []*history, parallel int) error {
-	if !c.canTestify() {
-		return nil // no window need be intact then, and liars can hold up each of them for a minute
+	if !c.mustRebuild() {
+		return nil
 	}
 	chosen := slices.DeleteFunc(slices.Clone(hosts), func(h *history) bool { return len(h.faults) == 0 })
 	chosen = chosen[:min(len(chosen), hostsWithWindows)]
 	if len(hosts) > 0 && len(hosts[len(hosts)-1].faults) == 0 {
 		chosen = append(chosen, hosts[len(hosts)-1]) // the quietest
 	}
+	// Without seven honest servers, liars can hold up each window for a minute. So
+	// only one round of hosts is asked, each for one window that has saved entries.
+	isSlow := !c.canTestify()
+	if isSlow {
+		chosen = chosen[:min(len(chosen), parallel)]
+	}
 	return forEach(ctx, chosen, parallel, func(_ int, h *history) error {
 		sealings := c.sealings(h)
-		for _, w := range h.windows(sealings) {
+		windows := h.windows(sealings)
+		if isSlow {
+			windows = slices.DeleteFunc(windows, func(w window) bool { return w.end != endRecorded })
+			windows = windows[:min(len(windows), 1)]
+		}
+		for _, w := range windows {
 			if len(sealings) > 0 && ctx.Err() == nil {
 				c.checkWindow(ctx, rebuilder, h, w, sealings)
 			}
@@ -201,7 +212,7 @@ func (c *checker) checkWindow(ctx context.Context, rebuilder Rebuilder, h *histo
 		}
 	}
 	everDied := slices.ContainsFunc(h.runs, func(r run) bool { return !r.stopped() }) || h.mayHaveDiedStarting()
-	hasNoExcuse := !everDied && !hasWrongClock && !c.WrongClocks
+	hasNoExcuse := !everDied && !hasWrongClock && !c.WrongClocks && c.canTestify()
 	if w.end == endRecorded && hasNoExcuse && !isIntact {
 		violate(FalseAlarm, "the host was recording with a right clock, and the verdict is %s, with %s", report.Verdict, describe(report))
 	}
