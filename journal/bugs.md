@@ -728,3 +728,11 @@ Found by the same check. Repair took "this life may not have more of the disk" f
 Found by the same check, with three servers silent. The offers that wait for a peer check stood in one line, and a
 repeated offer cost its sender 3 µs. An honest host saved 68 entries in a minute. Each stream now has a line of its own,
 and those with a proven rival share a slow lane. (`TestStolenHostsCannotCrowdOutAnotherHostsPeerCheck`)
+
+### Three liars that answered first made a wiped server say "ready" with nothing
+
+Found by the same check, with the lab's ordinary liars and a stream of 1,500 epochs. An exam began as soon as four lists
+were in, and kept to those four: three liars and one honest peer. Three pages failed, and the stream counted as tried. Every
+test's streams had fitted into fewer than three pages. Later claims now join an exam and clear its failures, nothing counts
+as tried while lists are awaited, and a page that fails for want of answers is repeated with all peers.
+(`TestFailuresDoNotCountUntilAllWhoClaimTheStreamAreAsked`, `TestLiarsThatAnswerFirstCannotSpoilALongRefill`)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -148,6 +149,31 @@ func TestLiarsCannotSpoilRepair(t *testing.T) {
 			s.waitReady(t, everyone&^accomplices)
 		})
 	}
+}
+
+// The liars answer at once and the honest holders late, so the exam begins with the liars
+// and one other. The stream has more pages than a server tries before it gives up (R24).
+func TestLiarsThatAnswerFirstCannotSpoilALongRefill(t *testing.T) {
+	t.Parallel()
+	s := ownSite(t, accomplices)
+	h := s.host("long")
+	s.stop(laggards)
+	h.to = accomplices | holders
+	for range 4 * catchup.PageEpochs {
+		h.begin()
+		h.batch(1, chain.Turn)
+	}
+	h.save(t)
+	for i := range accomplices.All() {
+		s.tellPeers(servers(i), anyHost, s.named(t, "edit", i))
+	}
+	late := slices.Collect(holders.All())[1:]
+	s.tellPeers(servers(late...), anyHost, &hostile.Story{Honest: true, Delay: 300 * time.Millisecond})
+
+	wiped := slices.Collect(laggards.All())[0]
+	s.start(t, servers(wiped))
+	s.waitReady(t, servers(wiped))
+	s.holdsExactly(t, wiped, h)
 }
 
 // A batch that only liars hold, or whose shares are not one codeword, is signed

@@ -131,7 +131,7 @@ func TestAnExamDoesNotGoThroughWhatIsHeld(t *testing.T) {
 		claims[peer] = &Claim{Stretches: theirs, Doubts: Doubts(own, theirs, knowsNothing)}
 	}
 
-	exam := newExam(chain.Stream{}, claims, 0)
+	exam := newExam(chain.Stream{}, claims)
 	pages := 0
 	for page, more := exam.NextPage(own); more; page, more = exam.NextPage(own) {
 		pages++
@@ -160,7 +160,7 @@ func TestAnExamFindsAForkWithoutGoingThroughWhatIsBeforeIt(t *testing.T) {
 	for peer := range 4 {
 		claims[peer] = &Claim{Stretches: theirs, Doubts: Doubts(own, theirs, knowsNothing)}
 	}
-	exam := newExam(chain.Stream{}, claims, 0)
+	exam := newExam(chain.Stream{}, claims)
 	pages := 0
 	for page, more := exam.NextPage(own); more; page, more = exam.NextPage(own) {
 		pages++
@@ -182,7 +182,7 @@ func TestAnExamSkipsEpochsThatDoNotExist(t *testing.T) {
 	for peer := range 4 {
 		claims[peer] = &Claim{Stretches: vague, Doubts: Doubts(nil, vague, knowsNothing)}
 	}
-	exam := newExam(chain.Stream{}, claims, 0)
+	exam := newExam(chain.Stream{}, claims)
 	for pages := 0; ; pages++ {
 		page, more := exam.NextPage(nil)
 		if !more {

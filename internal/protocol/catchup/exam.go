@@ -21,14 +21,13 @@ type Claim struct {
 // those of the true host, whose keys are erased (P4). So all that was saved before the
 // theft has been tried by the time that the server gives up on the stream.
 //
-// An exam works on the claims as they were when it began. A stream that is being
-// written to always has newer ones, and an exam that chased those would never end.
+// An exam works on one claim of each peer, the first that it is given. A stream that
+// is being written to always has newer ones, and an exam that chased those would never end.
 type Exam struct {
 	Stream chain.Stream
 
-	claims  [disperse.Servers]*Claim
-	unheard int                      // peers whose lists were not known when it began
-	doubts  [disperse.Servers]Ranges // what is left of each claim's
+	claims [disperse.Servers]*Claim
+	doubts [disperse.Servers]Ranges // what is left of each claim's
 
 	examined Ranges
 	failed   Ranges
@@ -36,16 +35,27 @@ type Exam struct {
 	// answer. The others were served by all their holders, and did not pass the checks.
 	failedForNow bool
 	pageWidth    uint32
+	// pageFailures counts the tries at the present page that have failed for now.
+	pageFailures int
 }
 
-func newExam(stream chain.Stream, claims [disperse.Servers]*Claim, unheard int) *Exam {
-	e := &Exam{Stream: stream, claims: claims, unheard: unheard, pageWidth: PageEpochs}
+func newExam(stream chain.Stream, claims [disperse.Servers]*Claim) *Exam {
+	e := &Exam{Stream: stream, claims: claims, pageWidth: PageEpochs}
 	for peer, claim := range claims {
 		if claim != nil {
 			e.doubts[peer] = claim.Doubts
 		}
 	}
 	return e
+}
+
+// join adds the claim of a peer that had none when the exam began. What has failed
+// without that peer is looked at again: the first to be heard may have been the liars.
+func (e *Exam) join(peer int, claim *Claim) {
+	e.claims[peer] = claim
+	e.doubts[peer] = claim.Doubts
+	e.examined, e.failed = nil, nil
+	e.failedForNow, e.pageFailures = false, 0
 }
 
 // Compare clears the doubts that what this server now holds, or may no longer keep,
@@ -149,11 +159,22 @@ func (e *Exam) ClearAbsent(peer int, absent Ranges) {
 // epochs has failed: four peers still put it in doubt. allAnswered says whether
 // every peer that was asked gave its whole answer, and wasEmpty that fewer than four
 // had anything in the page.
+//
+// A page that fails for want of answers is tried again before the exam moves on, since
+// the peers that were not waited for may be its honest holders. Once one page has had
+// all its tries, the stream is set aside, and the others get one each.
 func (e *Exam) EndPage(page chain.Range, allAnswered, wasEmpty bool) (failed bool) {
-	e.examined = e.examined.With(page)
-
 	remaining := AtLeast(disperse.Needed, e.doubts[:]...).Within(Ranges{page})
 	failed = len(remaining) > 0
+	if failed && !allAnswered && !e.failedForNow {
+		e.pageFailures++
+		if e.pageFailures < maxFailedTurns {
+			return true
+		}
+	}
+	e.pageFailures = 0
+	e.examined = e.examined.With(page)
+
 	if failed {
 		e.failed = e.failed.With(remaining...)
 		e.failedForNow = e.failedForNow || !allAnswered

@@ -73,6 +73,8 @@ type hole struct {
 	running bool
 	dueAt   time.Duration
 
+	// asked is the peers whose claims have been in any of its exams.
+	asked disperse.Set
 	// isRecheck says that it has only the epochs of a false alarm.
 	isRecheck bool
 	// hasFetched says that some turn has stored something.
@@ -102,6 +104,13 @@ func (h *hole) isSetAside() bool {
 // to keep its stream from being set aside, so exams that fail are counted too.
 func (h *hole) hasBeenTried() bool {
 	return h.isSetAside() || h.failedExams >= maxFailedTurns
+}
+
+// startAfresh forgets a hole's failures, because a peer claims it that has not been asked
+// yet. That happens once for each peer, so liars cannot use it to keep a hole fresh.
+func (h *hole) startAfresh(now time.Duration) {
+	h.failedTurns, h.fruitlessTurns, h.failedExams = 0, 0, 0
+	h.dueAt = now
 }
 
 // NewTracker returns the tracker of server number self, which has just started.
@@ -263,8 +272,12 @@ func (t *Tracker) setPeer(peer int, state peerState, now time.Duration) {
 	}
 	var found []chain.Stream
 	for stream := range state.claims {
-		if t.holes[stream] == nil && t.fourDoubt(stream) {
+		h := t.holes[stream]
+		if h == nil && t.fourDoubt(stream) {
 			found = append(found, stream)
+		}
+		if h != nil && !h.running && !h.asked.Has(peer) {
+			h.startAfresh(now)
 		}
 	}
 	slices.SortFunc(found, chain.Stream.Compare)
@@ -374,14 +387,31 @@ func (t *Tracker) nextTurns() []*Turn {
 
 func (t *Tracker) beginTurn(h *hole) *Turn {
 	if h.exam == nil {
-		h.exam = newExam(h.stream, t.claimsOf(h.stream), t.unheard())
+		h.exam = newExam(h.stream, t.claimsOf(h.stream))
 	}
+	t.joinLateClaims(h)
 	h.running = true
 	t.running++
 	if h.isSetAside() {
 		t.runningSetAside++
 	}
-	return &Turn{Exam: h.exam, Failures: h.failedTurns, round: t.round, hole: h, setAside: h.isSetAside()}
+	return &Turn{Exam: h.exam, Failures: h.failedTurns + h.failedExams, round: t.round, hole: h, setAside: h.isSetAside()}
+}
+
+// joinLateClaims gives a hole's exam the claims of the peers that it does not know of yet.
+// It reports whether there were any, and whether one of those peers had never been asked.
+func (t *Tracker) joinLateClaims(h *hole) (joined, hasNewPeer bool) {
+	for peer, claim := range t.claimsOf(h.stream) {
+		if claim != nil && h.exam.claims[peer] == nil {
+			h.exam.join(peer, claim)
+			joined = true
+			hasNewPeer = hasNewPeer || !h.asked.Has(peer)
+		}
+		if h.exam.claims[peer] != nil {
+			h.asked = h.asked.With(peer)
+		}
+	}
+	return joined, hasNewPeer
 }
 
 func (t *Tracker) endTurn(end TurnEnded, now time.Duration) {
@@ -412,17 +442,23 @@ func (t *Tracker) endTurn(end TurnEnded, now time.Duration) {
 	default:
 		h.fruitlessTurns++
 	}
-	if end.Over && len(exam.failed) > 0 {
+	// No failure counts until every peer that claims the stream has been asked.
+	joined, hasNewPeer := t.joinLateClaims(h)
+	if hasNewPeer {
+		h.startAfresh(now)
+	}
+	isOver := end.Over && !joined
+	if isOver && len(exam.failed) > 0 {
 		h.failedExams++
 	}
-	if h.hasBeenTried() {
+	if h.hasBeenTried() && !t.awaitsLists(now) {
 		t.tried[h.stream] = true
 	}
 
-	if !end.Over {
+	if !isOver {
 		h.failedEpochs = max(h.failedEpochs, exam.failed.Count())
 		h.failedForNow = h.failedForNow || exam.failedForNow
-		if h.isSetAside() {
+		if h.isSetAside() || h.failedTurns > 0 {
 			t.rest(h, now+firstRest)
 		} else {
 			t.enqueue(h)
@@ -447,15 +483,12 @@ func (t *Tracker) endTurn(end TurnEnded, now time.Duration) {
 		t.falseAlarms[h.stream] = falseAlarm{epochs: epochs, recheckAt: now + longestRest}
 	}
 
-	// Lists may have been read during the exam. They can show a new hole. And the exam
-	// has not cleared the doubts of peers that were first heard since it began.
-	_, inFrontier := t.frontier[h.stream]
-	hasHeardMore := t.unheard() < exam.unheard
-	hasNewHole := t.fourDoubt(h.stream) && !t.isFalseAlarm(h.stream)
-	if hasNewHole || inFrontier && hasHeardMore {
+	// Lists that were read during the exam can show a new hole.
+	if t.fourDoubt(h.stream) && !t.isFalseAlarm(h.stream) {
 		t.addHole(h.stream)
 	}
-	if inFrontier && !hasHeardMore && !t.awaitsLists(now) {
+	_, inFrontier := t.frontier[h.stream]
+	if inFrontier && !t.awaitsLists(now) {
 		t.tried[h.stream] = true // only the peers that are away can have what is left
 	}
 }
@@ -469,14 +502,15 @@ func (t *Tracker) awaitsLists(now time.Duration) bool {
 	return t.unheard() > 0 && now-t.heardAt < lateLists
 }
 
-// stopAwaitingHolders counts the streams of the frontier that are no holes as tried.
-// Fewer than four peers put them in doubt, so nothing can be fetched until another is heard.
+// stopAwaitingHolders counts a stream of the frontier as tried if fewer than four peers
+// put it in doubt, or if all that do have failed. Only another peer can change that.
 func (t *Tracker) stopAwaitingHolders(now time.Duration) {
 	if t.awaitsLists(now) {
 		return
 	}
 	for stream := range t.frontier {
-		if t.holes[stream] == nil {
+		h := t.holes[stream]
+		if h == nil || !h.running && h.hasBeenTried() {
 			t.tried[stream] = true
 		}
 	}
@@ -507,10 +541,10 @@ func (t *Tracker) takeFindings(exam *Exam) {
 		}
 	}
 
-	// A stream that is being written to may never be without some newer doubt. But
-	// the lists that the exam began with were read in this round too, so they suffice.
+	// A stream that is being written to may never be without some newer doubt. But the
+	// exam has a claim of every peer that has one, read in this round, and those suffice.
 	h, inFrontier := t.frontier[exam.Stream]
-	if inFrontier && t.hasWitnesses() && isSettled(exam.doubts[:], exam.unheard, h) {
+	if inFrontier && t.hasWitnesses() && isSettled(exam.doubts[:], t.unheard(), h) {
 		delete(t.frontier, exam.Stream)
 	}
 }

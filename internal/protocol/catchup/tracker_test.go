@@ -60,7 +60,8 @@ func (b *bench) endTurn(filled, allAnswered bool) {
 		}
 	}
 	failed := turn.Exam.EndPage(page, allAnswered, false)
-	b.step(TurnEnded{Turn: turn, Fetched: filled, Failed: failed, Over: true})
+	_, more := turn.Exam.NextPage(nil)
+	b.step(TurnEnded{Turn: turn, Fetched: filled, Failed: failed, Over: !more})
 }
 
 func (b *bench) expect(state, stateForWeb chain.State, unrepaired uint64) {
@@ -189,6 +190,27 @@ func TestAHoleThatKeepsFailingIsSetAsideAndTriedAgain(t *testing.T) {
 			b.endTurn(true, true)
 		}
 		b.expect(chain.Ready, chain.Ready, 0)
+	}
+}
+
+// Three liars and one honest peer are heard first, and the exam begins with those.
+func TestFailuresDoNotCountUntilAllWhoClaimTheStreamAreAsked(t *testing.T) {
+	for failures := range 2 * maxFailedTurns {
+		b := newBench(t)
+		b.list(peers(0, 3), web)
+		for range failures {
+			b.endTurn(false, true)
+			b.wait(longestRest)
+		}
+		b.list(peers(4, 8), web)
+		b.wait(0)
+		b.expect(chain.CatchingUp, chain.CatchingUp, 0)
+		b.endTurn(false, true)
+		b.wait(0)
+		b.expect(chain.CatchingUp, chain.CatchingUp, 0)
+		if asked := b.turns[0].Exam.Doubters(chain.Only(5)); asked != peers(0, 8) {
+			t.Fatalf("after %d failures the next turn asks only %09b", failures, asked)
+		}
 	}
 }
 
