@@ -78,11 +78,11 @@ def note(kind, body):
 
 
 class Forger:
-    def __init__(self, seed):
+    def __init__(self, seed, restraint=1):
         self.rng = random.Random(seed)
         self.orders = random.Random(f"orders {seed}")  # for what the authority did, and the version that a checkpoint names
         self.retired = False  # the open epoch names version 1, and a retired key signs for it
-        self.malice = self.rng.choice([0.2, 0.5, 1, 1, 2])
+        self.malice = self.rng.choice([0.2, 0.5, 1, 1, 2]) / restraint
         self.records, self.last_saved, self.heads, self.times = [], [], {}, [START]
 
     def odd(self, chance):
@@ -271,3 +271,5 @@ if __name__ == "__main__":
         (folder / f"{seed}.evidence").write_bytes(Forger(seed).bundle())
         if seed % 8 == 0:
             (folder / f"{seed}-one-life.evidence").write_bytes(Forger(seed).bundle(only_life=1 + seed // 8 % 2))
+        if seed % 3 == 0:  # few of the others are intact, which is the verdict that matters most
+            (folder / f"{seed}-mild.evidence").write_bytes(Forger(seed, restraint=10).bundle())
