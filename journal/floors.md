@@ -49,6 +49,7 @@ can. So such an epoch now needs its own, or a saved successor, and the rebuild r
 The ordinary thief meets an outage too seldom, so there is a fault `dormant-thief`, and the planted bug `floor-without-peers`.
 At first that bug was not caught in the two minutes that we gave it, on a very busy machine. We reasoned that the cure hides it: a server
 with the thief's epoch shows that to the host, which stops before it has saved anything. Up to three of those servers are now down while
-the host comes back. The fault is in 17 of the first 300 schedules, and the bug is caught in the 96th.
+the host comes back. The fault is in 17 of the first 300 schedules, and the bug is caught in the 96th. Without it, the schedules 1 to
+1,500 all pass: 213 of them have an outage, and 73 this fault.
 
 One old failure with a thief and an expiry had a second cause, a failed sync of the floors' folder. It is in [bugs.md](bugs.md).
