@@ -6,15 +6,16 @@
 // stretches of its own files. Nothing is written down about earlier comparisons, so
 // there is no note of progress that could outlive the data that it describes.
 //
-// The work has three steps, and the package has a file for each.
+// The work has three steps.
 //
 //  1. compare.go finds the epochs of which one peer may hold something that this
 //     server lacks. We call these epochs that peer's doubts.
 //  2. exam.go goes through the epochs of one stream that at least four peers put in
 //     doubt. It takes four shares to rebuild one, so there is nothing to be had from
 //     fewer. It also means that three lying servers cannot cause any work alone.
-//  3. tracker.go keeps the peers' latest doubts, hands out the turns of the exams,
-//     and view.go concludes from them what state the server is in.
+//  3. tracker.go keeps the peers' latest doubts, and holes.go hands out the turns of
+//     the exams. frontier.go says which streams may lack something that was saved,
+//     and view.go concludes from all this what state the server is in.
 //
 // Package repair does the asking and fetching that this package calls for.
 package catchup

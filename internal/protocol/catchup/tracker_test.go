@@ -274,6 +274,11 @@ func TestAThiefCannotMakeItUnreadyAgainWhileThreePeersAreAway(t *testing.T) {
 	b.list(peers(0, 0), web)
 	b.expect(chain.CatchingUp, chain.CatchingUp, 0)
 	b.wait(lateLists)
+	b.expect(chain.CatchingUp, chain.CatchingUp, 0) // their lists may still be on the way
+	for peer := range peers(6, 8).All() {
+		b.step(PeerFailed{Round: b.Round(), Peer: peer})
+	}
+	b.wait(0)
 	b.expect(chain.Ready, chain.CatchingUp, 1)
 	b.list(peers(1, 3), web)
 	b.expect(chain.Ready, chain.CatchingUp, 1)

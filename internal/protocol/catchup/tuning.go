@@ -36,6 +36,7 @@ const (
 	maxFalseAlarmRanges = 512
 
 	// lateLists is how long the lists of the last three peers are waited for, once
-	// six have been read.
+	// six have been read. A peer that answers, and is only slow with its list, gets slowLists.
 	lateLists = 5 * time.Second
+	slowLists = 30 * time.Second
 )
