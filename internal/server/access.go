@@ -11,189 +11,222 @@ import (
 	"github.com/shardwitness/shardwitness/internal/gate"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/commit"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// A caller is one TLS key, with all its connections.
-type caller struct {
-	account  *budget.Account
-	visits   map[*visit]bool // guarded by callers.mu
-	refuting gate.Lock
-}
+// This file says who a caller is, and keeps the list of those who are connected.
 
-// A visit is one admitted connection.
-type visit struct {
-	*caller
-	tab        *tab
-	conn       *wire.Conn
+// A caller is a TLS key with the credential that it has shown. A peer has neither an
+// enrollment nor a grant: its key is in the cluster file.
+type caller struct {
 	key        trust.Key
 	name       string
 	enrollment *trust.Enrollment // of a host
-	grant      *trust.Grant      // of an investigator; a peer has neither
-
-	told   atomic.Uint32          // the newest cluster file that it was sent, or has sent
-	outbox atomic.Pointer[outbox] // once it has begun to make offers
+	grant      *trust.Grant      // of an investigator
 }
 
-func (v *visit) isPeer() bool { return v.enrollment == nil && v.grant == nil }
+func (c *caller) isHost() bool         { return c.enrollment != nil }
+func (c *caller) isInvestigator() bool { return c.grant != nil }
+func (c *caller) isPeer() bool         { return !c.isHost() && !c.isInvestigator() }
 
-func (v *visit) class() budget.Class {
+func (c *caller) class() budget.Class {
 	switch {
-	case v.enrollment != nil:
+	case c.isHost():
 		return budget.Host
-	case v.grant != nil:
+	case c.isInvestigator():
 		return budget.Investigator
 	}
 	return budget.Peer
 }
 
-// maySee reports whether v may see a host's ciphertext, headers and checkpoints.
-func (v *visit) maySee(host string) bool {
-	return v.isPeer() || v.grant != nil && v.grant.Covers(host)
+// maySee reports whether the caller may see a host's ciphertext, headers and checkpoints.
+// A host may see none, not even its own, since its key may be in a thief's hands.
+func (c *caller) maySee(host string) bool {
+	if c.isInvestigator() {
+		return c.grant.Covers(host)
+	}
+	return c.isPeer()
 }
 
-// inForce checks what can change during a visit.
-func (v *visit) inForce(cluster *trust.Cluster, now time.Time) (err error) {
+// checkInForce checks what can change while a caller is connected.
+func (c *caller) checkInForce(cluster *trust.Cluster, now time.Time) error {
+	var err error
 	switch {
-	case v.enrollment != nil:
-		err = v.enrollment.InForce(cluster, now)
-	case v.grant != nil:
-		err = v.grant.InForce(cluster, now)
-	case cluster.IndexOf(v.key) < 0:
+	case c.isHost():
+		err = c.enrollment.InForce(cluster, now)
+	case c.isInvestigator():
+		err = c.grant.InForce(cluster, now)
+	case cluster.IndexOf(c.key) < 0:
 		err = fmt.Errorf("version %d of the cluster file has no server with this key", cluster.Version)
 	}
 	if err != nil {
-		return refuse(wire.CodeDenied, "%v", err)
+		return refusef(wire.CodeDenied, "%v", err)
 	}
 	return nil
 }
 
-func (v *visit) receive() (wire.Frame, error) {
-	if !v.conn.Buffered() {
-		v.conn.SetReadDeadline(time.Now().Add(idleTimeout))
+// identify checks the credential that someone shows for a key.
+func (s *Server) identify(shown *wire.Caller) (caller, error) {
+	cluster := s.Cluster()
+	if shown.Cluster != cluster.ID() {
+		return caller{}, refusef(wire.CodeDenied, "this server belongs to another cluster: check the cluster file")
 	}
-	f, err := v.conn.Receive()
-	v.tab.Progress()
-	return f, err
+
+	c := caller{key: shown.Key, name: "peer"}
+	credential := codec.NewReader(shown.Credential)
+	madeFor := shown.Key
+	var err error
+	switch shown.Role {
+	case wire.RoleEmitter:
+		c.enrollment = new(trust.Enrollment)
+		c.enrollment.Read(credential)
+		c.name = c.enrollment.Host
+		madeFor = c.enrollment.Link
+		err = c.enrollment.Verify(cluster)
+	case wire.RoleInvestigator:
+		c.grant = new(trust.Grant)
+		c.grant.Read(credential)
+		c.name = c.grant.Holder
+		madeFor = c.grant.Link
+		err = c.grant.Verify(cluster)
+	}
+	err = errors.Join(credential.Done(), err)
+	if err != nil {
+		return caller{}, refusef(wire.CodeDenied, "%v", err)
+	}
+	if madeFor != shown.Key {
+		return caller{}, refusef(wire.CodeDenied, "the credential of %s was made for another key", c.name)
+	}
+	if err := c.checkInForce(cluster, s.config.Now()); err != nil {
+		return caller{}, err
+	}
+	return c, nil
 }
 
-func (v *visit) send(m wire.Message) error {
-	v.conn.SetWriteDeadline(time.Now().Add(stalledWriteTimeout))
-	return v.conn.Send(m)
+// An admittedConn is a connection whose caller has been let in.
+type admittedConn struct {
+	caller
+	conn    *wire.Conn
+	meter   *connMeter
+	account *budget.Account // of its key
+	// rivalSearch is shared by all connections of its key, which search for rivals in turn.
+	rivalSearch *gate.Lock
+
+	// Whoever adopts a new cluster file uses these too.
+	knownVersion atomic.Uint32                 // of the newest file that it was sent, or has sent
+	outbox       atomic.Pointer[commit.Outbox] // once it has begun to make offers
+}
+
+func (c *admittedConn) receive() (wire.Frame, error) {
+	if !c.conn.Buffered() {
+		c.conn.SetReadDeadline(time.Now().Add(idleTimeout))
+	}
+	frame, err := c.conn.Receive()
+	c.meter.Progress()
+	return frame, err
+}
+
+func (c *admittedConn) send(m wire.Message) error {
+	c.extendWriteDeadline()
+	return c.conn.Send(m)
+}
+
+func (c *admittedConn) extendWriteDeadline() {
+	c.conn.SetWriteDeadline(time.Now().Add(stalledWriteTimeout))
 }
 
 // admit lets a caller in, if its credential is good and there is room. TLS has shown
 // that it holds the key.
-func (s *Server) admit(tab *tab, conn *wire.Conn, who *wire.Caller) (*visit, error) {
-	v, err := s.identify(who)
+func (s *Server) admit(meter *connMeter, conn *wire.Conn, shown *wire.Caller) (*admittedConn, error) {
+	who, err := s.identify(shown)
 	if err != nil {
 		return nil, err
 	}
-	v.tab, v.conn = tab, conn
-	account, err := tab.Admit(v.class(), v.key)
+	account, err := meter.Admit(who.class(), who.key)
 	if err != nil {
-		return nil, refuse(wire.CodeLater, "%v", err)
+		return nil, refusef(wire.CodeLater, "%v", err)
 	}
-	return v, s.callers.enter(v, account)
+	admitted := &admittedConn{caller: who, conn: conn, meter: meter, account: account}
+	return admitted, s.connections.add(admitted)
 }
 
-// identify checks a caller's credential, and returns a visit that has no connection yet.
-func (s *Server) identify(who *wire.Caller) (*visit, error) {
-	cluster, v := s.Cluster(), &visit{key: who.Key, name: "peer"}
-	if who.Cluster != cluster.ID() {
-		return nil, refuse(wire.CodeDenied, "this server belongs to another cluster: check the cluster file")
-	}
-	r, holder := codec.NewReader(who.Credential), who.Key
-	var err error
-	switch who.Role {
-	case wire.RoleEmitter:
-		v.enrollment = new(trust.Enrollment)
-		v.enrollment.Read(r)
-		v.name, holder, err = v.enrollment.Host, v.enrollment.Link, v.enrollment.Verify(cluster)
-	case wire.RoleInvestigator:
-		v.grant = new(trust.Grant)
-		v.grant.Read(r)
-		v.name, holder, err = v.grant.Holder, v.grant.Link, v.grant.Verify(cluster)
-	}
-	if err = errors.Join(r.Done(), err); err != nil {
-		return nil, refuse(wire.CodeDenied, "%v", err)
-	}
-	if holder != who.Key {
-		return nil, refuse(wire.CodeDenied, "the credential of %s was made for another key", v.name)
-	}
-	if err := v.inForce(cluster, s.config.Now()); err != nil {
-		return nil, err
-	}
-	return v, nil
-}
-
-// review applies a new cluster file to those who are connected. It tells emitters
-// of new keys, and hangs up on whoever is revoked.
+// applyToConnections applies a new cluster file to those who are connected. It tells
+// emitters of new keys, and hangs up on whoever is revoked.
 //
 // A revoked host loses its connections even if they carry other hosts' offers.
 // Those hosts lose nothing: an honest emitter connects again under the key of one
 // that is still enrolled, and offers again what is unsaved.
-func (s *Server) review(cluster *trust.Cluster) {
+func (s *Server) applyToConnections(cluster *trust.Cluster) {
 	update := &wire.ClusterFile{File: cluster.Marshal()}
-	for _, v := range s.callers.all() {
-		if out := v.outbox.Load(); out != nil {
-			v.told.Store(cluster.Version)
-			out.post(update)
+	for _, c := range s.connections.all() {
+		if outbox := c.outbox.Load(); outbox != nil {
+			c.knownVersion.Store(cluster.Version)
+			outbox.Send(update)
 		}
-		if v.inForce(cluster, s.config.Now()) != nil {
-			v.conn.Close()
+		if err := c.checkInForce(cluster, s.config.Now()); err != nil {
+			c.conn.Close()
 		}
 	}
 }
 
-type callers struct {
+// A connectionList has all admitted connections, by their keys.
+type connectionList struct {
 	mu     sync.Mutex
-	byKey  map[trust.Key]*caller
+	byKey  map[trust.Key]*keyConnections
 	closed bool
 	active sync.WaitGroup
 }
 
-func (c *callers) enter(v *visit, account *budget.Account) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.closed {
-		return refuse(wire.CodeLater, "%v", errClosed)
+type keyConnections struct {
+	conns       map[*admittedConn]bool
+	rivalSearch gate.Lock
+}
+
+func (l *connectionList) add(c *admittedConn) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return refusef(wire.CodeLater, "%v", errClosed)
 	}
-	v.caller = c.byKey[v.key]
-	if v.caller == nil {
-		v.caller = &caller{account: account, visits: map[*visit]bool{}}
-		c.byKey[v.key] = v.caller
+	ofKey := l.byKey[c.key]
+	if ofKey == nil {
+		ofKey = &keyConnections{conns: map[*admittedConn]bool{}}
+		l.byKey[c.key] = ofKey
 	}
-	v.visits[v] = true
-	c.active.Add(1)
+	ofKey.conns[c] = true
+	c.rivalSearch = &ofKey.rivalSearch
+	l.active.Add(1)
 	return nil
 }
 
-func (c *callers) leave(v *visit) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	delete(v.visits, v)
-	if len(v.visits) == 0 {
-		delete(c.byKey, v.key)
+func (l *connectionList) remove(c *admittedConn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	ofKey := l.byKey[c.key]
+	delete(ofKey.conns, c)
+	if len(ofKey.conns) == 0 {
+		delete(l.byKey, c.key)
 	}
-	c.active.Done()
+	l.active.Done()
 }
 
-func (c *callers) all() (all []*visit) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, caller := range c.byKey {
-		for v := range caller.visits {
-			all = append(all, v)
+func (l *connectionList) all() []*admittedConn {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var all []*admittedConn
+	for _, ofKey := range l.byKey {
+		for c := range ofKey.conns {
+			all = append(all, c)
 		}
 	}
 	return all
 }
 
-// wait admits no one else, and returns once all have left.
-func (c *callers) wait() {
-	c.mu.Lock()
-	c.closed = true
-	c.mu.Unlock()
-	c.active.Wait()
+// closeAndWait admits no one else, and returns once all have left.
+func (l *connectionList) closeAndWait() {
+	l.mu.Lock()
+	l.closed = true
+	l.mu.Unlock()
+	l.active.Wait()
 }

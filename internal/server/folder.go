@@ -127,7 +127,7 @@ func (s *Server) adopt(cluster *trust.Cluster) {
 	if cluster.IndexOf(trust.PublicKey(s.key)) != s.index {
 		s.fail(fmt.Errorf("version %d of the cluster file retires this server's keys: start it again with the new ones", cluster.Version))
 	}
-	s.review(cluster)
+	s.applyToConnections(cluster)
 }
 
 type fileWatch struct {

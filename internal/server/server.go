@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -24,6 +23,8 @@ import (
 	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/commit"
+	"github.com/shardwitness/shardwitness/internal/server/ledger"
 	"github.com/shardwitness/shardwitness/internal/server/repair"
 	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -46,51 +47,8 @@ type Config struct {
 	Machine machine.Machine
 }
 
-// A Server is one of the ten.
-type Server struct {
-	stopwatch
-	config      Config
-	fs          durable.FS
-	log         *slog.Logger
-	index       int
-	key         ed25519.PrivateKey
-	credentials *wire.Credentials
-	cluster     atomic.Pointer[trust.Cluster]
-	news        *newsWatch
-
-	lock      io.Closer
-	folder    folderCheck
-	store     *store.Store
-	ledger    *ledger
-	closings  closingTable
-	committer *committer
-	repairer  *repair.Repairer
-	callers   callers
-	counters  counters
-	adopting  gate.Lock
-
-	budget     *budget.Budget
-	split      budget.Split
-	passes     [disperse.Servers]atomic.Pointer[wire.Pass] // the good one of each peer, once it was shown
-	complained atomic.Int64
-
-	pacer              *budget.Pacer
-	comparing, filling budget.Turn         // repair's turns with the pacer
-	repairing          *semaphore.Weighted // room for repair in a commit
-
-	ctx     context.Context // ends at Close, or with the error that the server died of
-	stop    context.CancelCauseFunc
-	running sync.WaitGroup
-	closing sync.Once
-}
-
-var errClosed = errors.New("the server is shutting down")
-
-// Open takes over the data folder and starts to catch up.
-func Open(c Config) (*Server, error) {
-	if err := c.Identity.Expect(identity.Server); err != nil {
-		return nil, err
-	}
+// withDefaults fills in what a Config has left out, apart from the store's limits.
+func (c Config) withDefaults() Config {
 	if c.Now == nil {
 		c.Now = time.Now
 	}
@@ -104,51 +62,142 @@ func Open(c Config) (*Server, error) {
 	c.Limits.OpenFiles = cmp.Or(c.Limits.OpenFiles, defaultOpenFiles)
 	c.Limits.Memory = cmp.Or(c.Limits.Memory, defaultMemory)
 	c.Limits.Cores = cmp.Or(c.Limits.Cores, runtime.GOMAXPROCS(0))
-	split := budget.Divide(c.Limits)
-	c.Store.LogSize = cmp.Or(c.Store.LogSize, split.Log)
-	c.Store.Backlog = cmp.Or(c.Store.Backlog, split.Backlog)
-	c.Store.FanIn = cmp.Or(c.Store.FanIn, split.FanIn)
-	c.Store.CatalogueCache = cmp.Or(c.Store.CatalogueCache, split.Cache)
-	s := &Server{stopwatch: startStopwatch(), config: c, split: split, fs: c.Store.FS, log: c.Logger}
+	return c
+}
+
+// A Server is one of the ten.
+type Server struct {
+	config  Config
+	split   budget.Split // of config.Limits
+	fs      durable.FS
+	log     *slog.Logger
+	started time.Time
+
+	// Who it is.
+	index       int
+	key         ed25519.PrivateKey
+	credentials *wire.Credentials
+
+	// What it knows of the cluster.
+	cluster  atomic.Pointer[trust.Cluster]
+	adopting gate.Lock // held while the cluster file changes, and while its copy is written
+	news     *newsWatch
+	closings closingTable
+
+	// What it holds.
+	lock      io.Closer // of the data folder
+	folder    folderCheck
+	store     *store.Store
+	ledger    *ledger.Ledger
+	committer *commit.Committer
+	repairer  *repair.Repairer
+
+	// Whom it serves.
+	connections connectionList
+	budget      *budget.Budget
+	pacer       *budget.Pacer
+	peerPasses  [disperse.Servers]atomic.Pointer[wire.Pass] // the good one of each, once it was shown
+
+	counters      counters
+	lastComplaint atomic.Int64 // a second of uptime, counted from 1
+
+	ctx     context.Context // ends at Close, or with the error that the server died of
+	stop    context.CancelCauseFunc
+	running sync.WaitGroup
+	closing sync.Once
+}
+
+// errClosed is why a server stops when nothing has gone wrong.
+var errClosed = commit.ErrStopped
+
+// Open takes over the data folder and starts to catch up.
+func Open(c Config) (*Server, error) {
+	if err := c.Identity.Expect(identity.Server); err != nil {
+		return nil, err
+	}
+	c = c.withDefaults()
+	s := &Server{
+		config:  c,
+		split:   budget.Divide(c.Limits),
+		fs:      c.Store.FS,
+		log:     c.Logger,
+		started: time.Now(),
+	}
 	s.counters.commits = newCommitHistogram()
+	s.connections.byKey = map[trust.Key]*keyConnections{}
 	s.budget = budget.New(c.Limits, s.uptime)
-	s.pacer, s.repairing = s.budget.Pacer(), semaphore.NewWeighted(maxQueuedRepair)
-	s.callers.byKey = map[trust.Key]*caller{}
+	s.pacer = s.budget.Pacer()
+
 	if err := s.claimFolder(); err != nil {
 		return nil, explainFullDisk(err, c.Data)
 	}
-	c.Store.Policy = s.Cluster()
-	c.Store.HighestFloor = s.highestFloor
-	var err error
-	if s.store, err = store.Open(filepath.Join(c.Data, "store"), c.Store); err != nil {
+	if err := s.openStore(); err != nil {
 		s.lock.Close()
 		return nil, explainFullDisk(err, c.Data)
 	}
-	s.credentials = wire.AsServer(s.key)
-	s.ctx, s.stop = context.WithCancelCause(context.Background())
-	s.committer = newCommitter(s, s.stopwatch, c.Machine)
-	s.ledger = newLedger(s.store, s.committer, s.now)
-	s.repairer = repair.New(repair.Config{
-		Index:  s.index,
-		Client: wire.NewClientOn(c.Machine, s.Cluster(), s.credentials),
-		Holder: holder{s},
-		Logger: s.log,
-		Scale:  split.Repair,
-	})
-	s.news = newNewsWatch(s.askPeersForNews)
-	s.running.Go(func() { s.news.run(s.ctx) })
-	s.running.Go(s.committer.run)
-	s.running.Go(func() { s.repairer.Run(s.ctx) })
-	s.running.Go(s.keepHouse)
+	s.start()
 	if c.Metrics != nil {
-		s.register(c.Metrics)
+		s.registerMetrics(c.Metrics)
 	}
 	return s, nil
 }
 
+func (s *Server) openStore() error {
+	options := s.config.Store
+	options.LogSize = cmp.Or(options.LogSize, s.split.Log)
+	options.Backlog = cmp.Or(options.Backlog, s.split.Backlog)
+	options.FanIn = cmp.Or(options.FanIn, s.split.FanIn)
+	options.CatalogueCache = cmp.Or(options.CatalogueCache, s.split.Cache)
+	options.Policy = s.Cluster()
+	options.HighestFloor = s.highestFloor
+
+	var err error
+	s.store, err = store.Open(filepath.Join(s.config.Data, "store"), options)
+	return err
+}
+
+// start makes the parts that stand on the store, and runs those that have a goroutine.
+func (s *Server) start() {
+	s.credentials = wire.AsServer(s.key)
+	s.ctx, s.stop = context.WithCancelCause(context.Background())
+	s.committer = commit.New(commit.Config{
+		Store:         s.store,
+		Budget:        s.budget,
+		MaxQueued:     s.split.Queued,
+		Cluster:       s.Cluster().ID(),
+		Server:        s.index,
+		Key:           s.key,
+		Now:           s.config.Now,
+		Uptime:        s.uptime,
+		ProcessorTime: s.config.Machine.ProcessorTime,
+		Committed:     s.counters.countCommit,
+		Failed:        s.fail,
+	})
+	s.ledger = ledger.New(ledger.Config{
+		Store:     s.store,
+		Committer: s.committer,
+		Pacer:     s.pacer,
+		Uptime:    s.uptime,
+		Logger:    s.log,
+	})
+	s.repairer = repair.New(repair.Config{
+		Index:  s.index,
+		Client: wire.NewClientOn(s.config.Machine, s.Cluster(), s.credentials),
+		Holder: newHolder(s),
+		Logger: s.log,
+		Scale:  s.split.Repair,
+	})
+	s.news = newNewsWatch(s.askPeersForNews)
+
+	s.running.Go(func() { s.news.run(s.ctx) })
+	s.running.Go(func() { s.committer.Run(s.ctx) })
+	s.running.Go(func() { s.repairer.Run(s.ctx) })
+	s.running.Go(s.keepHouse)
+}
+
 // keepHouse does what is due every second.
 func (s *Server) keepHouse() {
-	tick := time.NewTicker(time.Second)
+	tick := time.NewTicker(housekeepingEvery)
 	defer tick.Stop()
 	var watch fileWatch
 	for {
@@ -156,56 +205,10 @@ func (s *Server) keepHouse() {
 		case <-s.ctx.Done():
 			return
 		case <-tick.C:
-			s.ledger.sweep()
-			s.ledger.takeCensus(s.split.Ledger)
+			s.ledger.UnloadIdle()
+			s.ledger.TakeCensus(s.split.Ledger)
 			s.checkFolder()
 			s.reloadCluster(&watch)
-		}
-	}
-}
-
-// handle serves one connection from Welcome on.
-func (s *Server) handle(tab *tab, conn *wire.Conn, who *wire.Caller) {
-	v, err := s.admit(tab, conn, who)
-	if err != nil {
-		s.counters.strangers.Add(1)
-		s.complain("connection refused", "from", conn.RemoteAddr(), "key", who.Key, "error", err)
-		conn.SetWriteDeadline(time.Now().Add(stalledWriteTimeout))
-		conn.Send(asWireError(err))
-		return
-	}
-	defer s.callers.leave(v)
-	cluster := s.Cluster()
-	welcome := &wire.Welcome{State: s.repairer.State(), Version: cluster.Version}
-	if cluster.Version > who.Version {
-		welcome.Cluster = cluster.Marshal()
-	}
-	v.told.Store(cluster.Version)
-	// A caller may claim an old version each time, to be sent the file again.
-	err = v.account.Spend(tab.ctx, budget.Work(len(welcome.Cluster)))
-	if err == nil {
-		err = v.send(welcome)
-	}
-	if err == nil {
-		err = s.converse(v)
-	}
-	s.log.Debug("connection ended", "from", conn.RemoteAddr(), "name", v.name, "error", err)
-}
-
-// converse serves offers or questions. A host may do either, and its first
-// frame says which.
-func (s *Server) converse(v *visit) error {
-	v.conn.Limit = trust.MaxClusterSize
-	for {
-		f, err := v.receive()
-		if err != nil {
-			return err
-		}
-		if v.enrollment != nil && isOffer(f.Kind) {
-			return s.takeOffers(v, f)
-		}
-		if err := s.answer(v, f); err != nil {
-			return err
 		}
 	}
 }
@@ -216,6 +219,7 @@ func (s *Server) fail(err error) {
 	s.stop(err)
 }
 
+// failure returns the error that the server has died of, if any.
 func (s *Server) failure() error {
 	if err := context.Cause(s.ctx); err != errClosed {
 		return err
@@ -228,8 +232,9 @@ func (s *Server) Close() (err error) {
 	s.closing.Do(func() {
 		s.stop(errClosed)
 		s.running.Wait()
-		s.callers.wait()
-		if err = errors.Join(s.store.Close(), s.lock.Close()); err != nil {
+		s.connections.closeAndWait()
+		err = errors.Join(s.store.Close(), s.lock.Close())
+		if err != nil {
 			err = fmt.Errorf("closing %s: %w", s.config.Data, err)
 		}
 	})
@@ -249,23 +254,16 @@ func (s *Server) Cluster() *trust.Cluster { return s.cluster.Load() }
 func (s *Server) Status() wire.Status {
 	status := s.repairer.Status()
 	free, total := s.store.Space()
-	status.ClusterVersion, status.Time = s.Cluster().Version, s.now()
-	status.DiskFree, status.DiskTotal, status.DiskFull = uint64(free), uint64(total), s.store.Full()
+	status.ClusterVersion = s.Cluster().Version
+	status.Time = s.now()
+	status.DiskFree = uint64(free)
+	status.DiskTotal = uint64(total)
+	status.DiskFull = s.store.Full()
 	return status
 }
 
+// now is the wall clock, in microseconds. It dates records and statements, and may jump.
 func (s *Server) now() int64 { return s.config.Now().UnixMicro() }
 
-func refuse(code wire.Code, format string, args ...any) *wire.Error {
-	return &wire.Error{Code: code, Text: fmt.Sprintf(format, args...)}
-}
-
-func asWireError(err error) *wire.Error {
-	if e, ok := errors.AsType[*wire.Error](err); ok {
-		return e
-	}
-	if errors.Is(err, budget.ErrNoMemory) {
-		return refuse(wire.CodeLater, "%v", err)
-	}
-	return refuse(wire.CodeFailed, "%v", err)
-}
+// uptime is the clock for all pacing. It never jumps.
+func (s *Server) uptime() time.Duration { return time.Since(s.started) }

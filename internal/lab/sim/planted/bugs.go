@@ -37,28 +37,28 @@ var inTheEmitter = []Bug{
 
 var inTheIntake = []Bug{
 	{"skipped-peer-check", "a server that may have forgotten a rival does not ask its peers", []Edit{{
-		`if offer.Priority != wire.Backfill && in.needsPeerCheck(o, bid) {`,
-		`if false && in.needsPeerCheck(o, bid) {`}}},
+		`if needsPeerCheck() {`,
+		`if false && needsPeerCheck() {`}}},
 	{"peer-check-ignored", "a server gives a receipt although its peers show a rival", []Edit{{
 		`pending[i].decide(rival)`,
 		`_ = rival; pending[i].decide(nil)`}}},
 	{"receipt-before-sync", "a server signs while its commit is still being written", []Edit{{
-		`if err := c.write(&g.records); err != nil {`,
-		`c.answer(g.tallies, 0, 0); if err := c.write(&g.records); err != nil {`}, {
-		`c.answer(g.tallies, load, c.server.pacer.KeptDelay(now, g.backfill))`,
+		`if err := c.writeAndSync(ctx, &g.records); err != nil {`,
+		`c.signAndAnswer(g.answers, 0, 0); if err := c.writeAndSync(ctx, &g.records); err != nil {`}, {
+		`c.signAndAnswer(g.answers, load, pacer.KeptDelay(now, g.backfillBytes))`,
 		`_ = load`}}},
 	{"second-writer-wins", "a server takes a second checkpoint for one epoch", []Edit{{
-		`} else if rival != nil { return rivalError{rival} }`,
-		`} else if rival != nil && record.Checkpoint == nil { return rivalError{rival} }`}}},
+		`if rival != nil { return Outcome{}, RefuseForRival(rival) }`,
+		`if rival != nil && offer.Record.Checkpoint == nil { return Outcome{}, RefuseForRival(rival) }`}}},
 	{"numbers-reused", "a server takes a checkpoint that reuses an earlier epoch's numbers", []Edit{{
-		`if !conflict.Rivals(conflict.LastOf(e.outline.Epoch, &span), bid.Part()) {`,
+		`if !conflict.Rivals(conflict.LastOf(e.outline.Epoch, &span), *part) {`,
 		`if true {`}}},
 	{"numbers-overrun", "a server takes a batch that runs into a later epoch's numbers", []Edit{{
-		`if span.Indexes.First == 0 && conflict.Rivals(checkpoint, bid.Part()) {`,
-		`if false && conflict.Rivals(checkpoint, bid.Part()) {`}}},
+		`if span.Indexes.First == 0 && conflict.Rivals(checkpoint, *part) {`,
+		`if false && conflict.Rivals(checkpoint, *part) {`}}},
 	{"ticket-not-checked", "a server takes a share with a wrong ticket", []Edit{{
-		`if !ticketed || !share.Within(o.firstSeq) {`,
-		`if !share.Within(o.firstSeq) {`}}},
+		`if !matchesTicket || !share.Within(accepted.firstSeq) {`,
+		`if !share.Within(accepted.firstSeq) {`}}},
 	{"key-share-not-checked", "a server takes a key share that does not match its commitment", []Edit{{
 		`if err != nil || !c.IsKeyShare(server, (*disperse.Secret)(share)) {`,
 		`if err != nil {`}}},
@@ -66,8 +66,8 @@ var inTheIntake = []Bug{
 		`for i := len(keys) - 1; i >= 0; i-- { if share, ticket, err = c.Unwrap(`,
 		`for i := len(keys) - 1; i == len(keys)-1; i-- { if share, ticket, err = c.Unwrap(`}}},
 	{"any-grant-will-do", "a grant for one host opens the key shares of all", []Edit{{
-		`v.grant != nil && v.grant.Covers(host)`,
-		`v.grant != nil`}}},
+		`return c.grant.Covers(host)`,
+		`return true`}}},
 }
 
 var inTheStore = []Bug{
@@ -99,8 +99,8 @@ var inCatchingUp = []Bug{
 		`const Witnesses = disperse.Quorum - 1`,
 		`const Witnesses = disperse.Quorum - 5`}}},
 	{"loss-not-noticed", "a running server goes on believing in a file that it has lost", []Edit{{
-		`func (h holder) Losses() uint64 { return h.store.Losses() }`,
-		`func (h holder) Losses() uint64 { return 0 }`}}},
+		`func (h *holder) Losses() uint64 { return h.server.store.Losses() }`,
+		`func (h *holder) Losses() uint64 { return 0 }`}}},
 	{"repair-drops-a-batch", "repair leaves out every seventh batch", []Edit{{
 		`if !held && e.candidates(share.Index) < chain.MaxCandidates {`,
 		`if !held && share.Index%7 != 0 {`}}},

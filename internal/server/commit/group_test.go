@@ -1,4 +1,4 @@
-package server
+package commit
 
 import (
 	"maps"
@@ -7,14 +7,18 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
-	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
+func stopwatch() func() time.Duration {
+	started := time.Now()
+	return func() time.Duration { return time.Since(started) }
+}
+
 func TestOnlySmallGroupsWaitLongerAndUrgentOnesNotAtAll(t *testing.T) {
-	c, last := newCommitter(nil, startStopwatch(), machine.Real{}), time.Hour
+	c, last := newOpenGroup(maxShards, stopwatch()), time.Hour
 	expect := func(spacing time.Duration) {
 		t.Helper()
 		select {
@@ -23,38 +27,37 @@ func TestOnlySmallGroupsWaitLongerAndUrgentOnesNotAtAll(t *testing.T) {
 			t.Fatal("the committer was not woken")
 		}
 		before := c.uptime()
-		taken, early := c.take(new(group), last)
+		taken, early := c.takeIfDue(new(group), last)
 		if due := last + spacing; taken || before+early > due || c.uptime()+early < due {
 			t.Fatalf("the group is due %v after the last, want %v", before+early-last, spacing)
 		}
 	}
 	c.add(&store.Record{}, nil)
-	expect(smallEvery)
+	expect(smallGroupEvery)
 	c.add(&store.Record{Share: chain.Share{Data: make([]byte, smallGroup)}}, nil)
 	expect(commitEvery)
 
-	c = newCommitter(nil, startStopwatch(), machine.Real{})
-	c.add(nil, &claim{out: &outbox{account: new(budget.Account)}, Offer: wire.Offer{Priority: wire.Urgent}})
+	c = newOpenGroup(maxShards, stopwatch())
+	c.add(nil, &Answer{To: &Outbox{account: new(budget.Account)}, Offer: wire.Offer{Priority: wire.Urgent}})
 	c.add(&store.Record{Share: chain.Share{Data: make([]byte, smallGroup)}}, nil)
-	if taken, early := c.take(new(group), last); !taken {
+	if taken, early := c.takeIfDue(new(group), last); !taken {
 		t.Fatalf("an urgent group has to wait for %v", early)
 	}
 }
 
 // A duplicate on another connection must never be answered before the first copy is durable.
 func TestWhatIsAddedLaterIsNeverInAnEarlierGroup(t *testing.T) {
-	var in intray
-	in.init(maxHoppers)
+	in := newOpenGroup(maxShards, stopwatch())
 	var order sync.Mutex // stands for a stream's lock
 	var last uint64
 	promised := map[uint64]int{}
 	var adders sync.WaitGroup
-	for range 2 * maxHoppers {
-		out := &outbox{account: new(budget.Account), hopper: in.deal()}
+	for range 2 * maxShards {
+		out := &Outbox{account: new(budget.Account), shard: in.nextShard()}
 		adders.Go(func() {
 			for range 2000 {
 				order.Lock()
-				number := in.add(&store.Record{}, &claim{out: out})
+				number := in.add(&store.Record{}, &Answer{To: out})
 				if promised[number]++; number < last {
 					t.Errorf("group %d after group %d", number, last)
 				}
@@ -64,12 +67,12 @@ func TestWhatIsAddedLaterIsNeverInAnEarlierGroup(t *testing.T) {
 		})
 	}
 	got, g := map[uint64]int{}, new(group)
-	for total := 0; total < 2*maxHoppers*2000; {
+	for total := 0; total < 2*maxShards*2000; {
 		g.records = store.Group{}
-		if taken, _ := in.take(g, -time.Hour); taken {
+		if taken, _ := in.takeIfDue(g, -time.Hour); taken {
 			answers := 0
-			for _, tally := range g.tallies {
-				answers += len(tally.ids)
+			for _, list := range g.answers {
+				answers += len(list.receiptIDs)
 			}
 			if answers != g.records.Len() {
 				t.Fatalf("group %d has %d records and %d answers", g.number, g.records.Len(), answers)

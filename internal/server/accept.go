@@ -1,0 +1,214 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/price"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// Serve accepts connections until ctx ends, when it returns nil, or until the
+// server cannot go on. The end of ctx also stops the server, which then only needs closing.
+//
+// It never stops accepting. Callers who waited in the kernel's queue would be served
+// in the order in which they came, so an attacker could keep all others behind it.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	// A caller may be waiting for a commit, which on a full disk only a stop can end.
+	defer context.AfterFunc(ctx, func() { s.stop(errClosed) })()
+	ctx, cancel := context.WithCancel(ctx)
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	context.AfterFunc(ctx, func() { listener.Close() })
+
+	for {
+		raw, err := listener.Accept()
+		if err != nil {
+			if ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
+				return s.failure()
+			}
+			s.complain("cannot accept a connection; is the limit on open files too low?", "error", err)
+			time.Sleep(acceptRetry)
+			continue
+		}
+		meter := s.newConnMeter(ctx, raw)
+		handlers.Go(func() { s.shakeHandsAndHandle(meter, raw) })
+	}
+}
+
+func (s *Server) shakeHandsAndHandle(meter *connMeter, raw net.Conn) {
+	defer meter.close()
+	greet := func(g wire.Greeting) error { return s.greet(meter, g) }
+	conn, who, err := wire.AcceptMetered(raw, s.credentials, meter, greet)
+	if err != nil {
+		s.counters.connectionsRefused.Add(1)
+		s.log.Debug("handshake failed", "from", raw.RemoteAddr(), "error", err)
+		return
+	}
+	s.handle(meter, conn, who)
+}
+
+// Handle serves one connection from Welcome on, and closes it.
+func (s *Server) Handle(ctx context.Context, conn *wire.Conn, who *wire.Caller) {
+	meter := s.newConnMeter(ctx, conn)
+	defer meter.close()
+	defer context.AfterFunc(s.ctx, func() { meter.hangUp(errClosed) })()
+	if err := conn.SetMeter(meter); err != nil {
+		return
+	}
+	s.handle(meter, conn, who)
+}
+
+// handle admits a caller that has finished its handshake, and serves it until it leaves.
+func (s *Server) handle(meter *connMeter, conn *wire.Conn, who *wire.Caller) {
+	admitted, err := s.admit(meter, conn, who)
+	if err != nil {
+		s.counters.connectionsRefused.Add(1)
+		s.complain("connection refused", "from", conn.RemoteAddr(), "key", who.Key, "error", err)
+		conn.SetWriteDeadline(time.Now().Add(stalledWriteTimeout))
+		conn.Send(asWireError(err))
+		return
+	}
+	defer s.connections.remove(admitted)
+	err = s.welcome(admitted, who.Version)
+	if err == nil {
+		err = s.serveFrames(admitted)
+	}
+	s.log.Debug("connection ended", "from", conn.RemoteAddr(), "name", admitted.name, "error", err)
+}
+
+// welcome tells a caller the server's state, and the cluster file if it has an older version.
+func (s *Server) welcome(to *admittedConn, theirVersion uint32) error {
+	cluster := s.Cluster()
+	welcome := &wire.Welcome{State: s.repairer.State(), Version: cluster.Version}
+	if cluster.Version > theirVersion {
+		welcome.Cluster = cluster.Marshal()
+	}
+	to.knownVersion.Store(cluster.Version)
+	// A caller may claim an old version each time, to be sent the file again.
+	if err := to.account.Spend(to.meter.ctx, budget.Work(len(welcome.Cluster))); err != nil {
+		return err
+	}
+	return to.send(welcome)
+}
+
+// serveFrames answers questions. Once a host makes an offer, its connection is for offers only.
+func (s *Server) serveFrames(from *admittedConn) error {
+	from.conn.Limit = trust.MaxClusterSize
+	for {
+		frame, err := from.receive()
+		if err != nil {
+			return err
+		}
+		if from.isHost() && isOffer(frame.Kind) {
+			return s.takeOffers(from, frame)
+		}
+		if err := s.answer(from, frame); err != nil {
+			return err
+		}
+	}
+}
+
+// A connMeter is what one connection is charged on, from the moment that it is accepted.
+// It is the connection's wire.Meter.
+type connMeter struct {
+	*budget.Connection
+	// ctx ends when the connection is evicted, or the server stops.
+	ctx    context.Context
+	hangUp func(reason error)
+}
+
+func (s *Server) newConnMeter(ctx context.Context, conn net.Conn) *connMeter {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(ctx, func() { conn.Close() })
+	hangUp := func(reason error) {
+		stop()
+		cancel(reason)
+		conn.Close() // at once, since the budget has given its file to another
+	}
+	return &connMeter{Connection: s.budget.Arrive(conn.RemoteAddr(), hangUp), ctx: ctx, hangUp: hangUp}
+}
+
+func (m *connMeter) close() {
+	m.hangUp(net.ErrClosed)
+	m.Close()
+}
+
+// PayAhead implements wire.Meter.
+func (m *connMeter) PayAhead(reads, bytes int) error {
+	return m.Spend(m.ctx, budget.Work(reads)*price.SocketRead+budget.Work(bytes))
+}
+
+// greet has a stranger pay for its handshake. One whose pass is bad is only treated
+// as if it had shown none.
+func (s *Server) greet(meter *connMeter, g wire.Greeting) error {
+	var holder budget.Holder
+	if g.Peer != nil {
+		holder = s.holderOfPeerPass(g.Peer)
+	} else if g.IsSealed() {
+		worthChecking, err := meter.PayToShowPass(meter.ctx)
+		if err != nil {
+			return err
+		}
+		if worthChecking {
+			holder = s.holderOfSealedPass(g)
+		}
+	}
+	return meter.Greet(meter.ctx, holder)
+}
+
+// holderOfPeerPass checks a peer's pass without waiting in any line, since no crowd may
+// keep a peer out. The pass is the same each time. Once it is known, forgeries in that
+// peer's name cost a comparison, and not the check of a signature.
+func (s *Server) holderOfPeerPass(pass *wire.Pass) budget.Holder {
+	peer := s.Cluster().IndexOf(pass.Key)
+	if peer < 0 {
+		return budget.Holder{}
+	}
+	known := s.peerPasses[peer].Load()
+	isNewKey := known == nil || known.Key != pass.Key
+	if isNewKey && pass.IsFor(trust.PublicKey(s.key)) {
+		s.peerPasses[peer].Store(pass)
+		known = pass
+	}
+	if known == nil || *known != *pass {
+		return budget.Holder{}
+	}
+	return budget.Holder{Class: budget.Peer, Key: pass.Key}
+}
+
+// holderOfSealedPass opens the pass of a host or an investigator, and checks the credential in it.
+func (s *Server) holderOfSealedPass(g wire.Greeting) budget.Holder {
+	mine := trust.PublicKey(s.key)
+	for _, keys := range s.config.Identity.Keys {
+		if trust.PublicKey(keys.Sign) != mine {
+			continue
+		}
+		who, err := g.Open(mine, keys.Unwrap)
+		if err != nil {
+			break
+		}
+		identified, err := s.identify(who)
+		if err == nil {
+			return budget.Holder{Class: identified.class(), Key: identified.key}
+		}
+	}
+	return budget.Holder{}
+}
+
+// complain logs a warning that outsiders can bring about, but only one a second, or
+// they could fill the operator's disk with them. The metrics count them all.
+func (s *Server) complain(message string, args ...any) {
+	second := int64(s.uptime()/time.Second) + 1
+	previous := s.lastComplaint.Swap(second)
+	if previous != second {
+		s.log.Warn(message, args...)
+	}
+}

@@ -1,0 +1,232 @@
+// Package commit syncs records to the disk in groups, and only then signs their
+// receipts (R8). No other package of a server signs one.
+//
+// Groups are numbered, and become durable strictly in order. So an answer that is added
+// after a record is never sent before that record is durable. That is all that a repeated
+// offer needs to wait for the sync of the first.
+package commit
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/store"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// ErrStopped means that nothing more will be committed.
+var ErrStopped = errors.New("the server is shutting down")
+
+// Config gives a Committer all that it uses.
+type Config struct {
+	Store     *store.Store
+	Budget    *budget.Budget
+	MaxQueued int64 // the bytes that may wait for a commit, from all callers together
+
+	// Receipts are signed with these.
+	Cluster trust.ClusterID
+	Server  int
+	Key     ed25519.PrivateKey
+	Now     func() time.Time
+
+	Uptime        func() time.Duration
+	ProcessorTime func() time.Duration // that the process has used
+
+	// Committed is told of each group, and of how long its oldest offer waited.
+	Committed func(Totals, time.Duration)
+	// Failed is told if the disk fails. Run then returns.
+	Failed func(error)
+}
+
+// A Committer owns all that is on its way to the disk.
+type Committer struct {
+	config Config
+	open   *openGroup
+
+	// Only Run uses these.
+	load   loadMeter
+	leaves []chain.Hash
+	tree   merkle.Tree
+
+	lastDurable atomic.Uint64 // the number of a group; it changes only while mu is held
+	stopped     atomic.Bool
+
+	mu           sync.Mutex
+	progress     sync.Cond // a group was taken or became durable, or Run has returned
+	reservations []reservation
+}
+
+// A reservation is room that the budget has given to a large offer, until a group is durable.
+type reservation struct {
+	group uint64
+	bulk  int64
+}
+
+// New returns a Committer that has yet to be run.
+func New(config Config) *Committer {
+	cores := runtime.GOMAXPROCS(0)
+	c := &Committer{
+		config: config,
+		open:   newOpenGroup(cores, config.Uptime),
+		load:   loadMeter{cores: cores, processorTime: config.ProcessorTime},
+	}
+	c.progress.L = &c.mu
+	return c
+}
+
+// Add queues a record, an answer or both, and returns the number of their group.
+// It copies the record's data, and never waits.
+func (c *Committer) Add(record *store.Record, answer *Answer) (group uint64) {
+	return c.open.add(record, answer)
+}
+
+// Run commits one group after another, until ctx ends or the disk fails.
+func (c *Committer) Run(ctx context.Context) {
+	defer c.wakeWaiters()
+	defer c.stopped.Store(true)
+	g := new(group)
+	timer := time.NewTimer(0)
+	lastTaken := -smallGroupEvery // so that the first group is due at once
+	for c.takeNext(ctx, g, lastTaken, timer) {
+		lastTaken = c.config.Uptime()
+		c.wakeWaiters() // the queue has room again
+		err := c.commit(ctx, g)
+		if errors.Is(err, ErrStopped) {
+			return
+		}
+		if err != nil {
+			// After a failed sync nothing is known about the disk, so there is no second try.
+			c.config.Failed(fmt.Errorf("the disk failed, so nothing more can be acknowledged: %w", err))
+			return
+		}
+	}
+}
+
+// takeNext waits until a group is due, and moves it into g. It reports false if ctx ends first.
+func (c *Committer) takeNext(ctx context.Context, g *group, lastTaken time.Duration, timer *time.Timer) bool {
+	for {
+		taken, wait := c.open.takeIfDue(g, lastTaken)
+		if taken {
+			return true
+		}
+		var due <-chan time.Time
+		if wait > 0 {
+			timer.Reset(wait)
+			due = timer.C
+		}
+		select {
+		case <-c.open.wake:
+		case <-due:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// commit is the second half of R8: sync, and only then sign.
+//
+// A crash before the sync is over leaves records that may be on the disk or not, and for
+// which nobody has a receipt. A crash after it leaves records whose emitters offer them again.
+func (c *Committer) commit(ctx context.Context, g *group) error {
+	if err := c.writeAndSync(ctx, &g.records); err != nil {
+		return err
+	}
+
+	now := c.config.Uptime()
+	pacer := c.config.Budget.Pacer()
+	waited := now - g.began - g.idled
+	load := c.load.observe(now, g.totals.Records+recordsPerConnection*len(g.answers), waited)
+	c.signAndAnswer(g.answers, load, pacer.KeptDelay(now, g.backfillBytes))
+
+	if g.liveBytes > 0 {
+		pacer.Observe(now, g.liveBytes, waited, c.load.spareCores(now))
+	}
+	c.config.Committed(g.totals, now-g.began)
+	g.release()
+	c.markDurable(g.number)
+	return nil
+}
+
+// writeAndSync outlasts a full disk. It cannot give up, since the ledger has already
+// given these records their positions. New offers are refused meanwhile.
+func (c *Committer) writeAndSync(ctx context.Context, records *store.Group) error {
+	for ctx.Err() == nil {
+		if records.Len() == 0 {
+			return nil
+		}
+		err := c.config.Store.Commit(records)
+		if !errors.Is(err, store.ErrFull) {
+			return err
+		}
+		time.Sleep(fullDiskRetry)
+		c.wakeWaiters() // so that those who wait notice if they were evicted
+	}
+	return ErrStopped
+}
+
+// signAndAnswer signs one tree for as many lists as it can hold (R10), until all are answered.
+func (c *Committer) signAndAnswer(lists []*answerList, load uint8, keptDelay time.Duration) {
+	for len(lists) > 0 {
+		count := c.collectLeaves(lists)
+		ack := wire.Ack{Commit: c.signLeaves(), Load: load}
+		toFlush := make([]*Outbox, 0, count)
+		for _, list := range lists[:count] {
+			if len(list.receiptIDs) > 0 {
+				first := int(ack.First)
+				ack.IDs = list.receiptIDs
+				ack.Proof = c.tree.AppendProof(ack.Proof[:0], first, first+len(list.receiptIDs))
+				list.to.Queue(&ack)
+				toFlush = append(toFlush, list.to)
+				ack.First += uint32(len(list.receiptIDs))
+			}
+			if len(list.keptIDs) > 0 {
+				sendKept(list.to, list.keptIDs, keptDelay)
+			}
+		}
+		flushAll(toFlush)
+		lists = lists[count:]
+	}
+}
+
+// collectLeaves takes the hashes of as many lists as fit into one tree, and says how many.
+func (c *Committer) collectLeaves(lists []*answerList) (count int) {
+	c.leaves = c.leaves[:0]
+	for _, list := range lists {
+		if len(c.leaves)+len(list.hashes) > chain.MaxCommit {
+			break
+		}
+		c.leaves = append(c.leaves, list.hashes...)
+		count++
+	}
+	return count
+}
+
+// signLeaves builds the tree over the leaves, if there are any, and signs its root.
+func (c *Committer) signLeaves() chain.Commit {
+	signed := chain.Commit{
+		Server: uint8(c.config.Server),
+		Time:   c.config.Now().UnixMicro(),
+		Size:   uint32(len(c.leaves)),
+	}
+	if len(c.leaves) > 0 {
+		c.tree.Rebuild(c.leaves)
+		signed.Sign(c.config.Cluster, c.tree.Root(), c.config.Key)
+	}
+	return signed
+}
+
+// sendKept answers backfill. An emitter sends more only once it hears this, so the
+// delay is what keeps backfill behind live writes (R17).
+func sendKept(to *Outbox, ids []uint64, delay time.Duration) {
+	time.AfterFunc(delay, func() { to.Send(&wire.Kept{IDs: ids}) })
+}

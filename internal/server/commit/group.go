@@ -1,0 +1,270 @@
+package commit
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/store"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// An Answer is owed to an offer, once all that was added before it is durable. A live
+// offer then gets a receipt, and backfill a plain "kept".
+type Answer struct {
+	To    *Outbox
+	Offer wire.Offer
+	Hash  chain.Hash // what the receipt is for
+}
+
+// QueuedSize returns what a share counts for while it waits for a commit.
+func QueuedSize(share *chain.Share) int { return recordOverhead + len(share.Data) }
+
+// Totals are what a group stores.
+type Totals struct {
+	Records    int
+	Entries    int
+	ShareBytes int
+}
+
+func (t *Totals) add(other Totals) {
+	t.Records += other.Records
+	t.Entries += other.Entries
+	t.ShareBytes += other.ShareBytes
+}
+
+// A group is one commit: records to sync, and the answers that wait for that.
+type group struct {
+	number  uint64
+	records store.Group
+	answers []*answerList
+	totals  Totals
+
+	began time.Duration // the uptime at its first record or answer
+	idled time.Duration // how much longer it waited only because it is small
+
+	// The bytes that are in neither of these came from repair.
+	liveBytes     int
+	backfillBytes int
+}
+
+// An answerList has one connection's answers in a group. Its hashes become neighbouring
+// leaves, so one proof covers them all.
+type answerList struct {
+	to          *Outbox
+	queuedBytes int
+	receiptIDs  []uint64
+	hashes      []chain.Hash // one for each of receiptIDs
+	keptIDs     []uint64
+}
+
+// The openGroup is the group that can still be added to. Each connection adds to it
+// through one shard, and it is closed with all shards locked. So whatever is added after
+// something else, through any shard, is in the same group or a later one.
+type openGroup struct {
+	uptime      func() time.Duration
+	shards      []groupShard
+	connections atomic.Uint32 // that have been given a shard
+	wake        chan struct{} // the group may have become due
+
+	// These change only while a shard is locked.
+	number        uint64
+	bytes         atomic.Int64
+	backfillBytes atomic.Int64
+	began         atomic.Int64 // uptime
+	urgent        atomic.Bool
+}
+
+type groupShard struct {
+	mu     sync.Mutex
+	open   *groupPart
+	closed *groupPart // is the committer's, which empties it for the next group
+	_      [104]byte  // keeps the next shard out of this one's cache lines
+}
+
+// A groupPart is what came through one shard.
+type groupPart struct {
+	records   store.Group
+	answers   []*answerList // beyond its length are the lists of earlier groups, to be used again
+	liveBytes int
+	totals    Totals
+}
+
+func newOpenGroup(cores int, uptime func() time.Duration) *openGroup {
+	o := &openGroup{
+		uptime: uptime,
+		shards: make([]groupShard, min(cores, maxShards)),
+		wake:   make(chan struct{}, 1),
+		number: 1,
+	}
+	for i := range o.shards {
+		o.shards[i].open = new(groupPart)
+		o.shards[i].closed = new(groupPart)
+	}
+	return o
+}
+
+// nextShard returns the shard for a new connection.
+func (o *openGroup) nextShard() int {
+	return int(o.connections.Add(1) % uint32(len(o.shards)))
+}
+
+// add is [Committer.Add].
+func (o *openGroup) add(record *store.Record, answer *Answer) uint64 {
+	shard := &o.shards[0]
+	if answer != nil {
+		shard = &o.shards[answer.To.shard]
+	}
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+
+	size := recordOverhead
+	if record != nil {
+		size = QueuedSize(&record.Share)
+		shard.open.addRecord(record)
+	}
+	isUrgent := false
+	if answer != nil {
+		shard.open.addAnswer(o.number, answer, size)
+		// A duplicate is its sender's to pay for, and takes none of the time that all
+		// backfill shares.
+		if answer.Offer.Priority == wire.Backfill && record != nil {
+			o.backfillBytes.Add(int64(size))
+		}
+		// A caller that nears its limit would soon have to wait for this group.
+		queuedByCaller := answer.To.account.AddQueued(int64(size))
+		isUrgent = answer.Offer.Priority == wire.Urgent || queuedByCaller >= maxQueuedByCaller/2
+	}
+	o.grow(int64(size), isUrgent)
+	return o.number
+}
+
+// grow counts an addition, and wakes the committer if it makes the group due sooner.
+// A shard is locked.
+func (o *openGroup) grow(size int64, isUrgent bool) {
+	if o.began.Load() == 0 {
+		o.began.Store(int64(o.uptime()))
+	}
+	after := o.bytes.Add(size)
+	before := after - size
+	isFirst := before == 0
+	isNoLongerSmall := before < smallGroup && after >= smallGroup
+	becameUrgent := false
+	if isUrgent {
+		becameUrgent = !o.urgent.Swap(true)
+	}
+	if isFirst || isNoLongerSmall || becameUrgent {
+		select {
+		case o.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (p *groupPart) addRecord(record *store.Record) {
+	p.records.Add(record)
+	p.totals.add(Totals{Records: 1, Entries: int(record.Share.Count), ShareBytes: len(record.Share.Data)})
+}
+
+func (p *groupPart) addAnswer(groupNumber uint64, answer *Answer, size int) {
+	list := p.listFor(answer.To, groupNumber)
+	list.queuedBytes += size
+	if answer.Offer.Priority == wire.Backfill {
+		list.keptIDs = append(list.keptIDs, answer.Offer.ID)
+		return
+	}
+	list.receiptIDs = append(list.receiptIDs, answer.Offer.ID)
+	list.hashes = append(list.hashes, answer.Hash)
+	p.liveBytes += size
+}
+
+// listFor returns a connection's list in this group. It begins another if that one has
+// as many answers as one signature may cover.
+func (p *groupPart) listFor(to *Outbox, groupNumber uint64) *answerList {
+	if to.answersGroup == groupNumber && len(to.answers.receiptIDs)+len(to.answers.keptIDs) < chain.MaxCommit {
+		return to.answers
+	}
+	n := len(p.answers)
+	p.answers = slices.Grow(p.answers, 1)[:n+1]
+	if p.answers[n] == nil {
+		p.answers[n] = new(answerList)
+	}
+	list := p.answers[n]
+	list.to = to
+	to.answers = list
+	to.answersGroup = groupNumber
+	return list
+}
+
+// takeIfDue moves the open group into g if it is due, given when the last was taken.
+// Otherwise it says how long that will be, or zero if the group is empty.
+func (o *openGroup) takeIfDue(g *group, lastTaken time.Duration) (taken bool, wait time.Duration) {
+	bytes := o.bytes.Load()
+	if bytes == 0 {
+		return false, 0
+	}
+	isSmall := bytes < smallGroup
+	due := lastTaken + commitEvery
+	if isSmall {
+		due = lastTaken + smallGroupEvery
+	}
+	now := o.uptime()
+	if now < due && !o.urgent.Load() {
+		return false, due - now
+	}
+
+	*g = group{records: g.records, answers: g.answers[:0]}
+	o.closeInto(g)
+	if isSmall {
+		dueIfLarge := max(g.began, lastTaken+commitEvery)
+		g.idled = max(0, min(now, due)-dueIfLarge)
+	}
+	for i := range o.shards {
+		g.absorb(o.shards[i].closed)
+	}
+	return true, 0
+}
+
+// closeInto ends the open group at one instant for all shards, and begins the next.
+// It gives g the group's number and measures, and leaves its contents in the closed parts.
+func (o *openGroup) closeInto(g *group) {
+	for i := range o.shards {
+		shard := &o.shards[i]
+		shard.mu.Lock()
+		shard.open, shard.closed = shard.closed, shard.open
+	}
+	g.number = o.number
+	g.began = time.Duration(o.began.Swap(0))
+	g.backfillBytes = int(o.backfillBytes.Swap(0))
+	o.number++
+	o.bytes.Store(0)
+	o.urgent.Store(false)
+	for i := range o.shards {
+		o.shards[i].mu.Unlock()
+	}
+}
+
+// absorb moves a part's contents into g, and leaves the part its buffers.
+func (g *group) absorb(part *groupPart) {
+	g.records.Absorb(&part.records)
+	g.answers = append(g.answers, part.answers...)
+	g.liveBytes += part.liveBytes
+	g.totals.add(part.totals)
+	*part = groupPart{records: part.records, answers: part.answers[:0]}
+}
+
+// release gives the callers of a group that has been answered their room back, and
+// empties its lists for a later group.
+func (g *group) release() {
+	for _, list := range g.answers {
+		list.to.account.AddQueued(-int64(list.queuedBytes))
+		if cap(list.receiptIDs) > maxReusedAnswers {
+			*list = answerList{}
+			continue
+		}
+		// The kept IDs are not used again, since they are sent after a delay.
+		*list = answerList{receiptIDs: list.receiptIDs[:0], hashes: list.hashes[:0]}
+	}
+}

@@ -1,0 +1,47 @@
+package commit
+
+import "time"
+
+// A loadMeter turns commits into the Load of an Ack. A server's work goes by the
+// batch far more than by the byte, so emitters relieve it by lingering longer.
+// Only the committer's goroutine uses it.
+type loadMeter struct {
+	cores int // at the start: a quiet process may give some up
+
+	lastCommit    time.Duration // uptime
+	recentRecords float64       // in about the last loadWindow
+	usualWait     float64       // for a commit, in nanoseconds
+
+	processorTime func() time.Duration
+	sampledAt     time.Duration // uptime
+	sampledTime   time.Duration // what processorTime returned then
+	coresInUse    float64
+}
+
+// observe notes one commit, and returns the load from 0 to 255. That is the worst of
+// three measures: the rate of records, their wait, and the processors in use.
+func (m *loadMeter) observe(now time.Duration, records int, wait time.Duration) uint8 {
+	weight := min(1, float64(now-m.lastCommit)/float64(loadWindow))
+	m.lastCommit = now
+	m.recentRecords = m.recentRecords*(1-weight) + float64(records)
+	// The wait moves slowly, since one slow fsync is not load.
+	m.usualWait += (float64(wait) - m.usualWait) * min(weight/4, 0.1)
+
+	rate := m.recentRecords / loadWindow.Seconds() / float64(busyRate*m.cores)
+	// The rate is squared, so that a server with room to spare costs nobody any time.
+	byRate := rate * rate
+	byWait := (m.usualWait - float64(easyWait)) / float64(hardWait-easyWait)
+	byCores := -m.spareCores(now) / ((exhaustedShare - strainedShare) * float64(m.cores))
+	return uint8(255 * min(1, max(byRate, byWait, byCores)))
+}
+
+// spareCores returns how many more cores the process could use. It may be negative.
+func (m *loadMeter) spareCores(now time.Duration) float64 {
+	if now-m.sampledAt >= loadWindow {
+		used := m.processorTime()
+		m.coresInUse = float64(used-m.sampledTime) / float64(now-m.sampledAt)
+		m.sampledAt = now
+		m.sampledTime = used
+	}
+	return strainedShare*float64(m.cores) - m.coresInUse
+}

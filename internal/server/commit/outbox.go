@@ -1,0 +1,71 @@
+package commit
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// An Outbox sends to one emitter without ever making the sender wait. An emitter
+// that does not read loses its connection, so it cannot hold up a commit.
+type Outbox struct {
+	account *budget.Account
+	shard   int // through which its connection adds to groups
+
+	// These are guarded by that shard's lock.
+	answers      *answerList
+	answersGroup uint64 // the group that answers belongs to
+
+	mu   sync.Mutex
+	conn *wire.Conn
+}
+
+// NewOutbox takes over the writing to an emitter's connection.
+func (c *Committer) NewOutbox(conn *wire.Conn, account *budget.Account) *Outbox {
+	conn.NeverWait(maxUnsent)
+	return &Outbox{conn: conn, account: account, shard: c.open.nextShard()}
+}
+
+// Send queues a message and flushes it.
+func (o *Outbox) Send(m wire.Message) {
+	o.Queue(m)
+	o.Flush()
+}
+
+// Queue adds a message to those that the next Flush sends.
+func (o *Outbox) Queue(m wire.Message) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if err := o.conn.Queue(m); err != nil {
+		o.conn.Close()
+	}
+}
+
+// Flush begins to send all that is queued.
+func (o *Outbox) Flush() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if err := o.conn.Flush(); err != nil {
+		o.conn.Close()
+	}
+}
+
+// flushAll writes to a few emitters itself, which wakes no other thread. Writing
+// to thousands would hold up the next commit, so that is handed out.
+func flushAll(outboxes []*Outbox) {
+	if len(outboxes) <= flushAtOnce {
+		flushInTurn(outboxes)
+		return
+	}
+	for some := range slices.Chunk(outboxes, flushAtOnce) {
+		go flushInTurn(some)
+	}
+}
+
+func flushInTurn(outboxes []*Outbox) {
+	for _, outbox := range outboxes {
+		outbox.Flush()
+	}
+}

@@ -1,0 +1,62 @@
+package commit
+
+import "time"
+
+// Tuning. None of it is part of the protocol.
+
+// Groups.
+const (
+	// commitEvery spaces group commits, unless an offer is urgent. Each costs an
+	// fsync and a signature here, and a signature check on every emitter.
+	commitEvery = 4 * time.Millisecond
+	// A group of less than smallGroup bytes is mostly that cost, so those are
+	// spaced further. A server with so little to do has the time.
+	smallGroup      = 512 << 10
+	smallGroupEvery = 12 * time.Millisecond
+
+	// These many bytes may wait for a commit: from one caller, and of backfill.
+	maxQueuedByCaller = 4 << 20
+	maxQueuedBackfill = 2 << 20
+	// recordOverhead is what a record counts for beyond its data.
+	recordOverhead = 512
+
+	// maxShards is how many connections can add to a group side by side. With one
+	// lock for all they queue for it, and a server stops at 220,000 records a second
+	// with a third of its processors idle.
+	maxShards = 8
+
+	// fullDiskRetry is the pause between two attempts to write to a full disk.
+	fullDiskRetry = 100 * time.Millisecond
+)
+
+// Answers.
+const (
+	// maxReusedAnswers is the most answers for which an emptied list keeps room.
+	maxReusedAnswers = 1 << 10
+	// flushAtOnce is how many emitters one goroutine writes to after a commit.
+	flushAtOnce = 32
+	// maxUnsent is how many bytes of answers an emitter may leave unread.
+	maxUnsent = 8 << 20
+)
+
+// The load that is reported to emitters.
+const (
+	// busyRate is the records a second, for each core, at which a server asks for
+	// the largest batches. Nearly half of its processors are then in use.
+	busyRate = 45_000
+	// recordsPerConnection is what reading from and answering one connection counts
+	// for. It is most of the work where each host has its own.
+	recordsPerConnection = 8
+
+	// Between these two waits for a commit, it asks for them whatever the rate.
+	easyWait = 15 * time.Millisecond
+	hardWait = 45 * time.Millisecond
+
+	// Above this share of the processors, offers wait for one although commits are
+	// still quick. The kernel and the network need much of the rest.
+	strainedShare  = 0.5
+	exhaustedShare = 0.7
+
+	// loadWindow is about how far back the measure of load looks.
+	loadWindow = 50 * time.Millisecond
+)

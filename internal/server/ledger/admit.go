@@ -1,0 +1,192 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/commit"
+	"github.com/shardwitness/shardwitness/internal/server/price"
+	"github.com/shardwitness/shardwitness/internal/server/store"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// This file decides whether a record that is new may be stored now (R26, R27).
+
+var (
+	errEpochTooLarge = &wire.Error{Code: wire.CodeInvalid, Text: "the epoch is larger than the protocol allows"}
+	errContradicts   = &wire.Error{Code: wire.CodeInvalid, Text: "the batch does not chain to its neighbour"}
+	errFragmented    = &wire.Error{Code: wire.CodeLater, Text: "the epoch has too many holes here: offer the batches before this one first"}
+	errDiskFull      = &wire.Error{Code: wire.CodeLater, Text: "the disk is full, or has fallen too far behind"}
+	errHeldBack      = &wire.Error{Code: wire.CodeLater, Text: "the disk is nearly full or falling behind, and this host has written more than most"}
+	errLiveFirst     = &wire.Error{Code: wire.CodeLater, Text: "live writes come first"}
+	errOverAllowance = &wire.Error{Code: wire.CodeOverAllowance, Text: "this host is writing more than its allowance in the cluster file"}
+)
+
+// admit charges the life for the first copy of a record, or says why it may not be stored.
+func (s *StreamState) admit(e *EpochState, record *store.Record, isBackfill bool, burst *Burst) error {
+	size := int(record.Share.Size)
+	if err := s.measure(e, size, &burst.Bill); err != nil {
+		return err
+	}
+	if e.ciphertext+size > chain.MaxEpochBytes {
+		return errEpochTooLarge
+	}
+
+	fit := chain.Joins
+	if record.Checkpoint == nil {
+		fit = e.outline.Fit(&record.Share.SignedHeader)
+	}
+	if err := checkFit(fit, len(e.outline.Spans), isBackfill); err != nil {
+		return err
+	}
+	if err := s.chargeLife(record, isBackfill, burst); err != nil {
+		return err
+	}
+	if fit == chain.Apart {
+		burst.Bill += price.Span
+	}
+	return nil
+}
+
+// measure finds an epoch's size well enough to say whether so many more bytes fit. What
+// is on the disk counts too, or a thief could swell an epoch by letting it go idle.
+func (s *StreamState) measure(e *EpochState, more int, bill *budget.Work) error {
+	if e.measured == notMeasured {
+		stored, err := s.ledger.store.Size(s.id, e.number())
+		if err != nil {
+			return err
+		}
+		e.ciphertext += disperse.Needed * int(stored)
+		e.measured = measuredFromAbove
+	}
+	if e.measured == measuredExactly || e.ciphertext+more <= chain.MaxEpochBytes {
+		return nil
+	}
+
+	if err := s.ledger.committer.AwaitDurable(e.lastGroup); err != nil {
+		return err
+	}
+	ciphertext := 0
+	counted := map[chain.Hash]bool{}
+	err := s.readHeaders(e.number(), chain.Everything, bill, func(header *chain.SignedHeader) {
+		if !counted[header.Fingerprint] {
+			counted[header.Fingerprint] = true
+			ciphertext += int(header.Size)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	e.ciphertext = ciphertext
+	e.measured = measuredExactly
+	return nil
+}
+
+// checkFit keeps a thief from breaking an epoch into thousands of spans.
+//
+// An honest host's batches arrive out of order when it skips those that are saved
+// already, but leave few holes. If they ever leave too many, the batch is only put
+// off: what joins a span is always taken, so backfill and repair close the holes,
+// and the batch itself joins once the one before it is here.
+func checkFit(fit chain.Fit, spans int, isBackfill bool) error {
+	limit := maxSpans
+	if isBackfill {
+		limit = maxSpansOfBackfill
+	}
+	switch {
+	case fit == chain.Contradicts:
+		return errContradicts
+	case fit == chain.Apart && spans >= limit:
+		return errFragmented
+	}
+	return nil
+}
+
+// A lifeAccount is what one stream may put on the disk (R27). The stream's lock guards it.
+type lifeAccount struct {
+	budget.Life
+	allowance      budget.Allowance
+	clusterVersion uint32 // of the file that the allowance is from
+
+	// These are the uptimes at which it was last refused for each reason. Zero is never.
+	overAllowanceAt time.Duration
+	heldBackAt      time.Duration
+}
+
+// chargeLife takes a record from the life's allowance, if the disk has room for it.
+func (s *StreamState) chargeLife(record *store.Record, isBackfill bool, burst *Burst) error {
+	account := &s.account
+	now := burst.Uptime
+	if burst.DiskIsFull {
+		return errDiskFull
+	}
+	if account.IsHeldBack(now, burst.Disk) {
+		s.noteSlowed(&account.heldBackAt, now, "holding a host back, to leave what remains of the disk to others")
+		return errHeldBack
+	}
+	if isBackfill {
+		if !burst.HasRoomForBackfill {
+			return errLiveFirst
+		}
+		hasTurn := account.TakeBackfillTurn(s.ledger.pacer, now, int64(commit.QueuedSize(&record.Share)))
+		if !hasTurn {
+			return errLiveFirst
+		}
+	}
+
+	account.updateAllowance(burst.Cluster, s.id.Host)
+	wasAllowed := account.Draw(now, account.allowance, price.Allowance(record), isBackfill)
+	if wasAllowed {
+		return nil
+	}
+	if isBackfill {
+		return errLiveFirst // an honest host's backfill can get here, so it is no alarm
+	}
+	s.noteSlowed(&account.overAllowanceAt, now, "slowing a host that is over its allowance")
+	return errOverAllowance
+}
+
+func (a *lifeAccount) updateAllowance(cluster *trust.Cluster, host string) {
+	if a.clusterVersion == cluster.Version {
+		return
+	}
+	allowed := cluster.Allowance(host)
+	a.allowance = budget.Allowance{PerSecond: allowed.BytesPerSecond, Burst: allowed.Burst}
+	a.clusterVersion = cluster.Version
+}
+
+// noteSlowed records a refusal. At the first of a series it tells the operator which
+// host it is, since no metric names one.
+func (s *StreamState) noteSlowed(refusedAt *time.Duration, now time.Duration, message string) {
+	if !isStillSlowed(*refusedAt, now) {
+		s.ledger.log.Warn(message, "host", s.id.Host, "life", s.id.Life)
+	}
+	*refusedAt = now
+}
+
+func isStillSlowed(refusedAt, now time.Duration) bool {
+	return refusedAt != 0 && now-refusedAt < slowedFor
+}
+
+// Disk returns what the store can still take.
+func (l *Ledger) Disk() budget.Disk {
+	room := l.store.Room()
+	return budget.Disk{
+		Space:   budget.Room{Left: room.Space, Size: room.MostSpace},
+		Backlog: budget.Room{Left: room.Backlog, Size: room.MostBacklog},
+	}
+}
+
+// IsHeldBack reports whether a stream must leave what remains of the disk to others.
+func (l *Ledger) IsHeldBack(id chain.Stream) bool {
+	s := l.find(id)
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.account.IsHeldBack(l.uptime(), l.Disk())
+}

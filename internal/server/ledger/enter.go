@@ -1,0 +1,136 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/conflict"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/commit"
+	"github.com/shardwitness/shardwitness/internal/server/store"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// An Offer is a checkpoint or a share that has passed the checks of R8.
+type Offer struct {
+	Part   conflict.Part
+	Record store.Record
+	Answer commit.Answer
+	// Epoch is nil for a checkpoint. For a share, it is what entering its checkpoint gave.
+	Epoch *EpochState
+}
+
+// A Burst is the circumstances of the offers that one connection has sent together.
+// They are looked up once, and not for each offer.
+type Burst struct {
+	Carrier *budget.Account // of the connection's key
+	Cluster *trust.Cluster
+	Time    time.Time
+	Uptime  time.Duration
+
+	Disk               budget.Disk
+	DiskIsFull         bool
+	HasRoomForBackfill bool
+
+	// Bill is what the carrier owes beyond what it has paid in advance.
+	Bill budget.Work
+}
+
+// An Outcome says what became of an offer that was not refused.
+type Outcome struct {
+	Epoch *EpochState
+	// IsFirstCopy means that its record was queued, in the commit Group.
+	IsFirstCopy bool
+	Group       uint64
+	// IsWithheld means that its answer was not queued, since the peers must be asked first.
+	IsWithheld bool
+	// NextSlot is where the epoch's next fingerprint is likely to go. It is only to be prefetched.
+	NextSlot *chain.Hash
+}
+
+// ErrNeedCheckpoint refuses a share whose epoch is not loaded.
+var ErrNeedCheckpoint = &wire.Error{Code: wire.CodeNeedCheckpoint, Text: "offer this share's checkpoint first"}
+
+// Enter gives an offer its position, unless it has a rival (R9), and queues its answer
+// for when it is durable (R8). An offer that is held already is only answered.
+//
+// It asks needsPeerCheck whether the disk may have lost a rival (R16). It does so after
+// its own search, so a loss that could have misled the search is known by then.
+func (s *StreamState) Enter(offer *Offer, burst *Burst, needsPeerCheck func() bool) (Outcome, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e, err := s.epochFor(offer, &burst.Bill)
+	if err != nil {
+		return Outcome{}, err
+	}
+
+	rival, err := s.rivalOf(e, &offer.Part, &burst.Bill)
+	if err != nil {
+		return Outcome{}, err
+	}
+	if rival != nil {
+		return Outcome{}, RefuseForRival(rival)
+	}
+
+	if needsPeerCheck() {
+		outcome, err := s.keep(e, offer, nil, burst)
+		outcome.IsWithheld = true
+		return outcome, err
+	}
+	return s.keep(e, offer, &offer.Answer, burst)
+}
+
+// epochFor returns the loaded epoch that an offer belongs to, unless expiry has closed it.
+func (s *StreamState) epochFor(offer *Offer, bill *budget.Work) (*EpochState, error) {
+	number := offer.Part.Position.Epoch
+	e := offer.Epoch
+	if e == nil {
+		err := s.checkOpen(number, bill)
+		if err != nil {
+			return nil, err
+		}
+		e, err = s.load(number, bill)
+		if err != nil {
+			return nil, err
+		}
+	}
+	if e.IsUnloaded() {
+		return nil, ErrNeedCheckpoint
+	}
+	// A thief can keep an epoch in use for as long as it takes to be closed. The highest
+	// epoch never is, so live writes are spared the look.
+	if number < s.highestEpoch {
+		return e, s.checkOpen(number, bill)
+	}
+	return e, nil
+}
+
+// keep queues an offer's record, unless it is held already, and the answer, if there is one.
+// The offer has no rival, so whatever is at its position is the same thing.
+func (s *StreamState) keep(e *EpochState, offer *Offer, answer *commit.Answer, burst *Burst) (Outcome, error) {
+	index := offer.Part.Position.Index
+	isHeld := e.candidates(index) > 0
+	if isHeld {
+		e.lastUsed = burst.Uptime
+		if answer != nil {
+			s.ledger.committer.Add(nil, answer)
+		}
+		return Outcome{Epoch: e}, nil
+	}
+
+	record := &offer.Record
+	isBackfill := offer.Answer.Offer.Priority == wire.Backfill
+	if err := s.admit(e, record, isBackfill, burst); err != nil {
+		return Outcome{}, err
+	}
+	record.Received = burst.Time.UnixMicro()
+	s.put(e, record, answer, burst.Uptime)
+
+	// Any liar can pass on a host's checkpoint, but only the host can make a ticket.
+	// So a checkpoint does not take a life away from the key that carries it.
+	if record.Checkpoint == nil || !s.account.IsCarried() {
+		s.account.CarriedBy(burst.Carrier)
+	}
+	return Outcome{Epoch: e, IsFirstCopy: true, Group: e.lastGroup, NextSlot: e.fingerprints.slot(index + 1)}, nil
+}

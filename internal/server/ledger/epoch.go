@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/store"
+)
+
+// An EpochState is what the server holds of one epoch, with the records that are still
+// on their way to the disk. While it is loaded, its stream's lock guards it.
+type EpochState struct {
+	outline   chain.Outline
+	firstSpan [1]chain.Span // where the outline's usually only span lives
+
+	// fingerprints has all that were added since it was loaded, and those that had to be read back.
+	fingerprints fingerprintTable
+
+	ciphertext int // in bytes
+	measured   measurement
+
+	lastGroup uint64        // the commit that its newest record is in
+	lastUsed  time.Duration // uptime
+	unloaded  atomic.Bool
+}
+
+// A measurement says how well an epoch's ciphertext counts what was stored before the
+// epoch was loaded. Each better one costs more to read.
+type measurement uint8
+
+const (
+	measuredExactly measurement = iota
+	notMeasured
+	measuredFromAbove
+)
+
+func emptyEpoch(number uint32) *EpochState {
+	e := new(EpochState)
+	e.outline = chain.Outline{Epoch: number, Spans: e.firstSpan[:0]}
+	return e
+}
+
+func storedEpoch(stored chain.Outline) *EpochState {
+	e := emptyEpoch(stored.Epoch)
+	e.outline.Received = stored.Received
+	e.outline.Spans = append(e.outline.Spans, stored.Spans...)
+	e.measured = notMeasured
+	return e
+}
+
+// IsUnloaded reports whether the epoch's checkpoint has to be entered again before any
+// more of its shares. It needs no lock.
+func (e *EpochState) IsUnloaded() bool { return e.unloaded.Load() }
+
+func (e *EpochState) number() uint32 { return e.outline.Epoch }
+
+func (e *EpochState) isEmpty() bool { return len(e.outline.Spans) == 0 }
+
+func (e *EpochState) add(record *store.Record) {
+	e.outline.Received = max(e.outline.Received, record.Received)
+	if record.Checkpoint != nil {
+		e.outline.Add(record.Checkpoint.Span())
+		return
+	}
+	share := &record.Share
+	e.outline.Add(share.Span())
+	e.fingerprints.add(share.Index, share.Fingerprint)
+	e.ciphertext += int(share.Size)
+}
+
+// candidates returns how many things e has at an index. Only repair brings in a second.
+func (e *EpochState) candidates(index uint32) int {
+	count := 0
+	for i := range e.outline.Spans {
+		if e.outline.Spans[i].Indexes.Has(index) {
+			count++
+		}
+	}
+	return count
+}
+
+// isKnownToHold reports whether memory shows that e has this very checkpoint or batch.
+// If it does not, the disk still may.
+func (e *EpochState) isKnownToHold(checkpoint chain.Hash, index uint32, hash chain.Hash) bool {
+	if !e.outline.Holds(checkpoint, index) {
+		return false
+	}
+	if index == 0 {
+		return hash == checkpoint
+	}
+	endsASpan := slices.ContainsFunc(e.outline.Spans, func(span chain.Span) bool {
+		return span.Indexes.Last == index && span.Tip == hash
+	})
+	return endsASpan || e.fingerprints.has(index, hash)
+}
+
+func cloneOutline(outline chain.Outline) chain.Outline {
+	outline.Spans = slices.Clone(outline.Spans)
+	return outline
+}

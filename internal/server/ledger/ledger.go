@@ -1,0 +1,130 @@
+// Package ledger knows which positions are taken, and gives each to its first writer (R9).
+//
+// Every record passes through it on its way to the disk: an emitter's through
+// [StreamState.Enter], and what repair has rebuilt through [StreamState.Refill]. It
+// keeps the epochs that are in use in memory, with the records that are not yet durable,
+// and asks the store about all others.
+//
+// Each stream has one lock, which never leaves this package. Unexported methods of a
+// StreamState expect it to be held, unless they say otherwise.
+//
+// A thief can make a stream costly to look into. So whatever may read the disk takes a
+// bill, and adds its work to it. The caller who asked pays that, never the stream (R26).
+package ledger
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/commit"
+	"github.com/shardwitness/shardwitness/internal/server/price"
+	"github.com/shardwitness/shardwitness/internal/server/store"
+)
+
+// Config gives a Ledger all that it uses.
+type Config struct {
+	Store     *store.Store
+	Committer *commit.Committer
+	Pacer     *budget.Pacer
+	Uptime    func() time.Duration
+	Logger    *slog.Logger
+}
+
+// A Ledger has the state of every stream.
+type Ledger struct {
+	store     *store.Store
+	committer *commit.Committer
+	pacer     *budget.Pacer
+	uptime    func() time.Duration
+	log       *slog.Logger
+
+	mu      sync.RWMutex
+	streams map[chain.Stream]*StreamState // only those with a verified checkpoint
+	census  Census
+}
+
+// New returns a Ledger that knows only what the store holds.
+func New(config Config) *Ledger {
+	return &Ledger{
+		store:     config.Store,
+		committer: config.Committer,
+		pacer:     config.Pacer,
+		uptime:    config.Uptime,
+		log:       config.Logger,
+		streams:   map[chain.Stream]*StreamState{},
+	}
+}
+
+// Stream returns the state of a stream that is known to exist.
+func (l *Ledger) Stream(id chain.Stream) *StreamState {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.streams[id] == nil {
+		l.streams[id] = &StreamState{
+			ledger:       l,
+			id:           id,
+			highestEpoch: l.store.Last(id),
+			loaded:       map[uint32]*EpochState{},
+		}
+	}
+	return l.streams[id]
+}
+
+// find returns nil for a stream of which nothing is held, so that the names which a
+// liar makes up take no memory.
+func (l *Ledger) find(id chain.Stream) *StreamState {
+	l.mu.RLock()
+	s := l.streams[id]
+	l.mu.RUnlock()
+	if s == nil && l.store.Last(id) > 0 {
+		return l.Stream(id)
+	}
+	return s
+}
+
+func (l *Ledger) all() []*StreamState {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return slices.Collect(maps.Values(l.streams))
+}
+
+// StreamCount returns how many streams have been used since the start.
+func (l *Ledger) StreamCount() int {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return len(l.streams)
+}
+
+// LookUpPrice returns what it takes to find one of a stream's epochs on the disk.
+func (l *Ledger) LookUpPrice(id chain.Stream) budget.Work {
+	s := l.find(id)
+	if s == nil {
+		return price.LookUp
+	}
+	return s.lookUpPrice()
+}
+
+// NoteVerified remembers a checkpoint whose signatures are good.
+func (l *Ledger) NoteVerified(c *chain.Checkpoint) {
+	l.Stream(c.Stream()).verified.Store(c)
+}
+
+// Verified returns a checkpoint of the stream whose signatures are good, or nil.
+//
+// Only such are stored. So after a restart, when the whole fleet offers its checkpoints
+// again, one read saves each host eight signature checks of nine.
+func (l *Ledger) Verified(id chain.Stream) *chain.Checkpoint {
+	s := l.find(id)
+	if s == nil {
+		return nil
+	}
+	if s.verified.Load() == nil {
+		s.verified.CompareAndSwap(nil, s.readNewestCheckpoint())
+	}
+	return s.verified.Load()
+}

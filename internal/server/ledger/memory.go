@@ -1,0 +1,195 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/price"
+)
+
+// This file takes epochs out of memory: when they are idle, when memory is short, and
+// when memory says more than the disk now holds.
+
+// UnloadIdle unloads the epochs that are no longer in use.
+func (l *Ledger) UnloadIdle() {
+	now := l.uptime()
+	for _, s := range l.all() {
+		s.mu.Lock()
+		for _, e := range s.loaded {
+			keepFor := keepClosedEpoch
+			if s.mayGrow(e) {
+				keepFor = keepOpenEpoch
+			}
+			if now-e.lastUsed > keepFor && l.committer.IsDurable(e.lastGroup) {
+				s.recent.add(e.outline)
+				s.unload(e)
+			}
+		}
+		s.mu.Unlock()
+	}
+}
+
+// mayGrow reports whether e is the epoch that the host is still writing.
+func (s *StreamState) mayGrow(e *EpochState) bool {
+	if e.isEmpty() || e.number() < s.highestEpoch {
+		return false
+	}
+	spans := e.outline.Spans
+	return spans[len(spans)-1].End == chain.More
+}
+
+// A Census is what a look at every stream has found.
+type Census struct {
+	OverAllowance int   // lives that were lately refused for that
+	HeldBack      int   // likewise
+	Memory        int64 // of the loaded epochs, in bytes
+}
+
+// LastCensus returns what the last call of TakeCensus found.
+func (l *Ledger) LastCensus() Census {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.census
+}
+
+type streamMemory struct {
+	stream *StreamState
+	bytes  int64
+}
+
+// TakeCensus looks at every stream, and keeps the loaded epochs within so many bytes.
+// A thief can keep any number of its epochs loaded by offering them again, so the
+// streams that take most are made to let go first.
+func (l *Ledger) TakeCensus(memoryLimit int64) {
+	var census Census
+	var large []streamMemory
+	now := l.uptime()
+	for _, s := range l.all() {
+		s.mu.Lock()
+		bytes := s.memory()
+		if isStillSlowed(s.account.overAllowanceAt, now) {
+			census.OverAllowance++
+		}
+		if isStillSlowed(s.account.heldBackAt, now) {
+			census.HeldBack++
+		}
+		s.mu.Unlock()
+		census.Memory += bytes
+		if bytes > leastWorthFreeing {
+			large = append(large, streamMemory{stream: s, bytes: bytes})
+		}
+	}
+	l.mu.Lock()
+	l.census = census
+	l.mu.Unlock()
+
+	excess := census.Memory - memoryLimit
+	if excess <= 0 {
+		return
+	}
+	slices.SortFunc(large, func(a, b streamMemory) int { return cmp.Compare(b.bytes, a.bytes) })
+	for _, next := range large {
+		if err := next.stream.freeMemory(); err != nil {
+			return // the server is stopping
+		}
+		excess -= next.bytes
+		if excess <= 0 {
+			return
+		}
+	}
+}
+
+// memory returns about how many bytes the stream's loaded epochs take.
+func (s *StreamState) memory() int64 {
+	bytes := 0
+	for _, e := range s.loaded {
+		bytes += price.EpochMemory
+		bytes += price.SpanMemory * len(e.outline.Spans)
+		bytes += price.FingerprintPageMemory * len(e.fingerprints.pages)
+	}
+	return int64(bytes)
+}
+
+// freeMemory lets go of all that can be read from the disk again. The highest epoch stays
+// loaded, so that live writes go on. An emitter is asked for the checkpoint of any other.
+// It takes the lock itself.
+func (s *StreamState) freeMemory() error {
+	s.mu.Lock()
+	highest := s.highestEpoch
+	s.mu.Unlock()
+	if highest > 1 {
+		if err := s.forget(chain.Range{First: 1, Last: highest - 1}); err != nil {
+			return err
+		}
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range s.loaded {
+		if s.ledger.committer.IsDurable(e.lastGroup) {
+			e.fingerprints = fingerprintTable{}
+		}
+	}
+	return nil
+}
+
+// ForgetLosses drops what memory says of the epochs of which the disk has lost parts.
+// Otherwise repair would take them for held, and never fetch them again (R24).
+func (l *Ledger) ForgetLosses() error {
+	for _, loss := range l.store.TakeLosses() {
+		for _, s := range l.streamsOfLoss(loss.Stream) {
+			if err := s.forget(loss.Epochs); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// streamsOfLoss returns the streams that a loss touches. One that names none touches all.
+func (l *Ledger) streamsOfLoss(id chain.Stream) []*StreamState {
+	if id == (chain.Stream{}) {
+		return l.all()
+	}
+	if s := l.find(id); s != nil {
+		return []*StreamState{s}
+	}
+	return nil
+}
+
+// ForgetPurged drops what memory says of a stream from one epoch on, which the store has hidden.
+func (l *Ledger) ForgetPurged(id chain.Stream, fromEpoch uint32) {
+	s := l.find(id)
+	if s == nil {
+		return
+	}
+	if err := s.forget(chain.Range{First: fromEpoch, Last: chain.Everything.Last}); err != nil {
+		return // the server is stopping
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.highestEpoch = l.store.Last(id)
+	for number, e := range s.loaded {
+		if number < fromEpoch && !e.isEmpty() {
+			s.highestEpoch = max(s.highestEpoch, number) // it may be on its way to the disk
+		}
+	}
+}
+
+// forget drops all that memory says of some epochs. It takes the lock itself.
+func (s *StreamState) forget(epochs chain.Range) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.recent.remove(epochs)
+	for number, e := range s.loaded {
+		if !epochs.Has(number) {
+			continue
+		}
+		if err := s.ledger.committer.AwaitDurable(e.lastGroup); err != nil {
+			return err
+		}
+		s.unload(e)
+	}
+	return nil
+}

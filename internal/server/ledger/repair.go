@@ -1,0 +1,133 @@
+package ledger
+
+import (
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/store"
+)
+
+// This file is what repair needs of the ledger. Repair is paced as a whole, so nobody is
+// sent the bills here.
+
+// IsKnownToHold reports whether memory shows that the server has the last part of a span.
+func (l *Ledger) IsKnownToHold(id chain.Stream, epoch uint32, span *chain.Span) bool {
+	s := l.find(id)
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e := s.fromMemory(epoch)
+	return e != nil && e.isKnownToHold(span.Checkpoint, span.Indexes.Last, span.Tip)
+}
+
+// Lacking returns the indexes at which a peer's outline has something that the disk has not.
+func (l *Ledger) Lacking(id chain.Stream, theirs *chain.Outline) (catchup.Ranges, error) {
+	s := l.find(id)
+	if s == nil {
+		holdsNothing := func(chain.Hash, uint32, chain.Hash) (bool, error) { return false, nil }
+		return catchup.Lacking(&chain.Outline{}, theirs, holdsNothing)
+	}
+	lacking, lastGroup, err := s.compare(theirs)
+	if err != nil {
+		return nil, err
+	}
+	// The comparison has also counted what is on its way to the disk, and R24 counts only files.
+	return lacking, l.committer.AwaitDurable(lastGroup)
+}
+
+// compare also returns the commit that has the epoch's newest record. It takes the lock itself.
+func (s *StreamState) compare(theirs *chain.Outline) (lacking catchup.Ranges, lastGroup uint64, err error) {
+	s.mu.Lock()
+	e, err := s.lookUpAside(theirs.Epoch)
+	isLoaded := e == s.loaded[theirs.Epoch]
+	if isLoaded {
+		defer s.mu.Unlock()
+	} else {
+		s.mu.Unlock() // e is a copy, and comparing may read the disk
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	var bill budget.Work
+	lacking, err = catchup.Lacking(&e.outline, theirs, func(checkpoint chain.Hash, index uint32, hash chain.Hash) (bool, error) {
+		return s.holds(e, checkpoint, index, hash, &bill)
+	})
+	return lacking, e.lastGroup, err
+}
+
+// holds reports whether e has this very checkpoint or batch.
+func (s *StreamState) holds(e *EpochState, checkpoint chain.Hash, index uint32, hash chain.Hash, bill *budget.Work) (bool, error) {
+	if !e.outline.Holds(checkpoint, index) {
+		return false, nil
+	}
+	if e.isKnownToHold(checkpoint, index, hash) {
+		return true, nil
+	}
+	if index == 0 {
+		return false, nil
+	}
+	err := s.learnFingerprints(e, index, bill)
+	return e.fingerprints.has(index, hash), err
+}
+
+// learnFingerprints makes e's table complete at one index. Whatever is missing from the
+// table is durable, so there is no commit to wait for.
+func (s *StreamState) learnFingerprints(e *EpochState, index uint32, bill *budget.Work) error {
+	if e.fingerprints.count(index) >= e.candidates(index) {
+		return nil
+	}
+	return s.readHeaders(e.number(), chain.Only(index), bill, func(header *chain.SignedHeader) {
+		e.fingerprints.add(header.Index, header.Fingerprint)
+	})
+}
+
+// Refilled is what one call of Refill has added.
+type Refilled struct {
+	Records int
+	Entries uint64
+	Group   uint64 // once this commit is durable, so is all that Refill was given
+}
+
+// Refill adds a checkpoint and its shares, as far as they are not held yet.
+//
+// Unlike Enter, it keeps rivals side by side, since it cannot tell a thief's from the
+// true one (R15). That is safe because it gives no receipt.
+func (s *StreamState) Refill(c *chain.Checkpoint, shares []chain.Share, received int64) (Refilled, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var bill budget.Work
+	e, err := s.load(c.Epoch, &bill)
+	if err != nil {
+		return Refilled{}, err
+	}
+	if !s.ledger.store.Keepable(s.id).Has(c.Epoch) {
+		return Refilled{}, nil // it has expired or was purged meanwhile
+	}
+
+	var added Refilled
+	hash := c.Hash()
+	now := s.ledger.uptime()
+	if !e.outline.Holds(hash, 0) {
+		if e.candidates(0) >= chain.MaxCandidates {
+			return Refilled{}, nil
+		}
+		s.put(e, &store.Record{Checkpoint: c, Received: received, Repaired: true}, nil, now)
+		added.Records++
+	}
+	for i := range shares {
+		share := &shares[i]
+		held, err := s.holds(e, hash, share.Index, share.Fingerprint, &bill)
+		if err != nil {
+			return Refilled{}, err
+		}
+		if !held && e.candidates(share.Index) < chain.MaxCandidates {
+			s.put(e, &store.Record{Share: *share, Received: received, Repaired: true}, nil, now)
+			added.Records++
+			added.Entries += uint64(share.Count)
+		}
+	}
+	added.Group = e.lastGroup
+	return added, nil
+}

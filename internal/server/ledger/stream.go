@@ -1,0 +1,159 @@
+package ledger
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/gate"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/commit"
+	"github.com/shardwitness/shardwitness/internal/server/price"
+	"github.com/shardwitness/shardwitness/internal/server/store"
+)
+
+// A StreamState is what the ledger knows of one stream.
+type StreamState struct {
+	ledger *Ledger
+	id     chain.Stream
+	hint   store.Hint
+
+	// These are read without the lock.
+	verified  atomic.Pointer[chain.Checkpoint] // saves most signature checks of the next
+	fragments atomic.Int64                     // spans that were begun apart from the others, since the start
+
+	mu           gate.Lock // may be held while the disk is read
+	highestEpoch uint32    // that is held
+	loaded       map[uint32]*EpochState
+	recent       recentOutlines
+	account      lifeAccount
+}
+
+// put gives a record its position, and queues it with its answer, if there is one.
+// Both happen under the stream's lock. So whoever finds the position taken queues
+// behind the record, and is not answered before it is durable (R8).
+func (s *StreamState) put(e *EpochState, record *store.Record, answer *commit.Answer, now time.Duration) {
+	record.Stream = s.id
+	record.Hint = &s.hint
+	record.Epoch = e.number()
+
+	spansBefore := len(e.outline.Spans)
+	e.add(record)
+	if record.Checkpoint == nil && len(e.outline.Spans) > spansBefore {
+		s.fragments.Add(1)
+	}
+	s.account.Stored(now, price.Disk(record))
+	s.highestEpoch = max(s.highestEpoch, record.Epoch)
+	e.lastUsed = now
+	e.lastGroup = s.ledger.committer.Add(record, answer)
+}
+
+// fromMemory returns what is held of an epoch, or nil if only the disk knows.
+func (s *StreamState) fromMemory(number uint32) *EpochState {
+	if e := s.loaded[number]; e != nil {
+		return e
+	}
+	if number > s.highestEpoch {
+		return emptyEpoch(number)
+	}
+	outline, isRecent := s.recent.find(number)
+	if isRecent && number >= s.ledger.store.Floor(s.id) {
+		return storedEpoch(outline)
+	}
+	return nil
+}
+
+// lookUp returns what is held of an epoch, without loading it.
+func (s *StreamState) lookUp(number uint32, bill *budget.Work) (*EpochState, error) {
+	if e := s.fromMemory(number); e != nil {
+		return e, nil
+	}
+	*bill += s.lookUpPrice()
+	return s.readEpoch(number)
+}
+
+// lookUpAside is lookUp for a peer's question, which has paid in advance and must not
+// hold up the stream's writes. It lets go of the lock while it reads the disk.
+func (s *StreamState) lookUpAside(number uint32) (*EpochState, error) {
+	if e := s.fromMemory(number); e != nil {
+		return e, nil
+	}
+	version := s.recent.version
+	s.mu.Unlock()
+	e, err := s.readEpoch(number)
+	s.mu.Lock()
+
+	mayBeOutOfDate := s.recent.version != version
+	if mayBeOutOfDate {
+		return s.lookUp(number, new(budget.Work))
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.recent.add(e.outline)
+	return e, nil
+}
+
+// load is lookUp for an epoch that will be used again. Only a loaded one may be added to.
+func (s *StreamState) load(number uint32, bill *budget.Work) (*EpochState, error) {
+	e, err := s.lookUp(number, bill)
+	if err != nil {
+		return nil, err
+	}
+	s.recent.remove(chain.Only(number))
+	e.lastUsed = s.ledger.uptime()
+	s.loaded[number] = e
+	return e, nil
+}
+
+// unload takes an epoch out of use. All its records must be durable, or their positions
+// would look free to the next writer. Connections may still point to it, so it is emptied.
+func (s *StreamState) unload(e *EpochState) {
+	delete(s.loaded, e.number())
+	e.fingerprints = fingerprintTable{}
+	e.outline.Spans = nil
+	e.unloaded.Store(true)
+}
+
+// nearestBefore returns the highest epoch below number of which anything is held, or nil.
+func (s *StreamState) nearestBefore(number uint32, bill *budget.Work) (*EpochState, error) {
+	if e := s.loaded[number-1]; e != nil && !e.isEmpty() {
+		return e, nil
+	}
+	nearest, err := s.ledger.store.Before(s.id, number)
+	if err != nil {
+		return nil, err
+	}
+	for other, e := range s.loaded {
+		isNearer := nearest < other && other < number
+		if isNearer && !e.isEmpty() {
+			nearest = other
+		}
+	}
+	if nearest == 0 {
+		return nil, nil
+	}
+	return s.lookUp(nearest, bill)
+}
+
+// nearestAfter returns the lowest epoch above number of which anything is held, or nil.
+// It loads that epoch, since each batch of a backlog asks for it again.
+func (s *StreamState) nearestAfter(number uint32, bill *budget.Work) (*EpochState, error) {
+	if number >= s.highestEpoch {
+		return nil, nil
+	}
+	if e := s.loaded[number+1]; e != nil && !e.isEmpty() {
+		return e, nil
+	}
+	nearest, err := s.readLowestEpoch(chain.Range{First: number + 1, Last: s.highestEpoch})
+	if err != nil {
+		return nil, err
+	}
+	for other, e := range s.loaded {
+		isNearer := number < other && other < nearest
+		if isNearer && !e.isEmpty() {
+			nearest = other
+		}
+	}
+	return s.load(nearest, bill)
+}

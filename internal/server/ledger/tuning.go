@@ -1,0 +1,46 @@
+package ledger
+
+import "time"
+
+// Tuning. None of it is part of the protocol.
+
+// What a thief can make an offer cost.
+const (
+	// A batch may begin a new span only in an epoch that has fewer than this, which
+	// bounds what each later batch costs here, and what the epoch costs repair and a
+	// rebuild. Backfill stops earlier, and leaves the rest to live writes.
+	maxSpans           = 64
+	maxSpansOfBackfill = 48
+
+	// maxFragmentsCharged is as many fragments as one of the store's indexes can have.
+	maxFragmentsCharged = 256 * maxSpans
+
+	// maxOverlapChecks bounds the signatures that are checked in one span, to find a
+	// header that has the numbers of a later checkpoint.
+	maxOverlapChecks = 16
+
+	// maxEpochsCompared bounds the epochs on either side of an offer in which a rival is
+	// looked for. A thief can leave thousands that would each have to be read.
+	//
+	// What an emitter reports as saved needs only the nearest. It has saved every epoch
+	// before its own, so whatever takes its numbers is a rival to a neighbour in its chain.
+	maxEpochsCompared = 8
+)
+
+// What stays in memory.
+const (
+	// An epoch stays loaded for this long after it was last used. An open one
+	// stays for longer than an idle host takes to turn it.
+	keepClosedEpoch = 10 * time.Second
+	keepOpenEpoch   = 90 * time.Second
+
+	// After that, the outlines of so many epochs stay, unless they have more spans.
+	maxRecentOutlines = 3
+	maxRecentSpans    = 4
+
+	// leastWorthFreeing is the memory below which a stream has nothing worth letting go of.
+	leastWorthFreeing = 4 << 10
+)
+
+// slowedFor is how long a life counts as slowed after it was refused.
+const slowedFor = time.Minute

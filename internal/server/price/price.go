@@ -1,0 +1,108 @@
+// Package price is a server's price list: what package budget charges for each thing
+// that a caller can ask (R26). All of it is tuning.
+//
+// Prices are fixed, and not measured as the work is done, because on a busy machine a
+// clock would charge honest callers for the time of others.
+package price
+
+import (
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/store"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// Processor time for offers. A bare number is the work of reading and sending so many bytes.
+const (
+	// SocketRead is one read of a socket.
+	SocketRead = 5 * budget.Microsecond
+	// Signature is the check of one signature.
+	Signature = 60 * budget.Microsecond
+	// Burst is waking for a connection's frames, and one write to answer them. It is
+	// refunded if any of them is a first copy.
+	Burst = 100 * budget.Microsecond
+	// Span is what one more span of an epoch costs, each time that peers compare it.
+	Span = 100 * budget.Microsecond
+	// Fine is added for an offer that is invalid or has a rival. No honest emitter
+	// sends many, so this only makes an attack cost more than it takes.
+	Fine = 2 * budget.Millisecond
+
+	// shareOffer is checking a share and answering it, apart from its bytes.
+	shareOffer = 3 * budget.Microsecond
+	// checkpointOffer is up to nine signatures, and the opening of a key share.
+	checkpointOffer = 500 * budget.Microsecond
+)
+
+// Processor time for questions and for repair.
+const (
+	// Question is any question, with one look-up.
+	Question budget.Work = 16 << 10
+	// Answer is one message of an answer, or one header that is read for it.
+	Answer budget.Work = 1 << 10
+	// ListedStretch and ListedSpan are each one item of a list.
+	ListedStretch budget.Work = 256
+	ListedSpan    budget.Work = 128
+
+	// LookUp is finding an epoch on the disk.
+	LookUp budget.Work = 16 << 10
+	// Fragment is added to that for each fragment of the stream.
+	Fragment = budget.Microsecond
+	// Fetch is beginning to read an epoch's shares.
+	Fetch = 4 * LookUp
+	// RepairedByte is fetching, decoding and storing one byte.
+	RepairedByte budget.Work = 6
+)
+
+// Memory, in bytes.
+const (
+	// CheckpointMemory is what a connection keeps of a checkpoint that it has offered,
+	// and the epoch that it thereby keeps from being collected.
+	CheckpointMemory = 1 << 10
+	// QuestionMemory is what any answer under way takes, apart from its buffers.
+	QuestionMemory = 32 << 10
+	// ListedStreamMemory is added for each stream, if the answer goes through them all.
+	ListedStreamMemory = 32
+	// UsageMemory is added for each stream, to add up the room that it takes.
+	UsageMemory = 128
+
+	// EpochMemory, SpanMemory and FingerprintPageMemory make up an epoch that is loaded.
+	EpochMemory           = 512
+	SpanMemory            = 256
+	FingerprintPageMemory = 520
+)
+
+// OfOffer returns what it costs to take a frame of this kind and size from an emitter.
+func OfOffer(kind wire.Kind, size int) budget.Work {
+	if kind == wire.KindOfferCheckpoint {
+		return checkpointOffer
+	}
+	return shareOffer + budget.Work(size/2)
+}
+
+// Refund returns what a key gets back for bringing the first copy of a record,
+// which the life's allowance pays for.
+//
+// A share is refunded with an eighth more, which pays for the checkpoints of a host
+// that fills its epochs quickly. A checkpoint is not refunded in full, or a thief
+// could spend its whole allowance on them, at a hundred times the work for each byte.
+func Refund(record *store.Record) budget.Work {
+	if record.Checkpoint != nil {
+		return checkpointOffer / 2
+	}
+	const headerAndPath = 350
+	paid := OfOffer(wire.KindOfferShare, headerAndPath+len(record.Share.Data))
+	return paid + paid/8
+}
+
+// Allowance returns what a record takes from its life's allowance (R27). That is in
+// bytes of ciphertext, and includes the header, so a batch without entries is not free.
+func Allowance(record *store.Record) int64 {
+	if record.Checkpoint != nil {
+		return trust.CheckpointCost
+	}
+	return trust.BatchOverhead + int64(record.Share.Size)
+}
+
+// Disk returns what a record takes on this server's disk.
+func Disk(record *store.Record) int64 { return Allowance(record) / disperse.Needed }

@@ -1,0 +1,328 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/price"
+	"github.com/shardwitness/shardwitness/internal/server/store"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// dispatch answers a question of any kind. Each begins by checking who may ask it.
+func (r *response) dispatch(question wire.Frame) error {
+	switch question.Kind {
+	case wire.KindAskStatus:
+		return r.status()
+	case wire.KindClusterFile:
+		return decodeAndServe(question, r.takeClusterFile)
+	case wire.KindAskStatement:
+		return decodeAndServe(question, r.statement)
+	case wire.KindAskOutlines:
+		return decodeAndServe(question, r.outlines)
+	case wire.KindAskHeads:
+		return r.heads()
+	case wire.KindFetch:
+		return decodeAndServe(question, r.fetch)
+	case wire.KindAskStretches:
+		return r.stretches()
+	case wire.KindAskRivals:
+		return decodeAndServe(question, r.rivals)
+	case wire.KindAskUsage:
+		return r.usage()
+	case wire.KindAskEpochSizes:
+		return decodeAndServe(question, r.epochSizes)
+	}
+	return refusef(wire.CodeInvalid, "a frame of kind %d is not a question", question.Kind)
+}
+
+// A messagePointer is the pointer to a T, where that is a message.
+type messagePointer[T any] interface {
+	*T
+	wire.Message
+}
+
+func decodeAndServe[T any, M messagePointer[T]](frame wire.Frame, serve func(M) error) error {
+	question := M(new(T))
+	if err := frame.Decode(question); err != nil {
+		return refusef(wire.CodeInvalid, "%v", err)
+	}
+	return serve(question)
+}
+
+var (
+	errPeersOnly  = refusef(wire.CodeDenied, "only a server may ask that")
+	errNotForHost = refusef(wire.CodeDenied, "a host may not list hosts")
+)
+
+func (r *response) checkMaySee(host string) error {
+	if !r.to.maySee(host) {
+		return refusef(wire.CodeDenied, "%s has no grant that covers %s: ask the authority for one", r.to.name, host)
+	}
+	return nil
+}
+
+func (r *response) status() error {
+	r.isPressing = true
+	status := r.server.Status()
+	return r.send(&status, 0)
+}
+
+// takeClusterFile takes a file from anyone, since the authority's signature vouches for it.
+func (r *response) takeClusterFile(m *wire.ClusterFile) error {
+	cluster, err := r.server.Cluster().Update(m.File)
+	switch {
+	case errors.Is(err, trust.ErrNotNewer):
+		return nil
+	case errors.Is(err, trust.ErrOtherCluster):
+		return refusef(wire.CodeDenied, "that is the file of another cluster")
+	case err != nil:
+		return refusef(wire.CodeInvalid, "%v", err)
+	}
+	r.to.knownVersion.Store(cluster.Version)
+	r.server.adopt(cluster)
+	return nil
+}
+
+// statement signs what the files hold of one host (R18).
+func (r *response) statement(q *wire.AskStatement) error {
+	if err := r.checkMaySee(q.Host); err != nil {
+		return err
+	}
+	s := r.server
+	cluster := s.Cluster()
+	// The state is read before the files: "ready" must not vouch for an older listing.
+	statement := chain.Statement{
+		Question:       q.Question,
+		Server:         uint8(s.index),
+		ClusterVersion: cluster.Version,
+		State:          s.repairer.StateFor(q.Host),
+		Time:           s.now(),
+	}
+	for _, id := range s.store.Streams(q.Host) {
+		life, err := s.store.Locate(id, q.Window)
+		if err != nil {
+			return err
+		}
+		statement.Lives = append(statement.Lives, life)
+	}
+	statement.Sign(cluster.ID(), s.key)
+	return r.send(&wire.Statement{Statement: statement}, 0)
+}
+
+func (r *response) outlines(q *wire.AskOutlines) error {
+	if err := r.checkMaySee(q.Stream.Host); err != nil {
+		return err
+	}
+	r.chargeForFragments(q.Stream)
+	send := func(outline chain.Outline) error { return r.sendOutline(q.Stream, outline) }
+	if r.to.isPeer() {
+		return r.server.ledger.Outlines(q.Stream, q.Epochs, send)
+	}
+	// An investigator hears only of what is durable.
+	return r.server.store.Outlines(q.Stream, q.Epochs, send)
+}
+
+// chargeForFragments adds what a look-up in a stream costs beyond the plain one that
+// every question has paid for.
+func (r *response) chargeForFragments(id chain.Stream) {
+	r.unpaid += r.server.ledger.LookUpPrice(id) - price.LookUp
+}
+
+func (r *response) sendOutline(id chain.Stream, outline chain.Outline) error {
+	work := price.ListedSpan * budget.Work(len(outline.Spans))
+	return r.send(&wire.Listed{Stream: id, Outline: outline}, work)
+}
+
+// heads lists the highest epoch of every stream that the caller may see.
+func (r *response) heads() error {
+	if r.to.isHost() {
+		return errNotForHost
+	}
+	s := r.server
+	state := s.repairer.State() // before the files, as in a statement
+	for _, id := range s.store.Streams("") {
+		if !r.to.maySee(id.Host) {
+			continue
+		}
+		outline, err := s.ledger.HighestOutline(id)
+		if err != nil {
+			return err
+		}
+		if err := r.sendOutline(id, outline); err != nil {
+			return err
+		}
+	}
+	return r.send(&wire.Mark{State: state, ClusterVersion: s.Cluster().Version}, 0)
+}
+
+// stretches lists what the files hold of every stream, some streams at a time (R24).
+// The parts are small, so that a peer needs little memory to read them.
+func (r *response) stretches() error {
+	if !r.to.isPeer() {
+		return errPeersOnly
+	}
+	// The list comes from memory, and a peer that is starting cannot vote without it.
+	r.isPressing = true
+
+	files := r.server.store
+	var part wire.Stretches
+	count := 0 // of the stretches in part
+	for _, id := range files.Streams("") {
+		stretches, err := files.Stretches(id)
+		if err != nil {
+			return err
+		}
+		if len(stretches) == 0 {
+			continue
+		}
+		part.Streams = append(part.Streams, wire.StreamStretches{Stream: id, Closed: files.Closed(id), Stretches: stretches})
+		count += len(stretches)
+		if count < wire.MaxStreamsListed {
+			continue
+		}
+		if err := r.send(&part, price.ListedStretch*budget.Work(count)); err != nil {
+			return err
+		}
+		part.Streams = part.Streams[:0]
+		count = 0
+	}
+	if count == 0 {
+		return nil
+	}
+	return r.send(&part, price.ListedStretch*budget.Work(count))
+}
+
+// rivals shows a peer that is catching up what stands against its bids (R16).
+func (r *response) rivals(q *wire.AskRivals) error {
+	if !r.to.isPeer() {
+		return errPeersOnly
+	}
+	r.isPressing = true
+	for i := range q.Bids {
+		bid := &q.Bids[i]
+		work := price.Answer
+		// However many connections a liar has, it gets to hold one stream's lock at a time.
+		r.to.rivalSearch.Lock()
+		rival, err := r.server.ledger.RivalOf(bid.Stream, bid.Part(), &work)
+		r.to.rivalSearch.Unlock()
+		if err != nil {
+			return err
+		}
+		if err := r.charge(work); err != nil {
+			return err
+		}
+		if rival == nil {
+			continue
+		}
+		if err := r.send(&wire.Refuted{Bid: i, Rival: *rival}, price.Question); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetch sends checkpoints, headers, shares or key shares.
+func (r *response) fetch(q *wire.Fetch) error {
+	if err := r.checkMaySee(q.Stream.Host); err != nil {
+		return err
+	}
+	if q.Parts&wire.KeyShares != 0 {
+		// R13: never for a peer, and never without a trace.
+		if err := r.server.checkMayOpen(r.to); err != nil {
+			return err
+		}
+		r.server.log.Info("opening key shares", "investigator", r.to.name, "key", r.to.key, "from", r.to.conn.RemoteAddr(),
+			"host", q.Stream.Host, "life", q.Stream.Life, "first_epoch", q.Epochs.First, "last_epoch", q.Epochs.Last)
+	}
+	if err := r.to.account.BeginRead(r.to.meter.ctx); err != nil {
+		return err
+	}
+	defer r.to.account.EndRead()
+	r.unpaid += price.Fetch
+	r.chargeForFragments(q.Stream)
+
+	indexes := q.Indexes
+	if q.Parts&wire.Headers == 0 {
+		indexes = chain.Only(0)
+	}
+	withData := q.Parts&wire.Data != 0
+	buffer := 0
+	return r.server.store.Read(q.Stream, q.Epochs, indexes, withData, func(block store.Block) error {
+		if block.Buffer > buffer {
+			// A caller that does not read its answer would keep the store's buffer.
+			if err := r.holdMemory(block.Buffer - buffer); err != nil {
+				return err
+			}
+			buffer = block.Buffer
+		}
+		return r.sendBlock(q, block)
+	})
+}
+
+func (r *response) sendBlock(q *wire.Fetch, block store.Block) error {
+	work := budget.Work(len(block.Bytes))
+	if !block.Checkpoint {
+		return r.send(&wire.HeldRun{Epoch: block.Epoch, Run: block.Bytes}, work)
+	}
+	if q.Parts&wire.Checkpoints == 0 {
+		return r.charge(price.Answer)
+	}
+	held := &wire.HeldCheckpoint{Checkpoint: block.Bytes}
+	if q.Parts&wire.KeyShares != 0 {
+		keyShare, err := r.server.openKeyShare(r.to, q.Stream, block)
+		if err != nil {
+			return err
+		}
+		held.KeyShare = keyShare
+	}
+	return r.send(held, work)
+}
+
+// usage lists the streams that take the most room, for an operator who has to
+// choose what to purge.
+func (r *response) usage() error {
+	if r.to.isHost() {
+		return errNotForHost
+	}
+	files := r.server.store
+	if err := r.holdMemory(price.UsageMemory * files.StreamCount()); err != nil {
+		return err
+	}
+	if err := r.to.account.BeginRead(r.to.meter.ctx); err != nil {
+		return err
+	}
+	defer r.to.account.EndRead()
+	sizes, err := files.Usage(func(bytes int) error { return r.charge(price.LookUp + budget.Work(bytes)) })
+	if err != nil {
+		return err
+	}
+	r.unpaid += price.ListedStretch * budget.Work(len(sizes))
+
+	var usages []wire.Usage
+	for stream, bytes := range sizes {
+		if r.to.maySee(stream.Host) {
+			usages = append(usages, wire.Usage{Stream: stream, Bytes: uint64(bytes)})
+		}
+	}
+	slices.SortFunc(usages, func(a, b wire.Usage) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	for _, usage := range usages[:min(len(usages), wire.MaxUsages)] {
+		if err := r.send(&usage, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *response) epochSizes(q *wire.AskEpochSizes) error {
+	if err := r.checkMaySee(q.Stream.Host); err != nil {
+		return err
+	}
+	return r.server.store.EpochSizes(q.Stream, chain.Everything, func(e store.EpochSize) error {
+		return r.send(&wire.EpochSize{Epoch: e.Epoch, Received: e.Received, FirstSeq: e.FirstSeq, Bytes: uint64(e.Bytes)}, 0)
+	})
+}

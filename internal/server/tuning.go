@@ -1,0 +1,57 @@
+package server
+
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
+)
+
+// Tuning. None of it is part of the protocol.
+
+// For a Config that names no limits.
+const (
+	defaultOpenFiles = 1 << 16
+	defaultMemory    = 8 << 30
+)
+
+// housekeepingEvery spaces the looks at memory, the data folder and the cluster file.
+const housekeepingEvery = time.Second
+
+// Connections.
+const (
+	acceptRetry         = 100 * time.Millisecond
+	idleTimeout         = 5 * time.Minute
+	stalledWriteTimeout = time.Minute
+)
+
+// Offers.
+const (
+	// framesAtOnce is the most frames of one connection that are paid for together.
+	framesAtOnce = 256
+	// sharesAtOnce is how many shares of one connection are checked together.
+	sharesAtOnce = 16
+	// startingPatience is how long offers wait for a server that is starting.
+	startingPatience = 5 * time.Second
+)
+
+// A long answer is flushed at least so often, and paid for after so much work.
+const (
+	flushEvery             = time.Second
+	payEvery   budget.Work = 256 << 10
+)
+
+// Repair adds at most maxQueuedRepair bytes to one commit, in chunks.
+const (
+	maxQueuedRepair = 2 << 20
+	repairChunk     = 256 << 10
+)
+
+// After a start or a pause, key shares wait for the peers' cluster files (R28).
+const (
+	newsHeartbeat    = 250 * time.Millisecond
+	longestHeartbeat = time.Second            // any longer, and the process was paused
+	newsPatience     = 3 * time.Second        // for one round of asking
+	newsStragglers   = 200 * time.Millisecond // for the last three peers, once six have answered
+	newsRetry        = 50 * time.Millisecond
+	maxNewsRounds    = 3 // that one key share waits for
+)
