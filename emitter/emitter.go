@@ -1,23 +1,15 @@
 package emitter
 
 import (
-	"cmp"
+	"bytes"
 	"context"
-	"errors"
 	"log/slog"
-	"path/filepath"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
-	"github.com/shardwitness/shardwitness/internal/host/spool"
+	"github.com/shardwitness/shardwitness/internal/host/batching"
 	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/seal"
-	"github.com/shardwitness/shardwitness/internal/protocol/trust"
-	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // Config says what an emitter carries. Only the first two fields are needed.
@@ -74,92 +66,52 @@ type Stats struct {
 }
 
 // An Emitter carries hosts over one spool and one connection to each server.
-//
-// Locks are taken in the order Host.mu, Host.signing, Emitter.mu, Host.ledger.
-// No cryptography and no I/O is done under Emitter.mu.
 type Emitter struct {
-	config    Config
-	log       *slog.Logger
-	hosts     []*Host
-	spool     *spool.Spool
-	room      room
-	disk      diskRoom
-	metronome metronome
-	freezes   freezeDetector
-	scratches sync.Pool // for reading batches back
-
-	notesPutOff  atomic.Bool    // some host has notes that found no room
-	fullWarnings rarely         // only for the goroutine that writes the spool
-	records      []spool.Record // the same
-	stateIsShort bool           // of room on the disk; only for the goroutine that tidies
-
-	recovered bool // until then it is not known which of the spool's files are needed
-
-	cluster atomic.Pointer[trust.Cluster]
-	links   [disperse.Servers]*link
-
-	running   context.Context // ends when the goroutines are to stop
-	stop      context.CancelFunc
-	tasks     sync.WaitGroup
-	closing   atomic.Bool
-	closeOnce sync.Once
-	closeErr  error
-	failed    context.Context
-	setFailed context.CancelCauseFunc
-
-	unwritten queue[*item]  // signed, for the spool
-	hurry     signal        // they should not wait for more
-	saved     queue[*item]  // for the callers to be told
-	erasing   chan struct{} // limits the key files that are being written
-	untidy    signal
-	progress  broadcast // something was spooled, erased, saved or kept
-
-	mu          sync.Mutex
-	files       []*file // of the spool, oldest first
-	cached      int64   // bytes of shares that unsaved items keep in memory
-	unsaved     int     // items that were released
-	moved       time.Time
-	lastSave    time.Time
-	largeFrames claims // that a frame above the usual size is needed
-	stopped     int    // hosts
-	pinned      bool   // some host may be held back by findPinning
+	inner *batching.Emitter
+	hosts []*Host
 }
 
 // Open recovers the spool and opens a new epoch for each host. It does not wait
 // for any server. The context is for Open alone.
 func Open(ctx context.Context, config Config) (*Emitter, error) {
-	if len(config.Identities) == 0 || config.Buffer < 0 || config.Linger < 0 {
-		return nil, errors.New("an emitter needs at least one identity, and neither its buffer nor its linger may be negative")
-	}
-	config.Spool = cmp.Or(config.Spool, filepath.Join(config.Identities[0], "spool"))
-	config.Buffer = cmp.Or(config.Buffer, min(DefaultBuffer+int64(len(config.Identities)-1)*bufferPerHost, mostDefaultBuffer))
-	config.Machine = machine.OrReal(config.Machine)
-	config.fs = cmp.Or(config.fs, config.Machine.Disk())
-	if config.Now == nil {
-		config.Now = time.Now
-	}
-	forbidCoreDumps()
-	if !seal.Erases {
-		warnThatKeysStay(config.Logger)
-	}
-	e := &Emitter{config: config, log: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		erasing: make(chan struct{}, maxErasing), untidy: newSignal(), hurry: newSignal()}
-	e.unwritten.ready, e.saved.ready = newSignal(), newSignal()
-	e.running, e.stop = context.WithCancel(context.Background())
-	e.failed, e.setFailed = context.WithCancelCause(context.Background())
-	e.metronome.init(cmp.Or(config.Linger, DefaultLinger))
-	e.room.init(config.Buffer, len(config.Identities))
-	e.scratches.New = func() any { return new(scratch) }
-	e.disk.low = newSignal()
-	e.disk.ahead = min(roomAhead, config.Buffer/4) + int64(len(config.Identities))*roomAheadPerHost
-	for i := range e.links {
-		e.links[i] = &link{e: e, server: i}
-	}
-	if err := e.start(ctx); err != nil {
-		e.shutDown()
+	inner, err := batching.Open(ctx, config.inner())
+	if err != nil {
 		return nil, err
 	}
+	e := &Emitter{inner: inner}
+	for _, h := range inner.Hosts() {
+		e.hosts = append(e.hosts, (*Host)(h))
+	}
 	return e, nil
+}
+
+func (c Config) inner() batching.Config {
+	inner := batching.Config{
+		ClusterFile: c.ClusterFile,
+		Identities:  c.Identities,
+		Spool:       c.Spool,
+		Buffer:      c.Buffer,
+		Linger:      c.Linger,
+		Logger:      c.Logger,
+		Now:         c.Now,
+		Machine:     c.Machine,
+		FS:          c.fs,
+	}
+	if c.OnSaved != nil {
+		inner.OnSaved = func(h *batching.Host, header *chain.SignedHeader) {
+			c.OnSaved(Saved{Host: (*Host)(h), First: header.FirstSeq, Count: uint64(header.Count), Fingerprint: header.Fingerprint})
+		}
+	}
+	if c.OnAck != nil {
+		inner.OnChecked = func(server int, frame []byte, hashes []chain.Hash) {
+			ack := Ack{Server: server, Raw: bytes.Clone(frame), Hashes: make([][32]byte, len(hashes))}
+			for i, hash := range hashes {
+				ack.Hashes[i] = hash
+			}
+			c.OnAck(ack)
+		}
+	}
+	return inner
 }
 
 // Hosts returns the hosts, in the order of Config.Identities.
@@ -167,58 +119,21 @@ func (e *Emitter) Hosts() []*Host { return e.hosts }
 
 // WaitOpened waits until the checkpoint with which each host began this run is
 // saved, and with it all that earlier runs left in the spool.
-func (e *Emitter) WaitOpened(ctx context.Context) error {
-	opened := e.forAll(func(h *Host) bool { return h.state.Epoch >= h.firstEpoch })
-	return e.await(ctx, func() bool { return opened() && e.stopped < len(e.hosts) })
-}
+func (e *Emitter) WaitOpened(ctx context.Context) error { return e.inner.WaitOpened(ctx) }
 
 // Failed is closed when the emitter can save nothing more: its disk has failed,
 // or every one of its hosts has been stopped (see Host.Err).
-func (e *Emitter) Failed() <-chan struct{} { return e.failed.Done() }
+func (e *Emitter) Failed() <-chan struct{} { return e.inner.Failed() }
 
 // Err says why Failed is closed, or is nil.
-func (e *Emitter) Err() error { return context.Cause(e.failed) }
-
-func (e *Emitter) fail(err error) {
-	if e.Err() == nil {
-		e.log.Error("the emitter has failed", "error", err)
-	}
-	e.setFailed(err)
-	e.stop()
-	for _, h := range e.hosts {
-		h.end(e.Err())
-	}
-}
+func (e *Emitter) Err() error { return e.inner.Err() }
 
 // Stats takes time in proportion to the number of hosts.
-func (e *Emitter) Stats() Stats {
-	s := Stats{Buffer: e.config.Buffer, UnsavedBytes: e.room.unsaved.Load()}
-	s.DiskFull = e.diskIsShort()
-	for _, h := range e.hosts {
-		if h.isSlowed() {
-			s.Slowed++
-		}
-		hs := h.Stats()
-		s.Accepted, s.Saved, s.Refused = s.Accepted+hs.Accepted, s.Saved+hs.Saved, s.Refused+hs.Refused
-	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	now := time.Now()
-	for _, h := range e.hosts {
-		if len(h.unsaved) > 0 {
-			s.OldestUnsaved = max(s.OldestUnsaved, now.Sub(h.unsaved[0].made))
-		}
-	}
-	s.SpoolBytes, s.LastSave, s.Connected = e.spoolBytes(), e.lastSave, e.connected()
-	return s
-}
+func (e *Emitter) Stats() Stats { return Stats(e.inner.Stats()) }
 
-// credentials returns what h presents to a server.
-func (h *Host) credentials() *wire.Credentials {
-	h.certify.Do(func() { h.certified = wire.AsEmitter(h.identity.Link(), h.identity.Enrollment) })
-	return h.certified
-}
-
-func (h *Host) stream() chain.Stream {
-	return chain.Stream{Host: h.identity.Enrollment.Host, Life: h.identity.Enrollment.Life}
-}
+// Close stops every stream cleanly, waits until all is saved, and writes each
+// host's receipts file. If ctx ends first it returns ErrUnsaved, and all that was
+// accepted is in the spool for the next start; if that should not be so, it
+// returns a *LostError instead. If a host was stopped, the others
+// are closed all the same and its error is returned.
+func (e *Emitter) Close(ctx context.Context) error { return e.inner.Close(ctx) }

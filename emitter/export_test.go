@@ -9,9 +9,4 @@ func (c Config) WithFS(fsys durable.FS) Config {
 }
 
 // Kill ends e without closing its streams or tidying its spool, as a crash does.
-func (e *Emitter) Kill() {
-	e.closeOnce.Do(func() {
-		e.recovered = false
-		e.shutDown()
-	})
-}
+func (e *Emitter) Kill() { e.inner.Abandon() }

@@ -1,12 +1,9 @@
 package emitter
 
 import (
-	"cmp"
 	"context"
-	"fmt"
-	"time"
 
-	"github.com/shardwitness/shardwitness/internal/host/spool"
+	"github.com/shardwitness/shardwitness/internal/host/batching"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -14,145 +11,49 @@ import (
 // socket. When the host has to hold entries back it begins with its loudest input,
 // so that a flood through one cannot blind the others (R27). Its methods are safe
 // for concurrent use.
-type Input struct {
-	host *Host
-	name string // empty for the host's own Append methods
+type Input batching.Input
 
-	// Guarded by Host.mu.
-	loudness loudness
-	unsaved  int64 // at least what it has in the buffer
-	troubles [chain.SourceSlowed + 1]recurring
-}
+func (in *Input) inner() *batching.Input { return (*batching.Input)(in) }
 
 // Input returns a new input of h. Findings about it carry its name, with anything
 // but printable ASCII replaced.
-func (h *Host) Input(name string) *Input {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	in := &Input{host: h, name: chain.SourceName(name)}
-	h.inputs = append(h.inputs, in)
-	return in
-}
+func (h *Host) Input(name string) *Input { return (*Input)(h.inner().Input(name)) }
 
 // Append is Host.Append, for this input. A refusal is also sealed under its name.
 func (in *Input) Append(entry []byte) (Mark, error) {
-	h := in.host
-	var answered <-chan struct{}
-	for {
-		mark, err := h.append(in, entry, nil, false)
-		diskMayHaveMore := err == errNoDiskRoom && !h.e.diskIsShort()
-		if !diskMayHaveMore {
-			return mark, in.sealRefusal(err)
-		}
-		if answered != nil { // the first try does not pay for a channel
-			select {
-			case <-answered:
-			case <-h.e.running.Done():
-				return Mark{}, cmp.Or(h.Err(), ErrClosed)
-			}
-		}
-		answered = h.e.disk.answered.wait()
-	}
-}
-
-// sealRefusal records an entry that was turned away for want of room or of
-// allowance, if err says so, and returns the error that callers are to see.
-func (in *Input) sealRefusal(err error) error {
-	switch err {
-	case errOverAllowance:
-		in.Report(SourceSlowed, 1)
-	case errNoDiskRoom, ErrBackpressure:
-		if in.name != "" {
-			in.Report(SourceDropped, 1)
-		}
-	default:
-		return err
-	}
-	in.host.Refused(1)
-	return ErrBackpressure
+	mark, err := in.inner().Append(entry)
+	return Mark(mark), err
 }
 
 // AppendWait is Host.AppendWait, for this input.
 func (in *Input) AppendWait(ctx context.Context, entry []byte) (Mark, error) {
-	return in.appendWait(ctx, entry, nil)
+	mark, err := in.inner().AppendWait(ctx, entry)
+	return Mark(mark), err
 }
 
 // AppendAt is Host.AppendAt, for this input.
 func (in *Input) AppendAt(ctx context.Context, entry []byte, source string, position []byte) (Mark, error) {
-	return in.appendWait(ctx, entry, &spool.Source{Name: source, Position: position})
+	mark, err := in.inner().AppendAt(ctx, entry, source, position)
+	return Mark(mark), err
 }
 
-func (in *Input) appendWait(ctx context.Context, entry []byte, at *spool.Source) (Mark, error) {
-	h := in.host
-	var freed <-chan struct{}
-	for {
-		mark, err := h.append(in, entry, at, true)
-		var earned <-chan time.Time
-		switch err {
-		case errOverAllowance:
-			in.Report(SourceSlowed, 0)
-			earned, freed = time.After(slowedRetry), nil
-		case errNoDiskRoom, ErrBackpressure:
-		default:
-			return mark, err
-		}
-		if freed != nil || earned != nil { // the first try does not pay for a channel
-			select {
-			case <-freed:
-			case <-earned:
-			case <-h.life.Done():
-			case <-ctx.Done():
-				return Mark{}, context.Cause(ctx)
-			}
-		}
-		freed = h.e.room.freed.wait()
-	}
-}
+// A Trouble is what went wrong with an input.
+type Trouble = chain.SourceTrouble
 
-// crowdsOthers reports whether in has so much of a buffer that is filling up that
-// the rest has to be left to the host's other inputs. The caller holds h.mu.
-func (in *Input) crowdsOthers() bool {
-	h := in.host
-	in.unsaved = min(in.unsaved, h.unsavedBytes.Load())
-	free := h.e.room.limit - h.e.room.unsaved.Load()
-	return len(h.inputs) > 1 && in.unsaved > 0 && in.unsaved/crowdingShare > free
-}
+// The troubles that an input can report. A rebuild shows each as a source finding.
+const (
+	SourceCut        = chain.SourceCut        // what was being read was truncated or rewritten
+	SourceLost       = chain.SourceLost       // what was being read was removed or replaced
+	SourceUnreadable = chain.SourceUnreadable // the input cannot be read at present
+	SourceDropped    = chain.SourceDropped    // entries were dropped before they could be sealed
+	SourceSlowed     = chain.SourceSlowed     // the emitter reports this one itself
+)
 
-// accepted charges an entry to in and to its host. The caller holds h.mu.
-func (in *Input) accepted(cost int64) {
-	in.unsaved += cost
-	in.loudness.rate += float64(cost)
-	in.host.meter.spent += float64(cost)
-}
-
-// SetPosition records how far a source has been read, as AppendAt does, but
-// without an entry. It does not wait: if the disk is full it returns ErrBackpressure.
-func (h *Host) SetPosition(source string, position []byte) error {
-	at := &spool.Source{Name: source, Position: position}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if err := cmp.Or(h.writable(), h.checkSource(at)); err != nil {
-		return err
-	}
-	if !h.promiseRoom(roomForPosition(at), chain.More) {
-		return ErrBackpressure
-	}
-	h.moveSource(*at)
-	h.startLinger()
-	return nil
-}
-
-// checkSource says why h cannot remember a position, if it cannot. The caller holds h.mu.
-func (h *Host) checkSource(at *spool.Source) error {
-	if at == nil {
-		return nil
-	}
-	if len(at.Name) > spool.MaxSource || len(at.Position) > spool.MaxSource {
-		return fmt.Errorf("a source's name and its position may each have at most %d bytes", spool.MaxSource)
-	}
-	oneTooMany := len(h.sources) >= spool.MaxSources && !h.sources[at.Name]
-	if oneTooMany || len(h.open.sources) >= 2*spool.MaxSources {
-		return fmt.Errorf("a host remembers at most %d sources: forget some, with an empty position", spool.MaxSources)
-	}
-	return nil
-}
+// Report seals a note that the stream may lack some of what this input had (R25).
+// count is the number of entries concerned, or zero if that is not known.
+//
+// The note does not wait for a linger: until its batch is cut, a thief could take
+// it out of memory. A trouble that lasts should be reported again and again, so
+// that a rebuild of any later time shows it too. Such reports are added up, and
+// sealed every ten seconds.
+func (in *Input) Report(trouble Trouble, count uint64) { in.inner().Report(trouble, count) }

@@ -17,17 +17,17 @@ var inTheEmitter = []Bug{
 		`a.size += int64(len(group)) return a.file.Sync()`,
 		`a.size += int64(len(group)); return nil`}}},
 	{"key-not-erased", "a used checkpoint key stays on the host's disk", []Edit{{
-		`err := job.keys.Save(e.config.fs, h.identity.Dir); err != nil`,
-		`err := error(nil); err != nil`}}},
+		`err := job.keys.Save(e.config.FS, h.identity.Dir)`,
+		`err := error(nil)`}}},
 	{"sent-before-erased", "an epoch is sent before its checkpoint key is gone from the disk", []Edit{{
-		`h.unsaved[h.released].head.epoch <= h.erased`,
-		`true`}}},
+		`return epoch <= erasedThrough`,
+		`return true`}}},
 	{"no-backpressure", "an emitter accepts entries beyond its buffer", []Edit{{
-		`if used-n >= r.contended &&`,
-		`if false && used-n >= r.contended &&`}}},
+		`if usedBefore < r.contended {`,
+		`if true {`}}},
 	{"believes-any-rival", "a liar's bare claim of a rival stops a host", []Edit{{
-		`if !foreign || c.Verify(e.cluster.Load(), nil) != nil {`,
-		`if false && !foreign {`}}},
+		`if !isCopy {`,
+		`if false && !isCopy {`}}},
 	{"entry-in-the-clear", "a batch's entries are not encrypted", []Edit{{
 		`s.BatchKey.Cipher().Seal(nonce, nonce, s.body[nonceSize:], bound)`,
 		`_ = bound`}, {

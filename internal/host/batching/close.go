@@ -1,0 +1,229 @@
+package batching
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/host/outbound"
+	"github.com/shardwitness/shardwitness/internal/host/spool"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/seal"
+)
+
+// Close stops every stream cleanly, waits until all is saved, and writes each host's
+// receipts file. Of several errors it returns the gravest.
+func (e *Emitter) Close(ctx context.Context) error {
+	e.closeOnce.Do(func() {
+		unsavedErr := e.drain(ctx)
+		diskErr := e.shutDown()
+		e.closeErr = cmp.Or(e.Err(), e.lost(), diskErr, unsavedErr)
+		for _, h := range e.hosts {
+			h.end(ErrClosed) // a host that has stopped keeps its own reason
+			if h.Err() != ErrClosed {
+				e.closeErr = cmp.Or(e.closeErr, h.Err())
+			}
+		}
+	})
+	return e.closeErr
+}
+
+// Abandon ends e without closing its streams or tidying its spool, as a crash does.
+func (e *Emitter) Abandon() {
+	e.closeOnce.Do(func() {
+		e.recovered = false
+		e.shutDown()
+	})
+}
+
+// lost accounts for entries that were accepted and never reached the spool. No
+// other goroutine runs any longer.
+func (e *Emitter) lost() error {
+	var entries uint64
+	for _, h := range e.hosts {
+		if !h.stopped {
+			entries += h.accepted.Load() - h.spooledEntries
+		}
+	}
+	if entries > 0 {
+		return &LostError{entries}
+	}
+	return nil
+}
+
+func (e *Emitter) drain(ctx context.Context) error {
+	e.sender.Do((*outbound.Outbox).Closing)
+	shareOut(e.hosts, runtime.GOMAXPROCS(0), (*Host).refuseMore)
+	e.room.freed.raise()
+	err := e.stopStreams(ctx)
+	if err != nil {
+		return fmt.Errorf("%w (%w)", ErrUnsaved, err)
+	}
+	e.awaitStragglers(ctx)
+	return nil
+}
+
+// stopStreams cuts each host's closing batch, and waits until all is saved.
+func (e *Emitter) stopStreams(ctx context.Context) error {
+	// The closing batch is the last that can carry its checkpoint's receipts, so those are
+	// waited for first. If they do not come, the stream is closed in the spool all the same.
+	earlyErr := e.await(ctx, e.forAll((*Host).allSaved))
+	// The closing batches overdraw the disk's room, so the entries have to have used theirs.
+	err := e.awaitSpooled(ctx)
+	if err != nil {
+		return err
+	}
+	shareOut(e.hosts, runtime.GOMAXPROCS(0), (*Host).stopStream)
+	err = e.awaitSpooled(ctx)
+	if err != nil {
+		return err
+	}
+	lateErr := e.await(ctx, e.forAll((*Host).allSaved))
+	return cmp.Or(earlyErr, lateErr)
+}
+
+// awaitSpooled waits until all that was cut is in the spool. It does so whatever
+// ctx says, unless the disk is full.
+func (e *Emitter) awaitSpooled(ctx context.Context) error {
+	allSpooled := func() bool { return e.room.unspooled.Load() == 0 }
+	err := e.await(context.Background(), func() bool { return allSpooled() || e.room.diskFull.Load() })
+	if err != nil {
+		return err
+	}
+	err = e.await(ctx, allSpooled)
+	if err != nil {
+		return spool.ErrFull
+	}
+	return nil
+}
+
+// awaitStragglers gives every server that is up the chance to get everything. Repair
+// would bring it too, but seconds later, and the margin is thin until then. It waits in
+// rounds, and only while one of them keeps answering, so a silent server costs one round.
+func (e *Emitter) awaitStragglers(ctx context.Context) {
+	noneIsLeft := func() bool {
+		var stragglers disperse.Set
+		e.sender.Do(func(o *outbound.Outbox) { stragglers = o.Stragglers() })
+		return stragglers == 0
+	}
+	for range stragglerRounds {
+		round, cancel := context.WithTimeout(ctx, stragglerWait)
+		e.await(round, noneIsLeft)
+		cancel()
+
+		lately := time.Now().Add(-stragglerWait / 2)
+		var catchingUp disperse.Set
+		e.sender.Do(func(o *outbound.Outbox) { catchingUp = o.Stragglers() & o.AnsweredSince(lately) })
+		if catchingUp == 0 {
+			return
+		}
+	}
+}
+
+func (h *Host) allSaved() bool { return h.unsavedBytes.Load() == 0 }
+
+// refuseMore ends appending. The stop gets a batch of its own, so that even a
+// short stream has something proven after its entries.
+func (h *Host) refuseMore() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.closed = true
+	if h.epoch != nil && h.epoch.sealer().Pending() > 0 {
+		h.cut(h.e.config.Now(), chain.More, true)
+	}
+}
+
+// stopStream cuts the batch that says that the emitter is stopping. If more notes are
+// waiting than one batch can carry, others go before it.
+func (h *Host) stopStream() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.stopping = true
+	h.queueAllNotes()
+	for h.epoch != nil {
+		end := chain.More
+		if h.notesFitOneBatch() {
+			end = chain.Stop
+		}
+		h.promiseRoom(0, end)
+		h.cut(h.e.config.Now(), end, true)
+	}
+}
+
+// shutDown ends the goroutines, puts the disk in order, erases every key and
+// lets go of the folders. It also undoes an Open that failed.
+func (e *Emitter) shutDown() (err error) {
+	e.stop()
+	e.tasks.Wait()
+	for _, h := range e.hosts {
+		h.eraseAll()
+	}
+	wipeKeys(e.toWrite.take(nil))
+	if e.recovered {
+		err = e.tidyForNextRun()
+	}
+	if e.spool != nil {
+		err = cmp.Or(err, e.spool.Close())
+	}
+	for _, h := range e.hosts {
+		if h.identityLock != nil {
+			h.identityLock.Close()
+		}
+	}
+	e.wipeDeadKeys()
+	return err
+}
+
+// tidyForNextRun leaves the disk with only what the next run needs. A full disk does not
+// fail it: the next start then sends again what was saved, and finds room as it can.
+func (e *Emitter) tidyForNextRun() error {
+	e.report(e.toReport.take(nil))
+	var endErr error
+	if e.lastFileIsSaved() { // otherwise it stays, and its room is the next start's
+		endErr = e.endFile()
+	}
+	spare, _ := e.findSpareFiles(true)
+	removeErr := unlessFull(e.removeFiles(spare))
+	roomErr := unlessFull(e.keepClosingRoom())
+	receiptsErr := e.eachHost(context.Background(), maxErasing, (*Host).writeLastReceiptsFile)
+	return cmp.Or(endErr, removeErr, roomErr, receiptsErr)
+}
+
+// writeLastReceiptsFile is writeReceiptsFile, but a full disk does not fail a run that
+// has saved everything.
+func (h *Host) writeLastReceiptsFile() error {
+	err := h.writeReceiptsFile()
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		h.e.log.Warn("could not refresh the receipts file", "error", err)
+		return nil
+	}
+	return err
+}
+
+// eraseAll wipes every key that h has in memory.
+func (h *Host) eraseAll() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.closed = true
+	h.turnTimer.Stop()
+	h.dropPrepared()
+
+	h.signing.Lock()
+	defer h.signing.Unlock()
+	h.unsigned = nil
+	if h.epoch != nil {
+		eraseEpoch(h.epoch.keys)
+		h.epoch = nil
+	}
+	if h.tree != nil {
+		*h.tree = seal.Tree{}
+	}
+	if h.nextErasure != nil {
+		h.nextErasure.keys.Wipe()
+	}
+}

@@ -1,0 +1,28 @@
+package batching
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Why an entry is not accepted, or not saved.
+var (
+	ErrBackpressure = errors.New("the spool or its disk is full, or the host is over its allowance: try again later")
+	ErrTooLarge     = errors.New("an entry may have at most 1 MiB: split it")
+	ErrClosed       = errors.New("the emitter is closed")
+	ErrUnsaved      = errors.New("not everything is saved yet: the spool keeps it for the next start")
+	ErrDenied       = errors.New("the servers refuse this identity")
+	ErrRival        = errors.New("something else has written with this host's keys")
+)
+
+// A LostError says that entries were accepted and could not be written to the
+// spool after all. That takes a file system which cannot set room aside.
+type LostError struct {
+	Entries uint64
+}
+
+func (e *LostError) Error() string {
+	return fmt.Sprintf("the last %d entries that were accepted are lost: the spool's disk is full, and did not keep the room that was set aside for them. Put the spool on ext4 or XFS", e.Entries)
+}
+
+const reenroll = "make new keys in a new folder with 'shardwitness keygen', and have the authority enroll them as the host's next life"

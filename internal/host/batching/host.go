@@ -1,0 +1,335 @@
+package batching
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/host/outbound"
+	"github.com/shardwitness/shardwitness/internal/host/spool"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/seal"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// A Host is one stream of entries. Its methods are safe for concurrent use.
+//
+// Its fields are grouped by the stage that they belong to, from sealing to reporting.
+// Each stage has its own lock, so that an entry never waits for a later one.
+type Host struct {
+	// Fixed once the emitter is open.
+	e            *Emitter
+	index        int
+	identity     *identity.Identity
+	identityLock io.Closer
+	credentials  func() *wire.Credentials // what it presents to a server
+	resumedAt    chain.Tip                // where the last run ended
+	firstEpoch   uint32                   // of this run
+
+	running context.Context // ends, with the reason, when nothing more will be saved
+	end     context.CancelCauseFunc
+
+	// Sealing: the open batch, and the keys that are still to be used.
+	mu            sync.Mutex
+	closed        bool
+	stopping      bool // the batches that end the stream are being cut
+	tree          *seal.Tree
+	epoch         *openEpoch // nil once the stream has stopped
+	prepared      []chan preparedEpoch
+	turnTimer     *time.Timer
+	open          openBatch
+	sealedAt      time.Time       // the latest time in the stream
+	sealedFreezes int             // how many of the emitter's freezes the stream shows
+	sources       map[string]bool // those that have a position
+	direct        Input           // see Direct
+	inputs        []*Input
+	sourceNotes   []chain.SourceNote // that no batch carries yet
+	meter         meter
+	meteredUnder  *trust.Cluster // from which the meter has its allowance
+
+	// Signing.
+	signing  sync.Mutex
+	unsigned []*unspooled
+
+	// The spool and the key file. Guarded by Emitter.mu.
+	spooledEntries uint64 // of this run
+	erasedThrough  uint32 // the key file has no key of this epoch or an earlier one
+	nextErasure    *erasure
+	erasing        bool             // a goroutine is seeing to that
+	state          spool.State      // as of the last item that was settled
+	stateChanged   bool             // since the spool was given it
+	lastProven     outbound.Settled // a saved batch that is not yet in the receipts file
+	stopped        bool
+
+	// Reporting. Only for the reporter.
+	receiptsSavedThrough uint32           // see quorum.Reportable
+	unreported           []*outbound.Item // batches that are saved, and wait for that
+
+	// What the writer and the reporter hand back to earlier stages.
+	handover  sync.Mutex
+	positions []spool.Source    // as of the last batch spooled
+	witnessed []chain.Witnessed // receipts that no batch carries yet
+
+	// What any stage may read without waiting for another.
+	accepted           atomic.Uint64
+	refused            atomic.Uint64
+	givenUp            atomic.Uint64
+	savedThrough       atomic.Uint64
+	savedMore          broadcast
+	unsavedBytes       atomic.Int64
+	unsavedCheckpoints atomic.Int32  // of this run
+	cutThrough         atomic.Uint32 // the last epoch of which entries have been cut
+	pinning            atomic.Bool   // its unsaved batches keep the spool over its size
+	allowedRate        atomic.Int64  // bytes a second
+	putOffUntil        atomic.Int64  // of the emitter's uptime: four servers say that it is over its allowance
+	heldBackUntil      atomic.Int64  // the same, of its own meter
+}
+
+func newHost(e *Emitter, index int) *Host {
+	h := &Host{e: e, index: index, sources: map[string]bool{}}
+	h.direct.host = h
+	h.running, h.end = context.WithCancelCause(context.Background())
+	h.turnTimer = time.AfterFunc(time.Hour, h.turnIfDue)
+	h.turnTimer.Stop() // until there is an epoch
+	// Of thousands of hosts in one emitter, only one usually speaks for all.
+	h.credentials = sync.OnceValue(func() *wire.Credentials {
+		return wire.AsEmitter(h.identity.Link(), h.identity.Enrollment)
+	})
+	return h
+}
+
+// openBatch is what goes with the entries that are not yet cut.
+type openBatch struct {
+	reserved    int64 // of the buffer
+	onDisk      int64 // the room that is promised to it there
+	overhead    int64 // the part of onDisk that is for its record, and for a checkpoint after it
+	refused     uint64
+	witnessed   []chain.Witnessed
+	sourceNotes []chain.SourceNote
+	sources     []spool.Source
+	due         time.Duration // the tick at which to cut; zero if there is no reason to
+}
+
+// A Mark stands for an accepted entry. It hides the sequence number, which a
+// crash could still take back (R6).
+type Mark struct{ seq uint64 }
+
+// HostStats is emitter.HostStats.
+type HostStats struct {
+	Accepted, Saved, Refused uint64
+	SavedThrough             uint64
+	GivenUp                  uint64
+}
+
+// Name returns the name that the host is enrolled under.
+func (h *Host) Name() string { return h.identity.Enrollment.Host }
+
+func (h *Host) stream() chain.Stream {
+	return chain.Stream{Host: h.identity.Enrollment.Host, Life: h.identity.Enrollment.Life}
+}
+
+// FirstSeq returns the sequence number of this run's first entry.
+func (h *Host) FirstSeq() uint64 { return h.resumedAt.NextSeq }
+
+// Stats returns h's counts.
+func (h *Host) Stats() HostStats {
+	// This is read first, so that never more is saved than was accepted.
+	savedThrough := h.savedThrough.Load()
+	firstUnsaved := max(savedThrough+1, h.FirstSeq())
+	return HostStats{
+		Accepted:     h.accepted.Load(),
+		Saved:        firstUnsaved - h.FirstSeq(),
+		Refused:      h.refused.Load(),
+		SavedThrough: savedThrough,
+		GivenUp:      h.givenUp.Load(),
+	}
+}
+
+// Err says why nothing more of h will be saved, or is nil.
+func (h *Host) Err() error { return context.Cause(h.running) }
+
+// Direct returns the nameless input of entries that are given to the host itself.
+func (h *Host) Direct() *Input { return &h.direct }
+
+// Position returns the position given with source's last spooled entry, or nil.
+func (h *Host) Position(source string) []byte {
+	h.handover.Lock()
+	defer h.handover.Unlock()
+	index := spool.Find(h.positions, source)
+	if index < 0 {
+		return nil
+	}
+	return bytes.Clone(h.positions[index].Position)
+}
+
+// Sources returns the names of the sources that have a position.
+func (h *Host) Sources() (names []string) {
+	h.handover.Lock()
+	defer h.handover.Unlock()
+	for _, source := range h.positions {
+		names = append(names, source.Name)
+	}
+	return names
+}
+
+// append makes one attempt to seal an entry, with the position of its source if it has one.
+//
+// Sealing cannot be undone, because the entry's key is erased. So the entry first has to
+// get its allowance, its room in the buffer and its room on the disk (R4, R27).
+func (h *Host) append(in *Input, entry []byte, at *spool.Source, patient bool) (Mark, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if err := h.writable(); err != nil {
+		return Mark{}, err
+	}
+	if len(entry) > chain.MaxEntry {
+		h.refuse(1)
+		return Mark{}, ErrTooLarge
+	}
+	if err := h.checkSource(at); err != nil {
+		return Mark{}, err
+	}
+
+	cost := int64(len(entry) + chain.EntryOverhead)
+	now := h.e.config.Now()
+	allowed := h.askMeter(in, cost, now)
+	if !allowed {
+		return Mark{}, errOverAllowance
+	}
+	crowds := in.crowdsOthers()
+	if crowds {
+		return Mark{}, ErrBackpressure
+	}
+	admitted := h.e.room.admit(h, cost, patient)
+	if !admitted {
+		return Mark{}, ErrBackpressure
+	}
+	err := h.prepareFor(cost+roomForPosition(at), now)
+	if err != nil {
+		h.e.room.charge(h, -cost)
+		return Mark{}, err
+	}
+
+	sealer := h.epoch.sealer()
+	mark := Mark{sealer.NextSeq()}
+	sealer.Append(now.UnixMicro(), entry)
+	h.sealedAt = now
+	h.accepted.Add(1)
+	h.open.reserved += cost
+	in.accepted(cost)
+	if at != nil {
+		h.moveSource(*at)
+	}
+	if sealer.BatchFull() {
+		h.cut(now, chain.More, false)
+	} else {
+		h.startLinger()
+	}
+	return mark, nil
+}
+
+// prepareFor turns the epoch if its time is up, and gets the open batch n more
+// bytes on the disk. The caller holds h.mu.
+func (h *Host) prepareFor(n int64, now time.Time) error {
+	if h.mustTurn(now) {
+		promised := h.promiseRoom(0, chain.Turn)
+		if !promised {
+			return errNoDiskRoom
+		}
+		h.cut(now, chain.Turn, false)
+		if h.epoch == nil {
+			return h.Err()
+		}
+	}
+	promised := h.promiseRoom(n, chain.More)
+	if !promised {
+		return errNoDiskRoom
+	}
+	return nil
+}
+
+// writable says why h takes nothing more, or is nil. The caller holds h.mu.
+func (h *Host) writable() error {
+	if h.closed {
+		return ErrClosed
+	}
+	if h.running.Err() != nil {
+		return h.Err()
+	}
+	return nil
+}
+
+// moveSource has a source's new position go with the open batch. The caller holds h.mu.
+func (h *Host) moveSource(moved spool.Source) {
+	index := spool.Find(h.open.sources, moved.Name)
+	if index < 0 {
+		index = len(h.open.sources)
+		h.open.sources = append(h.open.sources, spool.Source{Name: moved.Name})
+	}
+	source := &h.open.sources[index]
+	source.Position = append(source.Position[:0], moved.Position...)
+	if len(moved.Position) > 0 {
+		h.sources[moved.Name] = true
+	} else {
+		delete(h.sources, moved.Name)
+	}
+}
+
+// Refused seals a count of entries that an input had to drop.
+func (h *Host) Refused(n int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if n > 0 && h.writable() == nil {
+		h.refuse(uint64(n))
+	}
+}
+
+func (h *Host) refuse(n uint64) {
+	h.refused.Add(n)
+	h.open.refused += n
+	h.startLinger()
+}
+
+// Flush cuts the open batch now, and asks the servers to commit it at once.
+func (h *Host) Flush() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.writable() == nil && h.epoch.sealer().Pending() > 0 {
+		h.cut(h.e.config.Now(), chain.More, true)
+	}
+}
+
+// Turn closes the epoch now and opens the next, unless that is put off (see turn).
+func (h *Host) Turn() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.writable() == nil {
+		h.turn(h.e.config.Now())
+	}
+}
+
+// Wait returns an entry's sequence number, once it and all before it are saved.
+func (h *Host) Wait(ctx context.Context, mark Mark) (seq uint64, err error) {
+	for {
+		more := h.savedMore.wait()
+		// A save wins over a reason to give up that came at the same moment.
+		if h.savedThrough.Load() >= mark.seq {
+			return mark.seq, nil
+		}
+		if err != nil {
+			return 0, err
+		}
+		select {
+		case <-more:
+		case <-h.running.Done():
+			err = h.Err()
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+	}
+}

@@ -1,0 +1,158 @@
+package batching
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/host/spool"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+// An Input is one of the ways by which a host gets entries, such as a file or a socket.
+// Its methods are safe for concurrent use.
+type Input struct {
+	host *Host
+	name string // empty for Host.Direct
+
+	// Guarded by Host.mu.
+	loudness loudness
+	unsaved  int64 // at least what it has in the buffer
+	troubles [chain.SourceSlowed + 1]recurring
+}
+
+// Input returns a new input of h.
+func (h *Host) Input(name string) *Input {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	in := &Input{host: h, name: chain.SourceName(name)}
+	h.inputs = append(h.inputs, in)
+	return in
+}
+
+// Append seals an entry, or seals that it was refused. It waits only for the writer to ask
+// the disk for more room, if a burst has used up what was set aside.
+func (in *Input) Append(entry []byte) (Mark, error) {
+	h := in.host
+	var answered <-chan struct{}
+	for {
+		mark, err := h.append(in, entry, nil, false)
+		diskMayHaveMore := err == errNoDiskRoom && !h.e.diskIsShort()
+		if !diskMayHaveMore {
+			return mark, in.sealRefusal(err)
+		}
+		if answered != nil { // the first try does not pay for a channel
+			select {
+			case <-answered:
+			case <-h.e.running.Done():
+				return Mark{}, cmp.Or(h.Err(), ErrClosed)
+			}
+		}
+		answered = h.e.disk.answered.wait()
+	}
+}
+
+// sealRefusal records an entry that was turned away for want of room or of
+// allowance, if err says so, and returns the error that callers are to see.
+func (in *Input) sealRefusal(err error) error {
+	switch err {
+	case errOverAllowance:
+		in.Report(chain.SourceSlowed, 1)
+	case errNoDiskRoom, ErrBackpressure:
+		if in.name != "" {
+			in.Report(chain.SourceDropped, 1)
+		}
+	default:
+		return err
+	}
+	in.host.Refused(1)
+	return ErrBackpressure
+}
+
+// AppendWait is Append, but waits for room, and for the host's allowance.
+func (in *Input) AppendWait(ctx context.Context, entry []byte) (Mark, error) {
+	return in.appendWait(ctx, entry, nil)
+}
+
+// AppendAt is AppendWait, and also records how far a source has been read.
+func (in *Input) AppendAt(ctx context.Context, entry []byte, source string, position []byte) (Mark, error) {
+	return in.appendWait(ctx, entry, &spool.Source{Name: source, Position: position})
+}
+
+func (in *Input) appendWait(ctx context.Context, entry []byte, at *spool.Source) (Mark, error) {
+	h := in.host
+	var freed <-chan struct{}
+	for {
+		mark, err := h.append(in, entry, at, true)
+		var earned <-chan time.Time
+		switch err {
+		case errOverAllowance:
+			in.Report(chain.SourceSlowed, 0)
+			earned = time.After(slowedRetry)
+			freed = nil
+		case errNoDiskRoom, ErrBackpressure:
+		default:
+			return mark, err
+		}
+		if freed != nil || earned != nil { // the first try does not pay for a channel
+			select {
+			case <-freed:
+			case <-earned:
+			case <-h.running.Done():
+			case <-ctx.Done():
+				return Mark{}, context.Cause(ctx)
+			}
+		}
+		freed = h.e.room.freed.wait()
+	}
+}
+
+// crowdsOthers reports whether in has so much of a buffer that is filling up that
+// the rest has to be left to the host's other inputs. The caller holds h.mu.
+func (in *Input) crowdsOthers() bool {
+	h := in.host
+	in.unsaved = min(in.unsaved, h.unsavedBytes.Load())
+	free := h.e.room.limit - h.e.room.unsaved.Load()
+	return len(h.inputs) > 1 && in.unsaved > 0 && in.unsaved/crowdingShare > free
+}
+
+// accepted charges an entry to in and to its host. The caller holds h.mu.
+func (in *Input) accepted(cost int64) {
+	in.unsaved += cost
+	in.loudness.rate += float64(cost)
+	in.host.meter.spent += float64(cost)
+}
+
+// SetPosition records how far a source has been read, as AppendAt does, but
+// without an entry. It does not wait: if the disk is full it returns ErrBackpressure.
+func (h *Host) SetPosition(source string, position []byte) error {
+	at := &spool.Source{Name: source, Position: position}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if err := cmp.Or(h.writable(), h.checkSource(at)); err != nil {
+		return err
+	}
+	promised := h.promiseRoom(roomForPosition(at), chain.More)
+	if !promised {
+		return ErrBackpressure
+	}
+	h.moveSource(*at)
+	h.startLinger()
+	return nil
+}
+
+// checkSource says why h cannot remember a position, if it cannot. The caller holds h.mu.
+func (h *Host) checkSource(at *spool.Source) error {
+	if at == nil {
+		return nil
+	}
+	if len(at.Name) > spool.MaxSource || len(at.Position) > spool.MaxSource {
+		return fmt.Errorf("a source's name and its position may each have at most %d bytes", spool.MaxSource)
+	}
+	oneTooMany := len(h.sources) >= spool.MaxSources && !h.sources[at.Name]
+	if oneTooMany || len(h.open.sources) >= 2*spool.MaxSources {
+		return fmt.Errorf("a host remembers at most %d sources: forget some, with an empty position", spool.MaxSources)
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+package batching
+
+import (
+	"math"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+// A batchTimer cuts the batches whose linger is over.
+//
+// Lingers are rounded down to ticks. The batches that are due in one tick share a sync of
+// the spool, and one write to each server. Only a tick at which something is due has a timer.
+type batchTimer struct {
+	tick    time.Duration
+	cutting atomic.Int32 // ticks that are under way
+
+	mu  sync.Mutex
+	due map[time.Duration][]*Host // by the emitter's uptime
+}
+
+func (t *batchTimer) init(linger time.Duration) {
+	t.tick = min(linger/8+1, maxTick)
+	t.due = map[time.Duration][]*Host{}
+}
+
+// linger decides how long a batch that is being opened may wait for more entries. Busy
+// servers ask for larger batches, and three liars cannot lengthen the wait (quorum.BelievedLoad).
+func (e *Emitter) linger() time.Duration {
+	if e.config.Linger > 0 {
+		return e.config.Linger
+	}
+	load := time.Duration(e.sender.Load())
+	return DefaultLinger + (LongestLinger-DefaultLinger)*load/math.MaxUint8
+}
+
+// tickSpacing returns the spacing of the ticks that a linger should end on.
+func (e *Emitter) tickSpacing(linger time.Duration) time.Duration {
+	hosts := len(e.hosts)
+	serversAreBusy := linger > max(coarseUntil, e.config.Linger)
+	isSmallGroup := 1 < hosts && hosts <= sparseTo
+	switch {
+	case serversAreBusy && isSmallGroup:
+		return sparseTicks * e.timer.tick
+	case !serversAreBusy && hosts >= coarseFrom:
+		return coarseTicks * e.timer.tick
+	}
+	return e.timer.tick
+}
+
+// startLinger has the open batch cut in good time, unless that is seen to already. The
+// caller holds h.mu.
+func (h *Host) startLinger() {
+	if h.open.due != 0 {
+		return
+	}
+	e := h.e
+	timer := &e.timer
+	linger := e.linger()
+	now := e.uptime()
+
+	timer.mu.Lock()
+	defer timer.mu.Unlock()
+	due := (now + linger).Truncate(e.tickSpacing(linger))
+	isTooSoon := due == 0 || due < now+linger/2
+	isCrowded := len(timer.due[due]) >= coarseMost
+	if isTooSoon || isCrowded {
+		due = max((now + linger).Truncate(timer.tick), 1) // zero would mean that none is due
+	}
+	h.open.due = due
+	timer.due[due] = append(timer.due[due], h)
+	if len(timer.due[due]) == 1 {
+		time.AfterFunc(due-now, func() { e.cutDue(due) })
+	}
+}
+
+// cutDue cuts and signs the batches of one tick, on as many cores as they are worth.
+func (e *Emitter) cutDue(tick time.Duration) {
+	timer := &e.timer
+	timer.mu.Lock()
+	hosts := timer.due[tick]
+	delete(timer.due, tick)
+	timer.mu.Unlock()
+
+	var cutAny atomic.Bool
+	timer.cutting.Add(1)
+	workers := min(len(hosts)/hostsPerWorker, runtime.GOMAXPROCS(0))
+	shareOut(hosts, workers, func(h *Host) {
+		batch := h.cutIfDueAt(tick)
+		if batch != nil {
+			h.sign(batch)
+			cutAny.Store(true)
+		}
+	})
+	timer.cutting.Add(-1)
+	if cutAny.Load() {
+		e.hurry.raise()
+	}
+}
+
+// cutIfDueAt cuts the batch that was due at a tick, and returns it if it is still to be signed.
+func (h *Host) cutIfDueAt(tick time.Duration) *unspooled {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.writable() != nil || h.open.due != tick {
+		return nil // that batch has been cut already
+	}
+	// Only a batch of nothing but a count of refusals has no room yet. A flood that is
+	// being refused must not fill the spool with those: its count can go with the next batch.
+	hasRoom := h.open.onDisk > 0
+	if !hasRoom && h.e.room.ample(h) {
+		hasRoom = h.promiseRoom(0, chain.More)
+	}
+	if !hasRoom {
+		h.open.due = 0
+		return nil
+	}
+	return h.cutUnsigned(h.e.config.Now(), chain.More, false)
+}

@@ -1,0 +1,93 @@
+package batching
+
+import "github.com/shardwitness/shardwitness/internal/protocol/chain"
+
+// loadNotes moves the notes that are waiting into the open batch, as far as it can
+// carry them and the disk has room. It reports whether it moved any. The caller
+// holds h.mu, and is about to cut the batch.
+func (h *Host) loadNotes() (movedAny bool) {
+	h.handover.Lock()
+	defer h.handover.Unlock()
+	for len(h.witnessed) > 0 && len(h.open.witnessed) < chain.MaxWitnessed {
+		promised := h.promiseRoomForNote(roomForReceipts(h.witnessed[0]))
+		if !promised {
+			break
+		}
+		h.open.witnessed = append(h.open.witnessed, h.witnessed[0])
+		h.witnessed = h.witnessed[1:]
+		movedAny = true
+	}
+	if len(h.witnessed) == 0 {
+		h.witnessed = nil // or an idle host would keep the receipts in memory
+	}
+	for len(h.sourceNotes) > 0 && len(h.open.sourceNotes) < chain.MaxSourceNotes {
+		promised := h.promiseRoomForNote(sourceNoteRoom)
+		if !promised {
+			break
+		}
+		h.open.sourceNotes = append(h.open.sourceNotes, h.sourceNotes[0])
+		h.sourceNotes = h.sourceNotes[1:]
+		movedAny = true
+	}
+	return movedAny
+}
+
+// notesFitOneBatch reports whether one batch can carry all the notes that are waiting.
+// The caller holds h.mu.
+func (h *Host) notesFitOneBatch() bool {
+	h.handover.Lock()
+	defer h.handover.Unlock()
+	return len(h.witnessed) <= chain.MaxWitnessed && len(h.sourceNotes) <= chain.MaxSourceNotes
+}
+
+// promiseRoomForNote is promiseRoom for a note. If there is no room, it has
+// cutPutOffNotes called once there is.
+func (h *Host) promiseRoomForNote(n int64) bool {
+	promised := h.promiseRoom(n, chain.More)
+	if promised {
+		return true
+	}
+	h.e.notesPutOff.Store(true)
+	return h.promiseRoom(n, chain.More) // room may have come just before the flag was set
+}
+
+// cutForReceipts sends an epoch's receipts after entries that were cut without them.
+func (h *Host) cutForReceipts(epoch uint32) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for h.epoch != nil && h.running.Err() == nil && h.owesReceipts(epoch) {
+		loaded := h.loadNotes()
+		if !loaded {
+			return
+		}
+		h.cut(h.e.config.Now(), chain.More, false)
+	}
+}
+
+// owesReceipts reports whether receipts of the given epoch, or of an earlier one, are
+// waiting for a batch.
+func (h *Host) owesReceipts(epoch uint32) bool {
+	h.handover.Lock()
+	defer h.handover.Unlock()
+	return len(h.witnessed) > 0 && h.witnessed[0].Epoch <= epoch
+}
+
+// retryPutOffNotes is called when there is more room, on the disk or in the buffer.
+func (e *Emitter) retryPutOffNotes() {
+	werePutOff := e.notesPutOff.Swap(false)
+	if werePutOff {
+		e.tasks.Go(e.cutPutOffNotes)
+	}
+}
+
+// cutPutOffNotes sends the notes that had to wait for room.
+func (e *Emitter) cutPutOffNotes() {
+	for _, h := range e.hosts {
+		h.cutForReceipts(h.cutThrough.Load())
+		h.mu.Lock()
+		if h.writable() == nil {
+			h.cutForSourceNotes()
+		}
+		h.mu.Unlock()
+	}
+}

@@ -1,0 +1,144 @@
+package batching
+
+import (
+	"cmp"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/host/outbound"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+)
+
+// ReceiptsFile, in a host's identity folder, proves how far its stream was saved.
+const ReceiptsFile = "receipts.pem"
+
+// runReporter takes what the Outbox has settled. It is a goroutine of its own, so that
+// the caller's callback never runs as a part of an event.
+func (e *Emitter) runReporter() {
+	var group []outbound.Settled
+	for e.toReport.wait(e.running) {
+		group = e.toReport.take(group)
+		e.report(group)
+		clear(group)
+		e.retryPutOffNotes()
+		e.room.freed.raise()
+		e.progress.raise()
+	}
+}
+
+// report tells the caller what is saved, and then lets the spool and the buffer go of it.
+func (e *Emitter) report(group []outbound.Settled) {
+	for _, settled := range group {
+		h := e.hosts[settled.Item.Host]
+		switch {
+		case !settled.Saved:
+			h.giveUp(settled.Item)
+		case settled.Item.IsCheckpoint():
+			h.checkpointSaved(settled)
+		default:
+			h.batchSaved(settled.Item)
+		}
+	}
+
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	now := time.Now()
+	for _, settled := range group {
+		it := settled.Item
+		h := e.hosts[it.Host]
+		if settled.Saved {
+			e.lastSave = now
+		}
+		provesABatch := settled.Saved && !it.IsCheckpoint() && len(settled.Receipts) > 0
+		if provesABatch {
+			h.lastProven = settled
+		}
+		if it.InSpool { // or else the state passed it in an earlier run
+			// Both under one lock: the tidier removes a file only after it has written
+			// a state that has passed all of the file's items.
+			h.advanceState(settled)
+			e.leaveFile(it.Place.File)
+		}
+		e.room.refund(h, it)
+	}
+}
+
+// advanceState moves what the spool is to remember of h past an item. The caller holds e.mu.
+func (h *Host) advanceState(settled outbound.Settled) {
+	it := settled.Item
+	h.state.Advance(it.Checkpoint.Epoch, it.Checkpoint.Encoded, &it.Header, it.Sources)
+	if it.CarriesReceipts == it.Checkpoint.Epoch {
+		h.state.Noted = true
+	}
+	h.state.RefilledBy = cmp.Or(it.RefilledBy, h.state.RefilledBy)
+	if !settled.Saved {
+		h.state.GivenUp += uint64(it.Header.Count)
+	} else if it.Header.Count > 0 {
+		h.state.GivenUp = 0
+	}
+	h.stateChanged = true
+}
+
+func (h *Host) giveUp(it *outbound.Item) {
+	if it.Header.Count == 0 {
+		return
+	}
+	h.givenUp.Add(uint64(it.Header.Count))
+	h.e.log.Error("giving up on entries whose epoch the servers have expired", "host", h.Name(), "first", it.Header.FirstSeq, "count", it.Header.Count)
+}
+
+// checkpointSaved has a checkpoint's receipts sealed in h's next batch.
+func (h *Host) checkpointSaved(settled outbound.Settled) {
+	checkpoint := settled.Item.Checkpoint
+	witnessed := chain.Witnessed{Epoch: checkpoint.Epoch, Checkpoint: checkpoint.Hash, Receipts: quorum.WithPaths(settled.Receipts)}
+	h.handover.Lock()
+	h.witnessed = append(h.witnessed, witnessed)
+	h.handover.Unlock()
+
+	// Entries that were cut before now cannot be reported until those receipts are saved,
+	// and a quiet host might not cut another batch for a minute.
+	if h.cutThrough.Load() >= checkpoint.Epoch {
+		go h.cutForReceipts(checkpoint.Epoch)
+	}
+}
+
+// batchSaved tells the caller of a batch, and of those that waited for the receipts
+// that it carries (R11).
+func (h *Host) batchSaved(it *outbound.Item) {
+	h.receiptsSavedThrough = max(h.receiptsSavedThrough, it.CarriesReceipts)
+	h.unreported = append(h.unreported, it)
+	reportable := quorum.InOrder(h.unreported, func(it *outbound.Item) bool {
+		return quorum.Reportable(it.Checkpoint.Epoch, it.Header.Count > 0, h.receiptsSavedThrough)
+	})
+	for _, batch := range h.unreported[:reportable] {
+		if h.e.config.OnSaved != nil {
+			h.e.config.OnSaved(h, &batch.Header)
+		}
+		// An empty batch moves nothing, because the numbers before it may have been given up.
+		if batch.Header.Count > 0 {
+			h.savedThrough.Store(batch.Header.NextSeq() - 1)
+		}
+	}
+	h.unreported = slices.Delete(h.unreported, 0, reportable)
+	h.savedMore.raise()
+}
+
+// writeReceiptsFile refreshes h's receipts file, if more has been saved since.
+func (h *Host) writeReceiptsFile() error {
+	h.e.mu.Lock()
+	proven := h.lastProven
+	h.lastProven = outbound.Settled{}
+	h.e.mu.Unlock()
+	if proven.Item == nil {
+		return nil
+	}
+	checkpoint, err := chain.ParseCheckpoint(proven.Item.Checkpoint.Encoded)
+	if err != nil {
+		return err
+	}
+	last := chain.LastSaved{Checkpoint: checkpoint, Header: proven.Item.Header, Receipts: quorum.WithPaths(proven.Receipts)}
+	return durable.WriteFile(h.e.config.FS, filepath.Join(h.identity.Dir, ReceiptsFile), last.PEM())
+}

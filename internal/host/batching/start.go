@@ -1,0 +1,315 @@
+package batching
+
+import (
+	"cmp"
+	"context"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/host/outbound"
+	"github.com/shardwitness/shardwitness/internal/host/spool"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+func (e *Emitter) start(ctx context.Context) error {
+	err := e.loadCluster()
+	if err != nil {
+		return err
+	}
+	for index := range e.config.Identities {
+		e.hosts = append(e.hosts, newHost(e, index))
+	}
+	err = e.eachHost(ctx, runtime.GOMAXPROCS(0), (*Host).loadIdentity)
+	if err != nil {
+		return err
+	}
+	err = e.recover(ctx)
+	if err != nil {
+		return err
+	}
+
+	e.tasks.Go(e.runWriter)
+	err = e.eachHost(ctx, runtime.GOMAXPROCS(0), (*Host).beginFirstEpoch)
+	if err != nil {
+		return err
+	}
+	// A disk that cannot take the checkpoints should fail Open, not the first entry.
+	allErased := e.forAll(func(h *Host) bool { return h.erasedThrough >= h.firstEpoch })
+	err = e.await(ctx, func() bool { return allErased() || e.room.diskFull.Load() })
+	err = cmp.Or(e.Err(), err)
+	if err != nil {
+		return err
+	}
+
+	e.tasks.Go(e.runReporter)
+	e.tasks.Go(e.runTidier)
+	e.tasks.Go(e.watchForFreezes)
+	e.sender.Start(e.running, &e.tasks)
+	return nil
+}
+
+// loadIdentity reads h's identity, and locks it so that no second emitter can use its keys.
+func (h *Host) loadIdentity() (err error) {
+	config := &h.e.config
+	dir := config.Identities[h.index]
+	h.identity, err = identity.LoadFrom(config.Machine.Disk(), dir)
+	if err != nil {
+		return err
+	}
+	err = h.identity.Expect(identity.Host)
+	if err != nil {
+		return err
+	}
+	err = h.identity.Enrollment.Verify(h.e.cluster.Load())
+	if err != nil {
+		return err
+	}
+	h.identityLock, err = config.Machine.LockFile(filepath.Join(dir, identity.TreeFile))
+	if err != nil {
+		return err
+	}
+	h.tree, err = identity.LoadTree(config.FS, dir)
+	if err != nil {
+		return err
+	}
+	if h.tree.Root() != h.identity.Enrollment.Root {
+		return fmt.Errorf("the checkpoint keys in %s are not those that were enrolled: %s", dir, reenroll)
+	}
+	return nil
+}
+
+// recover opens the spool, and hands the Outbox what earlier runs left unsaved.
+func (e *Emitter) recover(ctx context.Context) error {
+	found, err := e.openSpool()
+	if err != nil {
+		return err
+	}
+	streams, err := e.streamsOfHosts(found)
+	if err != nil {
+		return err
+	}
+	err = e.eachHost(ctx, maxErasing, func(h *Host) error { return h.resume(streams[h.stream()]) })
+	if err != nil {
+		return err
+	}
+	for _, h := range e.hosts {
+		h.resend(streams[h.stream()])
+	}
+	err = e.saveStates()
+	if err != nil {
+		return err
+	}
+	err = e.reserveForStates()
+	if err != nil {
+		return err
+	}
+	e.disk.written(0, e.usableRoom())
+	err = e.keepRoomAhead()
+	if err != nil {
+		return err
+	}
+	e.recovered = true
+	return nil
+}
+
+// openSpool opens the spool, and lists its files.
+func (e *Emitter) openSpool() (*spool.Contents, error) {
+	opened, found, err := spool.Open(e.config.FS, e.config.Spool, fileSize(e.config.Buffer))
+	if errors.Is(err, spool.ErrDamaged) {
+		return nil, fmt.Errorf("%w. Going on could reuse sequence numbers: move %s aside and, unless the last run stopped cleanly, %s", err, e.config.Spool, reenroll)
+	}
+	if err != nil {
+		return nil, err
+	}
+	e.spool = opened
+	for _, number := range slices.Sorted(maps.Keys(found.Files)) {
+		e.files = append(e.files, &spoolFile{number: number, size: found.Files[number]})
+	}
+	if found.Open {
+		e.lastFile().open = true
+	}
+	return found, nil
+}
+
+// streamsOfHosts returns what the spool knows of each host's stream. It keeps the files
+// that have unsaved items of any other stream.
+func (e *Emitter) streamsOfHosts(found *spool.Contents) (map[chain.Stream]*spool.Stream, error) {
+	streams := map[chain.Stream]*spool.Stream{}
+	for _, h := range e.hosts {
+		name := h.stream()
+		if streams[name] != nil {
+			return nil, fmt.Errorf("two of the identities are %s: give each host once", name)
+		}
+		streams[name] = cmp.Or(found.Streams[name], &spool.Stream{Saved: spool.NewLife(name), Last: spool.NewLife(name)})
+	}
+	for name, other := range found.Streams {
+		if streams[name] != nil || len(other.Unsaved) == 0 {
+			continue
+		}
+		e.log.Warn("the spool holds unsaved batches of a host that was not given: they stay until it is", "host", name)
+		for _, pending := range other.Unsaved {
+			e.file(pending.Place.File).unsettled++
+		}
+	}
+	return streams, nil
+}
+
+// resume checks that the spool, the key file and the receipts file tell one story, and
+// sets h to go on from there.
+//
+// Keys are erased and receipts are got only for what is spooled. So if either file is
+// ahead, the spool is missing something, and going on could use a sequence number twice.
+func (h *Host) resume(spooled *spool.Stream) error {
+	config := &h.e.config
+	proven, provenToStop := h.provenAfter(spooled.Last.Position)
+	stoppedCleanly := provenToStop && proven.Epoch+1 == h.tree.Next()
+	keysAreAhead := h.tree.Next() > spooled.Last.Epoch+1
+	receiptsAreAhead := proven.Epoch > 0
+	if stoppedCleanly {
+		// Such a host needs nothing from its old spool.
+		proven.Sources = spooled.Last.Sources
+		*spooled = spool.Stream{Saved: proven, Last: proven}
+		h.stateChanged = true
+	} else if keysAreAhead || receiptsAreAhead {
+		return fmt.Errorf("%s has written more than the spool %s knows of. Going on could reuse sequence numbers: use the spool of its last run or, if that is lost, %s",
+			h.stream(), config.Spool, reenroll)
+	}
+
+	last := &spooled.Last
+	if last.Epoch > 0 {
+		checkpoint, err := chain.ParseCheckpoint(last.Checkpoint)
+		if err != nil || checkpoint.Enrollment.Root != h.identity.Enrollment.Root {
+			return fmt.Errorf("the spool %s was written by another %s, with other keys: choose an empty folder", config.Spool, h.stream())
+		}
+	}
+	if h.tree.Next() <= last.Epoch {
+		// A crash came between the checkpoint and the erasure of its key.
+		h.tree.EraseThrough(last.Epoch)
+		err := identity.ImageOf(h.tree).Save(config.FS, h.identity.Dir)
+		if err != nil {
+			return err
+		}
+	}
+
+	h.state = spooled.Saved
+	h.savedThrough.Store(spooled.Saved.Tip.NextSeq - 1 - spooled.Saved.GivenUp)
+	h.erasedThrough = last.Epoch
+	h.firstEpoch = last.Epoch + 1
+	h.resumedAt = last.Tip
+	h.positions = last.Sources
+	for _, source := range h.positions {
+		h.sources[source.Name] = true
+	}
+	return nil
+}
+
+// provenAfter returns how far h's receipts file shows its stream to be saved, if
+// that is after the given position, and whether the emitter stopped there.
+func (h *Host) provenAfter(known chain.Position) (proven spool.State, stopped bool) {
+	file, _ := durable.ReadFile(h.e.config.FS, filepath.Join(h.identity.Dir, ReceiptsFile)) // a new host has none
+	block, _ := pem.Decode(file)
+	if block == nil {
+		return spool.State{}, false
+	}
+	last, err := chain.ParseLastSaved(block.Bytes)
+	if err != nil || last.Checkpoint.Enrollment.Root != h.tree.Root() {
+		return spool.State{}, false
+	}
+	header := &last.Header
+	position := chain.Position{Epoch: last.Checkpoint.Epoch, Index: header.Index}
+	if position.Compare(known) <= 0 || !last.Valid(h.e.cluster.Load()) {
+		return spool.State{}, false
+	}
+	proven = spool.State{
+		Stream:     h.stream(),
+		Position:   position,
+		Tip:        chain.Tip{Checkpoint: header.Checkpoint, Batch: header.Fingerprint, NextSeq: header.NextSeq()},
+		Checkpoint: last.Checkpoint.Append(nil),
+		Noted:      true,
+	}
+	return proven, header.End == chain.Stop
+}
+
+// resend hands the Outbox what earlier runs left unsaved. No other goroutine runs yet.
+func (h *Host) resend(spooled *spool.Stream) {
+	e := h.e
+	items := h.leftUnsaved(spooled)
+	for _, it := range items {
+		e.room.unsaved.Add(it.Cost)
+		h.unsavedBytes.Add(it.Cost)
+		if it.InSpool {
+			e.file(it.Place.File).unsettled++
+		}
+	}
+	h.startMeter()
+	e.sender.Do(func(o *outbound.Outbox) {
+		o.Resumed(h.index, h.erasedThrough)
+		now := time.Now()
+		for _, it := range items {
+			o.Spooled(it, nil, h.pace(), now)
+		}
+	})
+}
+
+// leftUnsaved makes items of what earlier runs left unsaved, and notes how far they got.
+func (h *Host) leftUnsaved(spooled *spool.Stream) (items []*outbound.Item) {
+	var current *outbound.Checkpoint
+	saved := &spooled.Saved
+	parsed, err := chain.ParseCheckpoint(saved.Checkpoint)
+	if err == nil { // a new life has none
+		current = &outbound.Checkpoint{Epoch: parsed.Epoch, Hash: saved.Tip.Checkpoint, FirstSeq: parsed.FirstSeq, Encoded: saved.Checkpoint}
+		h.cutThrough.Store(current.Epoch)
+		if saved.Noted {
+			h.receiptsSavedThrough = current.Epoch
+		} else {
+			// Its receipts died with the last run, but the servers will give new ones.
+			items = append(items, h.checkpointItem(current))
+		}
+	}
+	for _, pending := range spooled.Unsaved {
+		header := pending.Header
+		var it *outbound.Item
+		if pending.Checkpoint != nil {
+			current = &outbound.Checkpoint{Epoch: pending.Epoch, Hash: header.Fingerprint, FirstSeq: header.FirstSeq, Encoded: pending.Checkpoint}
+			it = h.checkpointItem(current)
+		} else {
+			cost := int64(header.Size) + batchCost
+			it = &outbound.Item{Host: h.index, Checkpoint: current, Header: header, Cost: cost, Made: time.Now(), Sources: pending.Sources}
+		}
+		it.InSpool = true
+		it.Place = pending.Place
+		items = append(items, it)
+		h.cutThrough.Store(pending.Epoch)
+	}
+	return items
+}
+
+// beginFirstEpoch opens the first epoch of this run, unless h may not write. Its
+// length is random, so that hosts that start together do not turn together.
+func (h *Host) beginFirstEpoch() error {
+	if h.state.Stopped != "" {
+		detail := strings.TrimPrefix(h.state.Stopped, ErrRival.Error())
+		h.stop(fmt.Errorf("%w%s", ErrRival, detail))
+		return nil
+	}
+	err := h.identity.Enrollment.InForce(h.e.cluster.Load(), time.Now())
+	if err != nil {
+		h.stop(fmt.Errorf("%w: %w", ErrDenied, err))
+		return nil
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.e.disk.overdraw(checkpointRoom)
+	length := EpochLength - rand.N(EpochLength-time.Second)
+	return h.beginEpoch(h.resumedAt, h.e.config.Now(), length)
+}

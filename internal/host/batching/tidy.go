@@ -1,0 +1,204 @@
+package batching
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/host/outbound"
+	"github.com/shardwitness/shardwitness/internal/host/spool"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// runTidier does the slow disk work that no entry waits for.
+func (e *Emitter) runTidier() {
+	ticker := time.NewTicker(tidyEvery)
+	defer ticker.Stop()
+	keptVersion := e.cluster.Load().Version
+	lastRefreshed := 0
+	for {
+		isTick := false
+		select {
+		case <-e.running.Done():
+			e.keepCluster(keptVersion)
+			return
+		case <-e.untidy:
+		case <-ticker.C:
+			isTick = true
+		}
+		err := unlessFull(e.trim(isTick))
+		if err != nil {
+			e.fail(fmt.Errorf("writing the spool: %w", err))
+			return
+		}
+		e.evict()
+		if isTick && e.connectedServers() < disperse.Servers {
+			// The servers may have moved or have new keys, and then none can show the new file.
+			e.rereadCluster()
+		}
+		keptVersion = e.keepCluster(keptVersion)
+		if isTick {
+			lastRefreshed = e.refreshReceiptsFiles(lastRefreshed)
+		}
+	}
+}
+
+func (e *Emitter) connectedServers() (connected int) {
+	e.sender.Do(func(o *outbound.Outbox) { connected = o.ConnectedServers() })
+	return connected
+}
+
+// refreshReceiptsFiles does so for a few hosts after the given one, and returns the last.
+func (e *Emitter) refreshReceiptsFiles(host int) int {
+	for range min(receiptsFilesPerTidy, len(e.hosts)) {
+		host = (host + 1) % len(e.hosts)
+		err := e.hosts[host].writeReceiptsFile()
+		if err != nil {
+			e.log.Warn("could not refresh the receipts file", "error", err)
+		}
+	}
+	return host
+}
+
+func unlessFull(err error) error {
+	if errors.Is(err, spool.ErrFull) {
+		return nil
+	}
+	return err
+}
+
+// trim removes the files that are not needed. That costs a sync, so between ticks it
+// waits until there is much to remove.
+func (e *Emitter) trim(isTick bool) error {
+	diskIsShort := e.diskIsShort() || e.stateIsShort
+	spare, spoolSize := e.findSpareFiles(diskIsShort)
+	due := isTick
+	if diskIsShort {
+		due = len(spare) > 0 // the room that is left must go to a write that frees some
+	} else if len(spare) > 0 {
+		nearlyFull := spoolSize >= e.config.Buffer-2*fileSize(e.config.Buffer)
+		due = isTick || nearlyFull || len(spare) >= filesInMemory/2
+	}
+	if due {
+		err := e.removeFiles(spare)
+		if err != nil {
+			return err
+		}
+	}
+	return e.reserveForStates()
+}
+
+// findSpareFiles returns the files that may be removed, and the size of all files.
+func (e *Emitter) findSpareFiles(keepNone bool) (spare []*spoolFile, spoolSize int64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.sender.Do(func(o *outbound.Outbox) {
+		for _, f := range e.files {
+			f.awaitingBackfill = o.AwaitingBackfill(f.number)
+		}
+	})
+	spare = spareFiles(e.files, e.config.Buffer, len(e.hosts), keepNone)
+	spoolSize = totalSize(e.files)
+	e.findPinning(spoolSize - totalSize(spare))
+	return spare, spoolSize
+}
+
+// removeFiles records how far the streams are saved, and only then removes files. A crash
+// between the two leaves records that the next start skips. In the other order it could
+// leave a host without its last sequence number.
+func (e *Emitter) removeFiles(spare []*spoolFile) error {
+	err := e.saveStates()
+	if err != nil {
+		return err
+	}
+	e.mu.Lock()
+	e.files = slices.DeleteFunc(e.files, func(f *spoolFile) bool { return slices.Contains(spare, f) })
+	e.mu.Unlock()
+	for _, f := range spare {
+		e.sender.Do(func(o *outbound.Outbox) { o.FileRemoved(f.number) })
+		err := e.spool.Remove(f.number)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// saveStates writes the states that have changed.
+func (e *Emitter) saveStates() error {
+	var changed []*Host
+	var states []spool.State
+	e.mu.Lock()
+	for _, h := range e.hosts {
+		if h.stateChanged {
+			h.stateChanged = false
+			changed = append(changed, h)
+			states = append(states, h.state)
+		}
+	}
+	e.mu.Unlock()
+
+	err := e.spool.Save(states)
+	if err != nil {
+		e.mu.Lock()
+		for _, h := range changed {
+			h.stateChanged = true
+		}
+		e.mu.Unlock()
+	}
+	return err
+}
+
+// reserveForStates sets aside room to record the state of every host. Without it a full
+// disk could never be freed, since no file is removed before that. A full disk is no error.
+func (e *Emitter) reserveForStates() error {
+	forEveryHost := int64(len(e.hosts)+4) * checkpointCost
+	err := e.spool.Reserve(min(forEveryHost, e.config.Buffer/8+checkpointCost))
+	e.stateIsShort = errors.Is(err, spool.ErrFull)
+	return unlessFull(err)
+}
+
+// evict frees the memory of old files that are kept only for backfill.
+func (e *Emitter) evict() {
+	var numbers []uint64
+	e.mu.Lock()
+	old := e.files[:max(len(e.files)-filesInMemory, 0)]
+	for _, f := range old {
+		if f.unsettled == 0 && !f.evicted {
+			f.evicted = true
+			numbers = append(numbers, f.number)
+		}
+	}
+	e.mu.Unlock()
+	for _, number := range numbers {
+		e.spool.Evict(number)
+	}
+}
+
+// findPinning holds back the hosts whose few unsaved batches keep old files, full of
+// what others have saved, from being removed. Otherwise one host that the servers put
+// off could make the spool grow without a bound. The caller holds e.mu.
+func (e *Emitter) findPinning(keptSize int64) {
+	isOver := keptSize > e.config.Buffer
+	if !isOver && !e.pinned {
+		return
+	}
+	e.pinned = isOver
+	e.sender.Do(func(o *outbound.Outbox) {
+		for _, h := range e.hosts {
+			h.pinning.Store(isOver && e.isInAnOldFile(o.Oldest(h.index)))
+		}
+	})
+	e.room.freed.raise()
+}
+
+// isInAnOldFile reports whether an unsettled item, which may be nil, is in the older
+// half of the spool. The caller holds e.mu.
+func (e *Emitter) isInAnOldFile(it *outbound.Item) bool {
+	if it == nil || !it.InSpool {
+		return false
+	}
+	middle := e.files[len(e.files)/2]
+	return it.Place.File <= middle.number && !e.file(it.Place.File).open
+}

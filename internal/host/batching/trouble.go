@@ -1,0 +1,99 @@
+package batching
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+// A recurring is a trouble of one input that can come thousands of times a second.
+type recurring struct {
+	quietUntil time.Duration // of the emitter's uptime; until then reports are only added up
+	owed       bool          // some were
+	count      uint64
+}
+
+// Report seals a note that the stream may lack some of what this input had (R25).
+// count is the number of entries concerned, or zero if that is not known.
+//
+// The note does not wait for a linger: until its batch is cut, a thief could take
+// it out of memory. A trouble that lasts should be reported again and again, so
+// that a rebuild of any later time shows it too. Such reports are added up, and
+// sealed every ten seconds.
+func (in *Input) Report(trouble chain.SourceTrouble, count uint64) {
+	h := in.host
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.writable() != nil || trouble < chain.SourceCut || trouble > chain.SourceSlowed {
+		return
+	}
+	state := &in.troubles[trouble]
+	state.count += count
+	if state.owed {
+		return
+	}
+	state.owed = true
+	wait := state.quietUntil - h.e.uptime()
+	if wait <= 0 || trouble == chain.SourceCut || trouble == chain.SourceLost {
+		in.sealTrouble(trouble)
+		return
+	}
+	time.AfterFunc(wait, func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		if h.writable() == nil {
+			in.sealTrouble(trouble)
+		}
+	})
+}
+
+// sealTrouble cuts a batch with the note that is owed. The caller holds h.mu.
+func (in *Input) sealTrouble(trouble chain.SourceTrouble) {
+	in.queueNote(trouble)
+	in.host.cutForSourceNotes()
+}
+
+// queueNote has the note that is owed, if there is one, go with the next batch.
+// Notes that have to wait for room are joined, so there is at most one of each
+// trouble for each input. The caller holds h.mu.
+func (in *Input) queueNote(trouble chain.SourceTrouble) {
+	h := in.host
+	state := &in.troubles[trouble]
+	if !state.owed {
+		return
+	}
+	i := slices.IndexFunc(h.sourceNotes, func(n chain.SourceNote) bool { return n.Trouble == trouble && n.Source == in.name })
+	if i < 0 {
+		i = len(h.sourceNotes)
+		h.sourceNotes = append(h.sourceNotes, chain.SourceNote{Trouble: trouble, Source: in.name})
+	}
+	h.sourceNotes[i].Count += state.count
+	*state = recurring{quietUntil: h.e.uptime() + troubleEvery}
+}
+
+// queueAllNotes is queueNote for all that is owed. The caller holds h.mu.
+func (h *Host) queueAllNotes() {
+	for _, in := range append([]*Input{&h.direct}, h.inputs...) {
+		for trouble := chain.SourceCut; trouble <= chain.SourceSlowed; trouble++ {
+			in.queueNote(trouble)
+		}
+	}
+}
+
+// cutForSourceNotes sends the source notes that are waiting. If the buffer is all
+// used up they wait on, or notes alone could make the spool grow for as long as an
+// outage lasts. The caller holds h.mu.
+func (h *Host) cutForSourceNotes() {
+	for h.epoch != nil && len(h.sourceNotes) > 0 {
+		if h.e.room.unsaved.Load() >= h.e.room.limitForNotes {
+			h.e.notesPutOff.Store(true)
+			return
+		}
+		loaded := h.loadNotes()
+		if !loaded {
+			return
+		}
+		h.cut(h.e.config.Now(), chain.More, false)
+	}
+}

@@ -1,0 +1,162 @@
+package batching
+
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+// Defaults that package emitter publishes.
+const (
+	DefaultBuffer = 256 << 20
+	DefaultLinger = 80 * time.Millisecond
+	LongestLinger = 170 * time.Millisecond // what the default grows to under load
+	EpochLength   = 60 * time.Second
+)
+
+// When batches are cut (see batchTimer).
+const (
+	maxTick        = 4 * time.Millisecond
+	hostsPerWorker = 8 // of one tick
+
+	// A server's work also goes by the message. So an emitter of many hosts uses only
+	// every fourth tick while the servers have little to do but wake up, for as many
+	// hosts as it can sign in a moment.
+	coarseTicks = 4
+	coarseFrom  = 16 // hosts
+	coarseMost  = 160
+	coarseUntil = DefaultLinger + maxTick // a longer linger says that the servers are busy
+
+	// When they are busy, a large emitter fills every tick. A small one would send a
+	// batch or two in each, so it uses only every tenth.
+	sparseTicks = 10
+	sparseTo    = 256 // hosts
+)
+
+// When epochs turn.
+const (
+	// maxPrepared bounds the epochs that are prepared ahead. One is enough unless
+	// they turn faster than a core can prepare them.
+	maxPrepared = 4
+
+	// turnSpacing spreads out the turns that were put off, which would otherwise all
+	// come in the second after room is back, ahead of the entries.
+	turnSpacing = 2 * time.Millisecond
+
+	// mostOpening is how many hosts may be waiting for a checkpoint to be saved before
+	// idle ones stop turning. A server opens only a few thousand a second, and entries
+	// would queue behind them.
+	mostOpening = 512
+
+	maxErasing = 32 // key files that are written at once
+)
+
+// How the buffer is shared out (see room).
+const (
+	// What is charged besides ciphertext. Both are more than a record takes in the
+	// spool, so that they bound its bookkeeping in memory too.
+	batchCost      = 1 << 10
+	checkpointCost = 8 << 10
+
+	// The default buffer grows by about half a minute of a usual host for each
+	// further one. Otherwise thousands would share a few seconds: a burst would end in
+	// refusals, and a server's short absence in repair, at four times the traffic.
+	bufferPerHost     = 512 << 10
+	mostDefaultBuffer = 2 << 30
+
+	// patientUnspooled is the backlog before the spool at which AppendWait waits.
+	// A caller that can wait gains nothing from running further ahead of the disk.
+	patientUnspooled = 4 << 20
+)
+
+// What is promised on the disk (see diskRoom).
+const (
+	batchRoom      = 1536 // for a batch's record, without its entries, positions and notes
+	checkpointRoom = chain.MaxCheckpoint + 512
+	sourceNoteRoom = chain.MaxSourceName + 16
+
+	roomAhead        = 256 << 10 // the least that is kept free, unless the buffer is tiny
+	roomAheadPerHost = 4 << 10
+
+	// The closing room is enough to stop, to start again and to stop once more.
+	closingRoom        = 32 << 10
+	closingRoomPerHost = 12 << 10
+
+	fullRetry = 100 * time.Millisecond // before a full disk is asked again
+)
+
+// How the spool is tidied.
+const (
+	tidyEvery            = 5 * time.Second
+	receiptsFilesPerTidy = 16 // each costs two syncs
+
+	// A busy spool writes into the pages of the files that it has just removed. On a
+	// virtual machine, pages that have long been free cost more than the write. So
+	// only the newest files stay in memory, also while a server's absence keeps them all.
+	filesInMemory = 4
+)
+
+// fileSize cuts the buffer into files small enough to be freed in good time: sixteen,
+// or more if those would be large.
+func fileSize(buffer int64) int64 {
+	sixteenth := max(buffer/16, 4<<10)
+	largest := min(max(buffer/128, 16<<20), 64<<20)
+	return min(sixteenth, largest)
+}
+
+// How long Close waits for the servers beyond the seventh.
+const (
+	stragglerWait   = time.Second
+	stragglerRounds = 5
+)
+
+// How a host keeps to its allowance (R27).
+const (
+	// A host that the servers put off is behind once it has behindAfter of its
+	// allowance unsaved, and may then have savedUpWhileBehind in hand. Together
+	// they stay under the five seconds that the rule allows.
+	behindAfter        = 2500 * time.Millisecond
+	savedUpWhileBehind = 2 * time.Second
+
+	// With slowedBacklog of its allowance unsaved, a slowed host takes only a trickle
+	// from each input. The least values are for allowances so small that a single
+	// checkpoint, or a single line, would pass them.
+	slowedBacklog      = 4 * time.Second
+	leastSlowedBacklog = 32 << 10
+	trickleShare       = 32 // of the rate
+	leastTrickle       = 2 << 10
+
+	// largestReserve is as much of a burst as is ever kept from loud inputs. It has
+	// room for the largest entry.
+	largestReserve = 2 << 20
+
+	slowedRetry = 50 * time.Millisecond // for an entry that waits for its allowance
+	slowedLasts = 15 * time.Second      // in Stats, so that a scrape does not miss it
+)
+
+// crowdingShare is how many times the buffer's free room one input may have in it.
+// A flood stops at four fifths.
+const crowdingShare = 4
+
+// troubleEvery is how often a trouble that lasts is sealed. A batch every ten
+// seconds fits into the least allowance.
+const troubleEvery = 10 * time.Second
+
+// What is kept in memory, so that servers that are slow or silent cannot make it grow.
+const (
+	// Shares of unsaved batches, at most. The rest are read back from the spool.
+	largestCache        = 16 << 20
+	largestCachePerHost = 256 << 10
+	cachePerHost        = 24 << 10 // in any case: the shares of about half a second of a usual host
+	// Saved batches that some server lacks, at about 600 bytes each. The oldest
+	// beyond that are left to repair. This is ten minutes of one busy host.
+	backfillItems        = 8192
+	backfillItemsPerHost = 512
+)
+
+// An emitter that has not run for frozenAfter seals that as a stop (R25). A machine
+// that is merely overloaded stalls for less.
+const (
+	frozenAfter = 10 * time.Second
+	awakeEvery  = time.Second
+)

@@ -1,0 +1,208 @@
+package outbound
+
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+)
+
+// A hostQueue has one host's items, from when they are spooled until they are settled.
+type hostQueue struct {
+	unsettled []*Item // in the order of the stream
+	released  int     // how many of them may be offered
+
+	firstEpoch    uint32 // of this run
+	erasedThrough uint32 // the host's disk has no checkpoint key of this epoch or an earlier one
+	pace          Pace
+	stopped       bool
+
+	deniedBy      disperse.Set
+	overAllowance [disperse.Servers]time.Time // until when each server says so
+	putOffUntil   time.Time                   // until when four do
+}
+
+// Pace is what the Outbox has to know of how fast a host writes.
+type Pace struct {
+	Backlog     int64 // bytes that it has accepted and not saved, spooled or not
+	AllowedRate int64 // bytes a second (R27)
+}
+
+// lane returns the lane for the host's unsaved items. A host with a backlog goes
+// behind the others, so that a flood slows only the host that floods (R17).
+func (h *hostQueue) lane() lane {
+	if h.pace.Backlog > BulkAfter {
+		return bulk
+	}
+	return live
+}
+
+// Resumed is the first event of a host. Earlier runs wrote the epochs up to lastEpoch,
+// and their keys are erased. What they left unsaved follows as Spooled.
+func (o *Outbox) Resumed(host int, lastEpoch uint32) {
+	o.hosts[host].erasedThrough = lastEpoch
+	o.hosts[host].firstEpoch = lastEpoch + 1
+}
+
+// Spooled takes a host's next item, which is safe on the host's disk. The shares of a
+// batch may be given too, and are kept if there is room. The host must not have stopped.
+func (o *Outbox) Spooled(it *Item, shares *chain.Batch, pace Pace, now time.Time) {
+	h := &o.hosts[it.Host]
+	h.pace = pace
+	if shares != nil && o.cached+it.SharesSize() <= o.cacheLimitFor(h) {
+		it.shares = shares
+		o.cached += it.SharesSize()
+	}
+	if it.InSpool {
+		o.fileFor(it.Place.File).add(it)
+	}
+	h.unsettled = append(h.unsettled, it)
+	o.release(h, now)
+}
+
+// cacheLimitFor returns how far a host may fill the cache. One with a backlog leaves
+// half of it to the others.
+func (o *Outbox) cacheLimitFor(h *hostQueue) int64 {
+	if h.lane() == bulk {
+		return o.cacheLimit / 2
+	}
+	return o.cacheLimit
+}
+
+// KeyErased says that a host's checkpoint keys up to the given epoch are gone from its disk.
+func (o *Outbox) KeyErased(host int, epoch uint32, now time.Time) {
+	h := &o.hosts[host]
+	h.erasedThrough = epoch
+	o.release(h, now)
+}
+
+// mayLeaveHost reports whether an item of the given epoch may be offered (R6).
+//
+// While the epoch's checkpoint key is on the disk, a thief could sign a second
+// checkpoint with it. So no server hears of an epoch before that key is gone.
+func mayLeaveHost(epoch, erasedThrough uint32) bool {
+	return epoch <= erasedThrough
+}
+
+// release dispatches those of a host's items that may now be offered.
+func (o *Outbox) release(h *hostQueue, now time.Time) {
+	for _, it := range h.unsettled[h.released:] {
+		if !mayLeaveHost(it.Checkpoint.Epoch, h.erasedThrough) {
+			return
+		}
+		endsEpoch := it.Header.End != chain.More
+		it.keepsReceipts = it.IsCheckpoint() || endsEpoch || h.released < maxKeepingReceipts
+		if o.released == 0 {
+			o.lastSettle = now
+		}
+		o.released++
+		h.released++
+		o.dispatch(it, h.lane())
+	}
+}
+
+// dispatch chooses the routes by which a new item goes: every one that is connected.
+// Any three servers may be the ones that lie, so none is left out. A route that
+// connects later gets the item then.
+func (o *Outbox) dispatch(it *Item, lane lane) {
+	for server := range o.routes {
+		if c := o.routes[server].connection; c != nil {
+			c.enqueue(lane, it)
+			o.wake(server)
+		}
+	}
+}
+
+// countReceipt takes a checked receipt for an item.
+func (o *Outbox) countReceipt(it *Item, receipt quorum.Receipt, now time.Time) {
+	// A server that signs for the host has stopped denying it.
+	o.hosts[it.Host].deniedBy &^= disperse.Set(0).With(receipt.Server())
+	if it.finished {
+		return
+	}
+	counted := it.tally.Count(it.Header.Fingerprint, receipt)
+	if !counted {
+		return
+	}
+	if it.keepsReceipts {
+		if it.receipts == nil {
+			it.receipts = make([]quorum.Receipt, 0, disperse.Quorum)
+		}
+		it.receipts = append(it.receipts, receipt)
+	}
+	o.settle(it, now)
+}
+
+// settle finishes an item if its tally allows, and then passes on whatever of its
+// host no longer waits for an earlier item.
+func (o *Outbox) settle(it *Item, now time.Time) {
+	if !it.tally.Settled() {
+		return
+	}
+	o.finish(it)
+	h := &o.hosts[it.Host]
+	ready := quorum.InOrder(h.unsettled[:h.released], isFinished)
+	for _, next := range h.unsettled[:ready] {
+		o.effects.Settled = append(o.effects.Settled, Settled{Item: next, Saved: next.tally.Saved(), Receipts: next.receipts})
+		next.receipts = nil
+		if next.file != nil {
+			next.file.unsettled--
+		}
+		h.pace.Backlog -= next.Cost
+		o.lastSettle = now
+	}
+	clear(h.unsettled[:ready])
+	h.unsettled = h.unsettled[ready:]
+	h.released -= ready
+	o.released -= ready
+}
+
+// finish marks an item as needing no more receipts, and frees its shares. A server
+// that still lacks it gets it from the spool, so slow servers take up no memory.
+func (o *Outbox) finish(it *Item) {
+	if it.shares != nil {
+		o.cached -= it.SharesSize()
+		it.shares = nil
+	}
+	it.finished = true
+}
+
+// Stop ends the sending of one host. It returns the items that will now never be
+// settled in this run.
+func (o *Outbox) Stop(host int) (abandoned []*Item) {
+	h := &o.hosts[host]
+	abandoned = h.unsettled
+	for _, it := range abandoned {
+		o.finish(it)
+	}
+	o.released -= h.released
+	h.released = 0
+	h.unsettled = nil
+	h.stopped = true
+	return abandoned
+}
+
+// NextRunning returns the first host from the given one on, going round, that has not stopped.
+// If all have, it returns any.
+func (o *Outbox) NextRunning(from int) int {
+	for skipped := range o.hosts {
+		host := (from + skipped) % len(o.hosts)
+		if !o.hosts[host].stopped {
+			return host
+		}
+	}
+	return 0
+}
+
+// Oldest returns a host's oldest item that is not settled, or nil.
+func (o *Outbox) Oldest(host int) *Item {
+	unsettled := o.hosts[host].unsettled
+	if len(unsettled) == 0 {
+		return nil
+	}
+	return unsettled[0]
+}
+
+// IsAwaited reports whether an item still needs receipts.
+func (o *Outbox) IsAwaited(it *Item) bool { return !it.finished }
