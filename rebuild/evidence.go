@@ -10,10 +10,12 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 )
 
 // Evidence is a line that names the format, and then records. The investigator
@@ -22,17 +24,17 @@ import (
 const (
 	evidenceLine  = "shardwitness/1 evidence\n"
 	evidenceLabel = "shardwitness/1 evidence\x00"
-	recordHead    = 5 // the kind and a four-byte length
+	recordPrefix  = 5 // the kind and a four-byte length
 	maxRecord     = 1 << 30
 	maxGrant      = 2 << 20
 	maxLastSaved  = 16 << 10
-	keptBuffer    = 4 << 20
+	maxReceipts   = chain.MaxLives
 )
 
 const (
-	recordBrief byte = iota + 1
+	recordParameters byte = iota + 1
 	recordStatement
-	recordDossier
+	recordSignedEpoch
 	recordBlank
 	recordEnd
 )
@@ -46,41 +48,48 @@ type link [sha256.Size]byte
 
 func (k link) next(kind byte, body []byte) link {
 	sum := sha256.Sum256(body)
-	return sha256.Sum256(append(append(k[:], kind), sum[:]...))
+	return sha256.Sum256(slices.Concat(k[:], []byte{kind}, sum[:]))
 }
 
+// signed returns what the investigator signs.
 func (k link) signed() []byte { return append([]byte(evidenceLabel), k[:]...) }
 
-func (b *brief) append(out []byte) []byte {
-	out = codec.Bytes(codec.Bytes(out, b.cluster.Marshal()), b.grant.Append(nil))
-	out = codec.U32(b.question.Append(out), b.onlyLife)
-	out = codec.Uvarint(codec.I64(out, b.now), len(b.receipts))
-	for _, saved := range b.receipts {
-		out = codec.Bytes(out, saved.Append(nil))
+func appendParameters(b []byte, p *verdict.Parameters) []byte {
+	b = codec.Bytes(b, p.Cluster.Marshal())
+	b = codec.Bytes(b, p.Grant.Append(nil))
+	b = p.Question.Append(b)
+	b = codec.U32(b, p.OnlyLife)
+	b = codec.I64(b, p.Now)
+	b = codec.Uvarint(b, len(p.LastSaved))
+	for _, saved := range p.LastSaved {
+		b = codec.Bytes(b, saved.Append(nil))
 	}
-	return out
+	return b
 }
 
-func parseBrief(trusted *trust.Cluster, body []byte) (b brief, err error) {
+// parseParameters accepts only a cluster file that the trusted authority has signed.
+// Whoever made the evidence could otherwise bring an authority of their own.
+func parseParameters(trusted *trust.Cluster, body []byte) (p verdict.Parameters, err error) {
 	r := codec.NewReader(body)
-	file, grant := r.Bytes(trust.MaxClusterSize), codec.NewReader(r.Bytes(maxGrant))
-	b.grant = new(trust.Grant)
-	b.grant.Read(grant)
-	b.question.Read(r)
-	b.onlyLife = r.U32()
-	b.now = r.I64()
+	clusterFile := r.Bytes(trust.MaxClusterSize)
+	grant := codec.NewReader(r.Bytes(maxGrant))
+	p.Grant = new(trust.Grant)
+	p.Grant.Read(grant)
+	p.Question.Read(r)
+	p.OnlyLife = r.U32()
+	p.Now = r.I64()
 	for range r.Count(maxReceipts, 1) {
 		saved, err := chain.ParseLastSaved(r.Bytes(maxLastSaved))
 		if err != nil {
-			return b, err
+			return p, err
 		}
-		b.receipts = append(b.receipts, saved)
+		p.LastSaved = append(p.LastSaved, saved)
 	}
-	if err := errors.Join(r.Done(), grant.Done()); err != nil {
-		return b, codec.ErrMalformed
+	if r.Done() != nil || grant.Done() != nil {
+		return p, codec.ErrMalformed
 	}
-	b.cluster, err = trusted.ParseVersion(file)
-	return b, err
+	p.Cluster, err = trusted.ParseVersion(clusterFile)
+	return p, err
 }
 
 type evidenceWriter struct {
@@ -95,13 +104,15 @@ func newEvidenceWriter(to io.Writer, key ed25519.PrivateKey) *evidenceWriter {
 	return &evidenceWriter{to: to, key: key, whole: sha256.New(), buffer: []byte(evidenceLine)}
 }
 
+// write signs and writes one record. A nil writer does nothing.
 func (w *evidenceWriter) write(kind byte, appendBody func([]byte) []byte) error {
 	if w == nil {
 		return nil
 	}
 	start := len(w.buffer)
-	b := appendBody(append(w.buffer, kind, 0, 0, 0, 0))
-	body := b[start+recordHead:]
+	b := append(w.buffer, kind, 0, 0, 0, 0) // the length is filled in below
+	b = appendBody(b)
+	body := b[start+recordPrefix:]
 	binary.BigEndian.PutUint32(b[start+1:], uint32(len(body)))
 	w.link = w.link.next(kind, body)
 	b = append(b, ed25519.Sign(w.key, w.link.signed())...)
@@ -137,7 +148,8 @@ func newEvidenceReader(from io.Reader) (*evidenceReader, error) {
 	r := &evidenceReader{whole: sha256.New()}
 	r.from = io.TeeReader(from, r.whole)
 	line := make([]byte, len(evidenceLine))
-	if _, err := io.ReadFull(r.from, line); err != nil || string(line) != evidenceLine {
+	_, err := io.ReadFull(r.from, line)
+	if err != nil || string(line) != evidenceLine {
 		return nil, errors.New("it does not start as evidence does: give the file that 'rebuild --evidence' wrote")
 	}
 	return r, nil
@@ -145,11 +157,11 @@ func newEvidenceReader(from io.Reader) (*evidenceReader, error) {
 
 // next returns io.EOF only between records.
 func (r *evidenceReader) next() (*record, error) {
-	var head [recordHead]byte
-	if _, err := io.ReadFull(r.from, head[:]); err != nil {
+	var prefix [recordPrefix]byte
+	if _, err := io.ReadFull(r.from, prefix[:]); err != nil {
 		return nil, err
 	}
-	size := int(binary.BigEndian.Uint32(head[1:]))
+	size := int(binary.BigEndian.Uint32(prefix[1:]))
 	if size > maxRecord {
 		return nil, codec.ErrMalformed
 	}
@@ -157,13 +169,17 @@ func (r *evidenceReader) next() (*record, error) {
 	// records have borne out, and the rest has to arrive before it takes memory.
 	total := size + ed25519.SignatureSize
 	buffer := bytes.NewBuffer(make([]byte, 0, min(total, 2*r.largest)+bytes.MinRead))
-	if _, err := io.CopyN(buffer, r.from, int64(total)); err == io.EOF {
+	_, err := io.CopyN(buffer, r.from, int64(total))
+	if err == io.EOF {
 		return nil, io.ErrUnexpectedEOF
-	} else if err != nil {
+	}
+	if err != nil {
 		return nil, err
 	}
 	r.largest = max(r.largest, total)
-	b := buffer.Bytes()
-	r.link = r.link.next(head[0], b[:size])
-	return &record{head[0], b[:size], r.link, trust.Signature(b[size:])}, nil
+	kind := prefix[0]
+	body := buffer.Bytes()[:size]
+	signature := trust.Signature(buffer.Bytes()[size:])
+	r.link = r.link.next(kind, body)
+	return &record{kind: kind, body: body, link: r.link, signature: signature}, nil
 }

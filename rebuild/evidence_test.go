@@ -10,6 +10,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 )
 
 func (s *script) verify(t testing.TB, evidence []byte) (*outcome, error) {
@@ -59,7 +60,7 @@ func TestChangedEvidenceIsRefused(t *testing.T) {
 	}
 	end := len(evidenceLine)
 	for _, r := range records(t, good) {
-		next := end + recordHead + len(r.body) + len(r.signature)
+		next := end + recordPrefix + len(r.body) + len(r.signature)
 		refused("a cut", end, good[:end])
 		refused("a cut", next-1, good[:next-1])
 		refused("a record left out", end, slices.Concat(good[:end], good[next:]))
@@ -71,13 +72,13 @@ func TestChangedEvidenceIsRefused(t *testing.T) {
 	other := newScript(fixture.New(), "web-1").epoch(chain.Stop)
 	refused("another cluster's", 0, other.run(t, chain.Whole, nil).evidence.Bytes())
 	s.key, s.grant = s.World.Investigator("db-*")
-	refused("no grant for the host", 0, s.fold(t, chain.Whole, nil, 1, s.dossiers()).evidence.Bytes())
+	refused("no grant for the host", 0, s.fold(t, chain.Whole, nil, 1, s.signedEpochs()).evidence.Bytes())
 }
 
 func TestAnInvestigatorCannotMakeACutStreamIntact(t *testing.T) {
 	s := host(t).epoch(chain.Stop).epoch(chain.Stop).epoch(chain.Stop)
 	all := records(t, s.run(t, chain.Whole, nil).evidence.Bytes())
-	first := slices.IndexFunc(all, func(r *record) bool { return r.kind == recordDossier })
+	first := slices.IndexFunc(all, func(r *record) bool { return r.kind == recordSignedEpoch })
 	for want, kept := range map[string][]*record{
 		"damaged; valid 7-18; gap 1-6; stopped 13":          slices.Concat(all[:first], all[first+1:]),
 		"damaged; valid 1-6 13-18; gap 7-12":                slices.Concat(all[:first+1], all[first+2:]),
@@ -97,7 +98,7 @@ func TestAnInvestigatorCannotMakeACutStreamIntact(t *testing.T) {
 
 // The investigator has the epoch secret and signs the evidence, and still cannot
 // make a false entry valid (P6). Only the record that was changed is proven again:
-// the fifty signatures in the others would take nearly all of the time.
+// most of the fifty signatures are in the others, and would take nearly all of the time.
 func FuzzForgedEvidence(f *testing.F) {
 	s := newScript(fixture.New(), "web-1").begin().batch(2, chain.Stop)
 	s.silent = 0b111
@@ -105,8 +106,7 @@ func FuzzForgedEvidence(f *testing.F) {
 	sound, proven := s.opened(f, good[0]), make([]*step, len(good))
 	for i, r := range good[1:] {
 		proven[i+1] = s.proven(f, sound, r)
-		_, err := sound.apply(proven[i+1])
-		check(f, err)
+		check(f, sound.apply(proven[i+1]))
 		for at := 0; at < len(r.body); at += 61 {
 			f.Add(uint8(i+1), uint16(at), []byte{0x55})
 		}
@@ -117,24 +117,22 @@ func FuzzForgedEvidence(f *testing.F) {
 		i, o := int(which)%len(good), new(outcome)
 		forged := &record{kind: good[i].kind, body: slices.Clone(good[i].body)}
 		copy(forged.body[int(at)%len(forged.body):], patch)
-		v, steps := &verifier{fold: &fold{brief: sound.brief, findings: newFindings(), reported: map[uint32]bool{}}}, slices.Clone(proven)
+		v, steps := &verifier{params: sound.params}, slices.Clone(proven)
 		if i > 0 {
 			steps[i] = s.proven(t, sound, forged)
 			defer steps[i].arena.Free()
 		} else if v = s.opened(t, forged); v == nil {
 			return
 		}
-		v.each = o.each
-		heard, err := 0, error(nil)
+		var err error
+		v.fold, err = verdict.NewFold(v.params, verdict.Options{Valid: o.each})
 		for j := 1; j < len(steps) && err == nil; j++ {
-			if j != i && steps[j].kind == recordStatement && v.question == sound.question {
-				v.statements[j+2] = sound.statements[j+2] // of the servers from 3 on
-			} else if err = steps[j].err; err == nil {
-				heard, err = v.apply(steps[j])
+			if err = steps[j].err; err == nil {
+				err = v.apply(steps[j])
 			}
 		}
 		if err == nil {
-			o.Report, err = v.finish(heard)
+			o.Report, err = v.fold.Finish(v.heard)
 		}
 		if err == nil {
 			o.is(t, o.String())
@@ -144,13 +142,9 @@ func FuzzForgedEvidence(f *testing.F) {
 	})
 }
 
-// opened returns a verifier that has read a brief, or nil if it is refused.
-func (s *script) opened(t testing.TB, brief *record) *verifier {
-	v := new(verifier)
-	b, err := v.open(s.World.Cluster, bytes.NewReader(s.forge(t, []*record{brief})))
-	if err == nil {
-		v.fold, err = newFold(b, new(outcome).each, nil)
-	}
+// opened returns a verifier that has read its first record, or nil if that is refused.
+func (s *script) opened(t testing.TB, first *record) *verifier {
+	v, err := newVerifier(s.World.Cluster, bytes.NewReader(s.forge(t, []*record{first})), verdict.Options{Valid: new(outcome).each})
 	if err != nil {
 		return nil
 	}
@@ -166,7 +160,7 @@ func (s *script) proven(t testing.TB, v *verifier, r *record) *step {
 func FuzzEvidenceReader(f *testing.F) {
 	s := newScript(fixture.New(), "web-1").begin().batch(2, chain.Stop)
 	f.Add(s.run(f, chain.Whole, s.lastSaved()).evidence.Bytes()[len(evidenceLine):])
-	f.Add([]byte{recordBrief, 0x3f, 0xff, 0xff, 0xff}) // a length, and nothing behind it
+	f.Add([]byte{recordParameters, 0x3f, 0xff, 0xff, 0xff}) // a length, and nothing behind it
 	// A verifier takes its memory in slabs of 512 KiB.
 	fuzz.Limit{Fixed: 2 << 20}.Run(f, func(t *testing.T, b []byte) {
 		parseReceipts(b, "web-1")

@@ -36,10 +36,10 @@ func TestEveryLossIsNamedExactly(t *testing.T) {
 			}
 		}
 		shown := s.without(hidden...)
-		dossiers := shown.dossiers()
+		signedEpochs := shown.signedEpochs()
 		first, last := uint64(1+lost%7), uint64(8+lost%11)
 		for _, w := range []chain.Window{numbers(first, last), times(timeOf(first), timeOf(last))} {
-			shown.accountsFor(t, shown.fold(t, w, nil, 0, dossiers), first, last, w.To == last)
+			shown.accountsFor(t, shown.fold(t, w, nil, 0, signedEpochs), first, last, w.To == last)
 		}
 	}
 }
@@ -47,7 +47,7 @@ func TestEveryLossIsNamedExactly(t *testing.T) {
 func (s *script) accountsFor(t *testing.T, o *outcome, first, last uint64, exact bool) {
 	t.Helper()
 	// These hosts seal no receipts, so only their word puts a loss before a window of time.
-	isBreak := func(f Finding) bool { return f.Detail == sayBrokenBefore }
+	isBreak := func(f Finding) bool { return isBrokenBefore(f) }
 	lostBefore := slices.ContainsFunc(slices.Collect(maps.Keys(s.hidden)), func(p chain.Position) bool {
 		return uint64(p.Epoch-1)*6+uint64(max(p.Index, 1))*3 < first
 	})
@@ -81,7 +81,7 @@ func TestEverySetOfSilentServers(t *testing.T) {
 		} else if up < disperse.Quorum {
 			want = "incomplete; valid 1-2; unavailable 3"
 		}
-		s.fold(t, chain.Whole, nil, 1, s.dossiers()).is(t, want)
+		s.fold(t, chain.Whole, nil, 1, s.signedEpochs()).is(t, want)
 	}
 }
 
@@ -272,27 +272,6 @@ func TestExpiryOnTheServersTimesAloneIsNotIntact(t *testing.T) {
 	// Nor may they have the rebuild drop what the other six still hold.
 	s.floor = 3
 	s.run(t, chain.Whole, nil).is(t, "intact; valid 1-9; stopped 7; clock 7-9")
-}
-
-func TestReportsAreBounded(t *testing.T) {
-	t.Parallel()
-	all, proven := newFindings(), stretches{}
-	for i := range uint64(3 * maxFindings) {
-		all.add(Finding{Kind: RejectedShare, First: 3*i + 1, Last: 3*i + 1, Count: 1})
-		all.add(Finding{Kind: Gap, First: 3*i + 2, Last: 3*i + 2})
-		proven.add(&Entry{Seq: 3*i + 1}, nil)
-	}
-	var entries, rejected uint64
-	for _, s := range proven {
-		entries += s.Entries
-	}
-	for _, f := range all.list {
-		rejected += f.Count
-	}
-	if len(all.list) != maxFindings+maxRemarks || all.omitted[Gap] != 2*maxFindings || rejected != 3*maxFindings ||
-		len(proven) > maxStretches || entries != 3*maxFindings {
-		t.Errorf("%d findings, %v omitted, %d rejected; %d stretches of %d entries", len(all.list), all.omitted, rejected, len(proven), entries)
-	}
 }
 
 // One checkpoint claims to be months old, because a thief signed it or the host

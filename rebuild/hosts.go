@@ -7,8 +7,9 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/investigate/gather"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 )
 
 // A Census lists the lives of the hosts that a grant covers.
@@ -45,15 +46,22 @@ func (v *Investigator) Hosts(ctx context.Context) (*Census, error) {
 	if err := v.grant.InForce(v.client.Cluster(), time.Now()); err != nil {
 		return nil, err
 	}
-	heads, heard, err := gather.Heads(ctx, v.client, v.patience(), v.grant.Covers)
+	ends, heard, err := gather.ListStreams(ctx, v.client, v.patience(), v.grant.Covers)
 	if err != nil {
 		return nil, err
 	}
 	cluster := v.client.Cluster()
-	census := &Census{Complete: heard >= disperse.Quorum}
-	for _, h := range heads {
-		census.Heads = append(census.Heads, Head{Host: h.Host, Life: h.Life, Epoch: h.Epoch, LastSeq: h.NextSeq - 1,
-			Sealed: timeOf(h.Time), Stopped: h.End == chain.Stop, Revoked: cluster.IsRevoked(h.Link)})
+	census := &Census{Complete: quorum.HeardEnough(heard)}
+	for _, last := range ends {
+		census.Heads = append(census.Heads, Head{
+			Host:    last.Host,
+			Life:    last.Life,
+			Epoch:   last.Epoch,
+			LastSeq: last.NextSeq - 1,
+			Sealed:  verdict.TimeOf(last.Time),
+			Stopped: last.End == chain.Stop,
+			Revoked: cluster.IsRevoked(last.Link),
+		})
 	}
 	for _, order := range cluster.Purges {
 		if v.grant.Covers(order.Host) {

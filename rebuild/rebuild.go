@@ -5,21 +5,15 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/investigate/gather"
 	"github.com/shardwitness/shardwitness/internal/machine"
-	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/judge"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 	"github.com/shardwitness/shardwitness/internal/wire"
-)
-
-const (
-	defaultPatience = 10 * time.Second
-	progressEvery   = 100 * time.Millisecond
-	maxReceipts     = chain.MaxLives
 )
 
 // ErrDenied means that four servers or more refused the investigator's grant.
@@ -37,11 +31,11 @@ type Investigator struct {
 	// divide the memory and the connections that each would have alone.
 	Among int
 
-	key        ed25519.PrivateKey
-	grant      *trust.Grant
-	client     *wire.Client
-	stragglers gather.Stragglers
-	memory     *gather.Memory
+	key         ed25519.PrivateKey
+	grant       *trust.Grant
+	client      *wire.Client
+	lateAnswers gather.LateAnswers
+	memory      *gather.Memory
 }
 
 // Connect loads a cluster file and an investigator's identity. It calls the
@@ -57,20 +51,25 @@ func ConnectOn(on machine.Machine, clusterFile, identityDir string) (*Investigat
 		return nil, err
 	}
 	id, err := identity.LoadFrom(on.Disk(), identityDir)
-	if err == nil {
-		err = id.Expect(identity.Investigator)
-	}
-	if err == nil {
-		err = id.Grant.Verify(cluster)
-	}
 	if err != nil {
+		return nil, err
+	}
+	if err := id.Expect(identity.Investigator); err != nil {
+		return nil, err
+	}
+	if err := id.Grant.Verify(cluster); err != nil {
 		return nil, err
 	}
 	return newInvestigator(on, cluster, id.Link(), id.Grant), nil
 }
 
 func newInvestigator(on machine.Machine, cluster *trust.Cluster, key ed25519.PrivateKey, grant *trust.Grant) *Investigator {
-	return &Investigator{key: key, grant: grant, memory: gather.NewMemory(), client: wire.NewClientOn(on, cluster, wire.AsInvestigator(key, grant))}
+	return &Investigator{
+		key:    key,
+		grant:  grant,
+		memory: gather.NewMemory(),
+		client: wire.NewClientOn(on, cluster, wire.AsInvestigator(key, grant)),
+	}
 }
 
 // Authority returns the key that all proofs rest on, in hexadecimal.
@@ -86,10 +85,11 @@ func (v *Investigator) Close() error {
 // the order of their numbers, from the calling goroutine. Whatever the servers
 // do ends in a verdict. An error is for what the caller has to put right.
 func (v *Investigator) Rebuild(ctx context.Context, req Request, each func(Entry) error) (*Report, error) {
-	return v.examine(ctx, &run{req: req, each: each})
+	return v.perform(ctx, &run{req: req, each: each})
 }
 
-func (v *Investigator) examine(ctx context.Context, r *run) (*Report, error) {
+// perform does a rebuild or an audit.
+func (v *Investigator) perform(ctx context.Context, r *run) (*Report, error) {
 	req := r.req
 	window, err := req.window()
 	if err != nil {
@@ -98,24 +98,42 @@ func (v *Investigator) examine(ctx context.Context, r *run) (*Report, error) {
 	if err := v.mayRead(req.Host); err != nil {
 		return nil, err
 	}
-	r.key, r.brief = v.key, brief{grant: v.grant, onlyLife: req.Life, now: time.Now().UnixMicro()}
-	if v.Now != nil {
-		r.brief.now = v.Now().UnixMicro()
-	}
-	if r.brief.receipts, err = parseReceipts(req.Receipts, req.Host); err != nil {
+	lastSaved, err := parseReceipts(req.Receipts, req.Host)
+	if err != nil {
 		return nil, err
 	}
-	job := gather.Job{Client: v.client, Stragglers: &v.stragglers, Memory: v.memory, Host: req.Host, Life: req.Life, Window: window, Evidence: req.Evidence != nil, Witnessed: !req.SkipWitnessed,
-		Sealed: r.sealed, Among: max(v.Among, 1), Patience: v.patience(),
-		Expect: func(epochs uint64) { r.progress.Epochs = r.progress.EpochsDone + epochs }}
+	r.key = v.key
+	r.params = verdict.Parameters{Grant: v.grant, OnlyLife: req.Life, Now: v.now().UnixMicro(), LastSaved: lastSaved}
+
+	job := gather.Job{
+		Client:         v.client,
+		LateAnswers:    &v.lateAnswers,
+		Memory:         v.memory,
+		Host:           req.Host,
+		Life:           req.Life,
+		Window:         window,
+		KeepCiphertext: req.Evidence != nil,
+		CheckReceipts:  !req.SkipWitnessed,
+		HeadersOnly:    r.isAudit,
+		Among:          max(v.Among, 1),
+		Patience:       v.patience(),
+		Expect:         r.expect,
+	}
 	heard, err := gather.Run(ctx, job, r)
 	if err != nil {
 		return nil, err
 	}
-	if err := checkPurgesUnchanged(r.brief.cluster, v.client.Cluster(), req.Host); err != nil {
+	if err := checkPurgesUnchanged(r.params.Cluster, v.client.Cluster(), req.Host); err != nil {
 		return nil, err
 	}
 	return r.finish(heard)
+}
+
+func (v *Investigator) now() time.Time {
+	if v.Now != nil {
+		return v.Now()
+	}
+	return time.Now()
 }
 
 func (v *Investigator) patience() time.Duration {
@@ -135,108 +153,16 @@ func (v *Investigator) mayRead(host string) error {
 	return v.grant.InForce(v.client.Cluster(), time.Now())
 }
 
-func (req *Request) window() (chain.Window, error) {
-	w := chain.Whole
-	if req.From > 1 {
-		w.From = req.From
-	}
-	if req.To != 0 {
-		w.To = req.To
-	}
-	if !req.Since.IsZero() {
-		w.Since = req.Since.Add(time.Microsecond - 1).UnixMicro()
-	}
-	if !req.Until.IsZero() {
-		w.Until = req.Until.UnixMicro()
-	}
-	if w.From > w.To || w.Since > w.Until {
-		return w, errors.New("the range ends before it begins")
-	}
-	return w, nil
-}
+// errPurgedMeanwhile ends a rebuild that has no verdict to give. What it read may
+// end where the purge begins, and its cluster file does not have the order.
+var errPurgedMeanwhile = errors.New("the authority purged a part of this host during the rebuild: rebuild it again")
 
-// parseReceipts picks one host's blocks out of a receipts file.
-func parseReceipts(file []byte, host string) ([]*chain.LastSaved, error) {
-	byHost, err := chain.ParseReceiptsFile(file)
-	if err != nil {
-		return nil, err
-	}
-	receipts := byHost[host]
-	if file != nil && (len(receipts) == 0 || len(receipts) > maxReceipts) {
-		return nil, fmt.Errorf("found %d sets of receipts for %s: give the receipts.pem from its identity folder", len(receipts), host)
-	}
-	return receipts, nil
-}
-
-// A run is one rebuild. It passes what is gathered to the evidence and to the fold.
-type run struct {
-	req    Request
-	each   func(Entry) error
-	key    ed25519.PrivateKey
-	brief  brief
-	sealed bool // it is an audit
-
-	fold      *fold
-	evidence  *evidenceWriter // nil does nothing
-	disclosed disclosures     // by the evidence
-	progress  Progress
-	shown     time.Time
-}
-
-func (r *run) Begin(cluster *trust.Cluster, question chain.Question) (err error) {
-	r.brief.cluster, r.brief.question = cluster, question
-	if r.fold, err = newFold(r.brief, r.each, r.req.Apart); err != nil {
-		return err
-	}
-	r.fold.unwitnessed, r.fold.sealed = r.req.SkipWitnessed, r.sealed
-	if r.req.Evidence != nil {
-		r.evidence = newEvidenceWriter(r.req.Evidence, r.key)
-	}
-	return r.evidence.write(recordBrief, r.brief.append)
-}
-
-func (r *run) Statement(s *chain.Statement) error {
-	r.fold.Statement(s)
-	return r.evidence.write(recordStatement, s.Append)
-}
-
-func (r *run) Dossier(d *judge.Dossier) error {
-	if r.evidence != nil {
-		r.disclosed.add(d)
-	}
-	if err := errors.Join(r.evidence.write(recordDossier, d.Append), r.fold.Dossier(d)); err != nil {
-		return err
-	}
-	if r.progress.EpochsDone++; r.req.Progress != nil && time.Since(r.shown) >= progressEvery {
-		r.show()
+// checkPurgesUnchanged compares the cluster file that a rebuild began with to the
+// newest that the servers have shown since. No honest server hides what is purged
+// from a connection on which it has not shown the order.
+func checkPurgesUnchanged(began, newest *trust.Cluster, host string) error {
+	if !slices.Equal(began.PurgesOf(host), newest.PurgesOf(host)) {
+		return fmt.Errorf("host %s: %w", host, errPurgedMeanwhile)
 	}
 	return nil
-}
-
-func (r *run) Blank(b *judge.Blank) error {
-	return errors.Join(r.evidence.write(recordBlank, b.Append), r.fold.Blank(b))
-}
-
-func (r *run) Passed(life uint32) bool { return r.fold.Passed(life) }
-
-func (r *run) show() {
-	p := &r.progress
-	p.Entries, p.Bytes, p.Epochs, r.shown = r.fold.report.Entries, r.fold.report.Bytes, max(p.Epochs, p.EpochsDone), time.Now()
-	r.req.Progress(*p)
-}
-
-func (r *run) finish(heard int) (*Report, error) {
-	if err := r.evidence.write(recordEnd, func(b []byte) []byte { return append(b, byte(heard)) }); err != nil {
-		return nil, err
-	}
-	if r.req.Progress != nil {
-		r.progress.Epochs = r.progress.EpochsDone
-		r.show()
-	}
-	report, err := r.fold.finish(heard)
-	if err == nil && r.evidence != nil {
-		report.EvidenceSHA256 = r.evidence.sum()
-		report.Discloses = r.disclosed
-	}
-	return report, err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
+	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 )
 
 const (
@@ -47,7 +48,7 @@ func TestAStopIsReportedWithBothEnds(t *testing.T) {
 	if want := []int64{stop, restart, began + 40_000, restart + 70_000}; !slices.Equal(got, want) {
 		t.Errorf("the stop has the times %v, want %v", got, want)
 	}
-	if want := []Reservation{{Stopped, "the host was not recording for 10m1s (stopped once)"}}; !slices.Equal(o.Reservations(), want) {
+	if want := []Reservation{{Kind: Stopped, Text: "the host was not recording for 10m1s (stopped once)"}}; !slices.Equal(o.Reservations(), want) {
 		t.Errorf("the reservations are %q", o.Reservations())
 	}
 }
@@ -105,7 +106,7 @@ func TestACrashSaysHowLongNothingWasRecorded(t *testing.T) {
 func (s *script) runLives(t *testing.T, w chain.Window, others ...*script) *outcome {
 	t.Helper()
 	o, lives := new(outcome), append([]*script{s}, others...)
-	r := &run{req: Request{Evidence: &o.evidence}, each: o.each, key: s.key, brief: brief{grant: s.grant, now: s.Now + 9*hour}}
+	r := &run{req: Request{Evidence: &o.evidence}, each: o.each, key: s.key, params: verdict.Parameters{Grant: s.grant, Now: s.Now + 9*hour}}
 	question := chain.Question{Host: s.Enrollment.Host, Window: w}
 	check(t, r.Begin(s.World.Cluster, question))
 	for server := range disperse.Servers {
@@ -117,8 +118,8 @@ func (s *script) runLives(t *testing.T, w chain.Window, others ...*script) *outc
 		check(t, r.Statement(statement))
 	}
 	for _, life := range lives {
-		for _, d := range life.dossiers() {
-			check(t, r.Dossier(d))
+		for _, d := range life.signedEpochs() {
+			check(t, r.SignedEpoch(d))
 		}
 	}
 	var err error
@@ -325,11 +326,11 @@ func TestACrashDatedBeforeAWindowLeavesItOpen(t *testing.T) {
 	}
 	s.Now = theft
 	v := s.dated(chain.Turn).dated(chain.Stop).serve(t, w.Cluster, listeners)
-	destroyed := Request{Since: timeOf(lastSaved + 10*second), Until: timeOf(theft)}
+	destroyed := Request{Since: verdict.TimeOf(lastSaved + 10*second), Until: verdict.TimeOf(theft)}
 	o := v.outcome(t, destroyed, nil)
-	if o.Verdict != Open || o.Findings[0].Detail != sayBrokenBefore || o.Findings[0].First != 13 {
+	if o.Verdict != Open || !isBrokenBefore(o.Findings[0]) || o.Findings[0].First != 13 {
 		t.Errorf("the window that was destroyed is %v: %+v", o, o.Findings)
 	}
-	afterwards := Request{Since: timeOf(s.Now - 2000), Until: timeOf(s.Now)}
+	afterwards := Request{Since: verdict.TimeOf(s.Now - 2000), Until: verdict.TimeOf(s.Now)}
 	v.outcome(t, afterwards, nil).is(t, "intact; valid 22-24")
 }

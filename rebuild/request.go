@@ -1,8 +1,12 @@
 package rebuild
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // A Request says what to rebuild. Ranges are inclusive, apply to every life that
@@ -28,20 +32,43 @@ type Request struct {
 	Apart func(e Entry, why string)
 }
 
-// An Entry is one log entry.
-type Entry struct {
-	Host string
-	Life uint32
-	Seq  uint64
-	Time time.Time // the host's claim
-	// Witnessed is when the servers saw the checkpoint of the entry's epoch, by
-	// their signed receipts. It is zero if the host sealed none.
-	Witnessed time.Time
-	Data      []byte // valid only during the call that passes it
-}
-
 // Progress says how far a rebuild has got. Epochs is an estimate.
 type Progress struct {
 	Entries, Bytes     uint64
 	EpochsDone, Epochs uint64
+}
+
+// window returns the numbers and times that req asks for.
+func (req *Request) window() (chain.Window, error) {
+	w := chain.Whole
+	if req.From > 1 {
+		w.From = req.From
+	}
+	if req.To != 0 {
+		w.To = req.To
+	}
+	if !req.Since.IsZero() {
+		w.Since = req.Since.Add(time.Microsecond - 1).UnixMicro()
+	}
+	if !req.Until.IsZero() {
+		w.Until = req.Until.UnixMicro()
+	}
+	if w.From > w.To || w.Since > w.Until {
+		return w, errors.New("the range ends before it begins")
+	}
+	return w, nil
+}
+
+// parseReceipts picks one host's blocks out of a receipts file.
+func parseReceipts(file []byte, host string) ([]*chain.LastSaved, error) {
+	byHost, err := chain.ParseReceiptsFile(file)
+	if err != nil {
+		return nil, err
+	}
+	receipts := byHost[host]
+	isPlausible := 1 <= len(receipts) && len(receipts) <= maxReceipts
+	if file != nil && !isPlausible {
+		return nil, fmt.Errorf("found %d sets of receipts for %s: give the receipts.pem from its identity folder", len(receipts), host)
+	}
+	return receipts, nil
 }

@@ -13,14 +13,16 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/judge"
 	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 )
 
 // A script is what a host has sealed, and what servers are going to show of it.
-// Running one takes the real judge, fold and evidence, and no network.
+// Running one takes the real prover, fold and evidence, and no network.
 type script struct {
 	*fixture.Host
 	key    ed25519.PrivateKey
@@ -33,7 +35,7 @@ type script struct {
 	floor   uint32
 	floored disperse.Set // attest the floor
 	later   time.Duration
-	quick   bool // no evidence and no signed statements, for tests of thousands of cases
+	quick   bool // no evidence, for tests of thousands of cases
 }
 
 type epoch struct {
@@ -135,14 +137,14 @@ func (s *script) lastSaved() []*chain.LastSaved {
 	return []*chain.LastSaved{{Checkpoint: e.checkpoint, Header: b.SignedHeader, Receipts: s.receipts(b.Fingerprint, s.Now)}}
 }
 
-func (s *script) dossiers() (dossiers []*judge.Dossier) {
-	court := &judge.Court{Cluster: s.World.Cluster, Stream: s.Stream(), Known: s.epochs[0].checkpoint, Evidence: true}
+func (s *script) signedEpochs() (signedEpochs []*proof.SignedEpoch) {
+	prover := &proof.Prover{Cluster: s.World.Cluster, Stream: s.Stream(), Known: s.epochs[0].checkpoint, KeepCiphertext: true}
 	up := disperse.Everyone &^ s.silent
-	cases := map[uint32]*judge.Case{}
+	cases := map[uint32]*proof.Assembly{}
 	for _, e := range s.epochs {
 		n := e.checkpoint.Epoch
 		if cases[n] == nil {
-			cases[n] = court.NewCase(n)
+			cases[n] = prover.NewAssembly(n)
 		}
 		for server := range (up &^ e.lacking).All() {
 			if !s.hidden[at(n, 0)] {
@@ -161,15 +163,15 @@ func (s *script) dossiers() (dossiers []*judge.Dossier) {
 	}
 	for _, c := range cases {
 		c.Try(0, true)
-		if d := c.Close(&judge.Poll{Fetched: up, Usable: up, Ready: up, Horizon: chain.MaxEpochBatches}); len(d.Branches) > 0 {
-			dossiers = append(dossiers, d)
+		if d := c.Close(&proof.Answers{Fetched: up, Usable: up, Ready: up, LastIndex: chain.MaxEpochBatches}); len(d.Branches) > 0 {
+			signedEpochs = append(signedEpochs, d)
 		}
 	}
-	slices.SortFunc(dossiers, func(a, b *judge.Dossier) int { return int(a.Epoch) - int(b.Epoch) })
-	for i := 1; i < len(dossiers); i++ {
-		dossiers[i-1].Borrow(dossiers[i])
+	slices.SortFunc(signedEpochs, func(a, b *proof.SignedEpoch) int { return int(a.Epoch) - int(b.Epoch) })
+	for i := 1; i < len(signedEpochs); i++ {
+		signedEpochs[i-1].Borrow(signedEpochs[i])
 	}
-	return dossiers
+	return signedEpochs
 }
 
 // An outcome is all that a rebuild gave.
@@ -190,12 +192,12 @@ func (o *outcome) setApart(e Entry, _ string) {
 	o.apart = append(o.apart, e)
 }
 
-// fold folds the given dossiers, under statements that name head as the last epoch.
-func (s *script) fold(t testing.TB, w chain.Window, receipts []*chain.LastSaved, head uint32, dossiers []*judge.Dossier) *outcome {
+// fold folds the given signedEpochs, under statements that name head as the last epoch.
+func (s *script) fold(t testing.TB, w chain.Window, receipts []*chain.LastSaved, head uint32, signedEpochs []*proof.SignedEpoch) *outcome {
 	t.Helper()
 	o := new(outcome)
 	r := &run{req: Request{Evidence: &o.evidence, Apart: o.setApart}, each: o.each, key: s.key,
-		brief: brief{grant: s.grant, now: s.Now + s.later.Microseconds(), receipts: receipts}}
+		params: verdict.Parameters{Grant: s.grant, Now: s.Now + s.later.Microseconds(), LastSaved: receipts}}
 	question, up := chain.Question{Host: s.Enrollment.Host, Window: w}, disperse.Everyone&^s.silent
 	if s.quick {
 		r.req.Evidence = nil
@@ -206,17 +208,13 @@ func (s *script) fold(t testing.TB, w chain.Window, receipts []*chain.LastSaved,
 		if s.floored.Has(server) {
 			statement.Lives[0].Floor = s.floor
 		}
-		if s.quick {
-			r.fold.statements[server] = statement
-			continue
-		}
 		statement.Sign(s.World.Cluster.ID(), s.World.Servers[server].Link())
 		check(t, r.Statement(statement))
 	}
-	for _, d := range dossiers {
-		check(t, r.Dossier(d))
+	for _, d := range signedEpochs {
+		check(t, r.SignedEpoch(d))
 	}
-	check(t, r.Blank(&judge.Blank{Life: 1, Turnout: judge.Turnout{Heard: up.Len(), Ready: up.Len()}}))
+	check(t, r.Blank(&proof.Blank{Life: 1, Turnout: quorum.Turnout{Heard: up.Len(), Ready: up.Len()}}))
 	var err error
 	o.Report, err = r.finish(up.Len())
 	check(t, err)
@@ -226,11 +224,11 @@ func (s *script) fold(t testing.TB, w chain.Window, receipts []*chain.LastSaved,
 // run folds all that is shown, and checks that the evidence says the same.
 func (s *script) run(t testing.TB, w chain.Window, receipts []*chain.LastSaved) *outcome {
 	t.Helper()
-	dossiers, head := s.dossiers(), uint32(0)
-	if len(dossiers) > 0 {
-		head = dossiers[len(dossiers)-1].Epoch
+	signedEpochs, head := s.signedEpochs(), uint32(0)
+	if len(signedEpochs) > 0 {
+		head = signedEpochs[len(signedEpochs)-1].Epoch
 	}
-	o := s.fold(t, w, receipts, head, dossiers)
+	o := s.fold(t, w, receipts, head, signedEpochs)
 	o.sameOffline(t, s.World.Cluster)
 	return o
 }
@@ -302,4 +300,9 @@ func times(since, until int64) chain.Window {
 	w := chain.Whole
 	w.Since, w.Until = since, until
 	return w
+}
+
+// isBrokenBefore picks the open end for a break that only the host's clock puts before a window.
+func isBrokenBefore(f Finding) bool {
+	return f.Kind == OpenEnd && strings.HasPrefix(f.Detail, "the chain is not proven before this number")
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -168,7 +169,7 @@ func TestGrantsThatDoNotAllowIt(t *testing.T) {
 	}
 	six := s.lastSaved()
 	six[0].Receipts = six[0].Receipts[1:]
-	if _, err := newFold(brief{cluster: w.Cluster, question: chain.Question{Host: "web-1"}, receipts: six}, nil, nil); err == nil {
+	if _, err := verdict.NewFold(verdict.Parameters{Cluster: w.Cluster, Question: chain.Question{Host: "web-1"}, LastSaved: six}, verdict.Options{}); err == nil {
 		t.Error("six receipts were taken for proof of saving")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 )
 
 func sourceNotes(trouble chain.SourceTrouble, name string) chain.Notes {
@@ -68,7 +69,7 @@ func TestASourceNoteCannotBeTakenOutWithoutAFinding(t *testing.T) {
 func TestAFloodOfNotesDoesNotHideAnotherTrouble(t *testing.T) {
 	flood := chain.Notes{Sources: slices.Repeat(sourceNotes(chain.SourceDropped, "udp").Sources, chain.MaxSourceNotes)}
 	s := host(t).begin()
-	for range maxRemarks/chain.MaxSourceNotes + 2 {
+	for range verdict.MaxRemarks/chain.MaxSourceNotes + 2 {
 		s.batch(1, chain.More, flood)
 	}
 	o := s.batch(0, chain.Stop, sourceNotes(chain.SourceCut, "auth.log")).run(t, chain.Whole, nil)

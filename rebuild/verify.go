@@ -16,12 +16,10 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/judge"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 )
-
-// readAhead bounds the bytes of evidence that are being proven at one time.
-const readAhead = 96 << 20
 
 var errUnsigned = errors.New("a record is not signed by the investigator: the file was changed after it was written")
 
@@ -43,36 +41,36 @@ func VerifyApart(ctx context.Context, clusterFile string, evidence io.Reader, ea
 
 // A verifier reads evidence ahead on all cores, and folds it in order.
 type verifier struct {
-	*fold
+	params verdict.Parameters
 	reader *evidenceReader
-	known  atomic.Pointer[chain.Checkpoint]
+	known  atomic.Pointer[chain.Checkpoint] // as in proof.Prover
 
-	disclosed disclosures
+	fold      *verdict.Fold
+	disclosed verdict.Disclosures
+	ended     bool // the last record has been applied
+	heard     int  // from that record
 }
 
 // A step is a record on its way through a verifier.
 type step struct {
-	*record
-	done    chan struct{}
-	arena   judge.Arena
-	dossier *judge.Dossier
-	err     error
+	record *record
+	done   chan struct{} // closed once the rest is set
+	arena  proof.Arena
+	epoch  *proof.SignedEpoch
+	err    error
 }
 
 func verify(ctx context.Context, trusted *trust.Cluster, evidence io.Reader, each func(Entry) error, apart func(Entry, string)) (*Report, error) {
-	v := new(verifier)
-	b, err := v.open(trusted, evidence)
-	if err == nil {
-		v.fold, err = newFold(b, each, apart)
-	}
+	v, err := newVerifier(trusted, evidence, verdict.Options{Valid: each, Apart: apart})
 	if err != nil {
 		return nil, refusal(err)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	steps, room := make(chan *step, 2*runtime.GOMAXPROCS(0)), semaphore.NewWeighted(readAhead)
+	steps := make(chan *step, 2*runtime.GOMAXPROCS(0))
+	room := semaphore.NewWeighted(readAhead)
 	go v.readAll(ctx, steps, room)
-	heard := -1
+
 	for {
 		var s *step
 		select {
@@ -82,20 +80,23 @@ func verify(ctx context.Context, trusted *trust.Cluster, evidence io.Reader, eac
 			return nil, context.Cause(ctx)
 		}
 		switch {
-		case s.err == io.EOF && heard >= 0:
-			return v.conclude(trusted, heard)
+		case s.err == io.EOF && v.ended:
+			return v.conclude(trusted)
 		case s.err != nil:
 			return nil, refusal(s.err)
-		case heard >= 0:
+		case v.ended:
 			return nil, refusal(errors.New("records follow its end"))
 		}
-		if heard, err = v.apply(s); errors.Is(err, errOrder) || errors.Is(err, codec.ErrMalformed) {
+
+		err := v.apply(s)
+		if errors.Is(err, verdict.ErrOrder) || errors.Is(err, codec.ErrMalformed) {
 			return nil, refusal(err)
-		} else if err != nil {
-			return nil, err
+		}
+		if err != nil {
+			return nil, err // it is the caller's own
 		}
 		s.arena.Free()
-		room.Release(s.weight())
+		room.Release(s.record.weight())
 	}
 }
 
@@ -106,42 +107,54 @@ func refusal(err error) error {
 	return fmt.Errorf("%w: %w", ErrEvidence, err)
 }
 
-// open reads the first record, and checks whose word the rest is.
-func (v *verifier) open(trusted *trust.Cluster, evidence io.Reader) (b brief, err error) {
-	if v.reader, err = newEvidenceReader(bufio.NewReader(evidence)); err != nil {
-		return b, err
-	}
-	first, err := v.reader.next()
+// newVerifier reads the first record, and checks whose word the rest is.
+func newVerifier(trusted *trust.Cluster, evidence io.Reader, options verdict.Options) (*verifier, error) {
+	reader, err := newEvidenceReader(bufio.NewReader(evidence))
 	if err != nil {
-		return b, err
+		return nil, err
 	}
-	b, err = parseBrief(trusted, first.body)
+	first, err := reader.next()
+	if err != nil {
+		return nil, err
+	}
+	params, err := parseParameters(trusted, first.body)
 	if errors.Is(err, trust.ErrOtherCluster) {
-		return b, errors.New("it is from another cluster than the cluster file names")
+		return nil, errors.New("it is from another cluster than the cluster file names")
 	}
 	if err != nil {
-		return b, err
+		return nil, err
 	}
-	switch {
-	case first.kind != recordBrief || !b.grant.Link.Signed(first.link.signed(), first.signature):
-		return b, errUnsigned
-	case b.grant.Verify(b.cluster) != nil || !b.grant.Covers(b.question.Host):
-		return b, errors.New("whoever signed it had no grant for its host")
+	if first.kind != recordParameters || !first.isSignedBy(params.Grant) {
+		return nil, errUnsigned
 	}
-	return b, nil
+	if params.Grant.Verify(params.Cluster) != nil || !params.Grant.Covers(params.Question.Host) {
+		return nil, errors.New("whoever signed it had no grant for its host")
+	}
+	fold, err := verdict.NewFold(params, options)
+	if err != nil {
+		return nil, err
+	}
+	return &verifier{params: params, reader: reader, fold: fold}, nil
 }
 
+func (r *record) isSignedBy(grant *trust.Grant) bool {
+	return grant.Link.Signed(r.link.signed(), r.signature)
+}
+
+// weight returns how much of readAhead a record takes. One that is larger is proven alone.
 func (r *record) weight() int64 { return min(int64(len(r.body)), readAhead) }
 
+// readAll sends a step for each record, and a last one with the error that ended the reading.
 func (v *verifier) readAll(ctx context.Context, steps chan<- *step, room *semaphore.Weighted) {
 	for {
-		s := &step{done: make(chan struct{})}
-		r, err := v.reader.next()
-		if s.record, s.err = r, err; err != nil {
+		r, readErr := v.reader.next()
+		s := &step{record: r, err: readErr, done: make(chan struct{})}
+		if readErr != nil {
 			close(s.done)
-		} else if room.Acquire(ctx, r.weight()) != nil {
-			return
 		} else {
+			if err := room.Acquire(ctx, r.weight()); err != nil {
+				return
+			}
 			go v.prove(s)
 		}
 		select {
@@ -149,59 +162,76 @@ func (v *verifier) readAll(ctx context.Context, steps chan<- *step, room *semaph
 		case <-ctx.Done():
 			return
 		}
-		if err != nil {
+		if readErr != nil {
 			return
 		}
 	}
 }
 
+// prove makes the checks that need no other record.
 func (v *verifier) prove(s *step) {
 	defer close(s.done)
-	if !v.grant.Link.Signed(s.link.signed(), s.signature) {
+	if !s.record.isSignedBy(v.params.Grant) {
 		s.err = errUnsigned
-	} else if s.kind == recordDossier {
-		court := judge.Court{Cluster: v.cluster, Stream: chain.Stream{Host: v.question.Host}, Known: v.known.Load(), Eager: true, Arena: judge.NewArena()}
-		s.dossier, s.err = court.Read(s.body)
-		s.arena = court.Arena
-		v.known.Store(court.Known)
+		return
 	}
+	if s.record.kind != recordSignedEpoch {
+		return
+	}
+	prover := proof.Prover{
+		Cluster:       v.params.Cluster,
+		Stream:        chain.Stream{Host: v.params.Question.Host},
+		Known:         v.known.Load(),
+		CheckReceipts: true,
+		Arena:         proof.NewArena(),
+	}
+	s.epoch, s.err = prover.Read(s.record.body)
+	s.arena = prover.Arena
+	v.known.Store(prover.Known)
 }
 
-// apply folds in one record. For the last it returns the count in it, and otherwise -1.
-func (v *verifier) apply(s *step) (heard int, err error) {
-	r := codec.NewReader(s.body)
-	switch s.kind {
+// apply folds in one record.
+func (v *verifier) apply(s *step) error {
+	r := codec.NewReader(s.record.body)
+	switch s.record.kind {
 	case recordStatement:
 		statement := new(chain.Statement)
-		if statement.Read(r); r.Done() == nil {
-			v.Statement(statement)
+		statement.Read(r)
+		if err := r.Done(); err != nil {
+			return err
 		}
-		return -1, r.Err()
-	case recordDossier:
-		v.disclosed.add(s.dossier)
-		return -1, v.Dossier(s.dossier)
+		v.fold.Statement(statement)
+		return nil
+	case recordSignedEpoch:
+		v.disclosed.Add(s.epoch)
+		return v.fold.SignedEpoch(s.epoch)
 	case recordBlank:
-		var blank judge.Blank
-		if blank.Read(r); r.Done() != nil {
-			return -1, r.Err()
+		var blank proof.Blank
+		blank.Read(r)
+		if err := r.Done(); err != nil {
+			return err
 		}
-		return -1, v.Blank(&blank)
+		return v.fold.Blank(&blank)
 	case recordEnd:
-		heard = int(r.U8(disperse.Servers))
-		return heard, r.Done()
+		v.heard = int(r.U8(disperse.Servers))
+		v.ended = true
+		return r.Done()
 	}
-	return -1, codec.ErrMalformed
+	return codec.ErrMalformed
 }
 
-func (v *verifier) conclude(trusted *trust.Cluster, heard int) (*Report, error) {
-	report, err := v.finish(heard)
+func (v *verifier) conclude(trusted *trust.Cluster) (*Report, error) {
+	report, err := v.fold.Finish(v.heard)
 	if err != nil {
 		return nil, err
 	}
-	report.Offline, report.EvidenceSHA256 = true, hex.EncodeToString(v.reader.whole.Sum(nil))
+	signer := v.params.Grant
+	report.Offline = true
+	report.EvidenceSHA256 = hex.EncodeToString(v.reader.whole.Sum(nil))
 	report.Discloses = v.disclosed
-	report.Caveats = append(report.Caveats, "That this evidence leaves out nothing that the servers showed is the word of "+v.grant.Holder+", who signed it.")
-	if report.SignerRevoked = trusted.IsRevoked(v.grant.Link); report.SignerRevoked {
+	report.SignerRevoked = trusted.IsRevoked(signer.Link)
+	report.Caveats = append(report.Caveats, "That this evidence leaves out nothing that the servers showed is the word of "+signer.Holder+", who signed it.")
+	if report.SignerRevoked {
 		report.Caveats = append(report.Caveats, "The authority has revoked the key that signed this evidence.")
 	}
 	return report, nil

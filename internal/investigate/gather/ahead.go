@@ -6,7 +6,8 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/judge"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
 var errLookedEnough = errors.New("looked far enough ahead")
@@ -23,17 +24,21 @@ type lookahead struct {
 	rereads int
 }
 
-// settle finds the receipts that decide between d's checkpoints (R21), reading
+// settle finds the receipts that decide between e's checkpoints (R21), reading
 // on beyond the window if it must. Only a copy of a host's keys can cause that.
 //
 // It does the same for an epoch below the floor that can still be opened, since only
 // its receipts can show that it has not expired (R14).
-func (a *lookahead) settle(ctx context.Context, l *life, d *judge.Dossier) error {
-	contested := len(d.Branches) > 1 || a.forked || l.opensBelowFloor(d)
-	if l.Sealed || !contested {
+func (a *lookahead) settle(ctx context.Context, l *lifeReader, e *proof.SignedEpoch) error {
+	contested := len(e.Branches) > 1 || a.forked || l.opensBelowFloor(e)
+	if l.job.HeadersOnly || !contested {
 		return nil
 	}
-	a.forked = !d.Saved() && !a.lend(d)
+	saved := e.Saved()
+	if !saved {
+		saved = a.lend(e)
+	}
+	a.forked = !saved
 	if !a.forked {
 		return nil
 	}
@@ -42,27 +47,27 @@ func (a *lookahead) settle(ctx context.Context, l *life, d *judge.Dossier) error
 	if reread {
 		a.rereads++
 	}
-	if reread || a.through <= d.Epoch {
-		a.through = d.Epoch
+	if reread || a.through <= e.Epoch {
+		a.through = e.Epoch
 		a.kept = map[chain.Hash][][]chain.Receipt{}
-		a.room = maxKept / l.Among
+		a.room = maxKept / l.job.Among
 		a.lossy = false
 	}
 
 	read := func(it item) error {
 		if it.signed() {
 			a.through = it.Epoch
-			a.take(d, it.Dossier)
+			a.take(e, it.SignedEpoch)
 		}
 		if !a.forked {
 			return errLookedEnough
 		}
 		return nil
 	}
-	v := l.panel.view(0)
-	head := v.head(l.stream.Life, v.needed)
-	for step := uint32(2); a.through < head; step = min(4*step, head) {
-		epochs := chain.Range{First: a.through + 1, Last: min(a.through+step, head)}
+	v := l.statements.view(0)
+	lastEpoch := v.lastEpoch(l.stream.Life, v.mustLook)
+	for step := uint32(2); a.through < lastEpoch; step = min(4*step, lastEpoch) {
+		epochs := chain.Range{First: a.through + 1, Last: min(a.through+step, lastEpoch)}
 		err := l.sweep(ctx, epochs, chain.MaxEpochBatches, read)
 		if errors.Is(err, errLookedEnough) {
 			return nil
@@ -75,39 +80,45 @@ func (a *lookahead) settle(ctx context.Context, l *life, d *judge.Dossier) error
 	return nil
 }
 
-// opensBelowFloor reports whether some of d was decrypted, although four servers say
+// opensBelowFloor reports whether some of e was decrypted, although four servers say
 // that it has expired.
-func (l *life) opensBelowFloor(d *judge.Dossier) bool {
-	v := l.panel.view(0)
+func (l *lifeReader) opensBelowFloor(e *proof.SignedEpoch) bool {
+	v := l.statements.view(0)
 	var attesting disperse.Set
-	for server := range v.holders(d.Life).All() {
-		if v.answers[server].life(d.Life).Floor > d.Epoch {
+	for server := range v.holders(e.Life).All() {
+		if v.answers[server].life(e.Life).Floor > e.Epoch {
 			attesting = attesting.With(server)
 		}
 	}
-	if !backed(attesting) {
+	if !quorum.Believed(attesting) {
 		return false
 	}
-	batches, _, _ := d.Opened()
+	batches, _, _ := e.Opened()
 	return batches > 0
 }
 
-// lend reports whether receipts that were kept save one of d's checkpoints.
-func (a *lookahead) lend(d *judge.Dossier) (saved bool) {
-	for _, br := range d.Branches {
+// lend reports whether receipts that were kept save one of e's checkpoints.
+func (a *lookahead) lend(e *proof.SignedEpoch) (saved bool) {
+	for _, br := range e.Branches {
 		for _, receipts := range a.kept[br.Hash] {
-			saved = d.Lend(br.Hash, receipts) || saved
+			covers := e.Lend(br.Hash, receipts)
+			if covers {
+				saved = true
+			}
 		}
 	}
 	return saved
 }
 
-// take gives d its receipts from a later epoch's notes, and keeps those of the epochs between.
-func (a *lookahead) take(d, later *judge.Dossier) {
-	for n := range later.LateNotes(d.Epoch) {
+// take gives e its receipts from a later epoch's notes, and keeps those of the epochs between.
+func (a *lookahead) take(e, later *proof.SignedEpoch) {
+	for n := range later.LateNotes(e.Epoch) {
 		switch {
-		case n.Epoch == d.Epoch:
-			a.forked = !d.Lend(n.Checkpoint, n.Receipts) && a.forked
+		case n.Epoch == e.Epoch:
+			covers := e.Lend(n.Checkpoint, n.Receipts)
+			if covers {
+				a.forked = false
+			}
 		case a.room > 0:
 			a.kept[n.Checkpoint] = append(a.kept[n.Checkpoint], n.Receipts)
 			a.room--

@@ -29,11 +29,11 @@ func isJunk(err error) bool { return errors.Is(err, errJunk) || errors.Is(err, c
 // apart by a question that takes no work. Only while that one goes unanswered do other
 // questions fail without being put.
 type asker struct {
-	lifetime   context.Context // of the rebuild
-	client     Client
-	patience   time.Duration
-	stragglers *Stragglers // nil hangs up at once
-	host       string      // that the questions are about; without one, no silence is remembered
+	lifetime    context.Context // of the rebuild
+	client      Client
+	patience    time.Duration
+	lateAnswers *LateAnswers // nil hangs up at once
+	host        string       // that the questions are about; without one, no silence is remembered
 
 	mu       sync.Mutex
 	silences [disperse.Servers]*silence
@@ -93,7 +93,8 @@ func (a *asker) awaitServer(ctx context.Context, server int) error {
 func (a *asker) watchSilence(server int, trivial wire.Message) {
 	expectNothing := func(wire.Frame) error { return errJunk }
 	for pause := tryAgainAfter; ; pause = min(2*pause, longestPause) {
-		if a.askInTime(a.lifetime, server, trivial, expectNothing) == nil {
+		err := a.askInTime(a.lifetime, server, trivial, expectNothing)
+		if err == nil {
 			break
 		}
 		if sleep(a.lifetime, pause) != nil {
@@ -108,7 +109,7 @@ func (a *asker) watchSilence(server int, trivial wire.Message) {
 
 // askInTime gives up on an answer that comes too slowly, with errSlow.
 func (a *asker) askInTime(ctx context.Context, server int, question wire.Message, each func(wire.Frame) error) error {
-	ctx, cancel := a.stragglers.allow(ctx, server, question)
+	ctx, cancel := a.lateAnswers.allow(ctx, server, question)
 	defer cancel(nil)
 	deadline := time.Now().Add(a.patience)
 	watchdog := time.AfterFunc(a.patience, func() { cancel(errSlow) })
@@ -142,7 +143,11 @@ func mayPass(err error) bool {
 // With only four honest servers up, one lost connection would otherwise leave saved
 // entries unavailable.
 func tryAgain(ctx context.Context, attempt func() (again bool)) {
-	for try := 1; attempt() && try < maxTries; try++ {
+	for try := 1; ; try++ {
+		again := attempt()
+		if !again || try == maxTries {
+			return
+		}
 		if sleep(ctx, tryAgainAfter) != nil {
 			return
 		}

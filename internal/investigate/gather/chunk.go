@@ -9,22 +9,23 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/judge"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// A chunk is a few epochs that are fetched together and judged by one goroutine. It ends
+// A chunk is a few epochs that are fetched together and proven by one goroutine. It ends
 // early, at the first epoch that cannot be settled within its limits.
 type chunk struct {
-	life    *life
-	page    *page
-	horizon uint32 // see judge.Poll
-	limit   int64  // how far it may fill the job's account
-	slice   *slice // nil unless it is about a part of one epoch
+	reader    *lifeReader
+	page      *page
+	lastIndex uint32 // see proof.Answers
+	limit     int64  // how far it may fill the job's account
+	slice     *slice // nil unless it is about a part of one epoch
 
-	court      judge.Court
-	courtSize  int64    // what the court has taken from the account
-	epochs     []*epoch // settled or not; those that it gives up are cut off the end
+	prover     proof.Prover
+	proverSize int64           // what the prover has taken from the account
+	epochs     []*pendingEpoch // settled or not; those that it gives up are cut off the end
 	deliveries chan *fetch
 	fetches    []*fetch
 	late       bool // the first choice of servers has had its time
@@ -33,27 +34,27 @@ type chunk struct {
 	anySigned  bool
 }
 
-// An epoch is a case, and how far each server has got with it.
-type epoch struct {
-	*judge.Case
+// A pendingEpoch is an assembly, and how far each server has got with it.
+type pendingEpoch struct {
+	*proof.Assembly
 	number  uint32
-	dossier *judge.Dossier // once it is settled
+	settled *proof.SignedEpoch // nil until nothing more is to be asked
 	givenUp bool
 
-	asked, flying disperse.Set
-	fetched       disperse.Set // have sent all that they have of it
-	unfinished    disperse.Set // stopped short of that, and would send more if asked for less
-	tooLong       disperse.Set // of those: sent more than one answer or one case may hold
-	states        [disperse.Servers]chain.State
+	asked, inFlight disperse.Set
+	fetched         disperse.Set // have sent all that they have of it
+	unfinished      disperse.Set // stopped short of that, and would send more if asked for less
+	tooLong         disperse.Set // of those: sent more than one answer or one assembly may hold
+	states          [disperse.Servers]chain.State
 }
 
 // A result is the epochs that a chunk has settled, which are the first few or all.
 type result struct {
-	dossiers []*judge.Dossier
-	lease    *lease
-	sliced   bool
+	epochs []*proof.SignedEpoch
+	lease  *lease
+	sliced bool
 
-	// If there are no dossiers, these say why the first epoch was given up.
+	// If there are no epochs, these say why the first epoch was given up.
 	noRoom  bool
 	tooLong disperse.Set
 	reached [disperse.Servers]uint32 // for those in tooLong: their answers are complete below this index
@@ -61,11 +62,19 @@ type result struct {
 
 // run settles the epochs, or as many of the first ones as it can.
 func (c *chunk) run(ctx context.Context, numbers []uint32) (result, error) {
-	l := c.life
-	c.court = judge.Court{Cluster: l.cluster, Stream: l.stream, Known: l.known.Load(),
-		Evidence: l.Evidence, Sealed: l.Sealed, Eager: l.Witnessed, Arena: l.account.newArena(), Room: c.takeRoom}
+	l := c.reader
+	c.prover = proof.Prover{
+		Cluster:        l.cluster,
+		Stream:         l.stream,
+		Known:          l.known.Load(),
+		KeepCiphertext: l.job.KeepCiphertext,
+		CheckReceipts:  l.job.CheckReceipts,
+		HeadersOnly:    l.job.HeadersOnly,
+		Arena:          l.account.newArena(),
+		Room:           c.takeRoom,
+	}
 	for _, number := range numbers {
-		e := &epoch{Case: c.court.NewCase(number), number: number}
+		e := &pendingEpoch{Assembly: c.prover.NewAssembly(number), number: number}
 		if c.slice != nil {
 			e.Restrict(c.slice.indexes)
 		}
@@ -75,31 +84,34 @@ func (c *chunk) run(ctx context.Context, numbers []uint32) (result, error) {
 
 	err := c.gather(ctx)
 	c.finish()
-	r := result{lease: &lease{account: l.account, size: c.courtSize, arena: c.court.Arena, users: 1}}
+	r := result{lease: &lease{account: l.account, size: c.proverSize, arena: c.prover.Arena, users: 1}}
 	if err != nil {
 		r.lease.release()
 		return result{}, err
 	}
 	for _, e := range c.epochs {
-		r.dossiers = append(r.dossiers, e.dossier)
+		r.epochs = append(r.epochs, e.settled)
 	}
-	if len(r.dossiers) == 0 {
+	if len(r.epochs) == 0 {
 		r.lease.release()
-		tooLong := first.tooLong & first.unfinished
-		return result{noRoom: first.Starved || first.unfinished == 0, tooLong: tooLong, reached: first.Reached}, nil
+		return result{
+			noRoom:  first.OutOfRoom || first.unfinished == 0,
+			tooLong: first.tooLong & first.unfinished,
+			reached: first.Reached,
+		}, nil
 	}
 	return r, nil
 }
 
 func (c *chunk) takeRoom(size int) bool {
-	if !c.life.account.take(int64(size), c.limit) {
-		return false
+	hasRoom := c.reader.account.take(int64(size), c.limit)
+	if hasRoom {
+		c.proverSize += int64(size)
 	}
-	c.courtSize += int64(size)
-	return true
+	return hasRoom
 }
 
-// gather asks and judges until every epoch is settled or given up.
+// gather asks and proves until every epoch is settled or given up.
 func (c *chunk) gather(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -107,9 +119,11 @@ func (c *chunk) gather(ctx context.Context) error {
 	c.askFirstChoice(ctx)
 	hedge := time.NewTimer(hedgeBlind)
 	defer hedge.Stop()
-	for anyDelivered := false; ; {
+	anyDelivered := false
+	for {
 		changed := c.page.changed.next()
-		if c.review(ctx) {
+		done := c.review(ctx)
+		if done {
 			return context.Cause(ctx) // after a cancellation, servers only seemed silent
 		}
 		select {
@@ -130,32 +144,34 @@ func (c *chunk) gather(ctx context.Context) error {
 
 // askFirstChoice asks the best servers for the epochs that enough of them claim.
 func (c *chunk) askFirstChoice(ctx context.Context) {
-	caught := c.life.roster.caughtServers()
+	caught := c.reader.health.caughtServers()
 	var holders, lacking disperse.Set
-	var epochs []*epoch
+	var epochs []*pendingEpoch
 	for _, e := range c.epochs {
 		x := c.page.extent(e.number)
-		if backed(x.holders &^ caught) {
+		if quorum.Believed(x.holders &^ caught) {
 			holders |= x.holders
 			lacking |= x.lacking
 			epochs = append(epochs, e)
 		}
 	}
-	holders &^= c.life.roster.doubted() | c.slice.barredServers()
-	for server := range c.life.roster.choose(holders, lacking).All() {
+	holders &^= c.reader.health.doubted() | c.slice.barredServers()
+	for server := range c.reader.health.choose(holders, lacking).All() {
 		c.ask(ctx, server, epochs)
 	}
 }
 
-func (c *chunk) ask(ctx context.Context, server int, epochs []*epoch) {
-	l, page, deliveries := c.life, c.page, c.deliveries
+func (c *chunk) ask(ctx context.Context, server int, epochs []*pendingEpoch) {
+	l := c.reader
+	page := c.page
+	deliveries := c.deliveries
 	question := &wire.Fetch{
 		Stream:  l.stream,
 		Epochs:  chain.Range{First: epochs[0].number, Last: epochs[len(epochs)-1].number},
 		Indexes: chain.Everything,
 		Parts:   wire.Checkpoints | wire.Headers,
 	}
-	if !l.Sealed {
+	if !l.job.HeadersOnly {
 		question.Parts |= wire.KeyShares | wire.Data
 	}
 	if c.slice != nil {
@@ -163,9 +179,16 @@ func (c *chunk) ask(ctx context.Context, server int, epochs []*epoch) {
 	}
 	for _, e := range epochs {
 		e.asked = e.asked.With(server)
-		e.flying = e.flying.With(server)
+		e.inFlight = e.inFlight.With(server)
 	}
-	f := &fetch{server: server, epochs: epochs, question: question, began: time.Now(), account: l.account, limit: c.limit}
+	f := &fetch{
+		server:   server,
+		epochs:   epochs,
+		question: question,
+		began:    time.Now(),
+		account:  l.account,
+		limit:    c.limit,
+	}
 	c.fetches = append(c.fetches, f)
 	go func() {
 		f.run(ctx, l, page)
@@ -173,7 +196,7 @@ func (c *chunk) ask(ctx context.Context, server int, epochs []*epoch) {
 		// too long shows only beside the others.
 		blameless := f.err == nil || errors.Is(f.err, errNoRoom) || errors.Is(f.err, errTooMuch)
 		if !blameless && ctx.Err() == nil {
-			l.waste(only(server), f.began)
+			l.challenger.waste(only(server), f.began)
 		}
 		select {
 		case deliveries <- f:
@@ -183,7 +206,7 @@ func (c *chunk) ask(ctx context.Context, server int, epochs []*epoch) {
 	}()
 }
 
-// take adds a delivery to the cases. Even an answer that broke off is worth
+// take adds a delivery to the assemblies. Even an answer that broke off is worth
 // having, since what is in it proves itself.
 func (c *chunk) take(f *fetch) {
 	f.taken = true
@@ -191,7 +214,7 @@ func (c *chunk) take(f *fetch) {
 		c.addPiece(f, p)
 	}
 	for _, e := range f.epochs {
-		e.flying &^= only(f.server)
+		e.inFlight &^= only(f.server)
 		c.noteEnd(f, e)
 	}
 	took := f.took
@@ -199,15 +222,15 @@ func (c *chunk) take(f *fetch) {
 		took = max(took, hedgeBlind)
 	}
 	if !errors.Is(f.err, errNoRoom) {
-		c.life.roster.timed(f.server, took, f.err == nil)
+		c.reader.health.timed(f.server, took, f.err == nil)
 	}
 }
 
 func (c *chunk) addPiece(f *fetch, p piece) {
-	i, listed := slices.BinarySearchFunc(f.epochs, p.epoch, func(e *epoch, n uint32) int { return cmp.Compare(e.number, n) })
+	i, listed := slices.BinarySearchFunc(f.epochs, p.epoch, func(e *pendingEpoch, n uint32) int { return cmp.Compare(e.number, n) })
 	e := f.epochs[min(i, len(f.epochs)-1)]
 	switch {
-	case e.dossier != nil || e.givenUp:
+	case e.settled != nil || e.givenUp: // it comes too late
 	case !f.question.Epochs.Has(p.epoch):
 		e.AddJunk(f.server)
 	case !listed: // it lies between two that are wanted
@@ -219,7 +242,7 @@ func (c *chunk) addPiece(f *fetch, p piece) {
 }
 
 // noteEnd works out what the end of an answer means for one of its epochs.
-func (c *chunk) noteEnd(f *fetch, e *epoch) {
+func (c *chunk) noteEnd(f *fetch, e *pendingEpoch) {
 	server := only(f.server)
 	whole := f.err == nil || f.stoppedShort() && e.number < f.reached
 	if whole && !e.Excess.Has(f.server) {
@@ -243,15 +266,15 @@ func (c *chunk) noteEnd(f *fetch, e *epoch) {
 		return
 	}
 	e.unfinished |= server
-	if backed(e.unfinished) {
+	if quorum.Believed(e.unfinished) {
 		c.giveUp(e) // the others will do no better
 	}
 }
 
 // giveUp ends the chunk before e, unless e is settled.
-func (c *chunk) giveUp(e *epoch) {
+func (c *chunk) giveUp(e *pendingEpoch) {
 	i := slices.Index(c.epochs, e)
-	if i < 0 || e.dossier != nil {
+	if i < 0 || e.settled != nil {
 		return
 	}
 	for _, later := range c.epochs[i:] {
@@ -260,44 +283,47 @@ func (c *chunk) giveUp(e *epoch) {
 	c.epochs = c.epochs[:i]
 }
 
-// review judges what has come and asks for what is missing. It reports whether
+// review proves what has come and asks for what is missing. It reports whether
 // every epoch is settled.
 func (c *chunk) review(ctx context.Context) (done bool) {
 	got, pending := c.page.snapshot()
-	suspects := c.life.roster.suspected()
+	suspects := c.reader.health.suspected()
 	// A server that has failed to give a statement is down, and could not count among
 	// the seven anyway. Like a doubted one, it is asked only for shares that are missing.
-	v := c.life.panel.view(0)
-	doubted := c.life.roster.doubted() | disperse.Everyone&^v.spoke&^v.pending
-	var asks [disperse.Servers][]*epoch
+	v := c.reader.statements.view(0)
+	down := disperse.Everyone &^ v.spoke &^ v.pending
+	doubted := c.reader.health.doubted() | down
+	var asks [disperse.Servers][]*pendingEpoch
 	done = true
 	for _, e := range c.epochs {
-		if e.dossier != nil {
+		if e.settled != nil {
 			continue
 		}
-		enoughAsked := (e.fetched | e.flying).Len() >= disperse.Needed
-		if !c.late && enoughAsked && e.fetched.Len() < disperse.Needed {
+		// While the first choice has time, and would be enough, nobody else is asked.
+		awaitFirstChoice := !c.late && quorum.CanRebuild(e.fetched|e.inFlight)
+		if awaitFirstChoice && !quorum.CanRebuild(e.fetched) {
 			done = false
 			continue
 		}
 
 		e.Try(suspects, false)
 		suspects |= e.Wrong
-		poll := c.poll(e, &got, doubted)
-		wanted := e.Wanted(poll) &^ c.slice.barredServers()
+		answers := c.answersOn(e, &got, doubted)
+		wanted := e.Wanted(answers) &^ c.slice.barredServers()
 		ask := wanted &^ e.asked &^ pending
-		wait := wanted & (e.flying | pending)
-		if ask|wait == 0 || e.Starved {
-			if !c.settle(e, poll, wanted, suspects) {
+		wait := wanted & (e.inFlight | pending)
+		if ask|wait == 0 || e.OutOfRoom {
+			isSettled := c.settle(e, answers, wanted, suspects)
+			if !isSettled {
 				c.giveUp(e)
 				break
 			}
-			suspects |= c.life.roster.suspected()
+			suspects |= c.reader.health.suspected()
 			continue
 		}
 
 		done = false
-		if !c.late && enoughAsked && wait&e.flying != 0 {
+		if awaitFirstChoice && wait&e.inFlight != 0 {
 			continue
 		}
 		// Suspects are asked last: an honest outline that is on its way may make them needless.
@@ -309,13 +335,13 @@ func (c *chunk) review(ctx context.Context) (done bool) {
 			ask &^= doubted
 		}
 		if wait&pending != 0 {
-			c.page.summon()
+			c.page.askReserve()
 		}
 		for server := range ask.All() {
 			asks[server] = append(asks[server], e)
 		}
 	}
-	c.life.roster.suspect(suspects)
+	c.reader.health.suspect(suspects)
 	for server, epochs := range asks {
 		if len(epochs) > 0 {
 			c.ask(ctx, server, epochs)
@@ -324,44 +350,44 @@ func (c *chunk) review(ctx context.Context) (done bool) {
 	return done
 }
 
-// poll sums up what the servers have said of an epoch.
-func (c *chunk) poll(e *epoch, got *listings, doubted disperse.Set) *judge.Poll {
-	p := &judge.Poll{Fetched: e.fetched, Doubted: doubted}
+// answersOn sums up what the servers have said of an epoch.
+func (c *chunk) answersOn(e *pendingEpoch, got *listings, doubted disperse.Set) *proof.Answers {
+	answers := &proof.Answers{Fetched: e.fetched, Doubted: doubted}
 	for server, l := range got {
 		state := e.states[server]
 		if l.covers(e.number) {
 			state = l.state // what it was when it gave its outline is the least that it has been since
 		} else if e.asked.Has(server) {
-			p.Horizon = chain.MaxEpochBatches
+			answers.LastIndex = chain.MaxEpochBatches
 		}
 		if state != chain.Starting {
-			p.Usable = p.Usable.With(server)
+			answers.Usable = answers.Usable.With(server)
 		}
 		if state == chain.Ready {
-			p.Ready = p.Ready.With(server)
+			answers.Ready = answers.Ready.With(server)
 		}
 
 		if h := l.at(e.number); h != nil {
-			p.Horizon = max(p.Horizon, h.lastIndex)
+			answers.LastIndex = max(answers.LastIndex, h.lastIndex)
 			// A slice cannot be compared with the outline of a whole epoch.
-			if !h.tangled && c.slice == nil {
-				p.Outlines[server] = &h.outline
+			if !h.tooManySpans && c.slice == nil {
+				answers.Outlines[server] = &h.outline
 			}
 		} else if l.covers(e.number) {
-			p.Outlines[server] = &noOutline
+			answers.Outlines[server] = &noOutline
 		}
 	}
-	p.Horizon = min(p.Horizon, c.horizon)
-	return p
+	answers.LastIndex = min(answers.LastIndex, c.lastIndex)
+	return answers
 }
 
 // noOutline is that of a server which holds nothing of an epoch.
 var noOutline chain.Outline
 
-// settle closes a case for which nothing more can be asked. It reports false if the
+// settle closes an assembly for which nothing more can be asked. It reports false if the
 // epoch has to be tried again instead, with more room or with a smaller question.
-func (c *chunk) settle(e *epoch, poll *judge.Poll, wanted, suspects disperse.Set) bool {
-	if e.Starved {
+func (c *chunk) settle(e *pendingEpoch, answers *proof.Answers, wanted, suspects disperse.Set) bool {
+	if e.OutOfRoom {
 		return false
 	}
 	if wanted&e.unfinished != 0 {
@@ -369,27 +395,30 @@ func (c *chunk) settle(e *epoch, poll *judge.Poll, wanted, suspects disperse.Set
 		return false
 	}
 	e.Try(suspects, true)
-	if e.Starved {
+	if e.OutOfRoom {
 		return false
 	}
-	e.dossier = e.Close(poll)
-	c.slice.count(e.Case)
-	c.anySigned = c.anySigned || len(e.dossier.Branches) > 0
+	e.settled = e.Close(answers)
+	c.slice.count(e.Assembly)
+	if len(e.settled.Branches) > 0 {
+		c.anySigned = true
+	}
 
 	wrong := e.Wrong | e.tooLong
 	for server := range e.fetched.All() {
-		if o := poll.Outlines[server]; o != nil && !e.Shown(server, o) {
+		outline := answers.Outlines[server]
+		if outline != nil && !e.Shown(server, outline) {
 			wrong = wrong.With(server)
 		}
 	}
-	c.life.roster.suspect(wrong)
+	c.reader.health.suspect(wrong)
 	c.blame(wrong)
 	return true
 }
 
 // blame notes who was wrong about an epoch. If four were, the host may have been.
 func (c *chunk) blame(servers disperse.Set) {
-	if !backed(servers) {
+	if !quorum.Believed(servers) {
 		c.misleading |= servers
 	}
 }
@@ -401,20 +430,20 @@ func (c *chunk) blame(servers disperse.Set) {
 func (c *chunk) finish() {
 	for _, f := range c.fetches {
 		if !f.taken {
-			c.life.roster.timed(f.server, time.Since(f.began), false)
+			c.reader.health.timed(f.server, time.Since(f.began), false)
 			continue
 		}
 		first := f.epochs[0]
 		listed := c.page.listings[f.server].Load()
-		listedInVain := !c.anySigned && first.dossier != nil && listed.at(first.number) != nil
+		listedInVain := !c.anySigned && first.settled != nil && listed.at(first.number) != nil
 		if listedInVain {
-			c.life.waste(only(f.server), listed.began)
+			c.reader.challenger.waste(only(f.server), listed.began)
 		} else if c.misleading.Has(f.server) {
-			c.life.waste(only(f.server), f.began)
+			c.reader.challenger.waste(only(f.server), f.began)
 		}
 		f.free()
 	}
-	if c.court.Known != nil {
-		c.life.known.Store(c.court.Known)
+	if c.prover.Known != nil {
+		c.reader.known.Store(c.prover.Known)
 	}
 }

@@ -6,20 +6,18 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 )
 
 // This file works out from the statements of a view where to look. It does no I/O.
 
-// needed reports whether something that some servers claim could have been
-// saved. It could not if seven others, past starting, do not claim it (R18).
-func (v *view) needed(claimants disperse.Set) bool {
-	return claimants != 0 && (v.usable&^claimants).Len() < disperse.Quorum
-}
+// mustLook reports whether something that some servers claim could have been saved (R18).
+func (v *view) mustLook(claimants disperse.Set) bool { return quorum.MustLook(claimants, v.usable) }
 
 // doubtful reports whether a claim has to be followed although only liars may be making it.
 func (v *view) doubtful(claimants disperse.Set) bool {
-	return v.needed(claimants) && !backed(claimants)
+	return v.mustLook(claimants) && !quorum.Believed(claimants)
 }
 
 func anyone(claimants disperse.Set) bool { return claimants != 0 }
@@ -44,7 +42,7 @@ func (v *view) nextLife(after uint32) (next uint32) {
 			if next != 0 && named.Life >= next {
 				break
 			}
-			if v.needed(v.holders(named.Life)) {
+			if v.mustLook(v.holders(named.Life)) {
 				next = named.Life
 			}
 		}
@@ -61,7 +59,8 @@ func touched(l *chain.Life) []chain.Range { return l.Touched }
 // held is the epochs up to the last that the server has. It includes the last epoch
 // that expired, whose checkpoint dates the expiry.
 func held(l *chain.Life) []chain.Range {
-	return []chain.Range{{First: 1, Last: max(l.Epochs.Last+1, l.Floor, 1) - 1}}
+	next := max(l.Epochs.Last+1, l.Floor, 1)
+	return []chain.Range{{First: 1, Last: next - 1}}
 }
 
 // reached is the epochs from the first that reaches the window's start.
@@ -80,7 +79,9 @@ func (v *view) where(life uint32, of claim, test func(disperse.Set) bool) (found
 	for server := range v.holders(life).All() {
 		claims[server] = of(v.answers[server].life(life))
 		for _, g := range claims[server] {
-			edges = append(edges, min(max(g.First, 1), seal.MaxEpoch+1), min(g.Last, seal.MaxEpoch)+1)
+			first := min(max(g.First, 1), seal.MaxEpoch+1)
+			next := min(g.Last, seal.MaxEpoch) + 1
+			edges = append(edges, first, next)
 		}
 	}
 	slices.Sort(edges)
@@ -117,8 +118,8 @@ func size(ranges []chain.Range) (n int) {
 	return n
 }
 
-// head returns the highest epoch whose claimants pass a test, or 0.
-func (v *view) head(life uint32, test func(disperse.Set) bool) uint32 {
+// lastEpoch returns the highest epoch whose claimants pass a test, or 0.
+func (v *view) lastEpoch(life uint32, test func(disperse.Set) bool) uint32 {
 	ranges := v.where(life, held, test)
 	if len(ranges) == 0 {
 		return 0
@@ -126,11 +127,11 @@ func (v *view) head(life uint32, test func(disperse.Set) bool) uint32 {
 	return ranges[len(ranges)-1].Last
 }
 
-// start returns the lowest epoch that may reach the window, or else the one after the head.
+// start returns the lowest epoch that may reach the window, or else the one after the last.
 func (v *view) start(life uint32) uint32 {
-	ranges := v.where(life, reached, v.needed)
+	ranges := v.where(life, reached, v.mustLook)
 	if len(ranges) == 0 {
-		return v.head(life, v.needed) + 1
+		return v.lastEpoch(life, v.mustLook) + 1
 	}
 	return ranges[0].First
 }
@@ -143,22 +144,22 @@ func (v *view) detour(life uint32, wider *view) int {
 	return max(moreTouched, 0) + max(earlierStart, 0)
 }
 
-// A landmark is an epoch of which a server has said something that can be checked.
-type landmark struct {
+// A spotCheck is an epoch of which a server has said something that can be checked.
+type spotCheck struct {
 	server int
 	epoch  uint32
 	test   func(chain.Window, *chain.Span) bool
 }
 
-// landmarks returns the far ends of the claims about a window that would be costly to
+// spotChecks returns the far ends of the claims about a window that would be costly to
 // follow and that only liars may be making: an early start, or wide stretches.
-func (v *view) landmarks(life uint32, uncheckedStart int) (marks []landmark) {
+func (v *view) spotChecks(life uint32, uncheckedStart int) (marks []spotCheck) {
 	early := v.where(life, reached, v.doubtful)
 	wide := v.where(life, touched, v.doubtful)
 	for server := range v.holders(life).All() {
 		claimed := v.answers[server].life(life)
 		if size(early) > uncheckedStart && covers(early, claimed.Start) {
-			marks = append(marks, landmark{server, claimed.Start, chain.Window.Reached})
+			marks = append(marks, spotCheck{server: server, epoch: claimed.Start, test: chain.Window.Reached})
 		}
 		if size(wide) <= maxUnchecked {
 			continue
@@ -166,7 +167,7 @@ func (v *view) landmarks(life uint32, uncheckedStart int) (marks []landmark) {
 		for _, g := range claimed.Touched {
 			for _, epoch := range []uint32{g.First, g.Last} {
 				if covers(wide, min(max(epoch, 1), seal.MaxEpoch)) {
-					marks = append(marks, landmark{server, epoch, chain.Window.Touches})
+					marks = append(marks, spotCheck{server: server, epoch: epoch, test: chain.Window.Touches})
 				}
 			}
 		}

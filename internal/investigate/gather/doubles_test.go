@@ -12,7 +12,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/judge"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -169,14 +169,14 @@ func (*trial) Begin(*trust.Cluster, chain.Question) error { return nil }
 func (*trial) Statement(*chain.Statement) error           { return nil }
 func (*trial) Passed(uint32) bool                         { return false }
 
-func (r *trial) Blank(b *judge.Blank) error {
-	r.heard = min(r.heard, b.Heard)
+func (r *trial) Blank(b *proof.Blank) error {
+	r.heard = min(r.heard, b.Turnout.Heard)
 	return nil
 }
 
-func (r *trial) Dossier(d *judge.Dossier) error {
+func (r *trial) SignedEpoch(d *proof.SignedEpoch) error {
 	_, entries, _ := d.Opened()
-	r.entries, r.heard = r.entries+entries, min(r.heard, d.Heard)
+	r.entries, r.heard = r.entries+entries, min(r.heard, d.Turnout.Heard)
 	return nil
 }
 

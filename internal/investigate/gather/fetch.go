@@ -7,12 +7,9 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/judge"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
-
-// maxCheckpoints is how many a server may offer for one epoch: twice what an honest one keeps.
-const maxCheckpoints = 2 * chain.MaxCandidates
 
 var (
 	errTooMuch = errors.New("more than one answer may hold")
@@ -22,7 +19,7 @@ var (
 // A fetch is one server's answer about some of a chunk's epochs.
 type fetch struct {
 	server   int
-	epochs   []*epoch
+	epochs   []*pendingEpoch
 	question *wire.Fetch
 	began    time.Time
 	taken    bool // by the chunk
@@ -32,7 +29,7 @@ type fetch struct {
 	limit       int64 // of the account
 	state       chain.State
 	pieces      []piece
-	arena       judge.Arena
+	arena       proof.Arena
 	size        int64
 	checkpoints int
 	reached     uint32 // the epoch of the last frame
@@ -49,8 +46,8 @@ type piece struct {
 }
 
 // run gets the answer, or as much of it as comes.
-func (f *fetch) run(ctx context.Context, l *life, p *page) {
-	f.state, _ = l.panel.state(ctx, f.server)
+func (f *fetch) run(ctx context.Context, l *lifeReader, p *page) {
+	f.state, _ = l.statements.state(ctx, f.server)
 	tryAgain(ctx, func() bool {
 		f.free()
 		f.arena = f.account.newArena()
@@ -82,7 +79,8 @@ func (f *fetch) receive(frame wire.Frame) error {
 	if f.size+size > maxFetch {
 		return errTooMuch
 	}
-	if !f.account.take(size, f.limit) {
+	hasRoom := f.account.take(size, f.limit)
+	if !hasRoom {
 		return errNoRoom
 	}
 	f.size += size
@@ -104,7 +102,7 @@ func (f *fetch) decode(frame wire.Frame) (piece, error) {
 	}
 	f.checkpoints++
 	asked := int(f.question.Epochs.Last-f.question.Epochs.First) + 1
-	if f.checkpoints > maxCheckpoints*asked {
+	if f.checkpoints > proof.MaxOffersAtPosition*asked {
 		return piece{}, errJunk
 	}
 	// One that cannot be read is put down to the epoch that the answer has got to.
@@ -120,5 +118,7 @@ func (f *fetch) free() {
 	f.account.giveBack(f.size)
 	f.arena.Free()
 	f.pieces = nil
-	f.size, f.checkpoints, f.reached = 0, 0, 0
+	f.size = 0
+	f.checkpoints = 0
+	f.reached = 0
 }

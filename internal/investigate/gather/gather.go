@@ -1,15 +1,15 @@
-// Package gather asks the ten servers for a host's epochs, and passes them on as
-// dossiers, in order.
+// Package gather asks the ten servers for a host's epochs, has package proof prove
+// them, and passes them on in order.
 //
 // It works at three scales. Statements say which lives and epochs to look at.
-// Pages of outlines say what each server holds of them. Chunks fetch and judge a
+// Pages of outlines say what each server holds of them. Chunks fetch and prove a
 // few epochs each, side by side. Statements and outlines are only claims, and
 // one rule covers both: go on once seven servers claim nothing that has not been
 // looked at, because any seven include an honest holder of all that was saved (R18).
 //
 // No epoch and no life may cost another one its entries, whatever a thief has planted on
 // honest servers. So nothing that a server does keeps it from being asked for a share that
-// is missing: see whomToDoubt for what is held against it, asker for how long it is waited
+// is missing: see quorum.WhomToDoubt for what is held against it, asker for how long it is waited
 // for, and Memory for what becomes of an answer that finds no room.
 package gather
 
@@ -22,7 +22,8 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/judge"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -37,9 +38,9 @@ type Sink interface {
 	Begin(*trust.Cluster, chain.Question) error
 	// Statement replaces any earlier one of the same server.
 	Statement(*chain.Statement) error
-	// Dossier may not keep its argument.
-	Dossier(*judge.Dossier) error
-	Blank(*judge.Blank) error
+	// SignedEpoch may not keep its argument.
+	SignedEpoch(*proof.SignedEpoch) error
+	Blank(*proof.Blank) error
 	// Passed reports whether the window's right edge has been proven in a life.
 	Passed(life uint32) bool
 }
@@ -52,33 +53,34 @@ type Client interface {
 
 // A Job says what to gather.
 type Job struct {
-	Client     Client
-	Stragglers *Stragglers // of the same client
-	Memory     *Memory     // of the jobs that run side by side; nil if there are no others
-	Host       string
-	Life       uint32 // the only one to gather; zero means all
-	Window     chain.Window
-	Evidence   bool          // dossiers will be encoded
-	Witnessed  bool          // every epoch's witnessed time will be asked for
-	Sealed     bool          // for an audit: ask for neither key shares nor data
-	Among      int           // so many jobs, at least one, divide the bounds on memory and connections
-	Patience   time.Duration // with a server whose answer is needed
+	Client      Client
+	LateAnswers *LateAnswers // of the same client
+	Memory      *Memory      // of the jobs that run side by side; nil if there are no others
+	Host        string
+	Life        uint32 // the only one to gather; zero means all
+	Window      chain.Window
+
+	// These are as in proof.Prover. With HeadersOnly, neither key shares nor data are asked for.
+	KeepCiphertext, CheckReceipts, HeadersOnly bool
+
+	Among    int           // so many jobs, at least one, divide the bounds on memory and connections
+	Patience time.Duration // with a server whose answer is needed
 	// Expect is told of each life about how many epochs it will have.
 	Expect func(epochs uint64)
 }
 
-// A gathering is one run of a job.
+// A gathering is one run of a job. It makes the parts that the host's lives have in common.
 type gathering struct {
-	Job
+	job     Job
 	sink    Sink
-	asker   *asker
-	roster  *roster
+	health  *serverHealth
 	account *account
-	panel   *panel
-	cluster *trust.Cluster
 
-	heard  int // the fewest usable statements that a choice of where to look has rested on
-	passed [disperse.Servers]*chain.Statement
+	asker      *asker
+	statements *statementWatcher
+	basis      *basis
+	cluster    *trust.Cluster
+	challenger *challenger
 }
 
 // Run gathers into sink. It returns the fewest usable statements that any of its
@@ -92,11 +94,10 @@ func newGathering(job Job, sink Sink) *gathering {
 		job.Memory = NewMemory()
 	}
 	return &gathering{
-		Job:     job,
+		job:     job,
 		sink:    sink,
-		roster:  &roster{allowance: job.Patience},
+		health:  &serverHealth{allowance: job.Patience},
 		account: newAccount(job.Memory, job.Among),
-		heard:   disperse.Servers,
 	}
 }
 
@@ -104,67 +105,97 @@ func (g *gathering) run(ctx context.Context) (heard int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer g.account.repay()
-	g.asker = &asker{lifetime: ctx, client: g.Client, patience: g.Patience, stragglers: g.Stragglers, host: g.Host}
+	g.asker = &asker{
+		lifetime:    ctx,
+		client:      g.job.Client,
+		patience:    g.job.Patience,
+		lateAnswers: g.job.LateAnswers,
+		host:        g.job.Host,
+	}
 
-	g.panel = convene(ctx, g.asker, g.Host, g.Window)
-	v, err := g.panel.quorum(ctx, 0)
+	g.statements = watchStatements(ctx, g.asker, g.job.Host, g.job.Window)
+	v, err := g.statements.awaitSeven(ctx, 0)
 	if err != nil {
 		return 0, err
 	}
-	if reason := denial(g.panel.failures()); reason != nil && v.spoke.Len() < disperse.Needed {
-		return 0, fmt.Errorf("%w: %w", ErrDenied, reason)
+	refusal := denial(g.statements.failures())
+	if refusal != nil && !quorum.CanRebuild(v.spoke) {
+		return 0, fmt.Errorf("%w: %w", ErrDenied, refusal)
 	}
-	g.cluster = g.Client.Cluster()
-	if err := g.sink.Begin(g.cluster, g.panel.question); err != nil {
+
+	// The servers may have shown a newer cluster file while they were asked.
+	g.cluster = g.job.Client.Cluster()
+	g.challenger = &challenger{asker: g.asker, health: g.health, statements: g.statements, cluster: g.cluster}
+	g.basis = &basis{statements: g.statements, sink: g.sink, heard: disperse.Servers}
+	if err := g.sink.Begin(g.cluster, g.statements.question); err != nil {
 		return 0, err
 	}
 	if err := g.gatherLives(ctx); err != nil {
 		return 0, err
 	}
-	return g.heard, g.flushStatements()
+	return g.basis.heard, g.basis.flushStatements()
 }
 
 // gatherLives goes through the lives that are asked for and that may have been saved.
 // Statements keep coming in meanwhile, and may show that a life need not be looked at.
 func (g *gathering) gatherLives(ctx context.Context) error {
-	for number := uint32(0); ; {
-		v, err := g.panel.quorum(ctx, 0)
+	var life uint32
+	for {
+		v, err := g.statements.awaitSeven(ctx, 0)
 		if err != nil {
 			return err
 		}
-		g.relyOn(&v)
-		number = v.nextLife(number)
-		if number == 0 {
+		g.basis.relyOn(&v)
+		life = v.nextLife(life)
+		if life == 0 {
 			return nil
 		}
-		if g.Life != 0 && number != g.Life {
+		if g.job.Life != 0 && life != g.job.Life {
 			continue
 		}
-		if err := g.gatherLife(ctx, number); err != nil {
+		if err := g.newLifeReader(life).read(ctx); err != nil {
 			return err
 		}
 	}
 }
 
+// A basis tells the sink which statements a rebuild rests on, so that the verdict can
+// say whether they were enough. It belongs to the goroutine that called Run.
+type basis struct {
+	statements *statementWatcher
+	sink       Sink
+
+	heard    int // the fewest usable statements that a choice of where to look has rested on
+	passedOn [disperse.Servers]*chain.Statement
+}
+
 // relyOn notes that a choice of where to look rests on the statements of a view.
-func (g *gathering) relyOn(v *view) { g.heard = min(g.heard, v.usable.Len()) }
+func (b *basis) relyOn(v *view) { b.heard = min(b.heard, v.usable.Len()) }
 
 // flushStatements passes on the statements that are new, and say something new.
-func (g *gathering) flushStatements() error {
-	for server, old := range g.passed {
-		a := g.panel.answers[server].Load()
-		if a == nil || a.statement == nil || old != nil && alike(old, a.statement) {
+func (b *basis) flushStatements() error {
+	for server, old := range b.passedOn {
+		latest := b.statements.latest(server)
+		if latest == nil || old != nil && alike(old, latest.statement) {
 			continue
 		}
-		g.passed[server] = a.statement
-		if err := g.sink.Statement(a.statement); err != nil {
+		b.passedOn[server] = latest.statement
+		if err := b.sink.Statement(latest.statement); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func alike(a, b *chain.Statement) bool {
-	return a == b || a.State == b.State && (a.State != chain.Ready ||
-		slices.EqualFunc(a.Lives, b.Lives, func(x, y chain.Life) bool { return x.Floor == y.Floor }))
+// alike reports whether a server's later statement is not worth recording. A liar could
+// otherwise fill the evidence, by saying again and again that it is catching up.
+func alike(earlier, later *chain.Statement) bool {
+	if earlier == later {
+		return true
+	}
+	if earlier.State != later.State {
+		return false
+	}
+	sameFloor := func(a, b chain.Life) bool { return a.Floor == b.Floor }
+	return later.State != chain.Ready || slices.EqualFunc(earlier.Lives, later.Lives, sameFloor)
 }

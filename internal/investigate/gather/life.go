@@ -7,14 +7,24 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/judge"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
-// A life is the gathering of one stream. First vet decides whose statements to go by.
-// Then walk sweeps the epochs that they point to, and the outlet passes those on.
-type life struct {
-	*gathering
-	stream chain.Stream
+// A lifeReader gathers one life. First chooseStatements decides whose statements to go by.
+// Then a walk sweeps the epochs that they point to, and an outlet passes those on.
+type lifeReader struct {
+	job     *Job
+	stream  chain.Stream
+	cluster *trust.Cluster
+
+	asker      *asker
+	statements *statementWatcher
+	health     *serverHealth
+	challenger *challenger
+	account    *account
+	basis      *basis
+	sink       Sink
 
 	// Chunks learn these from each other.
 	known     atomic.Pointer[chain.Checkpoint] // shortens the checking of the next
@@ -23,24 +33,42 @@ type life struct {
 	detoured int // epochs that were added to the walk on a word that did not bear checking
 }
 
-func (g *gathering) gatherLife(ctx context.Context, number uint32) error {
-	l := &life{gathering: g, stream: chain.Stream{Host: g.Host, Life: number}}
+func (g *gathering) newLifeReader(life uint32) *lifeReader {
+	l := &lifeReader{
+		job:        &g.job,
+		stream:     chain.Stream{Host: g.job.Host, Life: life},
+		cluster:    g.cluster,
+		asker:      g.asker,
+		statements: g.statements,
+		health:     g.health,
+		challenger: g.challenger,
+		account:    g.account,
+		basis:      g.basis,
+		sink:       g.sink,
+	}
 	l.entrySize.Store(firstGuess)
-	v, err := l.vet(ctx, g.panel, maxUnchecked)
+	return l
+}
+
+// read passes on all of the life that the window needs.
+func (l *lifeReader) read(ctx context.Context) error {
+	life := l.stream.Life
+	v, err := l.chooseStatements(ctx, l.statements, maxUnchecked)
 	if err != nil {
 		return err
 	}
-	g.relyOn(&v)
-	holders := v.holders(number)
-	if !v.needed(holders) {
+	l.basis.relyOn(&v)
+	holders := v.holders(life)
+	if !v.mustLook(holders) {
 		return nil
 	}
 
 	// What the slowest of the holders does not have yet may still be on its way.
 	nearlyAll := func(claimants disperse.Set) bool { return claimants.Len() >= min(disperse.Quorum, holders.Len()) }
-	out := &outlet{life: l, liveFrom: v.head(number, nearlyAll), blank: judge.Blank{Life: number, Turnout: judge.Full}}
+	out := &outlet{reader: l, liveFrom: v.lastEpoch(life, nearlyAll), blank: emptyBlank(life)}
+	w := &walk{reader: l, view: &v, out: out}
 	began := time.Now()
-	if err := (&walk{life: l, statements: &v, out: out}).run(ctx); err != nil {
+	if err := w.run(ctx); err != nil {
 		return err
 	}
 	if !out.anySigned {
@@ -51,17 +79,17 @@ func (g *gathering) gatherLife(ctx context.Context, number uint32) error {
 
 // accountForNothing is for a life in which nothing signed was found. An honest server may
 // hold a life that was never saved, and liars choose how long the search for it takes. So
-// the search is not held against those who claim to hold some of it: they are examined.
+// the search is not held against those who claim to hold some of it: they are challenged.
 //
-// A life that has expired leaves nothing to examine. Its time is held against those who
+// A life that has expired leaves nothing to show. Its time is held against those who
 // name it if they are too few to be sure of it.
-func (l *life) accountForNothing(v *view, began time.Time) {
+func (l *lifeReader) accountForNothing(v *view, began time.Time) {
 	holders := v.holders(l.stream.Life)
 	for server := range holders.All() {
 		if v.answers[server].life(l.stream.Life).Epochs.Last > 0 {
-			l.examineSoon(only(server))
-		} else if !backed(holders) {
-			l.waste(only(server), began)
+			l.challenger.challengeAll(only(server))
+		} else if !quorum.Believed(holders) {
+			l.challenger.waste(only(server), began)
 		}
 	}
 }

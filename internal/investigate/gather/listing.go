@@ -25,9 +25,9 @@ type listing struct {
 // A holding is what a server says that it holds of one epoch.
 type holding struct {
 	outline chain.Outline
-	// tangled means that the outline had too many spans to keep, as a thief can arrange.
+	// tooManySpans means that the outline had too many spans to keep, as a thief can arrange.
 	// It then tells nothing, and its server has to be asked for what it has.
-	tangled bool
+	tooManySpans bool
 
 	parts, entries int
 	lastIndex      uint32
@@ -59,10 +59,11 @@ func (l *listing) add(o chain.Outline) {
 		h.parts += int(span.Indexes.Last-span.Indexes.First) + 1
 		h.entries += int(span.NextSeq - span.FirstSeq)
 	}
-	if spare := len(o.Spans) - 1; spare <= l.spareSpans {
+	spare := len(o.Spans) - 1
+	if spare <= l.spareSpans {
 		l.spareSpans -= spare
 	} else {
-		h.tangled = true
+		h.tooManySpans = true
 		h.outline.Spans = nil
 	}
 	l.holdings = append(l.holdings, h)
@@ -70,11 +71,11 @@ func (l *listing) add(o chain.Outline) {
 }
 
 // listingWidth returns how many epochs one server may list for one page.
-func (g *gathering) listingWidth() int { return pageWidth * usualJobs / max(g.Among, usualJobs) }
+func (l *lifeReader) listingWidth() int { return pageWidth * usualJobs / max(l.job.Among, usualJobs) }
 
 // list asks a server for its outlines of some epochs.
-func (l *life) list(ctx context.Context, p *page, server int, epochs chain.Range) *listing {
-	state, spoke := l.panel.state(ctx, server)
+func (l *lifeReader) list(ctx context.Context, p *page, server int, epochs chain.Range) *listing {
+	state, spoke := l.statements.state(ctx, server)
 	if !spoke || ctx.Err() != nil {
 		return &listing{}
 	}
@@ -91,7 +92,7 @@ func (l *life) list(ctx context.Context, p *page, server int, epochs chain.Range
 		return mayPass(err) && !madeProgress
 	})
 	if err != nil && ctx.Err() == nil {
-		l.waste(only(server), began)
+		l.challenger.waste(only(server), began)
 	}
 	if isJunk(err) {
 		return &listing{}
@@ -99,7 +100,7 @@ func (l *life) list(ctx context.Context, p *page, server int, epochs chain.Range
 	return got
 }
 
-func (l *life) receiveListing(ctx context.Context, server int, epochs chain.Range, into *listing) error {
+func (l *lifeReader) receiveListing(ctx context.Context, server int, epochs chain.Range, into *listing) error {
 	brokenOff := false
 	err := l.asker.ask(ctx, server, &wire.AskOutlines{Stream: l.stream, Epochs: epochs}, func(f wire.Frame) error {
 		var m wire.Listed

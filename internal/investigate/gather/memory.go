@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
-	"github.com/shardwitness/shardwitness/internal/protocol/judge"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 )
 
 // Memory is what the jobs of one process may borrow beyond their shares.
@@ -35,7 +35,7 @@ const (
 	largestLoan = len(loans) - 1
 )
 
-// An account is one job's memory: servers' answers, cases, and dossiers that wait for their turn.
+// An account is one job's memory: servers' answers, assemblies, and signed epochs that wait for their turn.
 type account struct {
 	memory *Memory
 	share  int64
@@ -54,7 +54,8 @@ func newAccount(memory *Memory, among int) *account {
 
 // take books some bytes, unless that would bring the account over a limit.
 func (a *account) take(size, limit int64) bool {
-	if a.used.Add(size) > limit {
+	used := a.used.Add(size)
+	if used > limit {
 		a.used.Add(-size)
 		return false
 	}
@@ -117,19 +118,19 @@ func (a *account) repayIfPossible() {
 	}
 }
 
-func (a *account) newArena() judge.Arena {
+func (a *account) newArena() proof.Arena {
 	if a.frugal {
-		return judge.Arena{}
+		return proof.Arena{}
 	}
-	return judge.NewArena()
+	return proof.NewArena()
 }
 
-// A lease is the memory of the dossiers that one chunk made. It starts with one user,
+// A lease is the memory of the signed epochs that one chunk made. It starts with one user,
 // and is given back when the last has released it. A nil lease stands for no memory.
 type lease struct {
 	account *account
 	size    int64
-	arena   judge.Arena
+	arena   proof.Arena
 	users   int
 }
 

@@ -2,21 +2,21 @@ package gather
 
 import (
 	"context"
-	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/judge"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
 // An outlet passes the epochs of a life on to the sink. It holds each one back until the
 // next has come, since the next may carry its receipts, or show that it has a hole.
 type outlet struct {
-	life     *life
+	reader   *lifeReader
 	liveFrom uint32 // epochs from here on may still be being written
 
-	held      item        // has no dossier if nothing is held
-	blank     judge.Blank // for the epochs since held in which nothing signed was found
+	held      item        // has no epoch if nothing is held
+	blank     proof.Blank // for the epochs since held in which nothing signed was found
 	anySigned bool
 	ahead     lookahead
 
@@ -31,7 +31,7 @@ func (o *outlet) take(ctx context.Context, it item) error {
 		o.anySigned = true
 		return o.advance(ctx, it)
 	}
-	o.blank.Turnout = o.blank.Min(it.Turnout)
+	o.blank.Turnout = o.blank.Turnout.Min(it.Turnout)
 	if len(it.Forged) > 0 {
 		o.blank.Forged = true
 	}
@@ -44,7 +44,7 @@ func (o *outlet) take(ctx context.Context, it item) error {
 // flushIfPast passes on the held epoch if it goes beyond a window's end, so that the
 // sink can say whether that proves the edge.
 func (o *outlet) flushIfPast(ctx context.Context, window chain.Window) error {
-	if o.held.Dossier == nil {
+	if o.held.SignedEpoch == nil {
 		return nil
 	}
 	span := o.held.Span()
@@ -67,31 +67,37 @@ func (o *outlet) advance(ctx context.Context, next item) error {
 	if err := o.retry(ctx, next); err != nil {
 		return err
 	}
-	if next.Dossier != nil && o.refreshes < maxRetries && o.overtakenByExpiry(next.Dossier) {
+	if next.SignedEpoch != nil && o.refreshes < maxRetries && o.overtakenByExpiry(next.SignedEpoch) {
 		o.refreshes++
-		o.life.panel.refresh(ctx)
+		o.reader.statements.refresh(ctx)
 	}
-	if d := o.held.Dossier; d != nil {
-		if next.Dossier != nil {
-			d.Borrow(next.Dossier)
+	if e := o.held.SignedEpoch; e != nil {
+		if next.SignedEpoch != nil {
+			e.Borrow(next.SignedEpoch)
 		}
-		if err := o.ahead.settle(ctx, o.life, d); err != nil {
+		if err := o.ahead.settle(ctx, o.reader, e); err != nil {
 			return err
 		}
-		if err := o.life.flushStatements(); err != nil {
+		if err := o.reader.basis.flushStatements(); err != nil {
 			return err
 		}
-		if err := o.life.sink.Dossier(d); err != nil {
+		if err := o.reader.sink.SignedEpoch(e); err != nil {
 			return err
 		}
 	}
 	o.hold(next)
 
 	// A blank that seven ready servers agree on says nothing, and is left out.
-	if o.blank.Ready < disperse.Quorum || o.blank.Forged || o.blank.Rejected > 0 {
+	anythingOffered := o.blank.Forged || o.blank.Rejected > 0
+	if anythingOffered || !o.blank.Turnout.ProvesAbsence() {
 		return o.flushBlank()
 	}
 	return nil
+}
+
+// emptyBlank returns the blank that stands for no epochs at all.
+func emptyBlank(life uint32) proof.Blank {
+	return proof.Blank{Life: life, Turnout: quorum.FullTurnout()}
 }
 
 func (o *outlet) hold(it item) {
@@ -102,28 +108,28 @@ func (o *outlet) hold(it item) {
 
 func (o *outlet) flushBlank() error {
 	blank := o.blank
-	o.blank = judge.Blank{Life: blank.Life, Turnout: judge.Full}
-	if err := o.life.flushStatements(); err != nil {
+	o.blank = emptyBlank(blank.Life)
+	if err := o.reader.basis.flushStatements(); err != nil {
 		return err
 	}
-	return o.life.sink.Blank(&blank)
+	return o.reader.sink.Blank(&blank)
 }
 
 // overtakenByExpiry reports whether what is missing before an epoch may have expired
 // since the servers gave their statements. Only newer statements can attest that (R14).
-func (o *outlet) overtakenByExpiry(next *judge.Dossier) bool {
+func (o *outlet) overtakenByExpiry(next *proof.SignedEpoch) bool {
 	checkpoint := next.Branches[0].Checkpoint
 	var tip chain.Hash
-	if o.held.Dossier != nil {
+	if o.held.SignedEpoch != nil {
 		tip, _ = o.held.Tip()
 	}
 	if checkpoint.PrevBatch == tip {
 		return false // nothing is missing
 	}
 
-	number := o.life.stream.Life
-	nearlyDue := (o.life.cluster.Retention() - 24*time.Hour).Microseconds()
-	v := o.life.panel.view(0)
+	number := o.reader.stream.Life
+	nearlyDue := (o.reader.cluster.Retention() - expiryMargin).Microseconds()
+	v := o.reader.statements.view(0)
 	var expiring, attesting disperse.Set
 	for server := range v.holders(number).All() {
 		a := v.answers[server]
@@ -134,13 +140,13 @@ func (o *outlet) overtakenByExpiry(next *judge.Dossier) bool {
 			attesting = attesting.With(server)
 		}
 	}
-	return backed(expiring) && !backed(attesting)
+	return quorum.Believed(expiring) && !quorum.Believed(attesting)
 }
 
 // retry reads the held epoch again, and those between it and next, if there is a hole
 // that may have been filled since: by a host that is running, or a server that was behind.
 func (o *outlet) retry(ctx context.Context, next item) error {
-	before := o.held.Dossier
+	before := o.held.SignedEpoch
 	if before == nil || len(before.Branches) > 1 {
 		return nil
 	}
@@ -152,19 +158,19 @@ func (o *outlet) retry(ctx context.Context, next item) error {
 	}
 	tip, hasHole := before.Tip()
 	epochs := chain.Only(before.Epoch)
-	horizon := uint32(chain.MaxEpochBatches)
-	if next.Dossier != nil {
+	lastIndex := uint32(chain.MaxEpochBatches)
+	if next.SignedEpoch != nil {
 		hasHole = hasHole || next.Branches[0].Checkpoint.PrevBatch != tip
 		epochs.Last = next.Epoch - 1
-	} else if before.Heard >= disperse.Quorum {
+	} else if before.Turnout.ShowsAllSaved() {
 		// A running host has written more by now. Waiting for that too would never end.
-		horizon = lastIndex(before.Branches[0])
+		lastIndex = lastIndexOf(before.Branches[0])
 	}
 	if !hasHole {
 		return nil
 	}
-	nearHead := epochs.Last+2 >= o.liveFrom
-	if !nearHead && o.life.panel.view(0).behind == 0 {
+	mayBeLive := epochs.Last+nearEnd >= o.liveFrom
+	if !mayBeLive && o.reader.statements.view(0).behind == 0 {
 		return nil
 	}
 
@@ -174,7 +180,7 @@ func (o *outlet) retry(ctx context.Context, next item) error {
 	o.retries++
 	o.retrying = true
 	defer func() { o.retrying = false }()
-	return o.life.sweep(ctx, epochs, horizon, func(it item) error {
+	return o.reader.sweep(ctx, epochs, lastIndex, func(it item) error {
 		if it.Epoch != epochs.First {
 			return o.take(ctx, it)
 		}
@@ -185,7 +191,7 @@ func (o *outlet) retry(ctx context.Context, next item) error {
 	})
 }
 
-func lastIndex(br *judge.Branch) uint32 {
+func lastIndexOf(br *proof.Branch) uint32 {
 	if len(br.Batches) == 0 {
 		return 0
 	}
@@ -193,8 +199,9 @@ func lastIndex(br *judge.Branch) uint32 {
 }
 
 // atLeastAsGood reports whether a second reading of an epoch may replace the first.
-func atLeastAsGood(second item, first *judge.Dossier) bool {
+func atLeastAsGood(second item, first *proof.SignedEpoch) bool {
 	openedBefore, _, _ := first.Opened()
 	openedNow, _, _ := second.Opened()
-	return second.signed() && openedNow >= openedBefore && second.Heard >= min(first.Heard, disperse.Quorum)
+	heardAsWell := second.Turnout.ShowsAllSaved() || second.Turnout.Heard >= first.Turnout.Heard
+	return second.signed() && openedNow >= openedBefore && heardAsWell
 }

@@ -9,40 +9,40 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/judge"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
 // A page is the servers' outlines of some epochs. It is made as soon as seven
 // are in, and late ones are still added until it is closed.
 type page struct {
 	epochs  chain.Range
-	listed  []uint32      // the epochs in it that may have been saved
-	turnout judge.Turnout // for the others
+	listed  []uint32       // the epochs in it that may have been saved
+	turnout quorum.Turnout // for the others
 
-	listings  [disperse.Servers]atomic.Pointer[listing]
-	changed   signal
-	close     context.CancelFunc
-	summon    context.CancelFunc // asks the servers that were held in reserve
-	anySigned bool               // among the dossiers that have been passed on
+	listings   [disperse.Servers]atomic.Pointer[listing]
+	changed    signal
+	close      context.CancelFunc
+	askReserve context.CancelFunc // asks the servers that were held in reserve
+	anySigned  bool               // among the epochs that have been passed on
 }
 
 // listings has nil for the servers whose answers are still to come.
 type listings [disperse.Servers]*listing
 
-// pages surveys a range, and passes each page on. Pages widen where epochs are
-// sparse, so a head that is far away, or invented, costs only a few of them.
-func (l *life) pages(ctx context.Context, epochs chain.Range, each func(*page) error) error {
+// pages has a range listed, and passes each page on. Pages widen where epochs are
+// sparse, so a last epoch that is far away, or invented, costs only a few of them.
+func (l *lifeReader) pages(ctx context.Context, epochs chain.Range, each func(*page) error) error {
 	narrow := uint64(l.listingWidth())
 	for width := narrow; epochs.First <= epochs.Last; {
 		last := min(uint64(epochs.First)+width-1, uint64(epochs.Last))
-		p, err := l.survey(ctx, chain.Range{First: epochs.First, Last: uint32(last)})
+		p, err := l.makePage(ctx, chain.Range{First: epochs.First, Last: uint32(last)})
 		if err != nil {
 			return err
 		}
-		if uint64(p.density(l.roster.caughtServers())) > narrow/64 {
+		if uint64(p.density(l.health.caughtServers())) > narrow/pageGrowth {
 			width = narrow
 		} else {
-			width = min(width*64, 1<<32)
+			width = min(width*pageGrowth, 1<<32)
 		}
 		epochs.First = p.epochs.Last + 1
 		if err := each(p); err != nil {
@@ -52,22 +52,22 @@ func (l *life) pages(ctx context.Context, epochs chain.Range, each func(*page) e
 	return nil
 }
 
-// survey makes the page that starts with the given epochs. It covers fewer if
+// makePage makes the page that starts with the given epochs. It covers fewer if
 // honest servers hold too many of them, or are too slow to list them all.
-func (l *life) survey(ctx context.Context, epochs chain.Range) (*page, error) {
+func (l *lifeReader) makePage(ctx context.Context, epochs chain.Range) (*page, error) {
 	p := new(page)
 	ctx, p.close = context.WithCancel(ctx)
-	var summoned context.Context
-	summoned, p.summon = context.WithCancel(ctx)
-	hedge := time.AfterFunc(hedgeAfter, p.summon)
+	var reserveIsAsked context.Context
+	reserveIsAsked, p.askReserve = context.WithCancel(ctx)
+	hedge := time.AfterFunc(hedgeAfter, p.askReserve)
 	defer hedge.Stop()
 
 	began := time.Now()
-	reserve := l.roster.reserve()
+	reserve := l.health.reserve()
 	for server := range disperse.Servers {
 		go func() {
 			if reserve.Has(server) {
-				<-summoned.Done()
+				<-reserveIsAsked.Done()
 			}
 			p.listings[server].Store(l.list(ctx, p, server, epochs))
 			p.changed.fire()
@@ -82,26 +82,28 @@ func (l *life) survey(ctx context.Context, epochs chain.Range) (*page, error) {
 	for {
 		changed := p.changed.next()
 		got, pending := p.snapshot()
-		doubted := l.roster.doubted()
-		p.epochs = chain.Range{First: epochs.First, Last: got.end(epochs, l.roster.caughtServers())}
+		doubted := l.health.doubted()
+		p.epochs = chain.Range{First: epochs.First, Last: got.end(epochs, l.health.caughtServers())}
 		p.turnout = got.turnout(p.epochs.Last)
-		sevenHeard := p.turnout.Heard >= disperse.Quorum
-		// Doubt is safe as long as everyone else is heard out: see whomToDoubt.
+		sevenHeard := p.turnout.ShowsAllSaved()
+		// Doubt is safe as long as everyone else is heard out: see quorum.WhomToDoubt.
 		onlyDoubtedLeft := pending&^doubted == 0 && got.brokenOff(epochs.First, p.epochs.Last)&^doubted == 0
 
-		complete := pending == 0 || p.turnout.Ready >= disperse.Quorum
-		goodEnough := sevenHeard && waitedForReady || onlyDoubtedLeft && waitedForDoubted
-		if complete || goodEnough {
+		complete := pending == 0 || p.turnout.ProvesAbsence()
+		doWithoutReady := sevenHeard && waitedForReady
+		doWithoutDoubted := onlyDoubtedLeft && waitedForDoubted
+		if complete || doWithoutReady || doWithoutDoubted {
 			p.listed = got.union(p.epochs.Last)
-			l.roster.lagged(pending)
+			l.health.lagged(pending)
 			return p, context.Cause(ctx)
 		}
 
 		if pending != pendingBefore {
-			pendingBefore, slowestAnswer = pending, time.Since(began)
+			pendingBefore = pending
+			slowestAnswer = time.Since(began)
 		}
 		if pending&^reserve == 0 {
-			p.summon()
+			p.askReserve()
 		}
 		if sevenHeard && waitForReady == nil {
 			waitForReady = time.After(readyGrace)
@@ -123,9 +125,9 @@ func (l *life) survey(ctx context.Context, epochs chain.Range) (*page, error) {
 
 // noteTimeout charges a try that ran out of time, without waiting for the next tries. The
 // server may be doubted now, and then nobody need wait for those unless shares are missing.
-func (l *life) noteTimeout(p *page, server int, began time.Time, err error) {
+func (l *lifeReader) noteTimeout(p *page, server int, began time.Time, err error) {
 	if errors.Is(err, errSlow) {
-		l.waste(only(server), began)
+		l.challenger.waste(only(server), began)
 		p.changed.fire()
 	}
 }
@@ -170,7 +172,7 @@ func (got *listings) brokenOff(first, last uint32) (servers disperse.Set) {
 }
 
 // turnout counts the servers whose listings get as far as an epoch.
-func (got *listings) turnout(last uint32) (t judge.Turnout) {
+func (got *listings) turnout(last uint32) (t quorum.Turnout) {
 	for _, l := range got {
 		if !l.covers(last) || l.state == chain.Starting {
 			continue
@@ -197,13 +199,13 @@ func (got *listings) union(last uint32) (epochs []uint32) {
 	}
 	slices.Sort(epochs)
 	return slices.DeleteFunc(slices.Compact(epochs), func(epoch uint32) bool {
-		denials := 0
-		for _, l := range got {
+		var deniers disperse.Set
+		for server, l := range got {
 			if l.denies(epoch) && l.state == chain.Ready {
-				denials++
+				deniers = deniers.With(server)
 			}
 		}
-		return denials >= disperse.Quorum
+		return quorum.RuledOut(deniers)
 	})
 }
 
@@ -213,7 +215,7 @@ func (p *page) density(caught disperse.Set) int {
 	for server := range (p.listers() &^ caught).All() {
 		counts[server] = len(p.listings[server].Load().holdings)
 	}
-	return fourthHighest(counts)
+	return quorum.BelievedValue(counts)
 }
 
 // listers returns the servers that have listed anything.
@@ -238,19 +240,16 @@ func (p *page) extent(epoch uint32) (x extent) {
 	for server := range p.listings {
 		if h := p.listings[server].Load().at(epoch); h != nil {
 			x.holders = x.holders.With(server)
-			parts[server], entries[server] = h.parts, h.entries
+			parts[server] = h.parts
+			entries[server] = h.entries
 		}
 	}
-	x.parts, x.entries = fourthHighest(parts), fourthHighest(entries)
+	x.parts = quorum.BelievedValue(parts)
+	x.entries = quorum.BelievedValue(entries)
 	for server, n := range parts {
 		if n < x.parts {
 			x.lacking = x.lacking.With(server)
 		}
 	}
 	return x
-}
-
-func fourthHighest(values [disperse.Servers]int) int {
-	slices.Sort(values[:])
-	return values[disperse.Servers-disperse.Needed]
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/judge"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 )
 
 // A slice is some indexes of a swollen epoch, together with what each server has sent of
@@ -44,12 +44,12 @@ func (s *slice) barredServers() (barred disperse.Set) {
 }
 
 // count adds up the headers of a slice that is settled.
-func (s *slice) count(c *judge.Case) {
+func (s *slice) count(settled *proof.Assembly) {
 	if s == nil {
 		return
 	}
 	for server := range s.headers {
-		s.headers[server] += c.Headers(server)
+		s.headers[server] += settled.Headers(server)
 	}
 }
 
@@ -81,18 +81,19 @@ func (s *slice) moveOn() {
 	for server := range s.endedBy.All() {
 		s.cuts[server]++
 	}
-	s.narrowedBy, s.endedBy = 0, 0
+	s.narrowedBy = 0
+	s.endedBy = 0
 	s.indexes = chain.Range{First: s.indexes.Last + 1, Last: chain.MaxEpochBatches}
 }
 
 // readInSlices settles one epoch, however much of it the servers hold. The job has the
 // largest loan.
-func (l *life) readInSlices(ctx context.Context, p *page, number, horizon uint32) (result, error) {
-	whole := judge.Collector{Cluster: l.cluster, Sealed: l.Sealed, Eager: l.Witnessed}
+func (l *lifeReader) readInSlices(ctx context.Context, p *page, number, lastIndex uint32) (result, error) {
+	whole := proof.Collector{Cluster: l.cluster, HeadersOnly: l.job.HeadersOnly, CheckReceipts: l.job.CheckReceipts}
 	kept := &lease{account: l.account, users: 1}
 	s := &slice{indexes: chain.Range{First: 1, Last: chain.MaxEpochBatches}}
 	for s.indexes.First <= chain.MaxEpochBatches {
-		c := &chunk{life: l, page: p, horizon: horizon, limit: l.account.limit(), slice: s}
+		c := &chunk{reader: l, page: p, lastIndex: lastIndex, limit: l.account.limit(), slice: s}
 		if s.indivisible() {
 			c.limit = math.MaxInt64 // what ten answers can hold of one index is bound enough
 		}
@@ -101,16 +102,16 @@ func (l *life) readInSlices(ctx context.Context, p *page, number, horizon uint32
 			kept.release()
 			return result{}, err
 		}
-		if len(r.dossiers) == 0 {
+		if len(r.epochs) == 0 {
 			s.narrow(&r)
 			continue
 		}
 
-		size := int64(whole.Add(r.dossiers[0]))
+		size := int64(whole.Add(r.epochs[0]))
 		l.account.take(size, math.MaxInt64) // the collector has its own bound
 		kept.size += size
 		r.lease.release()
 		s.moveOn()
 	}
-	return result{dossiers: []*judge.Dossier{whole.Close()}, lease: kept, sliced: true}, nil
+	return result{epochs: []*proof.SignedEpoch{whole.Close()}, lease: kept, sliced: true}, nil
 }

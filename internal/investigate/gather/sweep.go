@@ -7,13 +7,13 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/judge"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 )
 
-// An item is a dossier on its way out. It lasts until the function that it was passed to
+// An item is a signed epoch on its way out. It lasts until the function that it was passed to
 // returns, unless that function keeps its lease.
 type item struct {
-	*judge.Dossier
+	*proof.SignedEpoch
 	lease   *lease
 	swollen bool // it was read in slices
 }
@@ -32,10 +32,10 @@ type task struct {
 	err error
 }
 
-// A sweep passes on the dossiers of a range in order, and works ahead on all cores.
+// A sweep passes on the signed epochs of a range in order, and works ahead on all cores.
 type sweep struct {
-	life    *life
-	horizon uint32
+	reader    *lifeReader
+	lastIndex uint32
 
 	tasks     chan *task
 	room      *semaphore.Weighted // for the weights of the tasks that are planned
@@ -43,13 +43,19 @@ type sweep struct {
 	pageAhead chan struct{} // holds a token while a page is planned and not yet passed on
 }
 
-func (l *life) sweep(ctx context.Context, epochs chain.Range, horizon uint32, each func(item) error) error {
+func (l *lifeReader) sweep(ctx context.Context, epochs chain.Range, lastIndex uint32, each func(item) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	tasksAhead := max(min(8+2*runtime.GOMAXPROCS(0), 64)/l.Among, 2)
-	s := &sweep{life: l, horizon: horizon, tasks: make(chan *task, tasksAhead), pageAhead: make(chan struct{}, 1)}
-	s.roomSize = min(inFlight, l.account.share/memoryFor(1))
-	s.room = semaphore.NewWeighted(s.roomSize)
+	tasksAhead := max(min(8+2*runtime.GOMAXPROCS(0), maxTasksAhead)/l.job.Among, 2)
+	roomSize := min(maxWorkAhead, l.account.share/memoryFor(1))
+	s := &sweep{
+		reader:    l,
+		lastIndex: lastIndex,
+		tasks:     make(chan *task, tasksAhead),
+		room:      semaphore.NewWeighted(roomSize),
+		roomSize:  roomSize,
+		pageAhead: make(chan struct{}, 1),
+	}
 
 	var planErr, passErr error
 	go func() {
@@ -77,17 +83,17 @@ func (l *life) sweep(ctx context.Context, epochs chain.Range, horizon uint32, ea
 	return planErr
 }
 
-// plan surveys the range, cuts each page into tasks, and starts them as there is room.
+// plan has the range listed, cuts each page into tasks, and starts them as there is room.
 func (s *sweep) plan(ctx context.Context, epochs chain.Range) error {
 	var first *task
 	started := 0
-	return s.life.pages(ctx, epochs, func(p *page) error {
+	return s.reader.pages(ctx, epochs, func(p *page) error {
 		for numbers := p.listed; len(numbers) > 0; {
-			t := s.life.nextTask(p, numbers)
+			t := s.reader.nextTask(p, numbers)
 			numbers = numbers[len(t.numbers):]
 			if started == 0 {
 				first = t
-			} else if started == scouts {
+			} else if started == firstChunks {
 				<-first.done
 			}
 			started++
@@ -108,7 +114,7 @@ func (s *sweep) plan(ctx context.Context, epochs chain.Range) error {
 }
 
 // nextTask makes a task of the first few epochs.
-func (l *life) nextTask(p *page, numbers []uint32) *task {
+func (l *lifeReader) nextTask(p *page, numbers []uint32) *task {
 	t := &task{page: p, done: make(chan struct{})}
 	most := min(chunkSize, l.account.share/4)
 	for i, number := range numbers {
@@ -123,9 +129,9 @@ func (l *life) nextTask(p *page, numbers []uint32) *task {
 }
 
 // weigh estimates the memory that an epoch takes, as if it had no rivals.
-func (l *life) weigh(x extent) int64 {
+func (l *lifeReader) weigh(x extent) int64 {
 	weight := epochCost + int64(min(x.parts, chain.MaxEpochBatches))*batchCost
-	if !l.Sealed {
+	if !l.job.HeadersOnly {
 		weight += min(int64(x.entries)*l.entrySize.Load(), chain.MaxEpochBytes)
 	}
 	return weight
@@ -134,28 +140,28 @@ func (l *life) weigh(x extent) int64 {
 // workAhead does what it can of a task within the job's own share of the memory.
 func (s *sweep) workAhead(ctx context.Context, t *task) {
 	defer close(t.done)
-	share := s.life.account.share
+	share := s.reader.account.share
 	if memoryFor(t.weight) <= share {
 		t.result, t.err = s.runChunk(ctx, t.page, t.numbers, share)
 	}
 }
 
 func (s *sweep) runChunk(ctx context.Context, p *page, numbers []uint32, limit int64) (result, error) {
-	c := &chunk{life: s.life, page: p, horizon: s.horizon, limit: limit}
+	c := &chunk{reader: s.reader, page: p, lastIndex: s.lastIndex, limit: limit}
 	r, err := c.run(ctx, numbers)
 	var entries, bytes int
-	for _, d := range r.dossiers {
-		_, n, size := d.Opened()
+	for _, e := range r.epochs {
+		_, n, size := e.Opened()
 		entries += n
 		bytes += size
 	}
-	if entries > 0 && !s.life.Sealed {
-		s.life.entrySize.Store(int64(bytes/entries + judge.EntrySize))
+	if entries > 0 && !s.reader.job.HeadersOnly {
+		s.reader.entrySize.Store(int64(bytes/entries + proof.EntrySize))
 	}
 	return r, err
 }
 
-// pass hands on a task's dossiers, and does now what could not be done ahead.
+// pass hands on a task's epochs, and does now what could not be done ahead.
 func (s *sweep) pass(ctx context.Context, t *task, each func(item) error) error {
 	if len(t.numbers) == 0 {
 		return s.endPage(t.page, each)
@@ -166,7 +172,7 @@ func (s *sweep) pass(ctx context.Context, t *task, each func(item) error) error 
 	if err := t.page.passOn(t.result, each); err != nil {
 		return err
 	}
-	rest := t.numbers[len(t.dossiers):]
+	rest := t.numbers[len(t.epochs):]
 	t.lease.release()
 	t.result = result{}
 
@@ -180,17 +186,19 @@ func (s *sweep) pass(ctx context.Context, t *task, each func(item) error) error 
 		if err != nil {
 			return err
 		}
-		rest = rest[len(r.dossiers):]
+		rest = rest[len(r.epochs):]
 	}
-	s.life.account.repayIfPossible()
+	s.reader.account.repayIfPossible()
 	return nil
 }
 
 func (p *page) passOn(r result, each func(item) error) error {
-	for _, d := range r.dossiers {
-		d.Turnout = d.Min(p.turnout)
-		it := item{Dossier: d, lease: r.lease, swollen: r.sliced}
-		p.anySigned = p.anySigned || it.signed()
+	for _, e := range r.epochs {
+		e.Turnout = e.Turnout.Min(p.turnout)
+		it := item{SignedEpoch: e, lease: r.lease, swollen: r.sliced}
+		if it.signed() {
+			p.anySigned = true
+		}
 		if err := each(it); err != nil {
 			return err
 		}
@@ -202,17 +210,17 @@ func (p *page) passOn(r result, each func(item) error) error {
 func (s *sweep) endPage(p *page, each func(item) error) error {
 	p.close()
 	if !p.anySigned {
-		// Liars can list epochs that do not exist up to the head that they claim.
-		s.life.examineSoon(p.listers())
+		// Liars can list epochs that do not exist up to the last that they claim.
+		s.reader.challenger.challengeAll(p.listers())
 	}
-	return each(item{Dossier: &judge.Dossier{Turnout: p.turnout}})
+	return each(item{SignedEpoch: &proof.SignedEpoch{Turnout: p.turnout}})
 }
 
 // workNow settles at least the first of some epochs. Everything waits for it, so it
 // borrows the memory that it needs, and then asks for less and less at a time.
 func (s *sweep) workNow(ctx context.Context, p *page, numbers []uint32) (result, error) {
-	account := s.life.account
-	t := s.life.nextTask(p, numbers)
+	account := s.reader.account
+	t := s.reader.nextTask(p, numbers)
 	numbers = t.numbers
 	for loan := loanFor(t.weight); ; {
 		if err := account.borrow(ctx, loan); err != nil {
@@ -220,7 +228,7 @@ func (s *sweep) workNow(ctx context.Context, p *page, numbers []uint32) (result,
 		}
 		r, err := s.runChunk(ctx, p, numbers, account.limit())
 		switch {
-		case err != nil || len(r.dossiers) > 0:
+		case err != nil || len(r.epochs) > 0:
 			return r, err
 		case len(numbers) > 1:
 			numbers = numbers[:1]
@@ -230,7 +238,7 @@ func (s *sweep) workNow(ctx context.Context, p *page, numbers []uint32) (result,
 			if err := account.borrow(ctx, largestLoan); err != nil {
 				return result{}, err
 			}
-			return s.life.readInSlices(ctx, p, numbers[0], s.horizon)
+			return s.reader.readInSlices(ctx, p, numbers[0], s.lastIndex)
 		}
 	}
 }

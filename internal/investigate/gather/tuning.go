@@ -18,7 +18,10 @@ const (
 
 	maxTries      = 3
 	tryAgainAfter = 100 * time.Millisecond
-	longestPause  = 5 * time.Second // between the questions to a server that is down or behind
+
+	// The pauses between the questions to a server that is down or behind.
+	firstPause   = 50 * time.Millisecond
+	longestPause = 5 * time.Second
 
 	// startGrace is how long servers get to leave Starting, if they are needed.
 	startGrace = 4 * time.Second
@@ -31,10 +34,17 @@ const (
 	hedgeAfter = 100 * time.Millisecond
 	hedgeBlind = 2 * time.Second
 
-	// maxStragglers answers of each server may come in for stragglerGrace after
+	// maxLateAnswers answers of each server may come in for lateAnswerGrace after
 	// nobody waits for them any more.
-	maxStragglers  = 32
-	stragglerGrace = 200 * time.Millisecond
+	maxLateAnswers  = 32
+	lateAnswerGrace = 200 * time.Millisecond
+)
+
+// What speaks against asking a server first. Each outweighs all that come after it.
+const (
+	demeritSuspect = 4 // it has offered something wrong
+	demeritLacking = 2 // it lists less of the epochs than others do
+	demeritUntried = 1 // it has not delivered anything yet
 )
 
 // What is done on a doubtful word.
@@ -47,31 +57,41 @@ const (
 	maxDetour = 256
 )
 
-// A hole near the head may only be a batch that was on its way when the servers were
+// A hole near the end of a life may only be a batch that was on its way when the servers were
 // asked. It is looked at again, a few times in each life.
 const (
 	maxRetries = 4
 	retryAfter = 250 * time.Millisecond
 )
 
+// nearEnd epochs before the last that nearly all servers have may still be being written.
+const nearEnd = 2
+
+// An epoch may expire during a rebuild if it is within expiryMargin of the retention's end.
+const expiryMargin = 24 * time.Hour
+
 // Pages of outlines.
 const (
 	pageWidth     = 2048     // epochs that one server may list for one page
+	pageGrowth    = 64       // from one page to the next, while fewer than one epoch in so many is listed
 	maxSpareSpans = 1024     // that are kept of one listing, beyond one for each epoch
 	maxListBytes  = 12 << 20 // after which a listing is broken off, and the page may end early
 )
 
 // How the work is cut up, in bytes of memory that it is expected to take.
 const (
-	chunkSize  = 2 << 20
-	inFlight   = 96 << 20 // of chunks that are worked on ahead of their turn
-	epochCost  = 32 << 10 // of its checkpoints, with their signatures counted as bytes
-	batchCost  = 4 * 104  // of its headers, from four servers
-	firstGuess = 400      // bytes for an entry, until some have been seen
+	chunkSize    = 2 << 20
+	maxWorkAhead = 96 << 20 // of chunks that are worked on ahead of their turn
+	epochCost    = 32 << 10 // of its checkpoints, with their signatures counted as bytes
+	batchCost    = 4 * 104  // of its headers, from four servers
+	firstGuess   = 400      // bytes for an entry, until some have been seen
 
-	// scouts is how many chunks go ahead before one has shown which servers are good.
+	// maxTasksAhead bounds the chunks that are planned at a time, among all jobs.
+	maxTasksAhead = 64
+
+	// firstChunks is how many chunks go ahead before one has shown which servers are good.
 	// Each of them asks seven, and opens as many connections.
-	scouts = 4
+	firstChunks = 4
 )
 
 // Bounds on what servers can make a rebuild hold. See Memory.
@@ -91,7 +111,7 @@ const (
 
 	// maxCuts is how many slices of one epoch a server may end by an answer that is too
 	// long. With an honest one, such a slice and the next have maxFetch of its bytes
-	// between them, or as many of its headers as a case takes.
+	// between them, or as many of its headers as an assembly takes.
 	maxCuts = 2*((chain.MaxHeldBytes/4+chain.MaxHeldBatches*minPiece)/maxFetch) + 4
 )
 

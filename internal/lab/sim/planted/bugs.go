@@ -108,14 +108,14 @@ var inCatchingUp = []Bug{
 
 var inTheRebuild = []Bug{
 	{"headers-not-checked", "a rebuild takes a header that the host has not signed", []Edit{{
-		`if k.SignedUnder(br.Checkpoint, br.Hash) { k.branch = br`,
-		`if true { k.branch = br`}}},
+		`if c.SignedUnder(br.Checkpoint, br.Hash) { c.branch = br`,
+		`if true { c.branch = br`}}},
 	{"gap-not-reported", "a rebuild passes over missing entries in silence", []Edit{{
-		`kind, detail := damage(p.lack) l.note(kind, p.first, p.next, detail) })`,
-		`})`}}},
+		`kind, detail := nameLack(missing.lack) l.reportRange(kind, missing.first, missing.next, detail)`,
+		`_ = missing`}}},
 	{"silence-is-a-gap", "a rebuild calls missing what silent servers may have", []Edit{{
-		`case h.turnout.Ready < disperse.Quorum: return judge.Awaited`,
-		`case h.turnout.Ready < disperse.Needed: return judge.Awaited`}, {
-		`if l.heard < disperse.Quorum {`,
+		`case !h.turnout.ProvesAbsence(): return proof.Awaited`,
+		`case h.turnout.Ready < 4: return proof.Awaited`}, {
+		`if !quorum.HeardEnough(l.heard) {`,
 		`if l.heard < disperse.Needed {`}}},
 }

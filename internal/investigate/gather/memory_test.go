@@ -1,0 +1,54 @@
+package gather
+
+import (
+	"bytes"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// Outlines do not say how large entries are, so these answers find no room. Many jobs then
+// want loans at once. All of them must finish, and hold nothing against the servers.
+func TestLackOfRoomIsNobodysFault(t *testing.T) {
+	t.Parallel()
+	s := &stream{Host: fixture.New().Enroll("web-1", 1)}
+	d, total := disk{}, 0
+	large := bytes.Repeat([]byte{'x'}, chain.MaxEntry)
+	for _, entries := range []int{1, 3, 12, 1, 1} {
+		s.seal(chain.More, large)
+		k := &kept{sealed: s.epochs[len(s.epochs)-1]}
+		for range entries - 1 {
+			k.more = append(k.more, s.Batch(chain.More, large))
+		}
+		d[1], total = append(d[1], k), total+entries
+	}
+	synctest.Test(t, func(t *testing.T) {
+		memory := NewMemory()
+		var jobs sync.WaitGroup
+		for range 8 {
+			r := &trial{stream: s, heard: disperse.Servers}
+			for server := range r.servers {
+				r.servers[server] = after(time.Duration(server+1)*patience/20, d.serve)
+			}
+			g := newGathering(Job{Client: r, Memory: memory, Host: "web-1", Window: chain.Whole, Among: 64, Patience: patience, Expect: func(uint64) {}}, r)
+			jobs.Go(func() {
+				if _, err := g.run(t.Context()); err != nil || r.entries != total || r.heard < disperse.Quorum {
+					t.Errorf("%d of %d entries, on the word of %d servers: %v", r.entries, total, r.heard, err)
+				}
+				time.Sleep(time.Second) // for the answers that were cancelled
+				if g.health.wasted != [disperse.Servers]time.Duration{} || g.health.suspected() != 0 {
+					t.Errorf("honest servers are charged %v, and %010b are suspected", g.health.wasted, g.health.suspected())
+				}
+				if left := g.account.used.Load(); left != 0 {
+					t.Errorf("%d bytes were not given back", left)
+				}
+			})
+		}
+		jobs.Wait()
+	})
+}

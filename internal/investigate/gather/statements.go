@@ -1,0 +1,263 @@
+package gather
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// A statementWatcher has the ten servers' statements on one question. They keep coming in,
+// and those of servers that are not ready are asked for again.
+type statementWatcher struct {
+	asker    *asker
+	question chain.Question
+	began    time.Time
+	answers  [disperse.Servers]atomic.Pointer[answer] // nil until the first attempt ends
+	changed  signal
+}
+
+// An answer is how one attempt to get a server's statement ended.
+type answer struct {
+	statement *chain.Statement
+	err       error // where there is no statement
+
+	challengeBegun atomic.Bool
+	challengeEnded chan struct{} // closed once its challenge has a result
+}
+
+// life returns what the statement says of a life, or nil.
+func (a *answer) life(number uint32) *chain.Life {
+	if from := a.livesFrom(number); len(from) > 0 && from[0].Life == number {
+		return &from[0]
+	}
+	return nil
+}
+
+// livesFrom returns the statement's lives from a number on.
+func (a *answer) livesFrom(number uint32) []chain.Life {
+	lives := a.statement.Lives
+	at, _ := slices.BinarySearchFunc(lives, number, func(l chain.Life, n uint32) int { return cmp.Compare(l.Life, n) })
+	return lives[at:]
+}
+
+// watchStatements asks for statements until ctx ends.
+func watchStatements(ctx context.Context, a *asker, host string, window chain.Window) *statementWatcher {
+	w := &statementWatcher{asker: a, question: chain.Question{Host: host, Window: window}, began: time.Now()}
+	rand.Read(w.question.Nonce[:])
+	for server := range disperse.Servers {
+		go w.askUntilReady(ctx, server)
+	}
+	return w
+}
+
+func (w *statementWatcher) askUntilReady(ctx context.Context, server int) {
+	for pause := firstPause; ; pause = min(pause+pause/4, longestPause) {
+		isReady := w.ask(ctx, server)
+		if isReady {
+			return
+		}
+		if sleep(ctx, pause) != nil {
+			return
+		}
+	}
+}
+
+// ask asks one server for its statement, and reports whether it is ready.
+func (w *statementWatcher) ask(ctx context.Context, server int) (isReady bool) {
+	clusterBefore := w.asker.client.Cluster()
+	var statement *chain.Statement
+	err := w.asker.ask(ctx, server, &wire.AskStatement{Question: w.question}, func(f wire.Frame) error {
+		if statement != nil {
+			return errors.New("more than one statement")
+		}
+		m := new(wire.Statement)
+		statement = &m.Statement
+		return f.Decode(m)
+	})
+	cluster := w.asker.client.Cluster()
+	if err == nil && !isSignedAnswer(statement, w.question, server, cluster) {
+		err = errors.New("its statement is not a signed answer to the question")
+	}
+	if err != nil && cluster != clusterBefore {
+		return w.ask(ctx, server) // the newer cluster file may have its keys
+	}
+
+	a := &answer{err: err, challengeEnded: make(chan struct{})}
+	if err == nil {
+		a.statement = statement
+	}
+	if a.replaces(w.latest(server)) {
+		w.answers[server].Store(a)
+		w.changed.fire()
+	}
+	return err == nil && statement.State == chain.Ready
+}
+
+// isSignedAnswer keeps a liar from passing off another server's statement, or an old one, as its own.
+func isSignedAnswer(s *chain.Statement, question chain.Question, server int, cluster *trust.Cluster) bool {
+	if s == nil || s.Question != question || int(s.Server) != server {
+		return false
+	}
+	return s.Verify(cluster, cluster.Version)
+}
+
+// replaces reports whether a is to be kept in place of an earlier statement, or of none.
+// A server that goes down, or starts again, does not take back what it has said.
+func (a *answer) replaces(earlier *answer) bool {
+	if earlier == nil {
+		return true
+	}
+	return a.statement != nil && a.statement.State >= earlier.statement.State
+}
+
+// latest returns a server's answer, or nil unless that has a statement.
+func (w *statementWatcher) latest(server int) *answer {
+	a := w.answers[server].Load()
+	if a == nil || a.statement == nil {
+		return nil
+	}
+	return a
+}
+
+// refresh asks everyone again, and returns soon after seven have answered.
+func (w *statementWatcher) refresh(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	done := make(chan bool, disperse.Servers)
+	for server := range disperse.Servers {
+		go func() { done <- w.ask(ctx, server) }()
+	}
+	var grace <-chan time.Time
+	ready := 0
+	for range disperse.Servers {
+		select {
+		case isReady := <-done:
+			if isReady {
+				ready++
+			}
+			if grace == nil && quorum.HeardEnough(ready) {
+				grace = time.After(readyGrace)
+			}
+		case <-grace:
+			return
+		}
+	}
+}
+
+// A view is the answers that count at one moment.
+type view struct {
+	answers [disperse.Servers]*answer
+	spoke   disperse.Set // have given a statement
+	usable  disperse.Set // of those: are past starting, so that their statements count (R16)
+	behind  disperse.Set // of those that spoke: are not ready
+	pending disperse.Set // are still being asked for the first time
+}
+
+// view returns the answers so far, as if the servers in without were silent.
+func (w *statementWatcher) view(without disperse.Set) (v view) {
+	for server := range (disperse.Everyone &^ without).All() {
+		a := w.answers[server].Load()
+		switch {
+		case a == nil:
+			v.pending = v.pending.With(server)
+		case a.statement != nil:
+			v.answers[server] = a
+			v.spoke = v.spoke.With(server)
+			if a.statement.State != chain.Starting {
+				v.usable = v.usable.With(server)
+			}
+			if a.statement.State != chain.Ready {
+				v.behind = v.behind.With(server)
+			}
+		}
+	}
+	return v
+}
+
+// isEnough reports whether the view shows all that was saved (R18).
+func (v *view) isEnough() bool { return quorum.HeardEnough(v.usable.Len()) }
+
+// awaitSeven waits for seven usable statements from servers that are not in without, for
+// as long as they may still come.
+func (w *statementWatcher) awaitSeven(ctx context.Context, without disperse.Set) (view, error) {
+	for {
+		changed := w.changed.next()
+		v := w.view(without)
+		var grace <-chan time.Time
+		graceLeft := time.Until(w.began.Add(startGrace))
+		if graceLeft > 0 && quorum.HeardEnough(v.spoke.Len()) {
+			grace = time.After(graceLeft) // those that are starting may soon count
+		}
+		moreMayCome := v.pending != 0 || grace != nil
+		if v.isEnough() || !moreMayCome {
+			return v, context.Cause(ctx)
+		}
+		select {
+		case <-changed:
+		case <-grace:
+		case <-ctx.Done():
+			return v, context.Cause(ctx)
+		}
+	}
+}
+
+// state waits for a server's first attempt, and returns what it has said of itself.
+func (w *statementWatcher) state(ctx context.Context, server int) (state chain.State, ok bool) {
+	for {
+		changed := w.changed.next()
+		if a := w.answers[server].Load(); a != nil {
+			if a.statement == nil {
+				return chain.Starting, false
+			}
+			return a.statement.State, true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return chain.Starting, false
+		}
+	}
+}
+
+// failures returns, for each server, why it gave no statement, or nil.
+func (w *statementWatcher) failures() (failures [disperse.Servers]error) {
+	for server := range w.answers {
+		if a := w.answers[server].Load(); a != nil {
+			failures[server] = a.err
+		}
+	}
+	return failures
+}
+
+// denial returns why the servers turn the investigator away, if more do than can be lying.
+// It gives the commonest reason, so that liars do not choose what the investigator reads.
+func denial(failures [disperse.Servers]error) error {
+	var deniers disperse.Set
+	var commonest *wire.Error
+	reasons := map[string]int{}
+	for server, err := range failures {
+		refusal, ok := errors.AsType[*wire.Error](err)
+		if !ok || refusal.Code != wire.CodeDenied {
+			continue
+		}
+		deniers = deniers.With(server)
+		reasons[refusal.Text]++
+		if commonest == nil || reasons[refusal.Text] > reasons[commonest.Text] {
+			commonest = refusal
+		}
+	}
+	if !quorum.Believed(deniers) {
+		return nil
+	}
+	return commonest
+}

@@ -1,0 +1,163 @@
+package proof
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// A SignedEpoch is all that the host signed in one epoch, as far as servers showed it.
+type SignedEpoch struct {
+	Life, Epoch uint32
+	Turnout     quorum.Turnout
+	Branches    []*Branch     // by hash; more than one only if the host's keys were copied
+	Forged      []chain.Range // indexes at which four servers or more offered something unsigned
+	Rejected    []Rejection
+
+	cluster         *trust.Cluster
+	earlierReceipts []*Receipts // for the epoch before, from this one's notes
+}
+
+// A Rejection counts the bad shares offered for some entries. First is zero
+// where they had no place in the stream.
+type Rejection struct{ First, Last, Count uint64 }
+
+// A Blank stands for epochs of which no server showed a signed checkpoint.
+type Blank struct {
+	Life     uint32
+	Turnout  quorum.Turnout
+	Forged   bool   // four servers or more offered something unsigned
+	Rejected uint64 // shares and checkpoints
+}
+
+// A Branch is a verified checkpoint with the batches that are signed under it.
+type Branch struct {
+	Checkpoint *chain.Checkpoint
+	Hash       chain.Hash
+	Lack       Lack // of the secret
+	Secret     disperse.Secret
+	Batches    []*Batch // by index, then fingerprint
+
+	Receipts  *Receipts       // for the checkpoint
+	borrowed  []chain.Receipt // the same, if they came from a later epoch's notes
+	successor *successor      // nil unless it overrules one of the batches, or stands in for receipts
+}
+
+// A Batch has a header that the host signed. Unless Lack says otherwise, it
+// matched the header's root and was decrypted, and its tags were checked.
+type Batch struct {
+	chain.SignedHeader
+	Lack     Lack
+	Contents chain.Contents
+	Sound    bool // opened, and every entry's tag passed
+
+	ciphertext []byte // kept for evidence only
+}
+
+// IsTwinOf reports whether two headers differ at most in the parent that they name.
+//
+// A thief who has only the header key can sign such a copy of any batch in the open epoch.
+// It has the same ciphertext, so it counts as the same batch, and never as a fork that
+// would spoil what was sealed before the theft (P4, R21).
+func (b *Batch) IsTwinOf(other *Batch) bool {
+	header := b.Header
+	header.Prev = other.Prev
+	return header == other.Header
+}
+
+func compareBatches(a, b *Batch) int {
+	if a.Index != b.Index {
+		return cmp.Compare(a.Index, b.Index)
+	}
+	return bytes.Compare(a.Fingerprint[:], b.Fingerprint[:])
+}
+
+func compareBranches(a, b *Branch) int {
+	return bytes.Compare(a.Hash[:], b.Hash[:])
+}
+
+// Span sums up the sequence numbers and times of everything in e.
+func (e *SignedEpoch) Span() chain.Span {
+	span := e.Branches[0].Checkpoint.Span()
+	widen := func(firstSeq, nextSeq uint64, minTime, maxTime int64) {
+		span.FirstSeq = min(span.FirstSeq, firstSeq)
+		span.NextSeq = max(span.NextSeq, nextSeq)
+		span.MinTime = min(span.MinTime, minTime)
+		span.MaxTime = max(span.MaxTime, maxTime)
+	}
+	for _, br := range e.Branches {
+		c := br.Checkpoint
+		widen(c.FirstSeq, c.FirstSeq, c.Time, c.Time)
+		for _, b := range br.Batches {
+			widen(b.FirstSeq, b.NextSeq(), b.MinTime, b.MaxTime)
+		}
+	}
+	return span
+}
+
+// Opened returns the number of batches that were decrypted, with their entries and bytes.
+func (e *SignedEpoch) Opened() (batches, entries, bytes int) {
+	for _, br := range e.Branches {
+		for _, b := range br.Batches {
+			if b.Lack == None {
+				batches++
+				entries += int(b.Count)
+				bytes += int(b.Size)
+			}
+		}
+	}
+	return batches, entries, bytes
+}
+
+// Tip follows the opened batches from the checkpoint on, in an epoch with one
+// branch. It returns the last hash of that chain, and whether anything opened
+// lies off it or anything signed is awaited.
+func (e *SignedEpoch) Tip() (tip chain.Hash, hasHole bool) {
+	br := e.Branches[0]
+	tip = br.Hash
+	hasHole = br.Lack == Awaited
+	for _, b := range br.Batches {
+		if b.Lack == None && b.Prev == tip {
+			tip = b.Fingerprint
+		} else if b.Lack == None || b.Lack == Awaited {
+			hasHole = true
+		}
+	}
+	return tip, hasHole
+}
+
+// addForged adds those of some indexes that come after all that are there.
+func (e *SignedEpoch) addForged(indexes chain.Range) {
+	if len(e.Forged) > 0 {
+		last := &e.Forged[len(e.Forged)-1]
+		if indexes.First <= last.Last+1 {
+			last.Last = max(last.Last, indexes.Last)
+			return
+		}
+	}
+	e.Forged = append(e.Forged, indexes)
+}
+
+// addRejection joins r to the last rejection if they are neighbours, or if liars have
+// caused more than an epoch may list.
+func (e *SignedEpoch) addRejection(r Rejection) {
+	if len(e.Rejected) > 0 {
+		last := &e.Rejected[len(e.Rejected)-1]
+		if len(e.Rejected) == maxRejections || r.continues(*last) {
+			last.Last = max(last.Last, r.Last)
+			last.Count += r.Count
+			return
+		}
+	}
+	e.Rejected = append(e.Rejected, r)
+}
+
+func (r Rejection) continues(before Rejection) bool {
+	bothPlacedOrNeither := (before.First == 0) == (r.First == 0)
+	touches := before.First <= r.First && r.First <= before.Last+1
+	return bothPlacedOrNeither && touches
+}

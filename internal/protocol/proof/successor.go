@@ -1,0 +1,94 @@
+package proof
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+)
+
+var errSuccessor = errors.New("a checkpoint's successor does not follow it, or was not saved")
+
+// A successor is a saved checkpoint of the very next epoch, which names a branch as
+// the one before it.
+//
+// It shows that no batch of that branch which takes its numbers was saved: an honest
+// server refuses whichever of the two comes second (R9), and any two sets of seven
+// receipts have an honest server in common. A server compares only neighbouring
+// epochs, so a checkpoint further on shows nothing.
+type successor struct {
+	checkpoint *chain.Checkpoint
+	receipts   []chain.Receipt
+}
+
+// Overrules reports whether b takes numbers from br's successor (R21).
+//
+// After a crash an epoch has no close, so a copy of the host's memory can add to it at
+// any time. Without this rule, that would displace all that the host has saved since.
+func (br *Branch) Overrules(b *Batch) bool {
+	return br.successor != nil && takesNumbersOf(b, br.successor.checkpoint)
+}
+
+func takesNumbersOf(b *Batch, c *chain.Checkpoint) bool {
+	return b.NextSeq() > c.FirstSeq
+}
+
+// isFollowedBy reports whether c comes right after br. A thief could name an older
+// cluster file in it, to have its receipts count under keys that were stolen and retired.
+func (br *Branch) isFollowedBy(c *chain.Checkpoint) bool {
+	isNext := c.Epoch == br.Checkpoint.Epoch+1 && c.PrevCheckpoint == br.Hash
+	return isNext && c.ClusterVersion >= br.Checkpoint.ClusterVersion
+}
+
+// IsInSavedChain reports whether seven receipts cover br's checkpoint, or its successor.
+func (br *Branch) IsInSavedChain() bool {
+	return br.Receipts.Saved() || br.successor != nil
+}
+
+// findSuccessor looks in the next epoch for br's successor, if that matters: where it
+// overrules one of br's batches, or where br has no receipts of its own (R14). With an
+// honest host both are rare, and otherwise no receipts are checked.
+func (br *Branch) findSuccessor(next *SignedEpoch) {
+	for _, later := range next.Branches {
+		overlaps := func(b *Batch) bool { return takesNumbersOf(b, later.Checkpoint) }
+		matters := br.Receipts == nil || slices.ContainsFunc(br.Batches, overlaps)
+		if !matters || !br.isFollowedBy(later.Checkpoint) {
+			continue
+		}
+		if later.Receipts.Saved() {
+			br.successor = &successor{checkpoint: later.Checkpoint, receipts: later.Receipts.goodSet()}
+			return
+		}
+	}
+}
+
+// append appends the encoding of s, which may be nil.
+func (s *successor) append(b []byte) []byte {
+	if s == nil {
+		return codec.Bytes(b, "")
+	}
+	b = codec.Bytes(b, s.checkpoint.Append(nil))
+	return chain.AppendReceipts(b, s.receipts)
+}
+
+// readSuccessor decodes br's successor, if it has one, and proves it again.
+func (p *Prover) readSuccessor(r *codec.Reader, br *Branch) (*successor, error) {
+	encoded := r.Bytes(chain.MaxCheckpoint)
+	if len(encoded) == 0 {
+		return nil, nil
+	}
+	checkpoint, err := chain.ParseCheckpoint(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if !p.verify(checkpoint) {
+		return nil, chain.ErrCheckpointSignature
+	}
+	receipts := chain.ReadReceipts(r)
+	_, saved := chain.Saved(p.Cluster, checkpoint.ClusterVersion, checkpoint.Hash(), receipts)
+	if !saved || !br.isFollowedBy(checkpoint) {
+		return nil, errSuccessor
+	}
+	return &successor{checkpoint: checkpoint, receipts: receipts}, nil
+}

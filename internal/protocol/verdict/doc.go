@@ -1,0 +1,21 @@
+// Package verdict decides how the signed epochs of a host fit together: which entries are
+// valid, what is missing and why, and what that amounts to in one word. It does no I/O,
+// reads no clock and starts no goroutine, so the same input gives the same report on
+// any machine, in a rebuild or years later from its evidence.
+//
+// A Fold takes the epochs in order. For each life it keeps its place, which is the last
+// checkpoint or batch that it accepted, and the hole after that place. lifeFold.take, in
+// life.go, is the one step that everything else hangs from:
+//
+//	expiry.go, purge.go   R14, R27   epochs that were rightly deleted
+//	rivals.go             R21        who holds a position that is claimed twice
+//	versions.go           R21        under which servers' keys receipts count
+//	holes.go              R20        what lies between the place and the next proven thing
+//	ends.go               R22        whether an epoch, or a life, has a proven end
+//	entries.go, edges.go  R19, R23   which entries are passed on, and a window's edges
+//	recording.go          R25        when the host was not recording
+//	source.go             R25        trouble with its inputs
+//
+// docs/evidence.md specifies the same steps, and verifier/ has them in Python. Most tests of
+// this package are in package rebuild, where each case is also repeated from its evidence.
+package verdict

@@ -1,0 +1,93 @@
+package verdict
+
+import (
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/recording"
+)
+
+// This file finds the edges of a window in a life (R22, R23).
+//
+// A host's times are claims, and need not rise. So an edge is not a time but a point in
+// the chain: the first proven thing that reaches the window's start, or goes beyond its end.
+
+// edges is which of a window's edges the place has crossed. Neither is ever crossed back.
+type edges struct {
+	window   chain.Window
+	entered  bool // a proven time has reached the window's start
+	passed   bool // a proven time or number has gone beyond its end
+	reopened bool // something after that claims a time inside
+}
+
+func (e *edges) seeTime(time int64) {
+	if time >= e.window.Since {
+		e.entered = true
+	}
+	if time > e.window.Until {
+		e.passed = true
+	}
+}
+
+// seeNumber takes the first number that is not accounted for yet.
+func (e *edges) seeNumber(next uint64) {
+	if next > e.window.To {
+		e.passed = true
+	}
+}
+
+// mayBeInside reports whether what lies between the place and something of the given
+// time may be inside the window. Damage there is then the investigator's concern.
+func (e *edges) mayBeInside(until int64) bool {
+	if e.passed {
+		return false
+	}
+	return e.entered || until >= e.window.Since
+}
+
+// claimsWindow reports whether an entry's number and time are both in a window.
+func claimsWindow(w *chain.Window, e *chain.Entry) bool {
+	byNumber := w.From <= e.Seq && e.Seq <= w.To
+	byTime := w.Since <= e.Time && e.Time <= w.Until
+	return byNumber && byTime
+}
+
+// runsBackwards reports whether a clock has gone back by more than a working one may.
+// The difference is unsigned, because a thief can claim times that would overflow it.
+func runsBackwards(before, now int64) bool {
+	return now < before && uint64(before-now) > uint64(recording.Jitter)
+}
+
+// seeTime moves the place to a proven time, which may prove an edge of the window.
+func (l *lifeFold) seeTime(now int64, isEntry bool) {
+	if l.edges.passed {
+		l.watch.ConfirmByTime(now)
+	} else {
+		if l.edges.entered && runsBackwards(l.place.time, now) {
+			l.reportPoint(Clock, l.place.next, sayBackwards)
+		}
+		l.watch.Time(now, isEntry, l.place.next)
+		l.record.span.Last = max(l.record.span.Last, now)
+	}
+	l.place.time = now
+	l.edges.seeTime(now)
+}
+
+// advanceTo notes that all numbers below next are accounted for.
+func (l *lifeFold) advanceTo(next uint64) {
+	l.place.next = next
+	l.edges.seeNumber(next)
+}
+
+// reopen takes back the proof of the window's right edge, since the entry first comes
+// after it and claims a time inside. Without it the output would pass for all there is.
+func (l *lifeFold) reopen(first uint64) {
+	if !l.edges.reopened {
+		l.edges.reopened = l.reportPoint(OpenEnd, first, sayReopened)
+	}
+}
+
+// isPastWindow reports whether the window's right edge is proven. That takes one
+// checkpoint beyond it, whose receipts show whether the host's clock was ahead. An
+// audit sees no receipts, and does not wait for them.
+func (l *lifeFold) isPastWindow() bool {
+	return l.edges.passed && (l.options.HeadersOnly || !l.watch.AwaitsConfirmation())
+}

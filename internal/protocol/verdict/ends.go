@@ -1,0 +1,182 @@
+package verdict
+
+import (
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
+)
+
+// This file is R22: an end must be proven.
+//
+// Every prefix of a chain is a good chain. So that nothing fails a check says nothing of
+// whether more was written. Only a sealed close does, which no thief can make for an earlier entry.
+
+// A boundary says what may have been destroyed, unsaved, between two epochs that adjoin.
+type boundary struct {
+	crashed     bool // the earlier one has no close
+	skipsEpochs bool
+}
+
+// boundaryBetween compares the place with a checkpoint that names it as its parent.
+//
+// A thief can imitate a crash, so a crash is never taken for an end. And an emitter uses
+// every epoch number in turn. A thief who deletes epochs that no server has seen yet can
+// chain to the one before them, but their keys are gone.
+func boundaryBetween(p *place, next *chain.Checkpoint) boundary {
+	return boundary{
+		crashed:     p.end == chain.More && !p.isAtStart(),
+		skipsEpochs: next.Epoch > p.nextEpoch,
+	}
+}
+
+// checkBoundary reports an open end between the place and a checkpoint that adjoins it.
+func (l *lifeFold) checkBoundary(br *proof.Branch) {
+	between := boundaryBetween(&l.place, br.Checkpoint)
+	if !between.crashed && !between.skipsEpochs {
+		return
+	}
+	if !l.edges.mayBeInside(br.Checkpoint.Time) {
+		l.watchBreak(l.place.next)
+		return
+	}
+	if between.crashed {
+		l.reportCrash(br)
+	}
+	if between.skipsEpochs {
+		l.reportPoint(OpenEnd, l.place.next, saySkipped)
+	}
+}
+
+// A frontier is the highest position of some that were signed, and whether all
+// that was signed there is a clean stop.
+type frontier struct {
+	position chain.Position
+	isStop   bool
+}
+
+func (f *frontier) add(at chain.Position, end chain.End) {
+	order := at.Compare(f.position)
+	if order > 0 {
+		*f = frontier{position: at, isStop: end == chain.Stop}
+	} else if order == 0 && end != chain.Stop {
+		f.isStop = false
+	}
+}
+
+// A tail is the hole that nothing proven follows, with what the host's receipts say of it.
+type tail struct {
+	first       uint64
+	savedBelow  uint64 // the receipts show that the numbers from first up to here were saved
+	hasReceipts bool   // for a position after the place
+	endsInStop  bool   // by the last header that is signed, opened or not
+}
+
+func (l *lifeFold) tail() tail {
+	t := tail{first: l.firstUnreported(), savedBelow: l.firstUnreported()}
+	last := l.missed
+	for _, saved := range l.lastSavedAhead() {
+		t.hasReceipts = true
+		t.savedBelow = max(t.savedBelow, saved.Header.NextSeq())
+		last.add(positionOf(saved), saved.Header.End)
+	}
+	t.endsInStop = last.isStop
+	return t
+}
+
+// nameTailLack is the last three rows of R20: it names a piece that nothing proven follows.
+//
+// A host that dies leaves batches on a few servers, which were never saved and never
+// promised, and three liars can add to those. So a piece is damage only if receipts show
+// that it was saved, or if seven servers hold it and it is still no good.
+func nameTailLack(p piece, savedBelow uint64) (kind Kind, detail string, isFinding bool) {
+	if p.lack == proof.Awaited || p.lack == proof.Spoiled {
+		kind, detail = nameLack(p.lack)
+		return kind, detail, true
+	}
+	return Truncated, sayTruncated, p.next <= savedBelow
+}
+
+// endsInCleanStop reports whether a life is proven to end at the place. lastEpoch is the
+// last of which anything signed was found.
+//
+// The stop itself is sealed. That the emitter was not started again is the one conclusion
+// that rests on statements: nothing signed follows, and no four servers claim a later epoch.
+func endsInCleanStop(p *place, h *hole, t tail, lastEpoch uint32, attested attestation) bool {
+	somethingFollows := len(h.pieces) > 0 || h.followsFork() || t.hasReceipts
+	return p.end == chain.Stop && !somethingFollows && attested.lastEpoch <= lastEpoch
+}
+
+// finishTail accounts for the tail, and reports whether there is none because the life
+// ends in a clean stop.
+func (l *lifeFold) finishTail() (stopped bool) {
+	if l.expiredWholly() {
+		// Ten servers could say this of any life, so its end stays open.
+		l.outcome.anyExpired = true
+		l.outcome.findings.add(Finding{Kind: Expired, Life: l.number, First: 1, Detail: sayExpired})
+		l.outcome.findings.add(Finding{Kind: OpenEnd, Life: l.number, First: 1, Detail: sayAllExpired})
+		return false
+	}
+	t := l.tail()
+	namedEntries := l.reportTailEntries(t)
+	if namedEntries {
+		return false
+	}
+
+	// The receipts may be for a batch that has no entries, such as the close.
+	lacksEmptyBatch := t.hasReceipts && t.savedBelow == t.first && !l.hole.followsFork()
+	switch {
+	case l.hole.hasAwaitedPiece(), lacksEmptyBatch && l.hole.worstLack() == proof.Awaited:
+		l.reportFrom(Unavailable, t.first, sayAwaited)
+	case lacksEmptyBatch:
+		l.reportFrom(Truncated, t.first, sayEndCut)
+		if !t.endsInStop {
+			l.reportFrom(OpenEnd, t.first, sayOpenBeyond)
+		}
+	case l.lastEpoch == 0:
+		l.reportFrom(OpenEnd, t.first, sayNothing)
+	case endsInCleanStop(&l.place, &l.hole, t, l.lastEpoch, l.attested):
+		return true
+	default:
+		open := l.findingFrom(OpenEnd, t.first, sayOpen)
+		open.isTail = true
+		l.outcome.findings.add(open)
+	}
+	return false
+}
+
+// reportTailEntries reports the numbers in the tail that are awaited, spoiled or saved,
+// and returns whether the window has any. Where such damage ends is not where the loss
+// ends, unless it reaches a clean stop.
+func (l *lifeFold) reportTailEntries(t tail) (found bool) {
+	end := t.savedBelow
+	for _, p := range l.hole.pieces {
+		end = max(end, p.next)
+	}
+	pieces := l.hole.split(t.first, t.savedBelow)
+	pieces = append(pieces, l.hole.split(t.savedBelow, end)...)
+
+	firstUnnamed := max(t.first, l.window.From)
+	damaged := false
+	for _, p := range pieces {
+		kind, detail, isFinding := nameTailLack(p, t.savedBelow)
+		if !isFinding {
+			continue
+		}
+		isInWindow := l.reportRange(kind, p.first, p.next, detail)
+		if !isInWindow {
+			continue
+		}
+		found = true
+		if kind != Unavailable {
+			damaged = true
+		}
+		if p.first <= firstUnnamed {
+			firstUnnamed = p.next
+		}
+	}
+
+	reachesStop := t.endsInStop && firstUnnamed >= end
+	if damaged && !reachesStop {
+		l.reportPoint(OpenEnd, firstUnnamed, sayOpenBeyond)
+	}
+	return found
+}

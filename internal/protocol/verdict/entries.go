@@ -1,0 +1,131 @@
+package verdict
+
+import (
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
+	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
+)
+
+// This file has the only two ways by which an entry leaves a fold: passOn and exportApart.
+
+// takeEntries goes through the entries of a batch that holds its position. Package proof
+// has made every check of R19. An entry whose own tag failed costs its neighbours nothing.
+func (l *lifeFold) takeEntries(br *proof.Branch, b *proof.Batch) error {
+	var out Entry
+	if b.Count > 0 { // an idle host's receipts need no checking
+		out = l.entryTemplate(br)
+	} else {
+		l.seeTime(b.MinTime, false)
+	}
+
+	for i := range b.Contents.Entries {
+		e := &b.Contents.Entries[i]
+		if e.Valid {
+			if err := l.takeEntry(e, &out, br.Receipts); err != nil {
+				return err
+			}
+		} else if l.edges.mayBeInside(b.MaxTime) {
+			// Its own time is not proven, so only its header's says where it may lie.
+			l.reportRange(Altered, e.Seq, e.Seq+1, sayTag)
+		} else {
+			l.watchBreak(e.Seq)
+		}
+		l.advanceTo(e.Seq + 1)
+	}
+	l.reportNotes(b)
+	return nil
+}
+
+// takeEntry takes an entry whose tag has passed. Out is its template.
+func (l *lifeFold) takeEntry(e *chain.Entry, out *Entry, receipts *proof.Receipts) error {
+	l.seeTime(e.Time, true)
+	if !claimsWindow(&l.window, e) {
+		return nil
+	}
+	out.fill(e)
+	if !l.edges.passed {
+		return l.passOn(out, receipts)
+	}
+
+	// It is a stray (R23). A thief could have written it long after the window, or could have
+	// put the clock forward to cut the window short. Nothing shows which.
+	l.reopen(e.Seq)
+	l.reportRange(Clock, e.Seq, e.Seq+1, sayStray)
+	l.exportApart(*out, sayStray)
+	l.outcome.report.Withheld++
+	return nil
+}
+
+// entryTemplate returns what all entries of a branch have in common.
+func (l *lifeFold) entryTemplate(br *proof.Branch) Entry {
+	template := Entry{Host: l.params.Question.Host, Life: l.number}
+	if !l.options.SkipWitnessed {
+		template.Witnessed = witnessed(br.Receipts)
+	}
+	return template
+}
+
+func (e *Entry) fill(from *chain.Entry) {
+	e.Seq = from.Seq
+	e.Time = TimeOf(from.Time)
+	e.Data = from.Data
+}
+
+// passOn gives the caller a valid entry.
+func (l *lifeFold) passOn(e *Entry, receipts *proof.Receipts) error {
+	l.proven.add(e, receipts)
+	l.entries++
+	l.outcome.report.Entries++
+	l.outcome.report.Bytes += uint64(len(e.Data))
+	return l.options.Valid(*e)
+}
+
+// exportApart gives the caller an entry that the host's keys signed, and that is not valid.
+func (l *lifeFold) exportApart(e Entry, why string) {
+	l.outcome.report.Apart++
+	if l.options.Apart != nil {
+		l.options.Apart(e, why)
+	}
+}
+
+// takeHeader is takeEntries for an audit, which knows only a batch's header.
+func (l *lifeFold) takeHeader(b *proof.Batch) {
+	hasEntries := b.Count > 0
+	l.seeTime(b.MinTime, hasEntries)
+	if touchesWindow(&l.window, b) {
+		if l.edges.passed {
+			l.reopen(max(b.FirstSeq, l.window.From))
+			l.reportRange(Clock, b.FirstSeq, b.NextSeq(), sayStray)
+		} else {
+			l.entries += uint64(b.Count)
+			l.outcome.report.Entries += uint64(b.Count)
+		}
+	}
+	l.place.next = b.NextSeq()
+	l.seeTime(b.MaxTime, hasEntries)
+	if b.Troubled && l.edges.mayBeInside(b.MaxTime) {
+		l.outcome.findings.addSource(l.findingFrom(Source, l.place.next, sayTroubled))
+	}
+}
+
+// touchesWindow reports whether a batch may have entries of a window, by its header.
+func touchesWindow(w *chain.Window, b *proof.Batch) bool {
+	span := b.Span()
+	return b.Count > 0 && w.Touches(&span)
+}
+
+// prefetchBatches has the next small batches loaded, each a step further than the one
+// after it. Other cores wrote them, and the fold is one goroutine that all wait for.
+// It changes no result.
+func prefetchBatches(batches []*proof.Batch) {
+	if len(batches) < 4 {
+		return
+	}
+	prefetch.Value(batches[3])
+	entries := batches[2].Contents.Entries
+	prefetch.ToRead(entries[:min(len(entries), prefetchEntries)])
+	entries = batches[1].Contents.Entries
+	for _, e := range entries[:min(len(entries), prefetchEntries)] {
+		prefetch.ToRead(e.Data[:min(len(e.Data), prefetchBytes)])
+	}
+}

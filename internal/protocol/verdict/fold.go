@@ -1,0 +1,300 @@
+package verdict
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// ErrUnknownHost means that seven servers or more hold nothing of the host.
+var ErrUnknownHost = errors.New("no server holds anything of it: check the name, and that it has emitted")
+
+// ErrOrder means that a fold was given something that no rebuild would give it.
+var ErrOrder = errors.New("lives or epochs are out of order, or were not asked for")
+
+// A Fold turns statements and signed epochs into entries and a report. It takes the
+// lives of one host in order, and the epochs of each in order.
+type Fold struct {
+	params  *Parameters
+	options Options
+	outcome *outcome
+
+	statements [disperse.Servers]*chain.Statement
+	current    *lifeFold
+	lastSigned uint32          // the last life of which something signed was seen
+	reported   map[uint32]bool // the lives that are in the report
+	finished   []lifeRecord    // of those lives
+}
+
+// An outcome is what the lives of a host add up to.
+type outcome struct {
+	report     Report
+	findings   findings
+	anyExpired bool
+}
+
+// NewFold returns a fold that has seen nothing yet.
+func NewFold(params Parameters, options Options) (*Fold, error) {
+	if err := params.checkLastSaved(); err != nil {
+		return nil, err
+	}
+	empty := &outcome{report: Report{Lives: []Life{}}, findings: newFindings()}
+	return &Fold{params: &params, options: options, outcome: empty, reported: map[uint32]bool{}}, nil
+}
+
+// Statement takes a server's statement, if it is a signed answer to the question. The
+// question has a nonce, so a liar cannot replay an old answer of an honest server.
+func (f *Fold) Statement(s *chain.Statement) {
+	cluster := f.params.Cluster
+	if s.Question != f.params.Question || !s.Verify(cluster, cluster.Version) {
+		return
+	}
+	f.statements[s.Server] = s
+	if f.current != nil {
+		f.current.attested = attest(&f.statements, f.current.number)
+	}
+}
+
+// SignedEpoch takes the next epoch.
+func (f *Fold) SignedEpoch(e *proof.SignedEpoch) error {
+	if err := f.enter(e.Life); err != nil {
+		return err
+	}
+	if e.Epoch <= f.current.lastEpoch {
+		return ErrOrder
+	}
+	f.lastSigned = e.Life
+	return f.current.take(e)
+}
+
+// Blank takes a stretch of epochs in which nothing signed was found.
+func (f *Fold) Blank(blank *proof.Blank) error {
+	if err := f.enter(blank.Life); err != nil {
+		return err
+	}
+	f.current.takeBlank(blank)
+	return nil
+}
+
+// Passed reports whether the window's right edge is proven in a life.
+func (f *Fold) Passed(life uint32) bool {
+	return f.current != nil && f.current.number == life && f.current.isPastWindow()
+}
+
+// Proven returns how many valid entries there have been so far, and their bytes.
+func (f *Fold) Proven() (entries, bytes uint64) {
+	return f.outcome.report.Entries, f.outcome.report.Bytes
+}
+
+// enter makes a life the current one, and finishes the one before.
+func (f *Fold) enter(life uint32) error {
+	if !f.params.asksFor(life) {
+		return ErrOrder
+	}
+	if f.current != nil {
+		if life < f.current.number {
+			return ErrOrder
+		}
+		if life == f.current.number {
+			return nil
+		}
+		f.finishLife(f.current)
+	}
+	f.current = f.beginLife(life)
+	return nil
+}
+
+func (f *Fold) beginLife(life uint32) *lifeFold {
+	return newLifeFold(f.params, f.options, f.outcome, life, attest(&f.statements, life))
+}
+
+// An attestation is what four servers or more, and so an honest one, say of a life.
+type attestation struct {
+	exists    bool
+	floor     uint32
+	lastEpoch uint32
+}
+
+func attest(statements *[disperse.Servers]*chain.Statement, life uint32) attestation {
+	var holders disperse.Set
+	var floors, lastEpochs [disperse.Servers]uint32
+	for server, s := range statements {
+		if s == nil {
+			continue
+		}
+		i, found := slices.BinarySearchFunc(s.Lives, life, func(l chain.Life, n uint32) int { return cmp.Compare(l.Life, n) })
+		if found {
+			holders = holders.With(server)
+			floors[server] = s.Lives[i].Floor
+			lastEpochs[server] = s.Lives[i].Epochs.Last
+		}
+	}
+	return attestation{
+		exists:    quorum.Believed(holders),
+		floor:     quorum.BelievedValue(floors),
+		lastEpoch: quorum.BelievedValue(lastEpochs),
+	}
+}
+
+// finishLife accounts for the end of a life, and adds it to the report unless three
+// liars could have invented it.
+func (f *Fold) finishLife(l *lifeFold) {
+	// The authority counts lives from 1, so a later one shows that this one was enrolled.
+	wasEnrolled := l.number <= f.lastSigned || l.purge != nil
+	hasReceipts := len(l.lastSavedAhead()) > 0
+	if wasEnrolled || l.attested.exists || hasReceipts {
+		f.outcome.report.Lives = append(f.outcome.report.Lives, l.finish())
+		f.reported[l.number] = true
+		f.finished = append(f.finished, l.record)
+	}
+	if !quorum.HeardEnough(l.heard) {
+		l.reportFrom(Unavailable, l.place.next, sayFewServers)
+	}
+}
+
+// Finish ends the fold. Heard is the fewest statements on which a choice of where to
+// look has rested. With fewer than seven, the verdict is at best incomplete (R18).
+func (f *Fold) Finish(heard int) (*Report, error) {
+	heard = min(heard, f.usableStatements())
+	f.outcome.report.Purges = f.params.purgeOrders()
+	if f.current != nil {
+		f.current.heard = min(f.current.heard, heard)
+		f.finishLife(f.current)
+	} else if !quorum.HeardEnough(heard) {
+		f.outcome.findings.add(Finding{Kind: Unavailable, Detail: sayFewServers})
+	}
+
+	// Liars must not be able to hide a life by showing nothing of it.
+	for _, life := range f.namedLives() {
+		if f.reported[life] || !f.params.asksFor(life) {
+			continue
+		}
+		unseen := f.beginLife(life)
+		if !quorum.HeardEnough(heard) {
+			unseen.hole.turnout = quorum.Turnout{}
+		}
+		f.finishLife(unseen)
+	}
+	f.outcome.reportRecording(f.params, f.finished)
+
+	if len(f.outcome.report.Lives) == 0 && f.outcome.findings.verdict == Intact {
+		return nil, fmt.Errorf("host %s: %w", subject(f.params.Question.Host, f.params.OnlyLife), ErrUnknownHost)
+	}
+	return f.completeReport(), nil
+}
+
+// usableStatements counts those of servers that are past starting (R16).
+func (f *Fold) usableStatements() int {
+	usable := 0
+	for _, s := range f.statements {
+		if s != nil && s.State != chain.Starting {
+			usable++
+		}
+	}
+	return usable
+}
+
+// namedLives returns, in order, every life that anything speaks of: a statement, the host's
+// receipts, an order to purge, or a later life.
+func (f *Fold) namedLives() []uint32 {
+	named := map[uint32]bool{}
+	for _, s := range f.statements {
+		if s == nil {
+			continue
+		}
+		for _, l := range s.Lives {
+			named[l.Life] = true
+		}
+	}
+	for _, saved := range f.params.LastSaved {
+		named[saved.Checkpoint.Enrollment.Life] = true
+	}
+	for _, order := range f.outcome.report.Purges {
+		named[order.Life] = true
+	}
+	for life := uint32(1); life <= min(f.lastSigned, chain.MaxLives); life++ {
+		named[life] = true
+	}
+	return slices.Sorted(maps.Keys(named))
+}
+
+// completeReport returns a copy. A pointer into the fold would keep all of that alive, with
+// megabytes of liars' statements, for as long as a fleet's summary keeps the report.
+func (f *Fold) completeReport() *Report {
+	r := f.outcome.report
+	findings := &f.outcome.findings
+	slices.SortFunc(r.Lives, func(a, b Life) int { return cmp.Compare(a.Life, b.Life) })
+	for _, l := range r.Lives {
+		if l.Life > 1 && l.Life <= f.lastSigned {
+			findings.add(Finding{Kind: NewLife, Life: l.Life, First: 1, Detail: sayNewLife})
+		}
+	}
+	r.Verdict = findings.verdict
+	r.Findings = findings.sorted()
+	r.Omitted = findings.omitted
+	r.Caveats = f.caveats()
+	f.params.describeIn(&r)
+
+	for i, s := range f.statements {
+		server := Server{Index: i, Site: f.params.Cluster.Servers[i].Site, State: "silent"}
+		if s != nil {
+			server.State = s.State.String()
+		}
+		r.Servers = append(r.Servers, server)
+	}
+	return &r
+}
+
+// describeIn says in a report who asked for what.
+func (p *Parameters) describeIn(r *Report) {
+	r.Cluster = p.Cluster.Name
+	r.Authority = p.Cluster.Authority.String()
+	r.Investigator = p.Grant.Holder
+	r.Rebuilt = TimeOf(p.Now)
+	r.Host = p.Question.Host
+	r.Life = p.OnlyLife
+
+	window := p.Question.Window
+	r.From = window.From
+	if window.To != math.MaxUint64 {
+		r.To = window.To
+	}
+	if window.Since != math.MinInt64 {
+		r.Since = TimeOf(window.Since)
+	}
+	if window.Until != math.MaxInt64 {
+		r.Until = TimeOf(window.Until)
+	}
+}
+
+// caveats says in plain words what the verdict rests on.
+func (f *Fold) caveats() []string {
+	report := &f.outcome.report
+	caveats := []string{"Every entry that was returned is proven by the host's own keys, whatever the servers did. " +
+		"That no life of the host is hidden rests on the statements of seven servers, and so on at most three of them lying."}
+	if f.params.OnlyLife != 0 {
+		caveats = append(caveats, fmt.Sprintf("Only life %d was asked for. The verdict says nothing of the host's other lives, nor of whether it has any.", f.params.OnlyLife))
+	}
+	if slices.ContainsFunc(report.Lives, func(l Life) bool { return l.Stopped }) {
+		caveats = append(caveats, "That nothing follows a clean stop rests on the same statements. The host's last receipts would show a cut there.")
+	}
+	namesHost := func(h trust.Hold) bool { return h.Covers(f.params.Question.Host) }
+	if f.outcome.anyExpired && slices.ContainsFunc(f.params.Cluster.Holds, namesHost) {
+		caveats = append(caveats, "Entries have expired although a legal hold names this host: compare its period, and when it was placed.")
+	}
+	for _, order := range report.Purges {
+		caveats = append(caveats, fmt.Sprintf("In life %d, "+sayPurged+". It is in version %d of the cluster file. "+
+			"Nothing shows what those epochs held, or what times they claimed.", order.Life, order.FromEpoch, order.Ordered.Format(time.RFC3339), order.ClusterVersion))
+	}
+	return append(caveats, "Times are the host's own claims. What it sealed after it was taken over is its intruder's word.")
+}

@@ -1,0 +1,175 @@
+package verdict
+
+import (
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+)
+
+// This file names what is missing before something proven (R20). ends.go names what is
+// missing at the end of a life.
+
+// A hole is what is known of the stream after the place. What it amounts to depends on
+// whether anything later is proven, so it is reported only then, or at the end.
+type hole struct {
+	pieces  []piece        // signed, and not opened
+	turnout quorum.Turnout // the lowest of its epochs
+	forged  bool           // four servers or more offered something unsigned in it
+
+	reservedBelow uint64 // these numbers belong to what may have been saved, and did not open
+	forkedBelow   uint64 // if not zero, the chain broke at a fork that covers these numbers
+}
+
+// A piece is the numbers from first up to next.
+type piece struct {
+	first, next uint64
+	lack        proof.Lack
+}
+
+func (h *hole) followsFork() bool { return h.forkedBelow != 0 }
+
+// add joins p to the last piece if it continues that, or if there is no room for more.
+func (h *hole) add(p piece) {
+	if len(h.pieces) > 0 {
+		last := &h.pieces[len(h.pieces)-1]
+		continues := last.lack == p.lack && last.next == p.first
+		if continues || len(h.pieces) == maxPieces {
+			last.next = max(last.next, p.next)
+			last.lack = max(last.lack, p.lack)
+			return
+		}
+	}
+	h.pieces = append(h.pieces, p)
+}
+
+// unsignedLack says why the parts are missing of which not even a header was found.
+//
+// Unless seven ready servers have answered, the four honest holders of a saved batch may
+// all be among the others. To call it a gap would blame an outage on an attacker.
+func (h *hole) unsignedLack() proof.Lack {
+	switch {
+	case !h.turnout.ProvesAbsence():
+		return proof.Awaited
+	case h.forged:
+		return proof.Doubtful
+	}
+	return proof.Absent
+}
+
+// worstLack sums up a hole that has no numbers in it.
+func (h *hole) worstLack() proof.Lack {
+	lack := h.unsignedLack()
+	for _, p := range h.pieces {
+		lack = max(lack, p.lack)
+	}
+	return lack
+}
+
+func (h *hole) hasAwaitedPiece() bool {
+	return slices.ContainsFunc(h.pieces, func(p piece) bool { return p.lack == proof.Awaited })
+}
+
+// split returns all the numbers from first up to next as pieces, in order.
+func (h *hole) split(first, next uint64) (pieces []piece) {
+	for _, signed := range h.pieces {
+		signed.first = max(signed.first, first)
+		signed.next = min(signed.next, next)
+		if signed.first >= signed.next {
+			continue
+		}
+		if first < signed.first {
+			pieces = append(pieces, piece{first: first, next: signed.first, lack: h.unsignedLack()})
+		}
+		pieces = append(pieces, signed)
+		first = signed.next
+	}
+	if first < next {
+		pieces = append(pieces, piece{first: first, next: next, lack: h.unsignedLack()})
+	}
+	return pieces
+}
+
+// nameLack is the first two rows of R20: it names a lack that lies before something proven.
+//
+// What follows was signed by the host, and says at which number it starts. So the entries
+// before it existed, even if nothing shows that they were saved.
+func nameLack(lack proof.Lack) (Kind, string) {
+	switch lack {
+	case proof.Awaited:
+		return Unavailable, sayAwaited
+	case proof.Absent:
+		return Gap, sayAbsent
+	}
+	return Altered, sayUnfit
+}
+
+// bridge accounts for the hole before something proven that starts at the number
+// first and the given time. Linked says that it names the place as its parent.
+func (l *lifeFold) bridge(first uint64, time int64, linked bool) {
+	skipsNumbers := first > l.place.next
+	switch {
+	case !l.edges.mayBeInside(time):
+		if skipsNumbers || !linked {
+			l.watchBreak(first)
+		}
+	case skipsNumbers:
+		for _, missing := range l.hole.split(l.firstUnreported(), first) {
+			kind, detail := nameLack(missing.lack)
+			l.reportRange(kind, missing.first, missing.next, detail)
+		}
+	case !linked && !l.hole.followsFork():
+		// No entry is missing, but a note or a close may be.
+		kind, _ := nameLack(l.hole.worstLack())
+		l.reportPoint(kind, first, sayUnlinked)
+	}
+	l.advanceTo(max(l.place.next, first))
+}
+
+// firstUnreported returns the first number after the place that is not part of a fork.
+func (l *lifeFold) firstUnreported() uint64 { return max(l.place.next, l.hole.forkedBelow) }
+
+// missBranch adds an epoch whose secret is not at hand to the hole.
+func (l *lifeFold) missBranch(br *proof.Branch) {
+	c := br.Checkpoint
+	l.hole.add(piece{first: c.FirstSeq, next: c.FirstSeq, lack: br.Lack})
+	l.missed.add(chain.Position{Epoch: l.lastEpoch}, chain.More)
+	for _, b := range br.Batches {
+		if !br.Overrules(b) {
+			l.missBatch(b)
+		}
+	}
+}
+
+// missBatch adds a signed batch that did not open to the hole. Its numbers stay its
+// own against later epochs, since it may have been saved (R21).
+func (l *lifeFold) missBatch(b *proof.Batch) {
+	l.hole.add(piece{first: b.FirstSeq, next: b.NextSeq(), lack: b.Lack})
+	l.hole.reservedBelow = max(l.hole.reservedBelow, b.NextSeq())
+	l.missed.add(chain.Position{Epoch: l.lastEpoch, Index: b.Index}, b.End)
+
+	comesAfterEdge := l.edges.passed && b.FirstSeq >= l.place.next
+	if comesAfterEdge && touchesWindow(&l.window, b) {
+		l.reopen(max(b.FirstSeq, l.window.From))
+	}
+}
+
+// reserveSavedNumbers keeps an epoch from taking numbers that the host's receipts show
+// as saved in an earlier one. Otherwise liars who hide that one would let a thief's replace it.
+func (l *lifeFold) reserveSavedNumbers(epoch uint32) {
+	for _, saved := range l.lastSavedAhead() {
+		if saved.Checkpoint.Epoch < epoch {
+			l.hole.reservedBelow = max(l.hole.reservedBelow, saved.Header.NextSeq())
+		}
+	}
+}
+
+// forgedBetween reports whether four servers offered something unsigned between two indexes.
+func forgedBetween(e *proof.SignedEpoch, after, before uint32) bool {
+	if after+1 >= before {
+		return false
+	}
+	between := chain.Range{First: after + 1, Last: before - 1}
+	return slices.ContainsFunc(e.Forged, between.Overlaps)
+}

@@ -1,0 +1,333 @@
+package verdict
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+	"github.com/shardwitness/shardwitness/internal/protocol/recording"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// A lifeFold is the state machine that follows one life, epoch by epoch.
+type lifeFold struct {
+	params  *Parameters
+	options Options
+	outcome *outcome // shared with the host's other lives
+
+	number    uint32
+	window    chain.Window
+	retention retention
+	attested  attestation
+	purge     *trust.Purge       // nil unless the authority has ordered one
+	lastSaved []*chain.LastSaved // those of the host's receipts that count for this life
+
+	lastEpoch uint32 // that was taken, whatever became of it
+	heard     int    // the fewest servers that accounted for an epoch
+	version   uint32 // of the cluster file: the highest that an accepted checkpoint names
+
+	place   place
+	hole    hole
+	edges   edges
+	expiry  expiryState
+	missed  frontier            // of what was signed and did not open
+	tainted map[chain.Hash]Kind // the last epoch's checkpoints that were inserted or forked
+
+	entries uint64
+	proven  stretches
+	watch   *recording.Watch
+	record  lifeRecord
+}
+
+// A place is the last checkpoint or batch that was accepted. It only moves forward,
+// which is why nothing later can overrule what is earlier (R21).
+type place struct {
+	position   chain.Position // epoch 0 until something is accepted
+	tips       []chain.Hash   // its hash, and those of its twins
+	checkpoint chain.Hash     // of its epoch
+	nextEpoch  uint32         // the number that follows that checkpoint's
+	end        chain.End      // whether it closes its epoch
+	next       uint64         // the first sequence number after it
+	time       int64          // by the host's clock; noTime until one is proven
+}
+
+const noTime = math.MinInt64
+
+func (p *place) isAtStart() bool { return p.position.Epoch == 0 }
+
+func (p *place) isTip(hash chain.Hash) bool { return slices.Contains(p.tips, hash) }
+
+// isParentOfCheckpoint reports whether c names the place as the end of the epoch before it.
+func (p *place) isParentOfCheckpoint(c *chain.Checkpoint) bool {
+	return c.PrevCheckpoint == p.checkpoint && p.isTip(c.PrevBatch)
+}
+
+// isParentOfBatch reports whether b comes right after the place.
+//
+// The hash alone is no link: a thief has the header key, and could chain past a batch
+// that has notes and no entries. A batch's index is bound to its ciphertext.
+func (p *place) isParentOfBatch(b *proof.Batch) bool {
+	return p.isTip(b.Prev) && b.Index == p.position.Index+1
+}
+
+func newLifeFold(params *Parameters, options Options, into *outcome, life uint32, attested attestation) *lifeFold {
+	l := &lifeFold{
+		params:    params,
+		options:   options,
+		outcome:   into,
+		number:    life,
+		window:    params.Question.Window,
+		retention: newRetention(params, options.HeadersOnly),
+		attested:  attested,
+		heard:     disperse.Servers,
+		// A life's first checkpoint names zeros as its parent.
+		place:  place{tips: []chain.Hash{{}}, nextEpoch: 1, next: 1, time: noTime},
+		hole:   hole{turnout: quorum.FullTurnout()},
+		edges:  edges{window: params.Question.Window},
+		watch:  recording.NewWatch(params.timeWindow(), params.Question.Window.From),
+		record: lifeRecord{number: life},
+	}
+	order, isPurged := params.Cluster.PurgeOf(params.Question.Host, life)
+	if isPurged {
+		l.purge = &order
+	}
+	for _, saved := range params.LastSaved {
+		if saved.Checkpoint.Enrollment.Life == life && !l.isPurged(saved.Checkpoint.Epoch) {
+			l.lastSaved = append(l.lastSaved, saved)
+		}
+	}
+	return l
+}
+
+// take folds in one epoch.
+func (l *lifeFold) take(e *proof.SignedEpoch) error {
+	l.lastEpoch = e.Epoch
+	l.countTurnout(e.Turnout)
+
+	// Nothing is taken from what was rightly deleted, or liars could serve a little of it.
+	if l.isPurged(e.Epoch) {
+		return nil
+	}
+	dropRetiredKeys(e, l.version)
+	if l.hasLapsed(e) {
+		l.lapse(e)
+		return nil
+	}
+	before := l.noteAge(e)
+
+	for _, rejection := range e.Rejected {
+		l.reportRejected(rejection)
+	}
+	l.reserveSavedNumbers(e.Epoch)
+	br := l.chooseBranch(e)
+	if br == nil {
+		return nil
+	}
+	l.accountForExpiry(br, before)
+	if br.Lack != proof.None {
+		l.missBranch(br)
+		return nil
+	}
+	l.acceptCheckpoint(e, br)
+	return l.takeBatches(e, br)
+}
+
+// takeBlank folds in some epochs of which nothing signed was found.
+func (l *lifeFold) takeBlank(blank *proof.Blank) {
+	l.countTurnout(blank.Turnout)
+	if blank.Forged {
+		l.hole.forged = true
+	}
+	if blank.Rejected > 0 {
+		l.reportRejected(proof.Rejection{Count: blank.Rejected})
+	}
+}
+
+func (l *lifeFold) countTurnout(t quorum.Turnout) {
+	l.heard = min(l.heard, t.Heard)
+	l.hole.turnout = l.hole.turnout.Min(t)
+}
+
+// acceptCheckpoint accounts for all that lies between the place and br's checkpoint,
+// and moves the place there.
+func (l *lifeFold) acceptCheckpoint(e *proof.SignedEpoch, br *proof.Branch) {
+	c := br.Checkpoint
+	linked := l.place.isParentOfCheckpoint(c)
+	adjoins := linked && c.FirstSeq == l.place.next && !l.hole.followsFork()
+	if adjoins {
+		l.checkBoundary(br)
+	}
+	l.bridge(c.FirstSeq, c.Time, linked)
+	l.watchCheckpoint(br, joinOf(&l.place, c, adjoins))
+
+	l.moveTo(e, 0, br.Hash)
+	l.place.checkpoint = br.Hash
+	l.place.end = chain.More
+	l.place.nextEpoch = c.Epoch + 1
+	l.raiseVersion(c.ClusterVersion)
+
+	begun, dated := br.Receipts.UncheckedTime()
+	if dated && recording.Lead(c.Time, begun) > recording.Skew {
+		l.reportSkew(e, br, sayAhead)
+	}
+}
+
+// takeBatches folds in the batches of the branch that holds an epoch, index by index.
+func (l *lifeFold) takeBatches(e *proof.SignedEpoch, br *proof.Branch) error {
+	choice := batchChoice{branch: br, saved: savedBatches(br, l.lastSavedAhead())}
+	for rest := br.Batches; len(rest) > 0; {
+		prefetchBatches(rest)
+		rivals := firstRivals(rest)
+		holder, forked := l.chooseBatch(&choice, rivals)
+		if holder != nil {
+			if forgedBetween(e, l.place.position.Index, holder.Index) {
+				l.hole.forged = true
+			}
+			l.bridge(holder.FirstSeq, holder.MinTime, forked || l.place.isParentOfBatch(holder))
+			if forked {
+				l.fork(br, rest)
+				return nil
+			}
+			if err := l.acceptBatch(e, br, holder, rivals); err != nil {
+				return err
+			}
+		}
+		rest = rest[len(rivals):]
+	}
+	if l.place.end == chain.More && forgedBetween(e, l.place.position.Index, math.MaxUint32) {
+		l.hole.forged = true
+	}
+	return nil
+}
+
+// firstRivals returns those of some batches, given in order, that have the lowest index.
+func firstRivals(batches []*proof.Batch) []*proof.Batch {
+	n := 1
+	for n < len(batches) && batches[n].Index == batches[0].Index {
+		n++
+	}
+	return batches[:n]
+}
+
+// acceptBatch passes on the entries of the batch that holds its position, and moves the place there.
+func (l *lifeFold) acceptBatch(e *proof.SignedEpoch, br *proof.Branch, b *proof.Batch, rivals []*proof.Batch) error {
+	l.watchReceipts(e, br, b)
+	if l.options.HeadersOnly {
+		l.takeHeader(b)
+	} else if err := l.takeEntries(br, b); err != nil {
+		return err
+	}
+	l.moveTo(e, b.Index, b.Fingerprint)
+	l.place.end = b.Contents.End
+	for _, rival := range rivals {
+		if rival != b && rival.IsTwinOf(b) {
+			l.place.tips = append(l.place.tips, rival.Fingerprint)
+		}
+	}
+	return nil
+}
+
+// moveTo moves the place to a checkpoint or a batch, and begins an empty hole after it.
+func (l *lifeFold) moveTo(e *proof.SignedEpoch, index uint32, hash chain.Hash) {
+	l.place.position = chain.Position{Epoch: e.Epoch, Index: index}
+	l.place.tips = append(l.place.tips[:0], hash)
+	l.hole = hole{turnout: e.Turnout, pieces: l.hole.pieces[:0]}
+}
+
+// lastSavedAhead returns the host's receipts for positions after the place.
+func (l *lifeFold) lastSavedAhead() (ahead []*chain.LastSaved) {
+	for _, saved := range l.lastSaved {
+		if l.place.position.Compare(positionOf(saved)) < 0 {
+			ahead = append(ahead, saved)
+		}
+	}
+	return ahead
+}
+
+func positionOf(saved *chain.LastSaved) chain.Position {
+	return chain.Position{Epoch: saved.Checkpoint.Epoch, Index: saved.Header.Index}
+}
+
+// finish accounts for the end of the life, and sums it up.
+func (l *lifeFold) finish() Life {
+	stopped := false
+	if l.purge != nil {
+		l.finishPurged()
+	} else if !l.edges.passed {
+		stopped = l.finishTail()
+	}
+	l.reportDoubts(stopped)
+
+	summary := Life{
+		Life:    l.number,
+		Entries: l.entries,
+		Stopped: stopped,
+		Proven:  l.proven.dated(),
+		Next:    l.place.next,
+	}
+	if l.record.span.FromStart {
+		summary.Began = TimeOf(l.record.span.First)
+	}
+	if stopped {
+		summary.StoppedAt = TimeOf(l.place.time)
+	}
+	return summary
+}
+
+// findingFrom returns a finding that begins at a number, and whose end is not known.
+func (l *lifeFold) findingFrom(kind Kind, first uint64, detail string) Finding {
+	var lastTime time.Time
+	if l.place.time != noTime {
+		lastTime = TimeOf(l.place.time)
+	}
+	return Finding{Kind: kind, Life: l.number, First: first, Detail: detail, Time: lastTime}
+}
+
+// findingInWindow returns a finding about the numbers from first up to next, as far as they
+// are in the window. If there are none, it is about the point just before first.
+func (l *lifeFold) findingInWindow(kind Kind, first, next uint64, detail string) (f Finding, isInWindow bool) {
+	f = l.findingFrom(kind, first, detail)
+	if next <= first {
+		return f, l.window.From <= first && first <= l.window.To
+	}
+	f.First = max(first, l.window.From)
+	f.Last = min(next-1, l.window.To)
+	return f, f.First <= f.Last
+}
+
+// reportFrom adds a finding that begins at a number, whatever the window.
+func (l *lifeFold) reportFrom(kind Kind, first uint64, detail string) {
+	l.outcome.findings.add(l.findingFrom(kind, first, detail))
+}
+
+// reportRange adds a finding about the numbers from first up to next, if the window has any.
+func (l *lifeFold) reportRange(kind Kind, first, next uint64, detail string) (isInWindow bool) {
+	f, isInWindow := l.findingInWindow(kind, first, next, detail)
+	if isInWindow {
+		l.outcome.findings.add(f)
+	}
+	return isInWindow
+}
+
+// reportPoint adds a finding about the point just before a number, if that is in the window.
+func (l *lifeFold) reportPoint(kind Kind, before uint64, detail string) (isInWindow bool) {
+	return l.reportRange(kind, before, before, detail)
+}
+
+// reportRejected adds a finding about shares that did not pass. Those that had no
+// numbers of their own are put at the place.
+func (l *lifeFold) reportRejected(r proof.Rejection) {
+	if r.First == 0 {
+		r.First = max(l.place.next, l.window.From)
+		r.Last = 0
+	}
+	f, isInWindow := l.findingInWindow(RejectedShare, r.First, r.Last+1, sayRejected)
+	if isInWindow {
+		f.Count = r.Count
+		l.outcome.findings.add(f)
+	}
+}

@@ -1,0 +1,224 @@
+package verdict
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
+	"github.com/shardwitness/shardwitness/internal/protocol/recording"
+)
+
+// This file tells the rules of package recording what the fold accepts, and turns
+// their answers into findings (R25).
+
+// A lifeRecord is what is kept of a finished life, to look at all lives together.
+type lifeRecord struct {
+	number uint32
+	span   recording.Span
+	next   uint64 // the number after its last entry
+	absent uint64 // as in recording.Doubts
+
+	// The receipts of its first checkpoint and of its last.
+	firstReceipts, lastReceipts *proof.Receipts
+}
+
+// joinOf says how a checkpoint follows the place, which it adjoins or not.
+func joinOf(p *place, c *chain.Checkpoint, adjoins bool) recording.Join {
+	switch {
+	case adjoins && p.end == chain.Stop:
+		return recording.AfterStop
+	case adjoins && p.end == chain.Turn:
+		return recording.AfterTurn
+	case p.isAtStart() && c.PrevCheckpoint == chain.Hash{}:
+		return recording.AtLifeStart
+	}
+	return recording.AfterBreak
+}
+
+// watchCheckpoint moves the clock to a checkpoint that is about to be accepted.
+func (l *lifeFold) watchCheckpoint(br *proof.Branch, join recording.Join) {
+	c := recording.Checkpoint{Join: join, Time: br.Checkpoint.Time}
+	c.Begun, c.Dated = br.Receipts.UncheckedTime()
+	if join == recording.AfterStop && l.edges.mayBeInside(c.Time) {
+		l.outcome.reportStop(l.window, l.number, l.place.next, Finding{
+			Detail:         sayStopped,
+			Since:          TimeOf(l.place.time),
+			Until:          TimeOf(c.Time),
+			SinceWitnessed: witnessed(l.record.lastReceipts),
+			UntilWitnessed: witnessed(br.Receipts),
+		})
+	}
+	if !l.record.span.Seen {
+		fromStart := br.Checkpoint.PrevCheckpoint == chain.Hash{}
+		l.record.span = recording.Span{Seen: true, First: c.Time, Last: c.Time, FromStart: fromStart}
+		l.record.firstReceipts = br.Receipts
+	}
+	l.record.lastReceipts = br.Receipts
+
+	if !l.edges.passed {
+		l.watch.Begin(c, l.place.next)
+	}
+	l.seeTime(c.Time, false)
+	l.watch.ConfirmByCheckpoint(c)
+	if !l.edges.passed {
+		l.watch.Open(c)
+	}
+	if l.watch.IsBroken() {
+		witnessedAt, saved := br.Receipts.WitnessedTime()
+		if saved {
+			l.watch.Witnessed(witnessedAt)
+		}
+	}
+}
+
+// watchBreak takes a crash or damage that the host's times put outside the window.
+// An audit sees no receipts that could confirm that, so it takes the host's word.
+func (l *lifeFold) watchBreak(before uint64) {
+	if !l.edges.passed && !l.options.HeadersOnly {
+		l.watch.Break(before)
+	}
+}
+
+// watchReceipts compares a batch's time with that of the receipts which it carries.
+func (l *lifeFold) watchReceipts(e *proof.SignedEpoch, br *proof.Branch, b *proof.Batch) {
+	for seen := range b.ReceiptTimes() {
+		if l.edges.passed {
+			l.watch.ConfirmByReceipts(seen, b.MaxTime)
+			continue
+		}
+		l.watch.Receipts(seen, b.MaxTime, l.place.next)
+		if recording.Lag(b.MaxTime, seen) > recording.Skew {
+			l.reportSkew(e, br, sayBehind)
+		}
+	}
+}
+
+// reportSkew says of a whole epoch that the host's clock was wrong in it.
+func (l *lifeFold) reportSkew(e *proof.SignedEpoch, br *proof.Branch, detail string) {
+	span := e.Span()
+	if l.edges.mayBeInside(span.MaxTime) {
+		l.reportRange(Clock, br.Checkpoint.FirstSeq, span.NextSeq, detail)
+	}
+}
+
+// reportCrash adds the open end before a checkpoint that follows no close. The
+// host was not recording in between either, and the finding says for how long.
+func (l *lifeFold) reportCrash(br *proof.Branch) {
+	finding, isInWindow := l.findingInWindow(OpenEnd, l.place.next, l.place.next, sayCrash)
+	if !isInWindow {
+		return
+	}
+	finding.Since = TimeOf(l.place.time)
+	finding.Until = TimeOf(br.Checkpoint.Time)
+	finding.SinceWitnessed = witnessed(l.record.lastReceipts)
+	finding.UntilWitnessed = witnessed(br.Receipts)
+	l.outcome.findings.add(finding)
+	l.outcome.report.NotRecording.add(finding)
+}
+
+// reportStop completes a finding that has the two ends of a stop, and adds it.
+func (o *outcome) reportStop(asked chain.Window, life uint32, before uint64, stop Finding) {
+	if before < asked.From || before > asked.To {
+		return
+	}
+	stop.Kind = Stopped
+	stop.Life = life
+	stop.First = before
+	stop.Time = stop.Since
+	o.findings.add(stop)
+	o.report.NotRecording.add(stop)
+}
+
+// reportDoubts adds the findings about the window's edges that a finished life
+// leaves, and keeps what reportRecording needs of it.
+func (l *lifeFold) reportDoubts(stoppedForGood bool) {
+	if stoppedForGood {
+		l.watch.StopForGood(l.place.next)
+		l.record.span.Stopped = true
+		l.record.span.StoppedAt = l.place.time
+	}
+	doubts := l.watch.Doubts()
+	if doubts.Broken >= l.window.From && doubts.Broken <= l.window.To {
+		l.outcome.reportDoubt(l.window, l.number, OpenEnd, doubts.Broken, sayBrokenBefore)
+	}
+	l.outcome.reportDoubt(l.window, l.number, OpenEnd, doubts.Displaced, sayDisplaced)
+	l.outcome.reportDoubt(l.window, l.number, OpenEnd, doubts.Early, sayEndsEarly)
+	l.outcome.reportDoubt(l.window, l.number, Clock, doubts.Early, sayJumpsAhead)
+	if !l.options.HeadersOnly {
+		l.outcome.reportDoubt(l.window, l.number, OpenEnd, doubts.Unconfirmed, sayUnconfirmed)
+	}
+	l.record.next = l.place.next
+	l.record.absent = doubts.Absent
+}
+
+// reportDoubt adds a finding about the point before a number, unless that is zero.
+func (o *outcome) reportDoubt(asked chain.Window, life uint32, kind Kind, before uint64, detail string) {
+	if before != 0 {
+		o.findings.add(Finding{Kind: kind, Life: life, First: max(before, asked.From), Detail: detail})
+	}
+}
+
+// reportRecording looks at all lives together: it reports the stops that end a life,
+// and opens a window at whose end no life was recording.
+func (o *outcome) reportRecording(params *Parameters, records []lifeRecord) {
+	slices.SortFunc(records, func(a, b lifeRecord) int { return cmp.Compare(a.number, b.number) })
+	window := params.timeWindow()
+	var spans []recording.Span
+	for _, record := range records {
+		spans = append(spans, record.span)
+	}
+	for i, record := range records {
+		resumedBy, isFinding := recording.StopAfter(window, spans, i)
+		if !isFinding {
+			continue
+		}
+		stop := Finding{Since: TimeOf(record.span.StoppedAt), SinceWitnessed: witnessed(record.lastReceipts)}
+		if resumedBy == recording.Unresumed {
+			stop.Detail = sayStillStopped
+			stop.Until = TimeOf(max(params.Now, record.span.StoppedAt))
+			stop.Ongoing = true
+		} else {
+			stop.Detail = sayStoppedBetweenLives
+			stop.Until = TimeOf(spans[resumedBy].First)
+			stop.UntilWitnessed = witnessed(records[resumedBy].firstReceipts)
+		}
+		o.reportStop(params.Question.Window, record.number, record.next, stop)
+	}
+
+	mayHaveRecorded := func(record lifeRecord) bool { return record.absent == 0 }
+	if len(records) == 0 || slices.ContainsFunc(records, mayHaveRecorded) {
+		return
+	}
+	i, hadBegun := recording.LastBegun(window, spans)
+	detail := sayNotYetRecording
+	if hadBegun {
+		detail = sayNotRecording
+	}
+	o.reportDoubt(params.Question.Window, records[i].number, OpenEnd, records[i].absent, detail)
+}
+
+// Interruptions sums up the times in which a host was not recording, within what
+// was asked for. It also counts those whose findings did not fit into the report.
+type Interruptions struct {
+	Stops   uint64 `json:"stops,omitzero"`
+	Crashes uint64 `json:"crashes,omitzero"`
+	// Seconds is their length by the host's clock, leaving out a stop that goes on.
+	Seconds float64 `json:"seconds,omitzero"`
+	// StoppedSince is the beginning of a stop that goes on.
+	StoppedSince time.Time `json:"stopped_since,omitzero"`
+}
+
+func (n *Interruptions) add(f Finding) {
+	switch {
+	case f.Ongoing:
+		n.StoppedSince = f.Since
+		return
+	case f.Kind == Stopped:
+		n.Stops++
+	default:
+		n.Crashes++
+	}
+	n.Seconds += f.seconds()
+}

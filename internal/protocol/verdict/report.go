@@ -1,0 +1,224 @@
+package verdict
+
+import (
+	"fmt"
+	"time"
+)
+
+// A Verdict sums up a rebuild in one word.
+type Verdict string
+
+// The verdicts, from the best to the worst. A worse one outranks a better.
+const (
+	Intact     Verdict = "intact"     // everything asked for is proven, edges included
+	Open       Verdict = "open"       // all is valid, but the stream, an epoch in it or the window has no proven end
+	Incomplete Verdict = "incomplete" // too few servers answered: try again
+	Damaged    Verdict = "damaged"    // at least one gap, alteration, insertion, truncation, fork or purge
+)
+
+// ExitCode returns the status with which the commands exit on v.
+func (v Verdict) ExitCode() int {
+	switch v {
+	case Incomplete:
+		return 3
+	case Damaged:
+		return 4
+	case Open:
+		return 5
+	}
+	return 0
+}
+
+// Worse returns whichever of v and w outranks the other.
+func (v Verdict) Worse(w Verdict) Verdict {
+	rank := map[Verdict]int{Intact: 1, Open: 2, Incomplete: 3, Damaged: 4}
+	if rank[w] > rank[v] {
+		return w
+	}
+	return v
+}
+
+// A Kind says what a Finding is about.
+type Kind string
+
+// The kinds of finding that decide the verdict.
+const (
+	Gap         Kind = "gap"         // no server has these entries, and something later is proven
+	Altered     Kind = "altered"     // what is there in their place does not pass
+	Inserted    Kind = "inserted"    // signed entries claim numbers that are not theirs
+	Truncated   Kind = "truncated"   // receipts show that they were saved, and nothing later is proven
+	Fork        Kind = "fork"        // two signed versions, and no receipts to choose between them
+	Purged      Kind = "purged"      // the authority had the servers drop the rest of the life, from First on
+	Unavailable Kind = "unavailable" // servers that are silent or behind could still supply them
+	OpenEnd     Kind = "open-end"    // nothing proves that the stream, an epoch or a window, ends before First
+)
+
+// The kinds of finding that leave the verdict alone.
+const (
+	RejectedShare Kind = "rejected-share" // tampering that was healed from other servers
+	Refused       Kind = "refused"        // the host turned entries away, before First
+	Expired       Kind = "expired"        // deleted after the retention period
+	Clock         Kind = "clock"          // the host's times run backwards, or disagree with the servers'
+	Stopped       Kind = "stopped"        // the emitter was not running from Since to Until, before First
+	NewLife       Kind = "new-life"       // the host was enrolled again
+	Source        Kind = "source"         // an input of the host was cut, lost, unreadable or held back, before First
+)
+
+// Verdict returns the best verdict that a report with a finding of kind k can have.
+func (k Kind) Verdict() Verdict {
+	switch k {
+	case Gap, Altered, Inserted, Truncated, Fork, Purged:
+		return Damaged
+	case Unavailable:
+		return Incomplete
+	case OpenEnd:
+		return Open
+	}
+	return Intact
+}
+
+// A Finding is something to know about the entries First to Last of one life.
+// Last is zero where the end is not known, or where no entry is concerned.
+// Life and First are zero in a finding about the whole host.
+type Finding struct {
+	Kind   Kind   `json:"kind"`
+	Life   uint32 `json:"life"`
+	First  uint64 `json:"first"`
+	Last   uint64 `json:"last,omitzero"`
+	Detail string `json:"detail"`
+	Count  uint64 `json:"count,omitzero"` // entries refused or dropped, or shares rejected
+	// Source is the host's name for an input, in printable ASCII, and Trouble is
+	// what went wrong with it. Only a finding of the kind Source has them.
+	Source  string  `json:"source,omitzero"`
+	Trouble Trouble `json:"trouble,omitzero"`
+	// Time is the host's last proven time before the finding, for a timeline.
+	Time time.Time `json:"time,omitzero"`
+
+	// Since and Until are the ends of a stop, or of the silence after a crash, by
+	// the host's clock. If a stop is Ongoing, Until is the time of the rebuild.
+	Since   time.Time `json:"since,omitzero"`
+	Until   time.Time `json:"until,omitzero"`
+	Ongoing bool      `json:"ongoing,omitzero"`
+	// When the servers saw the checkpoints of the last epoch before it and of the
+	// first after it, if known. Outside an outage, it lay between these two.
+	SinceWitnessed time.Time `json:"since_witnessed,omitzero"`
+	UntilWitnessed time.Time `json:"until_witnessed,omitzero"`
+
+	isTail bool
+}
+
+// IsTail reports whether f is the open end that a life has for as long as its host runs.
+// JSON does not carry that, so it is false of a finding that was decoded.
+func (f Finding) IsTail() bool { return f.isTail }
+
+// A Report says what a rebuild proved and what it could not. Only names that
+// pass the authority's checks, the names of inputs and text of this package
+// appear in it, never the contents of entries.
+type Report struct {
+	Host     string    `json:"host"`
+	Verdict  Verdict   `json:"verdict"`
+	Entries  uint64    `json:"entries"`
+	Findings []Finding `json:"findings"`
+	// Omitted counts, by kind, the findings that did not fit. They are in the verdict.
+	Omitted map[Kind]uint64 `json:"findings_omitted,omitempty"`
+	Bytes   uint64          `json:"bytes"`                  // in the valid entries
+	Apart   uint64          `json:"entries_apart,omitzero"` // signed by the host, yet not valid
+	// Withheld counts those of Apart that claim a time in the window, and come
+	// after the host's clock had passed its end (R23).
+	Withheld uint64   `json:"entries_withheld,omitzero"`
+	Lives    []Life   `json:"lives"`
+	Caveats  []string `json:"caveats,omitempty"` // what the verdict rests on, in plain words
+
+	NotRecording Interruptions `json:"not_recording,omitzero"`
+	// Purges are the orders for the lives that were asked for, in the window or not.
+	Purges []PurgeOrder `json:"purges,omitempty"`
+
+	// What was asked for. Zero leaves a side open.
+	Life  uint32    `json:"life,omitzero"` // if set, the report says nothing of other lives
+	From  uint64    `json:"from,omitzero"`
+	To    uint64    `json:"to,omitzero"`
+	Since time.Time `json:"since,omitzero"`
+	Until time.Time `json:"until,omitzero"`
+
+	Cluster      string    `json:"cluster"`
+	Authority    string    `json:"authority"`    // its public key, in hexadecimal
+	Investigator string    `json:"investigator"` // the holder of the grant
+	Rebuilt      time.Time `json:"rebuilt"`      // by the investigator's clock
+	Offline      bool      `json:"offline"`      // repeated from evidence, by Verify
+	// SignerRevoked says that the cluster file given to Verify revokes the evidence's key.
+	SignerRevoked bool     `json:"signer_revoked,omitzero"`
+	Servers       []Server `json:"servers,omitempty"`
+
+	// EvidenceSHA256 is the hash of the evidence that was written or read.
+	EvidenceSHA256 string `json:"evidence_sha256,omitempty"`
+	// Discloses is what that evidence gives away, by life.
+	Discloses []Disclosure `json:"evidence_discloses,omitempty"`
+	// Output is filled in by whoever wrote the entries out.
+	Output *Output `json:"output,omitempty"`
+}
+
+// Subject names what the verdict is about: the host, or one life of it.
+func (r *Report) Subject() string { return subject(r.Host, r.Life) }
+
+func subject(host string, onlyLife uint32) string {
+	if onlyLife == 0 {
+		return host
+	}
+	return fmt.Sprintf("%s (life %d only)", host, onlyLife)
+}
+
+// Output identifies the bytes that a command wrote.
+type Output struct {
+	Format string `json:"format"`
+	Bytes  uint64 `json:"bytes"`
+	SHA256 string `json:"sha256"`
+}
+
+// A Life is what was proven of one enrollment of the host.
+type Life struct {
+	Life    uint32    `json:"life"`
+	Entries uint64    `json:"entries"`
+	Stopped bool      `json:"stopped"` // the last thing proven is a clean stop
+	Proven  []Stretch `json:"proven"`  // in order
+	// When it began and when it stopped for good, by the host's clock, if that was read.
+	Began     time.Time `json:"began,omitzero"`
+	StoppedAt time.Time `json:"stopped_at,omitzero"`
+	// Next is the number after the last one that was read, in the window or not.
+	Next uint64 `json:"next"`
+}
+
+// LastStop describes the clean stop that ends l as a finding that goes on until now.
+func (l Life) LastStop(now time.Time) Finding {
+	return Finding{
+		Kind:    Stopped,
+		Life:    l.Life,
+		First:   l.Next,
+		Detail:  sayStillStopped,
+		Time:    l.StoppedAt,
+		Since:   l.StoppedAt,
+		Until:   now,
+		Ongoing: true,
+	}
+}
+
+// A Stretch is a part of a life whose valid entries run from First to Last. It
+// has no holes if Entries is Last-First+1; where a life has too many stretches,
+// neighbours are joined across their holes.
+type Stretch struct {
+	First   uint64 `json:"first"`
+	Last    uint64 `json:"last"`
+	Entries uint64 `json:"entries"`
+	// The host's claims for its first and last entry.
+	FirstTime time.Time `json:"first_time"`
+	LastTime  time.Time `json:"last_time"`
+	// When the servers saw the checkpoints of those entries' epochs, if known.
+	FirstWitnessed time.Time `json:"first_witnessed,omitzero"`
+	LastWitnessed  time.Time `json:"last_witnessed,omitzero"`
+}
+
+// A Server is one of the ten, as its signed statement described it.
+type Server struct {
+	Index int    `json:"index"`
+	Site  string `json:"site"`
+	State string `json:"state"` // ready, catching-up, starting, or silent: no statement came before it was needed
+}

@@ -1,0 +1,316 @@
+package verdict
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
+)
+
+// This file decides who holds a position (R21). With an honest host there is
+// never more than one candidate, whatever the servers do.
+//
+// Two things can decide, and a thief has neither. One is to come earlier in the chain,
+// since the keys for that are erased. The other is seven receipts, since any two sets of
+// seven have an honest server in common, which signs for one rival only (R9). Where
+// neither decides, nobody wins: that is a fork.
+
+// A branchChoice is what the checkpoints of one epoch are measured against.
+type branchChoice struct {
+	takenBelow uint64              // numbers that belong to earlier epochs
+	saved      map[chain.Hash]bool // this epoch's checkpoints that have seven receipts
+	tainted    map[chain.Hash]Kind // those of the epoch before that were inserted or forked
+}
+
+// eligible is the outcome for a checkpoint against which nothing speaks.
+const eligible Kind = ""
+
+// outcomeOf returns Inserted with the reason, Fork, or eligible.
+//
+// Reused numbers come before receipts, since later never overrules earlier. And without
+// receipts of its own, a checkpoint inherits its parent's outcome. A thief could otherwise
+// win by writing one epoch more.
+func (c *branchChoice) outcomeOf(br *proof.Branch) (kind Kind, why string) {
+	parent := c.tainted[br.Checkpoint.PrevCheckpoint]
+	switch {
+	case br.Checkpoint.FirstSeq < c.takenBelow:
+		return Inserted, sayReused
+	case c.saved[br.Hash]:
+		return eligible, ""
+	case len(c.saved) > 0:
+		return Inserted, sayLost
+	case parent == Inserted:
+		return Inserted, sayDescended
+	case parent == Fork:
+		return Fork, sayFork
+	}
+	return eligible, ""
+}
+
+// savedCheckpoints returns those of an epoch's checkpoints that the host's receipts file or
+// the sealed receipts show as saved. One that nothing stands against needs no receipts, and
+// they are not checked then.
+func savedCheckpoints(e *proof.SignedEpoch, lastSaved []*chain.LastSaved, followsTainted bool) map[chain.Hash]bool {
+	saved := map[chain.Hash]bool{}
+	for _, last := range lastSaved {
+		if last.Checkpoint.Epoch == e.Epoch {
+			saved[last.Header.Checkpoint] = true
+		}
+	}
+	isContested := len(e.Branches) > 1 || len(saved) > 0 || followsTainted
+	if !isContested {
+		return saved
+	}
+	for _, br := range e.Branches {
+		if br.Receipts.Saved() {
+			saved[br.Hash] = true
+		}
+	}
+	return saved
+}
+
+// chooseBranch returns the checkpoint that holds an epoch, or nil, and reports the others.
+func (l *lifeFold) chooseBranch(e *proof.SignedEpoch) *proof.Branch {
+	choice := branchChoice{
+		takenBelow: max(l.place.next, l.hole.reservedBelow),
+		saved:      savedCheckpoints(e, l.lastSavedAhead(), len(l.tainted) > 0),
+		tainted:    l.tainted,
+	}
+	l.tainted = map[chain.Hash]Kind{}
+
+	var candidates, forks []*proof.Branch
+	for _, br := range e.Branches {
+		kind, why := choice.outcomeOf(br)
+		switch kind {
+		case Inserted:
+			l.reportInsertedBranch(br, why)
+		case Fork:
+			forks = append(forks, br)
+		default:
+			candidates = append(candidates, br)
+		}
+	}
+	if len(candidates) == 1 && len(forks) == 0 {
+		return candidates[0]
+	}
+
+	forks = append(forks, candidates...)
+	if len(forks) == 0 {
+		return nil
+	}
+	lowest := slices.MinFunc(forks, func(a, b *proof.Branch) int {
+		return cmp.Compare(a.Checkpoint.FirstSeq, b.Checkpoint.FirstSeq)
+	})
+	l.bridge(lowest.Checkpoint.FirstSeq, lowest.Checkpoint.Time, true)
+	for _, br := range forks {
+		l.fork(br, br.Batches)
+	}
+	return nil
+}
+
+func (l *lifeFold) reportInsertedBranch(br *proof.Branch, why string) {
+	l.tainted[br.Hash] = Inserted
+	if br.Lack != proof.None {
+		// Fewer than four servers took it, so it is an attempt and no more.
+		l.reportPoint(RejectedShare, br.Checkpoint.FirstSeq, sayFailedRival)
+		return
+	}
+	l.setApart(Inserted, br, br.Checkpoint.FirstSeq, br.Batches, why)
+}
+
+// fork sets some batches of a branch apart, from the place on.
+func (l *lifeFold) fork(br *proof.Branch, batches []*proof.Batch) {
+	l.tainted[br.Hash] = Fork
+	next := l.setApart(Fork, br, l.place.next, batches, sayFork)
+	l.hole.forkedBelow = max(l.hole.forkedBelow, next)
+
+	// What silent servers may hold of any branch is not lost with the fork (R20).
+	awaited := piece{first: l.place.next, next: l.place.next, lack: proof.Awaited}
+	for _, p := range l.hole.pieces {
+		if p.lack == proof.Awaited {
+			awaited.next = max(awaited.next, p.next)
+		}
+	}
+	for _, b := range batches {
+		if b.Lack == proof.Awaited {
+			awaited.next = max(awaited.next, b.NextSeq())
+		}
+	}
+	l.hole.pieces = nil
+	l.hole.reservedBelow = 0
+	if awaited.next > awaited.first {
+		l.hole.add(awaited)
+	}
+}
+
+// setApart reports batches that are signed and not valid, and exports their
+// entries. It returns the number after the last of them.
+func (l *lifeFold) setApart(kind Kind, br *proof.Branch, first uint64, batches []*proof.Batch, why string) (next uint64) {
+	out := l.entryTemplate(br)
+	next = first
+	var earliest, latest int64 = math.MaxInt64, math.MinInt64
+	for _, b := range batches {
+		if b.Lack != proof.None {
+			continue
+		}
+		next = max(next, b.NextSeq())
+		earliest = min(earliest, b.MinTime)
+		latest = max(latest, b.MaxTime)
+		for i := range b.Contents.Entries {
+			e := &b.Contents.Entries[i]
+			if e.Valid && claimsWindow(&l.window, e) {
+				out.fill(e)
+				l.exportApart(out, why)
+			}
+		}
+	}
+
+	// A thief chooses these times, so it is reported if either its position or its claim is inside.
+	liesInside := l.edges.mayBeInside(max(latest, br.Checkpoint.Time))
+	anyOpened := earliest <= latest
+	claimsInside := anyOpened && earliest <= l.window.Until && latest >= l.window.Since
+	if liesInside || claimsInside {
+		l.reportRange(kind, first, next, why)
+	}
+	return next
+}
+
+// savedBatches returns, by index, the batches that the host's receipts show as
+// saved: the one that they name, and the sound ones that it descends from.
+func savedBatches(br *proof.Branch, lastSaved []*chain.LastSaved) (saved map[uint32]*proof.Batch) {
+	for _, last := range lastSaved {
+		if last.Header.Checkpoint != br.Hash {
+			continue
+		}
+		if saved == nil {
+			saved = map[uint32]*proof.Batch{}
+		}
+		child := &proof.Batch{SignedHeader: last.Header}
+		saved[child.Index] = child
+		for _, b := range slices.Backward(br.Batches) {
+			if b.Sound && child.Follows(&b.SignedHeader) {
+				saved[b.Index] = b
+				child = b
+			}
+		}
+	}
+	return saved
+}
+
+// A batchChoice is what the batches of one epoch are measured against, besides the place.
+type batchChoice struct {
+	branch *proof.Branch
+	saved  map[uint32]*proof.Batch
+	lost   map[chain.Hash]bool // opened, and did not hold their positions
+}
+
+// whyNot says why a batch cannot hold its position, whatever its rivals. It returns
+// nothing if it can. The reasons are those of branchChoice.outcomeOf, and two more:
+// nothing follows a close, and a saved checkpoint overrules what takes its numbers.
+func (c *batchChoice) whyNot(b *proof.Batch, at *place) string {
+	saved := c.saved[b.Index]
+	switch {
+	case at.end != chain.More:
+		return sayAfterClose
+	case b.FirstSeq < at.next:
+		return sayReused
+	case saved != nil && !b.IsTwinOf(saved):
+		return sayLost
+	case saved == nil && c.lost[b.Prev]:
+		return sayDescended
+	case c.isOverruled(b):
+		return sayOverruled
+	}
+	return ""
+}
+
+// isOverruled reports whether b takes numbers from a saved checkpoint of the next
+// epoch, and has no receipts of its own to set against that.
+func (c *batchChoice) isOverruled(b *proof.Batch) bool {
+	return c.branch.Overrules(b) && c.saved[b.Index] == nil
+}
+
+func (c *batchChoice) isEligible(b *proof.Batch, at *place) bool {
+	return b.Lack == proof.None && c.whyNot(b, at) == ""
+}
+
+// holderAmong returns the batch that holds a position, or nil. If the position has
+// forked, it returns the one that starts lowest.
+//
+// A batch whose tags all pass comes before one that has a bad tag. So whoever could only
+// encrypt a batch, and not tag its entries, does not cause a fork.
+func (c *batchChoice) holderAmong(rivals []*proof.Batch, at *place) (holder *proof.Batch, forked bool) {
+	var candidates, sound []*proof.Batch
+	for _, b := range rivals {
+		if !c.isEligible(b, at) {
+			continue
+		}
+		candidates = append(candidates, b)
+		if b.Sound {
+			sound = append(sound, b)
+		}
+	}
+	if len(sound) > 0 {
+		candidates = sound
+	}
+
+	for _, b := range candidates {
+		if !b.IsTwinOf(candidates[0]) {
+			forked = true
+		}
+		switch {
+		case holder == nil, b.FirstSeq < holder.FirstSeq:
+			holder = b
+		case b.FirstSeq == holder.FirstSeq && at.isTip(b.Prev):
+			holder = b // of twins, the one that keeps the chain whole
+		}
+	}
+	return holder, forked
+}
+
+// chooseBatch is holderAmong, and also reports the rivals that lose.
+func (l *lifeFold) chooseBatch(choice *batchChoice, rivals []*proof.Batch) (holder *proof.Batch, forked bool) {
+	if len(rivals) == 1 && choice.isEligible(rivals[0], &l.place) {
+		return rivals[0], false // as always with an honest host
+	}
+	holder, forked = choice.holderAmong(rivals, &l.place)
+	if forked {
+		return holder, true
+	}
+	for _, b := range rivals {
+		if holder == nil || !b.IsTwinOf(holder) {
+			l.reportLoser(choice, b, holder != nil)
+		}
+	}
+	return holder, false
+}
+
+// reportLoser reports a signed batch that does not hold its position. Taken says that another does.
+func (l *lifeFold) reportLoser(choice *batchChoice, b *proof.Batch, taken bool) {
+	why := choice.whyNot(b, &l.place)
+	if b.Lack == proof.None {
+		if choice.lost == nil {
+			choice.lost = map[chain.Hash]bool{}
+		}
+		choice.lost[b.Fingerprint] = true
+		if why != "" && (b.Sound || !taken) {
+			l.setApart(Inserted, choice.branch, b.FirstSeq, []*proof.Batch{b}, why)
+		} else {
+			l.reportRange(RejectedShare, b.FirstSeq, b.NextSeq(), sayFailedRival)
+		}
+		return
+	}
+
+	mayBeTheTrueOne := !taken && l.place.end == chain.More && !choice.isOverruled(b)
+	couldMakeAFork := taken && b.Lack == proof.Awaited && why == ""
+	switch {
+	case mayBeTheTrueOne:
+		l.missBatch(b)
+	case couldMakeAFork && l.edges.mayBeInside(b.MaxTime):
+		l.reportPoint(Unavailable, b.FirstSeq, sayAwaitedRival)
+	default:
+		l.reportRange(RejectedShare, b.FirstSeq, b.NextSeq(), sayFailedRival)
+	}
+}

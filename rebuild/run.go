@@ -1,0 +1,108 @@
+package rebuild
+
+import (
+	"crypto/ed25519"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
+)
+
+// A run is one rebuild. It is the gather.Sink that passes what is gathered to the
+// evidence and to the fold, so the evidence has exactly what the verdict rests on.
+type run struct {
+	req     Request
+	each    func(Entry) error
+	key     ed25519.PrivateKey
+	params  verdict.Parameters
+	isAudit bool
+
+	fold      *verdict.Fold
+	evidence  *evidenceWriter     // nil does nothing
+	disclosed verdict.Disclosures // by the evidence
+	progress  Progress
+	shownAt   time.Time
+}
+
+func (r *run) Begin(cluster *trust.Cluster, question chain.Question) error {
+	r.params.Cluster = cluster
+	r.params.Question = question
+	fold, err := verdict.NewFold(r.params, verdict.Options{
+		Valid:         r.each,
+		Apart:         r.req.Apart,
+		SkipWitnessed: r.req.SkipWitnessed,
+		HeadersOnly:   r.isAudit,
+	})
+	if err != nil {
+		return err
+	}
+	r.fold = fold
+	if r.req.Evidence != nil {
+		r.evidence = newEvidenceWriter(r.req.Evidence, r.key)
+	}
+	return r.evidence.write(recordParameters, func(b []byte) []byte { return appendParameters(b, &r.params) })
+}
+
+func (r *run) Statement(s *chain.Statement) error {
+	r.fold.Statement(s)
+	return r.evidence.write(recordStatement, s.Append)
+}
+
+func (r *run) SignedEpoch(e *proof.SignedEpoch) error {
+	if r.evidence != nil {
+		r.disclosed.Add(e)
+	}
+	if err := r.evidence.write(recordSignedEpoch, e.Append); err != nil {
+		return err
+	}
+	if err := r.fold.SignedEpoch(e); err != nil {
+		return err
+	}
+	r.progress.EpochsDone++
+	if r.req.Progress != nil && time.Since(r.shownAt) >= progressEvery {
+		r.showProgress()
+	}
+	return nil
+}
+
+func (r *run) Blank(b *proof.Blank) error {
+	if err := r.evidence.write(recordBlank, b.Append); err != nil {
+		return err
+	}
+	return r.fold.Blank(b)
+}
+
+func (r *run) Passed(life uint32) bool { return r.fold.Passed(life) }
+
+// expect takes an estimate of the epochs that are still to come.
+func (r *run) expect(epochs uint64) { r.progress.Epochs = r.progress.EpochsDone + epochs }
+
+func (r *run) showProgress() {
+	r.progress.Entries, r.progress.Bytes = r.fold.Proven()
+	r.progress.Epochs = max(r.progress.Epochs, r.progress.EpochsDone)
+	r.shownAt = time.Now()
+	r.req.Progress(r.progress)
+}
+
+// finish ends the evidence and the fold. Heard is what gather.Run returned.
+func (r *run) finish(heard int) (*Report, error) {
+	appendEnd := func(b []byte) []byte { return append(b, byte(heard)) }
+	if err := r.evidence.write(recordEnd, appendEnd); err != nil {
+		return nil, err
+	}
+	if r.req.Progress != nil {
+		r.expect(0)
+		r.showProgress()
+	}
+	report, err := r.fold.Finish(heard)
+	if err != nil {
+		return nil, err
+	}
+	if r.evidence != nil {
+		report.EvidenceSHA256 = r.evidence.sum()
+		report.Discloses = r.disclosed
+	}
+	return report, nil
+}

@@ -1,0 +1,13 @@
+package rebuild
+
+import "time"
+
+const (
+	defaultPatience = 10 * time.Second
+	progressEvery   = 100 * time.Millisecond
+
+	// keptBuffer is how large a buffer the writer of evidence keeps between records in any case.
+	keptBuffer = 4 << 20
+	// readAhead bounds the bytes of evidence that are being proven at one time.
+	readAhead = 96 << 20
+)
