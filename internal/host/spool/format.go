@@ -13,8 +13,13 @@ import (
 // A frame is the magic, a checksum of all that follows, the offset at which the
 // frame's group was written, the body's length, and the body.
 const (
-	magic     = "SWS1"
-	frameHead = 16
+	magic = "SWS1"
+
+	// Where each field begins.
+	checksumAt = 4
+	groupAt    = 8
+	lengthAt   = 12
+	frameHead  = 16
 )
 
 const (
@@ -25,14 +30,16 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
+// beginFrame appends a frame's head, for endFrame to fill in once the body follows it.
 func beginFrame(b []byte) []byte {
-	return append(append(b, magic...), make([]byte, frameHead-len(magic))...)
+	b = append(b, magic...)
+	return append(b, make([]byte, frameHead-len(magic))...)
 }
 
 func endFrame(frame []byte, group int64) {
-	binary.BigEndian.PutUint32(frame[8:], uint32(group))
-	binary.BigEndian.PutUint32(frame[12:], uint32(len(frame)-frameHead))
-	binary.BigEndian.PutUint32(frame[4:], crc32.Checksum(frame[8:], castagnoli))
+	binary.BigEndian.PutUint32(frame[groupAt:], uint32(group))
+	binary.BigEndian.PutUint32(frame[lengthAt:], uint32(len(frame)-frameHead))
+	binary.BigEndian.PutUint32(frame[checksumAt:], crc32.Checksum(frame[groupAt:], castagnoli))
 }
 
 // parseFrame decodes the frame that b starts with.
@@ -40,11 +47,15 @@ func parseFrame(b []byte) (body []byte, group int, ok bool) {
 	if len(b) < frameHead || string(b[:len(magic)]) != magic {
 		return nil, 0, false
 	}
-	size := int64(binary.BigEndian.Uint32(b[12:]))
-	if size > int64(len(b)-frameHead) || crc32.Checksum(b[8:frameHead+size], castagnoli) != binary.BigEndian.Uint32(b[4:]) {
+	length := int64(binary.BigEndian.Uint32(b[lengthAt:]))
+	if length > int64(len(b)-frameHead) {
 		return nil, 0, false
 	}
-	return b[frameHead : frameHead+size], int(binary.BigEndian.Uint32(b[8:])), true
+	frame := b[:frameHead+length]
+	if crc32.Checksum(frame[groupAt:], castagnoli) != binary.BigEndian.Uint32(frame[checksumAt:]) {
+		return nil, 0, false
+	}
+	return frame[frameHead:], int(binary.BigEndian.Uint32(frame[groupAt:])), true
 }
 
 // scan passes on the frames of a file, and returns where the last group starts
@@ -56,37 +67,61 @@ func scan(file []byte, each func(body []byte, offset int) error) (lastGroup, end
 		if !ok || group > end {
 			break
 		}
-		if err := each(body, end); err != nil {
+		err := each(body, end)
+		if err != nil {
 			return 0, 0, err
 		}
-		lastGroup, end = group, end+frameHead+len(body)
+		lastGroup = group
+		end += frameHead + len(body)
 	}
-	for at := end; ; at++ {
-		i := bytes.Index(file[at:], []byte(magic))
-		if i < 0 {
-			return lastGroup, end, nil
+	if hasGroupAfter(file, end) {
+		return 0, 0, fmt.Errorf("%w at byte %d", ErrDamaged, end)
+	}
+	return lastGroup, end, nil
+}
+
+// hasGroupAfter reports whether a file has a good frame of a group that begins after an
+// offset. That group was written only after all before it had been synced.
+func hasGroupAfter(file []byte, offset int) bool {
+	for at := offset; ; at++ {
+		skipped := bytes.Index(file[at:], []byte(magic))
+		if skipped < 0 {
+			return false
 		}
-		at += i
-		if _, group, ok := parseFrame(file[at:]); ok && group > end {
-			return 0, 0, fmt.Errorf("%w at byte %d", ErrDamaged, end)
+		at += skipped
+		_, group, ok := parseFrame(file[at:])
+		if ok && group > offset {
+			return true
 		}
 	}
 }
 
 func (rec *Record) append(b []byte) []byte {
 	if rec.Checkpoint != nil {
-		return append(codec.U32(rec.Stream.Append(append(b, kindCheckpoint)), rec.Epoch), rec.Checkpoint...)
+		b = appendHead(b, kindCheckpoint, rec.Stream, rec.Epoch)
+		return append(b, rec.Checkpoint...)
 	}
-	b = rec.Header.Append(codec.U32(rec.Stream.Append(append(b, kindBatch)), rec.Epoch))
-	for i := range rec.Tickets {
-		b = append(append(b, rec.Tickets[i][:]...), rec.Leaves[i][:]...)
+	b = appendHead(b, kindBatch, rec.Stream, rec.Epoch)
+	b = rec.Header.Append(b)
+	for server := range rec.Tickets {
+		b = append(b, rec.Tickets[server][:]...)
+		b = append(b, rec.Leaves[server][:]...)
 	}
-	return append(appendSources(b, rec.Sources), rec.Ciphertext...)
+	b = appendSources(b, rec.Sources)
+	return append(b, rec.Ciphertext...)
+}
+
+// appendHead appends what every kind of body begins with.
+func appendHead(b []byte, kind byte, stream chain.Stream, epoch uint32) []byte {
+	b = append(b, kind)
+	b = stream.Append(b)
+	return codec.U32(b, epoch)
 }
 
 // parseRecord decodes a record, whose checkpoint and ciphertext alias body.
 func parseRecord(body []byte) (*Record, error) {
-	rec, r := new(Record), codec.NewReader(body)
+	rec := new(Record)
+	r := codec.NewReader(body)
 	kind := r.U8(kindBatch)
 	rec.Stream.Read(r)
 	rec.Epoch = r.U32()
@@ -112,10 +147,16 @@ func parseRecord(body []byte) (*Record, error) {
 
 // append appends s. The checkpoint is left out if an earlier frame has it.
 func (s *State) append(b []byte, withCheckpoint bool) []byte {
-	b = codec.U32(codec.U32(s.Stream.Append(append(b, kindState)), s.Epoch), s.Index)
-	b = codec.U64(append(append(b, s.Tip.Checkpoint[:]...), s.Tip.Batch[:]...), s.Tip.NextSeq)
-	b = codec.I64(codec.U64(b, s.GivenUp), s.RefilledBy)
-	b = codec.Bytes(appendSources(codec.Bool(b, s.Noted), s.Sources), s.Stopped[:min(len(s.Stopped), maxStopping)])
+	b = appendHead(b, kindState, s.Stream, s.Epoch)
+	b = codec.U32(b, s.Index)
+	b = append(b, s.Tip.Checkpoint[:]...)
+	b = append(b, s.Tip.Batch[:]...)
+	b = codec.U64(b, s.Tip.NextSeq)
+	b = codec.U64(b, s.GivenUp)
+	b = codec.I64(b, s.RefilledBy)
+	b = codec.Bool(b, s.Noted)
+	b = appendSources(b, s.Sources)
+	b = codec.Bytes(b, s.Stopped[:min(len(s.Stopped), maxStopping)])
 	if withCheckpoint {
 		b = append(b, s.Checkpoint...)
 	}
@@ -125,15 +166,21 @@ func (s *State) append(b []byte, withCheckpoint bool) []byte {
 func parseState(body []byte) (State, error) {
 	var s State
 	r := codec.NewReader(body)
-	if r.U8(kindState) != kindState {
+	kind := r.U8(kindState)
+	if kind != kindState {
 		r.Fail()
 	}
 	s.Stream.Read(r)
-	s.Epoch, s.Index = r.U32(), r.U32()
+	s.Epoch = r.U32()
+	s.Index = r.U32()
 	r.Fill(s.Tip.Checkpoint[:])
 	r.Fill(s.Tip.Batch[:])
-	s.Tip.NextSeq, s.GivenUp, s.RefilledBy = r.U64(), r.U64(), r.I64()
-	s.Noted, s.Sources, s.Stopped = r.Bool(), readSources(r), r.String(maxStopping)
+	s.Tip.NextSeq = r.U64()
+	s.GivenUp = r.U64()
+	s.RefilledBy = r.I64()
+	s.Noted = r.Bool()
+	s.Sources = readSources(r)
+	s.Stopped = r.String(maxStopping)
 	s.Checkpoint = bytes.Clone(r.Rest())
 	if r.Done() != nil || len(s.Checkpoint) > chain.MaxCheckpoint {
 		return State{}, fmt.Errorf("%w: a stream's state is malformed", ErrDamaged)
@@ -144,7 +191,8 @@ func parseState(body []byte) (State, error) {
 func appendSources(b []byte, sources []Source) []byte {
 	b = codec.Uvarint(b, len(sources))
 	for _, s := range sources {
-		b = codec.Bytes(codec.Bytes(b, s.Name), s.Position)
+		b = codec.Bytes(b, s.Name)
+		b = codec.Bytes(b, s.Position)
 	}
 	return b
 }
@@ -152,7 +200,9 @@ func appendSources(b []byte, sources []Source) []byte {
 func readSources(r *codec.Reader) (sources []Source) {
 	// One batch may forget every source and name as many new ones.
 	for range r.Count(2*MaxSources, 2) {
-		sources = append(sources, Source{r.String(MaxSource), bytes.Clone(r.Bytes(MaxSource))})
+		name := r.String(MaxSource)
+		position := bytes.Clone(r.Bytes(MaxSource))
+		sources = append(sources, Source{Name: name, Position: position})
 	}
 	return sources
 }

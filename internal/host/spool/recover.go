@@ -25,7 +25,8 @@ type Contents struct {
 // Open locks dir and recovers the spool in it, or starts one. All that it
 // returns is synced. A file of the log ends soon after fileSize bytes.
 func Open(fsys durable.FS, dir string, fileSize int64) (*Spool, *Contents, error) {
-	if err := fsys.MkdirAll(dir); err != nil {
+	err := fsys.MkdirAll(dir)
+	if err != nil {
 		return nil, nil, err
 	}
 	lock, err := fsys.Lock(dir)
@@ -35,7 +36,8 @@ func Open(fsys durable.FS, dir string, fileSize int64) (*Spool, *Contents, error
 	s := &Spool{fs: fsys, dir: dir, fileSize: fileSize, lock: lock,
 		states: map[chain.Stream]State{}, readers: map[uint64]durable.File{}}
 	found := &Contents{Streams: map[chain.Stream]*Stream{}, Files: map[uint64]int64{}}
-	if err := s.recover(found); err != nil {
+	err = s.recover(found)
+	if err != nil {
 		s.Close()
 		return nil, nil, err
 	}
@@ -43,30 +45,43 @@ func Open(fsys durable.FS, dir string, fileSize int64) (*Spool, *Contents, error
 }
 
 func (s *Spool) recover(found *Contents) error {
-	err := s.reopen(&s.state, filepath.Join(s.dir, stateFile), func(body []byte, _ int) error {
-		st, err := parseState(body)
-		if before := s.states[st.Stream]; len(st.Checkpoint) == 0 && before.Epoch == st.Epoch {
-			st.Checkpoint = before.Checkpoint
-		}
-		s.states[st.Stream] = st
+	err := s.recoverStates()
+	if err != nil {
 		return err
+	}
+	for name, state := range s.states {
+		found.Streams[name] = &Stream{Saved: state, Last: state}
+	}
+	err = s.recoverLog(found)
+	if err != nil {
+		return err
+	}
+	return s.findClosingRoom()
+}
+
+// recoverStates reads the state file, or starts one. The last frame of a stream counts.
+// It leaves stateSize at zero, so the first Save past the least size rewrites the file.
+func (s *Spool) recoverStates() error {
+	err := s.reopen(&s.state, filepath.Join(s.dir, stateFile), func(body []byte, _ int) error {
+		state, err := parseState(body)
+		if err != nil {
+			return err
+		}
+		before := s.states[state.Stream]
+		if len(state.Checkpoint) == 0 && before.Epoch == state.Epoch {
+			state.Checkpoint = before.Checkpoint // only an epoch's first frame has it
+		}
+		s.states[state.Stream] = state
+		return nil
 	})
 	if errors.Is(err, fs.ErrNotExist) {
-		err = s.rewriteState()
-	} else if err == nil {
-		err = s.fs.SyncDir(s.dir)
-		s.stateSize = 0 // unknown, so the first Save past the least size rewrites
+		return s.rewriteState()
 	}
 	if err != nil {
 		return err
 	}
-	for id, st := range s.states {
-		found.Streams[id] = &Stream{Saved: st, Last: st}
-	}
-	if err := s.recoverLog(found); err != nil {
-		return err
-	}
-	return s.findClosingRoom()
+	// The last run may have died between renaming a new state file and syncing its name.
+	return s.fs.SyncDir(s.dir)
 }
 
 func (s *Spool) recoverLog(found *Contents) error {
@@ -75,7 +90,7 @@ func (s *Spool) recoverLog(found *Contents) error {
 		return err
 	}
 	add := func(body []byte, offset int) error {
-		return found.add(body, Place{s.number, uint32(offset), uint32(frameHead + len(body))})
+		return found.add(body, Place{File: s.number, Offset: uint32(offset), Size: uint32(frameHead + len(body))})
 	}
 	last := len(numbers) - 1
 	for _, number := range numbers[:last] {
@@ -86,7 +101,8 @@ func (s *Spool) recoverLog(found *Contents) error {
 		}
 	}
 	s.number = numbers[last]
-	if err := s.reopen(&s.log, s.logName(s.number), add); err != nil {
+	err = s.reopen(&s.log, s.logName(s.number), add)
+	if err != nil {
 		return err
 	}
 	found.Files[s.number] = s.log.size
@@ -103,7 +119,8 @@ func (s *Spool) findClosingRoom() error {
 	f, err := s.fs.Open(filepath.Join(s.dir, closingFile), durable.Write)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
+	}
+	if err != nil {
 		return err
 	}
 	size, err := f.Size()
@@ -118,16 +135,24 @@ func (s *Spool) findClosingRoom() error {
 	return errors.Join(err, f.Close())
 }
 
+// listLog returns the numbers of the log's files, in order.
 func (s *Spool) listLog() (numbers []uint64, err error) {
 	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return nil, err
+	}
 	for _, name := range names {
-		digits, ok := strings.CutSuffix(name, logSuffix)
-		if n, err := strconv.ParseUint(digits, 16, 64); ok && err == nil && len(digits) == 16 {
-			numbers = append(numbers, n)
+		digits, isLog := strings.CutSuffix(name, logSuffix)
+		if !isLog || len(digits) != 16 {
+			continue
+		}
+		number, err := strconv.ParseUint(digits, 16, 64)
+		if err == nil {
+			numbers = append(numbers, number)
 		}
 	}
 	slices.Sort(numbers)
-	return numbers, err
+	return numbers, nil
 }
 
 // replay passes on the frames of a file that was ended, and returns its size.
@@ -165,8 +190,11 @@ func (s *Spool) reopen(a *appender, name string, each func(body []byte, offset i
 	if err != nil {
 		return err
 	}
-	a.file, a.size, a.padded = f, int64(end), int64(len(b))
-	if _, err := f.WriteAt(b[group:end], int64(group)); err != nil {
+	a.file = f
+	a.size = int64(end)
+	a.padded = int64(len(b))
+	_, err = f.WriteAt(b[group:end], int64(group))
+	if err != nil {
 		return err
 	}
 	err = orFull(durable.WriteZeros(f, a.size, a.room()))
@@ -176,7 +204,8 @@ func (s *Spool) reopen(a *appender, name string, each func(body []byte, offset i
 		return err
 	}
 	// The disk may hold more of the file than the page cache shows.
-	if err := f.Truncate(a.padded); err != nil {
+	err = f.Truncate(a.padded)
+	if err != nil {
 		return err
 	}
 	return f.Sync()
@@ -185,33 +214,40 @@ func (s *Spool) reopen(a *appender, name string, each func(body []byte, offset i
 // add takes the log's next record. Each that is not saved has to follow the one
 // before, which shows that no file is missing.
 func (c *Contents) add(body []byte, place Place) error {
-	rec, err := parseRecord(body)
+	record, err := parseRecord(body)
 	if err != nil {
 		return err
 	}
-	st := c.Streams[rec.Stream]
-	if st == nil {
-		st = &Stream{Saved: NewLife(rec.Stream), Last: NewLife(rec.Stream)}
-		c.Streams[rec.Stream] = st
+	stream := c.Streams[record.Stream]
+	if stream == nil {
+		stream = &Stream{Saved: NewLife(record.Stream), Last: NewLife(record.Stream)}
+		c.Streams[record.Stream] = stream
 	}
-	if (chain.Position{Epoch: rec.Epoch, Index: rec.Header.Index}).Compare(st.Saved.Position) <= 0 {
+	position := chain.Position{Epoch: record.Epoch, Index: record.Header.Index}
+	if position.Compare(stream.Saved.Position) <= 0 {
 		return nil
 	}
-	p := Pending{place, rec.Epoch, bytes.Clone(rec.Checkpoint), rec.Header, rec.Sources}
-	follows := rec.Epoch == st.Last.Epoch && rec.Header.Index == st.Last.Index+1 && rec.Header.Prev == st.Last.Tip.Batch
-	if rec.Checkpoint != nil {
-		cp, err := chain.ParseCheckpoint(rec.Checkpoint)
+
+	pending := Pending{Place: place, Epoch: record.Epoch, Checkpoint: bytes.Clone(record.Checkpoint), Header: record.Header, Sources: record.Sources}
+	last := &stream.Last
+	var follows bool
+	if record.Checkpoint != nil {
+		checkpoint, err := chain.ParseCheckpoint(record.Checkpoint)
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
-		p.Header.Fingerprint, p.Header.FirstSeq = cp.Hash(), cp.FirstSeq
-		follows = rec.Epoch == st.Last.Epoch+1 && cp.PrevBatch == st.Last.Tip.Batch
+		pending.Header.Fingerprint = checkpoint.Hash()
+		pending.Header.FirstSeq = checkpoint.FirstSeq
+		follows = record.Epoch == last.Epoch+1 && checkpoint.PrevBatch == last.Tip.Batch
+	} else {
+		next := chain.Position{Epoch: last.Epoch, Index: last.Index + 1}
+		follows = position == next && record.Header.Prev == last.Tip.Batch
 	}
 	if !follows {
-		return fmt.Errorf("%w: what %s wrote before epoch %d, batch %d is missing", ErrDamaged, rec.Stream, rec.Epoch, rec.Header.Index)
+		return fmt.Errorf("%w: what %s wrote before epoch %d, batch %d is missing", ErrDamaged, record.Stream, record.Epoch, record.Header.Index)
 	}
-	st.Last.Advance(p.Epoch, p.Checkpoint, &p.Header, p.Sources)
-	st.Unsaved = append(st.Unsaved, p)
+	last.Advance(pending.Epoch, pending.Checkpoint, &pending.Header, pending.Sources)
+	stream.Unsaved = append(stream.Unsaved, pending)
 	return nil
 }
 
@@ -222,8 +258,12 @@ func NewLife(stream chain.Stream) State { return State{Stream: stream, Tip: chai
 // header's index is 0, past that checkpoint.
 func (s *State) Advance(epoch uint32, checkpoint []byte, h *chain.SignedHeader, sources []Source) {
 	if h.Index == 0 {
-		s.Checkpoint, s.Tip.Checkpoint, s.Noted = checkpoint, h.Fingerprint, false
+		s.Checkpoint = checkpoint
+		s.Tip.Checkpoint = h.Fingerprint
+		s.Noted = false
 	}
 	s.Position = chain.Position{Epoch: epoch, Index: h.Index}
-	s.Tip.Batch, s.Tip.NextSeq, s.Sources = h.Fingerprint, h.NextSeq(), Merge(s.Sources, sources)
+	s.Tip.Batch = h.Fingerprint
+	s.Tip.NextSeq = h.NextSeq()
+	s.Sources = Merge(s.Sources, sources)
 }

@@ -16,9 +16,6 @@ import (
 const (
 	closingFile = "closing-room"
 	nextLogFile = "next-log" // a file of the log, until it has its room
-
-	// leastGrowth is the size of a block. A disk that cannot give that is full.
-	leastGrowth = 4 << 10
 )
 
 // Room returns how many bytes of records the log can take although the disk is full.
@@ -47,8 +44,9 @@ func (s *Spool) KeepClosingRoom(n int64) error {
 		s.closingRoom = n
 	} else if errors.Is(err, ErrFull) {
 		// A part of it is of no use, and the state may need those blocks.
-		if failed := f.Truncate(s.closingRoom); failed != nil {
-			err = failed
+		undoErr := f.Truncate(s.closingRoom)
+		if undoErr != nil {
+			err = undoErr
 		}
 	}
 	return errors.Join(err, f.Close())
@@ -58,11 +56,13 @@ func (s *Spool) KeepClosingRoom(n int64) error {
 // returns ErrFull. Any other error is final.
 func (s *Spool) Grow(n int64) error {
 	if s.log.file == nil {
-		if err := s.startFile(min(n, leastGrowth)); err != nil {
+		err := s.startFile(min(n, leastGrowth))
+		if err != nil {
 			return err
 		}
 	}
-	for step := n - s.Room(); s.Room() < n; {
+	step := n - s.Room()
+	for s.Room() < n {
 		step = max(min(step, n-s.Room()), leastGrowth)
 		err := s.log.extend(step)
 		if errors.Is(err, ErrFull) && step > leastGrowth {
@@ -74,7 +74,8 @@ func (s *Spool) Grow(n int64) error {
 	return nil
 }
 
-// makeRoomFor sees to it that a record of n bytes fits into the log's last file.
+// makeRoomFor sees to it that a record of n bytes fits into the log's last file. On a
+// full disk, the closing file becomes that file.
 func (s *Spool) makeRoomFor(n int64) error {
 	err := s.Grow(n)
 	if !errors.Is(err, ErrFull) || s.closingRoom < n {
@@ -84,7 +85,8 @@ func (s *Spool) makeRoomFor(n int64) error {
 	if err != nil {
 		return err
 	}
-	if err := s.switchTo(f, closingFile, s.closingRoom); err != nil {
+	err = s.switchTo(f, closingFile, s.closingRoom)
+	if err != nil {
 		return err
 	}
 	s.closingRoom = 0
@@ -100,9 +102,11 @@ func (s *Spool) startFile(n int64) error {
 	if err != nil {
 		return orFull(err)
 	}
-	if err := durable.Allocate(f, 0, n); err != nil {
-		if failed := errors.Join(f.Close(), s.fs.Remove(name)); failed != nil {
-			return failed
+	err = durable.Allocate(f, 0, n)
+	if err != nil {
+		undoErr := errors.Join(f.Close(), s.fs.Remove(name))
+		if undoErr != nil {
+			return undoErr
 		}
 		return orFull(err)
 	}
@@ -120,7 +124,8 @@ func (s *Spool) switchTo(f durable.File, name string, room int64) error {
 		return err
 	}
 	s.number++
-	s.log.file, s.log.padded = f, room
+	s.log.file = f
+	s.log.padded = room
 	return s.fs.SyncDir(s.dir)
 }
 
@@ -152,22 +157,11 @@ func (s *Spool) Reserve(n int64) error {
 	if state.err != nil || state.room() >= n*7/8 {
 		return state.err
 	}
-	got, err := state.file.WriteAt(make([]byte, min(n-state.room(), reserveStep)), state.size+state.room())
-	state.padded = state.size + state.room() + int64(got)
-	if err = orFull(err); !errors.Is(err, ErrFull) {
-		state.err = err
-	}
+	end := state.size + state.room()
+	zeros := make([]byte, min(n-state.room(), reserveStep))
+	written, err := state.file.WriteAt(zeros, end)
+	state.padded = end + int64(written)
+	err = orFull(err)
+	state.keepIfFinal(err)
 	return err
-}
-
-func (a *appender) room() int64 { return max(a.padded-a.size, 0) }
-
-// extend adds n bytes of room.
-func (a *appender) extend(n int64) error {
-	end := a.size + a.room()
-	if err := durable.Allocate(a.file, end, n); err != nil {
-		return orFull(err)
-	}
-	a.padded = end + n
-	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -16,11 +15,6 @@ import (
 const (
 	stateFile = "state"
 	logSuffix = ".log"
-
-	// reserveStep bounds one write of zeros, which the log's syncs may have to wait for.
-	reserveStep = 4 << 20
-	// longState bounds what the state grows by between rewrites, or it could fill a small disk.
-	longState = 64 << 10
 )
 
 // A Spool is an open spool. One goroutine may Append while another calls Save
@@ -40,65 +34,8 @@ type Spool struct {
 	stateSize int64 // of the state file when it was last rewritten
 	stateRoom int64 // what a rewritten state file has to have behind its frames
 
-	mu      sync.Mutex
+	mu      sync.Mutex // guards readers
 	readers map[uint64]durable.File
-}
-
-// An appender adds groups of frames to a file, with one sync each.
-type appender struct {
-	file   durable.File
-	size   int64
-	padded int64 // zeros follow the frames up to here
-	group  []byte
-	err    error
-}
-
-// commit writes the group. Any error but ErrFull leaves the file in doubt, and
-// is returned from then on.
-func (a *appender) commit() error {
-	if a.err != nil {
-		return a.err
-	}
-	err := a.write()
-	if !errors.Is(err, ErrFull) {
-		a.err = err
-	}
-	return err
-}
-
-func (a *appender) write() error {
-	group := a.group
-	if a.group = a.group[:0]; cap(group) > max(16*len(group), 256<<10) {
-		a.group = nil // a burst should not make a quiet emitter hold a large buffer
-	}
-	if _, err := a.file.WriteAt(group, a.size); err != nil {
-		if err = orFull(err); !errors.Is(err, ErrFull) {
-			return err
-		}
-		// The next group may be shorter, and must not be followed by frames of this one.
-		a.padded = 0
-		if err := errors.Join(a.file.Truncate(a.size), a.file.Sync()); err != nil {
-			return err
-		}
-		return err
-	}
-	a.size += int64(len(group))
-	return a.file.Sync()
-}
-
-func (a *appender) close() (err error) {
-	if a.file != nil {
-		err = a.file.Close()
-	}
-	a.file, a.size, a.padded = nil, 0, 0
-	return err
-}
-
-func orFull(err error) error {
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		return fmt.Errorf("%w: %w", ErrFull, err)
-	}
-	return err
 }
 
 func (s *Spool) logName(number uint64) string {
@@ -115,21 +52,27 @@ func (s *Spool) Append(records []Record, places []Place) ([]Place, error) {
 		return nil, log.err
 	}
 	if log.size >= s.fileSize {
-		if err := s.startFile(s.Room()); err != nil && !errors.Is(err, ErrFull) {
+		// On a full disk the old file goes on, in the room that it has.
+		err := s.startFile(s.Room())
+		if isFinal(err) {
 			return nil, err
 		}
 	}
+
+	// The first record has to go in, and may move the log on to another file.
 	log.group = records[0].append(beginFrame(log.group[:0]))
 	if size := int64(len(log.group)); size > s.Room() {
-		if err := s.makeRoomFor(size); err != nil {
+		err := s.makeRoomFor(size)
+		if err != nil {
 			return nil, err
 		}
 	}
-	for i, start := 0, 0; ; {
-		endFrame(log.group[start:], log.size)
-		places = append(places, Place{s.number, uint32(log.size) + uint32(start), uint32(len(log.group) - start)})
-		i, start = i+1, len(log.group)
-		if i == len(records) || log.size+int64(start) >= s.fileSize {
+	places = append(places, s.endRecord(0))
+
+	// The others go in only as far as that file has room.
+	for i := 1; i < len(records); i++ {
+		start := len(log.group)
+		if log.size+int64(start) >= s.fileSize {
 			break
 		}
 		log.group = records[i].append(beginFrame(log.group))
@@ -137,8 +80,17 @@ func (s *Spool) Append(records []Record, places []Place) ([]Place, error) {
 			log.group = log.group[:start]
 			break
 		}
+		places = append(places, s.endRecord(start))
 	}
 	return places, log.commit()
+}
+
+// endRecord ends the last frame of the log's group, which begins at start, and returns
+// the place that it will have.
+func (s *Spool) endRecord(start int) Place {
+	frame := s.log.group[start:]
+	endFrame(frame, s.log.size)
+	return Place{File: s.number, Offset: uint32(s.log.size) + uint32(start), Size: uint32(len(frame))}
 }
 
 // Read returns the record at a place. It aliases scratch, if that is large enough.
@@ -148,7 +100,8 @@ func (s *Spool) Read(scratch []byte, p Place) (*Record, error) {
 		return nil, err
 	}
 	frame := slices.Grow(scratch[:0], int(p.Size))[:p.Size]
-	if n, err := f.ReadAt(frame, int64(p.Offset)); n < len(frame) {
+	n, err := f.ReadAt(frame, int64(p.Offset))
+	if n < len(frame) {
 		return nil, fmt.Errorf("reading %s: %w", s.logName(p.File), err)
 	}
 	body, _, ok := parseFrame(frame)
@@ -158,20 +111,25 @@ func (s *Spool) Read(scratch []byte, p Place) (*Record, error) {
 	return parseRecord(body)
 }
 
-func (s *Spool) reader(number uint64) (f durable.File, err error) {
+// reader returns a file of the log for reading. It stays open until it is removed.
+func (s *Spool) reader(number uint64) (durable.File, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if f = s.readers[number]; f == nil {
-		if f, err = s.fs.Open(s.logName(number), durable.Read); err == nil {
-			s.readers[number] = f
-		}
+	if f := s.readers[number]; f != nil {
+		return f, nil
 	}
-	return f, err
+	f, err := s.fs.Open(s.logName(number), durable.Read)
+	if err != nil {
+		return nil, err
+	}
+	s.readers[number] = f
+	return f, nil
 }
 
 // Evict drops a file of the log from the page cache, if it can.
 func (s *Spool) Evict(number uint64) {
-	if f, err := s.reader(number); err == nil {
+	f, err := s.reader(number)
+	if err == nil {
 		durable.Evict(f)
 	}
 }
@@ -181,55 +139,61 @@ func (s *Spool) Save(states []State) error {
 	if len(states) == 0 {
 		return nil
 	}
-	for _, st := range states {
+	for _, state := range states {
+		isNewEpoch := s.states[state.Stream].Epoch != state.Epoch
 		start := len(s.state.group)
-		s.state.group = st.append(beginFrame(s.state.group), s.states[st.Stream].Epoch != st.Epoch)
+		s.state.group = state.append(beginFrame(s.state.group), isNewEpoch)
 		endFrame(s.state.group[start:], s.state.size)
 	}
-	if err := s.state.commit(); err != nil {
+	err := s.state.commit()
+	if err != nil {
 		return err
 	}
-	for _, st := range states {
-		s.states[st.Stream] = st
+	for _, state := range states {
+		s.states[state.Stream] = state
 	}
-	if s.state.size < 4*s.stateSize+min(s.fileSize/16, longState) {
+	if s.state.size < stateGrowth*s.stateSize+min(s.fileSize/16, longState) {
 		return nil
 	}
-	if err := s.rewriteState(); !errors.Is(err, ErrFull) {
-		s.state.err = err
-	}
-	return s.state.err // on a full disk the long file will do
+	s.state.keepIfFinal(s.rewriteState()) // on a full disk the long file will do
+	return s.state.err
 }
 
-// rewriteState replaces the state file by one with a single frame a stream. Each
-// is a group of its own: this file cannot be torn, so a bad frame is damage.
+// rewriteState replaces the state file by one with a single frame for each stream.
+//
+// It is renamed into place, so a crash leaves the old file or the new, and both say the
+// same. Each frame is a group of its own: this file cannot be torn, so a bad frame is damage.
 func (s *Spool) rewriteState() error {
-	var b []byte
-	for _, st := range s.states {
-		start := len(b)
-		b = st.append(beginFrame(b), true)
-		endFrame(b[start:], int64(start))
+	var frames []byte
+	for _, state := range s.states {
+		start := len(frames)
+		frames = state.append(beginFrame(frames), true)
+		endFrame(frames[start:], int64(start))
 	}
 	name := filepath.Join(s.dir, stateFile)
-	frames := int64(len(b))
-	err := orFull(durable.WriteFile(s.fs, name, append(b, make([]byte, s.stateRoom)...)))
-	if err != nil && !errors.Is(err, ErrFull) {
+	withRoom := append(frames, make([]byte, s.stateRoom)...)
+	writeErr := orFull(durable.WriteFile(s.fs, name, withRoom))
+	if isFinal(writeErr) {
+		return writeErr
+	}
+	err := s.state.close()
+	if err != nil {
 		return err
 	}
-	if failed := s.state.close(); failed != nil {
-		return failed
+	if writeErr != nil {
+		// The disk is full. Even so the rewrite may have got as far as the rename, so
+		// whichever file has the name now is read again.
+		err = errors.Join(s.fs.SyncDir(s.dir), s.reopen(&s.state, name, skipFrame))
+		if err != nil {
+			return err
+		}
+		s.stateSize = s.state.size
+		return writeErr
 	}
-	s.stateSize = frames
-	if err == nil {
-		s.state.size, s.state.padded = frames, frames+s.stateRoom
-		s.state.file, err = s.fs.Open(name, durable.Write)
-		return err
-	}
-	// Even a rewrite that failed may have got as far as the rename.
-	if failed := errors.Join(s.fs.SyncDir(s.dir), s.reopen(&s.state, name, skipFrame)); failed != nil {
-		return failed
-	}
-	s.stateSize = s.state.size
+	s.stateSize = int64(len(frames))
+	s.state.size = int64(len(frames))
+	s.state.padded = int64(len(withRoom))
+	s.state.file, err = s.fs.Open(name, durable.Write)
 	return err
 }
 

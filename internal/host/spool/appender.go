@@ -1,0 +1,99 @@
+package spool
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+)
+
+// An appender adds groups of frames to a file, with one sync each.
+type appender struct {
+	file   durable.File
+	size   int64  // of the frames that are synced
+	padded int64  // zeros follow them up to here
+	group  []byte // the frames for the next commit
+	err    error  // see keepIfFinal
+}
+
+// commit writes and syncs the group. A crash meanwhile can tear this group, but no earlier one.
+func (a *appender) commit() error {
+	if a.err != nil {
+		return a.err
+	}
+	err := a.write(a.takeGroup())
+	a.keepIfFinal(err)
+	return err
+}
+
+// keepIfFinal has an error returned from now on, unless it says that the disk is full.
+// After any other, nobody knows what the file holds, and a later sync could succeed
+// without having written what this one lost.
+func (a *appender) keepIfFinal(err error) {
+	if !errors.Is(err, ErrFull) {
+		a.err = err
+	}
+}
+
+func (a *appender) takeGroup() []byte {
+	group := a.group
+	a.group = group[:0]
+	if cap(group) > max(groupBufferSlack*len(group), smallGroupBuffer) {
+		a.group = nil
+	}
+	return group
+}
+
+func (a *appender) write(group []byte) error {
+	_, err := a.file.WriteAt(group, a.size)
+	err = orFull(err)
+	if errors.Is(err, ErrFull) {
+		// The next group may be shorter, and must not be followed by frames of this one.
+		a.padded = 0
+		undoErr := errors.Join(a.file.Truncate(a.size), a.file.Sync())
+		if undoErr != nil {
+			return undoErr
+		}
+	}
+	if err != nil {
+		return err
+	}
+	a.size += int64(len(group))
+	return a.file.Sync()
+}
+
+// room returns how many bytes of zeros follow the frames.
+func (a *appender) room() int64 { return max(a.padded-a.size, 0) }
+
+// extend adds n bytes of room.
+func (a *appender) extend(n int64) error {
+	end := a.size + a.room()
+	err := durable.Allocate(a.file, end, n)
+	if err != nil {
+		return orFull(err)
+	}
+	a.padded = end + n
+	return nil
+}
+
+func (a *appender) close() (err error) {
+	if a.file != nil {
+		err = a.file.Close()
+	}
+	a.file = nil
+	a.size = 0
+	a.padded = 0
+	return err
+}
+
+// orFull marks an error as ErrFull if it says that the disk, or a quota, has no room.
+func orFull(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return err
+}
+
+// isFinal reports whether err is an error, and not ErrFull.
+func isFinal(err error) bool { return err != nil && !errors.Is(err, ErrFull) }

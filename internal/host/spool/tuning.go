@@ -1,0 +1,19 @@
+package spool
+
+const (
+	// reserveStep bounds one write of zeros, which the log's syncs may have to wait for.
+	reserveStep = 4 << 20
+
+	// leastGrowth is the size of a block. A disk that cannot give that is full.
+	leastGrowth = 4 << 10
+
+	// The state file is rewritten once it has stateGrowth times its last rewritten size, and
+	// some more. longState bounds that more, or the file could fill a small disk.
+	stateGrowth = 4
+	longState   = 64 << 10
+
+	// A buffer for groups is kept if it is small, or was at least this well used. A burst
+	// should not leave a quiet emitter holding a large one.
+	smallGroupBuffer = 256 << 10
+	groupBufferSlack = 16
+)
