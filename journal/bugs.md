@@ -272,6 +272,14 @@ Found by the simulator; `TestEpochsStayRefusedIfAFailedWriteMayHaveClosedThem`. 
 folder failed. The server went back to the old floor in memory and gave a receipt below the new one, which the next start read.
 The epochs now stay refused from the moment that the write is tried.
 
+### A store from another server's backup was taken as one's own
+
+Found by an independent check, which put server 9's `store/` on seven servers in turn. Each said "ready", and all 4,000 saved entries
+were lost. Only the `owner` file beside the store named the server, and stretches are the same on all ten. The owner is now in the
+name of every log and segment, and inside the small files and the catalogue, since another cluster's floors would delete young data.
+We chose to pass over such files and refill. Refusing to start would turn one wrong restore into a server that is down, and cannot
+help one that is running. (`TestAnotherServersFilesAreNeitherUsedNorDeleted`, `TestAServerWithAnothersStoreRefillsItsOwnShares`)
+
 ## Verdicts and output
 
 ### A thief's checkpoint in an expired position was valid

@@ -42,7 +42,7 @@ func (s *script) serve(t *testing.T, cluster *trust.Cluster, listeners []net.Lis
 	var serving sync.WaitGroup
 	for i, l := range listeners {
 		dir := t.TempDir()
-		disk, err := store.Open(filepath.Join(dir, "store"), store.Options{})
+		disk, err := store.Open(filepath.Join(dir, "store"), store.Options{Owner: store.OwnerOf(cluster.ID(), i)})
 		check(t, err)
 		var records []store.Record
 		for _, e := range s.epochs {

@@ -149,7 +149,7 @@ func TestStolenHostsAndLiarsCannotFillARebuildsMemory(t *testing.T) {
 
 	var stores []*store.Store
 	for _, n := range cluster.All() {
-		s, err := store.Open(filepath.Join(c.Data(n), "store"), store.Options{})
+		s, err := store.Open(filepath.Join(c.Data(n), "store"), store.Options{Owner: store.OwnerOf(c.Trust.ID(), n)})
 		must(t, err)
 		stores = append(stores, s)
 	}

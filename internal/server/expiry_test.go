@@ -33,7 +33,7 @@ func (b *bench) receivedLongAgo(stream chain.Stream, servers []int, items []any)
 			record.Epoch = number
 			records = append(records, record)
 		}
-		disk, err := store.Open(filepath.Join(b.data(server), "store"), store.Options{})
+		disk, err := store.Open(filepath.Join(b.data(server), "store"), store.Options{Owner: store.OwnerOf(b.Cluster.ID(), server)})
 		if err == nil {
 			err = errors.Join(disk.Append(records), disk.Close())
 		}

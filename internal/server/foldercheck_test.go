@@ -40,7 +40,7 @@ func TestARunningServerRefillsItsDeletedDataFolder(t *testing.T) {
 	b.eventually("the shares are in the new folder", func() bool {
 		copied := t.TempDir()
 		os.CopyFS(copied, os.DirFS(filepath.Join(b.data(0), "store"))) // it may miss a file that is being replaced
-		kept, err := store.Open(copied, store.Options{})
+		kept, err := store.Open(copied, store.Options{Owner: store.OwnerOf(b.Cluster.ID(), 0)})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -89,5 +89,26 @@ func TestAServerThatHasNoRoomForItsFoldersSaysWhatToDo(t *testing.T) {
 		if !errors.Is(err, syscall.ENOSPC) || !strings.Contains(err.Error(), "free some room") {
 			t.Errorf("without room for %s: %v", folder, err)
 		}
+	}
+}
+
+// An operator restores the wrong backup, or seeds a new disk from a peer (R24).
+func TestAServerWithAnothersStoreRefillsItsOwnShares(t *testing.T) {
+	b := newBench(t)
+	b.start(all...)
+	h := b.Enroll("web-1", 1)
+	items := epoch(h, 3, chain.Stop)
+	b.write(h, all, items...)
+	b.stop(9)
+	b.wipe(0)
+	err := os.CopyFS(filepath.Join(b.data(0), "store"), os.DirFS(filepath.Join(b.data(9), "store")))
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	b.start(0, 9)
+	b.ready(0)
+	if missing := b.missing(0, h.Stream(), items); missing > 0 {
+		t.Fatalf("it is ready, and lacks %d of its own records", missing)
 	}
 }

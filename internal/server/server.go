@@ -148,6 +148,7 @@ func (s *Server) openStore() error {
 	options.Backlog = cmp.Or(options.Backlog, s.split.Backlog)
 	options.FanIn = cmp.Or(options.FanIn, s.split.FanIn)
 	options.CatalogueCache = cmp.Or(options.CatalogueCache, s.split.Cache)
+	options.Owner = store.OwnerOf(s.Cluster().ID(), s.index)
 	options.Policy = s.Cluster()
 	options.HighestFloor = s.highestFloor
 

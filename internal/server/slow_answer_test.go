@@ -60,7 +60,7 @@ func TestASlowListingIsSentAsItIsMade(t *testing.T) {
 			records = append(records, record)
 		}
 	}
-	planted, err := store.Open(filepath.Join(b.data(0), "store"), store.Options{})
+	planted, err := store.Open(filepath.Join(b.data(0), "store"), store.Options{Owner: store.OwnerOf(b.Cluster.ID(), 0)})
 	if err == nil {
 		err = errors.Join(planted.Append(records), planted.Close())
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -137,10 +138,10 @@ func Ask(ctx context.Context, client *wire.Client, server, host int) (*Held, err
 //
 // Asking would not show as much. A running server can still read a file that was
 // deleted, and one that is started again repairs itself while it is being asked.
-func CheckFiles(ctx context.Context, folders [disperse.Servers]string, saves Saves, before time.Time, wrong func(error)) (err error) {
+func CheckFiles(ctx context.Context, cluster trust.ClusterID, folders [disperse.Servers]string, saves Saves, before time.Time, wrong func(error)) (err error) {
 	var stores [disperse.Servers]*store.Store
 	for n, folder := range folders {
-		stores[n], err = store.Open(filepath.Join(folder, "store"), store.Options{})
+		stores[n], err = store.Open(filepath.Join(folder, "store"), store.Options{Owner: store.OwnerOf(cluster, n)})
 		if err != nil {
 			return fmt.Errorf("server %d: %w", n, err)
 		}

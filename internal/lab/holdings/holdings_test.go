@@ -18,6 +18,7 @@ import (
 
 func TestFilesThatLackOrSpoilASavedBatchAreFound(t *testing.T) {
 	host := fixture.New().Enroll(workload.HostName(0), 1)
+	cluster := host.Enrollment.Cluster
 	checkpoint := host.Begin()
 	batch := host.Batch(chain.Stop, []byte("an entry"))
 	saves := Saves{0: {{First: 1, Count: 1, Fingerprint: record.Hash(batch.Fingerprint), Time: 1}}}
@@ -48,10 +49,10 @@ func TestFilesThatLackOrSpoilASavedBatchAreFound(t *testing.T) {
 				if n == 4 {
 					records = c.change(records)
 				}
-				folders[n] = folderWith(t, records)
+				folders[n] = folderWith(t, store.OwnerOf(cluster, n), records)
 			}
 			var found []error
-			err := CheckFiles(t.Context(), folders, saves, time.Now(), func(err error) { found = append(found, err) })
+			err := CheckFiles(t.Context(), cluster, folders, saves, time.Now(), func(err error) { found = append(found, err) })
 			if err != nil || !strings.Contains(fmt.Sprint(found), c.want) {
 				t.Errorf("found %v, and ended with %v; want %q", found, err, c.want)
 			}
@@ -59,9 +60,9 @@ func TestFilesThatLackOrSpoilASavedBatchAreFound(t *testing.T) {
 	}
 }
 
-func folderWith(t *testing.T, records []store.Record) string {
+func folderWith(t *testing.T, owner store.Owner, records []store.Record) string {
 	folder := t.TempDir()
-	s, err := store.Open(filepath.Join(folder, "store"), store.Options{})
+	s, err := store.Open(filepath.Join(folder, "store"), store.Options{Owner: owner})
 	if err != nil {
 		t.Fatal(err)
 	}

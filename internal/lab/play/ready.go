@@ -187,7 +187,7 @@ func (r *run) checkHoldings(ctx context.Context, owed time.Time) error {
 	for n := range folders {
 		folders[n] = r.cluster.Data(n)
 	}
-	return holdings.CheckFiles(ctx, folders, saves, owed, func(err error) {
+	return holdings.CheckFiles(ctx, r.cluster.Trust.ID(), folders, saves, owed, func(err error) {
 		r.result.Violate(check.FalseReady, "all servers said that they were ready, but %v", err)
 	})
 }

@@ -191,7 +191,9 @@ func (s *Store) reportedSegments(v *view) (reported []*file) {
 			if f == nil || ext != segmentExt && ext != remoteExt {
 				continue
 			}
-			if known := s.view.Load().byID[f.id]; known != nil {
+			if f.owner != s.opts.Owner {
+				s.mayHaveStrays.Store(true)
+			} else if known := s.view.Load().byID[f.id]; known != nil {
 				reported = append(reported, known)
 			} else if !s.view.Load().overlaps(f) {
 				s.mayHaveStrays.Store(true)

@@ -386,7 +386,7 @@ func addEmptySegments(t testing.TB, s *Store, n int) {
 	logs := s.view.Load().logs
 	for i := range uint64(n) {
 		number := logs[len(logs)-1].last + 1 + i
-		f := newFile(number, number, 2)
+		f := s.newFile(number, number, 2)
 		out, err := s.fs.Open(s.path(f), durable.Create)
 		must(t, err)
 		w := &segmentWriter{file: f, out: unsynced{out}, pace: s.unpaced(), buf: make([]byte, 0, durable.Block)}

@@ -37,6 +37,7 @@ type file struct {
 	first, last uint64 // log numbers
 	generation  uint32 // 0 for a log and its first rewrite; above all that it replaces
 	id          uint64 // random
+	owner       Owner
 
 	log    *logIndex // nil for a segment
 	remote bool      // only its indexes are here; its blocks are in the remote store
@@ -75,22 +76,22 @@ type segmentInfo struct {
 	oldest, newest   int64 // when they were received
 }
 
-func newFile(first, last uint64, generation uint32) *file {
+func (s *Store) newFile(first, last uint64, generation uint32) *file {
 	var id [8]byte
 	rand.Read(id[:])
 	id[0] |= 0x80 // padding must never look like an id
-	return &file{first: first, last: last, generation: generation, id: binary.BigEndian.Uint64(id[:])}
+	return &file{first: first, last: last, generation: generation, id: binary.BigEndian.Uint64(id[:]), owner: s.opts.Owner}
 }
 
 func (f *file) stem() string {
-	return fmt.Sprintf("%012d-%012d-%d-%016x", f.first, f.last, f.generation, f.id)
+	return fmt.Sprintf("%012d-%012d-%d-%016x-%v", f.first, f.last, f.generation, f.id, f.owner)
 }
 
-// parseName returns nil for a name that the store did not make.
+// parseName returns nil for a name that no store has made.
 func parseName(name string) (f *file, ext string) {
 	f, ext = new(file), filepath.Ext(name)
 	stem := strings.TrimSuffix(name, ext)
-	_, err := fmt.Sscanf(stem, "%d-%d-%d-%x", &f.first, &f.last, &f.generation, &f.id)
+	_, err := fmt.Sscanf(stem, "%d-%d-%d-%x-%x-server%d", &f.first, &f.last, &f.generation, &f.id, &f.owner.cluster, &f.owner.server)
 	if err != nil || f.stem() != stem || f.first == 0 || f.first > f.last || f.last > math.MaxInt64 {
 		return nil, ext
 	}

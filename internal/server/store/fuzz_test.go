@@ -26,7 +26,7 @@ func framed(id uint64, kind byte, fields []byte) []byte {
 // FuzzFields gives every decoder of a frame or a row bytes that have passed
 // their checksum.
 func FuzzFields(f *testing.F) {
-	h, file := newHost(0), newFile(1, 1, 0)
+	h, file := newHost(0), bare(nil).newFile(1, 1, 0)
 	records := h.epochs(1, 1)
 	x := index{h.stream, 5, []piece{{epoch: 1, span: spanOf(records[1]), extents: []extent{{1, 2}}}}}
 	m := summarize(x.pieces, 5)

@@ -141,6 +141,7 @@ type savedSegment struct {
 
 // A savedStream is the value of a stream's key.
 type savedStream struct {
+	stamp       uint64 // of the owner
 	last, floor uint32
 	unpurged    uint32 // the holdings leave out all later epochs
 	holdings    *chain.Holdings
@@ -152,12 +153,18 @@ type savedStream struct {
 func (s *Store) loadAccount() (unlisted []*file, err error) {
 	c, a := s.catalogue, &s.account
 	segments, streams := map[uint64]savedSegment{}, map[*stream]savedStream{}
+	stamp := s.opts.Owner.stamp()
 	err = errors.Join(c.scanAll(keySegment, func(key, value *codec.Reader) {
 		segments[key.U64()] = readSavedSegment(value)
 	}), c.scanAll(keyStream, func(key, value *codec.Reader) {
 		var name chain.Stream
 		name.Read(key)
 		saved := readSavedStream(value)
+		if saved.stamp != stamp {
+			// Another server's holdings and floors are not true here. Such a catalogue
+			// counts as damaged: it has nothing that its owner cannot make again.
+			value.Fail()
+		}
 		if key.Err() == nil && value.Err() == nil {
 			streams[s.streams.ensure(name)] = saved
 		}
@@ -250,8 +257,9 @@ func (s *Store) saveAccount() error {
 		a.mu.Lock()
 	}
 	streams := make(map[*stream]savedStream, len(a.changedStreams))
+	stamp := s.opts.Owner.stamp()
 	for st := range a.changedStreams {
-		streams[st] = savedStream{st.last.Load(), st.floor.Load(), s.lastUnpurged(st.name), st.account.holdings}
+		streams[st] = savedStream{stamp, st.last.Load(), st.floor.Load(), s.lastUnpurged(st.name), st.account.holdings}
 	}
 	segments := map[uint64][]byte{} // nil for those that no longer count
 	for id, f := range a.changedFiles {
@@ -505,6 +513,7 @@ func readSavedSegment(r *codec.Reader) (saved savedSegment) {
 // append writes the floor with the holdings. They count records below it that
 // merges have since removed, so it must not fall if the floors file is lost.
 func (saved savedStream) append(b []byte) []byte {
+	b = codec.U64(b, saved.stamp)
 	b = codec.U32(codec.U32(codec.U32(b, saved.last), saved.floor), saved.unpurged)
 	if saved.holdings == nil {
 		return new(chain.Holdings).Append(b)
@@ -513,7 +522,7 @@ func (saved savedStream) append(b []byte) []byte {
 }
 
 func readSavedStream(r *codec.Reader) savedStream {
-	saved := savedStream{last: r.U32(), floor: r.U32(), unpurged: r.U32(), holdings: new(chain.Holdings)}
+	saved := savedStream{stamp: r.U64(), last: r.U32(), floor: r.U32(), unpurged: r.U32(), holdings: new(chain.Holdings)}
 	saved.holdings.Read(r)
 	return saved
 }

@@ -221,7 +221,7 @@ func (s *Store) turn() error {
 }
 
 func (s *Store) startLog(number uint64) error {
-	f := newFile(number, number, 0)
+	f := s.newFile(number, number, 0)
 	f.log = newLogIndex()
 	out, err := s.fs.Open(s.path(f), durable.Create|durable.Direct)
 	if err != nil {

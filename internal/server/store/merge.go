@@ -60,7 +60,7 @@ func (s *Store) behindRewriting() pacer {
 }
 
 func (s *Store) merge(group []*file, pace pacer) error {
-	f := newFile(group[0].first, group[len(group)-1].last, 0)
+	f := s.newFile(group[0].first, group[len(group)-1].last, 0)
 	for _, g := range group {
 		f.generation = max(f.generation, g.generation+1)
 	}

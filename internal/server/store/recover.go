@@ -29,7 +29,7 @@ func (s *Store) recover() error {
 		return err
 	}
 	s.view.Store(newView(logs, segments, 0))
-	for _, step := range []func() error{s.loadFloors, s.reconcile, s.checkNewestSegments, s.recoverLogs, s.loadClock} {
+	for _, step := range []func() error{s.reportForeignFiles, s.loadFloors, s.reconcile, s.checkNewestSegments, s.recoverLogs, s.loadClock} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -60,7 +60,7 @@ func (s *Store) listSegments() (live []*file, err error) {
 	}
 	var found []*file
 	for _, name := range names {
-		if f, ext := parseName(name); f != nil && f.remote && s.bucket == nil {
+		if f, ext := s.parseOwnName(name); f != nil && f.remote && s.bucket == nil {
 			return nil, errors.New("it has moved segments to a remote store: say which, with --remote")
 		} else if f != nil && (ext == segmentExt || f.remote) {
 			found = append(found, f)
@@ -98,7 +98,7 @@ func (s *Store) listLogs(segments []*file) (logs []*file, next uint64, err error
 		next = segments[len(segments)-1].last + 1
 	}
 	for _, name := range names {
-		f, ext := parseName(name)
+		f, ext := s.parseOwnName(name)
 		if ext == tmpExt || f != nil && slices.ContainsFunc(segments, func(g *file) bool { return g.first <= f.first && f.last <= g.last }) {
 			err = errors.Join(err, s.fs.Remove(filepath.Join(dir, name)))
 		} else if f != nil && ext == logExt {

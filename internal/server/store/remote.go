@@ -40,7 +40,7 @@ func (s *Store) moveSegments() error {
 // that file is safe, a note says that the copy is unwanted: whatever a crash
 // leaves in the bucket is then removed.
 func (s *Store) move(old *file) error {
-	f, pace := newFile(old.first, old.last, old.generation+1), s.behindRewriting()
+	f, pace := s.newFile(old.first, old.last, old.generation+1), s.behindRewriting()
 	f.remote, f.remoteSize = true, old.size
 	var err error
 	if slices.ContainsFunc(s.view.Load().segments, func(g *file) bool { return g.remote }) {
@@ -160,7 +160,7 @@ func (s *Store) removeUnwanted() error {
 	}
 	names, err := s.fs.List(dir)
 	for _, name := range names {
-		f, ext := parseName(name)
+		f, ext := s.parseOwnName(name)
 		if f == nil || ext != unwantedExt || err != nil {
 			continue
 		}

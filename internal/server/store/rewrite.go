@@ -25,7 +25,7 @@ func (s *Store) rewriteLogs() error {
 		}
 		for _, log := range logs[:len(logs)-1] {
 			g.Go(func() error {
-				err := s.replace(newFile(log.first, log.last, 0), []*file{log}, s.whileKeepingUp())
+				err := s.replace(s.newFile(log.first, log.last, 0), []*file{log}, s.whileKeepingUp())
 				if errors.Is(err, errGone) {
 					s.dropLog(log)
 					return nil

@@ -12,9 +12,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 )
 
-// stateID is the id in the frames of the small files that have fixed names.
-const stateID = 0x7377_7374_6f72_6531 // "swstore1"
-
 // smallFiles remembers what the files with fixed names should hold, so that they
 // can be written again if someone deletes or changes them.
 type smallFiles struct {
@@ -36,28 +33,42 @@ func (f *smallFiles) remember(name string, frame []byte) {
 }
 
 func (s *Store) writeState(name string, kind byte, fields []byte) error {
-	frame := endFrame(append(beginFrame(nil, stateID, kind), fields...), 0)
+	frame := endFrame(append(beginFrame(nil, s.opts.Owner.stamp(), kind), fields...), 0)
 	s.small.mu.Lock()
 	defer s.small.mu.Unlock()
-	err := durable.WriteFile(s.fs, filepath.Join(s.dir, name), frame)
+	err := s.replaceSmallFile(filepath.Join(s.dir, name), frame)
 	if err == nil {
 		s.small.remember(name, frame)
 	}
 	return err
 }
 
-// readState returns no reader if there is no such file, and a failed one if
+// replaceSmallFile is called with the small files' lock held.
+func (s *Store) replaceSmallFile(path string, frame []byte) error {
+	_, err := s.setAsideIfForeign(path)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(s.fs, path, frame)
+}
+
+// readState returns no reader if this store has no such file, and a failed one if
 // it is damaged.
 func (s *Store) readState(name string, kind byte) (*codec.Reader, error) {
 	s.small.mu.Lock()
 	defer s.small.mu.Unlock()
-	b, err := durable.ReadFile(s.fs, filepath.Join(s.dir, name))
+	path := filepath.Join(s.dir, name)
+	wasForeign, err := s.setAsideIfForeign(path)
+	if wasForeign || err != nil {
+		return nil, unlessFull(err)
+	}
+	b, err := durable.ReadFile(s.fs, path)
 	if isMissing(err) {
 		return nil, nil
 	} else if err != nil && !isLoss(err) {
 		return nil, err
 	}
-	r := frameFields(b, stateID, kind)
+	r := frameFields(b, s.opts.Owner.stamp(), kind)
 	if r.Err() == nil && s.small.byName[name] == nil {
 		s.small.remember(name, b)
 	}
@@ -87,5 +98,5 @@ func (s *Store) checkSmallFile(path string, want *smallFile) error {
 		return nil
 	}
 	s.opts.Logger.Warn("a file has been deleted or changed, and is being written again", "file", path)
-	return durable.WriteFile(s.fs, path, want.frame)
+	return s.replaceSmallFile(path, want.frame)
 }

@@ -26,6 +26,7 @@ var (
 
 // Options configure a store. The zero value of each is its default.
 type Options struct {
+	Owner  Owner // the store uses no file of any other
 	FS     durable.FS
 	Now    func() time.Time
 	Logger *slog.Logger
@@ -98,6 +99,8 @@ type Store struct {
 	checker       checker
 	mayHaveStrays atomic.Bool // there may be segments on the disk that the view lacks
 
+	reportedOwners map[Owner]bool // others, whose files are here; only the start and tidying use it
+
 	clock    steadyClock
 	policy   atomic.Pointer[trust.Cluster]
 	purges   atomic.Pointer[purgeOrders]
@@ -148,6 +151,7 @@ func Open(dir string, o Options) (*Store, error) {
 	o = o.withDefaults()
 	s := &Store{dir: dir, opts: o, fs: o.FS, started: time.Now(),
 		committed: make(chan struct{}, 1), logFull: make(chan struct{}, 1), logSealed: make(chan struct{}, 1), newPolicy: make(chan struct{}, 1)}
+	s.reportedOwners = map[Owner]bool{}
 	s.SetPolicy(o.Policy)
 	if o.Remote.URL != "" {
 		var err error
@@ -313,7 +317,7 @@ type Stats struct {
 	MergedBytes             int64 // in those that have
 	RemoteBytes             int64
 	CatalogueBytes          int64
-	Damaged                 int64 // files that were found damaged, cut or deleted
+	Damaged                 int64 // files that were found damaged, cut or deleted, or to be another server's
 	Full                    bool
 	ExpiryPaused            bool // the clock has jumped
 

@@ -22,7 +22,7 @@ func (s *Store) tidySegments() error {
 	if !s.mayHaveStrays.Swap(false) {
 		return nil
 	}
-	err := s.adoptStrays()
+	err := errors.Join(s.reportForeignFiles(), s.adoptStrays())
 	if err != nil {
 		s.mayHaveStrays.Store(true)
 	}
@@ -97,7 +97,7 @@ func (s *Store) adoptStrays() (failure error) {
 	}
 	var strays []*file
 	for _, name := range names {
-		f, ext := parseName(name)
+		f, ext := s.parseOwnName(name)
 		readable := ext == segmentExt || ext == remoteExt && s.bucket != nil
 		if f != nil && readable && s.view.Load().byID[f.id] == nil {
 			strays = append(strays, f)
