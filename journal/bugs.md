@@ -744,3 +744,14 @@ were in, and kept to those four: three liars and one honest peer. Three pages fa
 test's streams had fitted into fewer than three pages. Later claims now join an exam and clear its failures, nothing counts
 as tried while lists are awaited, and a page that fails for want of answers is repeated with all peers.
 (`TestFailuresDoNotCountUntilAllWhoClaimTheStreamAreAsked`, `TestLiarsThatAnswerFirstCannotSpoilALongRefill`)
+
+### Three liars could raise a false alarm, and so hide a true one
+
+Found by the same check, once the last was fixed. The liars listed what an honest peer listed, and then said that they had
+none of it. The exam of those four found nothing to fetch, and the epochs were left alone for a minute, even when five more
+honest peers claimed them. A false alarm now holds only for the peers that raised it, and never in the frontier.
+(`TestAFalseAlarmHoldsOnlyForThePeersThatRaisedIt`)
+
+That made three ways in one hour to get "ready" out of a server that lacked saved entries, all through "tried and failed".
+So an operator no longer depends on that judgement alone. A server also reports how many streams are still in its frontier,
+which only a comparison can lower, and `status --wait` and its margin want none.

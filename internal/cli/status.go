@@ -51,6 +51,7 @@ type serverStatus struct {
 	Site           string  `json:"site"`
 	ClusterVersion uint32  `json:"cluster_version"`
 	Unrepaired     uint64  `json:"unrepaired_epochs"`
+	Unsettled      uint64  `json:"unsettled_streams"`
 	DiskFree       uint64  `json:"disk_free_bytes"`
 	DiskSize       uint64  `json:"disk_size_bytes"`
 	DiskFull       bool    `json:"disk_full"`
@@ -136,7 +137,7 @@ func summarize(c *trust.Cluster, answers []answer) clusterStatus {
 		s := serverStatus{
 			Index: i, State: a.State.String(), BehindEntries: a.BehindEntries, SecondsToGo: a.secondsToGo(),
 			Address: c.Servers[i].Address, Site: c.Servers[i].Site, ClusterVersion: a.ClusterVersion,
-			Unrepaired: a.Unrepaired, DiskFree: a.DiskFree, DiskSize: a.DiskTotal, DiskFull: a.DiskFull,
+			Unrepaired: a.Unrepaired, Unsettled: a.Unsettled, DiskFree: a.DiskFree, DiskSize: a.DiskTotal, DiskFull: a.DiskFull,
 		}
 		if a.err != nil {
 			s.State, s.Error = unreachable, printable(strings.TrimPrefix(a.err.Error(), fmt.Sprintf("server %d: ", i)))
@@ -144,7 +145,7 @@ func summarize(c *trust.Cluster, answers []answer) clusterStatus {
 			acknowledging++
 			// A full disk is falling behind, even before its server has noticed. And a
 			// server that is ready may still be fetching some hosts' entries (R24).
-			if a.State == chain.Ready && a.BehindEntries == 0 {
+			if a.State == chain.Ready && a.BehindEntries == 0 && a.Unsettled == 0 {
 				ready++
 			}
 		}
@@ -192,6 +193,9 @@ func (s serverStatus) notes(version uint32) string {
 	var notes []string
 	if s.DiskFull {
 		notes = append(notes, "disk full: refusing writes")
+	}
+	if s.Unsettled > 0 {
+		notes = append(notes, fmt.Sprintf("streams of which it may lack saved entries: %d", s.Unsettled))
 	}
 	if s.Unrepaired > 0 {
 		notes = append(notes, fmt.Sprintf("epochs that it has tried and failed to get: %d", s.Unrepaired))

@@ -16,6 +16,8 @@ func answersOf(states string) (answers []answer) {
 		answers = append(answers, map[rune]answer{
 			'r': {Status: wire.Status{State: chain.Ready}},
 			'c': {Status: wire.Status{State: chain.CatchingUp, BehindEntries: 1001, RepairRate: 10}},
+			'u': {Status: wire.Status{State: chain.Ready, Unsettled: 1}},
+			'b': {Status: wire.Status{State: chain.Ready, BehindEntries: 1}},
 			's': {Status: wire.Status{State: chain.Starting}},
 			'f': {Status: wire.Status{State: chain.Ready, DiskFull: true}},
 			'-': {err: errors.New("down")},
@@ -29,6 +31,7 @@ func TestMargins(t *testing.T) {
 	cluster := fixture.New().Cluster
 	for states, want := range map[string]margin{
 		"rrrrrrrrrr": {3, 3}, "rrrrrrr---": {0, 0}, "rrrrrrrccc": {3, 0}, "rrrrrrsf-d": {-1, -1}, "rrrccccccc": {3, -4},
+		"rrrrrrrrub": {3, 1},
 	} {
 		if got := summarize(cluster, answersOf(states)).Margin; got != want {
 			t.Errorf("%s: margin %+v, want %+v", states, got, want)

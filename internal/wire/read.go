@@ -20,6 +20,7 @@ type Status struct {
 	BehindEntries  uint64 // known to be on its peers and not yet here
 	RepairRate     uint64 // entries a second, lately
 	Unrepaired     uint64 // epochs with signed batches that too few peers would supply
+	Unsettled      uint64 // streams of which it may lack something that was saved (R24)
 	DiskFree       uint64
 	DiskTotal      uint64
 	DiskFull       bool // it is refusing writes for lack of room
@@ -30,11 +31,21 @@ func (*Status) Kind() Kind { return KindStatus }
 func (m *Status) Append(b []byte) []byte {
 	b = codec.I64(codec.U32(append(b, byte(m.State)), m.ClusterVersion), m.Time)
 	b = codec.U64(codec.U64(codec.U64(b, m.BehindEntries), m.RepairRate), m.Unrepaired)
+	b = codec.U64(b, m.Unsettled)
 	return codec.Bool(codec.U64(codec.U64(b, m.DiskFree), m.DiskTotal), m.DiskFull)
 }
 
 func (m *Status) Read(r *codec.Reader) {
-	*m = Status{chain.State(r.U8(uint8(chain.Ready))), r.U32(), r.I64(), r.U64(), r.U64(), r.U64(), r.U64(), r.U64(), r.Bool()}
+	m.State = chain.State(r.U8(uint8(chain.Ready)))
+	m.ClusterVersion = r.U32()
+	m.Time = r.I64()
+	m.BehindEntries = r.U64()
+	m.RepairRate = r.U64()
+	m.Unrepaired = r.U64()
+	m.Unsettled = r.U64()
+	m.DiskFree = r.U64()
+	m.DiskTotal = r.U64()
+	m.DiskFull = r.Bool()
 }
 
 // AskStatement is answered by Statement.

@@ -106,7 +106,7 @@ func (q *inquiry) tell(story *Story, question wire.Message) error {
 	switch m := question.(type) {
 	case *wire.AskStatus:
 		status := q.front.server.Status()
-		status.State, status.BehindEntries, status.Unrepaired = chain.Ready, 0, 0
+		status.State, status.BehindEntries, status.Unrepaired, status.Unsettled = chain.Ready, 0, 0, 0
 		return q.out.Queue(&status)
 	case *wire.AskRivals:
 		return nil // a liar never helps to turn a thief away

@@ -101,17 +101,6 @@ func (e *Exam) probe(doubted chain.Range) uint32 {
 	}
 }
 
-// doubtedAtFirst returns the epochs that four peers put in doubt when the exam began.
-func (e *Exam) doubtedAtFirst() Ranges {
-	var doubts []Ranges
-	for _, claim := range e.claims {
-		if claim != nil {
-			doubts = append(doubts, claim.Doubts)
-		}
-	}
-	return AtLeast(disperse.Needed, doubts...)
-}
-
 // Doubters returns the peers that put some of these epochs in doubt.
 func (e *Exam) Doubters(epochs chain.Range) disperse.Set {
 	var peers disperse.Set

@@ -7,14 +7,16 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
-// A falseAlarm is the epochs of a stream in which an exam has found nothing lacking.
+// A falseAlarm is, for each peer, the epochs of a stream in which an exam has found that
+// the peer has nothing that this server lacks. It says nothing of any other peer: liars
+// can raise one by listing an epoch, and then denying that they have it.
 //
 // Stretches show that two servers differ, but not which of them has more. So a server
 // that holds more of a stolen host's fragments than its peers finds the same epochs in
 // doubt in every list. It looks at them again only now and then, and does not call
-// itself behind meanwhile. This never settles a stream of the frontier.
+// itself behind meanwhile. None of this applies to a stream of the frontier.
 type falseAlarm struct {
-	epochs    Ranges
+	cleared   [disperse.Servers]Ranges
 	recheckAt time.Duration
 }
 
@@ -65,15 +67,21 @@ func (h *hole) startAfresh(now time.Duration) {
 	h.dueAt = now
 }
 
-// isFalseAlarm reports whether an exam has already found nothing lacking in any of the
-// epochs of a stream that four peers put in doubt.
+// isFalseAlarm reports whether fewer than four peers put any epoch of a stream in doubt,
+// if the doubts that an exam has already cleared are left out.
 func (t *Tracker) isFalseAlarm(stream chain.Stream) bool {
 	alarm, hasBeenOne := t.falseAlarms[stream]
-	if !hasBeenOne {
+	_, inFrontier := t.frontier[stream]
+	if !hasBeenOne || inFrontier {
 		return false
 	}
-	doubted := AtLeast(disperse.Needed, t.doubtsOf(stream)...)
-	return len(doubted.Without(alarm.epochs)) == 0
+	var uncleared []Ranges
+	for peer, claim := range t.claimsOf(stream) {
+		if claim != nil {
+			uncleared = append(uncleared, claim.Doubts.Without(alarm.cleared[peer]))
+		}
+	}
+	return len(AtLeast(disperse.Needed, uncleared...)) == 0
 }
 
 func (t *Tracker) addHole(stream chain.Stream) {
@@ -249,11 +257,18 @@ func (t *Tracker) endExam(h *hole, now time.Duration) {
 }
 
 func (t *Tracker) noteFalseAlarm(exam *Exam, now time.Duration) {
-	epochs := t.falseAlarms[exam.Stream].epochs.With(exam.doubtedAtFirst()...)
-	if len(epochs) > maxFalseAlarmRanges {
-		epochs = exam.doubtedAtFirst()
+	alarm := t.falseAlarms[exam.Stream]
+	for peer, claim := range exam.claims {
+		if claim == nil {
+			continue
+		}
+		if len(alarm.cleared[peer]) > maxFalseAlarmRanges {
+			alarm.cleared[peer] = nil
+		}
+		alarm.cleared[peer] = alarm.cleared[peer].With(claim.Doubts...).Without(exam.doubts[peer])
 	}
-	t.falseAlarms[exam.Stream] = falseAlarm{epochs: epochs, recheckAt: now + longestRest}
+	alarm.recheckAt = now + longestRest
+	t.falseAlarms[exam.Stream] = alarm
 }
 
 func (t *Tracker) rest(h *hole, until time.Duration) {

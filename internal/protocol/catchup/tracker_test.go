@@ -115,7 +115,7 @@ func TestEveryMixOfHoldersAndSilentPeers(t *testing.T) {
 			if mayBeSaved && (soon.State == chain.Ready || later.StateFor(web.Host) == chain.Ready) {
 				fail("it testifies that it has everything")
 			}
-			if mayBeSaved && later.State == chain.Ready && later.Unrepaired == 0 {
+			if mayBeSaved && (later.Unsettled == 0 && heard.Len() >= Witnesses || later.State == chain.Ready && later.Unrepaired == 0) {
 				fail("the status hides the hole")
 			}
 			if heard.Len() >= Witnesses && later.NeedsPeerCheck(web, liveAt, 1) {
@@ -182,6 +182,10 @@ func TestAHoleThatKeepsFailingIsSetAsideAndTriedAgain(t *testing.T) {
 			stateForWeb = chain.Ready // what is left was never saved
 		}
 		b.expect(chain.Ready, stateForWeb, 1)
+
+		if settled := b.View().Unsettled == 0; settled != allAnswered {
+			t.Errorf("when all holders have answered is %v, it is settled: %v", allAnswered, settled)
+		}
 
 		// Lists that say the same again must not make it unready again.
 		b.list(peers(0, 3), web)
@@ -357,6 +361,32 @@ func BenchmarkLevelList(b *testing.B) {
 			if Doubts(own, theirs, knowsNothing).Has(129_600) {
 				b.Fatal("in doubt")
 			}
+		}
+	}
+}
+
+// Three liars list what an honest peer lists, and then say that they have none of it.
+func TestAFalseAlarmHoldsOnlyForThePeersThatRaisedIt(t *testing.T) {
+	for _, isAtStart := range []bool{true, false} {
+		b := newBench(t)
+		if !isAtStart {
+			b.list(peers(0, 8))
+		}
+		b.list(peers(0, 3), web)
+		turn := b.turns[0]
+		b.turns = nil
+		for liar := range disperse.Liars {
+			turn.Exam.ClearAbsent(liar, Ranges{chain.Only(5)})
+		}
+		turn.Exam.EndPage(chain.Only(5), true, true)
+		b.step(TurnEnded{Turn: turn, Over: true})
+
+		b.list(peers(0, 6), web)
+		b.list(peers(7, 8))
+		b.wait(time.Second)
+		v := b.View()
+		if len(b.turns) == 0 || v.BehindEntries == 0 || isAtStart && v.State == chain.Ready {
+			t.Errorf("four honest peers have it, and it is %v, %d behind, with %d turns", v.State, v.BehindEntries, len(b.turns))
 		}
 	}
 }

@@ -17,6 +17,9 @@ type View struct {
 	// Unrepaired counts the epochs that the server has tried and failed to get. A
 	// stream whose holders may be among the peers that are away counts as one.
 	Unrepaired uint64
+	// Unsettled counts the streams of which it may lack something that it once
+	// acknowledged. While there are any, no other server's disk should be touched.
+	Unsettled uint64
 
 	mayHaveForgotten bool
 	frontier         map[chain.Stream]head
@@ -54,6 +57,14 @@ func (t *Tracker) View() *View {
 		}
 		if !h.isBeyondRepair() {
 			v.behindHosts[stream.Host] = true
+		}
+	}
+
+	for stream := range t.frontier {
+		h := t.holes[stream]
+		wasNeverSaved := h != nil && h.isBeyondRepair() && t.unheard() == 0
+		if !wasNeverSaved {
+			v.Unsettled++
 		}
 	}
 

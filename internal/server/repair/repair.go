@@ -160,6 +160,7 @@ func (r *Repairer) Status() wire.Status {
 		State:         r.stateNow(p, p.view.State),
 		BehindEntries: p.view.BehindEntries,
 		Unrepaired:    p.view.Unrepaired,
+		Unsettled:     p.view.Unsettled,
 		RepairRate:    p.rate,
 	}
 }
