@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -114,4 +115,53 @@ func TestAnEpochInBetweenDoesNotHideARival(t *testing.T) {
 	b.write(h, all[:1], begin(h, 9, 1))
 	plantBetween(h, begin(h, 5, 1000))
 	b.dial(h, 0).refuses(wire.CodeRival, begin(h, 2, 10))
+}
+
+// A thief decides when a refusal has to wait for the disk. Nobody else may wait with it.
+func TestARefusalThatWaitsForAFullDiskHoldsUpNobodyElse(t *testing.T) {
+	b := newBench(t)
+	disk := faultfs.New()
+	b.tune = func(i int, c *server.Config) {
+		if i == 0 {
+			c.Store.FS = fullDisk{disk}
+		}
+	}
+	b.start(all[:7]...)
+	b.ready(0)
+	h := b.Enroll("web-1", 1)
+	l := b.dial(h, 0)
+	l.takes(h.Begin())
+	copied := clone(h)
+	disk.SetCapacity(disk.Used())
+	batch := h.Batch(chain.More, make([]byte, 1<<20))
+	first, _ := l.offerOf(batch, wire.Live)
+	rival, _ := l.offerOf(copied.Batch(chain.More, []byte("a thief's")), wire.Urgent)
+	l.conn.Queue(first)
+	l.conn.Send(rival)
+	b.eventually("the disk is full", func() bool { return b.servers[0].Status().DiskFull })
+
+	ctx, cancel := context.WithTimeout(t.Context(), patience/3)
+	defer cancel()
+	client := wire.NewClient(b.Cluster, wire.AsInvestigator(b.Investigator("*")))
+	defer client.Close()
+	for range 20 {
+		if err := client.Ask(ctx, 0, &wire.AskHeads{}, func(wire.Frame) error { return nil }); err != nil {
+			t.Fatalf("the hosts cannot be listed: %v", err)
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+
+	disk.SetCapacity(1 << 40)
+	l.conn.SetDeadline(time.Now().Add(patience))
+	var refusal wire.Refusal
+	for refusal.Reason.Code != wire.CodeRival {
+		f, err := l.conn.Receive()
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.Decode(&refusal)
+	}
+	if shown := refusal.Rival.Header; shown == nil || shown.Fingerprint != batch.Fingerprint {
+		t.Errorf("the refusal shows %+v", shown)
+	}
 }

@@ -66,8 +66,8 @@ func (s *StreamState) measure(e *EpochState, more int, bill *budget.Work) error 
 		return nil
 	}
 
-	if err := s.ledger.committer.AwaitDurable(e.lastGroup); err != nil {
-		return err
+	if !s.ledger.committer.IsDurable(e.lastGroup) {
+		return errNotDurable
 	}
 	ciphertext := 0
 	counted := map[chain.Hash]bool{}

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
@@ -52,59 +54,113 @@ type Outcome struct {
 // ErrNeedCheckpoint refuses a share whose epoch is not loaded.
 var ErrNeedCheckpoint = &wire.Error{Code: wire.CodeNeedCheckpoint, Text: "offer this share's checkpoint first"}
 
+// errKeepsChanging refuses an offer whose way has changed at each attempt. Others are
+// writing to its stream all the time, which only its own keys can bring about.
+var errKeepsChanging = &wire.Error{Code: wire.CodeLater, Text: "others are writing to this stream"}
+
 // Enter gives an offer its position, unless it has a rival (R9), and queues its answer
 // for when it is durable (R8). An offer that is held already is only answered.
 //
+// All of that is tryToEnter, under the stream's lock. Whatever has to wait for a commit is
+// done here, without the lock, and the attempt then starts again from the beginning.
+func (s *StreamState) Enter(offer *Offer, burst *Burst, needsPeerCheck func() bool) (Outcome, error) {
+	var dismissed []chain.Span
+	for range maxAttempts {
+		outcome, suspects, err := s.tryToEnter(offer, burst, needsPeerCheck, dismissed)
+		switch {
+		case err == errEpochClosed:
+			err = s.refuseAsExpired(&burst.Bill)
+		case err == errNotDurable:
+			err = s.awaitDurable()
+		case len(suspects) > 0:
+			err = s.refuseIfRival(suspects, offer.Part, &burst.Bill)
+		default:
+			return outcome, err
+		}
+		if err != nil {
+			return Outcome{}, err
+		}
+		for _, suspect := range suspects {
+			dismissed = append(dismissed, suspect.span)
+		}
+	}
+	return Outcome{}, errKeepsChanging
+}
+
+// tryToEnter enters an offer, unless it finds suspects other than the spans that were
+// dismissed. The search and the entry are under one lock, so of two rivals the second
+// always finds the first (R9).
+//
 // It asks needsPeerCheck whether the disk may have lost a rival (R16). It does so after
 // its own search, so a loss that could have misled the search is known by then.
-func (s *StreamState) Enter(offer *Offer, burst *Burst, needsPeerCheck func() bool) (Outcome, error) {
+func (s *StreamState) tryToEnter(offer *Offer, burst *Burst, needsPeerCheck func() bool, dismissed []chain.Span) (Outcome, []suspect, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e, err := s.epochFor(offer, &burst.Bill)
 	if err != nil {
-		return Outcome{}, err
+		return Outcome{}, nil, err
 	}
 
-	rival, err := s.rivalOf(e, &offer.Part, &burst.Bill)
+	suspects, err := s.findSuspects(e, &offer.Part, &burst.Bill)
 	if err != nil {
-		return Outcome{}, err
+		return Outcome{}, nil, err
 	}
-	if rival != nil {
-		return Outcome{}, RefuseForRival(rival)
+	suspects = withoutDismissed(suspects, dismissed)
+	if len(suspects) > 0 {
+		return Outcome{}, suspects, nil
 	}
 
+	answer := &offer.Answer
 	if needsPeerCheck() {
-		outcome, err := s.keep(e, offer, nil, burst)
-		outcome.IsWithheld = true
-		return outcome, err
+		answer = nil
 	}
-	return s.keep(e, offer, &offer.Answer, burst)
+	outcome, err := s.keep(e, offer, answer, burst)
+	outcome.IsWithheld = answer == nil
+	return outcome, nil, err
 }
+
+// withoutDismissed leaves out the suspects that were examined, and have no rival in them.
+// A span commits to all its headers, so one that has grown since is examined again.
+func withoutDismissed(suspects []suspect, dismissed []chain.Span) []suspect {
+	if len(dismissed) == 0 {
+		return suspects
+	}
+	isDismissed := make(map[chain.Span]bool, len(dismissed))
+	for _, span := range dismissed {
+		isDismissed[span] = true
+	}
+	return slices.DeleteFunc(suspects, func(s suspect) bool { return isDismissed[s.span] })
+}
+
+// errEpochClosed means that the server has promised to give no receipt in an epoch (R14).
+var errEpochClosed = errors.New("the epoch is closed")
 
 // epochFor returns the loaded epoch that an offer belongs to, unless expiry has closed it.
 func (s *StreamState) epochFor(offer *Offer, bill *budget.Work) (*EpochState, error) {
 	number := offer.Part.Position.Epoch
 	e := offer.Epoch
 	if e == nil {
-		err := s.checkOpen(number, bill)
-		if err != nil {
-			return nil, err
+		if s.isClosed(number) {
+			return nil, errEpochClosed
 		}
-		e, err = s.load(number, bill)
+		var err error
+		e, err = s.loadForWriting(number, bill)
 		if err != nil {
 			return nil, err
 		}
 	}
-	if e.IsUnloaded() {
+	if e.isStale || e.IsUnloaded() {
 		return nil, ErrNeedCheckpoint
 	}
 	// A thief can keep an epoch in use for as long as it takes to be closed. The highest
 	// epoch never is, so live writes are spared the look.
-	if number < s.highestEpoch {
-		return e, s.checkOpen(number, bill)
+	if number < s.highestEpoch && s.isClosed(number) {
+		return nil, errEpochClosed
 	}
 	return e, nil
 }
+
+func (s *StreamState) isClosed(epoch uint32) bool { return epoch < s.ledger.store.OpenFrom(s.id) }
 
 // keep queues an offer's record, unless it is held already, and the answer, if there is one.
 // The offer has no rival, so whatever is at its position is the same thing.

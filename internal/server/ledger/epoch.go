@@ -23,7 +23,11 @@ type EpochState struct {
 
 	lastGroup uint64        // the commit that its newest record is in
 	lastUsed  time.Duration // uptime
-	unloaded  atomic.Bool
+
+	// isStale means that it is to be unloaded as soon as its records are durable. Nothing
+	// may be added to it meanwhile, or a busy writer could put that off for ever.
+	isStale  bool
+	unloaded atomic.Bool
 }
 
 // A measurement says how well an epoch's ciphertext counts what was stored before the

@@ -6,7 +6,9 @@
 // and asks the store about all others.
 //
 // Each stream has one lock, which never leaves this package. Unexported methods of a
-// StreamState expect it to be held, unless they say otherwise.
+// StreamState expect it to be held, unless they say otherwise. Nobody waits for a commit
+// while holding it. On a full disk that wait has no end, and all who look at every
+// stream would wait too.
 //
 // A thief can make a stream costly to look into. So whatever may read the disk takes a
 // bill, and adds its work to it. The caller who asked pays that, never the stream (R26).

@@ -21,7 +21,8 @@ func (l *Ledger) UnloadIdle() {
 			if s.mayGrow(e) {
 				keepFor = keepOpenEpoch
 			}
-			if now-e.lastUsed > keepFor && l.committer.IsDurable(e.lastGroup) {
+			isIdle := now-e.lastUsed > keepFor && !e.isStale
+			if isIdle && l.committer.IsDurable(e.lastGroup) {
 				s.recent.add(e.outline)
 				s.unload(e)
 			}
@@ -90,9 +91,7 @@ func (l *Ledger) TakeCensus(memoryLimit int64) {
 	}
 	slices.SortFunc(large, func(a, b streamMemory) int { return cmp.Compare(b.bytes, a.bytes) })
 	for _, next := range large {
-		if err := next.stream.freeMemory(); err != nil {
-			return // the server is stopping
-		}
+		next.stream.freeMemory()
 		excess -= next.bytes
 		if excess <= 0 {
 			return
@@ -114,24 +113,19 @@ func (s *StreamState) memory() int64 {
 // freeMemory lets go of all that can be read from the disk again. The highest epoch stays
 // loaded, so that live writes go on. An emitter is asked for the checkpoint of any other.
 // It takes the lock itself.
-func (s *StreamState) freeMemory() error {
-	s.mu.Lock()
-	highest := s.highestEpoch
-	s.mu.Unlock()
-	if highest > 1 {
-		if err := s.forget(chain.Range{First: 1, Last: highest - 1}); err != nil {
-			return err
-		}
-	}
-
+func (s *StreamState) freeMemory() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, e := range s.loaded {
-		if s.ledger.committer.IsDurable(e.lastGroup) {
+	for number, e := range s.loaded {
+		if !s.ledger.committer.IsDurable(e.lastGroup) {
+			continue // the room in a commit bounds how many of these there are
+		}
+		if number < s.highestEpoch {
+			s.unload(e)
+		} else {
 			e.fingerprints = fingerprintTable{}
 		}
 	}
-	return nil
 }
 
 // ForgetLosses drops what memory says of the epochs of which the disk has lost parts.
@@ -177,19 +171,34 @@ func (l *Ledger) ForgetPurged(id chain.Stream, fromEpoch uint32) {
 	}
 }
 
-// forget drops all that memory says of some epochs. It takes the lock itself.
+// forget drops all that memory says of some epochs. It has to wait until the disk has
+// their newest records, so the stream must not be locked.
 func (s *StreamState) forget(epochs chain.Range) error {
+	lastGroup := s.markStale(epochs)
+	if err := s.ledger.committer.AwaitDurable(lastGroup); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range s.loaded {
+		if e.isStale && s.ledger.committer.IsDurable(e.lastGroup) {
+			s.unload(e)
+		}
+	}
+	return nil
+}
+
+// markStale stops the writes to some epochs, and returns the commit that has their newest
+// record. It takes the lock itself.
+func (s *StreamState) markStale(epochs chain.Range) (lastGroup uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.recent.remove(epochs)
 	for number, e := range s.loaded {
-		if !epochs.Has(number) {
-			continue
+		if epochs.Has(number) {
+			e.isStale = true
+			lastGroup = max(lastGroup, e.lastGroup)
 		}
-		if err := s.ledger.committer.AwaitDurable(e.lastGroup); err != nil {
-			return err
-		}
-		s.unload(e)
 	}
-	return nil
+	return lastGroup
 }

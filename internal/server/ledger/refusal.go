@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/protocol/conflict"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -24,29 +25,46 @@ func RefuseForRival(rival *wire.Rival) *Refusal {
 	}
 }
 
-// refuseAsExpired returns the refusal of an offer for an epoch below the first that is open.
-func refuseAsExpired(openFrom uint32) *Refusal {
-	text := fmt.Sprintf("epochs below %d have expired; if this host has not come that far, its keys were copied and it must be enrolled again", openFrom)
-	return &Refusal{Reason: wire.Error{Code: wire.CodeExpired, Text: text}}
+// refuseIfRival returns the refusal for the first suspect that has a rival to a part, or
+// nil if none has. The stream must not be locked.
+func (s *StreamState) refuseIfRival(suspects []suspect, part conflict.Part, bill *budget.Work) error {
+	for i := range suspects {
+		rival, err := s.examine(&suspects[i], part, bill)
+		if err != nil {
+			return err
+		}
+		if rival != nil {
+			return RefuseForRival(rival)
+		}
+	}
+	return nil
 }
 
-// checkOpen fails if the server has promised to give no receipt in an epoch (R14).
-// It shows the checkpoint at which the stream is open.
-func (s *StreamState) checkOpen(number uint32, bill *budget.Work) error {
+// refuseAsExpired returns the refusal of an offer for an epoch that is closed (R14). It
+// shows the checkpoint at which the stream is open. The stream must not be locked.
+func (s *StreamState) refuseAsExpired(bill *budget.Work) error {
 	openFrom := s.ledger.store.OpenFrom(s.id)
-	if number >= openFrom {
-		return nil
-	}
-	refusal := refuseAsExpired(openFrom)
+	text := fmt.Sprintf("epochs below %d have expired; if this host has not come that far, its keys were copied and it must be enrolled again", openFrom)
+	refusal := &Refusal{Reason: wire.Error{Code: wire.CodeExpired, Text: text}}
 
 	// The refusal stands even if the disk cannot show the checkpoint just now.
-	first, err := s.lookUp(openFrom, bill)
-	if err != nil || first.isEmpty() {
+	first, found := s.lockAndFindFirstSpan(openFrom, bill)
+	if !found {
 		return refusal
 	}
-	shown, err := s.exhibit(first, first.outline.Spans[0].Checkpoint, nil, bill)
+	checkpoint, err := s.checkpointOf(&first, bill)
 	if err == nil {
-		refusal.Shown = *shown
+		refusal.Shown.Checkpoint = checkpoint.Append(nil)
 	}
 	return refusal
+}
+
+func (s *StreamState) lockAndFindFirstSpan(epoch uint32, bill *budget.Work) (first suspect, found bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e, err := s.lookUp(epoch, bill)
+	if err != nil || e.isEmpty() {
+		return suspect{}, false
+	}
+	return suspectIn(e, &e.outline.Spans[0], rivalCheckpoint), true
 }

@@ -95,10 +95,23 @@ type Refilled struct {
 // Unlike Enter, it keeps rivals side by side, since it cannot tell a thief's from the
 // true one (R15). That is safe because it gives no receipt.
 func (s *StreamState) Refill(c *chain.Checkpoint, shares []chain.Share, received int64) (Refilled, error) {
+	for {
+		added, err := s.tryToRefill(c, shares, received)
+		if err != errNotDurable {
+			return added, err
+		}
+		if err := s.awaitDurable(); err != nil {
+			return Refilled{}, err
+		}
+	}
+}
+
+// tryToRefill takes the lock itself.
+func (s *StreamState) tryToRefill(c *chain.Checkpoint, shares []chain.Share, received int64) (Refilled, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var bill budget.Work
-	e, err := s.load(c.Epoch, &bill)
+	e, err := s.loadForWriting(c.Epoch, &bill)
 	if err != nil {
 		return Refilled{}, err
 	}

@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"slices"
+	"errors"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -10,207 +10,285 @@ import (
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// rivalOf returns what this server holds against a bid in epoch e, or nil (R9).
-// Where repair has brought in two candidates, both lose: the server cannot tell
-// which of them it acknowledged before its disk was lost.
-func (s *StreamState) rivalOf(e *EpochState, part *conflict.Part, bill *budget.Work) (*wire.Rival, error) {
-	for i := range e.outline.Spans {
-		span := &e.outline.Spans[i]
-		if conflict.Between(conflict.LastOf(e.outline.Epoch, span), *part) == conflict.TwoCheckpoints {
-			return s.exhibit(e, span.Checkpoint, nil, bill)
-		}
+// This file looks up what might stand in the way of an offer. Package conflict decides
+// whether it does (R9).
+//
+// That takes two steps. The search holds the stream's lock, and goes by outlines, which
+// include what is still on its way to the disk. It names suspects. Each is then read from
+// the disk, which may mean waiting for a commit, and so is done without the lock.
+
+// A suspect is a span that is held, and that has a rival to an offer, or seems to.
+type suspect struct {
+	reason    suspicion
+	epoch     uint32
+	span      chain.Span
+	lastGroup uint64 // once this commit is durable, so is the span
+}
+
+type suspicion uint8
+
+const (
+	// rivalCheckpoint means that the span's checkpoint is a rival.
+	rivalCheckpoint suspicion = iota
+	// rivalBatch means that another batch is at the offer's position.
+	rivalBatch
+	// overlap means that the span, of an earlier epoch, ends beyond the start of an offered
+	// checkpoint. Only this suspicion can prove false: headers come in on a ticket, and
+	// one that is badly signed takes no numbers.
+	overlap
+)
+
+func suspectIn(e *EpochState, span *chain.Span, reason suspicion) suspect {
+	return suspect{reason: reason, epoch: e.number(), span: *span, lastGroup: e.lastGroup}
+}
+
+// findSuspects returns all that may be a rival to a part, whose own epoch is e.
+//
+// It is asked also of a part that is held already. Holding something does not show that
+// it once passed this test: repair keeps whatever four peers serve (R15), and an offer
+// is stored while its peer check is still to come (R16).
+func (s *StreamState) findSuspects(e *EpochState, part *conflict.Part, bill *budget.Work) ([]suspect, error) {
+	suspects, err := s.suspectsInOwnEpoch(e, part, bill)
+	if err != nil || len(suspects) > 0 {
+		return suspects, err
 	}
-	index := part.Position.Index
-	switch n := e.candidates(index); {
-	case n == 0:
-		return s.rivalForNumbers(part, bill)
-	case n == 1:
-		same, err := s.holds(e, part.Checkpoint, index, part.Hash, bill)
+	// A batch is saved only with its checkpoint, so earlier epochs are compared with that alone.
+	isCheckpoint := part.Position.Index == 0
+	if isCheckpoint {
+		suspects, err = s.suspectsInEarlierEpochs(part, bill)
 		if err != nil {
 			return nil, err
 		}
-		if same {
-			return s.rivalForNumbers(part, bill)
+	}
+	later, err := s.suspectsInLaterEpochs(part, bill)
+	return append(suspects, later...), err
+}
+
+// suspectsInOwnEpoch finds another checkpoint for the epoch, or another batch at the position.
+// Where repair has brought in two candidates, both lose: the server cannot tell which of
+// them it gave a receipt to before its disk was lost.
+func (s *StreamState) suspectsInOwnEpoch(e *EpochState, part *conflict.Part, bill *budget.Work) ([]suspect, error) {
+	index := part.Position.Index
+	var atPosition *chain.Span
+	for i := range e.outline.Spans {
+		span := &e.outline.Spans[i]
+		if conflict.Between(conflict.LastOf(e.number(), span), *part) == conflict.TwoCheckpoints {
+			return []suspect{suspectIn(e, span, rivalCheckpoint)}, nil
+		}
+		if span.Indexes.Has(index) {
+			atPosition = span
 		}
 	}
-	if err := s.ledger.committer.AwaitDurable(e.lastGroup); err != nil {
+	isFree := atPosition == nil
+	isCheckpoint := index == 0
+	if isFree || isCheckpoint {
+		return nil, nil
+	}
+
+	isOnlyOne, err := s.holdsOnly(e, part, bill)
+	if err != nil || isOnlyOne {
 		return nil, err
 	}
+	return []suspect{suspectIn(e, atPosition, rivalBatch)}, nil
+}
+
+// holdsOnly reports whether e has this very batch, and no other at its position.
+func (s *StreamState) holdsOnly(e *EpochState, batch *conflict.Part, bill *budget.Work) (bool, error) {
+	index := batch.Position.Index
+	if e.candidates(index) == 1 {
+		return s.holds(e, batch.Checkpoint, index, batch.Hash, bill)
+	}
+	if err := s.learnFingerprints(e, index, bill); err != nil {
+		return false, err
+	}
+	return e.fingerprints.count(index) == 1 && e.fingerprints.has(index, batch.Hash), nil
+}
+
+// suspectsInEarlierEpochs finds what has used the numbers at which a checkpoint starts.
+func (s *StreamState) suspectsInEarlierEpochs(checkpoint *conflict.Part, bill *budget.Work) ([]suspect, error) {
+	var suspects []suspect
+	below := checkpoint.Position.Epoch
+	for range maxEpochsCompared {
+		e, err := s.nearestBefore(below, bill)
+		if err != nil {
+			return nil, err
+		}
+		if e == nil {
+			break
+		}
+		for i := range e.outline.Spans {
+			span := &e.outline.Spans[i]
+			if conflict.Rivals(conflict.LastOf(e.number(), span), *checkpoint) {
+				suspects = append(suspects, suspectIn(e, span, overlap))
+			}
+		}
+
+		stretches, err := s.ledger.store.Stretches(s.id)
+		if err != nil {
+			return nil, err
+		}
+		next, found := conflict.EarlierSuspect(stretches, e.number(), *checkpoint)
+		if !found {
+			break
+		}
+		below = next + 1
+	}
+	return suspects, nil
+}
+
+// suspectsInLaterEpochs finds a checkpoint whose numbers a part runs into. A host that is
+// resumed from a memory snapshot writes such batches. Since the lower epoch wins (R21),
+// they would displace entries that were saved.
+func (s *StreamState) suspectsInLaterEpochs(part *conflict.Part, bill *budget.Work) ([]suspect, error) {
+	above := part.Position.Epoch
+	for range maxEpochsCompared {
+		e, err := s.nearestAfter(above, bill)
+		if err != nil || e == nil {
+			return nil, err
+		}
+		for i := range e.outline.Spans {
+			span := &e.outline.Spans[i]
+			hasCheckpoint := span.Indexes.First == 0
+			if hasCheckpoint && conflict.Rivals(conflict.OfCheckpoint(e.number(), span.Checkpoint, span.FirstSeq), *part) {
+				return []suspect{suspectIn(e, span, rivalCheckpoint)}, nil
+			}
+		}
+
+		if e.number() == s.highestEpoch {
+			break // the usual case when an emitter resends, which must stay cheap
+		}
+		stretches, err := s.ledger.store.Stretches(s.id)
+		if err != nil {
+			return nil, err
+		}
+		next, found := conflict.LaterSuspect(stretches, e.number(), *part)
+		if !found {
+			break
+		}
+		above = next - 1
+	}
+	return nil, nil
+}
+
+// errLost means that the disk cannot show what an outline has. The offer gets no receipt
+// until repair has settled what is there.
+var errLost = &wire.Error{Code: wire.CodeLater, Text: "what this server held at that position is being repaired"}
+
+// examine reads a suspect, and returns the rival to a part that is in it, or nil if the
+// suspicion was false. The stream must not be locked.
+func (s *StreamState) examine(suspect *suspect, part conflict.Part, bill *budget.Work) (*wire.Rival, error) {
+	checkpoint, err := s.checkpointOf(suspect, bill)
+	if err != nil {
+		return nil, err
+	}
+	rival := &wire.Rival{Checkpoint: checkpoint.Append(nil)}
+	if conflict.Rivals(conflict.OfCheckpoint(suspect.epoch, suspect.span.Checkpoint, checkpoint.FirstSeq), part) {
+		return rival, nil
+	}
+
+	if err := s.ledger.committer.AwaitDurable(suspect.lastGroup); err != nil {
+		return nil, err
+	}
+	if suspect.reason == overlap {
+		rival.Header, err = s.readSignedRival(suspect, checkpoint, part, bill)
+		if err != nil || rival.Header == nil {
+			return nil, err
+		}
+		return rival, nil
+	}
+	rival.Header, err = s.readOtherBatch(part, bill)
+	if err != nil {
+		return nil, err
+	}
+	return rival, nil
+}
+
+// checkpointOf returns the checkpoint of a suspect's span. The stream must not be locked.
+func (s *StreamState) checkpointOf(suspect *suspect, bill *budget.Work) (*chain.Checkpoint, error) {
+	// A liar can ask for the newest again and again, so that one comes from memory.
+	if newest := s.verified.Load(); newest != nil && newest.Hash() == suspect.span.Checkpoint {
+		return newest, nil
+	}
+	if err := s.ledger.committer.AwaitDurable(suspect.lastGroup); err != nil {
+		return nil, err
+	}
+	checkpoint, err := s.readCheckpoint(suspect.epoch, suspect.span.Checkpoint, bill)
+	if err != nil {
+		return nil, err
+	}
+	if checkpoint == nil {
+		return nil, errLost
+	}
+	return checkpoint, nil
+}
+
+// readOtherBatch returns the header of another batch at a part's position. If there are
+// several it is the last, since repair adds only such as are validly signed.
+func (s *StreamState) readOtherBatch(part conflict.Part, bill *budget.Work) (*chain.SignedHeader, error) {
 	var other *chain.SignedHeader
-	err := s.readHeaders(e.number(), chain.Only(index), bill, func(h *chain.SignedHeader) {
-		if conflict.Between(conflict.OfBatch(e.outline.Epoch, h), *part) == conflict.TwoBatches {
-			other = new(*h)
+	epoch := part.Position.Epoch
+	err := s.readHeaders(epoch, chain.Only(part.Position.Index), bill, func(header *chain.SignedHeader) {
+		if conflict.Between(conflict.OfBatch(epoch, header), part) == conflict.TwoBatches {
+			other = new(*header)
 		}
 	})
 	if err != nil {
 		return nil, err
 	}
 	if other == nil {
-		same, err := s.holds(e, part.Checkpoint, index, part.Hash, bill)
-		if err != nil {
-			return nil, err
-		}
-		if same {
-			return s.rivalForNumbers(part, bill)
-		}
 		return nil, errLost
 	}
-	return s.exhibit(e, part.Checkpoint, other, bill)
+	return other, nil
 }
 
-var errLost = &wire.Error{Code: wire.CodeLater, Text: "what this server held at that position is being repaired"}
-
-// rivalForNumbers returns a part of another epoch that has the bid's sequence numbers.
-//
-// It is asked also of a bid that is held already. Holding something does not show that
-// it once passed this test: repair keeps whatever four peers serve (R15), and an offer
-// is stored while its peer check is still to come (R16).
-func (s *StreamState) rivalForNumbers(part *conflict.Part, bill *budget.Work) (*wire.Rival, error) {
-	isCheckpoint := part.Position.Index == 0
-	if isCheckpoint {
-		rival, err := s.overlapped(part, bill)
-		if rival != nil || err != nil {
-			return rival, err
+// readSignedRival returns a validly signed header of a suspect that is a rival to a part,
+// or nil. A thief's badly signed ones follow the true ones, so the earliest are tried.
+func (s *StreamState) readSignedRival(suspect *suspect, checkpoint *chain.Checkpoint, part conflict.Part, bill *budget.Work) (*chain.SignedHeader, error) {
+	var found *chain.SignedHeader
+	checks := 0
+	err := s.readHeaders(suspect.epoch, suspect.span.Indexes, bill, func(header *chain.SignedHeader) {
+		isOver := found != nil || checks == maxOverlapChecks
+		if isOver || !conflict.Rivals(conflict.OfBatch(suspect.epoch, header), part) {
+			return
 		}
-	}
-	return s.overrun(part, bill)
+		checks++
+		*bill += price.Signature
+		if header.SignedUnder(checkpoint, suspect.span.Checkpoint) {
+			found = new(*header)
+		}
+	})
+	return found, err
 }
 
-// overlapped finds a validly signed part of an earlier epoch that has used the
-// sequence numbers at which a new checkpoint starts.
-//
-// In one chain the nearest epoch has the highest numbers. But repair may have brought
-// in a thief's epoch with lower ones, so the stretches say whether to look behind it.
-func (s *StreamState) overlapped(part *conflict.Part, bill *budget.Work) (*wire.Rival, error) {
-	below := part.Position.Epoch
-	for range maxEpochsCompared {
-		e, err := s.nearestBefore(below, bill)
-		if e == nil || err != nil {
-			return nil, err
-		}
-		rival, err := s.overlappedIn(e, part, bill)
-		if rival != nil || err != nil {
-			return rival, err
-		}
-		stretches, err := s.ledger.store.Stretches(s.id)
-		if err != nil {
-			return nil, err
-		}
-		suspect, found := conflict.EarlierSuspect(stretches, e.outline.Epoch, *part)
-		if !found {
-			break
-		}
-		below = suspect + 1
-	}
-	return nil, nil
-}
-
-// overlappedIn is overlapped for one earlier epoch.
-func (s *StreamState) overlappedIn(e *EpochState, part *conflict.Part, bill *budget.Work) (*wire.Rival, error) {
-	for _, span := range slices.Clone(e.outline.Spans) {
-		if !conflict.Rivals(conflict.LastOf(e.outline.Epoch, &span), *part) {
-			continue
-		}
-		c, err := s.heldCheckpoint(e, span.Checkpoint, bill)
-		if c == nil || err != nil {
-			return nil, orLost(err)
-		}
-		if conflict.Rivals(conflict.OfCheckpoint(c.Epoch, span.Checkpoint, c.FirstSeq), *part) {
-			return &wire.Rival{Checkpoint: c.Append(nil)}, nil
-		}
-		// Headers come in unverified, on a ticket. A thief's badly signed ones
-		// follow the true ones, so the earliest are tried.
-		var found *chain.SignedHeader
-		checks := 0
-		err = s.readHeaders(e.number(), span.Indexes, bill, func(h *chain.SignedHeader) {
-			if found == nil && conflict.Rivals(conflict.OfBatch(c.Epoch, h), *part) && checks < maxOverlapChecks {
-				if checks++; h.SignedUnder(c, span.Checkpoint) {
-					found = new(*h)
-				}
-			}
-		})
-		*bill += budget.Work(checks) * price.Signature
-		if found != nil || err != nil {
-			return &wire.Rival{Checkpoint: c.Append(nil), Header: found}, err
-		}
-	}
-	return nil, nil
-}
-
-// overrun finds a later checkpoint whose sequence numbers a bid runs into. A host
-// resumed from a memory snapshot writes such batches, and since the lower epoch
-// wins, they would displace entries that were saved.
-func (s *StreamState) overrun(part *conflict.Part, bill *budget.Work) (*wire.Rival, error) {
-	above := part.Position.Epoch
-	for range maxEpochsCompared {
-		e, err := s.nearestAfter(above, bill)
-		if e == nil || err != nil {
-			return nil, err
-		}
-		for _, span := range e.outline.Spans {
-			checkpoint := conflict.OfCheckpoint(e.outline.Epoch, span.Checkpoint, span.FirstSeq)
-			if span.Indexes.First == 0 && conflict.Rivals(checkpoint, *part) {
-				return s.exhibit(e, span.Checkpoint, nil, bill)
-			}
-		}
-		// The usual case when an emitter resends, which must stay cheap.
-		if e.outline.Epoch == s.highestEpoch {
-			break
-		}
-		stretches, err := s.ledger.store.Stretches(s.id)
-		if err != nil {
-			return nil, err
-		}
-		suspect, found := conflict.LaterSuspect(stretches, e.outline.Epoch, *part)
-		if !found {
-			break
-		}
-		above = suspect - 1
-	}
-	return nil, nil
-}
-
-func (s *StreamState) exhibit(e *EpochState, checkpoint chain.Hash, header *chain.SignedHeader, bill *budget.Work) (*wire.Rival, error) {
-	c, err := s.heldCheckpoint(e, checkpoint, bill)
-	if c == nil || err != nil {
-		return nil, orLost(err)
-	}
-	return &wire.Rival{Checkpoint: c.Append(nil), Header: header}, nil
-}
-
-func orLost(err error) error {
-	if err == nil {
-		return errLost
-	}
-	return err
-}
-
-// heldCheckpoint returns one of e's checkpoints, or nil if the disk has lost it.
-func (s *StreamState) heldCheckpoint(e *EpochState, hash chain.Hash, bill *budget.Work) (*chain.Checkpoint, error) {
-	if newest := s.verified.Load(); newest != nil && newest.Hash() == hash {
-		return newest, nil
-	}
-	if err := s.ledger.committer.AwaitDurable(e.lastGroup); err != nil {
-		return nil, err
-	}
-	return s.readCheckpoint(e.number(), hash, bill)
-}
-
-// RivalOf answers a peer that is catching up, and wants to know if it may give a receipt (R16).
+// RivalOf answers a peer that is catching up, and wants to know if it may give a receipt
+// to a part (R16). What this server's own disk has lost, it cannot show.
 func (l *Ledger) RivalOf(id chain.Stream, part conflict.Part, bill *budget.Work) (*wire.Rival, error) {
 	s := l.find(id)
 	if s == nil {
 		return nil, nil
 	}
+	suspects, err := s.lockAndFindSuspects(&part, bill)
+	if err != nil {
+		return nil, err
+	}
+	for i := range suspects {
+		rival, err := s.examine(&suspects[i], part, bill)
+		if errors.Is(err, errLost) {
+			continue
+		}
+		if rival != nil || err != nil {
+			return rival, err
+		}
+	}
+	return nil, nil
+}
+
+func (s *StreamState) lockAndFindSuspects(part *conflict.Part, bill *budget.Work) ([]suspect, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e, err := s.lookUp(part.Position.Epoch, bill)
 	if err != nil {
 		return nil, err
 	}
-	rival, err := s.rivalOf(e, &part, bill)
-	if err == error(errLost) {
-		return nil, nil
-	}
-	return rival, err
+	return s.findSuspects(e, part, bill)
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -22,8 +23,9 @@ type StreamState struct {
 	verified  atomic.Pointer[chain.Checkpoint] // saves most signature checks of the next
 	fragments atomic.Int64                     // spans that were begun apart from the others, since the start
 
-	mu           gate.Lock // may be held while the disk is read
+	mu           gate.Lock // may be held while the disk is read, but never while a commit is waited for
 	highestEpoch uint32    // that is held
+	lastGroup    uint64    // the commit that its newest record is in
 	loaded       map[uint32]*EpochState
 	recent       recentOutlines
 	account      lifeAccount
@@ -46,6 +48,18 @@ func (s *StreamState) put(e *EpochState, record *store.Record, answer *commit.An
 	s.highestEpoch = max(s.highestEpoch, record.Epoch)
 	e.lastUsed = now
 	e.lastGroup = s.ledger.committer.Add(record, answer)
+	s.lastGroup = e.lastGroup
+}
+
+// errNotDurable asks the caller to unlock the stream, call awaitDurable, and try again.
+var errNotDurable = errors.New("records of the stream are still on their way to the disk")
+
+// awaitDurable waits for the records that the stream has queued so far. The stream must not be locked.
+func (s *StreamState) awaitDurable() error {
+	s.mu.Lock()
+	lastGroup := s.lastGroup
+	s.mu.Unlock()
+	return s.ledger.committer.AwaitDurable(lastGroup)
 }
 
 // fromMemory returns what is held of an epoch, or nil if only the disk knows.
@@ -94,7 +108,7 @@ func (s *StreamState) lookUpAside(number uint32) (*EpochState, error) {
 	return e, nil
 }
 
-// load is lookUp for an epoch that will be used again. Only a loaded one may be added to.
+// load is lookUp for an epoch that will be used again.
 func (s *StreamState) load(number uint32, bill *budget.Work) (*EpochState, error) {
 	e, err := s.lookUp(number, bill)
 	if err != nil {
@@ -104,6 +118,17 @@ func (s *StreamState) load(number uint32, bill *budget.Work) (*EpochState, error
 	e.lastUsed = s.ledger.uptime()
 	s.loaded[number] = e
 	return e, nil
+}
+
+// loadForWriting is load for an epoch that will be added to.
+func (s *StreamState) loadForWriting(number uint32, bill *budget.Work) (*EpochState, error) {
+	if e := s.loaded[number]; e != nil && e.isStale {
+		if !s.ledger.committer.IsDurable(e.lastGroup) {
+			return nil, errNotDurable
+		}
+		s.unload(e)
+	}
+	return s.load(number, bill)
 }
 
 // unload takes an epoch out of use. All its records must be durable, or their positions

@@ -25,6 +25,10 @@ const (
 	// What an emitter reports as saved needs only the nearest. It has saved every epoch
 	// before its own, so whatever takes its numbers is a rival to a neighbour in its chain.
 	maxEpochsCompared = 8
+
+	// maxAttempts bounds how often one offer looks at its stream again, after it has let
+	// go of the lock to wait for a commit.
+	maxAttempts = 4
 )
 
 // What stays in memory.

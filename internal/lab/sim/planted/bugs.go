@@ -48,14 +48,14 @@ var inTheIntake = []Bug{
 		`c.signAndAnswer(g.answers, load, pacer.KeptDelay(now, g.backfillBytes))`,
 		`_ = load`}}},
 	{"second-writer-wins", "a server takes a second checkpoint for one epoch", []Edit{{
-		`if rival != nil { return Outcome{}, RefuseForRival(rival) }`,
-		`if rival != nil && offer.Record.Checkpoint == nil { return Outcome{}, RefuseForRival(rival) }`}}},
+		`if len(suspects) > 0 { return Outcome{}, suspects, nil }`,
+		`if len(suspects) > 0 && offer.Record.Checkpoint == nil { return Outcome{}, suspects, nil }`}}},
 	{"numbers-reused", "a server takes a checkpoint that reuses an earlier epoch's numbers", []Edit{{
-		`if !conflict.Rivals(conflict.LastOf(e.outline.Epoch, &span), *part) {`,
-		`if true {`}}},
+		`if conflict.Rivals(conflict.LastOf(e.number(), span), *checkpoint) {`,
+		`if false && conflict.Rivals(conflict.LastOf(e.number(), span), *checkpoint) {`}}},
 	{"numbers-overrun", "a server takes a batch that runs into a later epoch's numbers", []Edit{{
-		`if span.Indexes.First == 0 && conflict.Rivals(checkpoint, *part) {`,
-		`if false && conflict.Rivals(checkpoint, *part) {`}}},
+		`hasCheckpoint := span.Indexes.First == 0`,
+		`hasCheckpoint := false`}}},
 	{"ticket-not-checked", "a server takes a share with a wrong ticket", []Edit{{
 		`if !matchesTicket || !share.Within(accepted.firstSeq) {`,
 		`if !share.Within(accepted.firstSeq) {`}}},

@@ -1,0 +1,147 @@
+package ledger
+
+import (
+	"errors"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/conflict"
+	"github.com/shardwitness/shardwitness/internal/server/commit"
+	"github.com/shardwitness/shardwitness/internal/server/store"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// A bench is a real ledger and store, whose committer runs only once it is told to.
+type bench struct {
+	*Ledger
+	t       *testing.T
+	world   *fixture.World
+	carrier *budget.Account
+	running sync.WaitGroup
+}
+
+func newBench(t *testing.T) *bench {
+	t.Parallel()
+	b := &bench{t: t, world: fixture.New()}
+	files, err := store.Open("/store", store.Options{FS: faultfs.New(), Policy: b.world.Cluster})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		b.running.Wait()
+		files.Close()
+	})
+	started := time.Now()
+	uptime := func() time.Duration { return time.Since(started) }
+	accounts := budget.New(budget.Limits{OpenFiles: 1 << 16, Memory: 8 << 30, Cores: 1}, uptime)
+	b.carrier, err = accounts.Arrive(nil, func(error) {}).Admit(budget.Host, budget.Key{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	committer := commit.New(commit.Config{
+		Store: files, Budget: accounts, Now: time.Now, Uptime: uptime, ProcessorTime: uptime,
+		Committed: func(commit.Totals, time.Duration) {},
+		Failed:    func(err error) { t.Error(err) },
+	})
+	b.Ledger = New(Config{Store: files, Committer: committer, Pacer: accounts.Pacer(), Uptime: uptime, Logger: slog.New(slog.DiscardHandler)})
+	return b
+}
+
+func (b *bench) startCommitting() {
+
+	b.running.Go(func() { b.committer.Run(b.t.Context()) })
+}
+
+// enter withholds every answer, since the bench has no connection.
+func (b *bench) enter(id chain.Stream, offer *Offer) (Outcome, error) {
+	burst := &Burst{Carrier: b.carrier, Cluster: b.world.Cluster, Time: time.Now(), Uptime: b.uptime(), Disk: b.Disk()}
+	return b.Stream(id).Enter(offer, burst, func() bool { return true })
+}
+
+func (b *bench) mustEnter(id chain.Stream, offer *Offer) *EpochState {
+	b.t.Helper()
+	outcome, err := b.enter(id, offer)
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	return outcome.Epoch
+}
+
+// enterAside begins to enter an offer that will have to wait for the committer.
+func (b *bench) enterAside(id chain.Stream, offer *Offer) <-chan error {
+	done := make(chan error, 1)
+	go func() {
+		_, err := b.enter(id, offer)
+		done <- err
+	}()
+	time.Sleep(50 * time.Millisecond)
+	return done
+}
+
+func checkpointOffer(c *chain.Checkpoint) *Offer {
+	return &Offer{Part: conflict.OfCheckpoint(c.Epoch, c.Hash(), c.FirstSeq), Record: store.Record{Checkpoint: c}}
+}
+
+func shareOffer(e *EpochState, batch *chain.Batch) *Offer {
+	return &Offer{Part: conflict.OfBatch(e.number(), &batch.SignedHeader), Record: store.Record{Share: fixture.ShareOf(batch, 0)}, Epoch: e}
+}
+
+func isRefusedForRival(err error) bool {
+	refusal, ok := errors.AsType[*Refusal](err)
+	return ok && refusal.Reason.Code == wire.CodeRival
+}
+
+func TestAnEpochIsNotForgottenWhileOnlyMemoryHasIt(t *testing.T) {
+	b := newBench(t)
+	host := b.world.Enroll("web-1", 1)
+	thief := *host
+	thief.Tree = new(*host.Tree)
+	e := b.mustEnter(host.Stream(), checkpointOffer(host.Begin()))
+	batch := shareOffer(e, host.Batch(chain.More, []byte("an entry")))
+
+	s := b.Stream(host.Stream())
+	lastGroup := s.markStale(chain.Everything)
+	if _, err := b.enter(host.Stream(), batch); err != ErrNeedCheckpoint {
+		t.Errorf("a share for an epoch that is being forgotten: %v", err)
+	}
+	rival := b.enterAside(host.Stream(), checkpointOffer(thief.Begin()))
+	if b.committer.IsDurable(lastGroup) || e.IsUnloaded() {
+		t.Error("the epoch was let go before it was durable")
+	}
+	b.startCommitting()
+	if err := <-rival; !isRefusedForRival(err) {
+		t.Errorf("the rival: %v", err)
+	}
+}
+
+// While a badly signed header is being read, the lock is free, and a validly signed one comes.
+func TestARivalThatComesWhileASuspectIsExaminedCounts(t *testing.T) {
+	for name, withRival := range map[string]bool{"with one": true, "without": false} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			host := b.world.Enroll("web-1", 1)
+			e := b.mustEnter(host.Stream(), checkpointOffer(host.Begin()))
+			restarted := *host
+			unsigned := host.Batch(chain.More, []byte("a thief's"))
+			unsigned.Signature[0] ^= 1
+			b.mustEnter(host.Stream(), shareOffer(e, unsigned))
+			signed := shareOffer(e, host.Batch(chain.More, []byte("signed")))
+
+			next := b.enterAside(host.Stream(), checkpointOffer(restarted.Begin()))
+			if withRival {
+				b.mustEnter(host.Stream(), signed)
+			}
+			b.startCommitting()
+			err := <-next
+			if withRival && !isRefusedForRival(err) || !withRival && err != nil {
+				t.Errorf("the next checkpoint: %v", err)
+			}
+		})
+	}
+}
