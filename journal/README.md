@@ -39,6 +39,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [lost-files.md](lost-files.md) | A store that says what its files really hold |
 | [ready-is-a-comparison.md](ready-is-a-comparison.md) | Stretches in place of marks: readiness that cannot outlive the data |
 | [pacing.md](pacing.md) | Giving way to live writes |
+| [one-test-for-rivals.md](one-test-for-rivals.md) | One rule where there were three, and a lock that waits for no commit |
 | [budgets.md](budgets.md) | Every caller pays: connections, memory, processor time and disk |
 | [resend-or-repair.md](resend-or-repair.md) | Emitters against peers |
 | [operating.md](operating.md) | What an operator touches |

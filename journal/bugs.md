@@ -603,6 +603,12 @@ Found by the simulator. To show a rival, a server waits until what it holds has 
 caller, and the commit gave up only at `Close`, which came after `Serve`. So SIGTERM did nothing until someone made room.
 The end of `Serve`'s context now stops the server (`TestAServerStopsAlthoughARefusalWaitsForAFullDisk`).
 
+### One refusal on a full disk held up a server's lists and its housekeeping
+
+Found by reading. To show a rival, a server waited for a commit with the stream's lock held. On a full disk that has no end.
+`hosts` and `audit` then got no list from that server, and the loop that reads a changed cluster file stood at the same lock. The
+rival is now read without the lock (`TestARefusalThatWaitsForAFullDiskHoldsUpNobodyElse`). See [one-test-for-rivals.md](one-test-for-rivals.md).
+
 ### Two entries could both be saved under one number
 
 Found by the simulator, with a thief, in 4 of its first 230 schedules. A server looked for another epoch that has an offer's
