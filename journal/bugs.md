@@ -597,6 +597,13 @@ also gives up on a server after one failed attempt. *Fix:* `Dial` tries once mor
 
 ## Repair, and sharing a server
 
+### An allowance bought all of a server's processors
+
+A key got back all that it had paid for a first copy, since the life's allowance pays for those. But the default burst
+is three million of the smallest batches, and nothing bounded how fast they came. A hundred thieves stored 1.2 million
+on one server without once waiting in a line. A life now covers 250 live batches a second, and its key pays for the rest
+(`TestALifeCoversEveryBatchOfAHostThatFlushesAndFewOfAThiefs`).
+
 ### A server with a full disk could not be stopped
 
 Found by the simulator. To show a rival, a server waits until what it holds has been written. `Serve` waited for that

@@ -15,6 +15,8 @@ type Life struct {
 
 	// What it has used of its allowance: with live writes, and with backfill too.
 	live, all bucket
+	// The live batches that it has brought lately.
+	batches bucket
 
 	// Bytes that it has put on the disk, of which the older ones count for less.
 	space, backlog float64
@@ -80,6 +82,21 @@ func (l *Life) Draw(now time.Duration, allowance Allowance, bytes int64, backfil
 		l.live.used += float64(bytes)
 	}
 	l.all.used += float64(bytes)
+	return true
+}
+
+// CoversBatch counts one more live batch, and reports whether the life pays for the
+// processor time that it takes. If not, the key that brought it has to.
+//
+// An allowance is in bytes, but a server's work goes by the batch. A thief who spends
+// his burst on the smallest batches has millions of them, and could take all the
+// processors for minutes.
+func (l *Life) CoversBatch(now time.Duration) bool {
+	l.batches.drain(now, coveredBatchesPerSecond)
+	if l.batches.used+1 > coveredBatchesAtOnce {
+		return false
+	}
+	l.batches.used++
 	return true
 }
 

@@ -101,3 +101,21 @@ func TestAThiefsBackfillLeavesOthersTheirPart(t *testing.T) {
 		t.Errorf("the thief was refused only %d times of 20,000", refused)
 	}
 }
+
+func TestALifeCoversEveryBatchOfAHostThatFlushesAndFewOfAThiefs(t *testing.T) {
+	uncoveredInAMinute := func(every time.Duration) (count int) {
+		var life Life
+		for now := time.Duration(0); now < time.Minute; now += every {
+			if !life.CoversBatch(now) {
+				count++
+			}
+		}
+		return count
+	}
+	if count := uncoveredInAMinute(4 * time.Millisecond); count != 0 {
+		t.Errorf("a host that flushes for every commit pays for %d batches", count)
+	}
+	if count := uncoveredInAMinute(100 * time.Microsecond); count < 580_000 {
+		t.Errorf("a thief pays for only %d of 600,000 batches", count)
+	}
+}

@@ -65,6 +65,13 @@ const (
 	buffersPerLife = 64 << 10
 )
 
+// A life pays for so many live batches. A host cuts twelve a second by itself, and this
+// leaves room for one that flushes as often as the servers commit.
+const (
+	coveredBatchesPerSecond = 250
+	coveredBatchesAtOnce    = 2 * coveredBatchesPerSecond
+)
+
 // Connections.
 const (
 	maxConnectionsByHost         = 512

@@ -10,6 +10,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/conflict"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server/commit"
+	"github.com/shardwitness/shardwitness/internal/server/price"
 	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -182,6 +183,14 @@ func (s *StreamState) keep(e *EpochState, offer *Offer, answer *commit.Answer, b
 	}
 	record.Received = burst.Time.UnixMicro()
 	s.put(e, record, answer, burst.Uptime)
+
+	isLiveBatch := record.Checkpoint == nil && !isBackfill // backfill has a line of its own
+	if isLiveBatch {
+		isCovered := s.account.CoversBatch(burst.Uptime)
+		if !isCovered {
+			burst.Bill += price.Storing
+		}
+	}
 
 	// Any liar can pass on a host's checkpoint, but only the host can make a ticket.
 	// So a checkpoint does not take a life away from the key that carries it.

@@ -24,6 +24,9 @@ const (
 	Burst = 100 * budget.Microsecond
 	// Span is what one more span of an epoch costs, each time that peers compare it.
 	Span = 100 * budget.Microsecond
+	// Storing is committing, indexing and rewriting one batch, apart from its bytes.
+	// It is charged only for those that their life does not cover.
+	Storing = 12 * budget.Microsecond
 	// Fine is added for an offer that is invalid or has a rival. No honest emitter
 	// sends many, so this only makes an attack cost more than it takes.
 	Fine = 2 * budget.Millisecond
