@@ -597,6 +597,13 @@ also gives up on a server after one failed attempt. *Fix:* `Dial` tries once mor
 
 ## Repair, and sharing a server
 
+### An attacker had a server tell honest hosts to wait twice as long
+
+Found in a siege on real machines, where the p99 rose from 108 to 170 ms although no commit was slow. Each collection of
+the attacker's garbage took the server over its share of the processors. It then asked emitters for the longest linger,
+which relieves only the work that goes by the batch. Busy processors now count only as far as the batches can explain them
+(`TestBusyProcessorsLengthenTheLingerOnlyIfBatchesAreTheCause`).
+
 ### An allowance bought all of a server's processors
 
 A key got back all that it had paid for a first copy, since the life's allowance pays for those. But the default burst

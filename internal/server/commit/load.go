@@ -32,7 +32,19 @@ func (m *loadMeter) observe(now time.Duration, records int, wait time.Duration) 
 	byRate := rate * rate
 	byWait := (m.usualWait - float64(easyWait)) / float64(hardWait-easyWait)
 	byCores := -m.spareCores(now) / ((exhaustedShare - strainedShare) * float64(m.cores))
+	byCores = min(byCores, reliefFromLinger(rate))
 	return uint8(255 * min(1, max(byRate, byWait, byCores)))
+}
+
+// reliefFromLinger bounds the load that busy processors may stand for, while records
+// arrive at this part of busyRate. From 1 on it is no bound.
+//
+// Larger batches save only the work that goes by the batch. An attacker can keep the
+// processors busy with handshakes and questions, and the collector with their garbage.
+// Honest hosts would then wait twice as long, and that would relieve nothing.
+func reliefFromLinger(rate float64) float64 {
+	part := rate / worthRelieving
+	return part * part
 }
 
 // spareCores returns how many more cores the process could use. It may be negative.

@@ -57,6 +57,9 @@ const (
 	strainedShare  = 0.5
 	exhaustedShare = 0.7
 
+	// From this part of busyRate on, batches count in full as the cause of busy processors.
+	worthRelieving = 0.4
+
 	// loadWindow is about how far back the measure of load looks.
 	loadWindow = 50 * time.Millisecond
 )
