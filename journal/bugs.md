@@ -597,6 +597,12 @@ also gives up on a server after one failed attempt. *Fix:* `Dial` tries once mor
 
 ## Repair, and sharing a server
 
+### A flood found a quiet server on one core, and kept it there
+
+A quiet process gives up all cores but one. To see whether it needs more, its watcher went to the back of the queue and
+timed its turn. At the start of a siege that queue had thousands of handshakes, and a trace showed honest connections
+waiting 174 ms while seven cores were idle. A timer now ends the watcher's wait (`TestACrowdIsNoticedBeforeItHasHadItsTurn`).
+
 ### An attacker had a server tell honest hosts to wait twice as long
 
 Found in a siege on real machines, where the p99 rose from 108 to 170 ms although no commit was slow. Each collection of

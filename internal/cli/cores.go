@@ -57,8 +57,8 @@ func (t thrift) run(ctx context.Context) {
 		case <-ticks:
 		}
 		nowUsed, now := cpuTime(), time.Now()
-		runtime.Gosched()
-		share, crowded := float64(nowUsed-used)/float64(now.Sub(looked)), time.Since(now) > longTurn
+		share := float64(nowUsed-used) / float64(now.Sub(looked))
+		crowded := isCrowded()
 		if used, looked = nowUsed, now; crowded || share >= t.quiet {
 			quietSince = now
 		}
@@ -67,6 +67,26 @@ func (t thrift) run(ctx context.Context) {
 		} else if now.Sub(quietSince) >= quietAfter {
 			spare(true)
 		}
+	}
+}
+
+// isCrowded reports whether a goroutine waits longer than longTurn for a core.
+//
+// It does not wait for that turn itself. An attacker's flood can put thousands of
+// goroutines before it, which would then all have to get through on the one core.
+// A goroutine that a timer wakes goes ahead of them.
+func isCrowded() bool {
+	asked := time.Now()
+	hadTurn := make(chan struct{})
+	go func() {
+		runtime.Gosched()
+		close(hadTurn)
+	}()
+	select {
+	case <-hadTurn:
+		return time.Since(asked) > longTurn
+	case <-time.After(longTurn):
+		return true
 	}
 }
 
