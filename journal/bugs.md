@@ -181,6 +181,18 @@ a limit, and every batch that a silent server lacked was remembered for as long 
 *Cause:* it followed the position in the stream, which also passes batches whose epoch has expired. *Fix:* it moves only with
 entries that are saved, in this run and the next, and `GivenUp` counts the others (`TestEntriesThatWereGivenUpAreNotCalledSaved`).
 
+### An input that was held back passed for one with nothing to say
+
+Found by an independent check. Any local user could fill the spool's disk, or hold a listener's 256 connections. A login in that time
+was sealed late, or was cut off the log first, and the window around it was "intact, 0 entries". A freeze is sealed as a stop, but that does
+not fit here, since other inputs may flow. The note cannot be sealed while the disk is full, so it says how far back it reaches, and
+counts even beyond a window's end. (`TestAnInputThatIsPushedBackIsNotRecording`, `TestAListenerThatIsKeptBusyIsNotRecording`)
+
+### A renamed log was never read again
+
+Found by the same check: `mv auth.log auth.log.1`, a decoy in its place, and no signal to the daemon. The follower now keeps the files
+that it has left. (`TestFollowedFiles/kept-open`)
+
 ## The store
 
 ### Files that were deleted under a running server went unnoticed

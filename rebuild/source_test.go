@@ -86,3 +86,36 @@ func TestASourceNoteWithAnUnprintableNameIsMalformed(t *testing.T) {
 	s.begin().batch(1, chain.Stop, sourceNotes(chain.SourceLost, name))
 	s.run(t, chain.Whole, nil).is(t, "open; valid 1-2; source 2; stopped 2; open-end 3")
 }
+
+func TestAWindowThatEndsWhileAnInputIsHeldBackIsOpen(t *testing.T) {
+	// The disk is full for five minutes, and the note is sealed only after them.
+	s := host(t).dated(chain.Turn)
+	began := s.epochs[0].checkpoint.Time
+	s.begin()
+	s.wait(40 * second)
+	s.batch(0, chain.More)
+	filled := s.wait(5 * minute)
+	s.batch(0, chain.Turn)
+	heldBack := s.witnessed(s.begin().epochs[2], s.Now)
+	heldBack.Sources = []chain.SourceNote{{Trouble: chain.SourceUnreadable, Source: "follow auth.log", Count: 301}}
+	s.batch(0, chain.More, heldBack)
+	freed := s.wait(20 * second)
+	s.batch(1, chain.Stop)
+
+	s.run(t, times(began, filled-16*second), nil).is(t, "intact; valid 1-6")
+	s.run(t, times(began, filled), nil).is(t, "open; valid 1-6; open-end 7")
+	s.run(t, times(filled+minute, filled+2*minute), nil).is(t, "open; valid; open-end 7")
+	s.run(t, times(began, freed+5*second), nil).is(t, "open; valid 1-6; source 7; open-end 7")
+	s.run(t, times(began, freed+16*second), nil).is(t, "intact; valid 1-6; source 7")
+	s.run(t, chain.Whole, nil).is(t, "intact; valid 1-7; source 7")
+}
+
+func TestTheCountOfASlowedInputIsNoTime(t *testing.T) {
+	s := host(t).begin().batch(1, chain.More)
+	calm := s.wait(30 * second)
+	slowed := chain.Notes{Sources: []chain.SourceNote{{Trouble: chain.SourceSlowed, Source: "udp", Count: 9000}}}
+	s.batch(0, chain.More, slowed).batch(1, chain.Stop)
+
+	s.run(t, times(calm, calm), nil).is(t, "intact; valid 1-1")
+	s.run(t, times(calm, calm+20*second), nil).is(t, "open; valid 1-1; open-end 2")
+}

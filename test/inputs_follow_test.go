@@ -41,6 +41,7 @@ func TestFollowedFiles(t *testing.T) {
 		"kills-rename":       func(r *emitRig) { followThroughKills(r, false) },
 		"kills-copytruncate": func(r *emitRig) { followThroughKills(r, true) },
 		"awkward":            followAwkwardWriters,
+		"kept-open":          followAWriterThatNeverReopens,
 	})
 }
 
@@ -122,4 +123,41 @@ func followThroughKills(r *emitRig, copyTruncate bool) {
 	r.stop()
 	got, _ := r.rebuilt(5)
 	r.same(got, want)
+}
+
+// An intruder renames a log and puts a decoy in its place. The daemon that has the
+// log open writes on to it, under whatever name it has, or none (R25).
+func followAWriterThatNeverReopens(r *emitRig) {
+	daemon, err := os.Create(r.path("app.log"))
+	must(r, err)
+	defer daemon.Close()
+	var want []string
+	logs := func(line string) {
+		fmt.Fprintln(daemon, line)
+		want = append(want, line)
+		r.untilRebuilt(line)
+	}
+	replaceWithDecoy := func(line string) {
+		r.rotate(false)
+		r.appendTo("app.log", line+"\n")
+		want = append(want, line)
+		r.untilRebuilt(line)
+	}
+
+	r.start("--follow", r.path("app.log"))
+	logs("before")
+	replaceWithDecoy("first decoy")
+	logs("after the rename")
+	replaceWithDecoy("second decoy")
+	r.stop()
+
+	r.start("--follow", r.path("app.log"))
+	r.appendTo("app.log", "started again\n")
+	want = append(want, "started again")
+	r.untilSaved(1)
+	logs("after a restart")
+	must(r, os.Remove(r.path("app.log.2")))
+	logs("after the removal")
+	r.stop()
+	r.expect(want...)
 }

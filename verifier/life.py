@@ -416,6 +416,8 @@ class Life:
             self.see(b.min_time)
         if b.contents.notes.refused and self.inside(b.max_time):
             self.note("refused", self.next, self.next)
+        for note in b.contents.notes.sources:
+            self.watch.source_note(note, b.max_time)
         if self.inside(b.max_time) and self.next >= self.window.first:
             for note in b.contents.notes.sources:  # R25
                 self.case.add_source(self.number, self.next, note)

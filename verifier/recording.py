@@ -7,6 +7,7 @@ from notation import QUORUM, THRESHOLD, ZEROS
 
 SECOND = 1_000_000
 EPOCH, STEP, SKEW, JITTER = 60 * SECOND, 10 * SECOND, 120 * SECOND, SECOND // 1000
+NOTE_REACH = 15 * SECOND
 FARTHEST = 2**60
 
 # The host's clock has passed the window's end, and no later checkpoint has confirmed it yet.
@@ -42,7 +43,7 @@ class Watch:
         self.not_before = -FARTHEST  # the true time is at least this
         self.restarted = False  # there was a clean stop, and no receipts have been carried since
         self.edge = None
-        self.broken = self.displaced = self.early = self.absent = None  # places, each with a reason for doubt
+        self.broken = self.displaced = self.early = self.absent = self.delayed = None  # places, each with a reason for doubt
 
     def is_ahead(self, lead):
         return lead > (SKEW if self.usual is None else tolerance(self.usual))
@@ -141,6 +142,13 @@ class Watch:
             if lead > STEP and self.edge.time - lead >= self.edge.earliest:
                 self.early, self.edge = self.edge.place, None
 
+    def source_note(self, note, max_time):
+        seconds = note.count if note.trouble == "unreadable" else 0
+        began = clamp(max_time) - min(seconds, FARTHEST // SECOND) * SECOND - NOTE_REACH
+        ends_in_it = self.has_until and began <= self.until <= clamp(max_time) + NOTE_REACH
+        if note.trouble in ("unreadable", "slowed") and ends_in_it:
+            self.delayed = self.delayed or self.life.next
+
     def stop(self, since, until, until_witnessed, ongoing=False):
         life = self.life
         if life.window.first <= life.next <= life.window.last:
@@ -155,6 +163,8 @@ class Watch:
             self.life.note("open-end", self.broken, self.broken)
         if self.displaced:
             self.doubt("open-end", self.displaced)
+        if self.delayed:
+            self.doubt("open-end", self.delayed)
         if self.early:
             self.doubt("open-end", self.early)
             self.doubt("clock", self.early)

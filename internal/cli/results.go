@@ -153,6 +153,8 @@ func detailOf(f rebuild.Finding) string {
 			times += fmt.Sprintf("; witnessed: %s to %s", stampOrDash(f.SinceWitnessed), stampOrDash(f.UntilWitnessed))
 		}
 		return fmt.Sprintf("%s (%s)", f.Detail, times)
+	case f.Trouble == rebuild.SourceUnreadable && f.Count > 0:
+		return fmt.Sprintf("%s (%s, for %d s)", f.Detail, f.Source, f.Count)
 	case f.Source != "":
 		return fmt.Sprintf("%s (%s)", f.Detail, f.Source)
 	}

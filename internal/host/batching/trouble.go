@@ -15,7 +15,8 @@ type recurring struct {
 }
 
 // Report seals a note that the stream may lack some of what this input had (R25).
-// count is the number of entries concerned, or zero if that is not known.
+// count is the number of entries concerned, or zero if that is not known. For
+// SourceUnreadable it is the seconds that the trouble has lasted since the last report.
 //
 // The note does not wait for a linger: until its batch is cut, a thief could take
 // it out of memory. A trouble that lasts should be reported again and again, so

@@ -153,7 +153,9 @@ func (u *udpSyslog) run(stop context.Context, out *sink) error {
 		}
 	}()
 	err := receive(stop, u, 1<<16, dropEverything, func(message []byte) {
-		if _, err := out.input.Append(message); err != nil {
+		_, err := out.input.Append(message)
+		if err != nil {
+			out.signs.turnedAway.Store(true)
 			out.warnRefused(err) // Append has counted it
 		} else {
 			out.flushFor(message)

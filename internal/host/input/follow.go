@@ -34,6 +34,11 @@ type follower struct {
 	offset   int64    // of the next read
 	modified int64    // the file's time at the last read
 	next     *os.File // the one after file, once that is finished
+	lag      lag
+
+	left       []*leftFile
+	leftReadAt time.Time
+	hasAdopted bool // the files that earlier runs have left
 }
 
 func newFollower(path string) (adapter, string, error) {
@@ -56,6 +61,8 @@ func (f *follower) run(stop context.Context, out *sink) error {
 		f.stored = &stored
 	}
 	defer f.keepExactPosition()
+	defer f.closeLeftFiles()
+	defer f.readLeftFilesOnceMore()
 	var troubledSince time.Time
 	for complained := ""; ; {
 		trouble := f.open()
@@ -65,6 +72,7 @@ func (f *follower) run(stop context.Context, out *sink) error {
 				return failed
 			}
 		}
+		f.readLeftFiles()
 		running := pause(stop, followInterval)
 		if trouble == nil || trouble == errStopped || trouble == errRewritten || trouble == errRotating {
 			troubledSince, complained = time.Time{}, ""
@@ -159,15 +167,21 @@ func (f *follower) begin(file *os.File, modified int64) {
 
 // follow reads file after file, until there is trouble with one or the emitter has failed.
 func (f *follower) follow(out *sink) (trouble, failed error) {
+	if !f.hasAdopted {
+		f.hasAdopted = true
+		f.adoptLeftFiles()
+	}
 	for {
+		f.takeBack(f.at.Inode)
 		trouble, failed = f.handOver(out)
-		f.file.Close()
-		next := f.next
+		file, next := f.file, f.next
 		f.file, f.next = nil, nil
 		if trouble != io.EOF {
+			file.Close()
 			next.Close()
 			return trouble, failed
 		}
+		f.leave(file, f.offset, time.Now())
 		f.begin(next, f.modified)
 	}
 }
@@ -176,6 +190,7 @@ func (f *follower) follow(out *sink) (trouble, failed error) {
 func (f *follower) handOver(out *sink) (trouble, failed error) {
 	in := newScanner(f, 64<<10)
 	defer in.wipe()
+	defer f.lag.end(&out.signs)
 	f.offset, in.offset = f.at.Offset, f.at.Offset
 	source, lines := f.source(), f.at.Lines
 	for {
@@ -192,7 +207,7 @@ func (f *follower) handOver(out *sink) (trouble, failed error) {
 		default:
 			lines++
 			at := f.at.after(start, line[:in.offset-start], lines, f.modified) // with its newline, if it has one
-			if _, err := out.input.AppendAt(f.stop, line, source, at.coarse().encode()); err != nil {
+			if err := out.putAt(f.stop, line, source, at.coarse().encode()); err != nil {
 				return nil, err
 			}
 			f.at = at
@@ -204,6 +219,7 @@ func (f *follower) handOver(out *sink) (trouble, failed error) {
 // Read waits for the file to grow. It returns io.EOF only when f.next takes over.
 func (f *follower) Read(p []byte) (int, error) {
 	for idle := time.Duration(0); f.stop.Err() == nil; idle += followInterval {
+		f.readLeftFiles()
 		n, err := f.file.ReadAt(p, f.offset)
 		if err != nil && err != io.EOF {
 			return 0, err
@@ -218,7 +234,9 @@ func (f *follower) Read(p []byte) (int, error) {
 			clear(p[:n])
 			return 0, errRewritten
 		}
-		if f.modified = info.ModTime().UnixNano(); n > 0 {
+		f.modified = info.ModTime().UnixNano()
+		f.lag.update(&f.out.signs, f.offset+int64(n), info.Size(), time.Now())
+		if n > 0 {
 			f.offset += int64(n)
 			return n, nil
 		}
@@ -238,7 +256,7 @@ func (f *follower) Read(p []byte) (int, error) {
 // info, which has been read to its end. One that was removed or replaced is still
 // read for as long as it is written to, but the stream has to say what happened.
 func (f *follower) lookForNext(info os.FileInfo) error {
-	next, gone, err := successor(f.path, info)
+	next, gone, err := successor(f.path, info, f.hasLeft)
 	if err != nil {
 		return err
 	}

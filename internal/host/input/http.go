@@ -81,7 +81,7 @@ func (h *web) run(stop context.Context, out *sink) error {
 	}
 	defer server.Close()
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(h.Listener) }()
+	go func() { failed <- server.Serve(limitConnections(h.Listener, out)) }()
 	select {
 	case err := <-failed:
 		return err
@@ -111,6 +111,7 @@ func (h *web) handle(w http.ResponseWriter, r *http.Request, out *sink) {
 		no = rejection{http.StatusBadRequest, "nothing of this request was taken: " + err.Error()}
 	}
 	if no.temporary() {
+		out.signs.turnedAway.Store(true)
 		w.Header().Set("Retry-After", "2")
 	} else if err != nil {
 		out.refuse(1, err) // the client will drop it, and how many entries it held is not known
@@ -129,6 +130,8 @@ func (h *web) take(w http.ResponseWriter, r *http.Request, out *sink) (last *emi
 	case h.bodies <- struct{}{}:
 		defer func() { <-h.bodies }()
 	case <-time.After(stallTime):
+		// Anyone can keep the bodies busy by sending slowly, while the emitter is well.
+		out.input.Report(emitter.SourceUnreadable, 0)
 		return nil, errBusy
 	}
 	body, err := readBody(w, r)

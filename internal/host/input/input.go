@@ -114,6 +114,9 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 		}
 		out.log.Info("reading")
 		group.Go(func() error {
+			watching, stopWatching := context.WithCancel(context.Background())
+			defer stopWatching()
+			go out.watchForDelays(watching)
 			if err := a.run(stop, out); err != nil && abort.Err() == nil {
 				out.input.Report(emitter.SourceUnreadable, 0)
 				return fmt.Errorf("%s: %w", name, err)

@@ -130,7 +130,7 @@ func (j *journal) read(ctx context.Context, records io.Reader, out *sink) error 
 			out.warn("records are missing from the journal", "count", missing)
 			out.input.Report(emitter.SourceDropped, missing)
 		}
-		if _, err := out.input.AppendAt(ctx, line, source, []byte(cursor)); err != nil {
+		if err := out.putAt(ctx, line, source, []byte(cursor)); err != nil {
 			return err
 		}
 		j.cursor = cursor

@@ -8,11 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/netutil"
+	"github.com/shardwitness/shardwitness/emitter"
 )
-
-// maxConnections bounds the connections of one listener. More wait their turn.
-const maxConnections = 256
 
 // Loopback puts an address that is only a port, with or without a colon, on loopback.
 func Loopback(address string) string {
@@ -29,11 +26,82 @@ func listenTCP(address string) (net.Listener, error) {
 	if address == "" || address == ":" {
 		return nil, errNoPort
 	}
-	l, err := net.Listen("tcp", Loopback(address))
+	return net.Listen("tcp", Loopback(address))
+}
+
+// A limitedListener serves at most maxConnections at once.
+//
+// Any local user can hold them all, and so keep the syslog daemon out. Hanging up on
+// an idle one would be no cure: the intruder could then have the daemon's connection
+// closed, and syslog loses the message that it writes next. So the newcomer waits, and
+// its wait is sealed as a delay (R25).
+type limitedListener struct {
+	net.Listener
+	out       *sink
+	slots     chan struct{}
+	closed    chan struct{}
+	closeOnce sync.Once
+}
+
+func limitConnections(l net.Listener, out *sink) *limitedListener {
+	return &limitedListener{
+		Listener: l,
+		out:      out,
+		slots:    make(chan struct{}, maxConnections),
+		closed:   make(chan struct{}),
+	}
+}
+
+// Accept takes a connection before it has a slot for it, since nothing else shows
+// that a client is waiting.
+func (l *limitedListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
 	if err != nil {
+		if !errors.Is(err, net.ErrClosed) {
+			l.out.input.Report(emitter.SourceUnreadable, 0)
+		}
 		return nil, err
 	}
-	return netutil.LimitListener(l, maxConnections), nil
+	if !l.awaitSlot() {
+		c.Close()
+		l.out.input.Report(emitter.SourceUnreadable, 0) // what it has sent is lost
+		return nil, net.ErrClosed
+	}
+	return &limitedConn{Conn: c, release: sync.OnceFunc(func() { <-l.slots })}, nil
+}
+
+// awaitSlot reports false if the listener is closed first.
+func (l *limitedListener) awaitSlot() bool {
+	select {
+	case l.slots <- struct{}{}:
+		return true
+	default:
+	}
+	l.out.warn("the connections are all in use, and a client is waiting", "connections", maxConnections)
+	l.out.signs.blocked.Add(1)
+	defer l.out.signs.blocked.Add(-1)
+	select {
+	case l.slots <- struct{}{}:
+		return true
+	case <-l.closed:
+		return false
+	}
+}
+
+func (l *limitedListener) Close() error {
+	l.closeOnce.Do(func() { close(l.closed) })
+	return l.Listener.Close()
+}
+
+// A limitedConn gives its slot back when it is closed.
+type limitedConn struct {
+	net.Conn
+	release func()
+}
+
+func (c *limitedConn) Close() error {
+	defer c.release()
+	return c.Conn.Close()
 }
 
 // streams is an adapter that gives each connection to serve.
@@ -51,13 +119,14 @@ func listenStreams(address string, serve func(context.Context, net.Conn, *sink))
 }
 
 func (s streams) run(stop context.Context, out *sink) error {
+	listener := limitConnections(s.Listener, out)
 	// Closing at once would reset the connections that the kernel has queued,
 	// whose senders may have written and left.
-	defer context.AfterFunc(stop, func() { time.AfterFunc(grace/5, func() { s.Close() }) })()
+	defer context.AfterFunc(stop, func() { time.AfterFunc(grace/5, func() { listener.Close() }) })()
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	for {
-		c, err := s.Accept()
+		c, err := listener.Accept()
 		if err != nil {
 			if !pause(stop, 100*time.Millisecond) {
 				return nil

@@ -148,7 +148,7 @@ func answerRELP(session context.Context, c net.Conn, out *sink, owed <-chan relp
 	var frame []byte
 	for answer := range owed {
 		if answer.entry != nil {
-			if _, err := out.host.Wait(session, *answer.entry); err != nil {
+			if err := awaitSaved(session, out, *answer.entry, owed); err != nil {
 				return err
 			}
 		}
@@ -159,4 +159,22 @@ func answerRELP(session context.Context, c net.Conn, out *sink, owed <-chan relp
 		}
 	}
 	return nil
+}
+
+// awaitSaved waits until the oldest entry that is owed an answer is saved. A client
+// whose window has filled meanwhile keeps its later messages to itself, and the
+// emitter never sees them wait (R25).
+func awaitSaved(session context.Context, out *sink, entry emitter.Mark, owed <-chan relpAnswer) error {
+	for len(owed)+1 < smallRELPWindow {
+		soon, cancel := context.WithTimeout(session, lookEvery)
+		_, err := out.host.Wait(soon, entry)
+		cancel()
+		if err != context.DeadlineExceeded {
+			return err
+		}
+	}
+	out.signs.unanswered.Add(1)
+	defer out.signs.unanswered.Add(-1)
+	_, err := out.host.Wait(session, entry)
+	return err
 }

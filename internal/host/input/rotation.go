@@ -203,7 +203,10 @@ func oldestAfter(all []version, modified int64) (version, bool) {
 // successor opens the version after the one described by info. There is none
 // until it has some bytes, since until then the writer may be using the old one.
 // It also reports whether the old one is gone from the versions, and not rotated.
-func successor(path string, info fs.FileInfo) (next *os.File, gone bool, err error) {
+//
+// Rotated files that have been left are passed over. One that is still written to
+// looks newer than it is, and would be read again from its start.
+func successor(path string, info fs.FileInfo, hasLeft func(version) bool) (next *os.File, gone bool, err error) {
 	if now, err := os.Stat(path); err == nil && os.SameFile(now, info) {
 		return nil, false, nil
 	}
@@ -211,6 +214,7 @@ func successor(path string, info fs.FileInfo) (next *os.File, gone bool, err err
 	if err != nil {
 		return nil, false, err
 	}
+	all = slices.DeleteFunc(all, func(v version) bool { return !v.current && hasLeft(v) })
 	since, gone := info.ModTime().UnixNano(), true
 	for i, v := range slices.Backward(all) {
 		if v.inode == inode(info) {

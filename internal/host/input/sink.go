@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // A sink is an adapter's way into the emitter.
@@ -20,16 +21,31 @@ type sink struct {
 	linger  time.Duration
 	log     *slog.Logger
 
+	signs  signs
 	warned atomic.Int64 // in Unix seconds
 }
 
 // put hands an entry over, waiting for room.
 func (s *sink) put(ctx context.Context, entry []byte) (emitter.Mark, error) {
+	s.signs.waiting.Add(1)
 	mark, err := s.input.AppendWait(ctx, entry)
+	s.signs.waiting.Add(-1)
 	if err == nil {
+		s.signs.handedOver.Add(int64(len(entry) + chain.EntryOverhead))
 		s.flushFor(entry)
 	}
 	return mark, err
+}
+
+// putAt hands an entry over with its source's position, waiting for room.
+func (s *sink) putAt(ctx context.Context, entry []byte, source string, position []byte) error {
+	s.signs.waiting.Add(1)
+	_, err := s.input.AppendAt(ctx, entry, source, position)
+	s.signs.waiting.Add(-1)
+	if err == nil {
+		s.signs.handedOver.Add(int64(len(entry) + chain.EntryOverhead))
+	}
+	return err
 }
 
 // flushFor applies the flush rule to an entry that was just handed over.

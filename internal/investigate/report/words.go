@@ -101,6 +101,8 @@ func explain(f rebuild.Finding) string {
 		text += ". " + period(f)
 	case f.Kind == rebuild.Refused:
 		text += " (" + counted(f.Count, "entry", "entries") + ")"
+	case f.Trouble == rebuild.SourceUnreadable && f.Count > 0:
+		text += " (" + printable(f.Source) + ", for " + counted(f.Count, "second", "seconds") + ")"
 	case f.Kind == rebuild.Source && f.Count > 0:
 		text += " (" + printable(f.Source) + ", " + counted(f.Count, "entry", "entries") + ")"
 	case f.Kind == rebuild.Source && f.Source != "":

@@ -29,7 +29,7 @@ const (
 // neither read it nor change it, and cannot take it out without breaking the chain.
 type SourceNote struct {
 	Trouble SourceTrouble
-	Count   uint64 // the entries concerned, or zero if that is not known
+	Count   uint64 // the entries concerned (for SourceUnreadable, the seconds), or zero if that is not known
 	Source  string // the input's name, which must pass IsSourceName
 }
 

@@ -30,6 +30,9 @@ const (
 	// LongestEpoch is a minute, and slack for a host whose timer is late. Only an
 	// epoch without entries stays open for longer, and only during an outage.
 	LongestEpoch = 60*second + Step
+	// NoteReach is how far before and after its batch a note of a delay counts. An
+	// emitter seals a delay that lasts every ten seconds, and its timer may be late.
+	NoteReach = 15 * second
 
 	farthest = int64(1) << 60
 )
@@ -119,6 +122,17 @@ func steppedAfterwards(passed, lead, earliest int64) bool {
 func mayBeDisplaced(w Window, claimed, notBefore int64) bool {
 	couldBeInside := w.Since <= notBefore+LongestEpoch && notBefore <= w.Until
 	return claimed < w.Since && couldBeInside
+}
+
+// endsInDelay reports whether w ends while an input may not have been read, going by a
+// note that claims the time sealed, and that reaches back by so many seconds.
+//
+// What was logged at such an end is sealed after the window, or never. The note itself
+// often comes after the window too, since a full disk has no room for it sooner.
+func endsInDelay(w Window, sealed int64, seconds uint64) bool {
+	lasted := int64(min(seconds, uint64(farthest/second))) * second
+	began := sealed - lasted - NoteReach
+	return w.HasUntil && began <= w.Until && w.Until <= sealed+NoteReach
 }
 
 // Anchors reports whether a checkpoint, which seven checked receipts date, shows

@@ -35,11 +35,14 @@ type Doubts struct {
 	// Absent is where the window's end falls while this life was not recording.
 	// That is a doubt only if no other life was.
 	Absent uint64
+	// Delayed is the first note which says that an input was not being read promptly
+	// at the window's end.
+	Delayed uint64
 }
 
 // A Watch follows the clock of one life, up to the end of a window. Its caller
 // tells it of what is accepted, in order. Once the window has been passed, it calls
-// only the methods whose names start with Confirm.
+// only the methods whose names start with Confirm, and Delay.
 type Watch struct {
 	window   Window
 	firstSeq uint64 // entries below it are not asked for
@@ -250,6 +253,15 @@ func (w *Watch) ConfirmByTime(claimed int64) {
 func (w *Watch) endEarly() {
 	w.doubts.Early = w.edge.place
 	w.edge = nil
+}
+
+// Delay takes a note that an input was unreadable or slowed, inside the window or
+// not. claimed is the latest time of its batch, and seconds how long before that the
+// trouble began, if the note says.
+func (w *Watch) Delay(claimed int64, seconds uint64, place uint64) {
+	if w.doubts.Delayed == 0 && endsInDelay(w.window, Clamp(claimed), seconds) {
+		w.doubts.Delayed = place
+	}
 }
 
 // StopForGood takes a clean stop that nothing follows.

@@ -45,6 +45,7 @@ const (
 	sayStillStopped        = "the emitter was stopped, and had not been started again when this was rebuilt"
 	sayNotRecording        = "the host was not recording at the end of the window: what it logged in the window may have been sealed later, or never"
 	sayNotYetRecording     = "the host had not begun to record by the end of the window, if its clock was right"
+	sayDelayed             = "an input was not being read promptly at the end of the window, so what it had then was sealed later, or never: rebuild with a later end"
 	sayBrokenBefore        = "the chain is not proven before this number, and only the host's clock puts that before the window: rebuild without the start"
 	sayDisplaced           = "the host's clock is behind here, so entries that claim a time before the window may truly be in it: rebuild without the start"
 	sayEndsEarly           = "what follows claims a time after the window, and may truly be in it: rebuild without the end"

@@ -32,6 +32,7 @@ func (l *lifeFold) takeEntries(br *proof.Branch, b *proof.Batch) error {
 		}
 		l.advanceTo(e.Seq + 1)
 	}
+	l.watchDelays(b)
 	l.reportNotes(b)
 	return nil
 }

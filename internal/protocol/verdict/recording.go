@@ -144,6 +144,7 @@ func (l *lifeFold) reportDoubts(stoppedForGood bool) {
 		l.outcome.reportDoubt(l.window, l.number, OpenEnd, doubts.Broken, sayBrokenBefore)
 	}
 	l.outcome.reportDoubt(l.window, l.number, OpenEnd, doubts.Displaced, sayDisplaced)
+	l.outcome.reportDoubt(l.window, l.number, OpenEnd, doubts.Delayed, sayDelayed)
 	l.outcome.reportDoubt(l.window, l.number, OpenEnd, doubts.Early, sayEndsEarly)
 	l.outcome.reportDoubt(l.window, l.number, Clock, doubts.Early, sayJumpsAhead)
 	if !l.options.HeadersOnly {

@@ -25,11 +25,24 @@ func describeTrouble(trouble chain.SourceTrouble) (Trouble, string) {
 	case chain.SourceLost:
 		return SourceLost, "an input was removed or replaced: whatever had been added to it since it was last read is missing here"
 	case chain.SourceUnreadable:
-		return SourceUnreadable, "an input could not be read at this time"
+		return SourceUnreadable, "an input could not be read, or was held back, at this time: its entries come late, or never"
 	case chain.SourceDropped:
 		return SourceDropped, "entries of an input were dropped before the host could seal them"
 	}
 	return SourceSlowed, "the host was over its allowance, and held an input back: its entries come late, or were refused"
+}
+
+// watchDelays tells the watch of the times in which an input was not read promptly.
+// It takes every accepted batch, since such a note often comes after the window (R25).
+func (l *lifeFold) watchDelays(b *proof.Batch) {
+	for _, note := range b.Contents.Notes.Sources {
+		switch note.Trouble {
+		case chain.SourceUnreadable:
+			l.watch.Delay(b.MaxTime, note.Count, b.NextSeq())
+		case chain.SourceSlowed:
+			l.watch.Delay(b.MaxTime, 0, b.NextSeq()) // its count is of entries
+		}
+	}
 }
 
 // reportNotes turns what an accepted batch says of refused entries and of trouble with

@@ -1,0 +1,30 @@
+package input
+
+import "time"
+
+// When an input counts as held back (R25).
+const (
+	// lookEvery is how often each input is looked at.
+	lookEvery = time.Second
+	// heldBackAfter is how long an input may be held back without a note. It is the
+	// same as for a freeze: a machine that is merely overloaded stalls for less.
+	heldBackAfter = 10 * time.Second
+	// flowingBytes is what an input has to hand over between two looks for its
+	// waiting to be the ordinary backpressure of a fast pipe.
+	flowingBytes = 256 << 10
+	// smallRELPWindow is rsyslog's default. A client that is owed so many answers
+	// may have stopped sending.
+	smallRELPWindow = 128
+)
+
+// maxConnections bounds the connections of one listener. More wait their turn.
+const maxConnections = 256
+
+// How long a follower keeps the files that it has left.
+const (
+	// maxLeftFiles bounds the open files. It is most of a year of daily rotations.
+	maxLeftFiles = 256
+	// keepRemovedFor is how long a file without a name has to stand still. Its blocks
+	// are not freed until then.
+	keepRemovedFor = 10 * time.Minute
+)
