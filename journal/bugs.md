@@ -85,6 +85,12 @@ Found by attack. `retain 9` signed at once, and so did a hold on a misspelt host
 Found by attack. It also said that six more servers could be lost, where three liars leave three. See
 [operating.md](operating.md#the-two-margins). (`status.txtar`, `TestMargins`)
 
+### `publish` said that a revocation was in force when it was not
+
+Found by an independent check. An authority that was restored from an old backup signed a second version 2. The servers ignored it,
+and `publish` compared only numbers. A server's status now has its file's hash. A later version no longer counts as success
+either, since it may descend from the other file. (`restored-authority.txtar`)
+
 ## The emitter and its inputs
 
 ### The emitter did not say why nothing was saved

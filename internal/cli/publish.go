@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -29,7 +31,8 @@ force, and pass it on to their peers and to the emitters.
 A server that lacks the file still honours the keys that it revokes. So publish
 keeps trying each server until --timeout, and then names those that lack it.
 
-The exit code is 0 if all ten have the file, 3 if only some do, and 1 if none does.`,
+The exit code is 0 if all ten have this very file, 3 if only some do, and 1 if none
+does. A server that has a later version, or another file with this one, does not count.`,
 		Example: "  shardwitness publish --cluster cluster.json --identity ~/operator",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -40,15 +43,19 @@ The exit code is 0 if all ten have the file, 3 if only some do, and 1 if none do
 			defer client.Close()
 			given := client.Cluster()
 
-			answers := publishToAll(cmd.Context(), client, given.Version, s.timeout)
+			answers := publishToAll(cmd.Context(), client, given, s.timeout)
 			if cmd.Context().Err() != nil {
 				return errors.New("interrupted: some servers may lack the file")
 			}
 			if err := deniedByFour(answers); err != nil {
 				return err
 			}
-			s.warnIfStale(cmd, given, client.Cluster())
-			return reportPublished(cmd, given.Version, answers)
+			newest := client.Cluster()
+			if newest.Supersedes(given) {
+				return fmt.Errorf("%s has version %d, and the servers have version %d, which need not have its changes. "+
+					"If it is an old copy, get a fresh one. %s", s.clusterFile, given.Version, newest.Version, adviceOnRivalFiles)
+			}
+			return reportPublished(cmd, given, answers)
 		},
 	}
 	s.addFlags(cmd, 10*time.Second)
@@ -57,8 +64,8 @@ The exit code is 0 if all ten have the file, 3 if only some do, and 1 if none do
 }
 
 // publishToAll returns each server's last answer. One without an error says that
-// the server has the version, or a later one.
-func publishToAll(ctx context.Context, client *wire.Client, version uint32, timeout time.Duration) []answer {
+// the server has the given file.
+func publishToAll(ctx context.Context, client *wire.Client, given *trust.Cluster, timeout time.Duration) []answer {
 	var publishing sync.WaitGroup
 	defer publishing.Wait()
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer within %s", timeout))
@@ -73,8 +80,10 @@ func publishToAll(ctx context.Context, client *wire.Client, version uint32, time
 	for server := range disperse.Servers {
 		publishing.Go(func() {
 			for last := false; !last; {
-				a := publishTo(ctx, client, server, version)
-				last = a.err == nil || !pause(ctx, publishRetry)
+				a := publishTo(ctx, client, server, given)
+				// A server that has this version or a later one will never take the file.
+				isFinal := a.ClusterVersion >= given.Version
+				last = isFinal || !pause(ctx, publishRetry)
 				attempts <- attempt{server, a, last}
 			}
 		})
@@ -98,20 +107,27 @@ func publishToAll(ctx context.Context, client *wire.Client, version uint32, time
 	return answers
 }
 
-func publishTo(ctx context.Context, client *wire.Client, server int, version uint32) answer {
+func publishTo(ctx context.Context, client *wire.Client, server int, given *trust.Cluster) answer {
 	file := &wire.ClusterFile{File: client.Cluster().Marshal()}
 	err := client.Ask(ctx, server, file, func(wire.Frame) error { return errors.New("an answer that was not asked for") })
 	if err != nil {
 		return answer{err: err}
 	}
 	a := askStatus(ctx, client, server)
-	if a.err == nil && a.ClusterVersion < version {
+	switch {
+	case a.err != nil:
+	case a.ClusterVersion < given.Version:
 		a.err = fmt.Errorf("server %d: still has version %d", server, a.ClusterVersion)
+	case a.ClusterVersion > given.Version:
+		a.err = fmt.Errorf("server %d: says that it has version %d", server, a.ClusterVersion)
+	case a.hasRivalOf(given):
+		a.err = fmt.Errorf("server %d: has a different file with version %d", server, a.ClusterVersion)
 	}
 	return a
 }
 
-func reportPublished(cmd *cobra.Command, version uint32, answers []answer) error {
+func reportPublished(cmd *cobra.Command, given *trust.Cluster, answers []answer) error {
+	version := given.Version
 	var lacking []string
 	for server, a := range answers {
 		if a.err != nil {
@@ -122,6 +138,11 @@ func reportPublished(cmd *cobra.Command, version uint32, answers []answer) error
 	if len(lacking) == 0 {
 		say(cmd, "All ten servers have version %d.", version)
 		return nil
+	}
+	hasRival := func(a answer) bool { return a.hasRivalOf(given) }
+	if slices.ContainsFunc(answers, hasRival) {
+		say(cmd, "Unless those servers lie, the authority has signed two files with version %d, and this one is not in force there. %s.",
+			version, adviceOnRivalFiles)
 	}
 	if len(lacking) == len(answers) {
 		return errors.New("no server has taken the cluster file")

@@ -50,6 +50,7 @@ type serverStatus struct {
 	Address        string  `json:"address"`
 	Site           string  `json:"site"`
 	ClusterVersion uint32  `json:"cluster_version"`
+	RivalFile      bool    `json:"cluster_file_differs"` // it has this version, and not this file
 	Unrepaired     uint64  `json:"unrepaired_epochs"`
 	Unsettled      uint64  `json:"unsettled_streams"`
 	DiskFree       uint64  `json:"disk_free_bytes"`
@@ -77,8 +78,9 @@ func newStatusCommand() *cobra.Command {
 
 Each line is that server's own claim, and a liar looks like any other.
 
-The exit code is 3 if writes are stopped, or if --wait runs out. The table or the
-JSON is printed all the same.`,
+The exit code is 3 if writes are stopped, if --wait runs out, or if four servers
+have a different cluster file with the same version. The table or the JSON is
+printed all the same.`,
 		Example: `  shardwitness status --cluster cluster.json --identity ~/operator
   shardwitness status --cluster cluster.json --identity ~/operator --json | jq .margin`,
 		Args: cobra.NoArgs,
@@ -97,6 +99,9 @@ JSON is printed all the same.`,
 				return err
 			case status.Margin.Writes < 0:
 				return ExitError{exitPartial, errors.New("writes are stopped: fewer than seven servers acknowledge")}
+			case status.rivalFiles() > disperse.Liars:
+				return ExitError{exitPartial, fmt.Errorf("%d servers have a different cluster file with version %d. %s",
+					status.rivalFiles(), status.Version, adviceOnRivalFiles)}
 			case wait > 0 && !status.allReady():
 				return ExitError{exitPartial, fmt.Errorf("not all ten servers were ready within %s", wait)}
 			}
@@ -130,6 +135,16 @@ func (c clusterStatus) allReady() bool {
 	return c.Margin == marginOf(disperse.Servers, disperse.Servers)
 }
 
+// rivalFiles counts the servers that have another file with this version.
+func (c clusterStatus) rivalFiles() (n int) {
+	for _, s := range c.Servers {
+		if s.RivalFile {
+			n++
+		}
+	}
+	return n
+}
+
 func summarize(c *trust.Cluster, answers []answer) clusterStatus {
 	status := clusterStatus{Cluster: c.Name, Version: c.Version}
 	acknowledging, ready := 0, 0
@@ -138,6 +153,7 @@ func summarize(c *trust.Cluster, answers []answer) clusterStatus {
 			Index: i, State: a.State.String(), BehindEntries: a.BehindEntries, SecondsToGo: a.secondsToGo(),
 			Address: c.Servers[i].Address, Site: c.Servers[i].Site, ClusterVersion: a.ClusterVersion,
 			Unrepaired: a.Unrepaired, Unsettled: a.Unsettled, DiskFree: a.DiskFree, DiskSize: a.DiskTotal, DiskFull: a.DiskFull,
+			RivalFile: a.hasRivalOf(c),
 		}
 		if a.err != nil {
 			s.State, s.Error = unreachable, printable(strings.TrimPrefix(a.err.Error(), fmt.Sprintf("server %d: ", i)))
@@ -202,6 +218,9 @@ func (s serverStatus) notes(version uint32) string {
 	}
 	if s.ClusterVersion != version {
 		notes = append(notes, fmt.Sprintf("has cluster file version %d, not %d", s.ClusterVersion, version))
+	}
+	if s.RivalFile {
+		notes = append(notes, fmt.Sprintf("has a different cluster file with version %d", version))
 	}
 	return strings.Join(notes, "; ")
 }

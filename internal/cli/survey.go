@@ -30,6 +30,17 @@ type answer struct {
 	err error
 }
 
+// hasRivalOf reports whether the server says that it has another file with c's version.
+// A server takes only a higher version, so c can never come into force there (R28).
+func (a answer) hasRivalOf(c *trust.Cluster) bool {
+	return a.ClusterVersion == c.Version && a.ClusterDigest != c.Digest()
+}
+
+// adviceOnRivalFiles is for an operator whose file does not follow the one in force.
+// Merely signing one more version would be taken, and would undo what the folder has forgotten.
+const adviceOnRivalFiles = "If the authority's folder was restored from an old backup, copy cluster.json from a server's " +
+	"data folder into it, make your changes again, and publish that"
+
 func (s *survey) addFlags(cmd *cobra.Command, timeout time.Duration) {
 	clusterFlag(cmd, &s.clusterFile)
 	dirFlag(cmd, &s.identity, "identity", "the `DIR` of any server, host or investigator of the cluster")

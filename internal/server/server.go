@@ -255,7 +255,9 @@ func (s *Server) Cluster() *trust.Cluster { return s.cluster.Load() }
 func (s *Server) Status() wire.Status {
 	status := s.repairer.Status()
 	free, total := s.store.Space()
-	status.ClusterVersion = s.Cluster().Version
+	cluster := s.Cluster()
+	status.ClusterVersion = cluster.Version
+	status.ClusterDigest = cluster.Digest()
 	status.Time = s.now()
 	status.DiskFree = uint64(free)
 	status.DiskTotal = uint64(total)

@@ -23,7 +23,8 @@ type Status struct {
 	Unsettled      uint64 // streams of which it may lack something that was saved (R24)
 	DiskFree       uint64
 	DiskTotal      uint64
-	DiskFull       bool // it is refusing writes for lack of room
+	DiskFull       bool     // it is refusing writes for lack of room
+	ClusterDigest  [32]byte // of its cluster file
 }
 
 func (*Status) Kind() Kind { return KindStatus }
@@ -32,7 +33,8 @@ func (m *Status) Append(b []byte) []byte {
 	b = codec.I64(codec.U32(append(b, byte(m.State)), m.ClusterVersion), m.Time)
 	b = codec.U64(codec.U64(codec.U64(b, m.BehindEntries), m.RepairRate), m.Unrepaired)
 	b = codec.U64(b, m.Unsettled)
-	return codec.Bool(codec.U64(codec.U64(b, m.DiskFree), m.DiskTotal), m.DiskFull)
+	b = codec.Bool(codec.U64(codec.U64(b, m.DiskFree), m.DiskTotal), m.DiskFull)
+	return append(b, m.ClusterDigest[:]...)
 }
 
 func (m *Status) Read(r *codec.Reader) {
@@ -46,6 +48,7 @@ func (m *Status) Read(r *codec.Reader) {
 	m.DiskFree = r.U64()
 	m.DiskTotal = r.U64()
 	m.DiskFull = r.Bool()
+	r.Fill(m.ClusterDigest[:])
 }
 
 // AskStatement is answered by Statement.

@@ -36,7 +36,8 @@ type Cluster struct {
 	Allowances    []Allowance `json:"allowances,omitempty"`
 	Purges        []Purge     `json:"purges,omitempty"`
 
-	file []byte // as it was signed or parsed
+	file   []byte   // as it was signed or parsed
+	digest [32]byte // of file, so that a caller cannot make a server hash megabytes
 }
 
 // A Server is one of the ten.

@@ -60,6 +60,7 @@ func (c *Cluster) Sign(authority ed25519.PrivateKey) error {
 	c.Signature = Sign(authority, signedMessage(c.Authority, file))
 	hex.Encode(file[signatureOffset:], c.Signature[:])
 	c.file = file
+	c.digest = sha256.Sum256(file)
 	return nil
 }
 
@@ -70,6 +71,15 @@ func (c *Cluster) Marshal() []byte {
 		return c.encode()
 	}
 	return c.file
+}
+
+// Digest identifies the cluster file. Its version does not: an authority that is
+// restored from an old backup gives a version out twice.
+func (c *Cluster) Digest() [sha256.Size]byte {
+	if c.file == nil {
+		return sha256.Sum256(c.encode())
+	}
+	return c.digest
 }
 
 // ParseCluster reads the cluster file that an operator has put in place, and
@@ -170,6 +180,7 @@ func parseSigned(h header, file []byte) (*Cluster, error) {
 	if !bytes.Equal(c.file, file) {
 		return nil, errors.New("the cluster file has an unknown or repeated field, or is not spelled as an authority writes it: was it made by a newer version of this program?")
 	}
+	c.digest = sha256.Sum256(file)
 	return c, nil
 }
 

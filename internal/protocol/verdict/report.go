@@ -86,7 +86,7 @@ type Finding struct {
 	First  uint64 `json:"first"`
 	Last   uint64 `json:"last,omitzero"`
 	Detail string `json:"detail"`
-	Count  uint64 `json:"count,omitzero"` // entries refused or dropped, or shares rejected
+	Count  uint64 `json:"count,omitzero"` // entries refused or dropped, shares rejected, or seconds unreadable
 	// Source is the host's name for an input, in printable ASCII, and Trouble is
 	// what went wrong with it. Only a finding of the kind Source has them.
 	Source  string  `json:"source,omitzero"`
