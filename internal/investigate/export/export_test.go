@@ -162,7 +162,7 @@ func BenchmarkLine(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			e := rebuild.Entry{Host: "web-1", Life: 1, Seq: 123456789, Time: noon, Witnessed: noon}
-			var lines liner
+			var lines jsonEncoder
 			var out []byte
 			for at := 0; b.Loop(); at = (at + 300) % len(data) {
 				e.Data = data[at:][:300]

@@ -17,41 +17,59 @@ import (
 // AppendApart appends an entry that is not valid as a JSON line. It has no field
 // "message", so that no importer takes it for a proven one.
 func AppendApart(b []byte, e rebuild.Entry, why string) []byte {
-	b = append(new(liner).appendObject(b, &e, "claimed_message"), `,"valid":false,"why":"`...)
-	return append(appendText(b, []byte(why), false), "\"}\n"...)
+	b = new(jsonEncoder).appendObject(b, &e, "claimed_message")
+	b = append(b, `,"valid":false,"why":"`...)
+	b = appendText(b, []byte(why), false)
+	return append(b, "\"}\n"...)
 }
 
-// A liner writes entries as JSON, and remembers what neighbours have in common.
-type liner struct{ claimed, witnessed clock }
+// A jsonEncoder writes entries as JSON, and remembers what neighbours have in common.
+type jsonEncoder struct{ claimed, witnessed timeEncoder }
 
 // appendObject leaves the object open. Host names need no escapes.
-func (l *liner) appendObject(b []byte, e *rebuild.Entry, field string) []byte {
-	b = append(append(append(b, `{"host":"`...), e.Host...), `","life":`...)
-	b = append(strconv.AppendUint(b, uint64(e.Life), 10), `,"seq":`...)
-	b = append(strconv.AppendUint(b, e.Seq, 10), `,"datetime":"`...)
-	b = append(l.claimed.append(b, e.Time), `","timestamp_desc":"Time Sealed","`...)
+func (j *jsonEncoder) appendObject(b []byte, e *rebuild.Entry, field string) []byte {
+	b = append(b, `{"host":"`...)
+	b = append(b, e.Host...)
+	b = append(b, `","life":`...)
+	b = strconv.AppendUint(b, uint64(e.Life), 10)
+	b = append(b, `,"seq":`...)
+	b = strconv.AppendUint(b, e.Seq, 10)
+	b = append(b, `,"datetime":"`...)
+	b = j.claimed.append(b, e.Time)
+	b = append(b, `","timestamp_desc":"Time Sealed","`...)
 	if !e.Witnessed.IsZero() {
-		b = append(l.witnessed.append(append(b, `witnessed":"`...), e.Witnessed), `","`...)
+		b = append(b, `witnessed":"`...)
+		b = j.witnessed.append(b, e.Witnessed)
+		b = append(b, `","`...)
 	}
-	b = appendText(append(append(b, field...), `":"`...), e.Data, false)
+	b = append(b, field...)
+	b = append(b, `":"`...)
+	b = appendText(b, e.Data, false)
+
+	// JSON cannot hold bytes that are not UTF-8, and an investigator needs them exactly.
 	if !utf8.Valid(e.Data) {
-		b = append(append(append(b, `","`...), field...), `_base64":"`...)
+		b = append(b, `","`...)
+		b = append(b, field...)
+		b = append(b, `_base64":"`...)
 		b = base64.StdEncoding.AppendEncode(b, e.Data)
 	}
 	return append(b, '"')
 }
 
-// A clock writes RFC 3339 with microseconds, and formats each second only once.
-type clock struct {
+// A timeEncoder writes RFC 3339 with microseconds, and formats each second only once.
+type timeEncoder struct {
 	second int64
 	text   []byte
 }
 
-func (c *clock) append(b []byte, t time.Time) []byte {
-	if c.text == nil || t.Unix() != c.second {
-		c.second, c.text = t.Unix(), t.UTC().AppendFormat(c.text[:0], "2006-01-02T15:04:05")
+func (e *timeEncoder) append(b []byte, t time.Time) []byte {
+	if e.text == nil || t.Unix() != e.second {
+		e.second = t.Unix()
+		e.text = t.UTC().AppendFormat(e.text[:0], "2006-01-02T15:04:05")
 	}
-	b = append(b, c.text...)
+	b = append(b, e.text...)
+
+	// Adding a million pads the microseconds to six digits. The point replaces its 1.
 	point := len(b)
 	b = strconv.AppendInt(b, 1e6+int64(t.Nanosecond()/1e3), 10)
 	b[point] = '.'
@@ -93,15 +111,18 @@ func plainPrefix(text []byte) (n int) {
 func appendText(b, text []byte, terminal bool) []byte {
 	for len(text) > 0 {
 		n := plainPrefix(text)
-		if b, text = append(b, text[:n]...), text[n:]; len(text) == 0 {
+		b = append(b, text[:n]...)
+		text = text[n:]
+		if len(text) == 0 {
 			break
 		}
 		if text[0] < utf8.RuneSelf {
-			b, text = appendRune(b, rune(text[0]), terminal), text[1:]
+			b = appendRune(b, rune(text[0]), terminal)
+			text = text[1:]
 			continue
 		}
 		// Where one byte is not ASCII, more are likely to follow.
-		b, n = appendForms(b, text, min(64, len(text)), terminal)
+		b, n = appendForms(b, text, min(mixedStretch, len(text)), terminal)
 		text = text[n:]
 	}
 	return b
@@ -138,14 +159,18 @@ func tablesFor(terminal bool) func() *tables {
 // appendForms appends at least the first n bytes of text, and returns how many.
 // It does not branch on the kind of each byte, which in binary data is a guess.
 func appendForms(b, text []byte, n int, terminal bool) (_ []byte, done int) {
+	// A byte takes at most six, the last rune may reach beyond n, and a form is stored as eight.
 	b = slices.Grow(b, 6*(n+utf8.UTFMax)+8)
-	at, room, t := len(b), b[:cap(b)], jsonTables
+	at := len(b)
+	room := b[:cap(b)]
+	t := jsonTables
 	if terminal {
 		t = terminalTables
 	}
-	forms, literal := &t().forms, &t().literal
+	forms := &t().forms
+	literal := &t().literal
 	for done < n {
-		for ; done+1 < n && binary.LittleEndian.Uint16(text[done:])&0xc0c0 != 0x80c0; done++ { // no rune starts here
+		for ; done+1 < n && !mayStartLongRune(text[done:]); done++ {
 			f := forms[text[done]]
 			binary.LittleEndian.PutUint64(room[at:], uint64(f))
 			at += int(f >> 56)
@@ -157,7 +182,10 @@ func appendForms(b, text []byte, n int, terminal bool) (_ []byte, done int) {
 			binary.LittleEndian.PutUint64(room[at:], uint64(f))
 			at += int(f >> 56)
 		case int(r) < len(literal) && literal[r]:
-			room[at], room[at+1], room[at+size-1] = text[done], text[done+1], text[done+size-1]
+			// It has two bytes or three.
+			room[at] = text[done]
+			room[at+1] = text[done+1]
+			room[at+size-1] = text[done+size-1]
 			at += size
 		default:
 			at = len(appendRune(room[:at], r, terminal))
@@ -167,10 +195,25 @@ func appendForms(b, text []byte, n int, terminal bool) (_ []byte, done int) {
 	return room[:at], done
 }
 
+// mayStartLongRune reports whether the first two bytes are 11xxxxxx and 10xxxxxx.
+func mayStartLongRune(text []byte) bool {
+	return binary.LittleEndian.Uint16(text)&0xc0c0 == 0x80c0
+}
+
+// isLiteralASCII reports whether a character stands for itself. A terminal needs no
+// escape for quotes or tabs, but one for every other control, or an intruder's entry could
+// redraw the investigator's screen.
+func isLiteralASCII(r rune, terminal bool) bool {
+	if terminal {
+		return r == '\t' || ' ' <= r && r <= '~'
+	}
+	return plain[r]
+}
+
 // appendRune is the rule for all text. It appends at most six bytes for each of r's own.
 func appendRune(b []byte, r rune, terminal bool) []byte {
 	switch {
-	case r < utf8.RuneSelf && (plain[r] || terminal && (r == '\t' || ' ' <= r && r <= '~')):
+	case r < utf8.RuneSelf && isLiteralASCII(r, terminal):
 		return append(b, byte(r))
 	case r == '"' || r == '\\':
 		return append(b, '\\', byte(r))
@@ -178,7 +221,8 @@ func appendRune(b []byte, r rune, terminal bool) []byte {
 		return utf8.AppendRune(b, r)
 	case r > 0xffff:
 		high, low := utf16.EncodeRune(r)
-		return appendEscape(appendEscape(b, high), low)
+		b = appendEscape(b, high)
+		return appendEscape(b, low)
 	}
 	return appendEscape(b, r)
 }

@@ -21,12 +21,6 @@ const (
 	Raw   = "raw"   // each entry's bytes and a newline
 )
 
-// A block is full at either of these.
-const (
-	blockBytes   = 256 << 10
-	blockEntries = 2048
-)
-
 // Options say how to write.
 type Options struct {
 	Format   string
@@ -56,8 +50,15 @@ type block struct {
 
 // NewWriter returns a Writer, which must be closed.
 func NewWriter(to io.Writer, o Options) *Writer {
-	ahead := max(min(runtime.GOMAXPROCS(0), 16)/max(o.Among, 1), 1)
-	w := &Writer{options: o, to: to, open: new(block), full: make(chan *block, ahead), spare: make(chan *block, ahead+2), closed: make(chan struct{})}
+	ahead := max(min(runtime.GOMAXPROCS(0), maxBlocksAhead)/max(o.Among, 1), 1)
+	w := &Writer{
+		options: o,
+		to:      to,
+		open:    new(block),
+		full:    make(chan *block, ahead),
+		spare:   make(chan *block, ahead+2), // one more is being filled, and one written
+		closed:  make(chan struct{}),
+	}
 	if o.Hash {
 		w.hash = sha256.New()
 	}
@@ -68,7 +69,8 @@ func NewWriter(to io.Writer, o Options) *Writer {
 // Add copies an entry. It returns the error of an earlier write, if one failed.
 func (w *Writer) Add(e rebuild.Entry) error {
 	b := w.open
-	if b.data = append(b.data, e.Data...); w.verbatim() {
+	b.data = append(b.data, e.Data...)
+	if w.verbatim() {
 		b.data = append(b.data, '\n')
 	} else {
 		e.Data = b.data[len(b.data)-len(e.Data):]
@@ -83,6 +85,7 @@ func (w *Writer) Add(e rebuild.Entry) error {
 
 func (w *Writer) verbatim() bool { return w.options.Format == Raw && !w.options.Terminal }
 
+// flush hands the open block to drain, and opens another.
 func (w *Writer) flush() {
 	b := w.open
 	b.formatted = make(chan struct{})
@@ -102,23 +105,29 @@ func (w *Writer) flush() {
 
 func (w *Writer) format(b *block) {
 	defer close(b.formatted)
-	var lines liner
+	var lines jsonEncoder
 	for i := range b.entries {
 		if w.options.Format == Raw {
-			b.out = append(appendText(b.out, b.entries[i].Data, true), '\n')
+			b.out = appendText(b.out, b.entries[i].Data, true) // raw is formatted only for a terminal
+			b.out = append(b.out, '\n')
 		} else {
-			b.out = append(lines.appendObject(b.out, &b.entries[i], "message"), "}\n"...)
+			b.out = lines.appendObject(b.out, &b.entries[i], "message")
+			b.out = append(b.out, "}\n"...)
 		}
 	}
 }
 
+// drain writes the blocks in order. After a failure it only takes them, so that Add never blocks.
 func (w *Writer) drain() {
 	defer close(w.closed)
 	for b := range w.full {
-		if <-b.formatted; w.err() == nil && len(b.out) > 0 {
+		<-b.formatted
+		if w.err() == nil && len(b.out) > 0 {
 			w.write(b.out)
 		}
-		b.entries, b.data, b.out = b.entries[:0], b.data[:0], b.out[:0]
+		b.entries = b.entries[:0]
+		b.data = b.data[:0]
+		b.out = b.out[:0]
 		select {
 		case w.spare <- b:
 		default:

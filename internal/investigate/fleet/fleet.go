@@ -16,12 +16,6 @@ import (
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-// Bounds on the findings that a summary keeps of one host. The rest are counted.
-const (
-	maxDeciding = 100 // also of stops, and of troubles with inputs
-	maxRemarks  = 3   // of each other kind
-)
-
 const sayUnsaved = "a server showed a checkpoint that this host signed, and seven hold nothing of it: it was never saved, or all of it is lost"
 
 // A Round goes through some hosts.
@@ -61,44 +55,60 @@ func (r Round) Audit(ctx context.Context, since, until time.Time) (*Summary, err
 	})
 }
 
-// run examines every host. Known hosts count among all, whether or not servers still list them.
-func (r Round) run(ctx context.Context, known []string, examine func(context.Context, string) (*rebuild.Report, error)) (*Summary, error) {
+// A reporter audits or rebuilds one host.
+type reporter func(ctx context.Context, host string) (*rebuild.Report, error)
+
+// run reports on every host. Known hosts count among all, whether or not servers still
+// list them, or four liars could drop a host from the second run of a round.
+func (r Round) run(ctx context.Context, known []string, reportOn reporter) (*Summary, error) {
 	s := &Summary{Verdict: rebuild.Intact, Tally: map[rebuild.Verdict]int{}, Reports: []*rebuild.Report{}}
+	wereNamed := len(r.Hosts) > 0
 	hosts := slices.Clone(r.Hosts)
-	if len(hosts) == 0 {
+	if !wereNamed {
 		census, err := r.Investigator.Hosts(ctx)
 		if err != nil {
 			return nil, err
 		}
-		if hosts, s.Unlisted = known, !census.Complete; s.Unlisted {
+		if !census.Complete {
+			s.Unlisted = true
 			s.Verdict = rebuild.Incomplete
 		}
+		hosts = known
 		for _, head := range census.Heads {
 			hosts = append(hosts, head.Host)
 		}
 	}
 	slices.Sort(hosts)
-	if hosts = slices.Compact(hosts); len(hosts) == 0 && !s.Unlisted {
+	hosts = slices.Compact(hosts)
+	if len(hosts) == 0 && !s.Unlisted {
 		return nil, NoHostsError(r.Investigator)
 	}
-	reports, err := r.each(ctx, hosts, examine)
+
+	reports, err := r.reportOnEach(ctx, hosts, reportOn)
 	if err != nil {
 		return nil, err
 	}
 	for i, report := range reports {
-		if report == nil && len(r.Hosts) > 0 {
+		switch {
+		case report != nil:
+			s.add(report)
+		case wereNamed:
 			s.Unknown = append(s.Unknown, hosts[i])
-			continue
-		} else if report == nil {
-			report = standIn(hosts[i], rebuild.OpenEnd, sayUnsaved)
-		}
-		s.Verdict, s.Entries, s.Reports = s.Verdict.Worse(report.Verdict), s.Entries+report.Entries, append(s.Reports, report)
-		s.Tally[report.Verdict]++
-		if missedSomething(report) {
-			s.Reserved++
+		default:
+			s.add(standIn(hosts[i], rebuild.OpenEnd, sayUnsaved))
 		}
 	}
 	return s, nil
+}
+
+func (s *Summary) add(report *rebuild.Report) {
+	s.Reports = append(s.Reports, report)
+	s.Verdict = s.Verdict.Worse(report.Verdict)
+	s.Entries += report.Entries
+	s.Tally[report.Verdict]++
+	if missedSomething(report) {
+		s.Reserved++
+	}
 }
 
 // missedSomething reports whether a host's own record says that it is not all that was logged (R25).
@@ -106,8 +116,8 @@ func missedSomething(r *rebuild.Report) bool {
 	return r.NotRecording != rebuild.Interruptions{} || r.Count(rebuild.Source) > 0
 }
 
-// each returns the hosts' reports, with nil for one that is unknown.
-func (r Round) each(ctx context.Context, hosts []string, examine func(context.Context, string) (*rebuild.Report, error)) ([]*rebuild.Report, error) {
+// reportOnEach returns the hosts' reports, with nil for one that is unknown.
+func (r Round) reportOnEach(ctx context.Context, hosts []string, reportOn reporter) ([]*rebuild.Report, error) {
 	for _, host := range hosts {
 		if err := trust.CheckName(host); err != nil { // names become paths
 			return nil, err
@@ -116,11 +126,12 @@ func (r Round) each(ctx context.Context, hosts []string, examine func(context.Co
 	r.Investigator.Among = min(r.Jobs, len(hosts))
 	group, working := errgroup.WithContext(ctx)
 	group.SetLimit(r.Jobs)
-	var mu sync.Mutex
-	reports, done := make([]*rebuild.Report, len(hosts)), 0
+	reports := make([]*rebuild.Report, len(hosts))
+	var mu sync.Mutex // for done, and so that Progress is called by one at a time
+	done := 0
 	for i := 0; i < len(hosts) && working.Err() == nil; i++ {
 		group.Go(func() error {
-			report, err := examine(working, hosts[i])
+			report, err := reportOn(working, hosts[i])
 			if err == nil {
 				reports[i] = abridge(report)
 			} else if !errors.Is(err, rebuild.ErrUnknownHost) {
@@ -139,9 +150,15 @@ func (r Round) each(ctx context.Context, hosts []string, examine func(context.Co
 	return reports, context.Cause(ctx)
 }
 
-// standIn is the report of something that could not be examined.
+// standIn is the report of something that could not be rebuilt.
 func standIn(name string, kind rebuild.Kind, detail string) *rebuild.Report {
-	return &rebuild.Report{Host: name, Verdict: kind.Verdict(), Findings: []rebuild.Finding{{Kind: kind, Detail: detail}}, Lives: []rebuild.Life{}, Rebuilt: time.Now().UTC()}
+	return &rebuild.Report{
+		Host:     name,
+		Verdict:  kind.Verdict(),
+		Findings: []rebuild.Finding{{Kind: kind, Detail: detail}},
+		Lives:    []rebuild.Life{},
+		Rebuilt:  time.Now().UTC(),
+	}
 }
 
 func mostKept(kind rebuild.Kind) int {
@@ -154,7 +171,8 @@ func mostKept(kind rebuild.Kind) int {
 // abridge bounds a report, so that tens of thousands fit into memory. The bound is
 // for each kind, so a long row of crashes cannot push out a gap.
 func abridge(r *rebuild.Report) *rebuild.Report {
-	kept, counts := []rebuild.Finding{}, map[rebuild.Kind]int{}
+	kept := []rebuild.Finding{}
+	counts := map[rebuild.Kind]int{}
 	for _, f := range r.Findings {
 		counts[f.Kind]++
 		if counts[f.Kind] <= mostKept(f.Kind) {
@@ -166,6 +184,7 @@ func abridge(r *rebuild.Report) *rebuild.Report {
 		}
 		r.Omitted[f.Kind]++
 	}
-	r.Findings, r.Servers = kept, nil
+	r.Findings = kept
+	r.Servers = nil
 	return r
 }

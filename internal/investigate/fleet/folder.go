@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -42,12 +41,13 @@ type Order struct {
 	Evidence bool
 }
 
+// A folder is where a round writes its hosts.
 type folder struct {
 	Order
 	dir          string
 	investigator *rebuild.Investigator
 	receipts     map[string][]*chain.LastSaved
-	kept         atomic.Int64
+	kept         atomic.Int64 // hosts that an earlier round had finished
 }
 
 // Rebuild writes each host into dir, and then the summary. It resumes where an
@@ -56,7 +56,8 @@ func (r Round) Rebuild(ctx context.Context, dir string, order Order) (*Summary, 
 	receipts, err := chain.ParseReceiptsFile(order.Request.Receipts)
 	if err != nil {
 		return nil, err
-	} else if order.Request.Receipts != nil && len(receipts) == 0 {
+	}
+	if order.Request.Receipts != nil && len(receipts) == 0 {
 		return nil, errors.New("found no receipts: join the receipts.pem files from the hosts' identity folders")
 	}
 	f := &folder{Order: order, dir: dir, investigator: r.Investigator, receipts: receipts}
@@ -72,7 +73,7 @@ func (r Round) Rebuild(ctx context.Context, dir string, order Order) (*Summary, 
 	if err != nil {
 		return nil, err
 	}
-	s, err := r.run(ctx, slices.AppendSeq(known, maps.Keys(receipts)), f.host)
+	s, err := r.run(ctx, slices.AppendSeq(known, maps.Keys(receipts)), f.rebuildHost)
 	if err != nil {
 		return nil, err
 	}
@@ -88,42 +89,71 @@ func (f *folder) prepare() (hosts []string, err error) {
 		return nil, err
 	}
 	for _, stale := range []string{summaryFile, SummaryPage, partialDir} {
-		err = errors.Join(err, os.RemoveAll(f.path(stale)))
+		if err := os.RemoveAll(f.path(stale)); err != nil {
+			return nil, err
+		}
 	}
-	if err = errors.Join(err, durable.OS.MkdirAll(f.path(hostsDir))); err != nil {
+	if err := durable.OS.MkdirAll(f.path(hostsDir)); err != nil {
 		return nil, err
 	}
 	return durable.OS.List(f.path(hostsDir))
 }
 
-// claim sees to it that one summary never mixes the answers to different questions.
-func (f *folder) claim() error {
-	req := f.Request
-	want := encode(struct {
-		Authority string    `json:"authority"`
-		Life      uint32    `json:"life,omitzero"`
-		From      uint64    `json:"from,omitzero"`
-		To        uint64    `json:"to,omitzero"`
-		Since     time.Time `json:"since,omitzero"`
-		Until     time.Time `json:"until,omitzero"`
-		Format    string    `json:"format"`
-		Evidence  bool      `json:"evidence"`
-		Receipts  string    `json:"receipts_sha256"`
-	}{f.investigator.Authority(), req.Life, req.From, req.To, req.Since.UTC(), req.Until.UTC(), f.Format, f.Evidence, fmt.Sprintf("%x", sha256.Sum256(req.Receipts))})
-	got, err := os.ReadFile(f.path(orderFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		names, err := durable.OS.List(f.dir)
-		if slices.ContainsFunc([]string{summaryFile, SummaryPage, hostsDir, partialDir}, func(ours string) bool { return slices.Contains(names, ours) }) {
-			return fmt.Errorf("%s holds files that a rebuild would replace: choose another folder", f.dir)
-		}
-		return cmp.Or(err, durable.WriteFile(durable.OS, f.path(orderFile), want))
-	}
-	if err == nil && !bytes.Equal(got, want) {
-		return fmt.Errorf("%s was begun with another cluster, life, range, format, evidence or receipts: repeat those in its %s, or choose another folder", f.dir, orderFile)
-	}
-	return err
+// An orderRecord is all that the files in a folder depend on, as orderFile has it.
+type orderRecord struct {
+	Authority string    `json:"authority"`
+	Life      uint32    `json:"life,omitzero"`
+	From      uint64    `json:"from,omitzero"`
+	To        uint64    `json:"to,omitzero"`
+	Since     time.Time `json:"since,omitzero"`
+	Until     time.Time `json:"until,omitzero"`
+	Format    string    `json:"format"`
+	Evidence  bool      `json:"evidence"`
+	Receipts  string    `json:"receipts_sha256"`
 }
 
+// claim sees to it that one summary never mixes the answers to different questions.
+func (f *folder) claim() error {
+	want := encode(orderRecord{
+		Authority: f.investigator.Authority(),
+		Life:      f.Request.Life,
+		From:      f.Request.From,
+		To:        f.Request.To,
+		Since:     f.Request.Since.UTC(),
+		Until:     f.Request.Until.UTC(),
+		Format:    f.Format,
+		Evidence:  f.Evidence,
+		Receipts:  fmt.Sprintf("%x", sha256.Sum256(f.Request.Receipts)),
+	})
+	got, err := os.ReadFile(f.path(orderFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return f.claimUnused(want)
+	}
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(got, want) {
+		return fmt.Errorf("%s was begun with another cluster, life, range, format, evidence or receipts: repeat those in its %s, or choose another folder", f.dir, orderFile)
+	}
+	return nil
+}
+
+// claimUnused writes the order into a folder that has none. A round deletes files with
+// certain names, so it refuses a folder in which someone else has used those.
+func (f *folder) claimUnused(order []byte) error {
+	names, err := durable.OS.List(f.dir)
+	if err != nil {
+		return err
+	}
+	for _, ours := range []string{summaryFile, SummaryPage, hostsDir, partialDir} {
+		if slices.Contains(names, ours) {
+			return fmt.Errorf("%s holds files that a rebuild would replace: choose another folder", f.dir)
+		}
+	}
+	return durable.WriteFile(durable.OS, f.path(orderFile), order)
+}
+
+// summarize writes the summary last, so that a crash never leaves one without its hosts.
 func (f *folder) summarize(s *Summary) error {
 	reports := slices.Clip(s.Reports)
 	if s.Unlisted {
@@ -133,10 +163,19 @@ func (f *folder) summarize(s *Summary) error {
 		reports = append(reports, standIn(host, rebuild.Unavailable, rebuild.ErrUnknownHost.Error()))
 	}
 	var page bytes.Buffer
-	if err := errors.Join(report.WriteHTML(&page, reports...), os.RemoveAll(f.path(partialDir)), durable.OS.SyncDir(f.path(hostsDir))); err != nil {
+	if err := report.WriteHTML(&page, reports...); err != nil {
 		return err
 	}
-	return errors.Join(durable.WriteFile(durable.OS, f.path(SummaryPage), page.Bytes()), durable.WriteFile(durable.OS, f.path(summaryFile), encode(s)))
+	if err := os.RemoveAll(f.path(partialDir)); err != nil {
+		return err
+	}
+	if err := durable.OS.SyncDir(f.path(hostsDir)); err != nil {
+		return err
+	}
+	if err := durable.WriteFile(durable.OS, f.path(SummaryPage), page.Bytes()); err != nil {
+		return err
+	}
+	return durable.WriteFile(durable.OS, f.path(summaryFile), encode(s))
 }
 
 // encode is for this package's own values, which always have an encoding.

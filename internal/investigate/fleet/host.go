@@ -30,18 +30,21 @@ const (
 
 func (f *folder) entriesFile() string { return "entries." + f.Format }
 
-// host returns the report of a host, once its folder is in place.
-func (f *folder) host(ctx context.Context, name string) (*rebuild.Report, error) {
-	final, partial := f.path(hostsDir, name), f.path(partialDir, name)
-	if before := f.load(final, name); before != nil && !unfinished(before) {
+// rebuildHost returns the report of a host, once its folder is in place.
+func (f *folder) rebuildHost(ctx context.Context, host string) (*rebuild.Report, error) {
+	final := f.path(hostsDir, host)
+	before := f.load(final, host)
+	if before != nil && !unfinished(before) {
 		f.kept.Add(1)
 		return before, nil
 	}
-	report, err := f.write(ctx, partial, name)
-	if err == nil {
-		err = f.setAside(name)
-	}
+
+	partial := f.path(partialDir, host)
+	report, err := f.write(ctx, partial, host)
 	if err != nil {
+		return nil, err
+	}
+	if err := f.setAside(host); err != nil {
 		return nil, err
 	}
 	return report, durable.OS.Rename(partial, final)
@@ -49,13 +52,15 @@ func (f *folder) host(ctx context.Context, name string) (*rebuild.Report, error)
 
 // setAside keeps an earlier attempt, since the servers may have lost some of it by now.
 func (f *folder) setAside(host string) error {
-	if _, err := os.Lstat(f.path(hostsDir, host)); errors.Is(err, fs.ErrNotExist) {
+	_, err := os.Lstat(f.path(hostsDir, host))
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if err := durable.OS.MkdirAll(f.path(earlierDir)); err != nil {
 		return err
 	}
-	return durable.OS.Rename(f.path(hostsDir, host), f.path(earlierDir, host+"@"+time.Now().UTC().Format("20060102T150405.000000Z")))
+	datedName := host + "@" + time.Now().UTC().Format("20060102T150405.000000Z")
+	return durable.OS.Rename(f.path(hostsDir, host), f.path(earlierDir, datedName))
 }
 
 // unfinished reports whether more servers could add to a report, even a damaged one.
@@ -65,11 +70,21 @@ func unfinished(r *rebuild.Report) bool {
 
 // load returns the report in a host's folder, if the files are still those that it describes.
 func (f *folder) load(dir, host string) *rebuild.Report {
-	var r rebuild.Report
 	text, err := os.ReadFile(filepath.Join(dir, reportFile))
-	if err != nil || json.Unmarshal(text, &r) != nil || r.Host != host || r.Output == nil ||
-		!hashesTo(filepath.Join(dir, f.entriesFile()), r.Output.SHA256) ||
-		f.Evidence && !hashesTo(filepath.Join(dir, evidenceFile), r.EvidenceSHA256) {
+	if err != nil {
+		return nil
+	}
+	var r rebuild.Report
+	if err := json.Unmarshal(text, &r); err != nil {
+		return nil
+	}
+	if r.Host != host || r.Output == nil {
+		return nil
+	}
+	if !hashesTo(filepath.Join(dir, f.entriesFile()), r.Output.SHA256) {
+		return nil
+	}
+	if f.Evidence && !hashesTo(filepath.Join(dir, evidenceFile), r.EvidenceSHA256) {
 		return nil
 	}
 	return &r
@@ -94,7 +109,8 @@ func (f *folder) write(ctx context.Context, dir, host string) (*rebuild.Report, 
 	files := &files{dir: dir}
 	defer files.close()
 	req := f.Request
-	req.Host, req.Receipts = host, nil
+	req.Host = host
+	req.Receipts = nil
 	for _, saved := range f.receipts[host] {
 		req.Receipts = append(req.Receipts, saved.PEM()...)
 	}
@@ -108,10 +124,12 @@ func (f *folder) write(ctx context.Context, dir, host string) (*rebuild.Report, 
 		}
 		apart.Write(export.AppendApart(nil, e, why)) // sync reports a failure
 	}
-	out := export.NewWriter(files.create(f.entriesFile()), export.Options{Format: f.Format, Hash: true, Among: f.investigator.Among})
+	options := export.Options{Format: f.Format, Hash: true, Among: f.investigator.Among}
+	out := export.NewWriter(files.create(f.entriesFile()), options)
 	report, err := f.investigator.Rebuild(ctx, req, out.Add)
-	output, closing := out.Close()
-	if err = cmp.Or(files.err, err, closing); err != nil {
+	output, closeErr := out.Close()
+	err = cmp.Or(files.err, err, closeErr)
+	if err != nil {
 		return nil, fmt.Errorf("rebuilding %s: %w", host, err)
 	}
 	report.Output = output
@@ -133,16 +151,25 @@ func (s *files) create(name string) io.Writer {
 		s.err = cmp.Or(s.err, err)
 		return io.Discard
 	}
-	buffer := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), 64<<10)
-	s.open, s.buffers = append(s.open, file), append(s.buffers, buffer)
+	buffer := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), fileBuffer)
+	s.open = append(s.open, file)
+	s.buffers = append(s.buffers, buffer)
 	return buffer
 }
 
 func (s *files) sync() error {
-	for i, file := range s.open {
-		s.err = cmp.Or(s.err, s.buffers[i].Flush(), file.Sync())
+	if s.err != nil {
+		return s.err
 	}
-	return cmp.Or(s.err, durable.OS.SyncDir(s.dir))
+	for i, file := range s.open {
+		if err := s.buffers[i].Flush(); err != nil {
+			return err
+		}
+		if err := file.Sync(); err != nil {
+			return err
+		}
+	}
+	return durable.OS.SyncDir(s.dir)
 }
 
 func (s *files) close() {

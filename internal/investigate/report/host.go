@@ -56,14 +56,12 @@ func newHost(r *rebuild.Report, maxRows int) *host {
 		if f.Life != 0 {
 			lives[f.Life] = rebuild.Life{Life: f.Life}
 		}
-		if look := wordsFor(f.Kind).Look; (look == missing || look == waiting) && f.First != 0 && f.Last >= f.First {
-			h.Unproven += f.Last - f.First + 1
-		}
+		h.Unproven += unprovenIn(f)
 	}
 	for _, l := range r.Lives {
 		lives[l.Life] = l
 		for _, s := range l.Proven {
-			h.Stretches = append(h.Stretches, stretch{s, l.Life})
+			h.Stretches = append(h.Stretches, stretch{Stretch: s, Life: l.Life})
 		}
 	}
 	h.Stretches, h.OmittedStretches = atMost(h.Stretches, maxRows)
@@ -75,12 +73,27 @@ func newHost(r *rebuild.Report, maxRows int) *host {
 	return h
 }
 
+// unprovenIn returns how many entries a finding names as not proven.
+func unprovenIn(f rebuild.Finding) uint64 {
+	look := wordsFor(f.Kind).Look
+	isLoss := look == missing || look == waiting
+	hasBothEnds := f.First != 0 && f.Last >= f.First
+	if !isLoss || !hasBothEnds {
+		return 0
+	}
+	return f.Last - f.First + 1
+}
+
 // routine reports whether a host has only what every running host has while a
 // server lies: one open end, and shares that were rejected.
 func routine(r *rebuild.Report) bool {
 	counts := countKinds(r)
 	delete(counts, rebuild.RejectedShare)
-	return len(counts) == 0 || len(counts) == 1 && counts[rebuild.OpenEnd] == 1 && r.NotRecording.Crashes == 0
+	if len(counts) == 0 {
+		return true
+	}
+	onlyOneOpenEnd := len(counts) == 1 && counts[rebuild.OpenEnd] == 1
+	return onlyOneOpenEnd && r.NotRecording.Crashes == 0
 }
 
 func countKinds(r *rebuild.Report) map[rebuild.Kind]uint64 {
@@ -104,9 +117,17 @@ func weightiest(findings []rebuild.Finding, n int) (rows []finding, omitted uint
 		n -= room[v]
 	}
 	for _, f := range findings {
-		if room[f.Kind.Verdict()]--; room[f.Kind.Verdict()] >= 0 {
-			rows = append(rows, finding{f, wordsFor(f.Kind), len(rows) + 1, position(f), explain(f)})
+		if room[f.Kind.Verdict()] == 0 {
+			continue
 		}
+		room[f.Kind.Verdict()]--
+		rows = append(rows, finding{
+			Finding:   f,
+			kindWords: wordsFor(f.Kind),
+			Number:    len(rows) + 1,
+			Position:  position(f),
+			Meaning:   explain(f),
+		})
 	}
 	return rows, uint64(len(findings) - len(rows))
 }

@@ -19,12 +19,6 @@ import (
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-// Bounds on the rows of one table. The JSON report has the rest.
-const (
-	maxRowsAlone   = 1000
-	maxRowsInFleet = 25
-)
-
 var (
 	//go:embed page.html
 	pageSource string
@@ -32,8 +26,12 @@ var (
 	styles string
 
 	pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
-		"styles": func() template.CSS { return template.CSS(styles) },
-		"text":   printable, "number": number, "counted": counted, "stamp": stamp, "offset": offset,
+		"styles":  func() template.CSS { return template.CSS(styles) },
+		"text":    printable,
+		"number":  number,
+		"counted": counted,
+		"stamp":   stamp,
+		"offset":  offset,
 	}).Parse(pageSource))
 )
 
@@ -87,38 +85,74 @@ func newPage(reports []*rebuild.Report) *page {
 	if p.Fleet {
 		maxRows = maxRowsInFleet
 	}
-	verdicts, caveats := map[rebuild.Verdict]uint64{}, map[string]uint64{}
-	var all []segment
 	for _, r := range reports {
-		h := newHost(r, maxRows)
-		p.Hosts, p.Verdict, p.Entries = append(p.Hosts, h), p.Verdict.Worse(h.Verdict), p.Entries+r.Entries
-		p.Began, p.Ended = earlier(p.Began, r.Rebuilt), later(p.Ended, r.Rebuilt)
-		p.Evidence, p.Output = p.Evidence || r.EvidenceSHA256 != "", p.Output || r.Output != nil
-		all = append(all, h.segments...)
-		verdicts[h.Verdict]++
-		for _, c := range r.Caveats {
-			caveats[c]++
-		}
+		p.addHost(newHost(r, maxRows))
 	}
 	slices.SortStableFunc(p.Hosts, func(a, b *host) int {
-		return cmp.Or(slices.Index(worstFirst, a.Verdict)-slices.Index(worstFirst, b.Verdict), cmp.Compare(a.Host, b.Host))
+		byVerdict := slices.Index(worstFirst, a.Verdict) - slices.Index(worstFirst, b.Verdict)
+		return cmp.Or(byVerdict, cmp.Compare(a.Host, b.Host))
 	})
-	p.Words, p.Period = verdictWording[p.Verdict], timeAxis(all)
+	p.Words = verdictWording[p.Verdict]
 	p.addReservations(reports)
-	for i, h := range p.Hosts {
-		h.ID, h.Overview = i, p.Period.draw(h.segments, byTime)
-	}
-	for _, v := range worstFirst {
-		p.Tally = append(p.Tally, tally{v, verdicts[v]})
-	}
-	for _, text := range slices.Sorted(maps.Keys(caveats)) {
-		p.Caveats = append(p.Caveats, caveat{text, caveats[text]})
-	}
-	slices.SortStableFunc(p.Caveats, func(a, b caveat) int { return cmp.Compare(b.Hosts, a.Hosts) })
-	p.Caveats, p.Omitted = atMost(p.Caveats, maxRows)
+	p.drawOverview()
+	p.Tally = tallyOf(p.Hosts)
+	p.Caveats, p.Omitted = atMost(caveatsOf(reports), maxRows)
 	p.describeOrigin(reports)
 	p.Disclosed = Disclosed(reports...)
 	return p
+}
+
+func (p *page) addHost(h *host) {
+	p.Hosts = append(p.Hosts, h)
+	p.Verdict = p.Verdict.Worse(h.Verdict)
+	p.Entries += h.Entries
+	p.Began = earlier(p.Began, h.Rebuilt)
+	p.Ended = later(p.Ended, h.Rebuilt)
+	if h.EvidenceSHA256 != "" {
+		p.Evidence = true
+	}
+	if h.Output != nil {
+		p.Output = true
+	}
+}
+
+// drawOverview draws all hosts on one axis, so that trouble at one time lines up.
+func (p *page) drawOverview() {
+	var all []segment
+	for _, h := range p.Hosts {
+		all = append(all, h.segments...)
+	}
+	p.Period = timeAxis(all)
+	for i, h := range p.Hosts {
+		h.ID = i
+		h.Overview = p.Period.draw(h.segments, byTime)
+	}
+}
+
+func tallyOf(hosts []*host) (rows []tally) {
+	counts := map[rebuild.Verdict]uint64{}
+	for _, h := range hosts {
+		counts[h.Verdict]++
+	}
+	for _, v := range worstFirst {
+		rows = append(rows, tally{Verdict: v, Hosts: counts[v]})
+	}
+	return rows
+}
+
+// caveatsOf returns each caveat once, the commonest first.
+func caveatsOf(reports []*rebuild.Report) (rows []caveat) {
+	counts := map[string]uint64{}
+	for _, r := range reports {
+		for _, text := range r.Caveats {
+			counts[text]++
+		}
+	}
+	for _, text := range slices.Sorted(maps.Keys(counts)) {
+		rows = append(rows, caveat{Text: text, Hosts: counts[text]})
+	}
+	slices.SortStableFunc(rows, func(a, b caveat) int { return cmp.Compare(b.Hosts, a.Hosts) })
+	return rows
 }
 
 func (p *page) describeOrigin(reports []*rebuild.Report) {
@@ -130,7 +164,8 @@ func (p *page) describeOrigin(reports []*rebuild.Report) {
 		delete(seen, "")
 		return strings.Join(slices.Sorted(maps.Keys(seen)), "; ")
 	}
-	p.Scope, p.Source = distinct(scope), distinct(source)
+	p.Scope = distinct(scope)
+	p.Source = distinct(source)
 	p.Cluster = distinct(func(r *rebuild.Report) string { return r.Cluster })
 	p.Authority = distinct(func(r *rebuild.Report) string { return r.Authority })
 	p.Investigator = distinct(func(r *rebuild.Report) string { return r.Investigator })

@@ -11,13 +11,6 @@ import (
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-// Widths, in percent of a bar.
-const (
-	thinnest = 0.4 // one entry in millions must still be seen
-	margin   = 6   // kept free for what has no known end
-	pinDigit = 1.5 // a pin takes two of these, and one for each digit
-)
-
 // A look is how a stretch is drawn, and the name of its style.
 type look string
 
@@ -45,35 +38,35 @@ type segment struct {
 	endless     bool      // nothing is proven after it
 }
 
-// segmentsOf dates each finding by the proven entries on both sides of it.
+// segmentsOf returns a life's proven stretches and its findings, in the order of painting.
 func segmentsOf(life rebuild.Life, findings []rebuild.Finding) (all []segment) {
 	for _, s := range life.Proven {
-		all = append(all, segment{look: proven, title: "Proven: " + span(s.First, s.Last), first: s.First, next: s.Last + 1,
-			from: earlier(s.FirstTime, s.LastTime), to: later(s.FirstTime, s.LastTime)})
+		all = append(all, segment{
+			look:  proven,
+			title: "Proven: " + span(s.First, s.Last),
+			first: s.First,
+			next:  s.Last + 1,
+			from:  earlier(s.FirstTime, s.LastTime),
+			to:    later(s.FirstTime, s.LastTime),
+		})
 	}
 	for _, f := range findings {
 		words := wordsFor(f.Kind)
 		if f.Life != life.Life || words.Look == note || f.First == 0 {
 			continue
 		}
-		s := segment{look: words.Look, title: words.Name + ": " + position(f), first: f.First, next: max(f.First, f.Last+1), from: f.Time}
+		s := segment{
+			look:  words.Look,
+			title: words.Name + ": " + position(f),
+			first: f.First,
+			next:  max(f.First, f.Last+1),
+			from:  f.Time,
+		}
 		if !f.Since.IsZero() || s.look == troubled {
 			all = append(all, datedByItself(s, f))
-			continue
+		} else {
+			all = append(all, datedByNeighbours(s, life.Proven))
 		}
-		after := sort.Search(len(life.Proven), func(i int) bool { return life.Proven[i].Last >= s.next })
-		if s.from.IsZero() && after > 0 {
-			s.from = life.Proven[after-1].LastTime
-		}
-		s.to, s.endless = s.from, after == len(life.Proven) && s.look != inserted
-		if after < len(life.Proven) && life.Proven[after].First >= s.next && s.look != inserted {
-			s.to = life.Proven[after].FirstTime
-		}
-		if s.from.IsZero() {
-			s.from = s.to
-		}
-		s.from, s.to = earlier(s.from, s.to), later(s.from, s.to)
-		all = append(all, s)
 	}
 	slices.SortStableFunc(all, func(a, b segment) int {
 		return slices.Index(paintOrder, a.look) - slices.Index(paintOrder, b.look)
@@ -81,26 +74,59 @@ func segmentsOf(life rebuild.Life, findings []rebuild.Finding) (all []segment) {
 	return all
 }
 
+// datedByNeighbours is for entries that are missing, and so have no times of their own.
+// They lie between the proven entries on both sides.
+func datedByNeighbours(s segment, proven []rebuild.Stretch) segment {
+	after := sort.Search(len(proven), func(i int) bool { return proven[i].Last >= s.next })
+	if s.from.IsZero() && after > 0 {
+		s.from = proven[after-1].LastTime
+	}
+	s.to = s.from
+
+	// An insertion takes no room in the true stream, so it is drawn as a moment.
+	if s.look != inserted {
+		s.endless = after == len(proven)
+		if !s.endless && proven[after].First >= s.next {
+			s.to = proven[after].FirstTime
+		}
+	}
+	if s.from.IsZero() {
+		s.from = s.to
+	}
+	if s.to.Before(s.from) { // the host's clock ran backwards
+		s.from, s.to = s.to, s.from
+	}
+	return s
+}
+
 // datedByItself is for a stop or a crash, which has both its ends, and for a note,
 // which is a moment. They can lie inside a stretch of entries that has no hole.
 func datedByItself(s segment, f rebuild.Finding) segment {
 	s.to = s.from
 	if !f.Since.IsZero() {
-		s.from, s.to = earlier(f.Since, f.Until), later(f.Since, f.Until)
+		s.from = earlier(f.Since, f.Until)
+		s.to = later(f.Since, f.Until)
 		s.title += ", " + f.Length()
 	}
 	return s
 }
 
-// A scale places a segment, and says whether it runs on past its known end.
-type scale func(segment) (from, to float64, runsOn, placed bool)
-
-func byNumber(s segment) (from, to float64, runsOn, placed bool) {
-	return float64(s.first), float64(s.next), s.endless && s.next == s.first, true
+// An extent is where a segment lies on a scale.
+type extent struct {
+	from, to float64
+	runsOn   bool // past its known end
 }
 
-func byTime(s segment) (from, to float64, runsOn, placed bool) {
-	return float64(s.from.UnixMicro()), float64(s.to.UnixMicro()), s.endless, !s.from.IsZero()
+// A scale places a segment, if it can.
+type scale func(segment) (x extent, placed bool)
+
+func byNumber(s segment) (extent, bool) {
+	return extent{from: float64(s.first), to: float64(s.next), runsOn: s.endless && s.next == s.first}, true
+}
+
+func byTime(s segment) (extent, bool) {
+	x := extent{from: float64(s.from.UnixMicro()), to: float64(s.to.UnixMicro()), runsOn: s.endless}
+	return x, !s.from.IsZero()
 }
 
 // An axis maps numbers or times to percent.
@@ -113,11 +139,14 @@ type axis struct {
 func newAxis(segments []segment, place scale) axis {
 	a := axis{low: math.Inf(1), high: math.Inf(-1)}
 	for _, s := range segments {
-		if from, to, runsOn, placed := place(s); placed {
-			a.low, a.high = min(a.low, from), max(a.high, to)
-			if runsOn {
-				a.Margin = margin
-			}
+		x, placed := place(s)
+		if !placed {
+			continue
+		}
+		a.low = min(a.low, x.from)
+		a.high = max(a.high, x.to)
+		if x.runsOn {
+			a.Margin = margin
 		}
 	}
 	a.width = 100 - a.Margin
@@ -127,19 +156,22 @@ func newAxis(segments []segment, place scale) axis {
 func timeAxis(segments []segment) axis {
 	a := newAxis(segments, byTime)
 	if a.low <= a.high {
-		a.Start, a.End = stamp(time.UnixMicro(int64(a.low))), stamp(time.UnixMicro(int64(a.high)))
+		a.Start = stamp(time.UnixMicro(int64(a.low)))
+		a.End = stamp(time.UnixMicro(int64(a.high)))
 	}
 	return a
 }
 
 func numberAxis(segments []segment) axis {
 	a := newAxis(segments, byNumber)
-	first, next := uint64(math.MaxUint64), uint64(0)
+	var first, next uint64 = math.MaxUint64, 0
 	for _, s := range segments {
-		first, next = min(first, s.first), max(next, s.next)
+		first = min(first, s.first)
+		next = max(next, s.next)
 	}
 	if first < next {
-		a.Start, a.End = number(first), number(next-1)
+		a.Start = number(first)
+		a.End = number(next - 1)
 	}
 	return a
 }
@@ -148,7 +180,8 @@ func (a axis) percent(v float64) float64 {
 	if a.high <= a.low {
 		return 0
 	}
-	return math.Round(min(max((v-a.low)/(a.high-a.low), 0), 1)*a.width*100) / 100
+	fraction := (v - a.low) / (a.high - a.low)
+	return round(min(max(fraction, 0), 1) * a.width)
 }
 
 // A block is a rectangle on a bar.
@@ -162,22 +195,26 @@ type block struct {
 // of a bar however many findings there are.
 func (a axis) draw(segments []segment, place scale) (blocks []block) {
 	for _, s := range segments {
-		from, to, runsOn, placed := place(s)
+		x, placed := place(s)
 		if !placed {
 			continue
 		}
-		left, right := min(a.percent(from), 100-thinnest), a.percent(to)
-		if runsOn {
+		left := min(a.percent(x.from), 100-thinnest)
+		right := a.percent(x.to)
+		if x.runsOn {
 			right = 100
 		}
 		right = min(max(right, left+thinnest), 100)
-		if n := len(blocks); n > 0 {
-			if last := &blocks[n-1]; last.Look == s.look && last.Left <= left && left <= last.Left+last.Width {
-				last.Width, last.Title = max(last.Width, round(right-last.Left)), ""
+		if len(blocks) > 0 {
+			last := &blocks[len(blocks)-1]
+			touches := last.Left <= left && left <= last.Left+last.Width
+			if touches && last.Look == s.look {
+				last.Width = max(last.Width, round(right-last.Left))
+				last.Title = "" // it would name only the first of them
 				continue
 			}
 		}
-		blocks = append(blocks, block{s.look, s.title, left, round(right - left)})
+		blocks = append(blocks, block{Look: s.look, Title: s.title, Left: left, Width: round(right - left)})
 	}
 	return blocks
 }
@@ -202,7 +239,8 @@ type timeline struct {
 
 func newTimeline(life rebuild.Life, segments []segment, rows []finding) timeline {
 	t := timeline{Life: life, Numbers: numberAxis(segments), Times: timeAxis(segments)}
-	t.ByNumber, t.ByTime = t.Numbers.draw(segments, byNumber), t.Times.draw(segments, byTime)
+	t.ByNumber = t.Numbers.draw(segments, byNumber)
+	t.ByTime = t.Times.draw(segments, byTime)
 	var pins []pin
 	for _, f := range rows {
 		if f.Life == life.Life && f.First != 0 {
@@ -210,9 +248,13 @@ func newTimeline(life rebuild.Life, segments []segment, rows []finding) timeline
 		}
 	}
 	slices.SortStableFunc(pins, func(a, b pin) int { return cmp.Compare(a.Left, b.Left) })
+
+	// Of pins that would overlap, the worst is shown.
+	digits := len(strconv.Itoa(len(rows)))
+	pinWidth := pinDigit * float64(2+digits)
 	for _, p := range pins {
 		n := len(t.Pins)
-		if n == 0 || p.Left-t.Pins[n-1].Left >= pinDigit*float64(2+len(strconv.Itoa(len(rows)))) {
+		if n == 0 || p.Left-t.Pins[n-1].Left >= pinWidth {
 			t.Pins = append(t.Pins, p)
 			continue
 		}

@@ -67,16 +67,23 @@ func summary(r *rebuild.Report) string {
 			if k.Verdict() != v {
 				continue
 			}
-			part := strings.ToLower(wordsFor(k).Name)
-			if counts[k] > 1 {
-				part += " ×" + number(counts[k])
-			} else if i := slices.IndexFunc(r.Findings, func(f rebuild.Finding) bool { return f.Kind == k }); i >= 0 && k == rebuild.OpenEnd {
-				part += " " + position(r.Findings[i])
-			}
-			parts = append(parts, part)
+			parts = append(parts, summaryOfKind(r, k, counts[k]))
 		}
 	}
 	return strings.Join(parts, ", ")
+}
+
+// summaryOfKind gives a number of findings, or the position of a single open end.
+func summaryOfKind(r *rebuild.Report, kind rebuild.Kind, count uint64) string {
+	name := strings.ToLower(wordsFor(kind).Name)
+	if count > 1 {
+		return name + " ×" + number(count)
+	}
+	i := slices.IndexFunc(r.Findings, func(f rebuild.Finding) bool { return f.Kind == kind })
+	if kind == rebuild.OpenEnd && i >= 0 {
+		return name + " " + position(r.Findings[i])
+	}
+	return name
 }
 
 func position(f rebuild.Finding) string {
