@@ -69,3 +69,17 @@ With 30 ms round trips the wait costs one more fetch in a row. That was not meas
   is now 1 ms.
 - *Four equal outlines can stand in for a signature* when finding the first number before a time window. They cannot; see
   bugs.md. It was the one place where the rule above had been bent.
+
+## Later: rules that can be found
+
+The fold had grown into one type of 30 fields that embedded its parent, in the same package as the network's clients, and
+R18 was spelled out as a comparison with seven or four wherever it was needed. The judge is now `internal/protocol/proof`, the fold is
+`internal/protocol/verdict`, and the counting is `internal/protocol/quorum/union.go`. A dossier is now called a signed epoch.
+The simulator's trace of twelve schedules and the comparison with the second verifier were the same before and after.
+
+- *The report's types* could have stayed in `rebuild`, with copies in `verdict` and code to convert them. They are aliases
+  instead, so there is one definition. The price is that `go doc rebuild` no longer lists their fields.
+- *`Finding.IsTail`* reads a field that JSON does not carry. A new JSON field would have changed the report's format for one caller,
+  which has the report in memory.
+- *A wrong guess:* that the trace would only change with behaviour. It changed when a small map was replaced by a slice, because each new
+  map draws from the generator that also decides a `select`. With the same maps made at the same moments, it was the same again.

@@ -304,3 +304,13 @@ func TestOneOldCheckpointDoesNotMakeExpiryIntact(t *testing.T) {
 		s.run(t, chain.Whole, nil).is(t, "open; valid 7-18; expired 1-6; open-end 1")
 	})
 }
+
+// An audit passes over a tail as routine, so the open end of a crash must not be one.
+func TestOnlyTheEndOfARunningHostIsATail(t *testing.T) {
+	o := host(t).epoch(chain.More).epoch(chain.More).run(t, chain.Whole, nil).is(t, "open; valid 1-12; open-end 7; open-end 13")
+	crash, tail := o.Findings[0], o.Findings[1]
+	crash.Detail, tail.Detail = tail.Detail, crash.Detail
+	if crash.IsTail() || !tail.IsTail() {
+		t.Errorf("the crash is a tail: %v, and the end is one: %v", crash.IsTail(), tail.IsTail())
+	}
+}
