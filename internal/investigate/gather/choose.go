@@ -11,9 +11,9 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 )
 
-// chooseStatements returns the statements that are to say where to look in this life. It checks the
-// costly claims that only liars may be making, and sets aside the statements whose claims
-// are not borne out by what the host signed.
+// chooseStatements returns the statements that are to say where to look in this life. It
+// checks the costly claims that only liars may be making, and sets aside the statements whose
+// claims are not borne out by what the host signed.
 //
 // A statement is set aside for this life and this question only. Its server may be
 // honest: a thief's unsigned headers can mislead it about a window.

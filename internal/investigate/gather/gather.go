@@ -9,8 +9,8 @@
 //
 // No epoch and no life may cost another one its entries, whatever a thief has planted on
 // honest servers. So nothing that a server does keeps it from being asked for a share that
-// is missing: see quorum.WhomToDoubt for what is held against it, asker for how long it is waited
-// for, and Memory for what becomes of an answer that finds no room.
+// is missing: see quorum.WhomToDoubt for what is held against it, asker for how long it is
+// waited for, and Memory for what becomes of an answer that finds no room.
 package gather
 
 import (

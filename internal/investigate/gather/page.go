@@ -142,23 +142,17 @@ func (p *page) snapshot() (got listings, pending disperse.Set) {
 	return got, pending
 }
 
-// end returns the last epoch of the page: that of the fourth shortest listing.
-//
-// Three liars cannot shorten a page by flooding: they only stop counting. And of the
-// four servers whose shares an entry needs, at least one has listed all of the page.
+// end returns the last epoch of the page.
 func (got *listings) end(asked chain.Range, caught disperse.Set) uint32 {
-	var ends []uint32
+	var listers disperse.Set
+	var ends [disperse.Servers]uint32
 	for server, l := range got {
-		if l.covers(asked.First) && !caught.Has(server) {
-			ends = append(ends, l.through)
+		if l.covers(asked.First) {
+			listers = listers.With(server)
+			ends[server] = l.through
 		}
 	}
-	mayBeShort := max(disperse.Liars-caught.Len(), 0)
-	if len(ends) <= mayBeShort {
-		return asked.Last
-	}
-	slices.Sort(ends)
-	return ends[mayBeShort]
+	return quorum.ListedThrough(listers, ends, caught, asked.Last)
 }
 
 // brokenOff returns the servers whose listings get to first, and not to last.

@@ -99,6 +99,26 @@ func MayDoWithout(servers disperse.Set) bool {
 	return servers.Len() < disperse.Needed
 }
 
+// ListedThrough returns how far a rebuild may go by some servers' listings, which were asked
+// for up to last and are complete up to ends. That is the end of the fourth shortest.
+//
+// Three liars cannot make a rebuild crawl by listing little at a time: they only stop counting.
+// And of the four servers whose shares an entry needs, at least one has not broken off before
+// the result. Servers that are caught are left out already, and count among the three.
+func ListedThrough(listers disperse.Set, ends [disperse.Servers]uint32, caught disperse.Set, last uint32) uint32 {
+	shortestFirst := slices.SortedFunc((listers &^ caught).All(), func(a, b int) int {
+		return cmp.Compare(ends[a], ends[b])
+	})
+	leftOut := caught
+	for _, server := range shortestFirst {
+		leftOut = leftOut.With(server)
+		if !MayDoWithout(leftOut) {
+			return ends[server]
+		}
+	}
+	return last
+}
+
 // WhomToDoubt returns the servers whose word alone no longer sends a rebuild anywhere:
 // those that were caught, and then the worst of those that have wasted their allowance
 // of time, for as long as MayDoWithout allows.

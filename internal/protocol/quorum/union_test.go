@@ -124,6 +124,30 @@ func TestDoingWithoutServersLeavesAHolder(t *testing.T) {
 	}
 }
 
+// Whichever servers break off early, the rebuild goes on without them only if they are three at most.
+func TestOnlyFourServersShortenAPage(t *testing.T) {
+	t.Parallel()
+	const early, last = 10, 100
+	for short := range disperse.Everyone + 1 {
+		var ends [disperse.Servers]uint32
+		for server := range ends {
+			ends[server] = last
+			if short.Has(server) {
+				ends[server] = early
+			}
+		}
+		for caught := range disperse.Everyone + 1 {
+			want := uint32(last)
+			if (short|caught).Len() > 3 && short&^caught != 0 {
+				want = early
+			}
+			if got := ListedThrough(disperse.Everyone, ends, caught, last); got != want {
+				t.Fatalf("with %010b short and %010b caught, the page ends at %d", short, caught, got)
+			}
+		}
+	}
+}
+
 // Whoever has wasted how much, one of any four holders is not doubted.
 func TestAtMostThreeAreDoubted(t *testing.T) {
 	const patience = 10 * time.Second
