@@ -24,9 +24,14 @@ type Account struct {
 	lives  atomic.Int64 // that it carries; changed under Budget.mu, since it ranks by them
 	queued atomic.Int64 // bytes that wait for a commit, or are about to
 
-	// A caller stands in each line once, however many connections it has.
-	showing, greeting, overdrawing, reading, queueing Turn
-	reads                                             chan struct{} // under way; nil if there is no limit
+	// A caller waits in each line once, however many connections it has.
+	showing     Turn // a pass
+	greeting    Turn // for a handshake
+	overdrawing Turn // its processor time
+	reading     Turn // at the pacer's rate
+	queueing    Turn // for bulkRoom
+
+	reads chan struct{} // of the disk, that are under way; nil if there is no limit
 
 	mu         sync.Mutex
 	spent      bucket // of its own processor time
@@ -41,7 +46,8 @@ func (a *Account) weight() int64 { return max(a.class.terms().weight, a.lives.Lo
 // Spend charges for work that is about to be done. If the account has run out, it
 // waits until the line of its class has paid the difference.
 func (a *Account) Spend(ctx context.Context, work Work) error {
-	if a.trySpend(work) {
+	wasPaid := a.trySpend(work)
+	if wasPaid {
 		return nil
 	}
 	a.budget.waits.Add(1)
@@ -50,7 +56,8 @@ func (a *Account) Spend(ctx context.Context, work Work) error {
 	}
 	defer a.overdrawing.end()
 
-	for owed := a.adjust(work); owed > 0; {
+	owed := a.adjust(work)
+	for owed > 0 {
 		paid, wait := a.budget.pacer.reserveOverdraft(a.class, owed)
 		if err := a.overdrawing.sleep(ctx, wait); err != nil {
 			return err
@@ -92,7 +99,8 @@ func (a *Account) adjust(by Work) (owed Work) {
 
 // balance returns what is left to spend, which may be negative. The caller holds a.mu.
 func (a *Account) balance() Work {
-	terms, lives := a.class.terms(), Work(a.lives.Load())
+	terms := a.class.terms()
+	lives := Work(a.lives.Load())
 	a.spent.drain(a.budget.uptime(), float64(terms.rate+lives*ratePerLife))
 	return terms.burst + lives*burstPerLife - Work(a.spent.used)
 }
@@ -157,7 +165,8 @@ func (a *Account) AddQueued(bytes int64) int64 { return a.queued.Add(bytes) }
 // Unless it fails, the bytes count as queued, and the caller must take them away
 // again with AddQueued.
 func (a *Account) MakeWay(ctx context.Context, bytes int64) (bulk int64, err error) {
-	if a.queued.Add(bytes) <= smallQueue*a.weight() {
+	queued := a.queued.Add(bytes)
+	if queued <= smallQueue*a.weight() {
 		return 0, nil
 	}
 	a.queued.Add(-bytes)
@@ -177,7 +186,7 @@ func (a *Account) MakeWay(ctx context.Context, bytes int64) (bulk int64, err err
 // Committed gives back the room that MakeWay gave.
 func (b *Budget) Committed(bulk int64) { b.bulk.Release(bulk) }
 
-// A Turn lets those who share it stand in a line one after another. Unlike a mutex
+// A Turn lets those who share it wait in a line one after another. Unlike a mutex
 // it may be held while waiting, and a waiter can give up. The zero Turn is free.
 type Turn struct {
 	once  sync.Once

@@ -76,22 +76,26 @@ type Budget struct {
 	// clears no debt. The authority has signed each key, which bounds their number.
 	byKey map[Key]*Account
 
-	evicted, turnedAway, waits atomic.Uint64
+	// For Stats.
+	evicted    atomic.Uint64
+	turnedAway atomic.Uint64
+	waits      atomic.Uint64
 }
 
 // New returns a budget in which nobody has used anything. uptime is a clock that
 // never jumps.
 func New(limits Limits, uptime func() time.Duration) *Budget {
-	b := &Budget{
-		uptime:   uptime,
-		split:    Divide(limits),
-		pacer:    newPacer(limits.Cores, uptime),
-		bulk:     semaphore.NewWeighted(bulkRoom),
-		byOrigin: map[origin]*Account{},
-		byKey:    map[Key]*Account{},
+	return &Budget{
+		uptime:    uptime,
+		split:     Divide(limits),
+		pacer:     newPacer(limits.Cores, uptime),
+		bulk:      semaphore.NewWeighted(bulkRoom),
+		strangers: newPool(),
+		guests:    newPool(),
+		peers:     newPool(),
+		byOrigin:  map[origin]*Account{},
+		byKey:     map[Key]*Account{},
 	}
-	b.strangers, b.guests, b.peers = newPool(), newPool(), newPool()
-	return b
 }
 
 // Pacer returns the pacer, for work that the server does for itself.
@@ -99,10 +103,12 @@ func (b *Budget) Pacer() *Pacer { return b.pacer }
 
 // Stats are a budget's figures, for metrics.
 type Stats struct {
-	Strangers, Admitted int64  // connections
-	Memory              int64  // bytes that all connections hold
-	Evicted, TurnedAway uint64 // connections, since the start
-	Waits               uint64 // requests whose caller had no processor time left
+	Strangers  int64  // connections
+	Admitted   int64  // likewise
+	Memory     int64  // bytes that all connections hold
+	Evicted    uint64 // connections, since the start
+	TurnedAway uint64 // likewise
+	Waits      uint64 // requests whose caller had no processor time left
 }
 
 // Stats returns the present figures.

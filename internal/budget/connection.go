@@ -108,22 +108,31 @@ func (c *Connection) Hold(bytes int) error {
 			return ErrEvicted
 		}
 		more := amounts{memory: int64(bytes)}
-		if c.account.class != Stranger {
+		if c.account.class == Stranger {
+			c.moveIfVerbose(int64(bytes))
+		} else {
 			if !c.account.mayBuffer(int64(bytes)) {
 				return ErrNoMemory
 			}
 			if err := b.makeRoom(c.account, more, evicted); err != nil {
 				return err
 			}
-		} else if c.buffers+int64(bytes) > usualGreeting && c.account.origin.stage != verbose {
-			from := c.account.origin
-			from.stage = verbose
-			c.moveTo(b.strangerAt(from), c.fixed)
 		}
 		c.buffers += int64(bytes)
 		c.account.pool.change(c.account, more)
 		return nil
 	})
+}
+
+// moveIfVerbose sets apart a stranger that wants more buffers than an honest handshake
+// needs, so that it does not push out the honest ones at its address.
+func (c *Connection) moveIfVerbose(more int64) {
+	from := c.account.origin
+	if c.buffers+more <= usualGreeting || from.stage == verbose {
+		return
+	}
+	from.stage = verbose
+	c.moveTo(c.budget.strangerAt(from), c.fixed)
 }
 
 // mayBuffer reports whether the account is within its own limit with so many more bytes
@@ -285,7 +294,8 @@ func (b *Budget) accountOf(class Class, key Key) *Account {
 // moveTo puts a connection, with its buffers, on another account.
 func (c *Connection) moveTo(account *Account, fixed int64) {
 	c.leave()
-	c.account, c.fixed = account, fixed
+	c.account = account
+	c.fixed = fixed
 	c.place = account.connections.PushBack(c)
 	account.pool.change(account, amounts{connections: 1, memory: c.fixed + c.buffers})
 }
@@ -309,7 +319,8 @@ func (c *Connection) leave() {
 func (a *Account) stalest() *Connection {
 	for range a.connections.Len() {
 		oldest := a.connections.Front()
-		if !oldest.Value.(*Connection).progressed.Swap(false) {
+		hasProgressed := oldest.Value.(*Connection).progressed.Swap(false)
+		if !hasProgressed {
 			break
 		}
 		a.connections.MoveToBack(oldest)

@@ -33,12 +33,13 @@ func (c *Connection) PayToShowPass(ctx context.Context) (bool, error) {
 	if err := c.beginHandshake(Holder{}); err != nil {
 		return false, err
 	}
-	return true, p.stand(ctx, &c.account.showing, passWork, &p.passes)
+	return true, p.waitInLines(ctx, &c.account.showing, passWork, &p.passes)
 }
 
 // Greet charges a stranger for its handshake, and waits until it may be done.
 func (c *Connection) Greet(ctx context.Context, holder Holder) error {
-	b, p := c.budget, c.budget.pacer
+	b := c.budget
+	p := b.pacer
 	if err := c.beginHandshake(holder); err != nil {
 		return err
 	}
@@ -57,7 +58,7 @@ func (c *Connection) Greet(ctx context.Context, holder Holder) error {
 		lines = append(lines, &p.unpaidHandshakes)
 		c.unpaid = true
 	}
-	err := p.stand(ctx, &c.account.greeting, handshakeWork, lines...)
+	err := p.waitInLines(ctx, &c.account.greeting, handshakeWork, lines...)
 	c.Progress()
 	return err
 }
@@ -82,7 +83,11 @@ func (c *Connection) beginHandshake(holder Holder) error {
 
 // settleHandshake has the key that a connection has proved pay for that, if it can.
 func (c *Connection) settleHandshake(payer *Account) {
-	if c.unpaid && payer.payForHandshake() {
+	if !c.unpaid {
+		return
+	}
+	hasPaid := payer.payForHandshake()
+	if hasPaid {
 		p := c.budget.pacer
 		p.giveBack(&p.unpaidHandshakes, handshakeWork)
 	}
@@ -109,9 +114,9 @@ type strangersLine struct {
 	ahead time.Duration
 }
 
-// stand waits in some lines at once for the time of some work. A stranger that is evicted
-// meanwhile gives its time back, or a flood could book hours without being served.
-func (p *Pacer) stand(ctx context.Context, turn *Turn, work Work, lines ...*strangersLine) error {
+// waitInLines waits in some lines at once for the time of some work. A stranger that is
+// evicted meanwhile gives its time back, or a flood could book hours without being served.
+func (p *Pacer) waitInLines(ctx context.Context, turn *Turn, work Work, lines ...*strangersLine) error {
 	if err := turn.take(ctx); err != nil {
 		return err
 	}
@@ -119,7 +124,8 @@ func (p *Pacer) stand(ctx context.Context, turn *Turn, work Work, lines ...*stra
 	var wait time.Duration
 	p.mu.Lock()
 	for _, l := range lines {
-		wait = max(wait, l.reserve(p.uptime(), work, l.rate)-l.ahead)
+		untilItsTime := l.reserve(p.uptime(), work, l.rate)
+		wait = max(wait, untilItsTime-l.ahead)
 	}
 	p.mu.Unlock()
 

@@ -106,7 +106,8 @@ func (l *Life) TakeBackfillTurn(p *Pacer, now time.Duration, bytes int64) bool {
 	second := int64(now/time.Second) + 1
 	firstTime := second > l.backfillSecond
 	if firstTime {
-		l.backfillSecond, l.backfillBytes = second, 0
+		l.backfillSecond = second
+		l.backfillBytes = 0
 	}
 	if l.backfillBytes >= p.backfillShare(now, firstTime) {
 		return false

@@ -17,9 +17,9 @@ type Pacer struct {
 	overdraftRate float64
 
 	mu       sync.Mutex
-	rate     float64
-	adjusted time.Duration
-	slow     bool // a commit was, since then
+	rate     float64       // in Work a second
+	adjusted time.Duration // when the rate last was
+	slow     bool          // a commit was, since then
 
 	lastLive time.Duration
 	live     float64 // bytes in about the last liveMemory
@@ -28,14 +28,17 @@ type Pacer struct {
 	backfill   line // it is paid for afterwards and far ahead
 	overdrafts line // of hosts and strangers
 
-	passes, unpaidHandshakes, allHandshakes strangersLine
+	passes           strangersLine // the checks of passes
+	unpaidHandshakes strangersLine // those that no key has paid for
+	allHandshakes    strangersLine
 
 	yielding Turn
 	yielded  bucket // seconds for which repair has waited for backfill
 
 	// How many lives have sent backfill, in the second that is running and the one before.
-	backfillSecond                    int64
-	backfillers, backfillersOneSecAgo int
+	backfillSecond    int64
+	backfillers       int
+	backfillersBefore int
 }
 
 // A line is the time that work has been given.
@@ -73,13 +76,20 @@ func newPacer(cores int, uptime func() time.Duration) *Pacer {
 func (p *Pacer) Observe(now time.Duration, live int, waited time.Duration, spare float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.live = p.live*max(0, 1-float64(now-p.lastLive)/float64(liveMemory)) + float64(live)
+	stillCounts := max(0, 1-float64(now-p.lastLive)/float64(liveMemory))
+	p.live = p.live*stillCounts + float64(live)
 	p.lastLive = now
 	p.slow = p.slow || waited > slowCommit
-	elapsed := now - p.adjusted
-	if elapsed < paceEvery {
-		return
+	if now-p.adjusted >= paceEvery {
+		p.adjustRate(now, spare)
 	}
+}
+
+// adjustRate lowers the rate if a commit was slow, and otherwise raises it. It never
+// leaves it above what is in use and to spare, or work could return in a burst after a
+// quiet time. The caller holds p.mu.
+func (p *Pacer) adjustRate(now time.Duration, spare float64) {
+	elapsed := now - p.adjusted
 	used := float64(max(p.work.spent, p.backfill.spent)) / elapsed.Seconds()
 	if p.slow {
 		p.rate = min(p.rate, used) * slowDown
@@ -87,8 +97,11 @@ func (p *Pacer) Observe(now time.Duration, live int, waited time.Duration, spare
 		p.rate *= math.Pow(speedUp, float64(min(elapsed, time.Minute))/float64(paceEvery))
 	}
 	p.rate = max(leastRate, min(p.rate, used+spare*float64(Second)))
-	p.adjusted, p.slow = now, false
-	p.work.spent, p.backfill.spent = 0, 0
+
+	p.adjusted = now
+	p.slow = false
+	p.work.spent = 0
+	p.backfill.spent = 0
 }
 
 // Pay waits for the time of some work. Those who share a turn go one after another,
@@ -100,7 +113,8 @@ func (p *Pacer) Pay(ctx context.Context, turn *Turn, work Work) error {
 	}
 	defer turn.end()
 	for ; work > 0; work -= longestTurn {
-		if err := turn.sleep(ctx, p.reserve(p.uptime(), min(work, longestTurn))); err != nil {
+		wait := p.reserve(p.uptime(), min(work, longestTurn))
+		if err := turn.sleep(ctx, wait); err != nil {
 			return err
 		}
 	}
@@ -151,7 +165,8 @@ func (p *Pacer) backfillRate(now time.Duration) float64 {
 	if now-p.lastLive >= liveLull {
 		return least
 	}
-	return min(p.rate, max(least, backfillTimes*backfillOfLive*p.live/liveMemory.Seconds()))
+	inProportion := backfillTimes * backfillOfLive * p.live / liveMemory.Seconds()
+	return min(p.rate, max(least, inProportion))
 }
 
 // backfillShare returns how many bytes of backfill one life may bring in this second.
@@ -162,7 +177,9 @@ func (p *Pacer) backfillShare(now time.Duration, firstTime bool) float64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if second := int64(now / time.Second); second > p.backfillSecond {
-		p.backfillSecond, p.backfillersOneSecAgo, p.backfillers = second, p.backfillers, 0
+		p.backfillSecond = second
+		p.backfillersBefore = p.backfillers
+		p.backfillers = 0
 	}
 	if firstTime {
 		p.backfillers++
@@ -170,7 +187,8 @@ func (p *Pacer) backfillShare(now time.Duration, firstTime bool) float64 {
 	if p.backfill.until-now < maxKeptDelay {
 		return math.Inf(1)
 	}
-	return p.backfillRate(now) / backfillTimes / float64(max(1, p.backfillers, p.backfillersOneSecAgo))
+	lives := max(1, p.backfillers, p.backfillersBefore)
+	return p.backfillRate(now) / backfillTimes / float64(lives)
 }
 
 // ExpectBackfill makes repair step back for emitters that are reconnecting. They
@@ -191,7 +209,8 @@ func (p *Pacer) YieldToBackfill(ctx context.Context) error {
 		return err
 	}
 	defer p.yielding.end()
-	return sleep(ctx, p.reserveYield())
+	wait := p.reserveYield()
+	return sleep(ctx, wait)
 }
 
 func (p *Pacer) reserveYield() time.Duration {

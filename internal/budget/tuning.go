@@ -214,7 +214,8 @@ type Split struct {
 // Divide splits the limits. The parts of the heap add up to less than the heap, so
 // that the collector has room to work in even when every part is used up.
 func Divide(limits Limits) Split {
-	files, bytes := int64(limits.OpenFiles), limits.Memory
+	files := int64(limits.OpenFiles)
+	bytes := limits.Memory
 	s := Split{
 		connectionsByPeer: min(maxConnectionsByPeer, max(8, files/8/peerCount)),
 		Queued:            min(64<<20, bytes/64),
@@ -226,10 +227,15 @@ func Divide(limits Limits) Split {
 	}
 	const repairMemory = 512 << 20
 	s.Repair = min(1, float64(bytes/8)/repairMemory, float64(s.connectionsByPeer)/maxConnectionsByPeer)
-	s.Heap = bytes - 2*(s.Log+s.Log/8) - 48<<20 - bytes/16
+
+	const programMemory = 48 << 20
+	logsBeingRewritten := 2 * (s.Log + s.Log/8)
+	slack := bytes / 16
+	s.Heap = bytes - logsBeingRewritten - programMemory - slack
 
 	s.peers = amounts{connections: peerCount * s.connectionsByPeer, memory: min(1<<30, bytes*3/32)}
-	s.callers = amounts{connections: max(2, files-min(ownFiles, files/2)-s.peers[connections]), memory: bytes*3/8 - 64<<20}
+	filesLeft := files - min(ownFiles, files/2) - s.peers[connections]
+	s.callers = amounts{connections: max(2, filesLeft), memory: bytes*3/8 - 64<<20}
 	s.guests = amounts{
 		connections: s.callers[connections] - min(strangerFiles, (s.callers[connections]+3)/4),
 		memory:      s.callers[memory] * 7 / 8,
@@ -241,6 +247,7 @@ func Divide(limits Limits) Split {
 // Hosts returns how many emitters fit, if each has one quiet connection.
 func (s Split) Hosts() int64 {
 	const usualBuffers = 12 << 10
-	files, bytes := s.guests[connections]-s.investigators[connections], s.guests[memory]-s.investigators[memory]
+	files := s.guests[connections] - s.investigators[connections]
+	bytes := s.guests[memory] - s.investigators[memory]
 	return min(files, bytes/(admittedMemory+usualBuffers))
 }

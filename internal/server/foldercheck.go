@@ -23,10 +23,15 @@ type folderCheck struct {
 // failure is tried again at the next check.
 func (s *Server) checkFolder() {
 	err := s.restoreFolder()
-	_, ofTheDisk := errors.AsType[*fs.PathError](err)
-	if err != nil && !ofTheDisk {
+	if err == nil {
+		return
+	}
+	_, isOfTheDisk := errors.AsType[*fs.PathError](err)
+	if !isOfTheDisk {
 		s.fail(err)
-	} else if err != nil && !errors.Is(err, syscall.ENOSPC) {
+		return
+	}
+	if !errors.Is(err, syscall.ENOSPC) {
 		s.log.Warn("cannot check the data folder", "error", err)
 	}
 }
@@ -59,7 +64,8 @@ func (s *Server) lockAgainIfReplaced() error {
 	}
 	s.log.Warn("the data folder has been deleted or replaced", "folder", dir)
 	s.lock.Close()
-	s.lock, s.folder.locked = lock, found.Identity
+	s.lock = lock
+	s.folder.locked = found.Identity
 	return nil
 }
 
@@ -80,7 +86,8 @@ func (s *Server) ifChanged(name string, restore func() error) error {
 func (s *Server) restoreClusterCopy() error {
 	s.adopting.Lock()
 	defer s.adopting.Unlock()
-	name, current := filepath.Join(s.config.Data, clusterCopy), s.Cluster().Marshal()
+	name := filepath.Join(s.config.Data, clusterCopy)
+	current := s.Cluster().Marshal()
 	kept, _ := durable.ReadFile(s.fs, name) // one that cannot be read is written again too
 	if bytes.Equal(kept, current) {
 		return nil

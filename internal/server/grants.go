@@ -1,6 +1,8 @@
 package server
 
 import (
+	"slices"
+
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/server/store"
@@ -44,4 +46,15 @@ func (s *Server) openKeyShare(to *admittedConn, granted chain.Stream, stored sto
 	}
 	s.counters.keySharesOpened.Add(1)
 	return &share, nil
+}
+
+// unwrap opens this server's key share, with whichever of its keys it was wrapped to (R3).
+func (s *Server) unwrap(c *chain.Checkpoint) (share disperse.Secret, ticket chain.TicketKey, err error) {
+	for _, keys := range slices.Backward(s.config.Identity.Keys) {
+		share, ticket, err = c.Unwrap(s.index, keys.Unwrap)
+		if err == nil {
+			break
+		}
+	}
+	return share, ticket, err
 }

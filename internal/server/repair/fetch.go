@@ -137,7 +137,7 @@ func (f *epochFetch) fetchOnce(ctx context.Context, indexes chain.Range) (fetchR
 	defer asker.close()
 
 	var result fetchResult
-	gathered := newGathering(f.stream, f.epoch)
+	gathered := newServedEpoch(f.stream, f.epoch)
 	began := time.Now()
 	hedge := time.NewTimer(firstHedge)
 	defer hedge.Stop()
@@ -206,7 +206,7 @@ func (r *fetchResult) noteCut(index uint32) {
 
 // keep stores this server's share of all that can be rebuilt so far, and reports
 // whether a checkpoint has passed its checks.
-func (f *epochFetch) keep(ctx context.Context, gathered *gathering) (checkpointPassed bool, err error) {
+func (f *epochFetch) keep(ctx context.Context, gathered *servedEpoch) (checkpointPassed bool, err error) {
 	r := f.repairer
 	if err := r.decoders.Acquire(ctx, 1); err != nil {
 		return false, err

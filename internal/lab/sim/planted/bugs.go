@@ -63,8 +63,8 @@ var inTheIntake = []Bug{
 		`if err != nil || !c.IsKeyShare(server, (*disperse.Secret)(share)) {`,
 		`if err != nil {`}}},
 	{"old-keys-forgotten", "a server that was re-keyed tries only its newest key", []Edit{{
-		`for i := len(keys) - 1; i >= 0; i-- { if share, ticket, err = c.Unwrap(`,
-		`for i := len(keys) - 1; i == len(keys)-1; i-- { if share, ticket, err = c.Unwrap(`}}},
+		`range slices.Backward(s.config.Identity.Keys) {`,
+		`range slices.Backward(s.config.Identity.Keys[len(s.config.Identity.Keys)-1:]) {`}}},
 	{"any-grant-will-do", "a grant for one host opens the key shares of all", []Edit{{
 		`return c.grant.Covers(host)`,
 		`return true`}}},

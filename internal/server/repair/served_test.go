@@ -32,7 +32,7 @@ func TestThreeLiarsCannotPoisonWhatIsKept(t *testing.T) {
 		"checkpoint signature": func(c *chain.Checkpoint, _ *chain.Share) { c.Signature[0]++ },
 		"header":               func(_ *chain.Checkpoint, s *chain.Share) { s.Root[0]++ },
 	} {
-		g, kept := newGathering(h.Stream(), c.Epoch), 0
+		g, kept := newServedEpoch(h.Stream(), c.Epoch), 0
 		for peer := range disperse.Quorum {
 			own := *c
 			shares := []chain.Share{fixture.ShareOf(batches[0], peer), fixture.ShareOf(batches[1], peer)}

@@ -1,0 +1,270 @@
+package repair
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// A servedEpoch is what peers have served of one epoch, from which this server rebuilds
+// its own shares (R15). Any of it may be a liar's. It does no I/O.
+type servedEpoch struct {
+	stream      chain.Stream
+	epoch       uint32
+	checkpoints map[chain.Hash]*servedCheckpoint
+	batches     map[chain.Hash]*servedBatch // by fingerprint
+
+	from         disperse.Set             // the peers whose answers are complete
+	suspects     disperse.Set             // the peers that have served a wrong share
+	highestIndex [disperse.Servers]uint32 // that each peer has served
+}
+
+type servedCheckpoint struct {
+	copies [disperse.Servers]*chain.Checkpoint // they may differ in their signatures
+	from   disperse.Set
+	tried  disperse.Set
+	good   *chain.Checkpoint // a copy that has passed its checks
+}
+
+type servedBatch struct {
+	copies    [disperse.Servers]*chain.Share
+	from      disperse.Set
+	good      *chain.SignedHeader // a copy whose signature is known to be good
+	isRebuilt bool
+}
+
+// rebuilt is this server's own part of one candidate checkpoint's epoch.
+type rebuilt struct {
+	checkpoint *chain.Checkpoint
+	shares     []chain.Share
+}
+
+func newServedEpoch(stream chain.Stream, epoch uint32) *servedEpoch {
+	return &servedEpoch{
+		stream:      stream,
+		epoch:       epoch,
+		checkpoints: map[chain.Hash]*servedCheckpoint{},
+		batches:     map[chain.Hash]*servedBatch{},
+	}
+}
+
+// add takes one peer's answer to a Fetch.
+func (e *servedEpoch) add(peer int, frames []wire.Frame) error {
+	for _, frame := range frames {
+		var err error
+		if frame.Kind == wire.KindHeldCheckpoint {
+			err = e.addCheckpoint(peer, frame)
+		} else {
+			err = e.addRun(peer, frame)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	e.from = e.from.With(peer)
+	return nil
+}
+
+func (e *servedEpoch) addCheckpoint(peer int, frame wire.Frame) error {
+	var m wire.HeldCheckpoint
+	if err := frame.Decode(&m); err != nil {
+		return err
+	}
+	c, err := chain.ParseCheckpoint(m.Checkpoint)
+	if err != nil {
+		return err
+	}
+	if c.Stream() != e.stream || c.Epoch != e.epoch {
+		return errors.New("a checkpoint of another epoch")
+	}
+	hash := c.Hash()
+	if e.checkpoints[hash] == nil {
+		e.checkpoints[hash] = new(servedCheckpoint)
+	}
+	served := e.checkpoints[hash]
+	served.copies[peer] = c
+	served.from = served.from.With(peer)
+	return nil
+}
+
+func (e *servedEpoch) addRun(peer int, frame wire.Frame) error {
+	var m wire.HeldRun
+	if err := frame.Decode(&m); err != nil {
+		return err
+	}
+	shares, err := chain.ParseRun(nil, m.Run)
+	for i := range shares {
+		share := &shares[i]
+		e.highestIndex[peer] = max(e.highestIndex[peer], share.Index)
+		if e.batches[share.Fingerprint] == nil {
+			e.batches[share.Fingerprint] = new(servedBatch)
+		}
+		served := e.batches[share.Fingerprint]
+		served.copies[peer] = share
+		served.from = served.from.With(peer)
+	}
+	return err
+}
+
+// header returns any copy's header. All have one fingerprint, so they differ only in
+// their signatures.
+func (b *servedBatch) header() *chain.SignedHeader {
+	for peer := range b.from.All() {
+		return &b.copies[peer].SignedHeader
+	}
+	return nil
+}
+
+// rebuild returns server's share of every signed candidate that four peers have
+// served (R15) and that it has not returned before, and the peers whose shares
+// were wrong. Check says whether the server can accept a checkpoint.
+//
+// Four peers include an honest one, so three liars cannot have anything kept, or even checked.
+func (e *servedEpoch) rebuild(server int, check func(*chain.Checkpoint) error) (all []rebuilt, wrong disperse.Set) {
+	batchesUnder := map[chain.Hash][]*servedBatch{}
+	for _, batch := range e.batches {
+		if batch.from.Len() >= disperse.Needed {
+			checkpoint := batch.header().Checkpoint
+			batchesUnder[checkpoint] = append(batchesUnder[checkpoint], batch)
+		}
+	}
+	for hash, checkpoint := range e.checkpoints {
+		batches := batchesUnder[hash]
+		// Four shares under it show four holders, even if one has lost its copy.
+		hasFourHolders := checkpoint.from.Len() >= disperse.Needed || len(batches) > 0
+		if !hasFourHolders {
+			continue
+		}
+		checkpoint.findGoodCopy(check)
+		if checkpoint.good == nil {
+			continue
+		}
+		slices.SortFunc(batches, func(a, b *servedBatch) int { return cmp.Compare(a.header().Index, b.header().Index) })
+		findGoodSignatures(checkpoint.good, hash, batches)
+		all = append(all, rebuilt{checkpoint: checkpoint.good, shares: e.decode(server, batches)})
+	}
+	return all, e.suspects
+}
+
+// findGoodCopy checks the copies that have not been tried, until one passes. A liar may
+// serve the true checkpoint with a bad signature.
+func (c *servedCheckpoint) findGoodCopy(check func(*chain.Checkpoint) error) {
+	untried := c.from &^ c.tried
+	c.tried = c.from
+	for peer := range untried.All() {
+		if c.good != nil {
+			return
+		}
+		if err := check(c.copies[peer]); err == nil {
+			c.good = c.copies[peer]
+		}
+	}
+}
+
+// findGoodSignatures finds a good signature for each of a checkpoint's batches, which
+// are in order. It goes backwards, since a good header vouches for the one before it.
+func findGoodSignatures(c *chain.Checkpoint, hash chain.Hash, batches []*servedBatch) {
+	isVouchedFor := map[chain.Hash]bool{}
+	for _, batch := range slices.Backward(batches) {
+		if batch.good == nil {
+			batch.good = batch.findGoodCopy(c, hash, isVouchedFor[batch.header().Fingerprint])
+		}
+		if batch.good != nil {
+			isVouchedFor[batch.good.Prev] = true
+		}
+	}
+}
+
+// findGoodCopy returns a header with a good signature, or nil. It tries each signature once.
+//
+// A signature on which four peers agree is the one that the emitter sent. If a later
+// header vouches for the batch too, that signature is kept without being checked.
+func (b *servedBatch) findGoodCopy(c *chain.Checkpoint, hash chain.Hash, isVouchedFor bool) *chain.SignedHeader {
+	var tried disperse.Set
+	for peer := range b.from.All() {
+		if tried.Has(peer) {
+			continue
+		}
+		header := &b.copies[peer].SignedHeader
+		agreeing := b.signedLike(peer)
+		tried |= agreeing
+
+		isAsSent := agreeing.Len() >= disperse.Needed
+		if isAsSent && isVouchedFor && header.Within(c.FirstSeq) {
+			return header
+		}
+		if header.SignedUnder(c, hash) {
+			return header
+		}
+	}
+	return nil
+}
+
+// signedLike returns the peers that served the same signature as one.
+func (b *servedBatch) signedLike(one int) disperse.Set {
+	var peers disperse.Set
+	for peer := range b.from.All() {
+		if b.copies[peer].Signature == b.copies[one].Signature {
+			peers = peers.With(peer)
+		}
+	}
+	return peers
+}
+
+var decoders = sync.Pool{New: func() any { return new(disperse.Decoder) }}
+
+// decode returns server's shares, in order, of those batches that are signed, that have
+// not been rebuilt before, and of which four shares give the root in the header.
+func (e *servedEpoch) decode(server int, batches []*servedBatch) []chain.Share {
+	decoder := decoders.Get().(*disperse.Decoder)
+	defer decoders.Put(decoder)
+	batches = slices.DeleteFunc(batches, func(b *servedBatch) bool { return b.good == nil || b.isRebuilt })
+
+	var own []chain.Share
+	keep := func(batch *servedBatch, decoded *disperse.Target) {
+		batch.isRebuilt = true
+		e.suspects |= decoded.Wrong
+		own = append(own, chain.Share{SignedHeader: *batch.good, Data: slices.Clone(decoder.Share(decoded, server))})
+	}
+	var shares [decodeTogether][disperse.Servers][]byte
+	for some := range slices.Chunk(batches, decodeTogether) {
+		targets := make([]disperse.Target, len(some))
+		for i, batch := range some {
+			shares[i] = batch.shares()
+			targets[i] = disperse.Target{Root: batch.good.Root, Size: int(batch.good.Size), Shares: &shares[i]}
+		}
+
+		// One guess at four honest peers does for all of them, unless a liar is among the four.
+		decoder.Guess(targets, e.suspects)
+		for i, batch := range some {
+			if targets[i].Found {
+				keep(batch, &targets[i])
+			}
+		}
+		for i, batch := range some {
+			if batch.isRebuilt {
+				continue
+			}
+			found := decoder.Search(&targets[i], e.suspects)
+			if found {
+				keep(batch, &targets[i])
+			}
+		}
+	}
+	slices.SortStableFunc(own, func(a, b chain.Share) int { return cmp.Compare(a.Index, b.Index) })
+	return own
+}
+
+// shares returns the data that each peer has served of a batch, or nil where it has none.
+func (b *servedBatch) shares() [disperse.Servers][]byte {
+	var shares [disperse.Servers][]byte
+	for peer := range b.from.All() {
+		shares[peer] = b.copies[peer].Data
+	}
+	return shares
+}
