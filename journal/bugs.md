@@ -634,6 +634,12 @@ A key got back all that it had paid for a first copy, since the life's allowance
 is three million of the smallest batches, and nothing bounded how fast they came. A hundred thieves stored 1.2 million
 on one server without once waiting in a line. A life now covers 250 live batches a second, and its key pays for the rest
 (`TestALifeCoversEveryBatchOfAHostThatFlushesAndFewOfAThiefs`).
+### A server that hung up after each handshake got 64 of them for one question
+
+Found in a profile of the emitter's tests under the race detector, whose scripted servers hang up on peers. A client tries again
+when it is hung up on before Welcome, since a flooded server does that. So each liar could have each honest server do dozens of whole
+handshakes a second, for ever. Tries that fail after the server has shown its key now end at eight
+(`TestAServerThatHangsUpAfterItsHandshakesGetsFewOfThem`). A liar that hangs up earlier still gets 64, each without the signature checks.
 
 ### A server with a full disk could not be stopped
 

@@ -22,9 +22,11 @@ const (
 	// a liar could leave one unfinished on every connection. Honest ones are rare.
 	largeFrame     = MaxOffer + 4<<10
 	maxLargeFrames = 2
-	// A server that hangs up on a handshake is tried so many times.
-	maxKnocks  = 64
-	knockEvery = 10 * time.Millisecond
+	// A server that hangs up on a handshake is tried so many times, but fewer if it does
+	// so only once it has shown its key.
+	maxKnocks     = 64
+	maxLateKnocks = 8
+	knockEvery    = 10 * time.Millisecond
 )
 
 // ErrEnough may be returned by the callback of Ask to stop without an error.
@@ -184,10 +186,17 @@ func (c *Client) take(ctx context.Context, server int) (conn *Conn, cluster *tru
 // dial connects, and tries again if the server hangs up before Welcome. That is what
 // a server does to some of those at its door while it is flooded, and our caller would
 // otherwise take it for one that is down.
+//
+// A flooded server turns callers away mostly before it has done a handshake's work. A liar
+// may do so afterwards, to make us do ours again and again, and so gets few such tries (R26).
 func (c *Client) dial(ctx context.Context, cluster *trust.Cluster, server int) (*Conn, *Welcome, error) {
+	lateTries := 0
 	for tries := 1; ; tries++ {
 		conn, welcome, err := dial(ctx, c.machine, cluster, server, c.me, c.large[server], MaxFrame)
-		if !WasHungUpOn(err) || tries == maxKnocks {
+		if _, isLate := errors.AsType[lateFailure](err); isLate {
+			lateTries++
+		}
+		if !WasHungUpOn(err) || tries == maxKnocks || lateTries == maxLateKnocks {
 			return conn, welcome, err
 		}
 		select {

@@ -158,10 +158,12 @@ func dial(ctx context.Context, from machine.Machine, cluster *trust.Cluster, ser
 	}
 	config := me.config()
 	config.InsecureSkipVerify = true // there is no X.509 chain to check: the key is pinned instead
+	keyWasShown := false
 	config.VerifyConnection = func(s tls.ConnectionState) error {
 		if key, err := provenKey(s); err != nil || key != cluster.Servers[server].Current().Sign {
 			return ErrImpostor
 		}
+		keyWasShown = true
 		return nil
 	}
 	config.NextProtos = append(config.NextProtos, pass...)
@@ -182,10 +184,19 @@ func dial(ctx context.Context, from machine.Machine, cluster *trust.Cluster, ser
 	}
 	if err != nil {
 		c.Close()
+		if keyWasShown {
+			err = lateFailure{err}
+		}
 		return nil, nil, fmt.Errorf("server %d: %w", server, err)
 	}
 	return c, welcome, nil
 }
+
+// A lateFailure ended a handshake after the server had shown its key, and so after the
+// caller had done most of its work.
+type lateFailure struct{ error }
+
+func (f lateFailure) Unwrap() error { return f.error }
 
 // Newer returns the cluster file in file if the authority signed it and it
 // supersedes current, and otherwise nil.

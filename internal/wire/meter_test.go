@@ -131,6 +131,22 @@ func TestAClientKnocksAgainAtAServerThatHangsUpOnIt(t *testing.T) {
 	}
 }
 
+// A liar has each handshake done in full, and then hangs up.
+func TestAServerThatHangsUpAfterItsHandshakesGetsFewOfThem(t *testing.T) {
+	s := newStand(t)
+	s.callers = make(chan *wire.Caller, 100)
+	s.serve(t, s.Servers[0].Link(), func(*wire.Conn) {})
+	client := wire.NewClient(s.Cluster, wire.AsServer(s.Servers[1].Link()))
+	defer client.Close()
+	err := client.Ask(t.Context(), 0, &wire.AskStatus{}, nil)
+	if !wire.WasHungUpOn(err) {
+		t.Errorf("the question ends with %v", err)
+	}
+	if handshakes := len(s.callers); handshakes < 2 || handshakes > 8 {
+		t.Errorf("one question cost %d handshakes", handshakes)
+	}
+}
+
 // A liar leaves the largest Welcome unfinished on every connection.
 func TestAClientTakesInFewLargeWelcomesAtOnce(t *testing.T) {
 	const questions = 32
