@@ -615,6 +615,14 @@ also gives up on a server after one failed attempt. *Fix:* `Dial` tries once mor
 
 ## Repair, and sharing a server
 
+### A batch in an older epoch was compared with hundreds of others for nothing
+
+Found in a siege on real machines. A batch that is not in one of its stream's two newest epochs is compared with the summary
+of all later ones, which had no price. Thieves who kept hundreds of epochs open took 1.6 cores that way, made the collector
+run eight times a second, and took the other hosts' p99 from 107 to 692 ms. The summary is now charged by its length. A charge
+alone would have come too late, since 2,900 of their connections were already queueing for a commit, and had paid in advance.
+Those now wait for the debt too (`TestThoseWhoQueueForACommitWaitForADebtThatCameMeanwhile`).
+
 ### A flood found a quiet server on one core, and kept it there
 
 A quiet process gives up all cores but one. To see whether it needs more, its watcher went to the back of the queue and

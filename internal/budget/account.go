@@ -174,6 +174,11 @@ func (a *Account) MakeWay(ctx context.Context, bytes int64) (bulk int64, err err
 		return 0, err
 	}
 	defer a.queueing.end()
+	// Some costs are known only afterwards. A thief could otherwise queue here on many
+	// connections while he owes nothing, and have all of them served on credit.
+	if err := a.Spend(ctx, 0); err != nil {
+		return 0, err
+	}
 
 	bulk = min(bytes, bulkRoom)
 	if err := a.budget.bulk.Acquire(ctx, bulk); err != nil {

@@ -309,3 +309,16 @@ func TestFloodsShareTheRoomInACommitAndSmallCallersDoNotWaitForIt(t *testing.T) 
 		}
 	})
 }
+
+func TestThoseWhoQueueForACommitWaitForADebtThatCameMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, thief := admit(t, newBudget(20_000), Host, 0)
+		// One connection has paid in advance. Then another's offers turn out to be dear.
+		thief.Spend(t.Context(), Millisecond)
+		thief.Charge(Second)
+		began := time.Now()
+		if _, err := thief.MakeWay(t.Context(), 512<<10); err != nil || time.Since(began) < time.Second {
+			t.Errorf("it was served after %v, with %v", time.Since(began), err)
+		}
+	})
+}

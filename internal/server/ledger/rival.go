@@ -123,7 +123,7 @@ func (s *StreamState) suspectsInEarlierEpochs(checkpoint *conflict.Part, bill *b
 			}
 		}
 
-		stretches, err := s.ledger.store.Stretches(s.id)
+		stretches, err := s.readStretches(bill)
 		if err != nil {
 			return nil, err
 		}
@@ -157,7 +157,7 @@ func (s *StreamState) suspectsInLaterEpochs(part *conflict.Part, bill *budget.Wo
 		if e.number() == s.highestEpoch {
 			break // the usual case when an emitter resends, which must stay cheap
 		}
-		stretches, err := s.ledger.store.Stretches(s.id)
+		stretches, err := s.readStretches(bill)
 		if err != nil {
 			return nil, err
 		}
@@ -168,6 +168,15 @@ func (s *StreamState) suspectsInLaterEpochs(part *conflict.Part, bill *budget.Wo
 		above = next - 1
 	}
 	return nil, nil
+}
+
+// readStretches sums up what is committed of the stream, and charges for that. An honest
+// host has one stretch, and an epoch or two in use. A thief can keep hundreds of epochs
+// open, and have each of his batches compared with all of them.
+func (s *StreamState) readStretches(bill *budget.Work) ([]chain.Stretch, error) {
+	stretches, err := s.ledger.store.Stretches(s.id)
+	*bill += budget.Work(len(stretches)+len(s.loaded)) * price.Fragment
+	return stretches, err
 }
 
 // errLost means that the disk cannot show what an outline has. The offer gets no receipt
