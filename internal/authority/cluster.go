@@ -168,7 +168,8 @@ func (a *Authority) Hold(h trust.Hold) (*trust.Cluster, error) {
 func (a *Authority) Release(name string) (*trust.Cluster, error) {
 	return a.amend(func(c *trust.Cluster) error {
 		before := len(c.Holds)
-		if c.Holds = slices.DeleteFunc(c.Holds, func(h trust.Hold) bool { return h.Name == name }); len(c.Holds) == before {
+		c.Holds = slices.DeleteFunc(c.Holds, func(h trust.Hold) bool { return h.Name == name })
+		if len(c.Holds) == before {
 			return fmt.Errorf("there is no hold named %q: 'shardwitness show %s' lists them", name, a.ClusterPath())
 		}
 		return nil
@@ -194,7 +195,9 @@ func (a *Authority) Retain(days uint32) (*trust.Cluster, error) {
 func checkAddress(address string) error {
 	host, port, err := net.SplitHostPort(address)
 	n, _ := strconv.ParseUint(port, 10, 32)
-	if err != nil || n == 0 || n > 65535 || net.ParseIP(host) == nil && trust.CheckName(host) != nil {
+	isPort := n >= 1 && n <= 65535
+	isHost := net.ParseIP(host) != nil || trust.CheckName(host) == nil
+	if err != nil || !isPort || !isHost {
 		return fmt.Errorf("bad address %q: use HOST:PORT", address)
 	}
 	return nil

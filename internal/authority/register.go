@@ -79,7 +79,8 @@ func (a *Authority) Find(role identity.Role, name string, life uint32) ([]trust.
 	}
 	var keys []trust.Key
 	for _, r := range records {
-		if r.Role == role && r.Name == name && (life == 0 || r.Life == life) {
+		isThatLife := life == 0 || r.Life == life
+		if r.Role == role && r.Name == name && isThatLife {
 			keys = append(keys, r.Link)
 		}
 	}
@@ -124,7 +125,8 @@ func (a *Authority) register(c *trust.Cluster, role identity.Role, requests []id
 		case known && record.Request != r:
 			return nil, fmt.Errorf("the request of %s repeats a key of %s %s: every machine makes its own keys", r.Name, record.Role, record.Name)
 		case !known:
-			if record = (Record{Request: r}); role == identity.Host {
+			record = (Record{Request: r})
+			if role == identity.Host {
 				record.Life = lastLife[r.Name] + 1
 			}
 			records = append(records, record)

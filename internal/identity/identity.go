@@ -127,7 +127,8 @@ func (id *Identity) addGeneration(root trust.Key) (Request, error) {
 	g := Generation{Sign: sign}
 	req := Request{Role: id.Role, Name: id.Name, Link: trust.PublicKey(sign), Root: root}
 	if id.Role == Server {
-		if g.Unwrap, err = ecdh.X25519().GenerateKey(rand.Reader); err != nil {
+		g.Unwrap, err = ecdh.X25519().GenerateKey(rand.Reader)
+		if err != nil {
 			return Request{}, err
 		}
 		req.Unwrap = trust.Key(g.Unwrap.PublicKey().Bytes())
@@ -178,7 +179,8 @@ func LoadFrom(disk durable.FS, dir string) (*Identity, error) {
 		}
 		g := Generation{Sign: ed25519.NewKeyFromSeed(s.Sign)}
 		if id.Role == Server {
-			if g.Unwrap, err = ecdh.X25519().NewPrivateKey(s.Unwrap); err != nil {
+			g.Unwrap, err = ecdh.X25519().NewPrivateKey(s.Unwrap)
+			if err != nil {
 				return nil, damaged
 			}
 		}
@@ -242,7 +244,8 @@ func (id *Identity) Adopt(credentials []byte) error {
 		switch {
 		case block.Type == enrollmentPEM && id.Role == Host:
 			e := new(trust.Enrollment)
-			if e.Read(r); r.Done() != nil || e.Link != link {
+			e.Read(r)
+			if r.Done() != nil || e.Link != link {
 				continue
 			}
 			if id.Enrollment != nil && (id.Enrollment.Life != e.Life || id.Enrollment.Host != e.Host) {
@@ -251,7 +254,8 @@ func (id *Identity) Adopt(credentials []byte) error {
 			id.Enrollment, found = e, true
 		case block.Type == grantPEM && id.Role == Investigator:
 			g := new(trust.Grant)
-			if g.Read(r); r.Done() == nil && g.Link == link {
+			g.Read(r)
+			if r.Done() == nil && g.Link == link {
 				id.Grant, found = g, true
 			}
 		}

@@ -45,7 +45,8 @@ func (img TreeImage) write(fsys durable.FS, dir string, slots ...int64) error {
 		return err
 	}
 	for _, slot := range slots {
-		if _, err = f.WriteAt(img.slot, slot*slotSize); err == nil {
+		_, err = f.WriteAt(img.slot, slot*slotSize)
+		if err == nil {
 			err = f.Sync()
 		}
 		if err != nil {

@@ -34,7 +34,8 @@ func collect() {
 		time.Sleep(rest)
 		owed = cyclesOwed.Add(-1) > 0
 		// A busy process collects often enough by itself.
-		if metrics.Read(cycles); cycles[0].Value.Uint64() < before+2 {
+		metrics.Read(cycles)
+		if cycles[0].Value.Uint64() < before+2 {
 			began := time.Now()
 			runtime.GC()
 			rest = min(max(collectRest*time.Since(began), collectEvery), collectLatest)

@@ -107,7 +107,8 @@ func (c *Client) Ask(ctx context.Context, server int, question Message, each fun
 func (c *Client) AskOne(ctx context.Context, server int, question, answer Message) error {
 	n := 0
 	err := c.Ask(ctx, server, question, func(f Frame) error {
-		if n++; n > 1 {
+		n++
+		if n > 1 {
 			return errors.New("more than one answer")
 		}
 		return f.Decode(answer)

@@ -57,7 +57,8 @@ func (f Frame) Decode(m Message) error {
 	if f.Kind != m.Kind() {
 		r.Fail()
 	}
-	if m.Read(r); r.Done() != nil {
+	m.Read(r)
+	if r.Done() != nil {
 		return fmt.Errorf("frame of kind %d, where %d is wanted: %w", f.Kind, m.Kind(), codec.ErrMalformed)
 	}
 	return nil

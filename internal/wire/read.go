@@ -194,7 +194,8 @@ type HeldCheckpoint struct {
 func (*HeldCheckpoint) Kind() Kind { return KindHeldCheckpoint }
 
 func (m *HeldCheckpoint) Append(b []byte) []byte {
-	if b = codec.Bool(codec.Bytes(b, m.Checkpoint), m.KeyShare != nil); m.KeyShare != nil {
+	b = codec.Bool(codec.Bytes(b, m.Checkpoint), m.KeyShare != nil)
+	if m.KeyShare != nil {
 		b = append(b, m.KeyShare[:]...)
 	}
 	return b

@@ -80,7 +80,8 @@ func (t *transfer) once(fd uintptr) (done bool) {
 func (t *transfer) run(name string, poll func(func(uintptr) bool) error, b []byte, wait bool) (int, error) {
 	t.bytes, t.wait, t.n, t.errno = b, wait, 0, 0
 	err := poll(t.try)
-	if t.bytes = nil; t.errno != 0 {
+	t.bytes = nil
+	if t.errno != 0 {
 		err = &net.OpError{Op: name, Net: "tcp", Err: os.NewSyscallError(name, t.errno)}
 	}
 	return t.n, err

@@ -77,7 +77,8 @@ func (m *OfferShare) Complete(server int) (ok bool) {
 // DecodeShare is Decode for an offer of a share, without an allocation.
 func (f Frame) DecodeShare(m *OfferShare) error {
 	r := codec.NewReader(f.Body)
-	if m.Read(r); f.Kind != KindOfferShare || r.Done() != nil {
+	m.Read(r)
+	if f.Kind != KindOfferShare || r.Done() != nil {
 		return f.Decode(m) // for its error
 	}
 	return nil
@@ -157,7 +158,8 @@ type Rival struct {
 }
 
 func (v *Rival) append(b []byte) []byte {
-	if b = codec.Bool(codec.Bytes(b, v.Checkpoint), v.Header != nil); v.Header != nil {
+	b = codec.Bool(codec.Bytes(b, v.Checkpoint), v.Header != nil)
+	if v.Header != nil {
 		b = v.Header.Append(b)
 	}
 	return b

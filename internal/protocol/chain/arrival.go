@@ -43,7 +43,8 @@ func CheckArrivals(server int, arrivals []Arrival) {
 	defer checker.Close()
 	for i := range arrivals {
 		a := &arrivals[i]
-		if a.Good = false; len(a.Path) == length {
+		a.Good = false
+		if len(a.Path) == length {
 			checker.Add((*[32]byte)(a.Key), a.Share.Fingerprint[:], a.Share.Signature[:], a.Ticket[:], &a.Good)
 		}
 	}

@@ -100,7 +100,9 @@ func ParseCheckpoint(b []byte) (*Checkpoint, error) {
 		r.Fill(c.Path[i].Signature[:])
 	}
 	r.Fill(c.Signature[:])
-	if r.Done() != nil || c.FirstSeq == 0 || c.FirstSeq > MaxSeq || c.Epoch == 0 || c.Epoch > seal.MaxEpoch {
+	seqInBounds := c.FirstSeq >= 1 && c.FirstSeq <= MaxSeq
+	epochInBounds := c.Epoch >= 1 && c.Epoch <= seal.MaxEpoch
+	if r.Done() != nil || !seqInBounds || !epochInBounds {
 		return nil, fmt.Errorf("checkpoint: %w", codec.ErrMalformed)
 	}
 	return c, nil

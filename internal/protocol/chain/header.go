@@ -81,10 +81,20 @@ func (h *Header) Sum() Hash {
 	return sha256.Sum256(h.Append(append(make([]byte, 0, len(headerLabel)+HeaderSize), headerLabel...)))
 }
 
+// wellFormed reports whether h keeps the bounds of the format. A thief chooses every
+// field, so this comes before any work that depends on one.
 func (h *Header) wellFormed() bool {
-	return h.Index >= 1 && h.Index <= MaxEpochBatches && h.End <= Stop &&
-		h.FirstSeq >= 1 && h.FirstSeq <= MaxSeq && h.Count <= h.Size/minEntrySize &&
-		h.Size > 0 && h.Size <= MaxBatch && h.Size%disperse.Unit == 0 && h.MinTime <= h.MaxTime
+	switch {
+	case h.Index < 1 || h.Index > MaxEpochBatches:
+		return false
+	case h.FirstSeq < 1 || h.FirstSeq > MaxSeq:
+		return false
+	case h.Size == 0 || h.Size > MaxBatch || h.Size%disperse.Unit != 0:
+		return false
+	case h.Count > h.Size/minEntrySize:
+		return false
+	}
+	return h.End <= Stop && h.MinTime <= h.MaxTime
 }
 
 // Within reports whether h's sequence numbers can belong to the epoch that

@@ -109,7 +109,8 @@ func (o *Opener) seek(to uint64) {
 
 func (o *Opener) step() {
 	o.key.Step()
-	if o.at++; o.at == uint64(len(o.waypoints))*stride {
+	o.at++
+	if o.at == uint64(len(o.waypoints))*stride {
 		o.waypoints = append(o.waypoints, o.key)
 	}
 }

@@ -36,7 +36,8 @@ func (s *SignedHeader) Span() Span {
 
 // Join extends s with next, if next follows it directly.
 func (s *Span) Join(next *Span) bool {
-	if next.Indexes.First != s.Indexes.Last+1 || next.Prev != s.Tip || next.Checkpoint != s.Checkpoint || next.FirstSeq != s.NextSeq {
+	isNextInLine := next.Indexes.First == s.Indexes.Last+1 && next.FirstSeq == s.NextSeq
+	if !isNextInLine || next.Prev != s.Tip || next.Checkpoint != s.Checkpoint {
 		return false
 	}
 	s.Indexes.Last, s.Tip, s.NextSeq, s.End = next.Indexes.Last, next.Tip, next.NextSeq, next.End

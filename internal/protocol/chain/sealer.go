@@ -65,12 +65,14 @@ func PrepareEpoch(cluster *trust.Cluster, enrollment *trust.Enrollment, number u
 		c.Commitment = c.commitSecret(&secret)
 		e.Sealer.EntryKey, e.Sealer.BatchKey = seal.Ratchets(secret[:], c.Context("epoch"))
 		for i := range shares {
-			if e.Signer.Tickets[i], err = c.Wrap(i, &shares[i], cluster.Servers[i].Current().Unwrap); err != nil {
+			e.Signer.Tickets[i], err = c.Wrap(i, &shares[i], cluster.Servers[i].Current().Unwrap)
+			if err != nil {
 				err = fmt.Errorf("wrapping the key share of server %d: %w", i, err)
 				return
 			}
 		}
-		if _, e.Signer.Key, err = ed25519.GenerateKey(nil); err == nil {
+		_, e.Signer.Key, err = ed25519.GenerateKey(nil)
+		if err == nil {
 			c.HeaderKey = trust.PublicKey(e.Signer.Key)
 		}
 	})

@@ -124,7 +124,8 @@ func (r *Reader) I64() int64 { return int64(r.U64()) }
 // Uvarint reads a minimal uvarint that may not exceed limit.
 func (r *Reader) Uvarint(limit uint64) uint64 {
 	v, n := binary.Uvarint(r.b)
-	if n <= 0 || v > limit || (n > 1 && r.b[n-1] == 0) {
+	isPadded := n > 1 && r.b[n-1] == 0
+	if n <= 0 || v > limit || isPadded {
 		r.Fail()
 		return 0
 	}

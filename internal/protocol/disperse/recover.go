@@ -60,7 +60,8 @@ func (d *Decoder) Search(t *Target, suspects Set) bool {
 	for four := range t.usable().Fours(suspects) {
 		one := [1]Target{*t}
 		d.try(one[:], four)
-		if *t = one[0]; t.Found {
+		*t = one[0]
+		if t.Found {
 			break
 		}
 	}
@@ -111,7 +112,8 @@ func (d *Decoder) try(targets []Target, four Set) {
 		t := &targets[n]
 		t.Found, t.Wrong = d.leaves[n*Servers] == t.Root, 0
 		for i, s := range t.Shares {
-			if t.Found && s != nil && !four.Has(i) && !bytes.Equal(s, d.Share(t, i)) {
+			isSpare := s != nil && !four.Has(i)
+			if t.Found && isSpare && !bytes.Equal(s, d.Share(t, i)) {
 				t.Wrong = t.Wrong.With(i)
 			}
 		}

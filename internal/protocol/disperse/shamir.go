@@ -60,7 +60,8 @@ func weigh(four Set) *[Servers]group.Scalar {
 			points = append(points, point)
 		}
 		var err error
-		if weights[one], err = secretsharing.Recover(Liars, points); err != nil {
+		weights[one], err = secretsharing.Recover(Liars, points)
+		if err != nil {
 			panic(err) // there are four, with different ids
 		}
 	}

@@ -35,7 +35,8 @@ func (c *Checker) Close() {
 // Add has valid set, by the time that c is closed, to whether tag is the MAC of
 // head and body. Until then body must not change. Head has at most 64 bytes.
 func (c *Checker) Add(key *[32]byte, head, body, tag []byte, valid *bool) {
-	if *valid = false; len(tag) != len(Tag{}) {
+	*valid = false
+	if len(tag) != len(Tag{}) {
 		return
 	}
 	if c.n == len(c.checks) {

@@ -155,7 +155,9 @@ func (c *Cluster) checkLayout() error {
 		addresses[s.Address] = true
 		var last uint32
 		for _, g := range s.Keys {
-			if keys[g.Sign] || keys[g.Unwrap] || g.Since <= last || g.Since > c.Version {
+			isRepeated := keys[g.Sign] || keys[g.Unwrap]
+			isInOrder := g.Since > last && g.Since <= c.Version
+			if isRepeated || !isInOrder {
 				return fmt.Errorf("server %d repeats a key, or lists its keys out of order: make new keys on that server", i)
 			}
 			keys[g.Sign], keys[g.Unwrap], last = true, true, g.Since
@@ -215,7 +217,8 @@ func readTime(r *codec.Reader) time.Time {
 }
 
 func checkTime(t time.Time) error {
-	if !t.IsZero() && (t.Unix() <= 0 || t.Unix() >= 1<<37 || t.Nanosecond() != 0) {
+	isDate := t.Unix() > 0 && t.Unix() < 1<<37 && t.Nanosecond() == 0
+	if !t.IsZero() && !isDate {
 		return fmt.Errorf("bad time %s: use whole seconds after 1970", t)
 	}
 	return nil

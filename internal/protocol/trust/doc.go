@@ -56,8 +56,13 @@ func unhex(dst, text []byte) error {
 func CheckName(name string) error {
 	ok := name != "" && len(name) <= MaxName
 	for i, c := range []byte(name) {
-		plain := 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9'
-		ok = ok && (plain || i > 0 && (c == '-' || c == '_' || c == '.'))
+		switch {
+		case 'a' <= c && c <= 'z', 'A' <= c && c <= 'Z', '0' <= c && c <= '9':
+		case c == '-', c == '_', c == '.':
+			ok = ok && i > 0
+		default:
+			ok = false
+		}
 	}
 	if !ok {
 		return fmt.Errorf("bad name %q: use up to %d letters, digits, '-', '_' and '.', starting with a letter or digit", name, MaxName)
