@@ -813,3 +813,8 @@ honest peers claimed them. A false alarm now holds only for the peers that raise
 That made three ways in one hour to get "ready" out of a server that lacked saved entries, all through "tried and failed".
 So an operator no longer depends on that judgement alone. A server also reports how many streams are still in its frontier,
 which only a comparison can lower, and `status --wait` and its margin want none.
+
+### A server without its old keys counted as whole
+
+Found by the same check. An epoch whose key share did not open was taken for a thief's junk, so `status` gave a full margin
+for a server that held nothing from before its new keys. (`TestAServerThatHasLostItsOldKeysDoesNotCountAsWhole`)

@@ -80,7 +80,23 @@ func (h *holder) pay(turn *budget.Turn, work budget.Work) {
 
 func (h *holder) Check(c *chain.Checkpoint) error {
 	_, err := h.server.verifyAndUnwrap(c)
+	if err != nil && h.isWrappedToALostKey(c) {
+		return repair.ErrKeyLost
+	}
 	return err
+}
+
+// isWrappedToALostKey reports whether a checkpoint is a host's own, and was made for a
+// key that this server once had and no longer has. That is no fault of the checkpoint's.
+func (h *holder) isWrappedToALostKey(c *chain.Checkpoint) bool {
+	cluster := h.server.Cluster()
+	wrappedTo := cluster.Servers[h.server.index].From(c.ClusterVersion)[0].Unwrap
+	for _, keys := range h.server.config.Identity.Keys {
+		if trust.Key(keys.Unwrap.PublicKey().Bytes()) == wrappedTo {
+			return false
+		}
+	}
+	return c.Verify(cluster, nil) == nil
 }
 
 func (h *holder) Keep(c *chain.Checkpoint, shares []chain.Share, received int64) (repair.Kept, error) {

@@ -206,3 +206,29 @@ func TestAThiefCannotBuryWhatWasSaved(t *testing.T) {
 		t.Errorf("it says that it is behind in nothing, and has not tried %d that it could get", n)
 	}
 }
+
+// Server 9 is given new keys, and the old ones are not restored. It can never take what
+// was wrapped to those, and must not pass that off as a thief's junk.
+func TestAServerThatHasLostItsOldKeysDoesNotCountAsWhole(t *testing.T) {
+	b := newBench(t)
+	b.start(all[:9]...)
+	h := b.Enroll("web-1", 1)
+	b.write(h, all[:9], epoch(h, 2, chain.Stop)...)
+	b.stop(all[:9]...)
+
+	other := fixture.New()
+	b.Servers[9] = other.Servers[9]
+	newKeys := other.Cluster.Servers[9].Current()
+	newKeys.Since = 2
+	b.Cluster.Version = 2
+	b.Cluster.Servers[9].Keys = append(b.Cluster.Servers[9].Keys, newKeys)
+	if err := b.Cluster.Sign(b.Authority); err != nil {
+		t.Fatal(err)
+	}
+	b.start(all...)
+	b.ready(9)
+	b.eventually("it has been through everything", func() bool { return b.servers[9].Status().BehindEntries == 0 })
+	if status := b.servers[9].Status(); status.Unsettled != 1 {
+		t.Errorf("it lacks a saved stream, and says %+v", status)
+	}
+}

@@ -145,17 +145,17 @@ func (e *Exam) ClearAbsent(peer int, absent Ranges) {
 }
 
 // EndPage records that a page has been looked at, and reports whether any of its
-// epochs has failed: four peers still put it in doubt. allAnswered says whether
-// every peer that was asked gave its whole answer, and wasEmpty that fewer than four
-// had anything in the page.
+// epochs has failed: four peers still put it in doubt. isConclusive says that such a
+// failure is the epoch's own, and not that of a silent peer or of a key that this server
+// has lost. wasEmpty says that fewer than four peers had anything in the page.
 //
 // A page that fails for want of answers is tried again before the exam moves on, since
 // the peers that were not waited for may be its honest holders. Once one page has had
 // all its tries, the stream is set aside, and the others get one each.
-func (e *Exam) EndPage(page chain.Range, allAnswered, wasEmpty bool) (failed bool) {
+func (e *Exam) EndPage(page chain.Range, isConclusive, wasEmpty bool) (failed bool) {
 	remaining := AtLeast(disperse.Needed, e.doubts[:]...).Within(Ranges{page})
 	failed = len(remaining) > 0
-	if failed && !allAnswered && !e.failedForNow {
+	if failed && !isConclusive && !e.failedForNow {
 		e.pageFailures++
 		if e.pageFailures < maxFailedTurns {
 			return true
@@ -166,7 +166,7 @@ func (e *Exam) EndPage(page chain.Range, allAnswered, wasEmpty bool) (failed boo
 
 	if failed {
 		e.failed = e.failed.With(remaining...)
-		e.failedForNow = e.failedForNow || !allAnswered
+		e.failedForNow = e.failedForNow || !isConclusive
 	}
 
 	// A stretch that is not whole can span millions of epochs that do not exist.

@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -28,6 +29,7 @@ type epochFetch struct {
 	lacking    [disperse.Servers]catchup.Ranges // the indexes of each outline that are not held here
 	kept       int                              // records that were new
 	unanswered disperse.Set                     // peers that were asked and gave no whole answer
+	keyIsLost  bool                             // see ErrKeyLost
 }
 
 // run fetches until fewer than four peers have anything more, or until that leads
@@ -211,7 +213,11 @@ func (f *epochFetch) keep(ctx context.Context, gathered *servedEpoch) (checkpoin
 	if err := r.decoders.Acquire(ctx, 1); err != nil {
 		return false, err
 	}
-	candidates, wrong := gathered.rebuild(r.index, r.holder.Check)
+	candidates, wrong := gathered.rebuild(r.index, func(c *chain.Checkpoint) error {
+		err := r.holder.Check(c)
+		f.keyIsLost = f.keyIsLost || errors.Is(err, ErrKeyLost)
+		return err
+	})
 	r.decoders.Release(1)
 	r.reputation.suspect(wrong)
 

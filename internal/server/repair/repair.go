@@ -72,6 +72,10 @@ type Holder interface {
 // ErrHeldBack is what CheckRoom returns if there is room, but not for this stream (R27).
 var ErrHeldBack = errors.New("the disk is nearly full, and this life has taken much of it")
 
+// ErrKeyLost is what Check returns for a good checkpoint whose key share is wrapped to a
+// key that this server no longer has.
+var ErrKeyLost = errors.New("the key that opens this epoch's key share is lost: restore the server's old keys")
+
 // Kept counts what repair has added to the store.
 type Kept struct {
 	Records int // checkpoints and shares

@@ -109,9 +109,11 @@ func (t *turn) doPage(ctx context.Context, asked chain.Range) error {
 	if err != nil {
 		return err
 	}
-	allAnswered := s.answered == s.asked
+	// A failure shows that an epoch was never saved only if everybody who was asked has
+	// answered, and if this server still has the key that it would need.
+	isConclusive := s.answered == s.asked
 	for _, f := range fetches {
-		allAnswered = allAnswered && f.unanswered == 0
+		isConclusive = isConclusive && f.unanswered == 0 && !f.keyIsLost
 		for peer, outline := range f.outlines {
 			if outline != nil && len(f.lacking[peer]) == 0 {
 				t.exam.Clear(peer, f.epoch, own)
@@ -121,7 +123,7 @@ func (t *turn) doPage(ctx context.Context, asked chain.Range) error {
 	for peer := range s.answered.All() {
 		t.exam.ClearAbsent(peer, s.absent(peer))
 	}
-	t.end.Failed = t.exam.EndPage(s.page, allAnswered, s.holders().Len() < disperse.Needed)
+	t.end.Failed = t.exam.EndPage(s.page, isConclusive, s.holders().Len() < disperse.Needed)
 	return nil
 }
 
