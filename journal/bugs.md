@@ -199,6 +199,11 @@ counts even beyond a window's end. (`TestAnInputThatIsPushedBackIsNotRecording`,
 Found by the same check: `mv auth.log auth.log.1`, a decoy in its place, and no signal to the daemon. The follower now keeps the files
 that it has left. (`TestFollowedFiles/kept-open`)
 
+### A listener could be taken out of the configuration without a note
+
+Found by the same check. Only files and journals had a position, by which the next start missed them. Listeners now have one too.
+(`TestTroubleWithAnInputIsAFinding/listener-taken-out`)
+
 ## The store
 
 ### Files that were deleted under a running server went unnoticed

@@ -98,6 +98,7 @@ func TestTroubleWithAnInputIsAFinding(t *testing.T) {
 			[]string{"root login from the intruder"}),
 		"while-running":        fileMeddledWhileRunning,
 		"no-longer-configured": fileNoLongerConfigured,
+		"listener-taken-out":   listenerNoLongerConfigured,
 		"socket-removed":       socketRemoved,
 		"kernel-drops":         kernelDropsDatagrams,
 	})
@@ -136,6 +137,27 @@ func fileNoLongerConfigured(r *emitRig) {
 	r.untilSaved(1)
 	r.stop()
 	r.expectTroubles(r.expect("first", "second", "third", "fourth"), "lost at 2")
+}
+
+func listenerNoLongerConfigured(r *emitRig) {
+	for _, line := range []string{"first", "second"} { // the port differs, and the configuration does not
+		r.start("--syslog", "udp://:0", "--relp", ":0")
+		r.send("udp", r.address("syslog udp"), line)
+		r.untilSaved(1)
+		r.stop()
+	}
+	for _, line := range []string{"third\n", "fourth\n"} {
+		r.start("--stdin", "--relp", ":0")
+		r.feed(line)
+		r.untilSaved(1)
+		r.stop()
+	}
+	report := r.expect("first", "second", "third", "fourth")
+	r.expectTroubles(report, "lost at 3")
+	findings := r.sourceFindings(report)
+	if len(findings) != 1 || findings[0].Source != "syslog udp://:0 (no longer configured)" {
+		r.Errorf("the findings are %+v", findings)
+	}
 }
 
 func socketRemoved(r *emitRig) {

@@ -47,9 +47,10 @@ type adapter interface {
 
 // A Set is the inputs of one emitter.
 type Set struct {
-	config   Config
-	stdin    *stdin
-	adapters map[string]adapter // by the name that messages use
+	config    Config
+	stdin     *stdin
+	adapters  map[string]adapter // by the name that messages use
+	listeners []string           // as they were given, since a port of 0 is another at each start
 }
 
 // Open checks the configuration and starts to listen. It comes before the
@@ -89,6 +90,9 @@ func (s *Set) add(kind string, places []string, open func(string) (adapter, stri
 			return fmt.Errorf("--%s %s is given twice", kind, place)
 		}
 		s.adapters[name] = a
+		if _, keepsPosition := a.(resumer); !keepsPosition {
+			s.listeners = append(s.listeners, kind+" "+place)
+		}
 	}
 	return nil
 }
@@ -107,6 +111,7 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 		}
 	})
 	s.reportUnread(e.Hosts()[0], s.config.Logger)
+	s.reportRemovedListeners(e.Hosts()[0], s.config.Logger)
 	for name, a := range s.adapters {
 		out := &sink{
 			emitter: e, host: e.Hosts()[0], input: e.Hosts()[0].Input(name), abort: abort,

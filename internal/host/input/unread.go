@@ -12,6 +12,9 @@ import (
 // no longer read. Its own position stays, in case it is given again.
 const unreadPrefix = "unread "
 
+// listenerPrefix marks, among a host's positions, a listener that the last run had.
+const listenerPrefix = "listener "
+
 // A resumer is an adapter that keeps a position in the spool.
 type resumer interface {
 	source() string
@@ -33,13 +36,38 @@ func (s *Set) reportUnread(host *emitter.Host, log *slog.Logger) {
 		reported := slices.Contains(known, marker)
 		// If a marker cannot be written, the next start only does the same again.
 		switch {
-		case strings.HasPrefix(source, unreadPrefix):
+		case strings.HasPrefix(source, unreadPrefix), strings.HasPrefix(source, listenerPrefix):
 		case given[source] && reported:
 			host.SetPosition(marker, nil)
 		case !given[source] && !reported:
-			log.Warn("an input of the last run is no longer given", "input", source)
-			host.Input(source+" (no longer configured)").Report(emitter.SourceLost, 0)
+			reportUnconfigured(host, log, source)
 			host.SetPosition(marker, []byte{1})
 		}
 	}
+}
+
+// reportRemovedListeners does the same for listeners. They have no position, so the
+// spool is given one that only says that they were there.
+func (s *Set) reportRemovedListeners(host *emitter.Host, log *slog.Logger) {
+	known := host.Sources()
+	for _, source := range known {
+		listener, isListener := strings.CutPrefix(source, listenerPrefix)
+		if isListener && !slices.Contains(s.listeners, listener) {
+			reportUnconfigured(host, log, listener)
+			host.SetPosition(source, nil) // if that fails, the next start only says it again
+		}
+	}
+	for _, listener := range s.listeners {
+		if slices.Contains(known, listenerPrefix+listener) {
+			continue
+		}
+		if err := host.SetPosition(listenerPrefix+listener, []byte{1}); err != nil {
+			log.Warn("cannot remember a listener, so a start without it would seal no note", "input", listener, "error", err)
+		}
+	}
+}
+
+func reportUnconfigured(host *emitter.Host, log *slog.Logger, name string) {
+	log.Warn("an input of the last run is no longer given", "input", name)
+	host.Input(name+" (no longer configured)").Report(emitter.SourceLost, 0)
 }
