@@ -303,6 +303,12 @@ name of every log and segment, and inside the small files and the catalogue, sin
 We chose to pass over such files and refill. Refusing to start would turn one wrong restore into a server that is down, and cannot
 help one that is running. (`TestAnotherServersFilesAreNeitherUsedNorDeleted`, `TestAServerWithAnothersStoreRefillsItsOwnShares`)
 
+### A new disk under a clock that was behind got old dates, and the runbook then deleted young data
+
+Found by an independent check, which lost 4,000 of 5,000 saved entries with seven servers in turn. Repair lowered the peers' times to the server's
+own, and live writes were dated by it too. Dates and closings now need the peers' clocks, and a sealed time that is young keeps a record; see
+[expiry.md](expiry.md). (`TestANewDiskUnderAClockThatIsBehindGetsNoOldDates`, `TestANewDiskUnderAWrongClockClosesNothingYoung`, and the simulator's `new-disk-clock`)
+
 ## Verdicts and output
 
 ### A thief's checkpoint in an expired position was valid

@@ -17,6 +17,21 @@ jump. It takes a time rather than being a switch, because a switch would be left
 A clock moved *back* is a danger too, which we saw only while writing this one: what is received meanwhile looks a year old once the clock is right.
 Such records are dated by the steady clock.
 
+## A new disk has no steady clock
+
+An independent check showed the flaw in all of the above: the steady clock of an empty disk starts from the wall clock. Refilled under a clock
+a year behind, a server dated everything a year back, and closed it once it was told the date. The peers' clocks are now the memory that a new disk
+lacks (R14). These choices were reasoned, not measured.
+
+- *Only stop lowering witnessed times.* That leaves live writes. One honest server with an old date and three liars also make the fourth earliest
+  time old, so the date would spread with each later repair.
+- *Give no receipts until the peers confirm the clock.* Four drifting clocks would then stop all writes. A late date only costs room.
+- *Date by the fourth latest peer.* Three liars and one clock that is ahead would date records past the end of every grant, on all servers. We take the fifth.
+- With three liars and two honest peers away, a server cannot tell who is right. So the host's sealed time keeps a record too. The price is that a
+  thief can delay the expiry of its own life, by claiming times that come true one after another.
+
+What remains: a server's clock is behind, liars and absent peers leave it fewer than five right clocks, and the host's sealed times are old as well.
+
 ## The floor
 
 A floor now also waits for six peers: see [floors.md](floors.md).

@@ -89,7 +89,7 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: Nothing expires, because the clock has jumped.
+          summary: Nothing expires, because the clock has jumped, or the peers do not confirm it.
       - alert: ShardWitnessDiskDamaged
         expr: increase(shardwitness_server_damaged_files_total[30m]) > 0
         labels: {severity: warning}

@@ -211,7 +211,7 @@ tests:
         alertname: ShardWitnessExpiryPaused
         exp_alerts:
           - exp_labels: {severity: warning, instance: "0"}
-            exp_annotations: {summary: "Nothing expires, because the clock has jumped."}
+            exp_annotations: {summary: "Nothing expires, because the clock has jumped, or the peers do not confirm it."}
       - eval_time: 35m
         alertname: ShardWitnessDiskDamaged
         exp_alerts:

@@ -68,6 +68,7 @@ func TestAThiefsOldEpochDoesNotRaiseAFloorAboveTheHost(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			b := newBench(t)
 			h := b.Enroll("web-1", 1)
+			h.Now -= beyondRetention.Microseconds()
 			expired := slices.Concat(epoch(h, 1, chain.Turn), epoch(h, 1, chain.Turn))
 			b.receivedLongAgo(h.Stream(), all, slices.Concat(expired, epoch(h, 1, chain.Stop)))
 			thief := clone(h)
@@ -81,6 +82,7 @@ func TestAThiefsOldEpochDoesNotRaiseAFloorAboveTheHost(t *testing.T) {
 				}
 			}
 
+			h.Now += beyondRetention.Microseconds()
 			young := epoch(h, 2, chain.Stop)
 			b.write(h, all[:7], young...)
 			for _, server := range all {
@@ -99,6 +101,7 @@ func TestAThiefsOldEpochDoesNotRaiseAFloorAboveTheHost(t *testing.T) {
 func TestAHostThatIsBelowTheFloorIsShownWhy(t *testing.T) {
 	b := newBench(t)
 	h := b.Enroll("web-1", 1)
+	h.Now -= beyondRetention.Microseconds()
 	own := epoch(h, 1, chain.Stop)
 	thief := clone(h)
 	thief.Tree.EraseThrough(1001)

@@ -99,10 +99,8 @@ func (h *holder) isWrappedToALostKey(c *chain.Checkpoint) bool {
 	return c.Verify(cluster, nil) == nil
 }
 
-func (h *holder) Keep(c *chain.Checkpoint, shares []chain.Share, received int64) (repair.Kept, error) {
-	if now := h.server.now(); received == 0 || received > now {
-		received = now
-	}
+func (h *holder) Keep(c *chain.Checkpoint, shares []chain.Share, witnessed int64) (repair.Kept, error) {
+	received := h.server.dateOfRepair(witnessed)
 	var total repair.Kept
 	for {
 		if err := h.CheckRoom(c.Stream()); err != nil {

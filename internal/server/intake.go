@@ -150,7 +150,7 @@ func (in *intake) payAndTake(frames []wire.Frame) error {
 	in.burst = ledger.Burst{
 		Carrier:            account,
 		Cluster:            s.Cluster(),
-		Time:               s.config.Now(),
+		Time:               s.timeOfReceipt(),
 		Uptime:             s.uptime(),
 		Disk:               s.ledger.Disk(),
 		DiskIsFull:         diskIsFull,

@@ -83,6 +83,7 @@ type Server struct {
 	adopting gate.Lock // held while the cluster file changes, and while its copy is written
 	news     *newsWatch
 	closings closingTable
+	clocks   clockTable
 
 	// What it holds.
 	lock      io.Closer // of the data folder
@@ -151,6 +152,7 @@ func (s *Server) openStore() error {
 	options.Owner = store.OwnerOf(s.Cluster().ID(), s.index)
 	options.Policy = s.Cluster()
 	options.HighestFloor = s.highestFloor
+	options.PeersConfirm = s.peersConfirm
 
 	var err error
 	s.store, err = store.Open(filepath.Join(s.config.Data, "store"), options)
@@ -265,7 +267,7 @@ func (s *Server) Status() wire.Status {
 	return status
 }
 
-// now is the wall clock, in microseconds. It dates records and statements, and may jump.
+// now is the wall clock, in microseconds. It dates statements, and may jump.
 func (s *Server) now() int64 { return s.config.Now().UnixMicro() }
 
 // uptime is the clock for all pacing. It never jumps.

@@ -26,6 +26,9 @@ type plan struct {
 	holdsFirstHost  bool
 	hasDormantThief bool
 
+	// newDiskClockError, unless it is zero, is the error of a clock that a new disk meets.
+	newDiskClockError time.Duration
+
 	hostsByEmitter []int
 	entryEvery     time.Duration // on average, for each host
 	entriesByEpoch int           // on average
@@ -84,6 +87,9 @@ func drawPlan(seed uint64, without []string) plan {
 	}
 	expires := p.hasOutage && p.retentionDays == 1
 	p.hasDormantThief = expires && d.oneIn(2) && !slices.Contains(without, dormantThiefFault)
+	if !p.hasOutage && d.oneIn(5) && !slices.Contains(without, newDiskClockFault) {
+		p.newDiskClockError = pick[time.Duration](d, -400, -400, 400) * 24 * time.Hour
+	}
 	return p
 }
 
@@ -112,7 +118,7 @@ func (p *plan) String() string {
 
 // FaultNames lists every kind of fault.
 func FaultNames() []string {
-	names := []string{expiryFault, dormantThiefFault}
+	names := []string{expiryFault, dormantThiefFault, newDiskClockFault}
 	for _, kind := range faultKinds {
 		names = append(names, kind.name)
 	}

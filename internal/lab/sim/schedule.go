@@ -50,6 +50,9 @@ func (w *world) play() {
 	} else {
 		w.strikeFor(w.plan.length)
 	}
+	if w.plan.newDiskClockError != 0 {
+		w.replaceDiskUnderWrongClock()
+	}
 
 	w.tell("all faults are mended, but the liars go on")
 	w.stopEmitters()

@@ -108,7 +108,7 @@ func (f *follower) listRest() time.Duration {
 	return min(max(rest, shortestListRest), longestListRest)
 }
 
-// ping asks for the peer's status, and passes on the cluster file if it has an older one.
+// ping asks for the peer's status, notes its clock, and passes on the cluster file if it has an older one.
 func (f *follower) ping(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, silentAfter)
 	defer cancel()
@@ -117,6 +117,7 @@ func (f *follower) ping(ctx context.Context) error {
 	if err := client.AskOne(ctx, f.peer, &wire.AskStatus{}, &status); err != nil {
 		return err
 	}
+	f.repairer.holder.NoteClock(f.peer, status.Time)
 	cluster := client.Cluster()
 	if status.ClusterVersion < cluster.Version {
 		err := client.Ask(ctx, f.peer, &wire.ClusterFile{File: cluster.Marshal()}, func(wire.Frame) error { return wire.ErrEnough })

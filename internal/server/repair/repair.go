@@ -40,6 +40,8 @@ type Holder interface {
 	Keepable(chain.Stream) chain.Range
 	// NoteClosed passes on the epoch below which a peer says that it has closed a stream (R14).
 	NoteClosed(peer int, stream chain.Stream, closed uint32)
+	// NoteClock passes on the time by a peer's clock, in microseconds (R14).
+	NoteClock(peer int, theirs int64)
 	// Remembers reports whether it knows, without reading its disk, that it holds
 	// the last part of a span.
 	Remembers(stream chain.Stream, epoch uint32, span *chain.Span) bool

@@ -82,6 +82,11 @@ func (s *Store) tickClock() error {
 	return err
 }
 
+// peersConfirmClock reports whether the peers agree with the wall clock just now.
+func (s *Store) peersConfirmClock() bool { return s.opts.PeersConfirm(s.opts.Now().UnixMicro()) }
+
+func (s *Store) isExpiryPaused() bool { return s.clock.paused.Load() || !s.peersConfirmClock() }
+
 // redate leaves a group as it is, unless the wall clock has jumped back. What
 // its records say then would have them expire as soon as it is set right.
 func (s *Store) redate(g *Group, wall int64) {

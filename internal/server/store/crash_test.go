@@ -20,6 +20,13 @@ var today = time.UnixMicro(newHost(0).now).Add(time.Hour)
 
 func at(t time.Time) func() time.Time { return func() time.Time { return t } }
 
+// sealsAgo sets a host's clock to so long before today. What it seals from then on
+// claims that age, and only records that are old by both times expire.
+func (h *host) sealsAgo(age time.Duration) *host {
+	h.now = today.Add(-age).UnixMicro()
+	return h
+}
+
 // aged returns records as if servers had received them so long before today.
 func aged(age time.Duration, records []Record) []Record {
 	for i := range records {
@@ -58,10 +65,10 @@ func (l *life) live(t *testing.T, disk *faultfs.FS) {
 		}
 		failed = err != nil && !errors.Is(err, ErrFull)
 	}
-	add(100*day, a.epochs(2, 2))
+	add(100*day, a.sealsAgo(100*day).epochs(2, 2))
 	add(0, b.epochs(1, 9))
 	s.turn()
-	add(0, a.epochs(1, 1))
+	add(0, a.sealsAgo(0).epochs(1, 1))
 	s.indexLogs()
 	s.rewriteLogs()
 	s.turn()
@@ -200,7 +207,7 @@ func TestANearlyFullDiskPushesBackAndDeletesNothing(t *testing.T) {
 	s.SetPolicy(&trust.Cluster{RetentionDays: 90})
 	h, m, afterFull := newHost(0), model{}, 0
 	for {
-		records, full := aged(89*day, h.epochs(1, 100)), s.Full()
+		records, full := aged(89*day, h.sealsAgo(89*day).epochs(1, 100)), s.Full()
 		if err := s.Append(records); errors.Is(err, ErrFull) {
 			break
 		} else if must(t, err); full {

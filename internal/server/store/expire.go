@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -35,8 +36,14 @@ func (s *Store) SetPolicy(c *trust.Cluster) {
 	}
 }
 
-// expireAndRest rests the longer, the more streams a pass has to look at.
+// expireAndRest rests the longer, the more streams a pass has to look at. It waits for the
+// peers' clocks first, or the pass that follows a start would always be wasted.
 func (s *Store) expireAndRest() error {
+	for !s.peersConfirmClock() {
+		if err := s.sleep(askClocksEvery); err != nil {
+			return err
+		}
+	}
 	if err := s.expire(); err != nil {
 		return err
 	}
@@ -53,14 +60,20 @@ func (s *Store) expire() error {
 	if policy == nil || policy.RetentionDays == 0 || s.clock.paused.Load() {
 		return nil
 	}
-	cutoff := s.clock.now.Load() - policy.Retention().Microseconds()
+	// The steady clock of a new disk starts from the wall clock, however wrong that is.
+	wall := s.opts.Now().UnixMicro()
+	if !s.opts.PeersConfirm(wall) {
+		return nil
+	}
+	cutoff := min(wall, s.clock.now.Load()) - policy.Retention().Microseconds()
+	retention := expiry.Retention{Cutoff: cutoff, Now: wall}
 	if !slices.ContainsFunc(s.view.Load().segments, func(f *file) bool { return f.pieces > 0 && f.oldest < cutoff }) {
 		return nil
 	}
-	if err := s.closeWhatIsDue(policy, cutoff); err != nil {
+	if err := s.closeWhatIsDue(policy, retention); err != nil {
 		return err
 	}
-	if err := s.raiseFloors(policy, cutoff); err != nil {
+	if err := s.raiseFloors(policy, retention); err != nil {
 		return err
 	}
 	return s.freeExpired(policy, cutoff)
@@ -68,7 +81,7 @@ func (s *Store) expire() error {
 
 // closeWhatIsDue first has the server refuse the epochs that are due, and then
 // looks at them again: a late batch that got in meanwhile keeps its epoch.
-func (s *Store) closeWhatIsDue(policy *trust.Cluster, cutoff int64) error {
+func (s *Store) closeWhatIsDue(policy *trust.Cluster, retention expiry.Retention) error {
 	proposed := map[*stream]uint32{}
 	defer func() {
 		for st := range proposed {
@@ -77,7 +90,7 @@ func (s *Store) closeWhatIsDue(policy *trust.Cluster, cutoff int64) error {
 	}()
 	for _, name := range s.Streams("") {
 		st := s.streams.find(name)
-		due, err := s.lastDue(st, math.MaxUint32, policy, cutoff)
+		due, err := s.lastDue(st, math.MaxUint32, policy, retention)
 		if err != nil {
 			return err
 		}
@@ -94,7 +107,7 @@ func (s *Store) closeWhatIsDue(policy *trust.Cluster, cutoff int64) error {
 	}
 	changes := map[*stream]expiryMarks{}
 	for st, limit := range proposed {
-		due, err := s.lastDue(st, limit, policy, cutoff)
+		due, err := s.lastDue(st, limit, policy, retention)
 		if err != nil {
 			return err
 		}
@@ -107,7 +120,7 @@ func (s *Store) closeWhatIsDue(policy *trust.Cluster, cutoff int64) error {
 
 // raiseFloors hides the epochs that are closed, as far as the peers have closed them too.
 // It looks at them once more, since repair may have brought in something young.
-func (s *Store) raiseFloors(policy *trust.Cluster, cutoff int64) error {
+func (s *Store) raiseFloors(policy *trust.Cluster, retention expiry.Retention) error {
 	changes := map[*stream]expiryMarks{}
 	for _, name := range s.Streams("") {
 		st := s.streams.find(name)
@@ -119,7 +132,7 @@ func (s *Store) raiseFloors(policy *trust.Cluster, cutoff int64) error {
 		if limit <= floor {
 			continue
 		}
-		due, err := s.lastDue(st, limit, policy, cutoff)
+		due, err := s.lastDue(st, limit, policy, retention)
 		if err != nil {
 			return err
 		}
@@ -225,11 +238,11 @@ func (s *Store) loadFloors() error {
 // That one stays: its sealed time is how a rebuild knows that what is missing
 // before it was old enough too, even if the host was off for weeks afterwards.
 // An epoch is as old as its newest record, so a checkpoint stays with its batches.
-func (s *Store) lastDue(st *stream, limit uint32, policy *trust.Cluster, cutoff int64) (uint32, error) {
+func (s *Store) lastDue(st *stream, limit uint32, policy *trust.Cluster, retention expiry.Retention) (uint32, error) {
 	holds := slices.DeleteFunc(slices.Clone(policy.Holds), func(h trust.Hold) bool { return !h.Covers(st.name.Host) })
 	floor := st.floor.Load()
 	err := s.walk(st.name, chain.Range{Last: limit}, func(parts []part, left *chain.Range) error {
-		keep, err := s.firstYoung(st.name, parts, *left, cutoff)
+		keep, err := s.firstYoung(st.name, parts, *left, retention)
 		if err == nil && len(holds) > 0 {
 			keep, err = s.firstHeld(st.name, parts, chain.Range{First: left.First, Last: keep}, floor+1, holds)
 		}
@@ -252,15 +265,16 @@ func (s *Store) lastDue(st *stream, limit uint32, policy *trust.Cluster, cutoff 
 	return floor, err
 }
 
-// firstYoung returns the lowest of the epochs with a record received since
-// cutoff, or the highest number if there is none.
-func (s *Store) firstYoung(name chain.Stream, parts []part, epochs chain.Range, cutoff int64) (uint32, error) {
+// firstYoung returns the lowest of the epochs with a record that the retention
+// keeps, or the highest number if there is none.
+func (s *Store) firstYoung(name chain.Stream, parts []part, epochs chain.Range, retention expiry.Retention) (uint32, error) {
 	first := uint32(math.MaxUint32)
 	for i, p := range parts {
 		held := p.held(epochs)
-		if len(held) == 0 || p.newest < cutoff {
+		isAllOld := max(p.newest, p.maxTime) < retention.Cutoff
+		if len(held) == 0 || isAllOld {
 			continue
-		} else if p.oldest >= cutoff || p.file.hurt.Load() {
+		} else if p.oldest >= retention.Cutoff || p.file.hurt.Load() {
 			first = min(first, held[0].First)
 			continue
 		}
@@ -268,7 +282,8 @@ func (s *Store) firstYoung(name chain.Stream, parts []part, epochs chain.Range, 
 		if err != nil {
 			return 0, err
 		}
-		if at := slices.IndexFunc(pieces, func(p piece) bool { return p.received >= cutoff }); at >= 0 {
+		at := slices.IndexFunc(pieces, func(p piece) bool { return retention.Keeps(p.received, p.span.MaxTime) })
+		if at >= 0 {
 			first = min(first, pieces[at].epoch)
 		} else if p.file.hurt.Load() {
 			first = min(first, held[0].First)

@@ -53,7 +53,7 @@ func TestExpiryFreesTheDiskAndKeepsDayNinety(t *testing.T) {
 	t.Parallel()
 	dir, h, dead := t.TempDir(), newHost(0), newHost(2)
 	s := open(t, dir, clockAt(at(today)))
-	gone := aged(200*day, dead.epochs(3, 1))
+	gone := aged(200*day, dead.sealsAgo(200*day).epochs(3, 1))
 	must(t, s.Append(gone))
 	m := history(t, s, h)
 	m.add(gone...)
@@ -113,7 +113,7 @@ func TestAHoldThatArrivesDuringAPassIsObeyed(t *testing.T) {
 func TestALateBatchKeepsItsCheckpoint(t *testing.T) {
 	t.Parallel()
 	s, h, m := open(t, t.TempDir(), clockAt(at(today))), newHost(0), model{}
-	old := aged(100*day, h.epochs(3, 1))
+	old := aged(100*day, h.sealsAgo(100*day).epochs(3, 1))
 	late := aged(0, []Record{h.share(1)})
 	old = append(old, aged(100*day, h.epochs(2, 1))...)
 	m.add(append(old, late...)...)
@@ -133,7 +133,7 @@ func TestALateBatchKeepsItsCheckpoint(t *testing.T) {
 func TestABatchThatWaitsForRoomIsNotAcknowledgedBelowTheFloor(t *testing.T) {
 	t.Parallel()
 	s, h := open(t, t.TempDir(), clockAt(at(today))), newHost(0)
-	must(t, s.Append(aged(100*day, h.epochs(1, 1))))
+	must(t, s.Append(aged(100*day, h.sealsAgo(100*day).epochs(1, 1))))
 	late := aged(0, []Record{h.share(1)})
 	must(t, s.Append(aged(100*day, h.epochs(1, 1))))
 	settle(t, s)
@@ -248,7 +248,7 @@ func TestRecordsReceivedUnderAClockMovedBackDoNotExpireEarly(t *testing.T) {
 	h, now, m := newHost(0), today, model{}
 	s := open(t, t.TempDir(), clockAt(func() time.Time { return now }))
 	now = today.Add(-365 * day)
-	records := aged(365*day, h.epochs(2, 1))
+	records := aged(365*day, h.sealsAgo(365*day).epochs(2, 1))
 	m.add(records...)
 	must(t, s.Append(records))
 	settle(t, s)
@@ -256,4 +256,50 @@ func TestRecordsReceivedUnderAClockMovedBackDoNotExpireEarly(t *testing.T) {
 	s.SetPolicy(ninetyDays)
 	must(t, s.expire())
 	wantFloor(t, s, m, h.stream, 0)
+}
+
+// A new disk remembers no time, so its steady clock starts from the wrong one too.
+func TestANewDiskUnderAWrongClockClosesNothingYoung(t *testing.T) {
+	t.Parallel()
+	cases := map[string]struct{ clockError, seemingAge time.Duration }{
+		"behind, with too few honest peers to know": {-365 * day, 365 * day},
+		"ahead": {365 * day, 0},
+	}
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			dir, h := t.TempDir(), newHost(0)
+			options := clockAt(at(today.Add(c.clockError)))
+			options.Policy = ninetyDays
+			options.PeersConfirm = func(own int64) bool { return own == today.UnixMicro() }
+			s := open(t, dir, options)
+			must(t, s.Append(aged(c.seemingAge, h.epochs(3, 1))))
+			settle(t, s)
+			must(t, s.expire())
+			if !s.Stats().ExpiryPaused {
+				t.Error("the operator is not told")
+			}
+			must(t, s.Close())
+
+			options.Now, options.ClockIs = at(today), today
+			s = open(t, dir, options)
+			must(t, s.expire())
+			if closed := s.OpenFrom(h.stream); closed > 0 {
+				t.Fatalf("it has closed the epochs below %d, which are an hour old", closed)
+			}
+		})
+	}
+}
+
+func TestAHostCannotPutOffExpiryByClaimingTheFuture(t *testing.T) {
+	t.Parallel()
+	s, h := open(t, t.TempDir(), clockAt(at(today))), newHost(0)
+	h.now = today.Add(3650 * day).UnixMicro()
+	m := model{}
+	records := aged(100*day, h.epochs(3, 1))
+	m.add(records...)
+	must(t, s.Append(records))
+	settle(t, s)
+	s.SetPolicy(ninetyDays)
+	must(t, s.expire())
+	wantFloor(t, s, m, h.stream, 3)
 }

@@ -56,6 +56,10 @@ type Options struct {
 	// here below a given epoch (R14). It is nil for a store that has no peers.
 	HighestFloor func(name chain.Stream, closed uint32) uint32
 
+	// PeersConfirm reports whether the peers agree with a reading of Now, in microseconds.
+	// Nothing expires while they do not. It is nil for a store that has no peers.
+	PeersConfirm func(now int64) bool
+
 	// manual leaves out the background work, so that tests can run its steps
 	// in an order of their choosing.
 	manual          bool
@@ -69,6 +73,9 @@ func (o Options) withDefaults() Options {
 	}
 	if o.Now == nil {
 		o.Now = time.Now
+	}
+	if o.PeersConfirm == nil {
+		o.PeersConfirm = func(int64) bool { return true }
 	}
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.LogSize, o.Backlog = cmp.Or(o.LogSize, 256<<20), cmp.Or(o.Backlog, 4<<30)
@@ -319,7 +326,7 @@ type Stats struct {
 	CatalogueBytes          int64
 	Damaged                 int64 // files that were found damaged, cut or deleted, or to be another server's
 	Full                    bool
-	ExpiryPaused            bool // the clock has jumped
+	ExpiryPaused            bool // the clock has jumped, or the peers do not confirm it
 
 	Logged, Rewritten, Merged, Scrubbed int64 // bytes of work
 }
@@ -328,7 +335,7 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	v := s.view.Load()
 	st := Stats{Streams: s.streams.count(), Logs: len(v.logs), Segments: len(v.segments), Backlog: v.backlog(),
-		CatalogueBytes: s.catalogue.size(), Damaged: s.counts.damaged.Load(), Full: s.Full(), ExpiryPaused: s.clock.paused.Load(),
+		CatalogueBytes: s.catalogue.size(), Damaged: s.counts.damaged.Load(), Full: s.Full(), ExpiryPaused: s.isExpiryPaused(),
 		Logged: s.counts.logged.Load(), Rewritten: s.counts.rewritten.Load(),
 		Merged: s.counts.merged.Load(), Scrubbed: s.counts.scrubbed.Load()}
 	for _, f := range v.segments {

@@ -81,8 +81,8 @@ var inTheStore = []Bug{
 		`err == nil { err = s.fs.SyncDir(filepath.Join(s.dir, segmentDir)) } } if err == nil { err = s.enter(f, old)`,
 		"err == nil { _ = filepath.Join(s.dir, segmentDir) } }\nif err == nil { err = s.enter(f, old)"}}},
 	{"expires-early", "data expires after a hundredth of the retention", []Edit{{
-		`cutoff := s.clock.now.Load() - policy.Retention().Microseconds()`,
-		`cutoff := s.clock.now.Load() - policy.Retention().Microseconds()/100`}}},
+		`cutoff := min(wall, s.clock.now.Load()) - policy.Retention().Microseconds()`,
+		`cutoff := min(wall, s.clock.now.Load()) - policy.Retention().Microseconds()/100`}}},
 	{"floor-without-peers", "a server deletes what it has closed, whatever its peers have", []Edit{{
 		`return c[disperse.Servers-disperse.Quorum]`,
 		`return c[disperse.Servers-1]`}}},
