@@ -41,7 +41,9 @@ var layers = [][]string{
 }
 
 // isPure reports whether a package decides what is valid, and so may do no I/O and read no clock.
-func isPure(pkg string) bool { return within(pkg, "internal/protocol") || pkg == "internal/tune/lanes" }
+func isPure(pkg string) bool {
+	return within(pkg, "internal/protocol") || pkg == "internal/host/outbound" || pkg == "internal/tune/lanes"
+}
 
 func within(pkg, dir string) bool { return pkg == dir || strings.HasPrefix(pkg, dir+"/") }
 
