@@ -31,6 +31,9 @@ force, and pass it on to their peers and to the emitters.
 A server that lacks the file still honours the keys that it revokes. So publish
 keeps trying each server until --timeout, and then names those that lack it.
 
+It first fetches the file that is in force, and publishes nothing if the new one
+lacks any of its revocations or purges.
+
 The exit code is 0 if all ten have this very file, 3 if only some do, and 1 if none
 does. A server that has a later version, or another file with this one, does not count.`,
 		Example: "  shardwitness publish --cluster cluster.json --identity ~/operator",
@@ -42,6 +45,9 @@ does. A server that has a later version, or another file with this one, does not
 			}
 			defer client.Close()
 			given := client.Cluster()
+			if err := s.checkFollows(cmd, given); err != nil {
+				return err
+			}
 
 			answers := publishToAll(cmd.Context(), client, given, s.timeout)
 			if cmd.Context().Err() != nil {

@@ -37,7 +37,7 @@ func (a answer) hasRivalOf(c *trust.Cluster) bool {
 }
 
 // adviceOnRivalFiles is for an operator whose file does not follow the one in force.
-// Merely signing one more version would be taken, and would undo what the folder has forgotten.
+// Merely signing one more version would undo what the folder has forgotten.
 const adviceOnRivalFiles = "If the authority's folder was restored from an old backup, copy cluster.json from a server's " +
 	"data folder into it, make your changes again, and publish that"
 
