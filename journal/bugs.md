@@ -310,6 +310,11 @@ Found by an independent check, which lost 4,000 of 5,000 saved entries with seve
 own, and live writes were dated by it too. Dates and closings now need the peers' clocks, and a sealed time that is young keeps a record; see
 [expiry.md](expiry.md). (`TestANewDiskUnderAClockThatIsBehindGetsNoOldDates`, `TestANewDiskUnderAWrongClockClosesNothingYoung`, and the simulator's `new-disk-clock`)
 
+### A server whose disk had no inodes left did not start
+
+Found by an independent check. Every start made a new log, and the tests' full disks still had room for an empty file. The store now starts
+without a log, and such a disk counts as full. (`TestAStoreThatCanMakeNoFileStartsAndServes`)
+
 ## Verdicts and output
 
 ### A thief's checkpoint in an expired position was valid

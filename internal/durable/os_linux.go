@@ -58,7 +58,12 @@ func (osFS) Space(dir string) (free, total int64, err error) {
 	if err := unix.Statfs(dir, &st); err != nil {
 		return 0, 0, &os.PathError{Op: "statfs", Path: dir, Err: err}
 	}
-	return int64(st.Bavail) * st.Bsize, int64(st.Blocks) * st.Bsize, nil
+	total = int64(st.Blocks) * st.Bsize
+	// Free blocks are of no use without an inode. Some file systems count no inodes at all.
+	if st.Files > 0 && st.Ffree == 0 {
+		return 0, total, nil
+	}
+	return int64(st.Bavail) * st.Bsize, total, nil
 }
 
 // freedAtOnce is how much of a file RemoveGently gives back in one call.

@@ -258,5 +258,8 @@ func (s *Store) closeLog() (err error) {
 	if !failed {
 		err = errors.Join(s.turn(), s.indexLogs())
 	}
+	if w.out == nil {
+		return err // see startWithoutLog
+	}
 	return errors.Join(err, w.out.Close())
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,7 +35,23 @@ func (s *Store) recover() error {
 			return err
 		}
 	}
-	return s.startLog(next)
+	err = s.startLog(next)
+	if errors.Is(err, syscall.ENOSPC) {
+		s.startWithoutLog(next)
+		return nil
+	}
+	return err
+}
+
+// startWithoutLog is for a disk on which not even an empty file can be made. The store
+// must still serve what it holds. It goes on as if its newest log had been deleted: it
+// refuses records, and tries to start another log at each commit and each look at its files.
+func (s *Store) startWithoutLog(number uint64) {
+	f := s.newFile(number, number, 0)
+	f.log = newLogIndex()
+	f.mark(func() { f.gone.Store(true) })
+	s.writer.file = f
+	s.publishLog(f)
 }
 
 // checkNewestSegments keeps a start from taking longer the more days are kept.

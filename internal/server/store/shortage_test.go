@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -132,4 +133,43 @@ func failAfter(t *testing.T, sound string, m model, cause syscall.Errno, calls i
 		closer.Close()
 	}
 	return disk.struck.Load()
+}
+
+// A diskWithoutInodes is the real disk, on which no file can be made while it is exhausted.
+type diskWithoutInodes struct {
+	durable.FS
+	exhausted bool
+}
+
+func (d *diskWithoutInodes) Open(name string, mode durable.Mode) (durable.File, error) {
+	if d.exhausted && mode&durable.Create != 0 {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.ENOSPC}
+	}
+	return d.FS.Open(name, mode)
+}
+
+func TestAStoreThatCanMakeNoFileStartsAndServes(t *testing.T) {
+	t.Parallel()
+	dir, m := sample(t)
+	disk := &diskWithoutInodes{FS: durable.OS, exhausted: true}
+	options := Options{FS: disk, manual: true}
+	must(t, open(t, dir, options).Close())
+
+	s := open(t, dir, options)
+	m.check(t, s)
+	records := newHost(7).epochs(1, 1)
+	if err := s.Append(records); !errors.Is(err, ErrFull) {
+		t.Fatal("a write without a log gave:", err)
+	}
+
+	disk.exhausted = false
+	must(t, s.Append(records))
+	m.add(records...)
+	look(t, s)
+	settle(t, s)
+	if s.Stats().Damaged > 0 {
+		t.Error("it reports damage")
+	}
+	must(t, s.Close())
+	m.check(t, open(t, dir, options))
 }
