@@ -89,8 +89,8 @@ Found by attack. It also said that six more servers could be lost, where three l
 
 Found by an independent check. An authority that was restored from an old backup signed a second version 2. The servers ignored it,
 and `publish` compared only numbers. A server's status now has its file's hash. A later version no longer counts as success
-either, since it may descend from the other file. And `publish` refuses a higher version that has forgotten a revocation or a purge.
-(`restored-authority.txtar`)
+either, since it may descend from the other file. And `publish` and the servers refuse a higher version that has forgotten a revocation or a purge.
+(`restored-authority.txtar`, `TestAHigherVersionDoesNotTakeARevocationBack`)
 
 ## The emitter and its inputs
 

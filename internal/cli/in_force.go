@@ -15,9 +15,8 @@ import (
 
 // checkFollows refuses a file that would undo what is in force, before any server sees it.
 //
-// Servers take any higher version that the authority has signed. An authority that was
-// restored from an old backup reaches one after a few changes, and its file would then
-// give a thief's key back its rights (R28).
+// A server that has the forgotten orders refuses such a file itself. One that has missed
+// them would take it, and would pass it on to emitters (R28).
 func (s *survey) checkFollows(cmd *cobra.Command, given *trust.Cluster) error {
 	inForce, err := s.fileInForce(cmd.Context())
 	if err != nil {
@@ -26,7 +25,7 @@ func (s *survey) checkFollows(cmd *cobra.Command, given *trust.Cluster) error {
 	if !given.Supersedes(inForce) {
 		return nil // no server that has that file takes this one
 	}
-	if n := forgottenOrders(inForce, given); n > 0 {
+	if n := given.Forgets(inForce); n > 0 {
 		return fmt.Errorf("nothing was published: %s lacks %d of the revocations and purges in version %d, which is in force. %s",
 			s.clusterFile, n, inForce.Version, adviceOnRivalFiles)
 	}
@@ -37,26 +36,6 @@ func (s *survey) checkFollows(cmd *cobra.Command, given *trust.Cluster) error {
 		}
 	}
 	return nil
-}
-
-// forgottenOrders counts the revocations and purges of an earlier file that a later one
-// lacks. An authority never takes either back.
-func forgottenOrders(earlier, later *trust.Cluster) (n int) {
-	revoked := map[trust.Key]bool{}
-	for _, key := range later.Revoked {
-		revoked[key] = true
-	}
-	for _, key := range earlier.Revoked {
-		if !revoked[key] {
-			n++
-		}
-	}
-	for _, purge := range earlier.Purges {
-		if _, isKept := later.PurgeOf(purge.Host, purge.Life); !isKept {
-			n++
-		}
-	}
-	return n
 }
 
 // fileInForce returns the newest cluster file that the first seven servers to answer

@@ -12,11 +12,16 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
-// adopt switches to a verified cluster file, if it is newer. It does nothing for nil.
+// adopt switches to a verified cluster file, if it is newer and keeps the revocations and
+// purges that are in force. It does nothing for nil.
 func (s *Server) adopt(cluster *trust.Cluster) {
 	s.adopting.Lock()
 	defer s.adopting.Unlock()
 	if cluster == nil || !cluster.Supersedes(s.Cluster()) {
+		return
+	}
+	if cluster.Forgets(s.Cluster()) > 0 {
+		s.warnOfForgetfulFile(cluster, s.Cluster())
 		return
 	}
 	// The copy is written first, so that a crash does not undo a revocation that was in force.
@@ -29,6 +34,17 @@ func (s *Server) adopt(cluster *trust.Cluster) {
 		s.fail(fmt.Errorf("version %d of the cluster file retires this server's keys: start it again with the new ones", cluster.Version))
 	}
 	s.applyToConnections(cluster)
+}
+
+// warnOfForgetfulFile logs once for each version, since any caller can send the file again.
+// The caller holds s.adopting, or is opening the server.
+func (s *Server) warnOfForgetfulFile(refused, inForce *trust.Cluster) {
+	if refused.Version <= s.refusedVersion {
+		return
+	}
+	s.refusedVersion = refused.Version
+	s.log.Error("refusing a cluster file that lacks a revocation or a purge: was the authority restored from an old backup?",
+		"version", refused.Version, "in_force", inForce.Version)
 }
 
 // keepCluster writes the data folder's copy. If that fails, checkFolder tries again.

@@ -56,6 +56,11 @@ func (s *Server) readFolder() error {
 		s.log.Warn("using a newer cluster file than the one given", "given", cluster.Version, "newer", newer.Version)
 		cluster = newer
 	}
+	earlier, err := cluster.ParseVersion(kept)
+	if err == nil && cluster.Forgets(earlier) > 0 {
+		s.warnOfForgetfulFile(cluster, earlier)
+		cluster = earlier
+	}
 	s.cluster.Store(cluster)
 
 	s.index, s.key = placeIn(cluster, s.config.Identity)

@@ -151,3 +151,29 @@ func TestAHostWhoseEnrollmentHasEndedCarriesNoOthers(t *testing.T) {
 		t.Errorf("the server answered with a frame of kind %d (%v)", f.Kind, err)
 	}
 }
+
+// An authority that is restored from an old backup signs such a file (R28).
+func TestAHigherVersionDoesNotTakeARevocationBack(t *testing.T) {
+	b := newBench(t)
+	b.start(0)
+	thief := b.Enroll("web-1", 1).Enrollment.Link
+	b.publish(func(next *trust.Cluster) { next.Revoked = append(next.Revoked, thief) })
+	forgetful := b.Cluster.Successor().Successor()
+	if err := forgetful.Sign(b.Authority); err != nil {
+		t.Fatal(err)
+	}
+
+	client := wire.NewClient(b.Cluster, wire.AsInvestigator(b.Investigator("*")))
+	defer client.Close()
+	err := client.Ask(t.Context(), 0, &wire.ClusterFile{File: forgetful.Marshal()}, nil)
+	if err == nil || !b.servers[0].Cluster().IsRevoked(thief) {
+		t.Errorf("the server has version %d, and answered %v", b.servers[0].Cluster().Version, err)
+	}
+
+	b.stop(0)
+	b.tune = func(_ int, c *server.Config) { c.Cluster = forgetful }
+	b.start(0)
+	if !b.servers[0].Cluster().IsRevoked(thief) {
+		t.Error("a start with that file has taken the revocation back")
+	}
+}

@@ -85,6 +85,9 @@ func (r *response) takeClusterFile(m *wire.ClusterFile) error {
 	}
 	r.to.knownVersion.Store(cluster.Version)
 	r.server.adopt(cluster)
+	if inForce := r.server.Cluster(); inForce.Version < cluster.Version {
+		return refusef(wire.CodeInvalid, "that file lacks a revocation or a purge of version %d", inForce.Version)
+	}
 	return nil
 }
 

@@ -79,11 +79,12 @@ type Server struct {
 	credentials *wire.Credentials
 
 	// What it knows of the cluster.
-	cluster  atomic.Pointer[trust.Cluster]
-	adopting gate.Lock // held while the cluster file changes, and while its copy is written
-	news     *newsWatch
-	closings closingTable
-	clocks   clockTable
+	cluster        atomic.Pointer[trust.Cluster]
+	adopting       gate.Lock // held while the cluster file changes, and while its copy is written
+	refusedVersion uint32    // the highest that was refused for what it lacks; guarded by adopting
+	news           *newsWatch
+	closings       closingTable
+	clocks         clockTable
 
 	// What it holds.
 	lock      io.Closer // of the data folder

@@ -123,6 +123,29 @@ func (c *Cluster) IsRevoked(key Key) bool { return slices.Contains(c.Revoked, ke
 // Supersedes reports whether c is a later version of old.
 func (c *Cluster) Supersedes(old *Cluster) bool { return c.ID() == old.ID() && c.Version > old.Version }
 
+// Forgets counts the revocations and purges of an earlier file that c lacks.
+//
+// An authority never takes either back. But one that is restored from an old backup
+// reaches a higher version after a few changes, and that file would give a thief's key
+// its rights again, and hide why purged entries are gone (R28).
+func (c *Cluster) Forgets(earlier *Cluster) (orders int) {
+	revoked := make(map[Key]bool, len(c.Revoked))
+	for _, key := range c.Revoked {
+		revoked[key] = true
+	}
+	for _, key := range earlier.Revoked {
+		if !revoked[key] {
+			orders++
+		}
+	}
+	for _, purge := range earlier.Purges {
+		if _, isKept := c.PurgeOf(purge.Host, purge.Life); !isKept {
+			orders++
+		}
+	}
+	return orders
+}
+
 // Successor returns an unsigned copy of c with the next version number.
 func (c *Cluster) Successor() *Cluster {
 	next := *c
