@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -101,8 +102,12 @@ func publishToAll(ctx context.Context, client *wire.Client, given *trust.Cluster
 		if a.last {
 			trying--
 		}
-		// An attempt that we have cut short says less than the one before it.
-		cutShort := ctx.Err() != nil && errors.Is(a.answer.err, context.Cause(ctx))
+		// An attempt that we have cut short says less than the one before it. A dial
+		// meets the deadline by itself, a moment before ctx does, and in its own words.
+		cutShort := errors.Is(a.answer.err, context.DeadlineExceeded) || errors.Is(a.answer.err, os.ErrDeadlineExceeded)
+		if ctx.Err() != nil && errors.Is(a.answer.err, context.Cause(ctx)) {
+			cutShort = true
+		}
 		if !cutShort || answers[a.server].err == nil {
 			answers[a.server] = a.answer
 		}
