@@ -37,6 +37,11 @@ All figures are from a very busy machine (a load of 70 to 180 on 32 cores), so t
 
 | | Before | After |
 |---|---|---|
+| `peak` with 1,000 hosts and 40,000 entries/s, two pairs of runs: p99, ms | 123, 111 | 130, 111 |
+| p99 before the faults | 98, 128 | 98, 126 |
+| p99 while catching up | 153, 118 | 220, 120 |
+| the generator's own lag, ms | 78, 38 | 118, 23 |
+| emitters' processor, s | 135.5, 144.9 | 135.9, 146.2 |
 | `peak` at a tenth of its size: p50, ms | 64.0 | 64.0 |
 | p99 before the faults | 106 | 108 |
 | p99 of the whole run (the generator itself was up to 240 ms late) | 348 | 365 |
