@@ -568,6 +568,11 @@ that life might have been saved, so the liars are asked to show its checkpoint. 
 they can put off for three times the patience, although the seventh denial came a moment later. Among 2,000 hosts a few always
 met this, and they set the time of the whole. The wait now also ends when seven statements deny the life.
 
+All figures are single runs on a busy machine. With `peak` cut to 8 s, the slowest host went from 15.2 s to 2.0 s, and the rate from
+32,000 entries a second (load 110) to 211,000 (load 33), against 241,000 at d5a6eaf (load 35). The whole of `peak` gave 311,000 at a
+load of 230, and 666,000 at d5a6eaf at a load of 120, in the same processor time. Those two cannot be compared, so it is not yet shown
+that all of the fall is mended.
+
 ### One rival in each epoch made a server read a whole chapter for any question
 
 Found by reading; `TestRivalsAreSortedOutOneEpochAtATime`. The store sorted out the rivals of up to 256 epochs before it gave
