@@ -840,3 +840,8 @@ which only a comparison can lower, and `status --wait` and its margin want none.
 
 Found by the same check. An epoch whose key share did not open was taken for a thief's junk, so `status` gave a full margin
 for a server that held nothing from before its new keys. (`TestAServerThatHasLostItsOldKeysDoesNotCountAsWhole`)
+
+### A server that was slow to start hung up on its emitters every five seconds
+
+Found by several tests that write before their servers are ready, and got EOF on an overloaded machine. Each hang-up cost
+the starting server another handshake with every emitter. Offers now wait for a minute.

@@ -33,8 +33,10 @@ const (
 	framesAtOnce = 256
 	// sharesAtOnce is how many shares of one connection are checked together.
 	sharesAtOnce = 16
-	// startingPatience is how long offers wait for a server that is starting.
-	startingPatience = 5 * time.Second
+	// startingPatience is how long offers wait for a server that is starting. It is long,
+	// because a server that is slow to start is short of processor time, and hanging up
+	// would have the whole fleet shake hands with it again.
+	startingPatience = time.Minute
 )
 
 // A long answer is flushed at least so often, and paid for after so much work.
