@@ -101,7 +101,7 @@ of before, which single kinds already stop.
 The first two runs were stopped after 175 s, when the servers had still not all said that they were behind in nothing. So they have no last line.
 
 **The p99 misses its mark here.** Ten servers, the attacker and much else shared the processors, so this neither shows nor rules
-out that it holds on a quiet machine. It was worst in the attack's first half minute, and 110 to 160 ms in the seconds sampled after that.
+out that it holds on a quiet machine. [siege.md](siege.md) has later runs on thirteen machines. Here it was worst in the attack's first half minute, and 110 to 160 ms in the seconds sampled after that.
 
 The attacker tries for 15,000 connections, but a server with 1 GiB keeps hanging up on him. The most that each kind had open add up to
 12,400. The seconds from a restart until "ready" are left out of the p99, although the server takes writes again well before that.

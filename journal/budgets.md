@@ -111,3 +111,4 @@ After that, five of the attacks with 15,000 connections peaked at 345 to 404 MiB
 
 What still hurts is what the allowances permit. With a hundred hosts writing the smallest batches at the default rate, on 15,000
 connections to a server of four cores and 512 MiB, a new host took 18 s to save. With 1,500 connections it took 0.3 s.
+[siege.md](siege.md) takes that up, on machines that the attacker does not share.
