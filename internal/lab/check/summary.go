@@ -64,7 +64,7 @@ func (r *Result) Summary(windows []Window) *Summary {
 	s := &Summary{
 		Name: r.Workload.Name, Counts: r.Counts, Broken: r.Violations, Verdicts: r.Verdicts, Findings: r.Findings,
 		WindowVerdicts: r.WindowVerdicts,
-		HostsShared:    "within each emitter: ten connections, a spool and a cache of checked signatures",
+		HostsShared:    "within each emitter: ten connections and a spool",
 		SavedMillis:    Quantiles{all.Millis(0.5), all.Millis(0.99), all.Millis(0.999), all.Millis(1)},
 		QuietMillis:    r.Quiet.Millis(0.99),
 		UrgentMillis:   r.Urgent.Millis(0.99),
