@@ -43,3 +43,15 @@ true rival may have come meanwhile. After four attempts it is put off, which onl
 
 Forgetting an epoch after damage had the same wait. The epoch is now marked, takes no more records, and is unloaded once it is durable.
 The lock is still held while an outline or a fingerprint is read from the disk. Such a read ends by itself.
+
+## What it cost
+
+`test/oneserver`, with 10,000 hosts and 50,000 shares a second for 8 s, in six alternating pairs **on a busy machine** (load 12 to 148).
+It compares 60abec0 with 505a15f, between which the ledger and the committer also became packages.
+
+| | before: median (range) | after |
+|---|---|---|
+| Processor time for a share, µs | 18.6 (14.5 to 20.3) | 18.2 (17.2 to 19.6) |
+| Wait for a receipt at p99, ms | 13.6 (11.5 to 53.3) | 11.9 (11.5 to 83.4) |
+
+No difference shows, and the runs are too noisy to show one of 5%. The `peak` workload was not compared.
