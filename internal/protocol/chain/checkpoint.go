@@ -187,7 +187,7 @@ func (c *Checkpoint) Wrap(server int, share *disperse.Secret, to trust.Key) (Tic
 
 // Unwrap opens server's key share and checks it against its commitment.
 func (c *Checkpoint) Unwrap(server int, key *ecdh.PrivateKey) (disperse.Secret, TicketKey, error) {
-	private, err := hpke.NewDHKEMPrivateKey(exchanger{key})
+	private, err := hpke.NewDHKEMPrivateKey(key)
 	if err != nil {
 		return disperse.Secret{}, TicketKey{}, err
 	}

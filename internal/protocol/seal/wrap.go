@@ -3,10 +3,9 @@ package seal
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/ecdh"
 	"crypto/rand"
-	"errors"
-
-	"github.com/cloudflare/circl/dh/x25519"
+	"fmt"
 )
 
 // The suite identifiers of RFC 9180: DHKEM(X25519, HKDF-SHA256), then that with
@@ -27,14 +26,15 @@ type Wrapped struct {
 // puts over a hundred values on the heap, each of which Erasing has to track
 // under a lock that all cores share.
 func Wrap(recipient *[32]byte, info []byte, secret *[32]byte, exportContext string) (w Wrapped, exported [32]byte, err error) {
-	var ephemeral, dh x25519.Key
-	rand.Read(ephemeral[:])
-	x25519.KeyGen((*x25519.Key)(&w.Encapsulation), &ephemeral)
-	if !x25519.Shared(&dh, &ephemeral, (*x25519.Key)(recipient)) {
-		return Wrapped{}, exported, errors.New("the recipient's key has a small order")
+	var dh []byte
+	w.Encapsulation, dh, err = exchange(recipient)
+	if err != nil {
+		return Wrapped{}, exported, err
 	}
+	defer clear(dh)
+
 	var none [32]byte // HMAC pads its key with zeros, so this is the empty salt
-	prk := extract(kemSuite, &none, "eae_prk", dh[:])
+	prk := extract(kemSuite, &none, "eae_prk", dh)
 	shared := expand(kemSuite, &prk, "shared_secret", append(append(make([]byte, 0, 64), w.Encapsulation[:]...), recipient[:]...), 32)
 
 	pskHash, infoHash := extract(hpkeSuite, &none, "psk_id_hash", nil), extract(hpkeSuite, &none, "info_hash", info)
@@ -47,6 +47,28 @@ func Wrap(recipient *[32]byte, info []byte, secret *[32]byte, exportContext stri
 	buf := append(append(make([]byte, 0, 12+48), nonce[:12]...), secret[:]...)
 	copy(w.Ciphertext[:], newGCM(&key).Seal(buf[12:12], buf[:12], buf[12:], nil))
 	return w, expand(hpkeSuite, &exporter, "sec", []byte(exportContext), 32), nil
+}
+
+// exchange makes an X25519 key for one use. It returns that key's public half, and
+// the secret that it shares with the recipient.
+//
+// A thief who found the private half could open the wrapped secret. crypto/ecdh
+// keeps it on the heap and offers no way to clear it, so a host calls Wrap only
+// inside Erasing, where the collector erases it.
+func exchange(recipient *[32]byte) (public [32]byte, shared []byte, err error) {
+	remote, err := ecdh.X25519().NewPublicKey(recipient[:])
+	if err != nil {
+		return public, nil, fmt.Errorf("reading the recipient's key: %w", err)
+	}
+	ephemeral, err := ecdh.X25519().GenerateKey(rand.Reader)
+	if err != nil {
+		return public, nil, fmt.Errorf("making an ephemeral key: %w", err)
+	}
+	shared, err = ephemeral.ECDH(remote)
+	if err != nil {
+		return public, nil, fmt.Errorf("the recipient's key has a small order: %w", err)
+	}
+	return [32]byte(ephemeral.PublicKey().Bytes()), shared, nil
 }
 
 // extract is LabeledExtract.
