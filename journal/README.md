@@ -25,6 +25,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [host.md](host.md) | Room on the disk, positions that confirm no guess, slowing the loudest input, and hostile servers |
 | [baseline.md](baseline.md) | The version that all others are measured against |
 | [one-machine.md](one-machine.md) | Where the write path's CPU goes |
+| [tricks.md](tricks.md) | What each trick on the runtime is worth, and which stay |
 | [real-machines.md](real-machines.md) | 40,000 hosts, three sites, and the knee |
 
 | Keeping | |

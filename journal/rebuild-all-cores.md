@@ -12,7 +12,7 @@ On a busy machine they used 23 to 51 CPU seconds a pass, and 10 to 13 after thes
 | Some seconds after the liars start, honest servers use two to three cores each. A liar's endless list of changes had 1,024 of its inventions put to all peers before it was dropped. This made later passes slower. | Such a list is dropped after 64 failures. |
 | A third of a liar's time was signing forged headers. | They sign with a fixed nonce. The signatures are as valid, and the lies the same. |
 | Liars forged outlines of every page, which nobody waited for. | The three slowest or suspect servers are asked for outlines only when the other seven do not do, or after 100 ms. |
-| A third of an honest server's time was opening key shares. | `crypto/hpke` still does it, with CIRCL's X25519: 28 us for 44. A fuzzer compares the two. |
+| A third of an honest server's time was opening key shares. | `crypto/hpke` still does it, with CIRCL's X25519: 28 us for 44. A fuzzer compared the two. It was [removed later](tricks.md#x25519-is-the-standard-librarys). |
 | A tenth was clearing a fresh buffer for each read. | The buffers are reused. |
 
 ## Results
