@@ -231,6 +231,7 @@ func TestAnEpochStaysBoundedWhenItIsLoadedAgain(t *testing.T) {
 func TestAnEpochWithRivalsStaysBounded(t *testing.T) {
 	b := newBench(t)
 	b.start(all...)
+	b.ready(all...) // one that starts after the first write would rightly refuse the rival (R16)
 	h := b.Enroll("web-1", 1)
 	c := h.Begin()
 	twin := clone(h)
