@@ -18,13 +18,19 @@ import (
 func TestRepairDoesNotEarnAReceiptForNumbersThatAreTaken(t *testing.T) {
 	b := newBench(t)
 	b.start(all...)
+	b.ready(all...)
 	h := b.Enroll("web-1", 1)
 	common := epoch(h, 1, chain.More)
 	b.write(h, all, common...)
 	copied := clone(h)
 	batch, checkpoint := h.Batch(chain.More, []byte("the host goes on")), copied.Begin()
-	b.write(h, all[:4], common[0], batch)
+	// One of the batch's four holders is away until the checkpoint has its four, or
+	// repair could bring the batch to those first.
+	b.write(h, all[1:2], common[0], batch)
+	b.stop(1)
+	b.write(h, []int{0, 2, 3}, common[0], batch)
 	b.write(h, all[4:8], checkpoint)
+	b.start(1)
 	b.eventually("repair", func() bool {
 		return b.missing(0, h.Stream(), []any{checkpoint})+b.missing(4, h.Stream(), []any{batch}) == 0
 	})
