@@ -132,9 +132,9 @@ func TestAnExamDoesNotGoThroughWhatIsHeld(t *testing.T) {
 	}
 
 	exam := newExam(chain.Stream{}, claims)
-	pages := 0
+	var looked uint64
 	for page, more := exam.NextPage(own); more; page, more = exam.NextPage(own) {
-		pages++
+		looked += Ranges{page}.Count()
 		for epoch := page.First; epoch <= page.Last; epoch++ {
 			for peer := range 4 {
 				if stretchAt(own, epoch) != nil {
@@ -147,8 +147,8 @@ func TestAnExamDoesNotGoThroughWhatIsHeld(t *testing.T) {
 	if want := RangesOf(chain.Only(missing), chain.Only(last)); !slices.Equal(exam.failed, want) {
 		t.Errorf("it found %v lacking, want %v", exam.failed, want)
 	}
-	if pages > 2 {
-		t.Errorf("it looked at %d pages", pages)
+	if looked > 4 {
+		t.Errorf("it looked at %d epochs", looked)
 	}
 }
 

@@ -83,6 +83,16 @@ func (e *Exam) NextPage(own []chain.Stretch) (chain.Range, bool) {
 	if page.Last-page.First >= e.pageWidth {
 		page.Last = page.First + e.pageWidth - 1
 	}
+
+	// The page stops short of a long chain of our own, which gets a probe of its own.
+	for i := firstReaching(own, page.First); i < len(own); i++ {
+		epochs := own[i].Epochs
+		isLongChain := own[i].Whole && epochs.Last-epochs.First >= PageEpochs
+		if isLongChain && epochs.First > page.First {
+			page.Last = min(page.Last, epochs.First-1)
+			break
+		}
+	}
 	return page, true
 }
 

@@ -290,6 +290,25 @@ func TestAThiefCannotMakeItUnreadyAgainWhileThreePeersAreAway(t *testing.T) {
 	b.expect(chain.Ready, chain.Ready, 0)
 }
 
+func TestTheLastThreeListsAreAwaitedForAWhileAndNoLonger(t *testing.T) {
+	for _, failAtOnce := range []bool{true, false} {
+		b := newBench(t)
+		b.list(peers(1, 5))
+		b.list(peers(0, 0), web)
+		deadline := 30 * time.Second
+		if failAtOnce {
+			deadline = 5 * time.Second
+			for peer := range peers(6, 8).All() {
+				b.step(PeerFailed{Round: b.Round(), Peer: peer})
+			}
+		}
+		b.wait(deadline - time.Second)
+		b.expect(chain.CatchingUp, chain.CatchingUp, 0)
+		b.wait(time.Second)
+		b.expect(chain.Ready, chain.CatchingUp, 1)
+	}
+}
+
 func TestHoldingMoreThanThePeersIsNotBeingBehind(t *testing.T) {
 	b := newBench(t)
 	b.list(peers(0, 8))
