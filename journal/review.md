@@ -120,3 +120,17 @@ Reasoned, not built.
   and such a life is [not held against it](no-epoch-costs-another.md).
 - *Fixed since.* An idle host keeps one long epoch through an outage, and a window that ended in it could get a `clock` finding although
   the clock was right. A clock is now called wrong only where receipts contradict it (R25). `TestAnOutageIsNoAlarm`
+
+# A third reading, of four rules
+
+By a reader who had written none of the code and was given only the repository, at b255382, without running anything. The
+task was to explain from the code why R9, R11, R18 and R24 hold.
+
+| Rule | Could the reader convince themselves? |
+|---|---|
+| R9 | For an honest host's saves. The search stops after sixteen bad signatures and eight epochs, which the rule did not say. It does now. No way was found to displace an honest save with that. |
+| R11 | Within one run of the emitter, but not across a restart: the spool's state passed batches whose checkpoint's receipts were not yet sealed. |
+| R18 | Yes. |
+| R24 | Yes, with the exceptions that the rule lists. The store's noticing of losses was not traced in full. |
+
+The reader stumbled over eleven comments, names and sentences. Ten were reworded. The field `Noted` of the spool's state keeps its name.

@@ -30,7 +30,8 @@ type acceptedCheckpoint struct {
 	inForceAt        uint32 // the cluster version under which the enrollment was last found unrevoked
 	enrollmentMayEnd bool
 
-	// cleared means that no peer holds a rival to it. The goroutine of the peer check sets it too.
+	// cleared means that no peer has shown another checkpoint for this epoch, or that none
+	// had to be asked. The goroutine of the peer check sets it too.
 	cleared atomic.Bool
 }
 

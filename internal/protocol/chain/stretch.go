@@ -32,8 +32,8 @@ type Stretch struct {
 	// that the digest is not known, and is equal to no other.
 	Tip Hash
 
-	// FirstSeq and NextSeq bound the sequence numbers in the stretch. FirstSeq
-	// serves only to estimate how far behind a server is, and may be too low.
+	// FirstSeq and NextSeq bound the sequence numbers in the stretch. FirstSeq may be
+	// too low, but never too high: the search for rivals relies on that (R9).
 	FirstSeq, NextSeq uint64
 }
 

@@ -12,6 +12,9 @@
 // of those is an honest holder (R16). [Between] is symmetric, so it does not matter which
 // of the two came first: the server has refused the second.
 //
+// The search is not quite symmetric. A header that is held counts against a later epoch's
+// checkpoint only if it is validly signed, since a ticket is all that it came in on.
+//
 // A batch counts as saved only together with its checkpoint. So where a batch's numbers
 // are taken by an earlier epoch, it is enough that the server refuses that checkpoint.
 //

@@ -15,8 +15,8 @@ var errSuccessor = errors.New("a checkpoint's successor does not follow it, or w
 //
 // It shows that no batch of that branch which takes its numbers was saved: an honest
 // server refuses whichever of the two comes second (R9), and any two sets of seven
-// receipts have an honest server in common. A server compares only neighbouring
-// epochs, so a checkpoint further on shows nothing.
+// receipts have an honest server in common. Only the nearest epoch is certain to
+// have been compared, so a checkpoint further on shows nothing.
 type successor struct {
 	checkpoint *chain.Checkpoint
 	receipts   []chain.Receipt

@@ -36,7 +36,7 @@ func RuledOut(deniers disperse.Set) bool {
 // MustLook reports whether a rebuild has to look for something that some servers claim.
 // The servers in heard are past starting, and have said all that they claim.
 //
-// One claimant is enough, however many deny it, short of seven. That server may be the only
+// One claimant is enough, unless seven servers deny it. That server may be the only
 // honest holder that has answered. A life or an epoch that liars invent stops costing
 // anything as soon as the seven honest servers have been heard.
 func MustLook(claimants, heard disperse.Set) bool {

@@ -2,7 +2,8 @@ package ledger
 
 import "time"
 
-// Tuning. None of it is part of the protocol.
+// Tuning. Only maxOverlapChecks and maxEpochsCompared bear on a rule: they limit how far
+// a server searches for a rival, as R9 says.
 
 // What a thief can make an offer cost.
 const (
