@@ -92,6 +92,12 @@ and `publish` compared only numbers. A server's status now has its file's hash. 
 either, since it may descend from the other file. And `publish` and the servers refuse a higher version that has forgotten a revocation or a purge.
 (`restored-authority.txtar`, `TestAHigherVersionDoesNotTakeARevocationBack`)
 
+### A folder stayed locked for a moment after it was released
+
+Found by two tests that failed once each with "in use by another process". The lock was released by closing its descriptor, and a
+child that another goroutine was just starting had a copy of that until its exec. That this is what struck those two is inferred. The
+lock is now released explicitly. (`TestALockIsReleasedAlthoughAChildHasItsDescriptor`)
+
 ## The emitter and its inputs
 
 ### The emitter did not say why nothing was saved

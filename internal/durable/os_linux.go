@@ -50,7 +50,16 @@ func (osFS) Lock(dir string) (io.Closer, error) {
 		}
 		return nil, &os.PathError{Op: "lock", Path: dir, Err: err}
 	}
-	return f, nil
+	return folderLock{f}, nil
+}
+
+type folderLock struct{ *os.File }
+
+// Close unlocks the folder before it closes it. Closing alone is not enough while the
+// process is starting a child, which has a copy of the descriptor until its exec.
+func (l folderLock) Close() error {
+	unlockErr := unix.Flock(int(l.Fd()), unix.LOCK_UN)
+	return errors.Join(unlockErr, l.File.Close())
 }
 
 func (osFS) Space(dir string) (free, total int64, err error) {
