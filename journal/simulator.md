@@ -91,3 +91,29 @@ that a rebuild wants for a floor, and it would then call those batches expired.
 
 Keeping a floor from crossing a hole is no cure, since the thief can use the very next numbers. It took a change of R14,
 which is in [floors.md](floors.md).
+
+## Two later failures, at f2f54f0
+
+**"Closed without an error, and entry N is not saved"**, in about one schedule of 4,000: seeds 114061, 117528, 122527, 140058,
+140401, 141989 and 145710. `Close` was not at fault, although we suspected it first. A batch had its seven receipts, but could
+not be reported until its checkpoint's receipts were sealed in a saved batch (R11). The spool's state passed it all the same.
+The run then ended with an error, and the next run neither sent that batch again nor reported it. The checker notices only if
+that next run closes cleanly without having saved a later entry, which is why it is rare.
+
+In each of the seven, an earlier run ended with such a batch waiting. The cure is that the state passes only what is
+reportable. With a first version of that change on f2f54f0, all seven pass.
+
+**"After healing, an emitter cannot save what it has accepted"**, once: seed 135408. **This is not fixed, and it stops a host's
+writes.** An emitter comes back with unsaved batches after an outage of twice the retention, while three liars give no receipts.
+Six honest servers give receipts at once. The seventh is already closing those epochs (R14), and calls them expired. Within twenty
+seconds all seven have closed them. But the emitter never offers an item again to a server whose receipt it has. So the tally
+stays at six receipts and one claim of expiry, where it needs seven or four, and nothing later of that host can be reported.
+No saved entry is lost. By reasoning alone, a restart of the emitter ends it: the tally starts anew, and all seven then refuse.
+
+The fix that we propose: while an item of an earlier run is unsettled and some server calls it expired, offer it again, at long
+intervals, to the servers whose receipts it has. That needs more care than it seems to, for three reasons. (All are reasoned.)
+
+- `Tally.Settled` argues that four claims leave only six possible receipts. That fails if a claimant's own receipt is in the
+  tally, and three liars with one such server could then make a host give up a batch that could still be saved.
+- A liar's claim would cause offers to six other servers, so those have to be charged to it (R26).
+- It does not help if the other six first received the epoch only now, since they then close it a whole retention later.
