@@ -211,6 +211,16 @@ that it has left. (`TestFollowedFiles/kept-open`)
 Found by the same check. Only files and journals had a position, by which the next start missed them. Listeners now have one too.
 (`TestTroubleWithAnInputIsAFinding/listener-taken-out`)
 
+### A restart called entries saved whose checkpoint's receipts were lost
+
+Found by reading. The caller was told of a batch only once its checkpoint's receipts were saved (R11), but the spool's state
+passed it at once. The next run counted it in `saved_through`, and asked again only for the last checkpoint's receipts, so an
+old key file could fork the epochs before. The state now waits with the caller. (`TestReceiptsThatAreOwedOutliveACrash`)
+
+Waiting without exception stopped a host for good when an outage had filled its disk: the receipts needed the room of the
+batches that waited for them (`TestReceiptsFindRoomOnADiskThatAnOutageFilled`). There the state still goes ahead, and
+[the bug remains](review.md#a-full-disk-and-a-crash-can-lose-a-checkpoints-receipts).
+
 ## The store
 
 ### Files that were deleted under a running server went unnoticed

@@ -134,3 +134,17 @@ task was to explain from the code why R9, R11, R18 and R24 hold.
 | R24 | Yes, with the exceptions that the rule lists. The store's noticing of losses was not traced in full. |
 
 The reader stumbled over eleven comments, names and sentences. Ten were reworded. The field `Noted` of the spool's state keeps its name.
+
+## A full disk and a crash can lose a checkpoint's receipts
+
+Found, and not yet fixed. Reasoned, not reproduced: it is what is left of [a bug that was](bugs.md).
+
+When the disk has no room for a batch of receipts, `makeRoomForReceipts` lets the spool's state pass the batches that wait for
+them. If the run ends before the receipts are spooled, the next one counts those batches in `saved_through`, against R11, and the
+receipts of every checkpoint but the state's own are never sealed. An old key file can then fork those epochs.
+
+The proposed fix is to set aside the room for a checkpoint's receipts, and for a batch to carry them, together with the room
+for the checkpoint, and to promise it again at a start for each checkpoint that is offered again. Then the exception can go.
+
+The state also passes an epoch without entries before its receipts are saved, so a crash can lose those too. Whether a rival of such
+an epoch can harm the entries of later ones has not been examined.

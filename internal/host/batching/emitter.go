@@ -168,7 +168,7 @@ func (e *Emitter) uptime() time.Duration { return time.Since(e.opened) }
 
 // WaitOpened waits until each host's first checkpoint of this run is saved.
 func (e *Emitter) WaitOpened(ctx context.Context) error {
-	allOpened := e.forAll(func(h *Host) bool { return h.state.Epoch >= h.firstEpoch })
+	allOpened := e.forAll(func(h *Host) bool { return h.settledEpoch >= h.firstEpoch })
 	return e.await(ctx, func() bool { return allOpened() && e.stoppedHosts < len(e.hosts) })
 }
 

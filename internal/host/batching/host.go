@@ -60,15 +60,18 @@ type Host struct {
 	spooledEntries uint64 // of this run
 	erasedThrough  uint32 // the key file has no key of this epoch or an earlier one
 	nextErasure    *erasure
-	erasing        bool             // a goroutine is seeing to that
-	state          spool.State      // as of the last item that was settled
-	stateChanged   bool             // since the spool was given it
-	lastProven     outbound.Settled // a saved batch that is not yet in the receipts file
+	erasing        bool               // a goroutine is seeing to that
+	state          spool.State        // as of the last item that it has passed
+	unpassed       []outbound.Settled // settled items that it has yet to pass: see mayPass
+	settledEpoch   uint32             // that of the last item that was settled
+	stateChanged   bool               // since the spool was given it
+	lastProven     outbound.Settled   // a saved batch that is not yet in the receipts file
 	stopped        bool
 
 	// Reporting. Only for the reporter.
 	receiptsSavedThrough uint32           // see quorum.Reportable
 	unreported           []*outbound.Item // batches that are saved, and wait for that
+	expiredThrough       uint32           // the last epoch of which something was given up
 
 	// What the writer and the reporter hand back to earlier stages.
 	handover  sync.Mutex

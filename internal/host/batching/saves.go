@@ -29,7 +29,8 @@ func (e *Emitter) runReporter() {
 	}
 }
 
-// report tells the caller what is saved, and then lets the spool and the buffer go of it.
+// report tells the caller what is saved, and then lets the buffer go of it, and the spool
+// as far as it may.
 func (e *Emitter) report(group []outbound.Settled) {
 	for _, settled := range group {
 		h := e.hosts[settled.Item.Host]
@@ -52,6 +53,31 @@ func (e *Emitter) report(group []outbound.Settled) {
 		if settled.Saved {
 			e.lastSave = now
 		}
+		if !settled.Saved {
+			h.expiredThrough = max(h.expiredThrough, it.Checkpoint.Epoch)
+		}
+		h.settledEpoch = it.Checkpoint.Epoch
+		h.unpassed = append(h.unpassed, settled)
+		h.pass(quorum.InOrder(h.unpassed, h.mayPass))
+		e.room.refund(h, it)
+	}
+}
+
+// mayPass reports whether the spool's state may move past a settled item (R11).
+//
+// The next run takes all that the state has passed for saved, and can ask again for the
+// receipts of no checkpoint before the state's. So the state waits with the caller, until
+// those receipts are saved. It does not wait for an expired epoch, for which none may come.
+func (h *Host) mayPass(settled outbound.Settled) bool {
+	it := settled.Item
+	nothingOwedThrough := max(h.receiptsSavedThrough, h.expiredThrough)
+	return quorum.Reportable(it.Checkpoint.Epoch, it.Header.Count > 0, nothingOwedThrough)
+}
+
+// pass lets the spool go of h's oldest n settled items. The caller holds e.mu.
+func (h *Host) pass(n int) {
+	for _, settled := range h.unpassed[:n] {
+		it := settled.Item
 		provesABatch := settled.Saved && !it.IsCheckpoint() && len(settled.Receipts) > 0
 		if provesABatch {
 			h.lastProven = settled
@@ -60,9 +86,25 @@ func (e *Emitter) report(group []outbound.Settled) {
 			// Both under one lock: the tidier removes a file only after it has written
 			// a state that has passed all of the file's items.
 			h.advanceState(settled)
-			e.leaveFile(it.Place.File)
+			h.e.leaveFile(it.Place.File)
 		}
-		e.room.refund(h, it)
+	}
+	h.unpassed = slices.Delete(h.unpassed, 0, n)
+}
+
+// makeRoomForReceipts lets the spool go of batches that wait for receipts, if the disk has
+// no room for the batch that is to carry those. Each would wait for the other for ever, and
+// the host could write nothing more. The caller is still not told of them, but a crash
+// before the receipts are spooled then loses those (see docs/threat-model.md).
+func (e *Emitter) makeRoomForReceipts() {
+	notesFindNoRoom := e.disk.isShort() && e.notesPutOff.Load()
+	if !notesFindNoRoom && !e.room.diskFull.Load() {
+		return
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, h := range e.hosts {
+		h.pass(len(h.unpassed))
 	}
 }
 

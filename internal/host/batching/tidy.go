@@ -27,6 +27,7 @@ func (e *Emitter) runTidier() {
 		case <-ticker.C:
 			isTick = true
 		}
+		e.makeRoomForReceipts()
 		err := unlessFull(e.trim(isTick))
 		if err != nil {
 			e.fail(fmt.Errorf("writing the spool: %w", err))
@@ -187,14 +188,18 @@ func (e *Emitter) findPinning(keptSize int64) {
 	e.pinned = isOver
 	e.sender.Do(func(o *outbound.Outbox) {
 		for _, h := range e.hosts {
-			h.pinning.Store(isOver && e.isInAnOldFile(o.Oldest(h.index)))
+			oldest := o.Oldest(h.index)
+			if len(h.unpassed) > 0 {
+				oldest = h.unpassed[0].Item
+			}
+			h.pinning.Store(isOver && e.isInAnOldFile(oldest))
 		}
 	})
 	e.room.freed.raise()
 }
 
-// isInAnOldFile reports whether an unsettled item, which may be nil, is in the older
-// half of the spool. The caller holds e.mu.
+// isInAnOldFile reports whether an item that no state has passed, which may be nil, is in
+// the older half of the spool. The caller holds e.mu.
 func (e *Emitter) isInAnOldFile(it *outbound.Item) bool {
 	if it == nil || !it.InSpool {
 		return false

@@ -1,0 +1,110 @@
+package emitter_test
+
+import (
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// R11. An outage spools two epochs. Both are saved, and the emitter crashes before
+// the batch with their checkpoints' receipts is in the spool.
+func TestReceiptsThatAreOwedOutliveACrash(t *testing.T) {
+	t.Parallel()
+	w := up(t, "a")
+	all := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}
+	w.stop(all...)
+	config := w.config("a")
+	config.Linger = time.Minute // so that each epoch has one batch
+	e := w.open(config)
+	h := e.Hosts()[0]
+	must(h.Append([]byte("in epoch 1")))(t)
+	h.Turn()
+	must(h.AppendAt(w.ctx, []byte("in epoch 2"), "source", []byte("end")))(t)
+	h.Flush()
+	for h.Position("source") == nil {
+		check(t, h.Err())
+		time.Sleep(10 * time.Millisecond)
+	}
+	log := must(filepath.Glob(filepath.Join(w.Host("a"), "spool", "*.log")))(t)[0]
+	beforeReceipts := must(os.ReadFile(log))(t)
+
+	receiptsOffered := make(chan struct{})
+	sawReceipts := sync.OnceFunc(func() { close(receiptsOffered) })
+	w.puppets(func(o *offer) answers {
+		if o.header != nil && o.header.Count == 0 {
+			sawReceipts()
+			return nil
+		}
+		return answers{o.honestly()}
+	}, all...)
+	select {
+	case <-receiptsOffered:
+	case <-time.After(patience):
+		t.Fatal("no batch followed with the receipts")
+	}
+	time.Sleep(6 * time.Second) // the state is written every five
+	e.Kill()
+	w.stop(all...)
+	check(t, os.WriteFile(log, beforeReceipts, 0o600))
+
+	h = w.open(w.config("a")).Hosts()[0]
+	if saved := h.Stats().SavedThrough; saved != 0 {
+		t.Errorf("entries up to %d count as saved, and no receipts are sealed", saved)
+	}
+	var offered [4]atomic.Bool
+	w.puppets(func(o *offer) answers {
+		checkpoint, err := chain.ParseCheckpoint(o.checkpoint)
+		if o.header == nil && err == nil && int(checkpoint.Epoch) < len(offered) {
+			offered[checkpoint.Epoch].Store(true)
+		}
+		return answers{o.honestly()}
+	}, all...)
+	w.save(h, []byte("in epoch 3"))
+	for epoch := 1; epoch < len(offered); epoch++ {
+		if !offered[epoch].Load() {
+			t.Errorf("nobody was asked for the receipts of epoch %d", epoch)
+		}
+	}
+}
+
+// Batches that wait for their receipts must not keep the room that those need.
+func TestReceiptsFindRoomOnADiskThatAnOutageFilled(t *testing.T) {
+	t.Parallel()
+	w := up(t, "a")
+	w.stop(6, 7, 8, 9)
+	disk := diskOf(t, w.Host("a"))
+	disk.SetCapacity(disk.Used() + 300<<10)
+	e := w.open(w.config("a").WithFS(disk))
+	h := e.Hosts()[0]
+	var want [][]byte
+	for _, entry := range entries("a", 1000, 100) {
+		_, err := h.AppendWait(briefly(t), entry)
+		if err != nil && e.Stats().DiskFull {
+			break
+		}
+		if err == nil {
+			want = append(want, entry)
+		}
+		h.Turn()
+	}
+	if !e.Stats().DiskFull {
+		t.Fatal("the disk is not full")
+	}
+	w.start(6)
+	for deadline := time.Now().Add(patience); h.Stats().SavedThrough < uint64(len(want)); {
+		if time.Now().After(deadline) {
+			t.Fatalf("%d of %d entries are saved", h.Stats().SavedThrough, len(want))
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	last := []byte("after the outage")
+	w.save(h, last)
+	check(t, e.Close(w.ctx))
+	w.expect("a", rebuild.Intact, append(want, last))
+}
