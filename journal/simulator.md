@@ -117,3 +117,47 @@ intervals, to the servers whose receipts it has. That needs more care than it se
   tally, and three liars with one such server could then make a host give up a batch that could still be saved.
 - A liar's claim would cause offers to six other servers, so those have to be charged to it (R26).
 - It does not help if the other six first received the epoch only now, since they then close it a whole retention later.
+
+## A failure that is still open: refilled servers lose the floor
+
+At commit f2f54f0 about one schedule in 3,000 fails with "P2: the rebuild after healing is damaged ... gap 1-N". The seeds 101634,
+103856, 104121, 116646, 139073 and 144074 show it. **This is a bug of the product, and it is not fixed.**
+
+No young entry is lost. In all six, every saved entry that is missing was written before the outage of two days, and had
+rightly expired. The rebuild calls those a gap, and the host damaged, so an investigator gets a false alarm.
+
+### The cause
+
+We replayed the six seeds with more log lines, which left their traces unchanged. In each, eight or ten servers had the floor.
+Six to eight of those were then wiped and refilled, never more than three at a time. Only two or three still attested the
+floor, and a rebuild wants four (R14). Repair does not pass a floor on. A refilled server has to find it again by closing the
+oldest epoch that it holds, and two things keep it from that.
+
+1. **Repair nearly always dates an epoch by the time of the repair.** R14 allows that only for want of seven peers' times. But an
+   exam begins as soon as four peers put an epoch in doubt, and `turn.survey` asks only the peers that have done so by then. In
+   these schedules 1,109 of 1,154 attempts to keep a repaired epoch had fewer than seven times, and 1,083 had four. The epoch at
+   the floor then looks young. With a minute's wait before the rebuild, all six seeds still failed. By reasoning, the server
+   stays without a floor for one whole retention, and keeps all that it has repaired for that long too.
+2. **A server says "ready" before it has its floor back.** Even with the right dates it must first move its log into a segment,
+   close the stream, and hear that six peers have closed it. Nothing waits for that.
+
+So the wipes need not come within seconds, as they do here. Seven disks that are replaced within one retention would do, or
+four if three liars deny the floor. The alarm then lasts until seven servers have closed the stream again. (Reasoned.)
+
+Our first guess was that the floor only comes back too slowly. The minute's wait refuted that. The guess in
+[floors.md](floors.md), that the repaired epochs are due at the server's next pass, is wrong for the same reason.
+
+### The fix that we propose
+
+- For the first cause, a survey also asks the other peers for their times. It must not wait long for them, since three may be
+  silent liars. An epoch that still has fewer than seven times needs a way to get its date later.
+- For the second, peers list their floors beside what they have closed, and a server takes over a floor that four of them attest
+  before it says "ready". One of the four is honest, so nothing that is saved below it is young. This does not depend on dates, so it
+  should end the false alarm by itself. It changes the list's format and R14, and has not been tried.
+
+We tried the first in a scratch copy. Three of the six seeds still failed, and none did with the minute's wait as well. That is weak
+evidence, since the change alters the rest of each schedule. It was left out because it is half a cure, and adds a round of
+questions to repair that has not been measured under load or with silent liars.
+
+A rebuild should not simply call everything before an old checkpoint expired. Servers could then drop what a legal hold
+covers without signing for a floor.
