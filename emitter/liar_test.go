@@ -59,6 +59,7 @@ func (w *world) puppets(script func(*offer) answers, servers ...int) {
 		w.serve(n, func(ctx context.Context, l net.Listener) {
 			for raw, err := l.Accept(); err == nil; raw, err = l.Accept() {
 				context.AfterFunc(ctx, func() { raw.Close() })
+				defer raw.Close() // before stop returns, or a stopped puppet could still answer
 				go play(raw, offer{server: n, cluster: id, keys: &keys}, script)
 			}
 		})

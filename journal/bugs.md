@@ -651,6 +651,17 @@ An attack test failed once, with the race detector, on the 2 s limit for connect
 stalled for up to 1.1 s, and no accept queue overflowed. We first made the test dial again, and then undid that, since a closing emitter
 also gives up on a server after one failed attempt. *Fix:* `Dial` tries once more after a timeout. (`TestAStallWhileConnectingIsNotTakenForADeadServer`)
 
+### The liars forged every list anew, and starved the attack tests
+
+Found by the first full run with the race detector after peers began to list everything each second. A liar read and forged each
+stream for each of nine peers each time, and the attack tests keep hundreds of hosts on one cluster. Two tests ran out of time, and
+the package had not ended after ten minutes. A liar now tells the same again while its story and its data are the same.
+
+### A puppet that was stopped could still answer
+
+`TestAReturningServerGetsLiveOffersAndThenWhatItMissed` failed once. Its stopped server's connections were closed in the background,
+which is the likely cause and was not reproduced. They are now closed before `stop` returns.
+
 ## Repair, and sharing a server
 
 ### A batch in an older epoch was compared with hundreds of others for nothing

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -207,13 +208,40 @@ func (q *inquiry) tellStretches(general *Story, question wire.Message) error {
 			if general != nil {
 				budget--
 			}
-			stretches := q.forgeStretches(story, listed.Stream)
+			stretches := q.stretchesToTell(story, listed)
 			if len(stretches) > 0 {
 				told.Streams = append(told.Streams, wire.StreamStretches{Stream: listed.Stream, Stretches: stretches})
 			}
 		}
 		return q.out.Queue(&told)
 	})
+}
+
+// A forgedList is what a liar has told its peers of one stream.
+type forgedList struct {
+	story *Story
+	truth []chain.Stretch
+	told  []chain.Stretch
+	at    time.Time
+}
+
+// forgeAgainAfter lets a story that changes by itself show in the lists.
+const forgeAgainAfter = 30 * time.Second
+
+// stretchesToTell is forgeStretches, but tells the same again while the story and the truth
+// are the same. Nine peers ask each second, and forging reads the stream from the disk.
+func (q *inquiry) stretchesToTell(story *Story, truth wire.StreamStretches) []chain.Stretch {
+	kept, found := q.front.forgedLists.Load(truth.Stream)
+	if found {
+		before := kept.(*forgedList)
+		isSame := before.story == story && slices.Equal(before.truth, truth.Stretches)
+		if isSame && time.Since(before.at) < forgeAgainAfter {
+			return before.told
+		}
+	}
+	told := q.forgeStretches(story, truth.Stream)
+	q.front.forgedLists.Store(truth.Stream, &forgedList{story: story, truth: truth.Stretches, told: told, at: time.Now()})
+	return told
 }
 
 // forgeStretches lists the story's last epoch exactly as a server that held it would,

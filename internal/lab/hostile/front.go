@@ -30,6 +30,8 @@ type Front struct {
 	ring   *Ring
 	script Script
 
+	forgedLists sync.Map // of each chain.Stream, a *forgedList
+
 	mu    sync.Mutex
 	group *group // open for more hashes
 }
