@@ -71,6 +71,22 @@ A run of 9,600 schedules showed three mistakes of the simulator's own.
 - The checker held that a host and its clone can never both stop cleanly. They can, if the host writes no entry after it
   was copied: nothing is then a rival, and the rebuild reports the broken link. It now demands that they wrote no rivals.
 
+## Two large runs
+
+| Commit | Schedules | Failed | |
+|---|---|---|---|
+| ec1eedd | 9,600 (seeds 10001 to 19600) | 34 | 24 were faults of the simulator or the lab. Ten had a thief and an expiry, and led to [floors.md](floors.md). |
+| f2f54f0 | 48,750 of the seeds 100001 to 150000, with 1,189,780 faults | 34 | The other 1,250, from 146251, were stopped before their end, and had two more failures by then. |
+
+The 36 failures at f2f54f0 were of four kinds. The run has not been repeated since.
+
+| Failure | How many | State |
+|---|---|---|
+| An emitter closed without an error, and an entry was never reported as saved | 15 | Fixed in 742b127, except on a full disk. Seven of the seeds were traced to that cause. |
+| Entries that had rightly expired were called a gap | 16 | Open; see below. Six seeds were traced. |
+| An emitter could not save after healing: seeds 104740, 128337, 135408 and 146937 | 4 | Open; see below. Only 135408 was traced. |
+| A rebuild amid faults did not end in time: seed 109554 | 1 | Open, and not yet looked at. |
+
 ## What it found
 
 The first four are in [bugs.md](bugs.md).
