@@ -109,6 +109,7 @@ func TestLiarsCannotSpoilRepair(t *testing.T) {
 			}
 		}),
 	}
+	special["ever-new"].Fickle = true
 	for _, hows := range [][disperse.Liars]string{
 		{"edit", "edit", "edit"}, {"invent", "invent", "invent"}, {"drop", "truncate", "reorder"}, {"garbage", "slow", "silent"},
 		{"signatures", "ever-new", "ever-new"}, {"junk-shares", "slow-shares", "endless-shares"}, {"hog", "hog", "hog"},

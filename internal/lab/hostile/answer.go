@@ -231,6 +231,9 @@ const forgeAgainAfter = 30 * time.Second
 // stretchesToTell is forgeStretches, but tells the same again while the story and the truth
 // are the same. Nine peers ask each second, and forging reads the stream from the disk.
 func (q *inquiry) stretchesToTell(story *Story, truth wire.StreamStretches) []chain.Stretch {
+	if story.Fickle {
+		return q.forgeStretches(story, truth.Stream)
+	}
 	kept, found := q.front.forgedLists.Load(truth.Stream)
 	if found {
 		before := kept.(*forgedList)

@@ -28,6 +28,8 @@ type Story struct {
 	// Manner says how a question is answered. Emitters' connections count as
 	// one question, of the kind wire.KindOfferShare.
 	Manner func(question wire.Kind) Manner
+	// Fickle says that the story changes each time that it is told.
+	Fickle bool
 	// Delay comes before every answer to a question.
 	Delay time.Duration
 	// Honest leaves every answer as it is: only the network, in Manner and
