@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -51,11 +52,15 @@ type Result struct {
 	StoredBytes      int64   `json:"stored_bytes"`
 }
 
-// The exit codes of 'shardwitness rebuild' that a history expects.
-const (
-	exitIntact = 0
-	exitOpen   = 5
-)
+// exitOpen is the exit code of 'shardwitness rebuild' for the verdict "open".
+const exitOpen = 5
+
+// isOpenOnlyAtItsStart reports whether a rebuild's only doubt is about what came
+// before the place at which it began to read.
+func isOpenOnlyAtItsStart(exitCode int, messages string) bool {
+	hasOneOpenEnd := strings.Count(messages, "open-end:") == 1
+	return exitCode == exitOpen && hasOneOpenEnd && strings.Contains(messages, "not proven before this number")
+}
 
 // The liars include two of the four servers whose shares need no decoding.
 var liars = []int{0, 2, 9}
@@ -145,14 +150,16 @@ func (r *run) measure(ctx context.Context, w *writer) error {
 	hour := func(minute int) []string {
 		return []string{"--since", w.at(minute).Format(time.RFC3339Nano), "--until", w.at(minute + 60).Add(-time.Microsecond).Format(time.RFC3339Nano)}
 	}
-	first, err1 := r.rebuild(ctx, true, &w.first, exitIntact, hour(0)...)
+	first, err1 := r.rebuild(ctx, true, &w.first, false, hour(0)...)
 	// The fast clock is behind the servers' all along. The first hour is read from the
 	// start of the life, which shows that nothing was truly sealed in it. Of the last
-	// a rebuild cannot know that without reading all the days, so it is open (R25).
-	last, err2 := r.rebuild(ctx, true, &w.last, exitOpen, hour(w.minutes()-60)...)
-	cold, err3 := r.rebuild(ctx, true, &w.whole, exitIntact)
+	// a rebuild cannot know that without reading all the days, so it is open at its start
+	// (R25). It goes further back while epochs carry no receipts, as when the writer has
+	// outrun the servers. If that takes it to the start of the life, the hour is intact.
+	last, err2 := r.rebuild(ctx, true, &w.last, true, hour(w.minutes()-60)...)
+	cold, err3 := r.rebuild(ctx, true, &w.whole, false)
 	before := r.Usage().CPU
-	warm, err4 := r.rebuild(ctx, false, &w.whole, exitIntact)
+	warm, err4 := r.rebuild(ctx, false, &w.whole, false)
 	r.ServerCPUS = (r.Usage().CPU - before).Seconds()
 	r.FirstHourMS, r.LastHourMS = first.Milliseconds(), last.Milliseconds()
 	r.ColdPerS, r.WarmPerS = int64(float64(r.Entries)/cold.Seconds()), int64(float64(r.Entries)/warm.Seconds())
@@ -177,7 +184,7 @@ func (r *run) chill() error {
 // rebuild times the real command, from its start to its exit, and compares
 // what it writes. For a cold one the servers are restarted, which empties their
 // own caches too.
-func (r *run) rebuild(ctx context.Context, cold bool, want *digest, wantExit int, flags ...string) (time.Duration, error) {
+func (r *run) rebuild(ctx context.Context, cold bool, want *digest, mayBeOpen bool, flags ...string) (time.Duration, error) {
 	if cold {
 		if err := errors.Join(r.Down(), r.chill(), r.Up(ctx), r.StartHostile(ctx, "mixed", liars...)); err != nil {
 			return time.Hour, err
@@ -202,7 +209,8 @@ func (r *run) rebuild(ctx context.Context, cold bool, want *digest, wantExit int
 	size, err := io.CopyBuffer(&got, struct{ io.Reader }{out}, make([]byte, 1<<20))
 	exit := cmd.Wait()
 	took := time.Since(began)
-	if cmd.ProcessState.ExitCode() != wantExit || got.Sum64() != want.Sum64() {
+	isRightVerdict := exit == nil || mayBeOpen && isOpenOnlyAtItsStart(cmd.ProcessState.ExitCode(), messages.String())
+	if !isRightVerdict || got.Sum64() != want.Sum64() {
 		r.Violations++
 		r.log.Error("wrong answer", "flags", flags, "exit", exit, "bytes", size, "same", got.Sum64() == want.Sum64(), "messages", messages.String())
 	}
