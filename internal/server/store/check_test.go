@@ -368,7 +368,7 @@ func TestALargeStoreNoticesALossAtTheNextLook(t *testing.T) {
 	s = open(t, dir, Options{manual: true})
 	look(t, s)
 	if s.checker.watch == nil {
-		t.Skip("the kernel has no watches left")
+		t.Fatal("the store has no watch on its folder; is fs.inotify.max_user_instances too low?")
 	}
 	look(t, s) // the turn passes the oldest segments, and will not be back soon
 	segments := s.view.Load().segments
