@@ -1,0 +1,23 @@
+package trust
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+)
+
+// A Digest names something that the authority has signed, by its SHA-256. A number
+// cannot do that, since an authority that is restored from a backup gives numbers
+// out again. In text a digest is hexadecimal.
+type Digest [sha256.Size]byte
+
+// String returns d in hexadecimal.
+func (d Digest) String() string { return hex.EncodeToString(d[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Digest) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, d[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Digest) UnmarshalText(text []byte) error { return unhex(d[:], text) }
+
+// Digest returns the hash of the bytes that the authority signs for e.
+func (e *Enrollment) Digest() Digest { return sha256.Sum256(e.signed()) }
