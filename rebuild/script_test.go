@@ -206,7 +206,7 @@ func (s *script) fold(t testing.TB, w chain.Window, receipts []*chain.LastSaved,
 	for server := range up.All() {
 		statement := &chain.Statement{Question: question, Server: uint8(server), State: chain.Ready, Lives: []chain.Life{{Life: 1, Epochs: chain.Only(head)}}}
 		if s.floored.Has(server) {
-			statement.Lives[0].Floor = s.floor
+			statement.Lives[0].Cut = &trust.Cut{Epoch: s.floor}
 		}
 		statement.Sign(s.World.Cluster.ID(), s.World.Servers[server].Link())
 		check(t, r.Statement(statement))

@@ -102,7 +102,7 @@ func TestExpiryOvertakesARebuild(t *testing.T) {
 		for i := 0; i < disperse.Servers; time.Sleep(20 * time.Millisecond) {
 			var answer wire.Statement
 			check(t, v.client.AskOne(ctx, i, &wire.AskStatement{Question: chain.Question{Host: "web-1", Window: chain.Whole}}, &answer))
-			if answer.Lives[0].Floor > 0 {
+			if answer.Lives[0].Cut.FirstKept() > 0 {
 				i++
 			}
 		}

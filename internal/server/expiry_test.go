@@ -53,7 +53,7 @@ func (b *bench) awaitFloor(server int, stream chain.Stream) (floor uint32) {
 		var statement wire.Statement
 		err := client.AskOne(b.t.Context(), server, question, &statement)
 		if err == nil && len(statement.Lives) > 0 {
-			floor = statement.Lives[0].Floor
+			floor = statement.Lives[0].Cut.FirstKept()
 		}
 		return floor > 0
 	})

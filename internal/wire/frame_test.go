@@ -14,6 +14,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -27,7 +28,10 @@ func samples() []wire.Message {
 	offer.Set(wire.Offer{ID: 300, Priority: wire.Urgent}, b, 3)
 	offer.Share.Root, offer.Share.Fingerprint = chain.Hash{}, chain.Hash{} // not sent
 	rival, question := wire.Rival{Checkpoint: checkpoint, Header: &b.SignedHeader}, chain.Question{Nonce: [32]byte{1}, Host: "web-1", Window: chain.Whole}
+	cut := h.CutAt(c)
 	return []wire.Message{
+		&wire.Cut{Cut: *cut}, &wire.Cuts{Cuts: []trust.Cut{*cut, *cut}},
+		&wire.Refusal{ID: 8, Reason: wire.Error{Code: wire.CodeExpired}, Rival: rival, Cut: cut},
 		&wire.Hello{Role: wire.RoleInvestigator, Cluster: h.World.Cluster.ID(), Version: 2, Credential: []byte("grant")},
 		&wire.Welcome{State: chain.Ready, Version: 2, Cluster: []byte("{}")},
 		&wire.Error{Code: wire.CodeLater, Text: "later"}, &wire.Done{}, &wire.ClusterFile{File: []byte("{}")}, &wire.Ping{},
@@ -37,7 +41,7 @@ func samples() []wire.Message {
 		&wire.Refusal{ID: 9, Reason: wire.Error{Code: wire.CodeRival, Text: "taken"}, Rival: rival},
 		&wire.AskStatus{}, &wire.Status{State: chain.CatchingUp, ClusterVersion: 1, Time: 2, BehindEntries: 3, RepairRate: 4, Unrepaired: 5, Unsettled: 8, DiskFree: 6, DiskTotal: 7, DiskFull: true, ClusterDigest: [32]byte{9}},
 		&wire.AskStatement{Question: question},
-		&wire.Statement{Statement: chain.Statement{Question: question, Server: 1, Time: 2, Lives: []chain.Life{{Life: 1, Floor: 2, Epochs: some, Start: 3, Touched: []chain.Range{some}}}}},
+		&wire.Statement{Statement: chain.Statement{Question: question, Server: 1, Time: 2, Lives: []chain.Life{{Life: 1, Cut: cut, Epochs: some, Start: 3, Touched: []chain.Range{some}}}}},
 		&wire.AskOutlines{Stream: stream, Epochs: some}, &wire.AskHeads{}, &wire.AskStretches{},
 		&wire.AskUsage{}, &wire.Usage{Stream: stream, Bytes: 1},
 		&wire.AskEpochSizes{Stream: stream}, &wire.EpochSize{Epoch: 1, Received: 2, FirstSeq: 3, Bytes: 4},

@@ -8,6 +8,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
 	"github.com/shardwitness/shardwitness/internal/protocol/seal"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // MaxOffer bounds the frames that an emitter sends.
@@ -173,23 +174,28 @@ func (v *Rival) read(r *codec.Reader) {
 	}
 }
 
-// A Refusal turns one offer down. Rival is set for CodeRival.
+// A Refusal turns one offer down. Rival is set for CodeRival, and Cut for CodeExpired.
 type Refusal struct {
 	ID     uint64
 	Reason Error
 	Rival  Rival
+	Cut    *trust.Cut
 }
 
 func (*Refusal) Kind() Kind { return KindRefusal }
 
 func (m *Refusal) Append(b []byte) []byte {
-	return m.Rival.append(m.Reason.Append(codec.Uvarint(b, m.ID)))
+	b = codec.Uvarint(b, m.ID)
+	b = m.Reason.Append(b)
+	b = m.Rival.append(b)
+	return trust.AppendOptionalCut(b, m.Cut)
 }
 
 func (m *Refusal) Read(r *codec.Reader) {
 	m.ID = r.Uvarint(math.MaxUint64)
 	m.Reason.Read(r)
 	m.Rival.read(r)
+	m.Cut = trust.ReadOptionalCut(r)
 }
 
 // Ping is echoed by the server, so an emitter can tell a dead link from a quiet one.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -26,7 +27,7 @@ func TestABacklogThatWasSavedTodayOutlivesAFalseFloor(t *testing.T) {
 	h.epoch(t, 1, chain.Stop)
 	h.save(t)
 
-	story := eachLife(func(l *chain.Life) { l.Floor = 3 })
+	story := eachLife(func(l *chain.Life) { l.Cut = &trust.Cut{Epoch: 3} })
 	o := s.investigator(t).hears(liars, story).rebuild(t, whole(h))
 	if o.Verdict != rebuild.Intact || o.Entries != 4*perBatch {
 		t.Errorf("%d entries were saved today, and the rebuild gives: %v", 4*perBatch, o)

@@ -13,6 +13,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/seal"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -176,7 +177,7 @@ func TestThreeLiarsChangeNoAnswer(t *testing.T) {
 		"hide the start":      inEpoch(1, denyAll.Epoch),
 		"hide the window":     eachLife(func(l *chain.Life) { l.Start, l.Touched = 0, nil }),
 		"move the window":     eachLife(func(l *chain.Life) { l.Start, l.Touched = 3, []chain.Range{chain.Only(3)} }),
-		"claim expiry":        eachLife(func(l *chain.Life) { l.Floor, l.Epochs.First = 3, 3 }),
+		"claim expiry":        eachLife(func(l *chain.Life) { l.Cut, l.Epochs.First = &trust.Cut{Epoch: 3}, 3 }),
 		"claim a huge head":   statement(hostile.HugeHead),
 		"claim only a far epoch": eachLife(func(l *chain.Life) {
 			l.Epochs, l.Start, l.Touched = chain.Only(seal.MaxEpoch), seal.MaxEpoch, []chain.Range{chain.Only(seal.MaxEpoch)}
@@ -188,7 +189,7 @@ func TestThreeLiarsChangeNoAnswer(t *testing.T) {
 			hostile.HugeHead(s)
 		}),
 		"claim the limits of every field": eachLife(func(l *chain.Life) {
-			l.Floor, l.Epochs, l.Start, l.Touched = math.MaxUint32, chain.Everything, math.MaxUint32, []chain.Range{{First: 9, Last: 1}, chain.Everything}
+			l.Cut, l.Epochs, l.Start, l.Touched = &trust.Cut{Epoch: trust.WholeLife}, chain.Everything, math.MaxUint32, []chain.Range{{First: 9, Last: 1}, chain.Everything}
 		}),
 		"claim a life 0": statement(func(s *chain.Statement) { s.Lives = []chain.Life{{Life: 0}} }),
 		"claim the last life there is": statement(func(s *chain.Statement) {

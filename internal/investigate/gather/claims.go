@@ -59,7 +59,7 @@ func touched(l *chain.Life) []chain.Range { return l.Touched }
 // held is the epochs up to the last that the server has. It includes the last epoch
 // that expired, whose checkpoint dates the expiry.
 func held(l *chain.Life) []chain.Range {
-	next := max(l.Epochs.Last+1, l.Floor, 1)
+	next := max(l.Epochs.Last+1, l.Cut.FirstKept(), 1)
 	return []chain.Range{{First: 1, Last: next - 1}}
 }
 

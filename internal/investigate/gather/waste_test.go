@@ -11,6 +11,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/seal"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -166,7 +167,7 @@ func TestAnEmptyLifeIsNotHeldAgainstHonestServers(t *testing.T) {
 	unsaved := chain.Life{Life: 1, Epochs: first, Start: 1, Touched: []chain.Range{first}}
 	var expired []chain.Life
 	for i := range uint32(8) {
-		expired = append(expired, chain.Life{Life: i + 1, Floor: 100})
+		expired = append(expired, chain.Life{Life: i + 1, Cut: &trust.Cut{Epoch: 100}})
 	}
 	s := newLife(9, 3)
 	for name, servers := range map[string][]group{

@@ -281,7 +281,7 @@ func (q *inquiry) tellStatement(story *Story, question *wire.AskStatement) error
 		for _, life := range answer.Lives {
 			stream := chain.Stream{Host: question.Host, Life: life.Life}
 			q.lives[stream] = life
-			if narrow(&life, q.admitted(story, stream)); life.Epochs.Last > 0 || life.Floor > 0 {
+			if narrow(&life, q.admitted(story, stream)); life.Epochs.Last > 0 || life.Cut != nil {
 				lives = append(lives, life)
 			}
 		}

@@ -85,17 +85,23 @@ type Statement struct {
 // A Life is what a server holds of one stream.
 type Life struct {
 	Life    uint32
-	Floor   uint32  // epochs below it have expired here; 0 if none has
-	Epochs  Range   // the lowest and the highest held; zero if all have expired
-	Start   uint32  // the lowest epoch that reaches the window; 0 if none does
-	Touched []Range // the epochs that touch the window, in order
+	Cut     *trust.Cut // the highest that the server has, or nil; its signature is not checked by Read
+	Epochs  Range      // the lowest and the highest held; zero if none is
+	Start   uint32     // the lowest epoch that reaches the window; 0 if none does
+	Touched []Range    // the epochs that touch the window, in order
 }
+
+// StreamOf returns the stream that a cut shortens.
+func StreamOf(cut *trust.Cut) Stream { return Stream{Host: cut.Host, Life: cut.Life} }
 
 func (s *Statement) appendBody(b []byte) []byte {
 	b = codec.I64(codec.U32(append(s.Question.Append(b), s.Server), s.ClusterVersion), s.Time)
 	b = codec.Uvarint(append(b, byte(s.State)), len(s.Lives))
 	for _, l := range s.Lives {
-		b = codec.U32(l.Epochs.Append(codec.U32(codec.U32(b, l.Life), l.Floor)), l.Start)
+		b = codec.U32(b, l.Life)
+		b = trust.AppendOptionalCut(b, l.Cut)
+		b = l.Epochs.Append(b)
+		b = codec.U32(b, l.Start)
 		b = codec.Uvarint(b, len(l.Touched))
 		for _, g := range l.Touched {
 			b = g.Append(b)
@@ -127,12 +133,16 @@ func (s *Statement) Read(r *codec.Reader) {
 	s.Question.Read(r)
 	s.Server, s.ClusterVersion, s.Time = r.U8(disperse.Servers-1), r.U32(), r.I64()
 	s.State = State(r.U8(uint8(Ready)))
-	s.Lives = make([]Life, r.Count(MaxLives, 21))
+	s.Lives = make([]Life, r.Count(MaxLives, 18))
 	for i := range s.Lives {
 		l := &s.Lives[i]
-		l.Life, l.Floor = r.U32(), r.U32()
+		l.Life = r.U32()
 		if l.Life == 0 || i > 0 && l.Life <= s.Lives[i-1].Life {
-			r.Fail() // lives count from 1 and rise, or one server could attest a floor several times
+			r.Fail() // lives count from 1 and rise, or one server could speak of a life several times
+		}
+		l.Cut = trust.ReadOptionalCut(r)
+		if l.Cut != nil && StreamOf(l.Cut) != (Stream{Host: s.Host, Life: l.Life}) {
+			r.Fail()
 		}
 		l.Epochs.Read(r)
 		l.Start = r.U32()

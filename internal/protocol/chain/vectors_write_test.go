@@ -276,7 +276,7 @@ func (s *scene) receiptVectors() []vector {
 }
 
 func (s *scene) statementVectors() []vector {
-	life := chain.Life{Life: 2, Floor: 7, Epochs: chain.Range{First: 7, Last: 291}, Start: 9, Touched: []chain.Range{{First: 9, Last: 20}, chain.Only(291)}}
+	life := chain.Life{Life: 2, Cut: &trust.Cut{Epoch: 7}, Epochs: chain.Range{First: 7, Last: 291}, Start: 9, Touched: []chain.Range{{First: 9, Last: 20}, chain.Only(291)}}
 	say := func(name, expect string, key ed25519.PrivateKey, lives ...chain.Life) vector {
 		st := chain.Statement{Question: chain.Question{Nonce: [32]byte{1, 2, 3}, Host: "web-1", Window: chain.Whole},
 			Server: 9, ClusterVersion: 2, Time: 1790000100_000000, State: chain.Ready, Lives: lives}
@@ -287,7 +287,7 @@ func (s *scene) statementVectors() []vector {
 	replayed := say("another nonce", "signature", key, life)
 	replayed.Bytes = flipped(replayed.Bytes, 0)
 	return []vector{
-		say("two lives", "ok", key, chain.Life{Life: 1, Floor: 40}, life),
+		say("two lives", "ok", key, chain.Life{Life: 1, Cut: &trust.Cut{Epoch: 40}}, life),
 		say("an unknown host", "ok", key),
 		replayed,
 		say("a retired key", "signature", s.retired, life),

@@ -41,7 +41,7 @@ func history(t *testing.T, s *Store, hosts ...*host) model {
 func wantFloor(t *testing.T, s *Store, m model, st chain.Stream, floor uint32) {
 	t.Helper()
 	life, err := s.Locate(st, chain.Whole)
-	if err != nil || life.Floor != floor || s.Floor(st) != floor {
+	if err != nil || life.Cut.FirstKept() != floor || s.Floor(st) != floor {
 		t.Fatalf("%v: floor %d and %+v, want %d (%v)", st, s.Floor(st), life, floor, err)
 	}
 	if got, want := len(readBack(t, s, m, st, chain.Everything)), len(m.of(st, chain.Range{First: floor, Last: 1000})); got != want {

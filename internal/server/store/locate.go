@@ -11,14 +11,14 @@ import (
 func (s *Store) Locate(name chain.Stream, w chain.Window) (chain.Life, error) {
 	for {
 		life, err := s.locate(name, w)
-		if s.unexpired(name).First == life.Floor || err != nil {
+		if s.Cut(name) == life.Cut || err != nil {
 			return life, err
 		}
 	}
 }
 
 func (s *Store) locate(name chain.Stream, w chain.Window) (chain.Life, error) {
-	life := chain.Life{Life: name.Life, Floor: s.unexpired(name).First}
+	life := chain.Life{Life: name.Life, Cut: s.Cut(name)}
 	err := s.walk(name, chain.Everything, func(parts []part, left *chain.Range) error {
 		all, err := s.sumUp(name, parts, *left)
 		held := all.held(*left)

@@ -1,0 +1,55 @@
+package wire
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// Cut says why an answer leaves something out (R33). It proves nothing until its
+// signature is checked.
+//
+// It comes before whatever follows the place that was left out, and so at the latest
+// before Done. A cut can rise while a server answers, so an answer may have several.
+type Cut struct{ trust.Cut }
+
+func (*Cut) Kind() Kind { return KindCut }
+
+// MaxCuts bounds one Cuts.
+const MaxCuts = 1024
+
+// Cuts carries cuts of any lives. To a server it is a question, which is answered by
+// Done once the server has synced all of them that are higher than its own.
+type Cuts struct{ Cuts []trust.Cut }
+
+func (*Cuts) Kind() Kind { return KindCuts }
+
+func (m *Cuts) Append(b []byte) []byte {
+	b = codec.Uvarint(b, len(m.Cuts))
+	for i := range m.Cuts {
+		b = m.Cuts[i].Append(b)
+	}
+	return b
+}
+
+func (m *Cuts) Read(r *codec.Reader) {
+	const leastCutSize = 2 + 4 + 32 + 8 + 4 + 32 + 8 + 1 + 64
+	m.Cuts = make([]trust.Cut, r.Count(MaxCuts, leastCutSize))
+	for i := range m.Cuts {
+		m.Cuts[i].Read(r)
+	}
+}
+
+// PublishCuts hands any number of cuts to one server. It returns nil once the server has
+// synced each of them, or a higher cut of the same life. It is safe to repeat.
+func (c *Client) PublishCuts(ctx context.Context, server int, cuts []trust.Cut) error {
+	expectOnlyDone := func(f Frame) error { return f.Decode(&Done{}) }
+	for part := range slices.Chunk(cuts, MaxCuts) {
+		if err := c.Ask(ctx, server, &Cuts{Cuts: part}, expectOnlyDone); err != nil {
+			return err
+		}
+	}
+	return nil
+}
