@@ -37,6 +37,7 @@ const (
 	recordSignedEpoch
 	recordBlank
 	recordEnd
+	recordCut
 )
 
 // ErrEvidence means that evidence is not as its investigator signed it, or holds

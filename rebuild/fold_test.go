@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -209,100 +208,6 @@ func TestSixReceiptsWitnessNothing(t *testing.T) {
 	if o := s.batch(1, chain.Stop, notes).run(t, chain.Whole, nil); !o.valid[0].Witnessed.IsZero() {
 		t.Error("the entry has a witnessed time")
 	}
-}
-
-// Expiry never passes for tampering, nor tampering for expiry (R14).
-func TestExpiry(t *testing.T) {
-	const old = 91 * 24 * time.Hour
-	s := host(t).dated(chain.Turn).dated(chain.Turn).dated(chain.Stop)
-	expire := func(shown *script, floor uint32, by disperse.Set, later time.Duration) *outcome {
-		shown.floor, shown.floored, shown.later = floor, by, later
-		return shown.run(t, chain.Whole, nil)
-	}
-	expire(s.without(at(1, 0)), 2, 0b1111, old).is(t, "intact; valid 7-18; expired 1-6")
-	expire(s.without(at(1, 1)), 2, 0b1111, old).is(t, "intact; valid 7-18; expired 1-6")
-	expire(s.without(at(1, 0)), 2, 0b111, old).is(t, "damaged; valid 7-18; gap 1-6")
-	expire(s.without(at(1, 0)), 2, disperse.Everyone, old-48*time.Hour).is(t, "damaged; valid 7-18; gap 1-6")
-	expire(s.without(), 3, disperse.Everyone, 0).is(t, "intact; valid 1-18")
-	expire(s.without(at(1, 0), at(2, 1)), 2, disperse.Everyone, old).is(t, "damaged; valid 10-18; expired 1-6; open-end 1; gap 7-9")
-	expire(s.without(at(1, 0), at(2, 0), at(3, 0)), 4, disperse.Everyone, old).is(t, "open; valid; expired 1; open-end 1")
-
-	all := s.without(at(1, 0), at(2, 0), at(3, 0))
-	all.floor, all.floored = 4, disperse.Everyone
-	all.run(t, times(s.Now-5000, s.Now), nil).is(t, "open; valid; expired 1; open-end 1")
-
-	// The host was off for months, so only the last checkpoint that expired is old.
-	s.Now += old.Microseconds()
-	s.epoch(chain.Stop)
-	expire(s.without(at(1, 0), at(2, 0), at(3, 2)), 4, disperse.Everyone, 0).is(t, "intact; valid 19-24; expired 1-18")
-	// Without the batch that has its receipts, only the host's word makes it old.
-	expire(s.without(at(1, 0), at(2, 0), at(3, 1), at(3, 2)), 4, disperse.Everyone, 0).is(t, "open; valid 19-24; expired 1-18; open-end 1")
-	expire(s.without(at(1, 0), at(2, 0), at(3, 0)), 4, disperse.Everyone, 0).is(t, "damaged; valid 19-24; gap 1-18")
-}
-
-func TestALongerRetentionDoesNotTurnExpiryIntoAGap(t *testing.T) {
-	const old = 91 * 24 * time.Hour
-	s := host(t).dated(chain.Turn).dated(chain.Turn).dated(chain.Stop)
-	for shorterUntil, want := range map[time.Duration]string{
-		time.Hour:  "intact; valid 7-18; expired 1-6",
-		-time.Hour: "damaged; valid 7-18; gap 1-6",
-	} {
-		next := s.World.Cluster.Successor()
-		next.RetentionDays, next.ExpiredBefore = 365, time.UnixMicro(s.Now).Add(shorterUntil).Truncate(time.Second)
-		check(t, next.Sign(s.World.Authority))
-		s.World.Cluster = next
-		shown := s.without(at(1, 0))
-		shown.floor, shown.floored, shown.later = 2, disperse.Everyone, old
-		shown.run(t, chain.Whole, nil).is(t, want)
-	}
-}
-
-// Servers that backdate their receipts today must not be able to call the stream
-// expired tomorrow, and have it pass as intact. A host whose clock is far ahead
-// looks the same, so it is no damage either.
-func TestExpiryOnTheServersTimesAloneIsNotIntact(t *testing.T) {
-	s := host(t).epoch(chain.Stop)
-	s.begin().batch(3, chain.Stop, s.witnessed(s.epochs[1], 1))
-	s.floor, s.floored = 2, 0b1111
-	s.without(at(1, 0)).run(t, chain.Whole, nil).is(t, "open; valid 7-9; expired 1-6; open-end 1; clock 7-9")
-	window := chain.Whole
-	window.From, window.To = 3, 4
-	s.without(at(1, 0)).run(t, window, nil).is(t, "open; valid; expired 3-4; open-end 3")
-
-	// Nor may they have the rebuild drop what the other six still hold.
-	s.floor = 3
-	s.run(t, chain.Whole, nil).is(t, "intact; valid 1-9; stopped 7; clock 7-9")
-}
-
-// One checkpoint claims to be months old, because a thief signed it or the host
-// started with its clock behind. Four servers then call all before it expired (R14).
-func TestOneOldCheckpointDoesNotMakeExpiryIntact(t *testing.T) {
-	const months = 200 * 24 * time.Hour
-	backdated := func(t *testing.T, seal func(*script)) *script {
-		s := host(t).dated(chain.Turn)
-		s.Now -= months.Microseconds()
-		seal(s)
-		s.Now += months.Microseconds()
-		s.floor, s.floored = 2, 0b1111
-		return s.dated(chain.Stop)
-	}
-	t.Run("the servers saw it today", func(t *testing.T) {
-		s := backdated(t, func(s *script) { s.datedBy(months, chain.Turn) })
-		s.without(at(1, 0)).run(t, chain.Whole, nil).is(t, "open; valid 7-18; expired 1-6; open-end 1; clock 7-12")
-		// Nor may they have the rebuild drop that epoch, which the other six still hold.
-		s.floor = 3
-		s.run(t, chain.Whole, nil).is(t, "intact; valid 1-18; clock 7; clock 7-12")
-	})
-	t.Run("it has no receipts", func(t *testing.T) {
-		s := backdated(t, func(s *script) { s.epoch(chain.Turn) })
-		s.without(at(1, 0)).run(t, chain.Whole, nil).is(t, "open; valid 7-18; expired 1-6; open-end 1")
-		s.without(at(1, 0)).run(t, since(s.Now-hour), nil).is(t, "open; valid 13-18; open-end 7")
-	})
-	t.Run("its receipts are backdated, and a server shows an earlier checkpoint", func(t *testing.T) {
-		s := backdated(t, func(s *script) { s.dated(chain.Turn) })
-		s.epochs[0].lacking = 0b1111111110
-		s.run(t, chain.Whole, nil).is(t, "open; valid 7-18; expired 1-6; open-end 1")
-	})
 }
 
 // An audit passes over a tail as routine, so the open end of a crash must not be one.

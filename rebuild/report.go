@@ -27,6 +27,8 @@ type (
 	Stretch = verdict.Stretch
 	// A PurgeOrder is the authority's order to drop a life from an epoch on.
 	PurgeOrder = verdict.PurgeOrder
+	// A CutOrder is the authority's order to delete the beginning of a life.
+	CutOrder = verdict.CutOrder
 	// A Disclosure is what evidence gives away of one life.
 	Disclosure = verdict.Disclosure
 	// A Server is one of the ten, as its signed statement described it.
@@ -62,7 +64,7 @@ const (
 const (
 	RejectedShare = verdict.RejectedShare // tampering that was healed from other servers
 	Refused       = verdict.Refused       // the host turned entries away, before First
-	Expired       = verdict.Expired       // deleted after the retention period
+	Expired       = verdict.Expired       // deleted after the retention period, by the authority's order
 	Clock         = verdict.Clock         // the host's times run backwards, or disagree with the servers'
 	Stopped       = verdict.Stopped       // the emitter was not running from Since to Until, before First
 	NewLife       = verdict.NewLife       // the host was enrolled again

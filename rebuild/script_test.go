@@ -30,12 +30,14 @@ type script struct {
 	epochs []*epoch
 	says   string // what its entries start with
 
-	hidden  map[chain.Position]bool
-	silent  disperse.Set
-	floor   uint32
-	floored disperse.Set // attest the floor
-	later   time.Duration
-	quick   bool // no evidence, for tests of thousands of cases
+	hidden map[chain.Position]bool
+	silent disperse.Set
+	later  time.Duration
+	quick  bool // no evidence, for tests of thousands of cases
+
+	cut           *trust.Cut
+	cutShownBy    disperse.Set // in their statements
+	cutComesAfter uint32       // the epoch after which an answer shows it, if any
 }
 
 type epoch struct {
@@ -205,14 +207,17 @@ func (s *script) fold(t testing.TB, w chain.Window, receipts []*chain.LastSaved,
 	check(t, r.Begin(s.World.Cluster, question))
 	for server := range up.All() {
 		statement := &chain.Statement{Question: question, Server: uint8(server), State: chain.Ready, Lives: []chain.Life{{Life: 1, Epochs: chain.Only(head)}}}
-		if s.floored.Has(server) {
-			statement.Lives[0].Cut = &trust.Cut{Epoch: s.floor}
+		if s.cutShownBy.Has(server) {
+			statement.Lives[0].Cut = s.cut
 		}
 		statement.Sign(s.World.Cluster.ID(), s.World.Servers[server].Link())
 		check(t, r.Statement(statement))
 	}
 	for _, d := range signedEpochs {
 		check(t, r.SignedEpoch(d))
+		if d.Epoch == s.cutComesAfter {
+			check(t, r.Cut(s.cut))
+		}
 	}
 	check(t, r.Blank(&proof.Blank{Life: 1, Turnout: quorum.Turnout{Heard: up.Len(), Ready: up.Len()}}))
 	var err error

@@ -1,7 +1,6 @@
 package rebuild
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -88,23 +87,18 @@ type writerFunc func([]byte) (int, error)
 func (f writerFunc) Write(b []byte) (int, error) { return f(b) }
 
 // The host wrote 100 days ago, was off, and wrote again today. Its old epochs
-// expire between the servers' statements and the reading (R14).
+// expire between the servers' statements and the reading (R33).
 func TestExpiryOvertakesARebuild(t *testing.T) {
 	w, listeners := listen(t)
 	s, today := newScript(w, "web-1"), time.Now().Add(-time.Minute)
 	s.Now = today.AddDate(0, 0, -100).UnixMicro()
 	s.dated(chain.Turn).dated(chain.Turn).dated(chain.Stop)
+	cut := s.cutAt(3)
 	s.Now = today.UnixMicro()
 	v := s.epoch(chain.Stop).serve(t, w.Cluster, listeners)
 	expired := func() {
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-		defer cancel()
-		for i := 0; i < disperse.Servers; time.Sleep(20 * time.Millisecond) {
-			var answer wire.Statement
-			check(t, v.client.AskOne(ctx, i, &wire.AskStatement{Question: chain.Question{Host: "web-1", Window: chain.Whole}}, &answer))
-			if answer.Lives[0].Cut.FirstKept() > 0 {
-				i++
-			}
+		for server := range disperse.Servers {
+			check(t, v.client.PublishCuts(t.Context(), server, []trust.Cut{*cut}))
 		}
 	}
 	v.outcome(t, Request{}, expired).is(t, "intact; valid 13-24; expired 1-12; stopped 19")

@@ -1,18 +1,38 @@
 package attack
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
+// claimCut has statements carry a cut that the authority has not signed.
+func claimCut(epoch uint32, firstSeq uint64) *hostile.Story {
+	return statement(func(s *chain.Statement) {
+		for i := range s.Lives {
+			stream := chain.Stream{Host: s.Host, Life: s.Lives[i].Life}
+			s.Lives[i].Cut = hostile.ForgeCut(stream, epoch, firstSeq)
+			s.Lives[i].Epochs.First = min(epoch, s.Lives[i].Epochs.Last)
+		}
+	})
+}
+
+// showCut has statements and answers carry a given cut, or none.
+func showCut(cut *trust.Cut) *hostile.Story {
+	return &hostile.Story{Cut: func(chain.Stream, *trust.Cut) *trust.Cut { return cut }}
+}
+
 // The host was cut off for longer than the retention, and has saved its backlog today.
 // Its first epochs claim to be old, and their receipts are sealed only in the last. Four
-// servers attest a floor above them (R14).
-func TestABacklogThatWasSavedTodayOutlivesAFalseFloor(t *testing.T) {
+// servers say that they have expired (R33).
+func TestABacklogThatWasSavedTodayOutlivesAForgedCut(t *testing.T) {
 	t.Parallel()
 	const outage = 100 * 24 * time.Hour
 	liars := servers(0, 1, 2, 3)
@@ -27,9 +47,99 @@ func TestABacklogThatWasSavedTodayOutlivesAFalseFloor(t *testing.T) {
 	h.epoch(t, 1, chain.Stop)
 	h.save(t)
 
-	story := eachLife(func(l *chain.Life) { l.Cut = &trust.Cut{Epoch: 3} })
-	o := s.investigator(t).hears(liars, story).rebuild(t, whole(h))
+	o := s.investigator(t).hears(liars, claimCut(3, 2*perBatch+1)).rebuild(t, whole(h))
 	if o.Verdict != rebuild.Intact || o.Entries != 4*perBatch {
 		t.Errorf("%d entries were saved today, and the rebuild gives: %v", 4*perBatch, o)
+	}
+}
+
+// publish gives some servers a cut.
+func (s *site) publish(t *testing.T, cut *trust.Cut, to disperse.Set) {
+	t.Helper()
+	key, grant := s.Investigator("*")
+	client := wire.NewClient(s.Cluster, wire.AsInvestigator(key, grant))
+	defer client.Close()
+	for server := range to.All() {
+		check(t, client.PublishCuts(patient(t), server, []trust.Cut{*cut}))
+	}
+}
+
+// isExpiredBelow fails the test unless the entries below a number are reported as expired, and no others.
+func (o *outcome) isExpiredBelow(t *testing.T, firstKept uint64) {
+	t.Helper()
+	expired := o.found(rebuild.Expired)
+	if len(expired) != 1 || expired[0].First != 1 || expired[0].Last != firstKept-1 {
+		t.Errorf("the entries below %d have expired, and the report has %+v", firstKept, expired)
+	}
+}
+
+// The stream has been cut twice. Whatever liars say of that, one honest server is enough.
+func TestLiesAboutCutsChangeNoAnswer(t *testing.T) {
+	t.Parallel()
+	s := sharedSite(t, everyone)
+	h := s.host("cut twice").usual(t)
+	older, newer := h.CutAt(h.at(2, 0).checkpoint), h.CutAt(h.at(3, 0).checkpoint)
+	s.publish(t, older, everyone)
+	s.publish(t, newer, everyone)
+
+	stories := map[string]*hostile.Story{
+		"withhold the cut":     showCut(nil),
+		"replay the older cut": showCut(older),
+		"forge a whole cut":    showCut(hostile.ForgeCut(h.Stream(), trust.WholeLife, 61)),
+		"show another host's":  {Instead: answerOutlinesWith(s.host("other").usual(t).CutWhole())},
+	}
+	for _, how := range []string{"edit", "drop", "reorder", "invent", "mixed"} {
+		stories[how] = s.named(t, how, 0)
+	}
+	for name, story := range stories {
+		run(t, "three "+name, func(t *testing.T) {
+			o := s.investigator(t).hearsFirst(servers(0, 1, 2), story).rebuild(t, whole(h))
+			o.is(t, "intact; valid 41-60")
+			o.isExpiredBelow(t, 41)
+		})
+	}
+	run(t, "six withhold it, and three are down", func(t *testing.T) {
+		o := s.investigator(t).hears(servers(0, 1, 2, 3, 4, 5), showCut(nil)).hears(servers(6, 7, 8), down).rebuild(t, whole(h))
+		o.is(t, "intact; valid 41-60")
+		o.isExpiredBelow(t, 41)
+	})
+	run(t, "ten replay the older cut", func(t *testing.T) {
+		s.investigator(t).hears(everyone, showCut(older)).rebuild(t, whole(h)).is(t, "damaged; valid 41-60; gap 21-40")
+	})
+}
+
+func answerOutlinesWith(cut *trust.Cut) func(int, wire.Message) []wire.Message {
+	return func(_ int, question wire.Message) []wire.Message {
+		if question.Kind() != wire.KindAskOutlines {
+			return nil
+		}
+		return []wire.Message{&wire.Cut{Cut: *cut}}
+	}
+}
+
+func TestALifeThatIsCutWholeIsReportedAndNotListed(t *testing.T) {
+	t.Parallel()
+	s := sharedSite(t, everyone)
+	name := unique("cut whole")
+	old := s.life(name, 1).usual(t)
+	s.publish(t, old.CutWhole(), everyone)
+	current := s.life(name, 2).usual(t)
+
+	v := s.investigator(t)
+	o := v.rebuild(t, whole(current))
+	o.is(t, "intact; valid 2:1-60")
+	o.isExpiredBelow(t, 61)
+
+	audit, err := v.Audit(patient(t), name, time.Time{}, time.Time{})
+	check(t, err)
+	if audit.Verdict != rebuild.Intact || audit.Count(rebuild.Expired) != 1 || audit.Entries != 60 {
+		t.Errorf("the audit gives %+v", audit)
+	}
+
+	census, err := v.Hosts(patient(t))
+	check(t, err)
+	heads := slices.DeleteFunc(census.Heads, func(h rebuild.Head) bool { return h.Host != name })
+	if !census.Complete || len(heads) != 1 || heads[0].Life != 2 {
+		t.Errorf("the census is complete: %v, and has %+v", census.Complete, heads)
 	}
 }

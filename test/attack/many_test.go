@@ -219,7 +219,7 @@ func TestTenLiarsCutTheTail(t *testing.T) {
 		})).rebuild(t, whole(h)).is(t, "open; valid 1-25; open-end 26-")
 	})
 	run(t, "and call the start expired", func(t *testing.T) {
-		story := eachLife(func(l *chain.Life) { l.Cut = &trust.Cut{Epoch: 3} })
+		story := claimCut(3, 41)
 		story.Epoch = func(e *hostile.Epoch) {
 			if e.Number < 3 {
 				e.Drop(chain.Everything)
@@ -228,11 +228,13 @@ func TestTenLiarsCutTheTail(t *testing.T) {
 		s.investigator(t).hears(everyone, story).rebuild(t, whole(h)).is(t, "damaged; valid 41-60; gap 1-40")
 	})
 	run(t, "and call everything expired", func(t *testing.T) {
-		story := statement(func(s *chain.Statement) { s.Lives = []chain.Life{{Life: 1, Cut: &trust.Cut{Epoch: 4}}} })
+		story := statement(func(s *chain.Statement) {
+			s.Lives = []chain.Life{{Life: 1, Cut: hostile.ForgeCut(h.Stream(), trust.WholeLife, 61)}}
+		})
 		story.Epoch = denyAll.Epoch
 		v := s.investigator(t).hears(everyone, story)
 		if o := v.rebuild(t, whole(h)); o.Verdict == rebuild.Intact {
-			t.Errorf("no sealed time shows that anything is old, yet: %v", o)
+			t.Errorf("the authority has signed no cut, yet: %v", o)
 		}
 		v.rebuild(t, withReceipts(h)).is(t, "damaged; valid; truncated 1-60")
 	})

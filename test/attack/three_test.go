@@ -177,8 +177,11 @@ func TestThreeLiarsChangeNoAnswer(t *testing.T) {
 		"hide the start":      inEpoch(1, denyAll.Epoch),
 		"hide the window":     eachLife(func(l *chain.Life) { l.Start, l.Touched = 0, nil }),
 		"move the window":     eachLife(func(l *chain.Life) { l.Start, l.Touched = 3, []chain.Range{chain.Only(3)} }),
-		"claim expiry":        eachLife(func(l *chain.Life) { l.Cut, l.Epochs.First = &trust.Cut{Epoch: 3}, 3 }),
-		"claim a huge head":   statement(hostile.HugeHead),
+		"claim expiry":        claimCut(3, 41),
+		"claim expiry in every answer": {Cut: func(stream chain.Stream, _ *trust.Cut) *trust.Cut {
+			return hostile.ForgeCut(stream, 3, 41)
+		}},
+		"claim a huge head": statement(hostile.HugeHead),
 		"claim only a far epoch": eachLife(func(l *chain.Life) {
 			l.Epochs, l.Start, l.Touched = chain.Only(seal.MaxEpoch), seal.MaxEpoch, []chain.Range{chain.Only(seal.MaxEpoch)}
 		}),
@@ -188,8 +191,12 @@ func TestThreeLiarsChangeNoAnswer(t *testing.T) {
 			}
 			hostile.HugeHead(s)
 		}),
-		"claim the limits of every field": eachLife(func(l *chain.Life) {
-			l.Cut, l.Epochs, l.Start, l.Touched = &trust.Cut{Epoch: trust.WholeLife}, chain.Everything, math.MaxUint32, []chain.Range{{First: 9, Last: 1}, chain.Everything}
+		"claim the limits of every field": statement(func(s *chain.Statement) {
+			for i := range s.Lives {
+				l := &s.Lives[i]
+				l.Cut = hostile.ForgeCut(chain.Stream{Host: s.Host, Life: l.Life}, trust.WholeLife, math.MaxUint64)
+				l.Epochs, l.Start, l.Touched = chain.Everything, math.MaxUint32, []chain.Range{{First: 9, Last: 1}, chain.Everything}
+			}
 		}),
 		"claim a life 0": statement(func(s *chain.Statement) { s.Lives = []chain.Life{{Life: 0}} }),
 		"claim the last life there is": statement(func(s *chain.Statement) {

@@ -34,6 +34,7 @@ type asker struct {
 	patience    time.Duration
 	lateAnswers *LateAnswers // nil hangs up at once
 	host        string       // that the questions are about; without one, no silence is remembered
+	cuts        *shownCuts   // of that host; without one, cuts are passed on like other frames
 
 	mu       sync.Mutex
 	silences [disperse.Servers]*silence
@@ -120,7 +121,15 @@ func (a *asker) askInTime(ctx context.Context, server int, question wire.Message
 		payable = paidFetchBytes
 	}
 	unpaid := 0
+	cutsShown := 0
 	return a.client.Ask(ctx, server, question, func(f wire.Frame) error {
+		if f.Kind == wire.KindCut && a.cuts != nil {
+			cutsShown++
+			if cutsShown > maxCutsInAnswer {
+				return errJunk
+			}
+			return a.cuts.receive(f)
+		}
 		unpaid += len(f.Body)
 		if unpaid >= minRate/4 {
 			paid := min(unpaid, payable)

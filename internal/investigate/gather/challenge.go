@@ -94,8 +94,8 @@ func (c *challenger) run(ctx context.Context, a *answer) {
 // showLastEpochs goes from the last life to the first, since inventions are likeliest there.
 func (c *challenger) showLastEpochs(ctx context.Context, s *chain.Statement) error {
 	for _, claim := range slices.Backward(s.Lives) {
-		if claim.Epochs.Last == 0 {
-			continue // all of it has expired, so there is nothing to show
+		if claim.Epochs.Last < c.asker.cuts.firstKept(claim.Life) {
+			continue // it claims nothing that a rebuild would read
 		}
 		stream := chain.Stream{Host: c.asker.host, Life: claim.Life}
 		if err := c.showCheckpoint(ctx, int(s.Server), stream, claim.Epochs.Last); err != nil {

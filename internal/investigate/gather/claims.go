@@ -50,18 +50,19 @@ func (v *view) nextLife(after uint32) (next uint32) {
 	return next
 }
 
+// claimed returns what a holder says of a life, less what has expired.
+func (v *view) claimed(server int, life uint32) *chain.Life {
+	return keptPart(v.answers[server].life(life), v.cuts.firstKept(life))
+}
+
 // A claim picks some epochs out of what a statement says of a life.
 type claim func(*chain.Life) []chain.Range
 
 // touched is the epochs that may have entries of the window.
 func touched(l *chain.Life) []chain.Range { return l.Touched }
 
-// held is the epochs up to the last that the server has. It includes the last epoch
-// that expired, whose checkpoint dates the expiry.
-func held(l *chain.Life) []chain.Range {
-	next := max(l.Epochs.Last+1, l.Cut.FirstKept(), 1)
-	return []chain.Range{{First: 1, Last: next - 1}}
-}
+// held is the epochs up to the last that the server has.
+func held(l *chain.Life) []chain.Range { return []chain.Range{{First: 1, Last: l.Epochs.Last}} }
 
 // reached is the epochs from the first that reaches the window's start.
 func reached(l *chain.Life) []chain.Range {
@@ -77,7 +78,7 @@ func (v *view) where(life uint32, of claim, test func(disperse.Set) bool) (found
 	var claims [disperse.Servers][]chain.Range
 	var edges []uint32
 	for server := range v.holders(life).All() {
-		claims[server] = of(v.answers[server].life(life))
+		claims[server] = of(v.claimed(server, life))
 		for _, g := range claims[server] {
 			first := min(max(g.First, 1), seal.MaxEpoch+1)
 			next := min(g.Last, seal.MaxEpoch) + 1
@@ -157,7 +158,7 @@ func (v *view) spotChecks(life uint32, uncheckedStart int) (marks []spotCheck) {
 	early := v.where(life, reached, v.doubtful)
 	wide := v.where(life, touched, v.doubtful)
 	for server := range v.holders(life).All() {
-		claimed := v.answers[server].life(life)
+		claimed := v.claimed(server, life)
 		if size(early) > uncheckedStart && covers(early, claimed.Start) {
 			marks = append(marks, spotCheck{server: server, epoch: claimed.Start, test: chain.Window.Reached})
 		}

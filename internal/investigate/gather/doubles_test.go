@@ -152,8 +152,14 @@ type trial struct {
 	*stream
 	servers [disperse.Servers]conduct
 
-	took           time.Duration
-	entries, heard int
+	took               time.Duration
+	entries, heard     int
+	heardOnWhereToLook int
+	lastEpoch          uint32
+
+	cuts               []uint32 // their epochs
+	entriesBeforeCut   int
+	lastEpochBeforeCut uint32
 }
 
 func (r *trial) Cluster() *trust.Cluster { return r.World.Cluster }
@@ -169,12 +175,20 @@ func (*trial) Begin(*trust.Cluster, chain.Question) error { return nil }
 func (*trial) Statement(*chain.Statement) error           { return nil }
 func (*trial) Passed(uint32) bool                         { return false }
 
+func (r *trial) Cut(cut *trust.Cut) error {
+	r.cuts = append(r.cuts, cut.Epoch)
+	r.entriesBeforeCut = r.entries
+	r.lastEpochBeforeCut = r.lastEpoch
+	return nil
+}
+
 func (r *trial) Blank(b *proof.Blank) error {
 	r.heard = min(r.heard, b.Turnout.Heard)
 	return nil
 }
 
 func (r *trial) SignedEpoch(d *proof.SignedEpoch) error {
+	r.lastEpoch = d.Epoch
 	_, entries, _ := d.Opened()
 	r.entries, r.heard = r.entries+entries, min(r.heard, d.Turnout.Heard)
 	return nil
@@ -202,9 +216,11 @@ func (s *stream) rebuildWindow(t *testing.T, window chain.Window, groups ...grou
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
 		job := Job{Client: r, Host: "web-1", Window: window, Among: 32, Patience: patience, Expect: func(uint64) {}}
-		if _, err := Run(t.Context(), job, r); err != nil {
+		heard, err := Run(t.Context(), job, r)
+		if err != nil {
 			t.Error(err)
 		}
+		r.heardOnWhereToLook = heard
 		r.took = time.Since(began)
 	})
 	return r

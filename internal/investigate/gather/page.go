@@ -31,9 +31,14 @@ type listings [disperse.Servers]*listing
 
 // pages has a range listed, and passes each page on. Pages widen where epochs are
 // sparse, so a last epoch that is far away, or invented, costs only a few of them.
+// No page begins below the life's cut.
 func (l *lifeReader) pages(ctx context.Context, epochs chain.Range, each func(*page) error) error {
 	narrow := uint64(l.listingWidth())
-	for width := narrow; epochs.First <= epochs.Last; {
+	for width := narrow; ; {
+		epochs.First = max(epochs.First, l.firstKept())
+		if epochs.First > epochs.Last {
+			return nil
+		}
 		last := min(uint64(epochs.First)+width-1, uint64(epochs.Last))
 		p, err := l.makePage(ctx, chain.Range{First: epochs.First, Last: uint32(last)})
 		if err != nil {
@@ -49,7 +54,6 @@ func (l *lifeReader) pages(ctx context.Context, epochs chain.Range, each func(*p
 			return err
 		}
 	}
-	return nil
 }
 
 // makePage makes the page that starts with the given epochs. It covers fewer if

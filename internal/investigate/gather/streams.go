@@ -140,6 +140,9 @@ func (u *streamUnion) list(ctx context.Context, server int) (listed []listedEnd,
 		if f.Kind == wire.KindMark {
 			return f.Decode(&mark)
 		}
+		if f.Kind == wire.KindCut {
+			return nil // a life that has expired whole is not listed
+		}
 		var m wire.Listed
 		if err := f.Decode(&m); err != nil {
 			return err
@@ -182,6 +185,9 @@ func (u *streamUnion) show(ctx context.Context, server int, end listedEnd) error
 	if err := u.asker.ask(ctx, server, question, shown.receive); err != nil {
 		return err
 	}
+	if shown.hasExpired(u.asker.client.Cluster()) {
+		return nil
+	}
 	err := errNotShown
 	for _, checkpoint := range shown.checkpoints {
 		if checkpoint.Verify(u.asker.client.Cluster(), nil) == nil {
@@ -197,7 +203,16 @@ type shownEnd struct {
 	listed      listedEnd
 	checkpoints []*chain.Checkpoint
 	lastHeaders []chain.Share // from the last on, and without data
+	cut         *trust.Cut    // the last that was sent, or nil
 	size        int
+}
+
+// hasExpired reports whether the end was cut off after the server had listed it.
+func (s *shownEnd) hasExpired(cluster *trust.Cluster) bool {
+	if s.cut == nil || chain.StreamOf(s.cut) != s.listed.Stream {
+		return false
+	}
+	return s.listed.Epoch < s.cut.Epoch && s.cut.Verify(cluster) == nil
 }
 
 func (s *shownEnd) receive(f wire.Frame) error {
@@ -207,6 +222,9 @@ func (s *shownEnd) receive(f wire.Frame) error {
 	}
 	if f.Kind == wire.KindHeldCheckpoint {
 		return s.receiveCheckpoint(f)
+	}
+	if f.Kind == wire.KindCut {
+		return s.receiveCut(f)
 	}
 	var m wire.HeldRun
 	if err := f.Decode(&m); err != nil {
@@ -218,6 +236,15 @@ func (s *shownEnd) receive(f wire.Frame) error {
 	}
 	slices.SortFunc(headers, func(a, b chain.Share) int { return cmp.Compare(b.Index, a.Index) })
 	s.lastHeaders = headers[:min(len(headers), maxUnsigned)]
+	return nil
+}
+
+func (s *shownEnd) receiveCut(f wire.Frame) error {
+	var m wire.Cut
+	if err := f.Decode(&m); err != nil {
+		return err
+	}
+	s.cut = &m.Cut
 	return nil
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/seal"
-	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -165,11 +164,12 @@ func TestAnEmptyLifeIsNotHeldAgainstHonestServers(t *testing.T) {
 	liar := on(wire.KindAskStatement, claims(1), on(wire.KindAskOutlines, phantoms, after(justInTime, honest)))
 	first := chain.Only(1)
 	unsaved := chain.Life{Life: 1, Epochs: first, Start: 1, Touched: []chain.Range{first}}
+	s := newLife(9, 3)
 	var expired []chain.Life
 	for i := range uint32(8) {
-		expired = append(expired, chain.Life{Life: i + 1, Cut: &trust.Cut{Epoch: 100}})
+		cut := s.World.Enroll("web-1", i+1).CutAt(&chain.Checkpoint{Epoch: 100, FirstSeq: 1})
+		expired = append(expired, chain.Life{Life: i + 1, Cut: cut})
 	}
-	s := newLife(9, 3)
 	for name, servers := range map[string][]group{
 		"expired, and liars stall": {{4, recalls(expired[0])}, {3, liar}, {2, empty}, {1, down}},
 		"unsaved, and liars stall": {{1, recalls(unsaved)}, {3, honest}, {3, liar}, {2, empty}, {1, down}},

@@ -115,10 +115,16 @@ func (q *inquiry) tell(story *Story, question wire.Message) error {
 		return q.tellStatement(story, m)
 	case *wire.AskOutlines:
 		if story.rewrites() {
+			if err := q.tellCut(story, m.Stream, m.Epochs); err != nil {
+				return err
+			}
 			return q.epochs(story, m.Stream, m.Epochs, 0, q.tellOutline)
 		}
 	case *wire.Fetch:
 		if story.rewrites() {
+			if err := q.tellCut(story, m.Stream, m.Epochs); err != nil {
+				return err
+			}
 			return q.epochs(story, m.Stream, m.Epochs, m.Parts, func(e *Epoch) error { return q.tellEpoch(e, m) })
 		}
 	}
@@ -127,7 +133,9 @@ func (q *inquiry) tell(story *Story, question wire.Message) error {
 
 func (s *Story) lies() bool { return s != nil && !s.Honest }
 
-func (s *Story) rewrites() bool { return s != nil && (s.Epoch != nil || s.Sequel || s.Planted != nil) }
+func (s *Story) rewrites() bool {
+	return s != nil && (s.Epoch != nil || s.Sequel || s.Planted != nil || s.Cut != nil)
+}
 
 func (q *inquiry) tellOutline(e *Epoch) error {
 	return q.out.Queue(&wire.Listed{Stream: e.Stream, Outline: e.outline()})
@@ -281,7 +289,9 @@ func (q *inquiry) tellStatement(story *Story, question *wire.AskStatement) error
 		for _, life := range answer.Lives {
 			stream := chain.Stream{Host: question.Host, Life: life.Life}
 			q.lives[stream] = life
-			if narrow(&life, q.admitted(story, stream)); life.Epochs.Last > 0 || life.Cut != nil {
+			narrow(&life, q.admitted(story, stream))
+			life.Cut = story.cutToShow(stream, life.Cut)
+			if life.Epochs.Last > 0 || life.Cut != nil {
 				lives = append(lives, life)
 			}
 		}

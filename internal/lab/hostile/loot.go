@@ -56,6 +56,9 @@ func (e *Epoch) gather() {
 	answered := 0
 	for member := range e.inquiry.members.All() {
 		keep := func(f wire.Frame) error {
+			if f.Kind == wire.KindCut {
+				return nil
+			}
 			var run wire.HeldRun
 			if err := f.Decode(&run); err != nil {
 				return err

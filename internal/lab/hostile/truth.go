@@ -101,6 +101,9 @@ func (q *inquiry) realEpochs(stream chain.Stream, epochs chain.Range, parts wire
 	}
 	fetch := &wire.Fetch{Stream: stream, Epochs: epochs, Indexes: chain.Everything, Parts: parts | wire.Checkpoints | wire.Headers}
 	err := q.ask(fetch, func(f wire.Frame) (err error) {
+		if f.Kind == wire.KindCut {
+			return nil // the story has told its own
+		}
 		if run := new(wire.HeldRun); f.Kind == wire.KindHeldRun {
 			if err = f.Decode(run); err == nil {
 				err = turnTo(run.Epoch)

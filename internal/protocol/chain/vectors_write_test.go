@@ -276,7 +276,12 @@ func (s *scene) receiptVectors() []vector {
 }
 
 func (s *scene) statementVectors() []vector {
-	life := chain.Life{Life: 2, Cut: &trust.Cut{Epoch: 7}, Epochs: chain.Range{First: 7, Last: 291}, Start: 9, Touched: []chain.Range{{First: 9, Last: 20}, chain.Only(291)}}
+	cutOf := func(host string, life, epoch uint32) *trust.Cut {
+		cut := &trust.Cut{Host: host, Life: life, Date: time.Unix(1782000000, 0).UTC(), Epoch: epoch, FirstSeq: 61}
+		must(0, cut.Sign(s.Cluster, s.Authority))
+		return cut
+	}
+	life := chain.Life{Life: 2, Cut: cutOf("web-1", 2, 7), Epochs: chain.Range{First: 7, Last: 291}, Start: 9, Touched: []chain.Range{{First: 9, Last: 20}, chain.Only(291)}}
 	say := func(name, expect string, key ed25519.PrivateKey, lives ...chain.Life) vector {
 		st := chain.Statement{Question: chain.Question{Nonce: [32]byte{1, 2, 3}, Host: "web-1", Window: chain.Whole},
 			Server: 9, ClusterVersion: 2, Time: 1790000100_000000, State: chain.Ready, Lives: lives}
@@ -287,11 +292,14 @@ func (s *scene) statementVectors() []vector {
 	replayed := say("another nonce", "signature", key, life)
 	replayed.Bytes = flipped(replayed.Bytes, 0)
 	return []vector{
-		say("two lives", "ok", key, chain.Life{Life: 1, Cut: &trust.Cut{Epoch: 40}}, life),
+		say("two lives", "ok", key, chain.Life{Life: 1, Cut: cutOf("web-1", 1, trust.WholeLife)}, life),
+		say("a life without a cut", "ok", key, chain.Life{Life: 1, Epochs: chain.Only(1)}),
 		say("an unknown host", "ok", key),
 		replayed,
 		say("a retired key", "signature", s.retired, life),
 		say("one life twice", "malformed", key, life, life),
+		say("the cut of another life", "malformed", key, chain.Life{Life: 1, Cut: life.Cut}),
+		say("the cut of another host", "malformed", key, chain.Life{Life: 2, Cut: cutOf("web-2", 2, 7)}),
 	}
 }
 

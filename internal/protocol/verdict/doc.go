@@ -7,7 +7,7 @@
 // checkpoint or batch that it accepted, and the hole after that place. lifeFold.take, in
 // life.go, is the one step that everything else hangs from:
 //
-//	expiry.go, purge.go   R14, R27   epochs that were rightly deleted
+//	cut.go, purge.go      R33, R27   epochs that were rightly deleted
 //	rivals.go             R21        who holds a position that is claimed twice
 //	versions.go           R21        under which servers' keys receipts count
 //	holes.go              R20        what lies between the place and the next proven thing

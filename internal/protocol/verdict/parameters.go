@@ -16,7 +16,7 @@ type Parameters struct {
 	Grant     *trust.Grant
 	Question  chain.Question
 	OnlyLife  uint32             // zero if all lives were asked for
-	Now       int64              // the investigator's clock, which says what is old enough to expire
+	Now       int64              // the investigator's clock
 	LastSaved []*chain.LastSaved // from the host's receipts file
 }
 

@@ -49,7 +49,8 @@ func (l *lifeFold) finishPurged() {
 		return
 	}
 	// The order explains nothing below its epoch. Whatever else is missing is named as usual.
-	if !l.edges.passed && !l.reachesPurge() {
+	restHasExpired := l.hasExpired(l.purge.FromEpoch - 1)
+	if !l.edges.passed && !l.reachesPurge() && !restHasExpired {
 		l.finishTail()
 	}
 	first := max(l.firstUnreported(), l.window.From)

@@ -15,10 +15,11 @@ import (
 
 // A lifeRecord is what is kept of a finished life, to look at all lives together.
 type lifeRecord struct {
-	number uint32
-	span   recording.Span
-	next   uint64 // the number after its last entry
-	absent uint64 // as in recording.Doubts
+	number     uint32
+	span       recording.Span
+	next       uint64 // the number after its last entry
+	absent     uint64 // as in recording.Doubts
+	isCutWhole bool   // its span ends at the date of the cut, and not at a sealed stop
 
 	// The receipts of its first checkpoint and of its last.
 	firstReceipts, lastReceipts *proof.Receipts
@@ -184,6 +185,9 @@ func (o *outcome) reportRecording(params *Parameters, records []lifeRecord) {
 			stop.Detail = sayStoppedBetweenLives
 			stop.Until = TimeOf(spans[resumedBy].First)
 			stop.UntilWitnessed = witnessed(records[resumedBy].firstReceipts)
+		}
+		if record.isCutWhole {
+			stop.Detail = sayCutWhole
 		}
 		o.reportStop(params.Question.Window, record.number, record.next, stop)
 	}

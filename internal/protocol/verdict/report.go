@@ -57,7 +57,7 @@ const (
 const (
 	RejectedShare Kind = "rejected-share" // tampering that was healed from other servers
 	Refused       Kind = "refused"        // the host turned entries away, before First
-	Expired       Kind = "expired"        // deleted after the retention period
+	Expired       Kind = "expired"        // deleted after the retention period, by the authority's order
 	Clock         Kind = "clock"          // the host's times run backwards, or disagree with the servers'
 	Stopped       Kind = "stopped"        // the emitter was not running from Since to Until, before First
 	NewLife       Kind = "new-life"       // the host was enrolled again
@@ -132,6 +132,8 @@ type Report struct {
 	NotRecording Interruptions `json:"not_recording,omitzero"`
 	// Purges are the orders for the lives that were asked for, in the window or not.
 	Purges []PurgeOrder `json:"purges,omitempty"`
+	// Cuts are the highest orders to let those lives expire, in the window or not.
+	Cuts []CutOrder `json:"cuts,omitempty"`
 
 	// What was asked for. Zero leaves a side open.
 	Life  uint32    `json:"life,omitzero"` // if set, the report says nothing of other lives

@@ -1,0 +1,105 @@
+package gather
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// hasCut is an honest server that has deleted what lies below a cut.
+func hasCut(cut *trust.Cut) conduct {
+	return func(c *call) error {
+		if c.question.Kind() == wire.KindAskStatement {
+			life := keptPart(new(c.life()), cut.Epoch)
+			life.Cut = cut
+			return c.send(c.statement(*life))
+		}
+		if err := c.send(&wire.Cut{Cut: *cut}); err != nil {
+			return err
+		}
+		c.stream = &stream{Host: c.Host, epochs: c.epochs[cut.Epoch-1:]}
+		return honest(c)
+	}
+}
+
+// Nine servers lack the cut, or withhold it. They are asked for nothing below it.
+func TestARebuildStartsAtTheHighestCutThatItIsShown(t *testing.T) {
+	t.Parallel()
+	s := newStream(12)
+	older, newer := s.CutAt(s.epochs[2].Checkpoint), s.CutAt(s.epochs[8].Checkpoint)
+	isBelowCut := func(c *call) error {
+		fetch, isFetch := c.question.(*wire.Fetch)
+		if isFetch && fetch.Epochs.First < newer.Epoch {
+			t.Errorf("server %d is asked for the epochs %v", c.server, fetch.Epochs)
+		}
+		return honest(c)
+	}
+	r := s.rebuild(t, group{1, hasCut(newer)}, group{3, hasCut(older)}, group{3, isBelowCut}, group{3, down})
+	if r.entries != 4 || r.heard < 7 || !slices.Equal(r.cuts, []uint32{9}) {
+		t.Errorf("%d entries from %d servers, after the cuts %v", r.entries, r.heard, r.cuts)
+	}
+}
+
+// The cut is published once the servers have listed their epochs, and have begun to send them.
+func TestACutReachesTheSinkBeforeTheHoleThatItExplains(t *testing.T) {
+	t.Parallel()
+	s := long()
+	cut := s.CutAt(s.epochs[len(s.epochs)-3].Checkpoint)
+	var fetches atomic.Int32
+	cutsMidway := on(wire.KindFetch, func(c *call) error {
+		if fetches.Add(1) <= 12 {
+			return honest(c)
+		}
+		return hasCut(cut)(c)
+	}, honest)
+
+	r := s.rebuild(t, group{10, cutsMidway})
+	if !slices.Equal(r.cuts, []uint32{cut.Epoch}) || r.heard < 7 {
+		t.Fatalf("the cuts %v, from %d servers", r.cuts, r.heard)
+	}
+	if r.entriesBeforeCut == 0 || r.entriesBeforeCut != int(r.lastEpochBeforeCut) {
+		t.Errorf("%d entries came before the cut, in the epochs up to %d", r.entriesBeforeCut, r.lastEpochBeforeCut)
+	}
+	if r.lastEpoch != uint32(len(s.epochs)) {
+		t.Errorf("it ended at epoch %d of %d", r.lastEpoch, len(s.epochs))
+	}
+}
+
+func TestForgedAndEndlessCutsCostNoEntries(t *testing.T) {
+	t.Parallel()
+	s := newStream(6)
+	first := s.CutAt(s.epochs[0].Checkpoint)
+	raised := *first
+	raised.Epoch = 5
+	endless := func(c *call) error {
+		for {
+			if err := c.send(&wire.Cut{Cut: *first}); err != nil {
+				return err
+			}
+		}
+	}
+	for name, liar := range map[string]conduct{"forged": hasCut(&raised), "endless": on(wire.KindAskStatement, honest, endless)} {
+		r := s.rebuild(t, group{3, liar}, group{4, honest}, group{3, empty})
+		if r.entries != len(s.epochs) || slices.Contains(r.cuts, raised.Epoch) {
+			t.Errorf("%s: %d entries, after the cuts %v", name, r.entries, r.cuts)
+		}
+	}
+}
+
+// Three honest servers have not been given the cut yet, and three liars are silent. What
+// the three say of a window that reaches below the cut cannot be checked there.
+func TestServersThatLackACutStillCount(t *testing.T) {
+	t.Parallel()
+	s := newStream(maxDetour + 2*maxUnchecked)
+	cut := s.CutAt(s.epochs[len(s.epochs)-3].Checkpoint)
+	window := chain.Whole
+	window.From = 2
+	r := s.rebuildWindow(t, window, group{4, hasCut(cut)}, group{3, honest}, group{3, down})
+	if r.entries != 3 || r.heardOnWhereToLook < 7 {
+		t.Errorf("%d entries, from %d servers", r.entries, r.heardOnWhereToLook)
+	}
+}
