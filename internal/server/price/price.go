@@ -53,6 +53,8 @@ const (
 	Fragment = budget.Microsecond
 	// Fetch is beginning to read an epoch's shares.
 	Fetch = 4 * LookUp
+	// CatalogueRow is reading what one file holds of one chapter of a stream.
+	CatalogueRow budget.Work = 128
 	// RepairedByte is fetching, decoding and storing one byte.
 	RepairedByte budget.Work = 6
 )

@@ -1,0 +1,102 @@
+package authority
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// SigningsFile lists the occasions on which the authority has signed cuts.
+const SigningsFile = "cuts.jsonl"
+
+// A Signing is one line of that list. It is for people to read, and no rule depends on it:
+// a cut proves itself, and of two the higher stands.
+type Signing struct {
+	Signed      time.Time    `json:"signed"` // by the authority's clock
+	Date        time.Time    `json:"date"`
+	ClusterFile trust.Digest `json:"cluster_file"`
+	Lives       int          `json:"lives"`
+	Whole       int          `json:"whole,omitzero"`
+	PassedOver  []string     `json:"passed_over,omitempty"`
+}
+
+// SignCuts signs a plan that was made under the current cluster file (R33).
+func (a *Authority) SignCuts(plan *expiry.Plan, now time.Time) ([]trust.Cut, error) {
+	var cuts []trust.Cut
+	err := a.locked(func(c *trust.Cluster) (err error) {
+		// Someone may have placed a hold while the operator was reading the plan.
+		if c.Digest() != plan.Cluster.Digest() {
+			return errors.New("nothing was signed, since the cluster file has changed meanwhile: publish it, and ask the servers again")
+		}
+		cuts, err = plan.Sign(a.key)
+		if err != nil {
+			return err
+		}
+		return a.recordSigning(signingOf(plan, now))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return cuts, nil
+}
+
+func signingOf(plan *expiry.Plan, now time.Time) Signing {
+	signing := Signing{Signed: wholeSeconds(now), Date: plan.Date, ClusterFile: plan.Cluster.Digest(), Lives: len(plan.Cuts)}
+	for _, cut := range plan.Cuts {
+		if cut.Epoch == trust.WholeLife {
+			signing.Whole++
+		}
+		if cut.PassedOver {
+			signing.PassedOver = append(signing.PassedOver, fmt.Sprintf("%s/%d", cut.Host, cut.Life))
+		}
+	}
+	return signing
+}
+
+func (a *Authority) recordSigning(signing Signing) error {
+	file, err := a.readSignings()
+	if err != nil {
+		return err
+	}
+	line, err := json.Marshal(signing)
+	if err != nil {
+		return err
+	}
+	file = fmt.Appendf(file, "%s\n", line)
+	return durable.WriteFile(a.fs, filepath.Join(a.dir, SigningsFile), file)
+}
+
+func (a *Authority) readSignings() ([]byte, error) {
+	file, err := durable.ReadFile(a.fs, filepath.Join(a.dir, SigningsFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return file, err
+}
+
+// LatestCutDate returns the latest date of any cut that this folder remembers signing, or zero.
+func (a *Authority) LatestCutDate() (time.Time, error) {
+	file, err := a.readSignings()
+	if err != nil {
+		return time.Time{}, err
+	}
+	var latest time.Time
+	for line := range bytes.Lines(file) {
+		var signing Signing
+		if err := json.Unmarshal(line, &signing); err != nil {
+			return time.Time{}, fmt.Errorf("%s is damaged: restore it from its backup, or move it away", filepath.Join(a.dir, SigningsFile))
+		}
+		if signing.Date.After(latest) {
+			latest = signing.Date
+		}
+	}
+	return latest, nil
+}

@@ -1,0 +1,211 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/authority"
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+func newExpireSignCommand() *cobra.Command {
+	var out string
+	var passOver []string
+	var listCuts bool
+	cmd := &cobra.Command{
+		Use:   "sign ANSWERS",
+		Short: "Check the servers' answers, and sign the cuts",
+		Long: `Check the answers that 'shardwitness expire ask' wrote, by this machine's clock
+and the authority's own cluster file. Sign a cut for each life on which seven
+servers agree, and write the cuts to a file for 'shardwitness expire publish'.
+
+The command lists the lives that it cannot cut up to the date, and why. Where the
+servers lack some epochs, --pass-over cuts all the same. Whatever the host saves
+at those numbers before the cut is published is then lost, however young it is.
+So revoke the life instead if it is no longer in use, and it is cut whole.
+
+The command shows the effect, and asks before it signs. A signed cut cannot be
+taken back, not even by a legal hold.`,
+		Example: "  shardwitness expire sign --authority /media/vault/authority answers --out cuts",
+		Args:    cobra.ExactArgs(1),
+	}
+	outFileFlag(cmd, &out, "write the cuts to this `FILE`")
+	cmd.Flags().StringSliceVar(&passOver, "pass-over", nil, "pass over the missing numbers of `HOST/LIFE`; may be repeated")
+	cmd.Flags().BoolVar(&listCuts, "list", false, "list each cut too")
+	confirm := confirmationFlag(cmd)
+	return withAuthority(cmd, func(a *authority.Authority, args []string) error {
+		lives, err := parseLives(passOver)
+		if err != nil {
+			return err
+		}
+		file, err := readInput(cmd, args[0])
+		if err != nil {
+			return err
+		}
+		answers, err := expiry.ParseAnswers(file)
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		cluster, err := a.Cluster()
+		if err != nil {
+			return err
+		}
+		now := time.Now()
+		plan, err := expiry.NewPlan(cluster, answers, lives, now)
+		if err != nil {
+			return fmt.Errorf("nothing was signed: %w", err)
+		}
+		if err := checkPlan(cmd, plan, lives); err != nil {
+			return fmt.Errorf("nothing was signed: %w", err)
+		}
+
+		if err := writePlan(cmd.OutOrStdout(), plan, answers.Obstacles, listCuts); err != nil {
+			return err
+		}
+		if len(plan.Cuts) == 0 {
+			say(cmd, "No life can be cut at %s, so nothing was signed.", day(plan.Date))
+			return durable.WriteFile(durable.OS, out, expiry.MarshalCuts(nil))
+		}
+		sayEffect(cmd, plan, now)
+		if err := confirm.ask(); err != nil {
+			return err
+		}
+		cuts, err := a.SignCuts(plan, now)
+		if err != nil {
+			return err
+		}
+		if err := durable.WriteFile(durable.OS, out, expiry.MarshalCuts(cuts)); err != nil {
+			return err
+		}
+		say(cmd, "%s has the cuts. Nothing is deleted until a server has them: run 'shardwitness expire publish'.", out)
+		return nil
+	})
+}
+
+func parseLives(names []string) ([]chain.Stream, error) {
+	var lives []chain.Stream
+	for _, name := range names {
+		host, digits, _ := strings.Cut(name, "/")
+		life, err := strconv.ParseUint(digits, 10, 32)
+		if err != nil || trust.CheckName(host) != nil {
+			return nil, usageError("--pass-over takes HOST/LIFE, as in web-1/2, not %q", name)
+		}
+		lives = append(lives, chain.Stream{Host: host, Life: uint32(life)})
+	}
+	return lives, nil
+}
+
+// checkPlan names the bad answers, and refuses a plan that is not what the operator expects.
+func checkPlan(cmd *cobra.Command, plan *expiry.Plan, passOver []chain.Stream) error {
+	leftOut := sayFaults(cmd, &plan.Faults)
+	if len(plan.Cuts) == 0 && len(leftOut) > disperse.Liars {
+		return errors.New("fewer than seven answers are good. Publish this authority's cluster file, and ask the servers again")
+	}
+	for _, life := range passOver {
+		isPassedOver := slices.ContainsFunc(plan.Cuts, func(cut trust.Cut) bool {
+			return cut.PassedOver && chain.StreamOf(&cut) == life
+		})
+		if !isPassedOver {
+			return fmt.Errorf("passing over would cut no more of %s: leave it out of --pass-over", life)
+		}
+	}
+	return nil
+}
+
+// writePlan lists the lives that are not cut up to the date, and on request the cuts.
+func writePlan(w io.Writer, plan *expiry.Plan, obstacles []expiry.Obstacle, listCuts bool) error {
+	rows := map[chain.Stream]string{}
+	for _, obstacle := range obstacles {
+		rows[obstacle.Stream] = describeObstacle(obstacle.Stop)
+	}
+	for life := range plan.Passable {
+		if rows[life] != "" { // otherwise fewer than four servers lack anything
+			rows[life] += fmt.Sprintf("; --pass-over %s would cut further", life)
+		}
+	}
+
+	cutTo := map[chain.Stream]string{}
+	for _, cut := range plan.Cuts {
+		life := chain.StreamOf(&cut)
+		cutTo[life] = fmt.Sprintf("epoch %d, entry %d", cut.Epoch, cut.FirstSeq)
+		switch {
+		case cut.PassedOver:
+			rows[life] = "missing numbers are passed over"
+		case cut.Epoch == trust.WholeLife:
+			cutTo[life] = "nothing"
+			rows[life] = "revoked, and all of it is old"
+		case listCuts && rows[life] == "":
+			rows[life] = "cut up to the date"
+		}
+	}
+	if len(rows) == 0 {
+		return nil
+	}
+
+	table := newTable(w)
+	fmt.Fprint(table, "HOST\tLIFE\tKEPT FROM\tWHY\n")
+	for _, life := range slices.SortedFunc(maps.Keys(rows), chain.Stream.Compare) {
+		kept, isCut := cutTo[life]
+		if !isCut {
+			kept = "as before"
+		}
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", life.Host, life.Life, kept, rows[life])
+	}
+	return table.Flush()
+}
+
+func describeObstacle(stop expiry.Stop) string {
+	switch stop {
+	case expiry.AtHold:
+		return "a legal hold keeps the rest"
+	case expiry.AtMissing:
+		return "an epoch's number is missing"
+	case expiry.AtLate:
+		return "an old epoch was added to after the date"
+	case expiry.AtClaim:
+		return "an old epoch claims a time after the date"
+	case expiry.NotCaughtUp:
+		return "four servers or more have not caught up with it"
+	}
+	return "no seven servers would sign for the same checkpoint"
+}
+
+func sayEffect(cmd *cobra.Command, plan *expiry.Plan, now time.Time) {
+	var whole, passedOver int
+	for _, cut := range plan.Cuts {
+		if cut.Epoch == trust.WholeLife {
+			whole++
+		}
+		if cut.PassedOver {
+			passedOver++
+		}
+	}
+	say(cmd, "By this machine's clock it is %s. The retention is %d days.", day(now), plan.Cluster.RetentionDays)
+	say(cmd, "The servers will DELETE, for good, what they received before %s from %s.", day(plan.Date), countLives(len(plan.Cuts)))
+	if whole > 0 {
+		say(cmd, "Nothing will be left of %s.", countLives(whole))
+	}
+	if passedOver > 0 {
+		say(cmd, "In %s, missing numbers are passed over. What is saved there until the cuts are published will be lost too.", countLives(passedOver))
+	}
+	if len(plan.Cluster.Holds) == 0 {
+		say(cmd, "No legal hold keeps any of it, and a later one cannot undo this.")
+		return
+	}
+	say(cmd, "Only these legal holds keep some of it, and a later one cannot undo this:")
+	for _, hold := range plan.Cluster.Holds {
+		say(cmd, "  %s", describeHold(hold))
+	}
+}

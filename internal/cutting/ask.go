@@ -1,0 +1,220 @@
+// Package cutting takes the two steps of expiry that need the network (R33): it asks the
+// servers what may be cut, and it publishes the cuts that the authority has signed.
+//
+// Package expiry has the rules, and the step in between:
+//
+//	asked, err := cutting.Ask(ctx, client, date, patience)
+//	plan, err := expiry.NewPlan(cluster, asked.Answers, nil, now)
+//	cuts, err := plan.Sign(authorityKey)
+//	faults := cutting.Publish(ctx, client, cuts, patience)
+//
+// Nothing here is trusted. The authority counts the servers' signatures again.
+package cutting
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// ErrTooFew means that fewer than seven servers have answered, so that nothing can be cut.
+var ErrTooFew = errors.New("fewer than seven servers have answered, so nothing can be cut")
+
+// Asked is the outcome of Ask.
+type Asked struct {
+	Answers *expiry.Answers
+	// Cluster is the newest cluster file that was seen. Only answers that name it were taken.
+	Cluster *trust.Cluster
+	// Faults says why each server was left out, if it was.
+	Faults expiry.Faults
+}
+
+// LatestDate returns the date to ask about, if the operator names none. It is a little
+// earlier than the retention allows, so that a server whose clock is slow does not refuse it.
+func LatestDate(cluster *trust.Cluster, now time.Time) time.Time {
+	return now.Add(-cluster.Retention() - clockMargin).Truncate(time.Second).UTC()
+}
+
+// Ask collects the servers' signed consent to cutting each life as far as a date allows.
+//
+// A server that is silent for as long as patience, or is that much slower than seven others,
+// is left out. With ErrTooFew, the result still says what was wrong with each server.
+func Ask(ctx context.Context, client *wire.Client, date time.Time, patience time.Duration) (*Asked, error) {
+	a := &asker{client: client, date: date, panel: newPanel(patience)}
+	reaches := a.askReaches(ctx)
+	asked := &Asked{Answers: &expiry.Answers{Date: date}, Cluster: client.Cluster()}
+	a.tally = expiry.NewTally(asked.Cluster, date)
+
+	lives := slices.SortedFunc(maps.Keys(reaches), chain.Stream.Compare)
+	var searches []*expiry.Search
+	for _, life := range lives {
+		searches = append(searches, expiry.Searches(life, reaches[life])...)
+	}
+	agreed := a.runSearches(ctx, searches)
+
+	asked.Faults = a.panel.faults
+	if err := context.Cause(ctx); err != nil {
+		return asked, err
+	}
+	// Seven may have consented to some lives before too many fell silent.
+	if a.panel.answering.Len() < disperse.Quorum && len(agreed) == 0 {
+		return asked, ErrTooFew
+	}
+	asked.Answers.Signed = slices.Concat(a.signed[:]...)
+	for _, life := range lives {
+		highest := agreed[life]
+		obstacle, isBlocked := expiry.ObstacleIn(life, reaches[life], highest != 0)
+		if isBlocked && highest != trust.WholeLife {
+			asked.Answers.Obstacles = append(asked.Answers.Obstacles, obstacle)
+		}
+	}
+	return asked, nil
+}
+
+// An asker is the state of one call of Ask.
+type asker struct {
+	client *wire.Client
+	date   time.Time
+	panel  *panel
+
+	mu     sync.Mutex // guards the rest during a round
+	tally  *expiry.Tally
+	signed [disperse.Servers][]expiry.Answer
+}
+
+// askReaches returns each server's reach in each life that any server names.
+func (a *asker) askReaches(ctx context.Context) map[chain.Stream]*[disperse.Servers]expiry.Reach {
+	var lists [disperse.Servers][]expiry.Reach
+	a.panel.round(ctx, func(ctx context.Context, server int, heard func()) (err error) {
+		lists[server], err = a.listReaches(ctx, server, heard)
+		return err
+	})
+
+	// What fewer than four servers name is not worth any memory, and three liars may name much.
+	namedBy := map[chain.Stream]int{}
+	for server := range a.panel.answering.All() {
+		for _, reach := range lists[server] {
+			namedBy[reach.Stream]++
+		}
+	}
+	reaches := map[chain.Stream]*[disperse.Servers]expiry.Reach{}
+	for server := range a.panel.answering.All() {
+		for _, reach := range lists[server] {
+			if namedBy[reach.Stream] < disperse.Needed {
+				continue
+			}
+			if reaches[reach.Stream] == nil {
+				reaches[reach.Stream] = new([disperse.Servers]expiry.Reach)
+			}
+			reaches[reach.Stream][server] = reach
+		}
+	}
+	return reaches
+}
+
+func (a *asker) listReaches(ctx context.Context, server int, heard func()) ([]expiry.Reach, error) {
+	var list []expiry.Reach
+	err := a.client.Ask(ctx, server, &wire.AskReach{Date: a.date}, func(frame wire.Frame) error {
+		var m wire.Reach
+		if err := frame.Decode(&m); err != nil {
+			return err
+		}
+		if len(list) > 0 && list[len(list)-1].Stream.Compare(m.Stream) >= 0 {
+			return errors.New("it lists lives out of order")
+		}
+		if len(list) == maxLives {
+			return fmt.Errorf("it lists more than %d lives", maxLives)
+		}
+		list = append(list, m.Reach)
+		heard()
+		return nil
+	})
+	return list, err
+}
+
+// runSearches proposes cuts until each search has found one or has given up. It returns each
+// life's highest agreed epoch, among the cuts that pass over nothing.
+func (a *asker) runSearches(ctx context.Context, searches []*expiry.Search) map[chain.Stream]uint32 {
+	agreed := map[chain.Stream]uint32{}
+	for len(searches) > 0 && a.panel.answering.Len() >= disperse.Quorum {
+		proposals := make([]expiry.Proposal, len(searches))
+		for i, search := range searches {
+			proposals[i] = search.Proposal()
+		}
+		a.panel.round(ctx, func(ctx context.Context, server int, heard func()) error {
+			return a.propose(ctx, server, proposals, heard)
+		})
+
+		var unfinished []*expiry.Search
+		for i, p := range proposals {
+			consenting := a.tally.Consenting(p)
+			switch {
+			case consenting.Len() < disperse.Quorum:
+				if searches[i].StepBack(consenting, a.panel.answering) {
+					unfinished = append(unfinished, searches[i])
+				}
+			case !p.PassesOver:
+				agreed[p.Stream] = max(agreed[p.Stream], p.Epoch)
+			}
+		}
+		searches = unfinished
+	}
+	return agreed
+}
+
+// propose puts all proposals to one server, a few questions at a time.
+func (a *asker) propose(ctx context.Context, server int, proposals []expiry.Proposal, heard func()) error {
+	questions, ctx := errgroup.WithContext(ctx)
+	questions.SetLimit(questionsAtOnce)
+	for some := range slices.Chunk(proposals, proposalsInAQuestion) {
+		questions.Go(func() error {
+			var m wire.Consent
+			if err := a.client.AskOne(ctx, server, &wire.AskConsent{Date: a.date, Proposals: some}, &m); err != nil {
+				return err
+			}
+			heard()
+			if err := a.take(server, some, m.Answer); err != nil {
+				return fmt.Errorf("server %d: %w", server, err)
+			}
+			return nil
+		})
+	}
+	return questions.Wait()
+}
+
+// take counts a server's answer to some proposals, and keeps it for the authority.
+func (a *asker) take(server int, proposals []expiry.Proposal, answer expiry.Answer) error {
+	if int(answer.Server) != server {
+		return errors.New("it answers in the name of another server")
+	}
+	unanswered := proposals
+	for _, consent := range answer.Consents {
+		at := slices.Index(unanswered, consent.Proposal)
+		if at < 0 {
+			return errors.New("it answers what was not asked")
+		}
+		unanswered = unanswered[at+1:]
+	}
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err := a.tally.Count(&answer); err != nil {
+		return err
+	}
+	if len(answer.Consents) > 0 {
+		a.signed[server] = append(a.signed[server], answer)
+	}
+	return nil
+}

@@ -1,0 +1,68 @@
+package cutting
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+)
+
+// A panel is the servers that are still being asked. One that fails a round is not asked
+// again, so that each liar can waste our patience only once.
+type panel struct {
+	patience  time.Duration
+	answering disperse.Set
+	faults    expiry.Faults
+}
+
+func newPanel(patience time.Duration) *panel {
+	return &panel{patience: patience, answering: disperse.Everyone}
+}
+
+// A task is one server's part of a round. It calls heard whenever the server gets on with it.
+type task func(ctx context.Context, server int, heard func()) error
+
+// round runs a task for each server at once, and returns when all have ended.
+//
+// How long honest servers take depends on how much they hold, so a round has no fixed limit.
+// But at most three can drag it out on purpose. Once no more than three are left, they get
+// as long again as the others took, and at least our patience.
+func (p *panel) round(ctx context.Context, run task) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	began := time.Now()
+
+	type outcome struct {
+		server int
+		err    error
+	}
+	outcomes := make(chan outcome)
+	for server := range p.answering.All() {
+		go func() { outcomes <- outcome{server, p.untilSilent(ctx, server, run)} }()
+	}
+
+	for running := p.answering.Len(); running > 0; running-- {
+		if running == disperse.Liars {
+			grace := max(p.patience, time.Since(began))
+			tooSlow := fmt.Errorf("no whole answer within %s after the others", grace.Round(time.Second))
+			limit := time.AfterFunc(grace, func() { cancel(tooSlow) })
+			defer limit.Stop()
+		}
+		ended := <-outcomes
+		if ended.err != nil {
+			p.faults.Note(ended.server, ended.err)
+			p.answering &^= disperse.Set(0).With(ended.server)
+		}
+	}
+}
+
+// untilSilent runs a task, and ends it if the server is not heard for as long as our patience.
+func (p *panel) untilSilent(ctx context.Context, server int, run task) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(p.patience, func() { cancel(fmt.Errorf("no answer within %s", p.patience)) })
+	defer silence.Stop()
+	return run(ctx, server, func() { silence.Reset(p.patience) })
+}

@@ -1,0 +1,102 @@
+package expiry
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// This file has the two files that an operator carries to the authority and back.
+
+const (
+	answersMagic = "shardwitness/1 answers\n"
+	cutsMagic    = "shardwitness/1 cuts\n"
+
+	leastObstacleSize = leastStreamSize + 1
+	leastCutSize      = leastStreamSize + 32 + 8 + 4 + 32 + 8 + 1 + 64
+)
+
+// Answers is all that the asking has brought.
+type Answers struct {
+	Date   time.Time
+	Signed []Answer
+	// Obstacles are the asker's own account. They are shown, and decide nothing.
+	Obstacles []Obstacle
+}
+
+// An Obstacle says why a life is not cut up to the date.
+type Obstacle struct {
+	Stream chain.Stream
+	// Stop is the reason that four servers give. It is AtEnd if they give none, and still
+	// no seven would sign the same.
+	Stop Stop
+}
+
+// Marshal returns the file of answers.
+func (a *Answers) Marshal() []byte {
+	b := AppendDate([]byte(answersMagic), a.Date)
+	b = codec.Uvarint(b, len(a.Signed))
+	for i := range a.Signed {
+		b = a.Signed[i].Append(b)
+	}
+	b = codec.Uvarint(b, len(a.Obstacles))
+	for _, obstacle := range a.Obstacles {
+		b = obstacle.Stream.Append(b)
+		b = append(b, byte(obstacle.Stop))
+	}
+	return b
+}
+
+// ParseAnswers decodes a file of answers. It checks no signature.
+func ParseAnswers(file []byte) (*Answers, error) {
+	body, isAnswers := bytes.CutPrefix(file, []byte(answersMagic))
+	if !isAnswers {
+		return nil, errors.New("not a file of answers: 'shardwitness expire ask' writes one")
+	}
+	r := codec.NewReader(body)
+	a := &Answers{Date: ReadDate(r)}
+	a.Signed = make([]Answer, r.Count(math.MaxInt32, leastAnswerSize))
+	for i := range a.Signed {
+		a.Signed[i].Read(r)
+	}
+	a.Obstacles = make([]Obstacle, r.Count(math.MaxInt32, leastObstacleSize))
+	for i := range a.Obstacles {
+		a.Obstacles[i].Stream.Read(r)
+		a.Obstacles[i].Stop = Stop(r.U8(uint8(NotCaughtUp)))
+	}
+	if r.Done() != nil {
+		return nil, errors.New("the file of answers is damaged: copy it again")
+	}
+	return a, nil
+}
+
+// MarshalCuts returns the file of cuts.
+func MarshalCuts(cuts []trust.Cut) []byte {
+	b := codec.Uvarint([]byte(cutsMagic), len(cuts))
+	for i := range cuts {
+		b = cuts[i].Append(b)
+	}
+	return b
+}
+
+// ParseCuts decodes a file of cuts. It checks no signature.
+func ParseCuts(file []byte) ([]trust.Cut, error) {
+	body, isCuts := bytes.CutPrefix(file, []byte(cutsMagic))
+	if !isCuts {
+		return nil, errors.New("not a file of cuts: 'shardwitness expire sign' writes one")
+	}
+	r := codec.NewReader(body)
+	cuts := make([]trust.Cut, r.Count(math.MaxInt32, leastCutSize))
+	for i := range cuts {
+		cuts[i].Read(r)
+	}
+	if r.Done() != nil {
+		return nil, errors.New("the file of cuts is damaged: copy it again")
+	}
+	return cuts, nil
+}

@@ -1,0 +1,93 @@
+package expiry
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// This file is the authority's part of R33.
+
+// A Plan is the cuts that the servers' answers allow, before they are signed.
+type Plan struct {
+	Cluster *trust.Cluster
+	Date    time.Time
+
+	// Cuts has the highest cut of each life, in the order of the lives.
+	Cuts []trust.Cut
+	// Passable has the lives that would be cut further if missing numbers were passed over.
+	Passable map[chain.Stream]bool
+	// Faults names the servers of which an answer was left out.
+	Faults Faults
+}
+
+// NewPlan judges answers by the authority's own cluster file and clock. It passes over
+// missing numbers only in the given lives.
+//
+// Whoever asked the servers is not trusted. Only what seven servers have signed counts, so
+// the asker can leave a life uncut, and nothing else.
+func NewPlan(cluster *trust.Cluster, answers *Answers, passOver []chain.Stream, now time.Time) (*Plan, error) {
+	if err := CheckDate(answers.Date, cluster, now); err != nil {
+		return nil, err
+	}
+	plan := &Plan{Cluster: cluster, Date: answers.Date, Passable: map[chain.Stream]bool{}}
+	tally := NewTally(cluster, answers.Date)
+	for i := range answers.Signed {
+		answer := &answers.Signed[i]
+		if err := tally.Count(answer); err != nil {
+			plan.Faults.Note(int(answer.Server), err)
+		}
+	}
+
+	// Each life's proposals come lowest first, so a later one replaces an earlier one.
+	highest := map[chain.Stream]trust.Cut{}
+	for _, proposal := range slices.SortedFunc(maps.Keys(tally.votes), compareProposals) {
+		cut, isAgreed := tally.Agreed(proposal)
+		if !isAgreed {
+			continue
+		}
+		tally.noteDissent(proposal, &plan.Faults)
+		life := proposal.Stream
+		if cut.Epoch == highest[life].Epoch {
+			continue // the same cut is agreed without passing over anything
+		}
+		if proposal.PassesOver && !slices.Contains(passOver, life) {
+			plan.Passable[life] = true
+			continue
+		}
+		highest[life] = cut
+		delete(plan.Passable, life)
+	}
+	for _, life := range slices.SortedFunc(maps.Keys(highest), chain.Stream.Compare) {
+		plan.Cuts = append(plan.Cuts, highest[life])
+	}
+	return plan, nil
+}
+
+// compareProposals orders by life, then by epoch, and puts last one that passes over.
+func compareProposals(a, b Proposal) int {
+	order := cmp.Or(a.Stream.Compare(b.Stream), cmp.Compare(a.Epoch, b.Epoch))
+	switch {
+	case order != 0 || a.PassesOver == b.PassesOver:
+		return order
+	case a.PassesOver:
+		return 1
+	}
+	return -1
+}
+
+// Sign returns the plan's cuts, signed.
+func (p *Plan) Sign(authority ed25519.PrivateKey) ([]trust.Cut, error) {
+	cuts := slices.Clone(p.Cuts)
+	for i := range cuts {
+		if err := cuts[i].Sign(p.Cluster, authority); err != nil {
+			return nil, err
+		}
+	}
+	return cuts, nil
+}

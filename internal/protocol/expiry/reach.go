@@ -1,0 +1,252 @@
+package expiry
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// This file is a server's part of R33: how far it has reached in one life.
+
+const (
+	// sealedSlack is how far a sealed time may lie ahead of a server's clock, and still
+	// count as a claim to be young.
+	sealedSlack = int64(time.Hour / time.Microsecond)
+
+	// usualDelay is the longest that an epoch ordinarily stays young after its first
+	// record has become old. It decides only which Stop is reported.
+	usualDelay = int64(24 * time.Hour / time.Microsecond)
+)
+
+// CheckDate refuses a date that lies within the retention, by the clock of whoever calls
+// it. Each server does, and the authority does so again.
+func CheckDate(date time.Time, cluster *trust.Cluster, now time.Time) error {
+	if date.Unix() <= 0 || date.Nanosecond() != 0 {
+		return fmt.Errorf("bad date %s: use whole seconds after 1970", date)
+	}
+	latest := now.Add(-cluster.Retention())
+	if date.After(latest) {
+		return fmt.Errorf("the date %s lies within the retention of %d days, since it is now %s: check the clocks, or name an earlier date",
+			date.UTC().Format(time.RFC3339), cluster.RetentionDays, now.UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// Times bounds when some records were received by the servers, and when their host claims
+// to have sealed them. All are in microseconds.
+type Times struct {
+	FirstReceived, LastReceived int64
+	FirstSealed, LastSealed     int64
+}
+
+func (t Times) first() int64 { return min(t.FirstReceived, t.FirstSealed) }
+func (t Times) last() int64  { return max(t.LastReceived, t.LastSealed) }
+
+// Held is all that a server holds of one epoch, rivals included. It may instead sum up
+// consecutive epochs, if each has a checkpoint and Walk.IsPlainlyOld is true of them.
+type Held struct {
+	Times
+	Epochs         chain.Range
+	HasCheckpoints bool
+	NextSeq        uint64 // follows the highest entry number
+}
+
+// A Stop says why a server has reached no further.
+type Stop uint8
+
+// The stops. The first two are the ordinary ones.
+const (
+	AtEnd       Stop = iota // it holds nothing later
+	AtYoung                 // the next epoch came after the date, or about then
+	AtLate                  // the next epoch is old, but something was added to it after the date
+	AtClaim                 // the next epoch is old, but claims a time between the date and now
+	AtHold                  // a legal hold covers the next epoch
+	AtMissing               // it has no checkpoint for the next number, and has old ones beyond
+	NotCaughtUp             // it may lack something of the life, and so has reached nothing
+)
+
+// A Reach is how far one server has reached in one life. An epoch of zero stands for none.
+type Reach struct {
+	Stream chain.Stream
+
+	// Unbroken is the last epoch up to which the server holds a checkpoint for every number
+	// since its cut, and nothing that must be kept. Stop says why it is not a later one.
+	Unbroken uint32
+	Stop     Stop
+
+	// PassingOver is the same if missing numbers are passed over.
+	PassingOver uint32
+
+	// IsWhole says that the life is revoked, and that nothing of it must be kept.
+	IsWhole bool
+}
+
+// A Walk goes through what one server holds of one life, and finds its reach.
+//
+// # Why nothing young is lost to a cut
+//
+// A cut at epoch E takes seven servers that have reached E. Four of them are honest. An
+// epoch is saved once seven servers have given it a receipt, and any seven of ten include
+// one of those four. Call that one the witness. Take any number up to E:
+//
+//   - If something was saved there before the asking, the witness gave it a receipt. It
+//     answers only once it has caught up, so it holds that record, even if it has lost a
+//     disk meanwhile (R16). It would have stopped there if the record were young or on hold.
+//   - If something is saved there after the asking, the witness gives it a receipt. But it
+//     holds an old checkpoint at that very number, and gives a receipt to no other (R9).
+//     So the epoch began before the date.
+//
+// The second case is why no number may be missing. A thief can give servers an epoch with
+// a high number while the host is silent. Once that is old, a cut there would take all that
+// the host saves when it wakes. It also shows that an answer never goes stale, so the
+// authority may take its time.
+//
+// Two kinds of cut do without the second case. A revoked life gets no more receipts from
+// any of the four, so it is cut whole whatever is missing. And the authority can be told
+// to pass over missing numbers, at the risk of what is saved there until the cut is published.
+//
+// # Whose clocks it trusts
+//
+// Age goes by the time of receipt, so that no claim of a host hastens a cut. That time is
+// too early if the server's clock was behind, so a sealed time after the date keeps an
+// epoch too. One that lies in the future does not, or it could keep the life for ever.
+type Walk struct {
+	date, now int64
+	holds     []trust.Hold // that name the host
+	kept      uint32       // the lowest epoch that is not cut yet
+
+	next     uint32 // the number that an unbroken life has next
+	earliest int64  // of all times so far
+	nextSeq  uint64
+	isOver   bool // it has met an epoch that must be kept
+	reach    Reach
+}
+
+// NewWalk begins at a life's cut, which is nil if it has none.
+func NewWalk(cluster *trust.Cluster, stream chain.Stream, cut *trust.Cut, date, now time.Time) *Walk {
+	kept := max(1, cut.FirstKept())
+	w := &Walk{
+		date:     date.UnixMicro(),
+		now:      now.UnixMicro(),
+		kept:     kept,
+		next:     kept,
+		earliest: math.MaxInt64,
+		reach:    Reach{Stream: stream},
+	}
+	for _, hold := range cluster.Holds {
+		if hold.Covers(stream.Host) {
+			w.holds = append(w.holds, hold)
+		}
+	}
+	return w
+}
+
+// IsPlainlyOld reports whether nothing within some times can be a reason to stop. Such
+// epochs need not be looked at one by one.
+func (w *Walk) IsPlainlyOld(t Times) bool {
+	for _, hold := range w.holds {
+		if hasBegunBy(hold, t.last()) {
+			return false
+		}
+	}
+	return t.last() <= w.date
+}
+
+// Step takes the next that is held, in order of epochs, and reports whether to go on.
+func (w *Walk) Step(held Held) bool {
+	w.earliest = min(w.earliest, held.first())
+	stop, mustBeKept := w.reasonToKeep(held.Times)
+	if mustBeKept {
+		w.isOver = true
+		if w.reach.Stop != AtMissing {
+			w.reach.Stop = stop
+		}
+		return false
+	}
+
+	w.nextSeq = max(w.nextSeq, held.NextSeq)
+	if !held.HasCheckpoints {
+		return true // the next checkpoint shows that this number is missing
+	}
+	w.reach.PassingOver = held.Epochs.Last
+	if held.Epochs.First == w.next {
+		w.reach.Unbroken = held.Epochs.Last
+		w.next = held.Epochs.Last + 1
+	} else {
+		w.reach.Stop = AtMissing
+	}
+	return true
+}
+
+func (w *Walk) reasonToKeep(t Times) (stop Stop, mustBeKept bool) {
+	wasReceivedLater := t.LastReceived > w.date
+	claimsToBeYoung := w.isYoungClaim(t.FirstSealed) || w.isYoungClaim(t.LastSealed)
+	beganLongBefore := t.FirstReceived < w.date-usualDelay
+	switch {
+	case wasReceivedLater && beganLongBefore:
+		return AtLate, true
+	case claimsToBeYoung && beganLongBefore:
+		return AtClaim, true
+	case wasReceivedLater || claimsToBeYoung:
+		return AtYoung, true
+	case w.isOnHold(t):
+		return AtHold, true
+	}
+	return AtEnd, false
+}
+
+func (w *Walk) isYoungClaim(sealed int64) bool {
+	return w.date < sealed && sealed <= w.now+sealedSlack
+}
+
+// isOnHold reports whether a hold's period touches the life up to the end of an epoch.
+//
+// It takes the life so far, and not the epoch alone, because a period may fall between two
+// epochs. That the host recorded nothing then is evidence too, and it takes both to show it.
+func (w *Walk) isOnHold(t Times) bool {
+	for _, hold := range w.holds {
+		endedBeforeTheLife := !hold.Until.IsZero() && hold.Until.UnixMicro() < w.earliest
+		if hasBegunBy(hold, t.last()) && !endedBeforeTheLife {
+			return true
+		}
+	}
+	return false
+}
+
+func hasBegunBy(hold trust.Hold, moment int64) bool {
+	return hold.Since.IsZero() || hold.Since.UnixMicro() <= moment
+}
+
+// Reach returns how far the walk has come. A cut keeps its own epoch, so to have reached
+// only the lowest that is kept is to have reached none.
+func (w *Walk) Reach() Reach {
+	reach := w.reach
+	if reach.Unbroken <= w.kept {
+		reach.Unbroken = 0
+	}
+	if reach.PassingOver <= w.kept {
+		reach.PassingOver = 0
+	}
+	return reach
+}
+
+// Ending is for a walk that was given all that is held. If none of that must be kept, it
+// returns the last epoch that has a checkpoint, and the number after the last entry.
+func (w *Walk) Ending() (lastEpoch uint32, nextSeq uint64, isAllOld bool) {
+	isAllOld = !w.isOver && w.reach.PassingOver != 0
+	return w.reach.PassingOver, w.nextSeq, isAllOld
+}
+
+// IsOverSince reports whether a life can have no record that came after a date, besides
+// those that a walk is given. It must be revoked, so that nothing more is saved. If it is
+// purged, the order must be old too, since the servers can no longer date what it hides.
+func IsOverSince(date time.Time, cluster *trust.Cluster, life *trust.Enrollment) bool {
+	purge, isPurged := cluster.PurgeOf(life.Host, life.Life)
+	if isPurged && purge.Ordered.After(date) {
+		return false
+	}
+	return cluster.IsRevoked(life.Link)
+}

@@ -1,0 +1,281 @@
+package server_test
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/cutting"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server"
+	"github.com/shardwitness/shardwitness/internal/server/store"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+const oneDay = 24 * time.Hour
+
+func daysAgo(days int) time.Time {
+	return time.Now().Add(-time.Duration(days) * oneDay).Truncate(time.Second).UTC()
+}
+
+// A past is what some stopped servers are to find on their disks.
+type past struct {
+	b       *bench
+	records [10][]store.Record
+}
+
+// epoch seals a host's next epoch at a time, and has some servers receive it then.
+func (p *past) epoch(h *fixture.Host, at time.Time, servers []int) *chain.Checkpoint {
+	h.Now = at.UnixMicro()
+	checkpoint := h.Begin()
+	batch := h.Batch(chain.Turn, []byte("one"), []byte("two"))
+	for _, i := range servers {
+		record := store.Record{Stream: h.Stream(), Epoch: checkpoint.Epoch, Received: h.Now}
+		opening, share := record, record
+		opening.Checkpoint = checkpoint
+		share.Share = fixture.ShareOf(batch, i)
+		p.records[i] = append(p.records[i], opening, share)
+	}
+	return checkpoint
+}
+
+// epochs is epoch for all servers, once for each age in days.
+func (p *past) epochs(h *fixture.Host, ages ...int) (checkpoints []*chain.Checkpoint) {
+	for _, age := range ages {
+		checkpoints = append(checkpoints, p.epoch(h, daysAgo(age), all))
+	}
+	return checkpoints
+}
+
+// start writes the disks, and waits until the given servers have caught up.
+func (p *past) start(servers ...int) {
+	b := p.b
+	for i, records := range p.records {
+		disk, err := store.Open(filepath.Join(b.data(i), "store"), store.Options{Owner: store.OwnerOf(b.Cluster.ID(), i)})
+		if err == nil {
+			err = errors.Join(disk.Append(records), disk.Close())
+		}
+		if err != nil {
+			b.t.Fatal(err)
+		}
+	}
+	b.start(servers...)
+	for _, i := range servers {
+		b.eventually("a server is level", func() bool {
+			status := b.servers[i].Status()
+			return status.State == chain.Ready && status.Unsettled == 0 && status.BehindEntries == 0
+		})
+	}
+}
+
+func (b *bench) amendBeforeStart(change func(*trust.Cluster)) {
+	change(b.Cluster)
+	if err := b.Cluster.Sign(b.Authority); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func (b *bench) operator() *wire.Client {
+	client := wire.NewClient(b.Cluster, wire.AsServer(b.Servers[0].Link()))
+	b.t.Cleanup(client.Close)
+	return client
+}
+
+// plan asks the servers about the latest date, and judges their answers as the authority does.
+func (b *bench) plan(passOver ...chain.Stream) (*expiry.Plan, *cutting.Asked) {
+	b.t.Helper()
+	asked, err := cutting.Ask(b.t.Context(), b.operator(), cutting.LatestDate(b.Cluster, time.Now()), patience)
+	if err != nil {
+		b.t.Fatal(err, asked.Faults)
+	}
+	plan, err := expiry.NewPlan(b.Cluster, asked.Answers, passOver, time.Now())
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	return plan, asked
+}
+
+// wantCut checks a host's cut in a plan. With a nil checkpoint there must be none.
+func wantCut(t *testing.T, plan *expiry.Plan, h *fixture.Host, at *chain.Checkpoint) {
+	t.Helper()
+	var got, want trust.Cut
+	for _, cut := range plan.Cuts {
+		if cut.Names(h.Enrollment) {
+			got = trust.Cut{Epoch: cut.Epoch, Checkpoint: cut.Checkpoint, FirstSeq: cut.FirstSeq}
+		}
+	}
+	if at != nil {
+		want = trust.Cut{Epoch: at.Epoch, Checkpoint: at.Hash(), FirstSeq: at.FirstSeq}
+	}
+	if got != want {
+		t.Errorf("%v is cut at epoch %d, entry %d; want epoch %d, entry %d", h.Stream(), got.Epoch, got.FirstSeq, want.Epoch, want.FirstSeq)
+	}
+}
+
+func wantObstacles(t *testing.T, asked *cutting.Asked, want ...expiry.Obstacle) {
+	t.Helper()
+	if !slices.Equal(asked.Answers.Obstacles, want) {
+		t.Errorf("the obstacles are %v, want %v", asked.Answers.Obstacles, want)
+	}
+}
+
+func TestEachLifeIsCutAtItsLastOldEpoch(t *testing.T) {
+	b := newBench(t)
+	p := &past{b: b}
+	busy, fresh, silent, held := b.Enroll("busy", 1), b.Enroll("fresh", 1), b.Enroll("silent", 1), b.Enroll("held", 1)
+	gone, lately := b.Enroll("gone", 1), b.Enroll("lately", 1)
+	ofBusy := p.epochs(busy, 100, 95, 91, 89, 1)
+	p.epochs(fresh, 91, 89, 1)
+	ofSilent := p.epochs(silent, 100, 99)
+	ofHeld := p.epochs(held, 100, 99, 98, 97)
+	p.epochs(gone, 100, 99)
+	ofLately := p.epochs(lately, 100, 99, 5)
+	b.amendBeforeStart(func(c *trust.Cluster) {
+		c.Holds = []trust.Hold{{Name: "case", Hosts: "held", Since: daysAgo(98).Add(-time.Hour)}}
+		c.Revoked = []trust.Key{gone.Enrollment.Link, lately.Enrollment.Link}
+	})
+	p.start(all...)
+
+	plan, asked := b.plan()
+	wantCut(t, plan, busy, ofBusy[2])
+	wantCut(t, plan, fresh, nil)
+	wantCut(t, plan, silent, ofSilent[1])
+	wantCut(t, plan, held, ofHeld[1])
+	wantCut(t, plan, lately, ofLately[1])
+	wantObstacles(t, asked, expiry.Obstacle{Stream: held.Stream(), Stop: expiry.AtHold})
+	isWhole := func(cut trust.Cut) bool {
+		return cut.Names(gone.Enrollment) && cut.Epoch == trust.WholeLife && cut.FirstSeq == gone.Tip.NextSeq
+	}
+	if !slices.ContainsFunc(plan.Cuts, isWhole) {
+		t.Errorf("the revoked life is not cut whole: %+v", plan.Cuts)
+	}
+}
+
+// The host is silent, and its next epochs are 3 and on. A cut at the thief's would take them.
+func TestAThiefsHighEpochIsCutOnlyByPassingOver(t *testing.T) {
+	b := newBench(t)
+	p := &past{b: b}
+	h := b.Enroll("web-1", 1)
+	own := p.epochs(h, 100, 99)
+	thief := clone(h)
+	thief.Tree.EraseThrough(1001)
+	forged := p.epochs(thief, 98)
+	p.start(all...)
+
+	plan, asked := b.plan()
+	wantCut(t, plan, h, own[1])
+	wantObstacles(t, asked, expiry.Obstacle{Stream: h.Stream(), Stop: expiry.AtMissing})
+	if !plan.Passable[h.Stream()] {
+		t.Error("the plan does not offer to pass over")
+	}
+	plan, _ = b.plan(h.Stream())
+	wantCut(t, plan, h, forged[0])
+	if !plan.Cuts[0].PassedOver {
+		t.Error("the cut does not say that it passes over")
+	}
+}
+
+func TestNoServerSignsForACheckpointThatHasARival(t *testing.T) {
+	b := newBench(t)
+	p := &past{b: b}
+
+	forked := b.Enroll("forked", 1)
+	ofForked := p.epochs(forked, 100, 99)
+	thief := clone(forked)
+	p.epochs(forked, 98)
+	p.epochs(thief, 97)
+
+	// A thief's epoch 3 starts far beyond the numbers that the host's young epoch 4 has.
+	// A cut there would make insertions of all that the host has written since.
+	jumped := b.Enroll("jumped", 1)
+	ofJumped := p.epochs(jumped, 100, 99)
+	thief = clone(jumped)
+	thief.Tip.NextSeq += 1000
+	p.epochs(thief, 98)
+	jumped.Tree.EraseThrough(3)
+	p.epochs(jumped, 1)
+	p.start(all...)
+
+	plan, _ := b.plan()
+	wantCut(t, plan, forked, ofForked[1])
+	wantCut(t, plan, jumped, ofJumped[1])
+}
+
+func TestThreeSlowClocksAreLeftOutAndFourStopAllCuts(t *testing.T) {
+	b := newBench(t)
+	p := &past{b: b}
+	h := b.Enroll("web-1", 1)
+	own := p.epochs(h, 100, 99)
+	slow := 3
+	b.tune = func(i int, c *server.Config) {
+		if i < slow {
+			c.Now = func() time.Time { return time.Now().Add(-time.Hour) }
+		}
+	}
+	p.start(all...)
+	plan, asked := b.plan()
+	wantCut(t, plan, h, own[1])
+	for i, fault := range asked.Faults {
+		if (fault != nil) != (i < slow) {
+			t.Errorf("server %d has the fault %v", i, fault)
+		}
+	}
+
+	slow = 4
+	b.stop(3)
+	b.start(3)
+	_, err := cutting.Ask(t.Context(), b.operator(), cutting.LatestDate(b.Cluster, time.Now()), patience)
+	if !errors.Is(err, cutting.ErrTooFew) {
+		t.Errorf("with six servers: %v", err)
+	}
+}
+
+// Its disk may be an old one, which lacks something young that it has given a receipt for.
+func TestAServerThatHasNotCaughtUpConsentsToNothing(t *testing.T) {
+	b := newBench(t)
+	p := &past{b: b}
+	h := b.Enroll("web-1", 1)
+	p.epochs(h, 100, 99)
+	p.start()
+	b.start(0, 1, 2)
+
+	question := &wire.AskConsent{Date: daysAgo(91), Proposals: []expiry.Proposal{{Stream: h.Stream(), Epoch: 2}}}
+	consents := func() int {
+		var answer wire.Consent
+		b.eventually("an answer", func() bool { return b.operator().AskOne(t.Context(), 1, question, &answer) == nil })
+		return len(answer.Consents)
+	}
+	if consents() != 0 {
+		t.Error("a server that has heard two peers consents")
+	}
+	b.start(all[3:]...)
+	b.eventually("it consents once it has caught up", func() bool { return consents() == 1 })
+}
+
+func TestAHostMayNotAskWhatCanBeCut(t *testing.T) {
+	b := newBench(t)
+	h := b.Enroll("web-1", 1)
+	b.start(all...)
+	b.ready(0)
+	asHost := wire.NewClient(b.Cluster, wire.AsEmitter(h.Key, h.Enrollment))
+	defer asHost.Close()
+	asOther := wire.NewClient(b.Cluster, wire.AsInvestigator(b.Investigator("db-*")))
+	defer asOther.Close()
+
+	proposal := &wire.AskConsent{Date: daysAgo(91), Proposals: []expiry.Proposal{{Stream: h.Stream(), Epoch: 2}}}
+	for name, err := range map[string]error{
+		"a host's reaches":     asHost.AskOne(t.Context(), 0, &wire.AskReach{Date: daysAgo(91)}, new(wire.Reach)),
+		"a host's proposal":    asHost.AskOne(t.Context(), 0, proposal, new(wire.Consent)),
+		"one beyond the grant": asOther.AskOne(t.Context(), 0, proposal, new(wire.Consent)),
+	} {
+		refusal, isRefusal := errors.AsType[*wire.Error](err)
+		if !isRefusal || refusal.Code != wire.CodeDenied {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

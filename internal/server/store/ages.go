@@ -1,0 +1,133 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+)
+
+// errWalkOver ends Ages once its walk has met an epoch that must be kept.
+var errWalkOver = errors.New("the walk is over")
+
+// Ages gives a walk what is held of some epochs, in order, until the walk stops (R33).
+// It calls charge with the number of catalogue rows and of indexes that it has read.
+//
+// A week of one host is ten thousand epochs, in thousands of files. So it reads indexes
+// only where the catalogue's summaries leave a doubt, which is ordinarily at the date itself.
+//
+// What is damaged is left out. The caller must therefore compare Losses before and after.
+func (s *Store) Ages(name chain.Stream, epochs chain.Range, walk *expiry.Walk, charge func(rows, indexes int) error) error {
+	stretches, err := s.Stretches(name)
+	if err != nil {
+		return err
+	}
+	a := ageReader{store: s, name: name, stretches: stretches, walk: walk}
+	err = s.walk(name, epochs, func(parts []part, left *chain.Range) error {
+		a.indexesRead = 0
+		failure := a.readChapter(parts, left)
+		if err := charge(len(parts), a.indexesRead); err != nil {
+			return err
+		}
+		return failure
+	})
+	if err == errWalkOver {
+		return nil
+	}
+	return err
+}
+
+// An ageReader is the state of one call of Ages.
+type ageReader struct {
+	store       *Store
+	name        chain.Stream
+	stretches   []chain.Stretch
+	walk        *expiry.Walk
+	indexesRead int
+}
+
+// readChapter takes a chapter in three steps: what comes before the first part that is in
+// doubt, the epochs of that part, and the rest. The walk seldom needs the third.
+func (a *ageReader) readChapter(parts []part, left *chain.Range) error {
+	chapter := epochsOf(parts[0].chapter)
+	var old summary
+	inDoubt := chain.Only(chapter.Last + 1)
+	for i := range parts {
+		p := &parts[i]
+		if a.walk.IsPlainlyOld(p.times()) {
+			old.join(&p.summary)
+		} else if bounds := p.bounds(); bounds.First < inDoubt.First {
+			inDoubt = bounds
+		}
+	}
+
+	if inDoubt.First > 0 {
+		beforeDoubt := chain.Range{First: left.First, Last: min(left.Last, inDoubt.First-1)}
+		if err := a.giveSummary(&old, beforeDoubt, left); err != nil {
+			return err
+		}
+	}
+	if err := a.giveEach(parts, min(inDoubt.Last, chapter.Last), left); err != nil {
+		return err
+	}
+	return a.giveEach(parts, chapter.Last, left)
+}
+
+// giveSummary gives the walk some old epochs as one, if they lie in one whole stretch. A
+// summary does not say whether each epoch has its checkpoint, and such a stretch does.
+func (a *ageReader) giveSummary(old *summary, epochs chain.Range, left *chain.Range) error {
+	held := old.held(epochs)
+	if len(held) != 1 {
+		return nil
+	}
+	isWhole := slices.ContainsFunc(a.stretches, func(stretch chain.Stretch) bool {
+		return stretch.Whole && intersect(stretch.Epochs, held[0]) == held[0]
+	})
+	if !isWhole {
+		return nil
+	}
+	return a.give(expiry.Held{Times: old.times(), Epochs: held[0], HasCheckpoints: true, NextSeq: old.nextSeq}, left)
+}
+
+// giveEach gives the walk, one by one, the epochs that are left up to last.
+func (a *ageReader) giveEach(parts []part, last uint32, left *chain.Range) error {
+	epochs := intersect(*left, chain.Range{Last: last})
+	if epochs.First > epochs.Last {
+		return nil
+	}
+	for i := range parts {
+		if parts[i].bounds().Overlaps(epochs) {
+			a.indexesRead++
+		}
+	}
+	pieces, err := a.store.untidyPieces(a.name, parts, epochs) // a piece that is there twice changes nothing
+	if err != nil {
+		return err
+	}
+	for epoch := range byEpoch(pieces) {
+		all := summarize(epoch, 0)
+		held := expiry.Held{
+			Times:          all.times(),
+			Epochs:         chain.Only(epoch[0].epoch),
+			HasCheckpoints: epoch[0].isCheckpoint(), // it sorts first
+			NextSeq:        all.nextSeq,
+		}
+		if err := a.give(held, left); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *ageReader) give(held expiry.Held, left *chain.Range) error {
+	left.First = held.Epochs.Last + 1
+	if !a.walk.Step(held) {
+		return errWalkOver
+	}
+	return nil
+}
+
+func (m *summary) times() expiry.Times {
+	return expiry.Times{FirstReceived: m.oldest, LastReceived: m.newest, FirstSealed: m.minTime, LastSealed: m.maxTime}
+}
