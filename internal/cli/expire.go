@@ -57,24 +57,21 @@ are left, and no file is written then.`,
 		Example: "  shardwitness expire ask --cluster cluster.json --identity /etc/shardwitness/server --out answers",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			given, _, err := s.run(cmd) // which learns of a newer file, and so of its retention
+			client, err := s.connect()
 			if err != nil {
 				return err
 			}
+			defer client.Close()
+			given := client.Cluster()
 			if date.IsZero() {
 				date = cutting.LatestDate(given, time.Now())
 			}
 			if err := expiry.CheckDate(date, given, time.Now()); err != nil {
 				return err
 			}
-			client, err := s.connect()
-			if err != nil {
-				return err
-			}
-			defer client.Close()
-			client.Adopt(given)
 
 			asked, err := cutting.Ask(cmd.Context(), client, date, s.timeout)
+			s.warnIfStale(cmd, given, asked.Cluster)
 			sayFaults(cmd, &asked.Faults)
 			if err != nil {
 				return err
