@@ -3,10 +3,10 @@
 from chain import Checkpoint, Contents, Header, Ratchets
 from notation import H, L, SERVERS, ZEROS, Refused, require, share_root, signed, u8, whole
 from recording import seen_at
-from trust import Cluster, Grant, Statement, read_question, read_receipts, rising, witnessed_time
+from trust import Cluster, Cut, Grant, Statement, read_question, read_receipts, rising, witnessed_time
 
 MAGIC = b"shardwitness/1 evidence\n"
-BRIEF, STATEMENT, DOSSIER, BLANK, END = 1, 2, 3, 4, 5
+BRIEF, STATEMENT, DOSSIER, BLANK, END, CUT = 1, 2, 3, 4, 5, 6
 ABSENT, DOUBTFUL, SPOILED, AWAITED = 1, 2, 3, 4
 
 
@@ -155,7 +155,8 @@ class Blank:
 
 
 class Bundle:
-    """Checks the brief at once. Iterating gives the statements, dossiers and blanks, each after its checks.
+    """Checks the brief at once. Iterating gives the statements, dossiers and blanks, each after its checks,
+    and the cuts, whose signatures are checked when they are taken.
 
     `heard` is set once the last record has passed.
     """
@@ -196,6 +197,11 @@ class Bundle:
                 statement = whole(Statement, body)
                 if statement.question == question and statement.verifies(cluster, cluster.version):
                     yield statement
+                continue
+            if kind == CUT:
+                cut = whole(Cut, body)
+                require(cut.host == question.host, "it holds the cut of another host")
+                yield cut
                 continue
             require(kind in (DOSSIER, BLANK), f"a record of kind {kind} is out of place")
             item = whole(Dossier if kind == DOSSIER else Blank, body)

@@ -194,6 +194,6 @@ def stops_between(watches):
 def nobody_recording(watches):
     """Opens a window at whose end no life was recording."""
     if watches and all(a.absent for a in watches):
-        begun = [a for a in watches if a.first <= a.until]
+        begun = [a for a in watches if (a.first or 0) <= a.until]
         a = begun[-1] if begun else watches[0]
         a.doubt("open-end", a.absent)

@@ -161,6 +161,23 @@ class Grant:
         return any(fnmatch.fnmatchcase(host, pattern) for pattern in self.patterns)
 
 
+class Cut:
+    """The authority's order to delete the beginning of a life."""
+    WHOLE = 2**32 - 1  # the epoch of a cut that keeps nothing
+
+    def __init__(self, r):
+        start = r.at
+        self.host, self.life, self.enrollment = r.name(), r.uint(4, low=1), r.take(32)
+        self.date = r.date()
+        require(self.date, "a cut has no date")
+        self.epoch, self.checkpoint, self.first_seq = r.uint(4, low=1), r.take(32), r.uint(8, low=1)
+        self.passed_over = bool(r.uint(1, high=1))
+        self.body, self.signature = r.since(start), r.take(64)
+
+    def verifies(self, cluster):
+        return signed(cluster.authority, self.signature, L("cut") + cluster.id + self.body)
+
+
 class Receipt:
     def __init__(self, r):
         self.server, self.time, self.size = r.uint(1, high=SERVERS - 1), r.time(), r.uint(4, 1, 65536)
@@ -187,7 +204,7 @@ def witnessed_time(cluster, version, digest, receipts):
 
 Window = namedtuple("Window", "first last since until")
 Question = namedtuple("Question", "nonce host window")
-HeldLife = namedtuple("HeldLife", "life floor epochs start touching")
+HeldLife = namedtuple("HeldLife", "life cut epochs start touching")
 
 
 def read_question(r):
@@ -195,7 +212,9 @@ def read_question(r):
 
 
 def read_life(r):
-    return HeldLife(r.uint(4), r.uint(4), r.range(), r.uint(4), r.list(lambda r: r.range(), 64))
+    life, has_cut = r.uint(4), r.uint(1, high=1)
+    cut = Cut(r) if has_cut else None
+    return HeldLife(life, cut, r.range(), r.uint(4), r.list(lambda r: r.range(), 64))
 
 
 class Statement:
@@ -207,6 +226,8 @@ class Statement:
         self.cluster_version, self.time, self.state = r.uint(4), r.time(), r.uint(1, high=2)
         lives = r.list(read_life, 4096)
         require(rising([0] + [held.life for held in lives]), "a statement's lives do not rise from 1")
+        require(all((held.cut.host, held.cut.life) == (self.question.host, held.life) for held in lives if held.cut),
+                "a statement has the cut of another life")
         self.lives = {held.life: held for held in lives}
         self.body, self.signature = r.since(start), r.take(64)
 

@@ -14,10 +14,10 @@ from datetime import datetime, timedelta
 
 from bundle import Bundle, Dossier
 from disclosure import Disclosures
-from life import MINUTE, Life
+from life import Life
 from notation import QUORUM, Refused, require
 from recording import nobody_recording, stops_between
-from trust import Cluster, Statement
+from trust import Cluster, Cut, Statement
 
 EXIT = {"intact": 0, "incomplete": 3, "damaged": 4, "open": 5}
 DAMAGED = {"gap", "altered", "inserted", "truncated", "fork", "purged"}
@@ -29,12 +29,10 @@ class Case:
     def __init__(self, bundle, write):
         self.bundle, self.brief, self.write = bundle, bundle.brief, write
         self.host = self.brief.question.host.decode()
-        self.horizon = self.brief.now - self.brief.cluster.retention_days * 24 * 60 * MINUTE + 10 * MINUTE
-        if self.brief.cluster.expired_before:
-            self.horizon = max(self.horizon, self.brief.cluster.expired_before * 1_000_000 + 10 * MINUTE)
         self.orders = [p for p in self.brief.cluster.purges if p.host == self.brief.question.host and self.brief.asks_for(p.life)]
         self.purges = {p.life: p.from_epoch for p in self.orders}
         self.statements = {}  # by server
+        self.cuts = {}  # the highest of each life
         self.disclosures = Disclosures()
         self.latest = 0  # the life of the last dossier
         self.lives, self.findings, self.entries = {}, [], 0
@@ -63,11 +61,31 @@ class Case:
         if life.finish():
             self.lives[life.number] = life
 
+    def take_cut(self, cut):
+        """Keeps a cut if it is the highest of its life. Returns False if it would be, and is forged."""
+        if cut.life in self.cuts and cut.epoch <= self.cuts[cut.life].epoch:
+            return True
+        if not cut.verifies(self.brief.cluster):
+            return False
+        self.cuts[cut.life] = cut
+        return True
+
+    def take_statement(self, statement):
+        self.statements[statement.server] = statement
+        for held in statement.lives.values():
+            if held.cut and not self.take_cut(held.cut):
+                break
+
     def run(self):
         life = None
         for item in self.bundle:
             if isinstance(item, Statement):
-                self.statements[item.server] = item
+                self.take_statement(item)
+            elif isinstance(item, Cut):
+                require(self.take_cut(item), "a cut is not signed by the authority")
+            if isinstance(item, (Statement, Cut)):
+                if life:
+                    life.follow_cut()
                 continue
             if not life or life.number != item.life:
                 if life:
@@ -91,7 +109,7 @@ class Case:
             self.add("unavailable", 0, 0)
         named = {number for s in self.statements.values() for number in s.lives}
         named |= {r.checkpoint.enrollment.life for r in self.brief.last_saved}
-        named |= set(self.purges)
+        named |= set(self.purges) | set(self.cuts)
         named |= set(range(1, min(self.latest, 4096) + 1))
         for number in sorted(filter(self.brief.asks_for, named - self.lives.keys())):
             life = Life(self, number)
@@ -112,11 +130,21 @@ class Case:
         require(self.lives or verdict != "intact", "the servers know no such host")
         purges = [{"life": p.life, "from_epoch": p.from_epoch, "ordered": rfc3339(p.ordered * 1_000_000)[:19] + "Z",
                    "cluster_version": self.brief.cluster.version} for p in self.orders]
-        optional = {"life": self.brief.only_life, "purges": purges, "evidence_discloses": self.disclosures.report()}
+        cuts = [describe_cut(self.cuts[life]) for life in sorted(self.cuts) if self.brief.asks_for(life)]
+        optional = {"life": self.brief.only_life, "purges": purges, "cuts": cuts, "evidence_discloses": self.disclosures.report()}
         return {name: value for name, value in optional.items() if value} | {
                 "host": self.host, "verdict": verdict, "entries": self.entries,
                 "findings": sorted(self.findings, key=lambda f: (f["life"], f["first"])),
                 "authority": self.brief.cluster.authority.hex(), "investigator": self.brief.grant.holder.decode()}
+
+
+def describe_cut(cut):
+    order = {"life": cut.life, "date": rfc3339(cut.date * 1_000_000)[:19] + "Z", "first_seq": cut.first_seq}
+    if cut.epoch != Cut.WHOLE:
+        order["epoch"] = cut.epoch
+    if cut.passed_over:
+        order["passed_over"] = True
+    return order
 
 
 def rfc3339(time):
@@ -195,6 +223,8 @@ def main(arguments, out):
         print(f"{f['kind']}: life {f['life']}, {place}", file=sys.stderr)
     for order in report.get("purges", []):
         print("The authority has purged life {life} from epoch {from_epoch} on, by an order of {ordered}.".format(**order), file=sys.stderr)
+    for order in report.get("cuts", []):
+        print("The authority has let life {life} expire below number {first_seq}, as older than {date}.".format(**order), file=sys.stderr)
     if bundle.brief.grant.link in trusted.revoked:
         print("The authority has revoked the key that signed this evidence.", file=sys.stderr)
     for sentence in case.disclosures.sentences():

@@ -1,7 +1,7 @@
 """forge.py FOLDER FIRST COUNT: writes a cluster file, and one signed bundle for each of COUNT seeds.
 
 It holds every key there is: the authority's, the host's, the servers' and the investigator's. So it can write what no
-honest run leaves, such as forks, twins, bad tags, false floors and fields out of bounds, in any mixture. A seed fixes
+honest run leaves, such as forks, twins, bad tags, false cuts and fields out of bounds, in any mixture. A seed fixes
 its bundle to the byte.
 """
 
@@ -15,10 +15,10 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-from bundle import BLANK, BRIEF, DOSSIER, END, MAGIC, STATEMENT
+from bundle import BLANK, BRIEF, CUT, DOSSIER, END, MAGIC, STATEMENT
 from chain import Checkpoint, Header, Ratchets
 from notation import H, L, MAC, ZEROS, listed, share_root, sized, u8, u32, u64, uvar, whole
-from trust import Cluster, spell
+from trust import Cluster, Cut, spell
 
 SECOND = 1_000_000
 DAY = 86400 * SECOND
@@ -81,6 +81,8 @@ class Forger:
     def __init__(self, seed, restraint=1):
         self.rng = random.Random(seed)
         self.orders = random.Random(f"orders {seed}")  # for what the authority did, and the version that a checkpoint names
+        self.cutter = random.Random(f"cuts {seed}")
+        self.checkpoints = {}  # by life
         self.retired = False  # the open epoch names version 1, and a retired key signs for it
         self.malice = self.rng.choice([0.2, 0.5, 1, 1, 2]) / restraint
         self.records, self.last_saved, self.heads, self.times = [], [], {}, [START]
@@ -157,6 +159,7 @@ class Forger:
     def branch(self, life, epoch, tip, last_end):
         raw, secret = self.checkpoint(life, epoch, tip)
         c = whole(Checkpoint, raw)
+        self.checkpoints.setdefault(life, []).append(c)
         keys, lack, batches = Ratchets(c, secret), self.pick(0, 0.06, 1, 2, 3, 4), []
         tips = [SimpleNamespace(checkpoint=c.hash, prev=c.hash, seq=c.first_seq, time=c.time)]
         count = self.pick(self.rng.randint(1, 4), 0.05, 0)
@@ -221,12 +224,25 @@ class Forger:
             edges = [0, 2**64 - 1, min(since, until), self.rng.choice([until, until, 2**63 - 1])]
         return ZEROS + sized(HOST) + b"".join(map(u64, edges))
 
-    def statements(self, question):
-        claims = {life: (self.pick(0, 0.3, 2, 2, 3, 5), head + self.pick(0, 0.1, -1, 1), self.pick(10, 0.2, 3, 4, 5))
+    def cut(self, life):
+        """A cut at any checkpoint of a life, or of all of it. A few have a wrong field, or are forged."""
+        rng, c = self.cutter, self.cutter.choice(self.checkpoints[life])
+        epoch, checkpoint, first_seq = c.epoch, c.hash, c.first_seq
+        if rng.random() < 0.2:
+            epoch, checkpoint, first_seq = Cut.WHOLE, ZEROS, rng.randint(1, 20)
+        elif rng.random() < 0.15:
+            epoch, first_seq = epoch + rng.randrange(3), max(1, first_seq + rng.randint(-2, 2))
+        date = min(max(1, rng.choice(self.times) // SECOND + rng.choice([0, 0, 1, 600])), 2**37 - 1)
+        body = sized(HOST) + u32(life) + ZEROS + u64(date) + u32(epoch) + checkpoint + u64(first_seq) + u8(rng.random() < 0.2)
+        return body + sign("retired" if rng.random() < 0.08 else "authority", L("cut") + CLUSTER_ID + body)
+
+    def statements(self, question, cuts):
+        claims = {life: (head + self.pick(0, 0.1, -1, 1), self.pick(10, 0.2, 3, 4, 5))
                   for life, head in (self.heads | self.pick({}, 0.05, {4: 1})).items()}
         for i in self.pick(range(10), 0.1, range(7), range(6), range(4), range(0), [*range(10), 0, 1]):
-            lives = [u32(life) + u32(floor) + u32(min(1, head)) + u32(head) + u32(0) + b"\0"
-                     for life, (floor, head, servers) in claims.items() if i < servers and not self.odd(0.02)]
+            shown = {life: b"\1" + self.cutter.choice(some) for life, some in cuts.items() if self.cutter.random() < 0.3}
+            lives = [u32(life) + shown.get(life, b"\0") + u32(min(1, head)) + u32(head) + u32(0) + b"\0"
+                     for life, (head, servers) in claims.items() if i < servers and not self.odd(0.02)]
             body = (self.pick(question, 0.02, b"\x01" + question[1:]) + u8(i) + u32(2) + u64(START)
                     + u8(self.pick(2, 0.12, 0, 1)) + listed(lives))
             yield STATEMENT, body + sign(self.pick(i, 0.03, "retired"), L("statement") + CLUSTER_ID + body)
@@ -252,7 +268,12 @@ class Forger:
         brief = (sized(make_cluster(purges)) + sized(grant) + question + u32(only_life) + u64(now)
                  + listed([sized(r) for r in self.last_saved]))
         records = [(kind, body) for kind, body in self.records if not only_life or body[:4] == u32(only_life)]
-        for statement in self.statements(question):
+        cuts = {life: [self.cut(life) for _ in range(self.cutter.randint(1, 2))]
+                for life in self.checkpoints if self.cutter.random() < 0.4}
+        midway = self.cutter.random() < 0.4  # then no statement has them
+        for cut in [cut for some in cuts.values() for cut in some if midway]:
+            records.insert(self.cutter.randint(0, len(records)), (CUT, cut))
+        for statement in self.statements(question, {} if midway else cuts):
             records.insert(self.pick(0, 0.05, self.rng.randint(0, len(records))), statement)
         records = [(BRIEF, brief), *records, (END, u8(self.pick(10, 0.05, 7, 6)))]
         if self.rng.random() < 0.15:
