@@ -84,12 +84,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The server has more callers than it has open files or memory for.
-      - alert: ShardWitnessExpiryPaused
-        expr: shardwitness_server_expiry_paused == 1
-        for: 1h
-        labels: {severity: warning}
-        annotations:
-          summary: Nothing expires, because the clock has jumped, or the peers do not confirm it.
       - alert: ShardWitnessDiskDamaged
         expr: increase(shardwitness_server_damaged_files_total[30m]) > 0
         labels: {severity: warning}

@@ -192,13 +192,12 @@ tests:
           - exp_labels: {severity: warning, instance: web}
             exp_annotations: {summary: "The spool's disk is full. Entries are pushed back or refused."}
 
-  - name: a server refuses offers, distrusts its clock, and has a damaged disk
+  - name: a server refuses offers, and has a damaged disk
     interval: 1m
     input_series:
       - {series: 'shardwitness_server_refusals_total{instance="0",reason="rival"}', values: '0+5x70'}
       - {series: 'shardwitness_server_refusals_total{instance="0",reason="need-checkpoint"}', values: '0+5x70'}
       - {series: 'shardwitness_server_refusals_total{instance="0",reason="later"}', values: '0x5 90x64'}
-      - {series: 'shardwitness_server_expiry_paused{instance="0"}', values: '1x70'}
       - {series: 'shardwitness_server_damaged_files_total{instance="0"}', values: '0x20 2x49'}
       - {series: 'shardwitness_server_damaged_files_total{instance="1"}', values: '0x2 2x67'}
     alert_rule_test:
@@ -207,11 +206,6 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: "0", reason: rival}
             exp_annotations: {summary: "The server keeps refusing what some host sends."}
-      - eval_time: 65m
-        alertname: ShardWitnessExpiryPaused
-        exp_alerts:
-          - exp_labels: {severity: warning, instance: "0"}
-            exp_annotations: {summary: "Nothing expires, because the clock has jumped, or the peers do not confirm it."}
       - eval_time: 35m
         alertname: ShardWitnessDiskDamaged
         exp_alerts:

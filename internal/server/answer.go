@@ -84,6 +84,9 @@ func memoryFor(question wire.Frame, asker *caller, streams int) int {
 	case wire.KindAskStatus, wire.KindAskStatement, wire.KindAskOutlines, wire.KindFetch:
 		return price.QuestionMemory + decoded
 	}
+	if question.Kind == wire.KindAskCuts && asker.isPeer() {
+		return price.QuestionMemory + price.CutsMemory
+	}
 	if asker.isHost() {
 		return price.QuestionMemory + decoded // a host is refused before anything is listed
 	}

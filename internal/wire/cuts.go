@@ -20,8 +20,8 @@ func (*Cut) Kind() Kind { return KindCut }
 // MaxCuts bounds one Cuts.
 const MaxCuts = 1024
 
-// Cuts carries cuts of any lives. To a server it is a question, which is answered by
-// Done once the server has synced all of them that are higher than its own.
+// Cuts carries cuts of any lives, and answers AskCuts. To a server it is a question, which
+// is answered by Done once the server has synced all of them that are higher than its own.
 type Cuts struct{ Cuts []trust.Cut }
 
 func (*Cuts) Kind() Kind { return KindCuts }
@@ -37,10 +37,24 @@ func (m *Cuts) Append(b []byte) []byte {
 func (m *Cuts) Read(r *codec.Reader) {
 	const leastCutSize = 2 + 4 + 32 + 8 + 4 + 32 + 8 + 1 + 64
 	m.Cuts = make([]trust.Cut, r.Count(MaxCuts, leastCutSize))
+	if len(m.Cuts) == 0 {
+		r.Fail() // or a liar could keep an answer going with empty parts
+	}
 	for i := range m.Cuts {
 		m.Cuts[i].Read(r)
 	}
 }
+
+// AskCuts is answered by Cuts, as many times as it takes to list all that the server has,
+// in the order of their streams. Only peers may ask.
+type AskCuts struct {
+	// Unless is the digest of the asker's own cuts. A server that has the same lists none.
+	Unless trust.Digest
+}
+
+func (*AskCuts) Kind() Kind               { return KindAskCuts }
+func (m *AskCuts) Append(b []byte) []byte { return append(b, m.Unless[:]...) }
+func (m *AskCuts) Read(r *codec.Reader)   { r.Fill(m.Unless[:]) }
 
 // PublishCuts hands any number of cuts to one server. It returns nil once the server has
 // synced each of them, or a higher cut of the same life. It is safe to repeat.

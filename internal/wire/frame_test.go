@@ -30,7 +30,7 @@ func samples() []wire.Message {
 	rival, question := wire.Rival{Checkpoint: checkpoint, Header: &b.SignedHeader}, chain.Question{Nonce: [32]byte{1}, Host: "web-1", Window: chain.Whole}
 	cut := h.CutAt(c)
 	return []wire.Message{
-		&wire.Cut{Cut: *cut}, &wire.Cuts{Cuts: []trust.Cut{*cut, *cut}},
+		&wire.Cut{Cut: *cut}, &wire.Cuts{Cuts: []trust.Cut{*cut, *cut}}, &wire.AskCuts{Unless: trust.Digest{1}},
 		&wire.Refusal{ID: 8, Reason: wire.Error{Code: wire.CodeExpired}, Rival: rival, Cut: cut},
 		&wire.Hello{Role: wire.RoleInvestigator, Cluster: h.World.Cluster.ID(), Version: 2, Credential: []byte("grant")},
 		&wire.Welcome{State: chain.Ready, Version: 2, Cluster: []byte("{}")},
@@ -45,7 +45,7 @@ func samples() []wire.Message {
 		&wire.AskOutlines{Stream: stream, Epochs: some}, &wire.AskHeads{}, &wire.AskStretches{},
 		&wire.AskUsage{}, &wire.Usage{Stream: stream, Bytes: 1},
 		&wire.AskEpochSizes{Stream: stream}, &wire.EpochSize{Epoch: 1, Received: 2, FirstSeq: 3, Bytes: 4},
-		&wire.Stretches{Streams: []wire.StreamStretches{{Stream: stream, Closed: 3, Stretches: []chain.Stretch{
+		&wire.Stretches{Streams: []wire.StreamStretches{{Stream: stream, Stretches: []chain.Stretch{
 			{Epochs: chain.Range{First: 1, Last: 4}, Whole: true, Checkpoint: c.Hash(), Index: 2, Tip: b.Fingerprint, FirstSeq: 1, NextSeq: 9},
 			{Epochs: chain.Only(7), Index: 3, Tip: chain.Hash{5}, FirstSeq: 20, NextSeq: 30},
 		}}}},

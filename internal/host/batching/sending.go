@@ -35,6 +35,10 @@ func (c senderCalls) ShownRival(refused *outbound.Item, rival *wire.Rival) {
 	c.e.hosts[refused.Host].meetRival(refused, rival)
 }
 
+func (c senderCalls) ShownCut(refused *outbound.Item, cut *trust.Cut) bool {
+	return c.e.hosts[refused.Host].meetCut(cut)
+}
+
 func (c senderCalls) Unreadable(it *outbound.Item, err error) {
 	h := c.e.hosts[it.Host]
 	h.stop(fmt.Errorf("batch %d of epoch %d of %s cannot be read from the spool: %w", it.Header.Index, it.Checkpoint.Epoch, h.Name(), err))

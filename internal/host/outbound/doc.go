@@ -11,6 +11,7 @@
 //	Acknowledged, ReceiptsChecked answers.go  receipts are counted, and items are settled in order
 //	Kept                          answers.go  a server need not be sent the item again
 //	Refused, Denied               refusals.go the offer is made again later, at the server's expense
+//	Cut                           refusals.go what lies below the authority's cut is given up
 //	Tick, Echoed                  liveness.go a connection is pinged, or given up
 //
 // An event returns what its own caller needs. What concerns anyone else is added to

@@ -13,7 +13,6 @@ type hostQueue struct {
 	unsettled []*Item // in the order of the stream
 	released  int     // how many of them may be offered
 
-	firstEpoch    uint32 // of this run
 	erasedThrough uint32 // the host's disk has no checkpoint key of this epoch or an earlier one
 	pace          Pace
 	stopped       bool
@@ -42,7 +41,6 @@ func (h *hostQueue) lane() lane {
 // and their keys are erased. What they left unsaved follows as Spooled.
 func (o *Outbox) Resumed(host int, lastEpoch uint32) {
 	o.hosts[host].erasedThrough = lastEpoch
-	o.hosts[host].firstEpoch = lastEpoch + 1
 }
 
 // Spooled takes a host's next item, which is safe on the host's disk. The shares of a
@@ -131,17 +129,14 @@ func (o *Outbox) countReceipt(it *Item, receipt quorum.Receipt, now time.Time) {
 		}
 		it.receipts = append(it.receipts, receipt)
 	}
-	o.settle(it, now)
+	if it.tally.Saved() {
+		o.finish(it)
+		o.settleInOrder(&o.hosts[it.Host], now)
+	}
 }
 
-// settle finishes an item if its tally allows, and then passes on whatever of its
-// host no longer waits for an earlier item.
-func (o *Outbox) settle(it *Item, now time.Time) {
-	if !it.tally.Settled() {
-		return
-	}
-	o.finish(it)
-	h := &o.hosts[it.Host]
+// settleInOrder passes on the finished items of a host that wait for no earlier one.
+func (o *Outbox) settleInOrder(h *hostQueue, now time.Time) {
 	ready := quorum.InOrder(h.unsettled[:h.released], isFinished)
 	for _, next := range h.unsettled[:ready] {
 		o.effects.Settled = append(o.effects.Settled, Settled{Item: next, Saved: next.tally.Saved(), Receipts: next.receipts})

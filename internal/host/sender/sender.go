@@ -42,6 +42,9 @@ type Hosts interface {
 	Denied(host int, reason *wire.Error)
 	// ShownRival says that a server claims to hold something in an item's way.
 	ShownRival(refused *outbound.Item, rival *wire.Rival)
+	// ShownCut says that a server has shown a cut for an item. It reports whether the cut is
+	// true, and the host is to give up what lies below.
+	ShownCut(refused *outbound.Item, cut *trust.Cut) (giveUp bool)
 	// Unreadable says that an item which is not saved cannot be read from the spool.
 	Unreadable(it *outbound.Item, err error)
 }

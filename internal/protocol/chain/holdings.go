@@ -172,19 +172,19 @@ func (h *Holdings) Remove(epochs Range, before, after Outline) bool {
 	return true
 }
 
-// Expire takes out the epochs below floor.
-func (h *Holdings) Expire(floor uint32) {
-	h.sections = slices.DeleteFunc(h.sections, func(s section) bool { return s.epochs.Last < floor })
-	if len(h.sections) > 0 && h.sections[0].epochs.First < floor {
+// Expire takes out the epochs below firstKept.
+func (h *Holdings) Expire(firstKept uint32) {
+	h.sections = slices.DeleteFunc(h.sections, func(s section) bool { return s.epochs.Last < firstKept })
+	if len(h.sections) > 0 && h.sections[0].epochs.First < firstKept {
 		first := &h.sections[0]
-		first.epochs.First, first.follows, first.digest = floor, Hash{}, Hash{}
-		if first.spans != nil && first.epochs.Last == floor {
-			*first = sectionOf(floor, first.spans)
+		first.epochs.First, first.follows, first.digest = firstKept, Hash{}, Hash{}
+		if first.spans != nil && first.epochs.Last == firstKept {
+			*first = sectionOf(firstKept, first.spans)
 		}
 	}
-	h.doubts = slices.DeleteFunc(h.doubts, func(g Range) bool { return g.Last < floor })
+	h.doubts = slices.DeleteFunc(h.doubts, func(g Range) bool { return g.Last < firstKept })
 	if len(h.doubts) > 0 {
-		h.doubts[0].First = max(h.doubts[0].First, floor)
+		h.doubts[0].First = max(h.doubts[0].First, firstKept)
 	}
 }
 

@@ -46,6 +46,8 @@ const (
 	// ListedStretch and ListedSpan are each one item of a list.
 	ListedStretch budget.Work = 256
 	ListedSpan    budget.Work = 128
+	// KeptCut is one cut in a list, or in the file of all cuts.
+	KeptCut budget.Work = 256
 
 	// LookUp is finding an epoch on the disk.
 	LookUp budget.Work = 16 << 10
@@ -68,6 +70,8 @@ const (
 	QuestionMemory = 32 << 10
 	// ListedStreamMemory is added for each stream, if the answer goes through them all.
 	ListedStreamMemory = 32
+	// CutsMemory is one part of a list of cuts.
+	CutsMemory = 256 * wire.MaxCuts
 	// UsageMemory is added for each stream, to add up the room that it takes.
 	UsageMemory = 128
 

@@ -21,8 +21,9 @@ type pendingBid struct {
 }
 
 // CheckWithPeers asks at least six peers whether they hold a rival to bid (R16). It
-// later calls decide with a validly signed one, or with nil. It reports false, and
-// never calls decide, if too many bids of that stream are waiting.
+// later calls decide with a validly signed one, or with nil. By then the holder has any
+// cut above the bid that those peers have. It reports false, and never calls decide, if
+// too many bids of that stream are waiting.
 func (r *Repairer) CheckWithPeers(bid wire.Bid, decide func(*wire.Rival)) bool {
 	return r.bids.add(pendingBid{bid: bid, decide: decide})
 }
@@ -84,7 +85,7 @@ func (r *Repairer) decideBids(ctx context.Context, pending []pendingBid) bool {
 func (r *Repairer) askRivals(ctx context.Context, peer int, question *wire.AskRivals) (map[int]*wire.Rival, error) {
 	found := map[int]*wire.Rival{}
 	last := -1
-	err := r.client.Ask(ctx, peer, question, func(f wire.Frame) error {
+	err := r.ask(ctx, peer, question, func(f wire.Frame) error {
 		var m wire.Refuted
 		if err := f.Decode(&m); err != nil {
 			return err

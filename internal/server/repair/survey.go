@@ -74,7 +74,7 @@ func (t *turn) askOutlines(ctx context.Context, peer int, page chain.Range) (sur
 	next := uint64(page.First)
 	spans := 0
 	question := &wire.AskOutlines{Stream: t.stream, Epochs: page}
-	err := t.repairer.client.Ask(ctx, peer, question, func(frame wire.Frame) error {
+	err := t.repairer.ask(ctx, peer, question, func(frame wire.Frame) error {
 		var listed wire.Listed
 		if err := frame.Decode(&listed); err != nil {
 			return err

@@ -26,8 +26,7 @@ const (
 	kindLogEnd
 	kindDirectory
 	kindTrailer
-	kindFloors
-	kindClock
+	kindCuts
 	kindScrub
 )
 

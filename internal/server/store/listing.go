@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 const batchSize = 1 << 20
@@ -141,10 +142,11 @@ type savedSegment struct {
 
 // A savedStream is the value of a stream's key.
 type savedStream struct {
-	stamp       uint64 // of the owner
-	last, floor uint32
-	unpurged    uint32 // the holdings leave out all later epochs
-	holdings    *chain.Holdings
+	stamp    uint64 // of the owner
+	last     uint32
+	cut      *trust.Cut // or nil
+	unpurged uint32     // the holdings leave out all later epochs
+	holdings *chain.Holdings
 }
 
 // loadAccount replaces the account with the catalogue's. It leaves the segments
@@ -161,7 +163,7 @@ func (s *Store) loadAccount() (unlisted []*file, err error) {
 		name.Read(key)
 		saved := readSavedStream(value)
 		if saved.stamp != stamp {
-			// Another server's holdings and floors are not true here. Such a catalogue
+			// Another server's holdings are not true here. Such a catalogue
 			// counts as damaged: it has nothing that its owner cannot make again.
 			value.Fail()
 		}
@@ -176,18 +178,25 @@ func (s *Store) loadAccount() (unlisted []*file, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.changedStreams, a.changedFiles = nil, nil
+	var savedCuts []*trust.Cut
 	for _, st := range s.streams.inOrder() {
 		saved, found := streams[st]
 		st.account = streamAccount{holdings: saved.holdings}
 		a.noteIfUnread(st)
 		raise(&st.last, saved.last)
-		raise(&st.floor, saved.floor)
-		if st.floor.Load() > saved.floor {
+		if saved.cut != nil {
+			savedCuts = append(savedCuts, saved.cut)
+		}
+		if st.firstKept() > saved.cut.FirstKept() {
 			a.streamChanged(st)
 		}
 		if found {
 			s.followPurge(st, saved.unpurged)
 		}
+	}
+	anyIsNew := s.enforceCuts(savedCuts)
+	if anyIsNew {
+		s.cuts.fileIsBehind.Store(true)
 	}
 	for _, f := range a.untraced {
 		_, f.counted = segments[f.id]
@@ -259,7 +268,7 @@ func (s *Store) saveAccount() error {
 	streams := make(map[*stream]savedStream, len(a.changedStreams))
 	stamp := s.opts.Owner.stamp()
 	for st := range a.changedStreams {
-		streams[st] = savedStream{stamp, st.last.Load(), st.floor.Load(), s.lastUnpurged(st.name), st.account.holdings}
+		streams[st] = savedStream{stamp, st.last.Load(), st.cut.Load(), s.lastUnpurged(st.name), st.account.holdings}
 	}
 	segments := map[uint64][]byte{} // nil for those that no longer count
 	for id, f := range a.changedFiles {
@@ -424,7 +433,7 @@ func (s *Store) count(f *file, l *listing) {
 	a.fileChanged(f)
 	for _, listed := range l.streams {
 		if listed.account.holdings == listed.without {
-			listed.with.Expire(listed.floor.Load())
+			listed.with.Expire(listed.firstKept())
 			a.change(listed.stream, listed.with, listed.epochs)
 		} else {
 			a.doubt(listed.stream, listed.epochs)
@@ -510,11 +519,13 @@ func readSavedSegment(r *codec.Reader) (saved savedSegment) {
 	return saved
 }
 
-// append writes the floor with the holdings. They count records below it that
-// merges have since removed, so it must not fall if the floors file is lost.
+// append writes the cut with the holdings. They count records below it that
+// merges have since removed, so it must not fall if the cuts file is lost.
 func (saved savedStream) append(b []byte) []byte {
 	b = codec.U64(b, saved.stamp)
-	b = codec.U32(codec.U32(codec.U32(b, saved.last), saved.floor), saved.unpurged)
+	b = codec.U32(b, saved.last)
+	b = trust.AppendOptionalCut(b, saved.cut)
+	b = codec.U32(b, saved.unpurged)
 	if saved.holdings == nil {
 		return new(chain.Holdings).Append(b)
 	}
@@ -522,7 +533,7 @@ func (saved savedStream) append(b []byte) []byte {
 }
 
 func readSavedStream(r *codec.Reader) savedStream {
-	saved := savedStream{stamp: r.U64(), last: r.U32(), floor: r.U32(), unpurged: r.U32(), holdings: new(chain.Holdings)}
+	saved := savedStream{stamp: r.U64(), last: r.U32(), cut: trust.ReadOptionalCut(r), unpurged: r.U32(), holdings: new(chain.Holdings)}
 	saved.holdings.Read(r)
 	return saved
 }

@@ -86,9 +86,9 @@ func (s *Store) Before(name chain.Stream, epoch uint32) (found uint32, err error
 		return 0, nil
 	}
 	// It is nearly always the one just before, so look back in growing steps.
-	last, floor := min(epoch-1, s.lastStored(name)), s.unexpired(name).First
+	last, firstKept := min(epoch-1, s.lastStored(name)), s.unexpired(name).First
 	for step := uint64(1); found == 0 && err == nil; step *= 256 {
-		first := uint32(max(int64(last)-int64(step)+1, int64(floor)))
+		first := uint32(max(int64(last)-int64(step)+1, int64(firstKept)))
 		err = s.walk(name, chain.Range{First: first, Last: last}, func(parts []part, left *chain.Range) error {
 			all, err := s.sumUp(name, parts, *left)
 			if held := all.held(*left); len(held) > 0 {
@@ -96,7 +96,7 @@ func (s *Store) Before(name chain.Stream, epoch uint32) (found uint32, err error
 			}
 			return err
 		})
-		if first <= floor {
+		if first <= firstKept {
 			break
 		}
 		last = first - 1

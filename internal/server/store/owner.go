@@ -78,7 +78,7 @@ func (s *Store) reportForeignFiles() error {
 	return nil
 }
 
-// setAsideIfForeign renames a small file that is sound, and another owner's. The floors
+// setAsideIfForeign renames a small file that is sound, and another owner's. The cuts
 // of another cluster would hide and delete the young epochs of a host with the same name.
 func (s *Store) setAsideIfForeign(path string) (wasForeign bool, err error) {
 	b, err := durable.ReadFile(s.fs, path)

@@ -24,9 +24,11 @@ var errNoRoomToPurge = errors.New("this file system cannot free a part of a file
 // purgeOrders gives the first purged epoch of each purged stream. It never changes.
 type purgeOrders struct{ from map[chain.Stream]uint32 }
 
-// setPurges keeps the orders that it has if the new ones are the same, so that
-// no segment is looked at again for a cluster file that changes something else.
-func (s *Store) setPurges(c *trust.Cluster) {
+// SetPolicy takes the purges of a cluster file. Calls must not overlap.
+//
+// It keeps the orders that it has if the new ones are the same, so that no segment is
+// looked at again for a cluster file that changes something else.
+func (s *Store) SetPolicy(c *trust.Cluster) {
 	orders := &purgeOrders{from: map[chain.Stream]uint32{}}
 	if c != nil {
 		for _, p := range c.Purges {
@@ -65,9 +67,9 @@ func (o *purgeOrders) lastUnpurged(name chain.Stream) uint32 {
 }
 
 // Keepable returns the epochs of a stream that repair may bring in. It leaves out
-// those that have expired or are purged, but not those that are only closed.
+// those that are cut or purged.
 func (s *Store) Keepable(name chain.Stream) chain.Range {
-	return chain.Range{First: s.Floor(name), Last: s.lastUnpurged(name)}
+	return chain.Range{First: s.Cut(name).FirstKept(), Last: s.lastUnpurged(name)}
 }
 
 // freePurged gets back the room of purged epochs, in each segment that was

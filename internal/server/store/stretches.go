@@ -121,7 +121,7 @@ func (s *Store) Stretches(name chain.Stream) ([]chain.Stretch, error) {
 	}
 
 	held := cloneOf(inSegments)
-	kept := chain.Range{First: st.floor.Load(), Last: s.lastUnpurged(name)}
+	kept := chain.Range{First: st.firstKept(), Last: s.lastUnpurged(name)}
 	for _, f := range v.logs {
 		addLog(held, f, st, kept)
 	}
@@ -236,8 +236,8 @@ func (s *Store) chargeSince(began time.Duration, t *timeShare, oneIn time.Durati
 
 // reread returns a copy of held in which some epochs are as the indexes have them.
 func (s *Store) reread(st *stream, held *chain.Holdings, epochs chain.Range, files scope) (*chain.Holdings, error) {
-	held, floor := held.Clone(), st.floor.Load()
-	held.Expire(floor)
+	held = held.Clone()
+	held.Expire(st.firstKept())
 	for {
 		before, after, err := s.outlinesAround(st, epochs, files)
 		if err != nil {

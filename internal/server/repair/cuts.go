@@ -1,0 +1,62 @@
+package repair
+
+import (
+	"context"
+	"errors"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// This file gets cuts from the peers (R33).
+//
+// A peer that has cut a stream no longer shows what was saved below the cut. So its
+// silence there may count for something only once this server has that cut too. Otherwise
+// it would call itself ready, deny those epochs, and give receipts to their rivals (R16).
+
+// ask is Client.Ask for the questions whose answers may carry cuts. It takes each cut
+// before it passes on what follows, and fails the answer if it cannot.
+func (r *Repairer) ask(ctx context.Context, peer int, question wire.Message, each func(wire.Frame) error) error {
+	return r.client.Ask(ctx, peer, question, func(frame wire.Frame) error {
+		if frame.Kind != wire.KindCut {
+			return each(frame)
+		}
+		var m wire.Cut
+		if err := frame.Decode(&m); err != nil {
+			return err
+		}
+		return r.holder.TakeCuts([]trust.Cut{m.Cut})
+	})
+}
+
+var errCutsOutOfOrder = errors.New("lists its cuts out of order")
+
+// takeCuts gets those of the peer's cuts that this server lacks. It is called after the
+// peer's list was read, so they cover all that the list has left out. While both servers
+// have the same cuts, that costs one short question.
+//
+// A liar's answer comes to an end: it must name each life once, in order, and a cut of a
+// life that has none here must be signed.
+func (f *follower) takeCuts(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, cutsPatience)
+	defer cancel()
+	holder := f.repairer.holder
+	var previous chain.Stream
+	question := &wire.AskCuts{Unless: holder.CutsDigest()}
+	return f.repairer.client.Ask(ctx, f.peer, question, func(frame wire.Frame) error {
+		var part wire.Cuts
+		if err := frame.Decode(&part); err != nil {
+			return err
+		}
+		f.listed += len(part.Cuts)
+		for i := range part.Cuts {
+			stream := chain.StreamOf(&part.Cuts[i])
+			if stream.Compare(previous) <= 0 {
+				return errCutsOutOfOrder
+			}
+			previous = stream
+		}
+		return holder.TakeCuts(part.Cuts)
+	})
+}
