@@ -38,6 +38,7 @@ var (
 	ErrClosed       = batching.ErrClosed       // Close has been called
 	ErrUnsaved      = batching.ErrUnsaved      // Close has left something in the spool, for the next start
 	ErrDenied       = batching.ErrDenied       // the servers refuse the host's identity
+	ErrExpired      = batching.ErrExpired      // the entry was given up: see HostStats.GivenUp
 	ErrRival        = batching.ErrRival        // something else has written with the host's keys
 )
 

@@ -23,13 +23,21 @@ func (h *Host) meetRival(refused *outbound.Item, rival *wire.Rival) {
 	e.mu.Unlock()
 	evidence := conflict.Evidence{Checkpoint: checkpoint, Header: rival.Header}
 	isCopy := evidence.ShowsACopy(e.cluster.Load(), h.stream(), ownChain(refused, newestEpoch))
-	if !isCopy {
-		return
+	if isCopy {
+		h.stopAsCopy(checkpoint.Epoch)
 	}
+}
 
+// stopAsCopy stops h for good, since something else has written the given epoch (R7).
+func (h *Host) stopAsCopy(epoch uint32) {
 	reason := fmt.Errorf("%w, in epoch %d of %s: this machine is a clone, runs from an old disk or snapshot, or its keys were stolen. Keep its folders as evidence, %s",
-		ErrRival, checkpoint.Epoch, h.stream(), reenroll)
-	// The spool remembers it, so that a restart does not set the copy going again.
+		ErrRival, epoch, h.stream(), reenroll)
+	h.stopForGood(reason)
+}
+
+// stopForGood has the spool remember the reason, so that a restart does not set h going again.
+func (h *Host) stopForGood(reason error) {
+	e := h.e
 	e.mu.Lock()
 	h.state.Stopped = reason.Error()
 	h.stateChanged = true

@@ -81,17 +81,19 @@ func TestNothingIsOfferedBeforeItsKeyIsErased(t *testing.T) {
 	r.expectOffers(r.offers(0), wire.Live, checkpoint, batch)
 }
 
-func TestOnlyFourServersCanExpireOnlyAnEarlierRunsEpoch(t *testing.T) {
+func TestOnlyACutMakesAHostGiveUp(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, fixture.New(), 1)
 	old := r.checkpoint(0, 1)
-	r.open(0)
+	kept := r.open(0)
 	for server := range disperse.Servers {
-		if server <= disperse.Liars && len(r.settled) > 0 {
-			t.Fatalf("%d servers were believed", server)
-		}
 		r.refuse(server, wire.CodeExpired, r.offers(server)...)
 	}
+	if len(r.settled) > 0 {
+		t.Fatal("the servers' word was believed")
+	}
+	r.box.Cut(0, kept.Checkpoint.Epoch, r.now)
+	r.takeEffects()
 	if len(r.settled) != 1 || r.settled[0].Item != old || r.settled[0].Saved {
 		t.Fatalf("settled: %+v", r.settled)
 	}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
-	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // newDiskClockFault is a server that boots with a new disk and a wrong clock, and whose
@@ -31,34 +30,10 @@ func (w *world) replaceDiskUnderWrongClock() {
 		n.start()
 		w.sleep(closingTime)
 
-		w.tell("%s has its clock set right, and is told the date", n.name)
+		w.tell("%s has its clock set right", n.name)
 		n.kill()
 		n.clockError.Store(0)
-		n.clockIs = time.Now()
 		n.start()
 		w.sleep(closingTime)
-		w.checkClosedNothing(n)
 	})
-}
-
-// checkClosedNothing asks n as a peer would. One server's closing deletes nothing yet,
-// but it lasts, and the same mistake on six more would.
-func (w *world) checkClosedNothing(n *node) {
-	peerKeys := w.nodes[(n.index+1)%len(w.nodes)].keys.Keys
-	asPeer := wire.AsServer(peerKeys[len(peerKeys)-1].Sign)
-	err := w.ask(asPeer, n, &wire.AskStretches{}, func(frame wire.Frame) error {
-		var list wire.Stretches
-		if err := frame.Decode(&list); err != nil {
-			return err
-		}
-		for _, listed := range list.Streams {
-			if listed.Closed > 0 {
-				w.violated("R14", "%s has closed %v below epoch %d, although all of it is young", n.name, listed.Stream, listed.Closed)
-			}
-		}
-		return nil
-	})
-	if err == nil {
-		w.saw("a server whose clock had been wrong had closed nothing")
-	}
 }

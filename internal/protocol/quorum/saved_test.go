@@ -61,16 +61,8 @@ func TestSevenReceiptsSaveAndNothingElseDoes(t *testing.T) {
 				t.Fatalf("the receipt of server %d counts: %v, and again: %v", server, first, again)
 			}
 		}
-		for expired := range disperse.Everyone + 1 {
-			tally := counted
-			for server := range expired.All() {
-				tally.CallExpired(server)
-			}
-			saved := serversIn(receipts) >= 7
-			settled := saved || serversIn(expired) >= 4
-			if tally.Saved() != saved || tally.Settled() != settled {
-				t.Fatalf("receipts %010b, expired %010b: saved %v, settled %v", receipts, expired, tally.Saved(), tally.Settled())
-			}
+		if counted.Saved() != (serversIn(receipts) >= 7) {
+			t.Fatalf("receipts %010b: saved %v", receipts, counted.Saved())
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"flag"
@@ -249,6 +248,7 @@ func TestAStoreThatIsDeletedWhileItRunsNoticesAndGoesOn(t *testing.T) {
 	t.Parallel()
 	dir, h, all := filepath.Join(t.TempDir(), "store"), newHost(0), model{}
 	s := open(t, dir, Options{LogSize: 32 << 10, FanIn: 3})
+	must(t, s.AddCuts(cutOf(newHost(2), 5, 90*day))) // so that there is a small file
 	write := func() {
 		records := h.epochs(1, 3)
 		eventually(t, "a commit is taken", func() bool { return s.Append(records) == nil })
@@ -269,7 +269,7 @@ func TestAStoreThatIsDeletedWhileItRunsNoticesAndGoesOn(t *testing.T) {
 	eventually(t, "the small files and the catalogue are back", func() bool {
 		files := copyOf(t, dir)
 		manifests, _ := filepath.Glob(filepath.Join(dir, catalogueDir, "MANIFEST*"))
-		return files[clockFile] != nil && len(manifests) > 0
+		return files[cutsFile] != nil && len(manifests) > 0
 	})
 	must(t, s.Close())
 	all.check(t, open(t, dir, Options{manual: true}))
@@ -401,29 +401,6 @@ func addEmptySegments(t testing.TB, s *Store, n int) {
 type unsynced struct{ durable.File }
 
 func (unsynced) Sync() error { return nil }
-
-// The account counts epochs that have expired and been purged, so it must not
-// be read with an older floor.
-func TestFloorsOutliveTheirFile(t *testing.T) {
-	t.Parallel()
-	dir, h := t.TempDir(), newHost(0)
-	s := open(t, dir, clockAt(at(today)))
-	m := history(t, s, h)
-	s.SetPolicy(&trust.Cluster{RetentionDays: 45})
-	must(t, s.expire())
-	path := filepath.Join(dir, floorsFile)
-	floors := copyOf(t, dir)[floorsFile]
-	must(t, os.Truncate(path, 3))
-	look(t, s)
-	if !bytes.Equal(copyOf(t, dir)[floorsFile], floors) {
-		t.Fatal("the floors were not written again")
-	}
-	must(t, s.Close())
-	must(t, os.Remove(path))
-	s = open(t, dir, clockAt(at(today)))
-	tellsTheTruth(t, s, m)
-	wantFloor(t, s, m, h.stream, 55)
-}
 
 // A countingDisk counts the bytes that are read, apart from the catalogue's.
 type countingDisk struct {

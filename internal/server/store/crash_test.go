@@ -20,8 +20,7 @@ var today = time.UnixMicro(newHost(0).now).Add(time.Hour)
 
 func at(t time.Time) func() time.Time { return func() time.Time { return t } }
 
-// sealsAgo sets a host's clock to so long before today. What it seals from then on
-// claims that age, and only records that are old by both times expire.
+// sealsAgo sets a host's clock to so long before today.
 func (h *host) sealsAgo(age time.Duration) *host {
 	h.now = today.Add(-age).UnixMicro()
 	return h
@@ -39,11 +38,11 @@ func aged(age time.Duration, records []Record) []Record {
 // after failures as a server would.
 type life struct {
 	options       Options
-	offered, kept model // kept: Append returned nil, and it is not due to expire
+	offered, kept model // kept: Append returned nil
 }
 
 func newLife(o Options) *life {
-	o.manual, o.FanIn, o.Now, o.closing = true, 2, at(today), func() {}
+	o.manual, o.FanIn, o.Now = true, 2, at(today)
 	return &life{options: o, offered: model{}, kept: model{}}
 }
 
@@ -60,7 +59,7 @@ func (l *life) live(t *testing.T, disk *faultfs.FS) {
 		err := s.Append(records)
 		if err == nil && failed {
 			t.Fatal("Append worked again after a failure")
-		} else if err == nil && age < day {
+		} else if err == nil {
 			l.kept.add(records...)
 		}
 		failed = err != nil && !errors.Is(err, ErrFull)
@@ -77,7 +76,7 @@ func (l *life) live(t *testing.T, disk *faultfs.FS) {
 	if s.bucket != nil {
 		s.moveSegments()
 	}
-	s.SetPolicy(&trust.Cluster{RetentionDays: 90})
+	s.AddCuts(cutOf(a, 2, 90*day))
 	s.expire()
 	if s.bucket != nil {
 		s.moveSegments()
@@ -119,7 +118,9 @@ func (l *life) holds(t *testing.T, s *Store) model {
 		}
 	}
 	for tip, r := range l.kept {
-		if _, ok := held[tip]; !ok {
+		// Nothing may be missing unless the store still has the cut that explains it.
+		isCut := r.Epoch < s.Cut(r.Stream).FirstKept()
+		if _, ok := held[tip]; !ok && !isCut {
 			t.Fatalf("lost %v epoch %d index %d", r.Stream, r.Epoch, r.Share.Index)
 		}
 	}

@@ -20,12 +20,12 @@ func ownedBy(owner Owner) Options {
 	return options
 }
 
-// backupOf returns the files of a store that has segments, a log and a floor.
+// backupOf returns the files of a store that has segments, a log and a cut.
 func backupOf(t *testing.T, owner Owner) folderCopy {
 	dir, h := t.TempDir(), newHost(0)
 	s := open(t, dir, ownedBy(owner))
 	history(t, s, h)
-	s.SetPolicy(ninetyDays)
+	must(t, s.AddCuts(cutOf(h, 10, 90*day)))
 	must(t, s.expire())
 	must(t, s.Append(aged(0, h.epochs(1, 1))))
 	must(t, s.Close())
@@ -51,7 +51,7 @@ func TestAnotherServersFilesAreNeitherUsedNorDeleted(t *testing.T) {
 	self := OwnerOf(trust.ClusterID{1}, 0)
 	for _, other := range []Owner{OwnerOf(trust.ClusterID{1}, 9), OwnerOf(trust.ClusterID{2}, 0)} {
 		backup := backupOf(t, other)
-		for _, under := range []string{"", logDir, segmentDir, catalogueDir, floorsFile} {
+		for _, under := range []string{"", logDir, segmentDir, catalogueDir, cutsFile} {
 			for _, running := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%q of %v, running: %v", under, other, running), func(t *testing.T) {
 					t.Parallel()

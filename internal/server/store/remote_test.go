@@ -124,9 +124,9 @@ func TestSegmentsMoveAreReadAndExpire(t *testing.T) {
 	m.check(t, s)
 	must(t, s.scrub(s.unpaced()))
 
-	s.SetPolicy(&trust.Cluster{RetentionDays: 89})
+	must(t, s.AddCuts(cutOf(h, 11, 89*day)))
 	must(t, errors.Join(s.expire(), s.moveSegments()))
-	wantFloor(t, s, m, h.stream, 11)
+	wantCut(t, s, m, h.stream, 11)
 	if n := len(remote.segments("server")); n != 10 || s.Losses() > 0 {
 		t.Fatalf("%d objects; %v", n, s.TakeLosses())
 	}

@@ -1,0 +1,6 @@
+package server
+
+import "github.com/shardwitness/shardwitness/internal/protocol/trust"
+
+// CutsDigest returns what the server names when it asks its peers for their cuts.
+func (s *Server) CutsDigest() trust.Digest { return s.store.Cuts().Digest }
