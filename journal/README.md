@@ -34,7 +34,8 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [write-once.md](write-once.md) | Writing twice against writing once |
 | [second-merge.md](second-merge.md) | Large segments, and the catalogue's size |
 | [expiry.md](expiry.md) | Deleting by a clock that cannot be trusted |
-| [floors.md](floors.md) | Why no server deletes before seven have closed |
+| [floors.md](floors.md) | Why no server deleted before seven had closed, until cuts replaced that |
+| [keeping-cuts.md](keeping-cuts.md) | How a server is sure to have the cuts before its word counts |
 | [purges.md](purges.md) | Getting back the room that a flood has taken |
 | [remote-tier.md](remote-tier.md) | Old segments in an object store |
 | [catching-up.md](catching-up.md) | Why two steps are enough, and how holes were first found |

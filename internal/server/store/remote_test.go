@@ -25,7 +25,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // The ways in which the way to the S3 server can be.
