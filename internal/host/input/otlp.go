@@ -87,6 +87,10 @@ type otlpSplitter struct {
 }
 
 // split adds a line for each record under raw.
+//
+// Every member of a request goes into some line, since a 200 says that all of it is saved
+// (P1). A level that has no record under it therefore gets a line of its own: one of its
+// members may be a list of records, under a name that is older or newer than this program.
 func (s *otlpSplitter) split(raw []byte, level int) error {
 	members, list, err := s.read(raw, level)
 	defer clear(members)
@@ -101,7 +105,13 @@ func (s *otlpSplitter) split(raw []byte, level int) error {
 	s.line = append(append(s.line, '{'), members...)
 	if level < recordLevel {
 		s.line = fmt.Appendf(s.line, `"%s":[`, otlpLists[level])
-		return list(func(child []byte) error { return s.split(child, level+1) })
+		linesBefore := len(s.lines)
+		err := list(func(child []byte) error { return s.split(child, level+1) })
+		isInNoLine := len(members) > 0 && len(s.lines) == linesBefore
+		if err != nil || !isInNoLine {
+			return err
+		}
+		return s.addLine(level + 1)
 	}
 	s.line = append(bytes.TrimSuffix(s.line, []byte(",")), '}')
 	if !s.flush && *s.rule != (Rule{}) {
@@ -109,13 +119,17 @@ func (s *otlpSplitter) split(raw []byte, level int) error {
 		json.Unmarshal(s.line[above:], &record) // one without a severity is not picked
 		s.flush = s.rule.matchesOTLP(record.SeverityNumber)
 	}
-	s.line = append(s.line, "]}]}]}\n"...)
-	return s.add(s.line)
+	return s.addLine(recordLevel)
 }
 
-func (s *otlpSplitter) add(line []byte) error {
-	switch size := len(s.lines) + len(line); {
-	case len(line)-1 > chain.MaxEntry:
+// addLine closes the levels that are open, and adds the result to the lines.
+func (s *otlpSplitter) addLine(openLevels int) error {
+	for range openLevels {
+		s.line = append(s.line, "]}"...)
+	}
+	s.line = append(s.line, '\n')
+	switch size := len(s.lines) + len(s.line); {
+	case len(s.line)-1 > chain.MaxEntry:
 		return errLineSize
 	case size > maxExpanded:
 		return errBodySize
@@ -124,7 +138,7 @@ func (s *otlpSplitter) add(line []byte) error {
 		s.lines = append(make([]byte, 0, min(2*size, maxExpanded)), old...)
 		clear(old)
 	}
-	s.lines = append(s.lines, line...)
+	s.lines = append(s.lines, s.line...)
 	return nil
 }
 
@@ -152,8 +166,7 @@ func readJSON(raw []byte, level int) ([]byte, func(func([]byte) error) error, er
 		if err := d.Decode(&value); err != nil {
 			return nil, nil, err
 		}
-		// Taking a list under any other name for an unknown member would
-		// acknowledge its records without saving them.
+		// Some encoders spell the list's name as protobuf does.
 		if text, _ := name.(string); !strings.EqualFold(strings.ReplaceAll(text, "_", ""), otlpLists[level]) {
 			members.Write(key)
 			members.WriteByte(':')

@@ -106,6 +106,32 @@ func TestOTLPJSON(t *testing.T) {
 	}
 }
 
+// Records that are listed under a name which this program does not know look like
+// members of their resource or scope. A 200 must not be given with them left out.
+func TestOTLPKeepsWhatHasNoRecordsUnderIt(t *testing.T) {
+	const records = `[{"body":{"stringValue":"hi"}}]`
+	for request, want := range map[string]string{
+		`{"resourceLogs":[{"instrumentationLibraryLogs":[{"logs":` + records + `}]}]}`: `{"resourceLogs":[{"instrumentationLibraryLogs":[{"logs":` + records + `}],"scopeLogs":[]}]}`,
+		`{"resourceLogs":[{"scopeLogs":[{"logs":` + records + `}]}]}`:                  `{"resourceLogs":[{"scopeLogs":[{"logs":` + records + `,"logRecords":[]}]}]}`,
+		`{"resourceLogs":[],"logRecords":` + records + `}`:                             `{"logRecords":` + records + `,"resourceLogs":[]}`,
+		`{"resourceLogs":[{"scopeLogs":[{"logRecords":[]}]}]}`:                         ``,
+	} {
+		lines, _, err := splitOTLP(readJSON, []byte(request))
+		got := strings.TrimSuffix(strings.Join(lines, ""), "\n")
+		if err != nil || got != want {
+			t.Errorf("%s gave %s, %v", request, got, err)
+		}
+	}
+
+	// An older OTLP let a resource list its records in field 1000.
+	older := protowire.AppendString(protowire.AppendTag(nil, 1000, protowire.BytesType), "records")
+	request := protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), older)
+	lines, _, err := splitOTLP(readProtobuf, request)
+	if err != nil || len(lines) != 1 || !strings.Contains(lines[0], base64.StdEncoding.EncodeToString(older)) {
+		t.Errorf("from protobuf: got %q, %v", lines, err)
+	}
+}
+
 func TestOTLPExpansionIsBounded(t *testing.T) {
 	body := export(largest[:500_000], slices.Repeat([]*logs.LogRecord{{}}, 1000)...)
 	if _, _, err := splitOTLP(readProtobuf, body); err != errBodySize {
