@@ -221,6 +221,17 @@ Waiting without exception stopped a host for good when an outage had filled its 
 batches that waited for them (`TestReceiptsFindRoomOnADiskThatAnOutageFilled`). There the state still goes ahead, and
 [the bug remains](review.md#a-full-disk-and-a-crash-can-lose-a-checkpoints-receipts).
 
+### Twelve bytes in a message made a syslog connection deaf
+
+Found by logging a user name with a newline and `999999999 <` in it. All that followed on that connection was skipped as one oversize
+message, and a window over it was intact. *Cause:* each message chose its own framing. *Fix:* the first one chooses for the connection, and a
+message that stays unfinished is sealed as a delay. (`TestNetworkInputs/count`, `TestNetworkInputs/unended`)
+
+### OTLP records under an unknown name got 200, and were not saved
+
+Found by sending `instrumentationLibraryLogs`, as older clients do. *Cause:* unknown members were kept only in the lines of the records
+beside them, and there were none. *Fix:* a level without records gets a line of its own. (`TestOTLPKeepsWhatHasNoRecordsUnderIt`)
+
 ## The store
 
 ### Files that were deleted under a running server went unnoticed

@@ -17,6 +17,14 @@ standard library's buffers. That is documented and not solved. journald was not 
 With every listener and a followed file open, an idle emitter took 27 MB. No gRPC is linked: `LogsData` is the same on the
 wire as the export request, and the two replies are written by hand.
 
+## Syslog: the first message decides the framing
+
+We took each message by its own framing, as RFC 6587 says that some old senders need. But a sender that frames by newlines passes on
+those in an intruder's text, and a newline, `999999999 <` then had the next gigabyte skipped. Believing only counts up to 1 MiB
+would still swallow thousands of messages. Falling back to lines after a wait would make the entries depend on timing. So a connection
+that begins with a line has no counts. A sender that changes from lines to counts on one connection is the price: its bytes are all
+kept, cut at newlines. A count that is simply wrong cannot be told from a slow sender, so an unfinished message counts as held back.
+
 ## Standard input misses a million lines a second
 
 Three million lines from a file, timed from start to clean stop, with the ten servers on the same quiet 32-core machine and
@@ -64,6 +72,10 @@ half a megabyte of resource over a thousand empty records would be half a gigaby
 Protobuf's own JSON mapping does not do for OTLP: it would read a hex trace id as base64 without complaint, and it has no
 place for unknown fields. JSON is therefore only split, never decoded. Protobuf is decoded one record at a time, and keeps
 its original bytes beside the JSON when that cannot hold everything.
+
+Unknown members ride along in each record's line, so a level without records dropped its own. Answering 400 would have been honest,
+but the client then drops the whole request, with its good records. A list of the members that are safe to leave out would miss records
+that are nested in one of those. Such a level now gets a line of its own, at the price of a needless entry for an empty scope.
 
 ## Files: an inode is not enough
 

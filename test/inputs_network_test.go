@@ -19,6 +19,8 @@ import (
 	otellog "go.opentelemetry.io/otel/log"
 	sdklog "go.opentelemetry.io/otel/sdk/log"
 	"go.opentelemetry.io/otel/trace"
+
+	"github.com/shardwitness/shardwitness/rebuild"
 )
 
 // request takes headers as names and values in turn.
@@ -60,6 +62,8 @@ func TestNetworkInputs(t *testing.T) {
 	runOnHosts(t, map[string]func(*emitRig){
 		"together":  inputsFromAFile,
 		"junk":      inputsSurviveJunk,
+		"count":     aCountInAMessageIsText,
+		"unended":   anUnendedMessageIsReported,
 		"udp-drops": udpDropsAreCounted,
 		"flush":     flushRuleSkipsTheLinger,
 		"otel":      openTelemetryExports,
@@ -72,7 +76,9 @@ func inputsFromAFile(r *emitRig) {
 	r.start("--config", r.path("emit.toml"))
 	r.feed("stdin\n")
 	r.untilSaved(1)
-	r.send("tcp", r.address("syslog tcp"), "<13>line\n7 <13>a\nb")
+	r.send("tcp", r.address("syslog tcp"), "<13>line\n")
+	r.untilSaved(2)
+	r.send("tcp", r.address("syslog tcp"), "7 <13>a\nb")
 	r.untilSaved(3)
 	r.send("udp", r.address("syslog udp"), "<13>udp\n")
 	r.untilSaved(4)
@@ -117,6 +123,24 @@ func inputsSurviveJunk(r *emitRig) {
 		r.Errorf("got %+v", counts)
 	}
 	r.expect("\x16\x03\x01 junk", "<13>still here")
+}
+
+// The sender ends its messages with newlines, and logs an intruder's text that has one.
+func aCountInAMessageIsText(r *emitRig) {
+	r.start("--syslog", "tcp://:0")
+	want := []string{"<38>login failed for user x", "999999999 <", "<38>first step", "900000 <", "<38>second step"}
+	r.send("tcp", r.address("syslog tcp"), asLines(want))
+	r.stop()
+	r.expect(want...)
+}
+
+// Whatever is sent after a count that is too high is taken for part of that message (R25).
+func anUnendedMessageIsReported(r *emitRig) {
+	r.start("--syslog", "tcp://:0")
+	r.send("tcp", r.address("syslog tcp"), "9 <38>first900000 <38>second9 <38>third")
+	r.untilTrouble(rebuild.SourceUnreadable)
+	r.stop()
+	r.expect("<38>first")
 }
 
 // A frozen emitter leaves it to the kernel to drop, and every datagram must still be accounted for.

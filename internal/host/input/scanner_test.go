@@ -18,11 +18,32 @@ const refused = "(refused)"
 
 var largest = strings.Repeat("x", chain.MaxEntry)
 
-// scan collects what next yields, and checks that the scanner has kept none of it.
-func scan(t *testing.T, r io.Reader, next func(*scanner) ([]byte, error)) (got []string) {
+// A framing returns a scanner of r with a small buffer, and what yields its entries.
+type framing func(r io.Reader) (in *scanner, next func() ([]byte, error))
+
+func asLines(r io.Reader) (*scanner, func() ([]byte, error)) {
 	in := newScanner(r, 16)
+	return in, in.line
+}
+
+func asSyslog(r io.Reader) (*scanner, func() ([]byte, error)) {
+	stream := newSyslogStream(r, 16, new(signs))
+	return stream.in, stream.next
+}
+
+func asRELP(r io.Reader) (*scanner, func() ([]byte, error)) {
+	in := newScanner(r, 16)
+	return in, func() ([]byte, error) {
+		f, err := in.relpFrame()
+		return fmt.Appendf(nil, "%d/%s/%s", f.number, f.command, f.data), err
+	}
+}
+
+// scan collects the entries of r, and checks that the scanner has kept none of them.
+func scan(t *testing.T, r io.Reader, frame framing) (got []string) {
+	in, next := frame(r)
 	for {
-		entry, err := next(in)
+		entry, err := next()
 		if errors.As(err, new(refusal)) {
 			got = append(got, refused)
 		} else if err == nil {
@@ -42,10 +63,10 @@ type scanCase struct {
 	want        []string
 }
 
-func testScanner(t *testing.T, next func(*scanner) ([]byte, error), cases []scanCase) {
+func testScanner(t *testing.T, frame framing, cases []scanCase) {
 	for _, c := range cases {
 		for _, shape := range []func(io.Reader) io.Reader{iotest.HalfReader, iotest.DataErrReader, iotest.OneByteReader} {
-			if got := scan(t, shape(strings.NewReader(c.input)), next); !slices.Equal(got, c.want) {
+			if got := scan(t, shape(strings.NewReader(c.input)), frame); !slices.Equal(got, c.want) {
 				t.Errorf("%s: got %.40q, want %.40q", c.name, got, c.want)
 			}
 			if len(c.input) > 1000 {
@@ -56,7 +77,7 @@ func testScanner(t *testing.T, next func(*scanner) ([]byte, error), cases []scan
 }
 
 func TestLines(t *testing.T) {
-	testScanner(t, (*scanner).line, []scanCase{
+	testScanner(t, asLines, []scanCase{
 		{"nothing", "", nil},
 		{"odd bytes", "a\r\n\n\x00\xff\nlast", []string{"a\r", "", "\x00\xff", "last"}},
 		{"the largest", largest + "\n" + largest, []string{largest, largest}},
@@ -68,15 +89,17 @@ func TestLines(t *testing.T) {
 
 func TestBrokenStreamYieldsNoPartOfALine(t *testing.T) {
 	r := io.MultiReader(strings.NewReader("whole\nhal"), iotest.ErrReader(errStopped))
-	if got := scan(t, r, (*scanner).line); !slices.Equal(got, []string{"whole", refused}) {
+	if got := scan(t, r, asLines); !slices.Equal(got, []string{"whole", refused}) {
 		t.Errorf("got %q", got)
 	}
 }
 
 func TestSyslogFraming(t *testing.T) {
-	testScanner(t, (*scanner).syslogMessage, []scanCase{
-		{"both, mixed", "<1>a\n6 <2>b\nc4 <3>d<4>e\r\n", []string{"<1>a", "<2>b\nc", "<3>d", "<4>e\r"}},
+	testScanner(t, asSyslog, []scanCase{
+		{"lines among counts", "6 <2>b\nc<1>a\n4 <3>d<4>e\r\n", []string{"<2>b\nc", "<1>a", "<3>d", "<4>e\r"}},
+		{"a count among lines", "<1>a\n999999999 <\n<2>b\n6 <3>c\nd\n", []string{"<1>a", "999999999 <", "<2>b", "6 <3>c", "d"}},
 		{"a stray number", "404 not found\n7\n0 <\n<1>a\n", []string{"404 not found", "7", "0 <", "<1>a"}},
+		{"a stray number among counts", "4 <0>z404 not found\n7\n0 <\n", []string{"<0>z", "404 not found", "7", "0 <"}},
 		{"a count that is no count", "12345678901234567890 <1>a\n", []string{"12345678901234567890 <1>a"}},
 		{"a short frame", "50 <1>a", []string{"50 <1>a"}},
 		{"the largest", "1048576 <" + largest[1:], []string{"<" + largest[1:]}},
@@ -84,13 +107,8 @@ func TestSyslogFraming(t *testing.T) {
 	})
 }
 
-func relpText(in *scanner) ([]byte, error) {
-	f, err := in.relpFrame()
-	return fmt.Appendf(nil, "%d/%s/%s", f.number, f.command, f.data), err
-}
-
 func TestRELPFraming(t *testing.T) {
-	testScanner(t, relpText, []scanCase{
+	testScanner(t, asRELP, []scanCase{
 		{"a session", "1 open 3 a=b\n2 syslog 3 a\nb\n3 syslog 0\n4 close 0 \n", []string{"1/open/a=b", "2/syslog/a\nb", "3/syslog/", "4/close/"}},
 		{"oversize", "1 syslog 1048577 y" + largest + "\n2 close 0\n", []string{refused, "2/close/"}},
 		{"a wrong length", "1 syslog 1 ab\n2 close 0\n", nil},
@@ -139,7 +157,7 @@ func TestListenersDefaultToLoopback(t *testing.T) {
 func FuzzLines(f *testing.F) {
 	f.Add([]byte("a\r\n\nsomething longer than the buffer\nb"))
 	fuzz.Run(f, func(t *testing.T, b []byte) {
-		got := strings.Join(scan(t, iotest.HalfReader(bytes.NewReader(b)), (*scanner).line), "\n")
+		got := strings.Join(scan(t, iotest.HalfReader(bytes.NewReader(b)), asLines), "\n")
 		if len(b) <= chain.MaxEntry && got != strings.TrimSuffix(string(b), "\n") {
 			t.Errorf("got %q", got)
 		}
@@ -147,18 +165,18 @@ func FuzzLines(f *testing.F) {
 }
 
 // fuzzFraming checks that how bytes are split over packets changes nothing.
-func fuzzFraming(f *testing.F, seed string, next func(*scanner) ([]byte, error)) {
+func fuzzFraming(f *testing.F, seed string, frame framing) {
 	f.Add([]byte(seed))
 	fuzz.Run(f, func(t *testing.T, b []byte) {
-		whole, dripped := scan(t, bytes.NewReader(b), next), scan(t, iotest.OneByteReader(bytes.NewReader(b)), next)
+		whole, dripped := scan(t, bytes.NewReader(b), frame), scan(t, iotest.OneByteReader(bytes.NewReader(b)), frame)
 		if !slices.Equal(whole, dripped) {
 			t.Errorf("%q at once, %q byte by byte", whole, dripped)
 		}
 	})
 }
 
-func FuzzSyslog(f *testing.F) { fuzzFraming(f, "<1>a\n6 <2>b\nc9999999 <", (*scanner).syslogMessage) }
-func FuzzRELP(f *testing.F)   { fuzzFraming(f, "1 open 3 a=b\n2 syslog 1 a\n3 close 0\n", relpText) }
+func FuzzSyslog(f *testing.F) { fuzzFraming(f, "4 <0>z<1>a\n6 <2>b\nc9999999 <", asSyslog) }
+func FuzzRELP(f *testing.F)   { fuzzFraming(f, "1 open 3 a=b\n2 syslog 1 a\n3 close 0\n", asRELP) }
 
 func FuzzSmallDecoders(f *testing.F) {
 	f.Add([]byte(`{"__CURSOR":"s=1","PRIORITY":["3","4"],"SYSLOG_FACILITY":"-4"}`))

@@ -3,8 +3,10 @@ package input
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"strings"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
@@ -25,25 +27,87 @@ func listenSyslog(url string) (adapter, string, error) {
 }
 
 func serveSyslog(_ context.Context, c net.Conn, out *sink) {
-	in := newScanner(c, 16<<10)
-	out.drain(in, in.syslogMessage) // however a connection ends, the others go on
+	stream := newSyslogStream(c, 16<<10, &out.signs)
+	out.drain(stream.in, stream.next) // however a connection ends, the others go on
 }
 
-// syslogMessage returns the next message in either framing of RFC 6587. A count
-// is believed only before a '<', or a stray line that begins with a number would
-// swallow the messages after it.
-func (s *scanner) syslogMessage() ([]byte, error) {
-	length, end := s.number(0)
-	if length == 0 || !s.has(end, ' ') || !s.has(end+1, '<') {
-		return s.line()
+// A syslogStream cuts one connection into messages, in either framing of RFC 6587.
+//
+// The first message decides which. A sender that ends messages with newlines passes on
+// the newlines in an intruder's text too, and what follows one may look like a count.
+// To believe that count would swallow the messages after it.
+type syslogStream struct {
+	conn  io.Reader
+	in    *scanner // reads conn through Read
+	signs *signs
+
+	hasBegun  bool
+	hasCounts bool // the first message had one
+
+	isInMessage bool
+	overdue     *time.Timer // set once the rest of this message has had to be waited for
+}
+
+func newSyslogStream(conn io.Reader, bufferSize int, signs *signs) *syslogStream {
+	s := &syslogStream{conn: conn, signs: signs}
+	s.in = newScanner(s, bufferSize)
+	return s
+}
+
+// next returns the next message.
+func (s *syslogStream) next() ([]byte, error) {
+	s.in.peek(1) // a sender may be silent between messages for as long as it likes
+	s.isInMessage = true
+	defer s.endMessage()
+
+	if !s.hasBegun {
+		s.hasBegun = true
+		_, _, s.hasCounts = s.count()
 	}
-	frame := end + 1 + length
+	if !s.hasCounts {
+		return s.in.line()
+	}
+	length, start, isCounted := s.count()
+	if !isCounted {
+		return s.in.line()
+	}
+	frame := start + length
 	if length > chain.MaxEntry {
-		s.skip(frame)
+		s.in.skip(frame)
 		return nil, errTooLarge
 	}
-	if len(s.peek(frame)) < frame {
-		return s.rest() // with its count, which shows that it is short
+	if len(s.in.peek(frame)) < frame {
+		return s.in.rest() // with its count, which shows that it is short
 	}
-	return s.take(frame)[end+1:], nil
+	return s.in.take(frame)[start:], nil
+}
+
+// count returns the length of the next message and where it starts, if it is counted.
+// A number is a count only before a '<', since a stray line may begin with one too.
+func (s *syslogStream) count() (length, start int, isCounted bool) {
+	length, end := s.in.number(0)
+	isCounted = length > 0 && s.in.has(end, ' ') && s.in.has(end+1, '<')
+	return length, end + 1, isCounted
+}
+
+// Read marks the input as held back while a message stays unfinished (R25). If its count
+// is too high, or its sender ends messages in some other way, all that is sent after it
+// waits here, and the host would look like one with nothing to say.
+func (s *syslogStream) Read(p []byte) (int, error) {
+	if s.isInMessage && s.overdue == nil {
+		s.overdue = time.AfterFunc(lookEvery, func() { s.signs.blocked.Add(1) })
+	}
+	return s.conn.Read(p)
+}
+
+func (s *syslogStream) endMessage() {
+	s.isInMessage = false
+	if s.overdue == nil {
+		return
+	}
+	wasInTime := s.overdue.Stop()
+	if !wasInTime {
+		s.signs.blocked.Add(-1)
+	}
+	s.overdue = nil
 }
