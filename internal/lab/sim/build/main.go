@@ -18,7 +18,6 @@ import (
 )
 
 var (
-	strict  = flag.Bool("strict", false, "make waiting for a mutex whose holder sleeps a hang, as it is on stock Go")
 	bugs    = flag.String("planted", "", "hunt the planted bugs whose names match this pattern")
 	seeds   = flag.String("seeds", "1-1000", "the schedules in which each planted bug must be caught")
 	workers = flag.Int("workers", runtime.GOMAXPROCS(0), "how many schedules to play at once")
@@ -38,7 +37,7 @@ func main() {
 
 // build makes the simulator, with a bug in the product unless that is nil.
 func build(program string, bug *planted.Bug) error {
-	files, err := overlay.Runtime(*strict)
+	files, err := overlay.Runtime()
 	if err != nil {
 		return err
 	}

@@ -58,12 +58,6 @@ var changes = []change{
 	{"internal/runtime/maps/table.go", 1, "const maxTableCapacity = 1024\n", "const maxTableCapacity = 8192\n" + addressFreeHash},
 }
 
-// mutexWaitsAreIdle lets a bubble's clock move while a goroutine waits for a mutex.
-// The product should never need it, and the tests on stock Go see to that. With it,
-// such a mistake does not also keep a long run from checking everything else.
-var mutexWaitsAreIdle = change{"runtime/runtime2.go", 1, "\twaitReasonSyncCondWait:          true,\n",
-	"\twaitReasonSyncCondWait: true,\n\twaitReasonSyncMutexLock: true,\n\twaitReasonSyncRWMutexRLock: true,\n\twaitReasonSyncRWMutexLock: true,\n"}
-
 const seededGenerator = `var (
 	bubblesSeeded bool
 	bubbleState   uint64
@@ -111,9 +105,8 @@ func holdsAddress(t *abi.Type) bool {
 `
 
 // Runtime returns the files of the installed standard library that have to change
-// for a bubble to repeat bit for bit. If strict, waiting for a mutex stops the
-// bubble's clock, as it does on stock Go.
-func Runtime(strict bool) (Files, error) {
+// for a bubble to repeat bit for bit.
+func Runtime() (Files, error) {
 	output, err := exec.Command("go", "env", "GOVERSION", "GOROOT", "GOMODCACHE").Output()
 	if err != nil {
 		return nil, fmt.Errorf("asking go for its version: %w", err)
@@ -126,11 +119,7 @@ func Runtime(strict bool) (Files, error) {
 	if strings.HasPrefix(root, moduleCache+string(filepath.Separator)) {
 		return nil, fmt.Errorf("go has downloaded %s into its module cache, where it allows no overlay: install that version", version)
 	}
-	all := changes
-	if !strict {
-		all = append([]change{mutexWaitsAreIdle}, changes...)
-	}
-	return apply(filepath.Join(root, "src"), all)
+	return apply(filepath.Join(root, "src"), changes)
 }
 
 func apply(source string, changes []change) (Files, error) {

@@ -8,7 +8,7 @@ import (
 )
 
 func TestTheChangesFitTheInstalledGo(t *testing.T) {
-	if _, err := Runtime(false); err != nil {
+	if _, err := Runtime(); err != nil {
 		t.Error(err)
 	}
 }
