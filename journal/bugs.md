@@ -218,8 +218,20 @@ passed it at once. The next run counted it in `saved_through`, and asked again o
 old key file could fork the epochs before. The state now waits with the caller. (`TestReceiptsThatAreOwedOutliveACrash`)
 
 Waiting without exception stopped a host for good when an outage had filled its disk: the receipts needed the room of the
-batches that waited for them (`TestReceiptsFindRoomOnADiskThatAnOutageFilled`). There the state still goes ahead, and
-[the bug remains](review.md#a-full-disk-and-a-crash-can-lose-a-checkpoints-receipts).
+batches that waited for them (`TestReceiptsFindRoomOnADiskThatAnOutageFilled`). At first the state went ahead in that case, so a full
+disk and a crash still lost them. Now [their room is kept](review.md#a-full-disk-and-a-crash-could-lose-a-checkpoints-receipts), and there is no exception.
+(`TestReceiptsOutliveACrashOnAFullDisk`)
+
+### A second `Close` stopped the simulator's clock
+
+Seed 160 hung in 3 of 32 runs on stock Go, and in none of 64 after the fix. A host met its clone's checkpoint while it was closing,
+and the goroutine that watches for failure called `Close` too. That waited in a `sync.Once`, which is a mutex, for a first call that
+was waiting for time to pass. With a real clock it would only have waited. The emitter, the server and the store now use a `gate.Once`.
+(`TestLaterCallersWaitWhileTheFirstOneSleeps`)
+
+The seed hung only sometimes because `make test` plays it on stock Go, where a seed fixes the plan but not who runs next. The build
+that repeats could not have shown it at any seed: its runtime let the clock move past a mutex, unless it was built with a flag. That
+difference between the two builds is gone.
 
 ### Twelve bytes in a message made a syslog connection deaf
 

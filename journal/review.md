@@ -135,16 +135,25 @@ task was to explain from the code why R9, R11, R18 and R24 hold.
 
 The reader stumbled over eleven comments, names and sentences. Ten were reworded. The field `Noted` of the spool's state keeps its name.
 
-## A full disk and a crash can lose a checkpoint's receipts
+## A full disk and a crash could lose a checkpoint's receipts
 
-Found, and not yet fixed. Reasoned, not reproduced: it is what is left of [a bug that was](bugs.md).
+Found by reading, and fixed since: it was what was left of [an earlier bug](bugs.md).
 
-When the disk has no room for a batch of receipts, `makeRoomForReceipts` lets the spool's state pass the batches that wait for
-them. If the run ends before the receipts are spooled, the next one counts those batches in `saved_through`, against R11, and the
-receipts of every checkpoint but the state's own are never sealed. An old key file can then fork those epochs.
+When the disk had no room for a batch of receipts, the spool's state passed the batches that waited for them. If the run ended
+before the receipts were spooled, the next one counted those batches in `saved_through`, against R11, and the receipts of every
+checkpoint but the state's own were never sealed. An old key file could then fork those epochs.
 
-The proposed fix is to set aside the room for a checkpoint's receipts, and for a batch to carry them, together with the room
-for the checkpoint, and to promise it again at a start for each checkpoint that is offered again. Then the exception can go.
+The exception is gone. Each checkpoint now keeps 6,080 bytes from all other promises, which is the most that seven receipts and a batch
+for them can take. A start keeps them again for each checkpoint that it offers. The options that lost were reasoned, not built.
+
+| Option | |
+|---|---|
+| Promise the room to the receipts, and use the promise up when they are spooled | What they leave over goes to entries at once. A crash before they are saved then finds nothing for the second set. |
+| **Keep the room until the receipts are saved** | Chosen. It is one number, and receipts never wait for room. |
+| Keep the owed checkpoints in the state, and let the batches go | It moves the need for room to the state file, and gives `saved_through` a second source. |
+
+Receipts can be sealed only in a new epoch, so every start takes a little of a full disk. Enough starts in one outage use up the closing
+room and the receipts' room too. The host then waits until somebody frees a few kilobytes, and loses nothing.
 
 The state also passes an epoch without entries before its receipts are saved, so a crash can lose those too. Whether a rival of such
 an epoch can harm the entries of later ones has not been examined.

@@ -18,7 +18,7 @@ soak finds such bugs with real processes, but a run takes minutes, and a failure
 
 A bubble's clock does not move while a goroutine waits for a `sync.Mutex`. The log's writer, a stream in the ledger, the
 catalogue and a few others hold a lock across a sync or a commit. Changing the runtime to allow that is three lines, but the
-tests must also run on stock Go. So those locks became a `gate.Lock`, which waits on a condition variable. That names the
+tests must also run on stock Go, and a build that allows it [hides their hangs](bugs.md#a-second-close-stopped-the-simulators-clock). So those locks became a `gate.Lock`, which waits on a condition variable. That names the
 waiting and does not remove it: a stream's lock is still held while a refusal waits for the commit of what it has to show.
 
 ## How the checker knows what is synced

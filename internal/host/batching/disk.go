@@ -16,6 +16,11 @@ var errNoDiskRoom = errors.New("no room is set aside on the disk")
 // Nothing is sealed before its room there is promised (R4), so whoever fills the
 // disk afterwards cannot cost an entry. The goroutine that writes the spool keeps
 // more room ahead, and says how much there is.
+//
+// A batch stays in the spool until its checkpoint's receipts are sealed and saved (R11).
+// If entries could take the last of the room, those receipts would wait for room that only
+// they can free. So each checkpoint keeps receiptsRoom from all promises, from when it is
+// signed or found in the spool until its receipts are saved.
 type diskRoom struct {
 	ahead    int64     // the least room that should be free
 	low      signal    // wakes the writer to take more
@@ -24,15 +29,19 @@ type diskRoom struct {
 	mu       sync.Mutex
 	size     int64 // what the spool can take, promised or not
 	promised int64 // to what is not yet written
+	kept     int64 // for the receipts that are owed
 	wanted   int64 // the largest promise that could not be given, until it can
 	short    bool  // the disk gave less than the writer last asked for
 }
+
+// free is the room that can still be promised. The caller holds d.mu.
+func (d *diskRoom) free() int64 { return d.size - d.promised - d.kept }
 
 // promise takes n bytes of the room, if they are there.
 func (d *diskRoom) promise(n int64) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	fits := d.promised+n <= d.size
+	fits := n <= d.free()
 	if fits {
 		d.promised += n
 	} else {
@@ -44,25 +53,33 @@ func (d *diskRoom) promise(n int64) bool {
 	return fits
 }
 
-// overdraw takes n bytes whether they are there or not. It is for the records
-// that open and close a run, which the spool's closing room is kept for.
+// overdraw takes n bytes whether they are there or not. It is for what has room kept
+// for it: receipts, and the records that open and close a run, which have the closing room.
 func (d *diskRoom) overdraw(n int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.promised += n
 }
 
+// keepForReceipts keeps the room for the receipts of so many more checkpoints. A negative
+// number lets it go.
+func (d *diskRoom) keepForReceipts(checkpoints int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.kept += checkpoints * receiptsRoom
+}
+
 // margin is the room that should be free. It grows with what is on its way to the
 // disk, so that a busy emitter does not run out during one slow sync.
 func (d *diskRoom) margin() int64 { return max(d.ahead, d.promised) }
 
-func (d *diskRoom) isLow() bool { return d.size-d.promised < d.wanted+d.margin()/2 }
+func (d *diskRoom) isLow() bool { return d.free() < d.wanted+d.margin()/2 }
 
 // target returns the size that the room should have, and whether to ask for it now.
 func (d *diskRoom) target() (size int64, due bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.promised + d.wanted + d.margin(), d.short || d.wanted > 0 || d.isLow()
+	return d.promised + d.kept + d.wanted + d.margin(), d.short || d.wanted > 0 || d.isLow()
 }
 
 // written records that promises were kept, and what room that has left.
@@ -81,7 +98,7 @@ func (d *diskRoom) grown(size int64, short bool) (enough bool) {
 	defer d.mu.Unlock()
 	d.size = size
 	d.short = short
-	enough = d.promised+max(d.wanted, 1) <= d.size
+	enough = max(d.wanted, 1) <= d.free()
 	if enough {
 		d.wanted = 0
 	}
@@ -93,7 +110,7 @@ func (d *diskRoom) grown(size int64, short bool) (enough bool) {
 func (d *diskRoom) withdraw() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.promised > 0 || d.wanted <= d.size {
+	if d.promised > 0 || d.wanted <= d.free() {
 		return false
 	}
 	d.size = 0
@@ -171,33 +188,47 @@ func (e *Emitter) outOfRoom(cause error) error {
 // promiseRoom gets the open batch n more bytes on the disk, and with them what it
 // takes to end that batch in the given way. The caller holds h.mu.
 func (h *Host) promiseRoom(n int64, end chain.End) bool {
+	if h.stopping {
+		h.overdrawRoom(n, end)
+		return true
+	}
+	overhead := h.missingOverhead(end)
+	if n+overhead == 0 {
+		return true
+	}
+	promised := h.e.disk.promise(n + overhead)
+	if promised {
+		h.open.addRoom(n, overhead)
+	}
+	return promised
+}
+
+// overdrawRoom is promiseRoom for what has room kept for it, and cannot fail.
+func (h *Host) overdrawRoom(n int64, end chain.End) {
+	overhead := h.missingOverhead(end)
+	h.e.disk.overdraw(n + overhead)
+	h.open.addRoom(n, overhead)
+}
+
+// missingOverhead returns the room that the open batch still needs, apart from its
+// contents, to be ended in the given way. The caller holds h.mu.
+func (h *Host) missingOverhead(end chain.End) int64 {
 	overhead := int64(batchRoom)
 	mustTurn := end == chain.More && h.epoch.sealer().LastBatch()
 	if end == chain.Turn || mustTurn {
 		overhead += checkpointRoom
 	}
-	moreOverhead := max(overhead-h.open.overhead, 0)
-	needed := n + moreOverhead
-	if needed == 0 {
-		return true
-	}
-	if h.stopping {
-		h.e.disk.overdraw(needed)
-	} else {
-		promised := h.e.disk.promise(needed)
-		if !promised {
-			return false
-		}
-	}
-	h.open.overhead += moreOverhead
-	h.open.onDisk += needed
-	return true
+	return max(overhead-h.open.overhead, 0)
+}
+
+func (b *openBatch) addRoom(contents, overhead int64) {
+	b.overhead += overhead
+	b.onDisk += contents + overhead
 }
 
 // roomForReceipts bounds what a checkpoint's receipts add to a batch.
 func roomForReceipts(w chain.Witnessed) int64 {
-	const noteHead, receiptHead = 64, 128
-	n := noteHead
+	n := receiptsNoteHead
 	for _, receipt := range w.Receipts {
 		n += receiptHead + len(receipt.Path)*len(chain.Hash{})
 	}

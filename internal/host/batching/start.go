@@ -251,6 +251,7 @@ func (h *Host) resend(spooled *spool.Stream) {
 			e.file(it.Place.File).unsettled++
 		}
 	}
+	h.keepRoomForOwedReceipts(items)
 	h.startMeter()
 	e.sender.Do(func(o *outbound.Outbox) {
 		o.Resumed(h.index, h.erasedThrough)
@@ -259,6 +260,19 @@ func (h *Host) resend(spooled *spool.Stream) {
 			o.Spooled(it, nil, h.pace(), now)
 		}
 	})
+}
+
+// keepRoomForOwedReceipts does so for the checkpoints that are offered again. They are
+// those of the last epochs before this run, with none left out.
+func (h *Host) keepRoomForOwedReceipts(offeredAgain []*outbound.Item) {
+	var checkpoints uint32
+	for _, it := range offeredAgain {
+		if it.IsCheckpoint() {
+			checkpoints++
+		}
+	}
+	h.e.disk.keepForReceipts(int64(checkpoints))
+	h.roomReleasedThrough = h.firstEpoch - 1 - checkpoints
 }
 
 // leftUnsaved makes items of what earlier runs left unsaved, and notes how far they got.

@@ -27,7 +27,6 @@ func (e *Emitter) runTidier() {
 		case <-ticker.C:
 			isTick = true
 		}
-		e.makeRoomForReceipts()
 		err := unlessFull(e.trim(isTick))
 		if err != nil {
 			e.fail(fmt.Errorf("writing the spool: %w", err))
