@@ -56,13 +56,14 @@ func (w *world) canAffordToLose(n *node) bool {
 
 // endLossIfRefilled stops counting n as faulty once it again holds all that is
 // saved, and all that it has given a receipt for: that may yet be saved by it.
+// A cut stands in for what lies below it.
 func (n *node) endLossIfRefilled() {
 	if !n.losses.unfilled || n.lie != "" || n.losses.isRecentWhileRunning() {
 		return
 	}
 	for _, it := range n.world.record.items {
 		isOwed := it.hasReceiptFrom(n) || !it.savedAt.IsZero()
-		if isOwed && !it.mayHaveExpired() && !n.hasSynced(it) {
+		if isOwed && !n.accountsFor(it) {
 			return
 		}
 	}

@@ -344,7 +344,7 @@ func (c *carrier) stop(patience time.Duration) (err error) {
 		c.noteCrash()
 	}
 	for _, wr := range c.writers {
-		if err == nil && wr.saved+1 < wr.nextSeq && wr.nextSeq-1 > wr.stream.expiresThrough {
+		if err == nil && wr.saved+1 < wr.nextSeq && !wr.stream.isExpired(wr.nextSeq-1) {
 			w.violated("P5", "%s closed without an error, and entry %d of %s is not saved", c.name, wr.saved+1, wr.stream.name)
 		}
 	}

@@ -45,10 +45,10 @@ func (n *node) lastDoubt() time.Time {
 	return n.started
 }
 
-// firstLacking returns a batch that was saved before a time and is not on n's disk, or nil.
+// firstLacking returns a batch that was saved before a time and that n does not account for, or nil.
 func (n *node) firstLacking(savedBefore time.Time) *item {
 	for _, batch := range n.world.record.saved {
-		if batch.savedAt.Before(savedBefore) && !batch.mayHaveExpired() && !n.hasSynced(batch) {
+		if batch.savedAt.Before(savedBefore) && !n.accountsFor(batch) {
 			return batch
 		}
 	}
@@ -75,6 +75,9 @@ func (n *node) whyNotConverged() string {
 	if lacking := n.firstLacking(time.Now()); lacking != nil {
 		return fmt.Sprintf("lacks %v", lacking)
 	}
+	if s := n.firstCutLacking(); s != nil {
+		return "lacks the cut of " + s.name
+	}
 	return ""
 }
 
@@ -83,6 +86,9 @@ func (n *node) whyNotConverged() string {
 func (w *world) checkServes(n *node) {
 	served := map[chain.Hash][]byte{}
 	note := func(f wire.Frame) error {
+		if f.Kind == wire.KindCut {
+			return nil
+		}
 		if f.Kind == wire.KindHeldCheckpoint {
 			return noteCheckpoint(f, n.index, served)
 		}
@@ -97,8 +103,11 @@ func (w *world) checkServes(n *node) {
 	}
 	for _, batch := range w.record.saved {
 		for _, it := range []*item{batch.opening, batch} {
-			if !it.mayHaveExpired() && !bytes.Equal(served[it.hash], it.parts[n.index]) {
+			if !n.mayLack(it) && !bytes.Equal(served[it.hash], it.parts[n.index]) {
 				w.violated("convergence", "%s does not serve its share of %v", n.name, it)
+			}
+			if it.checkpoint.Epoch < it.stream.published && served[it.hash] != nil {
+				w.violated("R33", "%s still serves %v, which is cut off", n.name, it)
 			}
 		}
 	}

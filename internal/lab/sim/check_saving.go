@@ -43,7 +43,7 @@ func (w *world) signersOf(it *item) (signers disperse.Set) {
 // with its process, so only a loss while it ran can excuse a receipt.
 func (w *world) checkSynced(n *node, it *item) {
 	switch {
-	case n.hasSynced(it) || it.mayHaveExpired():
+	case n.accountsFor(it):
 	case n.losses.mayHaveSwallowed(it):
 		n.losses.unfilled = true
 	default:
@@ -55,7 +55,7 @@ func (w *world) checkSynced(n *node, it *item) {
 // a lost disk is no excuse once one of the two was saved.
 func (w *world) checkFirstWriter(n *node, it *item) {
 	for _, rival := range w.record.items {
-		if !rival.isRivalOf(it) || rival.mayHaveExpired() {
+		if !rival.isRivalOf(it) || n.mayLack(rival) {
 			continue
 		}
 		w.saw("a receipt had a rival")
@@ -90,20 +90,21 @@ func (w *world) checkSave(batch *item) {
 	w.saw("a save was checked")
 	signers, holders, excused := w.signersOf(batch), 0, 0
 	for _, n := range w.nodes {
-		if n.lie == "" && n.hasSynced(batch) {
+		if n.lie == "" && n.accountsFor(batch) {
 			holders++
 		} else if n.isFaulty() && signers.Has(n.index) {
 			excused++
 		}
 	}
 	tooFewHold := holders+excused < disperse.Quorum || holders < disperse.Needed
-	if signers.Len() < disperse.Quorum || tooFewHold && !batch.mayHaveExpired() {
+	if signers.Len() < disperse.Quorum || tooFewHold {
 		w.violated("P1", "%v was reported as saved with %d receipts, synced on %d honest servers, and signed for by %d faulty ones",
 			batch, signers.Len(), holders, excused)
 	}
 	if batch.savedAt.IsZero() {
 		batch.savedAt = time.Now()
 		w.record.saved = append(w.record.saved, batch)
+		w.checkCutsSpare(batch)
 	}
 }
 
@@ -115,7 +116,7 @@ func (w *world) checkReceiptsSurvive(n *node) {
 	}
 	w.saw("a disk was searched for all that it had signed for")
 	for _, it := range w.record.items {
-		if it.hasReceiptFrom(n) && !it.mayHaveExpired() && !n.hasSynced(it) {
+		if it.hasReceiptFrom(n) && !n.accountsFor(it) {
 			w.violated("P1", "%s gave a receipt for %v, and no longer has it", n.name, it)
 		}
 	}

@@ -13,6 +13,7 @@
 //	node.go      a server, honest or not, and its supervisor
 //	carrier.go   an emitter, its hosts, and the entries that they write
 //	thief.go     someone who has a host's disk, and signs rivals with it
+//	operator.go  who has old entries expire
 //
 // What happens to them:
 //
@@ -27,5 +28,6 @@
 //	check_saving.go   P1, P4, R6, R8, R9 and R16, at each receipt and each save
 //	check_holding.go  R24, and that all ten converge
 //	check_rebuild.go  P1, P2, P4 and P6, in what a rebuild returns
+//	check_cuts.go     R33, at each cut and each save
 //	check_secrets.go  P3
 package sim

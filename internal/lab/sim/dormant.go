@@ -5,18 +5,21 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/cutting"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 // dormantThiefFault is a thief whose epochs grow old while their host is silent. It is
-// part of an outage, since the ordinary thief meets one too seldom to guard R14.
+// part of an outage, since the ordinary thief meets one too seldom to guard R33.
 const dormantThiefFault = "dormant-thief"
+
+// wakingHostFault is a host that was silent when the servers were asked what may be cut,
+// and that saves new entries before the authority signs.
+const wakingHostFault = "waking-host"
 
 const (
 	// plantingTime is how long the thief waits for a server's receipts.
 	plantingTime = time.Second
-	// silenceTime is enough for servers to close what is due, and then to delete it.
-	silenceTime = 20 * time.Second
 	// writingTime is enough for a host to start and to save a few entries.
 	writingTime = 3 * time.Second
 )
@@ -41,20 +44,34 @@ func (w *world) plantEpochs() (targets []*node) {
 	return targets
 }
 
-// startWithSilentHost ends an outage, but starts the thief's victim only once the
-// servers have had the time to expire what they hold of it.
-//
-// Up to three of the thief's targets are down just then. They would show the host the
-// thief's checkpoint, and it would stop before it had saved anything (R7).
-func (w *world) startWithSilentHost(targets []*node) {
+// startWithSilentHost ends an outage, but starts the first emitter only once the servers
+// have been asked what may be cut: either before the cuts are signed, or after they are published.
+func (w *world) startWithSilentHost(thiefsTargets []*node) {
 	for _, n := range w.nodes {
 		n.start()
 	}
 	for _, c := range w.carriers[1:] {
 		c.start()
 	}
-	w.sleep(silenceTime)
-	away := targets[:min(len(targets), disperse.Liars)]
+	w.sleep(settlingTime)
+	asked := w.askWhatToCut(cutting.LatestDate(w.cluster, time.Now()))
+	if w.plan.hostWakesBeforeCut {
+		w.result.Faults[wakingHostFault]++
+		w.tell("%s: %s comes back before the cuts are signed", wakingHostFault, w.carriers[0].name)
+		w.wakeSilentHost(thiefsTargets)
+		w.publishCuts(w.signCuts(asked))
+	} else {
+		w.publishCuts(w.signCuts(asked))
+		w.wakeSilentHost(thiefsTargets)
+	}
+}
+
+// wakeSilentHost lets the first emitter write for a while.
+//
+// Up to three of the thief's targets are down just then. They would show the host the
+// thief's checkpoint, and it would stop before it had saved anything (R7).
+func (w *world) wakeSilentHost(thiefsTargets []*node) {
+	away := thiefsTargets[:min(len(thiefsTargets), disperse.Liars)]
 	for _, n := range away {
 		w.tell("%s is down while %s comes back", n.name, w.carriers[0].name)
 		n.kill()

@@ -313,7 +313,7 @@ func (f *fault) jumpClock() {
 	f.announce("%s is wrong by %v, for %v", c.name, by, f.lasts)
 	for _, carrier := range f.carriers {
 		for _, wr := range carrier.writers {
-			wr.stream.clockJumped = wr.stream.clockJumped || carrier.computer == c || strings.HasPrefix(c.name, "server")
+			wr.stream.clockJumped = wr.stream.clockJumped || carrier.computer == c
 		}
 	}
 	c.clockError.Store(int64(by))

@@ -120,11 +120,11 @@ type stream struct {
 	stolen      bool
 	safeThrough uint64
 
-	crashed     bool      // an emitter of it ended without a clean stop
-	clockJumped bool      // its sealed times may be wrong
-	expiresUpTo time.Time // what it wrote before then is past the retention, and under no hold
-	// expiresThrough is the last entry that it had written by then.
-	expiresThrough uint64
+	crashed     bool // an emitter of it ended without a clean stop
+	clockJumped bool // its sealed times may be wrong
+
+	cuts      []*signedCut
+	published uint32 // the epoch of the highest cut that seven servers have taken
 }
 
 // markStolen notes that someone else is about to have the stream's keys.
@@ -141,6 +141,3 @@ func (s *stream) lastWritten() (seq uint64) {
 	}
 	return seq
 }
-
-// mayHaveExpired reports whether servers are free to have deleted it (R14).
-func (it *item) mayHaveExpired() bool { return it.opening.written.Before(it.stream.expiresUpTo) }
