@@ -244,6 +244,13 @@ message that stays unfinished is sealed as a delay. (`TestNetworkInputs/count`, 
 Found by sending `instrumentationLibraryLogs`, as older clients do. *Cause:* unknown members were kept only in the lines of the records
 beside them, and there were none. *Fix:* a level without records gets a line of its own. (`TestOTLPKeepsWhatHasNoRecordsUnderIt`)
 
+### A followed log was skipped whole, with no finding
+
+Found by keeping a rotated file warm through a second rotation: 100 of 252 lines were missing from an intact stream. *Cause:* the follower
+waited for the old file to stand still, and ordered files by their last change. A link to `/dev/null` under the log's name, a log that was
+moved while still empty, one that was compressed or written to while the emitter was down, all passed in silence too. *Fix:* [moving
+on](inputs.md#files-moving-on). (`TestRotationsThatCouldSkipALog`)
+
 ## The store
 
 ### Files that were deleted under a running server went unnoticed

@@ -81,8 +81,25 @@ that are nested in one of those. Such a level now gets a line of its own, at the
 
 Inodes are reused, and `copytruncate` keeps the inode while the lines move to another. A position therefore has checksums
 of the file's start and of the last line read, and they are checked after every read, since a truncated file can be longer
-than the old offset again by the next look. Rotated files are ordered by time, because some tools count up and others down.
+than the old offset again by the next look. Rotated files are ordered by time, and not by name, because some tools count up and others down.
 The checksums are now kept [only in memory](host.md#a-position-that-confirms-no-guess).
+
+## Files: moving on
+
+A follower left a file once it had stood still for a second, and ordered rotated files by their last change. Both are in the hands of
+whoever can write to the old file. With one writer that had not reopened its log, 100 of 252 lines were skipped, and nothing said so.
+
+| Option | Why not |
+|---|---|
+| Move on at once | Workers reopen a log one after another. Their last lines would come out of order and without a position, and each ordinary rotation would look like a writer that never reopened. |
+| Follow every version at once, each with a position | The spool has one small position for an input, and the files' lines would be mixed at every start. |
+| **Move on a second after the next file has bytes** | Chosen. What comes later is read as from any file that was left. |
+
+Versions are now ordered by when they were made. That alone reads too much: a backup, a `copytruncate` copy and an unpacked old log are all
+made after the file that they precede. Each has its rule in `succession.go`, and where those are unsure they repeat lines and skip none.
+
+We wanted no note for an ordinary `copytruncate` during a stop. But the files that it leaves are the same, in names, text and the order of their
+times, as when the log was emptied once more afterwards. So it has a note, which only a host that was stopped at that moment gets.
 
 ## journalctl: a second wrong guess
 

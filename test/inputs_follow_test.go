@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 	"time"
 )
@@ -66,10 +67,17 @@ func followRotations(r *emitRig, copyTruncate bool) {
 	r.untilSaved(4)
 	r.stop()
 	report := r.expect("a", "b", "c, and longer than what was there", "d", "e", "f, without a newline", "g")
+	var troubles, want []string
 	for _, f := range r.sourceFindings(report) {
 		if f.First > 1 { // before that, the file did not exist yet
-			r.Errorf("a rotation is no trouble: %+v", f)
+			troubles = append(troubles, fmt.Sprint(f.Trouble, " at ", f.First))
 		}
+	}
+	if copyTruncate {
+		want = []string{"cut at 4"} // nothing shows how often it was emptied while the emitter was down
+	}
+	if !slices.Equal(troubles, want) {
+		r.Errorf("the source findings are %q, want %q", troubles, want)
 	}
 }
 

@@ -14,12 +14,15 @@ import (
 const (
 	// followInterval is how often a file that has nothing new is looked at.
 	followInterval = 50 * time.Millisecond
-	// rotationQuiet is how long a rotated file must stand still before it is
-	// left. Its writers do not all reopen it at the same moment.
+	// rotationQuiet is how long a rotated file may keep the next one waiting, if it
+	// does not stand still. Its writers do not all reopen it at the same moment.
 	rotationQuiet = time.Second
 )
 
-var errRewritten = errors.New("the file was truncated or rewritten")
+var (
+	errRewritten = errors.New("the file was truncated or rewritten")
+	errOvertaken = errors.New("the file is still being written to, but the next one cannot wait")
+)
 
 // A follower takes each line of a file as an entry, through rotations.
 type follower struct {
@@ -33,8 +36,10 @@ type follower struct {
 	gone     bool     // file has been removed or replaced, and that is reported
 	offset   int64    // of the next read
 	modified int64    // the file's time at the last read
-	next     *os.File // the one after file, once that is finished
+	lookAt   int64    // the offset from which to look for a later file again
+	next     *os.File // the one after file, once it is time to move on
 	lag      lag
+	succession
 
 	left       []*leftFile
 	leftReadAt time.Time
@@ -65,6 +70,7 @@ func (f *follower) run(stop context.Context, out *sink) error {
 	defer f.readLeftFilesOnceMore()
 	var troubledSince time.Time
 	for complained := ""; ; {
+		began := time.Now()
 		trouble := f.open()
 		if trouble == nil {
 			var failed error
@@ -73,18 +79,22 @@ func (f *follower) run(stop context.Context, out *sink) error {
 			}
 		}
 		f.readLeftFiles()
+		ranForLong := time.Since(began) >= rotationQuiet
 		running := pause(stop, followInterval)
-		if trouble == nil || trouble == errStopped || trouble == errRewritten || trouble == errRotating {
+		if trouble == nil || trouble == errStopped || trouble == errRewritten {
 			troubledSince, complained = time.Time{}, ""
 		} else {
-			if troubledSince.IsZero() {
+			if troubledSince.IsZero() || ranForLong && trouble == errRotating {
 				troubledSince = time.Now()
 			}
-			// A file may be missing for a moment while it is rotated.
-			if !running || time.Since(troubledSince) >= rotationQuiet {
+			// Files are missing, or change their names, for a moment in every rotation.
+			// An intruder can keep that up for ever.
+			lasts := time.Since(troubledSince) >= rotationQuiet
+			isWorthSaying := lasts || trouble != errRotating
+			if lasts || !running && isWorthSaying {
 				out.input.Report(emitter.SourceUnreadable, 0)
 			}
-			if trouble.Error() != complained {
+			if isWorthSaying && trouble.Error() != complained {
 				complained = trouble.Error()
 				out.log.Warn("waiting until the file can be read", "error", trouble)
 			}
@@ -126,7 +136,7 @@ func (f *follower) open() error {
 	if err != nil {
 		return err
 	}
-	f.begin(file, f.at.Modified)
+	f.begin(file)
 	return nil
 }
 
@@ -141,7 +151,14 @@ func (f *follower) findPlace() (trouble emitter.Trouble, err error) {
 			return 0, err
 		}
 		if trouble != 0 {
-			found.Modified = f.stored.Modified
+			found.fileFacts = f.stored.withoutFile()
+		}
+		// The copy has what the file had when it was copied. Nothing shows what was
+		// added after that, nor how often the file was emptied.
+		isInCopy := found.Inode != 0 && found.Inode != f.stored.Inode
+		if isInCopy {
+			f.out.warn("the file was copied and truncated while the emitter was down: lines that are in no copy are lost")
+			f.out.input.Report(emitter.SourceCut, 0)
 		}
 		f.at, f.stored = found, nil
 		if f.at.Inode == 0 {
@@ -157,12 +174,18 @@ func (f *follower) findPlace() (trouble emitter.Trouble, err error) {
 func (f *follower) losePlace(trouble emitter.Trouble) {
 	f.out.warn("the file last read was truncated, compressed or removed: any lines added to it since are lost")
 	f.out.input.Report(trouble, 0)
-	f.at = place{fileFacts: fileFacts{Modified: f.at.Modified}}
+	f.at = place{fileFacts: f.at.withoutFile()}
 	f.out.host.SetPosition(f.source(), f.at.coarse().encode()) // or else the next entry moves it
 }
 
-func (f *follower) begin(file *os.File, modified int64) {
-	f.file, f.at, f.gone = file, startOf(f.path, file, modified), false
+func (f *follower) begin(file *os.File) {
+	f.file = file
+	f.at = startOf(f.path, file, f.at.fileFacts)
+	f.gone = false
+	f.overtakenAt = time.Time{}
+	if f.at.isOf(f.heir) {
+		f.heir = version{}
+	}
 }
 
 // follow reads file after file, until there is trouble with one or the emitter has failed.
@@ -176,13 +199,18 @@ func (f *follower) follow(out *sink) (trouble, failed error) {
 		trouble, failed = f.handOver(out)
 		file, next := f.file, f.next
 		f.file, f.next = nil, nil
-		if trouble != io.EOF {
+		switch trouble {
+		case io.EOF:
+			f.leave(file, f.offset, time.Now())
+		case errOvertaken:
+			f.leave(file, f.at.Offset, time.Now()) // half a line waits there for its other half
+		default:
 			file.Close()
 			next.Close()
 			return trouble, failed
 		}
-		f.leave(file, f.offset, time.Now())
-		f.begin(next, f.modified)
+		f.at.Modified = f.modified
+		f.begin(next)
 	}
 }
 
@@ -192,6 +220,7 @@ func (f *follower) handOver(out *sink) (trouble, failed error) {
 	defer in.wipe()
 	defer f.lag.end(&out.signs)
 	f.offset, in.offset = f.at.Offset, f.at.Offset
+	f.lookAt = 0
 	source, lines := f.source(), f.at.Lines
 	for {
 		start := in.offset
@@ -216,9 +245,9 @@ func (f *follower) handOver(out *sink) (trouble, failed error) {
 	}
 }
 
-// Read waits for the file to grow. It returns io.EOF only when f.next takes over.
+// Read waits for the file to grow. It returns io.EOF or errOvertaken only when f.next takes over.
 func (f *follower) Read(p []byte) (int, error) {
-	for idle := time.Duration(0); f.stop.Err() == nil; idle += followInterval {
+	for f.stop.Err() == nil {
 		f.readLeftFiles()
 		n, err := f.file.ReadAt(p, f.offset)
 		if err != nil && err != io.EOF {
@@ -236,40 +265,21 @@ func (f *follower) Read(p []byte) (int, error) {
 		}
 		f.modified = info.ModTime().UnixNano()
 		f.lag.update(&f.out.signs, f.offset+int64(n), info.Size(), time.Now())
+
+		// A writer can see to it that the end is never reached. So it is enough to
+		// have read what the file had at the last look.
+		if f.offset >= min(f.lookAt, info.Size()) {
+			f.lookAt = info.Size()
+			if err := f.moveOn(info, time.Now()); err != nil {
+				clear(p[:n])
+				return 0, err
+			}
+		}
 		if n > 0 {
 			f.offset += int64(n)
 			return n, nil
 		}
-		if info.Size() == f.offset && (idle >= rotationQuiet || time.Since(info.ModTime()) >= rotationQuiet) {
-			if err := f.lookForNext(info); err != nil {
-				return 0, err
-			} else if f.next != nil {
-				return 0, io.EOF
-			}
-		}
 		pause(f.stop, followInterval)
 	}
 	return 0, errStopped
-}
-
-// lookForNext sets f.next if another file has taken over from the one described by
-// info, which has been read to its end. One that was removed or replaced is still
-// read for as long as it is written to, but the stream has to say what happened.
-func (f *follower) lookForNext(info os.FileInfo) error {
-	next, gone, err := successor(f.path, info, f.hasLeft)
-	if err != nil {
-		return err
-	}
-	f.next = next
-	if gone && !f.gone {
-		f.gone = true
-		f.out.log.Warn("the file was removed or replaced, and not rotated")
-		f.out.input.Report(emitter.SourceLost, 0)
-	}
-	if gone && next == nil {
-		if _, err := os.Stat(f.path); err != nil {
-			f.out.input.Report(emitter.SourceUnreadable, 0)
-		}
-	}
-	return nil
 }

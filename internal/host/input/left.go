@@ -56,12 +56,20 @@ func (f *follower) leave(file *os.File, offset int64, activeAt time.Time) {
 //
 // Those were made before the file that is being read. Later ones are still to be read
 // from their starts, or are copies, which copytruncate may be writing just now.
+//
+// Nothing says where the last run stopped in them. So if one has been written to since,
+// lines are missing, and that is sealed.
 func (f *follower) adoptLeftFiles() {
-	all, _ := listVersions(f.path) // in a folder that cannot be listed, no rotation is followed either
+	readUntil := max(f.at.Modified, f.at.LeftModified) // zero at the first start
+	all, _ := listVersions(f.path)                     // in a folder that cannot be listed, no rotation is followed either
 	for _, v := range all {
 		isEarlier := v.born != 0 && v.born < f.at.Born
 		if v.current || !isEarlier {
 			continue
+		}
+		if readUntil != 0 && v.size > 0 && v.modified > readUntil {
+			f.out.warn("a rotated file was written to while the emitter was down: those lines are lost")
+			f.out.input.Report(emitter.SourceLost, 0)
 		}
 		file, err := v.open()
 		if err == nil {
@@ -121,6 +129,10 @@ func (f *follower) readLeftFiles() {
 func (f *follower) readLeftFilesOnceMore() {
 	f.leftReadAt = time.Time{}
 	f.readLeftFiles()
+	hasHalfALine := func(l *leftFile) bool { return l.offset < l.size }
+	if slices.ContainsFunc(f.left, hasHalfALine) {
+		f.out.refuse(1, errCut)
+	}
 }
 
 func (f *follower) readLeftFile(l *leftFile, now time.Time) error {
@@ -132,6 +144,8 @@ func (f *follower) readLeftFile(l *leftFile, now time.Time) error {
 	if !hasName && l.removedAt.IsZero() {
 		l.removedAt = now
 	}
+	// No position is spooled until the lines below have been handed over.
+	f.at.LeftModified = max(f.at.LeftModified, info.ModTime().UnixNano())
 	if info.Size() == l.size {
 		return nil
 	}

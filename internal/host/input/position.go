@@ -51,7 +51,7 @@ func roundUp(offset int64) int64 { return (offset + sizeStep - 1) / sizeStep * s
 
 func (p position) encode() []byte {
 	b := codec.U64(make([]byte, 0, 64), p.Inode)
-	for _, n := range [...]int64{p.Born, p.Modified, p.NewestRotated, p.Lines, p.Size} {
+	for _, n := range [...]int64{p.Born, p.Modified, p.NewestRotated, p.LeftModified, p.Lines, p.Size} {
 		b = codec.I64(b, n)
 	}
 	return codec.Bool(codec.Bool(b, p.Unended), p.Exact)
@@ -60,7 +60,7 @@ func (p position) encode() []byte {
 func decodePosition(b []byte) (p position, err error) {
 	r := codec.NewReader(b)
 	p.Inode = r.U64()
-	for _, n := range [...]*int64{&p.Born, &p.Modified, &p.NewestRotated, &p.Lines, &p.Size} {
+	for _, n := range [...]*int64{&p.Born, &p.Modified, &p.NewestRotated, &p.LeftModified, &p.Lines, &p.Size} {
 		*n = r.I64()
 	}
 	p.Unended = r.Bool()

@@ -3,6 +3,7 @@ package input
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io/fs"
 	"os"
@@ -28,11 +29,18 @@ type fileFacts struct {
 	Born     int64 // zero if the file system does not say. Inodes are used again.
 	Modified int64 // the file's time at the last read. Older files have been read already.
 	// NewestRotated is when the newest rotated file was made, of those that there
-	// were when this one was begun.
+	// were when this one was begun. It is zero if this one had been rotated by then.
 	NewestRotated int64
+	// LeftModified is the latest time that an earlier file had when it was last read.
+	LeftModified int64
 }
 
 func (facts fileFacts) isOf(v version) bool { return v.inode == facts.Inode && v.born == facts.Born }
+
+// withoutFile returns the facts that still hold between two files.
+func (facts fileFacts) withoutFile() fileFacts {
+	return fileFacts{Modified: facts.Modified, LeftModified: facts.LeftModified}
+}
 
 // A place is where a followed file has been read to. It has checksums of the bytes
 // at the file's start and before Offset, by which a truncation is noticed whatever
@@ -55,13 +63,16 @@ func sampleOf(f *os.File, offset, size int64) (sample, error) {
 	return sample{uint32(size), crc32.ChecksumIEEE(buf[:size])}, err
 }
 
-// startOf returns the place at which a version of path begins, given that all
-// which was last modified by some time has been read.
-func startOf(path string, f *os.File, modified int64) place {
-	facts := fileFacts{Inode: inodeOf(f), Born: bornAt(int(f.Fd()), ""), Modified: modified}
+// startOf returns the place at which a version of path begins, given how far the
+// earlier ones have been read.
+func startOf(path string, f *os.File, read fileFacts) place {
+	facts := read.withoutFile()
+	facts.Inode = inodeOf(f)
+	facts.Born = bornAt(int(f.Fd()), "")
 	all, _ := listVersions(path) // in a folder that cannot be listed, no copy is found either
+	isCurrent := slices.ContainsFunc(all, func(v version) bool { return v.current && facts.isOf(v) })
 	for _, v := range all {
-		if !v.current {
+		if isCurrent && !v.current {
 			facts.NewestRotated = max(facts.NewestRotated, v.made())
 		}
 	}
@@ -119,10 +130,43 @@ type version struct {
 	modified int64
 	size     int64
 	current  bool
+	label    label // unless it is current
 }
+
+func (v version) is(other version) bool { return v.inode == other.inode && v.born == other.born }
 
 // made returns when v was made, as nearly as the file system says.
 func (v version) made() int64 { return cmp.Or(v.born, v.modified) }
+
+// begun orders the versions. It is when v was made, unless its text is older than that,
+// as that of a file which was unpacked or restored is.
+func (v version) begun() int64 { return min(v.made(), v.modified) }
+
+// A label is the count or the date in a rotated file's name.
+type label string
+
+func labelOf(suffix string) label { return label(strings.TrimLeft(suffix, "._-")) }
+
+func (l label) count() (uint64, error) { return strconv.ParseUint(string(l), 10, 16) }
+
+func (l label) isCount() bool {
+	_, err := l.count()
+	return err == nil
+}
+
+// isAfter reports whether l names a later file than other does: a lower count, or a
+// higher date. A count and a date say nothing of each other.
+func (l label) isAfter(other label) bool {
+	if l.isCount() != other.isCount() {
+		return false
+	}
+	if !l.isCount() {
+		return l > other
+	}
+	own, _ := l.count()
+	others, _ := other.count()
+	return own < others
+}
 
 // rotatedSuffix fits app.log.1 and app.log-20270131, but nothing compressed.
 var rotatedSuffix = regexp.MustCompile(`^[._-][0-9][0-9._-]*$`)
@@ -163,6 +207,7 @@ func listVersions(path string) ([]version, error) {
 			modified: info.ModTime().UnixNano(),
 			size:     info.Size(),
 			current:  suffix == "",
+			label:    labelOf(suffix),
 		}
 		if v.current {
 			current = append(current, v)
@@ -171,23 +216,41 @@ func listVersions(path string) ([]version, error) {
 		}
 	}
 	// File times are coarse. Among equals, a higher count is older, and so is a lower date.
-	count := func(v version) int64 {
-		n, _ := strconv.ParseUint(v.path[len(path)+1:], 10, 16)
-		return int64(n)
+	count := func(v version) uint64 {
+		n, _ := v.label.count()
+		return n
 	}
 	slices.SortStableFunc(rotated, func(a, b version) int {
-		return cmp.Or(cmp.Compare(a.modified, b.modified), cmp.Compare(count(b), count(a)))
+		return cmp.Or(cmp.Compare(a.begun(), b.begun()), cmp.Compare(count(b), count(a)))
 	})
 	return append(rotated, current...), err
 }
 
 func (v version) open() (*os.File, error) {
-	f, err := os.Open(v.path)
+	f, err := openRegular(v.path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && inodeOf(f) != v.inode {
 		f.Close()
 		return nil, errRotating
 	}
 	return f, err
+}
+
+// openRegular opens nothing but a regular file. /dev/null would pass for a log with
+// nothing in it, and a plain open of a named pipe would never return.
+func openRegular(path string) (*os.File, error) {
+	f, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
+	}
+	info, err := f.Stat()
+	if err == nil && !info.Mode().IsRegular() {
+		err = fmt.Errorf("%s is not a regular file", path)
+	}
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
 }
 
 // oldestAfter returns the first version that has anything and was written after a time.
@@ -198,34 +261,6 @@ func oldestAfter(all []version, modified int64) (version, bool) {
 		}
 	}
 	return version{}, false
-}
-
-// successor opens the version after the one described by info. There is none
-// until it has some bytes, since until then the writer may be using the old one.
-// It also reports whether the old one is gone from the versions, and not rotated.
-//
-// Rotated files that have been left are passed over. One that is still written to
-// looks newer than it is, and would be read again from its start.
-func successor(path string, info fs.FileInfo, hasLeft func(version) bool) (next *os.File, gone bool, err error) {
-	if now, err := os.Stat(path); err == nil && os.SameFile(now, info) {
-		return nil, false, nil
-	}
-	all, err := versions(path)
-	if err != nil {
-		return nil, false, err
-	}
-	all = slices.DeleteFunc(all, func(v version) bool { return !v.current && hasLeft(v) })
-	since, gone := info.ModTime().UnixNano(), true
-	for i, v := range slices.Backward(all) {
-		if v.inode == inode(info) {
-			all, since, gone = all[i+1:], 0, false
-			break
-		}
-	}
-	if v, ok := oldestAfter(all, since); ok {
-		next, err = v.open()
-	}
-	return next, gone, err
 }
 
 // copySlack is how much older than the last read a copy may be: the file goes on
@@ -263,7 +298,7 @@ func reopen(all []version, p place) (*os.File, place, emitter.Trouble, error) {
 // current one if there is no such time, or no such version.
 func openNext(path string, modified int64) (*os.File, error) {
 	if modified == 0 {
-		return os.Open(path)
+		return openRegular(path)
 	}
 	all, err := versions(path)
 	if err != nil {
@@ -272,5 +307,5 @@ func openNext(path string, modified int64) (*os.File, error) {
 	if v, ok := oldestAfter(all, modified); ok {
 		return v.open()
 	}
-	return os.Open(path)
+	return openRegular(path)
 }

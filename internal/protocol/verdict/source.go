@@ -21,7 +21,7 @@ const (
 func describeTrouble(trouble chain.SourceTrouble) (Trouble, string) {
 	switch trouble {
 	case chain.SourceCut:
-		return SourceCut, "an input was truncated or rewritten: whatever had been added to it since it was last read is missing here"
+		return SourceCut, "an input was truncated or rewritten: whatever had been added to it since it was last read, and is in no copy of it, is missing here"
 	case chain.SourceLost:
 		return SourceLost, "an input was removed or replaced: whatever had been added to it since it was last read is missing here"
 	case chain.SourceUnreadable:
