@@ -115,6 +115,7 @@ func TestRotationsThatCouldSkipALog(t *testing.T) {
 		"empty-when-moved": logIsRotatedBeforeItsFirstLine,
 		"moved-away":       logIsMovedAwayBeforeItsFirstLine,
 		"warm-while-down":  rotatedFileGrowsWhileDown,
+		"emptied-beside":   logIsEmptiedBesideAWarmOne,
 		"copies-then-move": logIsCopiedAndThenRenamed,
 		"link-after-move":  logBecomesALink,
 		"link-from-start":  logAppearsAsALink,
@@ -223,6 +224,24 @@ func rotatedFileGrowsWhileDown(r *emitRig) {
 	r.start("--follow", r.path("app.log"))
 	r.stop()
 	r.expectTroubles(r.expect(slices.Delete(l.lines, 5, 6)...), "lost at 6")
+}
+
+// The rotated file is the one that was written to last, and must not be read again.
+func logIsEmptiedBesideAWarmOne(r *emitRig) {
+	l := &rotatedLog{emitRig: r}
+	l.write()
+	r.start("--follow", r.path("app.log"))
+	r.untilSaved(1)
+	l.writeAndRename()
+	l.write()
+	r.untilSaved(3)
+	l.writeTo("app.log.1")
+	r.untilSaved(4)
+	r.overwrite("app.log", "")
+	l.write()
+	r.untilRebuilt("line 5")
+	r.stop()
+	r.expectTroubles(r.expect(l.lines...), "cut at 5")
 }
 
 // The copies were made after the log itself, and yet they come before it.

@@ -132,7 +132,7 @@ func (f *follower) open() error {
 	if f.at.Inode != 0 {
 		return nil
 	}
-	file, err := openNext(f.path, f.at.Modified)
+	file, err := openNext(f.path, f.at.Modified, f.hasLeft)
 	if err != nil {
 		return err
 	}

@@ -295,8 +295,9 @@ func reopen(all []version, p place) (*os.File, place, emitter.Trouble, error) {
 }
 
 // openNext opens the oldest version of path that was written after a time, or the
-// current one if there is no such time, or no such version.
-func openNext(path string, modified int64) (*os.File, error) {
+// current one if there is no such time, or no such version. It passes over the rotated
+// files that have been left, whose later lines are read anyway.
+func openNext(path string, modified int64, hasLeft func(version) bool) (*os.File, error) {
 	if modified == 0 {
 		return openRegular(path)
 	}
@@ -304,6 +305,7 @@ func openNext(path string, modified int64) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
+	all = slices.DeleteFunc(all, func(v version) bool { return !v.current && hasLeft(v) })
 	if v, ok := oldestAfter(all, modified); ok {
 		return v.open()
 	}
