@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/investigate/gather"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
@@ -32,6 +33,20 @@ type Head struct {
 	// PurgedFrom is the first epoch that the authority has purged, or zero. If nothing
 	// is left of the life, Epoch and Sealed are zero.
 	PurgedFrom uint32 `json:"purged_from_epoch,omitzero"`
+
+	enrollment *trust.Enrollment // nil if nothing is left of the life
+}
+
+// Enrollments returns the enrollments of the listed lives, as a file of credentials.
+// An authority that was restored from a backup can recall them.
+func (c *Census) Enrollments() []byte {
+	var file []byte
+	for _, head := range c.Heads {
+		if head.enrollment != nil {
+			file = append(file, identity.EncodeEnrollment(head.enrollment)...)
+		}
+	}
+	return file
 }
 
 // Patterns returns the patterns of the hosts that the grant covers.
@@ -54,13 +69,14 @@ func (v *Investigator) Hosts(ctx context.Context) (*Census, error) {
 	census := &Census{Complete: quorum.HeardEnough(heard)}
 	for _, last := range ends {
 		census.Heads = append(census.Heads, Head{
-			Host:    last.Host,
-			Life:    last.Life,
-			Epoch:   last.Epoch,
-			LastSeq: last.NextSeq - 1,
-			Sealed:  verdict.TimeOf(last.Time),
-			Stopped: last.End == chain.Stop,
-			Revoked: cluster.IsRevoked(last.Link),
+			Host:       last.Host,
+			Life:       last.Life,
+			Epoch:      last.Epoch,
+			LastSeq:    last.NextSeq - 1,
+			Sealed:     verdict.TimeOf(last.Time),
+			Stopped:    last.End == chain.Stop,
+			Revoked:    last.Enrollment.IsRevoked(cluster),
+			enrollment: last.Enrollment,
 		})
 	}
 	for _, order := range cluster.Purges {
@@ -80,5 +96,8 @@ func (c *Census) markPurged(order trust.Purge) {
 	if !found {
 		c.Heads = slices.Insert(c.Heads, i, Head{Host: order.Host, Life: order.Life, Revoked: true})
 	}
-	c.Heads[i].PurgedFrom = order.FromEpoch
+	head := &c.Heads[i]
+	if head.enrollment == nil || head.enrollment.Digest() == order.Enrollment {
+		head.PurgedFrom = order.FromEpoch
+	}
 }

@@ -15,7 +15,7 @@ import (
 func (s *script) purgedFrom(t *testing.T, epoch uint32) *script {
 	world, host, purged := *s.World, *s.Host, *s
 	world.Cluster = world.Cluster.Successor()
-	world.Cluster.Purges = []trust.Purge{{Host: s.Enrollment.Host, Life: 1, FromEpoch: epoch, Ordered: time.Unix(2e9, 0).UTC()}}
+	world.Cluster.Purges = []trust.Purge{{Host: s.Enrollment.Host, Life: 1, Enrollment: s.Enrollment.Digest(), FromEpoch: epoch, Ordered: time.Unix(2e9, 0).UTC()}}
 	check(t, world.Cluster.Sign(world.Authority))
 	host.World, purged.Host = &world, &host
 	return &purged

@@ -15,7 +15,10 @@ Keys = namedtuple("Keys", "since_version sign unwrap")
 Server = namedtuple("Server", "address site generations")
 Hold = namedtuple("Hold", "name hosts since until")
 Allowance = namedtuple("Allowance", "hosts bytes_per_second burst_bytes")
-Purge = namedtuple("Purge", "host life from_epoch ordered")
+Purge = namedtuple("Purge", "host life enrollment from_epoch ordered")
+Revocation = namedtuple("Revocation", "id since_version lives hosts")
+
+MAX_LIVES = 4096
 
 HEADER = re.compile(rb'\{\n'
                     rb'  "format": "shardwitness/1 cluster",\n'
@@ -51,6 +54,12 @@ def from_date(text):
     return seconds
 
 
+def from_life(text):
+    host, _, digits = text.partition("/")
+    require(re.fullmatch("[1-9][0-9]{0,3}", digits), "the cluster file has a bad life")
+    return host.encode(), number(int(digits), high=MAX_LIVES)
+
+
 def spell(values):
     """The one spelling of a cluster file's values."""
     return json.dumps(values, indent=2).encode() + b"\n"
@@ -84,7 +93,7 @@ class Cluster:
         require(trusted is None or self.id == trusted.id, "the bundle is from another cluster")
 
     def parse(self, file):
-        fields(file, "format authority signature version name retention_days expired_before? servers revoked? holds? allowances? purges?")
+        fields(file, "format authority signature version name retention_days expired_before? servers revoked? revocations? holds? allowances? purges?")
         self.name, self.version = file["name"].encode(), number(file["version"])
         self.retention_days = number(file["retention_days"], high=36500)
         self.expired_before = from_date(file.get("expired_before"))
@@ -95,6 +104,12 @@ class Cluster:
             keys = [fields(k, "since_version sign unwrap") for k in listing(server["keys"])]
             keys = [Keys(number(k["since_version"]), from_hex(k["sign"]), from_hex(k["unwrap"])) for k in keys]
             self.servers.append(Server(server["address"].encode(), server["site"].encode(), keys))
+        self.revocations = []
+        for order in listing(file.get("revocations", [])):
+            fields(order, "id since_version lives? hosts?")
+            self.revocations.append(Revocation(order["id"].encode(), number(order["since_version"], high=self.version),
+                                               [from_life(life) for life in listing(order.get("lives", []))],
+                                               [host.encode() for host in listing(order.get("hosts", []))]))
         for hold in listing(file.get("holds", [])):
             fields(hold, "name hosts since? until?")
             self.holds.append(Hold(hold["name"].encode(), hold["hosts"].encode(),
@@ -104,16 +119,21 @@ class Cluster:
             self.allowances.append(Allowance(allowance["hosts"].encode(), number(allowance["bytes_per_second"], 2**10, 2**34),
                                              number(allowance["burst_bytes"], 2**21, 2**44)))
         for purge in listing(file.get("purges", [])):
-            fields(purge, "host life from_epoch ordered")
+            fields(purge, "host life enrollment from_epoch ordered")
             require(purge["ordered"], "a purge has no date")
-            self.purges.append(Purge(purge["host"].encode(), number(purge["life"]), number(purge["from_epoch"]), from_date(purge["ordered"])))
+            self.purges.append(Purge(purge["host"].encode(), number(purge["life"], high=MAX_LIVES), from_hex(purge["enrollment"]),
+                                     number(purge["from_epoch"]), from_date(purge["ordered"])))
 
     def check_layout(self):
         require(len(self.servers) == len({s.address for s in self.servers}) == SERVERS, "not ten different servers")
         require(all(re.fullmatch(ADDRESS, s.address) for s in self.servers), "a bad address")
         require(len(self.allowances) == len({a.hosts for a in self.allowances}) <= 1024, "too many allowances, or one twice")
-        require(len(self.purges) == len({(p.host, p.life) for p in self.purges}) <= 4096, "too many purges, or one life twice")
+        require(len(self.purges) == len({p.enrollment for p in self.purges}) <= 4096, "too many purges, or one enrollment twice")
+        require(len(self.revocations) == len({r.id for r in self.revocations}), "two revocations have one id")
+        require(all(r.lives == sorted(r.lives) and r.hosts == sorted(r.hosts) for r in self.revocations), "a revocation is out of order")
         names = [self.name] + [s.site for s in self.servers] + [h.name for h in self.holds] + [p.host for p in self.purges]
+        for order in self.revocations:
+            names += [order.id] + order.hosts + [host for host, _ in order.lives]
         require(all(re.fullmatch(NAME, name) for name in names), "a bad name")
         require(all(re.fullmatch(PATTERN, rule.hosts) for rule in self.holds + self.allowances), "a bad pattern")
         keys = [key for s in self.servers for k in s.generations for key in (k.sign, k.unwrap)]
@@ -138,8 +158,10 @@ def rising(items):
 class Enrollment:
     def __init__(self, r):
         start = r.at
-        self.cluster_id, self.host, self.life = r.take(32), r.name(), r.uint(4, low=1)
-        self.root, self.link, self.not_after = r.take(32), r.take(32), r.date()
+        self.cluster_id, self.host, self.life = r.take(32), r.name(), r.uint(4, 1, MAX_LIVES)
+        self.root, self.link = r.take(32), r.take(32)
+        self.digest = H(L("life") + r.since(start))
+        self.not_after, self.times_revoked = r.date(), r.uint(4)
         self.body, self.signature = r.since(start), r.take(64)
 
     def verifies(self, cluster):
@@ -163,12 +185,13 @@ class Grant:
 
 class Receipt:
     def __init__(self, r):
-        self.server, self.time, self.size = r.uint(1, high=SERVERS - 1), r.time(), r.uint(4, 1, 65536)
+        self.server, self.time = r.uint(1, high=SERVERS - 1), r.time()
+        self.cluster_version, self.size = r.uint(4), r.uint(4, 1, 65536)
         self.signature, self.leaf, self.path = r.take(64), r.uvar(65535), r.list(lambda r: r.take(32), 16)
 
     def covers(self, cluster, version, digest):
         root = climb(self.size, self.leaf, digest, self.path)
-        commit = L("commit") + cluster.id + u8(self.server) + u64(self.time) + u32(self.size)
+        commit = L("commit") + cluster.id + u8(self.server) + u64(self.time) + u32(self.cluster_version) + u32(self.size)
         return root is not None and cluster.server_signed(self.server, version, self.signature, commit + root)
 
 

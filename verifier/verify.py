@@ -33,7 +33,6 @@ class Case:
         if self.brief.cluster.expired_before:
             self.horizon = max(self.horizon, self.brief.cluster.expired_before * 1_000_000 + 10 * MINUTE)
         self.orders = [p for p in self.brief.cluster.purges if p.host == self.brief.question.host and self.brief.asks_for(p.life)]
-        self.purges = {p.life: p.from_epoch for p in self.orders}
         self.statements = {}  # by server
         self.disclosures = Disclosures()
         self.latest = 0  # the life of the last dossier
@@ -91,7 +90,7 @@ class Case:
             self.add("unavailable", 0, 0)
         named = {number for s in self.statements.values() for number in s.lives}
         named |= {r.checkpoint.enrollment.life for r in self.brief.last_saved}
-        named |= set(self.purges)
+        named |= {p.life for p in self.orders}
         named |= set(range(1, min(self.latest, 4096) + 1))
         for number in sorted(filter(self.brief.asks_for, named - self.lives.keys())):
             life = Life(self, number)
@@ -110,8 +109,8 @@ class Case:
         verdict = ("damaged" if kinds & DAMAGED else "incomplete" if "unavailable" in kinds
                    else "open" if "open-end" in kinds else "intact")
         require(self.lives or verdict != "intact", "the servers know no such host")
-        purges = [{"life": p.life, "from_epoch": p.from_epoch, "ordered": rfc3339(p.ordered * 1_000_000)[:19] + "Z",
-                   "cluster_version": self.brief.cluster.version} for p in self.orders]
+        purges = [{"life": p.life, "enrollment": p.enrollment.hex(), "from_epoch": p.from_epoch,
+                   "ordered": rfc3339(p.ordered * 1_000_000)[:19] + "Z", "cluster_version": self.brief.cluster.version} for p in self.orders]
         optional = {"life": self.brief.only_life, "purges": purges, "evidence_discloses": self.disclosures.report()}
         return {name: value for name, value in optional.items() if value} | {
                 "host": self.host, "verdict": verdict, "entries": self.entries,

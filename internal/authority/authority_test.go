@@ -58,7 +58,7 @@ func newAuthority(t testing.TB, fsys durable.FS) *Authority {
 
 func lives(t *testing.T, a *Authority, requests ...identity.Request) (lives []uint32) {
 	t.Helper()
-	enrollments, err := a.Enroll(requests...)
+	enrollments, err := a.EnrollOn(Terms{NewLives: []string{"*"}}, requests...)
 	must(t, err)
 	c, err := a.Cluster()
 	must(t, err)
@@ -72,7 +72,10 @@ func lives(t *testing.T, a *Authority, requests ...identity.Request) (lives []ui
 func TestNewKeysStartANewLifeAndOldKeysKeepTheirs(t *testing.T) {
 	a := newAuthority(t, durable.OS)
 	first, second, other := hostRequest("web"), hostRequest("web"), hostRequest("db")
-	if got := lives(t, a, first, other, first, second); !slices.Equal(got, []uint32{1, 1, 1, 2}) {
+	if got := lives(t, a, first, other, first); !slices.Equal(got, []uint32{1, 1, 1}) {
+		t.Errorf("lives %v", got)
+	}
+	if got := lives(t, a, first, second); !slices.Equal(got, []uint32{1, 2}) {
 		t.Errorf("lives %v", got)
 	}
 	a, err := Open(a.dir)

@@ -8,23 +8,26 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
-// CheckPurge says why Purge would refuse an order, if it would. It signs nothing.
-func (a *Authority) CheckPurge(order trust.Purge) error {
+// PreparePurge fills in an order's enrollment from the register, and says why Purge
+// would refuse the order, if it would. It signs nothing.
+func (a *Authority) PreparePurge(order trust.Purge) (trust.Purge, error) {
 	c, err := a.Cluster()
 	if err != nil {
-		return err
+		return trust.Purge{}, err
 	}
-	return a.checkPurge(c, order)
+	return a.preparePurge(c, order)
 }
 
 // Purge orders the servers to drop a revoked life from an epoch on (R27). A life
 // that is purged already can be purged from an earlier epoch, and never from a later one.
+// The order may leave out its enrollment, unless the register has two under that number.
 func (a *Authority) Purge(order trust.Purge) (*trust.Cluster, error) {
 	return a.amend(func(c *trust.Cluster) error {
-		if err := a.checkPurge(c, order); err != nil {
+		order, err := a.preparePurge(c, order)
+		if err != nil {
 			return err
 		}
-		earlier, found := c.PurgeOf(order.Host, order.Life)
+		earlier, found := c.PurgeOf(order.Enrollment)
 		switch {
 		case !found:
 			c.Purges = append(c.Purges, order)
@@ -37,16 +40,33 @@ func (a *Authority) Purge(order trust.Purge) (*trust.Cluster, error) {
 	})
 }
 
-func (a *Authority) checkPurge(c *trust.Cluster, order trust.Purge) error {
+func (a *Authority) preparePurge(c *trust.Cluster, order trust.Purge) (trust.Purge, error) {
 	if err := order.Check(); err != nil {
-		return err
+		return trust.Purge{}, err
 	}
-	keys, err := a.Find(identity.Host, order.Host, order.Life)
+	records, err := a.findRecords(identity.Host, order.Host, order.Life)
 	if err != nil {
-		return err
+		return trust.Purge{}, fmt.Errorf("%w. If this authority has forgotten it, see 'shardwitness recall'", err)
 	}
-	// A life that may still write would be given receipts for what the servers drop.
-	if !c.IsRevoked(keys[0]) {
+	var all []trust.Digest
+	var meant []*trust.Enrollment
+	for _, record := range records {
+		e := record.Enrollment(c)
+		all = append(all, e.Digest())
+		if order.Enrollment == (trust.Digest{}) || order.Enrollment == e.Digest() {
+			meant = append(meant, e)
+		}
+	}
+	if len(meant) != 1 {
+		return trust.Purge{}, fmt.Errorf("life %d of %s has the enrollments %s: name one of them with --enrollment", order.Life, order.Host, all)
+	}
+	order.Enrollment = meant[0].Digest()
+	return order, checkPurge(c, order, meant[0])
+}
+
+func checkPurge(c *trust.Cluster, order trust.Purge, e *trust.Enrollment) error {
+	// A life that may still write is in use, and most likely not the one that was meant.
+	if !e.IsRevoked(c) {
 		return fmt.Errorf("life %d of %s is not revoked, and only a revoked life can be purged: run 'shardwitness revoke' first", order.Life, order.Host)
 	}
 
@@ -58,7 +78,7 @@ func (a *Authority) checkPurge(c *trust.Cluster, order trust.Purge) error {
 		}
 	}
 
-	earlier, found := c.PurgeOf(order.Host, order.Life)
+	earlier, found := c.PurgeOf(order.Enrollment)
 	if found && earlier.FromEpoch < order.FromEpoch {
 		return fmt.Errorf("life %d of %s is purged from epoch %d on already, and that cannot be taken back", order.Life, order.Host, earlier.FromEpoch)
 	}

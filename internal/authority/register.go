@@ -19,28 +19,53 @@ import (
 // A Record is one line of the register: keys that the authority has signed for.
 type Record struct {
 	identity.Request
-	Life uint32 `json:"life,omitzero"` // hosts
+	Life         uint32 `json:"life,omitzero"`          // hosts
+	TimesRevoked uint32 `json:"times_revoked,omitzero"` // hosts, as in their enrollments
 }
 
-// Enroll returns an enrollment without an end for each request, in order. New
-// keys start a new life of their host; keys seen before keep the life they have.
+// Enrollment returns a host's enrollment, unsigned and without an end.
+func (r Record) Enrollment(c *trust.Cluster) *trust.Enrollment {
+	return &trust.Enrollment{Cluster: c.ID(), Host: r.Name, Life: r.Life, Root: r.Root, Link: r.Link, TimesRevoked: r.TimesRevoked}
+}
+
+// IsRevoked reports whether c revokes the record's keys.
+func (r Record) IsRevoked(c *trust.Cluster) bool {
+	if r.Role == identity.Host {
+		return r.Enrollment(c).IsRevoked(c)
+	}
+	return c.IsRevoked(r.Link)
+}
+
+// Terms are what the operator says about a set of enrollments.
+type Terms struct {
+	// Until is when the hosts may no longer write, or zero for never. Enrolling them
+	// again with a later time renews them.
+	Until time.Time
+	// NewLives are patterns of the known hosts that may each begin one more life.
+	// A request says nothing of who made it, and a thief can leave any number.
+	NewLives []string
+}
+
+// Enroll returns an enrollment without an end for each request, in order. It
+// gives no known host a new life.
 func (a *Authority) Enroll(requests ...identity.Request) ([]*trust.Enrollment, error) {
-	return a.EnrollUntil(time.Time{}, requests...)
+	return a.EnrollOn(Terms{}, requests...)
 }
 
-// EnrollUntil is Enroll for hosts that may write only until a time. Enrolling
-// them again with a later one renews them.
-func (a *Authority) EnrollUntil(until time.Time, requests ...identity.Request) ([]*trust.Enrollment, error) {
+// EnrollOn returns an enrollment for each request, in order. Keys that were seen
+// before keep the life that they have.
+func (a *Authority) EnrollOn(terms Terms, requests ...identity.Request) ([]*trust.Enrollment, error) {
 	enrollments := make([]*trust.Enrollment, len(requests))
 	err := a.locked(func(c *trust.Cluster) error {
-		lives, err := a.register(c, identity.Host, requests)
+		records, err := a.register(c, identity.Host, terms, requests)
 		if err != nil {
 			return err
 		}
 		var signers errgroup.Group
 		signers.SetLimit(runtime.GOMAXPROCS(0))
-		for i, r := range requests {
-			enrollments[i] = &trust.Enrollment{Host: r.Name, Life: lives[i], Root: r.Root, Link: r.Link, NotAfter: wholeSeconds(until)}
+		for i, record := range records {
+			enrollments[i] = record.Enrollment(c)
+			enrollments[i].NotAfter = wholeSeconds(terms.Until)
 			signers.Go(func() error { return enrollments[i].Sign(c, a.key) })
 		}
 		return signers.Wait()
@@ -51,6 +76,37 @@ func (a *Authority) EnrollUntil(until time.Time, requests ...identity.Request) (
 	return enrollments, nil
 }
 
+// Recall puts back into the register those of some enrollments that it lacks, and
+// returns them. They bear the authority's own signature, so anyone may bring them.
+func (a *Authority) Recall(enrollments ...*trust.Enrollment) (recalled []Record, err error) {
+	err = a.locked(func(c *trust.Cluster) error {
+		records, err := a.readRegister()
+		if err != nil {
+			return err
+		}
+		known := map[trust.Digest]bool{}
+		for _, record := range records {
+			known[record.Enrollment(c).Digest()] = true
+		}
+		for _, e := range enrollments {
+			if known[e.Digest()] {
+				continue
+			}
+			if err := e.Verify(c); err != nil {
+				return err
+			}
+			known[e.Digest()] = true
+			request := identity.Request{Role: identity.Host, Name: e.Host, Link: e.Link, Root: e.Root}
+			recalled = append(recalled, Record{Request: request, Life: e.Life, TimesRevoked: e.TimesRevoked})
+		}
+		return a.writeRegister(append(records, recalled...))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return recalled, nil
+}
+
 // Grant lets an investigator read the hosts that match the patterns, until a time.
 func (a *Authority) Grant(r identity.Request, hosts []string, until time.Time) (*trust.Grant, error) {
 	g := &trust.Grant{Holder: r.Name, Link: r.Link, Hosts: hosts, NotAfter: wholeSeconds(until)}
@@ -58,7 +114,7 @@ func (a *Authority) Grant(r identity.Request, hosts []string, until time.Time) (
 		if err := g.Sign(c, a.key); err != nil {
 			return err
 		}
-		_, err := a.register(c, identity.Investigator, []identity.Request{r})
+		_, err := a.register(c, identity.Investigator, Terms{}, []identity.Request{r})
 		return err
 	})
 	if err != nil {
@@ -73,36 +129,54 @@ func (a *Authority) Records() ([]Record, error) { return a.readRegister() }
 // Find returns the link keys of a host or an investigator. A life other than 0
 // picks that one.
 func (a *Authority) Find(role identity.Role, name string, life uint32) ([]trust.Key, error) {
-	records, err := a.readRegister()
+	records, err := a.findRecords(role, name, life)
 	if err != nil {
 		return nil, err
 	}
 	var keys []trust.Key
 	for _, r := range records {
-		isThatLife := life == 0 || r.Life == life
-		if r.Role == role && r.Name == name && isThatLife {
-			keys = append(keys, r.Link)
-		}
-	}
-	if len(keys) == 0 {
-		if life != 0 {
-			name = fmt.Sprintf("%s with life %d", name, life)
-		}
-		return nil, fmt.Errorf("there is no %s %s: 'shardwitness show %s' lists them", role, name, a.dir)
+		keys = append(keys, r.Link)
 	}
 	return keys, nil
 }
 
-// register records all the requests or none, and returns the life of each.
-func (a *Authority) register(c *trust.Cluster, role identity.Role, requests []identity.Request) ([]uint32, error) {
+// findRecords returns at least one record, or an error.
+func (a *Authority) findRecords(role identity.Role, name string, life uint32) ([]Record, error) {
 	records, err := a.readRegister()
 	if err != nil {
 		return nil, err
 	}
-	before, revoked := len(records), keySet(c.Revoked)
-	byKey, lastLife := map[trust.Key]Record{}, map[string]uint32{}
+	var found []Record
+	for _, r := range records {
+		isThatLife := life == 0 || r.Life == life
+		if r.Role == role && r.Name == name && isThatLife {
+			found = append(found, r)
+		}
+	}
+	if len(found) == 0 {
+		return nil, a.notInRegister(role, name, life)
+	}
+	return found, nil
+}
+
+func (a *Authority) notInRegister(role identity.Role, name string, life uint32) error {
+	if life != 0 {
+		name = fmt.Sprintf("%s with life %d", name, life)
+	}
+	return fmt.Errorf("there is no %s %s: 'shardwitness show %s' lists them", role, name, a.dir)
+}
+
+// register records all the requests or none, and returns the record of each.
+func (a *Authority) register(c *trust.Cluster, role identity.Role, terms Terms, requests []identity.Request) ([]Record, error) {
+	records, err := a.readRegister()
+	if err != nil {
+		return nil, err
+	}
+	before := len(records)
+	lives := newLifeCounter(c, records, terms)
+	byKey := map[trust.Key]Record{}
 	remember := func(r Record) {
-		byKey[r.Link], lastLife[r.Name] = r, max(lastLife[r.Name], r.Life)
+		byKey[r.Link] = r
 		if r.Role == identity.Host {
 			byKey[r.Root] = r
 		}
@@ -110,7 +184,8 @@ func (a *Authority) register(c *trust.Cluster, role identity.Role, requests []id
 	for _, r := range records {
 		remember(r)
 	}
-	lives := make([]uint32, len(requests))
+
+	found := make([]Record, len(requests))
 	for i, r := range requests {
 		if err := checkRequest(r, role); err != nil {
 			return nil, err
@@ -119,25 +194,26 @@ func (a *Authority) register(c *trust.Cluster, role identity.Role, requests []id
 		if !known {
 			record, known = byKey[r.Root]
 		}
-		switch {
-		case revoked[r.Link]:
-			return nil, fmt.Errorf("the keys of %s are revoked: make new ones with 'shardwitness keygen'", r.Name)
-		case known && record.Request != r:
+		if known && record.Request != r {
 			return nil, fmt.Errorf("the request of %s repeats a key of %s %s: every machine makes its own keys", r.Name, record.Role, record.Name)
-		case !known:
-			record = (Record{Request: r})
-			if role == identity.Host {
-				record.Life = lastLife[r.Name] + 1
+		}
+		if !known {
+			record, err = lives.newRecord(r)
+			if err != nil {
+				return nil, err
 			}
 			records = append(records, record)
 			remember(record)
 		}
-		lives[i] = record.Life
+		if record.IsRevoked(c) {
+			return nil, fmt.Errorf("the keys of %s are revoked: make new ones with 'shardwitness keygen'", r.Name)
+		}
+		found[i] = record
 	}
 	if len(records) == before {
-		return lives, nil
+		return found, nil
 	}
-	return lives, a.writeRegister(records)
+	return found, a.writeRegister(records)
 }
 
 func (a *Authority) readRegister() ([]Record, error) {

@@ -23,12 +23,15 @@ func amending(cmd *cobra.Command, amend func(a *authority.Authority, args []stri
 }
 
 func newRevokeCommand() *cobra.Command {
-	var life uint32
+	var hosts authority.HostRevocation
 	cmd := &cobra.Command{
 		Use:   "revoke host|investigator NAME...",
 		Short: "Stop a host from writing, or an investigator from reading",
 		Long: `Revoke the keys of a host or an investigator, for good. What the host wrote
 before stays valid. To return under the same name, it makes new keys.
+
+Without --life, this stops every life that the host has had so far, even one
+that this authority has forgotten because it was restored from a backup.
 
 An emitter that carries several hosts holds the keys of them all, and goes on
 with those that are not revoked. If that machine was taken over, name them all.`,
@@ -36,15 +39,20 @@ with those that are not revoked. If that machine was taken over, name them all.`
   shardwitness revoke --authority /media/vault/authority investigator alice`,
 		Args: cobra.MinimumNArgs(2),
 	}
-	cmd.Flags().Uint32Var(&life, "life", 0, "revoke only this life of the host (default all so far)")
+	cmd.Flags().Uint32Var(&hosts.Life, "life", 0, "revoke only this life of the host (default all so far)")
+	cmd.Flags().BoolVar(&hosts.Forgotten, "forgotten", false, "revoke a host or a life although it is not in the register")
 	return amending(cmd, func(a *authority.Authority, args []string) (*trust.Cluster, error) {
 		role := identity.Role(args[0])
 		if role != identity.Host && role != identity.Investigator {
 			return nil, usageError("only a host or an investigator can be revoked; for a server, see 'shardwitness rekey'")
 		}
+		if role == identity.Host {
+			hosts.Hosts = args[1:]
+			return a.RevokeHosts(hosts)
+		}
 		var keys []trust.Key
 		for _, name := range args[1:] {
-			found, err := a.Find(role, name, life)
+			found, err := a.Find(role, name, hosts.Life)
 			if err != nil {
 				return nil, err
 			}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -15,23 +16,26 @@ import (
 
 func newEnrollCommand() *cobra.Command {
 	var out string
-	var until time.Time
+	var terms authority.Terms
 	cmd := &cobra.Command{
 		Use:   "enroll REQUESTS...",
 		Short: "Sign enrollments for one host or for thousands",
 		Long: `Sign an enrollment for every request in the given files ("-" is standard input),
 and print them. They are public; each host picks its own with 'install'.
 
-New keys under a known name start a new life of that host, and leave its earlier
-lives alone. The same request always gets the same life, so it is safe to repeat
-this command, and that is also how an enrollment is renewed. If one request is
-bad, none is enrolled.`,
+The same request always gets the same life, so it is safe to repeat this command,
+and that is also how an enrollment is renewed. If one request is bad, none is
+enrolled.
+
+New keys under a known name are refused, unless --new-life names that host. They
+then start its next life, one at a time, and leave its earlier lives alone.`,
 		Example: `  shardwitness enroll --authority /media/vault/authority web-1.json > web-1.pem
   find requests -name '*.json' -exec cat {} + | shardwitness enroll --authority /media/vault/authority --out credentials -`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	cmd.Flags().StringVar(&out, "out", "", "write one file for each host, `DIR`/NAME.pem, instead of printing")
-	timeFlag(cmd, &until, "until", "when the hosts may no longer write (default never)")
+	cmd.Flags().StringSliceVar(&terms.NewLives, "new-life", nil, "known `HOSTS` that may begin a new life; * stands for any characters")
+	timeFlag(cmd, &terms.Until, "until", "when the hosts may no longer write (default never)")
 	return withAuthority(cmd, func(a *authority.Authority, args []string) error {
 		var requests []identity.Request
 		for _, name := range args {
@@ -41,8 +45,8 @@ bad, none is enrolled.`,
 			}
 			requests = append(requests, more...)
 		}
-		warnIfPast(cmd, until)
-		enrollments, err := a.EnrollUntil(until, requests...)
+		warnIfPast(cmd, terms.Until)
+		enrollments, err := a.EnrollOn(terms, requests...)
 		if err != nil {
 			return err
 		}
@@ -55,6 +59,44 @@ bad, none is enrolled.`,
 			return err
 		}
 		say(cmd, "Enrolled: %d. Back up the authority's folder.", len(enrollments))
+		return nil
+	})
+}
+
+func newRecallCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "recall ENROLLMENTS...",
+		Short: "Put enrollments back into the register of a restored authority",
+		Long: `An authority that is restored from a backup has forgotten the hosts that it
+enrolled since, and would give their lives' numbers out again. Recall adds to its
+register whichever of the given enrollments it lacks ("-" is standard input).
+
+They bear the authority's own signature, so they may come from anywhere: from
+what 'enroll' wrote, or from the servers, by 'shardwitness hosts --enrollments'.`,
+		Example: "  shardwitness recall --authority /media/vault/authority enrollments.pem",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	return withAuthority(cmd, func(a *authority.Authority, args []string) error {
+		var enrollments []*trust.Enrollment
+		for _, name := range args {
+			file, err := readInput(cmd, name)
+			if err != nil {
+				return err
+			}
+			more, err := identity.DecodeEnrollments(file)
+			if err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			enrollments = append(enrollments, more...)
+		}
+		recalled, err := a.Recall(enrollments...)
+		if err != nil {
+			return err
+		}
+		for _, record := range recalled {
+			say(cmd, "%s, life %d, had been forgotten.", record.Name, record.Life)
+		}
+		say(cmd, "Recalled: %d of %d. Back up the authority's folder.", len(recalled), len(enrollments))
 		return nil
 	})
 }

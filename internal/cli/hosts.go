@@ -29,6 +29,7 @@ type hostsOptions struct {
 	cluster, identity string
 	silence, lookBack time.Duration
 	asJSON            bool
+	enrollments       bool
 }
 
 // A hostList is what 'hosts --json' writes.
@@ -79,6 +80,8 @@ host that the grant covers, and otherwise with 0.`,
 	silenceFlag(cmd, &o.silence)
 	cmd.Flags().DurationVar(&o.lookBack, "look-back", 0, "how far back to look for stops; 0 is not at all (default: by the number of hosts)")
 	cmd.Flags().BoolVar(&o.asJSON, "json", false, "write JSON")
+	cmd.Flags().BoolVar(&o.enrollments, "enrollments", false, "write the lives' enrollments instead, for 'shardwitness recall'")
+	cmd.MarkFlagsMutuallyExclusive("json", "enrollments")
 	return cmd
 }
 
@@ -95,6 +98,9 @@ func (o *hostsOptions) run(cmd *cobra.Command, _ []string) error {
 	}
 	if census.Complete && len(census.Heads) == 0 {
 		return fleet.NoHostsError(investigator)
+	}
+	if o.enrollments {
+		return writeCensusEnrollments(cmd, census)
 	}
 	list := hostList{Complete: census.Complete, Lives: classify(census.Heads, began.Add(-o.silence), time.Now().Add(o.silence))}
 	hosts := list.hostNames()
@@ -121,6 +127,17 @@ func (o *hostsOptions) run(cmd *cobra.Command, _ []string) error {
 		say(cmd, "stops and troubles with inputs were looked for back to %s", list.LookedBackTo.Format(time.RFC3339))
 	}
 	if !list.Complete {
+		say(cmd, sayUnlisted)
+		return exitOn(rebuild.Incomplete)
+	}
+	return nil
+}
+
+func writeCensusEnrollments(cmd *cobra.Command, census *rebuild.Census) error {
+	if _, err := cmd.OutOrStdout().Write(census.Enrollments()); err != nil {
+		return err
+	}
+	if !census.Complete {
 		say(cmd, sayUnlisted)
 		return exitOn(rebuild.Incomplete)
 	}

@@ -32,15 +32,19 @@ The command shows the effect, and asks before it signs.`,
 	cmd.MarkFlagRequired("life")
 	cmd.Flags().Uint32Var(&order.FromEpoch, "from-epoch", 0, "the first epoch to drop")
 	cmd.MarkFlagRequired("from-epoch")
+	cmd.Flags().TextVar(&order.Enrollment, "enrollment", trust.Digest{}, "the enrollment's `DIGEST`, if a restored authority gave the life's number out twice")
+	cmd.Flags().Lookup("enrollment").DefValue = ""
 	confirm := confirmationFlag(cmd)
 	return amending(cmd, func(a *authority.Authority, args []string) (*trust.Cluster, error) {
 		order.Host = args[0]
 		order.Ordered = time.Now().UTC().Truncate(time.Second)
-		if err := a.CheckPurge(order); err != nil {
+		order, err := a.PreparePurge(order)
+		if err != nil {
 			return nil, err
 		}
 
 		say(cmd, "The servers will DELETE, for good, epoch %d of %s, life %d, and every later epoch of that life.", order.FromEpoch, order.Host, order.Life)
+		say(cmd, "The order names the enrollment %s.", order.Enrollment)
 		if order.FromEpoch == 1 {
 			say(cmd, "That is ALL that this life ever wrote. The host's other lives stay.")
 		} else {
@@ -55,5 +59,5 @@ The command shows the effect, and asks before it signs.`,
 }
 
 func describePurge(p trust.Purge) string {
-	return fmt.Sprintf("%s, life %d, from epoch %d on, ordered %s", p.Host, p.Life, p.FromEpoch, p.Ordered.Format(time.RFC3339))
+	return fmt.Sprintf("%s, life %d, from epoch %d on, ordered %s, enrollment %s", p.Host, p.Life, p.FromEpoch, p.Ordered.Format(time.RFC3339), p.Enrollment)
 }

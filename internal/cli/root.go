@@ -59,7 +59,7 @@ can forge it.`,
 	addGroup(root, "operate", "For an operator:", newServeCommand(), newStatusCommand(), newPublishCommand(), newUsageCommand())
 	addGroup(root, "identity", "On the machine that holds the keys:", newKeygenCommand(), newInstallCommand(), newShowCommand())
 	addGroup(root, "authority", "For the offline authority:",
-		newInitCommand(), newEnrollCommand(), newGrantCommand(), newRevokeCommand(), newRekeyCommand(),
+		newInitCommand(), newEnrollCommand(), newRecallCommand(), newGrantCommand(), newRevokeCommand(), newRekeyCommand(),
 		newMoveCommand(), newHoldCommand(), newReleaseCommand(), newRetainCommand(), newAllowanceCommand(), newPurgeCommand())
 	return root
 }

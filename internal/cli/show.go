@@ -50,6 +50,14 @@ func showCluster(w io.Writer, file string) error {
 	for _, key := range c.Revoked {
 		fmt.Fprintf(w, "revoked\t%s\n", key)
 	}
+	for _, order := range c.Revocations {
+		for _, life := range order.Lives {
+			fmt.Fprintf(w, "revoked\t%s, life %d, since version %d\n", life.Host, life.Life, order.Since)
+		}
+		for _, host := range order.Hosts {
+			fmt.Fprintf(w, "revoked\t%s, every life until then, since version %d\n", host, order.Since)
+		}
+	}
 	for _, h := range c.Holds {
 		fmt.Fprintf(w, "hold\t%s\n", describeHold(h))
 	}
@@ -77,7 +85,7 @@ func showIdentity(w io.Writer, dir string) error {
 	}
 	switch e, g := id.Enrollment, id.Grant; {
 	case e != nil:
-		fmt.Fprintf(w, "cluster id\t%x\nlife\t%d\nuntil\t%s\n", e.Cluster, e.Life, timeOr(e.NotAfter, "revoked"))
+		fmt.Fprintf(w, "cluster id\t%x\nlife\t%d\nenrollment\t%s\nuntil\t%s\n", e.Cluster, e.Life, e.Digest(), timeOr(e.NotAfter, "revoked"))
 	case g != nil:
 		fmt.Fprintf(w, "cluster id\t%x\nhosts\t%s\nuntil\t%s\n", g.Cluster, printable(listHosts(g.Hosts)), timeOr(g.NotAfter, "revoked"))
 	case id.Role == identity.Authority:
@@ -111,7 +119,7 @@ func showRegister(w io.Writer, dir string) error {
 		if r.Role == identity.Host {
 			life = fmt.Sprint(r.Life)
 		}
-		if c.IsRevoked(r.Link) {
+		if r.IsRevoked(c) {
 			revoked = "yes"
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", r.Role, r.Name, life, revoked, r.Link)

@@ -98,8 +98,10 @@ func showLargestLives(ctx context.Context, w io.Writer, client *wire.Client, top
 }
 
 func purgeNotes(c *trust.Cluster, stream chain.Stream) string {
-	if order, purged := c.PurgeOf(stream.Host, stream.Life); purged {
-		return fmt.Sprintf("purged from epoch %d on", order.FromEpoch)
+	for _, order := range c.PurgesOf(stream.Host) {
+		if order.Life == stream.Life {
+			return fmt.Sprintf("purged from epoch %d on", order.FromEpoch)
+		}
 	}
 	for _, hold := range c.Holds {
 		if hold.Covers(stream.Host) {

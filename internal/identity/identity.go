@@ -216,6 +216,24 @@ func EncodeEnrollment(e *trust.Enrollment) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: enrollmentPEM, Bytes: e.Append(nil)})
 }
 
+// DecodeEnrollments reads a file of one or more enrollments. It checks no signature.
+func DecodeEnrollments(file []byte) ([]*trust.Enrollment, error) {
+	var all []*trust.Enrollment
+	for block, rest := pem.Decode(file); block != nil; block, rest = pem.Decode(rest) {
+		e := new(trust.Enrollment)
+		r := codec.NewReader(block.Bytes)
+		e.Read(r)
+		if block.Type != enrollmentPEM || r.Done() != nil {
+			return nil, fmt.Errorf("item %d is not an enrollment", len(all)+1)
+		}
+		all = append(all, e)
+	}
+	if len(all) == 0 {
+		return nil, errors.New("it holds no enrollment")
+	}
+	return all, nil
+}
+
 // EncodeGrant returns g as a credential file.
 func EncodeGrant(g *trust.Grant) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: grantPEM, Bytes: g.Append(nil)})

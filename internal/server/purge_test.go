@@ -14,7 +14,7 @@ import (
 func purgeFrom(h *fixture.Host, epoch uint32) func(*trust.Cluster) {
 	return func(next *trust.Cluster) {
 		next.Revoked = append(next.Revoked, h.Enrollment.Link)
-		order := trust.Purge{Host: h.Enrollment.Host, Life: h.Enrollment.Life, FromEpoch: epoch, Ordered: time.Unix(2e9, 0).UTC()}
+		order := trust.Purge{Host: h.Enrollment.Host, Life: h.Enrollment.Life, Enrollment: h.Enrollment.Digest(), FromEpoch: epoch, Ordered: time.Unix(2e9, 0).UTC()}
 		next.Purges = append(next.Purges, order)
 	}
 }

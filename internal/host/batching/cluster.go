@@ -47,7 +47,7 @@ func (e *Emitter) adopt(cluster *trust.Cluster) {
 func (e *Emitter) follow(cluster *trust.Cluster) {
 	e.log.Info("using a newer cluster file", "version", cluster.Version)
 	for _, h := range e.hosts {
-		if cluster.IsRevoked(h.identity.Enrollment.Link) {
+		if h.identity.Enrollment.IsRevoked(cluster) {
 			h.stop(fmt.Errorf("%s: %w: it is %w", h.Name(), ErrDenied, trust.ErrRevoked))
 		}
 	}

@@ -25,4 +25,4 @@ func (e *LostError) Error() string {
 	return fmt.Sprintf("the last %d entries that were accepted are lost: the spool's disk is full, and did not keep the room that was set aside for them. Put the spool on ext4 or XFS", e.Entries)
 }
 
-const reenroll = "make new keys in a new folder with 'shardwitness keygen', and have the authority enroll them as the host's next life"
+const reenroll = "make new keys in a new folder with 'shardwitness keygen', and have the authority enroll them as the host's next life with 'shardwitness enroll --new-life'"

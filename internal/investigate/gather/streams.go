@@ -26,10 +26,10 @@ var errStarting = errors.New("it is still starting")
 type LastSigned struct {
 	chain.Stream
 	chain.Position
-	Link    trust.Key
-	NextSeq uint64
-	Time    int64
-	End     chain.End
+	Enrollment *trust.Enrollment
+	NextSeq    uint64
+	Time       int64
+	End        chain.End
 }
 
 // A streamUnion is the furthest that any server has shown each stream to go.
@@ -243,12 +243,12 @@ func (s *shownEnd) receiveCheckpoint(f wire.Frame) error {
 // the checkpoint itself.
 func lastSignedOf(checkpoint *chain.Checkpoint, headers []chain.Share) LastSigned {
 	last := LastSigned{
-		Stream:   checkpoint.Stream(),
-		Position: chain.Position{Epoch: checkpoint.Epoch},
-		Link:     checkpoint.Enrollment.Link,
-		NextSeq:  checkpoint.FirstSeq,
-		Time:     checkpoint.Time,
-		End:      chain.More,
+		Stream:     checkpoint.Stream(),
+		Position:   chain.Position{Epoch: checkpoint.Epoch},
+		Enrollment: new(checkpoint.Enrollment),
+		NextSeq:    checkpoint.FirstSeq,
+		Time:       checkpoint.Time,
+		End:        chain.More,
 	}
 	hash := checkpoint.Hash()
 	for i := range headers {

@@ -163,7 +163,7 @@ func (c *Cluster) Enroll(ctx context.Context, hosts ...string) error {
 	if err != nil {
 		return err
 	}
-	enrollments, err := a.Enroll(requests...)
+	enrollments, err := a.EnrollOn(authority.Terms{NewLives: []string{"*"}}, requests...)
 	if err != nil {
 		return err
 	}

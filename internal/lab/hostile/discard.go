@@ -125,7 +125,7 @@ func (f *Front) sign(g *group) {
 	}
 	f.mu.Unlock()
 	g.tree = merkle.Build(g.hashes)
-	g.commit = chain.Commit{Server: uint8(f.index), Time: time.Now().UnixMicro(), Size: uint32(len(g.hashes))}
+	g.commit = chain.Commit{Server: uint8(f.index), Time: time.Now().UnixMicro(), ClusterVersion: f.server.Cluster().Version, Size: uint32(len(g.hashes))}
 	g.commit.Sign(f.server.Cluster().ID(), g.tree.Root(), f.key)
 	close(g.signed)
 }

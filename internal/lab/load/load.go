@@ -210,7 +210,8 @@ func (l *loader) acknowledged(a emitter.Ack) {
 	for _, h := range m.Proof {
 		hashes = append(hashes, record.Hash(h))
 	}
-	l.record.Ack(&record.Ack{Server: m.Commit.Server, Time: m.Commit.Time, Size: m.Commit.Size, Signature: m.Commit.Signature[:],
+	l.record.Ack(&record.Ack{Server: m.Commit.Server, Time: m.Commit.Time, ClusterVersion: m.Commit.ClusterVersion,
+		Size: m.Commit.Size, Signature: m.Commit.Signature[:],
 		First: m.First, Leaves: hashes[:len(a.Hashes)], Proof: hashes[len(a.Hashes):]})
 }
 

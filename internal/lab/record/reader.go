@@ -99,7 +99,9 @@ func decode(kind byte, r *codec.Reader, hashes *cache) (event any, err error) {
 	case kindSaved:
 		event = &Saved{Host: int(number()), First: number(), Count: number(), Time: r.I64(), Fingerprint: hashes.read(r)}
 	case kindAck:
-		a := &Ack{Server: r.U8(math.MaxUint8), Time: r.I64(), Size: uint32(r.Uvarint(math.MaxUint32)), First: uint32(r.Uvarint(math.MaxUint32))}
+		a := &Ack{Server: r.U8(math.MaxUint8), Time: r.I64(), ClusterVersion: r.U32()}
+		a.Size = uint32(r.Uvarint(math.MaxUint32))
+		a.First = uint32(r.Uvarint(math.MaxUint32))
 		left, right := hashes.read(r), hashes.read(r)
 		a.Signature, a.Leaves, a.Proof = append(left[:], right[:]...), hashes.readList(r), hashes.readList(r)
 		event = a

@@ -60,13 +60,14 @@ type Hash [32]byte
 
 // An Ack is a server's signed commit, as it came, with the hashes that it is said to cover.
 type Ack struct {
-	Server    uint8  `json:"server"`
-	Time      int64  `json:"time_us"`
-	Size      uint32 `json:"size"`
-	Signature []byte `json:"signature"`
-	First     uint32 `json:"first_leaf"`
-	Leaves    []Hash `json:"leaves"`
-	Proof     []Hash `json:"proof"`
+	Server         uint8  `json:"server"`
+	Time           int64  `json:"time_us"`
+	ClusterVersion uint32 `json:"cluster_version"`
+	Size           uint32 `json:"size"`
+	Signature      []byte `json:"signature"`
+	First          uint32 `json:"first_leaf"`
+	Leaves         []Hash `json:"leaves"`
+	Proof          []Hash `json:"proof"`
 }
 
 // Saved says that the emitter reported a batch as saved.

@@ -11,7 +11,7 @@ import (
 
 // Bounds on a statement.
 const (
-	MaxLives  = 1 << 12
+	MaxLives  = trust.MaxLives
 	MaxRanges = 64 // a server with more joins the closest
 )
 

@@ -42,8 +42,9 @@ func newScene() *scene {
 	s.Cluster.Servers[9].Keys = append(s.Cluster.Servers[9].Keys, fresh)
 	s.Servers[9].Keys = []identity.Generation{spare.Servers[9].Keys[0]}
 	s.Cluster.Revoked = []trust.Key{spare.Cluster.Authority}
+	s.Cluster.Revocations = []trust.Revocation{{ID: "X7", Since: 2, Lives: []trust.LifeName{{Host: "db-1", Life: 2}, {Host: "db-1", Life: 10}}, Hosts: []string{"db-1"}}}
 	s.Cluster.Holds = []trust.Hold{{Name: "case-7", Hosts: "web-*", Since: time.Unix(1790000000, 0).UTC()}}
-	s.Cluster.Purges = []trust.Purge{{Host: "db-1", Life: 2, FromEpoch: 4711, Ordered: time.Unix(1790000000, 0).UTC()}}
+	s.Cluster.Purges = []trust.Purge{{Host: "db-1", Life: 2, Enrollment: trust.Digest{7}, FromEpoch: 4711, Ordered: time.Unix(1790000000, 0).UTC()}}
 	must(0, s.Cluster.Sign(s.Authority))
 
 	h := s.Enroll("web-1", 2)
@@ -75,7 +76,7 @@ func (s *scene) receipt(server int, key ed25519.PrivateKey, hash chain.Hash) cha
 	leaves[at] = hash
 	tree := merkle.Build(leaves)
 	r := chain.Receipt{Leaf: uint32(at), Path: tree.AppendProof(nil, at, at+1),
-		Commit: chain.Commit{Server: uint8(server), Time: 1790000000_000100 - int64(server), Size: uint32(len(leaves))}}
+		Commit: chain.Commit{Server: uint8(server), Time: 1790000000_000100 - int64(server), ClusterVersion: 2, Size: uint32(len(leaves))}}
 	r.Sign(s.Cluster.ID(), tree.Root(), key)
 	return r
 }

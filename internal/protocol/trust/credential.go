@@ -22,28 +22,54 @@ var (
 // MaxGrantHosts bounds the patterns in one grant.
 const MaxGrantHosts = 4096
 
+// MaxLives bounds the lives of one host. Nobody reads an enrollment beyond it, so a
+// statement always has room for all the lives that a server holds.
+const MaxLives = 1 << 12
+
+func checkLife(life uint32) error {
+	if life == 0 || life > MaxLives {
+		return fmt.Errorf("lives count from 1 to %d", MaxLives)
+	}
+	return nil
+}
+
 // An Enrollment starts one life of a host.
 type Enrollment struct {
-	Cluster   ClusterID
-	Host      string
-	Life      uint32    // from 1
-	Root      Key       // of the tree of checkpoint keys
-	Link      Key       // the host's TLS key
-	NotAfter  time.Time // when it may no longer write; zero for never
-	Signature Signature
+	Cluster  ClusterID
+	Host     string
+	Life     uint32    // from 1
+	Root     Key       // of the tree of checkpoint keys
+	Link     Key       // the host's TLS key
+	NotAfter time.Time // when it may no longer write; zero for never
+	// TimesRevoked is what Cluster.TimesRevoked gave for the host when the life began.
+	TimesRevoked uint32
+	Signature    Signature
+}
+
+// LifeName returns e's host and the number of its life.
+func (e *Enrollment) LifeName() LifeName { return LifeName{Host: e.Host, Life: e.Life} }
+
+// appendLife appends the fields that say whose life it is.
+func (e *Enrollment) appendLife(b []byte) []byte {
+	b = append(b, e.Cluster[:]...)
+	b = codec.Bytes(b, e.Host)
+	b = codec.U32(b, e.Life)
+	b = append(b, e.Root[:]...)
+	return append(b, e.Link[:]...)
 }
 
 func (e *Enrollment) appendBody(b []byte) []byte {
-	b = codec.U32(codec.Bytes(append(b, e.Cluster[:]...), e.Host), e.Life)
-	return appendTime(append(append(b, e.Root[:]...), e.Link[:]...), e.NotAfter)
+	b = e.appendLife(b)
+	b = appendTime(b, e.NotAfter)
+	return codec.U32(b, e.TimesRevoked)
 }
 
 func (e *Enrollment) signed() []byte { return e.appendBody([]byte("shardwitness/1 enrollment\x00")) }
 
 // Sign signs e for cluster c.
 func (e *Enrollment) Sign(c *Cluster, authority ed25519.PrivateKey) error {
-	if e.Life == 0 {
-		return errors.New("lives count from 1")
+	if err := checkLife(e.Life); err != nil {
+		return err
 	}
 	e.Cluster = c.ID()
 	e.Signature = Sign(authority, e.signed())
@@ -61,7 +87,7 @@ func (e *Enrollment) Verify(c *Cluster) error {
 
 // InForce checks that a verified enrollment may still write.
 func (e *Enrollment) InForce(c *Cluster, now time.Time) error {
-	if err := inForce(c, e.Link, e.NotAfter, now); err != nil {
+	if err := inForce(e.IsRevoked(c), e.NotAfter, now); err != nil {
 		return fmt.Errorf("enrollment of %s, life %d, is %w", e.Host, e.Life, err)
 	}
 	return nil
@@ -77,7 +103,11 @@ func (e *Enrollment) Read(r *codec.Reader) {
 	r.Fill(e.Root[:])
 	r.Fill(e.Link[:])
 	e.NotAfter = readTime(r)
+	e.TimesRevoked = r.U32()
 	r.Fill(e.Signature[:])
+	if checkLife(e.Life) != nil {
+		r.Fail()
+	}
 }
 
 // A Grant lets the holder of a TLS key read some hosts until a time.
@@ -125,15 +155,18 @@ func (g *Grant) Verify(c *Cluster) error {
 
 // InForce checks that a verified grant may still be used.
 func (g *Grant) InForce(c *Cluster, now time.Time) error {
-	if err := inForce(c, g.Link, g.NotAfter, now); err != nil {
+	if err := inForce(c.IsRevoked(g.Link), g.NotAfter, now); err != nil {
 		return fmt.Errorf("grant of %s is %w", g.Holder, err)
 	}
 	return nil
 }
 
 // Covers reports whether g names host.
-func (g *Grant) Covers(host string) bool {
-	return slices.ContainsFunc(g.Hosts, func(pattern string) bool { return matches(pattern, host) })
+func (g *Grant) Covers(host string) bool { return MatchesAny(g.Hosts, host) }
+
+// MatchesAny reports whether one of some patterns matches host.
+func MatchesAny(patterns []string, host string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool { return matches(pattern, host) })
 }
 
 // CoversEpochReceived reports whether g covers an epoch that servers first received
@@ -180,9 +213,9 @@ func matches(pattern, host string) bool {
 	return ok && err == nil
 }
 
-func inForce(c *Cluster, link Key, notAfter, now time.Time) error {
+func inForce(isRevoked bool, notAfter, now time.Time) error {
 	switch {
-	case c.IsRevoked(link):
+	case isRevoked:
 		return ErrRevoked
 	case !notAfter.IsZero() && now.After(notAfter):
 		return ErrExpired

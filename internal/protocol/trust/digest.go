@@ -19,5 +19,8 @@ func (d Digest) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, d[:
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Digest) UnmarshalText(text []byte) error { return unhex(d[:], text) }
 
-// Digest returns the hash of the bytes that the authority signs for e.
-func (e *Enrollment) Digest() Digest { return sha256.Sum256(e.signed()) }
+// Digest names the life that e began. It leaves out e's terms, so it stays the
+// same when the enrollment is renewed.
+func (e *Enrollment) Digest() Digest {
+	return sha256.Sum256(e.appendLife([]byte("shardwitness/1 life\x00")))
+}

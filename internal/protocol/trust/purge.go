@@ -13,18 +13,29 @@ import (
 // The order stays in the cluster file for ever. It is all that tells a purged
 // stream from one that ended there, so no rebuild may be without it.
 type Purge struct {
-	Host      string    `json:"host"`
-	Life      uint32    `json:"life"`
-	FromEpoch uint32    `json:"from_epoch"`
-	Ordered   time.Time `json:"ordered"` // by the authority's clock
+	Host string `json:"host"`
+	Life uint32 `json:"life"`
+	// Enrollment says whose life it is. A restored authority may have given the number
+	// to other keys as well, and what those have written is not purged.
+	Enrollment Digest    `json:"enrollment"`
+	FromEpoch  uint32    `json:"from_epoch"`
+	Ordered    time.Time `json:"ordered"` // by the authority's clock
 }
 
 // MaxPurges bounds the orders in one cluster file.
 const MaxPurges = 4096
 
-// PurgeOf returns the order for a life, if there is one.
-func (c *Cluster) PurgeOf(host string, life uint32) (Purge, bool) {
-	i := slices.IndexFunc(c.Purges, func(p Purge) bool { return p.Host == host && p.Life == life })
+// LifeName returns the order's host and the number of its life.
+func (p Purge) LifeName() LifeName { return LifeName{Host: p.Host, Life: p.Life} }
+
+// Covers reports whether the order drops an epoch of the life that e began.
+func (p Purge) Covers(e *Enrollment, epoch uint32) bool {
+	return epoch >= p.FromEpoch && p.Enrollment == e.Digest()
+}
+
+// PurgeOf returns the order for an enrollment, if there is one.
+func (c *Cluster) PurgeOf(enrollment Digest) (Purge, bool) {
+	i := slices.IndexFunc(c.Purges, func(p Purge) bool { return p.Enrollment == enrollment })
 	if i < 0 {
 		return Purge{}, false
 	}
@@ -50,23 +61,22 @@ func (p Purge) Check() error {
 	if p.Ordered.IsZero() {
 		return errors.New("a purge needs a date")
 	}
-	return errors.Join(CheckName(p.Host), checkFileTime(p.Ordered))
+	return errors.Join(CheckName(p.Host), checkLife(p.Life), checkFileTime(p.Ordered))
 }
 
 func checkPurges(purges []Purge) error {
 	if len(purges) > MaxPurges {
 		return fmt.Errorf("a cluster has at most %d purges", MaxPurges)
 	}
-	seen := make(map[Purge]bool, len(purges))
+	seen := make(map[Digest]bool, len(purges))
 	for _, p := range purges {
 		if err := p.Check(); err != nil {
 			return err
 		}
-		life := Purge{Host: p.Host, Life: p.Life}
-		if seen[life] {
+		if seen[p.Enrollment] {
 			return fmt.Errorf("there are two purges of %s, life %d", p.Host, p.Life)
 		}
-		seen[life] = true
+		seen[p.Enrollment] = true
 	}
 	return nil
 }

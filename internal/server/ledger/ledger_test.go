@@ -12,6 +12,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/conflict"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server/commit"
 	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -46,6 +47,7 @@ func newBench(t *testing.T) *bench {
 	}
 	committer := commit.New(commit.Config{
 		Store: files, Budget: accounts, Now: time.Now, Uptime: uptime, ProcessorTime: uptime,
+		Cluster:   func() *trust.Cluster { return new(trust.Cluster) },
 		Committed: func(commit.Totals, time.Duration) {},
 		Failed:    func(err error) { t.Error(err) },
 	})

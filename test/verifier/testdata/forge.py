@@ -41,8 +41,12 @@ def sign(name, message):
     return private(name).sign(message)
 
 
+def enrolled(life, link):
+    return sized(HOST) + u32(life) + public(("root", life)) + public(link)
+
+
 def make_cluster(purges=()):
-    """Server 9 was re-keyed in version 2. Version 3 has purges, each a life and an epoch."""
+    """Server 9 was re-keyed in version 2. Version 3 has purges, each a life, its TLS key and an epoch."""
     def keys(name, version):
         return {"since_version": version, "sign": public(name).hex(), "unwrap": H(public(name)).hex()}
 
@@ -52,7 +56,8 @@ def make_cluster(purges=()):
     file = {"format": "shardwitness/1 cluster", "authority": authority.hex(), "signature": "", "version": 2,
             "name": "forged", "retention_days": 90, "servers": servers}
     if purges:
-        orders = [{"host": HOST.decode(), "life": life, "from_epoch": epoch, "ordered": "2027-02-01T00:00:00Z"} for life, epoch in purges]
+        orders = [{"host": HOST.decode(), "life": life, "enrollment": H(L("life") + CLUSTER_ID + enrolled(life, link)).hex(),
+                   "from_epoch": epoch, "ordered": "2027-02-01T00:00:00Z"} for life, link, epoch in purges]
         file |= {"version": 3, "purges": orders}
     body = spell(file).split(b"\n", 4)[4]
     return spell(file | {"signature": sign("authority", L("cluster") + authority + H(body)).hex()})
@@ -69,7 +74,7 @@ def credential(use, body):
 def receipts(digest, time, servers=range(7), retired=False):
     if retired:
         servers = range(3, 10)
-    commits = [(i, u8(i) + u64(time + i) + u32(1)) for i in servers]
+    commits = [(i, u8(i) + u64(time + i) + u32(2) + u32(1)) for i in servers]
     return listed([commit + sign("retired" if retired and i == 9 else i, L("commit") + CLUSTER_ID + commit + digest) + b"\0\0" for i, commit in commits])
 
 
@@ -103,8 +108,9 @@ class Forger:
     def checkpoint(self, life, epoch, tip):
         self.retired = self.orders.random() < 0.15
         secret, root = self.rng.randbytes(32), public(("root", life))
+        link = "twin" if self.orders.random() < 0.03 else "link"  # the life's number was given out twice
         context = CLUSTER_ID + sized(HOST) + u32(life) + u32(epoch)
-        body = (credential("enrollment", sized(HOST) + u32(life) + root + public("link") + u64(0))
+        body = (credential("enrollment", enrolled(life, link) + u64(0) + u32(0))
                 + u32(1 if self.retired else 2) + u32(epoch) + u64(self.tick(tip.time)) + u64(max(1, tip.seq + self.pick(0, 0.06, -2, -1, 2)))
                 + self.pick(tip.checkpoint, 0.03, ZEROS) + self.pick(tip.prev, 0.04, tip.checkpoint, ZEROS)
                 + public("header") + H(L("secret") + context + secret) + bytes(1120))
@@ -248,7 +254,7 @@ class Forger:
         now = self.rng.choice([START + DAY, START + 92 * DAY, self.rng.choice(self.times) + 90 * DAY - 600 * SECOND])
         grant = credential("grant", sized(b"halden") + public("investigator") + listed([sized(b"w*-*")]) + u64(1))
         self.rng.shuffle(self.last_saved)
-        purges = [(life, self.orders.randint(1, 5)) for life in (1, 2, 3) if self.orders.random() < 0.07]
+        purges = [(life, link, self.orders.randint(1, 5)) for life in (1, 2, 3) for link in ("link", "twin") if self.orders.random() < 0.05]
         brief = (sized(make_cluster(purges)) + sized(grant) + question + u32(only_life) + u64(now)
                  + listed([sized(r) for r in self.last_saved]))
         records = [(kind, body) for kind, body in self.records if not only_life or body[:4] == u32(only_life)]

@@ -1,0 +1,166 @@
+package trust
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// A Revocation stops some lives from writing, for good (R2).
+//
+// It cannot go by keys alone. An authority that is restored from a backup has
+// forgotten the keys that it enrolled since, and those may be the stolen ones.
+type Revocation struct {
+	// ID is random, so that two orders are never taken for one when branches are joined.
+	ID string `json:"id"`
+	// Since is a version such that the file which has this order, and each file that it
+	// replaces, has the order if its version is at least that.
+	Since uint32 `json:"since_version"`
+	// Lives are revoked by their numbers, whichever keys were given them. They are in order.
+	Lives []LifeName `json:"lives,omitempty"`
+	// Hosts lose every enrollment that was signed without knowledge of this order.
+	// They are in order.
+	Hosts []string `json:"hosts,omitempty"`
+}
+
+// A LifeName is a host and the number of one of its lives. In text it is HOST/LIFE.
+type LifeName struct {
+	Host string
+	Life uint32
+}
+
+func (n LifeName) String() string { return fmt.Sprintf("%s/%d", n.Host, n.Life) }
+
+// Compare orders lives by host, then number.
+func (n LifeName) Compare(m LifeName) int {
+	return cmp.Or(cmp.Compare(n.Host, m.Host), cmp.Compare(n.Life, m.Life))
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (n LifeName) MarshalText() ([]byte, error) { return []byte(n.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (n *LifeName) UnmarshalText(text []byte) error {
+	host, digits, _ := strings.Cut(string(text), "/")
+	life, err := strconv.ParseUint(digits, 10, 32)
+	if err != nil {
+		return fmt.Errorf("bad life %q: use HOST/NUMBER", text)
+	}
+	*n = LifeName{Host: host, Life: uint32(life)}
+	return nil
+}
+
+func (r *Revocation) namesLife(life LifeName) bool {
+	_, found := slices.BinarySearchFunc(r.Lives, life, LifeName.Compare)
+	return found
+}
+
+func (r *Revocation) namesHost(host string) bool {
+	_, found := slices.BinarySearch(r.Hosts, host)
+	return found
+}
+
+// TimesRevoked counts the orders that revoke a host as a whole.
+//
+// An enrollment says how many its authority knew of, and is revoked once there are
+// more. Orders are never taken back, so that stops every earlier enrollment, remembered
+// or not, and no later one. It needs no clock, and holds when two branches are joined.
+func (c *Cluster) TimesRevoked(host string) uint32 {
+	var times uint32
+	for i := range c.Revocations {
+		if c.Revocations[i].namesHost(host) {
+			times++
+		}
+	}
+	return times
+}
+
+// IsLifeRevoked reports whether nobody may write under a life's number any more.
+//
+// A purge counts too, so that no server gives a receipt where it drops what it holds.
+func (c *Cluster) IsLifeRevoked(life LifeName) bool {
+	for i := range c.Revocations {
+		if c.Revocations[i].namesLife(life) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(c.Purges, func(p Purge) bool { return p.LifeName() == life })
+}
+
+// IsRevoked reports whether the authority has revoked e: by its key, by its
+// life's number, or with its whole host.
+func (e *Enrollment) IsRevoked(c *Cluster) bool {
+	return c.IsRevoked(e.Link) || c.IsLifeRevoked(e.LifeName()) || c.TimesRevoked(e.Host) > e.TimesRevoked
+}
+
+// JoinRevocations returns the orders for a file that joins two branches.
+//
+// A server that was on the branch without an order did not obey it, however high its
+// version. So such an order counts only from above that branch's last version.
+func JoinRevocations(a, b *Cluster) []Revocation {
+	sinceInA := a.revocationVersions()
+	sinceInB := b.revocationVersions()
+	var joined []Revocation
+	for _, order := range a.Revocations {
+		since, isInB := sinceInB[order.ID]
+		if !isInB {
+			since = b.Version + 1
+		}
+		order.Since = max(order.Since, since)
+		joined = append(joined, order)
+	}
+	for _, order := range b.Revocations {
+		if _, isInA := sinceInA[order.ID]; !isInA {
+			order.Since = max(order.Since, a.Version+1)
+			joined = append(joined, order)
+		}
+	}
+	return joined
+}
+
+// revocationVersions returns the Since of each order, by its ID.
+func (c *Cluster) revocationVersions() map[string]uint32 {
+	versions := make(map[string]uint32, len(c.Revocations))
+	for _, order := range c.Revocations {
+		versions[order.ID] = order.Since
+	}
+	return versions
+}
+
+func (c *Cluster) checkRevocations() error {
+	if len(c.revocationVersions()) != len(c.Revocations) {
+		return errors.New("two revocations have the same ID")
+	}
+	for i := range c.Revocations {
+		if err := c.Revocations[i].check(c.Version); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Revocation) check(version uint32) error {
+	if err := CheckName(r.ID); err != nil {
+		return err
+	}
+	if r.Since == 0 || r.Since > version {
+		return fmt.Errorf("the revocation %s names a version that there has not been", r.ID)
+	}
+	if !slices.IsSorted(r.Hosts) || !slices.IsSortedFunc(r.Lives, LifeName.Compare) {
+		return fmt.Errorf("the revocation %s does not list its hosts and lives in order", r.ID)
+	}
+	for _, host := range r.Hosts {
+		if err := CheckName(host); err != nil {
+			return err
+		}
+	}
+	for _, life := range r.Lives {
+		if err := errors.Join(CheckName(life.Host), checkLife(life.Life)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
