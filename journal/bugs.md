@@ -222,6 +222,17 @@ batches that waited for them (`TestReceiptsFindRoomOnADiskThatAnOutageFilled`). 
 disk and a crash still lost them. Now [their room is kept](review.md#a-full-disk-and-a-crash-could-lose-a-checkpoints-receipts), and there is no exception.
 (`TestReceiptsOutliveACrashOnAFullDisk`)
 
+### A stop during an outage was dated at the outage's end
+
+Found by an attack. `Close` waited for the servers before it sealed the stop, so an intruder who cut them off and sent SIGTERM had 28 s reported
+as 1 s. The stop is now [dated when recording ended](not-recording.md#dating-a-stop). A RELP client that was owed an answer put off `Close`
+itself in the same way, and that time is now sealed as a note. (`TestAStopDuringAnOutageIsDatedWhenRecordingEnded`, `TestInputsThatAreSlowToStopAreAFinding`)
+
+### Short freezes could be repeated for ever
+
+Found by an attack: eight seconds frozen and 0.3 s running left no trace. Stalls are now [added up](not-recording.md#freezing).
+(`TestShortFreezesAddUp`, `TestWhichStallsAreSealed`)
+
 ### A second `Close` stopped the simulator's clock
 
 Seed 160 hung in 3 of 32 runs on stock Go, and in none of 64 after the fix. A host met its clone's checkpoint while it was closing,

@@ -41,6 +41,34 @@ SIGSTOP silences an emitter with no stop in the stream. A verifier cannot tell t
 an outage, but the emitter can. A note about it would land after the window that it concerns. A clean stop, dated when the process last
 ran, needs no new rule in either verifier.
 
+At first only a freeze of over ten seconds counted, so shorter ones could be repeated for ever.
+
+| Option | |
+|---|---|
+| A lower limit, and a timer that fires more often | One stall of an honest machine would be an alarm, and an idle emitter would cost more. |
+| Listen for SIGCONT | It is exact, but a frozen cgroup and a debugger send none. |
+| Ask the kernel how long the process waited for a core | An intruder can starve it too, and then it is just as deaf. |
+| **Add the stalls up, and forgive them slowly** | Chosen. It uses the wake-up that there already was, once a second. |
+
+A stall is the time between two wake-ups, less the second of sleep and less the processor time that the whole process used meanwhile. The last
+term is for a process with thousands of emitters, in which one may wait long for its turn although nothing is frozen. Only the stall that
+reaches the limit is sealed, and each one after it: the host did record between the earlier ones, and may have sealed entries there.
+
+## Dating a stop
+
+The closing batch is the last that can carry its checkpoint's receipts, so `Close` waited for the servers first, and dated the stop afterwards.
+
+| Option | |
+|---|---|
+| Wait as before, and put the earlier date on the stop | It would be older than the receipts that it carries, which is how a rebuild knows a clock that is behind. |
+| The same, and exempt a stop from that rule | Both verifiers change, and a long outage owes more receipts than one batch can carry. |
+| Seal a note of how long the wait was | The window would be open, but the stop would still have the wrong date, and `audit` does not see how far back a note reaches. |
+| Stop at once, and leave the receipts to the next run | `emit` could not exit 0 after a short run, whose checkpoint is not yet saved. |
+| **Wait five seconds at most, and give later receipts an epoch of their own** | Chosen. No verifier changes. |
+
+The price is a finding where there was none: if the receipts that entries need come over five seconds after the stop, the stream shows the
+stop, a start and another stop. That is what happened, since the host did run again to deliver them.
+
 ## What `audit` and `hosts` can see
 
 Stops are in the signed headers. Notes about inputs are in the ciphertext, and these commands ask for no key, so a header now has one bit

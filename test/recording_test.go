@@ -85,6 +85,25 @@ func TestASilencedHostIsNeverJustIntact(t *testing.T) {
 	}
 }
 
+// After SIGTERM no input takes anything new, but a RELP client that is owed an answer keeps
+// the emitter from sealing its stop for as long as an outage lasts (R25).
+func TestInputsThatAreSlowToStopAreAFinding(t *testing.T) {
+	t.Parallel()
+	c := labtest.Up(t, "web-1")
+	r := newEmitRig(t, c, "web-1")
+	r.start("--relp", ":0", "--syslog", "udp://:0", "--timeout", "0")
+	must(t, c.Pause(0, 1, 2, 3))
+	r.send("tcp", r.address("relp tcp"), "1 syslog 4 relp\n")
+	r.until("the RELP message", func() bool { return r.metric("entries_accepted_total") == 1 })
+	must(t, r.cmd.Process.Signal(syscall.SIGTERM))
+	since := time.Now()
+	time.Sleep(13 * time.Second)
+	must(t, c.Resume(0, 1, 2, 3))
+	r.exited(0)
+	investigate(t, c, 5, rebuildWindow("web-1", since, since.Add(2*time.Second)), "open, 0 entries proven")
+	investigate(t, c, 0, []string{"rebuild", "web-1"}, "trouble with a source", "syslog udp")
+}
+
 // Each host writes ten entries at each offset of its clock, all within seconds, and
 // is asked for a window that truly holds them all. Three servers lie.
 func TestAWrongClockLeavesAWindowOpen(t *testing.T) {
@@ -179,4 +198,28 @@ func TestAFrozenEmitterIsReportedAsStopped(t *testing.T) {
 		"idle":     afterWaking("", 2*time.Second),
 		"stopping": afterWaking("", 0),
 	})
+}
+
+// No one of these freezes is long enough to be told from a busy machine, but all together are.
+func TestShortFreezesAddUp(t *testing.T) {
+	t.Parallel()
+	c := labtest.Up(t, "web-1")
+	r := newEmitRig(t, c, "web-1")
+	r.start()
+	fmt.Fprintln(r.stdin, "before")
+	r.untilSaved(1)
+	var lastFrozen time.Time
+	for range 3 {
+		time.Sleep(300 * time.Millisecond)
+		must(t, r.cmd.Process.Signal(syscall.SIGSTOP))
+		lastFrozen = time.Now()
+		time.Sleep(6 * time.Second)
+		must(t, r.cmd.Process.Signal(syscall.SIGCONT))
+	}
+	fmt.Fprintln(r.stdin, "after")
+	must(t, r.stdin.Close())
+	r.exited(0)
+	inside := rebuildWindow("web-1", lastFrozen.Add(2*time.Second), lastFrozen.Add(4*time.Second))
+	investigate(t, c, 5, inside, "open, 0 entries proven", "stopped: life 1, at 2")
+	investigate(t, c, 0, []string{"rebuild", "web-1"}, "intact, 2 entries proven, but the host was not recording")
 }

@@ -56,11 +56,18 @@ func (e *Emitter) lost() error {
 	return nil
 }
 
+// drain stops the streams, and waits until all is saved.
+//
+// A stop is dated when its host stopped taking entries, however long the servers take, or an
+// intruder who cuts them off could hide that time (R25). So a stop cannot carry receipts that
+// come much later: a batch that claims to be older than its receipts shows a wrong clock.
+// If entries wait for such receipts (R11), one more epoch carries them, as the next run's would.
 func (e *Emitter) drain(ctx context.Context) error {
 	e.sender.Do((*outbound.Outbox).Closing)
-	shareOut(e.hosts, runtime.GOMAXPROCS(0), (*Host).refuseMore)
-	e.room.freed.raise()
-	err := e.stopStreams(ctx)
+	err := e.stopStreams(ctx, e.hosts, (*Host).refuseMore)
+	if err == nil {
+		err = e.stopStreams(ctx, e.hostsThatOweReceipts(), (*Host).reopenForReceipts)
+	}
 	if err != nil {
 		return fmt.Errorf("%w (%w)", ErrUnsaved, err)
 	}
@@ -68,23 +75,49 @@ func (e *Emitter) drain(ctx context.Context) error {
 	return nil
 }
 
-// stopStreams cuts each host's closing batch, and waits until all is saved.
-func (e *Emitter) stopStreams(ctx context.Context) error {
+// stopStreams has each of the hosts date its stop, cuts their closing batches, and waits
+// until all is saved.
+func (e *Emitter) stopStreams(ctx context.Context, hosts []*Host, dateStop func(*Host)) error {
+	e.receiptsLateAfter.Store(int64(e.uptime() + stopWaitsForReceipts))
+	shareOut(hosts, runtime.GOMAXPROCS(0), dateStop)
+	e.room.freed.raise()
+
 	// The closing batch is the last that can carry its checkpoint's receipts, so those are
 	// waited for first. If they do not come, the stream is closed in the spool all the same.
-	earlyErr := e.await(ctx, e.forAll((*Host).allSaved))
+	briefly, cancel := context.WithTimeout(ctx, stopWaitsForReceipts)
+	defer cancel()
+	e.await(briefly, e.forAll((*Host).allSaved))
+
 	// The closing batches overdraw the disk's room, so the entries have to have used theirs.
 	err := e.awaitSpooled(ctx)
 	if err != nil {
 		return err
 	}
-	shareOut(e.hosts, runtime.GOMAXPROCS(0), (*Host).stopStream)
+	shareOut(hosts, runtime.GOMAXPROCS(0), (*Host).stopStream)
 	err = e.awaitSpooled(ctx)
 	if err != nil {
 		return err
 	}
-	lateErr := e.await(ctx, e.forAll((*Host).allSaved))
-	return cmp.Or(earlyErr, lateErr)
+	return e.await(ctx, e.forAll((*Host).allSaved))
+}
+
+// receiptsAreLate reports whether receipts that come now are too late for a stop that is under way.
+func (e *Emitter) receiptsAreLate() bool {
+	lateAfter := time.Duration(e.receiptsLateAfter.Load())
+	return lateAfter != 0 && e.uptime() > lateAfter
+}
+
+// hostsThatOweReceipts returns those with saved entries that still wait for their
+// checkpoint's receipts to be saved.
+func (e *Emitter) hostsThatOweReceipts() (owing []*Host) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, h := range e.hosts {
+		if !h.stopped && len(h.unpassed) > 0 {
+			owing = append(owing, h)
+		}
+	}
+	return owing
 }
 
 // awaitSpooled waits until all that was cut is in the spool. It does so whatever
@@ -127,14 +160,37 @@ func (e *Emitter) awaitStragglers(ctx context.Context) {
 
 func (h *Host) allSaved() bool { return h.unsavedBytes.Load() == 0 }
 
-// refuseMore ends appending. The stop gets a batch of its own, so that even a
-// short stream has something proven after its entries.
+// refuseMore ends appending, and dates the stop. The stop gets a batch of its own, so
+// that even a short stream has something proven after its entries.
 func (h *Host) refuseMore() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.closed = true
+	now := h.e.config.Now()
 	if h.epoch != nil && h.epoch.sealer().Pending() > 0 {
-		h.cut(h.e.config.Now(), chain.More, true)
+		h.cut(now, chain.More, true)
+	}
+	h.stoppedAt = now
+	if frozen := h.unsealedFreeze(now); frozen != nil {
+		h.stoppedAt = h.sealFreeze(frozen)
+	}
+	h.closed = true
+}
+
+// reopenForReceipts opens an epoch after h's stop, and dates the stop of that one. It
+// takes no entries, only the receipts that came too late for the first stop.
+func (h *Host) reopenForReceipts() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.handover.Lock()
+	h.witnessed = append(h.witnessed, h.lateReceipts...)
+	h.lateReceipts = nil
+	h.handover.Unlock()
+
+	h.stoppedAt = h.e.config.Now()
+	h.e.disk.overdraw(checkpointRoom)
+	err := h.beginEpoch(h.lastClose, h.stoppedAt, EpochLength)
+	if err != nil {
+		h.stop(err)
 	}
 }
 

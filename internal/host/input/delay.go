@@ -67,23 +67,32 @@ func (d *delay) advance(heldBack bool, now time.Time) (seconds uint64) {
 	return seconds
 }
 
-// watchForDelays reports the seconds in which the input is held back, until ctx ends.
+// watchForDelays reports the seconds in which the input is held back, until ctx ends or
+// the result is called.
+//
+// Once stop has ended, the input takes nothing new. The emitter seals its own stop only
+// when the last input has finished, which an outage can put off, so that time counts too.
 //
 // A full disk has no room for the note either. The emitter adds up what it cannot
 // seal yet, so a note that comes late still says how far back the delay reaches.
-func (s *sink) watchForDelays(ctx context.Context) {
-	var current delay
-	for pause(ctx, lookEvery) {
-		isNew := current.reported == 0
-		seconds := current.advance(s.look().isHeldBack(), time.Now())
-		if seconds == 0 {
-			continue
+func (s *sink) watchForDelays(ctx, stop context.Context) context.CancelFunc {
+	ctx, end := context.WithCancel(ctx)
+	go func() {
+		var current delay
+		for pause(ctx, lookEvery) {
+			isNew := current.reported == 0
+			heldBack := stop.Err() != nil || s.look().isHeldBack()
+			seconds := current.advance(heldBack, time.Now())
+			if seconds == 0 {
+				continue
+			}
+			if isNew {
+				s.log.Warn("the input is not being read promptly, and the stream will say so", "since", current.began)
+			}
+			s.input.Report(emitter.SourceUnreadable, seconds)
 		}
-		if isNew {
-			s.log.Warn("the input is not being read promptly, and the stream will say so", "since", current.began)
-		}
-		s.input.Report(emitter.SourceUnreadable, seconds)
-	}
+	}()
+	return end
 }
 
 func (s *sink) look() look {

@@ -119,10 +119,12 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 		}
 		out.log.Info("reading")
 		group.Go(func() error {
-			watching, stopWatching := context.WithCancel(context.Background())
-			defer stopWatching()
-			go out.watchForDelays(watching)
-			if err := a.run(stop, out); err != nil && abort.Err() == nil {
+			endWatch := out.watchForDelays(running, stop)
+			err := a.run(stop, out)
+			if stop.Err() == nil {
+				endWatch() // an input that was told to stop stays watched while others hold up the emitter's stop
+			}
+			if err != nil && abort.Err() == nil {
 				out.input.Report(emitter.SourceUnreadable, 0)
 				return fmt.Errorf("%s: %w", name, err)
 			}
