@@ -30,7 +30,6 @@ class Case:
         self.bundle, self.brief, self.write = bundle, bundle.brief, write
         self.host = self.brief.question.host.decode()
         self.orders = [p for p in self.brief.cluster.purges if p.host == self.brief.question.host and self.brief.asks_for(p.life)]
-        self.purges = {p.life: p.from_epoch for p in self.orders}
         self.statements = {}  # by server
         self.cuts = {}  # the highest of each life
         self.disclosures = Disclosures()
@@ -109,7 +108,7 @@ class Case:
             self.add("unavailable", 0, 0)
         named = {number for s in self.statements.values() for number in s.lives}
         named |= {r.checkpoint.enrollment.life for r in self.brief.last_saved}
-        named |= set(self.purges) | set(self.cuts)
+        named |= {p.life for p in self.orders} | set(self.cuts)
         named |= set(range(1, min(self.latest, 4096) + 1))
         for number in sorted(filter(self.brief.asks_for, named - self.lives.keys())):
             life = Life(self, number)
@@ -128,8 +127,8 @@ class Case:
         verdict = ("damaged" if kinds & DAMAGED else "incomplete" if "unavailable" in kinds
                    else "open" if "open-end" in kinds else "intact")
         require(self.lives or verdict != "intact", "the servers know no such host")
-        purges = [{"life": p.life, "from_epoch": p.from_epoch, "ordered": rfc3339(p.ordered * 1_000_000)[:19] + "Z",
-                   "cluster_version": self.brief.cluster.version} for p in self.orders]
+        purges = [{"life": p.life, "enrollment": p.enrollment.hex(), "from_epoch": p.from_epoch,
+                   "ordered": rfc3339(p.ordered * 1_000_000)[:19] + "Z", "cluster_version": self.brief.cluster.version} for p in self.orders]
         cuts = [describe_cut(self.cuts[life]) for life in sorted(self.cuts) if self.brief.asks_for(life)]
         optional = {"life": self.brief.only_life, "purges": purges, "cuts": cuts, "evidence_discloses": self.disclosures.report()}
         return {name: value for name, value in optional.items() if value} | {

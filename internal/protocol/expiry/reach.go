@@ -244,9 +244,9 @@ func (w *Walk) Ending() (lastEpoch uint32, nextSeq uint64, isAllOld bool) {
 // those that a walk is given. It must be revoked, so that nothing more is saved. If it is
 // purged, the order must be old too, since the servers can no longer date what it hides.
 func IsOverSince(date time.Time, cluster *trust.Cluster, life *trust.Enrollment) bool {
-	purge, isPurged := cluster.PurgeOf(life.Host, life.Life)
+	purge, isPurged := cluster.PurgeOf(life.Digest())
 	if isPurged && purge.Ordered.After(date) {
 		return false
 	}
-	return cluster.IsRevoked(life.Link)
+	return life.IsRevoked(cluster)
 }
