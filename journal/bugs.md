@@ -222,6 +222,17 @@ batches that waited for them (`TestReceiptsFindRoomOnADiskThatAnOutageFilled`). 
 disk and a crash still lost them. Now [their room is kept](review.md#a-full-disk-and-a-crash-could-lose-a-checkpoints-receipts), and there is no exception.
 (`TestReceiptsOutliveACrashOnAFullDisk`)
 
+### A stop during an outage was dated at the outage's end
+
+Found by an attack. `Close` waited for the servers before it sealed the stop, so an intruder who cut them off and sent SIGTERM had 28 s reported
+as 1 s. The stop is now [dated when recording ended](not-recording.md#dating-a-stop). A RELP client that was owed an answer put off `Close`
+itself in the same way, and that time is now sealed as a note. (`TestAStopDuringAnOutageIsDatedWhenRecordingEnded`, `TestInputsThatAreSlowToStopAreAFinding`)
+
+### Short freezes could be repeated for ever
+
+Found by an attack: eight seconds frozen and 0.3 s running left no trace. Stalls are now [added up](not-recording.md#freezing).
+(`TestShortFreezesAddUp`, `TestWhichStallsAreSealed`)
+
 ### A second `Close` stopped the simulator's clock
 
 Seed 160 hung in 3 of 32 runs on stock Go, and in none of 64 after the fix. A host met its clone's checkpoint while it was closing,
@@ -243,6 +254,13 @@ message that stays unfinished is sealed as a delay. (`TestNetworkInputs/count`, 
 
 Found by sending `instrumentationLibraryLogs`, as older clients do. *Cause:* unknown members were kept only in the lines of the records
 beside them, and there were none. *Fix:* a level without records gets a line of its own. (`TestOTLPKeepsWhatHasNoRecordsUnderIt`)
+
+### A followed log was skipped whole, with no finding
+
+Found by keeping a rotated file warm through a second rotation: 100 of 252 lines were missing from an intact stream. *Cause:* the follower
+waited for the old file to stand still, and ordered files by their last change. A link to `/dev/null` under the log's name, a log that was
+moved while still empty, one that was compressed or written to while the emitter was down, all passed in silence too. *Fix:* [moving
+on](inputs.md#files-moving-on). (`TestRotationsThatCouldSkipALog`)
 
 ## The store
 
