@@ -36,6 +36,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [expiry.md](expiry.md) | Deleting by a clock that cannot be trusted |
 | [floors.md](floors.md) | Why no server deleted before seven had closed, until cuts replaced that |
 | [keeping-cuts.md](keeping-cuts.md) | How a server is sure to have the cuts before its word counts |
+| [reading-after-cuts.md](reading-after-cuts.md) | How a rebuild comes to have a cut, and what it does with it |
 | [purges.md](purges.md) | Getting back the room that a flood has taken |
 | [remote-tier.md](remote-tier.md) | Old segments in an object store |
 | [catching-up.md](catching-up.md) | Why two steps are enough, and how holes were first found |

@@ -4,7 +4,7 @@ import "slices"
 
 // Bugs lists them all. An edit keeps every name in use that the old text used, or
 // the product would not compile: hence "false &&" where a line could have been deleted.
-var Bugs = slices.Concat(inTheEmitter, inTheIntake, inTheStore, inCatchingUp, inTheRebuild)
+var Bugs = slices.Concat(inTheEmitter, inTheIntake, inTheStore, inExpiry, inCatchingUp, inTheRebuild)
 
 var inTheEmitter = []Bug{
 	{"four-receipts", "an emitter takes four receipts for a save", []Edit{{
@@ -26,8 +26,8 @@ var inTheEmitter = []Bug{
 		`if usedBefore < r.contended {`,
 		`if true {`}}},
 	{"believes-any-rival", "a liar's bare claim of a rival stops a host", []Edit{{
-		`if !isCopy {`,
-		`if false && !isCopy {`}}},
+		`if isCopy {`,
+		`if true || isCopy {`}}},
 	{"entry-in-the-clear", "a batch's entries are not encrypted", []Edit{{
 		`s.BatchKey.Cipher().Seal(nonce, nonce, s.body[nonceSize:], bound)`,
 		`_ = bound`}, {
@@ -80,15 +80,32 @@ var inTheStore = []Bug{
 	{"segment-name-not-synced", "a log is removed before its segment's name is synced", []Edit{{
 		`err == nil { err = s.fs.SyncDir(filepath.Join(s.dir, segmentDir)) } } if err == nil { err = s.enter(f, old)`,
 		"err == nil { _ = filepath.Join(s.dir, segmentDir) } }\nif err == nil { err = s.enter(f, old)"}}},
-	{"expires-early", "data expires after a hundredth of the retention", []Edit{{
-		`cutoff := min(wall, s.clock.now.Load()) - policy.Retention().Microseconds()`,
-		`cutoff := min(wall, s.clock.now.Load()) - policy.Retention().Microseconds()/100`}}},
-	{"floor-without-peers", "a server deletes what it has closed, whatever its peers have", []Edit{{
-		`return c[disperse.Servers-disperse.Quorum]`,
-		`return c[disperse.Servers-1]`}}},
-	{"hold-ignored", "data under a legal hold expires", []Edit{{
-		`return !h.Covers(st.name.Host)`,
-		`return true`}}},
+}
+
+var inExpiry = []Bug{
+	{"cut-takes-the-young", "servers consent to a cut of all that they hold, whatever the date", []Edit{{
+		`date: date.UnixMicro(), now: now.UnixMicro(),`,
+		`date: max(date.UnixMicro(), now.UnixMicro()), now: now.UnixMicro(),`}}},
+	{"cut-passes-missing-numbers", "servers consent to a cut at a thief's epoch, far above the host's", []Edit{{
+		`if held.Epochs.First == w.next {`,
+		`if true {`}}},
+	{"cut-ignores-holds", "data under a legal hold expires", []Edit{{
+		`if hold.Covers(stream.Host) { w.holds = append(w.holds, hold)`,
+		`if false { w.holds = append(w.holds, hold)`}}},
+	{"cut-not-synced", "a server deletes before it has synced the cut", []Edit{{
+		`if err := s.writeCuts(all); err != nil {`,
+		`if err := s.writeCuts(all[:0]); err != nil {`}}},
+	{"cut-not-spread", "a server that was wiped does not take the cuts from its peers", []Edit{{
+		`return holder.TakeCuts(part.Cuts)`,
+		`return nil`}, {
+		`return r.holder.TakeCuts([]trust.Cut{m.Cut})`,
+		`return r.holder.TakeCuts([]trust.Cut{})`}}},
+	{"cut-not-verified", "a rebuild believes a cut that a liar has forged", []Edit{{
+		`if err := cut.Verify(s.cluster); err != nil { return err } s.highest`,
+		"s.highest"}}},
+	{"cut-is-a-gap", "a rebuild takes no notice of a cut", []Edit{{
+		`if cut.FirstKept() <= max(l.lastEpoch, l.cut.FirstKept()) {`,
+		`if true {`}}},
 }
 
 var inCatchingUp = []Bug{
