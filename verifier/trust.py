@@ -40,8 +40,8 @@ def number(value, low=1, high=2**32 - 1):
     return value
 
 
-def from_hex(text):
-    require(re.fullmatch("[0-9a-f]{64}", text), "the cluster file has a bad key")
+def from_hex(text, size=32):
+    require(re.fullmatch("[0-9a-f]+", text) and len(text) == 2 * size, "the cluster file has a bad key or digest")
     return bytes.fromhex(text)
 
 
@@ -89,15 +89,19 @@ class Cluster:
             self.check_layout()
         except (ValueError, KeyError, TypeError, AttributeError, OverflowError, RecursionError) as error:
             raise Refused("malformed", f"the cluster file is malformed: {error!r}") from None
+        self.digest = H(text)
         self.id = H(L("cluster id") + self.authority + sized(self.name))
         require(trusted is None or self.id == trusted.id, "the bundle is from another cluster")
 
     def parse(self, file):
-        fields(file, "format authority signature version name retention_days expired_before? servers revoked? revocations? holds? allowances? purges?")
+        fields(file, "format authority signature version name retention_days expired_before? servers revoked? revocations? holds? "
+                     "allowances? purges? keys_from? replaces?")
         self.name, self.version = file["name"].encode(), number(file["version"])
         self.retention_days = number(file["retention_days"], high=36500)
         self.expired_before = from_date(file.get("expired_before"))
         self.revoked = [from_hex(key) for key in listing(file.get("revoked", []))]
+        self.replaces = [from_hex(name, size=8) for name in listing(file.get("replaces", []))]
+        require("keys_from" not in file or any(from_hex(file["keys_from"])), "the cluster file has its keys from no file")
         self.servers, self.holds, self.allowances, self.purges = [], [], [], []
         for server in listing(file["servers"]):
             fields(server, "address site keys")
@@ -138,11 +142,19 @@ class Cluster:
         require(all(re.fullmatch(PATTERN, rule.hosts) for rule in self.holds + self.allowances), "a bad pattern")
         keys = [key for s in self.servers for k in s.generations for key in (k.sign, k.unwrap)]
         require(len(set(keys)) == len(keys), "a key is listed twice")
+        require(rising(self.replaces), "the files that it replaces are out of order")
         for s in self.servers:
             versions = [k.since_version for k in s.generations]
-            require(versions and rising([0] + versions + [self.version + 1]), "generations of keys are out of order")
+            require(versions and versions == sorted(versions) and versions[-1] <= self.version, "generations of keys are out of order")
             # This raises ValueError for a key of small order.
             X25519PrivateKey.generate().exchange(X25519PublicKey.from_public_bytes(s.generations[-1].unwrap))
+
+    def includes(self, digest):
+        """Whether this is the file with that digest, or replaces it."""
+        return digest == self.digest or digest[:8] in self.replaces
+
+    def supersedes(self, other):
+        return self.version > other.version and self.includes(other.digest)
 
     def server_signed(self, server, version, signature, message):
         """Whether the signature is under one of the server's keys from that version on."""
@@ -227,7 +239,7 @@ class Statement:
     def __init__(self, r):
         start = r.at
         self.question, self.server = read_question(r), r.uint(1, high=SERVERS - 1)
-        self.cluster_version, self.time, self.state = r.uint(4), r.time(), r.uint(1, high=2)
+        self.cluster_digest, self.time, self.state = r.take(32), r.time(), r.uint(1, high=2)
         lives = r.list(read_life, 4096)
         require(rising([0] + [held.life for held in lives]), "a statement's lives do not rise from 1")
         self.lives = {held.life: held for held in lives}

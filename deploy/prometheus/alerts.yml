@@ -36,6 +36,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A server has an old cluster file, and may miss a revocation or a legal hold.
+      # One alert for the whole fleet, and not one for each of its hosts.
+      - alert: ShardWitnessClusterFileBranched
+        expr: count by (job) ({__name__=~"shardwitness_(server|emitter)_other_branches"} > 0)
+        labels: {severity: critical}
+        annotations:
+          summary: The authority has signed two branches of the cluster file, so one of them lacks a change.
 
   - name: shardwitness-server
     rules:

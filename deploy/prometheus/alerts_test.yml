@@ -112,6 +112,26 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "A server has an old cluster file, and may miss a revocation or a legal hold."}
 
+  - name: another branch of the cluster file is shown, and then joined
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_server_other_branches{job="shardwitness-server",instance="0"}', values: '0x4 1x9 0x9'}
+      - {series: 'shardwitness_emitter_other_branches{job="shardwitness-emitter",instance="web-1"}', values: '0x9 1x9 0x4'}
+      - {series: 'shardwitness_emitter_other_branches{job="shardwitness-emitter",instance="web-2"}', values: '0x9 2x9 0x4'}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: ShardWitnessClusterFileBranched}
+      - eval_time: 6m
+        alertname: ShardWitnessClusterFileBranched
+        exp_alerts:
+          - exp_labels: {severity: critical, job: shardwitness-server}
+            exp_annotations: {summary: "The authority has signed two branches of the cluster file, so one of them lacks a change."}
+      - eval_time: 17m
+        alertname: ShardWitnessClusterFileBranched
+        exp_alerts:
+          - exp_labels: {severity: critical, job: shardwitness-emitter}
+            exp_annotations: {summary: "The authority has signed two branches of the cluster file, so one of them lacks a change."}
+      - {eval_time: 22m, alertname: ShardWitnessClusterFileBranched}
+
   - name: a disk that is nearly full
     interval: 1m
     input_series:

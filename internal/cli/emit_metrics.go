@@ -34,6 +34,8 @@ func registerEmitterMetrics(r prometheus.Registerer, e *emitter.Emitter) {
 		func(s emitter.Stats) float64 { return s.OldestUnsaved.Seconds() })
 	gauge("servers_connected", "Servers with an open connection, of ten.",
 		func(s emitter.Stats) float64 { return float64(s.Connected) })
+	gauge("other_branches", "Cluster files that it has been shown, and that neither replace the one in force nor are replaced by it.",
+		func(s emitter.Stats) float64 { return float64(s.OtherBranches) })
 	gauge("over_allowance", "1 if the host has been held to its allowance in the last 15 seconds.",
 		func(s emitter.Stats) float64 { return oneIf(s.Slowed > 0) })
 	gauge("disk_full", "1 while the spool's disk has less room than the emitter wants to set aside.",

@@ -3,7 +3,8 @@ package cli
 import (
 	"context"
 	"fmt"
-	"slices"
+	"os"
+	"path/filepath"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -13,49 +14,42 @@ import (
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// checkFollows refuses a file that would undo what is in force, before any server sees it.
+// This file compares the operator's cluster file with those that the servers have in force (R34).
+
+// adviceOnBranches is for an operator whose file neither replaces one in force nor is replaced by it.
+const adviceOnBranches = "If the authority was restored from an old backup, fetch the servers' files with " +
+	"'shardwitness status --save-files', give them to 'shardwitness join', and publish the result"
+
+// isOnOtherBranch reports whether the server names a file that ours does not include, and
+// that the authority has signed. A mere claim does not count, since any liar can make one.
+func (a answer) isOnOtherBranch(known trust.Known) bool {
+	return known.Includes(a.ClusterDigest) && !known.Own.Includes(a.ClusterDigest)
+}
+
+// checkBranch refuses to publish a file if an honest server is on another branch.
 //
-// A server that has the forgotten orders refuses such a file itself. One that has missed
-// them would take it, and would pass it on to emitters (R28).
-func (s *survey) checkFollows(cmd *cobra.Command, given *trust.Cluster) error {
-	inForce, err := s.fileInForce(cmd.Context())
-	if err != nil {
-		return err
-	}
-	if !given.Supersedes(inForce) {
-		return nil // no server that has that file takes this one
-	}
-	if n := given.Forgets(inForce); n > 0 {
-		return fmt.Errorf("nothing was published: %s lacks %d of the revocations and purges in version %d, which is in force. %s",
-			s.clusterFile, n, inForce.Version, adviceOnRivalFiles)
-	}
-	for _, hold := range inForce.Holds {
-		isKept := slices.ContainsFunc(given.Holds, func(h trust.Hold) bool { return h.Name == hold.Name })
-		if !isKept {
-			say(cmd, "This file lifts the hold %q. If you did not release it, place it again at once.", hold.Name)
+// Such a server would refuse the file itself. But one that has missed that branch would
+// take it and pass it on to its hosts, and the cluster would be split. Fewer than four may
+// be liars with a file that was never in force, and must not hold up a revocation.
+func (s *survey) checkBranch(ctx context.Context, client *wire.Client) error {
+	answers := s.askSeven(ctx, client)
+	known := client.Known()
+	onOtherBranch := 0
+	for _, a := range answers {
+		if a.isOnOtherBranch(known) {
+			onOtherBranch++
 		}
+	}
+	if onOtherBranch > disperse.Liars {
+		return fmt.Errorf("nothing was published: %s does not replace %s, which is in force. %s",
+			s.clusterFile, describeFile(known.Others[0]), adviceOnBranches)
 	}
 	return nil
 }
 
-// fileInForce returns the newest cluster file that the first seven servers to answer
-// have, so that three silent ones cannot delay a revocation. If none answers, it returns
-// the given file, without a version.
-func (s *survey) fileInForce(ctx context.Context) (*trust.Cluster, error) {
-	given, id, err := loadClusterAndIdentity(s.clusterFile, s.identity)
-	if err != nil {
-		return nil, err
-	}
-	me, err := credentialsOf(given, id)
-	if err != nil {
-		return nil, err
-	}
-	// A server shows its file only to a caller that names a lower version.
-	unversioned := *given
-	unversioned.Version = 0
-	client := wire.NewClient(&unversioned, me)
-	defer client.Close()
-
+// askSeven returns the status of the first seven servers to answer, so that three silent
+// ones cannot delay a revocation.
+func (s *survey) askSeven(ctx context.Context, client *wire.Client) (heard []answer) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
@@ -64,15 +58,36 @@ func (s *survey) fileInForce(ctx context.Context) (*trust.Cluster, error) {
 	for server := range disperse.Servers {
 		asking.Go(func() { answers <- askStatus(ctx, client, server) })
 	}
-	heard := 0
 	for range disperse.Servers {
 		a := <-answers
 		if a.err == nil {
-			heard++
+			heard = append(heard, a)
 		}
-		if heard == disperse.Quorum {
+		if len(heard) == disperse.Quorum {
 			break
 		}
 	}
-	return client.Cluster(), nil
+	return heard
+}
+
+func warnOfOtherBranches(cmd *cobra.Command, known trust.Known) {
+	for _, other := range known.Others {
+		say(cmd, "The authority has signed two branches: a server shows %s, which neither replaces %s nor is replaced by it. %s.",
+			describeFile(other), describeFile(known.Own), adviceOnBranches)
+	}
+}
+
+// saveFiles writes the newest file of each branch into a folder.
+func saveFiles(cmd *cobra.Command, dir string, known trust.Known) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	for _, c := range known.All() {
+		name := filepath.Join(dir, fmt.Sprintf("cluster-%d-%s.json", c.Version, c.Digest().Short()))
+		if err := os.WriteFile(name, c.Marshal(), 0o644); err != nil {
+			return err
+		}
+		say(cmd, "Saved %s.", name)
+	}
+	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -32,11 +31,11 @@ force, and pass it on to their peers and to the emitters.
 A server that lacks the file still honours the keys that it revokes. So publish
 keeps trying each server until --timeout, and then names those that lack it.
 
-It first fetches the file that is in force, and publishes nothing if the new one
-lacks any of its revocations or purges.
+A server takes only a file that names the one which it has. If four are on another
+branch, as after a restore of the authority, nothing is published: see 'join'.
 
 The exit code is 0 if all ten have this very file, 3 if only some do, and 1 if none
-does. A server that has a later version, or another file with this one, does not count.`,
+does. A server that has a later version, or is on another branch, does not count.`,
 		Example: "  shardwitness publish --cluster cluster.json --identity ~/operator",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -46,7 +45,7 @@ does. A server that has a later version, or another file with this one, does not
 			}
 			defer client.Close()
 			given := client.Cluster()
-			if err := s.checkFollows(cmd, given); err != nil {
+			if err := s.checkBranch(cmd.Context(), client); err != nil {
 				return err
 			}
 
@@ -57,10 +56,11 @@ does. A server that has a later version, or another file with this one, does not
 			if err := deniedByFour(answers); err != nil {
 				return err
 			}
+			warnOfOtherBranches(cmd, client.Known())
 			newest := client.Cluster()
 			if newest.Supersedes(given) {
-				return fmt.Errorf("%s has version %d, and the servers have version %d, which need not have its changes. "+
-					"If it is an old copy, get a fresh one. %s", s.clusterFile, given.Version, newest.Version, adviceOnRivalFiles)
+				return fmt.Errorf("%s has version %d, and the servers have version %d, which replaces it: get a fresh copy",
+					s.clusterFile, given.Version, newest.Version)
 			}
 			return reportPublished(cmd, given, answers)
 		},
@@ -88,8 +88,8 @@ func publishToAll(ctx context.Context, client *wire.Client, given *trust.Cluster
 		publishing.Go(func() {
 			for last := false; !last; {
 				a := publishTo(ctx, client, server, given)
-				// A server that has this version or a later one will never take the file.
-				isFinal := a.ClusterVersion >= given.Version
+				// A server that has this version, a later one or another branch will never take the file.
+				isFinal := a.ClusterVersion >= given.Version || a.isOnOtherBranch(client.Known())
 				last = isFinal || !pause(ctx, publishRetry)
 				attempts <- attempt{server, a, last}
 			}
@@ -120,19 +120,23 @@ func publishToAll(ctx context.Context, client *wire.Client, given *trust.Cluster
 
 func publishTo(ctx context.Context, client *wire.Client, server int, given *trust.Cluster) answer {
 	file := &wire.ClusterFile{File: client.Cluster().Marshal()}
-	err := client.Ask(ctx, server, file, func(wire.Frame) error { return errors.New("an answer that was not asked for") })
-	if err != nil {
-		return answer{err: err}
+	sendErr := client.Ask(ctx, server, file, func(wire.Frame) error { return errors.New("an answer that was not asked for") })
+	refusal, isRefused := errors.AsType[*wire.Error](sendErr)
+	isFileRefused := isRefused && refusal.Code == wire.CodeInvalid // its status may show why
+	if sendErr != nil && !isFileRefused {
+		return answer{err: sendErr}
 	}
 	a := askStatus(ctx, client, server)
 	switch {
-	case a.err != nil:
+	case a.err != nil || a.ClusterDigest == given.Digest():
+	case a.isOnOtherBranch(client.Known()):
+		a.err = fmt.Errorf("server %d: has version %d of another branch", server, a.ClusterVersion)
+	case sendErr != nil:
+		a.err = sendErr
 	case a.ClusterVersion < given.Version:
 		a.err = fmt.Errorf("server %d: still has version %d", server, a.ClusterVersion)
-	case a.ClusterVersion > given.Version:
-		a.err = fmt.Errorf("server %d: says that it has version %d", server, a.ClusterVersion)
-	case a.hasRivalOf(given):
-		a.err = fmt.Errorf("server %d: has a different file with version %d", server, a.ClusterVersion)
+	default:
+		a.err = fmt.Errorf("server %d: says that it has another file, with version %d", server, a.ClusterVersion)
 	}
 	return a
 }
@@ -149,11 +153,6 @@ func reportPublished(cmd *cobra.Command, given *trust.Cluster, answers []answer)
 	if len(lacking) == 0 {
 		say(cmd, "All ten servers have version %d.", version)
 		return nil
-	}
-	hasRival := func(a answer) bool { return a.hasRivalOf(given) }
-	if slices.ContainsFunc(answers, hasRival) {
-		say(cmd, "Unless those servers lie, the authority has signed two files with version %d, and this one is not in force there. %s.",
-			version, adviceOnRivalFiles)
 	}
 	if len(lacking) == len(answers) {
 		return errors.New("no server has taken the cluster file")

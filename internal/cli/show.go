@@ -46,7 +46,8 @@ func showCluster(w io.Writer, file string) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(w, "cluster\t%s\nid\t%x\nauthority\t%s\nversion\t%d\nretention\t%d days\n", c.Name, c.ID(), c.Authority, c.Version, c.RetentionDays)
+	fmt.Fprintf(w, "cluster\t%s\nid\t%x\nauthority\t%s\nversion\t%d\ndigest\t%s\nretention\t%d days\n",
+		c.Name, c.ID(), c.Authority, c.Version, c.Digest(), c.RetentionDays)
 	for _, key := range c.Revoked {
 		fmt.Fprintf(w, "revoked\t%s\n", key)
 	}

@@ -20,8 +20,11 @@ const unreachable = "unreachable"
 type clusterStatus struct {
 	Cluster string         `json:"cluster"`
 	Version uint32         `json:"version"`
+	Digest  trust.Digest   `json:"digest"`
 	Margin  margin         `json:"margin"`
 	Servers []serverStatus `json:"servers"`
+
+	known trust.Known
 }
 
 // A margin counts the servers that can still fail. It is negative when too many
@@ -43,26 +46,28 @@ func marginOf(acknowledging, ready int) margin {
 }
 
 type serverStatus struct {
-	Index          int     `json:"index"`
-	State          string  `json:"state"`
-	BehindEntries  uint64  `json:"behind_entries"`
-	SecondsToGo    *uint64 `json:"seconds_to_go"` // null if unknown
-	Address        string  `json:"address"`
-	Site           string  `json:"site"`
-	ClusterVersion uint32  `json:"cluster_version"`
-	RivalFile      bool    `json:"cluster_file_differs"` // it has this version, and not this file
-	Unrepaired     uint64  `json:"unrepaired_epochs"`
-	Unsettled      uint64  `json:"unsettled_streams"`
-	DiskFree       uint64  `json:"disk_free_bytes"`
-	DiskSize       uint64  `json:"disk_size_bytes"`
-	DiskFull       bool    `json:"disk_full"`
-	Error          string  `json:"error,omitempty"`
+	Index          int          `json:"index"`
+	State          string       `json:"state"`
+	BehindEntries  uint64       `json:"behind_entries"`
+	SecondsToGo    *uint64      `json:"seconds_to_go"` // null if unknown
+	Address        string       `json:"address"`
+	Site           string       `json:"site"`
+	ClusterVersion uint32       `json:"cluster_version"`
+	ClusterDigest  trust.Digest `json:"cluster_digest,omitzero"`
+	OnOtherBranch  bool         `json:"on_other_branch"`
+	Unrepaired     uint64       `json:"unrepaired_epochs"`
+	Unsettled      uint64       `json:"unsettled_streams"`
+	DiskFree       uint64       `json:"disk_free_bytes"`
+	DiskSize       uint64       `json:"disk_size_bytes"`
+	DiskFull       bool         `json:"disk_full"`
+	Error          string       `json:"error,omitempty"`
 }
 
 func newStatusCommand() *cobra.Command {
 	var s survey
 	var asJSON bool
 	var wait time.Duration
+	var filesDir string
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show each server's state, and how many more can fail",
@@ -79,8 +84,8 @@ func newStatusCommand() *cobra.Command {
 Each line is that server's own claim, and a liar looks like any other.
 
 The exit code is 3 if writes are stopped, if --wait runs out, or if four servers
-have a different cluster file with the same version. The table or the JSON is
-printed all the same.`,
+are on another branch of the cluster file. The table or the JSON is printed all
+the same.`,
 		Example: `  shardwitness status --cluster cluster.json --identity ~/operator
   shardwitness status --cluster cluster.json --identity ~/operator --json | jq .margin`,
 		Args: cobra.NoArgs,
@@ -88,6 +93,12 @@ printed all the same.`,
 			status, err := awaitReady(cmd, &s, wait)
 			if err != nil {
 				return err
+			}
+			warnOfOtherBranches(cmd, status.known)
+			if filesDir != "" {
+				if err := saveFiles(cmd, filesDir, status.known); err != nil {
+					return err
+				}
 			}
 			if asJSON {
 				err = json.NewEncoder(cmd.OutOrStdout()).Encode(status)
@@ -99,9 +110,8 @@ printed all the same.`,
 				return err
 			case status.Margin.Writes < 0:
 				return ExitError{exitPartial, errors.New("writes are stopped: fewer than seven servers acknowledge")}
-			case status.rivalFiles() > disperse.Liars:
-				return ExitError{exitPartial, fmt.Errorf("%d servers have a different cluster file with version %d. %s",
-					status.rivalFiles(), status.Version, adviceOnRivalFiles)}
+			case status.onOtherBranch() > disperse.Liars:
+				return ExitError{exitPartial, fmt.Errorf("%d servers are on another branch of the cluster file", status.onOtherBranch())}
 			case wait > 0 && !status.allReady():
 				return ExitError{exitPartial, fmt.Errorf("not all ten servers were ready within %s", wait)}
 			}
@@ -111,17 +121,18 @@ printed all the same.`,
 	s.addFlags(cmd, 2*time.Second)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON instead of a table")
 	cmd.Flags().DurationVar(&wait, "wait", 0, "wait this long for all ten to be ready, and exit with 3 if they are not")
+	cmd.Flags().StringVar(&filesDir, "save-files", "", "write the newest cluster file of each branch into this `DIR`, for 'shardwitness join'")
 	return cmd
 }
 
 func awaitReady(cmd *cobra.Command, s *survey, wait time.Duration) (clusterStatus, error) {
 	deadline := time.Now().Add(wait)
 	for rest := 100 * time.Millisecond; ; rest = min(rest*5/4, 5*time.Second) {
-		c, answers, err := s.run(cmd)
+		known, answers, err := s.run(cmd)
 		if err != nil {
 			return clusterStatus{}, err
 		}
-		if status := summarize(c, answers); status.allReady() || time.Now().After(deadline) {
+		if status := summarize(known, answers); status.allReady() || time.Now().After(deadline) {
 			return status, nil
 		}
 		select {
@@ -135,25 +146,26 @@ func (c clusterStatus) allReady() bool {
 	return c.Margin == marginOf(disperse.Servers, disperse.Servers)
 }
 
-// rivalFiles counts the servers that have another file with this version.
-func (c clusterStatus) rivalFiles() (n int) {
+// onOtherBranch counts the servers whose cluster file ours does not include.
+func (c clusterStatus) onOtherBranch() (n int) {
 	for _, s := range c.Servers {
-		if s.RivalFile {
+		if s.OnOtherBranch {
 			n++
 		}
 	}
 	return n
 }
 
-func summarize(c *trust.Cluster, answers []answer) clusterStatus {
-	status := clusterStatus{Cluster: c.Name, Version: c.Version}
+func summarize(known trust.Known, answers []answer) clusterStatus {
+	c := known.Own
+	status := clusterStatus{Cluster: c.Name, Version: c.Version, Digest: c.Digest(), known: known}
 	acknowledging, ready := 0, 0
 	for i, a := range answers {
 		s := serverStatus{
 			Index: i, State: a.State.String(), BehindEntries: a.BehindEntries, SecondsToGo: a.secondsToGo(),
 			Address: c.Servers[i].Address, Site: c.Servers[i].Site, ClusterVersion: a.ClusterVersion,
 			Unrepaired: a.Unrepaired, Unsettled: a.Unsettled, DiskFree: a.DiskFree, DiskSize: a.DiskTotal, DiskFull: a.DiskFull,
-			RivalFile: a.hasRivalOf(c),
+			ClusterDigest: a.ClusterDigest, OnOtherBranch: a.isOnOtherBranch(known),
 		}
 		if a.err != nil {
 			s.State, s.Error = unreachable, printable(strings.TrimPrefix(a.err.Error(), fmt.Sprintf("server %d: ", i)))
@@ -196,13 +208,13 @@ func (c clusterStatus) writeTable(w io.Writer) error {
 		if s.DiskSize > 0 {
 			free = fmt.Sprintf("%.0f%%", 100*float64(s.DiskFree)/float64(s.DiskSize))
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.Index, s.Site, printable(s.Address), s.State, behind, toGo, free, s.notes(c.Version))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.Index, s.Site, printable(s.Address), s.State, behind, toGo, free, s.notes(c.known.Own))
 	}
 	fmt.Fprintf(table, "\n%s\n%s\n", c.Margin.describeWrites(), c.Margin.describeSaved())
 	return table.Flush()
 }
 
-func (s serverStatus) notes(version uint32) string {
+func (s serverStatus) notes(ours *trust.Cluster) string {
 	if s.Error != "" {
 		return s.Error
 	}
@@ -216,11 +228,13 @@ func (s serverStatus) notes(version uint32) string {
 	if s.Unrepaired > 0 {
 		notes = append(notes, fmt.Sprintf("epochs that it has tried and failed to get: %d", s.Unrepaired))
 	}
-	if s.ClusterVersion != version {
-		notes = append(notes, fmt.Sprintf("has cluster file version %d, not %d", s.ClusterVersion, version))
-	}
-	if s.RivalFile {
-		notes = append(notes, fmt.Sprintf("has a different cluster file with version %d", version))
+	switch {
+	case s.OnOtherBranch:
+		notes = append(notes, fmt.Sprintf("has cluster file version %d (%s) of another branch", s.ClusterVersion, s.ClusterDigest.Short()))
+	case s.ClusterVersion != ours.Version:
+		notes = append(notes, fmt.Sprintf("has cluster file version %d, not %d", s.ClusterVersion, ours.Version))
+	case s.ClusterDigest != ours.Digest():
+		notes = append(notes, "names a cluster file that it has not shown")
 	}
 	return strings.Join(notes, "; ")
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -33,7 +34,7 @@ func TestMargins(t *testing.T) {
 		"rrrrrrrrrr": {3, 3}, "rrrrrrr---": {0, 0}, "rrrrrrrccc": {3, 0}, "rrrrrrsf-d": {-1, -1}, "rrrccccccc": {3, -4},
 		"rrrrrrrrub": {3, 1},
 	} {
-		if got := summarize(cluster, answersOf(states)).Margin; got != want {
+		if got := summarize(trust.Known{Own: cluster}, answersOf(states)).Margin; got != want {
 			t.Errorf("%s: margin %+v, want %+v", states, got, want)
 		}
 	}
@@ -53,7 +54,7 @@ func TestTableWithstandsALiar(t *testing.T) {
 	answers[1].Status = wire.Status{State: chain.CatchingUp, BehindEntries: math.MaxUint64, RepairRate: 1, DiskFree: math.MaxUint64}
 	answers[2].err = errors.New("\x1b[2J\n3\tsite\tready")
 	var table strings.Builder
-	if err := summarize(fixture.New().Cluster, answers).writeTable(&table); err != nil {
+	if err := summarize(trust.Known{Own: fixture.New().Cluster}, answers).writeTable(&table); err != nil {
 		t.Fatal(err)
 	}
 	if got := table.String(); !strings.Contains(got, " 1m41s ") || strings.Contains(got, "\x1b") || strings.Contains(got, " -") || strings.Count(got, "\n") != 14 {

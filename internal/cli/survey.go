@@ -30,17 +30,6 @@ type answer struct {
 	err error
 }
 
-// hasRivalOf reports whether the server says that it has another file with c's version.
-// A server takes only a higher version, so c can never come into force there (R28).
-func (a answer) hasRivalOf(c *trust.Cluster) bool {
-	return a.ClusterVersion == c.Version && a.ClusterDigest != c.Digest()
-}
-
-// adviceOnRivalFiles is for an operator whose file does not follow the one in force.
-// Merely signing one more version would undo what the folder has forgotten.
-const adviceOnRivalFiles = "If the authority's folder was restored from an old backup, copy cluster.json from a server's " +
-	"data folder into it, make your changes again, and publish that"
-
 func (s *survey) addFlags(cmd *cobra.Command, timeout time.Duration) {
 	clusterFlag(cmd, &s.clusterFile)
 	dirFlag(cmd, &s.identity, "identity", "the `DIR` of any server, host or investigator of the cluster")
@@ -68,11 +57,11 @@ func (s *survey) warnIfStale(cmd *cobra.Command, given, newest *trust.Cluster) {
 	}
 }
 
-// run returns the answers, and the newest cluster file that anyone has.
-func (s *survey) run(cmd *cobra.Command) (*trust.Cluster, []answer, error) {
+// run returns the answers, and the cluster files that came to light.
+func (s *survey) run(cmd *cobra.Command) (trust.Known, []answer, error) {
 	client, err := s.connect()
 	if err != nil {
-		return nil, nil, err
+		return trust.Known{}, nil, err
 	}
 	given := client.Cluster()
 	defer client.Close()
@@ -87,9 +76,9 @@ func (s *survey) run(cmd *cobra.Command) (*trust.Cluster, []answer, error) {
 		})
 	}
 	if err := cmd.Context().Err(); err != nil {
-		return nil, nil, errors.New("interrupted")
+		return trust.Known{}, nil, errors.New("interrupted")
 	}
-	return newest, answers, deniedByFour(answers)
+	return client.Known(), answers, deniedByFour(answers)
 }
 
 func (s *survey) ask(ctx context.Context, client *wire.Client, answers []answer, wanted func(server int) bool) {

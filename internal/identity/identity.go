@@ -300,16 +300,16 @@ func LoadClusterFrom(disk durable.FS, name string) (*trust.Cluster, error) {
 	return c, nil
 }
 
-// UpdateCluster reads a later version of the current cluster file. It returns
-// trust.ErrNotNewer if the file is none.
-func UpdateCluster(current *trust.Cluster, disk durable.FS, name string) (*trust.Cluster, error) {
+// RereadCluster reads a cluster file that the operator may have replaced. It returns
+// trust.ErrNotNewer if the file is known already.
+func RereadCluster(known trust.Known, disk durable.FS, name string) (*trust.Cluster, error) {
 	file, err := durable.ReadFile(disk, name)
 	if err != nil {
 		return nil, fmt.Errorf("reading the cluster file: %w", err)
 	}
-	newer, err := current.Update(file)
+	cluster, err := known.Parse(file)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	return newer, nil
+	return cluster, nil
 }

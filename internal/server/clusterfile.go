@@ -12,21 +12,24 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
-// adopt switches to a verified cluster file, if it is newer and keeps the revocations and
-// purges that are in force. It does nothing for nil.
+// adopt takes in a signed cluster file. It comes into force only if it supersedes the
+// one that is (R34).
 func (s *Server) adopt(cluster *trust.Cluster) {
 	s.adopting.Lock()
 	defer s.adopting.Unlock()
-	if cluster == nil || !cluster.Supersedes(s.Cluster()) {
+	if s.Known().Includes(cluster.Digest()) {
 		return
 	}
-	if cluster.Forgets(s.Cluster()) > 0 {
-		s.warnOfForgetfulFile(cluster, s.Cluster())
+	previous := s.Cluster()
+	known := s.Known().With(cluster)
+	if known.Own == previous {
+		s.known.Store(&known)
+		s.warnOfOtherBranch(cluster)
 		return
 	}
 	// The copy is written first, so that a crash does not undo a revocation that was in force.
 	s.keepCluster(cluster)
-	previous := s.cluster.Swap(cluster)
+	s.known.Store(&known)
 	s.setPolicy(previous, cluster)
 	s.repairer.Adopt(cluster)
 	s.log.Info("new cluster file", "version", cluster.Version)
@@ -36,15 +39,11 @@ func (s *Server) adopt(cluster *trust.Cluster) {
 	s.applyToConnections(cluster)
 }
 
-// warnOfForgetfulFile logs once for each version, since any caller can send the file again.
-// The caller holds s.adopting, or is opening the server.
-func (s *Server) warnOfForgetfulFile(refused, inForce *trust.Cluster) {
-	if refused.Version <= s.refusedVersion {
-		return
-	}
-	s.refusedVersion = refused.Version
-	s.log.Error("refusing a cluster file that lacks a revocation or a purge: was the authority restored from an old backup?",
-		"version", refused.Version, "in_force", inForce.Version)
+func (s *Server) warnOfOtherBranch(other *trust.Cluster) {
+	inForce := s.Cluster()
+	s.log.Error("refusing a cluster file of another branch: was the authority restored from an old backup?",
+		"version", other.Version, "digest", other.Digest().Short(),
+		"version_in_force", inForce.Version, "digest_in_force", inForce.Digest().Short())
 }
 
 // keepCluster writes the data folder's copy. If that fails, checkFolder tries again.
@@ -61,7 +60,7 @@ type fileWatch struct {
 	size     int64
 }
 
-// reloadCluster adopts the operator's cluster file, if that has changed and is newer.
+// reloadCluster takes in the operator's cluster file, if that has changed.
 func (s *Server) reloadCluster(seen *fileWatch) {
 	if s.config.ClusterFile == "" {
 		return
@@ -76,7 +75,7 @@ func (s *Server) reloadCluster(seen *fileWatch) {
 	}
 	*seen = found
 
-	cluster, err := identity.UpdateCluster(s.Cluster(), s.config.Machine.Disk(), s.config.ClusterFile)
+	cluster, err := identity.RereadCluster(s.Known(), s.config.Machine.Disk(), s.config.ClusterFile)
 	if errors.Is(err, trust.ErrNotNewer) {
 		return
 	}

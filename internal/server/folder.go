@@ -13,7 +13,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
-	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // Beside the store, the data folder says whose it is, and keeps the newest
@@ -40,7 +39,7 @@ func (s *Server) claimFolder() error {
 	return nil
 }
 
-// readFolder takes the newer of the given cluster file and the folder's copy, finds the
+// readFolder chooses between the given cluster file and the folder's copy, finds the
 // server's place in it, and checks that the folder is that server's.
 func (s *Server) readFolder() error {
 	dir := s.config.Data
@@ -50,18 +49,16 @@ func (s *Server) readFolder() error {
 	}
 	s.folder = folderCheck{locked: locked.Identity, sound: map[string]durable.Info{}}
 
-	cluster := s.config.Cluster
 	kept, _ := durable.ReadFile(s.fs, filepath.Join(dir, clusterCopy)) // peers pass it on again if it is lost
-	if newer := wire.Newer(cluster, kept); newer != nil {
-		s.log.Warn("using a newer cluster file than the one given", "given", cluster.Version, "newer", newer.Version)
-		cluster = newer
+	known := trust.Resume(s.config.Cluster, kept)
+	s.known.Store(&known)
+	cluster := known.Own
+	if cluster.Supersedes(s.config.Cluster) {
+		s.log.Warn("using a newer cluster file than the one given", "given", s.config.Cluster.Version, "newer", cluster.Version)
 	}
-	earlier, err := cluster.ParseVersion(kept)
-	if err == nil && cluster.Forgets(earlier) > 0 {
-		s.warnOfForgetfulFile(cluster, earlier)
-		cluster = earlier
+	for _, other := range known.Others {
+		s.warnOfOtherBranch(other)
 	}
-	s.cluster.Store(cluster)
 
 	s.index, s.key = placeIn(cluster, s.config.Identity)
 	if s.key == nil {

@@ -156,13 +156,16 @@ func (s *Server) askPeersForNews(ctx context.Context) {
 }
 
 // askPeerForNews tries until the peer answers or ctx ends, and reports which.
-// Connecting is all that it takes: a peer's Welcome has its file if that is newer.
+// Connecting is all that it takes: a peer's Welcome has its file unless we have the same.
 func (s *Server) askPeerForNews(ctx context.Context, peer int) bool {
 	for {
 		conn, welcome, err := wire.DialFrom(ctx, s.config.Machine, s.Cluster(), peer, s.credentials)
 		if err == nil {
 			conn.Close()
-			s.adopt(wire.Newer(s.Cluster(), welcome.Cluster))
+			shown, err := s.Known().Parse(welcome.Cluster)
+			if err == nil {
+				s.adopt(shown)
+			}
 			return true
 		}
 		select {

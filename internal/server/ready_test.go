@@ -220,7 +220,7 @@ func TestAServerThatHasLostItsOldKeysDoesNotCountAsWhole(t *testing.T) {
 	b.Servers[9] = other.Servers[9]
 	newKeys := other.Cluster.Servers[9].Current()
 	newKeys.Since = 2
-	b.Cluster.Version = 2
+	b.Cluster = b.Cluster.Successor()
 	b.Cluster.Servers[9].Keys = append(b.Cluster.Servers[9].Keys, newKeys)
 	if err := b.Cluster.Sign(b.Authority); err != nil {
 		t.Fatal(err)

@@ -33,12 +33,12 @@ const (
 var ErrEnough = errors.New("enough answers")
 
 // A Client asks the ten servers questions, each on a connection of its own, and
-// reuses the connections. It follows newer cluster files that servers show it.
+// reuses the connections. It takes in the cluster files that servers show it (R34).
 // It is safe for concurrent use.
 type Client struct {
 	machine machine.Machine
 	me      *Credentials
-	cluster atomic.Pointer[trust.Cluster]
+	known   atomic.Pointer[trust.Known]
 	large   [disperse.Servers]largeFrames
 
 	mu     sync.Mutex
@@ -54,25 +54,41 @@ func NewClient(cluster *trust.Cluster, me *Credentials) *Client {
 // NewClientOn is NewClient over the network of the given machine.
 func NewClientOn(on machine.Machine, cluster *trust.Cluster, me *Credentials) *Client {
 	c := &Client{machine: on, me: me}
-	c.cluster.Store(cluster)
+	c.known.Store(&trust.Known{Own: cluster})
 	for i := range c.large {
 		c.large[i] = newLargeFrames()
 	}
 	return c
 }
 
-// Cluster returns the newest cluster file that c has seen.
-func (c *Client) Cluster() *trust.Cluster { return c.cluster.Load() }
+// Cluster returns the cluster file that c goes by.
+func (c *Client) Cluster() *trust.Cluster { return c.known.Load().Own }
 
-// Adopt switches to a cluster file if it is newer. Idle connections are dropped,
-// since they may lead to retired keys.
+// Known returns that file, and those of other branches that c has been shown.
+func (c *Client) Known() trust.Known { return *c.known.Load() }
+
+// Adopt takes in a signed cluster file. If c then goes by it, idle connections are
+// dropped, since they may lead to retired keys.
 func (c *Client) Adopt(cluster *trust.Cluster) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if cluster.Supersedes(c.Cluster()) {
-		c.cluster.Store(cluster)
+	before := c.Known()
+	after := before.With(cluster)
+	c.known.Store(&after)
+	if after.Own != before.Own {
 		c.dropIdle()
 	}
+}
+
+// LearnFile takes in the cluster file that a server has now. A server shows its file only
+// in a Welcome, so this makes a new connection.
+func (c *Client) LearnFile(ctx context.Context, server int) error {
+	conn, err := c.open(ctx, c.Cluster(), server)
+	if err != nil {
+		return err
+	}
+	conn.Close()
+	return nil
 }
 
 // Ask sends a question and calls each for every answer until Done. A server can
@@ -174,14 +190,21 @@ func (c *Client) take(ctx context.Context, server int) (conn *Conn, cluster *tru
 	if conn != nil {
 		return conn, cluster, true, nil
 	}
+	conn, err = c.open(ctx, cluster, server)
+	return conn, cluster, false, err
+}
+
+// open makes a new connection, and takes in the cluster file that the server shows on it.
+func (c *Client) open(ctx context.Context, cluster *trust.Cluster, server int) (*Conn, error) {
 	conn, welcome, err := c.dial(ctx, cluster, server)
 	if err != nil {
-		return nil, nil, false, err
+		return nil, err
 	}
-	if newer := Newer(cluster, welcome.Cluster); newer != nil {
-		c.Adopt(newer)
+	shown, err := c.Known().Parse(welcome.Cluster)
+	if err == nil {
+		c.Adopt(shown)
 	}
-	return conn, cluster, false, nil
+	return conn, nil
 }
 
 // dial connects, and tries again if the server hangs up before Welcome. That is what

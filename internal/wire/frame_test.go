@@ -28,7 +28,7 @@ func samples() []wire.Message {
 	offer.Share.Root, offer.Share.Fingerprint = chain.Hash{}, chain.Hash{} // not sent
 	rival, question := wire.Rival{Checkpoint: checkpoint, Header: &b.SignedHeader}, chain.Question{Nonce: [32]byte{1}, Host: "web-1", Window: chain.Whole}
 	return []wire.Message{
-		&wire.Hello{Role: wire.RoleInvestigator, Cluster: h.World.Cluster.ID(), Version: 2, Credential: []byte("grant")},
+		&wire.Hello{Role: wire.RoleInvestigator, Cluster: h.World.Cluster.ID(), File: h.World.Cluster.Digest(), Credential: []byte("grant")},
 		&wire.Welcome{State: chain.Ready, Version: 2, Cluster: []byte("{}")},
 		&wire.Error{Code: wire.CodeLater, Text: "later"}, &wire.Done{}, &wire.ClusterFile{File: []byte("{}")}, &wire.Ping{},
 		&wire.OfferCheckpoint{Offer: offer.Offer, Checkpoint: checkpoint}, offer,
@@ -46,7 +46,7 @@ func samples() []wire.Message {
 			{Epochs: chain.Only(7), Index: 3, Tip: chain.Hash{5}, FirstSeq: 20, NextSeq: 30},
 		}}}},
 		&wire.Listed{Stream: stream, Outline: chain.Outline{Epoch: 1, Received: 2, Spans: []chain.Span{c.Span(), b.Span()}}},
-		&wire.Mark{State: chain.Ready, ClusterVersion: 3},
+		&wire.Mark{State: chain.Ready, ClusterDigest: h.World.Cluster.Digest()},
 		&wire.Fetch{Stream: stream, Epochs: some, Indexes: chain.Everything, Parts: wire.Headers | wire.Data},
 		&wire.HeldCheckpoint{Checkpoint: checkpoint, KeyShare: &disperse.Secret{1}}, &wire.HeldRun{Epoch: 1, Run: []byte("run")},
 		&wire.AskRivals{Bids: []wire.Bid{{Stream: stream, Position: chain.Position{Epoch: 1, Index: 2}, Checkpoint: c.Hash(), Hash: b.Fingerprint, Seq: 3}}},

@@ -197,7 +197,7 @@ func TestThreeLiarsChangeNoAnswer(t *testing.T) {
 		}),
 		"claim to be behind":            statement(func(s *chain.Statement) { s.State = chain.CatchingUp }),
 		"claim to be starting":          statement(func(s *chain.Statement) { s.State = chain.Starting }),
-		"claim a newer cluster file":    statement(func(s *chain.Statement) { s.ClusterVersion = 1<<32 - 1 }),
+		"claim another cluster file":    statement(func(s *chain.Statement) { s.ClusterDigest[0]++ }),
 		"claim a time far ahead":        statement(func(s *chain.Statement) { s.Time = 1<<63 - 1 }),
 		"answer for another nonce":      statement(func(s *chain.Statement) { s.Nonce[0]++; s.Lives = nil }),
 		"answer for another server":     statement(func(s *chain.Statement) { s.Server++; s.Lives = nil }),

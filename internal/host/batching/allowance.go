@@ -115,7 +115,7 @@ func (h *Host) isBehind() bool {
 // askMeter brings the meter up to date, and reports whether an input may have an entry
 // of the given cost now. The caller holds h.mu.
 func (h *Host) askMeter(in *Input, cost int64, now time.Time) bool {
-	if cluster := h.e.cluster.Load(); cluster != h.meteredUnder {
+	if cluster := h.e.cluster(); cluster != h.meteredUnder {
 		h.meteredUnder = cluster
 		h.meter.allowance = cluster.Allowance(h.Name())
 		h.meter.spent = min(h.meter.spent, float64(h.meter.allowance.Burst))
@@ -141,7 +141,7 @@ func (h *Host) spend(cost int64, now time.Time) {
 
 // startMeter is called once what earlier runs left unsaved is known.
 func (h *Host) startMeter() {
-	h.meteredUnder = h.e.cluster.Load()
+	h.meteredUnder = h.e.cluster()
 	allowance := h.meteredUnder.Allowance(h.Name())
 	h.meter = resumeMeter(allowance, h.state.RefilledBy, h.unsavedBytes.Load(), h.e.config.Now())
 	h.allowedRate.Store(allowance.BytesPerSecond)

@@ -1,45 +1,63 @@
 package batching
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"path/filepath"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
-	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// newestCluster, in the spool's folder, is the newest cluster file that servers
-// have shown. Without it a restart would wrap key shares to retired keys again.
+// newestCluster, in the spool's folder, is a copy of the cluster file in force. Without it
+// a restart with an older file, or one of another branch, would wrap key shares to retired
+// keys again.
 const newestCluster = "newest-cluster.json"
 
+// cluster returns the cluster file in force.
+func (e *Emitter) cluster() *trust.Cluster { return e.known.Load().Own }
+
 func (e *Emitter) loadCluster() error {
-	cluster, err := identity.LoadClusterFrom(e.config.Machine.Disk(), e.config.ClusterFile)
+	given, err := identity.LoadClusterFrom(e.config.Machine.Disk(), e.config.ClusterFile)
 	if err != nil {
 		return err
 	}
-	kept, err := durable.ReadFile(e.config.FS, filepath.Join(e.config.Spool, newestCluster))
-	if err == nil {
-		if newer := wire.Newer(cluster, kept); newer != nil {
-			cluster = newer
-		}
+	kept, _ := durable.ReadFile(e.config.FS, filepath.Join(e.config.Spool, newestCluster)) // a new spool has none
+	e.keptCluster = sha256.Sum256(kept)
+	known := trust.Resume(given, kept)
+	e.known.Store(&known)
+	for _, other := range known.Others {
+		e.warnOfOtherBranch(other)
 	}
-	e.cluster.Store(cluster)
 	return nil
 }
 
-// adopt switches to a cluster file that the authority has signed, if it is newer.
+// adopt takes in a signed cluster file. It comes into force only if it supersedes the
+// one that is (R34).
 func (e *Emitter) adopt(cluster *trust.Cluster) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if !cluster.Supersedes(e.cluster.Load()) {
+	before := e.known.Load()
+	if before.Includes(cluster.Digest()) {
 		return
 	}
-	e.cluster.Store(cluster)
+	known := before.With(cluster)
+	e.known.Store(&known)
+	if known.Own == before.Own {
+		e.tasks.Go(func() { e.warnOfOtherBranch(cluster) })
+		return
+	}
 	e.sender.ClusterChanged()
 	e.tasks.Go(func() { e.follow(cluster) })
 	e.untidy.raise()
+}
+
+func (e *Emitter) warnOfOtherBranch(other *trust.Cluster) {
+	inForce := e.cluster()
+	e.log.Error("refusing a cluster file of another branch: was the authority restored from an old backup?",
+		"version", other.Version, "digest", other.Digest().Short(),
+		"version_in_force", inForce.Version, "digest_in_force", inForce.Digest().Short())
 }
 
 // follow stops the hosts that a new cluster file revokes, and turns the epochs
@@ -72,23 +90,29 @@ func (h *Host) turnIfOlderThan(clusterVersion uint32) {
 
 // rereadCluster looks for a newer cluster file where the operator puts it.
 func (e *Emitter) rereadCluster() {
-	cluster, err := identity.UpdateCluster(e.cluster.Load(), e.config.Machine.Disk(), e.config.ClusterFile)
+	cluster, err := identity.RereadCluster(*e.known.Load(), e.config.Machine.Disk(), e.config.ClusterFile)
 	if err == nil {
 		e.adopt(cluster)
 	}
 }
 
-// keepCluster writes the newest cluster file beside the spool, unless its version is the
-// one that is kept there already. It returns the version that is kept afterwards.
-func (e *Emitter) keepCluster(keptVersion uint32) uint32 {
-	cluster := e.cluster.Load()
-	if cluster.Version == keptVersion {
-		return keptVersion
+// keepCluster is writeClusterCopy for the tidier, which tries again in its next round.
+func (e *Emitter) keepCluster() {
+	if err := e.writeClusterCopy(); err != nil {
+		e.log.Warn("the copy of the cluster file is out of date", "error", err)
+	}
+}
+
+// writeClusterCopy writes the cluster file in force beside the spool, unless it is there already.
+func (e *Emitter) writeClusterCopy() error {
+	cluster := e.cluster()
+	if cluster.Digest() == e.keptCluster {
+		return nil
 	}
 	err := durable.WriteFile(e.config.FS, filepath.Join(e.config.Spool, newestCluster), cluster.Marshal())
 	if err != nil {
-		e.log.Warn("could not keep the newer cluster file", "error", err)
-		return keptVersion
+		return fmt.Errorf("keeping a copy of the cluster file: %w", err)
 	}
-	return cluster.Version
+	e.keptCluster = cluster.Digest()
+	return nil
 }

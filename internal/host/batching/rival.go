@@ -22,7 +22,7 @@ func (h *Host) meetRival(refused *outbound.Item, rival *wire.Rival) {
 	newestEpoch := h.erasedThrough // nothing of a later epoch has left this process (R6)
 	e.mu.Unlock()
 	evidence := conflict.Evidence{Checkpoint: checkpoint, Header: rival.Header}
-	isCopy := evidence.ShowsACopy(e.cluster.Load(), h.stream(), ownChain(refused, newestEpoch))
+	isCopy := evidence.ShowsACopy(e.cluster(), h.stream(), ownChain(refused, newestEpoch))
 	if !isCopy {
 		return
 	}

@@ -16,7 +16,8 @@ func (h *Host) pace() outbound.Pace {
 // senderCalls is the sender's way back to its emitter: sender.Hosts and sender.Listener.
 type senderCalls struct{ e *Emitter }
 
-func (c senderCalls) Cluster() *trust.Cluster      { return c.e.cluster.Load() }
+func (c senderCalls) Cluster() *trust.Cluster      { return c.e.cluster() }
+func (c senderCalls) Known() trust.Known           { return *c.e.known.Load() }
 func (c senderCalls) Adopt(cluster *trust.Cluster) { c.e.adopt(cluster) }
 func (c senderCalls) Name(host int) string         { return c.e.hosts[host].Name() }
 

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -35,6 +36,12 @@ func (e *Emitter) start(ctx context.Context) error {
 	}
 	err = e.recover(ctx)
 	if err != nil {
+		return err
+	}
+
+	// A host with a full disk must still start. The tidier then writes the copy later.
+	err = e.writeClusterCopy()
+	if err != nil && !errors.Is(err, syscall.ENOSPC) {
 		return err
 	}
 
@@ -70,7 +77,7 @@ func (h *Host) loadIdentity() (err error) {
 	if err != nil {
 		return err
 	}
-	err = h.identity.Enrollment.Verify(h.e.cluster.Load())
+	err = h.identity.Enrollment.Verify(h.e.cluster())
 	if err != nil {
 		return err
 	}
@@ -227,7 +234,7 @@ func (h *Host) provenAfter(known chain.Position) (proven spool.State, stopped bo
 	}
 	header := &last.Header
 	position := chain.Position{Epoch: last.Checkpoint.Epoch, Index: header.Index}
-	if position.Compare(known) <= 0 || !last.Valid(h.e.cluster.Load()) {
+	if position.Compare(known) <= 0 || !last.Valid(h.e.cluster()) {
 		return spool.State{}, false
 	}
 	proven = spool.State{
@@ -316,7 +323,7 @@ func (h *Host) beginFirstEpoch() error {
 		h.stop(fmt.Errorf("%w%s", ErrRival, detail))
 		return nil
 	}
-	err := h.identity.Enrollment.InForce(h.e.cluster.Load(), time.Now())
+	err := h.identity.Enrollment.InForce(h.e.cluster(), time.Now())
 	if err != nil {
 		h.stop(fmt.Errorf("%w: %w", ErrDenied, err))
 		return nil

@@ -15,13 +15,12 @@ import (
 func (e *Emitter) runTidier() {
 	ticker := time.NewTicker(tidyEvery)
 	defer ticker.Stop()
-	keptVersion := e.cluster.Load().Version
 	lastRefreshed := 0
 	for {
 		isTick := false
 		select {
 		case <-e.running.Done():
-			e.keepCluster(keptVersion)
+			e.keepCluster()
 			return
 		case <-e.untidy:
 		case <-ticker.C:
@@ -37,7 +36,7 @@ func (e *Emitter) runTidier() {
 			// The servers may have moved or have new keys, and then none can show the new file.
 			e.rereadCluster()
 		}
-		keptVersion = e.keepCluster(keptVersion)
+		e.keepCluster()
 		if isTick {
 			lastRefreshed = e.refreshReceiptsFiles(lastRefreshed)
 		}

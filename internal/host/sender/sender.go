@@ -29,8 +29,10 @@ import (
 // Hosts is what a Sender needs of the emitter that it sends for. Hosts are given by
 // their index. These methods are called between events, from any goroutine.
 type Hosts interface {
-	// Cluster returns the newest cluster file that the emitter knows.
+	// Cluster returns the cluster file that the emitter has in force.
 	Cluster() *trust.Cluster
+	// Known returns that file, and those of other branches that it has been shown.
+	Known() trust.Known
 	// Adopt offers it one that the authority has signed.
 	Adopt(*trust.Cluster)
 

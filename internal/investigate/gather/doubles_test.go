@@ -83,7 +83,7 @@ func (c *call) send(answers ...wire.Message) error {
 
 func (c *call) statement(lives ...chain.Life) wire.Message {
 	m := &wire.Statement{Statement: chain.Statement{Question: c.question.(*wire.AskStatement).Question,
-		Server: uint8(c.server), ClusterVersion: 1, State: chain.Ready, Lives: lives}}
+		Server: uint8(c.server), State: chain.Ready, Lives: lives}}
 	m.Sign(c.World.Cluster.ID(), c.World.Servers[c.server].Link())
 	return m
 }

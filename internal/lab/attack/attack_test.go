@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/wire"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // listen returns an address that accepts calls and never answers, and their count.
@@ -92,7 +92,8 @@ func TestForgedClusterFilesFitAndAreNotNewer(t *testing.T) {
 		if len(file) > 3<<20 {
 			large++
 		}
-		if len(file) > 4<<20 || wire.Newer(cluster, file) != nil {
+		_, err := trust.Known{Own: cluster}.Parse(file)
+		if len(file) > 4<<20 || err == nil {
 			t.Errorf("forgery %d has %d bytes, or passes", i, len(file))
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shardwitness/shardwitness/internal/machine"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -175,12 +176,16 @@ func (c *campaign) connect(ctx context.Context, server int) (net.Conn, error) {
 	return network{campaign: c}.Dial(ctx, nil, c.config.Cluster.Servers[server].Address)
 }
 
-// greet makes a connection and says Hello. It claims to have no cluster file, so
+// unknownFile returns a small cluster file with the real servers, which nobody has signed.
+func (c *campaign) unknownFile() *trust.Cluster {
+	genuine := c.config.Cluster
+	return &trust.Cluster{Authority: genuine.Authority, Name: genuine.Name, Servers: genuine.Servers}
+}
+
+// greet makes a connection and says Hello. It names a cluster file that nobody has, so
 // the server has to send its own, however large that is.
 func (c *campaign) greet(ctx context.Context, server int, key *wire.Credentials) (*wire.Conn, error) {
-	outdated := *c.config.Cluster
-	outdated.Version = 0
-	conn, _, err := wire.DialFrom(ctx, network{campaign: c}, &outdated, server, key)
+	conn, _, err := wire.DialFrom(ctx, network{campaign: c}, c.unknownFile(), server, key)
 	if _, refused := errors.AsType[*wire.Error](err); refused {
 		c.tally.refused.Add(1)
 	}

@@ -117,6 +117,7 @@ func (s *session) babble(question wire.Message, n uint32, random *rand.ChaCha8) 
 		return &wire.Refuted{Bid: int(n) % max(len(q.Bids), 1), Rival: wire.Rival{Header: &share.SignedHeader}}
 	case *wire.AskStatement:
 		answer := &wire.Statement{Statement: chain.Statement{Question: q.Question, Server: uint8(s.front.index), State: chain.Ready}}
+		answer.ClusterDigest = s.front.server.Cluster().Digest()
 		answer.Signature = share.Signature
 		return answer
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -62,10 +63,10 @@ func Serve(ctx context.Context, c Config) (err error) {
 // withoutPeers returns a cluster in which no server can be reached, so that the
 // real server cannot repair what its front has dropped.
 func withoutPeers(cluster *trust.Cluster) *trust.Cluster {
-	alone := cluster.Successor()
-	alone.Version, alone.Signature = cluster.Version, cluster.Signature
+	alone := *cluster // which keeps the signed bytes, and so their digest
+	alone.Servers = slices.Clone(cluster.Servers)
 	for i := range alone.Servers {
 		alone.Servers[i].Address = "127.0.0.1:0"
 	}
-	return alone
+	return &alone
 }

@@ -74,12 +74,12 @@ func (q *Question) Read(r *codec.Reader) {
 // A Statement is a server's signed word on what it holds of one host.
 type Statement struct {
 	Question
-	Server         uint8
-	ClusterVersion uint32
-	Time           int64
-	State          State
-	Lives          []Life // in order
-	Signature      trust.Signature
+	Server        uint8
+	ClusterDigest trust.Digest // of the cluster file that the server has in force (R34)
+	Time          int64
+	State         State
+	Lives         []Life // in order
+	Signature     trust.Signature
 }
 
 // A Life is what a server holds of one stream.
@@ -92,7 +92,9 @@ type Life struct {
 }
 
 func (s *Statement) appendBody(b []byte) []byte {
-	b = codec.I64(codec.U32(append(s.Question.Append(b), s.Server), s.ClusterVersion), s.Time)
+	b = append(s.Question.Append(b), s.Server)
+	b = append(b, s.ClusterDigest[:]...)
+	b = codec.I64(b, s.Time)
 	b = codec.Uvarint(append(b, byte(s.State)), len(s.Lives))
 	for _, l := range s.Lives {
 		b = codec.U32(l.Epochs.Append(codec.U32(codec.U32(b, l.Life), l.Floor)), l.Start)
@@ -125,7 +127,9 @@ func (s *Statement) Append(b []byte) []byte { return append(s.appendBody(b), s.S
 // Read decodes s.
 func (s *Statement) Read(r *codec.Reader) {
 	s.Question.Read(r)
-	s.Server, s.ClusterVersion, s.Time = r.U8(disperse.Servers-1), r.U32(), r.I64()
+	s.Server = r.U8(disperse.Servers - 1)
+	r.Fill(s.ClusterDigest[:])
+	s.Time = r.I64()
 	s.State = State(r.U8(uint8(Ready)))
 	s.Lives = make([]Life, r.Count(MaxLives, 21))
 	for i := range s.Lives {

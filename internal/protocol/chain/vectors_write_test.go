@@ -197,6 +197,10 @@ func (s *scene) signFile(file string) string {
 func (s *scene) clusterVectors() []vector {
 	file := string(s.Cluster.Marshal())
 	edit := func(old, new string) string { return strings.Replace(file, old, new, 1) }
+	ancestor := `"` + s.Cluster.Replaces[0].String() + `"`
+	keysFrom := func(digits string) string {
+		return `"keys_from": "` + strings.Repeat(digits, 32) + "\",\n  " + `"replaces"`
+	}
 	return []vector{
 		{Name: "as signed", Expect: "ok", File: file},
 		{Name: "without white space", Expect: "malformed", File: string(must(json.Marshal(s.Cluster)))},
@@ -215,6 +219,13 @@ func (s *scene) clusterVectors() []vector {
 		{Name: "a signed allowance of nothing", Expect: "malformed", File: s.signFile(edit(`"bytes_per_second": 17179869184`, `"bytes_per_second": 0`))},
 		{Name: "an earlier purge", Expect: "signature", File: edit(`"from_epoch": 4711`, `"from_epoch": 1`)},
 		{Name: "a signed purge from epoch 0", Expect: "malformed", File: s.signFile(edit(`"from_epoch": 4711`, `"from_epoch": 0`))},
+		{Name: "another ancestor", Expect: "signature", File: edit(s.Cluster.Replaces[0].String(), "0123456789abcdef")},
+		{Name: "a signed ancestor twice", Expect: "malformed", File: s.signFile(edit(ancestor, ancestor+",\n    "+ancestor))},
+		{Name: "signed ancestors out of order", Expect: "malformed", File: s.signFile(edit(ancestor, ancestor+",\n    "+`"0000000000000000"`))},
+		{Name: "two ancestors, signed", Expect: "ok", File: s.signFile(edit(ancestor, `"0000000000000000"`+",\n    "+ancestor))},
+		{Name: "keys from an earlier file, signed", Expect: "ok", File: s.signFile(edit(`"replaces"`, keysFrom("ab")))},
+		{Name: "signed keys from no file", Expect: "malformed", File: s.signFile(edit(`"replaces"`, keysFrom("00")))},
+		{Name: "two generations of one version, signed", Expect: "ok", File: s.signFile(edit(`"since_version": 2`, `"since_version": 1`))},
 		{Name: "another retention, signed", Expect: "ok", File: s.signFile(edit(`"retention_days": 90`, `"retention_days": 1`))},
 		{Name: "another version of the format", Expect: "malformed", File: edit("shardwitness/1", "shardwitness/2")},
 	}
@@ -280,7 +291,7 @@ func (s *scene) statementVectors() []vector {
 	life := chain.Life{Life: 2, Floor: 7, Epochs: chain.Range{First: 7, Last: 291}, Start: 9, Touched: []chain.Range{{First: 9, Last: 20}, chain.Only(291)}}
 	say := func(name, expect string, key ed25519.PrivateKey, lives ...chain.Life) vector {
 		st := chain.Statement{Question: chain.Question{Nonce: [32]byte{1, 2, 3}, Host: "web-1", Window: chain.Whole},
-			Server: 9, ClusterVersion: 2, Time: 1790000100_000000, State: chain.Ready, Lives: lives}
+			Server: 9, ClusterDigest: s.Cluster.Digest(), Time: 1790000100_000000, State: chain.Ready, Lives: lives}
 		st.Sign(s.Cluster.ID(), key)
 		return vector{Name: name, Expect: expect, Version: 2, Bytes: st.Append(nil)}
 	}

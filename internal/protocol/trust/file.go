@@ -21,7 +21,6 @@ const MaxClusterSize = 4 << 20
 var (
 	ErrTampered     = errors.New("the cluster file was changed after the authority signed it: get a fresh copy")
 	ErrOtherCluster = errors.New("the cluster file is that of another cluster")
-	ErrNotNewer     = errors.New("the cluster file is not newer than the one in use")
 
 	errNoHeader = errors.New("not a cluster file of format " + ClusterFormat + ", or one that was reformatted: copy it byte for byte")
 )
@@ -46,13 +45,15 @@ const (
 type header struct {
 	authority Key
 	signature Signature
-	version   uint32
 }
 
 // Sign checks c's layout and signs it.
 func (c *Cluster) Sign(authority ed25519.PrivateKey) error {
 	c.Format = ClusterFormat
 	c.Authority = PublicKey(authority)
+	if c.bringsNewKeys() {
+		c.KeysFrom = Digest{}
+	}
 	if err := c.checkLayout(); err != nil {
 		return err
 	}
@@ -75,7 +76,7 @@ func (c *Cluster) Marshal() []byte {
 
 // Digest identifies the cluster file. Its version does not: an authority that is
 // restored from an old backup gives a version out twice.
-func (c *Cluster) Digest() [sha256.Size]byte {
+func (c *Cluster) Digest() Digest {
 	if c.file == nil {
 		return sha256.Sum256(c.encode())
 	}
@@ -84,7 +85,7 @@ func (c *Cluster) Digest() [sha256.Size]byte {
 
 // ParseCluster reads the cluster file that an operator has put in place, and
 // checks that the authority that it names has signed it. That decides whom the
-// program trusts. For a file from anyone else, use Update or ParseVersion.
+// program trusts. For a file from anyone else, use Known.Parse or ParseVersion.
 func ParseCluster(file []byte) (*Cluster, error) {
 	h, err := readHeader(file)
 	if err != nil {
@@ -95,24 +96,27 @@ func ParseCluster(file []byte) (*Cluster, error) {
 
 // ParseVersion reads any version of c's cluster file. It parses nothing that
 // c's authority has not signed.
-func (c *Cluster) ParseVersion(file []byte) (*Cluster, error) { return c.parseAbove(0, file) }
-
-// Update reads a later version of c's cluster file. It parses nothing that c's
-// authority has not signed. If the file does not even claim to be later, Update
-// returns ErrNotNewer after a look at its first lines.
-func (c *Cluster) Update(file []byte) (*Cluster, error) { return c.parseAbove(c.Version, file) }
-
-func (c *Cluster) parseAbove(version uint32, file []byte) (*Cluster, error) {
-	h, err := readHeader(file)
+func (c *Cluster) ParseVersion(file []byte) (*Cluster, error) {
+	h, err := c.readOurHeader(file)
 	if err != nil {
 		return nil, err
 	}
+	return c.parseOurs(h, file)
+}
+
+// readOurHeader refuses a file that names another authority than c's.
+func (c *Cluster) readOurHeader(file []byte) (header, error) {
+	h, err := readHeader(file)
+	if err != nil {
+		return header{}, err
+	}
 	if h.authority != c.Authority {
-		return nil, ErrOtherCluster
+		return header{}, ErrOtherCluster
 	}
-	if h.version <= version {
-		return nil, ErrNotNewer
-	}
+	return h, nil
+}
+
+func (c *Cluster) parseOurs(h header, file []byte) (*Cluster, error) {
 	parsed, err := parseSigned(h, file)
 	if err != nil {
 		return nil, err
@@ -151,11 +155,10 @@ func readHeader(file []byte) (header, error) {
 
 	line := rest[:min(longestVersion+len(afterVersion), len(rest))]
 	digits, _, ended := bytes.Cut(line, []byte(afterVersion))
-	version, err := strconv.ParseUint(string(digits), 10, 32)
+	_, err := strconv.ParseUint(string(digits), 10, 32)
 	if !ok || !ended || err != nil {
 		return header{}, errNoHeader
 	}
-	h.version = uint32(version)
 	return h, nil
 }
 

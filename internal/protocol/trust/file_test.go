@@ -46,10 +46,10 @@ func TestAFileThatTheAuthorityHasNotSignedIsNotParsed(t *testing.T) {
 	}{
 		"unsigned":             {w.Cluster, []byte(bomb), trust.ErrTampered},
 		"signed by a stranger": {w.Cluster, signAsItIs(bomb, fixture.New().Authority), trust.ErrOtherCluster},
-		"not newer":            {c, []byte(bomb), trust.ErrNotNewer},
+		"not newer":            {c, []byte(bomb), trust.ErrTampered},
 	} {
 		var err error
-		allocated := allocatedBy(func() { _, err = test.reader.Update(test.file) })
+		allocated := allocatedBy(func() { _, err = trust.Known{Own: test.reader}.Parse(test.file) })
 		if !errors.Is(err, test.want) || allocated > 64<<10 {
 			t.Errorf("%s: allocated %d bytes, and returned %v", name, allocated, err)
 		}
@@ -62,11 +62,11 @@ func TestAFileThatTheAuthorityHasNotSignedIsNotParsed(t *testing.T) {
 
 func TestOnlyALaterVersionOfTheSameClusterIsAnUpdate(t *testing.T) {
 	w, second := fullCluster(t)
-	got, err := w.Cluster.Update(second.Marshal())
+	got, err := trust.Known{Own: w.Cluster}.Parse(second.Marshal())
 	if err != nil || !bytes.Equal(got.Marshal(), second.Marshal()) {
 		t.Fatalf("the next version was not taken: %v", err)
 	}
-	if _, err := second.Update(w.Cluster.Marshal()); !errors.Is(err, trust.ErrNotNewer) {
+	if _, err := (trust.Known{Own: second}).Parse(w.Cluster.Marshal()); !errors.Is(err, trust.ErrNotNewer) {
 		t.Errorf("an earlier version: %v", err)
 	}
 	if _, err := second.ParseVersion(w.Cluster.Marshal()); err != nil {
@@ -77,7 +77,7 @@ func TestOnlyALaterVersionOfTheSameClusterIsAnUpdate(t *testing.T) {
 	if err := renamed.Sign(w.Authority); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := second.Update(renamed.Marshal()); !errors.Is(err, trust.ErrOtherCluster) {
+	if _, err := (trust.Known{Own: second}).Parse(renamed.Marshal()); !errors.Is(err, trust.ErrOtherCluster) {
 		t.Errorf("another cluster of the same authority: %v", err)
 	}
 }

@@ -233,7 +233,7 @@ class Forger:
         for i in self.pick(range(10), 0.1, range(7), range(6), range(4), range(0), [*range(10), 0, 1]):
             lives = [u32(life) + u32(floor) + u32(min(1, head)) + u32(head) + u32(0) + b"\0"
                      for life, (floor, head, servers) in claims.items() if i < servers and not self.odd(0.02)]
-            body = (self.pick(question, 0.02, b"\x01" + question[1:]) + u8(i) + u32(2) + u64(START)
+            body = (self.pick(question, 0.02, b"\x01" + question[1:]) + u8(i) + H(CLUSTER_FILE) + u64(START)
                     + u8(self.pick(2, 0.12, 0, 1)) + listed(lives))
             yield STATEMENT, body + sign(self.pick(i, 0.03, "retired"), L("statement") + CLUSTER_ID + body)
 

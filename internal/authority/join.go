@@ -1,0 +1,51 @@
+package authority
+
+import (
+	"errors"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// A Joining shows what a file that joins two branches would be.
+type Joining struct {
+	Ours, Theirs, Joined *trust.Cluster
+}
+
+// TakeIn makes the current cluster file include one that this authority signed and has
+// forgotten, as after a restore from an old backup (R34). It returns the file that is
+// current afterwards.
+//
+// If one of the two includes the other, that one is kept and nothing is signed. Otherwise
+// TakeIn signs a file that joins them, unless confirm returns an error.
+func (a *Authority) TakeIn(file []byte, confirm func(Joining) error) (result *trust.Cluster, err error) {
+	err = a.locked(func(ours *trust.Cluster) error {
+		theirs, err := trust.Known{Own: ours}.Parse(file)
+		if errors.Is(err, trust.ErrNotNewer) {
+			result = ours
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if theirs.Supersedes(ours) {
+			result = theirs
+			return a.writeCluster(theirs)
+		}
+
+		result, err = trust.Join(ours, theirs)
+		if err != nil {
+			return err
+		}
+		if err := confirm(Joining{Ours: ours, Theirs: theirs, Joined: result}); err != nil {
+			return err
+		}
+		if err := result.Sign(a.key); err != nil {
+			return err
+		}
+		return a.writeCluster(result)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return result, nil
+}

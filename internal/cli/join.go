@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/authority"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+func newJoinCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "join FILE...",
+		Short: "Take in cluster files that a restored authority has forgotten",
+		Long: `Servers and hosts take a cluster file only if it names the one that they have.
+So an authority that was restored from an old backup must take in what it has
+missed. 'shardwitness status --save-files' fetches that from the servers.
+
+If the authority has signed nothing since the restore, it just takes the later
+file. Otherwise there are two branches, and it signs a file that joins them. That
+has the keys, revocations, purges and holds of both, and the longer retention. No
+key that either branch has retired comes back into force. Where the two differ in
+an address or an allowance, FILE counts.
+
+It shows the effect of a join, and asks before it signs.`,
+		Example: "  shardwitness join --authority /media/vault/authority /media/exchange/in-force/*.json",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	confirmation := confirmationFlag(cmd)
+	confirm := func(j authority.Joining) error {
+		say(cmd, "Neither of the authority's own file, %s, and %s replaces the other. Version %d will join them.",
+			describeFile(j.Ours), describeFile(j.Theirs), j.Joined.Version)
+		for _, effect := range effectsOfJoin(j) {
+			say(cmd, "  %s", effect)
+		}
+		return confirmation.ask()
+	}
+	return amending(cmd, func(a *authority.Authority, names []string) (current *trust.Cluster, err error) {
+		for _, name := range names {
+			file, err := readInput(cmd, name)
+			if err != nil {
+				return nil, err
+			}
+			current, err = a.TakeIn(file, confirm)
+			if err != nil {
+				return nil, fmt.Errorf("%s: %w", name, err)
+			}
+		}
+		return current, nil
+	})
+}
+
+func describeFile(c *trust.Cluster) string {
+	return fmt.Sprintf("version %d (%s)", c.Version, c.Digest().Short())
+}
+
+// effectsOfJoin lists every choice between the two branches that an operator may want to
+// undo afterwards, and the purges, which nobody can undo.
+func effectsOfJoin(j authority.Joining) (effects []string) {
+	add := func(format string, args ...any) { effects = append(effects, fmt.Sprintf(format, args...)) }
+	for i, joined := range j.Joined.Servers {
+		ours, theirs := j.Ours.Servers[i], j.Theirs.Servers[i]
+		if ours.Current().Sign != theirs.Current().Sign {
+			add("Server %d gets the key %s.", i, joined.Current().Sign)
+		}
+		if ours.Address != theirs.Address || ours.Site != theirs.Site {
+			add("Server %d is at %s in %s, and not at %s in %s.", i, joined.Address, joined.Site, ours.Address, ours.Site)
+		}
+	}
+	if j.Ours.RetentionDays != j.Theirs.RetentionDays {
+		add("The retention is %d days.", j.Joined.RetentionDays)
+	}
+	for _, allowance := range j.Joined.Allowances {
+		if !isInBoth(allowance, j.Ours.Allowances, j.Theirs.Allowances) {
+			add("The allowance of %s is %s.", allowance.Hosts, describeAllowance(allowance))
+		}
+	}
+	for _, hold := range j.Joined.Holds {
+		if !isInBoth(hold, j.Ours.Holds, j.Theirs.Holds) {
+			add("A hold that only one of them has stays: %s.", describeHold(hold))
+		}
+	}
+	for _, order := range j.Joined.Purges {
+		if isInBoth(order, j.Ours.Purges, j.Theirs.Purges) {
+			continue
+		}
+		add("A purge that only one of them has is carried out everywhere: %s.", describePurge(order))
+		for _, hold := range j.Joined.Holds {
+			if hold.Covers(order.Host) {
+				add("WARNING: that purge deletes what the hold %s covers. Rebuild %s first.", hold.Name, order.Host)
+			}
+		}
+	}
+	return effects
+}
+
+func isInBoth[T comparable](item T, first, second []T) bool {
+	return slices.Contains(first, item) && slices.Contains(second, item)
+}

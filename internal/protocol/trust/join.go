@@ -1,0 +1,128 @@
+package trust
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// Join returns the unsigned file that replaces two branches (R34). Ours is the
+// authority's own, and theirs the one that it had forgotten.
+//
+// Neither branch was signed in knowledge of the other, so nothing that one of them lacks
+// counts as taken back. The join has all keys, revocations, purges and holds of both, and
+// the longer retention. Where the two differ in an address, a site or an allowance, it
+// has theirs, since that is what the servers have been running with.
+func Join(ours, theirs *Cluster) (*Cluster, error) {
+	next := theirs.Successor()
+	next.Version = max(ours.Version, theirs.Version) + 1
+	next.Replaces = ancestry(ours, theirs)
+	if ours.KeysDigest() != theirs.KeysDigest() {
+		next.KeysFrom = Digest{} // hosts on either branch may have missed a re-keying
+	}
+	for i := range next.Servers {
+		keys, err := joinKeys(ours, theirs, i)
+		if err != nil {
+			return nil, err
+		}
+		next.Servers[i].Keys = keys
+	}
+	next.RetentionDays = max(ours.RetentionDays, theirs.RetentionDays)
+	next.Revoked = union(theirs.Revoked, ours.Revoked, itself)
+	next.Revocations = JoinRevocations(theirs, ours)
+	next.Holds = union(theirs.Holds, ours.Holds, itself)
+	next.Allowances = union(theirs.Allowances, ours.Allowances, func(a Allowance) string { return a.Hosts })
+	next.Purges = JoinPurges(theirs.Purges, ours.Purges)
+	return next, nil
+}
+
+// union returns first, and then those items of second whose keys are new.
+func union[T any, K comparable](first, second []T, key func(T) K) []T {
+	var all []T
+	seen := map[K]bool{}
+	for _, item := range slices.Concat(first, second) {
+		if !seen[key(item)] {
+			seen[key(item)] = true
+			all = append(all, item)
+		}
+	}
+	return all
+}
+
+func itself[T any](item T) T { return item }
+
+// JoinPurges returns one order for each enrollment that either list purges: the one that
+// takes the most.
+func JoinPurges(first, second []Purge) []Purge {
+	joined := slices.Clone(first)
+	for _, order := range second {
+		i := slices.IndexFunc(joined, func(p Purge) bool { return p.Enrollment == order.Enrollment })
+		switch {
+		case i < 0:
+			joined = append(joined, order)
+		case order.FromEpoch < joined[i].FromEpoch:
+			joined[i] = order
+		}
+	}
+	return joined
+}
+
+// A keyPair is a generation without its version, which may differ between branches.
+type keyPair struct{ sign, unwrap Key }
+
+func pairOf(g Generation) keyPair { return keyPair{g.Sign, g.Unwrap} }
+
+// joinKeys merges one server's generations.
+//
+// A checkpoint names only a version, and both branches may have used that number. What
+// was saved on either must stay saved, so each key goes on counting for every version
+// at which it counted on either branch (see Server.From), and for no later one.
+func joinKeys(ours, theirs *Cluster, server int) ([]Generation, error) {
+	inForce, err := keysToKeepInForce(ours, theirs, server)
+	if err != nil {
+		return nil, err
+	}
+	retiredAt := map[keyPair]uint32{}
+	for _, branch := range []*Cluster{ours, theirs} {
+		keys := branch.Servers[server].Keys
+		for i, g := range keys {
+			end := branch.Version + 1
+			if i+1 < len(keys) {
+				end = keys[i+1].Since
+			}
+			retiredAt[pairOf(g)] = max(retiredAt[pairOf(g)], end)
+		}
+	}
+
+	joined := union(theirs.Servers[server].Keys, ours.Servers[server].Keys, pairOf)
+	joined = slices.DeleteFunc(joined, func(g Generation) bool { return pairOf(g) == pairOf(inForce) })
+	slices.SortStableFunc(joined, func(a, b Generation) int {
+		return cmp.Compare(retiredAt[pairOf(a)], retiredAt[pairOf(b)])
+	})
+	joined = append(joined, inForce)
+	since := uint32(1)
+	for i := range joined {
+		joined[i].Since = since
+		since = retiredAt[pairOf(joined[i])]
+	}
+	return joined, nil
+}
+
+// keysToKeepInForce never returns keys that either branch has retired, since those may be
+// in a thief's hands. If each branch has re-keyed the server, it returns ours, which were
+// signed after the authority was restored.
+func keysToKeepInForce(ours, theirs *Cluster, server int) (Generation, error) {
+	our, their := &ours.Servers[server], &theirs.Servers[server]
+	if !their.hasRetired(our.Current()) {
+		return our.Current(), nil
+	}
+	if !our.hasRetired(their.Current()) {
+		return their.Current(), nil
+	}
+	return Generation{}, fmt.Errorf("each of the two files retires the keys that the other has for server %d: re-key that server first", server)
+}
+
+func (s *Server) hasRetired(g Generation) bool {
+	retired := s.Keys[:len(s.Keys)-1]
+	return slices.ContainsFunc(retired, func(old Generation) bool { return pairOf(old) == pairOf(g) })
+}
