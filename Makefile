@@ -13,7 +13,7 @@ build:
 demo: build
 	scripts/demo
 
-# Needs only Go. TESTFLAGS='-p 1 -race -tags integration' is what .ci/run does.
+# Needs only Go. .ci/run runs it with TESTFLAGS='-tags integration', and again with -race.
 # Few packages at a time, since most of them start clusters of their own.
 test:
 	go test -p 3 -timeout 30m $(TESTFLAGS) ./...
