@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/server"
+	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -85,9 +87,11 @@ func TestWhatWasWrittenUnderWrongClocksIsRepaired(t *testing.T) {
 }
 
 // The heads are the same on all servers, so comparing those would find nothing.
+//
+// The disks are prepared before any server runs. Running servers would repair one branch
+// of the fork onto those that are meant to get the other, which would then refuse it.
 func TestAHoleAndARivalFarBelowTheHeadAreFound(t *testing.T) {
 	b := newBench(t)
-	b.start(all[:9]...)
 	h := b.Enroll("web-1", 1)
 	var epochs [][]any
 	var rival *chain.Batch
@@ -99,16 +103,45 @@ func TestAHoleAndARivalFarBelowTheHeadAreFound(t *testing.T) {
 		epochs = append(epochs, []any{c, h.Batch(chain.Turn, []byte("true"))})
 	}
 	items := slices.Concat(epochs...)
-	b.start(9)
-	b.ready(9)
-	b.write(h, []int{9}, slices.Concat(slices.Concat(epochs[:3]...), slices.Concat(epochs[4:]...))...)
-	b.stop(9)
+	b.plant([]int{9}, slices.Concat(slices.Concat(epochs[:3]...), slices.Concat(epochs[4:]...))...)
+	b.plant(all[:4], epochs[70][0], rival)
+	b.plant(all[4:9], epochs[70]...)
+	b.plant(all[:5], slices.Concat(slices.Concat(epochs[:70]...), slices.Concat(epochs[71:]...))...)
 
-	b.write(h, all[:4], epochs[70][0], rival)
-	b.write(h, all[4:9], epochs[70]...)
-	b.write(h, all[:5], slices.Concat(slices.Concat(epochs[:70]...), slices.Concat(epochs[71:]...))...)
-	b.start(9)
+	b.start(all...)
 	b.readyAndHolding(9, h.Stream(), append(items, rival))
+}
+
+// plant puts checkpoints, each followed by batches of its epoch, on the disks of
+// servers that are not running.
+func (b *bench) plant(servers []int, items ...any) {
+	b.t.Helper()
+	for _, i := range servers {
+		var records []store.Record
+		var epoch *chain.Checkpoint
+		for _, item := range items {
+			record := store.Record{Received: time.Now().UnixMicro()}
+			switch item := item.(type) {
+			case *chain.Checkpoint:
+				epoch = item
+				record.Checkpoint = item
+			case *chain.Batch:
+				var offer wire.OfferShare
+				offer.Set(wire.Offer{}, item, i)
+				record.Share = offer.Share
+			}
+			record.Stream = epoch.Stream()
+			record.Epoch = epoch.Epoch
+			records = append(records, record)
+		}
+		disk, err := store.Open(filepath.Join(b.data(i), "store"), store.Options{Owner: store.OwnerOf(b.Cluster.ID(), i)})
+		if err != nil {
+			b.t.Fatal(err)
+		}
+		if err := errors.Join(disk.Append(records), disk.Close()); err != nil {
+			b.t.Fatal(err)
+		}
+	}
 }
 
 // unsignedBatch returns a batch that servers take on its tickets, and that can never be repaired.

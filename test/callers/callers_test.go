@@ -34,7 +34,7 @@ func TestNoAttackStopsAServerOrTakesItPastItsMemory(t *testing.T) {
 		{"idling", idling, "connections"},
 		{"cluster file bombs", bombing, "connections_evicted_total"},
 		{"unfinished frames", unfinishedFrames, "connections_evicted_total"},
-		{"unfinished grants", unfinishedGrants, "overdrafts_total"},
+		{"unfinished grants", unfinishedGrants, "connections_evicted_total"},
 		{"dripping", dripping, "overdrafts_total"},
 		{"bad checkpoints", badCheckpoints, `refusals_total{reason="invalid"}`},
 		{"another's checkpoint", anothersCheckpoint, "overdrafts_total"},
