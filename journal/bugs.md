@@ -372,6 +372,23 @@ own, and live writes were dated by it too. Dates and closings now need the peers
 Found by an independent check. Every start made a new log, and the tests' full disks still had room for an empty file. The store now starts
 without a log, and such a disk counts as full. (`TestAStoreThatCanMakeNoFileStartsAndServes`)
 
+### A server whose bucket was gone stayed ready
+
+Found by emptying six servers' buckets. Without its label a bucket counted as failing, not as empty, and a failing one changed nothing in the server's state.
+A missing object is now a loss, and a server whose remote store fails is not ready ([remote-tier.md](remote-tier.md)).
+`TestRealServersRefillWhatTheirBucketsHaveLost` and `TestAFailingRemoteIsAnErrorAndNeverAbsence` show the two.
+
+### Objects that came back were never used again
+
+The mark on a missing object was saved, and nothing took it off. An hour later the segment was mended to nothing and its object was deleted, even if that
+was back by then. The listing now takes the mark off, and a rewrite stops when it meets a missing object
+(`TestObjectsThatGoAreLostAndCountAgainWhenTheyComeBack`, `TestAnObjectThatIsAwayForAMomentLosesNothing`).
+
+### A copied disk with holes was ready at once
+
+Seven disks, each replaced by such a copy after `status --wait` had succeeded for the one before, lost saved entries. A server now reads a copy before it is
+ready ([lost-files.md](lost-files.md#copies-with-holes); `TestACopiedDiskIsNotReadyUntilItsHolesAreFoundAndFilled`).
+
 ## Verdicts and output
 
 ### A thief's checkpoint in an expired position was valid

@@ -39,6 +39,20 @@ found when the log is rewritten, some 20 s later at most unless there is a backl
 The store used to fill the gap of a deleted file with an empty segment. That made a mistake final: a segment that was moved
 away and back was removed as replaced. Gaps now stay open, and no merge covers one.
 
+## Copies with holes
+
+The runbook allows a new disk to start from a copy of the old one. A copy with runs of zeros has the right indexes, so it compared as equal, and the
+server was ready at once. The scrub would have found the holes within 30 days.
+
+| Option | |
+|---|---|
+| A step in the runbook that waits for a scrub | Whoever forgets it, or restores a backup without the runbook, loses data. |
+| Read everything at every start | Days at full size, for each restart (extrapolated). |
+| Read the files whose time of change is not the one that the catalogue has | **Chosen.** The catalogue already had that time. No copying program can set it. |
+
+A segment that the catalogue lacks is read too, since a copy may have holes in its catalogue. So after a crash the segments of the last ten seconds
+are read again. Only `status` waits for the reading. If statements did too, one `chown` on all servers would put every rebuild in doubt for as long as it took.
+
 ## Numbers
 
 All are CPU time, from single runs on a machine that was busy with other work (a load of 50 to 200 on 32 cores), with a warm page cache.

@@ -13,8 +13,11 @@ the remote store, and a server could not have started without it. Indexes are 0.
 
 ## What counts as damage
 
-- No answer, a late one, or a broken connection is an error for that read and nothing more.
-- A missing object is a hole only if the bucket's label is there. Otherwise a mistyped prefix would have had a petabyte repaired.
+- No answer, a late one, or a broken connection is an error for that read, and no loss. The server does not count as ready until the store answers again.
+- A missing object is a hole, and stops being one if it comes back. At first it was a hole only if the bucket still had an object called `label`, so that
+  a mistyped prefix would not have a petabyte repaired. But a bucket that is emptied loses its label too, and its server stayed ready with nothing.
+  We could have kept the label, and had the server wait for the operator. We took it out: waiting leaves the data on fewer servers, and a needless repair
+  now costs only traffic and room, and raises an alert at once.
 - A block that fails its checksum is fetched once more, and is then a hole. The segment is rewritten an hour later at the earliest, and rewriting tries the
   marked blocks again. So a proxy that spoiled bytes for a while costs some repair, and no data.
 
@@ -22,7 +25,7 @@ An upload is read back whole and compared before the local copy goes. That doubl
 
 ## How it is tested
 
-`go test -tags integration ./internal/store` builds and starts versitygw, behind a proxy that hangs up, stays silent or flips bits, and fails every local step
+`go test -tags integration ./internal/server/store` builds and starts versitygw, behind a proxy that hangs up, stays silent or flips bits, and fails every local step
 of a move in turn. Building versitygw took 3.5 CPU-minutes, which is why these tests are not in plain `make test`, and why it has its own module in `tools/s3`.
 
 ## Not done

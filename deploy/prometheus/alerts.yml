@@ -101,6 +101,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Files of the store have been damaged, cut or deleted.
+      - alert: ShardWitnessStoreUnverified
+        expr: shardwitness_server_unverified_bytes > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The remote store does not answer, or files have been changed and are being read again.
       - alert: ShardWitnessDiskFull
         expr: shardwitness_server_disk_full == 1
         labels: {severity: critical}

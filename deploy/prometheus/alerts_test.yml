@@ -238,6 +238,18 @@ tests:
           - exp_labels: {severity: warning, instance: "0"}
             exp_annotations: {summary: "Files of the store have been damaged, cut or deleted."}
 
+  - name: a server cannot vouch for what it has stored
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_server_unverified_bytes{instance="0"}', values: '0x2 4096x10'}
+      - {series: 'shardwitness_server_unverified_bytes{instance="1"}', values: '0x8 4096x4'}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: ShardWitnessStoreUnverified
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "0"}
+            exp_annotations: {summary: "The remote store does not answer, or files have been changed and are being read again."}
+
   - name: a server slows one host, holds others back, and runs short of connections
     interval: 1m
     input_series:

@@ -28,6 +28,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("behind_entries", "Entries known to be on its peers and not yet here.", float64(s.BehindEntries), nil)
 	gauge("repair_entries_per_second", "How fast it has lately been catching up.", float64(s.RepairRate), nil)
 	gauge("unsettled_streams", "Streams of which it may lack something that was saved.", float64(s.Unsettled), nil)
+	gauge("unverified_bytes", "Bytes in files that it has yet to read again, or in a remote store that does not answer.", float64(s.UnverifiedBytes), nil)
 	gauge("unrepaired_epochs", "Epochs with signed batches that too few peers would supply.", float64(s.Unrepaired), nil)
 	gauge("disk_free_bytes", "Room left on the disk of the data folder.", float64(s.DiskFree), nil)
 	gauge("disk_size_bytes", "The size of the disk of the data folder.", float64(s.DiskTotal), nil)

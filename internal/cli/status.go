@@ -57,6 +57,7 @@ type serverStatus struct {
 	OnOtherBranch  bool         `json:"on_other_branch"`
 	Unrepaired     uint64       `json:"unrepaired_epochs"`
 	Unsettled      uint64       `json:"unsettled_streams"`
+	Unverified     uint64       `json:"unverified_bytes"`
 	DiskFree       uint64       `json:"disk_free_bytes"`
 	DiskSize       uint64       `json:"disk_size_bytes"`
 	DiskFull       bool         `json:"disk_full"`
@@ -165,7 +166,7 @@ func summarize(known trust.Known, answers []answer) clusterStatus {
 			Index: i, State: a.State.String(), BehindEntries: a.BehindEntries, SecondsToGo: a.secondsToGo(),
 			Address: c.Servers[i].Address, Site: c.Servers[i].Site, ClusterVersion: a.ClusterVersion,
 			Unrepaired: a.Unrepaired, Unsettled: a.Unsettled, DiskFree: a.DiskFree, DiskSize: a.DiskTotal, DiskFull: a.DiskFull,
-			ClusterDigest: a.ClusterDigest, OnOtherBranch: a.isOnOtherBranch(known),
+			Unverified: a.UnverifiedBytes, ClusterDigest: a.ClusterDigest, OnOtherBranch: a.isOnOtherBranch(known),
 		}
 		if a.err != nil {
 			s.State, s.Error = unreachable, printable(strings.TrimPrefix(a.err.Error(), fmt.Sprintf("server %d: ", i)))
@@ -185,7 +186,7 @@ func summarize(known trust.Known, answers []answer) clusterStatus {
 
 func (a answer) secondsToGo() *uint64 {
 	switch {
-	case a.err != nil || a.State == chain.Starting:
+	case a.err != nil || a.State == chain.Starting || a.UnverifiedBytes > 0:
 	case a.State == chain.Ready && a.BehindEntries == 0:
 		return new(uint64(0))
 	case a.RepairRate > 0:
@@ -224,6 +225,9 @@ func (s serverStatus) notes(ours *trust.Cluster) string {
 	}
 	if s.Unsettled > 0 {
 		notes = append(notes, fmt.Sprintf("streams of which it may lack saved entries: %d", s.Unsettled))
+	}
+	if s.Unverified > 0 {
+		notes = append(notes, fmt.Sprintf("bytes that it has yet to verify, on its disk or in its remote store: %d", s.Unverified))
 	}
 	if s.Unrepaired > 0 {
 		notes = append(notes, fmt.Sprintf("epochs that it has tried and failed to get: %d", s.Unrepaired))

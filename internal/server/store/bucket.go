@@ -20,6 +20,14 @@ import (
 // nothing about what it holds.
 var ErrRemote = errors.New("the remote store failed")
 
+// errNoObject means that the remote store has answered, and lacks an object or the bucket.
+var errNoObject = fmt.Errorf("%w: an object is missing", ErrRemote)
+
+func isNoObject(err error) bool {
+	code := minio.ToErrorResponse(err).Code
+	return code == minio.NoSuchKey || code == minio.NoSuchBucket
+}
+
 // Remote configures an S3-compatible store for old segments. It belongs to one server.
 type Remote struct {
 	URL                  string // http(s)://HOST/BUCKET[/PREFIX]; empty keeps everything local
@@ -30,13 +38,7 @@ type Remote struct {
 	Timeout time.Duration // for one request (30 s); an upload gets as long for each part
 }
 
-const (
-	partSize = 16 << 20
-
-	// The label tells a lost object from a server that was given the wrong bucket.
-	labelName = "label"
-	labelText = "shardwitness/1 segments\n"
-)
+const partSize = 16 << 20
 
 type bucket struct {
 	client       minio.Core
@@ -86,8 +88,8 @@ func (b *bucket) readAt(ctx context.Context, name string, buf []byte, offset int
 	switch response := minio.ToErrorResponse(err); {
 	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		return nil, nil
-	case response.Code == minio.NoSuchKey:
-		return nil, b.checkLabel(ctx)
+	case isNoObject(err):
+		return nil, errNoObject
 	case err != nil:
 		return nil, remoteError(err)
 	}
@@ -100,15 +102,21 @@ func (b *bucket) readAt(ctx context.Context, name string, buf []byte, offset int
 	return buf[:n], remoteError(err)
 }
 
-// list calls each for every object under the prefix.
+// list calls each for every object under the prefix. A missing bucket has none.
 func (b *bucket) list(ctx context.Context, each func(name string, size int64)) error {
-	prefix := strings.TrimSuffix(b.key(labelName), labelName)
+	prefix := b.key("")
+	if prefix != "" {
+		prefix += "/"
+	}
 	// The time limit begins again with each object, and so is one for each page.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	limit := time.AfterFunc(b.timeout, cancel)
 	defer limit.Stop()
 	for object := range b.client.Client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, MaxKeys: objectsPerPage}) {
+		if isNoObject(object.Err) {
+			return nil
+		}
 		if object.Err != nil {
 			return remoteError(object.Err)
 		}
@@ -118,26 +126,15 @@ func (b *bucket) list(ctx context.Context, each func(name string, size int64)) e
 	return remoteError(ctx.Err())
 }
 
-// size returns 0 for an object that is missing from the right bucket.
+// size returns 0 for an object that is missing.
 func (b *bucket) size(ctx context.Context, name string) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
 	info, err := b.client.StatObject(ctx, b.name, b.key(name), minio.StatObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		return 0, b.checkLabel(ctx)
+	if isNoObject(err) {
+		return 0, nil
 	}
 	return info.Size, remoteError(err)
-}
-
-func (b *bucket) checkLabel(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, b.timeout)
-	defer cancel()
-	_, err := b.client.StatObject(ctx, b.name, b.key(labelName), minio.StatObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		err = fmt.Errorf("%s has no object %q: correct the bucket and prefix or, if its contents are lost, make an empty object of that name and they will be repaired",
-			b.name, b.key(labelName))
-	}
-	return remoteError(err)
 }
 
 func (b *bucket) put(ctx context.Context, name string, r io.Reader, size int64) error {

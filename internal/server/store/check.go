@@ -214,10 +214,9 @@ func (s *Store) reportedSegments(v *view) (reported []*file) {
 	return reported
 }
 
-// checkSegment reads nothing of a file that has not been touched since it was
-// last found sound. A segment never changes, and its name has its id, so any
-// copy with the right size and trailer is the segment. Bytes that are wrong in
-// its middle are rot, which reads and the scrub find.
+// checkSegment reads nothing of a file that has not been touched since the last
+// look. Of one that has, it checks the length and the trailer, and leaves the
+// blocks to verifySegments.
 func (s *Store) checkSegment(f *file) error {
 	found, err := s.fs.Stat(s.path(f))
 	if isMissing(err) {
@@ -236,9 +235,6 @@ func (s *Store) checkSegment(f *file) error {
 	}
 	if whole {
 		f.changed.Store(found.Changed)
-		s.account.mu.Lock()
-		s.account.fileChanged(f)
-		s.account.mu.Unlock()
 		return nil
 	}
 	if found.Size < f.size && !f.remote {

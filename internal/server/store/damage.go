@@ -28,6 +28,22 @@ func (s *Store) loseBlocks(f *file, size int64) {
 	}
 }
 
+// regainObject undoes loseBlocks for a remote segment whose object is whole again.
+// Like a loss, that has the segment's indexes read again, and the server compare anew.
+func (s *Store) regainObject(f *file) {
+	a := &s.account
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !s.view.Load().has(f) || !f.isCutAt(f.remoteSize) {
+		return
+	}
+	s.opts.Logger.Info("the object of a remote segment is back", "file", f.stem())
+	s.losses.begin()
+	f.uncut()
+	a.fileChanged(f)
+	a.leaveToTrace(f)
+}
+
 // hurt records, by calling mark, that f has lost something. It is the only way
 // in which a file comes to hold less. If the loss does not name its stream, the
 // file is left for traceLosses, which Stretches waits for.

@@ -71,6 +71,11 @@ func (s *Store) readBlocksAt(f *file, buf []byte, offset int64, mode durable.Mod
 	if len(b) < len(buf) && f.retired.Load() {
 		return nil, errRetired
 	}
+	if errors.Is(err, errNoObject) {
+		// The read fails too. If it only came short, a rewrite would go on without these
+		// blocks and then delete the object, which may be back by then.
+		s.loseBlocks(f, 0)
+	}
 	return b, err
 }
 

@@ -133,10 +133,10 @@ func (s *Store) reconcileOnce(overlaid bool) error {
 // A savedSegment is the value of a segment's key.
 type savedSegment struct {
 	segmentInfo
-	changed int64
-	marks   []int64
-	cut     bool
-	cutTo   int64
+	verified int64
+	marks    []int64
+	cut      bool
+	cutTo    int64
 }
 
 // A savedStream is the value of a stream's key.
@@ -218,7 +218,7 @@ func (s *Store) loadAccount() (unlisted []*file, err error) {
 
 // restore takes over what the catalogue knows of f.
 func (f *file) restore(saved *savedSegment) {
-	f.describe(saved.segmentInfo, saved.changed)
+	f.describe(saved.segmentInfo, saved.verified, saved.verified)
 	if len(saved.marks) == 0 && !saved.cut {
 		return
 	}
@@ -234,10 +234,11 @@ func (f *file) restore(saved *savedSegment) {
 
 // describe sets what is known of a segment, the first time that it is known.
 // Afterwards others read it without a lock.
-func (f *file) describe(info segmentInfo, changed int64) {
+func (f *file) describe(info segmentInfo, changed, verified int64) {
 	if !f.described {
 		f.described, f.segmentInfo = true, info
 		f.changed.Store(changed)
+		f.verified.Store(verified)
 	}
 }
 
@@ -344,8 +345,12 @@ func (s *Store) listAndPublish(f *file, old []*file, addsRecords bool) error {
 	if err != nil {
 		return err
 	}
-	if f.gone.Load() || f.hurt.Load() && len(old) > 0 {
+	isJustWritten := len(old) > 0
+	if f.gone.Load() || f.hurt.Load() && isJustWritten {
 		return errors.New("a new segment does not read back: check the disk")
+	}
+	if isJustWritten {
+		l.verified = l.changed
 	}
 	s.publish(f, old, l)
 	// The segment is in force now, whatever becomes of the catalogue.
@@ -357,9 +362,10 @@ func (s *Store) listAndPublish(f *file, old []*file, addsRecords bool) error {
 
 // A listing is what was learnt from a segment's indexes.
 type listing struct {
-	info    segmentInfo
-	changed int64
-	streams []listedStream
+	info     segmentInfo
+	changed  int64
+	verified int64
+	streams  []listedStream
 }
 
 // A listedStream is a stream's holdings without and with a segment.
@@ -373,7 +379,7 @@ type listedStream struct {
 // new to the account, it also works out the streams' holdings with them. The
 // caller holds the catalogue's lock.
 func (s *Store) list(f *file, addsRecords bool) (*listing, error) {
-	var l listing
+	l := listing{verified: neverVerified}
 	if stat, err := s.fs.Stat(s.path(f)); err == nil {
 		l.changed = stat.Changed // otherwise the first check looks at the file again
 	}
@@ -419,7 +425,7 @@ func (s *Store) addIndex(l *listing, st *stream, x *index, epochs chain.Range) {
 // count takes a listed segment into the account. The caller holds its lock.
 func (s *Store) count(f *file, l *listing) {
 	a := &s.account
-	f.describe(l.info, l.changed)
+	f.describe(l.info, l.changed, l.verified)
 	f.counted = true
 	a.fileChanged(f)
 	for _, listed := range l.streams {
@@ -488,7 +494,7 @@ func (n *segmentInfo) add(m *summary, pieces int) {
 // appendSaved appends the value of a segment's key.
 func (f *file) appendSaved(b []byte) []byte {
 	b = codec.U64(codec.I64(codec.I64(b, f.size), f.remoteSize), f.pieces)
-	for _, t := range [...]int64{f.since, f.written, f.oldest, f.newest, f.changed.Load()} {
+	for _, t := range [...]int64{f.since, f.written, f.oldest, f.newest, f.verified.Load()} {
 		b = codec.I64(b, t)
 	}
 	f.mu.RLock()
@@ -503,7 +509,7 @@ func (f *file) appendSaved(b []byte) []byte {
 
 func readSavedSegment(r *codec.Reader) (saved savedSegment) {
 	saved.segmentInfo = segmentInfo{r.I64(), r.I64(), r.U64(), r.I64(), r.I64(), r.I64(), r.I64()}
-	saved.changed, saved.cut, saved.cutTo = r.I64(), r.Bool(), r.I64()
+	saved.verified, saved.cut, saved.cutTo = r.I64(), r.Bool(), r.I64()
 	for range r.Count(maxFrame, 8) {
 		saved.marks = append(saved.marks, r.I64())
 	}

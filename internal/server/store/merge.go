@@ -29,12 +29,13 @@ func (s *Store) mergeSegments() error {
 }
 
 // mendSegments rewrites damaged segments, to be rid of their marks. A remote
-// one gets time first, in case its store stops giving wrong bytes.
+// one gets time first, in case its store stops giving wrong bytes. One whose
+// object is missing is left as it is, so that the object can be put back.
 func (s *Store) mendSegments(pace pacer) error {
 	for _, f := range s.view.Load().segments {
-		if !f.hurt.Load() || isGone(f) || f.size+f.remoteSize > s.free.Load()-s.reserve() {
+		if !f.hurt.Load() || isGone(f) || f.lacksObject() || f.size+f.remoteSize > s.free.Load()-s.reserve() {
 			continue
-		} else if f.remote && !s.opts.manual && time.Since(f.hurtAt) < remoteGrace {
+		} else if f.remote && !s.opts.manual && f.hurtFor() < remoteGrace {
 			continue
 		}
 		if err := s.withClaim([]*file{f}, func() error { return s.merge([]*file{f}, pace) }); err != nil {
@@ -67,6 +68,9 @@ func (s *Store) merge(group []*file, pace pacer) error {
 	err := s.replace(f, group, pace)
 	if errors.Is(err, errGone) {
 		return nil // tidySegments takes it out of the view
+	}
+	if errors.Is(err, errNoObject) {
+		return nil // it stays until its object is back, or nothing in it is wanted
 	}
 	return err
 }

@@ -143,7 +143,7 @@ func (s *Store) freePurgedIn(f *file, indexes []purgedIndex) error {
 		return err
 	}
 	if !f.remote {
-		err := s.punch(f, blocks)
+		err := s.changeKnowingly(f, func() error { return s.punch(f, blocks) })
 		if !errors.Is(err, errors.ErrUnsupported) {
 			return err
 		}

@@ -5,10 +5,8 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"maps"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -26,7 +24,9 @@ func (s *Store) moveSegments() error {
 	}
 	before := s.opts.Now().Add(-cmp.Or(s.opts.Remote.After, 7*24*time.Hour)).UnixMicro()
 	for _, f := range s.view.Load().segments {
-		if !f.remote && f.pieces > 0 && f.written < before && !f.hurt.Load() {
+		// A move copies bytes as they are, so it would take holes along unseen.
+		isSound := !f.hurt.Load() && f.isVerified()
+		if !f.remote && f.pieces > 0 && f.written < before && isSound {
 			if err := s.withClaim([]*file{f}, func() error { return s.move(f) }); err != nil {
 				return err
 			}
@@ -42,15 +42,6 @@ func (s *Store) moveSegments() error {
 func (s *Store) move(old *file) error {
 	f, pace := s.newFile(old.first, old.last, old.generation+1), s.behindRewriting()
 	f.remote, f.remoteSize = true, old.size
-	var err error
-	if slices.ContainsFunc(s.view.Load().segments, func(g *file) bool { return g.remote }) {
-		err = s.bucket.checkLabel(s.ctx)
-	} else {
-		err = s.bucket.put(s.ctx, labelName, strings.NewReader(labelText), int64(len(labelText)))
-	}
-	if err != nil {
-		return err
-	}
 	s.unwanted.Store(true)
 	if err := durable.WriteFile(s.fs, s.pathOf(f, unwantedExt), nil); err != nil {
 		return err
@@ -115,39 +106,87 @@ func (s *Store) copyIndexes(w *segmentWriter, old *file) error {
 	return err
 }
 
-// checkObjects compares the remote segments with the objects that exist. A
-// listing may lag behind, so an object that it lacks is asked for by name.
-func (s *Store) checkObjects() error {
-	unseen := map[string]*file{}
-	for _, f := range s.view.Load().segments {
-		if f.remote {
-			unseen[f.object()] = f
-		}
+// objectEnd returns how many bytes of its object a remote segment still counts on.
+func (f *file) objectEnd() int64 {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if f.cut {
+		return f.cutTo
 	}
-	if len(unseen) == 0 {
+	return f.remoteSize
+}
+
+// lacksObject reports whether f is a remote segment whose object is missing.
+func (f *file) lacksObject() bool { return f.remote && f.objectEnd() == 0 }
+
+// usableBytes returns how much of an object of some size can be f's blocks.
+func (f *file) usableBytes(objectSize int64) int64 {
+	if objectSize > f.remoteSize {
+		return 0 // it is another object
+	}
+	return objectSize
+}
+
+// checkObjects brings the remote segments into line with the objects that exist.
+//
+// A missing object is a loss, even if the whole bucket is missing, and even if that is
+// only because the operator has mistyped its name. The store cannot tell, and need not:
+// it deletes nothing for a missing object, which counts again as soon as it is back.
+func (s *Store) checkObjects() error {
+	isLocal := func(f *file) bool { return !f.remote }
+	segments := slices.DeleteFunc(slices.Clone(s.view.Load().segments), isLocal)
+	err := s.compareObjects(segments)
+	if err == nil {
+		err = s.readOldestObject(segments)
+	}
+	s.objectsAreChecked.Store(err == nil)
+	return err
+}
+
+// compareObjects asks by name for each object of which the listing says something
+// new, since a listing may lag behind.
+func (s *Store) compareObjects(segments []*file) error {
+	if len(segments) == 0 {
 		return nil
 	}
+	listed := map[string]int64{}
+	for _, f := range segments {
+		listed[f.object()] = 0
+	}
 	err := s.bucket.list(s.ctx, func(name string, size int64) {
-		if f := unseen[name]; f != nil && size == f.remoteSize {
-			delete(unseen, name)
+		if _, isOurs := listed[name]; isOurs {
+			listed[name] = size
 		}
 	})
 	if err != nil {
 		return err
 	}
-	for _, f := range slices.SortedFunc(maps.Values(unseen), compareFiles) {
-		if f.isCutAt(1) {
+	for _, f := range segments {
+		if f.usableBytes(listed[f.object()]) == f.objectEnd() {
 			continue
 		}
 		size, err := s.bucket.size(s.ctx, f.object())
 		if err != nil {
 			return err
 		}
-		if size < f.remoteSize {
-			s.loseBlocks(f, size)
-		} else if size > f.remoteSize {
-			s.loseBlocks(f, 0) // it is another object
+		if size == f.remoteSize {
+			s.regainObject(f)
+		} else {
+			s.loseBlocks(f, f.usableBytes(size))
 		}
+	}
+	return nil
+}
+
+// readOldestObject reads one byte, because a remote store may list objects that it will
+// not give out: the right to read has been withdrawn, or a rule has archived old ones.
+func (s *Store) readOldestObject(segments []*file) error {
+	for _, f := range segments {
+		if f.lacksObject() {
+			continue
+		}
+		_, err := s.readBlock(f, extent{0, 1})
+		return unlessRetired(err)
 	}
 	return nil
 }

@@ -22,6 +22,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -34,6 +35,7 @@ const (
 	down
 	silent
 	spoiling
+	unreadable // it lists objects, and refuses to give them out
 )
 
 // An s3 is a real S3 server, versitygw, behind a proxy that can misbehave.
@@ -85,6 +87,8 @@ func (s *s3) proxy(address string) http.HandlerFunc {
 			panic(http.ErrAbortHandler)
 		case state == silent && r.Method == http.MethodGet:
 			<-r.Context().Done()
+		case state == unreadable && r.Header.Get("Range") != "":
+			w.WriteHeader(http.StatusForbidden)
 		case state == spoiling && r.Header.Get("Range") != "":
 			next.ServeHTTP(spoiler{w}, r)
 		default:
@@ -159,19 +163,49 @@ func TestAFailingRemoteIsAnErrorAndNeverAbsence(t *testing.T) {
 	if must(t, s.moveSegments()); len(remote.segments("server")) != 10 {
 		t.Fatal("the spoiled upload is still there:", remote.segments("server"))
 	}
-	for state, prefix := range []string{up: "-mistyped", down: "", silent: ""} {
+	for _, state := range []int32{down, silent, unreadable} {
 		must(t, s.Close())
 		must(t, os.RemoveAll(filepath.Join(dir, catalogueDir)))
-		remote.state.Store(int32(state))
+		remote.state.Store(state)
 		o := remote.options()
-		o.Remote.URL, o.Remote.Timeout = o.Remote.URL+prefix, 500*time.Millisecond
+		o.Remote.Timeout = 500 * time.Millisecond
 		s = open(t, dir, o)
 		err := s.Read(h.stream, chain.Everything, chain.Everything, true, func(Block) error { return nil })
 		must(t, s.scrub(s.unpaced()))
 		if !errors.Is(err, ErrRemote) || s.Losses() > 0 || len(outlines(t, s, h.stream, chain.Everything)) != 100 {
 			t.Fatalf("state %d: %v; %v", state, err, s.TakeLosses())
 		}
+		must(t, s.verifySegments())
+		if err := s.checkObjects(); !errors.Is(err, ErrRemote) || s.Unverified() != s.Stats().RemoteBytes {
+			t.Fatalf("state %d: %v; it cannot vouch for %d bytes of %+v", state, err, s.Unverified(), s.Stats())
+		}
+		remote.state.Store(up)
+		eventually(t, "the remote store answers in time", func() bool { return s.checkObjects() == nil })
+		if s.Unverified() > 0 || s.Losses() > 0 {
+			t.Fatalf("after state %d it cannot vouch for %d bytes; %v", state, s.Unverified(), s.TakeLosses())
+		}
 	}
+}
+
+func TestAMistypedPrefixLosesNothingOnceItIsCorrected(t *testing.T) {
+	t.Parallel()
+	remote, dir, h := startS3(t), t.TempDir(), newHost(0)
+	s := open(t, dir, remote.options())
+	m := history(t, s, h)
+	must(t, errors.Join(s.moveSegments(), s.Close()))
+
+	mistyped := remote.options()
+	mistyped.Remote.URL += "-mistyped"
+	s = open(t, dir, mistyped)
+	must(t, errors.Join(s.scrub(s.unpaced()), s.checkObjects(), s.mergeSegments(), s.moveSegments()))
+	if held := tellsTheTruth(t, s, m); len(held) > 0 {
+		t.Fatalf("it claims %d records that it cannot read", len(held))
+	}
+	must(t, s.Close())
+
+	s = open(t, dir, remote.options())
+	must(t, errors.Join(s.moveSegments(), s.checkObjects()))
+	m.check(t, s)
 }
 
 func TestWrongOrMissingRemoteBytesAreHoles(t *testing.T) {
@@ -194,8 +228,11 @@ func TestWrongOrMissingRemoteBytesAreHoles(t *testing.T) {
 	objects := remote.segments("server")
 	flip(t, objects[0], func(int) int { return 0 })
 	must(t, errors.Join(os.Remove(objects[1]), os.Truncate(objects[2], 0), s.scrub(s.unpaced())))
-	losses := slices.Compact(s.TakeLosses()) // there is one for each block
-	if len(losses) != 1+10+10 {
+	if held := tellsTheTruth(t, s, m); len(m)-len(held) != 1+30+30 {
+		t.Fatalf("%d records are lost, of one block and two objects with 30 each", len(m)-len(held))
+	}
+	losses := slices.Compact(s.TakeLosses()) // one for each block, and one for the missing object
+	if len(losses) != 1+10+1 {
 		t.Fatal(losses)
 	}
 	for _, d := range losses {
@@ -226,22 +263,25 @@ func TestFailingEveryStepOfAMoveLosesNothing(t *testing.T) {
 	}
 }
 
-func TestRealServersRebuildAndRepairFromTheRemoteStore(t *testing.T) {
-	t.Parallel()
-	remote, c := startS3(t), labtest.Up(t, "web")
-	lines := strings.Repeat("an entry\n", 5000)
+// serve starts a real server that moves its segments at once.
+func (s *s3) serve(t *testing.T, c *cluster.Cluster, n int) *exec.Cmd {
+	cmd := labtest.Command(t.Context(), c.Programs.Shardwitness(), "serve", "--cluster", c.File(), "--identity", c.Identity(n),
+		"--data", c.Data(n), "--remote", fmt.Sprint(s.remote.URL, n), "--remote-after", "1ms")
+	cmd.Env = append(os.Environ(), "AWS_ACCESS_KEY_ID="+s.remote.AccessKey, "AWS_SECRET_ACCESS_KEY="+s.remote.SecretKey)
+	must(t, cmd.Start())
+	t.Cleanup(func() { cmd.Wait() })
+	return cmd
+}
+
+// moveEverything saves some lines, and returns the first nine servers once they have
+// moved them to the remote store. The tenth is left stopped.
+func moveEverything(t *testing.T, remote *s3, c *cluster.Cluster, lines string) (servers []*exec.Cmd) {
 	if out := labtest.Emit(t, c, "web", strings.NewReader(lines)); out.Exit != 0 {
 		t.Fatalf("%s", out.Stderr)
 	}
 	must(t, c.Down())
-	var servers []*exec.Cmd
 	for n := range 9 {
-		cmd := labtest.Command(t.Context(), c.Programs.Shardwitness(), "serve", "--cluster", c.File(), "--identity", c.Identity(n),
-			"--data", c.Data(n), "--remote", fmt.Sprint(remote.remote.URL, n), "--remote-after", "1ms")
-		cmd.Env = append(os.Environ(), "AWS_ACCESS_KEY_ID="+remote.remote.AccessKey, "AWS_SECRET_ACCESS_KEY="+remote.remote.SecretKey)
-		must(t, cmd.Start())
-		t.Cleanup(func() { cmd.Wait() })
-		servers = append(servers, cmd)
+		servers = append(servers, remote.serve(t, c, n))
 	}
 	for n := range servers {
 		must(t, c.WaitReady(t.Context(), n))
@@ -252,6 +292,14 @@ func TestRealServersRebuildAndRepairFromTheRemoteStore(t *testing.T) {
 			return err == nil && info.Size() == 0 && len(local) == 0 && len(remote.segments(fmt.Sprint("server", n))) > 0
 		})
 	}
+	return servers
+}
+
+func TestRealServersRebuildAndRepairFromTheRemoteStore(t *testing.T) {
+	t.Parallel()
+	remote, c := startS3(t), labtest.Up(t, "web")
+	lines := strings.Repeat("an entry\n", 5000)
+	servers := moveEverything(t, remote, c, lines)
 	must(t, errors.Join(c.Wipe(9), c.Start(t.Context(), 9), c.WaitReady(t.Context(), 9)))
 	for _, cmd := range servers[3:] {
 		must(t, cmd.Process.Kill())
@@ -278,5 +326,96 @@ func TestMissingOrCutObjectsAreNoticedWithoutARead(t *testing.T) {
 	held := tellsTheTruth(t, s, m)
 	if lost := len(m) - len(held); lost <= 30 || lost >= 60 {
 		t.Fatalf("%d records are lost, of two objects with 30 each", lost)
+	}
+}
+
+// emptyBucket moves all of a store's objects away, and returns the step that puts them back.
+func emptyBucket(t *testing.T, folder string) (putBack func()) {
+	away := filepath.Join(t.TempDir(), "away")
+	must(t, os.Rename(folder, away))
+	return func() { must(t, os.Rename(away, folder)) }
+}
+
+func TestObjectsThatGoAreLostAndCountAgainWhenTheyComeBack(t *testing.T) {
+	t.Parallel()
+	for name, folder := range map[string]string{"the prefix": "server", "the bucket": "."} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			remote, dir, h := startS3(t), t.TempDir(), newHost(0)
+			s := open(t, dir, remote.options())
+			m := history(t, s, h)
+			must(t, s.moveSegments())
+
+			putBack := emptyBucket(t, filepath.Join(remote.objects, folder))
+			must(t, s.checkObjects())
+			if held := tellsTheTruth(t, s, m); len(held) > 0 || s.Stats().Damaged != 10 {
+				t.Fatalf("it still claims %d records; %+v", len(held), s.Stats())
+			}
+			// Neither mending nor a restart may make the loss final.
+			must(t, errors.Join(s.mergeSegments(), s.moveSegments(), s.Close()))
+			s = open(t, dir, remote.options())
+
+			putBack()
+			must(t, s.checkObjects())
+			m.check(t, s)
+			if must(t, s.mergeSegments()); s.Stats().Merged > 0 {
+				t.Error("objects that are whole again were fetched to be mended")
+			}
+			must(t, s.Close())
+			m.check(t, open(t, dir, remote.options()))
+		})
+	}
+}
+
+// A read and a rewrite can each meet the loss before the next listing does.
+func TestAnObjectThatIsAwayForAMomentLosesNothing(t *testing.T) {
+	t.Parallel()
+	remote, h := startS3(t), newHost(0)
+	s := open(t, t.TempDir(), remote.options())
+	m := history(t, s, h)
+	must(t, s.moveSegments())
+
+	putBack := emptyBucket(t, filepath.Join(remote.objects, "server"))
+	must(t, s.merge(s.view.Load().segments[:1], s.unpaced()))
+	err := s.Read(h.stream, chain.Everything, chain.Everything, true, func(Block) error { return nil })
+	if !errors.Is(err, ErrRemote) {
+		t.Errorf("a read of missing objects gave %v", err)
+	}
+	putBack()
+	must(t, errors.Join(s.moveSegments(), s.checkObjects()))
+	m.check(t, s)
+}
+
+func TestRealServersRefillWhatTheirBucketsHaveLost(t *testing.T) {
+	t.Parallel()
+	remote, c := startS3(t), labtest.Up(t, "web")
+	lines := strings.Repeat("an entry\n", 5000)
+	servers := moveEverything(t, remote, c, lines)
+	for n, cmd := range servers[:4] {
+		must(t, cmd.Process.Kill())
+		cmd.Wait()
+		must(t, os.RemoveAll(filepath.Join(remote.objects, fmt.Sprint("server", n))))
+		remote.serve(t, c, n)
+		must(t, c.WaitReady(t.Context(), n))
+	}
+	for _, cmd := range servers[4:] {
+		must(t, cmd.Process.Kill())
+	}
+	if out := labtest.Rebuild(t, c, "web", "--format", "raw"); string(out.Stdout) != lines {
+		t.Fatalf("four servers that said that they were ready gave %d bytes: %s", len(out.Stdout), out.Stderr)
+	}
+}
+
+func TestASegmentWhoseObjectIsMissingGoesOnceNothingInItIsWanted(t *testing.T) {
+	t.Parallel()
+	remote, h := startS3(t), newHost(0)
+	s := open(t, t.TempDir(), remote.options())
+	history(t, s, h)
+	must(t, s.moveSegments())
+	emptyBucket(t, filepath.Join(remote.objects, "server"))
+	must(t, s.checkObjects())
+	s.SetPolicy(purging(h.stream, 1))
+	if must(t, s.freePurged()); s.Stats().RemoteBytes > 0 {
+		t.Fatalf("%+v", s.Stats())
 	}
 }

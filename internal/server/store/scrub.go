@@ -50,13 +50,16 @@ func (s *Store) scrub(pace pacer) error {
 	}
 	noted, skipRemote := time.Now(), false
 	for _, f := range s.view.Load().segments {
-		if f.last <= done || f.remote && skipRemote {
+		if f.last <= done || f.remote && skipRemote || f.lacksObject() {
 			continue
 		}
-		if err := s.scrubSegment(f, pace); errors.Is(err, ErrRemote) {
+		switch err := s.scrubSegment(f, pace); {
+		case errors.Is(err, errRetired), errors.Is(err, errNoObject):
+			// There is nothing left to read.
+		case errors.Is(err, ErrRemote):
 			s.opts.Logger.Warn("segments in the remote store cannot be scrubbed", "error", err)
 			skipRemote = true
-		} else if err != nil && !errors.Is(err, errRetired) {
+		case err != nil:
 			return err
 		}
 		if time.Since(noted) > time.Minute {

@@ -1,0 +1,100 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+// copyWithHoles copies a store's folder, and puts zeros at the start of each file with
+// a given ending.
+func copyWithHoles(t *testing.T, dir, ext string) string {
+	copied := t.TempDir()
+	for name, contents := range copyOf(t, dir) {
+		if filepath.Ext(name) == ext && len(contents) > 0 {
+			clear(contents[20:200])
+		}
+		path := filepath.Join(copied, name)
+		must(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		must(t, os.WriteFile(path, contents, 0o600))
+	}
+	return copied
+}
+
+func TestACopiedSegmentIsUnverifiedUntilItHasBeenRead(t *testing.T) {
+	for name, hasCatalogue := range map[string]bool{"with its catalogue": true, "without": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			original, m := t.TempDir(), model{}
+			s, records := open(t, original, Options{manual: true}), newHost(0).epochs(10, 5)
+			m.add(records...)
+			must(t, s.Append(records))
+			settle(t, s)
+			size := s.Stats().FreshBytes
+			must(t, s.Close())
+			dir := copyWithHoles(t, original, segmentExt)
+			if !hasCatalogue {
+				must(t, os.RemoveAll(filepath.Join(dir, catalogueDir)))
+			}
+
+			// A restart does not make it forget.
+			for range 2 {
+				s = open(t, dir, Options{manual: true})
+				if look(t, s); s.Unverified() != size {
+					t.Fatalf("%d bytes of %d are unverified", s.Unverified(), size)
+				}
+				must(t, s.Close())
+			}
+			s = open(t, dir, Options{manual: true})
+			must(t, s.verifySegments())
+			if held := tellsTheTruth(t, s, m); len(held) != len(m)-1 || s.Unverified() > 0 {
+				t.Fatalf("it holds %d records of %d, and %d bytes are unverified", len(held), len(m), s.Unverified())
+			}
+			must(t, s.Close())
+			if s = open(t, dir, Options{manual: true}); s.Unverified() > 0 {
+				t.Fatal("the next start would read it all again")
+			}
+		})
+	}
+}
+
+func TestACopiedLogIsNotTakenAtItsIndexsWord(t *testing.T) {
+	t.Parallel()
+	original, m := t.TempDir(), model{}
+	s, records := open(t, original, Options{manual: true}), newHost(0).epochs(10, 5)
+	m.add(records...)
+	must(t, errors.Join(s.Append(records), s.Close()))
+	s = open(t, copyWithHoles(t, original, logExt), Options{manual: true})
+	if held := tellsTheTruth(t, s, m); len(held) != len(m)-1 {
+		t.Fatalf("it holds %d records of %d", len(held), len(m))
+	}
+}
+
+// Otherwise a server would read its whole disk again in the course of its usual work.
+func TestWhatTheStoreItselfChangesStaysVerified(t *testing.T) {
+	t.Parallel()
+	dir, h := t.TempDir(), newHost(0)
+	options := Options{manual: true, FanIn: 2}
+	s := open(t, dir, options)
+	expectVerified := func(after string) {
+		t.Helper()
+		if look(t, s); s.Unverified() > 0 {
+			t.Fatalf("%d bytes are unverified after %s", s.Unverified(), after)
+		}
+	}
+	for range 2 {
+		must(t, s.Append(h.epochs(2, 40)))
+		settle(t, s)
+	}
+	expectVerified("a rewrite")
+	must(t, s.mergeSegments())
+	expectVerified("a merge")
+	options.Policy = purging(h.stream, 3)
+	s.SetPolicy(options.Policy)
+	must(t, s.freePurged())
+	expectVerified("a purge")
+	must(t, s.Close())
+	s = open(t, dir, options)
+	expectVerified("a restart")
+}
