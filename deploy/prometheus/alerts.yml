@@ -36,6 +36,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A server has an old cluster file, and may miss a revocation or a legal hold.
+      # One alert for the whole fleet, and not one for each of its hosts.
+      - alert: ShardWitnessClusterFileBranched
+        expr: count by (job) ({__name__=~"shardwitness_(server|emitter)_other_branches"} > 0)
+        labels: {severity: critical}
+        annotations:
+          summary: The authority has signed two branches of the cluster file, so one of them lacks a change.
 
   - name: shardwitness-server
     rules:
@@ -89,6 +95,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Files of the store have been damaged, cut or deleted.
+      - alert: ShardWitnessStoreUnverified
+        expr: shardwitness_server_unverified_bytes > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The remote store does not answer, or files have been changed and are being read again.
       - alert: ShardWitnessDiskFull
         expr: shardwitness_server_disk_full == 1
         labels: {severity: critical}

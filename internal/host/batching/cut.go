@@ -15,7 +15,7 @@ import (
 // else has written with its keys. It then stops, and keeps its spool as evidence (R7).
 func (h *Host) meetCut(cut *trust.Cut) (giveUp bool) {
 	e := h.e
-	if chain.StreamOf(cut) != h.stream() || cut.Verify(e.cluster.Load()) != nil {
+	if chain.StreamOf(cut) != h.stream() || cut.Verify(e.cluster()) != nil {
 		return false
 	}
 	e.mu.Lock()

@@ -22,10 +22,11 @@ func (h *Host) meetRival(refused *outbound.Item, rival *wire.Rival) {
 	newestEpoch := h.erasedThrough // nothing of a later epoch has left this process (R6)
 	e.mu.Unlock()
 	evidence := conflict.Evidence{Checkpoint: checkpoint, Header: rival.Header}
-	isCopy := evidence.ShowsACopy(e.cluster.Load(), h.stream(), ownChain(refused, newestEpoch))
-	if isCopy {
-		h.stopAsCopy(checkpoint.Epoch)
+	isCopy := evidence.ShowsACopy(e.cluster(), h.stream(), ownChain(refused, newestEpoch))
+	if !isCopy {
+		return
 	}
+	h.stopAsCopy(checkpoint.Epoch)
 }
 
 // stopAsCopy stops h for good, since something else has written the given epoch (R7).
