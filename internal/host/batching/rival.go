@@ -23,10 +23,9 @@ func (h *Host) meetRival(refused *outbound.Item, rival *wire.Rival) {
 	e.mu.Unlock()
 	evidence := conflict.Evidence{Checkpoint: checkpoint, Header: rival.Header}
 	isCopy := evidence.ShowsACopy(e.cluster(), h.stream(), ownChain(refused, newestEpoch))
-	if !isCopy {
-		return
+	if isCopy {
+		h.stopAsCopy(checkpoint.Epoch)
 	}
-	h.stopAsCopy(checkpoint.Epoch)
 }
 
 // stopAsCopy stops h for good, since something else has written the given epoch (R7).
