@@ -562,6 +562,12 @@ could never save what it had already sealed.
 
 Found by attack: revoking a host that had filled the disks freed nothing. See [purges.md](purges.md). (`TestTheRunbookForFullDisks`)
 
+### Key shares that were withheld because of a grant were reported as a gap
+
+Found by setting the servers' clocks 30 days ahead for a moment, and reading with a grant of 14 days. The verdict was "damaged", with
+nothing lost. *Cause:* a server that would not open its key share answered just as one that has none. *Fix:* it says why, and then counts as
+silent. Calling every checkpoint without a key share awaited would have hidden key shares that really do not open. (`TestEntriesOutsideAGrantAreNoGap`)
+
 ## Getting a rebuild done
 
 ### Three liars could fill the memory of a rebuild, and of repair

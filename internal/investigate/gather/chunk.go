@@ -236,6 +236,9 @@ func (c *chunk) addPiece(f *fetch, p piece) {
 	case !listed: // it lies between two that are wanted
 	case p.checkpoint:
 		e.AddCheckpoint(f.server, p.bytes, p.keyShare)
+		if p.outsideGrant {
+			e.AddOutsideGrant(f.server)
+		}
 	default:
 		e.AddRun(f.server, p.bytes)
 	}

@@ -39,10 +39,11 @@ type fetch struct {
 
 // A piece is a checkpoint or a run.
 type piece struct {
-	epoch      uint32
-	checkpoint bool
-	bytes      []byte
-	keyShare   *disperse.Secret
+	epoch        uint32
+	checkpoint   bool
+	bytes        []byte
+	keyShare     *disperse.Secret
+	outsideGrant bool
 }
 
 // run gets the answer, or as much of it as comes.
@@ -106,7 +107,7 @@ func (f *fetch) decode(frame wire.Frame) (piece, error) {
 		return piece{}, errJunk
 	}
 	// One that cannot be read is put down to the epoch that the answer has got to.
-	p := piece{epoch: f.reached, checkpoint: true, bytes: m.Checkpoint, keyShare: m.KeyShare}
+	p := piece{epoch: f.reached, checkpoint: true, bytes: m.Checkpoint, keyShare: m.KeyShare, outsideGrant: m.OutsideGrant}
 	if c, err := chain.ParseCheckpoint(m.Checkpoint); err == nil {
 		p.epoch = c.Epoch
 	}

@@ -47,10 +47,9 @@ func (answers *Answers) couldComplete(offered disperse.Set, checkpoint chain.Has
 	return remaining
 }
 
-// lackAt says why the shares that were offered at a position were not enough.
-func (answers *Answers) lackAt(offered disperse.Set, checkpoint chain.Hash, index uint32) Lack {
-	denied := answers.Ready & answers.exhausted(checkpoint, index)
-	return lackOf(offered, denied)
+// denied returns the ready servers that have nothing more to supply at a position.
+func (answers *Answers) denied(checkpoint chain.Hash, index uint32) disperse.Set {
+	return answers.Ready & answers.exhausted(checkpoint, index)
 }
 
 // heard returns the servers that can hold nothing that the assembly does not know of.

@@ -24,6 +24,7 @@ type Assembly struct {
 
 	checkpoints, headers [disperse.Servers]int // how many each server has offered
 	checkpointForgers    disperse.Set          // offered a bad checkpoint
+	outsideGrant         disperse.Set          // withheld a key share, because of the end of the grant
 	unplaced             uint64                // bad checkpoints and unreadable runs
 
 	// Wrong is the servers that offered something that failed.
@@ -107,6 +108,10 @@ func (a *Assembly) AddCheckpoint(server int, encoded []byte, keyShare *disperse.
 		a.Wrong = a.Wrong.With(server)
 	}
 }
+
+// AddOutsideGrant notes that a server holds a key share of the epoch, and withholds it
+// because it received the epoch after the end of the grant (R28).
+func (a *Assembly) AddOutsideGrant(server int) { a.outsideGrant = a.outsideGrant.With(server) }
 
 // findOrAddBranch returns nil unless encoded is a signed checkpoint of this epoch.
 func (a *Assembly) findOrAddBranch(encoded []byte) *openBranch {

@@ -149,6 +149,10 @@ type Report struct {
 	SignerRevoked bool     `json:"signer_revoked,omitzero"`
 	Servers       []Server `json:"servers,omitempty"`
 
+	// OutsideGrant counts the epochs that servers would not open, because they received them after
+	// the end of the grant (R28). Their entries are unavailable. Evidence does not carry the count.
+	OutsideGrant uint64 `json:"epochs_outside_grant,omitzero"`
+
 	// EvidenceSHA256 is the hash of the evidence that was written or read.
 	EvidenceSHA256 string `json:"evidence_sha256,omitempty"`
 	// Discloses is what that evidence gives away, by life.
