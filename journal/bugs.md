@@ -568,6 +568,14 @@ Found by setting the servers' clocks 30 days ahead for a moment, and reading wit
 nothing lost. *Cause:* a server that would not open its key share answered just as one that has none. *Fix:* it says why, and then counts as
 silent. Calling every checkpoint without a key share awaited would have hidden key shares that really do not open. (`TestEntriesOutsideAGrantAreNoGap`)
 
+### Summaries left out refusals and expiry, and a folder kept "intact" after a purge
+
+Found by padding an intruder's line past 1 MiB: a rebuild of that host said that it had refused entries, and `audit` and `rebuild --out` said only
+"intact". *Cause:* the summary had a list of reservations of its own, and no header showed a refusal. A folder that was resumed asked the servers
+nothing about the hosts that it kept. *Fix:* the summary counts each report's own reservations, and a refusal sets the header's `troubled` flag. A second
+flag would let an audit tell the two apart, but would tell the servers too. A kept host is rebuilt if the servers show a new purge.
+(`TestRefusalsAreInEverySummary`, `TestARoundSaysWhatHasExpired`, `TestAFolderThatIsResumedLearnsOfAPurge`)
+
 ## Getting a rebuild done
 
 ### Three liars could fill the memory of a rebuild, and of repair

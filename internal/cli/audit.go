@@ -27,9 +27,10 @@ func newAuditCommand() *cobra.Command {
 		Short: "Check every host's chain of checkpoints, without decrypting anything",
 		Long: `Audit checks, for a period, the signed checkpoints and headers of every host that
 the grant covers, or of those named. It lists the hosts and positions that need a
-look: damage, crashes, wrong clocks, troubles with inputs, and every time that the
-emitter was stopped. The open end of a host that is running is not listed, and nor
-is a last stop that is more recent than --silent-after.
+look: damage, crashes, wrong clocks, troubles with inputs, refused entries, and
+every time that the emitter was stopped. The open end of a host that is running is
+not listed, and nor is a last stop that is more recent than --silent-after. What has
+expired is counted in the last line, and listed only with --since.
 
 It asks for no key shares and no data, and takes four servers' word that they hold
 them. So only 'rebuild' finds shares that were spoiled and entries whose tags fail.
@@ -89,6 +90,9 @@ func (o *auditOptions) run(cmd *cobra.Command, hosts []string) error {
 func (o *auditOptions) needsLook(r *rebuild.Report, f rebuild.Finding) bool {
 	if f.IsTail() && f.Life == r.Lives[len(r.Lives)-1].Life {
 		return r.Rebuilt.Sub(f.Time).Abs() > o.silence
+	}
+	if f.Kind == rebuild.Expired {
+		return !o.since.IsZero() // or every host that is older than the retention would be listed
 	}
 	return isListed(f.Kind)
 }

@@ -38,8 +38,8 @@ asks for. Rebuild says how much: read that before you hand the file on.
 
 With --out it takes many hosts, or all, and writes each into a folder of its own,
 with one summary.json and summary.html. Run the same command again to resume: hosts
-that are done are kept, and the rest, and those that were incomplete, are rebuilt.
-The verdict is that of the worst host.
+that are done are kept, and the rest are rebuilt, as are those that were incomplete
+or have been purged since. The verdict is that of the worst host.
 
 ` + verdictHelp,
 		Example: `  shardwitness rebuild --cluster cluster.json --identity me web-1 > web-1.jsonl
@@ -118,8 +118,9 @@ func (o *rebuildOptions) many(cmd *cobra.Command, investigator *rebuild.Investig
 	if bar.close(); err != nil {
 		return err
 	}
-	if summary.Kept > 0 {
-		say(cmd, "%d hosts were done before, and are kept", summary.Kept)
+	if summary.PurgedSince > 0 {
+		say(cmd, "WARNING: %d hosts were purged after an earlier run had rebuilt them. What that run got is now in %s, and may be the only copy.",
+			summary.PurgedSince, filepath.Join(o.out, fleet.EarlierDir))
 	}
 	for _, report := range summary.Reports {
 		warnWithheld(cmd, report)

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -31,16 +34,39 @@ func conclude(cmd *cobra.Command, s *fleet.Summary) error {
 	if s.Unlisted {
 		say(cmd, sayUnlisted)
 	}
-	line := fmt.Sprintf("%s: %d hosts intact, %d open, %d incomplete, %d damaged", s.Verdict,
-		s.Tally[rebuild.Intact], s.Tally[rebuild.Open], s.Tally[rebuild.Incomplete], s.Tally[rebuild.Damaged])
-	if s.Reserved > 0 {
-		line += fmt.Sprintf(", but %d were not always recording, or had trouble with a source", s.Reserved)
-	}
 	if len(s.Tally) > 0 || s.Unlisted { // no verdict is said of no host
-		say(cmd, "%s", line)
+		say(cmd, "%s", summaryLine(s))
 	}
 	if len(s.Unknown) > 0 {
 		return fmt.Errorf("host %s: %w", strings.Join(s.Unknown, ", "), rebuild.ErrUnknownHost)
 	}
 	return exitOn(s.Verdict)
+}
+
+// reservationClauses each follow a number of hosts.
+var reservationClauses = map[rebuild.Kind]string{
+	rebuild.Purged:  "were purged by the authority",
+	rebuild.Stopped: "were not always recording",
+	rebuild.Source:  "had trouble with a source",
+	rebuild.Refused: "refused entries",
+	rebuild.Clock:   "have a clock that looks wrong",
+	rebuild.Expired: "have entries that expired",
+}
+
+// summaryLine is verdictLine for many hosts.
+func summaryLine(s *fleet.Summary) string {
+	line := fmt.Sprintf("%s: %d hosts intact, %d open, %d incomplete, %d damaged", s.Verdict,
+		s.Tally[rebuild.Intact], s.Tally[rebuild.Open], s.Tally[rebuild.Incomplete], s.Tally[rebuild.Damaged])
+	var clauses []string
+	for _, kind := range slices.Sorted(maps.Keys(s.Reservations)) {
+		clause := cmp.Or(reservationClauses[kind], "have a finding of the kind "+string(kind))
+		clauses = append(clauses, fmt.Sprint(s.Reservations[kind], " ", clause))
+	}
+	if s.Kept > 0 {
+		clauses = append(clauses, fmt.Sprint(s.Kept, " were kept from an earlier run, without what they have saved since"))
+	}
+	if len(clauses) == 0 {
+		return line
+	}
+	return line + ", but " + strings.Join(clauses, ", and ")
 }

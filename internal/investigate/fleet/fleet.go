@@ -32,13 +32,26 @@ type Summary struct {
 	Verdict rebuild.Verdict         `json:"verdict"` // the worst
 	Tally   map[rebuild.Verdict]int `json:"hosts_by_verdict"`
 	Entries uint64                  `json:"entries"`
-	// Reserved counts the hosts that were not always recording, or had trouble with an input.
-	Reserved int `json:"hosts_not_always_recording"`
+	// Reservations counts the hosts that have each kind of reservation (R25).
+	Reservations map[rebuild.Kind]int `json:"hosts_by_reservation"`
 	// Unlisted means that all hosts were asked for, and too few servers listed theirs.
-	Unlisted bool              `json:"hosts_may_be_missing"`
-	Unknown  []string          `json:"unknown_hosts,omitempty"` // named, and held by no server
-	Kept     int               `json:"kept_from_before,omitzero"`
-	Reports  []*rebuild.Report `json:"hosts"` // by name, and abridged
+	Unlisted bool     `json:"hosts_may_be_missing"`
+	Unknown  []string `json:"unknown_hosts,omitempty"` // named, and held by no server
+	// Kept counts the hosts that an earlier round had rebuilt, and PurgedSince those that
+	// it had rebuilt before a purge. The latter were rebuilt again.
+	Kept        int               `json:"kept_from_before,omitzero"`
+	PurgedSince int               `json:"purged_since_then,omitzero"`
+	Reports     []*rebuild.Report `json:"hosts"` // by name, and abridged
+}
+
+// NewSummary returns the summary of no hosts.
+func NewSummary() *Summary {
+	return &Summary{
+		Verdict:      rebuild.Intact,
+		Tally:        map[rebuild.Verdict]int{},
+		Reservations: map[rebuild.Kind]int{},
+		Reports:      []*rebuild.Report{},
+	}
 }
 
 // NoHostsError is for a census that seven servers completed, and that is empty. An
@@ -61,7 +74,7 @@ type reporter func(ctx context.Context, host string) (*rebuild.Report, error)
 // run reports on every host. Known hosts count among all, whether or not servers still
 // list them, or four liars could drop a host from the second run of a round.
 func (r Round) run(ctx context.Context, known []string, reportOn reporter) (*Summary, error) {
-	s := &Summary{Verdict: rebuild.Intact, Tally: map[rebuild.Verdict]int{}, Reports: []*rebuild.Report{}}
+	s := NewSummary()
 	wereNamed := len(r.Hosts) > 0
 	hosts := slices.Clone(r.Hosts)
 	if !wereNamed {
@@ -91,29 +104,30 @@ func (r Round) run(ctx context.Context, known []string, reportOn reporter) (*Sum
 	for i, report := range reports {
 		switch {
 		case report != nil:
-			s.add(report)
+			s.Add(report)
 		case wereNamed:
 			s.Unknown = append(s.Unknown, hosts[i])
 		default:
-			s.add(standIn(hosts[i], rebuild.OpenEnd, sayUnsaved))
+			s.Add(standIn(hosts[i], rebuild.OpenEnd, sayUnsaved))
 		}
 	}
 	return s, nil
 }
 
-func (s *Summary) add(report *rebuild.Report) {
+// Add counts a host. Its reservations are those that a rebuild of it alone would give,
+// so that no summary can leave out a kind.
+func (s *Summary) Add(report *rebuild.Report) {
 	s.Reports = append(s.Reports, report)
 	s.Verdict = s.Verdict.Worse(report.Verdict)
 	s.Entries += report.Entries
 	s.Tally[report.Verdict]++
-	if missedSomething(report) {
-		s.Reserved++
+	counted := map[rebuild.Kind]bool{}
+	for _, reservation := range report.Reservations() {
+		if !counted[reservation.Kind] {
+			counted[reservation.Kind] = true
+			s.Reservations[reservation.Kind]++
+		}
 	}
-}
-
-// missedSomething reports whether a host's own record says that it is not all that was logged (R25).
-func missedSomething(r *rebuild.Report) bool {
-	return r.NotRecording != rebuild.Interruptions{} || r.Count(rebuild.Source) > 0
 }
 
 // reportOnEach returns the hosts' reports, with nil for one that is unknown.

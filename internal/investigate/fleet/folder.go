@@ -25,11 +25,11 @@ import (
 // once it is whole and synced, so a crash leaves it either done or not begun.
 const (
 	SummaryPage = "summary.html"
+	EarlierDir  = "earlier"
 	summaryFile = "summary.json"
 	orderFile   = "order.json"
 	hostsDir    = "hosts"
 	partialDir  = "partial"
-	earlierDir  = "earlier"
 )
 
 const sayUnlisted = "fewer than seven servers listed their hosts, so there may be more: try again when more are up"
@@ -48,6 +48,7 @@ type folder struct {
 	investigator *rebuild.Investigator
 	receipts     map[string][]*chain.LastSaved
 	kept         atomic.Int64 // hosts that an earlier round had finished
+	purgedSince  atomic.Int64 // the same, but they were purged afterwards
 }
 
 // Rebuild writes each host into dir, and then the summary. It resumes where an
@@ -78,6 +79,7 @@ func (r Round) Rebuild(ctx context.Context, dir string, order Order) (*Summary, 
 		return nil, err
 	}
 	s.Kept = int(f.kept.Load())
+	s.PurgedSince = int(f.purgedSince.Load())
 	return s, f.summarize(s)
 }
 

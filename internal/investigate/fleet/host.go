@@ -35,8 +35,15 @@ func (f *folder) rebuildHost(ctx context.Context, host string) (*rebuild.Report,
 	final := f.path(hostsDir, host)
 	before := f.load(final, host)
 	if before != nil && !unfinished(before) {
-		f.kept.Add(1)
-		return before, nil
+		isPurged, err := f.wasPurgedSince(ctx, before)
+		if err != nil {
+			return nil, err
+		}
+		if !isPurged {
+			f.kept.Add(1)
+			return before, nil
+		}
+		f.purgedSince.Add(1)
 	}
 
 	partial := f.path(partialDir, host)
@@ -50,17 +57,43 @@ func (f *folder) rebuildHost(ctx context.Context, host string) (*rebuild.Report,
 	return report, durable.OS.Rename(partial, final)
 }
 
+// wasPurgedSince reports whether the authority has ordered a purge that an earlier report
+// does not have. To keep that report would call a host intact that a rebuild calls damaged (R27).
+//
+// The investigator's own cluster file may be old. An audit of one moment is the least that
+// has the servers show theirs, and it lists all of a host's orders.
+func (f *folder) wasPurgedSince(ctx context.Context, before *rebuild.Report) (bool, error) {
+	now := time.Now().Truncate(time.Second)
+	present, err := f.investigator.Audit(ctx, before.Host, now, now)
+	if errors.Is(err, rebuild.ErrUnknownHost) {
+		return false, nil // a purged host is known by its order
+	}
+	if err != nil {
+		return false, fmt.Errorf("asking whether %s was purged: %w", before.Host, err)
+	}
+	for _, order := range present.Purges {
+		isAskedFor := f.Request.Life == 0 || f.Request.Life == order.Life
+		wasKnown := slices.ContainsFunc(before.Purges, func(known rebuild.PurgeOrder) bool {
+			return known.Life == order.Life && known.FromEpoch <= order.FromEpoch
+		})
+		if isAskedFor && !wasKnown {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
 // setAside keeps an earlier attempt, since the servers may have lost some of it by now.
 func (f *folder) setAside(host string) error {
 	_, err := os.Lstat(f.path(hostsDir, host))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if err := durable.OS.MkdirAll(f.path(earlierDir)); err != nil {
+	if err := durable.OS.MkdirAll(f.path(EarlierDir)); err != nil {
 		return err
 	}
 	datedName := host + "@" + time.Now().UTC().Format("20060102T150405.000000Z")
-	return durable.OS.Rename(f.path(hostsDir, host), f.path(earlierDir, datedName))
+	return durable.OS.Rename(f.path(hostsDir, host), f.path(EarlierDir, datedName))
 }
 
 // unfinished reports whether more servers could add to a report, even a damaged one.
