@@ -38,6 +38,7 @@ const (
 	recordBlank
 	recordEnd
 	recordCut
+	recordClusterFile
 )
 
 // ErrEvidence means that evidence is not as its investigator signed it, or holds

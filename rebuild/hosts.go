@@ -18,6 +18,9 @@ type Census struct {
 	// Complete means that seven servers showed all that they claim, so that three
 	// liars cannot have hidden anything that was saved (R18).
 	Complete bool
+	// Branched means that a server has shown another branch of the cluster file (R34).
+	// A server on that branch does not count among the seven.
+	Branched bool
 	Heads    []Head // by host, then life
 }
 
@@ -65,8 +68,9 @@ func (v *Investigator) Hosts(ctx context.Context) (*Census, error) {
 	if err != nil {
 		return nil, err
 	}
-	cluster := v.client.Cluster()
-	census := &Census{Complete: quorum.HeardEnough(heard)}
+	files := v.client.Known()
+	cluster := files.Own
+	census := &Census{Complete: quorum.HeardEnough(heard), Branched: len(files.Others) > 0}
 	for _, last := range ends {
 		census.Heads = append(census.Heads, Head{
 			Host:       last.Host,
@@ -79,7 +83,7 @@ func (v *Investigator) Hosts(ctx context.Context) (*Census, error) {
 			enrollment: last.Enrollment,
 		})
 	}
-	for _, order := range cluster.Purges {
+	for _, order := range files.Purges() {
 		if v.grant.Covers(order.Host) {
 			census.markPurged(order)
 		}

@@ -1,7 +1,6 @@
 package rebuild
 
 import (
-	"errors"
 	"math"
 	"testing"
 	"time"
@@ -55,14 +54,4 @@ func TestAPurgeHidesNoOtherLoss(t *testing.T) {
 	s.without(at(2, 0), at(3, 0)).run(t, chain.Whole, nil).is(t, "damaged; valid 1-6; open-end 7; purged 7")
 	s.without(at(2, 2), at(3, 0)).run(t, chain.Whole, receipts).is(t, "damaged; valid 1-9; truncated 10-12; purged 10; open-end 13")
 	s.without(at(1, 2), at(3, 0)).run(t, chain.Whole, nil).is(t, "damaged; valid 1-3 7-12; gap 4-6; purged 13")
-}
-
-func TestARebuildThatAPurgeOvertakesGivesNoVerdict(t *testing.T) {
-	t.Parallel()
-	s := newScript(fixture.New(), "web-1")
-	before, after := s.World.Cluster, s.purgedFrom(t, 3).World.Cluster
-	if err := checkPurgesUnchanged(before, after, "web-1"); !errors.Is(err, errPurgedMeanwhile) {
-		t.Errorf("the purged host: %v", err)
-	}
-	check(t, checkPurgesUnchanged(before, after, "web-2"))
 }

@@ -110,7 +110,7 @@ func (s *script) runLives(t *testing.T, w chain.Window, others ...*script) *outc
 	question := chain.Question{Host: s.Enrollment.Host, Window: w}
 	check(t, r.Begin(s.World.Cluster, question))
 	for server := range disperse.Servers {
-		statement := &chain.Statement{Question: question, Server: uint8(server), State: chain.Ready}
+		statement := &chain.Statement{Question: question, Server: uint8(server), ClusterDigest: s.World.Cluster.Digest(), State: chain.Ready}
 		for _, life := range lives {
 			statement.Lives = append(statement.Lives, chain.Life{Life: life.Enrollment.Life, Epochs: chain.Only(uint32(len(life.epochs)))})
 		}

@@ -207,6 +207,7 @@ func (s *script) fold(t testing.TB, w chain.Window, receipts []*chain.LastSaved,
 	check(t, r.Begin(s.World.Cluster, question))
 	for server := range up.All() {
 		statement := &chain.Statement{Question: question, Server: uint8(server), State: chain.Ready, Lives: []chain.Life{{Life: 1, Epochs: chain.Only(head)}}}
+		statement.ClusterDigest = s.World.Cluster.Digest()
 		if s.cutShownBy.Has(server) {
 			statement.Lives[0].Cut = s.cut
 		}

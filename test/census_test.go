@@ -39,7 +39,7 @@ func (r fleetRig) tell(n int, story *hostile.Story) {
 }
 
 // listing is the story of a server that holds exactly the given checkpoints.
-func listing(checkpoints ...*chain.Checkpoint) *hostile.Story {
+func (r fleetRig) listing(checkpoints ...*chain.Checkpoint) *hostile.Story {
 	return &hostile.Story{Instead: func(_ int, question wire.Message) (answers []wire.Message) {
 		_, heads := question.(*wire.AskHeads)
 		for _, c := range checkpoints {
@@ -50,7 +50,7 @@ func listing(checkpoints ...*chain.Checkpoint) *hostile.Story {
 			}
 		}
 		if heads {
-			answers = append(answers, &wire.Mark{State: chain.Ready})
+			answers = append(answers, &wire.Mark{State: chain.Ready, ClusterDigest: r.c.Trust.Digest()})
 		}
 		return answers
 	}}
@@ -67,7 +67,7 @@ func TestServersNeitherHideNorInventAHost(t *testing.T) {
 		r := fleetRig{T: t, c: rig.c}
 		for n := range 10 {
 			if n < 6 {
-				r.tell(n, listing())
+				r.tell(n, r.listing())
 			} else {
 				r.tell(n, &hostile.Story{Delay: 300 * time.Millisecond})
 			}
@@ -79,7 +79,7 @@ func TestServersNeitherHideNorInventAHost(t *testing.T) {
 		r, other := fleetRig{T: t, c: rig.c}, fixture.New()
 		for n := range 10 {
 			if n < 3 {
-				r.tell(n, listing(other.Enroll("ghost", 1).Begin(), other.Enroll("web-1", 2).Begin()))
+				r.tell(n, r.listing(other.Enroll("ghost", 1).Begin(), other.Enroll("web-1", 2).Begin()))
 			} else {
 				r.tell(n, &hostile.Story{Delay: 300 * time.Millisecond})
 			}

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -43,7 +44,7 @@ func TestAnInvestigatorWithAnOldClusterFileLearnsOfAPurge(t *testing.T) {
 	defer investigator.Close()
 
 	// The order comes while a rebuild is under way, and another question meets it.
-	_, err = investigator.Rebuild(t.Context(), rebuild.Request{Host: "web-1"}, func(e rebuild.Entry) error {
+	report, err := investigator.Rebuild(t.Context(), rebuild.Request{Host: "web-1"}, func(e rebuild.Entry) error {
 		if e.Seq > 1 {
 			return nil
 		}
@@ -51,8 +52,10 @@ func TestAnInvestigatorWithAnOldClusterFileLearnsOfAPurge(t *testing.T) {
 		_, err := investigator.Hosts(t.Context())
 		return err
 	})
-	if err == nil || !strings.Contains(err.Error(), "during the rebuild") {
-		t.Errorf("the rebuild that the purge overtook ended with %v", err)
+	must(t, err)
+	isPurged := func(f rebuild.Finding) bool { return f.Kind == rebuild.Purged }
+	if report.Verdict != rebuild.Damaged || !slices.ContainsFunc(report.Findings, isPurged) {
+		t.Errorf("the rebuild that the purge overtook is %s: %+v", report.Verdict, report.Findings)
 	}
 
 	// What is left ends in a clean stop, and three liars would like it to pass for all.

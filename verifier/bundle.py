@@ -6,7 +6,7 @@ from recording import seen_at
 from trust import Cluster, Cut, Grant, Statement, read_question, read_receipts, rising, witnessed_time
 
 MAGIC = b"shardwitness/1 evidence\n"
-BRIEF, STATEMENT, DOSSIER, BLANK, END, CUT = 1, 2, 3, 4, 5, 6
+BRIEF, STATEMENT, DOSSIER, BLANK, END, CUT, FURTHER_FILE = 1, 2, 3, 4, 5, 6, 7
 ABSENT, DOUBTFUL, SPOILED, AWAITED = 1, 2, 3, 4
 
 
@@ -155,8 +155,8 @@ class Blank:
 
 
 class Bundle:
-    """Checks the brief at once. Iterating gives the statements, dossiers and blanks, each after its checks,
-    and the cuts, whose signatures are checked when they are taken.
+    """Checks the brief at once. Iterating gives the further cluster files, statements, dossiers and blanks,
+    each after its checks, and the cuts, whose signatures are checked when they are taken.
 
     `heard` is set once the last record has passed.
     """
@@ -169,6 +169,19 @@ class Bundle:
         self.brief = whole(lambda r: Brief(r, trusted), body)
         self.check_signature(signature)
         self.brief.check()
+        self.own, self.files = self.brief.cluster, [self.brief.cluster]
+
+    def includes(self, digest):
+        return any(file.includes(digest) for file in self.files)
+
+    def take_file(self, file):
+        """R34. Returns whether the file is new."""
+        if self.includes(file.digest):
+            return False
+        self.files.append(file)
+        if file.supersedes(self.own):
+            self.own = file
+        return True
 
     def read(self, n):
         data = self.file.read(n)
@@ -193,9 +206,15 @@ class Bundle:
             self.check_signature(signature)
             if kind == END:
                 break
+            if kind == FURTHER_FILE:
+                file = Cluster(body, cluster)
+                if self.take_file(file):
+                    yield file
+                continue
             if kind == STATEMENT:
                 statement = whole(Statement, body)
-                if statement.question == question and statement.verifies(cluster, cluster.version):
+                if statement.question == question and statement.verifies(self.own, self.own.version):
+                    require(self.includes(statement.cluster_digest), "a statement names a cluster file that is left out")
                     yield statement
                 continue
             if kind == CUT:

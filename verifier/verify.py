@@ -15,7 +15,7 @@ from datetime import datetime, timedelta
 from bundle import Bundle, Dossier
 from disclosure import Disclosures
 from life import Life
-from notation import QUORUM, Refused, require
+from notation import QUORUM, THRESHOLD, Refused, require
 from recording import nobody_recording, stops_between
 from trust import Cluster, Cut, Statement
 
@@ -29,12 +29,31 @@ class Case:
     def __init__(self, bundle, write):
         self.bundle, self.brief, self.write = bundle, bundle.brief, write
         self.host = self.brief.question.host.decode()
-        self.orders = [p for p in self.brief.cluster.purges if p.host == self.brief.question.host and self.brief.asks_for(p.life)]
+        self.orders, self.order_versions = [], {}  # the purges, and by enrollment the version of the file that each is from
         self.statements = {}  # by server
         self.cuts = {}  # the highest of each life
         self.disclosures = Disclosures()
         self.latest = 0  # the life of the last dossier
         self.lives, self.findings, self.entries = {}, [], 0
+        self.take_orders(self.brief.cluster, None)
+
+    def take_orders(self, file, open_life):
+        """R34: the purges of every file count, whichever branch it is of, and whenever it comes."""
+        for order in file.purges:
+            if order.host != self.brief.question.host or not self.brief.asks_for(order.life):
+                continue
+            known = next((p for p in self.orders if p.enrollment == order.enrollment), None)
+            if known and known.from_epoch <= order.from_epoch:
+                continue
+            if known:
+                self.orders[self.orders.index(known)] = order
+            else:
+                self.orders.append(order)
+            self.order_versions[order.enrollment] = file.version
+            if open_life and open_life.number == order.life:
+                open_life.take_order(order)
+            elif order.life in self.lives:
+                self.lives[order.life].take_order_after_end(order)
 
     def add(self, kind, life, first, last=None):
         before = self.findings[-1] if self.findings else {}
@@ -78,6 +97,9 @@ class Case:
     def run(self):
         life = None
         for item in self.bundle:
+            if isinstance(item, Cluster):
+                self.take_orders(item, life)
+                continue
             if isinstance(item, Statement):
                 self.take_statement(item)
             elif isinstance(item, Cut):
@@ -118,6 +140,8 @@ class Case:
         watches = [self.lives[number].watch for number in sorted(self.lives)]
         stops_between(watches)
         nobody_recording(watches)
+        if sum(not self.bundle.own.includes(s.cluster_digest) for s in self.statements.values()) >= THRESHOLD:
+            self.add("unavailable", 0, 0)
         for number in sorted(self.lives):
             if 1 < number <= self.latest:
                 self.add("new-life", number, 1)
@@ -128,7 +152,8 @@ class Case:
                    else "open" if "open-end" in kinds else "intact")
         require(self.lives or verdict != "intact", "the servers know no such host")
         purges = [{"life": p.life, "enrollment": p.enrollment.hex(), "from_epoch": p.from_epoch,
-                   "ordered": rfc3339(p.ordered * 1_000_000)[:19] + "Z", "cluster_version": self.brief.cluster.version} for p in self.orders]
+                   "ordered": rfc3339(p.ordered * 1_000_000)[:19] + "Z", "cluster_version": self.order_versions[p.enrollment]}
+                  for p in self.orders]
         cuts = [describe_cut(self.cuts[life]) for life in sorted(self.cuts) if self.brief.asks_for(life)]
         optional = {"life": self.brief.only_life, "purges": purges, "cuts": cuts, "evidence_discloses": self.disclosures.report()}
         return {name: value for name, value in optional.items() if value} | {

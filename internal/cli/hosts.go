@@ -96,6 +96,9 @@ func (o *hostsOptions) run(cmd *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
+	if census.Branched {
+		say(cmd, "a server has another branch of the cluster file, and does not count as having listed its hosts: see 'shardwitness status'")
+	}
 	if census.Complete && len(census.Heads) == 0 {
 		return fleet.NoHostsError(investigator)
 	}

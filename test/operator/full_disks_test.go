@@ -89,7 +89,7 @@ func TestTheRunbookForFullDisks(t *testing.T) {
 	}
 	runbooks.text = strings.ReplaceAll(runbooks.text, "--from-epoch 4711", "--from-epoch "+flood[1])
 	runbooks.done = strings.Index(runbooks.text, "## The disks are full")
-	s.follow(runbooks, "")
+	s.follow(runbooks, "The authority was restored from a backup")
 
 	honest.run("echo afterwards | " + emit + "--timeout 3m")
 	if got := investigator.run(rebuild + "web-1"); got != "hello from web-1\nwhile they were full\nafterwards\n" {

@@ -253,3 +253,28 @@ func TestChangedBundles(t *testing.T) {
 	}
 	d.compare()
 }
+
+// The investigator has the file of an authority that has forgotten a purge (R34).
+func TestBundlesFromAnotherBranch(t *testing.T) {
+	t.Parallel()
+	d := newDocket(t, "web-1", "db-1")
+	d.emit("web-1", "kept\n")
+	d.emit("web-1", "purged\n")
+	d.emit("db-1", "untouched\n")
+	run := func(args ...string) {
+		t.Helper()
+		if out := labtest.Run(t, nil, d.c.Programs.Shardwitness(), args...); out.Exit != 0 {
+			t.Fatalf("%v: exit %d\n%s", args, out.Exit, out.Stderr)
+		}
+	}
+	current := filepath.Join(d.c.Authority(), "cluster.json")
+	run("revoke", "--authority", d.c.Authority(), "host", "web-1")
+	run("purge", "--authority", d.c.Authority(), "web-1", "--life", "1", "--from-epoch", "2", "--yes")
+	run("publish", "--cluster", current, "--identity", d.c.Investigator(), "--timeout", "3m")
+	must(t, os.WriteFile(current, d.c.Trust.Marshal(), 0o600))
+	run("retain", "--authority", d.c.Authority(), "365", "--yes")
+
+	d.expect(damaged, "purged", "web-1", "--cluster", current)
+	d.expect(incomplete, "untouched", "db-1", "--cluster", current)
+	d.compare("purged", "unavailable")
+}

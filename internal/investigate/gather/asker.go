@@ -9,6 +9,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -70,6 +71,24 @@ func (a *asker) ask(ctx context.Context, server int, question wire.Message, each
 		go a.watchSilence(server, a.trivialLike(question))
 	}
 	return err
+}
+
+// learnFile makes sure that the client has the cluster file that a server names, or one that
+// includes it (R34). An honest server can always show that. One that does not is not heard,
+// so naming a file that does not exist gains a liar no more than silence would.
+func (a *asker) learnFile(ctx context.Context, server int, named trust.Digest) error {
+	if a.client.Known().Includes(named) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, a.patience)
+	defer cancel()
+	if err := a.client.LearnFile(ctx, server); err != nil {
+		return err
+	}
+	if !a.client.Known().Includes(named) {
+		return errors.New("it names a cluster file that it does not show")
+	}
+	return nil
 }
 
 // awaitServer returns nil unless the server is silent, and stays so while there is hope.

@@ -83,7 +83,7 @@ func (c *call) send(answers ...wire.Message) error {
 
 func (c *call) statement(lives ...chain.Life) wire.Message {
 	m := &wire.Statement{Statement: chain.Statement{Question: c.question.(*wire.AskStatement).Question,
-		Server: uint8(c.server), State: chain.Ready, Lives: lives}}
+		Server: uint8(c.server), ClusterDigest: c.World.Cluster.Digest(), State: chain.Ready, Lives: lives}}
 	m.Sign(c.World.Cluster.ID(), c.World.Servers[c.server].Link())
 	return m
 }
@@ -162,7 +162,9 @@ type trial struct {
 	lastEpochBeforeCut uint32
 }
 
-func (r *trial) Cluster() *trust.Cluster { return r.World.Cluster }
+func (r *trial) Cluster() *trust.Cluster            { return r.World.Cluster }
+func (r *trial) Known() trust.Known                 { return trust.Known{Own: r.World.Cluster} }
+func (*trial) LearnFile(context.Context, int) error { return nil }
 
 func (r *trial) Ask(ctx context.Context, server int, question wire.Message, each func(wire.Frame) error) error {
 	if err := r.servers[server](&call{ctx, r.stream, server, question, each}); !errors.Is(err, wire.ErrEnough) {
@@ -171,6 +173,7 @@ func (r *trial) Ask(ctx context.Context, server int, question wire.Message, each
 	return nil
 }
 
+func (*trial) ClusterFile(*trust.Cluster) error           { return nil }
 func (*trial) Begin(*trust.Cluster, chain.Question) error { return nil }
 func (*trial) Statement(*chain.Statement) error           { return nil }
 func (*trial) Passed(uint32) bool                         { return false }

@@ -20,7 +20,10 @@ import (
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-var errStarting = errors.New("it is still starting")
+var (
+	errStarting    = errors.New("it is still starting")
+	errOtherBranch = errors.New("it has another branch of the cluster file")
+)
 
 // A LastSigned is the last signed part of a stream.
 type LastSigned struct {
@@ -86,15 +89,16 @@ func ListStreams(ctx context.Context, client Client, patience time.Duration, cov
 	return ends, finished.Len(), context.Cause(ctx)
 }
 
-// hear returns nil once a server that is past starting lists nothing beyond what is proven.
+// hear returns nil once a server lists nothing beyond what is proven. One that is starting, or
+// is on another branch (R34), adds to the list, but cannot vouch that it is complete.
 func (u *streamUnion) hear(ctx context.Context, server int) error {
 	var listed []listedEnd
-	starting := persist(ctx, errStarting, startGrace, func() (err error) {
+	doubt := persist(ctx, errStarting, startGrace, func() (err error) {
 		listed, err = u.list(ctx, server)
 		return err
 	})
-	if starting != nil && !errors.Is(starting, errStarting) {
-		return starting
+	if doubt != nil && !errors.Is(doubt, errStarting) && !errors.Is(doubt, errOtherBranch) {
+		return doubt
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(showsAtOnce)
@@ -111,7 +115,7 @@ func (u *streamUnion) hear(ctx context.Context, server int) error {
 		})
 	}
 	broken := ctx.Err() // before Wait, which ends ctx
-	return cmp.Or(group.Wait(), broken, starting)
+	return cmp.Or(group.Wait(), broken, doubt)
 }
 
 // persist tries again, for a while, as long as the failure is the given one.
@@ -154,14 +158,28 @@ func (u *streamUnion) list(ctx context.Context, server int) (listed []listedEnd,
 		}
 		return nil
 	})
-	if err == nil && mark.State == chain.Starting {
-		err = errStarting
+	if err == nil {
+		err = u.checkMark(ctx, server, mark)
 	}
 	// One end for each stream, or a liar could have the same one shown for ever.
 	slices.SortFunc(listed, func(a, b listedEnd) int {
 		return cmp.Or(a.Stream.Compare(b.Stream), b.Position.Compare(a.Position))
 	})
 	return slices.CompactFunc(listed, func(a, b listedEnd) bool { return a.Stream == b.Stream }), err
+}
+
+// checkMark says why a server's list may not be relied on, if there is a reason.
+func (u *streamUnion) checkMark(ctx context.Context, server int, mark wire.Mark) error {
+	if mark.State == chain.Starting {
+		return errStarting
+	}
+	if err := u.asker.learnFile(ctx, server, mark.ClusterDigest); err != nil {
+		return err
+	}
+	if !u.asker.client.Cluster().Includes(mark.ClusterDigest) {
+		return errOtherBranch
+	}
+	return nil
 }
 
 // reached reports whether a stream is already proven to go as far as a server says.

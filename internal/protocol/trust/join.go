@@ -32,7 +32,7 @@ func Join(ours, theirs *Cluster) (*Cluster, error) {
 	next.Revocations = JoinRevocations(theirs, ours)
 	next.Holds = union(theirs.Holds, ours.Holds, itself)
 	next.Allowances = union(theirs.Allowances, ours.Allowances, func(a Allowance) string { return a.Hosts })
-	next.Purges = JoinPurges(theirs.Purges, ours.Purges)
+	next.Purges = joinPurges(theirs.Purges, ours.Purges)
 	return next, nil
 }
 
@@ -51,9 +51,9 @@ func union[T any, K comparable](first, second []T, key func(T) K) []T {
 
 func itself[T any](item T) T { return item }
 
-// JoinPurges returns one order for each enrollment that either list purges: the one that
+// joinPurges returns one order for each enrollment that either list purges: the one that
 // takes the most.
-func JoinPurges(first, second []Purge) []Purge {
+func joinPurges(first, second []Purge) []Purge {
 	joined := slices.Clone(first)
 	for _, order := range second {
 		i := slices.IndexFunc(joined, func(p Purge) bool { return p.Enrollment == order.Enrollment })

@@ -29,6 +29,15 @@ func (k Known) Includes(file Digest) bool {
 	return includes(k.Own) || slices.ContainsFunc(k.Others, includes)
 }
 
+// Purges returns the orders of all known files. A server on any branch may have carried them out.
+func (k Known) Purges() []Purge {
+	purges := k.Own.Purges
+	for _, other := range k.Others {
+		purges = joinPurges(purges, other.Purges)
+	}
+	return purges
+}
+
 // Parse reads a cluster file that anyone may have sent. It parses nothing that our
 // authority has not signed, and nothing twice: a file that is known costs one hash, and
 // gives ErrNotNewer.

@@ -28,11 +28,6 @@ const MaxPurges = 4096
 // LifeName returns the order's host and the number of its life.
 func (p Purge) LifeName() LifeName { return LifeName{Host: p.Host, Life: p.Life} }
 
-// Covers reports whether the order drops an epoch of the life that e began.
-func (p Purge) Covers(e *Enrollment, epoch uint32) bool {
-	return epoch >= p.FromEpoch && p.Enrollment == e.Digest()
-}
-
 // PurgeOf returns the order for an enrollment, if there is one.
 func (c *Cluster) PurgeOf(enrollment Digest) (Purge, bool) {
 	i := slices.IndexFunc(c.Purges, func(p Purge) bool { return p.Enrollment == enrollment })

@@ -14,7 +14,7 @@ import (
 // This file accounts for what the authority has purged (R27).
 
 // A PurgeOrder is the authority's order to drop a life from an epoch on. It is
-// part of the cluster file, whose signature the rebuild has checked.
+// part of a cluster file, whose signature the rebuild has checked.
 type PurgeOrder struct {
 	Life       uint32       `json:"life"`
 	Enrollment trust.Digest `json:"enrollment"`
@@ -24,31 +24,66 @@ type PurgeOrder struct {
 	ClusterVersion uint32 `json:"cluster_version"`
 }
 
-// purgeOrders returns the orders for the lives that were asked for.
-func (p *Parameters) purgeOrders() []PurgeOrder {
-	var orders []PurgeOrder
-	for _, purge := range p.Cluster.PurgesOf(p.Question.Host) {
-		if !p.asksFor(purge.Life) {
+// takePurges adds those orders of a cluster file that are new, and are for the lives that
+// were asked for. The report has one for each enrollment: the one that takes most.
+func (f *Fold) takePurges(file *trust.Cluster) {
+	report := &f.outcome.report
+	for _, purge := range file.PurgesOf(f.params.Question.Host) {
+		if !f.params.asksFor(purge.Life) {
 			continue
 		}
-		orders = append(orders, PurgeOrder{
+		order := PurgeOrder{
 			Life:           purge.Life,
 			Enrollment:     purge.Enrollment,
 			FromEpoch:      purge.FromEpoch,
 			Ordered:        purge.Ordered,
-			ClusterVersion: p.Cluster.Version,
-		})
+			ClusterVersion: file.Version,
+		}
+		i := slices.IndexFunc(report.Purges, func(known PurgeOrder) bool { return known.Enrollment == order.Enrollment })
+		switch {
+		case i < 0:
+			report.Purges = append(report.Purges, order)
+		case order.FromEpoch < report.Purges[i].FromEpoch:
+			report.Purges[i] = order
+		default:
+			continue
+		}
+		f.applyLatePurge(order)
 	}
-	return orders
 }
 
-// purgesOf returns the orders that bear a life's number, the one that takes most first.
-// There are two only if a restored authority has given the number out twice.
-func (p *Parameters) purgesOf(life uint32) []trust.Purge {
-	orders := p.Cluster.PurgesOf(p.Question.Host)
-	orders = slices.DeleteFunc(orders, func(order trust.Purge) bool { return order.Life != life })
-	slices.SortStableFunc(orders, func(a, b trust.Purge) int { return cmp.Compare(a.FromEpoch, b.FromEpoch) })
-	return orders
+// applyLatePurge applies an order to a life that has been begun without it. The entries
+// that have been returned stay valid, but the life no longer has a proven end.
+func (f *Fold) applyLatePurge(order PurgeOrder) {
+	if f.current != nil && f.current.number == order.Life {
+		f.current.takePurge(order)
+		return
+	}
+	finding, isFinished := f.unpurgedEnds[order.Life]
+	if isFinished {
+		finding.Detail = order.detail()
+		f.outcome.findings.add(finding)
+		delete(f.unpurgedEnds, order.Life)
+	}
+}
+
+// noteUnpurgedEnd remembers where a finished life ends. Whoever edits a bundle could
+// otherwise hide a purge, by moving its cluster file behind that life.
+func (f *Fold) noteUnpurgedEnd(l *lifeFold) {
+	if len(l.purges) == 0 && !l.isPastWindow() {
+		f.unpurgedEnds[l.number] = l.purgedFinding("")
+	}
+}
+
+func (order PurgeOrder) detail() string {
+	return fmt.Sprintf(sayPurged, order.FromEpoch, order.Ordered.Format(time.RFC3339))
+}
+
+// takePurge adds an order that bears the life's number. The one that takes most stays first.
+func (l *lifeFold) takePurge(order PurgeOrder) {
+	l.purges = append(l.purges, order)
+	slices.SortStableFunc(l.purges, func(a, b PurgeOrder) int { return cmp.Compare(a.FromEpoch, b.FromEpoch) })
+	l.lastSaved = slices.DeleteFunc(l.lastSaved, func(saved *chain.LastSaved) bool { return l.isPurged(saved.Checkpoint) })
 }
 
 // isPurged reports whether the authority has purged a checkpoint's epoch.
@@ -56,7 +91,9 @@ func (p *Parameters) purgesOf(life uint32) []trust.Purge {
 // Nothing is taken from such an epoch, nor from receipts for it. Liars could
 // otherwise serve a little of it, and have honest servers blamed for the rest.
 func (l *lifeFold) isPurged(c *chain.Checkpoint) bool {
-	return slices.ContainsFunc(l.purges, func(order trust.Purge) bool { return order.Covers(&c.Enrollment, c.Epoch) })
+	return slices.ContainsFunc(l.purges, func(order PurgeOrder) bool {
+		return c.Epoch >= order.FromEpoch && order.Enrollment == c.Enrollment.Digest()
+	})
 }
 
 // withoutPurged returns an epoch without its purged branches. It leaves e as it is.
@@ -76,7 +113,7 @@ func (l *lifeFold) withoutPurged(e *proof.SignedEpoch) *proof.SignedEpoch {
 // A checkpoint without receipts must not do this. Liars could show one of an enrollment
 // that the servers refused, and so hide the purge of the true one.
 func (l *lifeFold) dismissOthersPurges(br *proof.Branch) {
-	isOthers := func(order trust.Purge) bool { return order.Enrollment != br.Checkpoint.Enrollment.Digest() }
+	isOthers := func(order PurgeOrder) bool { return order.Enrollment != br.Checkpoint.Enrollment.Digest() }
 	if slices.ContainsFunc(l.purges, isOthers) && br.Receipts.Saved() {
 		l.purges = slices.DeleteFunc(l.purges, isOthers)
 	}
@@ -94,14 +131,17 @@ func (l *lifeFold) finishPurged() {
 	if !l.edges.passed && !l.reachesPurge(order) && !restHasExpired {
 		l.finishTail()
 	}
+	l.outcome.findings.add(l.purgedFinding(order.detail()))
+}
+
+func (l *lifeFold) purgedFinding(detail string) Finding {
 	first := max(l.firstUnreported(), l.window.From)
-	detail := fmt.Sprintf(sayPurged, order.FromEpoch, order.Ordered.Format(time.RFC3339))
-	l.reportFrom(Purged, first, detail)
+	return l.findingFrom(Purged, first, detail)
 }
 
 // reachesPurge reports whether the last thing that was accepted is the sealed end
 // of the epoch before the purge, with nothing signed after it.
-func (l *lifeFold) reachesPurge(order trust.Purge) bool {
+func (l *lifeFold) reachesPurge(order PurgeOrder) bool {
 	isLastEpochKept := l.place.position.Epoch == order.FromEpoch-1
 	isClosed := l.place.isAtStart() || l.place.end != chain.More
 	hasMore := len(l.hole.pieces) > 0 || l.hole.followsFork() || len(l.lastSavedAhead()) > 0

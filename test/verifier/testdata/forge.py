@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-from bundle import BLANK, BRIEF, CUT, DOSSIER, END, MAGIC, STATEMENT
+from bundle import BLANK, BRIEF, CUT, DOSSIER, END, FURTHER_FILE, MAGIC, STATEMENT
 from chain import Checkpoint, Header, Ratchets
 from notation import H, L, MAC, ZEROS, listed, share_root, sized, u8, u32, u64, uvar, whole
 from trust import Cluster, Cut, spell
@@ -45,8 +45,8 @@ def enrolled(life, link):
     return sized(HOST) + u32(life) + public(("root", life)) + public(link)
 
 
-def make_cluster(purges=()):
-    """Server 9 was re-keyed in version 2. Version 3 has purges, each a life, its TLS key and an epoch."""
+def make_cluster(purges=(), version=3, replaces=()):
+    """Server 9 was re-keyed in version 2. A later version has purges, each a life, its TLS key and an epoch."""
     def keys(name, version):
         return {"since_version": version, "sign": public(name).hex(), "unwrap": H(public(name)).hex()}
 
@@ -58,7 +58,9 @@ def make_cluster(purges=()):
     if purges:
         orders = [{"host": HOST.decode(), "life": life, "enrollment": H(L("life") + CLUSTER_ID + enrolled(life, link)).hex(),
                    "from_epoch": epoch, "ordered": "2027-02-01T00:00:00Z"} for life, link, epoch in purges]
-        file |= {"version": 3, "purges": orders}
+        file |= {"version": version, "purges": orders}
+    if replaces:
+        file |= {"version": version, "replaces": sorted({H(earlier)[:8].hex() for earlier in replaces})}
     body = spell(file).split(b"\n", 4)[4]
     return spell(file | {"signature": sign("authority", L("cluster") + authority + H(body)).hex()})
 
@@ -88,6 +90,7 @@ class Forger:
         self.orders = random.Random(f"orders {seed}")  # for what the authority did, and the version that a checkpoint names
         self.cutter = random.Random(f"cuts {seed}")
         self.checkpoints = {}  # by life
+        self.branches = random.Random(f"branches {seed}")  # for further cluster files
         self.retired = False  # the open epoch names version 1, and a retired key signs for it
         self.malice = self.rng.choice([0.2, 0.5, 1, 1, 2]) / restraint
         self.records, self.last_saved, self.heads, self.times = [], [], {}, [START]
@@ -242,16 +245,25 @@ class Forger:
         body = sized(HOST) + u32(life) + ZEROS + u64(date) + u32(epoch) + checkpoint + u64(first_seq) + u8(rng.random() < 0.2)
         return body + sign("retired" if rng.random() < 0.08 else "authority", L("cut") + CLUSTER_ID + body)
 
-    def statements(self, question, cuts):
+    def statements(self, question, cuts, named):
         claims = {life: (head + self.pick(0, 0.1, -1, 1), self.pick(10, 0.2, 3, 4, 5))
                   for life, head in (self.heads | self.pick({}, 0.05, {4: 1})).items()}
         for i in self.pick(range(10), 0.1, range(7), range(6), range(4), range(0), [*range(10), 0, 1]):
             shown = {life: b"\1" + self.cutter.choice(some) for life, some in cuts.items() if self.cutter.random() < 0.3}
             lives = [u32(life) + shown.get(life, b"\0") + u32(min(1, head)) + u32(head) + u32(0) + b"\0"
                      for life, (head, servers) in claims.items() if i < servers and not self.odd(0.02)]
-            body = (self.pick(question, 0.02, b"\x01" + question[1:]) + u8(i) + H(CLUSTER_FILE) + u64(START)
+            body = (self.pick(question, 0.02, b"\x01" + question[1:]) + u8(i) + H(named[i]) + u64(START)
                     + u8(self.pick(2, 0.12, 0, 1)) + listed(lives))
             yield STATEMENT, body + sign(self.pick(i, 0.03, "retired"), L("statement") + CLUSTER_ID + body)
+
+    def further_files(self, first):
+        """Some cluster files that follow the first, are of another branch, or join two."""
+        files = []
+        while self.branches.random() < 0.3 and len(files) < 3:
+            replaces = [b"lost"] + [file for file in [first] + files if self.branches.random() < 0.5]
+            purges = [(life, "link", self.branches.randint(1, 5)) for life in (1, 2, 3) if self.branches.random() < 0.3]
+            files.append(make_cluster(purges, self.branches.randint(3, 6), replaces))
+        return files
 
     def mangle(self, records):
         """Breaks a record, or their order, before they are signed."""
@@ -271,7 +283,8 @@ class Forger:
         grant = credential("grant", sized(b"halden") + public("investigator") + listed([sized(b"w*-*")]) + u64(1))
         self.rng.shuffle(self.last_saved)
         purges = [(life, link, self.orders.randint(1, 5)) for life in (1, 2, 3) for link in ("link", "twin") if self.orders.random() < 0.05]
-        brief = (sized(make_cluster(purges)) + sized(grant) + question + u32(only_life) + u64(now)
+        first = make_cluster(purges)
+        brief = (sized(first) + sized(grant) + question + u32(only_life) + u64(now)
                  + listed([sized(r) for r in self.last_saved]))
         records = [(kind, body) for kind, body in self.records if not only_life or body[:4] == u32(only_life)]
         cuts = {life: [self.cut(life) for _ in range(self.cutter.randint(1, 2))]
@@ -279,8 +292,16 @@ class Forger:
         midway = self.cutter.random() < 0.4  # then no statement has them
         for cut in [cut for some in cuts.values() for cut in some if midway]:
             records.insert(self.cutter.randint(0, len(records)), (CUT, cut))
-        for statement in self.statements(question, {} if midway else cuts):
+        further = self.further_files(first)
+        named = [first] * 10
+        early = [file for file in further if self.branches.random() < 0.5]
+        if further and self.branches.random() < 0.7:
+            elsewhere = self.branches.choice([3, 4, 10])
+            named[:elsewhere] = [further[-1]] * elsewhere
+        for statement in self.statements(question, {} if midway else cuts, named):
             records.insert(self.pick(0, 0.05, self.rng.randint(0, len(records))), statement)
+        for file in reversed(further):
+            records.insert(0 if file in early else self.branches.randint(0, len(records)), (FURTHER_FILE, file))
         records = [(BRIEF, brief), *records, (END, u8(self.pick(10, 0.05, 7, 6)))]
         if self.rng.random() < 0.15:
             self.mangle(records)

@@ -1,0 +1,55 @@
+package verdict
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// This file holds a rebuild to the cluster files that the servers have in force (R34).
+//
+// A purged stream can look like one that stopped cleanly, and only the order tells them
+// apart. Each statement names its server's cluster file, and a fold takes no statement
+// without a file that includes that one. So a verdict that rests on a server's word has
+// every purge that the server has carried out.
+
+// ErrUnknownFile means that a fold was given a statement without the cluster file that it names.
+var ErrUnknownFile = errors.New("a server's statement names a cluster file that is left out")
+
+// ClusterFile takes a signed file of the same cluster. If it supersedes the fold's own, it
+// takes that one's place. Its purges count in any case.
+//
+// Epochs are proven ahead of the fold, and so always under the file in the parameters.
+func (f *Fold) ClusterFile(file *trust.Cluster) {
+	if f.files.Includes(file.Digest()) {
+		return
+	}
+	f.files = f.files.With(file)
+	f.takePurges(file)
+}
+
+// checkBranch makes the verdict incomplete if an honest server has a file that the fold's
+// own does not include. Ours may then list keys that were stolen and retired.
+func (f *Fold) checkBranch() {
+	var elsewhere disperse.Set
+	for server, s := range f.statements {
+		if s != nil && !f.files.Own.Includes(s.ClusterDigest) {
+			elsewhere = elsewhere.With(server)
+		}
+	}
+	if quorum.Believed(elsewhere) {
+		f.outcome.findings.add(Finding{Kind: Unavailable, Detail: sayOtherBranch})
+	}
+}
+
+func (f *Fold) branchCaveats() (caveats []string) {
+	for _, other := range f.files.Others {
+		caveats = append(caveats, fmt.Sprintf("The authority has signed two branches of the cluster file: neither version %d (%s), which the rebuild "+
+			"went by, nor version %d (%s) replaces the other. The purges of both were taken into account.",
+			f.files.Own.Version, f.files.Own.Digest().Short(), other.Version, other.Digest().Short()))
+	}
+	return caveats
+}
