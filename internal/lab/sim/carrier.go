@@ -86,6 +86,7 @@ func (c *carrier) noteCrash() {
 
 // start runs an emitter, and starts it again should its disk make it give up.
 func (c *carrier) start() {
+	c.findCrashes()
 	w, p := c.world, c.startProcess()
 	c.emitter, c.closing = nil, false
 	c.run++

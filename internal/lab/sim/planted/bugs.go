@@ -127,6 +127,9 @@ var inTheRebuild = []Bug{
 	{"headers-not-checked", "a rebuild takes a header that the host has not signed", []Edit{{
 		`if c.SignedUnder(br.Checkpoint, br.Hash) { c.branch = br`,
 		`if true { c.branch = br`}}},
+	{"crash-not-reported", "a rebuild takes an epoch without a close for one that was closed", []Edit{{
+		`crashed: p.end == chain.More && !p.isAtStart(),`,
+		`crashed: false,`}}},
 	{"gap-not-reported", "a rebuild passes over missing entries in silence", []Edit{{
 		`kind, detail := nameLack(missing.lack) l.reportRange(kind, missing.first, missing.next, detail)`,
 		`_ = missing`}}},
