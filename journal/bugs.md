@@ -233,6 +233,13 @@ itself in the same way, and that time is now sealed as a note. (`TestAStopDuring
 Found by an attack: eight seconds frozen and 0.3 s running left no trace. Stalls are now [added up](not-recording.md#freezing).
 (`TestShortFreezesAddUp`, `TestWhichStallsAreSealed`)
 
+### A crash between two epochs was intact
+
+Found while teaching the simulator to demand an open end at each crash. A close and the next checkpoint are two records. If only the close reached
+the disk, the next run's checkpoint followed it like any other. The entries that had died, and all the time until that start, had no finding.
+Such a start now opens the lost epoch again and leaves it unclosed. Writing the two records as one was the other way, but they may lie in
+different files, among other hosts' records. (`TestACrashBetweenTwoEpochsIsAnOpenEnd`)
+
 ### A second `Close` stopped the simulator's clock
 
 Seed 160 hung in 3 of 32 runs on stock Go, and in none of 64 after the fix. A host met its clone's checkpoint while it was closing,

@@ -54,6 +54,10 @@ A stall is the time between two wake-ups, less the second of sleep and less the 
 term is for a process with thousands of emitters, in which one may wait long for its turn although nothing is frozen. Only the stall that
 reaches the limit is sealed, and each one after it: the host did record between the earlier ones, and may have sealed entries there.
 
+We ran 1,000 idle emitters in one process for a minute, on two threads that 600 spinning goroutines kept busy. They saw 6,112 gaps of two seconds or more,
+and none counted as a stall. But 269 gaps were over ten seconds, the longest 38 s, and those were sealed as before. We kept that: such an emitter really
+was not running, and if processor time excused a long gap, a burst of work on many cores could hide a freeze.
+
 ## Dating a stop
 
 The closing batch is the last that can carry its checkpoint's receipts, so `Close` waited for the servers first, and dated the stop afterwards.

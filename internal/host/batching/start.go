@@ -212,7 +212,7 @@ func (h *Host) resume(spooled *spool.Stream) error {
 	h.savedThrough.Store(spooled.Saved.Tip.NextSeq - 1 - spooled.Saved.GivenUp)
 	h.erasedThrough = last.Epoch
 	h.firstEpoch = last.Epoch + 1
-	h.resumedAt = last.Tip
+	h.resumedAt = *last
 	h.positions = last.Sources
 	for _, source := range h.positions {
 		h.sources[source.Name] = true
@@ -241,6 +241,8 @@ func (h *Host) provenAfter(known chain.Position) (proven spool.State, stopped bo
 		Stream:     h.stream(),
 		Position:   position,
 		Tip:        chain.Tip{Checkpoint: header.Checkpoint, Batch: header.Fingerprint, NextSeq: header.NextSeq()},
+		End:        header.End,
+		Time:       header.MaxTime,
 		Checkpoint: last.Checkpoint.Append(nil),
 		Noted:      true,
 	}
@@ -330,7 +332,32 @@ func (h *Host) beginFirstEpoch() error {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	tip := h.resumedAt.Tip
+	if h.resumedAt.End == chain.Turn {
+		tip, err = h.replaceLostEpoch()
+		if err != nil {
+			return err
+		}
+	}
 	h.e.disk.overdraw(checkpointRoom)
 	length := EpochLength - rand.N(EpochLength-time.Second)
-	return h.beginEpoch(h.resumedAt, h.e.config.Now(), length)
+	return h.beginEpoch(tip, h.e.config.Now(), length)
+}
+
+// replaceLostEpoch is for a run that died after it had spooled an epoch's close, and before
+// it had spooled the next checkpoint. If this run's first checkpoint followed that close, the
+// stream would say that the emitter had run on, and a rebuild would call the crash intact (R22).
+//
+// So the epoch that was lost is opened again, at the time of the close, and is left without
+// a close of its own. replaceLostEpoch returns its end. The caller holds h.mu.
+func (h *Host) replaceLostEpoch() (chain.Tip, error) {
+	h.e.disk.overdraw(checkpointRoom)
+	err := h.beginEpoch(h.resumedAt.Tip, time.UnixMicro(h.resumedAt.Time), EpochLength)
+	if err != nil {
+		return chain.Tip{}, err
+	}
+	lost := h.epoch.checkpoint
+	eraseEpoch(h.epoch.keys)
+	h.epoch = nil
+	return chain.Tip{Checkpoint: lost.Hash, Batch: lost.Hash, NextSeq: lost.FirstSeq}, nil
 }

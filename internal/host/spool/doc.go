@@ -82,10 +82,12 @@ type State struct {
 	Stream chain.Stream
 	chain.Position
 	Tip        chain.Tip
-	Checkpoint []byte // of Epoch; empty in a new life
-	Noted      bool   // a saved batch carries that checkpoint's receipts
-	GivenUp    uint64 // how many of the last entries were not saved, because their epoch had expired
-	RefilledBy int64  // the Unix time by which the host has its whole burst again
+	End        chain.End // whether that batch closes its epoch; More for a checkpoint
+	Time       int64     // the last that the batch claims; zero for a checkpoint
+	Checkpoint []byte    // of Epoch; empty in a new life
+	Noted      bool      // a saved batch carries that checkpoint's receipts
+	GivenUp    uint64    // how many of the last entries were not saved, because their epoch had expired
+	RefilledBy int64     // the Unix time by which the host has its whole burst again
 	Sources    []Source
 	Stopped    string // why this life must never write again, if so
 }

@@ -265,5 +265,7 @@ func (s *State) Advance(epoch uint32, checkpoint []byte, h *chain.SignedHeader, 
 	s.Position = chain.Position{Epoch: epoch, Index: h.Index}
 	s.Tip.Batch = h.Fingerprint
 	s.Tip.NextSeq = h.NextSeq()
+	s.End = h.End
+	s.Time = h.MaxTime
 	s.Sources = Merge(s.Sources, sources)
 }
