@@ -374,6 +374,12 @@ Found by an independent check, which lost 4,000 of 5,000 saved entries with seve
 own, and live writes were dated by it too. Dates and closings now need the peers' clocks, and a sealed time that is young keeps a record; see
 [expiry.md](expiry.md). (`TestANewDiskUnderAClockThatIsBehindGetsNoOldDates`, `TestANewDiskUnderAWrongClockClosesNothingYoung`, and the simulator's `new-disk-clock`)
 
+### A new disk forgot the floor, and gave receipts below it
+
+A floor was a server's own note, and its peers no longer showed what had expired. So a server with a new disk took a thief's checkpoint in an
+expired position. Signed cuts have replaced floors, and a peer's silence counts only once the server has that peer's cuts
+([keeping-cuts.md](keeping-cuts.md)). `TestAServerHasItsPeersCutsBeforeItsWordCounts`, `TestACutThatComesDuringCatchingUpEarnsARivalNoReceipt`.
+
 ### A server whose disk had no inodes left did not start
 
 Found by an independent check. Every start made a new log, and the tests' full disks still had room for an empty file. The store now starts

@@ -1,5 +1,7 @@
 # Why no server deletes before seven have closed
 
+This is history. Signed cuts have replaced all of it: see [keeping-cuts.md](keeping-cuts.md).
+
 ## The problem
 
 The simulator failed in about one schedule of 900, always with a thief and an expiry in the story. The thief had stored epoch

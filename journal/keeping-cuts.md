@@ -35,6 +35,18 @@ that is appended to would write less, but needs its own recovery and compaction.
 Freeing room waits until no new cut has come for three seconds. A fleet's cuts come in parts of 1,024, and an old segment has something of
 every host, so it would otherwise be rewritten for each part.
 
+## Measured
+
+Ten servers in one process, on a 32-core machine that other work kept at a load of about 80, with 40,000 cuts and no other data. One run.
+
+| | |
+|---|---|
+| Publishing to nine servers side by side, the first cuts and then higher ones | 6.3 s and 5.1 s |
+| Until the tenth had them from its peers, whose lists are up to 30 s apart | 17 s and 32 s |
+| A wiped server, from its start until it was ready with all cuts | 4.0 s |
+| A restart until ready, with nothing new | 0.15 s |
+| The file | 6.5 MB |
+
 ## The host
 
 A host used to give up entries on the word of four servers, and only those of an earlier run. Now it takes one cut, and nobody's word.
