@@ -371,8 +371,8 @@ help one that is running. (`TestAnotherServersFilesAreNeitherUsedNorDeleted`, `T
 ### A new disk under a clock that was behind got old dates, and the runbook then deleted young data
 
 Found by an independent check, which lost 4,000 of 5,000 saved entries with seven servers in turn. Repair lowered the peers' times to the server's
-own, and live writes were dated by it too. Dates and closings now need the peers' clocks, and a sealed time that is young keeps a record; see
-[expiry.md](expiry.md). (`TestANewDiskUnderAClockThatIsBehindGetsNoOldDates`, `TestANewDiskUnderAWrongClockClosesNothingYoung`, and the simulator's `new-disk-clock`)
+own, and live writes were dated by it too. A sealed time that is young now keeps a record, and only the authority orders deletion; see
+[keeping-cuts.md](keeping-cuts.md). (`TestOnlyACutFreesTheDisk`, and the simulator's `new-disk-clock`)
 
 ### A new disk forgot the floor, and gave receipts below it
 
