@@ -747,8 +747,20 @@ the package had not ended after ten minutes. A liar now tells the same again whi
 `TestADayOfHistoryComesBack` failed once, because its last hour came back intact, with the right bytes. That hour is open only if the
 rebuild begins in the middle of the life. This rebuild took longer than one of the whole day, so it had probably gone back to the
 start, past epochs that carry no receipts; that was not reproduced. My first guess, the second at which the run began, was wrong: five runs that ended ten minutes
-earlier were all open. The hour may now be intact, or open at its start and nowhere else. A reviewer found that weaker than before:
-"intact" should be accepted only with proof that the rebuild did begin at the first epoch. That is still to be added.
+earlier were all open. For a while the hour was then allowed to be either, which let a wrong "intact" pass. Now each window has one right verdict,
+by construction. The writer waits until each epoch of the first hour has its receipts, so a window that begins in the middle of that hour must be open.
+The servers' clocks follow the host's through the last hour, which must therefore be intact.
+
+### Two more tests had been loosened
+
+The simulator's test no longer demanded an incomplete rebuild amid faults, since only 6 of 177 were. One schedule in ten now has a rebuild that can reach
+only six servers, and the demand is back. The attack with unfinished grants was taken to have met its limit once it had been made to wait, which says
+nothing of memory. It must now have had connections evicted, which with files to spare only a lack of memory causes.
+
+### The test of a rival far below the head raced with repair
+
+`TestAHoleAndARivalFarBelowTheHeadAreFound` wrote the two branches of a fork to running servers, which could repair the first onto those that were
+meant to get the second. It now writes them to the disks before any server starts.
 
 ### A puppet that was stopped could still answer
 

@@ -20,9 +20,9 @@ The second contradiction needed no new bytes, since batches already carry their 
 One tolerance would not do. Two minutes misses a step of one, and ten seconds opens every window of a host that is steadily half a
 minute off. So the first checkpoint that is read sets the usual error, up to two minutes, and ten seconds are allowed on top.
 
-The price is that a clock which is far off opens its windows even where it did no harm. `swlab history` writes on a clock that is days
-behind, so its last hour is open. To prove it intact, a rebuild would have to read back to an epoch that the servers saw before the
-window, which there means the whole life.
+The price is that a clock which is far off opens its windows even where it did no harm. `swlab history` once wrote on a clock that was days
+behind the servers', so its last hour was open. To prove it intact, a rebuild would have had to read back to an epoch that the servers saw before the
+window, which there meant the whole life. It now sets the servers' clocks too.
 
 ## The two edges
 

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"encoding/json"
+	"os"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -10,7 +11,9 @@ import (
 // Trouble is what is wrong with a server's machine. The zero value is nothing.
 type Trouble struct {
 	ClockOffset time.Duration `json:"clock_offset_ns"`
-	DiskFull    bool          `json:"disk_full"`
+	// ClockStoppedAt, unless it is zero, is what the clock shows, in microseconds.
+	ClockStoppedAt int64 `json:"clock_stopped_at_us"`
+	DiskFull       bool  `json:"disk_full"`
 }
 
 // SetTrouble sets the clock of server n wrong, or fills its disk. From the first call
@@ -23,3 +26,6 @@ func (c *Cluster) SetTrouble(n int, t Trouble) error {
 	}
 	return durable.WriteFile(durable.OS, c.serverPath(n, "trouble"), text)
 }
+
+// EndTrouble has server n started as the product's own program again, from its next start on.
+func (c *Cluster) EndTrouble(n int) error { return os.Remove(c.serverPath(n, "trouble")) }

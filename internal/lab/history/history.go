@@ -52,12 +52,15 @@ type Result struct {
 	StoredBytes      int64   `json:"stored_bytes"`
 }
 
-// exitOpen is the exit code of 'shardwitness rebuild' for the verdict "open".
-const exitOpen = 5
+// A verdict reports whether a rebuild has ended as it must.
+type verdict func(exitCode int, messages string) bool
 
-// isOpenOnlyAtItsStart reports whether a rebuild's only doubt is about what came
-// before the place at which it began to read.
-func isOpenOnlyAtItsStart(exitCode int, messages string) bool {
+func intact(exitCode int, _ string) bool { return exitCode == 0 }
+
+// openAtItsStart demands that a rebuild's only doubt is about what came before the
+// place at which it began to read.
+func openAtItsStart(exitCode int, messages string) bool {
+	const exitOpen = 5
 	hasOneOpenEnd := strings.Count(messages, "open-end:") == 1
 	return exitCode == exitOpen && hasOneOpenEnd && strings.Contains(messages, "not proven before this number")
 }
@@ -86,13 +89,13 @@ func Run(ctx context.Context, config Config) (_ *Result, err error) {
 	}
 	c.Programs = config.Programs
 	defer func() { err = errors.Join(err, c.Down()) }()
-	if err := errors.Join(c.Enroll(ctx, hosts()...), c.Up(ctx)); err != nil {
-		return nil, err
-	}
 	w := &writer{Config: &config, random: rand.New(rand.NewPCG(rand.Uint64(), 0))}
 	w.start = time.Now().Truncate(time.Minute).Add(-time.Duration(w.minutes()) * time.Minute)
-	for _, d := range []*digest{&w.first, &w.last, &w.whole} {
+	for _, d := range []*digest{&w.first, &w.doubtful, &w.last, &w.whole} {
 		d.SetSeed(seed)
+	}
+	if err := errors.Join(c.Enroll(ctx, hosts()...), stopClocksAt(c, w.at(serversWaitAt)), c.Up(ctx)); err != nil {
+		return nil, err
 	}
 	began := time.Now()
 	if err := w.write(ctx, c); err != nil {
@@ -139,6 +142,11 @@ func (r *run) measure(ctx context.Context, w *writer) error {
 	if err := errors.Join(r.Down(), r.chill()); err != nil {
 		return err
 	}
+	for _, n := range cluster.All() {
+		if err := r.EndTrouble(n); err != nil {
+			return err
+		}
+	}
 	began := time.Now()
 	if err := r.Up(ctx); err != nil {
 		return err
@@ -147,24 +155,21 @@ func (r *run) measure(ctx context.Context, w *writer) error {
 	if fresh, err := cluster.Open(r.Dir); err == nil {
 		r.ServerStartRSSMB = fresh.Usage().PeakRSS >> 20
 	}
-	hour := func(minute int) []string {
-		return []string{"--since", w.at(minute).Format(time.RFC3339Nano), "--until", w.at(minute + 60).Add(-time.Microsecond).Format(time.RFC3339Nano)}
-	}
-	first, err1 := r.rebuild(ctx, true, &w.first, false, hour(0)...)
-	// The fast clock is behind the servers' all along. The first hour is read from the
-	// start of the life, which shows that nothing was truly sealed in it. Of the last
-	// a rebuild cannot know that without reading all the days, so it is open at its start
-	// (R25). It goes further back while epochs carry no receipts, as when the writer has
-	// outrun the servers. If that takes it to the start of the life, the hour is intact.
-	last, err2 := r.rebuild(ctx, true, &w.last, true, hour(w.minutes()-60)...)
-	cold, err3 := r.rebuild(ctx, true, &w.whole, false)
+	// The first hour is read from the start of the life, which shows that nothing else was
+	// truly sealed in it. The last is proven by its receipts, as an ordinary host's would be.
+	first, err1 := r.rebuild(ctx, true, &w.first, intact, w.window(0, 60)...)
+	last, err2 := r.rebuild(ctx, true, &w.last, intact, w.window(w.minutes()-60, w.minutes())...)
+	// This begins in the middle of the life, where the host's clock is hours behind the
+	// servers'. Earlier entries could then truly belong in it, so "intact" is wrong (R25).
+	_, errDoubtful := r.rebuild(ctx, false, &w.doubtful, openAtItsStart, w.window(doubtfulFrom, 60)...)
+	cold, err3 := r.rebuild(ctx, true, &w.whole, intact)
 	before := r.Usage().CPU
-	warm, err4 := r.rebuild(ctx, false, &w.whole, false)
+	warm, err4 := r.rebuild(ctx, false, &w.whole, intact)
 	r.ServerCPUS = (r.Usage().CPU - before).Seconds()
 	r.FirstHourMS, r.LastHourMS = first.Milliseconds(), last.Milliseconds()
 	r.ColdPerS, r.WarmPerS = int64(float64(r.Entries)/cold.Seconds()), int64(float64(r.Entries)/warm.Seconds())
 	r.ServerPeakRSSMB = r.Usage().PeakRSS >> 20
-	return errors.Join(err1, err2, err3, err4)
+	return errors.Join(err1, err2, errDoubtful, err3, err4)
 }
 
 // chill drops the data folders from the page cache.
@@ -184,7 +189,7 @@ func (r *run) chill() error {
 // rebuild times the real command, from its start to its exit, and compares
 // what it writes. For a cold one the servers are restarted, which empties their
 // own caches too.
-func (r *run) rebuild(ctx context.Context, cold bool, want *digest, mayBeOpen bool, flags ...string) (time.Duration, error) {
+func (r *run) rebuild(ctx context.Context, cold bool, want *digest, isRightVerdict verdict, flags ...string) (time.Duration, error) {
 	if cold {
 		if err := errors.Join(r.Down(), r.chill(), r.Up(ctx), r.StartHostile(ctx, "mixed", liars...)); err != nil {
 			return time.Hour, err
@@ -209,8 +214,7 @@ func (r *run) rebuild(ctx context.Context, cold bool, want *digest, mayBeOpen bo
 	size, err := io.CopyBuffer(&got, struct{ io.Reader }{out}, make([]byte, 1<<20))
 	exit := cmd.Wait()
 	took := time.Since(began)
-	isRightVerdict := exit == nil || mayBeOpen && isOpenOnlyAtItsStart(cmd.ProcessState.ExitCode(), messages.String())
-	if !isRightVerdict || got.Sum64() != want.Sum64() {
+	if !isRightVerdict(cmd.ProcessState.ExitCode(), messages.String()) || got.Sum64() != want.Sum64() {
 		r.Violations++
 		r.log.Error("wrong answer", "flags", flags, "exit", exit, "bytes", size, "same", got.Sum64() == want.Sum64(), "messages", messages.String())
 	}

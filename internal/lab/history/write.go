@@ -22,6 +22,9 @@ const (
 
 	rate      = 50 // entries a second in the first and the last hour
 	perMinute = 60 * rate
+
+	// doubtfulFrom is the minute of the first hour from which a rebuild must be open.
+	doubtfulFrom = 30
 )
 
 func hosts() []string {
@@ -40,12 +43,20 @@ type writer struct {
 	random *rand.Rand
 	entry  []byte
 	// What a rebuild must return.
-	first, last, whole digest
+	first, doubtful, last, whole digest
+
+	newest emitter.Mark // of the last entry
 }
 
 func (w *writer) minutes() int { return w.Days * 24 * 60 }
 
 func (w *writer) at(minute int) time.Time { return w.start.Add(time.Duration(minute) * time.Minute) }
+
+// window returns the flags of a rebuild from the start of one minute to just before another.
+func (w *writer) window(from, to int) []string {
+	since, until := w.at(from), w.at(to).Add(-time.Microsecond)
+	return []string{"--since", since.Format(time.RFC3339Nano), "--until", until.Format(time.RFC3339Nano)}
+}
 
 // entriesIn spreads what the two hours leave over the minutes between them.
 func (w *writer) entriesIn(minute int) int {
@@ -68,13 +79,16 @@ func (w *writer) write(ctx context.Context, c *cluster.Cluster) error {
 	}
 	all := e.Hosts()
 	for minute := 0; minute < w.minutes() && err == nil; minute++ {
-		if w.clock.Store(w.at(minute).UnixNano()); minute > 0 {
-			all[0].Turn()
+		if err = w.beginMinute(ctx, c, all[0], minute); err != nil {
+			break
 		}
 		if minute%othersEvery == 0 {
 			err = w.batch(ctx, all[1+minute/othersEvery%others], w.batchSize(), 0)
 		}
 		digests := []*digest{&w.whole}
+		if doubtfulFrom <= minute && minute < 60 {
+			digests = append(digests, &w.doubtful)
+		}
 		if minute < 60 {
 			digests = append(digests, &w.first)
 		} else if minute >= w.minutes()-60 {
@@ -89,8 +103,22 @@ func (w *writer) write(ctx context.Context, c *cluster.Cluster) error {
 			w.Logger.Info("written", "days", (minute+1)/day, "entries", w.whole.entries)
 		}
 	}
-	w.clock.Store(w.at(w.minutes()).UnixNano())
+	if err == nil {
+		err = w.moveClocks(ctx, c, all[0], w.minutes())
+	}
 	return errors.Join(err, e.Close(ctx))
+}
+
+// beginMinute moves the clocks on, and gives the host a new epoch.
+func (w *writer) beginMinute(ctx context.Context, c *cluster.Cluster, h *emitter.Host, minute int) error {
+	if minute == 0 {
+		return nil
+	}
+	if err := w.moveClocks(ctx, c, h, minute); err != nil {
+		return err
+	}
+	h.Turn()
+	return nil
 }
 
 // batchSize draws what the default linger collects from Poisson arrivals.
@@ -108,8 +136,12 @@ func (w *writer) batch(ctx context.Context, h *emitter.Host, n int, gap time.Dur
 		for w.entry = w.entry[:0]; len(w.entry) < size; {
 			w.entry = binary.LittleEndian.AppendUint64(w.entry, w.random.Uint64())
 		}
-		if _, err := h.AppendWait(ctx, w.entry[:size]); err != nil {
+		mark, err := h.AppendWait(ctx, w.entry[:size])
+		if err != nil {
 			return err
+		}
+		if h.Name() == host {
+			w.newest = mark
 		}
 		w.entry = append(w.entry[:size], '\n')
 		for _, d := range digests {

@@ -137,6 +137,11 @@ func (p *process) setUnreachable(computers []*computer) {
 	p.unreachable = computers
 }
 
+// twinWithout returns a process that starts and ends with p, and cannot reach some computers.
+func (p *process) twinWithout(computers []*computer) *process {
+	return &process{computer: p.computer, disk: p.disk, ctx: p.ctx, cancel: p.cancel, measured: time.Now(), unreachable: computers}
+}
+
 func (p *process) Disk() durable.FS { return timedDisk{p.disk, p} }
 
 func (p *process) Dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {

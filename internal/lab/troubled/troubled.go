@@ -121,8 +121,12 @@ func (m *machine) follow(ctx context.Context, log *slog.Logger) {
 }
 
 func (m *machine) now() time.Time {
+	trouble := m.trouble.Load()
+	if trouble.ClockStoppedAt != 0 {
+		return time.UnixMicro(trouble.ClockStoppedAt)
+	}
 	// Add would move the monotonic reading too, which no real change of the clock does.
-	return time.Now().Round(0).Add(m.trouble.Load().ClockOffset)
+	return time.Now().Round(0).Add(trouble.ClockOffset)
 }
 
 func (m *machine) diskFull() bool { return m.trouble.Load().DiskFull }
