@@ -216,11 +216,13 @@ class Receipt:
     def __init__(self, r):
         self.server, self.time = r.uint(1, high=SERVERS - 1), r.time()
         self.cluster_version, self.size = r.uint(4), r.uint(4, 1, 65536)
+        self.load, self.keys = r.uint(1), r.take(32)
         self.signature, self.leaf, self.path = r.take(64), r.uvar(65535), r.list(lambda r: r.take(32), 16)
 
     def covers(self, cluster, version, digest):
         root = climb(self.size, self.leaf, digest, self.path)
         commit = L("commit") + cluster.id + u8(self.server) + u64(self.time) + u32(self.cluster_version) + u32(self.size)
+        commit += u8(self.load) + self.keys
         return root is not None and cluster.server_signed(self.server, version, self.signature, commit + root)
 
 

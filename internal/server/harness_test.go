@@ -173,7 +173,7 @@ func (b *bench) dial(h *fixture.Host, server int) *line {
 func (l *line) offerOf(item any, p wire.Priority) (wire.Message, chain.Hash) {
 	o := wire.Offer{ID: 7, Priority: p}
 	if c, ok := item.(*chain.Checkpoint); ok {
-		return &wire.OfferCheckpoint{Offer: o, Checkpoint: c.Append(nil)}, c.Hash()
+		return &wire.LegacyCheckpoint{Offer: o, Checkpoint: c.Append(nil)}, c.Hash()
 	}
 	m := new(wire.OfferShare)
 	m.Set(o, item.(*chain.Batch), l.server)

@@ -35,7 +35,7 @@ func samples() []wire.Message {
 		&wire.Hello{Role: wire.RoleInvestigator, Cluster: h.World.Cluster.ID(), File: h.World.Cluster.Digest(), Credential: []byte("grant")},
 		&wire.Welcome{State: chain.Ready, Version: 2, Cluster: []byte("{}")},
 		&wire.Error{Code: wire.CodeLater, Text: "later"}, &wire.Done{}, &wire.ClusterFile{File: []byte("{}")}, &wire.Ping{},
-		&wire.OfferCheckpoint{Offer: offer.Offer, Checkpoint: checkpoint}, offer,
+		&wire.LegacyCheckpoint{Offer: offer.Offer, Checkpoint: checkpoint}, offer,
 		&wire.Ack{Commit: chain.Commit{Server: 9, Time: 5, Size: 8}, First: 2, IDs: []uint64{7, 1<<64 - 1, 3}, Proof: offer.Path},
 		&wire.Kept{IDs: []uint64{4, 5}},
 		&wire.Refusal{ID: 9, Reason: wire.Error{Code: wire.CodeRival, Text: "taken"}, Rival: rival},

@@ -30,7 +30,7 @@ type Pass struct {
 // A Greeting is what a caller says of itself in its first message. Nothing in it has
 // been checked.
 type Greeting struct {
-	// Peer is a server's pass. It is not secret, and is the same each time.
+	// Peer is a server's or a relay's pass. It is not secret, and is the same each time.
 	Peer *Pass
 	// sealed is the pass of a host or an investigator, with its Hello. It is encrypted
 	// to the server, so that the network does not learn names from it.
@@ -60,7 +60,7 @@ func (p *Pass) read(r *codec.Reader) {
 func greeting(key ed25519.PrivateKey, hello *Hello, server trust.Generation) ([]string, error) {
 	public, signature := trust.PublicKey(key), trust.Sign(key, passMessage(server.Sign))
 	pass := slices.Concat(public[:], signature[:])
-	if hello.Role == RolePeer {
+	if hello.Role == RolePeer || hello.Role == RoleRelay {
 		return []string{passLabel, string(pass)}, nil
 	}
 	pass = hello.Append(pass)

@@ -7,11 +7,11 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
-	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
-// MaxOffer bounds the frames that an emitter sends.
+// MaxOffer bounds the frames that a carrier sends to a server. A carrier is a relay, or an
+// emitter that goes direct.
 const MaxOffer = chain.MaxBatch/disperse.Needed + 1<<10
 
 // A Priority says how an offer should be treated.
@@ -24,81 +24,91 @@ const (
 	Backfill                 // already saved elsewhere: answered by Kept, after live writes
 )
 
-// An Offer is the head of both kinds of offer. The emitter chooses the ID, and
-// gets it back in one Ack, Kept or Refusal.
-type Offer struct {
-	ID       uint64
-	Priority Priority
-}
+func readPriority(r *codec.Reader) Priority { return Priority(r.U8(uint8(Backfill))) }
 
-func (o *Offer) append(b []byte) []byte { return append(codec.Uvarint(b, o.ID), byte(o.Priority)) }
+// MaxSlots bounds the slots of one connection to a server. A server holds memory for every
+// slot up to the highest that is in use, so a carrier uses low numbers, and uses them again.
+const MaxSlots = 1 << 18
 
-func (o *Offer) read(r *codec.Reader) {
-	o.ID, o.Priority = r.Uvarint(math.MaxUint64), Priority(r.U8(uint8(Backfill)))
-}
+func readSlot(r *codec.Reader, slots uint64) uint32 { return uint32(r.Uvarint(slots - 1)) }
 
-// OfferCheckpoint must come before its epoch's shares, on every connection.
+func readID(r *codec.Reader) uint64 { return r.Uvarint(math.MaxUint64) }
+
+// OfferCheckpoint binds a slot to a checkpoint, in place of whatever it was bound to.
+// If the server refuses the checkpoint, the slot is bound to nothing.
+//
+// A carrier's requests have no IDs on the wire. Both ends number them from 0 on each
+// connection: one number for each checkpoint, each share and each AskHeld. The server gives
+// each number back in one Ack, Kept, Held or Refusal.
 type OfferCheckpoint struct {
-	Offer
+	Slot       uint32
+	Priority   Priority
 	Checkpoint []byte
 }
 
-func (*OfferCheckpoint) Kind() Kind               { return KindOfferCheckpoint }
-func (m *OfferCheckpoint) Append(b []byte) []byte { return append(m.append(b), m.Checkpoint...) }
+func (*OfferCheckpoint) Kind() Kind { return KindOfferCheckpoint }
+
+func (m *OfferCheckpoint) Append(b []byte) []byte {
+	b = codec.Uvarint(b, m.Slot)
+	b = append(b, byte(m.Priority))
+	return append(b, m.Checkpoint...)
+}
 
 func (m *OfferCheckpoint) Read(r *codec.Reader) {
-	m.read(r)
+	m.Slot = readSlot(r, MaxSlots)
+	m.Priority = readPriority(r)
 	m.Checkpoint = r.Rest()
 }
 
-// OfferShare carries one server's share of a batch. The root and the
-// fingerprint are not sent: Complete computes them, so a good ticket shows that
-// the share is good too.
-type OfferShare struct {
-	Offer
-	Share  chain.Share
-	Ticket seal.Tag
-	Path   []chain.Hash
+// OfferShares carries one server's shares of any number of batches, in any slots.
+// The frame may not exceed MaxOffer, which one share alone never does.
+type OfferShares struct {
+	Priority Priority
+	Shares   []byte // one or more, written by Trail.Append and read by OfferedShare.Read
 }
 
-// Set makes m the offer of b to server.
-func (m *OfferShare) Set(o Offer, b *chain.Batch, server int) {
-	m.Offer, m.Ticket = o, b.Tickets[server]
-	m.Share = chain.Share{SignedHeader: b.SignedHeader, Data: b.Codeword.Share(server)}
-	m.Path = b.Codeword.AppendPath(m.Path[:0], server)
+func (*OfferShares) Kind() Kind { return KindOfferShares }
+
+func (m *OfferShares) Append(b []byte) []byte {
+	b = append(b, byte(m.Priority))
+	return append(b, m.Shares...)
 }
 
-// Complete fills in the root and the fingerprint of a decoded offer.
-func (m *OfferShare) Complete(server int) (ok bool) {
-	m.Share.Root, ok = disperse.RootOf(server, m.Share.Data, m.Path)
-	m.Share.Fingerprint = m.Share.Sum()
-	return ok
+func (m *OfferShares) Read(r *codec.Reader) {
+	m.Priority = readPriority(r)
+	m.Shares = readShares(r)
 }
 
-// DecodeShare is Decode for an offer of a share, without an allocation.
-func (f Frame) DecodeShare(m *OfferShare) error {
-	r := codec.NewReader(f.Body)
-	m.Read(r)
-	if f.Kind != KindOfferShare || r.Done() != nil {
-		return f.Decode(m) // for its error
+func readShares(r *codec.Reader) []byte {
+	if r.Len() == 0 {
+		r.Fail()
 	}
-	return nil
+	return r.Rest()
 }
 
-func (*OfferShare) Kind() Kind { return KindOfferShare }
+// AskHeld asks what the server holds under a slot's checkpoint. It is answered by Held or Refusal.
+type AskHeld struct{ Slot uint32 }
 
-func (m *OfferShare) Append(b []byte) []byte {
-	b = append(append(m.Share.AppendRootless(m.append(b)), m.Share.Signature[:]...), m.Ticket[:]...)
-	return append(chain.AppendHashes(b, m.Path), m.Share.Data...)
+func (*AskHeld) Kind() Kind               { return KindAskHeld }
+func (m *AskHeld) Append(b []byte) []byte { return codec.Uvarint(b, m.Slot) }
+func (m *AskHeld) Read(r *codec.Reader)   { m.Slot = readSlot(r, MaxSlots) }
+
+// Held answers AskHeld.
+type Held struct {
+	ID   uint64
+	Word chain.Word
 }
 
-func (m *OfferShare) Read(r *codec.Reader) {
-	m.read(r)
-	m.Share.ReadRootless(r)
-	r.Fill(m.Share.Signature[:])
-	r.Fill(m.Ticket[:])
-	m.Path = chain.ReadHashes(r, m.Path, 4)
-	m.Share.Data = r.Take(int(m.Share.Size / disperse.Needed))
+func (*Held) Kind() Kind { return KindHeld }
+
+func (m *Held) Append(b []byte) []byte {
+	b = codec.Uvarint(b, m.ID)
+	return m.Word.Append(b)
+}
+
+func (m *Held) Read(r *codec.Reader) {
+	m.ID = readID(r)
+	m.Word.Read(r)
 }
 
 // An Ack is the receipts for all of one connection's offers in a commit. Their
@@ -108,13 +118,15 @@ type Ack struct {
 	First  uint32
 	IDs    []uint64
 	Proof  []chain.Hash
-	Load   uint8 // how much the server would like larger batches; unsigned advice
 }
 
 func (*Ack) Kind() Kind { return KindAck }
 
 func (m *Ack) Append(b []byte) []byte {
-	return append(chain.AppendHashes(appendIDs(codec.Uvarint(m.Commit.Append(b), m.First), m.IDs), m.Proof), m.Load)
+	b = m.Commit.Append(b)
+	b = codec.Uvarint(b, m.First)
+	b = appendIDs(b, m.IDs)
+	return chain.AppendHashes(b, m.Proof)
 }
 
 func (m *Ack) Read(r *codec.Reader) {
@@ -122,7 +134,6 @@ func (m *Ack) Read(r *codec.Reader) {
 	m.First = uint32(r.Uvarint(chain.MaxCommit - 1))
 	m.IDs = readIDs(r, m.IDs)
 	m.Proof = chain.ReadHashes(r, m.Proof, merkle.MaxProof)
-	m.Load = r.U8(math.MaxUint8)
 }
 
 // Kept answers backfill. It is not a receipt and counts towards no quorum.
@@ -174,12 +185,14 @@ func (v *Rival) read(r *codec.Reader) {
 	}
 }
 
-// A Refusal turns one offer down. Rival is set for CodeRival, and Cut for CodeExpired.
+// A Refusal turns one request down. Rival is set for CodeRival, and Cut for CodeExpired.
+// Word may be set for CodeOverAllowance.
 type Refusal struct {
 	ID     uint64
 	Reason Error
 	Rival  Rival
 	Cut    *trust.Cut
+	Word   *chain.Word
 }
 
 func (*Refusal) Kind() Kind { return KindRefusal }
@@ -188,14 +201,24 @@ func (m *Refusal) Append(b []byte) []byte {
 	b = codec.Uvarint(b, m.ID)
 	b = m.Reason.Append(b)
 	b = m.Rival.append(b)
-	return trust.AppendOptionalCut(b, m.Cut)
+	b = trust.AppendOptionalCut(b, m.Cut)
+	b = codec.Bool(b, m.Word != nil)
+	if m.Word != nil {
+		b = m.Word.Append(b)
+	}
+	return b
 }
 
 func (m *Refusal) Read(r *codec.Reader) {
-	m.ID = r.Uvarint(math.MaxUint64)
+	m.ID = readID(r)
 	m.Reason.Read(r)
 	m.Rival.read(r)
 	m.Cut = trust.ReadOptionalCut(r)
+	m.Word = nil
+	if r.Bool() {
+		m.Word = new(chain.Word)
+		m.Word.Read(r)
+	}
 }
 
 // Ping is echoed by the server, so an emitter can tell a dead link from a quiet one.

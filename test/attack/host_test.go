@@ -171,7 +171,7 @@ func (h *host) offerTo(t *testing.T, server int, parts []*part, mu *sync.Mutex) 
 			if p.batch != nil {
 				own = &part{checkpoint: p.checkpoint}
 			}
-			err = conn.Queue(&wire.OfferCheckpoint{Offer: wire.Offer{ID: uint64(len(offered)), Priority: wire.Urgent}, Checkpoint: p.checkpoint.Append(nil)})
+			err = conn.Queue(&wire.LegacyCheckpoint{Offer: wire.Offer{ID: uint64(len(offered)), Priority: wire.Urgent}, Checkpoint: p.checkpoint.Append(nil)})
 			offered = append(offered, own)
 		}
 		if p.batch != nil && err == nil {

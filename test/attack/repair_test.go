@@ -307,7 +307,7 @@ func TestGreedDoesNotStopWrites(t *testing.T) {
 		liar, flood := wire.AsServer(s.Servers[i%disperse.Liars].Link()), wire.AsEmitter(bulk.Key, bulk.Enrollment)
 		var share wire.OfferShare
 		share.Set(wire.Offer{ID: 2, Priority: wire.Urgent}, bulk.at(1, 1).batch, i)
-		checkpoint := &wire.OfferCheckpoint{Offer: wire.Offer{ID: 1}, Checkpoint: bulk.at(1, 0).checkpoint.Append(nil)}
+		checkpoint := &wire.LegacyCheckpoint{Offer: wire.Offer{ID: 1}, Checkpoint: bulk.at(1, 0).checkpoint.Append(nil)}
 		for _, read := range []bool{true, false} {
 			wg.Go(func() { harass(i, liar, &asked, everything, everything, read) })
 			wg.Go(func() { harass(i, flood, &flooded, checkpoint, &share, read) })

@@ -218,7 +218,7 @@ func (b *bystander) write(ctx context.Context) (time.Duration, error) {
 }
 
 func offerOfCheckpoint(c *chain.Checkpoint, priority wire.Priority) wire.Message {
-	return &wire.OfferCheckpoint{Offer: wire.Offer{Priority: priority}, Checkpoint: c.Append(nil)}
+	return &wire.LegacyCheckpoint{Offer: wire.Offer{Priority: priority}, Checkpoint: c.Append(nil)}
 }
 
 func offerOfBatch(b *chain.Batch, priority wire.Priority) wire.Message {

@@ -69,7 +69,7 @@ func (c *connection) writeRound(offers []outbound.Offer, message *wire.OfferShar
 func (c *connection) queueOffer(offer *outbound.Offer, message *wire.OfferShare, scratch *scratch) error {
 	head := wire.Offer{ID: offer.ID, Priority: offer.Priority()}
 	if offer.IsCheckpoint() {
-		return c.wire.Queue(&wire.OfferCheckpoint{Offer: head, Checkpoint: offer.Item.Checkpoint.Encoded})
+		return c.wire.Queue(&wire.LegacyCheckpoint{Offer: head, Checkpoint: offer.Item.Checkpoint.Encoded})
 	}
 	shares := offer.Shares
 	if shares == nil {

@@ -138,7 +138,7 @@ func (l *link) frames(server int, priority wire.Priority, checkpoint *chain.Chec
 	}
 	if l.opened != checkpoint {
 		l.opened = checkpoint
-		frames = wire.AppendFrame(frames, &wire.OfferCheckpoint{Offer: next(), Checkpoint: checkpoint.Append(nil)})
+		frames = wire.AppendFrame(frames, &wire.LegacyCheckpoint{Offer: next(), Checkpoint: checkpoint.Append(nil)})
 	}
 	var share wire.OfferShare
 	for _, batch := range batches {

@@ -208,7 +208,7 @@ func (t *thief) makeBadOffers() []byte {
 	var frames [][]byte
 	for id := range uint64(burst) {
 		checkpoint.Time++
-		offer := &wire.OfferCheckpoint{Offer: wire.Offer{ID: id}, Checkpoint: checkpoint.Append(nil)}
+		offer := &wire.LegacyCheckpoint{Offer: wire.Offer{ID: id}, Checkpoint: checkpoint.Append(nil)}
 		frames = append(frames, wire.AppendFrame(nil, offer))
 	}
 	return slices.Concat(frames...)

@@ -53,7 +53,10 @@ func (n *notary) good(a *record.Ack) bool {
 	message := append(append(make([]byte, 0, 256), n.prefix...), a.Server)
 	message = binary.BigEndian.AppendUint64(message, uint64(a.Time))
 	message = binary.BigEndian.AppendUint32(message, a.ClusterVersion)
-	message = append(binary.BigEndian.AppendUint32(message, a.Size), root[:]...)
+	message = binary.BigEndian.AppendUint32(message, a.Size)
+	message = append(message, a.Load)
+	message = append(message, a.Keys[:]...)
+	message = append(message, root[:]...)
 	key := sha256.Sum256(append(message, a.Signature...))
 	n.mu.Lock()
 	known := n.known[key]

@@ -74,7 +74,7 @@ func (f *Front) readOffer(frame wire.Frame, share *wire.OfferShare) (wire.Offer,
 		ok := frame.Decode(share) == nil && share.Complete(f.index)
 		return share.Offer, share.Share.Fingerprint, ok
 	}
-	var offer wire.OfferCheckpoint
+	var offer wire.LegacyCheckpoint
 	if frame.Decode(&offer) == nil {
 		if c, err := chain.ParseCheckpoint(offer.Checkpoint); err == nil {
 			return offer.Offer, c.Hash(), true
@@ -125,7 +125,8 @@ func (f *Front) sign(g *group) {
 	}
 	f.mu.Unlock()
 	g.tree = merkle.Build(g.hashes)
-	g.commit = chain.Commit{Server: uint8(f.index), Time: time.Now().UnixMicro(), ClusterVersion: f.server.Cluster().Version, Size: uint32(len(g.hashes))}
+	g.commit = chain.Commit{Server: uint8(f.index), Time: time.Now().UnixMicro(), ClusterVersion: f.server.Cluster().Version, Size: uint32(len(g.hashes)),
+		Keys: f.server.Cluster().KeysDigest()}
 	g.commit.Sign(f.server.Cluster().ID(), g.tree.Root(), f.key)
 	close(g.signed)
 }

@@ -211,7 +211,7 @@ func (l *loader) acknowledged(a emitter.Ack) {
 		hashes = append(hashes, record.Hash(h))
 	}
 	l.record.Ack(&record.Ack{Server: m.Commit.Server, Time: m.Commit.Time, ClusterVersion: m.Commit.ClusterVersion,
-		Size: m.Commit.Size, Signature: m.Commit.Signature[:],
+		Size: m.Commit.Size, Load: m.Commit.Load, Keys: record.Hash(m.Commit.Keys), Signature: m.Commit.Signature[:],
 		First: m.First, Leaves: hashes[:len(a.Hashes)], Proof: hashes[len(a.Hashes):]})
 }
 

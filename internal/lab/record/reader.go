@@ -102,6 +102,8 @@ func decode(kind byte, r *codec.Reader, hashes *cache) (event any, err error) {
 		a := &Ack{Server: r.U8(math.MaxUint8), Time: r.I64(), ClusterVersion: r.U32()}
 		a.Size = uint32(r.Uvarint(math.MaxUint32))
 		a.First = uint32(r.Uvarint(math.MaxUint32))
+		a.Load = r.U8(math.MaxUint8)
+		a.Keys = hashes.read(r)
 		left, right := hashes.read(r), hashes.read(r)
 		a.Signature, a.Leaves, a.Proof = append(left[:], right[:]...), hashes.readList(r), hashes.readList(r)
 		event = a

@@ -64,6 +64,8 @@ type Ack struct {
 	Time           int64  `json:"time_us"`
 	ClusterVersion uint32 `json:"cluster_version"`
 	Size           uint32 `json:"size"`
+	Load           uint8  `json:"load"`
+	Keys           Hash   `json:"keys"`
 	Signature      []byte `json:"signature"`
 	First          uint32 `json:"first_leaf"`
 	Leaves         []Hash `json:"leaves"`

@@ -103,6 +103,8 @@ func (w *Writer) Ack(v *Ack) {
 	w.event(kindAck, func(b []byte) []byte {
 		b = codec.U32(codec.I64(append(b, v.Server), v.Time), v.ClusterVersion)
 		b = codec.Uvarint(codec.Uvarint(b, v.Size), v.First)
+		b = append(b, v.Load)
+		b = w.hashes.append(b, &v.Keys)
 		b = w.hashes.append(w.hashes.append(b, (*Hash)(v.Signature)), (*Hash)(v.Signature[32:]))
 		for _, list := range [][]Hash{v.Leaves, v.Proof} {
 			b = codec.Uvarint(b, len(list))

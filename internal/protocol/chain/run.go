@@ -28,6 +28,31 @@ func RunLen(shares []Share) int {
 // a source note pays for it.
 const packedTroubled = 1 << 16
 
+// AppendPacked appends what the header before does not tell of h: its count, size, flags
+// and times. The times count from the given one.
+func (h *Header) AppendPacked(b []byte, from int64) []byte {
+	packed := h.Size/disperse.Unit<<2 | uint32(h.End)
+	if h.Troubled {
+		packed |= packedTroubled
+	}
+	b = codec.Uvarint(b, h.Count)
+	b = codec.Uvarint(b, packed)
+	b = codec.Varint(b, h.MinTime-from)
+	return codec.Varint(b, h.MaxTime-h.MinTime)
+}
+
+// ReadPacked is the inverse of AppendPacked. It does not check that h is well formed.
+func (h *Header) ReadPacked(r *codec.Reader, from int64) {
+	h.Count = uint32(r.Uvarint(MaxEpochEntries))
+	packed := uint32(r.Uvarint(packedTroubled | MaxBatch/disperse.Unit<<2 | 3))
+	h.Troubled = packed&packedTroubled != 0
+	packed &^= packedTroubled
+	h.Size = packed >> 2 * disperse.Unit
+	h.End = End(packed & 3)
+	h.MinTime = from + r.Varint()
+	h.MaxTime = h.MinTime + r.Varint()
+}
+
 // AppendRun appends shares, which must make one run. Either all have their
 // data or none has.
 func AppendRun(b []byte, shares []Share) []byte {
@@ -37,12 +62,7 @@ func AppendRun(b []byte, shares []Share) []byte {
 	var last int64
 	for i := range shares {
 		s := &shares[i]
-		packed := s.Size/disperse.Unit<<2 | uint32(s.End)
-		if s.Troubled {
-			packed |= packedTroubled
-		}
-		b = codec.Uvarint(codec.Uvarint(b, s.Count), packed)
-		b = codec.Varint(codec.Varint(b, s.MinTime-last), s.MaxTime-s.MinTime)
+		b = s.AppendPacked(b, last)
 		b = append(append(b, s.Root[:]...), s.Signature[:]...)
 		last = s.MaxTime
 	}
@@ -65,16 +85,10 @@ func ParseRunWith(dst []Share, run []byte, sum func(*Header) Hash) ([]Share, err
 	r.Fill(next.Prev[:])
 	next.Index, next.FirstSeq = uint32(r.Uvarint(MaxEpochBatches)), r.Uvarint(MaxSeq)
 	for range r.Count(MaxEpochBatches, minRunHeader) {
-		next.Count = uint32(r.Uvarint(MaxEpochEntries))
-		packed := uint32(r.Uvarint(packedTroubled | MaxBatch/disperse.Unit<<2 | 3))
-		next.Troubled = packed&packedTroubled != 0
-		packed &^= packedTroubled
-		next.Size, next.End = packed>>2*disperse.Unit, End(packed&3)
-		next.MinTime = next.MaxTime + r.Varint()
-		next.MaxTime = next.MinTime + r.Varint()
+		next.ReadPacked(r, next.MaxTime)
 		r.Fill(next.Root[:])
 		r.Fill(next.Signature[:])
-		if !next.wellFormed() {
+		if !next.WellFormed() {
 			r.Fail()
 			break
 		}

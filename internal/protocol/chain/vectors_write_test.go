@@ -76,7 +76,8 @@ func (s *scene) receipt(server int, key ed25519.PrivateKey, hash chain.Hash) cha
 	leaves[at] = hash
 	tree := merkle.Build(leaves)
 	r := chain.Receipt{Leaf: uint32(at), Path: tree.AppendProof(nil, at, at+1),
-		Commit: chain.Commit{Server: uint8(server), Time: 1790000000_000100 - int64(server), ClusterVersion: 2, Size: uint32(len(leaves))}}
+		Commit: chain.Commit{Server: uint8(server), Time: 1790000000_000100 - int64(server), ClusterVersion: 2, Size: uint32(len(leaves)),
+			Load: uint8(20 * server), Keys: trust.Digest{31: 1}}}
 	r.Sign(s.Cluster.ID(), tree.Root(), key)
 	return r
 }

@@ -105,6 +105,18 @@ func (c *Codeword) Leaves() [Servers]merkle.Hash {
 // Root returns the Merkle root of the ten shares.
 func (c *Codeword) Root() merkle.Hash { return c.root }
 
+// MaxPath bounds the Merkle path of a share.
+const MaxPath = 4
+
+// PathLen returns the length of the Merkle path of one server's share. The first eight
+// shares make a full tree of three levels, and the last two hang beside it.
+func PathLen(server int) int {
+	if server < 8 {
+		return MaxPath
+	}
+	return 2
+}
+
 // AppendPath appends the Merkle path of one server's share.
 func (c *Codeword) AppendPath(path []merkle.Hash, server int) []merkle.Hash {
 	tree := c.tree

@@ -83,7 +83,7 @@ const (
 
 // OfOffer returns what it costs to take a frame of this kind and size from an emitter.
 func OfOffer(kind wire.Kind, size int) budget.Work {
-	if kind == wire.KindOfferCheckpoint {
+	if kind == wire.KindLegacyCheckpoint {
 		return checkpointOffer
 	}
 	return shareOffer + budget.Work(size/2)
