@@ -13,6 +13,7 @@ from notation import (H, L, NAME, PATTERN, QUORUM, SERVERS, THRESHOLD, Refused, 
 
 Keys = namedtuple("Keys", "since_version sign unwrap")
 Server = namedtuple("Server", "address site generations")
+Relay = namedtuple("Relay", "name address site key drained")
 Hold = namedtuple("Hold", "name hosts since until")
 Allowance = namedtuple("Allowance", "hosts bytes_per_second burst_bytes")
 Purge = namedtuple("Purge", "host life enrollment from_epoch ordered")
@@ -94,8 +95,8 @@ class Cluster:
         require(trusted is None or self.id == trusted.id, "the bundle is from another cluster")
 
     def parse(self, file):
-        fields(file, "format authority signature version name retention_days expired_before? servers revoked? revocations? holds? "
-                     "allowances? purges? keys_from? replaces?")
+        fields(file, "format authority signature version name retention_days expired_before? servers relays? revoked? revocations? "
+                     "holds? allowances? purges? keys_from? replaces?")
         self.name, self.version = file["name"].encode(), number(file["version"])
         self.retention_days = number(file["retention_days"], high=36500)
         self.expired_before = from_date(file.get("expired_before"))
@@ -108,6 +109,12 @@ class Cluster:
             keys = [fields(k, "since_version sign unwrap") for k in listing(server["keys"])]
             keys = [Keys(number(k["since_version"]), from_hex(k["sign"]), from_hex(k["unwrap"])) for k in keys]
             self.servers.append(Server(server["address"].encode(), server["site"].encode(), keys))
+        self.relays = []
+        for relay in listing(file.get("relays", [])):
+            fields(relay, "name address site key drained?")
+            require(relay.get("drained", True) is True, "a relay is neither drained nor in use")
+            self.relays.append(Relay(relay["name"].encode(), relay["address"].encode(), relay["site"].encode(),
+                                     from_hex(relay["key"]), "drained" in relay))
         self.revocations = []
         for order in listing(file.get("revocations", [])):
             fields(order, "id since_version lives? hosts?")
@@ -130,17 +137,22 @@ class Cluster:
 
     def check_layout(self):
         require(len(self.servers) == len({s.address for s in self.servers}) == SERVERS, "not ten different servers")
-        require(all(re.fullmatch(ADDRESS, s.address) for s in self.servers), "a bad address")
+        addresses = [machine.address for machine in self.servers + self.relays]
+        require(len(set(addresses)) == len(addresses), "an address is listed twice")
+        require(all(re.fullmatch(ADDRESS, address) for address in addresses), "a bad address")
+        require(len(self.relays) == len({r.name for r in self.relays}) <= 1024, "too many relays, or one name twice")
+        require(not {r.key for r in self.relays} & set(self.revoked), "a relay's key is revoked")
         require(len(self.allowances) == len({a.hosts for a in self.allowances}) <= 1024, "too many allowances, or one twice")
         require(len(self.purges) == len({p.enrollment for p in self.purges}) <= 4096, "too many purges, or one enrollment twice")
         require(len(self.revocations) == len({r.id for r in self.revocations}), "two revocations have one id")
         require(all(r.lives == sorted(r.lives) and r.hosts == sorted(r.hosts) for r in self.revocations), "a revocation is out of order")
         names = [self.name] + [s.site for s in self.servers] + [h.name for h in self.holds] + [p.host for p in self.purges]
+        names += [name for r in self.relays for name in (r.name, r.site)]
         for order in self.revocations:
             names += [order.id] + order.hosts + [host for host, _ in order.lives]
         require(all(re.fullmatch(NAME, name) for name in names), "a bad name")
         require(all(re.fullmatch(PATTERN, rule.hosts) for rule in self.holds + self.allowances), "a bad pattern")
-        keys = [key for s in self.servers for k in s.generations for key in (k.sign, k.unwrap)]
+        keys = [key for s in self.servers for k in s.generations for key in (k.sign, k.unwrap)] + [r.key for r in self.relays]
         require(len(set(keys)) == len(keys), "a key is listed twice")
         require(rising(self.replaces), "the files that it replaces are out of order")
         for s in self.servers:

@@ -34,6 +34,7 @@ type Role string
 const (
 	Authority    Role = "authority"
 	Server       Role = "server"
+	Relay        Role = "relay"
 	Host         Role = "host"
 	Investigator Role = "investigator"
 )

@@ -10,9 +10,10 @@ import (
 // authority's own, and theirs the one that it had forgotten.
 //
 // Neither branch was signed in knowledge of the other, so nothing that one of them lacks
-// counts as taken back. The join has all keys, revocations, purges and holds of both, and
-// the longer retention. Where the two differ in an address, a site or an allowance, it
-// has theirs, since that is what the servers have been running with.
+// counts as taken back. The join has all keys, revocations, purges and holds of both, the
+// relays that neither has revoked, and the longer retention. Where the two differ in an
+// address, a site, a relay or an allowance, it has theirs, since that is what the servers
+// have been running with.
 func Join(ours, theirs *Cluster) (*Cluster, error) {
 	next := theirs.Successor()
 	next.Version = max(ours.Version, theirs.Version) + 1
@@ -29,6 +30,7 @@ func Join(ours, theirs *Cluster) (*Cluster, error) {
 	}
 	next.RetentionDays = max(ours.RetentionDays, theirs.RetentionDays)
 	next.Revoked = union(theirs.Revoked, ours.Revoked, itself)
+	next.Relays = joinRelays(next, slices.Concat(theirs.Relays, ours.Relays))
 	next.Revocations = JoinRevocations(theirs, ours)
 	next.Holds = union(theirs.Holds, ours.Holds, itself)
 	next.Allowances = union(theirs.Allowances, ours.Allowances, func(a Allowance) string { return a.Hosts })
