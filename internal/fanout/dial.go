@@ -1,0 +1,169 @@
+package fanout
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// A dialler keeps one connection to one server. It belongs to the goroutine that runs it.
+type dialler struct {
+	fanout *Fanout
+	server int
+	isDown bool // the operator has been told that there is no connection
+}
+
+// A socket is a connection that a dialler has made.
+type socket struct {
+	fanout  *Fanout
+	server  int
+	conn    *wire.Conn
+	dialled *trust.Cluster // the cluster file that it was made under
+	hangUp  context.CancelCauseFunc
+
+	filesShown uint32 // only for the goroutine that reads
+}
+
+func (d *dialler) run(ctx context.Context) {
+	var backoff time.Duration
+	for ctx.Err() == nil {
+		lasted, err := d.connect(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		d.noteEnd(err)
+		if lasted > redialLate {
+			backoff = 0
+		}
+		if d.hasLied(err) {
+			sleep(ctx, redialLate) // a liar gets no quick second chance to make us work
+		}
+		d.pause(ctx, backoff)
+		backoff = min(2*backoff+redialSoon, redialLate)
+	}
+}
+
+// connect makes one connection, and uses it until it breaks.
+func (d *dialler) connect(ctx context.Context) (lasted time.Duration, err error) {
+	f := d.fanout
+	defer d.detach()
+	f.do(func(state *dispatcher) { state.dialling(d.server, time.Now()) })
+	cluster := f.config.Carrier.Known().Own
+	credentials := f.config.Carrier.Credentials(d.server)
+	conn, welcome, err := wire.DialWithLimit(ctx, f.config.Machine, cluster, d.server, credentials, f.frameLimit())
+	if err != nil {
+		return 0, err
+	}
+
+	began := time.Now()
+	ctx, hangUp := context.WithCancelCause(ctx)
+	// What is still unsent is thrown away, so that a server that wakes from a pause does
+	// not begin with offers that are stale.
+	context.AfterFunc(ctx, func() { conn.Reset() })
+	s := &socket{fanout: f, server: d.server, conn: conn, dialled: cluster, hangUp: hangUp}
+	if len(welcome.Cluster) > 0 {
+		err := s.takeClusterFile(ctx, welcome.Cluster)
+		if err != nil {
+			hangUp(err)
+		}
+	}
+	d.attach(s)
+	var reader sync.WaitGroup
+	reader.Go(func() { hangUp(s.readAnswers(ctx)) })
+	hangUp(s.writeRounds(ctx))
+	reader.Wait() // no event of this connection may come after detach
+	return time.Since(began), context.Cause(ctx)
+}
+
+func (d *dialler) attach(s *socket) {
+	f := d.fanout
+	f.do(func(state *dispatcher) {
+		state.connected(d.server)
+		f.sockets[d.server] = s
+		s.hangUpIfStale() // the cluster file may have changed during the handshake
+	})
+	if d.isDown {
+		f.config.Log.Info("connected to a server", "server", d.server)
+		d.isDown = false
+	}
+}
+
+func (d *dialler) detach() {
+	f := d.fanout
+	f.do(func(state *dispatcher) {
+		state.disconnected(d.server)
+		f.sockets[d.server] = nil
+	})
+}
+
+// noteEnd acts on why a connection ended, or could not be made.
+func (d *dialler) noteEnd(err error) {
+	f := d.fanout
+	if !d.isDown {
+		f.config.Log.Warn("no connection to a server", "server", d.server, "error", err)
+		d.isDown = true
+	}
+	if errors.Is(err, wire.ErrLargeFrame) {
+		f.do(func(state *dispatcher) { state.sentLargeFrame(d.server, time.Now()) })
+	}
+	refusal, isRefusal := errors.AsType[*wire.Error](err)
+	if isRefusal && refusal.Code == wire.CodeDenied {
+		f.config.Carrier.Denied(d.server, refusal)
+	}
+}
+
+// hasLied reports whether a connection ended for something that no honest server does.
+// A large frame counts until three more servers have sent one.
+func (d *dialler) hasLied(err error) bool {
+	if errors.Is(err, wire.ErrLargeFrame) {
+		return d.fanout.frameLimit() < wire.MaxWelcome
+	}
+	return errors.Is(err, errProtocol)
+}
+
+// pause waits before the next attempt. A server that is needed is tried again at once, and
+// so is one that many streams are waiting for. A lone host that can do without it waits
+// longer, because a whole fleet of such hosts may be dialling.
+func (d *dialler) pause(ctx context.Context, backoff time.Duration) {
+	began := time.Now()
+	isDue := false
+	for !isDue && ctx.Err() == nil {
+		sleep(ctx, redialSoon/2+rand.N(redialSoon))
+		now := time.Now()
+		d.fanout.do(func(state *dispatcher) {
+			streams := time.Duration(max(state.streams.Len(), 1))
+			isDue = state.isNeeded(d.server, now) || now.Sub(began) > backoff/streams
+		})
+	}
+}
+
+// hangUpIfStale ends s if the cluster file in force gives its server another address or
+// other keys. Whoever has the retired keys may be a thief.
+func (s *socket) hangUpIfStale() {
+	then := &s.dialled.Servers[s.server]
+	now := &s.fanout.config.Carrier.Known().Own.Servers[s.server]
+	if now.Address != then.Address || now.Current() != then.Current() {
+		s.hangUp(errors.New("it has moved, or has new keys"))
+	}
+}
+
+// frameLimit returns the largest frame that is taken in from a server.
+func (f *Fanout) frameLimit() int {
+	var allowsLarge bool
+	f.do(func(state *dispatcher) { allowsLarge = state.allowsLargeFrames(time.Now()) })
+	if allowsLarge {
+		return wire.MaxWelcome
+	}
+	return usualFrame(f.config.Carrier.Known().Own)
+}
+
+// usualFrame returns the largest frame that an honest server sends under a cluster
+// file: an acknowledgment of a whole commit, or a newer file of up to twice the size.
+func usualFrame(cluster *trust.Cluster) int {
+	return min(largestAck+2*len(cluster.Marshal()), wire.MaxWelcome)
+}

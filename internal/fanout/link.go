@@ -1,0 +1,141 @@
+package fanout
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+)
+
+// A link is the way to one server. It has what must outlast a connection, so that a liar
+// gains nothing by hanging up.
+type link struct {
+	server     int
+	connection *connection // nil while there is none
+
+	dialled    time.Time // when the last attempt began
+	isAskedFor bool      // a question or a resending waits for the next attempt
+
+	extraTicks      int       // for an echo; see tickLink
+	largeFrameUntil time.Time // until when the server claims to need one
+}
+
+// A connection has what is forgotten when a link's connection ends.
+type connection struct {
+	server int
+
+	// What waits to be sent.
+	lines      [backfill]queue[*track]
+	resting    []*track
+	nextWaking time.Time
+	resendings queue[*request]
+
+	// What was sent.
+	open         map[uint64]sent
+	nextNumber   uint64
+	unanswered   [laneCount]int // bytes
+	slotCount    uint32
+	freeSlots    []uint32
+	paidChecks   int    // signature checks that the server may have without waiting
+	acknowledged []sent // what the acknowledgment in hand names
+
+	liveness liveness
+}
+
+// dialling says that an attempt to connect to a server begins.
+func (d *dispatcher) dialling(server int, now time.Time) {
+	l := &d.links[server]
+	l.dialled = now
+	l.isAskedFor = false
+}
+
+// connected starts a connection with all that is owed to its server.
+func (d *dispatcher) connected(server int) {
+	l := &d.links[server]
+	l.connection = &connection{server: server, open: map[uint64]sent{}}
+	d.stats.Connected = d.stats.Connected.With(server)
+	for place := d.streams.Front(); place != nil; place = place.Next() {
+		s := place.Value.(*stream)
+		for _, r := range s.open {
+			if r.isOwedTo(server) {
+				d.enqueue(l, r)
+			}
+		}
+	}
+}
+
+// disconnected says that a connection has ended, or that an attempt has failed. There must
+// be no further event for that connection.
+//
+// Offers wait for the next connection. Questions and resendings do without the server,
+// unless they came during an attempt that has failed. A host that is closing asks once, and
+// must find a server that has just come back.
+func (d *dispatcher) disconnected(server int) {
+	l := &d.links[server]
+	wasConnected := l.connection != nil
+	for _, r := range d.errands {
+		if wasConnected || !r.asked.After(l.dialled) {
+			d.doWithout(r, server)
+		}
+	}
+	if !wasConnected {
+		return
+	}
+	l.connection = nil
+	d.stats.Connected &^= disperse.Set(0).With(server)
+	for place := d.streams.Front(); place != nil; place = place.Next() {
+		t := &place.Value.(*stream).tracks[server]
+		*t = track{pacing: t.pacing}
+	}
+}
+
+// endOverdueErrands ends the questions and resendings that a silent server is holding up.
+func (d *dispatcher) endOverdueErrands(now time.Time) {
+	for _, r := range d.errands {
+		patience := questionPatience
+		if r.kind == resending {
+			patience = resendingPatience
+		}
+		if now.Sub(r.asked) < patience {
+			continue
+		}
+		for server := range disperse.Servers {
+			d.doWithout(r, server)
+		}
+	}
+	hasEnded := func(r *request) bool { return r.hasEnded }
+	d.errands = slices.DeleteFunc(d.errands, hasEnded)
+	for server := range d.stats.Connected.All() {
+		d.links[server].connection.resendings.removeIf(hasEnded)
+	}
+}
+
+// isNeeded reports whether a server without a connection should be dialled again without
+// the usual pause.
+func (d *dispatcher) isNeeded(server int, now time.Time) bool {
+	if d.links[server].isAskedFor {
+		return true
+	}
+	tooFew := d.stats.Connected.Len() < disperse.Quorum
+	stalled := now.Sub(d.lastSave) > savesStalledAfter
+	return d.stats.OpenOffers > 0 && (tooFew || stalled)
+}
+
+// sentLargeFrame says that a server's connection has ended for a frame above the limit.
+func (d *dispatcher) sentLargeFrame(server int, now time.Time) {
+	d.links[server].largeFrameUntil = now.Add(largeFrameLasts)
+}
+
+// allowsLargeFrames reports whether frames above the usual size should be taken in (R26).
+//
+// A cluster file can have 4 MiB. Three liars that keep sending so much would double
+// an emitter's memory, before any signature could be checked. So an unusual size is
+// allowed only once four servers, and thus an honest one, have lately needed it.
+func (d *dispatcher) allowsLargeFrames(now time.Time) bool {
+	var claims [disperse.Servers]time.Time
+	for server := range d.links {
+		claims[server] = d.links[server].largeFrameUntil
+	}
+	return now.Before(quorum.BelievedUntil(claims))
+}

@@ -1,0 +1,81 @@
+package fanout
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// liveness tells a dead connection from a quiet one. TCP alone can take many minutes
+// to, and all that time the server would be offered nothing that could reach it.
+type liveness struct {
+	heard       bool // since the last tick
+	silentTicks int
+
+	awaitsEcho   bool
+	owesPing     bool // it is awaited, and the ping is still to be sent
+	ticksAwaited int
+}
+
+func (l *liveness) takeOwedPing() bool {
+	owed := l.owesPing
+	l.owesPing = false
+	return owed
+}
+
+// heard says that a server has sent something which is no other event.
+func (d *dispatcher) heard(server int) { d.links[server].connection.liveness.heard = true }
+
+// echoed takes the echo of a ping.
+func (d *dispatcher) echoed(server int) error {
+	l := &d.links[server].connection.liveness
+	if !l.awaitsEcho {
+		return fmt.Errorf("%w: it echoes a ping that was not sent", errProtocol)
+	}
+	l.heard = true
+	l.awaitsEcho = false
+	return nil
+}
+
+// tick has silent servers pinged. It returns those that have not echoed in time, whose
+// connections should be ended.
+func (d *dispatcher) tick(now time.Time) (dead disperse.Set) {
+	d.endOverdueErrands(now)
+	for server := range d.stats.Connected.All() {
+		isDead := d.tickLink(&d.links[server])
+		if isDead {
+			dead = dead.With(server)
+		}
+	}
+	return dead
+}
+
+func (d *dispatcher) tickLink(to *link) (isDead bool) {
+	l := &to.connection.liveness
+	if l.heard {
+		l.heard = false
+		l.silentTicks = 0
+		l.ticksAwaited = 0
+		if !l.awaitsEcho {
+			to.extraTicks = 0
+		}
+		return false
+	}
+	l.silentTicks++
+	if l.awaitsEcho {
+		l.ticksAwaited++
+		if l.ticksAwaited < ticksForAnEcho+to.extraTicks {
+			return false
+		}
+		// The server may only be slow, and each new connection would make it slower.
+		to.extraTicks = min(2*to.extraTicks+1, mostExtraTicks)
+		return true
+	}
+	if len(to.connection.open) > 0 || l.silentTicks >= idleTicksBeforePing {
+		l.awaitsEcho = true
+		l.owesPing = true
+		d.wake(to.server)
+	}
+	return false
+}

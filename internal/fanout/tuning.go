@@ -1,0 +1,74 @@
+package fanout
+
+import "time"
+
+// Tuning. None of it is part of the protocol.
+
+// windows bounds the bytes of each lane that a server has not answered. That is also
+// the most that a later lane can put in the way of an earlier one.
+var windows = [laneCount]int{quiet: 8 << 20, loud: 3 << 20, backfill: 1 << 20}
+
+// How things are sent.
+const (
+	// loudAfter is how many bytes one server may owe a stream an answer for, before the
+	// stream goes behind the others. A usual host has a hundredth of that.
+	loudAfter = 64 << 10
+
+	// roundSize is about the most that is written to a server before the lanes are
+	// looked at again.
+	roundSize = 128 << 10
+
+	// What a part counts for, besides a share's data.
+	shareOverhead = 210
+	questionSize  = 128
+
+	// slotsPerTrack is enough for the open epoch, the one before, and one that is resent.
+	slotsPerTrack = 3
+)
+
+// How long things are waited for.
+const (
+	// A stream rests after a refusal. The rest doubles until a receipt comes.
+	shortestRest    = 50 * time.Millisecond
+	longestRest     = time.Second
+	wakeRestedEvery = 25 * time.Millisecond
+
+	// After this long, and at the next tick, a request does without a server's answer.
+	questionPatience  = time.Second
+	resendingPatience = 30 * time.Second
+)
+
+// What a server pays for the work that it causes in vain (R26).
+const (
+	// An honest server signs once for many offers. Each round pays for two signature
+	// checks, and a server that needs more waits unpaidCheckRest after each.
+	checksPerRound  = 2
+	maxChecks       = 256
+	unpaidCheckRest = time.Millisecond
+
+	// staleFileRest follows each cluster file that it cannot have had a reason to show.
+	staleFileRest = time.Second
+
+	largestAck      = 256 << 10        // three bytes for each offer of a whole commit, and its proof
+	largeFrameLasts = 30 * time.Second // a server's claim that it needs a larger frame
+
+)
+
+// How a dead connection is told from a quiet one.
+const (
+	tickEvery = time.Second
+
+	idleTicksBeforePing = 15 // on a connection with nothing open
+	ticksForAnEcho      = 3
+	mostExtraTicks      = 30 // for the echo of a server that has been slow before
+)
+
+// When a server is dialled again.
+const (
+	redialSoon = 50 * time.Millisecond // on average, while the server is needed
+	redialLate = 2 * time.Second       // at most, while the other servers are enough
+
+	// savesStalledAfter is how long offers go without a save before the servers that are
+	// connected count as too few.
+	savesStalledAfter = 150 * time.Millisecond
+)
