@@ -42,6 +42,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The authority has signed two branches of the cluster file, so one of them lacks a change.
+      - alert: ShardWitnessExpiryOverdue
+        # What fewer than four servers hold is a thief's, and no cut can take it.
+        expr: count(shardwitness_server_lives_overdue > 0) >= 4
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: Some lives could have been cut ten days ago. Until the authority signs, the disks only fill.
 
   - name: shardwitness-server
     rules:

@@ -132,6 +132,23 @@ tests:
             exp_annotations: {summary: "The authority has signed two branches of the cluster file, so one of them lacks a change."}
       - {eval_time: 22m, alertname: ShardWitnessClusterFileBranched}
 
+  - name: lives are overdue on three servers, then on a fourth, and then they are cut
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_server_lives_overdue{instance="0"}', values: '1x399'}
+      - {series: 'shardwitness_server_lives_overdue{instance="1"}', values: '1x399'}
+      - {series: 'shardwitness_server_lives_overdue{instance="2"}', values: '1x399'}
+      - {series: 'shardwitness_server_lives_overdue{instance="3"}', values: '0x179 40000x179 0x39'}
+    alert_rule_test:
+      - {eval_time: 170m, alertname: ShardWitnessExpiryOverdue}
+      - {eval_time: 290m, alertname: ShardWitnessExpiryOverdue}
+      - eval_time: 310m
+        alertname: ShardWitnessExpiryOverdue
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Some lives could have been cut ten days ago. Until the authority signs, the disks only fill."}
+      - {eval_time: 370m, alertname: ShardWitnessExpiryOverdue}
+
   - name: a disk that is nearly full
     interval: 1m
     input_series:

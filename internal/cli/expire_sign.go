@@ -171,7 +171,7 @@ func describeObstacle(stop expiry.Stop) string {
 	case expiry.AtHold:
 		return "a legal hold keeps the rest"
 	case expiry.AtMissing:
-		return "an epoch's number is missing"
+		return "an epoch, or the end of one, is missing"
 	case expiry.AtLate:
 		return "an old epoch was added to after the date"
 	case expiry.AtClaim:

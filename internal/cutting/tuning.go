@@ -11,7 +11,8 @@ const (
 	maxLives = 1 << 20
 
 	// A server answers a question only once it has looked at all its proposals, so they are few.
-	proposalsInAQuestion = 256
-	// questionsAtOnce is as many reads as a server lets one caller have under way.
-	questionsAtOnce = 4
+	proposalsInAQuestion = 64
+	// questionsAtOnce leaves one of the four reads that a server allows a caller. The
+	// operator asks under a server's identity, and that server's repair needs some too.
+	questionsAtOnce = 3
 )

@@ -279,3 +279,36 @@ func TestAHostMayNotAskWhatCanBeCut(t *testing.T) {
 		}
 	}
 }
+
+// A thief gives each server an epoch 3 of its own, and all of them the same epoch 4. No four
+// hold the same epoch 3, so repair cannot bring one back to a server whose disk is replaced.
+// The host can then save its own epoch 3, which a cut at 4 would take.
+func TestCheckpointsThatRepairCannotRestoreBearNoCut(t *testing.T) {
+	b := newBench(t)
+	p := &past{b: b}
+	h := b.Enroll("web-1", 1)
+	own := p.epochs(h, 100, 99)
+	var thief *fixture.Host
+	for i := range all {
+		thief = clone(h)
+		p.epoch(thief, daysAgo(98), all[i:i+1])
+	}
+	p.epochs(thief, 97)
+	p.start(all...)
+
+	var plan *expiry.Plan
+	b.eventually("the servers have given up on each other's epoch 3", func() bool {
+		plan, _ = b.plan()
+		return len(plan.Cuts) > 0
+	})
+
+	for _, i := range all[:7] {
+		b.wipe(i)
+		b.start(i)
+		b.ready(i)
+	}
+	b.stop(all[7:]...)
+	h.Now = time.Now().UnixMicro()
+	b.write(h, all[:7], epoch(h, 1, chain.Stop)...)
+	wantCut(t, plan, h, own[1])
+}

@@ -52,7 +52,7 @@ func TestDeploymentGuideAndRunbooksUnderLoad(t *testing.T) {
 		}
 	}
 
-	step("Refill the new disk")
+	step("Refill the new disk") // and expiry before it, which finds nothing old here
 	server.run("rm -r /var/lib/shardwitness")
 	step("Re-keying a server after a breach")
 	s.rebuildThroughServer3(loads)

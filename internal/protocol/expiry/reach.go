@@ -45,14 +45,21 @@ type Times struct {
 func (t Times) first() int64 { return min(t.FirstReceived, t.FirstSealed) }
 func (t Times) last() int64  { return max(t.LastReceived, t.LastSealed) }
 
-// Held is all that a server holds of one epoch, rivals included. It may instead sum up
-// consecutive epochs, if each has a checkpoint and Walk.IsPlainlyOld is true of them.
+// Held is all that a server holds of one epoch, rivals included.
+//
+// It may instead be a summary of consecutive epochs, which has no spans. Walk.IsPlainlyOld
+// must be true of those. They must lie in one whole stretch, and so must the epoch after
+// them, and the epoch before them unless the walk begins with them.
 type Held struct {
 	Times
-	Epochs         chain.Range
-	HasCheckpoints bool
-	NextSeq        uint64 // follows the highest entry number
+	Epochs  chain.Range
+	NextSeq uint64       // follows the highest entry number
+	Spans   []chain.Span // each checkpoint's linked span, and then those of the runs of batches
 }
+
+func (h *Held) isSummary() bool { return len(h.Spans) == 0 }
+
+func (h *Held) hasCheckpoints() bool { return h.isSummary() || h.Spans[0].Indexes.First == 0 }
 
 // A Stop says why a server has reached no further.
 type Stop uint8
@@ -64,7 +71,7 @@ const (
 	AtLate                  // the next epoch is old, but something was added to it after the date
 	AtClaim                 // the next epoch is old, but claims a time between the date and now
 	AtHold                  // a legal hold covers the next epoch
-	AtMissing               // it has no checkpoint for the next number, and has old ones beyond
+	AtMissing               // the chain breaks before the next epoch, and it has old ones beyond
 	NotCaughtUp             // it may lack something of the life, and so has reached nothing
 )
 
@@ -72,12 +79,12 @@ const (
 type Reach struct {
 	Stream chain.Stream
 
-	// Unbroken is the last epoch up to which the server holds a checkpoint for every number
-	// since its cut, and nothing that must be kept. Stop says why it is not a later one.
+	// Unbroken is the last epoch up to which the server holds a chain of checkpoints, one for
+	// every number since its cut, and nothing that must be kept. Stop says why it is no later one.
 	Unbroken uint32
 	Stop     Stop
 
-	// PassingOver is the same if missing numbers are passed over.
+	// PassingOver is the same if breaks in the chain are passed over.
 	PassingOver uint32
 
 	// IsWhole says that the life is revoked, and that nothing of it must be kept.
@@ -101,12 +108,17 @@ type Reach struct {
 //
 // The second case is why no number may be missing. A thief can give servers an epoch with
 // a high number while the host is silent. Once that is old, a cut there would take all that
-// the host saves when it wakes. It also shows that an answer never goes stale, so the
-// authority may take its time.
+// the host saves when it wakes.
+//
+// The witness must also go on holding that checkpoint, and repair restores only what four
+// servers hold. So each checkpoint must follow the epoch before. The seven sign for the same
+// checkpoint at E, which then commits to one at every lower number: the four hold the same
+// ones, just as if those were saved. An answer therefore never goes stale, and the authority
+// may take its time.
 //
 // Two kinds of cut do without the second case. A revoked life gets no more receipts from
 // any of the four, so it is cut whole whatever is missing. And the authority can be told
-// to pass over missing numbers, at the risk of what is saved there until the cut is published.
+// to pass over what is missing, at the risk of what is saved there until the cut is published.
 //
 // # Whose clocks it trusts
 //
@@ -118,8 +130,12 @@ type Walk struct {
 	holds     []trust.Hold // that name the host
 	kept      uint32       // the lowest epoch that is not cut yet
 
-	next     uint32 // the number that an unbroken life has next
-	earliest int64  // of all times so far
+	next uint32 // the number that an unbroken life has next
+	// ends has what the next checkpoint may follow. It is nil if any will do: at the start,
+	// and after a summary, for which a whole stretch vouches.
+	ends map[chain.Hash]bool
+
+	earliest int64 // of all times so far
 	nextSeq  uint64
 	isOver   bool // it has met an epoch that must be kept
 	reach    Reach
@@ -168,17 +184,39 @@ func (w *Walk) Step(held Held) bool {
 	}
 
 	w.nextSeq = max(w.nextSeq, held.NextSeq)
-	if !held.HasCheckpoints {
+	if !held.hasCheckpoints() {
 		return true // the next checkpoint shows that this number is missing
 	}
 	w.reach.PassingOver = held.Epochs.Last
-	if held.Epochs.First == w.next {
-		w.reach.Unbroken = held.Epochs.Last
-		w.next = held.Epochs.Last + 1
-	} else {
+
+	ends := w.endsOf(&held)
+	follows := held.isSummary() || len(ends) > 0
+	if held.Epochs.First != w.next || !follows {
 		w.reach.Stop = AtMissing
+		return true
 	}
+	w.reach.Unbroken = held.Epochs.Last
+	w.next = held.Epochs.Last + 1
+	w.ends = ends
 	return true
+}
+
+// endsOf returns the last hash of each span of an epoch whose checkpoint follows the epoch
+// before. Each of those commits to its checkpoint, and so to the whole chain.
+func (w *Walk) endsOf(held *Held) map[chain.Hash]bool {
+	if held.isSummary() {
+		return nil
+	}
+	ends := map[chain.Hash]bool{}
+	for _, span := range held.Spans {
+		isCheckpoint := span.Indexes.First == 0
+		startsInChain := isCheckpoint && (w.ends == nil || w.ends[span.Prev])
+		// A checkpoint's span ends in its own hash, and comes before those of its batches.
+		if startsInChain || ends[span.Checkpoint] {
+			ends[span.Tip] = true
+		}
+	}
+	return ends
 }
 
 func (w *Walk) reasonToKeep(t Times) (stop Stop, mustBeKept bool) {

@@ -56,7 +56,7 @@ const (
 	// Fetch is beginning to read an epoch's shares.
 	Fetch = 4 * LookUp
 	// CatalogueRow is reading what one file holds of one chapter of a stream.
-	CatalogueRow budget.Work = 128
+	CatalogueRow budget.Work = 192
 	// RepairedByte is fetching, decoding and storing one byte.
 	RepairedByte budget.Work = 6
 )

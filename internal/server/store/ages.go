@@ -23,7 +23,7 @@ func (s *Store) Ages(name chain.Stream, epochs chain.Range, walk *expiry.Walk, c
 	if err != nil {
 		return err
 	}
-	a := ageReader{store: s, name: name, stretches: stretches, walk: walk}
+	a := ageReader{store: s, name: name, first: max(1, epochs.First), stretches: stretches, walk: walk}
 	err = s.walk(name, epochs, func(parts []part, left *chain.Range) error {
 		a.indexesRead = 0
 		failure := a.readChapter(parts, left)
@@ -42,6 +42,7 @@ func (s *Store) Ages(name chain.Stream, epochs chain.Range, walk *expiry.Walk, c
 type ageReader struct {
 	store       *Store
 	name        chain.Stream
+	first       uint32 // the epoch at which the walk begins
 	stretches   []chain.Stretch
 	walk        *expiry.Walk
 	indexesRead int
@@ -74,20 +75,21 @@ func (a *ageReader) readChapter(parts []part, left *chain.Range) error {
 	return a.giveEach(parts, chapter.Last, left)
 }
 
-// giveSummary gives the walk some old epochs as one, if they lie in one whole stretch. A
-// summary does not say whether each epoch has its checkpoint, and such a stretch does.
+// giveSummary gives the walk some old epochs as one, if they lie inside a whole stretch.
+// A summary does not say whether each checkpoint follows the epoch before, and such a stretch does.
 func (a *ageReader) giveSummary(old *summary, epochs chain.Range, left *chain.Range) error {
 	held := old.held(epochs)
 	if len(held) != 1 {
 		return nil
 	}
+	withNeighbours := chain.Range{First: max(a.first, held[0].First-1), Last: held[0].Last + 1}
 	isWhole := slices.ContainsFunc(a.stretches, func(stretch chain.Stretch) bool {
-		return stretch.Whole && intersect(stretch.Epochs, held[0]) == held[0]
+		return stretch.Whole && intersect(stretch.Epochs, withNeighbours) == withNeighbours
 	})
 	if !isWhole {
 		return nil
 	}
-	return a.give(expiry.Held{Times: old.times(), Epochs: held[0], HasCheckpoints: true, NextSeq: old.nextSeq}, left)
+	return a.give(expiry.Held{Times: old.times(), Epochs: held[0], NextSeq: old.nextSeq}, left)
 }
 
 // giveEach gives the walk, one by one, the epochs that are left up to last.
@@ -107,11 +109,9 @@ func (a *ageReader) giveEach(parts []part, last uint32, left *chain.Range) error
 	}
 	for epoch := range byEpoch(pieces) {
 		all := summarize(epoch, 0)
-		held := expiry.Held{
-			Times:          all.times(),
-			Epochs:         chain.Only(epoch[0].epoch),
-			HasCheckpoints: epoch[0].isCheckpoint(), // it sorts first
-			NextSeq:        all.nextSeq,
+		held := expiry.Held{Times: all.times(), Epochs: chain.Only(epoch[0].epoch), NextSeq: all.nextSeq}
+		for i := range epoch {
+			held.Spans = append(held.Spans, epoch[i].span)
 		}
 		if err := a.give(held, left); err != nil {
 			return err

@@ -1,0 +1,51 @@
+package server
+
+import (
+	"math"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
+)
+
+// watchOverdue keeps counting the lives that are overdue, for the alert that reminds an
+// operator of expiry. If nobody signs, nothing else would notice before the disks fill (R33).
+func (s *Server) watchOverdue() {
+	var turn budget.Turn
+	pay := func(work budget.Work) error { return s.pacer.Pay(s.ctx, &turn, work) }
+	for {
+		rest := time.Duration(s.store.StreamCount()) * overdueRestForLife
+		rest = min(max(rest, shortestOverdueRest), longestOverdueRest)
+
+		count, err := s.countOverdue(pay)
+		if err == nil {
+			s.counters.overdueLives.Store(count)
+		} else if s.ctx.Err() == nil {
+			s.log.Warn("cannot count the lives that are overdue", "error", err)
+		}
+
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-time.After(rest):
+		}
+	}
+}
+
+// countOverdue goes by the rule of the asking, so a life that is on hold is not overdue, nor
+// is one that has only its last epoch left. One with a break in its chain is.
+func (s *Server) countOverdue(pay func(budget.Work) error) (count int64, err error) {
+	cluster, now := s.Cluster(), s.config.Now()
+	date := now.Add(-cluster.Retention() - overdueAfter)
+	q := &inquiry{server: s, cluster: cluster, date: date, now: now, charge: pay}
+	for _, id := range s.store.Streams("") {
+		last := uint64(s.store.Cut(id).FirstKept()) + overdueEpochs
+		walk, err := q.walk(id, uint32(min(last, math.MaxUint32)))
+		if err != nil {
+			return 0, err
+		}
+		if walk.Reach().PassingOver > 0 {
+			count++
+		}
+	}
+	return count, nil
+}

@@ -1,0 +1,157 @@
+package store
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// walkModel gives a walk every record of a stream, one epoch at a time and with no summary.
+func walkModel(records []Record, walk *expiry.Walk) {
+	for epoch := range groups(records, func(r *Record) uint32 { return r.Epoch }) {
+		var all summary
+		var spans []chain.Span
+		for _, r := range epoch {
+			span := spanOf(r)
+			if r.Checkpoint != nil {
+				span = r.Checkpoint.LinkedSpan()
+			}
+			all.add(r.Epoch, &span, r.Received, 0)
+			spans = append(spans, span)
+		}
+		if !walk.Step(expiry.Held{Times: all.times(), Epochs: chain.Only(epoch[0].Epoch), NextSeq: all.nextSeq, Spans: spans}) {
+			return
+		}
+	}
+}
+
+// Summaries only save reading: whatever the files, the walk must end where it would without them.
+func TestAgesAgreesWithALookAtEveryRecord(t *testing.T) {
+	t.Parallel()
+	const epochs = 700
+	random := rand.New(rand.NewPCG(1, 2))
+	s, m := open(t, t.TempDir(), Options{manual: true}), model{}
+	var hosts []*host
+	for i := range 24 {
+		hosts = append(hosts, newHost(i))
+	}
+	begin := hosts[0].now
+
+	var late []Record
+	for round := range epochs {
+		var records []Record
+		for _, h := range hosts {
+			h.now = begin + int64(round)*1e6
+			epoch := h.epochs(1, 2)
+			// Troubles are rare, so that long stretches are whole, and likelier at the chapters' edges.
+			chance := 4000
+			if place := h.epoch % 256; place == 255 || place == 0 {
+				chance = 40
+			}
+			switch random.IntN(chance) {
+			case 0:
+				epoch = nil
+			case 1:
+				epoch = epoch[1:] // no checkpoint
+			case 2:
+				epoch = epoch[:2] // no end
+			case 3:
+				epoch[2].Received = begin + (epochs-50)*1e6
+				late = append(late, epoch[2])
+				epoch = epoch[:2]
+			}
+			records = append(records, epoch...)
+		}
+		if round == epochs-50 {
+			records, late = append(records, late...), nil
+		}
+		must(t, s.Append(records))
+		m.add(records...)
+		if random.IntN(40) == 0 {
+			settle(t, s)
+		}
+	}
+
+	stops := map[expiry.Stop]int{}
+	moment := func() time.Time { return time.UnixMicro(begin + random.Int64N((epochs+20)*1e6)) }
+	for _, h := range hosts {
+		records := m.of(h.stream, chain.Everything)
+		for range 30 {
+			cluster, date, now := &trust.Cluster{}, moment(), time.UnixMicro(begin+2*epochs*1e6)
+			if random.IntN(3) == 0 {
+				cluster.Holds = []trust.Hold{{Hosts: "*", Since: moment()}}
+			}
+			want := expiry.NewWalk(cluster, h.stream, nil, date, now)
+			walkModel(records, want)
+			got := expiry.NewWalk(cluster, h.stream, nil, date, now)
+			must(t, s.Ages(h.stream, chain.Everything, got, func(int, int) error { return nil }))
+			if got.Reach() != want.Reach() {
+				t.Fatalf("at %v with %v: %+v, want %+v", date, cluster.Holds, got.Reach(), want.Reach())
+			}
+			stops[got.Reach().Stop]++
+		}
+	}
+	for _, stop := range []expiry.Stop{expiry.AtEnd, expiry.AtYoung, expiry.AtHold, expiry.AtMissing} {
+		if stops[stop] == 0 {
+			t.Errorf("no walk came to stop %d", stop)
+		}
+	}
+}
+
+// segmentForEachEpoch is how a full-size server holds a stream: each segment has a little of all of them.
+func segmentForEachEpoch(t testing.TB, hosts []*host, epochs int) *Store {
+	s := open(t, t.TempDir(), Options{manual: true})
+	for range epochs {
+		var records []Record
+		for _, h := range hosts {
+			records = append(records, h.begin(0), h.share(1))
+		}
+		must(t, s.Append(records))
+		settle(t, s)
+	}
+	return s
+}
+
+func TestAgesReadsIndexesOnlyAroundTheDate(t *testing.T) {
+	t.Parallel()
+	h := newHost(0)
+	s := segmentForEachEpoch(t, []*host{h}, 40)
+	date := time.UnixMicro(h.now - 10*2000)
+	walk := expiry.NewWalk(&trust.Cluster{}, h.stream, nil, date, time.UnixMicro(h.now))
+	read := 0
+	must(t, s.Ages(h.stream, chain.Everything, walk, func(_, indexes int) error {
+		read += indexes
+		return nil
+	}))
+	if reach := walk.Reach(); reach.Unbroken != 30 || read != 1 {
+		t.Errorf("it has reached %+v, and has read %d indexes", reach, read)
+	}
+}
+
+// BenchmarkAges gives the time for each row of the catalogue, which is what the asking costs
+// on a server that has thousands of segments.
+func BenchmarkAges(b *testing.B) {
+	const epochs = 1000
+	var hosts []*host
+	for i := range 200 {
+		hosts = append(hosts, newHost(i))
+	}
+	s := segmentForEachEpoch(b, hosts, epochs)
+	now := time.UnixMicro(hosts[0].now)
+	date := now.Add(-20 * time.Millisecond)
+	total := 0
+	for b.Loop() {
+		for _, h := range hosts {
+			walk := expiry.NewWalk(&trust.Cluster{}, h.stream, nil, date, now)
+			must(b, s.Ages(h.stream, chain.Everything, walk, func(rows, _ int) error {
+				total += rows
+				return nil
+			}))
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(total), "ns/row")
+}
