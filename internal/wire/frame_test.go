@@ -8,12 +8,14 @@ import (
 	"reflect"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -29,7 +31,12 @@ func samples() []wire.Message {
 	offer.Share.Root, offer.Share.Fingerprint = chain.Hash{}, chain.Hash{} // not sent
 	rival, question := wire.Rival{Checkpoint: checkpoint, Header: &b.SignedHeader}, chain.Question{Nonce: [32]byte{1}, Host: "web-1", Window: chain.Whole}
 	cut := h.CutAt(c)
+	date, proposal := time.Unix(1790000000, 0).UTC(), expiry.Proposal{Stream: stream, Epoch: 7, PassesOver: true}
+	consent := expiry.Consent{Proposal: proposal, Enrollment: trust.Digest{1}, Checkpoint: c.Hash(), FirstSeq: 9}
 	return []wire.Message{
+		&wire.AskReach{Date: date}, &wire.Reach{Reach: expiry.Reach{Stream: stream, Unbroken: 2, Stop: expiry.AtMissing, PassingOver: 7, IsWhole: true}},
+		&wire.AskConsent{Date: date, Proposals: []expiry.Proposal{proposal}},
+		&wire.Consent{Answer: expiry.Answer{Server: 9, Date: date, ClusterFile: trust.Digest{2}, Consents: []expiry.Consent{consent}}},
 		&wire.Cut{Cut: *cut}, &wire.Cuts{Cuts: []trust.Cut{*cut, *cut}}, &wire.AskCuts{Unless: trust.Digest{1}},
 		&wire.Refusal{ID: 8, Reason: wire.Error{Code: wire.CodeExpired}, Rival: rival, Cut: cut},
 		&wire.Hello{Role: wire.RoleInvestigator, Cluster: h.World.Cluster.ID(), File: h.World.Cluster.Digest(), Credential: []byte("grant")},

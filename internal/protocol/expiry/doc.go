@@ -1,0 +1,11 @@
+// Package expiry has the rules by which deletion is ordered (R33). It does no I/O and reads
+// no clock.
+//
+//	Walk     a server finds how far it has reached in a life (reach.go)
+//	Search   the asker picks the epoch to propose (propose.go)
+//	Answer   a server signs its consent to proposals (answer.go)
+//	Tally    seven identical consents make a cut (tally.go)
+//	Plan     the authority judges the answers, and signs (plan.go)
+//
+// Why a cut takes nothing young is argued at [Walk]. The cut itself is [trust.Cut].
+package expiry
