@@ -94,11 +94,10 @@ class Cluster:
         require(trusted is None or self.id == trusted.id, "the bundle is from another cluster")
 
     def parse(self, file):
-        fields(file, "format authority signature version name retention_days expired_before? servers revoked? revocations? holds? "
+        fields(file, "format authority signature version name retention_days servers revoked? revocations? holds? "
                      "allowances? purges? keys_from? replaces?")
         self.name, self.version = file["name"].encode(), number(file["version"])
         self.retention_days = number(file["retention_days"], high=36500)
-        self.expired_before = from_date(file.get("expired_before"))
         self.revoked = [from_hex(key) for key in listing(file.get("revoked", []))]
         self.replaces = [from_hex(name, size=8) for name in listing(file.get("replaces", []))]
         require("keys_from" not in file or any(from_hex(file["keys_from"])), "the cluster file has its keys from no file")

@@ -19,9 +19,9 @@ func newRetainCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "retain DAYS",
 		Short: "Change how long servers keep what they receive",
-		Long: `Change the retention. If it gets shorter, the servers delete what is older and
-not on hold. If it gets longer, publish the file at once: what expires in the
-meantime may be reported as a gap.
+		Long: `Change the retention. If it gets shorter, the next cuts delete what is older and
+not on hold: see 'shardwitness expire'. If it gets longer, that does not undo a
+cut that is already signed.
 
 The command shows the effect, and asks before it signs.`,
 		Example: "  shardwitness retain --authority /media/vault/authority 180",
@@ -55,14 +55,13 @@ The command shows the effect, and asks before it signs.`,
 
 func describeRetention(c *trust.Cluster, days uint32, now time.Time) string {
 	change := fmt.Sprintf("The retention goes from %d to %d days.\n", c.RetentionDays, days)
-	oldest := c.Horizon(now)
 	if days > c.RetentionDays {
-		return change + fmt.Sprintf("Nothing is deleted, and what has expired before %s does not come back.\n"+
-			"The servers will need %.1f times the room.", day(oldest), float64(days)/float64(c.RetentionDays))
+		return change + fmt.Sprintf("Nothing is deleted by this, and no cut that is already signed is undone.\n"+
+			"The servers will need %.1f times the room.", float64(days)/float64(c.RetentionDays))
 	}
 
 	newOldest := now.AddDate(0, 0, -int(days))
-	change += fmt.Sprintf("The servers will DELETE up to %d days of every host's entries, for good: all that they received before %s.\n",
+	change += fmt.Sprintf("The next cuts will DELETE up to %d days of every host's entries, for good: all that the servers received before %s.\n",
 		c.RetentionDays-days, day(newOldest))
 	if len(c.Holds) == 0 {
 		return change + "No legal hold keeps any of it."
@@ -81,6 +80,8 @@ func newHoldCommand() *cobra.Command {
 		Use:   "hold NAME",
 		Short: "Keep what some hosts wrote from expiring",
 		Long: `Place a legal hold. Repeat it under the same name to cover more hosts or periods.
+A hold keeps the authority from signing cuts. It cannot undo one that is signed
+already, even if that is not published yet.
 
 The command shows which hosts the hold covers, and asks before it signs. A
 pattern that matches no enrolled host is taken for a mistake.`,
@@ -110,8 +111,8 @@ pattern that matches no enrolled host is taken for a mistake.`,
 
 		say(cmd, "This places the hold %s.", describeHold(hold))
 		say(cmd, "It covers %s. Nothing of theirs from its start on expires until it is released.", describeHosts(covered))
-		if oldest := c.Horizon(time.Now()); hold.Since.Before(oldest) {
-			say(cmd, "What was received before %s may have expired already, and does not come back.", day(oldest))
+		if err := sayWhatIsCut(cmd, a, hold); err != nil {
+			return nil, err
 		}
 		for _, order := range c.Purges {
 			if hold.Covers(order.Host) {
@@ -125,11 +126,23 @@ pattern that matches no enrolled host is taken for a mistake.`,
 	})
 }
 
+func sayWhatIsCut(cmd *cobra.Command, a *authority.Authority, hold trust.Hold) error {
+	latest, err := a.LatestCutDate()
+	if err != nil {
+		return err
+	}
+	say(cmd, "It cannot undo a cut that is already signed.")
+	if !latest.IsZero() && !hold.Since.After(latest) {
+		say(cmd, "Cuts are signed up to %s, so what was received before then may be lost to this hold.", day(latest))
+	}
+	return nil
+}
+
 func newReleaseCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "release NAME",
 		Short: "Lift a legal hold",
-		Long: `Lift a legal hold. The servers then delete whatever only this hold has kept.
+		Long: `Lift a legal hold. The next cuts then delete whatever only this hold has kept.
 
 The command shows the effect, and asks before it signs.`,
 		Example: "  shardwitness release --authority /media/vault/authority case-17",
@@ -158,7 +171,7 @@ The command shows the effect, and asks before it signs.`,
 			say(cmd, "This lifts the hold %s.", describeHold(hold))
 		}
 		released := hostsUnder(enrolled, lifted...)
-		say(cmd, "It covers %s. The servers will DELETE, for good, what they received from them before %s.",
+		say(cmd, "It covers %s. The next cuts will DELETE, for good, what the servers received from them before %s.",
 			describeHosts(released), day(time.Now().Add(-c.Retention())))
 		if stillHeld := hostsUnder(released, staying...); len(stillHeld) > 0 {
 			say(cmd, "Other holds still keep their own periods of %s.", describeHosts(stillHeld))

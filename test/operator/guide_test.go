@@ -24,7 +24,7 @@ type guide struct {
 	done       int // bytes of text
 }
 
-func openGuide(t *testing.T, name string) *guide {
+func openGuide(t testing.TB, name string) *guide {
 	return &guide{name: name, text: readFile(t, repository, "docs", name)}
 }
 
@@ -32,7 +32,7 @@ var shellBlock = regexp.MustCompile("(?s)```sh\n(.*?)\n(.*?)```")
 
 // A site is all the machines of the guides: each is a folder and a loopback address.
 type site struct {
-	t        *testing.T
+	t        testing.TB
 	dir      string
 	network  string // the first three numbers of every address
 	machines []*machine
@@ -45,7 +45,7 @@ type machine struct {
 	service    *exec.Cmd
 }
 
-func newSite(t *testing.T) *site {
+func newSite(t testing.TB) *site {
 	s := &site{t: t, dir: t.TempDir(), network: fmt.Sprintf("127.%d.%d", 1+rand.IntN(254), rand.IntN(255))}
 	var names []string
 	for _, n := range cluster.All() {

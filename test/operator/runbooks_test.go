@@ -21,7 +21,7 @@ const (
 )
 
 // deploy follows the deployment guide, for a fleet in which two hosts are real.
-func deploy(t *testing.T, hosts int) *site {
+func deploy(t testing.TB, hosts int) *site {
 	s, guide := newSite(t), openGuide(t, "deploy.md")
 	s.follow(guide, "6. Enroll the hosts")
 	var requests strings.Builder
@@ -145,7 +145,7 @@ func (l *load) resume() {
 	}()
 }
 
-func (l *load) pause(t *testing.T) {
+func (l *load) pause(t testing.TB) {
 	l.paused.Store(true)
 	must(t, <-l.ended)
 }
@@ -170,7 +170,7 @@ func (l *load) post() error {
 }
 
 // goesOn waits for posts that were both made and saved from now on.
-func (l *load) goesOn(t *testing.T) {
+func (l *load) goesOn(t testing.TB) {
 	t.Helper()
 	want := l.posts.Load() + 3
 	must(t, eventually(func() error {

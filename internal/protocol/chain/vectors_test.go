@@ -65,6 +65,7 @@ type result struct {
 	Refused        uint64        `json:"refused,omitempty"`
 	Sources        []string      `json:"sources,omitempty"` // each as "trouble count name"
 	Witnessed      int64         `json:"witnessed,omitempty"`
+	Cuts           []hexBytes    `json:"cuts,omitempty"` // their bodies
 	KeyShare       hexBytes      `json:"key_share,omitempty"`
 	Ticket         hexBytes      `json:"ticket,omitempty"`
 	Secret         hexBytes      `json:"secret,omitempty"`
@@ -80,6 +81,7 @@ type vectorEntry struct {
 var checks = map[string]func(*trust.Cluster, *vector) (string, result){
 	"clusters": checkCluster, "batches": checkBatch, "unwrap": checkUnwrap, "secrets": checkSecret,
 	"receipts": checkReceipts, "statements": checkStatement, "runs": checkRun,
+	"cuts": checkCuts, "answers": checkAnswers,
 }
 
 func TestVectors(t *testing.T) {

@@ -336,7 +336,8 @@ func writeVectors(t *testing.T) {
 	unwrap, secrets := s.keyVectors()
 	files := map[string][]byte{"cluster": s.Cluster.Marshal()}
 	for kind, vectors := range map[string][]vector{"clusters": s.clusterVectors(), "batches": s.batchVectors(), "unwrap": unwrap,
-		"secrets": secrets, "receipts": s.receiptVectors(), "statements": s.statementVectors(), "runs": s.runVectors()} {
+		"secrets": secrets, "receipts": s.receiptVectors(), "statements": s.statementVectors(), "runs": s.runVectors(),
+		"cuts": s.cutVectors(), "answers": s.answerVectors()} {
 		for i := range vectors {
 			_, vectors[i].Result = checks[kind](s.Cluster, &vectors[i])
 		}

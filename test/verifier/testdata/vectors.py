@@ -7,6 +7,7 @@ Those steps are here, written from docs/formats.md like the rest, so that the wh
 import hmac
 import json
 import sys
+from collections import defaultdict, namedtuple
 from itertools import combinations
 from pathlib import Path
 
@@ -16,11 +17,12 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from chain import TROUBLES, Checkpoint, Contents, Header, Ratchets
-from notation import CODE, H, MAC, TIMES, Refused, combine, require, share_root, ten_shares, u8, u32, u64, whole, wrap
-from trust import Cluster, Statement, read_receipts, witnessed_time
+from notation import CODE, H, L, MAC, TIMES, Refused, combine, require, share_root, sized, ten_shares, u8, u32, u64, whole, wrap
+from trust import Cluster, Cut, Statement, read_receipts, witnessed_time
 
 FOLDER = Path(sys.argv[1])
-CLUSTER = Cluster((FOLDER / "cluster.json").read_bytes())
+CLUSTER_FILE = (FOLDER / "cluster.json").read_bytes()
+CLUSTER = Cluster(CLUSTER_FILE)
 ORDER = 2**252 + 27742317777372353535851937790883648493
 unhex = bytes.fromhex
 
@@ -145,8 +147,63 @@ def statements(case, result):
     require(whole(Statement, unhex(case["bytes"])).verifies(CLUSTER, case["cluster_version"]), "", "signature")
 
 
+def cuts(case, result):
+    def read_file(r):
+        require(r.take(20) == b"shardwitness/1 cuts\n", "not a file of cuts")
+        return r.list(Cut, 2**31)
+
+    for cut in whole(read_file, unhex(case["bytes"])):
+        require(cut.verifies(CLUSTER), "", "signature")
+
+
+Consent = namedtuple("Consent", "host life epoch passes_over enrollment checkpoint first_seq")
+
+
+def read_consent(r):
+    return Consent(r.name(), r.uint(4, low=1), r.uint(4, low=1), r.uint(1, high=1), r.take(32), r.take(32), r.uint(8, low=1))
+
+
+class Answer:
+    def __init__(self, r):
+        start = r.at
+        self.server, self.date, self.cluster_file = r.uint(1, high=9), r.uint(8, 1, 2**37 - 1), r.take(32)
+        self.consents = r.list(read_consent, 1024)
+        self.body, self.signature = r.since(start), r.take(64)
+
+    def counts(self, date):
+        message = L("expiry answer") + CLUSTER.id + self.body
+        is_signed = CLUSTER.server_signed(self.server, CLUSTER.version, self.signature, message)
+        return is_signed and self.date == date and self.cluster_file == H(CLUSTER_FILE)
+
+
+def read_answers(r):
+    require(r.take(23) == b"shardwitness/1 answers\n", "not a file of answers")
+    date, given = r.uint(8, 1, 2**37 - 1), r.list(Answer, 2**31)
+    r.list(lambda r: (r.name(), r.uint(4), r.uint(1, high=6)), 2**31)
+    return date, given
+
+
+def answers(case, result):
+    date, given = whole(read_answers, unhex(case["bytes"]))
+    seen, votes = set(), defaultdict(list)
+    for answer in given:
+        for consent in answer.consents if answer.counts(date) else []:
+            proposal = consent[:4]
+            if (answer.server, proposal) not in seen:
+                seen.add((answer.server, proposal))
+                what_must_agree = consent._replace(first_seq=0) if consent.epoch == Cut.WHOLE else consent
+                votes[what_must_agree].append(consent.first_seq)
+
+    highest = {}
+    for c, first_seqs in sorted(votes.items()):
+        if len(first_seqs) >= 7 and not c.passes_over:
+            highest[c.host, c.life] = (sized(c.host) + u32(c.life) + c.enrollment + u64(date) + u32(c.epoch)
+                                       + c.checkpoint + u64(sorted(first_seqs)[-4]) + u8(0))
+    result["cuts"] = [body.hex() for body in highest.values()]
+
+
 def main():
-    checks = {f.__name__: f for f in (batches, clusters, receipts, runs, secrets, statements, unwrap)}
+    checks = {f.__name__: f for f in (answers, batches, clusters, cuts, receipts, runs, secrets, statements, unwrap)}
     cases = failures = 0
     for path in sorted(set(FOLDER.glob("*.json")) - {FOLDER / "cluster.json"}):
         for case in json.loads(path.read_text()):
