@@ -35,6 +35,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [second-merge.md](second-merge.md) | Large segments, and the catalogue's size |
 | [expiry.md](expiry.md) | Deleting by a clock that cannot be trusted |
 | [floors.md](floors.md) | Why no server deleted before seven had closed, until cuts replaced that |
+| [cuts.md](cuts.md) | Why only the authority orders deletion, and what it takes to ask |
 | [keeping-cuts.md](keeping-cuts.md) | How a server is sure to have the cuts before its word counts |
 | [reading-after-cuts.md](reading-after-cuts.md) | How a rebuild comes to have a cut, and what it does with it |
 | [purges.md](purges.md) | Getting back the room that a flood has taken |

@@ -379,6 +379,11 @@ own, and live writes were dated by it too. Dates and closings now need the peers
 Found by an independent check. Every start made a new log, and the tests' full disks still had room for an empty file. The store now starts
 without a log, and such a disk counts as full. (`TestAStoreThatCanMakeNoFileStartsAndServes`)
 
+### A cut could take an epoch that was saved after the asking
+
+Found by writing down why the rule is safe, and then shown on ten servers. They held old checkpoints at a number, but each another, so repair could not
+restore them. Now the checkpoints must form one chain ([cuts.md](cuts.md)). (`TestCheckpointsThatRepairCannotRestoreBearNoCut`)
+
 ### A server whose bucket was gone stayed ready
 
 Found by emptying six servers' buckets. Without its label a bucket counted as failing, not as empty, and a failing one changed nothing in the server's state.

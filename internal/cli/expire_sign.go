@@ -32,7 +32,7 @@ and the authority's own cluster file. Sign a cut for each life on which seven
 servers agree, and write the cuts to a file for 'shardwitness expire publish'.
 
 The command lists the lives that it cannot cut up to the date, and why. Where the
-servers lack some epochs, --pass-over cuts all the same. Whatever the host saves
+chain of epochs is broken, --pass-over cuts all the same. Whatever the host saves
 at those numbers before the cut is published is then lost, however young it is.
 So revoke the life instead if it is no longer in use, and it is cut whole.
 

@@ -1,0 +1,44 @@
+package authority
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+var cutDate = time.Date(2026, 10, 1, 0, 0, 0, 0, time.UTC)
+
+func planFor(cluster *trust.Cluster, date time.Time) *expiry.Plan {
+	cut := trust.Cut{Host: "web", Life: 1, Date: date, Epoch: 5, FirstSeq: 50}
+	return &expiry.Plan{Cluster: cluster, Date: date, Cuts: []trust.Cut{cut}}
+}
+
+func TestAHoldThatComesWhileThePlanIsReadStopsTheSigning(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	before, err := a.Cluster()
+	must(t, err)
+	_, err = a.Hold(trust.Hold{Name: "case", Hosts: "web"})
+	must(t, err)
+	_, err = a.SignCuts(planFor(before, cutDate), time.Now())
+	refused(t, err, "the cluster file has changed")
+}
+
+func TestNoCrashForgetsTheDateOfSignedCuts(t *testing.T) {
+	sign := func(a *Authority, date time.Time) error {
+		cluster, err := a.Cluster()
+		if err == nil {
+			_, err = a.SignCuts(planFor(cluster, date), time.Now())
+		}
+		return err
+	}
+	eachCrash(t, func(a *Authority) error { return sign(a, cutDate) }, func(a *Authority) {
+		must(t, sign(a, cutDate.AddDate(0, 0, -7)))
+		latest, err := a.LatestCutDate()
+		if err != nil || !latest.Equal(cutDate) {
+			t.Fatalf("the latest date is %v (%v)", latest, err)
+		}
+	})
+}
