@@ -46,6 +46,23 @@ func TestAPurgedRangeIsNeverIntact(t *testing.T) {
 	}
 }
 
+func TestAPurgeTakesOnlyTheEnrollmentThatItNames(t *testing.T) {
+	t.Parallel()
+	w := fixture.New()
+	saved := newScript(w, "web-1").dated(chain.Turn).dated(chain.Stop)
+	refused := newScript(w, "web-1").epoch(chain.Stop)
+	purged := refused.purgedFrom(t, 1).World.Cluster
+	ofSaved := saved.purgedFrom(t, 1).World.Cluster
+
+	w.Cluster = purged
+	saved.run(t, chain.Whole, nil).is(t, "intact; valid 1-12")
+	saved.with(refused).run(t, chain.Whole, nil).is(t, "intact; valid 1-12")
+
+	// Liars cannot hide a purge by showing the enrollment that was never saved.
+	w.Cluster = ofSaved
+	refused.run(t, chain.Whole, nil).is(t, "damaged; valid 1-6; purged 7")
+}
+
 func TestAPurgeHidesNoOtherLoss(t *testing.T) {
 	t.Parallel()
 	s := newScript(fixture.New(), "web-1").epoch(chain.Turn).epoch(chain.Turn)

@@ -28,7 +28,8 @@ type script struct {
 	key    ed25519.PrivateKey
 	grant  *trust.Grant
 	epochs []*epoch
-	says   string // what its entries start with
+	obeyed [disperse.Servers]uint32 // the version of the cluster file that each server's receipts name
+	says   string                   // what its entries start with
 
 	hidden map[chain.Position]bool
 	silent disperse.Set
@@ -121,7 +122,7 @@ func at(epoch, index uint32) chain.Position { return chain.Position{Epoch: epoch
 // receipts has seven servers sign for a hash.
 func (s *script) receipts(hash chain.Hash, when int64) (receipts []chain.Receipt) {
 	for server := range disperse.Quorum {
-		r := chain.Receipt{Commit: chain.Commit{Server: uint8(server), Time: when, Size: 1}}
+		r := chain.Receipt{Commit: chain.Commit{Server: uint8(server), Time: when, ClusterVersion: s.obeyed[server], Size: 1}}
 		r.Sign(s.World.Cluster.ID(), merkle.Build([]chain.Hash{hash}).Root(), s.World.Servers[server].Link())
 		receipts = append(receipts, r)
 	}

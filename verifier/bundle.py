@@ -101,6 +101,7 @@ class Branch:
         for receipts in self.receipt_sets:
             if self.witnessed is None:
                 self.witnessed = witnessed_time(cluster, version, self.hash, receipts)
+                self.saved_by = (version, self.hash, receipts)  # of use only if witnessed is set
 
     def check_successor(self, cluster):
         c, s = self.checkpoint, self.successor

@@ -159,8 +159,8 @@ class Watch:
         self.life.finding(kind, max(place, self.life.window.first))
 
     def end(self):
-        if self.broken:
-            self.life.note("open-end", self.broken, self.broken)
+        if self.broken and self.life.window.first <= self.broken <= self.life.window.last:
+            self.life.open_end(self.broken)
         if self.displaced:
             self.doubt("open-end", self.displaced)
         if self.delayed:

@@ -156,6 +156,13 @@ class Cluster:
     def supersedes(self, other):
         return self.version > other.version and self.includes(other.digest)
 
+    def revoked_since(self, host, life, enrollment):
+        """The lowest version from which on the revocations stop a life, or None. Its enrollment may be None."""
+        stopping = [r.since_version for r in self.revocations if (host, life) in r.lives]
+        if enrollment:
+            stopping += sorted(r.since_version for r in self.revocations if host in r.hosts)[enrollment.times_revoked:]
+        return min(stopping, default=None)
+
     def server_signed(self, server, version, signature, message):
         """Whether the signature is under one of the server's keys from that version on."""
         generations = self.servers[server].generations
@@ -235,6 +242,15 @@ def witnessed_time(cluster, version, digest, receipts):
         if receipt.server not in times and receipt.covers(cluster, version, digest):
             times[receipt.server] = receipt.time
     return sorted(times.values())[THRESHOLD - 1] if len(times) >= QUORUM else None
+
+
+def version_obeyed_before(time, cluster, version, digest, receipts):
+    """The highest version of the cluster file that these receipts show seven servers to have had before a time, or 0."""
+    obeyed = [0] * SERVERS
+    for receipt in receipts:
+        if receipt.time < time and receipt.covers(cluster, version, digest):
+            obeyed[receipt.server] = max(obeyed[receipt.server], receipt.cluster_version)
+    return sorted(obeyed, reverse=True)[QUORUM - 1]
 
 
 Window = namedtuple("Window", "first last since until")

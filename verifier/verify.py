@@ -14,7 +14,7 @@ from datetime import datetime, timedelta
 
 from bundle import Bundle, Dossier
 from disclosure import Disclosures
-from life import Life
+from life import Life, settle_revoked
 from notation import QUORUM, THRESHOLD, Refused, require
 from recording import nobody_recording, stops_between
 from trust import Cluster, Cut, Statement
@@ -137,7 +137,7 @@ class Case:
             if total < QUORUM:
                 life.ready = 0
             self.finish(life)
-        watches = [self.lives[number].watch for number in sorted(self.lives)]
+        watches = [life.watch for life in settle_revoked([self.lives[number] for number in sorted(self.lives)])]
         stops_between(watches)
         nobody_recording(watches)
         if sum(not self.bundle.own.includes(s.cluster_digest) for s in self.statements.values()) >= THRESHOLD:

@@ -43,6 +43,15 @@ func (r *Receipts) Saved() bool {
 	return saved
 }
 
+// VersionObeyedBefore is chain.VersionObeyedBefore for the set that saves the checkpoint,
+// or 0 if none does.
+func (r *Receipts) VersionObeyedBefore(time int64) uint32 {
+	if !r.Saved() {
+		return 0
+	}
+	return chain.VersionObeyedBefore(time, r.cluster, r.version, r.checkpoint, r.goodSet())
+}
+
 // UncheckedTime is WitnessedTime on the host's word alone. That is enough to remark on its
 // clock, since a thief who could seal false receipts could also set the clock.
 func (r *Receipts) UncheckedTime() (time int64, ok bool) {

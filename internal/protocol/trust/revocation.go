@@ -96,6 +96,29 @@ func (e *Enrollment) IsRevoked(c *Cluster) bool {
 	return c.IsRevoked(e.Link) || c.IsLifeRevoked(e.LifeName()) || c.TimesRevoked(e.Host) > e.TimesRevoked
 }
 
+// RevokedSince returns the lowest version from which on the revocations stop a life.
+// Its enrollment may be nil if that is not known, and then only its number counts.
+func (c *Cluster) RevokedSince(host string, life uint32, e *Enrollment) (version uint32, isRevoked bool) {
+	var stopping, ofHost []uint32
+	for i := range c.Revocations {
+		order := &c.Revocations[i]
+		if order.namesLife(LifeName{Host: host, Life: life}) {
+			stopping = append(stopping, order.Since)
+		}
+		if order.namesHost(host) {
+			ofHost = append(ofHost, order.Since)
+		}
+	}
+	if e != nil && uint32(len(ofHost)) > e.TimesRevoked {
+		slices.Sort(ofHost)
+		stopping = append(stopping, ofHost[e.TimesRevoked]) // the one that makes them more
+	}
+	if len(stopping) == 0 {
+		return 0, false
+	}
+	return slices.Min(stopping), true
+}
+
 // JoinRevocations returns the orders for a file that joins two branches.
 //
 // A server that was on the branch without an order did not obey it, however high its

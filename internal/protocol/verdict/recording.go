@@ -23,6 +23,14 @@ type lifeRecord struct {
 
 	// The receipts of its first checkpoint and of its last.
 	firstReceipts, lastReceipts *proof.Receipts
+
+	// obeyed is the highest version of the cluster file that its receipts show seven
+	// servers to have had before the window.
+	obeyed uint32
+	// If it is revoked and has no sealed end: from which version on, and the findings
+	// that stand unless the servers had that version before the window.
+	revokedSince uint32
+	heldBack     []Finding
 }
 
 // joinOf says how a checkpoint follows the place, which it adjoins or not.
@@ -142,7 +150,7 @@ func (l *lifeFold) reportDoubts(stoppedForGood bool) {
 	}
 	doubts := l.watch.Doubts()
 	if doubts.Broken >= l.window.From && doubts.Broken <= l.window.To {
-		l.outcome.reportDoubt(l.window, l.number, OpenEnd, doubts.Broken, sayBrokenBefore)
+		l.reportBroken(doubts.Broken)
 	}
 	l.outcome.reportDoubt(l.window, l.number, OpenEnd, doubts.Displaced, sayDisplaced)
 	l.outcome.reportDoubt(l.window, l.number, OpenEnd, doubts.Delayed, sayDelayed)
@@ -153,6 +161,20 @@ func (l *lifeFold) reportDoubts(stoppedForGood bool) {
 	}
 	l.record.next = l.place.next
 	l.record.absent = doubts.Absent
+}
+
+// reportBroken reports a break that only the host's word puts before the window. If the
+// life's end is held back so is this, since whatever lies before the end is before the window too.
+func (l *lifeFold) reportBroken(place uint64) {
+	if place == 0 {
+		return
+	}
+	broken := Finding{Kind: OpenEnd, Life: l.number, First: place, Detail: sayBrokenBefore}
+	if l.record.revokedSince != 0 {
+		l.record.heldBack = append(l.record.heldBack, broken)
+		return
+	}
+	l.outcome.findings.add(broken)
 }
 
 // reportDoubt adds a finding about the point before a number, unless that is zero.
@@ -166,6 +188,7 @@ func (o *outcome) reportDoubt(asked chain.Window, life uint32, kind Kind, before
 // and opens a window at whose end no life was recording.
 func (o *outcome) reportRecording(params *Parameters, records []lifeRecord) {
 	slices.SortFunc(records, func(a, b lifeRecord) int { return cmp.Compare(a.number, b.number) })
+	records = o.settleRevoked(records)
 	window := params.timeWindow()
 	var spans []recording.Span
 	for _, record := range records {

@@ -17,7 +17,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 var vandalSeeds = flag.Int("seeds", 12, "how many random histories of damage to try")
@@ -511,7 +510,7 @@ func TestStretchesFollowAPurge(t *testing.T) {
 	inLog := h.epochs(1, 1)
 	must(t, s.Append(inLog))
 	m.add(inLog...)
-	s.SetPolicy(&trust.Cluster{Purges: []trust.Purge{{Host: h.stream.Host, Life: h.stream.Life, FromEpoch: 3}}})
+	s.SetPolicy(purging(h.stream, 3))
 	if held := tellsTheTruth(t, s, m); len(held) != 4 {
 		t.Fatalf("%d records are held", len(held))
 	}

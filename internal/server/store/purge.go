@@ -24,15 +24,72 @@ var errNoRoomToPurge = errors.New("this file system cannot free a part of a file
 // purgeOrders gives the first purged epoch of each purged stream. It never changes.
 type purgeOrders struct{ from map[chain.Stream]uint32 }
 
-// SetPolicy takes the purges of a cluster file. Calls must not overlap.
+// lastSpared returns the highest epoch of a stream that stays, given the orders that
+// bear its number and the enrollments of which it has records.
 //
-// It keeps the orders that it has if the new ones are the same, so that no segment is
-// looked at again for a cluster file that changes something else.
+// The store can only drop epochs whole. So it drops nothing while it holds an enrollment
+// that no order names, and otherwise only what all their orders cover. If it knows of
+// none, there is nothing to spare: the stream is empty, or has been punched out.
+func lastSpared(orders []trust.Purge, held []trust.Digest) uint32 {
+	if len(held) == 0 {
+		last := uint32(math.MaxUint32)
+		for _, order := range orders {
+			last = min(last, order.FromEpoch-1)
+		}
+		return last
+	}
+	var last uint32
+	for _, digest := range held {
+		i := slices.IndexFunc(orders, func(order trust.Purge) bool { return order.Enrollment == digest })
+		if i < 0 {
+			return math.MaxUint32
+		}
+		last = max(last, orders[i].FromEpoch-1)
+	}
+	return last
+}
+
+// lastToKeep returns what lastUnpurged should. The caller holds the lock of the enrollments.
+//
+// A stream that could not be examined yet is not purged, since no rewrite would copy it.
+// Only the recovery, which drops nothing, goes by the numbers alone.
+func (s *Store) lastToKeep(name chain.Stream) uint32 {
+	held := s.enrollments.known[name]
+	if s.isRecovered() && !held.oldestRead {
+		return math.MaxUint32
+	}
+	return lastSpared(s.enrollments.orders[name], held.digests)
+}
+
+// SetPolicy takes the purges of a cluster file, which may be nil. Calls must not overlap.
 func (s *Store) SetPolicy(c *trust.Cluster) {
-	orders := &purgeOrders{from: map[chain.Stream]uint32{}}
+	orders := map[chain.Stream][]trust.Purge{}
 	if c != nil {
-		for _, p := range c.Purges {
-			orders.from[chain.Stream{Host: p.Host, Life: p.Life}] = p.FromEpoch
+		for _, order := range c.Purges {
+			name := chain.Stream{Host: order.Host, Life: order.Life}
+			orders[name] = append(orders[name], order)
+		}
+	}
+	if s.isRecovered() {
+		for _, name := range slices.SortedFunc(maps.Keys(orders), chain.Stream.Compare) {
+			_ = s.examine(name, false) // freePurged tries again, and reports a failure
+		}
+	}
+	s.enrollments.mu.Lock()
+	defer s.enrollments.mu.Unlock()
+	s.enrollments.orders = orders
+	s.applyPurges()
+}
+
+func (s *Store) isRecovered() bool { return s.view.Load() != nil }
+
+// applyPurges works out what is purged. It keeps what it has if that is the same, so that no
+// segment is looked at again for nothing. The caller holds the lock of the enrollments.
+func (s *Store) applyPurges() {
+	orders := &purgeOrders{from: map[chain.Stream]uint32{}}
+	for name := range s.enrollments.orders {
+		if last := s.lastToKeep(name); last < math.MaxUint32 {
+			orders.from[name] = last + 1
 		}
 	}
 	old := s.purges.Load()
@@ -68,13 +125,31 @@ func (o *purgeOrders) lastUnpurged(name chain.Stream) uint32 {
 
 // Keepable returns the epochs of a stream that repair may bring in. It leaves out
 // those that are cut or purged.
+//
+// Until a checkpoint has come, nothing says whether the peers hold the enrollment that is purged.
 func (s *Store) Keepable(name chain.Stream) chain.Range {
-	return chain.Range{First: s.Cut(name).FirstKept(), Last: s.lastUnpurged(name)}
+	keepable := chain.Range{First: s.Cut(name).FirstKept(), Last: s.lastUnpurged(name)}
+	if keepable.Last < math.MaxUint32 && len(s.enrollments.of(name).digests) == 0 {
+		keepable.Last = math.MaxUint32
+	}
+	return keepable
 }
 
-// freePurged gets back the room of purged epochs, in each segment that was
-// written before the orders came. Logs need nothing: they are about to be rewritten.
+// freePurged examines the streams that still wait for that, and gets back the room of purged epochs.
 func (s *Store) freePurged() error {
+	s.enrollments.mu.Lock()
+	orders := s.enrollments.orders
+	s.enrollments.mu.Unlock()
+	var firstErr error
+	for _, name := range slices.SortedFunc(maps.Keys(orders), chain.Stream.Compare) {
+		firstErr = cmp.Or(firstErr, s.examine(name, true))
+	}
+	return errors.Join(firstErr, s.freePurgedSegments())
+}
+
+// freePurgedSegments looks at each segment that was written before the orders came.
+// Logs need nothing: they are about to be rewritten.
+func (s *Store) freePurgedSegments() error {
 	orders := s.purges.Load()
 	if len(orders.from) == 0 {
 		return nil

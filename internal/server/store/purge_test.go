@@ -12,7 +12,8 @@ import (
 )
 
 func purging(name chain.Stream, from uint32) *trust.Cluster {
-	return &trust.Cluster{Purges: []trust.Purge{{Host: name.Host, Life: name.Life, FromEpoch: from}}}
+	enrollment := trust.Enrollment{Host: name.Host, Life: name.Life}
+	return &trust.Cluster{Purges: []trust.Purge{{Host: name.Host, Life: name.Life, Enrollment: enrollment.Digest(), FromEpoch: from}}}
 }
 
 // roomTaken returns the bytes that the segments take on the disk, without their holes.
@@ -87,6 +88,34 @@ func TestAPurgeFreesRoomThatNoRewriteCould(t *testing.T) {
 	left.check(t, s)
 	s.SetPolicy(&trust.Cluster{}) // which would show whatever is only hidden
 	left.checkRange(t, s, thief, chain.Everything)
+}
+
+func TestAPurgeSparesAStreamUntilEachOfItsEnrollmentsIsNamed(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	s := open(t, dir, Options{manual: true})
+	h := newHost(0)
+	records := h.epochs(3, 2)
+	stray := h.begin(5)
+	stray.Checkpoint.Enrollment.Root = trust.Key{1}
+	records = append(records, stray)
+	must(t, s.Append(records))
+	all := model{}
+	all.add(records...)
+
+	ofHolder := purging(h.stream, 2).Purges[0]
+	ofTwin := trust.Purge{Host: h.stream.Host, Life: h.stream.Life, Enrollment: stray.Checkpoint.Enrollment.Digest(), FromEpoch: 1}
+	for _, order := range []trust.Purge{ofTwin, ofHolder} {
+		must(t, s.Close())
+		s = open(t, dir, Options{manual: true, Policy: &trust.Cluster{Purges: []trust.Purge{order}}})
+		settle(t, s)
+		must(t, s.freePurged())
+		all.check(t, s)
+	}
+	s.SetPolicy(&trust.Cluster{Purges: []trust.Purge{ofTwin, ofHolder}})
+	if last := s.Last(h.stream); last != 1 {
+		t.Errorf("with both purged, the last epoch is %d", last)
+	}
 }
 
 func TestAPurgeRewritesWhatItCannotPunch(t *testing.T) {

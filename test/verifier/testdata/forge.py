@@ -45,7 +45,7 @@ def enrolled(life, link):
     return sized(HOST) + u32(life) + public(("root", life)) + public(link)
 
 
-def make_cluster(purges=(), version=3, replaces=()):
+def make_cluster(purges=(), version=3, replaces=(), revocations=()):
     """Server 9 was re-keyed in version 2. A later version has purges, each a life, its TLS key and an epoch."""
     def keys(name, version):
         return {"since_version": version, "sign": public(name).hex(), "unwrap": H(public(name)).hex()}
@@ -55,6 +55,8 @@ def make_cluster(purges=(), version=3, replaces=()):
     authority = public("authority")
     file = {"format": "shardwitness/1 cluster", "authority": authority.hex(), "signature": "", "version": 2,
             "name": "forged", "retention_days": 90, "servers": servers}
+    if revocations:
+        file |= {"version": 3, "revocations": revocations}
     if purges:
         orders = [{"host": HOST.decode(), "life": life, "enrollment": H(L("life") + CLUSTER_ID + enrolled(life, link)).hex(),
                    "from_epoch": epoch, "ordered": "2027-02-01T00:00:00Z"} for life, link, epoch in purges]
@@ -73,10 +75,10 @@ def credential(use, body):
     return CLUSTER_ID + body + sign("authority", L(use) + CLUSTER_ID + body)
 
 
-def receipts(digest, time, servers=range(7), retired=False):
+def receipts(digest, time, servers=range(7), retired=False, obeyed=2):
     if retired:
         servers = range(3, 10)
-    commits = [(i, u8(i) + u64(time + i) + u32(2) + u32(1)) for i in servers]
+    commits = [(i, u8(i) + u64(time + i) + u32(obeyed) + u32(1)) for i in servers]
     return listed([commit + sign("retired" if retired and i == 9 else i, L("commit") + CLUSTER_ID + commit + digest) + b"\0\0" for i, commit in commits])
 
 
@@ -108,14 +110,14 @@ class Forger:
 
     def some_receipts(self, digest, time):
         return receipts(self.pick(digest, 0.05, ZEROS), time + self.pick(0, 0.25, 11 * SECOND, -11 * SECOND, -30 * SECOND, 200 * SECOND, -200 * SECOND, -DAY),
-                        self.pick(range(7), 0.1, range(6), range(3), range(3, 10)), self.retired)
+                        self.pick(range(7), 0.1, range(6), range(3), range(3, 10)), self.retired, self.orders.choice([2, 3, 3]))
 
     def checkpoint(self, life, epoch, tip):
         self.retired = self.orders.random() < 0.15
         secret, root = self.rng.randbytes(32), public(("root", life))
         link = "twin" if self.orders.random() < 0.03 else "link"  # the life's number was given out twice
         context = CLUSTER_ID + sized(HOST) + u32(life) + u32(epoch)
-        body = (credential("enrollment", enrolled(life, link) + u64(0) + u32(0))
+        body = (credential("enrollment", enrolled(life, link) + u64(0) + u32(life - 1))
                 + u32(1 if self.retired else 2) + u32(epoch) + u64(self.tick(tip.time)) + u64(max(1, tip.seq + self.pick(0, 0.06, -2, -1, 2)))
                 + self.pick(tip.checkpoint, 0.03, ZEROS) + self.pick(tip.prev, 0.04, tip.checkpoint, ZEROS)
                 + public("header") + H(L("secret") + context + secret) + bytes(1120))
@@ -194,6 +196,11 @@ class Forger:
         raw, _ = self.checkpoint(life, c.epoch + self.pick(1, 0.05, 2), inside)
         return sized(raw) + self.some_receipts(whole(Checkpoint, raw).hash, tip.time)
 
+    def revocations(self):
+        whom = [{"lives": ["web-1/1"]}, {"lives": ["web-1/2"]}, {"hosts": ["web-1"]}, {"hosts": ["db-1", "web-1"]}]
+        return [{"id": f"r{i}", "since_version": self.orders.randint(2, 3)} | named
+                for i, named in enumerate(whom) if self.orders.random() < 0.4]
+
     def turnout(self):
         return bytes(self.pick((10, 10), 0.06, (7, 7), (10, 6), (6, 6), (0, 0)))
 
@@ -205,6 +212,8 @@ class Forger:
             if epoch < epochs and self.odd(0.03):
                 continue  # the next epoch chains to the one before this
             stops = epoch == epochs or self.rng.random() < 0.25
+            if epoch == epochs and life == 1 and self.orders.random() < 0.25:
+                stops = False  # the life has no sealed end
             branches = sorted(self.branch(life, epoch, self.rng.choice(tips), 2 if stops else 1)
                               for _ in range(self.pick(1, 0.12, 2, 2, 3)))
             tips = [tip for _, _, tip in branches]
@@ -283,7 +292,7 @@ class Forger:
         grant = credential("grant", sized(b"halden") + public("investigator") + listed([sized(b"w*-*")]) + u64(1))
         self.rng.shuffle(self.last_saved)
         purges = [(life, link, self.orders.randint(1, 5)) for life in (1, 2, 3) for link in ("link", "twin") if self.orders.random() < 0.05]
-        first = make_cluster(purges)
+        first = make_cluster(purges, revocations=self.revocations())
         brief = (sized(first) + sized(grant) + question + u32(only_life) + u64(now)
                  + listed([sized(r) for r in self.last_saved]))
         records = [(kind, body) for kind, body in self.records if not only_life or body[:4] == u32(only_life)]

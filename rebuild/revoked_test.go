@@ -1,0 +1,84 @@
+package rebuild
+
+import (
+	"math"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// revoke puts an order into the next version of the script's cluster file.
+func (s *script) revoke(t *testing.T, order trust.Revocation) {
+	next := s.World.Cluster.Successor()
+	order.ID = "order"
+	order.Since = next.Version
+	next.Revocations = append(next.Revocations, order)
+	check(t, next.Sign(s.World.Authority))
+	s.World.Cluster = next
+}
+
+// obeyedBy has the first so many servers name the newest cluster file in their receipts.
+func (s *script) obeyedBy(servers int) *script {
+	for server := range servers {
+		s.obeyed[server] = s.World.Cluster.Version
+	}
+	return s
+}
+
+var firstLife = trust.Revocation{Lives: []trust.LifeName{{Host: "web-1", Life: 1}}}
+
+func TestACrashedLifeEndsWhereTheServersHadItsRevocation(t *testing.T) {
+	const open, intact = "open; valid 4-5; open-end 7", "intact; valid 4-5"
+	for name, c := range map[string]struct {
+		order    trust.Revocation
+		obeyedBy int
+		want     string
+	}{
+		"revoked by its number":         {firstLife, 7, intact},
+		"revoked with its host":         {trust.Revocation{Hosts: []string{"web-1"}}, 7, intact},
+		"six servers had the order":     {firstLife, 6, open},
+		"the order was not published":   {firstLife, 0, open},
+		"the order is for another life": {trust.Revocation{Lives: []trust.LifeName{{Host: "web-1", Life: 3}}}, 7, open},
+		"the order is for another host": {trust.Revocation{Hosts: []string{"web-2"}}, 7, open},
+	} {
+		t.Run(name, func(t *testing.T) {
+			old := host(t).dated(chain.More)
+			old.revoke(t, c.order)
+			young := old.nextLife(old.Now + hour).obeyedBy(c.obeyedBy).dated(chain.Stop)
+			old.runLives(t, times(young.Now-2000, young.Now-1), young).is(t, c.want)
+		})
+	}
+}
+
+func TestAWindowInWhichARevokedLifeCouldStillSaveIsOpen(t *testing.T) {
+	old := host(t).dated(chain.More)
+	old.revoke(t, firstLife)
+	young := old.nextLife(old.Now + hour).dated(chain.Turn)
+	unpublished := young.Now
+	young.obeyedBy(7).dated(chain.Stop)
+	obeyed := young.epochs[1].checkpoint.Time
+
+	old.runLives(t, chain.Whole, young).is(t, "open; valid 1-6 1-12; open-end 7")
+	old.runLives(t, times(unpublished, young.Now-1), young).is(t, "open; valid 6-11; open-end 7")
+	old.runLives(t, times(obeyed, young.Now-1), young).is(t, "open; valid 7-11; open-end 7")
+	old.runLives(t, times(obeyed+1, young.Now-1), young).is(t, "intact; valid 7-11")
+	old.runLives(t, times(obeyed+1, math.MaxInt64), young).is(t, "intact; valid 7-12")
+
+	// Nor does the revoked life pass for one that was recording once the next had stopped.
+	old.runLives(t, times(obeyed+1, young.Now+minute), young).is(t, "open; valid 7-12; stopped 13; open-end 13")
+}
+
+// Liars can date their receipts early, and so move the witnessed time before the window.
+func TestAllSevenReceiptsMustComeBeforeTheWindow(t *testing.T) {
+	old := host(t).dated(chain.More)
+	old.revoke(t, firstLife)
+	young := old.nextLife(old.Now + hour).obeyedBy(7).begin()
+	begun := young.Now
+	notes := young.witnessed(young.epochs[0], begun)
+	notes.Witnessed[0].Receipts[6] = young.receipts(young.epochs[0].checkpoint.Hash(), begun+2000)[6]
+	young.batch(3, chain.More, notes).batch(3, chain.Stop)
+
+	old.runLives(t, times(begun+1500, young.Now-1), young).is(t, "open; valid 2-5; open-end 7")
+	old.runLives(t, times(begun+2500, young.Now-1), young).is(t, "intact; valid 3-5")
+}
