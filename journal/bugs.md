@@ -98,6 +98,23 @@ Found by two tests that failed once each with "in use by another process". The l
 child that another goroutine was just starting had a copy of that until its exec. That this is what struck those two is inferred. The
 lock is now released explicitly. (`TestALockIsReleasedAlthoughAChildHasItsDescriptor`)
 
+### A life's number that was given out twice got receipts for entries that were dropped
+
+Found by restoring the authority after a life was purged. The next host got that number, and the servers signed for 2,000 entries and
+hid them. *Cause:* a purge went by the number, and a revocation by the key. *Fix:* a purge closes its number and names its enrollment,
+and a server takes one enrollment for a number. See [lives.md](lives.md). (`TestAPurgeClosesItsNumberToEveryEnrollment`,
+`TestASecondEnrollmentOfANumberGetsNoReceipt`, `TestAPurgeOfATwinTakesNothingEvenFromAServerThatIsRefilled`)
+
+### `revoke host` missed a life that the authority had forgotten
+
+The order listed the keys that were in the register. It now names the host. (`TestRevokingAHostStopsEachForgottenLifeAndNoLaterOne`)
+
+### A thief's requests made a host's past unreadable
+
+`enroll` signed 4,096 requests that were left in one host's file, and a statement has room for no more lives than that. A known name now
+needs `--new-life`, for one life at a time, and no enrollment beyond the bound is signed or read.
+(`TestAKnownNameGetsOneNewLifeAndOnlyWhenToldTo`, `TestLivesHaveABound`)
+
 ## The emitter and its inputs
 
 ### The emitter did not say why nothing was saved
@@ -588,6 +605,11 @@ Found by padding an intruder's line past 1 MiB: a rebuild of that host said that
 nothing about the hosts that it kept. *Fix:* the summary counts each report's own reservations, and a refusal sets the header's `troubled` flag. A second
 flag would let an audit tell the two apart, but would tell the servers too. A kept host is rebuilt if the servers show a new purge.
 (`TestRefusalsAreInEverySummary`, `TestARoundSaysWhatHasExpired`, `TestAFolderThatIsResumedLearnsOfAPurge`)
+
+### A life that had crashed left every later window open
+
+Nothing showed from when on its revocation had been in force. Receipts now do. See [lives.md](lives.md#when-a-crashed-life-is-over).
+(`TestACrashedLifeEndsWhereTheServersHadItsRevocation`, `TestAWindowInWhichARevokedLifeCouldStillSaveIsOpen`)
 
 ## Getting a rebuild done
 

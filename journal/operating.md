@@ -15,8 +15,8 @@ The register keeps no signatures. Ed25519 is deterministic, so the same request 
 call after a crash is the whole recovery procedure. That same repetition hid a bug: see "A version given out twice" in
 [bugs.md](bugs.md).
 
-Not solved: an authority restored from an old backup will give out a life or a version again. The guide backs the folder up
-after every use.
+An authority restored from an old backup will give out a life or a version again. The guide backs the folder up after every
+use, and [lives.md](lives.md) says what happens to such a life.
 
 ## The two margins
 

@@ -23,6 +23,9 @@ func (l *lifeFold) reportOpenTail(open Finding) {
 		l.outcome.findings.add(open)
 		return
 	}
+	if l.options.HeadersOnly {
+		open.Detail = sayRevoked
+	}
 	l.record.revokedSince = since
 	l.record.heldBack = append(l.record.heldBack, open)
 }
