@@ -204,15 +204,24 @@ class Forger:
     def turnout(self):
         return bytes(self.pick((10, 10), 0.06, (7, 7), (10, 6), (6, 6), (0, 0)))
 
+    def lives(self):
+        return self.rng.choice([[1], [1], [1], [1, 2], [1, 2], [2], [1, 3]])
+
+    def dies(self, life):
+        return False
+
+    def beginning(self):
+        return self.rng.choice([START, self.times[-1], self.times[-1] + 30 * SECOND])  # beside the last life, or after it
+
     def life(self, life):
-        began = self.rng.choice([START, self.times[-1], self.times[-1] + 30 * SECOND])  # beside the last life, or after it
+        began = self.beginning()
         tips, epochs = [SimpleNamespace(checkpoint=ZEROS, prev=ZEROS, seq=1, time=began)], self.rng.randint(1, 4)
         self.heads[life], absent = epochs, self.odd(0.1)
         for epoch in range(1, epochs + 1):
             if epoch < epochs and self.odd(0.03):
                 continue  # the next epoch chains to the one before this
             stops = epoch == epochs or self.rng.random() < 0.25
-            if epoch == epochs and life == 1 and self.orders.random() < 0.25:
+            if epoch == epochs and self.dies(life):
                 stops = False  # the life has no sealed end
             branches = sorted(self.branch(life, epoch, self.rng.choice(tips), 2 if stops else 1)
                               for _ in range(self.pick(1, 0.12, 2, 2, 3)))
@@ -285,7 +294,7 @@ class Forger:
 
     def bundle(self, only_life=0):
         """With only_life, the brief asks for that life alone, and the records of other lives are left out."""
-        for life in self.rng.choice([[1], [1], [1], [1, 2], [1, 2], [2], [1, 3]]):
+        for life in self.lives():
             self.life(life)
         question = self.question()
         now = self.rng.choice([START + DAY, START + 92 * DAY, self.rng.choice(self.times) + 90 * DAY - 600 * SECOND])
@@ -321,6 +330,24 @@ class Forger:
         return out
 
 
+class Replacer(Forger):
+    """Its first life has no sealed end, and its window begins in the second. Few of the other bundles are like that."""
+
+    def lives(self):
+        return [1, 2]
+
+    def dies(self, life):
+        return life == 1
+
+    def beginning(self):
+        return self.times[-1] + 30 * SECOND
+
+    def question(self):
+        since = self.rng.choice(self.times[-6:]) + self.rng.choice([1, 6, 7, SECOND // 2])
+        until = self.rng.choice([since + SECOND, since + DAY, 2**63 - 1])
+        return ZEROS + sized(HOST) + b"".join(map(u64, [0, 2**64 - 1, since, until]))
+
+
 if __name__ == "__main__":
     folder, first, count = Path(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3])
     (folder / "cluster.json").write_bytes(CLUSTER_FILE)
@@ -328,5 +355,7 @@ if __name__ == "__main__":
         (folder / f"{seed}.evidence").write_bytes(Forger(seed).bundle())
         if seed % 8 == 0:
             (folder / f"{seed}-one-life.evidence").write_bytes(Forger(seed).bundle(only_life=1 + seed // 8 % 2))
+        if seed % 4 == 1:
+            (folder / f"{seed}-replaced.evidence").write_bytes(Replacer(seed, restraint=4).bundle())
         if seed % 3 == 0:  # few of the others are intact, which is the verdict that matters most
             (folder / f"{seed}-mild.evidence").write_bytes(Forger(seed, restraint=10).bundle())
