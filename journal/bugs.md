@@ -98,6 +98,23 @@ Found by two tests that failed once each with "in use by another process". The l
 child that another goroutine was just starting had a copy of that until its exec. That this is what struck those two is inferred. The
 lock is now released explicitly. (`TestALockIsReleasedAlthoughAChildHasItsDescriptor`)
 
+### A life's number that was given out twice got receipts for entries that were dropped
+
+Found by restoring the authority after a life was purged. The next host got that number, and the servers signed for 2,000 entries and
+hid them. *Cause:* a purge went by the number, and a revocation by the key. *Fix:* a purge closes its number and names its enrollment,
+and a server takes one enrollment for a number. See [lives.md](lives.md). (`TestAPurgeClosesItsNumberToEveryEnrollment`,
+`TestASecondEnrollmentOfANumberGetsNoReceipt`, `TestAPurgeOfATwinTakesNothingEvenFromAServerThatIsRefilled`)
+
+### `revoke host` missed a life that the authority had forgotten
+
+The order listed the keys that were in the register. It now names the host. (`TestRevokingAHostStopsEachForgottenLifeAndNoLaterOne`)
+
+### A thief's requests made a host's past unreadable
+
+`enroll` signed 4,096 requests that were left in one host's file, and a statement has room for no more lives than that. A known name now
+needs `--new-life`, for one life at a time, and no enrollment beyond the bound is signed or read.
+(`TestAKnownNameGetsOneNewLifeAndOnlyWhenToldTo`, `TestLivesHaveABound`)
+
 ## The emitter and its inputs
 
 ### The emitter did not say why nothing was saved
@@ -594,6 +611,11 @@ nothing about the hosts that it kept. *Fix:* the summary counts each report's ow
 flag would let an audit tell the two apart, but would tell the servers too. A kept host is rebuilt if the servers show a new purge.
 (`TestRefusalsAreInEverySummary`, `TestARoundSaysWhatHasExpired`, `TestAFolderThatIsResumedLearnsOfAPurge`)
 
+### A life that had crashed left every later window open
+
+Nothing showed from when on its revocation had been in force. Receipts now do. See [lives.md](lives.md#when-a-crashed-life-is-over).
+(`TestACrashedLifeEndsWhereTheServersHadItsRevocation`, `TestAWindowInWhichARevokedLifeCouldStillSaveIsOpen`)
+
 ## Getting a rebuild done
 
 ### Three liars could fill the memory of a rebuild, and of repair
@@ -752,8 +774,20 @@ the package had not ended after ten minutes. A liar now tells the same again whi
 `TestADayOfHistoryComesBack` failed once, because its last hour came back intact, with the right bytes. That hour is open only if the
 rebuild begins in the middle of the life. This rebuild took longer than one of the whole day, so it had probably gone back to the
 start, past epochs that carry no receipts; that was not reproduced. My first guess, the second at which the run began, was wrong: five runs that ended ten minutes
-earlier were all open. The hour may now be intact, or open at its start and nowhere else. A reviewer found that weaker than before:
-"intact" should be accepted only with proof that the rebuild did begin at the first epoch. That is still to be added.
+earlier were all open. For a while the hour was then allowed to be either, which let a wrong "intact" pass. Now each window has one right verdict,
+by construction. The writer waits until each epoch of the first hour has its receipts, so a window that begins in the middle of that hour must be open.
+The servers' clocks follow the host's through the last hour, which must therefore be intact.
+
+### Two more tests had been loosened
+
+The simulator's test no longer demanded an incomplete rebuild amid faults, since only 6 of 177 were. One schedule in ten now has a rebuild that can reach
+only six servers, and the demand is back. The attack with unfinished grants was taken to have met its limit once it had been made to wait, which says
+nothing of memory. It must now have had connections evicted, which with files to spare only a lack of memory causes.
+
+### The test of a rival far below the head raced with repair
+
+`TestAHoleAndARivalFarBelowTheHeadAreFound` wrote the two branches of a fork to running servers, which could repair the first onto those that were
+meant to get the second. It now writes them to the disks before any server starts.
 
 ### A puppet that was stopped could still answer
 
