@@ -94,7 +94,7 @@ func position(f rebuild.Finding) string {
 		return "whole life"
 	case f.Last >= f.First:
 		return span(f.First, f.Last)
-	case f.Kind == rebuild.Unavailable || f.Kind == rebuild.Expired || f.Kind == rebuild.Purged:
+	case f.Kind == rebuild.Unavailable || f.Kind == rebuild.Purged:
 		return "from " + number(f.First)
 	}
 	return "at " + number(f.First)
