@@ -583,6 +583,12 @@ nothing about the hosts that it kept. *Fix:* the summary counts each report's ow
 flag would let an audit tell the two apart, but would tell the servers too. A kept host is rebuilt if the servers show a new purge.
 (`TestRefusalsAreInEverySummary`, `TestARoundSaysWhatHasExpired`, `TestAFolderThatIsResumedLearnsOfAPurge`)
 
+### With many wipes after an expiry, a rebuild gave a false gap, or a thief's entry as valid
+
+The floor was a memory that servers voted on, so it was lost with their disks. A rebuild now goes by one signed cut, whoever shows it,
+and the cut names the checkpoint and the number at which the life goes on: see [reading-after-cuts.md](reading-after-cuts.md). Tests:
+`TestOneCopyOfACutIsEnough`, `TestARivalInAnExpiredPositionIsNotValid`, and the simulator's `many-wipes`.
+
 ## Getting a rebuild done
 
 ### Three liars could fill the memory of a rebuild, and of repair

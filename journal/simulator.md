@@ -83,8 +83,8 @@ The 36 failures at f2f54f0 were of four kinds. The run has not been repeated sin
 | Failure | How many | State |
 |---|---|---|
 | An emitter closed without an error, and an entry was never reported as saved | 15 | Fixed in 742b127, except on a full disk. Seven of the seeds were traced to that cause. |
-| Entries that had rightly expired were called a gap | 16 | Open; see below. Six seeds were traced. |
-| An emitter could not save after healing: seeds 104740, 128337, 135408 and 146937 | 4 | Open; see below. Only 135408 was traced. |
+| Entries that had rightly expired were called a gap | 16 | Six seeds were traced; see below. Floors have since [given way to cuts](#expiry-by-cuts). |
+| An emitter could not save after healing: seeds 104740, 128337, 135408 and 146937 | 4 | Only 135408 was traced; see below. Its cause went with closing. |
 | A rebuild amid faults did not end in time: seed 109554 | 1 | Open, and not yet looked at. |
 
 ## What it found
@@ -119,25 +119,17 @@ that next run closes cleanly without having saved a later entry, which is why it
 In each of the seven, an earlier run ended with such a batch waiting. The cure is that the state passes only what is
 reportable. With a first version of that change on f2f54f0, all seven pass.
 
-**"After healing, an emitter cannot save what it has accepted"**, once: seed 135408. **This is not fixed, and it stops a host's
-writes.** An emitter comes back with unsaved batches after an outage of twice the retention, while three liars give no receipts.
+**"After healing, an emitter cannot save what it has accepted"**, once: seed 135408. **It stopped a host's
+writes, until closing was removed (R33).** An emitter comes back with unsaved batches after an outage of twice the retention, while three liars give no receipts.
 Six honest servers give receipts at once. The seventh is already closing those epochs (R14), and calls them expired. Within twenty
 seconds all seven have closed them. But the emitter never offers an item again to a server whose receipt it has. So the tally
 stays at six receipts and one claim of expiry, where it needs seven or four, and nothing later of that host can be reported.
 No saved entry is lost. By reasoning alone, a restart of the emitter ends it: the tally starts anew, and all seven then refuse.
 
-The fix that we propose: while an item of an earlier run is unsettled and some server calls it expired, offer it again, at long
-intervals, to the servers whose receipts it has. That needs more care than it seems to, for three reasons. (All are reasoned.)
-
-- `Tally.Settled` argues that four claims leave only six possible receipts. That fails if a claimant's own receipt is in the
-  tally, and three liars with one such server could then make a host give up a batch that could still be saved.
-- A liar's claim would cause offers to six other servers, so those have to be charged to it (R26).
-- It does not help if the other six first received the epoch only now, since they then close it a whole retention later.
-
-## A failure that is still open: refilled servers lose the floor
+## Refilled servers lost the floor
 
 At commit f2f54f0 about one schedule in 3,000 fails with "P2: the rebuild after healing is damaged ... gap 1-N". The seeds 101634,
-103856, 104121, 116646, 139073 and 144074 show it. **This is a bug of the product, and it is not fixed.**
+103856, 104121, 116646, 139073 and 144074 show it. It was a bug of the product, and went with the floor itself (R33).
 
 No young entry is lost. In all six, every saved entry that is missing was written before the outage of two days, and had
 rightly expired. The rebuild calls those a gap, and the host damaged, so an investigator gets a false alarm.
@@ -163,17 +155,21 @@ four if three liars deny the floor. The alarm then lasts until seven servers hav
 Our first guess was that the floor only comes back too slowly. The minute's wait refuted that. The guess in
 [floors.md](floors.md), that the repaired epochs are due at the server's next pass, is wrong for the same reason.
 
-### The fix that we propose
+## Expiry by cuts
 
-- For the first cause, a survey also asks the other peers for their times. It must not wait long for them, since three may be
-  silent liars. An epoch that still has fewer than seven times needs a way to get its date later.
-- For the second, peers list their floors beside what they have closed, and a server takes over a floor that four of them attest
-  before it says "ready". One of the four is honest, so nothing that is saved below it is young. This does not depend on dates, so it
-  should end the false alarm by itself. It changes the list's format and R14, and has not been tried.
+We had planned to mend the floor, by better dates for repaired epochs and by passing it on between peers. The first was tried in a
+scratch copy, and three of the six seeds still failed. Signed cuts replaced it instead. The simulator's operator now asks, signs and
+publishes with the product's own code, and the checker became stricter in three ways.
 
-We tried the first in a scratch copy. Three of the six seeds still failed, and none did with the minute's wait as well. That is weak
-evidence, since the change alters the rest of each schedule. It was left out because it is half a cure, and adds a round of
-questions to repair that has not been measured under load or with silent liars.
+- It used to excuse any server for lacking anything that was old. Now a server may lack a batch only if it has synced a cut above it.
+  So a wiped server counts among the three faults until it has the cut, and must not say "ready" before.
+- A host whose clock, or any server's, had jumped was allowed to be `open`, because of the two times that dated a floor. That excuse is gone.
+- Each cut is checked against every saved batch, before and after it.
 
-A rebuild should not simply call everything before an old checkpoint expired. Servers could then drop what a legal hold
-covers without signing for a floor.
+| Schedules, all with an outage and a retention of one day | Faults | Failed |
+|---|---|---|
+| Seeds 1 to 700, otherwise as drawn | 32,802, of which 10,079 were the wipes after a cut | 0 |
+| Seeds 1 to 240, with a fault every 400 ms, most of them wipes | 16,118 | 0 |
+
+Each of the seven planted bugs of cuts is caught within the first 139 seeds. The one that takes longest is a cut that passes over
+missing numbers: it needs a dormant thief who has reached four servers with a far epoch.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -101,5 +102,31 @@ func TestServersThatLackACutStillCount(t *testing.T) {
 	r := s.rebuildWindow(t, window, group{4, hasCut(cut)}, group{3, honest}, group{3, down})
 	if r.entries != 3 || r.heardOnWhereToLook < 7 {
 		t.Errorf("%d entries, from %d servers", r.entries, r.heardOnWhereToLook)
+	}
+}
+
+// A life is cut whole between the servers' lists and their showing of its end.
+func TestACutThatOvertakesACensusLeavesItComplete(t *testing.T) {
+	t.Parallel()
+	s := newStream(1)
+	forged := *s.CutWhole()
+	forged.FirstSeq++
+	for cut, wantHeard := range map[*trust.Cut]bool{s.CutWhole(): true, &forged: false} {
+		lists := func(c *call) error {
+			head := &wire.Listed{Stream: s.Stream(), Outline: chain.Outline{Epoch: 1}}
+			head.Outline.Add(s.epochs[0].Span())
+			return c.send(head, &wire.Mark{State: chain.Ready})
+		}
+		showsCut := func(c *call) error { return c.send(&wire.Cut{Cut: *cut}) }
+		r := &trial{stream: s}
+		for server := range r.servers {
+			r.servers[server] = on(wire.KindAskHeads, lists, showsCut)
+		}
+		synctest.Test(t, func(t *testing.T) {
+			ends, heard, err := ListStreams(t.Context(), r, patience, func(string) bool { return true })
+			if err != nil || len(ends) != 0 || (heard >= 7) != wantHeard {
+				t.Errorf("with a signed cut (%v): %d ends from %d servers, and the error %v", wantHeard, len(ends), heard, err)
+			}
+		})
 	}
 }
