@@ -71,7 +71,7 @@ func checkPurge(c *trust.Cluster, order trust.Purge, e *trust.Enrollment) error 
 	}
 
 	// The hold's period makes no difference. A hold keeps all that comes after it
-	// too (R14), and a purge takes the end of a life.
+	// too (R33), and a purge takes the end of a life.
 	for _, hold := range c.Holds {
 		if hold.Covers(order.Host) {
 			return fmt.Errorf("the legal hold %s covers %s, so nothing of it can be purged until that is released", hold.Name, order.Host)

@@ -115,7 +115,7 @@ func TestACutThatOvertakesACensusLeavesItComplete(t *testing.T) {
 		lists := func(c *call) error {
 			head := &wire.Listed{Stream: s.Stream(), Outline: chain.Outline{Epoch: 1}}
 			head.Outline.Add(s.epochs[0].Span())
-			return c.send(head, &wire.Mark{State: chain.Ready})
+			return c.send(head, &wire.Mark{State: chain.Ready, ClusterDigest: s.World.Cluster.Digest()})
 		}
 		showsCut := func(c *call) error { return c.send(&wire.Cut{Cut: *cut}) }
 		r := &trial{stream: s}
