@@ -87,8 +87,8 @@ var inExpiry = []Bug{
 		`date: date.UnixMicro(), now: now.UnixMicro(),`,
 		`date: max(date.UnixMicro(), now.UnixMicro()), now: now.UnixMicro(),`}}},
 	{"cut-passes-missing-numbers", "servers consent to a cut at a thief's epoch, far above the host's", []Edit{{
-		`if held.Epochs.First == w.next {`,
-		`if true {`}}},
+		`if held.Epochs.First != w.next || !follows {`,
+		`if false && !follows {`}}},
 	{"cut-ignores-holds", "data under a legal hold expires", []Edit{{
 		`if hold.Covers(stream.Host) { w.holds = append(w.holds, hold)`,
 		`if false { w.holds = append(w.holds, hold)`}}},
