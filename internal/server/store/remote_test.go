@@ -146,6 +146,24 @@ func TestSegmentsMoveUnasked(t *testing.T) {
 	eventually(t, "the segment has moved", func() bool { return s.Stats().RemoteBytes > 0 })
 }
 
+func TestAPurgeWaitsUntilTheRemoteStoreShowsWhoseStreamItIs(t *testing.T) {
+	t.Parallel()
+	remote, h := startS3(t), newHost(0)
+	o := remote.options()
+	o.Remote.Timeout = 500 * time.Millisecond
+	s := open(t, t.TempDir(), o)
+	history(t, s, h)
+	must(t, s.moveSegments())
+
+	remote.state.Store(down)
+	s.SetPolicy(purging(h.stream, 3))
+	if err := s.freePurged(); !errors.Is(err, ErrRemote) || s.Last(h.stream) != h.epoch {
+		t.Fatalf("with the remote store down, the last epoch is %d (%v)", s.Last(h.stream), err)
+	}
+	remote.state.Store(up)
+	eventually(t, "the purge is carried out", func() bool { return s.freePurged() == nil && s.Last(h.stream) == 2 })
+}
+
 func TestAFailingRemoteIsAnErrorAndNeverAbsence(t *testing.T) {
 	t.Parallel()
 	remote, dir, h := startS3(t), t.TempDir(), newHost(0)
