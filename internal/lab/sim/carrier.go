@@ -31,7 +31,8 @@ type carrier struct {
 	closing bool             // the emitter is stopping cleanly
 	claimed bool             // by a fault that stops or starts it
 
-	spooledItems []*item // those that were first seen in its spool
+	spooledItems    []*item        // those that were first seen in its spool
+	nextClusterFile *trust.Cluster // replaces the one on its disk when it next starts
 }
 
 // A writer is one carrier's view of one stream. A clone has another.
@@ -129,6 +130,7 @@ func (c *carrier) checkMayStop(err error) {
 // runEmitter is the life of one emitter process.
 func (c *carrier) runEmitter(p *process) (err error) {
 	w := c.world
+	c.installClusterFile(p)
 	config := emitter.Config{
 		ClusterFile: clusterFile, Spool: spoolDir, Buffer: w.plan.buffer, Machine: p, Now: c.now, Logger: w.logger(p),
 		OnAck:   func(ack emitter.Ack) { w.locked(func() { c.noteAck(p, ack) }) },

@@ -21,6 +21,7 @@ const (
 	workloadDice
 	networkDice
 	diskDice
+	authorityDice
 )
 
 func newDice(seed, sequence uint64) *dice {

@@ -324,7 +324,7 @@ func (f *fault) jumpClock() {
 // rekey gives a server new keys, and so takes it back from any intruder. The
 // operator then publishes the new cluster file.
 func (f *fault) rekey() {
-	if f.hasStruck(maxRekeyings) {
+	if f.hasStruck(maxRekeyings) || f.hasBranched {
 		return
 	}
 	f.withNode(anyNode, func(n *node) {

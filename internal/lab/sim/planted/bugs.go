@@ -4,7 +4,7 @@ import "slices"
 
 // Bugs lists them all. An edit keeps every name in use that the old text used, or
 // the product would not compile: hence "false &&" where a line could have been deleted.
-var Bugs = slices.Concat(inTheEmitter, inTheIntake, inTheStore, inExpiry, inCatchingUp, inTheRebuild)
+var Bugs = slices.Concat(inTheEmitter, inTheIntake, inTheStore, inExpiry, inClusterFiles, inCatchingUp, inTheRebuild)
 
 var inTheEmitter = []Bug{
 	{"four-receipts", "an emitter takes four receipts for a save", []Edit{{
@@ -106,6 +106,18 @@ var inExpiry = []Bug{
 	{"cut-is-a-gap", "a rebuild takes no notice of a cut", []Edit{{
 		`if cut.FirstKept() <= max(l.lastEpoch, l.cut.FirstKept()) {`,
 		`if true {`}}},
+}
+
+var inClusterFiles = []Bug{
+	{"any-higher-version", "a server takes a cluster file that does not name its own", []Edit{{
+		`c.Version > old.Version && c.Includes(old.Digest())`,
+		`c.Version > old.Version`}}},
+	{"restart-takes-given-file", "a server that starts goes by the given cluster file, whatever it had", []Edit{{
+		`return Known{Own: inForce}.With(given)`,
+		`return fresh.With(inForce)`}}},
+	{"join-names-one-branch", "a join does not name the restored authority's own branch", []Edit{{
+		`next.Replaces = ancestry(ours, theirs)`,
+		`next.Replaces = ancestry(theirs)`}}},
 }
 
 var inCatchingUp = []Bug{
