@@ -13,6 +13,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [tickets-and-receipts.md](tickets-and-receipts.md) | No public-key work for each batch on a server |
 | [cluster-file.md](cluster-file.md) | A cluster file that is checked before it is parsed, and its allowances |
 | [lives.md](lives.md) | Lives that an authority has forgotten, and when a crashed one is over |
+| [branches.md](branches.md) | A cluster file that names all that it replaces, and how two branches are joined |
 | [entry-tag.md](entry-tag.md) | HMAC-SHA-256 against Poly1305 |
 | [share-overhead.md](share-overhead.md) | What a share costs, and what could be left out |
 

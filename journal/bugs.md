@@ -92,6 +92,18 @@ and `publish` compared only numbers. A server's status now has its file's hash. 
 either, since it may descend from the other file. And `publish` and the servers refuse a higher version that has forgotten a revocation or a purge.
 (`restored-authority.txtar`, `TestAHigherVersionDoesNotTakeARevocationBack`)
 
+### A restored authority took back a re-keying, a hold and a purge
+
+Found by an attack. A file with a higher version was taken unless it lacked a revocation or a purge. So a retired key came back into force and
+opened new epochs, a retention was shortened unseen, and an investigator with that file heard that a purged stream was intact. A file now
+[names all that it replaces](branches.md). (`TestARestoredAuthorityDoesNotTakeARekeyingBack`, `restored-authority.txtar`,
+`TestARestoredAuthorityDoesNotHideAPurge`)
+
+### An investigator could edit a purge out of a bundle
+
+Found by the same attack. A bundle that was given an older cluster file, and signed again, verified as intact. Statements now name the
+file's digest, and a bundle without that file is refused. (`TestAnInvestigatorCannotEditAPurgeOutOfABundle`)
+
 ### A folder stayed locked for a moment after it was released
 
 Found by two tests that failed once each with "in use by another process". The lock was released by closing its descriptor, and a

@@ -19,7 +19,7 @@ Only the chosen one was built.
 
 A reader that already trusts an authority compares the header's with it, and then the version. So a file from a stranger, or
 one that is not newer, costs a look at 300 bytes. A file that falsely claims to be newer costs one hash and one signature
-check. The test refuses each kind of 4 MiB file within 64 KiB of allocation.
+check. (Since [files name their ancestors](branches.md), a lower version may be another branch, and costs the same.) The test refuses each kind of 4 MiB file within 64 KiB of allocation.
 
 ## One spelling
 

@@ -1,0 +1,66 @@
+# A cluster file that names what it replaces
+
+## The problem
+
+Whether one cluster file followed another rested on a number. An authority that is restored from a backup counts on from where the backup
+was, and after a few changes its number is the higher one. The first defence refused a file that lacked a revocation or a purge, since those
+are never taken back. Attacks then found three more things that such a file undid:
+
+| Forgotten | What happened |
+|---|---|
+| A re-keying | All ten servers took the stolen key back into force, and the host wrapped its next epoch to it. |
+| A longer retention, and a wider hold | `publish` said that all ten servers had the file, and nothing else. |
+| A purge | An investigator with the restored file was told that what was left of the stream was intact. |
+
+A fourth attack needed no restore. An investigator put an older cluster file into a bundle, signed it again, and the purge was gone.
+
+## The options
+
+Only the last was built.
+
+| | |
+|---|---|
+| Compare more fields | A released hold looks like a forgotten one, and every new field would need its own rule. |
+| Name only the file before | A host that was off for two changes would need the files between, so servers would keep and serve them all. |
+| A Merkle tree of ancestors, with proofs | The file stays small, but someone has to keep the leaves, and a bundle or a host needs a proof for each digest. |
+| Name the last few thousand | It bounds the list, and adds a second way for a host to fall behind for good. |
+| **Name them all** | Any two files can be compared by themselves, offline, with one binary search. |
+
+## The size of the list
+
+A whole digest takes 72 bytes of the file, and its first eight bytes take 24. By arithmetic, a change a day for ten years is then 88 kB and
+not 263, and the limit of 4 MiB is 170,000 changes away. Each of ten servers sends a new file to each of 40,000 hosts, so at that age one
+change costs a server 3.5 GB, where whole digests would cost 10.5. That has not been measured at this size.
+
+Eight bytes would be too few for a name that an attacker could search for. But only signed files are looked up, and the digest covers the
+signature. Statements, and the digest of the last re-keying, use all 32 bytes.
+
+## Joining keys
+
+A checkpoint names a version, and both branches may have used that number. My first thought was to keep each key's `since_version`. Then a
+re-keying that was signed, lost and found a year later would void a year of that server's receipts. So each key counts for every version at
+which it counted on either branch. The price is that a stolen key counts again for the few versions that the restored authority gave out
+twice. Checkpoints that name a digest would not do better, since the joined file would then have to say which keys each ancestor had.
+
+For an address or an allowance there is no safe side, and no common ancestor to compare with. The join takes those of the file that
+was in force, and shows them.
+
+## How a rebuild comes to have the files
+
+I had planned a question for a server's cluster file. None is needed: a server now shows its file to every caller whose digest differs, so
+a rebuild that meets an unknown digest in a statement connects again. A server that then does not show it counts as silent.
+
+That makes one rule enough for a bundle: no statement without a file that includes its digest. A purge that comes midway used to end the
+rebuild with an error. It is now one more record, and it counts even if its life is already finished, or an editor could move it to the end.
+Epochs are still proven under the first file, since `verify` proves them ahead of the fold, on all cores.
+
+## What failed
+
+The emitter kept a copy only of a file that a server had shown it. One that came from its own disk could be replaced by another branch
+between two runs. It now keeps every file. I first wrote that copy in the background, and the test that fails each step on the disk found
+a failure that nobody was told of. The first copy is now part of the start.
+
+## The simulator
+
+One schedule in four restores its authority, and hands the second branch to servers, hosts and the investigator. Seeds 1 to 240 had 54 such
+restores, and none failed. Three planted bugs of this rule are each caught by seed 1.
