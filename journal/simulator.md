@@ -170,6 +170,7 @@ publishes with the product's own code, and the checker became stricter in three 
 |---|---|---|
 | Seeds 1 to 700, otherwise as drawn | 32,802, of which 10,079 were the wipes after a cut | 0 |
 | Seeds 1 to 240, with a fault every 400 ms, most of them wipes | 16,118 | 0 |
+| Seeds 1 to 150 as drawn, once a cut also needed each checkpoint to follow the epoch before | 7,068 | 0 |
 
-Each of the seven planted bugs of cuts is caught within the first 139 seeds. The one that takes longest is a cut that passes over
+Each of the seven planted bugs of cuts is caught within the first 371 seeds. The one that takes longest is a cut that passes over
 missing numbers: it needs a dormant thief who has reached four servers with a far epoch.
