@@ -92,11 +92,40 @@ and `publish` compared only numbers. A server's status now has its file's hash. 
 either, since it may descend from the other file. And `publish` and the servers refuse a higher version that has forgotten a revocation or a purge.
 (`restored-authority.txtar`, `TestAHigherVersionDoesNotTakeARevocationBack`)
 
+### A restored authority took back a re-keying, a hold and a purge
+
+Found by an attack. A file with a higher version was taken unless it lacked a revocation or a purge. So a retired key came back into force and
+opened new epochs, a retention was shortened unseen, and an investigator with that file heard that a purged stream was intact. A file now
+[names all that it replaces](branches.md). (`TestARestoredAuthorityDoesNotTakeARekeyingBack`, `restored-authority.txtar`,
+`TestARestoredAuthorityDoesNotHideAPurge`)
+
+### An investigator could edit a purge out of a bundle
+
+Found by the same attack. A bundle that was given an older cluster file, and signed again, verified as intact. Statements now name the
+file's digest, and a bundle without that file is refused. (`TestAnInvestigatorCannotEditAPurgeOutOfABundle`)
+
 ### A folder stayed locked for a moment after it was released
 
 Found by two tests that failed once each with "in use by another process". The lock was released by closing its descriptor, and a
 child that another goroutine was just starting had a copy of that until its exec. That this is what struck those two is inferred. The
 lock is now released explicitly. (`TestALockIsReleasedAlthoughAChildHasItsDescriptor`)
+
+### A life's number that was given out twice got receipts for entries that were dropped
+
+Found by restoring the authority after a life was purged. The next host got that number, and the servers signed for 2,000 entries and
+hid them. *Cause:* a purge went by the number, and a revocation by the key. *Fix:* a purge closes its number and names its enrollment,
+and a server takes one enrollment for a number. See [lives.md](lives.md). (`TestAPurgeClosesItsNumberToEveryEnrollment`,
+`TestASecondEnrollmentOfANumberGetsNoReceipt`, `TestAPurgeOfATwinTakesNothingEvenFromAServerThatIsRefilled`)
+
+### `revoke host` missed a life that the authority had forgotten
+
+The order listed the keys that were in the register. It now names the host. (`TestRevokingAHostStopsEachForgottenLifeAndNoLaterOne`)
+
+### A thief's requests made a host's past unreadable
+
+`enroll` signed 4,096 requests that were left in one host's file, and a statement has room for no more lives than that. A known name now
+needs `--new-life`, for one life at a time, and no enrollment beyond the bound is signed or read.
+(`TestAKnownNameGetsOneNewLifeAndOnlyWhenToldTo`, `TestLivesHaveABound`)
 
 ## The emitter and its inputs
 
@@ -385,6 +414,11 @@ expired position. Signed cuts have replaced floors, and a peer's silence counts 
 Found by an independent check. Every start made a new log, and the tests' full disks still had room for an empty file. The store now starts
 without a log, and such a disk counts as full. (`TestAStoreThatCanMakeNoFileStartsAndServes`)
 
+### A cut could take an epoch that was saved after the asking
+
+Found by writing down why the rule is safe, and then shown on ten servers. They held old checkpoints at a number, but each another, so repair could not
+restore them. Now the checkpoints must form one chain ([cuts.md](cuts.md)). (`TestCheckpointsThatRepairCannotRestoreBearNoCut`)
+
 ### A server whose bucket was gone stayed ready
 
 Found by emptying six servers' buckets. Without its label a bucket counted as failing, not as empty, and a failing one changed nothing in the server's state.
@@ -588,6 +622,17 @@ Found by padding an intruder's line past 1 MiB: a rebuild of that host said that
 nothing about the hosts that it kept. *Fix:* the summary counts each report's own reservations, and a refusal sets the header's `troubled` flag. A second
 flag would let an audit tell the two apart, but would tell the servers too. A kept host is rebuilt if the servers show a new purge.
 (`TestRefusalsAreInEverySummary`, `TestARoundSaysWhatHasExpired`, `TestAFolderThatIsResumedLearnsOfAPurge`)
+
+### With many wipes after an expiry, a rebuild gave a false gap, or a thief's entry as valid
+
+The floor was a memory that servers voted on, so it was lost with their disks. A rebuild now goes by one signed cut, whoever shows it,
+and the cut names the checkpoint and the number at which the life goes on: see [reading-after-cuts.md](reading-after-cuts.md). Tests:
+`TestOneCopyOfACutIsEnough`, `TestARivalInAnExpiredPositionIsNotValid`, and the simulator's `many-wipes`.
+
+### A life that had crashed left every later window open
+
+Nothing showed from when on its revocation had been in force. Receipts now do. See [lives.md](lives.md#when-a-crashed-life-is-over).
+(`TestACrashedLifeEndsWhereTheServersHadItsRevocation`, `TestAWindowInWhichARevokedLifeCouldStillSaveIsOpen`)
 
 ## Getting a rebuild done
 
