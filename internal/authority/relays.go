@@ -9,12 +9,8 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
-// A RelaySpec describes a relay. Its name is the one in its request.
-type RelaySpec struct {
-	Request identity.Request
-	Address string
-	Site    string
-}
+// A RelaySpec describes a relay in the same terms as a server. Its name is the one in its request.
+type RelaySpec = ServerSpec
 
 // AddRelays lists relays in the cluster file. One that is listed already, with the same
 // key, gets the given address and site, and is no longer drained.

@@ -25,10 +25,11 @@ func amending(cmd *cobra.Command, amend func(a *authority.Authority, args []stri
 func newRevokeCommand() *cobra.Command {
 	var hosts authority.HostRevocation
 	cmd := &cobra.Command{
-		Use:   "revoke host|investigator NAME...",
-		Short: "Stop a host from writing, or an investigator from reading",
-		Long: `Revoke the keys of a host or an investigator, for good. What the host wrote
-before stays valid. To return under the same name, it makes new keys.
+		Use:   "revoke host|investigator|relay NAME...",
+		Short: "Stop a host from writing, an investigator from reading, or a relay from carrying",
+		Long: `Revoke the keys of a host, an investigator or a relay, for good. What the host
+wrote before stays valid. To return under the same name, it makes new keys.
+Servers hang up on a revoked relay, and its hosts move to others.
 
 Without --life, this stops every life that the host has had so far, even one
 that this authority has forgotten because it was restored from a backup.
@@ -36,15 +37,19 @@ that this authority has forgotten because it was restored from a backup.
 An emitter that carries several hosts holds the keys of them all, and goes on
 with those that are not revoked. If that machine was taken over, name them all.`,
 		Example: `  shardwitness revoke --authority /media/vault/authority host web-1 --life 1
-  shardwitness revoke --authority /media/vault/authority investigator alice`,
+  shardwitness revoke --authority /media/vault/authority investigator alice
+  shardwitness revoke --authority /media/vault/authority relay relay-a`,
 		Args: cobra.MinimumNArgs(2),
 	}
 	cmd.Flags().Uint32Var(&hosts.Life, "life", 0, "revoke only this life of the host (default all so far)")
 	cmd.Flags().BoolVar(&hosts.Forgotten, "forgotten", false, "revoke a host or a life although it is not in the register")
 	return amending(cmd, func(a *authority.Authority, args []string) (*trust.Cluster, error) {
 		role := identity.Role(args[0])
+		if role == identity.Relay {
+			return a.RevokeRelays(args[1:]...)
+		}
 		if role != identity.Host && role != identity.Investigator {
-			return nil, usageError("only a host or an investigator can be revoked; for a server, see 'shardwitness rekey'")
+			return nil, usageError("only a host, an investigator or a relay can be revoked; for a server, see 'shardwitness rekey'")
 		}
 		if role == identity.Host {
 			hosts.Hosts = args[1:]

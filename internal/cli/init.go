@@ -28,7 +28,7 @@ on: its address, its site, and the file with its request, relative to SERVERS.
 	}
 	cmd.Flags().Uint32Var(&days, "retention-days", 90, "how long servers keep what they receive")
 	return withAuthority(cmd, func(a *authority.Authority, args []string) error {
-		servers, err := readServers(cmd, args[0])
+		servers, err := readMachines(cmd, args[0])
 		if err != nil {
 			return err
 		}
@@ -56,7 +56,8 @@ func withAuthority(cmd *cobra.Command, run func(a *authority.Authority, args []s
 	return cmd
 }
 
-func readServers(cmd *cobra.Command, name string) ([]authority.ServerSpec, error) {
+// readMachines reads a list of servers, or of relays.
+func readMachines(cmd *cobra.Command, name string) ([]authority.ServerSpec, error) {
 	text, err := readInput(cmd, name)
 	if err != nil {
 		return nil, err

@@ -78,6 +78,8 @@ func credentialsOf(c *trust.Cluster, id *identity.Identity) (*wire.Credentials, 
 			}
 		}
 		return nil, fmt.Errorf("the keys in %s are not in force for any server of cluster %s: check that the identity and the cluster file belong together", id.Dir, c.Name)
+	case identity.Relay:
+		return nil, fmt.Errorf("%s holds a relay's key, with which nothing can be asked: use the identity of a server, a host or an investigator", id.Dir)
 	}
 	return nil, fmt.Errorf("%s holds the authority's key, which stays offline: use the identity of a server, a host or an investigator", id.Dir)
 }

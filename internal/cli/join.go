@@ -22,7 +22,7 @@ If the authority has signed nothing since the restore, it just takes the later
 file. Otherwise there are two branches, and it signs a file that joins them. That
 has the keys, revocations, purges and holds of both, and the longer retention. No
 key that either branch has retired comes back into force. Where the two differ in
-an address or an allowance, FILE counts.
+an address, a relay or an allowance, FILE counts.
 
 It shows the effect of a join, and asks before it signs.`,
 		Example: "  shardwitness join --authority /media/vault/authority /media/exchange/in-force/*.json",
@@ -67,6 +67,16 @@ func effectsOfJoin(j authority.Joining) (effects []string) {
 		}
 		if ours.Address != theirs.Address || ours.Site != theirs.Site {
 			add("Server %d is at %s in %s, and not at %s in %s.", i, joined.Address, joined.Site, ours.Address, ours.Site)
+		}
+	}
+	for _, r := range j.Joined.Relays {
+		if !isInBoth(r, j.Ours.Relays, j.Theirs.Relays) {
+			add("Relay %s is at %s in %s, and %s.", r.Name, r.Address, r.Site, useOf(r))
+		}
+	}
+	for _, r := range j.Ours.Relays {
+		if _, isKept := j.Joined.RelayOf(r.Key); !isKept {
+			add("The authority's own relay %s, at %s, is left out.", r.Name, r.Address)
 		}
 	}
 	if j.Ours.RetentionDays != j.Theirs.RetentionDays {

@@ -11,14 +11,16 @@ import (
 	"github.com/shardwitness/shardwitness/internal/identity"
 )
 
-var roles = []string{string(identity.Authority), string(identity.Server), string(identity.Host), string(identity.Investigator)}
+var roles = []string{
+	string(identity.Authority), string(identity.Server), string(identity.Relay), string(identity.Host), string(identity.Investigator),
+}
 
 func newKeygenCommand() *cobra.Command {
 	var dir string
 	var again bool
 	cmd := &cobra.Command{
 		Use:   "keygen ROLE NAME",
-		Short: "Make keys for an authority, a server, a host or an investigator",
+		Short: "Make keys for an authority, a server, a relay, a host or an investigator",
 		Long: `Make private keys in a new folder, and print their public half: the request
 that the authority needs. Run this on the machine that will use the keys, and
 never copy a host's folder. An authority's name becomes its cluster's.`,
@@ -37,7 +39,7 @@ never copy a host's folder. An authority's name becomes its cluster's.`,
 			var request identity.Request
 			switch {
 			case !slices.Contains(roles, args[0]):
-				return usageError("unknown role %q: use authority, server, host or investigator", role)
+				return usageError("unknown role %q: use authority, server, relay, host or investigator", role)
 			case again && role != identity.Server:
 				return usageError("--rekey is for servers: any other %s makes new keys in a new folder", role)
 			case again:

@@ -60,8 +60,8 @@ can forge it.`,
 	addGroup(root, "identity", "On the machine that holds the keys:", newKeygenCommand(), newInstallCommand(), newShowCommand())
 	addGroup(root, "authority", "For the offline authority:",
 		newInitCommand(), newEnrollCommand(), newRecallCommand(), newGrantCommand(), newRevokeCommand(), newRekeyCommand(),
-		newMoveCommand(), newHoldCommand(), newReleaseCommand(), newRetainCommand(), newAllowanceCommand(), newPurgeCommand(),
-		newJoinCommand())
+		newMoveCommand(), newAddRelaysCommand(), newDrainCommand(), newHoldCommand(), newReleaseCommand(), newRetainCommand(),
+		newAllowanceCommand(), newPurgeCommand(), newJoinCommand())
 	return root
 }
 

@@ -72,7 +72,20 @@ func showCluster(w io.Writer, file string) error {
 	for i, s := range c.Servers {
 		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%d\n", i, printable(s.Address), s.Site, s.Current().Sign, s.Current().Since)
 	}
+	if len(c.Relays) > 0 {
+		fmt.Fprint(w, "\nRELAY\tADDRESS\tSITE\tKEY\tUSE\n")
+	}
+	for _, r := range c.Relays {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", r.Name, r.Address, r.Site, r.Key, useOf(r))
+	}
 	return nil
+}
+
+func useOf(r trust.Relay) string {
+	if r.Drained {
+		return "drained"
+	}
+	return "in use"
 }
 
 func showIdentity(w io.Writer, dir string) error {
@@ -91,7 +104,7 @@ func showIdentity(w io.Writer, dir string) error {
 		fmt.Fprintf(w, "cluster id\t%x\nhosts\t%s\nuntil\t%s\n", g.Cluster, printable(listHosts(g.Hosts)), timeOr(g.NotAfter, "revoked"))
 	case id.Role == identity.Authority:
 		return showRegister(w, dir)
-	case id.Role != identity.Server:
+	case id.Role == identity.Host || id.Role == identity.Investigator:
 		fmt.Fprint(w, "credential\tnone yet\n")
 	}
 	return nil

@@ -23,6 +23,7 @@ type clusterStatus struct {
 	Digest  trust.Digest   `json:"digest"`
 	Margin  margin         `json:"margin"`
 	Servers []serverStatus `json:"servers"`
+	Relays  []relayStatus  `json:"relays,omitempty"`
 
 	known trust.Known
 }
@@ -84,6 +85,9 @@ func newStatusCommand() *cobra.Command {
 
 Each line is that server's own claim, and a liar looks like any other.
 
+Relays are listed too, with whether they answer. They bear on neither margin,
+since hosts can do without them.
+
 The exit code is 3 if writes are stopped, if --wait runs out, or if four servers
 are on another branch of the cluster file. The table or the JSON is printed all
 the same.`,
@@ -92,6 +96,10 @@ the same.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			status, err := awaitReady(cmd, &s, wait)
+			if err != nil {
+				return err
+			}
+			status.Relays, err = callRelays(cmd.Context(), status.known.Own, s.timeout)
 			if err != nil {
 				return err
 			}
@@ -211,6 +219,7 @@ func (c clusterStatus) writeTable(w io.Writer) error {
 		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.Index, s.Site, printable(s.Address), s.State, behind, toGo, free, s.notes(c.known.Own))
 	}
+	writeRelays(table, c.Relays)
 	fmt.Fprintf(table, "\n%s\n%s\n", c.Margin.describeWrites(), c.Margin.describeSaved())
 	return table.Flush()
 }
