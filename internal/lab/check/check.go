@@ -53,7 +53,8 @@ func ConditionsOf(w *workload.Workload) Conditions {
 	c.SetHostile(c.Hostile)
 	c.Faults = w.HasFault(workload.Attack) || len(w.Probes) > 0
 	for _, f := range w.Faults {
-		c.Faults, c.Lied = c.Faults || len(f.Servers) > 0, c.Lied || f.Do == workload.Hostile
+		c.Faults = c.Faults || len(f.Servers) > 0 || len(f.Relays) > 0
+		c.Lied = c.Lied || f.Do == workload.Hostile && len(f.Servers) > 0
 		c.WrongClocks = c.WrongClocks || f.Do == workload.Clock && len(f.Servers) > 0
 		hostile := map[int]bool{}
 		for _, g := range w.Faults {

@@ -18,6 +18,7 @@ type Summary struct {
 	// WindowVerdicts are those of the windows of time that the checker asked for.
 	WindowVerdicts map[string]uint64 `json:"window_verdicts,omitempty"`
 	HostsShared    string            `json:"hosts_shared"`
+	Relays         int               `json:"relays"`
 
 	SavedMillis  Quantiles `json:"saved_ms"`
 	QuietMillis  float64   `json:"quiet_hosts_p99_ms"`
@@ -29,11 +30,13 @@ type Summary struct {
 	Probes       []Probe   `json:"probes,omitempty"`
 	LagMillis    float64   `json:"generator_lag_ms"` // it is part of the time to saved
 
-	// Only a run that owns the servers knows these four.
+	// Only a run that owns the servers and relays knows these.
 	StoredPerByte  float64 `json:"stored_bytes_per_byte"`
 	WrittenPerByte float64 `json:"written_bytes_per_byte"`
 	ServerCPU      float64 `json:"server_cpu_s"`
 	ServerPeakRSS  float64 `json:"server_peak_rss_mb"`
+	RelayCPU       float64 `json:"relay_cpu_s"`
+	RelayPeakRSS   float64 `json:"relay_peak_rss_mb"`
 
 	EmitterCPU     float64 `json:"emitter_cpu_s"`
 	EmitterPeakRSS float64 `json:"emitter_peak_rss_mb"`
@@ -65,6 +68,7 @@ func (r *Result) Summary(windows []Window) *Summary {
 		Name: r.Workload.Name, Counts: r.Counts, Broken: r.Violations, Verdicts: r.Verdicts, Findings: r.Findings,
 		WindowVerdicts: r.WindowVerdicts,
 		HostsShared:    "within each emitter: ten connections and a spool",
+		Relays:         r.Workload.Relays,
 		SavedMillis:    Quantiles{all.Millis(0.5), all.Millis(0.99), all.Millis(0.999), all.Millis(1)},
 		QuietMillis:    r.Quiet.Millis(0.99),
 		UrgentMillis:   r.Urgent.Millis(0.99),

@@ -1,7 +1,10 @@
 package cluster
 
 import (
+	"context"
 	"crypto/rand"
+	"fmt"
+	"os/exec"
 
 	"github.com/shardwitness/shardwitness/internal/authority"
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -23,6 +26,15 @@ func (c *Cluster) Allow(allowances ...trust.Allowance) error {
 		}
 	}
 	return durable.WriteFile(durable.OS, c.File(), c.Trust.Marshal())
+}
+
+// Publish hands the folder's cluster file to all ten servers.
+func (c *Cluster) Publish(ctx context.Context) error {
+	publish := exec.CommandContext(ctx, c.Programs.Shardwitness(), "publish", "--cluster", c.File(), "--identity", c.Investigator())
+	if said, err := publish.CombinedOutput(); err != nil {
+		return fmt.Errorf("publishing the cluster file: %w\n%s", err, said)
+	}
+	return nil
 }
 
 // RevokeStrangers makes the cluster file large, by revoking keys that nobody has. It is otherwise like Allow.

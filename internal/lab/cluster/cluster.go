@@ -1,6 +1,6 @@
-// Package cluster runs ten real servers on one machine, and kills, pauses, cuts
-// off, wipes and rolls them back. A cluster is a folder, so one process can
-// start it and another stop it.
+// Package cluster runs ten real servers and their relays on one machine, and kills,
+// pauses, cuts off, wipes and rolls them back. A cluster is a folder, so one process
+// can start it and another stop it.
 package cluster
 
 import (
@@ -52,8 +52,9 @@ type Cluster struct {
 
 	network *network
 
-	mu    sync.Mutex
-	ended Usage
+	mu          sync.Mutex
+	ended       Usage
+	endedRelays Usage
 }
 
 // All returns the numbers of the ten servers.
@@ -79,7 +80,7 @@ func Create(dir string, addresses []string) (*Cluster, error) {
 	}
 	specs := make([]authority.ServerSpec, disperse.Servers)
 	err = each(All(), func(n int) (err error) {
-		specs[n] = authority.ServerSpec{Address: addresses[n], Site: fmt.Sprint("site-", max(n-1, 0)/3)}
+		specs[n] = authority.ServerSpec{Address: addresses[n], Site: SiteName(max(n-1, 0) / 3)}
 		_, specs[n].Request, err = identity.Create(c.Identity(n), identity.Server, fmt.Sprint("server-", n))
 		return errors.Join(err, os.MkdirAll(c.Data(n), 0o700))
 	})
@@ -110,7 +111,7 @@ func (c *Cluster) grant(a *authority.Authority) error {
 
 // Open opens a folder that Create made.
 func Open(dir string) (*Cluster, error) {
-	// Processes are recognized by their data folder, so it needs one spelling.
+	// Processes are recognized by their identity folder, so it needs one spelling.
 	abs, err := filepath.Abs(dir)
 	if err == nil {
 		abs, err = filepath.EvalSymlinks(abs)
@@ -127,7 +128,8 @@ func Open(dir string) (*Cluster, error) {
 	return c, err
 }
 
-// Up starts the servers that are not running, and returns once all are ready.
+// Up starts the servers and relays that are not running, and returns once all servers are
+// ready and all relays listen.
 func (c *Cluster) Up(ctx context.Context) error {
 	err := each(All(), func(n int) error {
 		if _, running := c.PID(n); running {
@@ -140,7 +142,10 @@ func (c *Cluster) Up(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	return c.WaitReady(ctx, All()...)
+	if err := c.WaitReady(ctx, All()...); err != nil {
+		return err
+	}
+	return c.upRelays(ctx)
 }
 
 // Enroll makes keys for the hosts that have none, on all cores, and enrolls them.
@@ -201,7 +206,7 @@ func (c *Cluster) MetricsAddress(n int) string { return addToPort(c.Address(n), 
 func (c *Cluster) BehindProxy(n int) string { return addToPort(c.Address(n), portStep) }
 
 func (c *Cluster) listenAddress(n int) string {
-	if c.network != nil {
+	if c.network != nil && c.network.hasServers {
 		return c.BehindProxy(n)
 	}
 	return c.Address(n)

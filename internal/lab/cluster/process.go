@@ -46,7 +46,7 @@ func (c *Cluster) command(n int, how string) []string {
 	var args []string
 	switch {
 	case how != "":
-		args = []string{c.Programs.Swlab(), "hostile", "--how", how, "--collusion", filepath.Join(c.Dir, "collusion")}
+		args = []string{c.Programs.Swlab(), "hostile", "--how", how, "--collusion", c.collusion()}
 	case mayHaveTrouble:
 		args = []string{c.Programs.Swlab(), "troubled", "--trouble", troubleFile}
 	default:
@@ -62,27 +62,79 @@ func (c *Cluster) command(n int, how string) []string {
 	return append(args, "--cluster", c.File(), "--identity", c.Identity(n), "--data", c.Data(n), "--listen", c.listenAddress(n))
 }
 
+// collusion returns the folder in which hostile servers and relays meet.
+func (c *Cluster) collusion() string { return filepath.Join(c.Dir, "collusion") }
+
+func (c *Cluster) server(n int) process {
+	return process{name: fmt.Sprint("server ", n), dir: c.serverPath(n, ""), listen: c.listenAddress(n)}
+}
+
 func (c *Cluster) start(ctx context.Context, n int, how string) error {
-	args := c.command(n, how)
+	return c.server(n).start(ctx, c.command(n, how), c.Detached)
+}
+
+// PID returns the process of server n, if it is running.
+func (c *Cluster) PID(n int) (pid int, running bool) { return c.server(n).pid() }
+
+// Stop kills servers with SIGKILL, and returns once they are gone.
+func (c *Cluster) Stop(servers ...int) error { return each(servers, c.stop) }
+
+// Down stops all servers and relays, and leaves their folders.
+func (c *Cluster) Down() (err error) {
+	if c.network != nil {
+		err = c.network.shutDown()
+	}
+	return errors.Join(err, c.downRelays(), c.Stop(All()...))
+}
+
+func (c *Cluster) stop(n int) error {
+	last, err := c.server(n).stop()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ended.add(last)
+	return err
+}
+
+// Pause freezes servers, and returns once all their threads stand still.
+func (c *Cluster) Pause(servers ...int) error {
+	return each(servers, func(n int) error { return c.server(n).signal(syscall.SIGSTOP, "TZ") })
+}
+
+// Resume wakes paused servers.
+func (c *Cluster) Resume(servers ...int) error {
+	return each(servers, func(n int) error { return c.server(n).signal(syscall.SIGCONT, "") })
+}
+
+// A process is a server or a relay, whether or not it is running.
+type process struct {
+	name   string
+	dir    string // has its identity, its log and its pid
+	listen string
+}
+
+func (p process) path(name string) string { return filepath.Join(p.dir, name) }
+
+// start returns once the process listens.
+func (p process) start(ctx context.Context, args []string, detached bool) error {
 	cmd := exec.Command(args[0], args[1:]...)
-	log, err := os.OpenFile(c.Log(n), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	log, err := os.OpenFile(p.path("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if !c.Detached {
+	if !detached {
 		cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	}
 	if err := cmd.Start(); err != nil {
-		return fmt.Errorf("server %d: %w; 'make build' puts both programs in one folder", n, err)
+		return fmt.Errorf("%s: %w; 'make build' puts both programs in one folder", p.name, err)
 	}
 	exited := make(chan error, 1)
 	go func() { exited <- cmd.Wait() }()
-	err = os.WriteFile(c.serverPath(n, "pid"), fmt.Appendln(nil, cmd.Process.Pid), 0o644)
+	err = os.WriteFile(p.path("pid"), fmt.Appendln(nil, cmd.Process.Pid), 0o644)
 	if err == nil {
-		err = c.awaitListening(ctx, n, exited)
+		err = p.awaitListening(ctx, exited)
 	}
 	if err != nil {
 		cmd.Process.Kill()
@@ -90,75 +142,53 @@ func (c *Cluster) start(ctx context.Context, n int, how string) error {
 	return err
 }
 
-func (c *Cluster) awaitListening(ctx context.Context, n int, exited <-chan error) error {
+func (p process) awaitListening(ctx context.Context, exited <-chan error) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	for {
-		if conn, err := net.DialTimeout("tcp", c.listenAddress(n), time.Second); err == nil {
+		if conn, err := net.DialTimeout("tcp", p.listen, time.Second); err == nil {
 			return conn.Close()
 		}
 		select {
 		case err := <-exited:
-			return fmt.Errorf("server %d ended before it listened (%v):\n%s", n, err, Tail(c.Log(n)))
+			return fmt.Errorf("%s ended before it listened (%v):\n%s", p.name, err, Tail(p.path("log")))
 		case <-ctx.Done():
-			return fmt.Errorf("server %d is not listening: %w\n%s", n, ctx.Err(), Tail(c.Log(n)))
+			return fmt.Errorf("%s is not listening: %w\n%s", p.name, ctx.Err(), Tail(p.path("log")))
 		case <-time.After(poll):
 		}
 	}
 }
 
-// PID returns the process of server n, if it is running. A number left in a
-// file may since have gone to a stranger, so the command line is checked.
-func (c *Cluster) PID(n int) (pid int, running bool) {
-	b, _ := os.ReadFile(c.serverPath(n, "pid"))
+// pid checks the command line, since a number left in a file may have gone to a stranger.
+func (p process) pid() (pid int, running bool) {
+	b, _ := os.ReadFile(p.path("pid"))
 	pid, err := strconv.Atoi(strings.TrimSpace(string(b)))
 	if err != nil || pid <= 1 {
 		return 0, false
 	}
 	command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
-	return pid, bytes.Contains(command, []byte("\x00--data\x00"+c.Data(n)+"\x00"))
+	return pid, bytes.Contains(command, []byte("\x00--identity\x00"+p.path("identity")+"\x00"))
 }
 
-// Stop kills servers with SIGKILL, and returns once they are gone.
-func (c *Cluster) Stop(servers ...int) error { return each(servers, c.stop) }
-
-// Down stops all ten servers, and leaves their folders.
-func (c *Cluster) Down() error {
-	if c.network != nil {
-		return errors.Join(c.network.shutDown(), c.Stop(All()...))
-	}
-	return c.Stop(All()...)
-}
-
-func (c *Cluster) stop(n int) error {
-	pid, running := c.PID(n)
+// stop kills the process, if it is running, and returns what it had cost.
+func (p process) stop() (Usage, error) {
+	pid, running := p.pid()
 	if !running {
-		return nil
+		return Usage{}, nil
 	}
 	last := usageOf(pid)
 	if err := signal(pid, syscall.SIGKILL, "Z"); err != nil {
-		return fmt.Errorf("server %d: %w", n, err)
+		return Usage{}, fmt.Errorf("%s: %w", p.name, err)
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.ended.add(last)
-	return os.Remove(c.serverPath(n, "pid"))
+	return last, os.Remove(p.path("pid"))
 }
 
-// Pause freezes servers, and returns once all their threads stand still.
-func (c *Cluster) Pause(servers ...int) error { return c.signal(servers, syscall.SIGSTOP, "TZ") }
-
-// Resume wakes paused servers.
-func (c *Cluster) Resume(servers ...int) error { return c.signal(servers, syscall.SIGCONT, "") }
-
-func (c *Cluster) signal(servers []int, sig syscall.Signal, states string) error {
-	return each(servers, func(n int) error {
-		pid, running := c.PID(n)
-		if !running {
-			return fmt.Errorf("server %d is not running:\n%s", n, Tail(c.Log(n)))
-		}
-		return signal(pid, sig, states)
-	})
+func (p process) signal(sig syscall.Signal, states string) error {
+	pid, running := p.pid()
+	if !running {
+		return fmt.Errorf("%s is not running:\n%s", p.name, Tail(p.path("log")))
+	}
+	return signal(pid, sig, states)
 }
 
 // signal sends sig and, if states are given, waits until each of the process's

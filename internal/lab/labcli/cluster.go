@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,21 +22,35 @@ func newUpCommand() *cobra.Command {
 		Use:     "up DIR",
 		Short:   "Start ten servers on loopback, and return when they are ready",
 		Long:    "Start ten servers on loopback, and return when they are ready. A cluster that\nis already in DIR is started again, with its data.",
-		Example: "  swlab up lab --host web-1 --host web-2",
+		Example: "  swlab up lab --host web-1 --host web-2 --relays 3",
 		Args:    cobra.ExactArgs(1),
 	}
 	hosts := cmd.Flags().StringArray("host", nil, "enroll a host with this `name`")
+	relays := cmd.Flags().Int("relays", 0, "also start `N` relays, r0 and so on")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *relays < 0 || *relays > cluster.MaxRelays {
+			return fmt.Errorf("--relays takes 0 to %d", cluster.MaxRelays)
+		}
 		c, err := openOrCreate(args[0])
 		if err != nil {
 			return err
 		}
 		c.Detached = true
+		added, err := c.EnsureRelays(*relays)
+		if err != nil {
+			return err
+		}
 		if err := c.Enroll(cmd.Context(), slices.Compact(slices.Sorted(slices.Values(*hosts)))...); err != nil {
 			return err
 		}
 		if err := c.Up(cmd.Context()); err != nil {
 			return errors.Join(err, c.Down())
+		}
+		if len(added) > 0 {
+			// Some servers may have been running already.
+			if err := c.Publish(cmd.Context()); err != nil {
+				return errors.Join(err, c.Down())
+			}
 		}
 		cmd.PrintErrf("Ten servers are ready. The cluster file is %s\n", c.File())
 		return nil
@@ -53,14 +68,14 @@ func openOrCreate(dir string) (*cluster.Cluster, error) {
 func newStopCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "stop DIR N...",
-		Short: "Kill servers with SIGKILL",
+		Short: "Kill servers (0 to 9) or relays (r0, r1...) with SIGKILL",
 		Args:  cobra.MinimumNArgs(2),
 		RunE: func(_ *cobra.Command, args []string) error {
-			c, servers, err := openServers(args)
+			c, servers, relays, err := openMachines(args)
 			if err != nil {
 				return err
 			}
-			return c.Stop(servers...)
+			return errors.Join(c.Stop(servers...), c.StopRelays(relays...))
 		},
 	}
 }
@@ -68,18 +83,19 @@ func newStopCommand() *cobra.Command {
 func newStartCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "start DIR N...",
-		Short:   "Start servers, honest or hostile, and return once they listen",
-		Example: "  swlab start lab 0 5 9 --hostile mixed",
+		Short:   "Start servers or relays, honest or hostile, and return once they listen",
+		Example: "  swlab start lab 0 5 9 --hostile mixed\n  swlab start lab r0 --hostile seven",
 		Args:    cobra.MinimumNArgs(2),
 	}
-	how := cmd.Flags().String("hostile", "", "`how` they lie: edit, drop, reorder, invent, truncate, ack-and-drop, bad-key, garbage, slow or mixed")
+	how := cmd.Flags().String("hostile", "", "`how` they lie. Servers: edit, drop, reorder, invent, truncate, ack-and-drop, bad-key, garbage, slow or mixed.\n"+
+		"Relays: drop, delay, seven, forge, hide-rekey or mixed")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		c, servers, err := openServers(args)
+		c, servers, relays, err := openMachines(args)
 		if err != nil {
 			return err
 		}
 		c.Detached = true
-		return c.StartHostile(cmd.Context(), *how, servers...)
+		return errors.Join(c.StartHostile(cmd.Context(), *how, servers...), c.StartRelays(cmd.Context(), *how, relays...))
 	}
 	return cmd
 }
@@ -87,7 +103,7 @@ func newStartCommand() *cobra.Command {
 func newDownCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "down DIR",
-		Short: "Stop all servers, and leave their folders",
+		Short: "Stop all servers and relays, and leave their folders",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			c, err := cluster.Open(args[0])
@@ -109,9 +125,12 @@ func newWaitCommand() *cobra.Command {
 	thief := cmd.Flags().Bool("thief", false, "a stolen host has been at work, so do not wait for epochs that cannot be repaired")
 	timeout := cmd.Flags().Duration("timeout", 10*time.Minute, "give up after this long")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		c, servers, err := openServers(args)
+		c, servers, relays, err := openMachines(args)
 		if err != nil {
 			return err
+		}
+		if len(relays) > 0 {
+			return errors.New("a relay has nothing to catch up with: name only servers")
 		}
 		c.WantWhole = !*thief
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
@@ -131,18 +150,23 @@ func newWaitCommand() *cobra.Command {
 	return cmd
 }
 
-// openServers reads the arguments DIR N...
-func openServers(args []string) (*cluster.Cluster, []int, error) {
-	var servers []int
-	for _, arg := range args[1:] {
-		n, err := strconv.Atoi(arg)
-		if err != nil || !slices.Contains(cluster.All(), n) {
-			return nil, nil, fmt.Errorf("%q is no server: they are numbered 0 to 9", arg)
-		}
-		if !slices.Contains(servers, n) {
+// openMachines reads the arguments DIR N..., where a relay's number has an r before it.
+func openMachines(args []string) (c *cluster.Cluster, servers, relays []int, err error) {
+	c, err = cluster.Open(args[0])
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	for _, arg := range slices.Compact(slices.Sorted(slices.Values(args[1:]))) {
+		digits, isRelay := strings.CutPrefix(arg, "r")
+		n, err := strconv.Atoi(digits)
+		switch {
+		case err == nil && isRelay && c.HasRelay(n):
+			relays = append(relays, n)
+		case err == nil && !isRelay && slices.Contains(cluster.All(), n):
 			servers = append(servers, n)
+		default:
+			return nil, nil, nil, fmt.Errorf("%q is no server or relay of this cluster: servers are numbered 0 to 9, and relays r0, r1 and so on", arg)
 		}
 	}
-	c, err := cluster.Open(args[0])
-	return c, servers, err
+	return c, servers, relays, nil
 }

@@ -22,6 +22,8 @@ func workloadFlags(cmd *cobra.Command) func(name string) (*workload.Workload, er
 	rate := flags.Float64("rate", 0, "play this many entries a second instead")
 	duration := flags.Duration("duration", 0, "play for this long instead; faults and bursts keep their times")
 	seed := flags.Int64("seed", 0, "use this seed instead")
+	perEmitter := flags.Int("hosts-per-emitter", 0, "have this many hosts share an emitter instead; 1 gives each a whole one, and 0 is all in a process")
+	relays := flags.Int("relays", 0, "have this many relays instead")
 	return func(name string) (*workload.Workload, error) {
 		w, err := workload.Load(name)
 		if err != nil {
@@ -39,13 +41,18 @@ func workloadFlags(cmd *cobra.Command) func(name string) (*workload.Workload, er
 		if flags.Changed("seed") {
 			w.Seed = *seed
 		}
+		if flags.Changed("hosts-per-emitter") {
+			w.HostsPerEmitter = *perEmitter
+		}
+		if flags.Changed("relays") {
+			w.Relays = *relays
+		}
 		return w, w.Check()
 	}
 }
 
 func tuningFlags(cmd *cobra.Command, t *load.Tuning) {
 	flags := cmd.Flags()
-	flags.IntVar(&t.HostsPerEmitter, "hosts-per-emitter", 0, "hosts that share connections and a spool; 1 gives each its own (default: all in a process)")
 	flags.DurationVar(&t.Linger, "linger", 0, "how long a batch waits for more entries (default: the emitter's)")
 	flags.Int64Var(&t.Buffer, "buffer", 0, "`bytes` in each emitter's spool (default: the emitter's)")
 	flags.DurationVar(&t.Patience, "patience", time.Minute, "after the last arrival, give up when nothing was saved for this long")

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,19 +17,35 @@ import (
 )
 
 func newPrepareCommand() *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "prepare DIR ADDRESS...",
 		Short: "Make a lab cluster for ten machines, and start nothing",
 		Long: `Make the keys and the cluster file for ten servers at the given addresses. Copy
 DIR to every machine. It holds all private keys, the authority's too, so such a
-cluster is good for tests only.`,
-		Example: "  swlab prepare lab server{0..9}.example:7400",
+cluster is good for tests only.
+
+Servers 0-3 are in site-0, 4-6 in site-1, and 7-9 in site-2. Relays are numbered
+from 0, in the order in which they are given.`,
+		Example: "  swlab prepare lab server{0..9}.example:7400 --relay=site-0=relay{0..3}.example:7410",
 		Args:    cobra.ExactArgs(11),
-		RunE: func(_ *cobra.Command, args []string) error {
-			_, err := cluster.Create(args[0], args[1:])
-			return err
-		},
 	}
+	relays := cmd.Flags().StringArray("relay", nil, "list a relay at `SITE=ADDRESS`")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		var places []cluster.Place
+		for _, text := range *relays {
+			site, address, ok := strings.Cut(text, "=")
+			if !ok {
+				return fmt.Errorf("bad relay %q: use SITE=ADDRESS", text)
+			}
+			places = append(places, cluster.Place{Address: address, Site: site})
+		}
+		c, err := cluster.Create(args[0], args[1:])
+		if err != nil {
+			return err
+		}
+		return c.AddRelays(places...)
+	}
+	return cmd
 }
 
 func newEnrollCommand() *cobra.Command {

@@ -21,7 +21,7 @@ was broken.`,
 	flags, loadWorkload, report := cmd.Flags(), workloadFlags(cmd), reportFlags(cmd)
 	tuningFlags(cmd, &o.Tuning)
 	flags.StringVar(&o.Record, "record", "", "keep what was sent, the raw receipts, the logs and what came back in this `folder`")
-	flags.StringVar(&o.Profiles, "profiles", "", "write CPU profiles of servers, load and checker to this `folder`")
+	flags.StringVar(&o.Profiles, "profiles", "", "write CPU profiles of servers, relays, load and checker to this `folder`")
 	flags.StringVar(&o.Dir, "dir", "", "make the cluster under this `folder` (default: that for temporary files)")
 	flags.BoolVar(&o.Keep, "keep", false, "leave the cluster's folder, for 'swlab up'")
 	flags.IntVar(&o.Processes, "processes", 0, "divide the hosts among this many load processes (default: by the rate)")

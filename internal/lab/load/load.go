@@ -29,9 +29,8 @@ const watchEvery = 100 * time.Millisecond
 
 // Tuning is how the emitters are set up. Zero leaves each to its default.
 type Tuning struct {
-	HostsPerEmitter int // by default, one emitter carries them all
-	Linger          time.Duration
-	Buffer          int64
+	Linger time.Duration
+	Buffer int64
 	// Patience is how long to go on after the last arrival while nothing gets saved.
 	Patience time.Duration
 }
@@ -142,7 +141,9 @@ func (l *loader) prepare(ctx context.Context, again bool) (record.Begin, []*emit
 			hosts, begin.FirstSeqs = append(hosts, h), append(begin.FirstSeqs, h.FirstSeq())
 		}
 	}
-	l.heap = reserveHeap(len(hosts), l.rate(), !again)
+	// Whole emitters stand for 'shardwitness emit', which warms nothing up.
+	warmUp := !again && l.Workload.HostsPerEmitter != 1
+	l.heap = reserveHeap(len(hosts), l.rate(), warmUp)
 	begin.Emitters = len(l.emitters)
 	if again {
 		begin.Start = *l.start.Load()
@@ -173,8 +174,8 @@ func (l *loader) wrongClock() time.Time {
 
 func (l *loader) open(ctx context.Context) error {
 	size := len(l.Hosts)
-	if l.HostsPerEmitter > 0 {
-		size = l.HostsPerEmitter
+	if l.Workload.HostsPerEmitter > 0 {
+		size = l.Workload.HostsPerEmitter
 	}
 	groups := slices.Collect(slices.Chunk(l.Hosts, size))
 	l.emitters = make([]*emitter.Emitter, len(groups))

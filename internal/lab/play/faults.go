@@ -52,13 +52,14 @@ func (r *run) cause(ctx, loading context.Context, i int) (struck bool, err error
 			hosts.Go(func() error { return l.interrupt(ctx, f) })
 		}
 	}
-	if err = r.toServers(f, func(s *server) error { return s.begin(ctx, i) }); err == nil {
+	err = errors.Join(r.toRelays(ctx, i, true), r.toServers(f, func(s *server) error { return s.begin(ctx, i) }))
+	if err == nil {
 		if f.Do == workload.Attack {
 			err = r.attack(loading, i, f)
 		}
 		r.sleepUntil(loading, f.End())
 		r.windows[i].Period = workload.Period{At: f.At, For: min(f.For, seconds((r.now() - f.At).Duration()))}
-		err = errors.Join(err, r.toServers(f, func(s *server) error { return s.end(ctx, i) }))
+		err = errors.Join(err, r.toRelays(ctx, i, false), r.toServers(f, func(s *server) error { return s.end(ctx, i) }))
 		r.say("fault %d is over", i)
 	}
 	return true, errors.Join(err, hosts.Wait())
@@ -77,6 +78,9 @@ func describe(f workload.Fault) string {
 	}
 	if len(f.Servers) > 0 {
 		text += fmt.Sprint(", servers ", f.Servers)
+	}
+	if len(f.Relays) > 0 {
+		text += fmt.Sprint(", relays ", f.Relays)
 	}
 	if f.HostShare > 0 {
 		text += fmt.Sprintf(", %g%% of the hosts", 100*f.HostShare)
@@ -228,9 +232,10 @@ func (s *server) end(ctx context.Context, fault int) error {
 	return s.settle(ctx)
 }
 
-func (s *server) wanted() (want state) {
-	for _, i := range s.faults {
-		switch f := s.workload.Faults[i]; f.Do {
+// stateUnder returns the state that some faults add up to.
+func (r *run) stateUnder(faults []int) (want state) {
+	for _, i := range faults {
+		switch f := r.workload.Faults[i]; f.Do {
 		case workload.Pause:
 			want.paused = true
 		case workload.Cut:
@@ -253,7 +258,7 @@ func (s *server) wanted() (want state) {
 // settle brings the process into the wanted state. A silence is noted as
 // beginning after it has been made, and as ending before it is undone.
 func (s *server) settle(ctx context.Context) error {
-	want, have := s.wanted(), s.state
+	want, have := s.stateUnder(s.faults), s.state
 	if !s.silentSince.IsZero() {
 		s.run.mu.Lock()
 		s.silences = append(s.silences, check.Silence{Server: uint8(s.n), From: s.silentSince.UnixMicro(), To: time.Now().UnixMicro()})

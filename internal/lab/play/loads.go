@@ -75,8 +75,8 @@ func (r *run) startLoads(ctx context.Context) error {
 	w, processes := r.workload, r.Processes
 	if processes <= 0 {
 		processes = min(int(math.Ceil(w.Rate/processRate)), runtime.GOMAXPROCS(0)/4)
-		if r.HostsPerEmitter > 0 {
-			processes = max(processes, 1+w.Hosts/r.HostsPerEmitter/processEmitters)
+		if w.HostsPerEmitter > 0 {
+			processes = max(processes, 1+w.Hosts/w.HostsPerEmitter/processEmitters)
 		}
 	}
 	for i, g := range w.Groups() {
@@ -125,8 +125,7 @@ func (l *loadProcess) logName() string { return l.path(l.name() + ".log") }
 func (l *loadProcess) launch(ctx context.Context, start string) error {
 	cmd := l.command(ctx, "load", l.cluster.Dir, l.path("workload.json"), "--record", l.records, "--start", start,
 		fmt.Sprint("--group=", l.group), fmt.Sprint("--slice=", l.slice), fmt.Sprint("--buffer-record=", len(l.faults) == 0),
-		fmt.Sprint("--hosts-per-emitter=", l.HostsPerEmitter), fmt.Sprint("--linger=", l.Linger),
-		fmt.Sprint("--buffer=", l.Buffer), fmt.Sprint("--patience=", l.Patience))
+		fmt.Sprint("--linger=", l.Linger), fmt.Sprint("--buffer=", l.Buffer), fmt.Sprint("--patience=", l.Patience))
 	if len(l.stops) > 0 {
 		cmd.Args = append(cmd.Args, fmt.Sprint("--stop-at=", max(slices.Min(l.stops).Duration(), time.Nanosecond)))
 	}
@@ -225,15 +224,22 @@ func (l *loadProcess) busy() bool {
 	return l.holding > 0 && !isGoneForGood
 }
 
-// profileServers fetches each server's CPU profile for most of the run. Those
+// profile fetches each server's and each relay's CPU profile for most of the run. Those
 // that a fault ends meanwhile have none.
-func (r *run) profileServers(ctx context.Context) error {
-	var group errgroup.Group
+func (r *run) profile(ctx context.Context) error {
+	addresses := map[string]string{}
 	for _, n := range cluster.All() {
+		addresses[fmt.Sprint("server-", n)] = r.cluster.MetricsAddress(n)
+	}
+	for n := range r.relays {
+		addresses[fmt.Sprint("relay-", n)] = r.cluster.RelayMetricsAddress(n)
+	}
+	var group errgroup.Group
+	for name, address := range addresses {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, r.workload.Duration.Duration()+steady)
 			defer cancel()
-			url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", r.cluster.MetricsAddress(n), max(1, int(r.workload.Duration)))
+			url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", address, max(1, int(r.workload.Duration)))
 			request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 			if err != nil {
 				return err
@@ -247,7 +253,7 @@ func (r *run) profileServers(ctx context.Context) error {
 			if err != nil {
 				return nil
 			}
-			return os.WriteFile(filepath.Join(r.Profiles, fmt.Sprintf("server-%d.pprof", n)), profile, 0o644)
+			return os.WriteFile(filepath.Join(r.Profiles, name+".pprof"), profile, 0o644)
 		})
 	}
 	return group.Wait()

@@ -66,7 +66,7 @@ func (w *Workload) randomFault(r *rand.Rand) Fault {
 	switch {
 	case f.Do == Kill && r.IntN(2) == 0:
 		f.HostShare = oneOf(r, 0.2, 0.5, 1)
-	case f.LosesData():
+	case f.Do == Wipe || f.Do == Rollback || f.Do == Hostile:
 		f.Servers = r.Perm(disperse.Servers)[:oneOf(r, 1, 2, 3, 3)]
 	default:
 		f.Servers = r.Perm(disperse.Servers)[:oneOf(r, 1, 2, 3, 3, 3, 4, 6, 10)]
