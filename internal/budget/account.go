@@ -22,7 +22,7 @@ type Account struct {
 	connections list.List
 
 	lives  atomic.Int64 // that it carries; changed under Budget.mu, since it ranks by them
-	queued atomic.Int64 // bytes that wait for a commit, or are about to
+	queued atomic.Int64 // bytes that wait for a commit
 
 	// A caller waits in each line once, however many connections it has.
 	showing     Turn // a pass
@@ -41,7 +41,16 @@ type Account struct {
 
 // weight is the number of hosts that the account counts as. One emitter may carry
 // thousands, and must not be taken for greedy.
-func (a *Account) weight() int64 { return max(a.class.terms().weight, a.lives.Load()) }
+func (a *Account) weight() int64 { return max(a.class.terms().weight, a.countedLives()) }
+
+// countedLives returns the lives that add to the account's terms. A relay's terms are fixed,
+// since it may be hostile, and hosts come to it without having chosen to trust it.
+func (a *Account) countedLives() int64 {
+	if a.class == Relay {
+		return 0
+	}
+	return a.lives.Load()
+}
 
 // Spend charges for work that is about to be done. If the account has run out, it
 // waits until the line of its class has paid the difference.
@@ -100,7 +109,7 @@ func (a *Account) adjust(by Work) (owed Work) {
 // balance returns what is left to spend, which may be negative. The caller holds a.mu.
 func (a *Account) balance() Work {
 	terms := a.class.terms()
-	lives := Work(a.lives.Load())
+	lives := Work(a.countedLives())
 	a.spent.drain(a.budget.uptime(), float64(terms.rate+lives*ratePerLife))
 	return terms.burst + lives*burstPerLife - Work(a.spent.used)
 }
@@ -157,19 +166,10 @@ func (a *Account) Queued() int64 { return a.queued.Load() }
 // AddQueued adds to those bytes, or takes away, and returns how many there are then.
 func (a *Account) AddQueued(bytes int64) int64 { return a.queued.Add(bytes) }
 
-// MakeWay waits until the caller may add so many bytes to the next commit. A caller
-// with little waiting never waits. All others share bulkRoom, in turn. They are told
-// how much of it they have, and pass that to Budget.Committed once their bytes are
-// on the disk.
-//
-// Unless it fails, the bytes count as queued, and the caller must take them away
-// again with AddQueued.
+// MakeWay waits for room in the next commit, for a life that brings much (see Life.Brings).
+// All such lives share bulkRoom, and their carriers take turns. It returns how much of that
+// room it has given, which goes to Budget.Committed once the bytes are on the disk.
 func (a *Account) MakeWay(ctx context.Context, bytes int64) (bulk int64, err error) {
-	queued := a.queued.Add(bytes)
-	if queued <= smallQueue*a.weight() {
-		return 0, nil
-	}
-	a.queued.Add(-bytes)
 	if err := a.queueing.take(ctx); err != nil {
 		return 0, err
 	}
@@ -184,8 +184,16 @@ func (a *Account) MakeWay(ctx context.Context, bytes int64) (bulk int64, err err
 	if err := a.budget.bulk.Acquire(ctx, bulk); err != nil {
 		return 0, err
 	}
-	a.queued.Add(bytes)
 	return bulk, nil
+}
+
+// TryToMakeWay is MakeWay if there is room and nobody is waiting for it. Otherwise it returns 0.
+func (b *Budget) TryToMakeWay(bytes int64) (bulk int64) {
+	bulk = min(bytes, bulkRoom)
+	if !b.bulk.TryAcquire(bulk) {
+		return 0
+	}
+	return bulk
 }
 
 // Committed gives back the room that MakeWay gave.

@@ -45,6 +45,7 @@ const (
 	Host
 	Investigator
 	Peer
+	Relay
 )
 
 // A Key identifies a caller after the handshake.
@@ -69,7 +70,7 @@ type Budget struct {
 	// and connections that say so.
 	mu        sync.Mutex
 	strangers pool // they may use whatever the guests leave free
-	guests    pool // hosts and investigators
+	guests    pool // hosts, relays and investigators
 	peers     pool // a reserve that nobody else can use
 	byOrigin  map[origin]*Account
 	// byKey keeps an account when its last connection ends, so that hanging up

@@ -303,9 +303,18 @@ func TestFloodsShareTheRoomInACommitAndSmallCallersDoNotWaitForIt(t *testing.T) 
 		})
 		defer end()
 		synctest.Wait()
-		_, quiet := admit(t, b, Host, 100)
-		if bulk, err := quiet.MakeWay(t.Context(), 4<<10); let.Load() != bulkRoom || bulk != 0 || err != nil {
-			t.Errorf("floods have queued %d bytes, and a quiet host gets %d, %v", let.Load(), bulk, err)
+		if let.Load() != bulkRoom || b.TryToMakeWay(1) != 0 {
+			t.Errorf("floods have queued %d bytes, or there is room for more", let.Load())
+		}
+		var life Life
+		if !life.Brings(1, smallQueue) {
+			t.Error("a quiet host has to wait")
+		}
+		if life.Brings(1, 1) {
+			t.Error("a host can bring any number of small batches without waiting")
+		}
+		if !life.Brings(2, smallQueue) {
+			t.Error("a host is not quiet again after a commit")
 		}
 	})
 }

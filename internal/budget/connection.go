@@ -140,7 +140,7 @@ func (c *Connection) moveIfVerbose(more int64) {
 // memory, and the collector's work would then slow everyone.
 func (a *Account) mayBuffer(more int64) bool {
 	buffers := a.held[memory] - a.held[connections]*admittedMemory
-	return buffers+more <= a.class.terms().buffers+a.lives.Load()*buffersPerLife
+	return buffers+more <= a.class.terms().buffers+a.countedLives()*buffersPerLife
 }
 
 // Ample reports whether the connection may hold memory that would only save time.
@@ -265,6 +265,8 @@ func (b *Budget) maxConnections(class Class) int64 {
 		return b.split.connectionsByPeer
 	case Investigator:
 		return maxConnectionsByInvestigator
+	case Relay:
+		return maxConnectionsByRelay
 	}
 	return maxConnectionsByHost
 }

@@ -50,8 +50,8 @@ func (c *Connection) Greet(ctx context.Context, holder Holder) error {
 		b.mu.Unlock()
 		prepaid = payer.payForHandshake()
 	}
-	if prepaid && holder.Class == Peer {
-		return nil // peers are few, and do not wait even for an honest crowd
+	if prepaid && (holder.Class == Peer || holder.Class == Relay) {
+		return nil // they are few, and do not wait even for an honest crowd
 	}
 	lines := []*strangersLine{&p.allHandshakes}
 	if !prepaid {

@@ -18,6 +18,10 @@ type Life struct {
 	// The live batches that it has brought lately.
 	batches bucket
 
+	// The bytes that it has brought since a commit, and that commit's number.
+	brought      int64
+	broughtSince uint64
+
 	// Bytes that it has put on the disk, of which the older ones count for less.
 	space, backlog float64
 	faded          time.Duration
@@ -82,6 +86,20 @@ func (l *Life) Draw(now time.Duration, allowance Allowance, bytes int64, backfil
 		l.live.used += float64(bytes)
 	}
 	l.all.used += float64(bytes)
+	return true
+}
+
+// Brings counts bytes that the life brings for a commit, and reports whether it has brought
+// only a few since the last one. Those never wait. For any more it needs Account.MakeWay.
+func (l *Life) Brings(lastCommit uint64, bytes int64) (isQuiet bool) {
+	if l.broughtSince != lastCommit {
+		l.broughtSince = lastCommit
+		l.brought = 0
+	}
+	if l.brought+bytes > smallQueue {
+		return false
+	}
+	l.brought += bytes
 	return true
 }
 

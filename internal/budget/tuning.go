@@ -53,6 +53,14 @@ func (c Class) terms() terms {
 			weight: 1, buffers: 96 << 20,
 			handshakes: 256, handshakesPerSecond: 50,
 		}
+	case Relay:
+		// This is for about four thousand hosts: their checkpoints after a restart, and from then
+		// on their words, and the batches that another relay has brought first.
+		return terms{
+			rate: 100 * Millisecond, burst: 4 * Second,
+			weight: 1024, buffers: 64 << 20,
+			handshakes: 32, handshakesPerSecond: 4,
+		}
 	}
 	return terms{weight: 1}
 }
@@ -76,6 +84,7 @@ const (
 const (
 	maxConnectionsByHost         = 512
 	maxConnectionsByInvestigator = 4096 // one grant may be at work on many machines
+	maxConnectionsByRelay        = 16
 	maxConnectionsByPeer         = 128
 	peerCount                    = 9
 
@@ -166,8 +175,7 @@ const (
 
 // Room in a commit, in bytes.
 const (
-	// smallQueue is what a key may have waiting, for each life that it carries,
-	// without queueing for bulkRoom.
+	// smallQueue is what a life may bring between two commits without queueing for bulkRoom.
 	smallQueue = 32 << 10
 	// bulkRoom is shared by all who bring more. It bounds what floods, however many,
 	// add to the commit that a quiet host waits for.

@@ -38,6 +38,12 @@ func (l *Lock) Lock() {
 	}
 }
 
+// TryLock locks l if nobody holds it, and reports whether it did.
+func (l *Lock) TryLock() bool {
+	serving := l.serving.Load()
+	return l.tickets.CompareAndSwap(serving, serving+1)
+}
+
 // Unlock lets the next caller through.
 func (l *Lock) Unlock() {
 	next := l.serving.Add(1)

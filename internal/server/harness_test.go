@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
@@ -157,6 +158,7 @@ type line struct {
 	b      *bench
 	server int
 	conn   *wire.Conn
+	slots  offers.Slots
 }
 
 func (b *bench) dial(h *fixture.Host, server int) *line {
@@ -167,17 +169,15 @@ func (b *bench) dial(h *fixture.Host, server int) *line {
 		return conn != nil
 	})
 	b.t.Cleanup(func() { conn.Close() })
-	return &line{b, server, conn}
+	return &line{b: b, server: server, conn: conn}
 }
 
 func (l *line) offerOf(item any, p wire.Priority) (wire.Message, chain.Hash) {
-	o := wire.Offer{ID: 7, Priority: p}
 	if c, ok := item.(*chain.Checkpoint); ok {
-		return &wire.LegacyCheckpoint{Offer: o, Checkpoint: c.Append(nil)}, c.Hash()
+		return offers.Checkpoint(l.slots.Of(c.Hash()), p, c), c.Hash()
 	}
-	m := new(wire.OfferShare)
-	m.Set(o, item.(*chain.Batch), l.server)
-	return m, m.Share.Fingerprint
+	batch := item.(*chain.Batch)
+	return offers.Batches(l.slots.Of(batch.Checkpoint), p, l.server, batch), batch.Fingerprint
 }
 
 // offer sends a checkpoint or a batch. It returns nil for a good receipt.

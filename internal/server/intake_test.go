@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server"
@@ -26,16 +27,17 @@ func TestOnlyCheckedSharesAreAcknowledged(t *testing.T) {
 	forged.FirstSeq++
 	l.refuses(wire.CodeInvalid, &forged)
 	l.takes(c)
-	for name, spoil := range map[string]func(*wire.OfferShare){
-		"ticket":                 func(m *wire.OfferShare) { m.Ticket[0]++ },
-		"signature":              func(m *wire.OfferShare) { m.Share.Signature[0]++ },
-		"header":                 func(m *wire.OfferShare) { m.Share.Index++ },
-		"path":                   func(m *wire.OfferShare) { m.Path[0][0]++ },
-		"another server's share": func(m *wire.OfferShare) { m.Share.Data = batch.Codeword.Share(3) },
+	for name, spoil := range map[string]func(*wire.OfferedShare){
+		"ticket":                 func(m *wire.OfferedShare) { m.Ticket[0]++ },
+		"signature":              func(m *wire.OfferedShare) { m.Share.Signature[0]++ },
+		"header":                 func(m *wire.OfferedShare) { m.Share.Index++ },
+		"path":                   func(m *wire.OfferedShare) { m.Path[0][0]++ },
+		"another server's share": func(m *wire.OfferedShare) { m.Share.Data = batch.Codeword.Share(3) },
 	} {
-		m, hash := l.offerOf(batch, wire.Live)
-		spoil(m.(*wire.OfferShare))
-		if r := l.send(m, hash); r == nil || r.Reason.Code != wire.CodeInvalid {
+		var share wire.OfferedShare
+		share.Set(batch, l.server)
+		spoil(&share)
+		if r := l.send(offers.Share(l.slots.Of(batch.Checkpoint), wire.Live, &share), batch.Fingerprint); r == nil || r.Reason.Code != wire.CodeInvalid {
 			t.Errorf("with a bad %s the answer is %+v", name, r)
 		}
 	}

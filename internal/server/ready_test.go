@@ -126,9 +126,7 @@ func (b *bench) plant(servers []int, items ...any) {
 				epoch = item
 				record.Checkpoint = item
 			case *chain.Batch:
-				var offer wire.OfferShare
-				offer.Set(wire.Offer{}, item, i)
-				record.Share = offer.Share
+				record.Share = fixture.ShareOf(item, i)
 			}
 			record.Stream = epoch.Stream()
 			record.Epoch = epoch.Epoch

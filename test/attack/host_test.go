@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
@@ -40,7 +41,7 @@ type host struct {
 type part struct {
 	checkpoint *chain.Checkpoint
 	batch      *chain.Batch
-	tamper     func(server int, offer *wire.OfferShare)
+	tamper     func(server int, offer *wire.OfferedShare)
 
 	receipts []chain.Receipt
 	acked    disperse.Set
@@ -171,15 +172,17 @@ func (h *host) offerTo(t *testing.T, server int, parts []*part, mu *sync.Mutex) 
 			if p.batch != nil {
 				own = &part{checkpoint: p.checkpoint}
 			}
-			err = conn.Queue(&wire.LegacyCheckpoint{Offer: wire.Offer{ID: uint64(len(offered)), Priority: wire.Urgent}, Checkpoint: p.checkpoint.Append(nil)})
+			err = conn.Queue(offers.Checkpoint(0, wire.Urgent, p.checkpoint))
 			offered = append(offered, own)
 		}
 		if p.batch != nil && err == nil {
-			var m wire.OfferShare
-			if m.Set(wire.Offer{ID: uint64(len(offered)), Priority: wire.Urgent}, p.batch, server); p.tamper != nil {
-				p.tamper(server, &m)
+			var share wire.OfferedShare
+			share.Set(p.batch, server)
+			if p.tamper != nil {
+				p.tamper(server, &share)
 			}
-			err, offered = conn.Queue(&m), append(offered, p)
+			err = conn.Queue(offers.Share(0, wire.Urgent, &share))
+			offered = append(offered, p)
 		}
 	}
 	if err == nil {

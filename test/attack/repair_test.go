@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -305,12 +306,11 @@ func TestGreedDoesNotStopWrites(t *testing.T) {
 	// The liars give no receipts, so every honest server is needed for every save.
 	for i := range (everyone &^ accomplices).All() {
 		liar, flood := wire.AsServer(s.Servers[i%disperse.Liars].Link()), wire.AsEmitter(bulk.Key, bulk.Enrollment)
-		var share wire.OfferShare
-		share.Set(wire.Offer{ID: 2, Priority: wire.Urgent}, bulk.at(1, 1).batch, i)
-		checkpoint := &wire.LegacyCheckpoint{Offer: wire.Offer{ID: 1}, Checkpoint: bulk.at(1, 0).checkpoint.Append(nil)}
+		share := offers.Batches(0, wire.Urgent, i, bulk.at(1, 1).batch)
+		checkpoint := offers.Checkpoint(0, wire.Live, bulk.at(1, 0).checkpoint)
 		for _, read := range []bool{true, false} {
 			wg.Go(func() { harass(i, liar, &asked, everything, everything, read) })
-			wg.Go(func() { harass(i, flood, &flooded, checkpoint, &share, read) })
+			wg.Go(func() { harass(i, flood, &flooded, checkpoint, share, read) })
 		}
 	}
 	eventually(t, "the greed is under way", func() bool { return asked.Load() > 100 && flooded.Load() > 100 })

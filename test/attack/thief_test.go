@@ -214,7 +214,7 @@ func twoFaced(t *testing.T, s *site) *theft {
 	b.Fingerprint = b.Sum()
 	b.Signature = trust.Sign(f.thief.Epoch.Signer.Key, b.Fingerprint[:])
 	f.thief.parts, f.thief.Epoch.Signer.Prev, f.thief.to = f.thief.parts[:f.thief.sent], b.Fingerprint, everyone
-	f.add(&b).tamper = func(i int, m *wire.OfferShare) { m.Share.Data, m.Path = shares[i], tree.AppendProof(nil, i, i+1) }
+	f.add(&b).tamper = func(i int, m *wire.OfferedShare) { m.Share.Data, m.Path = shares[i], tree.AppendProof(nil, i, i+1) }
 	f.thief.batch(perBatch, chain.Stop)
 	f.thief.save(t)
 	return f

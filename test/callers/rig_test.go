@@ -17,6 +17,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
+	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -217,14 +218,13 @@ func (b *bystander) write(ctx context.Context) (time.Duration, error) {
 	return waits[len(waits)*99/100], nil
 }
 
+// offerOfCheckpoint and offerOfBatch use the same slot for every epoch.
 func offerOfCheckpoint(c *chain.Checkpoint, priority wire.Priority) wire.Message {
-	return &wire.LegacyCheckpoint{Offer: wire.Offer{Priority: priority}, Checkpoint: c.Append(nil)}
+	return offers.Checkpoint(0, priority, c)
 }
 
 func offerOfBatch(b *chain.Batch, priority wire.Priority) wire.Message {
-	m := new(wire.OfferShare)
-	m.Set(wire.Offer{Priority: priority}, b, target)
-	return m
+	return offers.Batches(0, priority, target, b)
 }
 
 // carriesOn checks the three things that the attack must not stop: a new host saves,

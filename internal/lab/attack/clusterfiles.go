@@ -122,7 +122,7 @@ func (c *campaign) welcome(ctx context.Context, raw net.Conn, key *wire.Credenti
 		return
 	}
 	// An emitter takes a newer file at any time. The others are made to call again.
-	if _, err := conn.Receive(); err != nil || caller.Role != wire.RoleEmitter {
+	if _, err := conn.Receive(); err != nil || caller.Role != wire.RoleEmitter && caller.Role != wire.RoleRelay {
 		return
 	}
 	for range burst {

@@ -1,13 +1,17 @@
 package attack
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -32,7 +36,6 @@ type thief struct {
 type link struct {
 	conn    *wire.Conn
 	opened  *chain.Checkpoint // the last that was offered on it
-	nextID  uint64
 	retryAt time.Time
 }
 
@@ -131,19 +134,19 @@ func (t *thief) open(ctx context.Context, l *link, server int) bool {
 	return true
 }
 
+// frames uses one slot for everything, and fills each frame with as many shares as fit.
 func (l *link) frames(server int, priority wire.Priority, checkpoint *chain.Checkpoint, batches []*chain.Batch) (frames []byte) {
-	next := func() wire.Offer {
-		l.nextID++
-		return wire.Offer{ID: l.nextID, Priority: priority}
-	}
 	if l.opened != checkpoint {
 		l.opened = checkpoint
-		frames = wire.AppendFrame(frames, &wire.LegacyCheckpoint{Offer: next(), Checkpoint: checkpoint.Append(nil)})
+		frames = wire.AppendFrame(frames, offers.Checkpoint(0, priority, checkpoint))
 	}
-	var share wire.OfferShare
-	for _, batch := range batches {
-		share.Set(next(), batch, server)
-		frames = wire.AppendFrame(frames, &share)
+	if len(batches) == 0 {
+		return frames
+	}
+	largest := slices.MaxFunc(batches, func(a, b *chain.Batch) int { return cmp.Compare(a.Size, b.Size) })
+	perFrame := (wire.MaxOffer - 1) / (wire.MaxShareOverhead + int(largest.Size)/disperse.Needed)
+	for some := range slices.Chunk(batches, perFrame) {
+		frames = wire.AppendFrame(frames, offers.Batches(0, priority, server, some...))
 	}
 	return frames
 }

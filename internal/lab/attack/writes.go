@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -206,9 +207,9 @@ func offerBadCheckpoints(ctx context.Context, c *caller) {
 func (t *thief) makeBadOffers() []byte {
 	checkpoint := t.begin().Checkpoint
 	var frames [][]byte
-	for id := range uint64(burst) {
+	for range burst {
 		checkpoint.Time++
-		offer := &wire.LegacyCheckpoint{Offer: wire.Offer{ID: id}, Checkpoint: checkpoint.Append(nil)}
+		offer := offers.Checkpoint(0, wire.Live, checkpoint)
 		frames = append(frames, wire.AppendFrame(nil, offer))
 	}
 	return slices.Concat(frames...)

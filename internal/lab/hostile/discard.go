@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -15,10 +16,12 @@ import (
 type haul struct {
 	live, backfill []uint64
 	hashes         []chain.Hash
+	words          []wire.Message
 	pings          int
 }
 
-// discard gives good receipts for whatever an emitter offers, and keeps nothing.
+// discard gives good receipts for whatever a carrier offers, and keeps nothing. It says
+// that it holds everything.
 // Reading goes on while a signature is waited for.
 func (f *Front) discard(ctx context.Context, conn *wire.Conn) error {
 	hauls := make(chan *haul, 256)
@@ -28,8 +31,10 @@ func (f *Front) discard(ctx context.Context, conn *wire.Conn) error {
 			more := <-hauls
 			h.live, h.backfill = append(h.live, more.live...), append(h.backfill, more.backfill...)
 			h.hashes, h.pings = append(h.hashes, more.hashes...), h.pings+more.pings
+			h.words = append(h.words, more.words...)
 		}
 		answers := slices.Repeat([]wire.Message{&wire.Ping{}}, h.pings)
+		answers = append(answers, h.words...)
 		if ack := (&wire.Ack{IDs: h.live}); len(h.live) > 0 && f.notarize(ctx, h.hashes, ack) {
 			answers = append(answers, ack)
 		}
@@ -45,7 +50,8 @@ func (f *Front) discard(ctx context.Context, conn *wire.Conn) error {
 
 func (f *Front) haulIn(ctx context.Context, conn *wire.Conn, hauls chan<- *haul) {
 	defer close(hauls)
-	var share wire.OfferShare
+	reader := offers.NewReader(f.index)
+	var requests []offers.Request
 	for h := new(haul); ; {
 		frame, err := conn.Receive()
 		if err != nil {
@@ -53,10 +59,13 @@ func (f *Front) haulIn(ctx context.Context, conn *wire.Conn, hauls chan<- *haul)
 		}
 		if frame.Kind == wire.KindPing {
 			h.pings++
-		} else if offer, hash, ok := f.readOffer(frame, &share); ok && offer.Priority == wire.Backfill {
-			h.backfill = append(h.backfill, offer.ID)
-		} else if ok {
-			h.live, h.hashes = append(h.live, offer.ID), append(h.hashes, hash)
+		}
+		requests, err = reader.Read(requests[:0], frame)
+		if err != nil {
+			return
+		}
+		for i := range requests {
+			f.addToHaul(h, &requests[i])
 		}
 		if !conn.Buffered() {
 			select {
@@ -69,18 +78,19 @@ func (f *Front) haulIn(ctx context.Context, conn *wire.Conn, hauls chan<- *haul)
 	}
 }
 
-func (f *Front) readOffer(frame wire.Frame, share *wire.OfferShare) (wire.Offer, chain.Hash, bool) {
-	if frame.Kind == wire.KindOfferShare {
-		ok := frame.Decode(share) == nil && share.Complete(f.index)
-		return share.Offer, share.Share.Fingerprint, ok
+func (f *Front) addToHaul(h *haul, r *offers.Request) {
+	switch {
+	case r.Kind == wire.KindAskHeld:
+		everything := []chain.Range{{First: 0, Last: chain.MaxEpochBatches}}
+		word := chain.Word{Server: uint8(f.index), Time: time.Now().UnixMicro(), Checkpoint: r.CheckpointHash, Indexes: everything}
+		word.Sign(f.server.Cluster().ID(), f.key)
+		h.words = append(h.words, &wire.Held{ID: r.ID, Word: word})
+	case r.Priority == wire.Backfill:
+		h.backfill = append(h.backfill, r.ID)
+	default:
+		h.live = append(h.live, r.ID)
+		h.hashes = append(h.hashes, r.Hash)
 	}
-	var offer wire.LegacyCheckpoint
-	if frame.Decode(&offer) == nil {
-		if c, err := chain.ParseCheckpoint(offer.Checkpoint); err == nil {
-			return offer.Offer, c.Hash(), true
-		}
-	}
-	return wire.Offer{}, chain.Hash{}, false
 }
 
 const (

@@ -1,11 +1,13 @@
 package hostile
 
 import (
+	"errors"
 	"log/slog"
 	"net"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -27,17 +29,19 @@ func BenchmarkDiscard(b *testing.B) {
 	go NewFront(s, w.Servers[0], new(Ring), func(*wire.Caller, string) *Story { return &Story{Discard: true} }).Serve(b.Context(), l)
 
 	h := w.Enroll("web-1", 1)
-	h.Begin()
-	var offer wire.OfferShare
-	offer.Set(wire.Offer{}, h.Batch(chain.More, make([]byte, 4000)), 0)
+	checkpoint := offers.Checkpoint(0, wire.Live, h.Begin())
+	offer := offers.Batches(0, wire.Live, 0, h.Batch(chain.More, make([]byte, 4000)))
 	conn, _, err := wire.Dial(b.Context(), w.Cluster, 0, wire.AsEmitter(h.Key, h.Enrollment))
 	if err != nil {
 		b.Fatal(err)
 	}
 	defer conn.Close()
+	if err := errors.Join(conn.Send(checkpoint), conn.Expect(new(wire.Ack))); err != nil {
+		b.Fatal(err)
+	}
 	b.ResetTimer()
 	go func(n int) {
-		for i := 0; i < n && conn.Queue(&offer) == nil; i++ {
+		for i := 0; i < n && conn.Queue(offer) == nil; i++ {
 		}
 		conn.Flush()
 	}(b.N)

@@ -38,7 +38,7 @@ func TestOnlySmallGroupsWaitLongerAndUrgentOnesNotAtAll(t *testing.T) {
 	expect(commitEvery)
 
 	c = newOpenGroup(maxShards, stopwatch())
-	c.add(nil, &Answer{To: &Outbox{account: new(budget.Account)}, Offer: wire.Offer{Priority: wire.Urgent}})
+	c.add(nil, &Answer{To: &Outbox{account: new(budget.Account)}, Priority: wire.Urgent})
 	c.add(&store.Record{Share: chain.Share{Data: make([]byte, smallGroup)}}, nil)
 	if taken, early := c.takeIfDue(new(group), last); !taken {
 		t.Fatalf("an urgent group has to wait for %v", early)

@@ -5,10 +5,11 @@ import (
 	"sync"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// An Outbox sends to one emitter without ever making the sender wait. An emitter
+// An Outbox sends to one carrier without ever making the sender wait. A carrier
 // that does not read loses its connection, so it cannot hold up a commit.
 type Outbox struct {
 	account *budget.Account
@@ -18,14 +19,16 @@ type Outbox struct {
 	answers      *answerList
 	answersGroup uint64 // the group that answers belongs to
 
-	mu   sync.Mutex
-	conn *wire.Conn
+	mu           sync.Mutex
+	conn         *wire.Conn
+	knownVersion uint32 // of the newest cluster file that the carrier has been sent
 }
 
-// NewOutbox takes over the writing to an emitter's connection.
-func (c *Committer) NewOutbox(conn *wire.Conn, account *budget.Account) *Outbox {
+// NewOutbox takes over the writing to a carrier's connection. The carrier knows of the given
+// version of the cluster file.
+func (c *Committer) NewOutbox(conn *wire.Conn, account *budget.Account, knownVersion uint32) *Outbox {
 	conn.NeverWait(maxUnsent)
-	return &Outbox{conn: conn, account: account, shard: c.open.nextShard()}
+	return &Outbox{conn: conn, account: account, shard: c.open.nextShard(), knownVersion: knownVersion}
 }
 
 // Send queues a message and flushes it.
@@ -38,8 +41,27 @@ func (o *Outbox) Send(m wire.Message) {
 func (o *Outbox) Queue(m wire.Message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.queue(m)
+}
+
+func (o *Outbox) queue(m wire.Message) {
 	if err := o.conn.Queue(m); err != nil {
 		o.conn.Close()
+	}
+}
+
+// SendFile sends a cluster file, unless the carrier has been sent it already.
+func (o *Outbox) SendFile(cluster *trust.Cluster) {
+	o.queueFile(cluster)
+	o.Flush()
+}
+
+func (o *Outbox) queueFile(cluster *trust.Cluster) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if cluster.Version > o.knownVersion {
+		o.knownVersion = cluster.Version
+		o.queue(&wire.ClusterFile{File: cluster.Marshal()})
 	}
 }
 

@@ -15,7 +15,8 @@ const (
 	smallGroupEvery = 12 * time.Millisecond
 
 	// These many bytes may wait for a commit: from one caller, and of backfill.
-	maxQueuedByCaller = 4 << 20
+	// The first is twice the room that floods share, so they cannot fill their carrier's.
+	maxQueuedByCaller = 8 << 20
 	maxQueuedBackfill = 2 << 20
 	// recordOverhead is what a record counts for beyond its data.
 	recordOverhead = 512

@@ -6,18 +6,23 @@ import (
 	"github.com/shardwitness/shardwitness/internal/budget"
 )
 
-// AwaitRoom waits until a caller may queue more, and reports whether there is room
-// for backfill too. A flood therefore waits in its own socket.
-func (c *Committer) AwaitRoom(ctx context.Context, caller *budget.Account) (forBackfill bool, err error) {
+// AwaitRoom waits until a caller may queue more. A flood therefore waits in its own socket.
+func (c *Committer) AwaitRoom(ctx context.Context, caller *budget.Account) error {
 	c.await(func() bool {
 		hasRoom := caller.Queued() < maxQueuedByCaller && c.open.bytes.Load() < c.config.MaxQueued
 		return hasRoom || ctx.Err() != nil
 	})
 	if c.stopped.Load() {
-		return false, ErrStopped
+		return ErrStopped
 	}
-	return c.open.backfillBytes.Load() < maxQueuedBackfill, ctx.Err()
+	return ctx.Err()
 }
+
+// HasRoomForBackfill reports whether the next commit can take more of that.
+func (c *Committer) HasRoomForBackfill() bool { return c.open.backfillBytes.Load() < maxQueuedBackfill }
+
+// LastDurable returns the number of the newest group that is synced.
+func (c *Committer) LastDurable() uint64 { return c.lastDurable.Load() }
 
 // IsDurable reports whether a group, and so every group before it, is synced.
 func (c *Committer) IsDurable(group uint64) bool { return group <= c.lastDurable.Load() }

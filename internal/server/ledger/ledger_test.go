@@ -51,7 +51,7 @@ func newBench(t *testing.T) *bench {
 		Committed: func(commit.Totals, time.Duration) {},
 		Failed:    func(err error) { t.Error(err) },
 	})
-	b.Ledger = New(Config{Store: files, Committer: committer, Pacer: accounts.Pacer(), Uptime: uptime, Logger: slog.New(slog.DiscardHandler)})
+	b.Ledger = New(Config{Store: files, Committer: committer, Budget: accounts, Uptime: uptime, Logger: slog.New(slog.DiscardHandler)})
 	return b
 }
 
@@ -63,7 +63,7 @@ func (b *bench) startCommitting() {
 // enter withholds every answer, since the bench has no connection.
 func (b *bench) enter(id chain.Stream, offer *Offer) (Outcome, error) {
 	burst := &Burst{Carrier: b.carrier, Cluster: b.world.Cluster, Time: time.Now(), Uptime: b.uptime(), Disk: b.Disk()}
-	return b.Stream(id).Enter(offer, burst, func() bool { return true })
+	return b.Stream(id).Enter(b.t.Context(), offer, burst, func() bool { return true })
 }
 
 func (b *bench) mustEnter(id chain.Stream, offer *Offer) *EpochState {

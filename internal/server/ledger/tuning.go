@@ -28,8 +28,8 @@ const (
 	maxEpochsCompared = 8
 
 	// maxAttempts bounds how often one offer looks at its stream again, after it has let
-	// go of the lock to wait for a commit.
-	maxAttempts = 4
+	// go of the lock to wait for a commit, or for room in one.
+	maxAttempts = 5
 )
 
 // What stays in memory.

@@ -31,10 +31,15 @@ const (
 	// sends many, so this only makes an attack cost more than it takes.
 	Fine = 2 * budget.Millisecond
 
-	// shareOffer is checking a share and answering it, apart from its bytes.
-	shareOffer = 3 * budget.Microsecond
-	// checkpointOffer is up to nine signatures, and the opening of a key share.
-	checkpointOffer = 500 * budget.Microsecond
+	// Checkpoint is up to nine signatures, and the opening of a key share.
+	Checkpoint = 500 * budget.Microsecond
+	// Word is finding out what a word says, and signing it.
+	Word = 40 * budget.Microsecond
+	// Ping is reading one, and echoing it.
+	Ping = 3 * budget.Microsecond
+
+	// shareOffer is checking a share and answering it, apart from the bytes of its data.
+	shareOffer = 4 * budget.Microsecond
 )
 
 // Processor time for questions and for repair.
@@ -66,6 +71,12 @@ const (
 	// CheckpointMemory is what a connection keeps of a checkpoint that it has offered,
 	// and the epoch that it thereby keeps from being collected.
 	CheckpointMemory = 1 << 10
+	// SlotMemory is one place in a connection's table of slots, whether it is bound or not.
+	SlotMemory = 8
+	// LaneMemory is what a connection keeps for each stream that it has named.
+	LaneMemory = 256
+	// RequestMemory is a request that waits in a lane, apart from its share or its checkpoint.
+	RequestMemory = 640
 	// QuestionMemory is what any answer under way takes, apart from its buffers.
 	QuestionMemory = 32 << 10
 	// ListedStreamMemory is added for each stream, if the answer goes through them all.
@@ -81,12 +92,22 @@ const (
 	FingerprintPageMemory = 520
 )
 
-// OfOffer returns what it costs to take a frame of this kind and size from an emitter.
-func OfOffer(kind wire.Kind, size int) budget.Work {
-	if kind == wire.KindLegacyCheckpoint {
-		return checkpointOffer
+// OfShare returns what it costs to check and answer a share with so many bytes of data.
+func OfShare(size int) budget.Work { return shareOffer + budget.Work(size/2) }
+
+// OfUnread returns what it costs to receive a request of this size, and refuse it without a look.
+func OfUnread(size int) budget.Work { return budget.Work(size / 4) }
+
+// Deposit returns what a carrier pays for a frame before any of it is read. For shares
+// that is less than their price, since they have not been counted.
+func Deposit(frame wire.Frame) budget.Work {
+	switch frame.Kind {
+	case wire.KindOfferCheckpoint:
+		return Checkpoint
+	case wire.KindAskHeld:
+		return Word
 	}
-	return shareOffer + budget.Work(size/2)
+	return OfShare(len(frame.Body))
 }
 
 // Refund returns what a key gets back for bringing the first copy of a record,
@@ -97,10 +118,9 @@ func OfOffer(kind wire.Kind, size int) budget.Work {
 // could spend its whole allowance on them, at a hundred times the work for each byte.
 func Refund(record *store.Record) budget.Work {
 	if record.Checkpoint != nil {
-		return checkpointOffer / 2
+		return Checkpoint / 2
 	}
-	const headerAndPath = 350
-	paid := OfOffer(wire.KindOfferShare, headerAndPath+len(record.Share.Data))
+	paid := OfShare(len(record.Share.Data))
 	return paid + paid/8
 }
 

@@ -1,0 +1,59 @@
+package server
+
+import (
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/ledger"
+	"github.com/shardwitness/shardwitness/internal/server/price"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// This file signs what a host acts on, other than receipts (R29).
+
+// sayWhatIsHeld answers AskHeld. The host lets go of its own copy of whatever all ten servers
+// list (R31), so the word is sent only once all that it lists is durable.
+func (in *intake) sayWhatIsHeld(try attempt) error {
+	b := try.binding
+	if !b.isAccepted() {
+		return ledger.ErrNeedCheckpoint
+	}
+	if err := b.checkInForce(try.burst.Cluster, try.burst.Time); err != nil {
+		return err
+	}
+	held, group, err := b.stream.Held(b.epochNumber, b.hash, &try.burst.Bill)
+	if err != nil {
+		return err
+	}
+	held = held[:min(len(held), chain.MaxWordRanges)]
+	word := in.signWord(try, chain.WordHeld, held)
+	in.server.committer.SendAfter(group, in.outbox, &wire.Held{ID: try.id, Word: *word})
+	return nil
+}
+
+// wordOverAllowance returns the word that goes with the refusal of a host that writes too
+// much, or nil if its lane has lately had one. A flood thus costs few signatures.
+func (in *intake) wordOverAllowance(try attempt) *chain.Word {
+	l := try.binding.lane
+	if try.burst.Uptime < l.nextWordAt {
+		return nil
+	}
+	l.nextWordAt = try.burst.Uptime + wordEvery
+	try.burst.Bill += price.Word
+
+	index := uint32(0)
+	if try.kind == wire.KindOfferShares {
+		index = try.offered.Share.Index
+	}
+	return in.signWord(try, chain.WordOverAllowance, []chain.Range{chain.Only(index)})
+}
+
+func (in *intake) signWord(try attempt, kind chain.WordKind, indexes []chain.Range) *chain.Word {
+	word := &chain.Word{
+		Server:     uint8(in.server.index),
+		Time:       try.burst.Time.UnixMicro(),
+		Kind:       kind,
+		Checkpoint: try.binding.hash,
+		Indexes:    indexes,
+	}
+	word.Sign(try.burst.Cluster.ID(), in.server.key)
+	return word
+}
