@@ -56,7 +56,8 @@ can forge it.`,
 	}
 	addGroup(root, "write", "On a host:", newEmitCommand())
 	addGroup(root, "read", "For an investigator:", newHostsCommand(), newAuditCommand(), newRebuildCommand(), newVerifyCommand())
-	addGroup(root, "operate", "For an operator:", newServeCommand(), newStatusCommand(), newPublishCommand(), newExpireCommand(), newUsageCommand())
+	addGroup(root, "operate", "For an operator:",
+		newServeCommand(), newRelayCommand(), newStatusCommand(), newPublishCommand(), newExpireCommand(), newUsageCommand())
 	addGroup(root, "identity", "On the machine that holds the keys:", newKeygenCommand(), newInstallCommand(), newShowCommand())
 	addGroup(root, "authority", "For the offline authority:",
 		newInitCommand(), newEnrollCommand(), newRecallCommand(), newGrantCommand(), newRevokeCommand(), newRekeyCommand(),

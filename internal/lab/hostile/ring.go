@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"io"
 	"os"
@@ -49,6 +50,22 @@ func joinRing(dir string, server int, id *identity.Identity) (*Ring, io.Closer, 
 		return nil, nil, errors.Join(err, f.Close())
 	}
 	return &Ring{dir: dir}, f, nil
+}
+
+// WatchRing returns the ring that meets in dir, for an accomplice that is no server.
+func WatchRing(dir string) *Ring { return &Ring{dir: dir} }
+
+// Key returns a server's signing key, if the server is hostile now.
+func (r *Ring) Key(server int) (key ed25519.PrivateKey, isMember bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.dir != "" {
+		r.refresh(server)
+	}
+	if r.members[server] == nil {
+		return nil, false
+	}
+	return r.members[server].Link(), true
 }
 
 // Members returns the servers that are hostile now.

@@ -21,7 +21,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newUpCommand(), newStopCommand(), newStartCommand(), newDownCommand(), newWaitCommand(), newHostileCommand(), newHistoryCommand(),
-		newTroubledCommand(), newAttackCommand(), newRunCommand(), newSoakCommand(), newDumpCommand(),
+		newHostileRelayCommand(), newTroubledCommand(), newAttackCommand(), newRunCommand(), newSoakCommand(), newDumpCommand(),
 		newPrepareCommand(), newEnrollCommand(), newLoadCommand(), newCheckCommand(), newMergeCommand(),
 	)
 	return root

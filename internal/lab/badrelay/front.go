@@ -1,0 +1,195 @@
+// Package badrelay is a relay that has been taken over. It has the real one's key, and
+// colludes with the hostile servers. It stands between the hosts and a real relay, so
+// that what it lets through is just what an honest one would send.
+package badrelay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/machine"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/relay"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// Config says which relay is taken over, and how it lies.
+type Config struct {
+	Relay   relay.Config
+	Cluster *trust.Cluster
+	How     string        // one of Hows
+	Ring    *hostile.Ring // the hostile servers
+	Seed    uint64
+}
+
+// A Front stands between a real relay and its port.
+type Front struct {
+	config Config
+	relay  *relay.Relay
+	me     *wire.Credentials
+}
+
+// Open opens the real relay, and returns its front.
+func Open(config Config) (*Front, error) {
+	if !slices.Contains(Hows, config.How) {
+		return nil, fmt.Errorf("a relay cannot be hostile in the way %q: use one of %q", config.How, Hows)
+	}
+	// A false word about what a server holds matters only if some server lacks something.
+	if config.How == Seven || config.How == Forge || config.How == Mixed {
+		config.Relay.Machine = &sevenOnly{Machine: machine.OrReal(config.Relay.Machine), cluster: config.Cluster, ring: config.Ring}
+	}
+	real, err := relay.Open(config.Relay)
+	if err != nil {
+		return nil, err
+	}
+	return &Front{config: config, relay: real, me: wire.AsRelay(config.Relay.Identity.Link())}, nil
+}
+
+// Address returns where the cluster file says that the relay is.
+func (f *Front) Address() string { return f.relay.Address() }
+
+// Serve answers on l until ctx ends, and then closes it.
+func (f *Front) Serve(ctx context.Context, l net.Listener) error {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { l.Close() })
+	wg.Go(func() {
+		defer cancel()
+		_ = f.relay.Serve(ctx, newUnusedListener(l.Addr())) // it cannot fail to accept
+	})
+	for call := uint64(0); ; call++ {
+		raw, err := l.Accept()
+		if ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		wg.Go(func() { f.handle(ctx, raw, rand.New(rand.NewPCG(f.config.Seed, call))) })
+	}
+}
+
+func (f *Front) handle(ctx context.Context, raw net.Conn, random *rand.Rand) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { raw.Close() })
+	host, caller, err := wire.Accept(raw, f.me)
+	if err != nil {
+		return // a liar has nobody to tell
+	}
+	near, far := net.Pipe()
+	context.AfterFunc(ctx, func() { near.Close() })
+	wg.Go(func() {
+		defer far.Close()
+		f.relay.Handle(ctx, wire.NewConn(far), caller)
+	})
+
+	real := wire.NewConn(near)
+	up, down := f.lies(caller, random)
+	for _, way := range []func() error{
+		func() error { return carry(ctx, host, real, up) },
+		func() error { return carry(ctx, real, host, down) },
+	} {
+		wg.Go(func() {
+			defer cancel()
+			_ = way() // whatever ends one way ends the connection
+		})
+	}
+	<-ctx.Done()
+}
+
+// A lie is what becomes of the frames that go one way on a connection.
+type lie struct {
+	replace func(wire.Frame) []wire.Message // nil passes every frame as it is
+	delay   time.Duration
+}
+
+// mostDelayed bounds the messages that one way holds back.
+const mostDelayed = 4096
+
+// carry passes frames on until either connection fails.
+func carry(ctx context.Context, from, to *wire.Conn, l lie) error {
+	type delayed struct {
+		message wire.Message
+		due     time.Time
+	}
+	queue := make(chan delayed, mostDelayed)
+	var receiveErr error
+	go func() {
+		defer close(queue)
+		for {
+			var frame wire.Frame
+			frame, receiveErr = from.Receive()
+			if receiveErr != nil {
+				return
+			}
+			frame.Body = slices.Clone(frame.Body)
+			messages := []wire.Message{frame.Raw()}
+			if l.replace != nil {
+				messages = l.replace(frame)
+			}
+			for _, m := range messages {
+				select {
+				case queue <- delayed{m, time.Now().Add(l.delay)}:
+				case <-ctx.Done():
+					return
+				}
+			}
+		}
+	}()
+	for next := range queue {
+		if err := sleep(ctx, time.Until(next.due)); err != nil {
+			return err
+		}
+		if err := to.Send(next.message); err != nil {
+			return err
+		}
+	}
+	return errors.Join(receiveErr, ctx.Err())
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	if d <= 0 {
+		return nil
+	}
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(d):
+		return nil
+	}
+}
+
+// An unusedListener is what the real relay is given. Nobody calls there.
+type unusedListener struct {
+	address net.Addr
+	closed  context.Context
+	close   context.CancelFunc
+}
+
+func newUnusedListener(address net.Addr) *unusedListener {
+	closed, cancel := context.WithCancel(context.Background())
+	return &unusedListener{address, closed, cancel}
+}
+
+func (l *unusedListener) Addr() net.Addr { return l.address }
+
+func (l *unusedListener) Accept() (net.Conn, error) {
+	<-l.closed.Done()
+	return nil, net.ErrClosed
+}
+
+func (l *unusedListener) Close() error {
+	l.close()
+	return nil
+}

@@ -1,0 +1,72 @@
+package badrelay
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/machine"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// chooseEvery is how often the seven are chosen anew, since servers turn hostile and back.
+const chooseEvery = 200 * time.Millisecond
+
+var errStarved = errors.New("this server is to get nothing")
+
+// sevenOnly is a machine that reaches only seven servers: the hostile ones, and then those
+// with the lowest numbers. With three liars among them, what it saves is on four honest
+// servers and no more, unless the host resends it (R31).
+type sevenOnly struct {
+	machine.Machine
+	cluster *trust.Cluster
+	ring    *hostile.Ring
+
+	mu     sync.Mutex
+	seven  disperse.Set
+	chosen time.Time
+}
+
+func (m *sevenOnly) reaches(server int) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if time.Since(m.chosen) >= chooseEvery {
+		m.chosen = time.Now()
+		m.seven = m.ring.Members()
+		for next := 0; m.seven.Len() < disperse.Quorum; next++ {
+			m.seven = m.seven.With(next)
+		}
+	}
+	return m.seven.Has(server)
+}
+
+func (m *sevenOnly) Dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
+	server := slices.IndexFunc(m.cluster.Servers, func(s trust.Server) bool { return s.Address == address })
+	if server < 0 || !m.reaches(server) {
+		return nil, errStarved
+	}
+	conn, err := m.Machine.Dial(ctx, dialer, address)
+	if err != nil {
+		return nil, err
+	}
+	return &sevenConn{conn, m, server}, nil
+}
+
+// A sevenConn fails once its server is no longer among the seven.
+type sevenConn struct {
+	net.Conn
+	machine *sevenOnly
+	server  int
+}
+
+func (c *sevenConn) Write(b []byte) (int, error) {
+	if !c.machine.reaches(c.server) {
+		return 0, errStarved
+	}
+	return c.Conn.Write(b)
+}
