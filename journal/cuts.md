@@ -27,7 +27,21 @@ On ten real servers that worked, with no liar at all (`TestCheckpointsThatRepair
 
 Now each checkpoint must follow the epoch before, so the one that seven sign for commits to all below it. A checkpoint has two links back.
 We use the one to the last batch, which the store's indexes have, and only that one: if servers could choose, a thief would point the two at different chains.
-The price is that a life which has lost the end of an epoch needs `--pass-over`.
+The price is that a life which has lost the end of an epoch is stuck there.
+
+## Only a revoked life is cut past a break
+
+At first the authority could be told to pass over a break in any life. What the host saved in the break between the asking and the publishing was
+then lost, however young, and the command only warned of that. Nothing that a server holds tells a number that the host has left behind from one that it has yet to use.
+
+| Option (the first two were reasoned, not built) | |
+|---|---|
+| Sign a fence first, which closes the break to writes, and ask again once seven servers have it | A second kind of order to keep and spread, and two walks to the vault. |
+| Servers refuse a checkpoint below one that is older than the retention | The write path would depend on a clock, and a clock that is set back would open the break again. |
+| **Pass over only in a revoked life** | Chosen. A revocation is that fence, and each answer already names the cluster file that has it. The flag is gone. |
+
+The price is that such a host needs a new life. An honest one gets there rarely: a crash leaves no break, and one that has lost its spool must enroll again anyway.
+(`TestNoServerConsentsToPassOverNumbersThatAHostMayYetUse`, `TestARevokedLifeIsCutPastItsBreak`)
 
 ## Smaller decisions
 
@@ -40,7 +54,6 @@ The price is that a life which has lost the end of an epoch needs `--pass-over`.
 - **A whole cut needs no identical end.** The last batch of a dead host may be on three honest servers only, and three liars would then have a veto.
   Nor does it need a chain, since a revoked life can save nothing more.
 - **A hold covers the time between epochs too.** That a host was not recording is evidence, and takes the epochs on both sides.
-- **Consent to passing over is collected at once,** and used only if the authority is told. Otherwise it would take a second walk to the vault.
 - **The authority keeps no list of cuts,** only a line for each signing. Servers consent only above their own cut, and a lower cut does no harm.
 - **Overdue is counted by lives, with the rule of the asking.** The age of the newest cut would stay quiet while one life is cut and the rest are stuck,
   and the age of the oldest record would fire for every hold.

@@ -76,7 +76,7 @@ are left, and no file is written then.`,
 			if err != nil {
 				return err
 			}
-			plan, err := expiry.NewPlan(asked.Cluster, asked.Answers, nil, time.Now())
+			plan, err := expiry.NewPlan(asked.Cluster, asked.Answers, time.Now())
 			if err != nil {
 				return err
 			}

@@ -6,8 +6,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,7 +20,6 @@ import (
 
 func newExpireSignCommand() *cobra.Command {
 	var out string
-	var passOver []string
 	var listCuts bool
 	cmd := &cobra.Command{
 		Use:   "sign ANSWERS",
@@ -31,10 +28,10 @@ func newExpireSignCommand() *cobra.Command {
 and the authority's own cluster file. Sign a cut for each life on which seven
 servers agree, and write the cuts to a file for 'shardwitness expire publish'.
 
-The command lists the lives that it cannot cut up to the date, and why. Where the
-chain of epochs is broken, --pass-over cuts all the same. Whatever the host saves
-at those numbers before the cut is published is then lost, however young it is.
-So revoke the life instead if it is no longer in use, and it is cut whole.
+The command lists the lives that it cannot cut up to the date, and why. A life
+whose chain of epochs is broken is cut past the break only once it is revoked,
+since its host could otherwise still save entries there. A host that is in use
+goes on in a new life.
 
 The command shows the effect, and asks before it signs. A signed cut cannot be
 taken back, not even by a legal hold.`,
@@ -42,14 +39,9 @@ taken back, not even by a legal hold.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	outFileFlag(cmd, &out, "write the cuts to this `FILE`")
-	cmd.Flags().StringSliceVar(&passOver, "pass-over", nil, "pass over the missing numbers of `HOST/LIFE`; may be repeated")
 	cmd.Flags().BoolVar(&listCuts, "list", false, "list each cut too")
 	confirm := confirmationFlag(cmd)
 	return withAuthority(cmd, func(a *authority.Authority, args []string) error {
-		lives, err := parseLives(passOver)
-		if err != nil {
-			return err
-		}
 		file, err := readInput(cmd, args[0])
 		if err != nil {
 			return err
@@ -63,11 +55,11 @@ taken back, not even by a legal hold.`,
 			return err
 		}
 		now := time.Now()
-		plan, err := expiry.NewPlan(cluster, answers, lives, now)
+		plan, err := expiry.NewPlan(cluster, answers, now)
 		if err != nil {
 			return fmt.Errorf("nothing was signed: %w", err)
 		}
-		if err := checkPlan(cmd, plan, lives); err != nil {
+		if err := checkPlan(cmd, plan); err != nil {
 			return fmt.Errorf("nothing was signed: %w", err)
 		}
 
@@ -94,32 +86,11 @@ taken back, not even by a legal hold.`,
 	})
 }
 
-func parseLives(names []string) ([]chain.Stream, error) {
-	var lives []chain.Stream
-	for _, name := range names {
-		host, digits, _ := strings.Cut(name, "/")
-		life, err := strconv.ParseUint(digits, 10, 32)
-		if err != nil || trust.CheckName(host) != nil {
-			return nil, usageError("--pass-over takes HOST/LIFE, as in web-1/2, not %q", name)
-		}
-		lives = append(lives, chain.Stream{Host: host, Life: uint32(life)})
-	}
-	return lives, nil
-}
-
 // checkPlan names the bad answers, and refuses a plan that is not what the operator expects.
-func checkPlan(cmd *cobra.Command, plan *expiry.Plan, passOver []chain.Stream) error {
+func checkPlan(cmd *cobra.Command, plan *expiry.Plan) error {
 	leftOut := sayFaults(cmd, &plan.Faults)
 	if len(plan.Cuts) == 0 && len(leftOut) > disperse.Liars {
 		return errors.New("fewer than seven answers are good. Publish this authority's cluster file, and ask the servers again")
-	}
-	for _, life := range passOver {
-		isPassedOver := slices.ContainsFunc(plan.Cuts, func(cut trust.Cut) bool {
-			return cut.PassedOver && chain.StreamOf(&cut) == life
-		})
-		if !isPassedOver {
-			return fmt.Errorf("passing over would cut no more of %s: leave it out of --pass-over", life)
-		}
 	}
 	return nil
 }
@@ -130,11 +101,6 @@ func writePlan(w io.Writer, plan *expiry.Plan, obstacles []expiry.Obstacle, list
 	for _, obstacle := range obstacles {
 		rows[obstacle.Stream] = describeObstacle(obstacle.Stop)
 	}
-	for life := range plan.Passable {
-		if rows[life] != "" { // otherwise fewer than four servers lack anything
-			rows[life] += fmt.Sprintf("; --pass-over %s would cut further", life)
-		}
-	}
 
 	cutTo := map[chain.Stream]string{}
 	for _, cut := range plan.Cuts {
@@ -142,7 +108,7 @@ func writePlan(w io.Writer, plan *expiry.Plan, obstacles []expiry.Obstacle, list
 		cutTo[life] = fmt.Sprintf("epoch %d, entry %d", cut.Epoch, cut.FirstSeq)
 		switch {
 		case cut.PassedOver:
-			rows[life] = "missing numbers are passed over"
+			rows[life] = "revoked, so what is missing is passed over"
 		case cut.Epoch == trust.WholeLife:
 			cutTo[life] = "nothing"
 			rows[life] = "revoked, and all of it is old"
@@ -171,7 +137,7 @@ func describeObstacle(stop expiry.Stop) string {
 	case expiry.AtHold:
 		return "a legal hold keeps the rest"
 	case expiry.AtMissing:
-		return "an epoch, or the end of one, is missing"
+		return "an epoch, or the end of one, is missing; revoke the life to cut further"
 	case expiry.AtLate:
 		return "an old epoch was added to after the date"
 	case expiry.AtClaim:
@@ -183,22 +149,16 @@ func describeObstacle(stop expiry.Stop) string {
 }
 
 func sayEffect(cmd *cobra.Command, plan *expiry.Plan, now time.Time) {
-	var whole, passedOver int
+	var whole int
 	for _, cut := range plan.Cuts {
 		if cut.Epoch == trust.WholeLife {
 			whole++
-		}
-		if cut.PassedOver {
-			passedOver++
 		}
 	}
 	say(cmd, "By this machine's clock it is %s. The retention is %d days.", day(now), plan.Cluster.RetentionDays)
 	say(cmd, "The servers will DELETE, for good, what they received before %s from %s.", day(plan.Date), countLives(len(plan.Cuts)))
 	if whole > 0 {
 		say(cmd, "Nothing will be left of %s.", countLives(whole))
-	}
-	if passedOver > 0 {
-		say(cmd, "In %s, missing numbers are passed over. What is saved there until the cuts are published will be lost too.", countLives(passedOver))
 	}
 	if len(plan.Cluster.Holds) == 0 {
 		say(cmd, "No legal hold keeps any of it, and a later one cannot undo this.")

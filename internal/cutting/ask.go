@@ -4,7 +4,7 @@
 // Package expiry has the rules, and the step in between:
 //
 //	asked, err := cutting.Ask(ctx, client, date, patience)
-//	plan, err := expiry.NewPlan(cluster, asked.Answers, nil, now)
+//	plan, err := expiry.NewPlan(cluster, asked.Answers, now)
 //	cuts, err := plan.Sign(authorityKey)
 //	faults := cutting.Publish(ctx, client, cuts, patience)
 //

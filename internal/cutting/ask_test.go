@@ -170,7 +170,7 @@ func TestAListThatNeverEndsIsBrokenOff(t *testing.T) {
 }
 
 func planOf(t *testing.T, asked *cutting.Asked) *expiry.Plan {
-	plan, err := expiry.NewPlan(asked.Cluster, asked.Answers, nil, date.Add(asked.Cluster.Retention()))
+	plan, err := expiry.NewPlan(asked.Cluster, asked.Answers, date.Add(asked.Cluster.Retention()))
 	if err != nil {
 		t.Fatal(err)
 	}

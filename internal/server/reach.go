@@ -105,8 +105,11 @@ func (q *inquiry) reachIn(id chain.Stream) (expiry.Reach, error) {
 		if err != nil {
 			return err
 		}
+		reach, err = q.reachOf(walk)
+		if err != nil {
+			return err
+		}
 		whole, err := q.consentToWhole(id, walk)
-		reach = walk.Reach()
 		reach.IsWhole = whole != nil
 		return err
 	})
@@ -114,6 +117,21 @@ func (q *inquiry) reachIn(id chain.Stream) (expiry.Reach, error) {
 		return expiry.Reach{Stream: id, Stop: expiry.NotCaughtUp}, err
 	}
 	return reach, nil
+}
+
+// reachOf returns a walk's reach, which passes over a break only in a life that is revoked.
+// Any other may yet save something at the missing numbers, and the cut would take that.
+func (q *inquiry) reachOf(walk *expiry.Walk) (expiry.Reach, error) {
+	reach := walk.Reach()
+	if reach.PassingOver == reach.Unbroken {
+		return reach, nil
+	}
+	checkpoint, err := q.checkpointAt(reach.Stream, reach.PassingOver)
+	isRevoked := checkpoint != nil && checkpoint.Enrollment.IsRevoked(q.cluster)
+	if !isRevoked {
+		reach.PassingOver = reach.Unbroken
+	}
+	return reach, err
 }
 
 // consentTo returns nil if the server does not consent.
@@ -152,9 +170,13 @@ func (q *inquiry) walk(id chain.Stream, last uint32) (*expiry.Walk, error) {
 }
 
 func (q *inquiry) consentToEpoch(p expiry.Proposal, walk *expiry.Walk) (*expiry.Consent, error) {
-	reached := walk.Reach().Unbroken
+	reach, err := q.reachOf(walk)
+	if err != nil {
+		return nil, err
+	}
+	reached := reach.Unbroken
 	if p.PassesOver {
-		reached = walk.Reach().PassingOver
+		reached = reach.PassingOver
 	}
 	if reached != p.Epoch {
 		return nil, nil

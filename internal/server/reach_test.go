@@ -87,13 +87,13 @@ func (b *bench) operator() *wire.Client {
 }
 
 // plan asks the servers about the latest date, and judges their answers as the authority does.
-func (b *bench) plan(passOver ...chain.Stream) (*expiry.Plan, *cutting.Asked) {
+func (b *bench) plan() (*expiry.Plan, *cutting.Asked) {
 	b.t.Helper()
 	asked, err := cutting.Ask(b.t.Context(), b.operator(), cutting.LatestDate(b.Cluster, time.Now()), patience)
 	if err != nil {
 		b.t.Fatal(err, asked.Faults)
 	}
-	plan, err := expiry.NewPlan(b.Cluster, asked.Answers, passOver, time.Now())
+	plan, err := expiry.NewPlan(b.Cluster, asked.Answers, time.Now())
 	if err != nil {
 		b.t.Fatal(err)
 	}
@@ -157,24 +157,50 @@ func TestEachLifeIsCutAtItsLastOldEpoch(t *testing.T) {
 }
 
 // The host is silent, and its next epochs are 3 and on. A cut at the thief's would take them.
-func TestAThiefsHighEpochIsCutOnlyByPassingOver(t *testing.T) {
+func TestNoServerConsentsToPassOverNumbersThatAHostMayYetUse(t *testing.T) {
 	b := newBench(t)
 	p := &past{b: b}
 	h := b.Enroll("web-1", 1)
 	own := p.epochs(h, 100, 99)
 	thief := clone(h)
 	thief.Tree.EraseThrough(1001)
+	thief.Tip.NextSeq += 1000
 	forged := p.epochs(thief, 98)
 	p.start(all...)
 
 	plan, asked := b.plan()
 	wantCut(t, plan, h, own[1])
 	wantObstacles(t, asked, expiry.Obstacle{Stream: h.Stream(), Stop: expiry.AtMissing})
-	if !plan.Passable[h.Stream()] {
-		t.Error("the plan does not offer to pass over")
+
+	// Whoever asks is not trusted, and may propose the thief's epoch all the same.
+	proposal := expiry.Proposal{Stream: h.Stream(), Epoch: forged[0].Epoch, PassesOver: true}
+	for _, i := range all {
+		var answer wire.Consent
+		question := &wire.AskConsent{Date: daysAgo(91), Proposals: []expiry.Proposal{proposal}}
+		if err := b.operator().AskOne(t.Context(), i, question, &answer); err != nil {
+			t.Fatal(err)
+		}
+		if len(answer.Consents) > 0 {
+			t.Errorf("server %d consents to passing over", i)
+		}
 	}
-	plan, _ = b.plan(h.Stream())
-	wantCut(t, plan, h, forged[0])
+
+	h.Now = time.Now().UnixMicro()
+	b.write(h, all, epoch(h, 1, chain.Stop)...)
+}
+
+func TestARevokedLifeIsCutPastItsBreak(t *testing.T) {
+	b := newBench(t)
+	p := &past{b: b}
+	h := b.Enroll("web-1", 1)
+	p.epochs(h, 100, 99)
+	h.Tree.EraseThrough(3)
+	afterTheBreak := p.epochs(h, 98, 97, 1)
+	b.amendBeforeStart(func(c *trust.Cluster) { c.Revoked = []trust.Key{h.Enrollment.Link} })
+	p.start(all...)
+
+	plan, _ := b.plan()
+	wantCut(t, plan, h, afterTheBreak[1])
 	if !plan.Cuts[0].PassedOver {
 		t.Error("the cut does not say that it passes over")
 	}

@@ -161,7 +161,7 @@ func TestTheRunbookForExpiry(t *testing.T) {
 	signer.says(fails(signStep),
 		`^web-gone +1 +nothing +revoked`,
 		`^web-held +1 +as before +a legal hold`,
-		`^web-torn +1 +epoch 2, entry 2 +.* is missing; --pass-over web-torn/1`,
+		`^web-torn +1 +epoch 2, entry 2 +.* is missing; revoke the life`,
 		"DELETE, for good, .* from 3 lives", "nothing was signed.*--yes")
 	signer.run("test ! -e /media/exchange/cuts")
 	wantLeft("web-busy", "120 110 95 80 1")
@@ -174,6 +174,11 @@ func TestTheRunbookForExpiry(t *testing.T) {
 	wantOverdue(1)
 	signer.says(fails("shardwitness hold"+atAuthority+"case-2 --hosts web-busy "), "Cuts are signed up to")
 
+	// Once a life is revoked, nothing more can be saved in its break.
+	signer.run("shardwitness revoke" + atAuthority + "host web-torn")
+	signer.run("cp /var/lib/shardwitness-authority/cluster.json /media/exchange/")
+	operator.run("shardwitness publish --cluster /media/exchange/cluster.json --identity ~/identity --timeout 3m")
+
 	// With four servers away nothing is cut. With three it is, and they learn of it when they return.
 	load.pause(t)
 	for _, m := range servers[6:] {
@@ -183,7 +188,7 @@ func TestTheRunbookForExpiry(t *testing.T) {
 	servers[6].start("shardwitness-server")
 	must(t, eventually(func() error {
 		server.run(askStep + "|| true")
-		if out := signer.run(signStep + "--pass-over web-torn/1 --yes 2>&1 || true"); !strings.Contains(out, "has the cuts") {
+		if out := signer.run(signStep + "--yes 2>&1 || true"); !strings.Contains(out, "has the cuts") {
 			return errors.New(out)
 		}
 		return nil

@@ -56,7 +56,7 @@ func (w *world) signCuts(asked *asking) []trust.Cut {
 	if asked == nil {
 		return nil
 	}
-	plan, err := expiry.NewPlan(w.cluster, asked.answers, nil, time.Now())
+	plan, err := expiry.NewPlan(w.cluster, asked.answers, time.Now())
 	check(err)
 	cuts, err := plan.Sign(w.authority)
 	check(err)

@@ -29,7 +29,7 @@ func checkAnswers(cluster *trust.Cluster, v *vector) (string, result) {
 		return "malformed", result{}
 	}
 	var res result
-	plan := must(expiry.NewPlan(cluster, answers, nil, answers.Date.Add(cluster.Retention())))
+	plan := must(expiry.NewPlan(cluster, answers, answers.Date.Add(cluster.Retention())))
 	for _, cut := range plan.Cuts {
 		encoded := cut.Append(nil)
 		res.Cuts = append(res.Cuts, encoded[:len(encoded)-len(cut.Signature)])

@@ -60,7 +60,7 @@ func (m *Reach) Read(r *codec.Reader) {
 type Proposal struct {
 	Stream     chain.Stream
 	Epoch      uint32 // the lowest that would be kept, or trust.WholeLife
-	PassesOver bool   // numbers below it may be missing
+	PassesOver bool   // numbers below it may be missing, in a life that is revoked
 }
 
 // IsWhole reports whether p would keep nothing of its life.

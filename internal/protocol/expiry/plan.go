@@ -20,22 +20,19 @@ type Plan struct {
 
 	// Cuts has the highest cut of each life, in the order of the lives.
 	Cuts []trust.Cut
-	// Passable has the lives that would be cut further if missing numbers were passed over.
-	Passable map[chain.Stream]bool
 	// Faults names the servers of which an answer was left out.
 	Faults Faults
 }
 
-// NewPlan judges answers by the authority's own cluster file and clock. It passes over
-// missing numbers only in the given lives.
+// NewPlan judges answers by the authority's own cluster file and clock.
 //
 // Whoever asked the servers is not trusted. Only what seven servers have signed counts, so
 // the asker can leave a life uncut, and nothing else.
-func NewPlan(cluster *trust.Cluster, answers *Answers, passOver []chain.Stream, now time.Time) (*Plan, error) {
+func NewPlan(cluster *trust.Cluster, answers *Answers, now time.Time) (*Plan, error) {
 	if err := CheckDate(answers.Date, cluster, now); err != nil {
 		return nil, err
 	}
-	plan := &Plan{Cluster: cluster, Date: answers.Date, Passable: map[chain.Stream]bool{}}
+	plan := &Plan{Cluster: cluster, Date: answers.Date}
 	tally := NewTally(cluster, answers.Date)
 	for i := range answers.Signed {
 		answer := &answers.Signed[i]
@@ -56,12 +53,7 @@ func NewPlan(cluster *trust.Cluster, answers *Answers, passOver []chain.Stream, 
 		if cut.Epoch == highest[life].Epoch {
 			continue // the same cut is agreed without passing over anything
 		}
-		if proposal.PassesOver && !slices.Contains(passOver, life) {
-			plan.Passable[life] = true
-			continue
-		}
 		highest[life] = cut
-		delete(plan.Passable, life)
 	}
 	for _, life := range slices.SortedFunc(maps.Keys(highest), chain.Stream.Compare) {
 		plan.Cuts = append(plan.Cuts, highest[life])

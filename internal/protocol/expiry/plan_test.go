@@ -40,9 +40,9 @@ func answersOf(w *fixture.World, servers int, consents ...expiry.Consent) *expir
 	return answers
 }
 
-func planOf(t testing.TB, w *fixture.World, answers *expiry.Answers, passOver ...chain.Stream) *expiry.Plan {
+func planOf(t testing.TB, w *fixture.World, answers *expiry.Answers) *expiry.Plan {
 	t.Helper()
-	plan, err := expiry.NewPlan(w.Cluster, answers, passOver, now)
+	plan, err := expiry.NewPlan(w.Cluster, answers, now)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -124,30 +124,29 @@ func TestARetiredKeyConsentsToNothing(t *testing.T) {
 
 func TestTheAuthorityGoesByItsOwnClock(t *testing.T) {
 	w := fixture.New()
-	if _, err := expiry.NewPlan(w.Cluster, answersOf(w, 10, consentAt(5)), nil, now.Add(-time.Second)); err == nil {
+	if _, err := expiry.NewPlan(w.Cluster, answersOf(w, 10, consentAt(5)), now.Add(-time.Second)); err == nil {
 		t.Error("ten servers whose clocks are ahead have got a plan")
 	}
 }
 
-func TestNumbersArePassedOverOnlyWhereTheAuthorityIsTold(t *testing.T) {
+func TestACutSaysWhetherItPassesOver(t *testing.T) {
 	w := fixture.New()
 	passing := consentAt(9)
 	passing.PassesOver = true
 	answers := answersOf(w, 7, passing, consentAt(5))
 
-	plan := planOf(t, w, answers, chain.Stream{Host: "web-1", Life: 2})
-	if cut := plan.Cuts[0]; cut.Epoch != 5 || cut.PassedOver || !plan.Passable[web] {
-		t.Errorf("untold: %+v, passable %v", cut, plan.Passable)
+	if cut := planOf(t, w, answers).Cuts[0]; cut.Epoch != 9 || !cut.PassedOver {
+		t.Errorf("the cut is %+v", cut)
 	}
-	plan = planOf(t, w, answers, web)
-	if cut := plan.Cuts[0]; cut.Epoch != 9 || !cut.PassedOver || plan.Passable[web] {
-		t.Errorf("told: %+v, passable %v", cut, plan.Passable)
+	answers = answersOf(w, 7, passing, consentAt(9))
+	if cut := planOf(t, w, answers).Cuts[0]; cut.Epoch != 9 || cut.PassedOver {
+		t.Errorf("with nothing missing, the cut is %+v", cut)
 	}
 
 	// One consent that passes over cannot make up the seven of a cut that does not.
 	answers = answersOf(w, 6, consentAt(9))
 	answers.Signed = append(answers.Signed, answerOf(w, 6, passing))
-	if plan := planOf(t, w, answers, web); len(plan.Cuts) > 0 {
+	if plan := planOf(t, w, answers); len(plan.Cuts) > 0 {
 		t.Errorf("mixed consents make the cut %+v", plan.Cuts)
 	}
 }
@@ -252,7 +251,7 @@ func FuzzAnswers(f *testing.F) {
 		if !bytes.Equal(answers.Marshal(), file) {
 			t.Fatalf("a second encoding of %x", file)
 		}
-		plan, err := expiry.NewPlan(w.Cluster, answers, nil, now)
+		plan, err := expiry.NewPlan(w.Cluster, answers, now)
 		if err == nil && len(plan.Cuts) > 0 && plan.Cuts[0].Epoch != 5 {
 			t.Fatalf("a cut that nobody has consented to: %+v", plan.Cuts)
 		}

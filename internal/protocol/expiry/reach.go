@@ -84,7 +84,8 @@ type Reach struct {
 	Unbroken uint32
 	Stop     Stop
 
-	// PassingOver is the same if breaks in the chain are passed over.
+	// PassingOver is the same if breaks in the chain are passed over. A server consents to
+	// that only in a life that is revoked.
 	PassingOver uint32
 
 	// IsWhole says that the life is revoked, and that nothing of it must be kept.
@@ -116,9 +117,10 @@ type Reach struct {
 // ones, just as if those were saved. An answer therefore never goes stale, and the authority
 // may take its time.
 //
-// Two kinds of cut do without the second case. A revoked life gets no more receipts from
-// any of the four, so it is cut whole whatever is missing. And the authority can be told
-// to pass over what is missing, at the risk of what is saved there until the cut is published.
+// Only a revoked life does without the second case, since it gets no more receipts from any
+// of the four. So its cuts pass over whatever is missing, and the last one takes it whole.
+// Nothing else may pass over a break, not even on the authority's word: no server can tell
+// a number that the host has left behind from one that it has yet to use.
 //
 // # Whose clocks it trusts
 //

@@ -195,10 +195,10 @@ def answers(case, result):
                 votes[what_must_agree].append(consent.first_seq)
 
     highest = {}
-    for c, first_seqs in sorted(votes.items()):
-        if len(first_seqs) >= 7 and not c.passes_over:
+    for c, first_seqs in sorted(votes.items(), key=lambda vote: (vote[0][:3], not vote[0].passes_over)):
+        if len(first_seqs) >= 7:
             highest[c.host, c.life] = (sized(c.host) + u32(c.life) + c.enrollment + u64(date) + u32(c.epoch)
-                                       + c.checkpoint + u64(sorted(first_seqs)[-4]) + u8(0))
+                                       + c.checkpoint + u64(sorted(first_seqs)[-4]) + u8(c.passes_over))
     result["cuts"] = [body.hex() for body in highest.values()]
 
 
