@@ -12,6 +12,8 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [bounded-epochs.md](bounded-epochs.md) | An epoch as a bounded unit of work |
 | [tickets-and-receipts.md](tickets-and-receipts.md) | No public-key work for each batch on a server |
 | [cluster-file.md](cluster-file.md) | A cluster file that is checked before it is parsed, and its allowances |
+| [lives.md](lives.md) | Lives that an authority has forgotten, and when a crashed one is over |
+| [branches.md](branches.md) | A cluster file that names all that it replaces, and how two branches are joined |
 | [entry-tag.md](entry-tag.md) | HMAC-SHA-256 against Poly1305 |
 | [share-overhead.md](share-overhead.md) | What a share costs, and what could be left out |
 
@@ -35,6 +37,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [second-merge.md](second-merge.md) | Large segments, and the catalogue's size |
 | [expiry.md](expiry.md) | Deleting by a clock that cannot be trusted |
 | [floors.md](floors.md) | Why no server deleted before seven had closed, until cuts replaced that |
+| [cuts.md](cuts.md) | Why only the authority orders deletion, and what it takes to ask |
 | [keeping-cuts.md](keeping-cuts.md) | How a server is sure to have the cuts before its word counts |
 | [reading-after-cuts.md](reading-after-cuts.md) | How a rebuild comes to have a cut, and what it does with it |
 | [purges.md](purges.md) | Getting back the room that a flood has taken |

@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/cobra"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/relay"
+	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 func newRelayCommand() *cobra.Command {
@@ -27,7 +27,8 @@ brings back seven receipts. It sees only ciphertext, stores nothing, and is not
 trusted: the host checks every receipt itself. Give it about 1,000 hosts.
 
 When it is told to stop, it sends its hosts to other relays and finishes what is
-open. /readyz succeeds while it reaches seven servers.`,
+open. /readyz succeeds while it reaches seven servers. It ends with exit code 1
+once it learns that it has been revoked.`,
 		Example: `  shardwitness relay --cluster /etc/shardwitness/cluster.json --identity /etc/shardwitness/relay \
       --listen :7410 --metrics 127.0.0.1:7411`,
 		Args: cobra.NoArgs,
@@ -47,6 +48,7 @@ open. /readyz succeeds while it reaches seven servers.`,
 		if err != nil {
 			return err
 		}
+		limitRelayHeap(config.Limits.Memory)
 		config.Log = logger()
 		return runRelay(cmd.Context(), config, listen, monitor)
 	}
@@ -58,10 +60,10 @@ func runRelay(ctx context.Context, config relay.Config, listen string, monitor *
 	if err != nil {
 		return err
 	}
-	monitor.registry.MustRegister(r.Collector())
+	monitor.registry.MustRegister(r)
 	stop, err := monitor.start(config.Log, func() error {
 		if !r.Ready() {
-			return errors.New("it reaches fewer than seven servers, or is sending its hosts away")
+			return errors.New("it reaches fewer than seven servers")
 		}
 		return nil
 	})
@@ -69,7 +71,7 @@ func runRelay(ctx context.Context, config relay.Config, listen string, monitor *
 		return err
 	}
 	defer stop()
-	listener, err := net.Listen("tcp", cmp.Or(listen, r.Address()))
+	listener, err := wire.ListenForHosts(ctx, cmp.Or(listen, r.Address()))
 	if err != nil {
 		return fmt.Errorf("%w: free that address, or choose another with --listen", err)
 	}

@@ -21,6 +21,8 @@ const (
 	workloadDice
 	networkDice
 	diskDice
+	authorityDice
+	relayDice
 )
 
 func newDice(seed, sequence uint64) *dice {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/shardwitness/shardwitness/internal/lab/attack"
+	"github.com/shardwitness/shardwitness/internal/lab/badrelay"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -55,6 +56,9 @@ func Random(seed int64) *Workload {
 	ofHosts := rand.New(rand.NewPCG(uint64(seed), 2))
 	for range oneOf(ofHosts, 0, 1, 1, 2, 3) {
 		w.Faults = append(w.Faults, w.randomHostFault(ofHosts))
+	}
+	if ofRelays := rand.New(rand.NewPCG(uint64(seed), 3)); ofRelays.IntN(2) == 0 {
+		w.addRandomRelays(ofRelays)
 	}
 	servers, liars := r.Perm(disperse.Servers), oneOf(r, 0, 1, 3, 3, 3)
 	w.Rebuild = Rebuild{Hostile: servers[:liars], How: oneOf(r, hostile.Hows...), Down: servers[liars:][:oneOf(r, 0, 0, 0, 1, 3)]}
@@ -117,6 +121,28 @@ func (w *Workload) addRandomAttack(r *rand.Rand) {
 	}
 	w.Faults = append(w.Faults, f)
 	w.ServerMemory = 512 << 20 // the least that a server takes
+}
+
+// addRandomRelays gives every host a whole emitter, and draws relays and their faults.
+// Any number of them may fail or lie.
+func (w *Workload) addRandomRelays(r *rand.Rand) {
+	w.HostsPerEmitter = 1
+	w.Relays = oneOf(r, 1, 2, 3, 5)
+	for range r.IntN(5) {
+		f := Fault{Period: w.randomPeriod(r), Do: oneOf(r, Kill, Pause, Cut, Hostile, Hostile)}
+		f.Relays = r.Perm(w.Relays)[:oneOf(r, 1, 1+r.IntN(w.Relays), w.Relays)]
+		if f.Do == Hostile {
+			f.How = oneOf(r, badrelay.Hows...)
+		}
+		w.Faults = append(w.Faults, f)
+	}
+	if r.IntN(3) == 0 {
+		// All of them, in league with three servers that sign for what they throw away.
+		period := Period{At: w.randomPeriod(r).At / 2, For: w.Duration}
+		relays := Fault{Period: period, Do: Hostile, How: oneOf(r, badrelay.Hows...), Relays: r.Perm(w.Relays)}
+		servers := Fault{Period: period, Do: Hostile, How: "ack-and-drop", Servers: r.Perm(disperse.Servers)[:disperse.Liars]}
+		w.Faults = append(w.Faults, relays, servers)
+	}
 }
 
 func (w *Workload) randomPeriod(r *rand.Rand) Period {
