@@ -84,8 +84,10 @@ func (d *dispatcher) enqueue(l *link, r *request) {
 	}
 
 	t := &r.stream.tracks[l.server]
-	// A server that reads nothing must not make the queue grow, so it is cleared here too.
-	d.dropEnded(t, l.server)
+	// A server that reads nothing must not make the queue grow beyond what is open.
+	if len(t.waiting) > 2*len(r.stream.open) {
+		d.dropEnded(t)
+	}
 	place, isWaiting := slices.BinarySearchFunc(t.waiting, r, byNumber)
 	if !isWaiting {
 		t.waiting = slices.Insert(t.waiting, place, r)
@@ -93,17 +95,15 @@ func (d *dispatcher) enqueue(l *link, r *request) {
 	l.connection.list(t)
 }
 
-// dropEnded takes those requests off the front of a track that its server need no longer
-// be sent. If the others have saved a batch without it, the host resends that later (R31).
-func (d *dispatcher) dropEnded(t *track, server int) {
-	ended := 0
-	for ended < len(t.waiting) && !t.waiting[ended].isOwedTo(server) {
-		if t.waiting[ended].isBatch {
+// dropEnded takes the requests that have ended off a track. If the other servers have saved
+// a batch without this one, the host resends it later (R31).
+func (d *dispatcher) dropEnded(t *track) {
+	t.waiting = slices.DeleteFunc(t.waiting, func(r *request) bool {
+		if r.hasEnded && r.isBatch {
 			d.stats.Skipped++
 		}
-		ended++
-	}
-	t.waiting = slices.Delete(t.waiting, 0, ended)
+		return r.hasEnded
+	})
 }
 
 // list puts a track at the end of its line, if it has something to send and is in none.
