@@ -287,3 +287,29 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: "0"}
             exp_annotations: {summary: "The server has more callers than it has open files or memory for."}
+
+  - name: one relay is down, one is cut off and one is overloaded
+    interval: 1m
+    input_series:
+      - {series: 'up{job="shardwitness-relay", instance="a"}', values: '1x10 0x15'}
+      - {series: 'up{job="shardwitness-relay", instance="b"}', values: '1x18 0 1x6'}
+      - {series: 'shardwitness_relay_servers_connected{instance="b"}', values: '10x15 6x10'}
+      - {series: 'shardwitness_relay_servers_connected{instance="c"}', values: '7x26'}
+      - {series: 'shardwitness_relay_requests_turned_away_total{instance="b"}', values: '0x17 40x8'}
+      - {series: 'shardwitness_relay_requests_turned_away_total{instance="c"}', values: '0+9x26'}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: ShardWitnessRelayDown
+        exp_alerts:
+          - exp_labels: {severity: warning, job: shardwitness-relay, instance: a}
+            exp_annotations: {summary: "A relay does not answer. Its hosts have moved to the others."}
+      - eval_time: 20m
+        alertname: ShardWitnessRelayCutOff
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations: {summary: "A relay reaches fewer than seven servers, so nothing is saved through it."}
+      - eval_time: 20m
+        alertname: ShardWitnessRelayOverloaded
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: c}
+            exp_annotations: {summary: "A relay keeps turning requests away for lack of memory."}

@@ -1,4 +1,4 @@
-# A start for your own configuration. The rules depend on the two job names.
+# A start for your own configuration. The rules depend on the three job names.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -20,6 +20,12 @@ scrape_configs:
           - witness-7.example.net:7401
           - witness-8.example.net:7401
           - witness-9.example.net:7401
+
+  - job_name: shardwitness-relay
+    static_configs:
+      - targets:
+          - relay-a.example.net:7411
+          - relay-b.example.net:7411
 
   - job_name: shardwitness-emitter
     static_configs:

@@ -53,7 +53,7 @@ func newSite(t testing.TB) *site {
 	}
 	deploy, err := filepath.Abs(filepath.Join(repository, "deploy"))
 	must(t, err)
-	for i, name := range append(names, "web-1", "web-2", "authority", "operator", "investigator") {
+	for i, name := range append(names, "web-1", "web-2", "authority", "operator", "investigator", "relay-a", "relay-b") {
 		m := &machine{site: s, name: name, root: filepath.Join(s.dir, name), address: fmt.Sprint(s.network, ".", 10+i)}
 		must(t, os.MkdirAll(filepath.Join(m.root, "media", "backup"), 0o700))
 		must(t, os.Symlink(labtest.Programs(t).Shardwitness(), filepath.Join(m.root, "shardwitness")))
@@ -68,7 +68,8 @@ func newSite(t testing.TB) *site {
 func (s *site) on(place string) []*machine {
 	machines := map[string][]*machine{
 		"every machine": s.machines, "each server": s.machines[:10], "server 3": s.machines[3:4], "each host": s.machines[10:12],
-		"the authority": s.machines[12:13], "the operator's machine": s.machines[13:14], "the investigator's machine": s.machines[14:],
+		"the authority": s.machines[12:13], "the operator's machine": s.machines[13:14], "the investigator's machine": s.machines[14:15],
+		"each relay": s.machines[15:], "relay-b": s.machines[16:],
 	}[place]
 	if machines == nil {
 		s.t.Fatalf("there is no machine for %q", place)
@@ -176,6 +177,17 @@ func (m *machine) stop() {
 	defer time.AfterFunc(patience, func() { service.Process.Kill() }).Stop()
 	if err := service.Wait(); err != nil {
 		m.site.t.Fatalf("stopping the service on %s: %v", m.name, err)
+	}
+}
+
+// awaitFailure waits until the service ends by itself, with an error that has the given text.
+func (m *machine) awaitFailure(text string) {
+	service := m.service
+	m.service = nil
+	defer time.AfterFunc(patience, func() { service.Process.Kill() }).Stop()
+	err := service.Wait()
+	if log := readFile(m.site.t, m.root, "log"); service.ProcessState.ExitCode() != 1 || !strings.Contains(log, text) {
+		m.site.t.Fatalf("the service on %s ended with %v, and should have said %q:\n%s", m.name, err, text, log)
 	}
 }
 

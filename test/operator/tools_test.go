@@ -36,12 +36,15 @@ func TestPromtoolAcceptsTheRulesAndTheMetrics(t *testing.T) {
 	tool(t, metrics, "promtool", "check", "metrics")
 	_, metrics = s.on("each host")[0].get(7402, "/metrics")
 	tool(t, metrics, "promtool", "check", "metrics")
+	s.follow(openGuide(t, "relays.md"), "Restarting a relay")
+	_, metrics = s.on("each relay")[0].get(7411, "/metrics")
+	tool(t, metrics, "promtool", "check", "metrics")
 }
 
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	for _, name := range []string{"shardwitness-server.service", "shardwitness-emitter.service"} {
+	for _, name := range []string{"shardwitness-server.service", "shardwitness-relay.service", "shardwitness-emitter.service"} {
 		text, unit := readFile(t, repository, "deploy/systemd", name), filepath.Join(dir, name)
 		for _, setting := range []string{"LimitCORE=0", "MemorySwapMax=0"} {
 			if !strings.Contains(text, "\n"+setting+"\n") {

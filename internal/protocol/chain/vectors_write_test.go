@@ -202,8 +202,23 @@ func (s *scene) clusterVectors() []vector {
 	keysFrom := func(digits string) string {
 		return `"keys_from": "` + strings.Repeat(digits, 32) + "\",\n  " + `"replaces"`
 	}
+	relay := trust.Relay{Name: "relay-a", Address: "relay-a.invalid:7410", Site: "a", Key: trust.Key{0xa}}
+	other := trust.Relay{Name: "relay-b", Address: "relay-b.invalid:7410", Site: "a", Key: trust.Key{0xb}, Drained: true}
+	withRelays := func(old, new string) string {
+		listing := *s.Cluster
+		listing.Relays = []trust.Relay{relay, other}
+		listing.Revoked = append([]trust.Key{{0xc}}, listing.Revoked...)
+		text := string(must(json.MarshalIndent(&listing, "", "  "))) + "\n"
+		return s.signFile(strings.Replace(text, old, new, 1))
+	}
 	return []vector{
 		{Name: "as signed", Expect: "ok", File: file},
+		{Name: "two relays, signed", Expect: "ok", File: withRelays("", "")},
+		{Name: "signed relays of one name", Expect: "malformed", File: withRelays(`"relay-b"`, `"relay-a"`)},
+		{Name: "a signed relay at a server's address", Expect: "malformed", File: withRelays(other.Address, s.Cluster.Servers[0].Address)},
+		{Name: "a signed relay with a server's key", Expect: "malformed", File: withRelays(other.Key.String(), s.Cluster.Servers[0].Current().Sign.String())},
+		{Name: "a signed relay with a revoked key", Expect: "malformed", File: withRelays(other.Key.String(), trust.Key{0xc}.String())},
+		{Name: "a signed relay that spells out that it is in use", Expect: "malformed", File: withRelays(`"drained": true`, `"drained": false`)},
 		{Name: "without white space", Expect: "malformed", File: string(must(json.Marshal(s.Cluster)))},
 		{Name: "another address", Expect: "signature", File: edit("server-3.invalid", "server-x.invalid")},
 		{Name: "a shorter retention", Expect: "signature", File: edit(`"retention_days": 90`, `"retention_days": 1`)},
