@@ -2,9 +2,12 @@ package test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/badrelay"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
@@ -74,4 +77,47 @@ func TestTheLabStartsAndStopsRelays(t *testing.T) {
 	}
 	swlab(0, "down", dir)
 	expectRunning(false, false)
+}
+
+// The steps of docs/lab.md for many machines, with the faults caused where the servers and the relays run.
+func TestTheLabInPartsWithRelaysAndFaults(t *testing.T) {
+	t.Parallel()
+	c := labtest.Create(t)
+	_, err := c.EnsureRelays(2)
+	must(t, err)
+	must(t, c.Up(t.Context()))
+	load := smallWorkload(t, `"duration_s": 3, "hosts_per_emitter": 1, "relays": 2, "faults": [
+		{"at_s": 1, "for_s": 1, "do": "wipe", "servers": [3]}, {"at_s": 1, "for_s": 1, "do": "kill", "relays": [0]}]`)
+	swlab := func(args ...string) string {
+		out := labtest.Run(t, nil, c.Programs.Swlab(), args...)
+		if out.Exit != 0 {
+			t.Errorf("swlab %q exited with %d: %s", args, out.Exit, out.Stderr)
+		}
+		result := filepath.Join(t.TempDir(), "result.json")
+		if err := os.WriteFile(result, out.Stdout, 0o600); err != nil {
+			t.Error(err)
+		}
+		return result
+	}
+	serverBefore, _ := c.PID(3)
+	relayBefore, _ := c.RelayPID(0)
+	bystanderBefore, _ := c.RelayPID(1)
+
+	start := fmt.Sprint(time.Now().Unix() + 2)
+	var ofServers, ofRelays string
+	var wg sync.WaitGroup
+	wg.Go(func() { ofServers = swlab("tend", c.Dir, load, "3", "4", "--start", start) })
+	wg.Go(func() { ofRelays = swlab("tend", c.Dir, load, "r0", "r1", "--start", start) })
+	swlab("load", c.Dir, load, "--start", start)
+	wg.Wait()
+	s := lastLine(t, labtest.Run(t, nil, c.Programs.Swlab(), "merge", swlab("check", c.Dir), ofServers, ofRelays), 0)
+	if s.Saved != s.Offered || s.Rebuilt != s.Saved || s.RelayCPU == 0 || s.ServerCPU == 0 || s.StoredPerByte == 0 || s.Windows[0].CatchUp <= 0 {
+		t.Errorf("want all saved and rebuilt, and the machines' figures: %+v", s)
+	}
+	server, _ := c.PID(3)
+	relay, _ := c.RelayPID(0)
+	bystander, _ := c.RelayPID(1)
+	if server == serverBefore || relay == relayBefore || bystander != bystanderBefore {
+		t.Error("want server 3 and relay 0 restarted, and relay 1 left alone")
+	}
 }

@@ -52,6 +52,33 @@ func (c *Counts) add(d Counts) {
 		c.Batches + d.Batches, c.Hosts + d.Hosts, c.Emitters + d.Emitters, c.Processes + d.Processes}
 }
 
+// A Cost is what servers and relays have used, from the first arrival until they had caught up.
+type Cost struct {
+	ServerCPU     time.Duration `json:"server_cpu_ns"`
+	ServerPeakRSS int64         `json:"server_peak_rss"`
+	Stored        int64         `json:"stored_bytes"`
+	Written       int64         `json:"written_bytes"`
+	RelayCPU      time.Duration `json:"relay_cpu_ns"`
+	RelayPeakRSS  int64         `json:"relay_peak_rss"`
+}
+
+func (c *Cost) add(d Cost) {
+	c.ServerCPU += d.ServerCPU
+	c.ServerPeakRSS = max(c.ServerPeakRSS, d.ServerPeakRSS)
+	c.Stored += d.Stored
+	c.Written += d.Written
+	c.RelayCPU += d.RelayCPU
+	c.RelayPeakRSS = max(c.RelayPeakRSS, d.RelayPeakRSS)
+}
+
+// Later returns the longer of two times to catch up, where -1 is never.
+func Later(a, b workload.Seconds) workload.Seconds {
+	if a == -1 || b == -1 {
+		return -1
+	}
+	return max(a, b)
+}
+
 // A Result is what was found for some of a run's hosts. Results can be merged.
 type Result struct {
 	Workload *workload.Workload `json:"workload"`
@@ -72,6 +99,10 @@ type Result struct {
 	Lag            time.Duration `json:"lag_ns"`
 	RebuildTime    time.Duration `json:"rebuild_ns"` // of the slowest machine
 	RebuildCPU     time.Duration `json:"rebuild_cpu_ns"`
+
+	// These are known only to whoever runs the servers and the relays.
+	Cost     Cost               `json:"cost"`
+	CatchUps []workload.Seconds `json:"catch_ups_s,omitempty"` // after each fault
 
 	mu sync.Mutex
 }
@@ -110,7 +141,7 @@ func (r *Result) update(f func()) {
 // Merge adds the result for other hosts of the same run.
 func (r *Result) Merge(other *Result) error {
 	if other.Workload == nil {
-		return errors.New("not a result of 'swlab check'")
+		return errors.New("not a result of 'swlab check' or 'swlab tend'")
 	}
 	if err := other.Workload.Check(); err != nil {
 		return err
@@ -127,6 +158,13 @@ func (r *Result) Merge(other *Result) error {
 	r.Examples = r.Examples[:min(len(r.Examples), maxExamples)]
 	for i := range min(len(r.BySecond), len(other.BySecond)) {
 		r.BySecond[i].Add(&other.BySecond[i])
+	}
+	r.Cost.add(other.Cost)
+	for i, took := range other.CatchUps {
+		if i == len(r.CatchUps) {
+			r.CatchUps = append(r.CatchUps, 0)
+		}
+		r.CatchUps[i] = Later(r.CatchUps[i], took)
 	}
 	r.Quiet.Add(&other.Quiet)
 	r.Urgent.Add(&other.Urgent)

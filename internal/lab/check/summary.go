@@ -30,7 +30,7 @@ type Summary struct {
 	Probes       []Probe   `json:"probes,omitempty"`
 	LagMillis    float64   `json:"generator_lag_ms"` // it is part of the time to saved
 
-	// Only a run that owns the servers and relays knows these.
+	// These are zero unless the lab ran the servers and the relays.
 	StoredPerByte  float64 `json:"stored_bytes_per_byte"`
 	WrittenPerByte float64 `json:"written_bytes_per_byte"`
 	ServerCPU      float64 `json:"server_cpu_s"`
@@ -77,6 +77,12 @@ func (r *Result) Summary(windows []Window) *Summary {
 		EmitterCPU:     Ratio(r.EmitterCPU, time.Second), EmitterPeakRSS: Ratio(r.EmitterPeakRSS, 1e6),
 		RebuiltPerS: math.Round(Ratio(float64(r.Rebuilt), r.RebuildTime.Seconds())), RebuildCPU: Ratio(r.RebuildCPU, time.Second),
 	}
+	s.StoredPerByte = Ratio(r.Cost.Stored, int64(r.SavedBytes))
+	s.WrittenPerByte = Ratio(r.Cost.Written, int64(r.SavedBytes))
+	s.ServerCPU = Ratio(r.Cost.ServerCPU, time.Second)
+	s.ServerPeakRSS = Ratio(r.Cost.ServerPeakRSS, 1e6)
+	s.RelayCPU = Ratio(r.Cost.RelayCPU, time.Second)
+	s.RelayPeakRSS = Ratio(r.Cost.RelayPeakRSS, 1e6)
 	if r.Emitters == r.Hosts {
 		s.HostsShared = "only their processes"
 	}

@@ -95,7 +95,7 @@ func readJSON(name string, v any) error {
 func newMergeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "merge RESULT.json...",
-		Short:   "Merge the results of 'swlab check' into the last line of a run",
+		Short:   "Merge the results of 'swlab check' and 'swlab tend' into the last line of a run",
 		Example: "  swlab merge results/*.json --window 30+15",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -112,7 +112,7 @@ func newMergeCommand() *cobra.Command {
 				return fmt.Errorf("%s: %w", name, err)
 			}
 		}
-		windows, err := windowsOf(all.Workload, *periods)
+		windows, err := windowsOf(all, *periods)
 		if err != nil {
 			return err
 		}
@@ -122,7 +122,7 @@ func newMergeCommand() *cobra.Command {
 	return cmd
 }
 
-func windowsOf(w *workload.Workload, periods []string) (windows []check.Window, err error) {
+func windowsOf(result *check.Result, periods []string) (windows []check.Window, err error) {
 	for _, text := range periods {
 		var p workload.Period
 		if _, err := fmt.Sscanf(text, "%g+%g", &p.At, &p.For); err != nil || p.At < 0 {
@@ -130,8 +130,15 @@ func windowsOf(w *workload.Workload, periods []string) (windows []check.Window, 
 		}
 		windows = append(windows, check.Window{Period: p})
 	}
-	for i := 0; len(periods) == 0 && i < len(w.Faults); i++ {
-		windows = append(windows, check.Window{Period: w.Faults[i].Period, Do: w.Faults[i].Do})
+	if len(periods) > 0 {
+		return windows, nil
+	}
+	for i, f := range result.Workload.Faults {
+		window := check.Window{Period: f.Period, Do: f.Do}
+		if i < len(result.CatchUps) {
+			window.CatchUp = result.CatchUps[i]
+		}
+		windows = append(windows, window)
 	}
 	return windows, nil
 }

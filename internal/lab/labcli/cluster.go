@@ -71,7 +71,7 @@ func newStopCommand() *cobra.Command {
 		Short: "Kill servers (0 to 9) or relays (r0, r1...) with SIGKILL",
 		Args:  cobra.MinimumNArgs(2),
 		RunE: func(_ *cobra.Command, args []string) error {
-			c, servers, relays, err := openMachines(args)
+			c, servers, relays, err := openMachines(args[0], args[1:])
 			if err != nil {
 				return err
 			}
@@ -90,7 +90,7 @@ func newStartCommand() *cobra.Command {
 	how := cmd.Flags().String("hostile", "", "`how` they lie. Servers: edit, drop, reorder, invent, truncate, ack-and-drop, bad-key, garbage, slow or mixed.\n"+
 		"Relays: drop, delay, seven, forge, hide-rekey or mixed")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		c, servers, relays, err := openMachines(args)
+		c, servers, relays, err := openMachines(args[0], args[1:])
 		if err != nil {
 			return err
 		}
@@ -125,7 +125,7 @@ func newWaitCommand() *cobra.Command {
 	thief := cmd.Flags().Bool("thief", false, "a stolen host has been at work, so do not wait for epochs that cannot be repaired")
 	timeout := cmd.Flags().Duration("timeout", 10*time.Minute, "give up after this long")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		c, servers, relays, err := openMachines(args)
+		c, servers, relays, err := openMachines(args[0], args[1:])
 		if err != nil {
 			return err
 		}
@@ -151,12 +151,12 @@ func newWaitCommand() *cobra.Command {
 }
 
 // openMachines reads the arguments DIR N..., where a relay's number has an r before it.
-func openMachines(args []string) (c *cluster.Cluster, servers, relays []int, err error) {
-	c, err = cluster.Open(args[0])
+func openMachines(dir string, names []string) (c *cluster.Cluster, servers, relays []int, err error) {
+	c, err = cluster.Open(dir)
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	for _, arg := range slices.Compact(slices.Sorted(slices.Values(args[1:]))) {
+	for _, arg := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		digits, isRelay := strings.CutPrefix(arg, "r")
 		n, err := strconv.Atoi(digits)
 		switch {

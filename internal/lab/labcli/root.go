@@ -22,7 +22,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newUpCommand(), newStopCommand(), newStartCommand(), newDownCommand(), newWaitCommand(), newHostileCommand(), newHistoryCommand(),
 		newHostileRelayCommand(), newTroubledCommand(), newAttackCommand(), newRunCommand(), newSoakCommand(), newDumpCommand(),
-		newPrepareCommand(), newEnrollCommand(), newLoadCommand(), newCheckCommand(), newMergeCommand(),
+		newPrepareCommand(), newEnrollCommand(), newLoadCommand(), newTendCommand(), newCheckCommand(), newMergeCommand(),
 	)
 	return root
 }

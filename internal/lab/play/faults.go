@@ -111,9 +111,8 @@ func (r *run) watchCatchUp(ctx context.Context, i int) {
 			// The sighting goes on beside the wait, so that it does not count as catching up.
 			sighted := make(chan error, 1)
 			go func() { sighted <- r.servers[n].sight(ctx, i) }()
-			since, err := r.servers[n].recovered(ctx)
-			err = errors.Join(err, <-sighted)
-			if took[j] = seconds(since.Sub(r.start) - window.End().Duration()); err != nil {
+			took[j] = r.servers[n].timeCatchUp(ctx, i)
+			if err := <-sighted; err != nil {
 				took[j] = -1
 			}
 		})
@@ -124,6 +123,15 @@ func (r *run) watchCatchUp(ctx context.Context, i int) {
 		return
 	}
 	r.budget.release(i)
+}
+
+// timeCatchUp returns how long after the end of a fault s was ready for good, or -1 if it never was.
+func (s *server) timeCatchUp(ctx context.Context, fault int) workload.Seconds {
+	since, err := s.recovered(ctx)
+	if err != nil {
+		return -1
+	}
+	return max(0, seconds(since.Sub(s.start)-s.windows[fault].End().Duration()))
 }
 
 // faulty counts the servers that a fault is upon.
