@@ -1,0 +1,239 @@
+package relay_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/machine"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/relay"
+	"github.com/shardwitness/shardwitness/internal/server"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// patience is generous: these tests are about what happens, not how fast.
+const patience = 90 * time.Second
+
+// A bench is one real relay and ten real servers, in this process. The hosts are played by
+// hand, so that they can do what no emitter would.
+type bench struct {
+	*fixture.World
+	t         *testing.T
+	dir       string
+	listeners [disperse.Servers]net.Listener
+
+	relay     *relay.Relay
+	stopRelay context.CancelFunc
+	served    func() error // waits for what Serve returns
+}
+
+// newBench starts the relay, with so much memory, and no server.
+func newBench(t *testing.T, memory int64) *bench {
+	t.Parallel()
+	b := &bench{t: t, dir: t.TempDir()}
+	var addresses []string
+	for i := range b.listeners {
+		b.listeners[i] = b.listen()
+		addresses = append(addresses, b.listeners[i].Addr().String())
+	}
+	b.World = fixture.New(addresses...)
+
+	listener := b.listen()
+	public, key, err := ed25519.GenerateKey(nil)
+	b.must(err)
+	b.Cluster.Relays = []trust.Relay{{Name: "r0", Address: listener.Addr().String(), Site: "a", Key: trust.Key(public)}}
+	b.must(b.Cluster.Sign(b.Authority))
+	file := filepath.Join(b.dir, "cluster.json")
+	b.must(os.WriteFile(file, b.Cluster.Marshal(), 0o600))
+
+	id := &identity.Identity{Role: identity.Relay, Name: "r0", Keys: []identity.Generation{{Sign: key}}}
+	b.relay, err = relay.Open(relay.Config{Identity: id, ClusterFile: file, Limits: budget.Limits{Memory: memory}})
+	b.must(err)
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	go func() { result <- b.relay.Serve(ctx, listener) }()
+	b.stopRelay = cancel
+	b.served = sync.OnceValue(func() error { return <-result })
+	t.Cleanup(func() {
+		cancel()
+		b.served()
+	})
+	return b
+}
+
+// newRunningBench also starts all ten servers.
+func newRunningBench(t *testing.T) *bench {
+	b := newBench(t, 0)
+	b.start(0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+	return b
+}
+
+func (b *bench) must(err error) {
+	b.t.Helper()
+	if err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func (b *bench) listen() net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	b.must(err)
+	b.t.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+// start starts servers. Until then their ports take calls and say nothing, as if they were paused.
+func (b *bench) start(servers ...int) {
+	for _, i := range servers {
+		s, err := server.Open(server.Config{Cluster: b.Cluster, Identity: b.Servers[i], Data: filepath.Join(b.dir, strconv.Itoa(i))})
+		b.must(err)
+		ctx, cancel := context.WithCancel(context.Background())
+		var serving sync.WaitGroup
+		serving.Go(func() { s.Serve(ctx, b.listeners[i]) })
+		b.t.Cleanup(func() {
+			cancel()
+			serving.Wait()
+			s.Close()
+		})
+	}
+}
+
+// publish gives server 0 a changed cluster file, from which it spreads.
+func (b *bench) publish(change func(*trust.Cluster)) *trust.Cluster {
+	b.t.Helper()
+	next := b.Cluster.Successor()
+	change(next)
+	b.must(next.Sign(b.Authority))
+	conn, _, err := wire.Dial(b.t.Context(), b.Cluster, 0, wire.AsInvestigator(b.Investigator("*")))
+	b.must(err)
+	defer conn.Close()
+	b.must(conn.Send(&wire.ClusterFile{File: next.Marshal()}))
+	b.must(conn.Expect(&wire.Done{}))
+	return next
+}
+
+func (b *bench) eventually(what string, isDone func() bool) {
+	b.t.Helper()
+	deadline := time.Now().Add(patience)
+	for !isDone() {
+		if time.Now().After(deadline) {
+			b.t.Fatalf("waited in vain until %s", what)
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func (b *bench) dial(credentials *wire.Credentials) (*wire.Conn, error) {
+	listed := b.Cluster.Relays[0]
+	conn, _, err := wire.DialRelay(b.t.Context(), machine.Real{}, b.Cluster, listed.Address, listed.Key, credentials, wire.MaxWelcome)
+	if err != nil {
+		return nil, err
+	}
+	b.t.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(patience))
+	return conn, nil
+}
+
+// A caller is a host with a connection to the relay. It uses slot 0 only.
+type caller struct {
+	*fixture.Host
+	bench  *bench
+	conn   *wire.Conn
+	lastID uint64
+}
+
+func (b *bench) call(name string) *caller {
+	b.t.Helper()
+	c := &caller{Host: b.Enroll(name, 1), bench: b}
+	c.connect()
+	return c
+}
+
+func (c *caller) connect() {
+	c.bench.t.Helper()
+	var err error
+	c.conn, err = c.bench.dial(wire.AsEmitter(c.Key, c.Enrollment))
+	c.bench.must(err)
+}
+
+func (c *caller) nextID() uint64 {
+	c.lastID++
+	return c.lastID
+}
+
+func (c *caller) send(m wire.Message) {
+	c.bench.t.Helper()
+	c.bench.must(c.conn.Send(m))
+}
+
+func (c *caller) offerCheckpoint(checkpoint *chain.Checkpoint) {
+	c.send(&wire.RelayCheckpoint{ID: c.nextID(), Checkpoint: checkpoint.Append(nil)})
+}
+
+func (c *caller) offerBatch(batch *chain.Batch) {
+	c.send(&wire.RelayBatch{ID: c.nextID(), Header: batch.SignedHeader, Tickets: batch.Tickets, Ciphertext: batch.Codeword.Ciphertext()})
+}
+
+// expect passes over servers' refusals, which end nothing, and decodes the next frame.
+func (c *caller) expect(m wire.Message) {
+	c.bench.t.Helper()
+	for {
+		frame, err := c.conn.Receive()
+		c.bench.must(err)
+		if frame.Kind != wire.KindRelayRefusal {
+			c.bench.must(frame.Decode(m))
+			return
+		}
+	}
+}
+
+// expectSaved checks that the next answer has seven good receipts for a hash.
+func (c *caller) expectSaved(hash chain.Hash) {
+	c.bench.t.Helper()
+	var saved wire.Saved
+	c.expect(&saved)
+	cluster := c.bench.Cluster
+	_, isSaved := chain.Saved(cluster, cluster.Version, hash, saved.Receipts)
+	if !isSaved || len(saved.Receipts) != disperse.Quorum {
+		c.bench.t.Fatalf("the %d receipts for request %d do not show that it is saved", len(saved.Receipts), saved.ID)
+	}
+}
+
+// open begins an epoch, and waits until its checkpoint is saved.
+func (c *caller) open() *chain.Checkpoint {
+	c.bench.t.Helper()
+	checkpoint := c.Begin()
+	c.offerCheckpoint(checkpoint)
+	c.expectSaved(checkpoint.Hash())
+	return checkpoint
+}
+
+// save waits until one more batch is saved.
+func (c *caller) save() *chain.Batch {
+	c.bench.t.Helper()
+	batch := c.Batch(chain.More, []byte("an entry"))
+	c.offerBatch(batch)
+	c.expectSaved(batch.Fingerprint)
+	return batch
+}
+
+// expectHangUp checks that the relay ends the connection, and says nothing more.
+func (c *caller) expectHangUp() {
+	c.bench.t.Helper()
+	frame, err := c.conn.Receive()
+	if err == nil || os.IsTimeout(err) {
+		c.bench.t.Fatalf("the connection goes on: frame %d, error %v", frame.Kind, err)
+	}
+}
