@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"reflect"
+	"slices"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -26,9 +27,11 @@ func samples() []wire.Message {
 	c := h.Begin()
 	b := h.Batch(chain.Turn, []byte("entry"))
 	checkpoint, stream, some := c.Append(nil), h.Stream(), chain.Range{First: 2, Last: 9}
-	offer := new(wire.OfferShare)
-	offer.Set(wire.Offer{ID: 300, Priority: wire.Urgent}, b, 3)
-	offer.Share.Root, offer.Share.Fingerprint = chain.Hash{}, chain.Hash{} // not sent
+	path, shares := b.Codeword.AppendPath(nil, 3), encodeShares(0, 3, b)
+	bare := b.SignedHeader
+	bare.Checkpoint, bare.Root, bare.Fingerprint = chain.Hash{}, chain.Hash{}, chain.Hash{} // not sent
+	commit := chain.Commit{Server: 9, Time: 5, ClusterVersion: 2, Size: 8, Load: 200, Keys: trust.Digest{3}}
+	word := chain.Word{Server: 9, Time: 5, Kind: chain.WordOverAllowance, Checkpoint: c.Hash(), Indexes: []chain.Range{chain.Only(0), some}}
 	rival, question := wire.Rival{Checkpoint: checkpoint, Header: &b.SignedHeader}, chain.Question{Nonce: [32]byte{1}, Host: "web-1", Window: chain.Whole}
 	cut := h.CutAt(c)
 	date, proposal := time.Unix(1790000000, 0).UTC(), expiry.Proposal{Stream: stream, Epoch: 7, PassesOver: true}
@@ -42,8 +45,18 @@ func samples() []wire.Message {
 		&wire.Hello{Role: wire.RoleInvestigator, Cluster: h.World.Cluster.ID(), File: h.World.Cluster.Digest(), Credential: []byte("grant")},
 		&wire.Welcome{State: chain.Ready, Version: 2, Cluster: []byte("{}")},
 		&wire.Error{Code: wire.CodeLater, Text: "later"}, &wire.Done{}, &wire.ClusterFile{File: []byte("{}")}, &wire.Ping{},
-		&wire.LegacyCheckpoint{Offer: offer.Offer, Checkpoint: checkpoint}, offer,
-		&wire.Ack{Commit: chain.Commit{Server: 9, Time: 5, Size: 8}, First: 2, IDs: []uint64{7, 1<<64 - 1, 3}, Proof: offer.Path},
+		&wire.OfferCheckpoint{Slot: 300, Priority: wire.Urgent, Checkpoint: checkpoint},
+		&wire.OfferShares{Priority: wire.Backfill, Shares: shares},
+		&wire.AskHeld{Slot: wire.MaxSlots - 1}, &wire.Held{ID: 300, Word: word},
+		&wire.RelayCheckpoint{ID: 300, Slot: 7, Priority: wire.Urgent, Checkpoint: checkpoint},
+		&wire.RelayBatch{ID: 301, Slot: 7, Priority: wire.Urgent, Header: bare, Tickets: b.Tickets, Ciphertext: b.Codeword.Ciphertext()},
+		&wire.RelayAskHeld{ID: 302, Slot: 7, Servers: disperse.Everyone},
+		&wire.Resend{ID: 303, Slot: 7, Server: 3, Shares: shares},
+		&wire.Saved{ID: 301, Receipts: []chain.Receipt{{Commit: commit, Leaf: 2, Path: path}}},
+		&wire.RelayRefusal{Server: 9, Refusal: wire.Refusal{ID: 301, Reason: wire.Error{Code: wire.CodeOverAllowance}, Rival: rival, Word: &word}},
+		&wire.Failed{ID: 301, Text: "given up"}, &wire.RelayHeld{ID: 302, Words: []chain.Word{word, word}},
+		&wire.Resent{ID: 303, TookAll: true}, &wire.Leave{},
+		&wire.Ack{Commit: commit, First: 2, IDs: []uint64{7, 1<<64 - 1, 3}, Proof: path},
 		&wire.Kept{IDs: []uint64{4, 5}},
 		&wire.Refusal{ID: 9, Reason: wire.Error{Code: wire.CodeRival, Text: "taken"}, Rival: rival},
 		&wire.AskStatus{}, &wire.Status{State: chain.CatchingUp, ClusterVersion: 1, Time: 2, BehindEntries: 3, RepairRate: 4, Unrepaired: 5, Unsettled: 8, UnverifiedBytes: 10, DiskFree: 6, DiskTotal: 7, DiskFull: true, ClusterDigest: [32]byte{9}},
@@ -118,35 +131,9 @@ func TestAServersTextCannotDriveATerminal(t *testing.T) {
 	}
 }
 
-func TestATicketCoversEveryByteOfAnOffer(t *testing.T) {
-	h := fixture.New().Enroll("web-1", 1)
-	h.Begin()
-	keys := h.Epoch.Signer.Tickets
-	var offer wire.OfferShare
-	offer.Set(wire.Offer{}, h.Batch(chain.More, []byte("entry")), 3)
-	passes := func(body []byte, server int) bool {
-		var m wire.OfferShare
-		if (wire.Frame{Kind: m.Kind(), Body: body}).DecodeShare(&m) != nil {
-			return false
-		}
-		arrivals := []chain.Arrival{{Share: &m.Share, Path: m.Path, Ticket: m.Ticket, Key: &keys[server]}}
-		chain.CheckArrivals(server, arrivals)
-		return arrivals[0].Good
-	}
-	body := offer.Append(nil)
-	if !passes(body, 3) || passes(body, 2) {
-		t.Fatal("an offer must pass at its own server only")
-	}
-	for i := 2; i < len(body); i++ { // after the ID and the priority
-		if body[i] ^= 1; passes(body, 3) {
-			t.Fatalf("byte %d can be changed", i)
-		}
-		body[i] ^= 1
-	}
-}
-
 // FuzzFrames reads a stream, and decodes each frame as what it claims to be.
 func FuzzFrames(f *testing.F) {
+	withText := []wire.Kind{wire.KindError, wire.KindRefusal, wire.KindRelayRefusal, wire.KindFailed}
 	kinds := map[wire.Kind]wire.Message{}
 	for _, m := range samples() {
 		kinds[m.Kind()] = m
@@ -156,7 +143,7 @@ func FuzzFrames(f *testing.F) {
 		conn := wire.NewConn(replay{from: bytes.NewReader(stream)})
 		for frame, err := conn.Receive(); err == nil && kinds[frame.Kind] != nil; frame, err = conn.Receive() {
 			m := blank(kinds[frame.Kind])
-			cleaned := frame.Kind == wire.KindError || frame.Kind == wire.KindRefusal // their text is made printable
+			cleaned := slices.Contains(withText, frame.Kind) // that is made printable
 			if frame.Decode(m) == nil && !cleaned && !bytes.Equal(m.Append(nil), frame.Body) {
 				t.Fatalf("%T has a second encoding", m)
 			}

@@ -58,6 +58,10 @@ func FuzzStatement(f *testing.F) {
 	canonical(f, reread[chain.Statement], vectorBytes(f, "statements")...)
 }
 
+func FuzzWord(f *testing.F) {
+	canonical(f, reread[chain.Word], vectorBytes(f, "words")...)
+}
+
 func FuzzOutline(f *testing.F) {
 	o := chain.Outline{Epoch: 1, Spans: append(branch(chain.Span{NextSeq: 1}, 2, 0), chain.Span{})}
 	canonical(f, reread[chain.Outline], o.Append(nil))

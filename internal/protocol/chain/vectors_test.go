@@ -81,7 +81,7 @@ type vectorEntry struct {
 var checks = map[string]func(*trust.Cluster, *vector) (string, result){
 	"clusters": checkCluster, "batches": checkBatch, "unwrap": checkUnwrap, "secrets": checkSecret,
 	"receipts": checkReceipts, "statements": checkStatement, "runs": checkRun,
-	"cuts": checkCuts, "answers": checkAnswers,
+	"cuts": checkCuts, "answers": checkAnswers, "words": checkWord,
 }
 
 func TestVectors(t *testing.T) {
@@ -238,6 +238,19 @@ func checkStatement(cluster *trust.Cluster, v *vector) (string, result) {
 		return "malformed", result{}
 	}
 	if !s.Verify(cluster, v.Version) {
+		return "signature", result{}
+	}
+	return "ok", result{}
+}
+
+func checkWord(cluster *trust.Cluster, v *vector) (string, result) {
+	var w chain.Word
+	r := codec.NewReader(v.Bytes)
+	w.Read(r)
+	if r.Done() != nil {
+		return "malformed", result{}
+	}
+	if !w.Verify(cluster) {
 		return "signature", result{}
 	}
 	return "ok", result{}

@@ -287,6 +287,9 @@ func (s *scene) receiptVectors() []vector {
 	redated, moved := good[6], good[6]
 	redated.Time++
 	moved.Leaf++
+	loaded, rekeyed := good[6], good[6]
+	loaded.Load++
+	rekeyed.Keys[0]++
 	return []vector{
 		with("seven", "ok", 2, good[6]),
 		with("ten", "ok", 2, good[6:]...),
@@ -298,6 +301,8 @@ func (s *scene) receiptVectors() []vector {
 		with("one signed by another server", "not-saved", 2, s.receipt(6, s.Servers[5].Link(), hash)),
 		with("one for another batch", "not-saved", 2, s.receipts(s.batches[1].Fingerprint)[6]),
 		with("one with another time", "not-saved", 2, redated),
+		with("one with another load", "not-saved", 2, loaded),
+		with("one with other keys", "not-saved", 2, rekeyed),
 		with("one at another leaf", "not-saved", 2, moved),
 		with("eleven", "malformed", 2, good[5:]...),
 	}
@@ -331,6 +336,29 @@ func (s *scene) statementVectors() []vector {
 	}
 }
 
+func (s *scene) wordVectors() []vector {
+	say := func(name, expect string, key ed25519.PrivateKey, kind chain.WordKind, indexes ...chain.Range) vector {
+		w := chain.Word{Server: 9, Time: 1790000100_000000, Kind: kind, Checkpoint: s.checkpoint.Hash(), Indexes: indexes}
+		w.Sign(s.Cluster.ID(), key)
+		return vector{Name: name, Expect: expect, Bytes: w.Append(nil)}
+	}
+	key := s.Servers[9].Link()
+	const kindAt = 9
+	otherKind := say("another kind", "signature", key, chain.WordHeld, chain.Only(3))
+	otherKind.Bytes = flipped(otherKind.Bytes, kindAt)
+	return []vector{
+		say("held, with a hole", "ok", key, chain.WordHeld, chain.Range{First: 0, Last: 2}, chain.Range{First: 4, Last: chain.MaxEpochBatches}),
+		say("nothing held", "ok", key, chain.WordHeld),
+		say("over its allowance", "ok", key, chain.WordOverAllowance, chain.Only(3)),
+		otherKind,
+		say("a retired key", "signature", s.retired, chain.WordHeld, chain.Only(0)),
+		say("an unknown kind", "malformed", key, chain.WordOverAllowance+1),
+		say("ranges that overlap", "malformed", key, chain.WordHeld, chain.Range{First: 0, Last: 2}, chain.Only(2)),
+		say("a range that runs backwards", "malformed", key, chain.WordHeld, chain.Range{First: 2, Last: 1}),
+		say("an index that no epoch has", "malformed", key, chain.WordHeld, chain.Only(chain.MaxEpochBatches+1)),
+	}
+}
+
 func (s *scene) runVectors() []vector {
 	var shares, headers []chain.Share
 	for _, b := range s.batches {
@@ -352,7 +380,7 @@ func writeVectors(t *testing.T) {
 	unwrap, secrets := s.keyVectors()
 	files := map[string][]byte{"cluster": s.Cluster.Marshal()}
 	for kind, vectors := range map[string][]vector{"clusters": s.clusterVectors(), "batches": s.batchVectors(), "unwrap": unwrap,
-		"secrets": secrets, "receipts": s.receiptVectors(), "statements": s.statementVectors(), "runs": s.runVectors(),
+		"secrets": secrets, "receipts": s.receiptVectors(), "statements": s.statementVectors(), "words": s.wordVectors(), "runs": s.runVectors(),
 		"cuts": s.cutVectors(), "answers": s.answerVectors()} {
 		for i := range vectors {
 			_, vectors[i].Result = checks[kind](s.Cluster, &vectors[i])

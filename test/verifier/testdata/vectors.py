@@ -147,6 +147,19 @@ def statements(case, result):
     require(whole(Statement, unhex(case["bytes"])).verifies(CLUSTER, case["cluster_version"]), "", "signature")
 
 
+def words(case, result):
+    def read_word(r):
+        server, _, _, _ = r.uint(1, high=9), r.time(), r.uint(1, high=1), r.take(32)
+        lowest = 0
+        for first, last in r.list(lambda r: (r.uint(4), r.uint(4, high=8192)), 64):
+            require(lowest <= first <= last, "the ranges are out of order")
+            lowest = last + 1
+        return server, r.since(0), r.take(64)
+
+    server, body, signature = whole(read_word, unhex(case["bytes"]))
+    require(CLUSTER.server_signed(server, CLUSTER.version, signature, L("word") + CLUSTER.id + body), "", "signature")
+
+
 def cuts(case, result):
     def read_file(r):
         require(r.take(20) == b"shardwitness/1 cuts\n", "not a file of cuts")
@@ -203,7 +216,7 @@ def answers(case, result):
 
 
 def main():
-    checks = {f.__name__: f for f in (answers, batches, clusters, cuts, receipts, runs, secrets, statements, unwrap)}
+    checks = {f.__name__: f for f in (answers, batches, clusters, cuts, receipts, runs, secrets, statements, unwrap, words)}
     cases = failures = 0
     for path in sorted(set(FOLDER.glob("*.json")) - {FOLDER / "cluster.json"}):
         for case in json.loads(path.read_text()):
