@@ -13,7 +13,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/host/input"
-	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 // exitNotSaved is EX_TEMPFAIL: nothing accepted is lost, and a later start can save it.
@@ -55,6 +54,7 @@ Either way its last line gives this run's counts in JSON.`,
 	f.StringVar(&o.emitter.Spool, "spool", "", "the `DIR` where entries wait, encrypted, until they are saved (default: spool in --identity)")
 	bytesFlag(cmd, &o.emitter.Buffer, "buffer", "how much may wait to be saved before inputs are pushed back")
 	f.DurationVar(&o.emitter.Linger, "linger", 0, "how long an entry may wait for others to share its batch (default: 80ms, and up to 170ms while the servers are busy)")
+	f.StringVar(&o.emitter.Site, "site", "", "use the relays of the site `NAME` first, if the cluster has relays")
 	f.DurationVar(&o.timeout, "timeout", 30*time.Second, "when to give up with exit code 75 (0 for never)")
 	o.inputFlags(cmd)
 	o.monitor = monitorFlags(cmd)
@@ -183,7 +183,7 @@ func (o *emitOptions) watch(stop, abort context.Context, inputs *input.Set, e *e
 			stopping -= input.StopTime // so far it may be the inputs that take their time
 		}
 		waiting := inputs.Waiting()
-		if s.Slowed > 0 && s.Connected >= disperse.Quorum {
+		if s.Slowed > 0 && hasAWayToSave(s) {
 			waiting = 0 // under a small allowance, one large entry can take longer than the timeout
 		}
 		if o.timeout > 0 && max(waiting, stopping) >= o.timeout && time.Since(s.LastSave) >= o.timeout {
@@ -196,6 +196,9 @@ func (o *emitOptions) watch(stop, abort context.Context, inputs *input.Set, e *e
 
 func whyNotSaved(s emitter.Stats) string {
 	why := fmt.Sprintf("%d servers are connected, and seven must acknowledge", s.Connected)
+	if s.Relays > 0 {
+		why = fmt.Sprintf("%d relays and %s", s.Relays, why)
+	}
 	if s.Slowed > 0 {
 		why += "; the host is over its allowance"
 	}

@@ -32,8 +32,20 @@ func registerEmitterMetrics(r prometheus.Registerer, e *emitter.Emitter) {
 		func(s emitter.Stats) float64 { return float64(s.Buffer) })
 	gauge("oldest_unsaved_seconds", "How long the oldest batch that is not yet saved has waited.",
 		func(s emitter.Stats) float64 { return s.OldestUnsaved.Seconds() })
-	gauge("servers_connected", "Servers with an open connection, of ten.",
+	gauge("servers_connected", "Servers with an open connection, of ten. None while relays serve the host.",
 		func(s emitter.Stats) float64 { return float64(s.Connected) })
+	gauge("relays_connected", "Relays with an open connection: the main one and a spare.",
+		func(s emitter.Stats) float64 { return float64(s.Relays) })
+	gauge("fallen_back", "1 while the host goes to the servers directly because its relays saved nothing.",
+		func(s emitter.Stats) float64 { return oneIf(s.FallenBack) })
+	counter("hedges_total", "Batches and checkpoints that went by the spare route too.",
+		func(s emitter.Stats) uint64 { return s.Hedges })
+	counter("changeovers_total", "Times that the spare route became the main one.",
+		func(s emitter.Stats) uint64 { return s.Changeovers })
+	gauge("unconfirmed_batches", "Saved batches and checkpoints that some server has yet to show that it holds.",
+		func(s emitter.Stats) float64 { return float64(s.Unconfirmed) })
+	counter("shares_resent_total", "Shares that were sent again to a server that lacked them.",
+		func(s emitter.Stats) uint64 { return s.Resent })
 	gauge("other_branches", "Cluster files that it has been shown, and that neither replace the one in force nor are replaced by it.",
 		func(s emitter.Stats) float64 { return float64(s.OtherBranches) })
 	gauge("over_allowance", "1 if the host has been held to its allowance in the last 15 seconds.",
@@ -50,8 +62,12 @@ func emitterReady(e *emitter.Emitter) error {
 	if err := e.Err(); err != nil {
 		return err
 	}
-	if n := e.Stats().Connected; n < disperse.Quorum {
-		return fmt.Errorf("%d servers are connected, and %d must acknowledge", n, disperse.Quorum)
+	stats := e.Stats()
+	if !hasAWayToSave(stats) {
+		return fmt.Errorf("%d servers are connected, and %d must acknowledge", stats.Connected, disperse.Quorum)
 	}
 	return nil
 }
+
+// hasAWayToSave reports whether an emitter is connected to a relay, or to enough servers.
+func hasAWayToSave(s emitter.Stats) bool { return s.Relays > 0 || s.Connected >= disperse.Quorum }

@@ -12,7 +12,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/host/outbound"
 	"github.com/shardwitness/shardwitness/internal/host/spool"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 )
 
@@ -63,7 +62,6 @@ func (e *Emitter) lost() error {
 // come much later: a batch that claims to be older than its receipts shows a wrong clock.
 // If entries wait for such receipts (R11), one more epoch carries them, as the next run's would.
 func (e *Emitter) drain(ctx context.Context) error {
-	e.sender.Do((*outbound.Outbox).Closing)
 	err := e.stopStreams(ctx, e.hosts, (*Host).refuseMore)
 	if err == nil {
 		err = e.stopStreams(ctx, e.hostsThatOweReceipts(), (*Host).reopenForReceipts)
@@ -135,27 +133,16 @@ func (e *Emitter) awaitSpooled(ctx context.Context) error {
 	return nil
 }
 
-// awaitStragglers gives every server that is up the chance to get everything. Repair
-// would bring it too, but seconds later, and the margin is thin until then. It waits in
-// rounds, and only while one of them keeps answering, so a silent server costs one round.
+// awaitStragglers gives every server that is up the chance to get everything (R31). Repair
+// would bring it too, but seconds later, and the margin is thin until then.
 func (e *Emitter) awaitStragglers(ctx context.Context) {
-	noneIsLeft := func() bool {
-		var stragglers disperse.Set
-		e.sender.Do(func(o *outbound.Outbox) { stragglers = o.Stragglers() })
-		return stragglers == 0
-	}
-	for range stragglerRounds {
-		round, cancel := context.WithTimeout(ctx, stragglerWait)
-		e.await(round, noneIsLeft)
-		cancel()
-
-		lately := time.Now().Add(-stragglerWait / 2)
-		var catchingUp disperse.Set
-		e.sender.Do(func(o *outbound.Outbox) { catchingUp = o.Stragglers() & o.AnsweredSince(lately) })
-		if catchingUp == 0 {
-			return
-		}
-	}
+	ctx, cancel := context.WithTimeout(ctx, stragglerWait)
+	defer cancel()
+	e.sender.Do(func(o *outbound.Outbox) { o.Closing(time.Now()) })
+	e.await(ctx, func() (isLevel bool) {
+		e.sender.Do(func(o *outbound.Outbox) { isLevel = o.IsLevel() })
+		return isLevel
+	})
 }
 
 func (h *Host) allSaved() bool { return h.unsavedBytes.Load() == 0 }

@@ -16,10 +16,12 @@ func (h *Host) pace() outbound.Pace {
 // senderCalls is the sender's way back to its emitter: sender.Hosts and sender.Listener.
 type senderCalls struct{ e *Emitter }
 
-func (c senderCalls) Cluster() *trust.Cluster      { return c.e.cluster() }
 func (c senderCalls) Known() trust.Known           { return *c.e.known.Load() }
 func (c senderCalls) Adopt(cluster *trust.Cluster) { c.e.adopt(cluster) }
-func (c senderCalls) Name(host int) string         { return c.e.hosts[host].Name() }
+
+func (c senderCalls) Enrollment(host int) *trust.Enrollment {
+	return c.e.hosts[host].identity.Enrollment
+}
 
 func (c senderCalls) Credentials(host int) *wire.Credentials { return c.e.hosts[host].credentials() }
 
@@ -36,8 +38,8 @@ func (c senderCalls) ShownRival(refused *outbound.Item, rival *wire.Rival) {
 	c.e.hosts[refused.Host].meetRival(refused, rival)
 }
 
-func (c senderCalls) ShownCut(refused *outbound.Item, cut *trust.Cut) bool {
-	return c.e.hosts[refused.Host].meetCut(cut)
+func (c senderCalls) ShownCut(host int, cut *trust.Cut) bool {
+	return c.e.hosts[host].meetCut(cut)
 }
 
 func (c senderCalls) Unreadable(it *outbound.Item, err error) {
@@ -46,7 +48,7 @@ func (c senderCalls) Unreadable(it *outbound.Item, err error) {
 }
 
 func (c senderCalls) Settled(settled outbound.Settled) { c.e.toReport.put(settled) }
-func (c senderCalls) Progressed()                      { c.e.progress.raise() }
+func (c senderCalls) Level()                           { c.e.progress.raise() }
 
 func (c senderCalls) PutOff(putOff outbound.PutOff) {
 	c.e.hosts[putOff.Host].putOffUntil.Store(int64(putOff.Until.Sub(c.e.opened)))

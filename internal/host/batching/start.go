@@ -61,7 +61,7 @@ func (e *Emitter) start(ctx context.Context) error {
 	e.tasks.Go(e.runReporter)
 	e.tasks.Go(e.runTidier)
 	e.tasks.Go(e.watchForFreezes)
-	e.sender.Start(e.running, &e.tasks)
+	e.tasks.Go(func() { e.sender.Run(e.running) })
 	return nil
 }
 

@@ -32,8 +32,9 @@ func (e *Emitter) runTidier() {
 			return
 		}
 		e.evict()
-		if isTick && e.connectedServers() < disperse.Servers {
+		if isTick && e.sender.ConnectedServers() < disperse.Servers {
 			// The servers may have moved or have new keys, and then none can show the new file.
+			// Relays may not want to.
 			e.rereadCluster()
 		}
 		e.keepCluster()
@@ -41,11 +42,6 @@ func (e *Emitter) runTidier() {
 			lastRefreshed = e.refreshReceiptsFiles(lastRefreshed)
 		}
 	}
-}
-
-func (e *Emitter) connectedServers() (connected int) {
-	e.sender.Do(func(o *outbound.Outbox) { connected = o.ConnectedServers() })
-	return connected
 }
 
 // refreshReceiptsFiles does so for a few hosts after the given one, and returns the last.

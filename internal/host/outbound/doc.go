@@ -1,28 +1,24 @@
-// Package outbound decides what an emitter offers to which server, and what it makes
-// of the answers. It is one state machine, the Outbox. It has no socket, disk, clock,
-// goroutine or lock: package sender has those, and gives it one event at a time.
+// Package outbound decides what an emitter sends by which route, and what it makes of the
+// answers. It is one state machine, the Outbox. It has no socket, disk, clock, goroutine or
+// lock: package sender has those, and gives it one event at a time.
 //
-//	event                         file        what comes of it
+// A route is a relay, or the direct way to the ten servers. All routes take the same three
+// requests: save this item, ask the servers what they hold, and resend these shares to one
+// server. The Outbox uses at most two routes, the main route and the spare.
 //
-//	Spooled, KeyErased            hosts.go    an item is released, and queued on every route
-//	Connected, Disconnected       route.go    a route starts again with all that is unsaved
-//	NextOffers                    offers.go   the next round of offers, of one lane
-//	                              backfill.go saved items that a server lacks, when nothing else waits
-//	Acknowledged, ReceiptsChecked answers.go  receipts are counted, and items are settled in order
-//	Kept                          answers.go  a server need not be sent the item again
-//	Refused, Denied               refusals.go the offer is made again later, at the server's expense
-//	Cut                           refusals.go what lies below the authority's cut is given up
-//	Tick, Echoed                  liveness.go a connection is pinged, or given up
+//	event                      file        what comes of it
 //
-// An event returns what its own caller needs. What concerns anyone else is added to
-// the Outbox's Effects.
+//	Spooled, KeyErased         hosts.go    an item is released
+//	NextRequests               offers.go   it goes by the main route, within a window
+//	                           hedge.go    and by the spare, if the main route is late (R32)
+//	Saved, Failed, Cut         answers.go  receipts are counted, and items are settled in order
+//	Denied, OverAllowance      answers.go  four servers stop a host, or slow it
+//	Held, Resent               margin.go   a saved item is kept until all ten have it (R31)
+//	RelaysListed, Ended        choice.go   routes are opened, swapped and given up
 //
-// Three decisions are each made in one place:
+// An event returns what its own caller needs. Review follows each event, and also runs at the
+// time that it last asked for. It does what has come due, and returns the effects on others.
 //
-//   - whether an item is saved: package quorum, which Outbox.countReceipt asks;
-//   - by which routes an item goes: Outbox.dispatch;
-//   - who has shown that it has an item: Item.markHeldBy.
-//
-// Three servers may lie, stay silent or read nothing. So every queue has a bound
-// that does not depend on any server, and each answer has to close an open offer.
+// Any route may lie, stay silent or read nothing (R29). So the Outbox is given only what has
+// been verified, every queue has a bound, and no route can put off a deadline.
 package outbound

@@ -8,18 +8,23 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
-// A hostQueue has one host's items, from when they are spooled until they are settled.
+// A hostQueue has one host's items, from when they are spooled until all ten servers have them.
 type hostQueue struct {
+	index     int
 	unsettled []*Item // in the order of the stream
-	released  int     // how many of them may be offered
+	settled   uint64  // how many items came before those
+	released  int     // how many of those may be offered
 
 	erasedThrough uint32 // the host's disk has no checkpoint key of this epoch or an earlier one
+	byBothBelow   uint64 // items with a lower serial go by both routes at once
 	pace          Pace
 	stopped       bool
 
 	deniedBy      disperse.Set
-	overAllowance [disperse.Servers]time.Time // until when each server says so
-	putOffUntil   time.Time                   // until when four do
+	overAllowance [disperse.Servers]time.Time // until when each server's word stands
+	lastWord      [disperse.Servers]int64     // the time that it signed in that word
+
+	margin margin
 }
 
 // Pace is what the Outbox has to know of how fast a host writes.
@@ -28,14 +33,8 @@ type Pace struct {
 	AllowedRate int64 // bytes a second (R27)
 }
 
-// lane returns the lane for the host's unsaved items. A host with a backlog goes
-// behind the others, so that a flood slows only the host that floods (R17).
-func (h *hostQueue) lane() lane {
-	if h.pace.Backlog > BulkAfter {
-		return bulk
-	}
-	return live
-}
+// nextToRelease returns the serial of the first item that may not be offered yet.
+func (h *hostQueue) nextToRelease() uint64 { return h.settled + uint64(h.released) }
 
 // Resumed is the first event of a host. Earlier runs wrote the epochs up to lastEpoch,
 // and their keys are erased. What they left unsaved follows as Spooled.
@@ -52,9 +51,7 @@ func (o *Outbox) Spooled(it *Item, shares *chain.Batch, pace Pace, now time.Time
 		it.shares = shares
 		o.cached += it.SharesSize()
 	}
-	if it.InSpool {
-		o.fileFor(it.Place.File).add(it)
-	}
+	it.serial = h.settled + uint64(len(h.unsettled))
 	h.unsettled = append(h.unsettled, it)
 	o.release(h, now)
 }
@@ -62,7 +59,7 @@ func (o *Outbox) Spooled(it *Item, shares *chain.Batch, pace Pace, now time.Time
 // cacheLimitFor returns how far a host may fill the cache. One with a backlog leaves
 // half of it to the others.
 func (o *Outbox) cacheLimitFor(h *hostQueue) int64 {
-	if h.lane() == bulk {
+	if h.pace.Backlog > BulkAfter {
 		return o.cacheLimit / 2
 	}
 	return o.cacheLimit
@@ -83,74 +80,44 @@ func mayLeaveHost(epoch, erasedThrough uint32) bool {
 	return epoch <= erasedThrough
 }
 
-// release dispatches those of a host's items that may now be offered.
+// release lets out those of a host's items that may now be offered.
 func (o *Outbox) release(h *hostQueue, now time.Time) {
+	wasIdle := h.released == 0
 	for _, it := range h.unsettled[h.released:] {
 		if !mayLeaveHost(it.Checkpoint.Epoch, h.erasedThrough) {
-			return
+			break
 		}
 		endsEpoch := it.Header.End != chain.More
 		it.keepsReceipts = it.IsCheckpoint() || endsEpoch || h.released < maxKeepingReceipts
-		if o.released == 0 {
-			o.lastSettle = now
-		}
-		o.released++
 		h.released++
-		o.dispatch(it, h.lane())
-	}
-}
-
-// dispatch chooses the routes by which a new item goes: every one that is connected.
-// Any three servers may be the ones that lie, so none is left out. A route that
-// connects later gets the item then.
-func (o *Outbox) dispatch(it *Item, lane lane) {
-	for server := range o.routes {
-		if c := o.routes[server].connection; c != nil {
-			c.enqueue(lane, it)
-			o.wake(server)
+		if goesByBothRoutes(it) {
+			h.byBothBelow = h.nextToRelease()
 		}
 	}
-}
-
-// countReceipt takes a checked receipt for an item.
-func (o *Outbox) countReceipt(it *Item, receipt quorum.Receipt, now time.Time) {
-	// A server that signs for the host has stopped denying it.
-	o.hosts[it.Host].deniedBy &^= disperse.Set(0).With(receipt.Server())
-	if it.finished {
-		return
+	if wasIdle {
+		o.progress.restart(h, now)
 	}
-	counted := it.tally.Count(it.Header.Fingerprint, receipt)
-	if !counted {
-		return
-	}
-	if it.keepsReceipts {
-		if it.receipts == nil {
-			it.receipts = make([]quorum.Receipt, 0, disperse.Quorum)
-		}
-		it.receipts = append(it.receipts, receipt)
-	}
-	if it.tally.Saved() {
-		o.finish(it)
-		o.settleInOrder(&o.hosts[it.Host], now)
-	}
+	o.feedMain(h, now)
 }
 
 // settleInOrder passes on the finished items of a host that wait for no earlier one.
 func (o *Outbox) settleInOrder(h *hostQueue, now time.Time) {
 	ready := quorum.InOrder(h.unsettled[:h.released], isFinished)
+	var cost int64
 	for _, next := range h.unsettled[:ready] {
-		o.effects.Settled = append(o.effects.Settled, Settled{Item: next, Saved: next.tally.Saved(), Receipts: next.receipts})
+		o.effects.Settled = append(o.effects.Settled, Settled{Item: next, Saved: next.isSaved(), Receipts: next.receipts})
 		next.receipts = nil
-		if next.file != nil {
-			next.file.unsettled--
+		cost += next.Cost
+		if next.isSaved() && next.InSpool {
+			o.keep(h, next, now)
 		}
-		h.pace.Backlog -= next.Cost
-		o.lastSettle = now
 	}
 	clear(h.unsettled[:ready])
 	h.unsettled = h.unsettled[ready:]
+	h.settled += uint64(ready)
 	h.released -= ready
-	o.released -= ready
+	h.pace.Backlog -= cost
+	o.progress.add(h, cost, now)
 }
 
 // finish marks an item as needing no more receipts, and frees its shares. A server
@@ -171,10 +138,13 @@ func (o *Outbox) Stop(host int) (abandoned []*Item) {
 	for _, it := range abandoned {
 		o.finish(it)
 	}
-	o.released -= h.released
 	h.released = 0
 	h.unsettled = nil
 	h.stopped = true
+	o.dropMargin(h)
+	for r := range o.routes {
+		o.dropRequestsOf(r, host)
+	}
 	return abandoned
 }
 

@@ -41,18 +41,20 @@ type Item struct {
 	RefilledBy      int64  // the host's meter when the batch was cut; zero if an earlier run cut it
 	CarriesReceipts uint32 // the last epoch whose checkpoint's receipts are sealed in it
 
+	serial uint64       // its place among its host's items of this run, from 0
 	shares *chain.Batch // nil if they have to be made again from the spool
-	file   *spoolFile   // nil unless InSpool
-	slot   int          // in file.items
 
-	tally         quorum.Tally
 	keepsReceipts bool
 	receipts      []quorum.Receipt
-	finished      bool // it needs no more receipts: it is settled, or its host has stopped
+	savedAt       time.Time // zero until it is saved
+	finished      bool      // it needs no more receipts: it is saved or cut, or its host has stopped
+	firstAnswer   answer    // of the two routes that it went by
 
-	holders          disperse.Set             // see markHeldBy
-	lackedCheckpoint disperse.Set             // servers that have refused it for want of its checkpoint
-	openOn           [disperse.Servers]uint32 // for each server, the connection on which it awaits an answer
+	// For the margin (R31).
+	file      *spoolFile   // nil unless it is kept for the margin
+	holders   disperse.Set // by a receipt or a word
+	missingOn disperse.Set // servers whose word has left it out, and to which it is yet to be resent
+	resentTo  disperse.Set
 }
 
 // IsCheckpoint reports whether the item is its epoch's checkpoint, and not a batch.
@@ -66,31 +68,17 @@ func (it *Item) Position() chain.Position {
 // SharesSize returns the memory that all ten of a batch's shares take.
 func (it *Item) SharesSize() int64 { return int64(disperse.Expanded(int(it.Header.Size))) }
 
-// offerSize returns about how many bytes it takes to offer the item to one server.
-func (it *Item) offerSize() int {
+// offerSize returns what the item counts for in a route's window.
+func (it *Item) offerSize() int64 {
 	if it.IsCheckpoint() {
-		return len(it.Checkpoint.Encoded)
+		return offerOverhead + int64(len(it.Checkpoint.Encoded))
 	}
-	return offerOverhead + int(it.Header.Size)/disperse.Needed
+	return offerOverhead + int64(it.Header.Size)
 }
 
-// markHeldBy notes that a server need not be sent the item again. Once that is so of
-// all ten, the Outbox forgets the item.
-//
-// The server's bare word is enough, because it comes over that server's own
-// connection, counts towards no quorum, and can deprive only the one who gives it.
-func (it *Item) markHeldBy(server int) {
-	if it.holders.Has(server) {
-		return
-	}
-	it.holders = it.holders.With(server)
-	if it.file == nil {
-		return
-	}
-	it.file.lacking[server]--
-	if it.holders == disperse.Everyone {
-		it.file.items[it.slot] = nil
-	}
-}
+// shareSize returns about how many bytes it takes to resend the item to one server.
+func (it *Item) shareSize() int64 { return shareOverhead + int64(it.Header.Size)/disperse.Needed }
+
+func (it *Item) isSaved() bool { return !it.savedAt.IsZero() }
 
 func isFinished(it *Item) bool { return it.finished }

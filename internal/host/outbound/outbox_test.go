@@ -5,42 +5,31 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
-	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// R11, for every set of servers that acknowledge while the others refuse.
-func TestAnOutboxSavesOnSevenAcknowledgments(t *testing.T) {
+// R11 and R29, for every set of servers. The route also repeats their receipts, and adds
+// everyone's for another item.
+func TestAnOutboxSavesOnSevenReceipts(t *testing.T) {
 	t.Parallel()
-	world := fixture.New()
-	var checked [disperse.Servers]*quorum.Checked // every rig's first item has the same hash
 	for signers := range disperse.Everyone + 1 {
-		r := newRig(t, world, 1)
-		it := r.open(0)
-		for server := range disperse.Servers {
-			offers := r.offers(server)
-			if !signers.Has(server) {
-				r.refuse(server, wire.CodeExpired, offers...)
-				continue
-			}
-			if checked[server] == nil {
-				checked[server] = r.sign(server, []chain.Hash{it.Header.Fingerprint})
-			}
-			check, _ := r.box.Acknowledged(server, idsOf(offers), 0, r.now)
-			if check.Hashes != nil {
-				r.box.ReceiptsChecked(server, checked[server], r.now)
-			}
-		}
-		r.takeEffects()
+		r := newRig(t, 1, 0)
+		it := r.open(0, 2)
+		other := r.batch(0, 256)
+		receipts := append(receiptsFor(it, signers), receiptsFor(it, signers)...)
+		receipts = append(receipts, receiptsFor(other, disperse.Everyone)...)
+		err := r.box.Saved(r.box.main, r.requests(r.box.main)[0].ID, receipts, r.now)
+		r.review()
 		if signers.Len() < 7 {
 			r.expectSaved()
+			if !errors.Is(err, ErrProtocol) {
+				t.Fatalf("with the receipts of %010b: %v", signers, err)
+			}
 			continue
 		}
 		r.expectSaved(it)
-		if len(r.settled[0].Receipts) != 7 {
+		if len(r.settled[0].Receipts) != signers.Len() {
 			t.Fatalf("%d receipts are kept", len(r.settled[0].Receipts))
 		}
 	}
@@ -48,212 +37,163 @@ func TestAnOutboxSavesOnSevenAcknowledgments(t *testing.T) {
 
 func TestABatchIsNotPassedOnBeforeItsCheckpoint(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, fixture.New(), 1)
-	checkpoint, batch := r.open(0), r.batch(0, 256)
-	var first [disperse.Quorum]Offer
-	for server := range first {
-		offers := r.offers(server)
-		first[server] = offers[0]
-		r.acknowledge(server, offers[1])
-	}
+	r := newRig(t, 1, 0)
+	checkpoint, batch := r.open(0, 2), r.batch(0, 256)
+	offers := r.requests(r.box.main)
+	r.save(r.box.main, offers[1])
 	r.expectSaved()
-	for server, offer := range first {
-		r.acknowledge(server, offer)
-	}
+	r.save(r.box.main, offers[0])
 	r.expectSaved(checkpoint, batch)
 }
 
 // R6.
 func TestNothingIsOfferedBeforeItsKeyIsErased(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, fixture.New(), 1)
+	r := newRig(t, 1, 3)
 	checkpoint, batch := r.checkpoint(0, 2), r.batch(0, 256)
 	r.checkpoint(0, 3)
-	r.box.Disconnected(1)
-	r.box.Connected(1, r.now)
-	r.expectOffers(r.offers(0), wire.Live)
-	r.expectOffers(r.offers(1), wire.Live)
-	r.takeEffects()
-	r.box.KeyErased(0, 2, r.now)
-	if woken := r.takeEffects().Wake; woken != disperse.Everyone {
-		t.Errorf("the servers %010b are woken", woken)
+	r.box.Ended(r.box.main, r.now)
+	r.review()
+	r.pass(time.Second)
+	for route := range r.box.routes {
+		r.box.Connected(route)
+		r.review()
+		r.expectOffers(r.requests(route))
 	}
-	r.expectOffers(r.offers(0), wire.Live, checkpoint, batch)
+	r.box.KeyErased(0, 2, r.now)
+	if woken := r.box.Review(r.now).Wake; len(woken) != 2 {
+		t.Errorf("%d routes are woken", len(woken))
+	}
+	r.expectOffers(r.requests(r.box.main), checkpoint, batch)
+	r.expectOffers(r.requests(r.box.spare), checkpoint)
 }
 
 func TestOnlyACutMakesAHostGiveUp(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, fixture.New(), 1)
+	r := newRig(t, 1, 0)
 	old := r.checkpoint(0, 1)
-	kept := r.open(0)
-	for server := range disperse.Servers {
-		r.refuse(server, wire.CodeExpired, r.offers(server)...)
+	kept := r.open(0, 2)
+	for range 3 {
+		offers := r.requests(r.box.main)
+		r.expectOffers(offers, old, kept)
+		for _, offer := range offers {
+			r.box.Failed(r.box.main, offer.ID, r.now)
+			r.review()
+		}
+		r.expectOffers(r.requests(r.box.main))
+		r.pass(longestRest)
 	}
-	if len(r.settled) > 0 {
-		t.Fatal("the servers' word was believed")
-	}
+	r.expectSaved()
 	r.box.Cut(0, kept.Checkpoint.Epoch, r.now)
-	r.takeEffects()
+	r.review()
 	if len(r.settled) != 1 || r.settled[0].Item != old || r.settled[0].Saved {
 		t.Fatalf("settled: %+v", r.settled)
 	}
+	r.expectOffers(r.requests(r.box.main), kept)
 }
 
-func TestEveryAnswerHasToCloseAnOpenOffer(t *testing.T) {
+func TestAnAnswerCountsOnlyForARequestThatIsOpen(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, fixture.New(), 1)
-	r.open(0)
-	acknowledge := func(server int, ids ...uint64) error {
-		_, err := r.box.Acknowledged(server, ids, 0, r.now)
-		return err
+	r := newRig(t, 1, 0)
+	route := r.box.main
+	it := r.open(0, 2)
+	r.save(route, Request{ID: 1, Item: it}) // before it is written
+	offer := r.requests(route)[0]
+	r.save(route, Request{ID: 1 << 63, Item: it})
+	r.box.Held(route, offer.ID, nil, r.now)
+	if r.box.Resent(route, offer.ID, true, r.now) || r.box.Failed(route, offer.ID+1, r.now) {
+		t.Error("an answer of the wrong kind, or with the wrong ID, closed a request")
 	}
-	_, unknownRefusal := r.box.Refused(0, 0, wire.CodeLater, r.now)
-	twice := r.offers(1)[0].ID
-	for lie, err := range map[string]error{
-		"a refusal of what was not offered": unknownRefusal,
-		"one ID twice":                      acknowledge(1, twice, twice),
-		"no ID":                             acknowledge(2),
-		"a huge ID":                         acknowledge(3, 1<<63),
-		"kept, for a live offer":            r.box.Kept(4, idsOf(r.offers(4)), r.now),
-		"an echo without a ping":            r.box.Echoed(5),
-	} {
-		if !errors.Is(err, ErrProtocol) {
-			t.Errorf("%s: %v", lie, err)
+	r.expectSaved()
+	r.save(route, offer, offer)
+	r.expectSaved(it)
+}
+
+// R26.
+func TestARouteThatGivesEverythingUpIsSentLittle(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 0)
+	r.open(0, 2)
+	for range 1000 {
+		r.batch(0, 64<<10)
+	}
+	const seconds = 60
+	var sent int64
+	for range seconds * 100 {
+		for _, offer := range r.requests(r.box.main) {
+			sent += offer.Item.offerSize()
+			r.box.Failed(r.box.main, offer.ID, r.now)
+			r.review()
 		}
+		r.pass(10 * time.Millisecond)
+	}
+	if windows := sent / hostWindow; windows < 5 || windows > seconds/2+6 {
+		t.Errorf("it was sent %d windows in %d s", windows, seconds)
 	}
 }
 
 // R17.
-func TestAReturningServerGetsLiveThenBulkThenBackfill(t *testing.T) {
+func TestAFloodThatIsNotSavedLeavesAWindowToTheOtherHosts(t *testing.T) {
 	t.Parallel()
-	const quiet, loud = 0, 1
-	r := newRig(t, fixture.New(), 2)
-	r.box.Disconnected(9)
-	quietCheckpoint, loudCheckpoint, missed := r.open(quiet), r.open(loud), r.batch(quiet, 256)
-	r.save()
+	const loud, quiet = 0, 1
+	r := newRig(t, 2, 0)
+	r.open(loud, 2)
+	r.open(quiet, 2)
+	r.saveAll()
 	r.hosts[loud].pace.Backlog = 2 * BulkAfter
-	flood, login := r.batch(loud, 256), r.batch(quiet, 256)
-
-	r.box.Connected(9, r.now)
-	offers := r.offers(9)
-	r.expectOffers(offers[:4], wire.Live, quietCheckpoint, login, loudCheckpoint, flood)
-	r.expectOffers(offers[4:], wire.Backfill, quietCheckpoint, loudCheckpoint, missed)
-}
-
-func TestAnItemIsRememberedUntilAllTenHoldIt(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, fixture.New(), 1)
-	r.open(0)
-	r.save()
-	for server := disperse.Quorum; server < disperse.Servers; server++ {
-		if r.box.AwaitingBackfill(1) != 1 || !r.box.Stragglers().Has(server) {
-			t.Fatalf("it is forgotten while server %d lacks it", server)
-		}
-		err := r.box.Kept(server, idsOf(r.offers(server)), r.now)
-		if err != nil {
-			t.Fatal(err)
-		}
+	for range 1000 {
+		r.batch(loud, 64<<10)
 	}
-	if r.box.AwaitingBackfill(1) != 0 || r.box.Stragglers() != 0 || r.box.files[0].items[0] != nil {
-		t.Error("it is still remembered")
+	var shares int64
+	for _, offer := range r.requests(r.box.main) {
+		shares += offer.Item.SharesSize()
 	}
-}
-
-// Server 8 reads and never answers. Server 9 does not even read.
-func TestSilentServersMakeNothingGrow(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, fixture.New(), 1)
-	r.open(0)
-	sent := 0
-	for range 20 {
-		for range 500 {
-			r.batch(0, 8<<10)
-		}
-		if r.box.cached > testCache {
-			t.Fatalf("%d bytes of shares are kept", r.box.cached)
-		}
-		for _, offer := range r.offers(8) {
-			sent += offer.size()
-		}
-		r.save()
-		r.pass(time.Second)
+	if shares > testCache+160<<10 || r.box.cached > testCache/2 {
+		t.Errorf("the route has %d bytes of shares, and the cache %d", shares, r.box.cached)
 	}
-	if len(r.settled) != 10_001 || r.box.cached != 0 {
-		t.Fatalf("%d items are settled, and %d bytes of shares are kept", len(r.settled), r.box.cached)
-	}
-	if sent > windows[live]+windows[backfill] {
-		t.Errorf("the server that never answers was sent %d bytes", sent)
-	}
-	if queued := r.box.routes[9].connection.queued(); queued > 2*500+queueSlack+1 {
-		t.Errorf("%d items are queued for the server that never reads", queued)
-	}
-}
-
-// R26. The liar also hangs up now and then, which gets it everything once more.
-func TestAServerThatRefusesEverythingIsSentLittle(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, fixture.New(), 1)
-	r.open(0)
-	const backlog = 100 * (16<<10 + offerOverhead)
-	for range 100 {
-		r.batch(0, 64<<10)
-	}
-	const seconds, connections = 60, 4
-	sent := 0
-	for step := 1; step < seconds*100; step++ {
-		offers := r.offers(9)
-		for _, offer := range offers {
-			sent += offer.size()
-		}
-		r.refuse(9, wire.CodeLater, offers...)
-		r.pass(10 * time.Millisecond)
-		if step%(seconds*100/connections) == 0 {
-			r.box.Disconnected(9)
-			r.box.Connected(9, r.now)
-		}
-	}
-	paidFor := seconds * (wasteRate + wasteRatePerHost)
-	if sent < paidFor/2 || sent > paidFor+connections*backlog {
-		t.Errorf("it was sent %d bytes, and has paid for %d", sent, paidFor)
-	}
+	first, second := r.batch(quiet, 256), r.batch(quiet, 256)
+	r.expectOffers(r.requests(r.box.main), first, second)
 }
 
 // R27.
-func TestFourServersPutAHostOffAndGetItsOldestBatchFirst(t *testing.T) {
+func TestItTakesFourFreshWordsToPutAHostOff(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, fixture.New(), 1)
-	r.open(0)
-	r.save()
-	oldest := r.batch(0, 16<<10)
-	r.batch(0, 16<<10)
-	for server := range 4 {
-		if len(r.putOff) > 0 {
-			t.Fatalf("%d servers were believed", server)
+	r := newRig(t, 1, 0)
+	claim := func(servers ...uint8) {
+		for _, server := range servers {
+			r.box.OverAllowance(0, &chain.Word{Server: server, Time: 5, Kind: chain.WordOverAllowance}, r.now)
+			r.review()
 		}
-		offers := r.offers(server)
-		r.refuse(server, wire.CodeOverAllowance, offers[1], offers[0])
 	}
-	if len(r.putOff) == 0 {
+	claim(0, 1, 2, 2)
+	if len(r.putOff) > 0 {
+		t.Fatal("three servers were believed")
+	}
+	claim(3)
+	if len(r.putOff) != 1 {
 		t.Fatal("four servers were not believed")
 	}
-	r.batch(0, 256)
-	r.pass(retryAfter)
-	again := r.offers(0)
-	r.expectOffers(again[len(again)-1:], wire.Live, oldest)
+	r.pass(overAllowanceLasts)
+	claim(0, 1, 2, 3)
+	if len(r.putOff) != 1 {
+		t.Fatal("the same words were believed again")
+	}
 }
 
-func TestADenialCountsUntilThatServerSigns(t *testing.T) {
+func TestADenialCountsUntilSomethingIsSaved(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, fixture.New(), 1)
-	r.open(0)
-	for _, server := range []int{0, 1, 2, 2} {
+	r := newRig(t, 1, 0)
+	r.open(0, 2)
+	for _, server := range []int{7, 8, 9, 9} {
 		if r.box.Denied(server, 0) {
 			t.Fatal("three servers were believed")
 		}
 	}
-	r.acknowledge(0, r.offers(0)...)
-	if r.box.Denied(3, 0) {
-		t.Fatal("a server that has signed since still counts")
+	r.saveAll()
+	for _, server := range []int{0, 1, 2} {
+		if r.box.Denied(server, 0) {
+			t.Fatal("a denial from before the save still counts")
+		}
 	}
 	if !r.box.Denied(4, 0) {
 		t.Fatal("four servers were not believed")
@@ -262,44 +202,23 @@ func TestADenialCountsUntilThatServerSigns(t *testing.T) {
 
 func TestAHostThatStopsLeavesTheOthersGoing(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, fixture.New(), 2)
-	r.open(0)
+	r := newRig(t, 2, 0)
+	route := r.box.main
+	r.open(0, 2)
 	r.batch(0, 256)
-	other := r.open(1)
-	underWay := r.offers(0)
-	if abandoned := r.box.Stop(0); len(abandoned) != 2 {
+	other := r.open(1, 2)
+	underWay := r.requests(route)
+	r.batch(0, 256)
+	if abandoned := r.box.Stop(0); len(abandoned) != 3 {
 		t.Fatalf("%d items are abandoned", len(abandoned))
 	}
-	r.acknowledge(0, underWay...)
-	r.save()
+	round := r.box.NextRequests(route, nil, r.now)
+	if len(round.Requests) != 0 || len(round.StoppedHosts) != 1 {
+		t.Fatalf("the route is sent %+v", round)
+	}
+	r.save(route, underWay...)
 	r.expectSaved(other)
-	r.expectOffers(r.offers(9), wire.Backfill, other)
-	if r.box.cached != 0 || r.box.NextRunning(0) != 1 {
-		t.Errorf("%d bytes of shares are kept, and host %d would speak", r.box.cached, r.box.NextRunning(0))
-	}
-}
-
-func TestASilentServerIsPingedAndThenGivenUp(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, fixture.New(), 1)
-	r.open(0)
-	r.offers(0)
-	r.offers(1)
-	r.box.Tick()
-	for server := range 2 {
-		if !r.box.NextOffers(server, nil, r.now).Ping {
-			t.Fatalf("server %d is not pinged", server)
-		}
-	}
-	err := r.box.Echoed(1)
-	if err != nil {
-		t.Fatal(err)
-	}
-	var dead disperse.Set
-	for range ticksForAnEcho {
-		dead = r.box.Tick()
-	}
-	if dead != disperse.Set(0).With(0) {
-		t.Errorf("the servers %010b are given up", dead)
+	if r.box.cached != 0 || route.openBytes != 0 || r.box.NextRunning(0) != 1 {
+		t.Errorf("%d bytes of shares are kept, %d are open, and host %d would speak", r.box.cached, route.openBytes, r.box.NextRunning(0))
 	}
 }

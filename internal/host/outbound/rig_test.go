@@ -2,6 +2,9 @@ package outbound
 
 import (
 	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -11,20 +14,57 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
-	"github.com/shardwitness/shardwitness/internal/wire"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
-const testCache = 4 << 20
+const (
+	testCache = 4 << 20
+	mostItems = 1 << 14
 
-// A rig plays the hosts, the servers and the clock of one Outbox. The receipts are real.
+	firstSeven = disperse.Set(1<<disperse.Quorum - 1)
+	lastThree  = disperse.Everyone &^ firstSeven
+)
+
+func hashOf(number int) (hash chain.Hash) {
+	binary.BigEndian.PutUint64(hash[:], uint64(number))
+	return hash
+}
+
+// commits has one real commit of each server, over every hash that a rig makes.
+var commits = sync.OnceValue(func() (checked [disperse.Servers]*quorum.Checked) {
+	world := fixture.New()
+	hashes := make([]chain.Hash, mostItems)
+	for number := range hashes {
+		hashes[number] = hashOf(number)
+	}
+	root := merkle.Build(hashes).Root()
+	for server := range checked {
+		commit := chain.Commit{Server: uint8(server), Size: mostItems, Keys: world.Cluster.KeysDigest()}
+		commit.Sign(world.Cluster.ID(), root, world.Servers[server].Link())
+		checked[server], _ = quorum.Check(world.Cluster, server, quorum.SignedCommit{Commit: commit}, hashes)
+	}
+	return checked
+})
+
+func receiptsFor(it *Item, signers disperse.Set) (receipts []quorum.Receipt) {
+	number := int(binary.BigEndian.Uint64(it.Header.Fingerprint[:]))
+	for server := range signers.All() {
+		receipts = append(receipts, commits()[server].Receipt(number))
+	}
+	return receipts
+}
+
+// A rig plays the hosts and the clock of one Outbox. A test plays the routes.
 type rig struct {
-	t     *testing.T
-	world *fixture.World
-	box   *Outbox
-	now   time.Time
+	t        *testing.T
+	box      *Outbox
+	now      time.Time
+	reviewAt time.Time
 
 	hosts   []rigHost
-	made    uint64 // items, from which their fingerprints are made
+	made    int // items, from which their fingerprints are made
+	relays  []trust.Relay
+	opened  []*Route
 	settled []Settled
 	putOff  []PutOff
 }
@@ -35,31 +75,52 @@ type rigHost struct {
 	pace       Pace
 }
 
-// newRig returns a rig whose hosts have written epoch 1 in an earlier run, and whose
-// servers are all connected.
-func newRig(t *testing.T, world *fixture.World, hosts int) *rig {
-	r := &rig{t: t, world: world, box: New(hosts, testCache), now: time.Unix(1e9, 0), hosts: make([]rigHost, hosts)}
+// newRig returns a rig whose hosts have written epoch 1 in an earlier run. Its relays are
+// named r0, r1 and so on, in the order of preference. None is connected yet.
+func newRig(t *testing.T, hosts, relays int) *rig {
+	r := &rig{t: t, box: New(hosts, testCache, 1), now: time.Unix(1e9, 0), hosts: make([]rigHost, hosts)}
 	for host := range hosts {
 		r.box.Resumed(host, 1)
-		r.hosts[host].pace.AllowedRate = 64 << 10
+		r.hosts[host].pace.AllowedRate = 1 << 20
 	}
-	for server := range disperse.Servers {
-		r.box.Connected(server, r.now)
+	for n := range relays {
+		r.relays = append(r.relays, trust.Relay{Name: fmt.Sprint("r", n), Key: trust.Key(hashOf(n + 1))})
 	}
+	r.box.RelaysListed(r.relays, r.now)
+	r.review()
 	return r
+}
+
+// review follows each event, as it does in the sender.
+func (r *rig) review() {
+	effects := r.box.Review(r.now)
+	r.opened = append(r.opened, effects.Opened...)
+	r.settled = append(r.settled, effects.Settled...)
+	r.putOff = append(r.putOff, effects.PutOff...)
+	r.reviewAt = effects.ReviewAt
+}
+
+// pass lets time go by. The Outbox is reviewed only when it has asked to be.
+func (r *rig) pass(d time.Duration) {
+	end := r.now.Add(d)
+	for !r.reviewAt.IsZero() && !r.reviewAt.After(end) {
+		r.now = r.reviewAt
+		r.review()
+	}
+	r.now = end
 }
 
 func (r *rig) spool(it *Item, shares *chain.Batch) *Item {
 	it.InSpool = true
 	it.Place = spool.Place{File: 1}
 	r.box.Spooled(it, shares, r.hosts[it.Host].pace, r.now)
+	r.review()
 	return it
 }
 
-func (r *rig) newHash() (hash chain.Hash) {
+func (r *rig) newHash() chain.Hash {
 	r.made++
-	binary.BigEndian.PutUint64(hash[:], r.made)
-	return hash
+	return hashOf(r.made)
 }
 
 // checkpoint spools a checkpoint whose key is not erased yet, unless it is of epoch 1.
@@ -72,113 +133,71 @@ func (r *rig) checkpoint(host int, epoch uint32) *Item {
 	return r.spool(it, nil)
 }
 
-// open begins the first epoch of this run.
-func (r *rig) open(host int) *Item {
-	it := r.checkpoint(host, 2)
-	r.box.KeyErased(host, 2, r.now)
+// open begins an epoch of this run.
+func (r *rig) open(host int, epoch uint32) *Item {
+	it := r.checkpoint(host, epoch)
+	r.box.KeyErased(host, epoch, r.now)
+	r.review()
 	return it
 }
 
-func (r *rig) batch(host int, size uint32) *Item {
+func (r *rig) newBatch(host int, size uint32) *Item {
 	h := &r.hosts[host]
 	h.index++
 	it := &Item{Host: host, Checkpoint: h.checkpoint, Cost: int64(size)}
 	it.Header.Index = h.index
 	it.Header.Size = size
 	it.Header.Fingerprint = r.newHash()
-	return r.spool(it, new(chain.Batch))
+	return it
 }
 
-// offers returns all that a server would be sent now, if it answered nothing.
-func (r *rig) offers(server int) (all []Offer) {
+func (r *rig) batch(host int, size uint32) *Item {
+	return r.spool(r.newBatch(host, size), new(chain.Batch))
+}
+
+// requests returns all that a route would be sent now, if it answered nothing.
+func (r *rig) requests(route *Route) (all []Request) {
 	for {
-		round := r.box.NextOffers(server, nil, r.now)
-		if len(round.Offers) == 0 {
+		round := r.box.NextRequests(route, nil, r.now)
+		r.review()
+		if len(round.Requests) == 0 {
 			return all
 		}
-		all = append(all, round.Offers...)
+		all = append(all, round.Requests...)
 	}
 }
 
-func idsOf(offers []Offer) (ids []uint64) {
-	for _, offer := range offers {
-		ids = append(ids, offer.ID)
-	}
-	return ids
-}
-
-// acknowledge has a server sign honestly for some offers.
-func (r *rig) acknowledge(server int, offers ...Offer) {
-	r.t.Helper()
-	check, err := r.box.Acknowledged(server, idsOf(offers), 0, r.now)
-	if err != nil {
-		r.t.Fatal(err)
-	}
-	if check.Hashes != nil {
-		r.box.ReceiptsChecked(server, r.sign(server, check.Hashes), r.now)
-	}
-	r.takeEffects()
-}
-
-func (r *rig) sign(server int, hashes []chain.Hash) *quorum.Checked {
-	commit := chain.Commit{Server: uint8(server), Size: uint32(len(hashes))}
-	commit.Sign(r.world.Cluster.ID(), merkle.Build(hashes).Root(), r.world.Servers[server].Link())
-	checked, ok := quorum.Check(r.world.Cluster, server, quorum.SignedCommit{Commit: commit}, hashes)
-	if !ok {
-		r.t.Fatal("an honest commit does not pass")
-	}
-	return checked
-}
-
-// save has servers 0 to 6 acknowledge whatever they are offered.
-func (r *rig) save() {
-	for server := range disperse.Quorum {
-		for offers := r.offers(server); len(offers) > 0; offers = r.offers(server) {
-			r.acknowledge(server, offers...)
-		}
-	}
-}
-
-func (r *rig) refuse(server int, code wire.Code, offers ...Offer) {
+// save answers some offers with the receipts of servers 0 to 6.
+func (r *rig) save(route *Route, offers ...Request) {
 	r.t.Helper()
 	for _, offer := range offers {
-		_, err := r.box.Refused(server, offer.ID, code, r.now)
+		err := r.box.Saved(route, offer.ID, receiptsFor(offer.Item, firstSeven), r.now)
 		if err != nil {
 			r.t.Fatal(err)
 		}
+		r.review()
 	}
-	r.takeEffects()
 }
 
-func (r *rig) takeEffects() Effects {
-	effects := r.box.TakeEffects()
-	r.settled = append(r.settled, effects.Settled...)
-	r.putOff = append(r.putOff, effects.PutOff...)
-	return effects
+// saveAll has the main route save whatever it is offered.
+func (r *rig) saveAll() {
+	for offers := r.requests(r.box.main); len(offers) > 0; offers = r.requests(r.box.main) {
+		r.save(r.box.main, offers...)
+	}
 }
 
-func (r *rig) pass(d time.Duration) { r.now = r.now.Add(d) }
-
-func (r *rig) expectOffers(got []Offer, priority wire.Priority, want ...*Item) {
+func (r *rig) expectOffers(got []Request, want ...*Item) {
 	r.t.Helper()
-	if len(got) != len(want) {
-		r.t.Fatalf("%d offers, want %d", len(got), len(want))
-	}
-	for i, offer := range got {
-		if offer.hash() != want[i].Header.Fingerprint || offer.Priority() != priority {
-			r.t.Fatalf("offer %d is for %v with priority %d, want %v with %d", i, offer.Item.Position(), offer.Priority(), want[i].Position(), priority)
-		}
+	isOfferOf := func(request Request, it *Item) bool { return request.Kind == Offer && request.Item == it }
+	if !slices.EqualFunc(got, want, isOfferOf) {
+		r.t.Fatalf("the %d requests are not the %d offers that are due: %+v", len(got), len(want), got)
 	}
 }
 
 func (r *rig) expectSaved(want ...*Item) {
 	r.t.Helper()
-	if len(r.settled) != len(want) {
-		r.t.Fatalf("%d items are settled, want %d", len(r.settled), len(want))
-	}
-	for i, settled := range r.settled {
-		if settled.Item != want[i] || !settled.Saved {
-			r.t.Fatalf("item %d is %v (saved: %v), want %v", i, settled.Item.Position(), settled.Saved, want[i].Position())
-		}
+	isSaveOf := func(settled Settled, it *Item) bool { return settled.Saved && settled.Item == it }
+	if !slices.EqualFunc(r.settled, want, isSaveOf) {
+		r.t.Fatalf("the %d items that are settled are not the %d that should be saved: %+v", len(r.settled), len(want), r.settled)
 	}
 }

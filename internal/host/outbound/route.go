@@ -1,148 +1,179 @@
 package outbound
 
 import (
-	"math"
+	"container/list"
 	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
-// A route is a way by which offers reach a server. There is one for each server.
-// It has what must outlast a connection, so that a liar gains nothing by hanging up.
-type route struct {
-	server      int
-	connection  *connection // nil while there is none
-	connections uint32      // how many there have been
+// A Route is one connection to a relay, or one spell of going direct. A route that has
+// been closed is never used again, and the Outbox ignores its late events.
+type Route struct {
+	// Relay is zero for the direct route. It never changes, so any goroutine may read it.
+	Relay trust.Relay
 
-	dialledWhileClosing bool // the attempt that is under way began after Closing
-	gone                bool // such an attempt has failed, so Close need not wait for the server
+	rank        int  // the relay's place in the host's order of preference
+	isFallBack  bool // it is direct because the relays saved nothing
+	isConnected bool
+	isClosed    bool
 
-	waste      waste
-	complained time.Time
-	extraTicks int // for an echo; see Tick
+	feeds []feed // for each host
+
+	// Requests are open from when they are decided on, and not from when they are written.
+	// So a relay that reads nothing is as late as one that answers nothing.
+	open      map[uint64]*request
+	lastID    uint64
+	offers    list.List // the open offers, oldest first
+	openBytes int64     // of those
+
+	// What is still to be written.
+	unwritten    []*request // offers and questions
+	resendings   [disperse.Servers]resendQueue
+	lastResentTo int
+	stoppedHosts []int
+
+	// Of use while it is the spare.
+	wasSlow   bool // with its last answer
+	restUntil time.Time
 }
 
-// A connection has what is forgotten when a route's connection ends.
-type connection struct {
-	number uint32 // among its route's, from 1
+// IsDirect reports whether the route goes to the servers without a relay.
+func (r *Route) IsDirect() bool { return r.Relay == trust.Relay{} }
 
-	// Items that wait to be offered.
-	queues   [backfill][]*Item // for each lane of unsaved items
-	purgeAt  int               // see enqueue
-	refused  []*Item           // to be offered again from retryAt on
-	heldBack map[int][]*Item   // the same for each host that is over its allowance, oldest first
-	retryAt  time.Time
-	search   backfillSearch
-
-	// Offers that were made.
-	open        openOffers
-	unanswered  [laneCount]int // bytes
-	lastAnswer  time.Time
-	lastEpoch   [][laneCount]uint32 // for each host and lane, that of the last checkpoint sent
-	paidChecks  int                 // signature checks that the server may have without waiting
-	beingClosed []Offer             // those that the answer in hand names
-
-	liveness liveness
+// A resendQueue has the resendings for one server. Thousands of hosts may have one at once,
+// so only some are read back into memory at a time.
+type resendQueue struct {
+	waiting      []*request
+	writtenBytes int64
 }
 
-// Dialling says that an attempt to connect to a server begins.
-func (o *Outbox) Dialling(server int) {
-	o.routes[server].dialledWhileClosing = o.closing
+// A Kind says what a request is for.
+type Kind uint8
+
+// The kinds of request.
+const (
+	Offer    Kind = iota // seven receipts for an item
+	Question             // some servers' words on what they hold of an epoch
+	Resend               // one server's shares of some saved batches of an epoch
+)
+
+// A request is a Request that has not been answered.
+type request struct {
+	Request
+	route     *Route
+	since     time.Time
+	size      int64
+	isWritten bool
+	place     *list.Element // of an offer, in Route.offers
 }
 
-// Connected starts a connection with all that is unsaved. The server may have missed
-// anything else too, so a search for backfill follows.
-func (o *Outbox) Connected(server int, now time.Time) {
-	r := &o.routes[server]
-	r.connections++
-	r.gone = false
-	r.connection = &connection{
-		number:     r.connections,
-		search:     backfillSearch{wanted: true},
-		lastAnswer: now,
-		lastEpoch:  make([][laneCount]uint32, len(o.hosts)),
-	}
-	for i := range o.hosts {
-		h := &o.hosts[i]
-		for _, it := range h.unsettled[:h.released] {
-			r.connection.enqueue(h.lane(), it)
+func (q *request) isOpen() bool { return q.route.open[q.ID] == q }
+
+// routes yields the routes that are in use.
+func (o *Outbox) routes(yield func(*Route) bool) {
+	for _, r := range [...]*Route{o.main, o.spare} {
+		if r != nil && !yield(r) {
+			return
 		}
 	}
-	o.setLoad(server, 0)
-	o.wake(server)
 }
 
-// Disconnected says that a connection has ended, or that an attempt has failed. There
-// must be no further event for that connection.
-func (o *Outbox) Disconnected(server int) {
-	r := &o.routes[server]
-	r.connection = nil
-	r.gone = r.dialledWhileClosing
-	o.setLoad(server, math.MaxUint8) // it is as little help as the busiest
-	o.effects.Progressed = true
+func (o *Outbox) wake(r *Route) {
+	if !slices.Contains(o.effects.Wake, r) {
+		o.effects.Wake = append(o.effects.Wake, r)
+	}
 }
 
-// ConnectedServers returns how many servers there is a connection to.
-func (o *Outbox) ConnectedServers() int {
-	connected := 0
-	for server := range o.routes {
-		if o.routes[server].connection != nil {
-			connected++
+// openRequest gives a request its ID, and queues it to be written.
+func (o *Outbox) openRequest(r *Route, what Request, size int64, now time.Time) *request {
+	r.lastID++
+	what.ID = r.lastID
+	q := &request{Request: what, route: r, since: now, size: size}
+	r.open[q.ID] = q
+	if q.Kind == Offer {
+		q.place = r.offers.PushBack(q)
+		r.openBytes += size
+		r.feeds[q.Host].openBytes += size
+	}
+	if q.Kind == Resend {
+		queue := &r.resendings[q.Server]
+		queue.waiting = append(queue.waiting, q)
+	} else {
+		r.unwritten = append(r.unwritten, q)
+	}
+	o.wake(r)
+	return q
+}
+
+// closeRequest gives a request's bytes back to their window. The request may be closed already.
+func (o *Outbox) closeRequest(q *request) {
+	if !q.isOpen() {
+		return
+	}
+	r := q.route
+	delete(r.open, q.ID)
+	if q.Kind == Offer {
+		r.offers.Remove(q.place)
+		r.openBytes -= q.size
+		r.feeds[q.Host].openBytes -= q.size
+	}
+	if q.Kind == Resend && q.isWritten {
+		r.resendings[q.Server].writtenBytes -= q.size
+		o.wake(r)
+	}
+}
+
+// answered closes the request that an answer names. It returns nil if no such request has been
+// written and is still open. So each can be answered once, which bounds the work that a relay
+// can cause by what it was sent.
+func (o *Outbox) answered(r *Route, id uint64, kind Kind) *request {
+	q := r.open[id]
+	if q == nil || q.Kind != kind || !q.isWritten {
+		return nil
+	}
+	o.closeRequest(q)
+	return q
+}
+
+// Requested returns a route's open request, so that an answer can be verified before it is
+// made an event.
+func (o *Outbox) Requested(r *Route, id uint64) (what Request, isOpen bool) {
+	q := r.open[id]
+	if q == nil || !q.isWritten {
+		return Request{}, false
+	}
+	return q.Request, true
+}
+
+// dropRequestsOf closes the offers of a host that has stopped, and has the route told.
+func (o *Outbox) dropRequestsOf(r *Route, host int) {
+	for _, q := range r.open {
+		if q.Host == host {
+			o.closeRequest(q)
 		}
 	}
-	return connected
+	r.feeds[host] = feed{}
+	r.stoppedHosts = append(r.stoppedHosts, host)
+	o.wake(r)
 }
 
-// IsNeeded reports whether a server without a connection should be dialled again
-// without the usual pause.
-func (o *Outbox) IsNeeded(server int, now time.Time) bool {
-	// Before the emitter closes, each server is tried once more. It may be back, and
-	// lack what only this emitter has at hand.
-	if o.closing && !o.routes[server].gone {
-		return true
+// oldestOffer returns the offer that has been open longest, or nil.
+func (r *Route) oldestOffer() *request {
+	front := r.offers.Front()
+	if front == nil {
+		return nil
 	}
-	tooFew := o.ConnectedServers() < disperse.Quorum
-	stalled := now.Sub(o.lastSettle) > savesStalledAfter
-	return o.released > 0 && (tooFew || stalled)
+	return front.Value.(*request)
 }
 
-// Closing says that the emitter has begun to close.
-func (o *Outbox) Closing() { o.closing = true }
-
-// SentLargeFrame says that a server's connection has ended for a frame above the limit.
-func (o *Outbox) SentLargeFrame(server int, now time.Time) {
-	o.largeFrames[server] = now.Add(largeFrameLasts)
-}
-
-// AllowsLargeFrames reports whether frames above the usual size should be taken in (R26).
-//
-// A cluster file can have 4 MiB. Three liars that keep sending so much would double
-// an emitter's memory, before any signature could be checked. So an unusual size is
-// allowed only once four servers, and thus an honest one, have lately needed it.
-func (o *Outbox) AllowsLargeFrames(now time.Time) bool {
-	return now.Before(quorum.BelievedUntil(o.largeFrames))
-}
-
-// enqueue adds an unsaved item to a lane.
-//
-// A server that reads nothing must not make the queues grow. So whenever they have
-// doubled, what the other servers have saved meanwhile is left to backfill.
-func (c *connection) enqueue(lane lane, it *Item) {
-	if c.queued() > c.purgeAt {
-		before := c.queued() + len(c.refused)
-		c.queues[live] = slices.DeleteFunc(c.queues[live], isFinished)
-		c.queues[bulk] = slices.DeleteFunc(c.queues[bulk], isFinished)
-		c.refused = slices.DeleteFunc(c.refused, isFinished)
-		if c.queued()+len(c.refused) < before {
-			c.search.wanted = true
-		}
-		c.purgeAt = 2*c.queued() + queueSlack
+// longestWait returns how long the route has kept its oldest open offer.
+func (r *Route) longestWait(now time.Time) time.Duration {
+	oldest := r.oldestOffer()
+	if oldest == nil {
+		return 0
 	}
-	c.queues[lane] = append(c.queues[lane], it)
+	return now.Sub(oldest.since)
 }
-
-func (c *connection) queued() int { return len(c.queues[live]) + len(c.queues[bulk]) }
-
-func (c *connection) awaitsAnswers() bool { return c.unanswered != [laneCount]int{} }

@@ -1,27 +1,30 @@
-// Package sender connects an emitter to the ten servers, and is the one owner of its
-// Outbox. What to send, and what an answer means, is decided there. This package only
-// turns sockets and time into events, and offers into frames.
+// Package sender connects an emitter to its routes, and is the one owner of its Outbox. What
+// to send by which route, and what an answer means, is decided there. This package turns
+// requests into messages, verifies what comes back, and keeps the time.
 //
-// Each server has one goroutine that dials and writes, and one that reads. Sender.Do is
-// their only way to the Outbox, and the hosts' too. It takes one event at a time, on the
-// caller's own goroutine, which saves waking another for each. Everything slow happens
-// between events: reading the spool, coding shares, checking signatures, and waiting.
-// So no server can hold up another.
+//	link.go     what every route does: reading batches back, and verifying words and refusals
+//	relay.go    a connection to a relay
+//	direct.go   a Fanout in this process
+//
+// Sender.Do is their only way to the Outbox, and the hosts' too. It takes one event at a time,
+// on the caller's own goroutine, which saves waking another for each. Everything slow happens
+// between events: reading the spool, coding shares, checking signatures, and waiting. So no
+// route can hold up the other.
 package sender
 
 import (
 	"context"
-	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/fanout"
 	"github.com/shardwitness/shardwitness/internal/host/outbound"
 	"github.com/shardwitness/shardwitness/internal/host/spool"
 	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -29,14 +32,12 @@ import (
 // Hosts is what a Sender needs of the emitter that it sends for. Hosts are given by
 // their index. These methods are called between events, from any goroutine.
 type Hosts interface {
-	// Cluster returns the cluster file that the emitter has in force.
-	Cluster() *trust.Cluster
-	// Known returns that file, and those of other branches that it has been shown.
+	// Known returns the cluster file in force, and those of other branches that it has been shown.
 	Known() trust.Known
 	// Adopt offers it one that the authority has signed.
 	Adopt(*trust.Cluster)
 
-	Name(host int) string
+	Enrollment(host int) *trust.Enrollment
 	Credentials(host int) *wire.Credentials
 	ReadSpool(buffer []byte, place spool.Place) (*spool.Record, error)
 
@@ -44,9 +45,9 @@ type Hosts interface {
 	Denied(host int, reason *wire.Error)
 	// ShownRival says that a server claims to hold something in an item's way.
 	ShownRival(refused *outbound.Item, rival *wire.Rival)
-	// ShownCut says that a server has shown a cut for an item. It reports whether the cut is
+	// ShownCut says that a server has shown a cut for a host. It reports whether the cut is
 	// true, and the host is to give up what lies below.
-	ShownCut(refused *outbound.Item, cut *trust.Cut) (giveUp bool)
+	ShownCut(host int, cut *trust.Cut) (giveUp bool)
 	// Unreadable says that an item which is not saved cannot be read from the spool.
 	Unreadable(it *outbound.Item, err error)
 }
@@ -56,7 +57,7 @@ type Hosts interface {
 type Listener interface {
 	Settled(outbound.Settled)
 	PutOff(outbound.PutOff)
-	Progressed()
+	Level()
 }
 
 // Config has what a Sender is made of.
@@ -64,43 +65,57 @@ type Config struct {
 	Hosts      Hosts
 	HostCount  int
 	Listener   Listener
-	CacheLimit int64 // see outbound.New
+	CacheLimit int64  // see outbound.New
+	Site       string // whose relays come first
 	Machine    machine.Machine
 	Log        *slog.Logger
 	// OnChecked, unless it is nil, is shown each acknowledgment that has passed its
 	// check, before it is counted. It must not keep the frame or change the hashes.
+	// A receipt that a relay brings is shown as an acknowledgment of one hash.
 	OnChecked func(server int, frame []byte, hashes []chain.Hash)
 }
 
 // A Sender gets an emitter's items to the servers. It is safe for concurrent use.
 type Sender struct {
-	config    Config
-	wake      [disperse.Servers]chan struct{} // for the goroutine that writes to each server
-	load      atomic.Uint32                   // a copy of Outbox.Load, so that an entry never waits for an event
-	scratches sync.Pool                       // of *scratch
+	config Config
+	tasks  sync.WaitGroup // of the links
 
-	mu          sync.Mutex // held for one event
-	outbox      *outbound.Outbox
-	connections [disperse.Servers]*connection
+	// Copies of what the Outbox says, so that an entry never waits for an event.
+	load          atomic.Uint32
+	hasFallenBack atomic.Bool
+
+	mu       sync.Mutex // held for one event
+	outbox   *outbound.Outbox
+	running  context.Context // nil unless Run is under way
+	links    map[*outbound.Route]*link
+	timer    *time.Timer
+	reviewAt time.Time // what the timer is set to; zero if it is not
+	warnedAt time.Time // of a relay
 }
 
-// New returns a Sender that takes items at once, and connects once it is started.
+// New returns a Sender that takes items at once, and connects once it runs.
 func New(config Config) *Sender {
-	s := &Sender{config: config, outbox: outbound.New(config.HostCount, config.CacheLimit)}
-	s.scratches.New = func() any { return new(scratch) }
-	for server := range s.wake {
-		s.wake[server] = make(chan struct{}, 1)
+	s := &Sender{
+		config: config,
+		outbox: outbound.New(config.HostCount, config.CacheLimit, rand.Uint64()),
+		links:  map[*outbound.Route]*link{},
 	}
+	s.timer = time.AfterFunc(time.Hour, func() {
+		s.Do(func(*outbound.Outbox) { s.reviewAt = time.Time{} })
+	})
+	s.timer.Stop()
 	return s
 }
 
-// Start adds the Sender's goroutines to tasks. They run until ctx ends.
-func (s *Sender) Start(ctx context.Context, tasks *sync.WaitGroup) {
-	tasks.Go(func() { s.tick(ctx) })
-	for server := range disperse.Servers {
-		d := &dialler{sender: s, server: server}
-		tasks.Go(func() { d.run(ctx) })
-	}
+// Run keeps the routes until ctx ends, and returns once they are closed.
+func (s *Sender) Run(ctx context.Context) {
+	s.Do(func(o *outbound.Outbox) {
+		s.running = ctx
+		s.listRelays(o)
+	})
+	<-ctx.Done()
+	s.Do(func(*outbound.Outbox) { s.running = nil })
+	s.tasks.Wait()
 }
 
 // Do gives the Outbox one event, or asks it one question, and carries out the effects.
@@ -110,7 +125,8 @@ func (s *Sender) Do(event func(*outbound.Outbox)) {
 	defer s.mu.Unlock()
 	event(s.outbox)
 
-	effects := s.outbox.TakeEffects()
+	now := time.Now()
+	effects := s.outbox.Review(now)
 	for _, settled := range effects.Settled {
 		s.config.Listener.Settled(settled)
 	}
@@ -118,63 +134,107 @@ func (s *Sender) Do(event func(*outbound.Outbox)) {
 	for _, putOff := range effects.PutOff {
 		s.config.Listener.PutOff(putOff)
 	}
-	if effects.LoadChanged {
-		s.load.Store(uint32(s.outbox.Load()))
+	if effects.Level {
+		s.config.Listener.Level()
 	}
-	if effects.Progressed {
-		s.config.Listener.Progressed()
+	s.load.Store(uint32(s.outbox.Load()))
+	s.noteFallBack(s.outbox.HasFallenBack())
+
+	if s.running == nil {
+		s.setTimer(time.Time{}, now)
+		return
 	}
-	for server := range effects.Wake.All() {
-		select {
-		case s.wake[server] <- struct{}{}:
-		default: // it has been woken already
+	s.setTimer(effects.ReviewAt, now)
+	for _, route := range effects.Opened {
+		s.openLink(route)
+	}
+	for _, route := range effects.Closed {
+		s.links[route].hangUp(errGivenUp)
+		delete(s.links, route)
+	}
+	for _, route := range effects.Wake {
+		if l := s.links[route]; l != nil {
+			l.wakeUp()
 		}
 	}
+}
+
+// setTimer has the Outbox reviewed at the given time, or never if that is zero. A hedge's
+// time is thus called off by the receipts, and a quiet emitter does not wake for it.
+func (s *Sender) setTimer(at, now time.Time) {
+	if at.Equal(s.reviewAt) {
+		return
+	}
+	s.reviewAt = at
+	if at.IsZero() {
+		s.timer.Stop()
+	} else {
+		s.timer.Reset(at.Sub(now))
+	}
+}
+
+func (s *Sender) noteFallBack(hasFallenBack bool) {
+	had := s.hasFallenBack.Swap(hasFallenBack)
+	if had == hasFallenBack || s.running == nil {
+		return
+	}
+	s.tasks.Go(func() { // the log may make its caller wait
+		if hasFallenBack {
+			s.config.Log.Warn("no relay saves anything: going to the servers directly")
+		} else {
+			s.config.Log.Info("no longer doing without the relays")
+		}
+	})
+}
+
+func (s *Sender) cluster() *trust.Cluster { return s.config.Hosts.Known().Own }
+
+// listRelays tells the Outbox which relays it may use. An emitter of several hosts uses
+// none: it already merges them, which is all that a relay would do.
+func (s *Sender) listRelays(o *outbound.Outbox) {
+	var ranked []trust.Relay
+	if s.config.HostCount == 1 {
+		ranked = outbound.Rank(s.cluster().Relays, s.config.Hosts.Enrollment(0).Link, s.config.Site)
+	}
+	o.RelaysListed(ranked, time.Now())
+}
+
+// ClusterChanged ends the connections that the newest cluster file makes stale.
+func (s *Sender) ClusterChanged() {
+	s.Do(func(o *outbound.Outbox) {
+		if s.running != nil {
+			s.listRelays(o)
+		}
+	})
+	direct := s.fanout()
+	if direct != nil {
+		direct.ClusterChanged()
+	}
+}
+
+// fanout returns that of the direct route, or nil if that is not in use.
+func (s *Sender) fanout() *fanout.Fanout {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, l := range s.links {
+		if l.fanout != nil {
+			return l.fanout
+		}
+	}
+	return nil
 }
 
 // Load returns how much the servers would like larger batches, from 0 to 255.
 func (s *Sender) Load() uint8 { return uint8(s.load.Load()) }
 
-// ClusterChanged ends the connections that the newest cluster file makes stale.
-func (s *Sender) ClusterChanged() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, c := range s.connections {
-		if c != nil {
-			c.hangUpIfStale()
-		}
-	}
-}
+// HasFallenBack is Outbox.HasFallenBack.
+func (s *Sender) HasFallenBack() bool { return s.hasFallenBack.Load() }
 
-// tick ends the connections that have gone dead, with one timer for all ten.
-func (s *Sender) tick(ctx context.Context) {
-	for {
-		sleep(ctx, outbound.TickEvery)
-		if ctx.Err() != nil {
-			return
-		}
-		s.Do(func(o *outbound.Outbox) {
-			dead := o.Tick()
-			for server := range dead.All() {
-				s.connections[server].hangUp(errors.New("it has stopped answering"))
-			}
-		})
+// ConnectedServers returns how many servers the emitter has a connection of its own to.
+func (s *Sender) ConnectedServers() int {
+	direct := s.fanout()
+	if direct == nil {
+		return 0
 	}
-}
-
-// denied notes that a server refuses a host's identity, and tells the host once four do.
-func (s *Sender) denied(server, host int, reason *wire.Error) {
-	var believed bool
-	s.Do(func(o *outbound.Outbox) { believed = o.Denied(server, host) })
-	if believed {
-		s.config.Hosts.Denied(host, reason)
-	}
-}
-
-// sleep returns once d has passed or ctx has ended.
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
+	return direct.Stats().Connected.Len()
 }

@@ -2,23 +2,21 @@ package sender
 
 import "time"
 
-// When a server is dialled again.
+// What a server or a relay pays for the work that it has an emitter do in vain (R26).
 const (
-	redialSoon = 50 * time.Millisecond // on average, while the server is needed
-	redialLate = 2 * time.Second       // at most, while the other servers are enough
+	// proofRest is how many times as long as it took to examine a refusal the server's next
+	// ones are passed over, so that false proofs cost a small share of one core.
+	proofRest        = 20
+	longestProofRest = 100 * time.Millisecond // the emitter itself may have been paused
+
+	// A relay may send 2,000 small frames a second that close no request, or 1 MB.
+	idleFrameCost = 500 * time.Microsecond
+	idleByteCost  = time.Microsecond
+	idleCredit    = 2 * time.Second
 )
 
-// What a server pays for the work that it has an emitter do in vain (R26).
+// How often a trouble that lasts is logged.
 const (
-	// unpaidCheckRest follows each signature check beyond those that its offers pay for.
-	unpaidCheckRest = time.Millisecond
-
-	// rivalRest is how many times as long as it took to examine a server's claim of a
-	// rival that server then has to wait, so that claims cost a small share of one core.
-	rivalRest = 20
-
-	// staleFileRest follows each cluster file that it cannot have had a reason to show.
-	staleFileRest = time.Second
-
-	largestAck = 256 << 10 // three bytes for each offer of a whole commit, and its proof
+	complainEvery         = time.Minute // of one server's refusals
+	complainOfRelaysEvery = 10 * time.Second
 )

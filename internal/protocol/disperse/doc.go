@@ -27,6 +27,9 @@ func (s Set) Has(server int) bool { return s>>server&1 == 1 }
 // With returns s and server.
 func (s Set) With(server int) Set { return s | 1<<server }
 
+// Without returns s with server taken out.
+func (s Set) Without(server int) Set { return s &^ (1 << server) }
+
 // Len returns the number of servers in s.
 func (s Set) Len() int { return bits.OnesCount16(uint16(s)) }
 

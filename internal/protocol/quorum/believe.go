@@ -23,14 +23,18 @@ func BelievedUntil(claims [disperse.Servers]time.Time) time.Time {
 	return claims[fourthHighest]
 }
 
-// BelievedLoad returns the load of the fourth busiest server, by which a host decides
-// how long a batch waits for more entries.
+// BelievedLoad returns the median of the loads that are signed in the seven receipts of a
+// save. By it a host decides how long a batch waits for more entries.
 //
-// That server gives the seventh receipt, so it sets the pace. Whatever three liars
-// say, the result is neither above the busiest honest server nor below the idlest.
-func BelievedLoad(loads [disperse.Servers]uint8) uint8 {
+// Whatever three liars say, and whichever seven a relay chooses, the result is neither
+// above the busiest honest server nor below the idlest.
+func BelievedLoad(receipts []Receipt) uint8 {
+	var loads [disperse.Quorum]uint8
+	for i := range loads {
+		loads[i] = receipts[i].checked.commit.Load
+	}
 	slices.Sort(loads[:])
-	return loads[fourthHighest]
+	return loads[disperse.Liars]
 }
 
 // fourthHighest is an index into ten values that are sorted upward.

@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
@@ -39,17 +42,29 @@ func TestThreeClaimsAreNotBelieved(t *testing.T) {
 func TestOnlyFourServersMakeAHostWaitLonger(t *testing.T) {
 	t.Parallel()
 	const idle, busy = 10, 255
-	for claimants := range disperse.Everyone + 1 {
-		loads := [disperse.Servers]uint8{idle, idle, idle, idle, idle, idle, idle, idle, idle, idle}
+	w := fixture.New()
+	receiptWith := func(server int, load uint8) quorum.Receipt {
+		commit := chain.Commit{Server: uint8(server), Size: 1, Load: load, Keys: w.Cluster.KeysDigest()}
+		commit.Sign(w.Cluster.ID(), merkle.Build([]chain.Hash{ourBatch}).Root(), w.Servers[server].Link())
+		checked, _ := quorum.Check(w.Cluster, server, quorum.SignedCommit{Commit: commit}, []chain.Hash{ourBatch})
+		return checked.Receipt(0)
+	}
+	var ofIdle, ofBusy [disperse.Quorum]quorum.Receipt
+	for server := range disperse.Quorum {
+		ofIdle[server] = receiptWith(server, idle)
+		ofBusy[server] = receiptWith(server, busy)
+	}
+	for claimants := range disperse.Set(1 << disperse.Quorum) {
+		receipts := ofIdle
 		for server := range claimants.All() {
-			loads[server] = busy
+			receipts[server] = ofBusy[server]
 		}
 		want := uint8(idle)
 		if serversIn(claimants) >= 4 {
 			want = busy
 		}
-		if got := quorum.BelievedLoad(loads); got != want {
-			t.Fatalf("with %010b busy the load is %d, want %d", claimants, got, want)
+		if got := quorum.BelievedLoad(receipts[:]); got != want {
+			t.Fatalf("with %07b busy the load is %d, want %d", claimants, got, want)
 		}
 	}
 }

@@ -23,16 +23,16 @@ var (
 func serversIn(set disperse.Set) int { return bits.OnesCount16(uint16(set)) }
 
 // signCommit signs a tree that has another host's hash before the offered ones.
-func signCommit(cluster trust.ClusterID, named int, key ed25519.PrivateKey) quorum.SignedCommit {
+func signCommit(cluster *trust.Cluster, named int, key ed25519.PrivateKey) quorum.SignedCommit {
 	tree := merkle.Build([]chain.Hash{{9}, otherBatch, ourBatch})
-	commit := chain.Commit{Server: uint8(named), Size: 3}
-	commit.Sign(cluster, tree.Root(), key)
+	commit := chain.Commit{Server: uint8(named), Size: 3, Keys: cluster.KeysDigest()}
+	commit.Sign(cluster.ID(), tree.Root(), key)
 	return quorum.SignedCommit{Commit: commit, First: 1, Proof: tree.AppendProof(nil, 1, 3)}
 }
 
 func checkedByAll(t *testing.T, w *fixture.World) (all [disperse.Servers]*quorum.Checked) {
 	for server := range all {
-		signed := signCommit(w.Cluster.ID(), server, w.Servers[server].Link())
+		signed := signCommit(w.Cluster, server, w.Servers[server].Link())
 		checked, ok := quorum.Check(w.Cluster, server, signed, offered)
 		if !ok {
 			t.Fatalf("the honest commit of server %d does not pass", server)
@@ -95,7 +95,7 @@ func TestACommitPassesOnlyInItsSignersOwnName(t *testing.T) {
 	w := fixture.New()
 	for named := range disperse.Servers {
 		for signer := range disperse.Servers {
-			signed := signCommit(w.Cluster.ID(), named, w.Servers[signer].Link())
+			signed := signCommit(w.Cluster, named, w.Servers[signer].Link())
 			for sender := range disperse.Servers {
 				_, ok := quorum.Check(w.Cluster, sender, signed, offered)
 				if ok != (named == sender && signer == sender) {
@@ -110,7 +110,7 @@ func TestACommitPassesOnlyForItsHashesItsClusterAndACurrentKey(t *testing.T) {
 	t.Parallel()
 	w := fixture.New()
 	key := w.Servers[0].Link()
-	honest := signCommit(w.Cluster.ID(), 0, key)
+	honest := signCommit(w.Cluster, 0, key)
 	for name, hashes := range map[string][]chain.Hash{
 		"another hash":  {otherBatch, {3}},
 		"another order": {ourBatch, otherBatch},
@@ -121,8 +121,17 @@ func TestACommitPassesOnlyForItsHashesItsClusterAndACurrentKey(t *testing.T) {
 			t.Errorf("it passes for %s", name)
 		}
 	}
-	if _, ok := quorum.Check(w.Cluster, 0, signCommit(trust.ClusterID{1}, 0, key), offered); ok {
+	root := merkle.Build([]chain.Hash{{9}, otherBatch, ourBatch}).Root()
+	foreign := honest
+	foreign.Commit.Sign(trust.ClusterID{1}, root, key)
+	if _, ok := quorum.Check(w.Cluster, 0, foreign, offered); ok {
 		t.Error("it passes for another cluster")
+	}
+	rekeyed := honest
+	rekeyed.Commit.Keys = trust.Digest{1}
+	rekeyed.Commit.Sign(w.Cluster.ID(), root, key)
+	if _, ok := quorum.Check(w.Cluster, 0, rekeyed, offered); ok {
+		t.Error("it passes although its server knows of a re-keying that the host does not (R30)")
 	}
 	w.Cluster.Version = 2
 	w.Cluster.Servers[0].Keys = append(w.Cluster.Servers[0].Keys, trust.Generation{Since: 2})

@@ -1,0 +1,336 @@
+package outbound
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// Rank returns the relays that a host may use, in its order of preference. Those of its own site
+// come first.
+//
+// The order within a site is that of a hash of the two keys. So a fleet spreads evenly with nobody
+// to assign it, a lost relay's hosts spread over all the others, and a new relay takes only its share.
+func Rank(relays []trust.Relay, host trust.Key, site string) []trust.Relay {
+	weights := map[trust.Key][]byte{}
+	var ranked []trust.Relay
+	for _, relay := range relays {
+		if relay.Drained {
+			continue
+		}
+		distance := byte(1)
+		if relay.Site == site {
+			distance = 0
+		}
+		hash := sha256.Sum256(slices.Concat([]byte("shardwitness/1 relay choice\x00"), host[:], relay.Key[:]))
+		weights[relay.Key] = append([]byte{distance}, hash[:]...)
+		ranked = append(ranked, relay)
+	}
+	slices.SortFunc(ranked, func(a, b trust.Relay) int { return bytes.Compare(weights[a.Key], weights[b.Key]) })
+	return ranked
+}
+
+// A choice has what decides which relay is dialled next, and when.
+type choice struct {
+	isMade     bool          // RelaysListed has been called
+	relays     []trust.Relay // ranked
+	troubledAt map[trust.Key]time.Time
+
+	lastEnd   time.Time // of a route
+	dialPause time.Duration
+	dialAt    time.Time
+	improveAt time.Time
+}
+
+// distrust sends a route's relay to the back of the order for some minutes.
+func (c *choice) distrust(r *Route, now time.Time) {
+	if !r.IsDirect() {
+		c.troubledAt[r.Relay.Key] = now
+	}
+}
+
+func (c *choice) isTroubled(relay trust.Relay, now time.Time) bool {
+	return now.Sub(c.troubledAt[relay.Key]) < troubleLasts
+}
+
+// RelaysListed gives the relays that Rank has returned, at the start and for each new cluster file.
+// With none, the emitter goes direct. An emitter of several hosts must be given none, because a
+// relay carries one host on a connection.
+func (o *Outbox) RelaysListed(ranked []trust.Relay, now time.Time) {
+	c := &o.choice
+	if !c.isMade {
+		c.isMade = true
+		c.troubledAt = map[trust.Key]time.Time{}
+		o.progress.restart(&o.hosts[0], now)
+	}
+	c.relays = ranked
+	c.dialAt = now
+	c.improveAt = now
+	for r := range o.routes {
+		if r.IsDirect() {
+			continue
+		}
+		r.rank = slices.Index(ranked, r.Relay)
+		if r.rank < 0 {
+			o.closeRoute(r, now) // it is drained or revoked, or has moved
+		}
+	}
+}
+
+// Connected says that a relay has welcomed the host.
+func (o *Outbox) Connected(r *Route) { r.isConnected = true }
+
+// Ended says that a relay cannot be reached, has hung up, is leaving or has lied.
+func (o *Outbox) Ended(r *Route, now time.Time) {
+	if r.isClosed {
+		return
+	}
+	c := &o.choice
+	c.distrust(r, now)
+	o.closeRoute(r, now)
+
+	// A whole fleet may be dialling. A host that still has a route is in no hurry.
+	longest := redialWithoutRoute
+	for other := range o.routes {
+		if other.isConnected {
+			longest = redialWithRoute
+		}
+	}
+	if now.Sub(c.lastEnd) > redialForgotten {
+		c.dialPause = 0
+	}
+	c.lastEnd = now
+	c.dialPause = min(2*c.dialPause+redialSoon, longest)
+	c.dialAt = now.Add(o.about(c.dialPause))
+}
+
+func (o *Outbox) openRoute(relay trust.Relay) *Route {
+	r := &Route{
+		Relay: relay,
+		rank:  slices.Index(o.choice.relays, relay),
+		feeds: make([]feed, len(o.hosts)),
+		open:  map[uint64]*request{},
+	}
+	r.isConnected = r.IsDirect() // it keeps its own connections
+	o.effects.Opened = append(o.effects.Opened, r)
+	return r
+}
+
+// closeRoute gives a route up, with all its requests. What is unsaved goes by another.
+func (o *Outbox) closeRoute(r *Route, now time.Time) {
+	// Items may go on pointing to the route, so it lets go of what it has.
+	r.isClosed = true
+	r.open = nil
+	r.offers.Init()
+	r.unwritten = nil
+	clear(r.resendings[:])
+
+	o.effects.Closed = append(o.effects.Closed, r)
+	o.reviewHostsAt(now) // a survey may have been waiting for it
+	o.race.spareWins = 0
+	if r == o.main {
+		o.main = nil
+	} else {
+		o.spare = nil
+	}
+}
+
+// changeOver swaps the routes. The new main route gets all that is unsaved.
+func (o *Outbox) changeOver(now time.Time) {
+	o.main, o.spare = o.spare, o.main
+	o.race.spareWins = 0
+	o.stats.Changeovers++
+	o.feedMain(&o.hosts[0], now)
+}
+
+// reviewRoutes keeps two routes in use, or one if there is no other.
+func (o *Outbox) reviewRoutes(now time.Time) {
+	if !o.choice.isMade {
+		return
+	}
+	hasRelays := len(o.choice.relays) > 0
+	if hasRelays {
+		o.endDroppingRoutes(now)
+		o.reviewProgress(now)
+		o.improveSpare(now)
+	}
+
+	// The direct route has to win its place from the relays. Otherwise an outage of the
+	// servers would end with the whole fleet on it.
+	if o.main == nil && o.spare != nil && (!o.spare.IsDirect() || !hasRelays) {
+		o.changeOver(now)
+	}
+	if o.main == nil {
+		o.main = o.openNext(now)
+		for i := range o.hosts {
+			o.feedMain(&o.hosts[i], now)
+		}
+	}
+	if o.spare == nil && hasRelays {
+		o.spare = o.openNext(now)
+	}
+}
+
+// openNext opens the best route that is not in use. It returns nil if there is none yet.
+func (o *Outbox) openNext(now time.Time) *Route {
+	if len(o.choice.relays) == 0 {
+		return o.openRoute(trust.Relay{})
+	}
+	relay, found := o.bestUnused(now)
+	if !found || !o.hasCome(o.choice.dialAt, now) {
+		return nil
+	}
+	return o.openRoute(relay)
+}
+
+// bestUnused returns the first relay in the host's order that has given no trouble lately. If all
+// have, it returns the one whose trouble is longest ago, so that each gets its turn.
+func (o *Outbox) bestUnused(now time.Time) (best trust.Relay, found bool) {
+	c := &o.choice
+	for _, relay := range c.relays {
+		if o.isInUse(relay) {
+			continue
+		}
+		if !c.isTroubled(relay, now) {
+			return relay, true
+		}
+		if !found || c.troubledAt[relay.Key].Before(c.troubledAt[best.Key]) {
+			best = relay
+			found = true
+		}
+	}
+	return best, found
+}
+
+func (o *Outbox) isInUse(relay trust.Relay) bool {
+	for r := range o.routes {
+		if r.Relay == relay {
+			return true
+		}
+	}
+	return false
+}
+
+// prefersSpare reports whether the host would rather have the spare as its main route.
+func (o *Outbox) prefersSpare(now time.Time) bool {
+	switch {
+	case o.spare.IsDirect():
+		return false
+	case o.main == nil || o.main.IsDirect():
+		return true
+	}
+	return o.spare.rank < o.main.rank && !o.choice.isTroubled(o.spare.Relay, now)
+}
+
+// improveSpare now and then makes way for a better spare: a new relay, or one whose trouble is
+// forgotten. From there it can become the main route, so the fleet drifts back to an even spread.
+func (o *Outbox) improveSpare(now time.Time) {
+	c := &o.choice
+	if !o.hasCome(c.improveAt, now) {
+		return
+	}
+	c.improveAt = now.Add(o.about(improveEvery))
+	if o.main == nil || o.spare == nil || o.spare.IsDirect() {
+		return
+	}
+	best, found := o.bestUnused(now)
+	if !found || c.isTroubled(best, now) {
+		return
+	}
+	isPreferred := slices.Index(c.relays, best) < o.spare.rank
+	spareIsPoor := o.spare.wasSlow && c.isTroubled(o.spare.Relay, now)
+	if isPreferred || spareIsPoor {
+		o.closeRoute(o.spare, now)
+	}
+}
+
+// endDroppingRoutes gives up a relay that has long kept an offer which the other route has
+// saved. It drops offers, or its connection has died in silence.
+func (o *Outbox) endDroppingRoutes(now time.Time) {
+	for r := range o.routes {
+		oldest := r.oldestOffer()
+		if r.IsDirect() || oldest == nil || !oldest.Item.isSaved() {
+			continue
+		}
+		if o.hasCome(oldest.since.Add(stalledAfter), now) {
+			o.Ended(r, now)
+		}
+	}
+}
+
+// A progress tells whether the routes in use are good enough. It matters only with relays, and
+// so to an emitter of one host.
+//
+// Two hostile relays could save one small batch now and then, and let the backlog grow for ever.
+// So the clock restarts only when all that was waiting at its start is settled, or a fair amount.
+type progress struct {
+	since        time.Time
+	awaitedBelow uint64 // the serial after the last item that was released by then
+	settledBytes int64  // since then
+
+	replaceAt time.Time // when a relay is next replaced
+	turn      float64   // the host's place among those that go direct, from 0 to 1
+}
+
+func (p *progress) restart(h *hostQueue, now time.Time) {
+	*p = progress{since: now, awaitedBelow: h.nextToRelease(), replaceAt: now.Add(stalledAfter), turn: p.turn}
+}
+
+// add counts items that have just been settled.
+func (p *progress) add(h *hostQueue, cost int64, now time.Time) {
+	p.settledBytes += cost
+	fairAmount := max(min(fairProgress, h.pace.AllowedRate), 1)
+	if h.settled >= p.awaitedBelow || p.settledBytes >= fairAmount {
+		p.restart(h, now)
+	}
+}
+
+// reviewProgress tries further relays while nothing is saved, and then the direct route (R32).
+//
+// A host cannot tell hostile relays from an outage of the servers, and the servers cannot take a
+// whole fleet's connections at once. The number of relays says how large the fleet is, and so
+// over how long a time its hosts have to spread.
+func (o *Outbox) reviewProgress(now time.Time) {
+	if o.hosts[0].released == 0 {
+		return
+	}
+	p := &o.progress
+	if o.hasCome(p.replaceAt, now) {
+		// A large batch on a slow link needs time, so each relay is given longer than the last.
+		p.replaceAt = now.Add(min(now.Sub(p.since), longestTrial))
+		o.replaceARelay(now)
+	}
+
+	spread := time.Duration(len(o.choice.relays)) * fallBackSpread
+	directAt := p.since.Add(stalledAfter + furtherRelayTrial + time.Duration(p.turn*float64(spread)))
+	if o.isInUse(trust.Relay{}) || !o.hasCome(directAt, now) {
+		return
+	}
+	if o.spare != nil {
+		o.closeRoute(o.spare, now)
+	}
+	o.spare = o.openRoute(trust.Relay{})
+	o.spare.isFallBack = true
+}
+
+// replaceARelay ends the spare, or the main route if only that is a relay.
+func (o *Outbox) replaceARelay(now time.Time) {
+	for _, r := range [...]*Route{o.spare, o.main} {
+		if r != nil && !r.IsDirect() {
+			o.Ended(r, now)
+			return
+		}
+	}
+}
+
+// IsDirect reports whether the main route is the direct one.
+func (o *Outbox) IsDirect() bool { return o.main != nil && o.main.IsDirect() }
+
+// HasFallenBack reports whether the host goes direct because its relays saved nothing. The
+// whole fleet may be doing so, and should then send the servers few and large batches.
+func (o *Outbox) HasFallenBack() bool {
+	return o.IsDirect() && o.main.isFallBack && len(o.choice.relays) > 0
+}
