@@ -88,6 +88,7 @@ After a crash the same command goes on, and leaves out what was due meanwhile.`,
 	tuningFlags(cmd, &config.Tuning)
 	start := flags.String("start", "", "the `time` of the first arrival, in RFC 3339 or Unix seconds; - prints a line when ready and then reads it (default: when ready)")
 	group := flags.Int("group", -1, "slice only this group of hosts: those that the same faults befall, and step their clocks as those say")
+	flags.StringVar(&config.Site, "site", "", "prefer the relays of this `site`")
 	flags.DurationVar(&config.StopAt, "stop-at", 0, "stop cleanly this long after the start (default: at the workload's end)")
 	flags.BoolVar(&config.Buffered, "buffer-record", false, "write the record in the background: cheaper, but only for a process that nothing will kill")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {

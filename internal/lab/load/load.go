@@ -41,6 +41,7 @@ type Config struct {
 	Cluster    *cluster.Cluster
 	Workload   *workload.Workload
 	Hosts      []int
+	Site       string // of these hosts, whose relays they prefer
 	Faults     []int  // of the workload, that befall these hosts
 	Records    string // a folder
 	Part       string // names these hosts' records in it
@@ -181,6 +182,7 @@ func (l *loader) open(ctx context.Context) error {
 	l.emitters = make([]*emitter.Emitter, len(groups))
 	return together(len(groups), func(i int) (err error) {
 		config := emitter.Config{ClusterFile: l.Cluster.File(), Buffer: l.Buffer, Linger: l.Linger, Logger: l.Logger, OnSaved: l.saved, OnAck: l.acknowledged}
+		config.Site = l.Site
 		if len(l.machine.periods) > 0 {
 			config.Machine = &l.machine
 		}
