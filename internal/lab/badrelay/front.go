@@ -7,10 +7,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
@@ -24,33 +24,42 @@ import (
 type Config struct {
 	Relay   relay.Config
 	Cluster *trust.Cluster
-	How     string        // one of Hows
+	How     string        // one of Hows, or empty until Turn is called
 	Ring    *hostile.Ring // the hostile servers
 	Seed    uint64
 }
 
 // A Front stands between a real relay and its port.
 type Front struct {
-	config Config
-	relay  *relay.Relay
-	me     *wire.Credentials
+	config  Config
+	relay   *relay.Relay
+	me      *wire.Credentials
+	current atomic.Pointer[string] // how it lies now
 }
 
 // Open opens the real relay, and returns its front.
 func Open(config Config) (*Front, error) {
-	if !slices.Contains(Hows, config.How) {
-		return nil, fmt.Errorf("a relay cannot be hostile in the way %q: use one of %q", config.How, Hows)
-	}
-	// A false word about what a server holds matters only if some server lacks something.
-	if config.How == Seven || config.How == Forge || config.How == Mixed {
-		config.Relay.Machine = &sevenOnly{Machine: machine.OrReal(config.Relay.Machine), cluster: config.Cluster, ring: config.Ring}
-	}
-	real, err := relay.Open(config.Relay)
-	if err != nil {
+	f := &Front{config: config, me: wire.AsRelay(config.Relay.Identity.Link())}
+	if err := f.Turn(config.How); err != nil {
 		return nil, err
 	}
-	return &Front{config: config, relay: real, me: wire.AsRelay(config.Relay.Identity.Link())}, nil
+	config.Relay.Machine = &sevenOnly{Machine: machine.OrReal(config.Relay.Machine), front: f}
+	var err error
+	f.relay, err = relay.Open(config.Relay)
+	return f, err
 }
+
+// Turn has the relay lie in another way from now on, or with "" not at all. Its hosts stay
+// connected: if it restarted, they would have left it before it could lie to them.
+func (f *Front) Turn(how string) error {
+	if how != "" && !slices.Contains(Hows, how) {
+		return fmt.Errorf("a relay cannot be hostile in the way %q: use one of %q", how, Hows)
+	}
+	f.current.Store(&how)
+	return nil
+}
+
+func (f *Front) how() string { return *f.current.Load() }
 
 // Address returns where the cluster file says that the relay is.
 func (f *Front) Address() string { return f.relay.Address() }
@@ -73,11 +82,11 @@ func (f *Front) Serve(ctx context.Context, l net.Listener) error {
 		} else if err != nil {
 			return err
 		}
-		wg.Go(func() { f.handle(ctx, raw, rand.New(rand.NewPCG(f.config.Seed, call))) })
+		wg.Go(func() { f.handle(ctx, raw, call) })
 	}
 }
 
-func (f *Front) handle(ctx context.Context, raw net.Conn, random *rand.Rand) {
+func (f *Front) handle(ctx context.Context, raw net.Conn, call uint64) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -95,7 +104,8 @@ func (f *Front) handle(ctx context.Context, raw net.Conn, random *rand.Rand) {
 	})
 
 	real := wire.NewConn(near)
-	up, down := f.lies(caller, random)
+	up := f.following(func(how string) lie { return f.lies(how, caller, call).up })
+	down := f.following(func(how string) lie { return f.lies(how, caller, call).down })
 	for _, way := range []func() error{
 		func() error { return carry(ctx, host, real, up) },
 		func() error { return carry(ctx, real, host, down) },
@@ -114,11 +124,24 @@ type lie struct {
 	delay   time.Duration
 }
 
+// following returns a function that gives the lie in force, and chooses anew whenever the relay has turned.
+func (f *Front) following(choose func(how string) lie) func() lie {
+	var chosenFor string
+	var chosen lie
+	return func() lie {
+		if how := f.how(); how != chosenFor {
+			chosenFor = how
+			chosen = choose(how)
+		}
+		return chosen
+	}
+}
+
 // mostDelayed bounds the messages that one way holds back.
 const mostDelayed = 4096
 
 // carry passes frames on until either connection fails.
-func carry(ctx context.Context, from, to *wire.Conn, l lie) error {
+func carry(ctx context.Context, from, to *wire.Conn, inForce func() lie) error {
 	type delayed struct {
 		message wire.Message
 		due     time.Time
@@ -135,6 +158,7 @@ func carry(ctx context.Context, from, to *wire.Conn, l lie) error {
 			}
 			frame.Body = slices.Clone(frame.Body)
 			messages := []wire.Message{frame.Raw()}
+			l := inForce()
 			if l.replace != nil {
 				messages = l.replace(frame)
 			}

@@ -12,9 +12,13 @@ import (
 // is long, but too short for the link to seem dead.
 var delays = []time.Duration{90 * time.Millisecond, 400 * time.Millisecond, 3 * time.Second}
 
-// lies chooses what to do to one host's requests, and to the answers.
-func (f *Front) lies(caller *wire.Caller, random *rand.Rand) (up, down lie) {
-	how := f.config.How
+// lies are what becomes of one host's requests, and of the answers.
+type lies struct{ up, down lie }
+
+// lies chooses them for a connection. The same arguments give the same choice.
+func (f *Front) lies(how string, caller *wire.Caller, call uint64) lies {
+	var up, down lie
+	random := rand.New(rand.NewPCG(f.config.Seed, call))
 	if how == Mixed {
 		how = oneOf(random, Drop, Delay, Seven, Forge, HideRekey)
 	}
@@ -31,7 +35,7 @@ func (f *Front) lies(caller *wire.Caller, random *rand.Rand) (up, down lie) {
 		altersKeys := random.IntN(2) == 0
 		down.replace = func(frame wire.Frame) []wire.Message { return hide(frame, caller.File, altersKeys) }
 	}
-	return up, down
+	return lies{up, down}
 }
 
 // drop swallows every urgent batch, since that may be the alarm, and other requests by chance.

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -24,8 +23,7 @@ var errStarved = errors.New("this server is to get nothing")
 // servers and no more, unless the host resends it (R31).
 type sevenOnly struct {
 	machine.Machine
-	cluster *trust.Cluster
-	ring    *hostile.Ring
+	front *Front
 
 	mu     sync.Mutex
 	seven  disperse.Set
@@ -33,11 +31,15 @@ type sevenOnly struct {
 }
 
 func (m *sevenOnly) reaches(server int) bool {
+	// A forger starves servers too, or its false words about what they hold would not matter.
+	if how := m.front.how(); how != Seven && how != Forge && how != Mixed {
+		return true
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if time.Since(m.chosen) >= chooseEvery {
 		m.chosen = time.Now()
-		m.seven = m.ring.Members()
+		m.seven = m.front.config.Ring.Members()
 		for next := 0; m.seven.Len() < disperse.Quorum; next++ {
 			m.seven = m.seven.With(next)
 		}
@@ -46,8 +48,11 @@ func (m *sevenOnly) reaches(server int) bool {
 }
 
 func (m *sevenOnly) Dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
-	server := slices.IndexFunc(m.cluster.Servers, func(s trust.Server) bool { return s.Address == address })
-	if server < 0 || !m.reaches(server) {
+	server := slices.IndexFunc(m.front.config.Cluster.Servers, func(s trust.Server) bool { return s.Address == address })
+	if server < 0 {
+		return m.Machine.Dial(ctx, dialer, address) // it has moved since the front was opened
+	}
+	if !m.reaches(server) {
 		return nil, errStarved
 	}
 	conn, err := m.Machine.Dial(ctx, dialer, address)

@@ -125,15 +125,35 @@ func (c *Cluster) StartRelays(ctx context.Context, how string, relays ...int) er
 		if err := c.StopRelays(n); err != nil {
 			return err
 		}
-		args := []string{c.Programs.Shardwitness(), "relay", "--metrics", c.RelayMetricsAddress(n), "--pprof"}
-		if how != "" {
-			args = []string{c.Programs.Swlab(), "hostile-relay", "--how", how, "--collusion", c.collusion()}
-		}
-		p := c.relay(n)
-		args = append(args, "--cluster", c.File(), "--identity", c.RelayIdentity(n), "--listen", p.listen)
-		return p.start(ctx, args, c.Detached)
+		return c.relay(n).start(ctx, c.relayCommand(n, how), c.Detached)
 	})
 }
+
+func (c *Cluster) relayCommand(n int, how string) []string {
+	p := c.relay(n)
+	_, err := os.Stat(p.path("orders"))
+	hasOrders := err == nil
+	var args []string
+	switch {
+	case how != "":
+		args = []string{c.Programs.Swlab(), "hostile-relay", "--how", how, "--collusion", c.collusion()}
+	case hasOrders:
+		args = []string{c.Programs.Swlab(), "hostile-relay", "--orders", p.path("orders"), "--collusion", c.collusion()}
+	default:
+		args = []string{c.Programs.Shardwitness(), "relay", "--metrics", c.RelayMetricsAddress(n), "--pprof"}
+	}
+	return append(args, "--cluster", c.File(), "--identity", c.RelayIdentity(n), "--listen", p.listen)
+}
+
+// OrderRelay has relay n lie in the given way, or with "" not at all, without a restart. From
+// the first call on, it is started as 'swlab hostile-relay'. So to reach a running relay, there
+// must have been a call before it started.
+func (c *Cluster) OrderRelay(n int, how string) error {
+	return durable.WriteFile(durable.OS, c.relay(n).path("orders"), []byte(how))
+}
+
+// EndOrders has relay n started as the product's own program again, from its next start on.
+func (c *Cluster) EndOrders(n int) error { return os.Remove(c.relay(n).path("orders")) }
 
 // StopRelays kills relays with SIGKILL, and returns once they are gone.
 func (c *Cluster) StopRelays(relays ...int) error {

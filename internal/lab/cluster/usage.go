@@ -38,7 +38,7 @@ func (c *Cluster) Usage() Usage {
 func usageOf(pid int) Usage {
 	u := Usage{Written: procValue(pid, "io", "write_bytes:")}
 	command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
-	isHonest := !strings.Contains(string(command), "\x00--how\x00")
+	isHonest := !strings.Contains(string(command), "\x00--collusion\x00")
 	if isHonest {
 		u.PeakRSS = procValue(pid, "status", "VmHWM:") << 10
 	}

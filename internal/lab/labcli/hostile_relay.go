@@ -2,15 +2,19 @@ package labcli
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/badrelay"
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 )
 
@@ -24,7 +28,8 @@ func newHostileRelayCommand() *cobra.Command {
 	var config badrelay.Config
 	flags := cmd.Flags()
 	flags.StringVar(&config.Relay.ClusterFile, "cluster", "", "the cluster file")
-	flags.StringVar(&config.How, "how", badrelay.Mixed, strings.Join(badrelay.Hows, ", "))
+	flags.StringVar(&config.How, "how", "", strings.Join(badrelay.Hows, ", "))
+	orders := flags.String("orders", "", "a `file` that says how it lies from moment to moment, and is empty while it does not")
 	keys := flags.String("identity", "", "the real relay's key")
 	listen := flags.String("listen", "", "where to listen (default: its address in the cluster file)")
 	collusion := flags.String("collusion", "", "the folder that the hostile servers share")
@@ -51,7 +56,26 @@ func newHostileRelayCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if *orders != "" {
+			go followOrders(cmd.Context(), front, *orders, config.Relay.Log)
+		}
 		return front.Serve(cmd.Context(), listener)
 	}
 	return cmd
+}
+
+func followOrders(ctx context.Context, front *badrelay.Front, file string, log *slog.Logger) {
+	const lookEvery = 20 * time.Millisecond
+	for {
+		how, err := os.ReadFile(file)
+		if err == nil {
+			err = front.Turn(string(how))
+		}
+		if err != nil {
+			log.Error("cannot follow the orders", "error", err)
+		}
+		if cluster.Sleep(ctx, lookEvery) != nil {
+			return
+		}
+	}
 }

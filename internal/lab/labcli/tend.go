@@ -16,7 +16,10 @@ func newTendCommand() *cobra.Command {
 		Long: `In a run on many machines, cause the workload's faults on the servers and relays
 that 'swlab start' has started here. Once the arrivals are over and the servers
 have caught up, print what they cost, as a result for 'swlab merge'. They go on
-running, and are honest again.`,
+running, and are honest again.
+
+Run it before the loads begin: it first restarts each relay that is to turn
+hostile, and hosts that were connected to that one would have left it.`,
 		Example: "  swlab tend lab workloads/fleet.json r7 --start 2027-01-04T12:00:00Z > result-r7.json",
 		Args:    cobra.MinimumNArgs(3),
 	}

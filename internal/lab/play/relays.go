@@ -25,21 +25,27 @@ type relay struct {
 	lost   bool // it crashed, and that has been reported
 }
 
-// prepareRelays lists the workload's relays, and puts a proxy before each that will be cut off.
+// prepareRelays puts a proxy before each relay that will be cut off, and a front before each
+// that will be hostile.
 func (r *run) prepareRelays() error {
+	var errs []error
 	for n := range r.workload.Relays {
-		r.relays = append(r.relays, &relay{run: r, n: n})
-		willBeCut := slices.ContainsFunc(r.workload.Faults, func(f workload.Fault) bool {
-			return f.Do == workload.Cut && slices.Contains(f.Relays, n)
-		})
-		if !willBeCut {
-			continue
+		relay := &relay{run: r, n: n}
+		r.relays = append(r.relays, relay)
+		if relay.willSuffer(workload.Cut) {
+			errs = append(errs, r.cluster.ProxyRelay(n))
 		}
-		if err := r.cluster.ProxyRelay(n); err != nil {
-			return err
+		if relay.willSuffer(workload.Hostile) {
+			errs = append(errs, r.cluster.OrderRelay(n, ""))
 		}
 	}
-	return nil
+	return errors.Join(errs...)
+}
+
+func (r *relay) willSuffer(do string) bool {
+	return slices.ContainsFunc(r.workload.Faults, func(f workload.Fault) bool {
+		return f.Do == do && slices.Contains(f.Relays, r.n)
+	})
 }
 
 // toRelays begins or ends a fault on the relays that it names.
@@ -66,11 +72,14 @@ func (r *relay) set(ctx context.Context, fault int, isUpon bool) error {
 	if want.cut != have.cut {
 		errs = append(errs, r.cluster.CutRelay(r.n, want.cut))
 	}
+	if want.how != have.how {
+		errs = append(errs, r.cluster.OrderRelay(r.n, want.how))
+	}
 	if want.down {
 		return errors.Join(append(errs, r.cluster.StopRelays(r.n))...)
 	}
-	if have.down || want.how != have.how {
-		errs = append(errs, r.cluster.StartRelays(ctx, want.how, r.n))
+	if have.down {
+		errs = append(errs, r.cluster.StartRelays(ctx, "", r.n))
 		have.paused = false
 		r.lost = false
 	}

@@ -42,6 +42,15 @@ func Tend(ctx context.Context, c Charge) (*check.Result, error) {
 	if err := c.check(r.workload); err != nil {
 		return nil, err
 	}
+	for _, n := range c.Relays {
+		if !r.relays[n].willSuffer(workload.Hostile) {
+			continue
+		}
+		defer c.Cluster.EndOrders(n) // if that fails, the orders are to be honest
+		if err := errors.Join(c.Cluster.OrderRelay(n, ""), c.Cluster.StartRelays(ctx, "", n)); err != nil {
+			return nil, err
+		}
+	}
 
 	if err := r.sleepUntil(ctx, 0); err != nil {
 		return nil, err
