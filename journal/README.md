@@ -49,6 +49,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [pacing.md](pacing.md) | Giving way to live writes |
 | [one-test-for-rivals.md](one-test-for-rivals.md) | One rule where there were three, and a lock that waits for no commit |
 | [budgets.md](budgets.md) | Every caller pays: connections, memory, processor time and disk |
+| [one-stream-one-queue.md](one-stream-one-queue.md) | One bad host among a thousand on a connection, and slots |
 | [resend-or-repair.md](resend-or-repair.md) | Emitters against peers |
 | [operating.md](operating.md) | What an operator touches |
 

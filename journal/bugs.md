@@ -814,6 +814,12 @@ which is the likely cause and was not reproduced. They are now closed before `st
 
 ## Repair, and sharing a server
 
+### One bad host held up all others on its connection
+
+Found by sending one server what a relay would: 2,000 hosts, of which one made invalid shares. Its fines were the connection's, and the others' p99 went from 17 to 428 ms
+within 16 s, and kept rising. A rival whose batch was not yet on the disk held them up too. Each stream now waits [by itself](one-stream-one-queue.md)
+(`TestOneStreamsJunkDoesNotHoldUpTheOthersOnItsConnection`, `TestAStreamThatWaitsForTheDiskDoesNotHoldUpTheOthers`).
+
 ### A batch in an older epoch was compared with hundreds of others for nothing
 
 Found in a siege on real machines. A batch that is not in one of its stream's two newest epochs is compared with the summary

@@ -371,7 +371,7 @@ func TestAStreamThatWaitsForTheDiskDoesNotHoldUpTheOthers(t *testing.T) {
 		stick()
 		first := h.Batch(chain.More, make([]byte, 1<<20))
 		waiting := c.offer(first, copied.Batch(chain.More, []byte("a thief's")))
-		// These are more than a lane holds, and each follows the one before.
+		// These are more than a queue holds, and each follows the one before.
 		var behind []any
 		for range 12 {
 			behind = append(behind, h.Batch(chain.More, make([]byte, 1<<20)))

@@ -3,7 +3,8 @@
 //
 // An offer passes through three parts, each of which owns its state:
 //
-//   - The intake of its connection checks it (R8). See offer.go.
+//   - The intake of its connection checks it (R8). See offer.go. If it has to wait, it does
+//     so in its stream's queue, where it holds up no other host (R26).
 //   - Package ledger gives it its position, unless it has a rival (R9).
 //   - Package commit syncs it, and only then signs its receipt (R8).
 //

@@ -30,13 +30,13 @@ func (in *intake) sayWhatIsHeld(try attempt) error {
 }
 
 // wordOverAllowance returns the word that goes with the refusal of a host that writes too
-// much, or nil if its lane has lately had one. A flood thus costs few signatures.
+// much, or nil if its queue has lately had one. A flood thus costs few signatures.
 func (in *intake) wordOverAllowance(try attempt) *chain.Word {
-	l := try.binding.lane
-	if try.burst.Uptime < l.nextWordAt {
+	q := try.binding.queue
+	if try.burst.Uptime < q.nextWordAt {
 		return nil
 	}
-	l.nextWordAt = try.burst.Uptime + wordEvery
+	q.nextWordAt = try.burst.Uptime + wordEvery
 	try.burst.Bill += price.Word
 
 	index := uint32(0)

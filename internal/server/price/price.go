@@ -73,9 +73,9 @@ const (
 	CheckpointMemory = 1 << 10
 	// SlotMemory is one place in a connection's table of slots, whether it is bound or not.
 	SlotMemory = 8
-	// LaneMemory is what a connection keeps for each stream that it has named.
-	LaneMemory = 256
-	// RequestMemory is a request that waits in a lane, apart from its share or its checkpoint.
+	// StreamQueueMemory is what a connection keeps for each stream that it has named.
+	StreamQueueMemory = 256
+	// RequestMemory is a request that waits in a queue, apart from its share or its checkpoint.
 	RequestMemory = 640
 	// QuestionMemory is what any answer under way takes, apart from its buffers.
 	QuestionMemory = 32 << 10
