@@ -34,7 +34,11 @@ type directHost struct {
 func newDirectLink(l *link) *directLink {
 	config := &l.sender.config
 	d := &directLink{link: l, hosts: make([]directHost, config.HostCount)}
-	l.fanout = fanout.New(fanout.Config{Carrier: d, Machine: config.Machine, Log: config.Log, OnChecked: config.OnChecked})
+	own := fanout.Config{Carrier: d, Machine: config.Machine, Log: config.Log}
+	if config.OnChecked != nil {
+		own.OnChecked = func(server int, frame []byte, hashes []chain.Hash) { config.OnChecked("", server, frame, hashes) }
+	}
+	l.fanout = fanout.New(own)
 	return d
 }
 

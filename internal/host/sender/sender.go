@@ -71,8 +71,9 @@ type Config struct {
 	Log        *slog.Logger
 	// OnChecked, unless it is nil, is shown each acknowledgment that has passed its
 	// check, before it is counted. It must not keep the frame or change the hashes.
-	// A receipt that a relay brings is shown as an acknowledgment of one hash.
-	OnChecked func(server int, frame []byte, hashes []chain.Hash)
+	// A receipt that a relay brings is shown as an acknowledgment of one hash, with the
+	// relay's name.
+	OnChecked func(relay string, server int, frame []byte, hashes []chain.Hash)
 }
 
 // A Sender gets an emitter's items to the servers. It is safe for concurrent use.

@@ -296,10 +296,15 @@ func (c *carrier) noteAck(p *process, ack emitter.Ack) {
 		if it == nil {
 			continue
 		}
-		if it.isCheckpoint() && w.signersOf(it) == 0 {
+		if it.isCheckpoint() && it.checkedByHost == 0 {
 			w.checkKeyIsErased(c, it)
 		}
-		w.noteReceipt(w.nodes[ack.Server], it)
+		it.checkedByHost = it.checkedByHost.With(ack.Server)
+		signer := w.nodes[ack.Server]
+		wasJudgedAtRelay := ack.Relay != "" && it.hasReceiptFrom(signer)
+		if !wasJudgedAtRelay {
+			w.noteReceipt(signer, it)
+		}
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
-// noteReceipt takes a receipt that an emitter or a thief has been given, and
+// noteReceipt takes a receipt that an emitter, a relay or a thief has been given, and
 // checks that an honest server had the right to give it.
 func (w *world) noteReceipt(n *node, it *item) {
 	if n.lie == "" {
@@ -88,7 +88,7 @@ func (w *world) checkKeyIsErased(c *carrier, checkpoint *item) {
 // among the three faults. That leaves four from which it can be rebuilt.
 func (w *world) checkSave(batch *item) {
 	w.saw("a save was checked")
-	signers, holders, excused := w.signersOf(batch), 0, 0
+	signers, holders, excused := batch.checkedByHost, 0, 0
 	for _, n := range w.nodes {
 		if n.lie == "" && n.accountsFor(batch) {
 			holders++

@@ -35,6 +35,8 @@ type item struct {
 	receipts [disperse.Servers]time.Time // when each server's first was seen
 	quorumAt time.Time                   // when the seventh was
 	savedAt  time.Time                   // when an emitter reported it
+
+	checkedByHost disperse.Set // the servers whose receipts an emitter has checked
 }
 
 func (it *item) isCheckpoint() bool { return it.opening == it }

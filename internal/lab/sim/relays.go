@@ -11,6 +11,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/badrelay"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/relay"
 )
@@ -76,6 +77,9 @@ func (r *relayBox) start() {
 	p, file := r.startProcess(), w.cluster
 	check(durable.WriteFile(r.disk, clusterFile, file.Marshal()))
 	config := relay.Config{Identity: r.keys, ClusterFile: clusterFile, Machine: p, Now: r.now, Log: w.logger(p)}
+	config.OnChecked = func(server int, _ []byte, hashes []chain.Hash) {
+		w.locked(func() { w.noteRelayedReceipts(p, w.nodes[server], hashes) })
+	}
 	hostile := badrelay.Config{Relay: config, Cluster: file, How: r.lie, Ring: &w.ring, Seed: w.relayDice.seed()}
 	if r.lie != "" {
 		w.saw("a relay lied: " + r.lie)
@@ -89,6 +93,22 @@ func (r *relayBox) start() {
 			w.violated("robustness", "%s gave up: %v", r.name, err)
 		}
 	})
+}
+
+// noteRelayedReceipts judges receipts as they come off a server's connection. By the time that
+// a relay has brought them to their host, the server may have lost its disk.
+func (w *world) noteRelayedReceipts(relay *process, signer *node, hashes []chain.Hash) {
+	if !relay.isAlive() {
+		return
+	}
+	for _, hash := range hashes {
+		it := w.record.byHash[hash]
+		if it == nil {
+			w.violated("R6", "a host has sent %x by a relay, which its spool had not synced", hash[:3])
+			continue
+		}
+		w.noteReceipt(signer, it)
+	}
 }
 
 // runRelay is the life of one relay process, which is honest unless config.How is set.
