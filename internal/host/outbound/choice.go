@@ -247,15 +247,18 @@ func (o *Outbox) improveSpare(now time.Time) {
 	}
 }
 
-// endDroppingRoutes gives up a relay that has long kept an offer which the other route has
-// saved. It drops offers, or its connection has died in silence.
+// endDroppingRoutes gives up a relay that still owes an item which the other route saved long
+// ago. It drops offers or gives them up, or its connection has died in silence.
 func (o *Outbox) endDroppingRoutes(now time.Time) {
 	for r := range o.routes {
-		oldest := r.oldestOffer()
-		if r.IsDirect() || oldest == nil || !oldest.Item.isSaved() {
+		owed := r.givenUp
+		if oldest := r.oldestOffer(); owed == nil && oldest != nil {
+			owed = oldest.Item
+		}
+		if r.IsDirect() || owed == nil || !owed.isSaved() {
 			continue
 		}
-		if o.hasCome(oldest.since.Add(stalledAfter), now) {
+		if o.hasCome(owed.savedAt.Add(stalledAfter), now) {
 			o.Ended(r, now)
 		}
 	}
@@ -314,6 +317,7 @@ func (o *Outbox) reviewProgress(now time.Time) {
 	}
 	o.spare = o.openRoute(trust.Relay{})
 	o.spare.isFallBack = true
+	o.spare.wasSlow = true // it gets one offer until it has shown that the servers are up
 }
 
 // replaceARelay ends the spare, or the main route if only that is a relay.

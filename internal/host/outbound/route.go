@@ -19,6 +19,7 @@ type Route struct {
 	isFallBack  bool // it is direct because the relays saved nothing
 	isConnected bool
 	isClosed    bool
+	givenUp     *Item // the first offer that it has given up since it last saved one
 
 	feeds []feed // for each host
 

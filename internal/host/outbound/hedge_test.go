@@ -1,0 +1,370 @@
+package outbound
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+const (
+	quick   = 40 * time.Millisecond
+	never   = time.Duration(math.MaxInt64)
+	givesUp = never - 1
+	linger  = 80 * time.Millisecond
+	direct  = "" // the name of that route
+)
+
+// A network plays the routes of a rig with one host. Each connects at once, and saves an
+// offer after the time that the test has given it. It answers no question.
+type network struct {
+	*rig
+	takes   func(route string, it *Item) time.Duration
+	pending []pendingOffer
+	offered map[string]int // batches, by the route's name
+	worst   time.Duration  // from a batch's spooling until it was settled
+}
+
+type pendingOffer struct {
+	route *Route
+	offer Request
+	due   time.Time
+}
+
+// newNetwork returns one whose host has saved its first checkpoint while all routes were quick.
+func newNetwork(t *testing.T, relays int) *network {
+	n := &network{rig: newRig(t, 1, relays), offered: map[string]int{}}
+	n.setTimes(nil)
+	n.open(0, 2)
+	n.run(time.Second)
+	return n
+}
+
+// setTimes makes all routes quick, except the given ones.
+func (n *network) setTimes(times map[string]time.Duration) {
+	n.takes = func(route string, _ *Item) time.Duration {
+		if took, isGiven := times[route]; isGiven {
+			return took
+		}
+		return quick
+	}
+}
+
+func (n *network) run(d time.Duration) {
+	const step = 2 * time.Millisecond
+	for range d / step {
+		n.exchange()
+		n.pass(step)
+	}
+}
+
+func (n *network) exchange() {
+	stillPending := n.pending[:0]
+	for _, p := range n.pending {
+		if n.now.Before(p.due) {
+			stillPending = append(stillPending, p)
+		} else {
+			n.save(p.route, p.offer)
+		}
+	}
+	n.pending = stillPending
+	for _, settled := range n.settled {
+		if !settled.Item.IsCheckpoint() {
+			n.worst = max(n.worst, n.now.Sub(settled.Item.Made))
+		}
+	}
+	n.settled = nil
+
+	for _, route := range slices.Collect(n.box.routes) {
+		n.box.Connected(route)
+		n.review()
+		for _, request := range n.requests(route) {
+			if request.Kind != Offer {
+				continue
+			}
+			if !request.Item.IsCheckpoint() {
+				n.offered[route.Relay.Name]++
+			}
+			took := n.takes(route.Relay.Name, request.Item)
+			if took == givesUp {
+				n.box.Failed(route, request.ID, n.now)
+				n.review()
+			} else if took != never {
+				n.pending = append(n.pending, pendingOffer{route, request, n.now.Add(took)})
+			}
+		}
+	}
+}
+
+// write has the host cut a batch after each linger, and open an epoch each minute.
+func (n *network) write(d time.Duration) {
+	for range d / linger {
+		if n.hosts[0].index == uint32(time.Minute/linger) {
+			n.open(0, n.hosts[0].checkpoint.Epoch+1)
+		}
+		n.writeOne(false)
+		n.run(linger)
+	}
+}
+
+func (n *network) writeOne(urgent bool) {
+	it := n.newBatch(0, 1536)
+	it.Urgent = urgent
+	it.Made = n.now
+	n.spool(it, nil)
+}
+
+func (n *network) expectMain(name string) {
+	n.t.Helper()
+	if n.box.main == nil || n.box.main.Relay.Name != name {
+		n.t.Fatalf("the main route is not %q: %+v", name, n.box.Stats())
+	}
+}
+
+func (n *network) expectNoWaitOver(most time.Duration) {
+	n.t.Helper()
+	if oldest := n.box.Oldest(0); oldest != nil && !oldest.IsCheckpoint() {
+		n.worst = max(n.worst, n.now.Sub(oldest.Made))
+	}
+	if n.worst > most+4*time.Millisecond {
+		n.t.Fatalf("a batch has waited for %v, and should for at most %v", n.worst, most)
+	}
+}
+
+func TestAnHonestRelayCarriesEverythingAlone(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 3)
+	n.setTimes(map[string]time.Duration{"r0": quick + 15*time.Millisecond})
+	n.write(5 * time.Minute)
+	n.expectMain("r0")
+	if n.offered["r1"] != 0 || len(n.opened) != 2 {
+		t.Errorf("%d routes were opened, and the batches went by %v", len(n.opened), n.offered)
+	}
+}
+
+// R32. Whatever the main relay does, and whenever it tries again, it costs one hedge.
+func TestAHostileRelayCostsOneHedge(t *testing.T) {
+	t.Parallel()
+	everyTenth := func(it *Item) time.Duration {
+		if it.Header.Index%10 == 0 {
+			return never
+		}
+		return quick
+	}
+	for name, takes := range map[string]func(*Item) time.Duration{
+		"it drops everything":        func(*Item) time.Duration { return never },
+		"it gives everything up":     func(*Item) time.Duration { return givesUp },
+		"it drops one in ten":        everyTenth,
+		"it is a little late":        func(*Item) time.Duration { return HedgeAfter + 10*time.Millisecond },
+		"it is seconds late":         func(*Item) time.Duration { return 3 * time.Second },
+		"it stays short of a hedge":  func(*Item) time.Duration { return HedgeAfter - 10*time.Millisecond },
+		"it grows slower by degrees": func(it *Item) time.Duration { return quick + time.Duration(it.serial)*time.Millisecond },
+	} {
+		for _, relays := range []int{2, 5} {
+			t.Run(fmt.Sprint(name, " of ", relays), func(t *testing.T) {
+				t.Parallel()
+				n := newNetwork(t, relays)
+				n.takes = func(route string, it *Item) time.Duration {
+					if route == "r0" {
+						return takes(it)
+					}
+					return quick
+				}
+				n.write(65 * time.Second)
+				n.expectMain("r1")
+				n.write(7 * time.Minute)
+				n.expectNoWaitOver(HedgeAfter + quick)
+				if twice := n.offered["r0"] + n.offered["r1"] + n.offered["r2"] - n.made; twice > n.made/20 {
+					t.Errorf("of %d batches, %d were sent twice", n.made, twice)
+				}
+			})
+		}
+	}
+}
+
+// R32.
+func TestAnAlarmGoesByBothRelaysWithAllBeforeIt(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2)
+	n.setTimes(map[string]time.Duration{"r0": never})
+	n.writeOne(false)
+	n.writeOne(true)
+	n.run(time.Second)
+	n.expectNoWaitOver(quick)
+}
+
+func TestWhenTheMainRelayHangsUpTheSpareTakesOverAtOnce(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 3)
+	n.writeOne(false)
+	n.exchange()
+	n.box.Ended(n.box.main, n.now)
+	n.review()
+	n.write(time.Second)
+	n.expectMain("r1")
+	n.expectNoWaitOver(quick)
+	if n.box.spare.Relay.Name != "r2" {
+		t.Errorf("the spare is %s", n.box.spare.Relay.Name)
+	}
+
+	n.write(troubleLasts - 2*time.Second)
+	n.expectMain("r1")
+	n.write(2 * improveEvery)
+	n.expectMain("r0")
+	n.expectNoWaitOver(quick)
+}
+
+// R32. The servers are slow, so a second copy of everything would only make them slower.
+func TestHedgesAreFewWhenBothRelaysAreSlow(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 3)
+	n.takes = func(string, *Item) time.Duration { return 300 * time.Millisecond }
+	n.write(2 * time.Minute)
+	n.expectMain("r0")
+	if hedges := n.offered["r1"]; hedges == 0 || hedges > n.offered["r0"]/10 {
+		t.Errorf("the batches went by %v", n.offered)
+	}
+}
+
+// R32.
+func TestAHostTriesFurtherRelaysThenGoesDirectAndComesBack(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 3)
+	n.setTimes(map[string]time.Duration{"r0": never, "r1": never})
+	n.write(stalledAfter + time.Second)
+	n.expectMain("r2")
+	n.expectNoWaitOver(stalledAfter + 500*time.Millisecond)
+	if n.offered[direct] > 0 {
+		t.Fatal("it went direct although a relay saves")
+	}
+
+	n.setTimes(map[string]time.Duration{"r0": never, "r1": never, "r2": never})
+	n.write(time.Minute)
+	n.expectNoWaitOver(stalledAfter + furtherRelayTrial + 3*fallBackSpread + time.Second)
+	if !n.box.HasFallenBack() {
+		t.Fatalf("it has not gone direct: %+v", n.box.Stats())
+	}
+
+	n.worst = 0
+	n.setTimes(map[string]time.Duration{"r0": never, "r2": never})
+	n.write(30 * time.Second)
+	n.expectMain("r1")
+	n.expectNoWaitOver(quick)
+	if n.box.isInUse(trust.Relay{}) {
+		t.Error("it keeps its connections to the servers")
+	}
+}
+
+// R32. A relay that never saves, or only late, must not keep the host from trying the next.
+func TestAHostThatGoesDirectFindsTheOneGoodRelay(t *testing.T) {
+	t.Parallel()
+	for _, bad := range []time.Duration{never, givesUp, 2 * time.Second} {
+		n := newNetwork(t, 4)
+		n.setTimes(map[string]time.Duration{"r0": never, "r1": never, "r2": never, "r3": never})
+		n.write(20 * time.Second)
+		n.expectMain(direct)
+		n.setTimes(map[string]time.Duration{"r0": bad, "r1": bad, "r2": bad, "r3": bad})
+		n.write(10 * time.Second)
+		good := n.relays[(n.opened[len(n.opened)-1].rank+2)%4].Name
+		times := map[string]time.Duration{"r0": bad, "r1": bad, "r2": bad, "r3": bad}
+		delete(times, good)
+		n.setTimes(times)
+		n.write(40 * time.Second)
+		n.expectMain(good)
+	}
+}
+
+// R32. Both relays save a batch every four seconds, of the fifty that the host writes meanwhile.
+func TestRelaysCannotKeepAHostWithATrickleOfSaves(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2)
+	began := n.now
+	n.takes = func(route string, it *Item) time.Duration {
+		if route == direct {
+			return quick
+		}
+		return began.Add(time.Duration(it.serial) * 4 * time.Second).Sub(n.now)
+	}
+	n.write(30 * time.Second)
+	n.expectMain(direct)
+}
+
+func TestAnOutageOfTheServersDoesNotLeaveTheHostDirect(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 3)
+	back := n.now.Add(time.Minute)
+	n.takes = func(string, *Item) time.Duration { return max(back.Sub(n.now), 0) + quick }
+	n.write(time.Minute + 3*time.Second)
+	if n.box.isInUse(trust.Relay{}) || len(n.box.hosts[0].unsettled) > 1 {
+		t.Errorf("three seconds after the outage: %+v, and %d items are unsaved", n.box.Stats(), len(n.box.hosts[0].unsettled))
+	}
+	if n.offered[direct] > 10 || len(n.opened) > 10 {
+		t.Errorf("it opened %d routes, and the batches went by %v", len(n.opened), n.offered)
+	}
+}
+
+func TestRelaysThatCannotBeReachedAreAllTriedAndSeldom(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 20)
+	tried := map[string]bool{}
+	for range 60 * 100 {
+		for _, route := range slices.Collect(r.box.routes) {
+			tried[route.Relay.Name] = true
+			r.box.Ended(route, r.now)
+			r.review()
+		}
+		r.pass(10 * time.Millisecond)
+	}
+	if len(tried) != 20 || len(r.opened) > 3*60 {
+		t.Errorf("in a minute %d relays were tried, with %d calls", len(tried), len(r.opened))
+	}
+}
+
+func TestAHostFollowsTheListOfRelays(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 3)
+	for _, step := range []struct {
+		listed []trust.Relay
+		main   string
+	}{{n.relays[1:], "r1"}, {nil, direct}, {n.relays[2:], "r2"}, {n.relays, "r0"}} {
+		n.box.RelaysListed(step.listed, n.now)
+		n.review()
+		n.write(3 * time.Second)
+		n.expectMain(step.main)
+		if n.box.HasFallenBack() || step.main != direct && n.box.isInUse(trust.Relay{}) {
+			t.Errorf("with %d relays it has no reason to fall back", len(step.listed))
+		}
+	}
+	n.expectNoWaitOver(2 * quick)
+}
+
+func TestHostsSpreadOverTheRelaysOfTheirSite(t *testing.T) {
+	t.Parallel()
+	var relays []trust.Relay
+	for n := range 9 {
+		relays = append(relays, trust.Relay{Name: fmt.Sprint("r", n), Site: fmt.Sprint("site-", n%2), Key: trust.Key(hashOf(n))})
+	}
+	drained := slices.Clone(relays)
+	drained[1].Drained = true
+	const hosts = 4000
+	before, after := map[string]int{}, map[string]int{}
+	for host := range hosts {
+		first := Rank(relays, trust.Key(hashOf(host)), "site-1")[0]
+		then := Rank(drained, trust.Key(hashOf(host)), "site-1")[0]
+		before[first.Name]++
+		after[then.Name]++
+		if first != then && first != relays[1] {
+			t.Fatalf("a host of %s has moved, although only r1 was drained", first.Name)
+		}
+	}
+	for relays, counts := range map[int]map[string]int{4: before, 3: after} {
+		for name, count := range counts {
+			if len(counts) != relays || count < hosts/relays*9/10 {
+				t.Errorf("%s has %d hosts: %v", name, count, counts)
+			}
+		}
+	}
+}
