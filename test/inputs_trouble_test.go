@@ -245,7 +245,7 @@ func TestAPositionTellsNothingOfTheText(t *testing.T) {
 var fixedTime = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // R27. Standard input is pushed back and loses nothing, while a flood of datagrams
-// is refused. The metric and the stream both say so.
+// is refused. The metric, the log, 'status' and the stream all say so.
 func TestEmitIsSlowedToItsAllowance(t *testing.T) {
 	c := labtest.Create(t)
 	must(t, c.Allow(trust.Allowance{Hosts: "web", BytesPerSecond: 256 << 10, Burst: trust.MinAllowanceBurst}))
@@ -253,7 +253,11 @@ func TestEmitIsSlowedToItsAllowance(t *testing.T) {
 	must(t, c.Enroll(t.Context(), "web"))
 	r := newEmitRig(t, c, "web")
 	r.start("--stdin", "--syslog", "udp://:0")
-	if r.metric("over_allowance") != 0 {
+	statusNamesAllowance := func() bool {
+		status := labtest.Run(t, nil, c.Programs.Shardwitness(), "status", "--cluster", c.File(), "--identity", c.Investigator())
+		return bytes.Contains(status.Stdout, []byte("hosts that their allowance slows, which its log names: 1"))
+	}
+	if r.metric("over_allowance") != 0 || statusNamesAllowance() {
 		t.Error("an idle host is over its allowance")
 	}
 	conn, err := net.Dial("udp", r.address("syslog udp"))
@@ -265,6 +269,8 @@ func TestEmitIsSlowedToItsAllowance(t *testing.T) {
 		}
 	}
 	r.until("the host to be slowed", func() bool { flood(); return r.metric("over_allowance") == 1 })
+	r.logged(`over its allowance.* held_back=("syslog udp)`)
+	r.until("status to say so", func() bool { flood(); return statusNamesAllowance() })
 
 	want := numberedEntries(0, 8000)
 	go r.feed(asLines(want))

@@ -89,6 +89,14 @@ func (l *Life) Draw(now time.Duration, allowance Allowance, bytes int64, backfil
 	return true
 }
 
+// IsAtItsAllowance reports whether the life has nearly spent its burst. An emitter slows
+// itself from about then on, so a server that waited to refuse it would never notice.
+func (l *Life) IsAtItsAllowance(now time.Duration, allowance Allowance) bool {
+	l.all.drain(now, float64(allowance.PerSecond))
+	nearlyAll := allowance.Burst - min(allowance.Burst/2, burstNearlySpent)
+	return l.all.used > float64(nearlyAll)
+}
+
 // Brings counts bytes that the life brings for a commit, and reports whether it has brought
 // only a few since the last one. Those never wait. For any more it needs Account.MakeWay.
 func (l *Life) Brings(lastCommit uint64, bytes int64) (isQuiet bool) {

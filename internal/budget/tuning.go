@@ -187,6 +187,9 @@ const (
 	// allowanceSlack is how much more than its burst a life may write, in seconds of
 	// its rate. Offers that left the host evenly can arrive in a bunch.
 	allowanceSlack = 5
+	// burstNearlySpent is how few bytes of its burst are left to a life that counts as being at
+	// its allowance. It is well above what an emitter keeps in reserve for its quiet inputs.
+	burstNearlySpent = 64 << 20
 
 	// What a life has written counts for half as much after this long. Space comes
 	// back with expiry, in days. The backlog of logs is worked off in seconds.

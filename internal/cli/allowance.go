@@ -19,7 +19,7 @@ may write in a second, and how many it may save up and then write at once. A
 host that writes more is slowed. It is never silenced, and no other host waits.
 
 Where several patterns match a host, the one that spells out most of its name
-counts. A host that none matches may write 1MiB a second, with a burst of 2GiB.`,
+counts. A host that none matches may write 20MiB a second, with a burst of 2GiB.`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error { return usageError("say what to do: set, show or remove") },
 	}
@@ -32,7 +32,7 @@ func newSetAllowanceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "set PATTERN",
 		Short:   "Set the allowance of the hosts that match a pattern",
-		Example: "  shardwitness allowance set --authority /media/vault/authority 'proxy-*' --rate 20MiB --burst 50GiB",
+		Example: "  shardwitness allowance set --authority /media/vault/authority 'proxy-*' --rate 100MiB --burst 50GiB",
 		Args:    cobra.ExactArgs(1),
 	}
 	var rate int64

@@ -59,6 +59,7 @@ type serverStatus struct {
 	Unrepaired     uint64       `json:"unrepaired_epochs"`
 	Unsettled      uint64       `json:"unsettled_streams"`
 	Unverified     uint64       `json:"unverified_bytes"`
+	AtAllowance    uint64       `json:"hosts_at_allowance"`
 	DiskFree       uint64       `json:"disk_free_bytes"`
 	DiskSize       uint64       `json:"disk_size_bytes"`
 	DiskFull       bool         `json:"disk_full"`
@@ -175,6 +176,7 @@ func summarize(known trust.Known, answers []answer) clusterStatus {
 			Address: c.Servers[i].Address, Site: c.Servers[i].Site, ClusterVersion: a.ClusterVersion,
 			Unrepaired: a.Unrepaired, Unsettled: a.Unsettled, DiskFree: a.DiskFree, DiskSize: a.DiskTotal, DiskFull: a.DiskFull,
 			Unverified: a.UnverifiedBytes, ClusterDigest: a.ClusterDigest, OnOtherBranch: a.isOnOtherBranch(known),
+			AtAllowance: a.HostsAtAllowance,
 		}
 		if a.err != nil {
 			s.State, s.Error = unreachable, printable(strings.TrimPrefix(a.err.Error(), fmt.Sprintf("server %d: ", i)))
@@ -240,6 +242,9 @@ func (s serverStatus) notes(ours *trust.Cluster) string {
 	}
 	if s.Unrepaired > 0 {
 		notes = append(notes, fmt.Sprintf("epochs that it has tried and failed to get: %d", s.Unrepaired))
+	}
+	if s.AtAllowance > 0 {
+		notes = append(notes, fmt.Sprintf("hosts that their allowance slows, which its log names: %d", s.AtAllowance))
 	}
 	switch {
 	case s.OnOtherBranch:

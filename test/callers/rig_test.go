@@ -36,6 +36,8 @@ var (
 const (
 	target      = 0
 	stolenHosts = 100
+	// stolenRate is low enough for each of them to meet its allowance on one machine.
+	stolenRate = 1 << 20
 	// patience is how long anything may take before a test calls it a hang.
 	patience = 3 * time.Minute
 )
@@ -67,7 +69,7 @@ func newRig(t *testing.T, openFiles int) *rig {
 	t.Cleanup(func() { <-rigs })
 
 	r := &rig{T: t, cluster: labtest.Create(t, "newcomer")}
-	r.must(r.cluster.Allow(trust.Allowance{Hosts: "stolen-*", BytesPerSecond: trust.DefaultAllowance().BytesPerSecond, Burst: *burst}))
+	r.must(r.cluster.Allow(trust.Allowance{Hosts: "stolen-*", BytesPerSecond: stolenRate, Burst: *burst}))
 	r.world = &fixture.World{Authority: r.identity(r.cluster.Authority()).Link(), Cluster: r.cluster.Trust}
 	for i := range stolenHosts {
 		r.hosts = append(r.hosts, r.world.Enroll(fmt.Sprint("stolen-", i), 1))

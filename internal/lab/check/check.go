@@ -44,7 +44,7 @@ type Silence struct {
 
 // ConditionsOf returns the conditions that a workload asks for.
 func ConditionsOf(w *workload.Workload) Conditions {
-	c := Conditions{Down: len(w.Rebuild.Down), Slowed: len(w.Allowances) > 0}
+	c := Conditions{Down: len(w.Rebuild.Down), Slowed: w.MayBeSlowed()}
 	for _, n := range w.Rebuild.Hostile {
 		if !slices.Contains(w.Rebuild.Down, n) {
 			c.Hostile++

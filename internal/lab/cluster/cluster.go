@@ -62,7 +62,7 @@ func All() []int { return []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9} }
 
 // Create makes an authority, ten servers' keys, the cluster file and an
 // investigator who may read every host. Without addresses it picks free ones
-// on loopback. No allowance slows a host until Allow sets one.
+// on loopback. Hosts have the default allowance until Allow sets another.
 func Create(dir string, addresses []string) (*Cluster, error) {
 	c := &Cluster{Dir: dir}
 	var err error
@@ -87,7 +87,7 @@ func Create(dir string, addresses []string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	file, err := a.NewCluster(specs, 90, trust.LargestAllowance())
+	file, err := a.NewCluster(specs, 90)
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // Config describes a run.
@@ -88,6 +89,10 @@ func Run(ctx context.Context, config Config) (_ *Result, err error) {
 		return nil, err
 	}
 	c.Programs = config.Programs
+	// The servers count an allowance by the real clock, in which these days pass in minutes.
+	if err := c.Allow(trust.LargestAllowance()); err != nil {
+		return nil, err
+	}
 	defer func() { err = errors.Join(err, c.Down()) }()
 	w := &writer{Config: &config, random: rand.New(rand.NewPCG(rand.Uint64(), 0))}
 	w.start = time.Now().Truncate(time.Minute).Add(-time.Duration(w.minutes()) * time.Minute)

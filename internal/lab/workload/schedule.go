@@ -4,6 +4,9 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // meanClump is the average length of a run of clumped arrivals.
@@ -78,6 +81,27 @@ func (w *Workload) zipf(host int) float64 { return math.Pow(float64(host+1), -w.
 
 // HostRate returns a host's entries a second, outside bursts.
 func (p *Plan) HostRate(host int) float64 { return p.Rate * p.zipf(host) / p.zipfSum }
+
+// PeakBytesPerSecond returns the ciphertext that the busiest host writes in a second,
+// if it takes part in the largest burst.
+func (p *Plan) PeakBytesPerSecond() float64 {
+	var bytes, weights float64
+	for _, s := range p.Payload.Sizes {
+		bytes += float64(s.Bytes+chain.EntryOverhead) * s.Weight
+		weights += s.Weight
+	}
+	times := 1.0
+	for _, b := range p.Bursts {
+		times = max(times, b.Times)
+	}
+	return p.HostRate(0) * times * bytes / weights
+}
+
+// MayBeSlowed reports whether a host may meet its allowance without anything being wrong.
+func (w *Workload) MayBeSlowed() bool {
+	defaultRate := float64(trust.DefaultAllowance().BytesPerSecond)
+	return len(w.Allowances) > 0 || w.Plan().PeakBytesPerSecond() > defaultRate
+}
 
 // An Arrival is one entry of a host's schedule.
 type Arrival struct {

@@ -145,3 +145,17 @@ func BenchmarkEntry(b *testing.B) {
 		buffer = p.Entry(buffer, 0, s.Arrival)
 	}
 }
+
+func TestTheLoudestHostOfTheFleetFitsTheDefaultAllowanceWithoutItsBurst(t *testing.T) {
+	fleet, err := Load("../../../workloads/fleet.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if fleet.MayBeSlowed() {
+		t.Errorf("it writes %.0f bytes a second", fleet.Plan().PeakBytesPerSecond())
+	}
+	fleet.Rate *= 2
+	if !fleet.MayBeSlowed() {
+		t.Error("the default is over twice what the fleet needs")
+	}
+}

@@ -37,18 +37,19 @@ const (
 
 // DefaultAllowance returns the allowance of a host that no pattern matches.
 //
-// An average host writes 15 kB a second. The rate is seventy times that, so
-// that an honest host is not slowed on its worst day. It is also a six-hundredth
-// of what a fleet of 40,000 writes, so that a hundred stolen hosts add a sixth
-// to the load and cannot fill the disks before anyone notices. The burst holds
-// forty hours of an average host's entries, so that the backlog of an outage is
-// saved at full speed.
+// No honest host should be slowed because nobody thought of it. The loudest of the
+// fleet in workloads/fleet.json writes 8.5 MB a second, and 17 while the load is
+// doubled. The rate has room for that even when the burst is spent. The burst holds
+// four minutes of that host, or forty hours of an average one, so that the backlog
+// of an outage is saved at full speed.
+//
+// A stolen host may write as much. An operator who knows the fleet gives most of it less.
 func DefaultAllowance() Allowance {
-	return Allowance{Hosts: "*", BytesPerSecond: 1 << 20, Burst: 2 << 30}
+	return Allowance{Hosts: "*", BytesPerSecond: 20 << 20, Burst: 2 << 30}
 }
 
 // LargestAllowance returns the most that can be allowed, for all hosts. It suits
-// a cluster that is made to be measured.
+// a cluster whose hosts run on a fast clock.
 func LargestAllowance() Allowance {
 	return Allowance{Hosts: "*", BytesPerSecond: MaxAllowanceRate, Burst: MaxAllowanceBurst}
 }
