@@ -68,14 +68,17 @@ type Budget struct {
 
 	// mu guards who holds what: the pools, the maps, and those fields of accounts
 	// and connections that say so.
-	mu        sync.Mutex
-	strangers pool // they may use whatever the guests leave free
-	guests    pool // hosts, relays and investigators
-	peers     pool // a reserve that nobody else can use
-	byOrigin  map[origin]*Account
+	mu sync.Mutex
+	// Strangers may use whatever the guests leave free. Those who are still silent are kept
+	// apart from those whose handshake has begun, so that neither kind can crowd out the other.
+	silent, speaking pool
+	guests           pool // hosts, relays and investigators
+	peers            pool // a reserve that nobody else can use
+	byOrigin         map[origin]*Account
 	// byKey keeps an account when its last connection ends, so that hanging up
 	// clears no debt. The authority has signed each key, which bounds their number.
-	byKey map[Key]*Account
+	byKey    map[Key]*Account
+	arrivals uint64 // connections, since the start
 
 	// For Stats.
 	evicted    atomic.Uint64
@@ -87,15 +90,16 @@ type Budget struct {
 // never jumps.
 func New(limits Limits, uptime func() time.Duration) *Budget {
 	return &Budget{
-		uptime:    uptime,
-		split:     Divide(limits),
-		pacer:     newPacer(limits.Cores, uptime),
-		bulk:      semaphore.NewWeighted(bulkRoom),
-		strangers: newPool(),
-		guests:    newPool(),
-		peers:     newPool(),
-		byOrigin:  map[origin]*Account{},
-		byKey:     map[Key]*Account{},
+		uptime:   uptime,
+		split:    Divide(limits),
+		pacer:    newPacer(limits.Cores, uptime),
+		bulk:     semaphore.NewWeighted(bulkRoom),
+		silent:   newPool(),
+		speaking: newPool(),
+		guests:   newPool(),
+		peers:    newPool(),
+		byOrigin: map[origin]*Account{},
+		byKey:    map[Key]*Account{},
 	}
 }
 
@@ -117,9 +121,9 @@ func (b *Budget) Stats() Stats {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return Stats{
-		Strangers:  b.strangers.held[connections],
+		Strangers:  b.heldByStrangers(connections),
 		Admitted:   b.guests.held[connections] + b.peers.held[connections],
-		Memory:     b.strangers.held[memory] + b.guests.held[memory] + b.peers.held[memory],
+		Memory:     b.heldByStrangers(memory) + b.guests.held[memory] + b.peers.held[memory],
 		Evicted:    b.evicted.Load(),
 		TurnedAway: b.turnedAway.Load(),
 		Waits:      b.waits.Load(),

@@ -46,8 +46,8 @@ func TestTheLimitsOfOurMachinesHoldSixteenThousandEmitters(t *testing.T) {
 	if hosts := Divide(Limits{OpenFiles: 20_000, Memory: 8 << 30}).Hosts(); hosts < 16_000 {
 		t.Errorf("20,000 files hold %d emitters", hosts)
 	}
-	if hosts := Divide(Limits{OpenFiles: 1 << 18, Memory: 8 << 30}).Hosts(); hosts < 40_000 {
-		t.Errorf("8 GiB hold %d emitters", hosts)
+	if hosts := Divide(Limits{OpenFiles: 1 << 18, Memory: 18 << 30}).Hosts(); hosts < 40_000 {
+		t.Errorf("18 GiB hold %d emitters", hosts)
 	}
 }
 
@@ -152,7 +152,7 @@ func TestNoOrderOfEventsPassesALimitOrLeaks(t *testing.T) {
 			open = append(open[:at], open[at+1:]...)
 		}
 		for r := range resources {
-			if b.guests.held[r]+b.strangers.held[r] > b.split.callers[r] || b.peers.held[r] > b.split.peers[r] {
+			if b.guests.held[r]+b.heldByStrangers(r) > b.split.callers[r] || b.peers.held[r] > b.split.peers[r] {
 				t.Fatalf("over the limit: %+v", b.Stats())
 			}
 		}
@@ -330,4 +330,78 @@ func TestThoseWhoQueueForACommitWaitForADebtThatCameMeanwhile(t *testing.T) {
 			t.Errorf("it was served after %v, with %v", time.Since(began), err)
 		}
 	})
+}
+
+// After a busy moment, each connection keeps what an idle one may.
+func TestAFullServerOfQuietHostsHasRoomForALoudOne(t *testing.T) {
+	b := New(Limits{OpenFiles: 20_000, Memory: MinMemory}, startClock())
+	var hosts []caller
+	for key := range int(b.split.Hosts()) {
+		c, _ := admit(t, b, Host, key)
+		hosts = append(hosts, c)
+	}
+	for key, c := range hosts {
+		if err := c.Hold(includedBuffers); err != nil {
+			t.Fatalf("host %d cannot keep its small buffers: %v", key, err)
+		}
+	}
+	for _, loud := range hosts[:8] {
+		if err := loud.Hold(2 << 20); err != nil {
+			t.Fatalf("a host with a large batch gets %v", err)
+		}
+	}
+	if _, err := arrive(t.Context(), b, 0).Admit(Host, keyOf(len(hosts))); !errors.Is(err, ErrNoMemory) {
+		t.Errorf("one host too many gets %v", err)
+	}
+	if evicted := b.Stats().Evicted; evicted > 0 {
+		t.Errorf("%d connections were evicted", evicted)
+	}
+}
+
+func TestSilentCallersFromManyAddressesEvictOnlyEachOther(t *testing.T) {
+	for _, limits := range []Limits{{OpenFiles: 20_000, Memory: MinMemory}, {OpenFiles: 4000, Memory: 8 << 30}} {
+		b := New(limits, startClock())
+		nextAddress := 1
+		callSilently := func(count int) {
+			for range count {
+				arrive(t.Context(), b, nextAddress)
+				nextAddress++
+			}
+		}
+		callSilently(20_000)
+
+		// A rebuild opens several connections at once. Each is silent for a moment.
+		var honest []caller
+		for range 8 {
+			honest = append(honest, arrive(t.Context(), b, 0))
+		}
+		callSilently(500)
+		for _, c := range honest {
+			if err := c.Greet(c.ctx, Holder{}); err != nil {
+				t.Fatalf("%+v: before its first message: %v", limits, err)
+			}
+		}
+		callSilently(20_000)
+		for _, c := range honest {
+			if _, err := c.Admit(Investigator, keyOf(0)); err != nil {
+				t.Fatalf("%+v: during its handshake: %v", limits, err)
+			}
+		}
+	}
+}
+
+func TestUnfinishedHandshakesLeaveANewcomerTheTimeToSpeak(t *testing.T) {
+	b := New(Limits{OpenFiles: 4000, Memory: 8 << 30, Cores: 1 << 20}, startClock())
+	beginHandshakes := func(from, to int) {
+		for address := from; address < to; address++ {
+			c := arrive(t.Context(), b, address)
+			c.Greet(c.ctx, Holder{})
+		}
+	}
+	beginHandshakes(1, 5000)
+	newcomer := arrive(t.Context(), b, 0)
+	beginHandshakes(5000, 10_000)
+	if newcomer.isEvicted() {
+		t.Error("it was evicted")
+	}
 }

@@ -51,8 +51,23 @@ type Connection struct {
 	// the one goroutine that serves it, which may therefore read it freely.
 	account *Account
 	place   *list.Element // among the account's connections; nil once it has ended
-	fixed   int64         // bytes that it takes at its present stage
+	number  uint64        // in the order of arrival
 	buffers int64         // bytes that were asked for with Hold
+}
+
+// priceOf returns the memory that a connection is charged for while it has so many bytes of buffers.
+func priceOf(class Class, buffers int64) int64 {
+	beyondIncluded := max(0, buffers-includedBuffers)
+	if class == Stranger {
+		return strangerMemory + beyondIncluded
+	}
+	return admittedMemory + beyondIncluded
+}
+
+// priceOfMore returns what so many more bytes of buffers, or fewer, change in the connection's price.
+func (c *Connection) priceOfMore(bytes int64) amounts {
+	class := c.account.class
+	return amounts{memory: priceOf(class, c.buffers+bytes) - priceOf(class, c.buffers)}
 }
 
 // Arrive opens the account of a connection that has just been accepted. It never
@@ -63,7 +78,9 @@ type Connection struct {
 func (b *Budget) Arrive(from net.Addr, hangUp func(reason error)) *Connection {
 	c := &Connection{budget: b, hangUp: hangUp}
 	b.rearrange(func(evicted *evictions) error {
-		c.moveTo(b.strangerAt(origin{network: networkOf(from)}), silentMemory)
+		b.arrivals++
+		c.number = b.arrivals
+		c.moveTo(b.strangerAt(origin{network: networkOf(from)}))
 		return nil
 	})
 	return c
@@ -84,12 +101,12 @@ func (c *Connection) Admit(class Class, key Key) (*Account, error) {
 			// Its oldest connection may be one that a broken network has left behind.
 			evicted.add(account.stalest())
 		}
-		err := b.makeRoom(account, amounts{connections: 1, memory: admittedMemory + c.buffers}, evicted)
+		err := b.makeRoom(account, amounts{connections: 1, memory: priceOf(class, c.buffers)}, evicted)
 		if err != nil {
 			b.turnedAway.Add(1)
 			return err
 		}
-		c.moveTo(account, admittedMemory)
+		c.moveTo(account)
 		return nil
 	})
 	if account != nil {
@@ -107,11 +124,11 @@ func (c *Connection) Hold(bytes int) error {
 		if c.place == nil {
 			return ErrEvicted
 		}
-		more := amounts{memory: int64(bytes)}
+		more := c.priceOfMore(int64(bytes))
 		if c.account.class == Stranger {
 			c.moveIfVerbose(int64(bytes))
 		} else {
-			if !c.account.mayBuffer(int64(bytes)) {
+			if !c.account.mayBuffer(more[memory]) {
 				return ErrNoMemory
 			}
 			if err := b.makeRoom(c.account, more, evicted); err != nil {
@@ -128,24 +145,26 @@ func (c *Connection) Hold(bytes int) error {
 // needs, so that it does not push out the honest ones at its address.
 func (c *Connection) moveIfVerbose(more int64) {
 	from := c.account.origin
-	if c.buffers+more <= usualGreeting || from.stage == verbose {
+	if c.buffers+more <= includedBuffers || from.stage == verbose {
 		return
 	}
 	from.stage = verbose
-	c.moveTo(c.budget.strangerAt(from), c.fixed)
+	c.moveTo(c.budget.strangerAt(from))
 }
 
 // mayBuffer reports whether the account is within its own limit with so many more bytes
 // of buffers. The pool's limit alone would let a few thieves fill a large server's
 // memory, and the collector's work would then slow everyone.
 func (a *Account) mayBuffer(more int64) bool {
-	buffers := a.held[memory] - a.held[connections]*admittedMemory
-	return buffers+more <= a.class.terms().buffers+a.countedLives()*buffersPerLife
+	return a.buffers()+more <= a.class.terms().buffers+a.countedLives()*buffersPerLife
 }
 
-// Ample reports whether the connection may hold memory that would only save time.
-// Half of its pool is kept for memory that is needed, but a caller that holds little
-// for its weight does not have to care who has used the other half.
+// buffers returns the memory that an admitted account holds beyond the price of its connections.
+func (a *Account) buffers() int64 { return a.held[memory] - a.held[connections]*admittedMemory }
+
+// Ample reports whether the connection may hold memory that would only save time. Half of
+// what its pool has for buffers is kept for memory that is needed. A caller that carries many
+// hosts, and holds little for each, does not have to care who has used the other half.
 func (c *Connection) Ample() bool {
 	b := c.budget
 	b.mu.Lock()
@@ -154,8 +173,11 @@ func (c *Connection) Ample() bool {
 	if account.class == Stranger {
 		return false
 	}
-	isHalfFree := account.pool.held[memory] < b.limitOf(account.pool)[memory]/2
-	return isHalfFree || account.greed(memory, 0) < admittedMemory
+	pool := account.pool
+	bare := pool.held[connections] * admittedMemory
+	isHalfFree := pool.held[memory]-bare < (b.limitFor(account)[memory]-bare)/2
+	otherHosts := account.weight() - 1
+	return isHalfFree || account.buffers() < otherHosts*includedBuffers
 }
 
 // Spend is Account.Spend, on the account that the connection is on at present. It is
@@ -168,8 +190,8 @@ func (c *Connection) Release(bytes int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if c.place != nil {
+		c.account.pool.change(c.account, c.priceOfMore(-int64(bytes)))
 		c.buffers -= int64(bytes)
-		c.account.pool.change(c.account, amounts{memory: -int64(bytes)})
 	}
 }
 
@@ -196,8 +218,8 @@ func (b *Budget) rearrange(change func(*evictions) error) error {
 	b.mu.Lock()
 	err := change(&evicted)
 	for r := range resources {
-		for b.strangers.held[r] > b.limitOf(&b.strangers)[r] {
-			evicted.add(b.strangers.greediest(r).stalest())
+		for b.heldByStrangers(r) > b.split.callers[r]-b.guests.held[r] {
+			evicted.add(b.largerPoolOfStrangers(r).greediest(r).stalest())
 		}
 	}
 	b.mu.Unlock()
@@ -207,6 +229,15 @@ func (b *Budget) rearrange(change func(*evictions) error) error {
 		c.hangUp(ErrEvicted)
 	}
 	return err
+}
+
+func (b *Budget) heldByStrangers(r resource) int64 { return b.silent.held[r] + b.speaking.held[r] }
+
+func (b *Budget) largerPoolOfStrangers(r resource) *pool {
+	if b.silent.held[r] > b.speaking.held[r] {
+		return &b.silent
+	}
+	return &b.speaking
 }
 
 // evictions are connections that have lost their place, and are still open.
@@ -222,15 +253,12 @@ func (e *evictions) add(c *Connection) {
 // other out in turn: the one that comes last is refused.
 func (b *Budget) makeRoom(account *Account, more amounts, evicted *evictions) error {
 	pool := account.pool
-	shortages := [resources]error{connections: ErrNoConnections, memory: ErrNoMemory}
+	shortages := [resources]error{connections: b.split.whyNoConnections, memory: ErrNoMemory}
 	for r := range resources {
 		if more[r] == 0 {
 			continue
 		}
-		limit := b.limitOf(pool)[r]
-		if account.class == Host {
-			limit -= b.split.investigators[r]
-		}
+		limit := b.limitFor(account)[r]
 		for pool.held[r]+more[r] > limit {
 			if pool.held[connections] == 0 {
 				return shortages[r]
@@ -245,18 +273,18 @@ func (b *Budget) makeRoom(account *Account, more amounts, evicted *evictions) er
 	return nil
 }
 
-func (b *Budget) limitOf(p *pool) amounts {
-	switch p {
-	case &b.peers:
+// limitFor returns how far an admitted account may fill its pool.
+func (b *Budget) limitFor(account *Account) amounts {
+	if account.class == Peer {
 		return b.split.peers
-	case &b.guests:
-		return b.split.guests
 	}
-	left := b.split.callers
-	for r := range resources {
-		left[r] -= b.guests.held[r]
+	limit := b.split.guests
+	if account.class == Host {
+		for r := range resources {
+			limit[r] -= b.split.investigators[r]
+		}
 	}
-	return left
+	return limit
 }
 
 func (b *Budget) maxConnections(class Class) int64 {
@@ -272,10 +300,15 @@ func (b *Budget) maxConnections(class Class) int64 {
 }
 
 func (b *Budget) strangerAt(from origin) *Account {
-	if b.byOrigin[from] == nil {
-		b.byOrigin[from] = &Account{budget: b, class: Stranger, pool: &b.strangers, origin: from}
+	if known := b.byOrigin[from]; known != nil {
+		return known
 	}
-	return b.byOrigin[from]
+	account := &Account{budget: b, class: Stranger, pool: &b.speaking, origin: from}
+	if from.stage == silent {
+		account.pool = &b.silent
+	}
+	b.byOrigin[from] = account
+	return account
 }
 
 func (b *Budget) accountOf(class Class, key Key) *Account {
@@ -294,12 +327,11 @@ func (b *Budget) accountOf(class Class, key Key) *Account {
 }
 
 // moveTo puts a connection, with its buffers, on another account.
-func (c *Connection) moveTo(account *Account, fixed int64) {
+func (c *Connection) moveTo(account *Account) {
 	c.leave()
 	c.account = account
-	c.fixed = fixed
 	c.place = account.connections.PushBack(c)
-	account.pool.change(account, amounts{connections: 1, memory: c.fixed + c.buffers})
+	account.pool.change(account, amounts{connections: 1, memory: priceOf(account.class, c.buffers)})
 }
 
 func (c *Connection) leave() {
@@ -309,7 +341,7 @@ func (c *Connection) leave() {
 	account := c.account
 	account.connections.Remove(c.place)
 	c.place = nil
-	account.pool.change(account, amounts{connections: -1, memory: -c.fixed - c.buffers})
+	account.pool.change(account, amounts{connections: -1, memory: -priceOf(account.class, c.buffers)})
 	if account.class == Stranger && account.held[connections] == 0 {
 		delete(c.budget.byOrigin, account.origin)
 	}
@@ -327,5 +359,5 @@ func (a *Account) stalest() *Connection {
 		}
 		a.connections.MoveToBack(oldest)
 	}
-	return a.connections.Front().Value.(*Connection)
+	return a.oldest()
 }

@@ -75,7 +75,7 @@ func (c *Connection) beginHandshake(holder Holder) error {
 			from = origin{holder: holder.Key, stage: greeted}
 		}
 		if from != c.account.origin {
-			c.moveTo(b.strangerAt(from), handshakeMemory)
+			c.moveTo(b.strangerAt(from))
 		}
 		return nil
 	})

@@ -51,10 +51,14 @@ func (p *pool) greediest(r resource) *Account { return p.rankings[r].accounts[0]
 
 // greed is what the account would hold for its weight, if it had so much more.
 func (a *Account) greed(r resource, more int64) float64 {
+	if a.pool == &a.budget.silent {
+		return float64(max(a.held[connections], fewSilent)) // these hold nothing but their price
+	}
 	return float64(a.held[r]+more) / float64(a.weight())
 }
 
-// A ranking is a heap of accounts, with the greediest on top.
+// A ranking is a heap of accounts, with the greediest on top. Among equals that is the one
+// with the oldest connection, so a newcomer has the most time.
 type ranking struct {
 	by       resource
 	accounts []*Account
@@ -63,8 +67,16 @@ type ranking struct {
 func (r *ranking) Len() int { return len(r.accounts) }
 
 func (r *ranking) Less(i, j int) bool {
-	return r.accounts[i].greed(r.by, 0) > r.accounts[j].greed(r.by, 0)
+	a, b := r.accounts[i], r.accounts[j]
+	greedOfA, greedOfB := a.greed(r.by, 0), b.greed(r.by, 0)
+	if greedOfA != greedOfB {
+		return greedOfA > greedOfB
+	}
+	return a.oldest().number < b.oldest().number
 }
+
+// oldest returns the connection that is next in line for eviction. The account must have one.
+func (a *Account) oldest() *Connection { return a.connections.Front().Value.(*Connection) }
 
 func (r *ranking) Swap(i, j int) {
 	r.accounts[i], r.accounts[j] = r.accounts[j], r.accounts[i]

@@ -97,12 +97,25 @@ const (
 	// investigatorFiles lets a rebuild begin on a full server without evicting a host.
 	investigatorFiles = 128
 
-	// What a connection takes besides its buffers: a goroutine's stack, and TLS.
-	silentMemory    = 12 << 10
-	handshakeMemory = 32 << 10
-	admittedMemory  = 24 << 10
-	// usualGreeting is more buffers than the handshake of a host or a peer needs.
-	usualGreeting = 16 << 10
+	// fewSilent is how many silent connections an address may have, and be no greedier than
+	// one that has a single one. A rebuild opens several at once.
+	fewSilent = 16
+)
+
+// What a connection costs, in bytes. The price is flat, and is the most that it can keep while
+// it does nothing: TLS never gives back a buffer, so one busy moment takes it there for good.
+const (
+	// includedBuffers is the part of the price that is for small frames and a few checkpoints.
+	// Only what a connection holds beyond that is charged, and it soon gives that back.
+	includedBuffers = 16 << 10
+	// A stranger has a goroutine's stack, and what TLS collects of one handshake.
+	strangerMemory = 48<<10 + includedBuffers
+	// Once it is admitted, TLS may also keep three of its largest records.
+	admittedMemory = 80<<10 + includedBuffers
+
+	// One part in so many of the hosts' memory is never given to bare connections, so that a
+	// full server still takes large batches.
+	keptForBuffers = 4
 )
 
 const (
@@ -206,6 +219,7 @@ type Split struct {
 	callers, guests, peers amounts
 	investigators          amounts // the part of the guests' that hosts must leave free
 	connectionsByPeer      int64
+	whyNoConnections       error // names the limit that bounds the guests' connections
 
 	// Heap is the limit to give the garbage collector. The rest of the memory is for
 	// the program's code, and for the two logs that the store may be rewriting.
@@ -252,13 +266,16 @@ func Divide(limits Limits) Split {
 		memory:      s.callers[memory] * 7 / 8,
 	}
 	s.investigators = amounts{connections: min(investigatorFiles, s.guests[connections]/8), memory: s.guests[memory] / 8}
+
+	s.whyNoConnections = ErrNoConnections
+	hostsMemory := s.guests[memory] - s.investigators[memory]
+	hostsThatFit := (hostsMemory - hostsMemory/keptForBuffers) / admittedMemory
+	if hostsThatFit < s.Hosts() {
+		s.guests[connections] = hostsThatFit + s.investigators[connections]
+		s.whyNoConnections = ErrNoMemory
+	}
 	return s
 }
 
-// Hosts returns how many emitters fit, if each has one quiet connection.
-func (s Split) Hosts() int64 {
-	const usualBuffers = 12 << 10
-	files := s.guests[connections] - s.investigators[connections]
-	bytes := s.guests[memory] - s.investigators[memory]
-	return min(files, bytes/(admittedMemory+usualBuffers))
-}
+// Hosts returns how many emitters fit, if each has one connection.
+func (s Split) Hosts() int64 { return s.guests[connections] - s.investigators[connections] }

@@ -9,6 +9,7 @@ import (
 	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/cobra"
 
+	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/relay"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -37,7 +38,7 @@ once it learns that it has been revoked.`,
 	identityFlag(cmd, &dir)
 	cmd.Flags().StringVar(&listen, "listen", "", "the `ADDR` to listen on (default its address in the cluster file)")
 	bytesFlag(cmd, &config.Limits.Memory, "memory-limit", "the memory that it may use; at least 512MiB\n"+
-		"(0 for 8GiB, or half of what the machine or its control group has if that is less)")
+		"(0 for 18GiB, or half of what the machine or its control group has if that is less)")
 	monitor, logger := monitorFlags(cmd), logFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		config.Identity, err = identity.Load(dir)
@@ -77,7 +78,7 @@ func runRelay(ctx context.Context, config relay.Config, listen string, monitor *
 	}
 	defer listener.Close()
 	config.Log.Info("listening", "relay", config.Identity.Name, "address", listener.Addr().String(), "version", version(),
-		"memory_limit", config.Limits.Memory, "open_files", config.Limits.OpenFiles)
+		"memory_limit", config.Limits.Memory, "open_files", config.Limits.OpenFiles, "room_for_emitters", budget.Divide(config.Limits).Hosts())
 	daemon.SdNotify(false, daemon.SdNotifyReady)
 	defer daemon.SdNotify(false, daemon.SdNotifyStopping)
 	return r.Serve(ctx, listener)

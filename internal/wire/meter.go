@@ -28,7 +28,7 @@ func (unmetered) PayAhead(int, int) error { return nil }
 // uses from now on. Nobody may be sending or receiving.
 func (c *Conn) SetMeter(m Meter) error {
 	c.socket.meter = m
-	return m.Hold(cap(c.in) + c.outHeld + c.socket.tls.held)
+	return m.Hold(cap(c.in) + c.outHeld)
 }
 
 const (
@@ -37,40 +37,16 @@ const (
 	tinyRead        = 512
 	tinyReadsAtOnce = 32
 
-	// maxSwallowed is a little more than the largest TLS record. It is also ten times
-	// what our handshake takes.
+	// maxSwallowed is how many bytes TLS may read without giving out any. That is a little more
+	// than its largest record, and ten times what our handshake takes.
+	//
+	// The library cannot be told a limit. It would collect a quarter of a megabyte for one
+	// handshake message, even after the handshake, on any number of connections. With this
+	// bound its buffers fit into the price of a connection.
 	maxSwallowed = 18 << 10
-	// TLS's buffers are charged for in steps of this size.
-	tlsMemoryStep = 2 << 10
 )
 
 var errSwallowed = errors.New("the other side sends TLS messages that carry no data")
-
-// tlsMemory estimates the buffers of the TLS library from the reads that it makes.
-//
-// The library cannot be told a limit. It would collect a quarter of a megabyte for
-// one handshake message, even after the handshake, on any number of connections.
-type tlsMemory struct {
-	swallowed     int // bytes that it has read since it last gave out any
-	mostSwallowed int
-	largestBuffer int
-	held          int
-}
-
-// beforeRead is told that the library wants to read into a buffer of this size.
-func (t *tlsMemory) beforeRead(buffer int, meter Meter) error {
-	if t.swallowed > maxSwallowed {
-		return errSwallowed
-	}
-	t.mostSwallowed = max(t.mostSwallowed, t.swallowed)
-	t.largestBuffer = max(t.largestBuffer, buffer)
-	more := t.largestBuffer + t.mostSwallowed - t.held
-	if more < tlsMemoryStep {
-		return nil
-	}
-	t.held += more
-	return meter.Hold(more)
-}
 
 // countRead notes a read of the socket, or of TLS, that brought n bytes.
 func (s *socket) countRead(n int) error {

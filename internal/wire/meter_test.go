@@ -44,6 +44,21 @@ func TestAFrameIsChargedForBeforeItIsTakenIn(t *testing.T) {
 	}
 }
 
+func TestAConnectionGivesItsLargeBuffersBackBeforeItWaits(t *testing.T) {
+	const memory = 1 << 20
+	meter := &purse{left: memory}
+	frame := wire.AppendFrame(nil, &wire.ClusterFile{File: make([]byte, 100<<10)})
+	conn := wire.NewConn(replay{from: bytes.NewReader(frame)})
+	conn.SetMeter(meter)
+	if _, err := conn.Receive(); err != nil {
+		t.Fatal(err)
+	}
+	conn.Receive() // nothing more comes
+	if held := memory - meter.left; held > 4<<10 {
+		t.Errorf("it holds %d bytes", held)
+	}
+}
+
 // accepted runs a server's side of a handshake with whatever the client does.
 func accepted(t *testing.T, client func(w *fixture.World), greet func(*fixture.World, wire.Greeting)) error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -74,7 +89,7 @@ func TestAStrangerCannotMakeTLSCollectALongMessage(t *testing.T) {
 			conn.Close()
 		}
 	}, func(*fixture.World, wire.Greeting) {})
-	if err == nil || !errors.Is(err, errNoMore) && !bytes.Contains([]byte(err.Error()), []byte("carry no data")) {
+	if err == nil || !bytes.Contains([]byte(err.Error()), []byte("carry no data")) {
 		t.Errorf("the handshake ends with %v", err)
 	}
 }
