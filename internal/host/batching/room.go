@@ -98,6 +98,7 @@ func (r *room) chargeCheckpoint(h *Host) {
 // refund gives back the room of a spooled item of h that is settled or abandoned.
 func (r *room) refund(h *Host, it *outbound.Item) {
 	r.unsaved.Add(-it.Cost)
+	h.settledBytes.Add(it.Cost)
 	h.unsavedBytes.Add(-it.Cost)
 	if it.IsCheckpoint() && it.Checkpoint.Epoch >= h.firstEpoch {
 		waiting := h.unsavedCheckpoints.Add(-1)
