@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,7 +45,13 @@ func (m *monitor) start(log *slog.Logger, ready func() error) (stop func(), err 
 		return nil, fmt.Errorf("--metrics: %w", err)
 	}
 	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	log.Info("serving metrics", "address", listener.Addr().String())
+	return m.serve(listener, log, ready), nil
+}
+
+func (m *monitor) serve(listener net.Listener, log *slog.Logger, ready func() error) (stop func()) {
 	web := &http.Server{
+		ConnState:         new(monitorConnections).note,
 		Handler:           m.routes(ready),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       5 * time.Minute,
@@ -51,8 +59,38 @@ func (m *monitor) start(log *slog.Logger, ready func() error) (stop func(), err 
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
 	go web.Serve(listener)
-	log.Info("serving metrics", "address", listener.Addr().String())
-	return func() { web.Close() }, nil
+	return func() { web.Close() }
+}
+
+// maxMonitorConnections is enough for a few scrapers and probes. Anyone can call this port, and
+// must not use up the files and the memory that the main job needs.
+const maxMonitorConnections = 32
+
+// monitorConnections hangs up on the connection that has asked nothing for longest, when there
+// are too many. Refusing the newcomer instead would let a crowd keep the scrapers out.
+type monitorConnections struct {
+	mu   sync.Mutex
+	open []net.Conn // the one with the latest request is last
+}
+
+func (m *monitorConnections) note(conn net.Conn, state http.ConnState) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	at := slices.Index(m.open, conn)
+	isKnown := at >= 0
+	switch {
+	case state == http.StateNew:
+		m.open = append(m.open, conn)
+	case state == http.StateActive && isKnown:
+		m.open = slices.Delete(m.open, at, at+1)
+		m.open = append(m.open, conn)
+	case state == http.StateClosed && isKnown:
+		m.open = slices.Delete(m.open, at, at+1)
+	}
+	if len(m.open) > maxMonitorConnections {
+		m.open[0].Close()
+		m.open = slices.Delete(m.open, 0, 1)
+	}
 }
 
 func (m *monitor) routes(ready func() error) http.Handler {
