@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -62,6 +63,7 @@ func TestNetworkInputs(t *testing.T) {
 	runOnHosts(t, map[string]func(*emitRig){
 		"together":  inputsFromAFile,
 		"junk":      inputsSurviveJunk,
+		"unpacking": smallPostsThatGrowTakeTurns,
 		"count":     aCountInAMessageIsText,
 		"unended":   anUnendedMessageIsReported,
 		"udp-drops": udpDropsAreCounted,
@@ -123,6 +125,28 @@ func inputsSurviveJunk(r *emitRig) {
 		r.Errorf("got %+v", counts)
 	}
 	r.expect("\x16\x03\x01 junk", "<13>still here")
+}
+
+// Each record repeats its resource, so a post of two kilobytes grows until it is too large.
+func smallPostsThatGrowTakeTurns(r *emitRig) {
+	r.start("--otlp", ":0")
+	url := "http://" + r.address("otlp http") + "/v1/logs"
+	resource := `"resource":{"a":"` + strings.Repeat("x", 900<<10) + `"}`
+	post := gzipped(`{"resourceLogs":[{` + resource + `,"scopeLogs":[{"logRecords":[` + strings.Repeat("{},", 100) + `{}]}]}]}`)
+	var clients sync.WaitGroup
+	for range 8 {
+		clients.Go(func() { r.request("POST", url, post, "Content-Type", "application/json", "Content-Encoding", "gzip") })
+	}
+	clients.Wait()
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", r.cmd.Process.Pid))
+	must(r, err)
+	_, rest, _ := strings.Cut(string(status), "VmHWM:")
+	var peakKiB int
+	_, err = fmt.Sscan(rest, &peakKiB)
+	must(r, err)
+	if peakKiB > 400<<10 {
+		r.Errorf("emit took %d MiB", peakKiB>>10)
+	}
 }
 
 // The sender ends its messages with newlines, and logs an intruder's text that has one.

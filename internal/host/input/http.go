@@ -18,7 +18,7 @@ import (
 
 const (
 	maxBody   = 16 << 20 // as sent, and again once unzipped
-	maxBodies = 8        // that one listener holds at once
+	maxBodies = 8        // that one listener holds at once, as they were sent
 
 	// stallTime is how long an entry may stay unsaved before clients are told to
 	// come back later. It is half of what OpenTelemetry's exporters wait.
@@ -58,6 +58,9 @@ type web struct {
 	route  string
 	format httpFormat
 	bodies chan struct{}
+	// unpacking is held by the one request that is being unzipped and cut into entries. A few
+	// kilobytes can grow to a hundred megabytes there. It waits for no client meanwhile.
+	unpacking chan struct{}
 }
 
 func listenHTTP(address, route string, format httpFormat) (adapter, string, error) {
@@ -65,7 +68,8 @@ func listenHTTP(address, route string, format httpFormat) (adapter, string, erro
 	if err != nil {
 		return nil, "", err
 	}
-	return &web{l, route, format, make(chan struct{}, maxBodies)}, "http://" + l.Addr().String(), nil
+	h := &web{Listener: l, route: route, format: format, bodies: make(chan struct{}, maxBodies), unpacking: make(chan struct{}, 1)}
+	return h, "http://" + l.Addr().String(), nil
 }
 
 func (h *web) run(stop context.Context, out *sink) error {
@@ -126,15 +130,21 @@ func (h *web) take(w http.ResponseWriter, r *http.Request, out *sink) (last *emi
 	if out.stalled() {
 		return nil, errBusy
 	}
-	select {
-	case h.bodies <- struct{}{}:
-		defer func() { <-h.bodies }()
-	case <-time.After(stallTime):
-		// Anyone can keep the bodies busy by sending slowly, while the emitter is well.
-		out.input.Report(emitter.SourceUnreadable, 0)
-		return nil, errBusy
+	if err := awaitPlace(h.bodies, out); err != nil {
+		return nil, err
 	}
-	body, err := readBody(w, r)
+	defer func() { <-h.bodies }()
+	sent, err := readBody(http.MaxBytesReader(w, r.Body, maxBody))
+	defer clear(sent)
+	if err != nil {
+		return nil, err
+	}
+
+	if err := awaitPlace(h.unpacking, out); err != nil {
+		return nil, err
+	}
+	defer func() { <-h.unpacking }()
+	body, err := unzip(sent, r.Header.Get("Content-Encoding"))
 	defer clear(body)
 	if err != nil {
 		return nil, err
@@ -166,19 +176,35 @@ func (h *web) take(w http.ResponseWriter, r *http.Request, out *sink) (last *emi
 
 var newline = []byte{'\n'}
 
-// readBody returns what it has read also with an error, to be wiped.
-func readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
-	var body io.Reader = http.MaxBytesReader(w, r.Body, maxBody)
-	switch r.Header.Get("Content-Encoding") {
+// awaitPlace takes one of the places, unless that takes too long.
+func awaitPlace(places chan<- struct{}, out *sink) error {
+	select {
+	case places <- struct{}{}:
+		return nil
+	case <-time.After(stallTime):
+		// Anyone can keep them busy, by sending slowly or too much, while the emitter is well.
+		out.input.Report(emitter.SourceUnreadable, 0)
+		return errBusy
+	}
+}
+
+// unzip returns what it has unzipped also with an error, to be wiped.
+func unzip(sent []byte, encoding string) ([]byte, error) {
+	switch encoding {
 	case "", "identity":
+		return sent, nil
 	case "gzip":
-		var err error
-		if body, err = gzip.NewReader(body); err != nil {
+		unzipped, err := gzip.NewReader(bytes.NewReader(sent))
+		if err != nil {
 			return nil, err
 		}
-	default:
-		return nil, rejection{http.StatusUnsupportedMediaType, "Content-Encoding must be gzip or absent"}
+		return readBody(unzipped)
 	}
+	return nil, rejection{http.StatusUnsupportedMediaType, "Content-Encoding must be gzip or absent"}
+}
+
+// readBody returns what it has read also with an error, to be wiped.
+func readBody(body io.Reader) ([]byte, error) {
 	in := newScanner(body, 16<<10)
 	b := in.peek(maxBody + 1)
 	if len(b) > maxBody || errors.As(in.err, new(*http.MaxBytesError)) {
