@@ -23,6 +23,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [emitter-cost.md](emitter-cost.md) | Busy, idle and quiet emitters, and servers that come back |
 | [one-owner-for-sending.md](one-owner-for-sending.md) | The emitter's sending as a state machine, and receipts checked by the standard library |
 | [relays.md](relays.md) | Relays: one fanout for them and for emitters, and words in place of ten receipts |
+| [relays-in-the-lab.md](relays-in-the-lab.md) | Why a revoked relay is not listed, hostile relays that wrap the real one, and what a whole emitter costs |
 | [linger.md](linger.md) | How long a batch waits |
 | [inputs.md](inputs.md) | Keep the bytes, answer only once saved |
 | [host.md](host.md) | Room on the disk, positions that confirm no guess, slowing the loudest input, and hostile servers |

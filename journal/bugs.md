@@ -812,6 +812,16 @@ meant to get the second. It now writes them to the disks before any server start
 `TestAReturningServerGetsLiveOffersAndThenWhatItMissed` failed once. Its stopped server's connections were closed in the background,
 which is the likely cause and was not reproduced. They are now closed before `stop` returns.
 
+### The checker did not know of the epoch that carries late receipts
+
+Two of 36 soak runs called a `stopped` finding a false alarm. In each, a host had waited for over five seconds to stop, so one more epoch carried its
+receipts, as R25 says. The checker now allows that finding after a host's last entry, and only if its record shows such a wait. (`TestHostsThatWaitLongToStop`)
+
+### A hostile relay's refusals were lost
+
+`status` called a hostile relay unreachable. The real relay behind it wrote its refusal in the background and then hung up, which on a pipe drops it.
+It now stops waiting for its writes only once a host is admitted.
+
 ## Repair, and sharing a server
 
 ### One bad host held up all others on its connection

@@ -83,6 +83,17 @@ func TestHostsThatStopAndClocksThatStep(t *testing.T) {
 	}
 }
 
+// The hosts start again while nothing can be saved. Their checkpoints' receipts come so long
+// after their stops that one more epoch has to carry them (R25).
+func TestHostsThatWaitLongToStop(t *testing.T) {
+	t.Parallel()
+	s := playWorkload(t, 0, smallWorkload(t, `"duration_s": 2, "faults": [
+		{"at_s": 0.5, "for_s": 9, "do": "pause", "servers": [0, 1, 2, 3]}, {"at_s": 0.7, "for_s": 0.1, "do": "kill", "host_share": 1}]`))
+	if s.Findings["stopped"] == 0 || s.NeverSaved > 0 {
+		t.Errorf("want all saved, and a stop before that epoch: %+v", s)
+	}
+}
+
 func TestKillingAllServersAndHostsLosesNothingSaved(t *testing.T) {
 	t.Parallel()
 	s := playWorkload(t, 0, "--hosts-per-emitter", "1", smallWorkload(t, `"duration_s": 6, "faults": [

@@ -16,6 +16,8 @@ const (
 	hostsWithWindows = 48
 	// windowLength keeps the windows that follow a step of the clock short.
 	windowLength = time.Second
+	// A stop carries no receipts that come this long after it (R25).
+	lateReceipts = 5 * time.Second
 )
 
 // judgeStops demands a finding for each clean stop that something saved follows,
@@ -46,6 +48,13 @@ func (s *stream) judgeStops(report *answer) {
 func (s *stream) explainsStop(place uint64) bool {
 	endsThere := func(r run) bool { return r.limit == place && (r.end != nil || s.faults.Has(workload.Stop)) }
 	return slices.ContainsFunc(s.runs, endsThere) || s.mayHaveDiedStarting() && place == s.last+1
+}
+
+// waitedLongToStop reports whether the host's last run may have got receipts too late for
+// its stop. One more epoch then carries them, which follows the stop as a new start would.
+func (h *history) waitedLongToStop() bool {
+	last := h.runs[len(h.runs)-1]
+	return last.end != nil && last.end.Time.Sub(last.at(last.until)) > lateReceipts
 }
 
 // mayHaveDiedStarting reports whether a start after a clean stop may have sealed a
