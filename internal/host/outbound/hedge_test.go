@@ -217,6 +217,23 @@ func TestWhenTheMainRelayHangsUpTheSpareTakesOverAtOnce(t *testing.T) {
 	n.expectNoWaitOver(quick)
 }
 
+func TestARelayThatWasPausedIsAGoodSpareAtOnce(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2)
+	wakes := n.now.Add(time.Second)
+	n.takes = func(route string, _ *Item) time.Duration {
+		if route == "r0" {
+			return max(wakes.Sub(n.now), 0) + quick
+		}
+		return quick
+	}
+	n.write(1200 * time.Millisecond)
+	n.expectMain("r1")
+	n.setTimes(map[string]time.Duration{"r1": never})
+	n.write(2 * time.Second)
+	n.expectNoWaitOver(HedgeAfter + quick)
+}
+
 // R32. The servers are slow, so a second copy of everything would only make them slower.
 func TestHedgesAreFewWhenBothRelaysAreSlow(t *testing.T) {
 	t.Parallel()
