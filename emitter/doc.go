@@ -5,6 +5,9 @@
 // spool on the host's disk, in a batch with others, and each of the ten servers is offered
 // a share of that batch. It is saved once seven have signed for theirs.
 //
+// An emitter of one host goes by relays if the cluster file lists any, and checks all that
+// they bring back. One that carries several hosts always calls the servers itself.
+//
 // Open affects the whole process in two ways, both so that erased keys stay erased: it
 // turns core dumps off, and it has garbage collected every few seconds.
 //

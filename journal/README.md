@@ -22,6 +22,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [emitter.md](emitter.md) | The spool, erasing keys, and speed |
 | [emitter-cost.md](emitter-cost.md) | Busy, idle and quiet emitters, and servers that come back |
 | [one-owner-for-sending.md](one-owner-for-sending.md) | The emitter's sending as a state machine, and receipts checked by the standard library |
+| [routes.md](routes.md) | How a host chooses among relays, hedges, goes direct and keeps its margin |
 | [relays.md](relays.md) | Relays: one fanout for them and for emitters, and words in place of ten receipts |
 | [linger.md](linger.md) | How long a batch waits |
 | [inputs.md](inputs.md) | Keep the bytes, answer only once saved |

@@ -28,8 +28,8 @@ one event, ten servers' checks would queue behind each other.
 **The spool's state is no part of it.** It used to advance at the moment of the seventh receipt. Now the goroutine that tells the
 caller advances it afterwards. That can only make a file stay a moment longer.
 
-For relays, two places will change. `Outbox.dispatch` says by which routes an item goes, and `Item.markHeldBy` says who has
-it. Today a route is a server, and a server's bare word is enough for the second. Through a relay neither will be so.
+Relays have since cut this state machine in two. Its half for single servers is now `internal/fanout` ([relays.md](relays.md)), and
+the `Outbox` chooses among routes ([routes.md](routes.md)).
 
 ## What it costs
 

@@ -1,0 +1,64 @@
+# A host's routes
+
+## The problem
+
+With relays, a host no longer sees single servers. It sees a few machines that it cannot trust, each of which can be slow for an honest reason: the servers may be
+slow, or down. Whatever a host does about a slow relay, 40,000 hosts do at once when the servers are the cause. So each rule had to be quick against one
+hostile relay, and harmless in an outage. Unless a figure is given, the options below were weighed and not built.
+
+## Two routes, and never more
+
+A host has a main route and a spare. A further relay, or the direct route, can only take the spare's place, and becomes the main route by the same race that any spare has to win.
+The other design kept a set of routes, with states for trying, falling back and returning. With two places, all three are one step: replace the spare.
+
+It also means that a hostile first choice, which a host tries again after some minutes, never carries anything alone until it has saved three items in good time.
+
+| When to send twice | For | Against |
+|---|---|---|
+| Always | No wait at all for one bad relay | Twice the bytes into every server, whose links are the limit when the load doubles |
+| After a time that follows the relay's own answers | Fits any network | The relay can stretch it, a little with each answer |
+| **After a fixed 120 ms** | No relay can stretch it | A relay can stay just short of it. Only checkpoints and flushes, which always go by both, then show that. |
+
+Once the spare has been clearly quicker for one item, everything goes by both until the race is decided. So only the first batch pays the hedge's wait.
+
+A request is open from the moment that it is decided on. Had it been opened when written, a relay that stops reading during a resending would never have been late with anything.
+
+## When the servers are the cause
+
+A spare that is slow too gets one offer at a time, and rests for three times as long as that took. With both relays taking 300 ms, under a tenth of the batches go twice
+(`TestHedgesAreFewWhenBothRelaysAreSlow`).
+
+"Five seconds without a save" can be met by two relays that save one small batch every four seconds. "The oldest batch is five seconds old" is true of any honest backlog. So
+the clock restarts when all that was waiting at its start is saved, or 256 KiB.
+
+## Who holds what
+
+Questions and resendings take turns between the two routes. The host could have tried to tell which relay is leaving a server out, but a relay that withholds a word looks
+just like a server that is down. Taking turns needs no such judgment. It costs one more round of five seconds when one relay is hostile.
+
+A host sends no pings. A checkpoint goes by both relays each minute, and a relay that still owes an item five seconds after the other has saved it is hung up on.
+
+## What a quiet host costs
+
+One `emit`, with lines of 300 bytes at random times, 50 a second, for 30 s. The two ran side by side, twice, on a very busy machine (a load of over 200 on 32 cores), so they compare only with each other.
+
+| | By two relays | Direct |
+|---|---|---|
+| Of a core | 1.44%, 1.60% | 1.77%, 1.72% |
+| Times that a thread ran, a second | 231, 227 | 310, 300 |
+| Peak memory | 30 MB | 31 MB |
+
+**The target of 1% is missed.** The second run by relays was being profiled: the seven signature checks of each batch took 28%, the scheduler and its poller 17%, the spool 13%, standard input 8%,
+and cutting and signing 9%. The hedge's timer is called off by the receipts, so it seldom fires.
+
+## Wrong guesses
+
+The tests found each of these.
+
+- A relay was hung up on if it had an offer open for five seconds that the other route had saved. After an outage that is true of whichever route answers a moment later, so the host dropped its
+  relay and sent its whole backlog direct. The five seconds now count from the save.
+- The direct route began with a full window of hedges, which a whole fleet would have had waiting for servers that return. It now begins with one offer.
+- A spare that gave every offer up had none open, and so was never replaced. A host that had gone direct stayed direct.
+- A relay that woke from a pause was rested as a slow spare for two seconds. When the other relay was cut off meanwhile, a batch waited 1.9 s. A quick save by the main route now ends the rest.
+- The simulator took a receipt that reached a host for one that its server had just given. Through a relay the server may have been wiped since. It now judges receipts as they
+  reach the relay, and a save by the receipts that the host has checked.
