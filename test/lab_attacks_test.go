@@ -52,6 +52,22 @@ func TestEveryKindOfAttackAtOnceStopsNothing(t *testing.T) {
 	}
 }
 
+// This is workloads/siege-of-relays.json in small.
+func TestAttacksOnAllRelaysStopNothing(t *testing.T) {
+	t.Parallel()
+	s := playWorkload(t, 0, smallWorkload(t, `"duration_s": 20, "events_per_second": 200, "relays": 2, "hosts_per_emitter": 1,
+		"faults": [{"at_s": 1, "for_s": 19, "do": "attack", "servers": [3, 6, 9], "target_relays": [0, 1],
+			"how": "idle,slow,strangers,half-frames,flood,tiny-batches,duplicates,epochs",
+			"stolen_hosts": 8, "connections": 200, "bytes_per_second": 4000000, "cores": 1}],
+		"probes": [{"at_s": 5, "for_s": 14, "do": "new-host"}]`))
+	if s.Saved != s.Offered || s.Rebuilt != s.Saved {
+		t.Errorf("want everything saved and rebuilt: %+v", s)
+	}
+	if counts := attackCounts(t, s); counts["idle"].MostOpen < 10 || counts["flood"].Accepted < 10 {
+		t.Errorf("the attacks did too little: %+v", counts)
+	}
+}
+
 func TestServersWithMoreCallersThanFilesSurviveAPause(t *testing.T) {
 	t.Parallel()
 	s := playWorkload(t, 0, smallWorkload(t, `"duration_s": 15, "events_per_second": 200, "server_open_files": 300, "faults": [

@@ -3,7 +3,7 @@
 // here calls by himself: with no key, with the keys of stolen hosts, or with
 // those of servers that he has taken over.
 //
-// Every attack is aimed at servers of the cluster file, and ends by itself.
+// Every attack is aimed at servers or relays of the cluster file, and ends by itself.
 package attack
 
 import (
@@ -129,21 +129,6 @@ func Check(names []string, hosts, servers int) error {
 	return err
 }
 
-// aim returns the numbers of the targets, and refuses any address that is not the cluster's.
-func aim(cluster *trust.Cluster, addresses []string) (targets []int, err error) {
-	for _, address := range addresses {
-		n := slices.IndexFunc(cluster.Servers, func(s trust.Server) bool { return s.Address == address })
-		if n < 0 {
-			return nil, fmt.Errorf("%s is not in the lab's cluster file, and nothing else may be attacked", address)
-		}
-		targets = append(targets, n)
-	}
-	if len(targets) == 0 {
-		return nil, errors.New("an attack needs a target")
-	}
-	return targets, nil
-}
-
 // Run attacks for the time given, and returns what each kind has achieved.
 func Run(ctx context.Context, config Config) (map[string]Counts, error) {
 	if config.For <= 0 || config.For > MaxDuration {
@@ -181,7 +166,7 @@ func Run(ctx context.Context, config Config) (map[string]Counts, error) {
 }
 
 // prepare divides the connections, the rate and the stolen hosts among the kinds.
-func prepare(config Config, chosen []kind, targets []int) ([]*campaign, error) {
+func prepare(config Config, chosen []kind, targets []target) ([]*campaign, error) {
 	keys, err := credentialsOf(config)
 	if err != nil {
 		return nil, err

@@ -43,7 +43,7 @@ func (t *tally) counts() Counts {
 type campaign struct {
 	kind        kind
 	config      Config
-	targets     []int
+	targets     []target
 	keys        keys
 	thieves     []*thief
 	connections int
@@ -82,7 +82,7 @@ func (c *campaign) run(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
-func (c *campaign) targetOf(connection int) int {
+func (c *campaign) targetOf(connection int) target {
 	if float64(connection) < c.config.Focus*float64(c.connections) {
 		return c.targets[0]
 	}
@@ -93,7 +93,7 @@ func (c *campaign) targetOf(connection int) int {
 type caller struct {
 	*campaign
 	number int
-	target int
+	target target
 }
 
 // anyKey takes turns between the keys of hosts and those of servers.
@@ -172,8 +172,8 @@ func (c *counted) Close() error {
 }
 
 // connect makes a bare TCP connection.
-func (c *campaign) connect(ctx context.Context, server int) (net.Conn, error) {
-	return network{campaign: c}.Dial(ctx, nil, c.config.Cluster.Servers[server].Address)
+func (c *campaign) connect(ctx context.Context, to target) (net.Conn, error) {
+	return network{campaign: c}.Dial(ctx, nil, to.address)
 }
 
 // unknownFile returns a small cluster file with the real servers, which nobody has signed.
@@ -184,8 +184,8 @@ func (c *campaign) unknownFile() *trust.Cluster {
 
 // greet makes a connection and says Hello. It names a cluster file that nobody has, so
 // the server has to send its own, however large that is.
-func (c *campaign) greet(ctx context.Context, server int, key *wire.Credentials) (*wire.Conn, error) {
-	conn, _, err := wire.DialFrom(ctx, network{campaign: c}, c.unknownFile(), server, key)
+func (c *campaign) greet(ctx context.Context, to target, key *wire.Credentials) (*wire.Conn, error) {
+	conn, err := to.dial(ctx, network{campaign: c}, c.unknownFile(), key)
 	if _, refused := errors.AsType[*wire.Error](err); refused {
 		c.tally.refused.Add(1)
 	}
@@ -219,9 +219,9 @@ func (c *campaign) receive(conn *wire.Conn) (last bool, err error) {
 		var kept wire.Kept
 		err = f.Decode(&kept)
 		c.tally.accepted.Add(int64(len(kept.IDs)))
-	case wire.KindDone:
+	case wire.KindDone, wire.KindSaved:
 		c.tally.accepted.Add(1)
-	case wire.KindRefusal, wire.KindError:
+	case wire.KindRefusal, wire.KindError, wire.KindRelayRefusal, wire.KindFailed:
 		c.tally.refused.Add(1)
 	}
 	return f.Kind == wire.KindDone || f.Kind == wire.KindError, err

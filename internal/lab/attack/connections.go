@@ -98,7 +98,8 @@ func halfFrame(ctx context.Context, c *caller) {
 	if isServer || c.number%4 == 0 {
 		c.sendUnfinished(ctx, conn, wire.KindClusterFile, trust.MaxClusterSize)
 	} else {
-		c.sendUnfinished(ctx, conn, wire.KindOfferShares, wire.MaxOffer)
+		kind, size := c.target.largestOffer()
+		c.sendUnfinished(ctx, conn, kind, size)
 	}
 }
 

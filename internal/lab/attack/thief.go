@@ -1,17 +1,13 @@
 package attack
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
-	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -21,18 +17,18 @@ type thief struct {
 	*campaign
 	id    *identity.Identity
 	key   *wire.Credentials
-	links map[int]*link // by server
+	links map[target]*link
 
 	// mu is for a kind in which several connections begin epochs of one host.
 	mu   sync.Mutex
 	tree *seal.Tree
 	tip  chain.Tip
 
-	// badOffers is made once, and shared by all connections that offer it.
-	badOffers func() []byte
+	// badCheckpoint is made once, and shared by all connections that offer it.
+	badCheckpoint func() *chain.Checkpoint
 }
 
-// A link is a thief's connection to one server.
+// A link is a thief's connection to one target.
 type link struct {
 	conn    *wire.Conn
 	opened  *chain.Checkpoint // the last that was offered on it
@@ -44,11 +40,11 @@ func newThief(c *campaign, id *identity.Identity) (*thief, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &thief{campaign: c, id: id, key: wire.AsEmitter(id.Link(), id.Enrollment), tree: tree, links: map[int]*link{}}
-	t.badOffers = sync.OnceValue(t.makeBadOffers)
+	t := &thief{campaign: c, id: id, key: wire.AsEmitter(id.Link(), id.Enrollment), tree: tree, links: map[target]*link{}}
+	t.badCheckpoint = sync.OnceValue(func() *chain.Checkpoint { return t.begin().Checkpoint })
 	t.skipAhead()
-	for _, server := range c.targets {
-		t.links[server] = new(link)
+	for _, to := range c.targets {
+		t.links[to] = new(link)
 	}
 	return t, nil
 }
@@ -91,17 +87,17 @@ func (t *thief) seal(epoch *chain.Epoch, entry []byte, end chain.End) *chain.Bat
 	return batch
 }
 
-// offer sends batches to servers, behind their checkpoint if a connection has not had
+// offer sends batches to targets, behind their checkpoint if a connection has not had
 // it yet. It waits for no answer, and offers nothing again that is lost or refused.
-func (t *thief) offer(ctx context.Context, servers []int, priority wire.Priority, checkpoint *chain.Checkpoint, batches ...*chain.Batch) {
+func (t *thief) offer(ctx context.Context, targets []target, priority wire.Priority, checkpoint *chain.Checkpoint, batches ...*chain.Batch) {
 	reached := false
-	for _, server := range servers {
-		l := t.links[server]
-		if !t.open(ctx, l, server) {
+	for _, to := range targets {
+		l := t.links[to]
+		if !t.open(ctx, l, to) {
 			continue
 		}
 		reached = true
-		frames := l.frames(server, priority, checkpoint, batches)
+		frames := l.frames(to, priority, checkpoint, batches)
 		if !t.bytes.wait(ctx, len(frames)) {
 			return
 		}
@@ -117,14 +113,14 @@ func (t *thief) offer(ctx context.Context, servers []int, priority wire.Priority
 }
 
 // open reports whether l is connected, after trying if that is due.
-func (t *thief) open(ctx context.Context, l *link, server int) bool {
+func (t *thief) open(ctx context.Context, l *link, to target) bool {
 	if l.conn != nil {
 		return true
 	}
 	if time.Now().Before(l.retryAt) {
 		return false
 	}
-	conn, err := t.greet(ctx, server, t.key)
+	conn, err := t.greet(ctx, to, t.key)
 	if err != nil {
 		l.retryAt = time.Now().Add(maxRedialPause)
 		return false
@@ -134,19 +130,11 @@ func (t *thief) open(ctx context.Context, l *link, server int) bool {
 	return true
 }
 
-// frames uses one slot for everything, and fills each frame with as many shares as fit.
-func (l *link) frames(server int, priority wire.Priority, checkpoint *chain.Checkpoint, batches []*chain.Batch) (frames []byte) {
+// frames offers the checkpoint too, unless the connection has had it.
+func (l *link) frames(to target, priority wire.Priority, checkpoint *chain.Checkpoint, batches []*chain.Batch) (frames []byte) {
 	if l.opened != checkpoint {
 		l.opened = checkpoint
-		frames = wire.AppendFrame(frames, offers.Checkpoint(0, priority, checkpoint))
+		frames = to.appendCheckpoint(frames, priority, checkpoint)
 	}
-	if len(batches) == 0 {
-		return frames
-	}
-	largest := slices.MaxFunc(batches, func(a, b *chain.Batch) int { return cmp.Compare(a.Size, b.Size) })
-	perFrame := (wire.MaxOffer - 1) / (wire.MaxShareOverhead + int(largest.Size)/disperse.Needed)
-	for some := range slices.Chunk(batches, perFrame) {
-		frames = wire.AppendFrame(frames, offers.Batches(0, priority, server, some...))
-	}
-	return frames
+	return to.appendBatches(frames, priority, batches)
 }

@@ -4,10 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"iter"
-	"slices"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -55,7 +53,7 @@ func emptyEpochs(ctx context.Context, t *thief) {
 // a batch against, and no reason to turn it down.
 func fragments(ctx context.Context, t *thief) {
 	codeword := smallestCodeword()
-	servers := t.targets[len(t.targets)/4:]
+	targets := t.targets[len(t.targets)/4:]
 	for ctx.Err() == nil {
 		epoch := t.begin()
 		step, last := 2, 2*sparseFragments
@@ -67,7 +65,7 @@ func fragments(ctx context.Context, t *thief) {
 			for i := range batches {
 				batches[i] = unsignedBatch(epoch, uint32(first+step*i), chain.Hash{}, codeword)
 			}
-			t.offer(ctx, servers, wire.Live, epoch.Checkpoint, batches...)
+			t.offer(ctx, targets, wire.Live, epoch.Checkpoint, batches...)
 		}
 	}
 }
@@ -199,18 +197,15 @@ func offerBadCheckpoints(ctx context.Context, c *caller) {
 	}
 	defer conn.Close()
 	go c.drain(conn)
-	for c.send(ctx, conn, t.badOffers()) {
+	for c.send(ctx, conn, badOffers(c.target, *t.badCheckpoint())) {
 	}
 }
 
-// makeBadOffers returns frames that all differ, so that remembering a refusal saves little.
-func (t *thief) makeBadOffers() []byte {
-	checkpoint := t.begin().Checkpoint
-	var frames [][]byte
+// badOffers returns frames that all differ, so that remembering a refusal saves little.
+func badOffers(to target, checkpoint chain.Checkpoint) (frames []byte) {
 	for range burst {
 		checkpoint.Time++
-		offer := offers.Checkpoint(0, wire.Live, checkpoint)
-		frames = append(frames, wire.AppendFrame(nil, offer))
+		frames = to.appendCheckpoint(frames, wire.Live, &checkpoint)
 	}
-	return slices.Concat(frames...)
+	return frames
 }

@@ -52,6 +52,9 @@ func (r *run) attack(loading context.Context, i int, f workload.Fault) error {
 
 func (r *run) attackArguments(i int, f workload.Fault) []string {
 	args := []string{"attack", r.cluster.Dir, f.How}
+	for _, n := range f.TargetRelays {
+		args = append(args, r.cluster.RelayAddress(n))
+	}
 	for _, n := range f.Targets {
 		args = append(args, r.cluster.Address(n))
 	}

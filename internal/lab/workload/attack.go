@@ -22,13 +22,14 @@ const (
 // the kinds of attack, with commas. Its Servers are taken over: the attacker has
 // their keys, and they do nothing for anyone else.
 type Attacker struct {
-	Targets     []int   `json:"targets,omitempty"` // default: all other servers
-	StolenHosts int     `json:"stolen_hosts,omitzero"`
-	Connections int     `json:"connections,omitzero"`
-	Focus       float64 `json:"focus,omitzero"`     // the share of them that go to the first target
-	Addresses   int     `json:"addresses,omitzero"` // to call from; with none, he has the honest callers' own
-	Rate        int64   `json:"bytes_per_second,omitzero"`
-	Cores       int     `json:"cores,omitzero"`
+	Targets      []int   `json:"targets,omitempty"`       // default: all other servers, unless relays are named
+	TargetRelays []int   `json:"target_relays,omitempty"` // they come before the servers
+	StolenHosts  int     `json:"stolen_hosts,omitzero"`
+	Connections  int     `json:"connections,omitzero"`
+	Focus        float64 `json:"focus,omitzero"`     // the share of them that go to the first target
+	Addresses    int     `json:"addresses,omitzero"` // to call from; with none, he has the honest callers' own
+	Rate         int64   `json:"bytes_per_second,omitzero"`
+	Cores        int     `json:"cores,omitzero"`
 }
 
 // checkAttack fills in what was left out, and says what is wrong with the rest.
@@ -36,7 +37,7 @@ func (f *Fault) checkAttack() error {
 	f.Connections = cmp.Or(f.Connections, DefaultConnections)
 	f.Rate = cmp.Or(f.Rate, DefaultAttackRate)
 	f.Cores = cmp.Or(f.Cores, DefaultAttackCores)
-	if len(f.Targets) == 0 {
+	if len(f.Targets)+len(f.TargetRelays) == 0 {
 		for n := range disperse.Servers {
 			if !slices.Contains(f.Servers, n) {
 				f.Targets = append(f.Targets, n)
@@ -44,7 +45,7 @@ func (f *Fault) checkAttack() error {
 		}
 	}
 	switch {
-	case len(f.Targets) == 0 || !areServers(f.Targets):
+	case len(f.Targets)+len(f.TargetRelays) == 0 || !areServers(f.Targets):
 		return errors.New("targets are different servers from 0 to 9")
 	case !within(f.StolenHosts, maxHosts) || !within(f.Connections, maxHosts):
 		return fmt.Errorf("stolen_hosts and connections are between 0 and %d", maxHosts)
