@@ -1,4 +1,4 @@
-// Package budget makes every caller of a server pay for what it uses (R26, R27).
+// Package budget makes every caller of a server or a relay pay for what it uses (R26, R27).
 //
 // A caller is an address until its handshake is done, and a key afterwards. Each
 // has an [Account], and each life of a host has a [Life]. There are three kinds of
@@ -79,6 +79,8 @@ type Budget struct {
 	// clears no debt. The authority has signed each key, which bounds their number.
 	byKey    map[Key]*Account
 	arrivals uint64 // connections, since the start
+
+	lastComplaint atomic.Int64 // a second of uptime, counted from 1
 
 	// For Stats.
 	evicted    atomic.Uint64

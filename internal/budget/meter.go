@@ -5,9 +5,6 @@ import (
 	"net"
 )
 
-// SocketRead is the work of one read of a socket.
-const SocketRead = 5 * Microsecond
-
 // A Meter is what one network connection is charged on, from the moment that it is
 // accepted. It closes the connection when the budget evicts it.
 type Meter struct {
@@ -44,5 +41,5 @@ func (m *Meter) Close() {
 // PayAhead charges for reads that brought almost nothing, and for bytes that room is
 // about to be made for.
 func (m *Meter) PayAhead(reads, bytes int) error {
-	return m.Spend(m.ctx, Work(reads)*SocketRead+Work(bytes))
+	return m.Spend(m.ctx, Work(reads)*socketRead+Work(bytes))
 }

@@ -97,6 +97,8 @@ const (
 	// investigatorFiles lets a rebuild begin on a full server without evicting a host.
 	investigatorFiles = 128
 
+	acceptRetry = 100 * time.Millisecond
+
 	// fewSilent is how many silent connections an address may have, and be no greedier than
 	// one that has a single one. A rebuild opens several at once.
 	fewSilent = 16
@@ -127,6 +129,8 @@ const (
 
 // Lines.
 const (
+	// socketRead is one read of a socket.
+	socketRead = 5 * Microsecond
 	// handshakeWork is two key exchanges, a signature and the checks of two more.
 	handshakeWork = 800 * Microsecond
 	// passWork is one key exchange and the checks of two signatures.

@@ -16,8 +16,6 @@ type counters struct {
 	bytes              atomic.Uint64
 	turnedAway         atomic.Uint64
 	connectionsRefused atomic.Uint64
-
-	lastComplaint atomic.Int64 // the second of uptime, from 1
 }
 
 func (c *counters) countBatch(h *chain.Header) {

@@ -29,7 +29,7 @@ type response struct {
 func (s *Server) answer(to *admittedConn, question wire.Frame) error {
 	// R26: the question is paid for first, whether or not it will be refused.
 	paid := price.Question + budget.Work(len(question.Body))
-	if err := to.account.Spend(to.meter.ctx, paid); err != nil {
+	if err := to.account.Spend(to.meter.Context(), paid); err != nil {
 		return err
 	}
 	r := &response{server: s, to: to, flushedAt: s.uptime()}
@@ -68,7 +68,7 @@ func (r *response) end(kind wire.Kind, failure error) error {
 		return r.to.send(&wire.Done{})
 	}
 	reason := asWireError(failure)
-	isOwnFault := reason.Code == wire.CodeFailed && r.to.meter.ctx.Err() == nil
+	isOwnFault := reason.Code == wire.CodeFailed && r.to.meter.Context().Err() == nil
 	if isOwnFault {
 		r.server.log.Error("cannot answer", "name", r.to.name, "kind", kind, "error", failure)
 	}
@@ -124,7 +124,7 @@ func (r *response) send(m wire.Message, work budget.Work) error {
 func (r *response) charge(work budget.Work) error {
 	r.unpaid += work
 	if r.unpaid < payEvery {
-		return r.to.meter.ctx.Err()
+		return r.to.meter.Context().Err()
 	}
 	err := r.pay()
 	r.to.extendWriteDeadline()
@@ -138,9 +138,9 @@ func (r *response) pay() error {
 	r.unpaid = 0
 	r.to.meter.Progress()
 	if r.isPressing {
-		return r.to.account.Spend(r.to.meter.ctx, work)
+		return r.to.account.Spend(r.to.meter.Context(), work)
 	}
-	return r.to.account.Pace(r.to.meter.ctx, work)
+	return r.to.account.Pace(r.to.meter.Context(), work)
 }
 
 // asWireError returns what a caller is told of an error.

@@ -72,7 +72,7 @@ func (r *response) beginInquiry(date time.Time) (*inquiry, error) {
 	if err := expiry.CheckDate(q.date, q.cluster, q.now); err != nil {
 		return nil, refusef(wire.CodeInvalid, "%v", err)
 	}
-	return q, r.to.account.BeginRead(r.to.meter.ctx)
+	return q, r.to.account.BeginRead(r.to.meter.Context())
 }
 
 // An inquiry judges lives by one date, and by one cluster file even if a newer one comes

@@ -15,8 +15,6 @@ import (
 
 // Processor time for offers. A bare number is the work of reading and sending so many bytes.
 const (
-	// SocketRead is one read of a socket.
-	SocketRead = 5 * budget.Microsecond
 	// Signature is the check of one signature.
 	Signature = 60 * budget.Microsecond
 	// Burst is waking for a connection's frames, and one write to answer them. It is
