@@ -45,6 +45,13 @@ twice. Checkpoints that name a digest would not do better, since the joined file
 For an address or an allowance there is no safe side, and no common ancestor to compare with. The join takes those of the file that
 was in force, and shows them.
 
+## A purge on one branch, and a hold on the other
+
+The join used to carry the purge out, with a warning. To refuse the join would leave the operator a choice between deleting evidence and keeping
+the branches apart. To drop the order would have a stream called intact where servers had already carried it out, and the authority cannot know whether
+they have. So the order stays, with a first epoch above all epochs. Servers and both verifiers needed no new rule for that, and `purge` can lower it
+again after the release. (`TestAJoinDoesNotPurgeWhatTheOtherBranchHolds`, `TestASuspendedPurgeStillExplainsWhatItTook`)
+
 ## How a rebuild comes to have the files
 
 I had planned a question for a server's cluster file. None is needed: a server now shows its file to every caller whose digest differs, so

@@ -200,3 +200,52 @@ func TestARebuildFetchesANewerFileThatAStatementNames(t *testing.T) {
 		r.ask(0, r.c.Authority(), "publish", "--timeout", "3m")
 	}
 }
+
+func TestAJoinDoesNotPurgeWhatTheOtherBranchHolds(t *testing.T) {
+	t.Parallel()
+	r := newForgetfulRig(t, "web-1")
+	r.emit(r.c.Authority(), "web-1", "first")
+	r.emit(r.c.Authority(), "web-1", "second")
+	r.sign(r.c.Authority(), "hold", "case-1", "--hosts", "web-*", "--yes")
+	r.ask(0, r.c.Authority(), "publish", "--timeout", "3m")
+
+	purge := []string{"purge", "web-1", "--life", "1", "--from-epoch", "2", "--yes"}
+	r.sign(r.backup, "revoke", "host", "web-1")
+	r.sign(r.backup, purge...)
+	r.sign(r.backup, "join", fileOf(r.c.Authority()), "--yes")
+	r.ask(0, r.backup, "publish", "--timeout", "3m")
+
+	// Nothing shows whether some servers had the order, so the end is not called intact.
+	evidence := filepath.Join(t.TempDir(), "evidence")
+	out := r.ask(4, r.backup, "rebuild", "web-1", "--format", "raw", "--evidence", evidence)
+	if string(out.Stdout) != "first\nsecond\n" || !strings.Contains(string(out.Stderr), "suspended") {
+		t.Errorf("under the hold: %s%s", out.Stdout, out.Stderr)
+	}
+	r.exits(4, r.c.Programs.Shardwitness(), "verify", "--cluster", fileOf(r.backup), evidence)
+
+	r.sign(r.backup, "release", "case-1", "--yes")
+	r.sign(r.backup, purge...)
+	r.ask(0, r.backup, "publish", "--timeout", "3m")
+	if out := r.ask(4, r.backup, "rebuild", "web-1", "--format", "raw"); string(out.Stdout) != "first\n" {
+		t.Errorf("after the release: %s%s", out.Stdout, out.Stderr)
+	}
+}
+
+// The servers have carried the order out, and the hold comes too late.
+func TestASuspendedPurgeStillExplainsWhatItTook(t *testing.T) {
+	t.Parallel()
+	r := newForgetfulRig(t, "web-1", "db-1")
+	r.emit(r.c.Authority(), "web-1", "kept")
+	r.emit(r.c.Authority(), "web-1", "purged")
+	purgeWeb1(t, r.c)
+	r.sign(r.backup, "hold", "case-1", "--hosts", "web-*", "--yes")
+	r.sign(r.backup, "join", fileOf(r.c.Authority()), "--yes")
+	r.ask(0, r.backup, "publish", "--timeout", "3m")
+	r.ask(0, r.backup, "status", "--wait", "3m")
+
+	out := r.ask(4, r.backup, "rebuild", "web-1", "--format", "raw")
+	if !strings.HasPrefix(string(out.Stdout), "kept\n") || !strings.Contains(string(out.Stderr), "purged: life 1") {
+		t.Errorf("%s%s", out.Stdout, out.Stderr)
+	}
+	r.emit(r.backup, "db-1", "writes go on")
+}

@@ -246,7 +246,9 @@ def main(arguments, out):
             place += f", from {f['since']} to {f['until']}"
         print(f"{f['kind']}: life {f['life']}, {place}", file=sys.stderr)
     for order in report.get("purges", []):
-        print("The authority has purged life {life} from epoch {from_epoch} on, by an order of {ordered}.".format(**order), file=sys.stderr)
+        is_suspended = order["from_epoch"] == 2**32 - 1
+        deed = "suspended a purge of life {life}, which it ordered on" if is_suspended else "purged life {life} from epoch {from_epoch} on, by an order of"
+        print(f"The authority has {deed} {{ordered}}.".format(**order), file=sys.stderr)
     for order in report.get("cuts", []):
         print("The authority has let life {life} expire below number {first_seq}, as older than {date}.".format(**order), file=sys.stderr)
     if bundle.brief.grant.link in trusted.revoked:

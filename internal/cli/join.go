@@ -21,8 +21,9 @@ missed. 'shardwitness status --save-files' fetches that from the servers.
 If the authority has signed nothing since the restore, it just takes the later
 file. Otherwise there are two branches, and it signs a file that joins them. That
 has the keys, revocations, purges and holds of both, and the longer retention. No
-key that either branch has retired comes back into force. Where the two differ in
-an address or an allowance, FILE counts.
+key that either branch has retired comes back into force. A purge is suspended if
+the other branch holds its host. Where the two differ in an address or an
+allowance, FILE counts.
 
 It shows the effect of a join, and asks before it signs.`,
 		Example: "  shardwitness join --authority /media/vault/authority /media/exchange/in-force/*.json",
@@ -86,12 +87,12 @@ func effectsOfJoin(j authority.Joining) (effects []string) {
 		if isInBoth(order, j.Ours.Purges, j.Theirs.Purges) {
 			continue
 		}
-		add("A purge that only one of them has is carried out everywhere: %s.", describePurge(order))
-		for _, hold := range j.Joined.Holds {
-			if hold.Covers(order.Host) {
-				add("WARNING: that purge deletes what the hold %s covers. Rebuild %s first.", hold.Name, order.Host)
-			}
+		if order.FromEpoch == trust.Suspended {
+			add("One of them purges life %d of %s, and the other holds that host. The purge is suspended: order it again once the hold is released.",
+				order.Life, order.Host)
+			continue
 		}
+		add("A purge that only one of them has is carried out everywhere: %s.", describePurge(order))
 	}
 	return effects
 }

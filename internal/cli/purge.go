@@ -59,5 +59,12 @@ The command shows the effect, and asks before it signs.`,
 }
 
 func describePurge(p trust.Purge) string {
-	return fmt.Sprintf("%s, life %d, from epoch %d on, ordered %s, enrollment %s", p.Host, p.Life, p.FromEpoch, p.Ordered.Format(time.RFC3339), p.Enrollment)
+	return fmt.Sprintf("%s, life %d, %s, ordered %s, enrollment %s", p.Host, p.Life, describeExtent(p), p.Ordered.Format(time.RFC3339), p.Enrollment)
+}
+
+func describeExtent(p trust.Purge) string {
+	if p.FromEpoch == trust.Suspended {
+		return "by an order that is suspended"
+	}
+	return fmt.Sprintf("from epoch %d on", p.FromEpoch)
 }

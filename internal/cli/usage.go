@@ -100,7 +100,7 @@ func showLargestLives(ctx context.Context, w io.Writer, client *wire.Client, top
 func purgeNotes(c *trust.Cluster, stream chain.Stream) string {
 	for _, order := range c.PurgesOf(stream.Host) {
 		if order.Life == stream.Life {
-			return fmt.Sprintf("purged from epoch %d on", order.FromEpoch)
+			return "purged " + describeExtent(order)
 		}
 	}
 	for _, hold := range c.Holds {

@@ -165,6 +165,30 @@ func TestAJoinKeepsTheOrdersOfBothBranches(t *testing.T) {
 	}
 }
 
+func TestAJoinSuspendsOnlyWhatTheHoldingBranchHasNotPurgedItself(t *testing.T) {
+	s := newSigner(t)
+	purgeFrom := func(epoch uint32) func(*trust.Cluster) {
+		order := trust.Purge{Host: "web-1", Life: 1, Enrollment: trust.Digest{1}, FromEpoch: epoch, Ordered: time.Unix(2e9, 0).UTC()}
+		return func(c *trust.Cluster) { c.Purges = []trust.Purge{order} }
+	}
+	hold := func(c *trust.Cluster) { c.Holds = []trust.Hold{{Name: "case", Hosts: "web-*"}} }
+	purging := s.amend(s.Cluster, revokeSomeone, purgeFrom(5))
+	for name, test := range map[string]struct {
+		holding *trust.Cluster
+		want    uint32
+	}{
+		"it has purged nothing":  {s.amend(s.Cluster, hold), trust.Suspended},
+		"it has purged less":     {s.amend(s.Cluster, purgeFrom(9), hold), 9},
+		"it has purged the same": {s.amend(s.Cluster, purgeFrom(5), hold), 5},
+	} {
+		for _, joined := range []*trust.Cluster{s.join(purging, test.holding), s.join(test.holding, purging)} {
+			if len(joined.Purges) != 1 || joined.Purges[0].FromEpoch != test.want {
+				t.Errorf("%s: the purges are %v", name, joined.Purges)
+			}
+		}
+	}
+}
+
 func counts(c *trust.Cluster, key trust.Key, version uint32) bool {
 	return slices.ContainsFunc(c.Servers[0].From(version), func(g trust.Generation) bool { return g.Sign == key })
 }

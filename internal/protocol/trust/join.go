@@ -12,7 +12,8 @@ import (
 // Neither branch was signed in knowledge of the other, so nothing that one of them lacks
 // counts as taken back. The join has all keys, revocations, purges and holds of both, and
 // the longer retention. Where the two differ in an address, a site or an allowance, it
-// has theirs, since that is what the servers have been running with.
+// has theirs, since that is what the servers have been running with. Where one purges a
+// host that the other holds, the hold wins.
 func Join(ours, theirs *Cluster) (*Cluster, error) {
 	next := theirs.Successor()
 	next.Version = max(ours.Version, theirs.Version) + 1
@@ -32,8 +33,24 @@ func Join(ours, theirs *Cluster) (*Cluster, error) {
 	next.Revocations = JoinRevocations(theirs, ours)
 	next.Holds = union(theirs.Holds, ours.Holds, itself)
 	next.Allowances = union(theirs.Allowances, ours.Allowances, func(a Allowance) string { return a.Hosts })
-	next.Purges = joinPurges(theirs.Purges, ours.Purges)
+	next.Purges = joinPurges(yieldToHolds(theirs.Purges, ours), yieldToHolds(ours.Purges, theirs))
 	return next, nil
+}
+
+// yieldToHolds returns one branch's orders, and suspends those that would take something
+// which the other branch still has, and keeps under a legal hold. An authority that had
+// known of that hold would have refused to sign them (R27).
+func yieldToHolds(orders []Purge, other *Cluster) []Purge {
+	orders = slices.Clone(orders)
+	for i, order := range orders {
+		isHeld := slices.ContainsFunc(other.Holds, func(h Hold) bool { return h.Covers(order.Host) })
+		known, isKnown := other.PurgeOf(order.Enrollment)
+		takesMore := !isKnown || order.FromEpoch < known.FromEpoch
+		if isHeld && takesMore {
+			orders[i].FromEpoch = Suspended
+		}
+	}
+	return orders
 }
 
 // union returns first, and then those items of second whose keys are new.

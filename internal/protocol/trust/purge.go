@@ -3,6 +3,7 @@ package trust
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
@@ -21,6 +22,12 @@ type Purge struct {
 	FromEpoch  uint32    `json:"from_epoch"`
 	Ordered    time.Time `json:"ordered"` // by the authority's clock
 }
+
+// Suspended is the first epoch of an order that a join has suspended for a legal hold (R34).
+// It lies above every epoch that a life can have, so servers drop nothing, and a rebuild
+// leaves nothing out. The order still keeps the life from being called intact, since
+// servers may have carried it out before.
+const Suspended = math.MaxUint32
 
 // MaxPurges bounds the orders in one cluster file.
 const MaxPurges = 4096

@@ -76,6 +76,9 @@ func (f *Fold) noteUnpurgedEnd(l *lifeFold) {
 }
 
 func (order PurgeOrder) detail() string {
+	if order.FromEpoch == trust.Suspended {
+		return fmt.Sprintf(saySuspended, order.Ordered.Format(time.RFC3339))
+	}
 	return fmt.Sprintf(sayPurged, order.FromEpoch, order.Ordered.Format(time.RFC3339))
 }
 

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // A Reservation is a reason why the proven entries may not be all that happened on
@@ -21,6 +23,10 @@ func (r *Report) Reservations() []Reservation {
 		all = append(all, Reservation{Kind: kind, Text: fmt.Sprintf(format, args...)})
 	}
 	for _, order := range r.Purges {
+		if order.FromEpoch == trust.Suspended {
+			add(Purged, "the authority has suspended a purge of life %d", order.Life)
+			continue
+		}
 		add(Purged, "the authority has purged life %d from epoch %d on", order.Life, order.FromEpoch)
 	}
 	if r.NotRecording.Stops+r.NotRecording.Crashes > 0 {
