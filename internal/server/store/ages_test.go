@@ -102,6 +102,63 @@ func TestAgesAgreesWithALookAtEveryRecord(t *testing.T) {
 	}
 }
 
+// Each case is about the third of five epochs, which are otherwise 100 to 96 days old. Its
+// times are known only from the store's files: from a log's index, and from a segment's summary.
+func TestAnEpochIsKeptForAnyOneOfItsTimes(t *testing.T) {
+	t.Parallel()
+	const thirdAge = 98 * day
+	ordinary := func(h *host) []Record { return aged(thirdAge, h.epochs(1, 2)) }
+	for name, c := range map[string]struct {
+		third   func(*host) []Record
+		holds   []trust.Hold
+		reached uint32
+	}{
+		"all of them are old": {third: ordinary, reached: 5},
+		"its last batch came today": {reached: 2, third: func(h *host) []Record {
+			return append(aged(thirdAge, h.epochs(1, 1)), aged(0, []Record{h.share(1)})...)
+		}},
+		"it is young, and the server's clock was behind": {reached: 2, third: func(h *host) []Record {
+			return ordinary(h.sealsAgo(day))
+		}},
+		"only its last batch was sealed lately": {reached: 2, third: func(h *host) []Record {
+			early := h.epochs(1, 1)
+			return aged(thirdAge, append(early, h.sealsAgo(day).share(1)))
+		}},
+		"it is young, and its last batch claims the future": {reached: 2, third: func(h *host) []Record {
+			early := h.sealsAgo(day).epochs(1, 1)
+			return aged(thirdAge, append(early, h.sealsAgo(-3650*day).share(1)))
+		}},
+		"all of it claims the future": {reached: 5, third: func(h *host) []Record {
+			return ordinary(h.sealsAgo(-3650 * day))
+		}},
+		"a hold begins between its batches": {third: ordinary, reached: 2,
+			holds: []trust.Hold{{Hosts: "*", Since: today.Add(-thirdAge + 2200*time.Microsecond)}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, h := open(t, t.TempDir(), clockAt(at(today))), newHost(0)
+			for age := 100 * day; age >= 96*day; age -= day {
+				h.sealsAgo(age)
+				if age == thirdAge {
+					must(t, s.Append(c.third(h)))
+				} else {
+					must(t, s.Append(aged(age, h.epochs(1, 2))))
+				}
+			}
+			wantReach := func(where string) {
+				walk := expiry.NewWalk(&trust.Cluster{Holds: c.holds}, h.stream, nil, today.Add(-90*day), today)
+				must(t, s.Ages(h.stream, chain.Everything, walk, func(int, int) error { return nil }))
+				if reach := walk.Reach(); reach.Unbroken != c.reached || reach.PassingOver != c.reached {
+					t.Errorf("in a %s it has reached %+v, want epoch %d", where, reach, c.reached)
+				}
+			}
+			wantReach("log")
+			settle(t, s)
+			wantReach("segment")
+		})
+	}
+}
+
 // segmentForEachEpoch is how a full-size server holds a stream: each segment has a little of all of them.
 func segmentForEachEpoch(t testing.TB, hosts []*host, epochs int) *Store {
 	s := open(t, t.TempDir(), Options{manual: true})

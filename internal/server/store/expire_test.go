@@ -90,11 +90,21 @@ func TestOnlyACutFreesTheDisk(t *testing.T) {
 	if after := segmentBytes(t, dir); after > before/2 {
 		t.Fatalf("%d of %d bytes are left", after, before)
 	}
-	wantCut(t, s, m, h.stream, 55)
-	wantCut(t, s, m, dead.stream, trust.WholeLife)
-	if len(s.Streams("")) != 2 || s.Last(dead.stream) != 0 || s.Losses() > 0 {
-		t.Fatal(s.Streams(""), s.Last(dead.stream), s.TakeLosses())
+	wantBothCuts := func() {
+		t.Helper()
+		wantCut(t, s, m, h.stream, 55)
+		wantCut(t, s, m, dead.stream, trust.WholeLife)
+		if len(s.Streams("")) != 2 || s.Last(dead.stream) != 0 || s.Losses() > 0 {
+			t.Fatal(s.Streams(""), s.Last(dead.stream), s.TakeLosses())
+		}
 	}
+	wantBothCuts()
+
+	// The files alone show that what is gone was cut, and is no loss.
+	must(t, s.Close())
+	must(t, os.RemoveAll(filepath.Join(dir, catalogueDir)))
+	s = open(t, dir, options)
+	wantBothCuts()
 }
 
 // What a cut has deleted is gone for good, so the store must not be left without the cut.

@@ -90,6 +90,24 @@ func TestAPurgeFreesRoomThatNoRewriteCould(t *testing.T) {
 	left.checkRange(t, s, thief, chain.Everything)
 }
 
+// The last epoch that stays is large enough to fill blocks of the disk by itself, so
+// a hole that was punched one epoch too early would show.
+func TestAPurgePunchesNothingOfTheLastEpochThatStays(t *testing.T) {
+	t.Parallel()
+	s, h := open(t, t.TempDir(), Options{manual: true}), newHost(0)
+	const sharesInEach = 50
+	staying := h.epochs(3, sharesInEach)
+	must(t, s.Append(staying))
+	must(t, s.Append(h.epochs(1, sharesInEach)))
+	settle(t, s)
+
+	s.SetPolicy(purging(h.stream, 4))
+	must(t, s.freePurged())
+	want := model{}
+	want.add(staying...)
+	want.check(t, s)
+}
+
 func TestAPurgeSparesAStreamUntilEachOfItsEnrollmentsIsNamed(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
