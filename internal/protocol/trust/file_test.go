@@ -46,7 +46,7 @@ func TestAFileThatTheAuthorityHasNotSignedIsNotParsed(t *testing.T) {
 	}{
 		"unsigned":             {w.Cluster, []byte(bomb), trust.ErrTampered},
 		"signed by a stranger": {w.Cluster, signAsItIs(bomb, fixture.New().Authority), trust.ErrOtherCluster},
-		"not newer":            {c, []byte(bomb), trust.ErrTampered},
+		"an edit of its own":   {c, []byte(bomb), trust.ErrTampered},
 	} {
 		var err error
 		allocated := allocatedBy(func() { _, err = trust.Known{Own: test.reader}.Parse(test.file) })
@@ -57,6 +57,35 @@ func TestAFileThatTheAuthorityHasNotSignedIsNotParsed(t *testing.T) {
 	unsigned := []byte(bomb)
 	if allocated := allocatedBy(func() { trust.ParseCluster(unsigned) }); allocated > 64<<10 {
 		t.Errorf("reading it as the first file allocated %d bytes", allocated)
+	}
+}
+
+// Anyone can replay the files that the authority has signed, and those may be large.
+func TestAFileThatIsKnownIsNotParsedAgain(t *testing.T) {
+	w := fixture.New()
+	large := w.Cluster.Successor()
+	for i := range 20_000 {
+		large.Revoked = append(large.Revoked, trust.Key{byte(i >> 8), byte(i)})
+	}
+	if err := large.Sign(w.Authority); err != nil {
+		t.Fatal(err)
+	}
+	later := large.Successor()
+	if err := later.Sign(w.Authority); err != nil {
+		t.Fatal(err)
+	}
+
+	file := large.Marshal()
+	for name, known := range map[string]trust.Known{
+		"in force":        {Own: large},
+		"replaced":        {Own: later},
+		"one of the rest": {Own: w.Cluster, Others: []*trust.Cluster{large}},
+	} {
+		var err error
+		allocated := allocatedBy(func() { _, err = known.Parse(file) })
+		if !errors.Is(err, trust.ErrNotNewer) || allocated > 64<<10 {
+			t.Errorf("a file that is %s: allocated %d bytes, and returned %v", name, allocated, err)
+		}
 	}
 }
 
