@@ -1,6 +1,7 @@
 # Bugs that tests and attacks have found
 
-By area, and within each roughly in the order in which they were found.
+By area, and within each roughly in the order in which they were found. The tests that are named for floors, and for the times
+that dated them, went when [cuts](cuts.md) took their place.
 
 ## The authority, keys and formats
 
@@ -634,6 +635,11 @@ and the cut names the checkpoint and the number at which the life goes on: see [
 Nothing showed from when on its revocation had been in force. Receipts now do. See [lives.md](lives.md#when-a-crashed-life-is-over).
 (`TestACrashedLifeEndsWhereTheServersHadItsRevocation`, `TestAWindowInWhichARevokedLifeCouldStillSaveIsOpen`)
 
+### "No server holds anything of it", while three did
+
+Found in review, by emptying seven disks at once. A rebuild calls a host unknown on the word of seven servers, and its message spoke for
+all ten. An investigator would then not have looked at the other three. It now says what is known (`TestRebuildAndVerifyCommands`).
+
 ## Getting a rebuild done
 
 ### Three liars could fill the memory of a rebuild, and of repair
@@ -801,6 +807,14 @@ The servers' clocks follow the host's through the last hour, which must therefor
 The simulator's test no longer demanded an incomplete rebuild amid faults, since only 6 of 177 were. One schedule in ten now has a rebuild that can reach
 only six servers, and the demand is back. The attack with unfinished grants was taken to have met its limit once it had been made to wait, which says
 nothing of memory. It must now have had connections evicted, which with files to spare only a lack of memory causes.
+
+### The rule of cuts was tested, and what the store gave it was not
+
+Found in review, by planting bugs. The tests of floors had run on a real store. Those of cuts give the rule its times by hand, and the
+store's own test takes them from the very function that it should check. So a store that reported only an epoch's first time of receipt, or none of its
+sealed times, passed the tests of cuts in the store and the server, and would have let young entries be cut. `TestAnEpochIsKeptForAnyOneOfItsTimes` fails for each.
+Nor did the store's tests of purges notice a hole that was punched one epoch too early (`TestAPurgePunchesNothingOfTheLastEpochThatStays`).
+And nothing showed any longer that a replayed cluster file is refused without being parsed (`TestAFileThatIsKnownIsNotParsedAgain`).
 
 ### The test of a rival far below the head raced with repair
 

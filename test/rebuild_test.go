@@ -36,7 +36,7 @@ func TestRebuildAndVerifyCommands(t *testing.T) {
 	}
 	expect("a range", labtest.Rebuild(t, c, "web-1", "--format", "raw", "--from", "2", "--to", "2"), 0, "b\n", "intact")
 	expect("a range backwards", labtest.Rebuild(t, c, "web-1", "--from", "2", "--to", "1"), 2, "", "ends before it begins")
-	expect("an unknown host", labtest.Rebuild(t, c, "web-2", "--evidence", evidence), 1, "", "check the name")
+	expect("an unknown host", labtest.Rebuild(t, c, "web-2", "--evidence", evidence), 1, "", "seven servers or more hold nothing of it: check the name")
 	if left, _ := os.ReadDir(dir); len(left) > 0 {
 		t.Errorf("a rebuild that failed left %v", left)
 	}
