@@ -59,7 +59,7 @@ a rebuild that meets an unknown digest in a statement connects again. A server t
 
 That makes one rule enough for a bundle: no statement without a file that includes its digest. A purge that comes midway used to end the
 rebuild with an error. It is now one more record, and it counts even if its life is already finished, or an editor could move it to the end.
-Epochs are still proven under the first file, since `verify` proves them ahead of the fold, on all cores.
+Epochs are still proven under the first file, since `verify` proves them ahead of the fold, on all cores. So a later file with other keys makes the verdict `incomplete`.
 
 ## What failed
 

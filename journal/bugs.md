@@ -640,6 +640,21 @@ Nothing showed from when on its revocation had been in force. Receipts now do. S
 Found in review, by emptying seven disks at once. A rebuild calls a host unknown on the word of seven servers, and its message spoke for
 all ten. An investigator would then not have looked at the other three. It now says what is known (`TestRebuildAndVerifyCommands`).
 
+### A copy of a host's memory could displace saved entries through an empty epoch
+
+We had asked whether a rival of an epoch without entries can do harm. By reasoning it cannot: that is a fork with nothing in it, and the next checkpoint with
+receipts ends it. The harm lay one epoch earlier. A thief adds a batch to an epoch that ended in a crash, and only the receipts of the very next checkpoint
+overrule it. If that epoch was empty, a second crash could lose them. And even where they were sealed, a rebuild looked for them in that epoch alone, so
+a restart during an outage was enough. The thief's entries then came back as valid, and the host's saved ones as an insertion.
+
+Now the spool's state leaves no epoch behind whose receipts are not saved, and a rebuild reads on for them as it does for a fork.
+(`TestTheReceiptsOfAnEmptyEpochOutliveACrash`, `TestLateReceiptsOfAnEmptyEpochOverruleACopy`)
+
+### A rebuild that learned of a re-keying midway went on with the old keys
+
+Found by reading. Epochs are proven under the first cluster file, where true receipts under the new keys count for nothing, and those of retired keys still count.
+Either can decide a fork wrongly, and the verdict said nothing of it. It is now `incomplete` if a later file lists other keys. (`TestARekeyingThatComesLateMakesARebuildIncomplete`)
+
 ## Getting a rebuild done
 
 ### Three liars could fill the memory of a rebuild, and of repair

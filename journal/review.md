@@ -155,5 +155,4 @@ for them can take. A start keeps them again for each checkpoint that it offers. 
 Receipts can be sealed only in a new epoch, so every start takes a little of a full disk. Enough starts in one outage use up the closing
 room and the receipts' room too. The host then waits until somebody frees a few kilobytes, and loses nothing.
 
-The state also passes an epoch without entries before its receipts are saved, so a crash can lose those too. Whether a rival of such
-an epoch can harm the entries of later ones has not been examined.
+The state also passed an epoch without entries before its receipts were saved. That turned out to be [a bug too](bugs.md#a-copy-of-a-hosts-memory-could-displace-saved-entries-through-an-empty-epoch).

@@ -104,3 +104,16 @@ func TestFourServersOnAnotherBranchMakeARebuildIncomplete(t *testing.T) {
 	s.verifies(t, "intact; valid 1-6", []*record{first, fileRecord(theirs), fileRecord(joined)}, s.naming(rest, 10, theirs))
 	s.verifies(t, "damaged; valid 1-6; purged 7", []*record{first, fileRecord(withPurge)}, s.naming(rest, 1, withPurge))
 }
+
+// Receipts are checked under the first file of a rebuild. If the servers turn out to have
+// other keys, their true receipts have counted for nothing, and retired keys' for something.
+func TestARekeyingThatComesLateMakesARebuildIncomplete(t *testing.T) {
+	t.Parallel()
+	before := fixture.New()
+	after := rekeyed(t, before)
+	s := newScript(before, "web-1").epoch(chain.Stop)
+	s.World = after
+	honest := records(t, s.run(t, chain.Whole, nil).is(t, "intact; valid 1-6").evidence.Bytes())
+	late := []*record{s.withFile(t, honest[0], before.Cluster), fileRecord(after.Cluster)}
+	s.verifies(t, "incomplete; valid 1-6; unavailable 0", late, honest[1:])
+}

@@ -123,3 +123,28 @@ func TestACopyCannotDisplaceTheEpochAfterACrash(t *testing.T) {
 		t.Errorf("an epoch that was not saved gives %v", o)
 	}
 }
+
+// As above, but the epoch after the crash has no entries, and ends before its receipts
+// come. They are sealed further on, and still protect the entries of later epochs.
+func TestLateReceiptsOfAnEmptyEpochOverruleACopy(t *testing.T) {
+	for _, distance := range []int{1, 5} {
+		t.Run(fmt.Sprint(distance, " epochs late"), func(t *testing.T) {
+			w, listeners := listen(t)
+			s := newScript(w, "web-1")
+			s.Now = time.Now().Add(-time.Minute).UnixMicro()
+			copied := s.dated(chain.More).thief().batch(4, chain.More)
+			for range distance {
+				s.begin().batch(0, chain.Turn)
+			}
+			s.begin()
+			s.batch(3, chain.More, s.witnessed(s.epochs[1], s.Now))
+			s.batch(3, chain.Stop, s.witnessed(s.epochs[distance+1], s.Now))
+
+			// The servers hold the copy's batch beside the host's own, under one checkpoint.
+			s.epochs[0].batches = append(s.epochs[0].batches, copied.epochs[0].batches...)
+			v := s.serve(t, w.Cluster, listeners)
+			v.outcome(t, Request{}, nil).is(t, "damaged; valid 1-12; inserted 7-10; open-end 7; 4 apart")
+			v.outcome(t, Request{From: 8, To: 9}, nil).is(t, "damaged; valid 8-9; inserted 8-9; 2 apart")
+		})
+	}
+}

@@ -142,6 +142,8 @@ class Case:
         nobody_recording(watches)
         if sum(not self.bundle.own.includes(s.cluster_digest) for s in self.statements.values()) >= THRESHOLD:
             self.add("unavailable", 0, 0)
+        if [s.generations for s in self.bundle.own.servers] != [s.generations for s in self.brief.cluster.servers]:
+            self.add("unavailable", 0, 0)  # receipts were checked under other keys than the servers have
         for number in sorted(self.lives):
             if 1 < number <= self.latest:
                 self.add("new-life", number, 1)

@@ -61,7 +61,7 @@ func (e *Emitter) lost() error {
 // A stop is dated when its host stopped taking entries, however long the servers take, or an
 // intruder who cuts them off could hide that time (R25). So a stop cannot carry receipts that
 // come much later: a batch that claims to be older than its receipts shows a wrong clock.
-// If entries wait for such receipts (R11), one more epoch carries them, as the next run's would.
+// If the spool waits for such receipts (R11), one more epoch carries them, as the next run's would.
 func (e *Emitter) drain(ctx context.Context) error {
 	e.sender.Do((*outbound.Outbox).Closing)
 	err := e.stopStreams(ctx, e.hosts, (*Host).refuseMore)
@@ -107,7 +107,7 @@ func (e *Emitter) receiptsAreLate() bool {
 	return lateAfter != 0 && e.uptime() > lateAfter
 }
 
-// hostsThatOweReceipts returns those with saved entries that still wait for their
+// hostsThatOweReceipts returns those with saved items that still wait for a
 // checkpoint's receipts to be saved.
 func (e *Emitter) hostsThatOweReceipts() (owing []*Host) {
 	e.mu.Lock()

@@ -244,7 +244,6 @@ func (h *Host) provenAfter(known chain.Position) (proven spool.State, stopped bo
 		End:        header.End,
 		Time:       header.MaxTime,
 		Checkpoint: last.Checkpoint.Append(nil),
-		Noted:      true,
 	}
 	return proven, header.End == chain.Stop
 }
@@ -296,6 +295,7 @@ func (h *Host) leftUnsaved(spooled *spool.Stream) (items []*outbound.Item) {
 			h.receiptsSavedThrough = current.Epoch
 		} else {
 			// Its receipts died with the last run, but the servers will give new ones.
+			h.receiptsSavedThrough = current.Epoch - 1 // or the state would not be here: see mayPass
 			items = append(items, h.checkpointItem(current))
 		}
 	}

@@ -3,6 +3,7 @@ package verdict
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
@@ -23,6 +24,7 @@ var ErrUnknownFile = errors.New("a server's statement names a cluster file that 
 // takes that one's place. Its purges count in any case.
 //
 // Epochs are proven ahead of the fold, and so always under the file in the parameters.
+// See checkKeys for when that matters.
 func (f *Fold) ClusterFile(file *trust.Cluster) {
 	if f.files.Includes(file.Digest()) {
 		return
@@ -42,6 +44,16 @@ func (f *Fold) checkBranch() {
 	}
 	if quorum.Believed(elsewhere) {
 		f.outcome.findings.add(Finding{Kind: Unavailable, Detail: sayOtherBranch})
+	}
+}
+
+// checkKeys makes the verdict incomplete if a file that came later lists other keys than the
+// one under which the epochs were proven. True receipts may then have counted for nothing,
+// and those of a retired key for something, and receipts decide between rivals (R21).
+func (f *Fold) checkKeys() {
+	haveSameKeys := func(a, b trust.Server) bool { return slices.Equal(a.Keys, b.Keys) }
+	if !slices.EqualFunc(f.params.Cluster.Servers, f.files.Own.Servers, haveSameKeys) {
+		f.outcome.findings.add(Finding{Kind: Unavailable, Detail: sayRekeyed})
 	}
 }
 

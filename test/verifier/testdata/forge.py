@@ -45,13 +45,15 @@ def enrolled(life, link):
     return sized(HOST) + u32(life) + public(("root", life)) + public(link)
 
 
-def make_cluster(purges=(), version=3, replaces=(), revocations=()):
+def make_cluster(purges=(), version=3, replaces=(), revocations=(), rekeyed=False):
     """Server 9 was re-keyed in version 2. A later version has purges, each a life, its TLS key and an epoch."""
     def keys(name, version):
         return {"since_version": version, "sign": public(name).hex(), "unwrap": H(public(name)).hex()}
 
     servers = [{"address": f"s{i}.invalid:1", "site": "a", "keys": [keys(i, 1)]} for i in range(10)]
     servers[9]["keys"] = [keys("retired", 1), keys(9, 2)]
+    if rekeyed:
+        servers[8]["keys"].append(keys("fresh", version))
     authority = public("authority")
     file = {"format": "shardwitness/1 cluster", "authority": authority.hex(), "signature": "", "version": 2,
             "name": "forged", "retention_days": 90, "servers": servers}
@@ -280,7 +282,7 @@ class Forger:
         while self.branches.random() < 0.3 and len(files) < 3:
             replaces = [b"lost"] + [file for file in [first] + files if self.branches.random() < 0.5]
             purges = [(life, "link", self.branches.randint(1, 5)) for life in (1, 2, 3) if self.branches.random() < 0.3]
-            files.append(make_cluster(purges, self.branches.randint(3, 6), replaces))
+            files.append(make_cluster(purges, self.branches.randint(3, 6), replaces, rekeyed=self.branches.random() < 0.2))
         return files
 
     def mangle(self, records):
