@@ -64,6 +64,7 @@ func TestNetworkInputs(t *testing.T) {
 		"junk":      inputsSurviveJunk,
 		"count":     aCountInAMessageIsText,
 		"unended":   anUnendedMessageIsReported,
+		"cut-short": aMessageThatIsCutShortIsReported,
 		"udp-drops": udpDropsAreCounted,
 		"flush":     flushRuleSkipsTheLinger,
 		"otel":      openTelemetryExports,
@@ -141,6 +142,27 @@ func anUnendedMessageIsReported(r *emitRig) {
 	r.untilTrouble(rebuild.SourceUnreadable)
 	r.stop()
 	r.expect("<38>first")
+}
+
+// A sender that never ends a line, and opens a connection for each message, is no alarm.
+func aMessageThatIsCutShortIsReported(r *emitRig) {
+	var want []string
+	sendAndClose := func(text string, messages ...string) (report string) {
+		want = append(want, messages...)
+		r.start("--syslog", "tcp://:0")
+		must(r, r.send("tcp", r.address("syslog tcp"), text).Close())
+		r.untilSaved(len(messages))
+		r.stop()
+		return r.expect(want...)
+	}
+	sendAndClose("<38>one\n<38>two\n", "<38>one", "<38>two")
+	sendAndClose("9 <38>three", "<38>three")
+	if findings := r.sourceFindings(sendAndClose("<38>four", "<38>four")); len(findings) > 0 {
+		r.Errorf("whole messages give %+v", findings)
+	}
+	if findings := r.sourceFindings(sendAndClose("<38>five\n<38>access gra", "<38>five", "<38>access gra")); len(findings) != 1 {
+		r.Errorf("half a line gives %+v", findings)
+	}
 }
 
 // A frozen emitter leaves it to the kernel to drop, and every datagram must still be accounted for.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -29,6 +30,9 @@ func listenSyslog(url string) (adapter, string, error) {
 func serveSyslog(_ context.Context, c net.Conn, out *sink) {
 	stream := newSyslogStream(c, 16<<10, &out.signs)
 	out.drain(stream.in, stream.next) // however a connection ends, the others go on
+	if stream.seemsCutShort {
+		out.input.Report(emitter.SourceDropped, 1)
+	}
 }
 
 // A syslogStream cuts one connection into messages, in either framing of RFC 6587.
@@ -43,6 +47,10 @@ type syslogStream struct {
 
 	hasBegun  bool
 	hasCounts bool // the first message had one
+
+	// seemsCutShort means that the connection was closed inside its last message, which is kept.
+	// A first message without a newline does not count: some senders end each by closing.
+	seemsCutShort bool
 
 	isInMessage bool
 	overdue     *time.Timer // set once the rest of this message has had to be waited for
@@ -65,11 +73,11 @@ func (s *syslogStream) next() ([]byte, error) {
 		_, _, s.hasCounts = s.count()
 	}
 	if !s.hasCounts {
-		return s.in.line()
+		return s.line()
 	}
 	length, start, isCounted := s.count()
 	if !isCounted {
-		return s.in.line()
+		return s.line()
 	}
 	frame := start + length
 	if length > chain.MaxEntry {
@@ -77,9 +85,22 @@ func (s *syslogStream) next() ([]byte, error) {
 		return nil, errTooLarge
 	}
 	if len(s.in.peek(frame)) < frame {
-		return s.in.rest() // with its count, which shows that it is short
+		part, err := s.in.rest() // with its count, which shows how short it is
+		s.seemsCutShort = err == nil
+		return part, err
 	}
 	return s.in.take(frame)[start:], nil
+}
+
+// line returns a message that runs to the next newline, or to the end of the connection.
+func (s *syslogStream) line() ([]byte, error) {
+	began := s.in.offset
+	message, err := s.in.line()
+	lacksNewline := err == nil && s.in.offset == began+int64(len(message))
+	if lacksNewline && began > 0 {
+		s.seemsCutShort = true
+	}
+	return message, err
 }
 
 // count returns the length of the next message and where it starts, if it is counted.

@@ -20,7 +20,7 @@ const (
 	SourceCut        SourceTrouble = iota + 1 // what was being read was truncated or rewritten
 	SourceLost                                // what was being read was removed or replaced
 	SourceUnreadable                          // the input cannot be read at present
-	SourceDropped                             // entries were dropped before the emitter could take them
+	SourceDropped                             // entries, or the end of one, were dropped before the emitter could take them
 	SourceSlowed                              // the host was over its allowance, and held this input back (R27)
 )
 

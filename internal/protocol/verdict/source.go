@@ -27,7 +27,7 @@ func describeTrouble(trouble chain.SourceTrouble) (Trouble, string) {
 	case chain.SourceUnreadable:
 		return SourceUnreadable, "an input could not be read, or was held back, at this time: its entries come late, or never"
 	case chain.SourceDropped:
-		return SourceDropped, "entries of an input were dropped before the host could seal them"
+		return SourceDropped, "entries of an input were dropped before the host could seal them, or a sender closed its connection in the middle of one"
 	}
 	return SourceSlowed, "the host was over its allowance, and held an input back: its entries come late, or were refused"
 }
