@@ -36,6 +36,8 @@ type Head struct {
 	// PurgedFrom is the first epoch that the authority has purged, or zero. If nothing
 	// is left of the life, Epoch and Sealed are zero.
 	PurgedFrom uint32 `json:"purged_from_epoch,omitzero"`
+	// Expired means that the life was cut whole (R33). Epoch and Sealed are then zero.
+	Expired bool `json:"expired,omitzero"`
 
 	enrollment *trust.Enrollment // nil if nothing is left of the life
 }
@@ -72,6 +74,11 @@ func (v *Investigator) Hosts(ctx context.Context) (*Census, error) {
 	cluster := files.Own
 	census := &Census{Complete: quorum.HeardEnough(heard), Branched: len(files.Others) > 0}
 	for _, last := range ends {
+		if last.Epoch == trust.WholeLife {
+			gone := Head{Host: last.Host, Life: last.Life, LastSeq: last.NextSeq - 1, Revoked: true, Expired: true}
+			census.Heads = append(census.Heads, gone)
+			continue
+		}
 		census.Heads = append(census.Heads, Head{
 			Host:       last.Host,
 			Life:       last.Life,

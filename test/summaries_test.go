@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
 
@@ -39,4 +40,24 @@ func TestAFolderThatIsResumedLearnsOfAPurge(t *testing.T) {
 	if text, _ := os.ReadFile(earlier[0]); string(text) != "kept\npurged\n" {
 		t.Errorf("the earlier attempt has %q", text)
 	}
+}
+
+func TestAKeptVerdictThatTheServersCannotConfirmIsIncomplete(t *testing.T) {
+	t.Parallel()
+	c := labtest.Up(t, "web-1")
+	emitText(t, c, "web-1", "one\n")
+	dir := t.TempDir()
+	args := []string{"rebuild", "web-1", "--out", dir, "--format", "raw"}
+	investigate(t, c, 0, args)
+	for n := range 7 {
+		must(t, c.Stop(n))
+	}
+	investigate(t, c, 3, args, "0 hosts intact, 0 open, 1 incomplete")
+
+	// What the first run got stays in its place, and counts again once the servers answer.
+	for n := range 7 {
+		must(t, c.Start(t.Context(), n))
+	}
+	must(t, c.WaitReady(t.Context(), cluster.All()...))
+	investigate(t, c, 0, args, "1 hosts intact", "1 were kept from an earlier run")
 }

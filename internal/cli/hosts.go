@@ -65,6 +65,7 @@ signature, so no server can invent one, and three cannot hide one. The states ar
   revoked   the authority has revoked it
   replaced  it has a later life
   purged    the authority has revoked it, and had the servers drop its end
+  expired   it was revoked, and all of it has been cut after the retention
 
 A host that runs now may have been stopped a while ago. The last column gives the
 stops, crashes and troubles with inputs of the period that --look-back sets. By
@@ -224,6 +225,8 @@ func classify(heads []rebuild.Head, earliest, latest time.Time) []listedLife {
 		switch {
 		case head.PurgedFrom != 0:
 			l.State, l.Silent = "purged", false
+		case head.Expired:
+			l.State, l.Silent = "expired", false
 		case i+1 < len(heads) && heads[i+1].Host == head.Host:
 			l.State, l.Silent = "replaced", false
 		case head.Revoked:

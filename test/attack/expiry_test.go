@@ -117,7 +117,7 @@ func answerOutlinesWith(cut *trust.Cut) func(int, wire.Message) []wire.Message {
 	}
 }
 
-func TestALifeThatIsCutWholeIsReportedAndNotListed(t *testing.T) {
+func TestALifeThatIsCutWholeIsReportedAndListed(t *testing.T) {
 	t.Parallel()
 	s := sharedSite(t, everyone)
 	name := unique("cut whole")
@@ -139,7 +139,7 @@ func TestALifeThatIsCutWholeIsReportedAndNotListed(t *testing.T) {
 	census, err := v.Hosts(patient(t))
 	check(t, err)
 	heads := slices.DeleteFunc(census.Heads, func(h rebuild.Head) bool { return h.Host != name })
-	if !census.Complete || len(heads) != 1 || heads[0].Life != 2 {
+	if !census.Complete || len(heads) != 2 || !heads[0].Expired || heads[0].LastSeq != 60 || heads[1].Expired {
 		t.Errorf("the census is complete: %v, and has %+v", census.Complete, heads)
 	}
 }

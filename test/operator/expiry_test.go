@@ -169,6 +169,7 @@ func TestTheRunbookForExpiry(t *testing.T) {
 	s.follow(runbooks, "Replacing a disk")
 	wantLeft("web-busy", "95 80 1", `"expired",\s+"life": 1,\s+"first": 1,\s+"last": 2,`)
 	wantLeft("web-gone", "", `"expired",\s+"life": 1,\s+"first": 1,\s+"last": 2,`)
+	investigator.says("shardwitness hosts --cluster /etc/shardwitness/cluster.json --identity ~/identity", `^web-gone +1 +2 +- +expired`)
 	wantLeft("web-held", "120 110 95")
 	wantLeft("web-torn", "115 110 95 1")
 	wantOverdue(1)

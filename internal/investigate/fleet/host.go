@@ -18,6 +18,8 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/investigate/export"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -28,6 +30,8 @@ const (
 	apartFile    = "apart.jsonl"
 )
 
+const sayUnconfirmed = "this host was kept from an earlier run, and fewer than seven servers answered whether it has been purged since: try again when more are up"
+
 func (f *folder) entriesFile() string { return "entries." + f.Format }
 
 // rebuildHost returns the report of a host, once its folder is in place.
@@ -35,11 +39,14 @@ func (f *folder) rebuildHost(ctx context.Context, host string) (*rebuild.Report,
 	final := f.path(hostsDir, host)
 	before := f.load(final, host)
 	if before != nil && !unfinished(before) {
-		isPurged, err := f.wasPurgedSince(ctx, before)
+		orders, areAll, err := f.purgesOf(ctx, host)
 		if err != nil {
 			return nil, err
 		}
-		if !isPurged {
+		if !f.wasPurgedSince(before, orders) {
+			if !areAll {
+				markUnconfirmed(before)
+			}
 			f.kept.Add(1)
 			return before, nil
 		}
@@ -57,30 +64,49 @@ func (f *folder) rebuildHost(ctx context.Context, host string) (*rebuild.Report,
 	return report, durable.OS.Rename(partial, final)
 }
 
-// wasPurgedSince reports whether the authority has ordered a purge that an earlier report
-// does not have. To keep that report would call a host intact that a rebuild calls damaged (R27).
+// purgesOf returns the orders for a host that the servers know of. areAll says that seven have
+// answered, so that three liars cannot have hidden one.
 //
 // The investigator's own cluster file may be old. An audit of one moment is the least that
 // has the servers show theirs, and it lists all of a host's orders.
-func (f *folder) wasPurgedSince(ctx context.Context, before *rebuild.Report) (bool, error) {
+func (f *folder) purgesOf(ctx context.Context, host string) (orders []rebuild.PurgeOrder, areAll bool, err error) {
 	now := time.Now().Truncate(time.Second)
-	present, err := f.investigator.Audit(ctx, before.Host, now, now)
+	present, err := f.investigator.Audit(ctx, host, now, now)
 	if errors.Is(err, rebuild.ErrUnknownHost) {
-		return false, nil // a purged host is known by its order
+		return nil, true, nil // seven say so, and a purged host is known by its order
 	}
 	if err != nil {
-		return false, fmt.Errorf("asking whether %s was purged: %w", before.Host, err)
+		return nil, false, fmt.Errorf("asking whether %s was purged: %w", host, err)
 	}
-	for _, order := range present.Purges {
+	heard := 0
+	for _, server := range present.Servers {
+		if server.State == chain.Ready.String() || server.State == chain.CatchingUp.String() {
+			heard++
+		}
+	}
+	return present.Purges, quorum.HeardEnough(heard), nil
+}
+
+// markUnconfirmed changes a kept report for this round's summary. The host's folder stays as it
+// is, since a rebuild from too few servers would put less in its place.
+func markUnconfirmed(kept *rebuild.Report) {
+	kept.Findings = append(kept.Findings, rebuild.Finding{Kind: rebuild.Unavailable, Detail: sayUnconfirmed})
+	kept.Verdict = kept.Verdict.Worse(rebuild.Incomplete)
+}
+
+// wasPurgedSince reports whether one of some orders is missing from an earlier report. To keep
+// that report would call a host intact that a rebuild calls damaged (R27).
+func (f *folder) wasPurgedSince(before *rebuild.Report, orders []rebuild.PurgeOrder) bool {
+	for _, order := range orders {
 		isAskedFor := f.Request.Life == 0 || f.Request.Life == order.Life
 		wasKnown := slices.ContainsFunc(before.Purges, func(known rebuild.PurgeOrder) bool {
 			return known.Life == order.Life && known.FromEpoch <= order.FromEpoch
 		})
 		if isAskedFor && !wasKnown {
-			return true, nil
+			return true
 		}
 	}
-	return false, nil
+	return false
 }
 
 // setAside keeps an earlier attempt, since the servers may have lost some of it by now.

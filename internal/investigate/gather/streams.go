@@ -25,7 +25,8 @@ var (
 	errOtherBranch = errors.New("it has another branch of the cluster file")
 )
 
-// A LastSigned is the last signed part of a stream.
+// A LastSigned is the last signed part of a stream. Of a life that is cut whole, that is its
+// cut: the epoch is trust.WholeLife, and there is neither an enrollment nor a time.
 type LastSigned struct {
 	chain.Stream
 	chain.Position
@@ -145,7 +146,7 @@ func (u *streamUnion) list(ctx context.Context, server int) (listed []listedEnd,
 			return f.Decode(&mark)
 		}
 		if f.Kind == wire.KindCut {
-			return nil // a life that has expired whole is not listed
+			return u.takeWholeCut(f)
 		}
 		var m wire.Listed
 		if err := f.Decode(&m); err != nil {
@@ -166,6 +167,24 @@ func (u *streamUnion) list(ctx context.Context, server int) (listed []listedEnd,
 		return cmp.Or(a.Stream.Compare(b.Stream), b.Position.Compare(a.Position))
 	})
 	return slices.CompactFunc(listed, func(a, b listedEnd) bool { return a.Stream == b.Stream }), err
+}
+
+// takeWholeCut adds a life of which nothing is left, so that a cut cannot take a host out of
+// the list unseen (R33). One signature is checked for each life, and one that fails ends the list.
+func (u *streamUnion) takeWholeCut(f wire.Frame) error {
+	var m wire.Cut
+	if err := f.Decode(&m); err != nil {
+		return err
+	}
+	end := listedEnd{Stream: chain.StreamOf(&m.Cut), Position: chain.Position{Epoch: m.Cut.Epoch}}
+	if m.Cut.Epoch != trust.WholeLife || !u.covered(end.Host) || u.reached(end) {
+		return nil
+	}
+	if err := m.Cut.Verify(u.asker.client.Cluster()); err != nil {
+		return err
+	}
+	u.add(LastSigned{Stream: end.Stream, Position: end.Position, NextSeq: m.Cut.FirstSeq})
+	return nil
 }
 
 // checkMark says why a server's list may not be relied on, if there is a reason.
