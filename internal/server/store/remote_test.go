@@ -423,6 +423,53 @@ func TestRealServersRefillWhatTheirBucketsHaveLost(t *testing.T) {
 	}
 }
 
+// No four servers can serve the entries, so no repair can tell the seven that they lack something.
+func TestARebuildIsIncompleteWhileSevenServersObjectsAreAway(t *testing.T) {
+	t.Parallel()
+	remote, c := startS3(t), labtest.Up(t, "web")
+	servers := moveEverything(t, remote, c, strings.Repeat("an entry\n", 5000))
+	servers = append(servers, remote.serve(t, c, 9))
+	must(t, c.WaitReady(t.Context(), 9))
+	for n, cmd := range servers[:7] {
+		must(t, cmd.Process.Kill())
+		cmd.Wait()
+		emptyBucket(t, filepath.Join(remote.objects, fmt.Sprint("server", n)))
+	}
+	for n := range 7 {
+		remote.serve(t, c, n)
+	}
+	must(t, c.WaitReady(t.Context(), cluster.All()...))
+	if out := labtest.Rebuild(t, c, "web"); out.Exit != 3 {
+		t.Fatalf("exit %d: %s", out.Exit, out.Stderr)
+	}
+}
+
+func TestAStreamAwaitsAMissingObjectUntilAllOfItIsRepaired(t *testing.T) {
+	t.Parallel()
+	remote, h, other := startS3(t), newHost(0), newHost(1)
+	s := open(t, t.TempDir(), remote.options())
+	records := h.epochs(2, 5)
+	must(t, s.Append(records))
+	settle(t, s)
+	must(t, errors.Join(s.moveSegments(), s.Append(other.epochs(1, 1))))
+	wantAwaited := func(name chain.Stream, want bool) {
+		t.Helper()
+		if got, err := s.AwaitsObject(name); got != want || err != nil {
+			t.Fatalf("that %v awaits an object is %t (%v)", name, got, err)
+		}
+	}
+	wantAwaited(h.stream, false)
+
+	emptyBucket(t, filepath.Join(remote.objects, "server"))
+	must(t, s.checkObjects())
+	wantAwaited(h.stream, true)
+	wantAwaited(other.stream, false)
+	must(t, s.Append(slices.Concat(records[:3], records[4:])))
+	wantAwaited(h.stream, true)
+	must(t, s.Append(records[3:4]))
+	wantAwaited(h.stream, false)
+}
+
 func TestASegmentWhoseObjectIsMissingGoesOnceNothingInItIsWanted(t *testing.T) {
 	t.Parallel()
 	remote, h := startS3(t), newHost(0)
