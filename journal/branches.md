@@ -39,8 +39,10 @@ signature. Statements, and the digest of the last re-keying, use all 32 bytes.
 
 A checkpoint names a version, and both branches may have used that number. My first thought was to keep each key's `since_version`. Then a
 re-keying that was signed, lost and found a year later would void a year of that server's receipts. So each key counts for every version at
-which it counted on either branch. The price is that a stolen key counts again for the few versions that the restored authority gave out
-twice. Checkpoints that name a digest would not do better, since the joined file would then have to say which keys each ancestor had.
+which it counted on either branch. The price was that a stolen key counted again for the versions that the restored authority gave out twice, and with
+three liars one such key is enough to make a rival look saved. The two cases differ only in which file the servers had, which an offline authority cannot see. The runbook
+also joins files that only hosts have, so neither answer is a safe default. `join` now asks, and only where it matters (`TestAJoinDoesNotLetRetiredKeysMakeARivalLookSaved`).
+Checkpoints that name a digest would not do better, since the joined file would then have to say which keys each ancestor had.
 
 For an address or an allowance there is no safe side, and no common ancestor to compare with. The join takes those of the file that
 was in force, and shows them.

@@ -299,6 +299,12 @@ waited for the old file to stand still, and ordered files by their last change. 
 moved while still empty, one that was compressed or written to while the emitter was down, all passed in silence too. *Fix:* [moving
 on](inputs.md#files-moving-on). (`TestRotationsThatCouldSkipALog`)
 
+### Half a syslog message passed for a whole one
+
+A sender that closed its connection in the middle of a line left an entry like any other. To refuse such a line would lose the last message of every sender that
+puts newlines only between messages. It is kept, with a note. A connection's first message gets none, or a sender that connects for each would raise
+an alarm with each. The note is of the kind that is added up, since anyone who can connect can cause it. (`TestNetworkInputs`)
+
 ## The store
 
 ### Files that were deleted under a running server went unnoticed
@@ -654,6 +660,16 @@ Now the spool's state leaves no epoch behind whose receipts are not saved, and a
 
 Found by reading. Epochs are proven under the first cluster file, where true receipts under the new keys count for nothing, and those of retired keys still count.
 Either can decide a fork wrongly, and the verdict said nothing of it. It is now `incomplete` if a later file lists other keys. (`TestARekeyingThatComesLateMakesARebuildIncomplete`)
+
+### Three summaries said more than was known
+
+- `rebuild --out`, run again while the servers were away, kept an "intact" that a purge might have overtaken. Such a host now counts as incomplete, and its
+  folder stays. (`TestAKeptVerdictThatTheServersCannotConfirmIsIncomplete`)
+- A host whose only life was cut whole dropped out of `hosts`, and so out of every run over the fleet. The servers were sending its cut all along.
+  (`TestALifeThatIsCutWholeIsReportedAndListed`)
+- With the remote objects of seven servers away, a rebuild said "open, 0 entries". No four peers had anything to compare with, so all seven were ready, and denied
+  the stream. Their local indexes still say what is missing, and their statements now say "starting". My first try, "catching up", changed nothing, since such a statement still counts among the seven. To mark every host while any object is missing would have been
+  simpler, but a server that has refilled keeps those indexes for months. (`TestARebuildIsIncompleteWhileSevenServersObjectsAreAway`)
 
 ## Getting a rebuild done
 

@@ -93,7 +93,7 @@ func TestFourServersOnAnotherBranchMakeARebuildIncomplete(t *testing.T) {
 		return next
 	}
 	ours, theirs, withPurge := signed(100), signed(200), s.purgedFrom(t, 2).World.Cluster
-	joined, err := trust.Join(ours, theirs)
+	joined, err := trust.Join(ours, theirs, theirs.Digest().Short())
 	check(t, err)
 	check(t, joined.Sign(s.World.Authority))
 	honest := records(t, s.run(t, chain.Whole, nil).evidence.Bytes())

@@ -6,6 +6,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // rekeyed returns a world in which every server has new keys.
@@ -53,4 +54,27 @@ func TestRetiredKeysCannotMakeARivalLookSaved(t *testing.T) {
 			t.Errorf("entry %d passes as witnessed", e.Seq)
 		}
 	}
+}
+
+// The servers were re-keyed in version 2, and a restored authority gave that number out again
+// with the old keys. After the join, a thief has those sign for a rival.
+func TestAJoinDoesNotLetRetiredKeysMakeARivalLookSaved(t *testing.T) {
+	t.Parallel()
+	retired := fixture.New()
+	running := rekeyed(t, retired)
+	forgetful := retired.Cluster.Successor()
+	check(t, forgetful.Sign(retired.Authority))
+	retired.Cluster = forgetful
+
+	host := newScript(running, "web-1").dated(chain.Turn)
+	thief := host.thief()
+	thief.World = retired
+	thief.dated(chain.Stop)
+	host.dated(chain.Stop)
+
+	joined, err := trust.Join(forgetful, running.Cluster, running.Cluster.Digest().Short())
+	check(t, err)
+	check(t, joined.Sign(running.Authority))
+	running.Cluster = joined
+	host.with(thief).run(t, chain.Whole, nil).is(t, "damaged; valid 1-12; inserted 7-12; 6 apart")
 }

@@ -138,7 +138,11 @@ func TestARestoredAuthorityDoesNotTakeARekeyingBack(t *testing.T) {
 	}
 	r.expectOtherBranches(0, "1")
 
-	r.sign(r.backup, "join", fileOf(r.c.Authority()), "--yes")
+	join := []string{"join", fileOf(r.c.Authority()), "--yes"}
+	r.exits(1, r.c.Programs.Shardwitness(), append(join, "--authority", r.backup)...)
+	inForce, err := identity.LoadCluster(fileOf(r.c.Authority()))
+	must(t, err)
+	r.sign(r.backup, append(join, "--servers-have", inForce.Digest().Short().String())...)
 	r.ask(0, r.backup, "publish", "--timeout", "3m")
 	r.expectOtherBranches(0, "0")
 	r.emit(r.backup, "web-1", "after the join")

@@ -16,8 +16,9 @@ type Joining struct {
 // current afterwards.
 //
 // If one of the two includes the other, that one is kept and nothing is signed. Otherwise
-// TakeIn signs a file that joins them, unless confirm returns an error.
-func (a *Authority) TakeIn(file []byte, confirm func(Joining) error) (result *trust.Cluster, err error) {
+// TakeIn signs a file that joins them, unless confirm returns an error. serversHave is as
+// in trust.Join.
+func (a *Authority) TakeIn(file []byte, serversHave trust.ShortDigest, confirm func(Joining) error) (result *trust.Cluster, err error) {
 	err = a.locked(func(ours *trust.Cluster) error {
 		theirs, err := trust.Known{Own: ours}.Parse(file)
 		if errors.Is(err, trust.ErrNotNewer) {
@@ -32,7 +33,7 @@ func (a *Authority) TakeIn(file []byte, confirm func(Joining) error) (result *tr
 			return a.writeCluster(theirs)
 		}
 
-		result, err = trust.Join(ours, theirs)
+		result, err = trust.Join(ours, theirs, serversHave)
 		if err != nil {
 			return err
 		}

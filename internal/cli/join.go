@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -25,10 +26,19 @@ key that either branch has retired comes back into force. A purge is suspended i
 the other branch holds its host. Where the two differ in an address or an
 allowance, FILE counts.
 
+If one branch has retired a key at a version where the other still has it, the
+join needs --servers-have. A key that the servers' own branch has retired then
+counts for no receipt from that version on.
+
 It shows the effect of a join, and asks before it signs.`,
 		Example: "  shardwitness join --authority /media/vault/authority /media/exchange/in-force/*.json",
 		Args:    cobra.MinimumNArgs(1),
 	}
+	var serversHave trust.ShortDigest
+	cmd.Flags().Func("servers-have", "the `DIGEST` of the file that the servers have in force, or its first 16 digits", func(text string) error {
+		digits := min(len(text), 2*len(serversHave))
+		return serversHave.UnmarshalText([]byte(text[:digits]))
+	})
 	confirmation := confirmationFlag(cmd)
 	confirm := func(j authority.Joining) error {
 		say(cmd, "Neither of the authority's own file, %s, and %s replaces the other. Version %d will join them.",
@@ -44,7 +54,10 @@ It shows the effect of a join, and asks before it signs.`,
 			if err != nil {
 				return nil, err
 			}
-			current, err = a.TakeIn(file, confirm)
+			current, err = a.TakeIn(file, serversHave, confirm)
+			if errors.Is(err, trust.ErrWhichBranch) {
+				return nil, fmt.Errorf("%s: %w. Say with --servers-have which file the servers have in force: 'shardwitness status --json' shows each one's cluster_digest", name, err)
+			}
 			if err != nil {
 				return nil, fmt.Errorf("%s: %w", name, err)
 			}

@@ -51,7 +51,7 @@ func (w *world) restoreAuthority(d *dice, backup *trust.Cluster) {
 	w.handOut(d, forgetful)
 	w.sleep(d.between(0, 6*time.Second))
 
-	joined, err := trust.Join(forgetful, w.cluster)
+	joined, err := trust.Join(forgetful, w.cluster, w.cluster.Digest().Short())
 	check(err)
 	check(joined.Sign(w.authority))
 	w.tell("the authority joins the branches in version %d", joined.Version)

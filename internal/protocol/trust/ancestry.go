@@ -43,6 +43,11 @@ func (c *Cluster) Includes(file Digest) bool {
 	return isNamed
 }
 
+// includesShort is Includes for the start of a digest, as an operator types it.
+func (c *Cluster) includesShort(file ShortDigest) bool {
+	return file == c.Digest().Short() || slices.Contains(c.Replaces, file)
+}
+
 // Supersedes reports whether whoever has old may take c in its place (R34).
 //
 // The authority has then made c from old, so whatever old has and c lacks was taken

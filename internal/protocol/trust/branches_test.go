@@ -47,7 +47,7 @@ func (s signer) amend(c *trust.Cluster, changes ...func(*trust.Cluster)) *trust.
 
 func (s signer) join(ours, theirs *trust.Cluster) *trust.Cluster {
 	s.t.Helper()
-	joined, err := trust.Join(ours, theirs)
+	joined, err := trust.Join(ours, theirs, theirs.Digest().Short())
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -210,14 +210,19 @@ func TestAJoinKeepsEveryReceiptGoodAndNoRetiredKeyInForce(t *testing.T) {
 				}
 			}
 		}
-		joined := s.join(branches[0], branches[1])
-		if err := checkJoinedKeys(joined, branches); err != nil {
-			t.Fatalf("round %d: %v", round, err)
+		for _, running := range []*trust.Cluster{branches[0], branches[1], s.Cluster} {
+			joined, err := trust.Join(branches[0], branches[1], running.Digest().Short())
+			if err == nil {
+				err = checkJoinedKeys(s.sign(joined), branches, running)
+			}
+			if err != nil {
+				t.Fatalf("round %d: %v", round, err)
+			}
 		}
 	}
 }
 
-func checkJoinedKeys(joined *trust.Cluster, branches [2]*trust.Cluster) error {
+func checkJoinedKeys(joined *trust.Cluster, branches [2]*trust.Cluster, running *trust.Cluster) error {
 	inForce := joined.Servers[0].Current().Sign
 	for _, branch := range branches {
 		for _, g := range branch.Servers[0].Keys {
@@ -226,7 +231,8 @@ func checkJoinedKeys(joined *trust.Cluster, branches [2]*trust.Cluster) error {
 			}
 			for version := uint32(1); version <= joined.Version; version++ {
 				countedOn := func(c *trust.Cluster) bool { return version <= c.Version && counts(c, g.Sign, version) }
-				want := g.Sign == inForce || slices.ContainsFunc(branches[:], countedOn)
+				wasRetired := counts(running, g.Sign, 1) && !counts(running, g.Sign, version)
+				want := g.Sign == inForce || slices.ContainsFunc(branches[:], countedOn) && !wasRetired
 				if got := counts(joined, g.Sign, version); got != want {
 					return fmt.Errorf("that a key counts at version %d is %t", version, got)
 				}
@@ -236,11 +242,24 @@ func checkJoinedKeys(joined *trust.Cluster, branches [2]*trust.Cluster) error {
 	return nil
 }
 
+func TestAJoinAsksWhichFileTheServersHaveOnlyIfThatMatters(t *testing.T) {
+	s := newSigner(t)
+	forgetful := s.amend(s.Cluster, revokeSomeone)
+	if _, err := trust.Join(forgetful, s.amend(s.Cluster, revokeSomeone, rekey(3)), trust.ShortDigest{}); err != nil {
+		t.Errorf("with a re-keying beyond the other branch's versions: %v", err)
+	}
+	for _, named := range []trust.ShortDigest{{}, {1}} {
+		if _, err := trust.Join(forgetful, s.amend(s.Cluster, rekey(3)), named); !errors.Is(err, trust.ErrWhichBranch) {
+			t.Errorf("with a re-keying at a version that both have: %v", err)
+		}
+	}
+}
+
 func TestBranchesThatRetireEachOthersKeysAreJoinedAfterARekeying(t *testing.T) {
 	s := newSigner(t)
 	first, second := rekey(3), rekey(3)
 	ours, theirs := s.amend(s.Cluster, first, second), s.amend(s.Cluster, second, first)
-	if _, err := trust.Join(ours, theirs); err == nil {
+	if _, err := trust.Join(ours, theirs, theirs.Digest().Short()); err == nil {
 		t.Fatal("a retired key came back into force")
 	}
 	ours = s.amend(ours, rekey(3))

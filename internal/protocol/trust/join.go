@@ -2,9 +2,14 @@ package trust
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 )
+
+// ErrWhichBranch means that a join depends on which of its two files the servers have in force.
+var ErrWhichBranch = errors.New("one file has retired a key that the other still has at the same version")
 
 // Join returns the unsigned file that replaces two branches (R34). Ours is the
 // authority's own, and theirs the one that it had forgotten.
@@ -14,7 +19,10 @@ import (
 // the longer retention. Where the two differ in an address, a site or an allowance, it
 // has theirs, since that is what the servers have been running with. Where one purges a
 // host that the other holds, the hold wins.
-func Join(ours, theirs *Cluster) (*Cluster, error) {
+//
+// serversHave names the file that is in force on the servers. It may be zero unless the
+// branches disagree on when a key was retired: see joinKeys.
+func Join(ours, theirs *Cluster, serversHave ShortDigest) (*Cluster, error) {
 	next := theirs.Successor()
 	next.Version = max(ours.Version, theirs.Version) + 1
 	next.Replaces = ancestry(ours, theirs)
@@ -22,7 +30,7 @@ func Join(ours, theirs *Cluster) (*Cluster, error) {
 		next.KeysFrom = Digest{} // hosts on either branch may have missed a re-keying
 	}
 	for i := range next.Servers {
-		keys, err := joinKeys(ours, theirs, i)
+		keys, err := joinKeys(ours, theirs, i, serversHave)
 		if err != nil {
 			return nil, err
 		}
@@ -92,23 +100,17 @@ func pairOf(g Generation) keyPair { return keyPair{g.Sign, g.Unwrap} }
 // joinKeys merges one server's generations.
 //
 // A checkpoint names only a version, and both branches may have used that number. What
-// was saved on either must stay saved, so each key goes on counting for every version
-// at which it counted on either branch (see Server.From), and for no later one.
-func joinKeys(ours, theirs *Cluster, server int) ([]Generation, error) {
+// was saved must stay saved, so a key goes on counting for every version at which it counted
+// on either branch (see Server.From). The exception is one that the servers' own branch has
+// retired. Its server has not signed with it since, so only a thief would gain by that.
+func joinKeys(ours, theirs *Cluster, server int, serversHave ShortDigest) ([]Generation, error) {
 	inForce, err := keysToKeepInForce(ours, theirs, server)
 	if err != nil {
 		return nil, err
 	}
-	retiredAt := map[keyPair]uint32{}
-	for _, branch := range []*Cluster{ours, theirs} {
-		keys := branch.Servers[server].Keys
-		for i, g := range keys {
-			end := branch.Version + 1
-			if i+1 < len(keys) {
-				end = keys[i+1].Since
-			}
-			retiredAt[pairOf(g)] = max(retiredAt[pairOf(g)], end)
-		}
+	retiredAt, err := joinRetirements(ours, theirs, server, serversHave)
+	if err != nil {
+		return nil, err
 	}
 
 	joined := union(theirs.Servers[server].Keys, ours.Servers[server].Keys, pairOf)
@@ -123,6 +125,42 @@ func joinKeys(ours, theirs *Cluster, server int) ([]Generation, error) {
 		since = retiredAt[pairOf(joined[i])]
 	}
 	return joined, nil
+}
+
+// joinRetirements returns, for each of a server's keys, the first version at which it is not to count.
+func joinRetirements(ours, theirs *Cluster, server int, serversHave ShortDigest) (map[keyPair]uint32, error) {
+	ourEnds, theirEnds := endsOf(ours, server), endsOf(theirs, server)
+	isOnOurs, isOnTheirs := ours.includesShort(serversHave), theirs.includesShort(serversHave)
+	joined := maps.Clone(ourEnds)
+	for key, theirEnd := range theirEnds {
+		ourEnd, isInBoth := ourEnds[key]
+		weRetiredItFirst := isInBoth && ourEnd < theirEnd && ourEnd <= ours.Version
+		theyRetiredItFirst := isInBoth && theirEnd < ourEnd && theirEnd <= theirs.Version
+		switch {
+		case (weRetiredItFirst || theyRetiredItFirst) && !isOnOurs && !isOnTheirs:
+			return nil, fmt.Errorf("server %d: %w", server, ErrWhichBranch)
+		case weRetiredItFirst && !isOnTheirs:
+			joined[key] = ourEnd
+		case theyRetiredItFirst && !isOnOurs:
+			joined[key] = theirEnd
+		default:
+			joined[key] = max(ourEnd, theirEnd)
+		}
+	}
+	return joined, nil
+}
+
+// endsOf returns, for each of a server's keys, the version after the last at which one file has it in force.
+func endsOf(c *Cluster, server int) map[keyPair]uint32 {
+	keys := c.Servers[server].Keys
+	ends := map[keyPair]uint32{}
+	for i, g := range keys {
+		ends[pairOf(g)] = c.Version + 1
+		if i+1 < len(keys) {
+			ends[pairOf(g)] = keys[i+1].Since
+		}
+	}
+	return ends
 }
 
 // keysToKeepInForce never returns keys that either branch has retired, since those may be
