@@ -39,11 +39,20 @@ signature. Statements, and the digest of the last re-keying, use all 32 bytes.
 
 A checkpoint names a version, and both branches may have used that number. My first thought was to keep each key's `since_version`. Then a
 re-keying that was signed, lost and found a year later would void a year of that server's receipts. So each key counts for every version at
-which it counted on either branch. The price is that a stolen key counts again for the few versions that the restored authority gave out
-twice. Checkpoints that name a digest would not do better, since the joined file would then have to say which keys each ancestor had.
+which it counted on either branch. The price was that a stolen key counted again for the versions that the restored authority gave out twice, and with
+three liars one such key is enough to make a rival look saved. The two cases differ only in which file the servers had, which an offline authority cannot see. The runbook
+also joins files that only hosts have, so neither answer is a safe default. `join` now asks, and only where it matters (`TestAJoinDoesNotLetRetiredKeysMakeARivalLookSaved`).
+Checkpoints that name a digest would not do better, since the joined file would then have to say which keys each ancestor had.
 
 For an address or an allowance there is no safe side, and no common ancestor to compare with. The join takes those of the file that
 was in force, and shows them.
+
+## A purge on one branch, and a hold on the other
+
+The join used to carry the purge out, with a warning. To refuse the join would leave the operator a choice between deleting evidence and keeping
+the branches apart. To drop the order would have a stream called intact where servers had already carried it out, and the authority cannot know whether
+they have. So the order stays, with a first epoch above all epochs. Servers and both verifiers needed no new rule for that, and `purge` can lower it
+again after the release. (`TestAJoinDoesNotPurgeWhatTheOtherBranchHolds`, `TestASuspendedPurgeStillExplainsWhatItTook`)
 
 ## How a rebuild comes to have the files
 
@@ -52,7 +61,7 @@ a rebuild that meets an unknown digest in a statement connects again. A server t
 
 That makes one rule enough for a bundle: no statement without a file that includes its digest. A purge that comes midway used to end the
 rebuild with an error. It is now one more record, and it counts even if its life is already finished, or an editor could move it to the end.
-Epochs are still proven under the first file, since `verify` proves them ahead of the fold, on all cores.
+Epochs are still proven under the first file, since `verify` proves them ahead of the fold, on all cores. So a later file with other keys makes the verdict `incomplete`.
 
 ## What failed
 

@@ -93,7 +93,7 @@ func TestFourServersOnAnotherBranchMakeARebuildIncomplete(t *testing.T) {
 		return next
 	}
 	ours, theirs, withPurge := signed(100), signed(200), s.purgedFrom(t, 2).World.Cluster
-	joined, err := trust.Join(ours, theirs)
+	joined, err := trust.Join(ours, theirs, theirs.Digest().Short())
 	check(t, err)
 	check(t, joined.Sign(s.World.Authority))
 	honest := records(t, s.run(t, chain.Whole, nil).evidence.Bytes())
@@ -103,4 +103,17 @@ func TestFourServersOnAnotherBranchMakeARebuildIncomplete(t *testing.T) {
 	s.verifies(t, "incomplete; valid 1-6; unavailable 0", []*record{first, fileRecord(theirs)}, s.naming(rest, 4, theirs))
 	s.verifies(t, "intact; valid 1-6", []*record{first, fileRecord(theirs), fileRecord(joined)}, s.naming(rest, 10, theirs))
 	s.verifies(t, "damaged; valid 1-6; purged 7", []*record{first, fileRecord(withPurge)}, s.naming(rest, 1, withPurge))
+}
+
+// Receipts are checked under the first file of a rebuild. If the servers turn out to have
+// other keys, their true receipts have counted for nothing, and retired keys' for something.
+func TestARekeyingThatComesLateMakesARebuildIncomplete(t *testing.T) {
+	t.Parallel()
+	before := fixture.New()
+	after := rekeyed(t, before)
+	s := newScript(before, "web-1").epoch(chain.Stop)
+	s.World = after
+	honest := records(t, s.run(t, chain.Whole, nil).is(t, "intact; valid 1-6").evidence.Bytes())
+	late := []*record{s.withFile(t, honest[0], before.Cluster), fileRecord(after.Cluster)}
+	s.verifies(t, "incomplete; valid 1-6; unavailable 0", late, honest[1:])
 }

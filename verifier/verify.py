@@ -142,6 +142,8 @@ class Case:
         nobody_recording(watches)
         if sum(not self.bundle.own.includes(s.cluster_digest) for s in self.statements.values()) >= THRESHOLD:
             self.add("unavailable", 0, 0)
+        if [s.generations for s in self.bundle.own.servers] != [s.generations for s in self.brief.cluster.servers]:
+            self.add("unavailable", 0, 0)  # receipts were checked under other keys than the servers have
         for number in sorted(self.lives):
             if 1 < number <= self.latest:
                 self.add("new-life", number, 1)
@@ -246,7 +248,9 @@ def main(arguments, out):
             place += f", from {f['since']} to {f['until']}"
         print(f"{f['kind']}: life {f['life']}, {place}", file=sys.stderr)
     for order in report.get("purges", []):
-        print("The authority has purged life {life} from epoch {from_epoch} on, by an order of {ordered}.".format(**order), file=sys.stderr)
+        is_suspended = order["from_epoch"] == 2**32 - 1
+        deed = "suspended a purge of life {life}, which it ordered on" if is_suspended else "purged life {life} from epoch {from_epoch} on, by an order of"
+        print(f"The authority has {deed} {{ordered}}.".format(**order), file=sys.stderr)
     for order in report.get("cuts", []):
         print("The authority has let life {life} expire below number {first_seq}, as older than {date}.".format(**order), file=sys.stderr)
     if bundle.brief.grant.link in trusted.revoked:

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -21,13 +22,23 @@ missed. 'shardwitness status --save-files' fetches that from the servers.
 If the authority has signed nothing since the restore, it just takes the later
 file. Otherwise there are two branches, and it signs a file that joins them. That
 has the keys, revocations, purges and holds of both, and the longer retention. No
-key that either branch has retired comes back into force. Where the two differ in
-an address, a relay or an allowance, FILE counts.
+key that either branch has retired comes back into force. A purge is suspended if
+the other branch holds its host. Where the two differ in an address, a relay or
+an allowance, FILE counts.
+
+If one branch has retired a key at a version where the other still has it, the
+join needs --servers-have. A key that the servers' own branch has retired then
+counts for no receipt from that version on.
 
 It shows the effect of a join, and asks before it signs.`,
 		Example: "  shardwitness join --authority /media/vault/authority /media/exchange/in-force/*.json",
 		Args:    cobra.MinimumNArgs(1),
 	}
+	var serversHave trust.ShortDigest
+	cmd.Flags().Func("servers-have", "the `DIGEST` of the file that the servers have in force, or its first 16 digits", func(text string) error {
+		digits := min(len(text), 2*len(serversHave))
+		return serversHave.UnmarshalText([]byte(text[:digits]))
+	})
 	confirmation := confirmationFlag(cmd)
 	confirm := func(j authority.Joining) error {
 		say(cmd, "Neither of the authority's own file, %s, and %s replaces the other. Version %d will join them.",
@@ -43,7 +54,10 @@ It shows the effect of a join, and asks before it signs.`,
 			if err != nil {
 				return nil, err
 			}
-			current, err = a.TakeIn(file, confirm)
+			current, err = a.TakeIn(file, serversHave, confirm)
+			if errors.Is(err, trust.ErrWhichBranch) {
+				return nil, fmt.Errorf("%s: %w. Say with --servers-have which file the servers have in force: 'shardwitness status --json' shows each one's cluster_digest", name, err)
+			}
 			if err != nil {
 				return nil, fmt.Errorf("%s: %w", name, err)
 			}
@@ -96,12 +110,12 @@ func effectsOfJoin(j authority.Joining) (effects []string) {
 		if isInBoth(order, j.Ours.Purges, j.Theirs.Purges) {
 			continue
 		}
-		add("A purge that only one of them has is carried out everywhere: %s.", describePurge(order))
-		for _, hold := range j.Joined.Holds {
-			if hold.Covers(order.Host) {
-				add("WARNING: that purge deletes what the hold %s covers. Rebuild %s first.", hold.Name, order.Host)
-			}
+		if order.FromEpoch == trust.Suspended {
+			add("One of them purges life %d of %s, and the other holds that host. The purge is suspended: order it again once the hold is released.",
+				order.Life, order.Host)
+			continue
 		}
+		add("A purge that only one of them has is carried out everywhere: %s.", describePurge(order))
 	}
 	return effects
 }
