@@ -34,6 +34,14 @@ is counted for each life, where it was counted for each key and multiplied by it
 
 A connection with one stream has no queue: it waits, as before. A flood then stays in its socket, and costs no memory.
 
+## What it costs
+
+`test/oneserver`, with 50,000 shares a second from 10,000 hosts on sixteen connections, gave 12.8, 12.9, 13.5, 12.0 and 11.6 µs a share with the old wire and one account.
+Runs in between, with slots and queues, gave 13.1, 12.1, 13.2, 10.8 and 11.1. The machine was busy, so that shows only that the queues cost nothing much.
+
+A first checkpoint at first went from about 700 to between 1,400 and 2,000 µs. Hundreds of queues now met at a lock in the store, and `gate.Lock` woke all its waiters at every turn.
+It now wakes only the next, and two runs gave 610 and 640 µs.
+
 ## What bounds a carrier
 
 The key is still charged for everything. A tab only makes a stream that is beyond its own time wait until the hosts' line has paid, and the key gets that back. So one

@@ -18,8 +18,10 @@ type Lock struct {
 	tickets atomic.Uint64 // how many callers have arrived
 	serving atomic.Uint64 // how many have left
 
-	mu    sync.Mutex
-	moved sync.Cond // serving has grown
+	mu sync.Mutex
+	// Each waiter has a channel of its own, by its ticket. To wake them all at each turn
+	// would cost the square of their number.
+	waiters map[uint64]chan struct{}
 }
 
 // Lock waits until all earlier callers have unlocked l.
@@ -28,14 +30,24 @@ func (l *Lock) Lock() {
 	if l.serving.Load() == ticket {
 		return
 	}
+	if turn := l.register(ticket); turn != nil {
+		<-turn
+	}
+}
+
+// register returns a channel that is closed at a ticket's turn, or nil if that has come.
+func (l *Lock) register(ticket uint64) <-chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.moved.L == nil {
-		l.moved.L = &l.mu
+	if l.serving.Load() == ticket {
+		return nil
 	}
-	for l.serving.Load() != ticket {
-		l.moved.Wait()
+	if l.waiters == nil {
+		l.waiters = map[uint64]chan struct{}{}
 	}
+	turn := make(chan struct{})
+	l.waiters[ticket] = turn
+	return turn
 }
 
 // TryLock locks l if nobody holds it, and reports whether it did.
@@ -53,5 +65,8 @@ func (l *Lock) Unlock() {
 	// A waiter looks at serving with mu held, so it cannot miss this call.
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.moved.Broadcast()
+	if turn := l.waiters[next]; turn != nil {
+		delete(l.waiters, next)
+		close(turn)
+	}
 }

@@ -76,3 +76,16 @@ func TestAWriterWaitsForEarlierReadersAndHoldsUpLaterOnes(t *testing.T) {
 		callers.Wait()
 	})
 }
+
+func TestTryLockTakesOnlyAFreeLock(t *testing.T) {
+	t.Parallel()
+	var lock Lock
+	if !lock.TryLock() || lock.TryLock() {
+		t.Fatal("the first try must succeed, and the second fail")
+	}
+	lock.Unlock()
+	lock.Lock()
+	if lock.TryLock() {
+		t.Error("a try succeeds while the lock is held")
+	}
+}
