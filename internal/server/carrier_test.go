@@ -68,6 +68,19 @@ func (b *bench) carrierAs(me *wire.Credentials) *carrier {
 	return c
 }
 
+// expectDenied calls server 0 until it answers, since its door hangs up on a call that it is slow to accept.
+func (b *bench) expectDenied(who string, me *wire.Credentials) {
+	b.t.Helper()
+	b.eventually("an answer to "+who, func() bool {
+		_, _, err := wire.Dial(b.t.Context(), b.Cluster, 0, me)
+		refusal, isRefusal := errors.AsType[*wire.Error](err)
+		if err == nil || isRefusal && refusal.Code != wire.CodeDenied {
+			b.t.Fatalf("%s is not denied: %v", who, err)
+		}
+		return isRefusal
+	})
+}
+
 // forBothCarriers runs a test with a relay, and with an emitter that carries the hosts itself.
 // The test starts the servers.
 func forBothCarriers(t *testing.T, test func(b *bench, me *wire.Credentials)) {
@@ -520,10 +533,7 @@ func TestARelayMayAskNothingButToStore(t *testing.T) {
 		"a server as a relay": wire.AsRelay(b.Servers[1].Link()),
 		"a host as a relay":   wire.AsRelay(h.Key),
 	} {
-		_, _, err := wire.Dial(t.Context(), b.Cluster, 0, me)
-		if refusal, ok := errors.AsType[*wire.Error](err); !ok || refusal.Code != wire.CodeDenied {
-			t.Errorf("%s: %v", name, err)
-		}
+		b.expectDenied(name, me)
 	}
 }
 
@@ -541,10 +551,7 @@ func TestARevokedRelayIsHungUpOnAndARevokedHostCostsItsRelayNothing(t *testing.T
 		next.Revoked = append(next.Revoked, trust.PublicKey(revokedKey), thief.Enrollment.Link)
 	})
 	revoked.expectHangUp()
-	_, _, err := wire.Dial(t.Context(), b.Cluster, 0, wire.AsRelay(revokedKey))
-	if refusal, ok := errors.AsType[*wire.Error](err); !ok || refusal.Code != wire.CodeDenied {
-		t.Errorf("the revoked relay calls again: %v", err)
-	}
+	b.expectDenied("the revoked relay", wire.AsRelay(revokedKey))
 
 	kept.expectRefusal(kept.offer(thief.Batch(chain.More, []byte("late")))[0], wire.CodeDenied)
 	kept.expectRefusal(kept.askHeld(thiefsCheckpoint), wire.CodeDenied)
