@@ -72,6 +72,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [lab.md](lab.md) | A checker that can fail |
 | [simulator.md](simulator.md) | Real programs in one bubble, repeating bit for bit |
 | [attacks.md](attacks.md) | Playing the intruder |
+| [budgets-and-honest-hosts.md](budgets-and-honest-hosts.md) | Where the budgets hurt honest hosts: the default allowance, one price for a connection, the backlog, and why passes stay |
 | [siege.md](siege.md) | The siege on machines of its own, and the three things that an attacker could still set off |
 | [attacking-the-lab.md](attacking-the-lab.md) | Attacks and damaged files as faults, and a "ready" that is compared |
 | [second-verifier.md](second-verifier.md) | A verifier from the documents alone |

@@ -39,7 +39,7 @@ Wrong guesses:
   now paid for before it is made: 1.9 cores.
 
 The TLS library cannot be given a limit, and collects up to 256 KiB for one message. The socket under it therefore hangs up after
-18 KiB that yield no data, and charges for the buffers that it is asked to read into.
+18 KiB that yield no data. What it can hold within that bound is part of [a connection's price](budgets-and-honest-hosts.md#one-price-for-a-connection).
 
 ## Handshakes
 

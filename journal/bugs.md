@@ -1083,3 +1083,15 @@ for a server that held nothing from before its new keys. (`TestAServerThatHasLos
 
 Found by several tests that write before their servers are ready, and got EOF on an overloaded machine. Each hang-up cost
 the starting server another handshake with every emitter. Offers now wait for a minute.
+
+### The budgets hurt honest hosts
+
+Found by running honest fleets at default settings, and attacks from many addresses. [budgets-and-honest-hosts.md](budgets-and-honest-hosts.md) has the figures.
+
+- The default allowance would have slowed the loudest hosts of our own fleet, and nothing but a metric said so.
+  (`TestTheLoudestHostOfTheFleetFitsTheDefaultAllowanceWithoutItsBurst`, `TestEmitIsSlowedToItsAllowance`)
+- After one busy moment, a full server shut out every loud host for good. (`TestAFullServerOfQuietHostsHasRoomForALoudOne`,
+  `TestAConnectionGivesItsLargeBuffersBackBeforeItWaits`)
+- Over a slow link, a short flood of one input delayed the others by 43 s. (`TestAFloodOverASlowLinkLeavesOnlyAShortBacklog`)
+- Silent callers from many addresses had every honest handshake evicted. (`TestSilentCallersFromManyAddressesEvictOnlyEachOther`)
+- The metrics port took any number of files, and small gzipped posts took gigabytes. (`TestTheMetricsPortHangsUpOnACrowdAndStillAnswers`, `TestNetworkInputs/unpacking`)
