@@ -130,6 +130,11 @@ func (d *dialler) hasLied(err error) bool {
 // so is one that many streams are waiting for. A lone host that can do without it waits
 // longer, because a whole fleet of such hosts may be dialling.
 func (d *dialler) pause(ctx context.Context, backoff time.Duration) {
+	spread := d.fanout.config.DialSpread
+	if spread > 0 {
+		sleep(ctx, spread/2+rand.N(spread))
+		return
+	}
 	began := time.Now()
 	isDue := false
 	for !isDue && ctx.Err() == nil {

@@ -295,7 +295,8 @@ func (p *progress) add(h *hostQueue, cost int64, now time.Time) {
 //
 // A host cannot tell hostile relays from an outage of the servers, and the servers cannot take a
 // whole fleet's connections at once. The number of relays says how large the fleet is, and so
-// over how long a time its hosts have to spread.
+// over how long a time its hosts have to spread. That holds for every later call too. Hosts that
+// call again at once take the servers' processors from the relays, and the fleet never recovers.
 func (o *Outbox) reviewProgress(now time.Time) {
 	if o.hosts[0].released == 0 {
 		return
@@ -317,6 +318,7 @@ func (o *Outbox) reviewProgress(now time.Time) {
 	}
 	o.spare = o.openRoute(trust.Relay{})
 	o.spare.isFallBack = true
+	o.spare.DialSpread = spread
 	o.spare.wasSlow = true // it gets one offer until it has shown that the servers are up
 }
 

@@ -14,6 +14,9 @@ import (
 type Route struct {
 	// Relay is zero for the direct route. It never changes, so any goroutine may read it.
 	Relay trust.Relay
+	// DialSpread is set if the route is the direct one, and is used because the relays fail.
+	// It is about how long to wait before a server is called again.
+	DialSpread time.Duration
 
 	rank        int  // the relay's place in the host's order of preference
 	isFallBack  bool // it is direct because the relays saved nothing

@@ -34,7 +34,7 @@ type directHost struct {
 func newDirectLink(l *link) *directLink {
 	config := &l.sender.config
 	d := &directLink{link: l, hosts: make([]directHost, config.HostCount)}
-	own := fanout.Config{Carrier: d, Machine: config.Machine, Log: config.Log}
+	own := fanout.Config{Carrier: d, Machine: config.Machine, Log: config.Log, DialSpread: l.route.DialSpread}
 	if config.OnChecked != nil {
 		own.OnChecked = func(server int, frame []byte, hashes []chain.Hash) { config.OnChecked("", server, frame, hashes) }
 	}
