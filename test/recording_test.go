@@ -160,7 +160,11 @@ func TestAGrantThatCoversNoHostIsAnError(t *testing.T) {
 		{"audit", "never-used"},
 		{"rebuild", "never-used", "--out", filepath.Join(t.TempDir(), "named")},
 	} {
-		if output := investigate(t, c, 1, args, "no server holds"); strings.Contains(output, "intact") {
+		reason := "no server holds"
+		if slices.Contains(args, "never-used") {
+			reason = "seven servers or more hold nothing of it"
+		}
+		if output := investigate(t, c, 1, args, reason); strings.Contains(output, "intact") {
 			t.Errorf("%s gives a verdict on nothing:\n%s", args, output)
 		}
 	}
