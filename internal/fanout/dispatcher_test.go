@@ -36,6 +36,61 @@ func TestAnOfferIsSavedOnSevenReceipts(t *testing.T) {
 	}
 }
 
+// R11, for every set of servers that acknowledge while the others refuse.
+func TestAnySevenServersSaveAnOfferAndNoSixDo(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	h := r.newHost("web-1")
+	var checked [disperse.Servers]*quorum.Checked
+	for server := range checked {
+		checked[server] = r.sign(server, []chain.Hash{h.checkpoint.Hash})
+	}
+	for signers := range disperse.Everyone + 1 {
+		h.stream = r.d.open(nil)
+		h.offerCheckpoint()
+		for server := range disperse.Servers {
+			sent := r.write(server)
+			if !signers.Has(server) {
+				r.refuse(server, wire.CodeExpired, sent...)
+			} else if len(sent) > 0 && r.mustAcknowledge(server, sent).hashes != nil {
+				r.d.receiptsChecked(server, checked[server], r.now)
+			}
+		}
+		ended := r.endings()
+		if len(ended) != 1 || ended[0].wentWell != (signers.Len() >= 7) {
+			t.Fatalf("the receipts of %010b gave %+v", signers, ended)
+		}
+		if ended[0].wentWell && len(ended[0].receipts) != 7 {
+			t.Fatalf("%d receipts are kept", len(ended[0].receipts))
+		}
+		r.d.close(h.stream)
+	}
+}
+
+// R26. An honest server signs once for all that it is sent at once.
+func TestAServerThatSignsForEachOfferAloneHasToWait(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	h := r.newHost("web-1")
+	h.offerCheckpoint()
+	r.serve(disperse.Servers)
+	for range 20 {
+		h.offerBatch(100)
+	}
+	if r.mustAcknowledge(0, r.write(0)).isUnpaid {
+		t.Error("an honest server has to wait")
+	}
+	paid := 0
+	for _, m := range r.write(1) {
+		if !r.mustAcknowledge(1, []written{m}).isUnpaid {
+			paid++
+		}
+	}
+	if paid > 2*checksPerRound {
+		t.Errorf("two rounds have paid for %d checks", paid)
+	}
+}
+
 func TestEveryAnswerHasToCloseSomethingOpen(t *testing.T) {
 	t.Parallel()
 	// Server 0 is sent an offer's checkpoint and share, a question, and a resent share.
@@ -184,6 +239,32 @@ func TestAServerThatRefusesEverythingIsSentLittle(t *testing.T) {
 	}
 }
 
+// R26. This liar refuses the checkpoints too, so each share needs a new one before it.
+func TestAServerThatRefusesCheckpointsTooIsSentLittle(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	h := r.newHost("web-1")
+	for range 100 {
+		h.offerBatch(64 << 10)
+	}
+	r.refuse(9, wire.CodeLater, r.write(9)...)
+
+	const seconds = 60
+	tries := 0
+	for range seconds * 100 {
+		sent := r.write(9)
+		if len(sent) > 0 {
+			r.expectParts(sent, preface, share)
+			tries++
+		}
+		r.refuse(9, wire.CodeLater, sent...)
+		r.pass(10 * time.Millisecond)
+	}
+	if tries < seconds*9/10 || tries > seconds+10 {
+		t.Errorf("it was tried %d times in %d seconds", tries, seconds)
+	}
+}
+
 // R27.
 func TestAServerThatPutsAHostOffGetsItsOldestBatchFirst(t *testing.T) {
 	t.Parallel()
@@ -237,6 +318,51 @@ func TestOnlyFourServersThatRefuseForGoodFailAnOffer(t *testing.T) {
 	r.refuse(9, wire.CodeInvalid, r.write(9)...)
 	if ended := r.endings(); len(ended) != 1 || ended[0].wentWell {
 		t.Fatalf("four servers gave %+v", ended)
+	}
+}
+
+func TestAnOfferThatAllServersPutOffIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	for _, code := range []wire.Code{wire.CodeLater, wire.CodeFailed, wire.CodeOverAllowance, wire.CodeNeedCheckpoint} {
+		r := newRig(t)
+		r.newHost("web-1").offerBatch(100)
+		for range 3 {
+			for server := range disperse.Servers {
+				r.refuse(server, code, r.write(server)...)
+			}
+			r.pass(longestRest)
+		}
+		r.serve(disperse.Quorum)
+		if ended := r.endings(); len(ended) != 1 || !ended[0].wentWell {
+			t.Errorf("after refusals with code %d it ended with %+v", code, ended)
+		}
+	}
+}
+
+func TestAnUrgentOfferGoesAtOnceAndAsUrgent(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	h := r.newHost("web-1")
+	r.d.offer(h.stream, h.nextID(), Offer{Checkpoint: h.checkpoint, Urgent: true}, r.now)
+	if hurried := r.d.takeEffects().hurry; hurried != disperse.Everyone {
+		t.Errorf("the servers %010b are hurried", hurried)
+	}
+	if sent := r.write(0); len(sent) != 1 || sent[0].priority != wire.Urgent {
+		t.Errorf("it was sent as %+v", sent)
+	}
+}
+
+func TestAServerThatNeverAnswersIsResentOneWindow(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	h := r.newHost("web-1")
+	shares := make([]wire.OfferedShare, 1)
+	shares[0].Set(h.host.Batch(chain.More, make([]byte, 256<<10)), 9)
+	for range 100 {
+		r.d.resend(h.stream, h.nextID(), h.checkpoint, 9, shares, r.now)
+	}
+	if sent := bytesOf(r.write(9)); sent < windows[backfill] || sent > windows[backfill]+roundSize {
+		t.Errorf("it was sent %d bytes", sent)
 	}
 }
 

@@ -138,22 +138,33 @@ func (r *rig) acknowledge(server int, messages ...written) {
 	if len(messages) == 0 {
 		return
 	}
+	wanted := r.mustAcknowledge(server, messages)
+	if wanted.hashes != nil {
+		r.d.receiptsChecked(server, r.sign(server, wanted.hashes), r.now)
+	}
+}
+
+// mustAcknowledge returns the check that an acknowledgment of some messages asks for.
+func (r *rig) mustAcknowledge(server int, messages []written) check {
+	r.t.Helper()
 	wanted, err := r.d.acknowledged(server, numbersOf(messages))
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	if wanted.hashes == nil {
-		return
-	}
+	return wanted
+}
+
+func (r *rig) sign(server int, hashes []chain.Hash) *quorum.Checked {
+	r.t.Helper()
 	cluster := r.world.Cluster
-	tree := merkle.Build(wanted.hashes)
-	commit := chain.Commit{Server: uint8(server), Size: uint32(len(wanted.hashes)), Keys: cluster.KeysDigest()}
+	tree := merkle.Build(hashes)
+	commit := chain.Commit{Server: uint8(server), Size: uint32(len(hashes)), Keys: cluster.KeysDigest()}
 	commit.Sign(cluster.ID(), tree.Root(), r.world.Servers[server].Link())
-	checked, ok := quorum.Check(cluster, server, quorum.SignedCommit{Commit: commit}, wanted.hashes)
+	checked, ok := quorum.Check(cluster, server, quorum.SignedCommit{Commit: commit}, hashes)
 	if !ok {
 		r.t.Fatal("the rig's own receipt does not verify")
 	}
-	r.d.receiptsChecked(server, checked, r.now)
+	return checked
 }
 
 // serve has the servers below a number sign for all that they are sent.

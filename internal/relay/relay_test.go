@@ -28,6 +28,7 @@ func TestBatchesOfEverySizeAreSavedWithThreeServersSilent(t *testing.T) {
 	if stats := b.relay.Stats(); stats.Batches != 4 || stats.Saved != 5 || !b.relay.Ready() {
 		t.Errorf("the relay's figures are %+v", stats)
 	}
+	b.eventually("what is saved takes no memory", func() bool { return b.relay.Stats().Memory == 0 })
 }
 
 // R31. Only the last server is sent these batches, so its repair cannot have fetched them.
@@ -120,6 +121,37 @@ func TestAHostThatBreaksTheProtocolLosesOnlyItsOwnConnection(t *testing.T) {
 	}
 	if failed := b.relay.Stats().Failed; failed > 0 {
 		t.Errorf("%d of those offers reached the servers", failed)
+	}
+}
+
+// No server answers, so the first request stays open. The second would hide the memory that it takes.
+func TestAHostMayNotUseTheIDOfAnOpenRequest(t *testing.T) {
+	b := newBench(t, 0)
+	c := b.call("web-1")
+	offer := &wire.RelayCheckpoint{ID: c.nextID(), Checkpoint: c.Begin().Append(nil)}
+	c.send(offer)
+	c.send(offer)
+	c.conn.Send(&wire.Ping{}) // the connection may have ended already
+	c.expectHangUp()
+}
+
+// R7. A clone behind a relay stops only if it is shown its rival.
+func TestARivalIsPassedOnBeforeTheOfferFails(t *testing.T) {
+	b := newRunningBench(t)
+	c := b.call("web-1")
+	copied := *c.Host
+	copied.Tree = new(*c.Tree)
+	first := c.open()
+	c.offerCheckpoint(copied.Begin())
+
+	for {
+		frame, err := c.conn.Receive()
+		b.must(err)
+		var refusal wire.RelayRefusal
+		b.must(frame.Decode(&refusal))
+		if bytes.Equal(refusal.Refusal.Rival.Checkpoint, first.Append(nil)) {
+			return
+		}
 	}
 }
 

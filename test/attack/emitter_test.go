@@ -129,6 +129,9 @@ func TestThreeLiarsCannotStopWrites(t *testing.T) {
 		"silence": {Manner: hostile.Always(hostile.Silent)},
 		"noise":   {Manner: hostile.Always(hostile.Noise)},
 		"babble":  {Manner: hostile.Always(hostile.Babble)},
+		"one refusal for each commit": {Receipts: func(f *hostile.Forger, ack *wire.Ack) []wire.Message {
+			return f.FalseRevocation(ack)[:1]
+		}},
 	}
 	for _, how := range hostile.Hows {
 		stories[how] = s.named(t, how, 1)

@@ -39,7 +39,8 @@ type story struct {
 	leaveOut uint64 // the save that begins with this number
 	rewind   int    // after a kill, reuse this many saved numbers
 	killed   bool
-	stopped  bool // cleanly, for a while
+	stopped  bool          // cleanly, for a while
+	closing  time.Duration // how long a clean stop takes
 	// windowVerdict says what a window gets. If it is nil, none is asked for.
 	windowVerdict func(since, until time.Duration) rebuild.Verdict
 }
@@ -50,7 +51,7 @@ func newStory(t *testing.T) *story {
 		t.Fatal(err)
 	}
 	return &story{t: t, world: fixture.New(), plan: w.Plan(), start: time.Unix(1e9, 0), dir: t.TempDir(),
-		report:   rebuild.Report{Verdict: rebuild.Intact},
+		report: rebuild.Report{Verdict: rebuild.Intact}, closing: 50 * time.Millisecond,
 		receipts: func(uint64) []int { return []int{0, 2, 3, 5, 6, 8, 9} }, forge: func(*record.Ack) {}}
 }
 
@@ -97,7 +98,7 @@ func (s *story) live(from, until time.Duration, stop bool) {
 		}
 	}
 	if stop {
-		w.End(record.End{Stopped: true, Time: s.start.Add(until + 50*time.Millisecond)})
+		w.End(record.End{Stopped: true, Time: s.start.Add(until + s.closing)})
 	}
 }
 
@@ -165,6 +166,17 @@ func (s *story) windows() Rebuilder {
 }
 
 func stop(s *story) { s.stopped = true }
+
+func closeSlowly(s *story) { s.closing = 8 * time.Second }
+
+// stoppedAtTheEnd reports a stop after the last entry. The host stops taking entries after two seconds.
+func stoppedAtTheEnd(since, until time.Duration) func(*story) {
+	return func(s *story) {
+		s.find(rebuild.Intact, rebuild.Stopped, uint64(len(s.entries)+1), 0)
+		s.report.Findings[0].Since = s.start.Add(since)
+		s.report.Findings[0].Until = s.start.Add(until)
+	}
+}
 
 // intactIf answers each window by its end.
 func intactIf(isIntact func(until time.Duration) bool) func(*story) {
@@ -253,6 +265,11 @@ var plantings = []struct {
 	{"a stop that is not reported", stop, func(s *story) { s.report.Findings = nil }, Misleading},
 	{"a stop that is made shorter", stop, func(s *story) { s.report.Findings[0].Until = s.report.Findings[0].Since }, Misleading},
 	{"a stop that was none", nil, func(s *story) { s.find(rebuild.Intact, rebuild.Stopped, 6, 0) }, FalseAlarm},
+	{"an epoch for late receipts", closeSlowly, stoppedAtTheEnd(2*time.Second, 9*time.Second), ""},
+	{"such an epoch after a quick stop", nil, stoppedAtTheEnd(2*time.Second, 9*time.Second), FalseAlarm},
+	{"such an epoch for receipts that were in time", closeSlowly, stoppedAtTheEnd(2*time.Second, 3*time.Second), FalseAlarm},
+	{"such an epoch after the process has ended", closeSlowly, stoppedAtTheEnd(2*time.Second, time.Hour), FalseAlarm},
+	{"such an epoch after a stop that is dated back", closeSlowly, stoppedAtTheEnd(time.Second, 9*time.Second), FalseAlarm},
 	{"an intact window in a stop", stop, intactIf(func(until time.Duration) bool { return 0 <= until && until < 2*time.Second }), Misleading},
 	{"an intact window after the last stop", stop, intactIf(func(until time.Duration) bool { return duringTheRuns(until) || until > 2*time.Second }), Misleading},
 	{"an open window in a run", stop, intactIf(func(time.Duration) bool { return false }), FalseAlarm},

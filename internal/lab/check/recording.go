@@ -50,11 +50,21 @@ func (s *stream) explainsStop(place uint64) bool {
 	return slices.ContainsFunc(s.runs, endsThere) || s.mayHaveDiedStarting() && place == s.last+1
 }
 
-// waitedLongToStop reports whether the host's last run may have got receipts too late for
-// its stop. One more epoch then carries them, which follows the stop as a new start would.
-func (h *history) waitedLongToStop() bool {
-	last := h.runs[len(h.runs)-1]
-	return last.end != nil && last.end.Time.Sub(last.at(last.until)) > lateReceipts
+// explainsLateEpoch reports whether a finding fits the epoch that carries receipts which came too
+// late for the host's last stop. It follows that stop as a new start would, before the process ends.
+func (s *stream) explainsLateEpoch(f finding) bool {
+	last := s.runs[len(s.runs)-1]
+	if last.end == nil || f.First != s.last+1 {
+		return false
+	}
+	closingBegan := last.at(last.until)
+	lateFrom := closingBegan.Add(lateReceipts)
+	if s.faults.Has(workload.Clock) {
+		return last.end.Time.After(lateFrom)
+	}
+	stopFits := !f.Since.Before(closingBegan) && f.Since.Before(f.Until)
+	startFits := f.Until.After(lateFrom) && !f.Until.After(last.end.Time)
+	return stopFits && startFits
 }
 
 // mayHaveDiedStarting reports whether a start after a clean stop may have sealed a

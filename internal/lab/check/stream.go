@@ -203,7 +203,7 @@ func (s *stream) explains(f finding) bool {
 	case "clock":
 		return s.faults.Has(workload.Clock) || s.WrongClocks || s.Overrun // a backlog is no cause
 	case "stopped":
-		return s.explainsStop(f.First) || s.waitedLongToStop() && f.First == s.last+1
+		return s.explainsStop(f.First) || s.explainsLateEpoch(f)
 	}
 	// No host of the lab is stolen or enrolled twice, and nothing is old enough to expire.
 	return s.Overrun && f.Kind == "truncated"

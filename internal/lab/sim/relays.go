@@ -107,7 +107,23 @@ func (w *world) noteRelayedReceipts(relay *process, signer *node, hashes []chain
 			w.violated("R6", "a host has sent %x by a relay, which its spool had not synced", hash[:3])
 			continue
 		}
+		if it.isCheckpoint() && w.signersOf(it) == 0 {
+			w.checkRelayedKeyIsErased(it)
+		}
 		w.noteReceipt(signer, it)
+	}
+}
+
+// checkRelayedKeyIsErased does not wait for the host to get a receipt, which a relay may put off
+// for ever. If the stream has a clone, only that receipt shows which of the two has sent it.
+func (w *world) checkRelayedKeyIsErased(checkpoint *item) {
+	if checkpoint.stream.stolen {
+		return
+	}
+	for _, c := range w.carriers {
+		if slices.Contains(c.spooledItems, checkpoint) {
+			w.checkKeyIsErased(c, checkpoint)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"sync"
@@ -145,5 +146,31 @@ func TestARivalThatComesWhileASuspectIsExaminedCounts(t *testing.T) {
 				t.Errorf("the next checkpoint: %v", err)
 			}
 		})
+	}
+}
+
+// R17. No commit is made, so the room that the floods have taken never comes back.
+func TestAQuietHostDoesNotWaitForTheRoomThatFloodsHaveTaken(t *testing.T) {
+	b := newBench(t)
+	host := b.world.Enroll("web-1", 1)
+	for b.budget.TryToMakeWay(1<<10) > 0 {
+	}
+	// With a context that has ended, an offer fails where it would wait.
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	enter := func(offer *Offer) (Outcome, error) {
+		burst := &Burst{Carrier: b.carrier, Cluster: b.world.Cluster, Time: time.Now(), Uptime: b.uptime(), Disk: b.Disk()}
+		return b.Stream(host.Stream()).Enter(ended, offer, burst, func() bool { return true })
+	}
+
+	opened, err := enter(checkpointOffer(host.Begin()))
+	if err != nil {
+		t.Fatalf("a quiet host's checkpoint: %v", err)
+	}
+	if _, err := enter(shareOffer(opened.Epoch, host.Batch(chain.More, make([]byte, 16<<10)))); err != nil {
+		t.Errorf("a quiet host's batch: %v", err)
+	}
+	if _, err := enter(shareOffer(opened.Epoch, host.Batch(chain.More, make([]byte, 1<<20)))); !errors.Is(err, context.Canceled) {
+		t.Errorf("a large batch does not wait for room: %v", err)
 	}
 }
