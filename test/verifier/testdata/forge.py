@@ -80,7 +80,7 @@ def credential(use, body):
 def receipts(digest, time, servers=range(7), retired=False, obeyed=2):
     if retired:
         servers = range(3, 10)
-    commits = [(i, u8(i) + u64(time + i) + u32(obeyed) + u32(1)) for i in servers]
+    commits = [(i, u8(i) + u64(time + i) + u32(obeyed) + u32(1) + u8(i) + ZEROS) for i in servers]  # the load and the keys matter only to hosts
     return listed([commit + sign("retired" if retired and i == 9 else i, L("commit") + CLUSTER_ID + commit + digest) + b"\0\0" for i, commit in commits])
 
 
