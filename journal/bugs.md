@@ -1095,3 +1095,10 @@ Found by running honest fleets at default settings, and attacks from many addres
 - Over a slow link, a short flood of one input delayed the others by 43 s. (`TestAFloodOverASlowLinkLeavesOnlyAShortBacklog`)
 - Silent callers from many addresses had every honest handshake evicted. (`TestSilentCallersFromManyAddressesEvictOnlyEachOther`)
 - The metrics port took any number of files, and small gzipped posts took gigabytes. (`TestTheMetricsPortHangsUpOnACrowdAndStillAnswers`, `TestNetworkInputs/unpacking`)
+
+### After a stall, a server left passes unread
+
+Found when `TestNoAttackStopsAServerOrTakesItPastItsMemory/reconnecting` failed on an overloaded machine: a rebuild ended incomplete. Passes were checked only
+while the strangers' line was booked ahead, and it empties whenever the server is kept from running. Whoever came just then waited behind all others at its address, which had
+one turn in a hundred. With the server stopped for 300 of every 340 ms, that test failed in two runs of three. Passes are now also checked while anyone waits, and
+it passed three of three. (`TestAPassIsCheckedWhileAnyoneWaitsAlsoAfterAStall`)

@@ -405,3 +405,29 @@ func TestUnfinishedHandshakesLeaveANewcomerTheTimeToSpeak(t *testing.T) {
 		t.Error("it was evicted")
 	}
 }
+
+// A server that was kept from running finds its line empty, although a crowd still waits for it.
+// A newcomer whose pass went unread would wait behind all at its address, at one turn in a hundred.
+func TestAPassIsCheckedWhileAnyoneWaitsAlsoAfterAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stalled atomic.Int64
+		clock := startClock()
+		b := New(Limits{OpenFiles: 20_000, Memory: 8 << 30, Cores: 8}, func() time.Duration {
+			return clock() + time.Duration(stalled.Load())
+		})
+		end := flood(t, 1500, func(ctx context.Context, n int) {
+			c := arrive(ctx, b, 0)
+			defer c.Close()
+			c.Greet(c.ctx, Holder{Host, keyOf(n % 100)})
+		})
+		defer end()
+		time.Sleep(5 * time.Second)
+		synctest.Wait()
+
+		stalled.Store(int64(time.Second))
+		c := arrive(t.Context(), b, 0)
+		if isChecked, err := c.PayToShowPass(c.ctx); err != nil || !isChecked {
+			t.Errorf("its pass is checked: %v, %v", isChecked, err)
+		}
+	})
+}

@@ -57,6 +57,8 @@ func (c *Connection) Greet(ctx context.Context, holder Holder) error {
 	if !prepaid {
 		lines = append(lines, &p.unpaidHandshakes)
 		c.unpaid = true
+		p.unpaidWaiters.Add(1)
+		defer p.unpaidWaiters.Add(-1)
 	}
 	err := p.waitInLines(ctx, &c.account.greeting, handshakeWork, lines...)
 	c.Progress()
@@ -144,9 +146,12 @@ func (p *Pacer) giveBack(l *strangersLine, work Work) {
 	l.until -= timeFor(work, l.rate)
 }
 
-// areStrangersQueueing reports whether their line is at least half full. It hovers
-// around being full for as long as anyone waits.
+// areStrangersQueueing reports whether anyone waits for their line, or it is at least half full.
+// The line alone would not tell: it empties whenever the server is kept from running.
 func (p *Pacer) areStrangersQueueing() bool {
+	if p.unpaidWaiters.Load() > 0 {
+		return true
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.unpaidHandshakes.until-p.uptime() > p.unpaidHandshakes.ahead/2

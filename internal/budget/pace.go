@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -31,6 +32,7 @@ type Pacer struct {
 	passes           strangersLine // the checks of passes
 	unpaidHandshakes strangersLine // those that no key has paid for
 	allHandshakes    strangersLine
+	unpaidWaiters    atomic.Int64 // connections; not guarded by mu
 
 	yielding Turn
 	yielded  bucket // seconds for which repair has waited for backfill
