@@ -74,6 +74,23 @@ investigators, and the hosts when the relays fail.
 Relays take no passes, since the cluster file has no key of theirs to seal one to. With the same attack from 30,000 addresses on both relays of a cluster, three new hosts
 went to the servers directly, and took 7.3 to 8.6 s.
 
+## The siege, through relays
+
+200 whole emitters wrote 10,000 entries a second through two relays, with three servers out. The attacker had 15,000 connections to the relays, from four addresses.
+These are all the runs. In each, all 801,889 entries were saved and rebuilt, with no violation. The first of each pair ran beside our own tests of sixteen other attacks.
+
+| Workload | Load average | p99 before and during, ms | The load's own worst lag, ms | A new host's whole `emit`, s |
+|---|---|---|---|---|
+| `idle-crowd-at-relays.json` | 85 to 118 | 104, **455** | 215 | 0.15 to 0.21 |
+| | 86 to 110 | 111, 119 | 43 | 0.14 to 0.19 |
+| `siege-of-relays.json` | 118 to 169 | 103, **506** | 300 | 2.4 to 4.3 |
+| | 110 to 137 | 103, **243** | 210 | 2.2 to 3.2 |
+
+Only one run stayed within 1.5 times. In the others the load itself was held up by hundreds of milliseconds, so they cannot say how much was the machine. That takes
+machines of its own, as in [siege.md](siege.md).
+
+Most of a new host's `emit` is its clean stop. In a separate run of all the attacks, five new hosts had saved their first entry after 0.14 to 0.20 s, and each then took 3.8 s to stop.
+
 ## The emitter's own ports
 
 Eight gzipped posts of 16 kB each took `emit` to 2,093 MiB in eleven seconds, as each grew to 64 MiB of entries, with the copies that JSON makes. A limit on the ratio would
