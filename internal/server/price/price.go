@@ -31,6 +31,8 @@ const (
 
 	// Checkpoint is up to nine signatures, and the opening of a key share.
 	Checkpoint = 500 * budget.Microsecond
+	// Rebinding is what is left of that if the very same checkpoint was opened before.
+	Rebinding = 50 * budget.Microsecond
 	// Word is finding out what a word says, and signing it.
 	Word = 40 * budget.Microsecond
 	// Ping is reading one, and echoing it.
