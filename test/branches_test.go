@@ -85,7 +85,7 @@ func (r forgetfulRig) rekeyServer9() *identity.Identity {
 
 // epochsOpenedBy counts the epochs of web-1 whose key share for server 9 a key can open.
 func (r forgetfulRig) epochsOpenedBy(client *wire.Client, thief *identity.Identity) (opened, all int) {
-	question := &wire.Fetch{Stream: chain.Stream{Host: "web-1", Life: 1}, Epochs: chain.Everything, Indexes: chain.Everything, Parts: wire.Checkpoints}
+	question := &wire.Fetch{Stream: chain.Stream{Host: "web-1", Life: 1}, Epochs: chain.Everything, Indexes: chain.Everything, Want: wire.Checkpoints}
 	for server := range 4 { // one of any four has each saved epoch
 		must(r, client.Ask(r.Context(), server, question, func(f wire.Frame) error {
 			var held wire.HeldCheckpoint

@@ -18,7 +18,7 @@ import (
 
 // countKeyShares asks one server for the key shares of web-1.
 func countKeyShares(ctx context.Context, client *wire.Client, server int) (count int, err error) {
-	question := &wire.Fetch{Stream: chain.Stream{Host: "web-1", Life: 1}, Epochs: chain.Everything, Parts: wire.Checkpoints | wire.KeyShares}
+	question := &wire.Fetch{Stream: chain.Stream{Host: "web-1", Life: 1}, Epochs: chain.Everything, Want: wire.Checkpoints | wire.KeyShares}
 	err = client.Ask(ctx, server, question, func(f wire.Frame) error {
 		var held wire.HeldCheckpoint
 		if f.Decode(&held) == nil && held.KeyShare != nil {

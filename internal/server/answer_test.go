@@ -25,7 +25,7 @@ func TestAPeerGetsFewFetchesAtOnce(t *testing.T) {
 	}
 	b.write(h, []int{0}, items...)
 
-	question := &wire.Fetch{Stream: h.Stream(), Epochs: chain.Everything, Indexes: chain.Everything, Parts: wire.Headers | wire.Data}
+	question := &wire.Fetch{Stream: h.Stream(), Epochs: chain.Everything, Indexes: chain.Everything, Want: wire.Headers | wire.Data}
 	liar := wire.NewClient(b.Cluster, wire.AsServer(b.Servers[9].Link()))
 	defer liar.Close()
 	ctx, hangUp := context.WithCancel(t.Context())

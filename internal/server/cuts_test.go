@@ -182,7 +182,7 @@ func TestEveryAnswerThatLeavesOutWhatWasCutCarriesTheCut(t *testing.T) {
 	rival := clone(life.thief).Begin()
 	bid := wire.Bid{Stream: id, Position: chain.Position{Epoch: 1}, Checkpoint: rival.Hash(), Hash: rival.Hash(), Seq: 1}
 	fetch := func(stream chain.Stream, epochs chain.Range) wire.Message {
-		return &wire.Fetch{Stream: stream, Epochs: epochs, Indexes: chain.Everything, Parts: wire.Checkpoints}
+		return &wire.Fetch{Stream: stream, Epochs: epochs, Indexes: chain.Everything, Want: wire.Checkpoints}
 	}
 	for _, c := range []struct {
 		question wire.Message

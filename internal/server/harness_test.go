@@ -261,7 +261,7 @@ func (b *bench) missing(server int, stream chain.Stream, items []any) int {
 	client := wire.NewClient(b.Cluster, wire.AsInvestigator(b.Investigator("*")))
 	defer client.Close()
 	held := map[chain.Hash][]byte{}
-	question := &wire.Fetch{Stream: stream, Epochs: chain.Everything, Indexes: chain.Everything, Parts: wire.Checkpoints | wire.KeyShares | wire.Headers | wire.Data}
+	question := &wire.Fetch{Stream: stream, Epochs: chain.Everything, Indexes: chain.Everything, Want: wire.Checkpoints | wire.KeyShares | wire.Headers | wire.Data}
 	client.Ask(b.t.Context(), server, question, func(f wire.Frame) error {
 		var run wire.HeldRun
 		var m wire.HeldCheckpoint

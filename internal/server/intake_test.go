@@ -144,7 +144,7 @@ func TestAServerThatMissedARevocationAsksItsPeersFirst(t *testing.T) {
 	defer client.Close()
 	var asking sync.WaitGroup
 	asking.Go(func() {
-		client.Ask(t.Context(), 0, &wire.Fetch{Stream: h.Stream(), Epochs: chain.Everything, Parts: wire.Checkpoints | wire.KeyShares}, func(wire.Frame) error {
+		client.Ask(t.Context(), 0, &wire.Fetch{Stream: h.Stream(), Epochs: chain.Everything, Want: wire.Checkpoints | wire.KeyShares}, func(wire.Frame) error {
 			t.Error("a revoked grant got a key share")
 			return nil
 		})
@@ -174,7 +174,7 @@ func TestKeySharesAreOnlyForAGrantThatCoversTheHost(t *testing.T) {
 		"a copied grant":          wire.AsInvestigator(b.Servers[1].Link(), grant),
 	} {
 		client := wire.NewClient(b.Cluster, me)
-		err := client.Ask(t.Context(), 0, &wire.Fetch{Stream: h.Stream(), Epochs: chain.Everything, Parts: wire.Checkpoints | wire.KeyShares},
+		err := client.Ask(t.Context(), 0, &wire.Fetch{Stream: h.Stream(), Epochs: chain.Everything, Want: wire.Checkpoints | wire.KeyShares},
 			func(wire.Frame) error { return errors.New("it answered") })
 		if e, ok := errors.AsType[*wire.Error](err); !ok || e.Code != wire.CodeDenied {
 			t.Errorf("%s gets %v", name, err)

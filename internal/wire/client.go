@@ -93,14 +93,24 @@ func (c *Client) LearnFile(ctx context.Context, server int) error {
 
 // Ask sends a question and calls each for every answer until Done. A server can
 // answer slowly or for ever: it is for ctx and each to set the limits.
+//
+// A Part is asked as a question of that one part, and each gets only its own frames.
 func (c *Client) Ask(ctx context.Context, server int, question Message, each func(Frame) error) error {
+	if part, isPart := question.(Part); isPart {
+		return AskPart(part, each, func(whole Message, each func(Frame) error) error {
+			return c.Ask(ctx, server, whole, each)
+		})
+	}
+	received, _ := ctx.Value(receivedKey{}).(*atomic.Int64)
 	for {
 		conn, cluster, reused, err := c.take(ctx, server)
 		if err != nil {
 			return err
 		}
 		stop := context.AfterFunc(ctx, func() { conn.Close() })
+		conn.socket.received = received
 		answered, err := converse(ctx, conn, c.large[server], question, each)
+		conn.socket.received = nil
 		if stop() && err == nil {
 			c.put(server, conn, cluster)
 			return nil
@@ -116,6 +126,14 @@ func (c *Client) Ask(ctx context.Context, server int, question Message, each fun
 		}
 		// The connection died while it was idle, which says nothing of the server.
 	}
+}
+
+type receivedKey struct{}
+
+// CountReceived returns a context under which Ask adds to n the bytes of its answer as they
+// arrive. On a slow link, that shows progress long before a frame is whole.
+func CountReceived(ctx context.Context, n *atomic.Int64) context.Context {
+	return context.WithValue(ctx, receivedKey{}, n)
 }
 
 // AskOne is Ask for a question that has exactly one answer. The answer may not

@@ -21,9 +21,9 @@ func (s *site) keyShares(t *testing.T, me *wire.Credentials, c *chain.Checkpoint
 	defer client.Close()
 	for i := range (everyone &^ s.ring.Members()).All() {
 		var heard []byte
-		for _, parts := range []wire.Parts{wire.Checkpoints | wire.Headers | wire.Data, wire.KeyShares, wire.Checkpoints | wire.KeyShares} {
+		for _, parts := range []wire.Contents{wire.Checkpoints | wire.Headers | wire.Data, wire.KeyShares, wire.Checkpoints | wire.KeyShares} {
 			// A refusal is as good as an answer without the share.
-			_ = client.Ask(patient(t), i, &wire.Fetch{Stream: c.Stream(), Epochs: chain.Everything, Indexes: chain.Everything, Parts: parts}, func(f wire.Frame) error {
+			_ = client.Ask(patient(t), i, &wire.Fetch{Stream: c.Stream(), Epochs: chain.Everything, Indexes: chain.Everything, Want: parts}, func(f wire.Frame) error {
 				heard = append(heard, f.Body...)
 				return nil
 			})

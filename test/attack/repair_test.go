@@ -20,11 +20,11 @@ import (
 )
 
 // fetch asks one server, with a fresh grant, for the parts of a whole stream.
-func (s *site) fetch(t *testing.T, server int, stream chain.Stream, parts wire.Parts, each func(wire.Frame) error) {
+func (s *site) fetch(t *testing.T, server int, stream chain.Stream, parts wire.Contents, each func(wire.Frame) error) {
 	t.Helper()
 	client := wire.NewClient(s.Cluster, wire.AsInvestigator(s.Investigator("*")))
 	defer client.Close()
-	check(t, client.Ask(patient(t), server, &wire.Fetch{Stream: stream, Epochs: chain.Everything, Indexes: chain.Everything, Parts: parts}, each))
+	check(t, client.Ask(patient(t), server, &wire.Fetch{Stream: stream, Epochs: chain.Everything, Indexes: chain.Everything, Want: parts}, each))
 }
 
 func (s *site) checkpoints(t *testing.T, server int, stream chain.Stream) (all []*chain.Checkpoint) {
@@ -274,7 +274,7 @@ func TestGreedDoesNotStopWrites(t *testing.T) {
 	bulk.says = func(uint64) string { return string(make([]byte, 100<<10)) }
 	bulk.epoch(t, 8, chain.More)
 	bulk.save(t)
-	everything := &wire.Fetch{Stream: bulk.Stream(), Epochs: chain.Everything, Indexes: chain.Everything, Parts: wire.Checkpoints | wire.Headers | wire.Data}
+	everything := &wire.Fetch{Stream: bulk.Stream(), Epochs: chain.Everything, Indexes: chain.Everything, Want: wire.Checkpoints | wire.Headers | wire.Data}
 
 	ctx, stop := context.WithCancel(t.Context())
 	var wg sync.WaitGroup

@@ -264,7 +264,7 @@ func unreadEchoes(r *rig, _ *bystander) move {
 // questions has hosts ask what they may not, and liars ask for all that there is. One
 // of the liars never reads its answers.
 func questions(r *rig, victim *bystander) move {
-	fetch := &wire.Fetch{Stream: victim.Stream(), Epochs: chain.Everything, Indexes: chain.Everything, Parts: wire.Headers | wire.Data}
+	fetch := &wire.Fetch{Stream: victim.Stream(), Epochs: chain.Everything, Indexes: chain.Everything, Want: wire.Headers | wire.Data}
 	frames := append(framesOf(20, fetch), framesOf(20, &wire.AskStatus{})...)
 	asHost := r.as(r.hostKeys(), func(conn *wire.Conn, _ int) error { return repeat(conn, frames) })
 	asPeer := r.as(r.peers, func(conn *wire.Conn, key int) error {

@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"internal/protocol/proof"},
 	{"internal/protocol/verdict"},
 	{"internal/wire", "internal/authority", "internal/server/store", "internal/host/spool"},
-	{"internal/server/price", "internal/server/commit", "internal/cutting"},
+	{"internal/server/price", "internal/server/commit", "internal/cutting", "internal/fetch"},
 	{"internal/server/ledger", "internal/server/repair", "internal/investigate/gather"},
 	{"internal/host/outbound"},
 	{"internal/host/sender"},

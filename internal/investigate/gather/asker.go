@@ -51,7 +51,7 @@ type silence struct {
 func (a *asker) trivialLike(question wire.Message) wire.Message {
 	stream := chain.Stream{Host: a.host, Life: 1}
 	if question.Kind() == wire.KindFetch {
-		return &wire.Fetch{Stream: stream, Epochs: chain.Only(0), Indexes: chain.Only(0), Parts: wire.Checkpoints}
+		return &wire.Fetch{Stream: stream, Epochs: chain.Only(0), Indexes: chain.Only(0), Want: wire.Checkpoints}
 	}
 	return &wire.AskOutlines{Stream: stream, Epochs: chain.Only(0)}
 }

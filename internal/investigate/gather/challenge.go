@@ -107,7 +107,7 @@ func (c *challenger) showLastEpochs(ctx context.Context, s *chain.Statement) err
 
 // showCheckpoint returns nil if a server shows a signed checkpoint of an epoch.
 func (c *challenger) showCheckpoint(ctx context.Context, server int, stream chain.Stream, epoch uint32) error {
-	question := &wire.Fetch{Stream: stream, Epochs: chain.Only(epoch), Indexes: chain.Only(0), Parts: wire.Checkpoints}
+	question := &wire.Fetch{Stream: stream, Epochs: chain.Only(epoch), Indexes: chain.Only(0), Want: wire.Checkpoints}
 	shown := false
 	frames := 0
 	err := c.asker.ask(ctx, server, question, func(f wire.Frame) error {

@@ -169,10 +169,10 @@ func (c *chunk) ask(ctx context.Context, server int, epochs []*pendingEpoch) {
 		Stream:  l.stream,
 		Epochs:  chain.Range{First: epochs[0].number, Last: epochs[len(epochs)-1].number},
 		Indexes: chain.Everything,
-		Parts:   wire.Checkpoints | wire.Headers,
+		Want:    wire.Checkpoints | wire.Headers,
 	}
 	if !l.job.HeadersOnly {
-		question.Parts |= wire.KeyShares | wire.Data
+		question.Want |= wire.KeyShares | wire.Data
 	}
 	if c.slice != nil {
 		question.Indexes = c.slice.indexes

@@ -18,7 +18,7 @@ type LateAnswers [disperse.Servers]atomic.Int32
 // answer has no share data and there is room.
 func (s *LateAnswers) allow(ctx context.Context, server int, question wire.Message) (context.Context, context.CancelCauseFunc) {
 	fetch, isFetch := question.(*wire.Fetch)
-	hasData := isFetch && fetch.Parts&wire.Data != 0
+	hasData := isFetch && fetch.Want&wire.Data != 0
 	if s == nil || ctx.Err() != nil || hasData {
 		return context.WithCancelCause(ctx)
 	}

@@ -156,7 +156,7 @@ func (k *kept) send(c *call, q *wire.Fetch) error {
 		return sleep(c, time.Hour)
 	}
 	err := c.send(&wire.HeldCheckpoint{Checkpoint: k.Append(nil), KeyShare: &k.keyShares[c.server]})
-	if err != nil || q.Parts&wire.Headers == 0 {
+	if err != nil || q.Want&wire.Headers == 0 {
 		return err
 	}
 	for _, r := range k.runs(c.server) {
@@ -250,7 +250,7 @@ func TestLivesThatWereNeverSavedCostNoLaterOne(t *testing.T) {
 
 // withoutShares shows checkpoints, and nothing that opens them.
 func (d disk) withoutShares(c *call) error {
-	if q, ok := c.question.(*wire.Fetch); ok && q.Parts&wire.Data != 0 {
+	if q, ok := c.question.(*wire.Fetch); ok && q.Want&wire.Data != 0 {
 		return nil
 	}
 	return d.serve(c)
@@ -267,7 +267,7 @@ func TestQuickJunkIsNotAskedForInEveryEpoch(t *testing.T) {
 	}
 	var askedToTheEnd atomic.Bool
 	liar := func(c *call) error {
-		if q, ok := c.question.(*wire.Fetch); ok && q.Parts&wire.Headers != 0 && int(q.Epochs.Last) == len(s.epochs) {
+		if q, ok := c.question.(*wire.Fetch); ok && q.Want&wire.Headers != 0 && int(q.Epochs.Last) == len(s.epochs) {
 			askedToTheEnd.Store(true)
 		}
 		return forged.serve(c)

@@ -197,7 +197,7 @@ func (u *streamUnion) show(ctx context.Context, server int, end listedEnd) error
 		Stream:  end.Stream,
 		Epochs:  chain.Only(end.Epoch),
 		Indexes: chain.Range{First: end.Index - min(end.Index, maxUnsigned), Last: chain.MaxEpochBatches},
-		Parts:   wire.Checkpoints | wire.Headers,
+		Want:    wire.Checkpoints | wire.Headers,
 	}
 	shown := shownEnd{listed: end}
 	if err := u.asker.ask(ctx, server, question, shown.receive); err != nil {

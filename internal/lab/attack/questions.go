@@ -61,7 +61,7 @@ func (c *caller) readAnswers(conn *wire.Conn) bool {
 // question draws one. A host is refused all but the first, which is work too.
 func question(streams []chain.Stream, isServer bool) wire.Message {
 	stream := oneOf(streams)
-	everything := &wire.Fetch{Stream: stream, Epochs: chain.Everything, Indexes: chain.Everything, Parts: wire.Checkpoints | wire.Headers | wire.Data}
+	everything := &wire.Fetch{Stream: stream, Epochs: chain.Everything, Indexes: chain.Everything, Want: wire.Checkpoints | wire.Headers | wire.Data}
 	questions := []wire.Message{
 		&wire.AskStatus{},
 		&wire.AskHeads{},

@@ -113,7 +113,7 @@ func streamOf(host int) chain.Stream { return chain.Stream{Host: workload.HostNa
 // Ask fetches all that a running server will serve of a host.
 func Ask(ctx context.Context, client *wire.Client, server, host int) (*Held, error) {
 	held := newHeld()
-	fetch := &wire.Fetch{Stream: streamOf(host), Epochs: chain.Everything, Indexes: chain.Everything, Parts: wire.Checkpoints | wire.Headers | wire.Data}
+	fetch := &wire.Fetch{Stream: streamOf(host), Epochs: chain.Everything, Indexes: chain.Everything, Want: wire.Checkpoints | wire.Headers | wire.Data}
 	err := client.Ask(ctx, server, fetch, func(f wire.Frame) error {
 		if f.Kind == wire.KindHeldCheckpoint {
 			var m wire.HeldCheckpoint

@@ -28,37 +28,66 @@ type inquiry struct {
 	members disperse.Set
 	lives   map[chain.Stream]chain.Life
 	tails   map[chain.Stream]uint32
+	delayed time.Duration // so far: a story's delay is for a whole question
 }
 
-// decode returns the question in frame, and the host that it is about.
-func decode(frame wire.Frame) (question wire.Message, host string) {
+// decode returns the question in frame.
+func decode(frame wire.Frame) wire.Message {
 	frame.Body = bytes.Clone(frame.Body)
-	statement, outlines, fetch := new(wire.AskStatement), new(wire.AskOutlines), new(wire.Fetch)
-	for _, q := range []wire.Message{statement, outlines, fetch, &wire.AskStatus{}, &wire.AskHeads{}, &wire.AskStretches{}, &wire.AskRivals{}} {
+	for _, q := range []wire.Message{&wire.AskParts{}, &wire.AskStatus{}, &wire.AskHeads{}, &wire.AskStretches{}, &wire.AskRivals{}} {
 		if q.Kind() == frame.Kind && frame.Decode(q) == nil {
-			return q, cmp.Or(statement.Host, outlines.Stream.Host, fetch.Stream.Host)
+			return q
 		}
 	}
-	return frame.Raw(), ""
+	return frame.Raw()
 }
 
 func (s *session) answer(frame wire.Frame) error {
-	question, host := decode(frame)
-	story := s.story(host)
-	if story != nil && story.Delay > 0 {
-		if err := s.sleep(story.Delay); err != nil {
+	q := &inquiry{session: s, out: s.conn, members: s.front.ring.Members(), lives: map[chain.Stream]chain.Life{}, tails: map[chain.Stream]uint32{}}
+	var err error
+	switch question := decode(frame).(type) {
+	case *wire.AskParts:
+		err = q.answerParts(question)
+	default:
+		err = q.answerAs(s.story(""), question)
+	}
+	if refusal := new(wire.Error); errors.As(err, &refusal) {
+		return q.out.Send(refusal)
+	} else if err != nil {
+		return err
+	}
+	return q.out.Send(&wire.Done{})
+}
+
+// answerParts tells each part's own story. A manner that never ends a part, such as silence,
+// also keeps the later parts from being answered.
+func (q *inquiry) answerParts(question *wire.AskParts) error {
+	send := func(m wire.Message) error { return q.out.Queue(m) }
+	return question.AnswerInOrder(send, func(part wire.Part) error {
+		return q.answerAs(q.story(part.About()), part)
+	})
+}
+
+// answerAs answers a question, or a part of one, in a story's manner.
+func (q *inquiry) answerAs(story *Story, question wire.Message) error {
+	if story != nil && story.Delay > q.delayed {
+		if err := q.sleep(story.Delay - q.delayed); err != nil {
 			return err
 		}
+		q.delayed = story.Delay
 	}
-	q := &inquiry{session: s, out: s.conn, members: s.front.ring.Members(), lives: map[chain.Stream]chain.Life{}, tails: map[chain.Stream]uint32{}}
 	manner := story.manner(question.Kind())
 	switch manner {
 	case HangUp:
 		return io.EOF
-	case Silent, Noise, Babble, Bloat:
-		return s.misbehave(manner, question)
+	case Silent:
+		return q.misbehave(manner, question)
+	case Noise, Babble, Bloat:
+		return cmp.Or(q.out.Flush(), q.misbehave(manner, question))
 	case Slow:
-		q.out = s.slowly()
+		if err := q.slowDown(); err != nil {
+			return err
+		}
 	}
 	if !story.lies() {
 		story = nil
@@ -67,12 +96,16 @@ func (s *session) answer(frame wire.Frame) error {
 	if manner == Repeat {
 		return q.repeat(story, question)
 	}
-	if refusal := new(wire.Error); errors.As(err, &refusal) {
-		return q.out.Send(refusal)
-	} else if err != nil {
-		return err
+	return err
+}
+
+// slowDown has the rest of the answer trickle.
+func (q *inquiry) slowDown() error {
+	if q.out != q.conn {
+		return nil
 	}
-	return q.out.Send(&wire.Done{})
+	q.out = q.slowly()
+	return q.conn.Flush()
 }
 
 // repeat tells the story again until the caller hangs up, which it may only
@@ -126,7 +159,7 @@ func (q *inquiry) tell(story *Story, question wire.Message) error {
 			if err := q.tellCut(story, m.Stream, m.Epochs); err != nil {
 				return err
 			}
-			return q.epochs(story, m.Stream, m.Epochs, m.Parts, func(e *Epoch) error { return q.tellEpoch(e, m) })
+			return q.epochs(story, m.Stream, m.Epochs, m.Want, func(e *Epoch) error { return q.tellEpoch(e, m) })
 		}
 	}
 	return q.ask(question, q.pass)
@@ -145,15 +178,15 @@ func (q *inquiry) tellOutline(e *Epoch) error {
 func (q *inquiry) tellEpoch(e *Epoch, fetch *wire.Fetch) error {
 	var answers []wire.Message
 	for _, c := range e.Checkpoints {
-		if fetch.Parts&wire.KeyShares == 0 {
+		if fetch.Want&wire.KeyShares == 0 {
 			c.KeyShare = nil
 		}
-		if fetch.Parts&wire.Checkpoints != 0 {
+		if fetch.Want&wire.Checkpoints != 0 {
 			answers = append(answers, &wire.HeldCheckpoint{Checkpoint: c.Append(nil), KeyShare: c.KeyShare})
 		}
 	}
-	shares := slices.DeleteFunc(e.Shares, func(s chain.Share) bool { return fetch.Parts&wire.Headers == 0 || !fetch.Indexes.Has(s.Index) })
-	if fetch.Parts&wire.Data == 0 {
+	shares := slices.DeleteFunc(e.Shares, func(s chain.Share) bool { return fetch.Want&wire.Headers == 0 || !fetch.Indexes.Has(s.Index) })
+	if fetch.Want&wire.Data == 0 {
 		for i := range shares {
 			shares[i].Data = nil
 		}

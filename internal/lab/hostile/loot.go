@@ -52,7 +52,7 @@ func (e *Epoch) gather() {
 	e.loot.shares = map[chain.Hash]*[disperse.Servers][]byte{}
 	ctx, cancel := context.WithTimeout(e.inquiry.ctx, 10*time.Second)
 	defer cancel()
-	fetch := &wire.Fetch{Stream: e.Stream, Epochs: chain.Only(e.Number), Indexes: chain.Everything, Parts: wire.Headers | wire.Data}
+	fetch := &wire.Fetch{Stream: e.Stream, Epochs: chain.Only(e.Number), Indexes: chain.Everything, Want: wire.Headers | wire.Data}
 	answered := 0
 	for member := range e.inquiry.members.All() {
 		keep := func(f wire.Frame) error {

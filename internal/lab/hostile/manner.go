@@ -98,7 +98,7 @@ func (s *session) babble(question wire.Message, n uint32, random *rand.ChaCha8) 
 	listed := &wire.Listed{Outline: chain.Outline{Epoch: n + 1, Received: time.Now().UnixMicro(), Spans: []chain.Span{share.Span()}}}
 	switch q := question.(type) {
 	case *wire.Fetch:
-		if q.Parts&wire.Data != 0 {
+		if q.Want&wire.Data != 0 {
 			share.Data = make([]byte, share.Size/disperse.Needed)
 			random.Read(share.Data)
 		}

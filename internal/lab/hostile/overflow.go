@@ -27,7 +27,7 @@ func overflow(server int) *Story {
 				spans := [...]int{1, 40, 4000, chain.MaxHeldBatches}[listings.Add(1)%4]
 				return tangledOutlines(q, spans)
 			case *wire.Fetch:
-				if q.Parts&wire.Headers != 0 {
+				if q.Want&wire.Headers != 0 {
 					return junkRuns(q, junkShapes[int(fetches.Add(1))%len(junkShapes)]())
 				}
 			}

@@ -11,7 +11,7 @@ import (
 
 // epochs calls each for the epochs in a range, as the story has them, leaving
 // out those that it hides. Checkpoints and headers come whatever parts says.
-func (q *inquiry) epochs(story *Story, stream chain.Stream, epochs chain.Range, parts wire.Parts, each func(*Epoch) error) error {
+func (q *inquiry) epochs(story *Story, stream chain.Stream, epochs chain.Range, parts wire.Contents, each func(*Epoch) error) error {
 	var last uint32
 	read := epochs
 	if story.Sequel {
@@ -42,7 +42,7 @@ func (q *inquiry) epochs(story *Story, stream chain.Stream, epochs chain.Range, 
 }
 
 // plantedEpochs is realEpochs with the story's planted parts merged in.
-func (q *inquiry) plantedEpochs(story *Story, stream chain.Stream, epochs chain.Range, parts wire.Parts, each func(*Epoch) error) error {
+func (q *inquiry) plantedEpochs(story *Story, stream chain.Stream, epochs chain.Range, parts wire.Contents, each func(*Epoch) error) error {
 	planted := slices.DeleteFunc(q.planted(story, stream), func(p *Epoch) bool { return !epochs.Has(p.Number) })
 	upTo := func(number uint32) (err error) {
 		for ; err == nil && len(planted) > 0 && planted[0].Number < number; planted = planted[1:] {
@@ -87,7 +87,7 @@ func (e *Epoch) sort() {
 }
 
 // realEpochs reads whole epochs from the real server.
-func (q *inquiry) realEpochs(stream chain.Stream, epochs chain.Range, parts wire.Parts, each func(*Epoch) error) error {
+func (q *inquiry) realEpochs(stream chain.Stream, epochs chain.Range, parts wire.Contents, each func(*Epoch) error) error {
 	var e *Epoch
 	turnTo := func(number uint32) (err error) {
 		if e != nil && e.Number != number {
@@ -99,7 +99,7 @@ func (q *inquiry) realEpochs(stream chain.Stream, epochs chain.Range, parts wire
 		}
 		return err
 	}
-	fetch := &wire.Fetch{Stream: stream, Epochs: epochs, Indexes: chain.Everything, Parts: parts | wire.Checkpoints | wire.Headers}
+	fetch := &wire.Fetch{Stream: stream, Epochs: epochs, Indexes: chain.Everything, Want: parts | wire.Checkpoints | wire.Headers}
 	err := q.ask(fetch, func(f wire.Frame) (err error) {
 		if f.Kind == wire.KindCut {
 			return nil // the story has told its own

@@ -96,7 +96,7 @@ func (w *world) checkServes(n *node) {
 	}
 	for _, s := range w.streams {
 		parts := wire.Checkpoints | wire.KeyShares | wire.Headers | wire.Data
-		fetch := &wire.Fetch{Stream: s.id, Epochs: chain.Everything, Indexes: chain.Everything, Parts: parts}
+		fetch := &wire.Fetch{Stream: s.id, Epochs: chain.Everything, Indexes: chain.Everything, Want: parts}
 		if err := w.ask(w.credentials, n, fetch, note); err != nil {
 			w.violated("convergence", "%s does not serve %s: %v", n.name, s.name, err)
 		}

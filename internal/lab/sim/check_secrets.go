@@ -45,7 +45,7 @@ func (w *world) checkKeySharesAreRefused() {
 		{peer.name, wire.AsServer(peer.keys.Link())},
 		{"an investigator of another host", wire.AsInvestigator(key, w.grant(trust.PublicKey(key), "another-host"))},
 	}
-	fetch := &wire.Fetch{Stream: target.id, Epochs: chain.Everything, Indexes: chain.Only(0), Parts: wire.Checkpoints | wire.KeyShares}
+	fetch := &wire.Fetch{Stream: target.id, Epochs: chain.Everything, Indexes: chain.Only(0), Want: wire.Checkpoints | wire.KeyShares}
 	for _, snooper := range snoopers {
 		gotKeyShare := false
 		w.ask(snooper.as, asked, fetch, func(f wire.Frame) error { // it should end in a refusal

@@ -1,0 +1,138 @@
+// Package fetch reads many hosts from the servers at once, for repair and for investigators.
+//
+// Callers hand a Fetcher parts, each about one host, from any number of goroutines. It packs
+// them into questions, keeps a few of those open to each server, and gives up on an answer
+// that is too slow. It remembers how each server has behaved, and from that it advises whom to
+// ask first and when to ask others too. It never decides what is true.
+package fetch
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+var (
+	// ErrSlow means that the answer ran out of time. It is good as far as it got.
+	ErrSlow = errors.New("too slow")
+	// ErrSilent means that the server was not asked.
+	ErrSilent = errors.New("it has not answered since it was too slow")
+	// ErrJunk is for what no honest server sends, whatever a host has given it.
+	ErrJunk = errors.New("its answer breaks the protocol")
+	// ErrClosed means that the fetcher was closed.
+	ErrClosed = errors.New("the reading has ended")
+)
+
+// IsJunk reports whether an error shows that the server is faulty.
+func IsJunk(err error) bool { return errors.Is(err, ErrJunk) || errors.Is(err, codec.ErrMalformed) }
+
+// MayPass reports whether a part failed for a reason that may be gone at the next try.
+func MayPass(err error) bool {
+	return err != nil && !IsJunk(err) && !errors.Is(err, ErrSilent) && !errors.Is(err, ErrClosed)
+}
+
+// A Client puts questions to the servers, as a *wire.Client does.
+type Client interface {
+	Cluster() *trust.Cluster
+	Ask(ctx context.Context, server int, question wire.Message, each func(wire.Frame) error) error
+}
+
+// A Config says how long a Fetcher waits.
+type Config struct {
+	// Patience is how long a question may take, apart from the time that its answer earns
+	// by arriving. Zero means ten seconds.
+	Patience time.Duration
+	// Linger is how long a part may wait for others to share its question. It should be
+	// zero when only one host is read.
+	Linger time.Duration
+}
+
+// A Request is one part for one server.
+type Request struct {
+	Server int
+	Part   wire.Part
+	// Size is how many bytes the answer is expected to have, or zero if that is not known.
+	Size int
+	// Each is given the part's own frames, in order, and is never called once the request has
+	// ended. Other parts wait while it runs, so it must be quick. An error from it ends the
+	// request; wire.ErrEnough does so without an error. It has to bound what it accepts.
+	Each func(wire.Frame) error
+}
+
+// A Fetcher is safe for concurrent use. One is meant to last for a whole run.
+type Fetcher struct {
+	client     Client
+	config     Config
+	lifetime   context.Context
+	stop       context.CancelCauseFunc
+	running    sync.WaitGroup
+	signatures signatures
+
+	mu      sync.Mutex
+	servers [disperse.Servers]server
+}
+
+// A server is all that a fetcher has for one server, and knows of it.
+type server struct {
+	lanes   [laneCount]lane
+	silence *silence // nil while it answers
+	record
+}
+
+// New returns a fetcher, which must be closed.
+func New(client Client, config Config) *Fetcher {
+	if config.Patience == 0 {
+		config.Patience = defaultPatience
+	}
+	f := &Fetcher{client: client, config: config}
+	f.lifetime, f.stop = context.WithCancelCause(context.Background())
+	return f
+}
+
+// Close ends all requests with ErrClosed, and hangs up on the answers that are on their way.
+func (f *Fetcher) Close() {
+	f.mu.Lock()
+	f.stop(ErrClosed)
+	for server := range f.servers {
+		f.dispatch(server)
+	}
+	f.mu.Unlock()
+	f.running.Wait()
+}
+
+// Ask puts a part to a server once, and returns when its answer has ended. If the server
+// refused it, the error is a *wire.Error. Cancelling ctx costs the other parts nothing.
+func (f *Fetcher) Ask(ctx context.Context, request Request) error {
+	return f.askAll(ctx, []Request{request}, f.config.Linger)[0]
+}
+
+// AskAll is Ask for many requests, to any servers. They do not linger, and it returns how each ended.
+func (f *Fetcher) AskAll(ctx context.Context, requests []Request) []error {
+	return f.askAll(ctx, requests, 0)
+}
+
+func (f *Fetcher) askAll(ctx context.Context, requests []Request, linger time.Duration) []error {
+	calls := make([]*call, len(requests))
+	for i, request := range requests {
+		calls[i] = newCall(request, linger)
+	}
+	if ctx.Err() == nil {
+		f.enqueue(calls...)
+	}
+	errs := make([]error, len(calls))
+	for i, c := range calls {
+		select {
+		case <-c.ended:
+		case <-ctx.Done():
+			f.abandon(c, context.Cause(ctx))
+		}
+		errs[i] = c.result()
+	}
+	return errs
+}

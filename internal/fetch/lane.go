@@ -1,0 +1,144 @@
+package fetch
+
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// Each server has four lanes, so that no kind of part waits behind a slower kind.
+const (
+	listsLane        = iota // statements and outlines
+	fetchesLane             // fetches that share questions
+	aloneListsLane          // large or slow parts, each in a question of its own
+	aloneFetchesLane        //
+	laneCount
+)
+
+func laneOf(c *call) int {
+	isFetch := c.Part.Kind() == wire.KindFetch
+	switch {
+	case c.isAlone && isFetch:
+		return aloneFetchesLane
+	case c.isAlone:
+		return aloneListsLane
+	case isFetch:
+		return fetchesLane
+	}
+	return listsLane
+}
+
+// A lane is the calls of one kind that wait for one server. The fetcher's mutex guards it.
+type lane struct {
+	waiting []*call
+	size    int       // that their answers are expected to have
+	sendBy  time.Time // the earliest of theirs
+	open    int       // questions that somebody waits for
+	timer   *time.Timer
+}
+
+func (l *lane) add(c *call) {
+	if len(l.waiting) == 0 || c.sendBy.Before(l.sendBy) {
+		l.sendBy = c.sendBy
+	}
+	l.waiting = append(l.waiting, c)
+	l.size += c.Size
+}
+
+// isDue reports whether the waiting calls fill a question, or have lingered long enough.
+func (l *lane) isDue(now time.Time) bool {
+	isFull := l.waiting[0].isAlone || len(l.waiting) >= partsInQuestion || l.size >= questionSize
+	return isFull || !now.Before(l.sendBy)
+}
+
+// hasRoom reports whether another question may be opened.
+func (l *lane) hasRoom() bool {
+	if l.waiting[0].isAlone {
+		return l.open < openAloneQuestions
+	}
+	return l.open < openQuestions
+}
+
+// take removes the calls for one question, the oldest first. It passes over those that have ended.
+func (l *lane) take() []*call {
+	var taken []*call
+	size := 0
+	for len(l.waiting) > 0 && len(taken) < partsInQuestion && size < questionSize {
+		c := l.waiting[0]
+		l.waiting[0] = nil
+		l.waiting = l.waiting[1:]
+		l.size -= c.Size
+		if c.hasEnded() {
+			continue
+		}
+		taken = append(taken, c)
+		size += c.Size
+		if c.isAlone {
+			break
+		}
+	}
+	return taken
+}
+
+// fail ends all waiting calls.
+func (l *lane) fail(err error) {
+	for _, c := range l.waiting {
+		c.end(err)
+	}
+	l.waiting = nil
+	l.size = 0
+}
+
+func (f *Fetcher) enqueue(calls ...*call) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, c := range calls {
+		f.servers[c.Server].lanes[laneOf(c)].add(c)
+	}
+	for server := range f.servers {
+		f.dispatch(server)
+	}
+}
+
+// dispatch opens the questions to a server that are due, and sees to it that it is called
+// again when time alone would change that. The mutex is held.
+func (f *Fetcher) dispatch(server int) {
+	for i := range f.servers[server].lanes {
+		f.dispatchLane(server, &f.servers[server].lanes[i])
+	}
+}
+
+func (f *Fetcher) dispatchLane(server int, l *lane) {
+	silence := f.servers[server].silence
+	for len(l.waiting) > 0 {
+		now := time.Now()
+		switch {
+		case f.lifetime.Err() != nil:
+			l.fail(ErrClosed)
+		case silence != nil && !now.Before(silence.hopefulUntil):
+			l.fail(fromServer(server, ErrSilent))
+		case silence != nil:
+			f.dispatchAt(server, l, silence.hopefulUntil)
+			return
+		case !l.hasRoom():
+			return
+		case !l.isDue(now):
+			f.dispatchAt(server, l, l.sendBy)
+			return
+		default:
+			f.open(server, l, l.take())
+		}
+	}
+}
+
+func (f *Fetcher) dispatchAt(server int, l *lane, when time.Time) {
+	if l.timer != nil {
+		l.timer.Reset(time.Until(when))
+		return
+	}
+	l.timer = time.AfterFunc(time.Until(when), func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.dispatchLane(server, l)
+	})
+}

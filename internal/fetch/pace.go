@@ -1,0 +1,83 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// This file decides when an answer is too slow. A question has the fetcher's patience, and the
+// bytes of its answer earn it more time, at a rate that follows the link.
+
+// A pace is how fast one of a server's long answers has lately arrived.
+type pace struct {
+	bytesPerSecond float64
+	measuredAt     time.Time
+}
+
+// leastRate returns the bytes a second that an answer must bring in order to keep its time.
+//
+// If four servers are all slow, an honest one is among them, so the link or a host is the
+// cause, and the same is no fault in any other server. Three liars cannot lower this rate by
+// themselves, and nothing that they do can raise it. A server that sends nothing has no pace,
+// so those that are down do not count.
+func leastRate(paces []float64) float64 {
+	if len(paces) <= disperse.Liars {
+		return ampleRate
+	}
+	slices.Sort(paces)
+	fourthSlowest := paces[disperse.Liars]
+	return min(ampleRate, fourthSlowest/paceSlack)
+}
+
+// notePace records what a question has brought since the last look, and returns the least rate.
+func (f *Fetcher) notePace(server int, bytes int64, took time.Duration) float64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := time.Now()
+	if bytes > 0 {
+		f.servers[server].heardAt = now
+		f.servers[server].pace = pace{bytesPerSecond: float64(bytes) / took.Seconds(), measuredAt: now}
+	}
+	var paces []float64
+	for i := range f.servers {
+		p := f.servers[i].pace
+		if now.Sub(p.measuredAt) < paceMemory*f.config.Patience {
+			paces = append(paces, p.bytesPerSecond)
+		}
+	}
+	return leastRate(paces)
+}
+
+// watch waits until a question's answer is over, or is too slow, or nobody waits for it.
+func (f *Fetcher) watch(q *question, answered <-chan error) (isOver bool, err error) {
+	patience := f.config.Patience
+	lookEvery := min(patience/looksInPatience, longestLookGap)
+	ticker := time.NewTicker(lookEvery)
+	defer ticker.Stop()
+
+	// Time is counted in looks, so a pause of this process is not held against the server.
+	timeLeft := patience
+	var counted int64
+	for {
+		select {
+		case err := <-answered:
+			return true, err
+		case <-q.unwanted:
+			return false, errUnwanted
+		case <-ticker.C:
+		}
+		total := max(q.received.Load(), q.framed.Load())
+		rate := f.notePace(q.server, total-counted, lookEvery)
+		paid := min(total, paidBytes) - min(counted, paidBytes)
+		counted = total
+
+		// Time that was earned does not excuse a long silence.
+		earned := min(float64(paid)/rate, 2*patience.Seconds())
+		timeLeft = min(timeLeft-lookEvery+time.Duration(earned*float64(time.Second)), 2*patience)
+		if timeLeft <= 0 {
+			return false, fromServer(q.server, ErrSlow)
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package fetch
+
+import "time"
+
+// None of these values is part of the protocol.
+
+// Packing parts into questions.
+const (
+	partsInQuestion = 512
+	questionSize    = 8 << 20   // bytes that are expected of one answer
+	largePart       = 128 << 10 // a part that is expected to be larger is asked alone
+
+	// So many questions of a lane may be open to one server.
+	openQuestions      = 4
+	openAloneQuestions = 16
+)
+
+// When an answer is too slow.
+const (
+	defaultPatience = 10 * time.Second
+
+	// An answer that brings ampleRate bytes a second is fast enough, however fast the others are.
+	// A slower one may be paceSlack times as slow as those of four servers.
+	ampleRate = 64 << 10
+	paceSlack = 8
+	// A pace counts for so many times the patience.
+	paceMemory = 10
+	// Only the first bytes of an answer earn time. They are as many as the largest honest answer
+	// has, so that a liar who trickles junk gains no more than a slow link may need.
+	paidBytes = 12 << 20
+
+	looksInPatience = 16
+	longestLookGap  = 500 * time.Millisecond
+
+	// The pauses between the questions to a silent server.
+	firstProbePause   = 100 * time.Millisecond
+	longestProbePause = 5 * time.Second
+	maxCutsInProbe    = 16
+)
+
+// Answers that nobody waits for.
+const (
+	// maxLateAnswers of each server may go on for lateAnswerGrace.
+	maxLateAnswers  = 32
+	lateAnswerGrace = 200 * time.Millisecond
+	// So much of one part is passed over, where each frame counts as frameCost bytes more.
+	maxUnwantedBytes = 1 << 20
+	frameCost        = 16
+)
+
+// Hedging. Until one server has delivered, they all get blindHedge.
+const (
+	blindHedge = 2 * time.Second
+	leastHedge = 100 * time.Millisecond
+)
+
+// Whom to ask first.
+const (
+	suspectFor    = 30 * time.Second
+	costMemory    = 10 * time.Second
+	costOfFailure = 2 * time.Second
+)
+
+// What speaks against asking a server first. Each outweighs all that come after it.
+const (
+	demeritSilent   = 8
+	demeritSuspect  = 4
+	demeritLacking  = 2
+	demeritUnproven = 1
+)
