@@ -279,7 +279,13 @@ class Statement:
         require(all((held.cut.host, held.cut.life) == (self.question.host, held.life) for held in lives if held.cut),
                 "a statement has the cut of another life")
         self.lives = {held.life: held for held in lives}
-        self.body, self.signature = r.since(start), r.take(64)
+        self.leaf = H(L("statement") + r.since(start))
+        self.size, self.index = r.uvar(1024), r.uvar(1024)
+        self.path = r.list(lambda r: r.take(32), 10)
+        self.signature = r.take(64)
 
     def verifies(self, cluster, version):
-        return cluster.server_signed(self.server, version, self.signature, L("statement") + cluster.id + self.body)
+        root = climb(self.size, self.index, self.leaf, self.path)
+        if root is None:
+            return False
+        return cluster.server_signed(self.server, version, self.signature, L("statements") + cluster.id + u32(self.size) + root)

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -51,6 +52,9 @@ type Config struct {
 	// Linger is how long a part may wait for others to share its question. It should be
 	// zero when only one host is read.
 	Linger time.Duration
+	// LargeAtOnce is how many large parts may be asked of one server at a time. Zero means 16.
+	// A server reads only four at once for a peer, and the others would wait on its time.
+	LargeAtOnce int
 }
 
 // A Request is one part for one server.
@@ -67,12 +71,12 @@ type Request struct {
 
 // A Fetcher is safe for concurrent use. One is meant to last for a whole run.
 type Fetcher struct {
-	client     Client
-	config     Config
-	lifetime   context.Context
-	stop       context.CancelCauseFunc
-	running    sync.WaitGroup
-	signatures signatures
+	client   Client
+	config   Config
+	lifetime context.Context
+	stop     context.CancelCauseFunc
+	running  sync.WaitGroup
+	checker  chain.StatementChecker
 
 	mu      sync.Mutex
 	servers [disperse.Servers]server
@@ -89,6 +93,9 @@ type server struct {
 func New(client Client, config Config) *Fetcher {
 	if config.Patience == 0 {
 		config.Patience = defaultPatience
+	}
+	if config.LargeAtOnce == 0 {
+		config.LargeAtOnce = defaultLargeAtOnce
 	}
 	f := &Fetcher{client: client, config: config}
 	f.lifetime, f.stop = context.WithCancelCause(context.Background())
@@ -115,6 +122,30 @@ func (f *Fetcher) Ask(ctx context.Context, request Request) error {
 // AskAll is Ask for many requests, to any servers. They do not linger, and it returns how each ended.
 func (f *Fetcher) AskAll(ctx context.Context, requests []Request) []error {
 	return f.askAll(ctx, requests, 0)
+}
+
+// AskWhole puts a question that is not made of parts, such as AskHeads, under the same limits
+// of time. Nothing else waits for each, but its time counts as the server's.
+func (f *Fetcher) AskWhole(ctx context.Context, server int, message wire.Message, each func(wire.Frame) error) error {
+	ctx, hangUp := context.WithCancelCause(ctx)
+	defer hangUp(nil)
+	stop := context.AfterFunc(f.lifetime, func() { hangUp(ErrClosed) })
+	defer stop()
+
+	q := &question{server: server}
+	answered := make(chan error, 1)
+	go func() {
+		answered <- f.client.Ask(wire.CountReceived(ctx, &q.received), server, message, func(frame wire.Frame) error {
+			q.framed.Add(int64(len(frame.Body)))
+			return each(frame)
+		})
+	}()
+	isOver, err := f.watch(q, answered)
+	if !isOver {
+		hangUp(err)
+		<-answered
+	}
+	return err
 }
 
 func (f *Fetcher) askAll(ctx context.Context, requests []Request, linger time.Duration) []error {

@@ -52,9 +52,9 @@ func (l *lane) isDue(now time.Time) bool {
 }
 
 // hasRoom reports whether another question may be opened.
-func (l *lane) hasRoom() bool {
+func (l *lane) hasRoom(largeAtOnce int) bool {
 	if l.waiting[0].isAlone {
-		return l.open < openAloneQuestions
+		return l.open < largeAtOnce
 	}
 	return l.open < openQuestions
 }
@@ -120,7 +120,7 @@ func (f *Fetcher) dispatchLane(server int, l *lane) {
 		case silence != nil:
 			f.dispatchAt(server, l, silence.hopefulUntil)
 			return
-		case !l.hasRoom():
+		case !l.hasRoom(f.config.LargeAtOnce):
 			return
 		case !l.isDue(now):
 			f.dispatchAt(server, l, l.sendBy)

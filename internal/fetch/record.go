@@ -20,7 +20,7 @@ type record struct {
 	costKnownAt time.Time
 
 	pace        pace
-	heardAt     time.Time // when a long answer last brought something
+	heardAt     time.Time // when it last delivered a fetch, or a long answer brought something
 	lateAnswers atomic.Int32
 }
 
@@ -41,6 +41,7 @@ func (r *record) noteDelivered(c *call) {
 		return
 	}
 	now := time.Now()
+	r.heardAt = now
 	took := now.Sub(c.began)
 	if r.cost == 0 {
 		r.cost = took

@@ -39,9 +39,24 @@ func (f *Fetcher) askStatement(ctx context.Context, server int, question chain.Q
 	if err != nil {
 		return nil, err
 	}
-	isAnswer := answer != nil && answer.Question == question && int(answer.Server) == server
-	if !isAnswer || !f.signatures.verify(&answer.Statement, f.client.Cluster()) {
+	if answer == nil {
 		return nil, fromServer(server, errNotAnAnswer)
+	}
+	if err := f.CheckStatement(server, question, &answer.Statement); err != nil {
+		return nil, err
 	}
 	return &answer.Statement, nil
 }
+
+// CheckStatement is the check that Statement makes, for a caller who has used Ask.
+func (f *Fetcher) CheckStatement(server int, question chain.Question, s *chain.Statement) error {
+	cluster := f.client.Cluster()
+	isAnswer := s.Question == question && int(s.Server) == server
+	if !isAnswer || !f.checker.Verify(s, cluster, cluster.Version) {
+		return fromServer(server, errNotAnAnswer)
+	}
+	return nil
+}
+
+// Checker returns what remembers the signatures of the statements that f has checked.
+func (f *Fetcher) Checker() *chain.StatementChecker { return &f.checker }

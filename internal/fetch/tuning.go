@@ -12,7 +12,7 @@ const (
 
 	// So many questions of a lane may be open to one server.
 	openQuestions      = 4
-	openAloneQuestions = 16
+	defaultLargeAtOnce = 16
 )
 
 // When an answer is too slow.

@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"crypto/ed25519"
 	"math"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
@@ -79,7 +78,7 @@ type Statement struct {
 	Time          int64
 	State         State
 	Lives         []Life // in order
-	Signature     trust.Signature
+	TreeProof
 }
 
 // A Life is what a server holds of one stream.
@@ -112,23 +111,8 @@ func (s *Statement) appendBody(b []byte) []byte {
 	return b
 }
 
-func (s *Statement) signed(cluster trust.ClusterID) []byte {
-	return s.appendBody(append([]byte("shardwitness/1 statement\x00"), cluster[:]...))
-}
-
-// Sign signs s.
-func (s *Statement) Sign(cluster trust.ClusterID, key ed25519.PrivateKey) {
-	s.Signature = trust.Sign(key, s.signed(cluster))
-}
-
-// Verify reports whether s's server signed it, with a key that was in force at
-// the given version of the cluster file or since.
-func (s *Statement) Verify(cluster *trust.Cluster, version uint32) bool {
-	return int(s.Server) < disperse.Servers && signedByServer(cluster, int(s.Server), version, s.signed(cluster.ID()), s.Signature)
-}
-
 // Append appends s's encoding.
-func (s *Statement) Append(b []byte) []byte { return append(s.appendBody(b), s.Signature[:]...) }
+func (s *Statement) Append(b []byte) []byte { return s.TreeProof.append(s.appendBody(b)) }
 
 // Read decodes s.
 func (s *Statement) Read(r *codec.Reader) {
@@ -155,5 +139,5 @@ func (s *Statement) Read(r *codec.Reader) {
 			l.Touched[j].Read(r)
 		}
 	}
-	r.Fill(s.Signature[:])
+	s.TreeProof.read(r)
 }

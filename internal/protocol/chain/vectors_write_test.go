@@ -303,7 +303,27 @@ func (s *scene) statementVectors() []vector {
 	key := s.Servers[9].Link()
 	replayed := say("another nonce", "signature", key, life)
 	replayed.Bytes = flipped(replayed.Bytes, 0)
+	// among returns the statement at an index of a tree of five, after a change to it.
+	among := func(name, expect string, index int, change func(*chain.Statement)) vector {
+		var five []*chain.Statement
+		for i := range byte(5) {
+			five = append(five, &chain.Statement{Question: chain.Question{Nonce: [32]byte{i}, Host: "web-1", Window: chain.Whole},
+				Server: 9, ClusterDigest: s.Cluster.Digest(), Time: 1790000100_000000, State: chain.Ready, Lives: []chain.Life{life}})
+		}
+		chain.SignStatements(five, s.Cluster.ID(), key)
+		change(five[index])
+		return vector{Name: name, Expect: expect, Version: 2, Bytes: five[index].Append(nil)}
+	}
+	unchanged := func(*chain.Statement) {}
 	return []vector{
+		among("the third of five", "ok", 2, unchanged),
+		among("the last of five", "ok", 4, unchanged),
+		among("another place in the tree", "signature", 2, func(st *chain.Statement) { st.Index = 3 }),
+		among("a place beyond the tree", "signature", 4, func(st *chain.Statement) { st.Index = 5 }),
+		among("another size that fits the path", "signature", 2, func(st *chain.Statement) { st.Size = 6 }),
+		among("a hash too many", "signature", 2, func(st *chain.Statement) { st.Path = append(st.Path, chain.Hash{}) }),
+		among("a hash too few", "signature", 2, func(st *chain.Statement) { st.Path = st.Path[:2] }),
+		among("a tree that is too large", "malformed", 2, func(st *chain.Statement) { st.Size = chain.MaxStatements + 1 }),
 		say("two lives", "ok", key, chain.Life{Life: 1, Cut: cutOf("web-1", 1, trust.WholeLife)}, life),
 		say("a life without a cut", "ok", key, chain.Life{Life: 1, Epochs: chain.Only(1)}),
 		say("an unknown host", "ok", key),

@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from bundle import BLANK, BRIEF, CUT, DOSSIER, END, FURTHER_FILE, MAGIC, STATEMENT
 from chain import Checkpoint, Header, Ratchets
-from notation import H, L, MAC, ZEROS, listed, share_root, sized, u8, u32, u64, uvar, whole
+from notation import H, L, MAC, ZEROS, listed, merkle_root, share_root, sized, u8, u32, u64, uvar, whole
 from trust import Cluster, Cut, spell
 
 SECOND = 1_000_000
@@ -272,7 +272,18 @@ class Forger:
                      for life, (head, servers) in claims.items() if i < servers and not self.odd(0.02)]
             body = (self.pick(question, 0.02, b"\x01" + question[1:]) + u8(i) + H(named[i]) + u64(START)
                     + u8(self.pick(2, 0.12, 0, 1)) + listed(lives))
-            yield STATEMENT, body + sign(self.pick(i, 0.03, "retired"), L("statement") + CLUSTER_ID + body)
+            yield STATEMENT, body + self.tree_proof(body, self.pick(i, 0.03, "retired"))
+
+    @staticmethod
+    def tree_proof(body, signer):
+        """Signs a statement alone, or as the second leaf of three. Its own hash decides which."""
+        leaf = H(L("statement") + body)
+        if leaf[0] % 2:
+            size, index, path, root = 1, 0, [], leaf
+        else:
+            size, index, path = 3, 1, [H(b"first"), H(b"third")]
+            root = merkle_root([path[0], leaf, path[1]])
+        return uvar(size) + uvar(index) + listed(path) + sign(signer, L("statements") + CLUSTER_ID + u32(size) + root)
 
     def further_files(self, first):
         """Some cluster files that follow the first, are of another branch, or join two."""
