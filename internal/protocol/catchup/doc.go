@@ -6,16 +6,23 @@
 // stretches of its own files. Nothing is written down about earlier comparisons, so
 // there is no note of progress that could outlive the data that it describes.
 //
-// The work has three steps.
+// Two words describe a stream, and they are independent of each other.
+//
+//   - It is behind if four peers put one of its epochs in doubt. It takes four shares to
+//     rebuild one, so there is nothing to be had from fewer, and three liars can cause no
+//     fetch alone.
+//   - It is unsettled if this server may lack something of it that was saved before the
+//     server began to compare. The frontier lists those streams.
+//
+// The files follow the work.
 //
 //  1. compare.go finds the epochs of which one peer may hold something that this
-//     server lacks. We call these epochs that peer's doubts.
-//  2. exam.go goes through the epochs of one stream that at least four peers put in
-//     doubt. It takes four shares to rebuild one, so there is nothing to be had from
-//     fewer. It also means that three lying servers cannot cause any work alone.
-//  3. tracker.go keeps the peers' latest doubts, and holes.go hands out the turns of
-//     the exams. frontier.go says which streams may lack something that was saved,
-//     and view.go concludes from all this what state the server is in.
+//     server lacks. We call these epochs that peer's doubts. claim.go keeps them.
+//  2. tracker.go holds the latest claims of all peers, and frontier.go says which
+//     streams are unsettled.
+//  3. sweep.go visits the streams in turn. Each visit does one page of a pass through
+//     one stream (pass.go). The sweep's invariant is stated and proved there.
+//  4. view.go concludes what state the server is in, and entries.go how far behind it is.
 //
 // Package repair does the asking and fetching that this package calls for.
 package catchup

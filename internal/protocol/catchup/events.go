@@ -26,15 +26,27 @@ type PeerFailed struct {
 	Peer  int
 }
 
-// TurnEnded hands a turn back.
-type TurnEnded struct {
-	Turn     *Turn
-	Fetched  bool // something new was stored
-	Failed   bool // an epoch of the page has failed
-	OwnFault bool // this server could not read or store, so the page has to be done again
-	HeldBack bool // the disk is nearly full, and this stream may not have more of it
-	Over     bool // the exam has no more pages
+// VisitEnded hands a visit back. What the visit has found is in its pass.
+type VisitEnded struct {
+	Visit   *Visit
+	Outcome Outcome
 }
+
+// An Outcome says how a visit has ended.
+type Outcome uint8
+
+const (
+	// Continued means that the pass has more pages, or has to try one again.
+	Continued Outcome = iota
+	// Finished means that the pass has been through all its pages.
+	Finished
+	// LeftToHost means that nothing was asked, since the host is expected to resend.
+	LeftToHost
+	// OwnFault means that this server could not read or store.
+	OwnFault
+	// HeldBack means that the disk is nearly full, and this stream may not have more of it.
+	HeldBack
+)
 
 // Tick says only that time has passed.
 type Tick struct{}
@@ -43,17 +55,5 @@ func (Paused) isEvent()     {}
 func (FilesLost) isEvent()  {}
 func (ListRead) isEvent()   {}
 func (PeerFailed) isEvent() {}
-func (TurnEnded) isEvent()  {}
+func (VisitEnded) isEvent() {}
 func (Tick) isEvent()       {}
-
-// A Turn is the order to do the next page of an exam.
-type Turn struct {
-	Exam *Exam
-	// Failures is how many turns in a row have failed before this one. The more there
-	// were, the longer slow peers should be waited for.
-	Failures int
-
-	round    uint64
-	hole     *hole
-	setAside bool
-}

@@ -5,8 +5,8 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
-// The frontier lists the streams of which this server may lack something that was
-// saved before the round began, and says for each how far that can reach.
+// The frontier lists the unsettled streams: those of which this server may lack something
+// that was saved before the round began. It says for each how far that can reach.
 //
 // It is drawn when the sixth peer has been heard. One of the six is an honest holder
 // of whatever was saved (see Witnesses), so anything saved that this server lacks is
@@ -41,13 +41,40 @@ func (h head) reaches(position chain.Position, seq uint64) bool {
 	return isCheckpoint && seq < h.nextSeq
 }
 
+// raiseFrontier draws the frontier of a round. The sweep owes each stream in it a pass.
 func (t *Tracker) raiseFrontier() {
-	for peer := range t.peers {
-		for stream, claim := range t.peers[peer].claims {
-			t.frontier[stream] = t.frontier[stream].raisedBy(claim.Stretches)
+	for stream, l := range t.lags {
+		for _, claim := range l.claims {
+			if claim != nil && len(claim.Doubts) > 0 {
+				t.frontier[stream] = t.frontier[stream].raisedBy(claim.Stretches)
+			}
 		}
 	}
+	for stream := range t.frontier {
+		t.owed[stream] = true
+	}
 }
+
+// settle takes a stream out of the frontier if these doubts allow it. Nothing else ever does.
+//
+// They need not be the latest. A peer's list shows all that it held when the round began,
+// whenever in the round it is read. That matters for a stream that is being written to,
+// which may never be without some newer doubt.
+func (t *Tracker) settle(stream chain.Stream, doubts *[disperse.Servers]Ranges, heard disperse.Set) {
+	h, isUnsettled := t.frontier[stream]
+	if isUnsettled && t.hasWitnesses() && isSettled(doubts[:], unheard(heard), h) {
+		delete(t.frontier, stream)
+		delete(t.owed, stream)
+	}
+}
+
+func (t *Tracker) isUnsettled(stream chain.Stream) bool {
+	_, inFrontier := t.frontier[stream]
+	return inFrontier
+}
+
+// unheard returns how many peers may hold things that their claims do not show.
+func unheard(heard disperse.Set) int { return disperse.Servers - 1 - heard.Len() }
 
 // isSettled reports whether this server holds everything up to a head that was saved.
 // doubts are those of the peers that were heard, and unheard is how many were not.

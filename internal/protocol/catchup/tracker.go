@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -10,7 +9,7 @@ import (
 )
 
 // A Tracker is all that a server knows of how it compares with its peers. Its one
-// owner feeds it events, runs the turns that it hands out, and publishes its views.
+// owner feeds it events, runs the visits that it hands out, and publishes its views.
 // Times are those of a clock that never jumps, and are only subtracted from each other.
 //
 // Its knowledge belongs to a round. A new round begins at every moment at which the
@@ -18,6 +17,7 @@ import (
 // a loss of touch with its peers. Nothing that was heard before then counts in it.
 type Tracker struct {
 	round uint64
+	self  int
 
 	// started is set once six peers have answered since the process began.
 	started bool
@@ -25,26 +25,25 @@ type Tracker struct {
 	mayHaveForgotten bool
 
 	peers    [disperse.Servers]peerState
-	self     int
 	heardAt  time.Duration // when the sixth peer was heard in this round
 	frontier map[chain.Stream]head
+	// owed is the streams of the frontier that keep the server from being ready. It is
+	// filled once in a round, and then only shrinks.
+	owed map[chain.Stream]bool
 
-	holes map[chain.Stream]*hole
-	// tried has the streams that the server has tried and failed to fill in this round.
-	// They stay in it, or a thief could make the server unready again and again.
-	tried       map[chain.Stream]bool
-	falseAlarms map[chain.Stream]falseAlarm
-	// The holes that are due for a turn, in the order in which they get it.
-	queue, setAsideQueue []*hole
-	resting              []*hole
-	running              int
-	runningSetAside      int
+	lags    map[chain.Stream]*lag
+	lanes   [2]lane // see laneFor
+	resting []*lag
+
+	// behindEntries is the sum over the lags, and gainedEntries is by how much it has ever fallen.
+	behindEntries, gainedEntries uint64
 }
 
-// A peerState is what one peer has said in this round.
+// A peerState is how one peer has answered in this round.
 type peerState struct {
 	contact contact
-	claims  map[chain.Stream]*Claim
+	// freshAt is when its list was last believed as it came, whatever had been cleared before.
+	freshAt time.Duration
 }
 
 type contact uint8
@@ -67,11 +66,11 @@ func NewTracker(self int) *Tracker {
 // under way for an earlier one can be given up, and every peer has to be asked anew.
 func (t *Tracker) Round() uint64 { return t.round }
 
-// Holes returns how many streams are being worked on.
-func (t *Tracker) Holes() int { return len(t.holes) }
+// Streams returns how many streams some peer has a claim on.
+func (t *Tracker) Streams() int { return len(t.lags) }
 
-// Step takes in an event, and returns the turns that are to be begun.
-func (t *Tracker) Step(event Event, now time.Duration) []*Turn {
+// Step takes in an event, and returns the visits that are to be begun.
+func (t *Tracker) Step(event Event, now time.Duration) []*Visit {
 	switch e := event.(type) {
 	case Paused:
 		t.beginRound()
@@ -79,133 +78,51 @@ func (t *Tracker) Step(event Event, now time.Duration) []*Turn {
 		t.mayHaveForgotten = true
 		t.beginRound()
 	case ListRead:
-		if e.Round == t.round {
-			t.takeList(e, now)
+		if e.Round == t.round && e.Overflowed {
+			t.setPeer(e.Peer, overflowing, e.Claims, now)
+		} else if e.Round == t.round {
+			t.setPeer(e.Peer, heard, e.Claims, now)
 		}
 	case PeerFailed:
-		if e.Round == t.round {
-			t.setPeer(e.Peer, peerState{contact: silent}, now)
+		if e.Round == t.round && t.peers[e.Peer].contact != silent {
+			t.setPeer(e.Peer, silent, nil, now)
 		}
-	case TurnEnded:
-		if e.Turn.round == t.round {
-			t.endTurn(e, now)
+	case VisitEnded:
+		if e.Visit.round == t.round {
+			t.endVisit(e.Visit, e.Outcome, now)
 		}
 	case Tick:
 		t.wakeRested(now)
-		t.stopAwaitingHolders(now)
+		for stream := range t.owed {
+			t.excuseIfTried(stream, now)
+		}
 	}
-	return t.nextTurns()
+	return t.nextVisits(now)
 }
 
 // beginRound forgets everything but the frontier, which only a comparison may lower.
 func (t *Tracker) beginRound() {
 	t.round++
 	t.peers = [disperse.Servers]peerState{}
-	t.holes = map[chain.Stream]*hole{}
-	t.tried = map[chain.Stream]bool{}
-	t.falseAlarms = map[chain.Stream]falseAlarm{}
-	t.queue, t.setAsideQueue, t.resting = nil, nil, nil
-	t.running, t.runningSetAside = 0, 0
+	t.owed = map[chain.Stream]bool{}
+	t.lags = map[chain.Stream]*lag{}
+	t.lanes = [2]lane{{room: Visits}, {room: retryVisits}}
+	t.resting = nil
+	t.behindEntries = 0
 }
 
-// count returns how many peers are in some state of contact.
-func (t *Tracker) count(c contact) int {
-	n := 0
+// peersThatAre returns the peers that are in some state of contact.
+func (t *Tracker) peersThatAre(c contact) disperse.Set {
+	var set disperse.Set
 	for peer := range t.peers {
 		if peer != t.self && t.peers[peer].contact == c {
-			n++
+			set = set.With(peer)
 		}
 	}
-	return n
+	return set
 }
 
-// unheard returns how many peers may hold things that their claims do not show.
-func (t *Tracker) unheard() int { return disperse.Servers - 1 - t.count(heard) }
-
-func (t *Tracker) hasWitnesses() bool { return t.count(heard) >= Witnesses }
-
-func (t *Tracker) takeList(list ListRead, now time.Duration) {
-	state := peerState{contact: heard, claims: list.Claims}
-	if list.Overflowed {
-		state.contact = overflowing
-	}
-	t.setPeer(list.Peer, state, now)
-}
-
-// setPeer replaces what is known of one peer, and draws the consequences.
-func (t *Tracker) setPeer(peer int, state peerState, now time.Duration) {
-	hadWitnesses := t.hasWitnesses()
-	earlier := t.peers[peer].claims
-	t.peers[peer] = state
-
-	if hadWitnesses && !t.hasWitnesses() {
-		// It may be this server that is cut off, from the emitters too.
-		t.beginRound()
-		return
-	}
-	if t.count(heard)+t.count(overflowing) >= Witnesses {
-		t.started = true
-	}
-	if !hadWitnesses && t.hasWitnesses() {
-		t.heardAt = now
-		t.raiseFrontier()
-		t.mayHaveForgotten = false
-	}
-
-	for stream := range earlier {
-		if t.holes[stream] != nil && !t.fourDoubt(stream) {
-			t.dropHole(stream)
-		}
-	}
-	var found []chain.Stream
-	for stream := range state.claims {
-		h := t.holes[stream]
-		if h == nil && t.fourDoubt(stream) {
-			found = append(found, stream)
-		}
-		if h != nil && !h.running && !h.asked.Has(peer) {
-			h.startAfresh(now)
-		}
-	}
-	slices.SortFunc(found, chain.Stream.Compare)
-	for _, stream := range found {
-		if !t.isFalseAlarm(stream) || now >= t.falseAlarms[stream].recheckAt {
-			t.addHole(stream)
-		}
-	}
-
-	if t.hasWitnesses() {
-		unheard := t.unheard()
-		maps.DeleteFunc(t.frontier, func(stream chain.Stream, h head) bool {
-			return isSettled(t.doubtsOf(stream), unheard, h)
-		})
-	}
-}
-
-func (t *Tracker) claimsOf(stream chain.Stream) [disperse.Servers]*Claim {
-	var claims [disperse.Servers]*Claim
-	for peer := range t.peers {
-		claims[peer] = t.peers[peer].claims[stream]
-	}
-	return claims
-}
-
-// doubtsOf returns the doubts of each peer that has any about a stream.
-func (t *Tracker) doubtsOf(stream chain.Stream) []Ranges {
-	var doubts []Ranges
-	for _, claim := range t.claimsOf(stream) {
-		if claim != nil {
-			doubts = append(doubts, claim.Doubts)
-		}
-	}
-	return doubts
-}
-
-// fourDoubt reports whether four peers put one and the same epoch of a stream in doubt.
-func (t *Tracker) fourDoubt(stream chain.Stream) bool {
-	doubts := t.doubtsOf(stream)
-	return len(doubts) >= disperse.Needed && len(AtLeast(disperse.Needed, doubts...)) > 0
-}
+func (t *Tracker) hasWitnesses() bool { return t.peersThatAre(heard).Len() >= Witnesses }
 
 // awaitsLists reports whether more peers may be about to be heard. The holders of a
 // saved batch may be just those that answer last, so they are given some time.
@@ -214,22 +131,78 @@ func (t *Tracker) awaitsLists(now time.Duration) bool {
 		return true
 	}
 	waited := now - t.heardAt
-	if t.count(awaited) > 0 {
+	if t.peersThatAre(awaited) != 0 {
 		return waited < slowLists
 	}
-	return t.unheard() > 0 && waited < lateLists
+	return unheard(t.peersThatAre(heard)) > 0 && waited < lateLists
 }
 
-// stopAwaitingHolders counts a stream of the frontier as tried if fewer than four peers
-// put it in doubt, or if all that do have failed. Only another peer can change that.
-func (t *Tracker) stopAwaitingHolders(now time.Duration) {
-	if t.awaitsLists(now) {
+// setPeer replaces what is known of one peer, and draws the consequences.
+func (t *Tracker) setPeer(peer int, c contact, claims map[chain.Stream]*Claim, now time.Duration) {
+	hadWitnesses := t.hasWitnesses()
+	t.peers[peer].contact = c
+	if hadWitnesses && !t.hasWitnesses() {
+		// It may be this server that is cut off, from the emitters too.
+		t.beginRound()
 		return
 	}
+	listers := t.peersThatAre(heard) | t.peersThatAre(overflowing)
+	if listers.Len() >= Witnesses {
+		t.started = true
+	}
+
+	t.replaceClaims(peer, claims, now)
+	if !hadWitnesses && t.hasWitnesses() {
+		t.heardAt = now
+		t.raiseFrontier()
+		t.mayHaveForgotten = false
+	}
+	heardPeers := t.peersThatAre(heard)
 	for stream := range t.frontier {
-		h := t.holes[stream]
-		if h == nil || !h.running && h.hasBeenTried() {
-			t.tried[stream] = true
+		doubts := t.lags[stream].doubts()
+		t.settle(stream, &doubts, heardPeers)
+	}
+
+	// The order of names is the same in every run, and is that of the peers' segments.
+	var unscheduled []*lag
+	for _, l := range t.lags {
+		if !l.isScheduled {
+			unscheduled = append(unscheduled, l)
+		}
+	}
+	unscheduled = slices.DeleteFunc(unscheduled, func(l *lag) bool { return !t.needsVisit(l) })
+	slices.SortFunc(unscheduled, func(a, b *lag) int { return a.stream.Compare(b.stream) })
+	for _, l := range unscheduled {
+		t.enqueue(l)
+	}
+}
+
+// replaceClaims puts a peer's claims in the place of its earlier ones.
+//
+// What was cleared of the earlier ones stays cleared where the peer holds no more. But a peer
+// may have denied something while it had lost it, so now and then its list is believed afresh.
+func (t *Tracker) replaceClaims(peer int, claims map[chain.Stream]*Claim, now time.Duration) {
+	isFresh := now-t.peers[peer].freshAt >= believeAfreshEvery
+	if isFresh {
+		t.peers[peer].freshAt = now
+	}
+	for stream := range claims {
+		if t.lags[stream] == nil {
+			t.lags[stream] = &lag{stream: stream}
+		}
+	}
+	for stream, l := range t.lags {
+		earlier, later := l.claims[peer], claims[stream]
+		if earlier != nil && later != nil && !isFresh {
+			cleared := unchangedEpochs(earlier.Stretches, later.Stretches).Without(earlier.Doubts)
+			later = later.without(cleared, 0)
+		}
+		if earlier != nil || later != nil {
+			l.claims[peer] = later
+			t.refresh(l)
+		}
+		if l.claims == [disperse.Servers]*Claim{} && !l.isScheduled {
+			delete(t.lags, stream)
 		}
 	}
 }

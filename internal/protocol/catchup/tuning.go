@@ -5,7 +5,7 @@ import "time"
 // None of these values is part of the protocol. They decide how soon and how often
 // something is tried, and never what counts as held.
 const (
-	// PageEpochs is how many epochs of a stream one turn of an exam looks at.
+	// PageEpochs is how many epochs of a stream one visit looks at.
 	PageEpochs = 64
 	// maxPageWidth bounds how far a page is widened over epochs that do not exist.
 	maxPageWidth = 1 << 28
@@ -13,27 +13,34 @@ const (
 	// maxClaimStretches bounds what is kept of one peer's stretches of one stream.
 	maxClaimStretches = 16
 
-	// Turns is how many turns may be under way at once. Of these, the streams that
-	// have been set aside get at most setAsideTurns, so that stolen hosts cannot
-	// take them all.
-	Turns         = 64
-	setAsideTurns = 4
+	// Visits is how many visits may be under way at once. It takes thousands to fill
+	// questions of hundreds of parts. The streams that have failed get retryVisits more.
+	Visits      = 2048
+	retryVisits = 256
 
-	// A stream is set aside after so many turns in a row that failed, or that found
-	// nothing to fetch. It is still tried, but less often.
-	maxFailedTurns    = 3
-	maxFruitlessTurns = 256
+	// A pass is stuck once a page has failed so many tries, or after so many pages in
+	// a row that brought nothing.
+	triesAtAPage = 3
+	maxIdlePages = 256
 
-	// A failed turn is followed by a rest of firstRest, which doubles with each
-	// further one, up to longestRest.
+	// A failed try is followed by a rest of firstRest. After a failed pass the rest
+	// doubles each time, up to longestRest.
 	firstRest   = 250 * time.Millisecond
 	longestRest = time.Minute
-	// ownFaultRest follows a turn that this server's own disk has spoiled. It does
+	// ownFaultRest follows a visit that this server's own disk has spoiled. It does
 	// not grow, so that the server goes on at once when the disk has room again.
 	ownFaultRest = time.Second
 
-	// maxFalseAlarmRanges bounds what is remembered of one stream's false alarms.
-	maxFalseAlarmRanges = 512
+	// A server that lacks farBehind entries leaves streams to the hosts that are there.
+	// A host gets resendingBegins, and a part of longestResending for each part that it has
+	// filled. Meanwhile its stream is compared again after each resendingRest.
+	farBehind        = 1_000_000
+	resendingBegins  = 7 * time.Second
+	longestResending = time.Minute
+	resendingRest    = 2500 * time.Millisecond
+
+	// believeAfreshEvery is the longest that a cleared doubt stays cleared.
+	believeAfreshEvery = 10 * time.Minute
 
 	// lateLists is how long the lists of the last three peers are waited for, once
 	// six have been read. A peer that answers, and is only slow with its list, gets slowLists.

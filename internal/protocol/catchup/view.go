@@ -2,10 +2,8 @@ package catchup
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 // A View is what a Tracker concludes at one moment. It is never changed, so any
@@ -14,6 +12,8 @@ type View struct {
 	State chain.State
 	// BehindEntries estimates what is still to be fetched.
 	BehindEntries uint64
+	// GainedEntries is by how much that has fallen in all, by repair or by resending.
+	GainedEntries uint64
 	// Unrepaired counts the epochs that the server has tried and failed to get. A
 	// stream whose holders may be among the peers that are away counts as one.
 	Unrepaired uint64
@@ -23,122 +23,96 @@ type View struct {
 
 	mayHaveForgotten bool
 	frontier         map[chain.Stream]head
-	behindHosts      map[string]bool
+	lackingHosts     map[string]bool
 }
 
 // View returns the tracker's conclusions.
 //
-// A server is ready when it has heard six peers in this round, and no hole and no
-// stream of the frontier keeps it back (R24). A stream that does not keep the server
-// back, and is not level either, is marked by itself: see StateFor.
+// A server is ready when it has heard six peers in this round, and the sweep owes no stream
+// a pass (R24). A stream that falls behind later lacks only what this server has never
+// acknowledged. It shows in BehindEntries and in StateFor. If it did more, one stolen host
+// could keep six servers from ever being ready, by writing only to the other four.
 func (t *Tracker) View() *View {
 	v := &View{
-		State:            chain.Ready,
+		State:            t.state(),
+		BehindEntries:    t.behindEntries,
+		GainedEntries:    t.gainedEntries,
 		mayHaveForgotten: t.mayHaveForgotten,
 		frontier:         maps.Clone(t.frontier),
-		behindHosts:      map[string]bool{},
+		lackingHosts:     map[string]bool{},
 	}
+	hasHeardAll := unheard(t.peersThatAre(heard)) == 0
 
-	for stream, h := range t.holes {
-		_, inFrontier := t.frontier[stream]
-		if keepsServerBack(inFrontier, t.tried[stream]) {
-			v.State = chain.CatchingUp
-		}
-		if t.tried[stream] {
-			v.Unrepaired += h.unrepairedEpochs(inFrontier)
-		}
-		if h.isRecheck && !inFrontier {
+	for stream, l := range t.lags {
+		if !l.isBehind() {
 			continue
 		}
-		// An operator waits for this figure to fall to zero before touching another
-		// server, so it stays up for as long as any epoch has not been tried at all.
-		if !h.isSetAside() || h.failedExams == 0 {
-			v.BehindEntries += believedEntries(t.claimsOf(stream))
+		if !l.lacksOnlyJunk() {
+			v.noteLacking(stream)
 		}
-		if !h.isBeyondRepair() {
-			v.behindHosts[stream.Host] = true
+		if !t.isUnsettled(stream) {
+			v.Unrepaired += l.failedEpochs()
 		}
 	}
 
 	for stream := range t.frontier {
-		h := t.holes[stream]
-		wasNeverSaved := h != nil && h.isBeyondRepair() && t.unheard() == 0
-		if !wasNeverSaved {
+		l := t.lags[stream]
+		if !l.lacksOnlyJunk() {
+			v.noteLacking(stream)
+		}
+		if !l.lacksOnlyJunk() || !hasHeardAll {
 			v.Unsettled++
 		}
-	}
-
-	if !t.hasWitnesses() {
-		v.State = chain.CatchingUp
-		if !t.started {
-			v.State = chain.Starting
-		}
-		return v
-	}
-
-	// These have fewer than four doubters, and wait for the peers that are away.
-	for stream := range t.frontier {
-		if t.holes[stream] != nil {
-			continue
-		}
-		v.behindHosts[stream.Host] = true
-		if t.tried[stream] {
-			v.Unrepaired++
-		} else {
-			v.State = chain.CatchingUp
+		// Something saved may be lacking, so it shows even if no epoch has failed.
+		if t.hasWitnesses() && !t.owed[stream] {
+			v.Unrepaired += max(l.failedEpochs(), 1)
 		}
 	}
 	return v
 }
 
-// keepsServerBack reports whether a hole keeps the whole server from being ready.
-//
-// A hole in the frontier may be something that this server acknowledged and has lost,
-// so it does until the server has filled it, or has tried and failed.
-//
-// A later hole is of something that this server has never acknowledged. It marks its
-// own host, and counts in BehindEntries. If it did more, one stolen host could keep
-// six servers from ever being ready, by writing only to the other four.
-func keepsServerBack(inFrontier, hasBeenTried bool) bool {
-	return inFrontier && !hasBeenTried
-}
-
-// unrepairedEpochs returns what a hole that has been tried counts for in the status.
-// If something saved may be in it, it shows even before any epoch has failed.
-func (h *hole) unrepairedEpochs(inFrontier bool) uint64 {
-	if inFrontier {
-		return max(h.failedEpochs, 1)
+func (t *Tracker) state() chain.State {
+	switch {
+	case !t.started:
+		return chain.Starting
+	case !t.hasWitnesses() || len(t.owed) > 0:
+		return chain.CatchingUp
+	default:
+		return chain.Ready
 	}
-	return h.failedEpochs
 }
 
-// isBeyondRepair reports whether all that is left of a hole was served by every peer
-// that claims it, and did not pass the checks. A saved batch always passes, so what
-// is left was never saved, and waiting would not bring it.
-func (h *hole) isBeyondRepair() bool {
-	return h.failedTurns >= maxFailedTurns && !h.failedForNow && h.failedExams > 0
-}
-
-// believedEntries returns the fourth highest of the peers' estimates, which three
-// liars cannot inflate.
-func believedEntries(claims [disperse.Servers]*Claim) uint64 {
-	var estimates [disperse.Servers]uint64
-	for peer, claim := range claims {
-		if claim != nil {
-			estimates[peer] = claim.Entries
-		}
+// noteLacking is for StateFor, which has no need of it unless the server is ready.
+func (v *View) noteLacking(stream chain.Stream) {
+	if v.State == chain.Ready {
+		v.lackingHosts[stream.Host] = true
 	}
-	slices.Sort(estimates[:])
-	// A stolen host chooses its sequence numbers, and the sum must not overflow.
-	const mostBelievable = 1 << 40
-	return min(estimates[disperse.Servers-disperse.Needed], mostBelievable)
+}
+
+// failedEpochs counts the epochs that were tried and are still lacking. A nil lag has none.
+func (l *lag) failedEpochs() uint64 {
+	if l == nil {
+		return 0
+	}
+	return l.tried().failed.Within(l.wanted).Count()
+}
+
+// lacksOnlyJunk reports whether a stream is behind, but only in epochs that were served by
+// every peer that claims them, and did not pass the checks. A saved batch always passes, so
+// those were never saved, and waiting would not bring them.
+func (l *lag) lacksOnlyJunk() bool {
+	if l == nil || !l.isBehind() {
+		return false
+	}
+	allHaveServed := l.doubters&^l.attempt.junkOf == 0
+	return allHaveServed && len(l.wanted.Without(l.attempt.junk)) == 0
 }
 
 // StateFor returns the state that the server testifies to for one host. While it
 // may still get something of that host's, it says that it is catching up, so that a
 // rebuild does not take what it lacks for absent (R20).
 func (v *View) StateFor(host string) chain.State {
-	if v.State == chain.Ready && v.behindHosts[host] {
+	if v.State == chain.Ready && v.lackingHosts[host] {
 		return chain.CatchingUp
 	}
 	return v.State

@@ -1,0 +1,111 @@
+package catchup
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+// A Claim is what one peer has listed of a stream, if that left some epochs in doubt.
+// Nothing in it has been proven. Once made, it is not changed.
+type Claim struct {
+	Stretches []chain.Stretch
+	Doubts    Ranges
+	Entries   uint64 // an estimate of how many this server lacks
+}
+
+// Holdings is this server's side of the comparison of one stream.
+type Holdings struct {
+	Stretches []chain.Stretch
+	// Keepable is the epochs that have not been cut or purged.
+	Keepable chain.Range
+	Holds    HoldsSpan
+	// Spans returns what is held of some epochs, if that is cheap to find out. It serves
+	// only to count entries.
+	Spans func(epochs chain.Range) (spans []chain.Span, isKnown bool)
+
+	held []seqRange // see heldSeqs
+}
+
+// Claim returns a peer's claim, or nil if its stretches leave nothing in doubt.
+func (own *Holdings) Claim(theirs []chain.Stretch) *Claim {
+	doubts := own.doubts(theirs)
+	if len(doubts) == 0 {
+		return nil
+	}
+	return &Claim{Stretches: condense(theirs), Doubts: doubts, Entries: own.entriesBehind(theirs, doubts)}
+}
+
+func (own *Holdings) doubts(theirs []chain.Stretch) Ranges {
+	return Doubts(own.Stretches, theirs, own.Holds).Within(Ranges{own.Keepable})
+}
+
+// condense shortens the stretches that a claim has to keep in memory. Stolen hosts
+// can break their streams into many, and must not crowd out the claims on others.
+//
+// The oldest and the newest stay as they are. Those between become one stretch that
+// promises nothing, so a pass will look at each of its epochs that is in doubt.
+func condense(stretches []chain.Stretch) []chain.Stretch {
+	if len(stretches) <= maxClaimStretches {
+		return stretches
+	}
+	const oldest = maxClaimStretches / 2
+	const newest = maxClaimStretches - oldest - 1
+	middle := stretches[oldest : len(stretches)-newest]
+	first, last := &middle[0], &middle[len(middle)-1]
+	between := chain.Stretch{
+		Epochs:   chain.Range{First: first.Epochs.First, Last: last.Epochs.Last},
+		Index:    last.Index,
+		Tip:      digestOf(middle),
+		FirstSeq: first.FirstSeq,
+		NextSeq:  max(first.NextSeq, last.NextSeq),
+	}
+	return slices.Concat(stretches[:oldest], []chain.Stretch{between}, stretches[len(stretches)-newest:])
+}
+
+// digestOf commits to all that some stretches hold. It is zero if any of their tips is.
+func digestOf(stretches []chain.Stretch) chain.Hash {
+	for i := range stretches {
+		if stretches[i].Tip == (chain.Hash{}) {
+			return chain.Hash{}
+		}
+	}
+	return sha256.Sum256(chain.AppendStretches(nil, stretches))
+}
+
+// without returns c without some of its doubts, and so many of its entries.
+func (c *Claim) without(cleared Ranges, entries uint64) *Claim {
+	rest := &Claim{Stretches: c.Stretches, Doubts: c.Doubts.Without(cleared)}
+	if len(rest.Doubts) > 0 {
+		rest.Entries = max(c.Entries-min(c.Entries, entries), 1)
+	}
+	return rest
+}
+
+// unchangedEpochs returns the epochs of which a peer holds no more in a later list than it
+// did in an earlier one. What was cleared of those stays cleared, for that peer alone.
+//
+// Stretches show that two servers differ, but not which of them has more. So a server that
+// holds more of a thief's fragments than its peers finds the same doubts in every list. It
+// would ask about them for ever, and never say that it is behind in nothing.
+//
+// A stretch's tip commits to all of it, so one that is listed again is unchanged. A whole
+// stretch that has only grown is unchanged before what was its last epoch: one more record
+// there would have broken the chain.
+func unchangedEpochs(earlier, later []chain.Stretch) Ranges {
+	var unchanged []chain.Range
+	for i := range earlier {
+		before := &earlier[i]
+		after := stretchAt(later, before.Epochs.Last)
+		switch {
+		case after == nil:
+		case *after == *before && before.Tip != chain.Hash{}:
+			unchanged = append(unchanged, before.Epochs)
+		case after.Whole && before.Whole:
+			first := max(before.Epochs.First, after.Epochs.First)
+			unchanged = append(unchanged, chain.Range{First: first, Last: before.Epochs.Last - 1})
+		}
+	}
+	return RangesOf(unchanged...)
+}

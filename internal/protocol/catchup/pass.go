@@ -1,0 +1,208 @@
+package catchup
+
+import (
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// A Pass goes once through the epochs of one stream that four peers put in doubt, a page
+// at a time. After each page the caller records whose doubts it has cleared. An epoch
+// that four peers then still put in doubt has failed.
+//
+// It goes oldest first. A thief can add any number of epochs that fail, but only after
+// those of the true host, whose keys are erased (P4). So all that was saved before the
+// theft has been tried by the time that the thief's first epoch fails.
+//
+// A pass works on the claims that it began with. A stream that is being written to always
+// has newer ones, and a pass that chased those would never end.
+type Pass struct {
+	Stream chain.Stream
+
+	// What it began with. heard is the peers whose whole lists had been read.
+	claims [disperse.Servers]*Claim
+	heard  disperse.Set
+
+	// What is left of each claim.
+	doubts  [disperse.Servers]Ranges
+	entries [disperse.Servers]uint64
+
+	examined Ranges
+	// failed is the examined epochs that could not be had. Those in junk were served in
+	// full by every peer that claims them, and did not pass the checks.
+	failed, junk Ranges
+
+	pageWidth   uint32
+	failedTries int // since the last page that did not fail
+	idlePages   int // since the last page that brought something
+}
+
+func newPass(stream chain.Stream, claims [disperse.Servers]*Claim, heard disperse.Set) *Pass {
+	p := &Pass{Stream: stream, claims: claims, heard: heard, pageWidth: PageEpochs}
+	for peer, claim := range claims {
+		if claim != nil {
+			p.doubts[peer] = claim.Doubts
+			p.entries[peer] = claim.Entries
+		}
+	}
+	return p
+}
+
+// claimants returns the peers whose claims the pass has.
+func (p *Pass) claimants() disperse.Set {
+	var peers disperse.Set
+	for peer, claim := range p.claims {
+		if claim != nil {
+			peers = peers.With(peer)
+		}
+	}
+	return peers
+}
+
+// Compare clears the doubts that what this server now holds, or may no longer keep,
+// has put an end to.
+func (p *Pass) Compare(own *Holdings) {
+	for peer, claim := range p.claims {
+		if len(p.doubts[peer]) == 0 {
+			continue
+		}
+		p.doubts[peer] = p.doubts[peer].Within(own.doubts(claim.Stretches))
+		p.entries[peer] = own.entriesBehind(claim.Stretches, p.doubts[peer])
+	}
+}
+
+// NextPage returns the epochs to look at next, or false if the pass is over.
+func (p *Pass) NextPage(own []chain.Stretch) (chain.Range, bool) {
+	wanted := AtLeast(disperse.Needed, p.doubts[:]...).Without(p.examined)
+	if len(wanted) == 0 {
+		return chain.Range{}, false
+	}
+	page := wanted[0]
+	mine := stretchAt(own, page.First)
+	if mine != nil && mine.Whole {
+		page.First = p.probe(chain.Range{First: page.First, Last: min(page.Last, mine.Epochs.Last)})
+	}
+	if page.Last-page.First >= p.pageWidth {
+		page.Last = page.First + p.pageWidth - 1
+	}
+
+	// The page stops short of a long chain of our own, which gets a probe of its own.
+	for i := firstReaching(own, page.First); i < len(own); i++ {
+		epochs := own[i].Epochs
+		isLongChain := own[i].Whole && epochs.Last-epochs.First >= PageEpochs
+		if isLongChain && epochs.First > page.First {
+			page.Last = min(page.Last, epochs.First-1)
+			break
+		}
+	}
+	return page, true
+}
+
+// probe returns where to begin among doubted epochs that lie in an unbroken chain of
+// our own. One of them usually clears all before it (see Clear), so the last comes first.
+// If that has been tried, the peers' chains part from ours earlier, and halving finds where.
+func (p *Pass) probe(doubted chain.Range) uint32 {
+	width := doubted.Last - doubted.First
+	switch {
+	case width < p.pageWidth:
+		return doubted.First
+	case p.examined.Has(doubted.Last + 1):
+		return doubted.First + width/2
+	default:
+		return doubted.Last
+	}
+}
+
+// Doubters returns the peers that put some of these epochs in doubt.
+func (p *Pass) Doubters(epochs chain.Range) disperse.Set {
+	var peers disperse.Set
+	for peer, doubts := range p.doubts {
+		if doubts.Overlaps(epochs) {
+			peers = peers.With(peer)
+		}
+	}
+	return peers
+}
+
+// Listed returns the outline of an epoch as a peer's list gave it, or nil if the
+// list does not say that much. For the epoch that is being written it is the better
+// one to go by: a fresh outline would show batches that are still on their way here.
+func (p *Pass) Listed(peer int, epoch uint32) *chain.Outline {
+	stretch := stretchAt(p.claims[peer].Stretches, epoch)
+	if stretch == nil || !stretch.Whole || stretch.Epochs.Last != epoch {
+		return nil
+	}
+	return &chain.Outline{Epoch: epoch, Spans: []chain.Span{*lastSpan(stretch)}}
+}
+
+// Clear records that this server holds all that a peer has of an epoch.
+//
+// If the epoch lies in an unbroken chain on both sides, the two have the same
+// checkpoint there. That commits to everything before it, so the earlier epochs are
+// cleared too, as far back as both chains reach.
+func (p *Pass) Clear(peer int, epoch uint32, own []chain.Stretch) {
+	cleared := chain.Only(epoch)
+	mine := stretchAt(own, epoch)
+	theirs := stretchAt(p.claims[peer].Stretches, epoch)
+	bothHeld := mine != nil && theirs != nil
+	if bothHeld && mine.Whole && theirs.Whole {
+		cleared.First = max(mine.Epochs.First, theirs.Epochs.First)
+	}
+	p.doubts[peer] = p.doubts[peer].Without(Ranges{cleared})
+}
+
+// ClearAbsent records that a peer has answered that it holds nothing of some epochs.
+func (p *Pass) ClearAbsent(peer int, absent Ranges) {
+	p.doubts[peer] = p.doubts[peer].Without(absent)
+}
+
+// A Page is what has come of one try at some epochs.
+type Page struct {
+	Epochs chain.Range
+	// Fetched says that something new was stored.
+	Fetched bool
+	// WasEmpty says that fewer than four peers had anything of these epochs.
+	WasEmpty bool
+	// IsConclusive says that a failure is the epoch's own, and not that of a silent peer
+	// or of a key that this server has lost.
+	IsConclusive bool
+}
+
+// EndPage records a try at a page.
+//
+// Until something has failed for good, a page that fails is tried again before the pass
+// moves on, since the peers that were not waited for may be its honest holders. The pages
+// after that get one try each, or a thief's junk would take several times as long.
+func (p *Pass) EndPage(page Page) {
+	p.idlePages++
+	if page.Fetched {
+		p.idlePages = 0
+	}
+
+	remaining := AtLeast(disperse.Needed, p.doubts[:]...).Within(Ranges{page.Epochs})
+	if len(remaining) == 0 {
+		p.failedTries = 0
+	} else {
+		p.failedTries++
+		if len(p.failed) == 0 && p.failedTries < triesAtAPage {
+			return
+		}
+		p.failed = p.failed.With(remaining...)
+		if page.IsConclusive {
+			p.junk = p.junk.With(remaining...)
+		}
+	}
+	p.examined = p.examined.With(page.Epochs)
+
+	// A stretch that is not whole can span millions of epochs that do not exist.
+	if page.WasEmpty && len(remaining) == 0 {
+		p.pageWidth = min(2*p.pageWidth, maxPageWidth)
+	} else {
+		p.pageWidth = PageEpochs
+	}
+}
+
+// isStuck reports whether the pass has met what may be a thief's work: epochs that cannot
+// be had, or so many fragments that page after page brings nothing.
+func (p *Pass) isStuck() bool {
+	return len(p.failed) > 0 || p.idlePages >= maxIdlePages
+}

@@ -1,0 +1,350 @@
+package catchup
+
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// The sweep visits the streams in turn, many at once. A visit does one page of a stream's
+// pass, and the stream then goes to the back, so a long one delays the others by a page.
+//
+// Its invariant is this. Let b be a batch that was saved before the round began, has not
+// been cut or purged, and is not on this server's disk. Then, once six peers have been heard:
+//
+//	(A) b's stream is unsettled.
+//	(B) The server is not ready, unless it has tried that stream and failed.
+//
+// Four honest peers hold b (see Witnesses). Each of them puts b's epoch in doubt in every
+// list of this round, and that doubt is never cleared while b is lacking. For a doubt of one
+// peer is cleared only by comparing the disk with that same peer's list or outline, or by that
+// same peer's answer that it holds nothing there, and it stays cleared only in epochs of which
+// that peer holds no more (see unchangedEpochs). Neither a failure nor anything that another
+// server says can clear it. The disk loses nothing within a round.
+//
+// One of the four is among the first six to be heard, so the stream enters the frontier. It
+// leaves only through settle, which takes every peer that was not heard for a doubter, and so
+// always finds those four. That is (A). R16 and the operator's margin rest on it alone, and it
+// does not depend on the order of visits, on their outcomes, or on any time.
+//
+// The stream enters the set of those that are owed a pass together with the frontier, and a
+// server is not ready while any is owed. Being unsettled, the stream leaves that set only
+// through excuseIfTried, which defines "tried and failed". That is (B).
+//
+// No thief and no three liars can keep a server unready for ever. Nothing is added to the
+// set of owed streams. A pass has a fixed number of pages, and each page a fixed number of
+// tries. And a stream needs another pass only for a peer that is new to it, so at most nine.
+
+// A lag is what is known of a stream that some peer has a claim on.
+type lag struct {
+	stream chain.Stream
+	claims [disperse.Servers]*Claim
+
+	// These follow from the claims and the attempt: see refresh.
+	doubters disperse.Set // the peers that have any doubt
+	wanted   Ranges       // the epochs that four peers put in doubt; with any, the stream is behind
+	entries  uint64
+
+	attempt attempt
+
+	// A lag is scheduled while it is in a lane, is resting until dueAt, or is being visited.
+	isScheduled bool
+	dueAt       time.Duration
+}
+
+// An attempt is what has been done about a stream with one set of peers. When another peer
+// puts the stream in doubt, a new attempt begins, and no earlier failure counts: the first
+// to be heard may have been the liars.
+type attempt struct {
+	asked disperse.Set // the peers whose claims have been in a pass
+
+	// The pass under way, if any, which belongs to the visit while one is running.
+	pass           *Pass
+	passBegan      time.Duration
+	entriesAtFirst uint64
+
+	// hasTried says that a pass has reached its end, has got stuck, or was held back.
+	hasTried bool
+	// failedPasses counts those in a row that have ended with epochs that failed.
+	failedPasses int
+	// failed is the epochs that have failed in the last pass or in the present one.
+	failed Ranges
+	// junk is that of the last pass, which had the claims of the peers in junkOf.
+	junk   Ranges
+	junkOf disperse.Set
+}
+
+// doubts returns each peer's doubts. A nil lag has none.
+func (l *lag) doubts() (doubts [disperse.Servers]Ranges) {
+	if l == nil {
+		return doubts
+	}
+	for peer, claim := range l.claims {
+		if claim != nil {
+			doubts[peer] = claim.Doubts
+		}
+	}
+	return doubts
+}
+
+func (l *lag) isBehind() bool { return len(l.wanted) > 0 }
+
+// hasNewDoubter reports whether some peer's doubts have not been in any pass.
+func (l *lag) hasNewDoubter() bool { return l.doubters&^l.attempt.asked != 0 }
+
+// tried returns the attempt, or an empty one if that was made without one of the doubters.
+func (l *lag) tried() *attempt {
+	if l.hasNewDoubter() {
+		return new(attempt)
+	}
+	return &l.attempt
+}
+
+// refresh works out again what follows from a lag's claims and its attempt.
+func (t *Tracker) refresh(l *lag) {
+	doubts := l.doubts()
+	var estimates [disperse.Servers]uint64
+	l.doubters = 0
+	for peer := range doubts {
+		if len(doubts[peer]) > 0 {
+			l.doubters = l.doubters.With(peer)
+			estimates[peer] = l.claims[peer].Entries
+		}
+	}
+	l.wanted = nil
+	if l.doubters.Len() >= disperse.Needed {
+		l.wanted = AtLeast(disperse.Needed, doubts[:]...)
+	}
+	if l.hasNewDoubter() {
+		l.dueAt = 0 // it may be the holder that was missing
+	}
+
+	// An operator waits for this figure to fall to zero before touching another
+	// server, so it stays up for as long as any epoch has not been tried.
+	before := l.entries
+	l.entries = 0
+	if len(l.wanted.Without(l.tried().failed)) > 0 {
+		l.entries = believedEntries(estimates)
+	}
+	t.behindEntries = t.behindEntries - before + l.entries
+	t.gainedEntries += before - min(before, l.entries)
+}
+
+// needsVisit reports whether there is work on a stream. One that is unsettled and not behind
+// is compared once more for each new doubter, whose list may be older than the last fetch.
+func (t *Tracker) needsVisit(l *lag) bool {
+	return l.isBehind() || l.hasNewDoubter() && t.isUnsettled(l.stream)
+}
+
+// excuseIfTried lets the server be ready without an unsettled stream, once it has tried and
+// failed (R24). The stream stays unsettled, and the sweep goes on visiting it.
+//
+// That needs every list to be in or overdue. Then either fewer than four peers put any epoch
+// in doubt, so that only those that are away could help, or a pass has been tried with every
+// peer that has a doubt. A stolen host can leave any number of epochs that fail, so a pass that
+// is stuck counts too. It has by then been through all that the true host had saved.
+func (t *Tracker) excuseIfTried(stream chain.Stream, now time.Duration) {
+	l := t.lags[stream]
+	hasTried := l == nil || !t.needsVisit(l) || l.tried().hasTried
+	if hasTried && !t.awaitsLists(now) {
+		delete(t.owed, stream)
+	}
+}
+
+// A lane is a queue of streams, of which only so many are visited at once.
+type lane struct {
+	queue []*lag
+	room  int
+}
+
+// laneFor keeps the streams that have failed apart, so that stolen hosts cannot take all
+// the visits. Their lane is wide too, since a fault of the peers can fail any number at once.
+func (t *Tracker) laneFor(l *lag) *lane {
+	if l.tried().hasTried {
+		return &t.lanes[1]
+	}
+	return &t.lanes[0]
+}
+
+func (t *Tracker) enqueue(l *lag) {
+	l.isScheduled = true
+	lane := t.laneFor(l)
+	lane.queue = append(lane.queue, l)
+}
+
+func (t *Tracker) wakeRested(now time.Duration) {
+	stillResting := t.resting[:0]
+	for _, l := range t.resting {
+		if l.dueAt <= now {
+			t.enqueue(l)
+		} else {
+			stillResting = append(stillResting, l)
+		}
+	}
+	clear(t.resting[len(stillResting):])
+	t.resting = stillResting
+}
+
+// A Visit is the order to do the next page of a pass.
+type Visit struct {
+	Pass *Pass
+	// Failures is how many tries in a row have failed before this one. The more there
+	// were, the longer slow peers should be waited for.
+	Failures int
+	// IsRefill says that the pass is for what the peers held when the round began, as
+	// opposed to what a host has written since.
+	IsRefill bool
+
+	round uint64
+	lag   *lag
+	lane  *lane
+
+	entriesBefore [disperse.Servers]uint64
+	// For MayLeaveToHost.
+	isFarBehind    bool
+	passAge        time.Duration
+	entriesAtFirst uint64
+}
+
+func (t *Tracker) nextVisits(now time.Duration) []*Visit {
+	var visits []*Visit
+	for i := range t.lanes {
+		lane := &t.lanes[i]
+		for lane.room > 0 && len(lane.queue) > 0 {
+			l := lane.queue[0]
+			lane.queue = lane.queue[1:]
+			if t.needsVisit(l) {
+				visits = append(visits, t.beginVisit(l, lane, now))
+			} else {
+				l.unschedule()
+			}
+		}
+	}
+	return visits
+}
+
+// unschedule is for a stream on which there is no work just now. If that is because its
+// holders have gone away, it is not to be taken for a thief's when they are back.
+func (l *lag) unschedule() {
+	l.isScheduled = false
+	l.attempt = attempt{asked: l.attempt.asked}
+}
+
+func (t *Tracker) beginVisit(l *lag, lane *lane, now time.Duration) *Visit {
+	a := &l.attempt
+	if l.hasNewDoubter() {
+		*a = attempt{asked: a.asked | l.doubters}
+	}
+	if a.pass == nil {
+		a.pass = newPass(l.stream, l.claims, t.peersThatAre(heard))
+		a.passBegan = now
+		a.entriesAtFirst = believedEntries(a.pass.entries)
+	}
+	lane.room--
+	return &Visit{
+		Pass:           a.pass,
+		Failures:       a.pass.failedTries + a.failedPasses,
+		IsRefill:       t.owed[l.stream] || !t.hasWitnesses(),
+		round:          t.round,
+		lag:            l,
+		lane:           lane,
+		entriesBefore:  a.pass.entries,
+		isFarBehind:    t.behindEntries >= farBehind,
+		passAge:        now - a.passBegan,
+		entriesAtFirst: a.entriesAtFirst,
+	}
+}
+
+// MayLeaveToHost reports whether the visit should ask nothing, if the stream's host is there.
+// It is for a pass that has just been compared with the disk.
+//
+// A host resends one share where repair fetches four. That matters only to a server that is
+// far behind. The host gets a while to begin, and earns more time by what it has filled, so
+// one that has nothing to resend, or a thief, holds up its own stream for a bounded time.
+func (v *Visit) MayLeaveToHost() bool {
+	if !v.isFarBehind || v.entriesAtFirst == 0 {
+		return false
+	}
+	left := float64(believedEntries(v.Pass.entries)) / float64(v.entriesAtFirst)
+	earned := time.Duration((1 - min(left, 1)) * float64(longestResending))
+	return v.passAge < resendingBegins+earned
+}
+
+// endVisit takes a visit back, and decides when its stream gets the next one, if ever.
+func (t *Tracker) endVisit(v *Visit, outcome Outcome, now time.Duration) {
+	v.lane.room++
+	l, pass := v.lag, v.Pass
+	l.takeFindings(v)
+	t.settle(l.stream, &pass.doubts, pass.heard)
+	rest := l.attempt.note(outcome)
+	l.dueAt = now + rest
+	t.refresh(l)
+	t.excuseIfTried(l.stream, now)
+
+	switch {
+	case !t.needsVisit(l):
+		l.unschedule()
+	case l.dueAt > now:
+		t.resting = append(t.resting, l)
+	default:
+		t.enqueue(l)
+	}
+}
+
+// takeFindings takes out of each peer's claim what a visit's pass has cleared for that peer.
+func (l *lag) takeFindings(v *Visit) {
+	pass := v.Pass
+	for peer, examined := range pass.claims {
+		latest := l.claims[peer]
+		if examined == nil || latest == nil {
+			continue
+		}
+		cleared := examined.Doubts.Without(pass.doubts[peer])
+		isOfSameList := &latest.Stretches[0] == &examined.Stretches[0]
+		if !isOfSameList {
+			cleared = cleared.Within(unchangedEpochs(examined.Stretches, latest.Stretches))
+		}
+		gained := v.entriesBefore[peer] - min(v.entriesBefore[peer], pass.entries[peer])
+		l.claims[peer] = latest.without(cleared, gained)
+	}
+}
+
+// note records how a visit has ended, and returns how long the stream should rest.
+func (a *attempt) note(outcome Outcome) (rest time.Duration) {
+	pass := a.pass
+	switch outcome {
+	case LeftToHost:
+		return resendingRest
+	case OwnFault:
+		return ownFaultRest
+	case HeldBack:
+		a.hasTried = true // or a stolen host's flood would keep a small server unready
+		return ownFaultRest
+	case Finished:
+		a.pass = nil
+		a.hasTried = true
+		a.failed = pass.failed
+		a.junk, a.junkOf = pass.junk, pass.claimants()
+		if len(pass.failed) == 0 {
+			a.failedPasses = 0
+			return 0
+		}
+		a.failedPasses++
+		return restAfter(a.failedPasses)
+	}
+
+	a.hasTried = a.hasTried || pass.isStuck()
+	a.failed = a.failed.With(pass.failed...)
+	if pass.isStuck() || pass.failedTries > 0 {
+		return firstRest
+	}
+	return 0
+}
+
+// restAfter returns the rest after so many failed passes in a row.
+func restAfter(failedPasses int) time.Duration {
+	const mostDoublings = 16
+	doublings := min(failedPasses, mostDoublings)
+	return min(firstRest<<doublings, longestRest)
+}
