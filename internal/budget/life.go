@@ -18,9 +18,10 @@ type Life struct {
 	// The live batches that it has brought lately.
 	batches bucket
 
-	// Bytes that it has put on the disk, of which the older ones count for less.
-	space, backlog float64
-	faded          time.Duration
+	// Bytes that it has put on the disk, of which the older ones count for less. What
+	// was refilled from the peers counts in refilled, in place of space.
+	space, refilled, backlog float64
+	faded                    time.Duration
 
 	backfillSecond int64 // plus one, so that zero is none
 	backfillBytes  float64
@@ -124,6 +125,13 @@ func (l *Life) Stored(now time.Duration, bytes int64) {
 	l.backlog += float64(bytes)
 }
 
+// CountAsRefill says that some bytes that have just been stored are no new writing: the
+// peers held them already when this server came back.
+func (l *Life) CountAsRefill(bytes int64) {
+	l.space -= float64(bytes)
+	l.refilled += float64(bytes)
+}
+
 func (l *Life) fade(now time.Duration) {
 	elapsed := now - l.faded
 	if elapsed < time.Second {
@@ -131,6 +139,7 @@ func (l *Life) fade(now time.Duration) {
 	}
 	l.faded = now
 	l.space *= math.Exp2(-float64(elapsed) / float64(spaceHalfLife))
+	l.refilled *= math.Exp2(-float64(elapsed) / float64(spaceHalfLife))
 	l.backlog *= math.Exp2(-float64(elapsed) / float64(backlogHalfLife))
 }
 
@@ -138,6 +147,16 @@ func (l *Life) fade(now time.Duration) {
 func (l *Life) IsHeldBack(now time.Duration, disk Disk) bool {
 	l.fade(now)
 	return hadItsShare(l.space, disk.Space, spaceIsShortAt) || hadItsShare(l.backlog, disk.Backlog, backlogIsShortAt)
+}
+
+// IsRefillHeldBack is IsHeldBack for a refill.
+//
+// A refill brings back in minutes what a life has written in months, and a disk that held
+// it before has room for it. So it may go on until the disk is all but full. It stops there,
+// because it may also be a flood that only larger disks have taken.
+func (l *Life) IsRefillHeldBack(now time.Duration, disk Disk) bool {
+	l.fade(now)
+	return hadItsShare(l.refilled, disk.Space, refillIsShortAt) || hadItsShare(l.backlog, disk.Backlog, backlogIsShortAt)
 }
 
 // hadItsShare reports whether room is short, and a life has lately written more than

@@ -32,9 +32,6 @@ type Pacer struct {
 	unpaidHandshakes strangersLine // those that no key has paid for
 	allHandshakes    strangersLine
 
-	yielding Turn
-	yielded  bucket // seconds for which repair has waited for backfill
-
 	// How many lives have sent backfill, in the second that is running and the one before.
 	backfillSecond    int64
 	backfillers       int
@@ -197,31 +194,4 @@ func (p *Pacer) ExpectBackfill() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.backfill.until = max(p.backfill.until, p.uptime())
-}
-
-// YieldToBackfill makes repair wait a moment while emitters are filling holes
-// themselves, which costs a quarter of what repair would.
-//
-// It slows repair down, but never pauses it, and not for long. A stolen host can
-// resend for ever, and would then keep this server from catching up.
-func (p *Pacer) YieldToBackfill(ctx context.Context) error {
-	if err := p.yielding.take(ctx); err != nil {
-		return err
-	}
-	defer p.yielding.end()
-	wait := p.reserveYield()
-	return sleep(ctx, wait)
-}
-
-func (p *Pacer) reserveYield() time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	now := p.uptime()
-	p.yielded.drain(now, yieldedShare)
-	isArriving := p.backfill.until != 0 && now-p.backfill.until < backfillLull
-	if !isArriving || p.yielded.used >= longestYielding.Seconds() {
-		return 0
-	}
-	p.yielded.used += yieldTime.Seconds()
-	return yieldTime
 }

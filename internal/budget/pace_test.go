@@ -77,22 +77,3 @@ func TestLiarsCannotTakeLongTurnsWithThePacer(t *testing.T) {
 		}
 	})
 }
-
-func TestEndlessBackfillHoldsRepairBackOnlyForAWhile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		p := newPacer(8, startClock())
-		turnsIn := func(period time.Duration) (turns int) {
-			for began := time.Now(); time.Since(began) < period; turns++ {
-				p.KeptDelay(p.uptime(), 1)
-				p.YieldToBackfill(t.Context())
-				time.Sleep(time.Millisecond) // the turn's own work
-			}
-			return turns
-		}
-		first := turnsIn(time.Second)
-		turnsIn(2 * time.Minute)
-		if later := turnsIn(time.Second); first > 50 || later < 800 {
-			t.Errorf("repair gets %d turns a second at first, and %d after two minutes", first, later)
-		}
-	})
-}

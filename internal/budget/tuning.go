@@ -155,13 +155,6 @@ const (
 	backfillOfLive = 3
 	minBackfill    = 16 << 20 // bytes a second
 	maxKeptDelay   = time.Second
-	backfillLull   = 300 * time.Millisecond
-
-	// While backfill arrives, each turn of repair waits yieldTime. Once that has come to
-	// longestYielding, repair waits for no more than yieldedShare of the time.
-	yieldTime       = 20 * time.Millisecond
-	longestYielding = time.Minute
-	yieldedShare    = 0.1
 )
 
 // Room in a commit, in bytes.
@@ -187,6 +180,7 @@ const (
 	// Lives are held back once less than one part in so many is left.
 	spaceIsShortAt   = 4
 	backlogIsShortAt = 2
+	refillIsShortAt  = 64
 )
 
 // A Split says how a server's limits are divided.

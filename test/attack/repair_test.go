@@ -152,7 +152,7 @@ func TestLiarsCannotSpoilRepair(t *testing.T) {
 	}
 }
 
-// The liars answer at once and the honest holders late, so the exam begins with the liars
+// The liars answer at once and the honest holders late, so the pass begins with the liars
 // and one other. The stream has more pages than a server tries before it gives up (R24).
 func TestLiarsThatAnswerFirstCannotSpoilALongRefill(t *testing.T) {
 	t.Parallel()

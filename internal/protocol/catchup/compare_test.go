@@ -120,9 +120,9 @@ func chainOf(first, last uint32) chain.Stretch {
 	return chain.Stretch{Epochs: chain.Range{First: first, Last: last}, Whole: true, Checkpoint: checkpoint, Tip: checkpoint}
 }
 
-// Ninety days are 129,600 epochs. An exam must find one that is missing among them
+// Ninety days are 129,600 epochs. A pass must find one that is missing among them
 // without going through the others, even if it then cannot be fetched.
-func TestAnExamDoesNotGoThroughWhatIsHeld(t *testing.T) {
+func TestAPassDoesNotGoThroughWhatIsHeld(t *testing.T) {
 	const last, missing = 129_600, 70_000
 	own := []chain.Stretch{chainOf(1, missing-1), chainOf(missing+1, last-1)}
 	theirs := []chain.Stretch{chainOf(1, last)}
@@ -131,60 +131,60 @@ func TestAnExamDoesNotGoThroughWhatIsHeld(t *testing.T) {
 		claims[peer] = &Claim{Stretches: theirs, Doubts: Doubts(own, theirs, knowsNothing)}
 	}
 
-	exam := newExam(chain.Stream{}, claims)
-	var looked uint64
-	for page, more := exam.NextPage(own); more; page, more = exam.NextPage(own) {
-		looked += Ranges{page}.Count()
+	pass := newPass(chain.Stream{}, claims, 0)
+	var looked Ranges
+	for page, more := pass.NextPage(own); more; page, more = pass.NextPage(own) {
+		looked = looked.With(page)
 		for epoch := page.First; epoch <= page.Last; epoch++ {
 			for peer := range 4 {
 				if stretchAt(own, epoch) != nil {
-					exam.Clear(peer, epoch, own)
+					pass.Clear(peer, epoch, own)
 				}
 			}
 		}
-		exam.EndPage(page, true, false)
+		pass.EndPage(Page{Epochs: page, IsConclusive: true})
 	}
-	if want := RangesOf(chain.Only(missing), chain.Only(last)); !slices.Equal(exam.failed, want) {
-		t.Errorf("it found %v lacking, want %v", exam.failed, want)
+	if want := RangesOf(chain.Only(missing), chain.Only(last)); !slices.Equal(pass.failed, want) {
+		t.Errorf("it found %v lacking, want %v", pass.failed, want)
 	}
-	if looked > 4 {
-		t.Errorf("it looked at %d epochs", looked)
+	if looked.Count() > 4 {
+		t.Errorf("it looked at %d epochs", looked.Count())
 	}
 }
 
 // The peers' chain parts from ours in the middle, and none of their branch can be fetched.
-func TestAnExamFindsAForkWithoutGoingThroughWhatIsBeforeIt(t *testing.T) {
+func TestAPassFindsAForkWithoutGoingThroughWhatIsBeforeIt(t *testing.T) {
 	const last, fork = 129_600, 129_000
 	own, theirs := []chain.Stretch{chainOf(1, last)}, []chain.Stretch{chainOf(1, last+1)}
 	var claims [10]*Claim
 	for peer := range 4 {
 		claims[peer] = &Claim{Stretches: theirs, Doubts: Doubts(own, theirs, knowsNothing)}
 	}
-	exam := newExam(chain.Stream{}, claims)
+	pass := newPass(chain.Stream{}, claims, 0)
 	pages := 0
-	for page, more := exam.NextPage(own); more; page, more = exam.NextPage(own) {
+	for page, more := pass.NextPage(own); more; page, more = pass.NextPage(own) {
 		pages++
 		for epoch := page.First; epoch <= min(page.Last, fork-1); epoch++ {
 			for peer := range 4 {
-				exam.Clear(peer, epoch, own)
+				pass.Clear(peer, epoch, own)
 			}
 		}
-		exam.EndPage(page, true, false)
+		pass.EndPage(Page{Epochs: page, IsConclusive: true})
 	}
-	if want := (Ranges{{First: fork, Last: last + 1}}); !slices.Equal(exam.failed, want) || pages > 40 {
-		t.Errorf("after %d pages it found %v lacking, want %v", pages, exam.failed, want)
+	if want := (Ranges{{First: fork, Last: last + 1}}); !slices.Equal(pass.failed, want) || pages > 40 {
+		t.Errorf("after %d pages it found %v lacking, want %v", pages, pass.failed, want)
 	}
 }
 
-func TestAnExamSkipsEpochsThatDoNotExist(t *testing.T) {
+func TestAPassSkipsEpochsThatDoNotExist(t *testing.T) {
 	vague := []chain.Stretch{{Epochs: chain.Range{First: 1, Last: 1<<28 - 1}}}
 	var claims [10]*Claim
 	for peer := range 4 {
 		claims[peer] = &Claim{Stretches: vague, Doubts: Doubts(nil, vague, knowsNothing)}
 	}
-	exam := newExam(chain.Stream{}, claims)
+	pass := newPass(chain.Stream{}, claims, 0)
 	for pages := 0; ; pages++ {
-		page, more := exam.NextPage(nil)
+		page, more := pass.NextPage(nil)
 		if !more {
 			return
 		}
@@ -192,9 +192,9 @@ func TestAnExamSkipsEpochsThatDoNotExist(t *testing.T) {
 			t.Fatalf("after %d empty pages it is at %v", pages, page)
 		}
 		for peer := range 4 {
-			exam.ClearAbsent(peer, Ranges{page})
+			pass.ClearAbsent(peer, Ranges{page})
 		}
-		exam.EndPage(page, true, true)
+		pass.EndPage(Page{Epochs: page, IsConclusive: true, WasEmpty: true})
 	}
 }
 
@@ -202,7 +202,7 @@ func TestCondensingLeavesNoEpochOut(t *testing.T) {
 	var stretches []chain.Stretch
 	for i := range uint32(chain.MaxStretches) {
 		stretches = append(stretches, chainOf(10*i+1, 10*i+5))
-		condensed := Condense(stretches)
+		condensed := condense(stretches)
 		if len(condensed) > maxClaimStretches {
 			t.Fatalf("%d stretches are left", len(condensed))
 		}
@@ -211,6 +211,55 @@ func TestCondensingLeavesNoEpochOut(t *testing.T) {
 			if kept == nil || !kept.Epochs.Has(s.Epochs.Last) || kept.Whole && *kept != s {
 				t.Fatalf("%v has become %v", s, kept)
 			}
+		}
+	}
+}
+
+// A peer goes from one disk to any fuller one. Nothing that it has gained may lie in an
+// epoch that passes for unchanged.
+func TestNoGainPassesForUnchanged(t *testing.T) {
+	disks := disk(1) << len(forked)
+	stretches := make([][]chain.Stretch, disks)
+	for d := range disks {
+		stretches[d] = d.stretches()
+	}
+	for earlier := range disks {
+		for later := range disks {
+			if earlier&^later != 0 {
+				continue
+			}
+			unchanged := unchangedEpochs(stretches[earlier], stretches[later])
+			for _, r := range (later &^ earlier).records() {
+				if unchanged.Has(r.epoch) {
+					t.Fatalf("from %08b to %08b, epoch %d is said to be unchanged", earlier, later, r.epoch)
+				}
+			}
+			for _, r := range earlier.records() {
+				if earlier == later && !unchanged.Has(r.epoch) {
+					t.Fatalf("epoch %d of %08b is said to have changed", r.epoch, earlier)
+				}
+			}
+		}
+	}
+}
+
+// A server has missed 300 entries in the middle of an epoch, which the host goes on writing.
+func TestTheCountOfEntriesDoesNotGrowWhileNothingIsMissed(t *testing.T) {
+	for _, next := range []uint64{1500, 2000, 30_000} {
+		closed := chainOf(1, 4)
+		closed.FirstSeq, closed.NextSeq = 1, 1000
+		own := &Holdings{
+			Stretches: []chain.Stretch{closed, {Epochs: chain.Only(5), FirstSeq: 1000, NextSeq: next}},
+			Keepable:  chain.Everything,
+			Holds:     knowsNothing,
+			Spans: func(chain.Range) ([]chain.Span, bool) {
+				return []chain.Span{{FirstSeq: 1000, NextSeq: 1100}, {FirstSeq: 1400, NextSeq: next}}, true
+			},
+		}
+		theirs := chainOf(1, 5)
+		theirs.FirstSeq, theirs.NextSeq = 1, next-10
+		if entries := own.Claim([]chain.Stretch{theirs}).Entries; entries != 300 {
+			t.Errorf("with the host at %d, it counts %d entries", next, entries)
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,14 +22,15 @@ var (
 // A bench drives a tracker by hand.
 type bench struct {
 	*Tracker
-	t     *testing.T
-	now   time.Duration
-	turns []*Turn // handed out and not yet ended
+	t       *testing.T
+	now     time.Duration
+	entries uint64   // of each claim
+	visits  []*Visit // handed out and not yet ended
 }
 
-func newBench(t *testing.T) *bench { return &bench{Tracker: NewTracker(self), t: t} }
+func newBench(t *testing.T) *bench { return &bench{Tracker: NewTracker(self), t: t, entries: 10} }
 
-func (b *bench) step(event Event) { b.turns = append(b.turns, b.Step(event, b.now)...) }
+func (b *bench) step(event Event) { b.visits = append(b.visits, b.Step(event, b.now)...) }
 
 func (b *bench) wait(d time.Duration) {
 	b.now += d
@@ -39,29 +42,58 @@ func (b *bench) list(peers disperse.Set, streams ...chain.Stream) {
 	for peer := range peers.All() {
 		claims := map[chain.Stream]*Claim{}
 		for _, stream := range streams {
-			claims[stream] = &Claim{Stretches: []chain.Stretch{chainOf(5, 5)}, Doubts: Ranges{chain.Only(5)}, Entries: 10}
+			claims[stream] = &Claim{Stretches: []chain.Stretch{chainOf(5, 5)}, Doubts: Ranges{chain.Only(5)}, Entries: b.entries}
 		}
 		b.step(ListRead{Round: b.Round(), Peer: peer, Claims: claims})
 	}
+	b.endIdleVisits()
 }
 
-// endTurn ends the oldest turn, which either fills its epoch or fails at it.
-func (b *bench) endTurn(filled, allAnswered bool) {
+// takeVisit removes the oldest visit that is under way.
+func (b *bench) takeVisit() *Visit {
 	b.t.Helper()
-	if len(b.turns) == 0 {
-		b.t.Fatal("no turn is under way")
+	if len(b.visits) == 0 {
+		b.t.Fatal("no visit is under way")
 	}
-	turn := b.turns[0]
-	b.turns = b.turns[1:]
+	visit := b.visits[0]
+	b.visits = b.visits[1:]
+	return visit
+}
+
+// endVisit ends the oldest visit, which either fills its epoch or fails at it.
+func (b *bench) endVisit(filled, allAnswered bool) {
+	b.t.Helper()
+	visit := b.takeVisit()
 	page := chain.Only(5)
 	if filled {
-		for peer := range turn.Exam.Doubters(page).All() {
-			turn.Exam.Clear(peer, 5, nil)
+		for peer := range visit.Pass.Doubters(page).All() {
+			visit.Pass.Clear(peer, 5, nil)
 		}
 	}
-	failed := turn.Exam.EndPage(page, allAnswered, false)
-	_, more := turn.Exam.NextPage(nil)
-	b.step(TurnEnded{Turn: turn, Fetched: filled, Failed: failed, Over: !more})
+	b.handBack(visit, Page{Epochs: page, Fetched: filled, IsConclusive: allAnswered})
+}
+
+// handBack ends a visit that has tried a page.
+func (b *bench) handBack(visit *Visit, page Page) {
+	visit.Pass.EndPage(page)
+	outcome := Finished
+	if _, more := visit.Pass.NextPage(nil); more {
+		outcome = Continued
+	}
+	b.step(VisitEnded{Visit: visit, Outcome: outcome})
+}
+
+// endIdleVisits ends the visits that have nothing to ask, as their comparison would.
+func (b *bench) endIdleVisits() {
+	for i := 0; i < len(b.visits); {
+		visit := b.visits[i]
+		if _, hasPage := visit.Pass.NextPage(nil); hasPage {
+			i++
+			continue
+		}
+		b.visits = slices.Delete(b.visits, i, i+1)
+		b.step(VisitEnded{Visit: visit, Outcome: Finished})
+	}
 }
 
 func (b *bench) expect(state, stateForWeb chain.State, unrepaired uint64) {
@@ -105,7 +137,7 @@ func TestEveryMixOfHoldersAndSilentPeers(t *testing.T) {
 			if (soon.State == chain.Starting) != (heard.Len() < Witnesses) {
 				fail("it is " + soon.State.String())
 			}
-			if (len(b.turns) > 0) != ((holders & heard).Len() >= disperse.Needed) {
+			if (len(b.visits) > 0) != ((holders & heard).Len() >= disperse.Needed) {
 				fail("it fetches although it cannot, or does not although it can")
 			}
 			mayBeSaved := holders.Len() >= disperse.Needed
@@ -136,9 +168,9 @@ func TestAFilledHoleMakesItReadyAndSure(t *testing.T) {
 	b := newBench(t)
 	b.list(peers(0, 5), web)
 	b.expect(chain.CatchingUp, chain.CatchingUp, 0)
-	b.endTurn(true, true) // it began with four lists, and so says nothing of the other two
+	b.endVisit(true, true) // it began with four lists, and so says nothing of the other two
 	b.expect(chain.CatchingUp, chain.CatchingUp, 0)
-	b.endTurn(true, true)
+	b.endVisit(true, true)
 	b.expect(chain.Ready, chain.Ready, 0)
 	if !b.View().IsSure() {
 		t.Error("offers still need a peer check")
@@ -167,14 +199,14 @@ func TestNothingHeardBeforeAPauseOrALossCounts(t *testing.T) {
 	}
 }
 
-func TestAHoleThatKeepsFailingIsSetAsideAndTriedAgain(t *testing.T) {
+func TestAHoleThatKeepsFailingLetsItBeReadyAndIsTriedAgain(t *testing.T) {
 	for _, allAnswered := range []bool{true, false} {
 		b := newBench(t)
 		b.list(peers(4, 8))
 		b.list(peers(0, 3), web)
-		for range maxFailedTurns {
+		for range triesAtAPage {
 			b.expect(chain.CatchingUp, chain.CatchingUp, 0)
-			b.endTurn(false, allAnswered)
+			b.endVisit(false, allAnswered)
 			b.wait(longestRest)
 		}
 		stateForWeb := chain.CatchingUp
@@ -190,30 +222,30 @@ func TestAHoleThatKeepsFailingIsSetAsideAndTriedAgain(t *testing.T) {
 		// Lists that say the same again must not make it unready again.
 		b.list(peers(0, 3), web)
 		b.expect(chain.Ready, stateForWeb, 1)
-		for len(b.turns) > 0 {
-			b.endTurn(true, true)
+		for len(b.visits) > 0 {
+			b.endVisit(true, true)
 		}
 		b.expect(chain.Ready, chain.Ready, 0)
 	}
 }
 
-// Three liars and one honest peer are heard first, and the exam begins with those.
+// Three liars and one honest peer are heard first, and the pass begins with those.
 func TestFailuresDoNotCountUntilAllWhoClaimTheStreamAreAsked(t *testing.T) {
-	for failures := range 2 * maxFailedTurns {
+	for failures := range 2 * triesAtAPage {
 		b := newBench(t)
 		b.list(peers(0, 3), web)
 		for range failures {
-			b.endTurn(false, true)
+			b.endVisit(false, true)
 			b.wait(longestRest)
 		}
 		b.list(peers(4, 8), web)
 		b.wait(0)
 		b.expect(chain.CatchingUp, chain.CatchingUp, 0)
-		b.endTurn(false, true)
+		b.endVisit(false, true)
 		b.wait(0)
 		b.expect(chain.CatchingUp, chain.CatchingUp, 0)
-		if asked := b.turns[0].Exam.Doubters(chain.Only(5)); asked != peers(0, 8) {
-			t.Fatalf("after %d failures the next turn asks only %09b", failures, asked)
+		if asked := b.visits[0].Pass.Doubters(chain.Only(5)); asked != peers(0, 8) {
+			t.Fatalf("after %d failures the next visit asks only %09b", failures, asked)
 		}
 	}
 }
@@ -222,12 +254,10 @@ func TestAFullDiskIsNoReasonToGiveUpOrToWaitLong(t *testing.T) {
 	b := newBench(t)
 	b.list(peers(0, 8), web)
 	for range 100 {
-		turn := b.turns[0]
-		b.turns = nil
-		b.step(TurnEnded{Turn: turn, OwnFault: true})
+		b.step(VisitEnded{Visit: b.takeVisit(), Outcome: OwnFault})
 		b.expect(chain.CatchingUp, chain.CatchingUp, 0)
 		b.wait(ownFaultRest)
-		if len(b.turns) != 1 {
+		if len(b.visits) != 1 {
 			t.Fatal("it has not been tried again")
 		}
 	}
@@ -236,7 +266,9 @@ func TestAFullDiskIsNoReasonToGiveUpOrToWaitLong(t *testing.T) {
 func TestAStreamThatIsHeldBackLeavesItReadyAndBehind(t *testing.T) {
 	b := newBench(t)
 	b.list(peers(0, 8), web)
-	b.step(TurnEnded{Turn: b.turns[0], OwnFault: true, HeldBack: true})
+	b.step(VisitEnded{Visit: b.takeVisit(), Outcome: HeldBack}) // it began with four lists
+	b.wait(ownFaultRest)
+	b.step(VisitEnded{Visit: b.takeVisit(), Outcome: HeldBack})
 	b.expect(chain.Ready, chain.CatchingUp, 1)
 	if b.View().BehindEntries == 0 {
 		t.Error("it says that it is behind in nothing")
@@ -260,14 +292,11 @@ func TestAThiefCannotKeepItUnreadyByLettingSomeFetchesSucceed(t *testing.T) {
 	b := newBench(t)
 	b.list(peers(4, 8))
 	b.list(peers(0, 3), web)
-	for exams := range 20 {
-		turn := b.turns[0]
-		b.turns = nil
-		b.step(TurnEnded{Turn: turn, Fetched: true})
-		if exams >= maxFailedTurns {
+	for tries := range 20 {
+		if tries >= triesAtAPage {
 			b.expect(chain.Ready, chain.CatchingUp, 1)
 		}
-		b.endTurn(false, true)
+		b.handBack(b.takeVisit(), Page{Epochs: chain.Only(5), Fetched: true})
 		b.wait(longestRest)
 	}
 }
@@ -286,7 +315,7 @@ func TestAThiefCannotMakeItUnreadyAgainWhileThreePeersAreAway(t *testing.T) {
 	b.expect(chain.Ready, chain.CatchingUp, 1)
 	b.list(peers(1, 3), web)
 	b.expect(chain.Ready, chain.CatchingUp, 1)
-	b.endTurn(true, true)
+	b.endVisit(true, true)
 	b.expect(chain.Ready, chain.Ready, 0)
 }
 
@@ -313,49 +342,174 @@ func TestHoldingMoreThanThePeersIsNotBeingBehind(t *testing.T) {
 	b := newBench(t)
 	b.list(peers(0, 8))
 	b.list(peers(0, 3), web)
-	turn := b.turns[0]
-	b.turns = nil
+	visit := b.takeVisit()
 	for peer := range 4 {
-		turn.Exam.Clear(peer, 5, nil)
+		visit.Pass.Clear(peer, 5, nil)
 	}
-	turn.Exam.EndPage(chain.Only(5), true, false)
-	b.step(TurnEnded{Turn: turn, Over: true})
+	b.handBack(visit, Page{Epochs: chain.Only(5), IsConclusive: true})
 
 	b.list(peers(0, 3), web)
-	if len(b.turns) != 0 {
-		t.Fatal("it looks again at once")
-	}
-	b.wait(longestRest)
-	b.list(peers(0, 3), web)
-	if len(b.turns) != 1 {
-		t.Fatal("it never looks again")
+	if len(b.visits) != 0 || b.View().BehindEntries != 0 {
+		t.Fatal("it looks again at once, or says that it is behind")
 	}
 	b.expect(chain.Ready, chain.Ready, 0)
+	b.wait(believeAfreshEvery)
+	b.list(peers(0, 3), web)
+	if len(b.visits) != 1 {
+		t.Fatal("it never looks again")
+	}
 
 	// What it found before a loss says nothing of what it holds after it.
-	b.turns = nil
+	b.visits = nil
 	b.step(FilesLost{})
 	b.list(peers(0, 8), web)
 	b.expect(chain.CatchingUp, chain.CatchingUp, 0)
 }
 
-func TestStolenHostsLeaveTurnsForTheOthers(t *testing.T) {
-	b := newBench(t)
-	var stolen []chain.Stream
-	for life := range uint32(100) {
-		stolen = append(stolen, chain.Stream{Host: "stolen", Life: life + 1})
+// fleet returns so many lives of one host.
+func fleet(host string, lives uint32) []chain.Stream {
+	var streams []chain.Stream
+	for life := range lives {
+		streams = append(streams, chain.Stream{Host: host, Life: life + 1})
 	}
+	return streams
+}
+
+func TestStolenHostsLeaveVisitsForTheOthers(t *testing.T) {
+	b := newBench(t)
+	stolen := fleet("stolen", Visits+100)
 	b.list(peers(0, 8), stolen...)
-	for b.View().State != chain.Ready {
-		b.endTurn(false, false)
+	for b.state() != chain.Ready {
+		for range len(b.visits) {
+			b.endVisit(false, false)
+		}
 		b.wait(longestRest)
 	}
-	if len(b.turns) != setAsideTurns {
-		t.Fatalf("%d turns are under way", len(b.turns))
+	if len(b.visits) != retryVisits {
+		t.Fatalf("%d visits are under way", len(b.visits))
 	}
 	b.list(peers(0, 8), append(stolen, web)...)
-	if last := b.turns[len(b.turns)-1]; last.Exam.Stream != web {
+	if last := b.visits[len(b.visits)-1]; last.Pass.Stream != web {
 		t.Error("an honest host's hole waits for the stolen hosts")
+	}
+}
+
+// Three of the six holders go away while the server catches up, so that every stream fails.
+func TestASecondFaultDoesNotMakeEveryStreamAThiefs(t *testing.T) {
+	b := newBench(t)
+	streams := fleet("web", 4*retryVisits)
+	b.list(peers(6, 8))
+	b.list(peers(0, 5), streams...)
+	for b.state() != chain.Ready {
+		for range len(b.visits) {
+			b.endVisit(false, false)
+		}
+		b.wait(longestRest)
+	}
+	for peer := range 3 {
+		b.step(PeerFailed{Round: b.Round(), Peer: peer})
+	}
+	for len(b.visits) > 0 {
+		b.endVisit(false, false)
+	}
+
+	b.list(peers(0, 2), streams...)
+	if behind := b.View().BehindEntries; len(b.visits) != len(streams) || behind != 10*uint64(len(streams)) {
+		t.Errorf("with the holders back, it is %d entries behind, and visits %d streams at once", behind, len(b.visits))
+	}
+}
+
+// Two honest holders are away, and the other two and two liars serve too few true shares.
+func TestAFailureWithoutSomeHoldersIsNoProofOfJunk(t *testing.T) {
+	b := newBench(t)
+	b.list(peers(6, 8))
+	b.list(peers(0, 5), web)
+	b.endVisit(false, false)
+	b.wait(longestRest)
+	b.step(PeerFailed{Round: b.Round(), Peer: 0})
+	b.step(PeerFailed{Round: b.Round(), Peer: 1})
+	for range 3 * triesAtAPage {
+		b.endVisit(false, b.visits[0].Pass.Doubters(chain.Only(5)) == peers(2, 5))
+		b.wait(longestRest)
+	}
+	b.list(peers(0, 1), web)
+	if v := b.View(); v.Unsettled != 1 || v.StateFor(web.Host) == chain.Ready {
+		t.Errorf("%d streams are unsettled, and it says %v of the host", v.Unsettled, v.StateFor(web.Host))
+	}
+}
+
+func TestAHostIsLeftToResendOnlyWhileThatGetsSomewhere(t *testing.T) {
+	// leftFor returns how long a host gets that resends so many entries between two visits.
+	leftFor := func(lacking, resent uint64) time.Duration {
+		b := newBench(t)
+		b.entries = lacking
+		b.list(peers(4, 8))
+		b.list(peers(0, 3), web)
+		for visit := b.takeVisit(); visit.MayLeaveToHost(); visit = b.takeVisit() {
+			lacking -= resent
+			for peer := range 4 {
+				visit.Pass.entries[peer] = lacking
+			}
+			b.step(VisitEnded{Visit: visit, Outcome: LeftToHost})
+			b.expect(chain.CatchingUp, chain.CatchingUp, 0)
+			if behind := b.View().BehindEntries; behind != lacking {
+				t.Fatalf("it lacks %d entries, and says %d", lacking, behind)
+			}
+			b.wait(resendingRest)
+		}
+		return b.now
+	}
+	if d := leftFor(farBehind-1, 0); d != 0 {
+		t.Errorf("a server that lacks little waits for %v", d)
+	}
+	if d := leftFor(100*farBehind, 1); d < 5*time.Second || d > 10*time.Second {
+		t.Errorf("a host that resends next to nothing gets %v", d)
+	}
+	if d := leftFor(101*farBehind, 4*farBehind); d < time.Minute || d > 70*time.Second {
+		t.Errorf("a host that resends all in a minute gets %v", d)
+	}
+}
+
+// The sweep's invariant, under random orders of lists, failures and visits. Peers 0 to 3
+// hold a saved batch that this server never gets. The others say whatever they like.
+func TestWhatIsLackingStaysUnsettledWhateverTheOthersDo(t *testing.T) {
+	holders := peers(0, 3)
+	for seed := range uint64(2000) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		b := newBench(t)
+		for step := range 100 {
+			peer := dice.IntN(9)
+			switch dice.IntN(8) {
+			case 0:
+				b.step(PeerFailed{Round: b.Round(), Peer: peer})
+			case 1:
+				b.wait(time.Duration(dice.IntN(20)) * time.Second)
+			case 2, 3, 4:
+				if holders.Has(peer) || dice.IntN(2) == 0 {
+					b.list(peers(peer, peer), web)
+				} else {
+					b.list(peers(peer, peer))
+				}
+			default:
+				if len(b.visits) == 0 {
+					continue
+				}
+				visit := b.takeVisit()
+				denying := disperse.Set(dice.Uint32()) & peers(4, 8)
+				for other := range denying.All() {
+					visit.Pass.ClearAbsent(other, Ranges{chain.Only(5)})
+				}
+				// If all four holders had served it, it would have passed.
+				isConclusive := visit.Pass.Doubters(chain.Only(5))&holders != holders
+				b.handBack(visit, Page{Epochs: chain.Only(5), IsConclusive: isConclusive})
+			}
+
+			v := b.View()
+			hidesIt := v.State == chain.Ready && (v.Unsettled == 0 || v.Unrepaired == 0)
+			if hidesIt || !v.NeedsPeerCheck(web, savedAt, 1) {
+				t.Fatalf("seed %d, step %d: it lacks a saved batch, and says %+v", seed, step, v)
+			}
+		}
 	}
 }
 
@@ -392,20 +546,18 @@ func TestAFalseAlarmHoldsOnlyForThePeersThatRaisedIt(t *testing.T) {
 			b.list(peers(0, 8))
 		}
 		b.list(peers(0, 3), web)
-		turn := b.turns[0]
-		b.turns = nil
+		visit := b.takeVisit()
 		for liar := range disperse.Liars {
-			turn.Exam.ClearAbsent(liar, Ranges{chain.Only(5)})
+			visit.Pass.ClearAbsent(liar, Ranges{chain.Only(5)})
 		}
-		turn.Exam.EndPage(chain.Only(5), true, true)
-		b.step(TurnEnded{Turn: turn, Over: true})
+		b.handBack(visit, Page{Epochs: chain.Only(5), IsConclusive: true, WasEmpty: true})
 
 		b.list(peers(0, 6), web)
 		b.list(peers(7, 8))
 		b.wait(time.Second)
 		v := b.View()
-		if len(b.turns) == 0 || v.BehindEntries == 0 || isAtStart && v.State == chain.Ready {
-			t.Errorf("four honest peers have it, and it is %v, %d behind, with %d turns", v.State, v.BehindEntries, len(b.turns))
+		if len(b.visits) == 0 || v.BehindEntries == 0 || isAtStart && v.State == chain.Ready {
+			t.Errorf("four honest peers have it, and it is %v, %d behind, with %d visits", v.State, v.BehindEntries, len(b.visits))
 		}
 	}
 }

@@ -57,6 +57,10 @@ const (
 	Fetch = 4 * LookUp
 	// CatalogueRow is reading what one file holds of one chapter of a stream.
 	CatalogueRow budget.Work = 192
+	// ComparedStretch is looking up one stretch, or comparing it with a peer's.
+	ComparedStretch = 2 * budget.Microsecond
+	// RepairedEpoch is asking four peers for an epoch, and checking its checkpoint.
+	RepairedEpoch = 200 * budget.Microsecond
 	// RepairedByte is fetching, decoding and storing one byte.
 	RepairedByte budget.Work = 6
 )

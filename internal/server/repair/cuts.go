@@ -15,7 +15,7 @@ import (
 // silence there may count for something only once this server has that cut too. Otherwise
 // it would call itself ready, deny those epochs, and give receipts to their rivals (R16).
 
-// ask is Client.Ask for the questions whose answers may carry cuts. It takes each cut
+// ask is Client.Ask for a peer check, whose answer may carry cuts. It takes each cut
 // before it passes on what follows, and fails the answer if it cannot.
 func (r *Repairer) ask(ctx context.Context, peer int, question wire.Message, each func(wire.Frame) error) error {
 	return r.client.Ask(ctx, peer, question, func(frame wire.Frame) error {
@@ -28,6 +28,42 @@ func (r *Repairer) ask(ctx context.Context, peer int, question wire.Message, eac
 		}
 		return r.holder.TakeCuts([]trust.Cut{m.Cut})
 	})
+}
+
+// A latestCut is the last cut in the answer to one part. Taking a cut means writing a file,
+// which must not hold up the other parts, so that is done when the answer has ended.
+type latestCut struct {
+	cut   trust.Cut
+	count int
+}
+
+var errEndlessCuts = errors.New("shows one cut after another")
+
+// setAsideFrom returns a function that notes the cuts, and passes on all other frames.
+func (l *latestCut) setAsideFrom(each func(wire.Frame) error) func(wire.Frame) error {
+	return func(frame wire.Frame) error {
+		if frame.Kind != wire.KindCut {
+			return each(frame)
+		}
+		var m wire.Cut
+		if err := frame.Decode(&m); err != nil {
+			return err
+		}
+		l.cut = m.Cut
+		l.count++
+		if l.count > maxCutsInPart {
+			return errEndlessCuts
+		}
+		return nil
+	}
+}
+
+// passTo gives the holder the cut, if there was one. The answer counts only if that succeeds.
+func (l *latestCut) passTo(holder Holder) error {
+	if l.count == 0 {
+		return nil
+	}
+	return holder.TakeCuts([]trust.Cut{l.cut})
 }
 
 var errCutsOutOfOrder = errors.New("lists its cuts out of order")

@@ -53,7 +53,7 @@ func (r *Repairer) decideBids(ctx context.Context, pending []pendingBid) bool {
 	for i := range pending {
 		question.Bids = append(question.Bids, pending[i].bid)
 	}
-	peers := r.peers &^ r.reputation.shunned()
+	peers := r.peers &^ r.shunned.peers()
 	if peers.Len() < catchup.Witnesses {
 		peers = r.peers
 	}
@@ -63,7 +63,7 @@ func (r *Repairer) decideBids(ctx context.Context, pending []pendingBid) bool {
 	rivals, answered := poll(ctx, peers, catchup.Witnesses, func(ctx context.Context, peer int) (map[int]*wire.Rival, error) {
 		return r.askRivals(ctx, peer, question)
 	})
-	r.reputation.shun(peers &^ answered)
+	r.shunned.add(peers &^ answered)
 	if answered.Len() < catchup.Witnesses {
 		return false
 	}

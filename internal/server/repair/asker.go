@@ -1,0 +1,108 @@
+package repair
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/fetch"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// An asker puts one part to more and more peers through the fetcher, and hands over their
+// answers one at a time.
+type asker struct {
+	repairer *Repairer
+	part     wire.Part
+	size     int // that an answer is expected to have
+	patience time.Duration
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	hedge  *fetch.Hedge
+	late   <-chan struct{}  // nil once the hedge has run out
+	giveUp <-chan time.Time // nil until then
+
+	asked, waiting disperse.Set
+	ended          chan endedAnswer
+}
+
+type endedAnswer struct {
+	peer int
+	err  error
+}
+
+func (v *visit) newAsker(ctx context.Context, part wire.Part, size int) *asker {
+	a := &asker{
+		repairer: v.repairer,
+		part:     part,
+		size:     size,
+		patience: v.patience(),
+		hedge:    v.repairer.fetcher.NewHedge(),
+		ended:    make(chan endedAnswer, disperse.Servers),
+	}
+	a.ctx, a.cancel = context.WithCancel(ctx)
+	a.late = a.hedge.Late()
+	return a
+}
+
+// ask puts the part to those of some peers that have not been asked yet. It gives their
+// frames to each, which must be quick, and is called for several peers at once.
+func (a *asker) ask(peers disperse.Set, each func(peer int, frame wire.Frame) error) {
+	peers &^= a.asked
+	a.asked |= peers
+	a.waiting |= peers
+	for peer := range peers.All() {
+		go func() {
+			var cut latestCut
+			request := fetch.Request{Server: peer, Part: a.part, Size: a.size}
+			request.Each = cut.setAsideFrom(func(frame wire.Frame) error { return each(peer, frame) })
+			err := a.hedge.Ask(a.ctx, request)
+			if err == nil {
+				err = cut.passTo(a.repairer.holder)
+			}
+			a.ended <- endedAnswer{peer: peer, err: err}
+		}()
+	}
+}
+
+// A development is what an asker has to report next.
+type development int
+
+const (
+	answered  development = iota // a peer's answer is complete
+	failed                       // a peer's answer has broken off
+	overdue                      // the peers that are waited for are slower than the others
+	exhausted                    // nobody is waited for, or the visit's patience is over
+)
+
+// next waits for something to happen. It names a peer only if that one's answer has ended.
+func (a *asker) next() (development, int) {
+	if a.waiting == 0 {
+		return exhausted, -1
+	}
+	select {
+	case end := <-a.ended:
+		a.waiting &^= disperse.Set(0).With(end.peer)
+		if end.err != nil {
+			return failed, end.peer
+		}
+		return answered, end.peer
+	case <-a.late:
+		a.late = nil
+		a.giveUp = time.After(a.patience)
+		return overdue, -1
+	case <-a.giveUp:
+		return exhausted, -1
+	}
+}
+
+func (a *asker) isOverdue() bool { return a.late == nil }
+
+// close gives up the answers that are still on their way. No frame is passed on after it.
+func (a *asker) close() {
+	a.cancel()
+	for range a.waiting.Len() {
+		<-a.ended
+	}
+}

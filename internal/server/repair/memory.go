@@ -1,0 +1,26 @@
+package repair
+
+import "golang.org/x/sync/semaphore"
+
+// A memory bounds what some visits hold of their peers' answers.
+//
+// A visit reserves room before it asks, and gives each peer that much. An answer that
+// outgrows the room is cut short, and asked for again with more only if the others do not
+// suffice. So nothing waits for memory while it holds up a question that other streams
+// share, and a liar who sends without end fills no more than its own room.
+//
+// A visit takes from these in the order in which they stand, so no two can wait for each other.
+type memory struct {
+	spans  *semaphore.Weighted // of outlines, from each peer
+	epochs *semaphore.Weighted // that are being fetched
+	bytes  *semaphore.Weighted // of shares, from each peer
+}
+
+// newMemory returns one part in so many of what a server may use for repair.
+func newMemory(c Config, oneIn int) *memory {
+	return &memory{
+		spans:  semaphore.NewWeighted(int64(max(c.scaled(allSpans/oneIn), mostSpans))),
+		epochs: semaphore.NewWeighted(int64(c.scaled(allEpochs / oneIn))),
+		bytes:  semaphore.NewWeighted(int64(max(c.scaled(allBytes/oneIn), largestAnswer))),
+	}
+}

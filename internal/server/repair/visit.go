@@ -1,0 +1,192 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// A visit does one page of one stream's pass: it asks the peers what they hold of those
+// epochs, and fetches whatever four of them have and this server lacks. Thousands run at
+// once, and the fetcher packs what they ask into few questions.
+type visit struct {
+	repairer *Repairer
+	order    *catchup.Visit
+	pass     *catchup.Pass
+	stream   chain.Stream
+	memory   *memory
+}
+
+func (r *Repairer) visit(ctx context.Context, order *catchup.Visit) catchup.VisitEnded {
+	v := &visit{repairer: r, order: order, pass: order.Pass, stream: order.Pass.Stream, memory: r.firstTries}
+	if v.isRetry() {
+		v.memory = r.retries
+	}
+	outcome, err := v.run(ctx)
+	if err != nil {
+		r.log.Debug("cannot repair just now", "stream", v.stream, "error", err)
+		outcome = catchup.OwnFault
+	}
+	if errors.Is(err, ErrHeldBack) {
+		outcome = catchup.HeldBack
+	}
+	return catchup.VisitEnded{Visit: order, Outcome: outcome}
+}
+
+func (v *visit) isRetry() bool { return v.order.Failures > 0 }
+
+// patience is how long the visit waits for overdue peers that it cannot do without. It is
+// short at first, because those may be liars. It grows, because they may also be honest,
+// and the only holders.
+func (v *visit) patience() time.Duration {
+	const mostDoublings = 8
+	return min(firstPatience<<min(v.order.Failures, mostDoublings), longestPatience)
+}
+
+// run returns an error only for a fault of this server's own.
+func (v *visit) run(ctx context.Context) (catchup.Outcome, error) {
+	own, err := v.compare()
+	if err != nil {
+		return 0, err
+	}
+	page, found := v.pass.NextPage(own)
+	if !found {
+		return catchup.Finished, nil
+	}
+	if v.order.MayLeaveToHost() && v.repairer.holder.IsHostHere(v.stream) {
+		return catchup.LeftToHost, nil
+	}
+
+	if err := v.doPage(ctx, page); err != nil {
+		return 0, err
+	}
+	own, err = v.compare()
+	if err != nil {
+		return 0, err
+	}
+	_, found = v.pass.NextPage(own)
+	if !found {
+		return catchup.Finished, nil
+	}
+	return catchup.Continued, nil
+}
+
+// compare brings the pass up to date with the store, and returns the store's stretches.
+func (v *visit) compare() ([]chain.Stretch, error) {
+	holder := v.repairer.holder
+	own, err := v.repairer.holdings(v.stream)
+	if err != nil {
+		return nil, err
+	}
+	// This comparison may read the disk, if four peers have asked for it.
+	remembers := own.Holds
+	hasFourDoubters := v.pass.Doubters(chain.Everything).Len() >= disperse.Needed
+	own.Holds = func(epoch uint32, span *chain.Span) bool {
+		if remembers(epoch, span) {
+			return true
+		}
+		if !hasFourDoubters {
+			return false
+		}
+		lacking, err := holder.Lacking(v.stream, &chain.Outline{Epoch: epoch, Spans: []chain.Span{*span}})
+		return err == nil && len(lacking) == 0
+	}
+	v.pass.Compare(own)
+	holder.PayForComparing(len(own.Stretches) + disperse.Servers)
+	return own.Stretches, nil
+}
+
+func (v *visit) doPage(ctx context.Context, page chain.Range) error {
+	holder := v.repairer.holder
+	if err := holder.CheckRoom(v.stream, v.order.IsRefill); err != nil {
+		return err
+	}
+	outlines, release, err := v.askOutlines(ctx, page)
+	if err != nil {
+		return err
+	}
+	defer release()
+	fetches := v.planFetches(outlines)
+	if err := v.runFetches(ctx, fetches); err != nil {
+		return err
+	}
+
+	own, err := holder.Stretches(v.stream)
+	if err != nil {
+		return err
+	}
+	result := catchup.Page{
+		Epochs:       outlines.page,
+		WasEmpty:     outlines.holders().Len() < disperse.Needed,
+		IsConclusive: outlines.answered == outlines.asked,
+	}
+	for _, f := range fetches {
+		result.Fetched = result.Fetched || f.kept > 0
+		// A failure shows that an epoch was never saved only if everybody who was asked has
+		// answered, and if this server still has the key that it would need.
+		if f.unanswered != 0 || f.keyIsLost {
+			result.IsConclusive = false
+		}
+		for peer, outline := range f.outlines {
+			if outline != nil && len(f.lacking[peer]) == 0 {
+				v.pass.Clear(peer, f.epoch, own)
+			}
+		}
+	}
+	for peer := range outlines.answered.All() {
+		v.pass.ClearAbsent(peer, outlines.absent(peer))
+	}
+	v.pass.EndPage(result)
+	return nil
+}
+
+// planFetches sorts the peers' outlines by epoch, oldest first.
+func (v *visit) planFetches(outlines *pageOutlines) []*epochFetch {
+	byEpoch := map[uint32]*epochFetch{}
+	for peer := range outlines.answered.All() {
+		for _, outline := range outlines.of[peer] {
+			if !outlines.page.Has(outline.Epoch) {
+				continue
+			}
+			f := byEpoch[outline.Epoch]
+			if f == nil {
+				f = &epochFetch{visit: v, epoch: outline.Epoch}
+				byEpoch[outline.Epoch] = f
+			}
+			f.receivedTimes = append(f.receivedTimes, outline.Received)
+			f.sizes[peer] = expectedSize(outline)
+			f.outlines[peer] = outline
+			listed := v.pass.Listed(peer, outline.Epoch)
+			if listed != nil {
+				f.outlines[peer] = listed
+			}
+		}
+	}
+	inOrder := func(a, b *epochFetch) int { return cmp.Compare(a.epoch, b.epoch) }
+	return slices.SortedFunc(maps.Values(byEpoch), inOrder)
+}
+
+// runFetches fetches the epochs of a page side by side.
+func (v *visit) runFetches(ctx context.Context, fetches []*epochFetch) error {
+	var group errgroup.Group
+	for _, f := range fetches {
+		// Taking the place first bounds the goroutines of all visits together.
+		if err := v.memory.epochs.Acquire(ctx, 1); err != nil {
+			return errors.Join(err, group.Wait())
+		}
+		group.Go(func() error {
+			defer v.memory.epochs.Release(1)
+			return f.run(ctx)
+		})
+	}
+	return group.Wait()
+}
