@@ -288,7 +288,7 @@ func TestPeersWithTheSameCutsExchangeNone(t *testing.T) {
 }
 
 // playPeers puts a script in the place of all servers but the first. It gives the answers
-// to each question, which are followed by Done unless they end in an error.
+// to each question or part, which are complete unless they end in an error.
 func (b *bench) playPeers(script func(wire.Kind) []wire.Message) {
 	ctx := b.t.Context()
 	play := func(raw net.Conn, peer int) {
@@ -300,6 +300,9 @@ func (b *bench) playPeers(script func(wire.Kind) []wire.Message) {
 		}
 		for question, err := conn.Receive(); err == nil; question, err = conn.Receive() {
 			answers := script(question.Kind)
+			if question.Kind == wire.KindAskParts {
+				answers = scriptedParts(question, script)
+			}
 			if question.Kind == wire.KindAskStatus {
 				answers = []wire.Message{&wire.Status{State: chain.Ready}}
 			}
@@ -319,6 +322,28 @@ func (b *bench) playPeers(script func(wire.Kind) []wire.Message) {
 			}
 		}()
 	}
+}
+
+// scriptedParts returns a script's answers to all the parts of a question.
+func scriptedParts(frame wire.Frame, script func(wire.Kind) []wire.Message) (answers []wire.Message) {
+	var question wire.AskParts
+	if err := frame.Decode(&question); err != nil {
+		return nil
+	}
+	send := func(m wire.Message) error {
+		answers = append(answers, m)
+		return nil
+	}
+	question.AnswerInOrder(send, func(part wire.Part) error {
+		for _, answer := range script(part.Kind()) {
+			if refusal, isRefusal := answer.(*wire.Error); isRefusal {
+				return refusal
+			}
+			send(answer)
+		}
+		return nil
+	})
+	return answers
 }
 
 // listBeforeTheCut returns a peer's list that shows the epochs which are about to be cut.

@@ -446,7 +446,7 @@ func TestAHostIsLeftToResendOnlyWhileThatGetsSomewhere(t *testing.T) {
 		b.list(peers(4, 8))
 		b.list(peers(0, 3), web)
 		for visit := b.takeVisit(); visit.MayLeaveToHost(); visit = b.takeVisit() {
-			lacking -= resent
+			lacking = max(lacking, resent+1) - resent
 			for peer := range 4 {
 				visit.Pass.entries[peer] = lacking
 			}
@@ -465,7 +465,7 @@ func TestAHostIsLeftToResendOnlyWhileThatGetsSomewhere(t *testing.T) {
 	if d := leftFor(100*farBehind, 1); d < 5*time.Second || d > 10*time.Second {
 		t.Errorf("a host that resends next to nothing gets %v", d)
 	}
-	if d := leftFor(101*farBehind, 4*farBehind); d < time.Minute || d > 70*time.Second {
+	if d := leftFor(100*farBehind, 4*farBehind); d < time.Minute || d > 70*time.Second {
 		t.Errorf("a host that resends all in a minute gets %v", d)
 	}
 }
