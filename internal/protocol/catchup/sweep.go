@@ -300,11 +300,13 @@ func (l *lag) takeFindings(v *Visit) {
 		if examined == nil || latest == nil {
 			continue
 		}
-		cleared := examined.Doubts.Without(pass.doubts[peer])
 		isOfSameList := &latest.Stretches[0] == &examined.Stretches[0]
-		if !isOfSameList {
-			cleared = cleared.Within(unchangedEpochs(examined.Stretches, latest.Stretches))
+		if isOfSameList {
+			l.claims[peer] = &Claim{Stretches: latest.Stretches, Doubts: pass.doubts[peer], Entries: pass.entries[peer]}
+			continue
 		}
+		unchanged := unchangedEpochs(examined.Stretches, latest.Stretches)
+		cleared := unchanged.Without(pass.doubts[peer])
 		gained := v.entriesBefore[peer] - min(v.entriesBefore[peer], pass.entries[peer])
 		l.claims[peer] = latest.without(cleared, gained)
 	}

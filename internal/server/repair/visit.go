@@ -87,22 +87,29 @@ func (v *visit) compare() ([]chain.Stretch, error) {
 	if err != nil {
 		return nil, err
 	}
-	// This comparison may read the disk, if four peers have asked for it.
-	remembers := own.Holds
 	hasFourDoubters := v.pass.Doubters(chain.Everything).Len() >= disperse.Needed
-	own.Holds = func(epoch uint32, span *chain.Span) bool {
-		if remembers(epoch, span) {
-			return true
-		}
-		if !hasFourDoubters {
-			return false
-		}
-		lacking, err := holder.Lacking(v.stream, &chain.Outline{Epoch: epoch, Spans: []chain.Span{*span}})
-		return err == nil && len(lacking) == 0
+	if hasFourDoubters {
+		v.letReadTheDisk(own)
 	}
 	v.pass.Compare(own)
 	holder.PayForComparing(len(own.Stretches) + disperse.Servers)
 	return own.Stretches, nil
+}
+
+// letReadTheDisk makes a comparison exact where memory does not suffice.
+func (v *visit) letReadTheDisk(own *catchup.Holdings) {
+	holder := v.repairer.holder
+	own.Holds = func(epoch uint32, span *chain.Span) bool {
+		if holder.Remembers(v.stream, epoch, span) {
+			return true
+		}
+		lacking, err := holder.Lacking(v.stream, &chain.Outline{Epoch: epoch, Spans: []chain.Span{*span}})
+		return err == nil && len(lacking) == 0
+	}
+	// A thief can break a stream into hundreds of stretches, and only a count depends on these.
+	if len(own.Stretches) <= maxCountedStretches {
+		own.Spans = func(epochs chain.Range) ([]chain.Span, bool) { return holder.Spans(v.stream, epochs) }
+	}
 }
 
 func (v *visit) doPage(ctx context.Context, page chain.Range) error {

@@ -1,0 +1,207 @@
+package server_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server"
+)
+
+// A smallHost is a host with one short epoch.
+type smallHost struct {
+	stream chain.Stream
+	items  []any
+}
+
+// plantFleet puts so many small hosts on the disks of some servers that are not running.
+func (b *bench) plantFleet(servers []int, hosts int) []smallHost {
+	b.t.Helper()
+	var fleet []smallHost
+	var items []any
+	for i := range hosts {
+		h := b.Enroll(fmt.Sprint("web-", i), 1)
+		own := epoch(h, 2, chain.Stop)
+		fleet = append(fleet, smallHost{stream: h.Stream(), items: own})
+		items = append(items, own...)
+	}
+	b.plant(servers, items...)
+	return fleet
+}
+
+// level waits until a server says that it lacks nothing at all.
+func (b *bench) level(server int) {
+	b.t.Helper()
+	b.eventually("it is level", func() bool {
+		status := b.servers[server].Status()
+		return status.State == chain.Ready && status.BehindEntries == 0 && status.Unsettled == 0
+	})
+}
+
+// holdsFleet checks that a server serves a sample of the hosts.
+func (b *bench) holdsFleet(server int, fleet []smallHost) {
+	b.t.Helper()
+	const sampleEvery = 20 // each look costs a connection
+	for i := 0; i < len(fleet); i += sampleEvery {
+		if n := b.missing(server, fleet[i].stream, fleet[i].items); n > 0 {
+			b.t.Fatalf("server %d lacks %d records of %v", server, n, fleet[i].stream)
+		}
+	}
+}
+
+// counterIn returns the sum of a server's counters of one name that have a label, if one is given.
+func counterIn(t *testing.T, registry *prometheus.Registry, name, label string) (sum float64) {
+	t.Helper()
+	families, err := registry.Gather()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, family := range families {
+		if family.GetName() != "shardwitness_server_"+name {
+			continue
+		}
+		for _, m := range family.Metric {
+			if label == "" || m.Label[0].GetValue() == label {
+				sum += m.GetCounter().GetValue()
+			}
+		}
+	}
+	return sum
+}
+
+func TestCatchingUpAsksEachPeerOneQuestionForFiftyHosts(t *testing.T) {
+	const hosts = 3000
+	const entriesOfHost = 4
+	b := newBench(t)
+	var registries [10]*prometheus.Registry
+	b.tune = func(i int, c *server.Config) {
+		registries[i] = prometheus.NewRegistry()
+		c.Metrics = registries[i]
+	}
+	fleet := b.plantFleet(all[:9], hosts)
+	b.start(all[:9]...)
+	b.ready(all[:9]...)
+
+	b.start(9)
+	b.level(9)
+	var allQuestions float64
+	for _, peer := range all[:9] {
+		questions := counterIn(t, registries[peer], "questions_total", "parts")
+		t.Logf("server %d was asked %v questions, of %v parts", peer, questions, counterIn(t, registries[peer], "parts_total", ""))
+		if questions > hosts/50 {
+			t.Errorf("server %d was asked %v questions about %d hosts", peer, questions, hosts)
+		}
+		allQuestions += questions
+	}
+	if allQuestions == 0 {
+		t.Error("no question was counted")
+	}
+	if repaired := counterIn(t, registries[9], "repaired_entries_total", ""); repaired != hosts*entriesOfHost {
+		t.Errorf("it has repaired %v entries", repaired)
+	}
+	b.holdsFleet(9, fleet)
+}
+
+// Three servers are catching up when three of the seven holders stop, and later come back.
+func TestASecondFaultDuringCatchingUp(t *testing.T) {
+	b := newBench(t)
+	fleet := b.plantFleet(all[:7], 1000)
+	b.start(all[:7]...)
+	b.ready(all[:7]...)
+
+	b.start(7, 8, 9)
+	b.eventually("one has begun", func() bool { return b.servers[9].Status().State != chain.Starting })
+	b.stop(0, 1, 2)
+	for _, i := range all[7:] {
+		b.eventually("the four that are left have supplied all", func() bool {
+			status := b.servers[i].Status()
+			return status.State == chain.Ready && status.BehindEntries == 0
+		})
+	}
+	b.start(0, 1, 2)
+	for _, i := range all {
+		b.level(i)
+		b.holdsFleet(i, fleet)
+	}
+}
+
+// The server has the start and the end of each host's epoch. Its disk is full, so it stays
+// as far behind as it is.
+func TestAServerCountsTheEntriesThatItLacks(t *testing.T) {
+	const hosts, missed = 10, 3
+	b := newBench(t)
+	var whole, holed []any
+	for i := range hosts {
+		h := b.Enroll(fmt.Sprint("web-", i), 1)
+		items := slices.Concat([]any{h.Begin()}, smallBatches(h, 40))
+		whole = append(whole, items...)
+		holed = slices.Concat(holed, items[:10], items[10+missed:])
+	}
+	b.plant(all[:9], whole...)
+	b.plant([]int{9}, holed...)
+	b.tune = func(i int, c *server.Config) {
+		if i == 9 {
+			c.Store.Reserve = 1 << 60
+		}
+	}
+	b.start(all...)
+	b.eventually("it says how many it lacks", func() bool { return b.servers[9].Status().BehindEntries == hosts*missed })
+}
+
+// largeEpochs returns epochs that take so many megabytes on each server.
+func largeEpochs(h *fixture.Host, megabytes int) (items []any) {
+	const batchesOfEpoch = 4 // each share is a quarter of a megabyte
+	for range megabytes {
+		items = append(items, h.Begin())
+		for range batchesOfEpoch - 1 {
+			items = append(items, h.Batch(chain.More, make([]byte, chain.MaxEntry)))
+		}
+		items = append(items, h.Batch(chain.Turn, make([]byte, chain.MaxEntry)))
+	}
+	return items
+}
+
+// startOnASmallDisk starts all servers, the last of them on an empty disk that other
+// files have mostly filled.
+func (b *bench) startOnASmallDisk(freeMegabytes int64) {
+	const size = 256 << 20
+	const reserve = size / 16
+	disk := faultfs.New()
+	disk.SetCapacity(reserve + freeMegabytes<<20)
+	b.tune = func(i int, c *server.Config) {
+		if i == 9 {
+			c.Store.FS, c.Store.LogSize = sharedDisk{FS: disk, size: size}, 1<<20
+		}
+	}
+	b.start(all...)
+}
+
+// A sharedDisk is larger than the room that it has for the server.
+type sharedDisk struct {
+	*faultfs.FS
+	size int64
+}
+
+func (d sharedDisk) Space(folder string) (free, total int64, err error) {
+	free, _, err = d.FS.Space(folder)
+	return free, d.size, err
+}
+
+// As new writing, the host would be held back after a third of the room (R27).
+func TestARefillIsNotHeldBackAsNewWriting(t *testing.T) {
+	b := newBench(t)
+	h := b.Enroll("busy", 1)
+	items := largeEpochs(h, 12)
+	b.plant(all[:9], items...)
+	b.startOnASmallDisk(22)
+	b.level(9)
+	if n := b.missing(9, h.Stream(), items); n > 0 {
+		t.Errorf("it lacks %d records", n)
+	}
+	b.write(h, []int{9}, epoch(h, 2, chain.Stop)...)
+}
