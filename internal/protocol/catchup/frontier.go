@@ -60,7 +60,7 @@ func (t *Tracker) raiseFrontier() {
 // They need not be the latest. A peer's list shows all that it held when the round began,
 // whenever in the round it is read. That matters for a stream that is being written to,
 // which may never be without some newer doubt.
-func (t *Tracker) settle(stream chain.Stream, doubts *[disperse.Servers]Ranges, heard disperse.Set) {
+func (t *Tracker) settle(stream chain.Stream, doubts [disperse.Servers]Ranges, heard disperse.Set) {
 	h, isUnsettled := t.frontier[stream]
 	if isUnsettled && t.hasWitnesses() && isSettled(doubts[:], unheard(heard), h) {
 		delete(t.frontier, stream)

@@ -276,7 +276,9 @@ func (t *Tracker) endVisit(v *Visit, outcome Outcome, now time.Duration) {
 	v.lane.room++
 	l, pass := v.lag, v.Pass
 	l.takeFindings(v)
-	t.settle(l.stream, &pass.doubts, pass.heard)
+	// The pass may have cleared more, and the tracker may since have heard more peers.
+	t.settle(l.stream, pass.doubts, pass.heard)
+	t.settle(l.stream, l.doubts(), t.peersThatAre(heard))
 	rest := l.attempt.note(outcome)
 	l.dueAt = now + rest
 	t.refresh(l)

@@ -159,8 +159,7 @@ func (t *Tracker) setPeer(peer int, c contact, claims map[chain.Stream]*Claim, n
 	}
 	heardPeers := t.peersThatAre(heard)
 	for stream := range t.frontier {
-		doubts := t.lags[stream].doubts()
-		t.settle(stream, &doubts, heardPeers)
+		t.settle(stream, t.lags[stream].doubts(), heardPeers)
 	}
 
 	// The order of names is the same in every run, and is that of the peers' segments.

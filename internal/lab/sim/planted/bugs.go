@@ -122,8 +122,8 @@ var inClusterFiles = []Bug{
 
 var inCatchingUp = []Bug{
 	{"ready-with-holes", "a server says that it is ready as soon as it has heard its peers", []Edit{{
-		`if keepsServerBack(inFrontier, t.tried[stream]) {`,
-		`if false && keepsServerBack(inFrontier, t.tried[stream]) {`}}},
+		`case !t.hasWitnesses() || len(t.owed) > 0:`,
+		`case !t.hasWitnesses():`}}},
 	{"two-witnesses", "a server makes do with the word of two peers", []Edit{{
 		`const Witnesses = disperse.Quorum - 1`,
 		`const Witnesses = disperse.Quorum - 5`}}},
