@@ -337,6 +337,11 @@ func (c *chunk) review(ctx context.Context) (done bool) {
 		if (ask|wait)&^doubted != 0 {
 			ask &^= doubted
 		}
+		// A listing is true only of its moment. Rather than wait for a share that is overdue,
+		// ask also those who listed none: the host may have reached them since.
+		if c.late && e.LacksShares() {
+			ask |= disperse.Everyone &^ e.asked &^ pending &^ doubted &^ c.slice.barredServers()
+		}
 		if wait&pending != 0 {
 			c.page.askReserve()
 		}

@@ -139,6 +139,21 @@ func (a *Assembly) Wanted(answers *Answers) disperse.Set {
 	return wanted
 }
 
+// LacksShares reports whether something signed has yet to open for want of shares.
+func (a *Assembly) LacksShares() bool {
+	for _, br := range a.branches {
+		if !br.unlocked {
+			return true
+		}
+	}
+	for c := range a.candidates {
+		if c.needsShares() {
+			return true
+		}
+	}
+	return false
+}
+
 // needsShares reports whether good shares are all that c lacks.
 func (c *candidate) needsShares() bool {
 	return c.isSigned() && c.branch.unlocked && !c.decoded
