@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
-	"github.com/shardwitness/shardwitness/internal/investigate/gather"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -64,7 +63,7 @@ func (v *Investigator) Hosts(ctx context.Context) (*Census, error) {
 	if err := v.grant.InForce(v.client.Cluster(), time.Now()); err != nil {
 		return nil, err
 	}
-	ends, heard, err := gather.ListStreams(ctx, v.client, v.patience(), v.grant.Covers)
+	ends, heard, err := v.gatherer().ListStreams(ctx, v.grant.Covers)
 	if err != nil {
 		return nil, err
 	}

@@ -66,6 +66,15 @@ func (s *script) serve(t *testing.T, cluster *trust.Cluster, listeners []net.Lis
 	return v
 }
 
+func (v *Investigator) awaitReady(t *testing.T) {
+	for i := 0; i < disperse.Servers; time.Sleep(20 * time.Millisecond) {
+		var status wire.Status
+		if check(t, v.client.AskOne(t.Context(), i, &wire.AskStatus{}, &status)); status.State == chain.Ready {
+			i++
+		}
+	}
+}
+
 func (v *Investigator) outcome(t *testing.T, req Request, began func()) *outcome {
 	t.Helper()
 	o := new(outcome)
@@ -203,12 +212,7 @@ func TestOneStallOfANeededServerLosesNothing(t *testing.T) {
 		s.epoch(chain.Turn)
 	}
 	v := s.serve(t, w.Cluster, listeners)
-	for i := 0; i < disperse.Servers; time.Sleep(20 * time.Millisecond) {
-		var status wire.Status
-		if check(t, v.client.AskOne(t.Context(), i, &wire.AskStatus{}, &status)); status.State == chain.Ready {
-			i++
-		}
-	}
+	v.awaitReady(t)
 	for _, l := range listeners[disperse.Needed:] {
 		l.Close()
 	}

@@ -2,9 +2,11 @@ package rebuild
 
 import "time"
 
+// DefaultPatience is the Patience of an Investigator that sets none.
+const DefaultPatience = 10 * time.Second
+
 const (
-	defaultPatience = 10 * time.Second
-	progressEvery   = 100 * time.Millisecond
+	progressEvery = 100 * time.Millisecond
 
 	// keptBuffer is how large a buffer the writer of evidence keeps between records in any case.
 	keptBuffer = 4 << 20

@@ -17,6 +17,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
@@ -29,7 +30,7 @@ import (
 var (
 	heavyHosts    = flag.Int("heavy-hosts", 1, "how many of the 100 stolen hosts plant each of the heavy kinds of epoch, up to 16")
 	plantedEpochs = flag.Int("planted-epochs", 1, "how many such epochs each of them plants in a row")
-	plantJobs     = flag.Int("planted-jobs", 8, "the --jobs of the rebuilds of those hosts")
+	plantJobs     = flag.Int("planted-jobs", fleet.UsualJobs, "the --jobs of the rebuilds of those hosts")
 )
 
 // A planting returns the batches that a thief adds to an open epoch, after one true batch.
@@ -126,24 +127,8 @@ func plant(c *cluster.Cluster, stores []*store.Store, name string, thief plantin
 	return err
 }
 
-// A rebuild ends, returns what was sealed, and stays within 1 GiB, whatever three servers
-// send and whatever a hundred stolen hosts have planted on the others (R26).
-func TestStolenHostsAndLiarsCannotFillARebuildsMemory(t *testing.T) {
-	t.Parallel()
-	plantings := map[string]planting{}
-	var heavy []string
-	for kind, thief := range heavyPlantings {
-		for i := range *heavyHosts {
-			name := fmt.Sprint(kind, "-", i)
-			plantings[name] = thief
-			heavy = append(heavy, name)
-		}
-	}
-	for i := 0; len(plantings) < 100; i++ {
-		for kind, thief := range lightPlantings {
-			plantings[fmt.Sprint(kind, "-", i)] = thief
-		}
-	}
+// upWithPlantings starts a cluster whose servers hold some hosts, each with its planting.
+func upWithPlantings(t *testing.T, plantings map[string]planting) *cluster.Cluster {
 	hosts := slices.Sorted(maps.Keys(plantings))
 	c := labtest.Create(t, hosts...)
 
@@ -163,6 +148,29 @@ func TestStolenHostsAndLiarsCannotFillARebuildsMemory(t *testing.T) {
 		must(t, s.Close())
 	}
 	must(t, c.Up(t.Context()))
+	return c
+}
+
+// A rebuild ends, returns what was sealed, and stays within 1 GiB, whatever three servers
+// send and whatever a hundred stolen hosts have planted on the others (R26).
+func TestStolenHostsAndLiarsCannotFillARebuildsMemory(t *testing.T) {
+	t.Parallel()
+	plantings := map[string]planting{}
+	var heavy []string
+	for kind, thief := range heavyPlantings {
+		for i := range *heavyHosts {
+			name := fmt.Sprint(kind, "-", i)
+			plantings[name] = thief
+			heavy = append(heavy, name)
+		}
+	}
+	for i := 0; len(plantings) < 100; i++ {
+		for kind, thief := range lightPlantings {
+			plantings[fmt.Sprint(kind, "-", i)] = thief
+		}
+	}
+	hosts := slices.Sorted(maps.Keys(plantings))
+	c := upWithPlantings(t, plantings)
 	must(t, c.StartHostile(t.Context(), hostile.Overflow, 0, 4, 8))
 
 	rebuildWithin(t, c, "all hosts", hosts, "--all")

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -16,8 +15,8 @@ type auditOptions struct {
 	cluster, identity string
 	since, until      time.Time
 	silence           time.Duration
-	jobs              int
 	asJSON            bool
+	roundOptions
 }
 
 func newAuditCommand() *cobra.Command {
@@ -46,7 +45,7 @@ It is that of the worst host. A period that has ended can be intact while hosts 
 	timeFlag(cmd, &o.since, "since", "the earliest time, by each host's clock")
 	timeFlag(cmd, &o.until, "until", "the latest time, by each host's clock")
 	silenceFlag(cmd, &o.silence)
-	jobsFlag(cmd, &o.jobs, 32)
+	o.roundOptions.flags(cmd)
 	cmd.Flags().BoolVar(&o.asJSON, "json", false, "write JSON")
 	return cmd
 }
@@ -55,7 +54,8 @@ func (o *auditOptions) run(cmd *cobra.Command, hosts []string) error {
 	if !o.until.IsZero() && o.until.Before(o.since) {
 		return usageError("the period ends before it begins")
 	}
-	if err := checkJobs(o.jobs); err != nil {
+	round, err := o.round(hosts)
+	if err != nil {
 		return err
 	}
 	investigator, err := rebuild.Connect(o.cluster, o.identity)
@@ -63,9 +63,12 @@ func (o *auditOptions) run(cmd *cobra.Command, hosts []string) error {
 		return err
 	}
 	defer investigator.Close()
+	investigator.Patience = o.patience
 	shapeRebuildHeap()
 	bar := newProgressBar(cmd, "audit", "hosts")
-	summary, err := fleet.Round{Investigator: investigator, Hosts: hosts, Jobs: o.jobs, Progress: bar.show}.Audit(cmd.Context(), o.since, o.until)
+	round.Investigator = investigator
+	round.Progress = bar.show
+	summary, err := round.Audit(cmd.Context(), o.since, o.until)
 	if bar.close(); err != nil {
 		return err
 	}

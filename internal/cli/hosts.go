@@ -22,7 +22,6 @@ const (
 	sharedLookBack  = 100 * time.Hour
 	longestLookBack = 24 * time.Hour
 	leastLookBack   = 5 * time.Minute
-	lookBackJobs    = 32
 )
 
 type hostsOptions struct {
@@ -171,7 +170,7 @@ func (list *hostList) hostNames() []string {
 // addRecentPast audits the hosts, and notes when they were not recording (R25).
 func (list *hostList) addRecentPast(cmd *cobra.Command, investigator *rebuild.Investigator) error {
 	bar := newProgressBar(cmd, "looking back", "hosts")
-	round := fleet.Round{Investigator: investigator, Hosts: list.hostNames(), Jobs: lookBackJobs, Progress: bar.show}
+	round := fleet.Round{Investigator: investigator, Hosts: list.hostNames(), Jobs: fleet.UsualJobs, Progress: bar.show}
 	summary, err := round.Audit(cmd.Context(), list.LookedBackTo, time.Time{})
 	bar.close()
 	if err != nil {

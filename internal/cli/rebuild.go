@@ -20,7 +20,7 @@ type rebuildOptions struct {
 
 	out               string
 	all, keepEvidence bool
-	jobs              int
+	roundOptions
 }
 
 func newRebuildCommand() *cobra.Command {
@@ -39,7 +39,8 @@ asks for. Rebuild says how much: read that before you hand the file on.
 With --out it takes many hosts, or all, and writes each into a folder of its own,
 with one summary.json and summary.html. Run the same command again to resume: hosts
 that are done are kept, and the rest are rebuilt, as are those that were incomplete
-or have been purged since. The verdict is that of the worst host.
+or have been purged since. The verdict is that of the worst host. With --slice,
+several machines share the hosts, each writing a folder of its own.
 
 ` + verdictHelp,
 		Example: `  shardwitness rebuild --cluster cluster.json --identity me web-1 > web-1.jsonl
@@ -68,7 +69,7 @@ or have been purged since. The verdict is that of the worst host.
 	flags.StringVar(&o.out, "out", "", "write each host, and a summary, into `DIR`")
 	flags.BoolVar(&o.all, "all", false, "with --out: take every host that the grant covers")
 	flags.BoolVar(&o.keepEvidence, "keep-evidence", false, "with --out: write each host's evidence")
-	jobsFlag(cmd, &o.jobs, 8)
+	o.roundOptions.flags(cmd)
 	for _, single := range []string{"evidence", "report", "apart"} {
 		cmd.MarkFlagsMutuallyExclusive("out", single)
 	}
@@ -87,33 +88,41 @@ func (o *rebuildOptions) check(cmd *cobra.Command, hosts []string) error {
 		return usageError("name a host, or give --all, but not both")
 	case o.out == "" && (len(hosts) != 1 || o.keepEvidence):
 		return usageError("--all, --keep-evidence and more than one host need a folder: give --out")
+	case o.out == "" && o.slice != "":
+		return usageError("--slice divides the hosts of a folder: give --out")
 	}
-	return checkJobs(o.jobs)
+	return nil
 }
 
 func (o *rebuildOptions) run(cmd *cobra.Command, hosts []string) error {
 	req := o.request
+	round, err := o.round(hosts)
+	if err != nil {
+		return err
+	}
 	investigator, err := rebuild.Connect(o.cluster, o.identity)
 	if err != nil {
 		return err
 	}
 	defer investigator.Close()
+	investigator.Patience = o.patience
 	if o.receipts != "" {
 		if req.Receipts, err = os.ReadFile(o.receipts); err != nil {
 			return fmt.Errorf("reading the receipts: %w", err)
 		}
 	}
 	if o.out != "" {
-		return o.many(cmd, investigator, req, hosts)
+		round.Investigator = investigator
+		return o.many(cmd, round, req)
 	}
 	req.Host = hosts[0]
 	return o.one(cmd, investigator, req)
 }
 
-func (o *rebuildOptions) many(cmd *cobra.Command, investigator *rebuild.Investigator, req rebuild.Request, hosts []string) error {
+func (o *rebuildOptions) many(cmd *cobra.Command, round fleet.Round, req rebuild.Request) error {
 	shapeRebuildHeap()
 	bar := newProgressBar(cmd, "rebuild", "hosts")
-	round := fleet.Round{Investigator: investigator, Hosts: hosts, Jobs: o.jobs, Progress: bar.show}
+	round.Progress = bar.show
 	summary, err := round.Rebuild(cmd.Context(), o.out, fleet.Order{Request: req, Format: o.output.format, Evidence: o.keepEvidence})
 	if bar.close(); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,26 +14,49 @@ import (
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-// maxJobs keeps a round within the connections that a server allows one caller.
-const maxJobs = 64
-
 const sayUnlisted = "fewer than seven servers listed their hosts, so some may be missing: see 'shardwitness status', and try again"
 
-func jobsFlag(cmd *cobra.Command, jobs *int, usual int) {
-	cmd.Flags().IntVar(jobs, "jobs", usual, "work on `N` hosts at a time")
+// roundOptions are the flags of every command that goes through many hosts.
+type roundOptions struct {
+	jobs     int
+	slice    string
+	patience time.Duration
 }
 
-func checkJobs(jobs int) error {
-	if jobs < 1 || jobs > maxJobs {
-		return usageError("--jobs must be between 1 and %d", maxJobs)
+func (o *roundOptions) flags(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.IntVar(&o.jobs, "jobs", fleet.UsualJobs, "work on at most `N` hosts at a time")
+	flags.StringVar(&o.slice, "slice", "", "take only part `I/N` of the hosts, with I from 0 to N-1, to share the work among N machines")
+	flags.DurationVar(&o.patience, "patience", rebuild.DefaultPatience, "how long to wait for a server whose answer is needed")
+}
+
+// round returns the round that the flags ask for. It lacks its investigator and its progress.
+func (o *roundOptions) round(hosts []string) (fleet.Round, error) {
+	round := fleet.Round{Hosts: hosts, Jobs: o.jobs}
+	if o.jobs < 1 || o.jobs > fleet.UsualJobs {
+		return round, usageError("--jobs must be between 1 and %d", fleet.UsualJobs)
 	}
-	return nil
+	if o.patience < time.Second {
+		return round, usageError("--patience must be at least 1s")
+	}
+	if o.slice == "" {
+		return round, nil
+	}
+	slice, err := fleet.ParseSlice(o.slice)
+	if err != nil {
+		return round, usageError("--slice: %v", err)
+	}
+	round.Slice = slice
+	return round, nil
 }
 
 // conclude sums up a round, and exits with its verdict.
 func conclude(cmd *cobra.Command, s *fleet.Summary) error {
 	if s.Unlisted {
 		say(cmd, sayUnlisted)
+	}
+	if s.Slice != (fleet.Slice{}) {
+		say(cmd, "only slice %s was asked for: the verdict says nothing of the hosts in the others", s.Slice)
 	}
 	if len(s.Tally) > 0 || s.Unlisted { // no verdict is said of no host
 		say(cmd, "%s", summaryLine(s))

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -78,6 +79,8 @@ type Fetcher struct {
 	running  sync.WaitGroup
 	checker  chain.StatementChecker
 
+	linger atomic.Int64
+
 	mu      sync.Mutex
 	servers [disperse.Servers]server
 }
@@ -99,8 +102,15 @@ func New(client Client, config Config) *Fetcher {
 	}
 	f := &Fetcher{client: client, config: config}
 	f.lifetime, f.stop = context.WithCancelCause(context.Background())
+	f.SetLinger(config.Linger)
 	return f
 }
+
+// Linger returns how long a part may wait for company: Config.Linger, until SetLinger is called.
+func (f *Fetcher) Linger() time.Duration { return time.Duration(f.linger.Load()) }
+
+// SetLinger is for a caller that reads now one host, and now many.
+func (f *Fetcher) SetLinger(linger time.Duration) { f.linger.Store(int64(linger)) }
 
 // Close ends all requests with ErrClosed, and hangs up on the answers that are on their way.
 func (f *Fetcher) Close() {
@@ -116,7 +126,7 @@ func (f *Fetcher) Close() {
 // Ask puts a part to a server once, and returns when its answer has ended. If the server
 // refused it, the error is a *wire.Error. Cancelling ctx costs the other parts nothing.
 func (f *Fetcher) Ask(ctx context.Context, request Request) error {
-	return f.askAll(ctx, []Request{request}, f.config.Linger)[0]
+	return f.askAll(ctx, []Request{request}, f.Linger())[0]
 }
 
 // AskAll is Ask for many requests, to any servers. They do not linger, and it returns how each ended.

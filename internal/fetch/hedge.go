@@ -25,7 +25,7 @@ type Hedge struct {
 
 // NewHedge returns a hedge whose time begins now.
 func (f *Fetcher) NewHedge() *Hedge {
-	return &Hedge{fetcher: f, late: make(chan struct{}), deadline: time.Now().Add(blindHedge + f.config.Linger)}
+	return &Hedge{fetcher: f, late: make(chan struct{}), deadline: time.Now().Add(blindHedge + f.Linger())}
 }
 
 // Late is closed once a request is overdue.
@@ -47,7 +47,7 @@ func (h *Hedge) Ask(ctx context.Context, request Request) error {
 	if err == nil && !h.anyDelivered {
 		h.anyDelivered = true
 		// One request may have caught a question that was just leaving, while another lingers.
-		h.deadline = time.Now().Add(leastHedge + 2*time.Since(began) + 2*h.fetcher.config.Linger)
+		h.deadline = time.Now().Add(leastHedge + 2*time.Since(began) + 2*h.fetcher.Linger())
 	}
 	h.schedule()
 	return err

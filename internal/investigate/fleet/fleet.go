@@ -2,6 +2,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ const sayUnsaved = "a server showed a checkpoint that this host signed, and seve
 type Round struct {
 	Investigator *rebuild.Investigator
 	Hosts        []string // none means all that the grant covers
+	Slice        Slice    // of those
 	Jobs         int      // hosts at a time
 	// Progress is called after each host, by one goroutine at a time.
 	Progress func(done, total int)
@@ -32,6 +34,8 @@ type Summary struct {
 	Verdict rebuild.Verdict         `json:"verdict"` // the worst
 	Tally   map[rebuild.Verdict]int `json:"hosts_by_verdict"`
 	Entries uint64                  `json:"entries"`
+	// Slice is set if the summary speaks only of the hosts in it.
+	Slice Slice `json:"slice,omitzero"`
 	// Reservations counts the hosts that have each kind of reservation (R25).
 	Reservations map[rebuild.Kind]int `json:"hosts_by_reservation"`
 	// Unlisted means that all hosts were asked for, and too few servers listed theirs.
@@ -63,18 +67,27 @@ func NoHostsError(investigator *rebuild.Investigator) error {
 
 // Audit audits each host for a period.
 func (r Round) Audit(ctx context.Context, since, until time.Time) (*Summary, error) {
-	return r.run(ctx, nil, func(ctx context.Context, host string) (*rebuild.Report, error) {
+	audit := func(ctx context.Context, host string) (*rebuild.Report, error) {
 		return r.Investigator.Audit(ctx, host, since, until)
-	})
+	}
+	return r.run(ctx, nil, work{first: audit, again: audit, settle: func() error { return nil }})
 }
 
 // A reporter audits or rebuilds one host.
 type reporter func(ctx context.Context, host string) (*rebuild.Report, error)
 
+// work is what a round does with its hosts.
+type work struct {
+	first  reporter
+	again  reporter     // for a host that was left unfinished; it may give no report
+	settle func() error // waits for whatever the reporters have left to do in the background
+}
+
 // run reports on every host. Known hosts count among all, whether or not servers still
 // list them, or four liars could drop a host from the second run of a round.
-func (r Round) run(ctx context.Context, known []string, reportOn reporter) (*Summary, error) {
+func (r Round) run(ctx context.Context, known []string, w work) (*Summary, error) {
 	s := NewSummary()
+	s.Slice = r.Slice
 	wereNamed := len(r.Hosts) > 0
 	hosts := slices.Clone(r.Hosts)
 	if !wereNamed {
@@ -96,9 +109,14 @@ func (r Round) run(ctx context.Context, known []string, reportOn reporter) (*Sum
 	if len(hosts) == 0 && !s.Unlisted {
 		return nil, NoHostsError(r.Investigator)
 	}
+	hosts = slices.DeleteFunc(hosts, func(host string) bool { return !r.Slice.Has(host) })
 
-	reports, err := r.reportOnEach(ctx, hosts, reportOn)
-	if err != nil {
+	reports, err := r.reportOnEach(ctx, hosts, w.first)
+	if err := cmp.Or(err, w.settle()); err != nil {
+		return nil, err
+	}
+	err = r.retryUnfinished(ctx, reports, w.again)
+	if err := cmp.Or(err, w.settle()); err != nil {
 		return nil, err
 	}
 	for i, report := range reports {
@@ -112,6 +130,48 @@ func (r Round) run(ctx context.Context, known []string, reportOn reporter) (*Sum
 		}
 	}
 	return s, nil
+}
+
+// retryUnfinished replaces the reports for which too few servers answered, if enough do now.
+//
+// With three servers out, a fourth that restarts leaves thousands of hosts unfinished within
+// seconds. But if the servers are still away, trying them all again would only double the
+// round. So the groups begin small, and grow for as long as half of each is finished.
+func (r Round) retryUnfinished(ctx context.Context, reports []*rebuild.Report, again reporter) error {
+	var left []int
+	for i, report := range reports {
+		if report != nil && unfinished(report) {
+			left = append(left, i)
+		}
+	}
+	// Hosts that a thief has ruined may have similar names, and must not fill the first group.
+	slices.SortFunc(left, func(a, b int) int { return cmp.Compare(scatter(reports[a].Host), scatter(reports[b].Host)) })
+	r.Investigator.Forgive()
+	r.Progress = func(int, int) {}
+
+	for size := firstRetries; len(left) > 0; size *= 8 {
+		group := left[:min(size, len(left))]
+		left = left[len(group):]
+		var hosts []string
+		for _, i := range group {
+			hosts = append(hosts, reports[i].Host)
+		}
+		second, err := r.reportOnEach(ctx, hosts, again)
+		if err != nil {
+			return err
+		}
+		finished := 0
+		for n, report := range second {
+			if report != nil && !unfinished(report) {
+				reports[group[n]] = report
+				finished++
+			}
+		}
+		if 2*finished < len(group) {
+			break
+		}
+	}
+	return nil
 }
 
 // Add counts a host. Its reservations are those that a rebuild of it alone would give,
@@ -146,10 +206,11 @@ func (r Round) reportOnEach(ctx context.Context, hosts []string, reportOn report
 	for i := 0; i < len(hosts) && working.Err() == nil; i++ {
 		group.Go(func() error {
 			report, err := reportOn(working, hosts[i])
-			if err == nil {
-				reports[i] = abridge(report)
-			} else if !errors.Is(err, rebuild.ErrUnknownHost) {
+			if err != nil && !errors.Is(err, rebuild.ErrUnknownHost) {
 				return err
+			}
+			if report != nil {
+				reports[i] = abridge(report)
 			}
 			mu.Lock()
 			defer mu.Unlock()

@@ -47,6 +47,8 @@ type folder struct {
 	dir          string
 	investigator *rebuild.Investigator
 	receipts     map[string][]*chain.LastSaved
+	slice        Slice
+	shelver      *shelver
 	kept         atomic.Int64 // hosts that an earlier round had finished
 	purgedSince  atomic.Int64 // the same, but they were purged afterwards
 }
@@ -61,7 +63,7 @@ func (r Round) Rebuild(ctx context.Context, dir string, order Order) (*Summary, 
 	if order.Request.Receipts != nil && len(receipts) == 0 {
 		return nil, errors.New("found no receipts: join the receipts.pem files from the hosts' identity folders")
 	}
-	f := &folder{Order: order, dir: dir, investigator: r.Investigator, receipts: receipts}
+	f := &folder{Order: order, dir: dir, investigator: r.Investigator, receipts: receipts, slice: r.Slice}
 	if err := durable.OS.MkdirAll(dir); err != nil {
 		return nil, err
 	}
@@ -74,7 +76,15 @@ func (r Round) Rebuild(ctx context.Context, dir string, order Order) (*Summary, 
 	if err != nil {
 		return nil, err
 	}
-	s, err := r.run(ctx, slices.AppendSeq(known, maps.Keys(receipts)), f.rebuildHost)
+	syncer, err := durable.NewSyncer(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer syncer.Close()
+	f.shelver = &shelver{folder: f, syncer: syncer}
+
+	known = slices.AppendSeq(known, maps.Keys(receipts))
+	s, err := r.run(ctx, known, work{first: f.rebuildHost, again: f.rebuildAgain, settle: f.shelver.wait})
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +122,7 @@ type orderRecord struct {
 	Format    string    `json:"format"`
 	Evidence  bool      `json:"evidence"`
 	Receipts  string    `json:"receipts_sha256"`
+	Slice     Slice     `json:"slice,omitzero"`
 }
 
 // claim sees to it that one summary never mixes the answers to different questions.
@@ -126,6 +137,7 @@ func (f *folder) claim() error {
 		Format:    f.Format,
 		Evidence:  f.Evidence,
 		Receipts:  fmt.Sprintf("%x", sha256.Sum256(f.Request.Receipts)),
+		Slice:     f.slice,
 	})
 	got, err := os.ReadFile(f.path(orderFile))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -135,7 +147,7 @@ func (f *folder) claim() error {
 		return err
 	}
 	if !bytes.Equal(got, want) {
-		return fmt.Errorf("%s was begun with another cluster, life, range, format, evidence or receipts: repeat those in its %s, or choose another folder", f.dir, orderFile)
+		return fmt.Errorf("%s was begun with another cluster, life, range, format, evidence, receipts or slice: repeat those in its %s, or choose another folder", f.dir, orderFile)
 	}
 	return nil
 }

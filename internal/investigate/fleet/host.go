@@ -10,10 +10,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -30,7 +30,7 @@ const (
 
 func (f *folder) entriesFile() string { return "entries." + f.Format }
 
-// rebuildHost returns the report of a host, once its folder is in place.
+// rebuildHost returns the report of a host, once its folder is written.
 func (f *folder) rebuildHost(ctx context.Context, host string) (*rebuild.Report, error) {
 	final := f.path(hostsDir, host)
 	before := f.load(final, host)
@@ -46,15 +46,21 @@ func (f *folder) rebuildHost(ctx context.Context, host string) (*rebuild.Report,
 		f.purgedSince.Add(1)
 	}
 
-	partial := f.path(partialDir, host)
-	report, err := f.write(ctx, partial, host)
+	report, err := f.write(ctx, host)
 	if err != nil {
 		return nil, err
 	}
-	if err := f.setAside(host); err != nil {
+	return report, f.shelver.add(host)
+}
+
+// rebuildAgain is for a host that this round has left unfinished. It returns nil, and leaves
+// the first attempt in its place, unless the second is finished.
+func (f *folder) rebuildAgain(ctx context.Context, host string) (*rebuild.Report, error) {
+	report, err := f.write(ctx, host)
+	if err != nil || unfinished(report) {
 		return nil, err
 	}
-	return report, durable.OS.Rename(partial, final)
+	return report, f.shelver.add(host)
 }
 
 // wasPurgedSince reports whether the authority has ordered a purge that an earlier report
@@ -81,19 +87,6 @@ func (f *folder) wasPurgedSince(ctx context.Context, before *rebuild.Report) (bo
 		}
 	}
 	return false, nil
-}
-
-// setAside keeps an earlier attempt, since the servers may have lost some of it by now.
-func (f *folder) setAside(host string) error {
-	_, err := os.Lstat(f.path(hostsDir, host))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err := durable.OS.MkdirAll(f.path(EarlierDir)); err != nil {
-		return err
-	}
-	datedName := host + "@" + time.Now().UTC().Format("20060102T150405.000000Z")
-	return durable.OS.Rename(f.path(hostsDir, host), f.path(EarlierDir, datedName))
 }
 
 // unfinished reports whether more servers could add to a report, even a damaged one.
@@ -134,8 +127,9 @@ func hashesTo(name, want string) bool {
 	return err == nil && hex.EncodeToString(hash.Sum(nil)) == want
 }
 
-// write rebuilds a host into a new folder, and syncs it.
-func (f *folder) write(ctx context.Context, dir, host string) (*rebuild.Report, error) {
+// write rebuilds a host into a new folder under partialDir.
+func (f *folder) write(ctx context.Context, host string) (*rebuild.Report, error) {
+	dir := f.path(partialDir, host)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -155,22 +149,24 @@ func (f *folder) write(ctx context.Context, dir, host string) (*rebuild.Report, 
 		if apart == nil {
 			apart = files.create(apartFile)
 		}
-		apart.Write(export.AppendApart(nil, e, why)) // sync reports a failure
+		apart.Write(export.AppendApart(nil, e, why)) // flush reports a failure
 	}
 	options := export.Options{Format: f.Format, Hash: true, Among: f.investigator.Among}
 	out := export.NewWriter(files.create(f.entriesFile()), options)
+	closeOutput := sync.OnceValues(out.Close)
+	req.Drain = func() { closeOutput() }
 	report, err := f.investigator.Rebuild(ctx, req, out.Add)
-	output, closeErr := out.Close()
+	output, closeErr := closeOutput()
 	err = cmp.Or(files.err, err, closeErr)
 	if err != nil {
 		return nil, fmt.Errorf("rebuilding %s: %w", host, err)
 	}
 	report.Output = output
 	files.create(reportFile).Write(encode(report))
-	return report, files.sync()
+	return report, files.flush()
 }
 
-// files are written together. The first failure is kept for sync to return.
+// files are written together. The first failure is kept for flush to return.
 type files struct {
 	dir     string
 	open    []durable.File
@@ -190,19 +186,13 @@ func (s *files) create(name string) io.Writer {
 	return buffer
 }
 
-func (s *files) sync() error {
-	if s.err != nil {
-		return s.err
-	}
+// flush writes what is buffered, and closes the files. Some file systems report a failure only then.
+func (s *files) flush() error {
 	for i, file := range s.open {
-		if err := s.buffers[i].Flush(); err != nil {
-			return err
-		}
-		if err := file.Sync(); err != nil {
-			return err
-		}
+		s.err = cmp.Or(s.err, s.buffers[i].Flush(), file.Close())
 	}
-	return durable.OS.SyncDir(s.dir)
+	s.open = nil
+	return s.err
 }
 
 func (s *files) close() {

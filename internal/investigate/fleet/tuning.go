@@ -6,5 +6,12 @@ const (
 	maxRemarks  = 3   // of each other kind
 )
 
-// fileBuffer is how much is written to one of a host's files at a time.
-const fileBuffer = 64 << 10
+// fileBuffer is the least that is written to one of a host's files at a time.
+const fileBuffer = 16 << 10
+
+// UsualJobs is how many hosts a round works on at a time. It takes so many to fill the
+// questions to the servers. Hosts with much data wait for memory, so fewer of those run at once.
+const UsualJobs = 1024
+
+// firstRetries is how many unfinished hosts are tried again, to see whether that is of any use.
+const firstRetries = 8

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
@@ -65,7 +66,7 @@ func (c *challenger) run(ctx context.Context, a *answer) {
 	var err error
 	tryAgain(ctx, func() bool {
 		err = c.showLastEpochs(ctx, statement)
-		return mayPass(err) && !errors.Is(err, errNotShown)
+		return fetch.MayPass(err) && !errors.Is(err, errNotShown)
 	})
 	if err != nil {
 		c.health.waste(server, began)
@@ -82,7 +83,7 @@ func (c *challenger) run(ctx context.Context, a *answer) {
 	close(a.challengeEnded)
 
 	// A server that could not be reached is tried on, so that one that was only down clears itself.
-	for err != nil && !isJunk(err) && !errors.Is(err, errNotShown) {
+	for err != nil && !fetch.IsJunk(err) && !errors.Is(err, errNotShown) {
 		if sleep(ctx, longestPause) != nil {
 			return
 		}
@@ -113,7 +114,7 @@ func (c *challenger) showCheckpoint(ctx context.Context, server int, stream chai
 	err := c.asker.ask(ctx, server, question, func(f wire.Frame) error {
 		frames++
 		if frames > proof.MaxOffersAtPosition {
-			return errJunk
+			return fetch.ErrJunk
 		}
 		if shown || f.Kind != wire.KindHeldCheckpoint {
 			return nil

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
@@ -17,17 +18,19 @@ import (
 // A chunk is a few epochs that are fetched together and proven by one goroutine. It ends
 // early, at the first epoch that cannot be settled within its limits.
 type chunk struct {
-	reader    *lifeReader
-	page      *page
-	lastIndex uint32 // see proof.Answers
-	limit     int64  // how far it may fill the job's account
-	slice     *slice // nil unless it is about a part of one epoch
+	reader          *lifeReader
+	page            *page
+	lastIndex       uint32 // see proof.Answers
+	limit           int64  // how far it may fill the job's account
+	slice           *slice // nil unless it is about a part of one epoch
+	checkpointsOnly bool   // see skim
 
 	prover     proof.Prover
 	proverSize int64           // what the prover has taken from the account
 	epochs     []*pendingEpoch // settled or not; those that it gives up are cut off the end
-	deliveries chan *fetch
-	fetches    []*fetch
+	deliveries chan *delivery
+	asked      []*delivery
+	hedge      *fetch.Hedge
 	late       bool // the first choice of servers has had its time
 
 	misleading disperse.Set // did what fewer than four others did, and it was wrong
@@ -70,7 +73,7 @@ func (c *chunk) run(ctx context.Context, numbers []uint32) (result, error) {
 		KeepCiphertext: l.job.KeepCiphertext,
 		CheckReceipts:  l.job.CheckReceipts,
 		HeadersOnly:    l.job.HeadersOnly,
-		Arena:          l.account.newArena(),
+		Arena:          newArena(l.weighAll(c.page, numbers) - int64(len(numbers))*epochCost),
 		Room:           c.takeRoom,
 	}
 	for _, number := range numbers {
@@ -115,11 +118,13 @@ func (c *chunk) takeRoom(size int) bool {
 func (c *chunk) gather(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c.deliveries = make(chan *fetch)
+	c.deliveries = make(chan *delivery)
+	c.hedge = c.reader.gatherer.fetcher.NewHedge()
 	c.askFirstChoice(ctx)
-	hedge := time.NewTimer(hedgeBlind)
-	defer hedge.Stop()
-	anyDelivered := false
+	late := c.hedge.Late()
+	// Other hosts may find out meanwhile that a server is not worth waiting for.
+	lookAgain := time.NewTicker(c.reader.gatherer.patience / slackRatio)
+	defer lookAgain.Stop()
 	for {
 		changed := c.page.changed.next()
 		done := c.review(ctx)
@@ -128,13 +133,11 @@ func (c *chunk) gather(ctx context.Context) error {
 		}
 		select {
 		case f := <-c.deliveries:
-			if !anyDelivered && f.err == nil {
-				anyDelivered = true
-				hedge.Reset(hedgeAfter + 2*f.took)
-			}
 			c.take(f)
 		case <-changed:
-		case <-hedge.C:
+		case <-lookAgain.C:
+		case <-late:
+			late = nil
 			c.late = true
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -156,7 +159,8 @@ func (c *chunk) askFirstChoice(ctx context.Context) {
 		}
 	}
 	holders &^= c.reader.health.doubted() | c.slice.barredServers()
-	for server := range c.reader.health.choose(holders, lacking).All() {
+	lacking |= c.reader.health.suspected() // what they send may have to be asked of others again
+	for server := range c.reader.gatherer.fetcher.Choose(holders, lacking).All() {
 		c.ask(ctx, server, epochs)
 	}
 }
@@ -165,6 +169,7 @@ func (c *chunk) ask(ctx context.Context, server int, epochs []*pendingEpoch) {
 	l := c.reader
 	page := c.page
 	deliveries := c.deliveries
+	hedge := c.hedge
 	question := &wire.Fetch{
 		Stream:  l.stream,
 		Epochs:  chain.Range{First: epochs[0].number, Last: epochs[len(epochs)-1].number},
@@ -174,24 +179,31 @@ func (c *chunk) ask(ctx context.Context, server int, epochs []*pendingEpoch) {
 	if !l.job.HeadersOnly {
 		question.Want |= wire.KeyShares | wire.Data
 	}
+	if c.checkpointsOnly {
+		question.Want = wire.Checkpoints
+		question.Indexes = chain.Only(0)
+	}
 	if c.slice != nil {
 		question.Indexes = c.slice.indexes
 	}
+	var expected int64
 	for _, e := range epochs {
+		expected += l.answerSize(page.extent(e.number))
 		e.asked = e.asked.With(server)
 		e.inFlight = e.inFlight.With(server)
 	}
-	f := &fetch{
+	f := &delivery{
 		server:   server,
 		epochs:   epochs,
 		question: question,
+		expected: int(expected),
 		began:    time.Now(),
 		account:  l.account,
 		limit:    c.limit,
 	}
-	c.fetches = append(c.fetches, f)
+	c.asked = append(c.asked, f)
 	go func() {
-		f.run(ctx, l, page)
+		f.run(ctx, l, page, hedge)
 		// Our own lack of room is nobody's fault. Whether an answer should have been
 		// too long shows only beside the others.
 		blameless := f.err == nil || errors.Is(f.err, errNoRoom) || errors.Is(f.err, errTooMuch)
@@ -208,7 +220,7 @@ func (c *chunk) ask(ctx context.Context, server int, epochs []*pendingEpoch) {
 
 // take adds a delivery to the assemblies. Even an answer that broke off is worth
 // having, since what is in it proves itself.
-func (c *chunk) take(f *fetch) {
+func (c *chunk) take(f *delivery) {
 	f.taken = true
 	for _, p := range f.pieces {
 		c.addPiece(f, p)
@@ -217,16 +229,9 @@ func (c *chunk) take(f *fetch) {
 		e.inFlight &^= only(f.server)
 		c.noteEnd(f, e)
 	}
-	took := f.took
-	if f.err != nil && !f.stoppedShort() {
-		took = max(took, hedgeBlind)
-	}
-	if !errors.Is(f.err, errNoRoom) {
-		c.reader.health.timed(f.server, took, f.err == nil)
-	}
 }
 
-func (c *chunk) addPiece(f *fetch, p piece) {
+func (c *chunk) addPiece(f *delivery, p piece) {
 	i, listed := slices.BinarySearchFunc(f.epochs, p.epoch, func(e *pendingEpoch, n uint32) int { return cmp.Compare(e.number, n) })
 	e := f.epochs[min(i, len(f.epochs)-1)]
 	switch {
@@ -239,13 +244,15 @@ func (c *chunk) addPiece(f *fetch, p piece) {
 		if p.outsideGrant {
 			e.AddOutsideGrant(f.server)
 		}
+	case c.checkpointsOnly:
+		e.AddJunk(f.server)
 	default:
 		e.AddRun(f.server, p.bytes)
 	}
 }
 
 // noteEnd works out what the end of an answer means for one of its epochs.
-func (c *chunk) noteEnd(f *fetch, e *pendingEpoch) {
+func (c *chunk) noteEnd(f *delivery, e *pendingEpoch) {
 	server := only(f.server)
 	whole := f.err == nil || f.stoppedShort() && e.number < f.reached
 	if whole && !e.Excess.Has(f.server) {
@@ -291,6 +298,7 @@ func (c *chunk) giveUp(e *pendingEpoch) {
 func (c *chunk) review(ctx context.Context) (done bool) {
 	got, pending := c.page.snapshot()
 	suspects := c.reader.health.suspected()
+	suspectsOfRun := c.reader.gatherer.fetcher.Suspects()
 	// A server that has failed to give a statement is down, and could not count among
 	// the seven anyway. Like a doubted one, it is asked only for shares that are missing.
 	v := c.reader.statements.view(0)
@@ -309,7 +317,7 @@ func (c *chunk) review(ctx context.Context) (done bool) {
 			continue
 		}
 
-		e.Try(suspects, false)
+		e.Try(suspects|suspectsOfRun, false)
 		suspects |= e.Wrong
 		answers := c.answersOn(e, &got, doubted)
 		wanted := e.Wanted(answers) &^ c.slice.barredServers()
@@ -330,8 +338,8 @@ func (c *chunk) review(ctx context.Context) (done bool) {
 			continue
 		}
 		// Suspects are asked last: an honest outline that is on its way may make them needless.
-		if !c.late && (ask|wait)&^suspects != 0 {
-			ask &^= suspects
+		if !c.late && (ask|wait)&^(suspects|suspectsOfRun) != 0 {
+			ask &^= suspects | suspectsOfRun
 		}
 		// The doubted are asked only when everyone else has had their say, however long that takes.
 		if (ask|wait)&^doubted != 0 {
@@ -380,6 +388,9 @@ func (c *chunk) answersOn(e *pendingEpoch, got *listings, doubted disperse.Set) 
 			// A slice cannot be compared with the outline of a whole epoch.
 			if !h.tooManySpans && c.slice == nil {
 				answers.Outlines[server] = &h.outline
+			}
+			if !h.tooManySpans && c.checkpointsOnly {
+				answers.Outlines[server] = checkpointsOf(&h.outline)
 			}
 		} else if l.covers(e.number) {
 			answers.Outlines[server] = &noOutline
@@ -436,9 +447,8 @@ func (c *chunk) blame(servers disperse.Set) {
 // A misleading answer is charged until now, and not only until it came. It may have come at
 // once, and been full of bad signatures, which take far longer to check than to make.
 func (c *chunk) finish() {
-	for _, f := range c.fetches {
+	for _, f := range c.asked {
 		if !f.taken {
-			c.reader.health.timed(f.server, time.Since(f.began), false)
 			continue
 		}
 		first := f.epochs[0]
@@ -451,6 +461,8 @@ func (c *chunk) finish() {
 		}
 		f.free()
 	}
+	// Fewer than four were wrong together, so other hosts will do better to ask the rest first.
+	c.reader.gatherer.fetcher.Suspect(c.misleading)
 	if c.prover.Known != nil {
 		c.reader.known.Store(c.prover.Known)
 	}

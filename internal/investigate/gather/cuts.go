@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -33,7 +34,7 @@ func (s *shownCuts) receive(f wire.Frame) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.cuts.Add(&m.Cut); err != nil {
-		return fmt.Errorf("%w: %w", errJunk, err)
+		return fmt.Errorf("%w: %w", fetch.ErrJunk, err)
 	}
 	return nil
 }

@@ -123,7 +123,9 @@ func TestACutThatOvertakesACensusLeavesItComplete(t *testing.T) {
 			r.servers[server] = on(wire.KindAskHeads, lists, showsCut)
 		}
 		synctest.Test(t, func(t *testing.T) {
-			ends, heard, err := ListStreams(t.Context(), r, patience, func(string) bool { return true })
+			g := New(r, patience)
+			defer g.Close()
+			ends, heard, err := g.ListStreams(t.Context(), func(string) bool { return true })
 			if err != nil || len(ends) != 0 || (heard >= 7) != wantHeard {
 				t.Errorf("with a signed cut (%v): %d ends from %d servers, and the error %v", wantHeard, len(ends), heard, err)
 			}

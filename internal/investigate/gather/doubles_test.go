@@ -48,9 +48,9 @@ func newLifeIn(w *fixture.World, life uint32, n int) *stream {
 	return s
 }
 
-// seal begins an epoch with a batch of one entry.
-func (s *stream) seal(end chain.End, entry []byte) {
-	e := sealed{Checkpoint: s.Begin(), batch: s.Batch(end, entry)}
+// seal begins an epoch with one batch.
+func (s *stream) seal(end chain.End, entries ...[]byte) {
+	e := sealed{Checkpoint: s.Begin(), batch: s.Batch(end, entries...)}
 	for server, id := range s.World.Servers {
 		var err error
 		if e.keyShares[server], _, err = e.Unwrap(server, id.Keys[0].Unwrap); err != nil {
@@ -167,10 +167,14 @@ func (r *trial) Known() trust.Known                 { return trust.Known{Own: r.
 func (*trial) LearnFile(context.Context, int) error { return nil }
 
 func (r *trial) Ask(ctx context.Context, server int, question wire.Message, each func(wire.Frame) error) error {
-	if err := r.servers[server](&call{ctx, r.stream, server, question, each}); !errors.Is(err, wire.ErrEnough) {
-		return err
+	parts, hasParts := question.(*wire.AskParts)
+	if !hasParts {
+		return r.servers[server](&call{ctx, r.stream, server, question, each})
 	}
-	return nil
+	send := func(m wire.Message) error { return each(wire.Frame{Kind: m.Kind(), Body: m.Append(nil)}) }
+	return parts.AnswerInOrder(send, func(part wire.Part) error {
+		return r.servers[server](&call{ctx, r.stream, server, part, each})
+	})
 }
 
 func (*trial) ClusterFile(*trust.Cluster) error           { return nil }
@@ -210,21 +214,33 @@ func (s *stream) rebuild(t *testing.T, groups ...group) *trial {
 }
 
 func (s *stream) rebuildWindow(t *testing.T, window chain.Window, groups ...group) *trial {
+	r := s.newTrial(groups...)
+	r.run(t, Job{Window: window, Among: 32})
+	return r
+}
+
+func (s *stream) newTrial(groups ...group) *trial {
 	r, next := &trial{stream: s, heard: disperse.Servers}, 0
 	for _, g := range groups {
 		for range g.n {
 			r.servers[next], next = g.conduct, next+1
 		}
 	}
+	return r
+}
+
+func (r *trial) run(t *testing.T, job Job) {
+	job.Host = "web-1"
+	job.Expect = func(uint64) {}
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		job := Job{Client: r, Host: "web-1", Window: window, Among: 32, Patience: patience, Expect: func(uint64) {}}
-		heard, err := Run(t.Context(), job, r)
+		g := New(r, patience)
+		defer g.Close()
+		heard, err := g.Run(t.Context(), job, r)
 		if err != nil {
 			t.Error(err)
 		}
 		r.heardOnWhereToLook = heard
 		r.took = time.Since(began)
 	})
-	return r
 }

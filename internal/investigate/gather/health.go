@@ -1,7 +1,7 @@
 package gather
 
 import (
-	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -10,35 +10,61 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
-// A serverHealth remembers how each server has behaved in this rebuild. It decides whom to
-// ask first, and whom not to wait for. It never decides what is true, and it never
+// A serverHealth remembers how each server has behaved about one host. Together with the
+// run's standing, it decides whom not to wait for. It never decides what is true, and it never
 // keeps a server from being asked for a share that is missing.
 type serverHealth struct {
 	allowance time.Duration // of wasted time, for each server; one answer that runs out of time uses it up
+	standing  *standing
 
 	mu       sync.Mutex
 	suspects disperse.Set // offered something wrong, or did not show what they claimed
-	proven   disperse.Set // have delivered in time
 	laggards disperse.Set // were not needed for the last page
 	caught   disperse.Set // have failed a challenge
 
-	cost        [disperse.Servers]time.Duration // of a fetch, lately
-	wasted      [disperse.Servers]time.Duration
-	wastedUntil [disperse.Servers]time.Time // the end of what is counted in wasted
+	tally   tally
+	charged [disperse.Servers]time.Duration // to the run's standing
 }
 
 // waste holds the time from since until now against a server, and reports whether that
-// exhausts its allowance. Questions that ran side by side count once.
+// exhausts its allowance for this host.
 func (h *serverHealth) waste(server int, since time.Time) (exhausted bool) {
+	h.chargeRun(only(server), since)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if since.Before(h.wastedUntil[server]) {
-		since = h.wastedUntil[server]
+	h.tally.add(server, since, math.MaxInt64)
+	return h.tally.wasted[server] >= h.allowance
+}
+
+// chargeRun holds the time from since until now against some servers in the run's standing only.
+func (h *serverHealth) chargeRun(servers disperse.Set, since time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for server := range servers.All() {
+		h.charged[server] += h.standing.charge(server, since, h.allowance-h.charged[server])
 	}
-	now := time.Now()
-	h.wasted[server] += now.Sub(since)
-	h.wastedUntil[server] = now
-	return h.wasted[server] >= h.allowance
+}
+
+// watchStragglers is for a wait, begun at some moment, that only makes up the seven. Took has
+// the times of the answers that are in. It charges the servers that are overdue, and returns
+// when to call it again, or nil if only another answer can change anything.
+//
+// Liars can answer truly, each time just before the patience ends. For one host that costs
+// little, and so one host never leads to doubt in this way. For a fleet it would cost hours.
+// The measure is the fourth answer, which liars can neither hasten nor delay past the honest ones.
+func (h *serverHealth) watchStragglers(began time.Time, took []time.Duration, pending disperse.Set) <-chan time.Time {
+	if len(took) < disperse.Needed || !quorum.MayDoWithout(pending) {
+		return nil
+	}
+	slices.Sort(took)
+	fourth := took[disperse.Needed-1]
+	slack := h.allowance / slackRatio
+	due := began.Add(3 * fourth)
+	if time.Since(due) < slack {
+		return time.After(time.Until(due.Add(slack)))
+	}
+	h.chargeRun(pending, due)
+	return time.After(slack)
 }
 
 func (h *serverHealth) setCaught(server int, caught bool) {
@@ -56,22 +82,15 @@ func (h *serverHealth) caughtServers() disperse.Set {
 	return h.caught
 }
 
+// doubted goes by whichever allowance a server has used more of: the host's, or the run's.
 func (h *serverHealth) doubted() disperse.Set {
+	wasted := h.standing.wasted()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return quorum.WhomToDoubt(h.wasted, h.allowance, h.caught)
-}
-
-// timed notes how long a server took, or had taken when it was no longer needed.
-func (h *serverHealth) timed(server int, took time.Duration, delivered bool) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if !delivered {
-		h.cost[server] = max(h.cost[server], 2*took)
-		return
+	for server, inRun := range wasted {
+		wasted[server] = max(inRun/hostsToDoubt, h.tally.wasted[server])
 	}
-	h.cost[server] = (3*h.cost[server] + took) / 4
-	h.proven = h.proven.With(server)
+	return quorum.WhomToDoubt(wasted, h.allowance, h.caught)
 }
 
 func (h *serverHealth) suspect(servers disperse.Set) {
@@ -104,39 +123,6 @@ func (h *serverHealth) reserve() disperse.Set {
 		}
 	}
 	return 0
-}
-
-// choose returns the four best of some servers, and a spare for each of them
-// that has yet to prove itself. So three slow or lying servers do not cost a
-// short rebuild even one more round trip, and a long one soon asks only four.
-func (h *serverHealth) choose(from, lacking disperse.Set) (chosen disperse.Set) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	var demerits [disperse.Servers]int
-	for server := range from.All() {
-		if h.suspects.Has(server) {
-			demerits[server] += demeritSuspect
-		}
-		if lacking.Has(server) {
-			demerits[server] += demeritLacking
-		}
-		if !h.proven.Has(server) {
-			demerits[server] += demeritUntried
-		}
-	}
-	bestFirst := slices.SortedFunc(from.All(), func(a, b int) int {
-		return cmp.Or(cmp.Compare(demerits[a], demerits[b]), cmp.Compare(h.cost[a], h.cost[b]))
-	})
-	wanted := disperse.Needed
-	for rank, server := range bestFirst {
-		if rank < disperse.Needed && demerits[server] > 0 {
-			wanted = min(wanted+1, disperse.Quorum)
-		}
-		if rank < wanted {
-			chosen = chosen.With(server)
-		}
-	}
-	return chosen
 }
 
 // only returns the set of one server.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -15,8 +16,9 @@ import (
 type listing struct {
 	state    chain.State
 	began    time.Time
-	through  uint32    // it is complete up to this epoch; 0 if the server gave nothing
-	holdings []holding // by epoch
+	took     time.Duration // from the beginning of its page
+	through  uint32        // it is complete up to this epoch; 0 if the server gave nothing
+	holdings []holding     // by epoch
 
 	spareSpans int // that may still be kept
 	bytes      int
@@ -71,7 +73,9 @@ func (l *listing) add(o chain.Outline) {
 }
 
 // listingWidth returns how many epochs one server may list for one page.
-func (l *lifeReader) listingWidth() int { return pageWidth * usualJobs / max(l.job.Among, usualJobs) }
+func (l *lifeReader) listingWidth() int {
+	return pageWidth * usualJobs / max(l.account.among(), usualJobs)
+}
 
 // list asks a server for its outlines of some epochs.
 func (l *lifeReader) list(ctx context.Context, p *page, server int, epochs chain.Range) *listing {
@@ -88,13 +92,13 @@ func (l *lifeReader) list(ctx context.Context, p *page, server int, epochs chain
 		l.noteTimeout(p, server, began, err)
 		// An answer that ran out of time is good as far as it got. Asking for the same
 		// again would only meet the same epochs, which a thief has made slow to list.
-		madeProgress := errors.Is(err, errSlow) && len(got.holdings) > 0
-		return mayPass(err) && !madeProgress
+		madeProgress := errors.Is(err, fetch.ErrSlow) && len(got.holdings) > 0
+		return fetch.MayPass(err) && !madeProgress
 	})
 	if err != nil && ctx.Err() == nil {
 		l.challenger.waste(only(server), began)
 	}
-	if isJunk(err) {
+	if fetch.IsJunk(err) {
 		return &listing{}
 	}
 	return got
@@ -109,7 +113,7 @@ func (l *lifeReader) receiveListing(ctx context.Context, server int, epochs chai
 		}
 		inOrder := epochs.Has(m.Outline.Epoch) && m.Outline.Epoch > into.through
 		if m.Stream != l.stream || !inOrder || len(m.Outline.Spans) == 0 {
-			return errJunk
+			return fetch.ErrJunk
 		}
 		if len(into.holdings) == l.listingWidth() || into.bytes > maxListBytes {
 			into.through = m.Outline.Epoch - 1

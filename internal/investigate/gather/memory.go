@@ -2,32 +2,69 @@ package gather
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 )
 
-// Memory is what the jobs of one process may borrow beyond their shares.
+// A memory is what the jobs of one run may hold between them.
 //
-// Each job has a share of its own, in which it works ahead. What liars or a thief do to
-// one host's share leaves the other hosts alone. A chunk that does not fit into the share
-// is done again when its turn has come, with a loan, and with a larger one if that is not
+// Each job first waits for a share of its own, in which it works ahead. The share suits the
+// size of its host, so hundreds of small hosts run at once, and a few dozen large ones. That
+// size is a guess, so a job may stretch its share for as long as there is memory to spare.
+//
+// What liars or a thief do to one host's share leaves the other hosts alone. A chunk that does
+// not fit is done again when its turn has come, with a loan, and with a larger one if that is not
 // enough. An epoch that does not fit with the largest loan is read in slices. So lack of
 // memory costs time and never an entry, and the total does not grow with the jobs.
 //
-// A job keeps its loan while it waits for a larger one, and the job with the largest
-// waits for none. So jobs cannot wait for each other in a circle.
-type Memory struct {
-	lent [len(loans)]chan struct{} // each holds a token for every job that has that loan
+// A job holds nothing while it waits for its share, and never waits for what is spare. It keeps
+// its loan while it waits for a larger one, and the job with the largest waits for none. So jobs
+// cannot wait for each other in a circle.
+type memory struct {
+	turn   chan struct{} // holds a token while a job is first in line for its share
+	shares *semaphore.Weighted
+	spare  *semaphore.Weighted
+	lent   [len(loans)]chan struct{} // each holds a token for every job that has that loan
+
+	// statements has each server's room for large statements, so that a liar uses up only its own.
+	statements [disperse.Servers]*semaphore.Weighted
+
+	// What hosts have lately been like.
+	epochWeight, entrySize atomic.Int64
 }
 
-// NewMemory returns memory of which nothing is lent.
-func NewMemory() *Memory {
-	m := new(Memory)
+func newMemory() *memory {
+	m := &memory{
+		turn:   make(chan struct{}, 1),
+		shares: semaphore.NewWeighted(sharesAmong),
+		spare:  semaphore.NewWeighted(spareMemory),
+	}
 	for step, loan := range loans {
 		m.lent[step] = make(chan struct{}, loan.jobs)
 	}
+	for server := range m.statements {
+		m.statements[server] = semaphore.NewWeighted(largeStatements)
+	}
+	m.epochWeight.Store(firstEpochGuess)
+	m.entrySize.Store(firstEntryGuess)
 	return m
+}
+
+// learn takes the sizes that a chunk has found. No one host moves the averages far.
+func (m *memory) learn(epochWeight, entrySize int64) {
+	moveTowards(&m.epochWeight, epochWeight)
+	moveTowards(&m.entrySize, entrySize)
+}
+
+// moveTowards may lose one of two samples that come at once, which does no harm.
+func moveTowards(average *atomic.Int64, sample int64) {
+	before := average.Load()
+	average.Store((3*before + min(sample, 2*before)) / 4)
 }
 
 const (
@@ -37,25 +74,84 @@ const (
 
 // An account is one job's memory: servers' answers, assemblies, and signed epochs that wait for their turn.
 type account struct {
-	memory *Memory
-	share  int64
-	frugal bool // there are too many jobs for each answer to take a whole slab
+	memory *memory
 	used   atomic.Int64
-	loan   int // belongs to the goroutine that called Run
+
+	// These are changed only by the goroutine that called Run.
+	share     int64
+	hasShared bool // its share is a part of memory.shares
+	loan      int
+
+	mu        sync.Mutex
+	stretched int64 // taken from memory.spare
+	isClosed  bool
 }
 
-func newAccount(memory *Memory, among int) *account {
-	a := &account{memory: memory, share: shareAlone, frugal: among > usualJobs, loan: noLoan}
-	if among > 1 {
-		a.share = sharesAmong / int64(among)
+func (m *memory) newAccount() *account { return &account{memory: m, loan: noLoan} }
+
+// open waits for the share of a host with so many epochs, which is one of so many jobs.
+func (a *account) open(ctx context.Context, epochs, among int) error {
+	if among <= 1 {
+		a.share = shareAlone
+		return nil
 	}
-	return a
+	m := a.memory
+	select {
+	case m.turn <- struct{}{}:
+		defer func() { <-m.turn }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	// It is worked out only now, from what the hosts ahead in the line have shown.
+	wanted := memoryFor(int64(epochs) * m.epochWeight.Load())
+	evenShare := sharesAmong / int64(among)
+	share := max(min(wanted+wanted/4, ampleShare), evenShare, leastShare)
+	if err := m.shares.Acquire(ctx, share); err != nil {
+		return err
+	}
+	a.share = share
+	a.hasShared = true
+	return nil
 }
 
-// take books some bytes, unless that would bring the account over a limit.
+// close gives back the share, what it was stretched by, and the loan.
+func (a *account) close() {
+	a.repay()
+	if a.hasShared {
+		a.memory.shares.Release(a.share)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.memory.spare.Release(a.stretched)
+	a.stretched = 0
+	a.isClosed = true
+}
+
+// among returns how many jobs like this one can run at a time. It divides their other bounds.
+func (a *account) among() int { return int(max(sharesAmong/a.share, 1)) }
+
+// stretch reports whether the job may hold so much beyond its share, or its loan.
+func (a *account) stretch(beyond int64) bool {
+	if beyond <= 0 {
+		return true
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	more := beyond - a.stretched
+	if more <= 0 {
+		return true
+	}
+	if a.isClosed || beyond > mostStretched || !a.memory.spare.TryAcquire(more) {
+		return false
+	}
+	a.stretched = beyond
+	return true
+}
+
+// take books some bytes, unless that would bring the account over a limit that cannot be stretched.
 func (a *account) take(size, limit int64) bool {
 	used := a.used.Add(size)
-	if used > limit {
+	if !a.stretch(used - limit) {
 		a.used.Add(-size)
 		return false
 	}
@@ -118,8 +214,10 @@ func (a *account) repayIfPossible() {
 	}
 }
 
-func (a *account) newArena() proof.Arena {
-	if a.frugal {
+// newArena returns an arena for about so many bytes. Slabs are reused, but the unused end of
+// one is not counted, so hundreds of small answers must not take one each.
+func newArena(expected int64) proof.Arena {
+	if expected < worthSlabs {
 		return proof.Arena{}
 	}
 	return proof.NewArena()

@@ -28,21 +28,24 @@ func TestLackOfRoomIsNobodysFault(t *testing.T) {
 		d[1], total = append(d[1], k), total+entries
 	}
 	synctest.Test(t, func(t *testing.T) {
-		memory := NewMemory()
+		memory := newMemory()
 		var jobs sync.WaitGroup
 		for range 8 {
 			r := &trial{stream: s, heard: disperse.Servers}
 			for server := range r.servers {
 				r.servers[server] = after(time.Duration(server+1)*patience/20, d.serve)
 			}
-			g := newGathering(Job{Client: r, Memory: memory, Host: "web-1", Window: chain.Whole, Among: 64, Patience: patience, Expect: func(uint64) {}}, r)
+			gatherer := New(r, patience)
+			defer gatherer.Close()
+			gatherer.memory = memory
+			g := gatherer.newGathering(Job{Host: "web-1", Window: chain.Whole, Among: 64, Expect: func(uint64) {}}, r)
 			jobs.Go(func() {
 				if _, err := g.run(t.Context()); err != nil || r.entries != total || r.heard < disperse.Quorum {
 					t.Errorf("%d of %d entries, on the word of %d servers: %v", r.entries, total, r.heard, err)
 				}
 				time.Sleep(time.Second) // for the answers that were cancelled
-				if g.health.wasted != [disperse.Servers]time.Duration{} || g.health.suspected() != 0 {
-					t.Errorf("honest servers are charged %v, and %010b are suspected", g.health.wasted, g.health.suspected())
+				if g.health.tally.wasted != [disperse.Servers]time.Duration{} || g.health.suspected() != 0 {
+					t.Errorf("honest servers are charged %v, and %010b are suspected", g.health.tally.wasted, g.health.suspected())
 				}
 				if left := g.account.used.Load(); left != 0 {
 					t.Errorf("%d bytes were not given back", left)

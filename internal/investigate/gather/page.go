@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
@@ -18,6 +19,11 @@ type page struct {
 	epochs  chain.Range
 	listed  []uint32       // the epochs in it that may have been saved
 	turnout quorum.Turnout // for the others
+	began   time.Time
+	took    time.Duration // to make it
+
+	// ordinary has the epochs that an audit skims. It is set before any of the page is read.
+	ordinary map[uint32]*chain.Span
 
 	listings   [disperse.Servers]atomic.Pointer[listing]
 	changed    signal
@@ -63,17 +69,20 @@ func (l *lifeReader) makePage(ctx context.Context, epochs chain.Range) (*page, e
 	ctx, p.close = context.WithCancel(ctx)
 	var reserveIsAsked context.Context
 	reserveIsAsked, p.askReserve = context.WithCancel(ctx)
-	hedge := time.AfterFunc(hedgeAfter, p.askReserve)
+	hedge := time.AfterFunc(l.gatherer.grace(), p.askReserve)
 	defer hedge.Stop()
 
 	began := time.Now()
+	p.began = began
 	reserve := l.health.reserve()
 	for server := range disperse.Servers {
 		go func() {
 			if reserve.Has(server) {
 				<-reserveIsAsked.Done()
 			}
-			p.listings[server].Store(l.list(ctx, p, server, epochs))
+			got := l.list(ctx, p, server, epochs)
+			got.took = time.Since(began)
+			p.listings[server].Store(got)
 			p.changed.fire()
 		}()
 	}
@@ -98,6 +107,7 @@ func (l *lifeReader) makePage(ctx context.Context, epochs chain.Range) (*page, e
 		doWithoutDoubted := onlyDoubtedLeft && waitedForDoubted
 		if complete || doWithoutReady || doWithoutDoubted {
 			p.listed = got.union(p.epochs.Last)
+			p.took = time.Since(began)
 			l.health.lagged(pending)
 			return p, context.Cause(ctx)
 		}
@@ -113,10 +123,15 @@ func (l *lifeReader) makePage(ctx context.Context, epochs chain.Range) (*page, e
 			waitForReady = time.After(readyGrace)
 		}
 		if onlyDoubtedLeft && waitForDoubted == nil {
-			waitForDoubted = time.After(hedgeAfter + 2*slowestAnswer)
+			waitForDoubted = time.After(l.gatherer.grace() + 2*slowestAnswer)
+		}
+		var lookAgain <-chan time.Time
+		if !sevenHeard && !onlyDoubtedLeft {
+			lookAgain = l.health.watchStragglers(began, got.times(epochs.First), pending)
 		}
 		select {
 		case <-changed:
+		case <-lookAgain:
 		case <-waitForReady:
 			waitedForReady = true
 		case <-waitForDoubted:
@@ -130,7 +145,7 @@ func (l *lifeReader) makePage(ctx context.Context, epochs chain.Range) (*page, e
 // noteTimeout charges a try that ran out of time, without waiting for the next tries. The
 // server may be doubted now, and then nobody need wait for those unless shares are missing.
 func (l *lifeReader) noteTimeout(p *page, server int, began time.Time, err error) {
-	if errors.Is(err, errSlow) {
+	if errors.Is(err, fetch.ErrSlow) {
 		l.challenger.waste(only(server), began)
 		p.changed.fire()
 	}
@@ -157,6 +172,16 @@ func (got *listings) end(asked chain.Range, caught disperse.Set) uint32 {
 		}
 	}
 	return quorum.ListedThrough(listers, ends, caught, asked.Last)
+}
+
+// times returns how long the listings took that get as far as an epoch.
+func (got *listings) times(epoch uint32) (took []time.Duration) {
+	for _, l := range got {
+		if l.covers(epoch) {
+			took = append(took, l.took)
+		}
+	}
+	return took
 }
 
 // brokenOff returns the servers whose listings get to first, and not to last.
@@ -231,6 +256,7 @@ type extent struct {
 	holders        disperse.Set
 	lacking        disperse.Set // hold less than the fourth fullest
 	parts, entries int          // at the fourth fullest, which liars cannot inflate
+	isOrdinary     bool         // only its checkpoint is to be read
 }
 
 func (p *page) extent(epoch uint32) (x extent) {
@@ -242,6 +268,7 @@ func (p *page) extent(epoch uint32) (x extent) {
 			entries[server] = h.entries
 		}
 	}
+	x.isOrdinary = p.ordinary[epoch] != nil
 	x.parts = quorum.BelievedValue(parts)
 	x.entries = quorum.BelievedValue(entries)
 	for server, n := range parts {

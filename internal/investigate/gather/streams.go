@@ -10,8 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
@@ -37,8 +36,8 @@ type LastSigned struct {
 
 // A streamUnion is the furthest that any server has shown each stream to go.
 type streamUnion struct {
-	asker   *asker
-	covered func(host string) bool
+	gatherer *Gatherer
+	covered  func(host string) bool
 
 	mu   sync.Mutex
 	ends map[chain.Stream]LastSigned
@@ -53,11 +52,11 @@ type listedEnd struct {
 // ListStreams returns the last signed part of every covered stream, in order, and the
 // number of servers that showed all that they list. Each server must back its own list, so
 // a liar's inventions hold up nobody but itself, and seven that finish are enough (R18).
-func ListStreams(ctx context.Context, client Client, patience time.Duration, covered func(host string) bool) (ends []LastSigned, heard int, err error) {
+func (g *Gatherer) ListStreams(ctx context.Context, covered func(host string) bool) (ends []LastSigned, heard int, err error) {
 	u := &streamUnion{
-		asker:   &asker{lifetime: ctx, client: client, patience: patience},
-		covered: covered,
-		ends:    map[chain.Stream]LastSigned{},
+		gatherer: g,
+		covered:  covered,
+		ends:     map[chain.Stream]LastSigned{},
 	}
 	asking, stopAsking := context.WithCancel(ctx)
 	defer stopAsking()
@@ -70,14 +69,21 @@ func ListStreams(ctx context.Context, client Client, patience time.Duration, cov
 			done <- server
 		}()
 	}
+	began := time.Now()
 	var finished disperse.Set
-	for range disperse.Servers {
+	for left := disperse.Servers - 1; left >= 0; left-- {
 		server := <-done
 		if failures[server] == nil {
 			finished = finished.With(server)
 		}
 		if quorum.HeardEnough(finished.Len()) {
 			stopAsking()
+		}
+		// With servers down, liars are needed to make seven, and could show their lists one end
+		// at a time. The census is then incomplete, but a holder of every saved host was heard out.
+		if left == disperse.Liars {
+			giveUp := time.AfterFunc(2*time.Since(began)+maxTries*g.patience, stopAsking)
+			defer giveUp.Stop()
 		}
 	}
 
@@ -100,22 +106,28 @@ func (u *streamUnion) hear(ctx context.Context, server int) error {
 	if doubt != nil && !errors.Is(doubt, errStarting) && !errors.Is(doubt, errOtherBranch) {
 		return doubt
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(showsAtOnce)
-	for i := 0; i < len(listed) && ctx.Err() == nil; i++ {
-		// Each begins at another place, so that most streams are proven only once.
-		offset := server * len(listed) / disperse.Servers
-		end := listed[(offset+i)%len(listed)]
-		if u.reached(end) {
-			continue
+
+	// Each begins at another place, so that most streams are proven only once.
+	offset := server * len(listed) / disperse.Servers
+	listed = slices.Concat(listed[offset:], listed[:offset])
+	for len(listed) > 0 {
+		var ends []listedEnd
+		for len(listed) > 0 && len(ends) < showsAtOnce {
+			if !u.reached(listed[0]) {
+				ends = append(ends, listed[0])
+			}
+			listed = listed[1:]
 		}
 		// An honest server lists a new epoch a moment before it can be read.
-		group.Go(func() error {
-			return persist(ctx, errNotShown, u.asker.patience, func() error { return u.show(ctx, server, end) })
+		err := persist(ctx, errNotShown, u.gatherer.patience, func() (err error) {
+			ends, err = u.show(ctx, server, ends)
+			return err
 		})
+		if err != nil {
+			return err
+		}
 	}
-	broken := ctx.Err() // before Wait, which ends ctx
-	return cmp.Or(group.Wait(), broken, doubt)
+	return doubt
 }
 
 // persist tries again, for a while, as long as the failure is the given one.
@@ -136,7 +148,7 @@ func persist(ctx context.Context, passing error, limit time.Duration, try func()
 func (u *streamUnion) list(ctx context.Context, server int) (listed []listedEnd, err error) {
 	var mark wire.Mark
 	var frames, nameBytes int
-	err = u.asker.ask(ctx, server, &wire.AskHeads{}, func(f wire.Frame) error {
+	err = u.gatherer.fetcher.AskWhole(ctx, server, &wire.AskHeads{}, func(f wire.Frame) error {
 		frames++
 		if frames > maxStreams || nameBytes > maxNameBytes {
 			return errTooMuch
@@ -173,10 +185,10 @@ func (u *streamUnion) checkMark(ctx context.Context, server int, mark wire.Mark)
 	if mark.State == chain.Starting {
 		return errStarting
 	}
-	if err := u.asker.learnFile(ctx, server, mark.ClusterDigest); err != nil {
+	if err := u.gatherer.learnFile(ctx, server, mark.ClusterDigest); err != nil {
 		return err
 	}
-	if !u.asker.client.Cluster().Includes(mark.ClusterDigest) {
+	if !u.gatherer.client.Cluster().Includes(mark.ClusterDigest) {
 		return errOtherBranch
 	}
 	return nil
@@ -190,30 +202,49 @@ func (u *streamUnion) reached(end listedEnd) bool {
 	return ok && proven.Position.Compare(end.Position) >= 0
 }
 
-// show has a server back an end with a signed checkpoint. It need not have a
-// signed header too: a thief can give honest servers one that is not (R18).
-func (u *streamUnion) show(ctx context.Context, server int, end listedEnd) error {
-	question := &wire.Fetch{
-		Stream:  end.Stream,
-		Epochs:  chain.Only(end.Epoch),
-		Indexes: chain.Range{First: end.Index - min(end.Index, maxUnsigned), Last: chain.MaxEpochBatches},
-		Want:    wire.Checkpoints | wire.Headers,
+// show has a server back some ends, each with a signed checkpoint. It need not have a
+// signed header too: a thief can give honest servers one that is not (R18). With
+// errNotShown it returns the ends that are left.
+func (u *streamUnion) show(ctx context.Context, server int, ends []listedEnd) (left []listedEnd, err error) {
+	shown := make([]shownEnd, len(ends))
+	requests := make([]fetch.Request, len(ends))
+	for i, end := range ends {
+		shown[i].listed = end
+		requests[i] = fetch.Request{Server: server, Each: shown[i].receive, Part: &wire.Fetch{
+			Stream:  end.Stream,
+			Epochs:  chain.Only(end.Epoch),
+			Indexes: chain.Range{First: end.Index - min(end.Index, maxUnsigned), Last: chain.MaxEpochBatches},
+			Want:    wire.Checkpoints | wire.Headers,
+		}}
 	}
-	shown := shownEnd{listed: end}
-	if err := u.asker.ask(ctx, server, question, shown.receive); err != nil {
-		return err
+	failures := u.gatherer.fetcher.AskAll(ctx, requests)
+	for i, end := range ends {
+		// What one end lacks does not keep the others from being proven.
+		if u.reached(end) || failures[i] == nil && u.prove(&shown[i]) {
+			continue
+		}
+		left = append(left, end)
+		err = cmp.Or(err, failures[i])
 	}
-	if shown.hasExpired(u.asker.client.Cluster()) {
-		return nil
+	if err == nil && len(left) > 0 {
+		err = errNotShown
 	}
-	err := errNotShown
+	return left, err
+}
+
+// prove adds what is signed of an end, and reports whether that backs it.
+func (u *streamUnion) prove(shown *shownEnd) (isBacked bool) {
+	cluster := u.gatherer.client.Cluster()
+	if shown.hasExpired(cluster) {
+		return true
+	}
 	for _, checkpoint := range shown.checkpoints {
-		if checkpoint.Verify(u.asker.client.Cluster(), nil) == nil {
+		if checkpoint.Verify(cluster, nil) == nil {
 			u.add(lastSignedOf(checkpoint, shown.lastHeaders))
-			err = nil
+			isBacked = true
 		}
 	}
-	return err
+	return isBacked
 }
 
 // A shownEnd is what a server has sent to back an end. None of it is verified yet.
@@ -253,7 +284,11 @@ func (s *shownEnd) receive(f wire.Frame) error {
 		return err
 	}
 	slices.SortFunc(headers, func(a, b chain.Share) int { return cmp.Compare(b.Index, a.Index) })
-	s.lastHeaders = headers[:min(len(headers), maxUnsigned)]
+	// A liar may send long runs, and hundreds of ends must not keep one each.
+	s.lastHeaders = slices.Clone(headers[:min(len(headers), maxUnsigned)])
+	for i := range s.lastHeaders {
+		s.lastHeaders[i].Data = nil
+	}
 	return nil
 }
 

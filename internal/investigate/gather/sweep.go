@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 )
 
@@ -46,7 +47,7 @@ type sweep struct {
 func (l *lifeReader) sweep(ctx context.Context, epochs chain.Range, lastIndex uint32, each func(item) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	tasksAhead := max(min(8+2*runtime.GOMAXPROCS(0), maxTasksAhead)/l.job.Among, 2)
+	tasksAhead := max(min(8+2*runtime.GOMAXPROCS(0), maxTasksAhead)/l.account.among(), 2)
 	roomSize := min(maxWorkAhead, l.account.share/memoryFor(1))
 	s := &sweep{
 		reader:    l,
@@ -88,6 +89,10 @@ func (s *sweep) plan(ctx context.Context, epochs chain.Range) error {
 	var first *task
 	started := 0
 	return s.reader.pages(ctx, epochs, func(p *page) error {
+		// An epoch is skimmed only if another follows, which can vouch for it.
+		if s.reader.job.HeadersOnly && len(p.listed) > 0 {
+			p.ordinary = s.reader.findOrdinary(ctx, p, epochs.Last-1)
+		}
 		for numbers := p.listed; len(numbers) > 0; {
 			t := s.reader.nextTask(p, numbers)
 			numbers = numbers[len(t.numbers):]
@@ -113,13 +118,15 @@ func (s *sweep) plan(ctx context.Context, epochs chain.Range) error {
 	})
 }
 
-// nextTask makes a task of the first few epochs.
+// nextTask makes a task of the first few epochs. Either all of them are skimmed, or none.
 func (l *lifeReader) nextTask(p *page, numbers []uint32) *task {
 	t := &task{page: p, done: make(chan struct{})}
-	most := min(chunkSize, l.account.share/4)
+	most := min(chunkSize, l.account.share/memoryFor(1))
 	for i, number := range numbers {
-		weight := l.weigh(p.extent(number))
-		if i > 0 && t.weight+weight > most {
+		x := p.extent(number)
+		weight := l.weigh(x)
+		isLikeTheFirst := x.isOrdinary == (p.ordinary[numbers[0]] != nil)
+		if i > 0 && (t.weight+weight > most || !isLikeTheFirst) {
 			break
 		}
 		t.weight += weight
@@ -130,6 +137,9 @@ func (l *lifeReader) nextTask(p *page, numbers []uint32) *task {
 
 // weigh estimates the memory that an epoch takes, as if it had no rivals.
 func (l *lifeReader) weigh(x extent) int64 {
+	if x.isOrdinary {
+		return epochCost
+	}
 	weight := epochCost + int64(min(x.parts, chain.MaxEpochBatches))*batchCost
 	if !l.job.HeadersOnly {
 		weight += min(int64(x.entries)*l.entrySize.Load(), chain.MaxEpochBytes)
@@ -137,16 +147,34 @@ func (l *lifeReader) weigh(x extent) int64 {
 	return weight
 }
 
+func (l *lifeReader) weighAll(p *page, numbers []uint32) (weight int64) {
+	for _, number := range numbers {
+		weight += l.weigh(p.extent(number))
+	}
+	return weight
+}
+
+// answerSize estimates the bytes that one server sends of an epoch.
+func (l *lifeReader) answerSize(x extent) int64 {
+	return checkpointSize + (l.weigh(x)-epochCost)/disperse.Needed
+}
+
 // workAhead does what it can of a task within the job's own share of the memory.
 func (s *sweep) workAhead(ctx context.Context, t *task) {
 	defer close(t.done)
-	share := s.reader.account.share
-	if memoryFor(t.weight) <= share {
-		t.result, t.err = s.runChunk(ctx, t.page, t.numbers, share)
+	account := s.reader.account
+	if account.stretch(memoryFor(t.weight) - account.share) {
+		t.result, t.err = s.runChunk(ctx, t.page, t.numbers, account.share)
 	}
 }
 
 func (s *sweep) runChunk(ctx context.Context, p *page, numbers []uint32, limit int64) (result, error) {
+	if p.ordinary[numbers[0]] != nil {
+		r, isSkimmed, err := s.skim(ctx, p, numbers, limit)
+		if isSkimmed || err != nil {
+			return r, err
+		}
+	}
 	c := &chunk{reader: s.reader, page: p, lastIndex: s.lastIndex, limit: limit}
 	r, err := c.run(ctx, numbers)
 	var entries, bytes int
@@ -157,6 +185,10 @@ func (s *sweep) runChunk(ctx context.Context, p *page, numbers []uint32, limit i
 	}
 	if entries > 0 && !s.reader.job.HeadersOnly {
 		s.reader.entrySize.Store(int64(bytes/entries + proof.EntrySize))
+	}
+	if c.anySigned {
+		meanWeight := s.reader.weighAll(p, numbers) / int64(len(numbers))
+		s.reader.account.memory.learn(meanWeight, s.reader.entrySize.Load())
 	}
 	return r, err
 }
@@ -212,6 +244,7 @@ func (s *sweep) endPage(p *page, each func(item) error) error {
 	if !p.anySigned {
 		// Liars can list epochs that do not exist up to the last that they claim.
 		s.reader.challenger.challengeAll(p.listers())
+		s.reader.chargeForEmptyPage(p)
 	}
 	return each(item{SignedEpoch: &proof.SignedEpoch{Turnout: p.turnout}})
 }

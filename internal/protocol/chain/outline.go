@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/recording"
 )
 
 // maxSpans bounds an outline: no epoch has more candidates than this.
@@ -21,7 +22,13 @@ type Span struct {
 	FirstSeq, NextSeq uint64
 	MinTime, MaxTime  int64
 	End               End // of the last batch
+	// Eventful means that one of its headers is Troubled or follows a close, or that the host's
+	// clock steps back from one part to a later one. An audit has to read the headers of such a span.
+	Eventful bool
 }
+
+// eventfulFlag shares a byte with a span's End.
+const eventfulFlag = 4
 
 // Span returns the span of c alone.
 func (c *Checkpoint) Span() Span {
@@ -31,7 +38,7 @@ func (c *Checkpoint) Span() Span {
 
 // Span returns the span of s alone.
 func (s *SignedHeader) Span() Span {
-	return Span{s.Checkpoint, Only(s.Index), s.Prev, s.Fingerprint, s.FirstSeq, s.NextSeq(), s.MinTime, s.MaxTime, s.End}
+	return Span{s.Checkpoint, Only(s.Index), s.Prev, s.Fingerprint, s.FirstSeq, s.NextSeq(), s.MinTime, s.MaxTime, s.End, s.Troubled}
 }
 
 // Join extends s with next, if next follows it directly.
@@ -40,6 +47,8 @@ func (s *Span) Join(next *Span) bool {
 	if !isNextInLine || next.Prev != s.Tip || next.Checkpoint != s.Checkpoint {
 		return false
 	}
+	stepsBack := next.MinTime < s.MaxTime && uint64(s.MaxTime-next.MinTime) > uint64(recording.Jitter)
+	s.Eventful = s.Eventful || next.Eventful || stepsBack || s.End != More
 	s.Indexes.Last, s.Tip, s.NextSeq, s.End = next.Indexes.Last, next.Tip, next.NextSeq, next.End
 	s.MinTime, s.MaxTime = min(s.MinTime, next.MinTime), max(s.MaxTime, next.MaxTime)
 	return true
@@ -52,7 +61,11 @@ func (s *Span) Append(b []byte) []byte {
 		b = append(b, s.Prev[:]...)
 	}
 	b = codec.Uvarint(codec.Uvarint(append(b, s.Tip[:]...), s.FirstSeq), s.NextSeq-s.FirstSeq)
-	return append(codec.Varint(codec.I64(b, s.MinTime), s.MaxTime-s.MinTime), byte(s.End))
+	flags := byte(s.End)
+	if s.Eventful {
+		flags |= eventfulFlag
+	}
+	return append(codec.Varint(codec.I64(b, s.MinTime), s.MaxTime-s.MinTime), flags)
 }
 
 // Read decodes s.
@@ -67,8 +80,11 @@ func (s *Span) Read(r *codec.Reader) {
 	s.FirstSeq = r.Uvarint(MaxSeq)
 	s.NextSeq = s.FirstSeq + r.Uvarint(MaxEpochEntries)
 	s.MinTime = r.I64()
-	s.MaxTime, s.End = s.MinTime+r.Varint(), End(r.U8(uint8(Stop)))
-	if s.Indexes.First > s.Indexes.Last {
+	s.MaxTime = s.MinTime + r.Varint()
+	flags := r.U8(eventfulFlag | uint8(Stop))
+	s.End = End(flags &^ eventfulFlag)
+	s.Eventful = flags&eventfulFlag != 0
+	if s.Indexes.First > s.Indexes.Last || s.End > Stop {
 		r.Fail()
 	}
 }

@@ -49,6 +49,9 @@ type Options struct {
 	SkipWitnessed bool
 	// HeadersOnly says that batches come without their entries and notes, as in an audit.
 	HeadersOnly bool
+	// Checker, if not nil, spares the fold a signature that it has passed before. The
+	// statements of hundreds of hosts share one.
+	Checker *chain.StatementChecker
 }
 
 // An Entry is one log entry.

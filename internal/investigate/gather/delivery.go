@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
@@ -16,15 +17,16 @@ var (
 	errNoRoom  = errors.New("no room for it now")
 )
 
-// A fetch is one server's answer about some of a chunk's epochs.
-type fetch struct {
+// A delivery is one server's answer about some of a chunk's epochs.
+type delivery struct {
 	server   int
 	epochs   []*pendingEpoch
 	question *wire.Fetch
+	expected int // bytes
 	began    time.Time
 	taken    bool // by the chunk
 
-	// The rest belongs to the fetch's own goroutine until it is delivered.
+	// The rest belongs to its own goroutine until it is delivered.
 	account     *account
 	limit       int64 // of the account
 	state       chain.State
@@ -33,7 +35,6 @@ type fetch struct {
 	size        int64
 	checkpoints int
 	reached     uint32 // the epoch of the last frame
-	took        time.Duration
 	err         error
 }
 
@@ -47,30 +48,31 @@ type piece struct {
 }
 
 // run gets the answer, or as much of it as comes.
-func (f *fetch) run(ctx context.Context, l *lifeReader, p *page) {
+func (f *delivery) run(ctx context.Context, l *lifeReader, p *page, hedge *fetch.Hedge) {
 	f.state, _ = l.statements.state(ctx, f.server)
 	tryAgain(ctx, func() bool {
 		f.free()
-		f.arena = f.account.newArena()
-		f.err = l.asker.ask(ctx, f.server, f.question, f.receive)
+		f.arena = newArena(int64(f.expected))
+		request := l.asker.request(f.server, f.question, f.receive)
+		request.Size = f.expected
+		f.err = hedge.Ask(ctx, request)
 		l.noteTimeout(p, f.server, f.began, f.err)
 
 		// A server that gave no listing is probably down, and not worth a second try.
 		isUp := p.listings[f.server].Load().covers(p.epochs.First)
-		return isUp && mayPass(f.err) && !f.stoppedShort()
+		return isUp && fetch.MayPass(f.err) && !f.stoppedShort()
 	})
-	f.took = time.Since(f.began)
 }
 
 // stoppedShort reports whether the answer is good as far as it got, and the rest of it
 // should be asked for in smaller pieces. A thief may have made one of its epochs
 // long or slow to read, and that must not cost the others.
-func (f *fetch) stoppedShort() bool {
-	tooSlowForAll := errors.Is(f.err, errSlow) && len(f.epochs) > 1
+func (f *delivery) stoppedShort() bool {
+	tooSlowForAll := errors.Is(f.err, fetch.ErrSlow) && len(f.epochs) > 1
 	return tooSlowForAll || errors.Is(f.err, errTooMuch) || errors.Is(f.err, errNoRoom)
 }
 
-func (f *fetch) receive(frame wire.Frame) error {
+func (f *delivery) receive(frame wire.Frame) error {
 	p, err := f.decode(frame)
 	if err != nil {
 		return err
@@ -91,7 +93,7 @@ func (f *fetch) receive(frame wire.Frame) error {
 }
 
 // decode returns a piece that aliases the frame.
-func (f *fetch) decode(frame wire.Frame) (piece, error) {
+func (f *delivery) decode(frame wire.Frame) (piece, error) {
 	if frame.Kind != wire.KindHeldCheckpoint {
 		var m wire.HeldRun
 		err := frame.Decode(&m)
@@ -104,7 +106,7 @@ func (f *fetch) decode(frame wire.Frame) (piece, error) {
 	f.checkpoints++
 	asked := int(f.question.Epochs.Last-f.question.Epochs.First) + 1
 	if f.checkpoints > proof.MaxOffersAtPosition*asked {
-		return piece{}, errJunk
+		return piece{}, fetch.ErrJunk
 	}
 	// One that cannot be read is put down to the epoch that the answer has got to.
 	p := piece{epoch: f.reached, checkpoint: true, bytes: m.Checkpoint, keyShare: m.KeyShare, outsideGrant: m.OutsideGrant}
@@ -115,7 +117,7 @@ func (f *fetch) decode(frame wire.Frame) (piece, error) {
 }
 
 // free forgets the answer, and gives back its memory.
-func (f *fetch) free() {
+func (f *delivery) free() {
 	f.account.giveBack(f.size)
 	f.arena.Free()
 	f.pieces = nil

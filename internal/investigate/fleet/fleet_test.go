@@ -1,0 +1,51 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// Too few servers answered for any of the hosts. By the end of the round they are back, or not.
+func TestUnfinishedHostsAreTriedAgainWhileThatHelps(t *testing.T) {
+	const hosts = 1000
+	for name, c := range map[string]struct {
+		isFinished        func(host string) bool
+		tried, unfinished int
+	}{
+		"the servers are back":       {func(string) bool { return true }, hosts, 0},
+		"a thief has ruined ten":     {func(host string) bool { return len(host) > len("web-9") }, hosts, 10},
+		"the servers are still away": {func(string) bool { return false }, firstRetries, hosts},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var reports []*rebuild.Report
+			for i := range hosts {
+				reports = append(reports, standIn(fmt.Sprint("web-", i), rebuild.Unavailable, ""))
+			}
+			var tried atomic.Int64
+			again := func(_ context.Context, host string) (*rebuild.Report, error) {
+				tried.Add(1)
+				if c.isFinished(host) {
+					return &rebuild.Report{Host: host, Verdict: rebuild.Intact}, nil
+				}
+				return standIn(host, rebuild.Unavailable, ""), nil
+			}
+			round := Round{Investigator: new(rebuild.Investigator), Jobs: UsualJobs}
+			if err := round.retryUnfinished(t.Context(), reports, again); err != nil {
+				t.Fatal(err)
+			}
+			left := 0
+			for _, report := range reports {
+				if unfinished(report) {
+					left++
+				}
+			}
+			if int(tried.Load()) != c.tried || left != c.unfinished {
+				t.Errorf("%d hosts were tried again, and %d are unfinished", tried.Load(), left)
+			}
+		})
+	}
+}

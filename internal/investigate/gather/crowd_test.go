@@ -1,0 +1,225 @@
+package gather
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// A crowd is many hosts of one cluster.
+type crowd struct {
+	names   []string
+	streams map[string]*stream
+}
+
+var smallHosts = sync.OnceValue(func() *crowd {
+	world := fixture.New()
+	hosts := &crowd{streams: map[string]*stream{}}
+	for i := range 200 {
+		name := fmt.Sprint("web-", i)
+		s := &stream{Host: world.Enroll(name, 1)}
+		s.seal(chain.Stop, []byte("entry"))
+		hosts.names = append(hosts.names, name)
+		hosts.streams[name] = s
+	}
+	return hosts
+})
+
+// An outcome is what became of a crowd.
+type outcome struct {
+	took                time.Duration
+	entries, incomplete int
+}
+
+// rebuild gathers all hosts, a few at a time, so that a small crowd has as many turns as a fleet.
+func (hosts *crowd) rebuild(t *testing.T, jobs int, groups ...group) (o outcome) {
+	client := hosts.streams[hosts.names[0]].newTrial(groups...)
+	for server, conduct := range client.servers {
+		client.servers[server] = func(c *call) error {
+			c.stream = hosts.streams[c.question.(wire.Part).About()]
+			return conduct(c)
+		}
+	}
+	sinks := make([]*trial, len(hosts.names))
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		g := New(client, patience)
+		defer g.Close()
+		var running errgroup.Group
+		running.SetLimit(jobs)
+		for i, name := range hosts.names {
+			sinks[i] = hosts.streams[name].newTrial()
+			running.Go(func() (err error) {
+				job := Job{Host: name, Window: chain.Whole, Among: 1024, Expect: func(uint64) {}}
+				sinks[i].heardOnWhereToLook, err = g.Run(t.Context(), job, sinks[i])
+				return err
+			})
+		}
+		if err := running.Wait(); err != nil {
+			t.Error(err)
+		}
+		o.took = time.Since(began)
+	})
+	for _, sink := range sinks {
+		o.entries += sink.entries
+		if min(sink.heard, sink.heardOnWhereToLook) < disperse.Quorum {
+			o.incomplete++
+		}
+	}
+	return o
+}
+
+// exceptProbes answers at once the questions that take no work, so that it never counts as silent.
+func exceptProbes(others conduct) conduct {
+	return func(c *call) error {
+		fetch, isFetch := c.question.(*wire.Fetch)
+		outlines, isOutlines := c.question.(*wire.AskOutlines)
+		if isFetch && fetch.Epochs.Last == 0 || isOutlines && outlines.Epochs.Last == 0 {
+			return nil
+		}
+		return others(c)
+	}
+}
+
+// With three more servers down, every host needs the liars to make seven.
+func TestLiarsDelayARunByABoundedTime(t *testing.T) {
+	t.Parallel()
+	hosts := smallHosts()
+	stalls := after(time.Hour, honest)
+	for name, liar := range map[string]conduct{
+		"silent":                      stalls,
+		"silent, except to probes":    exceptProbes(stalls),
+		"true, and just in time":      exceptProbes(after(justInTime, honest)),
+		"true, and two seconds late":  exceptProbes(after(2*time.Second, honest)),
+		"late with outlines only":     on(wire.KindAskOutlines, exceptProbes(after(justInTime, honest)), honest),
+		"boastful, and late with it":  on(wire.KindAskOutlines, boasts, on(wire.KindFetch, exceptProbes(after(justInTime, honest)), honest)),
+		"phantoms, and late with all": on(wire.KindAskStatement, claims(1), on(wire.KindAskOutlines, phantoms, exceptProbes(after(justInTime, empty)))),
+		"lives that do not exist":     on(wire.KindAskStatement, claims(200), exceptProbes(after(time.Second, honest))),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := hosts.rebuild(t, 4, group{3, liar}, group{3, down}, group{4, after(time.Millisecond, honest)})
+			t.Logf("%+v", o)
+			if o.took > 90*time.Second || o.entries != len(hosts.names) {
+				t.Errorf("%d of %d entries after %v", o.entries, len(hosts.names), o.took)
+			}
+		})
+	}
+}
+
+// Three are down, so each of the others is needed for every host. What keeps some of them
+// from answering at once must leave the other hosts complete.
+func TestHonestServersAreWaitedForThroughoutARun(t *testing.T) {
+	t.Parallel()
+	hosts := smallHosts()
+	distant := after(200*time.Millisecond, honest)
+	chokesOnOneHost := func(c *call) error {
+		if c.Stream().Host == hosts.names[0] && c.question.Kind() == wire.KindAskOutlines {
+			return exceptProbes(after(time.Hour, honest))(c)
+		}
+		return distant(c)
+	}
+	wakes := sync.OnceValue(func() time.Time { return time.Now().Add(patience * 3 / 2) })
+	paused := func(c *call) error { return after(time.Until(wakes()), distant)(c) }
+
+	for name, c := range map[string]struct {
+		conduct
+		incomplete int
+	}{
+		"they are far away":            {distant, 0},
+		"a thief makes one host slow":  {chokesOnOneHost, 1},
+		"they are paused at the start": {paused, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := hosts.rebuild(t, 1, group{3, c.conduct}, group{3, down}, group{4, honest})
+			if o.incomplete > c.incomplete || o.entries != len(hosts.names) {
+				t.Errorf("%d of %d entries, and %d hosts incomplete", o.entries, len(hosts.names), o.incomplete)
+			}
+		})
+	}
+}
+
+// A link carries all servers' answers at one rate, a packet from each in turn.
+type link struct {
+	bytesPerSecond int
+
+	mu        sync.Mutex
+	busyUntil time.Time
+	carried   int
+}
+
+func (l *link) carry(ctx context.Context, size int) error {
+	const packet = 4 << 10
+	for ; size > 0; size -= packet {
+		l.mu.Lock()
+		if now := time.Now(); l.busyUntil.Before(now) {
+			l.busyUntil = now
+		}
+		l.busyUntil = l.busyUntil.Add(time.Duration(min(size, packet)) * time.Second / time.Duration(l.bytesPerSecond))
+		l.carried += min(size, packet)
+		wait := time.Until(l.busyUntil)
+		l.mu.Unlock()
+		if err := sleep(ctx, wait); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *link) inFrontOf(server conduct) conduct {
+	return func(c *call) error {
+		each := c.each
+		c.each = func(f wire.Frame) error {
+			if err := l.carry(c, len(f.Body)); err != nil {
+				return err
+			}
+			return each(f)
+		}
+		return server(c)
+	}
+}
+
+// Ten honest servers share the investigator's link. However slow that is, none of them
+// is at fault, and asking more of them would only slow it further.
+func TestARebuildFinishesOnASlowLink(t *testing.T) {
+	t.Parallel()
+	const epochs, entries, entrySize = 40, 3000, 300
+	s := &stream{Host: fixture.New().Enroll("web-1", 1)}
+	d := disk{}
+	batch := slices.Repeat([][]byte{bytes.Repeat([]byte{'x'}, entrySize)}, entries/100)
+	for range epochs {
+		s.seal(chain.More, batch...)
+		k := &kept{sealed: s.epochs[len(s.epochs)-1]}
+		for range 99 {
+			k.more = append(k.more, s.Batch(chain.More, batch...))
+		}
+		d[1] = append(d[1], k)
+	}
+	for _, bytesPerSecond := range []int{1_000_000, 125_000} {
+		t.Run(fmt.Sprint(bytesPerSecond), func(t *testing.T) {
+			l := &link{bytesPerSecond: bytesPerSecond}
+			r := s.newTrial(group{10, l.inFrontOf(d.serve)})
+			r.run(t, Job{Window: chain.Whole, Among: 1})
+			t.Logf("%v, %d bytes", r.took, l.carried)
+			if r.entries != epochs*entries || r.heard < disperse.Quorum {
+				t.Errorf("%d of %d entries, on the word of %d servers", r.entries, epochs*entries, r.heard)
+			}
+			if needed := epochs * entries * entrySize; l.carried > needed*3/2 {
+				t.Errorf("the link carried %d bytes for entries of %d", l.carried, needed)
+			}
+		})
+	}
+}

@@ -1,0 +1,110 @@
+package gather
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
+)
+
+// An audit skims the epochs that are ordinary: it reads their checkpoints, and takes the rest
+// from seven outlines that agree (see proof.AgreedSpan). Seven honest servers agree among
+// themselves, so liars cannot make it read more.
+
+// agreedSpan returns what seven servers have listed alike of an epoch, or nil.
+func (p *page) agreedSpan(epoch uint32) *chain.Span {
+	var outlines [disperse.Servers]*chain.Outline
+	for server := range p.listings {
+		l := p.listings[server].Load()
+		if h := l.at(epoch); h != nil && l.state != chain.Starting {
+			outlines[server] = &h.outline
+		}
+	}
+	return proof.AgreedSpan(&outlines)
+}
+
+// findOrdinary returns the spans of a page's epochs that can be skimmed, up to a last epoch.
+//
+// The page was made as soon as any seven had answered, and three of those may have lied. So
+// if some epoch is not agreed on, the other servers get a moment to answer too.
+func (l *lifeReader) findOrdinary(ctx context.Context, p *page, last uint32) map[uint32]*chain.Span {
+	timeUp := time.NewTimer(l.gatherer.grace() + 2*p.took)
+	defer timeUp.Stop()
+	ordinary := map[uint32]*chain.Span{}
+	for {
+		changed := p.changed.next()
+		_, pending := p.snapshot()
+		allAgreed := true
+		for _, epoch := range p.listed {
+			if epoch > last || ordinary[epoch] != nil {
+				continue
+			}
+			span := p.agreedSpan(epoch)
+			if span == nil {
+				allAgreed = false
+			} else if proof.IsOrdinary(span, l.job.Window) {
+				ordinary[epoch] = span
+			}
+		}
+		if allAgreed || pending == 0 {
+			return ordinary
+		}
+		p.askReserve()
+		select {
+		case <-changed:
+		case <-timeUp.C:
+			return ordinary
+		case <-ctx.Done():
+			return ordinary
+		}
+	}
+}
+
+// skim settles ordinary epochs by their checkpoints. If a thief has signed a rival of one
+// of them, it reports false, and the headers have to be read.
+func (s *sweep) skim(ctx context.Context, p *page, numbers []uint32, limit int64) (_ result, ok bool, err error) {
+	c := &chunk{reader: s.reader, page: p, lastIndex: s.lastIndex, limit: limit, checkpointsOnly: true}
+	r, err := c.run(ctx, numbers)
+	if err != nil || len(r.epochs) == 0 {
+		return result{}, false, err
+	}
+	for _, e := range r.epochs {
+		if !e.SumUp(p.ordinary[e.Epoch]) {
+			r.lease.release()
+			return result{}, false, nil
+		}
+	}
+	s.reader.account.memory.learn(epochCost, s.reader.entrySize.Load())
+	return r, true, nil
+}
+
+// checkpointsOf returns as much of an outline as a chunk that skims can compare with what it gets.
+func checkpointsOf(outline *chain.Outline) *chain.Outline {
+	reduced := &chain.Outline{Epoch: outline.Epoch}
+	for i := range outline.Spans {
+		if span := &outline.Spans[i]; span.Indexes.First == 0 {
+			reduced.Spans = append(reduced.Spans, chain.Span{Checkpoint: span.Checkpoint, Tip: span.Checkpoint})
+		}
+	}
+	return reduced
+}
+
+// readHeaders replaces the held epoch if it was skimmed, and the next does not vouch for it.
+func (o *outlet) readHeaders(ctx context.Context, next item) error {
+	held := o.held.SignedEpoch
+	if held == nil || !held.NeedsHeaders(next.SignedEpoch) {
+		return nil
+	}
+	// Should the servers no longer show it, the epoch is missing like any other.
+	o.hold(item{})
+	// The last epoch of a sweep is never skimmed.
+	return o.reader.sweep(ctx, chain.Only(held.Epoch), chain.MaxEpochBatches, func(it item) error {
+		if !it.signed() {
+			return o.take(ctx, it)
+		}
+		o.hold(it)
+		return nil
+	})
+}

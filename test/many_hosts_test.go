@@ -1,0 +1,107 @@
+package test
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/labtest"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// plantedEntries is what plant gives a host whose thief adds nothing.
+const plantedEntries = 3
+
+// upWithSmallHosts starts a cluster that holds a few entries of each of many hosts.
+func upWithSmallHosts(t *testing.T, count int) *cluster.Cluster {
+	plantings := map[string]planting{}
+	for i := range count {
+		plantings[fmt.Sprint("web-", i)] = func(*fixture.Host) []*chain.Batch { return nil }
+	}
+	return upWithPlantings(t, plantings)
+}
+
+var questionsOfParts = regexp.MustCompile(`shardwitness_server_questions_total{kind="parts"} (\d+)`)
+
+// questionsAnswered returns how many questions about hosts a server has been asked.
+func questionsAnswered(t *testing.T, c *cluster.Cluster, server int) int {
+	response, err := http.Get("http://" + c.MetricsAddress(server) + "/metrics")
+	must(t, err)
+	defer response.Body.Close()
+	page, err := io.ReadAll(response.Body)
+	must(t, err)
+	match := questionsOfParts.FindSubmatch(page)
+	if match == nil {
+		t.Fatalf("server %d does not count its questions", server)
+	}
+	count, err := strconv.Atoi(string(match[1]))
+	must(t, err)
+	return count
+}
+
+func rebuildAll(t *testing.T, c *cluster.Cluster, flags ...string) (summary fleet.Summary) {
+	dir := t.TempDir()
+	args := []string{"rebuild", "--cluster", c.File(), "--identity", c.Investigator(), "--all", "--out", dir}
+	out := labtest.Run(t, nil, c.Programs.Shardwitness(), append(args, flags...)...)
+	text, err := os.ReadFile(filepath.Join(dir, "summary.json"))
+	if err != nil {
+		t.Fatalf("%v: %s", err, out.Stderr)
+	}
+	must(t, json.Unmarshal(text, &summary))
+	return summary
+}
+
+func TestRebuildingAllHostsAsksOneQuestionForFifty(t *testing.T) {
+	t.Parallel()
+	const hosts = 2000
+	c := upWithSmallHosts(t, hosts)
+	var before []int
+	for _, server := range cluster.All() {
+		before = append(before, questionsAnswered(t, c, server))
+	}
+
+	summary := rebuildAll(t, c)
+	if summary.Entries != hosts*plantedEntries || summary.Tally[rebuild.Incomplete] > 0 {
+		t.Errorf("%d entries, of hosts that are %v", summary.Entries, summary.Tally)
+	}
+	for _, server := range cluster.All() {
+		asked := questionsAnswered(t, c, server) - before[server]
+		t.Logf("server %d was asked %d questions", server, asked)
+		if asked > hosts/50 {
+			t.Errorf("server %d was asked %d questions about %d hosts", server, asked, hosts)
+		}
+	}
+}
+
+func TestSlicesHaveEveryHostOnce(t *testing.T) {
+	t.Parallel()
+	const hosts, slices = 30, 3
+	c := upWithSmallHosts(t, hosts)
+	seen := map[string]bool{}
+	for index := range uint64(slices) {
+		slice := fleet.Slice{Index: index, Of: slices}
+		summary := rebuildAll(t, c, "--slice", slice.String())
+		if summary.Slice != slice || len(summary.Reports) == 0 {
+			t.Errorf("slice %v has %d hosts, and calls itself %v", slice, len(summary.Reports), summary.Slice)
+		}
+		for _, report := range summary.Reports {
+			if seen[report.Host] || report.Entries != plantedEntries {
+				t.Errorf("slice %v has %d entries of %s; an earlier one had it: %v", slice, report.Entries, report.Host, seen[report.Host])
+			}
+			seen[report.Host] = true
+		}
+	}
+	if len(seen) != hosts {
+		t.Errorf("the slices have %d of %d hosts", len(seen), hosts)
+	}
+}
