@@ -28,7 +28,7 @@ func leastRate(paces []float64) float64 {
 	}
 	slices.Sort(paces)
 	fourthSlowest := paces[disperse.Liars]
-	return min(ampleRate, fourthSlowest/paceSlack)
+	return min(ampleRate, max(fourthSlowest/paceSlack, hopelessRate))
 }
 
 // notePace records what a question has brought since the last look, and returns the least rate.

@@ -23,6 +23,8 @@ const (
 	// A slower one may be paceSlack times as slow as those of four servers.
 	ampleRate = 64 << 10
 	paceSlack = 8
+	// No link is as slow as this. Four liars or more could otherwise trickle for ever.
+	hopelessRate = 64
 	// A pace counts for so many times the patience.
 	paceMemory = 10
 	// Only the first bytes of an answer earn time. They are as many as the largest honest answer
