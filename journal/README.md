@@ -61,6 +61,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [liars-and-writes.md](liars-and-writes.md) | Hostile against killed, like for like |
 | [rebuild-speed.md](rebuild-speed.md) | Where its time goes |
 | [history.md](history.md) | Ninety days of one host |
+| [many-hosts-at-once.md](many-hosts-at-once.md) | Rebuilding a thousand hosts side by side: memory, doubt, syncs, and the audit that skims |
 | [fleet-tools.md](fleet-tools.md) | Listing and auditing 40,000 hosts |
 
 | Doubting | |

@@ -657,6 +657,26 @@ Either can decide a fork wrongly, and the verdict said nothing of it. It is now 
 
 ## Getting a rebuild done
 
+### An old denial kept honest servers from being asked
+
+Seed 109554; `TestAStaleListingDoesNotMakeARebuildWaitForALiar`. Liars listed epochs that the host had yet to write, and five honest servers denied
+them. When the host had written them, those five were never asked, and each epoch waited for a liar's share: 5 of 100 entries after 66 minutes, on the test's
+clock. Once a share is overdue, servers that listed none are now asked too.
+
+### On a slow link a rebuild blamed the servers
+
+`TestARebuildFinishesOnASlowLink`. Each answer had to bring 64 KiB a second, and dozens shared the link. When they were late, more servers were asked. At 8 Mbit/s the test
+got 28,200 of 120,000 entries, and at 240 kbit/s none. The fetcher now measures each server against the others.
+
+### Ten liars that trickled held a rebuild for ever
+
+`TestTenHostileProcesses`, in the first version of that measure: if all ten send a byte a second, each keeps up with the others. There is a floor now.
+
+### Liars had a fresh allowance for every host
+
+`TestLiarsDelayARunByABoundedTime`. With three more servers down, 200 hosts at four at a time took 3 to 15 minutes, in proportion to their number. See
+[many hosts at once](many-hosts-at-once.md).
+
 ### Three liars could fill the memory of a rebuild, and of repair
 
 `TestJunkTakesBoundedMemory`, with 40 questions open at once. Frames of 12 MB that never finish took 1,820 MiB in a rebuild,

@@ -53,9 +53,7 @@ is not the limit. A server checks a block's checksum before it sends the headers
 stores, over a petabyte each. That is practical as a daily audit of the last day, or for the hosts and weeks in question,
 and not for everything at once.
 
-Not built: an audit that reads only checkpoints, and takes an epoch as whole when four servers' outlines run from its
-checkpoint to the fingerprint that the next checkpoint names. It should cost less than the first row at any rate of
-entries, but needs a second way to judge an epoch.
+An audit now reads only the checkpoints of ordinary epochs: see [many hosts at once](many-hosts-at-once.md#the-audit-that-skims).
 
 ## rebuild into a folder
 
@@ -64,4 +62,4 @@ resuming, a host is kept only if its files still have the hashes in its report. 
 because the servers may have lost since what they gave then. The unit is the host: one that was cut off begins again.
 
 Each rebuild used to have its own bounds on memory and connections. Those of a round now divide them. With `--jobs 32`, at
-load 85 to 130, 7,574 of the 40,000 hosts were written in the 25 s before we killed it. The run was not taken to its end.
+load 85 to 130, 7,574 of the 40,000 hosts were written in the 25 s before we killed it. The run was not taken to its end. [Many hosts at once](many-hosts-at-once.md) has what came after.

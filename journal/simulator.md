@@ -85,7 +85,7 @@ The 36 failures at f2f54f0 were of four kinds. The run has not been repeated sin
 | An emitter closed without an error, and an entry was never reported as saved | 15 | Fixed in 742b127, except on a full disk. Seven of the seeds were traced to that cause. |
 | Entries that had rightly expired were called a gap | 16 | Six seeds were traced; see below. Floors have since [given way to cuts](#expiry-by-cuts). |
 | An emitter could not save after healing: seeds 104740, 128337, 135408 and 146937 | 4 | Only 135408 was traced; see below. Its cause went with closing. |
-| A rebuild amid faults did not end in time: seed 109554 | 1 | Open, and not yet looked at. |
+| A rebuild amid faults did not end in time: seed 109554 | 1 | Fixed: [an old denial](bugs.md#an-old-denial-kept-honest-servers-from-being-asked). |
 
 ## What it found
 

@@ -7,6 +7,7 @@ import (
 
 // auditCaveat says what an audit leaves unchecked.
 const auditCaveat = "An audit checks checkpoints and signed headers, and takes four servers' word that they hold the shares. " +
+	"Of an uneventful epoch that seven servers outline alike, and whose end the next checkpoint names, it reads only the checkpoint. " +
 	"Only a rebuild finds shares or key shares that were spoiled, entries whose tags fail, " +
 	"and the receipts that decide a fork or show that a clock is wrong."
 

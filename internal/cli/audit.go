@@ -33,6 +33,7 @@ expired is counted in the last line, and listed only with --since.
 
 It asks for no key shares and no data, and takes four servers' word that they hold
 them. So only 'rebuild' finds shares that were spoiled and entries whose tags fail.
+Of an uneventful epoch that seven servers outline alike it reads only the checkpoint.
 
 ` + verdictHelp + `
 It is that of the worst host. A period that has ended can be intact while hosts run.`,
