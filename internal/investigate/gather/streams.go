@@ -192,7 +192,7 @@ func (u *streamUnion) takeWholeCut(f wire.Frame) error {
 	if m.Cut.Epoch != trust.WholeLife || !u.covered(end.Host) || u.reached(end) {
 		return nil
 	}
-	if err := m.Cut.Verify(u.asker.client.Cluster()); err != nil {
+	if err := m.Cut.Verify(u.gatherer.client.Cluster()); err != nil {
 		return err
 	}
 	u.add(LastSigned{Stream: end.Stream, Position: end.Position, NextSeq: m.Cut.FirstSeq})
