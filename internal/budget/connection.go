@@ -285,7 +285,10 @@ func (b *Budget) accountOf(class Class, key Key) *Account {
 		account.pool = &b.peers
 	}
 	if class != Investigator {
-		account.reads = make(chan struct{}, maxReadsByCaller)
+		account.reads = make(places, maxReadsByCaller)
+	}
+	if class == Peer {
+		account.sharedReads = make(places, maxReadsByCaller)
 	}
 	b.byKey[key] = account
 	return account

@@ -10,7 +10,8 @@ import (
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// This file has an answer paid for and sent. What each question is told is in questions.go.
+// This file has an answer paid for and sent. What each question is told is in questions.go
+// and parts.go.
 
 // A response is the answer to one question, while it is being sent.
 type response struct {
@@ -21,6 +22,7 @@ type response struct {
 	isPressing bool
 	unpaid     budget.Work
 	memory     int           // that the connection is charged for it
+	readBuffer int           // of that memory, the store's buffer
 	flushedAt  time.Duration // the uptime when the caller last heard something
 	connErr    error         // why the connection is lost, once it is
 }
@@ -32,6 +34,7 @@ func (s *Server) answer(to *admittedConn, question wire.Frame) error {
 	if err := to.account.Spend(to.meter.ctx, paid); err != nil {
 		return err
 	}
+	s.counters.countQuestion(question.Kind)
 	r := &response{server: s, to: to, flushedAt: s.uptime()}
 	defer r.releaseMemory()
 	to.extendWriteDeadline()
@@ -67,12 +70,17 @@ func (r *response) end(kind wire.Kind, failure error) error {
 	if failure == nil {
 		return r.to.send(&wire.Done{})
 	}
+	return r.to.send(r.explain(kind, failure))
+}
+
+// explain returns what the caller is told of a failure, and logs one that is the server's own.
+func (r *response) explain(kind wire.Kind, failure error) *wire.Error {
 	reason := asWireError(failure)
 	isOwnFault := reason.Code == wire.CodeFailed && r.to.meter.ctx.Err() == nil
 	if isOwnFault {
 		r.server.log.Error("cannot answer", "name", r.to.name, "kind", kind, "error", failure)
 	}
-	return r.to.send(reason)
+	return reason
 }
 
 // memoryFor returns what a question holds until it is answered, apart from buffers.
@@ -106,18 +114,32 @@ func (r *response) releaseMemory() { r.to.meter.Release(r.memory) }
 
 // send adds a message to the answer, and charges for it and for the work of making it.
 func (r *response) send(m wire.Message, work budget.Work) error {
-	r.connErr = r.to.conn.Queue(m)
-	// A thief can make a stream's epochs slow to read, and short to list. The caller must
-	// see that the answer moves, or it would give up on the later epochs too.
-	now := r.server.uptime()
-	if r.connErr == nil && now-r.flushedAt >= flushEvery {
-		r.flushedAt = now
-		r.connErr = r.to.conn.Flush()
+	if err := r.queue(m); err != nil {
+		return err
 	}
-	if r.connErr != nil {
-		return r.connErr
+	if r.isFlushDue() {
+		if err := r.flush(); err != nil {
+			return err
+		}
 	}
 	return r.charge(price.Answer + work)
+}
+
+// queue adds a message to the answer.
+func (r *response) queue(m wire.Message) error {
+	r.connErr = r.to.conn.Queue(m)
+	return r.connErr
+}
+
+// isFlushDue reports whether the caller should hear something. A thief can make a stream's
+// epochs slow to read, and short to list. The caller must see that the answer moves, or it
+// would give up on the later epochs too.
+func (r *response) isFlushDue() bool { return r.server.uptime()-r.flushedAt >= flushEvery }
+
+func (r *response) flush() error {
+	r.flushedAt = r.server.uptime()
+	r.connErr = r.to.conn.Flush()
+	return r.connErr
 }
 
 // charge paces a long answer, so that it leaves room for live writes (R17).

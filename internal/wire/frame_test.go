@@ -63,6 +63,8 @@ func samples() []wire.Message {
 		&wire.HeldRun{Epoch: 1, Run: []byte("run")},
 		&wire.AskRivals{Bids: []wire.Bid{{Stream: stream, Position: chain.Position{Epoch: 1, Index: 2}, Checkpoint: c.Hash(), Hash: b.Fingerprint, Seq: 3}}},
 		&wire.Refuted{Bid: 5, Rival: rival},
+		&wire.AskParts{Parts: []wire.Part{&wire.AskStatement{Question: question}, &wire.AskOutlines{Stream: stream, Epochs: some}, &wire.Fetch{Stream: stream, Want: wire.Data}}},
+		&wire.BeginPart{Number: 700}, &wire.EndPart{}, &wire.EndPart{AskAlone: true}, &wire.EndPart{Failure: &wire.Error{Code: wire.CodeFailed, Text: "no disk"}},
 	}
 }
 
@@ -156,7 +158,7 @@ func FuzzFrames(f *testing.F) {
 		conn := wire.NewConn(replay{from: bytes.NewReader(stream)})
 		for frame, err := conn.Receive(); err == nil && kinds[frame.Kind] != nil; frame, err = conn.Receive() {
 			m := blank(kinds[frame.Kind])
-			cleaned := frame.Kind == wire.KindError || frame.Kind == wire.KindRefusal // their text is made printable
+			cleaned := frame.Kind == wire.KindError || frame.Kind == wire.KindRefusal || frame.Kind == wire.KindEndPart // their text is made printable
 			if frame.Decode(m) == nil && !cleaned && !bytes.Equal(m.Append(nil), frame.Body) {
 				t.Fatalf("%T has a second encoding", m)
 			}

@@ -274,7 +274,8 @@ func TestGreedDoesNotStopWrites(t *testing.T) {
 	bulk.says = func(uint64) string { return string(make([]byte, 100<<10)) }
 	bulk.epoch(t, 8, chain.More)
 	bulk.save(t)
-	everything := &wire.Fetch{Stream: bulk.Stream(), Epochs: chain.Everything, Indexes: chain.Everything, Want: wire.Checkpoints | wire.Headers | wire.Data}
+	fetch := &wire.Fetch{Stream: bulk.Stream(), Epochs: chain.Everything, Indexes: chain.Everything, Want: wire.Checkpoints | wire.Headers | wire.Data}
+	everything := &wire.AskParts{Parts: []wire.Part{fetch}}
 
 	ctx, stop := context.WithCancel(t.Context())
 	var wg sync.WaitGroup

@@ -265,7 +265,7 @@ func unreadEchoes(r *rig, _ *bystander) move {
 // of the liars never reads its answers.
 func questions(r *rig, victim *bystander) move {
 	fetch := &wire.Fetch{Stream: victim.Stream(), Epochs: chain.Everything, Indexes: chain.Everything, Want: wire.Headers | wire.Data}
-	frames := append(framesOf(20, fetch), framesOf(20, &wire.AskStatus{})...)
+	frames := append(framesOf(20, &wire.AskParts{Parts: []wire.Part{fetch}}), framesOf(20, &wire.AskStatus{})...)
 	asHost := r.as(r.hostKeys(), func(conn *wire.Conn, _ int) error { return repeat(conn, frames) })
 	asPeer := r.as(r.peers, func(conn *wire.Conn, key int) error {
 		if key > 0 {

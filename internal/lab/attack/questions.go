@@ -3,6 +3,7 @@ package attack
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -73,6 +74,9 @@ func question(streams []chain.Stream, isServer bool) wire.Message {
 		&wire.AskRivals{},
 	}
 	chosen := oneOf(questions)
+	if part, isPart := chosen.(wire.Part); isPart {
+		return &wire.AskParts{Parts: slices.Repeat([]wire.Part{part}, oneOf([]int{1, 1, 2, wire.MaxParts}))}
+	}
 	if rivals, ok := chosen.(*wire.AskRivals); ok && isServer {
 		rivals.Bids = falseBids(streams)
 	}

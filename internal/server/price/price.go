@@ -55,6 +55,12 @@ const (
 	Fragment = budget.Microsecond
 	// Fetch is beginning to read an epoch's shares.
 	Fetch = 4 * LookUp
+	// SharedLookUp and SharedFetch take the place of those two for a part that shares its
+	// question. Its neighbours have just been read, and no system call is made for it alone.
+	SharedLookUp budget.Work = 4 << 10
+	SharedFetch              = 2 * SharedLookUp
+	// WastedDraft is finding out that a statement or a list is too long to share a question.
+	WastedDraft budget.Work = 256 << 10
 	// CatalogueRow is reading what one file holds of one chapter of a stream.
 	CatalogueRow budget.Work = 192
 	// ComparedStretch is looking up one stretch, or comparing it with a peer's.
@@ -72,6 +78,8 @@ const (
 	CheckpointMemory = 1 << 10
 	// QuestionMemory is what any answer under way takes, apart from its buffers.
 	QuestionMemory = 32 << 10
+	// PartMemory is added for each of its parts, if it has several.
+	PartMemory = 1 << 10
 	// ListedStreamMemory is added for each stream, if the answer goes through them all.
 	ListedStreamMemory = 32
 	// CutsMemory is one part of a list of cuts.
@@ -84,6 +92,9 @@ const (
 	SpanMemory            = 256
 	FingerprintPageMemory = 520
 )
+
+// OfStatement returns what it costs to find what is held of a host with so many lives.
+func OfStatement(lives int) budget.Work { return SharedLookUp * budget.Work(max(lives, 1)) }
 
 // OfOffer returns what it costs to take a frame of this kind and size from an emitter.
 func OfOffer(kind wire.Kind, size int) budget.Work {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -64,10 +65,15 @@ func (s *Store) readDirect(f *file, buf []byte, offset int64) (int, error) {
 
 // readBlocksAt is readAt for the bytes that pieces point to.
 func (s *Store) readBlocksAt(f *file, buf []byte, offset int64, mode durable.Mode) ([]byte, error) {
+	return s.readBlocksUntil(s.ctx, f, buf, offset, mode)
+}
+
+// readBlocksUntil is readBlocksAt, and stops waiting for the remote store when ctx ends.
+func (s *Store) readBlocksUntil(ctx context.Context, f *file, buf []byte, offset int64, mode durable.Mode) ([]byte, error) {
 	if !f.remote {
 		return s.readAt(f, buf, offset, mode)
 	}
-	b, err := s.bucket.readAt(s.ctx, f.object(), buf, offset)
+	b, err := s.bucket.readAt(ctx, f.object(), buf, offset)
 	if len(b) < len(buf) && f.retired.Load() {
 		return nil, errRetired
 	}
@@ -112,7 +118,7 @@ type stretch struct {
 	bytes []byte
 }
 
-func (s *Store) fetch(into *haul, pieces []piece) error {
+func (s *Store) fetch(ctx context.Context, into *haul, pieces []piece) error {
 	into.stretches = map[*file][]stretch{}
 	for i := range pieces {
 		for _, e := range pieces[i].extents {
@@ -130,7 +136,7 @@ func (s *Store) fetch(into *haul, pieces []piece) error {
 	free := into.buf[:total]
 	for f, stretches := range into.stretches {
 		for i, t := range stretches {
-			b, err := s.readBlocksAt(f, free[:t.length], t.offset, durable.Read)
+			b, err := s.readBlocksUntil(ctx, f, free[:t.length], t.offset, durable.Read)
 			if err != nil {
 				return err
 			}

@@ -436,3 +436,31 @@ func TestASegmentWhoseObjectIsMissingGoesOnceNothingInItIsWanted(t *testing.T) {
 		t.Fatalf("%+v", s.Stats())
 	}
 }
+
+func TestARemoteStoreThatIsAwayHoldsUpNoLocalStream(t *testing.T) {
+	t.Parallel()
+	remote, old, young := startS3(t), newHost(0), newHost(2)
+	s := open(t, t.TempDir(), remote.options())
+	history(t, s, old)
+	must(t, s.moveSegments())
+	must(t, s.Append(young.epochs(1, 2)))
+
+	for _, state := range []int32{up, down, silent} {
+		remote.state.Store(state)
+		reader, got := newCollector(t, s, 1<<20)
+		must(t, reader.Local([]Want{allOf(old, 0), allOf(young, 1)}))
+		if len(got) != 1 || len(got[1]) == 0 || !slices.Equal(tagsOf(reader.Remote), []int{0}) {
+			t.Fatalf("state %d: %d were read, and %v need the remote store", state, len(got), tagsOf(reader.Remote))
+		}
+		must(t, reader.FromRemote())
+		if state == up && (len(reader.Left) > 0 || len(got[0]) != len(blocksAlone(t, s, allOf(old, 0)))) {
+			t.Fatalf("%d blocks came from the remote store, and %v are left", len(got[0]), tagsOf(reader.Left))
+		}
+		if state != up && (len(got) != 1 || !slices.Equal(tagsOf(reader.Left), []int{0})) {
+			t.Fatalf("state %d: %d were read, and %v are left", state, len(got), tagsOf(reader.Left))
+		}
+	}
+	if s.Losses() > 0 {
+		t.Fatal("giving up on the remote store counts as a loss:", s.TakeLosses())
+	}
+}
