@@ -60,6 +60,7 @@ func (c *call) deliver(frame wire.Frame) (isWanted bool, err error) {
 func (c *call) result() error {
 	c.delivering.Lock()
 	defer c.delivering.Unlock()
+	c.Each = nil // a slow server's lane must not keep the caller's memory
 	return c.err
 }
 
@@ -114,7 +115,7 @@ func (f *Fetcher) endCall(c *call, end *wire.EndPart) {
 		f.servers[c.Server].lanes[laneOf(c)].add(c)
 		f.dispatch(c.Server)
 	case end.Failure != nil:
-		f.servers[c.Server].noteRefused(c)
+		f.servers[c.Server].noteFailed(end.Failure)
 		c.end(fromServer(c.Server, end.Failure))
 	default:
 		f.servers[c.Server].noteDelivered(c)

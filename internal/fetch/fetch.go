@@ -101,6 +101,9 @@ func New(client Client, config Config) *Fetcher {
 		config.LargeAtOnce = defaultLargeAtOnce
 	}
 	f := &Fetcher{client: client, config: config}
+	for i := range f.servers {
+		f.servers[i].lanes = newLanes(config.LargeAtOnce)
+	}
 	f.lifetime, f.stop = context.WithCancelCause(context.Background())
 	f.SetLinger(config.Linger)
 	return f

@@ -17,7 +17,7 @@ type Hedge struct {
 
 	mu           sync.Mutex
 	waiting      [disperse.Servers]int // requests
-	timer        *time.Timer           // runs while there are any
+	timer        *time.Timer
 	anyDelivered bool
 	deadline     time.Time
 	isLate       bool
@@ -25,10 +25,14 @@ type Hedge struct {
 
 // NewHedge returns a hedge whose time begins now.
 func (f *Fetcher) NewHedge() *Hedge {
-	return &Hedge{fetcher: f, late: make(chan struct{}), deadline: time.Now().Add(blindHedge + f.Linger())}
+	h := &Hedge{fetcher: f, late: make(chan struct{})}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.expireAfter(blindHedge + f.Linger())
+	return h
 }
 
-// Late is closed once a request is overdue.
+// Late is closed once the servers that were asked first have had their time.
 func (h *Hedge) Late() <-chan struct{} { return h.late }
 
 // Ask is Fetcher.Ask for one of the hedge's requests.
@@ -36,7 +40,6 @@ func (h *Hedge) Ask(ctx context.Context, request Request) error {
 	began := time.Now()
 	h.mu.Lock()
 	h.waiting[request.Server]++
-	h.schedule()
 	h.mu.Unlock()
 
 	err := h.fetcher.Ask(ctx, request)
@@ -47,9 +50,8 @@ func (h *Hedge) Ask(ctx context.Context, request Request) error {
 	if err == nil && !h.anyDelivered {
 		h.anyDelivered = true
 		// One request may have caught a question that was just leaving, while another lingers.
-		h.deadline = time.Now().Add(leastHedge + 2*time.Since(began) + 2*h.fetcher.Linger())
+		h.expireAfter(leastHedge + 2*time.Since(began) + 2*h.fetcher.Linger())
 	}
-	h.schedule()
 	return err
 }
 
@@ -63,14 +65,13 @@ func (h *Hedge) waitedFor() disperse.Set {
 	return servers
 }
 
-// schedule sets the timer for the deadline, if anything is waited for. The mutex is held.
-func (h *Hedge) schedule() {
+// expireAfter moves the deadline. The mutex is held.
+func (h *Hedge) expireAfter(wait time.Duration) {
 	if h.timer != nil {
 		h.timer.Stop()
 	}
-	if !h.isLate && h.waitedFor() != 0 {
-		h.timer = time.AfterFunc(time.Until(h.deadline), h.expire)
-	}
+	h.deadline = time.Now().Add(wait)
+	h.timer = time.AfterFunc(wait, h.expire)
 }
 
 func (h *Hedge) expire() {
@@ -79,15 +80,13 @@ func (h *Hedge) expire() {
 
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	waitedFor := h.waitedFor()
-	if h.isLate || waitedFor == 0 || now.Before(h.deadline) {
+	if h.isLate || now.Before(h.deadline) {
 		return
 	}
 	// If four servers are all sending and none is done, an honest one is among them, and the
 	// link is slow. Asking more of them would only slow it further.
-	if !h.anyDelivered && (waitedFor&sending).Len() > disperse.Liars {
-		h.deadline = now.Add(blindHedge)
-		h.schedule()
+	if !h.anyDelivered && (h.waitedFor()&sending).Len() > disperse.Liars {
+		h.expireAfter(blindHedge)
 		return
 	}
 	h.isLate = true

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -8,10 +9,13 @@ import (
 
 // Each server has four lanes, so that no kind of part waits behind a slower kind.
 const (
-	listsLane        = iota // statements and outlines
-	fetchesLane             // fetches that share questions
-	aloneListsLane          // large or slow parts, each in a question of its own
-	aloneFetchesLane        //
+	// Small parts share questions. Lists are statements and outlines.
+	listsLane = iota
+	fetchesLane
+	// Large or slow parts each have a question of their own.
+	aloneListsLane
+	aloneFetchesLane
+
 	laneCount
 )
 
@@ -34,7 +38,20 @@ type lane struct {
 	size    int       // that their answers are expected to have
 	sendBy  time.Time // the earliest of theirs
 	open    int       // questions that somebody waits for
+	window  int       // how many of those there may be
+	widest  int       // that the window may become
 	timer   *time.Timer
+}
+
+func newLanes(largeAtOnce int) (lanes [laneCount]lane) {
+	lanes[listsLane].widest = openQuestions
+	lanes[fetchesLane].widest = openQuestions
+	lanes[aloneListsLane].widest = largeAtOnce
+	lanes[aloneFetchesLane].widest = largeAtOnce
+	for i := range lanes {
+		lanes[i].window = min(openQuestions, lanes[i].widest)
+	}
+	return lanes
 }
 
 func (l *lane) add(c *call) {
@@ -51,12 +68,16 @@ func (l *lane) isDue(now time.Time) bool {
 	return isFull || !now.Before(l.sendBy)
 }
 
-// hasRoom reports whether another question may be opened.
-func (l *lane) hasRoom(largeAtOnce int) bool {
-	if l.waiting[0].isAlone {
-		return l.open < largeAtOnce
+// resize is told how long a question took. The window grows while answers come well within the
+// patience, and shrinks when they do not. Otherwise so many of them would share a slow link that
+// some would get nothing for all that time.
+func (l *lane) resize(took, patience time.Duration) {
+	switch {
+	case took < patience/2:
+		l.window = min(l.window+1, l.widest)
+	case took >= patience:
+		l.window = max(l.window/2, min(leastOpenQuestions, l.widest))
 	}
-	return l.open < openQuestions
 }
 
 // take removes the calls for one question, the oldest first. It passes over those that have ended.
@@ -76,6 +97,9 @@ func (l *lane) take() []*call {
 		if c.isAlone {
 			break
 		}
+	}
+	if len(l.waiting) > 0 && !l.waiting[0].isAlone {
+		l.sendBy = slices.MinFunc(l.waiting, func(a, b *call) int { return a.sendBy.Compare(b.sendBy) }).sendBy
 	}
 	return taken
 }
@@ -120,7 +144,7 @@ func (f *Fetcher) dispatchLane(server int, l *lane) {
 		case silence != nil:
 			f.dispatchAt(server, l, silence.hopefulUntil)
 			return
-		case !l.hasRoom(f.config.LargeAtOnce):
+		case l.open >= l.window:
 			return
 		case !l.isDue(now):
 			f.dispatchAt(server, l, l.sendBy)

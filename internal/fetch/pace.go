@@ -31,7 +31,7 @@ func leastRate(paces []float64) float64 {
 	return min(ampleRate, max(fourthSlowest/paceSlack, hopelessRate))
 }
 
-// notePace records what a question has brought since the last look, and returns the least rate.
+// notePace records what a question has brought in some time, and returns the least rate.
 func (f *Fetcher) notePace(server int, bytes int64, took time.Duration) float64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -50,16 +50,24 @@ func (f *Fetcher) notePace(server int, bytes int64, took time.Duration) float64 
 	return leastRate(paces)
 }
 
+// noteWholeAnswer keeps a pace from outlasting the trouble that caused it.
+func (r *record) noteWholeAnswer(bytes int64, took time.Duration) {
+	if bytes >= measurableAnswer && took > 0 {
+		r.pace = pace{bytesPerSecond: float64(bytes) / took.Seconds(), measuredAt: time.Now()}
+	}
+}
+
 // watch waits until a question's answer is over, or is too slow, or nobody waits for it.
 func (f *Fetcher) watch(q *question, answered <-chan error) (isOver bool, err error) {
 	patience := f.config.Patience
-	lookEvery := min(patience/looksInPatience, longestLookGap)
+	lookEvery := max(min(patience/looksInPatience, longestLookGap), 1)
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
 
 	// Time is counted in looks, so a pause of this process is not held against the server.
 	timeLeft := patience
-	var counted int64
+	var quiet time.Duration // since the last look that found new bytes
+	var bytesBefore, partsBefore int64
 	for {
 		select {
 		case err := <-answered:
@@ -68,14 +76,23 @@ func (f *Fetcher) watch(q *question, answered <-chan error) (isOver bool, err er
 			return false, errUnwanted
 		case <-ticker.C:
 		}
-		total := max(q.received.Load(), q.framed.Load())
-		rate := f.notePace(q.server, total-counted, lookEvery)
-		paid := min(total, paidBytes) - min(counted, paidBytes)
-		counted = total
+		bytes := q.bytes()
+		quiet += lookEvery
+		rate := f.notePace(q.server, bytes-bytesBefore, quiet)
+		if bytes > bytesBefore {
+			quiet = 0
+		}
+		paid := min(bytes, paidBytes) - min(bytesBefore, paidBytes)
+		bytesBefore = bytes
+		timeLeft += time.Duration(float64(paid) / rate * float64(time.Second))
+
+		// A server with a cold disk takes time over each part, however short.
+		parts := q.partsEnded.Load()
+		timeLeft += time.Duration(parts-partsBefore) * patience / partsInQuestion
+		partsBefore = parts
 
 		// Time that was earned does not excuse a long silence.
-		earned := min(float64(paid)/rate, 2*patience.Seconds())
-		timeLeft = min(timeLeft-lookEvery+time.Duration(earned*float64(time.Second)), 2*patience)
+		timeLeft = min(timeLeft-lookEvery, 2*patience)
 		if timeLeft <= 0 {
 			return false, fromServer(q.server, ErrSlow)
 		}

@@ -20,6 +20,7 @@ type question struct {
 
 	// These count the answer's bytes as they arrive, and as whole frames.
 	received, framed atomic.Int64
+	partsEnded       atomic.Int64
 	unwantedBytes    int // of the frames for calls that have ended
 
 	waitedFor int           // calls that are still its own; guarded by the fetcher's mutex
@@ -40,6 +41,9 @@ func newQuestion(server int, calls []*call) *question {
 	return q
 }
 
+// bytes returns how much of the answer has come.
+func (q *question) bytes() int64 { return max(q.received.Load(), q.framed.Load()) }
+
 func (q *question) loseCall() {
 	q.waitedFor--
 	if q.waitedFor == 0 {
@@ -55,8 +59,12 @@ func (f *Fetcher) open(server int, l *lane, calls []*call) {
 	}
 	q := newQuestion(server, calls)
 	l.open++
+	began := time.Now()
 	f.running.Go(func() {
 		f.run(q, func() {
+			took := time.Since(began)
+			f.servers[server].noteWholeAnswer(q.bytes(), took)
+			l.resize(took, f.config.Patience)
 			l.open--
 			f.dispatch(server)
 		})
@@ -110,6 +118,7 @@ func (f *Fetcher) route(q *question, frame wire.Frame) error {
 	c := q.calls[number]
 	if end != nil {
 		q.unwantedBytes = 0
+		q.partsEnded.Add(1)
 		f.endCall(c, end)
 		return nil
 	}

@@ -14,7 +14,7 @@ import (
 // be slow, restart or have a damaged disk, so all of it fades, and nobody is ever left out.
 type record struct {
 	suspectUntil time.Time
-	isProven     bool // it has delivered a fetch since it last failed or was suspected
+	isProven     bool // it has delivered a fetch since it last failed, lagged or was suspected
 
 	cost        time.Duration // of a fetch, from the request to the end of the answer
 	costKnownAt time.Time
@@ -55,17 +55,11 @@ func (r *record) noteDelivered(c *call) {
 func (r *record) noteAbandoned(c *call) {
 	if c.isTimed() {
 		r.raiseCost(2 * time.Since(c.began))
-	}
-}
-
-// noteRefused is for a part that the server could not answer.
-func (r *record) noteRefused(c *call) {
-	if c.isTimed() {
 		r.isProven = false
 	}
 }
 
-// noteFailed is for a question that broke off.
+// noteFailed is for a part that the server could not answer, or a question that broke off.
 func (r *record) noteFailed(err error) {
 	r.isProven = false
 	r.raiseCost(costOfFailure)
@@ -130,11 +124,11 @@ func (f *Fetcher) Rank(servers disperse.Set) []int {
 // prove itself. So three slow or lying servers do not cost a short run even one more round
 // trip, and a long one soon asks only four. Those in lacking hold less than the others do.
 func (f *Fetcher) Choose(from, lacking disperse.Set) disperse.Set {
-	bestFirst, demerits := f.rank(from, lacking)
+	bestFirst, unproven := f.rank(from, lacking)
 	var chosen disperse.Set
 	wanted := disperse.Needed
 	for rank, server := range bestFirst {
-		if rank < disperse.Needed && demerits[server] > 0 {
+		if rank < disperse.Needed && unproven.Has(server) {
 			wanted = min(wanted+1, disperse.Quorum)
 		}
 		if rank < wanted {
@@ -144,10 +138,13 @@ func (f *Fetcher) Choose(from, lacking disperse.Set) disperse.Set {
 	return chosen
 }
 
-func (f *Fetcher) rank(servers, lacking disperse.Set) (bestFirst []int, demerits [disperse.Servers]int) {
+// rank goes by demerits and then by cost. A server that has not been asked lately has little cost
+// left, so it comes first again: that is how the work spreads, and how a restart is forgiven.
+func (f *Fetcher) rank(servers, lacking disperse.Set) (bestFirst []int, unproven disperse.Set) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := time.Now()
+	var demerits [disperse.Servers]int
 	var costs [disperse.Servers]time.Duration
 	for i := range servers.All() {
 		s := &f.servers[i]
@@ -161,12 +158,13 @@ func (f *Fetcher) rank(servers, lacking disperse.Set) (bestFirst []int, demerits
 		if lacking.Has(i) {
 			demerits[i] += demeritLacking
 		}
-		if !s.isProven {
-			demerits[i] += demeritUnproven
+		isProven := s.isProven && now.Sub(s.costKnownAt) < costMemory
+		if !isProven || demerits[i] > 0 {
+			unproven = unproven.With(i)
 		}
 	}
 	bestFirst = slices.SortedStableFunc(servers.All(), func(a, b int) int {
 		return cmp.Or(cmp.Compare(demerits[a], demerits[b]), cmp.Compare(costs[a], costs[b]))
 	})
-	return bestFirst, demerits
+	return bestFirst, unproven
 }

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"errors"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -51,7 +52,7 @@ func (f *Fetcher) probeUntilAnswered(server int, trivial wire.Part) {
 	f.dispatch(server)
 }
 
-// probe reports whether a server answers a trivial part. That answer may show the stream's cut.
+// probe reports whether a server answers a trivial part, even by refusing it. That answer may show the stream's cut.
 func (f *Fetcher) probe(server int, trivial wire.Part) bool {
 	frames := 0
 	expectNothing := func(frame wire.Frame) error {
@@ -64,5 +65,7 @@ func (f *Fetcher) probe(server int, trivial wire.Part) bool {
 	c := newCall(Request{Server: server, Part: trivial, Each: expectNothing}, 0)
 	c.isProbe = true
 	f.run(newQuestion(server, []*call{c}), func() {})
-	return c.result() == nil
+	err := c.result()
+	_, isRefusal := errors.AsType[*wire.Error](err)
+	return err == nil || isRefusal
 }

@@ -10,7 +10,9 @@ const (
 	questionSize    = 8 << 20   // bytes that are expected of one answer
 	largePart       = 128 << 10 // a part that is expected to be larger is asked alone
 
-	// So many questions of a lane may be open to one server.
+	// So many questions of a lane may be open to one server: at first and on a fast link, and on
+	// the slowest. A lane of large parts may grow further.
+	leastOpenQuestions = 2
 	openQuestions      = 4
 	defaultLargeAtOnce = 16
 )
@@ -30,6 +32,9 @@ const (
 	// Only the first bytes of an answer earn time. They are as many as the largest honest answer
 	// has, so that a liar who trickles junk gains no more than a slow link may need.
 	paidBytes = 12 << 20
+
+	// An answer of at least this size shows a pace even if it is over before the first look.
+	measurableAnswer = 64 << 10
 
 	looksInPatience = 16
 	longestLookGap  = 500 * time.Millisecond
@@ -59,14 +64,13 @@ const (
 // Whom to ask first.
 const (
 	suspectFor    = 30 * time.Second
-	costMemory    = 10 * time.Second
+	costMemory    = 5 * time.Second
 	costOfFailure = 2 * time.Second
 )
 
 // What speaks against asking a server first. Each outweighs all that come after it.
 const (
-	demeritSilent   = 8
-	demeritSuspect  = 4
-	demeritLacking  = 2
-	demeritUnproven = 1
+	demeritSilent  = 4
+	demeritSuspect = 2
+	demeritLacking = 1
 )
