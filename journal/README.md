@@ -54,6 +54,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | Rebuilding | |
 |---|---|
 | [rebuild.md](rebuild.md) | Gather, prove, fold, and the packages that they became |
+| [parts.md](parts.md) | Questions of many parts, and one fetcher that asks them |
 | [waiting-for-liars.md](waiting-for-liars.md) | A budget for the time that a server wastes |
 | [not-recording.md](not-recording.md) | Stops and clocks: when "intact" misleads |
 | [no-epoch-costs-another.md](no-epoch-costs-another.md) | Doubt that loses no entry, swollen epochs, and a rebuild's memory |

@@ -81,8 +81,9 @@ type Fetcher struct {
 
 	linger atomic.Int64
 
-	mu      sync.Mutex
-	servers [disperse.Servers]server
+	mu        sync.Mutex
+	servers   [disperse.Servers]server
+	lastTrial time.Time // see Choose
 }
 
 // A server is all that a fetcher has for one server, and knows of it.
@@ -129,12 +130,16 @@ func (f *Fetcher) Close() {
 // Ask puts a part to a server once, and returns when its answer has ended. If the server
 // refused it, the error is a *wire.Error. Cancelling ctx costs the other parts nothing.
 func (f *Fetcher) Ask(ctx context.Context, request Request) error {
-	return f.askAll(ctx, []Request{request}, f.Linger())[0]
+	return f.askAll(ctx, newCall(request, f.Linger()))[0]
 }
 
 // AskAll is Ask for many requests, to any servers. They do not linger, and it returns how each ended.
 func (f *Fetcher) AskAll(ctx context.Context, requests []Request) []error {
-	return f.askAll(ctx, requests, 0)
+	calls := make([]*call, len(requests))
+	for i, request := range requests {
+		calls[i] = newCall(request, 0)
+	}
+	return f.askAll(ctx, calls...)
 }
 
 // AskWhole puts a question that is not made of parts, such as AskHeads, under the same limits
@@ -161,11 +166,7 @@ func (f *Fetcher) AskWhole(ctx context.Context, server int, message wire.Message
 	return err
 }
 
-func (f *Fetcher) askAll(ctx context.Context, requests []Request, linger time.Duration) []error {
-	calls := make([]*call, len(requests))
-	for i, request := range requests {
-		calls[i] = newCall(request, linger)
-	}
+func (f *Fetcher) askAll(ctx context.Context, calls ...*call) []error {
 	if ctx.Err() == nil {
 		f.enqueue(calls...)
 	}

@@ -322,16 +322,22 @@ func TestARunLearnsWhomToAskAndForgivesARestart(t *testing.T) {
 			chosen = w.readFromChosen()
 		}
 		avoided := disperse.Set(0).With(0).With(1).With(restarting).With(lying)
-		if chosen.Len() != disperse.Needed || chosen&avoided != 0 {
+		if chosen.Len() > disperse.Needed+1 || chosen&avoided != 0 {
 			t.Errorf("soon it asks %v", chosen)
 		}
 
 		isDown.Store(false)
-		for began := time.Now(); time.Since(began) < time.Minute; {
+		var asked [disperse.Servers]int
+		reads, spares := 0, 0
+		for began := time.Now(); time.Since(began) < 2*time.Minute; reads++ {
 			chosen = w.readFromChosen()
+			spares += chosen.Len() - disperse.Needed
+			for server := range chosen.All() {
+				asked[server]++
+			}
 		}
-		if !chosen.Has(restarting) || !chosen.Has(lying) {
-			t.Errorf("a minute later it asks %v", chosen)
+		if asked[restarting] < reads/4 || asked[lying] < reads/4 || asked[0] > reads/20 || spares > reads/10 {
+			t.Errorf("in %d more reads it asks %v", reads, asked)
 		}
 	})
 }

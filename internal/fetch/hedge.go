@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -15,20 +14,20 @@ type Hedge struct {
 	fetcher *Fetcher
 	late    chan struct{}
 
-	mu           sync.Mutex
-	waiting      [disperse.Servers]int // requests
-	timer        *time.Timer
-	anyDelivered bool
-	deadline     time.Time
-	isLate       bool
+	// These are guarded by the fetcher's mutex.
+	calls    []*call
+	allowed  time.Duration // for a call, going by the first that was delivered; 0 until then
+	deadline time.Time
+	timer    *time.Timer
+	isLate   bool
 }
 
 // NewHedge returns a hedge whose time begins now.
 func (f *Fetcher) NewHedge() *Hedge {
 	h := &Hedge{fetcher: f, late: make(chan struct{})}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.expireAfter(blindHedge + f.Linger())
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	h.lookAfter(blindHedge + f.Linger())
 	return h
 }
 
@@ -37,58 +36,79 @@ func (h *Hedge) Late() <-chan struct{} { return h.late }
 
 // Ask is Fetcher.Ask for one of the hedge's requests.
 func (h *Hedge) Ask(ctx context.Context, request Request) error {
-	began := time.Now()
-	h.mu.Lock()
-	h.waiting[request.Server]++
-	h.mu.Unlock()
+	f := h.fetcher
+	c := newCall(request, f.Linger())
+	f.mu.Lock()
+	h.calls = append(h.calls, c)
+	f.mu.Unlock()
 
-	err := h.fetcher.Ask(ctx, request)
+	if err := f.askAll(ctx, c)[0]; err != nil {
+		return err
+	}
 
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.waiting[request.Server]--
-	if err == nil && !h.anyDelivered {
-		h.anyDelivered = true
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if h.allowed == 0 {
+		took := time.Since(c.began)
 		// One request may have caught a question that was just leaving, while another lingers.
-		h.expireAfter(leastHedge + 2*time.Since(began) + 2*h.fetcher.Linger())
+		h.allowed = leastHedge + 3*took + 2*f.Linger()
+		h.lookAfter(h.allowed - took)
 	}
-	return err
+	return nil
 }
 
-func (h *Hedge) waitedFor() disperse.Set {
-	var servers disperse.Set
-	for server, requests := range h.waiting {
-		if requests > 0 {
-			servers = servers.With(server)
-		}
-	}
-	return servers
-}
-
-// expireAfter moves the deadline. The mutex is held.
-func (h *Hedge) expireAfter(wait time.Duration) {
+// lookAfter moves the deadline. The mutex is held.
+func (h *Hedge) lookAfter(wait time.Duration) {
 	if h.timer != nil {
 		h.timer.Stop()
 	}
 	h.deadline = time.Now().Add(wait)
-	h.timer = time.AfterFunc(wait, h.expire)
+	h.timer = time.AfterFunc(wait, h.look)
 }
 
-func (h *Hedge) expire() {
+func (h *Hedge) look() {
+	h.fetcher.mu.Lock()
+	defer h.fetcher.mu.Unlock()
 	now := time.Now()
-	sending := h.fetcher.those(func(s *server) bool { return now.Sub(s.heardAt) < blindHedge })
+	switch {
+	case h.isLate || now.Before(h.deadline):
+	case h.allowed == 0 && h.areFourSending(now):
+		h.lookAfter(blindHedge)
+	case h.allowed > 0 && h.areAllHeldUpByTheLink(now):
+		h.lookAfter(h.allowed / 2)
+	default:
+		h.isLate = true
+		close(h.late)
+	}
+}
 
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.isLate || now.Before(h.deadline) {
-		return
+// areFourSending reports whether four servers that have not delivered are all busy sending. Then
+// an honest one is among them, and the link is slow. Asking more would only slow it further.
+func (h *Hedge) areFourSending(now time.Time) bool {
+	var sending disperse.Set
+	for _, c := range h.calls {
+		if !c.hasEnded() && now.Sub(h.fetcher.servers[c.Server].heardAt) < blindHedge {
+			sending = sending.With(c.Server)
+		}
 	}
-	// If four servers are all sending and none is done, an honest one is among them, and the
-	// link is slow. Asking more of them would only slow it further.
-	if !h.anyDelivered && (h.waitedFor()&sending).Len() > disperse.Liars {
-		h.expireAfter(blindHedge)
-		return
+	return sending.Len() > disperse.Liars
+}
+
+// areAllHeldUpByTheLink reports whether each call that is overdue has only waited here, for a
+// server that sends as fast as the others do. A liar who stalls a call that has been sent gains
+// nothing by this, and one who keeps a call waiting has to keep up with the others meanwhile.
+func (h *Hedge) areAllHeldUpByTheLink(now time.Time) bool {
+	keepingUp := h.fetcher.keepingUp(now)
+	anyIsOverdue := false
+	for _, c := range h.calls {
+		if c.hasEnded() {
+			continue
+		}
+		anyIsOverdue = true
+		hadItsTime := c.question != nil && now.Sub(c.question.began) >= h.allowed
+		if hadItsTime || !keepingUp.Has(c.Server) {
+			return false
+		}
 	}
-	h.isLate = true
-	close(h.late)
+	return anyIsOverdue
 }

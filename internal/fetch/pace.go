@@ -57,6 +57,28 @@ func (r *record) noteWholeAnswer(bytes int64, took time.Duration) {
 	}
 }
 
+// keepingUp returns the servers whose long answers are arriving about as fast as the fastest.
+// It returns none unless four have such answers, since three could all be liars. The mutex is held.
+func (f *Fetcher) keepingUp(now time.Time) disperse.Set {
+	var sending, keepingUp disperse.Set
+	var fastest float64
+	for i := range f.servers {
+		if p := f.servers[i].pace; now.Sub(p.measuredAt) < f.config.Patience/2 {
+			sending = sending.With(i)
+			fastest = max(fastest, p.bytesPerSecond)
+		}
+	}
+	if sending.Len() <= disperse.Liars {
+		return 0
+	}
+	for i := range sending.All() {
+		if f.servers[i].pace.bytesPerSecond*paceSlack >= fastest {
+			keepingUp = keepingUp.With(i)
+		}
+	}
+	return keepingUp
+}
+
 // watch waits until a question's answer is over, or is too slow, or nobody waits for it.
 func (f *Fetcher) watch(q *question, answered <-chan error) (isOver bool, err error) {
 	patience := f.config.Patience

@@ -14,6 +14,7 @@ var errUnwanted = errors.New("nobody waits for its answer any more")
 // A question is some calls that were put to a server together.
 type question struct {
 	server int
+	began  time.Time
 	calls  []*call
 	reader *wire.PartReader
 	hangUp context.CancelCauseFunc
@@ -30,6 +31,7 @@ type question struct {
 func newQuestion(server int, calls []*call) *question {
 	q := &question{
 		server:    server,
+		began:     time.Now(),
 		calls:     calls,
 		reader:    wire.NewPartReader(len(calls)),
 		waitedFor: len(calls),
@@ -59,10 +61,9 @@ func (f *Fetcher) open(server int, l *lane, calls []*call) {
 	}
 	q := newQuestion(server, calls)
 	l.open++
-	began := time.Now()
 	f.running.Go(func() {
 		f.run(q, func() {
-			took := time.Since(began)
+			took := time.Since(q.began)
 			f.servers[server].noteWholeAnswer(q.bytes(), took)
 			l.resize(took, f.config.Patience)
 			l.open--

@@ -14,7 +14,7 @@ import (
 // be slow, restart or have a damaged disk, so all of it fades, and nobody is ever left out.
 type record struct {
 	suspectUntil time.Time
-	isProven     bool // it has delivered a fetch since it last failed, lagged or was suspected
+	isProven     bool // it has delivered a fetch since it last failed or was suspected
 
 	cost        time.Duration // of a fetch, from the request to the end of the answer
 	costKnownAt time.Time
@@ -55,7 +55,6 @@ func (r *record) noteDelivered(c *call) {
 func (r *record) noteAbandoned(c *call) {
 	if c.isTimed() {
 		r.raiseCost(2 * time.Since(c.began))
-		r.isProven = false
 	}
 }
 
@@ -114,57 +113,91 @@ func (f *Fetcher) those(test func(*server) bool) disperse.Set {
 	return set
 }
 
+// A standing is what speaks for and against a server at one moment.
+type standing struct {
+	server   int
+	demerits int
+	isProven bool
+	cost     time.Duration
+}
+
+// standings returns those of some servers, the best first. A server that has not been asked
+// lately has little cost left, so it comes first again. That is how the work spreads, and how a
+// restart is forgiven. The mutex is held.
+func (f *Fetcher) standings(servers, lacking disperse.Set) []standing {
+	now := time.Now()
+	all := make([]standing, 0, disperse.Servers)
+	for i := range servers.All() {
+		s := &f.servers[i]
+		one := standing{server: i, isProven: s.isProven, cost: s.costAt(now)}
+		if s.silence != nil {
+			one.demerits += demeritSilent
+		}
+		if now.Before(s.suspectUntil) {
+			one.demerits += demeritSuspect
+		}
+		if lacking.Has(i) {
+			one.demerits += demeritLacking
+		}
+		all = append(all, one)
+	}
+	slices.SortStableFunc(all, func(a, b standing) int {
+		return cmp.Or(cmp.Compare(a.demerits, b.demerits), cmp.Compare(a.cost, b.cost))
+	})
+	return all
+}
+
 // Rank returns some servers in the order in which to ask them for a fetch.
 func (f *Fetcher) Rank(servers disperse.Set) []int {
-	bestFirst, _ := f.rank(servers, 0)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var bestFirst []int
+	for _, s := range f.standings(servers, 0) {
+		bestFirst = append(bestFirst, s.server)
+	}
 	return bestFirst
 }
 
-// Choose returns the four best of some servers, and a spare for each of them that has yet to
-// prove itself. So three slow or lying servers do not cost a short run even one more round
-// trip, and a long one soon asks only four. Those in lacking hold less than the others do.
+// Choose returns whom to ask at once for four shares. Those in lacking hold less than the others do.
+//
+// It takes the four best that have proven themselves. For each that it is short of, it takes two
+// others. So three slow or lying servers do not cost a short run even one more round trip, and
+// a long one soon asks only four. Now and then it adds a fifth, to give that one a trial.
 func (f *Fetcher) Choose(from, lacking disperse.Set) disperse.Set {
-	bestFirst, unproven := f.rank(from, lacking)
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	var chosen disperse.Set
-	wanted := disperse.Needed
-	for rank, server := range bestFirst {
-		if rank < disperse.Needed && unproven.Has(server) {
-			wanted = min(wanted+1, disperse.Quorum)
+	var others []standing
+	var highestCost time.Duration
+	for _, s := range f.standings(from, lacking) {
+		isGood := s.isProven && s.demerits == 0
+		switch {
+		case !isGood:
+			others = append(others, s)
+		case chosen.Len() < disperse.Needed:
+			chosen = chosen.With(s.server)
+			highestCost = s.cost
 		}
-		if rank < wanted {
-			chosen = chosen.With(server)
-		}
+	}
+
+	wanted := min(2*(disperse.Needed-chosen.Len()), disperse.Quorum-chosen.Len())
+	if wanted == 0 && len(others) > 0 && f.beginTrial(others[0], highestCost) {
+		wanted = 1
+	}
+	for _, s := range others[:min(wanted, len(others))] {
+		chosen = chosen.With(s.server)
 	}
 	return chosen
 }
 
-// rank goes by demerits and then by cost. A server that has not been asked lately has little cost
-// left, so it comes first again: that is how the work spreads, and how a restart is forgiven.
-func (f *Fetcher) rank(servers, lacking disperse.Set) (bestFirst []int, unproven disperse.Set) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+// beginTrial reports whether to ask a server that might do better than one of the given cost.
+// A trial takes a fifth more of the link, so the slower the fetches are, the rarer it is.
+func (f *Fetcher) beginTrial(candidate standing, costToBeat time.Duration) bool {
 	now := time.Now()
-	var demerits [disperse.Servers]int
-	var costs [disperse.Servers]time.Duration
-	for i := range servers.All() {
-		s := &f.servers[i]
-		costs[i] = s.costAt(now)
-		if s.silence != nil {
-			demerits[i] += demeritSilent
-		}
-		if now.Before(s.suspectUntil) {
-			demerits[i] += demeritSuspect
-		}
-		if lacking.Has(i) {
-			demerits[i] += demeritLacking
-		}
-		isProven := s.isProven && now.Sub(s.costKnownAt) < costMemory
-		if !isProven || demerits[i] > 0 {
-			unproven = unproven.With(i)
-		}
+	isDue := now.Sub(f.lastTrial) >= max(leastTrialGap, costsInTrialGap*costToBeat)
+	if !isDue || candidate.demerits > 0 || candidate.cost > costToBeat {
+		return false
 	}
-	bestFirst = slices.SortedStableFunc(servers.All(), func(a, b int) int {
-		return cmp.Or(cmp.Compare(demerits[a], demerits[b]), cmp.Compare(costs[a], costs[b]))
-	})
-	return bestFirst, unproven
+	f.lastTrial = now
+	return true
 }

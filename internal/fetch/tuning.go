@@ -66,6 +66,10 @@ const (
 	suspectFor    = 30 * time.Second
 	costMemory    = 5 * time.Second
 	costOfFailure = 2 * time.Second
+
+	// Between two trials lies the time of so many fetches, and at least leastTrialGap.
+	costsInTrialGap = 2
+	leastTrialGap   = 500 * time.Millisecond
 )
 
 // What speaks against asking a server first. Each outweighs all that come after it.

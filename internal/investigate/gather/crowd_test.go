@@ -208,7 +208,7 @@ func TestARebuildFinishesOnASlowLink(t *testing.T) {
 		}
 		d[1] = append(d[1], k)
 	}
-	for _, bytesPerSecond := range []int{1_000_000, 125_000} {
+	for _, bytesPerSecond := range []int{1_000_000, 125_000, 30_000} {
 		t.Run(fmt.Sprint(bytesPerSecond), func(t *testing.T) {
 			l := &link{bytesPerSecond: bytesPerSecond}
 			r := s.newTrial(group{10, l.inFrontOf(d.serve)})
