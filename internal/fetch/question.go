@@ -14,12 +14,14 @@ var errUnwanted = errors.New("nobody waits for its answer any more")
 // A question is some calls that were put to a server together.
 type question struct {
 	server int
+	began  time.Time
 	calls  []*call
 	reader *wire.PartReader
 	hangUp context.CancelCauseFunc
 
 	// These count the answer's bytes as they arrive, and as whole frames.
 	received, framed atomic.Int64
+	partsEnded       atomic.Int64
 	unwantedBytes    int // of the frames for calls that have ended
 
 	waitedFor int           // calls that are still its own; guarded by the fetcher's mutex
@@ -29,6 +31,7 @@ type question struct {
 func newQuestion(server int, calls []*call) *question {
 	q := &question{
 		server:    server,
+		began:     time.Now(),
 		calls:     calls,
 		reader:    wire.NewPartReader(len(calls)),
 		waitedFor: len(calls),
@@ -39,6 +42,9 @@ func newQuestion(server int, calls []*call) *question {
 	}
 	return q
 }
+
+// bytes returns how much of the answer has come.
+func (q *question) bytes() int64 { return max(q.received.Load(), q.framed.Load()) }
 
 func (q *question) loseCall() {
 	q.waitedFor--
@@ -57,6 +63,9 @@ func (f *Fetcher) open(server int, l *lane, calls []*call) {
 	l.open++
 	f.running.Go(func() {
 		f.run(q, func() {
+			took := time.Since(q.began)
+			f.servers[server].noteWholeAnswer(q.bytes(), took)
+			l.resize(took, f.config.Patience)
 			l.open--
 			f.dispatch(server)
 		})
@@ -110,6 +119,7 @@ func (f *Fetcher) route(q *question, frame wire.Frame) error {
 	c := q.calls[number]
 	if end != nil {
 		q.unwantedBytes = 0
+		q.partsEnded.Add(1)
 		f.endCall(c, end)
 		return nil
 	}
