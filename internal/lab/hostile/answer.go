@@ -59,15 +59,6 @@ func (s *session) answer(frame wire.Frame) error {
 	return q.out.Send(&wire.Done{})
 }
 
-// answerParts tells each part's own story. A manner that never ends a part, such as silence,
-// also keeps the later parts from being answered.
-func (q *inquiry) answerParts(question *wire.AskParts) error {
-	send := func(m wire.Message) error { return q.out.Queue(m) }
-	return question.AnswerInOrder(send, func(part wire.Part) error {
-		return q.answerAs(q.story(part.About()), part)
-	})
-}
-
 // answerAs answers a question, or a part of one, in a story's manner.
 func (q *inquiry) answerAs(story *Story, question wire.Message) error {
 	if story != nil && story.Delay > q.delayed {
