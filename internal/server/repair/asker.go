@@ -16,6 +16,7 @@ type asker struct {
 	part     wire.Part
 	size     int // that an answer is expected to have
 	patience time.Duration
+	began    time.Time
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -38,6 +39,7 @@ func (v *visit) newAsker(ctx context.Context, part wire.Part, size int) *asker {
 		part:     part,
 		size:     size,
 		patience: v.patience(),
+		began:    time.Now(),
 		hedge:    v.repairer.fetcher.NewHedge(),
 		ended:    make(chan endedAnswer, disperse.Servers),
 	}
@@ -90,7 +92,8 @@ func (a *asker) next() (development, int) {
 		return answered, end.peer
 	case <-a.late:
 		a.late = nil
-		a.giveUp = time.After(a.patience)
+		// If the others took long too, the parts have stood in this server's own queues.
+		a.giveUp = time.After(a.patience + time.Since(a.began))
 		return overdue, -1
 	case <-a.giveUp:
 		return exhausted, -1
