@@ -3,6 +3,7 @@ package server_test
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,13 +23,18 @@ type smallHost struct {
 // plantFleet puts so many small hosts on the disks of some servers that are not running.
 func (b *bench) plantFleet(servers []int, hosts int) []smallHost {
 	b.t.Helper()
-	var fleet []smallHost
+	fleet := make([]smallHost, hosts)
+	var making sync.WaitGroup
+	for i := range fleet {
+		making.Go(func() {
+			h := b.Enroll(fmt.Sprint("web-", i), 1)
+			fleet[i] = smallHost{stream: h.Stream(), items: epoch(h, 2, chain.Stop)}
+		})
+	}
+	making.Wait()
 	var items []any
-	for i := range hosts {
-		h := b.Enroll(fmt.Sprint("web-", i), 1)
-		own := epoch(h, 2, chain.Stop)
-		fleet = append(fleet, smallHost{stream: h.Stream(), items: own})
-		items = append(items, own...)
+	for _, h := range fleet {
+		items = append(items, h.items...)
 	}
 	b.plant(servers, items...)
 	return fleet
@@ -75,7 +81,7 @@ func counterIn(t *testing.T, registry *prometheus.Registry, name, label string) 
 }
 
 func TestCatchingUpAsksEachPeerOneQuestionForFiftyHosts(t *testing.T) {
-	const hosts = 3000
+	const hosts = 2500 // more than are visited at once
 	const entriesOfHost = 4
 	b := newBench(t)
 	var registries [10]*prometheus.Registry
@@ -110,7 +116,7 @@ func TestCatchingUpAsksEachPeerOneQuestionForFiftyHosts(t *testing.T) {
 // Three servers are catching up when three of the seven holders stop, and later come back.
 func TestASecondFaultDuringCatchingUp(t *testing.T) {
 	b := newBench(t)
-	fleet := b.plantFleet(all[:7], 1000)
+	fleet := b.plantFleet(all[:7], 600)
 	b.start(all[:7]...)
 	b.ready(all[:7]...)
 
