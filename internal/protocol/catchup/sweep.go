@@ -154,8 +154,22 @@ func (t *Tracker) excuseIfTried(stream chain.Stream, now time.Duration) {
 
 // A lane is a queue of streams, of which only so many are visited at once.
 type lane struct {
-	queue []*lag
-	room  int
+	ahead, queue []*lag // see enqueue
+	room         int
+}
+
+// take removes the next stream from the lane, if there is one and there is room to visit it.
+func (lane *lane) take() *lag {
+	from := &lane.queue
+	if len(lane.ahead) > 0 {
+		from = &lane.ahead
+	}
+	if lane.room == 0 || len(*from) == 0 {
+		return nil
+	}
+	next := (*from)[0]
+	*from = (*from)[1:]
+	return next
 }
 
 // laneFor keeps the streams that have failed apart, so that stolen hosts cannot take all
@@ -167,10 +181,17 @@ func (t *Tracker) laneFor(l *lag) *lane {
 	return &t.lanes[0]
 }
 
+// enqueue puts a stream at the back of its lane. But one that has been visited goes ahead for
+// a new doubter, whose list is often older than the fetch. The stream would otherwise count as
+// behind until the whole queue had been through. That happens once for each peer.
 func (t *Tracker) enqueue(l *lag) {
 	l.isScheduled = true
 	lane := t.laneFor(l)
-	lane.queue = append(lane.queue, l)
+	if l.attempt.asked != 0 && l.hasNewDoubter() {
+		lane.ahead = append(lane.ahead, l)
+	} else {
+		lane.queue = append(lane.queue, l)
+	}
 }
 
 func (t *Tracker) wakeRested(now time.Duration) {
@@ -211,9 +232,7 @@ func (t *Tracker) nextVisits(now time.Duration) []*Visit {
 	var visits []*Visit
 	for i := range t.lanes {
 		lane := &t.lanes[i]
-		for lane.room > 0 && len(lane.queue) > 0 {
-			l := lane.queue[0]
-			lane.queue = lane.queue[1:]
+		for l := lane.take(); l != nil; l = lane.take() {
 			if t.needsVisit(l) {
 				visits = append(visits, t.beginVisit(l, lane, now))
 			} else {

@@ -394,6 +394,20 @@ func TestStolenHostsLeaveVisitsForTheOthers(t *testing.T) {
 	}
 }
 
+// The last five lists were read before the first streams were filled, and arrive afterwards.
+func TestWhatIsFilledDoesNotCountAsBehindUntilTheEnd(t *testing.T) {
+	b := newBench(t)
+	streams := fleet("web", 3*Visits)
+	b.list(peers(0, 3), streams...)
+	b.list(peers(4, 8), streams...)
+	for range 2 * Visits {
+		b.endVisit(true, true)
+	}
+	if first := b.lags[streams[0]]; first.entries > 0 {
+		t.Errorf("the first stream is still %d entries behind", first.entries)
+	}
+}
+
 // Three of the six holders go away while the server catches up, so that every stream fails.
 func TestASecondFaultDoesNotMakeEveryStreamAThiefs(t *testing.T) {
 	b := newBench(t)
