@@ -83,13 +83,13 @@ func (a *asker) next() (development, int) {
 	if a.waiting == 0 {
 		return exhausted, -1
 	}
+	// An answer that came while this server was busy storing another is not late.
+	if len(a.ended) > 0 {
+		return a.note(<-a.ended)
+	}
 	select {
 	case end := <-a.ended:
-		a.waiting &^= disperse.Set(0).With(end.peer)
-		if end.err != nil {
-			return failed, end.peer
-		}
-		return answered, end.peer
+		return a.note(end)
 	case <-a.late:
 		a.late = nil
 		// If the others took long too, the parts have stood in this server's own queues.
@@ -98,6 +98,14 @@ func (a *asker) next() (development, int) {
 	case <-a.giveUp:
 		return exhausted, -1
 	}
+}
+
+func (a *asker) note(end endedAnswer) (development, int) {
+	a.waiting &^= disperse.Set(0).With(end.peer)
+	if end.err != nil {
+		return failed, end.peer
+	}
+	return answered, end.peer
 }
 
 func (a *asker) isOverdue() bool { return a.late == nil }
