@@ -63,6 +63,7 @@ type attempt struct {
 	pass           *Pass
 	passBegan      time.Duration
 	entriesAtFirst uint64
+	isRefill       bool
 
 	// hasTried says that a pass has reached its end, has got stuck, or was held back.
 	hasTried bool
@@ -258,13 +259,14 @@ func (t *Tracker) beginVisit(l *lag, lane *lane, now time.Duration) *Visit {
 	if a.pass == nil {
 		a.pass = newPass(l.stream, l.claims, t.peersThatAre(heard))
 		a.passBegan = now
+		a.isRefill = t.owed[l.stream] || !t.hasWitnesses()
 		a.entriesAtFirst = believedEntries(a.pass.entries)
 	}
 	lane.room--
 	return &Visit{
 		Pass:           a.pass,
 		Failures:       a.pass.failedTries + a.failedPasses,
-		IsRefill:       t.owed[l.stream] || !t.hasWitnesses(),
+		IsRefill:       a.isRefill,
 		round:          t.round,
 		lag:            l,
 		lane:           lane,
