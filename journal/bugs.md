@@ -679,6 +679,11 @@ Seed 109554; `TestAStaleListingDoesNotMakeARebuildWaitForALiar`. Liars listed ep
 them. When the host had written them, those five were never asked, and each epoch waited for a liar's share: 5 of 100 entries after 66 minutes, on the test's
 clock. Once a share is overdue, servers that listed none are now asked too.
 
+### A liar that answered only the trivial question was waited for in every epoch
+
+Seed 2265; `TestServersThatShowNothingAreNotWaitedForInEveryEpoch`. With three honest servers in reach, each epoch waited for a share from two liars that
+trickled, and that passed the question which takes no work. A server that has stalled must now also give a statement, and back it, before it is waited for again.
+
 ### On a slow link a rebuild blamed the servers
 
 `TestARebuildFinishesOnASlowLink`. Each answer had to bring 64 KiB a second, and dozens shared the link. When they were late, more servers were asked. At 8 Mbit/s the test

@@ -13,7 +13,8 @@ import (
 type call struct {
 	Request
 	began   time.Time
-	sendBy  time.Time
+	quietAt time.Time // it goes then, unless others have joined it
+	sendBy  time.Time // and then in any case
 	ended   chan struct{}
 	isProbe bool // it says nothing of how fast its server delivers
 
@@ -31,10 +32,19 @@ func newCall(request Request, linger time.Duration) *call {
 	return &call{
 		Request: request,
 		began:   now,
+		quietAt: now.Add(linger),
 		sendBy:  now.Add(linger),
 		ended:   make(chan struct{}),
 		isAlone: request.Size > largePart,
 	}
+}
+
+// newLingeringCall returns a call that waits for company as the fetcher is set to.
+func (f *Fetcher) newLingeringCall(request Request) *call {
+	linger := f.Linger()
+	c := newCall(request, linger)
+	c.sendBy = c.sendBy.Add(time.Duration(f.config.Renewals) * linger)
+	return c
 }
 
 func (c *call) hasEnded() bool {

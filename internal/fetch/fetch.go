@@ -53,6 +53,9 @@ type Config struct {
 	// Linger is how long a part may wait for others to share its question. It should be
 	// zero when only one host is read.
 	Linger time.Duration
+	// Renewals is how many times as long a part may go on waiting, while others keep joining it.
+	// Callers that are short of CPU time then fill their questions as well as those that are not.
+	Renewals int
 	// LargeAtOnce is how many large parts may be asked of one server at a time. Zero means 16.
 	// A server reads only four at once for a peer, and the others would wait on its time.
 	LargeAtOnce int
@@ -130,7 +133,7 @@ func (f *Fetcher) Close() {
 // Ask puts a part to a server once, and returns when its answer has ended. If the server
 // refused it, the error is a *wire.Error. Cancelling ctx costs the other parts nothing.
 func (f *Fetcher) Ask(ctx context.Context, request Request) error {
-	return f.askAll(ctx, newCall(request, f.Linger()))[0]
+	return f.askAll(ctx, f.newLingeringCall(request))[0]
 }
 
 // AskAll is Ask for many requests, to any servers. They do not linger, and it returns how each ended.

@@ -37,7 +37,7 @@ func (h *Hedge) Late() <-chan struct{} { return h.late }
 // Ask is Fetcher.Ask for one of the hedge's requests.
 func (h *Hedge) Ask(ctx context.Context, request Request) error {
 	f := h.fetcher
-	c := newCall(request, f.Linger())
+	c := f.newLingeringCall(request)
 	f.mu.Lock()
 	h.calls = append(h.calls, c)
 	f.mu.Unlock()

@@ -37,6 +37,7 @@ type lane struct {
 	waiting []*call
 	size    int       // that their answers are expected to have
 	sendBy  time.Time // the earliest of theirs
+	quietAt time.Time // when the last of them to come has lingered
 	open    int       // questions that somebody waits for
 	window  int       // how many of those there may be
 	widest  int       // that the window may become
@@ -58,6 +59,7 @@ func (l *lane) add(c *call) {
 	if len(l.waiting) == 0 || c.sendBy.Before(l.sendBy) {
 		l.sendBy = c.sendBy
 	}
+	l.quietAt = c.quietAt
 	l.waiting = append(l.waiting, c)
 	l.size += c.Size
 }
@@ -65,7 +67,14 @@ func (l *lane) add(c *call) {
 // isDue reports whether the waiting calls fill a question, or have lingered long enough.
 func (l *lane) isDue(now time.Time) bool {
 	isFull := l.waiting[0].isAlone || len(l.waiting) >= partsInQuestion || l.size >= questionSize
-	return isFull || !now.Before(l.sendBy)
+	return isFull || !now.Before(l.dueAt())
+}
+
+func (l *lane) dueAt() time.Time {
+	if l.quietAt.Before(l.sendBy) {
+		return l.quietAt
+	}
+	return l.sendBy
 }
 
 // resize is told how long a question took. The window grows while answers come well within the
@@ -147,7 +156,7 @@ func (f *Fetcher) dispatchLane(server int, l *lane) {
 		case l.open >= l.window:
 			return
 		case !l.isDue(now):
-			f.dispatchAt(server, l, l.sendBy)
+			f.dispatchAt(server, l, l.dueAt())
 			return
 		default:
 			f.open(server, l, l.take())

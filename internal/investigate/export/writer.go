@@ -10,6 +10,7 @@ import (
 	"hash"
 	"io"
 	"runtime"
+	"sync"
 	"sync/atomic"
 
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -37,9 +38,9 @@ type Writer struct {
 	written uint64
 	failed  atomic.Pointer[error]
 
-	open        *block
-	full, spare chan *block
-	closed      chan struct{}
+	open   *block // nil until an entry is added
+	full   chan *block
+	closed chan struct{}
 }
 
 type block struct {
@@ -48,15 +49,17 @@ type block struct {
 	formatted chan struct{}
 }
 
+// blocks are passed from one writer to the next. Each of thousands of small hosts would
+// otherwise grow its own, which took more memory than all the rest of their rebuilds.
+var blocks = sync.Pool{New: func() any { return new(block) }}
+
 // NewWriter returns a Writer, which must be closed.
 func NewWriter(to io.Writer, o Options) *Writer {
 	ahead := max(min(runtime.GOMAXPROCS(0), maxBlocksAhead)/max(o.Among, 1), 1)
 	w := &Writer{
 		options: o,
 		to:      to,
-		open:    new(block),
 		full:    make(chan *block, ahead),
-		spare:   make(chan *block, ahead+2), // one more is being filled, and one written
 		closed:  make(chan struct{}),
 	}
 	if o.Hash {
@@ -68,6 +71,9 @@ func NewWriter(to io.Writer, o Options) *Writer {
 
 // Add copies an entry. It returns the error of an earlier write, if one failed.
 func (w *Writer) Add(e rebuild.Entry) error {
+	if w.open == nil {
+		w.open = blocks.Get().(*block)
+	}
 	b := w.open
 	b.data = append(b.data, e.Data...)
 	if w.verbatim() {
@@ -85,7 +91,7 @@ func (w *Writer) Add(e rebuild.Entry) error {
 
 func (w *Writer) verbatim() bool { return w.options.Format == Raw && !w.options.Terminal }
 
-// flush hands the open block to drain, and opens another.
+// flush hands the open block to drain.
 func (w *Writer) flush() {
 	b := w.open
 	b.formatted = make(chan struct{})
@@ -96,11 +102,7 @@ func (w *Writer) flush() {
 		go w.format(b)
 	}
 	w.full <- b
-	select {
-	case w.open = <-w.spare:
-	default:
-		w.open = new(block)
-	}
+	w.open = nil
 }
 
 func (w *Writer) format(b *block) {
@@ -128,10 +130,7 @@ func (w *Writer) drain() {
 		b.entries = b.entries[:0]
 		b.data = b.data[:0]
 		b.out = b.out[:0]
-		select {
-		case w.spare <- b:
-		default:
-		}
+		blocks.Put(b)
 	}
 }
 
@@ -160,7 +159,9 @@ func (w *Writer) err() error {
 
 // Close writes the rest, and describes all that was written.
 func (w *Writer) Close() (*rebuild.Output, error) {
-	w.flush()
+	if w.open != nil {
+		w.flush()
+	}
 	close(w.full)
 	<-w.closed
 	output := &rebuild.Output{Format: w.options.Format, Bytes: w.written}

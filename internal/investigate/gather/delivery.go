@@ -53,15 +53,30 @@ func (f *delivery) run(ctx context.Context, l *lifeReader, p *page, hedge *fetch
 	tryAgain(ctx, func() bool {
 		f.free()
 		f.arena = newArena(int64(f.expected))
+		if l.isAsGoodAsSilent(f.server) {
+			f.err = fetch.ErrSilent
+			return false
+		}
 		request := l.asker.request(f.server, f.question, f.receive)
 		request.Size = f.expected
 		f.err = hedge.Ask(ctx, request)
+		if errors.Is(f.err, fetch.ErrSlow) {
+			l.health.noteStall(f.server)
+		}
 		l.noteTimeout(p, f.server, f.began, f.err)
 
 		// A server that gave no listing is probably down, and not worth a second try.
 		isUp := p.listings[f.server].Load().covers(p.epochs.First)
 		return isUp && fetch.MayPass(f.err) && !f.stoppedShort()
 	})
+}
+
+// isAsGoodAsSilent reports whether a server has run out of time with shares, and still cannot
+// do what no thief can keep an honest one from doing: give a statement, and back it. It is asked
+// for those again and again in the background, so a server that was only away is soon used again.
+func (l *lifeReader) isAsGoodAsSilent(server int) bool {
+	showsNothing := l.statements.latest(server) == nil || l.health.caughtServers().Has(server)
+	return showsNothing && l.health.hasStalled(server)
 }
 
 // stoppedShort reports whether the answer is good as far as it got, and the rest of it

@@ -30,7 +30,7 @@ func New(client Client, patience time.Duration) *Gatherer {
 	g := &Gatherer{
 		client:   client,
 		patience: patience,
-		fetcher:  fetch.New(client, fetch.Config{Patience: patience}),
+		fetcher:  fetch.New(client, fetch.Config{Patience: patience, Renewals: lingerRenewals}),
 		memory:   newMemory(),
 		standing: &standing{allowance: hostsToDoubt * patience},
 	}

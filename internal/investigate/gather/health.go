@@ -21,6 +21,7 @@ type serverHealth struct {
 	suspects disperse.Set // offered something wrong, or did not show what they claimed
 	laggards disperse.Set // were not needed for the last page
 	caught   disperse.Set // have failed a challenge
+	stalled  disperse.Set // have run out of time with shares
 
 	tally   tally
 	charged [disperse.Servers]time.Duration // to the run's standing
@@ -80,6 +81,18 @@ func (h *serverHealth) caughtServers() disperse.Set {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.caught
+}
+
+func (h *serverHealth) noteStall(server int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.stalled = h.stalled.With(server)
+}
+
+func (h *serverHealth) hasStalled(server int) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.stalled.Has(server)
 }
 
 // doubted goes by whichever allowance a server has used more of: the host's, or the run's.
