@@ -11,7 +11,7 @@ import (
 )
 
 // A serverHealth remembers how each server has behaved about one host. Together with the
-// run's standing, it decides whom not to wait for. It never decides what is true, and it never
+// run's standing, it decides whom not to wait for. It never decides what is true, and doubt never
 // keeps a server from being asked for a share that is missing.
 type serverHealth struct {
 	allowance time.Duration // of wasted time, for each server; one answer that runs out of time uses it up
