@@ -122,9 +122,6 @@ func (c *chunk) gather(ctx context.Context) error {
 	c.hedge = c.reader.gatherer.fetcher.NewHedge()
 	c.askFirstChoice(ctx)
 	late := c.hedge.Late()
-	// Other hosts may find out meanwhile that a server is not worth waiting for.
-	lookAgain := time.NewTicker(c.reader.gatherer.patience / slackRatio)
-	defer lookAgain.Stop()
 	for {
 		changed := c.page.changed.next()
 		done := c.review(ctx)
@@ -135,7 +132,8 @@ func (c *chunk) gather(ctx context.Context) error {
 		case f := <-c.deliveries:
 			c.take(f)
 		case <-changed:
-		case <-lookAgain.C:
+		case <-time.After(c.reader.gatherer.patience / slackRatio):
+			// Other hosts may have found out meanwhile that a server is not worth waiting for.
 		case <-late:
 			late = nil
 			c.late = true

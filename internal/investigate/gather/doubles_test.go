@@ -140,6 +140,10 @@ func on(kind wire.Kind, these, others conduct) conduct {
 
 func after(delay time.Duration, then conduct) conduct {
 	return func(c *call) error {
+		// Under synctest, timers that are due from the start can crash the race detector.
+		if delay <= 0 {
+			return then(c)
+		}
 		if err := sleep(c, delay); err != nil {
 			return err
 		}
