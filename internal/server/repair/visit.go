@@ -170,7 +170,7 @@ func (v *visit) planFetches(outlines *pageOutlines) []*epochFetch {
 				byEpoch[outline.Epoch] = f
 			}
 			f.receivedTimes = append(f.receivedTimes, outline.Received)
-			f.sizes[peer] = expectedSize(outline)
+			f.fresh[peer] = outline
 			f.outlines[peer] = outline
 			listed := v.pass.Listed(peer, outline.Epoch)
 			if listed != nil {
