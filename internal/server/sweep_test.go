@@ -3,10 +3,10 @@ package server_test
 import (
 	"fmt"
 	"slices"
-	"sync"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
@@ -24,11 +24,13 @@ type smallHost struct {
 func (b *bench) plantFleet(servers []int, hosts int) []smallHost {
 	b.t.Helper()
 	fleet := make([]smallHost, hosts)
-	var making sync.WaitGroup
+	var making errgroup.Group
+	making.SetLimit(4) // the tests that run beside this one need processors too
 	for i := range fleet {
-		making.Go(func() {
+		making.Go(func() error {
 			h := b.Enroll(fmt.Sprint("web-", i), 1)
 			fleet[i] = smallHost{stream: h.Stream(), items: epoch(h, 2, chain.Stop)}
+			return nil
 		})
 	}
 	making.Wait()

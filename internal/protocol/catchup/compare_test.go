@@ -176,6 +176,25 @@ func TestAPassFindsAForkWithoutGoingThroughWhatIsBeforeIt(t *testing.T) {
 	}
 }
 
+// A thief's junk comes first, and then the peers are slow with a page that could be had.
+func TestJunkDoesNotCostALaterPageItsTries(t *testing.T) {
+	theirs := []chain.Stretch{chainOf(1, 4*PageEpochs)}
+	var claims [10]*Claim
+	for peer := range 4 {
+		claims[peer] = &Claim{Stretches: theirs, Doubts: Doubts(nil, theirs, knowsNothing)}
+	}
+	pass := newPass(chain.Stream{}, claims, 0)
+	tries := make([]int, 4)
+	for page, more := pass.NextPage(nil); more; page, more = pass.NextPage(nil) {
+		number := page.First / PageEpochs
+		tries[number]++
+		pass.EndPage(Page{Epochs: page, IsConclusive: number < 2})
+	}
+	if want := []int{triesAtAPage, 1, triesAtAPage, 1}; !slices.Equal(tries, want) {
+		t.Errorf("the pages got %v tries, want %v", tries, want)
+	}
+}
+
 func TestAPassSkipsEpochsThatDoNotExist(t *testing.T) {
 	vague := []chain.Stretch{{Epochs: chain.Range{First: 1, Last: 1<<28 - 1}}}
 	var claims [10]*Claim

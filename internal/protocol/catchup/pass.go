@@ -32,7 +32,7 @@ type Pass struct {
 	failed, junk Ranges
 
 	pageWidth   uint32
-	failedTries int // since the last page that did not fail
+	failedTries int // at the present page
 	idlePages   int // since the last page that brought something
 }
 
@@ -169,9 +169,8 @@ type Page struct {
 
 // EndPage records a try at a page.
 //
-// Until something has failed for good, a page that fails is tried again before the pass
-// moves on, since the peers that were not waited for may be its honest holders. The pages
-// after that get one try each, or a thief's junk would take several times as long.
+// A page that fails is tried again before the pass moves on, since the peers that were not
+// waited for may be its honest holders. See deservesAnotherTry for the exceptions.
 func (p *Pass) EndPage(page Page) {
 	p.idlePages++
 	if page.Fetched {
@@ -179,11 +178,9 @@ func (p *Pass) EndPage(page Page) {
 	}
 
 	remaining := AtLeast(disperse.Needed, p.doubts[:]...).Within(Ranges{page.Epochs})
-	if len(remaining) == 0 {
-		p.failedTries = 0
-	} else {
+	if len(remaining) > 0 {
 		p.failedTries++
-		if len(p.failed) == 0 && p.failedTries < triesAtAPage {
+		if p.deservesAnotherTry(page) {
 			return
 		}
 		p.failed = p.failed.With(remaining...)
@@ -192,6 +189,7 @@ func (p *Pass) EndPage(page Page) {
 		}
 	}
 	p.examined = p.examined.With(page.Epochs)
+	p.failedTries = 0
 
 	// A stretch that is not whole can span millions of epochs that do not exist.
 	if page.WasEmpty && len(remaining) == 0 {
@@ -199,6 +197,17 @@ func (p *Pass) EndPage(page Page) {
 	} else {
 		p.pageWidth = PageEpochs
 	}
+}
+
+// deservesAnotherTry is for a page that has just failed. A thief's junk, or liars' silence,
+// would make every page take several times as long. So once a page has had all its tries,
+// later pages that fail in the same way get only one.
+func (p *Pass) deservesAnotherTry(page Page) bool {
+	if page.IsConclusive {
+		return len(p.failed) == 0 && p.failedTries < triesAtAPage
+	}
+	hasFailedForWantOfAnswers := len(p.failed.Without(p.junk)) > 0
+	return !hasFailedForWantOfAnswers && p.failedTries < triesAtAPage
 }
 
 // isStuck reports whether the pass has met what may be a thief's work: epochs that cannot

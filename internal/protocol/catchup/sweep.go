@@ -211,7 +211,7 @@ func (t *Tracker) wakeRested(now time.Duration) {
 // A Visit is the order to do the next page of a pass.
 type Visit struct {
 	Pass *Pass
-	// Failures is how many tries in a row have failed before this one. The more there
+	// Failures is how many tries and passes have failed before this one. The more there
 	// were, the longer slow peers should be waited for.
 	Failures int
 	// IsRefill says that the pass is for what the peers held when the round began, as
@@ -265,7 +265,7 @@ func (t *Tracker) beginVisit(l *lag, lane *lane, now time.Duration) *Visit {
 	lane.room--
 	return &Visit{
 		Pass:           a.pass,
-		Failures:       a.pass.failedTries + a.failedPasses,
+		Failures:       a.failures(),
 		IsRefill:       a.isRefill,
 		round:          t.round,
 		lag:            l,
@@ -333,6 +333,16 @@ func (l *lag) takeFindings(v *Visit) {
 		gained := v.entriesBefore[peer] - min(v.entriesBefore[peer], pass.entries[peer])
 		l.claims[peer] = latest.without(cleared, gained)
 	}
+}
+
+// failures counts what has gone wrong before the next visit. A pass in which something has
+// failed asks all peers for each further page, since most of those get only one try.
+func (a *attempt) failures() int {
+	failures := a.pass.failedTries + a.failedPasses
+	if len(a.pass.failed) > 0 {
+		failures++
+	}
+	return failures
 }
 
 // note records how a visit has ended, and returns how long the stream should rest.

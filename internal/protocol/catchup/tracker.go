@@ -37,6 +37,8 @@ type Tracker struct {
 
 	// behindEntries is the sum over the lags, and gainedEntries is by how much it has ever fallen.
 	behindEntries, gainedEntries uint64
+	// behindBefore is the sum when the last round ended. It stands in until six peers are heard.
+	behindBefore uint64
 }
 
 // A peerState is how one peer has answered in this round.
@@ -103,6 +105,7 @@ func (t *Tracker) Step(event Event, now time.Duration) []*Visit {
 // beginRound forgets everything but the frontier, which only a comparison may lower.
 func (t *Tracker) beginRound() {
 	t.round++
+	t.behindBefore = max(t.behindBefore, t.behindEntries)
 	t.peers = [disperse.Servers]peerState{}
 	t.owed = map[chain.Stream]bool{}
 	t.lags = map[chain.Stream]*lag{}
@@ -154,6 +157,7 @@ func (t *Tracker) setPeer(peer int, c contact, claims map[chain.Stream]*Claim, n
 	t.replaceClaims(peer, claims, now)
 	if !hadWitnesses && t.hasWitnesses() {
 		t.heardAt = now
+		t.behindBefore = 0
 		t.raiseFrontier()
 		t.mayHaveForgotten = false
 	}

@@ -199,6 +199,19 @@ func TestNothingHeardBeforeAPauseOrALossCounts(t *testing.T) {
 	}
 }
 
+func TestAPauseDoesNotMakeItBehindInNothing(t *testing.T) {
+	b := newBench(t)
+	b.list(peers(0, 8), web)
+	b.step(Paused{})
+	if behind := b.View().BehindEntries; behind != 10 {
+		t.Errorf("before it has heard its peers again, it is %d entries behind", behind)
+	}
+	b.list(peers(0, 5))
+	if behind := b.View().BehindEntries; behind != 0 {
+		t.Errorf("its peers show nothing more, and it is %d entries behind", behind)
+	}
+}
+
 func TestAHoleThatKeepsFailingLetsItBeReadyAndIsTriedAgain(t *testing.T) {
 	for _, allAnswered := range []bool{true, false} {
 		b := newBench(t)

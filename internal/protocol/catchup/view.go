@@ -35,7 +35,7 @@ type View struct {
 func (t *Tracker) View() *View {
 	v := &View{
 		State:            t.state(),
-		BehindEntries:    t.behindEntries,
+		BehindEntries:    max(t.behindEntries, t.behindBefore),
 		GainedEntries:    t.gainedEntries,
 		mayHaveForgotten: t.mayHaveForgotten,
 		frontier:         maps.Clone(t.frontier),
