@@ -156,7 +156,15 @@ func (t *Tracker) excuseIfTried(stream chain.Stream, now time.Duration) {
 // A lane is a queue of streams, of which only so many are visited at once.
 type lane struct {
 	ahead, queue []*lag // see enqueue
-	room         int
+	room         int    // for more visits
+	width        int    // its room when no visit is under way
+}
+
+// hasRoomForWave reports whether visits may begin. If each began when another ended, their
+// parts would trickle out, and a slow server would put only a few into each question.
+func (lane *lane) hasRoomForWave() bool {
+	waiting := len(lane.ahead) + len(lane.queue)
+	return lane.room >= min(waiting, lane.width/wavesInLane)
 }
 
 // take removes the next stream from the lane, if there is one and there is room to visit it.
@@ -233,6 +241,9 @@ func (t *Tracker) nextVisits(now time.Duration) []*Visit {
 	var visits []*Visit
 	for i := range t.lanes {
 		lane := &t.lanes[i]
+		if !lane.hasRoomForWave() {
+			continue
+		}
 		for l := lane.take(); l != nil; l = lane.take() {
 			if t.needsVisit(l) {
 				visits = append(visits, t.beginVisit(l, lane, now))

@@ -109,7 +109,7 @@ func (t *Tracker) beginRound() {
 	t.peers = [disperse.Servers]peerState{}
 	t.owed = map[chain.Stream]bool{}
 	t.lags = map[chain.Stream]*lag{}
-	t.lanes = [2]lane{{room: Visits}, {room: retryVisits}}
+	t.lanes = [2]lane{{room: Visits, width: Visits}, {room: retryVisits, width: retryVisits}}
 	t.resting = nil
 	t.behindEntries = 0
 }

@@ -17,6 +17,8 @@ const (
 	// questions of hundreds of parts. The streams that have failed get retryVisits more.
 	Visits      = 2048
 	retryVisits = 256
+	// While streams are waiting, visits begin in waves of one part in so many of those.
+	wavesInLane = 4
 
 	// A pass is stuck once a page has failed so many tries, or after so many pages in
 	// a row that brought nothing.
