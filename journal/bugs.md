@@ -1088,6 +1088,22 @@ which only a comparison can lower, and `status --wait` and its margin want none.
 Found by the same check. An epoch whose key share did not open was taken for a thief's junk, so `status` gave a full margin
 for a server that held nothing from before its new keys. (`TestAServerThatHasLostItsOldKeysDoesNotCountAsWhole`)
 
+### A refill was held back as if it were new writing
+
+On disks that were 80% full of other files, a wiped server stopped at 24 of 40 MB and stayed there. What repair stored counted as what the host
+had lately written (R27). A refill now has a count of its own, with a much lower bar. (`TestARefillIsNotHeldBackAsNewWriting`)
+
+### The count of entries behind grew while nothing was missed
+
+An epoch with a hole counted for half its size, and the host went on making it larger. The count now comes from the server's own outlines.
+(`TestTheCountOfEntriesDoesNotGrowWhileNothingIsMissed`, `TestAServerCountsTheEntriesThatItLacks`) It also fell to zero after a pause, until the
+peers had been heard again. (`TestAPauseDoesNotMakeItBehindInNothing`)
+
+### A second fault made every stream look like a thief's
+
+Found by reading, after servers were not level 170 s after a run on real machines. Streams that had failed three times shared four places, and
+stayed there when their holders came back. **That run has not been repeated.** See [sweep.md](sweep.md). (`TestASecondFaultDoesNotMakeEveryStreamAThiefs`)
+
 ### A server that was slow to start hung up on its emitters every five seconds
 
 Found by several tests that write before their servers are ready, and got EOF on an overloaded machine. Each hang-up cost

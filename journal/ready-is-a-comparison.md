@@ -48,6 +48,8 @@ counting the peers that are away. A server that restarts without having missed a
 
 ## How one thief is kept from holding a server back
 
+The turns and exams of this section and the next have since given way to [one sweep](sweep.md).
+
 A stolen host can leave unsigned batches on four honest servers. The other six then see a hole that can never be filled.
 It can also write to four servers only, for ever, so that the others always have a fresh hole.
 

@@ -61,3 +61,5 @@ caught up, and a quarter of the run's CPU went on it. Two changes (35689e2): a s
 runs at three times the live bytes, and repair takes only 50 holes a second while resent shares are arriving. One run
 afterwards, with light other load on the machine: p99 116 ms while catching up against 100 before the fault, and 102 ms over
 the whole run. The price is time: 11 s for a 15 s outage that included a doubling, which is more than half of it.
+
+Repair no longer slows down as a whole. It leaves single streams to their hosts: see [sweep.md](sweep.md).

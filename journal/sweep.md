@@ -1,0 +1,66 @@
+# One sweep: catching up with 40,000 hosts
+
+## The problem, and how we knew
+
+With 2,000 hosts a server caught up in seconds. With 40,000, one that had been away for 10 s was still behind two minutes later, and
+`workloads/many-hosts.json` took 60 to 67 s for an absence of 6. Reading the code gave four causes.
+
+| Cause | |
+|---|---|
+| 64 streams were worked on at a time, each with questions of its own | Each stream cost two round trips and a commit, during which its place was taken. |
+| While any host was resending, all of repair went at 50 turns a second, for up to a minute | That is about the 60 s above. Hosts that were gone waited for those that were there. |
+| Three failed turns put a stream into a queue with four places | A second fault fails streams by the thousand. |
+| Comparing was charged to the pacer by the wall clock, waits for commits included | The busier the machine, the more repair was thought to have used. |
+
+The state of a stream also had five names and eight counters and flags, and nobody could say what they guaranteed.
+
+## What was built
+
+A stream is *behind*, or *unsettled*, or both, and nothing else. The sweep has 2,048 visits under way, and the fetcher packs their parts.
+The invariant and its proof are at the top of `catchup/sweep.go`. Its point is that only a comparison settles a stream. All that is said of
+tries and failures decides only when a server calls itself ready, and neither R16 nor the operator's margin depends on that.
+
+Paging through one stream, oldest first and halving to find a fork, is as it was. It is what keeps 90 days from being read to find one hole.
+
+| Question | Options | Choice |
+|---|---|---|
+| A peer lists the same fragments each time | Remember *false alarms*, look again each minute, and hide that from the status. Or keep what was cleared for as long as that peer's stretch is the same. | The second. A stretch's tip commits to its content, so it can be proved, and it needs no exception for the frontier. |
+| A late peer may be the fourth holder | Join its claim to the work under way, and undo the failures. Or begin again. | Begin again. It happens once for each peer, and what was fetched is not fetched twice. |
+| Resending costs a quarter of repair | Slow all of repair while any host resends. Or leave each stream to its own host. | Each stream, and only if the server lacks a million entries, since less is repaired before a host would have noticed. A host earns time by what it fills, so a thief holds up only its own stream. |
+| Memory for answers | Wait for room in the middle of an answer, as before. Or reserve it first, and cut short what outgrows it. | Reserve it. Waiting would hold up the hundreds of parts that share the question. |
+| Which repair is a refill | By the peers' dates. By the stream's being unsettled. Or the first pass of a round. | The first pass. Dates bring clocks in, and a thief can keep its stream unsettled for ever. |
+
+## Figures
+
+All are single runs on one machine of 32 cores that others were using, at a load average of 80 to 150. The counts can be trusted and the CPU times
+roughly. The wall times say little: the load generator itself ran up to 8 s late.
+
+| | Before | After |
+|---|---|---|
+| `many-hosts.json`, `catch_up_s` | 52 (at a lower load) | 20 to 26, in four runs; the limit of 10 is **not shown** |
+| The same, CPU seconds of all servers | 907 | 353 to 443 |
+| An empty disk, 40,000 hosts of 30 entries: wall time, s | 29 | 10 to 19 |
+| The same, CPU seconds of that server; of its peers | 113; 105 | 100; 37 |
+| The same, questions of parts to each peer | not counted | 88 to 240 |
+| An empty disk, 1,000 hosts of 3,500 entries, 8 cores: wall time, s | 4.2 | 2.3 |
+| The same, CPU seconds of that server; of its peers | 13.0; 8.1 | 13.8; 4.7 |
+
+In `many-hosts.json` the visits now wait for the server's own pacer, which gives way while commits are slow (R17), as they are on such a machine.
+On the empty disk with small hosts, 43% of the time goes to checking checkpoints, since the first of each host has nine signatures.
+An epoch of 3,000 entries is too large to share a question, so a refill of those still asks once for each epoch, 24 at a time of each peer.
+
+`behind_entries` was compared each second with what the server went on to repair. In the last run of `many-hosts.json` it was within 13% throughout.
+On the empty disk it was two thirds too high in the first second, while the first 2,048 visits had stored their entries and not yet ended.
+
+## Wrong guesses
+
+- *What a visit has filled is off the count.* The first 2,048 visits began with four lists. The other five had been compared before the fetch, and
+  arrived after it, so those streams counted as behind until their next visit, at the back of a queue of 40,000. They were the largest hosts: with
+  54,000 entries to go, the server said 535,000. Such a stream now goes to the front.
+- *A linger is enough to fill questions.* Only while the server is fast. Under the race detector visits ended one by one, the next began one by one, and
+  a peer got 54 questions for 2,500 hosts. Visits now begin in waves of 512.
+- *After one page has failed, the others need only one try.* `TestAThiefCannotBuryWhatWasSaved` then failed on a starved machine: the server said that it was
+  behind in nothing, and lacked an epoch above the junk. Reading gave two ways, and the run does not show which it was. A page after junk got a single try even if
+  it had only timed out; and a pause began a new round, whose count began at zero. Both are mended, and each has a test.
+- *A failure that all who were asked have confirmed shows junk.* Not if two of the four holders were away at the time. Junk now counts as such only while every
+  peer that puts the stream in doubt was in the pass that found it.
