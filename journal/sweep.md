@@ -37,7 +37,7 @@ roughly. The wall times say little: the load generator itself ran up to 8 s late
 
 | | Before | After |
 |---|---|---|
-| `many-hosts.json`, `catch_up_s` | 52 (at a lower load) | 20 to 26, in four runs; the limit of 10 is **not shown** |
+| `many-hosts.json`, `catch_up_s` | 52 (the load was not noted) | 21 to 26, in four runs; the limit of 10 is **not shown** |
 | The same, CPU seconds of all servers | 907 | 353 to 443 |
 | An empty disk, 40,000 hosts of 30 entries: wall time, s | 29 | 10 to 19 |
 | The same, CPU seconds of that server; of its peers | 113; 105 | 100; 37 |
@@ -49,7 +49,9 @@ In `many-hosts.json` the visits now wait for the server's own pacer, which gives
 On the empty disk with small hosts, 43% of the time goes to checking checkpoints, since the first of each host has nine signatures.
 An epoch of 3,000 entries is too large to share a question, so a refill of those still asks once for each epoch, 24 at a time of each peer.
 
-`behind_entries` was compared each second with what the server went on to repair. In the last run of `many-hosts.json` it was within 13% throughout.
+`behind_entries` was compared each second with what the server went on to repair. In the last run of `many-hosts.json` it was within a fifth until four fifths
+were repaired. After that it was up to 18,000 entries too high, and we did not find out whether hosts had resent those. The time to go is that count over the rate of the last
+two seconds. It said 9 s when 16 were left, because the first hosts were the largest, and a small one costs nearly as much. So it is **not** within a fifth there.
 On the empty disk it was two thirds too high in the first second, while the first 2,048 visits had stored their entries and not yet ended.
 
 ## Wrong guesses
