@@ -17,7 +17,11 @@ one host at a time.
 | **Hand it back with nothing sent** | The fetcher asks it again alone, and no caller knows. It costs such a part one more round trip. |
 
 A fetch's size is known from the indexes before a block is read. Statements and outlines have no such bound, since listing an epoch with
-rivals reads it. They are drafted in a goroutine, and left behind after 250 ms.
+rivals reads it. They are drafted in a goroutine, and left behind after 250 ms. Once a question has spent four seconds on drafts, each gets
+20 ms, or a thief with many hosts could make all of them nearly late.
+
+Parts that are asked alone share a few places at the reader. One stolen host whose parts all hang took every one of them, and other hosts' large parts waited behind
+it. Now a host with no question open comes first, and the last place is kept for such a host.
 
 ## What a part costs
 

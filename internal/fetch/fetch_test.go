@@ -120,6 +120,28 @@ func TestThievesPartsHoldUpNoOtherHost(t *testing.T) {
 	})
 }
 
+func TestOneHostCannotTakeEveryPlaceForLargeParts(t *testing.T) {
+	inWorld(t, lingering, func(w *world) {
+		const large = 200
+		w.answer = func(c *conversation, part wire.Part) error {
+			if part.About() == "thief" && !isProbe(part) {
+				return c.hang()
+			}
+			return c.honestly(part)
+		}
+		together(80, func(i int) {
+			if i < 40 {
+				w.read(w.Ask, 0, "thief", large)
+				return
+			}
+			time.Sleep(time.Duration(i-39) * time.Second)
+			if took := timed(func() { w.mustRead(0, hostName(i), large) }); took > 200*time.Millisecond {
+				t.Errorf("%s took %v", hostName(i), took)
+			}
+		})
+	})
+}
+
 func TestAPartThatIsHandedBackComesWhole(t *testing.T) {
 	inWorld(t, lingering, func(w *world) {
 		w.handsBack = func(part wire.Part) bool { return part.About() == hostName(7) }

@@ -34,20 +34,22 @@ func laneOf(c *call) int {
 
 // A lane is the calls of one kind that wait for one server. The fetcher's mutex guards it.
 type lane struct {
+	isAlone bool // each of its calls has a question of its own
 	waiting []*call
-	size    int       // that their answers are expected to have
-	sendBy  time.Time // the earliest of theirs
-	open    int       // questions that somebody waits for
-	window  int       // how many of those there may be
-	widest  int       // that the window may become
+	size    int            // that their answers are expected to have
+	sendBy  time.Time      // the earliest of theirs
+	open    int            // questions that somebody waits for
+	openFor map[string]int // of those, by host, if it is alone
+	window  int            // how many of those there may be
+	widest  int            // that the window may become
 	timer   *time.Timer
 }
 
 func newLanes(largeAtOnce int) (lanes [laneCount]lane) {
 	lanes[listsLane].widest = openQuestions
 	lanes[fetchesLane].widest = openQuestions
-	lanes[aloneListsLane].widest = largeAtOnce
-	lanes[aloneFetchesLane].widest = largeAtOnce
+	lanes[aloneListsLane] = lane{isAlone: true, widest: largeAtOnce, openFor: map[string]int{}}
+	lanes[aloneFetchesLane] = lane{isAlone: true, widest: largeAtOnce, openFor: map[string]int{}}
 	for i := range lanes {
 		lanes[i].window = min(openQuestions, lanes[i].widest)
 	}
@@ -59,12 +61,14 @@ func (l *lane) add(c *call) {
 		l.sendBy = c.sendBy
 	}
 	l.waiting = append(l.waiting, c)
-	l.size += c.Size
+	if !l.isAlone {
+		l.size += c.Size
+	}
 }
 
 // isDue reports whether the waiting calls fill a question, or have lingered long enough.
 func (l *lane) isDue(now time.Time) bool {
-	isFull := l.waiting[0].isAlone || len(l.waiting) >= partsInQuestion || l.size >= questionSize
+	isFull := len(l.waiting) >= partsInQuestion || l.size >= questionSize
 	return isFull || !now.Before(l.sendBy)
 }
 
@@ -80,7 +84,7 @@ func (l *lane) resize(took, patience time.Duration) {
 	}
 }
 
-// take removes the calls for one question, the oldest first. It passes over those that have ended.
+// take removes the calls for one shared question, the oldest first. It passes over those that have ended.
 func (l *lane) take() []*call {
 	var taken []*call
 	size := 0
@@ -94,14 +98,41 @@ func (l *lane) take() []*call {
 		}
 		taken = append(taken, c)
 		size += c.Size
-		if c.isAlone {
-			break
-		}
 	}
-	if len(l.waiting) > 0 && !l.waiting[0].isAlone {
+	if len(l.waiting) > 0 {
 		l.sendBy = slices.MinFunc(l.waiting, func(a, b *call) int { return a.sendBy.Compare(b.sendBy) }).sendBy
 	}
 	return taken
+}
+
+// takeOne removes the call for the next question of one part, or returns nil if none may go yet.
+//
+// A thief can make all of his host's parts slow. So a host that has no question open comes
+// first, and the lane's last place is kept for such a host.
+func (l *lane) takeOne() *call {
+	l.waiting = slices.DeleteFunc(l.waiting, (*call).hasEnded)
+	next := slices.IndexFunc(l.waiting, func(c *call) bool { return l.openFor[c.Part.About()] == 0 })
+	isLastPlace := l.open == l.window-1
+	if next < 0 && (isLastPlace || len(l.waiting) == 0) {
+		return nil
+	}
+	next = max(next, 0)
+	c := l.waiting[next]
+	l.waiting = slices.Delete(l.waiting, next, next+1)
+	return c
+}
+
+// count notes that a question has taken a place in the lane, or has left it.
+func (l *lane) count(q *question, change int) {
+	l.open += change
+	if !l.isAlone {
+		return
+	}
+	host := q.calls[0].Part.About()
+	l.openFor[host] += change
+	if l.openFor[host] == 0 {
+		delete(l.openFor, host)
+	}
 }
 
 // fail ends all waiting calls.
@@ -146,6 +177,12 @@ func (f *Fetcher) dispatchLane(server int, l *lane) {
 			return
 		case l.open >= l.window:
 			return
+		case l.isAlone:
+			c := l.takeOne()
+			if c == nil {
+				return
+			}
+			f.open(server, l, []*call{c})
 		case !l.isDue(now):
 			f.dispatchAt(server, l, l.sendBy)
 			return

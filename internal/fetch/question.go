@@ -60,13 +60,13 @@ func (f *Fetcher) open(server int, l *lane, calls []*call) {
 		return
 	}
 	q := newQuestion(server, calls)
-	l.open++
+	l.count(q, +1)
 	f.running.Go(func() {
 		f.run(q, func() {
 			took := time.Since(q.began)
 			f.servers[server].noteWholeAnswer(q.bytes(), took)
 			l.resize(took, f.config.Patience)
-			l.open--
+			l.count(q, -1)
 			f.dispatch(server)
 		})
 	})

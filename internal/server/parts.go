@@ -69,6 +69,7 @@ type sharedAnswer struct {
 	drafters      sync.WaitGroup
 	drafting      chan struct{} // has a place for each that may run
 	hasLateDrafts bool
+	draftedFor    time.Duration // in all
 }
 
 func (a *sharedAnswer) answer() error {
@@ -119,21 +120,46 @@ var errTooLongToShare = errors.New("the part would hold up the others")
 // store cannot be interrupted, so one that takes too long is left to end by itself. It should
 // do so as soon as isLate is set, and its results may then not be looked at.
 func (a *sharedAnswer) draft(prepare func(isLate *atomic.Bool) error) (isReady bool) {
-	a.drafting <- struct{}{}
+	began := time.Now()
+	defer func() { a.draftedFor += time.Since(began) }()
+	if !a.takeDraftingPlace() {
+		return false
+	}
 	var isLate atomic.Bool
 	prepared := make(chan error, 1)
 	a.drafters.Go(func() {
-		prepared <- prepare(&isLate)
+		err := prepare(&isLate)
 		<-a.drafting
+		prepared <- err
 	})
-	limit := time.NewTimer(sharedPartTime)
-	defer limit.Stop()
+
+	// A thief with many hosts could otherwise make each of them nearly late.
+	limit := sharedPartTime
+	if a.draftedFor >= unhurriedDrafting {
+		limit = hurriedPartTime
+	}
 	select {
 	case err := <-prepared:
 		return err == nil
-	case <-limit.C:
+	case <-time.After(limit):
 		isLate.Store(true)
 		a.hasLateDrafts = true
+		return false
+	}
+}
+
+// takeDraftingPlace waits for one of the late drafts to end, if they have all the places. They may
+// be waiting for a remote store that is away, so it does that only while there is no hurry.
+func (a *sharedAnswer) takeDraftingPlace() bool {
+	select {
+	case a.drafting <- struct{}{}:
+		return true
+	default:
+	}
+	select {
+	case a.drafting <- struct{}{}:
+		return true
+	case <-time.After(unhurriedDrafting - a.draftedFor):
 		return false
 	}
 }

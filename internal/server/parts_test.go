@@ -2,11 +2,13 @@ package server_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -176,12 +178,8 @@ func (b *bench) plantRecords(records []store.Record) {
 	}
 }
 
-// An epoch with a rival has to be read to be listed.
-func TestAPartThatIsSlowToListIsHandedBack(t *testing.T) {
-	const epochs = 60
-	b := newBench(t)
-	thief := b.Enroll("a-thief", 1)
-	var records []store.Record
+// rivalEpochs returns epochs with a rival each. Such an epoch has to be read to be listed.
+func rivalEpochs(thief *fixture.Host, epochs int) (records []store.Record) {
 	for range epochs {
 		c := thief.Begin()
 		record := store.Record{Stream: thief.Stream(), Epoch: c.Epoch, Received: thief.Now, Checkpoint: c}
@@ -192,7 +190,14 @@ func TestAPartThatIsSlowToListIsHandedBack(t *testing.T) {
 			records = append(records, record)
 		}
 	}
-	b.plantRecords(records)
+	return records
+}
+
+func TestAPartThatIsSlowToListIsHandedBack(t *testing.T) {
+	const epochs = 60
+	b := newBench(t)
+	thief := b.Enroll("a-thief", 1)
+	b.plantRecords(rivalEpochs(thief, epochs))
 	disk := &slowDisk{FS: durable.OS}
 	b.tune = func(_ int, c *server.Config) { c.Store.FS = disk }
 	b.start(0)
@@ -209,5 +214,62 @@ func TestAPartThatIsSlowToListIsHandedBack(t *testing.T) {
 	// The whole listing takes three reads an epoch.
 	if reads := disk.reads.Load(); reads > epochs {
 		t.Errorf("the listing went on for %d reads", reads)
+	}
+}
+
+// A stuckDisk answers no read while it is told not to.
+type stuckDisk struct {
+	durable.FS
+	isStuck atomic.Bool
+	freed   chan struct{}
+}
+
+type stuckFile struct {
+	durable.File
+	disk *stuckDisk
+}
+
+func (d *stuckDisk) Open(name string, mode durable.Mode) (durable.File, error) {
+	f, err := d.FS.Open(name, mode)
+	if err != nil {
+		return nil, err
+	}
+	return stuckFile{f, d}, nil
+}
+
+func (f stuckFile) ReadAt(b []byte, offset int64) (int, error) {
+	if f.disk.isStuck.Load() {
+		<-f.disk.freed
+	}
+	return f.File.ReadAt(b, offset)
+}
+
+func TestEveryPartEndsWhileReadsAreStuck(t *testing.T) {
+	b := newBench(t)
+	thief := b.Enroll("a-thief", 1)
+	b.plantRecords(rivalEpochs(thief, 1))
+	disk := &stuckDisk{FS: durable.OS, freed: make(chan struct{})}
+	b.tune = func(_ int, c *server.Config) { c.Store.FS = disk }
+	b.start(0)
+	client := b.asInvestigator("*")
+	b.eventually("the server answers", func() bool { return client.AskOne(t.Context(), 0, &wire.AskStatus{}, new(wire.Status)) == nil })
+
+	disk.isStuck.Store(true)
+	defer close(disk.freed)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	question := &wire.AskParts{Parts: slices.Repeat([]wire.Part{listAll(thief)}, 500)}
+	ended := 0
+	err := client.Ask(ctx, 0, question, func(f wire.Frame) error {
+		if f.Kind == wire.KindEndPart {
+			ended++
+		}
+		if ended == len(question.Parts) {
+			return wire.ErrEnough
+		}
+		return nil
+	})
+	if err != nil {
+		t.Errorf("%d parts ended: %v", ended, err)
 	}
 }
