@@ -16,6 +16,7 @@ type asker struct {
 	part     wire.Part
 	size     int // that an answer is expected to have
 	patience time.Duration
+	began    time.Time
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -38,6 +39,7 @@ func (v *visit) newAsker(ctx context.Context, part wire.Part, size int) *asker {
 		part:     part,
 		size:     size,
 		patience: v.patience(),
+		began:    time.Now(),
 		hedge:    v.repairer.fetcher.NewHedge(),
 		ended:    make(chan endedAnswer, disperse.Servers),
 	}
@@ -81,20 +83,29 @@ func (a *asker) next() (development, int) {
 	if a.waiting == 0 {
 		return exhausted, -1
 	}
+	// An answer that came while this server was busy storing another is not late.
+	if len(a.ended) > 0 {
+		return a.note(<-a.ended)
+	}
 	select {
 	case end := <-a.ended:
-		a.waiting &^= disperse.Set(0).With(end.peer)
-		if end.err != nil {
-			return failed, end.peer
-		}
-		return answered, end.peer
+		return a.note(end)
 	case <-a.late:
 		a.late = nil
-		a.giveUp = time.After(a.patience)
+		// If the others took long too, the parts have stood in this server's own queues.
+		a.giveUp = time.After(a.patience + time.Since(a.began))
 		return overdue, -1
 	case <-a.giveUp:
 		return exhausted, -1
 	}
+}
+
+func (a *asker) note(end endedAnswer) (development, int) {
+	a.waiting &^= disperse.Set(0).With(end.peer)
+	if end.err != nil {
+		return failed, end.peer
+	}
+	return answered, end.peer
 }
 
 func (a *asker) isOverdue() bool { return a.late == nil }
