@@ -62,4 +62,5 @@ the reader is not held against a server.
   that only waits for a server which keeps up with the others is now not late.
 - To forgive a restart, we first let a server's proof of itself expire after five seconds. On a slow link every fetch takes longer than that, so spares were
   asked all the time: 64 MB for the same rebuild. Now one fetch in a while gives one other server a trial.
-- With four liars or more, the fourth worst rate is a liar's, and a byte a second went on for ever. The rate has a floor.
+- With four liars or more, the fourth worst rate is a liar's, and a byte a second went on for ever. A floor of 512 bytes a second
+  ended that, but failed sixteen honest answers on a link of 56 kbit/s. Now bytes count only once 512 have come, and the floor is 64.

@@ -225,6 +225,26 @@ func TestThreeLiarsCannotPassForASlowLink(t *testing.T) {
 	})
 }
 
+func TestTenServersCannotTrickleForEver(t *testing.T) {
+	inWorld(t, fetch.Config{}, func(w *world) {
+		w.answer = func(c *conversation, _ wire.Part) error {
+			for {
+				if err := errors.Join(c.sleep(time.Second), c.send(&wire.HeldRun{Run: make([]byte, 40)})); err != nil {
+					return err
+				}
+			}
+		}
+		together(disperse.Servers, func(server int) {
+			request := w.request(server, "web", 1, nil)
+			request.Each = func(wire.Frame) error { return nil }
+			var err error
+			if took := timed(func() { err = w.Ask(w.t.Context(), request) }); !errors.Is(err, fetch.ErrSlow) || took > patience*11/10 {
+				t.Errorf("server %d: %v after %v", server, err, took)
+			}
+		})
+	})
+}
+
 func TestAnEndlessPartIsHungUpOn(t *testing.T) {
 	inWorld(t, lingering, func(w *world) {
 		w.answer = func(c *conversation, part wire.Part) error {
@@ -298,7 +318,7 @@ func TestAHedgeMeasuresServersAgainstEachOther(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		stalling.Store(disperse.Needed)
-		if after := w.lateAfter(0); after == 0 || after > patience/2 {
+		if after := w.lateAfter(0); after == 0 || after > 3*time.Second {
 			t.Errorf("with all stalling it was late after %v", after)
 		}
 	})

@@ -108,12 +108,16 @@ func (l *lane) take() []*call {
 // takeOne removes the call for the next question of one part, or returns nil if none may go yet.
 //
 // A thief can make all of his host's parts slow. So a host that has no question open comes
-// first, and the lane's last place is kept for such a host.
+// first, and to it each other host counts as one question. The lane's last place is kept for it.
 func (l *lane) takeOne() *call {
+	hasRoomForNewHost := len(l.openFor) < l.window && l.open < l.widest
+	hasRoomForAny := l.open < min(l.window, l.widest-1)
+	if !hasRoomForNewHost {
+		return nil
+	}
 	l.waiting = slices.DeleteFunc(l.waiting, (*call).hasEnded)
 	next := slices.IndexFunc(l.waiting, func(c *call) bool { return l.openFor[c.Part.About()] == 0 })
-	isLastPlace := l.open == l.window-1
-	if next < 0 && (isLastPlace || len(l.waiting) == 0) {
+	if next < 0 && (!hasRoomForAny || len(l.waiting) == 0) {
 		return nil
 	}
 	next = max(next, 0)
@@ -175,14 +179,14 @@ func (f *Fetcher) dispatchLane(server int, l *lane) {
 		case silence != nil:
 			f.dispatchAt(server, l, silence.hopefulUntil)
 			return
-		case l.open >= l.window:
-			return
 		case l.isAlone:
 			c := l.takeOne()
 			if c == nil {
 				return
 			}
 			f.open(server, l, []*call{c})
+		case l.open >= l.window:
+			return
 		case !l.isDue(now):
 			f.dispatchAt(server, l, l.sendBy)
 			return

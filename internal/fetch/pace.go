@@ -99,6 +99,9 @@ func (f *Fetcher) watch(q *question, answered <-chan error) (isOver bool, err er
 		case <-ticker.C:
 		}
 		bytes := q.bytes()
+		if bytes-bytesBefore < leastProgress {
+			bytes = bytesBefore
+		}
 		quiet += lookEvery
 		rate := f.notePace(q.server, bytes-bytesBefore, quiet)
 		if bytes > bytesBefore {

@@ -26,7 +26,9 @@ const (
 	ampleRate = 64 << 10
 	paceSlack = 8
 	// No link is as slow as this. Four liars or more could otherwise trickle for ever.
-	hopelessRate = 512
+	hopelessRate = 64
+	// However slow a link is, it brings whole packets. Fewer new bytes than this do not count yet.
+	leastProgress = 512
 	// A pace counts for so many times the patience.
 	paceMemory = 10
 	// Only the first bytes of an answer earn time. They are as many as the largest honest answer
