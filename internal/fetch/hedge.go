@@ -85,9 +85,12 @@ func (h *Hedge) look() {
 // areFourSending reports whether four servers that have not delivered are all busy sending. Then
 // an honest one is among them, and the link is slow. Asking more would only slow it further.
 func (h *Hedge) areFourSending(now time.Time) bool {
+	// On the slowest links, even a server that keeps up brings a packet only every few seconds.
+	keepingUp := h.fetcher.keepingUp(now)
 	var sending disperse.Set
 	for _, c := range h.calls {
-		if !c.hasEnded() && now.Sub(h.fetcher.servers[c.Server].heardAt) < blindHedge {
+		isSending := keepingUp.Has(c.Server) || now.Sub(h.fetcher.servers[c.Server].heardAt) < blindHedge
+		if isSending && !c.hasEnded() {
 			sending = sending.With(c.Server)
 		}
 	}
