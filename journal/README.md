@@ -22,6 +22,9 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [emitter.md](emitter.md) | The spool, erasing keys, and speed |
 | [emitter-cost.md](emitter-cost.md) | Busy, idle and quiet emitters, and servers that come back |
 | [one-owner-for-sending.md](one-owner-for-sending.md) | The emitter's sending as a state machine, and receipts checked by the standard library |
+| [routes.md](routes.md) | How a host chooses among relays, hedges, goes direct and keeps its margin |
+| [relays.md](relays.md) | Relays: one fanout for them and for emitters, and words in place of ten receipts |
+| [relays-in-the-lab.md](relays-in-the-lab.md) | Why a revoked relay is not listed, hostile relays that wrap the real one, and what a whole emitter costs |
 | [linger.md](linger.md) | How long a batch waits |
 | [inputs.md](inputs.md) | Keep the bytes, answer only once saved |
 | [host.md](host.md) | Room on the disk, positions that confirm no guess, slowing the loudest input, and hostile servers |
@@ -48,6 +51,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [pacing.md](pacing.md) | Giving way to live writes |
 | [one-test-for-rivals.md](one-test-for-rivals.md) | One rule where there were three, and a lock that waits for no commit |
 | [budgets.md](budgets.md) | Every caller pays: connections, memory, processor time and disk |
+| [one-stream-one-queue.md](one-stream-one-queue.md) | One bad host among a thousand on a connection, and slots |
 | [resend-or-repair.md](resend-or-repair.md) | Emitters against peers |
 | [operating.md](operating.md) | What an operator touches |
 
@@ -70,6 +74,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [lab.md](lab.md) | A checker that can fail |
 | [simulator.md](simulator.md) | Real programs in one bubble, repeating bit for bit |
 | [attacks.md](attacks.md) | Playing the intruder |
+| [budgets-and-honest-hosts.md](budgets-and-honest-hosts.md) | Where the budgets hurt honest hosts: the default allowance, one price for a connection, the backlog, and why passes stay |
 | [siege.md](siege.md) | The siege on machines of its own, and the three things that an attacker could still set off |
 | [attacking-the-lab.md](attacking-the-lab.md) | Attacks and damaged files as faults, and a "ready" that is compared |
 | [second-verifier.md](second-verifier.md) | A verifier from the documents alone |

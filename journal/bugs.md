@@ -882,7 +882,23 @@ meant to get the second. It now writes them to the disks before any server start
 `TestAReturningServerGetsLiveOffersAndThenWhatItMissed` failed once. Its stopped server's connections were closed in the background,
 which is the likely cause and was not reproduced. They are now closed before `stop` returns.
 
+### The checker did not know of the epoch that carries late receipts
+
+Two of 36 soak runs called a `stopped` finding a false alarm. In each, a host had waited for over five seconds to stop, so one more epoch carried its
+receipts, as R25 says. The checker now allows that finding after a host's last entry, and only if its record shows such a wait. (`TestHostsThatWaitLongToStop`)
+
+### A hostile relay's refusals were lost
+
+`status` called a hostile relay unreachable. The real relay behind it wrote its refusal in the background and then hung up, which on a pipe drops it.
+It now stops waiting for its writes only once a host is admitted.
+
 ## Repair, and sharing a server
+
+### One bad host held up all others on its connection
+
+Found by sending one server what a relay would: 2,000 hosts, of which one made invalid shares. Its fines were the connection's, and the others' p99 went from 17 to 428 ms
+within 16 s, and kept rising. A rival whose batch was not yet on the disk held them up too. Each stream now waits [by itself](one-stream-one-queue.md)
+(`TestOneStreamsJunkDoesNotHoldUpTheOthersOnItsConnection`, `TestAStreamThatWaitsForTheDiskDoesNotHoldUpTheOthers`).
 
 ### A batch in an older epoch was compared with hundreds of others for nothing
 
@@ -1092,3 +1108,15 @@ for a server that held nothing from before its new keys. (`TestAServerThatHasLos
 
 Found by several tests that write before their servers are ready, and got EOF on an overloaded machine. Each hang-up cost
 the starting server another handshake with every emitter. Offers now wait for a minute.
+
+### The budgets hurt honest hosts
+
+Found by running honest fleets at default settings, and attacks from many addresses. [budgets-and-honest-hosts.md](budgets-and-honest-hosts.md) has the figures.
+
+- The default allowance would have slowed the loudest hosts of our own fleet, and nothing but a metric said so.
+  (`TestTheLoudestHostOfTheFleetFitsTheDefaultAllowanceWithoutItsBurst`, `TestEmitIsSlowedToItsAllowance`)
+- After one busy moment, a full server shut out every loud host for good. (`TestAFullServerOfQuietHostsHasRoomForALoudOne`,
+  `TestAConnectionGivesItsLargeBuffersBackBeforeItWaits`)
+- Over a slow link, a short flood of one input delayed the others by 43 s. (`TestAFloodOverASlowLinkLeavesOnlyAShortBacklog`)
+- Silent callers from many addresses had every honest handshake evicted. (`TestSilentCallersFromManyAddressesEvictOnlyEachOther`)
+- The metrics port took any number of files, and small gzipped posts took gigabytes. (`TestTheMetricsPortHangsUpOnACrowdAndStillAnswers`, `TestNetworkInputs/unpacking`)

@@ -38,7 +38,7 @@ groups:
           summary: A server has an old cluster file, and may miss a revocation or a legal hold.
       # One alert for the whole fleet, and not one for each of its hosts.
       - alert: ShardWitnessClusterFileBranched
-        expr: count by (job) ({__name__=~"shardwitness_(server|emitter)_other_branches"} > 0)
+        expr: count by (job) ({__name__=~"shardwitness_(server|relay|emitter)_other_branches"} > 0)
         labels: {severity: critical}
         annotations:
           summary: The authority has signed two branches of the cluster file, so one of them lacks a change.
@@ -121,6 +121,27 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The disk has under 15% left, or will be full within a day.
+
+  - name: shardwitness-relay
+    rules:
+      - alert: ShardWitnessRelayDown
+        expr: up{job="shardwitness-relay"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A relay does not answer. Its hosts have moved to the others.
+      - alert: ShardWitnessRelayCutOff
+        expr: shardwitness_relay_servers_connected < 7
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A relay reaches fewer than seven servers, so nothing is saved through it.
+      - alert: ShardWitnessRelayOverloaded
+        expr: rate(shardwitness_relay_requests_turned_away_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A relay keeps turning requests away for lack of memory.
 
   - name: shardwitness-emitter
     rules:

@@ -50,8 +50,8 @@ func (c *Connection) Greet(ctx context.Context, holder Holder) error {
 		b.mu.Unlock()
 		prepaid = payer.payForHandshake()
 	}
-	if prepaid && holder.Class == Peer {
-		return nil // peers are few, and do not wait even for an honest crowd
+	if prepaid && (holder.Class == Peer || holder.Class == Relay) {
+		return nil // they are few, and do not wait even for an honest crowd
 	}
 	lines := []*strangersLine{&p.allHandshakes}
 	if !prepaid {
@@ -75,7 +75,7 @@ func (c *Connection) beginHandshake(holder Holder) error {
 			from = origin{holder: holder.Key, stage: greeted}
 		}
 		if from != c.account.origin {
-			c.moveTo(b.strangerAt(from), handshakeMemory)
+			c.moveTo(b.strangerAt(from))
 		}
 		return nil
 	})

@@ -187,11 +187,3 @@ func (p *Pacer) backfillShare(now time.Duration, firstTime bool) float64 {
 	lives := max(1, p.backfillers, p.backfillersBefore)
 	return p.backfillRate(now) / backfillTimes / float64(lives)
 }
-
-// ExpectBackfill makes repair step back for emitters that are reconnecting. They
-// resend only once their checkpoints are open again, which repair's reads would hold up.
-func (p *Pacer) ExpectBackfill() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.backfill.until = max(p.backfill.until, p.uptime())
-}

@@ -53,6 +53,14 @@ func (c Class) terms() terms {
 			weight: 1, buffers: 96 << 20,
 			handshakes: 256, handshakesPerSecond: 50,
 		}
+	case Relay:
+		// This is for about four thousand hosts: their checkpoints after a restart, and from then
+		// on their words, and the batches that another relay has brought first.
+		return terms{
+			rate: 100 * Millisecond, burst: 4 * Second,
+			weight: 1024, buffers: 64 << 20,
+			handshakes: 32, handshakesPerSecond: 4,
+		}
 	}
 	return terms{weight: 1}
 }
@@ -76,6 +84,7 @@ const (
 const (
 	maxConnectionsByHost         = 512
 	maxConnectionsByInvestigator = 4096 // one grant may be at work on many machines
+	maxConnectionsByRelay        = 16
 	maxConnectionsByPeer         = 128
 	peerCount                    = 9
 
@@ -88,12 +97,27 @@ const (
 	// investigatorFiles lets a rebuild begin on a full server without evicting a host.
 	investigatorFiles = 128
 
-	// What a connection takes besides its buffers: a goroutine's stack, and TLS.
-	silentMemory    = 12 << 10
-	handshakeMemory = 32 << 10
-	admittedMemory  = 24 << 10
-	// usualGreeting is more buffers than the handshake of a host or a peer needs.
-	usualGreeting = 16 << 10
+	acceptRetry = 100 * time.Millisecond
+
+	// fewSilent is how many silent connections an address may have, and be no greedier than
+	// one that has a single one. A rebuild opens several at once.
+	fewSilent = 16
+)
+
+// What a connection costs, in bytes. The price is flat, and is the most that it can keep while
+// it does nothing: TLS never gives back a buffer, so one busy moment takes it there for good.
+const (
+	// includedBuffers is the part of the price that is for small frames and a few checkpoints.
+	// Only what a connection holds beyond that is charged, and it soon gives that back.
+	includedBuffers = 16 << 10
+	// A stranger has a goroutine's stack, and what TLS collects of one handshake.
+	strangerMemory = 48<<10 + includedBuffers
+	// Once it is admitted, TLS may also keep three of its largest records.
+	admittedMemory = 80<<10 + includedBuffers
+
+	// One part in so many of the hosts' memory is never given to bare connections, so that a
+	// full server still takes large batches.
+	keptForBuffers = 4
 )
 
 const (
@@ -105,6 +129,8 @@ const (
 
 // Lines.
 const (
+	// socketRead is one read of a socket.
+	socketRead = 5 * Microsecond
 	// handshakeWork is two key exchanges, a signature and the checks of two more.
 	handshakeWork = 800 * Microsecond
 	// passWork is one key exchange and the checks of two signatures.
@@ -159,8 +185,7 @@ const (
 
 // Room in a commit, in bytes.
 const (
-	// smallQueue is what a key may have waiting, for each life that it carries,
-	// without queueing for bulkRoom.
+	// smallQueue is what a life may bring between two commits without queueing for bulkRoom.
 	smallQueue = 32 << 10
 	// bulkRoom is shared by all who bring more. It bounds what floods, however many,
 	// add to the commit that a quiet host waits for.
@@ -172,6 +197,9 @@ const (
 	// allowanceSlack is how much more than its burst a life may write, in seconds of
 	// its rate. Offers that left the host evenly can arrive in a bunch.
 	allowanceSlack = 5
+	// burstNearlySpent is how few bytes of its burst are left to a life that counts as being at
+	// its allowance. It is well above what an emitter keeps in reserve for its quiet inputs.
+	burstNearlySpent = 64 << 20
 
 	// What a life has written counts for half as much after this long. Space comes
 	// back with expiry, in days. The backlog of logs is worked off in seconds.
@@ -189,6 +217,7 @@ type Split struct {
 	callers, guests, peers amounts
 	investigators          amounts // the part of the guests' that hosts must leave free
 	connectionsByPeer      int64
+	whyNoConnections       error // names the limit that bounds the guests' connections
 
 	// Heap is the limit to give the garbage collector. The rest of the memory is for
 	// the program's code, and for the two logs that the store may be rewriting.
@@ -235,13 +264,16 @@ func Divide(limits Limits) Split {
 		memory:      s.callers[memory] * 7 / 8,
 	}
 	s.investigators = amounts{connections: min(investigatorFiles, s.guests[connections]/8), memory: s.guests[memory] / 8}
+
+	s.whyNoConnections = ErrNoConnections
+	hostsMemory := s.guests[memory] - s.investigators[memory]
+	hostsThatFit := (hostsMemory - hostsMemory/keptForBuffers) / admittedMemory
+	if hostsThatFit < s.Hosts() {
+		s.guests[connections] = hostsThatFit + s.investigators[connections]
+		s.whyNoConnections = ErrNoMemory
+	}
 	return s
 }
 
-// Hosts returns how many emitters fit, if each has one quiet connection.
-func (s Split) Hosts() int64 {
-	const usualBuffers = 12 << 10
-	files := s.guests[connections] - s.investigators[connections]
-	bytes := s.guests[memory] - s.investigators[memory]
-	return min(files, bytes/(admittedMemory+usualBuffers))
-}
+// Hosts returns how many emitters fit, if each has one connection.
+func (s Split) Hosts() int64 { return s.guests[connections] - s.investigators[connections] }

@@ -31,7 +31,7 @@ type response struct {
 func (s *Server) answer(to *admittedConn, question wire.Frame) error {
 	// R26: the question is paid for first, whether or not it will be refused.
 	paid := price.Question + budget.Work(len(question.Body))
-	if err := to.account.Spend(to.meter.ctx, paid); err != nil {
+	if err := to.account.Spend(to.meter.Context(), paid); err != nil {
 		return err
 	}
 	s.counters.countQuestion(question.Kind)
@@ -76,7 +76,7 @@ func (r *response) end(kind wire.Kind, failure error) error {
 // explain returns what the caller is told of a failure, and logs one that is the server's own.
 func (r *response) explain(kind wire.Kind, failure error) *wire.Error {
 	reason := asWireError(failure)
-	isOwnFault := reason.Code == wire.CodeFailed && r.to.meter.ctx.Err() == nil
+	isOwnFault := reason.Code == wire.CodeFailed && r.to.meter.Context().Err() == nil
 	if isOwnFault {
 		r.server.log.Error("cannot answer", "name", r.to.name, "kind", kind, "error", failure)
 	}
@@ -146,7 +146,7 @@ func (r *response) flush() error {
 func (r *response) charge(work budget.Work) error {
 	r.unpaid += work
 	if r.unpaid < payEvery {
-		return r.to.meter.ctx.Err()
+		return r.to.meter.Context().Err()
 	}
 	err := r.pay()
 	r.to.extendWriteDeadline()
@@ -160,9 +160,9 @@ func (r *response) pay() error {
 	r.unpaid = 0
 	r.to.meter.Progress()
 	if r.isPressing {
-		return r.to.account.Spend(r.to.meter.ctx, work)
+		return r.to.account.Spend(r.to.meter.Context(), work)
 	}
-	return r.to.account.Pace(r.to.meter.ctx, work)
+	return r.to.account.Pace(r.to.meter.Context(), work)
 }
 
 // asWireError returns what a caller is told of an error.

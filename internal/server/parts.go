@@ -51,7 +51,7 @@ func (r *response) sendPart(number int, answer func() error) error {
 		return err
 	}
 	failure := answer()
-	if err := cmp.Or(r.connErr, r.to.meter.ctx.Err()); err != nil {
+	if err := cmp.Or(r.connErr, r.to.meter.Context().Err()); err != nil {
 		return err
 	}
 	end := new(wire.EndPart)
@@ -261,7 +261,7 @@ func (a *sharedAnswer) fetches(numbers []int) error {
 	if len(numbers) == 0 {
 		return nil
 	}
-	if err := a.to.account.BeginSharedRead(a.to.meter.ctx); err != nil {
+	if err := a.to.account.BeginSharedRead(a.to.meter.Context()); err != nil {
 		return err
 	}
 	defer a.to.account.EndSharedRead()

@@ -21,8 +21,8 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newUpCommand(), newStopCommand(), newStartCommand(), newDownCommand(), newWaitCommand(), newHostileCommand(), newHistoryCommand(),
-		newTroubledCommand(), newAttackCommand(), newRunCommand(), newSoakCommand(), newDumpCommand(),
-		newPrepareCommand(), newEnrollCommand(), newLoadCommand(), newCheckCommand(), newMergeCommand(),
+		newHostileRelayCommand(), newTroubledCommand(), newAttackCommand(), newRunCommand(), newSoakCommand(), newDumpCommand(),
+		newPrepareCommand(), newEnrollCommand(), newLoadCommand(), newTendCommand(), newCheckCommand(), newMergeCommand(),
 	)
 	return root
 }

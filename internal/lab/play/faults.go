@@ -52,13 +52,14 @@ func (r *run) cause(ctx, loading context.Context, i int) (struck bool, err error
 			hosts.Go(func() error { return l.interrupt(ctx, f) })
 		}
 	}
-	if err = r.toServers(f, func(s *server) error { return s.begin(ctx, i) }); err == nil {
+	err = errors.Join(r.toRelays(ctx, i, true), r.toServers(f, func(s *server) error { return s.begin(ctx, i) }))
+	if err == nil {
 		if f.Do == workload.Attack {
 			err = r.attack(loading, i, f)
 		}
 		r.sleepUntil(loading, f.End())
 		r.windows[i].Period = workload.Period{At: f.At, For: min(f.For, seconds((r.now() - f.At).Duration()))}
-		err = errors.Join(err, r.toServers(f, func(s *server) error { return s.end(ctx, i) }))
+		err = errors.Join(err, r.toRelays(ctx, i, false), r.toServers(f, func(s *server) error { return s.end(ctx, i) }))
 		r.say("fault %d is over", i)
 	}
 	return true, errors.Join(err, hosts.Wait())
@@ -77,6 +78,9 @@ func describe(f workload.Fault) string {
 	}
 	if len(f.Servers) > 0 {
 		text += fmt.Sprint(", servers ", f.Servers)
+	}
+	if len(f.Relays) > 0 {
+		text += fmt.Sprint(", relays ", f.Relays)
 	}
 	if f.HostShare > 0 {
 		text += fmt.Sprintf(", %g%% of the hosts", 100*f.HostShare)
@@ -107,9 +111,8 @@ func (r *run) watchCatchUp(ctx context.Context, i int) {
 			// The sighting goes on beside the wait, so that it does not count as catching up.
 			sighted := make(chan error, 1)
 			go func() { sighted <- r.servers[n].sight(ctx, i) }()
-			since, err := r.servers[n].recovered(ctx)
-			err = errors.Join(err, <-sighted)
-			if took[j] = seconds(since.Sub(r.start) - window.End().Duration()); err != nil {
+			took[j] = r.servers[n].timeCatchUp(ctx, i)
+			if err := <-sighted; err != nil {
 				took[j] = -1
 			}
 		})
@@ -120,6 +123,15 @@ func (r *run) watchCatchUp(ctx context.Context, i int) {
 		return
 	}
 	r.budget.release(i)
+}
+
+// timeCatchUp returns how long after the end of a fault s was ready for good, or -1 if it never was.
+func (s *server) timeCatchUp(ctx context.Context, fault int) workload.Seconds {
+	since, err := s.recovered(ctx)
+	if err != nil {
+		return -1
+	}
+	return max(0, seconds(since.Sub(s.start)-s.windows[fault].End().Duration()))
 }
 
 // faulty counts the servers that a fault is upon.
@@ -228,9 +240,10 @@ func (s *server) end(ctx context.Context, fault int) error {
 	return s.settle(ctx)
 }
 
-func (s *server) wanted() (want state) {
-	for _, i := range s.faults {
-		switch f := s.workload.Faults[i]; f.Do {
+// stateUnder returns the state that some faults add up to.
+func (r *run) stateUnder(faults []int) (want state) {
+	for _, i := range faults {
+		switch f := r.workload.Faults[i]; f.Do {
 		case workload.Pause:
 			want.paused = true
 		case workload.Cut:
@@ -253,7 +266,7 @@ func (s *server) wanted() (want state) {
 // settle brings the process into the wanted state. A silence is noted as
 // beginning after it has been made, and as ending before it is undone.
 func (s *server) settle(ctx context.Context) error {
-	want, have := s.wanted(), s.state
+	want, have := s.stateUnder(s.faults), s.state
 	if !s.silentSince.IsZero() {
 		s.run.mu.Lock()
 		s.silences = append(s.silences, check.Silence{Server: uint8(s.n), From: s.silentSince.UnixMicro(), To: time.Now().UnixMicro()})

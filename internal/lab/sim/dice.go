@@ -22,6 +22,7 @@ const (
 	networkDice
 	diskDice
 	authorityDice
+	relayDice
 )
 
 func newDice(seed, sequence uint64) *dice {

@@ -305,3 +305,29 @@ func TestTenYearsOfDailyChangesKeepTheFileSmall(t *testing.T) {
 		t.Errorf("a look-up allocates %v times", allocations)
 	}
 }
+
+func TestAJoinBringsNoRevokedRelayBack(t *testing.T) {
+	s := newSigner(t)
+	relay := func(name, address string) trust.Relay {
+		return trust.Relay{Name: name, Address: address, Site: "site", Key: randomKey()}
+	}
+	list := func(relays ...trust.Relay) func(*trust.Cluster) {
+		return func(c *trust.Cluster) { c.Relays = append(c.Relays, relays...) }
+	}
+	stolen, ours, theirs := relay("stolen", "a:1"), relay("ours", "b:1"), relay("theirs", "c:1")
+	base := s.amend(s.Cluster, list(stolen))
+	revoke := func(c *trust.Cluster) {
+		c.Relays = nil
+		c.Revoked = append(c.Revoked, stolen.Key)
+	}
+	ourBranch := s.amend(base, revoke, list(ours, relay("theirs", "d:1"), relay("at-their-address", "c:1")))
+	theirBranch := s.amend(base, list(theirs))
+
+	joined := s.join(ourBranch, theirBranch)
+	if want := []trust.Relay{theirs, ours}; !slices.Equal(joined.Relays, want) {
+		t.Errorf("the join has the relays %+v, want %+v", joined.Relays, want)
+	}
+	if _, isListed := s.join(theirBranch, ourBranch).RelayOf(stolen.Key); isListed {
+		t.Error("the revoked relay is back")
+	}
+}

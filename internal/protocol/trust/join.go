@@ -15,10 +15,10 @@ var ErrWhichBranch = errors.New("one file has retired a key that the other still
 // authority's own, and theirs the one that it had forgotten.
 //
 // Neither branch was signed in knowledge of the other, so nothing that one of them lacks
-// counts as taken back. The join has all keys, revocations, purges and holds of both, and
-// the longer retention. Where the two differ in an address, a site or an allowance, it
-// has theirs, since that is what the servers have been running with. Where one purges a
-// host that the other holds, the hold wins.
+// counts as taken back. The join has all keys, revocations, purges and holds of both, the
+// relays that neither has revoked, and the longer retention. Where the two differ in an
+// address, a site, a relay or an allowance, it has theirs, since that is what the servers
+// have been running with. Where one purges a host that the other holds, the hold wins.
 //
 // serversHave names the file that is in force on the servers. It may be zero unless the
 // branches disagree on when a key was retired: see joinKeys.
@@ -38,6 +38,7 @@ func Join(ours, theirs *Cluster, serversHave ShortDigest) (*Cluster, error) {
 	}
 	next.RetentionDays = max(ours.RetentionDays, theirs.RetentionDays)
 	next.Revoked = union(theirs.Revoked, ours.Revoked, itself)
+	next.Relays = joinRelays(next, slices.Concat(theirs.Relays, ours.Relays))
 	next.Revocations = JoinRevocations(theirs, ours)
 	next.Holds = union(theirs.Holds, ours.Holds, itself)
 	next.Allowances = union(theirs.Allowances, ours.Allowances, func(a Allowance) string { return a.Hosts })

@@ -1,7 +1,8 @@
-package outbound
+package fanout
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
@@ -23,29 +24,26 @@ func (l *liveness) takeOwedPing() bool {
 	return owed
 }
 
-// Heard says that a server has sent something which is no other event.
-func (o *Outbox) Heard(server int) { o.routes[server].connection.liveness.heard = true }
+// heard says that a server has sent something which is no other event.
+func (d *dispatcher) heard(server int) { d.links[server].connection.liveness.heard = true }
 
-// Echoed takes the echo of a ping.
-func (o *Outbox) Echoed(server int) error {
-	l := &o.routes[server].connection.liveness
+// echoed takes the echo of a ping.
+func (d *dispatcher) echoed(server int) error {
+	l := &d.links[server].connection.liveness
 	if !l.awaitsEcho {
-		return fmt.Errorf("%w: it echoes a ping that was not sent", ErrProtocol)
+		return fmt.Errorf("%w: it echoes a ping that was not sent", errProtocol)
 	}
 	l.heard = true
 	l.awaitsEcho = false
 	return nil
 }
 
-// Tick has silent servers pinged. It returns those that have not echoed in time, whose
+// tick has silent servers pinged. It returns those that have not echoed in time, whose
 // connections should be ended.
-func (o *Outbox) Tick() (dead disperse.Set) {
-	for server := range o.routes {
-		r := &o.routes[server]
-		if r.connection == nil {
-			continue
-		}
-		isDead := o.tickRoute(r)
+func (d *dispatcher) tick(now time.Time) (dead disperse.Set) {
+	d.endOverdueErrands(now)
+	for server := range d.stats.Connected.All() {
+		isDead := d.tickLink(&d.links[server])
 		if isDead {
 			dead = dead.With(server)
 		}
@@ -53,31 +51,31 @@ func (o *Outbox) Tick() (dead disperse.Set) {
 	return dead
 }
 
-func (o *Outbox) tickRoute(r *route) (isDead bool) {
-	l := &r.connection.liveness
+func (d *dispatcher) tickLink(to *link) (isDead bool) {
+	l := &to.connection.liveness
 	if l.heard {
 		l.heard = false
 		l.silentTicks = 0
 		l.ticksAwaited = 0
 		if !l.awaitsEcho {
-			r.extraTicks = 0
+			to.extraTicks = 0
 		}
 		return false
 	}
 	l.silentTicks++
 	if l.awaitsEcho {
 		l.ticksAwaited++
-		if l.ticksAwaited < ticksForAnEcho+r.extraTicks {
+		if l.ticksAwaited < ticksForAnEcho+to.extraTicks {
 			return false
 		}
 		// The server may only be slow, and each new connection would make it slower.
-		r.extraTicks = min(2*r.extraTicks+1, mostExtraTicks)
+		to.extraTicks = min(2*to.extraTicks+1, mostExtraTicks)
 		return true
 	}
-	if r.connection.awaitsAnswers() || l.silentTicks >= idleTicksBeforePing {
+	if len(to.connection.open) > 0 || l.silentTicks >= idleTicksBeforePing {
 		l.awaitsEcho = true
 		l.owesPing = true
-		o.wake(r.server)
+		d.wake(to.server)
 	}
 	return false
 }
