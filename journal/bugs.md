@@ -656,6 +656,14 @@ a restart during an outage was enough. The thief's entries then came back as val
 Now the spool's state leaves no epoch behind whose receipts are not saved, and a rebuild reads on for them as it does for a fork.
 (`TestTheReceiptsOfAnEmptyEpochOutliveACrash`, `TestLateReceiptsOfAnEmptyEpochOverruleACopy`)
 
+### A window that ended inside a copy's batch could make that batch valid
+
+Suspected from reading. A walk passed on an epoch that ended beyond the window without waiting for the next, whose checkpoint alone overrules a copy's batch.
+Usually the statements had sent the walk one epoch further anyway. But a second batch, in an earlier epoch, that claims the window makes the walk go by steps, and a
+step can end on the first. With ten honest servers, `--to` and `--until` then gave the thief's entries as valid. To wait only after an epoch without a close
+would not do, since a thief can seal one. An epoch is now passed on early only if it begins beyond the window. The verifiers judge the evidence that they
+are given, and needed no change. (`TestAWindowThatEndsInACopysBatchIsCheckedAgainstTheNextEpoch`)
+
 ### A rebuild that learned of a re-keying midway went on with the old keys
 
 Found by reading. Epochs are proven under the first cluster file, where true receipts under the new keys count for nothing, and those of retired keys still count.
@@ -670,6 +678,8 @@ Either can decide a fork wrongly, and the verdict said nothing of it. It is now 
 - With the remote objects of seven servers away, a rebuild said "open, 0 entries". No four peers had anything to compare with, so all seven were ready, and denied
   the stream. Their local indexes still say what is missing, and their statements now say "starting". My first try, "catching up", changed nothing, since such a statement still counts among the seven. To mark every host while any object is missing would have been
   simpler, but a server that has refilled keeps those indexes for months. (`TestARebuildIsIncompleteWhileSevenServersObjectsAreAway`)
+- That fix covered statements alone. The same seven servers still vouched for a list of hosts that lacked the host, and consented to cut the whole of a revoked life whose
+  young end was in the missing objects. (`TestAListOfHostsDoesNotCountWhileAMissingObjectHidesOne`, `TestNothingIsCutOfALifeThatAwaitsAnObject`)
 
 ## Getting a rebuild done
 

@@ -1,7 +1,9 @@
 package rebuild
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -148,3 +150,38 @@ func TestLateReceiptsOfAnEmptyEpochOverruleACopy(t *testing.T) {
 		})
 	}
 }
+
+// A copy adds to two epochs that ended in a crash. The first addition claims the window too,
+// so the walk begins there, and one of its steps ends with the second. The epoch after that
+// must still be read, since only its checkpoint shows whose the numbers are (R21).
+func TestAWindowThatEndsInACopysBatchIsCheckedAgainstTheNextEpoch(t *testing.T) {
+	w, listeners := listen(t)
+	s := newScript(w, "web-1")
+	s.Now = time.Now().Add(-time.Minute).UnixMicro()
+	decoy := s.dated(chain.More).thief()
+	copied := s.dated(chain.Turn).dated(chain.More).thief()
+	decoy.Now = copied.Now - 12_000
+	decoy.batch(16, chain.More)
+	since := time.UnixMicro(copied.Now + 2000)
+	copied.batch(4, chain.Turn)
+	s.dated(chain.Turn).dated(chain.Stop)
+	s.epochs[0].batches = append(s.epochs[0].batches, decoy.epochs[0].batches...)
+	s.epochs[2].batches = append(s.epochs[2].batches, copied.epochs[0].batches...)
+	v := s.serve(t, w.Cluster, listeners)
+
+	for name, request := range map[string]Request{
+		"whole":     {},
+		"by number": {From: 20, To: 21},
+		"by time":   {Since: since, Until: since.Add(time.Millisecond)},
+	} {
+		o := v.outcome(t, request, nil)
+		if slices.ContainsFunc(o.valid, isThiefs) {
+			t.Errorf("%s, the copy's entries are valid: %v", name, o)
+		}
+		if !slices.ContainsFunc(o.apart, isThiefs) {
+			t.Errorf("%s, the copy's entries are not set apart: %v", name, o)
+		}
+	}
+}
+
+func isThiefs(e Entry) bool { return bytes.HasPrefix(e.Data, []byte("thief")) }

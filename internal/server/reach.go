@@ -84,13 +84,21 @@ type inquiry struct {
 	charge    func(budget.Work) error
 }
 
-// whileCaughtUp runs look, and reports whether the server has had all of a host's saved
+// whileCaughtUp runs look, and reports whether the server has had all of a life's saved
 // records in its files all that time (R16). If not, what look has found does not count.
-func (q *inquiry) whileCaughtUp(host string, look func() error) (bool, error) {
+func (q *inquiry) whileCaughtUp(id chain.Stream, look func() error) (bool, error) {
 	s := q.server
 	losses := s.store.Losses()
-	if s.repairer.StateFor(host) != chain.Ready {
+	if s.repairer.StateFor(id.Host) != chain.Ready {
 		return false, q.charge(price.Answer)
+	}
+	// Repair may not know what a missing object had, and it may be the young end of a life that looks old.
+	awaitsObject, err := s.store.AwaitsObject(id)
+	if err != nil {
+		return false, err
+	}
+	if awaitsObject {
+		return false, q.charge(price.LookUp)
 	}
 	if err := look(); err != nil {
 		return false, err
@@ -100,7 +108,7 @@ func (q *inquiry) whileCaughtUp(host string, look func() error) (bool, error) {
 
 func (q *inquiry) reachIn(id chain.Stream) (expiry.Reach, error) {
 	var reach expiry.Reach
-	counts, err := q.whileCaughtUp(id.Host, func() error {
+	counts, err := q.whileCaughtUp(id, func() error {
 		walk, err := q.walk(id, chain.Everything.Last)
 		if err != nil {
 			return err
@@ -137,7 +145,7 @@ func (q *inquiry) reachOf(walk *expiry.Walk) (expiry.Reach, error) {
 // consentTo returns nil if the server does not consent.
 func (q *inquiry) consentTo(p expiry.Proposal) (*expiry.Consent, error) {
 	var consent *expiry.Consent
-	counts, err := q.whileCaughtUp(p.Stream.Host, func() error {
+	counts, err := q.whileCaughtUp(p.Stream, func() error {
 		walk, err := q.walk(p.Stream, p.Epoch)
 		if err != nil {
 			return err

@@ -56,7 +56,12 @@ func (p *past) epochs(h *fixture.Host, ages ...int) (checkpoints []*chain.Checkp
 func (p *past) start(servers ...int) {
 	b := p.b
 	for i, records := range p.records {
-		disk, err := store.Open(filepath.Join(b.data(i), "store"), store.Options{Owner: store.OwnerOf(b.Cluster.ID(), i)})
+		var config server.Config
+		if b.tune != nil {
+			b.tune(i, &config)
+		}
+		options := store.Options{Owner: store.OwnerOf(b.Cluster.ID(), i), Remote: config.Store.Remote}
+		disk, err := store.Open(filepath.Join(b.data(i), "store"), options)
 		if err == nil {
 			err = errors.Join(disk.Append(records), disk.Close())
 		}

@@ -1,0 +1,117 @@
+//go:build integration
+
+package server_test
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server"
+	"github.com/shardwitness/shardwitness/internal/server/store"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+func (b *bench) must(err error) {
+	b.t.Helper()
+	if err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+// startS3 starts a real S3 server, and returns the URL of a bucket and the folder that holds it.
+func (b *bench) startS3() (url, folder string) {
+	build := exec.Command("go", "tool", "-n", "versitygw")
+	build.Dir = "../../tools/s3"
+	build.Env = append(os.Environ(), "CGO_ENABLED=0", "GOFLAGS=")
+	program, err := build.Output()
+	b.must(err)
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	b.must(err)
+	address := free.Addr().String()
+	free.Close()
+
+	root := b.t.TempDir()
+	folder = filepath.Join(root, "logs")
+	b.must(os.Mkdir(folder, 0o700))
+	s3 := exec.Command(strings.TrimSpace(string(program)), "--access", "tester", "--secret", "not-a-secret",
+		"--port", address, "--quiet", "posix", "--sidecar", b.t.TempDir(), root)
+	s3.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	b.must(s3.Start())
+	b.t.Cleanup(func() { s3.Process.Kill(); s3.Wait() })
+	b.eventually("the S3 server answers", func() bool {
+		conn, err := net.Dial("tcp", address)
+		return err == nil && conn.Close() == nil
+	})
+	return "http://" + address + "/logs", folder
+}
+
+// loseObjects has all servers move what a past holds to a remote store, and stops them. Seven
+// then lose their objects, so that no four can show that something is lacking.
+func (b *bench) loseObjects(p *past) {
+	url, folder := b.startS3()
+	after := time.Millisecond
+	b.tune = func(i int, c *server.Config) {
+		c.Store.Remote = store.Remote{URL: fmt.Sprint(url, "/", i), AccessKey: "tester", SecretKey: "not-a-secret", After: after}
+	}
+	p.start(all...)
+	for i := range all {
+		b.eventually("all has moved", func() bool { return b.servers[i].RemoteBytes() > 0 })
+	}
+	b.stop(all...)
+	for i := range 7 {
+		b.must(os.RemoveAll(filepath.Join(folder, fmt.Sprint(i))))
+	}
+	after = oneDay
+}
+
+// Seven such lists would make a census that is complete, and lacks the host (R18).
+func TestAListOfHostsDoesNotCountWhileAMissingObjectHidesOne(t *testing.T) {
+	b := newBench(t)
+	p := &past{b: b}
+	p.epochs(b.Enroll("web-1", 1), 10)
+	b.loseObjects(p)
+	b.start(all...)
+	b.ready(all...)
+
+	var mark wire.Mark
+	b.must(b.operator().Ask(t.Context(), 1, &wire.AskHeads{}, func(f wire.Frame) error {
+		if f.Kind == wire.KindMark {
+			return f.Decode(&mark)
+		}
+		var listed wire.Listed
+		err := f.Decode(&listed)
+		if len(listed.Outline.Spans) > 0 {
+			t.Error("the server lists what it has lost")
+		}
+		return err
+	}))
+	if mark.State != chain.Starting {
+		t.Errorf("the server vouches for a list without the host, as %v", mark.State)
+	}
+}
+
+// What is left of the revoked life is old. A cut of all of it would take the young epoch too (R33).
+func TestNothingIsCutOfALifeThatAwaitsAnObject(t *testing.T) {
+	b := newBench(t)
+	old, young := &past{b: b}, &past{b: b}
+	h, other := b.Enroll("web-1", 1), b.Enroll("web-2", 1)
+	old.epochs(h, 100, 99)
+	young.epochs(h, 10)
+	kept := old.epochs(other, 100, 99)[1]
+	b.amendBeforeStart(func(c *trust.Cluster) { c.Revoked = []trust.Key{h.Enrollment.Link} })
+	b.loseObjects(young)
+	old.start(all...)
+
+	plan, _ := b.plan()
+	wantCut(t, plan, h, nil)
+	wantCut(t, plan, other, kept)
+}
