@@ -77,9 +77,10 @@ func TestASilencedHostIsNeverJustIntact(t *testing.T) {
 		t.Errorf("verify says:\n%s", offline.Stderr)
 	}
 	investigate(t, c, 5, rebuildWindow("web-1", since, until), "open, 0 entries proven", "not recording at the end of the window")
-	investigate(t, c, 0, []string{"audit"}, "web-1  stopped", "web-1  source", "hosts that need a look: 1", "but 1 had trouble with a source, and 1 were not always recording")
+	investigate(t, c, 0, []string{"audit"}, "web-1  stopped", "web-1  source", "hosts that need a look: 1", "but 1 had trouble with a source, and 1 were not always recording",
+		"can also mean that the host refused entries")
 	investigate(t, c, 0, []string{"audit", "quiet", "--silent-after", "1us"}, "quiet  stopped")
-	investigate(t, c, 0, []string{"hosts"}, "(stopped once); trouble with a source")
+	investigate(t, c, 0, []string{"hosts"}, "(stopped once); trouble with a source or refused entries")
 	if output := investigate(t, c, 0, []string{"rebuild", "quiet"}); !strings.HasSuffix(output, "quiet: intact, 1 entries proven\n") {
 		t.Errorf("a stream that has merely stopped raises an alarm:\n%s", output)
 	}

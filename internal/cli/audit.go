@@ -87,6 +87,9 @@ func (o *auditOptions) run(cmd *cobra.Command, hosts []string) error {
 		return err
 	}
 	say(cmd, "hosts that need a look: %d", len(summary.Reports))
+	if summary.Reservations[rebuild.Source] > 0 {
+		say(cmd, "in an audit, trouble with a source can also mean that the host refused entries: a rebuild shows which")
+	}
 	return conclude(cmd, summary)
 }
 
