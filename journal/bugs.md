@@ -656,6 +656,14 @@ a restart during an outage was enough. The thief's entries then came back as val
 Now the spool's state leaves no epoch behind whose receipts are not saved, and a rebuild reads on for them as it does for a fork.
 (`TestTheReceiptsOfAnEmptyEpochOutliveACrash`, `TestLateReceiptsOfAnEmptyEpochOverruleACopy`)
 
+### A window that ended inside a copy's batch could make that batch valid
+
+Suspected from reading. A walk passed on an epoch that ended beyond the window without waiting for the next, whose checkpoint alone overrules a copy's batch.
+Usually the statements had sent the walk one epoch further anyway. But a second batch, in an earlier epoch, that claims the window makes the walk go by steps, and a
+step can end on the first. With ten honest servers, `--to` and `--until` then gave the thief's entries as valid. To wait only after an epoch without a close
+would not do, since a thief can seal one. An epoch is now passed on early only if it begins beyond the window. The verifiers judge the evidence that they
+are given, and needed no change. (`TestAWindowThatEndsInACopysBatchIsCheckedAgainstTheNextEpoch`)
+
 ### A rebuild that learned of a re-keying midway went on with the old keys
 
 Found by reading. Epochs are proven under the first cluster file, where true receipts under the new keys count for nothing, and those of retired keys still count.
@@ -670,6 +678,8 @@ Either can decide a fork wrongly, and the verdict said nothing of it. It is now 
 - With the remote objects of seven servers away, a rebuild said "open, 0 entries". No four peers had anything to compare with, so all seven were ready, and denied
   the stream. Their local indexes still say what is missing, and their statements now say "starting". My first try, "catching up", changed nothing, since such a statement still counts among the seven. To mark every host while any object is missing would have been
   simpler, but a server that has refilled keeps those indexes for months. (`TestARebuildIsIncompleteWhileSevenServersObjectsAreAway`)
+- That fix covered statements alone. The same seven servers still vouched for a list of hosts that lacked the host, and consented to cut the whole of a revoked life whose
+  young end was in the missing objects. (`TestAListOfHostsDoesNotCountWhileAMissingObjectHidesOne`, `TestNothingIsCutOfALifeThatAwaitsAnObject`)
 
 ## Getting a rebuild done
 
@@ -882,7 +892,23 @@ meant to get the second. It now writes them to the disks before any server start
 `TestAReturningServerGetsLiveOffersAndThenWhatItMissed` failed once. Its stopped server's connections were closed in the background,
 which is the likely cause and was not reproduced. They are now closed before `stop` returns.
 
+### The checker did not know of the epoch that carries late receipts
+
+Two of 36 soak runs called a `stopped` finding a false alarm. In each, a host had waited for over five seconds to stop, so one more epoch carried its
+receipts, as R25 says. The checker now allows that finding after a host's last entry, and only if its record shows such a wait. (`TestHostsThatWaitLongToStop`)
+
+### A hostile relay's refusals were lost
+
+`status` called a hostile relay unreachable. The real relay behind it wrote its refusal in the background and then hung up, which on a pipe drops it.
+It now stops waiting for its writes only once a host is admitted.
+
 ## Repair, and sharing a server
+
+### One bad host held up all others on its connection
+
+Found by sending one server what a relay would: 2,000 hosts, of which one made invalid shares. Its fines were the connection's, and the others' p99 went from 17 to 428 ms
+within 16 s, and kept rising. A rival whose batch was not yet on the disk held them up too. Each stream now waits [by itself](one-stream-one-queue.md)
+(`TestOneStreamsJunkDoesNotHoldUpTheOthersOnItsConnection`, `TestAStreamThatWaitsForTheDiskDoesNotHoldUpTheOthers`).
 
 ### A batch in an older epoch was compared with hundreds of others for nothing
 
@@ -1108,3 +1134,15 @@ stayed there when their holders came back. **That run has not been repeated.** S
 
 Found by several tests that write before their servers are ready, and got EOF on an overloaded machine. Each hang-up cost
 the starting server another handshake with every emitter. Offers now wait for a minute.
+
+### The budgets hurt honest hosts
+
+Found by running honest fleets at default settings, and attacks from many addresses. [budgets-and-honest-hosts.md](budgets-and-honest-hosts.md) has the figures.
+
+- The default allowance would have slowed the loudest hosts of our own fleet, and nothing but a metric said so.
+  (`TestTheLoudestHostOfTheFleetFitsTheDefaultAllowanceWithoutItsBurst`, `TestEmitIsSlowedToItsAllowance`)
+- After one busy moment, a full server shut out every loud host for good. (`TestAFullServerOfQuietHostsHasRoomForALoudOne`,
+  `TestAConnectionGivesItsLargeBuffersBackBeforeItWaits`)
+- Over a slow link, a short flood of one input delayed the others by 43 s. (`TestAFloodOverASlowLinkLeavesOnlyAShortBacklog`)
+- Silent callers from many addresses had every honest handshake evicted. (`TestSilentCallersFromManyAddressesEvictOnlyEachOther`)
+- The metrics port took any number of files, and small gzipped posts took gigabytes. (`TestTheMetricsPortHangsUpOnACrowdAndStillAnswers`, `TestNetworkInputs/unpacking`)

@@ -17,7 +17,11 @@ one host at a time.
 | **Hand it back with nothing sent** | The fetcher asks it again alone, and no caller knows. It costs such a part one more round trip. |
 
 A fetch's size is known from the indexes before a block is read. Statements and outlines have no such bound, since listing an epoch with
-rivals reads it. They are drafted in a goroutine, and left behind after 250 ms.
+rivals reads it. They are drafted in a goroutine, and left behind after 250 ms. Once a question has spent four seconds on drafts, each gets
+20 ms, or a thief with many hosts could make all of them nearly late.
+
+Parts that are asked alone share a few places at the reader. One stolen host whose parts all hang took every one of them, and other hosts' large parts waited behind
+it. Now a host with no question open comes first, and the last place is kept for such a host.
 
 ## What a part costs
 
@@ -58,4 +62,5 @@ the reader is not held against a server.
   that only waits for a server which keeps up with the others is now not late.
 - To forgive a restart, we first let a server's proof of itself expire after five seconds. On a slow link every fetch takes longer than that, so spares were
   asked all the time: 64 MB for the same rebuild. Now one fetch in a while gives one other server a trial.
-- With four liars or more, the fourth worst rate is a liar's, and a byte a second went on for ever. The rate has a floor.
+- With four liars or more, the fourth worst rate is a liar's, and a byte a second went on for ever. A floor of 512 bytes a second
+  ended that, but failed sixteen honest answers on a link of 56 kbit/s. Now bytes count only once 512 have come, and the floor is 64.

@@ -1,4 +1,4 @@
-// Package budget makes every caller of a server pay for what it uses (R26, R27).
+// Package budget makes every caller of a server or a relay pay for what it uses (R26, R27).
 //
 // A caller is an address until its handshake is done, and a key afterwards. Each
 // has an [Account], and each life of a host has a [Life]. There are three kinds of
@@ -45,6 +45,7 @@ const (
 	Host
 	Investigator
 	Peer
+	Relay
 )
 
 // A Key identifies a caller after the handshake.
@@ -67,14 +68,19 @@ type Budget struct {
 
 	// mu guards who holds what: the pools, the maps, and those fields of accounts
 	// and connections that say so.
-	mu        sync.Mutex
-	strangers pool // they may use whatever the guests leave free
-	guests    pool // hosts and investigators
-	peers     pool // a reserve that nobody else can use
-	byOrigin  map[origin]*Account
+	mu sync.Mutex
+	// Strangers may use whatever the guests leave free. Those who are still silent are kept
+	// apart from those whose handshake has begun, so that neither kind can crowd out the other.
+	silent, speaking pool
+	guests           pool // hosts, relays and investigators
+	peers            pool // a reserve that nobody else can use
+	byOrigin         map[origin]*Account
 	// byKey keeps an account when its last connection ends, so that hanging up
 	// clears no debt. The authority has signed each key, which bounds their number.
-	byKey map[Key]*Account
+	byKey    map[Key]*Account
+	arrivals uint64 // connections, since the start
+
+	lastComplaint atomic.Int64 // a second of uptime, counted from 1
 
 	// For Stats.
 	evicted    atomic.Uint64
@@ -86,15 +92,16 @@ type Budget struct {
 // never jumps.
 func New(limits Limits, uptime func() time.Duration) *Budget {
 	return &Budget{
-		uptime:    uptime,
-		split:     Divide(limits),
-		pacer:     newPacer(limits.Cores, uptime),
-		bulk:      semaphore.NewWeighted(bulkRoom),
-		strangers: newPool(),
-		guests:    newPool(),
-		peers:     newPool(),
-		byOrigin:  map[origin]*Account{},
-		byKey:     map[Key]*Account{},
+		uptime:   uptime,
+		split:    Divide(limits),
+		pacer:    newPacer(limits.Cores, uptime),
+		bulk:     semaphore.NewWeighted(bulkRoom),
+		silent:   newPool(),
+		speaking: newPool(),
+		guests:   newPool(),
+		peers:    newPool(),
+		byOrigin: map[origin]*Account{},
+		byKey:    map[Key]*Account{},
 	}
 }
 
@@ -116,9 +123,9 @@ func (b *Budget) Stats() Stats {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return Stats{
-		Strangers:  b.strangers.held[connections],
+		Strangers:  b.heldByStrangers(connections),
 		Admitted:   b.guests.held[connections] + b.peers.held[connections],
-		Memory:     b.strangers.held[memory] + b.guests.held[memory] + b.peers.held[memory],
+		Memory:     b.heldByStrangers(memory) + b.guests.held[memory] + b.peers.held[memory],
 		Evicted:    b.evicted.Load(),
 		TurnedAway: b.turnedAway.Load(),
 		Waits:      b.waits.Load(),

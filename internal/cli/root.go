@@ -56,12 +56,13 @@ can forge it.`,
 	}
 	addGroup(root, "write", "On a host:", newEmitCommand())
 	addGroup(root, "read", "For an investigator:", newHostsCommand(), newAuditCommand(), newRebuildCommand(), newVerifyCommand())
-	addGroup(root, "operate", "For an operator:", newServeCommand(), newStatusCommand(), newPublishCommand(), newExpireCommand(), newUsageCommand())
+	addGroup(root, "operate", "For an operator:",
+		newServeCommand(), newRelayCommand(), newStatusCommand(), newPublishCommand(), newExpireCommand(), newUsageCommand())
 	addGroup(root, "identity", "On the machine that holds the keys:", newKeygenCommand(), newInstallCommand(), newShowCommand())
 	addGroup(root, "authority", "For the offline authority:",
 		newInitCommand(), newEnrollCommand(), newRecallCommand(), newGrantCommand(), newRevokeCommand(), newRekeyCommand(),
-		newMoveCommand(), newHoldCommand(), newReleaseCommand(), newRetainCommand(), newAllowanceCommand(), newPurgeCommand(),
-		newJoinCommand())
+		newMoveCommand(), newAddRelaysCommand(), newDrainCommand(), newHoldCommand(), newReleaseCommand(), newRetainCommand(),
+		newAllowanceCommand(), newPurgeCommand(), newJoinCommand())
 	return root
 }
 

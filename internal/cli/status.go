@@ -23,6 +23,7 @@ type clusterStatus struct {
 	Digest  trust.Digest   `json:"digest"`
 	Margin  margin         `json:"margin"`
 	Servers []serverStatus `json:"servers"`
+	Relays  []relayStatus  `json:"relays,omitempty"`
 
 	known trust.Known
 }
@@ -58,6 +59,7 @@ type serverStatus struct {
 	Unrepaired     uint64       `json:"unrepaired_epochs"`
 	Unsettled      uint64       `json:"unsettled_streams"`
 	Unverified     uint64       `json:"unverified_bytes"`
+	AtAllowance    uint64       `json:"hosts_at_allowance"`
 	DiskFree       uint64       `json:"disk_free_bytes"`
 	DiskSize       uint64       `json:"disk_size_bytes"`
 	DiskFull       bool         `json:"disk_full"`
@@ -84,6 +86,9 @@ func newStatusCommand() *cobra.Command {
 
 Each line is that server's own claim, and a liar looks like any other.
 
+Relays are listed too, with whether they answer. They bear on neither margin,
+since hosts can do without them.
+
 The exit code is 3 if writes are stopped, if --wait runs out, or if four servers
 are on another branch of the cluster file. The table or the JSON is printed all
 the same.`,
@@ -92,6 +97,10 @@ the same.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			status, err := awaitReady(cmd, &s, wait)
+			if err != nil {
+				return err
+			}
+			status.Relays, err = callRelays(cmd.Context(), status.known.Own, s.timeout)
 			if err != nil {
 				return err
 			}
@@ -167,6 +176,7 @@ func summarize(known trust.Known, answers []answer) clusterStatus {
 			Address: c.Servers[i].Address, Site: c.Servers[i].Site, ClusterVersion: a.ClusterVersion,
 			Unrepaired: a.Unrepaired, Unsettled: a.Unsettled, DiskFree: a.DiskFree, DiskSize: a.DiskTotal, DiskFull: a.DiskFull,
 			Unverified: a.UnverifiedBytes, ClusterDigest: a.ClusterDigest, OnOtherBranch: a.isOnOtherBranch(known),
+			AtAllowance: a.HostsAtAllowance,
 		}
 		if a.err != nil {
 			s.State, s.Error = unreachable, printable(strings.TrimPrefix(a.err.Error(), fmt.Sprintf("server %d: ", i)))
@@ -211,6 +221,7 @@ func (c clusterStatus) writeTable(w io.Writer) error {
 		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.Index, s.Site, printable(s.Address), s.State, behind, toGo, free, s.notes(c.known.Own))
 	}
+	writeRelays(table, c.Relays)
 	fmt.Fprintf(table, "\n%s\n%s\n", c.Margin.describeWrites(), c.Margin.describeSaved())
 	return table.Flush()
 }
@@ -231,6 +242,9 @@ func (s serverStatus) notes(ours *trust.Cluster) string {
 	}
 	if s.Unrepaired > 0 {
 		notes = append(notes, fmt.Sprintf("epochs that it has tried and failed to get: %d", s.Unrepaired))
+	}
+	if s.AtAllowance > 0 {
+		notes = append(notes, fmt.Sprintf("hosts that their allowance slows, which its log names: %d", s.AtAllowance))
 	}
 	switch {
 	case s.OnOtherBranch:

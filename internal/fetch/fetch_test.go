@@ -120,6 +120,28 @@ func TestThievesPartsHoldUpNoOtherHost(t *testing.T) {
 	})
 }
 
+func TestOneHostCannotTakeEveryPlaceForLargeParts(t *testing.T) {
+	inWorld(t, lingering, func(w *world) {
+		const large = 200
+		w.answer = func(c *conversation, part wire.Part) error {
+			if part.About() == "thief" && !isProbe(part) {
+				return c.hang()
+			}
+			return c.honestly(part)
+		}
+		together(80, func(i int) {
+			if i < 40 {
+				w.read(w.Ask, 0, "thief", large)
+				return
+			}
+			time.Sleep(time.Duration(i-39) * time.Second)
+			if took := timed(func() { w.mustRead(0, hostName(i), large) }); took > 200*time.Millisecond {
+				t.Errorf("%s took %v", hostName(i), took)
+			}
+		})
+	})
+}
+
 func TestAPartThatIsHandedBackComesWhole(t *testing.T) {
 	inWorld(t, lingering, func(w *world) {
 		w.handsBack = func(part wire.Part) bool { return part.About() == hostName(7) }
@@ -203,6 +225,26 @@ func TestThreeLiarsCannotPassForASlowLink(t *testing.T) {
 	})
 }
 
+func TestTenServersCannotTrickleForEver(t *testing.T) {
+	inWorld(t, fetch.Config{}, func(w *world) {
+		w.answer = func(c *conversation, _ wire.Part) error {
+			for {
+				if err := errors.Join(c.sleep(time.Second), c.send(&wire.HeldRun{Run: make([]byte, 40)})); err != nil {
+					return err
+				}
+			}
+		}
+		together(disperse.Servers, func(server int) {
+			request := w.request(server, "web", 1, nil)
+			request.Each = func(wire.Frame) error { return nil }
+			var err error
+			if took := timed(func() { err = w.Ask(w.t.Context(), request) }); !errors.Is(err, fetch.ErrSlow) || took > patience*11/10 {
+				t.Errorf("server %d: %v after %v", server, err, took)
+			}
+		})
+	})
+}
+
 func TestAnEndlessPartIsHungUpOn(t *testing.T) {
 	inWorld(t, lingering, func(w *world) {
 		w.answer = func(c *conversation, part wire.Part) error {
@@ -276,7 +318,7 @@ func TestAHedgeMeasuresServersAgainstEachOther(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		stalling.Store(disperse.Needed)
-		if after := w.lateAfter(0); after == 0 || after > patience/2 {
+		if after := w.lateAfter(0); after == 0 || after > 3*time.Second {
 			t.Errorf("with all stalling it was late after %v", after)
 		}
 	})

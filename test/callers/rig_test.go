@@ -17,6 +17,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
+	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -35,6 +36,8 @@ var (
 const (
 	target      = 0
 	stolenHosts = 100
+	// stolenRate is low enough for each of them to meet its allowance on one machine.
+	stolenRate = 1 << 20
 	// patience is how long anything may take before a test calls it a hang.
 	patience = 3 * time.Minute
 )
@@ -66,7 +69,7 @@ func newRig(t *testing.T, openFiles int) *rig {
 	t.Cleanup(func() { <-rigs })
 
 	r := &rig{T: t, cluster: labtest.Create(t, "newcomer")}
-	r.must(r.cluster.Allow(trust.Allowance{Hosts: "stolen-*", BytesPerSecond: trust.DefaultAllowance().BytesPerSecond, Burst: *burst}))
+	r.must(r.cluster.Allow(trust.Allowance{Hosts: "stolen-*", BytesPerSecond: stolenRate, Burst: *burst}))
 	r.world = &fixture.World{Authority: r.identity(r.cluster.Authority()).Link(), Cluster: r.cluster.Trust}
 	for i := range stolenHosts {
 		r.hosts = append(r.hosts, r.world.Enroll(fmt.Sprint("stolen-", i), 1))
@@ -217,14 +220,13 @@ func (b *bystander) write(ctx context.Context) (time.Duration, error) {
 	return waits[len(waits)*99/100], nil
 }
 
+// offerOfCheckpoint and offerOfBatch use the same slot for every epoch.
 func offerOfCheckpoint(c *chain.Checkpoint, priority wire.Priority) wire.Message {
-	return &wire.OfferCheckpoint{Offer: wire.Offer{Priority: priority}, Checkpoint: c.Append(nil)}
+	return offers.Checkpoint(0, priority, c)
 }
 
 func offerOfBatch(b *chain.Batch, priority wire.Priority) wire.Message {
-	m := new(wire.OfferShare)
-	m.Set(wire.Offer{Priority: priority}, b, target)
-	return m
+	return offers.Batches(0, priority, target, b)
 }
 
 // carriesOn checks the three things that the attack must not stop: a new host saves,

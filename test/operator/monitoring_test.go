@@ -41,7 +41,11 @@ func TestEndpointsAndAlertsAgree(t *testing.T) {
 
 	_, ofServer := server.get(7401, "/metrics")
 	_, ofHost := host.get(7402, "/metrics")
-	metrics, alerts := ofServer+ofHost, readFile(t, repository, "deploy/prometheus/alerts.yml")
+	s.follow(openGuide(t, "relays.md"), "Restarting a relay")
+	relay := s.on("each relay")[0]
+	relay.await(7411, "/readyz", http.StatusOK, "ready")
+	_, ofRelay := relay.get(7411, "/metrics")
+	metrics, alerts := ofServer+ofRelay+ofHost, readFile(t, repository, "deploy/prometheus/alerts.yml")
 	if strings.Contains(metrics, "web-") {
 		t.Errorf("a metric names a host:\n%s", metrics)
 	}
@@ -66,7 +70,8 @@ func TestEndpointsAndAlertsAgree(t *testing.T) {
 	server.await(7401, "/readyz", http.StatusServiceUnavailable, "starting")
 	server.await(7401, "/metrics", http.StatusOK, `shardwitness_server_state{state="starting"} 1`)
 	host.await(7402, "/readyz", http.StatusServiceUnavailable, "7 must acknowledge")
-	for line := range strings.Lines(readFile(t, server.root, "log") + readFile(t, host.root, "log")) {
+	relay.await(7411, "/readyz", http.StatusServiceUnavailable, "fewer than seven")
+	for line := range strings.Lines(readFile(t, server.root, "log") + readFile(t, relay.root, "log") + readFile(t, host.root, "log")) {
 		if !json.Valid([]byte(line)) {
 			t.Errorf("a line of a log is not JSON: %s", line)
 		}

@@ -29,9 +29,8 @@ const watchEvery = 100 * time.Millisecond
 
 // Tuning is how the emitters are set up. Zero leaves each to its default.
 type Tuning struct {
-	HostsPerEmitter int // by default, one emitter carries them all
-	Linger          time.Duration
-	Buffer          int64
+	Linger time.Duration
+	Buffer int64
 	// Patience is how long to go on after the last arrival while nothing gets saved.
 	Patience time.Duration
 }
@@ -42,6 +41,7 @@ type Config struct {
 	Cluster    *cluster.Cluster
 	Workload   *workload.Workload
 	Hosts      []int
+	Site       string // of these hosts, whose relays they prefer
 	Faults     []int  // of the workload, that befall these hosts
 	Records    string // a folder
 	Part       string // names these hosts' records in it
@@ -142,7 +142,9 @@ func (l *loader) prepare(ctx context.Context, again bool) (record.Begin, []*emit
 			hosts, begin.FirstSeqs = append(hosts, h), append(begin.FirstSeqs, h.FirstSeq())
 		}
 	}
-	l.heap = reserveHeap(len(hosts), l.rate(), !again)
+	// Whole emitters stand for 'shardwitness emit', which warms nothing up.
+	warmUp := !again && l.Workload.HostsPerEmitter != 1
+	l.heap = reserveHeap(len(hosts), l.rate(), warmUp)
 	begin.Emitters = len(l.emitters)
 	if again {
 		begin.Start = *l.start.Load()
@@ -173,13 +175,14 @@ func (l *loader) wrongClock() time.Time {
 
 func (l *loader) open(ctx context.Context) error {
 	size := len(l.Hosts)
-	if l.HostsPerEmitter > 0 {
-		size = l.HostsPerEmitter
+	if l.Workload.HostsPerEmitter > 0 {
+		size = l.Workload.HostsPerEmitter
 	}
 	groups := slices.Collect(slices.Chunk(l.Hosts, size))
 	l.emitters = make([]*emitter.Emitter, len(groups))
 	return together(len(groups), func(i int) (err error) {
 		config := emitter.Config{ClusterFile: l.Cluster.File(), Buffer: l.Buffer, Linger: l.Linger, Logger: l.Logger, OnSaved: l.saved, OnAck: l.acknowledged}
+		config.Site = l.Site
 		if len(l.machine.periods) > 0 {
 			config.Machine = &l.machine
 		}
@@ -211,7 +214,7 @@ func (l *loader) acknowledged(a emitter.Ack) {
 		hashes = append(hashes, record.Hash(h))
 	}
 	l.record.Ack(&record.Ack{Server: m.Commit.Server, Time: m.Commit.Time, ClusterVersion: m.Commit.ClusterVersion,
-		Size: m.Commit.Size, Signature: m.Commit.Signature[:],
+		Size: m.Commit.Size, Load: m.Commit.Load, Keys: record.Hash(m.Commit.Keys), Signature: m.Commit.Signature[:],
 		First: m.First, Leaves: hashes[:len(a.Hashes)], Proof: hashes[len(a.Hashes):]})
 }
 
