@@ -521,7 +521,7 @@ func TestARelayMayAskNothingButToStore(t *testing.T) {
 	b.write(h, []int{0}, epoch(h, 1, chain.More)...)
 	for _, question := range []wire.Message{
 		&wire.AskStatus{}, &wire.AskHeads{}, &wire.AskStretches{}, &wire.AskCuts{}, &wire.ClusterFile{File: b.Cluster.Marshal()},
-		&wire.AskOutlines{Stream: h.Stream(), Epochs: chain.Everything},
+		&wire.AskParts{Parts: []wire.Part{&wire.AskOutlines{Stream: h.Stream(), Epochs: chain.Everything}}},
 	} {
 		c := b.carrierAs(wire.AsRelay(key))
 		c.queue(question)

@@ -132,9 +132,9 @@ func TestAPassDoesNotGoThroughWhatIsHeld(t *testing.T) {
 	}
 
 	pass := newPass(chain.Stream{}, claims, 0)
-	var looked Ranges
+	var looked uint64
 	for page, more := pass.NextPage(own); more; page, more = pass.NextPage(own) {
-		looked = looked.With(page)
+		looked += Ranges{page}.Count()
 		for epoch := page.First; epoch <= page.Last; epoch++ {
 			for peer := range 4 {
 				if stretchAt(own, epoch) != nil {
@@ -147,8 +147,9 @@ func TestAPassDoesNotGoThroughWhatIsHeld(t *testing.T) {
 	if want := RangesOf(chain.Only(missing), chain.Only(last)); !slices.Equal(pass.failed, want) {
 		t.Errorf("it found %v lacking, want %v", pass.failed, want)
 	}
-	if looked.Count() > 4 {
-		t.Errorf("it looked at %d epochs", looked.Count())
+	const retries = triesAtAPage - 1 // of the first epoch that fails
+	if looked > 4+retries {
+		t.Errorf("it looked at %d epochs", looked)
 	}
 }
 

@@ -280,6 +280,7 @@ func TestAStreamThatIsHeldBackLeavesItReadyAndBehind(t *testing.T) {
 	b := newBench(t)
 	b.list(peers(0, 8), web)
 	b.step(VisitEnded{Visit: b.takeVisit(), Outcome: HeldBack}) // it began with four lists
+	b.expect(chain.CatchingUp, chain.CatchingUp, 0)
 	b.wait(ownFaultRest)
 	b.step(VisitEnded{Visit: b.takeVisit(), Outcome: HeldBack})
 	b.expect(chain.Ready, chain.CatchingUp, 1)
@@ -370,6 +371,14 @@ func TestHoldingMoreThanThePeersIsNotBeingBehind(t *testing.T) {
 	b.list(peers(0, 3), web)
 	if len(b.visits) != 1 {
 		t.Fatal("it never looks again")
+	}
+	// A peer may have regained what it denied, so this host alone waits, and for one visit.
+	b.expect(chain.Ready, chain.CatchingUp, 0)
+	b.endVisit(true, true)
+	b.list(peers(0, 3), web)
+	b.expect(chain.Ready, chain.Ready, 0)
+	if len(b.visits) != 0 || b.View().BehindEntries != 0 {
+		t.Fatal("it is still behind after it has looked again")
 	}
 
 	// What it found before a loss says nothing of what it holds after it.
