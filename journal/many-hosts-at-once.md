@@ -15,7 +15,7 @@ after each host what it had learned. With three liars and three servers down it 
 - **Keep the job of one host as it is, run 1,024, and let the [fetcher](parts.md) pack what they ask.** Nothing about what is believed has changed.
 
 A part lingers 0.2 ms for each other job that is asking, up to 100 ms, so one host alone never waits. With a fixed time, the number of questions
-followed the speed of the machine: 30 to 48 for each server about 2,000 hosts. The time is now renewed while other parts keep coming, and the same test counted 18 to 26.
+followed the speed of the machine: 30 to 48 for each server about 2,000 hosts. The time is now renewed while other parts keep coming, and the same test counted 18 to 30.
 
 ## Memory
 
@@ -64,6 +64,7 @@ Not syncing at all would have been safe for a resumed round, which checks hashes
 |---|---|---|---|---|
 | 500 hosts of 6,500 random entries, three `mixed` liars, `GOMAXPROCS=8` | 30 | 14 | 560 | 330 to 1,440 |
 | 2,000 hosts of 20 entries | 9 | 4 | 351 | 40 to 57 |
+| 40,000 hosts of 4 entries, three `mixed` liars: all intact, in 45 s | 155 | 122 | 779 | 299 to 382 |
 | 100 stolen hosts and three `overflow` liars, with evidence | | | 861 | |
 
 In a profile of the first row's data, proving took 31% of the time, JSON 24%, writing 18% and hashing the output 7%. At 108,000 entries a CPU second, eight
