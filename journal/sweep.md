@@ -45,6 +45,12 @@ roughly. The wall times say little: the load generator itself ran up to 8 s late
 | An empty disk, 1,000 hosts of 3,500 entries, 8 cores: wall time, s | 4.2 | 2.3 |
 | The same, CPU seconds of that server; of its peers | 13.0; 8.1 | 13.8; 4.7 |
 
+Those runs had the emitter from before the relays. Two more with the new one, at a load of 95 to 125, took 36 and 26 s, and 593 and 730 CPU seconds.
+Their p99 was 13.1 and 7.5 s while the servers caught up, against 5.8 and 2.8 s before the fault. We do not know how much of that is the sweep's.
+
+At a load of 40, one server was away for 25 s under 1,000 hosts and 50,000 entries a second. It was level after 2.9 s, and had repaired 1,246,000 entries.
+The p99 meanwhile was 258 ms against 94 before, which **misses** the limit of 1.25 times. Next to nothing was left to the hosts, so that rule has only its unit test.
+
 In `many-hosts.json` the visits now wait for the server's own pacer, which gives way while commits are slow (R17), as they are on such a machine.
 On the empty disk with small hosts, 43% of the time goes to checking checkpoints, since the first of each host has nine signatures.
 An epoch of 3,000 entries is too large to share a question, so a refill of those still asks once for each epoch, 24 at a time of each peer.
