@@ -48,6 +48,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [catching-up.md](catching-up.md) | Why two steps are enough, and how holes were first found |
 | [lost-files.md](lost-files.md) | A store that says what its files really hold |
 | [ready-is-a-comparison.md](ready-is-a-comparison.md) | Stretches in place of marks: readiness that cannot outlive the data |
+| [sweep.md](sweep.md) | Catching up with 40,000 hosts: one sweep, and two words for a stream |
 | [pacing.md](pacing.md) | Giving way to live writes |
 | [one-test-for-rivals.md](one-test-for-rivals.md) | One rule where there were three, and a lock that waits for no commit |
 | [budgets.md](budgets.md) | Every caller pays: connections, memory, processor time and disk |
@@ -58,6 +59,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | Rebuilding | |
 |---|---|
 | [rebuild.md](rebuild.md) | Gather, prove, fold, and the packages that they became |
+| [parts.md](parts.md) | Questions of many parts, and one fetcher that asks them |
 | [waiting-for-liars.md](waiting-for-liars.md) | A budget for the time that a server wastes |
 | [not-recording.md](not-recording.md) | Stops and clocks: when "intact" misleads |
 | [no-epoch-costs-another.md](no-epoch-costs-another.md) | Doubt that loses no entry, swollen epochs, and a rebuild's memory |
@@ -65,6 +67,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [liars-and-writes.md](liars-and-writes.md) | Hostile against killed, like for like |
 | [rebuild-speed.md](rebuild-speed.md) | Where its time goes |
 | [history.md](history.md) | Ninety days of one host |
+| [many-hosts-at-once.md](many-hosts-at-once.md) | Rebuilding a thousand hosts side by side: memory, doubt, syncs, and the audit that skims |
 | [fleet-tools.md](fleet-tools.md) | Listing and auditing 40,000 hosts |
 
 | Doubting | |

@@ -656,6 +656,14 @@ a restart during an outage was enough. The thief's entries then came back as val
 Now the spool's state leaves no epoch behind whose receipts are not saved, and a rebuild reads on for them as it does for a fork.
 (`TestTheReceiptsOfAnEmptyEpochOutliveACrash`, `TestLateReceiptsOfAnEmptyEpochOverruleACopy`)
 
+### A window that ended inside a copy's batch could make that batch valid
+
+Suspected from reading. A walk passed on an epoch that ended beyond the window without waiting for the next, whose checkpoint alone overrules a copy's batch.
+Usually the statements had sent the walk one epoch further anyway. But a second batch, in an earlier epoch, that claims the window makes the walk go by steps, and a
+step can end on the first. With ten honest servers, `--to` and `--until` then gave the thief's entries as valid. To wait only after an epoch without a close
+would not do, since a thief can seal one. An epoch is now passed on early only if it begins beyond the window. The verifiers judge the evidence that they
+are given, and needed no change. (`TestAWindowThatEndsInACopysBatchIsCheckedAgainstTheNextEpoch`)
+
 ### A rebuild that learned of a re-keying midway went on with the old keys
 
 Found by reading. Epochs are proven under the first cluster file, where true receipts under the new keys count for nothing, and those of retired keys still count.
@@ -670,8 +678,35 @@ Either can decide a fork wrongly, and the verdict said nothing of it. It is now 
 - With the remote objects of seven servers away, a rebuild said "open, 0 entries". No four peers had anything to compare with, so all seven were ready, and denied
   the stream. Their local indexes still say what is missing, and their statements now say "starting". My first try, "catching up", changed nothing, since such a statement still counts among the seven. To mark every host while any object is missing would have been
   simpler, but a server that has refilled keeps those indexes for months. (`TestARebuildIsIncompleteWhileSevenServersObjectsAreAway`)
+- That fix covered statements alone. The same seven servers still vouched for a list of hosts that lacked the host, and consented to cut the whole of a revoked life whose
+  young end was in the missing objects. (`TestAListOfHostsDoesNotCountWhileAMissingObjectHidesOne`, `TestNothingIsCutOfALifeThatAwaitsAnObject`)
 
 ## Getting a rebuild done
+
+### An old denial kept honest servers from being asked
+
+Seed 109554; `TestAStaleListingDoesNotMakeARebuildWaitForALiar`. Liars listed epochs that the host had yet to write, and five honest servers denied
+them. When the host had written them, those five were never asked, and each epoch waited for a liar's share: 5 of 100 entries after 66 minutes, on the test's
+clock. Once a share is overdue, servers that listed none are now asked too.
+
+### A liar that answered only the trivial question was waited for in every epoch
+
+Seed 2265; `TestServersThatShowNothingAreNotWaitedForInEveryEpoch`. With three honest servers in reach, each epoch waited for a share from two liars that
+trickled, and that passed the question which takes no work. A server that has stalled must now also give a statement, and back it, before it is waited for again.
+
+### On a slow link a rebuild blamed the servers
+
+`TestARebuildFinishesOnASlowLink`. Each answer had to bring 64 KiB a second, and dozens shared the link. When they were late, more servers were asked. At 8 Mbit/s the test
+got 28,200 of 120,000 entries, and at 240 kbit/s none. The fetcher now measures each server against the others.
+
+### Ten liars that trickled held a rebuild for ever
+
+`TestTenHostileProcesses`, in the first version of that measure: if all ten send a byte a second, each keeps up with the others. There is a floor now.
+
+### Liars had a fresh allowance for every host
+
+`TestLiarsDelayARunByABoundedTime`. With three more servers down, 200 hosts at four at a time took 3 to 15 minutes, in proportion to their number. See
+[many hosts at once](many-hosts-at-once.md).
 
 ### Three liars could fill the memory of a rebuild, and of repair
 
@@ -1078,6 +1113,22 @@ which only a comparison can lower, and `status --wait` and its margin want none.
 
 Found by the same check. An epoch whose key share did not open was taken for a thief's junk, so `status` gave a full margin
 for a server that held nothing from before its new keys. (`TestAServerThatHasLostItsOldKeysDoesNotCountAsWhole`)
+
+### A refill was held back as if it were new writing
+
+On disks that were 80% full of other files, a wiped server stopped at 24 of 40 MB and stayed there. What repair stored counted as what the host
+had lately written (R27). A refill now has a count of its own, with a much lower bar. (`TestARefillIsNotHeldBackAsNewWriting`)
+
+### The count of entries behind grew while nothing was missed
+
+An epoch with a hole counted for half its size, and the host went on making it larger. The count now comes from the server's own outlines.
+(`TestTheCountOfEntriesDoesNotGrowWhileNothingIsMissed`, `TestAServerCountsTheEntriesThatItLacks`) It also fell to zero after a pause, until the
+peers had been heard again. (`TestAPauseDoesNotMakeItBehindInNothing`)
+
+### A second fault made every stream look like a thief's
+
+Found by reading, after servers were not level 170 s after a run on real machines. Streams that had failed three times shared four places, and
+stayed there when their holders came back. **That run has not been repeated.** See [sweep.md](sweep.md). (`TestASecondFaultDoesNotMakeEveryStreamAThiefs`)
 
 ### A server that was slow to start hung up on its emitters every five seconds
 

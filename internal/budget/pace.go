@@ -34,9 +34,6 @@ type Pacer struct {
 	allHandshakes    strangersLine
 	unpaidWaiters    atomic.Int64 // connections; not guarded by mu
 
-	yielding Turn
-	yielded  bucket // seconds for which repair has waited for backfill
-
 	// How many lives have sent backfill, in the second that is running and the one before.
 	backfillSecond    int64
 	backfillers       int
@@ -191,39 +188,4 @@ func (p *Pacer) backfillShare(now time.Duration, firstTime bool) float64 {
 	}
 	lives := max(1, p.backfillers, p.backfillersBefore)
 	return p.backfillRate(now) / backfillTimes / float64(lives)
-}
-
-// ExpectBackfill makes repair step back for emitters that are reconnecting. They
-// resend only once their checkpoints are open again, which repair's reads would hold up.
-func (p *Pacer) ExpectBackfill() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.backfill.until = max(p.backfill.until, p.uptime())
-}
-
-// YieldToBackfill makes repair wait a moment while emitters are filling holes
-// themselves, which costs a quarter of what repair would.
-//
-// It slows repair down, but never pauses it, and not for long. A stolen host can
-// resend for ever, and would then keep this server from catching up.
-func (p *Pacer) YieldToBackfill(ctx context.Context) error {
-	if err := p.yielding.take(ctx); err != nil {
-		return err
-	}
-	defer p.yielding.end()
-	wait := p.reserveYield()
-	return sleep(ctx, wait)
-}
-
-func (p *Pacer) reserveYield() time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	now := p.uptime()
-	p.yielded.drain(now, yieldedShare)
-	isArriving := p.backfill.until != 0 && now-p.backfill.until < backfillLull
-	if !isArriving || p.yielded.used >= longestYielding.Seconds() {
-		return 0
-	}
-	p.yielded.used += yieldTime.Seconds()
-	return yieldTime
 }

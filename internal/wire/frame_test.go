@@ -71,11 +71,13 @@ func samples() []wire.Message {
 		}}}},
 		&wire.Listed{Stream: stream, Outline: chain.Outline{Epoch: 1, Received: 2, Spans: []chain.Span{c.Span(), b.Span()}}},
 		&wire.Mark{State: chain.Ready, ClusterDigest: h.World.Cluster.Digest()},
-		&wire.Fetch{Stream: stream, Epochs: some, Indexes: chain.Everything, Parts: wire.Headers | wire.Data},
+		&wire.Fetch{Stream: stream, Epochs: some, Indexes: chain.Everything, Want: wire.Headers | wire.Data},
 		&wire.HeldCheckpoint{Checkpoint: checkpoint, KeyShare: &disperse.Secret{1}}, &wire.HeldCheckpoint{Checkpoint: checkpoint, OutsideGrant: true},
 		&wire.HeldRun{Epoch: 1, Run: []byte("run")},
 		&wire.AskRivals{Bids: []wire.Bid{{Stream: stream, Position: chain.Position{Epoch: 1, Index: 2}, Checkpoint: c.Hash(), Hash: b.Fingerprint, Seq: 3}}},
 		&wire.Refuted{Bid: 5, Rival: rival},
+		&wire.AskParts{Parts: []wire.Part{&wire.AskStatement{Question: question}, &wire.AskOutlines{Stream: stream, Epochs: some}, &wire.Fetch{Stream: stream, Want: wire.Data}}},
+		&wire.BeginPart{Number: 700}, &wire.EndPart{}, &wire.EndPart{AskAlone: true}, &wire.EndPart{Failure: &wire.Error{Code: wire.CodeFailed, Text: "no disk"}},
 	}
 }
 
@@ -133,7 +135,7 @@ func TestAServersTextCannotDriveATerminal(t *testing.T) {
 
 // FuzzFrames reads a stream, and decodes each frame as what it claims to be.
 func FuzzFrames(f *testing.F) {
-	withText := []wire.Kind{wire.KindError, wire.KindRefusal, wire.KindRelayRefusal, wire.KindFailed}
+	withText := []wire.Kind{wire.KindError, wire.KindRefusal, wire.KindRelayRefusal, wire.KindFailed, wire.KindEndPart}
 	kinds := map[wire.Kind]wire.Message{}
 	for _, m := range samples() {
 		kinds[m.Kind()] = m

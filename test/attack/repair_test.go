@@ -21,11 +21,11 @@ import (
 )
 
 // fetch asks one server, with a fresh grant, for the parts of a whole stream.
-func (s *site) fetch(t *testing.T, server int, stream chain.Stream, parts wire.Parts, each func(wire.Frame) error) {
+func (s *site) fetch(t *testing.T, server int, stream chain.Stream, parts wire.Contents, each func(wire.Frame) error) {
 	t.Helper()
 	client := wire.NewClient(s.Cluster, wire.AsInvestigator(s.Investigator("*")))
 	defer client.Close()
-	check(t, client.Ask(patient(t), server, &wire.Fetch{Stream: stream, Epochs: chain.Everything, Indexes: chain.Everything, Parts: parts}, each))
+	check(t, client.Ask(patient(t), server, &wire.Fetch{Stream: stream, Epochs: chain.Everything, Indexes: chain.Everything, Want: parts}, each))
 }
 
 func (s *site) checkpoints(t *testing.T, server int, stream chain.Stream) (all []*chain.Checkpoint) {
@@ -153,7 +153,7 @@ func TestLiarsCannotSpoilRepair(t *testing.T) {
 	}
 }
 
-// The liars answer at once and the honest holders late, so the exam begins with the liars
+// The liars answer at once and the honest holders late, so the pass begins with the liars
 // and one other. The stream has more pages than a server tries before it gives up (R24).
 func TestLiarsThatAnswerFirstCannotSpoilALongRefill(t *testing.T) {
 	t.Parallel()
@@ -275,7 +275,8 @@ func TestGreedDoesNotStopWrites(t *testing.T) {
 	bulk.says = func(uint64) string { return string(make([]byte, 100<<10)) }
 	bulk.epoch(t, 8, chain.More)
 	bulk.save(t)
-	everything := &wire.Fetch{Stream: bulk.Stream(), Epochs: chain.Everything, Indexes: chain.Everything, Parts: wire.Checkpoints | wire.Headers | wire.Data}
+	fetch := &wire.Fetch{Stream: bulk.Stream(), Epochs: chain.Everything, Indexes: chain.Everything, Want: wire.Checkpoints | wire.Headers | wire.Data}
+	everything := &wire.AskParts{Parts: []wire.Part{fetch}}
 
 	ctx, stop := context.WithCancel(t.Context())
 	var wg sync.WaitGroup

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
@@ -65,7 +66,7 @@ func (c *challenger) run(ctx context.Context, a *answer) {
 	var err error
 	tryAgain(ctx, func() bool {
 		err = c.showLastEpochs(ctx, statement)
-		return mayPass(err) && !errors.Is(err, errNotShown)
+		return fetch.MayPass(err) && !errors.Is(err, errNotShown)
 	})
 	if err != nil {
 		c.health.waste(server, began)
@@ -82,7 +83,7 @@ func (c *challenger) run(ctx context.Context, a *answer) {
 	close(a.challengeEnded)
 
 	// A server that could not be reached is tried on, so that one that was only down clears itself.
-	for err != nil && !isJunk(err) && !errors.Is(err, errNotShown) {
+	for err != nil && !fetch.IsJunk(err) && !errors.Is(err, errNotShown) {
 		if sleep(ctx, longestPause) != nil {
 			return
 		}
@@ -107,13 +108,13 @@ func (c *challenger) showLastEpochs(ctx context.Context, s *chain.Statement) err
 
 // showCheckpoint returns nil if a server shows a signed checkpoint of an epoch.
 func (c *challenger) showCheckpoint(ctx context.Context, server int, stream chain.Stream, epoch uint32) error {
-	question := &wire.Fetch{Stream: stream, Epochs: chain.Only(epoch), Indexes: chain.Only(0), Parts: wire.Checkpoints}
+	question := &wire.Fetch{Stream: stream, Epochs: chain.Only(epoch), Indexes: chain.Only(0), Want: wire.Checkpoints}
 	shown := false
 	frames := 0
 	err := c.asker.ask(ctx, server, question, func(f wire.Frame) error {
 		frames++
 		if frames > proof.MaxOffersAtPosition {
-			return errJunk
+			return fetch.ErrJunk
 		}
 		if shown || f.Kind != wire.KindHeldCheckpoint {
 			return nil

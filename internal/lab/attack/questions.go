@@ -3,6 +3,7 @@ package attack
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -61,7 +62,7 @@ func (c *caller) readAnswers(conn *wire.Conn) bool {
 // question draws one. A host is refused all but the first, which is work too.
 func question(streams []chain.Stream, isServer bool) wire.Message {
 	stream := oneOf(streams)
-	everything := &wire.Fetch{Stream: stream, Epochs: chain.Everything, Indexes: chain.Everything, Parts: wire.Checkpoints | wire.Headers | wire.Data}
+	everything := &wire.Fetch{Stream: stream, Epochs: chain.Everything, Indexes: chain.Everything, Want: wire.Checkpoints | wire.Headers | wire.Data}
 	questions := []wire.Message{
 		&wire.AskStatus{},
 		&wire.AskHeads{},
@@ -73,6 +74,9 @@ func question(streams []chain.Stream, isServer bool) wire.Message {
 		&wire.AskRivals{},
 	}
 	chosen := oneOf(questions)
+	if part, isPart := chosen.(wire.Part); isPart {
+		return &wire.AskParts{Parts: slices.Repeat([]wire.Part{part}, oneOf([]int{1, 1, 2, wire.MaxParts}))}
+	}
 	if rivals, ok := chosen.(*wire.AskRivals); ok && isServer {
 		rivals.Bids = falseBids(streams)
 	}

@@ -1,0 +1,125 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// This file decides when an answer is too slow. A question has the fetcher's patience, and the
+// bytes of its answer earn it more time, at a rate that follows the link.
+
+// A pace is how fast one of a server's long answers has lately arrived.
+type pace struct {
+	bytesPerSecond float64
+	measuredAt     time.Time
+}
+
+// leastRate returns the bytes a second that an answer must bring in order to keep its time.
+//
+// If four servers are all slow, an honest one is among them, so the link or a host is the
+// cause, and the same is no fault in any other server. Three liars cannot lower this rate by
+// themselves, and nothing that they do can raise it. A server that sends nothing has no pace,
+// so those that are down do not count.
+func leastRate(paces []float64) float64 {
+	if len(paces) <= disperse.Liars {
+		return ampleRate
+	}
+	slices.Sort(paces)
+	fourthSlowest := paces[disperse.Liars]
+	return min(ampleRate, max(fourthSlowest/paceSlack, hopelessRate))
+}
+
+// notePace records what a question has brought in some time, and returns the least rate.
+func (f *Fetcher) notePace(server int, bytes int64, took time.Duration) float64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := time.Now()
+	if bytes > 0 {
+		f.servers[server].heardAt = now
+		f.servers[server].pace = pace{bytesPerSecond: float64(bytes) / took.Seconds(), measuredAt: now}
+	}
+	var paces []float64
+	for i := range f.servers {
+		p := f.servers[i].pace
+		if now.Sub(p.measuredAt) < paceMemory*f.config.Patience {
+			paces = append(paces, p.bytesPerSecond)
+		}
+	}
+	return leastRate(paces)
+}
+
+// noteWholeAnswer keeps a pace from outlasting the trouble that caused it.
+func (r *record) noteWholeAnswer(bytes int64, took time.Duration) {
+	if bytes >= measurableAnswer && took > 0 {
+		r.pace = pace{bytesPerSecond: float64(bytes) / took.Seconds(), measuredAt: time.Now()}
+	}
+}
+
+// keepingUp returns the servers whose long answers are arriving about as fast as the fastest.
+// It returns none unless four have such answers, since three could all be liars. The mutex is held.
+func (f *Fetcher) keepingUp(now time.Time) disperse.Set {
+	var sending, keepingUp disperse.Set
+	var fastest float64
+	for i := range f.servers {
+		if p := f.servers[i].pace; now.Sub(p.measuredAt) < f.config.Patience/2 {
+			sending = sending.With(i)
+			fastest = max(fastest, p.bytesPerSecond)
+		}
+	}
+	if sending.Len() <= disperse.Liars {
+		return 0
+	}
+	for i := range sending.All() {
+		if f.servers[i].pace.bytesPerSecond*paceSlack >= fastest {
+			keepingUp = keepingUp.With(i)
+		}
+	}
+	return keepingUp
+}
+
+// watch waits until a question's answer is over, or is too slow, or nobody waits for it.
+func (f *Fetcher) watch(q *question, answered <-chan error) (isOver bool, err error) {
+	patience := f.config.Patience
+	lookEvery := max(min(patience/looksInPatience, longestLookGap), 1)
+	ticker := time.NewTicker(lookEvery)
+	defer ticker.Stop()
+
+	// Time is counted in looks, so a pause of this process is not held against the server.
+	timeLeft := patience
+	var quiet time.Duration // since the last look that found new bytes
+	var bytesBefore, partsBefore int64
+	for {
+		select {
+		case err := <-answered:
+			return true, err
+		case <-q.unwanted:
+			return false, errUnwanted
+		case <-ticker.C:
+		}
+		bytes := q.bytes()
+		if bytes-bytesBefore < leastProgress {
+			bytes = bytesBefore
+		}
+		quiet += lookEvery
+		rate := f.notePace(q.server, bytes-bytesBefore, quiet)
+		if bytes > bytesBefore {
+			quiet = 0
+		}
+		paid := min(bytes, paidBytes) - min(bytesBefore, paidBytes)
+		bytesBefore = bytes
+		timeLeft += time.Duration(float64(paid) / rate * float64(time.Second))
+
+		// A server with a cold disk takes time over each part, however short.
+		parts := q.partsEnded.Load()
+		timeLeft += time.Duration(parts-partsBefore) * patience / partsInQuestion
+		partsBefore = parts
+
+		// Time that was earned does not excuse a long silence.
+		timeLeft = min(timeLeft-lookEvery, 2*patience)
+		if timeLeft <= 0 {
+			return false, fromServer(q.server, ErrSlow)
+		}
+	}
+}
