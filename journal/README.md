@@ -31,6 +31,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [baseline.md](baseline.md) | The version that all others are measured against |
 | [one-machine.md](one-machine.md) | Where the write path's CPU goes |
 | [tricks.md](tricks.md) | What each trick on the runtime is worth, and which stay |
+| [fleet-by-relays.md](fleet-by-relays.md) | The first runs of 40,000 whole emitters: a start that collapsed, restarts, and a queue below the sockets |
 | [real-machines.md](real-machines.md) | 40,000 hosts, three sites, and the knee |
 
 | Keeping | |
