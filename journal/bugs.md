@@ -443,6 +443,12 @@ was back by then. The listing now takes the mark off, and a rewrite stops when i
 Seven disks, each replaced by such a copy after `status --wait` had succeeded for the one before, lost saved entries. A server now reads a copy before it is
 ready ([lost-files.md](lost-files.md#copies-with-holes); `TestACopiedDiskIsNotReadyUntilItsHolesAreFoundAndFilled`).
 
+### A checkpoint was refused because a log was rewritten at that moment
+
+On a busy machine, `TestEveryDiskCanBeReplacedInTurn` got the refusal "the file was replaced while it was being read". The two readers of a stream's
+enrollments cannot use `walk`, which hides purged epochs, and so they lacked its second attempt. They now look up their files again
+(`TestEnrollmentsAreReadFromALogThatIsRewrittenMeanwhile`).
+
 ## Verdicts and output
 
 ### A thief's checkpoint in an expired position was valid

@@ -21,6 +21,17 @@ const (
 
 var errRetired = errors.New("the file was replaced while it was being read")
 
+// againIfRetired repeats a read until no file is replaced under it. It is for readers that
+// cannot use walk. The read must look up its files anew: a file leaves the view before
+// it is retired, so the next attempt finds the one that took its place.
+func againIfRetired(read func() error) error {
+	for {
+		if err := read(); !errors.Is(err, errRetired) {
+			return err
+		}
+	}
+}
+
 // isLoss tells bytes that are gone from a reason to try again later.
 func isLoss(err error) bool {
 	return errors.Is(err, io.EOF) || isMissing(err) || errors.Is(err, syscall.EIO)
