@@ -44,6 +44,12 @@ A stream now remembers the newest checkpoint that was opened, and the first afte
 What is left is the first look at 40,000 streams. In six seconds of profile, a quarter of a server's time went on walking the catalogue and the indexes, a fifth on signatures and key shares,
 a sixth on having the kernel provide the heap's pages, and a tenth on the handshakes of hosts that had gone direct. We have not tried to cut any of those.
 
+## A whole site's relays hang
+
+An independent check hung the 14 relays of a host's own site, of 42. The host tried them one after another, each for longer than the last, and went direct only
+after up to 67 s, although 28 relays were healthy. `emit` gave up in 32 of 60 runs. A host whose saves have stalled now tries another site's relay next
+(`TestAHostWhoseSiteHasNoGoodRelayTriesAnotherSiteNext`).
+
 ## At full load
 
 These runs had 40 relays of 4 cores and 80 load machines, on 077e42b.

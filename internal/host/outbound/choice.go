@@ -179,11 +179,29 @@ func (o *Outbox) openNext(now time.Time) *Route {
 	if len(o.choice.relays) == 0 {
 		return o.openRoute(trust.Relay{})
 	}
-	relay, found := o.bestUnused(now)
+	relay, found := o.bestOfAnotherSite(now)
+	if !found {
+		relay, found = o.bestUnused(now)
+	}
 	if !found || !o.hasCome(o.choice.dialAt, now) {
 		return nil
 	}
 	return o.openRoute(relay)
+}
+
+// bestOfAnotherSite returns a relay outside the main route's site, if saves have stalled. What has
+// stopped two relays may have stopped all of their site, and to try those in turn takes minutes.
+func (o *Outbox) bestOfAnotherSite(now time.Time) (best trust.Relay, found bool) {
+	hasStalled := o.hosts[0].released > 0 && now.Sub(o.progress.since) >= stalledAfter
+	if !hasStalled || o.main == nil || o.main.IsDirect() {
+		return trust.Relay{}, false
+	}
+	for _, relay := range o.choice.relays {
+		if relay.Site != o.main.Relay.Site && !o.choice.isTroubled(relay, now) {
+			return relay, true
+		}
+	}
+	return trust.Relay{}, false
 }
 
 // bestUnused returns the first relay in the host's order that has given no trouble lately. If all

@@ -385,3 +385,27 @@ func TestHostsSpreadOverTheRelaysOfTheirSite(t *testing.T) {
 		}
 	}
 }
+
+// R32. What stops two relays of a site may well have stopped them all.
+func TestAHostWhoseSiteHasNoGoodRelayTriesAnotherSiteNext(t *testing.T) {
+	t.Parallel()
+	const ofOwnSite = 14
+	n := newNetwork(t, 40)
+	hung := map[string]time.Duration{}
+	for i := range n.relays {
+		if i < ofOwnSite {
+			hung[n.relays[i].Name] = never
+		} else {
+			n.relays[i].Site = "elsewhere"
+		}
+	}
+	n.box.RelaysListed(n.relays, n.now)
+	n.setTimes(hung)
+	n.write(stalledAfter + time.Second)
+	n.expectMain(n.relays[ofOwnSite].Name)
+
+	// Its own site's relays are tried again later, and must then cost no more than a hedge.
+	n.worst = 0
+	n.write(5 * time.Minute)
+	n.expectNoWaitOver(HedgeAfter + quick)
+}
