@@ -642,6 +642,12 @@ The floor was a memory that servers voted on, so it was lost with their disks. A
 and the cut names the checkpoint and the number at which the life goes on: see [reading-after-cuts.md](reading-after-cuts.md). Tests:
 `TestOneCopyOfACutIsEnough`, `TestARivalInAnExpiredPositionIsNotValid`, and the simulator's `many-wipes`.
 
+### A cut of epochs without entries made a window in a stop intact, with no finding
+
+Found by the independent check. *Cause:* `expired` was reported only for numbers, but a cut also takes the proof of when the host was recording.
+*Fix:* the finding is a place if the cut took no entry of the window. The verdict is `intact`, as for any other window that has expired.
+(`TestAWindowBeforeACutIsNeverIntactInSilence`)
+
 ### A life that had crashed left every later window open
 
 Nothing showed from when on its revocation had been in force. Receipts now do. See [lives.md](lives.md#when-a-crashed-life-is-over).

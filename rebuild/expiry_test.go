@@ -175,6 +175,29 @@ func TestAWindowOfTimeGoesByTheDateOfTheCut(t *testing.T) {
 	shown.run(t, since(s.epochs[3].checkpoint.Time), nil).is(t, "intact; valid 19-24")
 }
 
+// The emitter was stopped throughout the window. The cut takes the proof of that, and no entry.
+func TestAWindowBeforeACutIsNeverIntactInSilence(t *testing.T) {
+	s := host(t).begin().batch(0, chain.Stop)
+	inTheStop := times(s.Now+hour, s.Now+2*hour)
+	s.Now += 3 * hour
+	s.begin().batch(0, chain.Turn)
+	cut := s.cutAt(2)
+	s.Now += 5e6
+	s.dated(chain.Turn).dated(chain.Stop)
+	s.run(t, inTheStop, nil).is(t, "open; valid; stopped 1; open-end 1")
+
+	shown := s.showing(cut, oneServer).without(at(1, 0))
+	shown.run(t, inTheStop, nil).is(t, "intact; valid; expired 1")
+	shown.run(t, chain.Whole, nil).is(t, "intact; valid 1-12; expired 1")
+
+	// Asking for later numbers as well does not make that time known.
+	inTheStop.From = 5
+	shown.run(t, inTheStop, nil).is(t, "intact; valid; expired 5")
+
+	// A window that begins after the cut's date has lost nothing.
+	shown.run(t, since(s.epochs[3].checkpoint.Time), nil).is(t, "intact; valid 7-12")
+}
+
 func TestALifeThatIsCutWhole(t *testing.T) {
 	s := host(t).dated(chain.Turn).dated(chain.More)
 	began := s.epochs[0].checkpoint.Time

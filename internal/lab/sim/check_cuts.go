@@ -27,6 +27,15 @@ func (s *stream) isExpired(seq uint64) bool {
 	return slices.ContainsFunc(s.cuts, func(cut *signedCut) bool { return seq < cut.FirstSeq })
 }
 
+// isOrdered reports whether a cut accounts for a finding of expiry. One that names no
+// entries is about the epochs before a number, so a cut must have taken some up to there.
+func (s *stream) isOrdered(f rebuild.Finding) bool {
+	if f.Last != 0 {
+		return s.isExpired(max(f.First, f.Last))
+	}
+	return slices.ContainsFunc(s.cuts, func(cut *signedCut) bool { return cut.Epoch > 1 && f.First <= cut.FirstSeq })
+}
+
 // isCutOff reports whether the authority has ordered an item to be deleted.
 func (it *item) isCutOff() bool { return it.checkpoint.Epoch < it.stream.firstKept() }
 
@@ -77,7 +86,7 @@ func (w *world) checkCutsSpare(batch *item) {
 // checkExpiryIsOrdered holds whatever the servers do: only what is cut is reported as expired.
 func (w *world) checkExpiryIsOrdered(o *outcome) {
 	for _, f := range o.report.Findings {
-		if f.Kind == rebuild.Expired && !o.stream.isExpired(max(f.First, f.Last)) {
+		if f.Kind == rebuild.Expired && !o.stream.isOrdered(f) {
 			w.violated("R33", "%v, although the authority has signed no such cut", o)
 		}
 	}
