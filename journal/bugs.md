@@ -128,6 +128,20 @@ The order listed the keys that were in the register. It now names the host. (`Te
 needs `--new-life`, for one life at a time, and no enrollment beyond the bound is signed or read.
 (`TestAKnownNameGetsOneNewLifeAndOnlyWhenToldTo`, `TestLivesHaveABound`)
 
+### A restored authority's cuts deleted a host that was on hold
+
+It signed answers from before a hold that it had forgotten, and all ten servers obeyed. A server cannot refuse a cut that its peers may have carried out.
+So the file of cuts now names the authority's cluster file, and `expire publish` sends nothing if it finds another. Comparing only the holds would
+take the old file too, and asking again is cheap. (`TestCutsOfAnAuthorityThatHasForgottenAHoldAreNotPublished`)
+
+### `revoke investigator` missed a forgotten key in silence
+
+It now lists the keys that it revokes and warns of others, which `revoke key` takes. Revoking by name would change signed formats. (`forgotten-grant.txtar`)
+
+### `join` did not say that it revoked a live host
+
+Two branches' revocations of one host add up, and so stop the life that began after one of them. The preview now names the host. (`joined-revocations.txtar`)
+
 ## The emitter and its inputs
 
 ### The emitter did not say why nothing was saved

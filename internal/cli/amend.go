@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -25,7 +26,7 @@ func amending(cmd *cobra.Command, amend func(a *authority.Authority, args []stri
 func newRevokeCommand() *cobra.Command {
 	var hosts authority.HostRevocation
 	cmd := &cobra.Command{
-		Use:   "revoke host|investigator|relay NAME...",
+		Use:   "revoke host|investigator|relay|key NAME...",
 		Short: "Stop a host from writing, an investigator from reading, or a relay from carrying",
 		Long: `Revoke the keys of a host, an investigator or a relay, for good. What the host
 wrote before stays valid. To return under the same name, it makes new keys.
@@ -33,6 +34,10 @@ Servers hang up on a revoked relay, and its hosts move to others.
 
 Without --life, this stops every life that the host has had so far, even one
 that this authority has forgotten because it was restored from a backup.
+
+An investigator's name stands only for the keys in the register. 'revoke key'
+takes a key that the register lacks. 'shardwitness show' prints it for the
+investigator's folder, and servers log it whenever they open key shares for it.
 
 An emitter that carries several hosts holds the keys of them all, and goes on
 with those that are not revoked. If that machine was taken over, name them all.`,
@@ -44,27 +49,59 @@ with those that are not revoked. If that machine was taken over, name them all.`
 	cmd.Flags().Uint32Var(&hosts.Life, "life", 0, "revoke only this life of the host (default all so far)")
 	cmd.Flags().BoolVar(&hosts.Forgotten, "forgotten", false, "revoke a host or a life although it is not in the register")
 	return amending(cmd, func(a *authority.Authority, args []string) (*trust.Cluster, error) {
-		role := identity.Role(args[0])
-		if role == identity.Relay {
-			return a.RevokeRelays(args[1:]...)
-		}
-		if role != identity.Host && role != identity.Investigator {
-			return nil, usageError("only a host, an investigator or a relay can be revoked; for a server, see 'shardwitness rekey'")
-		}
-		if role == identity.Host {
-			hosts.Hosts = args[1:]
+		kind, names := args[0], args[1:]
+		switch kind {
+		case string(identity.Host):
+			hosts.Hosts = names
 			return a.RevokeHosts(hosts)
+		case string(identity.Investigator):
+			return revokeInvestigators(cmd, a, names, hosts.Life)
+		case string(identity.Relay):
+			return a.RevokeRelays(names...)
+		case "key":
+			return revokeKeys(a, names)
 		}
-		var keys []trust.Key
-		for _, name := range args[1:] {
-			found, err := a.Find(role, name, hosts.Life)
-			if err != nil {
-				return nil, err
-			}
-			keys = append(keys, found...)
-		}
-		return a.Revoke(keys...)
+		return nil, usageError("only a host, an investigator or a relay can be revoked; for a server, see 'shardwitness rekey'")
 	})
+}
+
+// adviceOnForgottenGrants is given every time, since an authority cannot tell that it was restored.
+const adviceOnForgottenGrants = "If this authority was ever restored from a backup, a key that it has forgotten can still read: " +
+	"give it to 'shardwitness revoke key'. 'shardwitness show' prints the key of an investigator's folder, " +
+	"and the servers log it with \"opening key shares\""
+
+func revokeInvestigators(cmd *cobra.Command, a *authority.Authority, names []string, life uint32) (*trust.Cluster, error) {
+	var keys []trust.Key
+	var holders []string
+	for _, name := range names {
+		found, err := a.Find(identity.Investigator, name, life)
+		if err != nil {
+			return nil, fmt.Errorf("%w. %s", err, adviceOnForgottenGrants)
+		}
+		for _, key := range found {
+			keys = append(keys, key)
+			holders = append(holders, name)
+		}
+	}
+	c, err := a.Revoke(keys...)
+	if err != nil {
+		return nil, err
+	}
+	for i, key := range keys {
+		say(cmd, "Revoked the key %s of %s.", key, holders[i])
+	}
+	say(cmd, "%s.", adviceOnForgottenGrants)
+	return c, nil
+}
+
+func revokeKeys(a *authority.Authority, texts []string) (*trust.Cluster, error) {
+	keys := make([]trust.Key, len(texts))
+	for i, text := range texts {
+		if err := keys[i].UnmarshalText([]byte(text)); err != nil {
+			return nil, fmt.Errorf("bad key %q: give all its 64 hexadecimal digits", text)
+		}
+	}
+	return a.Revoke(keys...)
 }
 
 func newRekeyCommand() *cobra.Command {

@@ -13,6 +13,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // expirePatience is how long a server may be silent while it is asked, or is given cuts.
@@ -104,6 +105,9 @@ func newExpirePublishCommand() *cobra.Command {
 		Long: `Hand the cuts that 'shardwitness expire sign' wrote to all ten servers. Each
 syncs them, and then deletes what lies below. That cannot be undone.
 
+Nothing is sent unless seven servers answer, and none shows a cluster file that
+the authority lacked when it signed. Such a file may have a new legal hold.
+
 The exit code is 0 if all ten have them, 3 if only some do, and 1 if none does.
 A server that was missed gets them from its peers.`,
 		Example: "  shardwitness expire publish --cluster cluster.json --identity /etc/shardwitness/server cuts",
@@ -113,7 +117,7 @@ A server that was missed gets them from its peers.`,
 			if err != nil {
 				return err
 			}
-			cuts, err := expiry.ParseCuts(file)
+			signedUnder, cuts, err := expiry.ParseCuts(file)
 			if err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
@@ -125,6 +129,13 @@ A server that was missed gets them from its peers.`,
 			if len(cuts) == 0 {
 				say(cmd, "%s has no cuts, so there is nothing to publish.", args[0])
 				return nil
+			}
+			known, answers, err := s.run(cmd)
+			if err != nil {
+				return err
+			}
+			if err := checkCutsAreCurrent(signedUnder, known, answers); err != nil {
+				return fmt.Errorf("nothing was published: %w", err)
 			}
 
 			faults := cutting.Publish(cmd.Context(), client, cuts, s.timeout)
@@ -142,6 +153,31 @@ A server that was missed gets them from its peers.`,
 	}
 	addExpireFlags(cmd, &s)
 	return cmd
+}
+
+// checkCutsAreCurrent refuses cuts if the authority has signed a cluster file that it did not
+// have when it signed them. That file may hold what they delete. A server cannot refuse them
+// itself, since a cut proves itself and its peers would pass it on.
+//
+// If seven servers have such a file, any seven include an honest one that shows it.
+func checkCutsAreCurrent(signedUnder trust.Digest, known trust.Known, answers []answer) error {
+	heard := 0
+	for _, a := range answers {
+		if a.err == nil {
+			heard++
+		}
+	}
+	if heard < disperse.Quorum {
+		return fmt.Errorf("only %d servers have answered, and it takes seven to rule out a new legal hold: see 'shardwitness status'", heard)
+	}
+	for _, file := range known.All() {
+		if file.Digest() != signedUnder {
+			return fmt.Errorf("the cuts were signed under the cluster file %s, but there is also %s, which may have a legal hold that they ignore. "+
+				"Delete the file of cuts. %s. Then begin again with 'shardwitness expire ask'",
+				signedUnder.Short(), describeFile(file), adviceOnBranches)
+		}
+	}
+	return nil
 }
 
 func addExpireFlags(cmd *cobra.Command, s *survey) {

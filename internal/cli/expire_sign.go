@@ -68,7 +68,7 @@ taken back, not even by a legal hold.`,
 		}
 		if len(plan.Cuts) == 0 {
 			say(cmd, "No life can be cut at %s, so nothing was signed.", day(plan.Date))
-			return durable.WriteFile(durable.OS, out, expiry.MarshalCuts(nil))
+			return durable.WriteFile(durable.OS, out, expiry.MarshalCuts(cluster.Digest(), nil))
 		}
 		sayEffect(cmd, plan, now)
 		if err := confirm.ask(); err != nil {
@@ -78,7 +78,7 @@ taken back, not even by a legal hold.`,
 		if err != nil {
 			return err
 		}
-		if err := durable.WriteFile(durable.OS, out, expiry.MarshalCuts(cuts)); err != nil {
+		if err := durable.WriteFile(durable.OS, out, expiry.MarshalCuts(cluster.Digest(), cuts)); err != nil {
 			return err
 		}
 		say(cmd, "%s has the cuts. Nothing is deleted until a server has them: run 'shardwitness expire publish'.", out)

@@ -106,6 +106,15 @@ func effectsOfJoin(j authority.Joining) (effects []string) {
 			add("A hold that only one of them has stays: %s.", describeHold(hold))
 		}
 	}
+	for _, host := range hostsRevokedByJoin(j) {
+		isInEach := j.Joined.TimesRevoked(host) > max(j.Ours.TimesRevoked(host), j.Theirs.TimesRevoked(host))
+		if isInEach {
+			add("Every life of %s so far is revoked, even one that began after its revocation, since each branch has revoked that host. "+
+				"If it is in use, it stops saving until it has new keys and a new life.", host)
+			continue
+		}
+		add("Every life of %s so far is revoked, unless it began afterwards on the one branch that has revoked that host.", host)
+	}
 	for _, order := range j.Joined.Purges {
 		if isInBoth(order, j.Ours.Purges, j.Theirs.Purges) {
 			continue
@@ -118,6 +127,19 @@ func effectsOfJoin(j authority.Joining) (effects []string) {
 		add("A purge that only one of them has is carried out everywhere: %s.", describePurge(order))
 	}
 	return effects
+}
+
+// hostsRevokedByJoin returns, in order, the hosts that the join revokes more often than one
+// of the branches does. Whatever that branch has enrolled for them is revoked by it (R2).
+func hostsRevokedByJoin(j authority.Joining) []string {
+	var hosts []string
+	for _, order := range j.Joined.Revocations {
+		hosts = append(hosts, order.Hosts...)
+	}
+	slices.Sort(hosts)
+	return slices.DeleteFunc(slices.Compact(hosts), func(host string) bool {
+		return j.Joined.TimesRevoked(host) == min(j.Ours.TimesRevoked(host), j.Theirs.TimesRevoked(host))
+	})
 }
 
 func isInBoth[T comparable](item T, first, second []T) bool {

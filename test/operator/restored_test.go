@@ -37,3 +37,29 @@ func TestTheRunbookForARestoredAuthority(t *testing.T) {
 		t.Errorf("rebuilt %q", got)
 	}
 }
+
+func TestCutsOfAnAuthorityThatHasForgottenAHoldAreNotPublished(t *testing.T) {
+	t.Parallel()
+	s := deploy(t, 2)
+	server, signer := s.on("server 3")[0], s.on("the authority")[0]
+	s.plantPast([]oldLife{{"web-held", []int{120, 110, 95, 1}}})
+	const ownFile = " /var/lib/shardwitness-authority/cluster.json "
+
+	server.run(askStep)
+	signer.run("cp" + ownFile + "/media/exchange/backup.json")
+	signer.run("shardwitness hold" + atAuthority + "case-1 --hosts web-held --yes")
+	signer.run("cp" + ownFile + "/media/exchange/")
+	s.on("the operator's machine")[0].run("shardwitness publish --cluster /media/exchange/cluster.json --identity ~/identity --timeout 3m")
+	signer.run("cp /media/exchange/backup.json" + ownFile)
+	signer.run(signStep + "--yes")
+
+	// It makes no difference whether the operator's own copy has the hold.
+	for _, file := range []string{"backup.json", "cluster.json"} {
+		publish := publishStep + "--cluster /media/exchange/" + file + " "
+		server.says(fails(publish), "nothing was published", "shardwitness join")
+	}
+	left := s.on("the investigator's machine")[0].run(rebuild + "web-held || test $? = 4 -o $? = 5")
+	if got := strings.Join(strings.Fields(left), " "); got != "120 110 95 1" {
+		t.Errorf("the held host has only the entries %q", got)
+	}
+}

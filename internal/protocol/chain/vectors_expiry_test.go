@@ -11,7 +11,7 @@ import (
 var cutDate = time.Unix(1790000100, 0).UTC()
 
 func checkCuts(cluster *trust.Cluster, v *vector) (string, result) {
-	cuts, err := expiry.ParseCuts(v.Bytes)
+	_, cuts, err := expiry.ParseCuts(v.Bytes)
 	if err != nil {
 		return "malformed", result{}
 	}
@@ -60,7 +60,7 @@ func (s *scene) cutVectors() []vector {
 	raised.Epoch++
 	atZero.Epoch = 0
 	must(0, byAServer.Sign(s.Cluster, s.Servers[0].Link()))
-	file := func(cuts ...trust.Cut) hexBytes { return expiry.MarshalCuts(cuts) }
+	file := func(cuts ...trust.Cut) hexBytes { return expiry.MarshalCuts(s.Cluster.Digest(), cuts) }
 	return []vector{
 		{Name: "a whole life, and one that passes over", Expect: "ok", Bytes: file(whole, ordinary)},
 		{Name: "raised by an epoch", Expect: "signature", Bytes: file(raised)},

@@ -75,9 +75,11 @@ func ParseAnswers(file []byte) (*Answers, error) {
 	return a, nil
 }
 
-// MarshalCuts returns the file of cuts.
-func MarshalCuts(cuts []trust.Cut) []byte {
-	b := codec.Uvarint([]byte(cutsMagic), len(cuts))
+// MarshalCuts returns the file of cuts. signedUnder is the digest of the authority's cluster
+// file. It is not signed: it keeps an honest operator from publishing cuts that are out of date.
+func MarshalCuts(signedUnder trust.Digest, cuts []trust.Cut) []byte {
+	b := append([]byte(cutsMagic), signedUnder[:]...)
+	b = codec.Uvarint(b, len(cuts))
 	for i := range cuts {
 		b = cuts[i].Append(b)
 	}
@@ -85,18 +87,19 @@ func MarshalCuts(cuts []trust.Cut) []byte {
 }
 
 // ParseCuts decodes a file of cuts. It checks no signature.
-func ParseCuts(file []byte) ([]trust.Cut, error) {
+func ParseCuts(file []byte) (signedUnder trust.Digest, cuts []trust.Cut, err error) {
 	body, isCuts := bytes.CutPrefix(file, []byte(cutsMagic))
 	if !isCuts {
-		return nil, errors.New("not a file of cuts: 'shardwitness expire sign' writes one")
+		return trust.Digest{}, nil, errors.New("not a file of cuts: 'shardwitness expire sign' writes one")
 	}
 	r := codec.NewReader(body)
-	cuts := make([]trust.Cut, r.Count(math.MaxInt32, leastCutSize))
+	r.Fill(signedUnder[:])
+	cuts = make([]trust.Cut, r.Count(math.MaxInt32, leastCutSize))
 	for i := range cuts {
 		cuts[i].Read(r)
 	}
 	if r.Done() != nil {
-		return nil, errors.New("the file of cuts is damaged: copy it again")
+		return trust.Digest{}, nil, errors.New("the file of cuts is damaged: copy it again")
 	}
-	return cuts, nil
+	return signedUnder, cuts, nil
 }

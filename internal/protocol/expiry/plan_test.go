@@ -260,10 +260,10 @@ func FuzzAnswers(f *testing.F) {
 
 func FuzzCuts(f *testing.F) {
 	w := fixture.New()
-	f.Add(expiry.MarshalCuts(planOf(f, w, answersOf(w, 7, consentAt(5))).Cuts))
+	f.Add(expiry.MarshalCuts(w.Cluster.Digest(), planOf(f, w, answersOf(w, 7, consentAt(5))).Cuts))
 	fuzz.Run(f, func(t *testing.T, file []byte) {
-		cuts, err := expiry.ParseCuts(file)
-		if err == nil && !bytes.Equal(expiry.MarshalCuts(cuts), file) {
+		signedUnder, cuts, err := expiry.ParseCuts(file)
+		if err == nil && !bytes.Equal(expiry.MarshalCuts(signedUnder, cuts), file) {
 			t.Fatalf("a second encoding of %x", file)
 		}
 	})

@@ -163,6 +163,7 @@ def words(case, result):
 def cuts(case, result):
     def read_file(r):
         require(r.take(20) == b"shardwitness/1 cuts\n", "not a file of cuts")
+        r.take(32)  # the digest of the cluster file, on which no cut depends
         return r.list(Cut, 2**31)
 
     for cut in whole(read_file, unhex(case["bytes"])):
