@@ -935,6 +935,14 @@ receipts, as R25 says. The checker now allows that finding after a host's last e
 `status` called a hostile relay unreachable. The real relay behind it wrote its refusal in the background and then hung up, which on a pipe drops it.
 It now stops waiting for its writes only once a host is admitted.
 
+### Tests of rivals and of cuts took it for granted that servers had caught up
+
+`TestAnEpochInBetweenDoesNotHideARival` offered four servers a checkpoint that is a rival of what server 0 holds. One that had not yet heard its peers
+asked them, and rightly refused (R16). With that forced, the test failed three times of three. The checkpoint is now written to their disks.
+
+The tests of what may be cut waited once for the servers to be ready. With several copies on two cores, five servers then lost touch with their peers,
+went back to catching up, and rightly consented to nothing. An asking now counts only if no server has left the state "ready" during it.
+
 ## Repair, and sharing a server
 
 ### One bad host held up all others on its connection

@@ -3,10 +3,12 @@ package server_test
 import (
 	"bytes"
 	"context"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,6 +35,21 @@ type bench struct {
 	servers [disperse.Servers]*server.Server
 	stops   [disperse.Servers]func()
 	tune    func(index int, c *server.Config)
+	changes stateChanges
+}
+
+// stateChanges is a log that only counts how often any server has changed its state.
+type stateChanges struct{ atomic.Int64 }
+
+func (c *stateChanges) Enabled(_ context.Context, l slog.Level) bool { return l == slog.LevelInfo }
+func (c *stateChanges) WithAttrs([]slog.Attr) slog.Handler           { return c }
+func (c *stateChanges) WithGroup(string) slog.Handler                { return c }
+
+func (c *stateChanges) Handle(_ context.Context, r slog.Record) error {
+	if r.Message == "state changed" {
+		c.Add(1)
+	}
+	return nil
 }
 
 // A door hands connections to the server that is up, and hangs up otherwise.
@@ -106,7 +123,7 @@ func (b *bench) data(i int) string { return filepath.Join(b.dir, strconv.Itoa(i)
 func (b *bench) start(servers ...int) {
 	b.t.Helper()
 	for _, i := range servers {
-		config := server.Config{Cluster: b.Cluster, Identity: b.Servers[i], Data: b.data(i)}
+		config := server.Config{Cluster: b.Cluster, Identity: b.Servers[i], Data: b.data(i), Logger: slog.New(&b.changes)}
 		if b.tune != nil {
 			b.tune(i, &config)
 		}
@@ -151,6 +168,31 @@ func (b *bench) ready(servers ...int) {
 	for _, i := range servers {
 		b.eventually("server "+strconv.Itoa(i)+" is ready", func() bool { return b.servers[i].Status().State == chain.Ready })
 	}
+}
+
+// whileAllAreReady runs ask at a time when all servers that are up are ready from its start
+// to its end. On a starved machine a server that was ready may lose touch with its peers, and
+// rightly goes back to catching up. Only that, and never an answer, makes ask run again.
+func (b *bench) whileAllAreReady(ask func()) {
+	b.t.Helper()
+	b.eventually("all servers stay ready while they are asked", func() bool {
+		before := b.changes.Load()
+		if !b.areAllReady() {
+			return false
+		}
+		ask()
+		return b.areAllReady() && b.changes.Load() == before
+	})
+}
+
+func (b *bench) areAllReady() bool {
+	for i, s := range b.servers {
+		isUp := b.stops[i] != nil
+		if isUp && s.Status().State != chain.Ready {
+			return false
+		}
+	}
+	return true
 }
 
 // A line is one host's connection to one server.

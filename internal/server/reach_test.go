@@ -94,7 +94,11 @@ func (b *bench) operator() *wire.Client {
 // plan asks the servers about the latest date, and judges their answers as the authority does.
 func (b *bench) plan() (*expiry.Plan, *cutting.Asked) {
 	b.t.Helper()
-	asked, err := cutting.Ask(b.t.Context(), b.operator(), cutting.LatestDate(b.Cluster, time.Now()), patience)
+	var asked *cutting.Asked
+	var err error
+	b.whileAllAreReady(func() {
+		asked, err = cutting.Ask(b.t.Context(), b.operator(), cutting.LatestDate(b.Cluster, time.Now()), patience)
+	})
 	if err != nil {
 		b.t.Fatal(err, asked.Faults)
 	}
@@ -180,14 +184,16 @@ func TestNoServerConsentsToPassOverNumbersThatAHostMayYetUse(t *testing.T) {
 	// Whoever asks is not trusted, and may propose the thief's epoch all the same.
 	proposal := expiry.Proposal{Stream: h.Stream(), Epoch: forged[0].Epoch, PassesOver: true}
 	for _, i := range all {
-		var answer wire.Consent
-		question := &wire.AskConsent{Date: daysAgo(91), Proposals: []expiry.Proposal{proposal}}
-		if err := b.operator().AskOne(t.Context(), i, question, &answer); err != nil {
-			t.Fatal(err)
-		}
-		if len(answer.Consents) > 0 {
-			t.Errorf("server %d consents to passing over", i)
-		}
+		b.whileAllAreReady(func() {
+			var answer wire.Consent
+			question := &wire.AskConsent{Date: daysAgo(91), Proposals: []expiry.Proposal{proposal}}
+			if err := b.operator().AskOne(t.Context(), i, question, &answer); err != nil {
+				t.Fatal(err)
+			}
+			if len(answer.Consents) > 0 {
+				t.Errorf("server %d consents to passing over", i)
+			}
+		})
 	}
 
 	h.Now = time.Now().UnixMicro()

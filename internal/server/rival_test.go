@@ -107,8 +107,15 @@ func TestAnEpochInBetweenDoesNotHideARival(t *testing.T) {
 		thief.Tip.NextSeq = firstSeq
 		return thief.Begin()
 	}
+	// The epoch in between is itself a rival of what server 0 holds. If it were offered, a
+	// server that still checks with its peers would refuse it. One server is away at a time,
+	// so that server 0 keeps its witnesses.
 	plantBetween := func(h *fixture.Host, between *chain.Checkpoint) {
-		b.write(h, all[6:], between)
+		for _, i := range all[6:] {
+			b.stop(i)
+			b.plant([]int{i}, between)
+			b.start(i)
+		}
 		b.eventually("repair", func() bool { return b.missing(0, h.Stream(), []any{between}) == 0 })
 	}
 
