@@ -1194,3 +1194,13 @@ Found when `TestNoAttackStopsAServerOrTakesItPastItsMemory/reconnecting` failed 
 while the strangers' line was booked ahead, and it empties whenever the server is kept from running. Whoever came just then waited behind all others at its address, which had
 one turn in a hundred. With the server stopped for 300 of every 340 ms, that test failed in two runs of three. Passes are now also checked while anyone waits, and
 it passed three of three. (`TestAPassIsCheckedWhileAnyoneWaitsAlsoAfterAStall`)
+
+### On a starved machine, catching up took a question for every few hosts
+
+Under the race detector on a busy machine, `TestCatchingUpAsksEachPeerOneQuestionForFiftyHosts` counted 92 to 640 questions to a peer, where 50 are allowed.
+We blamed the linger, and had repair hold a question back while its visits still have work to do. That alone gave 97 to 832. Most of those questions were parts that
+the peers had handed back: each took about 25 ms of the clock there, so a full question was soon hurried, and then 20 ms was too little.
+
+A question is now hurried only while it is four seconds behind a pace of 20 ms a part, which leaves a thief the same total as before. That gave 9 to 72.
+A part's time is now also counted in looks, so that waiting for a processor does not use it up, and fetches are held while four peers are still listing.
+A hold lasts for at most 50 lingers, or ten seconds, and does not count against the peer. (`internal/fetch/hold_test.go`)

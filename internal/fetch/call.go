@@ -18,11 +18,15 @@ type call struct {
 	ended   chan struct{}
 	isProbe bool // it says nothing of how fast its server delivers
 
+	// holdUntil is how long it may be held back beyond sendBy, while its caller is busy.
+	holdUntil time.Time
+
 	// delivering is held while Each runs, so that the caller can wait for that to be over.
 	delivering gate.Lock
 
 	// These are guarded by the fetcher's mutex.
 	isAlone  bool      // it needs a question of its own
+	heldAt   time.Time // when it was last held back; zero if it never was
 	question *question // nil while it waits in a lane
 	err      error     // set before ended is closed
 }
@@ -44,7 +48,19 @@ func (f *Fetcher) newLingeringCall(request Request) *call {
 	linger := f.Linger()
 	c := newCall(request, linger)
 	c.sendBy = c.sendBy.Add(time.Duration(f.config.Renewals) * linger)
+	if f.config.IsBusy != nil {
+		c.holdUntil = c.began.Add(longestHold * linger)
+	}
 	return c
+}
+
+// age returns how long a call has taken. The time for which it was held back is not its
+// server's doing, and is left out. The fetcher's mutex is held.
+func (c *call) age(now time.Time) time.Duration {
+	if c.heldAt.IsZero() {
+		return now.Sub(c.began)
+	}
+	return now.Sub(c.heldAt)
 }
 
 func (c *call) hasEnded() bool {

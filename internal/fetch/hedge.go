@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -49,12 +50,30 @@ func (h *Hedge) Ask(ctx context.Context, request Request) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if h.allowed == 0 {
-		took := time.Since(c.began)
+		took := c.age(time.Now())
 		// One request may have caught a question that was just leaving, while another lingers.
 		h.allowed = leastHedge + 3*took + 2*f.Linger()
 		h.lookAfter(h.allowed - took)
 	}
 	return nil
+}
+
+// TimeOwed is for a caller that gives each server some time to answer. It returns how much of that
+// is left for the requests that were held back, whose time began only when they were let go.
+func (h *Hedge) TimeOwed(allowed time.Duration) time.Duration {
+	h.fetcher.mu.Lock()
+	defer h.fetcher.mu.Unlock()
+	return h.timeOwed(allowed)
+}
+
+func (h *Hedge) timeOwed(allowed time.Duration) time.Duration {
+	var owed time.Duration
+	for _, c := range h.calls {
+		if !c.hasEnded() && !c.heldAt.IsZero() {
+			owed = max(owed, allowed-time.Since(c.heldAt))
+		}
+	}
+	return owed
 }
 
 // lookAfter moves the deadline. The mutex is held.
@@ -70,8 +89,11 @@ func (h *Hedge) look() {
 	h.fetcher.mu.Lock()
 	defer h.fetcher.mu.Unlock()
 	now := time.Now()
+	owed := h.timeOwed(cmp.Or(h.allowed, blindHedge))
 	switch {
 	case h.isLate || now.Before(h.deadline):
+	case owed > 0:
+		h.lookAfter(owed)
 	case h.allowed == 0 && h.areFourSending(now):
 		h.lookAfter(blindHedge)
 	case h.allowed > 0 && h.areAllHeldUpByTheLink(now):

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -70,8 +71,27 @@ func (l *lane) add(c *call) {
 
 // isDue reports whether the waiting calls fill a question, or have lingered long enough.
 func (l *lane) isDue(now time.Time) bool {
-	isFull := len(l.waiting) >= partsInQuestion || l.size >= questionSize
-	return isFull || !now.Before(l.dueAt())
+	return l.isFull() || !now.Before(l.dueAt())
+}
+
+func (l *lane) isFull() bool { return len(l.waiting) >= partsInQuestion || l.size >= questionSize }
+
+// mayHold reports whether the waiting calls, which are due, could wait longer for company.
+func (l *lane) mayHold(now time.Time) bool {
+	if l.isFull() {
+		return false
+	}
+	isImpatient := func(c *call) bool { return !now.Before(c.holdUntil) }
+	return !slices.ContainsFunc(l.waiting, isImpatient)
+}
+
+// hold puts off the waiting calls for a while.
+func (l *lane) hold(now time.Time, wait time.Duration) {
+	l.sendBy = now.Add(wait)
+	l.quietAt = l.sendBy
+	for _, c := range l.waiting {
+		c.heldAt = now
+	}
 }
 
 func (l *lane) dueAt() time.Time {
@@ -199,10 +219,30 @@ func (f *Fetcher) dispatchLane(server int, l *lane) {
 		case !l.isDue(now):
 			f.dispatchAt(server, l, l.dueAt())
 			return
+		case l.mayHold(now) && f.expectsMoreParts(server, l):
+			l.hold(now, f.Linger()/looksInLinger)
+			f.dispatchAt(server, l, l.dueAt())
+			return
 		default:
 			f.open(server, l, l.take())
 		}
 	}
+}
+
+// expectsMoreParts reports whether a lane is likely to get more calls soon. Lists lead to
+// fetches, so those are expected while lists are arriving from more servers than can lie.
+func (f *Fetcher) expectsMoreParts(server int, l *lane) bool {
+	if f.config.IsBusy() {
+		return true
+	}
+	listing := 0
+	for i := range f.servers {
+		if f.servers[i].lanes[listsLane].open > 0 {
+			listing++
+		}
+	}
+	isForFetches := l == &f.servers[server].lanes[fetchesLane]
+	return isForFetches && listing > disperse.Liars
 }
 
 func (f *Fetcher) dispatchAt(server int, l *lane, when time.Time) {

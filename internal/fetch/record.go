@@ -42,7 +42,7 @@ func (r *record) noteDelivered(c *call) {
 	}
 	now := time.Now()
 	r.heardAt = now
-	took := now.Sub(c.began)
+	took := c.age(now)
 	if r.cost == 0 {
 		r.cost = took
 	}
@@ -54,7 +54,7 @@ func (r *record) noteDelivered(c *call) {
 // noteAbandoned is for a call that others have made needless: it would have taken longer still.
 func (r *record) noteAbandoned(c *call) {
 	if c.isTimed() {
-		r.raiseCost(2 * time.Since(c.began))
+		r.raiseCost(2 * c.age(time.Now()))
 	}
 }
 

@@ -10,6 +10,11 @@ const (
 	questionSize    = 8 << 20   // bytes that are expected of one answer
 	largePart       = 128 << 10 // a part that is expected to be larger is asked alone
 
+	// A busy caller's part is held for at most longestHold times the linger. The caller is asked
+	// looksInLinger times in each linger whether it is still busy.
+	longestHold   = 50
+	looksInLinger = 4
+
 	// So many questions of a lane may be open to one server: at first and on a fast link, and on
 	// the slowest. A lane of large parts may grow further.
 	leastOpenQuestions = 2

@@ -69,7 +69,8 @@ type sharedAnswer struct {
 	drafters      sync.WaitGroup
 	drafting      chan struct{} // has a place for each that may run
 	hasLateDrafts bool
-	draftedFor    time.Duration // in all
+	drafts        int           // that have ended, or were given up
+	draftedFor    time.Duration // by all of those
 }
 
 func (a *sharedAnswer) answer() error {
@@ -121,7 +122,10 @@ var errTooLongToShare = errors.New("the part would hold up the others")
 // do so as soon as isLate is set, and its results may then not be looked at.
 func (a *sharedAnswer) draft(prepare func(isLate *atomic.Bool) error) (isReady bool) {
 	began := time.Now()
-	defer func() { a.draftedFor += time.Since(began) }()
+	defer func() {
+		a.drafts++
+		a.draftedFor += time.Since(began)
+	}()
 	if !a.takeDraftingPlace() {
 		return false
 	}
@@ -133,19 +137,31 @@ func (a *sharedAnswer) draft(prepare func(isLate *atomic.Bool) error) (isReady b
 		prepared <- err
 	})
 
-	// A thief with many hosts could otherwise make each of them nearly late.
-	limit := sharedPartTime
-	if a.draftedFor >= unhurriedDrafting {
-		limit = hurriedPartTime
+	// Time is counted in looks, so that a part is not late because this process was kept waiting.
+	looks := time.NewTicker(draftLookGap)
+	defer looks.Stop()
+	for range a.timeForPart() / draftLookGap {
+		select {
+		case err := <-prepared:
+			return err == nil
+		case <-looks.C:
+		}
 	}
-	select {
-	case err := <-prepared:
-		return err == nil
-	case <-time.After(limit):
-		isLate.Store(true)
-		a.hasLateDrafts = true
-		return false
+	isLate.Store(true)
+	a.hasLateDrafts = true
+	return false
+}
+
+// timeForPart returns how long the next draft may take. A thief with many hosts could make each
+// of them nearly late, so a question that has fallen far behind is hurried. Every part is due
+// hurriedPartTime in any case. Only time beyond that counts, or a server that is merely slow
+// would hand back honest parts, and have a whole question to answer for each.
+func (a *sharedAnswer) timeForPart() time.Duration {
+	behind := a.draftedFor - time.Duration(a.drafts)*hurriedPartTime
+	if behind >= unhurriedDrafting {
+		return hurriedPartTime
 	}
+	return sharedPartTime
 }
 
 // takeDraftingPlace waits for one of the late drafts to end, if they have all the places. They may

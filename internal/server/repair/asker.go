@@ -87,16 +87,24 @@ func (a *asker) next() (development, int) {
 	if len(a.ended) > 0 {
 		return a.note(<-a.ended)
 	}
-	select {
-	case end := <-a.ended:
-		return a.note(end)
-	case <-a.late:
-		a.late = nil
-		// If the others took long too, the parts have stood in this server's own queues.
-		a.giveUp = time.After(a.patience + time.Since(a.began))
-		return overdue, -1
-	case <-a.giveUp:
-		return exhausted, -1
+	a.repairer.workload.stop()
+	defer a.repairer.workload.start()
+	for {
+		select {
+		case end := <-a.ended:
+			return a.note(end)
+		case <-a.late:
+			a.late = nil
+			// If the others took long too, the parts have stood in this server's own queues.
+			a.giveUp = time.After(a.patience + time.Since(a.began))
+			return overdue, -1
+		case <-a.giveUp:
+			owed := a.hedge.TimeOwed(a.patience)
+			if owed == 0 {
+				return exhausted, -1
+			}
+			a.giveUp = time.After(owed)
+		}
 	}
 }
 

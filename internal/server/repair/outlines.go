@@ -25,7 +25,7 @@ func (v *visit) askOutlines(ctx context.Context, page chain.Range) (outlines *pa
 	epochs := min(catchup.Ranges{page}.Count(), catchup.PageEpochs)
 	room := leastSpans + usualSpansOfEpoch*int(epochs)
 	for {
-		if err := v.memory.spans.Acquire(ctx, int64(room)); err != nil {
+		if err := v.repairer.workload.reserve(ctx, v.memory.spans, room); err != nil {
 			return nil, nil, err
 		}
 		outlines, needsMoreRoom := v.askOutlinesWithin(ctx, page, room)

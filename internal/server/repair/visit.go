@@ -184,13 +184,20 @@ func (v *visit) planFetches(outlines *pageOutlines) []*epochFetch {
 
 // runFetches fetches the epochs of a page side by side.
 func (v *visit) runFetches(ctx context.Context, fetches []*epochFetch) error {
+	// The work passes to the goroutines that are started here, and this one only waits.
+	workload := &v.repairer.workload
+	workload.stop()
+	defer workload.start()
+
 	var group errgroup.Group
 	for _, f := range fetches {
 		// Taking the place first bounds the goroutines of all visits together.
 		if err := v.memory.epochs.Acquire(ctx, 1); err != nil {
 			return errors.Join(err, group.Wait())
 		}
+		workload.start()
 		group.Go(func() error {
+			defer workload.stop()
 			defer v.memory.epochs.Release(1)
 			return f.run(ctx)
 		})
