@@ -1204,3 +1204,16 @@ the peers had handed back: each took about 25 ms of the clock there, so a full q
 A question is now hurried only while it is four seconds behind a pace of 20 ms a part, which leaves a thief the same total as before. That gave 9 to 72.
 A part's time is now also counted in looks, so that waiting for a processor does not use it up, and fetches are held while four peers are still listing.
 A hold lasts for at most 50 lingers, or ten seconds, and does not count against the peer. (`internal/fetch/hold_test.go`)
+
+### Three liars could keep a life from being cut
+
+A host died with a batch that had reached three liars and one honest server. The other six tried to repair it for ever, and a server consented to
+no cut of a life in which it was behind or unsettled. We first looked for a proof that the batch was never saved. There is none: only six servers deny it,
+and three of those could be the liars, with the three slow holders honest. *Fix:* the condition is gone, since the argument for cuts never needed it. Four honest servers
+hold whatever was saved, and any seven include one. A server still has to be ready, which no liar can prevent. `TestLiarsWhoMayHoldAnUnsavedBatchHaveNoVeto`.
+
+### Looking again at what was cleared made a stream behind, and a refill ended with its first pass
+
+Every ten minutes a peer's list is believed afresh, in case it denied something while it had lost it. Those doubts now cause a visit, and count only if that
+fails. A refill was a property of a pass, so whatever ended the pass ended it. It is now one of epochs: those that four peers have put in doubt ever since their
+first lists. `TestHoldingMoreThanThePeersIsNotBeingBehind`, `TestARefillOutlastsFailuresAndEndsOnceItIsFilled`.

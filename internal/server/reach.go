@@ -84,12 +84,16 @@ type inquiry struct {
 	charge    func(budget.Work) error
 }
 
-// whileCaughtUp runs look, and reports whether the server has had all of a life's saved
-// records in its files all that time (R16). If not, what look has found does not count.
+// whileCaughtUp runs look, and reports whether the server was ready all that time, and has
+// lost nothing of the life (R16). If not, what look has found does not count.
+//
+// It does not ask whether the life's stream is behind or unsettled. Three liars can keep it
+// so for ever, with a batch that they share with one honest server. Whatever is saved is
+// guarded by those that hold it: see expiry.Walk.
 func (q *inquiry) whileCaughtUp(id chain.Stream, look func() error) (bool, error) {
 	s := q.server
 	losses := s.store.Losses()
-	if s.repairer.StateFor(id.Host) != chain.Ready {
+	if s.repairer.State() != chain.Ready {
 		return false, q.charge(price.Answer)
 	}
 	// Repair may not know what a missing object had, and it may be the young end of a life that looks old.

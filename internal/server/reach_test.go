@@ -294,6 +294,40 @@ func TestAServerThatHasNotCaughtUpConsentsToNothing(t *testing.T) {
 	b.eventually("it consents once it has caught up", func() bool { return consents() == 1 })
 }
 
+// A host has died with a batch that reached only server 0 and three liars, who now keep silent.
+// The other six cannot tell it from a saved one, so they stay unsettled on that life for ever.
+// It keeps the life only if it is young, and then through server 0, which holds it.
+func TestLiarsWhoMayHoldAnUnsavedBatchHaveNoVeto(t *testing.T) {
+	b := newBench(t)
+	p := &past{b: b}
+	old, young := b.Enroll("old", 1), b.Enroll("young", 1)
+	p.epochs(old, 100, 99)
+	p.epoch(old, daysAgo(98), all[:1])
+	ofYoung := p.epochs(young, 100, 99)
+	p.epoch(young, daysAgo(5), all[:1])
+	b.amendBeforeStart(func(c *trust.Cluster) { c.Revoked = []trust.Key{old.Enrollment.Link, young.Enrollment.Link} })
+	p.start()
+	b.start(all[:7]...)
+	b.ready(all[:7]...)
+	if unsettled := b.servers[1].Status().Unsettled; unsettled != 2 {
+		t.Fatalf("%d streams are unsettled", unsettled)
+	}
+
+	asked, err := cutting.Ask(t.Context(), b.operator(), cutting.LatestDate(b.Cluster, time.Now()), patience)
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan, err := expiry.NewPlan(b.Cluster, asked.Answers, time.Now())
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantCut(t, plan, young, ofYoung[1])
+	isWholeCutOfOld := func(cut trust.Cut) bool { return cut.Names(old.Enrollment) && cut.Epoch == trust.WholeLife }
+	if !slices.ContainsFunc(plan.Cuts, isWholeCutOfOld) {
+		t.Errorf("the old life is not cut whole; the obstacles are %v", asked.Answers.Obstacles)
+	}
+}
+
 func TestAHostMayNotAskWhatCanBeCut(t *testing.T) {
 	b := newBench(t)
 	h := b.Enroll("web-1", 1)

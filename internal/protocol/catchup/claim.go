@@ -12,7 +12,10 @@ import (
 type Claim struct {
 	Stretches []chain.Stretch
 	Doubts    Ranges
-	Entries   uint64 // an estimate of how many this server lacks
+	// Rechecks is those of the doubts that were cleared before, and are only looked at again
+	// to be sure. They cause a visit, and do not make the stream behind unless that fails.
+	Rechecks Ranges
+	Entries  uint64 // an estimate of how many this server lacks
 }
 
 // Holdings is this server's side of the comparison of one stream.
@@ -76,12 +79,28 @@ func digestOf(stretches []chain.Stretch) chain.Hash {
 
 // without returns c without some of its doubts, and so many of its entries.
 func (c *Claim) without(cleared Ranges, entries uint64) *Claim {
-	rest := &Claim{Stretches: c.Stretches, Doubts: c.Doubts.Without(cleared)}
+	rest := &Claim{Stretches: c.Stretches, Doubts: c.Doubts.Without(cleared), Rechecks: c.Rechecks}
 	if len(rest.Doubts) > 0 {
 		rest.Entries = max(c.Entries-min(c.Entries, entries), 1)
 	}
 	return rest
 }
+
+// following returns c as it stands after an earlier claim of the same peer. What was cleared
+// of that stays cleared where the peer holds no more, or else is due to be checked again.
+func (c *Claim) following(earlier *Claim, isRecheckDue bool) *Claim {
+	unchanged := unchangedEpochs(earlier.Stretches, c.Stretches)
+	var cleared Ranges
+	if !isRecheckDue {
+		cleared = unchanged.Without(earlier.Doubts)
+	}
+	next := c.without(cleared, 0)
+	next.Rechecks = unchanged.Without(earlier.firmDoubts())
+	return next
+}
+
+// firmDoubts returns the doubts that nothing has cleared so far.
+func (c *Claim) firmDoubts() Ranges { return c.Doubts.Without(c.Rechecks) }
 
 // unchangedEpochs returns the epochs of which a peer holds no more in a later list than it
 // did in an earlier one. What was cleared of those stays cleared, for that peer alone.

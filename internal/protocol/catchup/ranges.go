@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 // Ranges is a set of epoch numbers, or of indexes. Its ranges are in rising order,
@@ -41,18 +42,31 @@ func (s Ranges) With(more ...chain.Range) Ranges {
 
 // Without returns the numbers that are in s and not in other.
 func (s Ranges) Without(other Ranges) Ranges {
-	if len(other) == 0 {
+	switch {
+	case len(s) == 0 || len(other) == 0:
 		return s
+	case other.covers(s):
+		return nil
 	}
 	return AtLeast(2, s, other.complement())
 }
 
 // Within returns the numbers that are in both s and other.
 func (s Ranges) Within(other Ranges) Ranges {
-	if len(s) == 0 {
+	switch {
+	case len(s) == 0 || len(other) == 0:
 		return nil
+	case other.covers(s):
+		return s
 	}
 	return AtLeast(2, s, other)
+}
+
+// covers reports whether the first range of s has all of other. Neither may be empty. Nearly
+// all sets are a single range, and with this most operations on them allocate nothing.
+func (s Ranges) covers(other Ranges) bool {
+	hull := other.Hull()
+	return s[0].First <= hull.First && hull.Last <= s[0].Last
 }
 
 func (s Ranges) complement() Ranges {
@@ -96,12 +110,20 @@ func (s Ranges) Hull() chain.Range {
 
 // AtLeast returns the numbers that are in at least n of the sets. n must be positive.
 func AtLeast(n int, sets ...Ranges) Ranges {
+	common, members, areAllEqual := commonSet(sets)
+	switch {
+	case members < n:
+		return nil
+	case areAllEqual:
+		return common
+	}
+
 	// An edge is a number at which one set begins or ceases to have members.
 	type edge struct {
 		at     uint64
 		change int
 	}
-	var edges []edge
+	edges := make([]edge, 0, 2*disperse.Servers)
 	for _, set := range sets {
 		for _, r := range set {
 			edges = append(edges, edge{uint64(r.First), +1}, edge{uint64(r.Last) + 1, -1})
@@ -127,4 +149,20 @@ func AtLeast(n int, sets ...Ranges) Ranges {
 		}
 	}
 	return result
+}
+
+// commonSet counts the sets that are not empty, and returns one of them if they are all equal.
+func commonSet(sets []Ranges) (common Ranges, count int, areAllEqual bool) {
+	areAllEqual = true
+	for _, set := range sets {
+		if len(set) == 0 {
+			continue
+		}
+		if count > 0 && !slices.Equal(set, common) {
+			areAllEqual = false
+		}
+		common = set
+		count++
+	}
+	return common, count, areAllEqual
 }

@@ -40,10 +40,14 @@ import (
 type lag struct {
 	stream chain.Stream
 	claims [disperse.Servers]*Claim
+	// firstDoubts is what is left of each peer's doubts in its first list of the round. It
+	// only shrinks, and outlasts that peer's silence. See Visit.Refill.
+	firstDoubts [disperse.Servers]Ranges
 
 	// These follow from the claims and the attempt: see refresh.
 	doubters disperse.Set // the peers that have any doubt
-	wanted   Ranges       // the epochs that four peers put in doubt; with any, the stream is behind
+	wanted   Ranges       // the epochs that four peers put in doubt
+	lacking  Ranges       // the same without rechecks; with any, the stream is behind
 	entries  uint64
 
 	attempt attempt
@@ -63,7 +67,6 @@ type attempt struct {
 	pass           *Pass
 	passBegan      time.Duration
 	entriesAtFirst uint64
-	isRefill       bool
 
 	// hasTried says that a pass has reached its end, has got stuck, or was held back.
 	hasTried bool
@@ -89,7 +92,7 @@ func (l *lag) doubts() (doubts [disperse.Servers]Ranges) {
 	return doubts
 }
 
-func (l *lag) isBehind() bool { return len(l.wanted) > 0 }
+func (l *lag) isBehind() bool { return len(l.lacking) > 0 }
 
 // hasNewDoubter reports whether some peer's doubts have not been in any pass.
 func (l *lag) hasNewDoubter() bool { return l.doubters&^l.attempt.asked != 0 }
@@ -105,18 +108,22 @@ func (l *lag) tried() *attempt {
 // refresh works out again what follows from a lag's claims and its attempt.
 func (t *Tracker) refresh(l *lag) {
 	doubts := l.doubts()
+	var firmDoubts [disperse.Servers]Ranges
 	var estimates [disperse.Servers]uint64
 	l.doubters = 0
-	for peer := range doubts {
-		if len(doubts[peer]) > 0 {
+	for peer, claim := range l.claims {
+		if claim == nil {
+			continue
+		}
+		l.firstDoubts[peer] = l.firstDoubts[peer].Within(claim.Doubts)
+		if len(claim.Doubts) > 0 {
 			l.doubters = l.doubters.With(peer)
-			estimates[peer] = l.claims[peer].Entries
+			firmDoubts[peer] = claim.firmDoubts()
+			estimates[peer] = claim.Entries
 		}
 	}
-	l.wanted = nil
-	if l.doubters.Len() >= disperse.Needed {
-		l.wanted = AtLeast(disperse.Needed, doubts[:]...)
-	}
+	l.wanted = AtLeast(disperse.Needed, doubts[:]...)
+	l.lacking = AtLeast(disperse.Needed, firmDoubts[:]...)
 	if l.hasNewDoubter() {
 		l.dueAt = 0 // it may be the holder that was missing
 	}
@@ -125,7 +132,7 @@ func (t *Tracker) refresh(l *lag) {
 	// server, so it stays up for as long as any epoch has not been tried.
 	before := l.entries
 	l.entries = 0
-	if len(l.wanted.Without(l.tried().failed)) > 0 {
+	if len(l.lacking.Without(l.tried().failed)) > 0 {
 		l.entries = believedEntries(estimates)
 	}
 	t.behindEntries = t.behindEntries - before + l.entries
@@ -135,7 +142,7 @@ func (t *Tracker) refresh(l *lag) {
 // needsVisit reports whether there is work on a stream. One that is unsettled and not behind
 // is compared once more for each new doubter, whose list may be older than the last fetch.
 func (t *Tracker) needsVisit(l *lag) bool {
-	return l.isBehind() || l.hasNewDoubter() && t.isUnsettled(l.stream)
+	return len(l.wanted) > 0 || l.hasNewDoubter() && t.isUnsettled(l.stream)
 }
 
 // excuseIfTried lets the server be ready without an unsettled stream, once it has tried and
@@ -222,9 +229,10 @@ type Visit struct {
 	// Failures is how many tries and passes have failed before this one. The more there
 	// were, the longer slow peers should be waited for.
 	Failures int
-	// IsRefill says that the pass is for what the peers held when the round began, as
-	// opposed to what a host has written since.
-	IsRefill bool
+	// Refill is the epochs that the peers held when the round began, as opposed to what a
+	// host has written since (R27). Four peers have put them in doubt ever since their first
+	// lists. One of the four is honest, so neither a thief nor three liars can add to them.
+	Refill Ranges
 
 	round uint64
 	lag   *lag
@@ -270,14 +278,13 @@ func (t *Tracker) beginVisit(l *lag, lane *lane, now time.Duration) *Visit {
 	if a.pass == nil {
 		a.pass = newPass(l.stream, l.claims, t.peersThatAre(heard))
 		a.passBegan = now
-		a.isRefill = t.owed[l.stream] || !t.hasWitnesses()
 		a.entriesAtFirst = believedEntries(a.pass.entries)
 	}
 	lane.room--
 	return &Visit{
 		Pass:           a.pass,
 		Failures:       a.failures(),
-		IsRefill:       a.isRefill,
+		Refill:         AtLeast(disperse.Needed, l.firstDoubts[:]...),
 		round:          t.round,
 		lag:            l,
 		lane:           lane,
@@ -334,15 +341,18 @@ func (l *lag) takeFindings(v *Visit) {
 		if examined == nil || latest == nil {
 			continue
 		}
+		var rest *Claim
 		isOfSameList := &latest.Stretches[0] == &examined.Stretches[0]
 		if isOfSameList {
-			l.claims[peer] = &Claim{Stretches: latest.Stretches, Doubts: pass.doubts[peer], Entries: pass.entries[peer]}
-			continue
+			rest = &Claim{Stretches: latest.Stretches, Doubts: pass.doubts[peer], Entries: pass.entries[peer]}
+		} else {
+			unchanged := unchangedEpochs(examined.Stretches, latest.Stretches)
+			cleared := unchanged.Without(pass.doubts[peer])
+			gained := v.entriesBefore[peer] - min(v.entriesBefore[peer], pass.entries[peer])
+			rest = latest.without(cleared, gained)
 		}
-		unchanged := unchangedEpochs(examined.Stretches, latest.Stretches)
-		cleared := unchanged.Without(pass.doubts[peer])
-		gained := v.entriesBefore[peer] - min(v.entriesBefore[peer], pass.entries[peer])
-		l.claims[peer] = latest.without(cleared, gained)
+		rest.Rechecks = latest.Rechecks.Without(pass.failed)
+		l.claims[peer] = rest
 	}
 }
 

@@ -44,6 +44,8 @@ type Tracker struct {
 // A peerState is how one peer has answered in this round.
 type peerState struct {
 	contact contact
+	// wasHeard says that a whole list has been read, even if the peer has since fallen silent.
+	wasHeard bool
 	// freshAt is when its list was last believed as it came, whatever had been cleared before.
 	freshAt time.Duration
 }
@@ -155,6 +157,7 @@ func (t *Tracker) setPeer(peer int, c contact, claims map[chain.Stream]*Claim, n
 	}
 
 	t.replaceClaims(peer, claims, now)
+	t.peers[peer].wasHeard = t.peers[peer].wasHeard || c == heard
 	if !hadWitnesses && t.hasWitnesses() {
 		t.heardAt = now
 		t.behindBefore = 0
@@ -196,9 +199,14 @@ func (t *Tracker) replaceClaims(peer int, claims map[chain.Stream]*Claim, now ti
 	}
 	for stream, l := range t.lags {
 		earlier, later := l.claims[peer], claims[stream]
-		if earlier != nil && later != nil && !isFresh {
-			cleared := unchangedEpochs(earlier.Stretches, later.Stretches).Without(earlier.Doubts)
-			later = later.without(cleared, 0)
+		if earlier != nil && later != nil {
+			later = later.following(earlier, isFresh)
+		}
+		switch {
+		case later != nil && !t.peers[peer].wasHeard:
+			l.firstDoubts[peer] = later.Doubts
+		case later == nil && t.peers[peer].contact == heard:
+			l.firstDoubts[peer] = nil
 		}
 		if earlier != nil || later != nil {
 			l.claims[peer] = later

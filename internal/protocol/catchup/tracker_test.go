@@ -372,8 +372,9 @@ func TestHoldingMoreThanThePeersIsNotBeingBehind(t *testing.T) {
 	if len(b.visits) != 1 {
 		t.Fatal("it never looks again")
 	}
-	// A peer may have regained what it denied, so this host alone waits, and for one visit.
-	b.expect(chain.Ready, chain.CatchingUp, 0)
+	b.expect(chain.Ready, chain.Ready, 0)
+	b.list(peers(0, 3), web)
+	b.expect(chain.Ready, chain.Ready, 0)
 	b.endVisit(true, true)
 	b.list(peers(0, 3), web)
 	b.expect(chain.Ready, chain.Ready, 0)
@@ -386,6 +387,47 @@ func TestHoldingMoreThanThePeersIsNotBeingBehind(t *testing.T) {
 	b.step(FilesLost{})
 	b.list(peers(0, 8), web)
 	b.expect(chain.CatchingUp, chain.CatchingUp, 0)
+}
+
+// The peers had lost the epoch when they denied it, and have it again.
+func TestARecheckThatFailsMakesTheStreamBehind(t *testing.T) {
+	b := newBench(t)
+	b.list(peers(0, 8))
+	b.list(peers(0, 3), web)
+	b.endVisit(true, true)
+	b.wait(believeAfreshEvery)
+	b.list(peers(0, 3), web)
+	for range triesAtAPage {
+		b.endVisit(false, false)
+		b.wait(longestRest)
+	}
+	b.list(peers(0, 3), web)
+	b.expect(chain.Ready, chain.CatchingUp, 1)
+}
+
+func TestARefillOutlastsFailuresAndEndsOnceItIsFilled(t *testing.T) {
+	b := newBench(t)
+	b.list(peers(4, 8))
+	b.list(peers(0, 3), web)
+	for range 2 * triesAtAPage {
+		b.endVisit(false, false)
+		b.wait(longestRest)
+	}
+	b.step(PeerFailed{Round: b.Round(), Peer: 0})
+	b.endVisit(false, false)
+	b.wait(longestRest)
+	b.list(peers(0, 0), web)
+	b.wait(longestRest)
+	if !b.visits[0].Refill.Has(5) {
+		t.Error("what the peers held at the start counts as new writing")
+	}
+
+	b.endVisit(true, true)
+	b.list(peers(0, 3))
+	b.list(peers(0, 3), web)
+	if b.visits[0].Refill.Has(5) {
+		t.Error("what the host has added since counts as a refill")
+	}
 }
 
 // fleet returns so many lives of one host.

@@ -114,7 +114,7 @@ func (v *visit) letReadTheDisk(own *catchup.Holdings) {
 
 func (v *visit) doPage(ctx context.Context, page chain.Range) error {
 	holder := v.repairer.holder
-	if err := holder.CheckRoom(v.stream, v.order.IsRefill); err != nil {
+	if err := holder.CheckRoom(v.stream, v.order.Refill.Overlaps(page)); err != nil {
 		return err
 	}
 	outlines, release, err := v.askOutlines(ctx, page)
