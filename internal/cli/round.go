@@ -55,6 +55,9 @@ func conclude(cmd *cobra.Command, s *fleet.Summary) error {
 	if s.Unlisted {
 		say(cmd, sayUnlisted)
 	}
+	if len(s.GivenUpOn) > 0 {
+		say(cmd, "the servers %v had cost too much time, and were no longer waited for: if they are only slow, raise --patience and try again", s.GivenUpOn)
+	}
 	if s.Slice != (fleet.Slice{}) {
 		say(cmd, "only slice %s was asked for: the verdict says nothing of the hosts in the others", s.Slice)
 	}

@@ -76,6 +76,9 @@ type Request struct {
 	// ended. Other parts wait while it runs, so it must be quick. An error from it ends the
 	// request; wire.ErrEnough does so without an error. It has to bound what it accepts.
 	Each func(wire.Frame) error
+	// Meter, unless it is nil, is told of the bytes that come for the part, also once the request
+	// has ended. An error from it ends the whole question, since only hanging up stops a server.
+	Meter func(bytes int64) error
 }
 
 // A Fetcher is safe for concurrent use. One is meant to last for a whole run.

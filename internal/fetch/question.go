@@ -22,6 +22,7 @@ type question struct {
 	// These count the answer's bytes as they arrive, and as whole frames.
 	received, framed atomic.Int64
 	partsEnded       atomic.Int64
+	metered          int64
 	unwantedBytes    int // of the frames for calls that have ended
 
 	waitedFor int           // calls that are still its own; guarded by the fetcher's mutex
@@ -45,6 +46,15 @@ func newQuestion(server int, calls []*call) *question {
 
 // bytes returns how much of the answer has come.
 func (q *question) bytes() int64 { return max(q.received.Load(), q.framed.Load()) }
+
+// meter puts some of the answer's bytes down to a call.
+func (q *question) meter(c *call, bytes int64) error {
+	q.metered += bytes
+	if c.Meter == nil {
+		return nil
+	}
+	return c.Meter(bytes)
+}
 
 func (q *question) loseCall() {
 	q.waitedFor--
@@ -102,6 +112,8 @@ func (f *Fetcher) converse(ctx context.Context, q *question) error {
 	ctx = wire.CountReceived(ctx, &q.received)
 	err := f.client.Ask(ctx, q.server, message, func(frame wire.Frame) error { return f.route(q, frame) })
 	if err != nil {
+		// What made no whole frame of a part has used the link all the same.
+		q.meter(q.calls[0], q.bytes()-q.metered)
 		return err
 	}
 	if err := q.reader.Done(); err != nil {
@@ -117,6 +129,9 @@ func (f *Fetcher) route(q *question, frame wire.Frame) error {
 		return err
 	}
 	c := q.calls[number]
+	if err := q.meter(c, int64(len(frame.Body))); err != nil {
+		return err
+	}
 	if end != nil {
 		q.unwantedBytes = 0
 		q.partsEnded.Add(1)

@@ -41,6 +41,8 @@ type Summary struct {
 	// Unlisted means that all hosts were asked for, and too few servers listed theirs.
 	Unlisted bool     `json:"hosts_may_be_missing"`
 	Unknown  []string `json:"unknown_hosts,omitempty"` // named, and held by no server
+	// GivenUpOn has the servers that the round stopped waiting for, if it has left hosts unfinished.
+	GivenUpOn []int `json:"servers_given_up_on,omitempty"`
 	// Kept counts the hosts that an earlier round had rebuilt, and PurgedSince those that
 	// it had rebuilt before a purge. The latter were rebuilt again.
 	Kept        int               `json:"kept_from_before,omitzero"`
@@ -115,6 +117,7 @@ func (r Round) run(ctx context.Context, known []string, w work) (*Summary, error
 	if err := cmp.Or(err, w.settle()); err != nil {
 		return nil, err
 	}
+	givenUpOn := r.Investigator.GivenUpOn()
 	err = r.retryUnfinished(ctx, reports, w.again)
 	if err := cmp.Or(err, w.settle()); err != nil {
 		return nil, err
@@ -123,6 +126,9 @@ func (r Round) run(ctx context.Context, known []string, w work) (*Summary, error
 		switch {
 		case report != nil:
 			s.Add(report)
+			if unfinished(report) {
+				s.GivenUpOn = givenUpOn
+			}
 		case wereNamed:
 			s.Unknown = append(s.Unknown, hosts[i])
 		default:

@@ -3,6 +3,7 @@ package gather
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -12,6 +13,8 @@ import (
 // An asker puts one host's parts to the servers, and keeps the cuts that their answers show.
 type asker struct {
 	gatherer *Gatherer
+	health   *serverHealth
+	account  *account
 	lifetime context.Context // of the rebuild
 	host     string
 	cuts     *shownCuts
@@ -20,6 +23,23 @@ type asker struct {
 // ask puts a part to a server once.
 func (a *asker) ask(ctx context.Context, server int, part wire.Part, each func(wire.Frame) error) error {
 	return a.gatherer.fetcher.Ask(ctx, a.request(server, part, each))
+}
+
+// askForList is ask for a statement or for outlines. Every server is asked for those about
+// every host, so liars could otherwise fill the link with them from the first host to the last.
+func (a *asker) askForList(ctx context.Context, server int, part wire.Part, each func(wire.Frame) error) error {
+	health := a.health
+	request := a.request(server, part, each)
+	request.Meter = func(bytes int64) error { return health.standing.chargeListBytes(&health.charge, server, bytes) }
+	if err := request.Meter(0); err != nil {
+		return err
+	}
+	return a.gatherer.fetcher.Ask(ctx, request)
+}
+
+// watchStragglers returns the watch for a question that was put at some moment. It must be ended.
+func (a *asker) watchStragglers(began time.Time) *stragglerWatch {
+	return &stragglerWatch{gatherer: a.gatherer, health: a.health, account: a.account, began: began}
 }
 
 // request returns a request for one try, whose cuts do not reach each.

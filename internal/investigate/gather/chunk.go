@@ -31,7 +31,9 @@ type chunk struct {
 	deliveries chan *delivery
 	asked      []*delivery
 	hedge      *fetch.Hedge
-	late       bool // the first choice of servers has had its time
+	began      time.Time
+	othersTook time.Duration // until the last whole answer of a server that is not doubted
+	late       bool          // the first choice of servers has had its time
 
 	misleading disperse.Set // did what fewer than four others did, and it was wrong
 	anySigned  bool
@@ -118,6 +120,7 @@ func (c *chunk) takeRoom(size int) bool {
 func (c *chunk) gather(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	c.began = time.Now()
 	c.deliveries = make(chan *delivery)
 	c.hedge = c.reader.gatherer.fetcher.NewHedge()
 	c.askFirstChoice(ctx)
@@ -132,7 +135,7 @@ func (c *chunk) gather(ctx context.Context) error {
 		case f := <-c.deliveries:
 			c.take(f)
 		case <-changed:
-		case <-time.After(c.reader.gatherer.patience / slackRatio):
+		case <-time.After(c.reader.gatherer.patience / looksInPatience):
 			// Other hosts may have found out meanwhile that a server is not worth waiting for.
 		case <-late:
 			late = nil
@@ -199,6 +202,9 @@ func (c *chunk) ask(ctx context.Context, server int, epochs []*pendingEpoch) {
 		account:  l.account,
 		limit:    c.limit,
 	}
+	if l.health.isHurried(server) {
+		f.timeAllowed = 2*c.othersTook + l.gatherer.grace()
+	}
 	c.asked = append(c.asked, f)
 	go func() {
 		f.run(ctx, l, page, hedge)
@@ -220,6 +226,9 @@ func (c *chunk) ask(ctx context.Context, server int, epochs []*pendingEpoch) {
 // having, since what is in it proves itself.
 func (c *chunk) take(f *delivery) {
 	f.taken = true
+	if f.err == nil && !c.reader.health.doubted().Has(f.server) {
+		c.othersTook = time.Since(c.began)
+	}
 	for _, p := range f.pieces {
 		c.addPiece(f, p)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,8 +21,17 @@ import (
 
 // A crowd is many hosts of one cluster.
 type crowd struct {
-	names   []string
-	streams map[string]*stream
+	names     []string
+	streams   map[string]*stream
+	distances [disperse.Servers]time.Duration
+}
+
+// behind returns the crowd with its first servers always so much slower than the others.
+func (hosts crowd) behind(servers int, distance time.Duration) *crowd {
+	for server := range servers {
+		hosts.distances[server] = distance
+	}
+	return &hosts
 }
 
 var smallHosts = sync.OnceValue(func() *crowd {
@@ -41,14 +51,21 @@ var smallHosts = sync.OnceValue(func() *crowd {
 type outcome struct {
 	took                time.Duration
 	entries, incomplete int
+	bytesSent           [disperse.Servers]int64
 }
 
 // rebuild gathers all hosts, a few at a time, so that a small crowd has as many turns as a fleet.
 func (hosts *crowd) rebuild(t *testing.T, jobs int, groups ...group) (o outcome) {
 	client := hosts.streams[hosts.names[0]].newTrial(groups...)
+	client.distances = hosts.distances
 	for server, conduct := range client.servers {
 		client.servers[server] = func(c *call) error {
 			c.stream = hosts.streams[c.question.(wire.Part).About()]
+			each := c.each
+			c.each = func(f wire.Frame) error {
+				atomic.AddInt64(&o.bytesSent[server], int64(len(f.Body)))
+				return each(f)
+			}
 			return conduct(c)
 		}
 	}
@@ -116,6 +133,131 @@ func TestLiarsDelayARunByABoundedTime(t *testing.T) {
 				t.Errorf("%d of %d entries after %v", o.entries, len(hosts.names), o.took)
 			}
 		})
+	}
+}
+
+// However little the liars are behind, it adds up over enough hosts.
+func TestLiarsWhoAreAlwaysALittleBehindDelayARunByABoundedTime(t *testing.T) {
+	t.Parallel()
+	for _, distance := range []time.Duration{500 * time.Millisecond, 950 * time.Millisecond} {
+		hosts := smallHosts().behind(3, distance)
+		o := hosts.rebuild(t, 2, group{7, honest}, group{3, down})
+		t.Logf("%v: %+v", distance, o)
+		if o.took > 90*time.Second || o.entries != len(hosts.names) {
+			t.Errorf("%v behind: %d of %d entries after %v", distance, o.entries, len(hosts.names), o.took)
+		}
+	}
+}
+
+// Each liar is prompt until the one before it has stopped being waited for.
+func TestLiarsWhoTakeTurnsShareOneAllowance(t *testing.T) {
+	t.Parallel()
+	hosts := smallHosts()
+	lateFrom := func(first int) conduct {
+		return func(c *call) error {
+			if slices.Index(hosts.names, c.Stream().Host) < first {
+				return honest(c)
+			}
+			return exceptProbes(after(2*time.Second, honest))(c)
+		}
+	}
+	o := hosts.rebuild(t, 4, group{1, lateFrom(0)}, group{1, lateFrom(60)}, group{1, lateFrom(120)},
+		group{3, down}, group{4, after(time.Millisecond, honest)})
+	t.Logf("%+v", o)
+	if o.took > 60*time.Second || o.entries != len(hosts.names) {
+		t.Errorf("%d of %d entries after %v", o.entries, len(hosts.names), o.took)
+	}
+}
+
+// Only three honest holders can be reached, so every host lacks a share. The liars list theirs,
+// and back their statements with checkpoints, but never give a share.
+func TestLiarsWhoWithholdSharesAreNotHeardOutForEveryHost(t *testing.T) {
+	t.Parallel()
+	hosts := smallHosts()
+	withholds := func(lie conduct) conduct {
+		return func(c *call) error {
+			q, isFetch := c.question.(*wire.Fetch)
+			if isFetch && q.Want&wire.Data != 0 {
+				return lie(c)
+			}
+			return honest(c)
+		}
+	}
+	for name, lie := range map[string]conduct{
+		"they stall":             after(time.Hour, honest),
+		"they give nothing late": after(justInTime, empty),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := hosts.rebuild(t, 4, group{3, withholds(lie)}, group{3, down}, group{1, empty}, group{3, after(time.Millisecond, honest)})
+			t.Logf("%+v", o)
+			if o.took > 90*time.Second {
+				t.Errorf("it took %v", o.took)
+			}
+		})
+	}
+}
+
+// A thief has made the only four holders choke on his hosts. Once three of them are doubted for
+// that, the other hosts must still get their shares.
+func TestAThiefsHostsCostTheOthersNoShares(t *testing.T) {
+	t.Parallel()
+	hosts := smallHosts()
+	const stolen = 8
+	holder := func(c *call) error {
+		q, isFetch := c.question.(*wire.Fetch)
+		if isFetch && q.Want&wire.Data != 0 && slices.Index(hosts.names, c.Stream().Host) < stolen {
+			return after(time.Hour, honest)(c)
+		}
+		return after(30*time.Millisecond, honest)(c)
+	}
+	o := hosts.rebuild(t, 1, group{4, holder}, group{6, empty})
+	if o.entries != len(hosts.names)-stolen {
+		t.Errorf("%d of %d entries", o.entries, len(hosts.names)-stolen)
+	}
+}
+
+// listsMegabytes answers with a megabyte of spans that do not exist.
+func listsMegabytes(c *call) error {
+	q := c.question.(*wire.AskOutlines)
+	return c.send(&wire.Listed{Stream: q.Stream, Outline: chain.Outline{Epoch: q.Epochs.First, Spans: manySpans()}})
+}
+
+var manySpans = sync.OnceValue(func() (spans []chain.Span) {
+	for index := range uint32(chain.MaxEpochBatches) {
+		spans = append(spans, chain.Span{Indexes: chain.Only(index + 1), Checkpoint: chain.Hash{1}, Tip: chain.Hash{1}})
+	}
+	return spans
+})
+
+func TestLiarsCannotSendMegabytesForEveryHost(t *testing.T) {
+	t.Parallel()
+	hosts := smallHosts()
+	for name, servers := range map[string][]group{
+		"among seven honest servers": {{7, after(time.Millisecond, honest)}},
+		"with three more down":       {{4, after(time.Millisecond, honest)}, {3, down}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			liars := group{3, on(wire.KindAskOutlines, exceptProbes(listsMegabytes), honest)}
+			o := hosts.rebuild(t, 4, append([]group{liars}, servers...)...)
+			t.Logf("%+v", o)
+			if o.bytesSent[0] > 2*spareListBytes || o.entries != len(hosts.names) {
+				t.Errorf("%d of %d entries, and a liar has sent %d bytes", o.entries, len(hosts.names), o.bytesSent[0])
+			}
+		})
+	}
+}
+
+// With three down, the seventh server is a second and a half behind the others. There are as
+// many turns as a round of 40,000 hosts has.
+func TestAnHonestServerThatIsAlwaysBehindIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	hosts := smallHosts().behind(1, 1500*time.Millisecond)
+	o := hosts.rebuild(t, 20, group{7, honest}, group{3, down})
+	t.Logf("%+v", o)
+	if o.incomplete > 0 || o.entries != len(hosts.names) {
+		t.Errorf("%d of %d entries, and %d hosts incomplete", o.entries, len(hosts.names), o.incomplete)
 	}
 }
 

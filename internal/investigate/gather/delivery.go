@@ -19,12 +19,13 @@ var (
 
 // A delivery is one server's answer about some of a chunk's epochs.
 type delivery struct {
-	server   int
-	epochs   []*pendingEpoch
-	question *wire.Fetch
-	expected int // bytes
-	began    time.Time
-	taken    bool // by the chunk
+	server      int
+	epochs      []*pendingEpoch
+	question    *wire.Fetch
+	expected    int // bytes
+	began       time.Time
+	timeAllowed time.Duration // zero unless its server is hurried
+	taken       bool          // by the chunk
 
 	// The rest belongs to its own goroutine until it is delivered.
 	account     *account
@@ -49,6 +50,11 @@ type piece struct {
 
 // run gets the answer, or as much of it as comes.
 func (f *delivery) run(ctx context.Context, l *lifeReader, p *page, hedge *fetch.Hedge) {
+	if f.timeAllowed > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, f.timeAllowed)
+		defer cancel()
+	}
 	f.state, _ = l.statements.state(ctx, f.server)
 	tryAgain(ctx, func() bool {
 		f.free()
@@ -66,8 +72,9 @@ func (f *delivery) run(ctx context.Context, l *lifeReader, p *page, hedge *fetch
 		l.noteTimeout(p, f.server, f.began, f.err)
 
 		// A server that gave no listing is probably down, and not worth a second try.
+		// Nor is one that is hurried by now.
 		isUp := p.listings[f.server].Load().covers(p.epochs.First)
-		return isUp && fetch.MayPass(f.err) && !f.stoppedShort()
+		return isUp && fetch.MayPass(f.err) && !f.stoppedShort() && !l.health.isHurried(f.server)
 	})
 }
 

@@ -154,7 +154,8 @@ func after(delay time.Duration, then conduct) conduct {
 // A trial is a rebuild: it is the client and the sink.
 type trial struct {
 	*stream
-	servers [disperse.Servers]conduct
+	servers   [disperse.Servers]conduct
+	distances [disperse.Servers]time.Duration // each question takes so long, however many parts it has
 
 	took               time.Duration
 	entries, heard     int
@@ -171,6 +172,11 @@ func (r *trial) Known() trust.Known                 { return trust.Known{Own: r.
 func (*trial) LearnFile(context.Context, int) error { return nil }
 
 func (r *trial) Ask(ctx context.Context, server int, question wire.Message, each func(wire.Frame) error) error {
+	if distance := r.distances[server]; distance > 0 {
+		if err := sleep(ctx, distance); err != nil {
+			return err
+		}
+	}
 	parts, hasParts := question.(*wire.AskParts)
 	if !hasParts {
 		return r.servers[server](&call{ctx, r.stream, server, question, each})

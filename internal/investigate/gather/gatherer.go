@@ -7,6 +7,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
 // A Gatherer is what all jobs of one run have in common: the fetcher, the memory, and
@@ -22,6 +23,7 @@ type Gatherer struct {
 
 	mu     sync.Mutex
 	asking int // jobs that are under way, and not waiting for memory
+	queued int // jobs that are waiting for memory
 }
 
 // New returns a Gatherer, which must be closed. Patience is how long it waits for a
@@ -32,7 +34,7 @@ func New(client Client, patience time.Duration) *Gatherer {
 		patience: patience,
 		fetcher:  fetch.New(client, fetch.Config{Patience: patience, Renewals: lingerRenewals}),
 		memory:   newMemory(),
-		standing: &standing{allowance: hostsToDoubt * patience},
+		standing: &standing{patience: patience},
 	}
 	for server := range g.learning {
 		g.learning[server] = make(chan struct{}, 1)
@@ -49,13 +51,32 @@ func (g *Gatherer) Checker() *chain.StatementChecker { return g.fetcher.Checker(
 // Forgive has every server waited for again, however much time it has wasted so far.
 func (g *Gatherer) Forgive() { g.standing.forgive() }
 
-// countAsking notes that jobs have begun or ceased to ask. A part waits for company only
-// as long as there are others who could provide it, so one host alone never waits.
-func (g *Gatherer) countAsking(change int) {
+// GivenUpOn returns the servers that have cost the run so much time that it no longer waits for them.
+func (g *Gatherer) GivenUpOn() disperse.Set {
+	return quorum.WhomToDoubt(g.standing.record().cost, g.patience, 0)
+}
+
+// countJobs notes that jobs have begun or ceased to ask, or to wait for memory. A part waits
+// for company only as long as there are others who could provide it, so one host alone never waits.
+func (g *Gatherer) countJobs(asking, queued int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.asking += change
+	g.asking += asking
+	g.queued += queued
 	g.fetcher.SetLinger(lingerAmong(g.asking))
+}
+
+// costOfWaiting returns how much longer the run takes because one job has waited for a server.
+//
+// That is nothing if the job would otherwise have stood in line for memory. If not, it is
+// one of the jobs that ask, and the run has lost its part of their time.
+func (g *Gatherer) costOfWaiting(waited time.Duration, job *account) time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.queued > 0 && !job.isOpen.Load() {
+		return 0
+	}
+	return waited / time.Duration(max(g.asking, 1))
 }
 
 func lingerAmong(jobs int) time.Duration {

@@ -2,7 +2,6 @@ package gather
 
 import (
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -16,15 +15,14 @@ import (
 type serverHealth struct {
 	allowance time.Duration // of wasted time, for each server; one answer that runs out of time uses it up
 	standing  *standing
+	charge    hostsCharge
 
 	mu       sync.Mutex
 	suspects disperse.Set // offered something wrong, or did not show what they claimed
 	laggards disperse.Set // were not needed for the last page
 	caught   disperse.Set // have failed a challenge
 	stalled  disperse.Set // have run out of time with shares
-
-	tally   tally
-	charged [disperse.Servers]time.Duration // to the run's standing
+	tally    tally
 }
 
 // waste holds the time from since until now against a server, and reports whether that
@@ -39,33 +37,9 @@ func (h *serverHealth) waste(server int, since time.Time) (exhausted bool) {
 
 // chargeRun holds the time from since until now against some servers in the run's standing only.
 func (h *serverHealth) chargeRun(servers disperse.Set, since time.Time) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
 	for server := range servers.All() {
-		h.charged[server] += h.standing.charge(server, since, h.allowance-h.charged[server])
+		h.standing.chargeWaste(&h.charge, server, since)
 	}
-}
-
-// watchStragglers is for a wait, begun at some moment, that only makes up the seven. Took has
-// the times of the answers that are in. It charges the servers that are overdue, and returns
-// when to call it again, or nil if only another answer can change anything.
-//
-// Liars can answer truly, each time just before the patience ends. For one host that costs
-// little, and so one host never leads to doubt in this way. For a fleet it would cost hours.
-// The measure is the fourth answer, which liars can neither hasten nor delay past the honest ones.
-func (h *serverHealth) watchStragglers(began time.Time, took []time.Duration, pending disperse.Set) <-chan time.Time {
-	if len(took) < disperse.Needed || !quorum.MayDoWithout(pending) {
-		return nil
-	}
-	slices.Sort(took)
-	fourth := took[disperse.Needed-1]
-	slack := h.allowance / slackRatio
-	due := began.Add(3 * fourth)
-	if time.Since(due) < slack {
-		return time.After(time.Until(due.Add(slack)))
-	}
-	h.chargeRun(pending, due)
-	return time.After(slack)
 }
 
 func (h *serverHealth) setCaught(server int, caught bool) {
@@ -97,13 +71,23 @@ func (h *serverHealth) hasStalled(server int) bool {
 
 // doubted goes by whichever allowance a server has used more of: the host's, or the run's.
 func (h *serverHealth) doubted() disperse.Set {
-	wasted := h.standing.wasted()
+	return h.doubtedBy(h.standing.record())
+}
+
+func (h *serverHealth) doubtedBy(run record) disperse.Set {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for server, inRun := range wasted {
-		wasted[server] = max(inRun/hostsToDoubt, h.tally.wasted[server])
+	for server, inRun := range run.cost {
+		run.cost[server] = max(inRun, h.tally.wasted[server])
 	}
-	return quorum.WhomToDoubt(wasted, h.allowance, h.caught)
+	return quorum.WhomToDoubt(run.cost, h.allowance, h.caught)
+}
+
+// isHurried reports whether a server gets only about as long as the others, even for a share that
+// is missing. That takes waste on several hosts, so a host that is rebuilt alone is never affected.
+func (h *serverHealth) isHurried(server int) bool {
+	run := h.standing.record()
+	return run.wasters.Has(server) && h.doubtedBy(run).Has(server)
 }
 
 func (h *serverHealth) suspect(servers disperse.Set) {

@@ -76,6 +76,7 @@ const (
 type account struct {
 	memory *memory
 	used   atomic.Int64
+	isOpen atomic.Bool // it has its share
 
 	// These are changed only by the goroutine that called Run.
 	share     int64
@@ -93,6 +94,7 @@ func (m *memory) newAccount() *account { return &account{memory: m, loan: noLoan
 func (a *account) open(ctx context.Context, epochs, among int) error {
 	if among <= 1 {
 		a.share = shareAlone
+		a.isOpen.Store(true)
 		return nil
 	}
 	m := a.memory
@@ -111,6 +113,7 @@ func (a *account) open(ctx context.Context, epochs, among int) error {
 	}
 	a.share = share
 	a.hasShared = true
+	a.isOpen.Store(true)
 	return nil
 }
 

@@ -92,6 +92,7 @@ func (l *lifeReader) makePage(ctx context.Context, epochs chain.Range) (*page, e
 	var waitedForReady, waitedForDoubted bool
 	var slowestAnswer time.Duration
 	pendingBefore := disperse.Everyone
+	stragglers := l.asker.watchStragglers(began)
 	for {
 		changed := p.changed.next()
 		got, pending := p.snapshot()
@@ -127,7 +128,7 @@ func (l *lifeReader) makePage(ctx context.Context, epochs chain.Range) (*page, e
 		}
 		var lookAgain <-chan time.Time
 		if !sevenHeard && !onlyDoubtedLeft {
-			lookAgain = l.health.watchStragglers(began, got.times(epochs.First), pending)
+			lookAgain = stragglers.watch(got.times(epochs.First), pending)
 		}
 		select {
 		case <-changed:
@@ -139,6 +140,7 @@ func (l *lifeReader) makePage(ctx context.Context, epochs chain.Range) (*page, e
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}
+		stragglers.end()
 	}
 }
 
