@@ -97,6 +97,26 @@ func (v *Investigator) Hosts(ctx context.Context) (*Census, error) {
 	return census, nil
 }
 
+// HostNames returns the hosts that a census would list, in order, and whether it would be complete.
+// It is much quicker, since it takes the word of four servers that a host exists. So four liars
+// could invent one, which a rebuild would then not find.
+func (v *Investigator) HostNames(ctx context.Context) (hosts []string, areAll bool, err error) {
+	if err := v.grant.InForce(v.client.Cluster(), time.Now()); err != nil {
+		return nil, false, err
+	}
+	hosts, heard, err := v.gatherer().ListHosts(ctx, v.grant.Covers)
+	if err != nil {
+		return nil, false, err
+	}
+	for _, order := range v.client.Known().Purges() {
+		if v.grant.Covers(order.Host) {
+			hosts = append(hosts, order.Host)
+		}
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts), quorum.HeardEnough(heard), nil
+}
+
 // markPurged adds a life of which nothing is left, so that a purge cannot take a
 // host out of an audit of the whole fleet.
 func (c *Census) markPurged(order trust.Purge) {

@@ -31,7 +31,7 @@ type call struct {
 	err      error     // set before ended is closed
 }
 
-func newCall(request Request, linger time.Duration) *call {
+func (f *Fetcher) newCall(request Request, linger time.Duration) *call {
 	now := time.Now()
 	return &call{
 		Request: request,
@@ -39,14 +39,14 @@ func newCall(request Request, linger time.Duration) *call {
 		quietAt: now.Add(linger),
 		sendBy:  now.Add(linger),
 		ended:   make(chan struct{}),
-		isAlone: request.Size > largePart,
+		isAlone: request.Size > f.config.LargePart,
 	}
 }
 
 // newLingeringCall returns a call that waits for company as the fetcher is set to.
 func (f *Fetcher) newLingeringCall(request Request) *call {
 	linger := f.Linger()
-	c := newCall(request, linger)
+	c := f.newCall(request, linger)
 	c.sendBy = c.sendBy.Add(time.Duration(f.config.Renewals) * linger)
 	if f.config.IsBusy != nil {
 		c.holdUntil = c.began.Add(longestHold * linger)

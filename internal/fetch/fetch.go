@@ -64,6 +64,8 @@ type Config struct {
 	// LargeAtOnce is how many large parts may be asked of one server at a time. Zero means 16.
 	// A server reads only four at once for a peer, and the others would wait on its time.
 	LargeAtOnce int
+	// LargePart is the expected size above which a part is asked alone. Zero means 128 KiB.
+	LargePart int
 }
 
 // A Request is one part for one server.
@@ -112,6 +114,9 @@ func New(client Client, config Config) *Fetcher {
 	if config.LargeAtOnce == 0 {
 		config.LargeAtOnce = defaultLargeAtOnce
 	}
+	if config.LargePart == 0 {
+		config.LargePart = defaultLargePart
+	}
 	f := &Fetcher{client: client, config: config}
 	for i := range f.servers {
 		f.servers[i].lanes = newLanes(config.LargeAtOnce)
@@ -148,7 +153,7 @@ func (f *Fetcher) Ask(ctx context.Context, request Request) error {
 func (f *Fetcher) AskAll(ctx context.Context, requests []Request) []error {
 	calls := make([]*call, len(requests))
 	for i, request := range requests {
-		calls[i] = newCall(request, 0)
+		calls[i] = f.newCall(request, 0)
 	}
 	return f.askAll(ctx, calls...)
 }

@@ -62,7 +62,7 @@ func (f *Fetcher) probe(server int, trivial wire.Part) bool {
 		}
 		return nil
 	}
-	c := newCall(Request{Server: server, Part: trivial, Each: expectNothing}, 0)
+	c := f.newCall(Request{Server: server, Part: trivial, Each: expectNothing}, 0)
 	c.isProbe = true
 	f.run(newQuestion(server, []*call{c}), func() {})
 	err := c.result()

@@ -6,9 +6,9 @@ import "time"
 
 // Packing parts into questions.
 const (
-	partsInQuestion = 512
-	questionSize    = 8 << 20   // bytes that are expected of one answer
-	largePart       = 128 << 10 // a part that is expected to be larger is asked alone
+	partsInQuestion  = 512
+	questionSize     = 8 << 20 // bytes that are expected of one answer
+	defaultLargePart = 128 << 10
 
 	// A busy caller's part is held for at most longestHold times the linger. The caller is asked
 	// looksInLinger times in each linger whether it is still busy.
@@ -58,7 +58,7 @@ const (
 	maxLateAnswers  = 32
 	lateAnswerGrace = 200 * time.Millisecond
 	// So much of one part is passed over, where each frame counts as frameCost bytes more.
-	maxUnwantedBytes = 1 << 20
+	maxUnwantedBytes = 2 << 20
 	frameCost        = 16
 )
 

@@ -288,6 +288,9 @@ func (a *sharedAnswer) fetches(numbers []int) error {
 		wants[i].Tag = number
 	}
 	reader := store.ManyReader{Store: a.server.store, Limit: sharedPartBytes, Visit: a.fetch}
+	if a.to.isInvestigator() {
+		reader.Limit = sharedPartBytesOfInvestigator
+	}
 	if err := reader.Local(wants); err != nil {
 		return err
 	}

@@ -12,12 +12,13 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-const sayUnsaved = "a server showed a checkpoint that this host signed, and seven hold nothing of it: it was never saved, or all of it is lost"
+const sayUnsaved = "some servers have listed this host, and seven hold nothing of it: it was never saved, or all of it is lost"
 
 // A Round goes through some hosts.
 type Round struct {
@@ -93,18 +94,15 @@ func (r Round) run(ctx context.Context, known []string, w work) (*Summary, error
 	wereNamed := len(r.Hosts) > 0
 	hosts := slices.Clone(r.Hosts)
 	if !wereNamed {
-		census, err := r.Investigator.Hosts(ctx)
+		listed, areAll, err := r.Investigator.HostNames(ctx)
 		if err != nil {
 			return nil, err
 		}
-		if !census.Complete {
+		if !areAll {
 			s.Unlisted = true
 			s.Verdict = rebuild.Incomplete
 		}
-		hosts = known
-		for _, head := range census.Heads {
-			hosts = append(hosts, head.Host)
-		}
+		hosts = append(known, listed...)
 	}
 	slices.Sort(hosts)
 	hosts = slices.Compact(hosts)
@@ -205,12 +203,18 @@ func (r Round) reportOnEach(ctx context.Context, hosts []string, reportOn report
 	}
 	r.Investigator.Among = min(r.Jobs, len(hosts))
 	group, working := errgroup.WithContext(ctx)
-	group.SetLimit(r.Jobs)
+	places := semaphore.NewWeighted(int64(r.Jobs))
 	reports := make([]*rebuild.Report, len(hosts))
 	var mu sync.Mutex // for done, and so that Progress is called by one at a time
 	done := 0
-	for i := 0; i < len(hosts) && working.Err() == nil; i++ {
+	// Hosts begin in groups, so that their first questions are full.
+	groupSize := max(r.Jobs/groupsInJobs, 1)
+	for n, i := range scatteredOrder(hosts) {
+		if n%groupSize == 0 && places.Acquire(working, int64(groupSize)) != nil {
+			break
+		}
 		group.Go(func() error {
+			defer places.Release(1)
 			report, err := reportOn(working, hosts[i])
 			if err != nil && !errors.Is(err, rebuild.ErrUnknownHost) {
 				return err
@@ -229,6 +233,19 @@ func (r Round) reportOnEach(ctx context.Context, hosts []string, reportOn report
 		return nil, err
 	}
 	return reports, context.Cause(ctx)
+}
+
+// scatteredOrder returns the order in which to begin some hosts. Those with similar names are often
+// of a similar size. Large ones run out of memory before they fill the cores, and small ones do the opposite.
+func scatteredOrder(hosts []string) []int {
+	order := make([]int, len(hosts))
+	places := make([]uint64, len(hosts))
+	for i, host := range hosts {
+		order[i] = i
+		places[i] = scatter(host)
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(places[a], places[b]) })
+	return order
 }
 
 // standIn is the report of something that could not be rebuilt.

@@ -170,11 +170,7 @@ func hashesTo(name, want string) bool {
 
 // write rebuilds a host into a new folder under partialDir.
 func (f *folder) write(ctx context.Context, host string) (*rebuild.Report, error) {
-	dir := f.path(partialDir, host)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	files := &files{dir: dir}
+	files := &files{dir: f.path(partialDir, host)}
 	defer files.close()
 	req := f.Request
 	req.Host = host
@@ -198,7 +194,7 @@ func (f *folder) write(ctx context.Context, host string) (*rebuild.Report, error
 	req.Drain = func() { closeOutput() }
 	report, err := f.investigator.Rebuild(ctx, req, out.Add)
 	output, closeErr := closeOutput()
-	err = cmp.Or(files.err, err, closeErr)
+	err = cmp.Or(err, closeErr)
 	if err != nil {
 		return nil, fmt.Errorf("rebuilding %s: %w", host, err)
 	}
@@ -208,36 +204,69 @@ func (f *folder) write(ctx context.Context, host string) (*rebuild.Report, error
 }
 
 // files are written together. The first failure is kept for flush to return.
+//
+// Thousands of hosts wait for their turn at a time. So nothing is opened before it is written to.
 type files struct {
 	dir     string
-	open    []durable.File
-	buffers []*bufio.Writer
-	err     error
+	created []*lateFile
 }
 
 func (s *files) create(name string) io.Writer {
-	file, err := durable.OS.Open(filepath.Join(s.dir, name), durable.Create)
-	if err != nil {
-		s.err = cmp.Or(s.err, err)
-		return io.Discard
-	}
-	buffer := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), fileBuffer)
-	s.open = append(s.open, file)
-	s.buffers = append(s.buffers, buffer)
-	return buffer
+	file := &lateFile{name: filepath.Join(s.dir, name)}
+	s.created = append(s.created, file)
+	return file
 }
 
 // flush writes what is buffered, and closes the files. Some file systems report a failure only then.
-func (s *files) flush() error {
-	for i, file := range s.open {
-		s.err = cmp.Or(s.err, s.buffers[i].Flush(), file.Close())
+func (s *files) flush() (err error) {
+	for _, f := range s.created {
+		if f.open() != nil {
+			err = cmp.Or(err, f.err)
+			continue
+		}
+		err = cmp.Or(err, f.buffer.Flush(), f.file.Close())
 	}
-	s.open = nil
-	return s.err
+	s.created = nil
+	return err
 }
 
 func (s *files) close() {
-	for _, file := range s.open {
-		file.Close()
+	for _, f := range s.created {
+		if f.file != nil {
+			f.file.Close()
+		}
 	}
+}
+
+// A lateFile is opened by its first write. It is for one goroutine at a time.
+type lateFile struct {
+	name   string
+	file   durable.File
+	buffer *bufio.Writer
+	err    error // of the opening
+}
+
+func (f *lateFile) open() error {
+	if f.file != nil || f.err != nil {
+		return f.err
+	}
+	f.err = os.MkdirAll(filepath.Dir(f.name), 0o700)
+	if f.err != nil {
+		return f.err
+	}
+	file, err := durable.OS.Open(f.name, durable.Create)
+	if err != nil {
+		f.err = err
+		return err
+	}
+	f.file = file
+	f.buffer = bufio.NewWriterSize(io.NewOffsetWriter(file, 0), fileBuffer)
+	return nil
+}
+
+func (f *lateFile) Write(b []byte) (int, error) {
+	if err := f.open(); err != nil {
+		return 0, err
+	}
+	return f.buffer.Write(b)
 }

@@ -32,7 +32,7 @@ func New(client Client, patience time.Duration) *Gatherer {
 	g := &Gatherer{
 		client:   client,
 		patience: patience,
-		fetcher:  fetch.New(client, fetch.Config{Patience: patience, Renewals: lingerRenewals}),
+		fetcher:  fetch.New(client, fetch.Config{Patience: patience, Renewals: lingerRenewals, LargePart: largePart}),
 		memory:   newMemory(),
 		standing: &standing{patience: patience},
 	}

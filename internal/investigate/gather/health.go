@@ -22,7 +22,9 @@ type serverHealth struct {
 	laggards disperse.Set // were not needed for the last page
 	caught   disperse.Set // have failed a challenge
 	stalled  disperse.Set // have run out of time with shares
-	tally    tally
+
+	tally       tally
+	queuedUntil time.Time // the job stood in line for memory until then, which is no server's fault
 }
 
 // waste holds the time from since until now against a server, and reports whether that
@@ -31,15 +33,23 @@ func (h *serverHealth) waste(server int, since time.Time) (exhausted bool) {
 	h.chargeRun(only(server), since)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.tally.add(server, since, math.MaxInt64)
+	h.tally.add(server, later(since, h.queuedUntil), math.MaxInt64)
 	return h.tally.wasted[server] >= h.allowance
 }
 
 // chargeRun holds the time from since until now against some servers in the run's standing only.
 func (h *serverHealth) chargeRun(servers disperse.Set, since time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	for server := range servers.All() {
-		h.standing.chargeWaste(&h.charge, server, since)
+		h.standing.chargeWaste(&h.charge, server, later(since, h.queuedUntil))
 	}
+}
+
+func (h *serverHealth) noteEndOfQueueing() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.queuedUntil = time.Now()
 }
 
 func (h *serverHealth) setCaught(server int, caught bool) {

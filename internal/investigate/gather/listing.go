@@ -87,8 +87,8 @@ func (l *lifeReader) list(ctx context.Context, p *page, server int, epochs chain
 	var got *listing
 	var err error
 	tryAgain(ctx, func() bool {
-		got = &listing{state: state, began: began, spareSpans: maxSpareSpans * l.listingWidth() / pageWidth}
-		err = l.receiveListing(ctx, server, epochs, got)
+		got = &listing{state: state, began: began, spareSpans: maxSpareSpans * p.width / pageWidth}
+		err = l.receiveListing(ctx, server, epochs, p.width, got)
 		l.noteTimeout(p, server, began, err)
 		// An answer that ran out of time is good as far as it got. Asking for the same
 		// again would only meet the same epochs, which a thief has made slow to list.
@@ -104,7 +104,7 @@ func (l *lifeReader) list(ctx context.Context, p *page, server int, epochs chain
 	return got
 }
 
-func (l *lifeReader) receiveListing(ctx context.Context, server int, epochs chain.Range, into *listing) error {
+func (l *lifeReader) receiveListing(ctx context.Context, server int, epochs chain.Range, width int, into *listing) error {
 	brokenOff := false
 	err := l.asker.askForList(ctx, server, &wire.AskOutlines{Stream: l.stream, Epochs: epochs}, func(f wire.Frame) error {
 		var m wire.Listed
@@ -115,7 +115,7 @@ func (l *lifeReader) receiveListing(ctx context.Context, server int, epochs chai
 		if m.Stream != l.stream || !inOrder || len(m.Outline.Spans) == 0 {
 			return fetch.ErrJunk
 		}
-		if len(into.holdings) == l.listingWidth() || into.bytes > maxListBytes {
+		if len(into.holdings) == width || into.bytes > maxListBytes {
 			into.through = m.Outline.Epoch - 1
 			brokenOff = true
 			return wire.ErrEnough

@@ -15,18 +15,17 @@ import (
 //
 // Each job first waits for a share of its own, in which it works ahead. The share suits the
 // size of its host, so hundreds of small hosts run at once, and a few dozen large ones. That
-// size is a guess, so a job may stretch its share for as long as there is memory to spare.
+// size is an estimate, so a job may stretch its share for as long as there is memory to spare.
 //
 // What liars or a thief do to one host's share leaves the other hosts alone. A chunk that does
 // not fit is done again when its turn has come, with a loan, and with a larger one if that is not
 // enough. An epoch that does not fit with the largest loan is read in slices. So lack of
 // memory costs time and never an entry, and the total does not grow with the jobs.
 //
-// A job holds nothing while it waits for its share, and never waits for what is spare. It keeps
-// its loan while it waits for a larger one, and the job with the largest waits for none. So jobs
-// cannot wait for each other in a circle.
+// While it waits for its share, a job holds only its statements and a short page of outlines. It
+// never waits for what is spare. It keeps its loan while it waits for a larger one, and the job
+// with the largest waits for none. So jobs cannot wait for each other in a circle.
 type memory struct {
-	turn   chan struct{} // holds a token while a job is first in line for its share
 	shares *semaphore.Weighted
 	spare  *semaphore.Weighted
 	lent   [len(loans)]chan struct{} // each holds a token for every job that has that loan
@@ -40,7 +39,6 @@ type memory struct {
 
 func newMemory() *memory {
 	m := &memory{
-		turn:   make(chan struct{}, 1),
 		shares: semaphore.NewWeighted(sharesAmong),
 		spare:  semaphore.NewWeighted(spareMemory),
 	}
@@ -90,31 +88,27 @@ type account struct {
 
 func (m *memory) newAccount() *account { return &account{memory: m, loan: noLoan} }
 
-// open waits for the share of a host with so many epochs, which is one of so many jobs.
-func (a *account) open(ctx context.Context, epochs, among int) error {
-	if among <= 1 {
-		a.share = shareAlone
-		a.isOpen.Store(true)
-		return nil
-	}
-	m := a.memory
-	select {
-	case m.turn <- struct{}{}:
-		defer func() { <-m.turn }()
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-	// It is worked out only now, from what the hosts ahead in the line have shown.
-	wanted := memoryFor(int64(epochs) * m.epochWeight.Load())
-	evenShare := sharesAmong / int64(among)
-	share := max(min(wanted+wanted/4, ampleShare), evenShare, leastShare)
-	if err := m.shares.Acquire(ctx, share); err != nil {
-		return err
+// open waits for the share of one of so many jobs, given the weight of all its epochs and of the largest.
+func (a *account) open(ctx context.Context, weight, largestWeight int64, among int) error {
+	share := int64(shareAlone)
+	if among > 1 {
+		share = shareFor(weight, largestWeight, among)
+		if err := a.memory.shares.Acquire(ctx, share); err != nil {
+			return err
+		}
+		a.hasShared = true
 	}
 	a.share = share
-	a.hasShared = true
 	a.isOpen.Store(true)
 	return nil
+}
+
+func shareFor(weight, largestWeight int64, among int) int64 {
+	// An epoch is held until the next one has been proven.
+	forLargeEpochs := min(memoryFor(largestWeight)+largestWeight, largestShare)
+	wanted := min(memoryFor(weight), max(ampleShare, forLargeEpochs))
+	evenShare := sharesAmong / int64(among)
+	return max(wanted, evenShare, leastShare)
 }
 
 // close gives back the share, what it was stretched by, and the loan.
@@ -199,9 +193,12 @@ func loanFor(weight int64) int {
 	return largestLoan
 }
 
-// memoryFor estimates the most that a chunk holds at one time: its shares from up to
-// seven servers, and its entries.
-func memoryFor(weight int64) int64 { return 3 * weight }
+// memoryFor estimates the most that a chunk holds at one time: its shares from four servers or
+// five, and its entries.
+func memoryFor(weight int64) int64 { return weight * 9 / 4 }
+
+// weightFor is the inverse of memoryFor.
+func weightFor(memory int64) int64 { return memory * 4 / 9 }
 
 func (a *account) repay() {
 	if a.loan != noLoan {

@@ -17,6 +17,7 @@ import (
 // are in, and late ones are still added until it is closed.
 type page struct {
 	epochs  chain.Range
+	width   int            // the most epochs that one server may list
 	listed  []uint32       // the epochs in it that may have been saved
 	turnout quorum.Turnout // for the others
 	began   time.Time
@@ -46,7 +47,7 @@ func (l *lifeReader) pages(ctx context.Context, epochs chain.Range, each func(*p
 			return nil
 		}
 		last := min(uint64(epochs.First)+width-1, uint64(epochs.Last))
-		p, err := l.makePage(ctx, chain.Range{First: epochs.First, Last: uint32(last)})
+		p, err := l.makePage(ctx, chain.Range{First: epochs.First, Last: uint32(last)}, int(narrow))
 		if err != nil {
 			return err
 		}
@@ -64,8 +65,8 @@ func (l *lifeReader) pages(ctx context.Context, epochs chain.Range, each func(*p
 
 // makePage makes the page that starts with the given epochs. It covers fewer if
 // honest servers hold too many of them, or are too slow to list them all.
-func (l *lifeReader) makePage(ctx context.Context, epochs chain.Range) (*page, error) {
-	p := new(page)
+func (l *lifeReader) makePage(ctx context.Context, epochs chain.Range, width int) (*page, error) {
+	p := &page{width: width}
 	ctx, p.close = context.WithCancel(ctx)
 	var reserveIsAsked context.Context
 	reserveIsAsked, p.askReserve = context.WithCancel(ctx)

@@ -18,9 +18,7 @@ type tally struct {
 
 // add counts the time from since until now, up to a limit, and returns how much that was.
 func (t *tally) add(server int, since time.Time, atMost time.Duration) time.Duration {
-	if since.Before(t.until[server]) {
-		since = t.until[server]
-	}
+	since = later(since, t.until[server])
 	added := min(time.Since(since), atMost)
 	if added <= 0 {
 		return 0
@@ -28,6 +26,13 @@ func (t *tally) add(server int, since time.Time, atMost time.Duration) time.Dura
 	t.wasted[server] += added
 	t.until[server] = since.Add(added)
 	return added
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }
 
 // A standing is what the servers have cost the whole run. Each host begins with it, or liars
@@ -66,10 +71,9 @@ func (s *standing) chargeWaste(by *hostsCharge, server int, since time.Time) {
 	s.fade()
 	by.time[server] += s.wasted.add(server, since, s.patience-by.time[server])
 
-	if since.Before(s.wastedUntil) {
-		since = s.wastedUntil
-	}
-	if added := s.lose(by, time.Since(since)); added > 0 {
+	since = later(since, s.wastedUntil)
+	added := s.lose(by, time.Since(since))
+	if added > 0 {
 		s.wastedUntil = since.Add(added)
 	}
 }

@@ -40,8 +40,14 @@ type streamUnion struct {
 	gatherer *Gatherer
 	covered  func(host string) bool
 
-	mu   sync.Mutex
-	ends map[chain.Stream]LastSigned
+	// namesOnly means that a stream need not be shown if four servers list it.
+	namesOnly bool
+
+	mu      sync.Mutex
+	ends    map[chain.Stream]LastSigned
+	lists   [disperse.Servers][]listedEnd // each in the order of streams
+	listed  disperse.Set                  // have given their list, or have failed to
+	changed signal
 }
 
 // A listedEnd is where one server says that a stream ends.
@@ -54,11 +60,34 @@ type listedEnd struct {
 // number of servers that showed all that they list. Each server must back its own list, so
 // a liar's inventions hold up nobody but itself, and seven that finish are enough (R18).
 func (g *Gatherer) ListStreams(ctx context.Context, covered func(host string) bool) (ends []LastSigned, heard int, err error) {
-	u := &streamUnion{
-		gatherer: g,
-		covered:  covered,
-		ends:     map[chain.Stream]LastSigned{},
+	u := &streamUnion{gatherer: g, covered: covered, ends: map[chain.Stream]LastSigned{}}
+	heard, err = u.hearServers(ctx)
+	if err != nil {
+		return nil, 0, err
 	}
+	ends = slices.SortedFunc(maps.Values(u.ends), func(a, b LastSigned) int { return a.Stream.Compare(b.Stream) })
+	return ends, heard, nil
+}
+
+// ListHosts is ListStreams for a caller that needs only the hosts' names, which it returns in order.
+//
+// Of four servers that list a stream one is honest, and has verified its checkpoint. So only
+// the other streams have to be shown, which saves six signatures for nearly every host.
+func (g *Gatherer) ListHosts(ctx context.Context, covered func(host string) bool) (hosts []string, heard int, err error) {
+	u := &streamUnion{gatherer: g, covered: covered, ends: map[chain.Stream]LastSigned{}, namesOnly: true}
+	heard, err = u.hearServers(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	for stream := range u.ends {
+		hosts = append(hosts, stream.Host)
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts), heard, nil
+}
+
+// hearServers fills the union, and returns how many servers it accounts for.
+func (u *streamUnion) hearServers(ctx context.Context) (heard int, err error) {
 	asking, stopAsking := context.WithCancel(ctx)
 	defer stopAsking()
 
@@ -83,29 +112,34 @@ func (g *Gatherer) ListStreams(ctx context.Context, covered func(host string) bo
 		// With servers down, liars are needed to make seven, and could show their lists one end
 		// at a time. The census is then incomplete, but a holder of every saved host was heard out.
 		if left == disperse.Liars {
-			giveUp := time.AfterFunc(2*time.Since(began)+maxTries*g.patience, stopAsking)
+			giveUp := time.AfterFunc(2*time.Since(began)+u.gatherer.patience, stopAsking)
 			defer giveUp.Stop()
 		}
 	}
 
 	refusal := denial(failures)
 	if refusal != nil && !quorum.CanRebuild(finished) {
-		return nil, 0, fmt.Errorf("%w: %w", ErrDenied, refusal)
+		return 0, fmt.Errorf("%w: %w", ErrDenied, refusal)
 	}
-	ends = slices.SortedFunc(maps.Values(u.ends), func(a, b LastSigned) int { return a.Stream.Compare(b.Stream) })
-	return ends, finished.Len(), context.Cause(ctx)
+	return finished.Len(), context.Cause(ctx)
 }
 
 // hear returns nil once a server lists nothing beyond what is proven. One that is starting, or
 // is on another branch (R34), adds to the list, but cannot vouch that it is complete.
 func (u *streamUnion) hear(ctx context.Context, server int) error {
+	began := time.Now()
 	var listed []listedEnd
 	doubt := persist(ctx, errStarting, startGrace, func() (err error) {
 		listed, err = u.list(ctx, server)
 		return err
 	})
 	if doubt != nil && !errors.Is(doubt, errStarting) && !errors.Is(doubt, errOtherBranch) {
+		u.addList(server, nil)
 		return doubt
+	}
+	if u.namesOnly {
+		u.addList(server, listed)
+		listed = u.leaveOutBelieved(ctx, listed, 2*time.Since(began)+hedgeAfter)
 	}
 
 	// Each begins at another place, so that most streams are proven only once.
@@ -129,6 +163,64 @@ func (u *streamUnion) hear(ctx context.Context, server int) error {
 		}
 	}
 	return doubt
+}
+
+func (u *streamUnion) addList(server int, list []listedEnd) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.lists[server] = list
+	u.listed = u.listed.With(server)
+	u.changed.fire()
+}
+
+// leaveOutBelieved adds the streams that four servers list, and returns the other ends. While there
+// are such others, it waits for more lists, up to a limit.
+func (u *streamUnion) leaveOutBelieved(ctx context.Context, ends []listedEnd, limit time.Duration) []listedEnd {
+	timeUp := time.NewTimer(limit)
+	defer timeUp.Stop()
+	ends = slices.Clone(ends)
+	for {
+		changed := u.changed.next()
+		u.mu.Lock()
+		lists, listed := u.lists, u.listed
+		u.mu.Unlock()
+		ends = slices.DeleteFunc(ends, func(end listedEnd) bool {
+			isBelieved := quorum.Believed(listersOf(end.Stream, &lists))
+			if isBelieved {
+				u.addName(end.Stream)
+			}
+			return isBelieved
+		})
+		if len(ends) == 0 || listed == disperse.Everyone {
+			return ends
+		}
+		select {
+		case <-changed:
+		case <-timeUp.C:
+			return ends
+		case <-ctx.Done():
+			return ends
+		}
+	}
+}
+
+func listersOf(stream chain.Stream, lists *[disperse.Servers][]listedEnd) (listers disperse.Set) {
+	for server, list := range lists {
+		_, isListed := slices.BinarySearchFunc(list, stream, func(end listedEnd, s chain.Stream) int { return end.Stream.Compare(s) })
+		if isListed {
+			listers = listers.With(server)
+		}
+	}
+	return listers
+}
+
+// addName adds a stream of which nothing has been shown.
+func (u *streamUnion) addName(stream chain.Stream) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if _, isKnown := u.ends[stream]; !isKnown {
+		u.ends[stream] = LastSigned{Stream: stream}
+	}
 }
 
 // persist tries again, for a while, as long as the failure is the given one.
@@ -218,7 +310,7 @@ func (u *streamUnion) reached(end listedEnd) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	proven, ok := u.ends[end.Stream]
-	return ok && proven.Position.Compare(end.Position) >= 0
+	return ok && (u.namesOnly || proven.Position.Compare(end.Position) >= 0)
 }
 
 // show has a server back some ends, each with a signed checkpoint. It need not have a

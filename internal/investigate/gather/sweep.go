@@ -3,12 +3,14 @@ package gather
 import (
 	"context"
 	"runtime"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
 // An item is a signed epoch on its way out. It lasts until the function that it was passed to
@@ -47,8 +49,12 @@ type sweep struct {
 func (l *lifeReader) sweep(ctx context.Context, epochs chain.Range, lastIndex uint32, each func(item) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	firstPage, err := l.listAndAwaitMemory(ctx, epochs)
+	if err != nil {
+		return err
+	}
 	tasksAhead := max(min(8+2*runtime.GOMAXPROCS(0), maxTasksAhead)/l.account.among(), 2)
-	roomSize := min(maxWorkAhead, l.account.share/memoryFor(1))
+	roomSize := min(maxWorkAhead, weightFor(l.account.share))
 	s := &sweep{
 		reader:    l,
 		lastIndex: lastIndex,
@@ -61,7 +67,7 @@ func (l *lifeReader) sweep(ctx context.Context, epochs chain.Range, lastIndex ui
 	var planErr, passErr error
 	go func() {
 		defer close(s.tasks)
-		planErr = s.plan(ctx, epochs)
+		planErr = s.plan(ctx, epochs, firstPage)
 	}()
 	// After an error the tasks that are under way are still waited for, to free their memory.
 	for t := range s.tasks {
@@ -84,11 +90,48 @@ func (l *lifeReader) sweep(ctx context.Context, epochs chain.Range, lastIndex ui
 	return planErr
 }
 
+// listAndAwaitMemory is for a job that has no share of the memory yet. It lists the first few
+// epochs, and waits for a share that suits them. It returns their page, unless that is of no use.
+func (l *lifeReader) listAndAwaitMemory(ctx context.Context, epochs chain.Range) (*page, error) {
+	if l.account.isOpen.Load() {
+		return nil, nil
+	}
+	epochs.First = max(epochs.First, l.firstKept())
+	if epochs.First > epochs.Last {
+		return nil, l.awaitMemory(ctx, 0, 0)
+	}
+	epochs.Last = min(epochs.Last, epochs.First+firstPageWidth-1)
+	p, err := l.makePage(ctx, epochs, firstPageWidth)
+	if err != nil {
+		return nil, err
+	}
+
+	var total, largest, believed int64
+	for _, number := range p.listed {
+		x := p.extent(number)
+		if quorum.Believed(x.holders) {
+			weight := l.weigh(x)
+			total += weight
+			largest = max(largest, weight)
+			believed++
+		}
+	}
+	if err := l.awaitMemory(ctx, total/max(believed, 1), largest); err != nil {
+		return nil, err
+	}
+	if !p.turnout.ShowsAllSaved() && time.Since(p.began) > p.took+l.gatherer.patience {
+		p.close() // after so long a wait, more servers may be up
+		return nil, nil
+	}
+	return p, nil
+}
+
 // plan has the range listed, cuts each page into tasks, and starts them as there is room.
-func (s *sweep) plan(ctx context.Context, epochs chain.Range) error {
+// FirstPage may be nil.
+func (s *sweep) plan(ctx context.Context, epochs chain.Range, firstPage *page) error {
 	var first *task
 	started := 0
-	return s.reader.pages(ctx, epochs, func(p *page) error {
+	planPage := func(p *page) error {
 		// An epoch is skimmed only if another follows, which can vouch for it.
 		if s.reader.job.HeadersOnly && len(p.listed) > 0 {
 			p.ordinary = s.reader.findOrdinary(ctx, p, epochs.Last-1)
@@ -115,13 +158,22 @@ func (s *sweep) plan(ctx context.Context, epochs chain.Range) error {
 		close(end.done)
 		s.tasks <- end
 		return nil
-	})
+	}
+
+	unlisted := epochs
+	if firstPage != nil {
+		if err := planPage(firstPage); err != nil {
+			return err
+		}
+		unlisted.First = firstPage.epochs.Last + 1
+	}
+	return s.reader.pages(ctx, unlisted, planPage)
 }
 
 // nextTask makes a task of the first few epochs. Either all of them are skimmed, or none.
 func (l *lifeReader) nextTask(p *page, numbers []uint32) *task {
 	t := &task{page: p, done: make(chan struct{})}
-	most := min(chunkSize, l.account.share/memoryFor(1))
+	most := min(chunkSize, weightFor(l.account.share))
 	for i, number := range numbers {
 		x := p.extent(number)
 		weight := l.weigh(x)
