@@ -33,13 +33,19 @@ type call struct {
 
 func (f *Fetcher) newCall(request Request, linger time.Duration) *call {
 	now := time.Now()
+	// A server answers the parts of a question one after another. A caller that reads only one
+	// host does better to have its parts answered side by side.
+	largePart := defaultLargePart
+	if linger > 0 {
+		largePart = f.config.LargePart
+	}
 	return &call{
 		Request: request,
 		began:   now,
 		quietAt: now.Add(linger),
 		sendBy:  now.Add(linger),
 		ended:   make(chan struct{}),
-		isAlone: request.Size > f.config.LargePart,
+		isAlone: request.Size > largePart,
 	}
 }
 
@@ -130,9 +136,10 @@ func (f *Fetcher) stopCall(c *call, err error) {
 }
 
 // endCall does what the server's EndPart says.
-func (f *Fetcher) endCall(c *call, end *wire.EndPart) {
+func (f *Fetcher) endCall(q *question, c *call, end *wire.EndPart) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	q.movedAt = time.Now()
 	switch {
 	case c.hasEnded():
 	case end.AskAlone:

@@ -64,7 +64,7 @@ type Config struct {
 	// LargeAtOnce is how many large parts may be asked of one server at a time. Zero means 16.
 	// A server reads only four at once for a peer, and the others would wait on its time.
 	LargeAtOnce int
-	// LargePart is the expected size above which a part is asked alone. Zero means 128 KiB.
+	// LargePart is the expected size above which a part does not linger, and is asked alone. Zero means 128 KiB.
 	LargePart int
 }
 

@@ -119,9 +119,9 @@ func (h *Hedge) areFourSending(now time.Time) bool {
 	return sending.Len() > disperse.Liars
 }
 
-// areAllHeldUpByTheLink reports whether each call that is overdue has only waited here, for a
-// server that sends as fast as the others do. A liar who stalls a call that has been sent gains
-// nothing by this, and one who keeps a call waiting has to keep up with the others meanwhile.
+// areAllHeldUpByTheLink reports whether each call that is overdue has only waited, here or behind
+// the other parts of its question, for a server that sends as fast as the others do. A liar who
+// stalls a part gains nothing by this, and one who keeps a call waiting has to keep up meanwhile.
 func (h *Hedge) areAllHeldUpByTheLink(now time.Time) bool {
 	keepingUp := h.fetcher.keepingUp(now)
 	anyIsOverdue := false
@@ -130,7 +130,7 @@ func (h *Hedge) areAllHeldUpByTheLink(now time.Time) bool {
 			continue
 		}
 		anyIsOverdue = true
-		hadItsTime := c.question != nil && now.Sub(c.question.began) >= h.allowed
+		hadItsTime := c.question != nil && now.Sub(c.question.movedAt) >= h.allowed
 		if hadItsTime || !keepingUp.Has(c.Server) {
 			return false
 		}

@@ -25,6 +25,7 @@ type question struct {
 	metered          int64
 	unwantedBytes    int // of the frames for calls that have ended
 
+	movedAt   time.Time     // when it began, or last ended a part; guarded by the fetcher's mutex
 	waitedFor int           // calls that are still its own; guarded by the fetcher's mutex
 	unwanted  chan struct{} // closed when there are none
 }
@@ -33,6 +34,7 @@ func newQuestion(server int, calls []*call) *question {
 	q := &question{
 		server:    server,
 		began:     time.Now(),
+		movedAt:   time.Now(),
 		calls:     calls,
 		reader:    wire.NewPartReader(len(calls)),
 		waitedFor: len(calls),
@@ -135,7 +137,7 @@ func (f *Fetcher) route(q *question, frame wire.Frame) error {
 	if end != nil {
 		q.unwantedBytes = 0
 		q.partsEnded.Add(1)
-		f.endCall(c, end)
+		f.endCall(q, c, end)
 		return nil
 	}
 

@@ -118,6 +118,10 @@ func (c *chunk) takeRoom(size int) bool {
 
 // gather asks and proves until every epoch is settled or given up.
 func (c *chunk) gather(ctx context.Context) error {
+	if err := c.reader.gatherer.awaitScouts(ctx); err != nil {
+		return err
+	}
+	defer c.reader.gatherer.endScouting()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c.began = time.Now()

@@ -334,14 +334,13 @@ func (l *link) inFrontOf(server conduct) conduct {
 	}
 }
 
-// Ten honest servers share the investigator's link. However slow that is, none of them
-// is at fault, and asking more of them would only slow it further.
-func TestARebuildFinishesOnASlowLink(t *testing.T) {
-	t.Parallel()
-	const epochs, entries, entrySize = 40, 3000, 300
-	s := &stream{Host: fixture.New().Enroll("web-1", 1)}
+// What a busy host writes in an epoch.
+const busyEntries, busyEntrySize = 3000, 300
+
+func busyHost(world *fixture.World, name string, epochs int) (*stream, disk) {
+	s := &stream{Host: world.Enroll(name, 1)}
 	d := disk{}
-	batch := slices.Repeat([][]byte{bytes.Repeat([]byte{'x'}, entrySize)}, entries/100)
+	batch := slices.Repeat([][]byte{bytes.Repeat([]byte{'x'}, busyEntrySize)}, busyEntries/100)
 	for range epochs {
 		s.seal(chain.More, batch...)
 		k := &kept{sealed: s.epochs[len(s.epochs)-1]}
@@ -350,16 +349,53 @@ func TestARebuildFinishesOnASlowLink(t *testing.T) {
 		}
 		d[1] = append(d[1], k)
 	}
+	return s, d
+}
+
+// Ten honest servers share the investigator's link. However slow that is, none of them
+// is at fault, and asking more of them would only slow it further.
+func TestARebuildFinishesOnASlowLink(t *testing.T) {
+	t.Parallel()
+	const epochs = 40
+	s, d := busyHost(fixture.New(), "web-1", epochs)
 	for _, bytesPerSecond := range []int{1_000_000, 125_000, 30_000} {
 		t.Run(fmt.Sprint(bytesPerSecond), func(t *testing.T) {
 			l := &link{bytesPerSecond: bytesPerSecond}
 			r := s.newTrial(group{10, l.inFrontOf(d.serve)})
 			r.run(t, Job{Window: chain.Whole, Among: 1})
 			t.Logf("%v, %d bytes", r.took, l.carried)
-			if r.entries != epochs*entries || r.heard < disperse.Quorum {
-				t.Errorf("%d of %d entries, on the word of %d servers", r.entries, epochs*entries, r.heard)
+			if r.entries != epochs*busyEntries || r.heard < disperse.Quorum {
+				t.Errorf("%d of %d entries, on the word of %d servers", r.entries, epochs*busyEntries, r.heard)
 			}
-			if needed := epochs * entries * entrySize; l.carried > needed*3/2 {
+			if needed := epochs * busyEntries * busyEntrySize; l.carried > needed*3/2 {
+				t.Errorf("the link carried %d bytes for entries of %d", l.carried, needed)
+			}
+		})
+	}
+}
+
+// The same goes for a round, whose hosts share their questions.
+func TestARoundFinishesOnASlowLink(t *testing.T) {
+	t.Parallel()
+	const count, epochs = 60, 2
+	world := fixture.New()
+	hosts := &crowd{streams: map[string]*stream{}}
+	disks := map[string]disk{}
+	for i := range count {
+		name := fmt.Sprint("web-", i)
+		hosts.names = append(hosts.names, name)
+		hosts.streams[name], disks[name] = busyHost(world, name, epochs)
+	}
+	serve := func(c *call) error { return disks[c.Stream().Host].serve(c) }
+	for _, bytesPerSecond := range []int{3_000_000, 125_000} {
+		t.Run(fmt.Sprint(bytesPerSecond), func(t *testing.T) {
+			l := &link{bytesPerSecond: bytesPerSecond}
+			o := hosts.rebuild(t, count, group{10, l.inFrontOf(serve)})
+			t.Logf("%v, %d bytes", o.took, l.carried)
+			if o.entries != count*epochs*busyEntries || o.incomplete > 0 {
+				t.Errorf("%d of %d entries, and %d hosts incomplete", o.entries, count*epochs*busyEntries, o.incomplete)
+			}
+			if needed := count * epochs * busyEntries * busyEntrySize; l.carried > needed*3/2 {
 				t.Errorf("the link carried %d bytes for entries of %d", l.carried, needed)
 			}
 		})

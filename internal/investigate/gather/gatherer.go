@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -21,6 +22,11 @@ type Gatherer struct {
 
 	learning [disperse.Servers]chan struct{} // each holds a token while its server is asked for its cluster file
 
+	// The run's first chunks each take a place in scouts. The others wait until one of those has ended.
+	scouts      chan struct{}
+	scouted     context.Context
+	endScouting context.CancelFunc
+
 	mu     sync.Mutex
 	asking int // jobs that are under way, and not waiting for memory
 	queued int // jobs that are waiting for memory
@@ -36,6 +42,8 @@ func New(client Client, patience time.Duration) *Gatherer {
 		memory:   newMemory(),
 		standing: &standing{patience: patience},
 	}
+	g.scouts = make(chan struct{}, firstChunks)
+	g.scouted, g.endScouting = context.WithCancel(context.Background())
 	for server := range g.learning {
 		g.learning[server] = make(chan struct{}, 1)
 	}
@@ -54,6 +62,18 @@ func (g *Gatherer) Forgive() { g.standing.forgive() }
 // GivenUpOn returns the servers that have cost the run so much time that it no longer waits for them.
 func (g *Gatherer) GivenUpOn() disperse.Set {
 	return quorum.WhomToDoubt(g.standing.record().cost, g.patience, 0)
+}
+
+// awaitScouts holds a chunk back until the run knows which servers are good, unless it is one of
+// those that find out. Until then each chunk asks seven, which takes nearly twice the link and the memory.
+func (g *Gatherer) awaitScouts(ctx context.Context) error {
+	select {
+	case g.scouts <- struct{}{}:
+	case <-g.scouted.Done():
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	return nil
 }
 
 // countJobs notes that jobs have begun or ceased to ask, or to wait for memory. A part waits

@@ -129,8 +129,6 @@ func (l *lifeReader) listAndAwaitMemory(ctx context.Context, epochs chain.Range)
 // plan has the range listed, cuts each page into tasks, and starts them as there is room.
 // FirstPage may be nil.
 func (s *sweep) plan(ctx context.Context, epochs chain.Range, firstPage *page) error {
-	var first *task
-	started := 0
 	planPage := func(p *page) error {
 		// An epoch is skimmed only if another follows, which can vouch for it.
 		if s.reader.job.HeadersOnly && len(p.listed) > 0 {
@@ -139,12 +137,6 @@ func (s *sweep) plan(ctx context.Context, epochs chain.Range, firstPage *page) e
 		for numbers := p.listed; len(numbers) > 0; {
 			t := s.reader.nextTask(p, numbers)
 			numbers = numbers[len(t.numbers):]
-			if started == 0 {
-				first = t
-			} else if started == firstChunks {
-				<-first.done
-			}
-			started++
 			if err := s.room.Acquire(ctx, min(t.weight, s.roomSize)); err != nil {
 				return err
 			}

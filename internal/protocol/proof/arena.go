@@ -15,17 +15,17 @@ type Arena struct {
 }
 
 var (
-	bytePool      = pool{size: slabBytes}
-	entryPool     = pool{size: slabEntries}
-	candidatePool = pool{size: slabCandidates}
+	bytePools      = newPools(slabBytes)
+	entryPools     = newPools(slabEntries)
+	candidatePools = newPools(slabCandidates)
 )
 
 // NewArena returns an empty arena. The zero Arena works too, without reuse.
 func NewArena() Arena {
 	return Arena{
-		bytes:      slabs[byte]{pool: &bytePool},
-		entries:    slabs[chain.Entry]{pool: &entryPool},
-		candidates: slabs[candidate]{pool: &candidatePool},
+		bytes:      slabs[byte]{pools: bytePools},
+		entries:    slabs[chain.Entry]{pools: entryPools},
+		candidates: slabs[candidate]{pools: candidatePools},
 	}
 }
 
@@ -39,37 +39,58 @@ func (a *Arena) Free() {
 	a.candidates.free(true)
 }
 
+// A pool keeps slabs of one size.
 type pool struct {
 	sync.Pool
 	size int
 }
 
+// newPools returns pools for slabs from a size up, each a quarter larger than the one before.
+func newPools(smallest int) []pool {
+	pools := make([]pool, slabSizes)
+	size := smallest
+	for i := range pools {
+		pools[i].size = size
+		size += size / 4
+	}
+	return pools
+}
+
+// poolFor returns the pool of the smallest slabs that hold n values, or nil if none do.
+func poolFor(pools []pool, n int) *pool {
+	for i := range pools {
+		if n <= pools[i].size {
+			return &pools[i]
+		}
+	}
+	return nil
+}
+
 type slabs[T any] struct {
-	pool *pool
-	used []*[]T
-	rest []T
+	pools []pool
+	used  []*[]T
+	rest  []T
 }
 
 func (s *slabs[T]) take(n int) []T {
-	if n > len(s.rest) {
-		if s.pool == nil || n > s.pool.size {
-			return make([]T, n)
-		}
-		slab, ok := s.pool.Get().(*[]T)
-		if !ok {
-			slab = new(make([]T, s.pool.size))
-			if s.pool != &bytePool {
-				// These are read before they are written. A fresh page would then fault
-				// twice, and the second fault interrupts every core.
-				clear(*slab)
-			}
-		}
-		s.used = append(s.used, slab)
-		s.rest = *slab
+	if n <= len(s.rest) {
+		taken := s.rest[:n:n]
+		s.rest = s.rest[n:]
+		return taken
 	}
-	taken := s.rest[:n:n]
-	s.rest = s.rest[n:]
-	return taken
+	pool := poolFor(s.pools, n)
+	if pool == nil {
+		return make([]T, n)
+	}
+	slab, isReused := pool.Get().(*[]T)
+	if !isReused {
+		slab = new(make([]T, pool.size))
+	}
+	s.used = append(s.used, slab)
+	if rest := (*slab)[n:]; len(rest) > len(s.rest) {
+		s.rest = rest
+	}
+	return (*slab)[:n:n]
 }
 
 // free wipes slabs with pointers, which would keep other memory alive.
@@ -78,7 +99,7 @@ func (s *slabs[T]) free(wipe bool) {
 		if wipe {
 			clear(*slab)
 		}
-		s.pool.Put(slab)
+		poolFor(s.pools, len(*slab)).Put(slab)
 	}
 	s.used = nil
 	s.rest = nil
