@@ -6,6 +6,9 @@ const (
 	blockEntries = 2048
 )
 
+// smallBlock is how far a block grows bit by bit. A quiet host needs no more.
+const smallBlock = 16 << 10
+
 // maxBlocksAhead bounds the blocks that wait to be written, among all writers.
 const maxBlocksAhead = 16
 

@@ -10,6 +10,7 @@ import (
 	"hash"
 	"io"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -75,6 +76,9 @@ func (w *Writer) Add(e rebuild.Entry) error {
 		w.open = blocks.Get().(*block)
 	}
 	b := w.open
+	if len(b.data) >= smallBlock && cap(b.data) < blockBytes {
+		b.data = slices.Grow(b.data, blockBytes) // in one step, where append would take a dozen
+	}
 	b.data = append(b.data, e.Data...)
 	if w.verbatim() {
 		b.data = append(b.data, '\n')
@@ -96,7 +100,6 @@ func (w *Writer) flush() {
 	b := w.open
 	b.formatted = make(chan struct{})
 	if w.verbatim() {
-		b.out, b.data = b.data, b.out
 		close(b.formatted)
 	} else {
 		go w.format(b)
@@ -124,8 +127,12 @@ func (w *Writer) drain() {
 	defer close(w.closed)
 	for b := range w.full {
 		<-b.formatted
-		if w.err() == nil && len(b.out) > 0 {
-			w.write(b.out)
+		out := b.out
+		if w.verbatim() {
+			out = b.data
+		}
+		if w.err() == nil && len(out) > 0 {
+			w.write(out)
 		}
 		b.entries = b.entries[:0]
 		b.data = b.data[:0]

@@ -155,8 +155,10 @@ func (a *Assembly) AddJunk(server int) {
 
 // AddRun takes a run of a server's shares, which must last until the assembly is closed.
 func (a *Assembly) AddRun(server int, run []byte) {
-	shares, err := chain.ParseRunWith(a.prover.shares[:0], run, a.fingerprint)
-	a.prover.shares = shares
+	bench := takeWorkbench()
+	defer bench.leave()
+	shares, err := chain.ParseRunWith(bench.shares, run, a.fingerprint)
+	bench.shares = shares
 	if err != nil {
 		a.AddJunk(server)
 		return
