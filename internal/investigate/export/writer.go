@@ -41,7 +41,7 @@ type Writer struct {
 
 	open   *block // nil until an entry is added
 	full   chan *block
-	closed chan struct{}
+	closed chan struct{} // nil until drain has begun
 }
 
 type block struct {
@@ -61,12 +61,10 @@ func NewWriter(to io.Writer, o Options) *Writer {
 		options: o,
 		to:      to,
 		full:    make(chan *block, ahead),
-		closed:  make(chan struct{}),
 	}
 	if o.Hash {
 		w.hash = sha256.New()
 	}
-	go w.drain()
 	return w
 }
 
@@ -97,6 +95,11 @@ func (w *Writer) verbatim() bool { return w.options.Format == Raw && !w.options.
 
 // flush hands the open block to drain.
 func (w *Writer) flush() {
+	if w.closed == nil {
+		// Thousands of writers may be waiting for their first entry, and need no goroutine for that.
+		w.closed = make(chan struct{})
+		go w.drain()
+	}
 	b := w.open
 	b.formatted = make(chan struct{})
 	if w.verbatim() {
@@ -170,7 +173,9 @@ func (w *Writer) Close() (*rebuild.Output, error) {
 		w.flush()
 	}
 	close(w.full)
-	<-w.closed
+	if w.closed != nil {
+		<-w.closed
+	}
 	output := &rebuild.Output{Format: w.options.Format, Bytes: w.written}
 	if w.hash != nil {
 		output.SHA256 = hex.EncodeToString(w.hash.Sum(nil))

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -203,18 +202,15 @@ func (r Round) reportOnEach(ctx context.Context, hosts []string, reportOn report
 	}
 	r.Investigator.Among = min(r.Jobs, len(hosts))
 	group, working := errgroup.WithContext(ctx)
-	places := semaphore.NewWeighted(int64(r.Jobs))
+	group.SetLimit(r.Jobs)
 	reports := make([]*rebuild.Report, len(hosts))
 	var mu sync.Mutex // for done, and so that Progress is called by one at a time
 	done := 0
-	// Hosts begin in groups, so that their first questions are full.
-	groupSize := max(r.Jobs/groupsInJobs, 1)
-	for n, i := range scatteredOrder(hosts) {
-		if n%groupSize == 0 && places.Acquire(working, int64(groupSize)) != nil {
+	for _, i := range scatteredOrder(hosts) {
+		if working.Err() != nil {
 			break
 		}
 		group.Go(func() error {
-			defer places.Release(1)
 			report, err := reportOn(working, hosts[i])
 			if err != nil && !errors.Is(err, rebuild.ErrUnknownHost) {
 				return err

@@ -9,12 +9,9 @@ const (
 // fileBuffer is the least that is written to one of a host's files at a time.
 const fileBuffer = 16 << 10
 
-// UsualJobs is how many hosts a round works on at a time. It takes so many to fill the
-// questions to the servers. Hosts with much data wait for memory, so fewer of those run at once.
+// UsualJobs is how many hosts a round works on at a time. It takes so many to wait for a server
+// that is seconds behind, and lose little by it. Most of them are usually just waiting to begin.
 const UsualJobs = 4096
-
-// Hosts begin in groups, so many of which make up the jobs.
-const groupsInJobs = 8
 
 // firstRetries is how many unfinished hosts are tried again, to see whether that is of any use.
 const firstRetries = 8

@@ -19,6 +19,7 @@ type Gatherer struct {
 	fetcher  *fetch.Fetcher
 	memory   *memory
 	standing *standing
+	entrance *entrance
 
 	learning [disperse.Servers]chan struct{} // each holds a token while its server is asked for its cluster file
 
@@ -42,6 +43,7 @@ func New(client Client, patience time.Duration) *Gatherer {
 		memory:   newMemory(),
 		standing: &standing{patience: patience},
 	}
+	g.entrance = newEntrance(g.jobsInLine)
 	g.scouts = make(chan struct{}, firstChunks)
 	g.scouted, g.endScouting = context.WithCancel(context.Background())
 	for server := range g.learning {
@@ -84,6 +86,12 @@ func (g *Gatherer) countJobs(asking, queued int) {
 	g.asking += asking
 	g.queued += queued
 	g.fetcher.SetLinger(lingerAmong(g.asking))
+}
+
+func (g *Gatherer) jobsInLine() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.queued
 }
 
 // costOfWaiting returns how much longer the run takes because one job has waited for a server.
