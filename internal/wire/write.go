@@ -64,18 +64,26 @@ func (m *OfferCheckpoint) Read(r *codec.Reader) {
 // The frame may not exceed MaxOffer, which one share alone never does.
 type OfferShares struct {
 	Priority Priority
-	Shares   []byte // one or more, written by Trail.Append and read by OfferedShare.Read
+	// SentAt is the carrier's clock, in milliseconds from any moment that is the same for the
+	// whole connection. It shows a server how long offers queue on their way to it.
+	SentAt uint64
+	Shares []byte // one or more, written by Trail.Append and read by OfferedShare.Read
 }
+
+// maxSentAt is about 35 years, so that sums of such times cannot overflow.
+const maxSentAt = 1<<40 - 1
 
 func (*OfferShares) Kind() Kind { return KindOfferShares }
 
 func (m *OfferShares) Append(b []byte) []byte {
 	b = append(b, byte(m.Priority))
+	b = codec.Uvarint(b, m.SentAt)
 	return append(b, m.Shares...)
 }
 
 func (m *OfferShares) Read(r *codec.Reader) {
 	m.Priority = readPriority(r)
+	m.SentAt = r.Uvarint(maxSentAt)
 	m.Shares = readShares(r)
 }
 

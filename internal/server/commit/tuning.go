@@ -40,6 +40,16 @@ const (
 	maxUnsent = 8 << 20
 )
 
+// The queue in front of the server.
+const (
+	// forgetOneIn lets the quickest frame count as slower by this part of the time that has
+	// passed. It is the most that a clock is slewed.
+	forgetOneIn = 2000
+
+	transitEvery = 10 * time.Millisecond // between two medians
+	timingLasts  = time.Second
+)
+
 // The load that is reported to emitters.
 const (
 	// busyRate is the records a second, for each core, at which a server asks for

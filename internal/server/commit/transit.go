@@ -1,0 +1,98 @@
+package commit
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// This file measures how long offers queue before this server has read them: in the relays'
+// sockets, on the link, and in its own sockets. Quick commits and idle processors say nothing
+// of that queue. So without this, repair and resending would fill a link that is nearly full,
+// and live offers would wait behind them (R17).
+//
+// A relay writes its own clock into each frame. The two clocks differ by an unknown amount, and
+// the way takes an unknown time. But both are the same for every frame that meets no queue. So
+// whatever a frame takes longer than the quickest one before it, it has spent in a queue.
+
+// A Stopwatch times the frames of one connection. The zero Stopwatch has seen none.
+type Stopwatch struct {
+	hasTimed bool
+	quickest time.Duration // the least by which our clock was ahead of a frame's
+	lastRead time.Duration
+}
+
+// Queued returns how long a frame has queued, from when it was sent by the relay's clock and
+// read by ours.
+func (s *Stopwatch) Queued(sent, read time.Duration) time.Duration {
+	ahead := read - sent
+	// The clocks run at slightly different rates, and a route can become longer for good.
+	// So the quickest frame is slowly forgotten.
+	s.quickest += (read - s.lastRead) / forgetOneIn
+	s.lastRead = read
+	if !s.hasTimed || ahead < s.quickest {
+		s.quickest = ahead
+		s.hasTimed = true
+	}
+	return ahead - s.quickest
+}
+
+// A transit has each relay's latest time in the queue. It is safe for concurrent use.
+type transit struct {
+	mu      sync.Mutex
+	latest  map[trust.Key]timing
+	usual   time.Duration
+	usualAt time.Duration // the uptime at which that was worked out
+}
+
+type timing struct {
+	queued time.Duration
+	at     time.Duration // uptime
+}
+
+func (t *transit) note(relay trust.Key, queued, now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.latest == nil {
+		t.latest = map[trust.Key]timing{}
+	}
+	t.latest[relay] = timing{queued: queued, at: now}
+}
+
+// usualWait returns the median over the relays that are sending.
+//
+// A queue in front of this server delays them all. One relay's own trouble, or its lie, moves
+// nothing. If most relays lie they can slow repair and resending, which never stop altogether,
+// and can lengthen the linger. They could as well hold the offers back themselves.
+func (t *transit) usualWait(now time.Duration) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now-t.usualAt < transitEvery {
+		return t.usual
+	}
+	var waits []time.Duration
+	for relay, last := range t.latest {
+		if now-last.at > timingLasts {
+			delete(t.latest, relay)
+			continue
+		}
+		waits = append(waits, last.queued)
+	}
+	t.usual = 0
+	t.usualAt = now
+	if len(waits) > 0 {
+		slices.Sort(waits)
+		t.usual = waits[(len(waits)-1)/2]
+	}
+	return t.usual
+}
+
+// NoteTransit takes the time for which a relay's frame has queued before it was read.
+func (c *Committer) NoteTransit(relay trust.Key, queued time.Duration) {
+	c.transit.note(relay, queued, c.config.Uptime())
+}
+
+// TransitWait returns how long offers now usually queue before this server has read them.
+func (c *Committer) TransitWait() time.Duration { return c.transit.usualWait(c.config.Uptime()) }
