@@ -32,6 +32,8 @@ type line struct {
 	bids []pendingBid
 }
 
+func (l *line) beginsWithCheckpoint() bool { return l.bids[0].bid.Position.Index == 0 }
+
 // A lane is the lines that wait for their turn. A line that is having it is in no lane.
 type lane struct {
 	lines []*line
@@ -116,6 +118,9 @@ func (q *bidQueue) takeWaiting(from *lane) []pendingBid {
 		l := from.lines[0]
 		from.lines = from.lines[1:]
 		count := min(len(l.bids), bidsAtATurn, from.maxBids-len(taken))
+		if l.beginsWithCheckpoint() {
+			count = 1 // once it is cleared, the batches behind it will most likely need no check
+		}
 		taken = append(taken, l.bids[:count]...)
 		l.bids = l.bids[count:]
 	}

@@ -50,3 +50,31 @@ func TestStolenHostsCannotCrowdOutAnotherHostsPeerCheck(t *testing.T) {
 		t.Errorf("the forked streams get %d bids into a question", len(slow))
 	}
 }
+
+func TestTheBatchesBehindAClearedCheckpointCostThePeersNothing(t *testing.T) {
+	q := newBidQueue()
+	isCleared := false
+	var passed []uint32
+	for index := range uint32(5) {
+		q.add(pendingBid{
+			bid:      wire.Bid{Stream: chain.Stream{Host: "web"}, Position: chain.Position{Epoch: 1, Index: index}},
+			isNeeded: func() bool { return !isCleared || index == 3 },
+			decide:   func(*wire.Rival) { passed = append(passed, index) },
+		})
+	}
+
+	first := q.take(t.Context(), &q.ordinary)
+	if asked := decideUnneeded(first); len(asked) != 1 || asked[0].bid.Position.Index != 0 {
+		t.Fatalf("the first question has %d bids, and should have only the checkpoint", len(asked))
+	}
+	isCleared = true
+	q.finish(first)
+
+	asked := decideUnneeded(q.take(t.Context(), &q.ordinary))
+	if len(asked) != 1 || asked[0].bid.Position.Index != 3 {
+		t.Errorf("the second question has %d bids, and should have only the batch that is in doubt itself", len(asked))
+	}
+	if !slices.Equal(passed, []uint32{1, 2, 4}) {
+		t.Errorf("the batches %v have passed without a question", passed)
+	}
+}

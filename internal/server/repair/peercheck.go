@@ -14,8 +14,9 @@ import (
 
 // A pendingBid waits for its peer check.
 type pendingBid struct {
-	bid    wire.Bid
-	decide func(*wire.Rival)
+	bid      wire.Bid
+	isNeeded func() bool
+	decide   func(*wire.Rival)
 
 	refuted bool // set once it has been decided, if a peer has shown a rival
 }
@@ -24,8 +25,12 @@ type pendingBid struct {
 // later calls decide with a validly signed one, or with nil. By then the holder has any
 // cut above the bid that those peers have. It reports false, and never calls decide, if
 // too many bids of that stream are waiting.
-func (r *Repairer) CheckWithPeers(bid wire.Bid, decide func(*wire.Rival)) bool {
-	return r.bids.add(pendingBid{bid: bid, decide: decide})
+//
+// Nobody is asked if isNeeded reports false when the bid's turn has come. A server that has just
+// returned to a busy fleet gets several batches of each host before that host's checkpoint is
+// cleared, and only the checkpoint is worth six peers' time.
+func (r *Repairer) CheckWithPeers(bid wire.Bid, isNeeded func() bool, decide func(*wire.Rival)) bool {
+	return r.bids.add(pendingBid{bid: bid, isNeeded: isNeeded, decide: decide})
 }
 
 // checkBids puts the bids that wait in one lane into one question, again and again.
@@ -35,7 +40,8 @@ func (r *Repairer) checkBids(ctx context.Context, l *lane) {
 		if pending == nil {
 			return
 		}
-		for !r.decideBids(ctx, pending) {
+		needed := decideUnneeded(pending)
+		for len(needed) > 0 && !r.decideBids(ctx, needed) {
 			if !sleep(ctx, 2*heartbeat) {
 				return
 			}
@@ -47,8 +53,20 @@ func (r *Repairer) checkBids(ctx context.Context, l *lane) {
 	}
 }
 
+// decideUnneeded passes the bids that no longer need their check, and returns the others.
+func decideUnneeded(pending []pendingBid) (needed []*pendingBid) {
+	for i := range pending {
+		if pending[i].isNeeded() {
+			needed = append(needed, &pending[i])
+		} else {
+			pending[i].decide(nil)
+		}
+	}
+	return needed
+}
+
 // decideBids reports false, and decides nothing, if fewer than six peers answer.
-func (r *Repairer) decideBids(ctx context.Context, pending []pendingBid) bool {
+func (r *Repairer) decideBids(ctx context.Context, pending []*pendingBid) bool {
 	question := new(wire.AskRivals)
 	for i := range pending {
 		question.Bids = append(question.Bids, pending[i].bid)
