@@ -339,13 +339,13 @@ func TestAnOfferThatAllServersPutOffIsMadeAgain(t *testing.T) {
 	}
 }
 
-func TestAnUrgentOfferGoesAtOnceAndAsUrgent(t *testing.T) {
+func TestAnUrgentOfferGoesToAllAndAsUrgent(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	h := r.newHost("web-1")
 	r.d.offer(h.stream, h.nextID(), Offer{Checkpoint: h.checkpoint, Urgent: true}, r.now)
-	if hurried := r.d.takeEffects().hurry; hurried != disperse.Everyone {
-		t.Errorf("the servers %010b are hurried", hurried)
+	if woken := r.d.takeEffects().wake; woken != disperse.Everyone {
+		t.Errorf("the writers to the servers %010b are woken", woken)
 	}
 	if sent := r.write(0); len(sent) != 1 || sent[0].priority != wire.Urgent {
 		t.Errorf("it was sent as %+v", sent)

@@ -79,9 +79,6 @@ func (d *dispatcher) enqueue(l *link, r *request) {
 		l.connection.resendings.push(r)
 		return
 	}
-	if r.urgent {
-		d.effects.hurry = d.effects.hurry.With(l.server)
-	}
 
 	t := &r.stream.tracks[l.server]
 	// A server that reads nothing must not make the queue grow beyond what is open.

@@ -17,7 +17,7 @@ func stopwatch() func() time.Duration {
 	return func() time.Duration { return time.Since(started) }
 }
 
-func TestOnlySmallGroupsWaitLongerAndUrgentOnesNotAtAll(t *testing.T) {
+func TestOnlySmallGroupsThatAreNotUrgentWaitLonger(t *testing.T) {
 	c, last := newOpenGroup(maxShards, stopwatch()), time.Hour
 	expect := func(spacing time.Duration) {
 		t.Helper()
@@ -39,9 +39,9 @@ func TestOnlySmallGroupsWaitLongerAndUrgentOnesNotAtAll(t *testing.T) {
 
 	c = newOpenGroup(maxShards, stopwatch())
 	c.add(nil, &Answer{To: &Outbox{account: new(budget.Account)}, Priority: wire.Urgent})
-	c.add(&store.Record{Share: chain.Share{Data: make([]byte, smallGroup)}}, nil)
-	if taken, early := c.takeIfDue(new(group), last); !taken {
-		t.Fatalf("an urgent group has to wait for %v", early)
+	expect(commitEvery)
+	if taken, early := c.takeIfDue(new(group), -commitEvery); !taken {
+		t.Fatalf("after a quiet moment an urgent group has to wait for %v", early)
 	}
 }
 

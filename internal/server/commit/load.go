@@ -18,8 +18,9 @@ type loadMeter struct {
 	coresInUse    float64
 }
 
-// observe notes one commit, and returns the load from 0 to 255. That is the worst of
-// three measures: the rate of records, their wait, and the processors in use.
+// observe notes one commit, and returns the load from 0 to 255. That is the worse of two
+// measures: how long offers wait, and the processors in use. A server that keeps up with room
+// to spare reports none, however high the rate.
 func (m *loadMeter) observe(now time.Duration, records int, wait time.Duration) uint8 {
 	weight := min(1, float64(now-m.lastCommit)/float64(loadWindow))
 	m.lastCommit = now
@@ -27,23 +28,21 @@ func (m *loadMeter) observe(now time.Duration, records int, wait time.Duration) 
 	// The wait moves slowly, since one slow fsync is not load.
 	m.usualWait += (float64(wait) - m.usualWait) * min(weight/4, 0.1)
 
-	rate := m.recentRecords / loadWindow.Seconds() / float64(busyRate*m.cores)
-	// The rate is squared, so that a server with room to spare costs nobody any time.
-	byRate := rate * rate
+	ratePerCore := m.recentRecords / loadWindow.Seconds() / float64(m.cores)
 	byWait := (m.usualWait - float64(easyWait)) / float64(hardWait-easyWait)
 	byCores := -m.spareCores(now) / ((exhaustedShare - strainedShare) * float64(m.cores))
-	byCores = min(byCores, reliefFromLinger(rate))
-	return uint8(255 * min(1, max(byRate, byWait, byCores)))
+	byCores = min(byCores, reliefFromLinger(ratePerCore))
+	return uint8(255 * min(1, max(0, byWait, byCores)))
 }
 
-// reliefFromLinger bounds the load that busy processors may stand for, while records
-// arrive at this part of busyRate. From 1 on it is no bound.
+// reliefFromLinger bounds the load that busy processors may stand for, while so many
+// records arrive in a second for each core. From 1 on it is no bound.
 //
 // Larger batches save only the work that goes by the batch. An attacker can keep the
 // processors busy with handshakes and questions, and the collector with their garbage.
 // Honest hosts would then wait twice as long, and that would relieve nothing.
-func reliefFromLinger(rate float64) float64 {
-	part := rate / worthRelieving
+func reliefFromLinger(ratePerCore float64) float64 {
+	part := ratePerCore / worthRelieving
 	return part * part
 }
 

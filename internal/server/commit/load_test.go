@@ -25,3 +25,22 @@ func TestBusyProcessorsLengthenTheLingerOnlyIfBatchesAreTheCause(t *testing.T) {
 		t.Errorf("with many batches, the load is only %d", load)
 	}
 }
+
+func TestAServerThatKeepsUpLeavesTheLingerAloneAndOneThatDoesNotLengthensIt(t *testing.T) {
+	const cores, commitsPerSecond, recordsPerSecond = 8, 250, 400_000
+	var now time.Duration
+	meter := loadMeter{cores: cores, processorTime: func() time.Duration { return cores * now / 2 }}
+	loadAfterASecond := func(wait time.Duration) (load uint8) {
+		for range commitsPerSecond {
+			now += time.Second / commitsPerSecond
+			load = meter.observe(now, recordsPerSecond/commitsPerSecond, wait)
+		}
+		return load
+	}
+	if load := loadAfterASecond(8 * time.Millisecond); load != 0 {
+		t.Errorf("with short waits and half of its processors free, the load is %d", load)
+	}
+	if load := loadAfterASecond(100 * time.Millisecond); load != 255 {
+		t.Errorf("with long waits, the load is only %d", load)
+	}
+}

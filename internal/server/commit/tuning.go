@@ -6,11 +6,12 @@ import "time"
 
 // Groups.
 const (
-	// commitEvery spaces group commits, unless an offer is urgent. Each costs an
-	// fsync and a signature here, and a signature check on every emitter.
+	// commitEvery spaces group commits. Each costs an fsync and a signature here, and a
+	// packet and a signature check for every carrier. Urgent offers keep to it too, since
+	// a large fleet flushes thousands of times a second.
 	commitEvery = 4 * time.Millisecond
 	// A group of less than smallGroup bytes is mostly that cost, so those are
-	// spaced further. A server with so little to do has the time.
+	// spaced further, unless an offer is urgent. A server with so little to do has the time.
 	smallGroup      = 512 << 10
 	smallGroupEvery = 12 * time.Millisecond
 
@@ -52,24 +53,22 @@ const (
 
 // The load that is reported to emitters.
 const (
-	// busyRate is the records a second, for each core, at which a server asks for
-	// the largest batches. Nearly half of its processors are then in use.
-	busyRate = 45_000
 	// recordsPerConnection is what reading from and answering one connection counts
 	// for. It is most of the work where each host has its own.
 	recordsPerConnection = 8
 
-	// Between these two waits for a commit, it asks for them whatever the rate.
+	// Between these two waits, in transit and for a commit, a server asks for ever larger batches.
 	easyWait = 15 * time.Millisecond
 	hardWait = 45 * time.Millisecond
 
 	// Above this share of the processors, offers wait for one although commits are
 	// still quick. The kernel and the network need much of the rest.
-	strainedShare  = 0.5
-	exhaustedShare = 0.7
+	strainedShare  = 0.65
+	exhaustedShare = 0.85
 
-	// From this part of busyRate on, batches count in full as the cause of busy processors.
-	worthRelieving = 0.4
+	// From so many records a second for each core, batches count in full as the cause of
+	// busy processors.
+	worthRelieving = 18_000
 
 	// loadWindow is about how far back the measure of load looks.
 	loadWindow = 50 * time.Millisecond

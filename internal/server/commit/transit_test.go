@@ -1,0 +1,61 @@
+package commit
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+func TestAStopwatchSeesAQueueWhateverTheClocksAndTheDistance(t *testing.T) {
+	const step = 10 * time.Millisecond
+	const offset = 77 * time.Hour
+	for _, slew := range []time.Duration{-4 * time.Microsecond, 0, 4 * time.Microsecond} { // in each step
+		var stopwatch Stopwatch
+		var sent, arrival time.Duration
+		timeFrame := func(queue time.Duration) time.Duration {
+			sent += step + slew
+			arrival += step
+			return stopwatch.Queued(sent, offset+arrival+queue)
+		}
+		for range time.Hour / step {
+			if queued := timeFrame(0); queued > time.Millisecond {
+				t.Fatalf("with a slew of %v and no queue, a frame has queued for %v after %v", slew, queued, arrival)
+			}
+		}
+		for range 30 * time.Second / step {
+			queued := timeFrame(200 * time.Millisecond)
+			if queued < 170*time.Millisecond || queued > 201*time.Millisecond {
+				t.Fatalf("with a slew of %v, a queue of 200 ms is taken for %v", slew, queued)
+			}
+		}
+		if queued := timeFrame(0); queued > time.Millisecond {
+			t.Errorf("with a slew of %v, a queue that has gone is taken for %v", slew, queued)
+		}
+	}
+}
+
+func TestOnlyMostOfTheRelaysCanMakeTheTransitLong(t *testing.T) {
+	var transit transit
+	now := time.Minute
+	usualWith := func(slowRelays int) time.Duration {
+		now += transitEvery
+		for relay := range 10 {
+			queued := time.Millisecond
+			if relay < slowRelays {
+				queued = time.Hour
+			}
+			transit.note(trust.Key{byte(relay)}, queued, now)
+		}
+		return transit.usualWait(now)
+	}
+	if usual := usualWith(5); usual != time.Millisecond {
+		t.Errorf("half of the relays make it %v", usual)
+	}
+	if usual := usualWith(6); usual != time.Hour {
+		t.Errorf("a queue that most relays meet is taken for %v", usual)
+	}
+	if usual := transit.usualWait(now + 2*timingLasts); usual != 0 {
+		t.Errorf("it is still %v when no relay is sending", usual)
+	}
+}
