@@ -50,6 +50,9 @@ stream costs its key a host's time at most, and a carrier that invents streams g
 A relay has 100 ms of processor time a second, whatever it carries. By the price list, 4,000 hosts with a checkpoint a minute and a word every five seconds take about
 half of that, and as many for whom it is the spare take another third. That is arithmetic, and not measured. A relay that needs more waits in the hosts' line.
 
+A host's key used to get a millisecond a second for each life that it carried. A hostile relay could pass a thousand hosts' shares on under one stolen key, and so have
+ten times its own terms. A life now adds a thousandth of a relay's terms, which is all that an honest carrier needs for it, and the host's own terms have doubled so that a single host has what it had.
+
 ## Slots
 
 A share used to name its checkpoint by hash, and the server found that in a table of its own making, with a secret multiplier so that no host could crowd it.

@@ -27,17 +27,17 @@ func (a *Account) NewTab() *Tab { return &Tab{account: a} }
 func (t *Tab) Add(now time.Duration, work Work) (debt Work) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.spent.drain(now, float64(ratePerLife))
+	t.spent.drain(now, float64(tabRate))
 	t.spent.used = max(0, t.spent.used+float64(work))
-	return max(0, Work(t.spent.used)-burstPerLife)
+	return max(0, Work(t.spent.used)-tabBurst)
 }
 
 // TryAdd is Add, but only if the stream has no debt. It reports whether that was so.
 func (t *Tab) TryAdd(now time.Duration, work Work) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.spent.drain(now, float64(ratePerLife))
-	if Work(t.spent.used) > burstPerLife {
+	t.spent.drain(now, float64(tabRate))
+	if Work(t.spent.used) > tabBurst {
 		return false
 	}
 	t.spent.used += float64(work)

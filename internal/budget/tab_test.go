@@ -30,7 +30,7 @@ func TestAStreamThatFloodsLeavesItsCarrierTheTimeOfTheOthers(t *testing.T) {
 		if Work(spent.Load()) < 2*Relay.terms().burst+60*Relay.terms().rate {
 			t.Fatal("the stream has not spent more than the relay has")
 		}
-		if !relay.trySpend(Relay.terms().burst - 2*burstPerLife) {
+		if !relay.trySpend(Relay.terms().burst - 2*tabBurst) {
 			t.Error("the relay has paid for the flood")
 		}
 	})
@@ -55,6 +55,30 @@ func TestARelayGainsNothingByNamingStreamsOrCarryingLives(t *testing.T) {
 		}
 		if relay.weight() != terms.weight || relay.mayBuffer(terms.buffers+1) {
 			t.Error("its lives have raised its weight or its memory")
+		}
+	})
+}
+
+// A hostile relay can pass its hosts' new shares on under a stolen host's key, which then carries their lives.
+func TestARelaysLivesAreWorthNoMoreThanItsOwnTermsToAStolenKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, thief := admit(t, newBudget(20_000), Host, 0)
+		for range hostsOfARelay {
+			new(Life).CarriedBy(thief)
+		}
+		const seconds = 60
+		var spent Work
+		for range seconds {
+			time.Sleep(time.Second)
+			for thief.trySpend(Millisecond) {
+				spent += Millisecond
+			}
+		}
+
+		host, relay := Host.terms(), Relay.terms()
+		allowed := host.burst + relay.burst + seconds*(host.rate+relay.rate)
+		if spent > allowed {
+			t.Errorf("it has spent %d ms, and may have %d", spent/Millisecond, allowed/Millisecond)
 		}
 	})
 }

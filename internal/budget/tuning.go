@@ -34,7 +34,7 @@ func (c Class) terms() terms {
 	case Host:
 		// It has buffers for the largest cluster file, which any identity may publish.
 		return terms{
-			rate: Millisecond, burst: 8 * Millisecond,
+			rate: 2 * tabRate, burst: 2 * tabBurst,
 			weight: 1, buffers: 6 << 20,
 			handshakes: 8, handshakesPerSecond: 1,
 		}
@@ -57,7 +57,7 @@ func (c Class) terms() terms {
 		// This is for about four thousand hosts: their checkpoints after a restart, and from then
 		// on their words, and the batches that another relay has brought first.
 		return terms{
-			rate: 100 * Millisecond, burst: 4 * Second,
+			rate: relayRate, burst: relayBurst,
 			weight: 1024, buffers: 64 << 20,
 			handshakes: 32, handshakesPerSecond: 4,
 		}
@@ -65,12 +65,26 @@ func (c Class) terms() terms {
 	return terms{weight: 1}
 }
 
-// A key gets this much more for each life that it carries. The time is enough to offer
-// each life's checkpoint again many times over, after a restart.
+// A relay's processor time, and how many hosts it should be the first choice of.
 const (
-	ratePerLife    = Millisecond
-	burstPerLife   = 8 * Millisecond
+	relayRate     = 100 * Millisecond
+	relayBurst    = 4 * Second
+	hostsOfARelay = 1000
+)
+
+// A host's key gets this much more for each life that it carries, which is what a relay has
+// for each of its hosts. It must be no more, since a hostile relay can pass its hosts' shares on
+// under a stolen host's key. That key then gains only what the relay had anyway.
+const (
+	ratePerLife    = relayRate / hostsOfARelay
+	burstPerLife   = relayBurst / hostsOfARelay
 	buffersPerLife = 64 << 10
+)
+
+// One stream may use this much of its key's processor time before it waits in the hosts' line.
+const (
+	tabRate  = Millisecond
+	tabBurst = 8 * Millisecond
 )
 
 // A life pays for so many live batches. A host cuts twelve a second by itself, and this
