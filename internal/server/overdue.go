@@ -12,8 +12,16 @@ import (
 func (s *Server) watchOverdue() {
 	var turn budget.Turn
 	pay := func(work budget.Work) error { return s.pacer.Pay(s.ctx, &turn, work) }
+
+	// A count reads every stream, so the first waits until the fleet has resumed its writes.
+	rest := time.Duration(s.store.StreamCount()) * firstOverdueRestForLife
 	for {
-		rest := time.Duration(s.store.StreamCount()) * overdueRestForLife
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-time.After(rest):
+		}
+		rest = time.Duration(s.store.StreamCount()) * overdueRestForLife
 		rest = min(max(rest, shortestOverdueRest), longestOverdueRest)
 
 		count, err := s.countOverdue(pay)
@@ -21,12 +29,6 @@ func (s *Server) watchOverdue() {
 			s.counters.overdueLives.Store(count)
 		} else if s.ctx.Err() == nil {
 			s.log.Warn("cannot count the lives that are overdue", "error", err)
-		}
-
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-time.After(rest):
 		}
 	}
 }

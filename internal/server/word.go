@@ -19,7 +19,11 @@ func (in *intake) sayWhatIsHeld(try attempt) error {
 	if err := b.checkInForce(try.burst.Cluster, try.burst.Time); err != nil {
 		return err
 	}
-	held, group, err := b.stream.Held(b.epochNumber, b.hash, &try.burst.Bill)
+	lookUp := b.stream.HeldAtOnce
+	if try.mayWait {
+		lookUp = b.stream.Held
+	}
+	held, group, err := lookUp(b.epochNumber, b.hash, &try.burst.Bill)
 	if err != nil {
 		return err
 	}

@@ -210,6 +210,22 @@ func (h *Holdings) Stretches() []Stretch {
 	return stretches
 }
 
+// WholeEpoch returns the span of an epoch, as an outline has it, if the epoch is whole and
+// not in doubt. Of a chain only the last epoch's span is known.
+func (h *Holdings) WholeEpoch(epoch uint32) (span Span, isKnown bool) {
+	at, found := h.find(epoch)
+	if !found || h.inDoubt(Only(epoch)) {
+		return Span{}, false
+	}
+	s := &h.sections[at]
+	if !s.isWhole() || s.epochs.Last != epoch {
+		return Span{}, false
+	}
+	span = s.spans[0]
+	span.Prev = Hash{}
+	return span, true
+}
+
 func (h *Holdings) withDoubtsAsSections() []section {
 	all := slices.Clone(h.sections)
 	for _, g := range h.doubts {

@@ -3,6 +3,7 @@ package commit
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -22,6 +23,11 @@ type Outbox struct {
 	mu           sync.Mutex
 	conn         *wire.Conn
 	knownVersion uint32 // of the newest cluster file that the carrier has been sent
+
+	// What sendSoon has queued goes with the next message, or else when the timer fires.
+	isFlushDue     bool
+	isTimerRunning bool
+	timer          *time.Timer
 }
 
 // NewOutbox takes over the writing to a carrier's connection. The carrier knows of the given
@@ -45,9 +51,37 @@ func (o *Outbox) Queue(m wire.Message) {
 }
 
 func (o *Outbox) queue(m wire.Message) {
+	o.isFlushDue = true
+	o.add(m)
+}
+
+func (o *Outbox) add(m wire.Message) {
 	if err := o.conn.Queue(m); err != nil {
 		o.conn.Close()
 	}
+}
+
+// sendSoon has a message go with the next receipts. A fleet asks for thousands of words a
+// second, and each would otherwise take a system call and a packet of its own.
+func (o *Outbox) sendSoon(m wire.Message) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.add(m)
+	if o.isTimerRunning {
+		return
+	}
+	o.isTimerRunning = true
+	if o.timer == nil {
+		o.timer = time.AfterFunc(soon, o.flushWhatIsLeft)
+	} else {
+		o.timer.Reset(soon)
+	}
+}
+
+func (o *Outbox) flushWhatIsLeft() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.flush()
 }
 
 // SendFile sends a cluster file, unless the carrier has been sent it already.
@@ -65,10 +99,21 @@ func (o *Outbox) queueFile(cluster *trust.Cluster) {
 	}
 }
 
-// Flush begins to send all that is queued.
+// Flush begins to send all that is queued, unless only sendSoon has queued it.
 func (o *Outbox) Flush() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.isFlushDue {
+		o.flush()
+	}
+}
+
+func (o *Outbox) flush() {
+	o.isFlushDue = false
+	if o.isTimerRunning {
+		o.isTimerRunning = false
+		o.timer.Stop()
+	}
 	if err := o.conn.Flush(); err != nil {
 		o.conn.Close()
 	}

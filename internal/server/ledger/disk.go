@@ -18,9 +18,11 @@ var errEnough = errors.New("enough")
 
 // lookUpPrice returns what it takes to find one of the stream's epochs on the disk. The
 // store reads an index for that, which a thief can make long with fragments.
-func (s *StreamState) lookUpPrice() budget.Work {
+func (s *StreamState) lookUpPrice() budget.Work { return price.LookUp + s.fragmentsPrice() }
+
+func (s *StreamState) fragmentsPrice() budget.Work {
 	fragments := min(s.fragments.Load(), maxFragmentsCharged)
-	return price.LookUp + price.Fragment*budget.Work(fragments)
+	return price.Fragment * budget.Work(fragments)
 }
 
 // readEpoch returns what the disk has of an epoch, which may be nothing.
@@ -31,6 +33,17 @@ func (s *StreamState) readEpoch(number uint32) (*EpochState, error) {
 		return nil
 	})
 	return e, err
+}
+
+// readWholeEpoch is readEpoch from the store's memory, and returns nil where that does not
+// suffice. It leaves out when the epoch was received, so its result must not be loaded or listed.
+func (s *StreamState) readWholeEpoch(number uint32, bill *budget.Work) (*EpochState, error) {
+	*bill += s.fragmentsPrice() + price.ComparedStretch
+	span, isKnown, err := s.ledger.store.WholeEpoch(s.id, number)
+	if !isKnown || err != nil {
+		return nil, err
+	}
+	return storedEpoch(chain.Outline{Epoch: number, Spans: []chain.Span{span}}), nil
 }
 
 // readLowestEpoch returns the lowest of some epochs that the disk has, or else the last of them.
@@ -76,20 +89,6 @@ func (s *StreamState) readCheckpoint(epoch uint32, hash chain.Hash, bill *budget
 		return nil
 	})
 	return found, err
-}
-
-// readNewestCheckpoint returns a checkpoint of the highest epoch on the disk. It returns
-// nil if the read fails, which only means that more signatures are checked.
-func (s *StreamState) readNewestCheckpoint() *chain.Checkpoint {
-	var found *chain.Checkpoint
-	newest := s.ledger.store.Last(s.id)
-	_ = s.ledger.store.Read(s.id, chain.Only(newest), chain.Only(0), false, func(block store.Block) error {
-		if c := checkpointIn(block); c != nil && c.Stream() == s.id {
-			found = c
-		}
-		return errEnough
-	})
-	return found
 }
 
 // checkpointIn returns nil if a block is anything but a checkpoint.

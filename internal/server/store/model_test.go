@@ -24,6 +24,8 @@ type trial struct {
 	model model
 	late  []Record
 	now   int64
+
+	wholeEpochs, newestEpochs int // how often each shortcut has given an answer
 }
 
 func TestRandomHistoriesMatchAModel(t *testing.T) {
@@ -41,6 +43,9 @@ func TestRandomHistoriesMatchAModel(t *testing.T) {
 				r.ask(r.hosts[r.IntN(len(r.hosts))])
 			}
 			r.model.check(t, r.store)
+			if r.wholeEpochs == 0 || r.newestEpochs == 0 {
+				t.Errorf("WholeEpoch has answered %d times, and ReadNewest %d", r.wholeEpochs, r.newestEpochs)
+			}
 			if d := r.store.TakeLosses(); r.store.Losses() > 0 {
 				t.Fatal("false alarm:", d)
 			}
@@ -113,6 +118,7 @@ func (r *trial) ask(h *host) {
 	r.model.checkRange(r, r.store, h.stream, chain.Range{First: min(a, b), Last: max(a, b)})
 
 	r.model.checkStretches(r, r.store, h.stream)
+	r.checkShortcuts(h)
 
 	w := chain.Whole
 	if r.IntN(2) == 0 {
@@ -140,5 +146,34 @@ func (r *trial) ask(h *host) {
 	}
 	if got, err := r.store.Before(h.stream, a); err != nil || got != before {
 		r.Fatalf("Before(%d) = %d, %v; want %d", a, got, err, before)
+	}
+}
+
+// checkShortcuts demands that WholeEpoch and ReadNewest say what the long way does, if they say anything.
+func (r *trial) checkShortcuts(h *host) {
+	outlines := r.model.outlines(h.stream, chain.Everything)
+	for _, o := range outlines {
+		span, isKnown, err := r.store.WholeEpoch(h.stream, o.Epoch)
+		must(r, err)
+		if !isKnown {
+			continue
+		}
+		r.wholeEpochs++
+		if !slices.Equal(o.Spans, []chain.Span{span}) {
+			r.Fatalf("WholeEpoch(%d) = %+v, want %+v", o.Epoch, span, o.Spans)
+		}
+	}
+
+	newest, err := r.store.ReadNewest(h.stream)
+	must(r, err)
+	if newest == nil {
+		return
+	}
+	r.newestEpochs++
+	want := outlines[len(outlines)-1]
+	size, err := r.store.Size(h.stream, want.Epoch)
+	must(r, err)
+	if !reflect.DeepEqual(newest.Outline, want) || newest.Size != size || newest.Checkpoint.Hash() != want.Spans[0].Checkpoint {
+		r.Fatalf("ReadNewest = %+v, want %+v of %d bytes", newest, want, size)
 	}
 }

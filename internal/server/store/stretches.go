@@ -105,10 +105,31 @@ func (a *account) fileChanged(f *file) {
 // expired or purged. It reads nothing from the disk, unless the stream has just had a
 // loss, a rival or a record twice.
 func (s *Store) Stretches(name chain.Stream) ([]chain.Stretch, error) {
+	held, err := s.holdings(name)
+	if err != nil {
+		return nil, err
+	}
+	return held.Stretches(), nil
+}
+
+// WholeEpoch returns the one span of an epoch that is held without a hole or a rival, if that is
+// known without an index. So it is for the last two epochs of an ordinary stream. It reads the
+// disk only when Stretches would.
+func (s *Store) WholeEpoch(name chain.Stream, epoch uint32) (span chain.Span, isKnown bool, err error) {
+	held, err := s.holdings(name)
+	if err != nil || !s.unexpired(name).Has(epoch) {
+		return chain.Span{}, false, err
+	}
+	span, isKnown = held.WholeEpoch(epoch)
+	return span, isKnown, nil
+}
+
+// holdings adds the logs to what the segments hold of a stream.
+func (s *Store) holdings(name chain.Stream) (*chain.Holdings, error) {
 	s.catchUp()
 	st := s.streams.find(name)
 	if st == nil {
-		return nil, nil
+		return new(chain.Holdings), nil
 	}
 	v, inSegments, err := s.accountOf(st)
 	if err != nil {
@@ -129,7 +150,7 @@ func (s *Store) Stretches(name chain.Stream) ([]chain.Stretch, error) {
 	if len(held.Doubts()) > 0 {
 		held = s.settleBriefly(st, held, segmentsAndLogs)
 	}
-	return held.Stretches(), nil
+	return held, nil
 }
 
 // accountOf returns a view, and what its segments hold of a stream.
