@@ -369,6 +369,23 @@ func TestOneStreamsJunkDoesNotHoldUpTheOthersOnItsConnection(t *testing.T) {
 	})
 }
 
+// After a restart all hosts come at once. Their backlogs are together far more than the queues hold.
+func TestACrowdOfNewStreamsIsNotRefusedForItsBacklogs(t *testing.T) {
+	b := newBench(t)
+	me := wire.AsRelay(b.addRelay())
+	b.start(all[:7]...)
+	b.ready(0)
+	var items []any
+	for n := range 600 {
+		h := b.Enroll(fmt.Sprint("web-", n), 1)
+		items = append(items, h.Begin())
+		for range 4 {
+			items = append(items, h.Batch(chain.More, make([]byte, 24<<10)))
+		}
+	}
+	b.carrierAs(me).saves(items...)
+}
+
 // Showing a rival means reading it, and so waiting until it is on the disk.
 func TestAStreamThatWaitsForTheDiskDoesNotHoldUpTheOthers(t *testing.T) {
 	forBothCarriers(t, func(b *bench, me *wire.Credentials) {
