@@ -35,7 +35,7 @@ const (
 
 	// After this long, and at the next tick, a request does without a server's answer.
 	questionPatience  = time.Second
-	resendingPatience = 30 * time.Second
+	resendingPatience = 20 * time.Second
 )
 
 // What a server pays for the work that it causes in vain (R26).

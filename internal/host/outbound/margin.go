@@ -47,9 +47,9 @@ type survey struct {
 
 // A resending brings one server what the last survey showed it to lack, one request at a time.
 type resending struct {
-	request *request // nil unless one is under way
-	endsAt  time.Time
-	count   int // how many there have been
+	request *request  // nil unless one is under way
+	endsAt  time.Time // no further request follows from then on
+	count   int       // how many there have been
 
 	rest      time.Duration
 	restUntil time.Time
@@ -147,8 +147,9 @@ func (o *Outbox) reviewMargin(h *hostQueue, now time.Time) {
 		if resending.request == nil {
 			continue
 		}
-		if resending.request.isOpen() && now.Before(resending.endsAt) {
-			o.reviewHostsAt(resending.endsAt)
+		givenUpAt := resending.request.since.Add(resendPatience)
+		if resending.request.isOpen() && now.Before(givenUpAt) {
+			o.reviewHostsAt(givenUpAt)
 		} else {
 			o.endResending(resending)
 		}
@@ -358,7 +359,6 @@ func (o *Outbox) beginResending(h *hostQueue, server int, lastWasInVain bool, no
 
 	// However slowly this route goes, the other one gets its turn.
 	resending.endsAt = now.Add(longestResending)
-	o.reviewHostsAt(resending.endsAt)
 	o.resendNext(h, route, server, 0, now)
 }
 
@@ -373,7 +373,7 @@ func (o *Outbox) resendNext(h *hostQueue, r *Route, server int, fromEpoch uint32
 			continue
 		}
 		isOfAnotherEpoch := len(items) > 0 && it.Checkpoint.Epoch != items[0].Checkpoint.Epoch
-		if isOfAnotherEpoch || !fitsWindow(size, it.shareSize(), resendSize) {
+		if isOfAnotherEpoch || len(items) == resendBatches || !fitsWindow(size, it.shareSize(), resendSize) {
 			break
 		}
 		it.missingOn = it.missingOn.Without(server)
@@ -386,6 +386,7 @@ func (o *Outbox) resendNext(h *hostQueue, r *Route, server int, fromEpoch uint32
 	}
 	what := Request{Kind: Resend, Host: h.index, Checkpoint: items[0].Checkpoint, Server: server, Items: items}
 	m.resendings[server].request = o.openRequest(r, what, size, now)
+	o.reviewHostsAt(now.Add(resendPatience))
 	o.stats.Resent += uint64(len(items))
 }
 
@@ -397,8 +398,9 @@ func (o *Outbox) Resent(r *Route, id uint64, tookAll bool, now time.Time) (wasOp
 		return false
 	}
 	h := &o.hosts[q.Host]
-	h.margin.resendings[q.Server].request = nil
-	if tookAll {
+	resending := &h.margin.resendings[q.Server]
+	resending.request = nil
+	if tookAll && now.Before(resending.endsAt) {
 		o.resendNext(h, r, q.Server, q.Checkpoint.Epoch, now)
 	}
 	return true

@@ -180,6 +180,35 @@ func TestAServerThatClaimsToLackEverythingIsResentLittle(t *testing.T) {
 	}
 }
 
+// When a server returns to a whole fleet, each request waits its turn at the relay.
+func TestWhatWaitsAtAnHonestRelayIsNotResentByTheOther(t *testing.T) {
+	t.Parallel()
+	s := newStarving(t, 1, 2)
+	s.silent = lastThree.Without(9)
+	s.writeEpoch(0, 2, 3*resendBatches)
+	const queueing, step = 15 * time.Second, 100 * time.Millisecond
+	for range 2 * time.Minute / step {
+		for _, route := range slices.Collect(s.box.routes) {
+			for _, request := range s.requests(route) {
+				if request.Kind == Resend {
+					for range queueing / step {
+						s.pass(step)
+					}
+					if _, isOpen := s.box.Requested(route, request.ID); !isOpen {
+						t.Fatal("the host has given up on a request that the relay still has")
+					}
+				}
+				s.answer(route, request)
+				s.review()
+			}
+		}
+		s.pass(step)
+	}
+	if s.resentTo[9] != 3*resendBatches {
+		t.Errorf("%d shares were resent for %d batches", s.resentTo[9], 3*resendBatches)
+	}
+}
+
 func TestWhatTheSpoolHasDroppedIsLeftToRepair(t *testing.T) {
 	t.Parallel()
 	s := newStarving(t, 1, 0)

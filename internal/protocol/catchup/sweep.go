@@ -240,7 +240,7 @@ type Visit struct {
 
 	entriesBefore [disperse.Servers]uint64
 	// For MayLeaveToHost.
-	isFarBehind    bool
+	allBehind      uint64 // entries, of all streams
 	passAge        time.Duration
 	entriesAtFirst uint64
 }
@@ -289,7 +289,7 @@ func (t *Tracker) beginVisit(l *lag, lane *lane, now time.Duration) *Visit {
 		lag:            l,
 		lane:           lane,
 		entriesBefore:  a.pass.entries,
-		isFarBehind:    t.behindEntries >= farBehind,
+		allBehind:      t.behindEntries,
 		passAge:        now - a.passBegan,
 		entriesAtFirst: a.entriesAtFirst,
 	}
@@ -301,13 +301,19 @@ func (t *Tracker) beginVisit(l *lag, lane *lane, now time.Duration) *Visit {
 // A host resends one share where repair fetches four. That matters only to a server that is
 // far behind. The host gets a while to begin, and earns more time by what it has filled, so
 // one that has nothing to resend, or a thief, holds up its own stream for a bounded time.
+//
+// The hosts of a fleet have to queue for the link. To repair a stream whose shares are in
+// that queue would bring five in all, so a host also gets time for what the others have to resend.
 func (v *Visit) MayLeaveToHost() bool {
-	if !v.isFarBehind || v.entriesAtFirst == 0 {
+	if v.allBehind < farBehind || v.entriesAtFirst == 0 {
 		return false
 	}
-	left := float64(believedEntries(v.Pass.entries)) / float64(v.entriesAtFirst)
+	ownBehind := believedEntries(v.Pass.entries)
+	left := float64(ownBehind) / float64(v.entriesAtFirst)
 	earned := time.Duration((1 - min(left, 1)) * float64(longestResending))
-	return v.passAge < resendingBegins+earned
+	othersBehind := v.allBehind - min(ownBehind, v.allBehind)
+	queueing := time.Duration(min(othersBehind, mostQueuedEntries)) * resendingOfAnEntry
+	return v.passAge < resendingBegins+earned+queueing
 }
 
 // endVisit takes a visit back, and decides when its stream gets the next one, if ever.

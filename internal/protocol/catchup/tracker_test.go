@@ -548,6 +548,26 @@ func TestAHostIsLeftToResendOnlyWhileThatGetsSomewhere(t *testing.T) {
 	}
 }
 
+func TestAHostIsGivenTimeToQueueBehindTheOthers(t *testing.T) {
+	mayLeave := func(othersBehind uint64, after time.Duration) bool {
+		const own = 1000
+		visit := &Visit{Pass: new(Pass), allBehind: own + othersBehind, entriesAtFirst: own, passAge: after}
+		for peer := range visit.Pass.entries {
+			visit.Pass.entries[peer] = own
+		}
+		return visit.MayLeaveToHost()
+	}
+	if !mayLeave(30_000_000, 30*time.Second) {
+		t.Error("a stream is repaired while its host has had no turn")
+	}
+	if mayLeave(2_000_000, 30*time.Second) {
+		t.Error("a stream is still left to its host when the others are done")
+	}
+	if mayLeave(1<<60, 2*time.Minute) {
+		t.Error("an empty disk waits for hosts that cannot refill it")
+	}
+}
+
 // The sweep's invariant, under random orders of lists, failures and visits. Peers 0 to 3
 // hold a saved batch that this server never gets. The others say whatever they like.
 func TestWhatIsLackingStaysUnsettledWhateverTheOthersDo(t *testing.T) {

@@ -40,6 +40,9 @@ const (
 	resendingBegins  = 7 * time.Second
 	longestResending = time.Minute
 	resendingRest    = 2500 * time.Millisecond
+	// Other hosts' entries earn it this much each, which is about what a busy link has to spare.
+	resendingOfAnEntry = time.Microsecond
+	mostQueuedEntries  = 60_000_000
 
 	// believeAfreshEvery is the longest that a cleared doubt stays cleared.
 	believeAfreshEvery = 10 * time.Minute
