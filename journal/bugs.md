@@ -650,12 +650,10 @@ nothing about the hosts that it kept. *Fix:* the summary counts each report's ow
 flag would let an audit tell the two apart, but would tell the servers too. A kept host is rebuilt if the servers show a new purge.
 (`TestRefusalsAreInEverySummary`, `TestARoundSaysWhatHasExpired`, `TestAFolderThatIsResumedLearnsOfAPurge`)
 
-### A resumed folder kept a gap that the host had filled
+### An honest running host was called damaged
 
-Found by rebuilding a running host whose relays drop batches. *Cause:* a later batch reached the servers before an earlier one, which is a gap by R20, and a
-folder kept every finished report. *Fix:* a host whose only damage is gaps is read again, and replaced if the missing entries are proven. To replace it
-in any case would let servers turn a gap into an open end by withholding more. The first verdict is still a false alarm, and is in the known issues: receipts are sealed late,
-so a milder name for a hole that none covers could also go to a saved entry's loss. (`TestAFolderThatIsResumedLearnsThatAGapWasFilled`, `TestAGapIsTakenBackOnlyForAProof`)
+Found by rebuilding a running host whose relays drop batches. *Cause:* a later batch reached the servers before an earlier one, and R20 called every
+hole before something proven a gap. *Fix:* R35, which [has its own page](lost-or-on-its-way.md). (`TestRelaysCannotMakeARunningHostDamaged`)
 
 ### With many wipes after an expiry, a rebuild gave a false gap, or a thief's entry as valid
 

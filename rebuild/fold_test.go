@@ -38,7 +38,7 @@ func TestEveryLossIsNamedExactly(t *testing.T) {
 		signedEpochs := shown.signedEpochs()
 		first, last := uint64(1+lost%7), uint64(8+lost%11)
 		for _, w := range []chain.Window{numbers(first, last), times(timeOf(first), timeOf(last))} {
-			shown.accountsFor(t, shown.fold(t, w, nil, 0, signedEpochs), first, last, w.To == last)
+			shown.accountsFor(t, shown.fold(t, w, nil, lastEpochOf(signedEpochs), signedEpochs), first, last, w.To == last)
 		}
 	}
 }

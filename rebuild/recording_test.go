@@ -112,7 +112,7 @@ func (s *script) runLives(t *testing.T, w chain.Window, others ...*script) *outc
 	for server := range disperse.Servers {
 		statement := &chain.Statement{Question: question, Server: uint8(server), ClusterDigest: s.World.Cluster.Digest(), State: chain.Ready}
 		for _, life := range lives {
-			statement.Lives = append(statement.Lives, chain.Life{Life: life.Enrollment.Life, Epochs: chain.Only(uint32(len(life.epochs)))})
+			statement.Lives = append(statement.Lives, chain.Life{Life: life.Enrollment.Life, Epochs: chain.Only(uint32(len(life.epochs))), LastIndex: chain.MaxEpochBatches})
 		}
 		statement.Sign(s.World.Cluster.ID(), s.World.Servers[server].Link())
 		check(t, r.Statement(statement))

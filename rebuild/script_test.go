@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"reflect"
@@ -34,7 +35,9 @@ type script struct {
 	hidden map[chain.Position]bool
 	silent disperse.Set
 	later  time.Duration
-	quick  bool // no evidence, for tests of thousands of cases
+	// horizon is the last position that the statements name. If it is zero, that is the end of the last epoch.
+	horizon chain.Position
+	quick   bool // no evidence, for tests of thousands of cases
 
 	cut           *trust.Cut
 	cutShownBy    disperse.Set // in their statements
@@ -206,8 +209,10 @@ func (s *script) fold(t testing.TB, w chain.Window, receipts []*chain.LastSaved,
 		r.req.Evidence = nil
 	}
 	check(t, r.Begin(s.World.Cluster, question))
+	horizon := cmp.Or(s.horizon, at(head, chain.MaxEpochBatches))
+	held := chain.Life{Life: 1, Epochs: chain.Only(horizon.Epoch), LastIndex: horizon.Index}
 	for server := range up.All() {
-		statement := &chain.Statement{Question: question, Server: uint8(server), State: chain.Ready, Lives: []chain.Life{{Life: 1, Epochs: chain.Only(head)}}}
+		statement := &chain.Statement{Question: question, Server: uint8(server), State: chain.Ready, Lives: []chain.Life{held}}
 		statement.ClusterDigest = s.World.Cluster.Digest()
 		if s.cutShownBy.Has(server) {
 			statement.Lives[0].Cut = s.cut
@@ -231,13 +236,17 @@ func (s *script) fold(t testing.TB, w chain.Window, receipts []*chain.LastSaved,
 // run folds all that is shown, and checks that the evidence says the same.
 func (s *script) run(t testing.TB, w chain.Window, receipts []*chain.LastSaved) *outcome {
 	t.Helper()
-	signedEpochs, head := s.signedEpochs(), uint32(0)
-	if len(signedEpochs) > 0 {
-		head = signedEpochs[len(signedEpochs)-1].Epoch
-	}
-	o := s.fold(t, w, receipts, head, signedEpochs)
+	signedEpochs := s.signedEpochs()
+	o := s.fold(t, w, receipts, lastEpochOf(signedEpochs), signedEpochs)
 	o.sameOffline(t, s.World.Cluster)
 	return o
+}
+
+func lastEpochOf(signedEpochs []*proof.SignedEpoch) uint32 {
+	if len(signedEpochs) == 0 {
+		return 0
+	}
+	return signedEpochs[len(signedEpochs)-1].Epoch
 }
 
 func (o *outcome) sameOffline(t testing.TB, cluster *trust.Cluster) {

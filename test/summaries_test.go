@@ -61,32 +61,3 @@ func TestAKeptVerdictThatTheServersCannotConfirmIsIncomplete(t *testing.T) {
 	must(t, c.WaitReady(t.Context(), cluster.All()...))
 	investigate(t, c, 0, args, "1 hosts intact", "1 were kept from an earlier run")
 }
-
-// Servers that hide a batch for a while look the same as a batch that is still on its way.
-func TestAFolderThatIsResumedLearnsThatAGapWasFilled(t *testing.T) {
-	t.Parallel()
-	c := labtest.Up(t, "web-1")
-	for range 6 {
-		emitText(t, c, "web-1", "line\n")
-	}
-	dir := t.TempDir()
-	args := []string{"rebuild", "web-1", "--out", dir, "--format", "raw"}
-	restartAll := func(how string) {
-		must(t, c.Stop(cluster.All()...))
-		must(t, c.StartHostile(t.Context(), how, cluster.All()...))
-		must(t, c.WaitReady(t.Context(), cluster.All()...))
-	}
-	restartAll("drop")
-	investigate(t, c, 4, args, "1 damaged")
-
-	// To withhold the end as well does not make the loss milder.
-	restartAll("truncate")
-	investigate(t, c, 4, args, "1 damaged", "1 were kept from an earlier run")
-
-	restartAll("")
-	investigate(t, c, 0, args, "1 hosts intact")
-	earlier, err := filepath.Glob(filepath.Join(dir, "earlier", "web-1@*", "report.json"))
-	if err != nil || len(earlier) != 1 {
-		t.Errorf("the earlier attempts are %q (%v)", earlier, err)
-	}
-}

@@ -7,7 +7,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
-from notation import H, L, MAC, SERVERS, Reader, Refused, require, signed, sized, u8, u32, u64, whole, wrap
+from notation import H, L, MAC, SERVERS, Reader, Refused, require, signed, sized, u8, u16, u32, u64, whole, wrap
 from trust import Enrollment, read_receipts
 
 LEVELS = 7
@@ -53,14 +53,15 @@ class Header:
         self.checkpoint, self.index, self.first_seq = r.take(32), r.uint(4, 1, 8192), r.uint(8, 1, 2**62)
         self.count, self.min_time, self.max_time = r.uint(4), r.time(), r.time()
         front = r.since(start)
-        self.size, flags, self.prev, self.root = r.uint(4, 256, 2**21), r.uint(1, high=4 + STOP), r.take(32), r.take(32)
+        self.size, flags, self.unsaved = r.uint(4, 256, 2**21), r.uint(1, high=4 + STOP), r.uint(2, high=self.index)
+        self.prev, self.root = r.take(32), r.take(32)
         self.end = flags % 4  # the rest says that the batch has a source note, which only an audit needs
         require(self.end <= STOP, "a header has an unknown end")
         self.fingerprint, self.signature = H(L("header") + r.since(start)), r.take(64)
         require(self.size % 256 == 0 and self.count <= self.size // 18, "a header has a bad size or count")
         require(self.min_time <= self.max_time, "a header's times are out of order")
         self.next_seq = self.first_seq + self.count
-        self.bound = front + u8(flags)
+        self.bound = front + u8(flags) + u16(self.unsaved)
 
     def fits(self, checkpoint):
         return (self.checkpoint == checkpoint.hash

@@ -101,6 +101,10 @@ def u8(n):
     return bytes([n])
 
 
+def u16(n):
+    return n.to_bytes(2, "big")
+
+
 def u32(n):
     return n.to_bytes(4, "big")
 

@@ -268,7 +268,7 @@ def version_obeyed_before(time, cluster, version, digest, receipts):
 
 Window = namedtuple("Window", "first last since until")
 Question = namedtuple("Question", "nonce host window")
-HeldLife = namedtuple("HeldLife", "life cut epochs start touching")
+HeldLife = namedtuple("HeldLife", "life cut epochs last_index start touching")
 
 
 def read_question(r):
@@ -278,7 +278,7 @@ def read_question(r):
 def read_life(r):
     life, has_cut = r.uint(4), r.uint(1, high=1)
     cut = Cut(r) if has_cut else None
-    return HeldLife(life, cut, r.range(), r.uint(4), r.list(lambda r: r.range(), 64))
+    return HeldLife(life, cut, r.range(), r.uvar(8192), r.uint(4), r.list(lambda r: r.range(), 64))
 
 
 class Statement:

@@ -62,6 +62,9 @@ class Case:
         else:
             self.findings.append({"kind": kind, "life": life, "first": first} | ({"last": last} if last else {}))
 
+    def add_unsaved(self, life, first, last):
+        self.findings.append({"kind": "open-end", "life": life, "first": first} | ({"count": last - first + 1} if last else {}))
+
     def add_source(self, life, first, note):
         finding = {"kind": "source", "life": life, "first": first, "source": note.source, "trouble": note.trouble}
         self.findings.append(finding | ({"count": note.count} if note.count else {}))
@@ -244,6 +247,8 @@ def main(arguments, out):
         return 1
     for f in report["findings"]:
         place = f"{f['first']} to {f['last']}" if "last" in f else f"at {f['first']}"
+        if f["kind"] == "open-end" and "count" in f:
+            place = f"{f['first']} to {f['first'] + f['count'] - 1}, not yet arrived"
         if f["kind"] == "stopped":
             place += f", from {f['since']} to {f['until']}"
         print(f"{f['kind']}: life {f['life']}, {place}", file=sys.stderr)

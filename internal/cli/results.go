@@ -193,10 +193,10 @@ func placeOf(f rebuild.Finding) string {
 		return ""
 	case f.Kind == rebuild.Purged:
 		return fmt.Sprintf("life %d, from %d: ", f.Life, f.First)
-	case f.Last == 0:
+	case f.LastMissing() == 0:
 		return fmt.Sprintf("life %d, at %d: ", f.Life, f.First)
 	}
-	return fmt.Sprintf("life %d, %d to %d: ", f.Life, f.First, f.Last)
+	return fmt.Sprintf("life %d, %d to %d: ", f.Life, f.First, f.LastMissing())
 }
 
 // A resultFile is readable only by its owner, and gets its name only once it is

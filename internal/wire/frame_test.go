@@ -61,7 +61,7 @@ func samples() []wire.Message {
 		&wire.Refusal{ID: 9, Reason: wire.Error{Code: wire.CodeRival, Text: "taken"}, Rival: rival},
 		&wire.AskStatus{}, &wire.Status{State: chain.CatchingUp, ClusterVersion: 1, Time: 2, BehindEntries: 3, RepairRate: 4, Unrepaired: 5, Unsettled: 8, UnverifiedBytes: 10, DiskFree: 6, DiskTotal: 7, DiskFull: true, ClusterDigest: [32]byte{9}},
 		&wire.AskStatement{Question: question},
-		&wire.Statement{Statement: chain.Statement{Question: question, Server: 1, Time: 2, Lives: []chain.Life{{Life: 1, Cut: cut, Epochs: some, Start: 3, Touched: []chain.Range{some}}}}},
+		&wire.Statement{Statement: chain.Statement{Question: question, Server: 1, Time: 2, Lives: []chain.Life{{Life: 1, Cut: cut, Epochs: some, LastIndex: 200, Start: 3, Touched: []chain.Range{some}}}}},
 		&wire.AskOutlines{Stream: stream, Epochs: some}, &wire.AskHeads{}, &wire.AskStretches{},
 		&wire.AskUsage{}, &wire.Usage{Stream: stream, Bytes: 1},
 		&wire.AskEpochSizes{Stream: stream}, &wire.EpochSize{Epoch: 1, Received: 2, FirstSeq: 3, Bytes: 4},

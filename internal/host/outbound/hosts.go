@@ -80,11 +80,21 @@ func mayLeaveHost(epoch, erasedThrough uint32) bool {
 	return epoch <= erasedThrough
 }
 
+// mayOvertake reports whether an item may be offered while an earlier one, or the item itself,
+// is its host's oldest that is not saved (R35). A rebuild that finds the item relies on this.
+func mayOvertake(it, oldest *Item) bool {
+	mustBeSaved := chain.SavedWhenSent(it.Position(), it.Header.End)
+	return oldest.Position().Compare(mustBeSaved) > 0
+}
+
 // release lets out those of a host's items that may now be offered.
 func (o *Outbox) release(h *hostQueue, now time.Time) {
 	wasIdle := h.released == 0
 	for _, it := range h.unsettled[h.released:] {
 		if !mayLeaveHost(it.Checkpoint.Epoch, h.erasedThrough) {
+			break
+		}
+		if !mayOvertake(it, h.unsettled[0]) {
 			break
 		}
 		endsEpoch := it.Header.End != chain.More
@@ -118,6 +128,9 @@ func (o *Outbox) settleInOrder(h *hostQueue, now time.Time) {
 	h.released -= ready
 	h.pace.Backlog -= cost
 	o.progress.add(h, cost, now)
+	if h.released < len(h.unsettled) {
+		o.release(h, now)
+	}
 }
 
 // finish marks an item as needing no more receipts, and frees its shares. A server

@@ -222,3 +222,37 @@ func TestAHostThatStopsLeavesTheOthersGoing(t *testing.T) {
 		t.Errorf("%d bytes of shares are kept, %d are open, and host %d would speak", r.box.cached, route.openBytes, r.box.NextRunning(0))
 	}
 }
+
+// R35.
+func TestAStopWaitsUntilAllBeforeItIsSaved(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 0)
+	checkpoint := r.open(0, 2)
+	first := r.batch(0, 256)
+	second := r.batch(0, 256)
+	stop := r.newBatch(0, 256)
+	stop.Header.End = chain.Stop
+	r.spool(stop, nil)
+	nextRun := r.open(0, 3)
+
+	offers := r.requests(r.box.main)
+	r.expectOffers(offers, checkpoint, first, second)
+	r.save(r.box.main, offers[0], offers[2])
+	r.expectOffers(r.requests(r.box.main))
+	r.save(r.box.main, offers[1])
+	r.expectOffers(r.requests(r.box.main), stop, nextRun)
+}
+
+// R35.
+func TestOnlySoManyEpochsAreOnTheirWay(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 0)
+	var checkpoints []*Item
+	for epoch := range uint32(chain.MaxUnsavedEpochs + 2) {
+		checkpoints = append(checkpoints, r.open(0, epoch+2))
+	}
+	offers := r.requests(r.box.main)
+	r.expectOffers(offers, checkpoints[:chain.MaxUnsavedEpochs]...)
+	r.save(r.box.main, offers[0])
+	r.expectOffers(r.requests(r.box.main), checkpoints[chain.MaxUnsavedEpochs])
+}

@@ -46,8 +46,6 @@ func (f *folder) rebuildHost(ctx context.Context, host string) (*rebuild.Report,
 		if !f.wasPurgedSince(before, orders) {
 			if !areAll {
 				markUnconfirmed(before)
-			} else if hasOnlyGaps(before) {
-				return f.rebuildIfFilled(ctx, before)
 			}
 			f.kept.Add(1)
 			return before, nil
@@ -60,19 +58,6 @@ func (f *folder) rebuildHost(ctx context.Context, host string) (*rebuild.Report,
 		return nil, err
 	}
 	return report, f.shelver.add(host)
-}
-
-// rebuildIfFilled replaces an earlier round's report if its gaps have been filled, and else keeps it.
-func (f *folder) rebuildIfFilled(ctx context.Context, before *rebuild.Report) (*rebuild.Report, error) {
-	after, err := f.write(ctx, before.Host)
-	if err != nil && !errors.Is(err, rebuild.ErrUnknownHost) {
-		return nil, err
-	}
-	if err == nil && fillsGaps(before, after) {
-		return after, f.shelver.add(before.Host)
-	}
-	f.kept.Add(1)
-	return before, nil
 }
 
 // rebuildAgain is for a host that this round has left unfinished. It returns nil, and leaves

@@ -77,11 +77,11 @@ func newHost(r *rebuild.Report, maxRows int) *host {
 func unprovenIn(f rebuild.Finding) uint64 {
 	look := wordsFor(f.Kind).Look
 	isLoss := look == missing || look == waiting
-	hasBothEnds := f.First != 0 && f.Last >= f.First
+	hasBothEnds := f.First != 0 && f.LastMissing() >= f.First
 	if !isLoss || !hasBothEnds {
 		return 0
 	}
-	return f.Last - f.First + 1
+	return f.LastMissing() - f.First + 1
 }
 
 // routine reports whether a host has only what every running host has while a

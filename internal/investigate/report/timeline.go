@@ -59,7 +59,7 @@ func segmentsOf(life rebuild.Life, findings []rebuild.Finding) (all []segment) {
 			look:  words.Look,
 			title: words.Name + ": " + position(f),
 			first: f.First,
-			next:  max(f.First, f.Last+1),
+			next:  max(f.First, f.LastMissing()+1),
 			from:  f.Time,
 		}
 		if !f.Since.IsZero() || s.look == troubled {

@@ -92,8 +92,8 @@ func position(f rebuild.Finding) string {
 		return "whole host"
 	case f.First == 0:
 		return "whole life"
-	case f.Last >= f.First:
-		return span(f.First, f.Last)
+	case f.LastMissing() >= f.First:
+		return span(f.First, f.LastMissing())
 	case f.Kind == rebuild.Unavailable || f.Kind == rebuild.Purged:
 		return "from " + number(f.First)
 	}

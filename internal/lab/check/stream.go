@@ -183,7 +183,7 @@ func (s *stream) judgeFindings(report *answer) {
 
 func (s *stream) explains(f finding) bool {
 	killed := slices.ContainsFunc(s.runs, func(r run) bool { return !r.stopped() })
-	// Past a dead host's last saved entry, faulty servers choose what is left of it (R20).
+	// Past a dead host's last saved entry, faulty servers choose how much is left of it (R20).
 	unsaved := s.dead() && f.First > s.savedThrough && (s.Faults || s.Hostile+s.Down > 0)
 	switch f.Kind {
 	case "open-end":
@@ -193,7 +193,7 @@ func (s *stream) explains(f finding) bool {
 	case "unavailable":
 		return unsaved || !s.canTestify()
 	case "gap", "altered":
-		return unsaved || s.Overrun
+		return s.Overrun // what a dead host left unsaved is no damage (R35)
 	case "rejected-share":
 		return s.Lied
 	case "refused":

@@ -13,7 +13,7 @@ import (
 // fingerprint. All headers come first, so they can be sent without the data.
 
 // minRunHeader is the least that one header takes in a run.
-const minRunHeader = 4 + 32 + 64
+const minRunHeader = 5 + 32 + 64
 
 // RunLen returns how many of the leading shares make one run.
 func RunLen(shares []Share) int {
@@ -28,8 +28,8 @@ func RunLen(shares []Share) int {
 // a source note pays for it.
 const packedTroubled = 1 << 16
 
-// AppendPacked appends what the header before does not tell of h: its count, size, flags
-// and times. The times count from the given one.
+// AppendPacked appends what the header before does not tell of h: its count, size, flags,
+// unsaved positions and times. The times count from the given one.
 func (h *Header) AppendPacked(b []byte, from int64) []byte {
 	packed := h.Size/disperse.Unit<<2 | uint32(h.End)
 	if h.Troubled {
@@ -37,6 +37,7 @@ func (h *Header) AppendPacked(b []byte, from int64) []byte {
 	}
 	b = codec.Uvarint(b, h.Count)
 	b = codec.Uvarint(b, packed)
+	b = codec.Uvarint(b, uint32(h.Unsaved))
 	b = codec.Varint(b, h.MinTime-from)
 	return codec.Varint(b, h.MaxTime-h.MinTime)
 }
@@ -49,6 +50,7 @@ func (h *Header) ReadPacked(r *codec.Reader, from int64) {
 	packed &^= packedTroubled
 	h.Size = packed >> 2 * disperse.Unit
 	h.End = End(packed & 3)
+	h.Unsaved = uint16(r.Uvarint(MaxEpochBatches))
 	h.MinTime = from + r.Varint()
 	h.MaxTime = h.MinTime + r.Varint()
 }

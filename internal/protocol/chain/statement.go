@@ -83,11 +83,12 @@ type Statement struct {
 
 // A Life is what a server holds of one stream.
 type Life struct {
-	Life    uint32
-	Cut     *trust.Cut // the highest that the server has, or nil; its signature is not checked by Read
-	Epochs  Range      // the lowest and the highest held; zero if none is
-	Start   uint32     // the lowest epoch that reaches the window; 0 if none does
-	Touched []Range    // the epochs that touch the window, in order
+	Life      uint32
+	Cut       *trust.Cut // the highest that the server has, or nil; its signature is not checked by Read
+	Epochs    Range      // the lowest and the highest held; zero if none is
+	LastIndex uint32     // the highest held in the last of those epochs; it may be too low, but never too high (R35)
+	Start     uint32     // the lowest epoch that reaches the window; 0 if none does
+	Touched   []Range    // the epochs that touch the window, in order
 }
 
 // StreamOf returns the stream that a cut shortens.
@@ -102,6 +103,7 @@ func (s *Statement) appendBody(b []byte) []byte {
 		b = codec.U32(b, l.Life)
 		b = trust.AppendOptionalCut(b, l.Cut)
 		b = l.Epochs.Append(b)
+		b = codec.Uvarint(b, l.LastIndex)
 		b = codec.U32(b, l.Start)
 		b = codec.Uvarint(b, len(l.Touched))
 		for _, g := range l.Touched {
@@ -121,7 +123,7 @@ func (s *Statement) Read(r *codec.Reader) {
 	r.Fill(s.ClusterDigest[:])
 	s.Time = r.I64()
 	s.State = State(r.U8(uint8(Ready)))
-	s.Lives = make([]Life, r.Count(MaxLives, 18))
+	s.Lives = make([]Life, r.Count(MaxLives, 19))
 	for i := range s.Lives {
 		l := &s.Lives[i]
 		l.Life = r.U32()
@@ -133,6 +135,7 @@ func (s *Statement) Read(r *codec.Reader) {
 			r.Fail()
 		}
 		l.Epochs.Read(r)
+		l.LastIndex = uint32(r.Uvarint(MaxEpochBatches))
 		l.Start = r.U32()
 		l.Touched = make([]Range, r.Count(MaxRanges, 8))
 		for j := range l.Touched {

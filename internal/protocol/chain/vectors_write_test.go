@@ -53,6 +53,7 @@ func newScene() *scene {
 	s.checkpoint = h.Begin()
 	s.secret, s.headerKey = s.Secret(s.checkpoint), slices.Clone(h.Epoch.Signer.Key)
 	s.batches = append(s.batches, h.Batch(chain.More, []byte("first")))
+	h.Epoch.Sealer.UnsavedFrom(1)
 	h.Now -= 5000 // the clock runs backwards, so the next delta is negative
 	s.batches = append(s.batches, h.Batch(chain.More, []byte("alpha"), []byte{}, []byte{0, 0xff, '\n'}))
 	notes := chain.Notes{Refused: 5, Witnessed: []chain.Witnessed{{Epoch: 0x123, Checkpoint: s.checkpoint.Hash(), Receipts: s.receipts(s.checkpoint.Hash())[:7]}}}
@@ -148,6 +149,7 @@ func (s *scene) batchVectors() (all []vector) {
 	add("a byte after the checkpoint", "malformed", b, func(v *vector) { v.Checkpoint = append(v.Checkpoint, 0) })
 	add("epoch 0", "malformed", b, checkpoint(func(c *chain.Checkpoint) { c.Epoch = 0 }))
 	add("index 0", "malformed", s.resign(b, func(h *chain.Header) { h.Index = 0 }))
+	add("more unsaved positions than its epoch has", "malformed", s.resign(b, func(h *chain.Header) { h.Unsaved = 3 }))
 	add("more entries than fit", "malformed", s.resign(b, func(h *chain.Header) { h.Count = 15 }))
 	add("renamed to another host", "enrollment", b, checkpoint(func(c *chain.Checkpoint) { c.Enrollment.Host = "web-2" }))
 	add("from another cluster", "enrollment", b, func(v *vector) { v.Checkpoint = fixture.New().Enroll("web-1", 2).Begin().Append(nil) })
@@ -175,6 +177,7 @@ func (s *scene) batchVectors() (all []vector) {
 	add("another secret", "secret", b, func(v *vector) { v.Secret = flipped(v.Secret, 0) })
 	add("moved to another index", "decrypt", s.resign(b, func(h *chain.Header) { h.Index++ }))
 	add("a lower count", "decrypt", s.resign(b, func(h *chain.Header) { h.Count-- }))
+	add("less said to be saved", "decrypt", s.resign(b, func(h *chain.Header) { h.Unsaved++ }))
 	add("other times", "decrypt", s.resign(b, func(h *chain.Header) { h.MaxTime++ }))
 	add("a stop turned into a turn", "decrypt", s.resign(last, func(h *chain.Header) { h.End = chain.Turn }))
 	add("one edited entry", "entry", s.reseal(b, func(_ *chain.Header, p []byte) { p[bytes.Index(p, []byte("alpha"))] = 'A' }))
@@ -314,7 +317,7 @@ func (s *scene) statementVectors() []vector {
 		must(0, cut.Sign(s.Cluster, s.Authority))
 		return cut
 	}
-	life := chain.Life{Life: 2, Cut: cutOf("web-1", 2, 7), Epochs: chain.Range{First: 7, Last: 291}, Start: 9, Touched: []chain.Range{{First: 9, Last: 20}, chain.Only(291)}}
+	life := chain.Life{Life: 2, Cut: cutOf("web-1", 2, 7), Epochs: chain.Range{First: 7, Last: 291}, LastIndex: 300, Start: 9, Touched: []chain.Range{{First: 9, Last: 20}, chain.Only(291)}}
 	say := func(name, expect string, key ed25519.PrivateKey, lives ...chain.Life) vector {
 		st := chain.Statement{Question: chain.Question{Nonce: [32]byte{1, 2, 3}, Host: "web-1", Window: chain.Whole},
 			Server: 9, ClusterDigest: s.Cluster.Digest(), Time: 1790000100_000000, State: chain.Ready, Lives: lives}

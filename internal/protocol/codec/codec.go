@@ -13,6 +13,9 @@ import (
 // ErrMalformed is returned for input that is short, over-long or out of bounds.
 var ErrMalformed = errors.New("malformed data")
 
+// U16 appends v in two bytes.
+func U16(b []byte, v uint16) []byte { return binary.BigEndian.AppendUint16(b, v) }
+
 // U32 appends v in four bytes.
 func U32(b []byte, v uint32) []byte { return binary.BigEndian.AppendUint32(b, v) }
 
@@ -101,6 +104,14 @@ func (r *Reader) U8(limit uint8) uint8 {
 
 // Bool reads 0 or 1.
 func (r *Reader) Bool() bool { return r.U8(1) == 1 }
+
+// U16 reads two bytes.
+func (r *Reader) U16() uint16 {
+	if b := r.Take(2); len(b) == 2 {
+		return binary.BigEndian.Uint16(b)
+	}
+	return 0
+}
 
 // U32 reads four bytes.
 func (r *Reader) U32() uint32 {

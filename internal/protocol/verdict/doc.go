@@ -12,6 +12,7 @@
 //	rivals.go             R21        who holds a position that is claimed twice
 //	versions.go           R21        under which servers' keys receipts count
 //	holes.go              R20        what lies between the place and the next proven thing
+//	unsaved.go            R35        whether that is lost, or has not arrived yet
 //	ends.go               R22        whether an epoch, or a life, has a proven end
 //	entries.go, edges.go  R19, R23   which entries are passed on, and a window's edges
 //	recording.go          R25        when the host was not recording

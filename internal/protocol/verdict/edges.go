@@ -88,6 +88,11 @@ func (l *lifeFold) reopen(first uint64) {
 // isPastWindow reports whether the window's right edge is proven. That takes one
 // checkpoint beyond it, whose receipts show whether the host's clock was ahead. An
 // audit sees no receipts, and does not wait for them.
+//
+// Either reads on while a later header may show that something missing had been saved (R35).
 func (l *lifeFold) isPastWindow() bool {
+	if len(l.shortfalls) > 0 {
+		return false
+	}
 	return l.edges.passed && (l.options.HeadersOnly || !l.watch.AwaitsConfirmation())
 }

@@ -86,7 +86,7 @@ type Finding struct {
 	First  uint64 `json:"first"`
 	Last   uint64 `json:"last,omitzero"`
 	Detail string `json:"detail"`
-	Count  uint64 `json:"count,omitzero"` // entries refused or dropped, shares rejected, or seconds unreadable
+	Count  uint64 `json:"count,omitzero"` // entries refused, dropped or not yet arrived, shares rejected, or seconds unreadable
 	// Source is the host's name for an input, in printable ASCII, and Trouble is
 	// what went wrong with it. Only a finding of the kind Source has them.
 	Source  string  `json:"source,omitzero"`
@@ -105,6 +105,15 @@ type Finding struct {
 	UntilWitnessed time.Time `json:"until_witnessed,omitzero"`
 
 	isTail bool
+}
+
+// LastMissing returns the last number that f is about, or zero if it names none. An open end
+// has no Last, but one for entries that have not arrived yet says how many they are.
+func (f Finding) LastMissing() uint64 {
+	if f.Kind == OpenEnd && f.Count > 0 {
+		return f.First + f.Count - 1
+	}
+	return f.Last
 }
 
 // IsTail reports whether f is the open end that a life has for as long as its host runs.

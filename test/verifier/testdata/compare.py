@@ -55,6 +55,11 @@ def sources(report):
                   for f in report["findings"] if f["kind"] == "source")
 
 
+def unsaved(report):
+    """The numbers that are missing, and may yet arrive."""
+    return {(f["life"], f["first"], f["count"]) for f in report["findings"] if f["kind"] == "open-end" and "count" in f}
+
+
 def stops(report):
     """All that the findings about stops say. The two verifiers write a time with different numbers of decimals."""
     fields = ("since", "until", "since_witnessed", "until_witnessed")
@@ -84,6 +89,8 @@ def differences(first, second):
         yield f"stops are {stops(first.report)} in Go and {stops(second.report)} in Python"
     if sources(first.report) != sources(second.report):
         yield f"sources are {sources(first.report)} in Go and {sources(second.report)} in Python"
+    if unsaved(first.report) != unsaved(second.report):
+        yield f"not yet arrived are {unsaved(first.report)} in Go and {unsaved(second.report)} in Python"
     a, b = covered(first.report), covered(second.report)
     if a != b:
         yield f"findings only in Go: {sorted(a - b, key=str)}; only in Python: {sorted(b - a, key=str)}"

@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from bundle import BLANK, BRIEF, CUT, DOSSIER, END, FURTHER_FILE, MAGIC, STATEMENT
 from chain import Checkpoint, Header, Ratchets
-from notation import H, L, MAC, ZEROS, listed, merkle_root, share_root, sized, u8, u32, u64, uvar, whole
+from notation import H, L, MAC, ZEROS, listed, merkle_root, share_root, sized, u8, u16, u32, u64, uvar, whole
 from trust import Cluster, Cut, spell
 
 SECOND = 1_000_000
@@ -95,6 +95,7 @@ class Forger:
         self.cutter = random.Random(f"cuts {seed}")
         self.checkpoints = {}  # by life
         self.branches = random.Random(f"branches {seed}")  # for further cluster files
+        self.saves = random.Random(f"saves {seed}")  # for what headers say was saved, and how far servers had got
         self.retired = False  # the open epoch names version 1, and a retired key signs for it
         self.malice = self.rng.choice([0.2, 0.5, 1, 1, 2]) / restraint
         self.records, self.last_saved, self.heads, self.times = [], [], {}, [START]
@@ -158,7 +159,7 @@ class Forger:
             times.append(time := self.tick(time))
         low, high = min(times or [time]), max(times or [time])
         front = c.hash + u32(index) + u64(first) + u32(len(times)) + u64(low) + u64(self.pick(high, 0.02, low))
-        flags = u8(end + self.pick(0, 0.1, 4))
+        flags = u8(end + self.pick(0, 0.1, 4)) + u16(self.saves.choice([0, 1, index - 1, index, index]))
         nonce, key = self.rng.randbytes(12), self.pick(keys.batch_key(index), 0.03, ZEROS)
         text = nonce + AESGCM(key).encrypt(nonce, self.plaintext(c, keys, first, times, end), front + flags)
         copies = []
@@ -270,7 +271,7 @@ class Forger:
                   for life, head in (self.heads | self.pick({}, 0.05, {4: 1})).items()}
         for i in self.pick(range(10), 0.1, range(7), range(6), range(4), range(0), [*range(10), 0, 1]):
             shown = {life: b"\1" + self.cutter.choice(some) for life, some in cuts.items() if self.cutter.random() < 0.3}
-            lives = [u32(life) + shown.get(life, b"\0") + u32(min(1, head)) + u32(head) + u32(0) + b"\0"
+            lives = [u32(life) + shown.get(life, b"\0") + u32(min(1, head)) + u32(head) + uvar(self.saves.choice([0, 1, 2, 3, 4, 4])) + u32(0) + b"\0"
                      for life, (head, servers) in claims.items() if i < servers and not self.odd(0.02)]
             body = (self.pick(question, 0.02, b"\x01" + question[1:]) + u8(i) + H(named[i]) + u64(START)
                     + u8(self.pick(2, 0.12, 0, 1)) + listed(lives))

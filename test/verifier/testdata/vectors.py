@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from chain import TROUBLES, Checkpoint, Contents, Header, Ratchets
-from notation import CODE, H, L, MAC, TIMES, Refused, combine, require, share_root, sized, ten_shares, u8, u32, u64, whole, wrap
+from notation import CODE, H, L, MAC, TIMES, Refused, combine, require, share_root, sized, ten_shares, u8, u16, u32, u64, whole, wrap
 from trust import Cluster, Cut, Statement, read_receipts, witnessed_time
 
 FOLDER = Path(sys.argv[1])
@@ -117,11 +117,11 @@ def unwrap(case, result):
 def read_run(r):
     checkpoint, prev, index, seq, time, headers = r.take(32), r.take(32), r.uvar(), r.uvar(), 0, []
     for n in range(r.uvar(8192)):
-        count, packed, low = r.uvar(), r.uvar(), wrap(time + r.svar())
+        count, packed, unsaved, low = r.uvar(), r.uvar(), r.uvar(8192), wrap(time + r.svar())
         time = wrap(low + r.svar())
         troubled, packed = divmod(packed, 65536)
         header = whole(Header, checkpoint + u32(index + n) + u64(seq) + u32(count) + u64(low) + u64(time)
-                       + u32(packed // 4 * 256) + u8(packed % 4 + 4 * troubled) + prev + r.take(32 + 64))
+                       + u32(packed // 4 * 256) + u8(packed % 4 + 4 * troubled) + u16(unsaved) + prev + r.take(32 + 64))
         prev, seq = header.fingerprint, header.next_seq
         headers.append(header)
     if not r.done():

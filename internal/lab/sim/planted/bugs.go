@@ -143,8 +143,14 @@ var inTheRebuild = []Bug{
 		`crashed: p.end == chain.More && !p.isAtStart(),`,
 		`crashed: false,`}}},
 	{"gap-not-reported", "a rebuild passes over missing entries in silence", []Edit{{
-		`kind, detail := nameLack(missing.lack) l.reportRange(kind, missing.first, missing.next, detail)`,
+		`l.reportMissing(missing, proven)`,
 		`_ = missing`}}},
+	{"unsaved-is-a-gap", "a rebuild calls a batch lost that is still on its way", []Edit{{
+		`return at.Compare(saved) <= 0`,
+		`return true`}}},
+	{"gap-is-unsaved", "a rebuild takes a saved batch that is lost for one that is still on its way", []Edit{{
+		`return at.Compare(saved) <= 0`,
+		`return false`}}},
 	{"silence-is-a-gap", "a rebuild calls missing what silent servers may have", []Edit{{
 		`case !h.turnout.ProvesAbsence(): return proof.Awaited`,
 		`case h.turnout.Ready < 4: return proof.Awaited`}, {
