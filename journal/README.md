@@ -63,6 +63,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [parts.md](parts.md) | Questions of many parts, and one fetcher that asks them |
 | [waiting-for-liars.md](waiting-for-liars.md) | A budget for the time that a server wastes |
 | [not-recording.md](not-recording.md) | Stops and clocks: when "intact" misleads |
+| [lost-or-on-its-way.md](lost-or-on-its-way.md) | When a hole is damage, and when the host may still fill it |
 | [no-epoch-costs-another.md](no-epoch-costs-another.md) | Doubt that loses no entry, swollen epochs, and a rebuild's memory |
 | [rebuild-all-cores.md](rebuild-all-cores.md) | What the servers cost a long rebuild |
 | [liars-and-writes.md](liars-and-writes.md) | Hostile against killed, like for like |

@@ -1,0 +1,41 @@
+# Lost, or on its way
+
+## The problem
+
+R20 called every hole before something proven a gap. But a host has many batches on their way at once, and a relay may deliver any of them first.
+With both relays dropping batches, a rebuild of a running host said `damaged`, and a second later the hole was filled. Three liars can do the same without a relay's
+help, by serving a later batch that has reached one honest server, and hiding the one before. The simulator had not noticed, since it let liars
+choose any finding beyond the last saved entry.
+
+Seen from the servers, "dropped on its way" and "saved, and removed since" are the same bytes. So the host has to say which it is, or has to not send what makes them look alike.
+
+## The options
+
+These were weighed by argument. Only the last was built.
+
+| | Why not |
+|---|---|
+| Take a gap back in a resumed folder, once it is filled. | This is what we had. The exit code and the evidence still said damaged. It is removed. |
+| Servers take a batch only after the one before it. | It does not work. Relays give batches 2 and 3 to one honest server and three liars, who serve only 3. And a server that has missed one batch could give no receipt until it is repaired. |
+| The host sends a batch only when the one before is saved. | One batch a round trip. |
+| The host sends each *checkpoint* only when all before it is saved. | Simple for the verdict, since a hole is then decided by the next epoch. But each turn empties the pipeline. A loud host turns every second, and its first entries would wait three round trips for their save in place of two. A day's backlog of a quiet host would take 1,440 round trips. |
+| Go by the checkpoints' receipts, which are sealed already. | They come once an epoch, and an audit cannot read them. |
+| **Each header says how far its epoch was saved, and only a stop waits.** | Chosen: R35. |
+
+It costs one byte in each offer and on disk, and two on the way to a relay. A stop already waited for the saves before it, for up to five seconds, so its time to saved is as it was.
+
+## What the first idea missed
+
+- **A rebuild is not an instant.** Honest servers deny batch 2. Then it is saved, and a slow liar serves a header that says so: a false gap again. Reading the hole
+  a second time would mend that, but the header that decides may be many epochs on. So statements now give the last position held, and only headers up to the fourth highest count.
+- **One hole can have two causes.** Batch 2 is saved and its holders are silent, and batch 3 is on its way. That 2 was saved must not make a gap of 3.
+- **A burst says nothing of itself.** All its headers are sealed before any is saved. So the host cuts one empty batch once all is saved, unless entries have come for one anyway.
+- **A thief could say "nothing saved" for ever.** So at most 64 epochs may be on their way, and a revoked life's holes are all gaps.
+
+## What is left
+
+A host that dies within one linger of the save of a burst has sealed nothing about it. A hole in that burst is open, with its exact numbers, until the host starts again,
+its life is revoked, or its receipts file is given. More than three liars can also keep a hole open, by understating what they hold. They could always get the same
+verdict by cutting the stream off at the hole.
+
+An open end has no `last`, by the report's contract. So this one gives its length as `count`.
