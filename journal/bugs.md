@@ -655,6 +655,12 @@ flag would let an audit tell the two apart, but would tell the servers too. A ke
 Found by rebuilding a running host whose relays drop batches. *Cause:* a later batch reached the servers before an earlier one, and R20 called every
 hole before something proven a gap. *Fix:* R35, which [has its own page](lost-or-on-its-way.md). (`TestRelaysCannotMakeARunningHostDamaged`)
 
+### A cluster file from before a re-keying made a rebuild incomplete
+
+With three other servers down, the re-keyed one was needed. *Cause:* it was called under the old file, taken for an impostor, and tried again only if another
+server's newer file had happened to come first. *Fix:* the client that all commands share asks the others for their files when a server shows an unknown key, once
+under each file. (`TestAFileFromBeforeARekeyingIsEnough`)
+
 ### With many wipes after an expiry, a rebuild gave a false gap, or a thief's entry as valid
 
 The floor was a memory that servers voted on, so it was lost with their disks. A rebuild now goes by one signed cut, whoever shows it,

@@ -114,6 +114,21 @@ func (r forgetfulRig) expectOtherBranches(server int, want string) {
 	}
 }
 
+// The re-keyed server is one of the seven that are left, and the backup's file has its old key.
+func TestAFileFromBeforeARekeyingIsEnough(t *testing.T) {
+	t.Parallel()
+	r := newForgetfulRig(t, "web-1")
+	r.rekeyServer9()
+	r.emit(r.c.Authority(), "web-1", "after the re-keying")
+	must(t, r.c.WaitReady(t.Context(), cluster.All()...))
+	must(t, r.c.Stop(0, 1, 2))
+	for range 10 { // which server answers first is chance
+		r.ask(0, r.backup, "rebuild", "web-1")
+		r.ask(0, r.backup, "audit")
+		r.ask(0, r.backup, "hosts")
+	}
+}
+
 func TestARestoredAuthorityDoesNotTakeARekeyingBack(t *testing.T) {
 	t.Parallel()
 	r := newForgetfulRig(t, "web-1")

@@ -41,6 +41,9 @@ type Client struct {
 	known   atomic.Pointer[trust.Known]
 	large   [disperse.Servers]largeFrames
 
+	inquiring     chan struct{}  // holds a token during learnOfRekeying
+	inquiredUnder *trust.Cluster // guarded by that token
+
 	mu     sync.Mutex
 	idle   [disperse.Servers][]*Conn
 	closed bool
@@ -53,7 +56,7 @@ func NewClient(cluster *trust.Cluster, me *Credentials) *Client {
 
 // NewClientOn is NewClient over the network of the given machine.
 func NewClientOn(on machine.Machine, cluster *trust.Cluster, me *Credentials) *Client {
-	c := &Client{machine: on, me: me}
+	c := &Client{machine: on, me: me, inquiring: make(chan struct{}, 1)}
 	c.known.Store(&trust.Known{Own: cluster})
 	for i := range c.large {
 		c.large[i] = newLargeFrames()
@@ -104,6 +107,9 @@ func (c *Client) Ask(ctx context.Context, server int, question Message, each fun
 	received, _ := ctx.Value(receivedKey{}).(*atomic.Int64)
 	for {
 		conn, cluster, reused, err := c.take(ctx, server)
+		if errors.Is(err, ErrImpostor) && c.learnOfRekeying(ctx, cluster, server) {
+			continue
+		}
 		if err != nil {
 			return err
 		}
