@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
@@ -79,6 +80,20 @@ func TestRebuildingAllHostsAsksOneQuestionForFifty(t *testing.T) {
 		t.Logf("server %d was asked %d questions", server, asked)
 		if asked > hosts/50 {
 			t.Errorf("server %d was asked %d questions about %d hosts", server, asked, hosts)
+		}
+	}
+}
+
+func TestThePageOfASliceSaysSo(t *testing.T) {
+	t.Parallel()
+	c := upWithSmallHosts(t, 10)
+	for slice, isPart := range map[string]bool{"1/2": true, "": false} {
+		dir := t.TempDir()
+		labtest.Run(t, nil, c.Programs.Shardwitness(), "rebuild", "--cluster", c.File(), "--identity", c.Investigator(), "--all", "--out", dir, "--slice", slice)
+		page, err := os.ReadFile(filepath.Join(dir, fleet.SummaryPage))
+		must(t, err)
+		if strings.Contains(string(page), "Only slice "+slice) != isPart {
+			t.Errorf("with --slice %q, the page is:\n%s", slice, page)
 		}
 	}
 }

@@ -176,8 +176,12 @@ func (f *folder) summarize(s *Summary) error {
 	for _, host := range s.Unknown {
 		reports = append(reports, standIn(host, rebuild.Unavailable, rebuild.ErrUnknownHost.Error()))
 	}
+	var slice string
+	if s.Slice != (Slice{}) {
+		slice = s.Slice.String()
+	}
 	var page bytes.Buffer
-	if err := report.WriteHTML(&page, reports...); err != nil {
+	if err := report.WriteHTMLOfSlice(&page, slice, reports...); err != nil {
 		return err
 	}
 	if err := os.RemoveAll(f.path(partialDir)); err != nil {

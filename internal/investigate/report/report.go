@@ -37,16 +37,25 @@ var (
 
 // WriteHTML writes one page about all the reports, of one host or of thousands.
 func WriteHTML(w io.Writer, reports ...*rebuild.Report) error {
+	return WriteHTMLOfSlice(w, "", reports...)
+}
+
+// WriteHTMLOfSlice is WriteHTML for the hosts of one slice of a fleet, which is named as in "0/4".
+// The page says that it leaves the others out, unless the name is empty.
+func WriteHTMLOfSlice(w io.Writer, slice string, reports ...*rebuild.Report) error {
 	if len(reports) == 0 {
 		return errors.New("there is no host to report on")
 	}
-	return pageTemplate.Execute(w, newPage(reports))
+	p := newPage(reports)
+	p.Slice = slice
+	return pageTemplate.Execute(w, p)
 }
 
 type page struct {
 	Verdict  rebuild.Verdict
 	Words    verdictWords
 	Fleet    bool
+	Slice    string  // of the hosts, or empty
 	Hosts    []*host // the worst first
 	Tally    []tally
 	Entries  uint64
