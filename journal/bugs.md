@@ -661,6 +661,12 @@ With three other servers down, the re-keyed one was needed. *Cause:* it was call
 server's newer file had happened to come first. *Fix:* the client that all commands share asks the others for their files when a server shows an unknown key, once
 under each file. (`TestAFileFromBeforeARekeyingIsEnough`)
 
+### An audit called every later window open for a life that had crashed and was revoked
+
+*Cause:* only sealed receipts show since when the servers have had the revocation, and an audit opens nothing. *Fix:* for such a host alone, the audit takes that
+one number from a rebuild of the period's first moment. The next life's checkpoints name a version too, but that is the host's file, which the servers may never have
+had: an audit that went by it would be intact where a rebuild is open. (`TestAnAuditKnowsSinceWhenACrashedLifeWasRevoked`)
+
 ### With many wipes after an expiry, a rebuild gave a false gap, or a thief's entry as valid
 
 The floor was a memory that servers voted on, so it was lost with their disks. A rebuild now goes by one signed cut, whoever shows it,

@@ -15,12 +15,30 @@ const auditCaveat = "An audit checks checkpoints and signed headers, and takes f
 // sides are open where they are zero. It gathers and proves as Rebuild does, but
 // asks for no key shares and no data. The report's entries are those of the
 // batches that touch the period, and it lists no stretches: no entry is proven.
+//
+// There is one exception. If a life without a sealed end is revoked, only receipts can show that
+// this was before the period (R22). Those are encrypted, so the epochs at the period's start are opened.
 func (v *Investigator) Audit(ctx context.Context, host string, since, until time.Time) (*Report, error) {
 	req := Request{Host: host, Since: since, Until: until, SkipWitnessed: true}
-	report, err := v.perform(ctx, &run{req: req, isAudit: true})
+	audit := &run{req: req, isAudit: true}
+	report, err := v.perform(ctx, audit)
+	if err == nil && audit.fold.Revocations().LeaveWindowOpen {
+		report, err = v.auditWithReceipts(ctx, req)
+	}
 	if err != nil {
 		return nil, err
 	}
 	report.Caveats = []string{auditCaveat}
 	return report, nil
+}
+
+// auditWithReceipts learns from a rebuild of a period's first moment which cluster file the
+// servers obeyed by then, and audits the period in that knowledge.
+func (v *Investigator) auditWithReceipts(ctx context.Context, req Request) (*Report, error) {
+	firstMoment := &run{req: req, each: func(Entry) error { return nil }}
+	firstMoment.req.Until = req.Since.Add(time.Microsecond)
+	if _, err := v.perform(ctx, firstMoment); err != nil {
+		return nil, err
+	}
+	return v.perform(ctx, &run{req: req, isAudit: true, obeyed: firstMoment.fold.Revocations().Obeyed})
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
@@ -60,4 +61,36 @@ func TestAKeptVerdictThatTheServersCannotConfirmIsIncomplete(t *testing.T) {
 	}
 	must(t, c.WaitReady(t.Context(), cluster.All()...))
 	investigate(t, c, 0, args, "1 hosts intact", "1 were kept from an earlier run")
+}
+
+// R22. The new life's first run has the revocation before the servers do.
+func TestAnAuditKnowsSinceWhenACrashedLifeWasRevoked(t *testing.T) {
+	t.Parallel()
+	r := newForgetfulRig(t, "web-1")
+	c := r.c
+	crashing := newEmitRig(t, c, "web-1")
+	log := crashing.path("auth.log")
+	must(t, os.WriteFile(log, []byte("before the crash\n"), 0o644))
+	crashing.start("--follow", log)
+	crashing.untilSaved(1)
+	crashing.kill()
+
+	r.sign(c.Authority(), "revoke", "host", "web-1")
+	must(t, os.RemoveAll(c.Host("web-1")))
+	must(t, c.Enroll(t.Context(), "web-1"))
+	expectSince := func(exit int, since time.Time) {
+		t.Helper()
+		for _, command := range []string{"rebuild", "audit"} {
+			r.ask(exit, c.Authority(), command, "web-1", "--since", since.Format(time.RFC3339Nano))
+		}
+	}
+	r.emit(c.Authority(), "web-1", "unpublished")
+	unpublished := time.Now()
+	r.ask(0, c.Authority(), "publish", "--timeout", "3m")
+	r.emit(c.Authority(), "web-1", "published")
+	published := time.Now()
+	r.emit(c.Authority(), "web-1", "in the window")
+
+	expectSince(5, unpublished)
+	expectSince(0, published)
 }

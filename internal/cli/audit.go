@@ -23,7 +23,7 @@ func newAuditCommand() *cobra.Command {
 	var o auditOptions
 	cmd := &cobra.Command{
 		Use:   "audit [HOST...]",
-		Short: "Check every host's chain of checkpoints, without decrypting anything",
+		Short: "Check every host's chain of checkpoints, without reading its entries",
 		Long: `Audit checks, for a period, the signed checkpoints and headers of every host that
 the grant covers, or of those named. It lists the hosts and positions that need a
 look: damage, crashes, wrong clocks, troubles with inputs, refused entries, and
@@ -34,6 +34,8 @@ expired is counted in the last line, and listed only with --since.
 It asks for no key shares and no data, and takes four servers' word that they hold
 them. So only 'rebuild' finds shares that were spoiled and entries whose tags fail.
 Of an uneventful epoch that seven servers outline alike it reads only the checkpoint.
+One case needs receipts, which are encrypted: a life that crashed and was revoked.
+Of such a host it opens the few epochs around --since, and shows nothing of them.
 
 ` + verdictHelp + `
 It is that of the worst host. A period that has ended can be intact while hosts run.`,

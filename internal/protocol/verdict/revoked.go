@@ -12,7 +12,19 @@ import (
 // server obeys. If seven receipts from before the window name a version that revokes the
 // life, then four honest servers refused it from then on, and the other six save nothing.
 //
-// Those receipts come from another life of the host, which the rebuild reads anyway.
+// Those receipts come from another life of the host, which the rebuild reads anyway. An
+// audit reads none, and is told what a rebuild of the window's first moment has found.
+
+// Revocations is what a fold has found of the revoked lives that have no sealed end.
+type Revocations struct {
+	// Obeyed is the highest version of the cluster file that seven servers are shown to have had before the window.
+	Obeyed uint32
+	// LeaveWindowOpen means that some such life is not shown to have been revoked by then.
+	LeaveWindowOpen bool
+}
+
+// Revocations may be called once the fold has finished.
+func (f *Fold) Revocations() Revocations { return f.outcome.revocations }
 
 // reportOpenTail adds the finding that a life has no sealed end, or holds it back if
 // another life may yet show that this one was revoked before the window.
@@ -23,9 +35,7 @@ func (l *lifeFold) reportOpenTail(open Finding) {
 		l.outcome.findings.add(open)
 		return
 	}
-	if l.options.HeadersOnly {
-		open.Detail = sayRevoked
-	}
+	open.Detail = sayRevoked
 	l.record.revokedSince = since
 	l.record.heldBack = append(l.record.heldBack, open)
 }
@@ -44,12 +54,13 @@ func (l *lifeFold) noteObeyedVersion(br *proof.Branch) {
 // A life that is in question shows nothing of the others. So one is always left to
 // answer for whether the host was recording.
 func (o *outcome) settleRevoked(records []lifeRecord) (left []lifeRecord) {
-	var obeyed uint32
+	obeyed := o.revocations.Obeyed
 	for _, record := range records {
 		if record.revokedSince == 0 {
 			obeyed = max(obeyed, record.obeyed)
 		}
 	}
+	o.revocations.Obeyed = obeyed
 	for _, record := range records {
 		if record.revokedSince != 0 && record.revokedSince <= obeyed {
 			o.revokedBefore = append(o.revokedBefore, record.number)
@@ -57,6 +68,7 @@ func (o *outcome) settleRevoked(records []lifeRecord) (left []lifeRecord) {
 		}
 		for _, finding := range record.heldBack {
 			o.findings.add(finding)
+			o.revocations.LeaveWindowOpen = true
 		}
 		left = append(left, record)
 	}
