@@ -4,7 +4,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -85,23 +87,53 @@ func BenchmarkEpoch(b *testing.B) {
 	b.StopTimer()
 }
 
-// BenchmarkQuietProcess is the released program at 50 entries a second, b.N in all.
+// BenchmarkQuietProcess is the released program, by two relays, with b.N lines of 300 bytes that
+// come at random times, 50 a second. Its start and its stop are not counted as processor time.
 func BenchmarkQuietProcess(b *testing.B) {
-	c := labtest.Up(b, "a")
+	if b.N == 1 {
+		return // the trial that precedes each benchmark
+	}
+	c := labtest.Create(b, "a")
+	must(c.EnsureRelays(2))(b)
+	check(b, c.Up(b.Context()))
 	emit := labtest.Command(b.Context(), c.Programs.Shardwitness(), "emit", "--cluster", c.File(), "--identity", c.Host("a"))
 	stdin := must(emit.StdinPipe())(b)
 	check(b, emit.Start())
-	b.ResetTimer()
-	for range b.N {
-		fmt.Fprintf(stdin, "%300s\n", rand.Text())
-		time.Sleep(20 * time.Millisecond)
+
+	random := mathrand.New(mathrand.NewPCG(1, 2))
+	writeLines := func(n int) {
+		next := time.Now()
+		for range n {
+			next = next.Add(time.Duration(random.ExpFloat64() * float64(20*time.Millisecond)))
+			time.Sleep(time.Until(next))
+			fmt.Fprintf(stdin, "%300s\n", rand.Text())
+		}
 	}
+	writeLines(100)
+	ranBefore, runsBefore := threadRuns(b, emit.Process.Pid)
+	b.ResetTimer()
+	writeLines(b.N)
+	b.StopTimer()
+	ran, runs := threadRuns(b, emit.Process.Pid)
+
 	// The peak in rusage would include this process's own, from before the exec.
 	_, peak, _ := strings.Cut(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", emit.Process.Pid)))(b)), "VmHWM:")
 	var kB float64
 	must(fmt.Sscan(peak, &kB))(b)
 	check(b, errors.Join(stdin.Close(), emit.Wait()))
-	b.StopTimer()
-	b.ReportMetric(100*(emit.ProcessState.UserTime()+emit.ProcessState.SystemTime()).Seconds()/b.Elapsed().Seconds(), "%-of-a-core")
+	b.ReportMetric(100*(ran-ranBefore).Seconds()/b.Elapsed().Seconds(), "%-of-a-core")
+	b.ReportMetric(float64(runs-runsBefore)/b.Elapsed().Seconds(), "thread-runs/s")
 	b.ReportMetric(kB/1000, "peak-MB")
+}
+
+// threadRuns returns for how long, and how often, the threads of a process have run.
+func threadRuns(b *testing.B, pid int) (ran time.Duration, runs int) {
+	for _, name := range must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid)))(b) {
+		var threadRan, waited time.Duration
+		var threadRuns int
+		must(fmt.Sscan(string(must(os.ReadFile(name))(b)), &threadRan, &waited, &threadRuns))(b)
+		ran += threadRan
+		runs += threadRuns
+	}
+	return ran, runs
 }
