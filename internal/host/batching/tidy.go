@@ -3,6 +3,7 @@ package batching
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -13,7 +14,8 @@ import (
 
 // runTidier does the slow disk work that no entry waits for.
 func (e *Emitter) runTidier() {
-	ticker := time.NewTicker(tidyEvery)
+	// Emitters that start together on one disk should not all write their files at one moment.
+	ticker := time.NewTicker(tidyEvery + rand.N(tidyEvery))
 	defer ticker.Stop()
 	lastRefreshed := 0
 	for {
@@ -25,6 +27,7 @@ func (e *Emitter) runTidier() {
 		case <-e.untidy:
 		case <-ticker.C:
 			isTick = true
+			ticker.Reset(tidyEvery)
 		}
 		err := unlessFull(e.trim(isTick))
 		if err != nil {

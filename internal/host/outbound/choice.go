@@ -69,7 +69,7 @@ func (o *Outbox) RelaysListed(ranked []trust.Relay, now time.Time) {
 	c.relays = ranked
 	c.dialAt = now
 	c.improveAt = now
-	for r := range o.routes {
+	for r := range o.routes() {
 		if r.IsDirect() {
 			continue
 		}
@@ -94,7 +94,7 @@ func (o *Outbox) Ended(r *Route, now time.Time) {
 
 	// A whole fleet may be dialling. A host that still has a route is in no hurry.
 	longest := redialWithoutRoute
-	for other := range o.routes {
+	for other := range o.routes() {
 		if other.isConnected {
 			longest = redialWithRoute
 		}
@@ -224,7 +224,7 @@ func (o *Outbox) bestUnused(now time.Time) (best trust.Relay, found bool) {
 }
 
 func (o *Outbox) isInUse(relay trust.Relay) bool {
-	for r := range o.routes {
+	for r := range o.routes() {
 		if r.Relay == relay {
 			return true
 		}
@@ -268,7 +268,7 @@ func (o *Outbox) improveSpare(now time.Time) {
 // endDroppingRoutes gives up a relay that still owes an item which the other route saved long
 // ago. It drops offers or gives them up, or its connection has died in silence.
 func (o *Outbox) endDroppingRoutes(now time.Time) {
-	for r := range o.routes {
+	for r := range o.routes() {
 		owed := r.givenUp
 		if oldest := r.oldestOffer(); owed == nil && oldest != nil {
 			owed = oldest.Item

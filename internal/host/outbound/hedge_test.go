@@ -78,7 +78,7 @@ func (n *network) exchange() {
 	}
 	n.settled = nil
 
-	for _, route := range slices.Collect(n.box.routes) {
+	for _, route := range slices.Collect(n.box.routes()) {
 		n.box.Connected(route)
 		n.review()
 		for _, request := range n.requests(route) {
@@ -328,7 +328,7 @@ func TestRelaysThatCannotBeReachedAreAllTriedAndSeldom(t *testing.T) {
 	r := newRig(t, 1, 20)
 	tried := map[string]bool{}
 	for range 60 * 100 {
-		for _, route := range slices.Collect(r.box.routes) {
+		for _, route := range slices.Collect(r.box.routes()) {
 			tried[route.Relay.Name] = true
 			r.box.Ended(route, r.now)
 			r.review()

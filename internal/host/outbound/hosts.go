@@ -155,7 +155,7 @@ func (o *Outbox) Stop(host int) (abandoned []*Item) {
 	h.unsettled = nil
 	h.stopped = true
 	o.dropMargin(h)
-	for r := range o.routes {
+	for r := range o.routes() {
 		o.dropRequestsOf(r, host)
 	}
 	return abandoned

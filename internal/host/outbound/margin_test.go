@@ -29,7 +29,7 @@ func newStarving(t *testing.T, hosts, relays int) *starving {
 	for server := range s.holds {
 		s.holds[server] = map[*Item]bool{}
 	}
-	for route := range s.box.routes {
+	for route := range s.box.routes() {
 		s.box.Connected(route)
 	}
 	return s
@@ -47,7 +47,7 @@ func (s *starving) writeEpoch(host int, epoch uint32, batches int) {
 func (s *starving) run(d time.Duration) {
 	const step = 10 * time.Millisecond
 	for range d / step {
-		for _, route := range slices.Collect(s.box.routes) {
+		for _, route := range slices.Collect(s.box.routes()) {
 			for _, request := range s.requests(route) {
 				s.answer(route, request)
 				s.review()
@@ -188,7 +188,7 @@ func TestWhatWaitsAtAnHonestRelayIsNotResentByTheOther(t *testing.T) {
 	s.writeEpoch(0, 2, 3*resendBatches)
 	const queueing, step = 15 * time.Second, 100 * time.Millisecond
 	for range 2 * time.Minute / step {
-		for _, route := range slices.Collect(s.box.routes) {
+		for _, route := range slices.Collect(s.box.routes()) {
 			for _, request := range s.requests(route) {
 				if request.Kind == Resend {
 					for range queueing / step {

@@ -55,7 +55,7 @@ func TestNothingIsOfferedBeforeItsKeyIsErased(t *testing.T) {
 	r.box.Ended(r.box.main, r.now)
 	r.review()
 	r.pass(time.Second)
-	for route := range r.box.routes {
+	for route := range r.box.routes() {
 		r.box.Connected(route)
 		r.review()
 		r.expectOffers(r.requests(route))

@@ -2,6 +2,7 @@ package outbound
 
 import (
 	"container/list"
+	"iter"
 	"slices"
 	"time"
 
@@ -77,10 +78,12 @@ type request struct {
 func (q *request) isOpen() bool { return q.route.open[q.ID] == q }
 
 // routes yields the routes that are in use.
-func (o *Outbox) routes(yield func(*Route) bool) {
-	for _, r := range [...]*Route{o.main, o.spare} {
-		if r != nil && !yield(r) {
-			return
+func (o *Outbox) routes() iter.Seq[*Route] {
+	return func(yield func(*Route) bool) {
+		for _, r := range [...]*Route{o.main, o.spare} {
+			if r != nil && !yield(r) {
+				return
+			}
 		}
 	}
 }

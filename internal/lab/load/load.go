@@ -144,7 +144,7 @@ func (l *loader) prepare(ctx context.Context, again bool) (record.Begin, []*emit
 	}
 	// Whole emitters stand for 'shardwitness emit', which warms nothing up.
 	warmUp := !again && l.Workload.HostsPerEmitter != 1
-	l.heap = reserveHeap(len(hosts), l.rate(), warmUp)
+	l.heap = reserveHeap(len(hosts), len(l.emitters), l.rate(), warmUp)
 	begin.Emitters = len(l.emitters)
 	if again {
 		begin.Start = *l.start.Load()
@@ -203,19 +203,42 @@ func (l *loader) saved(s emitter.Saved) {
 	l.record.Saved(record.Saved{Host: l.numbers[s.Host.Name()], First: s.First, Count: s.Count, Fingerprint: s.Fingerprint, Time: now})
 }
 
+// An ackRoom is the memory in which one acknowledgment is put into the record's form. There are
+// seven for each batch, and the lab's own garbage must not hold up the emitters.
+type ackRoom struct {
+	decoded  wire.Ack
+	recorded record.Ack
+}
+
+var ackRooms = sync.Pool{New: func() any { return new(ackRoom) }}
+
 func (l *loader) acknowledged(a emitter.Ack) {
-	var m wire.Ack
+	room := ackRooms.Get().(*ackRoom)
+	defer ackRooms.Put(room)
+	m := &room.decoded
 	m.Read(codec.NewReader(a.Raw)) // what does not decode will not verify either
-	hashes := make([]record.Hash, 0, len(a.Hashes)+len(m.Proof))
-	for _, h := range a.Hashes {
-		hashes = append(hashes, h)
+
+	leaves := room.recorded.Leaves[:0]
+	for _, hash := range a.Hashes {
+		leaves = append(leaves, hash)
 	}
-	for _, h := range m.Proof {
-		hashes = append(hashes, record.Hash(h))
+	proof := room.recorded.Proof[:0]
+	for _, hash := range m.Proof {
+		proof = append(proof, record.Hash(hash))
 	}
-	l.record.Ack(&record.Ack{Server: m.Commit.Server, Time: m.Commit.Time, ClusterVersion: m.Commit.ClusterVersion,
-		Size: m.Commit.Size, Load: m.Commit.Load, Keys: record.Hash(m.Commit.Keys), Signature: m.Commit.Signature[:],
-		First: m.First, Leaves: hashes[:len(a.Hashes)], Proof: hashes[len(a.Hashes):]})
+	room.recorded = record.Ack{
+		Server:         m.Commit.Server,
+		Time:           m.Commit.Time,
+		ClusterVersion: m.Commit.ClusterVersion,
+		Size:           m.Commit.Size,
+		Load:           m.Commit.Load,
+		Keys:           record.Hash(m.Commit.Keys),
+		Signature:      m.Commit.Signature[:],
+		First:          m.First,
+		Leaves:         leaves,
+		Proof:          proof,
+	}
+	l.record.Ack(&room.recorded)
 }
 
 // watch flushes the record, minds the heap and notes the cost so far, until it is stopped. The

@@ -13,6 +13,10 @@ import (
 // The heap that a load may use before it has to grow: enough for its hosts, and
 // for about two seconds of what their entries allocate.
 const (
+	// An emitter in a process of its own has a heap of at least 4 MiB, and its collections
+	// hold up no other host. Here each one holds up all, so they must be as rare as memory allows.
+	heapPerEmitter = 2 << 20
+
 	heapPerHost  = 64 << 10
 	heapPerRate  = 4 << 10 // for each entry a second
 	leastHeap    = 64 << 20
@@ -25,11 +29,12 @@ const (
 type heap struct{ reserved, limit int64 }
 
 // reserveHeap leaves the collector alone if the environment has set it.
-func reserveHeap(hosts int, rate float64, touch bool) *heap {
+func reserveHeap(hosts, emitters int, rate float64, touch bool) *heap {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return nil
 	}
-	h := &heap{reserved: min(leastHeap+int64(hosts)*heapPerHost+int64(rate*heapPerRate), mostReserved)}
+	wanted := leastHeap + int64(hosts)*heapPerHost + int64(emitters)*heapPerEmitter + int64(rate*heapPerRate)
+	h := &heap{reserved: min(wanted, mostReserved)}
 	h.follow()
 	debug.SetGCPercent(-1) // so that free pages are not given back either
 	if touch {

@@ -7,6 +7,8 @@
 package chain
 
 import (
+	"slices"
+
 	"cmp"
 	"fmt"
 
@@ -105,8 +107,9 @@ func AppendHashes(b []byte, hashes []Hash) []byte {
 
 // ReadHashes decodes a list of at most limit hashes, reusing dst.
 func ReadHashes(r *codec.Reader, dst []Hash, limit int) []Hash {
-	dst = dst[:0]
-	for range r.Count(limit, len(Hash{})) {
+	count := r.Count(limit, len(Hash{}))
+	dst = slices.Grow(dst[:0], count)
+	for range count {
 		dst = append(dst, Hash(r.Take(len(Hash{}))))
 	}
 	return dst

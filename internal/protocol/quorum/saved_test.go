@@ -152,6 +152,57 @@ func TestReceiptsWithPathsConvinceAnyone(t *testing.T) {
 	}
 }
 
+func TestARelaysReceiptsPassOnlyIfEachIsGood(t *testing.T) {
+	t.Parallel()
+	w := fixture.New()
+	var honest []quorum.Receipt
+	for _, checked := range checkedByAll(t, w) {
+		honest = append(honest, checked.Receipt(1))
+	}
+	receipts, ok := quorum.CheckReceipts(w.Cluster, ourBatch, quorum.WithPaths(honest[:7]))
+	if !ok {
+		t.Fatal("honest receipts do not pass")
+	}
+	var tally quorum.Tally
+	for _, receipt := range receipts {
+		tally.Count(ourBatch, receipt)
+	}
+	_, convinces := chain.Saved(w.Cluster, 1, ourBatch, quorum.WithPaths(receipts))
+	if !tally.Saved() || !convinces {
+		t.Errorf("they save the batch: %v, and convince others: %v", tally.Saved(), convinces)
+	}
+	if _, ok := quorum.CheckReceipts(w.Cluster, otherBatch, quorum.WithPaths(honest[:7])); ok {
+		t.Error("they pass for another batch")
+	}
+
+	root := merkle.Build([]chain.Hash{{9}, otherBatch, ourBatch}).Root()
+	for name, spoil := range map[string]func(*chain.Receipt){
+		"a false signature":     func(r *chain.Receipt) { r.Signature[0] ^= 1 },
+		"a false path":          func(r *chain.Receipt) { r.Path[0][0] ^= 1 },
+		"a longer path":         func(r *chain.Receipt) { r.Path = append(r.Path, chain.Hash{}) },
+		"a leaf beyond the end": func(r *chain.Receipt) { r.Leaf = r.Size },
+		"another server's name": func(r *chain.Receipt) { r.Server = 9 },
+		"a hidden re-keying": func(r *chain.Receipt) {
+			r.Keys = trust.Digest{1}
+			r.Sign(w.Cluster.ID(), root, w.Servers[r.Server].Link())
+		},
+	} {
+		for place := range 7 {
+			shown := quorum.WithPaths(honest[:7])
+			spoil(&shown[place])
+			if _, ok := quorum.CheckReceipts(w.Cluster, ourBatch, shown); ok {
+				t.Errorf("receipt %d passes with %s", place, name)
+			}
+		}
+	}
+
+	w.Cluster.Version = 2
+	w.Cluster.Servers[0].Keys = append(w.Cluster.Servers[0].Keys, trust.Generation{Since: 2})
+	if _, ok := quorum.CheckReceipts(w.Cluster, ourBatch, quorum.WithPaths(honest[:7])); ok {
+		t.Error("one passes under a key that was retired")
+	}
+}
+
 func TestNothingOvertakesWhatIsNotReady(t *testing.T) {
 	t.Parallel()
 	items := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}
