@@ -31,6 +31,18 @@ A spare that is slow too gets one offer at a time, and rests for three times as 
 "Five seconds without a save" can be met by two relays that save one small batch every four seconds. "The oldest batch is five seconds old" is true of any honest backlog. So
 the clock restarts when all that was waiting at its start is saved, or 256 KiB.
 
+## Before giving up
+
+With 40 relays a host's turn to go direct comes after up to 66 s, and `emit` gave up after 30, with ten good servers that it had never called.
+
+| Option | Against |
+|---|---|
+| Spread the turns over less than the timeout | Every outage of the servers then ends with the whole fleet calling within seconds, which is what the turns prevent. |
+| Let the timeout begin only once the host has gone direct | `--timeout 30s` would mean anything up to 96 s. |
+| **Go out of turn once a random part of the timeout has passed** | A fleet that is stopped all at once, in an outage, calls within 15 s instead of 60. It is gone 30 s later. |
+
+The timeout runs only while `emit` is stopping or has no room left, so a running fleet keeps to its turns. The Outbox needs no new state for it.
+
 ## Who holds what
 
 Questions and resendings take turns between the two routes. The host could have tried to tell which relay is leaving a server out, but a relay that withholds a word looks

@@ -3,11 +3,13 @@ package test
 import (
 	"encoding/base64"
 	"io"
+	"net"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
 
@@ -67,6 +69,34 @@ func emitStopsBetweenLines(r *emitRig) {
 		r.Fatalf("%s", out.Stderr)
 	}
 	r.expect(want...)
+}
+
+// Forty relays spread the hosts' turns to go direct over 66 s, and --timeout is 30 s.
+func TestEmitTriesTheServersBeforeItGivesUpOnHangingRelays(t *testing.T) {
+	t.Parallel()
+	hosts := strings.Fields("a b c d e f g h")
+	c := labtest.Up(t, hosts...)
+	var places []cluster.Place
+	for range 40 {
+		hanging, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		defer hanging.Close()
+		places = append(places, cluster.Place{Address: hanging.Addr().String(), Site: cluster.SiteName(0)})
+	}
+	must(t, c.AddRelays(places...))
+
+	var rigs []*emitRig
+	for _, host := range hosts {
+		r := newEmitRig(t, c, host)
+		r.start()
+		r.feed("one\ntwo\n")
+		rigs = append(rigs, r)
+	}
+	for _, r := range rigs {
+		if counts := r.exited(0); counts != (emitCounts{2, 2, 0, 2}) {
+			t.Errorf("%s: got %+v", r.host, counts)
+		}
+	}
 }
 
 func TestEmitWithoutAQuorum(t *testing.T) {

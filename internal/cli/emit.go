@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -164,6 +165,7 @@ func (o *emitOptions) feed(ctx context.Context, inputs *input.Set, e *emitter.Em
 func (o *emitOptions) watch(stop, abort context.Context, inputs *input.Set, e *emitter.Emitter) error {
 	tick := time.NewTicker(max(o.timeout/10, 100*time.Millisecond))
 	defer tick.Stop()
+	tryServersAfter := lastChance(o.timeout)
 	for lastRunning, running := time.Now(), stop.Done(); ; {
 		select {
 		case <-abort.Done():
@@ -175,23 +177,39 @@ func (o *emitOptions) watch(stop, abort context.Context, inputs *input.Set, e *e
 			tick.Reset(100 * time.Millisecond)
 		case <-tick.C:
 		}
+		if o.timeout == 0 {
+			continue
+		}
 		if running != nil {
 			lastRunning = time.Now()
 		}
 		s, stopping := e.Stats(), time.Since(lastRunning)
-		if s.OldestUnsaved < o.timeout {
-			stopping -= input.StopTime // so far it may be the inputs that take their time
-		}
 		waiting := inputs.Waiting()
 		if s.Slowed > 0 && hasAWayToSave(s) {
 			waiting = 0 // under a small allowance, one large entry can take longer than the timeout
 		}
-		if o.timeout > 0 && max(waiting, stopping) >= o.timeout && time.Since(s.LastSave) >= o.timeout {
+		sinceSave := time.Since(s.LastSave)
+		if min(max(waiting, stopping), sinceSave, s.OldestUnsaved) >= tryServersAfter {
+			e.TryServers()
+		}
+		if s.OldestUnsaved < o.timeout {
+			stopping -= input.StopTime // so far it may be the inputs that take their time
+		}
+		if max(waiting, stopping) >= o.timeout && sinceSave >= o.timeout {
 			return ExitError{Code: exitNotSaved, Err: fmt.Errorf(
 				"nothing could be saved for %v (%s): what was accepted is in the spool, and the next start will save it",
 				o.timeout, whyNotSaved(s))}
 		}
 	}
+}
+
+// lastChance returns how much of the timeout may pass before the servers are tried directly,
+// in case the relays are at fault (R32): from a sixth to two thirds of it.
+//
+// The timeout runs only for a host that is stopping or has no room left. So in an outage of the
+// servers, the fleet keeps to its turns. If all of it is stopped at once, this spreads its calls.
+func lastChance(timeout time.Duration) time.Duration {
+	return timeout/6 + rand.N(timeout/2+1)
 }
 
 func whyNotSaved(s emitter.Stats) string {

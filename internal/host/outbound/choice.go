@@ -326,9 +326,21 @@ func (o *Outbox) reviewProgress(now time.Time) {
 		o.replaceARelay(now)
 	}
 
-	spread := time.Duration(len(o.choice.relays)) * fallBackSpread
-	directAt := p.since.Add(stalledAfter + furtherRelayTrial + time.Duration(p.turn*float64(spread)))
-	if o.isInUse(trust.Relay{}) || !o.hasCome(directAt, now) {
+	directAt := p.since.Add(stalledAfter + furtherRelayTrial + time.Duration(p.turn*float64(o.fleetSpread())))
+	if o.hasCome(directAt, now) {
+		o.FallBack(now)
+	}
+}
+
+// fleetSpread returns over how long a time the fleet's calls to the servers have to be spread.
+func (o *Outbox) fleetSpread() time.Duration {
+	return time.Duration(len(o.choice.relays)) * fallBackSpread
+}
+
+// FallBack makes the direct route the spare, unless it is in use, or nothing is waiting. It
+// is an event for a host that is about to give up, and so cannot wait for its turn.
+func (o *Outbox) FallBack(now time.Time) {
+	if len(o.choice.relays) == 0 || o.hosts[0].released == 0 || o.isInUse(trust.Relay{}) {
 		return
 	}
 	if o.spare != nil {
@@ -336,7 +348,7 @@ func (o *Outbox) reviewProgress(now time.Time) {
 	}
 	o.spare = o.openRoute(trust.Relay{})
 	o.spare.isFallBack = true
-	o.spare.DialSpread = spread
+	o.spare.DialSpread = o.fleetSpread()
 	o.spare.wasSlow = true // it gets one offer until it has shown that the servers are up
 }
 

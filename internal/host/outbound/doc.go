@@ -15,6 +15,7 @@
 //	Denied, OverAllowance      answers.go  four servers stop a host, or slow it
 //	Held, Resent               margin.go   a saved item is kept until all ten have it (R31)
 //	RelaysListed, Ended        choice.go   routes are opened, swapped and given up
+//	FallBack                   choice.go   the direct route is tried out of turn
 //
 // An event returns what its own caller needs. Review follows each event, and also runs at the
 // time that it last asked for. It does what has come due, and returns the effects on others.
