@@ -246,6 +246,24 @@ func TestHedgesAreFewWhenBothRelaysAreSlow(t *testing.T) {
 	}
 }
 
+func TestBatchesGrowWhenBothRelaysAreSlowAndNotWhenOneIs(t *testing.T) {
+	t.Parallel()
+	const quick, slow = 40 * time.Millisecond, 400 * time.Millisecond
+	n := newNetwork(t, 2)
+	expectLoad := func(r0, r1 time.Duration, want uint8) {
+		t.Helper()
+		n.setTimes(map[string]time.Duration{"r0": r0, "r1": r1})
+		n.write(4 * time.Second)
+		if load := n.box.Load(); load != want {
+			t.Errorf("with relays that take %v and %v, the load is %d", r0, r1, load)
+		}
+	}
+	expectLoad(slow, slow, 255)
+	expectLoad(quick, quick, 0)
+	expectLoad(slow, quick, 0)
+	expectLoad(quick, slow, 0)
+}
+
 // R32.
 func TestAHostTriesFurtherRelaysThenGoesDirectAndComesBack(t *testing.T) {
 	t.Parallel()

@@ -40,6 +40,8 @@ type Route struct {
 	lastResentTo int
 	stoppedHosts []int
 
+	lastTook time.Duration // from an offer to its seven receipts
+
 	// Of use while it is the spare.
 	wasSlow   bool // with its last answer
 	restUntil time.Time
