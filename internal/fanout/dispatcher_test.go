@@ -366,6 +366,23 @@ func TestAServerThatNeverAnswersIsResentOneWindow(t *testing.T) {
 	}
 }
 
+func TestAServerThatIsTooSlowForLiveSharesIsResentNothingMeanwhile(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	h := r.newHost("web-1")
+	h.offerCheckpoint()
+	r.serve(disperse.Servers)
+	h.offerBatch(100)
+	r.serve(disperse.Quorum) // before server 9 has been sent its share
+	h.resend(9, 1)
+	r.expectParts(r.write(9))
+	if again := r.d.nextRound(9, nil, r.now).askAgainAt; again.IsZero() {
+		t.Error("its writer would sleep for ever")
+	}
+	r.pass(noResendingAfterSkip)
+	r.expectParts(r.write(9), ownCheckpoint, share)
+}
+
 func TestAServerThatHasForgottenAnEpochGetsItsCheckpointAtOnce(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

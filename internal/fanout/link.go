@@ -30,6 +30,7 @@ type connection struct {
 	resting    []*track
 	nextWaking time.Time
 	resendings queue[*request]
+	resendFrom time.Time // until then the resendings wait
 
 	// What was sent.
 	open         map[uint64]sent

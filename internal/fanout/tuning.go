@@ -6,7 +6,10 @@ import "time"
 
 // windows bounds the bytes of each lane that a server has not answered. That is also
 // the most that a later lane can put in the way of an earlier one.
-var windows = [laneCount]int{quiet: 8 << 20, loud: 3 << 20, backfill: 1 << 20}
+//
+// A server paces backfill by answering late, and refuses it once a second's worth is waiting.
+// The windows of forty relays together have to stay below that, at its slowest pace.
+var windows = [laneCount]int{quiet: 8 << 20, loud: 3 << 20, backfill: 512 << 10}
 
 // How things are sent.
 const (
@@ -32,6 +35,9 @@ const (
 	shortestRest    = 50 * time.Millisecond
 	longestRest     = time.Second
 	wakeRestedEvery = 25 * time.Millisecond
+
+	// A server that has been too slow for a live share is resent nothing for this long.
+	noResendingAfterSkip = 250 * time.Millisecond
 
 	// After this long, and at the next tick, a request does without a server's answer.
 	questionPatience  = time.Second
