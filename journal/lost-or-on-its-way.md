@@ -24,6 +24,20 @@ These were weighed by argument. Only the last was built.
 
 It costs one byte in each offer and on disk, and two on the way to a relay. A stop already waited for the saves before it, for up to five seconds, so its time to saved is as it was.
 
+## What it costs
+
+`workloads/peak.json` was scaled down to 400 hosts, 20,000 entries a second and 12 s, with its doubling and three servers killed. The two commits ran in turn, three times each,
+on one shared machine whose load was 5 to 15.
+
+| | before (3c01585) | after (28f78a0) |
+|---|---|---|
+| p99 to saved, ms | 108.0, 93.7, 93.7 | 94.2, 93.2, 93.7 |
+| stored bytes a byte | 3.603, 3.604, 3.601 | 3.609, 3.608, 3.607 |
+| the servers' CPU, s | 19.5, 22.9, 21.6 | 25.0, 20.8, 22.3 |
+
+`swlab history --days 3 --entries 400000` has a backlog of epochs, and so meets the bound of 64. At a load of 50 to 80 it took 30 and 27 s before, and 28 and 27 s after. Its
+cold rebuild gave 1.08M and 0.77M entries a second before, and 0.84M and 0.53M after, for about the same CPU. That has not been repeated on a quiet machine.
+
 ## What the first idea missed
 
 - **A rebuild is not an instant.** Honest servers deny batch 2. Then it is saved, and a slow liar serves a header that says so: a false gap again. Reading the hole
@@ -37,5 +51,7 @@ It costs one byte in each offer and on disk, and two on the way to a relay. A st
 A host that dies within one linger of the save of a burst has sealed nothing about it. A hole in that burst is open, with its exact numbers, until the host starts again,
 its life is revoked, or its receipts file is given. More than three liars can also keep a hole open, by understating what they hold. They could always get the same
 verdict by cutting the stream off at the hole.
+
+At first the simulator passed without proving anything: in 50 schedules, no rebuild met a batch that had overtaken another. It now waits for that moment, and its rebuilds met 22 such holes in 200.
 
 An open end has no `last`, by the report's contract. So this one gives its length as `count`.
