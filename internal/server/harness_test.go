@@ -29,7 +29,7 @@ const patience = 90 * time.Second
 // they are down, so that tests running side by side cannot take them.
 type bench struct {
 	*fixture.World
-	t       *testing.T
+	t       testing.TB
 	dir     string
 	doors   [disperse.Servers]*door
 	servers [disperse.Servers]*server.Server
@@ -74,7 +74,7 @@ func (e entrance) Accept() (net.Conn, error) {
 	}
 }
 
-func newDoor(t *testing.T) *door {
+func newDoor(t testing.TB) *door {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -97,6 +97,10 @@ func newDoor(t *testing.T) *door {
 
 func newBench(t *testing.T) *bench {
 	t.Parallel()
+	return newSerialBench(t)
+}
+
+func newSerialBench(t testing.TB) *bench {
 	b := &bench{t: t, dir: t.TempDir()}
 	var addresses []string
 	for i := range b.doors {
