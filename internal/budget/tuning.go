@@ -178,7 +178,11 @@ const (
 // The pacer.
 const (
 	// leastRate is never withheld, or a server at full load could not catch up.
-	leastRate = float64(Second / 8)
+	// A large machine keeps one core in coresPerLeastCore, if that is more.
+	leastRate         = float64(Second / 8)
+	coresPerLeastCore = 64
+	// A server that is not yet ready keeps one core in so many for its own repair.
+	coresPerCatchUpCore = 6
 	// slowCommit is the wait for a commit above which everything else steps back.
 	slowCommit = 25 * time.Millisecond
 	paceEvery  = 50 * time.Millisecond

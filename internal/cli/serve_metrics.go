@@ -26,7 +26,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	gauge("cluster_version", "The version of the cluster file in force.", float64(s.ClusterVersion), nil)
 	gauge("behind_entries", "Entries known to be on its peers and not yet here.", float64(s.BehindEntries), nil)
-	gauge("repair_entries_per_second", "How fast it has lately been catching up.", float64(s.RepairRate), nil)
+	gauge("seconds_to_go", "How long it expects to be behind. It is 0 if that is not known.", s.TimeToGo.Seconds(), nil)
 	gauge("unsettled_streams", "Streams of which it may lack something that was saved.", float64(s.Unsettled), nil)
 	gauge("unverified_bytes", "Bytes in files that it has yet to read again, or in a remote store that does not answer.", float64(s.UnverifiedBytes), nil)
 	gauge("unrepaired_epochs", "Epochs with signed batches that too few peers would supply.", float64(s.Unrepaired), nil)

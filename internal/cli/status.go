@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"time"
 
@@ -199,8 +200,8 @@ func (a answer) secondsToGo() *uint64 {
 	case a.err != nil || a.State == chain.Starting || a.UnverifiedBytes > 0:
 	case a.State == chain.Ready && a.BehindEntries == 0:
 		return new(uint64(0))
-	case a.RepairRate > 0:
-		return new(a.BehindEntries/a.RepairRate + min(a.BehindEntries%a.RepairRate, 1))
+	case a.TimeToGo > 0:
+		return new(uint64(math.Ceil(a.TimeToGo.Seconds())))
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -16,7 +17,7 @@ func answersOf(states string) (answers []answer) {
 	for _, state := range states {
 		answers = append(answers, map[rune]answer{
 			'r': {Status: wire.Status{State: chain.Ready}},
-			'c': {Status: wire.Status{State: chain.CatchingUp, BehindEntries: 1001, RepairRate: 10}},
+			'c': {Status: wire.Status{State: chain.CatchingUp, BehindEntries: 1001, TimeToGo: 100100 * time.Millisecond}},
 			'u': {Status: wire.Status{State: chain.Ready, Unsettled: 1}},
 			'b': {Status: wire.Status{State: chain.Ready, BehindEntries: 1}},
 			's': {Status: wire.Status{State: chain.Starting}},
@@ -51,7 +52,7 @@ func TestThreeLiarsCannotEndTheSurvey(t *testing.T) {
 
 func TestTableWithstandsALiar(t *testing.T) {
 	answers := answersOf("crrrrrrrrr")
-	answers[1].Status = wire.Status{State: chain.CatchingUp, BehindEntries: math.MaxUint64, RepairRate: 1, DiskFree: math.MaxUint64}
+	answers[1].Status = wire.Status{State: chain.CatchingUp, BehindEntries: math.MaxUint64, TimeToGo: math.MaxInt64, DiskFree: math.MaxUint64}
 	answers[2].err = errors.New("\x1b[2J\n3\tsite\tready")
 	var table strings.Builder
 	if err := summarize(trust.Known{Own: fixture.New().Cluster}, answers).writeTable(&table); err != nil {

@@ -135,8 +135,7 @@ func (t *Tracker) refresh(l *lag) {
 	if len(l.lacking.Without(l.tried().failed)) > 0 {
 		l.entries = believedEntries(estimates)
 	}
-	t.behindEntries = t.behindEntries - before + l.entries
-	t.gainedEntries += before - min(before, l.entries)
+	t.progress.note(before, l.entries)
 }
 
 // needsVisit reports whether there is work on a stream. One that is unsettled and not behind
@@ -289,7 +288,7 @@ func (t *Tracker) beginVisit(l *lag, lane *lane, now time.Duration) *Visit {
 		lag:            l,
 		lane:           lane,
 		entriesBefore:  a.pass.entries,
-		allBehind:      t.behindEntries,
+		allBehind:      t.progress.BehindEntries,
 		passAge:        now - a.passBegan,
 		entriesAtFirst: a.entriesAtFirst,
 	}

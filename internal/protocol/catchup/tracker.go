@@ -35,9 +35,9 @@ type Tracker struct {
 	lanes   [2]lane // see laneFor
 	resting []*lag
 
-	// behindEntries is the sum over the lags, and gainedEntries is by how much it has ever fallen.
-	behindEntries, gainedEntries uint64
-	// behindBefore is the sum when the last round ended. It stands in until six peers are heard.
+	progress Progress // summed over the lags
+	// behindBefore is how many entries it was behind when the last round ended. It stands in
+	// until six peers are heard.
 	behindBefore uint64
 }
 
@@ -107,13 +107,13 @@ func (t *Tracker) Step(event Event, now time.Duration) []*Visit {
 // beginRound forgets everything but the frontier, which only a comparison may lower.
 func (t *Tracker) beginRound() {
 	t.round++
-	t.behindBefore = max(t.behindBefore, t.behindEntries)
+	t.behindBefore = max(t.behindBefore, t.progress.BehindEntries)
 	t.peers = [disperse.Servers]peerState{}
 	t.owed = map[chain.Stream]bool{}
 	t.lags = map[chain.Stream]*lag{}
 	t.lanes = [2]lane{{room: Visits, width: Visits}, {room: retryVisits, width: retryVisits}}
 	t.resting = nil
-	t.behindEntries = 0
+	t.progress.BehindEntries, t.progress.BehindStreams = 0, 0
 }
 
 // peersThatAre returns the peers that are in some state of contact.

@@ -443,7 +443,7 @@ func TestStolenHostsLeaveVisitsForTheOthers(t *testing.T) {
 	b := newBench(t)
 	stolen := fleet("stolen", Visits+100)
 	b.list(peers(0, 8), stolen...)
-	for b.state() != chain.Ready {
+	for b.State() != chain.Ready {
 		for range len(b.visits) {
 			b.endVisit(false, false)
 		}
@@ -478,7 +478,7 @@ func TestASecondFaultDoesNotMakeEveryStreamAThiefs(t *testing.T) {
 	streams := fleet("web", 4*retryVisits)
 	b.list(peers(6, 8))
 	b.list(peers(0, 5), streams...)
-	for b.state() != chain.Ready {
+	for b.State() != chain.Ready {
 		for range len(b.visits) {
 			b.endVisit(false, false)
 		}

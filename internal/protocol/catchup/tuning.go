@@ -44,6 +44,12 @@ const (
 	resendingOfAnEntry = time.Microsecond
 	mostQueuedEntries  = 60_000_000
 
+	// A visit takes about as long as repairing entriesInAVisit entries more. The time to go
+	// is judged by the last forecastMemory.
+	entriesInAVisit = 150
+	forecastMemory  = 10 * time.Second
+	longestForecast = 1000 * 24 * time.Hour
+
 	// believeAfreshEvery is the longest that a cleared doubt stays cleared.
 	believeAfreshEvery = 10 * time.Minute
 

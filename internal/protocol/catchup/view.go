@@ -10,10 +10,7 @@ import (
 // number of goroutines may read it.
 type View struct {
 	State chain.State
-	// BehindEntries estimates what is still to be fetched.
-	BehindEntries uint64
-	// GainedEntries is by how much that has fallen in all, by repair or by resending.
-	GainedEntries uint64
+	Progress
 	// Unrepaired counts the epochs that the server has tried and failed to get. A
 	// stream whose holders may be among the peers that are away counts as one.
 	Unrepaired uint64
@@ -34,13 +31,13 @@ type View struct {
 // could keep six servers from ever being ready, by writing only to the other four.
 func (t *Tracker) View() *View {
 	v := &View{
-		State:            t.state(),
-		BehindEntries:    max(t.behindEntries, t.behindBefore),
-		GainedEntries:    t.gainedEntries,
+		State:            t.State(),
+		Progress:         t.progress,
 		mayHaveForgotten: t.mayHaveForgotten,
 		frontier:         maps.Clone(t.frontier),
 		lackingHosts:     map[string]bool{},
 	}
+	v.BehindEntries = max(v.BehindEntries, t.behindBefore)
 	hasHeardAll := unheard(t.peersThatAre(heard)) == 0
 
 	for stream, l := range t.lags {
@@ -71,7 +68,8 @@ func (t *Tracker) View() *View {
 	return v
 }
 
-func (t *Tracker) state() chain.State {
+// State returns the state that a view would have, without the work of making one.
+func (t *Tracker) State() chain.State {
 	switch {
 	case !t.started:
 		return chain.Starting

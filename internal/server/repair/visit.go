@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,10 +25,31 @@ type visit struct {
 	pass     *catchup.Pass
 	stream   chain.Stream
 	memory   *memory
+	stored   *tally
 }
 
-func (r *Repairer) visit(ctx context.Context, order *catchup.Visit) catchup.VisitEnded {
-	v := &visit{repairer: r, order: order, pass: order.Pass, stream: order.Pass.Stream, memory: r.firstTries}
+// A tally counts the entries that a visit has stored. The tracker hears of those only when the
+// visit ends, and thousands are under way, so the status would otherwise be far out of date.
+type tally struct {
+	entries atomic.Uint64
+	ofRound *atomic.Uint64 // the sum over the visits that are under way
+}
+
+func (t *tally) add(entries uint64) {
+	t.entries.Add(entries)
+	t.ofRound.Add(entries)
+}
+
+// takeBack is for a visit that has ended.
+func (t *tally) takeBack() { t.ofRound.Add(-t.entries.Load()) }
+
+type endedVisit struct {
+	event  catchup.VisitEnded
+	stored *tally
+}
+
+func (r *Repairer) visit(ctx context.Context, order *catchup.Visit, stored *tally) catchup.VisitEnded {
+	v := &visit{repairer: r, order: order, pass: order.Pass, stream: order.Pass.Stream, memory: r.firstTries, stored: stored}
 	if v.isRetry() {
 		v.memory = r.retries
 	}
