@@ -74,6 +74,9 @@ func (l *listing) add(o chain.Outline) {
 
 // listingWidth returns how many epochs one server may list for one page.
 func (l *lifeReader) listingWidth() int {
+	if !l.account.isOpen.Load() {
+		return firstPageWidth
+	}
 	return pageWidth * usualJobs / max(l.account.among(), usualJobs)
 }
 

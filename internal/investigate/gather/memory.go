@@ -33,8 +33,8 @@ type memory struct {
 	// statements has each server's room for large statements, so that a liar uses up only its own.
 	statements [disperse.Servers]*semaphore.Weighted
 
-	// What hosts have lately been like.
-	epochWeight, entrySize atomic.Int64
+	// entrySize is the memory that hosts' entries have lately taken.
+	entrySize atomic.Int64
 }
 
 func newMemory() *memory {
@@ -48,21 +48,15 @@ func newMemory() *memory {
 	for server := range m.statements {
 		m.statements[server] = semaphore.NewWeighted(largeStatements)
 	}
-	m.epochWeight.Store(firstEpochGuess)
 	m.entrySize.Store(firstEntryGuess)
 	return m
 }
 
-// learn takes the sizes that a chunk has found. No one host moves the averages far.
-func (m *memory) learn(epochWeight, entrySize int64) {
-	moveTowards(&m.epochWeight, epochWeight)
-	moveTowards(&m.entrySize, entrySize)
-}
-
-// moveTowards may lose one of two samples that come at once, which does no harm.
-func moveTowards(average *atomic.Int64, sample int64) {
-	before := average.Load()
-	average.Store((3*before + min(sample, 2*before)) / 4)
+// learn takes the size of entries that a chunk has found. No one host moves the average far.
+// It may lose one of two samples that come at once, which does no harm.
+func (m *memory) learn(entrySize int64) {
+	before := m.entrySize.Load()
+	m.entrySize.Store((3*before + min(entrySize, 2*before)) / 4)
 }
 
 const (
@@ -88,21 +82,24 @@ type account struct {
 
 func (m *memory) newAccount() *account { return &account{memory: m, loan: noLoan} }
 
-// open waits for the share of one of so many jobs, given the weight of all its epochs and of the largest.
-func (a *account) open(ctx context.Context, weight, largestWeight int64, among int) error {
-	share := int64(shareAlone)
-	if among > 1 {
-		share = shareFor(weight, largestWeight, among)
-		if err := a.memory.shares.Acquire(ctx, share); err != nil {
-			return err
-		}
-		a.hasShared = true
+// openAlone gives the share of a job that has the process to itself.
+func (a *account) openAlone() {
+	a.share = shareAlone
+	a.isOpen.Store(true)
+}
+
+// open waits for a share.
+func (a *account) open(ctx context.Context, share int64) error {
+	if err := a.memory.shares.Acquire(ctx, share); err != nil {
+		return err
 	}
+	a.hasShared = true
 	a.share = share
 	a.isOpen.Store(true)
 	return nil
 }
 
+// shareFor returns the share of one of so many jobs, given the weight of all its epochs and of the largest.
 func shareFor(weight, largestWeight int64, among int) int64 {
 	// An epoch is held until the next one has been proven.
 	forLargeEpochs := min(memoryFor(largestWeight)+largestWeight, largestShare)

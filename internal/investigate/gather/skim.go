@@ -76,7 +76,6 @@ func (s *sweep) skim(ctx context.Context, p *page, numbers []uint32, limit int64
 			return result{}, false, nil
 		}
 	}
-	s.reader.account.memory.learn(epochCost, s.reader.entrySize.Load())
 	return r, true, nil
 }
 

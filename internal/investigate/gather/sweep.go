@@ -92,13 +92,14 @@ func (l *lifeReader) sweep(ctx context.Context, epochs chain.Range, lastIndex ui
 
 // listAndAwaitMemory is for a job that has no share of the memory yet. It lists the first few
 // epochs, and waits for a share that suits them. It returns their page, unless that is of no use.
+// So the round trips for statements and outlines hold no share, and many more hosts make them at once.
 func (l *lifeReader) listAndAwaitMemory(ctx context.Context, epochs chain.Range) (*page, error) {
 	if l.account.isOpen.Load() {
 		return nil, nil
 	}
 	epochs.First = max(epochs.First, l.firstKept())
 	if epochs.First > epochs.Last {
-		return nil, l.awaitMemory(ctx, 0, 0)
+		return nil, l.awaitMemory(ctx, 0, 0) // all of them have expired
 	}
 	epochs.Last = min(epochs.Last, epochs.First+firstPageWidth-1)
 	p, err := l.makePage(ctx, epochs, firstPageWidth)
@@ -228,11 +229,9 @@ func (s *sweep) runChunk(ctx context.Context, p *page, numbers []uint32, limit i
 		bytes += size
 	}
 	if entries > 0 && !s.reader.job.HeadersOnly {
-		s.reader.entrySize.Store(int64(bytes/entries + proof.EntrySize))
-	}
-	if c.anySigned {
-		meanWeight := s.reader.weighAll(p, numbers) / int64(len(numbers))
-		s.reader.account.memory.learn(meanWeight, s.reader.entrySize.Load())
+		entrySize := int64(bytes/entries + proof.EntrySize)
+		s.reader.entrySize.Store(entrySize)
+		s.reader.account.memory.learn(entrySize)
 	}
 	return r, err
 }
