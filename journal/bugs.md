@@ -1227,3 +1227,9 @@ hold whatever was saved, and any seven include one. A server still has to be rea
 Every ten minutes a peer's list is believed afresh, in case it denied something while it had lost it. Those doubts now cause a visit, and count only if that
 fails. A refill was a property of a pass, so whatever ended the pass ended it. It is now one of epochs: those that four peers have put in doubt ever since their
 first lists. `TestHoldingMoreThanThePeersIsNotBeingBehind`, `TestARefillOutlastsFailuresAndEndsOnceItIsFilled`.
+
+### `expire publish` took the word of a server with an old disk
+
+Found in review. The command wants seven servers to show no newer cluster file, since that may have a legal hold. It counted any that answered, so one that had
+come back with an old disk made seven with three liars and three that had never got the hold. It now counts only servers that are ready, and whose
+status names the very file under which the cuts were signed. (`TestOnlyReadyServersRuleOutANewHold`)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/cutting"
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -105,8 +106,8 @@ func newExpirePublishCommand() *cobra.Command {
 		Long: `Hand the cuts that 'shardwitness expire sign' wrote to all ten servers. Each
 syncs them, and then deletes what lies below. That cannot be undone.
 
-Nothing is sent unless seven servers answer, and none shows a cluster file that
-the authority lacked when it signed. Such a file may have a new legal hold.
+Nothing is sent unless seven servers are ready, and none shows a cluster file
+that the authority lacked when it signed. Such a file may have a new hold.
 
 The exit code is 0 if all ten have them, 3 if only some do, and 1 if none does.
 A server that was missed gets them from its peers.`,
@@ -159,23 +160,25 @@ A server that was missed gets them from its peers.`,
 // have when it signed them. That file may hold what they delete. A server cannot refuse them
 // itself, since a cut proves itself and its peers would pass it on.
 //
-// If seven servers have such a file, any seven include an honest one that shows it.
+// If seven servers have such a file, any seven include an honest one that has had it. That one
+// may have come back with an old disk, so it counts only once it has caught up (R16).
 func checkCutsAreCurrent(signedUnder trust.Digest, known trust.Known, answers []answer) error {
-	heard := 0
-	for _, a := range answers {
-		if a.err == nil {
-			heard++
-		}
-	}
-	if heard < disperse.Quorum {
-		return fmt.Errorf("only %d servers have answered, and it takes seven to rule out a new legal hold: see 'shardwitness status'", heard)
-	}
 	for _, file := range known.All() {
 		if file.Digest() != signedUnder {
 			return fmt.Errorf("the cuts were signed under the cluster file %s, but there is also %s, which may have a legal hold that they ignore. "+
 				"Delete the file of cuts. %s. Then begin again with 'shardwitness expire ask'",
 				signedUnder.Short(), describeFile(file), adviceOnBranches)
 		}
+	}
+	witnesses := 0
+	for _, a := range answers {
+		if a.err == nil && a.State == chain.Ready && a.ClusterDigest == signedUnder {
+			witnesses++
+		}
+	}
+	if witnesses < disperse.Quorum {
+		return fmt.Errorf("only %d servers are ready and have the cluster file of these cuts, and it takes seven to rule out a new legal hold: "+
+			"see 'shardwitness status'", witnesses)
 	}
 	return nil
 }
