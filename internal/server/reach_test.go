@@ -92,21 +92,47 @@ func (b *bench) operator() *wire.Client {
 }
 
 // plan asks the servers about the latest date, and judges their answers as the authority does.
+//
+// It asks again if a server was not ready meanwhile. Such a server may rightly consent to less,
+// but never to more, so the plans that are set aside must not go beyond the last.
 func (b *bench) plan() (*expiry.Plan, *cutting.Asked) {
 	b.t.Helper()
+	var plan *expiry.Plan
 	var asked *cutting.Asked
-	var err error
+	var askErr error
+	var allCuts []trust.Cut
 	b.whileAllAreReady(func() {
-		asked, err = cutting.Ask(b.t.Context(), b.operator(), cutting.LatestDate(b.Cluster, time.Now()), patience)
+		asked, askErr = cutting.Ask(b.t.Context(), b.operator(), cutting.LatestDate(b.Cluster, time.Now()), patience)
+		if askErr != nil {
+			return
+		}
+		var err error
+		plan, err = expiry.NewPlan(b.Cluster, asked.Answers, time.Now())
+		if err != nil {
+			b.t.Fatal(err)
+		}
+		allCuts = append(allCuts, plan.Cuts...)
 	})
-	if err != nil {
-		b.t.Fatal(err, asked.Faults)
+	if askErr != nil {
+		b.t.Fatal(askErr, asked.Faults)
 	}
-	plan, err := expiry.NewPlan(b.Cluster, asked.Answers, time.Now())
-	if err != nil {
-		b.t.Fatal(err)
+	for _, cut := range allCuts {
+		if !goesAsFarAs(plan, cut) {
+			b.t.Errorf("while a server was not ready, %s was cut at epoch %d, entry %d, which is beyond %+v", cut.Host, cut.Epoch, cut.FirstSeq, plan.Cuts)
+		}
 	}
 	return plan, asked
+}
+
+// goesAsFarAs reports whether a plan deletes all that a cut does.
+func goesAsFarAs(plan *expiry.Plan, cut trust.Cut) bool {
+	return slices.ContainsFunc(plan.Cuts, func(planned trust.Cut) bool {
+		if planned.Enrollment != cut.Enrollment || planned.FirstSeq < cut.FirstSeq {
+			return false
+		}
+		isSame := planned.Epoch == cut.Epoch && planned.Checkpoint == cut.Checkpoint
+		return isSame || planned.Epoch > cut.Epoch
+	})
 }
 
 // wantCut checks a host's cut in a plan. With a nil checkpoint there must be none.

@@ -27,14 +27,40 @@ func (s *stream) isExpired(seq uint64) bool {
 	return slices.ContainsFunc(s.cuts, func(cut *signedCut) bool { return seq < cut.FirstSeq })
 }
 
-// isOrdered reports whether a cut accounts for a finding of expiry. One that names no
-// entries is about the epochs before a number, so a cut must have taken some up to there.
-func (s *stream) isOrdered(f rebuild.Finding) bool {
-	if f.Last != 0 {
-		return s.isExpired(max(f.First, f.Last))
+// cutsAt counts the cuts that take some epochs, and let the stream go on at a number.
+// There can be several, since an epoch need not have entries.
+func (s *stream) cutsAt(firstSeq uint64) int {
+	epochs := map[uint32]bool{}
+	for _, cut := range s.cuts {
+		if cut.Epoch > 1 && cut.FirstSeq == firstSeq {
+			epochs[cut.Epoch] = true
+		}
 	}
-	return slices.ContainsFunc(s.cuts, func(cut *signedCut) bool { return cut.Epoch > 1 && f.First <= cut.FirstSeq })
+	return len(epochs)
 }
+
+// hasOrdered reports whether each finding of expiry has a cut of its own, and ends where
+// that cut does. A finding that names no entries ends where it stands.
+func (s *stream) hasOrdered(findings []rebuild.Finding) bool {
+	endingAt := map[uint64]int{}
+	for _, f := range findings {
+		if f.Kind != rebuild.Expired {
+			continue
+		}
+		firstKept := f.First
+		if f.Last != 0 {
+			firstKept = f.Last + 1
+		}
+		endingAt[firstKept]++
+		if endingAt[firstKept] > s.cutsAt(firstKept) {
+			return false
+		}
+	}
+	return true
+}
+
+// namesExpiredEntries is false for a finding of expiry that is only about epochs without entries.
+func namesExpiredEntries(f rebuild.Finding) bool { return f.Kind == rebuild.Expired && f.Last != 0 }
 
 // isCutOff reports whether the authority has ordered an item to be deleted.
 func (it *item) isCutOff() bool { return it.checkpoint.Epoch < it.stream.firstKept() }
@@ -85,10 +111,8 @@ func (w *world) checkCutsSpare(batch *item) {
 
 // checkExpiryIsOrdered holds whatever the servers do: only what is cut is reported as expired.
 func (w *world) checkExpiryIsOrdered(o *outcome) {
-	for _, f := range o.report.Findings {
-		if f.Kind == rebuild.Expired && !o.stream.isOrdered(f) {
-			w.violated("R33", "%v, although the authority has signed no such cut", o)
-		}
+	if !o.stream.hasOrdered(o.report.Findings) {
+		w.violated("R33", "%v, although the authority has signed no such cut", o)
 	}
 }
 
