@@ -339,14 +339,7 @@ func TestLiarsWhoMayHoldAnUnsavedBatchHaveNoVeto(t *testing.T) {
 		t.Fatalf("%d streams are unsettled", unsettled)
 	}
 
-	asked, err := cutting.Ask(t.Context(), b.operator(), cutting.LatestDate(b.Cluster, time.Now()), patience)
-	if err != nil {
-		t.Fatal(err)
-	}
-	plan, err := expiry.NewPlan(b.Cluster, asked.Answers, time.Now())
-	if err != nil {
-		t.Fatal(err)
-	}
+	plan, asked := b.plan()
 	wantCut(t, plan, young, ofYoung[1])
 	isWholeCutOfOld := func(cut trust.Cut) bool { return cut.Names(old.Enrollment) && cut.Epoch == trust.WholeLife }
 	if !slices.ContainsFunc(plan.Cuts, isWholeCutOfOld) {
