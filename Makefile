@@ -3,7 +3,7 @@ export GOEXPERIMENT := runtimesecret
 
 BUILD := CGO_ENABLED=0 go build -trimpath
 
-.PHONY: build demo test sim planted soak bench lint fuzz dist clean
+.PHONY: build demo test race sim planted soak bench lint fuzz dist clean
 
 # Two static programs: bin/shardwitness, the product, and bin/swlab.
 build:
@@ -13,10 +13,17 @@ build:
 demo: build
 	scripts/demo
 
-# Needs only Go. .ci/run runs it with TESTFLAGS='-tags integration', and again with -race.
+# Needs only Go. .ci/run runs it with TESTFLAGS='-tags integration'.
 # Few packages at a time, since most of them start clusters of their own.
 test:
 	go test -p 3 -timeout 30m $(TESTFLAGS) ./...
+
+# All tests under the race detector. It makes a cluster ten times as heavy, so the packages whose
+# tests have servers or crowds of callers in their own process run one at a time.
+CROWDED := emitter rebuild internal/server internal/relay internal/lab/sim test test/attack test/callers
+race:
+	scripts/race -p 4 -tags integration $$(go list -tags integration ./... | grep -vxF $(addprefix -e $(shell go list -m)/,$(CROWDED)))
+	scripts/race -p 1 -tags integration $(addprefix ./,$(CROWDED))
 
 # Seeded schedules of faults in the simulator, on all cores: see docs/simulator.md.
 SEEDS ?= 1-200

@@ -82,4 +82,5 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [attacking-the-lab.md](attacking-the-lab.md) | Attacks and damaged files as faults, and a "ready" that is compared |
 | [second-verifier.md](second-verifier.md) | A verifier from the documents alone |
 | [review.md](review.md) | A review of the cryptography and the quorum rules |
+| [race.md](race.md) | Why the race detector made clusters crawl |
 | [bugs.md](bugs.md) | Every bug that was found, and how |

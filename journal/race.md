@@ -1,0 +1,31 @@
+# Why the race detector made clusters crawl
+
+`test/attack` takes a minute, and under the race detector it was still running after ten. Tests failed there that pass alone in five seconds: a handshake
+timed out, and rebuilds rightly called a stream's end `unavailable`. We took that for a starved machine, and for a while for a lost receipt. It was mostly neither.
+
+**Pebble prints a stack trace whenever an iterator opens a file,** if it is built for the race detector. Go prints every trace under one lock. So once their first
+segments were written, all the servers in a test's process waited for each other. That took a third of all processor time, and two thirds late in the run.
+
+**The detector maps fresh pages for each large allocation,** and each fault on them interrupts all the process's cores.
+
+`scripts/race` builds with a copy of Pebble that leaves out the trace, and has the detector overwrite its old pages. It checks all that `go test -race` does.
+These are single runs of `test/attack`, on 32 cores that others kept at a load of 45 to 110, so the processor times say more than the clock.
+
+| | Clock | User | System | |
+|---|---|---|---|---|
+| without the detector | 58 s | 138 s | 59 s | passed |
+| `go test -race` | stopped after 5 minutes | | | under a quarter done; one test failed |
+| old pages overwritten | 299 s | 1,446 s | 559 s | two tests failed |
+| no stack traces | 145 s | 738 s | 549 s | passed |
+| **both** | 107 s | 803 s | 198 s | passed |
+
+Two other ways were reasoned, not built. Reading the catalogue on a fresh goroutine would only shorten the traces, and bends the product for a test.
+Leaving Pebble out of the race build is not possible, since the build tag is set for all packages.
+
+The same lock was behind much of [a question count that was too high](bugs.md#on-a-starved-machine-catching-up-took-a-question-for-every-few-hosts).
+Without the traces, the busiest peer was asked 24 to 39 questions before that fix and 12 to 20 after it, where 50 are allowed.
+
+## Not every package needs the machine to itself
+
+Only eight packages have servers, or crowds of callers, in the test's own process. The other 66 used to run one at a time as well, and now run four at a time.
+That took 203 s with their builds, where their tests alone add up to 538 s.
