@@ -32,6 +32,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [one-machine.md](one-machine.md) | Where the write path's CPU goes |
 | [tricks.md](tricks.md) | What each trick on the runtime is worth, and which stay |
 | [fleet-by-relays.md](fleet-by-relays.md) | The first runs of 40,000 whole emitters: a start that collapsed, restarts, and a queue below the sockets |
+| [full-link.md](full-link.md) | Seeing a queue below the sockets, sending fewer packets, and a server that returns to a busy fleet |
 | [real-machines.md](real-machines.md) | 40,000 hosts, three sites, and the knee |
 
 | Keeping | |

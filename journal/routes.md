@@ -25,7 +25,7 @@ A request is open from the moment that it is decided on. Had it been opened when
 
 ## When the servers are the cause
 
-A spare that is slow too gets one offer at a time, and rests for three times as long as that took. With both relays taking 300 ms, under a tenth of the batches go twice
+A spare that is slow too gets one offer at a time, and rests for eight times as long as that took. It was three, until hedges were a fifth of the fleet's bytes whenever the servers were late. With both relays taking 300 ms, under a tenth of the batches go twice
 (`TestHedgesAreFewWhenBothRelaysAreSlow`).
 
 "Five seconds without a save" can be met by two relays that save one small batch every four seconds. "The oldest batch is five seconds old" is true of any honest backlog. So
