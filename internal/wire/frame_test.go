@@ -71,7 +71,7 @@ func samples() []wire.Message {
 		}}}},
 		&wire.Listed{Stream: stream, Outline: chain.Outline{Epoch: 1, Received: 2, Spans: []chain.Span{c.Span(), b.Span()}}},
 		&wire.Mark{State: chain.Ready, ClusterDigest: h.World.Cluster.Digest()},
-		&wire.Fetch{Stream: stream, Epochs: some, Indexes: chain.Everything, Want: wire.Headers | wire.Data},
+		&wire.Fetch{Stream: stream, Epochs: some, Indexes: chain.Everything, Want: wire.Headers | wire.Data, Except: []chain.Range{some}},
 		&wire.HeldCheckpoint{Checkpoint: checkpoint, KeyShare: &disperse.Secret{1}}, &wire.HeldCheckpoint{Checkpoint: checkpoint, OutsideGrant: true},
 		&wire.HeldRun{Epoch: 1, Run: []byte("run")},
 		&wire.AskRivals{Bids: []wire.Bid{{Stream: stream, Position: chain.Position{Epoch: 1, Index: 2}, Checkpoint: c.Hash(), Hash: b.Fingerprint, Seq: 3}}},

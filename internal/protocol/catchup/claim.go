@@ -24,11 +24,10 @@ type Holdings struct {
 	// Keepable is the epochs that have not been cut or purged.
 	Keepable chain.Range
 	Holds    HoldsSpan
-	// Spans returns what is held of some epochs, if that is cheap to find out. It serves
-	// only to count entries.
-	Spans func(epochs chain.Range) (spans []chain.Span, isKnown bool)
+	// Tallies counts what is held. It is called at most once, and only if the stream has a hole.
+	Tallies func() []chain.Tally
 
-	held []seqRange // see heldSeqs
+	held []chain.Tally // see tallies
 }
 
 // Claim returns a peer's claim, or nil if its stretches leave nothing in doubt.

@@ -115,9 +115,13 @@ type HoldsHash func(checkpoint chain.Hash, index uint32, hash chain.Hash) (bool,
 // to differ but not where, it returns all of the peer's span.
 func Lacking(own, theirs *chain.Outline, holds HoldsHash) (Ranges, error) {
 	var lacking []chain.Range
+	var vacant Ranges // the indexes at which we have nothing under the span's checkpoint
 	for i := range theirs.Spans {
 		span := &theirs.Spans[i]
-		empty := Ranges{span.Indexes}.Without(indexesUnder(own, span.Checkpoint))
+		if i == 0 || span.Checkpoint != theirs.Spans[i-1].Checkpoint {
+			vacant = indexesUnder(own, span.Checkpoint).complement()
+		}
+		empty := vacant.Within(Ranges{span.Indexes})
 		if len(empty) > 0 {
 			lacking = append(lacking, empty...)
 			continue

@@ -272,8 +272,8 @@ func TestTheCountOfEntriesDoesNotGrowWhileNothingIsMissed(t *testing.T) {
 			Stretches: []chain.Stretch{closed, {Epochs: chain.Only(5), FirstSeq: 1000, NextSeq: next}},
 			Keepable:  chain.Everything,
 			Holds:     knowsNothing,
-			Spans: func(chain.Range) ([]chain.Span, bool) {
-				return []chain.Span{{FirstSeq: 1000, NextSeq: 1100}, {FirstSeq: 1400, NextSeq: next}}, true
+			Tallies: func() []chain.Tally {
+				return []chain.Tally{chain.FullTally(1, 1000), chain.FullTally(1000, 1100), chain.FullTally(1400, next)}
 			},
 		}
 		theirs := chainOf(1, 5)

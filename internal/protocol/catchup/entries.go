@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"math"
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -10,15 +11,6 @@ import (
 // This file counts the entries that a server lacks. The count is for operators to read,
 // and decides when repair waits for a host. What counts as held never depends on it.
 
-// A seqRange is the sequence numbers from first up to, but without, next.
-type seqRange struct{ first, next uint64 }
-
-func (r seqRange) count() uint64 { return r.next - min(r.first, r.next) }
-
-func (r seqRange) within(other seqRange) seqRange {
-	return seqRange{first: max(r.first, other.first), next: min(r.next, other.next)}
-}
-
 // entriesBehind counts the sequence numbers in a peer's doubted stretches that this server
 // does not hold. It is never zero while there is a doubt.
 func (own *Holdings) entriesBehind(theirs []chain.Stretch, doubts Ranges) uint64 {
@@ -26,42 +18,44 @@ func (own *Holdings) entriesBehind(theirs []chain.Stretch, doubts Ranges) uint64
 		return 0
 	}
 	var entries uint64
-	held := own.heldSeqs()
 	for i := range theirs {
-		if !doubts.Overlaps(theirs[i].Epochs) {
+		listed := &theirs[i]
+		if !doubts.Overlaps(listed.Epochs) {
 			continue
 		}
-		listed := seqRange{first: theirs[i].FirstSeq, next: theirs[i].NextSeq}
-		lacking := listed.count()
-		for _, r := range held {
-			lacking -= min(lacking, r.within(listed).count())
+		lacking := listed.NextSeq - min(listed.FirstSeq, listed.NextSeq)
+		for _, tally := range own.tallies() {
+			lacking -= min(lacking, heldWithin(tally, listed))
 		}
 		entries += min(lacking, mostBelievable)
 	}
 	return max(entries, 1)
 }
 
-// heldSeqs returns the sequence numbers that this server holds. It works them out once.
-func (own *Holdings) heldSeqs() []seqRange {
+// heldWithin returns how many of a tally's entries lie in a peer's stretch. If the stretch
+// covers only some of the tally, the holes are taken to be spread evenly.
+func heldWithin(tally chain.Tally, listed *chain.Stretch) uint64 {
+	first, next := max(tally.FirstSeq, listed.FirstSeq), min(tally.NextSeq, listed.NextSeq)
+	if first >= next {
+		return 0
+	}
+	density := float64(tally.Entries) / float64(tally.NextSeq-tally.FirstSeq)
+	return uint64(math.Round(min(density, 1) * float64(next-first)))
+}
+
+// tallies returns what this server holds. It works that out once.
+func (own *Holdings) tallies() []chain.Tally {
 	if own.held != nil {
 		return own.held
 	}
+	own.held = []chain.Tally{}
 	for i := range own.Stretches {
 		mine := &own.Stretches[i]
-		all := seqRange{first: mine.FirstSeq, next: mine.NextSeq}
-		if mine.Whole {
-			own.held = append(own.held, all)
-			continue
+		if !mine.Whole {
+			own.held = own.Tallies()
+			break
 		}
-		spans, isKnown := own.Spans(mine.Epochs)
-		if !isKnown {
-			guess := seqRange{first: all.first, next: all.first + all.count()/2}
-			own.held = append(own.held, guess)
-			continue
-		}
-		for j := range spans {
-			own.held = append(own.held, seqRange{first: spans[j].FirstSeq, next: spans[j].NextSeq})
-		}
+		own.held = append(own.held, chain.FullTally(mine.FirstSeq, mine.NextSeq))
 	}
 	return own.held
 }

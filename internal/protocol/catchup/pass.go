@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"slices"
+
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
@@ -121,6 +123,13 @@ func (p *Pass) Doubters(epochs chain.Range) disperse.Set {
 		}
 	}
 	return peers
+}
+
+// HasHoles reports whether a doubter's list shows holes or rivals in some epochs.
+func (p *Pass) HasHoles(peer int, epochs chain.Range) bool {
+	return slices.ContainsFunc(p.claims[peer].Stretches, func(s chain.Stretch) bool {
+		return !s.Whole && s.Epochs.Overlaps(epochs)
+	})
 }
 
 // Listed returns the outline of an epoch as a peer's list gave it, or nil if the

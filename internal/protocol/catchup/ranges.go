@@ -48,7 +48,7 @@ func (s Ranges) Without(other Ranges) Ranges {
 	case other.covers(s):
 		return nil
 	}
-	return AtLeast(2, s, other.complement())
+	return intersection(s, other.complement())
 }
 
 // Within returns the numbers that are in both s and other.
@@ -59,7 +59,23 @@ func (s Ranges) Within(other Ranges) Ranges {
 	case other.covers(s):
 		return s
 	}
-	return AtLeast(2, s, other)
+	return intersection(s, other)
+}
+
+// intersection goes through both sets once, side by side.
+func intersection(a, b Ranges) Ranges {
+	var both Ranges
+	for len(a) > 0 && len(b) > 0 {
+		if a[0].Overlaps(b[0]) {
+			both = append(both, chain.Range{First: max(a[0].First, b[0].First), Last: min(a[0].Last, b[0].Last)})
+		}
+		if a[0].Last < b[0].Last {
+			a = a[1:]
+		} else {
+			b = b[1:]
+		}
+	}
+	return both
 }
 
 // covers reports whether the first range of s has all of other. Neither may be empty. Nearly

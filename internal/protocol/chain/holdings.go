@@ -53,8 +53,9 @@ type section struct {
 	spans             []Span
 
 	// Only without spans:
-	digest Hash   // zero if it is not known
-	index  uint32 // the highest in the last epoch
+	digest  Hash   // zero if it is not known
+	index   uint32 // the highest in the last epoch
+	entries uint64 // that were held when the spans were dropped, or have been added since
 }
 
 // Clone returns a copy that can be changed without changing h.
@@ -208,6 +209,48 @@ func (h *Holdings) Stretches() []Stretch {
 		}
 	}
 	return stretches
+}
+
+// A Tally says how many entries are held among some sequence numbers.
+type Tally struct {
+	FirstSeq, NextSeq uint64
+	Entries           uint64
+}
+
+// FullTally returns the tally of sequence numbers that are all held.
+func FullTally(firstSeq, nextSeq uint64) Tally {
+	return Tally{FirstSeq: firstSeq, NextSeq: nextSeq, Entries: nextSeq - min(firstSeq, nextSeq)}
+}
+
+// Tallies counts the entries that are held, so that a server can say how many it lacks. Rivals
+// and copies count twice, and epochs in doubt count as they last were. Nothing else depends on it.
+func (h *Holdings) Tallies() []Tally {
+	var tallies []Tally
+	for i := range h.sections {
+		tallies = h.sections[i].appendTallies(tallies)
+	}
+	return tallies
+}
+
+func (s *section) appendTallies(tallies []Tally) []Tally {
+	switch {
+	case s.spans == nil:
+		return append(tallies, Tally{FirstSeq: s.firstSeq, NextSeq: s.nextSeq, Entries: s.entries})
+	case s.isWhole():
+		return append(tallies, FullTally(s.firstSeq, s.nextSeq))
+	}
+	for i := range s.spans {
+		tallies = append(tallies, FullTally(s.spans[i].FirstSeq, s.spans[i].NextSeq))
+	}
+	return tallies
+}
+
+func (s *section) countEntries() (entries uint64) {
+	var room [maxKeptSpans + 1]Tally
+	for _, tally := range s.appendTallies(room[:0]) {
+		entries += tally.Entries
+	}
+	return entries
 }
 
 // WholeEpoch returns the span of an epoch, as an outline has it, if the epoch is whole and
@@ -388,6 +431,7 @@ func (s *section) sum() Hash {
 
 func (s *section) dropSpans(digest Hash) {
 	s.index = s.lastIndex()
+	s.entries = s.countEntries()
 	s.spans, s.follows, s.digest = nil, Hash{}, digest
 }
 
@@ -403,6 +447,7 @@ func (s *section) absorb(next *section) {
 // absorbUnknown makes s cover another section too, with a digest that is not known.
 func (s *section) absorbUnknown(other *section) {
 	s.dropSpans(Hash{})
+	s.entries += other.countEntries()
 	if other.epochs.Last > s.epochs.Last {
 		s.index = other.lastIndex()
 	} else if other.epochs.Last == s.epochs.Last {
@@ -460,6 +505,7 @@ func (h *Holdings) Append(b []byte) []byte {
 		b = codec.Uvarint(b, len(s.spans))
 		if s.spans == nil {
 			b = codec.U32(append(b, s.digest[:]...), s.index)
+			b = codec.U64(b, s.entries)
 			continue
 		}
 		b = append(b, s.follows[:]...)
@@ -487,6 +533,7 @@ func (h *Holdings) Read(r *codec.Reader) {
 		if spans == 0 {
 			r.Fill(s.digest[:])
 			s.index = r.U32()
+			s.entries = r.U64()
 			continue
 		}
 		r.Fill(s.follows[:])

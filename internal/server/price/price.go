@@ -48,6 +48,8 @@ const (
 	Question budget.Work = 16 << 10
 	// Answer is one message of an answer, or one header that is read for it.
 	Answer budget.Work = 1 << 10
+	// ParsedHeader is one header of a run that is sent only in part.
+	ParsedHeader budget.Work = 256
 	// ListedStretch and ListedSpan are each one item of a list.
 	ListedStretch budget.Work = 256
 	ListedSpan    budget.Work = 128

@@ -1,6 +1,10 @@
 package repair
 
-import "golang.org/x/sync/semaphore"
+import (
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
 
 // A memory bounds what some visits hold of their peers' answers.
 //
@@ -11,7 +15,7 @@ import "golang.org/x/sync/semaphore"
 //
 // A visit takes from these in the order in which they stand, so no two can wait for each other.
 type memory struct {
-	spans  *semaphore.Weighted // of outlines, from each peer
+	spans  *semaphore.Weighted // of outlines, from all peers together
 	epochs *semaphore.Weighted // that are being fetched
 	bytes  *semaphore.Weighted // of shares, from each peer
 }
@@ -19,7 +23,7 @@ type memory struct {
 // newMemory returns one part in so many of what a server may use for repair.
 func newMemory(c Config, oneIn int) *memory {
 	return &memory{
-		spans:  semaphore.NewWeighted(int64(max(c.scaled(allSpans/oneIn), mostSpans))),
+		spans:  semaphore.NewWeighted(int64(max(c.scaled(allSpans/oneIn), disperse.Servers*mostSpans))),
 		epochs: semaphore.NewWeighted(int64(c.scaled(allEpochs / oneIn))),
 		bytes:  semaphore.NewWeighted(int64(max(c.scaled(allBytes/oneIn), largestAnswer))),
 	}

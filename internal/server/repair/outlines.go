@@ -22,24 +22,45 @@ type pageOutlines struct {
 // askOutlines asks the peers that put some of a page in doubt for their outlines of it.
 // The caller must release their memory.
 func (v *visit) askOutlines(ctx context.Context, page chain.Range) (outlines *pageOutlines, release func(), err error) {
-	epochs := min(catchup.Ranges{page}.Count(), catchup.PageEpochs)
-	room := leastSpans + usualSpansOfEpoch*int(epochs)
+	rooms := v.firstRooms(page)
 	for {
-		if err := v.repairer.workload.reserve(ctx, v.memory.spans, room); err != nil {
+		reserved := 0
+		for _, room := range rooms {
+			reserved += room
+		}
+		if err := v.repairer.workload.reserve(ctx, v.memory.spans, reserved); err != nil {
 			return nil, nil, err
 		}
-		outlines, needsMoreRoom := v.askOutlinesWithin(ctx, page, room)
-		release = func() { v.memory.spans.Release(int64(room)) }
-		if !needsMoreRoom {
-			return outlines, release, nil
+		outlines, needMoreRoom := v.askOutlinesWithin(ctx, page, rooms)
+		if needMoreRoom == 0 {
+			// The fetches take far longer than this has, and need only what has come.
+			used := outlines.countSpans()
+			v.memory.spans.Release(int64(reserved - used))
+			return outlines, func() { v.memory.spans.Release(int64(used)) }, nil
 		}
-		release()
-		room = mostSpans
+		v.memory.spans.Release(int64(reserved))
+		for peer := range needMoreRoom.All() {
+			rooms[peer] = mostSpans
+		}
 	}
 }
 
-// askOutlinesWithin takes at most so many spans from each peer.
-func (v *visit) askOutlinesWithin(ctx context.Context, page chain.Range, room int) (outlines *pageOutlines, needsMoreRoom bool) {
+// firstRooms returns how many spans are taken from each peer at first. A peer's list shows
+// whether it has holes. A liar who claims some gets no more than an honest peer would.
+func (v *visit) firstRooms(page chain.Range) (rooms [disperse.Servers]int) {
+	epochs := min(catchup.Ranges{page}.Count(), catchup.PageEpochs)
+	for peer := range v.pass.Doubters(page).All() {
+		rooms[peer] = leastSpans + usualSpansOfEpoch*int(epochs)
+		if v.pass.HasHoles(peer, page) {
+			rooms[peer] += spansForHoles
+		}
+	}
+	return rooms
+}
+
+// askOutlinesWithin takes at most so many spans from each peer. It returns either the
+// outlines, or the peers that have to be asked again with more room.
+func (v *visit) askOutlinesWithin(ctx context.Context, page chain.Range, rooms [disperse.Servers]int) (outlines *pageOutlines, needMoreRoom disperse.Set) {
 	o := &pageOutlines{page: page, asked: v.pass.Doubters(page)}
 
 	// The last three may be liars that never answer, so at first they are not waited
@@ -51,7 +72,7 @@ func (v *visit) askOutlinesWithin(ctx context.Context, page chain.Range, room in
 
 	var readers [disperse.Servers]outlineReader
 	for peer := range o.asked.All() {
-		readers[peer] = outlineReader{stream: v.stream, next: uint64(page.First), through: page.Last, room: room}
+		readers[peer] = outlineReader{stream: v.stream, next: uint64(page.First), through: page.Last, room: rooms[peer]}
 	}
 	asker := v.newAsker(ctx, &wire.AskOutlines{Stream: v.stream, Epochs: page}, 0)
 	asker.ask(o.asked, func(peer int, frame wire.Frame) error { return readers[peer].take(frame) })
@@ -69,7 +90,7 @@ func (v *visit) askOutlinesWithin(ctx context.Context, page chain.Range, room in
 	}
 	asker.close()
 	if outgrown != 0 && o.answered.Len() < enough {
-		return nil, true
+		return nil, outgrown
 	}
 
 	// If answers were cut short, the page ends where the shortest does, and the pass
@@ -91,7 +112,7 @@ func (v *visit) askOutlinesWithin(ctx context.Context, page chain.Range, room in
 			o.of[peer] = readers[peer].outlines
 		}
 	}
-	return o, false
+	return o, 0
 }
 
 // An outlineReader takes one peer's outlines, for as long as they fit into one visit.
@@ -140,6 +161,15 @@ func (r *outlineReader) take(frame wire.Frame) error {
 	r.spans += len(outline.Spans)
 	r.outlines = append(r.outlines, outline)
 	return nil
+}
+
+func (o *pageOutlines) countSpans() (spans int) {
+	for _, outlines := range o.of {
+		for _, outline := range outlines {
+			spans += len(outline.Spans)
+		}
+	}
+	return spans
 }
 
 // holders returns the peers that have something in the page.

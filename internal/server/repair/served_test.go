@@ -60,3 +60,42 @@ func TestThreeLiarsCannotPoisonWhatIsKept(t *testing.T) {
 		}
 	}
 }
+
+// Batch 1 has a bad signature, and the server holds batch 2. Batch 3 is signed, and commits to both.
+func TestAHeldSpanPassesOnOnlyWhatASignatureVouchesFor(t *testing.T) {
+	w := fixture.New()
+	h := w.Enroll("web-1", 1)
+	c := h.Begin()
+	var batches []*chain.Batch
+	for range 3 {
+		batches = append(batches, h.Batch(chain.More, []byte("entry")))
+	}
+	batches[0].Signature[0]++
+	keptOf := func(held chain.Span, offered ...*chain.Batch) int {
+		e := newServedEpoch(h.Stream(), c.Epoch)
+		e.held = []chain.Span{held}
+		for peer := range disperse.Needed {
+			var shares []chain.Share
+			for _, batch := range offered {
+				shares = append(shares, fixture.ShareOf(batch, peer))
+			}
+			if err := e.add(peer, served(c, shares...)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		all, _ := e.rebuild(9, func(*chain.Checkpoint) error { return nil })
+		return len(all[0].shares)
+	}
+
+	held := batches[1].Span()
+	if kept := keptOf(held, batches[0], batches[2]); kept != 2 {
+		t.Errorf("with a signed batch after the span, it keeps %d of 2", kept)
+	}
+	if kept := keptOf(held, batches[0]); kept != 0 {
+		t.Errorf("with no signature at all, it keeps %d", kept)
+	}
+	held.Tip[0]++
+	if kept := keptOf(held, batches[0], batches[2]); kept != 1 {
+		t.Errorf("with a span of another chain, it keeps %d, and not just the signed one", kept)
+	}
+}

@@ -128,10 +128,6 @@ func (v *visit) letReadTheDisk(own *catchup.Holdings) {
 		lacking, err := holder.Lacking(v.stream, &chain.Outline{Epoch: epoch, Spans: []chain.Span{*span}})
 		return err == nil && len(lacking) == 0
 	}
-	// A thief can break a stream into hundreds of stretches, and only a count depends on these.
-	if len(own.Stretches) <= maxCountedStretches {
-		own.Spans = func(epochs chain.Range) ([]chain.Span, bool) { return holder.Spans(v.stream, epochs) }
-	}
 }
 
 func (v *visit) doPage(ctx context.Context, page chain.Range) error {

@@ -343,7 +343,7 @@ func readRow(r *codec.Reader, chapter uint32) (p part) {
 // The caller holds mu.
 func (c *catalogue) find(v *view, st chain.Stream, chapters chain.Range, limit int) (parts []part, through uint32, err error) {
 	through = chapters.Last
-	for _, tier := range []byte{keyMerged, keyFresh} {
+	for _, tier := range v.tiers {
 		seen, last := 0, uint32(0)
 		err := c.scan(rowPrefix(nil, tier, st, chapters.First), rowPrefix(nil, tier, st, through+1), func(key, value *codec.Reader) bool {
 			chapter, f := key.U32(), v.byID[key.U64()]

@@ -112,6 +112,15 @@ func (s *Store) Stretches(name chain.Stream) ([]chain.Stretch, error) {
 	return held.Stretches(), nil
 }
 
+// Tallies counts the entries of a stream that Stretches sums up. It returns none if Stretches would fail.
+func (s *Store) Tallies(name chain.Stream) []chain.Tally {
+	held, err := s.holdings(name)
+	if err != nil {
+		return nil
+	}
+	return held.Tallies()
+}
+
 // WholeEpoch returns the one span of an epoch that is held without a hole or a rival, if that is
 // known without an index. So it is for the last two epochs of an ordinary stream. It reads the
 // disk only when Stretches would.

@@ -1,0 +1,69 @@
+package server_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+func TestAFetchLeavesOutWhatItExcepts(t *testing.T) {
+	b := newBench(t)
+	h := b.Enroll("web-1", 1)
+	items := epoch(h, 10, chain.Stop)
+	b.plant(all, items...)
+	b.start(all...)
+	client := wire.NewClient(b.Cluster, wire.AsServer(b.Servers[1].Link()))
+	defer client.Close()
+
+	question := fetchAll(h)
+	question.Want = wire.Headers | wire.Data
+	question.Except = []chain.Range{{First: 7, Last: 8}, {First: 0, Last: 2}, {First: 8, Last: 8}, {First: 10, Last: 99}, {First: 5, Last: 4}}
+	var sent []uint32
+	err := client.Ask(t.Context(), 0, question, func(frame wire.Frame) error {
+		var run wire.HeldRun
+		if err := frame.Decode(&run); err != nil {
+			return err
+		}
+		shares, err := chain.ParseRun(nil, run.Run)
+		for _, share := range shares {
+			batch := items[share.Index].(*chain.Batch)
+			if share.SignedHeader != batch.SignedHeader || !slices.Equal(share.Data, batch.Codeword.Share(0)) {
+				t.Errorf("batch %d is not as it was written", share.Index)
+			}
+			sent = append(sent, share.Index)
+		}
+		return err
+	})
+	if err != nil || !slices.Equal(sent, []uint32{3, 4, 5, 6, 9}) {
+		t.Errorf("it sends the batches %v, and ends with %v", sent, err)
+	}
+}
+
+// The longest epoch has more holes than one question can name.
+func TestThreeServersFillScatteredHoles(t *testing.T) {
+	b := newBench(t)
+	random := rand.New(rand.NewPCG(1, 1))
+	var fleet []smallHost
+	for i, batches := range []int{30, 350, 1000} {
+		h := b.Enroll(fmt.Sprint("web-", i), 1)
+		items := epoch(h, batches, chain.Stop)
+		fleet = append(fleet, smallHost{stream: h.Stream(), items: items})
+		b.plant(all[:7], items...)
+		for _, slow := range all[7:] {
+			b.plant([]int{slow}, withHoles(items, random)...)
+		}
+	}
+	b.start(all...)
+	for _, slow := range all[7:] {
+		b.level(slow)
+		for _, h := range fleet {
+			if n := b.missing(slow, h.stream, h.items); n > 0 {
+				t.Errorf("server %d lacks %d records of %v", slow, n, h.stream)
+			}
+		}
+	}
+}
