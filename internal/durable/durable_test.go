@@ -76,23 +76,3 @@ func TestRemoveGentlyShrinksOnlyAFileThatHasNoNameLeft(t *testing.T) {
 		t.Fatal("removing it again:", err)
 	}
 }
-
-func TestPrewriteTouchesOnlyItsRange(t *testing.T) {
-	name := filepath.Join(t.TempDir(), "file")
-	f, err := durable.OS.Open(name, durable.Create)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer f.Close()
-	const room = 2*durable.Block + 100
-	_, err = f.WriteAt([]byte("frames"), 0)
-	err = errors.Join(err, durable.Allocate(f, 6, room), durable.Prewrite(f, 6, room))
-	if err != nil {
-		t.Fatal(err)
-	}
-	got, err := os.ReadFile(name)
-	want := append([]byte("frames"), make([]byte, room)...)
-	if err != nil || !bytes.Equal(got, want) {
-		t.Errorf("the file has %d bytes, and not its frames and %d zeros: %v", len(got), room, err)
-	}
-}

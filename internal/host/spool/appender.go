@@ -14,7 +14,6 @@ type appender struct {
 	size   int64  // of the frames that are synced
 	padded int64  // zeros follow them up to here
 	group  []byte // the frames for the next commit
-	last   int    // the size of the last group
 	err    error  // see keepIfFinal
 }
 
@@ -40,7 +39,6 @@ func (a *appender) keepIfFinal(err error) {
 func (a *appender) takeGroup() []byte {
 	group := a.group
 	a.group = group[:0]
-	a.last = len(group)
 	if cap(group) > max(groupBufferSlack*len(group), smallGroupBuffer) {
 		a.group = nil
 	}
@@ -72,9 +70,6 @@ func (a *appender) room() int64 { return max(a.padded-a.size, 0) }
 func (a *appender) extend(n int64) error {
 	end := a.size + a.room()
 	err := durable.Allocate(a.file, end, n)
-	if err == nil && a.last <= smallGroup && n <= largestPrewrite {
-		err = durable.Prewrite(a.file, end, n)
-	}
 	if err != nil {
 		return orFull(err)
 	}

@@ -7,11 +7,6 @@ const (
 	// leastGrowth is the size of a block. A disk that cannot give that is full.
 	leastGrowth = 4 << 10
 
-	// While groups are small, their syncs cost more than their bytes. New room is then filled
-	// with zeros, which makes those syncs cheaper, unless the next one would have to wait for long.
-	smallGroup      = 16 << 10
-	largestPrewrite = 512 << 10
-
 	// The state file is rewritten once it has stateGrowth times its last rewritten size, and
 	// some more. longState bounds that more, or the file could fill a small disk.
 	stateGrowth = 4
