@@ -43,6 +43,23 @@ type survey struct {
 	silent       disperse.Set // they are not asked again in this survey
 	lacking      disperse.Set // their word has left something out
 	stillLacking disperse.Set // that had been resent to them
+
+	missing [disperse.Servers]int // how many batches each one's words have left out
+}
+
+// stillToAsk returns the servers whose word on earlier epochs is of use in this survey.
+//
+// A server that lacks much is asked about only as much as can be resent before the next survey.
+// Each question has it open a checkpoint. After a long absence, a fleet's questions about every
+// epoch would leave it no time for the shares.
+func (s *survey) stillToAsk() disperse.Set {
+	servers := s.askable &^ s.silent
+	for server, missing := range s.missing {
+		if missing >= enoughToResend {
+			servers = servers.Without(server)
+		}
+	}
+	return servers
 }
 
 // A resending brings one server what the last survey showed it to lack, one request at a time.
@@ -230,7 +247,7 @@ func (o *Outbox) askNext(h *hostQueue, now time.Time) {
 		for _, it := range m.itemsOf(checkpoint.Epoch) {
 			servers |= it.unconfirmedOn()
 		}
-		servers &= s.askable &^ s.silent
+		servers &= s.stillToAsk()
 		if servers != 0 {
 			s.question = o.openRequest(s.route, Request{Kind: Question, Host: h.index, Checkpoint: checkpoint, Servers: servers}, 0, now)
 			o.reviewHostsAt(now.Add(questionPatience))
@@ -295,6 +312,7 @@ func (s *survey) note(it *Item, server int, isHeld bool) {
 		it.resentTo = it.resentTo.With(server) // the question itself has carried it
 	} else {
 		it.missingOn = it.missingOn.With(server)
+		s.missing[server]++
 	}
 }
 

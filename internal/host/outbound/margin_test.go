@@ -180,6 +180,31 @@ func TestAServerThatClaimsToLackEverythingIsResentLittle(t *testing.T) {
 	}
 }
 
+func TestAServerThatWasAwayForLongIsAskedOnlyAboutWhatIsResentNext(t *testing.T) {
+	t.Parallel()
+	const epochs = 10
+	s := newStarving(t, 1, 2)
+	s.silent = lastThree
+	for epoch := range uint32(epochs) {
+		s.writeEpoch(0, 2+epoch, enoughToResend)
+	}
+	s.run(2 * surveyEvery)
+
+	s.silent = 0
+	s.asked = 0
+	for s.resentTo[9] == 0 {
+		s.run(10 * time.Millisecond)
+	}
+	if s.asked > 1 {
+		t.Errorf("%d questions were asked before anything was resent", s.asked)
+	}
+	s.run(2 * time.Minute)
+	s.expectUnconfirmed(0)
+	if s.resentTo[9] != epochs*enoughToResend {
+		t.Errorf("%d shares were resent for %d batches", s.resentTo[9], epochs*enoughToResend)
+	}
+}
+
 // When a server returns to a whole fleet, each request waits its turn at the relay.
 func TestWhatWaitsAtAnHonestRelayIsNotResentByTheOther(t *testing.T) {
 	t.Parallel()

@@ -307,12 +307,15 @@ func (v *Visit) MayLeaveToHost() bool {
 	if v.allBehind < farBehind || v.entriesAtFirst == 0 {
 		return false
 	}
-	ownBehind := believedEntries(v.Pass.entries)
-	left := float64(ownBehind) / float64(v.entriesAtFirst)
+	left := float64(believedEntries(v.Pass.entries)) / float64(v.entriesAtFirst)
 	earned := time.Duration((1 - min(left, 1)) * float64(longestResending))
-	othersBehind := v.allBehind - min(ownBehind, v.allBehind)
-	queueing := time.Duration(min(othersBehind, mostQueuedEntries)) * resendingOfAnEntry
-	return v.passAge < resendingBegins+earned+queueing
+	return v.passAge < resendingBegins+earned+v.timeInQueue()
+}
+
+// timeInQueue returns about how long the other hosts need to resend what they have.
+func (v *Visit) timeInQueue() time.Duration {
+	othersBehind := v.allBehind - min(believedEntries(v.Pass.entries), v.allBehind)
+	return time.Duration(min(othersBehind, mostQueuedEntries)) * resendingOfAnEntry
 }
 
 // endVisit takes a visit back, and decides when its stream gets the next one, if ever.
@@ -324,6 +327,9 @@ func (t *Tracker) endVisit(v *Visit, outcome Outcome, now time.Duration) {
 	t.settle(l.stream, pass.doubts, pass.heard)
 	t.settle(l.stream, l.doubts(), t.peersThatAre(heard))
 	rest := l.attempt.note(outcome)
+	if outcome == LeftToHost {
+		rest = max(rest, v.timeInQueue()/looksWhileQueueing)
+	}
 	l.dueAt = now + rest
 	t.refresh(l)
 	t.excuseIfTried(l.stream, now)

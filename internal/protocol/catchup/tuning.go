@@ -43,6 +43,8 @@ const (
 	// Other hosts' entries earn it this much each, which is about what a busy link has to spare.
 	resendingOfAnEntry = time.Microsecond
 	mostQueuedEntries  = 60_000_000
+	// Comparing a whole fleet takes seconds of processor time, so it is done only so often in that time.
+	looksWhileQueueing = 6
 
 	// A visit takes about as long as repairing entriesInAVisit entries more. The time to go
 	// is judged by the last forecastMemory.
