@@ -209,7 +209,7 @@ func (r fleetRig) resume() {
 	cmd := labtest.Command(r.Context(), r.c.Programs.Shardwitness(), r.args(args...)...)
 	must(r, cmd.Start())
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Microsecond) {
-		if _, err := os.Stat(filepath.Join(dir, "hosts", "cut")); err == nil {
+		if done, _ := os.ReadDir(filepath.Join(dir, "hosts")); len(done) >= 2 {
 			break
 		}
 	}
@@ -217,7 +217,10 @@ func (r fleetRig) resume() {
 	cmd.Wait()
 	done, err := os.ReadDir(filepath.Join(dir, "hosts"))
 	must(r, err)
-	must(r, os.Truncate(filepath.Join(dir, "hosts", "crashed", "entries.raw"), 10))
+	if len(done) < 2 {
+		r.Fatalf("only %d hosts were done before the kill", len(done))
+	}
+	must(r, os.Truncate(filepath.Join(dir, "hosts", done[0].Name(), "entries.raw"), 10))
 	r.run(4, args...)
 	if kept := r.checkFolder(dir).Kept; kept != len(done)-1 {
 		r.Errorf("%d hosts were kept, of %d that were done and one of which was cut short", kept, len(done))
