@@ -13,7 +13,7 @@ import (
 // How the emitter cuts batches. The table shows both systems' counts, so a drift would be seen.
 const (
 	linger    = emitter.DefaultLinger
-	tick      = 16 * time.Millisecond // that of an emitter of many hosts, while the servers are not busy
+	tick      = 4 * time.Millisecond // that of an emitter of one host
 	fullBatch = 256 << 10
 )
 

@@ -24,7 +24,28 @@ type stream struct {
 	name    string
 	leader  jetstream.JetStream
 	plan    *workload.Plan
+	hosts   map[string]*host // by subject
+	batches int
+}
+
+// A host publishes on a connection of its own.
+type host struct {
+	subject string
+	plan    *workload.Plan
+	client  jetstream.JetStream
 	batches []batch
+}
+
+// add gives a batch to its host.
+func (st *stream) add(b batch) {
+	subject := fmt.Sprint(st.name, ".", b.host)
+	h := st.hosts[subject]
+	if h == nil {
+		h = &host{subject: subject, plan: st.plan}
+		st.hosts[subject] = h
+	}
+	h.batches = append(h.batches, b)
+	st.batches++
 }
 
 // times are counted as the lab counts them: from when an entry was due.
@@ -43,11 +64,10 @@ func (b *bench) saveNATS(ctx context.Context, count int) (*check.Summary, error)
 
 	s, plan, streams := new(check.Summary), b.workload.Plan(), make([]*stream, count)
 	for i := range streams {
-		streams[i] = &stream{name: fmt.Sprint("s", i), plan: plan}
+		streams[i] = &stream{name: fmt.Sprint("s", i), plan: plan, hosts: map[string]*host{}}
 	}
 	for _, batch := range cutBatches(plan) {
-		st := streams[batch.host%count]
-		st.batches = append(st.batches, batch)
+		streams[batch.host%count].add(batch)
 		s.Batches++
 		for _, a := range batch.arrivals {
 			s.SavedBytes += uint64(a.Size)
@@ -59,6 +79,14 @@ func (b *bench) saveNATS(ctx context.Context, count int) (*check.Summary, error)
 	})
 	if err != nil {
 		return nil, err
+	}
+	for _, st := range streams {
+		for _, h := range st.hosts {
+			h.client, err = c.connect(st.leader.Conn().ConnectedUrl())
+			if err != nil {
+				return nil, err
+			}
+		}
 	}
 	if err := c.measure(ctx, streams, s); err != nil {
 		return nil, err
@@ -98,20 +126,27 @@ func inParallel(ctx context.Context, streams []*stream, do func(context.Context,
 	return group.Wait()
 }
 
-func (st *stream) subject(b *batch) string { return fmt.Sprint(st.name, ".", b.host) }
-
-// publish sends each batch when it is due, however the earlier ones fare.
+// publish plays all of the stream's hosts side by side.
 func (st *stream) publish(ctx context.Context, start time.Time, t *times) error {
 	group, ctx := errgroup.WithContext(ctx)
-	sent := make(chan jetstream.PubAckFuture, len(st.batches))
+	for _, h := range st.hosts {
+		group.Go(func() error { return h.publish(ctx, start, t) })
+	}
+	return group.Wait()
+}
+
+// publish sends each batch when it is due, however the earlier ones fare.
+func (h *host) publish(ctx context.Context, start time.Time, t *times) error {
+	group, ctx := errgroup.WithContext(ctx)
+	sent := make(chan jetstream.PubAckFuture, len(h.batches))
 	group.Go(func() error {
-		for _, b := range st.batches {
+		for _, b := range h.batches {
 			if wait := b.due - time.Since(start); wait > 0 {
 				if err := cluster.Sleep(ctx, wait); err != nil {
 					return err
 				}
 			}
-			future, err := st.leader.PublishAsync(st.subject(&b), b.message(st.plan))
+			future, err := h.client.PublishAsync(h.subject, b.message(h.plan))
 			if err != nil {
 				return err
 			}
@@ -120,7 +155,7 @@ func (st *stream) publish(ctx context.Context, start time.Time, t *times) error 
 		return nil
 	})
 	group.Go(func() error {
-		for _, b := range st.batches { // a stream acknowledges in order
+		for _, b := range h.batches { // a stream acknowledges in order
 			if err := nextAck(ctx, sent); err != nil {
 				return err
 			}
@@ -153,26 +188,30 @@ func nextAck(ctx context.Context, sent <-chan jetstream.PubAckFuture) error {
 	}
 }
 
-// readBack checks that the stream holds exactly what was sent, in order.
+// readBack checks that the stream holds exactly what was sent, in each host's order.
 func (st *stream) readBack(ctx context.Context) error {
 	consumer, err := st.leader.OrderedConsumer(ctx, st.name, jetstream.OrderedConsumerConfig{})
 	if err != nil {
 		return err
 	}
-	if held := consumer.CachedInfo().NumPending; held != uint64(len(st.batches)) {
-		return fmt.Errorf("stream %s holds %d messages of %d", st.name, held, len(st.batches))
+	if held := consumer.CachedInfo().NumPending; held != uint64(st.batches) {
+		return fmt.Errorf("stream %s holds %d messages of %d", st.name, held, st.batches)
 	}
 	messages, err := consumer.Messages()
 	if err != nil {
 		return err
 	}
 	defer messages.Stop()
-	for i, b := range st.batches {
+	read := map[string]int{} // by subject
+	for i := range st.batches {
 		m, err := messages.Next(jetstream.NextMaxWait(patience))
 		if err != nil {
 			return err
 		}
-		if m.Subject() != st.subject(&b) || !bytes.Equal(m.Data(), b.message(st.plan)) {
+		h := st.hosts[m.Subject()]
+		next := read[m.Subject()]
+		read[m.Subject()]++
+		if h == nil || next == len(h.batches) || !bytes.Equal(m.Data(), h.batches[next].message(st.plan)) {
 			return fmt.Errorf("message %d of stream %s is not the one that was sent", i+1, st.name)
 		}
 	}

@@ -28,11 +28,12 @@ jetstream { store_dir: %q, sync_interval: always }
 cluster { name: peers, listen: %q, routes: ["nats://%s"] }
 `
 
-// A natsCluster is five nats-server processes, and a connection to each.
+// A natsCluster is five nats-server processes, and the connections to them.
 type natsCluster struct {
 	dir     string
 	servers []*exec.Cmd
-	clients map[string]jetstream.JetStream // by server name
+	clients map[string]jetstream.JetStream // one for each server, by its name
+	conns   []*nats.Conn                   // those and the hosts'
 }
 
 // start returns once all servers listen. Call stop even if it fails.
@@ -55,26 +56,31 @@ func (c *natsCluster) start(ctx context.Context, program string) error {
 			return err
 		}
 		c.servers = append(c.servers, server)
-		if err := retry(ctx, func(context.Context) error { return c.connect(name, address) }); err != nil {
+		err := retry(ctx, func(context.Context) (err error) {
+			c.clients[name], err = c.connect(address)
+			return err
+		})
+		if err != nil {
 			return fmt.Errorf("%w\n%s", err, cluster.Tail(base+".log"))
 		}
 	}
 	return nil
 }
 
-func (c *natsCluster) connect(name, address string) error {
+// connect makes a connection that lasts until stop.
+func (c *natsCluster) connect(address string) (jetstream.JetStream, error) {
 	conn, err := nats.Connect(address)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	c.conns = append(c.conns, conn)
 	// The loop is open, so the client must not hold messages back.
-	c.clients[name], err = jetstream.New(conn, jetstream.WithPublishAsyncMaxPending(1<<30), jetstream.WithPublishAsyncTimeout(patience))
-	return err
+	return jetstream.New(conn, jetstream.WithPublishAsyncMaxPending(1<<30), jetstream.WithPublishAsyncTimeout(patience))
 }
 
 func (c *natsCluster) stop() {
-	for _, client := range c.clients {
-		client.Conn().Close()
+	for _, conn := range c.conns {
+		conn.Close()
 	}
 	for _, server := range c.servers {
 		server.Process.Kill()

@@ -14,13 +14,17 @@ import (
 func (b *bench) compareSaving(ctx context.Context) error {
 	w := &b.workload
 	fmt.Printf("%s: %d hosts, %.0f entries/s, %v\n\n", w.Name, w.Hosts, w.Rate, w.Duration.Duration())
-	fmt.Println("| saving | entries | batches | p50 ms | p99 ms | p99.9 ms | flushed p99 ms | server CPU s a million | stored bytes a byte |")
-	fmt.Println("|---|---|---|---|---|---|---|---|---|")
-	ours, err := b.saveOurs(ctx)
-	if err != nil {
-		return err
+	fmt.Println("| saving | entries | batches | p50 ms | p99 ms | p99.9 ms | flushed p99 ms | servers' CPU s a million | relays' | stored bytes a byte |")
+	fmt.Println("|---|---|---|---|---|---|---|---|---|---|")
+	var ours *check.Summary
+	for _, relays := range []int{2, 0} {
+		var err error
+		ours, err = b.saveOurs(ctx, relays)
+		if err != nil {
+			return err
+		}
+		printSaving(fmt.Sprintf("ShardWitness, relays: %d", relays), ours)
 	}
-	printSaving("ShardWitness", ours)
 	// One stream is one Raft group with one leader. Ten spread that work.
 	for _, streams := range []int{1, 10} {
 		theirs, err := b.saveNATS(ctx, streams)
@@ -36,14 +40,19 @@ func (b *bench) compareSaving(ctx context.Context) error {
 }
 
 func printSaving(name string, s *check.Summary) {
-	fmt.Printf("| %s | %d | %d | %.0f | %.0f | %.0f | %.0f | %.1f | %.2f |\n", name, s.Saved, s.Batches,
-		s.SavedMillis.P50, s.SavedMillis.P99, s.SavedMillis.P999, s.UrgentMillis, s.ServerCPU*1e6/float64(s.Saved), s.StoredPerByte)
+	millions := float64(s.Saved) / 1e6
+	fmt.Printf("| %s | %d | %d | %.0f | %.0f | %.0f | %.0f | %.1f | %.1f | %.2f |\n", name, s.Saved, s.Batches,
+		s.SavedMillis.P50, s.SavedMillis.P99, s.SavedMillis.P999, s.UrgentMillis, s.ServerCPU/millions, s.RelayCPU/millions, s.StoredPerByte)
 }
 
-// saveOurs leaves the work to the lab, which fails unless every entry comes back.
-func (b *bench) saveOurs(ctx context.Context) (*check.Summary, error) {
+// saveOurs leaves the work to the lab, which fails unless every entry comes back. Each host has
+// a whole emitter.
+func (b *bench) saveOurs(ctx context.Context, relays int) (*check.Summary, error) {
+	w := b.workload
+	w.HostsPerEmitter = 1
+	w.Relays = relays
 	file := b.path("workload.json")
-	if err := os.WriteFile(file, b.workload.Marshal(), 0o600); err != nil {
+	if err := os.WriteFile(file, w.Marshal(), 0o600); err != nil {
 		return nil, err
 	}
 	var messages bytes.Buffer
