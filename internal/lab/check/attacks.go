@@ -19,11 +19,12 @@ type Attack struct {
 
 // A Probe is the outcome of one of the workload's probes. It took -1 if it failed.
 type Probe struct {
-	At      workload.Seconds `json:"at_s"`
-	Do      string           `json:"do"`
-	Took    workload.Seconds `json:"took_s"`
-	PeakRSS float64          `json:"peak_rss_mb,omitzero"`
-	Entries uint64           `json:"entries,omitzero"` // that a rebuild gave
+	At         workload.Seconds `json:"at_s"`
+	Do         string           `json:"do"`
+	Took       workload.Seconds `json:"took_s"`
+	SavedAfter workload.Seconds `json:"saved_after_s,omitzero"` // a new host's first entry
+	PeakRSS    float64          `json:"peak_rss_mb,omitzero"`
+	Entries    uint64           `json:"entries,omitzero"` // that a rebuild gave
 }
 
 // AddAttacks puts attacks and probes into a summary, and fills in the times to saved.

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -92,13 +94,19 @@ func (r *run) probe(ctx context.Context, i int) {
 
 // runProbe runs a command to its end, and notes its memory.
 func runProbe(cmd *exec.Cmd, outcome *check.Probe) error {
+	return runProbeBeside(cmd, outcome, func() error { return nil })
+}
+
+// runProbeBeside is runProbe, and calls meanwhile once the command has started.
+func runProbeBeside(cmd *exec.Cmd, outcome *check.Probe, meanwhile func() error) error {
 	messages := &tail{limit: 2000}
 	cmd.Stderr = messages
 	if err := cmd.Start(); err != nil {
 		return err
 	}
 	stopWatching := cluster.WatchPeakRSS(cmd.Process.Pid)
-	err := cmd.Wait()
+	err := meanwhile()
+	err = errors.Join(err, cmd.Wait())
 	outcome.PeakRSS = check.Ratio(stopWatching(), 1e6)
 	if err != nil {
 		return fmt.Errorf("%w:\n%s", err, messages.kept)
@@ -107,10 +115,62 @@ func runProbe(cmd *exec.Cmd, outcome *check.Probe) error {
 }
 
 // probeNewHost times a whole 'emit' of one entry: its start, the save, and the clean stop.
+// The entry is posted to it, since that input answers once the entry is saved.
 func (r *run) probeNewHost(ctx context.Context, host string, outcome *check.Probe) error {
+	address, err := r.freeAddress()
+	if err != nil {
+		return err
+	}
 	cmd := r.emitCommand(ctx, host)
-	cmd.Stdin = strings.NewReader("the first entry of a new host\n")
-	return runProbe(cmd, outcome)
+	cmd.Args = append(cmd.Args, "--http", address)
+	began := time.Now()
+	return runProbeBeside(cmd, outcome, func() error {
+		defer cmd.Process.Signal(syscall.SIGTERM)
+		err := postFirstEntry(ctx, address)
+		if err == nil {
+			outcome.SavedAfter = seconds(time.Since(began))
+		}
+		return err
+	})
+}
+
+// freeAddress returns an unused port on the cluster's own loopback address.
+func (r *run) freeAddress() (string, error) {
+	ip, _, err := net.SplitHostPort(r.cluster.Address(0))
+	if err != nil {
+		return "", err
+	}
+	listener, err := net.Listen("tcp", net.JoinHostPort(ip, "0"))
+	if err != nil {
+		return "", err
+	}
+	defer listener.Close()
+	return listener.Addr().String(), nil
+}
+
+// postFirstEntry waits until an emitter listens, and returns once it has saved one entry.
+func postFirstEntry(ctx context.Context, address string) error {
+	for {
+		entry := strings.NewReader(`{"message": "the first entry of a new host"}` + "\n")
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address, entry)
+		if err != nil {
+			return err
+		}
+		request.Header.Set("Content-Type", "application/x-ndjson")
+		request.Close = true
+		response, err := http.DefaultClient.Do(request)
+		if errors.Is(err, syscall.ECONNREFUSED) && cluster.Sleep(ctx, 5*time.Millisecond) == nil {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		response.Body.Close()
+		if response.StatusCode >= http.StatusMultipleChoices {
+			return fmt.Errorf("its first entry was answered with %s", response.Status)
+		}
+		return nil
+	}
 }
 
 // probeEmit leaves the last tenth of its period for saving the rest.
