@@ -106,6 +106,7 @@ func (d *dispatcher) countReceipt(r *request, receipt quorum.Receipt, now time.T
 	if r.tally.Saved() {
 		d.stats.Saved++
 		d.lastSave = now
+		d.noteSave(r)
 		d.end(r)
 	}
 }
