@@ -106,7 +106,6 @@ func (d *dispatcher) countReceipt(r *request, receipt quorum.Receipt, now time.T
 	if r.tally.Saved() {
 		d.stats.Saved++
 		d.lastSave = now
-		d.noteSave(r)
 		d.end(r)
 	}
 }

@@ -26,9 +26,6 @@
 // between events: coding frames, checking signatures, and waiting. So no server can hold
 // up another.
 //
-// A relay's Fanout also keeps the shares that a server has missed (memory.go), and gives them to
-// it when it is back (refill.go).
-//
 // Three servers may lie, stay silent or read nothing. So every queue has a bound that
 // does not depend on any server, and each answer has to close something that was sent.
 package fanout

@@ -29,16 +29,6 @@ const (
 	slotsPerTrack = 3
 )
 
-// How a server gets the shares that it has missed.
-const (
-	// So many requests of refillSize fill the backfill lane's window.
-	refillersPerServer = 16
-	refillSize         = 64 << 10
-
-	refillerRest = 250 * time.Millisecond // when there is nothing to do, or a run has failed
-	runOverhead  = 256                    // bytes of memory
-)
-
 // How long things are waited for.
 const (
 	// A stream rests after a refusal. The rest doubles until a receipt comes.

@@ -71,7 +71,6 @@ func (r *Relay) Collect(to chan<- prometheus.Metric) {
 	gauge("servers_connected", "Servers that there is a connection to. A save takes seven.", s.Connected.Len())
 	gauge("open_offers", "Checkpoints and batches that wait for seven receipts.", s.OpenOffers)
 	gauge("request_memory_bytes", "Memory that open requests take.", int(s.Memory))
-	gauge("missed_share_bytes", "Memory that is taken by shares which servers have missed.", int(r.fanout.Remembered()))
 	gauge("cluster_version", "Version of the cluster file in force.", int(r.cluster().Version))
 	gauge("other_branches", "Cluster files of other branches that it has been shown.", s.OtherBranches)
 
