@@ -16,6 +16,7 @@ type hostQueue struct {
 	released  int     // how many of those may be offered
 
 	erasedThrough uint32 // the host's disk has no checkpoint key of this epoch or an earlier one
+	byBothBelow   uint64 // items with a lower serial go by both routes at once
 	pace          Pace
 	stopped       bool
 
@@ -99,6 +100,9 @@ func (o *Outbox) release(h *hostQueue, now time.Time) {
 		endsEpoch := it.Header.End != chain.More
 		it.keepsReceipts = it.IsCheckpoint() || endsEpoch || h.released < maxKeepingReceipts
 		h.released++
+		if goesByBothRoutes(it) {
+			h.byBothBelow = h.nextToRelease()
+		}
 	}
 	if wasIdle {
 		o.progress.restart(h, now)
