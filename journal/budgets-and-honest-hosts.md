@@ -91,6 +91,26 @@ machines of its own, as in [siege.md](siege.md).
 
 Most of a new host's `emit` is its clean stop. In a separate run of all the attacks, five new hosts had saved their first entry after 0.14 to 0.20 s, and each then took 3.8 s to stop.
 
+### On a quiet machine
+
+The same two workloads were then played at 3c01585 on 32 cores that ran nothing else, three times each. They were cut to 50 s, with 35 s of attack and no restart.
+In each run all 500,623 entries were saved and rebuilt. The lab now times a new host's first save apart from its stop.
+
+| Workload | p99 before and during, ms | Times | The worst second's p99 | A new host's first save, s | Its whole `emit`, s |
+|---|---|---|---|---|---|
+| `idle-crowd-at-relays.json` | 102, 103 | 1.01 | 132 | 0.12 to 0.13 | 0.25 to 0.29 |
+| | 102, 104 | 1.02 | 135 | 0.12 to 0.13 | 0.23 to 0.29 |
+| | 101, 102 | 1.01 | 128 | 0.12 to 0.13 | 0.25 to 0.29 |
+| `siege-of-relays.json` | 146, 164 | 1.12 | 249 | 0.12 to 0.15 | 3.3 |
+| | 102, 117 | 1.15 | 174 | 0.12 to 0.14 | 3.3 |
+| | 101, 105 | 1.04 | 156 | 0.12 to 0.13 | 3.3 |
+
+**Both limits are met:** 1.5 times, and 2 s for a new host. The first siege had two slow seconds before the attack began. Against the other runs' 102 ms, its 164 would be 1.6 times.
+The worst second was always the one in which the `rebuild` probe began. A relay held up to 1.7 GB in the siege, and 0.7 GB under the idle crowd.
+
+In the first and the third siege the lab reported a violation: the `emit` probe was killed at its deadline. Our shortening had left it 2.8 s to stop in, where the
+workload's file leaves 5.8, and a clean stop under this siege takes over 3 s.
+
 ## The emitter's own ports
 
 Eight gzipped posts of 16 kB each took `emit` to 2,093 MiB in eleven seconds, as each grew to 64 MiB of entries, with the copies that JSON makes. A limit on the ratio would
