@@ -115,3 +115,58 @@ fifth on the quiet machine, and we do not know why that is less than on the busy
 of it with cold caches: seven checks 16%, ten writes 15%, the scheduler and its poller 16%, the spool 10%, ten reads 9%, standard input 8%,
 cutting and signing 6%. We see no way to 1% with ten batches a second. Not built: sending to only seven at first, which would give up the
 margin against a slow server, and sleeping through the first receipts, which would delay every save.
+
+## A thousand whole emitters in one process
+
+On real machines the load's own collector set the fleet's p99. A thousand emitters allocated about 400 MB a second, and a cycle of 130 ms came
+every 1.2 s. `BenchmarkWholeEmitters` in `internal/lab/load` shows the same on one machine, where commits are smaller and so receipts are shorter.
+
+Over half of the garbage came from the seven receipts. Each path was decoded into a slice that grew hash by hash, and built into a tree. For the lab it was
+then encoded again, copied, decoded once more and copied into the record's form.
+
+- A relay's receipt is for one hash, so `quorum.CheckReceipts` climbs its path and keeps it. The lab's copies go into memory that is used again.
+- Ranging over a method value made every review of the routes allocate.
+- The lab gave all its emitters one heap of about twice what was live. A real `emit` has at least 4 MiB to itself, and its collections hold up no other host.
+  The lab now allows 2 MiB for each emitter, and does not touch it beforehand. **That is a change to the lab, and no gain for a real host.** The first touch of those pages is paid for during the run.
+- Emitters that started together all wrote their state and receipts files in the same second. Each now picks its own moment.
+
+The two commits ran alternately, three times each, on a very busy machine (a load of 50 to 150). **They have not been compared on a quiet one.** The counts
+hardly depend on that, but the differences in CPU are within the noise.
+
+| | 1d73970 | d592768 |
+|---|---|---|
+| 500 whole emitters: heap for each batch, kB | 41, 43, 47 | 18, 18, 19 |
+| objects for each batch | 197, 200, 209 | 58, 58, 58 |
+| collections in 15 s | 20, 22, 29 | 2, 2, 2 |
+| CPU for each batch, µs | 1,005, 1,070, 1,115 | 977, 1,005, 1,062 |
+| One `emit` at 50 entries a second, % of a core | 1.83, 1.88, 1.97 | 1.79, 1.88, 1.97 |
+| its peak memory, MB | 30, 30, 30 | 29, 29, 29 |
+
+*Tried and removed (324a361):* room from `fallocate` is marked as unwritten, so nearly every sync also writes metadata. We had a spool with small groups fill its room with zeros.
+In a small C program with 500 writers, a sync then took 142 to 146 µs of CPU against 167 to 183, and its median was 0.43 to 0.57 ms against 0.71 to 0.85 (busy, ext4 without a journal).
+One `emit` took 1.68 to 1.78% against 1.79 to 1.81. But each byte is written twice, and on a disk that others had saturated, 500 emitters saved fewer batches a second
+in each of three pairs of runs: 2,036, 2,514 and 3,043 against 2,103, 3,473 and 3,714. That may be noise, but the gain was too small to risk it.
+
+What is left of the heap is a batch's ten shares (5 kB), the receipts that are kept for the receipts file (4 kB), and a dozen small objects. Using the shares' memory again
+was not built: two routes may still be reading them when a batch is saved, and a mistake there would send wrong bytes. The record is as large as it was, since the checker needs every hash of every path.
+Half of the CPU is now the seven signature checks.
+
+### Why one `emit` still misses 1%
+
+Experiments on 324a361's spool that could never be released, run side by side, twice, by two relays (busy):
+
+| | Of a core |
+|---|---|
+| As it is | 1.74%, 1.76% |
+| No check of the receipts' signatures | 1.38%, 1.31% |
+| Standard input is read only twice for each batch | 1.64%, 1.65% |
+| Both | 1.27%, 1.22% |
+| No forced collections | 1.73%, 1.75% |
+| With no input at all (one run) | 0.09% |
+
+So the checks cost 0.4%, and do not forbid 1% by themselves. But nothing else is large. By `perf`, going to sleep and waking take 18% of the time, the spool's write and sync 13%,
+reading and tagging lines 11%, the runtime's monitor 8%, cutting and signing 7%, and sending 4%. A trace of the system calls shows no waste from hand-overs between goroutines: on the one core
+that a quiet `emit` keeps, one thread goes from the timer through the sync to the socket without sleeping in between, except for the disk.
+
+*Wrong guess:* that most could be saved by leaving lines in the pipe until their batch is due. The timer that this needs wakes the monitor too, and costs almost as much as the lines did.
+It would also have dated and tagged an entry up to 80 ms late.
