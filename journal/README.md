@@ -56,6 +56,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [budgets.md](budgets.md) | Every caller pays: connections, memory, processor time and disk |
 | [one-stream-one-queue.md](one-stream-one-queue.md) | One bad host among a thousand on a connection, and slots |
 | [resend-or-repair.md](resend-or-repair.md) | Emitters against peers |
+| [relay-memory.md](relay-memory.md) | Hosts that resend, against relays that keep what an absent server has missed |
 | [operating.md](operating.md) | What an operator touches |
 
 | Rebuilding | |

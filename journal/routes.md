@@ -23,6 +23,30 @@ Once the spare has been clearly quicker for one item, everything goes by both un
 
 A request is open from the moment that it is decided on. Had it been opened when written, a relay that stops reading during a resending would never have been late with anything.
 
+### After a time, against always
+
+Commit d387b7a sends everything by both relays, unless the spare is slow, and the next commit takes that back. The tests which say that an honest relay carries everything alone fail at it.
+Both ways played `workloads/one-bad-relay.json` with 200 whole emitters, 10,000 entries a second and four relays, and 10 s of it without faults. They ran side by side, at 3c01585,
+on a machine with a load average near 50. These are both runs, and neither had a violation. **The times are noisy.**
+
+| | After 120 ms | Always |
+|---|---|---|
+| No fault: p99, ms | 103, 239 | 104, 251 |
+| Bytes into the servers, MB | 147, 145 | 269, 264 |
+| CPU of the hosts, s | 21, 23 | 31, 33 |
+| Of the relays | 10.7, 11.5 | 13.3, 14.4 |
+| Of the servers | 12.8, 14.5 | 12.8, 14.8 |
+| One relay killed: p99 of all entries; the worst wait | 109, 103; 135, 115 | 168, 106; 214, 143 |
+| One that delays | 442, 184; 1,826, 221 | 179, 101; 199, 112 |
+| One that drops | 162, 139; **2,785**, 233 | 129, 840; **2,736, 2,834** |
+
+Sending twice gains about 80 ms against a relay that delays, and nothing otherwise. It costs 1.8 times the bytes into the servers, whose links are the fleet's limit, and half as much again of a host's CPU. So the hedge stays.
+
+The limits are 250 ms over all entries and 600 for the worst wait. A killed relay stayed within both. A hostile one did in one run of the two, so **they are not shown to be met.**
+The first run's delay came while the whole machine was slow. The waits of 2.8 s came in both ways, from the relay that drops, two seconds after another had stopped delaying.
+Our guess is that those hosts had that other relay as their spare, and were resting it as a slow one. Runs with one fault each, at load averages of 95 to 170, had a p99 of 370 to 550 ms
+before the fault, and cannot settle it. Their worst waits were 0.5 to 0.6 s for a kill, and up to 1.6 s for a hostile relay (2.6 s when sending twice).
+
 ## When the servers are the cause
 
 A spare that is slow too gets one offer at a time, and rests for eight times as long as that took. It was three, until hedges were a fifth of the fleet's bytes whenever the servers were late. With both relays taking 300 ms, under a tenth of the batches go twice
