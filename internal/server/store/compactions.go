@@ -19,7 +19,7 @@ type compactionScheduler struct {
 	db       pebble.DBForCompaction
 	open     bool
 	running  bool
-	wanted   bool           // Pebble was refused, and will not ask again
+	wanted   bool           // Pebble waits for an offer, and will not ask
 	offering sync.WaitGroup // calls into the database
 }
 
@@ -71,10 +71,19 @@ func (s *compactionScheduler) offerTurns() {
 		taken := s.db.Schedule(s)
 		s.offering.Done()
 		if taken {
-			return
+			s.offerAgainLater()
+		} else {
+			s.endTurn()
 		}
-		s.endTurn()
 	}
+}
+
+// offerAgainLater is for a turn that Pebble has taken. Once refused, Pebble asks for no turn
+// until it has declined one, so it has to be offered the next too.
+func (s *compactionScheduler) offerAgainLater() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wanted = true
 }
 
 func (s *compactionScheduler) beginOffer() bool {
