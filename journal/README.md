@@ -50,6 +50,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [catching-up.md](catching-up.md) | Why two steps are enough, and how holes were first found |
 | [lost-files.md](lost-files.md) | A store that says what its files really hold |
 | [ready-is-a-comparison.md](ready-is-a-comparison.md) | Stretches in place of marks: readiness that cannot outlive the data |
+| [scattered-holes.md](scattered-holes.md) | Why many small holes made repair crawl, and compactions that had stopped |
 | [sweep.md](sweep.md) | Catching up with 40,000 hosts: one sweep, and two words for a stream |
 | [pacing.md](pacing.md) | Giving way to live writes |
 | [one-test-for-rivals.md](one-test-for-rivals.md) | One rule where there were three, and a lock that waits for no commit |
