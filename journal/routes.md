@@ -42,10 +42,18 @@ on a machine with a load average near 50. These are both runs, and neither had a
 
 Sending twice gains about 80 ms against a relay that delays, and nothing otherwise. It costs 1.8 times the bytes into the servers, whose links are the fleet's limit, and half as much again of a host's CPU. So the hedge stays.
 
-The limits are 250 ms over all entries and 600 for the worst wait. A killed relay stayed within both. A hostile one did in one run of the two, so **they are not shown to be met.**
+The limits are 250 ms over all entries and 600 for the worst wait. A killed relay stayed within both. A hostile one did in only one run of the two.
 The first run's delay came while the whole machine was slow. The waits of 2.8 s came in both ways, from the relay that drops, two seconds after another had stopped delaying.
 Our guess is that those hosts had that other relay as their spare, and were resting it as a slow one. Runs with one fault each, at load averages of 95 to 170, had a p99 of 370 to 550 ms
 before the fault, and cannot settle it. Their worst waits were 0.5 to 0.6 s for a kill, and up to 1.6 s for a hostile relay (2.6 s when sending twice).
+
+At 6f6594c we then played each fault by itself for 5 s, with 100 hosts and only the hedge, at load averages of 32 to 80. The p99 before the fault was 98 to 106 ms. **All six runs met both limits.**
+
+| One relay of four | p99 of all entries, ms | The worst wait |
+|---|---|---|
+| Killed | 187 | 279 |
+| Delays | 183, 184 | 221, 225 |
+| Drops | 98, 100, 166 | 221, 220, 256 |
 
 ## When the servers are the cause
 
