@@ -180,10 +180,12 @@ func (l *lane) fail(err error) {
 func (f *Fetcher) enqueue(calls ...*call) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	var asked disperse.Set
 	for _, c := range calls {
 		f.servers[c.Server].lanes[laneOf(c)].add(c)
+		asked = asked.With(c.Server)
 	}
-	for server := range f.servers {
+	for server := range asked.All() {
 		f.dispatch(server)
 	}
 }

@@ -44,11 +44,14 @@ func (h head) reaches(position chain.Position, seq uint64) bool {
 // raiseFrontier draws the frontier of a round. The sweep owes each stream in it a pass.
 func (t *Tracker) raiseFrontier() {
 	for stream, l := range t.lags {
-		for _, claim := range l.claims {
-			if claim != nil && len(claim.Doubts) > 0 {
-				t.frontier[stream] = t.frontier[stream].raisedBy(claim.Stretches)
-			}
+		if l.doubters == 0 {
+			continue
 		}
+		h := t.frontier[stream]
+		for peer := range l.doubters.All() {
+			h = h.raisedBy(l.claims[peer].Stretches)
+		}
+		t.frontier[stream] = h
 	}
 	for stream := range t.frontier {
 		t.owed[stream] = true

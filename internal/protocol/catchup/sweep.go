@@ -159,6 +159,18 @@ func (t *Tracker) excuseIfTried(stream chain.Stream, now time.Duration) {
 	}
 }
 
+// excuseAllTried looks at every stream that is owed a pass. Only a list, or the end of the
+// wait for one, can change the answer for a stream that no visit has ended on.
+func (t *Tracker) excuseAllTried(now time.Duration) {
+	if !t.hasNewLists || t.awaitsLists(now) {
+		return
+	}
+	t.hasNewLists = false
+	for stream := range t.owed {
+		t.excuseIfTried(stream, now)
+	}
+}
+
 // A lane is a queue of streams, of which only so many are visited at once.
 type lane struct {
 	ahead, queue []*lag // see enqueue

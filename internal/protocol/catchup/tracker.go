@@ -30,6 +30,8 @@ type Tracker struct {
 	// owed is the streams of the frontier that keep the server from being ready. It is
 	// filled once in a round, and then only shrinks.
 	owed map[chain.Stream]bool
+	// hasNewLists says that some peer's claims have changed since excuseAllTried last looked.
+	hasNewLists bool
 
 	lags    map[chain.Stream]*lag
 	lanes   [2]lane // see laneFor
@@ -97,9 +99,7 @@ func (t *Tracker) Step(event Event, now time.Duration) []*Visit {
 		}
 	case Tick:
 		t.wakeRested(now)
-		for stream := range t.owed {
-			t.excuseIfTried(stream, now)
-		}
+		t.excuseAllTried(now)
 	}
 	return t.nextVisits(now)
 }
@@ -146,6 +146,7 @@ func (t *Tracker) awaitsLists(now time.Duration) bool {
 func (t *Tracker) setPeer(peer int, c contact, claims map[chain.Stream]*Claim, now time.Duration) {
 	hadWitnesses := t.hasWitnesses()
 	t.peers[peer].contact = c
+	t.hasNewLists = true
 	if hadWitnesses && !t.hasWitnesses() {
 		// It may be this server that is cut off, from the emitters too.
 		t.beginRound()

@@ -47,21 +47,24 @@ func (t *Tracker) View() *View {
 		if !l.lacksOnlyJunk() {
 			v.noteLacking(stream)
 		}
-		if !t.isUnsettled(stream) {
-			v.Unrepaired += l.failedEpochs()
+		failed := l.failedEpochs()
+		if failed > 0 && !t.isUnsettled(stream) {
+			v.Unrepaired += failed
 		}
 	}
 
+	hasWitnesses := t.hasWitnesses()
 	for stream := range t.frontier {
 		l := t.lags[stream]
-		if !l.lacksOnlyJunk() {
+		lacksOnlyJunk := l.lacksOnlyJunk()
+		if !lacksOnlyJunk {
 			v.noteLacking(stream)
 		}
-		if !l.lacksOnlyJunk() || !hasHeardAll {
+		if !lacksOnlyJunk || !hasHeardAll {
 			v.Unsettled++
 		}
 		// Something saved may be lacking, so it shows even if no epoch has failed.
-		if t.hasWitnesses() && !t.owed[stream] {
+		if hasWitnesses && !t.owed[stream] {
 			v.Unrepaired += max(l.failedEpochs(), 1)
 		}
 	}
