@@ -43,8 +43,9 @@ func workOf(entries, streams uint64) float64 {
 
 // A Forecast follows how fast a server has lately been gaining.
 type Forecast struct {
-	at     time.Duration
-	gained float64 // work in all, at that time
+	at         time.Duration
+	gained     float64 // work in all, at that time
+	gainingFor time.Duration
 
 	// Both of these fade at the same pace, so their ratio is right from the first moment.
 	recentWork    float64
@@ -59,15 +60,18 @@ func (f *Forecast) TimeToGo(p Progress, now time.Duration) time.Duration {
 	f.gained, f.at = gained, now
 
 	// The time before the first gain went on reading lists, and does not come again.
-	hasBegun := f.recentSeconds > 0 || work > 0
+	hasBegun := f.gainingFor > 0 || work > 0
 	if p.BehindEntries == 0 || !hasBegun {
-		f.recentWork, f.recentSeconds = 0, 0
+		*f = Forecast{at: now, gained: gained}
 		return 0
 	}
-	stillCounts := max(0, 1-elapsed.Seconds()/forecastMemory.Seconds())
+	// The start is slow, so it has to be forgotten soon. A long refill is judged over longer.
+	f.gainingFor += elapsed
+	memory := min(max(f.gainingFor/partOfTimeJudged, shortestJudged), longestJudged)
+	stillCounts := max(0, 1-elapsed.Seconds()/memory.Seconds())
 	f.recentWork = f.recentWork*stillCounts + work
 	f.recentSeconds = f.recentSeconds*stillCounts + elapsed.Seconds()
-	if f.recentWork < 1 {
+	if f.recentWork < 1 || f.gainingFor < shortestJudged {
 		return 0
 	}
 	seconds := workOf(p.BehindEntries, p.BehindStreams) / f.recentWork * f.recentSeconds

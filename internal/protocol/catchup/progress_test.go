@@ -16,7 +16,7 @@ func TestTheTimeToGoAllowsForQuietHosts(t *testing.T) {
 	var progress Progress
 	var forecast Forecast
 	now := 3 * time.Second // reading the lists
-	end := now
+	began, end := now, now
 	for host := range hosts {
 		progress.note(0, entriesOf(host))
 		end += timeOf(host)
@@ -28,6 +28,9 @@ func TestTheTimeToGoAllowsForQuietHosts(t *testing.T) {
 		progress.note(entriesOf(host), 0)
 		now += timeOf(host)
 		said, truth := forecast.TimeToGo(progress, now), end-now
+		if said == 0 && now-began < 2*time.Second {
+			continue
+		}
 		if (said - truth).Abs() > truth/5 {
 			t.Fatalf("after %d hosts it says %v, with %v to go", host+1, said, truth)
 		}

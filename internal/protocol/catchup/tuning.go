@@ -47,10 +47,12 @@ const (
 	looksWhileQueueing = 6
 
 	// A visit takes about as long as repairing entriesInAVisit entries more. The time to go
-	// is judged by the last forecastMemory.
-	entriesInAVisit = 150
-	forecastMemory  = 10 * time.Second
-	longestForecast = 1000 * 24 * time.Hour
+	// is judged by the last part of the time so far, within bounds.
+	entriesInAVisit  = 120
+	partOfTimeJudged = 4
+	shortestJudged   = 1500 * time.Millisecond
+	longestJudged    = time.Minute
+	longestForecast  = 1000 * 24 * time.Hour
 
 	// believeAfreshEvery is the longest that a cleared doubt stays cleared.
 	believeAfreshEvery = 10 * time.Minute
