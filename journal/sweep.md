@@ -72,3 +72,41 @@ On the empty disk it was two thirds too high in the first second, while the firs
   it had only timed out; and a pause began a new round, whose count began at zero. Both are mended, and each has a test.
 - *A failure that all who were asked have confirmed shows junk.* Not if two of the four holders were away at the time. Junk now counts as such only while every
   peer that puts the stream in doubt was in the pass that found it.
+
+## Tuning it
+
+Profiles of a returning server and dumps of its goroutines showed four things.
+
+| Found | Done |
+|---|---|
+| Visits stood in line for the pacer, five times each. On a busy server its rate is an eighth of a core, which is under 150,000 entries a second. | A server that is not ready keeps a sixth of its cores. No caller can get that rate, since nobody can keep a server unready. Small sums are saved up. |
+| A fetch was paid for before it was asked, so hundreds of answers were decoded at once. | It is paid for just before the decoding, by the bytes that came. |
+| The one goroutine that owns the sweep took a third of a core, much of it sorting sets of a single range. | Those take no sorting and no memory. A tick looks at all streams only after a list. |
+| A checkpoint that the server held was opened again, and each header was hashed once for each peer. | Neither is. |
+
+`many-hosts.json` on a quiet machine of 32 cores, three runs of each, in turn. "Before" is bcdc59b. "After" has the changes of 8316aba on top of that,
+and not the cheaper resuming of streams that came between the two.
+
+| | Before | After |
+|---|---|---|
+| `catch_up_s` | 29.7, 26.1, 25.2 | 18.4, 18.5, 18.7: **missed** |
+| p99 before the fault, s | 3.3, 3.2, 12.3 | 16.2, 8.8, 14.5 |
+| p99 while catching up, s | 15.9, 8.6, 14.1 | 19.1, 18.1, 21.5 |
+| CPU seconds of all servers | 769, 784, 670 | 741, 711, 756 |
+
+We had taken the earlier figures for the fault of a crowded machine. But this workload saturates 32 cores by itself, from its first second, since ten servers each check the
+nine signatures of 40,000 first checkpoints. So those p99s say nothing of repair, and we cannot explain why the ones before the fault were worse in the second column.
+A returning server spent 1.7 ms on each host, live writes included, and no one thing was a fifth of that but the checkpoints that its hosts offered again.
+
+With long runs of batches it is different. One server on 8 cores, with idle peers on a crowded machine, repaired 3.0 million entries of 2,000 hosts in 3.1 s from its start,
+for 3.3 µs of CPU each. Before, that took 4.6 and 14 s, for 3.5 and 4.0 µs. These are single runs at different loads. A quarter of the time is hashing all ten shares, which R15 asks for.
+`go test ./internal/server -run '^$' -bench Repair` has both kinds of fleet.
+
+**The time to go** now counts a stream as 120 entries more, and forgets the slow start. **`behind_entries`** leaves out what running visits have stored. In one run of `many-hosts.json`
+on a crowded machine, the count was within 7% of what was then repaired at every look but the last, a second before the end. The time to go was within a fifth in 10 of 12 looks. Its first was 28.9 s, with 12.6 left.
+
+Not built:
+
+- *Fetching from the lists alone, without outlines.* It would save nine of the thirteen parts of a quiet host. But the outlines carry the dates that cuts depend on (R33).
+- *Not checking a new checkpoint on which four peers agree.* One of them is honest, and has. But a server takes all that it has stored for verified, and we want that to be true
+  whatever its peers do.
