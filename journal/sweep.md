@@ -110,3 +110,6 @@ Not built:
 - *Fetching from the lists alone, without outlines.* It would save nine of the thirteen parts of a quiet host. But the outlines carry the dates that cuts depend on (R33).
 - *Not checking a new checkpoint on which four peers agree.* One of them is honest, and has. But a server takes all that it has stored for verified, and we want that to be true
   whatever its peers do.
+
+Still open: quiet hosts are repaired at only 3,000 to 4,000 a second even where cores are free, and most visits are then waiting for answers. A linger of 30 ms in place of 200 gave
+4,000 and 4,100 hosts a second against 3,360, and twice the visits on top of that gave 4,560 and 2,020. The machine was too crowded to trust that, so neither was kept.
