@@ -73,6 +73,8 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [rebuild-speed.md](rebuild-speed.md) | Where its time goes |
 | [history.md](history.md) | Ninety days of one host |
 | [many-hosts-at-once.md](many-hosts-at-once.md) | Rebuilding a thousand hosts side by side: memory, doubt, syncs, and the audit that skims |
+| [one-allowance.md](one-allowance.md) | What liars may cost a round, and why a slow honest server cannot be told from them |
+| [filling-eight-cores.md](filling-eight-cores.md) | Tuning the fleet's rebuild, and what did not make one host faster |
 | [fleet-tools.md](fleet-tools.md) | Listing and auditing 40,000 hosts |
 
 | Doubting | |

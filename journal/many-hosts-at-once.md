@@ -3,6 +3,8 @@
 Figures in seconds of CPU or in MiB are single runs on a 32-core machine that also ran the ten servers, and that other work kept at a load of 100 to 150.
 Wall times from there say little. Figures "on the test's clock" are exact, and count only waiting.
 
+The rules for waiting have [changed since](one-allowance.md), and so has [the sharing of memory](filling-eight-cores.md).
+
 ## The problem
 
 `rebuild --all` did 27 hosts a second. It worked on eight at a time, asked each server three questions about each, synced each host's files, and forgot
