@@ -24,6 +24,8 @@ type Pacer struct {
 	adjusted time.Duration // when the rate last was
 	slow     bool          // a commit was, since then
 
+	linkIsFullUntil time.Duration
+
 	lastLive time.Duration
 	live     float64 // bytes in about the last liveMemory
 
@@ -89,6 +91,16 @@ func (p *Pacer) Observe(now time.Duration, live int, waited time.Duration, spare
 	}
 }
 
+// ObserveTransit takes the time for which live offers have queued on their way to the server.
+func (p *Pacer) ObserveTransit(now, queued time.Duration) {
+	if queued <= slowCommit {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.linkIsFullUntil = now + fullLinkLasts
+}
+
 // adjustRate lowers the rate if a commit was slow, and otherwise raises it. It never
 // leaves it above what is in use and to spare, or work could return in a burst after a
 // quiet time. The caller holds p.mu.
@@ -152,6 +164,11 @@ func (p *Pacer) reserveToCatchUp(now time.Duration, work Work) time.Duration {
 	defer p.mu.Unlock()
 	if now-p.lastLive >= liveLull {
 		return 0
+	}
+	// On a full link, each share that is repaired takes the place of four live ones, which then
+	// have to be repaired too. The server would fall further behind, the harder it tried.
+	if now < p.linkIsFullUntil {
+		return p.catchingUp.reserve(now, work, p.rate)
 	}
 	return p.catchingUp.reserve(now, work, max(p.rate, p.catchUpRate))
 }
