@@ -30,6 +30,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [host.md](host.md) | Room on the disk, positions that confirm no guess, slowing the loudest input, and hostile servers |
 | [baseline.md](baseline.md) | The version that all others are measured against |
 | [one-machine.md](one-machine.md) | Where the write path's CPU goes |
+| [server-cost.md](server-cost.md) | A cold server's first checkpoints, words, and why the servers' CPU on peak misses its target |
 | [tricks.md](tricks.md) | What each trick on the runtime is worth, and which stay |
 | [fleet-by-relays.md](fleet-by-relays.md) | The first runs of 40,000 whole emitters: a start that collapsed, restarts, and a queue below the sockets |
 | [full-link.md](full-link.md) | Seeing a queue below the sockets, sending fewer packets, and a server that returns to a busy fleet |
