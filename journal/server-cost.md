@@ -37,7 +37,7 @@ These are all the runs that finished, with 40,000 hosts and 308,000 shares a sec
 | With all three changes | 20 | 9.6, 10.0 | 654, 628 | 0, 0 | 9.5, **219**; 8.8, 17 |
 
 **The wall times show no gain, and say little.** The server got only three or four of its eight cores on that machine, and the disk was under half busy. One more run ended in a panic of the benchmark, whose
-message we did not keep. What is left of the first look is about 300 µs: a third each for the catalogue and the indexes, a fifth for the key share, and the read of the checkpoint itself.
+message we did not keep. What is left of the first look is roughly 350 µs: a third each for the catalogue and the indexes, a fifth for the key share, and the read of the checkpoint itself.
 
 `many-hosts.json` with all ten servers killed cannot show this on one machine. With 20,000 hosts the servers were back at work 2 s after their start, and the one load process then fell seconds behind by itself.
 
