@@ -51,7 +51,23 @@ under a key of the epoch would cost next to nothing, but the host would have to 
 
 The servers should take at most 12 s of processor time for a million entries of `workloads/peak.json`.
 
-On the busy machine they took 30 and 31 s before these changes, and 28 after.
+**They take 28 s, which is more than before the wire changed.** These are three runs of each commit in turn, on a quiet machine with 32 cores. None had a violation.
+
+| | a815284 | 1d4fe5e |
+|---|---|---|
+| The servers' CPU, s for a million entries | 26.5, 23.0, 23.8 | **28.1, 27.1, 28.4** |
+| p99 to saved (ms) | 112, 99, 99 | **143, 132, 145** |
+| p99 before the fault (ms) | 98, 98, 98 | 99, 98, 98 |
+| p99 while three servers catch up (ms) | 179, 112, 110 | **227, 199, 211** |
+| Their catching up (s) | 8.8, 7.7, 7.8 | 6.0, 6.0, 6.3 |
+| p99 of flushed entries (ms) | 49, 28, 27 | **88, 83, 99** |
+| Stored bytes a byte | 3.55, 3.56, 3.56 | 3.56, 3.56, 3.56 |
+| The emitters' CPU (s) | 236, 223, 229 | **278, 270, 285** |
+| Largest server (MB) | 1,006, 717, 667 | 1,109, 1,103, 1,181 |
+
+The p99 is the same before the fault and while the three are away, so its rise comes with their return, which is now quicker. All that was done between the two commits is in
+this comparison, and we have not found out which change costs what.
+On the busy machine, the changes on this page and a few others took the figure from 30 and 31 s to 28, which is within the noise.
 
 The profile is flat. These are the shares of all ten servers' time in one run after the changes above.
 
