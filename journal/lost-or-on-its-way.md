@@ -46,11 +46,24 @@ cold rebuild gave 1.08M and 0.77M entries a second before, and 0.84M and 0.53M a
 - **A burst says nothing of itself.** All its headers are sealed before any is saved. So the host cuts one empty batch once all is saved, unless entries have come for one anyway.
 - **A thief could say "nothing saved" for ever.** So at most 64 epochs may be on their way, and a revoked life's holes are all gaps.
 
+## The horizon let liars choose
+
+We first left a hole open if only a header beyond the horizon spoke of it, and thought that harmless, since more than three liars can cut a stream off anyway. It was not.
+An independent check had seven servers drop 100 of a stopped host's 300 entries, and understate their last index. The report showed the stop, and said that the host would yet send the 100.
+
+Such a hole is now *unavailable*, and its finding says that it was saved. Liars could always get that verdict by silence. To ask for the hole again would make it a gap, and is not
+built: the gatherer passes each epoch on once, and the evidence would have to record the order of the questions.
+
+An honest host can now be incomplete, if a batch is denied, saved and spoken of within one rebuild. We rebuilt a host over and over for 100 s, while it wrote 3,700 entries a second
+through two relays that drop batches. Of 453 reports, 72 had a hole on its way, and none had this finding. With three servers dropping as well, it was 105 of 335, and none.
+Liars who time their answers for it were not tried.
+
+The same check found that a resumed folder kept a hole that was on its way for good. Such a host is now rebuilt.
+
 ## What is left
 
 A host that dies within one linger of the save of a burst has sealed nothing about it. A hole in that burst is open, with its exact numbers, until the host starts again,
-its life is revoked, or its receipts file is given. More than three liars can also keep a hole open, by understating what they hold. They could always get the same
-verdict by cutting the stream off at the hole.
+its life is revoked, or its receipts file is given.
 
 At first the simulator passed without proving anything: in 50 schedules, no rebuild met a batch that had overtaken another. It now waits for that moment, and its rebuilds met 22 such holes in 200.
 

@@ -72,7 +72,31 @@ func TestAThiefCannotGoOnForEverWithNothingSaved(t *testing.T) {
 func TestWhatArrivesDuringARebuildMakesNoGap(t *testing.T) {
 	s := burst(t).ahead(4, chain.Stop).without(at(1, 2))
 	s.horizon = at(1, 3)
-	s.run(t, chain.Whole, nil).is(t, "open; valid 1-3 7-12; open-end 4")
+	s.run(t, chain.Whole, nil).is(t, "incomplete; valid 1-3 7-12; unavailable 4-6")
+}
+
+// More than three liars drop batch 2, and understate what they hold, so that nothing lies within the horizon.
+func TestALowHorizonCannotMakeALossOpen(t *testing.T) {
+	const lacking = "incomplete; valid 1-3 7-12; unavailable 4-6"
+	for name, c := range map[string]struct {
+		goOn func(*script)
+		want string
+	}{
+		"the host has stopped":       {func(s *script) { s.ahead(0, chain.Stop) }, lacking},
+		"a header says so":           {func(s *script) { s.ahead(3, chain.More) }, lacking + "; open-end 13"},
+		"a header stops short of it": {func(s *script) { s.ahead(2, chain.More) }, "open; valid 1-3 7-12; open-end 4; open-end 13"},
+		"a later epoch says so": {
+			func(s *script) { s.begin().ahead(1, chain.More) }, lacking + "; open-end 10; open-end 13"},
+		"the life is revoked": {
+			func(s *script) { s.ahead(0, chain.Stop).revoke(t, firstLife) }, "damaged; valid 1-3 7-12; gap 4-6"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := burst(t)
+			c.goOn(s)
+			s.horizon = at(1, 0)
+			s.without(at(1, 2)).run(t, chain.Whole, nil).is(t, c.want)
+		})
+	}
 }
 
 // shareOut gives each batch of the first epoch to some servers, and has the others that are not silent deny it.

@@ -38,9 +38,10 @@ asks for. Rebuild says how much: read that before you hand the file on.
 
 With --out it takes many hosts, or all, and writes each into a folder of its own,
 with one summary.json and summary.html. Run the same command again to resume: hosts
-that are done are kept, and the rest are rebuilt, as are those that were incomplete
-or have been purged since. The verdict is that of the worst host. With --slice,
-several machines share the hosts, each writing a folder of its own.
+that are done are kept, and the rest are rebuilt, as are those that were incomplete,
+had entries on their way, or have been purged since. The verdict is that of the
+worst host. With --slice, several machines share the hosts, each writing a folder
+of its own.
 
 ` + verdictHelp,
 		Example: `  shardwitness rebuild --cluster cluster.json --identity me web-1 > web-1.jsonl

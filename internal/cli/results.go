@@ -23,7 +23,7 @@ const findingsShown = 20
 
 const verdictHelp = `The exit code is the verdict:
   0  intact      everything asked for is proven, edges included
-  3  incomplete  too few servers answered: try again
+  3  incomplete  too few servers answered, or supplied what was asked for: try again
   4  damaged     at least one gap, alteration, insertion, truncation, fork or purge
   5  open        all is valid, but the stream, an epoch or the window has no proven end
 

@@ -102,6 +102,20 @@ func TestManyLiarsAtEverySpot(t *testing.T) {
 	}
 }
 
+// R35. Liars who understate what they hold put the stop, which shows the batch to have been saved, beyond the horizon.
+func TestLiarsCannotPassOffALossAsOnItsWay(t *testing.T) {
+	t.Parallel()
+	s := sharedSite(t, everyone)
+	h := s.host("victim").usual(t)
+	story := inEpoch(3, func(e *hostile.Epoch) { e.Drop(chain.Only(2)) })
+	story.Statement = func(statement *chain.Statement) {
+		for i := range statement.Lives {
+			statement.Lives[i].LastIndex = 0
+		}
+	}
+	s.investigator(t).hears(everyone, story).rebuild(t, whole(h)).is(t, "incomplete; valid 1-45 51-60; unavailable 46-50")
+}
+
 // spliceEpoch puts a whole epoch from elsewhere in e's place, key shares included.
 func spliceEpoch(e *hostile.Epoch, from *host, epoch uint32) {
 	e.Checkpoints, e.Shares = opened(from.World, e.Server, from.at(epoch, 0).checkpoint), nil

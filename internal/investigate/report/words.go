@@ -23,7 +23,7 @@ var verdictWording = map[rebuild.Verdict]verdictWords{
 	rebuild.Open: {"The record is sound, but has an open end.",
 		"Every entry that was returned is proven. In at least one place nothing shows that no more were written: the host is still running, or it crashed, or its record was cut short there. A window is also open if the host was not recording at its end, or if the host's clock may have put entries outside it."},
 	rebuild.Incomplete: {"The record could not be fully checked.",
-		"Too few servers answered. Every entry that was returned is proven, but there may be more. This does not show damage: rebuild again when more servers are up."},
+		"Too few servers answered, or supplied what was asked for. Every entry that was returned is proven, but there may be more. This neither shows damage nor rules it out: read the findings, and rebuild again."},
 	rebuild.Damaged: {"The record is damaged.",
 		"Entries were removed, changed or added after they were sealed, at the positions listed below. None of those was returned as valid. Every entry that was returned is proven."},
 }

@@ -116,6 +116,12 @@ func (f Finding) LastMissing() uint64 {
 	return f.Last
 }
 
+// MayBeOnItsWay reports whether f is a hole that its host may yet fill (R35). One without
+// entries has no count, and only its words tell it from the open end of a crash.
+func (f Finding) MayBeOnItsWay() bool {
+	return f.Kind == OpenEnd && (f.Count > 0 || f.Detail == sayUnsavedLink)
+}
+
 // IsTail reports whether f is the open end that a life has for as long as its host runs.
 // JSON does not carry that, so it is false of a finding that was decoded.
 func (f Finding) IsTail() bool { return f.isTail }

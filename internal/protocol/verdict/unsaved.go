@@ -16,8 +16,12 @@ import (
 //
 // The host's later headers say what had been saved. But a rebuild takes time, and liars choose
 // how much. A header that it reads late may speak of a batch that arrived only after the servers
-// had denied it. So a header counts only up to the life's horizon: an honest server held that
+// had denied it. So a header proves a loss only up to the life's horizon: an honest server held that
 // position before anything was read, so the host had sealed and sent all up to there by then.
+//
+// More than three liars can put the horizon where they like, so it must not decide that all is
+// well. What a header beyond it shows to have been saved is unavailable, and never an open end.
+// Those liars gain nothing by that: they get the same verdict by staying silent.
 
 // horizonOf returns the fourth highest of the last positions that the servers hold of a life.
 // Three liars cannot raise it above every honest server's. They can lower it only to an honest one's.
@@ -50,6 +54,22 @@ func (s *shortfall) asOpenEnd() Finding {
 		open.Detail = sayUnsaved
 	}
 	return open
+}
+
+// asUnavailable returns the finding for a shortfall that was saved, but perhaps only after the servers had denied it.
+func (s *shortfall) asUnavailable() Finding {
+	unavailable := s.damage
+	unavailable.Kind = Unavailable
+	unavailable.Detail = saySavedSince
+	return unavailable
+}
+
+// undecided returns the finding for a shortfall that is not proven to be a loss.
+func (l *lifeFold) undecided(s *shortfall) Finding {
+	if s.savedWith.Compare(l.savedByNow) <= 0 {
+		return s.asUnavailable()
+	}
+	return s.asOpenEnd()
 }
 
 // mayBeOnItsWay reports whether an honest host can leave a lack in the hole. A batch that has
@@ -89,7 +109,7 @@ func (l *lifeFold) reportMissing(missing piece, proven chain.Position) {
 		l.shortfalls = append(l.shortfalls, s)
 	default:
 		// The bound hides no damage: if this one was saved, so were those that are held back.
-		l.outcome.findings.add(s.asOpenEnd())
+		l.outcome.findings.add(l.undecided(&s))
 	}
 }
 
@@ -104,6 +124,8 @@ func (l *lifeFold) wasSaved(at chain.Position) bool {
 
 // noteSaved takes what an epoch shows to have been saved, and reports the losses that follow from it.
 func (l *lifeFold) noteSaved(e *proof.SignedEpoch) {
+	endOfEpoch := chain.Position{Epoch: e.Epoch, Index: chain.MaxEpochBatches}
+	l.savedByNow = l.savedByNow.Later(e.SavedThrough(endOfEpoch))
 	l.savedThrough = l.savedThrough.Later(e.SavedThrough(l.horizon))
 	for len(l.shortfalls) > 0 && l.wasSaved(l.shortfalls[0].savedWith) {
 		l.outcome.findings.add(l.shortfalls[0].damage)
@@ -119,7 +141,7 @@ func (l *lifeFold) reportShortfalls() {
 		if isRevoked {
 			l.outcome.findings.add(s.damage)
 		} else {
-			l.outcome.findings.add(s.asOpenEnd())
+			l.outcome.findings.add(l.undecided(&s))
 		}
 	}
 	l.shortfalls = nil
