@@ -27,7 +27,9 @@ func TestASlowCallersPartsShareAQuestionWhileItIsBusy(t *testing.T) {
 		took := timed(func() {
 			together(hosts, func(i int) {
 				time.Sleep(time.Duration(i) * gap)
-				begun.Add(1)
+				// The caller is busy until it has handed its part over. The clock
+				// moves only once the read is waiting, so any delay says just that.
+				time.AfterFunc(time.Nanosecond, func() { begun.Add(1) })
 				w.mustRead(0, hostName(i), 1)
 			})
 		})

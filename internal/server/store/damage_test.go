@@ -145,7 +145,14 @@ func TestTheScrubFindsRotUnasked(t *testing.T) {
 	dir, _ := sample(t)
 	segments, _ := filesIn(t, filepath.Join(dir, segmentDir))
 	flip(t, filepath.Join(dir, segmentDir, segments[0]), func(int) int { return 10 })
-	s := open(t, dir, Options{})
+
+	// Without room the damaged segment is not rewritten, which would put all of it in doubt.
+	s := open(t, dir, Options{manual: true, Reserve: 1 << 60})
+	// Rot leaves a file's time of change alone, so nothing but the scrub has a reason to read it.
+	for _, f := range s.view.Load().segments {
+		s.vouchFor(f, f.changed.Load())
+	}
+	s.startBackground()
 	eventually(t, "the rot is found", func() bool { return s.Losses() > 1 })
 	want := []Loss{{Stream: newHost(0).stream, Epochs: chain.Only(1)}}
 	if got := s.TakeLosses(); !reflect.DeepEqual(got, want) {
