@@ -1220,7 +1220,8 @@ A hold lasts for at most 50 lingers, or ten seconds, and does not count against 
 A host died with a batch that had reached three liars and one honest server. The other six tried to repair it for ever, and a server consented to
 no cut of a life in which it was behind or unsettled. We first looked for a proof that the batch was never saved. There is none: only six servers deny it,
 and three of those could be the liars, with the three slow holders honest. *Fix:* the condition is gone, since the argument for cuts never needed it. Four honest servers
-hold whatever was saved, and any seven include one. A server still has to be ready, which no liar can prevent. `TestLiarsWhoMayHoldAnUnsavedBatchHaveNoVeto`.
+hold whatever was saved, and any seven include one. A server still has to be ready, which no liar can prevent.
+That argument was [wrong](#answers-from-different-moments-could-cut-what-was-young), and half of the condition is back.
 
 ### Looking again at what was cleared made a stream behind, and a refill ended with its first pass
 
@@ -1233,3 +1234,17 @@ first lists. `TestHoldingMoreThanThePeersIsNotBeingBehind`, `TestARefillOutlasts
 Found in review. The command wants seven servers to show no newer cluster file, since that may have a legal hold. It counted any that answered, so one that had
 come back with an old disk made seven with three liars and three that had never got the hold. It now counts only servers that are ready, and whose
 status names the very file under which the cuts were signed. (`TestOnlyReadyServersRuleOutANewHold`)
+
+### Answers from different moments could cut what was young
+
+For a while a server consented to a cut as soon as it was ready, because four honest servers hold whatever was saved and any seven include one. That is true at each
+moment, but an answer keeps, and nobody trusts the asker. Take a young epoch of a revoked life, saved on two liars and five honest servers. One of the five comes back with an old disk
+and cannot reach three of the others, so it is ready with that life unsettled, and consents to cutting it whole. It is refilled, and the same happens to a second. With the liars and the three
+that missed the epoch that makes seven answers, and there were never more than three faults. A review found it by reading.
+
+*Fix:* a server consents to no cut of a life that is unsettled. It still does where the life is only behind, or lacks only junk, or where another life of the host is unsettled.
+So liars have a veto again over a life with an unsaved batch, once honest servers have restarted. That costs disk, and the other way cost entries.
+`TestAServerThatMayHaveLostPartOfALifeConsentsToNoCutOfIt`, `TestOnlyAnUnsettledStreamStandsInTheWayOfACut`.
+
+*Not built:* each server could give out a random token that changes at every start and loss, and sign the ten tokens of the first round while its own is current.
+Seven such answers would be true of one moment, and the condition could go. That changes the formats of both rounds and of the file of answers.

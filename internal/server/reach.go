@@ -87,13 +87,12 @@ type inquiry struct {
 // whileCaughtUp runs look, and reports whether the server was ready all that time, and has
 // lost nothing of the life (R16). If not, what look has found does not count.
 //
-// It does not ask whether the life's stream is behind or unsettled. Three liars can keep it
-// so for ever, with a batch that they share with one honest server. Whatever is saved is
-// guarded by those that hold it: see expiry.Walk.
+// The life's stream must be settled, although three liars can keep it unsettled for ever.
+// expiry.Walk says why. It may be behind.
 func (q *inquiry) whileCaughtUp(id chain.Stream, look func() error) (bool, error) {
 	s := q.server
 	losses := s.store.Losses()
-	if s.repairer.State() != chain.Ready {
+	if s.repairer.StateForCut(id) != chain.Ready {
 		return false, q.charge(price.Answer)
 	}
 	// Repair may not know what a missing object had, and it may be the young end of a life that looks old.

@@ -320,31 +320,37 @@ func TestAServerThatHasNotCaughtUpConsentsToNothing(t *testing.T) {
 	b.eventually("it consents once it has caught up", func() bool { return consents() == 1 })
 }
 
-// A host has died with a batch that reached only server 0 and three liars, who now keep silent.
-// The other six cannot tell it from a saved one, so they stay unsettled on that life for ever.
-// It keeps the life only if it is young, and then through server 0, which holds it.
-func TestLiarsWhoMayHoldAnUnsavedBatchHaveNoVeto(t *testing.T) {
+// A young epoch was saved on servers 0, 1, 7, 8 and 9, and on two liars who now deny it. Server 1
+// has come back with an old disk, and cannot reach the last three. That is three faults. If it
+// consented, the asker could keep that answer while the disk is refilled, get the same from the
+// next holder that loses its disk, and add those of the liars and of the three that missed the epoch.
+func TestAServerThatMayHaveLostPartOfALifeConsentsToNoCutOfIt(t *testing.T) {
 	b := newBench(t)
 	p := &past{b: b}
-	old, young := b.Enroll("old", 1), b.Enroll("young", 1)
+	young, old := b.Enroll("young", 1), b.Enroll("old", 1)
 	p.epochs(old, 100, 99)
-	p.epoch(old, daysAgo(98), all[:1])
-	ofYoung := p.epochs(young, 100, 99)
-	p.epoch(young, daysAgo(5), all[:1])
+	p.epochs(young, 100, 99)
+	p.epoch(young, daysAgo(5), []int{0, 7, 8, 9})
 	b.amendBeforeStart(func(c *trust.Cluster) { c.Revoked = []trust.Key{old.Enrollment.Link, young.Enrollment.Link} })
 	p.start()
 	b.start(all[:7]...)
-	b.ready(all[:7]...)
-	if unsettled := b.servers[1].Status().Unsettled; unsettled != 2 {
-		t.Fatalf("%d streams are unsettled", unsettled)
-	}
 
-	plan, asked := b.plan()
-	wantCut(t, plan, young, ofYoung[1])
-	isWholeCutOfOld := func(cut trust.Cut) bool { return cut.Names(old.Enrollment) && cut.Epoch == trust.WholeLife }
-	if !slices.ContainsFunc(plan.Cuts, isWholeCutOfOld) {
-		t.Errorf("the old life is not cut whole; the obstacles are %v", asked.Answers.Obstacles)
-	}
+	question := &wire.AskConsent{Date: daysAgo(91), Proposals: []expiry.Proposal{
+		{Stream: old.Stream(), Epoch: trust.WholeLife},
+		{Stream: young.Stream(), Epoch: trust.WholeLife},
+	}}
+	b.eventually("it consents to the cut of the life in which it is level", func() bool {
+		var answer wire.Consent
+		if err := b.operator().AskOne(t.Context(), 1, question, &answer); err != nil {
+			return false
+		}
+		for _, consent := range answer.Consents {
+			if consent.Stream == young.Stream() {
+				t.Fatal("it consents to the deletion of a young epoch that it has given a receipt for")
+			}
+		}
+		return len(answer.Consents) == 1
+	})
 }
 
 func TestAHostMayNotAskWhatCanBeCut(t *testing.T) {

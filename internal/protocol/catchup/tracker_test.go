@@ -389,6 +389,29 @@ func TestHoldingMoreThanThePeersIsNotBeingBehind(t *testing.T) {
 	b.expect(chain.CatchingUp, chain.CatchingUp, 0)
 }
 
+func TestOnlyAnUnsettledStreamStandsInTheWayOfACut(t *testing.T) {
+	b := newBench(t)
+	b.list(peers(0, 8))
+	b.list(peers(0, 3), web)
+	b.expect(chain.Ready, chain.CatchingUp, 0)
+	if state := b.View().StateForCut(web); state != chain.Ready {
+		t.Errorf("with a stream that fell behind after the comparison, it is %v", state)
+	}
+
+	b = newBench(t)
+	b.list(peers(1, 5))
+	b.list(peers(0, 0), web)
+	b.wait(longTime)
+	b.expect(chain.Ready, chain.CatchingUp, 1)
+	if state := b.View().StateForCut(web); state != chain.CatchingUp {
+		t.Errorf("with one holder heard and three peers away, it is %v", state)
+	}
+	otherLife := chain.Stream{Host: web.Host, Life: web.Life + 1}
+	if state := b.View().StateForCut(otherLife); state != chain.Ready {
+		t.Errorf("for another life of the host, it is %v", state)
+	}
+}
+
 // The peers had lost the epoch when they denied it, and have it again.
 func TestARecheckThatFailsMakesTheStreamBehind(t *testing.T) {
 	b := newBench(t)

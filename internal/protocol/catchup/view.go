@@ -21,6 +21,7 @@ type View struct {
 	mayHaveForgotten bool
 	frontier         map[chain.Stream]head
 	lackingHosts     map[string]bool
+	mayHaveLost      map[chain.Stream]bool // only while the server is ready
 }
 
 // View returns the tracker's conclusions.
@@ -36,6 +37,7 @@ func (t *Tracker) View() *View {
 		mayHaveForgotten: t.mayHaveForgotten,
 		frontier:         maps.Clone(t.frontier),
 		lackingHosts:     map[string]bool{},
+		mayHaveLost:      map[chain.Stream]bool{},
 	}
 	v.BehindEntries = max(v.BehindEntries, t.behindBefore)
 	hasHeardAll := unheard(t.peersThatAre(heard)) == 0
@@ -57,8 +59,9 @@ func (t *Tracker) View() *View {
 	for stream := range t.frontier {
 		l := t.lags[stream]
 		lacksOnlyJunk := l.lacksOnlyJunk()
-		if !lacksOnlyJunk {
+		if !lacksOnlyJunk && v.State == chain.Ready {
 			v.noteLacking(stream)
+			v.mayHaveLost[stream] = true
 		}
 		if !lacksOnlyJunk || !hasHeardAll {
 			v.Unsettled++
@@ -114,6 +117,16 @@ func (l *lag) lacksOnlyJunk() bool {
 // rebuild does not take what it lacks for absent (R20).
 func (v *View) StateFor(host string) chain.State {
 	if v.State == chain.Ready && v.lackingHosts[host] {
+		return chain.CatchingUp
+	}
+	return v.State
+}
+
+// StateForCut returns the state in which the server answers what may be cut of one life (R33).
+// It is ready only if it holds all that is saved of the life and that it has given a receipt for.
+// A stream that is behind, and not unsettled, lacks only what it has never acknowledged.
+func (v *View) StateForCut(stream chain.Stream) chain.State {
+	if v.mayHaveLost[stream] {
 		return chain.CatchingUp
 	}
 	return v.State

@@ -72,7 +72,7 @@ const (
 	AtClaim                 // the next epoch is old, but claims a time between the date and now
 	AtHold                  // a legal hold covers the next epoch
 	AtMissing               // the chain breaks before the next epoch, and it has old ones beyond
-	NotCaughtUp             // it is not ready, or awaits an object of the life, and so has reached nothing
+	NotCaughtUp             // it is not ready, or may have lost something of the life, and so has reached nothing
 )
 
 // A Reach is how far one server has reached in one life. An epoch of zero stands for none.
@@ -100,13 +100,16 @@ type Reach struct {
 // epoch is saved once seven servers have given it a receipt, and any seven of ten include
 // one of those four. Call that one the witness. Take any number up to E:
 //
-//   - If something was saved there before the asking, four honest servers hold it: one that
-//     has lost it counts among the three faults until it has it again (R16). Any seven include
-//     one of those four, which would have stopped there if the record were young or on hold.
-//     So it does no harm that others among the seven are still trying to repair the life.
+//   - If something was saved there before the asking, the witness gave it a receipt. It
+//     answers only once the life is settled, so it holds that record, even if it has lost a
+//     disk meanwhile (R16). It would have stopped there if the record were young or on hold.
 //   - If something is saved there after the asking, the witness gives it a receipt. But it
 //     holds an old checkpoint at that very number, and gives a receipt to no other (R9).
 //     So the epoch began before the date.
+//
+// In the first case it is not enough that four honest servers hold the record at every moment.
+// The seven answers may be from different moments, and the asker could get one from each holder
+// in turn, while that server is the one with an old disk.
 //
 // The second case is why no number may be missing. A thief can give servers an epoch with
 // a high number while the host is silent. Once that is old, a cut there would take all that
