@@ -38,12 +38,16 @@ func TestEveryLossIsNamedExactly(t *testing.T) {
 		signedEpochs := shown.signedEpochs()
 		first, last := uint64(1+lost%7), uint64(8+lost%11)
 		for _, w := range []chain.Window{numbers(first, last), times(timeOf(first), timeOf(last))} {
-			shown.accountsFor(t, shown.fold(t, w, nil, lastEpochOf(signedEpochs), signedEpochs), first, last, w.To == last)
+			// The statements name the last epoch that is shown, or none at all.
+			for _, head := range []uint32{lastEpochOf(signedEpochs), 0} {
+				shown.accountsFor(t, shown.fold(t, w, nil, head, signedEpochs), first, last, w.To == last, head != 0)
+			}
 		}
 	}
 }
 
-func (s *script) accountsFor(t *testing.T, o *outcome, first, last uint64, exact bool) {
+// Without a horizon no header shows that a hole was saved, so an open end may lie before valid entries (R35).
+func (s *script) accountsFor(t *testing.T, o *outcome, first, last uint64, exact, hasHorizon bool) {
 	t.Helper()
 	// These hosts seal no receipts, so only their word puts a loss before a window of time.
 	isBreak := func(f Finding) bool { return isBrokenBefore(f) }
@@ -60,7 +64,8 @@ func (s *script) accountsFor(t *testing.T, o *outcome, first, last uint64, exact
 		returned := slices.ContainsFunc(o.valid, func(e Entry) bool { return e.Seq == seq })
 		named := slices.ContainsFunc(o.Findings, func(f Finding) bool { return f.First <= seq && (seq <= f.Last || f.Kind == OpenEnd) })
 		inGap := slices.ContainsFunc(o.Findings, func(f Finding) bool { return f.First <= seq && seq <= f.Last })
-		if returned != (member && there) || member && !there && (!named || o.Verdict == Intact) || there && named || exact && !member && inGap {
+		calledMissing := inGap || named && hasHorizon
+		if returned != (member && there) || member && !there && (!named || o.Verdict == Intact) || there && calledMissing || exact && !member && inGap {
 			t.Fatalf("entry %d, window %d-%d, without %v: %v", seq, first, last, s.hidden, o)
 		}
 	}

@@ -63,6 +63,25 @@ func TestAKeptVerdictThatTheServersCannotConfirmIsIncomplete(t *testing.T) {
 	investigate(t, c, 0, args, "1 hosts intact", "1 were kept from an earlier run")
 }
 
+// Servers that withhold the end as well, the second time, must not make a loss look milder.
+func TestAFolderThatIsResumedKeepsItsGaps(t *testing.T) {
+	t.Parallel()
+	c := labtest.Up(t, "web-1")
+	for range 6 {
+		emitText(t, c, "web-1", "line\n")
+	}
+	args := []string{"rebuild", "web-1", "--out", t.TempDir(), "--format", "raw"}
+	restartAll := func(how string) {
+		must(t, c.Stop(cluster.All()...))
+		must(t, c.StartHostile(t.Context(), how, cluster.All()...))
+		must(t, c.WaitReady(t.Context(), cluster.All()...))
+	}
+	restartAll("drop")
+	investigate(t, c, 4, args, "1 damaged")
+	restartAll("truncate")
+	investigate(t, c, 4, args, "1 damaged", "1 were kept from an earlier run")
+}
+
 // R22. The new life's first run has the revocation before the servers do.
 func TestAnAuditKnowsSinceWhenACrashedLifeWasRevoked(t *testing.T) {
 	t.Parallel()
