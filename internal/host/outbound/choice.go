@@ -107,7 +107,11 @@ func (o *Outbox) Ended(r *Route, now time.Time) {
 	c.dialAt = now.Add(o.about(c.dialPause))
 }
 
-func (o *Outbox) openRoute(relay trust.Relay) *Route {
+func (o *Outbox) hasStalled(now time.Time) bool {
+	return o.hosts[0].released > 0 && now.Sub(o.progress.since) >= stalledAfter
+}
+
+func (o *Outbox) openRoute(relay trust.Relay, now time.Time) *Route {
 	r := &Route{
 		Relay: relay,
 		rank:  slices.Index(o.choice.relays, relay),
@@ -115,6 +119,10 @@ func (o *Outbox) openRoute(relay trust.Relay) *Route {
 		open:  map[uint64]*request{},
 	}
 	r.isConnected = r.IsDirect() // it keeps its own connections
+
+	// If overloaded servers are why saves have stalled, a whole fleet is trying further relays, and
+	// must not send its backlog by each. So such a relay gets one offer until it has shown itself quick.
+	r.wasSlow = o.hasStalled(now)
 	o.effects.Opened = append(o.effects.Opened, r)
 	return r
 }
@@ -177,7 +185,7 @@ func (o *Outbox) reviewRoutes(now time.Time) {
 // openNext opens the best route that is not in use. It returns nil if there is none yet.
 func (o *Outbox) openNext(now time.Time) *Route {
 	if len(o.choice.relays) == 0 {
-		return o.openRoute(trust.Relay{})
+		return o.openRoute(trust.Relay{}, now)
 	}
 	relay, found := o.bestOfAnotherSite(now)
 	if !found {
@@ -186,14 +194,13 @@ func (o *Outbox) openNext(now time.Time) *Route {
 	if !found || !o.hasCome(o.choice.dialAt, now) {
 		return nil
 	}
-	return o.openRoute(relay)
+	return o.openRoute(relay, now)
 }
 
 // bestOfAnotherSite returns a relay outside the main route's site, if saves have stalled. What has
 // stopped two relays may have stopped all of their site, and to try those in turn takes minutes.
 func (o *Outbox) bestOfAnotherSite(now time.Time) (best trust.Relay, found bool) {
-	hasStalled := o.hosts[0].released > 0 && now.Sub(o.progress.since) >= stalledAfter
-	if !hasStalled || o.main == nil || o.main.IsDirect() {
+	if !o.hasStalled(now) || o.main == nil || o.main.IsDirect() {
 		return trust.Relay{}, false
 	}
 	for _, relay := range o.choice.relays {
@@ -346,7 +353,7 @@ func (o *Outbox) FallBack(now time.Time) {
 	if o.spare != nil {
 		o.closeRoute(o.spare, now)
 	}
-	o.spare = o.openRoute(trust.Relay{})
+	o.spare = o.openRoute(trust.Relay{}, now)
 	o.spare.isFallBack = true
 	o.spare.DialSpread = o.fleetSpread()
 	o.spare.wasSlow = true // it gets one offer until it has shown that the servers are up

@@ -246,6 +246,16 @@ func TestHedgesAreFewWhenBothRelaysAreSlow(t *testing.T) {
 	}
 }
 
+func TestAFurtherRelayGetsOneOfferWhileNothingIsSaved(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 3)
+	n.takes = func(string, *Item) time.Duration { return never }
+	n.write(stalledAfter + furtherRelayTrial/2)
+	if n.offered["r2"] != 1 {
+		t.Errorf("the batches went by %v", n.offered)
+	}
+}
+
 func TestBatchesGrowWhenBothRelaysAreSlowAndNotWhenOneIs(t *testing.T) {
 	t.Parallel()
 	const quick, slow = 40 * time.Millisecond, 400 * time.Millisecond
