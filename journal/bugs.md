@@ -1248,3 +1248,13 @@ So liars have a veto again over a life with an unsaved batch, once honest server
 
 *Not built:* each server could give out a random token that changes at every start and loss, and sign the ten tokens of the first round while its own is current.
 Seven such answers would be true of one moment, and the condition could go. That changes the formats of both rounds and of the file of answers.
+
+### A rival below a hole hid a saved batch from repair
+
+An independent check found this, and it lost data without any lying server. If a peer's span had an index at which a server held nothing, the comparison reported only
+such indexes. It counted on comparing the rest once they were filled. A thief who took a host after batch 1 was saved gave each server another batch 2, which therefore could
+never be filled, and offered a rival of batch 1 to each server that came back with a new disk. That server never asked for the saved batch, took the epoch for junk, and said
+that it was ready and settled. After seven replacements three holders were left.
+
+*Fix:* a span is held only if the server's own chain proves it, and otherwise all of it is possibly lacking. The vacant indexes only decide what is fetched first.
+`TestARivalBelowAHoleDoesNotHideASavedBatch`. `TestComparingMissesNothingOnAnyPairOfDisks` had asked only whether the epoch was found lacking, and now asks that of each index.

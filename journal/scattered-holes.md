@@ -45,6 +45,12 @@ These are three runs of each, alternately, before and after the first four cause
 In one run of `BenchmarkLookUp`, with 40,000 streams in 30 segments and ten saves, the fifth cause made a look-up seek in 8 tables and not 2, and take 159 µs and not 111.
 The difference grew with the time that a server had been running.
 
+## Holes first, and then whatever is not proven
+
+Fetching only the holes once [hid a saved batch](bugs.md#a-rival-below-a-hole-hid-a-saved-batch-from-repair) behind a rival. Always fetching the whole span would have cured that, and
+brought back the first cause. So the holes are fetched first, and the whole span only if the chain then still does not join. That costs
+one more fetch of the epoch, at each try, where four peers show holes that cannot be filled. The figures above are from before that change.
+
 ## What is left
 
 A peer reads and hashes whole runs to send parts of them. It could pass over the runs that are left out entirely.

@@ -67,3 +67,24 @@ func TestThreeServersFillScatteredHoles(t *testing.T) {
 		}
 	}
 }
+
+// A host is stolen after its first batch was saved. The thief gives each server another second
+// batch, so that repair can never fill that index. Server 0 has a new disk, and his rival of the
+// first batch has reached it before repair did. It must still come to hold the saved one.
+func TestARivalBelowAHoleDoesNotHideASavedBatch(t *testing.T) {
+	b := newBench(t)
+	h := b.Enroll("web-1", 1)
+	checkpoint := h.Begin()
+	rival := clone(h).Batch(chain.More, []byte("nothing happened"))
+	saved := h.Batch(chain.More, []byte("the break-in"))
+	b.plant(all[:1], checkpoint, rival)
+	for _, i := range all[1:] {
+		b.plant([]int{i}, checkpoint, saved, clone(h).Batch(chain.More, []byte{byte(i)}))
+	}
+
+	b.start(all...)
+	b.ready(0)
+	if b.missing(0, h.Stream(), []any{saved}) > 0 {
+		t.Errorf("the server lacks the saved batch, and its status is %+v", b.servers[0].Status())
+	}
+}

@@ -110,32 +110,43 @@ func firstReaching(stretches []chain.Stretch, epoch uint32) int {
 // hash, at an index under a checkpoint of the epoch that is being compared.
 type HoldsHash func(checkpoint chain.Hash, index uint32, hash chain.Hash) (bool, error)
 
-// Lacking returns the indexes of one epoch at which a peer's outline shows
-// something that this server's own outline does not have. Where the two are known
-// to differ but not where, it returns all of the peer's span.
-func Lacking(own, theirs *chain.Outline, holds HoldsHash) (Ranges, error) {
-	var lacking []chain.Range
-	var vacant Ranges // the indexes at which we have nothing under the span's checkpoint
+// A Lack is what a peer's outline of one epoch shows, and this server is not known to hold.
+type Lack struct {
+	// Possible has every index at which the peer may hold something that this server does
+	// not. Nothing else may decide that an index is held, or that fetching it is of no use.
+	Possible Ranges
+	// Vacant is the part of Possible at which this server has nothing under the peer's
+	// checkpoint. It only says what is best fetched first.
+	Vacant Ranges
+}
+
+// Lacking compares a peer's outline of one epoch with this server's own.
+//
+// A peer's span counts as held only if our chain leads from its last fingerprint back to its
+// start. Otherwise all of it is possibly lacking, even the indexes at which we have something:
+// below a hole, nothing shows whether that is the peer's batch or a thief's rival of it.
+func Lacking(own, theirs *chain.Outline, holds HoldsHash) (Lack, error) {
+	var possible, vacant []chain.Range
+	var unused Ranges // the indexes at which we have nothing under the span's checkpoint
 	for i := range theirs.Spans {
 		span := &theirs.Spans[i]
 		if i == 0 || span.Checkpoint != theirs.Spans[i-1].Checkpoint {
-			vacant = indexesUnder(own, span.Checkpoint).complement()
+			unused = indexesUnder(own, span.Checkpoint).complement()
 		}
-		empty := vacant.Within(Ranges{span.Indexes})
-		if len(empty) > 0 {
-			lacking = append(lacking, empty...)
-			continue
+		holes := unused.Within(Ranges{span.Indexes})
+		if len(holes) == 0 {
+			isHeld, err := holdsChain(own, span, holds)
+			if err != nil {
+				return Lack{}, err
+			}
+			if isHeld {
+				continue
+			}
 		}
-		// Every index has something, but that may be a rival of what the peer has.
-		same, err := holdsChain(own, span, holds)
-		if err != nil {
-			return nil, err
-		}
-		if !same {
-			lacking = append(lacking, span.Indexes)
-		}
+		possible = append(possible, span.Indexes)
+		vacant = append(vacant, holes...)
 	}
-	return RangesOf(lacking...), nil
+	return Lack{Possible: RangesOf(possible...), Vacant: RangesOf(vacant...)}, nil
 }
 
 // indexesUnder returns the indexes at which an outline has something under a checkpoint.

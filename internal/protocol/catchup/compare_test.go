@@ -77,7 +77,7 @@ func (d disk) holdsHash(_ chain.Hash, index uint32, hash chain.Hash) (bool, erro
 
 func (d disk) holdsSpan(epoch uint32, span *chain.Span) bool {
 	lacking, _ := Lacking(d.outline(epoch), &chain.Outline{Spans: []chain.Span{*span}}, d.holdsHash)
-	return len(lacking) == 0
+	return len(lacking.Possible) == 0
 }
 
 func knowsNothing(uint32, *chain.Span) bool { return false }
@@ -106,8 +106,13 @@ func TestComparingMissesNothingOnAnyPairOfDisks(t *testing.T) {
 			}
 			for epoch := uint32(1); epoch <= 3; epoch++ {
 				lacking, _ := Lacking(own.outline(epoch), theirs.outline(epoch), own.holdsHash)
-				if lacksOf[epoch] != (len(lacking) > 0) {
+				if lacksOf[epoch] != (len(lacking.Possible) > 0) {
 					t.Fatalf("holding %08b against %08b, epoch %d is said to lack %v", own, theirs, epoch, lacking)
+				}
+				for _, r := range (theirs &^ own).records() {
+					if r.epoch == epoch && !lacking.Possible.Has(r.index) {
+						t.Fatalf("holding %08b against %08b, index %d of epoch %d is taken as held", own, theirs, r.index, epoch)
+					}
 				}
 			}
 		}

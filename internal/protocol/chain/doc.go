@@ -29,6 +29,7 @@ const (
 
 	// MaxCandidates bounds the rivals that a server keeps for one position:
 	// each honest server takes one first-hand, and repair needs an honest source.
+	// A server that loses its disk can take another; see docs/known-issues.md.
 	MaxCandidates = 10
 )
 

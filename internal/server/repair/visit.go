@@ -126,7 +126,7 @@ func (v *visit) letReadTheDisk(own *catchup.Holdings) {
 			return true
 		}
 		lacking, err := holder.Lacking(v.stream, &chain.Outline{Epoch: epoch, Spans: []chain.Span{*span}})
-		return err == nil && len(lacking) == 0
+		return err == nil && len(lacking.Possible) == 0
 	}
 }
 
@@ -162,7 +162,7 @@ func (v *visit) doPage(ctx context.Context, page chain.Range) error {
 			result.IsConclusive = false
 		}
 		for peer, outline := range f.outlines {
-			if outline != nil && len(f.lacking[peer]) == 0 {
+			if outline != nil && len(f.lacks[peer].Possible) == 0 {
 				v.pass.Clear(peer, f.epoch, own)
 			}
 		}
