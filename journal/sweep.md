@@ -105,6 +105,19 @@ for 3.3 µs of CPU each. Before, that took 4.6 and 14 s, for 3.5 and 4.0 µs. Th
 **The time to go** now counts a stream as 120 entries more, and forgets the slow start. **`behind_entries`** leaves out what running visits have stored. In one run of `many-hosts.json`
 on a crowded machine, the count was within 7% of what was then repaired at every look but the last, a second before the end. The time to go was within a fifth in 10 of 12 looks. Its first was 28.9 s, with 12.6 left.
 
+**The sixth of the cores was taken out again.** It is in 8316aba, and bee687f let it give way to a full link. But live writes paid for it. These are three runs of `peak.json` in turn, on a quiet machine,
+of a0b513d and of the same with that floor lowered to the ordinary one.
+
+| | With the sixth | Without |
+|---|---|---|
+| p99, ms | 408, 179, 196 | 133, 161, 150 |
+| While three servers catch up | 545, 255, 291 | 197, 215, 217 |
+| Flushed entries | 334, 126, 136 | 81, 107, 99 |
+| `catch_up_s` | 8.3, 6.3, 7.0 | 5.6, 9.9, 6.8 |
+
+The time to saved is the main job, so it went, and `many-hosts.json` may have given back some of the gain above. The second column is still worse than a815284, with 99 to 112 ms,
+and we have not found the rest of the cause.
+
 Not built:
 
 - *Fetching from the lists alone, without outlines.* It would save nine of the thirteen parts of a quiet host. But the outlines carry the dates that cuts depend on (R33).

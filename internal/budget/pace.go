@@ -16,21 +16,18 @@ type Pacer struct {
 	// overdraftRate is the most Work a second that hosts can have beyond their own
 	// accounts. Spare processors are not for them: it is their attacks that get here.
 	overdraftRate float64
-	// The rate never falls below lowestRate, nor below catchUpRate for PayToCatchUp.
-	lowestRate, catchUpRate float64
+	// The rate never falls below lowestRate.
+	lowestRate float64
 
 	mu       sync.Mutex
 	rate     float64       // in Work a second
 	adjusted time.Duration // when the rate last was
 	slow     bool          // a commit was, since then
 
-	linkIsFullUntil time.Duration
-
 	lastLive time.Duration
 	live     float64 // bytes in about the last liveMemory
 
 	work       line // repair, and the questions of peers and investigators
-	catchingUp line // this server's own repair, until it is ready
 	backfill   line // it is paid for afterwards and far ahead
 	overdrafts line // of hosts and strangers
 
@@ -69,7 +66,6 @@ func newPacer(cores int, uptime func() time.Duration) *Pacer {
 		uptime:           uptime,
 		overdraftRate:    oneCoreIn(coresPerOverdraftCore),
 		lowestRate:       max(leastRate, float64(Work(cores)*Second/coresPerLeastCore)),
-		catchUpRate:      float64(Work(cores) * Second / coresPerCatchUpCore),
 		rate:             float64(Second),
 		lastLive:         -liveLull,
 		passes:           strangersLine{rate: oneCoreIn(coresPerPassCore)},
@@ -91,22 +87,12 @@ func (p *Pacer) Observe(now time.Duration, live int, waited time.Duration, spare
 	}
 }
 
-// ObserveTransit takes the time for which live offers have queued on their way to the server.
-func (p *Pacer) ObserveTransit(now, queued time.Duration) {
-	if queued <= slowCommit {
-		return
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.linkIsFullUntil = now + fullLinkLasts
-}
-
 // adjustRate lowers the rate if a commit was slow, and otherwise raises it. It never
 // leaves it above what is in use and to spare, or work could return in a burst after a
 // quiet time. The caller holds p.mu.
 func (p *Pacer) adjustRate(now time.Duration, spare float64) {
 	elapsed := now - p.adjusted
-	used := float64(max(p.work.spent, p.catchingUp.spent, p.backfill.spent)) / elapsed.Seconds()
+	used := float64(max(p.work.spent, p.backfill.spent)) / elapsed.Seconds()
 	if p.slow {
 		p.rate = min(p.rate, used) * slowDown
 	} else {
@@ -117,7 +103,6 @@ func (p *Pacer) adjustRate(now time.Duration, spare float64) {
 	p.adjusted = now
 	p.slow = false
 	p.work.spent = 0
-	p.catchingUp.spent = 0
 	p.backfill.spent = 0
 }
 
@@ -125,23 +110,12 @@ func (p *Pacer) adjustRate(now time.Duration, spare float64) {
 // so a liar with many connections gets no more than anyone else. Much work takes
 // several turns, so that it holds up nobody for long.
 func (p *Pacer) Pay(ctx context.Context, turn *Turn, work Work) error {
-	return p.payInTurns(ctx, turn, work, p.reserve)
-}
-
-// PayToCatchUp is Pay for the repair of a server that is not ready yet. That server is one of
-// the cluster's three faults for as long as this takes, so it keeps a good part of its processors
-// however busy it is. No caller can get work done on these terms, or keep a server unready (R24).
-func (p *Pacer) PayToCatchUp(ctx context.Context, turn *Turn, work Work) error {
-	return p.payInTurns(ctx, turn, work, p.reserveToCatchUp)
-}
-
-func (p *Pacer) payInTurns(ctx context.Context, turn *Turn, work Work, reserve func(time.Duration, Work) time.Duration) error {
 	if err := turn.take(ctx); err != nil {
 		return err
 	}
 	defer turn.end()
 	for ; work > 0; work -= longestTurn {
-		wait := reserve(p.uptime(), min(work, longestTurn))
+		wait := p.reserve(p.uptime(), min(work, longestTurn))
 		if err := turn.sleep(ctx, wait); err != nil {
 			return err
 		}
@@ -157,20 +131,6 @@ func (p *Pacer) reserve(now time.Duration, work Work) time.Duration {
 		return 0
 	}
 	return p.work.reserve(now, work, p.rate)
-}
-
-func (p *Pacer) reserveToCatchUp(now time.Duration, work Work) time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if now-p.lastLive >= liveLull {
-		return 0
-	}
-	// On a full link, each share that is repaired takes the place of four live ones, which then
-	// have to be repaired too. The server would fall further behind, the harder it tried.
-	if now < p.linkIsFullUntil {
-		return p.catchingUp.reserve(now, work, p.rate)
-	}
-	return p.catchingUp.reserve(now, work, max(p.rate, p.catchUpRate))
 }
 
 // reserveOverdraft takes one turn towards what a caller owes.

@@ -43,31 +43,6 @@ func TestOtherWorkGetsTheCoresThatLiveWritesLeaveAndNeverNothing(t *testing.T) {
 	}
 }
 
-func TestABusyServerThatIsNotReadyKeepsCoresForItsOwnRepairAlone(t *testing.T) {
-	p := newPacer(12, startClock())
-	now := time.Minute
-	p.Observe(now, 1, 2*slowCommit, -1)
-	p.reserveToCatchUp(now, 2*Second)
-	if wait := p.reserveToCatchUp(now, 0); wait != time.Second {
-		t.Errorf("two seconds of its own repair take %v on twelve cores", wait)
-	}
-	p.reserve(now, 2*Second)
-	if wait := p.reserve(now, 0); wait < 10*time.Second {
-		t.Errorf("two seconds of other work take only %v", wait)
-	}
-}
-
-func TestAServerWhoseLinkIsFullRepairsOnlyAtTheLeastRate(t *testing.T) {
-	p := newPacer(12, startClock())
-	now := time.Minute
-	p.Observe(now, 1, 2*slowCommit, -1)
-	p.ObserveTransit(now, 2*slowCommit)
-	p.reserveToCatchUp(now, 2*Second)
-	if wait := p.reserveToCatchUp(now, 0); wait < 10*time.Second || wait > time.Minute {
-		t.Errorf("two seconds of its own repair take %v", wait)
-	}
-}
-
 // A stolen host can offer more backfill than there is time for.
 func TestAFloodOfBackfillIsForgottenSoonAfterItEnds(t *testing.T) {
 	p := newPacer(8, startClock())

@@ -181,10 +181,6 @@ const (
 	// A large machine keeps one core in coresPerLeastCore, if that is more.
 	leastRate         = float64(Second / 8)
 	coresPerLeastCore = 64
-	// A server that is not yet ready keeps one core in so many for its own repair.
-	// That does not hold for fullLinkLasts after live offers have queued in front of it.
-	coresPerCatchUpCore = 6
-	fullLinkLasts       = time.Second
 	// slowCommit is the wait for a commit above which everything else steps back.
 	slowCommit = 25 * time.Millisecond
 	paceEvery  = 50 * time.Millisecond
