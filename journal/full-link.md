@@ -91,3 +91,54 @@ Three servers were killed for 15 s at full load. Thirty seconds after their retu
 
 With a thousand emitters in one process, its collector ran for 130 ms in every 1.2 s, and the load was up to 90 ms late on the median machine. That counts as time to saved, and no real host has it. Eight processes
 of two threads each on the same machines were worse, probably because they had too few threads for their syncs.
+
+## The whole fleet again
+
+These three runs are of bee687f, at default settings, with 40,000 whole emitters that checked every signature. They had 40 relays and 72 load machines. Of 87 machines
+of 8 cores, the ten that were quickest in a short test became the servers, and the five slowest were left out. The load machines still lost up to 3 cores to other tenants.
+
+| Run | p50, p99 (ms) | p99 before any fault | |
+|---|---|---|---|
+| `fleet.json` | 165, **557** | 573 | 512 with the three liars, and 565 after. All 139,998,388 entries were rebuilt past three liars. |
+| The same, with `GOMAXPROCS=24` for the loads | 188, **28,705** | 387 | 2,048 with the liars, and it **collapsed** as they returned. All entries were saved in the end, and rebuilt past three liars. |
+| A relay killed, one hostile, three servers killed, and then the doubling | | 434 | 362 and 381 in the relays' faults. It **collapsed** once the three were gone. 120,543 entries were refused, and 4.5M were still in the spools when we stopped the loads. Only receipts were checked. |
+
+**In the steady state the tail is mostly the load machines'.** In the first run a relay had seven receipts after about 50 ms on average, going by its open offers. But the load itself was up to 677 ms late.
+A load machine's own p99 was about 350 ms where it lost nothing to other tenants, and 600 to 950 where it lost over two cores. More threads helped, probably because a thread that waits for a sync
+keeps its processor for a while. With them, the best machines had 220 to 280 ms. So we have not shown 160 ms on any machine, and the lab needs cheaper hosts or more machines before it can.
+Flushed entries had a p99 of 426 ms.
+
+**The collapse is ours.** In both runs one of the ten servers could not keep up, and was 400 ms and more behind. That is harmless until three others are gone. Then no save is quicker than that server, the
+backlog grows, and after five seconds 40,000 hosts suspect their relays. Each tried a further one and sent its backlog by that too, and some went direct. At the worst the relays took in 478,000 batches a second,
+and a server stored 117,000 on a link that was full. The rest were copies. The fleet did not recover while the load lasted, and in the second run it had saved everything about 20 s after the load had ended.
+
+A further relay now gets one offer at first (a0b513d). That has not been measured on the fleet, and we doubt that it is enough. A relay serves its streams in turn, so a spare with one offer always looks quicker
+than a main route with a backlog, and each changeover sends that backlog again. What a host lacks is a way to tell overloaded servers from a slow relay. The receipts' signed times could give it that.
+
+In the second run 6,260 findings said that a host had not been recording. We did not look at them. They may be freezes of the overloaded load processes.
+
+**Catching up misses too.** In the first run the three liars came back 33M entries behind each. They took in few live shares for the first ten seconds, while they opened 40,000 checkpoints. They were ready after 37 s, of which
+the last twelve had no load. After that start their links were full at about 350 MB/s, which leaves 90 for the backlog. By arithmetic, an absence of 30 s then takes at least 70 s to make up, and half the absence needs a link of 700 MB/s.
+
+## Ten minutes away
+
+One server was paused for 600 s under 40,000 hosts, at 120,000 entries a second, which is what these disks hold for so long. The hosts shared twelve emitters and went direct, and half of them were killed 10 s before
+the server woke. This was e13cdd4, in one run. The p99 was 181 ms during the pause, and 140 in the 140 s of load that followed.
+
+**The server was 71.4M entries behind, and still 11.3M when we stopped it after 400 s.** The target is 300 s. With that server and two others lying, every saved entry was then rebuilt. One killed host was `incomplete`.
+
+- For the first 70 s it gained only 50,000 entries a second, on five cores. Every five seconds each living host asked it about each of ten epochs, and each question had it open a checkpoint.
+  A host now asks only about as much as it can resend next (c0e7cbf).
+- The sweep compared all 40,000 streams every 2.5 s while it left them to their hosts, the dead ones included. It now looks less often.
+- Without load, repair made 300,000 to 400,000 entries a second of the loud hosts, and about 1,000 epochs a second of the quiet ones. A fifth of that went on the catalogue, whose [compactions had stopped](scattered-holes.md).
+
+None of those three changes has been measured in this shape.
+
+## The rebuild, on real machines
+
+One 8-core machine rebuilt slices of a 76 s run of the fleet past three liars, at 3c01585. That was before most of [its tuning](filling-eight-cores.md). Each figure is of one run, and it held under 800 MB.
+
+| | Entries | Entries a second | MB/s of the link |
+|---|---|---|---|
+| As raw bytes | 24.4M of 6,590 hosts | 680,000 | 300 |
+| As JSON, which wrote 12 GB | 9.2M of 2,558 hosts | 390,000 | 175 |
