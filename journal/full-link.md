@@ -108,7 +108,7 @@ A load machine's own p99 was about 350 ms where it lost nothing to other tenants
 keeps its processor for a while. With them, the best machines had 220 to 280 ms. So we have not shown 160 ms on any machine, and the lab needs cheaper hosts or more machines before it can.
 Flushed entries had a p99 of 426 ms.
 
-**The collapse is ours.** In both runs one of the ten servers could not keep up, and was 400 ms and more behind. That is harmless until three others are gone. Then no save is quicker than that server, the
+**The collapse is ours.** In both runs one of the ten servers could not keep up, and was 300 ms and more behind. That is harmless until three others are gone. Then no save is quicker than that server, the
 backlog grows, and after five seconds 40,000 hosts suspect their relays. Each tried a further one and sent its backlog by that too, and some went direct. At the worst the relays took in 478,000 batches a second,
 and a server stored 117,000 on a link that was full. The rest were copies. The fleet did not recover while the load lasted, and in the second run it had saved everything about 20 s after the load had ended.
 
@@ -117,8 +117,8 @@ than a main route with a backlog, and each changeover sends that backlog again. 
 
 In the second run 6,260 findings said that a host had not been recording. We did not look at them. They may be freezes of the overloaded load processes.
 
-**Catching up misses too.** In the first run the three liars came back 33M entries behind each. They took in few live shares for the first ten seconds, while they opened 40,000 checkpoints. They were ready after 37 s, of which
-the last twelve had no load. After that start their links were full at about 350 MB/s, which leaves 90 for the backlog. By arithmetic, an absence of 30 s then takes at least 70 s to make up, and half the absence needs a link of 700 MB/s.
+**Catching up misses too.** In the first run the three liars came back 33M entries behind each. One that we looked at took in few live shares for the first 15 s, and none had gained on its backlog when the load ended after 25.
+(The run's `catch_up_s` is void, since we then restarted them as liars.) Their links were full at up to 350 MB/s, which leaves at most 90 for the backlog. By arithmetic, an absence of 30 s then takes at least 70 s to make up, and half the absence needs a link of 700 MB/s.
 
 ## Ten minutes away
 
