@@ -1258,3 +1258,15 @@ that it was ready and settled. After seven replacements three holders were left.
 
 *Fix:* a span is held only if the server's own chain proves it, and otherwise all of it is possibly lacking. The vacant indexes only decide what is fetched first.
 `TestARivalBelowAHoleDoesNotHideASavedBatch`. `TestComparingMissesNothingOnAnyPairOfDisks` had asked only whether the epoch was found lacking, and now asks that of each index.
+
+### Ten rivals crowded a saved batch out, and the server passed for whole
+
+Found by reading, and then reproduced with planted disks. A server keeps at most ten candidates for a position, and repair dropped any more without a word.
+Every peer had answered and the epoch was still lacking, so it was taken for junk. The server said that it was ready with nothing unsettled, and the
+operator would have gone on to the next disk. The same held for checkpoints.
+
+*Fix:* the ledger says when it had no place for something, and that failure is not conclusive, like one for a lost key. The stream stays unsettled.
+`TestAServerWithNoPlaceForASavedRecordStaysUnsettled`, which also shows that the tenth place is still filled.
+
+*Not built:* keeping the saved batch itself. To prefer what most peers serve is not sound: the saved batch may have only four honest holders, while a rival has spread to all nine.
+A higher limit would only move the problem, and every reader of an epoch has to allow for it. So the server stays unsettled, which [known-issues.md](../docs/known-issues.md) lists.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -86,5 +87,54 @@ func TestARivalBelowAHoleDoesNotHideASavedBatch(t *testing.T) {
 	b.ready(0)
 	if b.missing(0, h.Stream(), []any{saved}) > 0 {
 		t.Errorf("the server lacks the saved batch, and its status is %+v", b.servers[0].Status())
+	}
+}
+
+// Over many disk replacements a thief has spread more rivals than a server keeps for one position.
+// Server 0 has a new disk, and they have reached it before the saved record did. While it has a
+// place left it must take the saved one. With none left, it must not pass for whole.
+func TestAServerWithNoPlaceForASavedRecordStaysUnsettled(t *testing.T) {
+	// Each returns what a host has saved, and so many rivals of its last record.
+	kinds := map[string]func(h *fixture.Host, rivals int) (saved, stolen []any){
+		"checkpoint": func(h *fixture.Host, rivals int) (saved, stolen []any) {
+			for range rivals {
+				stolen = append(stolen, clone(h).Begin())
+			}
+			return []any{h.Begin()}, stolen
+		},
+		"batch": func(h *fixture.Host, rivals int) (saved, stolen []any) {
+			checkpoint := h.Begin()
+			stolen = []any{checkpoint}
+			for i := range rivals {
+				stolen = append(stolen, clone(h).Batch(chain.More, []byte{byte(i)}))
+			}
+			return []any{checkpoint, h.Batch(chain.More, []byte("the break-in"))}, stolen
+		},
+	}
+	for kind, write := range kinds {
+		start := func(t *testing.T, rivals int) (b *bench, stream chain.Stream, saved []any) {
+			b = newBench(t)
+			h := b.Enroll("web-1", 1)
+			saved, stolen := write(h, rivals)
+			b.plant(all[:1], stolen...)
+			b.plant(all[1:], saved...)
+			b.start(all...)
+			return b, h.Stream(), saved
+		}
+		t.Run("one place for a "+kind, func(t *testing.T) {
+			b, stream, saved := start(t, chain.MaxCandidates-1)
+			b.level(0)
+			if n := b.missing(0, stream, saved); n > 0 {
+				t.Errorf("the server lacks %d saved records", n)
+			}
+		})
+		t.Run("no place for a "+kind, func(t *testing.T) {
+			b, stream, saved := start(t, chain.MaxCandidates)
+			b.ready(0)
+			status := b.servers[0].Status()
+			if b.missing(0, stream, saved) > 0 && status.Unsettled != 1 {
+				t.Errorf("the server lacks a saved record, and says %+v", status)
+			}
+		})
 	}
 }

@@ -171,8 +171,8 @@ type Page struct {
 	Fetched bool
 	// WasEmpty says that fewer than four peers had anything of these epochs.
 	WasEmpty bool
-	// IsConclusive says that a failure is the epoch's own, and not that of a silent peer
-	// or of a key that this server has lost.
+	// IsConclusive says that a failure is the epoch's own, and not that of a silent peer,
+	// of a key that this server has lost, or of its having no place for one more rival.
 	IsConclusive bool
 }
 

@@ -157,8 +157,9 @@ func (v *visit) doPage(ctx context.Context, page chain.Range) error {
 	for _, f := range fetches {
 		result.Fetched = result.Fetched || f.kept > 0
 		// A failure shows that an epoch was never saved only if everybody who was asked has
-		// answered, and if this server still has the key that it would need.
-		if f.unanswered != 0 || f.keyIsLost {
+		// answered, if this server still has the key that it would need, and if it has had a
+		// place for all that passed the checks.
+		if f.unanswered != 0 || f.keyIsLost || f.wasCrowdedOut {
 			result.IsConclusive = false
 		}
 		for peer, outline := range f.outlines {

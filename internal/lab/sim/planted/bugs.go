@@ -131,8 +131,8 @@ var inCatchingUp = []Bug{
 		`func (h *holder) Losses() uint64 { return h.server.store.Losses() }`,
 		`func (h *holder) Losses() uint64 { return 0 }`}}},
 	{"repair-drops-a-batch", "repair leaves out every seventh batch", []Edit{{
-		`if !held && e.candidates(share.Index) < chain.MaxCandidates {`,
-		`if !held && share.Index%7 != 0 {`}}},
+		`if held { continue } if e.candidates(share.Index) >= chain.MaxCandidates {`,
+		`if held || share.Index%7 == 0 { continue }; if e.candidates(share.Index) >= chain.MaxCandidates {`}}},
 }
 
 var inTheRebuild = []Bug{
