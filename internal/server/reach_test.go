@@ -324,13 +324,25 @@ func TestAServerThatHasNotCaughtUpConsentsToNothing(t *testing.T) {
 // has come back with an old disk, and cannot reach the last three. That is three faults. If it
 // consented, the asker could keep that answer while the disk is refilled, get the same from the
 // next holder that loses its disk, and add those of the liars and of the three that missed the epoch.
+//
+// That all which the other peers serve of the life is a thief's junk says nothing of those that are away.
 func TestAServerThatMayHaveLostPartOfALifeConsentsToNoCutOfIt(t *testing.T) {
+	t.Run("plain", func(t *testing.T) { checkNoConsentWhileHoldersAreAway(t, false) })
+	t.Run("with junk", func(t *testing.T) { checkNoConsentWhileHoldersAreAway(t, true) })
+}
+
+func checkNoConsentWhileHoldersAreAway(t *testing.T, withJunk bool) {
 	b := newBench(t)
 	p := &past{b: b}
 	young, old := b.Enroll("young", 1), b.Enroll("old", 1)
 	p.epochs(old, 100, 99)
 	p.epochs(young, 100, 99)
 	p.epoch(young, daysAgo(5), []int{0, 7, 8, 9})
+	if withJunk {
+		for server := 2; server < 6; server++ {
+			p.epoch(clone(young), daysAgo(4).Add(time.Duration(server)*time.Second), []int{server})
+		}
+	}
 	b.amendBeforeStart(func(c *trust.Cluster) { c.Revoked = []trust.Key{old.Enrollment.Link, young.Enrollment.Link} })
 	p.start()
 	b.start(all[:7]...)

@@ -25,6 +25,7 @@ var forked = []record{
 	{epoch: 3, index: 0, checkpoint: 30, prev: 21, hash: 30},
 	{epoch: 1, index: 2, checkpoint: 10, prev: 11, hash: 92},
 	{epoch: 2, index: 0, checkpoint: 93, prev: 92, hash: 93},
+	{epoch: 1, index: 1, checkpoint: 10, prev: 10, hash: 91}, // a rival that nothing follows from
 }
 
 func (r record) span() chain.Span {

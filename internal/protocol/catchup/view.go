@@ -59,12 +59,16 @@ func (t *Tracker) View() *View {
 	for stream := range t.frontier {
 		l := t.lags[stream]
 		lacksOnlyJunk := l.lacksOnlyJunk()
-		if !lacksOnlyJunk && v.State == chain.Ready {
+		if !lacksOnlyJunk {
 			v.noteLacking(stream)
-			v.mayHaveLost[stream] = true
 		}
-		if !lacksOnlyJunk || !hasHeardAll {
+		// Junk from the peers that were heard says nothing of what the others hold.
+		isUnsettled := !lacksOnlyJunk || !hasHeardAll
+		if isUnsettled {
 			v.Unsettled++
+		}
+		if isUnsettled && v.State == chain.Ready {
+			v.mayHaveLost[stream] = true
 		}
 		// Something saved may be lacking, so it shows even if no epoch has failed.
 		if hasWitnesses && !t.owed[stream] {
