@@ -1242,7 +1242,7 @@ moment, but an answer keeps, and nobody trusts the asker. Take a young epoch of 
 and cannot reach three of the others, so it is ready with that life unsettled, and consents to cutting it whole. It is refilled, and the same happens to a second. With the liars and the three
 that missed the epoch that makes seven answers, and there were never more than three faults. A review found it by reading.
 
-*Fix:* a server consents to no cut of a life that is unsettled. It still does where the life is only behind, or lacks only junk, or where another life of the host is unsettled.
+*Fix:* a server consents to no cut of a life that is unsettled. It still does where the life is only behind, or lacks only junk by the word of all nine peers, or where another life of the host is unsettled.
 So liars have a veto again over a life with an unsaved batch, once honest servers have restarted. That costs disk, and the other way cost entries.
 `TestAServerThatMayHaveLostPartOfALifeConsentsToNoCutOfIt`, `TestOnlyAnUnsettledStreamStandsInTheWayOfACut`.
 
