@@ -7,6 +7,3 @@ func (s *Server) CutsDigest() trust.Digest { return s.store.Cuts().Digest }
 
 // RemoteBytes returns how much the server has moved to its remote store.
 func (s *Server) RemoteBytes() int64 { return s.store.Stats().RemoteBytes }
-
-// NewsPatience is how long key shares wait for peers that do not answer.
-const NewsPatience = newsPatience

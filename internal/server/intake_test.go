@@ -135,46 +135,26 @@ func TestAServerThatMissedARevocationAsksItsPeersFirst(t *testing.T) {
 	b.write(h, []int{0}, items...)
 	b.stop(all...)
 
-	// Server 0 waits for the news only so long (R28), and a starved machine may take longer to start
-	// the peer that has it. Only that, and never an answer, makes the test begin again.
-	newest := b.Cluster
-	b.eventually("the news comes while the server waits for it", func() bool {
-		key, grant := b.Investigator("*")
-		newest = newest.Successor()
-		newest.Revoked = append(newest.Revoked, grant.Link)
-		if err := newest.Sign(b.Authority); err != nil {
-			t.Fatal(err)
-		}
-		b.stop(all...)
-		b.tune = func(i int, c *server.Config) {
-			if i == 1 {
-				c.Cluster = newest
-			}
-		}
-		waitsUntil := time.Now().Add(server.NewsPatience)
-		b.start(0)
-		client := wire.NewClient(b.Cluster, wire.AsInvestigator(key, grant))
-		defer client.Close()
-		var gotShareAt time.Time
-		var asking sync.WaitGroup
-		asking.Go(func() {
-			client.Ask(t.Context(), 0, &wire.Fetch{Stream: h.Stream(), Epochs: chain.Everything, Want: wire.Checkpoints | wire.KeyShares}, func(wire.Frame) error {
-				gotShareAt = time.Now()
-				return wire.ErrEnough
-			})
+	key, grant := b.Investigator("*")
+	next := b.Cluster.Successor()
+	next.Revoked = append(next.Revoked, grant.Link)
+	if err := next.Sign(b.Authority); err != nil {
+		t.Fatal(err)
+	}
+	b.start(0)
+	client := wire.NewClient(b.Cluster, wire.AsInvestigator(key, grant))
+	defer client.Close()
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		client.Ask(t.Context(), 0, &wire.Fetch{Stream: h.Stream(), Epochs: chain.Everything, Want: wire.Checkpoints | wire.KeyShares}, func(wire.Frame) error {
+			t.Error("a revoked grant got a key share")
+			return nil
 		})
-		time.Sleep(200 * time.Millisecond) // the question comes before the news
-		b.start(1)
-		b.eventually("the news comes", func() bool { return b.servers[0].Cluster().Version == newest.Version })
-		newsWasInTime := time.Now().Before(waitsUntil)
-		asking.Wait()
-
-		gotShare := !gotShareAt.IsZero()
-		if gotShare && (newsWasInTime || gotShareAt.Before(waitsUntil)) {
-			t.Fatal("a revoked grant got a key share")
-		}
-		return newsWasInTime
 	})
+	time.Sleep(200 * time.Millisecond) // the question comes before the news
+	b.tune = func(_ int, c *server.Config) { c.Cluster = next }
+	b.start(1)
+	asking.Wait()
 
 	b.stop(all...)
 	b.start(0)
