@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"crypto/rand"
 	"fmt"
 	mathrand "math/rand/v2"
 	"os"
@@ -9,8 +8,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -104,26 +101,7 @@ func (o overload) servers() (fast, slow []int) {
 }
 
 func (o overload) write(cluster *bench) (result overloadResult) {
-	const entrySize = 300
-	ofHosts := make([][]any, o.hosts)
-	var writing errgroup.Group
-	writing.SetLimit(4)
-	for i := range ofHosts {
-		writing.Go(func() error {
-			h := cluster.Enroll(fmt.Sprint("web-", i), 1)
-			ofHosts[i] = []any{h.Begin()}
-			for range o.batchesOfHost {
-				entries := make([][]byte, entriesOfOverloadedBatch)
-				for n := range entries {
-					entries[n] = make([]byte, entrySize)
-					rand.Read(entries[n])
-				}
-				ofHosts[i] = append(ofHosts[i], h.Batch(chain.More, entries...))
-			}
-			return nil
-		})
-	}
-	writing.Wait()
+	ofHosts := cluster.sealFleet(o.hosts, o.batchesOfHost, entriesOfOverloadedBatch)
 
 	random := mathrand.New(mathrand.NewPCG(1, 1))
 	fast, slow := o.servers()

@@ -43,17 +43,27 @@ func (a absence) benchmark(b *testing.B) {
 
 // write returns what the fleet had written before the absence, and by its end.
 func (a absence) write(cluster *bench) (before, whole []any) {
-	const entrySize = 300
 	const heldBefore = 2 // a checkpoint and a batch
-	ofHosts := make([][]any, a.hosts)
+	ofHosts := cluster.sealFleet(a.hosts, 1+a.batchesOfHost, a.entriesOfBatch)
+	for _, items := range ofHosts {
+		before = append(before, items[:heldBefore]...)
+		whole = append(whole, items...)
+	}
+	return before, whole
+}
+
+// sealFleet enrolls some hosts, and returns a checkpoint and so many batches of random entries for each.
+func (b *bench) sealFleet(hosts, batchesOfHost, entriesOfBatch int) [][]any {
+	const entrySize = 300
+	ofHosts := make([][]any, hosts)
 	var writing errgroup.Group
 	writing.SetLimit(4)
 	for i := range ofHosts {
 		writing.Go(func() error {
-			h := cluster.Enroll(fmt.Sprint("web-", i), 1)
+			h := b.Enroll(fmt.Sprint("web-", i), 1)
 			ofHosts[i] = []any{h.Begin()}
-			for range 1 + a.batchesOfHost {
-				entries := make([][]byte, a.entriesOfBatch)
+			for range batchesOfHost {
+				entries := make([][]byte, entriesOfBatch)
 				for n := range entries {
 					entries[n] = make([]byte, entrySize)
 					rand.Read(entries[n])
@@ -64,9 +74,5 @@ func (a absence) write(cluster *bench) (before, whole []any) {
 		})
 	}
 	writing.Wait()
-	for _, items := range ofHosts {
-		before = append(before, items[:heldBefore]...)
-		whole = append(whole, items...)
-	}
-	return before, whole
+	return ofHosts
 }

@@ -36,7 +36,15 @@ func (s *Store) ReadNewest(name chain.Stream) (newest *Newest, err error) {
 
 // sumUpNewest takes the sorted pieces of one epoch.
 func (s *Store) sumUpNewest(name chain.Stream, pieces []piece) (*Newest, error) {
-	if len(pieces) == 0 || !pieces[0].isCheckpoint() || isRemote(pieces[0]) || overlap(pieces) {
+	if len(pieces) == 0 {
+		return nil, nil
+	}
+	beginsWithLocalCheckpoint := pieces[0].isCheckpoint() && !isRemote(pieces[0])
+	if !beginsWithLocalCheckpoint {
+		return nil, nil
+	}
+	hasRivalsOrCopies := overlap(pieces)
+	if hasRivalsOrCopies {
 		return nil, nil
 	}
 	d := decoder{store: s, stream: name, source: s.readBlock}
