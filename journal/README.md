@@ -11,6 +11,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [epoch-secret.md](epoch-secret.md) | One secret an epoch, with wrapped key shares |
 | [bounded-epochs.md](bounded-epochs.md) | An epoch as a bounded unit of work |
 | [tickets-and-receipts.md](tickets-and-receipts.md) | No public-key work for each batch on a server |
+| [ticket-ratchet.md](ticket-ratchet.md) | Ticket keys that are erased, so that a thief can plant no rival of what the host has signed |
 | [cluster-file.md](cluster-file.md) | A cluster file that is checked before it is parsed, and its allowances |
 | [lives.md](lives.md) | Lives that an authority has forgotten, and when a crashed one is over |
 | [branches.md](branches.md) | A cluster file that names all that it replaces, and how two branches are joined |
@@ -30,9 +31,13 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [host.md](host.md) | Room on the disk, positions that confirm no guess, slowing the loudest input, and hostile servers |
 | [baseline.md](baseline.md) | The version that all others are measured against |
 | [one-machine.md](one-machine.md) | Where the write path's CPU goes |
-| [server-cost.md](server-cost.md) | A cold server's first checkpoints, words, and why the servers' CPU on peak misses its target |
+| [spools-on-one-disk.md](spools-on-one-disk.md) | Why a thousand whole emitters on one machine were slow, and what a spool's sync costs |
+| [server-cost.md](server-cost.md) | A cold server's first checkpoints, words, the bytes of an offer, and why the servers' CPU on peak misses its target |
 | [tricks.md](tricks.md) | What each trick on the runtime is worth, and which stay |
 | [fleet-by-relays.md](fleet-by-relays.md) | The first runs of 40,000 whole emitters: a start that collapsed, restarts, and a queue below the sockets |
+| [fifth-of-the-fleet.md](fifth-of-the-fleet.md) | The linger, relays on the servers' machines, and 40,000 idle emitters, on real machines |
+| [small-machines.md](small-machines.md) | The fleet on 237 machines: overload, faults at half the rate, an absence, and restarts |
+| [overload.md](overload.md) | Why hosts sent copies when a server was too slow, and what stopped them |
 | [full-link.md](full-link.md) | Seeing a queue below the sockets, sending fewer packets, and a server that returns to a busy fleet |
 | [real-machines.md](real-machines.md) | 40,000 hosts, three sites, and the knee |
 
@@ -47,13 +52,16 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [keeping-cuts.md](keeping-cuts.md) | How a server is sure to have the cuts before its word counts |
 | [reading-after-cuts.md](reading-after-cuts.md) | How a rebuild comes to have a cut, and what it does with it |
 | [purges.md](purges.md) | Getting back the room that a flood has taken |
+| [starved-tests.md](starved-tests.md) | What five tests that failed on a starved machine were telling us |
 | [remote-tier.md](remote-tier.md) | Old segments in an object store |
 | [catching-up.md](catching-up.md) | Why two steps are enough, and how holes were first found |
 | [lost-files.md](lost-files.md) | A store that says what its files really hold |
 | [ready-is-a-comparison.md](ready-is-a-comparison.md) | Stretches in place of marks: readiness that cannot outlive the data |
 | [scattered-holes.md](scattered-holes.md) | Why many small holes made repair crawl, and compactions that had stopped |
 | [sweep.md](sweep.md) | Catching up with 40,000 hosts: one sweep, and two words for a stream |
+| [return.md](return.md) | A server that returns: letting the hosts fill it, and how soon it takes live shares |
 | [pacing.md](pacing.md) | Giving way to live writes |
+| [narrow-link.md](narrow-link.md) | Repair that queued its own pings out of time, and a throttle that goes by them |
 | [one-test-for-rivals.md](one-test-for-rivals.md) | One rule where there were three, and a lock that waits for no commit |
 | [budgets.md](budgets.md) | Every caller pays: connections, memory, processor time and disk |
 | [one-stream-one-queue.md](one-stream-one-queue.md) | One bad host among a thousand on a connection, and slots |
@@ -76,6 +84,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [many-hosts-at-once.md](many-hosts-at-once.md) | Rebuilding a thousand hosts side by side: memory, doubt, syncs, and the audit that skims |
 | [one-allowance.md](one-allowance.md) | What liars may cost a round, and why a slow honest server cannot be told from them |
 | [filling-eight-cores.md](filling-eight-cores.md) | Tuning the fleet's rebuild, and what did not make one host faster |
+| [rebuild-at-a-distance.md](rebuild-at-a-distance.md) | How much a rebuild keeps in flight, and what JSON shows of a binary entry |
 | [fleet-tools.md](fleet-tools.md) | Listing and auditing 40,000 hosts |
 
 | Doubting | |

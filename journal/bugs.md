@@ -1221,7 +1221,7 @@ A host died with a batch that had reached three liars and one honest server. The
 no cut of a life in which it was behind or unsettled. We first looked for a proof that the batch was never saved. There is none: only six servers deny it,
 and three of those could be the liars, with the three slow holders honest. *Fix:* the condition is gone, since the argument for cuts never needed it. Four honest servers
 hold whatever was saved, and any seven include one. A server still has to be ready, which no liar can prevent.
-That argument was [wrong](#answers-from-different-moments-could-cut-what-was-young), and half of the condition is back.
+That argument was [wrong](#answers-from-different-moments-could-cut-what-was-young) until the answers were made to be [of one moment](cuts.md#seven-answers-of-one-moment).
 
 ### Looking again at what was cleared made a stream behind, and a refill ended with its first pass
 
@@ -1242,12 +1242,8 @@ moment, but an answer keeps, and nobody trusts the asker. Take a young epoch of 
 and cannot reach three of the others, so it is ready with that life unsettled, and consents to cutting it whole. It is refilled, and the same happens to a second. With the liars and the three
 that missed the epoch that makes seven answers, and there were never more than three faults. A review found it by reading.
 
-*Fix:* a server consents to no cut of a life that is unsettled. It still does where the life is only behind, or lacks only junk by the word of all nine peers, or where another life of the host is unsettled.
-So liars have a veto again over a life with an unsaved batch, once honest servers have restarted. That costs disk, and the other way cost entries.
-`TestAServerThatMayHaveLostPartOfALifeConsentsToNoCutOfIt`, `TestOnlyAnUnsettledStreamStandsInTheWayOfACut`.
-
-*Not built:* each server could give out a random token that changes at every start and loss, and sign the ten tokens of the first round while its own is current.
-Seven such answers would be true of one moment, and the condition could go. That changes the formats of both rounds and of the file of answers.
+*Fix:* at first a server consented to no cut of a life that was unsettled, which gave the liars their veto back. Now the answers prove that they are
+[of one moment](cuts.md#seven-answers-of-one-moment), and that condition is gone. `TestAnswersFromHoldersInTurnMakeNoCut`, `TestLiarsWhoMayHoldAnUnsavedBatchHaveNoVeto`.
 
 ### A rival below a hole hid a saved batch from repair
 
@@ -1270,3 +1266,20 @@ operator would have gone on to the next disk. The same held for checkpoints.
 
 *Not built:* keeping the saved batch itself. To prefer what most peers serve is not sound: the saved batch may have only four honest holders, while a rival has spread to all nine.
 A higher limit would only move the problem, and every reader of an epoch has to allow for it. So the server stays unsettled, which [known-issues.md](../docs/known-issues.md) lists.
+Since then, [ticket keys are erased](ticket-ratchet.md), and this can befall only a batch that was signed after the theft.
+
+### An answer that was cut short counted as a whole one
+
+Found by reading, and then reproduced with a liar whose answers never fit. Repair had 24 fetches for an epoch, and began each at the lowest index at which any
+answer had been cut. So the liar could use them all up, an index at a time, and the saved batches further on were never asked for. Since everybody had answered, what was lacking
+passed for junk. The index was wrong too. It was the highest that had come, although runs come by their first indexes, and a rival's run that began lower could still be missing.
+
+*Fix:* the limit on fetches is gone. An epoch that does not fit is read in slices, and each is put down to the peer that has ended it, as in a rebuild. A peer that has sent
+more than an honest one can hold is dropped, and counts as not having answered. Three liars can cause 75 slices in one try.
+`TestALiarWhoseAnswersNeverFitCannotKeepASwollenEpochFromRepair`, `TestAnAnswerThatNeverFitsLeavesItsStreamUnsettled`.
+
+### Peers that could not fill a hole were asked for the whole epoch
+
+Found by reading. Repair fetches the holes first, and then all that is still not proven. It took that second step even if the first had failed for want of answers.
+It now leaves that to the next try if more than three peers have failed. Three are not enough, or silent liars could keep a rival below a hole from ever being looked at.
+`TestPeersThatFailToFillAHoleAreNotAskedForTheWholeEpoch`.

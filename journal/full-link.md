@@ -45,6 +45,26 @@ We built only the third. A frame has queued for as long as it took beyond the qu
 is simply added to the wait for a commit, so the existing pacing of repair, resending and the linger all follow it. It is the metric `transit_wait_seconds`.
 Hosts that go direct have no say, since a thief could have most of their connections. So a cluster without relays is as blind to its links as before.
 
+### Relays that lie about the queue
+
+Most of the relays together could slow every rebuild to the pacer's least rate. We thought of three ways to check their word, and built none.
+
+| Option | Against |
+|---|---|
+| Believe a queue only while the link carries about as much as it lately has | Relays that lie from the start keep that figure low. And a server that has become slow, or whose link has shrunk, would disbelieve a true queue. |
+| Let the rate rise now and then, to see whether the link carries more | That adds load to a link that is truly full. |
+| Have four peers confirm it, by the time that a ping takes | A link that queues each connection apart, or drops packets early, delays no ping. |
+
+We took the relays' say away instead, where it was worth least. They time the way into a server, and a rebuild's answers go out. So investigators have a pacer of their own, which
+goes only by the disk and the processors. Repair still gives way to the relays. The price is that nothing holds back a rebuild which fills a server's way out. That has not been measured.
+
+One host of 2M entries was rebuilt on one busy machine with 32 cores, while another wrote through the only relay. The lying relay's clock ran at half speed.
+
+| Millions of entries a second | Honest relay, three runs | Lying relay, six runs |
+|---|---|---|
+| Before | 1.38 to 1.76 | 1.18 to 1.27 |
+| After | 1.71 to 2.02 | 1.60 to 1.97 |
+
 ## Fewer packets
 
 We had [tried this](fleet-by-relays.md#at-full-load) and taken it out again, because that run was no better. *That was the wrong conclusion:* a run that has collapsed

@@ -51,14 +51,36 @@ cold rebuild gave 1.08M and 0.77M entries a second before, and 0.84M and 0.53M a
 We first left a hole open if only a header beyond the horizon spoke of it, and thought that harmless, since more than three liars can cut a stream off anyway. It was not.
 An independent check had seven servers drop 100 of a stopped host's 300 entries, and understate their last index. The report showed the stop, and said that the host would yet send the 100.
 
-Such a hole is now *unavailable*, and its finding says that it was saved. Liars could always get that verdict by silence. To ask for the hole again would make it a gap, and is not
-built: the gatherer passes each epoch on once, and the evidence would have to record the order of the questions.
+Such a hole is now *unavailable*, and its finding says that it was saved. Liars could always get that verdict by silence. Asking for the hole again makes it a gap: see below.
 
 An honest host can now be incomplete, if a batch is denied, saved and spoken of within one rebuild. We rebuilt a host over and over for 100 s, while it wrote 3,700 entries a second
 through two relays that drop batches. Of 453 reports, 72 had a hole on its way, and none had this finding. With three servers dropping as well, it was 105 of 335, and none.
 Liars who time their answers for it were not tried.
 
 The same check found that a resumed folder kept a hole that was on its way for good. Such a host is now rebuilt.
+
+## Asking again
+
+The horizon stands in for one fact: that a header was sealed before the servers were asked for the hole. A rebuild can also make that true, by asking after it has read the header.
+These ways were weighed by argument, and only the last was built.
+
+| | Why not |
+|---|---|
+| Ask at the end of the life, for all holes that are left. | It makes a loss a gap. But a batch that has arrived meanwhile can no longer be written out in order, so an honest host stays incomplete. |
+| Always ask again, and drop the horizon. | Every hole of a badly damaged stream would be read twice, with up to 64 epochs after it. |
+| **Read the later headers just before the second reading that a hole near the end already got.** | Chosen. |
+
+The epoch that is read again carries one position: how far those headers showed the life to be saved. That is eight bytes an epoch in the evidence. The order of the questions is
+the investigator's word, as every absence is. So the verdict still demands the header itself, and the position alone makes no gap.
+
+The second reading used to be for holes within two epochs of the end. It is now for those that the horizon does not decide, which takes no constant. A host without holes is read as before.
+Ten servers that drop a batch of a stopped host and understate their last index now get `damaged`. A batch that arrives just before a slow answer shows the stop is now returned.
+
+## A revocation that the servers lack
+
+A revoked life's holes were all gaps, by the investigator's cluster file alone. But until it is published the host saves on, and fills them. Now seven statements must name that file.
+Four would take the veto from a liar, but then three liars and one honest server could have a host called damaged that six others still serve. The veto costs less: the hole is
+named either way, and what it leaves open is only what nothing shows to have been saved.
 
 ## What is left
 

@@ -57,7 +57,7 @@ ten times its own terms. A life now adds a thousandth of a relay's terms, which 
 
 A share used to name its checkpoint by hash, and the server found that in a table of its own making, with a secret multiplier so that no host could crowd it.
 A slot is an index into a slice. With the header's first fields left out where it follows the last, a share of a small batch takes at most 205 bytes besides its data,
-on average over the ten servers (`TestAShareThatFollowsTakesAbout205BytesBesidesItsData`).
+on average over the ten servers. A [flatter tree](server-cost.md#the-bytes-of-an-offer) has since made that 200 (`TestAShareThatFollowsTakesAbout200BytesBesidesItsData`).
 
 We first had a server forget the last share of a slot when that was invalid. There is no need: the fingerprint follows from the bytes that were sent, so both ends
 agree on it whether or not the ticket is good. Only a share that was not read breaks the trail.

@@ -56,6 +56,7 @@ In an earlier try we scaled the pacer's least rate too, and then neither way fin
 Here the memory did better, and both ways did badly: the link had room to finish in about 50 s. In the first row the server had repaired 1.8M entries, where it had missed 1.2M, so it also
 repaired live writes that were queued behind its own fetches. At one look the link was full, and no entry was stored for three seconds. That is a fault of repair, which a relay's memory only hides in part.
 At 6f6594c, where repair fetches only the batches that an epoch lacks, the first row without the memory still did not finish, with 4.6 bytes for one.
+The cause has since been [found](narrow-link.md).
 
 ## At full size (an extrapolation)
 

@@ -23,6 +23,12 @@ the remote store, and a server could not have started without it. Indexes are 0.
 
 An upload is read back whole and compared before the local copy goes. That doubles the traffic, but the store's own checksums only say what it received.
 
+## Refilling a lost bucket
+
+Repaired records are newly written, so they used to stay local for a week, and filled the disk. We could have moved segments by the dates of their records, but repair and live writes
+share segments. So the oldest local ones now move whenever the disk is two thirds full, whatever their age. That also covers a disk that is simply too small.
+Repair can be faster than the remote store, so it waits while the disk is seven eighths full and there is enough to move.
+
 ## How it is tested
 
 `go test -tags integration ./internal/server/store` builds and starts versitygw, behind a proxy that hangs up, stays silent or flips bits, and fails every local step

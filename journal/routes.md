@@ -75,6 +75,11 @@ With 40 relays a host's turn to go direct comes after up to 66 s, and `emit` gav
 
 The timeout runs only while `emit` is stopping or has no room left, so a running fleet keeps to its turns. The Outbox needs no new state for it.
 
+That was only the first call. If the servers were down too, the next came 30 to 90 s later, so `emit` gave up on servers that had been back for 20 s.
+It now calls those that it cannot reach again after each twelfth of the timeout (`TestEmitCallsTheServersAgainBeforeItGivesUp`). One last call just before the end
+would be fewer calls, but would make every such `emit` wait out its timeout. The price is that a fleet which is stopped all at once, in an outage,
+calls a returning server within three seconds. That lasts for 25 s at most, and has not been measured.
+
 ## Who holds what
 
 Questions and resendings take turns between the two routes. The host could have tried to tell which relay is leaving a server out, but a relay that withholds a word looks

@@ -174,3 +174,8 @@ publishes with the product's own code, and the checker became stricter in three 
 
 Each of the seven planted bugs of cuts is caught within the first 371 seeds. The one that takes longest is a cut that passes over
 missing numbers: it needs a dormant thief who has reached four servers with a far epoch.
+
+## A crash that moved
+
+Seed 822553 was the one failure in 3,000 new schedules, and the fault was the checker's. An emitter was killed with a batch written and not synced. The checker noted the crash after that batch, as the next run began.
+That run lost its power before it had synced anything, so the batch was gone, unsaved and never sent. The rebuild rightly put the open end before it. A crash's place now becomes final only when a run has synced its spool.

@@ -20,6 +20,8 @@ The ticket key is exported from the HPKE context that already wraps the server's
 no bytes. An offer leaves out the root. The server computes it from the share and its path, and so one MAC checks the
 header, the signature's bytes and the share together; a test changes each byte of an offer in turn.
 
+That one key has since become [a ratchet](ticket-ratchet.md), with a key for each batch.
+
 The price: a server stores signatures that it has not verified, and a thief can get a badly signed header saved. So
 nobody may take a stored header on trust. A rebuild walks back past bad ones (R18), repair checks before it copies
 (R15), and a header stands against a later checkpoint only once it has been verified (R9).

@@ -37,6 +37,11 @@ type script struct {
 	later  time.Duration
 	// horizon is the last position that the statements name. If it is zero, that is the end of the last epoch.
 	horizon chain.Position
+	// savedBefore, if it is not zero, says that each epoch was read again when so much was known to be saved.
+	savedBefore chain.Position
+	// stale servers name oldFile in their statements, and not the script's cluster file.
+	stale   disperse.Set
+	oldFile trust.Digest
 	quick   bool // no evidence, for tests of thousands of cases
 
 	cut           *trust.Cut
@@ -214,6 +219,9 @@ func (s *script) fold(t testing.TB, w chain.Window, receipts []*chain.LastSaved,
 	for server := range up.All() {
 		statement := &chain.Statement{Question: question, Server: uint8(server), State: chain.Ready, Lives: []chain.Life{held}}
 		statement.ClusterDigest = s.World.Cluster.Digest()
+		if s.stale.Has(server) {
+			statement.ClusterDigest = s.oldFile
+		}
 		if s.cutShownBy.Has(server) {
 			statement.Lives[0].Cut = s.cut
 		}
@@ -221,6 +229,7 @@ func (s *script) fold(t testing.TB, w chain.Window, receipts []*chain.LastSaved,
 		check(t, r.Statement(statement))
 	}
 	for _, d := range signedEpochs {
+		d.SavedBefore = s.savedBefore
 		check(t, r.SignedEpoch(d))
 		if d.Epoch == s.cutComesAfter {
 			check(t, r.Cut(s.cut))

@@ -59,6 +59,27 @@ func TestAHoleIsAGapOnceAnythingShowsThatItWasSaved(t *testing.T) {
 	s.without(at(1, 2)).run(t, chain.Whole, s.lastSaved()).is(t, "damaged; valid 1-3 7-9; gap 4-6; open-end 10")
 }
 
+// The investigator has the revocation, and so has the rebuild. A host saves on until four honest servers have it.
+func TestARevocationMakesAGapOnlyOnceSevenServersHaveIt(t *testing.T) {
+	const open = "open; valid 1-3 7-9; open-end 4; open-end 10"
+	for name, c := range map[string]struct {
+		stale disperse.Set
+		want  string
+	}{
+		"it is not published": {disperse.Everyone, open},
+		"six servers have it": {0b1111, open},
+		"seven have it":       {0b111, "damaged; valid 1-3 7-9; gap 4-6; open-end 10"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := burst(t)
+			s.stale = c.stale
+			s.oldFile = s.World.Cluster.Digest()
+			s.revoke(t, firstLife)
+			s.without(at(1, 2)).run(t, chain.Whole, nil).is(t, c.want)
+		})
+	}
+}
+
 func TestAThiefCannotGoOnForEverWithNothingSaved(t *testing.T) {
 	s := burst(t).ahead(0, chain.Turn).without(at(1, 2))
 	for range chain.MaxUnsavedEpochs {
@@ -94,6 +115,27 @@ func TestALowHorizonCannotMakeALossOpen(t *testing.T) {
 			s := burst(t)
 			c.goOn(s)
 			s.horizon = at(1, 0)
+			s.without(at(1, 2)).run(t, chain.Whole, nil).is(t, c.want)
+		})
+	}
+}
+
+// The horizon is as low as it can be, and the rebuild has asked for batch 2 a second time.
+func TestAHoleThatWasAskedForAgainIsAGapIfItWasSavedByThen(t *testing.T) {
+	for name, c := range map[string]struct {
+		end         chain.End
+		savedBefore chain.Position
+		want        string
+	}{
+		"after the stop was read":    {chain.Stop, at(1, 3), "damaged; valid 1-3 7-12; gap 4-6"},
+		"when it was the last saved": {chain.Stop, at(1, 2), "damaged; valid 1-3 7-12; gap 4-6"},
+		"before it was saved":        {chain.Stop, at(1, 1), "incomplete; valid 1-3 7-12; unavailable 4-6"},
+		"no header bears that out":   {chain.More, at(1, 3), "open; valid 1-3 7-12; open-end 4; open-end 13"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := burst(t).ahead(0, c.end)
+			s.horizon = at(1, 0)
+			s.savedBefore = c.savedBefore
 			s.without(at(1, 2)).run(t, chain.Whole, nil).is(t, c.want)
 		})
 	}

@@ -2,6 +2,7 @@ package test
 
 import (
 	"encoding/base64"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -71,19 +72,24 @@ func emitStopsBetweenLines(r *emitRig) {
 	r.expect(want...)
 }
 
+// addHangingRelays lists relays that take a connection and never say anything.
+func addHangingRelays(t *testing.T, c *cluster.Cluster, count int) {
+	var places []cluster.Place
+	for range count {
+		hanging, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		t.Cleanup(func() { hanging.Close() })
+		places = append(places, cluster.Place{Address: hanging.Addr().String(), Site: cluster.SiteName(0)})
+	}
+	must(t, c.AddRelays(places...))
+}
+
 // Forty relays spread the hosts' turns to go direct over 66 s, and --timeout is 30 s.
 func TestEmitTriesTheServersBeforeItGivesUpOnHangingRelays(t *testing.T) {
 	t.Parallel()
 	hosts := strings.Fields("a b c d e f g h")
 	c := labtest.Up(t, hosts...)
-	var places []cluster.Place
-	for range 40 {
-		hanging, err := net.Listen("tcp", "127.0.0.1:0")
-		must(t, err)
-		defer hanging.Close()
-		places = append(places, cluster.Place{Address: hanging.Addr().String(), Site: cluster.SiteName(0)})
-	}
-	must(t, c.AddRelays(places...))
+	addHangingRelays(t, c, 40)
 
 	var rigs []*emitRig
 	for _, host := range hosts {
@@ -96,6 +102,26 @@ func TestEmitTriesTheServersBeforeItGivesUpOnHangingRelays(t *testing.T) {
 		if counts := r.exited(0); counts != (emitCounts{2, 2, 0, 2}) {
 			t.Errorf("%s: got %+v", r.host, counts)
 		}
+	}
+}
+
+// With eighty relays, a host that is not giving up calls a server again after a minute at the earliest.
+func TestEmitCallsTheServersAgainBeforeItGivesUp(t *testing.T) {
+	t.Parallel()
+	c := labtest.Up(t, "web")
+	addHangingRelays(t, c, 80)
+	must(t, c.Stop(0, 1, 2, 3))
+
+	r := newEmitRig(t, c, "web")
+	r.start("--timeout", "54s")
+	r.feed("one\ntwo\n")
+	for server := range 4 {
+		r.logged(fmt.Sprintf(`"no connection to a server" (server=%d)`, server))
+	}
+	must(t, c.Start(t.Context(), 0, 1, 2, 3))
+	counts := r.exited(0)
+	if counts != (emitCounts{2, 2, 0, 2}) {
+		t.Errorf("got %+v", counts)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -227,4 +228,20 @@ func TestShortFreezesAddUp(t *testing.T) {
 	inside := rebuildWindow("web-1", lastFrozen.Add(2*time.Second), lastFrozen.Add(4*time.Second))
 	investigate(t, c, 5, inside, "open, 0 entries proven", "stopped: life 1, at 2")
 	investigate(t, c, 0, []string{"rebuild", "web-1"}, "intact, 2 entries proven, but the host was not recording")
+}
+
+// A closed terminal, or a script that rotates logs, must not look like a crash.
+func TestAHangUpStopsTheStreamCleanly(t *testing.T) {
+	t.Parallel()
+	if signal.Ignored(syscall.SIGHUP) {
+		t.Skip("the emitter would inherit that SIGHUP is ignored")
+	}
+	c := labtest.Up(t, "web-1")
+	r := newEmitRig(t, c, "web-1")
+	r.start("--relp", ":0")
+	r.send("tcp", r.address("relp tcp"), "1 syslog 4 relp\n")
+	r.untilSaved(1)
+	must(t, r.cmd.Process.Signal(syscall.SIGHUP))
+	r.exited(0)
+	investigate(t, c, 0, []string{"rebuild", "web-1"}, "intact")
 }

@@ -134,6 +134,7 @@ class Dossier:
 
     def __init__(self, r):
         self.life, self.epoch, (self.heard, self.ready) = r.uint(4), r.uint(4), read_turnout(r)
+        self.saved_before = (r.uint(4), r.uint(4))
         self.forged = r.list(lambda r: r.range(), 8193)
         self.rejected = r.list(lambda r: (r.uint(8), r.uint(8), r.uint(8)), 256)
         self.branches = r.list(Branch, 200)

@@ -150,12 +150,6 @@ def node(left, right):
     return H(b"\x01" + left + right)
 
 
-def merkle_root(level):
-    while len(level) > 1:
-        level = [node(*level[i:i + 2]) if i + 1 < len(level) else level[i] for i in range(0, len(level), 2)]
-    return level[0]
-
-
 def climb(size, index, leaf, path):
     """Returns the root that a path leads to, or None if it does not fit the tree."""
     if index >= size:
@@ -202,4 +196,9 @@ def ten_shares(ciphertext):
 
 
 def share_root(ciphertext):
-    return merkle_root([H(b"\x00" + share) for share in ten_shares(ciphertext)])
+    nodes = {}
+    for server, share in enumerate(ten_shares(ciphertext)):
+        nodes[10 + (server + 3 * (len(ciphertext) // 256)) % 10] = H(b"\x00" + share)
+    for n in range(9, 0, -1):
+        nodes[n] = node(nodes[2 * n], nodes[2 * n + 1])
+    return nodes[1]

@@ -35,6 +35,7 @@ class Case:
         self.disclosures = Disclosures()
         self.latest = 0  # the life of the last dossier
         self.lives, self.findings, self.entries = {}, [], 0
+        self.has_hole = False  # something is missing that may still be on its way (R35)
         self.take_orders(self.brief.cluster, None)
 
     def take_orders(self, file, open_life):
@@ -63,6 +64,7 @@ class Case:
             self.findings.append({"kind": kind, "life": life, "first": first} | ({"last": last} if last else {}))
 
     def add_unsaved(self, life, first, last):
+        self.has_hole = True
         self.findings.append({"kind": "open-end", "life": life, "first": first} | ({"count": last - first + 1} if last else {}))
 
     def add_source(self, life, first, note):
@@ -214,9 +216,12 @@ RESERVATIONS = {"stopped": "the host was stopped for a time", "source": "the hos
                 "refused": "the host refused entries", "clock": "the host's clock looks wrong", "expired": "entries have expired"}
 
 
-def verdict_line(report):
+def verdict_line(report, has_hole):
     kinds = {finding["kind"] for finding in report["findings"]}
-    reservations = ", and ".join(text for kind, text in RESERVATIONS.items() if kind in kinds)
+    clauses = [text for kind, text in RESERVATIONS.items() if kind in kinds]
+    if has_hole:
+        clauses.insert(0, "the stream has a hole that the host may yet fill")
+    reservations = ", and ".join(clauses)
     subject = report["host"] + (f" (life {report['life']} only)" if "life" in report else "")
     line = subject + ": {verdict}, {entries} entries proven".format(**report)
     if reservations:
@@ -262,7 +267,7 @@ def main(arguments, out):
         print("The authority has revoked the key that signed this evidence.", file=sys.stderr)
     for sentence in case.disclosures.sentences():
         print(sentence, file=sys.stderr)
-    print(verdict_line(report), file=sys.stderr)
+    print(verdict_line(report, case.has_hole), file=sys.stderr)
     return EXIT[report["verdict"]]
 
 

@@ -69,7 +69,7 @@ func (a *Account) Spend(ctx context.Context, work Work) error {
 
 	owed := a.adjust(work)
 	for owed > 0 {
-		paid, wait := a.budget.pacer.reserveOverdraft(a.class, owed)
+		paid, wait := a.pacer().reserveOverdraft(a.class, owed)
 		if err := a.overdrawing.sleep(ctx, wait); err != nil {
 			return err
 		}
@@ -122,10 +122,17 @@ func (a *Account) Pace(ctx context.Context, work Work) error {
 	if a.class == Host {
 		return a.Spend(ctx, work) // hosts are many, and must not crowd out a rebuild
 	}
-	if err := a.budget.pacer.Pay(ctx, &a.reading, work); err != nil {
+	if err := a.pacer().Pay(ctx, &a.reading, work); err != nil {
 		return err
 	}
 	return a.limitPeer(ctx, work)
+}
+
+func (a *Account) pacer() *Pacer {
+	if a.class == Investigator {
+		return a.budget.rebuildPacer
+	}
+	return a.budget.pacer
 }
 
 // limitPeer holds a peer to a rate of its own, since a liar can ask for repair for ever.

@@ -61,10 +61,11 @@ type Limits struct {
 // A Budget is the accounts of one server. All its methods, and those of its
 // accounts and connections, may be called at once.
 type Budget struct {
-	uptime func() time.Duration
-	split  Split
-	pacer  *Pacer
-	bulk   *semaphore.Weighted // room in the next commit for those who bring much
+	uptime       func() time.Duration
+	split        Split
+	pacer        *Pacer
+	rebuildPacer *Pacer              // for investigators: see Observe
+	bulk         *semaphore.Weighted // room in the next commit for those who bring much
 
 	// mu guards who holds what: the pools, the maps, and those fields of accounts
 	// and connections that say so.
@@ -92,21 +93,33 @@ type Budget struct {
 // never jumps.
 func New(limits Limits, uptime func() time.Duration) *Budget {
 	return &Budget{
-		uptime:   uptime,
-		split:    Divide(limits),
-		pacer:    newPacer(limits.Cores, uptime),
-		bulk:     semaphore.NewWeighted(bulkRoom),
-		silent:   newPool(),
-		speaking: newPool(),
-		guests:   newPool(),
-		peers:    newPool(),
-		byOrigin: map[origin]*Account{},
-		byKey:    map[Key]*Account{},
+		uptime:       uptime,
+		split:        Divide(limits),
+		pacer:        newPacer(limits.Cores, uptime),
+		rebuildPacer: newPacer(limits.Cores, uptime),
+		bulk:         semaphore.NewWeighted(bulkRoom),
+		silent:       newPool(),
+		speaking:     newPool(),
+		guests:       newPool(),
+		peers:        newPool(),
+		byOrigin:     map[origin]*Account{},
+		byKey:        map[Key]*Account{},
 	}
 }
 
 // Pacer returns the pacer, for work that the server does for itself.
 func (b *Budget) Pacer() *Pacer { return b.pacer }
+
+// Observe takes a commit's live bytes, how long its offers waited for the disk and in transit,
+// and the cores that are to spare.
+//
+// The time in transit is the word of the relays, who may all be hostile (R29). It tells of the
+// way into this server, and a rebuild's answers go out. So rebuilds give way only to what the
+// server has seen for itself.
+func (b *Budget) Observe(now time.Duration, live int, forDisk, inTransit time.Duration, spare float64) {
+	b.pacer.Observe(now, live, forDisk+inTransit, spare)
+	b.rebuildPacer.Observe(now, live, forDisk, spare)
+}
 
 // Stats are a budget's figures, for metrics.
 type Stats struct {

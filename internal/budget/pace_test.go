@@ -58,7 +58,7 @@ func TestAFloodOfBackfillIsForgottenSoonAfterItEnds(t *testing.T) {
 func TestLiarsCannotTakeLongTurnsWithThePacer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, began := New(Limits{OpenFiles: 20_000, Memory: MinMemory, Cores: 8}, startClock()), time.Now()
-		b.pacer.rate, b.pacer.lastLive = leastRate, time.Hour
+		b.rebuildPacer.rate, b.rebuildPacer.lastLive = leastRate, time.Hour
 		pay := func(times int, work Work) {
 			account := &Account{budget: b, class: Investigator}
 			for range times {
@@ -76,4 +76,45 @@ func TestLiarsCannotTakeLongTurnsWithThePacer(t *testing.T) {
 			t.Errorf("an investigator gets %.0f of %.0f bytes a second", rate, leastRate)
 		}
 	})
+}
+
+// R29. Relays can claim any time in transit.
+func TestOnlyWhatAServerSeesForItselfSlowsARebuild(t *testing.T) {
+	for name, c := range map[string]struct {
+		class              Class
+		forDisk, inTransit time.Duration
+		isSlowed           bool
+	}{
+		"a rebuild, by the relays": {Investigator, 0, time.Hour, false},
+		"a rebuild, by the disk":   {Investigator, 2 * slowCommit, 0, true},
+		"repair, by the relays":    {Peer, 0, time.Hour, true},
+		"repair, by nothing":       {Peer, 0, 0, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const cores = 8
+				uptime := startClock()
+				b := New(Limits{OpenFiles: 20_000, Memory: MinMemory, Cores: cores}, uptime)
+				var committer sync.WaitGroup
+				defer committer.Wait()
+				const lasts = 10 * time.Second
+				committer.Go(func() {
+					for uptime() < lasts {
+						b.Observe(uptime(), 1, c.forDisk, c.inTransit, cores)
+						time.Sleep(paceEvery)
+					}
+				})
+				synctest.Wait() // before the first commit nothing is paced, and no time would pass
+				account := &Account{budget: b, class: c.class}
+				var done Work
+				for ; uptime() < lasts; done += Millisecond {
+					account.Pace(t.Context(), Millisecond)
+				}
+				rate := float64(done) / lasts.Seconds()
+				if isSlowed := rate < 2*leastRate; isSlowed != c.isSlowed {
+					t.Errorf("it gets %.1f times the least rate", rate/leastRate)
+				}
+			})
+		})
+	}
 }

@@ -193,8 +193,8 @@ const (
 	// backfillTimes is the Work of checking and storing a byte that an emitter resends.
 	backfillTimes = 2
 	// Backfill may be this many times the live bytes: a stall is then made up in a
-	// third of its length, and the disk is not asked for all of it at once.
-	backfillOfLive = 3
+	// fifth of its length, and the disk is not asked for all of it at once.
+	backfillOfLive = 5
 	minBackfill    = 16 << 20 // bytes a second
 	maxKeptDelay   = time.Second
 )

@@ -54,7 +54,7 @@ Either way its last line gives this run's counts in JSON.`,
 	f := cmd.Flags()
 	f.StringVar(&o.emitter.Spool, "spool", "", "the `DIR` where entries wait, encrypted, until they are saved (default: spool in --identity)")
 	bytesFlag(cmd, &o.emitter.Buffer, "buffer", "how much may wait to be saved before inputs are pushed back")
-	f.DurationVar(&o.emitter.Linger, "linger", 0, "how long an entry may wait for others to share its batch (default: 80ms, and up to 170ms while the servers are busy)")
+	f.DurationVar(&o.emitter.Linger, "linger", 0, "how long an entry may wait for others to share its batch (default: 80ms, up to 170ms while the servers are busy, and up to 500ms while saves are that slow)")
 	f.StringVar(&o.emitter.Site, "site", "", "use the relays of the site `NAME` first, if the cluster has relays")
 	f.DurationVar(&o.timeout, "timeout", 30*time.Second, "when to give up with exit code 75 (0 for never)")
 	o.inputFlags(cmd)
@@ -166,6 +166,7 @@ func (o *emitOptions) watch(stop, abort context.Context, inputs *input.Set, e *e
 	tick := time.NewTicker(max(o.timeout/10, 100*time.Millisecond))
 	defer tick.Stop()
 	tryServersAfter := lastChance(o.timeout)
+	var triedServersAt time.Time
 	for lastRunning, running := time.Now(), stop.Done(); ; {
 		select {
 		case <-abort.Done():
@@ -189,8 +190,10 @@ func (o *emitOptions) watch(stop, abort context.Context, inputs *input.Set, e *e
 			waiting = 0 // under a small allowance, one large entry can take longer than the timeout
 		}
 		sinceSave := time.Since(s.LastSave)
-		if min(max(waiting, stopping), sinceSave, s.OldestUnsaved) >= tryServersAfter {
+		isGivingUp := min(max(waiting, stopping), sinceSave, s.OldestUnsaved) >= tryServersAfter
+		if isGivingUp && time.Since(triedServersAt) >= o.timeout/lastTriesPerTimeout {
 			e.TryServers()
+			triedServersAt = time.Now()
 		}
 		if s.OldestUnsaved < o.timeout {
 			stopping -= input.StopTime // so far it may be the inputs that take their time
@@ -202,6 +205,10 @@ func (o *emitOptions) watch(stop, abort context.Context, inputs *input.Set, e *e
 		}
 	}
 }
+
+// lastTriesPerTimeout bounds how often a host that is giving up calls the servers that it cannot
+// reach. They may return in time, but a whole fleet may be calling them.
+const lastTriesPerTimeout = 12
 
 // lastChance returns how much of the timeout may pass before the servers are tried directly,
 // in case the relays are at fault (R32): from a sixth to two thirds of it.

@@ -16,6 +16,9 @@ import (
 
 const sayUnlisted = "fewer than seven servers listed their hosts, so some may be missing: see 'shardwitness status', and try again"
 
+// hostsNamed is how many hosts one message names.
+const hostsNamed = 20
+
 // roundOptions are the flags of every command that goes through many hosts.
 type roundOptions struct {
 	jobs     int
@@ -61,6 +64,9 @@ func conclude(cmd *cobra.Command, s *fleet.Summary) error {
 	if s.Slice != (fleet.Slice{}) {
 		say(cmd, "only slice %s was asked for: the verdict says nothing of the hosts in the others", s.Slice)
 	}
+	if len(s.WithHoles) > 0 {
+		say(cmd, "entries or batches are missing that may still be on their way, so run this again later for: %s", firstHosts(s.WithHoles))
+	}
 	if len(s.Tally) > 0 || s.Unlisted { // no verdict is said of no host
 		say(cmd, "%s", summaryLine(s))
 	}
@@ -70,9 +76,18 @@ func conclude(cmd *cobra.Command, s *fleet.Summary) error {
 	return exitOn(s.Verdict)
 }
 
+// firstHosts lists as many names as fit into a message, and counts the rest.
+func firstHosts(names []string) string {
+	if len(names) <= hostsNamed {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:hostsNamed], ", "), len(names)-hostsNamed)
+}
+
 // reservationClauses each follow a number of hosts.
 var reservationClauses = map[rebuild.Kind]string{
 	rebuild.Purged:  "were purged by the authority",
+	rebuild.OpenEnd: "have a hole that they may yet fill",
 	rebuild.Stopped: "were not always recording",
 	rebuild.Source:  "had trouble with a source",
 	rebuild.Refused: "refused entries",

@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/spf13/cobra"
 
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -23,5 +26,26 @@ func TestARoundSaysWhatHasExpired(t *testing.T) {
 	}
 	if !(&auditOptions{since: time.Now()}).needsLook(report, expired) {
 		t.Error("an audit does not list a host of which the period that was asked for has expired")
+	}
+}
+
+func TestARoundNamesTheHostsThatHaveAHole(t *testing.T) {
+	tail := rebuild.Finding{Kind: rebuild.OpenEnd, Life: 1, First: 10}
+	hole := rebuild.Finding{Kind: rebuild.OpenEnd, Life: 1, First: 4, Count: 3}
+	summary := fleet.NewSummary()
+	summary.Add(&rebuild.Report{Host: "running", Verdict: rebuild.Open, Findings: []rebuild.Finding{tail}})
+	summary.Add(&rebuild.Report{Host: "holed", Verdict: rebuild.Open, Findings: []rebuild.Finding{hole, tail}})
+
+	var said strings.Builder
+	cmd := new(cobra.Command)
+	cmd.SetErr(&said)
+	err := conclude(cmd, summary)
+	if err != (ExitError{Code: rebuild.Open.ExitCode()}) {
+		t.Errorf("the round ends with %v", err)
+	}
+	const want = "entries or batches are missing that may still be on their way, so run this again later for: holed\n" +
+		"open: 0 hosts intact, 2 open, 0 incomplete, 0 damaged, but 1 have a hole that they may yet fill\n"
+	if said.String() != want {
+		t.Errorf("the round says:\n%s", said.String())
 	}
 }

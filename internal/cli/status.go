@@ -61,6 +61,7 @@ type serverStatus struct {
 	Unsettled      uint64       `json:"unsettled_streams"`
 	Unverified     uint64       `json:"unverified_bytes"`
 	AtAllowance    uint64       `json:"hosts_at_allowance"`
+	HeldBack       uint64       `json:"hosts_held_back"`
 	DiskFree       uint64       `json:"disk_free_bytes"`
 	DiskSize       uint64       `json:"disk_size_bytes"`
 	DiskFull       bool         `json:"disk_full"`
@@ -177,7 +178,7 @@ func summarize(known trust.Known, answers []answer) clusterStatus {
 			Address: c.Servers[i].Address, Site: c.Servers[i].Site, ClusterVersion: a.ClusterVersion,
 			Unrepaired: a.Unrepaired, Unsettled: a.Unsettled, DiskFree: a.DiskFree, DiskSize: a.DiskTotal, DiskFull: a.DiskFull,
 			Unverified: a.UnverifiedBytes, ClusterDigest: a.ClusterDigest, OnOtherBranch: a.isOnOtherBranch(known),
-			AtAllowance: a.HostsAtAllowance,
+			AtAllowance: a.HostsAtAllowance, HeldBack: a.HostsHeldBack,
 		}
 		if a.err != nil {
 			s.State, s.Error = unreachable, printable(strings.TrimPrefix(a.err.Error(), fmt.Sprintf("server %d: ", i)))
@@ -234,6 +235,9 @@ func (s serverStatus) notes(ours *trust.Cluster) string {
 	var notes []string
 	if s.DiskFull {
 		notes = append(notes, "disk full: refusing writes")
+	}
+	if s.HeldBack > 0 {
+		notes = append(notes, fmt.Sprintf("hosts that it neither takes nor repairs for want of disk, which its log names: %d", s.HeldBack))
 	}
 	if s.Unsettled > 0 {
 		notes = append(notes, fmt.Sprintf("streams of which it may lack saved entries: %d", s.Unsettled))

@@ -54,8 +54,9 @@ func LatestDate(cluster *trust.Cluster, now time.Time) time.Time {
 func Ask(ctx context.Context, client *wire.Client, date time.Time, patience time.Duration) (*Asked, error) {
 	a := &asker{client: client, date: date, panel: newPanel(patience)}
 	reaches := a.askReaches(ctx)
-	asked := &Asked{Answers: &expiry.Answers{Date: date}, Cluster: client.Cluster()}
-	a.tally = expiry.NewTally(asked.Cluster, date)
+	a.askTokens(ctx)
+	asked := &Asked{Answers: &expiry.Answers{Date: date, Moment: a.moment.ID()}, Cluster: client.Cluster()}
+	a.tally = expiry.NewTally(asked.Cluster, date, a.moment.ID())
 
 	lives := slices.SortedFunc(maps.Keys(reaches), chain.Stream.Compare)
 	var searches []*expiry.Search
@@ -88,6 +89,7 @@ type asker struct {
 	client *wire.Client
 	date   time.Time
 	panel  *panel
+	moment expiry.Moment
 
 	mu     sync.Mutex // guards the rest during a round
 	tally  *expiry.Tally
@@ -144,6 +146,17 @@ func (a *asker) listReaches(ctx context.Context, server int, heard func()) ([]ex
 	return list, err
 }
 
+// askTokens makes the moment that all answers must name. It comes as late as it can, since a
+// server that restarts or loses a file from now on is left out.
+func (a *asker) askTokens(ctx context.Context) {
+	a.panel.round(ctx, func(ctx context.Context, server int, _ func()) error {
+		var m wire.Token
+		err := a.client.AskOne(ctx, server, &wire.AskToken{}, &m)
+		a.moment[server] = m.Token
+		return err
+	})
+}
+
 // runSearches proposes cuts until each search has found one or has given up. It returns each
 // life's highest agreed epoch, among the cuts that pass over nothing.
 func (a *asker) runSearches(ctx context.Context, searches []*expiry.Search) map[chain.Stream]uint32 {
@@ -181,7 +194,8 @@ func (a *asker) propose(ctx context.Context, server int, proposals []expiry.Prop
 	for some := range slices.Chunk(proposals, proposalsInAQuestion) {
 		questions.Go(func() error {
 			var m wire.Consent
-			if err := a.client.AskOne(ctx, server, &wire.AskConsent{Date: a.date, Proposals: some}, &m); err != nil {
+			question := &wire.AskConsent{Date: a.date, Moment: a.moment, Proposals: some}
+			if err := a.client.AskOne(ctx, server, question, &m); err != nil {
 				return err
 			}
 			heard()

@@ -54,11 +54,19 @@ func (p player) answer(w *fixture.World, server int, conn *wire.Conn, question w
 		return p.list(func(reach expiry.Reach) error { return conn.Send(&wire.Reach{Reach: reach}) })
 	}
 
+	token := expiry.Token{1, byte(server)}
+	if question.Kind == wire.KindAskToken {
+		return conn.Send(&wire.Token{Token: token})
+	}
+
 	var q wire.AskConsent
 	if err := question.Decode(&q); err != nil {
 		return err
 	}
-	answer := expiry.Answer{Server: uint8(server), Date: q.Date, ClusterFile: w.Cluster.Digest()}
+	if q.Moment[server] != token {
+		return errors.New("the moment lacks its token")
+	}
+	answer := expiry.Answer{Server: uint8(server), Date: q.Date, ClusterFile: w.Cluster.Digest(), Moment: q.Moment.ID()}
 	for _, proposal := range q.Proposals {
 		if proposal.Epoch <= own {
 			answer.Consents = append(answer.Consents, expiry.Consent{Proposal: proposal, FirstSeq: uint64(proposal.Epoch)})
@@ -137,6 +145,7 @@ func TestThreeLiarsHaveNoVetoAndFourStopAllCuts(t *testing.T) {
 		}}, "differs"},
 		"signing badly":   {player{afterSig: func(a *expiry.Answer) { a.Signature[0]++ }}, "signature"},
 		"an old file":     {player{beforeSig: func(a *expiry.Answer) { a.ClusterFile[0]++ }}, "another cluster file"},
+		"another moment":  {player{beforeSig: func(a *expiry.Answer) { a.Moment[0]++ }}, "another asking"},
 		"another's name":  {player{beforeSig: func(a *expiry.Answer) { a.Server = 9 }}, "another server"},
 		"adding consents": {player{beforeSig: func(a *expiry.Answer) { a.Consents = append(a.Consents, a.Consents...) }}, "not asked"},
 	} {

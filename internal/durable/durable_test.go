@@ -76,3 +76,26 @@ func TestRemoveGentlyShrinksOnlyAFileThatHasNoNameLeft(t *testing.T) {
 		t.Fatal("removing it again:", err)
 	}
 }
+
+func TestPrewriteChangesNoByteAndNotTheSize(t *testing.T) {
+	name := filepath.Join(t.TempDir(), "log")
+	f, err := durable.OS.Open(name, durable.Create)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	const size, used = 3*durable.Block + 7, durable.Block + 100
+	wanted := append(bytes.Repeat([]byte{1}, used), make([]byte, size-used)...)
+	if err := durable.Allocate(f, 0, size); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := f.WriteAt(wanted[:used], 0); err != nil {
+		t.Fatal(err)
+	}
+
+	durable.Prewrite(f, used, size-used)
+	got, err := os.ReadFile(name)
+	if err != nil || !bytes.Equal(got, wanted) {
+		t.Fatalf("the file has changed: %d bytes, %v", len(got), err)
+	}
+}

@@ -72,6 +72,7 @@ func (d *dispatcher) acknowledged(server int, numbers []uint64) (check, error) {
 		c.acknowledged = append(c.acknowledged, s)
 		decidesSomething = decidesSomething || s.awaitsReceipt()
 	}
+	d.noteReturn(&d.links[server], numbers[0])
 	if !decidesSomething {
 		return check{}, nil // seven others were faster, so the signature is not worth checking
 	}

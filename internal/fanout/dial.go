@@ -132,7 +132,7 @@ func (d *dialler) hasLied(err error) bool {
 func (d *dialler) pause(ctx context.Context, backoff time.Duration) {
 	spread := d.fanout.config.DialSpread
 	if spread > 0 {
-		sleep(ctx, spread/2+rand.N(spread))
+		await(ctx, d.fanout.mayDial[d.server], time.NewTimer(spread/2+rand.N(spread)))
 		return
 	}
 	began := time.Now()

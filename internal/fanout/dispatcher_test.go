@@ -36,6 +36,33 @@ func TestAnOfferIsSavedOnSevenReceipts(t *testing.T) {
 	}
 }
 
+func TestAServerIsBackOnceItHasGotThroughWhatHadPiledUp(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	h := r.newHost("web-1")
+	expectReturned := func(want disperse.Set) {
+		t.Helper()
+		if got := r.d.takeEffects().returned; got != want {
+			t.Fatalf("the servers %b are said to be back, and %b are", got, want)
+		}
+	}
+	r.d.disconnected(9)
+	h.offerBatch(100)
+	r.d.connected(9)
+	piledUp := r.write(9)
+	r.acknowledge(9, piledUp[0])
+	r.acknowledge(9, piledUp[1:]...)
+	expectReturned(0)
+
+	h.offerBatch(100)
+	r.acknowledge(9, r.write(9)...)
+	expectReturned(only(9))
+
+	h.offerBatch(100)
+	r.serve(disperse.Servers)
+	expectReturned(0)
+}
+
 // R11, for every set of servers that acknowledge while the others refuse.
 func TestAnySevenServersSaveAnOfferAndNoSixDo(t *testing.T) {
 	t.Parallel()
@@ -169,6 +196,58 @@ func TestAReturningServerGetsQuietThenLoudThenBackfill(t *testing.T) {
 	}
 	r.newHost("another").offerBatch(100)
 	r.expectParts(r.write(9), preface, share)
+}
+
+// R32. If a single hedge passed the others' backlogs, every host's spare would look quick.
+func TestQuietHostsAreServedInTheOrderOfTheirOffers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	var want []*chain.Batch
+	behind := r.newHost("behind")
+	for range 5 {
+		want = append(want, behind.offerBatch(100))
+	}
+	want = append(want, r.newHost("hedging").offerBatch(100), behind.offerBatch(100))
+
+	var got []*chain.Batch
+	for _, m := range r.write(9) {
+		if m.batch != nil {
+			got = append(got, m.batch)
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("the hedge is share %d of %d", slices.Index(got, want[5]), len(got))
+	}
+}
+
+// R17. The link is so full that the quiet hosts alone always have more than a round waiting.
+func TestALoudHostGetsAPartOfALinkThatQuietHostsFill(t *testing.T) {
+	t.Parallel()
+	const loudSize, quietSize = 400 << 10, 40 << 10
+	r := newRig(t)
+	loudHost := r.newHost("loud")
+	for range 20 {
+		loudHost.offerBatch(loudSize)
+	}
+	for i := range 400 {
+		r.newHost(fmt.Sprint("quiet-", i)).offerBatch(quietSize)
+	}
+
+	loudBytes, quietBytes := 0, 0
+	for range 30 {
+		for _, m := range r.d.nextRound(9, nil, r.now).messages {
+			switch {
+			case m.batch == nil:
+			case m.batch.Size >= loudSize:
+				loudBytes += int(m.batch.Size)
+			default:
+				quietBytes += int(m.batch.Size)
+			}
+		}
+	}
+	if loudBytes < quietBytes/4 || loudBytes > quietBytes/2 {
+		t.Errorf("batches of %d bytes went for the loud host, and of %d for the quiet ones", loudBytes, quietBytes)
+	}
 }
 
 // Server 8 reads and never answers, and server 9 never reads. One offer is never saved,
@@ -467,6 +546,25 @@ func TestAResendingEndsWhenAllOfItIsAnswered(t *testing.T) {
 	if ended := r.endings(); len(ended) != 1 || ended[0].wentWell {
 		t.Fatalf("a lost connection ended it with %+v", ended)
 	}
+}
+
+// A server unloads an epoch that is not in use, and would refuse every share of the resending.
+// A question does not count as use.
+func TestAResendingAfterAPauseBringsItsCheckpointAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	h := r.newHost("a")
+	h.resend(9, 2)
+	r.expectParts(r.write(9), ownCheckpoint, share, share)
+	r.pass(time.Second)
+	h.resend(9, 2)
+	r.expectParts(r.write(9), share, share)
+
+	r.pass(10 * time.Second)
+	h.ask(only(9))
+	r.expectParts(r.write(9), question)
+	h.resend(9, 2)
+	r.expectParts(r.write(9), ownCheckpoint, share, share)
 }
 
 func TestHostsThatComeAndGoUseTheSameSlots(t *testing.T) {

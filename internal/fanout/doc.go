@@ -16,6 +16,7 @@
 //
 //	request.go    what a request is, and when it ends
 //	track.go      what one stream has waiting for one server
+//	line.go       the order in which streams are served
 //	round.go      what is written to a server next
 //	answers.go    what becomes of a server's answers
 //	link.go       what a new or a lost connection changes

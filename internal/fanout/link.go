@@ -14,6 +14,7 @@ type link struct {
 	server     int
 	connection *connection // nil while there is none
 
+	isAway     bool      // a connection has ended or failed, and the server has not been said to be back
 	dialled    time.Time // when the last attempt began
 	isAskedFor bool      // a question or a resending waits for the next attempt
 
@@ -26,7 +27,9 @@ type connection struct {
 	server int
 
 	// What waits to be sent.
-	lines      [backfill]queue[*track]
+	lines      [backfill]line
+	loudTurns  uint64 // how often a track has joined the loud line
+	owedToLoud int    // bytes; see takeLive
 	resting    []*track
 	nextWaking time.Time
 	resendings queue[*request]
@@ -35,6 +38,7 @@ type connection struct {
 	// What was sent.
 	open         map[uint64]sent
 	nextNumber   uint64
+	firstFresh   uint64         // the first number that was sent after an acknowledgment; zero before one
 	unanswered   [laneCount]int // bytes
 	slotCount    uint32
 	freeSlots    []uint32
@@ -74,6 +78,7 @@ func (d *dispatcher) connected(server int) {
 // must find a server that has just come back.
 func (d *dispatcher) disconnected(server int) {
 	l := &d.links[server]
+	l.isAway = true
 	wasConnected := l.connection != nil
 	for _, r := range d.errands {
 		if wasConnected || !r.asked.After(l.dialled) {
@@ -88,6 +93,22 @@ func (d *dispatcher) disconnected(server int) {
 	for place := d.streams.Front(); place != nil; place = place.Next() {
 		t := &place.Value.(*stream).tracks[server]
 		*t = track{pacing: t.pacing}
+	}
+}
+
+// noteReturn takes the number of something that a server has acknowledged.
+//
+// A server that starts accepts connections at once, and then takes a while over all that has piled
+// up. A question would run out of patience behind that. So the server is back only once it has
+// got through what it was sent before its first acknowledgment.
+func (d *dispatcher) noteReturn(l *link, acknowledged uint64) {
+	c := l.connection
+	if c.firstFresh == 0 {
+		c.firstFresh = c.nextNumber
+	}
+	if l.isAway && acknowledged >= c.firstFresh {
+		l.isAway = false
+		d.effects.returned = d.effects.returned.With(l.server)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 type track struct {
 	waiting    []*request // in the order of their numbers; some may have ended
 	isListed   bool       // in one of its connection's lines, or among those that rest
+	turn       uint64     // in that line
 	unanswered int        // bytes that were sent
 	slots      []*slot    // that are bound on the connection, the one last used first
 
@@ -103,13 +104,23 @@ func (d *dispatcher) dropEnded(t *track) {
 	})
 }
 
-// list puts a track at the end of its line, if it has something to send and is in none.
+// list puts a track into its line, if it has something to send and is in none.
+//
+// Loud streams take turns, so that a flood gets no more than a host that is merely loud. Quiet
+// ones are served in the order in which their requests came. If they took turns too, a host's
+// single hedge would pass the backlogs of all the others. Each host would then find its spare
+// the quicker relay whenever a server is overloaded, and send everything twice (R32).
 func (c *connection) list(t *track) {
 	if t.isListed || len(t.waiting) == 0 || t.isWindowFull() {
 		return
 	}
 	t.isListed = true
-	c.lines[t.line()].push(t)
+	if t.line() == quiet {
+		c.lines[quiet].push(t, t.waiting[0].arrival)
+		return
+	}
+	c.lines[loud].push(t, c.loudTurns)
+	c.loudTurns++
 }
 
 // wakeRested lists the tracks whose rest is over.
@@ -135,7 +146,8 @@ func (c *connection) wakeRested(now time.Time) {
 type slot struct {
 	number     uint32
 	checkpoint *Checkpoint
-	isLost     bool // the server has refused the checkpoint, or has forgotten it
+	usedAt     time.Time // when the checkpoint, or a share under it, was last sent
+	isLost     bool      // the server has refused the checkpoint, or has forgotten it
 	// isBroken says that the server may not have read the last share that was sent in the
 	// slot. The next one then cannot be written as following it.
 	isBroken bool

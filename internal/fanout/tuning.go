@@ -17,6 +17,9 @@ const (
 	// stream goes behind the others. A usual host has a hundredth of that.
 	loudAfter = 64 << 10
 
+	// On a full link, loud streams get one byte for so many of the quiet ones'.
+	quietPerLoud = 3
+
 	// roundSize is about the most that is written to a server before the lanes are
 	// looked at again.
 	roundSize = 128 << 10
@@ -38,6 +41,9 @@ const (
 
 	// A server that has been too slow for a live share is resent nothing for this long.
 	noResendingAfterSkip = 250 * time.Millisecond
+
+	// staysLoadedFor is half of the time for which a server keeps a closed epoch that is not in use.
+	staysLoadedFor = 5 * time.Second
 
 	// After this long, and at the next tick, a request does without a server's answer.
 	questionPatience  = time.Second

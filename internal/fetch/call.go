@@ -12,11 +12,11 @@ import (
 // A call is a request on its way. It waits in a lane, and is then part of a question.
 type call struct {
 	Request
-	began   time.Time
-	quietAt time.Time // it goes then, unless others have joined it
-	sendBy  time.Time // and then in any case
-	ended   chan struct{}
-	isProbe bool // it says nothing of how fast its server delivers
+	began       time.Time
+	linger      time.Duration // how long it waits in its lane, unless others join it
+	longestWait time.Duration // and how long if they keep doing so
+	ended       chan struct{}
+	isProbe     bool // it says nothing of how fast its server delivers
 
 	// holdUntil is how long it may be held back beyond sendBy, while its caller is busy.
 	holdUntil time.Time
@@ -26,13 +26,13 @@ type call struct {
 
 	// These are guarded by the fetcher's mutex.
 	isAlone  bool      // it needs a question of its own
+	sendBy   time.Time // when its longestWait in the lane is over
 	heldAt   time.Time // when it was last held back; zero if it never was
 	question *question // nil while it waits in a lane
 	err      error     // set before ended is closed
 }
 
 func (f *Fetcher) newCall(request Request, linger time.Duration) *call {
-	now := time.Now()
 	// A server answers the parts of a question one after another. A caller that reads only one
 	// host does better to have its parts answered side by side.
 	largePart := defaultLargePart
@@ -40,12 +40,12 @@ func (f *Fetcher) newCall(request Request, linger time.Duration) *call {
 		largePart = f.config.LargePart
 	}
 	return &call{
-		Request: request,
-		began:   now,
-		quietAt: now.Add(linger),
-		sendBy:  now.Add(linger),
-		ended:   make(chan struct{}),
-		isAlone: request.Size > largePart,
+		Request:     request,
+		began:       time.Now(),
+		linger:      linger,
+		longestWait: time.Duration(1+f.config.Renewals) * linger,
+		ended:       make(chan struct{}),
+		isAlone:     request.Size > largePart,
 	}
 }
 
@@ -53,7 +53,6 @@ func (f *Fetcher) newCall(request Request, linger time.Duration) *call {
 func (f *Fetcher) newLingeringCall(request Request) *call {
 	linger := f.Linger()
 	c := f.newCall(request, linger)
-	c.sendBy = c.sendBy.Add(time.Duration(f.config.Renewals) * linger)
 	if f.config.IsBusy != nil {
 		c.holdUntil = c.began.Add(longestHold * linger)
 	}

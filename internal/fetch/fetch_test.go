@@ -142,6 +142,19 @@ func TestOneHostCannotTakeEveryPlaceForLargeParts(t *testing.T) {
 	})
 }
 
+// The window goes from 4 to 20 and then to 64. Doubling it would take seven round trips.
+func TestAFastLinkIsFilledWithinAFewRoundTrips(t *testing.T) {
+	inWorld(t, fetch.Config{LargeAtOnce: 64}, func(w *world) {
+		const large = 200
+		took := timed(func() {
+			together(200, func(int) { w.mustRead(0, hostName(0), large) })
+		})
+		if took > 5*roundTrip {
+			t.Errorf("200 large parts took %v", took)
+		}
+	})
+}
+
 func TestAPartThatIsHandedBackComesWhole(t *testing.T) {
 	inWorld(t, lingering, func(w *world) {
 		w.handsBack = func(part wire.Part) bool { return part.About() == hostName(7) }

@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -35,6 +36,52 @@ func TestASlowCallersPartsShareAQuestionWhileItIsBusy(t *testing.T) {
 		})
 		if n := w.questionsTo(0); n != 1 || took > hosts*gap {
 			t.Errorf("%d questions took %v", n, took)
+		}
+	})
+}
+
+// A starvedContext keeps its goroutine waiting whenever it is looked at, as a busy machine might.
+type starvedContext struct {
+	context.Context
+	delay time.Duration
+}
+
+func (c starvedContext) Err() error {
+	time.Sleep(c.delay)
+	return c.Context.Err()
+}
+
+func TestPartsThatAreSlowToReachTheirLaneStillShareAQuestion(t *testing.T) {
+	inWorld(t, fetch.Config{Linger: busyLinger}, func(w *world) {
+		together(20, func(i int) {
+			delay := 5*busyLinger + time.Duration(i)*time.Millisecond
+			askLate := func(ctx context.Context, request fetch.Request) error {
+				return w.Ask(starvedContext{ctx, delay}, request)
+			}
+			if err := w.read(askLate, 0, hostName(i), 1); err != nil {
+				t.Error(err)
+			}
+		})
+		if n := w.questionsTo(0); n != 1 {
+			t.Errorf("they took %d questions", n)
+		}
+	})
+}
+
+func TestAFewPartsWaitForTheQuestionThatIsOpen(t *testing.T) {
+	inWorld(t, fetch.Config{Linger: busyLinger, Renewals: 7}, func(w *world) {
+		w.answer = func(c *conversation, part wire.Part) error {
+			if part.About() == hostName(0) {
+				c.sleep(6 * busyLinger)
+			}
+			return c.honestly(part)
+		}
+		together(4, func(i int) {
+			time.Sleep(time.Duration(i) * busyLinger * 3 / 2)
+			w.mustRead(0, hostName(i), 1)
+		})
+		if n := w.questionsTo(0); n != 2 {
+			t.Errorf("they took %d questions", n)
 		}
 	})
 }

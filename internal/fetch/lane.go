@@ -58,11 +58,15 @@ func newLanes(largeAtOnce int) (lanes [laneCount]lane) {
 	return lanes
 }
 
+// add begins a call's linger. Had that begun with the call, a caller that is short of processors
+// would spend it on the way here, and each of its parts would leave at once and alone.
 func (l *lane) add(c *call) {
+	now := time.Now()
+	c.sendBy = now.Add(c.longestWait)
 	if len(l.waiting) == 0 || c.sendBy.Before(l.sendBy) {
 		l.sendBy = c.sendBy
 	}
-	l.quietAt = c.quietAt
+	l.quietAt = now.Add(c.linger)
 	l.waiting = append(l.waiting, c)
 	if !l.isAlone {
 		l.size += c.Size
@@ -94,8 +98,14 @@ func (l *lane) hold(now time.Time, wait time.Duration) {
 	}
 }
 
+// dueAt returns when the waiting calls go, unless they fill a question first.
+//
+// A lull does not show that no more are coming, since the machine may only have stalled. So a few
+// small calls also wait for the lane's open questions, whose answers set the pace however slow it is.
 func (l *lane) dueAt() time.Time {
-	if l.quietAt.Before(l.sendBy) {
+	isSparse := len(l.waiting) < sparseParts && l.size < sparseSize
+	awaitsAnswers := isSparse && l.open > 0
+	if !awaitsAnswers && l.quietAt.Before(l.sendBy) {
 		return l.quietAt
 	}
 	return l.sendBy
@@ -106,6 +116,8 @@ func (l *lane) dueAt() time.Time {
 // some would get nothing for all that time.
 func (l *lane) resize(took, patience time.Duration) {
 	switch {
+	case took < patience/quickRatio:
+		l.window = min(l.window+quickGrowth, l.widest)
 	case took < patience/2:
 		l.window = min(l.window+1, l.widest)
 	case took >= patience:

@@ -10,6 +10,10 @@ const (
 	questionSize     = 8 << 20 // bytes that are expected of one answer
 	defaultLargePart = 128 << 10
 
+	// Less than both of these is worth a question only if no other is open.
+	sparseParts = 128
+	sparseSize  = 1 << 20
+
 	// A busy caller's part is held for at most longestHold times the linger. The caller is asked
 	// looksInLinger times in each linger whether it is still busy.
 	longestHold   = 50
@@ -20,6 +24,11 @@ const (
 	leastOpenQuestions = 2
 	openQuestions      = 4
 	defaultLargeAtOnce = 16
+
+	// An answer that takes under one part in quickRatio of the patience makes room for quickGrowth more.
+	// The next ones may then take five times as long, which is still well within it.
+	quickRatio  = 16
+	quickGrowth = 4
 )
 
 // When an answer is too slow.

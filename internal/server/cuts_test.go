@@ -316,7 +316,7 @@ func (b *bench) playPeers(script func(wire.Kind) []wire.Message) {
 	}
 	for _, peer := range all[1:] {
 		go func() {
-			door := entrance{b.doors[peer], ctx}
+			door := b.doors[peer].open(ctx)
 			for raw, err := door.Accept(); err == nil; raw, err = door.Accept() {
 				go play(raw, peer)
 			}

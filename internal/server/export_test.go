@@ -1,9 +1,38 @@
 package server
 
-import "github.com/shardwitness/shardwitness/internal/protocol/trust"
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
 
 // CutsDigest returns what the server names when it asks its peers for their cuts.
 func (s *Server) CutsDigest() trust.Digest { return s.store.Cuts().Digest }
 
 // RemoteBytes returns how much the server has moved to its remote store.
 func (s *Server) RemoteBytes() int64 { return s.store.Stats().RemoteBytes }
+
+// DamagedFiles returns how many files the server has found damaged or deleted.
+func (s *Server) DamagedFiles() int64 { return s.store.Stats().Damaged }
+
+// LookForCut does for one life what the two rounds of the asking do, whether or not the
+// server is ready. It returns the epoch that it consents to, and the price of it all.
+func (s *Server) LookForCut(id chain.Stream, date time.Time) (epoch uint32, bill budget.Work, err error) {
+	charge := func(work budget.Work) error {
+		bill += work
+		return nil
+	}
+	q := &inquiry{server: s, cluster: s.Cluster(), date: date, now: s.config.Now(), charge: charge}
+	reach, err := q.reachIn(id)
+	if err != nil {
+		return 0, 0, err
+	}
+	consents, err := q.consentsTo([]expiry.Proposal{{Stream: id, Epoch: reach.Unbroken}})
+	if len(consents) == 0 {
+		return 0, 0, err
+	}
+	return consents[0].Epoch, bill, nil
+}

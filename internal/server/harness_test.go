@@ -3,6 +3,7 @@ package server_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -10,10 +11,15 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/lab/offers"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
@@ -31,10 +37,12 @@ type bench struct {
 	*fixture.World
 	t       testing.TB
 	dir     string
+	machine machine.Machine
 	doors   [disperse.Servers]*door
 	servers [disperse.Servers]*server.Server
 	stops   [disperse.Servers]func()
 	tune    func(index int, c *server.Config)
+	stories map[int]*hostile.Story // of the servers that lie
 	changes stateChanges
 }
 
@@ -55,7 +63,31 @@ func (c *stateChanges) Handle(_ context.Context, r slog.Record) error {
 // A door hands connections to the server that is up, and hangs up otherwise.
 type door struct {
 	net.Listener
-	conns chan net.Conn
+	conns  chan net.Conn
+	opened atomic.Pointer[entrance] // the latest
+}
+
+// open returns what a server listens on until ctx ends.
+func (d *door) open(ctx context.Context) *entrance {
+	e := &entrance{d, ctx}
+	d.opened.Store(e)
+	return e
+}
+
+// admit waits for as long as a server is up, however slow that is to accept.
+func (d *door) admit(c net.Conn) {
+	for {
+		select {
+		case d.conns <- c:
+			return
+		case <-time.After(50 * time.Millisecond):
+		}
+		e := d.opened.Load()
+		if e == nil || e.ctx.Err() != nil {
+			c.Close()
+			return
+		}
+	}
 }
 
 type entrance struct {
@@ -80,16 +112,10 @@ func newDoor(t testing.TB) *door {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { l.Close() })
-	d := &door{l, make(chan net.Conn)}
+	d := &door{Listener: l, conns: make(chan net.Conn)}
 	go func() {
 		for c, err := l.Accept(); err == nil; c, err = l.Accept() {
-			go func() {
-				select {
-				case d.conns <- c:
-				case <-time.After(50 * time.Millisecond):
-					c.Close()
-				}
-			}()
+			go d.admit(c)
 		}
 	}()
 	return d
@@ -101,7 +127,7 @@ func newBench(t *testing.T) *bench {
 }
 
 func newSerialBench(t testing.TB) *bench {
-	b := &bench{t: t, dir: t.TempDir()}
+	b := &bench{t: t, dir: t.TempDir(), machine: machine.Real{}}
 	var addresses []string
 	for i := range b.doors {
 		b.doors[i] = newDoor(t)
@@ -110,6 +136,45 @@ func newSerialBench(t testing.TB) *bench {
 	b.World = fixture.New(addresses...)
 	t.Cleanup(func() { b.stop(all...) })
 	return b
+}
+
+// onSimulatedTime runs a test on a clock that moves only while everything waits. It is for rules
+// that name a time: no real machine promises to do anything within one.
+func onSimulatedTime(t *testing.T, test func(*testing.T, *bench)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		simulated := &pipedMachine{disk: faultfs.New(), doors: map[string]*door{}}
+		b := &bench{t: t, dir: "/data", machine: simulated}
+		var addresses []string
+		for i := range b.doors {
+			b.doors[i] = &door{conns: make(chan net.Conn)}
+			addresses = append(addresses, fmt.Sprintf("10.0.0.%d:7400", i+1))
+			simulated.doors[addresses[i]] = b.doors[i]
+		}
+		b.World = fixture.New(addresses...)
+		t.Cleanup(func() {
+			b.stop(all...)
+			time.Sleep(time.Minute) // for the doors, and whatever else is winding down
+		})
+		test(t, b)
+	})
+}
+
+// A pipedMachine has its disk and its network in memory.
+type pipedMachine struct {
+	machine.Real
+	disk  *faultfs.FS
+	doors map[string]*door // by address
+}
+
+func (m *pipedMachine) Disk() durable.FS { return m.disk }
+
+func (m *pipedMachine) ProcessorTime() time.Duration { return 0 }
+
+func (m *pipedMachine) Dial(_ context.Context, _ *net.Dialer, address string) (net.Conn, error) {
+	near, far := net.Pipe()
+	go m.doors[address].admit(far)
+	return near, nil
 }
 
 // allow replaces the cluster's allowances. No server may have started.
@@ -127,7 +192,7 @@ func (b *bench) data(i int) string { return filepath.Join(b.dir, strconv.Itoa(i)
 func (b *bench) start(servers ...int) {
 	b.t.Helper()
 	for _, i := range servers {
-		config := server.Config{Cluster: b.Cluster, Identity: b.Servers[i], Data: b.data(i), Logger: slog.New(&b.changes)}
+		config := server.Config{Cluster: b.Cluster, Identity: b.Servers[i], Data: b.data(i), Logger: slog.New(&b.changes), Machine: b.machine}
 		if b.tune != nil {
 			b.tune(i, &config)
 		}
@@ -137,7 +202,13 @@ func (b *bench) start(servers ...int) {
 		}
 		ctx, cancel := context.WithCancel(context.Background())
 		served := make(chan error, 1)
-		go func() { served <- s.Serve(ctx, entrance{b.doors[i], ctx}) }()
+		serve := s.Serve
+		if story := b.stories[i]; story != nil {
+			script := func(*wire.Caller, string) *hostile.Story { return story }
+			serve = hostile.NewFront(s, b.Servers[i], new(hostile.Ring), script).Serve
+		}
+		listener := b.doors[i].open(ctx)
+		go func() { served <- serve(ctx, listener) }()
 		b.servers[i], b.stops[i] = s, func() { cancel(); <-served; s.Close() }
 	}
 }
@@ -211,7 +282,7 @@ func (b *bench) dial(h *fixture.Host, server int) *line {
 	b.t.Helper()
 	var conn *wire.Conn
 	b.eventually("a connection", func() bool {
-		conn, _, _ = wire.Dial(b.t.Context(), b.Cluster, server, wire.AsEmitter(h.Key, h.Enrollment))
+		conn, _, _ = wire.DialFrom(b.t.Context(), b.machine, b.Cluster, server, wire.AsEmitter(h.Key, h.Enrollment))
 		return conn != nil
 	})
 	b.t.Cleanup(func() { conn.Close() })
@@ -304,7 +375,7 @@ func epoch(h *fixture.Host, n int, end chain.End) []any {
 // missing counts the items of which a server does not serve its own right share.
 func (b *bench) missing(server int, stream chain.Stream, items []any) int {
 	b.t.Helper()
-	client := wire.NewClient(b.Cluster, wire.AsInvestigator(b.Investigator("*")))
+	client := wire.NewClientOn(b.machine, b.Cluster, wire.AsInvestigator(b.Investigator("*")))
 	defer client.Close()
 	held := map[chain.Hash][]byte{}
 	question := &wire.Fetch{Stream: stream, Epochs: chain.Everything, Indexes: chain.Everything, Want: wire.Checkpoints | wire.KeyShares | wire.Headers | wire.Data}

@@ -138,3 +138,54 @@ func TestAServerWithNoPlaceForASavedRecordStaysUnsettled(t *testing.T) {
 		})
 	}
 }
+
+// A host is stolen in the middle of an epoch, so the thief can sign rivals of a batch that it
+// has saved. Whenever server 0 has a new disk he offers it one, and three liars serve the same,
+// which makes four for repair. Meanwhile the four honest holders are never all in reach. When
+// they are, the other honest servers must still have a place for the saved batch.
+func TestAThiefWhoOutlastsManyDisksCannotCrowdOutASavedBatch(t *testing.T) {
+	others, holders, liars := all[:3], all[3:7], all[7:]
+	b := newBench(t)
+	h := b.Enroll("web-1", 1)
+	checkpoint := h.Begin()
+	beforeTheBatch := clone(h)
+	saved := h.Batch(chain.More, []byte("the break-in"))
+	b.plant(holders, checkpoint, saved)
+	b.start(others...)
+
+	for disk := range chain.MaxCandidates {
+		// The rival has a flawless header, and the best tickets that the thief can make.
+		rival := clone(beforeTheBatch).Batch(chain.More, []byte{byte(disk)})
+		thief := clone(h)
+		for i := range rival.Tickets {
+			rival.Tickets[i] = rival.Ticket(&thief.Epoch.Signer.Tickets[i])
+		}
+		holdsRival := func(server int) bool { return b.missing(server, h.Stream(), []any{rival}) == 0 }
+
+		// The liars deny everything until the new disk has had the offer.
+		empty := append([]int{0}, liars...)
+		for _, i := range empty {
+			b.wipe(i)
+		}
+		b.start(empty...)
+		b.start(holders[1:]...)
+		l := b.dial(h, 0)
+		l.takes(checkpoint)
+		l.offer(rival)
+		l.takes(checkpoint) // once this is answered, all before it is on the disk
+		b.stop(holders...)
+		if !holdsRival(0) {
+			continue
+		}
+
+		b.stop(liars...)
+		b.plant(liars, checkpoint, rival)
+		b.start(liars...)
+		b.eventually("the rival spreads", func() bool { return holdsRival(1) && holdsRival(2) })
+	}
+
+	b.start(holders...)
+	for _, i := range others {
+		b.eventually("the saved batch is repaired", func() bool { return b.missing(i, h.Stream(), []any{saved}) == 0 })
+	}
+}

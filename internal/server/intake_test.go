@@ -127,8 +127,12 @@ func TestRevocationStopsWritesOnOpenConnectionsAndSpreads(t *testing.T) {
 	}
 }
 
+// The server waits for the news for three seconds (R28), and the peer has to bring it within those.
 func TestAServerThatMissedARevocationAsksItsPeersFirst(t *testing.T) {
-	b := newBench(t)
+	onSimulatedTime(t, missARevocation)
+}
+
+func missARevocation(t *testing.T, b *bench) {
 	b.start(all[:7]...)
 	h := b.Enroll("web-1", 1)
 	items := []any{h.Begin()}
@@ -142,7 +146,7 @@ func TestAServerThatMissedARevocationAsksItsPeersFirst(t *testing.T) {
 		t.Fatal(err)
 	}
 	b.start(0)
-	client := wire.NewClient(b.Cluster, wire.AsInvestigator(key, grant))
+	client := wire.NewClientOn(b.machine, b.Cluster, wire.AsInvestigator(key, grant))
 	defer client.Close()
 	var asking sync.WaitGroup
 	asking.Go(func() {

@@ -27,15 +27,36 @@ func (r *response) reaches(q *wire.AskReach) error {
 		if !r.to.maySee(id.Host) {
 			continue
 		}
-		reach, err := inquiry.reachIn(id)
+		canJudge, err := inquiry.canJudge(id)
 		if err != nil {
 			return err
+		}
+		reach := expiry.Reach{Stream: id, Stop: expiry.NotCaughtUp}
+		if canJudge {
+			reach, err = inquiry.reachIn(id)
+			if err != nil {
+				return err
+			}
 		}
 		if err := r.send(&wire.Reach{Reach: reach}, 0); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+var errOtherToken = refusef(wire.CodeLater, "this server has had to compare with its peers again since the asking began: ask again")
+
+// token gives the asker this server's part of a moment.
+func (r *response) token() error {
+	if r.to.isHost() {
+		return errNotForHost
+	}
+	token, isKnown := r.server.repairer.Token()
+	if !isKnown {
+		return errOtherToken
+	}
+	return r.send(&wire.Token{Token: token}, 0)
 }
 
 // consent signs for those of the proposed cuts that the server has reached.
@@ -45,18 +66,32 @@ func (r *response) consent(q *wire.AskConsent) error {
 		return err
 	}
 	defer r.to.account.EndRead()
-	answer := expiry.Answer{Server: uint8(r.server.index), Date: q.Date, ClusterFile: inquiry.cluster.Digest()}
+	answer := expiry.Answer{Server: uint8(r.server.index), Date: q.Date, ClusterFile: inquiry.cluster.Digest(), Moment: q.Moment.ID()}
+	if err := r.holdMemory(len(q.Proposals) * price.ProposalMemory); err != nil {
+		return err
+	}
+	var judged []expiry.Proposal
 	for _, proposal := range q.Proposals {
 		if err := r.checkMaySee(proposal.Stream.Host); err != nil {
 			return err
 		}
-		consent, err := inquiry.consentTo(proposal)
+		canJudge, err := inquiry.canJudge(proposal.Stream)
 		if err != nil {
 			return err
 		}
-		if consent != nil {
-			answer.Consents = append(answer.Consents, *consent)
+		if canJudge {
+			judged = append(judged, proposal)
 		}
+	}
+	answer.Consents, err = inquiry.consentsTo(judged)
+	if err != nil {
+		return err
+	}
+
+	// This comes last, since the looking itself may have found something damaged, and left it out.
+	token, isKnown := r.server.repairer.Token()
+	if !isKnown || token != q.Moment[r.server.index] {
+		return errOtherToken
 	}
 	answer.Sign(inquiry.cluster.ID(), r.server.key)
 	return r.send(&wire.Consent{Answer: answer}, price.Signature)
@@ -84,50 +119,37 @@ type inquiry struct {
 	charge    func(budget.Work) error
 }
 
-// whileCaughtUp runs look, and reports whether the server was ready all that time, and has
-// lost nothing of the life (R16). If not, what look has found does not count.
+// canJudge reports whether the server has a say about a life.
 //
-// The life's stream must be settled, although three liars can keep it unsettled for ever.
-// expiry.Walk says why. It may be behind.
-func (q *inquiry) whileCaughtUp(id chain.Stream, look func() error) (bool, error) {
-	s := q.server
-	losses := s.store.Losses()
-	if s.repairer.StateForCut(id) != chain.Ready {
+// It must be ready, so that it has its peers' cuts and cluster files. The life may be behind or
+// unsettled, since three liars can keep it so for ever. expiry.Moment says why that is safe.
+func (q *inquiry) canJudge(id chain.Stream) (bool, error) {
+	if q.server.repairer.State() != chain.Ready {
 		return false, q.charge(price.Answer)
 	}
 	// Repair may not know what a missing object had, and it may be the young end of a life that looks old.
-	awaitsObject, err := s.store.AwaitsObject(id)
+	awaitsObject, err := q.server.store.AwaitsObject(id)
 	if err != nil {
 		return false, err
 	}
 	if awaitsObject {
 		return false, q.charge(price.LookUp)
 	}
-	if err := look(); err != nil {
-		return false, err
-	}
-	return s.store.Losses() == losses, nil
+	return true, nil
 }
 
 func (q *inquiry) reachIn(id chain.Stream) (expiry.Reach, error) {
-	var reach expiry.Reach
-	counts, err := q.whileCaughtUp(id, func() error {
-		walk, err := q.walk(id, chain.Everything.Last)
-		if err != nil {
-			return err
-		}
-		reach, err = q.reachOf(walk)
-		if err != nil {
-			return err
-		}
-		whole, err := q.consentToWhole(id, walk)
-		reach.IsWhole = whole != nil
-		return err
-	})
-	if !counts {
-		return expiry.Reach{Stream: id, Stop: expiry.NotCaughtUp}, err
+	walk, err := q.walk(id, chain.Everything.Last)
+	if err != nil {
+		return expiry.Reach{}, err
 	}
-	return reach, nil
+	reach, err := q.reachOf(walk)
+	if err != nil {
+		return expiry.Reach{}, err
+	}
+	whole, err := q.consentToWhole(id, walk)
+	reach.IsWhole = whole != nil
+	return reach, err
 }
 
 // reachOf returns a walk's reach, which passes over a break only in a life that is revoked.
@@ -145,25 +167,40 @@ func (q *inquiry) reachOf(walk *expiry.Walk) (expiry.Reach, error) {
 	return reach, err
 }
 
-// consentTo returns nil if the server does not consent.
-func (q *inquiry) consentTo(p expiry.Proposal) (*expiry.Consent, error) {
-	var consent *expiry.Consent
-	counts, err := q.whileCaughtUp(p.Stream, func() error {
-		walk, err := q.walk(p.Stream, p.Epoch)
-		if err != nil {
-			return err
-		}
-		if p.IsWhole() {
-			consent, err = q.consentToWhole(p.Stream, walk)
-		} else {
-			consent, err = q.consentToEpoch(p, walk)
-		}
-		return err
-	})
-	if !counts {
+// consentsTo leaves out the proposals that the server does not consent to.
+func (q *inquiry) consentsTo(proposals []expiry.Proposal) ([]expiry.Consent, error) {
+	var epochs []store.EpochName
+	for _, p := range proposals {
+		epochs = append(epochs, store.EpochName{Stream: p.Stream, Epoch: p.Epoch})
+	}
+	checkpoints, err := q.checkpointsAt(epochs...)
+	if err != nil {
 		return nil, err
 	}
-	return consent, nil
+	var consents []expiry.Consent
+	for i, p := range proposals {
+		consent, err := q.consentTo(p, checkpoints[i])
+		if err != nil {
+			return nil, err
+		}
+		if consent != nil {
+			consents = append(consents, *consent)
+		}
+	}
+	return consents, nil
+}
+
+// consentTo is given the checkpoint at the proposal's epoch, if there is one. It returns nil
+// if the server does not consent.
+func (q *inquiry) consentTo(p expiry.Proposal, checkpoint *chain.Checkpoint) (*expiry.Consent, error) {
+	walk, err := q.walk(p.Stream, p.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	if p.IsWhole() {
+		return q.consentToWhole(p.Stream, walk)
+	}
+	return q.consentToEpoch(p, walk, checkpoint)
 }
 
 // walk goes through a life from its cut, and at most up to an epoch.
@@ -180,7 +217,7 @@ func (q *inquiry) walk(id chain.Stream, last uint32) (*expiry.Walk, error) {
 	return walk, err
 }
 
-func (q *inquiry) consentToEpoch(p expiry.Proposal, walk *expiry.Walk) (*expiry.Consent, error) {
+func (q *inquiry) consentToEpoch(p expiry.Proposal, walk *expiry.Walk, checkpoint *chain.Checkpoint) (*expiry.Consent, error) {
 	reach, err := q.reachOf(walk)
 	if err != nil {
 		return nil, err
@@ -189,12 +226,8 @@ func (q *inquiry) consentToEpoch(p expiry.Proposal, walk *expiry.Walk) (*expiry.
 	if p.PassesOver {
 		reached = reach.PassingOver
 	}
-	if reached != p.Epoch {
+	if reached != p.Epoch || checkpoint == nil {
 		return nil, nil
-	}
-	checkpoint, err := q.checkpointAt(p.Stream, p.Epoch)
-	if checkpoint == nil {
-		return nil, err
 	}
 
 	// A rival need not be in the same epoch. It may be an earlier batch that has used this
@@ -231,18 +264,16 @@ func (q *inquiry) consentToWhole(id chain.Stream, walk *expiry.Walk) (*expiry.Co
 
 // checkpointAt returns one of an epoch's checkpoints, or nil if the files have none.
 func (q *inquiry) checkpointAt(id chain.Stream, epoch uint32) (*chain.Checkpoint, error) {
-	var found *chain.Checkpoint
-	err := q.server.store.Read(id, chain.Only(epoch), chain.Only(0), false, func(block store.Block) (err error) {
-		if block.Checkpoint && found == nil {
-			found, err = chain.ParseCheckpoint(block.Bytes)
-		}
-		return err
-	})
+	found, err := q.checkpointsAt(store.EpochName{Stream: id, Epoch: epoch})
 	if err != nil {
 		return nil, err
 	}
-	if err := q.charge(price.LookUp); err != nil {
+	return found[0], nil
+}
+
+func (q *inquiry) checkpointsAt(epochs ...store.EpochName) ([]*chain.Checkpoint, error) {
+	if err := q.charge(price.LookUp * budget.Work(len(epochs))); err != nil {
 		return nil, err
 	}
-	return found, nil
+	return q.server.store.Checkpoints(epochs)
 }

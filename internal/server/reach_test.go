@@ -52,22 +52,28 @@ func (p *past) epochs(h *fixture.Host, ages ...int) (checkpoints []*chain.Checkp
 	return checkpoints
 }
 
+// write puts a stopped server's records on its disk.
+func (p *past) write(i int) {
+	b := p.b
+	var config server.Config
+	if b.tune != nil {
+		b.tune(i, &config)
+	}
+	options := store.Options{Owner: store.OwnerOf(b.Cluster.ID(), i), Remote: config.Store.Remote}
+	disk, err := store.Open(filepath.Join(b.data(i), "store"), options)
+	if err == nil {
+		err = errors.Join(disk.Append(p.records[i]), disk.Close())
+	}
+	if err != nil {
+		b.t.Fatal(err)
+	}
+}
+
 // start writes the disks, and waits until the given servers have caught up.
 func (p *past) start(servers ...int) {
 	b := p.b
-	for i, records := range p.records {
-		var config server.Config
-		if b.tune != nil {
-			b.tune(i, &config)
-		}
-		options := store.Options{Owner: store.OwnerOf(b.Cluster.ID(), i), Remote: config.Store.Remote}
-		disk, err := store.Open(filepath.Join(b.data(i), "store"), options)
-		if err == nil {
-			err = errors.Join(disk.Append(records), disk.Close())
-		}
-		if err != nil {
-			b.t.Fatal(err)
-		}
+	for i := range p.records {
+		p.write(i)
 	}
 	b.start(servers...)
 	for _, i := range servers {
@@ -211,12 +217,7 @@ func TestNoServerConsentsToPassOverNumbersThatAHostMayYetUse(t *testing.T) {
 	proposal := expiry.Proposal{Stream: h.Stream(), Epoch: forged[0].Epoch, PassesOver: true}
 	for _, i := range all {
 		b.whileAllAreReady(func() {
-			var answer wire.Consent
-			question := &wire.AskConsent{Date: daysAgo(91), Proposals: []expiry.Proposal{proposal}}
-			if err := b.operator().AskOne(t.Context(), i, question, &answer); err != nil {
-				t.Fatal(err)
-			}
-			if len(answer.Consents) > 0 {
+			if len(b.answerNow(i, proposal).Consents) > 0 {
 				t.Errorf("server %d consents to passing over", i)
 			}
 		})
@@ -307,62 +308,12 @@ func TestAServerThatHasNotCaughtUpConsentsToNothing(t *testing.T) {
 	p.start()
 	b.start(0, 1, 2)
 
-	question := &wire.AskConsent{Date: daysAgo(91), Proposals: []expiry.Proposal{{Stream: h.Stream(), Epoch: 2}}}
-	consents := func() int {
-		var answer wire.Consent
-		b.eventually("an answer", func() bool { return b.operator().AskOne(t.Context(), 1, question, &answer) == nil })
-		return len(answer.Consents)
-	}
+	consents := func() int { return len(b.answerNow(1, expiry.Proposal{Stream: h.Stream(), Epoch: 2}).Consents) }
 	if consents() != 0 {
 		t.Error("a server that has heard two peers consents")
 	}
 	b.start(all[3:]...)
 	b.eventually("it consents once it has caught up", func() bool { return consents() == 1 })
-}
-
-// A young epoch was saved on servers 0, 1, 7, 8 and 9, and on two liars who now deny it. Server 1
-// has come back with an old disk, and cannot reach the last three. That is three faults. If it
-// consented, the asker could keep that answer while the disk is refilled, get the same from the
-// next holder that loses its disk, and add those of the liars and of the three that missed the epoch.
-//
-// That all which the other peers serve of the life is a thief's junk says nothing of those that are away.
-func TestAServerThatMayHaveLostPartOfALifeConsentsToNoCutOfIt(t *testing.T) {
-	t.Run("plain", func(t *testing.T) { checkNoConsentWhileHoldersAreAway(t, false) })
-	t.Run("with junk", func(t *testing.T) { checkNoConsentWhileHoldersAreAway(t, true) })
-}
-
-func checkNoConsentWhileHoldersAreAway(t *testing.T, withJunk bool) {
-	b := newBench(t)
-	p := &past{b: b}
-	young, old := b.Enroll("young", 1), b.Enroll("old", 1)
-	p.epochs(old, 100, 99)
-	p.epochs(young, 100, 99)
-	p.epoch(young, daysAgo(5), []int{0, 7, 8, 9})
-	if withJunk {
-		for server := 2; server < 6; server++ {
-			p.epoch(clone(young), daysAgo(4).Add(time.Duration(server)*time.Second), []int{server})
-		}
-	}
-	b.amendBeforeStart(func(c *trust.Cluster) { c.Revoked = []trust.Key{old.Enrollment.Link, young.Enrollment.Link} })
-	p.start()
-	b.start(all[:7]...)
-
-	question := &wire.AskConsent{Date: daysAgo(91), Proposals: []expiry.Proposal{
-		{Stream: old.Stream(), Epoch: trust.WholeLife},
-		{Stream: young.Stream(), Epoch: trust.WholeLife},
-	}}
-	b.eventually("it consents to the cut of the life in which it is level", func() bool {
-		var answer wire.Consent
-		if err := b.operator().AskOne(t.Context(), 1, question, &answer); err != nil {
-			return false
-		}
-		for _, consent := range answer.Consents {
-			if consent.Stream == young.Stream() {
-				t.Fatal("it consents to the deletion of a young epoch that it has given a receipt for")
-			}
-		}
-		return len(answer.Consents) == 1
-	})
 }
 
 func TestAHostMayNotAskWhatCanBeCut(t *testing.T) {
@@ -378,6 +329,7 @@ func TestAHostMayNotAskWhatCanBeCut(t *testing.T) {
 	proposal := &wire.AskConsent{Date: daysAgo(91), Proposals: []expiry.Proposal{{Stream: h.Stream(), Epoch: 2}}}
 	for name, err := range map[string]error{
 		"a host's reaches":     asHost.AskOne(t.Context(), 0, &wire.AskReach{Date: daysAgo(91)}, new(wire.Reach)),
+		"a host's token":       asHost.AskOne(t.Context(), 0, &wire.AskToken{}, new(wire.Token)),
 		"a host's proposal":    asHost.AskOne(t.Context(), 0, proposal, new(wire.Consent)),
 		"one beyond the grant": asOther.AskOne(t.Context(), 0, proposal, new(wire.Consent)),
 	} {

@@ -144,10 +144,11 @@ func (b *bench) plant(servers []int, items ...any) {
 
 // unsignedBatch returns a batch that servers take on its tickets, and that can never be repaired.
 func unsignedBatch(h *fixture.Host) *chain.Batch {
+	ratchets := h.Epoch.Signer.Tickets
 	batch := h.Batch(chain.More, []byte("junk"))
 	batch.Signature[0]++
 	for i := range batch.Tickets {
-		batch.Tickets[i] = batch.Ticket(&h.Epoch.Signer.Tickets[i])
+		batch.Tickets[i] = batch.Ticket(&ratchets[i])
 	}
 	return batch
 }

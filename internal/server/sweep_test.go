@@ -200,6 +200,17 @@ func (d sharedDisk) Space(folder string) (free, total int64, err error) {
 	return free, d.size, err
 }
 
+// No host offers this server anything. It stays behind for want of room, and has to say why.
+func TestAServerSaysThatItHoldsBackARepair(t *testing.T) {
+	b := newBench(t)
+	b.plant(all[:9], largeEpochs(b.Enroll("busy", 1), 12)...)
+	b.startOnASmallDisk(10)
+	b.eventually("it is behind, and says why", func() bool {
+		status := b.servers[9].Status()
+		return status.BehindEntries > 0 && status.HostsHeldBack == 1
+	})
+}
+
 // As new writing, the host would be held back after a third of the room (R27).
 func TestARefillIsNotHeldBackAsNewWriting(t *testing.T) {
 	b := newBench(t)

@@ -7,7 +7,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// This file signs what a host acts on, other than receipts (R29).
+// This file has what a host acts on, other than receipts (R29).
 
 // sayWhatIsHeld answers AskHeld. The host lets go of its own copy of whatever all ten servers
 // list (R31), so the word is sent only once all that it lists is durable.
@@ -28,8 +28,8 @@ func (in *intake) sayWhatIsHeld(try attempt) error {
 		return err
 	}
 	held = held[:min(len(held), chain.MaxWordRanges)]
-	word := in.signWord(try, chain.WordHeld, held)
-	in.server.committer.SendAfter(group, in.outbox, &wire.Held{ID: try.id, Word: *word})
+	word := in.unsignedWord(try, chain.WordHeld, held)
+	in.server.committer.SignAndSendAfter(group, in.outbox, &wire.Held{ID: try.id, Word: word})
 	return nil
 }
 
@@ -47,17 +47,17 @@ func (in *intake) wordOverAllowance(try attempt) *chain.Word {
 	if try.kind == wire.KindOfferShares {
 		index = try.offered.Share.Index
 	}
-	return in.signWord(try, chain.WordOverAllowance, []chain.Range{chain.Only(index)})
+	word := in.unsignedWord(try, chain.WordOverAllowance, []chain.Range{chain.Only(index)})
+	word.Sign(try.burst.Cluster.ID(), in.server.key)
+	return &word
 }
 
-func (in *intake) signWord(try attempt, kind chain.WordKind, indexes []chain.Range) *chain.Word {
-	word := &chain.Word{
+func (in *intake) unsignedWord(try attempt, kind chain.WordKind, indexes []chain.Range) chain.Word {
+	return chain.Word{
 		Server:     uint8(in.server.index),
 		Time:       try.burst.Time.UnixMicro(),
 		Kind:       kind,
 		Checkpoint: try.binding.hash,
 		Indexes:    indexes,
 	}
-	word.Sign(try.burst.Cluster.ID(), in.server.key)
-	return word
 }

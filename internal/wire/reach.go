@@ -20,10 +20,25 @@ type Reach struct{ expiry.Reach }
 
 func (*Reach) Kind() Kind { return KindReach }
 
+// AskToken is answered by one Token.
+type AskToken struct{}
+
+func (*AskToken) Kind() Kind             { return KindAskToken }
+func (*AskToken) Append(b []byte) []byte { return b }
+func (*AskToken) Read(*codec.Reader)     {}
+
+// Token carries a server's current token.
+type Token struct{ expiry.Token }
+
+func (*Token) Kind() Kind               { return KindToken }
+func (m *Token) Append(b []byte) []byte { return append(b, m.Token[:]...) }
+func (m *Token) Read(r *codec.Reader)   { r.Fill(m.Token[:]) }
+
 // AskConsent is answered by one Consent, which leaves out the proposals that the server
-// does not consent to.
+// does not consent to. A server refuses a moment that does not have its current token.
 type AskConsent struct {
 	Date      time.Time
+	Moment    expiry.Moment
 	Proposals []expiry.Proposal
 }
 
@@ -31,6 +46,7 @@ func (*AskConsent) Kind() Kind { return KindAskConsent }
 
 func (m *AskConsent) Append(b []byte) []byte {
 	b = expiry.AppendDate(b, m.Date)
+	b = m.Moment.Append(b)
 	b = codec.Uvarint(b, len(m.Proposals))
 	for i := range m.Proposals {
 		b = m.Proposals[i].Append(b)
@@ -40,6 +56,7 @@ func (m *AskConsent) Append(b []byte) []byte {
 
 func (m *AskConsent) Read(r *codec.Reader) {
 	m.Date = expiry.ReadDate(r)
+	m.Moment.Read(r)
 	m.Proposals = make([]expiry.Proposal, r.Count(expiry.MaxProposals, expiry.LeastProposalSize))
 	for i := range m.Proposals {
 		m.Proposals[i].Read(r)

@@ -10,11 +10,12 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // someBatches returns an epoch's ticket keys and its batches, whose times run forwards and backwards.
-func someBatches() ([disperse.Servers]chain.TicketKey, []*chain.Batch) {
+func someBatches() ([disperse.Servers]seal.TicketRatchet, []*chain.Batch) {
 	h := fixture.New().Enroll("web-1", 1)
 	h.Begin()
 	keys := h.Epoch.Signer.Tickets
@@ -70,14 +71,14 @@ func TestAShareThatFollowsNoneIsNotCompleted(t *testing.T) {
 	}
 }
 
-func TestAShareThatFollowsTakesAbout205BytesBesidesItsData(t *testing.T) {
+func TestAShareThatFollowsTakesAbout200BytesBesidesItsData(t *testing.T) {
 	_, all := someBatches()
 	overhead := 0
 	for server := range disperse.Servers {
 		overhead += len(encodeShares(1000, server, all[0], all[1])) - len(encodeShares(1000, server, all[0]))
 		overhead -= len(all[1].Codeword.Share(server))
 	}
-	if mean := overhead / disperse.Servers; mean > 205 {
+	if mean := overhead / disperse.Servers; mean > 200 {
 		t.Errorf("it takes %d", mean)
 	}
 }
@@ -113,7 +114,9 @@ func TestATicketCoversEveryByteOfAnOffer(t *testing.T) {
 			if slot != 0 || r.Err() != nil || !trail.Complete(&share, follows, all[0].Checkpoint, server) {
 				return false
 			}
-			arrivals := []chain.Arrival{{Share: &share.Share, Path: share.Path, Ticket: share.Ticket, Key: &keys[server]}}
+			ratchet := keys[server]
+			ratchet.Advance(share.Share.Index)
+			arrivals := []chain.Arrival{{Share: &share.Share, Path: share.Path, Ticket: share.Ticket, Key: *ratchet.Key()}}
 			chain.CheckArrivals(server, arrivals)
 			if !arrivals[0].Good {
 				return false

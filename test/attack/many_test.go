@@ -113,7 +113,7 @@ func TestLiarsCannotPassOffALossAsOnItsWay(t *testing.T) {
 			statement.Lives[i].LastIndex = 0
 		}
 	}
-	s.investigator(t).hears(everyone, story).rebuild(t, whole(h)).is(t, "incomplete; valid 1-45 51-60; unavailable 46-50")
+	s.investigator(t).hears(everyone, story).rebuild(t, whole(h)).is(t, "damaged; valid 1-45 51-60; gap 46-50")
 }
 
 // spliceEpoch puts a whole epoch from elsewhere in e's place, key shares included.

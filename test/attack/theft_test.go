@@ -61,8 +61,19 @@ func newTheft(t *testing.T, s *site, name string, pending int) *theft {
 	return &theft{s, h, thief}
 }
 
+// recoverTicketKeys gives the thief the ticket keys of the whole epoch, which the host has erased.
+// He would need every server's unwrap key for that. With them his rivals reach the laggards,
+// and so these tests show that a rebuild does not depend on the tickets.
+func (f *theft) recoverTicketKeys() {
+	for i, server := range f.site.World.Servers {
+		_, secret, _ := f.thief.Epoch.Checkpoint.Unwrap(i, server.Keys[0].Unwrap)
+		f.thief.Epoch.Signer.Tickets[i] = secret.Ratchet(1)
+	}
+}
+
 // rewind makes the thief's open batch claim an earlier position.
 func (f *theft) rewind(index uint32) {
+	f.recoverTicketKeys()
 	was := f.victim.at(2, index).batch
 	open := memory[chain.Header](&f.thief.Epoch.Sealer, "open")
 	open.Index, open.FirstSeq, f.thief.Epoch.Signer.Prev = index, was.FirstSeq, was.Prev
@@ -79,6 +90,7 @@ func (f *theft) resign(index uint32, change func(*chain.Header)) *part {
 
 // add gives b the tickets that make servers take it, and queues it.
 func (f *theft) add(b *chain.Batch) *part {
+	f.recoverTicketKeys()
 	for i := range b.Tickets {
 		b.Tickets[i] = b.Ticket(&f.thief.Epoch.Signer.Tickets[i])
 	}

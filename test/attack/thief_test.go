@@ -202,19 +202,21 @@ func twoFaced(t *testing.T, s *site) *theft {
 	twin.says = func(seq uint64) string { return "ENTRY" + f.victim.says(seq)[len("entry"):] }
 	b, other := *f.thief.batch(perBatch, chain.More).batch, twin.batch(perBatch, chain.More).batch
 	var shares [disperse.Servers][]byte
-	var leaves []merkle.Hash
+	var leaves [disperse.Servers]merkle.Hash
 	for i := range shares {
 		if shares[i] = b.Codeword.Share(i); i >= 5 {
 			shares[i] = other.Codeword.Share(i)
 		}
-		leaves = append(leaves, disperse.Leaf(shares[i]))
+		leaves[i] = disperse.Leaf(shares[i])
 	}
-	tree := merkle.Build(leaves)
-	b.Root = tree.Root()
+	b.Root = disperse.RootOver(&leaves, int(b.Size))
 	b.Fingerprint = b.Sum()
 	b.Signature = trust.Sign(f.thief.Epoch.Signer.Key, b.Fingerprint[:])
 	f.thief.parts, f.thief.Epoch.Signer.Prev, f.thief.to = f.thief.parts[:f.thief.sent], b.Fingerprint, everyone
-	f.add(&b).tamper = func(i int, m *wire.OfferedShare) { m.Share.Data, m.Path = shares[i], tree.AppendProof(nil, i, i+1) }
+	f.add(&b).tamper = func(i int, m *wire.OfferedShare) {
+		m.Share.Data = shares[i]
+		m.Path = disperse.PathAmong(&leaves, int(b.Size), i)
+	}
 	f.thief.batch(perBatch, chain.Stop)
 	f.thief.save(t)
 	return f

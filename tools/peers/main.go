@@ -23,6 +23,7 @@ import (
 type bench struct {
 	programs cluster.Programs // this program's folder, which also has nats-server
 	dir      string           // temporary
+	hostsDir string           // for our hosts' spools; empty if they share the servers' disk
 	workload workload.Workload
 }
 
@@ -38,6 +39,7 @@ func run() error {
 	duration := flag.Duration("duration", 30*time.Second, "how long each system is loaded")
 	entries := flag.Int("entries", 500_000, "how many entries are verified")
 	only := flag.String("only", "", "make one comparison: `save or verify`")
+	hostsDir := flag.String("hosts-dir", "", "keep our hosts' spools under this `folder`, and not on the servers' disk")
 	flag.Parse()
 	if flag.NArg() > 0 || *entries < 1 || *only != "" && *only != "save" && *only != "verify" {
 		return errors.New("bad arguments: see -help")
@@ -51,7 +53,7 @@ func run() error {
 	if err = errors.Join(err, w.Check()); err != nil {
 		return err
 	}
-	b := &bench{programs: cluster.Programs(filepath.Dir(self)), workload: *w}
+	b := &bench{programs: cluster.Programs(filepath.Dir(self)), hostsDir: *hostsDir, workload: *w}
 	if b.dir, err = os.MkdirTemp("", "peers-"); err != nil {
 		return err
 	}

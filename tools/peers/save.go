@@ -56,7 +56,7 @@ func (b *bench) saveOurs(ctx context.Context, relays int) (*check.Summary, error
 		return nil, err
 	}
 	var messages bytes.Buffer
-	lab := exec.CommandContext(ctx, b.programs.Swlab(), "run", file, "--linger", linger.String(), "--dir", b.dir)
+	lab := exec.CommandContext(ctx, b.programs.Swlab(), "run", file, "--linger", linger.String(), "--dir", b.dir, "--hosts-dir", b.hostsDir)
 	lab.Stderr, lab.Cancel = &messages, func() error { return lab.Process.Signal(os.Interrupt) }
 	out, err := lab.Output()
 	if err != nil {

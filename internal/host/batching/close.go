@@ -174,6 +174,10 @@ func (h *Host) reopenForReceipts() {
 	h.handover.Unlock()
 
 	h.stoppedAt = h.e.config.Now()
+	if h.startIsPutOff.Load() {
+		h.startLate(h.stoppedAt)
+		return
+	}
 	h.e.disk.overdraw(checkpointRoom)
 	err := h.beginEpoch(h.lastClose, h.stoppedAt, EpochLength)
 	if err != nil {

@@ -80,7 +80,7 @@ func (e *Emitter) follow(cluster *trust.Cluster) {
 func (h *Host) turnIfOlderThan(clusterVersion uint32) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.writable() != nil || h.epoch.keys.Checkpoint.ClusterVersion >= clusterVersion {
+	if !h.isSealing() || h.epoch.keys.Checkpoint.ClusterVersion >= clusterVersion {
 		return
 	}
 	now := h.e.config.Now()

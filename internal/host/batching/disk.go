@@ -124,6 +124,13 @@ func (d *diskRoom) isShort() bool {
 	return d.short
 }
 
+// isUsedUp reports whether a checkpoint would have to overdraw the room, and the disk has no more.
+func (d *diskRoom) isUsedUp() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.short && d.free() < checkpointRoom
+}
+
 // usableRoom is the spool's room for entries. There is none until the close that
 // has to follow them has its own.
 func (e *Emitter) usableRoom() int64 {
@@ -188,6 +195,9 @@ func (e *Emitter) outOfRoom(cause error) error {
 // promiseRoom gets the open batch n more bytes on the disk, and with them what it
 // takes to end that batch in the given way. The caller holds h.mu.
 func (h *Host) promiseRoom(n int64, end chain.End) bool {
+	if h.epoch == nil {
+		return false
+	}
 	if h.stopping {
 		h.overdrawRoom(n, end)
 		return true

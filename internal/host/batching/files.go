@@ -3,6 +3,7 @@ package batching
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/host/spool"
 )
@@ -12,9 +13,10 @@ import (
 type spoolFile struct {
 	number    uint64
 	size      int64
-	open      bool // more may be added
-	evicted   bool // from the page cache
-	unsettled int  // items that no state has passed yet
+	begun     time.Time // zero if that was in an earlier run
+	open      bool      // more may be added
+	evicted   bool      // from the page cache
+	unsettled int       // items that no state has passed yet
 
 	awaitingBackfill int // as the Outbox last said
 }
@@ -49,7 +51,7 @@ func (e *Emitter) enterLastFile(place spool.Place) {
 			last.open = false
 			e.untidy.raise()
 		}
-		last = &spoolFile{number: place.File, open: true}
+		last = &spoolFile{number: place.File, begun: time.Now(), open: true}
 		e.files = append(e.files, last)
 	}
 	last.size = max(last.size, int64(place.Offset)+int64(place.Size))

@@ -46,12 +46,12 @@ func (e *Emitter) start(ctx context.Context) error {
 	}
 
 	e.tasks.Go(e.runWriter)
-	err = e.eachHost(ctx, runtime.GOMAXPROCS(0), (*Host).beginFirstEpoch)
+	err = e.eachHost(ctx, runtime.GOMAXPROCS(0), (*Host).startSealing)
 	if err != nil {
 		return err
 	}
 	// A disk that cannot take the checkpoints should fail Open, not the first entry.
-	allErased := e.forAll(func(h *Host) bool { return h.erasedThrough >= h.firstEpoch })
+	allErased := e.forAll(func(h *Host) bool { return h.erasedThrough >= h.firstEpoch || h.startIsPutOff.Load() })
 	err = e.await(ctx, func() bool { return allErased() || e.room.diskFull.Load() })
 	err = cmp.Or(e.Err(), err)
 	if err != nil {
@@ -317,9 +317,13 @@ func (h *Host) leftUnsaved(spooled *spool.Stream) (items []*outbound.Item) {
 	return items
 }
 
-// beginFirstEpoch opens the first epoch of this run, unless h may not write. Its
-// length is random, so that hosts that start together do not turn together.
-func (h *Host) beginFirstEpoch() error {
+// startSealing opens the first epoch of this run, unless h may not write or has to put that off.
+//
+// A run costs a checkpoint and a stop. On a full disk those take room that is kept for receipts,
+// and enough runs during one outage would leave none. The spool could then never free itself.
+// So such a run seals nothing until there is room, or the receipts have come. Its stream
+// truly shows meanwhile that the host was not recording (R25).
+func (h *Host) startSealing() error {
 	if h.state.Stopped != "" {
 		detail := strings.TrimPrefix(h.state.Stopped, ErrRival.Error())
 		h.stop(fmt.Errorf("%w%s", ErrRival, detail))
@@ -332,6 +336,39 @@ func (h *Host) beginFirstEpoch() error {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	owesReceipts := h.roomReleasedThrough < h.resumedAt.Epoch
+	if owesReceipts && h.e.disk.isUsedUp() {
+		h.startIsPutOff.Store(true)
+		h.turnTimer.Reset(putOffStartRetry)
+		return nil
+	}
+	return h.beginFirstEpoch(h.e.config.Now())
+}
+
+// startIfThereIsRoom looks again at a start that was put off. The caller holds h.mu.
+func (h *Host) startIfThereIsRoom(now time.Time) {
+	if h.e.disk.isUsedUp() {
+		h.turnTimer.Reset(putOffStartRetry)
+		return
+	}
+	h.startLate(now)
+}
+
+// startLate opens the first epoch after that was put off. The caller holds h.mu.
+func (h *Host) startLate(now time.Time) {
+	h.startIsPutOff.Store(false)
+	err := h.beginFirstEpoch(now)
+	if err != nil {
+		h.stop(err)
+		return
+	}
+	h.cutForSourceNotes()
+	h.e.room.freed.raise()
+}
+
+// beginFirstEpoch gives that epoch a random length, so that hosts that start together do
+// not turn together. The caller holds h.mu.
+func (h *Host) beginFirstEpoch(now time.Time) (err error) {
 	tip := h.resumedAt.Tip
 	if h.resumedAt.End == chain.Turn {
 		tip, err = h.replaceLostEpoch()
@@ -341,7 +378,7 @@ func (h *Host) beginFirstEpoch() error {
 	}
 	h.e.disk.overdraw(checkpointRoom)
 	length := EpochLength - rand.N(EpochLength-time.Second)
-	return h.beginEpoch(tip, h.e.config.Now(), length)
+	return h.beginEpoch(tip, now, length)
 }
 
 // replaceLostEpoch is for a run that died after it had spooled an epoch's close, and before

@@ -163,7 +163,8 @@ func (e *Emitter) evict() {
 	e.mu.Lock()
 	old := e.files[:max(len(e.files)-filesInMemory, 0)]
 	for _, f := range old {
-		if f.unsettled == 0 && !f.evicted {
+		isRecent := time.Since(f.begun) < inMemoryFor
+		if f.unsettled == 0 && !f.evicted && !isRecent {
 			f.evicted = true
 			numbers = append(numbers, f.number)
 		}

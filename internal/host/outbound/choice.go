@@ -43,6 +43,8 @@ type choice struct {
 	dialPause time.Duration
 	dialAt    time.Time
 	improveAt time.Time
+
+	directAgainAt time.Time // the direct route is not tried in turn before then
 }
 
 // distrust sends a route's relay to the back of the order for some minutes.
@@ -122,7 +124,8 @@ func (o *Outbox) openRoute(relay trust.Relay, now time.Time) *Route {
 
 	// If overloaded servers are why saves have stalled, a whole fleet is trying further relays, and
 	// must not send its backlog by each. So such a relay gets one offer until it has shown itself quick.
-	r.wasSlow = o.hasStalled(now)
+	// The same goes for a host that has gone direct, and tries one relay after another.
+	r.wasSlow = o.hasStalled(now) || o.IsDirect()
 	o.effects.Opened = append(o.effects.Opened, r)
 	return r
 }
@@ -137,7 +140,7 @@ func (o *Outbox) closeRoute(r *Route, now time.Time) {
 	clear(r.resendings[:])
 
 	o.effects.Closed = append(o.effects.Closed, r)
-	o.reviewHostsAt(now) // a survey may have been waiting for it
+	o.reviewAllHostsAt(now) // a survey may have been waiting for it
 	o.race.spareWins = 0
 	if r == o.main {
 		o.main = nil
@@ -334,6 +337,9 @@ func (o *Outbox) reviewProgress(now time.Time) {
 	}
 
 	directAt := p.since.Add(stalledAfter + furtherRelayTrial + time.Duration(p.turn*float64(o.fleetSpread())))
+	if directAt.Before(o.choice.directAgainAt) {
+		directAt = o.choice.directAgainAt
+	}
 	if o.hasCome(directAt, now) {
 		o.FallBack(now)
 	}

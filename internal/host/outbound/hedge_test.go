@@ -113,7 +113,6 @@ func (n *network) write(d time.Duration) {
 func (n *network) writeOne(urgent bool) {
 	it := n.newBatch(0, 1536)
 	it.Urgent = urgent
-	it.Made = n.now
 	n.spool(it, nil)
 }
 
@@ -234,6 +233,42 @@ func TestARelayThatWasPausedIsAGoodSpareAtOnce(t *testing.T) {
 	n.expectNoWaitOver(HedgeAfter + quick)
 }
 
+// R32. The servers stand still for a moment, so that the honest spare is slow once. The main relay
+// then goes on being as slow as they were, and hopes that the spare is left to rest.
+func TestAHostileRelayCannotDrawOutAPauseOfTheServers(t *testing.T) {
+	t.Parallel()
+	const pause = 4 * time.Second
+	n := newNetwork(t, 2)
+	wakes := n.now.Add(pause)
+	n.takes = func(route string, _ *Item) time.Duration {
+		if route == "r0" {
+			return pause / 2
+		}
+		return max(wakes.Sub(n.now), 0) + quick
+	}
+	n.write(pause + longestRest + time.Second)
+	n.expectMain("r1")
+}
+
+// R32. After a long overload the spare rests for long. That must not let the main relay keep an alarm.
+func TestAnAlarmEndsTheRestOfASpare(t *testing.T) {
+	t.Parallel()
+	const slow = 2 * time.Second
+	n := newNetwork(t, 2)
+	n.setTimes(map[string]time.Duration{"r0": slow, "r1": slow})
+	n.write(40 * time.Second)
+	for n.box.spare.restUntil.Sub(n.now) < 5*slow {
+		n.write(linger)
+	}
+
+	n.setTimes(map[string]time.Duration{"r0": slow})
+	n.writeOne(true)
+	n.run(500 * time.Millisecond)
+	if n.box.Oldest(0) != nil {
+		t.Errorf("the alarm is not saved: %+v", n.box.Stats())
+	}
+}
+
 // R32. The servers are slow, so a second copy of everything would only make them slower.
 func TestHedgesAreFewWhenBothRelaysAreSlow(t *testing.T) {
 	t.Parallel()
@@ -244,6 +279,16 @@ func TestHedgesAreFewWhenBothRelaysAreSlow(t *testing.T) {
 	if hedges := n.offered["r1"]; hedges == 0 || hedges > n.offered["r0"]/10 {
 		t.Errorf("the batches went by %v", n.offered)
 	}
+}
+
+// Only a part of a backlog is open at a time. A route that is slow, but has room for all of it, must still keep up.
+func TestAHostKeepsUpByRelaysThatAreOnlySlow(t *testing.T) {
+	t.Parallel()
+	const slow = 2 * time.Second
+	n := newNetwork(t, 2)
+	n.takes = func(string, *Item) time.Duration { return slow }
+	n.write(5 * time.Minute)
+	n.expectNoWaitOver((reachOneIn + 1) * slow)
 }
 
 func TestAFurtherRelayGetsOneOfferWhileNothingIsSaved(t *testing.T) {
@@ -260,18 +305,41 @@ func TestBatchesGrowWhenBothRelaysAreSlowAndNotWhenOneIs(t *testing.T) {
 	t.Parallel()
 	const quick, slow = 40 * time.Millisecond, 400 * time.Millisecond
 	n := newNetwork(t, 2)
-	expectLoad := func(r0, r1 time.Duration, want uint8) {
+	expectDelay := func(r0, r1, want time.Duration) {
 		t.Helper()
 		n.setTimes(map[string]time.Duration{"r0": r0, "r1": r1})
 		n.write(4 * time.Second)
-		if load := n.box.Load(); load != want {
-			t.Errorf("with relays that take %v and %v, the load is %d", r0, r1, load)
+		if delay := n.box.Delay(n.now); delay > want || delay < want-linger {
+			t.Errorf("with relays that take %v and %v, the delay is %v", r0, r1, delay)
 		}
 	}
-	expectLoad(slow, slow, 255)
-	expectLoad(quick, quick, 0)
-	expectLoad(slow, quick, 0)
-	expectLoad(quick, slow, 0)
+	expectDelay(slow, slow, slow)
+	expectDelay(quick, quick, quick)
+	expectDelay(slow, quick, quick)
+	expectDelay(quick, slow, quick)
+
+	// A quiet host's next batch must not wait because of saves that were slow long ago.
+	expectDelay(slow, slow, slow)
+	n.run(time.Second)
+	if delay := n.box.Delay(n.now); delay != 0 {
+		t.Errorf("with nothing open, the delay is %v", delay)
+	}
+}
+
+// The test above looks only once the host has changed over. Batches must not grow before that either.
+func TestOneSlowRelayNeverMakesBatchesGrow(t *testing.T) {
+	t.Parallel()
+	for _, slow := range []string{"r0", "r1"} {
+		n := newNetwork(t, 2)
+		n.setTimes(map[string]time.Duration{slow: never})
+		for range 50 {
+			n.writeOne(true)
+			n.run(linger)
+			if delay := n.box.Delay(n.now); delay > quick {
+				t.Fatalf("while %s saves nothing, the delay is %v", slow, delay)
+			}
+		}
+	}
 }
 
 // R32.
@@ -320,6 +388,32 @@ func TestAHostThatGoesDirectFindsTheOneGoodRelay(t *testing.T) {
 		n.write(40 * time.Second)
 		n.expectMain(good)
 	}
+}
+
+// R32. On a busy machine every other answer can be late. The servers should still be left alone.
+func TestAHostThatGoesDirectReturnsToARelayThatIsSometimesLate(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2)
+	n.setTimes(map[string]time.Duration{"r0": never, "r1": never})
+	n.write(20 * time.Second)
+	n.expectMain(direct)
+
+	answers := 0
+	n.takes = func(route string, _ *Item) time.Duration {
+		switch route {
+		case direct:
+			return quick
+		case "r0":
+			return never
+		}
+		answers++
+		if answers%2 == 0 {
+			return 2 * HedgeAfter
+		}
+		return quick
+	}
+	n.write(30 * time.Second)
+	n.expectMain("r1")
 }
 
 // R32. Both relays save a batch every four seconds, of the fifty that the host writes meanwhile.
@@ -436,4 +530,38 @@ func TestAHostWhoseSiteHasNoGoodRelayTriesAnotherSiteNext(t *testing.T) {
 	n.worst = 0
 	n.write(5 * time.Minute)
 	n.expectNoWaitOver(HedgeAfter + quick)
+}
+
+// R32. All relays hold every batch until the host calls the servers, which the liars tell them. They
+// then save all at once, and go back to holding. That must not keep the host from calling again.
+func TestRelaysCannotPutOffTheDirectRouteBySavingWhenItIsTried(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 40)
+	n.box.progress.turn = 0
+	n.takes = func(route string, _ *Item) time.Duration {
+		if route == direct {
+			return quick
+		}
+		return time.Hour
+	}
+	for range 3 * time.Minute / linger {
+		n.writeOne(false)
+		for range linger / (2 * time.Millisecond) {
+			if n.box.isInUse(trust.Relay{}) && !n.box.IsDirect() {
+				n.releaseRelaysOffers()
+			}
+			n.run(2 * time.Millisecond)
+		}
+	}
+	// What was waiting when the host's clock restarted has to be saved before it restarts again.
+	n.expectNoWaitOver(2 * (stalledAfter + furtherRelayTrial))
+}
+
+// releaseRelaysOffers has the relays save all that they hold.
+func (n *network) releaseRelaysOffers() {
+	for i := range n.pending {
+		if !n.pending[i].route.IsDirect() {
+			n.pending[i].due = n.now
+		}
+	}
 }

@@ -25,6 +25,9 @@ type hostQueue struct {
 	lastWord      [disperse.Servers]int64     // the time that it signed in that word
 
 	margin margin
+
+	dueAt         time.Time // when it is next to be reviewed; zero unless it is in the agenda
+	placeInAgenda int
 }
 
 // Pace is what the Outbox has to know of how fast a host writes.
@@ -102,6 +105,9 @@ func (o *Outbox) release(h *hostQueue, now time.Time) {
 		h.released++
 		if goesByBothRoutes(it) {
 			h.byBothBelow = h.nextToRelease()
+		}
+		if it.Urgent && o.spare != nil {
+			o.spare.restUntil = now // or the main relay could keep an alarm for that long (R32)
 		}
 	}
 	if wasIdle {

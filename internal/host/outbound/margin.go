@@ -24,7 +24,7 @@ type margin struct {
 	kept []*Item // in the order of the stream; some may no longer be needed
 
 	isActive bool      // a survey is under way, or is planned
-	surveyAt time.Time // the planned one
+	surveyAt time.Time // the next one; zero if that is not planned yet
 	survey   *survey   // the one under way
 	surveys  int       // how many there have been
 
@@ -141,16 +141,40 @@ func (o *Outbox) keep(h *hostQueue, it *Item, now time.Time) {
 	if !m.isActive {
 		m.isActive = true
 		o.unlevel++
-		o.planSurvey(m, now)
+		o.planSurvey(h, now)
 	}
 }
 
-func (o *Outbox) planSurvey(m *margin, now time.Time) {
-	m.surveyAt = now.Add(o.about(surveyEvery))
+func (o *Outbox) planSurvey(h *hostQueue, now time.Time) {
+	m := &h.margin
+	m.surveyAt = earlier(m.surveyAt, now.Add(o.about(surveyEvery))) // a server may have returned meanwhile
 	if o.closing {
-		m.surveyAt = now.Add(surveyEveryWhileClosing)
+		m.surveyAt = now.Add(max(surveyEveryWhileClosing, o.timeToSurveyAll()))
 	}
-	o.reviewHostsAt(m.surveyAt)
+	o.reviewHostAt(h, m.surveyAt)
+}
+
+func (o *Outbox) timeToSurveyAll() time.Duration { return time.Duration(len(o.hosts)) * surveySpacing }
+
+// ServerReturned takes a route's claim that a server is back, and brings the next surveys forward.
+// Resending has to begin soon, or that server's repair does the work at four times the cost.
+//
+// A liar could come back again and again, to have a whole fleet question the honest servers. So
+// the claim is heeded only now and then.
+func (o *Outbox) ServerReturned(server int, now time.Time) {
+	if now.Before(o.heedsReturnFrom[server]) {
+		return
+	}
+	o.heedsReturnFrom[server] = now.Add(heedReturnEvery)
+	spread := max(leastReturnSpread, o.timeToSurveyAll())
+	for i := range o.hosts {
+		h := &o.hosts[i]
+		m := &h.margin
+		if m.isActive {
+			m.surveyAt = earlier(m.surveyAt, now.Add(time.Duration(o.random.Int64N(int64(spread)))))
+			o.reviewHostAt(h, m.surveyAt)
+		}
+	}
 }
 
 // reviewMargin begins a survey that is due, and goes on without the answers that are overdue.
@@ -166,7 +190,7 @@ func (o *Outbox) reviewMargin(h *hostQueue, now time.Time) {
 		}
 		givenUpAt := resending.request.since.Add(resendPatience)
 		if resending.request.isOpen() && now.Before(givenUpAt) {
-			o.reviewHostsAt(givenUpAt)
+			o.reviewHostAt(h, givenUpAt)
 		} else {
 			o.endResending(resending)
 		}
@@ -179,7 +203,7 @@ func (o *Outbox) reviewMargin(h *hostQueue, now time.Time) {
 	hasLostItsRoute := m.survey != nil && m.survey.route.isClosed
 	switch {
 	case now.Before(dueAt) && !hasLostItsRoute:
-		o.reviewHostsAt(dueAt)
+		o.reviewHostAt(h, dueAt)
 	case m.survey == nil:
 		o.beginSurvey(h, now)
 	default:
@@ -204,6 +228,7 @@ func (o *Outbox) routeByTurn(turn int) *Route {
 func (o *Outbox) beginSurvey(h *hostQueue, now time.Time) {
 	m := &h.margin
 	m.surveys++
+	m.surveyAt = time.Time{}
 	s := &survey{route: o.routeByTurn(m.surveys), savedBefore: now.Add(-onItsWayFor), belowEpoch: math.MaxUint32}
 	if o.closing {
 		s.savedBefore = now
@@ -250,7 +275,7 @@ func (o *Outbox) askNext(h *hostQueue, now time.Time) {
 		servers &= s.stillToAsk()
 		if servers != 0 {
 			s.question = o.openRequest(s.route, Request{Kind: Question, Host: h.index, Checkpoint: checkpoint, Servers: servers}, 0, now)
-			o.reviewHostsAt(now.Add(questionPatience))
+			o.reviewHostAt(h, now.Add(questionPatience))
 			return
 		}
 	}
@@ -334,7 +359,7 @@ func (o *Outbox) endSurvey(h *hostQueue, now time.Time) {
 
 	isWanted := func(it *Item) bool { return it.unconfirmedOn()&worthAsking != 0 }
 	if slices.ContainsFunc(m.kept, isWanted) {
-		o.planSurvey(m, now)
+		o.planSurvey(h, now)
 	} else {
 		o.dropMargin(h)
 	}
@@ -404,7 +429,7 @@ func (o *Outbox) resendNext(h *hostQueue, r *Route, server int, fromEpoch uint32
 	}
 	what := Request{Kind: Resend, Host: h.index, Checkpoint: items[0].Checkpoint, Server: server, Items: items}
 	m.resendings[server].request = o.openRequest(r, what, size, now)
-	o.reviewHostsAt(now.Add(resendPatience))
+	o.reviewHostAt(h, now.Add(resendPatience))
 	o.stats.Resent += uint64(len(items))
 }
 
@@ -438,10 +463,12 @@ func (o *Outbox) Unreadable(it *Item) { it.forget() }
 // Surveys now follow each other closely, and a server that gains nothing from them is given up.
 func (o *Outbox) Closing(now time.Time) {
 	o.closing = true
+	// If thousands asked at once, an honest server would answer too late, and be given up.
 	for i := range o.hosts {
-		o.hosts[i].margin.surveyAt = now
+		h := &o.hosts[i]
+		h.margin.surveyAt = now.Add(time.Duration(i) * surveySpacing)
+		o.reviewHostAt(h, h.margin.surveyAt)
 	}
-	o.reviewHostsAt(now)
 }
 
 // IsLevel reports whether an emitter that is closing has done what it can for the margin.

@@ -298,3 +298,58 @@ func TestAHostThatClosesLevelsWhomItCanAndWaitsForNoOther(t *testing.T) {
 		t.Errorf("level: %v; resent: %v", s.box.IsLevel(), s.resentTo)
 	}
 }
+
+func TestAServerThatReturnsIsResentToAtOnce(t *testing.T) {
+	t.Parallel()
+	s := newStarving(t, 3, 0)
+	s.silent = lastThree
+	for host := range 3 {
+		s.writeEpoch(host, 2, 10)
+	}
+	s.run(time.Second)
+
+	s.silent = 0
+	s.box.ServerReturned(9, s.now)
+	s.review()
+	s.run(time.Second)
+	if s.resentTo[9] != 30 {
+		t.Errorf("%d of 30 shares are resent a second after the return", s.resentTo[9])
+	}
+}
+
+// R26.
+func TestALiarThatKeepsReturningCausesFewQuestions(t *testing.T) {
+	t.Parallel()
+	s := newStarving(t, 1, 2)
+	s.silent = lastThree
+	s.writeEpoch(0, 2, 10)
+	const length = time.Minute
+	for range length / time.Second {
+		s.box.ServerReturned(9, s.now)
+		s.review()
+		s.run(time.Second)
+	}
+	if usual := int(length / surveyEvery); s.asked > usual*3/2 {
+		t.Errorf("%d questions were asked, where %d are usual", s.asked, usual)
+	}
+}
+
+func TestALargeEmitterThatIsClosingDoesNotAskForAllHostsAtOnce(t *testing.T) {
+	t.Parallel()
+	const hosts = 2000
+	s := newStarving(t, hosts, 0)
+	for host := range hosts {
+		s.items = append(s.items, s.open(host, 2))
+	}
+	s.run(100 * time.Millisecond)
+	s.box.Closing(s.now)
+	s.review()
+	s.run(50 * time.Millisecond)
+	if s.asked == 0 || s.asked > hosts/2 {
+		t.Errorf("%d of %d hosts have asked in the first moment", s.asked, hosts)
+	}
+	s.run(time.Second)
+	if !s.box.IsLevel() {
+		t.Error("it is still not done")
+	}
+}

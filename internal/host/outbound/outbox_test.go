@@ -256,3 +256,18 @@ func TestOnlySoManyEpochsAreOnTheirWay(t *testing.T) {
 	r.save(r.box.main, offers[0])
 	r.expectOffers(r.requests(r.box.main), checkpoints[chain.MaxUnsavedEpochs])
 }
+
+func TestTheServersWordOnTheirLoadLapses(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 0)
+	r.open(0, 2)
+	r.saveAll()
+	r.pass(loadLasts / 2)
+	if load := r.box.Load(); load != testLoad {
+		t.Errorf("just after a save, the load is %d", load)
+	}
+	r.pass(loadLasts)
+	if load := r.box.Load(); load != 0 {
+		t.Errorf("long after a save, the load is %d", load)
+	}
+}

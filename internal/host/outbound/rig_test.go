@@ -20,6 +20,7 @@ import (
 const (
 	testCache = 4 << 20
 	mostItems = 1 << 14
+	testLoad  = 200 // in every receipt
 
 	firstSeven = disperse.Set(1<<disperse.Quorum - 1)
 	lastThree  = disperse.Everyone &^ firstSeven
@@ -39,7 +40,7 @@ var commits = sync.OnceValue(func() (checked [disperse.Servers]*quorum.Checked) 
 	}
 	root := merkle.Build(hashes).Root()
 	for server := range checked {
-		commit := chain.Commit{Server: uint8(server), Size: mostItems, Keys: world.Cluster.KeysDigest()}
+		commit := chain.Commit{Server: uint8(server), Size: mostItems, Load: testLoad, Keys: world.Cluster.KeysDigest()}
 		commit.Sign(world.Cluster.ID(), root, world.Servers[server].Link())
 		checked[server], _ = quorum.Check(world.Cluster, server, quorum.SignedCommit{Commit: commit}, hashes)
 	}
@@ -111,6 +112,7 @@ func (r *rig) pass(d time.Duration) {
 }
 
 func (r *rig) spool(it *Item, shares *chain.Batch) *Item {
+	it.Made = r.now
 	it.InSpool = true
 	it.Place = spool.Place{File: 1}
 	r.box.Spooled(it, shares, r.hosts[it.Host].pace, r.now)

@@ -43,7 +43,9 @@ type Route struct {
 	lastTook time.Duration // from an offer to its seven receipts
 
 	// Of use while it is the spare.
-	wasSlow   bool // with its last answer
+	wasSlow   bool          // with its last answer
+	slowSince time.Time     // when the first of the slow answers in a row came
+	lateness  time.Duration // the times of the answers with which it has lost against the direct route
 	restUntil time.Time
 }
 

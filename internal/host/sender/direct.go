@@ -35,6 +35,7 @@ func newDirectLink(l *link) *directLink {
 	config := &l.sender.config
 	d := &directLink{link: l, hosts: make([]directHost, config.HostCount)}
 	own := fanout.Config{Carrier: d, Machine: config.Machine, Log: config.Log, DialSpread: l.route.DialSpread}
+	own.OnReturned = l.takeReturn
 	if config.OnChecked != nil {
 		own.OnChecked = func(server int, frame []byte, hashes []chain.Hash) { config.OnChecked("", server, frame, hashes) }
 	}

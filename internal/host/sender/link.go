@@ -66,28 +66,33 @@ func (l *link) wakeUp() {
 
 // pump gives the carrier what the Outbox has for the route, until ctx ends.
 func (l *link) pump(ctx context.Context, to carrier) error {
+	reader := newResendReader(ctx, l)
+	defer reader.close()
 	var round outbound.Round
 	for ctx.Err() == nil {
 		l.sender.Do(func(o *outbound.Outbox) { round = o.NextRequests(l.route, round.Requests, time.Now()) })
 		for _, host := range round.StoppedHosts {
 			to.stopHost(host)
 		}
-		if len(round.Requests) == 0 {
+		var err error
+		if len(round.Requests) > 0 {
+			err = l.handAll(round.Requests, to, reader)
+		} else {
 			select {
 			case <-l.wake:
+				continue
 			case <-ctx.Done():
+				continue
+			case ready := <-reader.ready:
+				err = to.resend(&ready.request, ready.shares)
 			}
-			continue
 		}
-		for i := range round.Requests {
-			err := l.hand(&round.Requests[i], to)
-			if err != nil {
-				return err
-			}
+		if err != nil {
+			return err
 		}
 		// A relay that reads nothing makes the flush wait. It must keep no shares in memory by that.
 		clear(round.Requests)
-		err := to.flush()
+		err = to.flush()
 		if err != nil {
 			return err
 		}
@@ -95,13 +100,26 @@ func (l *link) pump(ctx context.Context, to carrier) error {
 	return nil
 }
 
-func (l *link) hand(request *outbound.Request, to carrier) error {
-	switch request.Kind {
-	case outbound.Question:
-		return to.ask(request)
-	case outbound.Resend:
-		return l.resend(request, to)
+func (l *link) handAll(requests []outbound.Request, to carrier, reader *resendReader) error {
+	for i := range requests {
+		request := &requests[i]
+		var err error
+		switch request.Kind {
+		case outbound.Question:
+			err = to.ask(request)
+		case outbound.Resend:
+			reader.begin(*request)
+		default:
+			err = l.offer(request, to)
+		}
+		if err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+func (l *link) offer(request *outbound.Request, to carrier) error {
 	if request.Item.IsCheckpoint() || request.Shares != nil {
 		return to.offer(request, request.Shares)
 	}
@@ -120,28 +138,6 @@ func (l *link) withdraw(request *outbound.Request, cause error) {
 	if isAwaited {
 		l.sender.config.Hosts.Unreadable(request.Item, cause)
 	}
-}
-
-// resend makes one server's shares of some saved batches again, and sends those that can be read.
-func (l *link) resend(request *outbound.Request, to carrier) error {
-	var room scratch
-	shares := make([]wire.OfferedShare, 0, len(request.Items))
-	for _, it := range request.Items {
-		batch, err := l.sender.readBack(it, &room)
-		if err != nil {
-			l.sender.Do(func(o *outbound.Outbox) { o.Unreadable(it) })
-			continue
-		}
-		var share wire.OfferedShare
-		share.Set(batch, request.Server)
-		share.Share.Data = slices.Clone(share.Share.Data)
-		shares = append(shares, share)
-	}
-	if len(shares) == 0 {
-		l.takeResent(request.ID, true)
-		return nil
-	}
-	return to.resend(request, shares)
 }
 
 // scratch is the memory in which batches are read back, one by one.
@@ -179,6 +175,10 @@ func (l *link) takeFailed(id uint64) (wasOpen bool) {
 func (l *link) takeResent(id uint64, tookAll bool) (wasOpen bool) {
 	l.sender.Do(func(o *outbound.Outbox) { wasOpen = o.Resent(l.route, id, tookAll, time.Now()) })
 	return wasOpen
+}
+
+func (l *link) takeReturn(server int) {
+	l.sender.Do(func(o *outbound.Outbox) { o.ServerReturned(server, time.Now()) })
 }
 
 // takeWords passes on the words that verify. Another is a lying server's, or a lying relay's,

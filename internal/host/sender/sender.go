@@ -3,6 +3,7 @@
 // requests into messages, verifies what comes back, and keeps the time.
 //
 //	link.go     what every route does: reading batches back, and verifying words and refusals
+//	resend.go   reading back what a server lacks
 //	relay.go    a connection to a relay
 //	direct.go   a Fanout in this process
 //
@@ -83,6 +84,7 @@ type Sender struct {
 
 	// Copies of what the Outbox says, so that an entry never waits for an event.
 	load          atomic.Uint32
+	delay         atomic.Int64
 	hasFallenBack atomic.Bool
 
 	mu       sync.Mutex // held for one event
@@ -139,6 +141,7 @@ func (s *Sender) Do(event func(*outbound.Outbox)) {
 		s.config.Listener.Level()
 	}
 	s.load.Store(uint32(s.outbox.Load()))
+	s.delay.Store(int64(s.outbox.Delay(now)))
 	s.noteFallBack(s.outbox.HasFallenBack())
 
 	if s.running == nil {
@@ -213,6 +216,16 @@ func (s *Sender) ClusterChanged() {
 	}
 }
 
+// TryServers has a host that is about to give up call the servers, without waiting for its turn.
+func (s *Sender) TryServers() {
+	direct := s.fanout()
+	if direct != nil {
+		direct.DialNow()
+		return
+	}
+	s.Do(func(o *outbound.Outbox) { o.FallBack(time.Now()) })
+}
+
 // fanout returns that of the direct route, or nil if that is not in use.
 func (s *Sender) fanout() *fanout.Fanout {
 	s.mu.Lock()
@@ -227,6 +240,9 @@ func (s *Sender) fanout() *fanout.Fanout {
 
 // Load returns how much the servers would like larger batches, from 0 to 255.
 func (s *Sender) Load() uint8 { return uint8(s.load.Load()) }
+
+// Delay is Outbox.Delay.
+func (s *Sender) Delay() time.Duration { return time.Duration(s.delay.Load()) }
 
 // HasFallenBack is Outbox.HasFallenBack.
 func (s *Sender) HasFallenBack() bool { return s.hasFallenBack.Load() }

@@ -20,3 +20,6 @@ const (
 	complainEvery         = time.Minute // of one server's refusals
 	complainOfRelaysEvery = 10 * time.Second
 )
+
+// resendingsReadAtOnce is how many of one route may be reading the spool, or waiting to be written.
+const resendingsReadAtOnce = 4

@@ -15,6 +15,8 @@ type appender struct {
 	padded int64  // zeros follow them up to here
 	group  []byte // the frames for the next commit
 	err    error  // see keepIfFinal
+
+	nextPrewrite int64 // the size at which prewriteAhead next writes zeros
 }
 
 // commit writes and syncs the group. A crash meanwhile can tear this group, but no earlier one.
@@ -60,7 +62,25 @@ func (a *appender) write(group []byte) error {
 		return err
 	}
 	a.size += int64(len(group))
+	a.prewriteAhead(len(group))
 	return a.file.Sync()
+}
+
+// prewriteAhead follows the write of a group. Now and then it prepares the room for small groups,
+// so that one sync has the file system record the blocks of the next fifty.
+//
+// A large group puts that off. In a busy spool the small groups are flushes, and each of
+// them would wait for zeros that the next large group overwrites.
+func (a *appender) prewriteAhead(groupSize int) {
+	if groupSize > smallGroup {
+		a.nextPrewrite = a.size + prewriteStep
+	}
+	if a.size < a.nextPrewrite {
+		return
+	}
+	n := min(a.room(), prewriteStep)
+	durable.Prewrite(a.file, a.size, n)
+	a.nextPrewrite = a.size + n
 }
 
 // room returns how many bytes of zeros follow the frames.
@@ -84,6 +104,7 @@ func (a *appender) close() (err error) {
 	a.file = nil
 	a.size = 0
 	a.padded = 0
+	a.nextPrewrite = 0
 	return err
 }
 

@@ -4,6 +4,11 @@ const (
 	// reserveStep bounds one write of zeros, which the log's syncs may have to wait for.
 	reserveStep = 4 << 20
 
+	// Zeros are written prewriteStep ahead of groups of up to smallGroup bytes. For larger
+	// ones, writing every byte twice would cost more than it saves.
+	smallGroup   = 16 << 10
+	prewriteStep = 128 << 10
+
 	// leastGrowth is the size of a block. A disk that cannot give that is full.
 	leastGrowth = 4 << 10
 

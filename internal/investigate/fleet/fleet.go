@@ -38,6 +38,8 @@ type Summary struct {
 	Slice Slice `json:"slice,omitzero"`
 	// Reservations counts the hosts that have each kind of reservation (R25).
 	Reservations map[rebuild.Kind]int `json:"hosts_by_reservation"`
+	// WithHoles names the hosts that lack something which may still be on its way (R35).
+	WithHoles []string `json:"hosts_with_holes,omitempty"`
 	// Unlisted means that all hosts were asked for, and too few servers listed theirs.
 	Unlisted bool     `json:"hosts_may_be_missing"`
 	Unknown  []string `json:"unknown_hosts,omitempty"` // named, and held by no server
@@ -184,6 +186,9 @@ func (s *Summary) Add(report *rebuild.Report) {
 	s.Verdict = s.Verdict.Worse(report.Verdict)
 	s.Entries += report.Entries
 	s.Tally[report.Verdict]++
+	if report.AwaitsItsHost() {
+		s.WithHoles = append(s.WithHoles, report.Host)
+	}
 	counted := map[rebuild.Kind]bool{}
 	for _, reservation := range report.Reservations() {
 		if !counted[reservation.Kind] {
@@ -263,13 +268,19 @@ func mostKept(kind rebuild.Kind) int {
 }
 
 // abridge bounds a report, so that tens of thousands fit into memory. The bound is
-// for each kind, so a long row of crashes cannot push out a gap.
+// for each kind, so a long row of crashes cannot push out a gap. Holes that may be
+// on their way are open ends like those crashes, and have a bound of their own.
 func abridge(r *rebuild.Report) *rebuild.Report {
+	type class struct {
+		kind   rebuild.Kind
+		isHole bool
+	}
 	kept := []rebuild.Finding{}
-	counts := map[rebuild.Kind]int{}
+	counts := map[class]int{}
 	for _, f := range r.Findings {
-		counts[f.Kind]++
-		if counts[f.Kind] <= mostKept(f.Kind) {
+		its := class{kind: f.Kind, isHole: f.MayBeOnItsWay()}
+		counts[its]++
+		if counts[its] <= mostKept(f.Kind) {
 			kept = append(kept, f)
 			continue
 		}

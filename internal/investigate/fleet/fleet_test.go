@@ -49,3 +49,16 @@ func TestUnfinishedHostsAreTriedAgainWhileThatHelps(t *testing.T) {
 		})
 	}
 }
+
+func TestManyCrashesCannotPushAHoleOutOfTheSummary(t *testing.T) {
+	report := &rebuild.Report{Host: "web-1", Verdict: rebuild.Open}
+	for crash := range uint64(2 * maxDeciding) {
+		report.Findings = append(report.Findings, rebuild.Finding{Kind: rebuild.OpenEnd, Life: 1, First: 1 + crash})
+	}
+	report.Findings = append(report.Findings, rebuild.Finding{Kind: rebuild.OpenEnd, Life: 1, First: 1000, Count: 3})
+	summary := NewSummary()
+	summary.Add(abridge(report))
+	if summary.Reservations[rebuild.OpenEnd] != 1 {
+		t.Errorf("the summary counts %v", summary.Reservations)
+	}
+}

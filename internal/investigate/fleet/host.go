@@ -38,7 +38,8 @@ func (f *folder) entriesFile() string { return "entries." + f.Format }
 func (f *folder) rebuildHost(ctx context.Context, host string) (*rebuild.Report, error) {
 	final := f.path(hostsDir, host)
 	before := f.load(final, host)
-	if before != nil && !unfinished(before) && !awaitsItsHost(before) {
+	needsRebuilding := before == nil || unfinished(before) || before.AwaitsItsHost()
+	if !needsRebuilding {
 		orders, areAll, err := f.purgesOf(ctx, host)
 		if err != nil {
 			return nil, err
@@ -118,11 +119,6 @@ func (f *folder) wasPurgedSince(before *rebuild.Report, orders []rebuild.PurgeOr
 // unfinished reports whether more servers could add to a report, even a damaged one.
 func unfinished(r *rebuild.Report) bool {
 	return slices.ContainsFunc(r.Findings, func(f rebuild.Finding) bool { return f.Kind == rebuild.Unavailable })
-}
-
-// awaitsItsHost reports whether a report has a hole that the host may have filled since (R35).
-func awaitsItsHost(r *rebuild.Report) bool {
-	return slices.ContainsFunc(r.Findings, rebuild.Finding.MayBeOnItsWay)
 }
 
 // load returns the report in a host's folder, if the files are still those that it describes.

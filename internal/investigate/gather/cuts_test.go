@@ -2,9 +2,9 @@ package gather
 
 import (
 	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -50,12 +50,13 @@ func TestACutReachesTheSinkBeforeTheHoleThatItExplains(t *testing.T) {
 	t.Parallel()
 	s := long()
 	cut := s.CutAt(s.epochs[len(s.epochs)-3].Checkpoint)
-	var fetches atomic.Int32
 	cutsMidway := on(wire.KindFetch, func(c *call) error {
-		if fetches.Add(1) <= 12 {
+		isFirstChunk := c.question.(*wire.Fetch).Epochs.Has(1)
+		if isFirstChunk {
 			return honest(c)
 		}
-		return hasCut(cut)(c)
+		// Time moves only once all else waits, so the first chunk is in the sink by then.
+		return after(time.Millisecond, hasCut(cut))(c)
 	}, honest)
 
 	r := s.rebuild(t, group{10, cutsMidway})

@@ -50,7 +50,11 @@ func newLifeIn(w *fixture.World, life uint32, n int) *stream {
 
 // seal begins an epoch with one batch.
 func (s *stream) seal(end chain.End, entries ...[]byte) {
-	e := sealed{Checkpoint: s.Begin(), batch: s.Batch(end, entries...)}
+	s.keep(sealed{Checkpoint: s.Begin(), batch: s.Batch(end, entries...)})
+}
+
+// keep gives the servers an epoch, with their shares of its key.
+func (s *stream) keep(e sealed) {
 	for server, id := range s.World.Servers {
 		var err error
 		if e.keyShares[server], _, err = e.Unwrap(server, id.Keys[0].Unwrap); err != nil {

@@ -36,10 +36,11 @@ type Gatherer struct {
 // New returns a Gatherer, which must be closed. Patience is how long it waits for a
 // server whose answer is needed.
 func New(client Client, patience time.Duration) *Gatherer {
+	fetching := fetch.Config{Patience: patience, Renewals: lingerRenewals, LargePart: largePart, LargeAtOnce: largeAtOnce}
 	g := &Gatherer{
 		client:   client,
 		patience: patience,
-		fetcher:  fetch.New(client, fetch.Config{Patience: patience, Renewals: lingerRenewals, LargePart: largePart}),
+		fetcher:  fetch.New(client, fetching),
 		memory:   newMemory(),
 		standing: &standing{patience: patience},
 	}

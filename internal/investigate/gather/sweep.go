@@ -2,7 +2,6 @@ package gather
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -53,7 +52,7 @@ func (l *lifeReader) sweep(ctx context.Context, epochs chain.Range, lastIndex ui
 	if err != nil {
 		return err
 	}
-	tasksAhead := max(min(8+2*runtime.GOMAXPROCS(0), maxTasksAhead)/l.account.among(), 2)
+	tasksAhead := max(maxTasksAhead/l.account.among(), 2)
 	roomSize := min(maxWorkAhead, weightFor(l.account.share))
 	s := &sweep{
 		reader:    l,

@@ -16,6 +16,7 @@ type reservationWords struct {
 // reservationWording has the weightiest first.
 var reservationWording = []reservationWords{
 	{rebuild.Purged, "What was asked for is intact, but the authority has purged what came later.", "purged by the authority"},
+	{rebuild.OpenEnd, "", "a hole that may yet be filled"},
 	{rebuild.Stopped, "What was sealed is intact, but there are times with no recording.", "not recording at times"},
 	{rebuild.Source, "What was sealed is intact, but not all input may have reached it.", "trouble with an input"},
 	{rebuild.Refused, "What was sealed is intact, but entries were turned away.", "entries refused"},
@@ -26,10 +27,21 @@ var reservationWording = []reservationWords{
 const reservedMeaning = "Nothing was changed, added or, short of expiry, removed after it was sealed. " +
 	"That does not make it all that happened: what was never sealed leaves no trace but the findings below."
 
+// holeWords take the place of those for an open verdict, which call the record sound (R35).
+var holeWords = verdictWords{
+	Headline: "The record has a hole, which may yet be filled.",
+	Meaning: "Every entry that was returned is proven. Something is missing between them, at the positions listed below, and nothing shows that it had been saved. " +
+		"A host that is running, or starts again, will yet send it: rebuild again later. If the host is gone, or an intruder has destroyed it there, it is lost.",
+}
+
 // addReservations lists under the headline why the proven entries may not be all
 // that happened (R25). A reader who sees only a green "intact" stops reading, so
 // such a page also gets another headline and another colour.
 func (p *page) addReservations(reports []*rebuild.Report) {
+	if p.Verdict == rebuild.Open && slices.ContainsFunc(reports, (*rebuild.Report).AwaitsItsHost) {
+		p.Reserved = true
+		p.Words = holeWords
+	}
 	for _, words := range reservationWording {
 		var hosts uint64
 		for _, r := range reports {

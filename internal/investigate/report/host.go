@@ -87,6 +87,9 @@ func unprovenIn(f rebuild.Finding) uint64 {
 // routine reports whether a host has only what every running host has while a
 // server lies: one open end, and shares that were rejected.
 func routine(r *rebuild.Report) bool {
+	if r.AwaitsItsHost() {
+		return false
+	}
 	counts := countKinds(r)
 	delete(counts, rebuild.RejectedShare)
 	if len(counts) == 0 {

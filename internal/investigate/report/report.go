@@ -68,7 +68,7 @@ type page struct {
 	Disclosed []string // by the evidence
 
 	Reservations []string
-	Reserved     bool // the verdict is intact, and they change its headline
+	Reserved     bool // they change the headline of a verdict that is intact or open
 
 	// Where the reports differ, each of these lists all values.
 	Scope, Cluster, Authority, Investigator, Source, Format string

@@ -226,3 +226,36 @@ func TestAStopChangesTheHeadline(t *testing.T) {
 		}
 	}
 }
+
+// holed lacks three entries that may still be on their way, and has no other open end.
+func holed(name string) *rebuild.Report {
+	r := intact(name)
+	r.Verdict = rebuild.Open
+	r.Findings = []rebuild.Finding{{Kind: rebuild.OpenEnd, Life: 1, First: 2501, Count: 3, Detail: "these entries are missing"}}
+	return r
+}
+
+func TestAHoleThatMayBeOnItsWayIsNotCalledSound(t *testing.T) {
+	for name, c := range map[string]struct {
+		reports []*rebuild.Report
+		wants   []string
+	}{
+		"alone":      {[]*rebuild.Report{holed("web-1")}, []string{"The stream has a hole that the host may yet fill."}},
+		"in a fleet": {[]*rebuild.Report{silenced("web-1"), holed("web-2")}, []string{"1 host: a hole that may yet be filled.", `<a href="#host-0">web-2</a>`}},
+	} {
+		page := render(t, c.reports...)
+		if strings.Contains(page, "The record is sound") {
+			t.Errorf("%s: the headline is that of any running host", name)
+		}
+		for _, want := range append(c.wants, "<h2>The record has a hole, which may yet be filled.</h2>") {
+			if !strings.Contains(page, want) {
+				t.Errorf("%s: the page lacks %q", name, want)
+			}
+		}
+	}
+
+	page := render(t, holed("web-1"), damaged("web-2"))
+	if !strings.Contains(page, "<h2>The record is damaged.</h2>") {
+		t.Error("a hole has taken the headline from damage")
+	}
+}

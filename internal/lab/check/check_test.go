@@ -224,6 +224,16 @@ func forged(change func(*record.Ack)) func(*story) {
 
 func kill(s *story) { s.killed = true }
 
+// lossAsOpenEnd loses three saved entries, and reports them as if they were still on their way.
+func lossAsOpenEnd(liars int) func(*story) {
+	return func(s *story) {
+		s.conditions.SetHostile(liars)
+		s.lose(7, 9)
+		s.find(rebuild.Open, rebuild.OpenEnd, 7, 0)
+		s.report.Findings[0].Count = 3
+	}
+}
+
 var plantings = []struct {
 	name          string
 	before, after func(*story)
@@ -286,6 +296,9 @@ var plantings = []struct {
 	{"intact with six", nil, func(s *story) { s.conditions.Down = 4 }, FalseAlarm},
 	{"a loss to seven liars, reported", nil, func(s *story) { s.conditions.SetHostile(7); s.lose(7, 9); s.find(rebuild.Damaged, rebuild.Gap, 7, 9) }, ""},
 	{"a loss to seven liars, half reported", nil, func(s *story) { s.conditions.SetHostile(7); s.lose(7, 9); s.find(rebuild.Damaged, rebuild.Gap, 7, 8) }, PromiseOrder},
+	{"a loss to three liars, reported as an open end", nil, lossAsOpenEnd(3), PromiseSaved},
+	{"a loss to four liars, reported as an open end", nil, lossAsOpenEnd(4), PromiseOrder},
+	{"a loss to seven liars, reported as an open end", nil, lossAsOpenEnd(7), PromiseOrder},
 	{"a forgery by ten liars", nil, func(s *story) { s.conditions.SetHostile(10); s.entries[0].Data[0] ^= 1 }, PromiseGenuine},
 }
 

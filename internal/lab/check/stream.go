@@ -134,7 +134,7 @@ func (s *stream) judgeMissing(report *answer) {
 		// With too few statements, the very existence of a tail can be hidden;
 		// with too many liars, so can all that follows an earlier clean stop.
 		hidden := m.last > s.last && (report.Verdict == "incomplete" || s.Overrun && s.last < s.runs[0].firstSeq)
-		if !hidden && !report.Abridged && !covered(m, m.last > s.last, report.Findings) {
+		if !hidden && !report.Abridged && !covered(m, m.last > s.last, s.savedThrough, report.Findings) {
 			s.violate(PromiseOrder, "entries %d to %d are missing, and the report has only %s", m.first, m.last, describe(report))
 		}
 	}
@@ -142,11 +142,21 @@ func (s *stream) judgeMissing(report *answer) {
 
 // covered reports whether findings name every number of m. Only at the tail
 // does a finding without an end stand for all that follows.
-func covered(m span, tail bool, findings []finding) bool {
+//
+// An open end with a count says that a hole may still be on its way (R20). That is untrue of
+// saved entries, however many servers lie, so the count names only entries after savedThrough.
+// At the tail nothing sealed need show that they were saved, but the count must still cover them.
+func covered(m span, tail bool, savedThrough uint64, findings []finding) bool {
 	byFirst := func(a, b finding) int { return cmp.Compare(a.First, b.First) }
 	for _, f := range slices.SortedFunc(slices.Values(findings), byFirst) {
 		if !namesMissing(f) || f.First > m.first {
 			continue
+		}
+		isAwaited := f.Kind == "open-end" && f.Count > 0
+		beginsTheTail := tail && f.First == m.first
+		mayBeAwaited := beginsTheTail || f.First > savedThrough
+		if isAwaited && mayBeAwaited {
+			f.Last = f.First + f.Count - 1
 		}
 		if f.Last >= m.last || f.Last == 0 && f.First == m.first && tail {
 			return true

@@ -19,7 +19,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/workload"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -58,6 +57,7 @@ type Held struct {
 type share struct {
 	checkpoint chain.Hash
 	root       chain.Hash // as its header claims
+	size       int        // likewise
 	leaf       chain.Hash // of the bytes that are there
 }
 
@@ -76,7 +76,7 @@ func (h *Held) addRun(b []byte) {
 	shares, _ := chain.ParseRun(nil, b)
 	for _, s := range shares {
 		if s.Data != nil {
-			h.shares[s.Fingerprint] = share{s.Checkpoint, s.Root, disperse.Leaf(s.Data)}
+			h.shares[s.Fingerprint] = share{s.Checkpoint, s.Root, int(s.Size), disperse.Leaf(s.Data)}
 		}
 	}
 }
@@ -184,15 +184,18 @@ func read(s *store.Store, host int) (*Held, error) {
 // checkRoots finds a share that is there but wrong, as a faulty repair could leave it.
 func checkRoots(all [disperse.Servers]*Held, saves []record.Saved) error {
 	for _, saved := range saves {
-		var root chain.Hash
+		var last share
 		var leaves []chain.Hash
 		for _, held := range all {
 			if s, ok := held.shares[chain.Hash(saved.Fingerprint)]; ok {
-				root = s.root
+				last = s
 				leaves = append(leaves, s.leaf)
 			}
 		}
-		if len(leaves) == disperse.Servers && merkle.Build(leaves).Root() != root {
+		if len(leaves) < disperse.Servers {
+			continue
+		}
+		if disperse.RootOver((*[disperse.Servers]chain.Hash)(leaves), last.size) != last.root {
 			return fmt.Errorf("the ten shares of %s from entry %d do not give the root in their header", workload.HostName(saved.Host), saved.First)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,7 +26,10 @@ import (
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-const watchEvery = 100 * time.Millisecond
+const (
+	watchEvery          = 100 * time.Millisecond
+	wholeEmitterThreads = 64 // see useManyThreads
+)
 
 // Tuning is how the emitters are set up. Zero leaves each to its default.
 type Tuning struct {
@@ -77,6 +81,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	for _, host := range l.Hosts {
 		l.numbers[workload.HostName(host)] = host
 	}
+	if l.Workload.HostsPerEmitter == 1 {
+		useManyThreads()
+	}
 	for _, i := range l.Faults {
 		if fault := l.Workload.Faults[i]; fault.Do == workload.Full {
 			l.machine.periods = append(l.machine.periods, fault.Period)
@@ -104,6 +111,15 @@ func Run(ctx context.Context, config Config) (err error) {
 		return ctx.Err()
 	}
 	return err
+}
+
+// useManyThreads leaves it to the kernel to share the cores among whole emitters, as it would among
+// processes. A thread that waits for a sync keeps its place in Go's scheduler for a while. With only
+// one place for each core, one host's sync would hold up other hosts, which it cannot in a real fleet.
+func useManyThreads() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(max(wholeEmitterThreads, runtime.GOMAXPROCS(0)))
+	}
 }
 
 // createRecord returns how often the part was started before.

@@ -31,6 +31,8 @@ type carrier struct {
 	closing bool             // the emitter is stopping cleanly
 	claimed bool             // by a fault that stops or starts it
 
+	rekeying rekeying // in this run
+
 	spooledItems    []*item        // those that were first seen in its spool
 	nextClusterFile *trust.Cluster // replaces the one on its disk when it next starts
 }
@@ -42,6 +44,10 @@ type writer struct {
 	nextSeq  uint64
 	saved    uint64 // the last entry that this writer was told is saved
 	floods   bool   // it is about to offer more than the whole buffer, at one moment
+
+	leastVersions map[uint64]uint32 // by sequence number: see carrier.leastVersion
+
+	unsyncedCrash *crash // what this run has found, until it has synced its spool
 }
 
 func hostName(number int) string { return fmt.Sprint("host-", number) }
@@ -91,9 +97,13 @@ func (c *carrier) start() {
 	w, p := c.world, c.startProcess()
 	c.emitter, c.closing = nil, false
 	c.run++
+	c.rekeying = rekeying{}
 	p.afterSync = func(file string) {
 		if strings.HasPrefix(file, spoolDir) {
-			w.locked(func() { c.readSpool(p) })
+			w.locked(func() {
+				c.noteSpoolSynced()
+				c.readSpool(p)
+			})
 		}
 	}
 	w.spawn(&w.running, func() {
@@ -167,6 +177,7 @@ func (c *carrier) runEmitter(p *process) (err error) {
 // resume forgets the entries that a crash has taken back. None may be saved (R6).
 func (c *carrier) resume(wr *writer, host *emitter.Host) {
 	wr.nextSeq = host.FirstSeq()
+	wr.leastVersions = map[uint64]uint32{}
 	if wr.nextSeq <= wr.saved {
 		c.world.violated("R6", "%s goes on with entry %d of %s, although %d is saved", c.name, wr.nextSeq, wr.stream.name, wr.saved)
 	}
@@ -211,6 +222,7 @@ func (c *carrier) write(p *process, wr *writer, host *emitter.Host) {
 func (c *carrier) append(p *process, wr *writer, host *emitter.Host, entry string) {
 	w, s, seq := c.world, wr.stream, wr.nextSeq
 	wr.accepted[seq], s.written[seq] = entry, append(s.written[seq], entry)
+	wr.leastVersions[seq] = c.leastVersion()
 	var err error
 	w.unlocked(func() { _, err = host.Append([]byte(entry)) })
 	if !p.isAlive() {
@@ -291,6 +303,7 @@ func (c *carrier) noteAck(p *process, ack emitter.Ack) {
 	if !p.isAlive() {
 		return
 	}
+	c.noteRekeying(ack.Raw)
 	for _, hash := range ack.Hashes {
 		it := c.spooled(hash)
 		if it == nil {
@@ -322,6 +335,7 @@ func (c *carrier) noteSaved(p *process, saved emitter.Saved) {
 	s := batch.stream
 	wr := c.writers[slices.IndexFunc(c.writers, func(wr *writer) bool { return wr.stream == s })]
 	for seq := saved.First; seq < saved.First+saved.Count; seq++ {
+		w.checkKeysAreNew(batch, wr.leastVersions[seq])
 		entry := wr.accepted[seq]
 		if before, isSaved := s.saved[seq]; isSaved && before != entry {
 			w.violated("R9", "entry %d of %s was saved twice: as %.60q, and as %.60q", seq, s.name, before, entry)

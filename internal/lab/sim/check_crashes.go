@@ -19,7 +19,14 @@ type crash struct {
 //
 // How the last process ended does not tell: one that is killed may have sealed its stop
 // already, and one that is asked to stop may find no room for that.
+//
+// A run that was killed may have left a batch that is not synced. If the power fails before the next
+// run has synced anything, that batch is gone, and was never sent. So the place is then found anew.
 func (c *carrier) findCrashes() {
+	for _, wr := range c.writers {
+		wr.stream.crashes = slices.DeleteFunc(wr.stream.crashes, func(found *crash) bool { return found == wr.unsyncedCrash })
+		wr.unsyncedCrash = nil
+	}
 	image := c.disk.Image(faultfs.KeepAll, 0)
 	image.SetCapacity(roomyDisk)
 	left, contents, err := spool.Open(image, spoolDir, c.world.plan.buffer)
@@ -32,8 +39,16 @@ func (c *carrier) findCrashes() {
 		found := contents.Streams[s.id]
 		hasBegun := found != nil && found.Last.Epoch > 0
 		if hasBegun && !c.world.record.endsInAStop(found) {
-			s.crashes = append(s.crashes, crash{checkpoint: found.Last.Tip.Checkpoint, nextSeq: found.Last.Tip.NextSeq})
+			wr.unsyncedCrash = &crash{checkpoint: found.Last.Tip.Checkpoint, nextSeq: found.Last.Tip.NextSeq}
+			s.crashes = append(s.crashes, wr.unsyncedCrash)
 		}
+	}
+}
+
+// noteSpoolSynced makes final the crashes that this run has found.
+func (c *carrier) noteSpoolSynced() {
+	for _, wr := range c.writers {
+		wr.unsyncedCrash = nil
 	}
 }
 

@@ -355,6 +355,7 @@ func (n *node) addKeys() {
 	listed.Keys = append(listed.Keys, trust.Generation{Since: next.Version, Sign: trust.PublicKey(sign), Unwrap: trust.Key(unwrap.PublicKey().Bytes())})
 	check(next.Sign(w.authority))
 	check(durable.WriteFile(w.office.disk, clusterFile, next.Marshal()))
+	w.rekeyings[next.Digest()] = next.Version
 	w.cluster, n.cluster, n.keys = next, next, &keys
 }
 

@@ -122,7 +122,7 @@ type stream struct {
 	stolen      bool
 	safeThrough uint64
 
-	crashes []crash // that its emitters have found at their starts
+	crashes []*crash // that its emitters have found at their starts
 
 	crashed     bool // an emitter of it ended without a clean stop
 	clockJumped bool // its sealed times may be wrong

@@ -48,6 +48,15 @@ const (
 	HeldBack
 )
 
+// HostsSeen says what the hosts have done since the last such event, which was a tick ago.
+type HostsSeen struct {
+	// Arrivals counts the streams that have made their first request on some connection.
+	Arrivals uint64
+	// Resending has the streams that have resent something new, with ResentEntries in all.
+	Resending     map[chain.Stream]bool
+	ResentEntries uint64
+}
+
 // Tick says only that time has passed.
 type Tick struct{}
 
@@ -56,4 +65,5 @@ func (FilesLost) isEvent()  {}
 func (ListRead) isEvent()   {}
 func (PeerFailed) isEvent() {}
 func (VisitEnded) isEvent() {}
+func (HostsSeen) isEvent()  {}
 func (Tick) isEvent()       {}

@@ -2,8 +2,8 @@ package catchup
 
 import "time"
 
-// This file says how far a server has got, and how long the rest will take. It is only for
-// operators to read.
+// This file says how far a server has got, and how long the rest will take. No promise
+// depends on it.
 
 // Progress is what a server has still to fetch, and has so far gained by repair or by resending.
 type Progress struct {
@@ -24,7 +24,7 @@ func (p *Progress) note(before, after uint64) {
 	}
 }
 
-// WithStored counts entries that visits have stored and not yet reported. That never brings
+// WithStored counts entries that have been stored and not yet reported. That never brings
 // the count to zero, which only a comparison may do.
 func (p Progress) WithStored(entries uint64) Progress {
 	if p.BehindEntries == 0 {
@@ -40,6 +40,8 @@ func (p Progress) WithStored(entries uint64) Progress {
 func workOf(entries, streams uint64) float64 {
 	return float64(entries) + entriesInAVisit*float64(streams)
 }
+
+func (p Progress) workLeft() float64 { return workOf(p.BehindEntries, p.BehindStreams) }
 
 // A Forecast follows how fast a server has lately been gaining.
 type Forecast struct {
@@ -74,6 +76,6 @@ func (f *Forecast) TimeToGo(p Progress, now time.Duration) time.Duration {
 	if f.recentWork < 1 || f.gainingFor < shortestJudged {
 		return 0
 	}
-	seconds := workOf(p.BehindEntries, p.BehindStreams) / f.recentWork * f.recentSeconds
+	seconds := p.workLeft() / f.recentWork * f.recentSeconds
 	return time.Duration(min(seconds, longestForecast.Seconds()) * float64(time.Second))
 }

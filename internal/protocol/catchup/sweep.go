@@ -53,8 +53,9 @@ type lag struct {
 	attempt attempt
 
 	// A lag is scheduled while it is in a lane, is resting until dueAt, or is being visited.
-	isScheduled bool
-	dueAt       time.Duration
+	isScheduled  bool
+	dueAt        time.Duration
+	isLeftToHost bool // by its last visit
 }
 
 // An attempt is what has been done about a stream with one set of peers. When another peer
@@ -222,9 +223,11 @@ func (t *Tracker) enqueue(l *lag) {
 }
 
 func (t *Tracker) wakeRested(now time.Duration) {
+	awaitsHosts := t.awaitsHosts(now)
 	stillResting := t.resting[:0]
 	for _, l := range t.resting {
-		if l.dueAt <= now {
+		waitsInVain := l.isLeftToHost && !awaitsHosts
+		if l.dueAt <= now || waitsInVain {
 			t.enqueue(l)
 		} else {
 			stillResting = append(stillResting, l)
@@ -251,6 +254,7 @@ type Visit struct {
 
 	entriesBefore [disperse.Servers]uint64
 	// For MayLeaveToHost.
+	awaitsHosts    bool
 	allBehind      uint64 // entries, of all streams
 	passAge        time.Duration
 	entriesAtFirst uint64
@@ -300,34 +304,11 @@ func (t *Tracker) beginVisit(l *lag, lane *lane, now time.Duration) *Visit {
 		lag:            l,
 		lane:           lane,
 		entriesBefore:  a.pass.entries,
+		awaitsHosts:    t.awaitsHosts(now),
 		allBehind:      t.progress.BehindEntries,
 		passAge:        now - a.passBegan,
 		entriesAtFirst: a.entriesAtFirst,
 	}
-}
-
-// MayLeaveToHost reports whether the visit should ask nothing, if the stream's host is there.
-// It is for a pass that has just been compared with the disk.
-//
-// A host resends one share where repair fetches four. That matters only to a server that is
-// far behind. The host gets a while to begin, and earns more time by what it has filled, so
-// one that has nothing to resend, or a thief, holds up its own stream for a bounded time.
-//
-// The hosts of a fleet have to queue for the link. To repair a stream whose shares are in
-// that queue would bring five in all, so a host also gets time for what the others have to resend.
-func (v *Visit) MayLeaveToHost() bool {
-	if v.allBehind < farBehind || v.entriesAtFirst == 0 {
-		return false
-	}
-	left := float64(believedEntries(v.Pass.entries)) / float64(v.entriesAtFirst)
-	earned := time.Duration((1 - min(left, 1)) * float64(longestResending))
-	return v.passAge < resendingBegins+earned+v.timeInQueue()
-}
-
-// timeInQueue returns about how long the other hosts need to resend what they have.
-func (v *Visit) timeInQueue() time.Duration {
-	othersBehind := v.allBehind - min(believedEntries(v.Pass.entries), v.allBehind)
-	return time.Duration(min(othersBehind, mostQueuedEntries)) * resendingOfAnEntry
 }
 
 // endVisit takes a visit back, and decides when its stream gets the next one, if ever.
@@ -339,7 +320,8 @@ func (t *Tracker) endVisit(v *Visit, outcome Outcome, now time.Duration) {
 	t.settle(l.stream, pass.doubts, pass.heard)
 	t.settle(l.stream, l.doubts(), t.peersThatAre(heard))
 	rest := l.attempt.note(outcome)
-	if outcome == LeftToHost {
+	l.isLeftToHost = outcome == LeftToHost
+	if l.isLeftToHost {
 		rest = max(rest, v.timeInQueue()/looksWhileQueueing)
 	}
 	l.dueAt = now + rest

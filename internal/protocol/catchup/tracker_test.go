@@ -389,29 +389,6 @@ func TestHoldingMoreThanThePeersIsNotBeingBehind(t *testing.T) {
 	b.expect(chain.CatchingUp, chain.CatchingUp, 0)
 }
 
-func TestOnlyAnUnsettledStreamStandsInTheWayOfACut(t *testing.T) {
-	b := newBench(t)
-	b.list(peers(0, 8))
-	b.list(peers(0, 3), web)
-	b.expect(chain.Ready, chain.CatchingUp, 0)
-	if state := b.View().StateForCut(web); state != chain.Ready {
-		t.Errorf("with a stream that fell behind after the comparison, it is %v", state)
-	}
-
-	b = newBench(t)
-	b.list(peers(1, 5))
-	b.list(peers(0, 0), web)
-	b.wait(longTime)
-	b.expect(chain.Ready, chain.CatchingUp, 1)
-	if state := b.View().StateForCut(web); state != chain.CatchingUp {
-		t.Errorf("with one holder heard and three peers away, it is %v", state)
-	}
-	otherLife := chain.Stream{Host: web.Host, Life: web.Life + 1}
-	if state := b.View().StateForCut(otherLife); state != chain.Ready {
-		t.Errorf("for another life of the host, it is %v", state)
-	}
-}
-
 // The peers had lost the epoch when they denied it, and have it again.
 func TestARecheckThatFailsMakesTheStreamBehind(t *testing.T) {
 	b := newBench(t)
@@ -546,7 +523,7 @@ func TestAHostIsLeftToResendOnlyWhileThatGetsSomewhere(t *testing.T) {
 		b.entries = lacking
 		b.list(peers(4, 8))
 		b.list(peers(0, 3), web)
-		for visit := b.takeVisit(); visit.MayLeaveToHost(); visit = b.takeVisit() {
+		for visit := b.takeVisit(); visit.MayLeaveToHost(true); visit = b.takeVisit() {
 			lacking = max(lacking, resent+1) - resent
 			for peer := range 4 {
 				visit.Pass.entries[peer] = lacking
@@ -556,17 +533,18 @@ func TestAHostIsLeftToResendOnlyWhileThatGetsSomewhere(t *testing.T) {
 			if behind := b.View().BehindEntries; behind != lacking {
 				t.Fatalf("it lacks %d entries, and says %d", lacking, behind)
 			}
-			b.wait(resendingRest)
+			b.waitWithBusyHosts(resendingRest)
 		}
 		return b.now
 	}
-	if d := leftFor(farBehind-1, 0); d != 0 {
+	const mostThatIsLittle = farBehind - entriesInAVisit - 1 // the one stream counts as work too
+	if d := leftFor(mostThatIsLittle, 0); d != 0 {
 		t.Errorf("a server that lacks little waits for %v", d)
 	}
-	if d := leftFor(100*farBehind, 1); d < 5*time.Second || d > 10*time.Second {
+	if d := leftFor(100_000_000, 1); d < 5*time.Second || d > 10*time.Second {
 		t.Errorf("a host that resends next to nothing gets %v", d)
 	}
-	if d := leftFor(100*farBehind, 4*farBehind); d < time.Minute || d > 70*time.Second {
+	if d := leftFor(100_000_000, 4_000_000); d < time.Minute || d > 70*time.Second {
 		t.Errorf("a host that resends all in a minute gets %v", d)
 	}
 }
@@ -574,11 +552,11 @@ func TestAHostIsLeftToResendOnlyWhileThatGetsSomewhere(t *testing.T) {
 func TestAHostIsGivenTimeToQueueBehindTheOthers(t *testing.T) {
 	mayLeave := func(othersBehind uint64, after time.Duration) bool {
 		const own = 1000
-		visit := &Visit{Pass: new(Pass), allBehind: own + othersBehind, entriesAtFirst: own, passAge: after}
+		visit := &Visit{Pass: new(Pass), awaitsHosts: true, allBehind: own + othersBehind, entriesAtFirst: own, passAge: after}
 		for peer := range visit.Pass.entries {
 			visit.Pass.entries[peer] = own
 		}
-		return visit.MayLeaveToHost()
+		return visit.MayLeaveToHost(true)
 	}
 	if !mayLeave(30_000_000, 30*time.Second) {
 		t.Error("a stream is repaired while its host has had no turn")
@@ -586,7 +564,7 @@ func TestAHostIsGivenTimeToQueueBehindTheOthers(t *testing.T) {
 	if mayLeave(2_000_000, 30*time.Second) {
 		t.Error("a stream is still left to its host when the others are done")
 	}
-	if mayLeave(1<<60, 2*time.Minute) {
+	if mayLeave(1<<40, 2*time.Minute) {
 		t.Error("an empty disk waits for hosts that cannot refill it")
 	}
 }

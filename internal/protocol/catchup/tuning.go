@@ -33,10 +33,20 @@ const (
 	// not grow, so that the server goes on at once when the disk has room again.
 	ownFaultRest = time.Second
 
-	// A server that lacks farBehind entries leaves streams to the hosts that are there.
+	// A server with farBehind work left (see workOf) leaves streams to their hosts. It does so for
+	// hostsTurnUp after a peer's first list, and for busyLasts after they were last seen to be busy.
+	farBehind   = 250_000
+	longHole    = 40 // entries, which its streams have to lack on average
+	hostsTurnUp = 500 * time.Millisecond
+	busyLasts   = 1500 * time.Millisecond
+	// Hosts are busy if eventsForAll events like the last would do all the work, within these bounds.
+	eventsForAll  = 400
+	leastBusyWork = 1000
+	mostBusyWork  = 25_000
+	// So they are if eventsToTurnUp would bring as many hosts as there are streams behind.
+	eventsToTurnUp = 40
 	// A host gets resendingBegins, and a part of longestResending for each part that it has
 	// filled. Meanwhile its stream is compared again after each resendingRest.
-	farBehind        = 1_000_000
 	resendingBegins  = 7 * time.Second
 	longestResending = time.Minute
 	resendingRest    = 2500 * time.Millisecond

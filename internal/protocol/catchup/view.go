@@ -21,7 +21,6 @@ type View struct {
 	mayHaveForgotten bool
 	frontier         map[chain.Stream]head
 	lackingHosts     map[string]bool
-	mayHaveLost      map[chain.Stream]bool // only while the server is ready
 }
 
 // View returns the tracker's conclusions.
@@ -37,7 +36,6 @@ func (t *Tracker) View() *View {
 		mayHaveForgotten: t.mayHaveForgotten,
 		frontier:         maps.Clone(t.frontier),
 		lackingHosts:     map[string]bool{},
-		mayHaveLost:      map[chain.Stream]bool{},
 	}
 	v.BehindEntries = max(v.BehindEntries, t.behindBefore)
 	hasHeardAll := unheard(t.peersThatAre(heard)) == 0
@@ -66,9 +64,6 @@ func (t *Tracker) View() *View {
 		isUnsettled := !lacksOnlyJunk || !hasHeardAll
 		if isUnsettled {
 			v.Unsettled++
-		}
-		if isUnsettled && v.State == chain.Ready {
-			v.mayHaveLost[stream] = true
 		}
 		// Something saved may be lacking, so it shows even if no epoch has failed.
 		if hasWitnesses && !t.owed[stream] {
@@ -121,16 +116,6 @@ func (l *lag) lacksOnlyJunk() bool {
 // rebuild does not take what it lacks for absent (R20).
 func (v *View) StateFor(host string) chain.State {
 	if v.State == chain.Ready && v.lackingHosts[host] {
-		return chain.CatchingUp
-	}
-	return v.State
-}
-
-// StateForCut returns the state in which the server answers what may be cut of one life (R33).
-// It is ready only if it holds all that is saved of the life and that it has given a receipt for.
-// A stream that is behind, and not unsettled, lacks only what it has never acknowledged.
-func (v *View) StateForCut(stream chain.Stream) chain.State {
-	if v.mayHaveLost[stream] {
 		return chain.CatchingUp
 	}
 	return v.State

@@ -7,17 +7,21 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 )
 
-func arrivalOf(h *fixture.Host, b *chain.Batch, server int) chain.Arrival {
+func arrivalOf(signer chain.Signer, b *chain.Batch, server int) chain.Arrival {
 	share := fixture.ShareOf(b, server)
 	share.Root, share.Fingerprint, share.Data = chain.Hash{}, chain.Hash{}, slices.Clone(share.Data)
-	return chain.Arrival{Share: &share, Path: b.Codeword.AppendPath(nil, server), Ticket: b.Tickets[server], Key: new(h.Epoch.Signer.Tickets[server])}
+	ratchet := &signer.Tickets[server]
+	ratchet.Advance(b.Index)
+	return chain.Arrival{Share: &share, Path: b.Codeword.AppendPath(nil, server), Ticket: b.Tickets[server], Key: *ratchet.Key()}
 }
 
 func TestOnlyAnUntouchedArrivalIsGood(t *testing.T) {
 	h := fixture.New().Enroll("web-1", 1)
 	h.Begin()
+	atFirst := h.Epoch.Signer
 	damages := []func(*chain.Arrival){
 		nil,
 		func(a *chain.Arrival) { a.Share.Data[len(a.Share.Data)-1]++ },
@@ -38,7 +42,7 @@ func TestOnlyAnUntouchedArrivalIsGood(t *testing.T) {
 	for server := range disperse.Servers {
 		var arrivals []chain.Arrival
 		for i, b := range batches {
-			a := arrivalOf(h, b, server)
+			a := arrivalOf(atFirst, b, server)
 			if a.Good = true; damages[i%len(damages)] != nil {
 				damages[i%len(damages)](&a)
 			}
@@ -57,15 +61,16 @@ func TestOnlyAnUntouchedArrivalIsGood(t *testing.T) {
 func BenchmarkArrivals(b *testing.B) {
 	h := fixture.New().Enroll("web-1", 1)
 	h.Begin()
+	atFirst := h.Epoch.Signer
 	var arrivals []chain.Arrival
 	for range 16 {
-		arrivals = append(arrivals, arrivalOf(h, h.Batch(chain.More, slices.Repeat([][]byte{make([]byte, 300)}, 5)...), 3))
+		arrivals = append(arrivals, arrivalOf(atFirst, h.Batch(chain.More, slices.Repeat([][]byte{make([]byte, 300)}, 5)...), 3))
 	}
 	loop(b, "sixteen in turn", func() {
 		for _, a := range arrivals {
 			a.Share.Root, _ = disperse.RootOf(3, a.Share.Data, a.Path)
 			a.Share.Fingerprint = a.Share.Sum()
-			a.Share.Ticket(a.Key)
+			seal.MAC((*[32]byte)(&a.Key), a.Share.Fingerprint[:], a.Share.Signature[:])
 		}
 	})
 	loop(b, "sixteen side by side", func() { chain.CheckArrivals(3, arrivals) })

@@ -47,9 +47,6 @@ type WrappedShare struct {
 	Commitment    Hash
 }
 
-// A TicketKey is known to the emitter and one server, for one epoch.
-type TicketKey [32]byte
-
 // Stream returns the stream that c belongs to.
 func (c *Checkpoint) Stream() Stream { return Stream{c.Enrollment.Host, c.Enrollment.Life} }
 
@@ -179,31 +176,31 @@ func (c *Checkpoint) Secret(shares *[disperse.Servers]disperse.Secret, from disp
 const ticketExport = "shardwitness/1 ticket"
 
 // Wrap encrypts a key share to its server's unwrap key.
-func (c *Checkpoint) Wrap(server int, share *disperse.Secret, to trust.Key) (TicketKey, error) {
+func (c *Checkpoint) Wrap(server int, share *disperse.Secret, to trust.Key) (seal.TicketSecret, error) {
 	w, ticket, err := seal.Wrap((*[32]byte)(&to), append(c.Context("wrap"), byte(server)), (*[32]byte)(share), ticketExport)
 	c.KeyShares[server] = WrappedShare{w.Encapsulation, w.Ciphertext, c.commitShare(server, share)}
 	return ticket, err
 }
 
 // Unwrap opens server's key share and checks it against its commitment.
-func (c *Checkpoint) Unwrap(server int, key *ecdh.PrivateKey) (disperse.Secret, TicketKey, error) {
+func (c *Checkpoint) Unwrap(server int, key *ecdh.PrivateKey) (disperse.Secret, seal.TicketSecret, error) {
 	private, err := hpke.NewDHKEMPrivateKey(key)
 	if err != nil {
-		return disperse.Secret{}, TicketKey{}, err
+		return disperse.Secret{}, seal.TicketSecret{}, err
 	}
 	w := &c.KeyShares[server]
 	recipient, err := hpke.NewRecipient(w.Encapsulation[:], private, hpke.HKDFSHA256(), hpke.AES256GCM(), append(c.Context("wrap"), byte(server)))
 	if err != nil {
-		return disperse.Secret{}, TicketKey{}, ErrKeyShare
+		return disperse.Secret{}, seal.TicketSecret{}, ErrKeyShare
 	}
 	share, err := recipient.Open(nil, w.Ciphertext[:])
 	if err != nil || !c.IsKeyShare(server, (*disperse.Secret)(share)) {
-		return disperse.Secret{}, TicketKey{}, ErrKeyShare
+		return disperse.Secret{}, seal.TicketSecret{}, ErrKeyShare
 	}
 	defer clear(share)
-	ticket, err := recipient.Export(ticketExport, len(TicketKey{}))
+	ticket, err := recipient.Export(ticketExport, len(seal.TicketSecret{}))
 	if err != nil {
-		return disperse.Secret{}, TicketKey{}, err
+		return disperse.Secret{}, seal.TicketSecret{}, err
 	}
-	return disperse.Secret(share), TicketKey(ticket), nil
+	return disperse.Secret(share), seal.TicketSecret(ticket), nil
 }

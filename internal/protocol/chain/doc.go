@@ -29,7 +29,8 @@ const (
 
 	// MaxCandidates bounds the rivals that a server keeps for one position:
 	// each honest server takes one first-hand, and repair needs an honest source.
-	// A server that loses its disk can take another; see docs/known-issues.md.
+	// A server that loses its disk can take another, but only at a position
+	// that the host had not signed when it was stolen. See Signer.
 	MaxCandidates = 10
 )
 

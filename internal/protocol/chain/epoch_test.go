@@ -10,6 +10,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 )
 
 func TestNoByteOfACheckpointCanBeChanged(t *testing.T) {
@@ -116,7 +117,7 @@ func TestClosingAnEpochErasesItsKeys(t *testing.T) {
 	e, key := h.Epoch, h.Epoch.Signer.Key
 	h.Batch(chain.Turn, []byte("entry"))
 	left := slices.Concat(key, e.Sealer.EntryKey[:], e.Sealer.BatchKey[:])
-	if len(bytes.Trim(left, "\x00")) != 0 || e.Signer.Tickets != [disperse.Servers]chain.TicketKey{} {
+	if len(bytes.Trim(left, "\x00")) != 0 || e.Signer.Tickets != [disperse.Servers]seal.TicketRatchet{} {
 		t.Fatal("a key is left")
 	}
 }

@@ -74,6 +74,13 @@ func AppendRun(b []byte, shares []Share) []byte {
 	return b
 }
 
+// FirstIndexOfRun returns the index at which a run claims to begin. It reads nothing after that.
+func FirstIndexOfRun(run []byte) uint32 {
+	r := codec.NewReader(run)
+	r.Take(2 * len(Hash{})) // the checkpoint, and the fingerprint before
+	return uint32(r.Uvarint(MaxEpochBatches))
+}
+
 // ParseRun appends the shares of a run to dst, with their fingerprints. Their
 // data aliases run.
 func ParseRun(dst []Share, run []byte) ([]Share, error) { return ParseRunWith(dst, run, (*Header).Sum) }

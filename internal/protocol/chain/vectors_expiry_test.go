@@ -72,9 +72,10 @@ func (s *scene) cutVectors() []vector {
 // answerVectors has the servers 3 to 9 answer. Only the cases that begin with "seven" give a cut.
 func (s *scene) answerVectors() []vector {
 	answer := func(name string, change func(*expiry.Answer)) vector {
-		answers := expiry.Answers{Date: cutDate, Obstacles: []expiry.Obstacle{{Stream: s.checkpoint.Stream(), Stop: expiry.AtHold}}}
+		moment := (&expiry.Moment{3: {3}, 9: {9}}).ID()
+		answers := expiry.Answers{Date: cutDate, Moment: moment, Obstacles: []expiry.Obstacle{{Stream: s.checkpoint.Stream(), Stop: expiry.AtHold}}}
 		for server := 3; server < len(s.Servers); server++ {
-			a := expiry.Answer{Server: uint8(server), Date: cutDate, ClusterFile: s.Cluster.Digest(), Consents: []expiry.Consent{s.consent()}}
+			a := expiry.Answer{Server: uint8(server), Date: cutDate, ClusterFile: s.Cluster.Digest(), Moment: moment, Consents: []expiry.Consent{s.consent()}}
 			change(&a)
 			if a.Signature == (trust.Signature{}) {
 				a.Sign(s.Cluster.ID(), s.Servers[a.Server].Link())
@@ -103,6 +104,7 @@ func (s *scene) answerVectors() []vector {
 		answer("one with another checkpoint", last(func(a *expiry.Answer) { a.Consents[0].Checkpoint[0]++ })),
 		answer("one with another date", last(func(a *expiry.Answer) { a.Date = cutDate.Add(time.Second) })),
 		answer("one with another cluster file", last(func(a *expiry.Answer) { a.ClusterFile[0]++ })),
+		answer("one of another moment", last(func(a *expiry.Answer) { a.Moment[0]++ })),
 		answer("one with a retired key", last(func(a *expiry.Answer) { a.Sign(s.Cluster.ID(), s.retired) })),
 		{Name: "a byte too many", Expect: "malformed", Bytes: slices.Concat(good.Bytes, []byte{0})},
 	}

@@ -195,13 +195,13 @@ func checkBatch(cluster *trust.Cluster, v *vector) (string, result) {
 
 func checkUnwrap(_ *trust.Cluster, v *vector) (string, result) {
 	c := must(chain.ParseCheckpoint(v.Checkpoint))
-	share, key, err := c.Unwrap(*v.Server, must(ecdh.X25519().NewPrivateKey(v.UnwrapKey)))
+	share, ticketSecret, err := c.Unwrap(*v.Server, must(ecdh.X25519().NewPrivateKey(v.UnwrapKey)))
 	if err != nil {
 		return "key-share", result{}
 	}
 	var h chain.SignedHeader
 	h.Read(codec.NewReader(v.Header))
-	ticket := h.Ticket(&key)
+	ticket := h.Ticket(new(ticketSecret.Ratchet(h.Index)))
 	return "ok", result{KeyShare: share[:], Ticket: ticket[:]}
 }
 

@@ -166,13 +166,11 @@ func (s *scene) batchVectors() (all []vector) {
 	add("numbers from before its epoch", "header-signature", s.resign(b, func(h *chain.Header) { h.FirstSeq = 1000 }))
 	add("three shares", "root", b, func(v *vector) { delete(v.Shares, 4) })
 	add("one wrong share of four", "root", b, func(v *vector) { v.Shares[7] = flipped(v.Shares[7], 0) })
-	var leaves []chain.Hash
-	for i := range disperse.Servers - 1 {
-		leaves = append(leaves, disperse.Leaf(b.Codeword.Share(i)))
-	}
+	leaves := b.Codeword.Leaves()
 	stray := flipped(b.Codeword.Share(9), 0)
+	leaves[9] = disperse.Leaf(stray)
 	add("signed shares that are not one codeword", "root",
-		s.resign(b, func(h *chain.Header) { h.Root = merkle.Build(append(leaves, disperse.Leaf(stray))).Root() }),
+		s.resign(b, func(h *chain.Header) { h.Root = disperse.RootOver(&leaves, int(b.Size)) }),
 		allTen, func(v *vector) { v.Shares[9] = stray })
 	add("another secret", "secret", b, func(v *vector) { v.Secret = flipped(v.Secret, 0) })
 	add("moved to another index", "decrypt", s.resign(b, func(h *chain.Header) { h.Index++ }))
@@ -369,6 +367,15 @@ func (s *scene) wordVectors() []vector {
 	const kindAt = 9
 	otherKind := say("another kind", "signature", key, chain.WordHeld, chain.Only(3))
 	otherKind.Bytes = flipped(otherKind.Bytes, kindAt)
+	oneOfFive := func(name, expect string, edit func(*chain.Word)) vector {
+		var words []*chain.Word
+		for index := range uint32(5) {
+			words = append(words, &chain.Word{Server: 9, Checkpoint: s.checkpoint.Hash(), Indexes: []chain.Range{chain.Only(index)}})
+		}
+		chain.SignWords(words, s.Cluster.ID(), key)
+		edit(words[2])
+		return vector{Name: name, Expect: expect, Bytes: words[2].Append(nil)}
+	}
 	return []vector{
 		say("held, with a hole", "ok", key, chain.WordHeld, chain.Range{First: 0, Last: 2}, chain.Range{First: 4, Last: chain.MaxEpochBatches}),
 		say("nothing held", "ok", key, chain.WordHeld),
@@ -379,6 +386,12 @@ func (s *scene) wordVectors() []vector {
 		say("ranges that overlap", "malformed", key, chain.WordHeld, chain.Range{First: 0, Last: 2}, chain.Only(2)),
 		say("a range that runs backwards", "malformed", key, chain.WordHeld, chain.Range{First: 2, Last: 1}),
 		say("an index that no epoch has", "malformed", key, chain.WordHeld, chain.Only(chain.MaxEpochBatches+1)),
+		oneOfFive("the third of five under one signature", "ok", func(*chain.Word) {}),
+		oneOfFive("its neighbour's indexes", "signature", func(w *chain.Word) { w.Indexes[0] = chain.Only(3) }),
+		oneOfFive("another leaf", "signature", func(w *chain.Word) { w.Leaf++ }),
+		oneOfFive("another size, with the same path", "signature", func(w *chain.Word) { w.TreeSize++ }),
+		oneOfFive("a path that is too short", "signature", func(w *chain.Word) { w.Path = w.Path[1:] }),
+		oneOfFive("a tree that is too large", "malformed", func(w *chain.Word) { w.TreeSize = chain.MaxWordsSigned + 1 }),
 	}
 }
 

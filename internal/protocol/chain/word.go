@@ -2,10 +2,12 @@ package chain
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -23,18 +25,30 @@ const (
 // MaxWordRanges bounds the ranges of a word. A server that holds more lists the lowest.
 const MaxWordRanges = 64
 
-// LeastWordSize is the length of a word without ranges.
-const LeastWordSize = 1 + 8 + 1 + 32 + 1 + 64
+// MaxWordsSigned bounds the words under one signature.
+const MaxWordsSigned = 1 << maxWordPath
+
+const maxWordPath = 6
+
+// LeastWordSize is the length of a word without ranges, which was signed alone.
+const LeastWordSize = 1 + 8 + 1 + 32 + 1 + 3 + 64
 
 // A Word is what a server tells a host about one epoch, other than a receipt. It is signed,
 // so a relay can pass it on but cannot make it up (R29).
+//
+// A fleet asks a server for thousands of words a second. So the server signs the root of a
+// tree over several, as it does for receipts, and each word comes with its path.
 type Word struct {
 	Server     uint8
 	Time       int64
 	Kind       WordKind
 	Checkpoint Hash
 	Indexes    []Range // in order, and not overlapping
-	Signature  trust.Signature
+
+	TreeSize  uint8
+	Leaf      uint8
+	Path      []Hash
+	Signature trust.Signature
 }
 
 // Has reports whether w lists an index.
@@ -54,15 +68,41 @@ func (w *Word) appendBody(b []byte) []byte {
 	return b
 }
 
-func (w *Word) signed(cluster trust.ClusterID) []byte {
+// hash returns the leaf that stands for w.
+func (w *Word) hash() Hash {
 	b := append(make([]byte, 0, 128), "shardwitness/1 word\x00"...)
-	b = append(b, cluster[:]...)
-	return w.appendBody(b)
+	return sha256.Sum256(w.appendBody(b))
 }
 
-// Sign signs w.
+// signedForWords returns what a server signs for a tree of words. Its label keeps such a
+// signature from passing for a commit's, whose leaves count as receipts.
+func signedForWords(cluster trust.ClusterID, treeSize uint8, root Hash) []byte {
+	b := append(make([]byte, 0, 128), "shardwitness/1 words\x00"...)
+	b = append(b, cluster[:]...)
+	b = append(b, treeSize)
+	return append(b, root[:]...)
+}
+
+// SignWords gives one signature to between 1 and MaxWordsSigned words.
+func SignWords(words []*Word, cluster trust.ClusterID, key ed25519.PrivateKey) {
+	leaves := make([]Hash, len(words))
+	for i, w := range words {
+		leaves[i] = w.hash()
+	}
+	tree := merkle.Build(leaves)
+	treeSize := uint8(len(words))
+	signature := trust.Sign(key, signedForWords(cluster, treeSize, tree.Root()))
+	for i, w := range words {
+		w.TreeSize = treeSize
+		w.Leaf = uint8(i)
+		w.Path = tree.AppendProof(make([]Hash, 0, maxWordPath), i, i+1)
+		w.Signature = signature
+	}
+}
+
+// Sign signs w alone.
 func (w *Word) Sign(cluster trust.ClusterID, key ed25519.PrivateKey) {
-	w.Signature = trust.Sign(key, w.signed(cluster))
+	SignWords([]*Word{w}, cluster, key)
 }
 
 // Verify reports whether w's server signed it with its current key. An earlier key
@@ -71,11 +111,21 @@ func (w *Word) Verify(cluster *trust.Cluster) bool {
 	if int(w.Server) >= disperse.Servers {
 		return false
 	}
-	return cluster.Servers[w.Server].Current().Sign.Signed(w.signed(cluster.ID()), w.Signature)
+	root, pathFits := merkle.Climb(int(w.TreeSize), int(w.Leaf), w.hash(), w.Path)
+	if !pathFits {
+		return false
+	}
+	key := cluster.Servers[w.Server].Current().Sign
+	return key.Signed(signedForWords(cluster.ID(), w.TreeSize, root), w.Signature)
 }
 
 // Append appends w's encoding.
-func (w *Word) Append(b []byte) []byte { return append(w.appendBody(b), w.Signature[:]...) }
+func (w *Word) Append(b []byte) []byte {
+	b = w.appendBody(b)
+	b = append(b, w.TreeSize, w.Leaf)
+	b = AppendHashes(b, w.Path)
+	return append(b, w.Signature[:]...)
+}
 
 // Read decodes w, without verifying it. Nothing in w aliases the input.
 func (w *Word) Read(r *codec.Reader) {
@@ -93,5 +143,8 @@ func (w *Word) Read(r *codec.Reader) {
 		}
 		lowest = g.Last + 1
 	}
+	w.TreeSize = r.U8(MaxWordsSigned)
+	w.Leaf = r.U8(MaxWordsSigned - 1)
+	w.Path = ReadHashes(r, nil, maxWordPath)
 	r.Fill(w.Signature[:])
 }

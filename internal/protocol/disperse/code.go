@@ -1,7 +1,6 @@
 package disperse
 
 import (
-	"crypto/sha256"
 	"slices"
 	"sync"
 
@@ -29,7 +28,7 @@ var code = sync.OnceValue(func() reedsolomon.Encoder {
 type Codeword struct {
 	shares []byte // back to back
 	root   merkle.Hash
-	tree   *merkle.Tree // nil in one that was recovered, which is seldom asked for a path
+	tree   *tree // nil in one that was recovered, which is seldom asked for a path
 }
 
 // Expanded returns the room that all ten shares of size bytes take.
@@ -48,16 +47,18 @@ func Encode(ciphertext []byte) *Codeword {
 	}
 	c := &Codeword{shares: ciphertext[:total]}
 	c.addParity()
-	c.tree = c.build()
-	c.root = c.tree.Root()
+	c.tree = c.wholeTree()
+	c.root = c.tree[rootNode]
 	return c
 }
 
 // Restore is Encode for a writer that has kept the Leaves, and so need not hash
 // the shares again. The codeword is built in scratch if that is large enough.
 func Restore(scratch, ciphertext []byte, leaves *[Servers]merkle.Hash) *Codeword {
-	total, tree := Expanded(len(ciphertext)), merkle.Build(leaves[:])
-	c := &Codeword{append(slices.Grow(scratch[:0], total), ciphertext...)[:total], tree.Root(), tree}
+	total := Expanded(len(ciphertext))
+	shares := append(slices.Grow(scratch[:0], total), ciphertext...)[:total]
+	t := treeOver(leaves, len(ciphertext))
+	c := &Codeword{shares: shares, root: t[rootNode], tree: t}
 	c.addParity()
 	return c
 }
@@ -72,17 +73,19 @@ func (c *Codeword) addParity() {
 	}
 }
 
-func (c *Codeword) build() *merkle.Tree {
-	return merkle.Build(c.leaves()[:])
-}
-
-func (c *Codeword) leaves() *[Servers]merkle.Hash {
-	h, leaves := lanes.Get(), new([Servers]merkle.Hash)
-	defer h.Close()
-	for i := range leaves {
-		AddLeaf(h, &leaves[i], c.Share(i))
+// wholeTree returns c's tree, and computes it if c has none.
+func (c *Codeword) wholeTree() *tree {
+	if c.tree != nil {
+		return c.tree
 	}
-	return leaves
+	h := lanes.Get()
+	defer h.Close()
+	trees := make([]tree, 1)
+	for server := range Servers {
+		trees[0].addShare(h, server, c.Share(server))
+	}
+	hashUp(h, trees)
+	return &trees[0]
 }
 
 // Ciphertext returns what was encoded.
@@ -95,55 +98,18 @@ func (c *Codeword) Share(server int) []byte {
 }
 
 // Leaves returns the hashes of the ten shares.
-func (c *Codeword) Leaves() [Servers]merkle.Hash {
-	if c.tree == nil {
-		return *c.leaves()
+func (c *Codeword) Leaves() (leaves [Servers]merkle.Hash) {
+	t := c.wholeTree()
+	for server := range leaves {
+		leaves[server] = t[leafNode(server, len(c.Ciphertext()))]
 	}
-	return [Servers]merkle.Hash(c.tree.Leaves())
+	return leaves
 }
 
 // Root returns the Merkle root of the ten shares.
 func (c *Codeword) Root() merkle.Hash { return c.root }
 
-// MaxPath bounds the Merkle path of a share.
-const MaxPath = 4
-
-// PathLen returns the length of the Merkle path of one server's share. The first eight
-// shares make a full tree of three levels, and the last two hang beside it.
-func PathLen(server int) int {
-	if server < 8 {
-		return MaxPath
-	}
-	return 2
-}
-
 // AppendPath appends the Merkle path of one server's share.
 func (c *Codeword) AppendPath(path []merkle.Hash, server int) []merkle.Hash {
-	tree := c.tree
-	if tree == nil {
-		tree = c.build()
-	}
-	return tree.AppendProof(path, server, server+1)
-}
-
-// leafHead keeps leaves apart from nodes.
-var leafHead = []byte{0}
-
-// Leaf returns the hash that stands for a share in the tree.
-func Leaf(share []byte) (leaf merkle.Hash) {
-	h := sha256.New()
-	h.Write(leafHead)
-	h.Write(share)
-	h.Sum(leaf[:0])
-	return leaf
-}
-
-// AddLeaf has leaf set to the Leaf of share when h is flushed.
-func AddLeaf(h *lanes.Hasher, leaf *merkle.Hash, share []byte) {
-	h.Add((*[sha256.Size]byte)(leaf), leafHead, share)
-}
-
-// RootOf returns the root that a server's share and its path lead to.
-func RootOf(server int, share []byte, path []merkle.Hash) (merkle.Hash, bool) {
-	return merkle.Climb(Servers, server, Leaf(share), path)
+	return c.wholeTree().appendPath(path, server, len(c.Ciphertext()))
 }

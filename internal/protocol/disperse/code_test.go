@@ -99,14 +99,14 @@ func TestSharesOfAnotherCodewordDoNotOutvote(t *testing.T) {
 func TestSharesThatAreNotOneCodewordGiveNothing(t *testing.T) {
 	a, b := someCodeword(Unit), someCodeword(Unit)
 	for _, fromB := range []Set{1, 1 << 9, 0b1111100000} {
-		shares, leaves := sharesOf(a, Everyone), []merkle.Hash(nil)
+		shares, leaves := sharesOf(a, Everyone), new([Servers]merkle.Hash)
 		for i := range shares {
 			if fromB.Has(i) {
 				shares[i] = b.Share(i)
 			}
-			leaves = append(leaves, Leaf(shares[i]))
+			leaves[i] = Leaf(shares[i])
 		}
-		if got, _ := Recover(nil, merkle.Build(leaves).Root(), Unit, shares, 0); got != nil {
+		if got, _ := Recover(nil, RootOver(leaves, Unit), Unit, shares, 0); got != nil {
 			t.Fatalf("a mixture (%010b) was recovered", fromB)
 		}
 	}

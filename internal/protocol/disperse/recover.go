@@ -52,7 +52,7 @@ func (t *Target) usable() (usable Set) {
 type Decoder struct {
 	rows   []byte // for each server, its shares of all targets, back to back
 	shards [Servers][]byte
-	leaves []merkle.Hash
+	trees  []tree
 }
 
 // Search tries every four shares of t, suspects last, and reports whether it is found.
@@ -101,16 +101,18 @@ func (d *Decoder) Share(t *Target, server int) []byte { return d.row(server)[t.a
 // shares, and compares its root.
 func (d *Decoder) try(targets []Target, four Set) {
 	d.complete(targets, four)
-	d.leaves = slices.Grow(d.leaves[:0], len(targets)*Servers)[:len(targets)*Servers]
+	d.trees = slices.Grow(d.trees[:0], len(targets))[:len(targets)]
 	h := lanes.Get()
-	for i := range d.leaves {
-		AddLeaf(h, &d.leaves[i], d.Share(&targets[i/Servers], i%Servers))
+	defer h.Close()
+	for n := range targets {
+		for server := range Servers {
+			d.trees[n].addShare(h, server, d.Share(&targets[n], server))
+		}
 	}
-	h.Close()
-	merkle.Roots(d.leaves, Servers)
+	hashUp(h, d.trees)
 	for n := range targets {
 		t := &targets[n]
-		t.Found, t.Wrong = d.leaves[n*Servers] == t.Root, 0
+		t.Found, t.Wrong = d.trees[n][rootNode] == t.Root, 0
 		for i, s := range t.Shares {
 			isSpare := s != nil && !four.Has(i)
 			if t.Found && isSpare && !bytes.Equal(s, d.Share(t, i)) {

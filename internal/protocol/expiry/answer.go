@@ -20,7 +20,7 @@ const (
 	leastStreamSize   = 2 + 4
 	LeastProposalSize = leastStreamSize + 4 + 1
 	leastConsentSize  = LeastProposalSize + 32 + 32 + 8
-	leastAnswerSize   = 1 + 8 + 32 + 1 + 64
+	leastAnswerSize   = 1 + 8 + 32 + 32 + 1 + 64
 )
 
 // AppendDate appends a date, in whole seconds since 1970.
@@ -112,11 +112,12 @@ func (c *Consent) read(r *codec.Reader) {
 // An Answer is one server's signature over its consents to many proposals.
 //
 // It names the cluster file by which the server has judged, since that has the retention,
-// the holds and the revocations. It needs no nonce: see [Walk] for why it stays true.
+// the holds and the revocations. It does not go stale: see [Walk] for why it stays true.
 type Answer struct {
 	Server      uint8
 	Date        time.Time
 	ClusterFile trust.Digest
+	Moment      MomentID
 	Consents    []Consent
 	Signature   trust.Signature
 }
@@ -125,6 +126,7 @@ func (a *Answer) appendBody(b []byte) []byte {
 	b = append(b, a.Server)
 	b = AppendDate(b, a.Date)
 	b = append(b, a.ClusterFile[:]...)
+	b = append(b, a.Moment[:]...)
 	b = codec.Uvarint(b, len(a.Consents))
 	for i := range a.Consents {
 		b = a.Consents[i].append(b)
@@ -158,6 +160,7 @@ func (a *Answer) Read(r *codec.Reader) {
 	a.Server = r.U8(disperse.Servers - 1)
 	a.Date = ReadDate(r)
 	r.Fill(a.ClusterFile[:])
+	r.Fill(a.Moment[:])
 	a.Consents = make([]Consent, r.Count(MaxProposals, leastConsentSize))
 	for i := range a.Consents {
 		a.Consents[i].read(r)

@@ -24,6 +24,7 @@ const (
 // Answers is all that the asking has brought.
 type Answers struct {
 	Date   time.Time
+	Moment MomentID
 	Signed []Answer
 	// Obstacles are the asker's own account. They are shown, and decide nothing.
 	Obstacles []Obstacle
@@ -40,6 +41,7 @@ type Obstacle struct {
 // Marshal returns the file of answers.
 func (a *Answers) Marshal() []byte {
 	b := AppendDate([]byte(answersMagic), a.Date)
+	b = append(b, a.Moment[:]...)
 	b = codec.Uvarint(b, len(a.Signed))
 	for i := range a.Signed {
 		b = a.Signed[i].Append(b)
@@ -60,6 +62,7 @@ func ParseAnswers(file []byte) (*Answers, error) {
 	}
 	r := codec.NewReader(body)
 	a := &Answers{Date: ReadDate(r)}
+	r.Fill(a.Moment[:])
 	a.Signed = make([]Answer, r.Count(math.MaxInt32, leastAnswerSize))
 	for i := range a.Signed {
 		a.Signed[i].Read(r)

@@ -33,7 +33,7 @@ func NewPlan(cluster *trust.Cluster, answers *Answers, now time.Time) (*Plan, er
 		return nil, err
 	}
 	plan := &Plan{Cluster: cluster, Date: answers.Date}
-	tally := NewTally(cluster, answers.Date)
+	tally := NewTally(cluster, answers.Date, answers.Moment)
 	for i := range answers.Signed {
 		answer := &answers.Signed[i]
 		if err := tally.Count(answer); err != nil {

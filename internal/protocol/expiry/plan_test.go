@@ -81,6 +81,7 @@ func TestABadAnswerIsNamedAndLeftOut(t *testing.T) {
 		"another cluster":      forAnotherCluster,
 		"another cluster file": resigned(func(a *expiry.Answer) { a.ClusterFile[0]++ }),
 		"another date":         resigned(func(a *expiry.Answer) { a.Date = date.Add(-time.Second) }),
+		"another moment":       resigned(func(a *expiry.Answer) { a.Moment[0]++ }),
 		"another enrollment":   resigned(func(a *expiry.Answer) { a.Consents[0].Enrollment[0]++ }),
 		"another checkpoint":   resigned(func(a *expiry.Answer) { a.Consents[0].Checkpoint[0]++ }),
 		"another number":       resigned(func(a *expiry.Answer) { a.Consents[0].FirstSeq++ }),

@@ -45,6 +45,16 @@ type Times struct {
 func (t Times) first() int64 { return min(t.FirstReceived, t.FirstSealed) }
 func (t Times) last() int64  { return max(t.LastReceived, t.LastSealed) }
 
+// Hull returns the narrowest times that bound both t and u.
+func (t Times) Hull(u Times) Times {
+	return Times{
+		FirstReceived: min(t.FirstReceived, u.FirstReceived),
+		LastReceived:  max(t.LastReceived, u.LastReceived),
+		FirstSealed:   min(t.FirstSealed, u.FirstSealed),
+		LastSealed:    max(t.LastSealed, u.LastSealed),
+	}
+}
+
 // Held is all that a server holds of one epoch, rivals included.
 //
 // It may instead be a summary of consecutive epochs, which has no spans. Walk.IsPlainlyOld
@@ -53,7 +63,7 @@ func (t Times) last() int64  { return max(t.LastReceived, t.LastSealed) }
 type Held struct {
 	Times
 	Epochs  chain.Range
-	NextSeq uint64       // follows the highest entry number
+	NextSeq uint64       // follows the highest entry number; a summary may leave it to the epoch after it
 	Spans   []chain.Span // each checkpoint's linked span, and then those of the runs of batches
 }
 
@@ -72,7 +82,7 @@ const (
 	AtClaim                 // the next epoch is old, but claims a time between the date and now
 	AtHold                  // a legal hold covers the next epoch
 	AtMissing               // the chain breaks before the next epoch, and it has old ones beyond
-	NotCaughtUp             // it is not ready, or may have lost something of the life, and so has reached nothing
+	NotCaughtUp             // it is not ready, or awaits a remote object of the life, and so has reached nothing
 )
 
 // A Reach is how far one server has reached in one life. An epoch of zero stands for none.
@@ -96,20 +106,15 @@ type Reach struct {
 //
 // # Why nothing young is lost to a cut
 //
-// A cut at epoch E takes seven servers that have reached E. Four of them are honest. An
-// epoch is saved once seven servers have given it a receipt, and any seven of ten include
-// one of those four. Call that one the witness. Take any number up to E:
+// A cut at epoch E takes seven servers that have reached E, at one [Moment]. An epoch is saved
+// once seven servers have given it a receipt. The two sevens have four servers in common, and at
+// that moment at most three are liars or lack what they have lost (R16). Call the fourth the
+// witness. Take any number up to E:
 //
-//   - If something was saved there before the asking, the witness gave it a receipt. It
-//     answers only once the life is settled, so it holds that record, even if it has lost a
-//     disk meanwhile (R16). It would have stopped there if the record were young or on hold.
-//   - If something is saved there after the asking, the witness gives it a receipt. But it
-//     holds an old checkpoint at that very number, and gives a receipt to no other (R9).
-//     So the epoch began before the date.
-//
-// In the first case it is not enough that four honest servers hold the record at every moment.
-// The seven answers may be from different moments, and the asker could get one from each holder
-// in turn, while that server is the one with an old disk.
+//   - If the witness gave a receipt there before it looked, it held that record when it looked.
+//     It would have stopped there if the record were young or on hold.
+//   - If it gives the receipt later, it holds an old checkpoint at that very number, and gives
+//     a receipt to no other (R9). So the epoch began before the date.
 //
 // The second case is why no number may be missing. A thief can give servers an epoch with
 // a high number while the host is silent. Once that is old, a cut there would take all that
@@ -117,12 +122,12 @@ type Reach struct {
 //
 // The witness must also go on holding that checkpoint, and repair restores only what four
 // servers hold. So each checkpoint must follow the epoch before. The seven sign for the same
-// checkpoint at E, which then commits to one at every lower number: the four hold the same
-// ones, just as if those were saved. An answer therefore never goes stale, and the authority
-// may take its time.
+// checkpoint at E, which then commits to one at every lower number: the four honest signers
+// hold the same ones, just as if those were saved. An answer therefore never goes stale, and the
+// authority may take its time.
 //
 // Only a revoked life does without the second case, since it gets no more receipts from any
-// of the four. So its cuts pass over whatever is missing, and the last one takes it whole.
+// honest signer. So its cuts pass over whatever is missing, and the last one takes it whole.
 // Nothing else may pass over a break, not even on the authority's word: no server can tell
 // a number that the host has left behind from one that it has yet to use.
 //
@@ -168,14 +173,7 @@ func NewWalk(cluster *trust.Cluster, stream chain.Stream, cut *trust.Cut, date, 
 
 // IsPlainlyOld reports whether nothing within some times can be a reason to stop. Such
 // epochs need not be looked at one by one.
-func (w *Walk) IsPlainlyOld(t Times) bool {
-	for _, hold := range w.holds {
-		if hasBegunBy(hold, t.last()) {
-			return false
-		}
-	}
-	return t.last() <= w.date
-}
+func (w *Walk) IsPlainlyOld(t Times) bool { return t.last() <= w.date && !w.isOnHold(t) }
 
 // Step takes the next that is held, in order of epochs, and reports whether to go on.
 func (w *Walk) Step(held Held) bool {
@@ -251,17 +249,15 @@ func (w *Walk) isYoungClaim(sealed int64) bool {
 // It takes the life so far, and not the epoch alone, because a period may fall between two
 // epochs. That the host recorded nothing then is evidence too, and it takes both to show it.
 func (w *Walk) isOnHold(t Times) bool {
+	earliest := min(w.earliest, t.first())
 	for _, hold := range w.holds {
-		endedBeforeTheLife := !hold.Until.IsZero() && hold.Until.UnixMicro() < w.earliest
-		if hasBegunBy(hold, t.last()) && !endedBeforeTheLife {
+		hasBegun := hold.Since.IsZero() || hold.Since.UnixMicro() <= t.last()
+		endedBeforeTheLife := !hold.Until.IsZero() && hold.Until.UnixMicro() < earliest
+		if hasBegun && !endedBeforeTheLife {
 			return true
 		}
 	}
 	return false
-}
-
-func hasBegunBy(hold trust.Hold, moment int64) bool {
-	return hold.Since.IsZero() || hold.Since.UnixMicro() <= moment
 }
 
 // Reach returns how far the walk has come. A cut keeps its own epoch, so to have reached

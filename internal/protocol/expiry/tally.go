@@ -12,16 +12,18 @@ import (
 
 // Why an answer does not count.
 var (
-	ErrNotSigned = errors.New("its answer does not bear its signature")
-	ErrOtherFile = errors.New("it answers under another cluster file")
-	ErrOtherDate = errors.New("it answers for another date")
+	ErrNotSigned   = errors.New("its answer does not bear its signature")
+	ErrOtherFile   = errors.New("it answers under another cluster file")
+	ErrOtherDate   = errors.New("it answers for another date")
+	ErrOtherMoment = errors.New("its answer is of another asking")
 )
 
-// A Tally counts the servers' consents, for one date and one cluster file. It holds sets of
-// servers and not counts, so an answer that is there twice counts once.
+// A Tally counts the servers' consents, for one date, one cluster file and one moment. It holds
+// sets of servers and not counts, so an answer that is there twice counts once.
 type Tally struct {
 	cluster *trust.Cluster
 	date    time.Time
+	moment  MomentID
 	votes   map[Proposal][]vote
 }
 
@@ -33,8 +35,8 @@ type vote struct {
 }
 
 // NewTally returns a tally that has counted nothing.
-func NewTally(cluster *trust.Cluster, date time.Time) *Tally {
-	return &Tally{cluster: cluster, date: date, votes: map[Proposal][]vote{}}
+func NewTally(cluster *trust.Cluster, date time.Time, moment MomentID) *Tally {
+	return &Tally{cluster: cluster, date: date, moment: moment, votes: map[Proposal][]vote{}}
 }
 
 // Count adds an answer, or says why it is left out.
@@ -44,6 +46,8 @@ func (t *Tally) Count(a *Answer) error {
 		return ErrOtherFile
 	case !a.Date.Equal(t.date):
 		return ErrOtherDate
+	case a.Moment != t.moment:
+		return ErrOtherMoment
 	case !a.isSigned(t.cluster):
 		return ErrNotSigned
 	}
@@ -92,7 +96,8 @@ func isSame(a, b Consent) bool {
 // one. So no rival is saved, then or later, and a rebuild may let the checkpoint beat them all.
 //
 // A whole life ends at the fourth highest of the seven's numbers. That lies between two honest
-// ones, and each of those is beyond every entry that was saved.
+// ones. Three liars can make it the lowest of those, which falls short of the last saved entry if
+// that signer lacks it. Only the number is then wrong: all that the cut takes is old.
 func (t *Tally) Agreed(p Proposal) (trust.Cut, bool) {
 	v := t.winner(p)
 	if v == nil {

@@ -36,24 +36,9 @@ func node(left, right *Hash) Hash {
 	return sha256.Sum256(b[:])
 }
 
-// addNode has parent set to node(left, right) when h is flushed.
-func addNode(h *lanes.Hasher, parent, left, right *Hash) {
+// AddNode has parent set to the node above left and right when h is flushed.
+func AddNode(h *lanes.Hasher, parent, left, right *Hash) {
 	putNode((*[nodeSize]byte)(h.AddShort((*[sha256.Size]byte)(parent), nodeSize)), left, right)
-}
-
-// Roots takes the leaves of trees of one size, back to back, and leaves each
-// tree's root in the place of its first leaf. It overwrites the others.
-func Roots(leaves []Hash, size int) {
-	h := lanes.Get()
-	defer h.Close()
-	for step := 1; step < size; step *= 2 {
-		for first := 0; first < len(leaves); first += size {
-			for i := first; i+step < first+size; i += 2 * step {
-				addNode(h, &leaves[i], &leaves[i], &leaves[i+step])
-			}
-		}
-		h.Flush()
-	}
 }
 
 // raise appends the parents of below to above.
@@ -61,7 +46,7 @@ func raise(h *lanes.Hasher, above, below []Hash) []Hash {
 	above = slices.Grow(above, (len(below)+1)/2)
 	for ; len(below) > 1; below = below[2:] {
 		above = above[:len(above)+1]
-		addNode(h, &above[len(above)-1], &below[0], &below[1])
+		AddNode(h, &above[len(above)-1], &below[0], &below[1])
 	}
 	h.Flush()
 	return append(above, below...)
@@ -170,26 +155,4 @@ func Climb(size, index int, leaf Hash, path []Hash) (Hash, bool) {
 		path = path[1:]
 	}
 	return leaf, len(path) == 0
-}
-
-// ClimbAll is Climb for n leaves that have the same place in their trees. It turns
-// each leaf into its root, provided that its path has the length that it returns.
-func ClimbAll(h *lanes.Hasher, size, index, n int, tree func(i int) (leaf *Hash, path []Hash)) (length int) {
-	for ; size > 1; index, size = index/2, (size+1)/2 {
-		if index^1 >= size {
-			continue
-		}
-		for i := range n {
-			switch leaf, path := tree(i); {
-			case len(path) <= length:
-			case index%2 == 1:
-				addNode(h, leaf, &path[length], leaf)
-			default:
-				addNode(h, leaf, leaf, &path[length])
-			}
-		}
-		h.Flush()
-		length++
-	}
-	return length
 }

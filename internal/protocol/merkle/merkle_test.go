@@ -127,16 +127,3 @@ func FuzzExtend(f *testing.F) {
 		}
 	})
 }
-
-func TestRootsOfSeveralTreesAtOnce(t *testing.T) {
-	for size := 1; size <= 40; size++ {
-		leaves := someLeaves(3 * size)
-		roots := slices.Clone(leaves)
-		Roots(roots, size)
-		for first := 0; first < len(leaves); first += size {
-			if roots[first] != referenceRoot(leaves[first:][:size]) {
-				t.Fatalf("size %d: the tree from leaf %d has a wrong root", size, first)
-			}
-		}
-	}
-}

@@ -28,3 +28,8 @@ func (e *SignedEpoch) SavedThrough(horizon chain.Position) chain.Position {
 	}
 	return saved
 }
+
+// SavedByNow is SavedThrough, by all of e's headers.
+func (e *SignedEpoch) SavedByNow() chain.Position {
+	return e.SavedThrough(chain.Position{Epoch: e.Epoch, Index: chain.MaxEpochBatches})
+}

@@ -1,4 +1,4 @@
-// Package seal holds the keys that evolve: the two ratchets of an epoch, and
+// Package seal holds the keys that evolve: the ratchets of an epoch, and
 // the tree of one-time checkpoint keys. Each use of a key erases it. The
 // package does no I/O and reads no clock.
 package seal
@@ -13,6 +13,8 @@ const (
 	stepTree
 	useNodeKey
 	useNodeChildren
+	stepTicket
+	useTicket
 )
 
 func derive(prefix byte, key *[32]byte) [32]byte {

@@ -29,6 +29,9 @@ func (r *Report) Reservations() []Reservation {
 		}
 		add(Purged, "the authority has purged life %d from epoch %d on", order.Life, order.FromEpoch)
 	}
+	if r.AwaitsItsHost() {
+		add(OpenEnd, "the stream has a hole that the host may yet fill")
+	}
 	if r.NotRecording.Stops+r.NotRecording.Crashes > 0 {
 		add(Stopped, "the host was not recording for %s", r.NotRecording)
 	}
@@ -52,6 +55,12 @@ func (r *Report) Reservations() []Reservation {
 		add(Expired, "entries have expired")
 	}
 	return all
+}
+
+// AwaitsItsHost reports whether r has a hole that may still be on its way (R35). Its verdict
+// may be open, like that of any running host, although entries are known to be missing.
+func (r *Report) AwaitsItsHost() bool {
+	return slices.ContainsFunc(r.Findings, Finding.MayBeOnItsWay)
 }
 
 // Count returns how many findings of a kind r has, those that did not fit included.

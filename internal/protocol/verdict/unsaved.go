@@ -6,6 +6,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // This file tells a loss from what has not arrived yet (R35).
@@ -19,8 +20,11 @@ import (
 // had denied it. So a header proves a loss only up to the life's horizon: an honest server held that
 // position before anything was read, so the host had sealed and sent all up to there by then.
 //
-// More than three liars can put the horizon where they like, so it must not decide that all is
-// well. What a header beyond it shows to have been saved is unavailable, and never an open end.
+// More than three liars can put the horizon where they like. So a rebuild asks again for a hole
+// that the horizon does not decide, after it has read the later headers. What those call saved
+// is lost if it is still missing, wherever the horizon is.
+//
+// What only a header that was read later still shows to have been saved is unavailable, and never an open end.
 // Those liars gain nothing by that: they get the same verdict by staying silent.
 
 // horizonOf returns the fourth highest of the last positions that the servers hold of a life.
@@ -37,10 +41,27 @@ func horizonOf(statements *[disperse.Servers]*chain.Statement, life uint32) chai
 	return heads[disperse.Servers-disperse.Needed]
 }
 
+// sevenObey reports whether seven servers say that they have a cluster file in force. Four of them
+// are honest, and refuse every life that it revokes, so the other six can save nothing of those.
+//
+// A statement names its file by a digest, and nothing says which revocations an earlier file
+// had. So only this very file counts.
+func sevenObey(statements *[disperse.Servers]*chain.Statement, file *trust.Cluster) bool {
+	obeying := 0
+	for _, s := range statements {
+		if s != nil && s.ClusterDigest == file.Digest() {
+			obeying++
+		}
+	}
+	return obeying >= disperse.Quorum
+}
+
 // A shortfall is something missing that may still be on its way.
 type shortfall struct {
 	damage    Finding        // what it is if it had been saved
 	savedWith chain.Position // it had been, if this position had
+	// wasAskedAfter means that the servers were asked for it after a header had shown it to be saved.
+	wasAskedAfter bool
 }
 
 // asOpenEnd returns the finding for a shortfall that nothing shows to have been saved.
@@ -64,12 +85,18 @@ func (s *shortfall) asUnavailable() Finding {
 	return unavailable
 }
 
-// undecided returns the finding for a shortfall that is not proven to be a loss.
-func (l *lifeFold) undecided(s *shortfall) Finding {
-	if s.savedWith.Compare(l.savedByNow) <= 0 {
-		return s.asUnavailable()
+// judgeBeyondHorizon returns the finding for a shortfall that the epochs up to the horizon leave undecided.
+//
+// When the servers were asked is the investigator's word. That it was saved must still be the host's.
+func (l *lifeFold) judgeBeyondHorizon(s *shortfall) Finding {
+	isSaved := s.savedWith.Compare(l.savedByNow) <= 0
+	switch {
+	case !isSaved:
+		return s.asOpenEnd()
+	case s.wasAskedAfter:
+		return s.damage
 	}
-	return s.asOpenEnd()
+	return s.asUnavailable()
 }
 
 // mayBeOnItsWay reports whether an honest host can leave a lack in the hole. A batch that has
@@ -102,6 +129,7 @@ func (l *lifeFold) reportMissing(missing piece, proven chain.Position) {
 		return
 	}
 	s := shortfall{damage: finding, savedWith: l.holeIsLostIfSaved(proven)}
+	s.wasAskedAfter = s.savedWith.Compare(l.hole.savedBefore) <= 0
 	switch {
 	case !l.hole.mayBeOnItsWay(missing.lack) || l.wasSaved(s.savedWith):
 		l.outcome.findings.add(finding)
@@ -109,7 +137,7 @@ func (l *lifeFold) reportMissing(missing piece, proven chain.Position) {
 		l.shortfalls = append(l.shortfalls, s)
 	default:
 		// The bound hides no damage: if this one was saved, so were those that are held back.
-		l.outcome.findings.add(l.undecided(&s))
+		l.outcome.findings.add(l.judgeBeyondHorizon(&s))
 	}
 }
 
@@ -124,8 +152,7 @@ func (l *lifeFold) wasSaved(at chain.Position) bool {
 
 // noteSaved takes what an epoch shows to have been saved, and reports the losses that follow from it.
 func (l *lifeFold) noteSaved(e *proof.SignedEpoch) {
-	endOfEpoch := chain.Position{Epoch: e.Epoch, Index: chain.MaxEpochBatches}
-	l.savedByNow = l.savedByNow.Later(e.SavedThrough(endOfEpoch))
+	l.savedByNow = l.savedByNow.Later(e.SavedByNow())
 	l.savedThrough = l.savedThrough.Later(e.SavedThrough(l.horizon))
 	for len(l.shortfalls) > 0 && l.wasSaved(l.shortfalls[0].savedWith) {
 		l.outcome.findings.add(l.shortfalls[0].damage)
@@ -133,15 +160,15 @@ func (l *lifeFold) noteSaved(e *proof.SignedEpoch) {
 	}
 }
 
-// reportShortfalls reports what is still held back at the end of a life. A revoked life can
-// save nothing more, so what it has not saved is lost.
+// reportShortfalls reports what is still held back at the end of a life. A life can save
+// nothing more once the servers have its revocation, so what it had not saved by then is lost.
 func (l *lifeFold) reportShortfalls() {
 	_, isRevoked := l.params.Cluster.RevokedSince(l.params.Question.Host, l.number, l.enrollment)
 	for _, s := range l.shortfalls {
-		if isRevoked {
+		if isRevoked && l.fileWasObeyed {
 			l.outcome.findings.add(s.damage)
 		} else {
-			l.outcome.findings.add(l.undecided(&s))
+			l.outcome.findings.add(l.judgeBeyondHorizon(&s))
 		}
 	}
 	l.shortfalls = nil

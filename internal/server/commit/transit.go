@@ -64,8 +64,8 @@ func (t *transit) note(relay trust.Key, queued, now time.Duration) {
 // usualWait returns the median over the relays that are sending.
 //
 // A queue in front of this server delays them all. One relay's own trouble, or its lie, moves
-// nothing. If most relays lie they can lengthen the linger, and can slow repair, resending and
-// rebuilds to the pacer's least rate. None of those ever stops.
+// nothing. If most relays lie they can lengthen the linger, and can slow repair and resending
+// to the pacer's least rate. Neither ever stops, and rebuilds do not go by this at all.
 func (t *transit) usualWait(now time.Duration) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -37,6 +37,8 @@ const (
 	maxReusedAnswers = 1 << 10
 	// flushAtOnce is how many emitters one goroutine writes to after a commit.
 	flushAtOnce = 32
+	// wordsGatherFor is how long a word waits for others to share its signature.
+	wordsGatherFor = 50 * time.Millisecond
 	// soon is the longest that a word waits for other answers to go with. It is just over smallGroupEvery.
 	soon = 15 * time.Millisecond
 	// maxUnsent is how many bytes of answers an emitter may leave unread.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 )
 
 func TestOnlyAnExactCopyOfTheNewestCheckpointIsNotOpenedAgain(t *testing.T) {
@@ -30,9 +31,9 @@ func TestOnlyAnExactCopyOfTheNewestCheckpointIsNotOpenedAgain(t *testing.T) {
 		{"the newer one again", new(*newer), Remembered, nil},
 	}
 	for _, step := range steps {
-		wanted := chain.TicketKey{byte(step.checkpoint.Epoch)}
+		wanted := seal.TicketSecret{byte(step.checkpoint.Epoch)}
 		wasChecked := false
-		key, opening, err := b.Open(step.checkpoint, func() (chain.TicketKey, error) {
+		key, opening, err := b.Open(step.checkpoint, func() (seal.TicketSecret, error) {
 			wasChecked = true
 			return wanted, step.err
 		})

@@ -33,7 +33,7 @@ const (
 	Checkpoint = 500 * budget.Microsecond
 	// Rebinding is what is left of that if the very same checkpoint was opened before.
 	Rebinding = 50 * budget.Microsecond
-	// Word is finding out what a word says, and signing it.
+	// Word is finding out what a word says, and signing it if no other shares its signature.
 	Word = 40 * budget.Microsecond
 	// Ping is reading one, and echoing it.
 	Ping = 3 * budget.Microsecond
@@ -97,6 +97,8 @@ const (
 	ListedStreamMemory = 32
 	// CutsMemory is one part of a list of cuts.
 	CutsMemory = 256 * wire.MaxCuts
+	// ProposalMemory is added for each proposed cut, whose checkpoint is kept until all are judged.
+	ProposalMemory = 2 << 10
 	// UsageMemory is added for each stream, to add up the room that it takes.
 	UsageMemory = 128
 

@@ -47,7 +47,7 @@ func newBidQueue() *bidQueue {
 	return &bidQueue{
 		lines:    map[chain.Stream]*line{},
 		isForked: map[chain.Stream]bool{},
-		ordinary: lane{wake: make(chan struct{}, 1), maxBids: wire.MaxBids},
+		ordinary: lane{wake: make(chan struct{}, 1), maxBids: wire.MaxBids, rest: ordinaryRest},
 		forked:   lane{wake: make(chan struct{}, 1), maxBids: maxForkedBids, rest: forkedRest},
 	}
 }

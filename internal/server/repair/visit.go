@@ -84,7 +84,7 @@ func (v *visit) run(ctx context.Context) (catchup.Outcome, error) {
 	if !found {
 		return catchup.Finished, nil
 	}
-	if v.order.MayLeaveToHost() && v.repairer.holder.IsHostHere(v.stream) {
+	if v.order.MayLeaveToHost(v.repairer.holder.IsHostHere(v.stream)) {
 		return catchup.LeftToHost, nil
 	}
 

@@ -28,3 +28,10 @@ func (w *workload) reserve(ctx context.Context, from *semaphore.Weighted, amount
 	defer w.start()
 	return from.Acquire(ctx, int64(amount))
 }
+
+// awaitTurn enters a throttle. To wait for that is not work either.
+func (w *workload) awaitTurn(ctx context.Context, t *throttle, bytes int) error {
+	w.stop()
+	defer w.start()
+	return t.enter(ctx, bytes)
+}

@@ -8,34 +8,39 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 )
 
-// errWalkOver ends Ages once its walk has met an epoch that must be kept.
-var errWalkOver = errors.New("the walk is over")
+// These end the store's walk through the rows.
+var (
+	errWalkOver    = errors.New("the walk has met an epoch that must be kept")
+	errChapterRead = errors.New("one chapter has been read, and there may be more")
+)
 
 // Ages gives a walk what is held of some epochs, in order, until the walk stops (R33).
-// It calls charge with the number of catalogue rows and of indexes that it has read.
+// It calls charge with the number of catalogue keys and of indexes that it has read.
 //
-// A week of one host is ten thousand epochs, in thousands of files. So it reads indexes
-// only where the catalogue's summaries leave a doubt, which is ordinarily at the date itself.
+// A week of one host is ten thousand epochs, in thousands of files. So it reads a chapter's rows
+// only where the chapter's key leaves a doubt, and indexes only where the rows do. Ordinarily
+// that is at the date itself.
 //
-// What is damaged is left out. The caller must therefore compare Losses before and after.
+// What is damaged is left out. The caller must therefore make sure that nothing was lost meanwhile.
 func (s *Store) Ages(name chain.Stream, epochs chain.Range, walk *expiry.Walk, charge func(rows, indexes int) error) error {
 	stretches, err := s.Stretches(name)
 	if err != nil {
 		return err
 	}
-	a := ageReader{store: s, name: name, first: max(1, epochs.First), stretches: stretches, walk: walk}
-	err = s.walk(name, epochs, func(parts []part, left *chain.Range) error {
-		a.indexesRead = 0
-		failure := a.readChapter(parts, left)
-		if err := charge(len(parts), a.indexesRead); err != nil {
+	a := ageReader{store: s, name: name, first: max(1, epochs.First), stretches: stretches, walk: walk, charge: charge}
+	left := intersect(chain.Range{First: a.first, Last: epochs.Last}, s.unexpired(name))
+	for {
+		err := a.giveOldChapters(&left)
+		if err == nil {
+			err = a.readNextChapter(&left)
+		}
+		if err == errWalkOver {
+			return nil
+		}
+		if err != errChapterRead {
 			return err
 		}
-		return failure
-	})
-	if err == errWalkOver {
-		return nil
 	}
-	return err
 }
 
 // An ageReader is the state of one call of Ages.
@@ -45,7 +50,52 @@ type ageReader struct {
 	first       uint32 // the epoch at which the walk begins
 	stretches   []chain.Stretch
 	walk        *expiry.Walk
+	charge      func(rows, indexes int) error
 	indexesRead int
+}
+
+// giveOldChapters gives the walk the next chapters, each as one, for as long as their keys
+// show that they are old. It leaves the chapter of the last epoch that is wanted.
+//
+// They have no entry numbers. The walk goes on to the epoch after them, which has higher ones.
+func (a *ageReader) giveOldChapters(left *chain.Range) error {
+	if chapterOf(left.First) >= chapterOf(left.Last) {
+		return nil
+	}
+	wanted := *left
+	isOld := func(c datedChapter) bool {
+		return a.walk.IsPlainlyOld(c.times) && a.isInsideWholeStretch(intersect(wanted, epochsOf(c.chapter)))
+	}
+	chapters := chain.Range{First: chapterOf(wanted.First), Last: chapterOf(wanted.Last) - 1}
+	old, err := a.store.datedChapters(a.name, chapters, isOld)
+	if err != nil {
+		return err
+	}
+	for _, c := range old {
+		epochs := intersect(wanted, epochsOf(c.chapter))
+		if err := a.give(expiry.Held{Times: c.times, Epochs: epochs}, left); err != nil {
+			return err
+		}
+	}
+	return a.charge(len(old)+1, 0)
+}
+
+// readNextChapter reads the rows of the first chapter that is held of what is left. It returns
+// errChapterRead if there may be more after that.
+func (a *ageReader) readNextChapter(left *chain.Range) error {
+	return a.store.walk(a.name, *left, func(parts []part, unread *chain.Range) error {
+		a.indexesRead = 0
+		failure := a.readChapter(parts, unread)
+		if err := a.charge(len(parts), a.indexesRead); err != nil {
+			return err
+		}
+		last := epochsOf(parts[0].chapter).Last
+		if failure != nil || last >= left.Last {
+			return failure
+		}
+		left.First = last + 1
+		return errChapterRead
+	})
 }
 
 // readChapter takes a chapter in three steps: what comes before the first part that is in
@@ -76,20 +126,21 @@ func (a *ageReader) readChapter(parts []part, left *chain.Range) error {
 }
 
 // giveSummary gives the walk some old epochs as one, if they lie inside a whole stretch.
-// A summary does not say whether each checkpoint follows the epoch before, and such a stretch does.
 func (a *ageReader) giveSummary(old *summary, epochs chain.Range, left *chain.Range) error {
 	held := old.held(epochs)
-	if len(held) != 1 {
-		return nil
-	}
-	withNeighbours := chain.Range{First: max(a.first, held[0].First-1), Last: held[0].Last + 1}
-	isWhole := slices.ContainsFunc(a.stretches, func(stretch chain.Stretch) bool {
-		return stretch.Whole && intersect(stretch.Epochs, withNeighbours) == withNeighbours
-	})
-	if !isWhole {
+	if len(held) != 1 || !a.isInsideWholeStretch(held[0]) {
 		return nil
 	}
 	return a.give(expiry.Held{Times: old.times(), Epochs: held[0], NextSeq: old.nextSeq}, left)
+}
+
+// isInsideWholeStretch reports whether some epochs and their neighbours are in one whole stretch.
+// A summary does not say whether each checkpoint follows the epoch before, and such a stretch does.
+func (a *ageReader) isInsideWholeStretch(epochs chain.Range) bool {
+	withNeighbours := chain.Range{First: max(a.first, epochs.First-1), Last: epochs.Last + 1}
+	return slices.ContainsFunc(a.stretches, func(stretch chain.Stretch) bool {
+		return stretch.Whole && intersect(stretch.Epochs, withNeighbours) == withNeighbours
+	})
 }
 
 // giveEach gives the walk, one by one, the epochs that are left up to last.

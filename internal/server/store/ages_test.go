@@ -32,9 +32,15 @@ func walkModel(records []Record, walk *expiry.Walk) {
 // Summaries only save reading: whatever the files, the walk must end where it would without them.
 func TestAgesAgreesWithALookAtEveryRecord(t *testing.T) {
 	t.Parallel()
+	t.Run("in fresh segments", func(t *testing.T) { checkAgesAgainstEveryRecord(t, false) })
+	t.Run("in merged segments", func(t *testing.T) { checkAgesAgainstEveryRecord(t, true) })
+}
+
+func checkAgesAgainstEveryRecord(t *testing.T, isMerging bool) {
+	t.Parallel()
 	const epochs = 700
 	random := rand.New(rand.NewPCG(1, 2))
-	s, m := open(t, t.TempDir(), Options{manual: true}), model{}
+	s, m := open(t, t.TempDir(), Options{manual: true, FanIn: 2}), model{}
 	var hosts []*host
 	for i := range 24 {
 		hosts = append(hosts, newHost(i))
@@ -74,6 +80,9 @@ func TestAgesAgreesWithALookAtEveryRecord(t *testing.T) {
 		if random.IntN(40) == 0 {
 			settle(t, s)
 		}
+		if isMerging {
+			must(t, s.mergeSegments())
+		}
 	}
 
 	stops := map[expiry.Stop]int{}
@@ -91,6 +100,10 @@ func TestAgesAgreesWithALookAtEveryRecord(t *testing.T) {
 			must(t, s.Ages(h.stream, chain.Everything, got, func(int, int) error { return nil }))
 			if got.Reach() != want.Reach() {
 				t.Fatalf("at %v with %v: %+v, want %+v", date, cluster.Holds, got.Reach(), want.Reach())
+			}
+			_, gotEnd, isAllOld := got.Ending()
+			if _, wantEnd, _ := want.Ending(); isAllOld && gotEnd != wantEnd {
+				t.Fatalf("at %v the life ends before entry %d, want %d", date, gotEnd, wantEnd)
 			}
 			stops[got.Reach().Stop]++
 		}

@@ -44,6 +44,8 @@ type bucket struct {
 	client       minio.Core
 	name, prefix string
 	timeout      time.Duration
+
+	checkpointReads chan struct{} // has an item for each that Store.Checkpoints has under way
 }
 
 func openBucket(r Remote) (*bucket, error) {
@@ -61,6 +63,7 @@ func openBucket(r Remote) (*bucket, error) {
 		return nil, fmt.Errorf("bad remote store: %w", err)
 	}
 	b := &bucket{client: *client, timeout: cmp.Or(r.Timeout, 30*time.Second)}
+	b.checkpointReads = make(chan struct{}, remoteCheckpointsAtOnce)
 	b.name, b.prefix, _ = strings.Cut(strings.Trim(u.Path, "/"), "/")
 	return b, nil
 }

@@ -19,6 +19,7 @@ import (
 // The first byte of a key. Rows of fresh segments live for minutes, so they
 // are kept apart, and their coming and going does not churn the rest.
 const (
+	keyChapter  = 'a'
 	keyContents = 'c'
 	keySegment  = 'f'
 	keyStream   = 'h'
@@ -155,7 +156,7 @@ func (c *catalogue) options() *pebble.Options {
 		FS: c.fusedFiles(), DisableWAL: true, MemTableSize: uint64(c.cache / memTablesInCache), CacheSize: c.cache, MaxOpenFiles: catalogueFiles,
 		// A write must not wait for a flush, which on a full disk never ends.
 		MemTableStopWritesThreshold: 1 << 10, L0StopWritesThreshold: 1 << 20,
-		FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLogger{c},
+		FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLogger{c}, Merger: timesMerger,
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(pebble.DataCorruptionInfo) { c.damaged.Store(true) },
 			BackgroundError: c.fail,
@@ -275,7 +276,7 @@ func (c *catalogue) contents(f *file, each func(chain.Stream, chain.Range) error
 
 // suffixOf returns how much of a lower bound varies among the keys in range.
 func suffixOf(lower []byte) int {
-	if lower[0] == keyFresh || lower[0] == keyMerged {
+	if lower[0] == keyFresh || lower[0] == keyMerged || lower[0] == keyChapter {
 		return 4 // the chapter
 	}
 	return 0

@@ -404,6 +404,11 @@ func (s *Store) list(f *file, addsRecords bool) (*listing, error) {
 		}
 		contents = m.bounds().Append(x.stream.Append(contents))
 		key, value = rowKey(key[:0], f.tier(), x.stream, x.chapter(), f.id), appendRow(value[:0], &m, at)
+		if f.tier() == keyMerged {
+			if err := widenChapter(batch, x.stream, &m); err != nil {
+				return err
+			}
+		}
 		return errors.Join(batch.Set(key, value, nil), commitIfLarge(batch))
 	})
 	if err != nil {
@@ -478,6 +483,9 @@ func (s *Store) unlist(f *file) {
 				if err := batch.Delete(key, nil); err != nil {
 					return err
 				}
+			}
+			if err := s.dropChapterIfCut(batch, name, chapterOf(epochs.First)); err != nil {
+				return err
 			}
 			return commitIfLarge(batch)
 		})

@@ -18,22 +18,56 @@ const remoteChunk = 8 << 20
 
 func (f *file) object() string { return f.stem() + segmentExt }
 
-// moveSegments moves those that are old enough to the remote store.
+// moveSegments moves those that are old enough to the remote store, and younger ones
+// too, the oldest first, for as long as the disk is filling. A server that has lost its
+// bucket repairs far more in a day than its disk can hold.
 func (s *Store) moveSegments() error {
 	if err := s.removeUnwanted(); err != nil {
 		return err
 	}
 	before := s.opts.Now().Add(-cmp.Or(s.opts.Remote.After, 7*24*time.Hour)).UnixMicro()
 	for _, f := range s.view.Load().segments {
-		// A move copies bytes as they are, so it would take holes along unseen.
-		isSound := !f.hurt.Load() && f.isVerified()
-		if !f.remote && f.pieces > 0 && f.written < before && isSound {
-			if err := s.withClaim([]*file{f}, func() error { return s.move(f) }); err != nil {
-				return err
-			}
+		isFilling := s.free.Load() < s.total.Load()/moveEarlyBelow
+		isDue := f.written < before || isFilling
+		if !isDue || !f.isMovable() {
+			continue
+		}
+		move := func() error { return s.move(f) }
+		if err := s.withClaim([]*file{f}, move); err != nil {
+			return err
+		}
+		if err := s.measureSpace(); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// isMovable reports whether f is local and sound. A move copies bytes as they are, so it
+// would take holes along unseen.
+func (f *file) isMovable() bool {
+	if f.remote || f.pieces == 0 {
+		return false
+	}
+	isDamaged := f.hurt.Load()
+	return !isDamaged && f.isVerified()
+}
+
+// AwaitsMoves reports whether the disk is nearly full, and moving segments will end that.
+// Repair should then wait, since it can be faster than the remote store, and would take
+// the room of live writes (R17).
+func (s *Store) AwaitsMoves() bool {
+	lacking := s.total.Load()/awaitMovesBelow - s.free.Load()
+	if s.bucket == nil || lacking <= 0 {
+		return false
+	}
+	var movable int64
+	for _, f := range s.view.Load().segments {
+		if f.isMovable() {
+			movable += f.size
+		}
+	}
+	return movable >= lacking
 }
 
 // move replaces a segment with a copy in the remote store and a local file of

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
@@ -35,6 +36,7 @@ const (
 	silent
 	spoiling
 	unreadable // it lists objects, and refuses to give them out
+	distant    // each read takes 30 ms longer
 )
 
 // An s3 is a real S3 server, versitygw, behind a proxy that can misbehave.
@@ -44,7 +46,7 @@ type s3 struct {
 	state   atomic.Int32
 }
 
-func startS3(t *testing.T) *s3 {
+func startS3(t testing.TB) *s3 {
 	build := exec.Command("go", "tool", "-n", "versitygw")
 	build.Dir, build.Stderr, build.Env = "../../../tools/s3", os.Stderr, append(os.Environ(), "CGO_ENABLED=0", "GOFLAGS=")
 	program, err := build.Output()
@@ -90,6 +92,9 @@ func (s *s3) proxy(address string) http.HandlerFunc {
 			w.WriteHeader(http.StatusForbidden)
 		case state == spoiling && r.Header.Get("Range") != "":
 			next.ServeHTTP(spoiler{w}, r)
+		case state == distant:
+			time.Sleep(30 * time.Millisecond)
+			next.ServeHTTP(w, r)
 		default:
 			next.ServeHTTP(w, r)
 		}
@@ -139,11 +144,112 @@ func TestSegmentsMoveAreReadAndExpire(t *testing.T) {
 	}
 }
 
+// moveFirstEpochs has the first epoch of some lives in the remote store, and the second on the disk.
+func moveFirstEpochs(t testing.TB, remote *s3, lives int) (s *Store, first, second []EpochName) {
+	s = open(t, t.TempDir(), remote.options())
+	var early, late []Record
+	for i := range lives {
+		h := newHost(i)
+		early, late = append(early, h.epochs(1, 1)...), append(late, h.epochs(1, 1)...)
+		first, second = append(first, EpochName{h.stream, 1}), append(second, EpochName{h.stream, 2})
+	}
+	must(t, s.Append(early))
+	settle(t, s)
+	must(t, s.moveSegments())
+	if s.Stats().RemoteBytes == 0 {
+		t.Fatal("nothing has moved")
+	}
+	must(t, s.Append(late))
+	return s, first, second
+}
+
+func TestCheckpointsComeInTheOrderAskedFromWhereverTheyLie(t *testing.T) {
+	t.Parallel()
+	remote := startS3(t)
+	s, first, second := moveFirstEpochs(t, remote, 2*remoteCheckpointsAtOnce)
+	absent := EpochName{first[0].Stream, 3}
+	asked := slices.Concat(first, []EpochName{absent}, second)
+
+	remote.state.Store(unreadable)
+	if _, err := s.Checkpoints(asked); !errors.Is(err, ErrRemote) {
+		t.Fatal("with a remote store that refuses:", err)
+	}
+	remote.state.Store(up)
+	found, err := s.Checkpoints(asked)
+	must(t, err)
+	for i, c := range found {
+		isRight := c == nil && asked[i] == absent || c != nil && asked[i] == EpochName{c.Stream(), c.Epoch}
+		if !isRight {
+			t.Fatalf("for %v it gives %+v", asked[i], c)
+		}
+	}
+}
+
+// BenchmarkRemoteCheckpoints asks as the operator does: three questions at once, of 64 lives each.
+func BenchmarkRemoteCheckpoints(b *testing.B) {
+	remote := startS3(b)
+	s, first, _ := moveFirstEpochs(b, remote, 40_000)
+	remote.state.Store(distant)
+	for b.Loop() {
+		var questions errgroup.Group
+		questions.SetLimit(3)
+		for some := range slices.Chunk(first, 64) {
+			questions.Go(func() error {
+				_, err := s.Checkpoints(some)
+				return err
+			})
+		}
+		must(b, questions.Wait())
+	}
+}
+
 func TestSegmentsMoveUnasked(t *testing.T) {
 	t.Parallel()
 	s := open(t, t.TempDir(), Options{Remote: startS3(t).remote, LogIdle: time.Millisecond})
 	must(t, s.Append(newHost(0).epochs(1, 1)))
 	eventually(t, "the segment has moved", func() bool { return s.Stats().RemoteBytes > 0 })
+}
+
+// A server that has lost its bucket repairs more than its disk holds, and all of that is newly written.
+func TestMoreThanTheDiskHoldsIsTakenWithoutFillingIt(t *testing.T) {
+	t.Parallel()
+	const capacity = 8 << 20
+	remote, disk, h := startS3(t), faultfs.New(), newHost(0)
+	disk.SetCapacity(capacity)
+	o := remote.options()
+	o.FS = disk
+	o.Remote.After = 7 * day
+	s := open(t, "/store", o)
+	m := model{}
+	repairSome := func() {
+		records := h.epochs(1, 0)
+		for range 10 {
+			records = append(records, h.share(64))
+		}
+		must(t, s.Append(records))
+		m.add(records...)
+		settle(t, s)
+		must(t, s.measureSpace())
+		if s.Full() {
+			t.Fatalf("live writes are refused: %+v", s.Stats())
+		}
+	}
+
+	repairSome()
+	must(t, s.moveSegments())
+	if s.Stats().RemoteBytes > 0 {
+		t.Fatal("a young segment has left a disk with room")
+	}
+	for s.Stats().RemoteBytes < 2*capacity {
+		for !s.AwaitsMoves() {
+			repairSome()
+		}
+		must(t, s.moveSegments())
+		if s.AwaitsMoves() || s.Stats().FreshBytes < capacity/4 {
+			t.Fatalf("too little has moved, or too much: %+v", s.Stats())
+		}
+	}
+	m.check(t, s)
 }
 
 func TestAPurgeWaitsUntilTheRemoteStoreShowsWhoseStreamItIs(t *testing.T) {

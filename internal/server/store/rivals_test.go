@@ -13,7 +13,8 @@ import (
 func TestRivalsAreSortedOutOneEpochAtATime(t *testing.T) {
 	const epochs, shares, units = 40, 16, 1024
 	const epochBytes = shares * units * 64
-	s, h := open(t, t.TempDir(), Options{}), newHost(0)
+	// What is measured is the whole process, and the background work reads these same epochs.
+	s, h := open(t, t.TempDir(), Options{manual: true}), newHost(0)
 	for range epochs {
 		records := []Record{h.begin(0)}
 		thief := *h

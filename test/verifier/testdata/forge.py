@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from bundle import BLANK, BRIEF, CUT, DOSSIER, END, FURTHER_FILE, MAGIC, STATEMENT
 from chain import Checkpoint, Header, Ratchets
-from notation import H, L, MAC, ZEROS, listed, merkle_root, share_root, sized, u8, u16, u32, u64, uvar, whole
+from notation import H, L, MAC, ZEROS, listed, node, share_root, sized, u8, u16, u32, u64, uvar, whole
 from trust import Cluster, Cut, spell
 
 SECOND = 1_000_000
@@ -236,8 +236,9 @@ class Forger:
                 continue
             forged = self.pick([], 0.15, [u32(1) + u32(1)], [u32(2) + u32(3)], [u32(0) + u32(0), u32(4) + u32(9)])
             rejected = self.pick([], 0.1, [u64(2) + u64(3) + u64(1)], [bytes(16) + u64(2)], [u64(4) + u64(0) + u64(1)])
-            self.records.append((DOSSIER, u32(life) + u32(epoch) + self.turnout() + listed(forged) + listed(rejected)
-                                 + listed([body for _, body, _ in branches])))
+            saved_before = self.saves.choice([bytes(8), u32(epoch) + u32(self.saves.randint(0, 4)), u32(epoch + 1) + u32(0)])
+            self.records.append((DOSSIER, u32(life) + u32(epoch) + self.turnout() + saved_before
+                                 + listed(forged) + listed(rejected) + listed([body for _, body, _ in branches])))
 
     def question(self):
         numbers = sorted(self.rng.randint(1, 14) for _ in range(2))
@@ -285,7 +286,7 @@ class Forger:
             size, index, path, root = 1, 0, [], leaf
         else:
             size, index, path = 3, 1, [H(b"first"), H(b"third")]
-            root = merkle_root([path[0], leaf, path[1]])
+            root = node(node(path[0], leaf), path[1])
         return uvar(size) + uvar(index) + listed(path) + sign(signer, L("statements") + CLUSTER_ID + u32(size) + root)
 
     def further_files(self, first):

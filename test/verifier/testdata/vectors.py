@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from chain import TROUBLES, Checkpoint, Contents, Header, Ratchets
-from notation import CODE, H, L, MAC, TIMES, Refused, combine, require, share_root, sized, ten_shares, u8, u16, u32, u64, whole, wrap
+from notation import CODE, H, L, MAC, TIMES, Refused, climb, combine, require, share_root, sized, ten_shares, u8, u16, u32, u64, whole, wrap
 from trust import Cluster, Cut, Statement, read_receipts, witnessed_time
 
 FOLDER = Path(sys.argv[1])
@@ -110,8 +110,17 @@ def unwrap(case, result):
         raise Refused("key-share", "") from None
     require(committed(c, server, share), "", "key-share")
     header = whole(Header, unhex(case["signed_header"]))
-    result.update(key_share=share.hex(),
-                  ticket=MAC(export(b"shardwitness/1 ticket"), header.fingerprint + header.signature).hex())
+    key = ticket_key(export(b"shardwitness/1 ticket"), header.index)
+    result.update(key_share=share.hex(), ticket=MAC(key, header.fingerprint + header.signature).hex())
+
+
+def ticket_key(secret, index):
+    value = secret
+    for digit in f"{index:04d}":
+        for _ in range(int(digit)):
+            value = H(b"\x16" + value)
+        value = H(b"\x17" + value)
+    return value
 
 
 def read_run(r):
@@ -154,10 +163,15 @@ def words(case, result):
         for first, last in r.list(lambda r: (r.uint(4), r.uint(4, high=8192)), 64):
             require(lowest <= first <= last, "the ranges are out of order")
             lowest = last + 1
-        return server, r.since(0), r.take(64)
+        body = r.since(0)
+        size, leaf = r.uint(1, high=64), r.uint(1, high=63)
+        path = r.list(lambda r: r.take(32), 6)
+        return server, size, climb(size, leaf, H(L("word") + body), path), r.take(64)
 
-    server, body, signature = whole(read_word, unhex(case["bytes"]))
-    require(CLUSTER.server_signed(server, CLUSTER.version, signature, L("word") + CLUSTER.id + body), "", "signature")
+    server, size, root, signature = whole(read_word, unhex(case["bytes"]))
+    require(root is not None, "", "signature")
+    signed = L("words") + CLUSTER.id + u8(size) + root
+    require(CLUSTER.server_signed(server, CLUSTER.version, signature, signed), "", "signature")
 
 
 def cuts(case, result):
@@ -181,27 +195,28 @@ class Answer:
     def __init__(self, r):
         start = r.at
         self.server, self.date, self.cluster_file = r.uint(1, high=9), r.uint(8, 1, 2**37 - 1), r.take(32)
+        self.moment = r.take(32)
         self.consents = r.list(read_consent, 1024)
         self.body, self.signature = r.since(start), r.take(64)
 
-    def counts(self, date):
+    def counts(self, date, moment):
         message = L("expiry answer") + CLUSTER.id + self.body
         is_signed = CLUSTER.server_signed(self.server, CLUSTER.version, self.signature, message)
-        return is_signed and self.date == date and self.cluster_file == H(CLUSTER_FILE)
+        return is_signed and self.date == date and self.moment == moment and self.cluster_file == H(CLUSTER_FILE)
 
 
 def read_answers(r):
     require(r.take(23) == b"shardwitness/1 answers\n", "not a file of answers")
-    date, given = r.uint(8, 1, 2**37 - 1), r.list(Answer, 2**31)
+    date, moment, given = r.uint(8, 1, 2**37 - 1), r.take(32), r.list(Answer, 2**31)
     r.list(lambda r: (r.name(), r.uint(4), r.uint(1, high=6)), 2**31)
-    return date, given
+    return date, moment, given
 
 
 def answers(case, result):
-    date, given = whole(read_answers, unhex(case["bytes"]))
+    date, moment, given = whole(read_answers, unhex(case["bytes"]))
     seen, votes = set(), defaultdict(list)
     for answer in given:
-        for consent in answer.consents if answer.counts(date) else []:
+        for consent in answer.consents if answer.counts(date, moment) else []:
             proposal = consent[:4]
             if (answer.server, proposal) not in seen:
                 seen.add((answer.server, proposal))

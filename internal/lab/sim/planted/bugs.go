@@ -4,7 +4,7 @@ import "slices"
 
 // Bugs lists them all. An edit keeps every name in use that the old text used, or
 // the product would not compile: hence "false &&" where a line could have been deleted.
-var Bugs = slices.Concat(inTheEmitter, inTheIntake, inTheStore, inExpiry, inClusterFiles, inCatchingUp, inTheRebuild)
+var Bugs = slices.Concat(inTheEmitter, aboutRelays, inTheIntake, inTheStore, inExpiry, inClusterFiles, inCatchingUp, inTheRebuild)
 
 var inTheEmitter = []Bug{
 	{"four-receipts", "an emitter takes four receipts for a save", []Edit{{
@@ -14,11 +14,14 @@ var inTheEmitter = []Bug{
 		`t.receipts.Len() >= disperse.Quorum`,
 		`t.receipts.Len() >= disperse.Quorum-1`}}},
 	{"spool-not-synced", "an emitter sends what its spool has not synced", []Edit{{
-		`a.size += int64(len(group)) return a.file.Sync()`,
-		`a.size += int64(len(group)); return nil`}}},
+		`a.prewriteAhead(len(group)) return a.file.Sync()`,
+		`a.prewriteAhead(len(group)); return nil`}}},
 	{"key-not-erased", "a used checkpoint key stays on the host's disk", []Edit{{
 		`err := job.keys.Save(e.config.FS, h.identity.Dir)`,
 		`err := error(nil)`}}},
+	{"ticket-key-kept", "a host keeps the ticket keys of the batch that it has just signed", []Edit{{
+		`s.Tickets[i].Advance(b.Index + 1)`,
+		`s.Tickets[i].Advance(b.Index)`}}},
 	{"sent-before-erased", "an epoch is sent before its checkpoint key is gone from the disk", []Edit{{
 		`return epoch <= erasedThrough`,
 		`return true`}}},
@@ -35,6 +38,15 @@ var inTheEmitter = []Bug{
 		`append(plaintext[:0], ciphertext[nonceSize:len(ciphertext)-gcmTagSize]...), error(nil)`}}},
 }
 
+var aboutRelays = []Bug{
+	{"relay-believed", "a host takes a relay's receipts without checking them", []Edit{{
+		`if !ok || !counts(cluster, &r.Commit, root) {`,
+		`if false && (!ok || !counts(cluster, &r.Commit, root)) {`}}},
+	{"rekeying-hidden", "a host counts receipts that name a re-keying which it has not been shown", []Edit{{
+		`return commit.KeysAreKnownTo(cluster) && commit.Verify(`,
+		`return commit.Verify(`}}},
+}
+
 var inTheIntake = []Bug{
 	{"skipped-peer-check", "a server that may have forgotten a rival does not ask its peers", []Edit{{
 		`if needsPeerCheck() {`,
@@ -46,7 +58,7 @@ var inTheIntake = []Bug{
 		`if err := c.writeAndSync(ctx, &g.records); err != nil {`,
 		`c.signAndAnswer(g.answers, 0, 0); if err := c.writeAndSync(ctx, &g.records); err != nil {`}, {
 		`c.signAndAnswer(g.answers, load, pacer.KeptDelay(now, g.backfillBytes))`,
-		`_ = load`}}},
+		`_, _ = load, pacer`}}},
 	{"second-writer-wins", "a server takes a second checkpoint for one epoch", []Edit{{
 		`if len(suspects) > 0 { return Outcome{}, suspects, nil }`,
 		`if len(suspects) > 0 && offer.Record.Checkpoint == nil { return Outcome{}, suspects, nil }`}}},
@@ -150,7 +162,9 @@ var inTheRebuild = []Bug{
 		`return true`}}},
 	{"gap-is-unsaved", "a rebuild takes a saved batch that is lost for one that is still on its way", []Edit{{
 		`return at.Compare(saved) <= 0`,
-		`return false`}}},
+		`return false`}, {
+		`isSaved := s.savedWith.Compare(l.savedByNow) <= 0`,
+		`isSaved := false`}}},
 	{"silence-is-a-gap", "a rebuild calls missing what silent servers may have", []Edit{{
 		`case !h.turnout.ProvesAbsence(): return proof.Awaited`,
 		`case h.turnout.Ready < 4: return proof.Awaited`}, {

@@ -1,0 +1,170 @@
+package outbound
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// A crowd is some hosts of a fleet with 40 relays, all of whose saves wait for one server.
+//
+// Offers wait on connections to that server, which take turns at a short queue in front of it.
+// The hosts share a few relays, and each direct route is a connection of its own. A route that
+// is closed drops what is still waiting, but not what is in that queue.
+type crowd struct {
+	hosts       []*rig
+	connections []*[]crowdOffer // in the order of their turns
+	byRoute     map[*Route]*[]crowdOffer
+	relays      [crowdRelays][]crowdOffer
+	queue       []crowdOffer
+	credit      float64 // offers that the server can still store
+	steps       int
+
+	stored, copies int // a copy is an item that the server had already
+	isStored       map[*Item]bool
+	directRoutes   int
+}
+
+type crowdOffer struct {
+	host  *rig
+	route *Route
+	offer Request
+}
+
+const (
+	crowdHosts  = 100
+	crowdRelays = 5
+	crowdStep   = 10 * time.Millisecond
+	crowdQueue  = crowdHosts
+)
+
+func newCrowd(t *testing.T) *crowd {
+	c := &crowd{isStored: map[*Item]bool{}, byRoute: map[*Route]*[]crowdOffer{}}
+	for relay := range c.relays {
+		c.connections = append(c.connections, &c.relays[relay])
+	}
+	for host := range crowdHosts {
+		r := newRig(t, 1, 40)
+		r.box.progress.turn = float64(host) / crowdHosts
+		r.open(0, 2)
+		c.hosts = append(c.hosts, r)
+	}
+	return c
+}
+
+// write has each host cut a batch after each linger. The server can store the given part of those.
+func (c *crowd) write(d time.Duration, capacity float64) {
+	const stepsPerLinger = int(linger / crowdStep)
+	for range d / crowdStep {
+		c.steps++
+		for i, host := range c.hosts {
+			if (c.steps+i)%stepsPerLinger == 0 {
+				host.spool(host.newBatch(0, 2500), nil)
+			}
+			c.connect(i)
+			c.send(host)
+			host.settled = nil
+			host.pass(crowdStep)
+		}
+		c.forward()
+		c.store(capacity * crowdHosts / float64(stepsPerLinger))
+	}
+}
+
+func (c *crowd) connect(i int) {
+	host := c.hosts[i]
+	order := rand.New(rand.NewPCG(uint64(i), 0)).Perm(crowdRelays)
+	for _, route := range host.opened {
+		host.box.Connected(route)
+		if route.IsDirect() {
+			c.directRoutes++
+			c.byRoute[route] = new([]crowdOffer)
+			c.connections = append(c.connections, c.byRoute[route])
+		} else {
+			c.byRoute[route] = &c.relays[order[route.rank%crowdRelays]]
+		}
+	}
+	host.opened = nil
+}
+
+func (c *crowd) send(host *rig) {
+	for _, route := range slices.Collect(host.box.routes()) {
+		waiting := c.byRoute[route]
+		for _, request := range host.requests(route) {
+			if request.Kind == Offer {
+				*waiting = append(*waiting, crowdOffer{host: host, route: route, offer: request})
+			}
+		}
+	}
+}
+
+func (c *crowd) forward() {
+	passedOver := 0
+	for passedOver < len(c.connections) && len(c.queue) < crowdQueue {
+		waiting := c.connections[0]
+		c.connections = append(c.connections[1:], waiting)
+		for len(*waiting) > 0 && (*waiting)[0].route.isClosed {
+			*waiting = (*waiting)[1:]
+		}
+		if len(*waiting) == 0 {
+			passedOver++
+			continue
+		}
+		passedOver = 0
+		c.queue = append(c.queue, (*waiting)[0])
+		*waiting = (*waiting)[1:]
+	}
+}
+
+func (c *crowd) store(offers float64) {
+	c.credit = min(c.credit, 1) + offers
+	for c.credit >= 1 && len(c.queue) > 0 {
+		next := c.queue[0]
+		c.queue = c.queue[1:]
+		c.credit--
+		c.stored++
+		if c.isStored[next.offer.Item] {
+			c.copies++
+		}
+		c.isStored[next.offer.Item] = true
+		next.host.save(next.route, next.offer)
+	}
+}
+
+// longestWait returns the age of the oldest batch that is not saved.
+func (c *crowd) longestWait() (longest time.Duration) {
+	for _, host := range c.hosts {
+		oldest := host.box.Oldest(0)
+		if oldest != nil {
+			longest = max(longest, host.now.Sub(oldest.Made))
+		}
+	}
+	return longest
+}
+
+// R32. What each host does about a slow relay, the whole fleet does when a server is the cause.
+// All times are simulated.
+func TestAFleetRecoversFromAServerThatWasTooSlow(t *testing.T) {
+	t.Parallel()
+	const overload = 30 * time.Second
+	const capacityAfterwards = 1.3
+	for _, capacity := range []float64{0.9, 0.6, 0} {
+		c := newCrowd(t)
+		c.write(5*time.Second, 2)
+		c.write(overload, capacity)
+
+		// This is the time that the backlog would take if no batch ever went twice.
+		least := time.Duration(float64(overload) * (1 - capacity) / (capacityAfterwards - 1))
+		c.write(least+20*time.Second, capacityAfterwards)
+		if wait := c.longestWait(); wait > time.Second {
+			t.Errorf("after a capacity of %v, a batch has still waited for %v", capacity, wait)
+		}
+		if c.copies > c.stored/15 {
+			t.Errorf("with a capacity of %v, %d of %d offers were copies", capacity, c.copies, c.stored)
+		}
+		if c.directRoutes > crowdHosts/2 {
+			t.Errorf("with a capacity of %v, the hosts went direct %d times", capacity, c.directRoutes)
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package repair
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// A losingHolder holds nothing, and counts the losses that a test gives it.
+type losingHolder struct {
+	Holder
+	losses uint64
+}
+
+func (h *losingHolder) Losses() uint64       { return h.losses }
+func (h *losingHolder) Adopt(*trust.Cluster) {}
+
+// A machine that is resumed from a snapshot has its old memory beside its old disk. All that it
+// can notice of that is the pause.
+func TestATokenEndsWithAPauseOrALossBeforeRunHasNoticed(t *testing.T) {
+	world, holder := fixture.New(), new(losingHolder)
+	client := wire.NewClient(world.Cluster, wire.AsServer(world.Servers[0].Link()))
+	defer client.Close()
+	r := New(Config{Client: client, Holder: holder, Logger: slog.New(slog.DiscardHandler)})
+	defer r.fetcher.Close()
+
+	// The test takes the part of Run. Its context has ended, so that no peer is asked.
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	o := &owner{repairer: r, tracker: catchup.NewTracker(0), began: time.Now(), lastStep: time.Now()}
+	defer o.workers.Wait()
+	o.beginRound(ctx)
+	o.publish(0)
+
+	pause := func() catchup.Event {
+		o.lastStep = o.lastStep.Add(-2 * pausedAfter)
+		o.publish(0)
+		return catchup.Tick{}
+	}
+	loss := func() catchup.Event {
+		holder.losses++
+		o.losses = holder.losses
+		return catchup.FilesLost{}
+	}
+	for name, strike := range map[string]func() catchup.Event{"pause": pause, "loss": loss} {
+		before, _ := r.Token()
+		event := strike()
+		if _, isKnown := r.Token(); isKnown {
+			t.Errorf("it has a token at once after a %s", name)
+		}
+		o.step(ctx, event)
+		if after, _ := r.Token(); after == before {
+			t.Errorf("it has the same token after a %s", name)
+		}
+	}
+}

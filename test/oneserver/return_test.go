@@ -1,0 +1,240 @@
+package oneserver
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+var absence = flag.Duration("absence", 15*time.Second, "what the server misses before it returns")
+
+const (
+	// These are as with a real relay: it has so many bytes open at a server, and skips a share
+	// that it could not send before seven others had saved the batch.
+	window        = 8 << 20
+	shareOverhead = 210
+	savedAfter    = 50 * time.Millisecond
+
+	slice = 500 * time.Millisecond
+)
+
+// BenchmarkReturn kills a server under the fleet, and starts it again after an absence. It reports
+// how long the server then takes to store nearly all live shares, and how many holes it has by the end.
+// Its peers list what it has missed and serve none of it, so every stream stays unsettled (R16).
+func BenchmarkReturn(b *testing.B) {
+	f, server := makeServer(b)
+	server.start()
+	all := make([]*relay, *relays)
+	inTurn(all, func(n int) {
+		all[n] = newRelay(f, n)
+		all[n].connect(b.Context())
+		all[n].open()
+	})
+	began := time.Now()
+	inTurn(all, func(n int) { all[n].run(began, began.Add(warmUp)) })
+	server.kill()
+	inTurn(all, func(n int) { all[n].goOnWithoutServer() })
+	f.listed.Store(new(listOf(all)))
+
+	began = time.Now()
+	pid := server.start()
+	taken := &takenShares{began: began, slices: make([]sliceOfTime, *length/slice)}
+	var profiling sync.WaitGroup
+	defer profiling.Wait()
+	inTurn(all, func(n int) {
+		all[n].connect(b.Context())
+		if n == 0 {
+			profiling.Go(func() { server.profile("return", *length/2) })
+		}
+		(&returningRelay{relay: all[n], taken: taken}).run()
+	})
+	b.ReportMetric(cpuTime(pid).Seconds(), "cpu-s")
+	taken.report(b)
+}
+
+// goOnWithoutServer makes the batches of the absence.
+func (e *relay) goOnWithoutServer() {
+	var share wire.OfferedShare
+	now := time.Now()
+	for _, h := range e.hosts {
+		h.turnAt = now.Add(rand.N(epochLength) - *absence)
+		for ago := *absence; ago > 0; ago -= *linger {
+			e.share(&share, h, now.Add(-ago))
+			if h.last.End == chain.Turn {
+				e.begin(h)
+			}
+		}
+	}
+}
+
+// listOf returns the stretches of a server that has missed nothing.
+func listOf(all []*relay) (list []wire.StreamStretches) {
+	for _, e := range all {
+		for _, h := range e.hosts {
+			stretch := chain.Stretch{
+				Epochs:     chain.Range{First: 1, Last: h.epoch},
+				Whole:      true,
+				Checkpoint: h.last.Checkpoint,
+				Index:      h.last.Index,
+				Tip:        h.last.Fingerprint,
+				FirstSeq:   1,
+				NextSeq:    h.last.NextSeq(),
+			}
+			stream := chain.Stream{Host: h.enrollment.Host, Life: h.enrollment.Life}
+			list = append(list, wire.StreamStretches{Stream: stream, Stretches: []chain.Stretch{stretch}})
+		}
+	}
+	slices.SortFunc(list, func(a, b wire.StreamStretches) int { return a.Stream.Compare(b.Stream) })
+	return list
+}
+
+// takenShares counts what becomes of the live shares, by the time at which they were due.
+type takenShares struct {
+	began  time.Time
+	slices []sliceOfTime
+	holes  atomic.Int64
+}
+
+type sliceOfTime struct{ due, stored atomic.Int64 }
+
+func (t *takenShares) report(b *testing.B) {
+	var untilLive time.Duration
+	var percents string
+	for i := range t.slices {
+		percent := 100 * t.slices[i].stored.Load() / max(t.slices[i].due.Load(), 1)
+		percents += fmt.Sprint(" ", percent)
+		if percent < 95 {
+			untilLive = time.Duration(i+1) * slice
+		}
+	}
+	b.Logf("percent stored, for each %v from the start:%s", slice, percents)
+	b.ReportMetric(untilLive.Seconds(), "s-to-live")
+	b.ReportMetric(float64(t.holes.Load())/float64(*hosts), "holes/host")
+}
+
+// A returningRelay never waits for the server, which the others can do without.
+type returningRelay struct {
+	*relay
+	taken *takenShares
+	open  atomic.Int64 // bytes
+
+	sentMu sync.Mutex
+	sent   []sentPart // by number
+}
+
+type sentPart struct {
+	host  *host
+	size  int64
+	slice *sliceOfTime // nil for a checkpoint
+}
+
+func (e *returningRelay) run() {
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer e.conn.Close()
+	reading.Go(e.readAnswers)
+
+	var share wire.OfferedShare
+	began := e.taken.began
+	gap := *linger / time.Duration(len(e.hosts))
+	for made := 0; time.Duration(made)*gap < *length; made++ {
+		sinceStart := time.Duration(made) * gap
+		due := began.Add(sinceStart)
+		if time.Until(due) > 0 {
+			e.flush()
+			time.Sleep(*tick)
+		}
+		h := e.hosts[made%len(e.hosts)]
+		e.share(&share, h, due)
+		e.offerOrSkip(h, &share, due, &e.taken.slices[sinceStart/slice])
+		if h.last.End == chain.Turn {
+			e.begin(h)
+		}
+	}
+	e.flush()
+	time.Sleep(2 * time.Second) // for the last answers
+}
+
+func (e *returningRelay) offerOrSkip(h *host, share *wire.OfferedShare, due time.Time, slice *sliceOfTime) {
+	slice.due.Add(1)
+	for e.open.Load() >= window && time.Since(due) < savedAfter {
+		e.flush()
+		time.Sleep(*tick)
+	}
+	if time.Since(due) >= savedAfter {
+		h.wasSkipped = true
+		return
+	}
+	if h.wasSkipped {
+		h.wasSkipped = false
+		e.taken.holes.Add(1)
+	}
+
+	if h.boundEpoch != h.epoch {
+		h.boundEpoch = h.epoch
+		h.trail = wire.Trail{}
+		e.queueShares()
+		e.note(sentPart{host: h, size: chain.MaxCheckpoint})
+		must(e.conn.Queue(h.checkpoint))
+	}
+	if h.wasRefused.Swap(false) {
+		h.trail = wire.Trail{}
+	}
+	e.note(sentPart{host: h, size: int64(shareOverhead + len(share.Share.Data)), slice: slice})
+	e.shares.Shares = h.trail.Append(e.shares.Shares, h.slot, share)
+	if len(e.shares.Shares) > wire.MaxOffer/2 {
+		e.flush()
+	}
+}
+
+func (e *returningRelay) note(part sentPart) {
+	e.open.Add(part.size)
+	e.sentMu.Lock()
+	defer e.sentMu.Unlock()
+	e.sent = append(e.sent, part)
+}
+
+func (e *returningRelay) flush() {
+	e.queueShares()
+	must(e.conn.Flush())
+}
+
+// readAnswers returns once the connection is closed.
+func (e *returningRelay) readAnswers() {
+	for {
+		frame, err := e.conn.Receive()
+		if err != nil {
+			return
+		}
+		if frame.Kind == wire.KindRefusal {
+			var refusal wire.Refusal
+			must(frame.Decode(&refusal))
+			e.answered(refusal.ID).host.wasRefused.Store(true)
+			e.taken.holes.Add(1)
+			continue
+		}
+		var ack wire.Ack
+		must(frame.Decode(&ack))
+		for _, id := range ack.IDs {
+			part := e.answered(id)
+			if part.slice != nil {
+				part.slice.stored.Add(1)
+			}
+		}
+	}
+}
+
+func (e *returningRelay) answered(id uint64) sentPart {
+	e.sentMu.Lock()
+	defer e.sentMu.Unlock()
+	e.open.Add(-e.sent[id].size)
+	return e.sent[id]
+}
