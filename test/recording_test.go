@@ -23,7 +23,7 @@ import (
 // texts in its output.
 func investigate(t *testing.T, c *cluster.Cluster, exit int, args []string, wants ...string) (output string) {
 	t.Helper()
-	out := labtest.Run(t, nil, c.Programs.Shardwitness(), append(args, "--cluster", c.File(), "--identity", c.Investigator())...)
+	out := runAsInvestigator(t, c, args...)
 	output = string(out.Stdout) + string(out.Stderr)
 	if out.Exit != exit {
 		t.Errorf("%s exited with %d, not %d:\n%s", args, out.Exit, exit, output)
