@@ -1,5 +1,3 @@
-//go:build pending
-
 package store
 
 import (
@@ -8,10 +6,9 @@ import (
 	"testing"
 )
 
-// A crash in a merge, after the rename, leaves the segments that it replaces. The next start removes
-// them gently, and the pacer for that looks at the view, which there is none of yet. So the start
-// panics, once for each of them that has 2 MiB or more. The tests of crashes miss it, since only
-// the real file system is treated gently.
+// A crash in a merge, after the rename, leaves the segments that it replaces, and the next start
+// removes them. The other tests of crashes do not cover large ones, since only on the real file
+// system is a file of 2 MiB or more freed a piece at a time.
 func TestAStartRemovesLargeSegmentsThatAMergeHasLeft(t *testing.T) {
 	dir, h, m := t.TempDir(), newHost(0), model{}
 	s := open(t, dir, Options{manual: true, FanIn: 2})
