@@ -1,0 +1,15 @@
+# A flood's backlog had no bound until a run's first save
+
+Fixed.
+
+**How it showed.** `TestAFloodOverASlowLinkLeavesOnlyAShortBacklog` failed once under the race detector: "23261988 bytes are unsaved", where 20 MiB are allowed.
+
+**Cause.** The gauge that keeps one input from delaying the others (R27) steps aside in an outage, which it dates from the last moment at which something was saved or nothing waited.
+A run begins with its checkpoint unsaved, so there was no such moment, and the gauge saw an outage that had begun in the year 1. A flood was then bounded only by the buffer.
+The test failed whenever the flood had 20 MiB sealed before the first receipts came.
+
+**Fix.** An outage is dated from the gauge's first look at the earliest (`backlogGauge.look`).
+
+**Cost.** A run that begins in an outage now treats it like any other: beyond 4 MiB of backlog, a loud input that can wait does so for up to 10 s, and one that cannot is refused for up to 1.5 s.
+
+**Test.** `TestAFloodLeavesOnlyAShortBacklogBeforeTheFirstSave`, in `emitter`.
