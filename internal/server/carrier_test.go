@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -263,16 +264,49 @@ func (c *carrier) expectHangUp() {
 	}
 }
 
-// withStuckDisk returns a function that makes server 0's next large commit wait, and one that
-// lets it go on.
-func (b *bench) withStuckDisk() (stick, free func()) {
-	disk := faultfs.New()
+// A stuckDisk makes the next large commit of server 0 wait. It claims to have room, as a disk does
+// that has filled a moment ago, so the server takes the offer for that commit.
+//
+// The server measures its disk every second. While it is told that there is room, it takes offers
+// again after each measurement, until its next write fails.
+type stuckDisk struct {
+	*faultfs.FS
+	isTruthful      atomic.Bool
+	truthfulAnswers atomic.Int64
+}
+
+func (b *bench) withStuckDisk() *stuckDisk {
+	disk := &stuckDisk{FS: faultfs.New()}
 	b.tune = func(i int, c *server.Config) {
 		if i == 0 {
-			c.Store.FS = fullDisk{disk}
+			c.Store.FS = disk
 		}
 	}
-	return func() { disk.SetCapacity(disk.Used()) }, func() { disk.SetCapacity(1 << 40) }
+	return disk
+}
+
+func (d *stuckDisk) stick() { d.SetCapacity(d.Used()) }
+
+func (d *stuckDisk) free() {
+	d.SetCapacity(1 << 40)
+	d.isTruthful.Store(false)
+}
+
+func (d *stuckDisk) Space(string) (free, total int64, err error) {
+	if d.isTruthful.Load() {
+		d.truthfulAnswers.Add(1)
+		return 0, 1 << 40, nil
+	}
+	return 1 << 40, 1 << 40, nil
+}
+
+// awaitRefusals returns once a commit is stuck, and server 0 will refuse offers until the disk is freed.
+func (b *bench) awaitRefusals(disk *stuckDisk) {
+	b.t.Helper()
+	b.eventually("the disk is full", func() bool { return b.servers[0].Status().DiskFull })
+	disk.isTruthful.Store(true)
+	// The server has taken note of one answer by the time that it asks for the next.
+	b.eventually("the disk is measured", func() bool { return disk.truthfulAnswers.Load() >= 2 })
 }
 
 func TestSharesThatFollowEachOtherAreStoredInAnyMixOfSlots(t *testing.T) {
@@ -389,7 +423,7 @@ func TestACrowdOfNewStreamsIsNotRefusedForItsBacklogs(t *testing.T) {
 // Showing a rival means reading it, and so waiting until it is on the disk.
 func TestAStreamThatWaitsForTheDiskDoesNotHoldUpTheOthers(t *testing.T) {
 	forBothCarriers(t, func(b *bench, me *wire.Credentials) {
-		stick, free := b.withStuckDisk()
+		disk := b.withStuckDisk()
 		b.start(all[:7]...)
 		b.ready(0)
 		h, other := b.Enroll("web-1", 1), b.Enroll("web-2", 1)
@@ -398,7 +432,7 @@ func TestAStreamThatWaitsForTheDiskDoesNotHoldUpTheOthers(t *testing.T) {
 		c.saves(h.Begin(), othersCheckpoint)
 		copied := clone(h)
 
-		stick()
+		disk.stick()
 		first := h.Batch(chain.More, make([]byte, 1<<20))
 		waiting := c.offer(first, copied.Batch(chain.More, []byte("a thief's")))
 		// These are more than a queue holds, and each follows the one before.
@@ -417,7 +451,7 @@ func TestAStreamThatWaitsForTheDiskDoesNotHoldUpTheOthers(t *testing.T) {
 		c.expectRefusal(behindIDs[len(behindIDs)-2], wire.CodeLater)
 		c.expectRefusal(behindIDs[len(behindIDs)-1], wire.CodeLater)
 
-		free()
+		disk.free()
 		if shown := c.expectRefusal(waiting[1], wire.CodeRival).Rival.Header; shown.Fingerprint != first.Fingerprint {
 			b.t.Errorf("the refusal shows %+v", shown)
 		}
@@ -435,7 +469,7 @@ func TestAStreamThatWaitsForTheDiskDoesNotHoldUpTheOthers(t *testing.T) {
 
 func TestAWordListsWhatIsHeldOnceThatIsDurable(t *testing.T) {
 	forBothCarriers(t, func(b *bench, me *wire.Credentials) {
-		stick, free := b.withStuckDisk()
+		disk := b.withStuckDisk()
 		b.start(all[:7]...)
 		b.ready(0)
 		h := b.Enroll("web-1", 1)
@@ -445,17 +479,17 @@ func TestAWordListsWhatIsHeldOnceThatIsDurable(t *testing.T) {
 		c.saves(checkpoint, batches[0], batches[1], batches[4], batches[5])
 		c.expectHeld(c.askHeld(checkpoint), checkpoint, chain.Range{First: 0, Last: 2}, chain.Range{First: 5, Last: 6})
 
-		stick()
+		disk.stick()
 		c.offer(h.Batch(chain.More, make([]byte, 1<<20)))
 		asked := c.askHeld(checkpoint)
 		c.ping()
-		b.eventually("the disk is full", func() bool { return b.servers[0].Status().DiskFull })
+		b.awaitRefusals(disk)
 		// A stream's requests are taken in order, so the question has been by the time that this is refused.
 		c.expectRefusal(c.offer(h.Batch(chain.More, []byte("entry")))[0], wire.CodeLater)
 		if c.isAnswered(asked) {
 			b.t.Fatalf("with a batch that is not durable, the answer is %+v", c.words[asked])
 		}
-		free()
+		disk.free()
 		c.expectHeld(asked, checkpoint, chain.Range{First: 0, Last: 2}, chain.Range{First: 5, Last: 7})
 
 		b.stop(0)

@@ -315,8 +315,8 @@ func (b *bench) playPeers(script func(wire.Kind) []wire.Message) {
 		}
 	}
 	for _, peer := range all[1:] {
+		door := b.doors[peer].open(ctx)
 		go func() {
-			door := b.doors[peer].open(ctx)
 			for raw, err := door.Accept(); err == nil; raw, err = door.Accept() {
 				go play(raw, peer)
 			}

@@ -38,7 +38,7 @@ type bench struct {
 	t       testing.TB
 	dir     string
 	machine machine.Machine
-	doors   [disperse.Servers]*door
+	doors   [disperse.Servers]door
 	servers [disperse.Servers]*server.Server
 	stops   [disperse.Servers]func()
 	tune    func(index int, c *server.Config)
@@ -60,67 +60,6 @@ func (c *stateChanges) Handle(_ context.Context, r slog.Record) error {
 	return nil
 }
 
-// A door hands connections to the server that is up, and hangs up otherwise.
-type door struct {
-	net.Listener
-	conns  chan net.Conn
-	opened atomic.Pointer[entrance] // the latest
-}
-
-// open returns what a server listens on until ctx ends.
-func (d *door) open(ctx context.Context) *entrance {
-	e := &entrance{d, ctx}
-	d.opened.Store(e)
-	return e
-}
-
-// admit waits for as long as a server is up, however slow that is to accept.
-func (d *door) admit(c net.Conn) {
-	for {
-		select {
-		case d.conns <- c:
-			return
-		case <-time.After(50 * time.Millisecond):
-		}
-		e := d.opened.Load()
-		if e == nil || e.ctx.Err() != nil {
-			c.Close()
-			return
-		}
-	}
-}
-
-type entrance struct {
-	*door
-	ctx context.Context
-}
-
-func (e entrance) Close() error { return nil }
-
-func (e entrance) Accept() (net.Conn, error) {
-	select {
-	case c := <-e.conns:
-		return c, nil
-	case <-e.ctx.Done():
-		return nil, net.ErrClosed
-	}
-}
-
-func newDoor(t testing.TB) *door {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { l.Close() })
-	d := &door{Listener: l, conns: make(chan net.Conn)}
-	go func() {
-		for c, err := l.Accept(); err == nil; c, err = l.Accept() {
-			go d.admit(c)
-		}
-	}()
-	return d
-}
-
 func newBench(t *testing.T) *bench {
 	t.Parallel()
 	return newSerialBench(t)
@@ -130,8 +69,9 @@ func newSerialBench(t testing.TB) *bench {
 	b := &bench{t: t, dir: t.TempDir(), machine: machine.Real{}}
 	var addresses []string
 	for i := range b.doors {
-		b.doors[i] = newDoor(t)
-		addresses = append(addresses, b.doors[i].Addr().String())
+		port := newPort(t)
+		b.doors[i] = port
+		addresses = append(addresses, port.address)
 	}
 	b.World = fixture.New(addresses...)
 	t.Cleanup(func() { b.stop(all...) })
@@ -143,18 +83,18 @@ func newSerialBench(t testing.TB) *bench {
 func onSimulatedTime(t *testing.T, test func(*testing.T, *bench)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		simulated := &pipedMachine{disk: faultfs.New(), doors: map[string]*door{}}
+		simulated := &pipedMachine{disk: faultfs.New(), doors: map[string]*pipeDoor{}}
 		b := &bench{t: t, dir: "/data", machine: simulated}
 		var addresses []string
 		for i := range b.doors {
-			b.doors[i] = &door{conns: make(chan net.Conn)}
 			addresses = append(addresses, fmt.Sprintf("10.0.0.%d:7400", i+1))
-			simulated.doors[addresses[i]] = b.doors[i]
+			simulated.doors[addresses[i]] = new(pipeDoor)
+			b.doors[i] = simulated.doors[addresses[i]]
 		}
 		b.World = fixture.New(addresses...)
 		t.Cleanup(func() {
 			b.stop(all...)
-			time.Sleep(time.Minute) // for the doors, and whatever else is winding down
+			time.Sleep(time.Minute) // for whatever is winding down
 		})
 		test(t, b)
 	})
@@ -164,7 +104,7 @@ func onSimulatedTime(t *testing.T, test func(*testing.T, *bench)) {
 type pipedMachine struct {
 	machine.Real
 	disk  *faultfs.FS
-	doors map[string]*door // by address
+	doors map[string]*pipeDoor // by address
 }
 
 func (m *pipedMachine) Disk() durable.FS { return m.disk }
@@ -172,9 +112,7 @@ func (m *pipedMachine) Disk() durable.FS { return m.disk }
 func (m *pipedMachine) ProcessorTime() time.Duration { return 0 }
 
 func (m *pipedMachine) Dial(_ context.Context, _ *net.Dialer, address string) (net.Conn, error) {
-	near, far := net.Pipe()
-	go m.doors[address].admit(far)
-	return near, nil
+	return m.doors[address].call()
 }
 
 // allow replaces the cluster's allowances. No server may have started.
@@ -209,7 +147,7 @@ func (b *bench) start(servers ...int) {
 		}
 		listener := b.doors[i].open(ctx)
 		go func() { served <- serve(ctx, listener) }()
-		b.servers[i], b.stops[i] = s, func() { cancel(); <-served; s.Close() }
+		b.servers[i], b.stops[i] = s, func() { cancel(); listener.Close(); <-served; s.Close() }
 	}
 }
 
