@@ -233,8 +233,10 @@ func TestShortFreezesAddUp(t *testing.T) {
 // A closed terminal, or a script that rotates logs, must not look like a crash.
 func TestAHangUpStopsTheStreamCleanly(t *testing.T) {
 	t.Parallel()
+	// Under nohup the emitter would inherit that SIGHUP is ignored. A signal that this process
+	// catches has its default action in a child.
 	if signal.Ignored(syscall.SIGHUP) {
-		t.Skip("the emitter would inherit that SIGHUP is ignored")
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
 	}
 	c := labtest.Up(t, "web-1")
 	r := newEmitRig(t, c, "web-1")
