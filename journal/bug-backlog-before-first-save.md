@@ -8,8 +8,8 @@ Fixed.
 A run begins with its checkpoint unsaved, so there was no such moment, and the gauge saw an outage that had begun in the year 1. A flood was then bounded only by the buffer.
 The test failed whenever the flood had 20 MiB sealed before the first receipts came.
 
-**Fix.** An outage is dated from the gauge's first look at the earliest (`backlogGauge.look`).
+**Fix.** An outage is dated from the gauge's first look at the earliest (`backlogGauge.look`). A run that inherits a long backlog is taken to begin in an outage, as far as inputs that cannot wait are concerned, so they lose nothing by a restart.
 
-**Cost.** A run that begins in an outage now treats it like any other: beyond 4 MiB of backlog, a loud input that can wait does so for up to 10 s, and one that cannot is refused for up to 1.5 s.
+**Cost.** A run that begins in an outage now treats it like any other: beyond 4 MiB of backlog, a loud input that can wait does so for up to 10 s.
 
-**Test.** `TestAFloodLeavesOnlyAShortBacklogBeforeTheFirstSave`, in `emitter`.
+**Test.** `TestAFloodLeavesOnlyAShortBacklogBeforeTheFirstSave`, in `emitter`, and `TestARestartInAnOutageCostsAnInputThatCannotWaitNothing`, in `internal/host/batching`.

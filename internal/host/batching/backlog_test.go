@@ -30,3 +30,17 @@ func TestAnOutageCostsAnInputThatCannotWaitNothingWhileItLasts(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartInAnOutageCostsAnInputThatCannotWaitNothing(t *testing.T) {
+	const inherited, loud = 10 * leastBacklog, 10 * leastShareOfSaving
+	var gauge backlogGauge
+	start := time.Unix(1e9, 0)
+	gauge.look(start, 0, inherited)
+	for passed := time.Millisecond; passed < time.Minute; passed += 100 * time.Millisecond {
+		now := start.Add(passed)
+		gauge.look(now, 0, inherited)
+		if gauge.holdsBack(now, inherited, 2, loud, false) {
+			t.Fatalf("it was refused after %v", passed)
+		}
+	}
+}
