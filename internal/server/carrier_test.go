@@ -264,19 +264,19 @@ func (c *carrier) expectHangUp() {
 	}
 }
 
-// A stuckDisk makes the next large commit of server 0 wait. It claims to have room, as a disk does
+// A fillingDisk makes the next large commit of server 0 wait. It claims to have room, as a disk does
 // that has filled a moment ago, so the server takes the offer for that commit.
 //
 // The server measures its disk every second. While it is told that there is room, it takes offers
 // again after each measurement, until its next write fails.
-type stuckDisk struct {
+type fillingDisk struct {
 	*faultfs.FS
 	isTruthful      atomic.Bool
 	truthfulAnswers atomic.Int64
 }
 
-func (b *bench) withStuckDisk() *stuckDisk {
-	disk := &stuckDisk{FS: faultfs.New()}
+func (b *bench) withStuckDisk() *fillingDisk {
+	disk := &fillingDisk{FS: faultfs.New()}
 	b.tune = func(i int, c *server.Config) {
 		if i == 0 {
 			c.Store.FS = disk
@@ -285,14 +285,14 @@ func (b *bench) withStuckDisk() *stuckDisk {
 	return disk
 }
 
-func (d *stuckDisk) stick() { d.SetCapacity(d.Used()) }
+func (d *fillingDisk) stick() { d.SetCapacity(d.Used()) }
 
-func (d *stuckDisk) free() {
+func (d *fillingDisk) free() {
 	d.SetCapacity(1 << 40)
 	d.isTruthful.Store(false)
 }
 
-func (d *stuckDisk) Space(string) (free, total int64, err error) {
+func (d *fillingDisk) Space(string) (free, total int64, err error) {
 	if d.isTruthful.Load() {
 		d.truthfulAnswers.Add(1)
 		return 0, 1 << 40, nil
@@ -301,7 +301,7 @@ func (d *stuckDisk) Space(string) (free, total int64, err error) {
 }
 
 // awaitRefusals returns once a commit is stuck, and server 0 will refuse offers until the disk is freed.
-func (b *bench) awaitRefusals(disk *stuckDisk) {
+func (b *bench) awaitRefusals(disk *fillingDisk) {
 	b.t.Helper()
 	b.eventually("the disk is full", func() bool { return b.servers[0].Status().DiskFull })
 	disk.isTruthful.Store(true)
