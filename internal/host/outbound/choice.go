@@ -141,7 +141,12 @@ func (o *Outbox) closeRoute(r *Route, now time.Time) {
 
 	o.effects.Closed = append(o.effects.Closed, r)
 	o.reviewAllHostsAt(now) // a survey may have been waiting for it
-	o.race.spareWins = 0
+
+	// The direct route races against all relays together, which are replaced every few seconds.
+	directKeepsItsWins := r == o.main && o.spare != nil && o.spare.IsDirect()
+	if !directKeepsItsWins {
+		o.race.spareWins = 0
+	}
 	if r == o.main {
 		o.main = nil
 	} else {
@@ -361,6 +366,7 @@ func (o *Outbox) FallBack(now time.Time) {
 	}
 	o.spare = o.openRoute(trust.Relay{}, now)
 	o.spare.isFallBack = true
+	o.race.relaysSilentSince = now
 	o.spare.DialSpread = o.fleetSpread()
 	o.spare.wasSlow = true // it gets one offer until it has shown that the servers are up
 }

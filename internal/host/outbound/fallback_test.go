@@ -1,5 +1,3 @@
-//go:build pending
-
 package outbound
 
 import (
@@ -10,8 +8,6 @@ import (
 
 // R32. No relay ever saves anything, and the servers need some time for each save. The host has to
 // go direct after its turn and a few of those saves, however often it replaces its relays meanwhile.
-//
-// This is why TestAHostOutlivesRelaysThatAreAllHostile fails on a busy machine.
 func TestAHostGoesDirectAlthoughTheServersAreSlow(t *testing.T) {
 	t.Parallel()
 	for name, hostile := range map[string]time.Duration{"silent": never, "giving up": givesUp} {
