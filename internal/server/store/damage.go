@@ -52,8 +52,13 @@ func (s *Store) hurt(f *file, loss Loss, what string, mark func()) {
 	a := &s.account
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if f.retired.Load() {
+		// Its records are in another file. A reader who still has its parts must find it
+		// missing and look again, and a mark would have that reader pass over them.
+		return
+	}
 	if !s.view.Load().has(f) {
-		f.mark(mark) // nobody reads it yet, or any more
+		f.mark(mark) // nobody reads it yet
 		return
 	}
 	if !f.hurt.Load() {

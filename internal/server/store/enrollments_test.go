@@ -1,11 +1,15 @@
 package store
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -53,5 +57,58 @@ func TestEnrollmentsAreReadFromALogThatIsRewrittenMeanwhile(t *testing.T) {
 				t.Fatalf("the stream's enrollments are %x, want %x", got, want)
 			}
 		})
+	}
+}
+
+// withIndexesOfTheFirstKind closes a store, gives its segments indexes that name no enrollments,
+// and opens it again.
+func withIndexesOfTheFirstKind(t *testing.T, s *Store) *Store {
+	t.Helper()
+	for _, f := range s.view.Load().segments {
+		out, err := s.fs.Open(s.path(f), durable.Write)
+		must(t, err)
+		w := &segmentWriter{file: &file{id: f.id, segmentInfo: f.segmentInfo}, out: out, pace: s.unpaced(), buf: make([]byte, 0, ioChunk)}
+		_, err = s.eachIndex(f, s.unpaced(), func(x *index, _ extent) error {
+			b := x.stream.Append(beginFrame(nil, f.id, kindFirstIndex))
+			b = codec.Uvarint(codec.I64(b, x.written), len(x.pieces))
+			for _, p := range x.pieces {
+				b = p.span.AppendLinked(codec.Varint(codec.Uvarint(b, p.epoch), x.written-p.received))
+				b = codec.U32(appendExtents(b, p.extents), p.sum)
+			}
+			w.cluster = append(w.cluster, endFrame(b, 0)...)
+			return nil
+		})
+		must(t, errors.Join(err, w.finish(), out.Close()))
+	}
+	must(t, s.Close())
+	must(t, os.RemoveAll(filepath.Join(s.dir, catalogueDir)))
+	s = open(t, s.dir, s.opts)
+	must(t, s.verifySegments())
+	return s
+}
+
+func TestIndexesOfTheFirstKindAreReadAndAMergeAddsTheirEnrollments(t *testing.T) {
+	t.Parallel()
+	s, h, m := open(t, t.TempDir(), Options{manual: true, FanIn: 2}), newHost(0), model{}
+	for range 2 {
+		records := h.epochs(2, 2)
+		m.add(records...)
+		must(t, s.Append(records))
+		settle(t, s)
+	}
+	s = withIndexesOfTheFirstKind(t, s)
+	namesEnrollment := func() bool {
+		checkpoints, err := s.checkpointsIn(h.stream, chain.Everything)
+		must(t, err)
+		return checkpoints[0].enrollment != nil
+	}
+	m.check(t, s)
+	if s.Losses() > 0 || namesEnrollment() {
+		t.Fatal("they are not read as what they are:", s.TakeLosses())
+	}
+	must(t, s.mergeSegments())
+	m.check(t, s)
+	if !namesEnrollment() {
+		t.Fatal("the merged index names no enrollment")
 	}
 }

@@ -22,18 +22,21 @@ const (
 	kindCheckpoint byte = iota + 1
 	kindShare
 	kindCommit
-	kindIndex
+	kindFirstIndex // an index that names no enrollments; it is only read
 	kindLogEnd
 	kindDirectory
 	kindTrailer
 	kindCuts
 	kindScrub
+	kindIndex
 )
 
 var (
 	errDamaged = errors.New("stored bytes are damaged")
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
+
+func isIndex(kind byte) bool { return kind == kindIndex || kind == kindFirstIndex }
 
 func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 

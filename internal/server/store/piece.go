@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 const (
@@ -33,6 +34,9 @@ type piece struct {
 	epoch    uint32
 	received int64      // of its newest share
 	span     chain.Span // of a checkpoint, its LinkedSpan
+
+	// enrollment is that of a checkpoint in a segment. It is nil in a log, and in an index of the first kind.
+	enrollment *trust.Digest
 
 	file    *file    // nil if it is in memory
 	extents []extent // in a segment, its block; in a log, a frame for each record
@@ -100,8 +104,28 @@ func (x *index) appendFrame(b []byte, id uint64) []byte {
 		p := &x.pieces[i]
 		b = p.span.AppendLinked(codec.Varint(codec.Uvarint(b, p.epoch), x.written-p.received))
 		b = codec.U32(appendExtents(b, p.extents), p.sum)
+		if p.isCheckpoint() {
+			b = appendEnrollment(b, p.enrollment)
+		}
 	}
 	return endFrame(b, start)
+}
+
+func appendEnrollment(b []byte, enrollment *trust.Digest) []byte {
+	b = codec.Bool(b, enrollment != nil)
+	if enrollment == nil {
+		return b
+	}
+	return append(b, enrollment[:]...)
+}
+
+func readEnrollment(r *codec.Reader) *trust.Digest {
+	if !r.Bool() {
+		return nil
+	}
+	enrollment := new(trust.Digest)
+	r.Fill(enrollment[:])
+	return enrollment
 }
 
 // parseIndex decodes the frame at the front of b, which was read from f.
@@ -109,7 +133,11 @@ func parseIndex(b []byte, f *file) (*index, error) { return new(index).parse(b, 
 
 // parse is parseIndex in the memory that x already has.
 func (x *index) parse(b []byte, f *file) (*index, error) {
-	r := frameFields(b, f.id, kindIndex)
+	kind, fields, _ := parseFrame(b, f.id)
+	if !isIndex(kind) {
+		return nil, errDamaged
+	}
+	r := codec.NewReader(fields)
 	x.stream.Read(r)
 	x.written = r.I64()
 	n := r.Count(maxFrame, 80)
@@ -119,6 +147,10 @@ func (x *index) parse(b []byte, f *file) (*index, error) {
 		p.file, p.epoch, p.received = f, uint32(r.Uvarint(math.MaxUint32)), x.written-r.Varint()
 		p.span.ReadLinked(r)
 		p.extents, p.sum, p.size = readExtents(r, p.extents), r.U32(), 0
+		p.enrollment = nil
+		if p.isCheckpoint() && kind == kindIndex {
+			p.enrollment = readEnrollment(r)
+		}
 		for _, e := range p.extents {
 			p.size += e.length
 		}

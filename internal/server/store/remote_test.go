@@ -259,6 +259,7 @@ func TestAPurgeWaitsUntilTheRemoteStoreShowsWhoseStreamItIs(t *testing.T) {
 	o.Remote.Timeout = 500 * time.Millisecond
 	s := open(t, t.TempDir(), o)
 	history(t, s, h)
+	s = withIndexesOfTheFirstKind(t, s) // any other index says whose it is
 	must(t, s.moveSegments())
 
 	remote.state.Store(down)

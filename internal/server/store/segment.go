@@ -125,6 +125,9 @@ func (w *segmentWriter) endRun() {
 
 func (w *segmentWriter) addBlock(p piece, block []byte) {
 	p.extents, p.sum = []extent{w.write(block)}, checksum(block)
+	if p.isCheckpoint() && p.enrollment == nil {
+		p.enrollment = enrollmentOf(block)
+	}
 	w.index.pieces = append(w.index.pieces, p)
 }
 
@@ -227,7 +230,7 @@ func (s *Store) salvage(f *file, size int64, pace pacer) (found []extent, err er
 			at += int64(min(skipDamage(b, f.id), len(b)-frameHeader+1))
 		} else if b, err = in.get(extent{at, frameHeader + n}); err != nil {
 			return nil, err
-		} else if kind, _, length := parseFrame(b, f.id); kind == kindIndex {
+		} else if kind, _, length := parseFrame(b, f.id); isIndex(kind) {
 			found, at = append(found, extent{at, int64(length)}), at+int64(length)
 		} else {
 			at++

@@ -1,9 +1,11 @@
-//go:build integration && pending
+//go:build integration
 
 package store
 
 import (
 	"errors"
+	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,9 +14,8 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
-// "A server drops nothing of a stream whose oldest or newest epoch is of an enrollment that no
-// order names" (R27). But if the holder's epochs have all moved, a restarted store reads none of
-// its checkpoints. It takes a twin's epoch, and a purge of that twin deletes what the holder saved.
+// A server drops nothing of a stream whose oldest or newest epoch is of an enrollment that no order
+// names (R27). That must hold too if all of the holder's epochs have moved, and the server has restarted.
 func TestAPurgeOfATwinSparesAHolderWhoseEpochsHaveMoved(t *testing.T) {
 	remote, dir, h, saved := startS3(t), t.TempDir(), newHost(0), model{}
 	s := open(t, dir, remote.options())
@@ -40,8 +41,53 @@ func TestAPurgeOfATwinSparesAHolderWhoseEpochsHaveMoved(t *testing.T) {
 	}
 }
 
-// Segments move by when they were written here. So a server with a new disk, or a new bucket, has to
-// hold all 90 days on a local disk that is meant for seven, and is full although its bucket is empty.
+// Writes wait for the answer, and a purge deletes by it. So it must depend neither on the remote
+// store nor on its objects, which may come back.
+func TestAMovedStreamsEnrollmentIsKnownWithoutItsObjects(t *testing.T) {
+	t.Parallel()
+	remote, dir, h := startS3(t), t.TempDir(), newHost(0)
+	s := open(t, dir, remote.options())
+	records := h.epochs(3, 2)
+	must(t, s.Append(records))
+	settle(t, s)
+	must(t, errors.Join(s.moveSegments(), s.Close()))
+	must(t, os.Remove(remote.segments("server")[0]))
+
+	s = open(t, dir, remote.options())
+	must(t, s.checkObjects())
+	remote.state.Store(down)
+	s.SetPolicy(&trust.Cluster{Purges: []trust.Purge{{Host: h.stream.Host, Life: h.stream.Life, Enrollment: trust.Digest{1}, FromEpoch: 1}}})
+	must(t, s.freePurged())
+	known, err := s.Enrollments(h.stream)
+	must(t, err)
+	if want := records[0].Checkpoint.Enrollment.Digest(); !slices.Equal(known, []trust.Digest{want}) {
+		t.Errorf("the enrollments are %x, want %x", known, want)
+	}
+	if s.Last(h.stream) != h.epoch {
+		t.Error("the purge of another enrollment has hidden the stream")
+	}
+}
+
+func TestAnEnrollmentThatNoIndexNamesIsReadFromTheRemoteStore(t *testing.T) {
+	t.Parallel()
+	remote, h := startS3(t), newHost(0)
+	s := open(t, t.TempDir(), remote.options())
+	must(t, s.Append(h.epochs(3, 2)))
+	settle(t, s)
+	s = withIndexesOfTheFirstKind(t, s)
+	must(t, s.moveSegments())
+
+	remote.state.Store(down)
+	if known, err := s.Enrollments(h.stream); !errors.Is(err, ErrRemote) {
+		t.Fatalf("with the remote store down, the enrollments are %x (%v)", known, err)
+	}
+	remote.state.Store(up)
+	if known, err := s.Enrollments(h.stream); err != nil || len(known) != 1 {
+		t.Fatalf("the enrollments are %x (%v)", known, err)
+	}
+}
+
+// A server with a new disk, or a new bucket, refills 90 days by way of a local disk that is meant for seven.
 func TestARefillLargerThanTheLocalDiskMovesOn(t *testing.T) {
 	remote, disk, h := startS3(t), faultfs.New(), newHost(0)
 	disk.SetCapacity(8 << 20)
@@ -59,14 +105,15 @@ func TestARefillLargerThanTheLocalDiskMovesOn(t *testing.T) {
 	}
 }
 
-// The time of a commit never goes back while the process runs. After one commit under a clock that is
-// ahead, all later ones bear that time, and their segments stay on the local disk until it has come.
+// One commit under a clock that is ahead must not date all later ones, whose segments would then stay
+// on the local disk until that time has come.
 func TestAClockThatWasAheadForAMomentKeepsNothingElseFromMoving(t *testing.T) {
 	remote, h, now := startS3(t), newHost(0), today
 	o := clockAt(func() time.Time { return now })
 	o.Remote = remote.remote
 	o.Remote.After = 7 * day
-	s := open(t, t.TempDir(), o)
+	o.FS = faultfs.New() // it is nearly empty, so nothing moves for lack of room
+	s := open(t, "/data", o)
 	write := func(at time.Time) {
 		now = at
 		must(t, s.Append(h.epochs(1, 1)))

@@ -1,5 +1,3 @@
-//go:build pending
-
 package store
 
 import (
@@ -24,9 +22,8 @@ func (d *lateStatDisk) Stat(name string) (durable.Info, error) {
 	return d.FS.Stat(name)
 }
 
-// The look at the files takes the view, and then looks each file up. If one is replaced in
-// between, it is marked as gone. A reader that has looked up its parts before then passes over
-// that file as lost, where it should look again. It ends without an error, and Losses stays 0.
+// The look at the files takes the view, and then looks each file up. One that is replaced in
+// between is missing, but not lost. A reader that has looked up its parts before then must look again.
 func TestAReaderMissesNothingOfAFileThatIsReplacedWhileItIsChecked(t *testing.T) {
 	for _, kind := range []string{"log", "segment"} {
 		t.Run(kind, func(t *testing.T) {
