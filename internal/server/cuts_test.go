@@ -199,7 +199,7 @@ func TestEveryAnswerThatLeavesOutWhatWasCutCarriesTheCut(t *testing.T) {
 	} {
 		got := b.kindsInAnswer(0, c.question)
 		// What a server still has in memory of an epoch that is cut, it may show a peer too.
-		got = slices.DeleteFunc(got, func(kind wire.Kind) bool { return kind == wire.KindRefuted })
+		got = slices.DeleteFunc(got, func(kind wire.Kind) bool { return kind == wire.KindObjection })
 		if !slices.Equal(got, c.want) {
 			t.Errorf("%T %+v is answered by %v, want %v", c.question, c.question, got, c.want)
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -135,6 +136,12 @@ func TestAServerWithNoPlaceForASavedRecordStaysUnsettled(t *testing.T) {
 			if b.missing(0, stream, saved) > 0 && status.Unsettled != 1 {
 				t.Errorf("the server lacks a saved record, and says %+v", status)
 			}
+			lacking := b.missing(0, stream, saved)
+			knownbug.Expect(t, "ten rivals crowd what a host saves after its theft out of repair", func(t testing.TB) {
+				if lacking > 0 {
+					t.Error("the server is ready, and has no place for a saved record")
+				}
+			})
 		})
 	}
 }

@@ -229,17 +229,20 @@ func (q *inquiry) consentToEpoch(p expiry.Proposal, walk *expiry.Walk, checkpoin
 	if reached != p.Epoch || checkpoint == nil {
 		return nil, nil
 	}
+	if walk.IsTaken(checkpoint.FirstSeq) {
+		return nil, nil
+	}
 
 	// A rival need not be in the same epoch. It may be an earlier batch that has used this
-	// epoch's numbers, or a later checkpoint that starts below them, whose entries the cut
+	// epoch's numbers, or the next checkpoint, if that starts below them, whose entries the cut
 	// would turn into insertions. So this is the very search that precedes a receipt (R9).
 	hash := checkpoint.Hash()
 	var bill budget.Work
-	rival, err := q.server.ledger.RivalOf(p.Stream, conflict.OfCheckpoint(p.Epoch, hash, checkpoint.FirstSeq), &bill)
+	hasRival, err := q.server.ledger.HasRival(p.Stream, conflict.OfCheckpoint(p.Epoch, hash, checkpoint.FirstSeq), &bill)
 	if err != nil {
 		return nil, err
 	}
-	if err := q.charge(bill); err != nil || rival != nil {
+	if err := q.charge(bill); err != nil || hasRival {
 		return nil, err
 	}
 	return &expiry.Consent{Proposal: p, Enrollment: checkpoint.Enrollment.Digest(), Checkpoint: hash, FirstSeq: checkpoint.FirstSeq}, nil

@@ -244,6 +244,26 @@ func TestARevokedLifeIsCutPastItsBreak(t *testing.T) {
 	}
 }
 
+// A thief's epochs from 4 on number their entries from 1 again. Epoch 5 has no rival in a neighbour.
+// But a cut there would make its entries valid, in the place of those that the host had saved.
+func TestNoServerSignsForACheckpointThatTakesNumbersFromBelowTheCut(t *testing.T) {
+	b := newBench(t)
+	p := &past{b: b}
+	h := b.Enroll("web-1", 1)
+	p.epochs(h, 102, 101, 100)
+	h.Tip.NextSeq = 1
+	p.epochs(h, 99, 98, 97, 96, 1)
+	p.start(all...)
+
+	for epoch, wanted := range map[uint32]int{2: 1, 5: 0} {
+		var answer expiry.Answer
+		b.whileAllAreReady(func() { answer = b.answerNow(0, expiry.Proposal{Stream: h.Stream(), Epoch: epoch}) })
+		if len(answer.Consents) != wanted {
+			t.Errorf("a cut at epoch %d gets %d consents, want %d", epoch, len(answer.Consents), wanted)
+		}
+	}
+}
+
 func TestNoServerSignsForACheckpointThatHasARival(t *testing.T) {
 	b := newBench(t)
 	p := &past{b: b}

@@ -2,6 +2,8 @@ package server_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -96,8 +98,9 @@ type fullDisk struct{ *faultfs.FS }
 
 func (fullDisk) Space(string) (free, total int64, err error) { return 1 << 40, 1 << 40, nil }
 
-// Repair brings in a thief's epoch that lies between an offer and its rival.
-func TestAnEpochInBetweenDoesNotHideARival(t *testing.T) {
+// Repair brings in a thief's epochs beside an offer and its rival. A rival in the neighbouring
+// epoch is found whatever else is held, and so is one beyond a gap in which nothing is held.
+func TestOtherEpochsDoNotHideANeighboursRival(t *testing.T) {
 	b := newBench(t)
 	b.start(all...)
 	// begin signs a checkpoint with any number, that starts at any entry.
@@ -107,27 +110,29 @@ func TestAnEpochInBetweenDoesNotHideARival(t *testing.T) {
 		thief.Tip.NextSeq = firstSeq
 		return thief.Begin()
 	}
-	// The epoch in between is itself a rival of what server 0 holds. If it were offered, a
+	// The planted epoch is itself a rival of what server 0 holds. If it were offered, a
 	// server that still checks with its peers would refuse it. One server is away at a time,
 	// so that server 0 keeps its witnesses.
-	plantBetween := func(h *fixture.Host, between *chain.Checkpoint) {
+	plantBeside := func(h *fixture.Host, other *chain.Checkpoint) {
 		for _, i := range all[6:] {
 			b.stop(i)
-			b.plant([]int{i}, between)
+			b.plant([]int{i}, other)
 			b.start(i)
 		}
-		b.eventually("repair", func() bool { return b.missing(0, h.Stream(), []any{between}) == 0 })
+		b.eventually("repair", func() bool { return b.missing(0, h.Stream(), []any{other}) == 0 })
 	}
 
 	h := b.Enroll("web-1", 1)
 	b.write(h, all[:1], epoch(h, 1, chain.More)...)
-	plantBetween(h, begin(h, 5, 1))
-	b.dial(h, 0).refuses(wire.CodeRival, begin(h, 9, 1))
+	plantBeside(h, begin(h, 5, 1))
+	b.dial(h, 0).refuses(wire.CodeRival, begin(h, 2, 1))
+	b.dial(h, 0).refuses(wire.CodeRival, begin(h, 4, 1))
 
 	h = b.Enroll("web-2", 1)
 	b.write(h, all[:1], begin(h, 9, 1))
-	plantBetween(h, begin(h, 5, 1000))
-	b.dial(h, 0).refuses(wire.CodeRival, begin(h, 2, 10))
+	plantBeside(h, begin(h, 5, 1000))
+	b.dial(h, 0).refuses(wire.CodeRival, begin(h, 8, 1000))
+	b.dial(h, 0).refuses(wire.CodeRival, begin(h, 6, 1000))
 }
 
 // A thief decides when a refusal has to wait for the disk. Nobody else may wait with it.
@@ -176,5 +181,54 @@ func TestARefusalThatWaitsForAFullDiskHoldsUpNobodyElse(t *testing.T) {
 	}
 	if shown := refusal.Rival.Header; shown == nil || shown.Fingerprint != batch.Fingerprint {
 		t.Errorf("the refusal shows %+v", shown)
+	}
+}
+
+// A segment that is put back is taken in while the server runs. The ledger must not go on by what it
+// read while the segment was away, or it would take the segment's positions for free (R9).
+func TestASegmentThatIsPutBackKeepsItsPositions(t *testing.T) {
+	b := newBench(t)
+	b.start(all...)
+	b.ready(all...)
+	h := b.Enroll("web-1", 1)
+	checkpoint := h.Begin()
+	copied := clone(h)
+	first, rival := h.Batch(chain.More, []byte("true")), copied.Batch(chain.More, []byte("false"))
+	segments := func() []string {
+		names, _ := filepath.Glob(filepath.Join(b.data(0), "store", "segments", "*.segment"))
+		return names
+	}
+	b.write(h, all, checkpoint)
+	b.eventually("a segment", func() bool { return len(segments()) == 1 })
+	// Its other holders are too few for repair, as when three liars deny having it.
+	b.write(h, all[:3], checkpoint, first)
+	b.eventually("a second segment has replaced its log", func() bool {
+		hasSegment := len(segments()) == 2
+		logs, _ := filepath.Glob(filepath.Join(b.data(0), "store", "log", "*.log"))
+		return hasSegment && len(logs) == 1
+	})
+
+	segment, aside := segments()[1], filepath.Join(t.TempDir(), "aside")
+	if err := os.Rename(segment, aside); err != nil {
+		t.Fatal(err)
+	}
+	b.eventually("the loss is noticed", func() bool { return b.missing(0, h.Stream(), []any{first}) == 1 })
+	time.Sleep(3 * time.Second)
+	b.dial(h, 0).takes(checkpoint) // the host is still running
+	if err := os.Rename(aside, segment); err != nil {
+		t.Fatal(err)
+	}
+	b.eventually("the segment is back", func() bool { return b.missing(0, h.Stream(), []any{first}) == 0 })
+	b.eventually("the server is level", func() bool {
+		status := b.servers[0].Status()
+		return status.State == chain.Ready && status.Unsettled == 0
+	})
+
+	l := b.dial(h, 0)
+	l.takes(checkpoint)
+	if refusal := l.offer(rival); refusal == nil {
+		t.Error("server 0 has given receipts for two batches at one position, and holds both")
+	} else if refusal.Reason.Code != wire.CodeRival {
+		t.Errorf("the rival was refused with %+v", refusal.Reason)
 	}
 }

@@ -76,7 +76,7 @@ func samples() []wire.Message {
 		&wire.HeldCheckpoint{Checkpoint: checkpoint, KeyShare: &disperse.Secret{1}}, &wire.HeldCheckpoint{Checkpoint: checkpoint, OutsideGrant: true},
 		&wire.HeldRun{Epoch: 1, Run: []byte("run")},
 		&wire.AskRivals{Bids: []wire.Bid{{Stream: stream, Position: chain.Position{Epoch: 1, Index: 2}, Checkpoint: c.Hash(), Hash: b.Fingerprint, Seq: 3}}},
-		&wire.Refuted{Bid: 5, Rival: rival},
+		&wire.Objection{Bid: 5},
 		&wire.AskParts{Parts: []wire.Part{&wire.AskStatement{Question: question}, &wire.AskOutlines{Stream: stream, Epochs: some}, &wire.Fetch{Stream: stream, Want: wire.Data}}},
 		&wire.BeginPart{Number: 700}, &wire.EndPart{}, &wire.EndPart{AskAlone: true}, &wire.EndPart{Failure: &wire.Error{Code: wire.CodeFailed, Text: "no disk"}},
 	}

@@ -10,8 +10,10 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // Everything is saved on exactly seven, so that the thief finds three honest
@@ -62,8 +64,8 @@ func newTheft(t *testing.T, s *site, name string, pending int) *theft {
 }
 
 // recoverTicketKeys gives the thief the ticket keys of the whole epoch, which the host has erased.
-// He would need every server's unwrap key for that. With them his rivals reach the laggards,
-// and so these tests show that a rebuild does not depend on the tickets.
+// He has them if he copied the memory as the epoch began, and the host ran on. With them his rivals
+// reach the laggards, and so a test shows that what it checks does not depend on the tickets.
 func (f *theft) recoverTicketKeys() {
 	for i, server := range f.site.World.Servers {
 		_, secret, _ := f.thief.Epoch.Checkpoint.Unwrap(i, server.Keys[0].Unwrap)
@@ -91,8 +93,15 @@ func (f *theft) resign(index uint32, change func(*chain.Header)) *part {
 // add gives b the tickets that make servers take it, and queues it.
 func (f *theft) add(b *chain.Batch) *part {
 	f.recoverTicketKeys()
+	return f.addWithStolenKeys(b)
+}
+
+// addWithStolenKeys queues b with the best tickets that the thief can make from the keys that he has.
+// They are good at every index whose key the host had not erased.
+func (f *theft) addWithStolenKeys(b *chain.Batch) *part {
+	ratchets := f.thief.Epoch.Signer.Tickets
 	for i := range b.Tickets {
-		b.Tickets[i] = b.Ticket(&f.thief.Epoch.Signer.Tickets[i])
+		b.Tickets[i] = b.Ticket(&ratchets[i])
 	}
 	p := &part{checkpoint: f.thief.Epoch.Checkpoint, batch: b}
 	f.thief.parts = append(f.thief.parts, p)
@@ -132,6 +141,16 @@ func refusedByHolders(t *testing.T, p *part) {
 	t.Helper()
 	if p.acked&holders != 0 {
 		t.Errorf("servers %010b hold the original, and acknowledged a rival", p.acked&holders)
+	}
+}
+
+// wasRefusedForItsTicket checks that a thief's offer has reached the servers, and why it has failed.
+func wasRefusedForItsTicket(t *testing.T, p *part, by disperse.Set) {
+	t.Helper()
+	for i := range by.All() {
+		if code, wasRefused := p.refusals[i]; !wasRefused || code != wire.CodeInvalid {
+			t.Errorf("server %d has not refused the ticket of a position that was signed before the theft", i)
+		}
 	}
 }
 

@@ -114,7 +114,7 @@ func (s *session) babble(question wire.Message, n uint32, random *rand.ChaCha8) 
 		listed.Stream = chain.Stream{Host: "ghost", Life: n + 1}
 		return listed
 	case *wire.AskRivals:
-		return &wire.Refuted{Bid: int(n) % max(len(q.Bids), 1), Rival: wire.Rival{Header: &share.SignedHeader}}
+		return &wire.Objection{Bid: int(n) % max(len(q.Bids), 1)}
 	case *wire.AskStatement:
 		answer := &wire.Statement{Statement: chain.Statement{Question: q.Question, Server: uint8(s.front.index), State: chain.Ready}}
 		answer.ClusterDigest = s.front.server.Cluster().Digest()

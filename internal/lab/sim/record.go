@@ -63,9 +63,9 @@ func (it *item) isRivalOf(other *item) bool {
 	return it.runsInto(other) || other.runsInto(it)
 }
 
-// runsInto reports whether it has used sequence numbers at which a later checkpoint starts.
+// runsInto reports whether it has used sequence numbers at which the next epoch's checkpoint starts.
 func (it *item) runsInto(later *item) bool {
-	if !later.isCheckpoint() || later.checkpoint.Epoch <= it.checkpoint.Epoch {
+	if !later.isCheckpoint() || later.checkpoint.Epoch != it.checkpoint.Epoch+1 {
 		return false
 	}
 	return max(it.checkpoint.FirstSeq, it.header.NextSeq()) > later.checkpoint.FirstSeq

@@ -336,11 +336,15 @@ func (h *Holdings) joinAround(at int) {
 // linked reports whether two sections are whole, and make one chain. A
 // checkpoint's hash covers the end that it names, so the tip of the second
 // then commits to both.
+//
+// A thief's checkpoint can name the true end, and start at a number that is taken.
+// That makes no chain, since expiry relies on numbers that never go back in one.
 func linked(before, after *section) bool {
 	if !before.isWhole() || !after.isWhole() {
 		return false
 	}
-	return before.epochs.Last+1 == after.epochs.First && before.spans[0].Tip == after.follows
+	end := &before.spans[0]
+	return before.epochs.Last+1 == after.epochs.First && end.Tip == after.follows && end.NextSeq <= after.firstSeq
 }
 
 func sectionOf(epoch uint32, spans []Span) section {

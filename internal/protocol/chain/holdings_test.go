@@ -139,3 +139,16 @@ func TestADigestOfManyStretchesTellsThemApart(t *testing.T) {
 		t.Fatalf("the digest outlives a change: %+v", middle)
 	}
 }
+
+// A server's consent to a cut passes over a whole stretch without looking at its numbers (R33).
+func TestNumbersNeverGoBackInAWholeStretch(t *testing.T) {
+	for firstSeq, stretches := range map[uint64]int{5: 1, 4: 2} {
+		var held Holdings
+		held.Add(1, &Span{Tip: Hash{1}, FirstSeq: 1, NextSeq: 5})
+		held.Add(2, &Span{Prev: Hash{1}, Tip: Hash{2}, FirstSeq: firstSeq, NextSeq: 9})
+		held.Add(3, &Span{Prev: Hash{2}, Tip: Hash{3}, FirstSeq: 9, NextSeq: 10})
+		if got := held.Stretches(); len(got) != stretches {
+			t.Errorf("with epoch 2 from entry %d, the stretches are %+v", firstSeq, got)
+		}
+	}
+}

@@ -13,7 +13,8 @@ type Stretch struct {
 
 	// Whole says that the stretch is one unbroken chain with nothing beside it.
 	// Each epoch has one checkpoint and one batch at every index up to its last,
-	// and each checkpoint after the first names the end of the epoch before.
+	// and each checkpoint after the first names the end of the epoch before,
+	// and takes none of its sequence numbers.
 	// The last epoch need not be closed. Tip then commits to all of the stretch.
 	//
 	// An epoch with a hole or a rival is never in a whole stretch.
@@ -33,7 +34,7 @@ type Stretch struct {
 	Tip Hash
 
 	// FirstSeq and NextSeq bound the sequence numbers in the stretch. FirstSeq may be
-	// too low, but never too high: the search for rivals relies on that (R9).
+	// too low, but never too high.
 	FirstSeq, NextSeq uint64
 }
 

@@ -1,6 +1,6 @@
 // Package conflict decides what a rival is. Servers ask it before they give a receipt
-// (R9), a server that is catching up asks it about what its peers show (R16), and an
-// emitter asks it about what a server shows (R7). They only look things up.
+// (R9), also for a peer that is catching up (R16), and an emitter asks it about what a
+// server shows (R7). They only look things up.
 //
 // # Why two rivals cannot both be saved
 //
@@ -12,18 +12,24 @@
 // of those is an honest holder (R16). [Between] is symmetric, so it does not matter which
 // of the two came first: the server has refused the second.
 //
-// The search is not quite symmetric. A header that is held counts against a later epoch's
-// checkpoint only if it is validly signed, since a ticket is all that it came in on.
+// That holds for rivals of one epoch, and of two epochs that are neighbours. A server does not
+// search further, since a thief can put any number of epochs in between. It checks no
+// signature either: whatever it holds counts.
 //
 // A batch counts as saved only together with its checkpoint. So where a batch's numbers
-// are taken by an earlier epoch, it is enough that the server refuses that checkpoint.
+// are taken by the epoch before, it is enough that the server refuses that checkpoint.
 //
 // # Why that gives each sequence number one entry
 //
-// An emitter reports saves in order, so all that comes before a saved batch in its chain
-// is saved too. Take two saved batches with a number in common. If they are of different
-// epochs, the earlier runs past the start of the later one's checkpoint. If they are of one
-// epoch, their chains differ at some position that both have. Either is a pair of rivals.
+// An emitter uses each epoch's number in turn, and reports saves in order, so all that comes
+// before a saved batch in its chain is saved too. Take two batches that emitters have reported
+// as saved, with a number in common. If they are of one epoch, their chains differ at some position
+// that both have. Otherwise the later one's chain has a saved checkpoint of the epoch just after the
+// earlier batch. That starts no higher than the common number, so the earlier batch runs into it.
+// Either is a pair of rivals.
+//
+// A thief need not keep to that order, and can get seven receipts for a far epoch that takes old
+// numbers. They gain him nothing: only a checkpoint of the very next epoch can overrule a batch (R21).
 package conflict
 
 import "github.com/shardwitness/shardwitness/internal/protocol/chain"

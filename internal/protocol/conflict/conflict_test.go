@@ -211,57 +211,9 @@ func TestEvidenceCountsOnlyAsFarAsItIsSigned(t *testing.T) {
 		{"the host's own past", checkpoint, &header, followsEntryOne, false},
 	} {
 		evidence := conflict.Evidence{Checkpoint: c.checkpoint, Header: c.header}
-		if got := evidence.Refutes(world.Cluster, host.Stream(), c.against); got != c.want {
-			t.Errorf("%s: Refutes is %v", c.name, got)
-		}
 		own := conflict.Own{Checkpoint: c.against, NewestEpoch: 2}
 		if got := evidence.ShowsACopy(world.Cluster, host.Stream(), own); got != c.want {
 			t.Errorf("%s: ShowsACopy is %v", c.name, got)
-		}
-	}
-}
-
-// Every way in which five epochs can be held, each by itself or chained to the one before.
-func TestTheSearchPassesOverNoRival(t *testing.T) {
-	t.Parallel()
-	const epochs, choices = 5, 4
-	for code := range 1 << (2 * epochs) {
-		var stretches []chain.Stretch
-		firstSeq := [epochs + 1]uint64{}
-		for epoch := uint32(1); epoch <= epochs; epoch++ {
-			choice := uint64(code % choices)
-			code /= choices
-			if choice == 0 && epoch > 1 {
-				last := &stretches[len(stretches)-1]
-				firstSeq[epoch] = last.NextSeq
-				last.Epochs.Last = epoch
-				last.NextSeq++
-				continue
-			}
-			firstSeq[epoch] = 1 + choice
-			stretches = append(stretches, chain.Stretch{Epochs: chain.Only(epoch), Whole: true, FirstSeq: 1 + choice, NextSeq: 2 + choice})
-		}
-
-		for seq := range uint64(10) {
-			after := conflict.OfCheckpoint(epochs+1, chain.Hash{}, seq)
-			checkSearch(t, stretches, epochs, after, conflict.EarlierSuspect, func(epoch uint32) bool { return firstSeq[epoch]+1 > seq })
-			before := conflict.OfCheckpoint(0, chain.Hash{}, seq)
-			checkSearch(t, stretches, 1, before, conflict.LaterSuspect, func(epoch uint32) bool { return firstSeq[epoch] < seq })
-		}
-	}
-}
-
-func checkSearch(t *testing.T, stretches []chain.Stretch, nearest uint32, part conflict.Part,
-	next func([]chain.Stretch, uint32, conflict.Part) (uint32, bool), hasRival func(epoch uint32) bool) {
-	t.Helper()
-	for epoch, more := nearest, true; more; epoch, more = next(stretches, epoch, part) {
-		if hasRival(epoch) {
-			return
-		}
-	}
-	for epoch := uint32(1); epoch <= stretches[len(stretches)-1].Epochs.Last; epoch++ {
-		if hasRival(epoch) {
-			t.Fatalf("the rival of %+v in epoch %d was missed in %+v", part, epoch, stretches)
 		}
 	}
 }

@@ -12,15 +12,6 @@ type Evidence struct {
 	Header     *chain.SignedHeader // may be nil
 }
 
-// Refutes reports whether the evidence proves that the stream has a rival to a part (R16).
-//
-// A liar cannot sign for a host. So it can withhold a rival, which six peers make up
-// for, but it cannot keep a server from giving a receipt to an honest host.
-func (e Evidence) Refutes(cluster *trust.Cluster, stream chain.Stream, part Part) bool {
-	isRival := func(shown Part, _ *chain.SignedHeader) bool { return Rivals(shown, part) }
-	return e.proves(cluster, stream, isRival)
-}
-
 // Own is what an emitter knows of its own chain when one of its offers is refused.
 type Own struct {
 	Checkpoint Part                // of the offer's epoch

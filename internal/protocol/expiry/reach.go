@@ -148,8 +148,10 @@ type Walk struct {
 
 	earliest int64 // of all times so far
 	nextSeq  uint64
-	isOver   bool // it has met an epoch that must be kept
-	reach    Reach
+	// takenBelow is what nextSeq was before the last step.
+	takenBelow uint64
+	isOver     bool // it has met an epoch that must be kept
+	reach      Reach
 }
 
 // NewWalk begins at a life's cut, which is nil if it has none.
@@ -187,6 +189,7 @@ func (w *Walk) Step(held Held) bool {
 		return false
 	}
 
+	w.takenBelow = w.nextSeq
 	w.nextSeq = max(w.nextSeq, held.NextSeq)
 	if !held.hasCheckpoints() {
 		return true // the next checkpoint shows that this number is missing
@@ -272,6 +275,13 @@ func (w *Walk) Reach() Reach {
 	}
 	return reach
 }
+
+// IsTaken reports whether an epoch before those of the last step has used an entry number.
+//
+// A cut's checkpoint must not start at such a number. Its entries are insertions only for as long
+// as the earlier ones are there (R21), and would afterwards be valid in their place. Within one
+// step there is nothing to compare, since numbers never go back in a whole stretch.
+func (w *Walk) IsTaken(seq uint64) bool { return seq < w.takenBelow }
 
 // Ending is for a walk that was given all that is held. If none of that must be kept, it
 // returns the last epoch that has a checkpoint, and the number after the last entry.

@@ -17,7 +17,7 @@ func TestTheFingerprintTableKeepsEveryRivalOnce(t *testing.T) {
 		if found, known := table.has(index, hash), table.count(index); found != held || known != len(model[index]) {
 			t.Fatalf("at %d: found is %v and %d are known, want %v and %d", index, found, known, held, len(model[index]))
 		}
-		table.add(index, hash)
+		table.add(&chain.SignedHeader{Header: chain.Header{Index: index}, Fingerprint: hash})
 		if !held {
 			model[index] = append(model[index], hash)
 		}

@@ -123,9 +123,10 @@ func TestAnEpochIsNotForgottenWhileOnlyMemoryHasIt(t *testing.T) {
 	}
 }
 
-// While a badly signed header is being read, the lock is free, and a validly signed one comes.
-func TestARivalThatComesWhileASuspectIsExaminedCounts(t *testing.T) {
-	for name, withRival := range map[string]bool{"with one": true, "without": false} {
+// Whatever is held of the epoch before stands in a checkpoint's way, also while only memory has it.
+// No signature is checked for that, so a thief has no bound to use up.
+func TestACheckpointIsRefusedForAnyHeaderThatHasItsNumbers(t *testing.T) {
+	for name, isSigned := range map[string]bool{"signed": true, "unsigned": false} {
 		t.Run(name, func(t *testing.T) {
 			b := newBench(t)
 			host := b.world.Enroll("web-1", 1)
@@ -134,18 +135,39 @@ func TestARivalThatComesWhileASuspectIsExaminedCounts(t *testing.T) {
 			unsigned := host.Batch(chain.More, []byte("a thief's"))
 			unsigned.Signature[0] ^= 1
 			b.mustEnter(host.Stream(), shareOffer(e, unsigned))
-			signed := shareOffer(e, host.Batch(chain.More, []byte("signed")))
+			if isSigned {
+				b.mustEnter(host.Stream(), shareOffer(e, host.Batch(chain.More, []byte("signed"))))
+			}
 
 			next := b.enterAside(host.Stream(), checkpointOffer(restarted.Begin()))
-			if withRival {
-				b.mustEnter(host.Stream(), signed)
-			}
 			b.startCommitting()
-			err := <-next
-			if withRival && !isRefusedForRival(err) || !withRival && err != nil {
+			if err := <-next; !isRefusedForRival(err) {
 				t.Errorf("the next checkpoint: %v", err)
 			}
 		})
+	}
+}
+
+func TestARepeatMustHaveTheSignatureThatIsHeld(t *testing.T) {
+	b := newBench(t)
+	b.startCommitting()
+	host := b.world.Enroll("web-1", 1)
+	opening := checkpointOffer(host.Begin())
+	e := b.mustEnter(host.Stream(), opening)
+	signed := host.Batch(chain.More, []byte("an entry"))
+	stripped := *signed
+	stripped.Signature[63] ^= 1
+	b.mustEnter(host.Stream(), shareOffer(e, &stripped))
+
+	for _, from := range []string{"memory", "the disk"} {
+		if _, err := b.enter(host.Stream(), shareOffer(e, signed)); err != errOtherSignature {
+			t.Errorf("from %s, a repeat with another signature: %v", from, err)
+		}
+		b.mustEnter(host.Stream(), shareOffer(e, &stripped))
+		if err := b.Stream(host.Stream()).forget(chain.Everything); err != nil {
+			t.Fatal(err)
+		}
+		e = b.mustEnter(host.Stream(), opening)
 	}
 }
 

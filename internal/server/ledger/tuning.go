@@ -2,8 +2,7 @@ package ledger
 
 import "time"
 
-// Tuning. Only maxOverlapChecks and maxEpochsCompared bear on a rule: they limit how far
-// a server searches for a rival, as R9 says.
+// None of these values is part of the protocol.
 
 // What a thief can make an offer cost.
 const (
@@ -15,17 +14,6 @@ const (
 
 	// maxFragmentsCharged is as many fragments as one of the store's indexes can have.
 	maxFragmentsCharged = 256 * maxSpans
-
-	// maxOverlapChecks bounds the signatures that are checked in one span, to find a
-	// header that has the numbers of a later checkpoint.
-	maxOverlapChecks = 16
-
-	// maxEpochsCompared bounds the epochs on either side of an offer in which a rival is
-	// looked for. A thief can leave thousands that would each have to be read.
-	//
-	// What an emitter reports as saved needs only the nearest. It has saved every epoch
-	// before its own, so whatever takes its numbers is a rival to a neighbour in its chain.
-	maxEpochsCompared = 8
 
 	// maxAttempts bounds how often one offer looks at its stream again, after it has let
 	// go of the lock to wait for a commit, or for room in one.

@@ -105,7 +105,7 @@ const (
 	// EpochMemory, SpanMemory and FingerprintPageMemory make up an epoch that is loaded.
 	EpochMemory           = 512
 	SpanMemory            = 256
-	FingerprintPageMemory = 520
+	FingerprintPageMemory = 648
 )
 
 // OfStatement returns what it costs to find what is held of a host with so many lives.

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,17 +12,16 @@ import (
 
 // A bidQueue holds the bids that wait for a peer check, and serves the streams in turn (R26).
 //
-// An offer costs a stolen host next to nothing, and its peer check costs six peers a
-// read and this server nine signatures for each rival that they show. With one line
-// for all, a few thieves could keep every honest host from getting a receipt. So each
-// stream has a line of its own, and only a few of its bids are being checked at a time.
-// Once a rival has been proven, the stream moves to a slow lane, where it delays only
+// An offer costs a stolen host next to nothing, and its peer check costs each peer up to
+// three reads. With one line for all, a few thieves could keep every honest host from getting
+// a receipt. So each stream has a line of its own, and only a few of its bids are being checked at a time.
+// Once four peers have objected, the stream moves to a slow lane, where it delays only
 // other forked streams. An honest emitter stops at its first rival (R7).
 type bidQueue struct {
 	mu      sync.Mutex
 	lines   map[chain.Stream]*line // of the streams with bids that wait or are being checked
 	waiting int
-	// isForked has one entry for each stream that a host's own signature has shown to be forked.
+	// isForked has one entry for each stream in whose last turn a bid was refuted.
 	isForked map[chain.Stream]bool
 
 	ordinary, forked lane
@@ -32,15 +32,25 @@ type line struct {
 	bids []pendingBid
 }
 
-func (l *line) beginsWithCheckpoint() bool { return l.bids[0].bid.Position.Index == 0 }
+// turnLength returns how many bids the line's next turn may have. It ends with the first checkpoint.
+// That costs the peers most, and once it is cleared the batches behind it will most likely need no check.
+func (l *line) turnLength() int {
+	length := min(len(l.bids), bidsAtATurn)
+	for i := range length {
+		if l.bids[i].bid.Position.Index == 0 {
+			return i + 1
+		}
+	}
+	return length
+}
 
 // A lane is the lines that wait for their turn. A line that is having it is in no lane.
 type lane struct {
 	lines []*line
 	wake  chan struct{}
 
-	maxBids int           // in one question
-	rest    time.Duration // after each question
+	maxBids int           // that are opened at once
+	rest    time.Duration // after each opening
 }
 
 func newBidQueue() *bidQueue {
@@ -117,10 +127,7 @@ func (q *bidQueue) takeWaiting(from *lane) []pendingBid {
 	for len(from.lines) > 0 && len(taken) < from.maxBids {
 		l := from.lines[0]
 		from.lines = from.lines[1:]
-		count := min(len(l.bids), bidsAtATurn, from.maxBids-len(taken))
-		if l.beginsWithCheckpoint() {
-			count = 1 // once it is cleared, the batches behind it will most likely need no check
-		}
+		count := min(l.turnLength(), from.maxBids-len(taken))
 		taken = append(taken, l.bids[:count]...)
 		l.bids = l.bids[count:]
 	}
@@ -135,14 +142,13 @@ func (q *bidQueue) takeWaiting(from *lane) []pendingBid {
 func (q *bidQueue) finish(decided []pendingBid) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for i, pending := range decided {
-		stream := pending.bid.Stream
-		if pending.refuted {
+	for _, bids := range byStream(decided) {
+		stream := bids[0].bid.Stream
+		// A peer also objects if it cannot read its disk, so an honest host must be able to leave the slow lane.
+		if slices.ContainsFunc(bids, func(p pendingBid) bool { return p.refuted }) {
 			q.isForked[stream] = true
-		}
-		isLastOfStream := i+1 == len(decided) || decided[i+1].bid.Stream != stream
-		if !isLastOfStream {
-			continue
+		} else {
+			delete(q.isForked, stream)
 		}
 		l := q.lines[stream]
 		if len(l.bids) == 0 {

@@ -59,7 +59,7 @@ func TestTheBatchesBehindAClearedCheckpointCostThePeersNothing(t *testing.T) {
 		q.add(pendingBid{
 			bid:      wire.Bid{Stream: chain.Stream{Host: "web"}, Position: chain.Position{Epoch: 1, Index: index}},
 			isNeeded: func() bool { return !isCleared || index == 3 },
-			decide:   func(*wire.Rival) { passed = append(passed, index) },
+			decide:   func(bool) { passed = append(passed, index) },
 		})
 	}
 

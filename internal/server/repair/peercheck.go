@@ -3,54 +3,69 @@ package repair
 import (
 	"context"
 	"errors"
-	"slices"
+	"time"
 
-	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
-	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/conflict"
-	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
+
+// This file asks the peers about bids (R16). A bid waits for its stream's turn in the bidQueue,
+// and is then open in the ballotBox. Each peer has a goroutine of its own that asks it about
+// the open bids, so a peer that stalls holds up no question to another.
 
 // A pendingBid waits for its peer check.
 type pendingBid struct {
 	bid      wire.Bid
 	isNeeded func() bool
-	decide   func(*wire.Rival)
+	decide   func(hasPassed bool)
 
-	refuted bool // set once it has been decided, if a peer has shown a rival
+	refuted bool // set once it has been decided, if four peers have objected
 }
 
-// CheckWithPeers asks at least six peers whether they hold a rival to bid (R16). It
-// later calls decide with a validly signed one, or with nil. By then the holder has any
-// cut above the bid that those peers have. It reports false, and never calls decide, if
-// too many bids of that stream are waiting.
+// CheckWithPeers asks the peers whether they hold a rival to bid (R16). It later calls decide,
+// with true if six have said that they do not. By then the holder has any cut above the bid that
+// those peers have. It reports false, and never calls decide, if too many bids of that stream are waiting.
 //
 // Nobody is asked if isNeeded reports false when the bid's turn has come. A server that has just
 // returned to a busy fleet gets several batches of each host before that host's checkpoint is
 // cleared, and only the checkpoint is worth six peers' time.
-func (r *Repairer) CheckWithPeers(bid wire.Bid, isNeeded func() bool, decide func(*wire.Rival)) bool {
+func (r *Repairer) CheckWithPeers(bid wire.Bid, isNeeded func() bool, decide func(hasPassed bool)) bool {
 	return r.bids.add(pendingBid{bid: bid, isNeeded: isNeeded, decide: decide})
 }
 
-// checkBids puts the bids that wait in one lane into one question, again and again.
-func (r *Repairer) checkBids(ctx context.Context, l *lane) {
+// openBids puts the bids of one lane before the peers, as their turns come.
+func (r *Repairer) openBids(ctx context.Context, l *lane) {
 	for {
 		pending := r.bids.take(ctx, l)
 		if pending == nil {
 			return
 		}
-		needed := decideUnneeded(pending)
-		for len(needed) > 0 && !r.decideBids(ctx, needed) {
-			if !sleep(ctx, 2*heartbeat) {
-				return
+		deadline := time.Now().Add(peerCheckTimeout)
+		var opened []*ballot
+		for _, bids := range byStream(pending) {
+			needed := decideUnneeded(bids)
+			if len(needed) == 0 {
+				r.bids.finish(bids)
 			}
+			opened = append(opened, newBallots(bids, needed, deadline)...)
 		}
-		r.bids.finish(pending)
+		r.ballots.add(opened)
 		if !sleep(ctx, l.rest) {
 			return
 		}
 	}
+}
+
+// byStream divides bids, of which those of each stream are side by side.
+func byStream(pending []pendingBid) (streams [][]pendingBid) {
+	first := 0
+	for i := range pending {
+		isLastOfStream := i+1 == len(pending) || pending[i+1].bid.Stream != pending[i].bid.Stream
+		if isLastOfStream {
+			streams = append(streams, pending[first:i+1])
+			first = i + 1
+		}
+	}
+	return streams
 }
 
 // decideUnneeded passes the bids that no longer need their check, and returns the others.
@@ -59,75 +74,70 @@ func decideUnneeded(pending []pendingBid) (needed []*pendingBid) {
 		if pending[i].isNeeded() {
 			needed = append(needed, &pending[i])
 		} else {
-			pending[i].decide(nil)
+			pending[i].decide(true)
 		}
 	}
 	return needed
 }
 
-// decideBids reports false, and decides nothing, if fewer than six peers answer.
-func (r *Repairer) decideBids(ctx context.Context, pending []*pendingBid) bool {
-	question := new(wire.AskRivals)
-	for i := range pending {
-		question.Bids = append(question.Bids, pending[i].bid)
-	}
-	peers := r.peers &^ r.shunned.peers()
-	if peers.Len() < catchup.Witnesses {
-		peers = r.peers
-	}
-
-	ctx, cancel := context.WithTimeout(ctx, peerCheckTimeout)
-	defer cancel()
-	rivals, answered := poll(ctx, peers, catchup.Witnesses, func(ctx context.Context, peer int) (map[int]*wire.Rival, error) {
-		return r.askRivals(ctx, peer, question)
-	})
-	r.shunned.add(peers &^ answered)
-	if answered.Len() < catchup.Witnesses {
-		return false
-	}
-
-	for i := range pending {
-		var rival *wire.Rival
-		for peer := range answered.All() {
-			if rivals[peer][i] != nil {
-				rival = rivals[peer][i]
-			}
+// canvass asks one peer about the open bids that it has not answered, until ctx ends. An answer
+// that breaks off says nothing. It is not asked for again as such: the next question has
+// whichever bids are open by then, and none is open for longer than peerCheckTimeout.
+func (r *Repairer) canvass(ctx context.Context, peer int) {
+	for {
+		asked := r.ballots.awaitUnanswered(ctx, peer)
+		if asked == nil {
+			return
 		}
-		pending[i].refuted = rival != nil
-		pending[i].decide(rival)
+		objections, err := r.askRivals(ctx, peer, asked)
+		if err != nil {
+			sleep(ctx, restAfterFailedCheck)
+			continue
+		}
+		r.announce(r.ballots.count(peer, asked, objections))
 	}
-	return true
 }
 
-// askRivals returns the true rivals that one peer shows, by the place of their bid.
-func (r *Repairer) askRivals(ctx context.Context, peer int, question *wire.AskRivals) (map[int]*wire.Rival, error) {
-	found := map[int]*wire.Rival{}
+// askRivals returns, for each of some bids, whether a peer objects to it.
+func (r *Repairer) askRivals(ctx context.Context, peer int, asked []*ballot) ([]bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerCheckTimeout)
+	defer cancel()
+	question := new(wire.AskRivals)
+	for _, b := range asked {
+		question.Bids = append(question.Bids, b.pending.bid)
+	}
+	objections := make([]bool, len(asked))
 	last := -1
 	err := r.ask(ctx, peer, question, func(f wire.Frame) error {
-		var m wire.Refuted
+		var m wire.Objection
 		if err := f.Decode(&m); err != nil {
 			return err
 		}
-		if m.Bid <= last || m.Bid >= len(question.Bids) {
-			return errors.New("refutes what was not asked")
+		if m.Bid <= last || m.Bid >= len(asked) {
+			return errors.New("objects to what was not asked")
 		}
 		last = m.Bid
-		// An honest peer may hold a badly signed header, so showing one is no lie.
-		if refutes(r.client.Cluster(), &m.Rival, &question.Bids[m.Bid]) {
-			m.Rival.Checkpoint = slices.Clone(m.Rival.Checkpoint)
-			found[m.Bid] = &m.Rival
-		}
+		objections[m.Bid] = true
 		return ctx.Err()
 	})
-	return found, err
+	return objections, err
 }
 
-// refutes reports whether what a peer shows is a validly signed rival to a bid.
-func refutes(cluster *trust.Cluster, shown *wire.Rival, bid *wire.Bid) bool {
-	checkpoint, err := chain.ParseCheckpoint(shown.Checkpoint)
-	if err != nil {
-		return false
+// putOffOverdueBids ends the bids that have had neither six peers for them nor four against in time.
+func (r *Repairer) putOffOverdueBids(ctx context.Context) {
+	for sleep(ctx, overdueBidsEvery) {
+		r.announce(r.ballots.closeOverdue(time.Now()))
 	}
-	evidence := conflict.Evidence{Checkpoint: checkpoint, Header: shown.Header}
-	return evidence.Refutes(cluster, bid.Stream, bid.Part())
+}
+
+// announce decides bids whose ballots have been closed, and ends the turns that are then over.
+func (r *Repairer) announce(closed []*ballot) {
+	for _, b := range closed {
+		b.pending.refuted = b.isRefuted()
+		b.pending.decide(b.hasPassed())
+		undecided := b.turn.undecided.Add(-1)
+		if undecided == 0 {
+			r.bids.finish(b.turn.bids)
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -97,5 +98,39 @@ func TestAHeldSpanPassesOnOnlyWhatASignatureVouchesFor(t *testing.T) {
 	held.Tip[0]++
 	if kept := keptOf(held, batches[0], batches[2]); kept != 1 {
 		t.Errorf("with a span of another chain, it keeps %d, and not just the signed one", kept)
+	}
+}
+
+// Four peers agree on a worthless signature. Whoever has the header key signs a header that names
+// that batch as its parent. The batch may be kept only if a rebuild would then accept it (R19).
+func TestOnlyABatchThatFollowsAndIsKeptVouchesForAnother(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*chain.Header)
+		isKept bool
+	}{
+		"it follows":         {func(*chain.Header) {}, true},
+		"it skips an index":  {func(h *chain.Header) { h.Index++ }, false},
+		"it skips a number":  {func(h *chain.Header) { h.FirstSeq++ }, false},
+		"it does not decode": {func(h *chain.Header) { h.Root[0]++ }, false},
+	} {
+		h := fixture.New().Enroll("web-1", 1)
+		checkpoint := h.Begin()
+		unsigned, voucher := h.Batch(chain.More, []byte("one")), h.Batch(chain.More, []byte("two"))
+		unsigned.Signature[0]++
+		c.change(&voucher.Header)
+		voucher.Fingerprint = voucher.Sum()
+		voucher.Signature = trust.Sign(h.Epoch.Signer.Key, voucher.Fingerprint[:])
+
+		e := newServedEpoch(h.Stream(), checkpoint.Epoch)
+		for peer := range disperse.Needed {
+			if err := e.add(peer, served(checkpoint, fixture.ShareOf(unsigned, peer), fixture.ShareOf(voucher, peer))); err != nil {
+				t.Fatal(err)
+			}
+		}
+		all, _ := e.rebuild(9, func(*chain.Checkpoint) error { return nil })
+		shares := all[0].shares
+		if isKept := len(shares) > 0 && shares[0].Index == 1; isKept != c.isKept {
+			t.Errorf("%s: the unsigned batch is kept: %v", name, isKept)
+		}
 	}
 }

@@ -121,7 +121,10 @@ func (s *Store) adopt(f *file) error {
 	}
 	if whole {
 		s.opts.Logger.Info("a segment has been put back", "file", f.stem())
+		// What the server has read meanwhile is as wrong now as after a loss.
+		s.losses.begin()
 		err = s.enter(f, nil)
+		s.losses.add(lossOfAnything)
 	}
 	if !whole || err != nil {
 		s.handles.drop(f)

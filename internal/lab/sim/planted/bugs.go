@@ -51,17 +51,17 @@ var inTheIntake = []Bug{
 	{"skipped-peer-check", "a server that may have forgotten a rival does not ask its peers", []Edit{{
 		`if needsPeerCheck() {`,
 		`if false && needsPeerCheck() {`}}},
-	{"peer-check-ignored", "a server gives a receipt although its peers show a rival", []Edit{{
-		`pending[i].decide(rival)`,
-		`_ = rival; pending[i].decide(nil)`}}},
+	{"peer-check-ignored", "a server gives a receipt although its peers object", []Edit{{
+		`b.pending.decide(b.hasPassed())`,
+		`b.pending.decide(true)`}}},
 	{"receipt-before-sync", "a server signs while its commit is still being written", []Edit{{
 		`if err := c.writeAndSync(ctx, &g.records); err != nil {`,
 		`c.signAndAnswer(g.answers, 0, 0); if err := c.writeAndSync(ctx, &g.records); err != nil {`}, {
 		`c.signAndAnswer(g.answers, load, pacer.KeptDelay(now, g.backfillBytes))`,
 		`_, _ = load, pacer`}}},
 	{"second-writer-wins", "a server takes a second checkpoint for one epoch", []Edit{{
-		`if len(suspects) > 0 { return Outcome{}, suspects, nil }`,
-		`if len(suspects) > 0 && offer.Record.Checkpoint == nil { return Outcome{}, suspects, nil }`}}},
+		`if inTheWay != nil { return Outcome{}, inTheWay, nil }`,
+		`if inTheWay != nil && offer.Record.Checkpoint == nil { return Outcome{}, inTheWay, nil }`}}},
 	{"numbers-reused", "a server takes a checkpoint that reuses an earlier epoch's numbers", []Edit{{
 		`if conflict.Rivals(conflict.LastOf(e.number(), span), *checkpoint) {`,
 		`if false && conflict.Rivals(conflict.LastOf(e.number(), span), *checkpoint) {`}}},

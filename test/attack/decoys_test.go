@@ -1,5 +1,3 @@
-//go:build pending
-
 package attack
 
 import (
@@ -10,12 +8,16 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
+
+// A thief uses repair, new disks and the peer check against what was saved before the theft.
+// Where he uses theft.add, he is even given the ticket keys that the host has erased.
 
 // decoys returns a chain of rivals of some saved batches of epoch 1, with sequence numbers
 // far ahead. Only the last is validly signed.
@@ -100,8 +102,8 @@ func TestRepairedDecoysDoNotLetAThiefReplaceSavedEntries(t *testing.T) {
 	}
 }
 
-// The thief offers each new disk the host's own saved batches, with good tickets and worthless
-// signatures. The disks are replaced by the runbook: each when all servers are green again.
+// The thief offers each new disk the host's own saved batches, with worthless signatures and the
+// best tickets that he can make. The disks are replaced by the runbook: each when all servers are green again.
 func TestAThiefCannotStripSignaturesFromNewDisks(t *testing.T) {
 	s := ownSite(t, 0)
 	h := s.host("stripped")
@@ -118,14 +120,47 @@ func TestAThiefCannotStripSignaturesFromNewDisks(t *testing.T) {
 		for index := uint32(1); index <= 2; index++ {
 			b := *h.at(2, index).batch
 			b.Signature = trust.Signature{}
-			f.add(&b)
+			f.addWithStolenKeys(&b)
 		}
 		f.thief.to = servers(i)
-		f.thief.offer(t)
+		for _, p := range f.thief.offer(t) {
+			wasRefusedForItsTicket(t, p, servers(i))
+		}
 		isHeld.Store(false)
 	}
 	eventually(t, "all servers are green", func() bool { return s.areGreen(everyone) })
 	s.investigator(t).rebuild(t, whole(h)).is(t, untouched)
+}
+
+// The host runs on after its memory was copied, so the thief has the ticket keys of what it then saves.
+func TestAThiefCannotStripTheSignatureOfWhatIsSavedAfterTheTheft(t *testing.T) {
+	const newDisk = 9
+	s := ownSite(t, 0)
+	h := s.host("ran-on")
+	h.epoch(t, 1, chain.More)
+	h.save(t)
+	f := steal(t, h)
+	saved := h.batch(perBatch, chain.More)
+	h.save(t)
+
+	isHeld := s.holdRepair(everyone, h.name())
+	isHeld.Store(true)
+	s.wipe(t, newDisk)
+	b := *saved.batch
+	b.Signature = trust.Signature{}
+	f.addWithStolenKeys(&b)
+	f.thief.to = servers(newDisk)
+	f.thief.offer(t)
+	isHeld.Store(false)
+	eventually(t, "the server is green", func() bool { return s.isGreen(newDisk) })
+
+	shares := s.shares(t, newDisk, h.Stream())
+	isAsSaved := func(share chain.Share) bool { return share.SignedHeader == saved.batch.SignedHeader }
+	knownbug.Expect(t, "a copy of a running host's memory can strip the signatures of later batches from a new disk", func(t testing.TB) {
+		if !slices.ContainsFunc(shares, isAsSaved) {
+			t.Error("the server is green, and lacks the signature of a saved batch")
+		}
+	})
 }
 
 // Two servers lie, and a third has a new disk. Its peer check must find the saved batch, even
@@ -140,7 +175,7 @@ func TestARepairedDecoyDoesNotBlindThePeerCheck(t *testing.T) {
 	h.epoch(t, 4, chain.More)
 	h.save(t)
 
-	// Of two rivals a server shows the one with the higher fingerprint.
+	// The decoy is to be the last at its position, in the order in which a server reads them.
 	saved := h.at(1, 2)
 	var f *theft
 	var decoys []*part
@@ -171,42 +206,6 @@ func TestARepairedDecoyDoesNotBlindThePeerCheck(t *testing.T) {
 	f.thief.to = servers(wiped)
 	if f.thief.offer(t); rival.acked != 0 {
 		t.Errorf("server %d gave a receipt for a rival of a saved batch that seven honest peers hold", wiped)
-	}
-}
-
-// With each new disk the thief gives that server one more rival of a saved batch, and the liars
-// serve it too. The runbook must go on working, and each new disk must get the saved batch.
-func TestAThiefCannotCrowdOutASavedBatchOverManyNewDisks(t *testing.T) {
-	s := ownSite(t, accomplices)
-	honest := everyone &^ accomplices
-	h := s.host("crowded")
-	h.epoch(t, 2, chain.More)
-	h.save(t)
-	saved := h.at(1, 2)
-	f := steal(t, h)
-	isHeld := s.holdRepair(honest, h.name())
-
-	for n := range 14 {
-		disk := 3 + n%7
-		isHeld.Store(true)
-		s.wipe(t, disk)
-		b := *saved.batch
-		b.MaxTime += int64(n + 1)
-		b.Fingerprint = b.Sum()
-		b.Signature = trust.Sign(f.thief.Epoch.Signer.Key, b.Fingerprint[:])
-		rival := f.add(&b)
-		f.thief.to = servers(disk)
-		f.thief.offer(t)
-		s.tellPeers(accomplices, h.name(), f.serving(rival))
-		isHeld.Store(false)
-
-		within(5*time.Second, func() bool {
-			return s.has(t, 3+(n+1)%7, rival) && s.has(t, 3+(n+2)%7, rival) && s.has(t, 3+(n+3)%7, rival)
-		})
-		time.Sleep(1500 * time.Millisecond)
-		if !within(30*time.Second, func() bool { return s.areGreen(honest) }) || !s.has(t, disk, saved) {
-			t.Fatalf("after new disk number %d, server %d has the saved batch: %v, and says %+v", n+1, disk, s.has(t, disk, saved), s.nodes[disk].Status())
-		}
 	}
 }
 

@@ -1,4 +1,4 @@
-//go:build pending
+//go:build slow
 
 package server_test
 
@@ -31,7 +31,7 @@ func splinters(h *fixture.Host, firstSeq uint64) []any {
 	return items
 }
 
-// pour offers some items together, and again until none is put off.
+// pour offers some items together, and again until none is put off. It fails if one is refused for good.
 func (l *line) pour(items []any) error {
 	for isPutOff := true; isPutOff; {
 		isPutOff = false
@@ -50,6 +50,9 @@ func (l *line) pour(items []any) error {
 			}
 			var ack wire.Ack
 			if refusal := new(wire.Refusal); f.Decode(refusal) == nil {
+				if code := refusal.Reason.Code; code == wire.CodeInvalid || code == wire.CodeRival {
+					return &refusal.Reason
+				}
 				isPutOff = isPutOff || refusal.Reason.Code == wire.CodeLater
 				waiting--
 				time.Sleep(time.Millisecond)
@@ -95,8 +98,8 @@ func TestAThiefsBidDoesNotEndAllPeerChecks(t *testing.T) {
 
 	thief := b.Enroll("thief", 1)
 	var epochs [][]any
-	for range 8 {
-		epochs = append(epochs, splinters(thief, 1))
+	for i := range uint64(8) {
+		epochs = append(epochs, splinters(thief, 1+i)) // each has one entry, so none is refused
 	}
 	thief.Tip.NextSeq = 1
 	bid := thief.Begin()
@@ -126,7 +129,7 @@ func TestAThiefsBidDoesNotEndAllPeerChecks(t *testing.T) {
 		t.Fatal("the test cannot tell: the honest host gets no receipt even before the thief's offers")
 	}
 
-	// A turn that begins with a batch takes sixteen bids into one question.
+	// Behind a batch, he tries to get fifteen checkpoints into one question.
 	l := b.dial(thief, 9)
 	for _, item := range append([]any{bid, batchUnderIt}, slices.Repeat([]any{bid}, 15)...) {
 		l.drop(item)

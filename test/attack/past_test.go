@@ -1,5 +1,3 @@
-//go:build pending
-
 package attack
 
 import (
@@ -17,7 +15,8 @@ import (
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-// These tests use holdRepair, steal, within, has and areGreen of repair_bug_test.go.
+// A thief attacks what was saved before the theft. Where he uses theft.add, he is even given the
+// ticket keys that the host has erased.
 
 // stripped queues a copy of one of the host's batches, with a worthless signature.
 func (f *theft) stripped(p *part) *part {
@@ -49,7 +48,7 @@ func TestRepairItselfDoesNotStripSignatures(t *testing.T) {
 			copies := []*part{f.stripped(saved[0]), f.stripped(saved[1])}
 			f.thief.to = laggards
 			f.thief.offer(t)
-			// Repair takes its word for the parent. A rebuild does not, since it skips an index.
+			// A rebuild does not take its word for the parent, since it skips an index. Nor may repair.
 			voucher := *saved[1].batch
 			voucher.Index, voucher.FirstSeq, voucher.Prev = 4, 31, saved[1].hash()
 			voucher.Fingerprint = voucher.Sum()
@@ -88,8 +87,8 @@ func TestRepairItselfDoesNotStripSignatures(t *testing.T) {
 }
 
 // A batch is sealed, and the host's memory is copied. The thief's unsigned copy reaches the
-// servers first, as a hostile relay can arrange. If the host then gets seven receipts, it
-// reports the batch as saved, and it has to come back (P1, P4).
+// servers first, as a hostile relay can arrange. The host must then get no receipt,
+// or it would report a batch as saved that no rebuild accepts (P1, P4).
 func TestAReceiptIsNeverForAnUnsignedCopy(t *testing.T) {
 	s := sharedSite(t, accomplices)
 	h := s.host("raced")
@@ -98,24 +97,31 @@ func TestAReceiptIsNeverForAnUnsignedCopy(t *testing.T) {
 	sealed := h.batch(perBatch, chain.More)
 	f := steal(t, h)
 	f.thief.sent = len(f.thief.parts)
-	f.stripped(sealed)
+	stripped := f.stripped(sealed)
 	f.thief.offer(t)
 
 	h.offer(t)
-	o := s.investigator(t).rebuild(t, withReceipts(h))
-	if sealed.acked.Len() >= disperse.Quorum && ranges(o.valid) != "1-15" {
-		t.Errorf("the host has %d receipts for entries 11-15, and the rebuild gives: %v", sealed.acked.Len(), o)
+	if stripped.acked != everyone {
+		t.Fatalf("the test cannot tell: only servers %010b have taken the unsigned copy", stripped.acked)
+	}
+	if sealed.acked != 0 {
+		t.Errorf("servers %010b hold entries 11-15 without a signature, and have given the host receipts", sealed.acked)
 	}
 }
 
-// With the header key alone, a thief signs a second header for a saved batch. Three liars and
-// one server that has missed the batch serve it. An audit must not call the past forked (P4).
+// With the header key alone, a thief signs a second header for a saved batch. Three liars serve it,
+// and he offers it to a server that has missed the batch. An audit must not call the past forked (P4).
 func TestAnAuditDoesNotCallThePastForked(t *testing.T) {
 	s := sharedSite(t, accomplices)
 	f := newTheft(t, s, "audited", 0)
-	f.resign(1, func(h *chain.Header) { h.MaxTime++ })
+	b := *f.victim.at(2, 1).batch
+	b.MaxTime++
+	b.Fingerprint = b.Sum()
+	b.Signature = trust.Sign(f.thief.Epoch.Signer.Key, b.Fingerprint[:])
+	rival := f.addWithStolenKeys(&b)
 	f.thief.to = servers(9)
 	v := f.plant(t)
+	wasRefusedForItsTicket(t, rival, f.thief.to)
 	v.rebuild(t, whole(f.victim)).is(t, untouched)
 	report, err := v.Audit(patient(t), f.victim.name(), time.Time{}, time.Time{})
 	check(t, err)
@@ -124,8 +130,9 @@ func TestAnAuditDoesNotCallThePastForked(t *testing.T) {
 	}
 }
 
-// Repair brings the holders more of the thief's epochs than their summary has room for. These must
-// not use up the search for the epoch whose numbers his next checkpoint takes (R9).
+// A thief puts many epochs between the saved entries and a checkpoint that takes their numbers.
+// Servers compare only neighbouring epochs, so he may get seven receipts for it (R9). They must
+// gain him nothing, whatever a rebuild asks for (R21).
 func TestEightEpochsDoNotHideSavedNumbers(t *testing.T) {
 	s := ownSite(t, accomplices)
 	h := s.host("eight")
@@ -179,13 +186,14 @@ func TestEightEpochsDoNotHideSavedNumbers(t *testing.T) {
 			}
 		}
 	}
-	// This goes if R9 is narrowed to neighbouring epochs.
-	if signed := rival.acked & holders; signed != 0 {
-		t.Errorf("servers %010b gave receipts for entries 1-20, and now one for a checkpoint that begins at entry 1", signed)
+	for _, request := range []rebuild.Request{whole(h), {Host: h.name(), From: 1, To: 20}} {
+		if o := s.investigator(t).rebuild(t, request); ranges(o.valid) != "1-20" {
+			t.Errorf("entries 1-20 were saved before the theft, and the rebuild gives: %v", o)
+		}
 	}
 }
 
-// The next two pass at present. They guard against rules that would be too strict.
+// The next two guard against rules that would be too strict.
 
 // Whoever has a server's unwrap key can make that server's tickets. What he leaves stays after the
 // server is re-keyed. An unsigned batch in one epoch must not make it refuse an honest host ever after.
@@ -223,7 +231,7 @@ func TestAnUnsignedBatchInAnOldEpochBlocksNoHonestHost(t *testing.T) {
 	}
 }
 
-// Three liars answer no peer check. A bid that one honest peer objects to, without a proof, then has
+// Three liars answer no peer check. A bid that one honest peer objects to then has
 // neither six answers for it nor four against. It must not hold up the bids of other hosts (R26).
 func TestAnUndecidedBidHoldsUpNoOther(t *testing.T) {
 	const returning = 9

@@ -1,8 +1,7 @@
-//go:build pending
-
 package server_test
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -56,12 +55,11 @@ func (b *bench) validEntries(h *fixture.Host) (map[uint64]string, *rebuild.Repor
 	return entries, report
 }
 
-// A thief replaces entries that were sealed and saved before the theft, and a rebuild returns his
-// as valid (P1, P2, P4). He has three servers, and a fourth was down for a part of the epoch.
+// A thief tries to replace entries that were saved before the theft (P1, P2, P4). He has three
+// servers, and a fourth was down for a part of the epoch.
 //
-// A server refuses a checkpoint that takes the numbers of a validly signed header, but it checks only
-// the first sixteen such headers. The thief has repair bring sixteen badly signed decoys to the low
-// indexes of the epoch. His checkpoint is then saved, and so overrules the true batches (R9, R21).
+// He has repair bring sixteen badly signed decoys to the low indexes of the epoch, and then offers a
+// checkpoint that takes a saved number. If that were saved, it would overrule the true batches (R9, R21).
 func TestDecoysDoNotLetACheckpointTakeTheNumbersOfSavedEntries(t *testing.T) {
 	b := newBench(t)
 	honest, late, liars := all[:6], 6, all[7:]
@@ -80,7 +78,8 @@ func TestDecoysDoNotLetACheckpointTakeTheNumbersOfSavedEntries(t *testing.T) {
 	b.write(h, honest, saved...)
 	b.write(h, liars, saved...)
 
-	// The theft. The thief has the header key and the ticket keys, but no earlier value of a ratchet.
+	// The theft. The thief has the header key, and is even given the ticket keys that the host has
+	// erased. He has no earlier key for entries or batches.
 	fromTheStart.Epoch.Sealer.EntryKey[0]++
 	fromTheStart.Epoch.Sealer.BatchKey[0]++
 	for range 100 {
@@ -135,5 +134,94 @@ func TestDecoysDoNotLetACheckpointTakeTheNumbersOfSavedEntries(t *testing.T) {
 		for _, finding := range report.Findings {
 			t.Logf("%v, %d to %d: %s", finding.Kind, finding.First, finding.Last, finding.Detail)
 		}
+	}
+}
+
+// Repair keeps a bad signature if a later header vouches for the batch. So whoever has a copy of a
+// host's memory can put a decoy beside a saved batch on all peers. A server that has lost its disk
+// must still give no second receipt for the position (R9, R16).
+func TestADecoyDoesNotHideASignedRivalFromThePeerCheck(t *testing.T) {
+	b := newBench(t)
+	b.start(all...)
+	b.ready(all...)
+	h := b.Enroll("web-1", 1)
+	checkpoint := h.Begin()
+	snapshot := clone(h)
+	first := h.Batch(chain.More, []byte("true"))
+	rival := clone(snapshot).Batch(chain.More, []byte("false"))
+	var decoy, voucher *chain.Batch
+	for decoy == nil || bytes.Compare(decoy.Fingerprint[:], first.Fingerprint[:]) < 0 {
+		thief := clone(snapshot)
+		decoy, voucher = unsignedBatch(thief), thief.Batch(chain.More, []byte("chains to the decoy"))
+	}
+	b.write(h, all[6:], checkpoint, decoy)
+	b.write(h, all[:6], checkpoint, first)
+	b.write(h, all[6:], checkpoint, voucher)
+	for _, i := range all {
+		b.eventually("repair", func() bool { return b.missing(i, h.Stream(), []any{first, decoy}) == 0 })
+	}
+
+	// A real refill takes days. Here the thief has to be quick.
+	b.wipe(0)
+	b.start(0)
+	l := b.dial(h, 0)
+	opening, _ := l.offerOf(checkpoint, wire.Backfill)
+	offer, _ := l.offerOf(rival, wire.Urgent)
+	l.conn.Queue(opening)
+	l.conn.Send(offer)
+	for {
+		f, err := l.conn.Receive()
+		if err != nil {
+			t.Fatal(err)
+		}
+		switch f.Kind {
+		case wire.KindAck:
+			t.Fatal("server 0 has given receipts for two batches at one position, although nine honest peers hold the first")
+		case wire.KindRefusal:
+			return
+		}
+	}
+}
+
+// A fingerprint does not cover the signature, and a server takes a batch on its ticket. If a thief could
+// give a new disk a saved batch with a spoiled signature, the server would compare equal with its peers.
+// The operator replaces each disk only when all are level, and the signature must last (P1, P4).
+func TestAThiefCannotSpoilTheSignatureOfASavedBatchOnANewDisk(t *testing.T) {
+	b := newBench(t)
+	b.start(all...)
+	h := b.Enroll("web-1", 1)
+	checkpoint, saved := h.Begin(), h.Batch(chain.More, []byte("the break-in"))
+	b.write(h, all, checkpoint, saved)
+
+	spoiled := *saved
+	spoiled.Signature[0]++
+	for i := range spoiled.Tickets {
+		// These are the best that he can make. They would be good if the host had kept the key.
+		spoiled.Tickets[i] = spoiled.Ticket(&h.Epoch.Signer.Tickets[i])
+	}
+	for _, i := range all {
+		b.wipe(i)
+		b.start(i)
+		// A real refill takes days. Here the thief has to be quick.
+		l := b.dial(h, i)
+		first, _ := l.offerOf(checkpoint, wire.Backfill)
+		second, _ := l.offerOf(&spoiled, wire.Backfill)
+		l.conn.Queue(first)
+		l.conn.Send(second)
+		b.eventually("the server is level", func() bool {
+			status := b.servers[i].Status()
+			return status.State == chain.Ready && status.Unsettled == 0 && status.BehindEntries == 0
+		})
+	}
+
+	time.Sleep(3 * time.Second) // for a few more comparisons
+	var without []int
+	for _, i := range all {
+		if b.missing(i, h.Stream(), []any{saved}) > 0 {
+			without = append(without, i)
+		}
+	}
+	if len(without) > 0 {
+		t.Errorf("servers %v say that they are level, and have lost the saved batch's signature", without)
 	}
 }
