@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -27,6 +28,9 @@ type clusterStatus struct {
 	Relays  []relayStatus  `json:"relays,omitempty"`
 
 	known trust.Known
+	// comparedAgo is the longest that a server which counts towards the margin of saved
+	// entries has gone without comparing itself with its peers.
+	comparedAgo time.Duration
 }
 
 // A margin counts the servers that can still fail. It is negative when too many
@@ -59,6 +63,8 @@ type serverStatus struct {
 	OnOtherBranch  bool         `json:"on_other_branch"`
 	Unrepaired     uint64       `json:"unrepaired_epochs"`
 	Unsettled      uint64       `json:"unsettled_streams"`
+	ComparedAgo    float64      `json:"seconds_since_compared"`
+	Unheard        []int        `json:"unheard_peers,omitempty"`
 	Unverified     uint64       `json:"unverified_bytes"`
 	AtAllowance    uint64       `json:"hosts_at_allowance"`
 	HeldBack       uint64       `json:"hosts_held_back"`
@@ -81,24 +87,29 @@ func newStatusCommand() *cobra.Command {
   writes  how many more servers can fail, by crashing or by lying, with entries
           still being saved: those that acknowledge, less seven
   saved   how many more can lose their data with every saved entry still there
-          to be rebuilt, even if three others lie: those that are ready and
-          behind in nothing, less those three, less the four that a rebuild
-          needs. Entries of the last few seconds may be on only seven, whatever
-          this says.
+          to be rebuilt, even if three others lie: those that are ready, behind
+          in nothing and sure to lack no saved entry, less those three, less the
+          four that a rebuild needs. Entries that were saved since the servers
+          last compared themselves with each other may be on only seven.
+
+With --wait, it succeeds only once each of the ten has found that it holds all
+that was saved before the command began. That takes up to half a minute more in
+a large fleet.
 
 Each line is that server's own claim, and a liar looks like any other.
 
 Relays are listed too, with whether they answer. They bear on neither margin,
 since hosts can do without them.
 
-The exit code is 3 if writes are stopped, if --wait runs out, or if four servers
-are on another branch of the cluster file. The table or the JSON is printed all
-the same.`,
+The exit code is 3 if writes are stopped, if --wait runs out, if four servers
+are on another branch of the cluster file, or if the table says that saved
+entries are at risk. The table or the JSON is printed all the same. With --json,
+read that risk from margin.saved, which is then negative.`,
 		Example: `  shardwitness status --cluster cluster.json --identity ~/operator
   shardwitness status --cluster cluster.json --identity ~/operator --json | jq .margin`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			status, err := awaitReady(cmd, &s, wait)
+			status, isLevel, err := awaitLevel(cmd, &s, wait)
 			if err != nil {
 				return err
 			}
@@ -126,6 +137,10 @@ the same.`,
 				return ExitError{exitPartial, fmt.Errorf("%d servers are on another branch of the cluster file", status.onOtherBranch())}
 			case wait > 0 && !status.allReady():
 				return ExitError{exitPartial, fmt.Errorf("not all ten servers were ready within %s", wait)}
+			case wait > 0 && !isLevel:
+				return ExitError{exitPartial, fmt.Errorf("not all ten servers had compared themselves with their peers anew within %s", wait)}
+			case status.Margin.Saved < 0 && !asJSON:
+				return ExitError{exitPartial, errors.New("saved entries are at risk: fewer than seven servers are sure to hold them all")}
 			}
 			return nil
 		},
@@ -137,15 +152,22 @@ the same.`,
 	return cmd
 }
 
-func awaitReady(cmd *cobra.Command, s *survey, wait time.Duration) (clusterStatus, error) {
-	deadline := time.Now().Add(wait)
+// awaitLevel asks until the wait is over, or until all ten servers are level: each holds all
+// that was saved before the wait began. A server that is ready by older lists of its peers may
+// lack a batch that was saved since.
+func awaitLevel(cmd *cobra.Command, s *survey, wait time.Duration) (status clusterStatus, isLevel bool, err error) {
+	began := time.Now()
+	deadline := began.Add(wait)
 	for rest := 100 * time.Millisecond; ; rest = min(rest*5/4, 5*time.Second) {
+		waited := time.Since(began)
 		known, answers, err := s.run(cmd)
 		if err != nil {
-			return clusterStatus{}, err
+			return clusterStatus{}, false, err
 		}
-		if status := summarize(known, answers); status.allReady() || time.Now().After(deadline) {
-			return status, nil
+		status = summarize(known, answers)
+		isLevel = status.allReady() && status.comparedAgo <= waited
+		if isLevel || time.Now().After(deadline) {
+			return status, isLevel, nil
 		}
 		select {
 		case <-cmd.Context().Done(): // the next round reports it
@@ -179,6 +201,7 @@ func summarize(known trust.Known, answers []answer) clusterStatus {
 			Unrepaired: a.Unrepaired, Unsettled: a.Unsettled, DiskFree: a.DiskFree, DiskSize: a.DiskTotal, DiskFull: a.DiskFull,
 			Unverified: a.UnverifiedBytes, ClusterDigest: a.ClusterDigest, OnOtherBranch: a.isOnOtherBranch(known),
 			AtAllowance: a.HostsAtAllowance, HeldBack: a.HostsHeldBack,
+			ComparedAgo: max(a.ComparedAgo, 0).Round(time.Millisecond).Seconds(), Unheard: slices.Collect(a.Unheard.All()),
 		}
 		if a.err != nil {
 			s.State, s.Error = unreachable, printable(strings.TrimPrefix(a.err.Error(), fmt.Sprintf("server %d: ", i)))
@@ -188,6 +211,7 @@ func summarize(known trust.Known, answers []answer) clusterStatus {
 			// server that is ready may still be fetching some hosts' entries (R24).
 			if a.State == chain.Ready && a.BehindEntries == 0 && a.Unsettled == 0 {
 				ready++
+				status.comparedAgo = max(status.comparedAgo, a.ComparedAgo)
 			}
 		}
 		status.Servers = append(status.Servers, s)
@@ -225,6 +249,9 @@ func (c clusterStatus) writeTable(w io.Writer) error {
 	}
 	writeRelays(table, c.Relays)
 	fmt.Fprintf(table, "\n%s\n%s\n", c.Margin.describeWrites(), c.Margin.describeSaved())
+	if c.comparedAgo >= time.Second {
+		fmt.Fprintf(table, "Entries that were saved in the last %.0f s may be on only seven servers.\n", math.Ceil(c.comparedAgo.Seconds()))
+	}
 	return table.Flush()
 }
 
@@ -241,6 +268,9 @@ func (s serverStatus) notes(ours *trust.Cluster) string {
 	}
 	if s.Unsettled > 0 {
 		notes = append(notes, fmt.Sprintf("streams of which it may lack saved entries: %d", s.Unsettled))
+	}
+	if len(s.Unheard) > 0 {
+		notes = append(notes, fmt.Sprintf("servers that it does not hear: %s", strings.Trim(fmt.Sprint(s.Unheard), "[]")))
 	}
 	if s.Unverified > 0 {
 		notes = append(notes, fmt.Sprintf("bytes that it has yet to verify, on its disk or in its remote store: %d", s.Unverified))

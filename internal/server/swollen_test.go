@@ -113,3 +113,39 @@ func TestPeersThatFailToFillAHoleAreNotAskedForTheWholeEpoch(t *testing.T) {
 		t.Error("the peers were asked for more than the hole")
 	}
 }
+
+// Three liars and one honest server show a thief's checkpoint, and the liars never serve it. Four
+// others hold a saved batch beyond a hole, under the true checkpoint, which server 0 has already.
+// One of those fails at first. The next tries must still ask for the batch.
+func TestACheckpointThatNobodyServesDoesNotHideASavedBatch(t *testing.T) {
+	var hasRecovered atomic.Bool
+	b := newBench(t)
+	servingNothing := &hostile.Story{Instead: func(_ int, question wire.Message) []wire.Message {
+		if _, isFetch := question.(*wire.Fetch); isFetch {
+			return []wire.Message{}
+		}
+		return nil
+	}}
+	failing := &hostile.Story{Honest: true, Manner: func(q wire.Kind) hostile.Manner {
+		if q == wire.KindFetch && !hasRecovered.Load() {
+			return hostile.HangUp
+		}
+		return hostile.Prompt
+	}}
+	b.stories = map[int]*hostile.Story{3: failing, 7: servingNothing, 8: servingNothing, 9: servingNothing}
+	h := b.Enroll("web-1", 1)
+	rival := clone(h).Begin()
+	items := epoch(h, 2, chain.More)
+	checkpoint, saved := items[0], items[2]
+	b.plant([]int{0, 2}, checkpoint)
+	b.plant([]int{3, 4, 5, 6}, checkpoint, saved)
+	b.plant([]int{1, 7, 8, 9}, rival)
+
+	b.start(all...)
+	b.ready(0) // it has tried and failed
+	hasRecovered.Store(true)
+	b.eventually("the server says that it lacks nothing saved", func() bool { return b.servers[0].Status().Unsettled == 0 })
+	if b.missing(0, h.Stream(), []any{checkpoint, saved}) > 0 {
+		t.Errorf("the server lacks a saved batch, and says %+v", b.servers[0].Status())
+	}
+}

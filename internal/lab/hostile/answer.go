@@ -132,7 +132,7 @@ func (q *inquiry) tell(story *Story, question wire.Message) error {
 	case *wire.AskStatus:
 		status := q.front.server.Status()
 		status.State, status.BehindEntries, status.Unrepaired, status.Unsettled = chain.Ready, 0, 0, 0
-		status.UnverifiedBytes = 0
+		status.UnverifiedBytes, status.ComparedAgo, status.Unheard = 0, 0, 0
 		return q.out.Queue(&status)
 	case *wire.AskRivals:
 		return nil // a liar never helps to turn a thief away

@@ -98,6 +98,9 @@ func (c *Claim) following(earlier *Claim, isRecheckDue bool) *Claim {
 	return next
 }
 
+// isOfSameListAs reports whether two claims stem from one reading of a peer's list.
+func (c *Claim) isOfSameListAs(other *Claim) bool { return &c.Stretches[0] == &other.Stretches[0] }
+
 // firmDoubts returns the doubts that nothing has cleared so far.
 func (c *Claim) firmDoubts() Ranges { return c.Doubts.Without(c.Rechecks) }
 

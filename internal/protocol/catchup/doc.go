@@ -22,8 +22,8 @@
 //     streams are unsettled.
 //  3. sweep.go visits the streams in turn. Each visit does one page of a pass through
 //     one stream (pass.go). The sweep's invariant is stated and proved there.
-//  4. view.go concludes what state the server is in, entries.go how far behind it is, and
-//     progress.go how long that will take.
+//  4. view.go concludes what state the server is in, margin.go whether it holds all that was
+//     saved, entries.go how far behind it is, and progress.go how long that will take.
 //
 // Package repair does the asking and fetching that this package calls for.
 package catchup

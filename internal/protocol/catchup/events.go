@@ -1,6 +1,10 @@
 package catchup
 
-import "github.com/shardwitness/shardwitness/internal/protocol/chain"
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
 
 // An Event is something that a Tracker has to be told of.
 type Event interface{ isEvent() }
@@ -16,6 +20,7 @@ type FilesLost struct{}
 type ListRead struct {
 	Round      uint64
 	Peer       int
+	AskedAt    time.Duration // on the tracker's clock
 	Claims     map[chain.Stream]*Claim
 	Overflowed bool // the list was not read to its end
 }

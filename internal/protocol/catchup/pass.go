@@ -49,17 +49,6 @@ func newPass(stream chain.Stream, claims [disperse.Servers]*Claim, heard dispers
 	return p
 }
 
-// claimants returns the peers whose claims the pass has.
-func (p *Pass) claimants() disperse.Set {
-	var peers disperse.Set
-	for peer, claim := range p.claims {
-		if claim != nil {
-			peers = peers.With(peer)
-		}
-	}
-	return peers
-}
-
 // Compare clears the doubts that what this server now holds, or may no longer keep,
 // has put an end to.
 func (p *Pass) Compare(own *Holdings) {

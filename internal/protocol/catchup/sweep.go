@@ -25,8 +25,8 @@ import (
 //
 // One of the four is among the first six to be heard, so the stream enters the frontier. It
 // leaves only through settle, which takes every peer that was not heard for a doubter, and so
-// always finds those four. That is (A). R16 and the operator's margin rest on it alone, and it
-// does not depend on the order of visits, on their outcomes, or on any time.
+// always finds those four. That is (A). R16 rests on it alone, and it does not depend on the
+// order of visits, on their outcomes, or on any time. For the operator's margin, see margin.go.
 //
 // The stream enters the set of those that are owed a pass together with the frontier, and a
 // server is not ready while any is owed. Being unsettled, the stream leaves that set only
@@ -75,9 +75,8 @@ type attempt struct {
 	failedPasses int
 	// failed is the epochs that have failed in the last pass or in the present one.
 	failed Ranges
-	// junk is that of the last pass, which had the claims of the peers in junkOf.
-	junk   Ranges
-	junkOf disperse.Set
+	// finished is the last pass that has reached its end, if it has found junk.
+	finished *Pass
 }
 
 // doubts returns each peer's doubts. A nil lag has none.
@@ -347,8 +346,7 @@ func (l *lag) takeFindings(v *Visit) {
 			continue
 		}
 		var rest *Claim
-		isOfSameList := &latest.Stretches[0] == &examined.Stretches[0]
-		if isOfSameList {
+		if latest.isOfSameListAs(examined) {
 			rest = &Claim{Stretches: latest.Stretches, Doubts: pass.doubts[peer], Entries: pass.entries[peer]}
 		} else {
 			unchanged := unchangedEpochs(examined.Stretches, latest.Stretches)
@@ -386,7 +384,10 @@ func (a *attempt) note(outcome Outcome) (rest time.Duration) {
 		a.pass = nil
 		a.hasTried = true
 		a.failed = pass.failed
-		a.junk, a.junkOf = pass.junk, pass.claimants()
+		a.finished = nil
+		if len(pass.junk) > 0 {
+			a.finished = pass
+		}
 		if len(pass.failed) == 0 {
 			a.failedPasses = 0
 			return 0

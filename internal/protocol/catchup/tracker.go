@@ -50,6 +50,8 @@ type peerState struct {
 	contact contact
 	// wasHeard says that a whole list has been read, even if the peer has since fallen silent.
 	wasHeard bool
+	// askedAt is when it was asked for the latest list that has been read to its end.
+	askedAt time.Duration
 	// freshAt is when its list was last believed as it came, whatever had been cleared before.
 	freshAt time.Duration
 }
@@ -89,6 +91,7 @@ func (t *Tracker) Step(event Event, now time.Duration) []*Visit {
 		if e.Round == t.round && e.Overflowed {
 			t.setPeer(e.Peer, overflowing, e.Claims, now)
 		} else if e.Round == t.round {
+			t.peers[e.Peer].askedAt = e.AskedAt
 			t.setPeer(e.Peer, heard, e.Claims, now)
 		}
 	case PeerFailed:

@@ -2,8 +2,10 @@ package catchup
 
 import (
 	"maps"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 // A View is what a Tracker concludes at one moment. It is never changed, so any
@@ -14,9 +16,12 @@ type View struct {
 	// Unrepaired counts the epochs that the server has tried and failed to get. A
 	// stream whose holders may be among the peers that are away counts as one.
 	Unrepaired uint64
-	// Unsettled counts the streams of which it may lack something that it once
-	// acknowledged. While there are any, no other server's disk should be touched.
-	Unsettled uint64
+	// Unsettled counts the streams of which it may lack something that was saved before
+	// ComparedAt. While there are any, no other server's disk should be touched.
+	Unsettled  uint64
+	ComparedAt time.Duration
+	// Unheard is the peers of which it has no whole list.
+	Unheard disperse.Set
 
 	mayHaveForgotten bool
 	frontier         map[chain.Stream]head
@@ -30,17 +35,25 @@ type View struct {
 // acknowledged. It shows in BehindEntries and in StateFor. If it did more, one stolen host
 // could keep six servers from ever being ready, by writing only to the other four.
 func (t *Tracker) View() *View {
+	heardPeers := t.peersThatAre(heard)
 	v := &View{
 		State:            t.State(),
 		Progress:         t.progress,
+		ComparedAt:       t.comparedAt(),
+		Unheard:          disperse.Everyone &^ heardPeers.With(t.self),
 		mayHaveForgotten: t.mayHaveForgotten,
 		frontier:         maps.Clone(t.frontier),
 		lackingHosts:     map[string]bool{},
 	}
 	v.BehindEntries = max(v.BehindEntries, t.behindBefore)
-	hasHeardAll := unheard(t.peersThatAre(heard)) == 0
+	hasHeardAll := unheard(heardPeers) == 0
+	hasWitnesses := t.hasWitnesses()
 
 	for stream, l := range t.lags {
+		// The streams of the frontier are counted below.
+		if hasWitnesses && l.mayLackSaved(heardPeers) && !t.isUnsettled(stream) {
+			v.Unsettled++
+		}
 		if !l.isBehind() {
 			continue
 		}
@@ -53,7 +66,6 @@ func (t *Tracker) View() *View {
 		}
 	}
 
-	hasWitnesses := t.hasWitnesses()
 	for stream := range t.frontier {
 		l := t.lags[stream]
 		lacksOnlyJunk := l.lacksOnlyJunk()
@@ -98,17 +110,6 @@ func (l *lag) failedEpochs() uint64 {
 		return 0
 	}
 	return l.tried().failed.Within(l.wanted).Count()
-}
-
-// lacksOnlyJunk reports whether a stream is behind, but only in epochs that were served by
-// every peer that claims them, and did not pass the checks. A saved batch always passes, so
-// those were never saved, and waiting would not bring them.
-func (l *lag) lacksOnlyJunk() bool {
-	if l == nil || !l.isBehind() {
-		return false
-	}
-	allHaveServed := l.doubters&^l.attempt.junkOf == 0
-	return allHaveServed && len(l.wanted.Without(l.attempt.junk)) == 0
 }
 
 // StateFor returns the state that the server testifies to for one host. While it

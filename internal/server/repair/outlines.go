@@ -155,12 +155,25 @@ func (r *outlineReader) take(frame wire.Frame) error {
 		return wire.ErrEnough
 	}
 	if !fits {
-		// No honest emitter leaves so many fragments. Its batches come before a thief's.
-		outline.Spans = slices.Clone(outline.Spans[:mostSpans])
+		outline.Spans = foldSpans(outline.Spans, r.room)
 	}
 	r.spans += len(outline.Spans)
 	r.outlines = append(r.outlines, outline)
 	return nil
+}
+
+// foldSpans shortens an epoch's spans to so many. A saved batch may be in any of them, so none
+// is dropped. The last ones become one span that covers all their indexes, and that no server
+// holds. Those indexes are then fetched whole, and the outline never clears the peer's doubt.
+func foldSpans(spans []chain.Span, most int) []chain.Span {
+	folded := slices.Clone(spans[:most])
+	rest := &folded[most-1]
+	rest.Tip = chain.Hash{}
+	for _, span := range spans[most:] {
+		rest.Indexes.First = min(rest.Indexes.First, span.Indexes.First)
+		rest.Indexes.Last = max(rest.Indexes.Last, span.Indexes.Last)
+	}
+	return folded
 }
 
 func (o *pageOutlines) countSpans() (spans int) {

@@ -33,7 +33,7 @@ func TestATokenEndsWithAPauseOrALossBeforeRunHasNoticed(t *testing.T) {
 	// The test takes the part of Run. Its context has ended, so that no peer is asked.
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	o := &owner{repairer: r, tracker: catchup.NewTracker(0), began: time.Now(), lastStep: time.Now()}
+	o := &owner{repairer: r, tracker: catchup.NewTracker(0), lastStep: time.Now()}
 	defer o.workers.Wait()
 	o.beginRound(ctx)
 	o.publish(0)

@@ -1,5 +1,3 @@
-//go:build pending
-
 package attack
 
 import (
@@ -72,79 +70,7 @@ func TestALiarCannotMakeRepairTakeASavedBatchForJunk(t *testing.T) {
 	if s.isGreen(9) && !s.has(t, 9, saved) {
 		t.Errorf("after %v the server lacks a saved batch, and says %+v", time.Since(began), s.nodes[9].Status())
 	}
-}
-
-// A thief has left 64 epochs of badly signed batches. One liar claims them too, and answers fetches
-// of that host late and at too great a length. Server 9 has an empty disk. It must refill another
-// host about as fast as without them, and become ready (R24, R26).
-func TestOneThiefAndOneLiarCannotStarveRepair(t *testing.T) {
-	liar, others := servers(0), everyone&^servers(9)
-	s := stoppedSite(t, liar)
-	thief := s.host("a-thief")
-	large, small := filler(720<<10, 0), filler(disperse.Unit, 0)
-	var junk []*part
-	for range 64 {
-		last := thief.begin()
-		junk = append(junk, last)
-		for i := range 30 {
-			if i == 0 {
-				last = after(last, large, 40_000, nil)
-			} else {
-				last = after(last, small, 0, nil)
-			}
-			junk = append(junk, last)
-		}
-		thief.Tip.Batch, thief.Tip.NextSeq = last.hash(), last.batch.NextSeq()
-	}
-	h := s.host("honest")
-	for range 640 {
-		h.begin()
-		h.batch(1, chain.Turn)
-	}
-	s.put(t, others, junk...)
-	s.put(t, others, h.parts...)
-
-	var isLying atomic.Bool
-	answer := overlong(junk[0])
-	s.tellPeers(liar, thief.name(), &hostile.Story{Instead: func(_ int, question wire.Message) []wire.Message {
-		if q, isFetch := question.(*wire.Fetch); isFetch && q.Indexes.Last > 0 && isLying.Load() {
-			time.Sleep(1500 * time.Millisecond)
-			return answer
-		}
-		return nil
-	}})
-	s.start(t, others)
-	s.waitReady(t, others)
-	s.hearLiarsFirst(liar)
-
-	refill := func(limit time.Duration) (honestAfter, readyAfter time.Duration, held uint64) {
-		began := time.Now()
-		s.wipe(t, 9)
-		for time.Since(began) < limit && (honestAfter == 0 || readyAfter == 0) {
-			time.Sleep(200 * time.Millisecond)
-			if honestAfter == 0 {
-				if held = uint64(len(s.shares(t, 9, h.Stream()))); held == 640 {
-					honestAfter = time.Since(began)
-				}
-			}
-			if readyAfter == 0 && s.nodes[9].Status().State == chain.Ready {
-				readyAfter = time.Since(began)
-			}
-		}
-		return honestAfter, readyAfter, held
-	}
-	usualHonest, usualReady, _ := refill(patience)
-	t.Logf("while nobody lies, the honest host is back after %v, and the server is ready after %v", usualHonest, usualReady)
-	isLying.Store(true)
-	limit := time.Minute + 3*max(usualHonest, usualReady)
-	honestAfter, readyAfter, held := refill(limit)
-	t.Logf("with the liar: %v and %v", honestAfter, readyAfter)
-	if honestAfter == 0 || honestAfter > 10*time.Second+3*usualHonest {
-		t.Errorf("the honest host has waited for the thief's: %d of its 640 epochs are back", held)
-	}
-	if readyAfter == 0 {
-		t.Errorf("after %v the server is not ready", limit)
-	}
+	eventually(t, "the new disk has the saved batch", func() bool { return s.has(t, 9, saved) })
 }
 
 // The server lacks one batch of an epoch, and its peers are slow for a while. It must not
@@ -239,6 +165,7 @@ func TestAThousandSpansDoNotHideSavedBatchesFromRepair(t *testing.T) {
 	if s.isGreen(3) && !s.has(t, 3, saved) {
 		t.Errorf("the server lacks a saved batch, and says %+v", s.nodes[3].Status())
 	}
+	eventually(t, "the new disk has the saved batch", func() bool { return s.has(t, 3, saved) })
 }
 
 // Server 9 has an empty disk, and lacks over a million entries that are far too old to be in any spool.

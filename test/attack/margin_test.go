@@ -1,17 +1,18 @@
-//go:build pending
-
 package attack
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/cli"
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -54,12 +55,14 @@ func (s *site) startOn(t *testing.T, which disperse.Set, on machine.Machine) {
 
 // replaceIfAllGreen follows the runbook for one of the four honest holders of all that h has
 // saved. It waits much longer than repair should take, and touches the disk only if `status`
-// has shown the full margin all through the last seconds.
+// shows the full margin. If it does not, the fault is mended first, and then it must.
 func (s *site) replaceIfAllGreen(t *testing.T, h *host, disk int, mend func()) {
 	time.Sleep(8 * time.Second)
 	honest := everyone &^ accomplices
 	if !within(10*time.Second, func() bool { return s.areGreen(honest) }) {
-		return
+		mend()
+		eventually(t, "the margin is back", func() bool { return s.areGreen(honest) })
+		mend = func() {}
 	}
 	for i := range laggards.All() {
 		t.Logf("server %d holds %d shares, and says %+v", i, len(s.shares(t, i, h.Stream())), s.nodes[i].Status())
@@ -77,7 +80,7 @@ func TestAServerThatCannotHearAPeerDoesNotCountTowardsTheMargin(t *testing.T) {
 	s := ownSite(t, accomplices)
 	s.stop(laggards)
 	s.startOn(t, laggards, firewalled{blocked: s.Cluster.Servers[3].Address})
-	s.waitReady(t, laggards)
+	eventually(t, "the margin is full", func() bool { return s.areGreen(everyone) })
 	h := s.host("unheard")
 	s.tellPeers(accomplices, h.name(), denyAll)
 	h.to = accomplices | holders
@@ -93,6 +96,7 @@ func TestAServerThatCannotHearAPeerDoesNotCountTowardsTheMargin(t *testing.T) {
 // and fail. They know that they lack it, and must not count towards the margin.
 func TestAServerThatHasFailedToFetchDoesNotCountTowardsTheMargin(t *testing.T) {
 	s := ownSite(t, accomplices)
+	eventually(t, "the margin is full", func() bool { return s.areGreen(everyone) })
 	h := s.host("unfetched")
 	s.tellPeers(accomplices, h.name(), denyAll)
 	isHeld := s.holdRepair(servers(3), h.name())
@@ -101,6 +105,74 @@ func TestAServerThatHasFailedToFetchDoesNotCountTowardsTheMargin(t *testing.T) {
 	h.epoch(t, 2, chain.Stop)
 	h.save(t)
 	s.replaceIfAllGreen(t, h, 4, func() { isHeld.Store(false) })
+}
+
+// The lists of a large fleet are half a minute apart. Until the next ones, three servers that
+// have missed a saved batch know nothing of it, and `status --wait` must not take their word.
+func TestStatusWaitsForListsThatShowAllThatIsSaved(t *testing.T) {
+	s := ownSite(t, 0)
+	operator, _ := s.enroll(t, "operator")
+	waitFor := func(limit time.Duration) (exit int, output string) {
+		var printed strings.Builder
+		args := []string{"status", "--cluster", s.file, "--identity", operator, "--wait", limit.String()}
+		exit = cli.Run(t.Context(), args, nil, &printed, &printed)
+		return exit, printed.String()
+	}
+	eventually(t, "the margin is full", func() bool { return s.areGreen(everyone) })
+
+	// A list that is held is made only when it is let go.
+	var held atomic.Int64
+	released := make(chan struct{})
+	release := sync.OnceFunc(func() { close(released) })
+	defer release()
+	s.tellPeers(everyone&^laggards, anyHost, &hostile.Story{Honest: true, Manner: func(q wire.Kind) hostile.Manner {
+		if q == wire.KindAskStretches {
+			held.Add(1)
+			<-released
+		}
+		return hostile.Prompt
+	}})
+	eventually(t, "all lists are held", func() bool { return held.Load() >= disperse.Quorum*(disperse.Servers-1) })
+	h := s.host("unlisted")
+	h.to = everyone &^ laggards
+	h.epoch(t, 2, chain.Stop)
+	h.save(t)
+	if exit, output := waitFor(2 * time.Second); exit != 3 {
+		t.Errorf("three servers lack what is saved, and the exit code is %d:\n%s", exit, output)
+	}
+
+	release()
+	if exit, output := waitFor(patience); exit != 0 {
+		t.Fatalf("the exit code is %d:\n%s", exit, output)
+	}
+	for i := range laggards.All() {
+		if !s.has(t, i, h.at(1, 2)) {
+			t.Errorf("the wait has succeeded, and server %d lacks a saved batch", i)
+		}
+	}
+}
+
+// Four servers cannot get a saved batch, so it is at risk, although writes go on.
+func TestStatusFailsWhenItSaysThatSavedEntriesAreAtRisk(t *testing.T) {
+	s := ownSite(t, 0)
+	operator, _ := s.enroll(t, "operator")
+	h := s.host("at risk")
+	s.holdRepair(everyone, h.name()).Store(true)
+	h.epoch(t, 2, chain.Stop)
+	h.save(t)
+	for i := range disperse.Needed {
+		s.wipe(t, i)
+	}
+
+	var exit int
+	eventually(t, "the table shows the risk alone", func() bool {
+		var table strings.Builder
+		exit = cli.Run(t.Context(), []string{"status", "--cluster", s.file, "--identity", operator}, nil, &table, io.Discard)
+		return strings.Contains(table.String(), "Writes go on") && strings.Contains(table.String(), "SAVED ENTRIES ARE AT RISK")
+	})
+	if exit != 3 {
+		t.Errorf("the exit code is %d", exit)
+	}
 }
 
 // A host has died with a batch that reached three honest servers. One liar claims it too, and

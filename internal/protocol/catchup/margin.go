@@ -1,0 +1,110 @@
+package catchup
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// This file decides whether the server counts towards the operator's margin (R24).
+//
+// The frontier covers what was saved before the round began. The margin needs more: a batch
+// that this server has missed since is on only four honest servers, and one new disk loses it.
+//
+// The invariant is this. If a view is ready and counts no stream as unsettled, the server holds
+// every batch that was saved before the view's ComparedAt.
+//
+// Four honest peers hold such a batch (see Witnesses). Each of them either has a list that was
+// asked for since, and that puts the batch's epoch in doubt, or is taken to put everything in
+// doubt. So mayLackSaved finds four doubters. Its one exception is junk, and that takes a whole
+// answer from each of them, about all that its latest list shows. The batch would have passed.
+
+// mayLackSaved reports whether the server may lack something of a stream that was saved before
+// some peers were asked for their latest lists. Nothing is assumed about the other peers.
+func (l *lag) mayLackSaved(listers disperse.Set) bool {
+	unknown := unheard(listers)
+	if unknown == 0 {
+		return l.isBehind() && !l.lacksOnlyJunk()
+	}
+	if unknown >= disperse.Needed {
+		return true
+	}
+	doubters := l.doubters & listers
+	if doubters.Len()+unknown < disperse.Needed {
+		return false
+	}
+	// Junk from these peers proves nothing, since the others may have the shares that are missing.
+	var doubts [disperse.Servers]Ranges
+	for peer := range doubters.All() {
+		doubts[peer] = l.claims[peer].firmDoubts()
+	}
+	return len(AtLeast(disperse.Needed-unknown, doubts[:]...)) > 0
+}
+
+// lacksOnlyJunk reports whether a stream is behind, but only in epochs that were served by
+// every peer that claims them, and did not pass the checks. A saved batch always passes, so
+// those were never saved, and waiting would not bring them.
+func (l *lag) lacksOnlyJunk() bool {
+	if l == nil || !l.isBehind() {
+		return false
+	}
+	pass := l.attempt.finished
+	if pass == nil {
+		return false
+	}
+	for peer := range l.doubters.All() {
+		claim := l.claims[peer]
+		unserved := claim.Doubts.Within(l.wanted).Without(pass.junkIn(peer, claim))
+		if len(unserved) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// junkIn returns the epochs of a peer's latest claim that the pass has shown to be junk. An epoch
+// of which the peer has got more since is not among them: what is new may have been saved.
+func (p *Pass) junkIn(peer int, latest *Claim) Ranges {
+	examined := p.claims[peer]
+	if examined == nil {
+		return nil
+	}
+	served := p.junk.Within(p.doubts[peer])
+	if latest.isOfSameListAs(examined) {
+		return served
+	}
+	return served.Within(unchangedEpochs(examined.Stretches, latest.Stretches))
+}
+
+// comparedAt returns the latest time for which the margin's invariant holds.
+//
+// That is when the oldest list was asked for. But a liar can be slow with its list for ever,
+// so the oldest lists are left out for as long as the others suffice.
+func (t *Tracker) comparedAt() time.Duration {
+	listers := t.peersThatAre(heard)
+	if listers == 0 {
+		return 0
+	}
+	oldestFirst := slices.SortedFunc(listers.All(), func(a, b int) int {
+		return cmp.Compare(t.peers[a].askedAt, t.peers[b].askedAt)
+	})
+	for len(oldestFirst) > Witnesses {
+		listers &^= disperse.Set(0).With(oldestFirst[0])
+		if t.mayLackAnySaved(listers) {
+			break
+		}
+		oldestFirst = oldestFirst[1:]
+	}
+	return t.peers[oldestFirst[0]].askedAt
+}
+
+func (t *Tracker) mayLackAnySaved(listers disperse.Set) bool {
+	for _, l := range t.lags {
+		if l.mayLackSaved(listers) {
+			return true
+		}
+	}
+	return false
+}

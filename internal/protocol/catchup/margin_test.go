@@ -1,0 +1,112 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// listAt has some peers show one stretch of web, of which the server has nothing.
+// With none, they show nothing.
+func (b *bench) listAt(peers disperse.Set, askedAt time.Duration, stretches ...chain.Stretch) {
+	own := &Holdings{Keepable: chain.Everything}
+	for peer := range peers.All() {
+		claims := map[chain.Stream]*Claim{}
+		if len(stretches) > 0 {
+			claims[web] = own.Claim(stretches)
+		}
+		b.step(ListRead{Round: b.Round(), Peer: peer, AskedAt: askedAt, Claims: claims})
+	}
+}
+
+// failPass has every try of a pass fail.
+func (b *bench) failPass(allAnswered bool) {
+	for range triesAtAPage {
+		b.endVisit(false, allAnswered)
+		b.wait(longestRest)
+	}
+}
+
+// The server is level, and then misses a batch. Each peer holds it or not, and is heard or not.
+func TestALaterHoleCountsAgainstTheMarginWhoeverIsHeard(t *testing.T) {
+	for heard := range peers(0, 8) + 1 {
+		if heard.Len() < Witnesses {
+			continue
+		}
+		for holders := range peers(0, 8) + 1 {
+			b := newBench(t)
+			b.list(heard)
+			b.list(holders&heard, web)
+			v := b.View()
+			unheard := peers(0, 8) &^ heard
+			mayBeSaved := (holders | unheard).Len() >= disperse.Needed
+			if (v.Unsettled == 1) != mayBeSaved || v.Unheard != unheard {
+				t.Fatalf("with holders %09b and heard %09b, it says %+v", holders, heard, v)
+			}
+		}
+	}
+}
+
+func TestALaterHoleThatHasFailedCountsAgainstTheMarginUnlessItIsJunk(t *testing.T) {
+	for _, c := range []struct {
+		name        string
+		heard       disperse.Set
+		allAnswered bool
+		unsettled   uint64
+	}{
+		{"a holder has not answered", peers(0, 8), false, 1},
+		{"a peer is not heard", peers(0, 7), true, 1},
+		{"all holders have served junk", peers(0, 8), true, 0},
+	} {
+		b := newBench(t)
+		b.list(c.heard)
+		b.list(peers(0, 3), web)
+		b.failPass(c.allAnswered)
+		if v := b.View(); v.Unsettled != c.unsettled || v.Unrepaired != 1 {
+			t.Errorf("when %s, it says %+v", c.name, v)
+		}
+	}
+}
+
+// An epoch had only a batch that nobody could rebuild. Its host then saves one more in it.
+func TestWhatThePeersHaveGotSinceAFailureIsNotJunk(t *testing.T) {
+	b := newBench(t)
+	b.listAt(peers(0, 8), 0)
+	before := chainOf(5, 5)
+	b.listAt(peers(0, 3), 0, before)
+	b.failPass(true)
+	b.listAt(peers(0, 3), 0, before)
+	if v := b.View(); v.Unsettled != 0 {
+		t.Fatalf("it lacks only junk, and says %+v", v)
+	}
+
+	since := before
+	since.Index++
+	since.Tip[0]++
+	b.listAt(peers(0, 3), 0, since)
+	if v := b.View(); v.Unsettled != 1 || v.StateFor(web.Host) == chain.Ready {
+		t.Errorf("it has never asked for the new batch, and says %+v", v)
+	}
+}
+
+func TestTheComparisonIsAsOldAsTheListsThatItNeeds(t *testing.T) {
+	const early, late = time.Second, time.Minute
+	b := newBench(t)
+	expect := func(when string, want time.Duration) {
+		t.Helper()
+		if v := b.View(); v.ComparedAt != want || v.Unsettled != 0 {
+			t.Errorf("when %s, it says %+v, and should have compared at %v", when, v, want)
+		}
+	}
+	b.listAt(peers(0, 8), early)
+	b.listAt(peers(0, 4), late)
+	expect("four lists are old", early)
+	b.listAt(peers(5, 5), late)
+	expect("three lists are old", late)
+	b.listAt(peers(5, 5), late, chainOf(5, 5))
+	expect("three lists are old, and a new one shows something", early)
+	b.listAt(peers(6, 6), late)
+	expect("two lists are old, and a new one shows something", late)
+}
