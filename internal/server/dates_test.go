@@ -1,0 +1,105 @@
+package server_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/server"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// Nine peers have right clocks, say so in every status, and give the epoch today's date.
+// The server that repairs it under a wrong clock must not date it 100 days back, for good.
+func TestAServerWhoseClockIsBehindDoesNotAgeWhatItRepairs(t *testing.T) {
+	b := newBench(t)
+	b.start(all[1:]...)
+	h := b.Enroll("web-1", 1)
+	items := epoch(h, 1, chain.Turn)
+	b.write(h, all[1:], items...)
+	b.tune = func(_ int, c *server.Config) {
+		c.Now = func() time.Time { return time.Now().Add(-100 * oneDay) }
+	}
+	b.start(0)
+	time.Sleep(5 * time.Second)
+	b.stop(0)
+	b.tune = nil
+	b.start(0)
+	b.readyAndHolding(0, h.Stream(), items)
+
+	var listed wire.Listed
+	if err := b.asPeer().AskOne(t.Context(), 0, &wire.AskOutlines{Stream: h.Stream(), Epochs: chain.Everything}, &listed); err != nil {
+		t.Fatal(err)
+	}
+	if age := time.Since(time.UnixMicro(listed.Outline.Received)); age > time.Hour {
+		t.Errorf("an epoch of today is dated %d days ago", age/oneDay)
+	}
+}
+
+// R33. The host's clock is behind, and all ten servers received its epochs yesterday. Four new machines
+// start with a clock that is behind too, one after another. Their peers tell them the true dates, and
+// they must keep those. With three liars, those four would make the seven that a cut takes.
+func TestARefillUnderAWrongClockMakesNothingOld(t *testing.T) {
+	b := newBench(t)
+	p := &past{b: b}
+	h := b.Enroll("web-1", 1)
+	p.epochs(h, 200, 199, 198)
+	for i := range p.records {
+		for j := range p.records[i] {
+			p.records[i][j].Received = daysAgo(1).UnixMicro()
+		}
+	}
+	var behind [10]atomic.Int64
+	b.tune = func(i int, c *server.Config) {
+		c.Now = func() time.Time { return time.Now().Add(-time.Duration(behind[i].Load())) }
+	}
+	p.start(all...)
+
+	for i := range 4 {
+		behind[i].Store(int64(150 * oneDay))
+		b.wipe(i)
+		b.start(i)
+		b.eventually("the server is refilled", func() bool { return b.areAllReady() && b.servers[i].Status().Unsettled == 0 })
+		behind[i].Store(0)
+	}
+	question := &wire.AskConsent{Date: daysAgo(91), Proposals: []expiry.Proposal{{Stream: h.Stream(), Epoch: 3}}}
+	for i := range 4 {
+		var answer wire.Consent
+		b.whileAllAreReady(func() {
+			if err := b.operator().AskOne(t.Context(), i, question, &answer); err != nil {
+				t.Fatal(err)
+			}
+		})
+		if len(answer.Consents) > 0 {
+			t.Errorf("server %d consents to cutting what its peers said that they received yesterday", i)
+		}
+	}
+}
+
+// One honest server's old date would spread: with three liars' it is the fourth earliest, which each
+// new disk takes. And four clocks that are far ahead must not put an epoch outside every grant.
+func TestAFewWrongClocksDoNotSetTheDateOfWhatAHostWrites(t *testing.T) {
+	b := newBench(t)
+	ahead := [10]time.Duration{0: -100 * oneDay, 6: 100 * oneDay, 7: 100 * oneDay, 8: 100 * oneDay, 9: 100 * oneDay}
+	b.tune = func(i int, c *server.Config) {
+		c.Now = func() time.Time { return time.Now().Add(ahead[i]) }
+	}
+	b.start(all...)
+	b.eventually("two servers hear all their peers", func() bool {
+		return b.servers[0].Status().Unheard == 0 && b.servers[1].Status().Unheard == 0
+	})
+	h := b.Enroll("web-1", 1)
+	b.write(h, all[:2], epoch(h, 1, chain.Turn)...)
+
+	for _, i := range all[:2] {
+		var listed wire.Listed
+		if err := b.asPeer().AskOne(t.Context(), i, &wire.AskOutlines{Stream: h.Stream(), Epochs: chain.Everything}, &listed); err != nil {
+			t.Fatal(err)
+		}
+		if age := time.Since(time.UnixMicro(listed.Outline.Received)); age.Abs() > time.Hour {
+			t.Errorf("server %d dates an epoch of today %d days ago", i, age/oneDay)
+		}
+	}
+}

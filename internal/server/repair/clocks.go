@@ -1,0 +1,66 @@
+package repair
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// The date that a server gives a record decides when it consents to cutting it (R33), and stays
+// when its clock is set right. So a server whose clock is behind goes by its peers' clocks.
+//
+// A peer's status has that peer's own clock, never one that it has taken from others. A wrong
+// time therefore does not outlast the clock that told it.
+
+// peerClocks remembers the times that the peers have told. Its zero value knows none.
+type peerClocks struct {
+	mu sync.Mutex
+	// atStart is what each peer's clock would have shown at this server's uptime zero, in microseconds.
+	atStart [disperse.Servers]int64
+	known   disperse.Set
+
+	latestFirst atomic.Pointer[[]int64] // of the known ones, so that writes take no lock
+}
+
+// note takes the time that a peer has just told.
+func (c *peerClocks) note(peer int, told int64, uptime time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.atStart[peer] = max(told, 0) - uptime.Microseconds()
+	c.known = c.known.With(peer)
+
+	var times []int64
+	for known := range c.known.All() {
+		times = append(times, c.atStart[known])
+	}
+	slices.Sort(times)
+	slices.Reverse(times)
+	c.latestFirst.Store(&times)
+}
+
+// reachedBy returns the latest time that the clocks of so many peers have reached.
+// It is the earliest time there is if fewer have told theirs.
+func (c *peerClocks) reachedBy(peers int, uptime time.Duration) int64 {
+	times := c.latestFirst.Load()
+	if times == nil || len(*times) < peers {
+		return math.MinInt64
+	}
+	return (*times)[peers-1] + uptime.Microseconds()
+}
+
+// TimeOfAnHonestPeer returns a time, in microseconds, that some honest peer's clock has reached.
+// Repair may believe its peers' dates up to there, whatever this server's clock says.
+func (r *Repairer) TimeOfAnHonestPeer() int64 {
+	return r.clocks.reachedBy(disperse.Liars+1, r.uptime())
+}
+
+// TimeOfMostPeers returns a time, in microseconds, that five of the nine peers' clocks have reached.
+// What a host writes is dated no earlier. A date that is far too late puts a record outside
+// the investigators' grants (R28), so three liars and one wrong clock must not be able to set it.
+func (r *Repairer) TimeOfMostPeers() int64 {
+	return r.clocks.reachedBy(r.peers.Len()/2+1, r.uptime())
+}
