@@ -36,7 +36,9 @@ func (own *Holdings) Claim(theirs []chain.Stretch) *Claim {
 	if len(doubts) == 0 {
 		return nil
 	}
-	return &Claim{Stretches: condense(theirs), Doubts: doubts, Entries: own.entriesBehind(theirs, doubts)}
+	// The tracker's work goes by the range, and a liar chooses how many there are.
+	// To doubt more is always safe: a pass finds out what is held.
+	return &Claim{Stretches: condense(theirs), Doubts: doubts.coveredBy(maxClaimDoubts), Entries: own.entriesBehind(theirs, doubts)}
 }
 
 func (own *Holdings) doubts(theirs []chain.Stretch) Ranges {
@@ -61,7 +63,9 @@ func condense(stretches []chain.Stretch) []chain.Stretch {
 		Index:    last.Index,
 		Tip:      digestOf(middle),
 		FirstSeq: first.FirstSeq,
-		NextSeq:  max(first.NextSeq, last.NextSeq),
+	}
+	for i := range middle {
+		between.NextSeq = max(between.NextSeq, middle[i].NextSeq)
 	}
 	return slices.Concat(stretches[:oldest], []chain.Stretch{between}, stretches[len(stretches)-newest:])
 }

@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"slices"
+
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
@@ -11,9 +13,10 @@ import (
 // It is drawn when the sixth peer has been heard. One of the six is an honest holder
 // of whatever was saved (see Witnesses), so anything saved that this server lacks is
 // among that peer's doubts, and is not beyond the end of that peer's stretches.
-// The claims are not checked: one that is too high only costs a question to the peers.
+// The claims are not checked: one that is too high only costs a question to the peers,
+// and only until enough of them have been heard (see lowerHead).
 
-// A head is the furthest that any peer claimed a stream to have got.
+// A head is the furthest that a stream can have got, by the peers' claims.
 type head struct {
 	position chain.Position
 	nextSeq  uint64
@@ -56,6 +59,39 @@ func (t *Tracker) raiseFrontier() {
 	for stream := range t.frontier {
 		t.owed[stream] = true
 	}
+}
+
+// lowerHead keeps liars from putting a stream's live writes under peer checks by claiming too much.
+//
+// Four honest peers hold whatever was saved and is lacking here. Each of them that has been heard
+// is a doubter, and claims to have got at least that far. So it is not beyond the fourth highest
+// claim, with the peers that were not heard taken for the highest.
+func (t *Tracker) lowerHead(stream chain.Stream, heard disperse.Set) {
+	h, isUnsettled := t.frontier[stream]
+	l := t.lags[stream]
+	holders := disperse.Needed - unheard(heard)
+	if !isUnsettled || l == nil || holders < 1 {
+		return
+	}
+	positions := make([]chain.Position, 0, disperse.Servers)
+	seqs := make([]uint64, 0, disperse.Servers)
+	for peer := range (l.doubters & heard).All() {
+		claimed := head{}.raisedBy(l.claims[peer].Stretches)
+		positions = append(positions, claimed.position)
+		seqs = append(seqs, claimed.nextSeq)
+	}
+	if len(positions) < holders {
+		return // nothing saved is lacking, as settle will find
+	}
+	slices.SortFunc(positions, chain.Position.Compare)
+	slices.Sort(seqs)
+
+	position := positions[len(positions)-holders]
+	if position.Compare(h.position) < 0 {
+		h.position = position
+	}
+	h.nextSeq = min(h.nextSeq, seqs[len(seqs)-holders])
+	t.frontier[stream] = h
 }
 
 // settle takes a stream out of the frontier if these doubts allow it. Nothing else ever does.

@@ -124,6 +124,17 @@ func (s Ranges) Hull() chain.Range {
 	return chain.Range{First: s[0].First, Last: s[len(s)-1].Last}
 }
 
+// coveredBy returns a set of at most so many ranges that has all of s. It leaves the widest gaps open.
+func (s Ranges) coveredBy(most int) Ranges {
+	if len(s) <= most {
+		return s
+	}
+	hull := Ranges{s.Hull()}
+	gaps := hull.Without(s)
+	slices.SortStableFunc(gaps, func(a, b chain.Range) int { return cmp.Compare(b.Last-b.First, a.Last-a.First) })
+	return hull.Without(RangesOf(gaps[:most-1]...))
+}
+
 // AtLeast returns the numbers that are in at least n of the sets. n must be positive.
 func AtLeast(n int, sets ...Ranges) Ranges {
 	common, members, areAllEqual := commonSet(sets)

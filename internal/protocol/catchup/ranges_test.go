@@ -42,3 +42,11 @@ func TestRangesAgreeWithBitsAtBothEndsOfTheNumbers(t *testing.T) {
 		}
 	}
 }
+
+func TestACoverClosesTheNarrowestGaps(t *testing.T) {
+	s := Ranges{chain.Only(1), chain.Only(3), chain.Only(100), chain.Only(103), chain.Only(110)}
+	want := Ranges{{First: 1, Last: 3}, {First: 100, Last: 103}, chain.Only(110)}
+	if got := s.coveredBy(3); !slices.Equal(got, want) {
+		t.Errorf("the cover is %v, want %v", got, want)
+	}
+}

@@ -177,6 +177,7 @@ func (t *Tracker) setPeer(peer int, c contact, claims map[chain.Stream]*Claim, n
 	}
 	heardPeers := t.peersThatAre(heard)
 	for stream := range t.frontier {
+		t.lowerHead(stream, heardPeers)
 		t.settle(stream, t.lags[stream].doubts(), heardPeers)
 	}
 

@@ -12,6 +12,8 @@ const (
 
 	// maxClaimStretches bounds what is kept of one peer's stretches of one stream.
 	maxClaimStretches = 16
+	// maxClaimDoubts bounds the ranges of epochs that they put in doubt.
+	maxClaimDoubts = 4
 
 	// Visits is how many visits may be under way at once. It takes thousands to fill
 	// questions of hundreds of parts. The streams that have failed get retryVisits more.

@@ -1,19 +1,32 @@
-//go:build pending
-
 package catchup
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
+
+// threadTime returns the processor time of the calling thread. Unlike the time of day,
+// it does not depend on what else the machine has to do.
+func threadTime(t *testing.T) time.Duration {
+	var used unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used); err != nil {
+		t.Fatal(err)
+	}
+	return time.Duration(used.Nano())
+}
 
 // A server is refilling a fleet of 40,000 hosts. Three liars each list 128 stretches for as many of
 // those hosts as a follower has room for. The tracker's owner takes a step of two seconds for a pause,
 // and begins a new round, in which it reads the same lists. So liars must not make a step much longer.
 func TestThreeLiarsCannotMakeAStepAsLongAsAPause(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	const hosts = 40_000
 	const room = 1<<16 + 2*hosts // as in package repair
 	own := &Holdings{Keepable: chain.Everything}
@@ -47,10 +60,10 @@ func TestThreeLiarsCannotMakeAStepAsLongAsAPause(t *testing.T) {
 				list = listOfFirstThree
 			}
 			event := ListRead{Round: tracker.Round(), Peer: peer, Claims: list(peer)}
-			began := time.Now()
+			began := threadTime(t)
 			tracker.Step(event, 0)
 			tracker.View()
-			longest = max(longest, time.Since(began))
+			longest = max(longest, threadTime(t)-began)
 		}
 		return longest
 	}
@@ -77,5 +90,26 @@ func TestOneLiarCannotPutAllLiveWritesUnderPeerChecks(t *testing.T) {
 	}
 	if tracker.View().NeedsPeerCheck(stream, chain.Position{Epoch: 11, Index: 7}, 0) {
 		t.Error("a batch beyond all that eight peers hold needs a peer check")
+	}
+}
+
+// Four honest peers hold a saved batch. The five others claim less, and any three may be unheard.
+func TestLowClaimsNeverTakeASavedBatchOutOfThePeerChecks(t *testing.T) {
+	holders := peers(0, 3)
+	saved := chainOf(1, 5)
+	saved.Index, saved.NextSeq = 7, 1000
+	for heard := range peers(0, 8) + 1 {
+		if heard.Len() < Witnesses {
+			continue
+		}
+		b := newBench(t)
+		b.listAt(heard&^holders, 0, chainOf(1, 2))
+		b.listAt(heard&holders, 0, saved)
+		v := b.View()
+		guardsPosition := v.NeedsPeerCheck(web, chain.Position{Epoch: 5, Index: saved.Index}, saved.NextSeq)
+		guardsNumbers := v.NeedsPeerCheck(web, chain.Position{Epoch: 6}, saved.NextSeq-1)
+		if !guardsPosition || !guardsNumbers {
+			t.Fatalf("with heard %09b, its position is guarded: %v, and its numbers: %v", heard, guardsPosition, guardsNumbers)
+		}
 	}
 }
