@@ -64,14 +64,8 @@ func TestARefillUnderAWrongClockMakesNothingOld(t *testing.T) {
 		b.eventually("the server is refilled", func() bool { return b.areAllReady() && b.servers[i].Status().Unsettled == 0 })
 		behind[i].Store(0)
 	}
-	question := &wire.AskConsent{Date: daysAgo(91), Proposals: []expiry.Proposal{{Stream: h.Stream(), Epoch: 3}}}
 	for i := range 4 {
-		var answer wire.Consent
-		b.whileAllAreReady(func() {
-			if err := b.operator().AskOne(t.Context(), i, question, &answer); err != nil {
-				t.Fatal(err)
-			}
-		})
+		answer := b.answerNow(i, expiry.Proposal{Stream: h.Stream(), Epoch: 3})
 		if len(answer.Consents) > 0 {
 			t.Errorf("server %d consents to cutting what its peers said that they received yesterday", i)
 		}
