@@ -3,9 +3,9 @@ package seal
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/ecdh"
 	"crypto/rand"
-	"fmt"
+	"crypto/subtle"
+	"errors"
 )
 
 // The suite identifiers of RFC 9180: DHKEM(X25519, HKDF-SHA256), then that with
@@ -26,15 +26,15 @@ type Wrapped struct {
 // puts over a hundred values on the heap, each of which Erasing has to track
 // under a lock that all cores share.
 func Wrap(recipient *[32]byte, info []byte, secret *[32]byte, exportContext string) (w Wrapped, exported [32]byte, err error) {
-	var dh []byte
+	var dh [32]byte
 	w.Encapsulation, dh, err = exchange(recipient)
 	if err != nil {
 		return Wrapped{}, exported, err
 	}
-	defer clear(dh)
+	defer clear(dh[:])
 
 	var none [32]byte // HMAC pads its key with zeros, so this is the empty salt
-	prk := extract(kemSuite, &none, "eae_prk", dh)
+	prk := extract(kemSuite, &none, "eae_prk", dh[:])
 	shared := expand(kemSuite, &prk, "shared_secret", append(append(make([]byte, 0, 64), w.Encapsulation[:]...), recipient[:]...), 32)
 
 	pskHash, infoHash := extract(hpkeSuite, &none, "psk_id_hash", nil), extract(hpkeSuite, &none, "info_hash", info)
@@ -52,23 +52,18 @@ func Wrap(recipient *[32]byte, info []byte, secret *[32]byte, exportContext stri
 // exchange makes an X25519 key for one use. It returns that key's public half, and
 // the secret that it shares with the recipient.
 //
-// A thief who found the private half could open the wrapped secret. crypto/ecdh
-// keeps it on the heap and offers no way to clear it, so a host calls Wrap only
-// inside Erasing, where the collector erases it.
-func exchange(recipient *[32]byte) (public [32]byte, shared []byte, err error) {
-	remote, err := ecdh.X25519().NewPublicKey(recipient[:])
-	if err != nil {
-		return public, nil, fmt.Errorf("reading the recipient's key: %w", err)
+// A thief who found the private half could open the wrapped secret, and make the tickets of
+// batches that are saved already. On the heap it would last until the collector has run, and
+// an epoch can be opened sooner than that. So it stays on the stack, for Erasing to wipe.
+func exchange(recipient *[32]byte) (public, shared [32]byte, err error) {
+	var ephemeral, zero [32]byte
+	rand.Read(ephemeral[:])
+	defer clear(ephemeral[:])
+	shared = x25519(&ephemeral, recipient)
+	if subtle.ConstantTimeCompare(shared[:], zero[:]) == 1 {
+		return public, shared, errors.New("the recipient's key has a small order")
 	}
-	ephemeral, err := ecdh.X25519().GenerateKey(rand.Reader)
-	if err != nil {
-		return public, nil, fmt.Errorf("making an ephemeral key: %w", err)
-	}
-	shared, err = ephemeral.ECDH(remote)
-	if err != nil {
-		return public, nil, fmt.Errorf("the recipient's key has a small order: %w", err)
-	}
-	return [32]byte(ephemeral.PublicKey().Bytes()), shared, nil
+	return x25519(&ephemeral, &x25519Base), shared, nil
 }
 
 // extract is LabeledExtract.

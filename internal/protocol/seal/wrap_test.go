@@ -44,3 +44,29 @@ func TestEachWrapHasItsOwnEphemeralKey(t *testing.T) {
 		t.Fatal("two wraps of one secret are alike")
 	}
 }
+
+func TestX25519AgreesWithTheStandardLibrary(t *testing.T) {
+	// These have a small order, or are not reduced. Half of the random ones are not on the curve.
+	points := [][32]byte{{}, {1}, x25519Base, [32]byte(bytes.Repeat([]byte{0xff}, 32))}
+	for range 500 {
+		var point [32]byte
+		rand.Read(point[:])
+		points = append(points, point)
+	}
+	for _, point := range points {
+		private, err := ecdh.X25519().GenerateKey(rand.Reader)
+		if err != nil {
+			t.Fatal(err)
+		}
+		public, err := ecdh.X25519().NewPublicKey(point[:])
+		if err != nil {
+			t.Fatal(err)
+		}
+		var want [32]byte
+		shared, _ := private.ECDH(public) // it fails where the result is zero
+		copy(want[:], shared)
+		if got := x25519((*[32]byte)(private.Bytes()), &point); got != want {
+			t.Fatalf("%x times %x is %x, want %x", private.Bytes(), point, got, want)
+		}
+	}
+}
