@@ -76,9 +76,9 @@ type Budget struct {
 	guests           pool // hosts, relays and investigators
 	peers            pool // a reserve that nobody else can use
 	byOrigin         map[origin]*Account
-	// byKey keeps an account when its last connection ends, so that hanging up
+	// byHolder keeps an account when its last connection ends, so that hanging up
 	// clears no debt. The authority has signed each key, which bounds their number.
-	byKey    map[Key]*Account
+	byHolder map[Holder]*Account
 	arrivals uint64 // connections, since the start
 
 	lastComplaint atomic.Int64 // a second of uptime, counted from 1
@@ -103,7 +103,7 @@ func New(limits Limits, uptime func() time.Duration) *Budget {
 		guests:       newPool(),
 		peers:        newPool(),
 		byOrigin:     map[origin]*Account{},
-		byKey:        map[Key]*Account{},
+		byHolder:     map[Holder]*Account{},
 	}
 }
 

@@ -311,8 +311,11 @@ func (b *Budget) strangerAt(from origin) *Account {
 	return account
 }
 
+// accountOf returns the one account that a key has in a role. If a call in another role
+// replaced it, a key with two roles could have any number of accounts by calling in turns.
 func (b *Budget) accountOf(class Class, key Key) *Account {
-	if known := b.byKey[key]; known != nil && known.class == class {
+	holder := Holder{Class: class, Key: key}
+	if known := b.byHolder[holder]; known != nil {
 		return known
 	}
 	account := &Account{budget: b, class: class, pool: &b.guests}
@@ -325,7 +328,7 @@ func (b *Budget) accountOf(class Class, key Key) *Account {
 	if class == Peer {
 		account.sharedReads = make(places, maxReadsByCaller)
 	}
-	b.byKey[key] = account
+	b.byHolder[holder] = account
 	return account
 }
 
