@@ -43,7 +43,11 @@ func (d *dispatcher) echoed(server int) error {
 func (d *dispatcher) tick(now time.Time) (dead disperse.Set) {
 	d.endOverdueErrands(now)
 	for server := range d.stats.Connected.All() {
-		isDead := d.tickLink(&d.links[server])
+		l := &d.links[server]
+		for lane := range l.connection.lines {
+			l.connection.lines[lane].dropIdle()
+		}
+		isDead := d.tickLink(l)
 		if isDead {
 			dead = dead.With(server)
 		}

@@ -1,19 +1,85 @@
-//go:build pending
+//go:build slow
 
 package relay_test
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
+
+// answerOnlyPings puts a liar in a server's place. It reads all that it is sent, and keeps its connections alive.
+func (b *bench) answerOnlyPings(server int) {
+	credentials := wire.AsServer(b.Servers[server].Link())
+	go func() {
+		for {
+			raw, err := b.listeners[server].Accept()
+			if err != nil {
+				return
+			}
+			go func() {
+				defer raw.Close()
+				conn, _, err := wire.Accept(raw, credentials)
+				if err != nil || conn.Send(&wire.Welcome{State: chain.Ready}) != nil {
+					return
+				}
+				for frame, err := conn.Receive(); err == nil; frame, err = conn.Receive() {
+					if frame.Kind == wire.KindPing {
+						conn.Send(&wire.Ping{})
+					}
+				}
+			}()
+		}
+	}()
+}
+
+func liveHeap() int64 {
+	runtime.GC()
+	runtime.GC()
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// R26. One server never answers, so the relay's connection to it goes on pointing to every stream that
+// has ever had a request for it. A closed stream must not lead to its session, with its buffers.
+func TestAHostThatHasHungUpTakesNoMemoryWhileAServerIsSilent(t *testing.T) {
+	const liar, calls = 9, 300
+	b := newBench(t, budget.MinMemory)
+	b.answerOnlyPings(liar)
+	b.eventually("the relay has the liar", func() bool { return b.relay.Stats().Connected.Has(liar) })
+
+	thief := b.Enroll("thief", 1)
+	checkpoint := thief.Begin().Append(nil)
+	unfinished := make([]byte, chain.MaxBatch)
+	binary.BigEndian.PutUint32(unfinished, chain.MaxBatch)
+	listed := b.Cluster.Relays[0]
+	before := liveHeap()
+	for range calls {
+		conn, _, err := wire.DialRelay(t.Context(), machine.Real{}, b.Cluster, listed.Address, listed.Key, wire.AsEmitter(thief.Key, thief.Enrollment), wire.MaxWelcome)
+		b.must(err)
+		b.must(conn.Send(&wire.RelayCheckpoint{ID: 1, Checkpoint: checkpoint}))
+		_, err = conn.Write(unfinished)
+		b.must(err)
+		conn.Close()
+		b.eventually("the relay has ended the session", func() bool { return b.relay.Stats().Hosts == 0 })
+	}
+	if grown := liveHeap() - before; grown > budget.MinMemory/2 {
+		t.Errorf("no host is connected, and the relay counts %d bytes, but %d calls of one host have left %d MiB behind; its limit is %d MiB",
+			b.relay.Stats().Memory, calls, grown>>20, budget.MinMemory>>20)
+	}
+}
 
 // keepOpen keeps so many requests open until the test ends.
 func (c *caller) keepOpen(open int, next func(id uint64) wire.Message) {
@@ -82,11 +148,13 @@ func TestOneStolenHostDoesNotHoldUpAnothersResending(t *testing.T) {
 	thief.keepOpen(1200, func(id uint64) wire.Message { return &wire.Resend{ID: id, Server: server, Shares: shares} })
 	b.eventually("the thief's requests are open", func() bool { return b.relay.Stats().Memory > 16<<20 })
 
-	for range 2 {
-		if took, tookAll := resend(); !tookAll || took > 5*time.Second {
-			t.Errorf("one share was answered after %v, and taken: %v", took, tookAll)
+	knownbug.Expect(t, "one stolen host stops all resending through a relay", func(t testing.TB) {
+		for range 2 {
+			if took, tookAll := resend(); !tookAll || took > 5*time.Second {
+				t.Errorf("one share was answered after %v, and taken: %v", took, tookAll)
+			}
 		}
-	}
+	})
 }
 
 // R26. Once a few thieves hold the half that goes to whoever asks first, no other host has room for one
@@ -123,5 +191,7 @@ func TestAFewStolenHostsLeaveAnotherRoomForOneBatch(t *testing.T) {
 		}
 		time.Sleep(250 * time.Millisecond)
 	}
-	t.Errorf("a host with nothing open was turned away twenty times in five seconds, with one full batch: %+v", b.relay.Stats())
+	knownbug.Expect(t, "a few stolen hosts leave another no room for a large batch", func(t testing.TB) {
+		t.Errorf("a host with nothing open was turned away twenty times in five seconds, with one full batch: %+v", b.relay.Stats())
+	})
 }
