@@ -46,11 +46,10 @@ type follower struct {
 	hasAdopted bool // the files that earlier runs have left
 }
 
+// newFollower does not look at the file. Whoever can write in its folder could otherwise
+// keep the emitter from starting, with all its other inputs.
 func newFollower(path string) (adapter, string, error) {
 	path, err := filepath.Abs(path)
-	if info, _ := os.Stat(path); info != nil && !info.Mode().IsRegular() {
-		err = errors.New("only regular files can be followed: pipe anything else into standard input")
-	}
 	return &follower{path: path}, path, err
 }
 

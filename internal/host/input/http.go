@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"path"
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
@@ -76,7 +77,7 @@ func (h *web) run(stop context.Context, out *sink) error {
 	mux := http.NewServeMux()
 	mux.HandleFunc(h.route, func(w http.ResponseWriter, r *http.Request) { h.handle(w, r, out) })
 	server := &http.Server{
-		Handler:           mux,
+		Handler:           withCleanPath(mux),
 		BaseContext:       func(net.Listener) context.Context { return out.abort },
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       time.Minute,
@@ -96,6 +97,16 @@ func (h *web) run(stop context.Context, out *sink) error {
 	defer cancel()
 	server.Shutdown(finishing)
 	return nil
+}
+
+// withCleanPath keeps mux from answering a path such as //ingest with a redirection.
+// Many clients neither follow that nor call it a failure, and their entries would be lost.
+func withCleanPath(mux *http.ServeMux) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.URL.Path = path.Clean("/" + r.URL.Path)
+		r.URL.RawPath = ""
+		mux.ServeHTTP(w, r)
+	})
 }
 
 func (h *web) handle(w http.ResponseWriter, r *http.Request, out *sink) {

@@ -211,7 +211,10 @@ func listVersions(path string) ([]version, error) {
 		}
 		if v.current {
 			current = append(current, v)
-		} else {
+			continue
+		}
+		// A file that is listed under two names would pass for its own successor.
+		if !slices.ContainsFunc(rotated, v.is) {
 			rotated = append(rotated, v)
 		}
 	}

@@ -1,4 +1,4 @@
-//go:build integration && pending
+//go:build integration && slow
 
 package test
 
@@ -7,6 +7,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 // collect adds a record to one machine's file, as systemd-journal-remote does when it arrives.
@@ -27,7 +29,8 @@ func TestAJournalThatIsRemovedAndMadeAgainIsReadOrNoted(t *testing.T) {
 	r.collect(1, 20, "the intruder logs in")
 	time.Sleep(30 * time.Second)
 	r.stop()
-	r.expectEntryOrNote("the intruder logs in", 0)
+	outcome := r.checkEntryOrNote("the intruder logs in", 0)
+	knownbug.Expect(t, "a journal that is made again is not read", func(t testing.TB) { must(t, outcome) })
 }
 
 // The second machine's upload is a few seconds behind the first one's.
@@ -41,5 +44,6 @@ func TestALateRecordOfAnotherMachineIsReadOrNoted(t *testing.T) {
 	r.collect(2, 25, "second machine")
 	r.untilRebuilt("second machine")
 	r.stop()
-	r.expectEntryOrNote("the intruder logs in", 0)
+	outcome := r.checkEntryOrNote("the intruder logs in", 0)
+	knownbug.Expect(t, "a record that is dated before the cursor is skipped", func(t testing.TB) { must(t, outcome) })
 }

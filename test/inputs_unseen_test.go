@@ -1,4 +1,4 @@
-//go:build pending
+//go:build slow
 
 package test
 
@@ -17,35 +17,33 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-func oneHostRig(t *testing.T) *emitRig {
-	t.Parallel()
-	return newEmitRig(t, labtest.Up(t, "web"), "web")
-}
-
-// expectEntryOrNote fails if an entry is missing and no source finding says that any may be.
-func (r *emitRig) expectEntryOrNote(entry string, codes ...int) {
+// checkEntryOrNote returns an error if an entry is missing and no source finding says that any may be.
+func (r *emitRig) checkEntryOrNote(entry string, codes ...int) error {
 	r.Helper()
 	got, report := r.rebuilt(codes...)
 	has := slices.ContainsFunc(got, func(e string) bool { return strings.Contains(e, entry) })
 	if !has && len(r.sourceFindings(report)) == 0 {
-		r.Fatalf("%q is not among the %d entries, and there is no source finding", entry, len(got))
+		return fmt.Errorf("%q is not among the %d entries, and there is no source finding", entry, len(got))
 	}
+	return nil
 }
 
-// expectEndAfterSIGTERM allows the inputs their ten seconds, emit a --timeout of two, and a busy machine the rest.
-func (r *emitRig) expectEndAfterSIGTERM() {
+// checkEndAfterSIGTERM allows the inputs their ten seconds, emit a --timeout of two, and a busy machine the rest.
+func (r *emitRig) checkEndAfterSIGTERM() error {
 	r.Helper()
 	must(r, r.cmd.Process.Signal(syscall.SIGTERM))
 	const patience = 45 * time.Second
 	killer := time.AfterFunc(patience, func() { r.cmd.Process.Kill() })
 	r.cmd.Wait()
 	if !killer.Stop() {
-		r.Fatalf("emit was still running %v after SIGTERM, with all ten servers up", patience)
+		return fmt.Errorf("emit was still running %v after SIGTERM, with all ten servers up", patience)
 	}
+	return nil
 }
 
 // dialNarrow makes a connection whose buffers a few kilobytes fill.
@@ -62,39 +60,6 @@ func (r *emitRig) dialNarrow(address string) net.Conn {
 	return c
 }
 
-func TestARotatedLogWithTwoNamesIsReadOnce(t *testing.T) {
-	r := oneHostRig(t)
-	r.appendTo("app.log", "a\nb\n")
-	r.start("--follow", r.path("app.log"))
-	r.untilSaved(2)
-	must(r, os.Link(r.path("app.log"), r.path("app.log.20270105")))
-	must(r, os.Rename(r.path("app.log"), r.path("app.log-20270106")))
-	r.appendTo("app.log", "c\n")
-	r.untilSaved(3)
-	r.stop()
-	r.expect("a", "b", "c")
-}
-
-// inputs.md lists "is not a regular file" as a trouble, also if it began while the emitter was stopped.
-func TestOneUnusableLogDoesNotKeepTheOtherInputsFromStarting(t *testing.T) {
-	r := oneHostRig(t)
-	must(r, os.Symlink(os.DevNull, r.path("app.log")))
-	r.appendTo("audit.log", "the intruder logs in\n")
-	out := labtest.Command(r.Context(), r.c.Programs.Shardwitness(), "emit", "--cluster", r.c.File(), "--identity", r.c.Host(r.host),
-		"--follow", r.path("app.log"), "--follow", r.path("audit.log"))
-	var log bytes.Buffer
-	out.Stderr = &log
-	must(r, out.Start())
-	stopper := time.AfterFunc(10*time.Second, func() { out.Process.Signal(syscall.SIGTERM) })
-	err := out.Wait()
-	if stopper.Stop() {
-		t.Fatalf("emit did not start (%v): %s", err, &log)
-	}
-	if report := r.expect("the intruder logs in"); len(r.sourceFindings(report)) == 0 {
-		t.Error("nothing says that app.log is not read")
-	}
-}
-
 func TestARELPClientCannotPutOffTheStop(t *testing.T) {
 	r := oneHostRig(t)
 	r.start("--relp", ":0", "--timeout", "2s")
@@ -108,7 +73,8 @@ func TestARELPClientCannotPutOffTheStop(t *testing.T) {
 		}
 	}()
 	time.Sleep(3 * time.Second)
-	r.expectEndAfterSIGTERM()
+	outcome := r.checkEndAfterSIGTERM()
+	knownbug.Expect(t, "a slow RELP client keeps emit from stopping", func(t testing.TB) { must(t, outcome) })
 }
 
 func TestAHoleInARotatedLogCannotPutOffTheStop(t *testing.T) {
@@ -119,11 +85,10 @@ func TestAHoleInARotatedLogCannotPutOffTheStop(t *testing.T) {
 	r.rotate(false)
 	r.appendTo("app.log", "b\n")
 	r.untilSaved(2)
-	if err := os.Truncate(r.path("app.log.1"), 4<<40); err != nil {
-		t.Skip("no sparse files here:", err)
-	}
+	must(r, os.Truncate(r.path("app.log.1"), 4<<40))
 	time.Sleep(2 * time.Second)
-	r.expectEndAfterSIGTERM()
+	outcome := r.checkEndAfterSIGTERM()
+	knownbug.Expect(t, "a sparse rotated log keeps emit from stopping", func(t testing.TB) { must(t, outcome) })
 }
 
 // The sender has written everything and closed before the stop. The outage is too short for a note.
@@ -152,10 +117,12 @@ func TestSyslogMessagesLeftInTheSocketAtAStopAreCounted(t *testing.T) {
 	saysDropped := slices.ContainsFunc(r.sourceFindings(report), func(f rebuild.Finding) bool {
 		return f.Trouble == rebuild.SourceDropped || f.Trouble == rebuild.SourceLost
 	})
-	if len(got)+counts.Refused != sent && !saysDropped {
-		t.Fatalf("%d messages were sent, %d came back and %d were refused; the source findings are %+v",
-			sent, len(got), counts.Refused, r.sourceFindings(report))
-	}
+	knownbug.Expect(t, "a stop throws away what waits in a syslog socket, uncounted", func(t testing.TB) {
+		if len(got)+counts.Refused != sent && !saysDropped {
+			t.Fatalf("%d messages were sent, %d came back and %d were refused; the source findings are %+v",
+				sent, len(got), counts.Refused, r.sourceFindings(report))
+		}
+	})
 }
 
 // One of a daemon's workers still has the old file open. The emitter runs all the while, until it is killed.
@@ -179,7 +146,8 @@ func TestAKillLosesNoLateLineOfARotatedLogUnseen(t *testing.T) {
 	r.untilSaved(1)
 	time.Sleep(2 * time.Second)
 	r.stop()
-	r.expectEntryOrNote("later still", 5)
+	outcome := r.checkEntryOrNote("later still", 5)
+	knownbug.Expect(t, "a kill loses the late lines of a rotated log", func(t testing.TB) { must(t, outcome) })
 }
 
 // An intruder has put a decoy in a log's place and removed the true one, which its daemon still writes.
@@ -203,7 +171,8 @@ func TestARestartThatDropsARemovedLogSaysSo(t *testing.T) {
 	fmt.Fprintln(daemon, "the intruder logs in")
 	time.Sleep(3 * time.Second)
 	r.stop()
-	r.expectEntryOrNote("the intruder logs in", 0)
+	outcome := r.checkEntryOrNote("the intruder logs in", 0)
+	knownbug.Expect(t, "a restart drops a removed log without a note", func(t testing.TB) { must(t, outcome) })
 }
 
 // After a rotation the daemon has the new log open, and has not written yet. An intruder gives that
@@ -225,7 +194,8 @@ func TestALaterLogThatIsRemovedBehindADecoyIsNoted(t *testing.T) {
 	fmt.Fprintln(daemon, "the intruder logs in")
 	time.Sleep(3 * time.Second)
 	r.stop()
-	r.expectEntryOrNote("the intruder logs in", 0)
+	outcome := r.checkEntryOrNote("the intruder logs in", 0)
+	knownbug.Expect(t, "a log that is removed behind a decoy is not noted", func(t testing.TB) { must(t, outcome) })
 }
 
 // Whoever may write in a log's folder cannot read the emitter's, but can link to it.
@@ -247,11 +217,13 @@ func TestALinkInALogsFolderCannotPutTheHostsKeysIntoItsStream(t *testing.T) {
 	}
 	r.stop()
 	stream := labtest.Rebuild(r, r.c, r.host, "--format", "raw").Stdout
-	for name, text := range secrets {
-		if bytes.Contains(stream, text) {
-			t.Errorf("the stream has all of %s", name)
+	knownbug.Expect(t, "a link in a log's folder seals the host's keys into its stream", func(t testing.TB) {
+		for name, text := range secrets {
+			if bytes.Contains(stream, text) {
+				t.Errorf("the stream has all of %s", name)
+			}
 		}
-	}
+	})
 }
 
 // logrotate's dateext names rotated files by date, as people name their backups.
@@ -268,7 +240,12 @@ func TestABackupBesideALogThatIsRotatedByDateIsNotReadAgain(t *testing.T) {
 	r.appendTo("app.log", "d\n")
 	r.untilRebuilt("\nd\n")
 	r.stop()
-	r.expect("a", "b", "c", "d")
+	got, _ := r.rebuilt(0)
+	knownbug.Expect(t, "a dated backup is read as a new log", func(t testing.TB) {
+		if want := []string{"a", "b", "c", "d"}; !slices.Equal(got, want) {
+			t.Errorf("the stream is %q, want %q", got, want)
+		}
+	})
 }
 
 // A script rotates with "cp app.log app.log.1", and empties the log a moment later. The second cp
@@ -291,9 +268,13 @@ func TestACopyOverAnEarlierCopyMakesUpNoLine(t *testing.T) {
 		time.Sleep(2 * time.Second)
 	}
 	r.stop()
-	if got, report := r.rebuilt(0); len(r.sourceFindings(report)) == 0 {
-		r.same(got, want)
-	}
+	got, report := r.rebuilt(0)
+	findings := r.sourceFindings(report)
+	knownbug.Expect(t, "a copy over an earlier copy makes up lines", func(t testing.TB) {
+		if len(findings) == 0 && !slices.Equal(got, want) {
+			t.Errorf("there is no source finding, and the stream is %q, want %q", got, want)
+		}
+	})
 }
 
 // gunzip makes a new file with an old time.
@@ -310,29 +291,24 @@ func TestUnpackingAnOldLogDoesNotMakeARestartReadTheLiveOneAgain(t *testing.T) {
 	r.appendTo("app.log", "c\n")
 	r.untilRebuilt("c\n")
 	r.stop()
-	r.expectTroubles(r.expect("a", "b", "c"))
+	got, report := r.rebuilt(0)
+	findings := r.sourceFindings(report)
+	knownbug.Expect(t, "an unpacked old log makes a restart read the live one again", func(t testing.TB) {
+		if want := []string{"a", "b", "c"}; !slices.Equal(got, want) || len(findings) > 0 {
+			t.Errorf("the stream is %q with the findings %+v, want %q and none", got, findings, want)
+		}
+	})
 }
 
 // The exit code is all that "emit <file && rm file" goes by.
 func TestEmitDoesNotExitZeroWhenItRefusedALineOfItsInput(t *testing.T) {
 	r := oneHostRig(t)
 	out := labtest.Emit(t, r.c, r.host, strings.NewReader("a\n"+largestEntry+"y\n"))
-	if out.Exit == 0 {
-		t.Fatalf("emit exited 0 with %s", out.Stdout)
-	}
-}
-
-// curl --fail-with-body, which inputs.md recommends, exits 0 on a redirection.
-func TestAPostToAnUncleanPathIsSavedOrFails(t *testing.T) {
-	r := oneHostRig(t)
-	r.start("--http", ":0")
-	client := http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	answer, err := client.Post("http://"+r.address("http http")+"//ingest", "text/plain", strings.NewReader("a\n"))
-	must(r, err)
-	answer.Body.Close()
-	if counts := r.stop(); answer.StatusCode < 400 && counts.Saved != 1 {
-		t.Fatalf("the answer was %d, and the counts are %+v", answer.StatusCode, counts)
-	}
+	knownbug.Expect(t, "emit exits with 0 after refusing a line", func(t testing.TB) {
+		if out.Exit == 0 {
+			t.Fatalf("emit exited 0 with %s", out.Stdout)
+		}
+	})
 }
 
 func TestEightIdleCallersCannotKeepScrapersOut(t *testing.T) {
@@ -356,7 +332,9 @@ func TestAnInputThatReadsNothingShowsInTheMonitoring(t *testing.T) {
 	r.untilTrouble(rebuild.SourceUnreadable)
 	status, _ := r.monitor("/readyz")
 	_, metrics := r.monitor("/metrics")
-	if status == http.StatusOK && !strings.Contains(metrics, "unreadable") && !strings.Contains(metrics, "trouble") {
-		t.Fatal("the only input is unreadable, but /readyz says ready and no metric tells of it")
-	}
+	knownbug.Expect(t, "an input that reads nothing looks healthy", func(t testing.TB) {
+		if status == http.StatusOK && !strings.Contains(metrics, "unreadable") && !strings.Contains(metrics, "trouble") {
+			t.Fatal("the only input is unreadable, but /readyz says ready and no metric tells of it")
+		}
+	})
 }
