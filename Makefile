@@ -3,7 +3,7 @@ export GOEXPERIMENT := runtimesecret
 
 BUILD := CGO_ENABLED=0 go build -trimpath
 
-.PHONY: build demo test race sim planted soak bench lint fuzz dist clean
+.PHONY: build demo test race slow sim planted soak bench lint fuzz dist clean
 
 # Two static programs: bin/shardwitness, the product, and bin/swlab.
 build:
@@ -13,17 +13,24 @@ build:
 demo: build
 	scripts/demo
 
-# Needs only Go. .ci/run runs it with TESTFLAGS='-tags integration'.
-# Few packages at a time, since most of them start clusters of their own.
-test:
-	go test -p 3 -timeout 30m $(TESTFLAGS) ./...
-
-# All tests under the race detector. It makes a cluster ten times as heavy, so the packages whose
-# tests have servers or crowds of callers in their own process run one at a time.
+# The tests of these packages have servers, or crowds of callers, in their own process. They would
+# starve each other, so they run one package at a time, after all the others.
 CROWDED := emitter rebuild internal/server internal/relay internal/lab/sim test test/attack test/callers
+UNCROWDED = $$(go list -tags integration ./... | grep -vxF $(addprefix -e $(shell go list -m)/,$(CROWDED)))
+
+# Needs only Go. .ci/run runs it with TESTFLAGS='-tags integration'.
+test:
+	go test -p 4 -timeout 30m $(TESTFLAGS) $(UNCROWDED)
+	go test -p 1 -timeout 30m $(TESTFLAGS) $(addprefix ./,$(CROWDED))
+
+# The same tests under the race detector, which makes a cluster ten times as heavy.
 race:
-	scripts/race -p 4 -tags integration $$(go list -tags integration ./... | grep -vxF $(addprefix -e $(shell go list -m)/,$(CROWDED)))
+	scripts/race -p 4 -tags integration $(UNCROWDED)
 	scripts/race -p 1 -tags integration $(addprefix ./,$(CROWDED))
+
+# The tests that take minutes or gigabytes. With KNOWN_BUGS=fail, those of open bugs fail.
+slow:
+	scripts/slow-tests
 
 # Seeded schedules of faults in the simulator, on all cores: see docs/simulator.md.
 SEEDS ?= 1-200
@@ -47,8 +54,8 @@ bench: build
 
 lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
-	go vet -tags integration ./...
-	go tool staticcheck -tags integration ./...
+	go vet -tags integration,slow ./...
+	go tool staticcheck -tags integration,slow ./...
 	GOEXPERIMENT= go vet ./...
 	go vet -C tools/peers .
 

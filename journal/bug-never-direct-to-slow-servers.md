@@ -12,4 +12,4 @@ afresh, so that the direct route was no longer clearly quicker, and also wiped o
 
 **Cost.** Where overloaded servers are why no relay saves anything, a host whose direct offers do get saved now goes direct, where it used to stay with the relays by accident.
 
-**Test.** `TestAHostGoesDirectAlthoughTheServersAreSlow`, in `internal/host/outbound`.
+**Test.** `TestAHostGoesDirectAlthoughTheServersAreSlow` and `TestAHostWhoseRelaysAreAllDownGoesDirectToSlowServers`, in `internal/host/outbound`, and `TestAHostWithoutRelaysKeepsUpOverASlowDirectRoute`, in `emitter`.

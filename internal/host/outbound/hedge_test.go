@@ -125,11 +125,16 @@ func (n *network) expectMain(name string) {
 
 func (n *network) expectNoWaitOver(most time.Duration) {
 	n.t.Helper()
+	n.checkWaits(n.t, most)
+}
+
+func (n *network) checkWaits(t testing.TB, most time.Duration) {
+	t.Helper()
 	if oldest := n.box.Oldest(0); oldest != nil && !oldest.IsCheckpoint() {
 		n.worst = max(n.worst, n.now.Sub(oldest.Made))
 	}
 	if n.worst > most+4*time.Millisecond {
-		n.t.Fatalf("a batch has waited for %v, and should for at most %v", n.worst, most)
+		t.Fatalf("a batch has waited for %v, and should for at most %v", n.worst, most)
 	}
 }
 

@@ -1,9 +1,13 @@
-//go:build pending
+//go:build slow
 
 package test
 
 import (
 	"context"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -12,8 +16,10 @@ import (
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/lab/offers"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -96,9 +102,11 @@ func (r memoryRig) askAtOnce(question wire.Part, connections int, callers ...*wi
 	r.c.Stop(0)
 	running.Wait()
 	r.Logf("the server had held %d MiB, and then held %d", before>>20, after>>20)
-	if after > r.c.MemoryLimit {
-		r.Errorf("questions took the server to %d MiB, with a limit of %d", after>>20, r.c.MemoryLimit>>20)
-	}
+	knownbug.Expect(r.T, "questions take a server past its memory limit", func(t testing.TB) {
+		if after > r.c.MemoryLimit {
+			t.Errorf("questions took the server to %d MiB, with a limit of %d", after>>20, r.c.MemoryLimit>>20)
+		}
+	})
 }
 
 func (r memoryRig) liars() (liars []*wire.Credentials) {
@@ -151,4 +159,124 @@ func TestAGrantCannotTakeAServerPastItsMemoryByFetching(t *testing.T) {
 	}
 	question := &wire.Fetch{Stream: loud.Stream(), Epochs: chain.Everything, Indexes: chain.Everything, Want: wire.Headers | wire.Data}
 	r.askAtOnce(question, 1000, wire.AsInvestigator(r.world.Investigator("db-1")))
+}
+
+// answerOnlyPings stands in for a server. It reads all that it is sent.
+func answerOnlyPings(t *testing.T, c *cluster.Cluster, server int) {
+	id, err := identity.Load(c.Identity(server))
+	must(t, err)
+	listener, err := net.Listen("tcp", c.Address(server))
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	serve := func(raw net.Conn) {
+		defer raw.Close()
+		conn, _, err := wire.Accept(raw, wire.AsServer(id.Link()))
+		if err != nil {
+			return
+		}
+		err = conn.Send(&wire.Welcome{State: chain.Ready, Version: c.Trust.Version})
+		for err == nil {
+			var frame wire.Frame
+			if frame, err = conn.Receive(); frame.Kind == wire.KindPing {
+				err = conn.Send(&wire.Ping{})
+			}
+		}
+	}
+	go func() {
+		for raw, err := listener.Accept(); err == nil; raw, err = listener.Accept() {
+			go serve(raw)
+		}
+	}()
+}
+
+// R26. What a server has not answered keeps its request in the relay's memory. That must not keep the
+// session of a host that has hung up, since the budget has written that session off.
+func TestOneLiarAndOneStolenHostCannotTakeARelayPastItsMemory(t *testing.T) {
+	const limit = budget.MinMemory
+	c := labtest.Create(t)
+	_, err := c.EnsureRelays(1)
+	must(t, err)
+	answerOnlyPings(t, c, 9)
+	must(t, c.Start(t.Context(), cluster.All()[:9]...))
+	must(t, c.WaitReady(t.Context(), 0))
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	relay := labtest.Command(ctx, c.Programs.Shardwitness(), "relay", "--cluster", c.File(), "--identity", c.RelayIdentity(0), "--memory-limit", fmt.Sprint(limit))
+	must(t, relay.Start())
+	defer relay.Wait()
+	defer cancel()
+
+	keys, err := identity.Load(c.Authority())
+	must(t, err)
+	thief := (&fixture.World{Authority: keys.Link(), Cluster: c.Trust}).Enroll("stolen", 1)
+	checkpoint := thief.Begin().Append(nil)
+	unfinished := make([]byte, wire.MaxRelayRequest)
+	binary.BigEndian.PutUint32(unfinished, wire.MaxRelayRequest)
+
+	var peak int64
+	calls, began := 0, time.Now()
+	for ; ctx.Err() == nil && peak < 2*limit && calls < 1000; peak = max(peak, cluster.WatchPeakRSS(relay.Process.Pid)()) {
+		listed := c.Trust.Relays[0]
+		conn, _, err := wire.DialRelay(ctx, machine.Real{}, c.Trust, listed.Address, listed.Key, wire.AsEmitter(thief.Key, thief.Enrollment), wire.MaxWelcome)
+		if err != nil {
+			cluster.Sleep(ctx, 50*time.Millisecond)
+			continue
+		}
+		calls++
+		conn.SetDeadline(time.Now().Add(10 * time.Second))
+		conn.Send(&wire.RelayCheckpoint{ID: 1, Checkpoint: checkpoint})
+		conn.Receive()
+		conn.Write(unfinished)
+		conn.Conn.(interface{ CloseWrite() error }).CloseWrite()
+		for err == nil {
+			_, err = conn.Receive() // until the relay has hung up
+		}
+		conn.Close()
+	}
+	t.Logf("%d calls in %s took the relay to %d MiB", calls, time.Since(began).Round(time.Second), peak>>20)
+	if calls == 0 {
+		t.Fatal("the relay took no call")
+	}
+	if peak > limit {
+		t.Errorf("the relay holds %d MiB, with a limit of %d and no host connected", peak>>20, limit>>20)
+	}
+}
+
+// R29, R32: if all relays are hostile, hosts go direct. So the relays must not be able to take the
+// memory that the servers have for hosts. The sizes are those of the guides for 1,000 hosts:
+// 700 MiB for a server, and two relays in each of three sites.
+func TestHostileRelaysCannotTakeTheRoomOfHostsThatGoDirect(t *testing.T) {
+	c := labtest.Create(t, "web-1")
+	c.MemoryLimit = 700 << 20
+	relays, err := c.EnsureRelays(6)
+	must(t, err)
+	must(t, c.Start(t.Context(), cluster.All()...))
+	must(t, c.WaitReady(t.Context(), cluster.All()...))
+
+	// One offer in a high slot has a connection charged 2 MiB. It need not be valid.
+	offer := offers.Checkpoint(wire.MaxSlots-1, wire.Live, fixture.New().Enroll("nobody", 1).Begin())
+	for _, n := range relays {
+		id, err := identity.Load(c.RelayIdentity(n))
+		must(t, err)
+		for server := range 4 {
+			for range 14 {
+				conn, _, err := wire.Dial(t.Context(), c.Trust, server, wire.AsRelay(id.Link()))
+				if err != nil {
+					continue
+				}
+				defer conn.Close()
+				conn.SetDeadline(time.Now().Add(10 * time.Second))
+				conn.Send(offer)
+				conn.Receive()
+			}
+		}
+	}
+
+	out := labtest.Emit(t, c, "web-1", strings.NewReader("entry\n"), "--timeout", "60s")
+	knownbug.Expect(t, "hostile relays can take the servers' room for hosts", func(t testing.TB) {
+		if out.Exit != 0 {
+			t.Errorf("all ten servers are up and honest, and the only host saves nothing: emit exits with %d\n%s", out.Exit, out.Stderr)
+		}
+	})
 }
