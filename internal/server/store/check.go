@@ -27,6 +27,9 @@ type checker struct {
 	// be checked at once.
 	allDue bool
 
+	// hasMetUnreadable says that a segment may come back without the kernel reporting a change.
+	hasMetUnreadable bool
+
 	// The catalogue's files, as they were last seen.
 	made         uint64
 	manifestName string
@@ -162,7 +165,7 @@ func (s *Store) checkSegments() (err error) {
 		c.next = v.segments[end].last
 	} else {
 		c.next = 0
-		if c.watch == nil || c.allDue {
+		if c.watch == nil || c.allDue || c.hasMetUnreadable {
 			s.mayHaveStrays.Store(true)
 		}
 	}
@@ -219,8 +222,11 @@ func (s *Store) reportedSegments(v *view) (reported []*file) {
 // blocks to verifySegments.
 func (s *Store) checkSegment(f *file) error {
 	found, err := s.fs.Stat(s.path(f))
-	if isMissing(err) {
-		s.loseFile(f)
+	if isUnreadable(err) {
+		s.checker.hasMetUnreadable = true
+	}
+	if isMissing(err) || isUnreadable(err) {
+		s.loseFile(f) // that deletes nothing, and a file that can be read again is taken in again
 		return nil
 	} else if err != nil {
 		return err

@@ -179,6 +179,63 @@ func TestWhatARestartShowsIsOnTheDisk(t *testing.T) {
 	}
 }
 
+// R8. A server acknowledges what it finds at a start. After a failed fsync, what was not
+// written stays readable, and the next fsync succeeds without writing it.
+func TestWhatARestartShowsAfterAFailedSyncIsOnTheDisk(t *testing.T) {
+	t.Parallel()
+	const syncOfACommit = 2 // the write is the first step
+	options := func(disk *faultfs.FS) Options { return Options{FS: disk, manual: true} }
+
+	for name, fail := range map[string]func(*testing.T, *Store, *faultfs.FS, []Record) *faultfs.FS{
+		"a commit's sync fails": func(t *testing.T, s *Store, disk *faultfs.FS, records []Record) *faultfs.FS {
+			disk.Fail(faultfs.Fault{Step: syncOfACommit})
+			if s.Append(records) == nil || !strings.HasPrefix(disk.Failed(), "fsync") {
+				t.Fatalf("the fault struck %q", disk.Failed())
+			}
+			s.Close()
+			return disk.Kill()
+		},
+		"a kill, and the next start's sync fails": func(t *testing.T, s *Store, disk *faultfs.FS, records []Record) *faultfs.FS {
+			disk.Fail(faultfs.Fault{Step: syncOfACommit, Halt: true})
+			s.Append(records)
+			for step := 1; ; step++ {
+				next := disk.Kill()
+				next.Fail(faultfs.Fault{Step: step})
+				if s, err := Open("/data", options(next)); err == nil {
+					s.Close()
+				}
+				if next.Failed() == "" {
+					t.Fatal("a start syncs no log")
+				} else if strings.HasPrefix(next.Failed(), "fsync /data/log/") {
+					return next.Kill()
+				}
+			}
+		},
+	} {
+		test := func(t *testing.T, hasRoom bool) {
+			disk, h := faultfs.New(), newHost(0)
+			l := &life{offered: model{}}
+			s := open(t, "/data", options(disk))
+			first, second := h.epochs(1, 2), h.epochs(1, 2)
+			l.offered.add(first...)
+			l.offered.add(second...)
+			must(t, s.Append(first))
+			disk = fail(t, s, disk, second)
+			if !hasRoom {
+				disk.SetCapacity(disk.Used())
+			}
+
+			shown := l.holds(t, open(t, "/data", options(disk)))
+			kept := l.holds(t, open(t, "/data", options(disk.Crash(faultfs.LoseAll, 0))))
+			if len(kept) < len(shown) {
+				t.Errorf("the restart shows %d records, and a power cut leaves %d", len(shown), len(kept))
+			}
+		}
+		t.Run(name, func(t *testing.T) { test(t, true) })
+		t.Run(name+", on a full disk", func(t *testing.T) { test(t, false) })
+	}
+}
+
 func TestACrashDuringRecoveryLosesNothing(t *testing.T) {
 	t.Parallel()
 	for step := 10; ; step += 3 {

@@ -34,7 +34,13 @@ func againIfRetired(read func() error) error {
 
 // isLoss tells bytes that are gone from a reason to try again later.
 func isLoss(err error) bool {
-	return errors.Is(err, io.EOF) || isMissing(err) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, io.EOF) || isMissing(err) || isUnreadable(err)
+}
+
+// isUnreadable reports whether the disk has failed a call, or the file system has found its own
+// records damaged. Readers take that for a loss, but it may pass: the bytes can still be there.
+func isUnreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EUCLEAN) || errors.Is(err, syscall.EBADMSG)
 }
 
 // isShortage reports whether the process has run out of something, which is
@@ -57,6 +63,8 @@ func (s *Store) readAt(f *file, buf []byte, offset int64, mode durable.Mode) ([]
 		return nil, errRetired
 	case isMissing(err):
 		s.loseFile(f)
+	case isUnreadable(err):
+		f.failedReads.Add(1)
 	case mode == durable.Direct && n%durable.Block != 0:
 		// The end of a file that was cut in the middle of a block.
 	case !isLoss(err):

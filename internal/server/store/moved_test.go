@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -84,6 +85,30 @@ func TestAnEnrollmentThatNoIndexNamesIsReadFromTheRemoteStore(t *testing.T) {
 	remote.state.Store(up)
 	if known, err := s.Enrollments(h.stream); err != nil || len(known) != 1 {
 		t.Fatalf("the enrollments are %x (%v)", known, err)
+	}
+}
+
+// The upload and the comparison both read zeros where the disk fails, and so they agree.
+func TestASegmentThatTheDiskFailsToReadDoesNotMove(t *testing.T) {
+	t.Parallel()
+	remote, h, m := startS3(t), newHost(0), model{}
+	disk, o := &stretchDisk{FS: durable.OS}, remote.options()
+	o.FS = disk
+	s := open(t, t.TempDir(), o)
+	records := []Record{h.begin(0), h.share(8000), h.share(8000), h.share(8000)}
+	m.add(records...)
+	must(t, s.Append(records))
+	settle(t, s)
+
+	disk.path, disk.failing = s.path(s.view.Load().segments[0]), true
+	if err := s.moveSegments(); !errors.Is(err, errUnreadable) {
+		t.Error("the move gave", err)
+	}
+	disk.failing = false
+	must(t, errors.Join(s.verifySegments(), s.moveSegments()))
+	m.check(t, s)
+	if s.Stats().RemoteBytes == 0 {
+		t.Error("it has not moved once it could be read")
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"path/filepath"
 	"slices"
@@ -81,10 +82,18 @@ func (s *Store) move(old *file) error {
 	if err := durable.WriteFile(s.fs, s.pathOf(f, unwantedExt), nil); err != nil {
 		return err
 	}
+	failedReads := old.failedReads.Load()
 	if err := s.bucket.put(s.ctx, f.object(), &sweepReader{in: s.sweep(old, pace, nil)}, old.size); err != nil {
 		return err
 	}
-	if err := s.verifyCopy(f, old, pace); err != nil {
+	err := s.verifyCopy(f, old, pace)
+	if old.failedReads.Load() > failedReads {
+		// The copy may have zeros for what was not read, and the comparison may have met the same
+		// failure. The segment moves once it has been read whole, or mended.
+		s.vouchFor(old, neverVerified)
+		return fmt.Errorf("%w: %s", errUnreadable, old.stem())
+	}
+	if err != nil {
 		return err
 	}
 	if err := s.replace(f, []*file{old}, pace); err != nil {

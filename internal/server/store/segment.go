@@ -180,6 +180,7 @@ func (s *Store) sizeOf(f *file) (int64, error) {
 		s.loseFile(f)
 		return 0, nil
 	} else if isLoss(err) {
+		f.failedReads.Add(1)
 		return 0, nil
 	} else if err != nil {
 		return 0, err

@@ -1,11 +1,10 @@
-//go:build pending
-
 package store
 
 import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -34,8 +33,8 @@ func (d badInodeDisk) Stat(name string) (durable.Info, error) {
 	return d.FS.Stat(name)
 }
 
-// "Damage does not keep it from opening: it then holds less." But one file whose inode cannot be
-// read does. For a damaged inode ext4 and XFS return EUCLEAN or EBADMSG, and for a bad sector EIO.
+// Damage must not keep a store from opening, even if it is in an inode.
+// For a damaged inode ext4 and XFS return EUCLEAN or EBADMSG, and for a bad sector EIO.
 func TestOneUnreadableFileDoesNotKeepAStoreFromOpening(t *testing.T) {
 	for _, kind := range []string{"log", "segment"} {
 		for _, cause := range []syscall.Errno{syscall.EIO, syscall.EUCLEAN, syscall.EBADMSG} {
@@ -64,9 +63,8 @@ func TestOneUnreadableFileDoesNotKeepAStoreFromOpening(t *testing.T) {
 	}
 }
 
-// A store that begins empty, or from an old backup, uses log numbers again. If the old files are
-// then copied in to save time, a start takes the new ones for replaced, by their names alone, and
-// deletes them. "A file is removed only once its replacement is synced."
+// Someone may copy the old disk's files into a store that has begun anew, to save time. A start must
+// not take the new ones for replaced.
 func TestOldFilesThatAreCopiedInReplaceNothingNew(t *testing.T) {
 	oldDisk, newDisk, h, m := t.TempDir(), t.TempDir(), newHost(0), model{}
 	write := func(dir string, logs int) {
@@ -85,11 +83,44 @@ func TestOldFilesThatAreCopiedInReplaceNothingNew(t *testing.T) {
 	must(t, os.CopyFS(filepath.Join(newDisk, segmentDir), os.DirFS(filepath.Join(oldDisk, segmentDir))))
 
 	s, err := Open(newDisk, Options{manual: true})
-	if err != nil {
-		return // refusing would be right too
-	}
+	must(t, err)
 	defer s.Close()
 	if held := len(readBack(t, s, m, h.stream, chain.Range{First: 9, Last: h.epoch})); held != 18 {
 		t.Errorf("the start has left %d of the 18 records that the new disk had acknowledged", held)
+	}
+}
+
+// Both stores have the same beginning here, and the same files up to the backup.
+func TestFilesFromAfterABackupReplaceNothingThatWasWrittenSinceItWasRestored(t *testing.T) {
+	t.Parallel()
+	original, restored, h, m := t.TempDir(), t.TempDir(), newHost(0), model{}
+	write := func(s *Store, logs int) {
+		for range logs {
+			records := h.epochs(2, 2)
+			m.add(records...)
+			must(t, s.Append(records))
+			settle(t, s)
+		}
+	}
+	s := open(t, original, Options{manual: true, FanIn: 4})
+	write(s, 2)
+	must(t, os.CopyFS(filepath.Join(restored, segmentDir), os.DirFS(filepath.Join(original, segmentDir))))
+	write(s, 2)
+	must(t, s.mergeSegments())
+	must(t, s.Close())
+
+	s = open(t, restored, Options{manual: true})
+	write(s, 2)
+	must(t, s.Close())
+	must(t, os.CopyFS(filepath.Join(restored, segmentDir), os.DirFS(filepath.Join(original, segmentDir))))
+	m.check(t, open(t, restored, Options{manual: true}))
+}
+
+// On a nearly full disk the catalogue is made in memory, so a start that is killed has to begin anew.
+func TestTheServersUnitGivesAStartAllTheTimeThatItNeeds(t *testing.T) {
+	unit, err := os.ReadFile("../../../deploy/systemd/shardwitness-server.service")
+	must(t, err)
+	if !strings.Contains(string(unit), "\nTimeoutStartSec=infinity\n") {
+		t.Error("systemd would kill a start that makes a lost catalogue again")
 	}
 }

@@ -1,0 +1,160 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"syscall"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+// A hiccupDisk fails one call on one file with EIO, as a path to a disk does that comes back.
+type hiccupDisk struct {
+	durable.FS
+	path  string
+	calls int // opens and reads until the failure
+}
+
+type hiccupFile struct {
+	durable.File
+	disk *hiccupDisk
+	name string
+}
+
+func (d *hiccupDisk) call(op, name string) error {
+	if name != d.path {
+		return nil
+	}
+	if d.calls--; d.calls != 0 {
+		return nil
+	}
+	return &fs.PathError{Op: op, Path: name, Err: syscall.EIO}
+}
+
+func (d *hiccupDisk) Open(name string, mode durable.Mode) (durable.File, error) {
+	if err := d.call("open", name); err != nil {
+		return nil, err
+	}
+	f, err := d.FS.Open(name, mode)
+	if err != nil {
+		return nil, err
+	}
+	return hiccupFile{f, d, name}, nil
+}
+
+func (f hiccupFile) ReadAt(b []byte, offset int64) (int, error) {
+	if err := f.disk.call("read", f.name); err != nil {
+		return 0, err
+	}
+	return f.File.ReadAt(b, offset)
+}
+
+// A rewrite or a merge must not take one EIO for a hole, and delete a file all of whose bytes are sound.
+func TestOneFailedReadDeletesNothing(t *testing.T) {
+	for _, work := range []string{"rewrite", "merge"} {
+		t.Run(work, func(t *testing.T) {
+			for call := 1; ; call++ {
+				dir, disk := t.TempDir(), &hiccupDisk{FS: durable.OS}
+				s, h, m := open(t, dir, Options{FS: disk, manual: true, FanIn: 2}), newHost(0), model{}
+				for i := range 2 {
+					records := h.epochs(10, 5)
+					must(t, s.Append(records))
+					if m.add(records...); i == 0 || work == "merge" {
+						settle(t, s)
+					}
+				}
+				source := s.view.Load().logs[0]
+				if work == "merge" {
+					source = s.view.Load().segments[1]
+				}
+				disk.path, disk.calls = s.path(source), call
+				must(t, s.turn())
+				for range 2 { // the work may fail, and is then tried again
+					s.rewriteLogs()
+					s.mergeSegments()
+				}
+				must(t, s.Close())
+				if disk.calls > 0 {
+					return
+				}
+				s = open(t, dir, Options{manual: true})
+				if left := len(readBack(t, s, m, h.stream, chain.Everything)); left != len(m) {
+					t.Errorf("call %d failed once, and %d of %d records are gone from the disk", call, len(m)-left, len(m))
+				}
+			}
+		})
+	}
+}
+
+// A stretchDisk fails every read that reaches into the first block of one file, while it is failing.
+type stretchDisk struct {
+	durable.FS
+	path    string
+	failing bool
+}
+
+type stretchFile struct {
+	durable.File
+	disk *stretchDisk
+}
+
+func (d *stretchDisk) Open(name string, mode durable.Mode) (durable.File, error) {
+	f, err := d.FS.Open(name, mode)
+	if err != nil || name != d.path {
+		return f, err
+	}
+	return stretchFile{f, d}, nil
+}
+
+func (f stretchFile) ReadAt(b []byte, offset int64) (int, error) {
+	if f.disk.failing && offset < durable.Block {
+		return 0, &fs.PathError{Op: "read", Path: f.disk.path, Err: syscall.EIO}
+	}
+	return f.File.ReadAt(b, offset)
+}
+
+func TestALogIsGivenUpOnlyOnceItHasFailedInEveryAttempt(t *testing.T) {
+	t.Parallel()
+	for _, failures := range []int{copyAttempts - 1, copyAttempts} {
+		disk, m := &stretchDisk{FS: durable.OS}, model{}
+		s, records := open(t, t.TempDir(), Options{FS: disk, manual: true}), newHost(0).epochs(10, 5)
+		m.add(records...)
+		must(t, errors.Join(s.Append(records), s.turn()))
+		disk.path, disk.failing = s.path(s.view.Load().logs[0]), true
+		for attempt := 1; attempt <= failures; attempt++ {
+			if err := s.rewriteLogs(); errors.Is(err, errUnreadable) != (attempt < copyAttempts) {
+				t.Fatalf("attempt %d gave %v", attempt, err)
+			}
+		}
+		disk.failing = false
+		must(t, s.rewriteLogs())
+		look(t, s)
+		if held := tellsTheTruth(t, s, m); (len(held) == len(m)) != (failures < copyAttempts) {
+			t.Errorf("after %d failures it holds %d records of %d", failures, len(held), len(m))
+		}
+	}
+}
+
+func TestALogThatAStartFailedToReadLosesNothing(t *testing.T) {
+	t.Parallel()
+	dir, m := t.TempDir(), model{}
+	s, records := open(t, dir, Options{manual: true}), newHost(0).epochs(10, 5)
+	m.add(records...)
+	must(t, errors.Join(s.Append(records), s.Close()))
+	log := s.view.Load().logs[0]
+	must(t, s.remove(s.pathOf(log, logIndexExt)))
+
+	// Neither the index that a close saves nor the rewrite may make the failure final.
+	disk := &stretchDisk{FS: durable.OS, path: s.path(log), failing: true}
+	must(t, open(t, dir, Options{FS: disk, manual: true}).Close())
+	s = open(t, dir, Options{FS: disk, manual: true})
+	disk.failing = false
+	must(t, s.rewriteLogs())
+	look(t, s)
+	m.check(t, s)
+	if len(s.TakeLosses()) == 0 {
+		t.Error("the server is not told that the store holds more than it did")
+	}
+}
