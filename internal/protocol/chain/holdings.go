@@ -12,8 +12,7 @@ import (
 // A stolen host can break its own chain as often as it likes. These bounds keep
 // the summary of its stream small all the same, at the price of detail.
 const (
-	// MaxStretches is the most stretches that Holdings gives for one stream,
-	// unless some of its epochs are in doubt.
+	// MaxStretches is the most stretches that Holdings gives for one stream.
 	MaxStretches = 128
 
 	maxKeptSpans = 16 // of one epoch
@@ -196,6 +195,7 @@ func (h *Holdings) Stretches() []Stretch {
 	if len(h.doubts) > 0 {
 		sections = h.withDoubtsAsSections()
 	}
+	sections = fewEnough(sections)
 	var stretches []Stretch
 	for i := range sections {
 		stretch := sections[i].stretch()
@@ -209,6 +209,21 @@ func (h *Holdings) Stretches() []Stretch {
 		}
 	}
 	return stretches
+}
+
+// fewEnough returns at most MaxStretches sections, by joining those in the middle into one of which
+// nothing is known. Doubts and losses can leave more, and a peer would refuse the server's whole list.
+func fewEnough(sections []section) []section {
+	excess := len(sections) - MaxStretches
+	if excess <= 0 {
+		return sections
+	}
+	const middle = MaxStretches / 2
+	joined := sections[middle]
+	for i := middle + 1; i <= middle+excess; i++ {
+		joined.absorbUnknown(&sections[i])
+	}
+	return slices.Concat(sections[:middle], []section{joined}, sections[middle+excess+1:])
 }
 
 // A Tally says how many entries are held among some sequence numbers.

@@ -2,8 +2,10 @@ package store
 
 import (
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/gate"
@@ -12,9 +14,9 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
-// This file keeps each life's highest cut (R33). The store hides nothing, and so deletes
-// nothing, until the cut that allows it is on the disk. The catalogue has a second copy
-// of each cut, so either that or the cuts file can be lost.
+// This file keeps each life's highest cut (R33). The store deletes nothing until the cut
+// that allows it is on the disk. The catalogue has a second copy of each cut, so either
+// that or the cuts file can be lost.
 
 const cutsFile = "cuts"
 
@@ -33,7 +35,7 @@ type cutKeeper struct {
 	writing gate.Lock // held to write the cuts file
 	// set changes together with the streams' own cuts, under the account's lock.
 	set *CutSet
-	// fileIsBehind means that the catalogue has shown a cut which the cuts file lacks.
+	// fileIsBehind means that a cut is in force which the cuts file lacks.
 	fileIsBehind atomic.Bool
 }
 
@@ -55,6 +57,9 @@ func (s *Store) Cuts() *CutSet {
 // AddCuts syncs those of some cuts that are higher than the store's own, and then hides
 // what lies below them. The caller has checked their signatures. After an error none of
 // them is in force, though the next start may find them.
+//
+// A disk with no room is no error, since the server could not vote without its peers' cuts. They
+// are then obeyed from memory, and only deleting waits. So a restart shows more, and never less.
 func (s *Store) AddCuts(cuts []trust.Cut) error {
 	s.cuts.writing.Lock()
 	defer s.cuts.writing.Unlock()
@@ -80,7 +85,10 @@ func (s *Store) AddCuts(cuts []trust.Cut) error {
 		}
 	}
 	all = append(all, rising...)
-	if err := s.writeCuts(all); err != nil {
+	err := s.writeCuts(all)
+	if errors.Is(err, syscall.ENOSPC) {
+		s.cuts.fileIsBehind.Store(true)
+	} else if err != nil {
 		return err
 	}
 
@@ -92,7 +100,7 @@ func (s *Store) AddCuts(cuts []trust.Cut) error {
 
 func compareCuts(a, b *trust.Cut) int { return chain.StreamOf(a).Compare(chain.StreamOf(b)) }
 
-// enforceCuts hides what lies below some cuts that are on the disk, and reports whether
+// enforceCuts hides what lies below some cuts, and reports whether
 // any of them was new. The caller holds the account's lock.
 func (s *Store) enforceCuts(cuts []*trust.Cut) (anyIsNew bool) {
 	for _, cut := range cuts {
@@ -163,16 +171,19 @@ func (s *Store) loadCuts() error {
 	return nil
 }
 
-// mendCutsFile writes the cuts that only the catalogue had.
-func (s *Store) mendCutsFile() error {
+// mendCutsFile is syncCuts for a caller that can wait for room.
+func (s *Store) mendCutsFile() error { return unlessFull(s.syncCuts()) }
+
+// syncCuts returns once the cuts file has every cut that is in force. It comes before all deleting.
+func (s *Store) syncCuts() error {
+	s.cuts.writing.Lock()
+	defer s.cuts.writing.Unlock()
 	if !s.cuts.fileIsBehind.Swap(false) {
 		return nil
 	}
-	s.cuts.writing.Lock()
-	defer s.cuts.writing.Unlock()
 	err := s.writeCuts(s.Cuts().Cuts)
 	if err != nil {
 		s.cuts.fileIsBehind.Store(true)
 	}
-	return unlessFull(err)
+	return err
 }

@@ -220,3 +220,45 @@ func TestRoomIsFreedUnasked(t *testing.T) {
 		return stats.FreshBytes+stats.MergedBytes <= durable.Block
 	})
 }
+
+// A diskWithoutRoomForCuts has room for all but the cuts file, while it is refusing.
+type diskWithoutRoomForCuts struct {
+	durable.FS
+	refusing bool
+}
+
+func (d *diskWithoutRoomForCuts) Open(name string, mode durable.Mode) (durable.File, error) {
+	if d.refusing && filepath.Base(name) == cutsFile+tmpExt {
+		return nil, syscall.ENOSPC
+	}
+	return d.FS.Open(name, mode)
+}
+
+func TestACutThatFindsNoRoomIsObeyedAndDeletesNothingUntilItIsSynced(t *testing.T) {
+	t.Parallel()
+	h, files := newHost(0), faultfs.New()
+	disk := &diskWithoutRoomForCuts{FS: files, refusing: true}
+	options := clockAt(at(today))
+	options.FS = disk
+	s := open(t, "/data", options)
+	m := history(t, s, h)
+	afterAPowerCut := func() *Store {
+		options.FS = files.Image(faultfs.LoseAll, 0)
+		return open(t, "/data", options)
+	}
+
+	must(t, s.AddCuts(cutOf(h, 55, 45*day)))
+	wantCut(t, s, m, h.stream, 55)
+	if err := s.expire(); !errors.Is(err, syscall.ENOSPC) {
+		t.Error("expiry gave", err)
+	}
+	wantCut(t, afterAPowerCut(), m, h.stream, 0)
+
+	disk.refusing = false
+	before := files.Used()
+	must(t, s.expire())
+	if files.Used() >= before {
+		t.Error("no room was freed")
+	}
+	wantCut(t, afterAPowerCut(), m, h.stream, 55)
+}

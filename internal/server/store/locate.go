@@ -71,7 +71,7 @@ func note(life *chain.Life, epochs chain.Range, reached, touched bool) {
 // promise too much, so there it goes by the pieces that are left.
 func (s *Store) sumUp(name chain.Stream, parts []part, epochs chain.Range) (all summary, err error) {
 	if slices.ContainsFunc(parts, func(p part) bool { return p.file.hurt.Load() }) {
-		pieces, err := s.pieces(name, parts, epochs)
+		pieces, err := s.untidyPieces(name, parts, epochs) // a span that is there twice changes nothing
 		return summarize(pieces, 0), err
 	}
 	for i := range parts {

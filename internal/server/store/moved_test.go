@@ -4,6 +4,7 @@ package store
 
 import (
 	"errors"
+	"log/slog"
 	"os"
 	"slices"
 	"testing"
@@ -109,6 +110,34 @@ func TestASegmentThatTheDiskFailsToReadDoesNotMove(t *testing.T) {
 	m.check(t, s)
 	if s.Stats().RemoteBytes == 0 {
 		t.Error("it has not moved once it could be read")
+	}
+}
+
+// A logTrigger calls itself for each line of a log.
+type logTrigger func()
+
+func (trigger logTrigger) Write(line []byte) (int, error) {
+	trigger()
+	return len(line), nil
+}
+
+func TestAShortFailureOfTheRemoteStoreCostsTheScrubNoSegment(t *testing.T) {
+	t.Parallel()
+	remote, h := startS3(t), newHost(0)
+	o := remote.options()
+	o.Logger = slog.New(slog.NewTextHandler(logTrigger(func() { remote.state.Store(up) }), nil))
+	s := open(t, t.TempDir(), o)
+	history(t, s, h)
+	must(t, s.moveSegments())
+	objects := remote.segments("server")
+	for _, object := range objects {
+		flip(t, object, func(int) int { return 10 })
+	}
+
+	remote.state.Store(down) // until the store warns of it
+	must(t, s.scrub(s.unpaced()))
+	if found := s.Stats().Damaged; found != int64(len(objects)) {
+		t.Errorf("the pass has found the rot in %d of %d objects", found, len(objects))
 	}
 }
 

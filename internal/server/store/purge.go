@@ -254,18 +254,22 @@ func (s *Store) purgedBlocks(f *file, indexes []purgedIndex) (blocks []extent, e
 			continue // the scrub reports it, and its blocks go when the segment is mended
 		}
 		for _, p := range x.pieces {
-			if p.epoch < purged.fromEpoch {
-				continue
-			}
-			block, last := p.extents[0], len(blocks)-1
-			if last >= 0 && blocks[last].end() == block.offset {
-				blocks[last].length += block.length
-			} else {
-				blocks = append(blocks, block)
+			if p.epoch >= purged.fromEpoch {
+				blocks = addExtent(blocks, p.extents[0])
 			}
 		}
 	}
 	return blocks, nil
+}
+
+// addExtent appends an extent, or joins it to the last if they are neighbours.
+func addExtent(extents []extent, next extent) []extent {
+	last := len(extents) - 1
+	if last < 0 || extents[last].end() != next.offset {
+		return append(extents, next)
+	}
+	extents[last].length += next.length
+	return extents
 }
 
 // punch needs no fsync. If a crash undoes it, the next start punches again.

@@ -16,6 +16,10 @@ const (
 	scrubPeriod  = 30 * 24 * time.Hour
 	minScrubRate = 8 << 20
 	restingRate  = 256 << 10
+
+	// What the remote store has failed to give is tried again after 10 minutes, 20, and so on, for 21 hours.
+	scrubRetries    = 7
+	scrubRetryAfter = 10 * time.Minute
 )
 
 // scrubAndRest makes one pass over the segments, and waits for the next.
@@ -36,9 +40,11 @@ func (s *Store) scrubAndRest() error {
 	return s.sleep(rest - time.Since(began))
 }
 
-// scrub checks every block of every segment. A long pass notes its place, so
-// that restarts do not keep it from reaching the end. A remote store that is
-// down leaves its segments for the next pass.
+// scrub checks every block of every segment. A long pass notes its place, so that restarts do
+// not keep it from reaching the end.
+//
+// The segments for which the remote store fails are tried again at the end. The next pass would
+// begin with the oldest once more, and in a large bucket the later ones might never be reached.
 func (s *Store) scrub(pace pacer) error {
 	r, err := s.readState(scrubFile, kindScrub)
 	if err != nil {
@@ -48,31 +54,73 @@ func (s *Store) scrub(pace pacer) error {
 	if r != nil {
 		done = r.U64()
 	}
-	noted, skipRemote := time.Now(), false
+	var putOff []*file
+	noted, remoteIsFailing := time.Now(), false
 	for _, f := range s.view.Load().segments {
-		if f.last <= done || f.remote && skipRemote || f.lacksObject() {
+		if f.last <= done {
 			continue
 		}
-		switch err := s.scrubSegment(f, pace); {
-		case errors.Is(err, errRetired), errors.Is(err, errNoObject):
-			// There is nothing left to read.
-		case errors.Is(err, ErrRemote):
-			s.opts.Logger.Warn("segments in the remote store cannot be scrubbed", "error", err)
-			skipRemote = true
-		case err != nil:
+		isPutOff, err := s.tryToScrub(f, pace)
+		if err != nil {
 			return err
 		}
-		if time.Since(noted) > time.Minute {
+		if isPutOff {
+			putOff = append(putOff, f)
+		}
+		if f.remote {
+			remoteIsFailing = isPutOff
+		}
+		// The place does not move during an outage, or a restart would skip all that it has put off.
+		if time.Since(noted) > time.Minute && !remoteIsFailing {
 			if err := s.writeState(scrubFile, kindScrub, codec.U64(nil, f.last)); err != nil {
 				return err
 			}
 			done, noted = f.last, time.Now()
 		}
 	}
-	if done == 0 {
-		return nil
+	if err := s.scrubAgain(putOff, pace); err != nil || done == 0 {
+		return err
 	}
 	return s.writeState(scrubFile, kindScrub, codec.U64(nil, 0))
+}
+
+// scrubAgain gives up after some rounds, since one object that is never given out must not end all scrubbing.
+func (s *Store) scrubAgain(segments []*file, pace pacer) error {
+	for round := 0; round < scrubRetries && len(segments) > 0; round++ {
+		if !s.opts.manual {
+			if err := s.sleep(scrubRetryAfter << round); err != nil {
+				return err
+			}
+		}
+		var putOff []*file
+		for _, f := range segments {
+			isPutOff, err := s.tryToScrub(f, pace)
+			if err != nil {
+				return err
+			}
+			if isPutOff {
+				putOff = append(putOff, f)
+			}
+		}
+		segments = putOff
+	}
+	return nil
+}
+
+// tryToScrub puts a segment off if the remote store fails.
+func (s *Store) tryToScrub(f *file, pace pacer) (isPutOff bool, err error) {
+	if f.lacksObject() {
+		return false, nil
+	}
+	err = s.scrubSegment(f, pace)
+	switch {
+	case errors.Is(err, errRetired), errors.Is(err, errNoObject):
+		return false, nil // there is nothing left to read
+	case errors.Is(err, ErrRemote):
+		s.opts.Logger.Warn("a segment in the remote store cannot be scrubbed", "file", f.stem(), "error", err)
+		return true, nil
+	}
+	return false, err
 }
 
 func (s *Store) scrubSegment(f *file, pace pacer) error {

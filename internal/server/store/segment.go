@@ -60,10 +60,9 @@ func (w *segmentWriter) flush() {
 	w.file.size, w.buf = w.offset(), w.buf[:0]
 }
 
-// addChapter writes what d can read of one chapter's tidied pieces, joining
+// addEpoch writes what d can read of one epoch's tidied pieces, joining
 // short runs into long ones.
-func (w *segmentWriter) addChapter(d *decoder, pieces []piece, written int64) error {
-	w.index = index{stream: d.stream, written: written, pieces: w.index.pieces[:0]}
+func (w *segmentWriter) addEpoch(d *decoder, pieces []piece) error {
 	for i := range pieces {
 		p := &pieces[i]
 		block, err := d.block(p)
@@ -83,7 +82,6 @@ func (w *segmentWriter) addChapter(d *decoder, pieces []piece, written int64) er
 		}
 	}
 	w.endRun()
-	w.endChapter()
 	return w.err
 }
 
@@ -128,6 +126,7 @@ func (w *segmentWriter) addBlock(p piece, block []byte) {
 	if p.isCheckpoint() && p.enrollment == nil {
 		p.enrollment = enrollmentOf(block)
 	}
+	p.block = nil // or the index would keep a whole chapter in memory
 	w.index.pieces = append(w.index.pieces, p)
 }
 

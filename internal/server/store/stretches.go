@@ -303,14 +303,14 @@ func (s *Store) linkedOutlines(st *stream, epochs chain.Range, files scope, each
 		if files == segmentsOnly {
 			parts = slices.DeleteFunc(slices.Clone(parts), func(p part) bool { return p.inLog != nil })
 		}
-		pieces, err := s.pieces(st.name, parts, *left)
+		pieces, err := s.untidyPieces(st.name, parts, *left)
 		if err != nil {
 			return err
 		}
-		for epoch := range byEpoch(pieces) {
+		return s.eachTidyEpoch(st.name, pieces, left, func(epoch []piece) error {
 			each(linkedOutline(epoch))
-		}
-		return s.sleep(0)
+			return s.sleep(0)
+		})
 	})
 }
 

@@ -1,5 +1,3 @@
-//go:build pending
-
 package server_test
 
 import (
@@ -14,9 +12,8 @@ import (
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// "The servers need no free room to take the file." But if a batch of the purged life is waiting
-// for room, adopt waits for that commit, and holds the lock that every later cluster file needs. So
-// the server obeys no further revocation, and goes on opening key shares for a revoked grant (R28).
+// A server needs no free room to take a cluster file, even if a batch of the life that it purges is
+// waiting for room. Otherwise it would go on opening key shares for a grant that is revoked later (R28).
 func TestAPurgeOnAFullDiskDoesNotHoldUpLaterRevocations(t *testing.T) {
 	b := newBench(t)
 	disk := faultfs.New()
@@ -64,5 +61,32 @@ func TestAPurgeOnAFullDiskDoesNotHoldUpLaterRevocations(t *testing.T) {
 	}
 	if state := b.servers[0].Status().State; state != chain.Ready {
 		t.Errorf("the server is %v", state)
+	}
+}
+
+// A peer's list counts only once the server has that peer's cuts. A server with no room to write them
+// must obey them all the same, or it would stay "starting", and its statements would not count.
+func TestAServerWithNoRoomForACutStillTestifies(t *testing.T) {
+	b := newBench(t)
+	disk := faultfs.New()
+	b.tune = func(i int, c *server.Config) {
+		if i == 0 {
+			c.Store.FS = disk
+		}
+	}
+	b.start(all...)
+	life := b.newCutLife("web-1")
+	b.writeLife(life, all)
+	b.stop(0)
+	b.mustPublish(1, life.cut)
+	for _, i := range all[1:] {
+		b.eventually("the cut spreads", func() bool { return b.servers[i].CutsDigest() == b.servers[1].CutsDigest() })
+	}
+	disk.SetCapacity(0)
+	b.start(0)
+	for end := time.Now().Add(15 * time.Second); b.stateFor(0, "web-1") == chain.Starting; time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("after 15 s, with nine peers up, its statements still say that it is starting")
+		}
 	}
 }

@@ -1,5 +1,3 @@
-//go:build pending
-
 package store
 
 import (
@@ -47,9 +45,8 @@ func liveHeapNow() uint64 {
 	return stats.HeapAlloc
 }
 
-// One small rival in an epoch has tidy read all of that epoch into memory. Several callers give
-// tidy a whole chapter, which is 1 GiB if a thief has filled its 256 epochs. Memory.PerBrokenStream
-// allows 512 KiB. This test has 32 epochs, of the largest size.
+// One small rival in an epoch has tidy read all of that epoch into memory. A whole chapter would be
+// 1 GiB, if a thief has filled its 256 epochs. This test has 32 epochs, of the largest size.
 func TestRivalsNeverBringAWholeChapterIntoMemory(t *testing.T) {
 	const epochs, shares, units = 32, 8, 8000
 	const epochBytes = shares * units * 64

@@ -1,5 +1,3 @@
-//go:build pending
-
 package store
 
 import (
@@ -25,10 +23,9 @@ func (p *smallPartition) Space(string) (free, total int64, err error) {
 	return max(0, p.size-roomTaken(p.t, p.dir)), p.size, nil
 }
 
-// The runbook's cure for full disks is expiry. But a segment is freed only by copying what stays,
-// and a full store has at most half its reserve for that: 512 MiB, against segments of 16 GiB.
-// So if more than 3% of the old segments must stay, as under a legal hold, no cut ever frees
-// anything, and writes never resume. The sizes here are those, divided by 1,024.
+// The runbook's cure for full disks is expiry. A full store has at most half its reserve to copy what
+// stays of a segment: 512 MiB, against segments of 16 GiB. Under a legal hold more than that stays of each.
+// The sizes here are those, divided by 1,024.
 func TestExpiryFreesAFullDiskAlthoughOneHostIsOnHold(t *testing.T) {
 	dir := t.TempDir()
 	disk := &smallPartition{FS: durable.OS, t: t, dir: dir, size: 96 << 20}
@@ -62,5 +59,8 @@ func TestExpiryFreesAFullDiskAlthoughOneHostIsOnHold(t *testing.T) {
 	held := outlines(t, s, onHold.stream, chain.Everything)
 	if len(held) != int(onHold.epoch) || slices.ContainsFunc(held, func(o chain.Outline) bool { return o.Last() != 1 }) {
 		t.Error("the host that is on hold has lost something")
+	}
+	if must(t, s.scrub(s.unpaced())); s.Losses() > 0 {
+		t.Error("blocks that stay are damaged:", s.TakeLosses())
 	}
 }

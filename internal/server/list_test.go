@@ -1,4 +1,4 @@
-//go:build pending
+//go:build slow
 
 package server_test
 
@@ -43,10 +43,9 @@ func scatteredCheckpoints(h *fixture.Host, firstEpoch uint32, count int) (items 
 	return items
 }
 
-// A peer refuses a list that has more than chain.MaxStretches for one stream, and Holdings gives
-// more if epochs are in doubt. So one stolen host can make an honest server's whole list
-// unreadable. With three servers out, the other six then have only five witnesses each: none
-// is ready, none repairs, and one that restarts takes no writes (R16, R24, R26).
+// A peer refuses a list that has more than chain.MaxStretches for one stream, and a stolen host can put
+// its scattered epochs in doubt. If that made a list unreadable, then with three servers out the other six
+// would have only five witnesses each: none would be ready, and none would repair (R16, R24, R26).
 func TestAThiefCannotMakeAServersListUnreadable(t *testing.T) {
 	b := newBench(t)
 	b.tune = func(i int, c *server.Config) {
