@@ -46,7 +46,7 @@ type FS interface {
 type Info struct {
 	Size     int64
 	Identity uint64 // differs from that of all others which exist or are open
-	Changed  int64  // differs after a file was written, cut or renamed; not for telling the time
+	Changed  int64  // differs after a file was written, cut or renamed, and on another device; not for telling the time
 }
 
 // A File is an open file. After a failed Sync its contents are unknown, and

@@ -18,7 +18,8 @@ func (osFS) Stat(name string) (Info, error) {
 	if err != nil {
 		return Info{}, &os.PathError{Op: "stat", Path: name, Err: err}
 	}
-	return Info{Size: st.Size, Identity: st.Ino, Changed: st.Ctim.Nano()}, nil
+	changed := st.Ctim.Nano() ^ thisMachine.markOf(st.Dev)
+	return Info{Size: st.Size, Identity: st.Ino, Changed: changed}, nil
 }
 
 // A Watch collects the names in one folder that anyone has changed.

@@ -3,15 +3,21 @@
 package store
 
 import (
+	"crypto/rand"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -181,5 +187,43 @@ func TestAClockThatWasAheadForAMomentKeepsNothingElseFromMoving(t *testing.T) {
 	must(t, s.moveSegments())
 	if moved := len(remote.segments("server")); moved < 10 {
 		t.Errorf("%d segments have moved, of ten that were written under the right clock three weeks ago or more", moved)
+	}
+}
+
+// The life's last checkpoint is still there, so every server lists the life, with an earlier end.
+func TestACensusIsIncompleteWhileTheEndOfALifeIsInMissingObjects(t *testing.T) {
+	t.Parallel()
+	remote, c := startS3(t), labtest.Up(t, "web")
+	var lines strings.Builder
+	for range 2000 {
+		lines.WriteString(rand.Text() + "\n")
+	}
+	servers := moveEverything(t, remote, c, lines.String())
+	for n, cmd := range servers {
+		must(t, cmd.Process.Kill())
+		cmd.Wait()
+		newest := slices.Max(remote.segments(fmt.Sprint("server", n)))
+		info, err := os.Stat(newest)
+		must(t, err)
+		must(t, os.Truncate(newest, info.Size()/2))
+	}
+	for n := range servers {
+		remote.serve(t, c, n)
+	}
+	must(t, c.WaitReady(t.Context(), cluster.All()[:len(servers)]...))
+
+	out := labtest.Run(t, nil, c.Programs.Shardwitness(), "hosts", "--json", "--cluster", c.File(), "--identity", c.Investigator())
+	var census struct {
+		Complete bool
+		Lives    []struct {
+			LastSeq uint64 `json:"last_seq"`
+		}
+	}
+	if err := json.Unmarshal(out.Stdout, &census); err != nil {
+		t.Fatalf("%v: %s", err, out.Stderr)
+	}
+	showsTheEnd := len(census.Lives) == 1 && census.Lives[0].LastSeq == 2000
+	if census.Complete && !showsTheEnd {
+		t.Errorf("2,000 entries were saved, and the census is %s", out.Stdout)
 	}
 }

@@ -165,11 +165,14 @@ func (f *file) lacksObject() bool { return f.remote && f.objectEnd() == 0 }
 
 // AwaitsObject reports whether something of a stream was in a remote object that is missing or
 // cut short, and has not been repaired. The object may yet come back with it.
-func (s *Store) AwaitsObject(name chain.Stream) (awaits bool, err error) {
-	if !slices.ContainsFunc(s.view.Load().segments, (*file).lacksSomeOfObject) {
+func (s *Store) AwaitsObject(name chain.Stream) (bool, error) { return s.AwaitsObjectFrom(name, 0) }
+
+// AwaitsObjectFrom is AwaitsObject for one epoch and all later ones.
+func (s *Store) AwaitsObjectFrom(name chain.Stream, epoch uint32) (awaits bool, err error) {
+	if s.bucket == nil || !slices.ContainsFunc(s.view.Load().segments, (*file).lacksSomeOfObject) {
 		return false, nil
 	}
-	err = s.walk(name, chain.Everything, func(parts []part, left *chain.Range) error {
+	err = s.walk(name, chain.Range{First: epoch, Last: chain.Everything.Last}, func(parts []part, left *chain.Range) error {
 		missing, err := s.piecesOfMissingObjects(parts, *left)
 		if err != nil || len(missing) == 0 {
 			return err
