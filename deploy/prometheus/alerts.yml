@@ -10,7 +10,8 @@ groups:
       - record: shardwitness:saved_margin:servers
         expr: |
           (count(shardwitness_server_state{state="ready"} == 1
-                 and on (instance) shardwitness_server_disk_full == 0) or vector(0)) - 7
+                 and on (instance) shardwitness_server_disk_full == 0
+                 unless on (instance) shardwitness_server_unsettled_streams > 0) or vector(0)) - 7
 
       - alert: ShardWitnessWritesStopped
         expr: shardwitness:write_margin:servers < 0

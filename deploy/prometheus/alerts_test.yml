@@ -67,6 +67,32 @@ tests:
           - exp_labels: {severity: critical, instance: "0"}
             exp_annotations: {summary: "The server refuses writes for lack of room."}
 
+  - name: seven are ready, then one may lack something that was saved
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_server_unsettled_streams{instance="0"}', values: '0x9 1x9'}
+      - {series: 'shardwitness_server_state{instance="0",state="ready"}', values: '1x19'}
+      - {series: 'shardwitness_server_disk_full{instance="0"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="1",state="ready"}', values: '1x19'}
+      - {series: 'shardwitness_server_disk_full{instance="1"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="2",state="ready"}', values: '1x19'}
+      - {series: 'shardwitness_server_disk_full{instance="2"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="3",state="ready"}', values: '1x19'}
+      - {series: 'shardwitness_server_disk_full{instance="3"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="4",state="ready"}', values: '1x19'}
+      - {series: 'shardwitness_server_disk_full{instance="4"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="5",state="ready"}', values: '1x19'}
+      - {series: 'shardwitness_server_disk_full{instance="5"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="6",state="ready"}', values: '1x19'}
+      - {series: 'shardwitness_server_disk_full{instance="6"}', values: '0x19'}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: ShardWitnessSavedAtRisk}
+      - eval_time: 13m
+        alertname: ShardWitnessSavedAtRisk
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Fewer than seven servers are ready, so three liars could hold up a rebuild."}
+
   - name: no server answers at all
     interval: 1m
     input_series:

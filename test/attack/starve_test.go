@@ -88,3 +88,42 @@ func TestOneThiefAndOneLiarCannotStarveRepair(t *testing.T) {
 		}
 	})
 }
+
+// Server 9 has an empty disk, and lacks over a million entries that are far too old to be in any spool.
+// That their host is writing must not make it wait for the host to resend them.
+func TestAServerDoesNotWaitForAHostThatHasNothingToResend(t *testing.T) {
+	s := stoppedSite(t, 0)
+	h := s.host("busy")
+	codeword := filler(1<<20, 0)
+	for range 2 {
+		last := h.begin()
+		for range 10 {
+			last = after(last, codeword, 55_000, h.Epoch.Signer.Key)
+			h.parts = append(h.parts, last)
+		}
+		h.Tip.Batch, h.Tip.NextSeq = last.hash(), last.batch.NextSeq()
+	}
+	s.put(t, everyone&^servers(9), h.parts...)
+	h.sent = len(h.parts)
+	var firstFetch atomic.Int64
+	var hasWritten atomic.Bool
+	s.tellPeers(everyone, h.name(), &hostile.Story{Honest: true, Manner: func(q wire.Kind) hostile.Manner {
+		if !hasWritten.Load() {
+			return hostile.HangUp // the sweep has not reached this host yet
+		}
+		if q == wire.KindFetch {
+			firstFetch.CompareAndSwap(0, time.Now().UnixNano())
+		}
+		return hostile.Prompt
+	}})
+	s.start(t, everyone)
+	h.begin()
+	h.save(t)
+	time.Sleep(100 * time.Millisecond)
+	began := time.Now()
+	hasWritten.Store(true)
+	eventually(t, "repair has begun", func() bool { return firstFetch.Load() != 0 })
+	if waited := time.Unix(0, firstFetch.Load()).Sub(began); waited > 5*time.Second {
+		t.Errorf("repair began only after %v", waited)
+	}
+}

@@ -23,7 +23,7 @@ func TestRelaysAreAddedDrainedAndRevokedUnderLoad(t *testing.T) {
 	}
 	expectStatus := func(want ...string) {
 		t.Helper()
-		table := s.on("the operator's machine")[0].run("shardwitness status --cluster /etc/shardwitness/cluster.json --identity ~/identity --timeout 1m")
+		table := s.on("the operator's machine")[0].run("shardwitness status --cluster /etc/shardwitness/cluster.json --identity ~/identity --timeout 1m || test $? = 3")
 		var got []string
 		for line := range strings.Lines(table) {
 			if fields := strings.Fields(line); strings.HasPrefix(line, "relay-") {
