@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -117,4 +118,40 @@ func TestOnlyWhatAServerSeesForItselfSlowsARebuild(t *testing.T) {
 			})
 		})
 	}
+}
+
+// R17. A stolen host can resend for ever, at any rate, and so can make every commit slow.
+func TestEndlessBackfillNeverStopsRepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPacer(8, startClock())
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go func() {
+			for ctx.Err() == nil {
+				p.KeptDelay(p.uptime(), 16<<20)
+				p.Observe(p.uptime(), 1000, 10*slowCommit, 0)
+				time.Sleep(10 * time.Millisecond)
+			}
+		}()
+
+		var turn Turn
+		repairedInASecond := func() (done Work) {
+			const piece = 64 << 10
+			for began := time.Now(); time.Since(began) < time.Second; done += piece {
+				if err := p.Pay(ctx, &turn, piece); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(100 * time.Microsecond) // the piece's own work
+			}
+			return done
+		}
+		for second := range 120 {
+			if done := repairedInASecond(); float64(done) < 0.9*leastRate {
+				t.Errorf("in second %d repair got %d, and should never have less than %.0f", second, done, leastRate)
+				break
+			}
+		}
+		stop()
+		time.Sleep(time.Second) // for the backfill to end
+	})
 }
