@@ -42,12 +42,19 @@ func usageOf(pid int) Usage {
 	if isHonest {
 		u.PeakRSS = procValue(pid, "status", "VmHWM:") << 10
 	}
-	if fields := statFields(fmt.Sprintf("/proc/%d/stat", pid)); len(fields) > 12 {
-		user, _ := strconv.Atoi(fields[11])
-		system, _ := strconv.Atoi(fields[12])
-		u.CPU = time.Duration(user+system) * clockTick
-	}
+	u.CPU = ProcessorTime(pid)
 	return u
+}
+
+// ProcessorTime returns what a process has used so far, or zero if it is gone.
+func ProcessorTime(pid int) time.Duration {
+	fields := statFields(fmt.Sprintf("/proc/%d/stat", pid))
+	if len(fields) <= 12 {
+		return 0
+	}
+	user, _ := strconv.Atoi(fields[11])
+	system, _ := strconv.Atoi(fields[12])
+	return time.Duration(user+system) * clockTick
 }
 
 func procValue(pid int, file, label string) (value int64) {

@@ -26,7 +26,7 @@ var (
 	withoutFlag    = flag.String("without", "", "leave out these kinds of fault, with commas between: "+strings.Join(FaultNames(), ", ")+"; or "+withoutRelays)
 	workersFlag    = flag.Int("workers", runtime.GOMAXPROCS(0), "how many schedules to play at once")
 	firstFlag      = flag.Bool("until-failure", false, "stop at the first schedule that fails")
-	patienceFlag   = flag.Duration("patience", 3*time.Minute, "the real time after which a schedule counts as hung")
+	patienceFlag   = flag.Duration("patience", 3*time.Minute, "the processor time, or the time asleep, after which a schedule counts as hung")
 	childFlag      = flag.Uint64("child", 0, "play this seed as one process of a Runner")
 )
 

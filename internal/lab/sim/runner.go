@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 )
 
 // A Runner plays many schedules, each in a process of its own. A schedule then
@@ -29,7 +31,8 @@ type Runner struct {
 	Command  func(seed uint64) []string
 	Exact    bool // that program has the runtime that repeats
 	Workers  int
-	Patience time.Duration // in real time, for one schedule
+	// Patience is the processor time that one schedule may take, and the real time for which it may take none.
+	Patience time.Duration
 }
 
 // A Report is how one schedule went.
@@ -49,7 +52,7 @@ const (
 
 // Play runs one schedule, and copies its story to story as it goes.
 func (r *Runner) Play(ctx context.Context, seed uint64, story io.Writer) Report {
-	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	command := r.Command(seed)
 	child := exec.CommandContext(ctx, command[0], command[1:]...)
@@ -58,7 +61,11 @@ func (r *Runner) Play(ctx context.Context, seed uint64, story io.Writer) Report 
 	child.WaitDelay = 10 * time.Second
 	var output, told bytes.Buffer
 	child.Stdout, child.Stderr = &output, io.MultiWriter(&told, story)
-	err := child.Run()
+	err := child.Start()
+	if err == nil {
+		go r.watchForHang(ctx, child.Process.Pid, cancel)
+		err = child.Wait()
+	}
 
 	report := Report{Seed: seed}
 	hasReported := json.NewDecoder(bytes.NewReader(output.Bytes())).Decode(&report) == nil
@@ -76,6 +83,38 @@ func (r *Runner) Play(ctx context.Context, seed uint64, story io.Writer) Report 
 		report.Story += output.String()
 	}
 	return report
+}
+
+// watchForHang calls giveUp if a schedule's process spins or sleeps for too long. Real time
+// alone would not tell, since a busy machine can keep a sound schedule waiting for minutes.
+func (r *Runner) watchForHang(ctx context.Context, pid int, giveUp func()) {
+	var watch hangWatch
+	for cluster.Sleep(ctx, r.Patience/looksInPatience) == nil {
+		if watch.isHung(cluster.ProcessorTime(pid), r.Patience) {
+			giveUp()
+		}
+	}
+}
+
+const (
+	looksInPatience = 10
+	// A process that gets less than one part in so many of a core is asleep. Go's runtime never takes nothing.
+	asleepBelow = 200
+)
+
+// A hangWatch has the processor time that a process had used at each look so far.
+type hangWatch struct{ used []time.Duration }
+
+func (w *hangWatch) isHung(used, patience time.Duration) bool {
+	w.used = append(w.used, used)
+	if used > patience {
+		return true
+	}
+	if len(w.used) <= looksInPatience {
+		return false
+	}
+	usedLately := used - w.used[len(w.used)-1-looksInPatience]
+	return usedLately < patience/asleepBelow
 }
 
 func (r *Runner) environment() []string {

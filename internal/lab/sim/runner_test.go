@@ -1,0 +1,33 @@
+package sim
+
+import (
+	"io"
+	"testing"
+	"time"
+)
+
+func TestAScheduleThatIsOnlyStarvedIsNotHung(t *testing.T) {
+	const patience, needed = 3 * time.Minute, 16 * time.Second
+	const inOneLook = patience / looksInPatience / 100 // a hundredth of a core
+	var watch hangWatch
+	for used := inOneLook; used < needed; used += inOneLook {
+		if watch.isHung(used, patience) {
+			t.Fatalf("it is hung after %v of processor time", used)
+		}
+	}
+}
+
+func TestAScheduleThatSpinsOrSleepsIsHung(t *testing.T) {
+	t.Parallel()
+	for name, script := range map[string]string{"spins": "while :; do :; done", "sleeps": "exec sleep 3600"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			command := func(uint64) []string { return []string{"sh", "-c", "ulimit -c 0; " + script} }
+			runner := Runner{Command: command, Patience: 200 * time.Millisecond}
+			report := runner.Play(t.Context(), 1, io.Discard)
+			if report.Violation == nil || report.Violation.Rule != hangRule {
+				t.Errorf("the violation is %+v", report.Violation)
+			}
+		})
+	}
+}
