@@ -99,6 +99,9 @@ func newFleetRig(t *testing.T) fleetRig {
 	return r
 }
 
+// neverSilent keeps the answers from depending on how long the test has taken. A later flag overrides it.
+const neverSilent = "--silent-after=24h"
+
 func (r fleetRig) hosts(exit int, flags ...string) (rows string) {
 	r.Helper()
 	var census struct {
@@ -108,7 +111,7 @@ func (r fleetRig) hosts(exit int, flags ...string) (rows string) {
 			Silent bool
 		}
 	}
-	must(r, json.Unmarshal(r.run(exit, append(flags, "hosts", "--json")...), &census))
+	must(r, json.Unmarshal(r.run(exit, append([]string{"hosts", "--json", neverSilent}, flags...)...), &census))
 	for _, l := range census.Lives {
 		rows += fmt.Sprintf("%s/%d %d %s %t; ", l.Host, l.Life, l.LastSeq, l.State, l.Silent)
 	}
@@ -132,7 +135,7 @@ func (r fleetRig) sumUp(summary []byte) (s fleet.Summary, text string) {
 
 func (r fleetRig) audit(exit int, flags ...string) string {
 	r.Helper()
-	_, text := r.sumUp(r.run(exit, append([]string{"audit", "--json"}, flags...)...))
+	_, text := r.sumUp(r.run(exit, append([]string{"audit", "--json", neverSilent}, flags...)...))
 	return text
 }
 
@@ -190,7 +193,7 @@ func (r fleetRig) listAndAudit() {
 		"open 0; crashed open-end 1-0; cut open-end 1-0; gap open-end 1-0; running open-end 1-0; whole open-end 1-0")
 	r.run(1, "audit", "whole", "unused")
 	for command, want := range map[string]string{"hosts": "running", "audit": "life 1, 101 to 150"} {
-		if table := labtest.Run(r, nil, r.c.Programs.Shardwitness(), r.args(command)...).Stdout; !bytes.Contains(table, []byte(want)) {
+		if table := labtest.Run(r, nil, r.c.Programs.Shardwitness(), r.args(command, neverSilent)...).Stdout; !bytes.Contains(table, []byte(want)) {
 			r.Errorf("the table of %s lacks %q:\n%s", command, want, table)
 		}
 	}
