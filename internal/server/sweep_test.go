@@ -118,7 +118,7 @@ func TestCatchingUpAsksEachPeerOneQuestionForFiftyHosts(t *testing.T) {
 // Three servers are catching up when three of the seven holders stop, and later come back.
 func TestASecondFaultDuringCatchingUp(t *testing.T) {
 	b := newBench(t)
-	fleet := b.plantFleet(all[:7], 600)
+	fleet := b.plantFleet(all[:7], 1000)
 	b.start(all[:7]...)
 	b.ready(all[:7]...)
 
