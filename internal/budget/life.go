@@ -26,6 +26,8 @@ type Life struct {
 	// was refilled from the peers counts in refilled, in place of space.
 	space, refilled, backlog float64
 	faded                    time.Duration
+	// The small records that it has stored lately, as far as they were a trickle.
+	trickle bucket
 
 	backfillSecond int64 // plus one, so that zero is none
 	backfillBytes  float64
@@ -149,6 +151,16 @@ func (l *Life) Stored(now time.Duration, bytes int64) {
 	l.fade(now)
 	l.space += float64(bytes)
 	l.backlog += float64(bytes)
+	if l.isTrickle(now, bytes) {
+		l.trickle.used += float64(bytes)
+	}
+}
+
+// isTrickle reports whether a record is within the little that a life may put into the
+// part of the backlog that floods must leave free.
+func (l *Life) isTrickle(now time.Duration, bytes int64) bool {
+	l.trickle.drain(now, tricklePerSecond)
+	return l.trickle.used+float64(bytes) <= trickleAtOnce
 }
 
 // CountAsRefill says that some bytes that have just been stored are no new writing: the
@@ -172,7 +184,27 @@ func (l *Life) fade(now time.Duration) {
 // IsHeldBack reports whether the life must leave what remains of the disk to others.
 func (l *Life) IsHeldBack(now time.Duration, disk Disk) bool {
 	l.fade(now)
+	return hadItsShare(l.space, disk.Space, spaceIsShortAt) || hadItsShare(l.backlog, forFloods(disk.Backlog), backlogIsShortAt)
+}
+
+// IsRecordHeldBack is IsHeldBack for a record that the life's host offers, and that takes
+// so many bytes on the disk. A trickle of small ones may use the whole backlog.
+func (l *Life) IsRecordHeldBack(now time.Duration, disk Disk, bytes int64) bool {
+	if !l.isTrickle(now, bytes) {
+		return l.IsHeldBack(now, disk)
+	}
+	l.fade(now)
 	return hadItsShare(l.space, disk.Space, spaceIsShortAt) || hadItsShare(l.backlog, disk.Backlog, backlogIsShortAt)
+}
+
+// forFloods returns the backlog of logs without the part that is kept for trickles.
+//
+// Many floods each write little, and so stop only when little is left. What they have on its way to the
+// disk by then is not counted yet, and would fill the rest. The part that is kept is four times as large as
+// two full commits. So the store does not become full, which would refuse everyone.
+func forFloods(backlog Room) Room {
+	kept := backlog.Size / keptForTrickles
+	return Room{Left: backlog.Left - kept, Size: backlog.Size - kept}
 }
 
 // IsRefillHeldBack is IsHeldBack for a refill.
@@ -182,7 +214,7 @@ func (l *Life) IsHeldBack(now time.Duration, disk Disk) bool {
 // because it may also be a flood that only larger disks have taken.
 func (l *Life) IsRefillHeldBack(now time.Duration, disk Disk) bool {
 	l.fade(now)
-	return hadItsShare(l.refilled, disk.Space, refillIsShortAt) || hadItsShare(l.backlog, disk.Backlog, backlogIsShortAt)
+	return hadItsShare(l.refilled, disk.Space, refillIsShortAt) || hadItsShare(l.backlog, forFloods(disk.Backlog), backlogIsShortAt)
 }
 
 // hadItsShare reports whether room is short, and a life has lately written more than

@@ -80,6 +80,49 @@ func TestFloodsLeaveTheLastRoomToOthers(t *testing.T) {
 	}
 }
 
+// R27. Floods write as fast as they are let, and the logs are rewritten a whole one at a time. What
+// has been let in shows in the backlog only a commit later. The quiet host has just written a few large entries.
+func TestFloodsNeverFillTheBacklogOfLogs(t *testing.T) {
+	const size, log, commit = 256 << 20, 32 << 20, 8 << 20
+	const commitEvery, rewriteEvery = 20 * time.Millisecond, 2 * time.Second
+	for _, floods := range []int{1, 10, 100, 300} {
+		for _, record := range []int64{8 << 10, 64 << 10, 512 << 10} {
+			disk := Disk{Space: Room{1, 1}, Backlog: Room{size, size}}
+			lives := make([]Life, floods)
+			var quiet Life
+			quiet.Stored(0, 3<<20)
+			var queued, flooded int64
+			next := 0
+			for now := commitEvery; now < 2*time.Minute; now += commitEvery {
+				committing := queued
+				queued = 0
+				for refusals := 0; queued < commit && refusals < floods; next++ {
+					life := &lives[next%floods]
+					if life.IsRecordHeldBack(now, disk, record) {
+						refusals++
+						continue
+					}
+					life.Stored(now, record)
+					queued += record
+				}
+				flooded += committing
+				disk.Backlog.Left -= committing
+				if disk.Backlog.Left <= 0 || quiet.IsRecordHeldBack(now, disk, 200) {
+					t.Errorf("%d floods of %d bytes leave %d after %v, and the quiet host is refused", floods, record, disk.Backlog.Left, now)
+					break
+				}
+				quiet.Stored(now, 200)
+				if now%rewriteEvery == 0 {
+					disk.Backlog.Left = min(size, disk.Backlog.Left+log)
+				}
+			}
+			if !t.Failed() && flooded < size {
+				t.Errorf("%d floods of %d bytes were silenced after %d", floods, record, flooded)
+			}
+		}
+	}
+}
+
 func TestAThiefsBackfillLeavesOthersTheirPart(t *testing.T) {
 	now := time.Duration(0)
 	p := newPacer(8, func() time.Duration { return now })

@@ -225,6 +225,12 @@ const (
 	spaceIsShortAt   = 4
 	backlogIsShortAt = 2
 	refillIsShortAt  = 64
+
+	// One part in so many of the backlog is only for trickles. A trickle is the bytes that
+	// four average hosts put on one server's disk.
+	keptForTrickles  = 4
+	tricklePerSecond = 16 << 10
+	trickleAtOnce    = 2 * tricklePerSecond
 )
 
 // A Split says how a server's limits are divided.

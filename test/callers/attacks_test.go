@@ -171,15 +171,18 @@ func unfinishedGrants(r *rig, _ *bystander) move {
 	}
 }
 
-// dripping sends each byte of a long frame in a TLS record of its own.
+// dripping sends each byte of a long frame in a TLS record of its own. One key makes no
+// pauses, so that it runs out of processor time even on a machine that is too busy for the others to.
 func dripping(r *rig, _ *bystander) move {
-	return r.as(r.hostKeys(), func(conn *wire.Conn, _ int) error {
+	return r.as(r.hostKeys(), func(conn *wire.Conn, key int) error {
 		conn.Write(append(binary.BigEndian.AppendUint32(nil, trust.MaxClusterSize), byte(wire.KindClusterFile)))
 		for {
 			if _, err := conn.Write([]byte{0}); err != nil {
 				return err
 			}
-			time.Sleep(10 * time.Millisecond)
+			if key > 0 {
+				time.Sleep(10 * time.Millisecond)
+			}
 		}
 	})
 }

@@ -41,20 +41,33 @@ func TestNoAttackStopsAServerOrTakesItPastItsMemory(t *testing.T) {
 		{"duplicates as backfill", duplicatesAsBackfill, "overdrafts_total"},
 		{"fragments", writing(disperse.Unit, chain.MaxEpochBatches/8, 2), `refusals_total{reason="later"}`},
 		{"tiny batches", writing(disperse.Unit, chain.MaxEpochBatches, 1), "records_total"},
-		{"large batches", writing(chain.MaxBatch, 8, 1), "hosts_over_allowance"},
 		{"unread echoes", unreadEchoes, "overdrafts_total"},
 		{"questions", questions, "overdrafts_total"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			r := newRig(t, 0)
 			victim := r.newBystander()
-			r.withstands(victim, c.prepare(r, victim), c.felt)
+			r.withstands(victim, c.prepare(r, victim), r.shows(c.felt))
 		})
 	}
+
+	// At the default allowance this attack writes gigabytes, and has a test of its own.
+	t.Run("large batches beyond a low allowance", func(t *testing.T) {
+		r := newRigAllowing(t, 0, lowRate)
+		victim := r.newBystander()
+		r.withstands(victim, largeBatches(r, victim), r.shows("hosts_over_allowance"))
+	})
+}
+
+var largeBatches = writing(chain.MaxBatch, 8, 1)
+
+// shows returns a function that reports whether one of the target's metrics is above zero.
+func (r *rig) shows(metric string) func() bool {
+	return func() bool { return r.metric(metric) > 0 }
 }
 
 // withstands plays an attack for as long as it takes to see that all else carries on.
-func (r *rig) withstands(victim *bystander, m move, felt string) {
+func (r *rig) withstands(victim *bystander, m move, isFelt func() bool) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, end := context.WithCancel(r.patient())
@@ -67,7 +80,7 @@ func (r *rig) withstands(victim *bystander, m move, felt string) {
 	var troubled error
 	running.Go(func() { p99, troubled = victim.write(ctx) })
 	r.must(cluster.Sleep(ctx, *length))
-	for r.metric(felt) == 0 {
+	for !isFelt() {
 		r.must(cluster.Sleep(ctx, 100*time.Millisecond))
 	}
 	took := r.carriesOn()
@@ -123,7 +136,7 @@ func TestMoreCallersThanOpenFiles(t *testing.T) {
 			return withKeys(ctx, n)
 		}
 		return silently(ctx, n)
-	}, "connections_evicted_total")
+	}, r.shows("connections_evicted_total"))
 
 	log, err := os.ReadFile(r.cluster.Log(target))
 	r.must(err)

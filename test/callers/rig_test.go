@@ -36,8 +36,8 @@ var (
 const (
 	target      = 0
 	stolenHosts = 100
-	// stolenRate is low enough for each of them to meet its allowance on one machine.
-	stolenRate = 1 << 20
+	// lowRate is an allowance that all of them can exceed at once on one machine.
+	lowRate = 1 << 20
 	// patience is how long anything may take before a test calls it a hang.
 	patience = 3 * time.Minute
 )
@@ -62,8 +62,12 @@ type rig struct {
 var rigs = make(chan struct{}, 3)
 
 // newRig starts the servers. The target may open so many files, or all that the
-// test may if that is zero.
+// test may if that is zero. The stolen hosts may write at the default rate.
 func newRig(t *testing.T, openFiles int) *rig {
+	return newRigAllowing(t, openFiles, trust.DefaultAllowance().BytesPerSecond)
+}
+
+func newRigAllowing(t *testing.T, openFiles int, stolenRate int64) *rig {
 	t.Parallel()
 	rigs <- struct{}{}
 	t.Cleanup(func() { <-rigs })

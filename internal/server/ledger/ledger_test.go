@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"sync"
 	"testing"
 	"time"
@@ -28,10 +29,14 @@ type bench struct {
 	running sync.WaitGroup
 }
 
-func newBench(t *testing.T) *bench {
+func newBench(t *testing.T) *bench { return newBenchOn(t, store.Options{}) }
+
+func newBenchOn(t *testing.T, options store.Options) *bench {
 	t.Parallel()
 	b := &bench{t: t, world: fixture.New()}
-	files, err := store.Open("/store", store.Options{FS: faultfs.New(), Policy: b.world.Cluster})
+	options.FS = faultfs.New()
+	options.Policy = b.world.Cluster
+	files, err := store.Open("/store", options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -194,5 +199,40 @@ func TestAQuietHostDoesNotWaitForTheRoomThatFloodsHaveTaken(t *testing.T) {
 	}
 	if _, err := enter(shareOffer(opened.Epoch, host.Batch(chain.More, make([]byte, 1<<20)))); !errors.Is(err, context.Canceled) {
 		t.Errorf("a large batch does not wait for room: %v", err)
+	}
+}
+
+// A watchedContext tells when somebody first prepares to wait on it.
+type watchedContext struct {
+	context.Context
+	onWait func()
+}
+
+func (c watchedContext) Done() <-chan struct{} {
+	c.onWait()
+	return c.Context.Done()
+}
+
+// R27. A flood has hundreds of offers waiting for room in a commit. Each of them saw a disk that
+// could take it, and together they would fill it.
+func TestAnOfferThatHasWaitedIsJudgedByTheDiskAsItIsNow(t *testing.T) {
+	b := newBenchOn(t, store.Options{Reserve: math.MaxInt64 / 2}) // so the store is full
+	host := b.world.Enroll("web-1", 1)
+	enter := func(ctx context.Context, offer *Offer) (Outcome, error) {
+		empty := budget.Room{Left: 1 << 30, Size: 1 << 30}
+		asItWas := budget.Disk{Space: empty, Backlog: empty}
+		burst := &Burst{Carrier: b.carrier, Cluster: b.world.Cluster, Time: time.Now(), Uptime: b.uptime(), Disk: asItWas}
+		return b.Stream(host.Stream()).Enter(ctx, offer, burst, func() bool { return true })
+	}
+	opened, err := enter(t.Context(), checkpointOffer(host.Begin()))
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	taken := b.budget.TryToMakeWay(math.MaxInt64)
+	waiting := watchedContext{t.Context(), sync.OnceFunc(func() { b.budget.Committed(taken) })}
+	_, err = enter(waiting, shareOffer(opened.Epoch, host.Batch(chain.More, make([]byte, 1<<20))))
+	if err != errDiskFull {
+		t.Errorf("the disk has filled meanwhile, and the answer is %v", err)
 	}
 }
