@@ -62,8 +62,8 @@ func rebuildAll(t *testing.T, c *cluster.Cluster, flags ...string) (summary flee
 	return summary
 }
 
+// Parts wait for company by the clock, so this does not run beside the package's dozens of other clusters.
 func TestRebuildingAllHostsAsksOneQuestionForFifty(t *testing.T) {
-	t.Parallel()
 	const hosts = 2000
 	c := upWithSmallHosts(t, hosts)
 	var before []int

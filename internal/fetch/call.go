@@ -53,9 +53,11 @@ func (f *Fetcher) newCall(request Request, linger time.Duration) *call {
 func (f *Fetcher) newLingeringCall(request Request) *call {
 	linger := f.Linger()
 	c := f.newCall(request, linger)
-	if f.config.IsBusy != nil {
-		c.holdUntil = c.began.Add(longestHold * linger)
+	hold := longestHold * linger
+	if f.config.IsBusy == nil {
+		hold = min(hold, f.config.Patience/holdsInPatience)
 	}
+	c.holdUntil = c.began.Add(hold)
 	return c
 }
 

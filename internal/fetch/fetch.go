@@ -59,7 +59,7 @@ type Config struct {
 	// IsBusy, if it is set, reports whether the caller has work in hand that will bring more parts.
 	// For as long as it has, a question that is not full is held back, up to longestHold times
 	// the linger. Its fetches are also held while its lists are arriving. IsBusy must be quick,
-	// and must not call the fetcher.
+	// and must not call the fetcher. Without it, only a few small parts are held, while lists are arriving.
 	IsBusy func() bool
 	// LargeAtOnce is how many large parts may be asked of one server at a time. Zero means 16.
 	// A server reads only four at once for a peer, and the others would wait on its time.

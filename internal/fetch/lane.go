@@ -80,6 +80,8 @@ func (l *lane) isDue(now time.Time) bool {
 
 func (l *lane) isFull() bool { return len(l.waiting) >= partsInQuestion || l.size >= questionSize }
 
+func (l *lane) isSparse() bool { return len(l.waiting) < sparseParts && l.size < sparseSize }
+
 // mayHold reports whether the waiting calls, which are due, could wait longer for company.
 func (l *lane) mayHold(now time.Time) bool {
 	if l.isFull() {
@@ -103,8 +105,7 @@ func (l *lane) hold(now time.Time, wait time.Duration) {
 // A lull does not show that no more are coming, since the machine may only have stalled. So a few
 // small calls also wait for the lane's open questions, whose answers set the pace however slow it is.
 func (l *lane) dueAt() time.Time {
-	isSparse := len(l.waiting) < sparseParts && l.size < sparseSize
-	awaitsAnswers := isSparse && l.open > 0
+	awaitsAnswers := l.isSparse() && l.open > 0
 	if !awaitsAnswers && l.quietAt.Before(l.sendBy) {
 		return l.quietAt
 	}
@@ -243,20 +244,27 @@ func (f *Fetcher) dispatchLane(server int, l *lane) {
 	}
 }
 
-// expectsMoreParts reports whether a lane is likely to get more calls soon. Lists lead to
-// fetches, so those are expected while lists are arriving from more servers than can lie.
+// expectsMoreParts reports whether a lane is likely to get more calls soon, and does well to wait for them.
+//
+// Lists lead to fetches and to further lists. A caller that does not say when it is busy wants its
+// answers soon, so only a few small calls of its wait for those.
 func (f *Fetcher) expectsMoreParts(server int, l *lane) bool {
-	if f.config.IsBusy() {
-		return true
+	if f.config.IsBusy == nil {
+		return l.isSparse() && f.listsAreArriving()
 	}
+	isForFetches := l == &f.servers[server].lanes[fetchesLane]
+	return f.config.IsBusy() || isForFetches && f.listsAreArriving()
+}
+
+// listsAreArriving reports whether more servers than can lie have a question about lists open.
+func (f *Fetcher) listsAreArriving() bool {
 	listing := 0
 	for i := range f.servers {
 		if f.servers[i].lanes[listsLane].open > 0 {
 			listing++
 		}
 	}
-	isForFetches := l == &f.servers[server].lanes[fetchesLane]
-	return isForFetches && listing > disperse.Liars
+	return listing > disperse.Liars
 }
 
 func (f *Fetcher) dispatchAt(server int, l *lane, when time.Time) {

@@ -18,6 +18,8 @@ const (
 	// looksInLinger times in each linger whether it is still busy.
 	longestHold   = 50
 	looksInLinger = 4
+	// Any other caller may be timing the servers, and its parts are held for only a part of the patience.
+	holdsInPatience = 4
 
 	// So many questions of a lane may be open to one server: at first and on a fast link, and on
 	// the slowest. A lane of large parts may grow further.
