@@ -33,8 +33,9 @@ func shapeRebuildHeap() {
 }
 
 const (
-	// emitLimit keeps an emitter within 64 MB, with the program's own pages.
-	emitLimit      = 42 << 20
+	// emitLimit keeps an emitter within 64 MB. The program's own pages take over 20 MB of those,
+	// and a collector that is short of processor time overshoots its limit.
+	emitLimit      = 32 << 20
 	emitLimitEvery = time.Second
 )
 
