@@ -83,7 +83,7 @@ func counterIn(t *testing.T, registry *prometheus.Registry, name, label string) 
 }
 
 func TestCatchingUpAsksEachPeerOneQuestionForFiftyHosts(t *testing.T) {
-	const hosts = 2500 // more than are visited at once
+	const hosts = 3000 // more than are visited at once
 	const entriesOfHost = 4
 	b := newBench(t)
 	var registries [10]*prometheus.Registry
