@@ -7,7 +7,7 @@ Fixed.
 **Cause.** The collector's limit was 42 MiB, and the program's own pages have grown to 23 MB. An emitter whose heap reached that limit had 62 MB, and the limit is soft.
 It usually stayed lower only because the collector ran earlier, at twice what was in use, which on a starved machine it does not manage.
 
-**Fix.** The limit is 32 MiB. It still rises with what stays in use.
+**Fix.** The limit is 30 MiB. It still rises with what stays in use.
 
 **Cost.** An emitter that takes lines as fast as it can collects a little more often.
 

@@ -50,3 +50,18 @@ It fails if the server does not wait, waits for only 100 ms, or waits for ever.
 `TestRottenRecordsAreRepaired` passed over 60 starved runs, also one in which its process was stopped for 93% of the time, and 200 with pauses at random points, which change the files
 that it spoils. It used the same door. `TestThreeServersGetLittleOfAnEmitter` passed about 190 starved cases. Its emitter's peak rose to 60 MB, where 64 are allowed, and no other limit came near.
 The emitter raises its limit on the heap to twice what seems to be in use, which a slow collection can overstate. That is a guess.
+
+## What was found later
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestRebuildingAllHostsAsksOneQuestionForFifty` | The count of questions grew with the time that the rebuild took. | [In the fetcher](bug-questions-follow-the-clock.md) |
+| `TestAHostOutlivesRelaysThatAreAllHostile` | With slow servers, a host never went direct. | [In the race of the routes](bug-never-direct-to-slow-servers.md) |
+| `TestThreeServersGetLittleOfAnEmitter` | The heap's limit and the program's pages came to 62 MB. | [A lower limit](bug-emit-limit-without-margin.md) |
+| `TestAFloodOverASlowLinkLeavesOnlyAShortBacklog` | A backlog had no bound before the first save. | [In the gauge](bug-backlog-before-first-save.md) |
+| `TestRottenRecordsAreRepaired`, and others with a server down | The bench accepted calls for a stopped server and hung up, so its peers made one handshake after another. That test itself was never seen to fail by it, but four of its neighbours were. | A stopped server's port refuses calls. |
+| `TestAWordListsWhatIsHeldOnceThatIsDurable` | Its full disk claimed to have room. After each measurement the server took offers again for up to 100 ms, and an offer made just then was never refused. Offering just then made it hang every time. | The disk tells the truth once the commit is stuck. |
+| `TestFleet` | After five minutes its stopped hosts counted as silent. | It passes `--silent-after`. |
+| `TestSchedules` | A schedule counted as hung after three real minutes. | It is hung after that much processor time, or that long asleep. |
+| `TestNoAttackStopsAServerOrTakesItPastItsMemory/dripping` | No key ran out of processor time unless the machine carried 40,000 drips a second. | One key makes no pauses. |
+| `TestAHangUpStopsTheStreamCleanly` | It skipped itself under `nohup`. | It has its emitter take the signal there too. |

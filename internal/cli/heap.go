@@ -35,7 +35,7 @@ func shapeRebuildHeap() {
 const (
 	// emitLimit keeps an emitter within 64 MB. The program's own pages take over 20 MB of those,
 	// and a collector that is short of processor time overshoots its limit.
-	emitLimit      = 32 << 20
+	emitLimit      = 30 << 20
 	emitLimitEvery = time.Second
 )
 
