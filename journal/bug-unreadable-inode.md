@@ -6,7 +6,7 @@ Fixed.
 
 **Cause.** A start failed on any error but a missing name, and did not know the last two for damage.
 
-**Fix.** Such a file counts as gone, and is left where it is. A segment is taken in again as soon as it can be read, and a log at the next start. A file system that has turned read-only is still refused, with its error: the start cannot make sure that what it shows is on the disk.
+**Fix.** Such a file counts as gone, and is left where it is. A segment is taken in again as soon as it can be read, and a log at the next start. A file system that has turned read-only is [still refused](bug-read-only-file-system.md).
 
 **Cost.** None.
 

@@ -17,6 +17,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -226,4 +227,26 @@ func TestACensusIsIncompleteWhileTheEndOfALifeIsInMissingObjects(t *testing.T) {
 	if census.Complete && !showsTheEnd {
 		t.Errorf("2,000 entries were saved, and the census is %s", out.Stdout)
 	}
+}
+
+// No peer has the last batch, so repair never brings it back. Its index says nothing of whether it was saved.
+func TestAStreamStopsAwaitingALostObjectOnceAllThatWasSavedIsRepaired(t *testing.T) {
+	t.Parallel()
+	remote, h := startS3(t), newHost(0)
+	s := open(t, t.TempDir(), remote.options())
+	saved := h.epochs(2, 2)
+	neverSaved := h.share(8)
+	must(t, errors.Join(s.Append(saved), s.Append([]Record{neverSaved})))
+	settle(t, s)
+	must(t, s.moveSegments())
+	must(t, os.Remove(remote.segments("server")[0]))
+	must(t, errors.Join(s.checkObjects(), s.Append(saved)))
+
+	awaits, err := s.AwaitsObject(h.stream)
+	must(t, err)
+	knownbug.Expect(t, "a batch that was never saved, in a lost bucket, keeps the server's statements about its host from counting", func(t testing.TB) {
+		if awaits {
+			t.Error("the stream still awaits the object")
+		}
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -123,4 +124,27 @@ func TestTheServersUnitGivesAStartAllTheTimeThatItNeeds(t *testing.T) {
 	if !strings.Contains(string(unit), "\nTimeoutStartSec=infinity\n") {
 		t.Error("systemd would kill a start that makes a lost catalogue again")
 	}
+}
+
+// A readOnlyDisk opens no file for writing, like a file system that has met an error.
+type readOnlyDisk struct{ durable.FS }
+
+func (d readOnlyDisk) Open(name string, mode durable.Mode) (durable.File, error) {
+	if mode&(durable.Write|durable.Create) != 0 {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.EROFS}
+	}
+	return d.FS.Open(name, mode)
+}
+
+func TestAStoreOnAReadOnlyFileSystemStartsAndServes(t *testing.T) {
+	t.Parallel()
+	dir, m := sample(t)
+	s, err := Open(dir, Options{FS: readOnlyDisk{durable.OS}, manual: true})
+	if err == nil {
+		defer s.Close()
+	}
+	knownbug.Expect(t, "a server does not start on a file system that has turned read-only", func(t testing.TB) {
+		must(t, err)
+		m.check(t, s)
+	})
 }
