@@ -23,9 +23,14 @@ type recurring struct {
 // that a rebuild of any later time shows it too. Such reports are added up, and
 // sealed every ten seconds.
 func (in *Input) Report(trouble chain.SourceTrouble, count uint64) {
+	in.host.mu.Lock()
+	defer in.host.mu.Unlock()
+	in.report(trouble, count)
+}
+
+// report is Report for a caller that holds h.mu.
+func (in *Input) report(trouble chain.SourceTrouble, count uint64) {
 	h := in.host
-	h.mu.Lock()
-	defer h.mu.Unlock()
 	if h.writable() != nil || trouble < chain.SourceCut || trouble > chain.SourceSlowed {
 		return
 	}
@@ -89,12 +94,13 @@ func (h *Host) cutForSourceNotes() {
 	for h.epoch != nil && len(h.sourceNotes) > 0 {
 		if h.e.room.unsaved.Load() >= h.e.room.limitForNotes {
 			h.e.notesPutOff.Store(true)
-			return
+			break
 		}
 		loaded := h.loadNotes()
 		if !loaded {
-			return
+			break
 		}
 		h.cut(h.e.config.Now(), chain.More, false)
 	}
+	h.putOffSourceNotes(h.e.config.Now())
 }

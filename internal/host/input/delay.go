@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/host/batching"
 )
 
 // An intruder who can fill a disk, or keep a listener busy, stops an input from being
@@ -76,6 +77,7 @@ func (d *delay) advance(heldBack bool, now time.Time) (seconds uint64) {
 // A full disk has no room for the note either. The emitter adds up what it cannot
 // seal yet, so a note that comes late still says how far back the delay reaches.
 func (s *sink) watchForDelays(ctx, stop context.Context) context.CancelFunc {
+	(*batching.Input)(s.input).LeaveWaitsToCaller()
 	ctx, end := context.WithCancel(ctx)
 	go func() {
 		var current delay
