@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"strconv"
@@ -10,7 +11,30 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
+
+// refuseRepeatedFlags fails if a flag that takes one value was given two. The last would win
+// without a word, and "hold --hosts a --hosts b" would let a's entries expire.
+// It goes by the command line, so it covers every flag of every command.
+func refuseRepeatedFlags(cmd *cobra.Command, args []string) error {
+	if cmd.DisableFlagParsing {
+		return nil
+	}
+	flags := pflag.NewFlagSet(cmd.Name(), pflag.ContinueOnError)
+	flags.SetOutput(io.Discard)
+	flags.AddFlagSet(cmd.Flags())
+	given := map[string]string{}
+	return flags.ParseAll(args, func(flag *pflag.Flag, value string) error {
+		_, addsUp := flag.Value.(pflag.SliceValue)
+		earlier, isRepeated := given[flag.Name]
+		if isRepeated && !addsUp && earlier != value {
+			return fmt.Errorf("--%s takes one value, and was given %q and %q: choose one, or run the command for each", flag.Name, earlier, value)
+		}
+		given[flag.Name] = value
+		return nil
+	})
+}
 
 // clusterFlag adds the required --cluster.
 func clusterFlag(cmd *cobra.Command, file *string) {

@@ -1,9 +1,15 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
+	"io"
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 )
@@ -16,6 +22,53 @@ func TestSizes(t *testing.T) {
 		if err := got.Set(text); got != want || (err != nil) != (want < 0) {
 			t.Errorf("%q gives %d, %v", text, got, err)
 		}
+	}
+}
+
+// Every flag of every command either adds up its values, or refuses a second one before the command runs.
+func TestNoFlagDropsAValueThatItWasGiven(t *testing.T) {
+	// Two values for the types, and the flags, that do not take 1 and 2.
+	pairs := map[string][2]string{
+		"bool":         {"true", "false"},
+		"duration":     {"1s", "2s"},
+		"TIME":         {"2027-01-01T00:00:00Z", "2027-01-02T00:00:00Z"},
+		"servers-have": {strings.Repeat("0", 16), strings.Repeat("1", 16)},
+		"enrollment":   {strings.Repeat("0", 64), strings.Repeat("1", 64)},
+	}
+	checked := 0
+	var visit func(cmd *cobra.Command)
+	visit = func(cmd *cobra.Command) {
+		for _, sub := range cmd.Commands() {
+			visit(sub)
+		}
+		if cmd != cmd.Root() && (cmd.PersistentPreRun != nil || cmd.PersistentPreRunE != nil) {
+			t.Errorf("%s has a hook that takes the place of the check", cmd.CommandPath())
+		}
+		cmd.Flags().VisitAll(func(flag *pflag.Flag) {
+			if _, addsUp := flag.Value.(pflag.SliceValue); addsUp {
+				return
+			}
+			values := cmp.Or(pairs[flag.Name], pairs[flag.Value.Type()], [2]string{"1", "2"})
+			if choice, isChoice := flag.Value.(choiceValue); isChoice {
+				values = [2]string(choice.choices)
+			}
+			args := strings.Fields(cmd.CommandPath())[1:]
+			args = append(args, "--"+flag.Name+"="+values[0], "--"+flag.Name+"="+values[1])
+			var operands []string
+			for cmd.ValidateArgs(operands) != nil && len(operands) < 4 {
+				operands = append(operands, "1")
+			}
+			var said strings.Builder
+			exit := Run(t.Context(), append(args, operands...), strings.NewReader(""), io.Discard, &said)
+			if exit != exitUsage || !strings.Contains(said.String(), "--"+flag.Name+" takes one value") {
+				t.Errorf("%s: exit %d: %s", args, exit, said.String())
+			}
+			checked++
+		})
+	}
+	visit(newRootCommand())
+	if checked < 100 {
+		t.Errorf("only %d flags were found", checked)
 	}
 }
 
