@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -63,11 +62,18 @@ func (o *outputOptions) produce(cmd *cobra.Command, prove proof) error {
 	out := export.NewWriter(cmd.OutOrStdout(), export.Options{Format: o.format, Terminal: isTerminal(cmd.OutOrStdout()), Hash: reportFile != nil})
 	report, err := prove(out.Add, apart)
 	output, closing := out.Close()
-	if err = cmp.Or(err, closing, apartFile.keep()); err != nil {
+	if err := cmp.Or(err, closing); err != nil {
 		return err
 	}
-	if report.Output = output; reportFile != nil {
-		if err := cmp.Or(writeReport(reportFile, report), reportFile.keep()); err != nil {
+	if err := apartFile.keep(); err != nil {
+		return err
+	}
+	report.Output = output
+	if reportFile != nil {
+		if err := writeReport(reportFile, report); err != nil {
+			return err
+		}
+		if err := reportFile.keep(); err != nil {
 			return err
 		}
 	}
@@ -197,47 +203,4 @@ func placeOf(f rebuild.Finding) string {
 		return fmt.Sprintf("life %d, at %d: ", f.Life, f.First)
 	}
 	return fmt.Sprintf("life %d, %d to %d: ", f.Life, f.First, f.LastMissing())
-}
-
-// A resultFile is readable only by its owner, and gets its name only once it is
-// whole. A nil one stands for a file that was not asked for.
-type resultFile struct {
-	*bufio.Writer
-	file *os.File
-	name string
-}
-
-func createResult(name string) (*resultFile, error) {
-	if name == "" {
-		return nil, nil
-	}
-	var file *os.File
-	info, err := os.Lstat(name)
-	if err == nil && !info.Mode().IsRegular() {
-		file, err = os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600) // a pipe, a device or a link
-	} else {
-		file, err = os.CreateTemp(filepath.Dir(name), "."+filepath.Base(name)+".*")
-	}
-	if err != nil {
-		return nil, fmt.Errorf("cannot write %s: %w", name, err)
-	}
-	return &resultFile{bufio.NewWriterSize(file, 256<<10), file, name}, nil
-}
-
-func (r *resultFile) keep() error {
-	if r == nil {
-		return nil
-	}
-	if err := cmp.Or(r.Flush(), r.file.Close()); err != nil || r.file.Name() == r.name {
-		return err
-	}
-	return os.Rename(r.file.Name(), r.name)
-}
-
-// discard removes the file, unless it was kept.
-func (r *resultFile) discard() {
-	if r != nil && r.file.Name() != r.name {
-		r.file.Close()
-		os.Remove(r.file.Name())
-	}
 }

@@ -16,9 +16,6 @@ import (
 
 const sayUnlisted = "fewer than seven servers listed their hosts, so some may be missing: see 'shardwitness status', and try again"
 
-// hostsNamed is how many hosts one message names.
-const hostsNamed = 20
-
 // roundOptions are the flags of every command that goes through many hosts.
 type roundOptions struct {
 	jobs     int
@@ -65,23 +62,24 @@ func conclude(cmd *cobra.Command, s *fleet.Summary) error {
 		say(cmd, "only slice %s was asked for: the verdict says nothing of the hosts in the others", s.Slice)
 	}
 	if len(s.WithHoles) > 0 {
-		say(cmd, "entries or batches are missing that may still be on their way, so run this again later for: %s", firstHosts(s.WithHoles))
+		say(cmd, "entries or batches are missing that may still be on their way, so run this again later for: %s", fleet.FirstHosts(s.WithHoles))
+	}
+	for _, warning := range s.ReceiptWarnings() {
+		say(cmd, "WARNING: %s", warning)
 	}
 	if len(s.Tally) > 0 || s.Unlisted { // no verdict is said of no host
 		say(cmd, "%s", summaryLine(s))
+	} else if len(s.Unknown) == 0 {
+		say(cmd, "there is no host to give a verdict on")
 	}
-	if len(s.Unknown) > 0 {
-		return fmt.Errorf("host %s: %w", strings.Join(s.Unknown, ", "), rebuild.ErrUnknownHost)
+	if len(s.Unknown) == 0 {
+		return exitOn(s.Verdict)
 	}
-	return exitOn(s.Verdict)
-}
-
-// firstHosts lists as many names as fit into a message, and counts the rest.
-func firstHosts(names []string) string {
-	if len(names) <= hostsNamed {
-		return strings.Join(names, ", ")
+	unknown := fmt.Errorf("host %s: %w", strings.Join(s.Unknown, ", "), rebuild.ErrUnknownHost)
+	if s.Verdict == rebuild.Damaged { // a mistyped name must not hide another host's damage
+		return ExitError{Code: s.Verdict.ExitCode(), Err: unknown}
 	}
-	return fmt.Sprintf("%s and %d more", strings.Join(names[:hostsNamed], ", "), len(names)-hostsNamed)
+	return unknown
 }
 
 // reservationClauses each follow a number of hosts.
@@ -103,6 +101,12 @@ func summaryLine(s *fleet.Summary) string {
 	for _, kind := range slices.Sorted(maps.Keys(s.Reservations)) {
 		clause := cmp.Or(reservationClauses[kind], "have a finding of the kind "+string(kind))
 		clauses = append(clauses, fmt.Sprint(s.Reservations[kind], " ", clause))
+	}
+	if len(s.Unknown) > 0 {
+		clauses = append(clauses, fmt.Sprint(len(s.Unknown), " that were named are unknown"))
+	}
+	if len(s.ReceiptWarnings()) > 0 {
+		clauses = append(clauses, "some receipts were left out")
 	}
 	if s.Kept > 0 {
 		clauses = append(clauses, fmt.Sprint(s.Kept, " were kept from an earlier run, without what they have saved since"))

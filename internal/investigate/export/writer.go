@@ -1,6 +1,7 @@
-// Package export writes proven entries out, as they are or as JSON lines. Nothing
-// in an entry can pass for another record, or for a terminal's escape. Markup is left
-// as it is, so whoever puts an entry on a web page has to escape it.
+// Package export writes proven entries out, as they are or as JSON lines. In JSON nothing
+// in an entry can pass for another record, while a raw entry with a newline looks like two.
+// Nothing passes for a terminal's escape. Markup is left as it is, so whoever puts an entry on
+// a web page has to escape it.
 package export
 
 import (

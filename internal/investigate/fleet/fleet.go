@@ -43,6 +43,10 @@ type Summary struct {
 	// Unlisted means that all hosts were asked for, and too few servers listed theirs.
 	Unlisted bool     `json:"hosts_may_be_missing"`
 	Unknown  []string `json:"unknown_hosts,omitempty"` // named, and held by no server
+	// UnusedReceipts names the hosts of which receipts were left out, as false or as outside the
+	// grant. UnreadableReceipts counts the blocks that name no host.
+	UnusedReceipts     []string `json:"hosts_with_unused_receipts,omitempty"`
+	UnreadableReceipts int      `json:"unreadable_receipts,omitzero"`
 	// GivenUpOn has the servers that the round stopped waiting for, if it has left hosts unfinished.
 	GivenUpOn []int `json:"servers_given_up_on,omitempty"`
 	// Kept counts the hosts that an earlier round had rebuilt, and PurgedSince those that
@@ -74,7 +78,7 @@ func (r Round) Audit(ctx context.Context, since, until time.Time) (*Summary, err
 	audit := func(ctx context.Context, host string) (*rebuild.Report, error) {
 		return r.Investigator.Audit(ctx, host, since, until)
 	}
-	return r.run(ctx, nil, work{first: audit, again: audit, settle: func() error { return nil }})
+	return r.run(ctx, nil, nil, work{first: audit, again: audit, settle: func() error { return nil }})
 }
 
 // A reporter audits or rebuilds one host.
@@ -87,14 +91,17 @@ type work struct {
 	settle func() error // waits for whatever the reporters have left to do in the background
 }
 
-// run reports on every host. Known hosts count among all, whether or not servers still
-// list them, or four liars could drop a host from the second run of a round.
-func (r Round) run(ctx context.Context, known []string, w work) (*Summary, error) {
+// run reports on every host.
+//
+// Those that are in the folder always count. Otherwise four liars could drop a host from the second
+// run of a round, and a run that names one host would sum up the whole folder by it. Those that
+// have receipts count among all, whether or not servers still list them.
+func (r Round) run(ctx context.Context, inFolder, withReceipts []string, w work) (*Summary, error) {
 	s := NewSummary()
 	s.Slice = r.Slice
-	wereNamed := len(r.Hosts) > 0
-	hosts := slices.Clone(r.Hosts)
-	if !wereNamed {
+	hosts := slices.Concat(r.Hosts, inFolder)
+	seen := setOf(inFolder)
+	if len(r.Hosts) == 0 {
 		listed, areAll, err := r.Investigator.HostNames(ctx)
 		if err != nil {
 			return nil, err
@@ -103,7 +110,8 @@ func (r Round) run(ctx context.Context, known []string, w work) (*Summary, error
 			s.Unlisted = true
 			s.Verdict = rebuild.Incomplete
 		}
-		hosts = append(known, listed...)
+		hosts = slices.Concat(inFolder, listed, withReceipts)
+		seen = setOf(slices.Concat(inFolder, listed))
 	}
 	slices.Sort(hosts)
 	hosts = slices.Compact(hosts)
@@ -121,6 +129,7 @@ func (r Round) run(ctx context.Context, known []string, w work) (*Summary, error
 	if err := cmp.Or(err, w.settle()); err != nil {
 		return nil, err
 	}
+	named := setOf(r.Hosts)
 	for i, report := range reports {
 		switch {
 		case report != nil:
@@ -128,13 +137,25 @@ func (r Round) run(ctx context.Context, known []string, w work) (*Summary, error
 			if unfinished(report) {
 				s.GivenUpOn = givenUpOn
 			}
-		case wereNamed:
+		case named[hosts[i]]:
 			s.Unknown = append(s.Unknown, hosts[i])
-		default:
+			s.Verdict = s.Verdict.Worse(rebuild.Incomplete)
+		case seen[hosts[i]]:
 			s.Add(standIn(hosts[i], rebuild.OpenEnd, sayUnsaved))
+		default:
+			// Only receipts speak of this host, and sound ones would have had it reported as truncated.
+			s.UnusedReceipts = append(s.UnusedReceipts, hosts[i])
 		}
 	}
 	return s, nil
+}
+
+func setOf(hosts []string) map[string]bool {
+	set := map[string]bool{}
+	for _, host := range hosts {
+		set[host] = true
+	}
+	return set
 }
 
 // retryUnfinished replaces the reports for which too few servers answered, if enough do now.
@@ -188,6 +209,9 @@ func (s *Summary) Add(report *rebuild.Report) {
 	s.Tally[report.Verdict]++
 	if report.AwaitsItsHost() {
 		s.WithHoles = append(s.WithHoles, report.Host)
+	}
+	if report.FalseReceipts > 0 {
+		s.UnusedReceipts = append(s.UnusedReceipts, report.Host)
 	}
 	counted := map[rebuild.Kind]bool{}
 	for _, reservation := range report.Reservations() {
@@ -292,4 +316,12 @@ func abridge(r *rebuild.Report) *rebuild.Report {
 	r.Findings = kept
 	r.Servers = nil
 	return r
+}
+
+// FirstHosts lists as many names as fit into a message, and counts the rest.
+func FirstHosts(names []string) string {
+	if len(names) <= HostsNamed {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:HostsNamed], ", "), len(names)-HostsNamed)
 }

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,7 +16,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/investigate/report"
-	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -46,7 +44,7 @@ type folder struct {
 	Order
 	dir          string
 	investigator *rebuild.Investigator
-	receipts     map[string][]*chain.LastSaved
+	receipts     *joinedReceipts
 	slice        Slice
 	shelver      *shelver
 	kept         atomic.Int64 // hosts that an earlier round had finished
@@ -56,12 +54,9 @@ type folder struct {
 // Rebuild writes each host into dir, and then the summary. It resumes where an
 // earlier round with the same order ended, however it ended.
 func (r Round) Rebuild(ctx context.Context, dir string, order Order) (*Summary, error) {
-	receipts, err := chain.ParseReceiptsFile(order.Request.Receipts)
+	receipts, err := readReceipts(order.Request.Receipts, r.Investigator)
 	if err != nil {
 		return nil, err
-	}
-	if order.Request.Receipts != nil && len(receipts) == 0 {
-		return nil, errors.New("found no receipts: join the receipts.pem files from the hosts' identity folders")
 	}
 	f := &folder{Order: order, dir: dir, investigator: r.Investigator, receipts: receipts, slice: r.Slice}
 	if err := durable.OS.MkdirAll(dir); err != nil {
@@ -72,7 +67,7 @@ func (r Round) Rebuild(ctx context.Context, dir string, order Order) (*Summary, 
 		return nil, err
 	}
 	defer lock.Close()
-	known, err := f.prepare()
+	inFolder, err := f.prepare()
 	if err != nil {
 		return nil, err
 	}
@@ -83,11 +78,11 @@ func (r Round) Rebuild(ctx context.Context, dir string, order Order) (*Summary, 
 	defer syncer.Close()
 	f.shelver = &shelver{folder: f, syncer: syncer}
 
-	known = slices.AppendSeq(known, maps.Keys(receipts))
-	s, err := r.run(ctx, known, work{first: f.rebuildHost, again: f.rebuildAgain, settle: f.shelver.wait})
+	s, err := r.run(ctx, inFolder, receipts.hosts(), work{first: f.rebuildHost, again: f.rebuildAgain, settle: f.shelver.wait})
 	if err != nil {
 		return nil, err
 	}
+	receipts.accountIn(s)
 	s.Kept = int(f.kept.Load())
 	s.PurgedSince = int(f.purgedSince.Load())
 	return s, f.summarize(s)
@@ -176,12 +171,12 @@ func (f *folder) summarize(s *Summary) error {
 	for _, host := range s.Unknown {
 		reports = append(reports, standIn(host, rebuild.Unavailable, rebuild.ErrUnknownHost.Error()))
 	}
-	var slice string
+	round := report.Round{Warnings: s.ReceiptWarnings()}
 	if s.Slice != (Slice{}) {
-		slice = s.Slice.String()
+		round.Slice = s.Slice.String()
 	}
 	var page bytes.Buffer
-	if err := report.WriteHTMLOfSlice(&page, slice, reports...); err != nil {
+	if err := report.WriteHTMLOfRound(&page, round, reports...); err != nil {
 		return err
 	}
 	if err := os.RemoveAll(f.path(partialDir)); err != nil {

@@ -160,10 +160,8 @@ func (f *folder) write(ctx context.Context, host string) (*rebuild.Report, error
 	defer files.close()
 	req := f.Request
 	req.Host = host
-	req.Receipts = nil
-	for _, saved := range f.receipts[host] {
-		req.Receipts = append(req.Receipts, saved.PEM()...)
-	}
+	req.Receipts = f.receipts.fileOf(host)
+	req.SkipFalseReceipts = true
 	if f.Evidence {
 		req.Evidence = files.create(evidenceFile)
 	}

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"sync"
@@ -102,6 +103,17 @@ func (s *shelver) setAside(host string) error {
 	if err := durable.OS.MkdirAll(f.path(EarlierDir)); err != nil {
 		return err
 	}
-	datedName := host + "@" + time.Now().UTC().Format("20060102T150405.000000Z")
-	return durable.OS.Rename(f.path(hostsDir, host), f.path(EarlierDir, datedName))
+	return durable.OS.Rename(f.path(hostsDir, host), f.path(EarlierDir, datedName(host, time.Now())))
+}
+
+// datedName names an earlier attempt. If the host's name leaves no room for the date,
+// its end gives way to a hash. The report inside has all of it.
+func datedName(host string, now time.Time) string {
+	const longestFileName = 255
+	suffix := "@" + now.UTC().Format("20060102T150405.000000Z")
+	if len(host)+len(suffix) > longestFileName {
+		suffix = fmt.Sprintf("~%016x%s", scatter(host), suffix)
+		host = host[:longestFileName-len(suffix)]
+	}
+	return host + suffix
 }

@@ -15,3 +15,6 @@ const UsualJobs = 4096
 
 // firstRetries is how many unfinished hosts are tried again, to see whether that is of any use.
 const firstRetries = 8
+
+// HostsNamed is how many hosts one message names.
+const HostsNamed = 20

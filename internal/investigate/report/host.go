@@ -76,7 +76,7 @@ func newHost(r *rebuild.Report, maxRows int) *host {
 // unprovenIn returns how many entries a finding names as not proven.
 func unprovenIn(f rebuild.Finding) uint64 {
 	look := wordsFor(f.Kind).Look
-	isLoss := look == missing || look == waiting
+	isLoss := look == missing || look == waiting || f.MayBeOnItsWay()
 	hasBothEnds := f.First != 0 && f.LastMissing() >= f.First
 	if !isLoss || !hasBothEnds {
 		return 0

@@ -37,17 +37,26 @@ var (
 
 // WriteHTML writes one page about all the reports, of one host or of thousands.
 func WriteHTML(w io.Writer, reports ...*rebuild.Report) error {
-	return WriteHTMLOfSlice(w, "", reports...)
-}
-
-// WriteHTMLOfSlice is WriteHTML for the hosts of one slice of a fleet, which is named as in "0/4".
-// The page says that it leaves the others out, unless the name is empty.
-func WriteHTMLOfSlice(w io.Writer, slice string, reports ...*rebuild.Report) error {
 	if len(reports) == 0 {
 		return errors.New("there is no host to report on")
 	}
+	return WriteHTMLOfRound(w, Round{}, reports...)
+}
+
+// A Round is what a page says of the run that made its reports.
+type Round struct {
+	Slice    string   // of the fleet, as in "0/4", or empty for all of it
+	Warnings []string // sentences
+}
+
+// WriteHTMLOfRound is WriteHTML for the hosts of one round, which may have had none.
+func WriteHTMLOfRound(w io.Writer, round Round, reports ...*rebuild.Report) error {
+	if len(reports) == 0 {
+		return pageTemplate.ExecuteTemplate(w, "no hosts", round)
+	}
 	p := newPage(reports)
-	p.Slice = slice
+	p.Slice = round.Slice
+	p.Reservations = append(p.Reservations, round.Warnings...)
 	return pageTemplate.Execute(w, p)
 }
 

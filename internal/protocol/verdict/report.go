@@ -170,6 +170,11 @@ type Report struct {
 	// the end of the grant (R28). Their entries are unavailable. Evidence does not carry the count.
 	OutsideGrant uint64 `json:"epochs_outside_grant,omitzero"`
 
+	// Receipts counts the host's own receipts that the rebuild was given and has used. FalseReceipts
+	// counts those that it has left out, and evidence does not carry that count.
+	Receipts      int `json:"receipts_used,omitzero"`
+	FalseReceipts int `json:"receipts_rejected,omitzero"`
+
 	// EvidenceSHA256 is the hash of the evidence that was written or read.
 	EvidenceSHA256 string `json:"evidence_sha256,omitempty"`
 	// Discloses is what that evidence gives away, by life.

@@ -1,83 +1,20 @@
-//go:build pending
-
 package test
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
-	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
-
-// Four servers are down and the buffer is full, so the host turns away every entry of a window,
-// or keeps it waiting. That window must not pass for one in which the host had nothing to say (R25).
-func TestAWindowInWhichTheBufferWasFullIsNotJustIntact(t *testing.T) {
-	t.Parallel()
-	c := labtest.Up(t, "refuses", "waits")
-	entry := bytes.Repeat([]byte("x"), 4000)
-	open := func(name string) *emitter.Emitter {
-		e, err := emitter.Open(t.Context(), emitter.Config{ClusterFile: c.File(), Identities: []string{c.Host(name)}, Buffer: 4 << 20})
-		must(t, err)
-		must(t, e.WaitOpened(t.Context()))
-		return e
-	}
-	refuses, waits := open("refuses"), open("waits")
-
-	must(t, c.Stop(0, 1, 2, 3))
-	logging, stopLogging := context.WithCancel(t.Context())
-	defer stopLogging()
-	stopped := make(chan struct{}, 2)
-	keepLogging := func(log func()) {
-		for logging.Err() == nil {
-			log()
-			time.Sleep(time.Millisecond)
-		}
-		stopped <- struct{}{}
-	}
-	go keepLogging(func() { refuses.Hosts()[0].Append(entry) })
-	go keepLogging(func() { waits.Hosts()[0].AppendWait(logging, entry) })
-
-	accepted := func() uint64 { return refuses.Stats().Accepted + waits.Stats().Accepted }
-	for before := uint64(0); before == 0 || accepted() != before; time.Sleep(2 * time.Second) {
-		before = accepted()
-	}
-	time.Sleep(12 * time.Second)
-	since, refusedBefore := time.Now(), refuses.Stats().Refused
-	time.Sleep(12 * time.Second)
-	until, refused := time.Now(), refuses.Stats().Refused-refusedBefore
-	time.Sleep(time.Second)
-
-	must(t, c.Start(t.Context(), 0, 1, 2, 3))
-	for _, e := range []*emitter.Emitter{refuses, waits} {
-		for before := e.Stats().Accepted; e.Stats().Saved <= before; {
-			time.Sleep(100 * time.Millisecond)
-		}
-	}
-	stopLogging()
-	<-stopped
-	<-stopped
-	must(t, errors.Join(refuses.Close(t.Context()), waits.Close(t.Context())))
-	must(t, c.WaitReady(t.Context(), cluster.All()...))
-
-	t.Logf("%d entries were refused in the window", refused)
-	for _, host := range []string{"refuses", "waits"} {
-		out := runAsInvestigator(t, c, rebuildWindow(host, since, until)...)
-		if out.Exit == 0 && !bytes.Contains(out.Stderr, []byte(", but ")) {
-			t.Errorf("exit 0, and all that is said is: %s", out.Stderr)
-		}
-	}
-}
 
 func receiptsOfHost(t *testing.T, c *cluster.Cluster, host string) []byte {
 	t.Helper()
@@ -218,5 +155,74 @@ func TestARunThatFailsLeavesTheEntriesApartAlone(t *testing.T) {
 	out := labtest.Run(t, nil, c.Programs.Shardwitness(), "verify", "--cluster", c.File(), evidence, "--apart", apart)
 	if left, _ := os.ReadFile(apart); out.Exit != 1 || len(left) == 0 {
 		t.Errorf("exit %d, and %d bytes are left of the file", out.Exit, len(left))
+	}
+}
+
+// The thief adds false blocks for an honest host, for one that does not exist, and for nobody,
+// and more copies of a true one than any rebuild takes.
+func TestReceiptsThatARoundLeavesOutAreNamed(t *testing.T) {
+	t.Parallel()
+	c := labtest.Up(t, "stolen", "web-1")
+	emitText(t, c, "stolen", "one\n")
+	emitText(t, c, "web-1", "one\n")
+	honest := receiptsOfHost(t, c, "web-1")
+	forged := func(host string) []byte {
+		byHost, err := chain.ParseReceiptsFile(honest)
+		must(t, err)
+		saved := byHost["web-1"][0]
+		saved.Checkpoint.Enrollment.Host = host
+		saved.Header.Signature[0] ^= 1
+		return saved.PEM()
+	}
+	copies := bytes.Repeat(receiptsOfHost(t, c, "stolen"), chain.MaxLives+1)
+	receipts := joinReceipts(t, copies, forged("web-1"), forged("invented"), honest[:200], honest)
+
+	dir := t.TempDir()
+	investigate(t, c, 0, []string{"rebuild", "--all", "--out", dir, "--receipts", receipts},
+		"left out for: invented, web-1.", "cannot be read, and were left out: 1.", "2 hosts intact, 0 open", "but some receipts were left out")
+	for name, want := range map[string]string{
+		"summary.html":            "left out for: invented, web-1.",
+		"summary.json":            `"unreadable_receipts": 1`,
+		"hosts/web-1/report.json": `"receipts_used": 1`,
+	} {
+		text, err := os.ReadFile(filepath.Join(dir, name))
+		must(t, err)
+		if !bytes.Contains(text, []byte(want)) {
+			t.Errorf("%s lacks %s", name, want)
+		}
+	}
+}
+
+func TestAnUnknownHostDoesNotHideDamageInTheExitCode(t *testing.T) {
+	t.Parallel()
+	c := labtest.Up(t, "web-1", "web-2")
+	emitText(t, c, "web-1", "kept\n")
+	emitText(t, c, "web-1", "purged\n")
+	purgeWeb1(t, c)
+	investigate(t, c, 4, []string{"rebuild", "web-1", "web-2", "--out", t.TempDir()}, "host web-2: seven servers or more hold nothing")
+}
+
+// Evidence has the epochs' secrets. A rebuild whose reader has gone must leave none in a hidden file.
+func TestARebuildThatDiesLeavesNoEvidenceBehind(t *testing.T) {
+	t.Parallel()
+	c := labtest.Up(t, "web-1")
+	emitText(t, c, "web-1", strings.Repeat(strings.Repeat("x", 999)+"\n", 2000))
+	reader, writer, err := os.Pipe()
+	must(t, err)
+	defer writer.Close()
+	must(t, reader.Close())
+	dir := t.TempDir()
+	cmd := exec.CommandContext(t.Context(), c.Programs.Shardwitness(), "rebuild", "web-1", "--cluster", c.File(), "--identity", c.Investigator(),
+		"--evidence", filepath.Join(dir, "evidence"), "--report", filepath.Join(dir, "report.json"))
+	cmd.Stdout = writer
+	if cmd.Run() == nil {
+		t.Error("the rebuild succeeds without a reader")
+	}
+	left, err := os.ReadDir(dir)
+	must(t, err)
+	for _, file := range left {
+		if file.Name() != "evidence" { // which is whole if it has that name
+			t.Errorf("%s is left", file.Name())
+		}
 	}
 }

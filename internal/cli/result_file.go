@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// A resultFile is readable only by its owner, and gets its name only once it is
+// whole. A nil one stands for a file that was not asked for.
+//
+// Evidence holds secrets, so a command that dies must not leave a part of it where nobody looks.
+// The file therefore has no name at all while it is written, if the file system allows that.
+type resultFile struct {
+	*bufio.Writer
+	file   *os.File
+	name   string // as it was given
+	target string // what keep replaces; empty for a pipe or a device, which is written directly
+	hidden string // the file's name until then, if it has one
+}
+
+func createResult(name string) (*resultFile, error) {
+	if name == "" {
+		return nil, nil
+	}
+	r := &resultFile{name: name, target: replaceable(name)}
+	if err := r.open(); err != nil {
+		return nil, fmt.Errorf("cannot write %s: %w", name, err)
+	}
+	r.Writer = bufio.NewWriterSize(r.file, 256<<10)
+	return r, nil
+}
+
+// replaceable returns the file that a result of the given name takes the place of. It is
+// empty if the name stands for a pipe, a device or a descriptor, such as /dev/stderr.
+func replaceable(name string) string {
+	info, err := os.Lstat(name)
+	if err != nil || info.Mode().IsRegular() {
+		return name
+	}
+	if strings.HasPrefix(name, "/dev/") || strings.HasPrefix(name, "/proc/") {
+		return ""
+	}
+	linked, err := filepath.EvalSymlinks(name)
+	if err != nil || linked == name {
+		return ""
+	}
+	return replaceable(linked)
+}
+
+func (r *resultFile) open() (err error) {
+	if r.target == "" {
+		r.file, err = os.OpenFile(r.name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+		return err
+	}
+	r.file = createNameless(filepath.Dir(r.target))
+	if r.file != nil {
+		return nil
+	}
+	// A closed pipe would end the process before discard has removed the hidden file.
+	signal.Ignore(syscall.SIGPIPE)
+	hidden := r.newHiddenName()
+	r.file, err = os.OpenFile(hidden, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err == nil {
+		r.hidden = hidden
+	}
+	return err
+}
+
+// createNameless returns a file in dir that can be given a name later, or nil if there can be none.
+func createNameless(dir string) *os.File {
+	file, err := os.OpenFile(dir, os.O_WRONLY|unix.O_TMPFILE, 0o600)
+	if err != nil {
+		return nil
+	}
+	if _, err := os.Stat(descriptorPath(file)); err != nil {
+		file.Close()
+		return nil
+	}
+	return file
+}
+
+func descriptorPath(file *os.File) string { return fmt.Sprintf("/proc/self/fd/%d", file.Fd()) }
+
+func (r *resultFile) newHiddenName() string {
+	return filepath.Join(filepath.Dir(r.target), ".shardwitness-"+rand.Text())
+}
+
+// keep gives the file its name.
+func (r *resultFile) keep() error {
+	if r == nil {
+		return nil
+	}
+	if r.target == "" {
+		return cmp.Or(r.Flush(), r.file.Close())
+	}
+	if err := r.Flush(); err != nil {
+		return err
+	}
+	// A link cannot replace a file, so that takes a rename too.
+	if r.hidden == "" {
+		hidden := r.newHiddenName()
+		if err := unix.Linkat(unix.AT_FDCWD, descriptorPath(r.file), unix.AT_FDCWD, hidden, unix.AT_SYMLINK_FOLLOW); err != nil {
+			return fmt.Errorf("cannot write %s: %w", r.name, err)
+		}
+		r.hidden = hidden
+	}
+	if err := r.file.Close(); err != nil {
+		return err
+	}
+	if err := os.Rename(r.hidden, r.target); err != nil {
+		return err
+	}
+	r.hidden = ""
+	return nil
+}
+
+// discard removes the file, unless it was kept.
+func (r *resultFile) discard() {
+	if r == nil {
+		return
+	}
+	r.file.Close()
+	if r.hidden != "" {
+		os.Remove(r.hidden)
+	}
+}
