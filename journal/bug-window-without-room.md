@@ -13,6 +13,6 @@ has a place and room on the disk for that note, so the first batch after a windo
 noticed where it waits.
 
 **Cost.** Each open batch reserves 216 bytes more on the disk, and carries 15 other source notes in place of 16. A window that ends within 15 s of
-such a note is open. No format changes.
+such a note is open. No format changes. The lab's checker accepts that note, and that verdict, of a host that has refused entries.
 
 **Tests.** `TestAWindowInWhichTheBufferWasFullIsNotJustIntact`, and `TestAWindowInWhichNothingFoundRoomIsOpen` for sixteen ways of having no room.

@@ -14,6 +14,10 @@ import (
 	"github.com/spf13/pflag"
 )
 
+// overridable are the flags of which the last one wins, so that a script can put its own after a
+// wrapper's. They say where a command starts and how long it waits, and never what it acts on.
+var overridable = map[string]bool{"cluster": true, "timeout": true}
+
 // refuseRepeatedFlags fails if a flag that takes one value was given two. The last would win
 // without a word, and "hold --hosts a --hosts b" would let a's entries expire.
 // It goes by the command line, so it covers every flag of every command.
@@ -28,7 +32,7 @@ func refuseRepeatedFlags(cmd *cobra.Command, args []string) error {
 	return flags.ParseAll(args, func(flag *pflag.Flag, value string) error {
 		_, addsUp := flag.Value.(pflag.SliceValue)
 		earlier, isRepeated := given[flag.Name]
-		if isRepeated && !addsUp && earlier != value {
+		if isRepeated && !addsUp && !overridable[flag.Name] && earlier != value {
 			return fmt.Errorf("--%s takes one value, and was given %q and %q: choose one, or run the command for each", flag.Name, earlier, value)
 		}
 		given[flag.Name] = value

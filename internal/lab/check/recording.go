@@ -232,7 +232,22 @@ func (c *checker) checkWindow(ctx context.Context, rebuilder Rebuilder, h *histo
 	}
 	everDied := slices.ContainsFunc(h.runs, func(r run) bool { return !r.stopped() }) || h.mayHaveDiedStarting()
 	hasNoExcuse := !everDied && !hasWrongClock && !c.WrongClocks && c.canTestify()
-	if w.end == endRecorded && hasNoExcuse && !isIntact {
+	wasHeldBack := report.Verdict == "open" && c.refusedBy(h, w.until.Add(noteReach))
+	if w.end == endRecorded && hasNoExcuse && !isIntact && !wasHeldBack {
 		violate(FalseAlarm, "the host was recording with a right clock, and the verdict is %s, with %s", report.Verdict, describe(report))
 	}
+}
+
+// noteReach is how long before a refusal a window may end, and be open for it: 15 s by R25,
+// and one by which the note's seconds are rounded up.
+const noteReach = 16 * time.Second
+
+// refusedBy reports whether the host refused an entry that was due by some time.
+func (c *checker) refusedBy(h *history, by time.Time) bool {
+	for w := h.walk(c.plan); w.next(); {
+		if w.seq == 0 && !h.runs[w.run].at(w.At).After(by) {
+			return true
+		}
+	}
+	return false
 }

@@ -209,7 +209,7 @@ func (s *stream) explains(f finding) bool {
 	case "refused":
 		return s.counts.Refused > 0 || killed
 	case "source":
-		return s.Slowed
+		return s.Slowed || s.counts.Refused > 0 || killed && f.Count > 0 // a refusal that is sealed late says so
 	case "clock":
 		return s.faults.Has(workload.Clock) || s.WrongClocks || s.Overrun // a backlog is no cause
 	case "stopped":
