@@ -232,3 +232,16 @@ func TestEvidenceWithAForgedCutIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// Twelve entries were saved, and the signers of the cut could agree only on six.
+func TestAWholeCutWithAnUnsureEndAccountsForAllLaterNumbers(t *testing.T) {
+	s := host(t).dated(chain.Turn).dated(chain.More)
+	cut := s.CutWhole()
+	cut.FirstSeq = 7
+	cut.EndIsUnsure = true
+	check(t, cut.Sign(s.World.Cluster, s.World.Authority))
+	shown := s.showing(cut, oneServer).without(at(1, 0), at(2, 0))
+	shown.run(t, chain.Whole, nil).is(t, "intact; valid; expired 1-6; expired 7")
+	shown.run(t, numbers(9, 12), nil).is(t, "intact; valid; expired 9")
+	shown.run(t, numbers(1, 3), nil).is(t, "intact; valid; expired 1-3")
+}

@@ -223,11 +223,16 @@ class Cut:
         self.date = r.date()
         require(self.date, "a cut has no date")
         self.epoch, self.checkpoint, self.first_seq = r.uint(4, low=1), r.take(32), r.uint(8, low=1)
-        self.passed_over = bool(r.uint(1, high=1))
+        self.passed_over, self.end_is_unsure = bool(r.uint(1, high=1)), bool(r.uint(1, high=1))
+        self.cluster_file = r.take(32)
         self.body, self.signature = r.since(start), r.take(64)
 
     def verifies(self, cluster):
         return signed(cluster.authority, self.signature, L("cut") + cluster.id + self.body)
+
+    def is_contested_by(self, cluster):
+        """Whether the file has a hold on this host that the cut's signer may not have known."""
+        return self.cluster_file != cluster.digest and any(fnmatch.fnmatchcase(self.host, hold.hosts) for hold in cluster.holds)
 
 
 class Receipt:

@@ -96,7 +96,7 @@ class Case:
     def take_statement(self, statement):
         self.statements[statement.server] = statement
         for held in statement.lives.values():
-            if held.cut and not self.take_cut(held.cut):
+            if held.cut and not held.cut.is_contested_by(self.brief.cluster) and not self.take_cut(held.cut):
                 break
 
     def run(self):
@@ -175,6 +175,8 @@ def describe_cut(cut):
         order["epoch"] = cut.epoch
     if cut.passed_over:
         order["passed_over"] = True
+    if cut.end_is_unsure:
+        order["end_is_unsure"] = True
     return order
 
 

@@ -157,8 +157,8 @@ A server that was missed gets them from its peers.`,
 }
 
 // checkCutsAreCurrent refuses cuts if the authority has signed a cluster file that it did not
-// have when it signed them. That file may hold what they delete. A server cannot refuse them
-// itself, since a cut proves itself and its peers would pass it on.
+// have when it signed them. That file may hold what they delete. Servers that have it refuse
+// them, but one that lacks it would not, and liars could then spread them.
 //
 // If seven servers have such a file, any seven include an honest one that has had it. That one
 // may have come back with an old disk, so it counts only once it has caught up (R16).

@@ -137,7 +137,7 @@ func describeObstacle(stop expiry.Stop) string {
 	case expiry.AtHold:
 		return "a legal hold keeps the rest"
 	case expiry.AtMissing:
-		return "an epoch, or the end of one, is missing; revoke the life to cut further"
+		return "an epoch, or a part of one, is missing; revoke the life to cut further"
 	case expiry.AtLate:
 		return "an old epoch was added to after the date"
 	case expiry.AtClaim:

@@ -35,7 +35,7 @@ func (m *Cuts) Append(b []byte) []byte {
 }
 
 func (m *Cuts) Read(r *codec.Reader) {
-	const leastCutSize = 2 + 4 + 32 + 8 + 4 + 32 + 8 + 1 + 64
+	const leastCutSize = 2 + 4 + 32 + 8 + 4 + 32 + 8 + 1 + 1 + 32 + 64
 	m.Cuts = make([]trust.Cut, r.Count(MaxCuts, leastCutSize))
 	if len(m.Cuts) == 0 {
 		r.Fail() // or a liar could keep an answer going with empty parts

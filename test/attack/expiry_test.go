@@ -143,3 +143,57 @@ func TestALifeThatIsCutWholeIsReportedAndListed(t *testing.T) {
 		t.Errorf("the census is complete: %v, and has %+v", census.Complete, heads)
 	}
 }
+
+// A hold is placed on two hosts. The servers have obeyed an earlier cut of one. The cuts of the other
+// are by a restored authority that has forgotten the hold, and only liars show them (R33).
+func TestARebuildObeysAContestedCutOnlyIfFourServersShowIt(t *testing.T) {
+	t.Parallel()
+	s := ownSite(t, everyone)
+	cut, gone, held := s.host("cut").usual(t), s.host("gone").usual(t), s.host("held").usual(t)
+	s.publish(t, cut.CutAt(cut.at(3, 0).checkpoint), everyone)
+	s.publish(t, gone.CutWhole(), everyone)
+	forgetful := []*trust.Cut{held.CutAt(held.at(3, 0).checkpoint), held.CutWhole()}
+
+	next := s.Cluster.Successor()
+	next.Holds = []trust.Hold{{Name: "case-17", Hosts: "*"}}
+	check(t, next.Sign(s.Authority))
+	client := wire.NewClient(s.Cluster, wire.AsInvestigator(s.Investigator("*")))
+	defer client.Close()
+	for server := range everyone.All() {
+		check(t, client.Ask(patient(t), server, &wire.ClusterFile{File: next.Marshal()}, nil))
+	}
+
+	// Each investigator begins with the file that lacks the hold, and hears the liars first.
+	liars := servers(0, 1, 2)
+	for _, shown := range forgetful {
+		v := s.investigator(t).hearsFirst(liars, showCut(shown))
+		o := v.rebuild(t, whole(held))
+		o.is(t, "intact; valid 1-60")
+		if expired := o.found(rebuild.Expired); len(expired) > 0 {
+			t.Errorf("what is on hold is said to have expired: %+v", expired)
+		}
+	}
+
+	v := s.investigator(t).hearsFirst(liars, showCut(nil)).hears(servers(7, 8, 9), down)
+	o := v.rebuild(t, whole(cut))
+	o.is(t, "intact; valid 41-60")
+	o.isExpiredBelow(t, 41)
+	v.rebuild(t, whole(gone)).isExpiredBelow(t, 61)
+
+	listsWholeCut := &hostile.Story{Instead: func(_ int, question wire.Message) []wire.Message {
+		if question.Kind() != wire.KindAskHeads {
+			return nil
+		}
+		return []wire.Message{&wire.Cut{Cut: *forgetful[1]}}
+	}}
+	census, err := s.investigator(t).hearsFirst(liars, listsWholeCut).Hosts(patient(t))
+	check(t, err)
+	if len(census.Heads) != 3 {
+		t.Errorf("the census has %+v", census.Heads)
+	}
+	for _, head := range census.Heads {
+		if head.Expired != (head.Host == gone.name()) {
+			t.Errorf("the census has %+v", head)
+		}
+	}
+}

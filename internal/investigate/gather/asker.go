@@ -53,7 +53,7 @@ func (a *asker) request(server int, part wire.Part, each func(wire.Frame) error)
 		if cutsShown > maxCutsInAnswer {
 			return fetch.ErrJunk
 		}
-		return a.cuts.receive(f)
+		return a.cuts.receive(server, f)
 	}
 	return fetch.Request{Server: server, Part: part, Each: keepCuts}
 }

@@ -2,10 +2,13 @@ package gather
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -16,33 +19,107 @@ import (
 // An honest server shows a cut before it leaves out what lies below. So by the time that
 // a rebuild finds something missing for that reason, the cut is here, and it reaches the
 // sink ahead of the hole that it explains.
+//
+// A cut that a hold contests counts only once four servers have shown it (see expiry.Showings).
+// That is in time too, since nothing is missing until seven have left it out.
 type shownCuts struct {
-	mu   sync.Mutex
-	cuts *proof.Cuts
+	host string
+
+	mu      sync.Mutex
+	cluster *trust.Cluster
+	cuts    *proof.Cuts // that count
+	shown   map[uint32]*shownOfLife
+}
+
+// shownOfLife is the highest cut of one life that each server has shown.
+type shownOfLife struct {
+	showings expiry.Showings
+	cuts     [disperse.Servers]*trust.Cut
 }
 
 func newShownCuts(cluster *trust.Cluster, host string) *shownCuts {
-	return &shownCuts{cuts: proof.NewCuts(cluster, host)}
+	return &shownCuts{host: host, cluster: cluster, cuts: proof.NewCuts(cluster, host), shown: map[uint32]*shownOfLife{}}
+}
+
+// judgeBy weighs all that was shown again, if the verdict will go by a newer cluster file. That
+// may have a hold, and a liar's cut may have come before it.
+func (s *shownCuts) judgeBy(cluster *trust.Cluster) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if cluster == s.cluster {
+		return
+	}
+	s.cluster = cluster
+	s.cuts = proof.NewCuts(cluster, s.host)
+	for _, life := range s.shown {
+		s.weigh(life)
+	}
 }
 
 // receive takes a frame that carries a cut.
-func (s *shownCuts) receive(f wire.Frame) error {
+func (s *shownCuts) receive(server int, f wire.Frame) error {
 	var m wire.Cut
 	if err := f.Decode(&m); err != nil {
 		return err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err := s.cuts.Add(&m.Cut); err != nil {
+	if err := s.add(server, &m.Cut); err != nil {
 		return fmt.Errorf("%w: %w", fetch.ErrJunk, err)
 	}
 	return nil
 }
 
+// addFrom adds the cuts of a statement, up to the first that is forged.
 func (s *shownCuts) addFrom(statement *chain.Statement) {
+	for _, life := range statement.Lives {
+		if life.Cut == nil {
+			continue
+		}
+		if err := s.add(int(statement.Server), life.Cut); err != nil {
+			return
+		}
+	}
+}
+
+// add takes a cut that a server has shown. It fails for one that would be the highest of its life, and is forged.
+func (s *shownCuts) add(server int, cut *trust.Cut) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.cuts.AddFrom(statement)
+	keeper := s.cuts
+	isNew := cut.Epoch > s.cuts.Of(cut.Life).FirstKept()
+	if isNew && cut.IsContestedBy(s.cluster) {
+		keeper = proof.NewCuts(s.cluster, s.host) // it is only checked for now
+	}
+	if err := keeper.Add(cut); err != nil {
+		return err
+	}
+
+	life := s.shown[cut.Life]
+	if life == nil {
+		life = new(shownOfLife)
+		s.shown[cut.Life] = life
+	}
+	if cut.Epoch > life.cuts[server].FirstKept() {
+		life.cuts[server] = cut
+		life.showings.Note(server, cut)
+		s.weigh(life)
+	}
+	return nil
+}
+
+// weigh lets those of a life's cuts count that may. The caller holds s.mu.
+func (s *shownCuts) weigh(life *shownOfLife) {
+	for _, cut := range life.cuts {
+		if cut != nil && (life.showings.Confirm(cut) || !cut.IsContestedBy(s.cluster)) {
+			s.cuts.Add(cut) // one that is forged is left out
+		}
+	}
+}
+
+// contested returns the cuts that count although a hold contests them.
+func (s *shownCuts) contested() []*trust.Cut {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(s.cuts.All(), func(cut *trust.Cut) bool { return !cut.IsContestedBy(s.cluster) })
 }
 
 // of returns the highest cut of a life, or nil.

@@ -13,6 +13,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -48,6 +49,8 @@ type streamUnion struct {
 	lists   [disperse.Servers][]listedEnd // each in the order of streams
 	listed  disperse.Set                  // have given their list, or have failed to
 	changed signal
+
+	contested map[chain.Stream]expiry.Showings // of the whole cuts that a hold contests
 }
 
 // A listedEnd is where one server says that a stream ends.
@@ -250,7 +253,7 @@ func (u *streamUnion) list(ctx context.Context, server int) (listed []listedEnd,
 			return f.Decode(&mark)
 		}
 		if f.Kind == wire.KindCut {
-			return u.takeWholeCut(f)
+			return u.takeWholeCut(server, f)
 		}
 		var m wire.Listed
 		if err := f.Decode(&m); err != nil {
@@ -275,7 +278,7 @@ func (u *streamUnion) list(ctx context.Context, server int) (listed []listedEnd,
 
 // takeWholeCut adds a life of which nothing is left, so that a cut cannot take a host out of
 // the list unseen (R33). One signature is checked for each life, and one that fails ends the list.
-func (u *streamUnion) takeWholeCut(f wire.Frame) error {
+func (u *streamUnion) takeWholeCut(server int, f wire.Frame) error {
 	var m wire.Cut
 	if err := f.Decode(&m); err != nil {
 		return err
@@ -284,11 +287,28 @@ func (u *streamUnion) takeWholeCut(f wire.Frame) error {
 	if m.Cut.Epoch != trust.WholeLife || !u.covered(end.Host) || u.reached(end) {
 		return nil
 	}
-	if err := m.Cut.Verify(u.gatherer.client.Cluster()); err != nil {
+	cluster := u.gatherer.client.Cluster()
+	if err := m.Cut.Verify(cluster); err != nil {
 		return err
+	}
+	if m.Cut.IsContestedBy(cluster) && !u.confirm(server, &m.Cut) {
+		return nil
 	}
 	u.add(LastSigned{Stream: end.Stream, Position: end.Position, NextSeq: m.Cut.FirstSeq})
 	return nil
+}
+
+// confirm notes that a server has shown a contested cut, and reports whether four have.
+func (u *streamUnion) confirm(server int, cut *trust.Cut) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.contested == nil {
+		u.contested = map[chain.Stream]expiry.Showings{}
+	}
+	showings := u.contested[chain.StreamOf(cut)]
+	showings.Note(server, cut)
+	u.contested[chain.StreamOf(cut)] = showings
+	return showings.Confirm(cut)
 }
 
 // checkMark says why a server's list may not be relied on, if there is a reason.

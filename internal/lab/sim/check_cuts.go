@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -11,7 +10,6 @@ import (
 // A signedCut is a cut that the authority has signed, whether or not any server has it.
 type signedCut struct {
 	*trust.Cut
-	asked time.Time // when the asking began that led to it
 }
 
 // firstKept returns the epoch of the stream's highest cut, or zero.
@@ -96,10 +94,9 @@ func (w *world) checkCutsSpare(batch *item) {
 	for _, cut := range batch.stream.cuts {
 		w.saw("a save was checked against a cut")
 		epoch := batch.checkpoint.Epoch
-		beganLater := batch.opening.written.After(cut.Date)
-		wasYoungWhenAsked := batch.written.After(cut.Date) && batch.savedAt.Before(cut.asked)
+		isYoung := batch.opening.written.After(cut.Date) || batch.written.After(cut.Date)
 		switch {
-		case epoch < cut.Epoch && (beganLater || wasYoungWhenAsked):
+		case epoch < cut.Epoch && isYoung:
 			w.violated("R33", "%v is saved and younger than %v, and lies below the cut at epoch %d", batch, cut.Date, cut.Epoch)
 		case epoch == cut.Epoch && batch.opening.hash != cut.Checkpoint:
 			w.violated("R33", "%v is saved under a rival of the cut's checkpoint", batch)

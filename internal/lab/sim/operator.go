@@ -27,16 +27,9 @@ const (
 // round all ten servers, which the ordinary wipe does too seldom to guard R33.
 const manyWipesFault = "many-wipes"
 
-// An asking is the servers' answers about a date.
-type asking struct {
-	answers *expiry.Answers
-	began   time.Time
-}
-
 // askWhatToCut returns nil if too few servers answer, however often they are asked.
-func (w *world) askWhatToCut(date time.Time) *asking {
+func (w *world) askWhatToCut(date time.Time) *expiry.Answers {
 	for range operatorTries {
-		began := time.Now()
 		var asked *cutting.Asked
 		var err error
 		w.asOperator(func(ctx context.Context, client *wire.Client) {
@@ -44,7 +37,7 @@ func (w *world) askWhatToCut(date time.Time) *asking {
 		})
 		w.tell("the operator has asked what is older than %v (error: %v)", date, err)
 		if err == nil {
-			return &asking{answers: asked.Answers, began: began}
+			return asked.Answers
 		}
 		w.sleep(time.Second)
 	}
@@ -52,11 +45,11 @@ func (w *world) askWhatToCut(date time.Time) *asking {
 }
 
 // signCuts is the authority's step.
-func (w *world) signCuts(asked *asking) []trust.Cut {
+func (w *world) signCuts(asked *expiry.Answers) []trust.Cut {
 	if asked == nil {
 		return nil
 	}
-	plan, err := expiry.NewPlan(w.cluster, asked.answers, time.Now())
+	plan, err := expiry.NewPlan(w.cluster, asked, time.Now())
 	check(err)
 	cuts, err := plan.Sign(w.authority)
 	check(err)
@@ -66,7 +59,7 @@ func (w *world) signCuts(asked *asking) []trust.Cut {
 		if s.firstKept() > 0 && cut.Epoch > s.firstKept() {
 			w.saw("a cut rose")
 		}
-		s.cuts = append(s.cuts, &signedCut{Cut: &cut, asked: asked.began})
+		s.cuts = append(s.cuts, &signedCut{Cut: &cut})
 		w.checkCuts(s)
 	}
 	return cuts

@@ -18,7 +18,7 @@ const (
 	cutsMagic    = "shardwitness/1 cuts\n"
 
 	leastObstacleSize = leastStreamSize + 1
-	leastCutSize      = leastStreamSize + 32 + 8 + 4 + 32 + 8 + 1 + 64
+	leastCutSize      = leastStreamSize + 32 + 8 + 4 + 32 + 8 + 1 + 1 + 32 + 64
 )
 
 // Answers is all that the asking has brought.

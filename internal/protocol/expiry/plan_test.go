@@ -56,7 +56,7 @@ func TestSevenIdenticalAnswersMakeACut(t *testing.T) {
 		t.Fatal(cuts, err)
 	}
 	want := trust.Cut{Host: "web-1", Life: 1, Enrollment: trust.Digest{1}, Date: date,
-		Epoch: 5, Checkpoint: chain.Hash{5}, FirstSeq: 50, Signature: cuts[0].Signature}
+		Epoch: 5, Checkpoint: chain.Hash{5}, FirstSeq: 50, ClusterFile: w.Cluster.Digest(), Signature: cuts[0].Signature}
 	if err := cuts[0].Verify(w.Cluster); err != nil || cuts[0] != want {
 		t.Errorf("the cut is %+v (%v)", cuts[0], err)
 	}
@@ -163,6 +163,26 @@ func TestLiarsNeitherVetoNorMoveTheEndOfAWholeLife(t *testing.T) {
 		cuts := planOf(t, w, answers).Cuts
 		if len(cuts) != 1 || cuts[0].FirstSeq < 100 || cuts[0].FirstSeq > 107 {
 			t.Errorf("with liars that say %d, the cuts are %+v", lie, cuts)
+		}
+	}
+}
+
+// One honest signer lacks the last entries. With three liars, its number is the fourth highest.
+func TestTheCutOfAWholeLifeSaysIfItsEndMayBeTooLow(t *testing.T) {
+	w := fixture.New()
+	for ends, isUnsure := range map[[disperse.Quorum]uint64]bool{
+		{1, 1, 1, 100, 107, 107, 107}:       true,
+		{100, 100, 100, 100, 100, 100, 107}: true,
+		{1, 1, 1, 107, 107, 107, 107}:       false,
+	} {
+		answers := &expiry.Answers{Date: date}
+		for server, end := range ends {
+			whole := expiry.Consent{Proposal: expiry.Proposal{Stream: web, Epoch: trust.WholeLife}, FirstSeq: end}
+			answers.Signed = append(answers.Signed, answerOf(w, server, whole))
+		}
+		cuts := planOf(t, w, answers).Cuts
+		if len(cuts) != 1 || cuts[0].EndIsUnsure != isUnsure {
+			t.Errorf("with the ends %v, the cuts are %+v", ends, cuts)
 		}
 	}
 }

@@ -1,8 +1,10 @@
 package expiry
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -114,11 +116,12 @@ type Reach struct {
 //   - If the witness gave a receipt there before it looked, it held that record when it looked.
 //     It would have stopped there if the record were young or on hold.
 //   - If it gives the receipt later, it holds an old checkpoint at that very number, and gives
-//     a receipt to no other (R9). So the epoch began before the date.
+//     a receipt to no other (R9). It also holds an old batch at every position from there to
+//     the end that the next checkpoint names. So the receipt repeats one for something old.
 //
-// The second case is why no number may be missing. A thief can give servers an epoch with
-// a high number while the host is silent. Once that is old, a cut there would take all that
-// the host saves when it wakes.
+// The second case is why no number may be missing, and no batch. A thief can give servers
+// an epoch with a high number while the host is silent. Once that is old, a cut there would
+// take all that the host saves when it wakes.
 //
 // The witness must also go on holding that checkpoint, and repair restores only what four
 // servers hold. So each checkpoint must follow the epoch before. The seven sign for the same
@@ -210,17 +213,23 @@ func (w *Walk) Step(held Held) bool {
 
 // endsOf returns the last hash of each span of an epoch whose checkpoint follows the epoch
 // before. Each of those commits to its checkpoint, and so to the whole chain.
+//
+// A span beyond a hole is no end, since the host may yet save a batch in that hole.
 func (w *Walk) endsOf(held *Held) map[chain.Hash]bool {
 	if held.isSummary() {
 		return nil
 	}
 	ends := map[chain.Hash]bool{}
-	for _, span := range held.Spans {
+	heldThrough := map[chain.Hash]uint32{} // for each such checkpoint, the last index before a hole
+	byIndex := func(a, b chain.Span) int { return cmp.Compare(a.Indexes.First, b.Indexes.First) }
+	for _, span := range slices.SortedFunc(slices.Values(held.Spans), byIndex) {
 		isCheckpoint := span.Indexes.First == 0
 		startsInChain := isCheckpoint && (w.ends == nil || w.ends[span.Prev])
-		// A checkpoint's span ends in its own hash, and comes before those of its batches.
-		if startsInChain || ends[span.Checkpoint] {
+		through, isInChain := heldThrough[span.Checkpoint]
+		adjoins := isInChain && span.Indexes.First <= through+1
+		if startsInChain || adjoins {
 			ends[span.Tip] = true
+			heldThrough[span.Checkpoint] = max(through, span.Indexes.Last)
 		}
 	}
 	return ends

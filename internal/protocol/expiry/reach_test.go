@@ -86,6 +86,7 @@ func TestHowFarAServerReaches(t *testing.T) {
 		"a missing first number":     {func(l life) { l[1] = expiry.Held{} }, 0, 5, expiry.AtMissing},
 		"a missing checkpoint":       {func(l life) { l[3].Spans = l[3].Spans[1:] }, 2, 5, expiry.AtMissing},
 		"a missing end":              {func(l life) { l[3].Spans = l[3].Spans[:1] }, 3, 5, expiry.AtMissing},
+		"a missing batch":            {func(l life) { l[3].Spans[1].Indexes = chain.Only(2) }, 3, 5, expiry.AtMissing},
 		"a hole before a young one":  {func(l life) { l[5] = expiry.Held{} }, 4, 4, expiry.AtYoung},
 		"a young batch in a hole":    {func(l life) { l[3] = epochAt(3, ago(2)); l[3].Spans = l[3].Spans[1:] }, 2, 2, expiry.AtYoung},
 		"a checkpoint off the chain": {func(l life) { l[3].Spans[0].Prev = chain.Hash{99} }, 2, 5, expiry.AtMissing},

@@ -3,6 +3,7 @@ package expiry
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -97,7 +98,8 @@ func isSame(a, b Consent) bool {
 //
 // A whole life ends at the fourth highest of the seven's numbers. That lies between two honest
 // ones. Three liars can make it the lowest of those, which falls short of the last saved entry if
-// that signer lacks it. Only the number is then wrong: all that the cut takes is old.
+// that signer lacks it. But the witness among the seven holds that entry and names its number. So
+// the end is sure unless a signer names a higher one, and the cut says if one does.
 func (t *Tally) Agreed(p Proposal) (trust.Cut, bool) {
 	v := t.winner(p)
 	if v == nil {
@@ -112,7 +114,10 @@ func (t *Tally) Agreed(p Proposal) (trust.Cut, bool) {
 		Checkpoint: v.consent.Checkpoint,
 		FirstSeq:   quorum.BelievedValue(v.firstSeqs),
 		PassedOver: p.PassesOver,
+
+		ClusterFile: t.cluster.Digest(),
 	}
+	cut.EndIsUnsure = slices.Max(v.firstSeqs[:]) > cut.FirstSeq
 	return cut, true
 }
 

@@ -43,9 +43,11 @@ func (s *Cuts) Add(cut *trust.Cut) error {
 
 // AddFrom adds the cuts of a statement, up to the first that is forged. No honest
 // server shows such a one, and a liar could otherwise have thousands checked.
+//
+// It passes over a cut that a hold contests, for which one statement is not enough.
 func (s *Cuts) AddFrom(statement *chain.Statement) {
 	for _, life := range statement.Lives {
-		if life.Cut == nil {
+		if life.Cut == nil || life.Cut.IsContestedBy(s.cluster) {
 			continue
 		}
 		if err := s.Add(life.Cut); err != nil {

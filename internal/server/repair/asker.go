@@ -61,7 +61,7 @@ func (a *asker) ask(peers disperse.Set, each func(peer int, frame wire.Frame) er
 			request.Each = cut.setAsideFrom(func(frame wire.Frame) error { return each(peer, frame) })
 			err := a.hedge.Ask(a.ctx, request)
 			if err == nil {
-				err = cut.passTo(a.repairer.holder)
+				err = cut.passTo(a.repairer.holder, peer)
 			}
 			a.ended <- endedAnswer{peer: peer, err: err}
 		}()

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -15,6 +16,10 @@ import (
 // silence there may count for something only once this server has that cut too. Otherwise
 // it would call itself ready, deny those epochs, and give receipts to their rivals (R16).
 
+// ErrContestedCut means that a holder has left out a cut until four peers have shown it. The
+// answer that carried it does not count, as with any cut that this server lacks.
+var ErrContestedCut = errors.New("its cut was signed under another cluster file than one that has a legal hold on it, and fewer than four peers have that cut")
+
 // ask is Client.Ask for a peer check, whose answer may carry cuts. It takes each cut
 // before it passes on what follows, and fails the answer if it cannot.
 func (r *Repairer) ask(ctx context.Context, peer int, question wire.Message, each func(wire.Frame) error) error {
@@ -26,7 +31,7 @@ func (r *Repairer) ask(ctx context.Context, peer int, question wire.Message, eac
 		if err := frame.Decode(&m); err != nil {
 			return err
 		}
-		return r.holder.TakeCuts([]trust.Cut{m.Cut})
+		return r.holder.TakeCuts(peer, []trust.Cut{m.Cut})
 	})
 }
 
@@ -59,11 +64,11 @@ func (l *latestCut) setAsideFrom(each func(wire.Frame) error) func(wire.Frame) e
 }
 
 // passTo gives the holder the cut, if there was one. The answer counts only if that succeeds.
-func (l *latestCut) passTo(holder Holder) error {
+func (l *latestCut) passTo(holder Holder, peer int) error {
 	if l.count == 0 {
 		return nil
 	}
-	return holder.TakeCuts([]trust.Cut{l.cut})
+	return holder.TakeCuts(peer, []trust.Cut{l.cut})
 }
 
 var errCutsOutOfOrder = errors.New("lists its cuts out of order")
@@ -80,7 +85,8 @@ func (f *follower) takeCuts(ctx context.Context) error {
 	holder := f.repairer.holder
 	var previous chain.Stream
 	question := &wire.AskCuts{Unless: holder.CutsDigest()}
-	return f.repairer.client.Ask(ctx, f.peer, question, func(frame wire.Frame) error {
+	var contested error
+	err := f.repairer.client.Ask(ctx, f.peer, question, func(frame wire.Frame) error {
 		var part wire.Cuts
 		if err := frame.Decode(&part); err != nil {
 			return err
@@ -93,6 +99,12 @@ func (f *follower) takeCuts(ctx context.Context) error {
 			}
 			previous = stream
 		}
-		return holder.TakeCuts(part.Cuts)
+		err := holder.TakeCuts(f.peer, part.Cuts)
+		if errors.Is(err, ErrContestedCut) {
+			contested = err
+			return nil // the peer's word for the later cuts is needed too
+		}
+		return err
 	})
+	return cmp.Or(err, contested)
 }

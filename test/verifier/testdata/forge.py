@@ -45,7 +45,7 @@ def enrolled(life, link):
     return sized(HOST) + u32(life) + public(("root", life)) + public(link)
 
 
-def make_cluster(purges=(), version=3, replaces=(), revocations=(), rekeyed=False):
+def make_cluster(purges=(), version=3, replaces=(), revocations=(), rekeyed=False, held=None):
     """Server 9 was re-keyed in version 2. A later version has purges, each a life, its TLS key and an epoch."""
     def keys(name, version):
         return {"since_version": version, "sign": public(name).hex(), "unwrap": H(public(name)).hex()}
@@ -59,6 +59,8 @@ def make_cluster(purges=(), version=3, replaces=(), revocations=(), rekeyed=Fals
             "name": "forged", "retention_days": 90, "servers": servers}
     if revocations:
         file |= {"version": 3, "revocations": revocations}
+    if held:
+        file |= {"version": 3, "holds": [{"name": "case", "hosts": held}]}
     if purges:
         orders = [{"host": HOST.decode(), "life": life, "enrollment": H(L("life") + CLUSTER_ID + enrolled(life, link)).hex(),
                    "from_epoch": epoch, "ordered": "2027-02-01T00:00:00Z"} for life, link, epoch in purges]
@@ -255,7 +257,7 @@ class Forger:
             edges = [0, 2**64 - 1, min(since, until), self.rng.choice([until, until, 2**63 - 1])]
         return ZEROS + sized(HOST) + b"".join(map(u64, edges))
 
-    def cut(self, life):
+    def cut(self, life, own_file):
         """A cut at any checkpoint of a life, or of all of it. A few have a wrong field, or are forged."""
         rng, c = self.cutter, self.cutter.choice(self.checkpoints[life])
         epoch, checkpoint, first_seq = c.epoch, c.hash, c.first_seq
@@ -265,6 +267,7 @@ class Forger:
             epoch, first_seq = epoch + rng.randrange(3), max(1, first_seq + rng.randint(-2, 2))
         date = min(max(1, rng.choice(self.times) // SECOND + rng.choice([0, 0, 1, 600])), 2**37 - 1)
         body = sized(HOST) + u32(life) + ZEROS + u64(date) + u32(epoch) + checkpoint + u64(first_seq) + u8(rng.random() < 0.2)
+        body += u8(rng.random() < (0.5 if epoch == Cut.WHOLE else 0.05)) + rng.choice([Cluster(own_file).digest, ZEROS])
         return body + sign("retired" if rng.random() < 0.08 else "authority", L("cut") + CLUSTER_ID + body)
 
     def statements(self, question, cuts, named):
@@ -316,11 +319,11 @@ class Forger:
         grant = credential("grant", sized(b"halden") + public("investigator") + listed([sized(b"w*-*")]) + u64(1))
         self.rng.shuffle(self.last_saved)
         purges = [(life, link, self.orders.randint(1, 5)) for life in (1, 2, 3) for link in ("link", "twin") if self.orders.random() < 0.05]
-        first = make_cluster(purges, revocations=self.revocations())
+        first = make_cluster(purges, revocations=self.revocations(), held=self.cutter.choice([None] * 3 + ["w*", "db-*"]))
         brief = (sized(first) + sized(grant) + question + u32(only_life) + u64(now)
                  + listed([sized(r) for r in self.last_saved]))
         records = [(kind, body) for kind, body in self.records if not only_life or body[:4] == u32(only_life)]
-        cuts = {life: [self.cut(life) for _ in range(self.cutter.randint(1, 2))]
+        cuts = {life: [self.cut(life, first) for _ in range(self.cutter.randint(1, 2))]
                 for life in self.checkpoints if self.cutter.random() < 0.4}
         midway = self.cutter.random() < 0.4  # then no statement has them
         for cut in [cut for some in cuts.values() for cut in some if midway]:

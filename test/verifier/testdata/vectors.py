@@ -227,7 +227,8 @@ def answers(case, result):
     for c, first_seqs in sorted(votes.items(), key=lambda vote: (vote[0][:3], not vote[0].passes_over)):
         if len(first_seqs) >= 7:
             highest[c.host, c.life] = (sized(c.host) + u32(c.life) + c.enrollment + u64(date) + u32(c.epoch)
-                                       + c.checkpoint + u64(sorted(first_seqs)[-4]) + u8(c.passes_over))
+                                       + c.checkpoint + u64(sorted(first_seqs)[-4]) + u8(c.passes_over)
+                                       + u8(max(first_seqs) > sorted(first_seqs)[-4]) + CLUSTER.digest)
     result["cuts"] = [body.hex() for body in highest.values()]
 
 

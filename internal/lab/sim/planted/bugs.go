@@ -108,10 +108,10 @@ var inExpiry = []Bug{
 		`if err := s.writeCuts(all); err != nil {`,
 		`if err := s.writeCuts(all[:0]); err != nil {`}}},
 	{"cut-not-spread", "a server that was wiped does not take the cuts from its peers", []Edit{{
-		`return holder.TakeCuts(part.Cuts)`,
-		`return nil`}, {
-		`return r.holder.TakeCuts([]trust.Cut{m.Cut})`,
-		`return r.holder.TakeCuts([]trust.Cut{})`}}},
+		`err := holder.TakeCuts(f.peer, part.Cuts)`,
+		`err := holder.TakeCuts(f.peer, nil)`}, {
+		`return r.holder.TakeCuts(peer, []trust.Cut{m.Cut})`,
+		`return r.holder.TakeCuts(peer, []trust.Cut{})`}}},
 	{"cut-not-verified", "a rebuild believes a cut that a liar has forged", []Edit{{
 		`if err := cut.Verify(s.cluster); err != nil { return err } s.highest`,
 		"s.highest"}}},

@@ -1,0 +1,157 @@
+package server_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/store"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// P1 and R33. A host was cut off a hundred days ago, when one batch had been overtaken by the end
+// of its epoch and by the next checkpoint. It comes back between the asking and the publishing.
+func TestABatchThatIsSavedAfterTheAskingIsNotCut(t *testing.T) {
+	b := newBench(t)
+	h := b.Enroll("web-1", 1)
+	h.Now = daysAgo(100).UnixMicro()
+	first := h.Begin()
+	before := h.Batch(chain.More, []byte("before"))
+	overtaken := h.Batch(chain.More, []byte("the break-in"))
+	after := h.Batch(chain.Turn, []byte("after"))
+	second := h.Begin()
+
+	p := &past{b: b}
+	for _, i := range all {
+		record := func(epoch uint32, c *chain.Checkpoint, batch *chain.Batch) store.Record {
+			r := store.Record{Stream: h.Stream(), Epoch: epoch, Received: h.Now, Checkpoint: c}
+			if batch != nil {
+				r.Share = fixture.ShareOf(batch, i)
+			}
+			return r
+		}
+		p.records[i] = []store.Record{record(1, first, nil), record(1, nil, before), record(1, nil, after), record(2, second, nil)}
+	}
+	p.start(all...)
+
+	// What the host has sealed during the outage.
+	backlog := []any{second, h.Batch(chain.Turn, []byte("the outage begins"))}
+	h.Now = daysAgo(95).UnixMicro()
+	backlog = append(backlog, epoch(h, 2, chain.Turn)...)
+
+	plan, _ := b.plan()
+	cuts, err := plan.Sign(b.Authority)
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.write(h, all, first, overtaken) // all ten give a receipt
+	b.write(h, all, backlog...)
+	for i := range cuts {
+		for _, server := range all {
+			b.mustPublish(server, &cuts[i])
+		}
+	}
+
+	holders := 0
+	for _, server := range all {
+		if b.missing(server, h.Stream(), backlog) > 0 {
+			t.Errorf("server %d has lost some of the backlog", server)
+		}
+		holders += 1 - b.missing(server, h.Stream(), []any{overtaken})
+	}
+	if holders < len(all) {
+		t.Errorf("ten servers took the batch a moment ago, and %d have it now", holders)
+	}
+}
+
+// R33. The servers' answers are from before a hold, which the restored authority has forgotten.
+// All ten servers have the hold when a host hands them the cuts.
+func TestNoServerDeletesWhatItsOwnFileHoldsForACutThatIgnoresTheHold(t *testing.T) {
+	b := newBench(t)
+	p := &past{b: b}
+	h, thief := b.Enroll("web-1", 1), b.Enroll("stolen", 1)
+	checkpoints := p.epochs(h, 100, 99, 98)
+	p.start(all...)
+	plan, _ := b.plan()
+
+	b.publish(func(next *trust.Cluster) { next.Holds = []trust.Hold{{Name: "case-17", Hosts: "web-1"}} })
+	for _, i := range all {
+		b.eventually("a server has the hold", func() bool { return len(b.servers[i].Cluster().Holds) == 1 })
+	}
+	cuts, err := plan.Sign(b.Authority)
+	if err != nil {
+		t.Fatal(err)
+	}
+	client := wire.NewClient(b.Cluster, wire.AsEmitter(thief.Key, thief.Enrollment))
+	defer client.Close()
+	client.PublishCuts(t.Context(), 0, cuts) // it may be refused
+	if b.missing(0, h.Stream(), []any{checkpoints[0]}) > 0 {
+		t.Error("the server has deleted an epoch that is on hold")
+	}
+}
+
+// placeHold returns once some servers have a hold on all hosts.
+func (b *bench) placeHold(servers ...int) {
+	b.t.Helper()
+	b.publish(func(next *trust.Cluster) { next.Holds = []trust.Hold{{Name: "case-17", Hosts: "*"}} })
+	for _, i := range servers {
+		b.eventually("a server has the hold", func() bool { return len(b.servers[i].Cluster().Holds) == 1 })
+	}
+}
+
+// R33. Three servers obey a cut, as liars may pretend to, while the others are away. Those come back with a
+// hold. They must neither follow the three, nor be kept from their work by them.
+func TestThreePeersCannotSpreadACutThatAHoldContests(t *testing.T) {
+	b := newBench(t)
+	b.start(all...)
+	life := b.newCutLife("web-1")
+	b.writeLife(life, all)
+	obeying, others := all[7:], all[:7]
+	b.stop(others...)
+	for _, i := range obeying {
+		b.mustPublish(i, life.cut)
+	}
+	b.stop(obeying...)
+	b.start(others...)
+	b.placeHold(others...)
+
+	b.start(obeying...)
+	b.eventually("all are ready", b.areAllReady)
+	time.Sleep(3 * time.Second) // each peer's cuts are asked for once a second
+	for _, i := range others {
+		if b.missing(i, life.Stream(), life.expired) > 0 {
+			t.Errorf("server %d has deleted epochs that are on hold", i)
+		}
+	}
+
+	b.publish(func(next *trust.Cluster) { next.Holds = nil })
+	for _, i := range others {
+		b.eventually("the cut spreads once the hold is released", func() bool {
+			cut, _ := b.statedCut(i, "web-1")
+			return isSameCut(cut, life.cut)
+		})
+	}
+}
+
+// R33. A hold contests every cut from before it. A server that has lost its disk must get those all the same.
+func TestAWipedServerGetsTheCutsFromBeforeAHold(t *testing.T) {
+	b := newBench(t)
+	b.start(all...)
+	life := b.newCutLife("web-1")
+	b.writeLife(life, all)
+	for _, i := range all {
+		b.mustPublish(i, life.cut)
+	}
+	b.placeHold(all...)
+
+	b.Cluster = b.servers[0].Cluster()
+	b.wipe(0)
+	b.start(0)
+	b.eventually("all are ready", b.areAllReady)
+	if len(b.servers[0].Cluster().Holds) != 1 {
+		t.Fatal("the server lacks the hold")
+	}
+	b.obeys(0, life)
+}
