@@ -16,4 +16,4 @@ that peer's next question has the bids that are still open. A stream's turn has 
 a copy of a host learns of the rival from the servers that hold it. While three peers are silent, one that holds a thief's unsigned junk at a position can keep a bid from passing.
 
 **Tests.** `TestARepairedDecoyDoesNotBlindThePeerCheck`, `TestADecoyDoesNotHideASignedRivalFromThePeerCheck`, `TestAThiefsBidDoesNotEndAllPeerChecks` and `TestThreeLiarsCannotStallPeerChecks`.
-`TestAnUndecidedBidHoldsUpNoOther` guards against a rule that is too strict.
+`TestAnUndecidedBidHoldsUpNoOther` and `TestThreeLiarsHaveNoVetoInAPeerCheck` guard against a rule that is too strict.

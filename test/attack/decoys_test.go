@@ -248,3 +248,34 @@ func TestThreeLiarsCannotStallPeerChecks(t *testing.T) {
 		t.Errorf("a receipt took %v", longest)
 	}
 }
+
+// An objection needs no proof. Three liars make one to every bid, and before the last honest peer
+// has answered. They must not keep a host from its receipt (R16).
+func TestThreeLiarsHaveNoVetoInAPeerCheck(t *testing.T) {
+	s := stoppedSite(t, accomplices)
+	// Server 9 will not be able to settle this host, so its checkpoint needs a peer check.
+	h := s.host("objected")
+	checkpoint := h.begin()
+	first, second := h.batch(1, chain.More), h.batch(1, chain.More)
+	s.put(t, everyone, checkpoint)
+	s.put(t, servers(3, 4), first)
+	s.put(t, servers(5, 6), second)
+
+	var objections atomic.Int64
+	s.tellPeers(servers(3), anyHost, &hostile.Story{Honest: true, Delay: 300 * time.Millisecond})
+	s.tellPeers(accomplices, anyHost, &hostile.Story{Instead: func(_ int, question wire.Message) (answer []wire.Message) {
+		if q, isPeerCheck := question.(*wire.AskRivals); isPeerCheck {
+			for i := range q.Bids {
+				answer = append(answer, &wire.Objection{Bid: i})
+				objections.Add(1)
+			}
+		}
+		return answer
+	}})
+	s.start(t, everyone)
+	s.waitReady(t, everyone)
+
+	h.to, h.parts = servers(9), h.parts[:1]
+	h.save(t)
+	eventually(t, "the liars have objected", func() bool { return objections.Load() >= disperse.Liars })
+}
