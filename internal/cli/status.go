@@ -63,6 +63,7 @@ type serverStatus struct {
 	OnOtherBranch  bool         `json:"on_other_branch"`
 	Unrepaired     uint64       `json:"unrepaired_epochs"`
 	Unsettled      uint64       `json:"unsettled_streams"`
+	OnProbation    bool         `json:"on_probation"`
 	ComparedAgo    float64      `json:"seconds_since_compared"`
 	Unheard        []int        `json:"unheard_peers,omitempty"`
 	Unverified     uint64       `json:"unverified_bytes"`
@@ -200,7 +201,7 @@ func summarize(known trust.Known, answers []answer) clusterStatus {
 			Address: c.Servers[i].Address, Site: c.Servers[i].Site, ClusterVersion: a.ClusterVersion,
 			Unrepaired: a.Unrepaired, Unsettled: a.Unsettled, DiskFree: a.DiskFree, DiskSize: a.DiskTotal, DiskFull: a.DiskFull,
 			Unverified: a.UnverifiedBytes, ClusterDigest: a.ClusterDigest, OnOtherBranch: a.isOnOtherBranch(known),
-			AtAllowance: a.HostsAtAllowance, HeldBack: a.HostsHeldBack,
+			AtAllowance: a.HostsAtAllowance, HeldBack: a.HostsHeldBack, OnProbation: a.IsOnProbation,
 			ComparedAgo: max(a.ComparedAgo, 0).Round(time.Millisecond).Seconds(), Unheard: slices.Collect(a.Unheard.All()),
 		}
 		if a.err != nil {
@@ -265,6 +266,9 @@ func (s serverStatus) notes(ours *trust.Cluster) string {
 	}
 	if s.HeldBack > 0 {
 		notes = append(notes, fmt.Sprintf("hosts that it neither takes nor repairs for want of disk, which its log names: %d", s.HeldBack))
+	}
+	if s.OnProbation {
+		notes = append(notes, "on probation: it has to compare with its peers again, some seconds after a start, a pause or a loss")
 	}
 	if s.Unsettled > 0 {
 		notes = append(notes, fmt.Sprintf("streams of which it may lack saved entries: %d", s.Unsettled))

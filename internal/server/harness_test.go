@@ -131,6 +131,7 @@ func (b *bench) start(servers ...int) {
 	b.t.Helper()
 	for _, i := range servers {
 		config := server.Config{Cluster: b.Cluster, Identity: b.Servers[i], Data: b.data(i), Logger: slog.New(&b.changes), Machine: b.machine}
+		config.Probation = time.Nanosecond // the hosts of these tests count receipts at once
 		if b.tune != nil {
 			b.tune(i, &config)
 		}

@@ -60,7 +60,7 @@ func samples() []wire.Message {
 		&wire.Ack{Commit: commit, First: 2, IDs: []uint64{7, 1<<64 - 1, 3}, Proof: path},
 		&wire.Kept{IDs: []uint64{4, 5}},
 		&wire.Refusal{ID: 9, Reason: wire.Error{Code: wire.CodeRival, Text: "taken"}, Rival: rival},
-		&wire.AskStatus{}, &wire.Status{State: chain.CatchingUp, ClusterVersion: 1, Time: 2, BehindEntries: 3, TimeToGo: 4, Unrepaired: 5, Unsettled: 8, ComparedAgo: 12, Unheard: 513, UnverifiedBytes: 10, HostsHeldBack: 11, DiskFree: 6, DiskTotal: 7, DiskFull: true, ClusterDigest: [32]byte{9}},
+		&wire.AskStatus{}, &wire.Status{State: chain.CatchingUp, ClusterVersion: 1, Time: 2, BehindEntries: 3, TimeToGo: 4, Unrepaired: 5, Unsettled: 8, IsOnProbation: true, ComparedAgo: 12, Unheard: 513, UnverifiedBytes: 10, HostsHeldBack: 11, DiskFree: 6, DiskTotal: 7, DiskFull: true, ClusterDigest: [32]byte{9}},
 		&wire.AskStatement{Question: question},
 		&wire.Statement{Statement: chain.Statement{Question: question, Server: 1, Time: 2, Lives: []chain.Life{{Life: 1, Cut: cut, Epochs: some, LastIndex: 200, Start: 3, Touched: []chain.Range{some}}}}},
 		&wire.AskOutlines{Stream: stream, Epochs: some}, &wire.AskHeads{}, &wire.AskStretches{},

@@ -38,7 +38,7 @@ func (m firewalled) Dial(ctx context.Context, dialer *net.Dialer, address string
 // startOn starts honest servers on some machine.
 func (s *site) startOn(t *testing.T, which disperse.Set, on machine.Machine) {
 	for i := range which.All() {
-		real, err := server.Open(server.Config{Cluster: s.Cluster, Identity: s.Servers[i], Data: s.data(i), Logger: slog.New(slog.DiscardHandler), Machine: on})
+		real, err := server.Open(server.Config{Cluster: s.Cluster, Identity: s.Servers[i], Data: s.data(i), Logger: slog.New(slog.DiscardHandler), Machine: on, Probation: time.Nanosecond})
 		check(t, err)
 		l, err := net.Listen("tcp", s.Cluster.Servers[i].Address)
 		check(t, err)

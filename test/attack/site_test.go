@@ -151,7 +151,7 @@ func (s *site) data(i int) string { return filepath.Join(s.dir, fmt.Sprint("data
 func (s *site) start(t *testing.T, which disperse.Set) {
 	t.Helper()
 	for i := range which.All() {
-		real, err := server.Open(server.Config{Cluster: s.Cluster, Identity: s.Servers[i], Data: s.data(i), Logger: slog.New(slog.DiscardHandler)})
+		real, err := server.Open(server.Config{Cluster: s.Cluster, Identity: s.Servers[i], Data: s.data(i), Logger: slog.New(slog.DiscardHandler), Probation: time.Nanosecond})
 		check(t, err)
 		l, err := net.Listen("tcp", s.Cluster.Servers[i].Address)
 		check(t, err)

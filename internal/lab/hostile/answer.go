@@ -133,6 +133,7 @@ func (q *inquiry) tell(story *Story, question wire.Message) error {
 		status := q.front.server.Status()
 		status.State, status.BehindEntries, status.Unrepaired, status.Unsettled = chain.Ready, 0, 0, 0
 		status.UnverifiedBytes, status.ComparedAgo, status.Unheard = 0, 0, 0
+		status.IsOnProbation = false
 		return q.out.Queue(&status)
 	case *wire.AskRivals:
 		return nil // a liar never helps to turn a thief away
