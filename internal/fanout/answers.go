@@ -154,7 +154,7 @@ func (d *dispatcher) held(server int, number uint64, word chain.Word) error {
 		return err
 	}
 	r := s.request
-	isAboutIt := word.Kind == chain.WordHeld && word.Checkpoint == r.checkpoint.Hash
+	isAboutIt := word.Kind == r.nonce.Answer() && word.Checkpoint == r.checkpoint.Hash
 	if s.part != question || int(word.Server) != server || !isAboutIt {
 		return fmt.Errorf("%w: its word answers no question", errProtocol)
 	}

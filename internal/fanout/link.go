@@ -119,6 +119,9 @@ func (d *dispatcher) endOverdueErrands(now time.Time) {
 		if r.kind == resending {
 			patience = resendingPatience
 		}
+		if r.isChallenge() {
+			patience = quorum.FreshFor
+		}
 		if now.Sub(r.asked) < patience {
 			continue
 		}

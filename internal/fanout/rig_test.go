@@ -83,7 +83,7 @@ func (h *rigHost) offerBatch(size int) *chain.Batch {
 }
 
 func (h *rigHost) ask(servers disperse.Set) {
-	h.rig.d.askHeld(h.stream, h.nextID(), h.checkpoint, servers, h.rig.now)
+	h.rig.d.askHeld(h.stream, h.nextID(), h.checkpoint, servers, chain.WordNonce{}, h.rig.now)
 }
 
 // resend resends one server's shares of so many new batches.

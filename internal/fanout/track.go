@@ -13,7 +13,7 @@ import (
 // has must go to the oldest. If each server took whichever came at a good moment, seven
 // would seldom take the same, and nothing would be saved until nearly all of a backlog was.
 type track struct {
-	waiting    []*request // in the order of their numbers; some may have ended
+	waiting    []*request // in the order of byUrgency; some may have ended
 	isListed   bool       // in one of its connection's lines, or among those that rest
 	turn       uint64     // in that line
 	unanswered int        // bytes that were sent
@@ -73,6 +73,17 @@ func (t *track) line() lane {
 
 func byNumber(a, b *request) int { return cmp.Compare(a.number, b.number) }
 
+// byUrgency is the order in which a track's requests wait.
+func byUrgency(a, b *request) int {
+	switch {
+	case a.isChallenge() == b.isChallenge():
+		return byNumber(a, b)
+	case a.isChallenge():
+		return -1
+	}
+	return 1
+}
+
 // enqueue has a request wait for a server that is connected.
 func (d *dispatcher) enqueue(l *link, r *request) {
 	d.wake(l.server)
@@ -86,7 +97,7 @@ func (d *dispatcher) enqueue(l *link, r *request) {
 	if len(t.waiting) > 2*len(r.stream.open) {
 		d.dropEnded(t)
 	}
-	place, isWaiting := slices.BinarySearchFunc(t.waiting, r, byNumber)
+	place, isWaiting := slices.BinarySearchFunc(t.waiting, r, byUrgency)
 	if !isWaiting {
 		t.waiting = slices.Insert(t.waiting, place, r)
 	}

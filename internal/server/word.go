@@ -10,7 +10,7 @@ import (
 // This file has what a host acts on, other than receipts (R29).
 
 // sayWhatIsHeld answers AskHeld. The host lets go of its own copy of whatever all ten servers
-// list (R31), so the word is sent only once all that it lists is durable.
+// list (R31), and may call an item saved on seven words (R36). So the word is sent only once all that it lists is durable.
 func (in *intake) sayWhatIsHeld(try attempt) error {
 	b := try.binding
 	if !b.isAccepted() {
@@ -27,8 +27,8 @@ func (in *intake) sayWhatIsHeld(try attempt) error {
 	if err != nil {
 		return err
 	}
-	held = held[:min(len(held), chain.MaxWordRanges)]
-	word := in.unsignedWord(try, chain.WordHeld, held)
+	word := in.unsignedWord(try, chain.WordHeld, nil)
+	word.SetSpans(try.nonce, held)
 	in.server.committer.SignAndSendAfter(group, in.outbox, &wire.Held{ID: try.id, Word: word})
 	return nil
 }

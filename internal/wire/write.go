@@ -95,11 +95,18 @@ func readShares(r *codec.Reader) []byte {
 }
 
 // AskHeld asks what the server holds under a slot's checkpoint. It is answered by Held or Refusal.
-type AskHeld struct{ Slot uint32 }
+type AskHeld struct {
+	Slot  uint32
+	Nonce chain.WordNonce
+}
 
 func (*AskHeld) Kind() Kind               { return KindAskHeld }
-func (m *AskHeld) Append(b []byte) []byte { return codec.Uvarint(b, m.Slot) }
-func (m *AskHeld) Read(r *codec.Reader)   { m.Slot = readSlot(r, MaxSlots) }
+func (m *AskHeld) Append(b []byte) []byte { return append(codec.Uvarint(b, m.Slot), m.Nonce[:]...) }
+
+func (m *AskHeld) Read(r *codec.Reader) {
+	m.Slot = readSlot(r, MaxSlots)
+	r.Fill(m.Nonce[:])
+}
 
 // Held answers AskHeld.
 type Held struct {

@@ -60,6 +60,7 @@ func (o *Outbox) reviewHosts(now time.Time) {
 		due = append(due, h)
 	}
 	for _, h := range due {
+		o.reviewProving(h, now)
 		o.feedMain(h, now)
 		o.reviewMargin(h, now)
 		o.hostsRestUntil = now.Add(hostsSpacing)

@@ -19,7 +19,8 @@ const (
 )
 
 // A network plays the routes of a rig with one host. Each connects at once, and saves an
-// offer after the time that the test has given it. It answers no question.
+// offer after the time that the test has given it. It answers a challenge as it would an offer of
+// the host's oldest item, and answers no question.
 type network struct {
 	*rig
 	takes   func(route string, it *Item) time.Duration
@@ -66,6 +67,8 @@ func (n *network) exchange() {
 	for _, p := range n.pending {
 		if n.now.Before(p.due) {
 			stillPending = append(stillPending, p)
+		} else if p.offer.Kind == Challenge {
+			n.vouch(p.route, p.offer)
 		} else {
 			n.save(p.route, p.offer)
 		}
@@ -82,13 +85,17 @@ func (n *network) exchange() {
 		n.box.Connected(route)
 		n.review()
 		for _, request := range n.requests(route) {
-			if request.Kind != Offer {
+			it := request.Item
+			if request.Kind == Challenge {
+				it = n.box.Oldest(0)
+			}
+			if it == nil {
 				continue
 			}
-			if !request.Item.IsCheckpoint() {
+			if request.Kind == Offer && !it.IsCheckpoint() {
 				n.offered[route.Relay.Name]++
 			}
-			took := n.takes(route.Relay.Name, request.Item)
+			took := n.takes(route.Relay.Name, it)
 			if took == givesUp {
 				n.box.Failed(route, request.ID, n.now)
 				n.review()

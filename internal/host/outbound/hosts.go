@@ -16,6 +16,7 @@ type hostQueue struct {
 	released  int     // how many of those may be offered
 
 	erasedThrough uint32 // the host's disk has no checkpoint key of this epoch or an earlier one
+	resumedAfter  uint32 // the last epoch that an earlier run wrote
 	byBothBelow   uint64 // items with a lower serial go by both routes at once
 	pace          Pace
 	stopped       bool
@@ -24,7 +25,8 @@ type hostQueue struct {
 	overAllowance [disperse.Servers]time.Time // until when each server's word stands
 	lastWord      [disperse.Servers]int64     // the time that it signed in that word
 
-	margin margin
+	proving proving
+	margin  margin
 
 	dueAt         time.Time // when it is next to be reviewed; zero unless it is in the agenda
 	placeInAgenda int
@@ -43,6 +45,7 @@ func (h *hostQueue) nextToRelease() uint64 { return h.settled + uint64(h.release
 // and their keys are erased. What they left unsaved follows as Spooled.
 func (o *Outbox) Resumed(host int, lastEpoch uint32) {
 	o.hosts[host].erasedThrough = lastEpoch
+	o.hosts[host].resumedAfter = lastEpoch
 }
 
 // Spooled takes a host's next item, which is safe on the host's disk. The shares of a
@@ -121,6 +124,9 @@ func (o *Outbox) settleInOrder(h *hostQueue, now time.Time) {
 	ready := quorum.InOrder(h.unsettled[:h.released], isFinished)
 	var cost int64
 	for _, next := range h.unsettled[:ready] {
+		if !next.isSaved() {
+			next.receipts = nil // it was cut while it waited for words
+		}
 		o.effects.Settled = append(o.effects.Settled, Settled{Item: next, Saved: next.isSaved(), Receipts: next.receipts})
 		next.receipts = nil
 		cost += next.Cost
@@ -146,6 +152,7 @@ func (o *Outbox) finish(it *Item) {
 		o.cached -= it.SharesSize()
 		it.shares = nil
 	}
+	it.proof = nil
 	it.finished = true
 }
 

@@ -44,6 +44,10 @@ type Item struct {
 	serial uint64       // its place among its host's items of this run, from 0
 	shares *chain.Batch // nil if they have to be made again from the spool
 
+	firstOfferedAt time.Time // in this run; zero until then
+	hasReceipts    bool      // it waits for words, and is not offered meanwhile (R36)
+	proof          *proof    // nil unless its receipts have not sufficed
+
 	keepsReceipts bool
 	receipts      []quorum.Receipt
 	savedAt       time.Time // zero until it is saved
@@ -80,5 +84,7 @@ func (it *Item) offerSize() int64 {
 func (it *Item) shareSize() int64 { return shareOverhead + int64(it.Header.Size)/disperse.Needed }
 
 func (it *Item) isSaved() bool { return !it.savedAt.IsZero() }
+
+func (it *Item) needsReceipts() bool { return !it.finished && !it.hasReceipts }
 
 func isFinished(it *Item) bool { return it.finished }

@@ -284,19 +284,21 @@ func (o *Outbox) askNext(h *hostQueue, now time.Time) {
 
 // firstOf returns the place in kept of the first item of the given epoch or a later one.
 func (m *margin) firstOf(epoch uint32) int {
-	place, _ := slices.BinarySearchFunc(m.kept, chain.Position{Epoch: epoch}, func(it *Item, p chain.Position) int {
-		return it.Position().Compare(p)
-	})
+	place, _ := slices.BinarySearchFunc(m.kept, chain.Position{Epoch: epoch}, byPosition)
 	return place
 }
 
 func (m *margin) itemsOf(epoch uint32) []*Item { return m.kept[m.firstOf(epoch):m.firstOf(epoch+1)] }
 
-// Held takes the verified words with which a route answers a question.
+// Held takes the verified words with which a route answers a question or a challenge.
 func (o *Outbox) Held(r *Route, id uint64, words []chain.Word, now time.Time) {
 	q := o.answered(r, id, Question)
 	if q != nil {
 		o.takeWords(&o.hosts[q.Host], words, now)
+	}
+	c := o.answered(r, id, Challenge)
+	if c != nil {
+		o.takeFreshWords(c, words, now)
 	}
 }
 

@@ -114,6 +114,7 @@ func TestARouteThatGivesEverythingUpIsSentLittle(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 0)
 	r.open(0, 2)
+	r.saveAll() // which opens the whole window
 	for range 1000 {
 		r.batch(0, 64<<10)
 	}
@@ -121,7 +122,9 @@ func TestARouteThatGivesEverythingUpIsSentLittle(t *testing.T) {
 	var sent int64
 	for range seconds * 100 {
 		for _, offer := range r.requests(r.box.main) {
-			sent += offer.Item.offerSize()
+			if offer.Kind == Offer {
+				sent += offer.Item.offerSize()
+			}
 			r.box.Failed(r.box.main, offer.ID, r.now)
 			r.review()
 		}
@@ -247,9 +250,11 @@ func TestAStopWaitsUntilAllBeforeItIsSaved(t *testing.T) {
 func TestOnlySoManyEpochsAreOnTheirWay(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 0)
+	r.open(0, 2)
+	r.saveAll() // which opens the whole window
 	var checkpoints []*Item
 	for epoch := range uint32(chain.MaxUnsavedEpochs + 2) {
-		checkpoints = append(checkpoints, r.open(0, epoch+2))
+		checkpoints = append(checkpoints, r.open(0, epoch+3))
 	}
 	offers := r.requests(r.box.main)
 	r.expectOffers(offers, checkpoints[:chain.MaxUnsavedEpochs]...)

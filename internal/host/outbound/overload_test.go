@@ -37,6 +37,9 @@ const (
 	crowdRelays = 5
 	crowdStep   = 10 * time.Millisecond
 	crowdQueue  = crowdHosts
+
+	slowServer = 0
+	wordCost   = 1 // in offers
 )
 
 func newCrowd(t *testing.T) *crowd {
@@ -92,8 +95,15 @@ func (c *crowd) send(host *rig) {
 	for _, route := range slices.Collect(host.box.routes()) {
 		waiting := c.byRoute[route]
 		for _, request := range host.requests(route) {
-			if request.Kind == Offer {
-				*waiting = append(*waiting, crowdOffer{host: host, route: route, offer: request})
+			next := crowdOffer{host: host, route: route, offer: request}
+			first := slices.IndexFunc(*waiting, func(o crowdOffer) bool { return o.route == route })
+			switch {
+			case request.Kind == Challenge && !request.Servers.Has(slowServer):
+				host.vouch(route, request)
+			case request.Kind == Challenge && first >= 0: // it goes ahead of its own host's offers
+				*waiting = slices.Insert(*waiting, first, next)
+			case request.Kind == Challenge || request.Kind == Offer:
+				*waiting = append(*waiting, next)
 			}
 		}
 	}
@@ -122,6 +132,11 @@ func (c *crowd) store(offers float64) {
 	for c.credit >= 1 && len(c.queue) > 0 {
 		next := c.queue[0]
 		c.queue = c.queue[1:]
+		if next.offer.Kind == Challenge {
+			c.credit -= wordCost
+			next.host.vouch(next.route, next.offer)
+			continue
+		}
 		c.credit--
 		c.stored++
 		if c.isStored[next.offer.Item] {

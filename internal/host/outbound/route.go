@@ -35,7 +35,7 @@ type Route struct {
 	openBytes int64     // of those
 
 	// What is still to be written.
-	unwritten    []*request // offers and questions
+	unwritten    []*request // all but resendings
 	resendings   [disperse.Servers]resendQueue
 	lastResentTo int
 	stoppedHosts []int
@@ -64,9 +64,10 @@ type Kind uint8
 
 // The kinds of request.
 const (
-	Offer    Kind = iota // seven receipts for an item
-	Question             // some servers' words on what they hold of an epoch
-	Resend               // one server's shares of some saved batches of an epoch
+	Offer     Kind = iota // seven receipts for an item
+	Question              // some servers' words on what they hold of an epoch
+	Resend                // one server's shares of some saved batches of an epoch
+	Challenge             // one server's word on what it holds of an epoch, for a nonce
 )
 
 // A request is a Request that has not been answered.
@@ -77,6 +78,8 @@ type request struct {
 	size      int64
 	isWritten bool
 	place     *list.Element // of an offer, in Route.offers
+	queued    int64         // of an offer: the bytes that its host had open on the route, with its own
+	inquiry   *inquiry      // of a challenge
 }
 
 func (q *request) isOpen() bool { return q.route.open[q.ID] == q }
@@ -108,6 +111,7 @@ func (o *Outbox) openRequest(r *Route, what Request, size int64, now time.Time) 
 		q.place = r.offers.PushBack(q)
 		r.openBytes += size
 		r.feeds[q.Host].openBytes += size
+		q.queued = r.feeds[q.Host].openBytes
 	}
 	if q.Kind == Resend {
 		queue := &r.resendings[q.Server]

@@ -52,6 +52,7 @@ func (f *Front) haulIn(ctx context.Context, conn *wire.Conn, hauls chan<- *haul)
 	defer close(hauls)
 	reader := offers.NewReader(f.index)
 	var requests []offers.Request
+	seen := map[chain.Hash]chain.Span{}
 	for h := new(haul); ; {
 		frame, err := conn.Receive()
 		if err != nil {
@@ -65,7 +66,7 @@ func (f *Front) haulIn(ctx context.Context, conn *wire.Conn, hauls chan<- *haul)
 			return
 		}
 		for i := range requests {
-			f.addToHaul(h, &requests[i])
+			f.addToHaul(h, &requests[i], seen)
 		}
 		if !conn.Buffered() {
 			select {
@@ -78,11 +79,19 @@ func (f *Front) haulIn(ctx context.Context, conn *wire.Conn, hauls chan<- *haul)
 	}
 }
 
-func (f *Front) addToHaul(h *haul, r *offers.Request) {
+// addToHaul is given the span that the server claims of each checkpoint, when it is asked with
+// a nonce. That reaches to the highest batch which the connection has brought.
+func (f *Front) addToHaul(h *haul, r *offers.Request, seen map[chain.Hash]chain.Span) {
+	if r.Share.Index >= seen[r.CheckpointHash].Indexes.Last {
+		seen[r.CheckpointHash] = chain.Span{Indexes: chain.Range{Last: r.Share.Index}, Tip: r.Hash}
+	}
 	switch {
 	case r.Kind == wire.KindAskHeld:
 		everything := []chain.Range{{First: 0, Last: chain.MaxEpochBatches}}
 		word := chain.Word{Server: uint8(f.index), Time: time.Now().UnixMicro(), Checkpoint: r.CheckpointHash, Indexes: everything}
+		if r.Nonce.Answer() == chain.WordHeldNow {
+			word.SetSpans(r.Nonce, []chain.Span{seen[r.CheckpointHash]})
+		}
 		word.Sign(f.server.Cluster().ID(), f.key)
 		h.words = append(h.words, &wire.Held{ID: r.ID, Word: word})
 	case r.Priority == wire.Backfill:

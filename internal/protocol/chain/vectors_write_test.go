@@ -376,13 +376,20 @@ func (s *scene) wordVectors() []vector {
 		edit(words[2])
 		return vector{Name: name, Expect: expect, Bytes: words[2].Append(nil)}
 	}
+	forNonce := func(name, expect string, edit func(*chain.Word)) vector {
+		w := chain.Word{Server: 9, Time: 1790000100_000000, Checkpoint: s.checkpoint.Hash()}
+		w.SetSpans(chain.WordNonce{1, 2, 3}, []chain.Span{s.checkpoint.Span(), {Indexes: chain.Range{First: 2, Last: 4}, Tip: chain.Hash{4}}})
+		w.Sign(s.Cluster.ID(), key)
+		edit(&w)
+		return vector{Name: name, Expect: expect, Bytes: w.Append(nil)}
+	}
 	return []vector{
 		say("held, with a hole", "ok", key, chain.WordHeld, chain.Range{First: 0, Last: 2}, chain.Range{First: 4, Last: chain.MaxEpochBatches}),
 		say("nothing held", "ok", key, chain.WordHeld),
 		say("over its allowance", "ok", key, chain.WordOverAllowance, chain.Only(3)),
 		otherKind,
 		say("a retired key", "signature", s.retired, chain.WordHeld, chain.Only(0)),
-		say("an unknown kind", "malformed", key, chain.WordOverAllowance+1),
+		say("an unknown kind", "malformed", key, chain.WordHeldNow+1),
 		say("ranges that overlap", "malformed", key, chain.WordHeld, chain.Range{First: 0, Last: 2}, chain.Only(2)),
 		say("a range that runs backwards", "malformed", key, chain.WordHeld, chain.Range{First: 2, Last: 1}),
 		say("an index that no epoch has", "malformed", key, chain.WordHeld, chain.Only(chain.MaxEpochBatches+1)),
@@ -392,6 +399,10 @@ func (s *scene) wordVectors() []vector {
 		oneOfFive("another size, with the same path", "signature", func(w *chain.Word) { w.TreeSize++ }),
 		oneOfFive("a path that is too short", "signature", func(w *chain.Word) { w.Path = w.Path[1:] }),
 		oneOfFive("a tree that is too large", "malformed", func(w *chain.Word) { w.TreeSize = chain.MaxWordsSigned + 1 }),
+		forNonce("held now", "ok", func(*chain.Word) {}),
+		forNonce("another nonce", "signature", func(w *chain.Word) { w.Nonce[0]++ }),
+		forNonce("another last fingerprint", "signature", func(w *chain.Word) { w.Tips[1][0]++ }),
+		forNonce("a span without its last fingerprint", "malformed", func(w *chain.Word) { w.Tips = w.Tips[:1] }),
 	}
 }
 

@@ -20,7 +20,21 @@ const (
 	WordHeld WordKind = iota
 	// WordOverAllowance has the index that the server refused, because its host writes too much (R27).
 	WordOverAllowance
+	// WordHeldNow is WordHeld in answer to a nonce. Each of its ranges is a span, and comes with
+	// its last fingerprint. So it shows which batches were held, and that they were held lately (R36).
+	WordHeldNow
 )
+
+// A WordNonce is what a host draws to ask for a WordHeldNow. With the zero nonce it asks for a WordHeld.
+type WordNonce [16]byte
+
+// Answer returns the kind of word that n asks for.
+func (n WordNonce) Answer() WordKind {
+	if n == (WordNonce{}) {
+		return WordHeld
+	}
+	return WordHeldNow
+}
 
 // MaxWordRanges bounds the ranges of a word. A server that holds more lists the lowest.
 const MaxWordRanges = 64
@@ -45,6 +59,10 @@ type Word struct {
 	Checkpoint Hash
 	Indexes    []Range // in order, and not overlapping
 
+	// Only of a WordHeldNow.
+	Nonce WordNonce
+	Tips  []Hash // one for each range; that of the checkpoint alone is its hash
+
 	TreeSize  uint8
 	Leaf      uint8
 	Path      []Hash
@@ -56,6 +74,31 @@ func (w *Word) Has(index uint32) bool {
 	return slices.ContainsFunc(w.Indexes, func(g Range) bool { return g.Has(index) })
 }
 
+// SetSpans makes w list some spans of its checkpoint, which are in the order of their first
+// indexes, as the answer to a nonce.
+func (w *Word) SetSpans(nonce WordNonce, spans []Span) {
+	w.Kind = nonce.Answer()
+	w.Nonce = nonce
+	w.Indexes = nil
+	w.Tips = nil
+	for i := range spans {
+		span := &spans[i]
+		last := len(w.Indexes) - 1
+		switch {
+		case w.Kind == WordHeld && last >= 0 && span.Indexes.First <= w.Indexes[last].Last+1:
+			w.Indexes[last] = w.Indexes[last].Hull(span.Indexes)
+		case last >= 0 && span.Indexes.First <= w.Indexes[last].Last: // only rivals overlap
+		case len(w.Indexes) == MaxWordRanges:
+			return
+		case w.Kind == WordHeld:
+			w.Indexes = append(w.Indexes, span.Indexes)
+		default:
+			w.Indexes = append(w.Indexes, span.Indexes)
+			w.Tips = append(w.Tips, span.Tip)
+		}
+	}
+}
+
 func (w *Word) appendBody(b []byte) []byte {
 	b = append(b, w.Server)
 	b = codec.I64(b, w.Time)
@@ -64,6 +107,12 @@ func (w *Word) appendBody(b []byte) []byte {
 	b = codec.Uvarint(b, len(w.Indexes))
 	for _, g := range w.Indexes {
 		b = g.Append(b)
+	}
+	if w.Kind == WordHeldNow {
+		b = append(b, w.Nonce[:]...)
+		for _, tip := range w.Tips {
+			b = append(b, tip[:]...)
+		}
 	}
 	return b
 }
@@ -131,7 +180,7 @@ func (w *Word) Append(b []byte) []byte {
 func (w *Word) Read(r *codec.Reader) {
 	w.Server = r.U8(disperse.Servers - 1)
 	w.Time = r.I64()
-	w.Kind = WordKind(r.U8(uint8(WordOverAllowance)))
+	w.Kind = WordKind(r.U8(uint8(WordHeldNow)))
 	r.Fill(w.Checkpoint[:])
 	w.Indexes = make([]Range, r.Count(MaxWordRanges, 8))
 	lowest := uint32(0) // that the next range may have
@@ -142,6 +191,15 @@ func (w *Word) Read(r *codec.Reader) {
 			r.Fail()
 		}
 		lowest = g.Last + 1
+	}
+	w.Nonce = WordNonce{}
+	w.Tips = nil
+	if w.Kind == WordHeldNow {
+		r.Fill(w.Nonce[:])
+		w.Tips = make([]Hash, len(w.Indexes))
+		for i := range w.Tips {
+			r.Fill(w.Tips[i][:])
+		}
 	}
 	w.TreeSize = r.U8(MaxWordsSigned)
 	w.Leaf = r.U8(MaxWordsSigned - 1)
