@@ -27,7 +27,8 @@ func TestAHostGoesDirectAlthoughTheServersAreSlow(t *testing.T) {
 					t.Errorf("after three minutes it has not gone direct, and has offered the servers only %d batches", n.offered[direct])
 				}
 				itsTurn := stalledAfter + furtherRelayTrial + relays*fallBackSpread
-				n.expectNoWaitOver(itsTurn + (winsForChangeover+1)*(save+longestRest))
+				// By then the receipts are stale, and the servers need as long again for their words (R36).
+				n.expectNoWaitOver(itsTurn + (winsForChangeover+1)*(save+longestRest) + save)
 			})
 		}
 	}

@@ -3,7 +3,9 @@ package sim
 import (
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
 // noticeTime is how long a running server may take to notice that a file is gone (R24).
@@ -12,8 +14,8 @@ const noticeTime = 10 * time.Second
 // losses is what the simulator has taken from one server's disk.
 //
 // The promises hold while at most three servers are faulty. A server is faulty
-// while it lies, and from a loss of data until it is refilled (R16). The simulator
-// keeps that count from the disks themselves, and never from what a server says.
+// while it lies, and from a loss of data until it is refilled (R16). That is when
+// its disk has everything again, or when it tells an operator so, whichever is first.
 type losses struct {
 	last         time.Time
 	whileRunning time.Time // the last that came without a stop
@@ -62,7 +64,7 @@ func (n *node) endLossIfRefilled() {
 		return
 	}
 	for _, it := range n.world.record.items {
-		isOwed := it.hasReceiptFrom(n) || !it.savedAt.IsZero()
+		isOwed := it.isOwedBy(n) || !it.savedAt.IsZero()
 		if isOwed && !n.accountsFor(it) {
 			return
 		}
@@ -70,4 +72,35 @@ func (n *node) endLossIfRefilled() {
 	n.losses.unfilled = false
 	n.world.tell("%s is refilled, and no longer counts as a fault", n.name)
 	n.world.saw("a server was refilled")
+}
+
+// watchRefills ends each of n's faults when 'status' would call n whole, since an operator then
+// goes on to the next disk. The receipts that n has not made good by then must never count (R36).
+func (w *world) watchRefills(n *node) {
+	for ; !w.ended; w.sleep(askStateEvery) {
+		w.sleepThroughOutage()
+		if !n.losses.unfilled || n.lie != "" || !n.isOpen() || n.losses.isRecentWhileRunning() {
+			continue
+		}
+		lostAt := n.losses.last
+		status, ok := n.status()
+		isWhole := ok && status.State == chain.Ready && status.BehindEntries == 0 && status.Unsettled == 0 && !status.DiskFull
+		if !isWhole || n.lie != "" || !n.losses.last.Equal(lostAt) {
+			continue
+		}
+		lacking := n.firstLacking(lostAt.Add(quorum.FreshFor))
+		if lacking != nil {
+			w.violated("R36", "%s says that it is whole, and lacks %v, which was saved %v after its loss",
+				n.name, lacking, lacking.savedAt.Sub(lostAt).Round(time.Millisecond))
+		}
+		for _, it := range w.record.items {
+			if it.hasReceiptFrom(n) && !n.accountsFor(it) {
+				it.lapsed = it.lapsed.With(n.index)
+				w.saw("a receipt outlived its disk")
+			}
+		}
+		n.losses.unfilled = false
+		w.tell("%s says that it is whole, and no longer counts as a fault", n.name)
+		w.saw("a server said that it was whole")
+	}
 }

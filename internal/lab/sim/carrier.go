@@ -16,6 +16,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -28,6 +29,7 @@ type carrier struct {
 	writers []*writer
 	emitter *emitter.Emitter // nil unless it is open
 	run     int              // counts its emitters
+	started time.Time        // when the last of those did
 	closing bool             // the emitter is stopping cleanly
 	claimed bool             // by a fault that stops or starts it
 
@@ -97,6 +99,7 @@ func (c *carrier) start() {
 	w, p := c.world, c.startProcess()
 	c.emitter, c.closing = nil, false
 	c.run++
+	c.started = time.Now()
 	c.rekeying = rekeying{}
 	p.afterSync = func(file string) {
 		if strings.HasPrefix(file, spoolDir) {
@@ -315,7 +318,9 @@ func (c *carrier) noteAck(p *process, ack emitter.Ack) {
 		it.checkedByHost = it.checkedByHost.With(ack.Server)
 		signer := w.nodes[ack.Server]
 		wasJudgedAtRelay := ack.Relay != "" && it.hasReceiptFrom(signer)
-		if !wasJudgedAtRelay {
+		if wasJudgedAtRelay {
+			w.checkRelayedReceipt(signer, it)
+		} else {
 			w.noteReceipt(signer, it)
 		}
 	}
@@ -331,7 +336,8 @@ func (c *carrier) noteSaved(p *process, saved emitter.Saved) {
 		return
 	}
 	w.trace.add(c.name, saved.Fingerprint[:])
-	w.checkSave(batch)
+	isOfEarlierRun := !batch.written.After(c.started)
+	w.checkSave(batch, isOfEarlierRun || time.Since(batch.written) >= quorum.FreshFor)
 	s := batch.stream
 	wr := c.writers[slices.IndexFunc(c.writers, func(wr *writer) bool { return wr.stream == s })]
 	for seq := saved.First; seq < saved.First+saved.Count; seq++ {

@@ -6,6 +6,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
 // noteReceipt takes a receipt that an emitter, a relay or a thief has been given, and
@@ -18,6 +19,7 @@ func (w *world) noteReceipt(n *node, it *item) {
 		}
 		w.checkSynced(n, it)
 	}
+	it.lapsed = it.lapsed.Without(n.index)
 	if it.hasReceiptFrom(n) {
 		return
 	}
@@ -48,6 +50,17 @@ func (w *world) checkSynced(n *node, it *item) {
 		n.losses.unfilled = true
 	default:
 		w.violated("R8", "%s gave a receipt for %v, which a power cut would take from it", n.name, it)
+	}
+}
+
+// checkRelayedReceipt is for the moment at which a relay brings a receipt to its host. The server
+// must still have the item, or be one of the three faults, or else have lost it so long ago that the
+// host no longer believes the receipt (R36).
+func (w *world) checkRelayedReceipt(n *node, it *item) {
+	w.saw("a relayed receipt was checked at its host")
+	isTooOldToCount := it.lapsed.Has(n.index) && time.Since(it.receipts[n.index]) >= quorum.FreshFor
+	if !n.isFaulty() && !n.accountsFor(it) && !isTooOldToCount {
+		w.violated("R36", "a relay brought the receipt of %s for %v, which that server lacks although it is no fault", n.name, it)
 	}
 }
 
@@ -86,13 +99,15 @@ func (w *world) checkKeyIsErased(c *carrier, checkpoint *item) {
 // checkSave is P1, at the moment when an emitter says that a batch is saved. Seven
 // servers must have signed for it, and each of them must have synced it or count
 // among the three faults. That leaves four from which it can be rebuilt.
-func (w *world) checkSave(batch *item) {
+//
+// A batch whose receipts may be old is saved by seven words, and those need not be the signers' (R36).
+func (w *world) checkSave(batch *item, mayBeByWords bool) {
 	w.saw("a save was checked")
 	signers, holders, excused := batch.checkedByHost, 0, 0
 	for _, n := range w.nodes {
 		if n.lie == "" && n.accountsFor(batch) {
 			holders++
-		} else if n.isFaulty() && signers.Has(n.index) {
+		} else if n.isFaulty() && (signers.Has(n.index) || mayBeByWords) {
 			excused++
 		}
 	}
@@ -116,7 +131,7 @@ func (w *world) checkReceiptsSurvive(n *node) {
 	}
 	w.saw("a disk was searched for all that it had signed for")
 	for _, it := range w.record.items {
-		if it.hasReceiptFrom(n) && !n.accountsFor(it) {
+		if it.isOwedBy(n) && !n.accountsFor(it) {
 			w.violated("P1", "%s gave a receipt for %v, and no longer has it", n.name, it)
 		}
 	}

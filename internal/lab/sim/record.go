@@ -37,6 +37,8 @@ type item struct {
 	savedAt  time.Time                   // when an emitter reported it
 
 	checkedByHost disperse.Set // the servers whose receipts an emitter has checked
+	// lapsed has the servers that have lost it since they last signed for it, and are no longer faults.
+	lapsed disperse.Set
 }
 
 func (it *item) isCheckpoint() bool { return it.opening == it }
@@ -50,6 +52,9 @@ func (it *item) String() string {
 
 // hasReceiptFrom reports whether anyone has seen a receipt of n's for it.
 func (it *item) hasReceiptFrom(n *node) bool { return !it.receipts[n.index].IsZero() }
+
+// isOwedBy reports whether n has given a receipt for it that has not lapsed.
+func (it *item) isOwedBy(n *node) bool { return it.hasReceiptFrom(n) && !it.lapsed.Has(n.index) }
 
 // isRivalOf reports whether two items cannot be in one stream (R9). It is written
 // apart from the product's own test, which it is there to check.

@@ -158,11 +158,14 @@ def statements(case, result):
 
 def words(case, result):
     def read_word(r):
-        server, _, _, _ = r.uint(1, high=9), r.time(), r.uint(1, high=1), r.take(32)
+        server, _, kind, _ = r.uint(1, high=9), r.time(), r.uint(1, high=2), r.take(32)
         lowest = 0
-        for first, last in r.list(lambda r: (r.uint(4), r.uint(4, high=8192)), 64):
+        ranges = r.list(lambda r: (r.uint(4), r.uint(4, high=8192)), 64)
+        for first, last in ranges:
             require(lowest <= first <= last, "the ranges are out of order")
             lowest = last + 1
+        if kind == 2:
+            r.take(16 + 32 * len(ranges))  # the nonce, and each range's last fingerprint
         body = r.since(0)
         size, leaf = r.uint(1, high=64), r.uint(1, high=63)
         path = r.list(lambda r: r.take(32), 6)

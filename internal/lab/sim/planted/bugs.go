@@ -13,6 +13,12 @@ var inTheEmitter = []Bug{
 	{"six-receipts", "an emitter takes six receipts for a save", []Edit{{
 		`t.receipts.Len() >= disperse.Quorum`,
 		`t.receipts.Len() >= disperse.Quorum-1`}}},
+	{"stale-receipt-counted", "a host counts receipts however old they are", []Edit{{
+		`suffice := h.receiptsSuffice(it, now)`,
+		`suffice := true`}}},
+	{"no-probation", "a server with a new disk is whole while a host may still count its old receipts", []Edit{{
+		`o.lapsedAt = o.repairer.uptime() + o.repairer.probation`,
+		`o.lapsedAt = o.repairer.uptime()`}}},
 	{"spool-not-synced", "an emitter sends what its spool has not synced", []Edit{{
 		`a.prewriteAhead(len(group)) return a.file.Sync()`,
 		`a.prewriteAhead(len(group)); return nil`}}},

@@ -1,0 +1,171 @@
+package outbound
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+)
+
+// withStaleBatch returns a rig whose routes are connected, and a batch whose receipts have just
+// come too late by the main route.
+func withStaleBatch(t *testing.T, relays int) (*rig, *Item) {
+	r := newRig(t, 1, relays)
+	for route := range r.box.routes() {
+		r.box.Connected(route)
+	}
+	r.open(0, 2)
+	for route := range r.box.routes() {
+		r.save(route, r.requests(route)...)
+	}
+	r.settled = nil
+	it := r.batch(0, 1000)
+	offers := r.requests(r.box.main)
+	it.firstOfferedAt = r.now.Add(-quorum.FreshFor)
+	r.save(r.box.main, offers...)
+	r.expectSaved()
+	return r, it
+}
+
+func ofKind(kind Kind, requests []Request) []Request {
+	return slices.DeleteFunc(slices.Clone(requests), func(request Request) bool { return request.Kind != kind })
+}
+
+// answer has the given servers say that they hold the epoch up to last, which may be nil.
+func (r *rig) answer(route *Route, requests []Request, servers disperse.Set, last *Item) {
+	for _, challenge := range ofKind(Challenge, requests) {
+		if challenge.Servers&servers != 0 {
+			r.box.Held(route, challenge.ID, []chain.Word{wordFor(challenge, last)}, r.now)
+			r.review()
+		}
+	}
+}
+
+// R36.
+func TestReceiptsSufficeOnlySoonAfterTheFirstOffer(t *testing.T) {
+	t.Parallel()
+	for took, isSaved := range map[time.Duration]bool{quorum.FreshFor - time.Millisecond: true, quorum.FreshFor: false} {
+		r := newRig(t, 1, 0)
+		r.open(0, 2)
+		offer := r.requests(r.box.main)[0]
+
+		// A relay could answer a second offer with the receipts of the first.
+		r.pass(took / 2)
+		r.box.Failed(r.box.main, offer.ID, r.now)
+		r.review()
+		r.pass(took / 2)
+		r.save(r.box.main, r.requests(r.box.main)...)
+		if (len(r.settled) == 1) != isSaved {
+			t.Errorf("after %v, %d items are saved", took, len(r.settled))
+		}
+	}
+}
+
+// R36. Nothing says when an earlier run let it out.
+func TestWhatAnEarlierRunLeftIsSavedOnlyBySevenWords(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 0)
+	items := []*Item{r.checkpoint(0, 1), r.batch(0, 1000), r.batch(0, 1000)}
+	r.save(r.box.main, r.requests(r.box.main)...)
+	challenges := r.requests(r.box.main)
+	r.answer(r.box.main, challenges, firstSeven.Without(0), items[2])
+	r.expectSaved()
+	r.answer(r.box.main, challenges, disperse.Set(0).With(9), items[1])
+	r.expectSaved(items[:2]...)
+	r.answer(r.box.main, challenges, disperse.Set(0).With(0), items[2])
+	r.expectSaved(items...)
+	if len(r.settled[0].Receipts) != disperse.Quorum {
+		t.Errorf("the checkpoint has %d receipts", len(r.settled[0].Receipts))
+	}
+}
+
+// R36.
+func TestOnlyAFreshWordOnTheVeryBatchIsTheSeventh(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(*rig, *chain.Word){
+		"another nonce":      func(_ *rig, w *chain.Word) { w.Nonce[0]++ },
+		"no nonce":           func(_ *rig, w *chain.Word) { w.Kind = chain.WordHeld },
+		"another checkpoint": func(_ *rig, w *chain.Word) { w.Checkpoint[0]++ },
+		"a rival":            func(_ *rig, w *chain.Word) { w.Tips[0][0]++ },
+		"a longer chain":     func(_ *rig, w *chain.Word) { w.Indexes[0].Last++ },
+		"one of the six":     func(_ *rig, w *chain.Word) { w.Server = 1 },
+		"too late":           func(r *rig, _ *chain.Word) { r.now = r.now.Add(quorum.FreshFor) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, it := withStaleBatch(t, 0)
+			challenges := r.requests(r.box.main)
+			r.answer(r.box.main, challenges, firstSeven.Without(0), it)
+			word := wordFor(challenges[0], it)
+			spoil(r, &word)
+			r.box.Held(r.box.main, challenges[0].ID, []chain.Word{word}, r.now)
+			r.review()
+			r.expectSaved()
+		})
+	}
+}
+
+// R36.
+func TestWordsGrowStaleToo(t *testing.T) {
+	t.Parallel()
+	r, it := withStaleBatch(t, 0)
+	r.answer(r.box.main, r.requests(r.box.main), disperse.Set(0).With(0), it)
+	r.pass(quorum.FreshFor + challengeSpacing)
+	challenges := r.requests(r.box.main)
+	r.answer(r.box.main, challenges, firstSeven.Without(0), it)
+	r.expectSaved()
+	r.answer(r.box.main, challenges, disperse.Set(0).With(0), it)
+	r.expectSaved(it)
+}
+
+// R29. The main relay gives a batch to three liars and four others, and the liars then deny it.
+func TestABatchThatTooFewHoldGoesAgainByBothRoutes(t *testing.T) {
+	t.Parallel()
+	r, it := withStaleBatch(t, 2)
+	main, spare := r.box.main, r.box.spare
+	challenges := r.requests(main)
+	r.answer(main, challenges, firstSeven>>disperse.Liars, it)
+	r.answer(main, challenges, disperse.Everyone, nil)
+	r.pass(firstOfferAgainAfter + reviewProvingEvery)
+	r.expectOffers(ofKind(Offer, r.requests(main)), it)
+	bySpare := r.requests(spare)
+	r.expectOffers(ofKind(Offer, bySpare), it)
+	r.answer(spare, bySpare, disperse.Everyone, it)
+	r.expectSaved(it)
+}
+
+// R36.
+func TestOffersMakeWayForChallengesThatCameTooLate(t *testing.T) {
+	t.Parallel()
+	r, it := withStaleBatch(t, 0)
+	r.requests(r.box.main)
+	r.pass(quorum.FreshFor + reviewProvingEvery)
+	next := r.batch(0, 1000)
+	requests := r.requests(r.box.main)
+	r.expectOffers(ofKind(Offer, requests))
+	r.answer(r.box.main, requests, firstSeven, it)
+	r.expectSaved(it)
+	r.pass(hostsSpacing)
+	r.expectOffers(ofKind(Offer, r.requests(r.box.main)), next)
+}
+
+// R36.
+func TestARouteIsGivenOnlyWhatItCanCarryInTime(t *testing.T) {
+	t.Parallel()
+	const size, eachTakes = 16 << 10, 500 * time.Millisecond
+	r := newRig(t, 1, 0)
+	r.open(0, 2)
+	for range 200 {
+		r.batch(0, size)
+	}
+	for open := r.requests(r.box.main); len(open) > 0; open = open[1:] {
+		r.pass(eachTakes)
+		r.save(r.box.main, open[0])
+		open = append(open, ofKind(Offer, r.requests(r.box.main))...)
+	}
+	if len(r.settled) != 201 {
+		t.Errorf("the receipts of only %d items have come in time", len(r.settled))
+	}
+}
