@@ -14,9 +14,11 @@ import (
 	"github.com/spf13/pflag"
 )
 
-// overridable are the flags of which the last one wins, so that a script can put its own after a
-// wrapper's. They say where a command starts and how long it waits, and never what it acts on.
-var overridable = map[string]bool{"cluster": true, "timeout": true}
+// isOverridable reports whether a flag's last value wins, so that a script can put its own after a
+// wrapper's. Such flags say where a command starts and how long it waits, and never what it acts on.
+func isOverridable(flag *pflag.Flag) bool {
+	return flag.Name == "cluster" || flag.Value.Type() == "duration"
+}
 
 // refuseRepeatedFlags fails if a flag that takes one value was given two. The last would win
 // without a word, and "hold --hosts a --hosts b" would let a's entries expire.
@@ -32,7 +34,7 @@ func refuseRepeatedFlags(cmd *cobra.Command, args []string) error {
 	return flags.ParseAll(args, func(flag *pflag.Flag, value string) error {
 		_, addsUp := flag.Value.(pflag.SliceValue)
 		earlier, isRepeated := given[flag.Name]
-		if isRepeated && !addsUp && !overridable[flag.Name] && earlier != value {
+		if isRepeated && !addsUp && !isOverridable(flag) && earlier != value {
 			return fmt.Errorf("--%s takes one value, and was given %q and %q: choose one, or run the command for each", flag.Name, earlier, value)
 		}
 		given[flag.Name] = value
