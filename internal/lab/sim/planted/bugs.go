@@ -111,8 +111,8 @@ var inExpiry = []Bug{
 		`if hold.Covers(stream.Host) { w.holds = append(w.holds, hold)`,
 		`if false { w.holds = append(w.holds, hold)`}}},
 	{"cut-not-synced", "a server deletes before it has synced the cut", []Edit{{
-		`if err := s.writeCuts(all); err != nil {`,
-		`if err := s.writeCuts(all[:0]); err != nil {`}}},
+		`err := s.writeCuts(all)`,
+		`err := s.writeCuts(all[:0])`}}},
 	{"cut-not-spread", "a server that was wiped does not take the cuts from its peers", []Edit{{
 		`err := holder.TakeCuts(f.peer, part.Cuts)`,
 		`err := holder.TakeCuts(f.peer, nil)`}, {
