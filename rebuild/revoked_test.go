@@ -3,6 +3,7 @@ package rebuild
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -81,4 +82,23 @@ func TestAllSevenReceiptsMustComeBeforeTheWindow(t *testing.T) {
 
 	old.runLives(t, times(begun+1500, young.Now-1), young).is(t, "open; valid 2-5; open-end 7")
 	old.runLives(t, times(begun+2500, young.Now-1), young).is(t, "intact; valid 3-5")
+}
+
+// The investigator's cluster file revokes a host, and no server has that file yet. All ten are
+// honest, and would still take the batch that is on its way, so its entries are no gap.
+func TestARevocationThatNoServerHasMakesNoGap(t *testing.T) {
+	w, listeners := listen(t)
+	s := newScript(w, "web-1")
+	s.Now = time.Now().Add(-time.Minute).UnixMicro()
+	s.begin().ahead(0, chain.More).ahead(0, chain.More).ahead(0, chain.More)
+	batches := s.epochs[0].batches
+	s.epochs[0].batches = []*chain.Batch{batches[0], batches[2]}
+
+	atTheServers := w.Cluster
+	s.revoke(t, firstLife)
+	v := s.serve(t, atTheServers, listeners)
+	v.awaitReady(t)
+	if o := v.outcome(t, Request{}, nil); o.Verdict == Damaged {
+		t.Errorf("an honest host is %s", o)
+	}
 }

@@ -44,7 +44,7 @@ func TestAHoleIsAGapOnceAnythingShowsThatItWasSaved(t *testing.T) {
 		"a later checkpoint is saved": {
 			func(s *script) { s.begin().ahead(1, chain.More) }, lost + "; open-end 10; open-end 13"},
 		"the life is revoked": {
-			func(s *script) { s.ahead(0, chain.More).revoke(t, firstLife) }, lost + "; open-end 13"},
+			func(s *script) { s.ahead(0, chain.More).revoke(t, firstLife) }, "open; valid 1-3 7-12; open-end 4; open-end 13"},
 		"a thief takes it back": {
 			func(s *script) { s.ahead(3, chain.More).ahead(0, chain.More) }, "damaged; valid 1-3 7-15; gap 4-6; open-end 16"},
 	} {
@@ -59,23 +59,24 @@ func TestAHoleIsAGapOnceAnythingShowsThatItWasSaved(t *testing.T) {
 	s.without(at(1, 2)).run(t, chain.Whole, s.lastSaved()).is(t, "damaged; valid 1-3 7-9; gap 4-6; open-end 10")
 }
 
-// The investigator has the revocation, and so has the rebuild. A host saves on until four honest servers have it.
-func TestARevocationMakesAGapOnlyOnceSevenServersHaveIt(t *testing.T) {
-	const open = "open; valid 1-3 7-9; open-end 4; open-end 10"
-	for name, c := range map[string]struct {
-		stale disperse.Set
-		want  string
-	}{
-		"it is not published": {disperse.Everyone, open},
-		"six servers have it": {0b1111, open},
-		"seven have it":       {0b111, "damaged; valid 1-3 7-9; gap 4-6; open-end 10"},
+// Four honest servers have the revocation, and one of them gave its receipt for batch 2 before that. Three
+// liars say that they have it too, and hide the batch. With their receipts and those of the three
+// servers that have yet to hear of the order, the host saves it after the rebuild.
+func TestARevocationMakesNoGapOfWhatWasNeverSaved(t *testing.T) {
+	for name, stale := range map[string]disperse.Set{
+		"it is not published": disperse.Everyone,
+		"six servers have it": 0b1111,
+		"seven have it":       0b111,
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := burst(t)
-			s.stale = c.stale
+			s.stale = stale
 			s.oldFile = s.World.Cluster.Digest()
 			s.revoke(t, firstLife)
-			s.without(at(1, 2)).run(t, chain.Whole, nil).is(t, c.want)
+			o := s.without(at(1, 2)).run(t, chain.Whole, nil).is(t, "open; valid 1-3 7-9; open-end 4; open-end 10")
+			if hole := o.Findings[0]; hole.LastMissing() != 6 {
+				t.Errorf("the hole is %+v", hole)
+			}
 		})
 	}
 }
@@ -109,7 +110,7 @@ func TestALowHorizonCannotMakeALossOpen(t *testing.T) {
 		"a later epoch says so": {
 			func(s *script) { s.begin().ahead(1, chain.More) }, lacking + "; open-end 10; open-end 13"},
 		"the life is revoked": {
-			func(s *script) { s.ahead(0, chain.Stop).revoke(t, firstLife) }, "damaged; valid 1-3 7-12; gap 4-6"},
+			func(s *script) { s.ahead(0, chain.Stop).revoke(t, firstLife) }, lacking},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := burst(t)

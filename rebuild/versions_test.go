@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
@@ -77,4 +78,30 @@ func TestAJoinDoesNotLetRetiredKeysMakeARivalLookSaved(t *testing.T) {
 	check(t, joined.Sign(running.Authority))
 	running.Cluster = joined
 	host.with(thief).run(t, chain.Whole, nil).is(t, "damaged; valid 1-12; inserted 7-12; 6 apart")
+}
+
+// A window begins with an epoch that names the new keys. The thief's receipts file, which retired
+// keys have signed, names a rival of it, and his next epoch names the old cluster file.
+func TestAWindowTakesItsVersionFromItsFirstEpoch(t *testing.T) {
+	t.Parallel()
+	retired := fixture.New()
+	running := rekeyed(t, retired)
+	host := newScript(running, "web-1").dated(chain.Turn)
+	thief := host.thief()
+	thief.World = retired
+	forged := thief.dated(chain.Turn).lastSaved()
+
+	host.dated(chain.Turn)
+	host.World = retired
+	host.dated(chain.Stop)
+	host.World = running
+
+	window := numbers(13, 18)
+	fromTheStart := host.run(t, window, forged).is(t, "intact; valid 13-18")
+	fromTheMiddle := host.without(at(1, 0)).run(t, window, forged).is(t, "intact; valid 13-18")
+	for _, e := range slices.Concat(fromTheStart.valid, fromTheMiddle.valid) {
+		if !e.Witnessed.IsZero() {
+			t.Errorf("entry %d passes as witnessed", e.Seq)
+		}
+	}
 }

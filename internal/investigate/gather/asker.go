@@ -3,6 +3,7 @@ package gather
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/fetch"
@@ -27,10 +28,15 @@ func (a *asker) ask(ctx context.Context, server int, part wire.Part, each func(w
 
 // askForList is ask for a statement or for outlines. Every server is asked for those about
 // every host, so liars could otherwise fill the link with them from the first host to the last.
-func (a *asker) askForList(ctx context.Context, server int, part wire.Part, each func(wire.Frame) error) error {
+// All of the answer beyond freeBytes is charged to the server.
+func (a *asker) askForList(ctx context.Context, server int, part wire.Part, freeBytes int64, each func(wire.Frame) error) error {
 	health := a.health
 	request := a.request(server, part, each)
-	request.Meter = func(bytes int64) error { return health.standing.chargeListBytes(&health.charge, server, bytes) }
+	var received atomic.Int64
+	request.Meter = func(bytes int64) error {
+		beyondFree := max(received.Add(bytes)-freeBytes, 0)
+		return health.standing.chargeListBytes(&health.charge, server, min(bytes, beyondFree))
+	}
 	if err := request.Meter(0); err != nil {
 		return err
 	}

@@ -109,7 +109,7 @@ func (l *lifeReader) list(ctx context.Context, p *page, server int, epochs chain
 
 func (l *lifeReader) receiveListing(ctx context.Context, server int, epochs chain.Range, width int, into *listing) error {
 	brokenOff := false
-	err := l.asker.askForList(ctx, server, &wire.AskOutlines{Stream: l.stream, Epochs: epochs}, func(f wire.Frame) error {
+	err := l.asker.askForList(ctx, server, &wire.AskOutlines{Stream: l.stream, Epochs: epochs}, 0, func(f wire.Frame) error {
 		var m wire.Listed
 		if err := f.Decode(&m); err != nil {
 			return err

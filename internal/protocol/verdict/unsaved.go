@@ -6,7 +6,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
-	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // This file tells a loss from what has not arrived yet (R35).
@@ -39,21 +38,6 @@ func horizonOf(statements *[disperse.Servers]*chain.Statement, life uint32) chai
 	}
 	slices.SortFunc(heads[:], chain.Position.Compare)
 	return heads[disperse.Servers-disperse.Needed]
-}
-
-// sevenObey reports whether seven servers say that they have a cluster file in force. Four of them
-// are honest, and refuse every life that it revokes, so the other six can save nothing of those.
-//
-// A statement names its file by a digest, and nothing says which revocations an earlier file
-// had. So only this very file counts.
-func sevenObey(statements *[disperse.Servers]*chain.Statement, file *trust.Cluster) bool {
-	obeying := 0
-	for _, s := range statements {
-		if s != nil && s.ClusterDigest == file.Digest() {
-			obeying++
-		}
-	}
-	return obeying >= disperse.Quorum
 }
 
 // A shortfall is something missing that may still be on its way.
@@ -160,16 +144,14 @@ func (l *lifeFold) noteSaved(e *proof.SignedEpoch) {
 	}
 }
 
-// reportShortfalls reports what is still held back at the end of a life. A life can save
-// nothing more once the servers have its revocation, so what it had not saved by then is lost.
+// reportShortfalls reports what is still held back at the end of a life.
+//
+// That the life is revoked makes no difference. The servers may not have the order yet, and receipts
+// that they gave before it still count. So nothing shows that the hole could no longer be saved
+// when the servers denied it. And what a host never saved was never promised.
 func (l *lifeFold) reportShortfalls() {
-	_, isRevoked := l.params.Cluster.RevokedSince(l.params.Question.Host, l.number, l.enrollment)
 	for _, s := range l.shortfalls {
-		if isRevoked && l.fileWasObeyed {
-			l.outcome.findings.add(s.damage)
-		} else {
-			l.outcome.findings.add(l.judgeBeyondHorizon(&s))
-		}
+		l.outcome.findings.add(l.judgeBeyondHorizon(&s))
 	}
 	l.shortfalls = nil
 }

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"math"
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -22,6 +23,23 @@ func dropRetiredKeys(e *proof.SignedEpoch, version uint32) {
 	for _, br := range e.Branches {
 		br.Receipts = br.Receipts.FromVersion(version)
 	}
+}
+
+// takeFirstVersion takes the first epoch that is read of a life.
+//
+// A rebuild of a window may begin in the middle. It has then made sure that no earlier checkpoint
+// retires a key which counts under this epoch's version. So that version stands for all of theirs,
+// whether or not the epoch is accepted: a thief could have it rejected by a forged receipts file.
+func (l *lifeFold) takeFirstVersion(e *proof.SignedEpoch) {
+	hasLeftEdge := l.window.From > 0 || l.params.timeWindow().HasSince
+	if !hasLeftEdge {
+		return
+	}
+	lowest := uint32(math.MaxUint32)
+	for _, br := range e.Branches {
+		lowest = min(lowest, br.Checkpoint.ClusterVersion)
+	}
+	l.raiseVersion(lowest)
 }
 
 // raiseVersion takes the version that an accepted checkpoint names. The host's last

@@ -1,4 +1,4 @@
-//go:build pending
+//go:build slow
 
 package gather
 

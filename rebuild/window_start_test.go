@@ -1,5 +1,3 @@
-//go:build pending
-
 package rebuild
 
 import (
@@ -23,7 +21,8 @@ import (
 // is on its way: that has reached only some of them.
 type spread struct {
 	*script
-	reached map[chain.Position]disperse.Set
+	reached      map[chain.Position]disperse.Set
+	receiptsFile []*chain.LastSaved // which the investigator has
 
 	withholding disperse.Set // list what is on its way, and give none of it
 	denying     disperse.Set // hold and give all, but state that nothing reaches the window
@@ -146,7 +145,7 @@ func (s *spread) ask(t *testing.T, window chain.Window, isAudit bool) *outcome {
 	synctest.Test(t, func(t *testing.T) {
 		g := gather.New(s, DefaultPatience)
 		defer g.Close()
-		r := &run{each: o.each, isAudit: isAudit, params: verdict.Parameters{Grant: s.grant, Now: s.Now}}
+		r := &run{each: o.each, isAudit: isAudit, params: verdict.Parameters{Grant: s.grant, Now: s.Now, LastSaved: s.receiptsFile}}
 		job := gather.Job{Host: "web-1", Window: window, HeadersOnly: isAudit, Among: 1, Expect: r.expect}
 		heard, err := g.Run(t.Context(), job, unhurried{r})
 		check(t, err)
@@ -200,5 +199,18 @@ func TestAWindowThatBeginsInWhatIsOnItsWayIsNotDamaged(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Three liars and one honest server list the checkpoint of epoch 3, and none of them shows it. The
+// host's receipts are for epoch 2, which all ten hold, so it must be read and not called truncated.
+func TestAWindowWhoseFirstEpochNobodyShowsIsNotDamaged(t *testing.T) {
+	s := host(t).dated(chain.Turn).dated(chain.Turn)
+	receipts := s.lastSaved()
+	s.begin()
+	servers := &spread{script: s, receiptsFile: receipts, withholding: 0b111, failing: 0b1000}
+	servers.reached = map[chain.Position]disperse.Set{at(3, 0): 0b1111}
+	if o := servers.ask(t, times(s.Now+1, math.MaxInt64), false); o.Verdict == Damaged {
+		t.Errorf("an honest host is %s", o)
 	}
 }

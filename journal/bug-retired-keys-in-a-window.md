@@ -1,0 +1,19 @@
+# In a window, retired keys forge a date or a fork
+
+Fixed.
+
+**How it showed.** A thief with three liars and one retired server key got his entries `intact` in a window, witnessed a year before they were written. With four retired keys
+the host's saved entries became a fork. A rebuild of the whole life was right in both cases, and `verify` agreed with the wrong answers.
+
+**Cause.** Receipts count under the highest version of the cluster file that the life has named. A window knew only the epochs that it read, and in those the thief chose the version.
+
+**Fix.** If any key has been retired since the version of a window's first epoch, the rebuild first reads all earlier checkpoints, as an audit does. If one of them had left such a key
+behind, it reads the life from its start. The fold then takes the version from the first epoch whether or not it accepts that epoch, since a forged receipts file could have it rejected.
+`verify` and the Python verifier do the same.
+
+**Cost.** After a re-keying, a window over older data costs as much more as an audit of the life up to there, until those data expire. No further secret is read, and the evidence does not grow.
+That no earlier checkpoint names a newer file is the word of the investigator who signs the evidence.
+
+**What remains.** A life of which no honest epoch is left has no version to go by. The [threat model](../docs/threat-model.md#how-servers-are-counted) says so.
+
+**Tests.** `TestRetiredKeysCountForNothingInAWindow` in `test/attack`, and `TestAWindowTakesItsVersionFromItsFirstEpoch` in `rebuild`.
