@@ -39,6 +39,7 @@ const (
 	recordEnd
 	recordCut
 	recordClusterFile
+	recordSignedEnd
 )
 
 // ErrEvidence means that evidence is not as its investigator signed it, or holds

@@ -53,7 +53,7 @@ const (
 	Gap         = verdict.Gap         // no server has these entries, and something later is proven
 	Altered     = verdict.Altered     // what is there in their place does not pass
 	Inserted    = verdict.Inserted    // signed entries claim numbers that are not theirs
-	Truncated   = verdict.Truncated   // receipts show that they were saved, and nothing later is proven
+	Truncated   = verdict.Truncated   // receipts or headers show that they were saved, and nothing later is proven
 	Fork        = verdict.Fork        // two signed versions, and no receipts to choose between them
 	Purged      = verdict.Purged      // the authority had the servers drop the rest of the life, from First on
 	Unavailable = verdict.Unavailable // servers that are silent or behind could still supply them

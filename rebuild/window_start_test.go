@@ -27,6 +27,10 @@ type spread struct {
 	withholding disperse.Set // list what is on its way, and give none of it
 	denying     disperse.Set // hold and give all, but state that nothing reaches the window
 	failing     disperse.Set // are honest, and go down once they have given their outlines
+
+	lastThreeTake   time.Duration // for each answer, beyond what the others do
+	allArrivesAfter time.Duration // if it is not zero, all ten hold everything from then on
+	began           time.Time
 }
 
 func (s *spread) Cluster() *trust.Cluster              { return s.World.Cluster }
@@ -35,6 +39,9 @@ func (s *spread) LearnFile(context.Context, int) error { return nil }
 
 func (s *spread) Ask(_ context.Context, server int, question wire.Message, each func(wire.Frame) error) error {
 	time.Sleep(time.Duration(server+1) * time.Microsecond) // they answer in order
+	if server >= disperse.Quorum && s.lastThreeTake > 0 {
+		time.Sleep(s.lastThreeTake)
+	}
 	send := func(m wire.Message) error { return each(wire.Frame{Kind: m.Kind(), Body: m.Append(nil)}) }
 	return question.(*wire.AskParts).AnswerInOrder(send, func(part wire.Part) error {
 		switch q := part.(type) {
@@ -58,7 +65,8 @@ func (s *spread) Ask(_ context.Context, server int, question wire.Message, each 
 
 func (s *spread) holds(server int, p chain.Position) bool {
 	holders, isOnItsWay := s.reached[p]
-	return !isOnItsWay || holders.Has(server)
+	hasArrived := s.allArrivesAfter > 0 && time.Since(s.began) > s.allArrivesAfter
+	return !isOnItsWay || hasArrived || holders.Has(server)
 }
 
 func (s *spread) outlines(server int) (outlines []chain.Outline) {
@@ -143,10 +151,15 @@ func (u unhurried) Begin(cluster *trust.Cluster, question chain.Question) error 
 func (s *spread) ask(t *testing.T, window chain.Window, isAudit bool) *outcome {
 	o := new(outcome)
 	synctest.Test(t, func(t *testing.T) {
+		s.began = time.Now()
+		defer time.Sleep(time.Second) // for the answers that nobody waited for
 		g := gather.New(s, DefaultPatience)
 		defer g.Close()
 		r := &run{each: o.each, isAudit: isAudit, params: verdict.Parameters{Grant: s.grant, Now: s.Now, LastSaved: s.receiptsFile}}
 		job := gather.Job{Host: "web-1", Window: window, HeadersOnly: isAudit, Among: 1, Expect: r.expect}
+		if !isAudit {
+			r.key, r.req.Evidence, job.KeepCiphertext = s.key, &o.evidence, true
+		}
 		heard, err := g.Run(t.Context(), job, unhurried{r})
 		check(t, err)
 		o.Report, err = r.finish(heard)

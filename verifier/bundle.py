@@ -6,7 +6,7 @@ from recording import seen_at
 from trust import Cluster, Cut, Grant, Statement, read_question, read_receipts, rising, witnessed_time
 
 MAGIC = b"shardwitness/1 evidence\n"
-BRIEF, STATEMENT, DOSSIER, BLANK, END, CUT, FURTHER_FILE = 1, 2, 3, 4, 5, 6, 7
+BRIEF, STATEMENT, DOSSIER, BLANK, END, CUT, FURTHER_FILE, SIGNED_END = 1, 2, 3, 4, 5, 6, 7, 8
 ABSENT, DOUBTFUL, SPOILED, AWAITED = 1, 2, 3, 4
 
 
@@ -148,6 +148,10 @@ class Dossier:
             br.check(cluster)
 
 
+class SignedEnd(Dossier):
+    """A checkpoint with some headers, which a server showed before any life was read."""
+
+
 class Blank:
     """Epochs in which nothing signed was found."""
 
@@ -157,7 +161,7 @@ class Blank:
 
 
 class Bundle:
-    """Checks the brief at once. Iterating gives the further cluster files, statements, dossiers and blanks,
+    """Checks the brief at once. Iterating gives the further cluster files, statements, signed ends, dossiers and blanks,
     each after its checks, and the cuts, whose signatures are checked when they are taken.
 
     `heard` is set once the last record has passed.
@@ -223,6 +227,13 @@ class Bundle:
                 cut = whole(Cut, body)
                 require(cut.host == question.host, "it holds the cut of another host")
                 yield cut
+                continue
+            if kind == SIGNED_END:
+                end = whole(SignedEnd, body)
+                require(not life and self.brief.asks_for(end.life), "a signed end comes too late, or was not asked for")
+                require(all(br.lack for br in end.branches), "a signed end has a secret")
+                end.check(cluster, question.host)
+                yield end
                 continue
             require(kind in (DOSSIER, BLANK), f"a record of kind {kind} is out of place")
             item = whole(Dossier if kind == DOSSIER else Blank, body)

@@ -12,7 +12,7 @@ import re
 import sys
 from datetime import datetime, timedelta
 
-from bundle import Bundle, Dossier
+from bundle import Bundle, Dossier, SignedEnd
 from disclosure import Disclosures
 from life import Life, settle_revoked
 from notation import QUORUM, THRESHOLD, Refused, require
@@ -32,6 +32,7 @@ class Case:
         self.orders, self.order_versions = [], {}  # the purges, and by enrollment the version of the file that each is from
         self.statements = {}  # by server
         self.cuts = {}  # the highest of each life
+        self.signed_ends = {}  # their branches, by life
         self.disclosures = Disclosures()
         self.latest = 0  # the life of the last dossier
         self.lives, self.findings, self.entries = {}, [], 0
@@ -105,6 +106,9 @@ class Case:
             if isinstance(item, Cluster):
                 self.take_orders(item, life)
                 continue
+            if isinstance(item, SignedEnd):
+                self.signed_ends.setdefault(item.life, []).extend(item.branches)
+                continue
             if isinstance(item, Statement):
                 self.take_statement(item)
             elif isinstance(item, Cut):
@@ -135,7 +139,7 @@ class Case:
             self.add("unavailable", 0, 0)
         named = {number for s in self.statements.values() for number in s.lives}
         named |= {r.checkpoint.enrollment.life for r in self.brief.last_saved}
-        named |= {p.life for p in self.orders} | set(self.cuts)
+        named |= {p.life for p in self.orders} | set(self.cuts) | set(self.signed_ends)
         named |= set(range(1, min(self.latest, 4096) + 1))
         for number in sorted(filter(self.brief.asks_for, named - self.lives.keys())):
             life = Life(self, number)

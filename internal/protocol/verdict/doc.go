@@ -14,6 +14,7 @@
 //	holes.go              R20        what lies between the place and the next proven thing
 //	unsaved.go            R35        whether that is lost, or has not arrived yet
 //	ends.go               R22        whether an epoch, or a life, has a proven end
+//	tail.go               R35        how much had been saved after the last proven thing
 //	entries.go, edges.go  R19, R23   which entries are passed on, and a window's edges
 //	recording.go          R25        when the host was not recording
 //	source.go             R25        trouble with its inputs

@@ -46,7 +46,7 @@ const (
 	Gap         Kind = "gap"         // no server has these entries, and something later is proven
 	Altered     Kind = "altered"     // what is there in their place does not pass
 	Inserted    Kind = "inserted"    // signed entries claim numbers that are not theirs
-	Truncated   Kind = "truncated"   // receipts show that they were saved, and nothing later is proven
+	Truncated   Kind = "truncated"   // receipts or headers show that they were saved, and nothing later is proven
 	Fork        Kind = "fork"        // two signed versions, and no receipts to choose between them
 	Purged      Kind = "purged"      // the authority had the servers drop the rest of the life, from First on
 	Unavailable Kind = "unavailable" // servers that are silent or behind could still supply them

@@ -125,11 +125,14 @@ func (l *lifeFold) reportMissing(missing piece, proven chain.Position) {
 	}
 }
 
-// wasSaved reports whether the epochs so far, or the host's receipts, show a position to have been saved.
+// wasSaved reports whether the epochs so far, the host's receipts or a signed end show a position to have been saved.
 func (l *lifeFold) wasSaved(at chain.Position) bool {
 	saved := l.savedThrough
 	for _, receipts := range l.lastSaved {
 		saved = saved.Later(positionOf(receipts))
+	}
+	for _, end := range l.keptEnds() {
+		saved = saved.Later(end.saved)
 	}
 	return at.Compare(saved) <= 0
 }

@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-from bundle import BLANK, BRIEF, CUT, DOSSIER, END, FURTHER_FILE, MAGIC, STATEMENT
+from bundle import BLANK, BRIEF, CUT, DOSSIER, END, FURTHER_FILE, MAGIC, SIGNED_END, STATEMENT
 from chain import Checkpoint, Header, Ratchets
 from notation import H, L, MAC, ZEROS, listed, node, share_root, sized, u8, u16, u32, u64, uvar, whole
 from trust import Cluster, Cut, spell
@@ -98,6 +98,8 @@ class Forger:
         self.checkpoints = {}  # by life
         self.branches = random.Random(f"branches {seed}")  # for further cluster files
         self.saves = random.Random(f"saves {seed}")  # for what headers say was saved, and how far servers had got
+        self.ender = random.Random(f"ends {seed}")  # for the signed ends, and the epochs that only they show
+        self.unopened, self.signed_ends = {}, []  # each branch as a signed end has it, by hash; and the records
         self.retired = False  # the open epoch names version 1, and a retired key signs for it
         self.malice = self.rng.choice([0.2, 0.5, 1, 1, 2]) / restraint
         self.records, self.last_saved, self.heads, self.times = [], [], {}, [START]
@@ -188,9 +190,11 @@ class Forger:
                     self.last_saved.append(sized(raw) + signed_header + receipts(header.fingerprint, c.time, retired=self.retired))
                 missing = lack or self.pick(0, 0.1, 1, 2, 3, 4)
                 if not self.odd(0.06):
-                    batches.append((index, header.fingerprint, signed_header + u8(missing) + (b"" if missing else text)))
+                    batches.append((index, header.fingerprint, signed_header + u8(missing) + (b"" if missing else text), len(signed_header)))
         borrowed = self.some_receipts(c.hash, c.time) if self.odd(0.1) else b"\0"
         body = sized(raw) + u8(lack) + (b"" if lack else secret) + borrowed + self.successor(life, c, tips[0]) + listed([b[2] for b in sorted(batches)])
+        headers = [b[2][:b[3]] + u8(4) for b in sorted(batches)]
+        self.unopened[c.hash] = sized(raw) + u8(4) + b"\0\0" + listed(headers[self.ender.randint(0, len(headers)) // 2:])
         return c.hash, body, tips[0]
 
     def successor(self, life, c, tip):
@@ -231,6 +235,11 @@ class Forger:
             branches = sorted(self.branch(life, epoch, self.rng.choice(tips), 2 if stops else 1)
                               for _ in range(self.pick(1, 0.12, 2, 2, 3)))
             tips = [tip for _, _, tip in branches]
+            if self.ender.random() < (0.2 if epoch == epochs else 0.03):
+                self.signed_ends.append((SIGNED_END, u32(life) + u32(epoch) + bytes(12) + listed([self.unopened[h] for h, _, _ in branches])))
+                if self.ender.random() < 0.7:
+                    self.heads[life] = self.ender.choice([epochs, epoch - 1])
+                    continue
             if absent or self.odd(0.1):
                 if self.rng.random() < 0.7:
                     body = u32(life) + self.turnout() + u8(self.odd(0.3)) + u64(self.pick(0, 0.2, 3))
@@ -322,7 +331,7 @@ class Forger:
         first = make_cluster(purges, revocations=self.revocations(), held=self.cutter.choice([None] * 3 + ["w*", "db-*"]))
         brief = (sized(first) + sized(grant) + question + u32(only_life) + u64(now)
                  + listed([sized(r) for r in self.last_saved]))
-        records = [(kind, body) for kind, body in self.records if not only_life or body[:4] == u32(only_life)]
+        records = [(kind, body) for kind, body in self.signed_ends + self.records if not only_life or body[:4] == u32(only_life)]
         cuts = {life: [self.cut(life, first) for _ in range(self.cutter.randint(1, 2))]
                 for life in self.checkpoints if self.cutter.random() < 0.4}
         midway = self.cutter.random() < 0.4  # then no statement has them

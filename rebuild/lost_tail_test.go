@@ -1,0 +1,89 @@
+package rebuild
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// Four liars and three honest servers saved a whole stream. Two of the liars spoil their shares of
+// the last three batches, and two deny them. The honest three show the headers, and the last is the
+// host's signed stop, which it sends only once all before it is saved (R35). So the rebuild holds the
+// proof that 4 to 9 were saved, and must not call this the open end of a host that may be running.
+func TestATailThatSignedHeadersShowToBeSavedIsNotAnOpenEnd(t *testing.T) {
+	s := host(t).begin().batch(3, chain.More).batch(3, chain.More).batch(3, chain.More).batch(0, chain.Stop)
+	const offering, spoiling = disperse.Set(0b11111), disperse.Set(0b11)
+	epochs := s.shareOut(map[uint32]disperse.Set{2: offering, 3: offering, 4: offering}, spoiling)
+	if saved := epochs[0].SavedThrough(at(1, 4)); saved != at(1, 3) {
+		t.Fatalf("the headers show %v to be saved", saved)
+	}
+
+	o := s.fold(t, chain.Whole, nil, 1, epochs)
+	isNamed := false
+	for _, f := range o.Findings {
+		isNamed = isNamed || f.Kind.Verdict() == Damaged && f.First == 4 && f.Last == 9
+	}
+	if !isNamed {
+		t.Errorf("the loss of 4 to 9 is reported as: %s", o)
+	}
+}
+
+// onThreeServers returns servers of which only the last three to answer hold anything from a position on.
+func (s *script) onThreeServers(from chain.Position) *spread {
+	servers := &spread{script: s, reached: map[chain.Position]disperse.Set{}}
+	for _, e := range s.epochs {
+		for index := range uint32(len(e.batches) + 1) {
+			if p := at(e.checkpoint.Epoch, index); p.Compare(from) >= 0 {
+				servers.reached[p] = 0b111 << 7
+			}
+		}
+	}
+	return servers
+}
+
+// Seven servers have lost the end of a stream. The other three answer last, and have too few shares to open it.
+func TestWhatThreeServersShowOfATailDecidesItsVerdict(t *testing.T) {
+	t.Parallel()
+	fresh := func() *script { return newScript(fixture.New(), "web-1") }
+	firstRun := func() *script { return fresh().dated(chain.Stop) }
+	for name, c := range map[string]struct {
+		servers *spread
+		want    string
+	}{
+		"a second run with its stop": {
+			firstRun().dated(chain.Turn).dated(chain.More).batch(0, chain.Stop).onThreeServers(at(2, 0)),
+			"damaged; valid 1-6; truncated 7-18"},
+		"a second run that crashed": {
+			firstRun().dated(chain.More).batch(0, chain.More).onThreeServers(at(2, 0)),
+			"damaged; valid 1-6; truncated 7-12; open-end 13"},
+		"the rest of an epoch": {
+			fresh().dated(chain.More).batch(3, chain.More).batch(0, chain.More).onThreeServers(at(1, 2)),
+			"damaged; valid 1-3; truncated 4-9; open-end 10"},
+		"all of the host": {
+			fresh().dated(chain.More).batch(0, chain.Stop).onThreeServers(at(1, 0)),
+			"damaged; valid; truncated 1-6"},
+		"a second run that saved nothing": {
+			firstRun().begin().ahead(0, chain.More).onThreeServers(at(2, 0)),
+			"open; valid 1-6; open-end 7"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c.servers.lastThreeTake = 200 * time.Millisecond
+			o := c.servers.ask(t, chain.Whole, false).is(t, c.want)
+			o.sameOffline(t, c.servers.World.Cluster)
+			if audit := c.servers.ask(t, chain.Whole, true); audit.Verdict != o.Verdict {
+				t.Errorf("the audit says %s", audit)
+			}
+		})
+	}
+}
+
+// Nobody has failed. The host saves a second run after seven servers have given their statements, and before the other three do.
+func TestWhatIsSavedBetweenTheStatementsIsReadAndNotTruncated(t *testing.T) {
+	servers := host(t).dated(chain.Stop).dated(chain.Turn).dated(chain.Stop).onThreeServers(at(2, 0))
+	servers.lastThreeTake = 200 * time.Millisecond
+	servers.allArrivesAfter = 100 * time.Millisecond
+	servers.ask(t, chain.Whole, false).is(t, "intact; valid 1-18; stopped 7")
+}
