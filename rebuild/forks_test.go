@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 )
 
 // Of the seven servers that saved epoch 2, three forgot it and three are down.
@@ -185,3 +186,23 @@ func TestAWindowThatEndsInACopysBatchIsCheckedAgainstTheNextEpoch(t *testing.T) 
 }
 
 func isThiefs(e Entry) bool { return bytes.HasPrefix(e.Data, []byte("thief")) }
+
+// A copy of the host has filled the room for an epoch, so that the host's large batch is left shut and its own small rival is not.
+func TestARivalDoesNotWinBecauseTheHostsBatchIsShut(t *testing.T) {
+	s := host(t).begin().batch(3, chain.More)
+	thief := s.thief().batch(3, chain.More)
+	s.batch(3, chain.More)
+	fold := func(receipts []*chain.LastSaved) *outcome {
+		epochs := s.with(thief).signedEpochs()
+		for _, b := range epochs[0].Branches[0].Batches {
+			if b.Fingerprint == s.Tip.Batch {
+				*b = proof.Batch{SignedHeader: b.SignedHeader, Lack: proof.Spoiled, Shut: true}
+			}
+		}
+		o := s.fold(t, chain.Whole, receipts, 1, epochs)
+		o.sameOffline(t, s.World.Cluster)
+		return o
+	}
+	fold(nil).is(t, "damaged; valid 1-3; fork 4-6; open-end 7; 3 apart")
+	fold(s.lastSaved()).is(t, "damaged; valid 1-3; inserted 4-6; altered 4-6; open-end 7; 3 apart")
+}

@@ -7,7 +7,7 @@ from trust import Cluster, Cut, Grant, Statement, read_question, read_receipts, 
 
 MAGIC = b"shardwitness/1 evidence\n"
 BRIEF, STATEMENT, DOSSIER, BLANK, END, CUT, FURTHER_FILE, SIGNED_END = 1, 2, 3, 4, 5, 6, 7, 8
-ABSENT, DOUBTFUL, SPOILED, AWAITED = 1, 2, 3, 4
+ABSENT, DOUBTFUL, SPOILED, AWAITED, SHUT = 1, 2, 3, 4, 5
 
 
 class LastSaved:
@@ -51,13 +51,15 @@ class Batch(Header):
 
     def __init__(self, r):
         super().__init__(r)
-        self.lack = r.uint(1, high=AWAITED)
+        lack = r.uint(1, high=SHUT)
+        self.shut = lack == SHUT  # the investigator found it sound, and had no room for it
+        self.lack = SPOILED if self.shut else lack
         self.ciphertext = None if self.lack else r.take(self.size)
         self.contents = None
 
     @property
     def sound(self):
-        return bool(self.contents) and self.contents.sound
+        return self.shut or bool(self.contents) and self.contents.sound
 
 
 class Branch:
@@ -81,6 +83,7 @@ class Branch:
             self.check_successor(cluster)
         ratchets = None if self.lack else Ratchets(c, self.secret)
         for b in self.batches:
+            require(ratchets or not b.shut, "a batch is said to be sound without its secret")
             if b.lack:
                 continue
             require(ratchets, "a ciphertext comes without its secret")

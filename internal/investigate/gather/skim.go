@@ -96,14 +96,5 @@ func (o *outlet) readHeaders(ctx context.Context, next item) error {
 	if held == nil || !held.NeedsHeaders(next.SignedEpoch) {
 		return nil
 	}
-	// Should the servers no longer show it, the epoch is missing like any other.
-	o.hold(item{})
-	// The last epoch of a sweep is never skimmed.
-	return o.reader.sweep(ctx, chain.Only(held.Epoch), chain.MaxEpochBatches, func(it item) error {
-		if !it.signed() {
-			return o.take(ctx, it)
-		}
-		o.hold(it)
-		return nil
-	})
+	return o.readHeldAgain(ctx) // the last epoch of a sweep is never skimmed
 }

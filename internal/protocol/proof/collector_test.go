@@ -17,9 +17,14 @@ import (
 // indexes at a time. It also checks that the epoch passes as evidence.
 func collect(t *testing.T, versions ...*sealed) *SignedEpoch {
 	t.Helper()
+	return collectWith(t, nil, versions...)
+}
+
+func collectWith(t *testing.T, favour *Favour, versions ...*sealed) *SignedEpoch {
+	t.Helper()
 	const width = 4
 	first := versions[0]
-	collector := Collector{Cluster: first.Cluster}
+	collector := Collector{Cluster: first.Cluster, Favour: favour}
 	for index := uint32(1); index <= 48; index += width {
 		prover := first.prover()
 		prover.Arena = NewArena()
@@ -134,5 +139,36 @@ func TestRivalCheckpointsCannotCrowdOutTheSavedOne(t *testing.T) {
 	s.fill(fullEpoch)
 	if n := s.opened(collect(t, append(rivals, s)...)); n != len(s.batches) {
 		t.Errorf("%d of %d saved batches were opened", n, len(s.batches))
+	}
+}
+
+// The same, after an outage: the checkpoint's receipts are sealed only in a later epoch.
+func TestACheckpointWhoseReceiptsComeLaterGetsItsRoomInASecondReading(t *testing.T) {
+	t.Parallel()
+	host := fixture.New().Enroll("web-1", 1)
+	var versions []*sealed
+	for range 4 {
+		copied := *host
+		copied.Tree, _ = seal.ParseTree(host.Tree.Append(nil))
+		versions = append(versions, sealEpoch(&copied, 0, 0, 0).fill(fullEpoch))
+	}
+	s := versions[0]
+	hash := s.checkpoint.Hash()
+	var receipts []chain.Receipt
+	for server := range disperse.Quorum {
+		r := chain.Receipt{Commit: chain.Commit{Server: uint8(server), Time: host.Now, Size: 1}}
+		r.Sign(s.Cluster.ID(), merkle.Build([]chain.Hash{hash}).Root(), s.Servers[server].Link())
+		receipts = append(receipts, r)
+	}
+
+	first := collect(t, versions...)
+	if s.opened(first) == len(s.batches) || !first.Lend(hash, receipts) {
+		t.Fatal("nothing was crowded out, or the receipts do not count")
+	}
+	favour := first.Favour(nil, nil)
+	second := collectWith(t, favour, versions...)
+	favour.Restore(second)
+	if n := s.opened(second); n != len(s.batches) || !second.Saved() {
+		t.Errorf("%d of %d saved batches were opened; the checkpoint is saved: %v", n, len(s.batches), second.Saved())
 	}
 }

@@ -189,6 +189,8 @@ class Forger:
                 if self.odd(0.06):
                     self.last_saved.append(sized(raw) + signed_header + receipts(header.fingerprint, c.time, retired=self.retired))
                 missing = lack or self.pick(0, 0.1, 1, 2, 3, 4)
+                if not lack and self.ender.random() < 0.06 * self.malice:
+                    missing = 5  # shut
                 if not self.odd(0.06):
                     batches.append((index, header.fingerprint, signed_header + u8(missing) + (b"" if missing else text), len(signed_header)))
         borrowed = self.some_receipts(c.hash, c.time) if self.odd(0.1) else b"\0"

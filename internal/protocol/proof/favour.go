@@ -1,0 +1,112 @@
+package proof
+
+import (
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+// A Favour names the batches of a swollen epoch that are the likeliest to have been saved.
+//
+// They are one chain, or one checkpoint's. If they are the host's they fit into a bound of
+// their own, whatever a copy has written beside them. A wrong guess makes nothing valid that
+// would not be otherwise, since a batch that is shut still competes for its position.
+type Favour struct {
+	Epoch   uint32
+	batches map[chain.Hash]bool // by fingerprint
+
+	// What the first reading had borrowed for their checkpoint, if anything.
+	checkpoint chain.Hash
+	borrowed   []chain.Receipt
+}
+
+// HasShut reports whether a batch of e was left shut for want of room.
+func (e *SignedEpoch) HasShut() bool {
+	return slices.ContainsFunc(e.Branches, func(br *Branch) bool {
+		return slices.ContainsFunc(br.Batches, func(b *Batch) bool { return b.Shut })
+	})
+}
+
+// Favour returns what a second reading of e has to make room for, or nil if the first has opened all of that.
+// It goes by the host's receipts file, and by the next epoch, which may be nil.
+func (e *SignedEpoch) Favour(lastSaved []*chain.LastSaved, next *SignedEpoch) *Favour {
+	br, batches := e.likeliestSaved(lastSaved, next)
+	if !slices.ContainsFunc(batches, func(b *Batch) bool { return b.Shut }) {
+		return nil
+	}
+	f := &Favour{Epoch: e.Epoch, batches: map[chain.Hash]bool{}, checkpoint: br.Hash, borrowed: br.borrowed}
+	for _, b := range batches {
+		f.batches[b.Fingerprint] = true
+	}
+	return f
+}
+
+// Restore gives the second reading of an epoch the receipts that were found for the first.
+func (f *Favour) Restore(second *SignedEpoch) {
+	if len(f.borrowed) > 0 {
+		second.Lend(f.checkpoint, f.borrowed)
+	}
+}
+
+// likeliestSaved follows the order in which the verdict decides between rivals (R21). The receipts
+// file names a chain. Sealed receipts name only a checkpoint, so among its batches the next epoch's
+// choice is followed: the verdict is a fork there, and these entries are at least exported apart.
+func (e *SignedEpoch) likeliestSaved(lastSaved []*chain.LastSaved, next *SignedEpoch) (*Branch, []*Batch) {
+	for _, br := range e.Branches {
+		var last *chain.SignedHeader
+		for _, saved := range lastSaved {
+			if saved.Header.Checkpoint == br.Hash && (last == nil || saved.Header.Index > last.Index) {
+				last = &saved.Header
+			}
+		}
+		if last != nil {
+			return br, br.chainThrough(last.Fingerprint, last.Prev)
+		}
+	}
+
+	br := e.savedOrOnlyBranch()
+	if br == nil {
+		return nil, nil
+	}
+	later := next.savedOrOnlyBranch()
+	if later != nil && later.Checkpoint.PrevCheckpoint == br.Hash {
+		return br, br.chainThrough(later.Checkpoint.PrevBatch, later.Checkpoint.PrevBatch)
+	}
+	if len(e.Branches) == 1 {
+		return nil, nil // nothing tells its batches apart
+	}
+	return br, br.Batches
+}
+
+// savedOrOnlyBranch returns nil if e is nil, or has rival checkpoints and no receipts for any.
+func (e *SignedEpoch) savedOrOnlyBranch() *Branch {
+	if e == nil {
+		return nil
+	}
+	for _, br := range e.Branches {
+		if len(e.Branches) == 1 || br.Receipts.Saved() {
+			return br
+		}
+	}
+	return nil
+}
+
+// chainThrough returns the batch with a fingerprint, those that it descends from, and those that
+// descend from it. Its parent is given too, for the case that no server has shown the batch itself.
+func (br *Branch) chainThrough(fingerprint, parent chain.Hash) (batches []*Batch) {
+	earlier := map[chain.Hash]bool{fingerprint: true, parent: true}
+	for _, b := range slices.Backward(br.Batches) {
+		if earlier[b.Fingerprint] {
+			earlier[b.Prev] = true
+			batches = append(batches, b)
+		}
+	}
+	later := map[chain.Hash]bool{fingerprint: true}
+	for _, b := range br.Batches {
+		if later[b.Prev] {
+			later[b.Fingerprint] = true
+			batches = append(batches, b)
+		}
+	}
+	return batches
+}
