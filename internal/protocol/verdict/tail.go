@@ -16,6 +16,7 @@ import (
 // A signedEnd is a checkpoint with some headers, which a server showed before its life was read.
 type signedEnd struct {
 	checkpoint *chain.Checkpoint
+	hash       chain.Hash     // of that
 	last       frontier       // of all that it has
 	saved      chain.Position // as far as it shows
 	savedBelow uint64         // the numbers below this one lie at or before that position
@@ -38,7 +39,7 @@ func (f *Fold) SignedEnd(e *proof.SignedEpoch) error {
 func signedEndOf(br *proof.Branch) signedEnd {
 	c := br.Checkpoint
 	alone := proof.SignedEpoch{Epoch: c.Epoch, Branches: []*proof.Branch{br}}
-	end := signedEnd{checkpoint: c, saved: alone.SavedByNow()}
+	end := signedEnd{checkpoint: c, hash: br.Hash, saved: alone.SavedByNow()}
 	start := chain.Position{Epoch: c.Epoch}
 	end.last.add(start, chain.More)
 	if start.Compare(end.saved) <= 0 {
@@ -74,6 +75,12 @@ func (l *lifeFold) keptEnds() []signedEnd {
 	return slices.DeleteFunc(slices.Clone(l.signedEnds), func(end signedEnd) bool {
 		return l.isPurged(end.checkpoint) || l.hasExpired(end.checkpoint.Epoch)
 	})
+}
+
+// dropSignedEnds forgets the signed ends under a checkpoint of which something is set apart. Their
+// headers may be a copy's, and what they call saved may be just what was found and not accepted.
+func (l *lifeFold) dropSignedEnds(br *proof.Branch) {
+	l.signedEnds = slices.DeleteFunc(l.signedEnds, func(end signedEnd) bool { return end.hash == br.Hash })
 }
 
 // liesAhead reports whether a position is one that the fold has yet to account for. Nothing
