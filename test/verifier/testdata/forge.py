@@ -240,7 +240,7 @@ class Forger:
             if self.ender.random() < (0.2 if epoch == epochs else 0.03):
                 self.signed_ends.append((SIGNED_END, u32(life) + u32(epoch) + bytes(12) + listed([self.unopened[h] for h, _, _ in branches])))
                 if self.ender.random() < 0.7:
-                    self.heads[life] = self.ender.choice([epochs, epoch - 1])
+                    self.heads[life] = self.ender.choice([epochs, max(1, epoch - 1)])
                     continue
             if absent or self.odd(0.1):
                 if self.rng.random() < 0.7:
