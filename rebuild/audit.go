@@ -32,13 +32,13 @@ func (v *Investigator) Audit(ctx context.Context, host string, since, until time
 	return report, nil
 }
 
-// auditWithReceipts learns from a rebuild of a period's first moment which cluster file the
-// servers obeyed by then, and audits the period in that knowledge.
+// auditWithReceipts learns from a rebuild of a period's first moment which lives the
+// servers were refusing by then, and audits the period in that knowledge.
 func (v *Investigator) auditWithReceipts(ctx context.Context, req Request) (*Report, error) {
 	firstMoment := &run{req: req, each: func(Entry) error { return nil }}
 	firstMoment.req.Until = req.Since.Add(time.Microsecond)
 	if _, err := v.perform(ctx, firstMoment); err != nil {
 		return nil, err
 	}
-	return v.perform(ctx, &run{req: req, isAudit: true, obeyed: firstMoment.fold.Revocations().Obeyed})
+	return v.perform(ctx, &run{req: req, isAudit: true, revokedBefore: firstMoment.fold.Revocations().Before})
 }

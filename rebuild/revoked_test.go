@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -101,4 +103,59 @@ func TestARevocationThatNoServerHasMakesNoGap(t *testing.T) {
 	if o := v.outcome(t, Request{}, nil); o.Verdict == Damaged {
 		t.Errorf("an honest host is %s", o)
 	}
+}
+
+// replaced returns a life that crashed and is revoked, and the next, whose enrollment counts the orders for the host.
+func replaced(t *testing.T, order trust.Revocation) (old, young *script) {
+	old = host(t).dated(chain.More)
+	old.revoke(t, order)
+	young = old.nextLife(old.Now + hour).obeyedBy(7)
+	young.Enrollment.TimesRevoked = old.World.Cluster.TimesRevoked("web-1")
+	check(t, young.Enrollment.Sign(old.World.Cluster, old.World.Authority))
+	return old, young
+}
+
+// datedWithALiar is dated, with one of the seven receipts signed a day late.
+func (s *script) datedWithALiar(end chain.End) *script {
+	s.begin()
+	e := s.epochs[len(s.epochs)-1]
+	notes := s.witnessed(e, s.Now)
+	notes.Witnessed[0].Receipts[6] = s.receipts(e.checkpoint.Hash(), s.Now+24*hour)[6]
+	return s.batch(3, chain.More, notes).batch(3, end)
+}
+
+var wholeHost = trust.Revocation{Hosts: []string{"web-1"}}
+
+// All ten servers have the order. One of the seven whose receipts the new life seals is a liar.
+func TestOneLiarDoesNotKeepAWindowOpenForARevokedLife(t *testing.T) {
+	for name, c := range map[string]struct {
+		order      trust.Revocation
+		namingFile int // of the seven
+	}{
+		"it dates its receipts late":        {firstLife, 7},
+		"it also names an old cluster file": {wholeHost, 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			old, young := replaced(t, c.order)
+			young.obeyed = [disperse.Servers]uint32{}
+			young.obeyedBy(c.namingFile).datedWithALiar(chain.Turn).datedWithALiar(chain.Stop)
+			second := young.epochs[1].checkpoint.Time
+			old.runLives(t, times(second+1, young.Now-1), young).is(t, "intact; valid 7-11")
+
+			// Nothing shows that the first receipts came before these windows.
+			old.runLives(t, times(second, young.Now-1), young).is(t, "open; valid 7-11; open-end 7")
+			unchained := young.without(at(1, 2))
+			old.runLives(t, times(second+1, young.Now-1), unchained).is(t, "open; valid 7-11; open-end 7")
+		})
+	}
+}
+
+func TestOneLiarDoesNotKeepAWindowOpenForALifeThatIsRevokedByItsNumber(t *testing.T) {
+	old, young := replaced(t, firstLife)
+	young.obeyed[6] = 1
+	young.dated(chain.Turn).dated(chain.Stop)
+	o := old.runLives(t, times(young.epochs[1].checkpoint.Time+1, young.Now-1), young)
+	knownbug.Expect(t, "a liar that names an old cluster file keeps windows open for a life that is revoked by its number", func(t testing.TB) {
+		o.is(t, "intact; valid 7-11")
+	})
 }

@@ -127,6 +127,24 @@ func TestRevocationStopsWritesOnOpenConnectionsAndSpreads(t *testing.T) {
 	}
 }
 
+// R22: a receipt for a new life has to show that its server refuses the old one.
+func TestANewLifeWaitsForTheRevocationOfTheOld(t *testing.T) {
+	b := newBench(t)
+	b.start(all[:7]...)
+	h := b.Enroll("web-1", 2)
+	h.Enrollment.TimesRevoked = 1
+	if err := h.Enrollment.Sign(b.Cluster, b.Authority); err != nil {
+		t.Fatal(err)
+	}
+	checkpoint := h.Begin()
+	b.dial(h, 0).refuses(wire.CodeLater, checkpoint)
+
+	b.publish(func(next *trust.Cluster) {
+		next.Revocations = append(next.Revocations, trust.Revocation{ID: "order", Since: next.Version, Hosts: []string{"web-1"}})
+	})
+	b.dial(h, 0).takes(checkpoint)
+}
+
 // The server waits for the news for three seconds (R28), and the peer has to bring it within those.
 func TestAServerThatMissedARevocationAsksItsPeersFirst(t *testing.T) {
 	onSimulatedTime(t, missARevocation)

@@ -49,8 +49,8 @@ type Options struct {
 	SkipWitnessed bool
 	// HeadersOnly says that batches come without their entries and notes, as in an audit.
 	HeadersOnly bool
-	// Obeyed is for an audit: Revocations.Obeyed of a rebuild whose window begins at the same time.
-	Obeyed uint32
+	// RevokedBefore is for an audit: Revocations.Before of a rebuild whose window begins at the same time.
+	RevokedBefore []uint32
 	// Checker, if not nil, spares the fold a signature that it has passed before. The
 	// statements of hundreds of hosts share one.
 	Checker *chain.StatementChecker

@@ -8,6 +8,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 	"github.com/shardwitness/shardwitness/internal/protocol/recording"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // This file tells the rules of package recording what the fold accepts, and turns
@@ -24,9 +25,8 @@ type lifeRecord struct {
 	// The receipts of its first checkpoint and of its last.
 	firstReceipts, lastReceipts *proof.Receipts
 
-	// obeyed is the highest version of the cluster file that its receipts show seven
-	// servers to have had before the window.
-	obeyed uint32
+	enrollment *trust.Enrollment // of the last checkpoint that was accepted, or nil
+	obeyed     obedience         // as far as its receipts show
 	// If it is revoked and has no sealed end: from which version on, and the findings
 	// that stand unless the servers had that version before the window.
 	revokedSince uint32
@@ -186,9 +186,9 @@ func (o *outcome) reportDoubt(asked chain.Window, life uint32, kind Kind, before
 
 // reportRecording looks at all lives together: it reports the stops that end a life,
 // and opens a window at whose end no life was recording.
-func (o *outcome) reportRecording(params *Parameters, records []lifeRecord) {
+func (o *outcome) reportRecording(params *Parameters, records []lifeRecord, revokedBefore []uint32) {
 	slices.SortFunc(records, func(a, b lifeRecord) int { return cmp.Compare(a.number, b.number) })
-	records = o.settleRevoked(records)
+	records = o.settleRevoked(records, revokedBefore)
 	window := params.timeWindow()
 	var spans []recording.Span
 	for _, record := range records {

@@ -1,6 +1,10 @@
 package verdict
 
 import (
+	"math"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 )
 
@@ -12,13 +16,18 @@ import (
 // server obeys. If seven receipts from before the window name a version that revokes the
 // life, then four honest servers refused it from then on, and the other six save nothing.
 //
-// Those receipts come from another life of the host, which the rebuild reads anyway. An
+// A liar among those seven can date its receipt late, or name an older version. Neither helps it for
+// long. Receipts are older than any checkpoint that chains back to the batch in which they are
+// sealed, whatever their own dates. And an honest server gives a life no receipt before it has
+// all the orders for the host that the life's enrollment counts, whatever version it names.
+//
+// The receipts come from another life of the host, which the rebuild reads anyway. An
 // audit reads none, and is told what a rebuild of the window's first moment has found.
 
 // Revocations is what a fold has found of the revoked lives that have no sealed end.
 type Revocations struct {
-	// Obeyed is the highest version of the cluster file that seven servers are shown to have had before the window.
-	Obeyed uint32
+	// Before lists those that could save nothing in the window.
+	Before []uint32
 	// LeaveWindowOpen means that some such life is not shown to have been revoked by then.
 	LeaveWindowOpen bool
 }
@@ -29,7 +38,7 @@ func (f *Fold) Revocations() Revocations { return f.outcome.revocations }
 // reportOpenTail adds the finding that a life has no sealed end, or holds it back if
 // another life may yet show that this one was revoked before the window.
 func (l *lifeFold) reportOpenTail(open Finding) {
-	since, isRevoked := l.params.Cluster.RevokedSince(l.params.Question.Host, l.number, l.enrollment)
+	since, isRevoked := l.params.Cluster.RevokedSince(l.params.Question.Host, l.number, l.record.enrollment)
 	endsBeforeWindow := l.params.timeWindow().HasSince && !l.edges.entered
 	if !isRevoked || !endsBeforeWindow || len(l.purges) > 0 {
 		l.outcome.findings.add(open)
@@ -40,30 +49,82 @@ func (l *lifeFold) reportOpenTail(open Finding) {
 	l.record.heldBack = append(l.record.heldBack, open)
 }
 
-// noteObeyedVersion takes a checkpoint that is accepted.
-func (l *lifeFold) noteObeyedVersion(br *proof.Branch) {
-	// The first test only saves the checking of receipts.
-	if len(l.params.Cluster.Revocations) > 0 && br.Checkpoint.Time < l.window.Since {
-		l.record.obeyed = max(l.record.obeyed, br.Receipts.VersionObeyedBefore(l.window.Since))
+// An obedience is what four honest servers are shown to have had before the window.
+type obedience struct {
+	version      uint32 // of the cluster file
+	timesRevoked uint32 // orders that revoke the host as a whole
+}
+
+func (o *obedience) add(more obedience) {
+	o.version = max(o.version, more.version)
+	o.timesRevoked = max(o.timesRevoked, more.timesRevoked)
+}
+
+// stops reports whether those servers refused a life that is revoked.
+func (o obedience) stops(record *lifeRecord) bool {
+	byHost := record.enrollment != nil && record.enrollment.TimesRevoked < o.timesRevoked
+	return byHost || record.revokedSince <= o.version
+}
+
+// sealedReceipts are those of the place's checkpoint, from the notes of one of its batches.
+type sealedReceipts struct {
+	note chain.Witnessed
+	tip  chain.Hash // of the last batch that chains back to them
+}
+
+// followReceipts takes a batch that is accepted.
+func (l *lifeFold) followReceipts(b *proof.Batch) {
+	if l.sealed != nil && l.sealed.tip == b.Prev {
+		l.sealed.tip = b.Fingerprint
+		return
+	}
+	l.sealed = nil
+	notes := b.Contents.Notes.Witnessed
+	i := slices.IndexFunc(notes, func(note chain.Witnessed) bool { return note.Checkpoint == b.Checkpoint })
+	if i >= 0 {
+		l.sealed = &sealedReceipts{note: notes[i], tip: b.Fingerprint}
+	}
+}
+
+// noteObedience takes a checkpoint that is about to be accepted.
+func (l *lifeFold) noteObedience(br *proof.Branch) {
+	sealed := l.sealed
+	l.sealed = nil
+	cluster := l.params.Cluster
+	if len(cluster.Revocations) == 0 || br.Checkpoint.Time >= l.window.Since {
+		return // this only saves the checking of receipts
+	}
+	l.record.obeyed.add(obedience{version: br.Receipts.VersionObeyedBefore(l.window.Since)})
+
+	witnessedAt, isSaved := br.Receipts.WitnessedTime()
+	isBeforeWindow := isSaved && witnessedAt < l.window.Since
+	if !isBeforeWindow || sealed == nil || sealed.tip != br.Checkpoint.PrevBatch {
+		return
+	}
+	note := &sealed.note
+	if _, areSeven := chain.Saved(cluster, l.version, note.Checkpoint, note.Receipts); areSeven {
+		l.record.obeyed.add(obedience{
+			version:      chain.VersionObeyedBefore(math.MaxInt64, cluster, l.version, note.Checkpoint, note.Receipts),
+			timesRevoked: l.record.enrollment.TimesRevoked,
+		})
 	}
 }
 
 // settleRevoked reports what was held back of each life that is not shown to have been
-// revoked before the window. It returns all lives but those that are.
+// revoked before the window. Known is as Options.RevokedBefore. It returns all lives but those that are.
 //
 // A life that is in question shows nothing of the others. So one is always left to
 // answer for whether the host was recording.
-func (o *outcome) settleRevoked(records []lifeRecord) (left []lifeRecord) {
-	obeyed := o.revocations.Obeyed
+func (o *outcome) settleRevoked(records []lifeRecord, known []uint32) (left []lifeRecord) {
+	var obeyed obedience
 	for _, record := range records {
 		if record.revokedSince == 0 {
-			obeyed = max(obeyed, record.obeyed)
+			obeyed.add(record.obeyed)
 		}
 	}
-	o.revocations.Obeyed = obeyed
 	for _, record := range records {
-		if record.revokedSince != 0 && record.revokedSince <= obeyed {
-			o.revokedBefore = append(o.revokedBefore, record.number)
+		if record.revokedSince != 0 && (obeyed.stops(&record) || slices.Contains(known, record.number)) {
+			o.revocations.Before = append(o.revocations.Before, record.number)
 			continue
 		}
 		for _, finding := range record.heldBack {
