@@ -87,3 +87,11 @@ func TestWhatIsSavedBetweenTheStatementsIsReadAndNotTruncated(t *testing.T) {
 	servers.allArrivesAfter = 100 * time.Millisecond
 	servers.ask(t, chain.Whole, false).is(t, "intact; valid 1-18; stopped 7")
 }
+
+// All ten have lost batch 2. Only the headers of epoch 2 say that it was saved, and an audit would skim that epoch.
+func TestAnAuditReadsTheHeadersThatDecideAHole(t *testing.T) {
+	s := burst(t).ahead(0, chain.Turn).dated(chain.Turn).begin()
+	servers := &spread{script: s, reached: map[chain.Position]disperse.Set{at(1, 2): 0}}
+	servers.ask(t, chain.Whole, false).is(t, "damaged; valid 1-3 7-18; gap 4-6; open-end 19")
+	servers.ask(t, chain.Whole, true).is(t, "damaged; valid; gap 4-6; open-end 19")
+}

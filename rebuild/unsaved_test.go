@@ -2,7 +2,9 @@ package rebuild
 
 import (
 	"testing"
+	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
@@ -182,4 +184,36 @@ func TestASavedBatchThatIsAwaitedMakesNoGapOfTheNext(t *testing.T) {
 	s.silent = 0b111
 	epochs := s.shareOut(map[uint32]disperse.Set{2: 0b1000, 3: 0}, 0)
 	s.fold(t, chain.Whole, nil, 1, epochs).is(t, "incomplete; valid 1-3 10-12; unavailable 4-6; open-end 7; open-end 13")
+}
+
+// The servers list batch 2 as missing for the second time. Then the last seven save it, and batch 4 says so.
+// The three liars among those never show it.
+func TestABatchThatIsSavedDuringTheSecondReadingLeavesAHostOpen(t *testing.T) {
+	servers := &spread{script: burst(t).ahead(4, chain.More), fetchAfter: 200 * time.Millisecond}
+	servers.reached = map[chain.Position]disperse.Set{at(1, 2): 0, at(1, 4): 0}
+	servers.arrivesAtFetch = map[chain.Position]disperse.Set{at(1, 2): 0b1111 << 6, at(1, 4): disperse.Everyone}
+	o := servers.ask(t, chain.Whole, false)
+	o.sameOffline(t, servers.World.Cluster)
+	if o.Verdict != Open {
+		t.Errorf("an honest host that is running is %s", o)
+	}
+}
+
+// Five epochs have a hole each when the servers list them. Then the host saves all of that, and says so.
+func TestAHostThatFillsManyHolesDuringARebuildIsOpen(t *testing.T) {
+	s := host(t)
+	servers := &spread{script: s, reached: map[chain.Position]disperse.Set{}, allArrivesAfter: 100 * time.Millisecond}
+	for epoch := uint32(1); epoch <= 5; epoch++ {
+		s.begin().ahead(0, chain.More).ahead(0, chain.Turn)
+		servers.reached[at(epoch, 1)] = 0
+	}
+	s.begin().ahead(1, chain.More)
+	servers.reached[at(6, 1)] = 0
+	servers.arrivesAtFetch = map[chain.Position]disperse.Set{at(6, 1): disperse.Everyone}
+	o := servers.ask(t, chain.Whole, false)
+	knownbug.Expect(t, "a running host that fills more than four holes during a rebuild is incomplete", func(t testing.TB) {
+		if o.Verdict != Open {
+			t.Errorf("an honest host that is running is %s", o)
+		}
+	})
 }

@@ -91,7 +91,7 @@ func TestAWindowTakesItsVersionFromItsFirstEpoch(t *testing.T) {
 	thief.World = retired
 	forged := thief.dated(chain.Turn).lastSaved()
 
-	host.dated(chain.Turn)
+	host.epoch(chain.Turn)
 	host.World = retired
 	host.dated(chain.Stop)
 	host.World = running

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,6 +32,10 @@ type spread struct {
 	lastThreeTake   time.Duration // for each answer, beyond what the others do
 	allArrivesAfter time.Duration // if it is not zero, all ten hold everything from then on
 	began           time.Time
+	// arrivesAtFetch has the further holders of what is on its way, as the first fetch after some time finds them.
+	arrivesAtFetch map[chain.Position]disperse.Set
+	fetchAfter     time.Duration
+	hasFetched     atomic.Bool
 }
 
 func (s *spread) Cluster() *trust.Cluster              { return s.World.Cluster }
@@ -66,6 +71,9 @@ func (s *spread) Ask(_ context.Context, server int, question wire.Message, each 
 func (s *spread) holds(server int, p chain.Position) bool {
 	holders, isOnItsWay := s.reached[p]
 	hasArrived := s.allArrivesAfter > 0 && time.Since(s.began) > s.allArrivesAfter
+	if s.hasFetched.Load() {
+		holders |= s.arrivesAtFetch[p]
+	}
 	return !isOnItsWay || hasArrived || holders.Has(server)
 }
 
@@ -110,6 +118,9 @@ func (s *spread) statement(server int, q chain.Question) wire.Message {
 }
 
 func (s *spread) fetch(server int, q *wire.Fetch, send func(wire.Message) error) error {
+	if time.Since(s.began) >= s.fetchAfter {
+		s.hasFetched.Store(true)
+	}
 	if s.failing.Has(server) {
 		return errors.New("connection refused")
 	}

@@ -90,11 +90,26 @@ func checkpointsOf(outline *chain.Outline) *chain.Outline {
 	return reduced
 }
 
-// readHeaders replaces the held epoch if it was skimmed, and the next does not vouch for it.
+// readHeaders replaces the held epoch if it was skimmed, and the next does not vouch for it. It also
+// does so after a hole, since only headers show whether that had been saved (R35).
 func (o *outlet) readHeaders(ctx context.Context, next item) error {
 	held := o.held.SignedEpoch
-	if held == nil || !held.NeedsHeaders(next.SignedEpoch) {
+	if held == nil {
+		return nil
+	}
+	lacksBeginning := !o.hasPassedAny && held.Epoch > o.reader.firstKept()
+	mayDecideHole := held.IsSummary() && (o.followsHole || lacksBeginning)
+	if !mayDecideHole && !held.NeedsHeaders(next.SignedEpoch) {
 		return nil
 	}
 	return o.readHeldAgain(ctx) // the last epoch of a sweep is never skimmed
+}
+
+// noteHoles works out followsHole for the epoch after the held one.
+func (o *outlet) noteHoles(next item) {
+	held := o.held.SignedEpoch
+	tip, hasHole := held.Tip()
+	skipsToNext := next.SignedEpoch != nil && next.Branches[0].Checkpoint.PrevBatch != tip
+	decidesEarlierHoles := held.SavedByNow().Epoch == held.Epoch
+	o.followsHole = hasHole || skipsToNext || o.followsHole && !decidesEarlierHoles
 }

@@ -71,6 +71,9 @@ func (e *SignedEpoch) SumUp(span *chain.Span) bool {
 	return true
 }
 
+// IsSummary reports whether e was summed up, and so has none of the host's headers.
+func (e *SignedEpoch) IsSummary() bool { return e.isSummary }
+
 // NeedsHeaders reports whether e was summed up, and the epoch that follows it, which may be
 // nil, does not vouch for the sum. Then e has to be read again, with its headers.
 func (e *SignedEpoch) NeedsHeaders(next *SignedEpoch) bool {
