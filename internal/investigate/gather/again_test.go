@@ -21,6 +21,8 @@ type judge struct {
 	grant *trust.Grant
 }
 
+func (*judge) LastSaved() []*chain.LastSaved { return nil }
+
 func (j *judge) Begin(cluster *trust.Cluster, question chain.Question) (err error) {
 	params := verdict.Parameters{Cluster: cluster, Question: question, Grant: j.grant}
 	j.Fold, err = verdict.NewFold(params, verdict.Options{Valid: func(verdict.Entry) error { return nil }})

@@ -12,7 +12,7 @@ func TestOnlyAStopThatNothingFollowsEndsALife(t *testing.T) {
 	t.Parallel()
 	const lastEpoch = 3
 	for _, end := range []chain.End{chain.More, chain.Turn, chain.Stop} {
-		for signs := range 1 << 4 {
+		for signs := range 1 << 5 {
 			var after hole
 			if signs&1 != 0 {
 				after.add(piece{first: 7, next: 7, lack: proof.Absent})
@@ -20,14 +20,14 @@ func TestOnlyAStopThatNothingFollowsEndsALife(t *testing.T) {
 			if signs&2 != 0 {
 				after.forkedBelow = 7
 			}
-			rest := tail{hasReceipts: signs&4 != 0}
+			rest := tail{holdsSaved: signs&4 != 0, hasSignedEnd: signs&16 != 0}
 			attested := attestation{lastEpoch: lastEpoch}
 			if signs&8 != 0 {
 				attested.lastEpoch++
 			}
 			got := endsInCleanStop(&place{end: end}, &after, rest, lastEpoch, attested)
 			if got != (end == chain.Stop && signs == 0) {
-				t.Errorf("with the end %d and the signs %04b, a clean stop is %v", end, signs, got)
+				t.Errorf("with the end %d and the signs %05b, a clean stop is %v", end, signs, got)
 			}
 		}
 	}
