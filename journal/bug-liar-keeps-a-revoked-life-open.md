@@ -14,5 +14,5 @@ as many orders for the host as the life's enrollment counts. Any seven receipts 
 **What is open.** No enrollment counts an order that names a life by its number, since the other life may be older than the order. There a liar can still name an older file. Servers could refuse every checkpoint that
 names a newer file than their own, but then each change of the file would stop hosts' writes until seven servers had it. The error is on the safe side, and that was not built.
 
-**Tests.** `TestOneLiarDoesNotKeepAWindowOpenForARevokedLife` in `rebuild`, and `TestANewLifeWaitsForTheRevocationOfTheOld` in `internal/server`.
+**Tests.** `TestOneLiarDoesNotKeepAWindowOpenForARevokedLife` in `rebuild`, `TestANewLifeWaitsForTheRevocationOfTheOld` in `internal/server`, and `TestANewLifeSavesOnceItsHostsRevocationIsPublished` in `test`.
 `TestOneLiarDoesNotKeepAWindowOpenForALifeThatIsRevokedByItsNumber` is expected to fail.

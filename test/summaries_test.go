@@ -3,6 +3,7 @@ package test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,9 +83,8 @@ func TestAFolderThatIsResumedKeepsItsGaps(t *testing.T) {
 	investigate(t, c, 4, args, "1 damaged", "1 were kept from an earlier run")
 }
 
-// R22. The new life's first run has the revocation before the servers do.
-func TestAnAuditKnowsSinceWhenACrashedLifeWasRevoked(t *testing.T) {
-	t.Parallel()
+// replaceCrashedLife has web-1 crash, revokes it with the given flags, and enrolls it again. Nothing is published.
+func replaceCrashedLife(t *testing.T, revokeFlags ...string) forgetfulRig {
 	r := newForgetfulRig(t, "web-1")
 	c := r.c
 	crashing := newEmitRig(t, c, "web-1")
@@ -94,15 +94,23 @@ func TestAnAuditKnowsSinceWhenACrashedLifeWasRevoked(t *testing.T) {
 	crashing.untilSaved(1)
 	crashing.kill()
 
-	r.sign(c.Authority(), "revoke", "host", "web-1")
+	r.sign(c.Authority(), append([]string{"revoke", "host", "web-1"}, revokeFlags...)...)
 	must(t, os.RemoveAll(c.Host("web-1")))
 	must(t, c.Enroll(t.Context(), "web-1"))
-	expectSince := func(exit int, since time.Time) {
-		t.Helper()
-		for _, command := range []string{"rebuild", "audit"} {
-			r.ask(exit, c.Authority(), command, "web-1", "--since", since.Format(time.RFC3339Nano))
-		}
+	return r
+}
+
+func (r forgetfulRig) expectSince(exit int, since time.Time) {
+	for _, command := range []string{"rebuild", "audit"} {
+		r.ask(exit, r.c.Authority(), command, "web-1", "--since", since.Format(time.RFC3339Nano))
 	}
+}
+
+// R22. The new life's first run has the revocation before the servers do.
+func TestAnAuditKnowsSinceWhenACrashedLifeWasRevoked(t *testing.T) {
+	t.Parallel()
+	r := replaceCrashedLife(t, "--life", "1")
+	c := r.c
 	r.emit(c.Authority(), "web-1", "unpublished")
 	unpublished := time.Now()
 	r.ask(0, c.Authority(), "publish", "--timeout", "3m")
@@ -110,6 +118,29 @@ func TestAnAuditKnowsSinceWhenACrashedLifeWasRevoked(t *testing.T) {
 	published := time.Now()
 	r.emit(c.Authority(), "web-1", "in the window")
 
-	expectSince(5, unpublished)
-	expectSince(0, published)
+	r.expectSince(5, unpublished)
+	r.expectSince(0, published)
+}
+
+// R22. Where the host is revoked as a whole, the new life's entries wait in its spool until the servers have the order.
+func TestANewLifeSavesOnceItsHostsRevocationIsPublished(t *testing.T) {
+	t.Parallel()
+	r := replaceCrashedLife(t)
+	c := r.c
+	early := labtest.Run(t, strings.NewReader("unpublished\n"), c.Programs.Shardwitness(),
+		"emit", "--cluster", c.File(), "--identity", c.Host("web-1"), "--timeout", "3s")
+	if early.Exit != 75 {
+		t.Fatalf("emit: exit %d\n%s", early.Exit, early.Stderr)
+	}
+	unpublished := time.Now()
+	r.ask(0, c.Authority(), "publish", "--timeout", "3m")
+	r.emit(c.Authority(), "web-1", "published")
+	published := time.Now()
+	r.emit(c.Authority(), "web-1", "in the window")
+
+	r.expectSince(5, unpublished)
+	r.expectSince(0, published)
+	if out := labtest.Rebuild(t, c, "web-1", "--format", "raw"); !strings.HasSuffix(string(out.Stdout), "unpublished\npublished\nin the window\n") {
+		t.Errorf("the rebuild gives %q", out.Stdout)
+	}
 }
