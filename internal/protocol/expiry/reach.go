@@ -65,7 +65,7 @@ func (t Times) Hull(u Times) Times {
 type Held struct {
 	Times
 	Epochs  chain.Range
-	NextSeq uint64       // follows the highest entry number; a summary may leave it to the epoch after it
+	NextSeq uint64       // follows the highest entry number; a summary may give none, or that of a later epoch
 	Spans   []chain.Span // each checkpoint's linked span, and then those of the runs of batches
 }
 
@@ -151,10 +151,11 @@ type Walk struct {
 
 	earliest int64 // of all times so far
 	nextSeq  uint64
-	// takenBelow is what nextSeq was before the last step.
-	takenBelow uint64
-	isOver     bool // it has met an epoch that must be kept
-	reach      Reach
+	// takenBelow follows the numbers of the epochs before the last step, and takenSoFar includes that step.
+	takenBelow, takenSoFar uint64
+
+	isOver bool // it has met an epoch that must be kept
+	reach  Reach
 }
 
 // NewWalk begins at a life's cut, which is nil if it has none.
@@ -192,8 +193,11 @@ func (w *Walk) Step(held Held) bool {
 		return false
 	}
 
-	w.takenBelow = w.nextSeq
 	w.nextSeq = max(w.nextSeq, held.NextSeq)
+	w.takenBelow = w.takenSoFar
+	if !held.isSummary() {
+		w.takenSoFar = max(w.takenSoFar, held.NextSeq)
+	}
 	if !held.hasCheckpoints() {
 		return true // the next checkpoint shows that this number is missing
 	}
@@ -288,8 +292,10 @@ func (w *Walk) Reach() Reach {
 // IsTaken reports whether an epoch before those of the last step has used an entry number.
 //
 // A cut's checkpoint must not start at such a number. Its entries are insertions only for as long
-// as the earlier ones are there (R21), and would afterwards be valid in their place. Within one
-// step there is nothing to compare, since numbers never go back in a whole stretch.
+// as the earlier ones are there (R21), and would afterwards be valid in their place.
+//
+// Summaries do not count, since they may have the numbers of later epochs. Nor need they: numbers
+// never go back in a whole stretch, and its last epoch is never in a summary.
 func (w *Walk) IsTaken(seq uint64) bool { return seq < w.takenBelow }
 
 // Ending is for a walk that was given all that is held. If none of that must be kept, it

@@ -225,3 +225,70 @@ func BenchmarkAges(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(total), "ns/row")
 }
+
+// One segment ends in the middle of an epoch, and the next has the rest of it and a young one.
+// The first one's summary then has numbers of that epoch, which no earlier epoch has taken (R33).
+func TestASummaryTakesNoNumbersFromTheEpochAfterIt(t *testing.T) {
+	t.Parallel()
+	s := open(t, t.TempDir(), Options{manual: true})
+	h := newHost(0).sealsAgo(100 * day)
+	earlier := h.epochs(3, 2)
+	divided := h.epochs(1, 2)
+	checkpoint := divided[0].Checkpoint
+	must(t, s.Append(aged(100*day, append(earlier, divided[:2]...))))
+	settle(t, s)
+	must(t, s.Append(append(aged(100*day, divided[2:]), aged(0, h.epochs(1, 2))...)))
+	settle(t, s)
+
+	walk := expiry.NewWalk(&trust.Cluster{}, h.stream, nil, today.Add(-90*day), today)
+	must(t, s.Ages(h.stream, chain.Range{First: 1, Last: checkpoint.Epoch}, walk, func(int, int) error { return nil }))
+	if reached := walk.Reach().Unbroken; reached != checkpoint.Epoch {
+		t.Fatalf("the walk has reached epoch %d, want %d", reached, checkpoint.Epoch)
+	}
+	if walk.IsTaken(checkpoint.FirstSeq) {
+		t.Errorf("an honest host's checkpoint starts at entry %d, and that counts as taken", checkpoint.FirstSeq)
+	}
+}
+
+// A thief's epochs go back in their numbers. Summaries must neither hide that, nor find it where it is not.
+func TestSummariesDoNotChangeWhichNumbersAreTaken(t *testing.T) {
+	t.Parallel()
+	const epochs = 600
+	random := rand.New(rand.NewPCG(3, 4))
+	s := open(t, t.TempDir(), Options{manual: true})
+	h := newHost(0)
+	begin := h.now
+
+	var checkpoints []*chain.Checkpoint
+	isTaken := map[uint32]bool{}
+	var highest uint64
+	for round := range epochs {
+		h.now = begin + int64(round)*1e6
+		if round == 255 || round == 400 {
+			h.last.FirstSeq -= 200
+		}
+		records := h.epochs(1, 2)
+		checkpoint := records[0].Checkpoint
+		checkpoints = append(checkpoints, checkpoint)
+		isTaken[checkpoint.Epoch] = checkpoint.FirstSeq < highest
+		highest = max(highest, h.last.NextSeq())
+
+		must(t, s.Append(records[:2]))
+		if random.IntN(20) == 0 {
+			settle(t, s)
+		}
+		must(t, s.Append(records[2:]))
+	}
+
+	for _, checkpoint := range checkpoints[1:] {
+		justAfter := time.UnixMicro(checkpoint.Time + 0.5e6)
+		now := time.UnixMicro(begin + 2*epochs*1e6)
+		for _, date := range []time.Time{justAfter, now} {
+			walk := expiry.NewWalk(&trust.Cluster{}, h.stream, nil, date, now)
+			must(t, s.Ages(h.stream, chain.Range{First: 1, Last: checkpoint.Epoch}, walk, func(int, int) error { return nil }))
+			if got, want := walk.IsTaken(checkpoint.FirstSeq), isTaken[checkpoint.Epoch]; got != want {
+				t.Errorf("the first number of epoch %d is taken: %v, want %v", checkpoint.Epoch, got, want)
+			}
+		}
+	}
+}
