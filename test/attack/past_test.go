@@ -291,3 +291,51 @@ func TestAnUndecidedBidHoldsUpNoOther(t *testing.T) {
 		t.Error("after 40 s the honest host has no receipt from a server that it needs")
 	}
 }
+
+// The thief fakes a crash before a saved batch. The servers that have missed that batch then hold one
+// whole chain without it, and sign for his checkpoint. He needs one receipt more, and asks each new
+// disk for it before repair has begun. No disk may give it, or be green without the batch (R9, R16, R24).
+func TestNoNewDiskGivesAThiefHisSeventhReceipt(t *testing.T) {
+	s := ownSite(t, accomplices)
+	honest := everyone &^ accomplices
+	h := s.host("seventh")
+	isHeld := s.holdRepair(honest, h.name())
+	isHeld.Store(true)
+	h.epoch(t, 1, chain.More)
+	h.save(t)
+	h.to = accomplices | holders
+	saved := h.batch(perBatch, chain.More)
+	h.save(t)
+
+	f := steal(t, h)
+	f.thief.Tip.Batch, f.thief.Tip.NextSeq = h.at(1, 1).hash(), saved.batch.FirstSeq
+	rival := f.thief.begin()
+	own := f.thief.batch(perBatch, chain.More)
+	lie := f.serving(rival, own)
+	lie.Epoch = inEpoch(1, func(e *hostile.Epoch) { e.Drop(chain.Only(saved.batch.Index)) }).Epoch
+	s.tellPeers(accomplices, anyHost, lie)
+	f.thief.to = honest
+	f.thief.offer(t)
+	if rival.acked != laggards {
+		t.Fatalf("servers %010b have signed for the thief's checkpoint, want only those that have missed the batch", rival.acked)
+	}
+	isHeld.Store(false)
+	eventually(t, "all servers have the batch", func() bool { return s.has(t, 7, saved) && s.has(t, 8, saved) && s.has(t, 9, saved) })
+	eventually(t, "all servers are green", func() bool { return s.areGreen(honest) })
+
+	for disk := range holders.All() {
+		isHeld.Store(true)
+		s.wipe(t, disk)
+		check(t, f.thief.offerTo(t, disk, []*part{rival, own}, new(sync.Mutex)))
+		isHeld.Store(false)
+		eventually(t, "the new disk is green", func() bool { return s.isGreen(disk) })
+		if !s.has(t, disk, saved) {
+			t.Fatalf("server %d is green without the saved batch", disk)
+		}
+		check(t, f.thief.offerTo(t, disk, []*part{rival}, new(sync.Mutex)))
+		refusedByHolders(t, rival)
+	}
+	if o := s.investigator(t).hears(accomplices, denyAll).rebuild(t, whole(h)); ranges(o.valid) != "1-10" {
+		t.Errorf("entries 1-10 were saved before the theft, and the rebuild gives: %v", o)
+	}
+}
