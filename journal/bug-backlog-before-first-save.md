@@ -6,7 +6,10 @@ Fixed.
 
 **Cause.** The gauge that keeps one input from delaying the others (R27) steps aside in an outage, which it dates from the last moment at which something was saved or nothing waited.
 A run begins with its checkpoint unsaved, so there was no such moment, and the gauge saw an outage that had begun in the year 1. A flood was then bounded only by the buffer.
-The test failed whenever the flood had 20 MiB sealed before the first receipts came.
+The test fails if the flood has 20 MiB sealed before the first receipts come.
+
+That test did not fail again in about 225 runs under the race detector on four cores, where the flood starves too. But in 62 of them that shared their process with six clusters, the backlog
+grew with the wait for the first save, up to 16 MiB, and never passed 6 MiB after it. With the fix, 35 such runs had at most 4 MiB before the first save and 6 after.
 
 **Fix.** An outage is dated from the gauge's first look at the earliest (`backlogGauge.look`). A run that inherits a long backlog is taken to begin in an outage, as far as inputs that cannot wait are concerned, so they lose nothing by a restart.
 
