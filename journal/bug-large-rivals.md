@@ -16,6 +16,7 @@ Although the receipts file was given, the rebuild said `valid 1-30; fork 31-195;
 **Cost.** Such an epoch is read twice. In evidence a batch has a new value for its lack.
 
 **What remains.** Without receipts for that epoch it is a fork, as with small rivals. If the host's own next checkpoint is not there either, only as much of the fork as fits is exported apart.
+`TestADeadHostsBatchesBesideLargeRivalsAreExportedApart` shows that, and is expected to fail.
 
 **Tests.** `TestACopysLargeRivalsDoNotSpoilWhatTheHostHasSaved` and `TestWhatTheHostHasSavedBesideLargeRivalsIsExportedApart` in `test/attack`, `TestARivalDoesNotWinBecauseTheHostsBatchIsShut`
 in `rebuild`, and `TestACheckpointWhoseReceiptsComeLaterGetsItsRoomInASecondReading` in `internal/protocol/proof`.

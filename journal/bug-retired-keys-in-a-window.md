@@ -14,6 +14,7 @@ behind, it reads the life from its start. The fold then takes the version from t
 **Cost.** After a re-keying, a window over older data costs as much more as an audit of the life up to there, until those data expire. No further secret is read, and the evidence does not grow.
 That no earlier checkpoint names a newer file is the word of the investigator who signs the evidence.
 
-**What remains.** A life of which no honest epoch is left has no version to go by. The [threat model](../docs/threat-model.md#how-servers-are-counted) says so.
+**What remains.** A life of which no honest epoch is left has no version to go by. The [threat model](../docs/threat-model.md#how-servers-are-counted) says so, and `TestRetiredKeysCannotDateALifeWithoutAnHonestEpoch` is expected to fail.
+It would take a version of the cluster file in each enrollment and each cut, which was not built.
 
 **Tests.** `TestRetiredKeysCountForNothingInAWindow` in `test/attack`, and `TestAWindowTakesItsVersionFromItsFirstEpoch` in `rebuild`.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -104,4 +105,21 @@ func TestAWindowTakesItsVersionFromItsFirstEpoch(t *testing.T) {
 			t.Errorf("entry %d passes as witnessed", e.Seq)
 		}
 	}
+}
+
+// The host was enrolled after the re-keying, and stolen before its first epoch. So no honest checkpoint names the new keys.
+func TestRetiredKeysCannotDateALifeWithoutAnHonestEpoch(t *testing.T) {
+	t.Parallel()
+	retired := fixture.New()
+	running := rekeyed(t, retired)
+	thief := newScript(running, "web-1")
+	thief.World = retired
+	thief.dated(chain.Stop)
+	thief.World = running
+	o := thief.run(t, chain.Whole, nil).is(t, "intact; valid 1-6")
+	knownbug.Expect(t, "retired keys count in a life of which no honest epoch is left", func(t testing.TB) {
+		if !o.valid[0].Witnessed.IsZero() {
+			t.Error("the thief's entries pass as witnessed")
+		}
+	})
 }

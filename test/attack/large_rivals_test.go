@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -76,4 +77,20 @@ func TestWhatTheHostHasSavedBesideLargeRivalsIsExportedApart(t *testing.T) {
 	if ranges(own) != "31-230" || ranges(o.valid) != "1-30 231-235" {
 		t.Errorf("the host's %s are exported apart, and the rebuild gives: %v", ranges(own), o)
 	}
+}
+
+// The same, but the host has died in that epoch. Nothing says which of the four chains is its own.
+func TestADeadHostsBatchesBesideLargeRivalsAreExportedApart(t *testing.T) {
+	t.Parallel()
+	f, v := besideRivals(t, 40, 80<<10)
+	o := v.rebuild(t, whole(f.victim))
+	if ranges(o.valid) != "1-30" {
+		t.Errorf("the rebuild gives: %v", o)
+	}
+	own := slices.DeleteFunc(slices.Clone(o.apart), func(e rebuild.Entry) bool { return string(e.Data) != f.victim.says(e.Seq) })
+	knownbug.Expect(t, "without receipts or a next checkpoint, only a part of a very large fork is exported", func(t testing.TB) {
+		if ranges(own) != "31-230" {
+			t.Errorf("of the host's 31-230, %s are exported apart", ranges(own))
+		}
+	})
 }
