@@ -25,6 +25,9 @@ type head struct {
 func (h head) raisedBy(stretches []chain.Stretch) head {
 	for i := range stretches {
 		end := chain.Position{Epoch: stretches[i].Epochs.Last, Index: stretches[i].Index}
+		if stretches[i].Tip == (chain.Hash{}) {
+			end.Index = chain.MaxEpochBatches // the peer does not know how far its last epoch goes
+		}
 		if end.Compare(h.position) > 0 {
 			h.position = end
 		}

@@ -113,3 +113,26 @@ func TestLowClaimsNeverTakeASavedBatchOutOfThePeerChecks(t *testing.T) {
 		}
 	}
 }
+
+// Four honest peers hold a saved batch, and three liars claim less. One of the four has met a rival
+// in that epoch and has had no time to read it again, so its list does not say how far the epoch goes.
+func TestAVagueListDoesNotTakeASavedBatchOutOfThePeerChecks(t *testing.T) {
+	const epoch, last = 5, 7
+	var held chain.Holdings
+	span := chain.Span{Checkpoint: chain.Hash{1}, Indexes: chain.Range{Last: last - 2}, Tip: chain.Hash{2}, NextSeq: 50}
+	held.Add(epoch, &span)
+	vague := held.Clone()
+	vague.Add(epoch, &chain.Span{Checkpoint: span.Checkpoint, Indexes: chain.Only(last - 2), Tip: chain.Hash{3}})
+	rest := chain.Span{Checkpoint: span.Checkpoint, Indexes: chain.Range{First: last - 1, Last: last}, Prev: span.Tip, Tip: chain.Hash{4}, FirstSeq: 50, NextSeq: 70}
+	held.Add(epoch, &rest)
+	vague.Add(epoch, &rest)
+
+	b := newBench(t)
+	b.listAt(peers(0, 2), 0, held.Stretches()...)
+	b.listAt(peers(3, 3), 0, vague.Stretches()...)
+	b.listAt(peers(4, 6), 0, chainOf(1, 2))
+	b.listAt(peers(7, 8), 0)
+	if !b.View().NeedsPeerCheck(web, chain.Position{Epoch: epoch, Index: last}, 60) {
+		t.Errorf("a rival of the saved batch needs no peer check, when one of its holders lists %+v", vague.Stretches())
+	}
+}

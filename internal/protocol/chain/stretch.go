@@ -24,7 +24,7 @@ type Stretch struct {
 	// the stretch is whole.
 	Checkpoint Hash
 
-	// Index is the highest index that is held in the last epoch.
+	// Index is the highest index that is held in the last epoch. If Tip is zero, it may be too low.
 	Index uint32
 
 	// Tip is, in a whole stretch, the fingerprint at Index, or Checkpoint again if
