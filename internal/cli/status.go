@@ -97,6 +97,9 @@ With --wait, it succeeds only once each of the ten has found that it holds all
 that was saved before the command began. That takes up to half a minute more in
 a large fleet.
 
+BEHIND counts at least one entry for each stream of which a server may lack
+saved entries, so "ready" and 0 together mean that it lacks none.
+
 Each line is that server's own claim, and a liar looks like any other.
 
 Relays are listed too, with whether they answer. They bear on neither margin,
@@ -197,7 +200,7 @@ func summarize(known trust.Known, answers []answer) clusterStatus {
 	acknowledging, ready := 0, 0
 	for i, a := range answers {
 		s := serverStatus{
-			Index: i, State: a.State.String(), BehindEntries: a.BehindEntries, SecondsToGo: a.secondsToGo(),
+			Index: i, State: a.State.String(), BehindEntries: a.behindEntries(), SecondsToGo: a.secondsToGo(),
 			Address: c.Servers[i].Address, Site: c.Servers[i].Site, ClusterVersion: a.ClusterVersion,
 			Unrepaired: a.Unrepaired, Unsettled: a.Unsettled, DiskFree: a.DiskFree, DiskSize: a.DiskTotal, DiskFull: a.DiskFull,
 			Unverified: a.UnverifiedBytes, ClusterDigest: a.ClusterDigest, OnOtherBranch: a.isOnOtherBranch(known),
@@ -221,10 +224,14 @@ func summarize(known trust.Known, answers []answer) clusterStatus {
 	return status
 }
 
+// behindEntries counts at least one entry for each stream of which the server may lack saved ones.
+// Its own figure leaves out what it cannot get, and "ready, behind in nothing" would then be untrue.
+func (a answer) behindEntries() uint64 { return max(a.BehindEntries, a.Unsettled) }
+
 func (a answer) secondsToGo() *uint64 {
 	switch {
 	case a.err != nil || a.State == chain.Starting || a.UnverifiedBytes > 0:
-	case a.State == chain.Ready && a.BehindEntries == 0:
+	case a.State == chain.Ready && a.behindEntries() == 0:
 		return new(uint64(0))
 	case a.TimeToGo > 0:
 		return new(uint64(math.Ceil(a.TimeToGo.Seconds())))

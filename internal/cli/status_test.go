@@ -41,6 +41,17 @@ func TestMargins(t *testing.T) {
 	}
 }
 
+// The server has tried and failed to get a saved batch, or does not hear one of its holders.
+func TestAServerThatMayLackSavedEntriesIsNotShownAsBehindInNothing(t *testing.T) {
+	servers := summarize(trust.Known{Own: fixture.New().Cluster}, answersOf("urrrrrrrrr")).Servers
+	if s := servers[0]; s.BehindEntries == 0 || s.SecondsToGo != nil {
+		t.Errorf("an unsettled server is shown as %+v", s)
+	}
+	if s := servers[1]; s.BehindEntries != 0 || s.SecondsToGo == nil {
+		t.Errorf("a level server is shown as %+v", s)
+	}
+}
+
 func TestThreeLiarsCannotEndTheSurvey(t *testing.T) {
 	if err := deniedByFour(answersOf("dddrrrrrrr")); err != nil {
 		t.Error(err)
