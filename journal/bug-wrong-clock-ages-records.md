@@ -8,8 +8,8 @@ clocks set right, all four consented to cutting what the cluster had received th
 **Cause.** Repair never dated a record later than the server's own clock, whatever its peers said. Live writes were dated by that clock alone, and
 one honest server's old date, with those of three liars, is the one that every new disk takes.
 
-**Fix.** A server keeps the times that its peers tell in their statuses (`internal/server/repair/clocks.go`). Repair believes their dates up to the fourth latest of
-those clocks, which three liars cannot move beyond an honest one. Live writes are dated no earlier than the fifth latest.
+**Fix.** A server keeps the times that its peers tell in their statuses (`internal/server/repair/clocks.go`). Repair believes their dates up to the fifth latest of
+those clocks ([at first the fourth](bug-four-clocks-date-a-repair.md)). Live writes are dated no earlier than that.
 
 **Cost.** If five of a server's peers claim a time far ahead, as three liars and two wrong clocks can, it dates what hosts write meanwhile by that time. Those epochs are kept for longer, and
 only a grant that ends after that time opens them. Nothing is lost. No format changes.

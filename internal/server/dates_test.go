@@ -97,3 +97,28 @@ func TestAFewWrongClocksDoNotSetTheDateOfWhatAHostWrites(t *testing.T) {
 		}
 	}
 }
+
+// Three liars and one server whose clock is far ahead hold an epoch, and so do three others. The server
+// that repairs it must not take their date. No grant would cover the epoch there, and three key shares open nothing.
+func TestFourClocksThatAreAheadDoNotSetTheDateOfWhatIsRepaired(t *testing.T) {
+	b := newBench(t)
+	b.tune = func(i int, c *server.Config) {
+		if i >= 6 {
+			c.Now = func() time.Time { return time.Now().Add(100 * oneDay) }
+		}
+	}
+	h := b.Enroll("web-1", 1)
+	b.start(all[3:]...)
+	b.start(0)
+	b.eventually("the server hears the seven", func() bool { return b.servers[0].Status().Unheard.Len() == 2 })
+	b.write(h, all[3:], epoch(h, 1, chain.Turn)...)
+
+	var listed wire.Listed
+	peer := b.asPeer()
+	b.eventually("the epoch is repaired", func() bool {
+		return peer.AskOne(t.Context(), 0, &wire.AskOutlines{Stream: h.Stream(), Epochs: chain.Everything}, &listed) == nil
+	})
+	if ahead := time.Until(time.UnixMicro(listed.Outline.Received)); ahead > time.Hour {
+		t.Errorf("an epoch of today is dated %d days ahead", ahead/oneDay)
+	}
+}

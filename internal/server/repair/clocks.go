@@ -14,7 +14,10 @@ import (
 // when its clock is set right. So a server whose clock is behind goes by its peers' clocks.
 //
 // A peer's status has that peer's own clock, never one that it has taken from others. A wrong
-// time therefore does not outlast the clock that told it.
+// time therefore counts only until the peer that told it tells another.
+
+// unknownTime is earlier than every other time.
+const unknownTime = math.MinInt64
 
 // peerClocks remembers the times that the peers have told. Its zero value knows none.
 type peerClocks struct {
@@ -43,19 +46,13 @@ func (c *peerClocks) note(peer int, told int64, uptime time.Duration) {
 }
 
 // reachedBy returns the latest time that the clocks of so many peers have reached.
-// It is the earliest time there is if fewer have told theirs.
+// It is unknownTime if fewer have told theirs.
 func (c *peerClocks) reachedBy(peers int, uptime time.Duration) int64 {
 	times := c.latestFirst.Load()
 	if times == nil || len(*times) < peers {
-		return math.MinInt64
+		return unknownTime
 	}
 	return (*times)[peers-1] + uptime.Microseconds()
-}
-
-// TimeOfAnHonestPeer returns a time, in microseconds, that some honest peer's clock has reached.
-// Repair may believe its peers' dates up to there, whatever this server's clock says.
-func (r *Repairer) TimeOfAnHonestPeer() int64 {
-	return r.clocks.reachedBy(disperse.Liars+1, r.uptime())
 }
 
 // TimeOfMostPeers returns a time, in microseconds, that five of the nine peers' clocks have reached.
@@ -63,4 +60,14 @@ func (r *Repairer) TimeOfAnHonestPeer() int64 {
 // the investigators' grants (R28), so three liars and one wrong clock must not be able to set it.
 func (r *Repairer) TimeOfMostPeers() int64 {
 	return r.clocks.reachedBy(r.peers.Len()/2+1, r.uptime())
+}
+
+// TimeForRepair returns the time up to which repair believes its peers' dates, whatever this
+// server's clock says. It is TimeOfMostPeers, but repair can begin when only four peers have
+// answered. Until a fifth has, it is the time that those four have reached.
+func (r *Repairer) TimeForRepair() int64 {
+	if most := r.TimeOfMostPeers(); most != unknownTime {
+		return most
+	}
+	return r.clocks.reachedBy(disperse.Needed, r.uptime())
 }
