@@ -23,7 +23,12 @@ func TestRelaysAreAddedDrainedAndRevokedUnderLoad(t *testing.T) {
 	}
 	expectStatus := func(want ...string) {
 		t.Helper()
-		table := s.on("the operator's machine")[0].run("shardwitness status --cluster /etc/shardwitness/cluster.json --identity ~/identity --timeout 1m || test $? = 3")
+		const status = "shardwitness status --cluster /etc/shardwitness/cluster.json --identity ~/identity --timeout 1m"
+		operator := s.on("the operator's machine")[0]
+		// Under load the table may find some servers behind, and exit with 3. With --json that is no
+		// failure, and a relay that is down must not be one either.
+		operator.run(status + " --json")
+		table := operator.run(status + " || test $? = 3")
 		var got []string
 		for line := range strings.Lines(table) {
 			if fields := strings.Fields(line); strings.HasPrefix(line, "relay-") {
