@@ -18,6 +18,7 @@ says that it is whole, checks relayed receipts at the host again, and has the fa
 - Formats: AskHeld and RelayAskHeld have a nonce, there is a third kind of word, and Status has one more field. Hosts, relays and servers have to be upgraded together. Nothing that is stored has changed.
 - `status --wait` takes at least 15 s after any start, and the saved margin is lower for that long.
 - A save that takes under 10 s costs nothing more. A backlog, or a spool after a restart, waits for one more round trip and up to a second, and each server signs about one word a second for that host.
+- After four servers were down for 14 s, the p99 of 4,000 hosts in one emitter was 25 s, against 19 to 21 s before. For 300 hosts behind relays it was 16.6 s against 16.2 s. Those are single runs on a busy machine.
 - A new route begins with a window of 64 KiB, which opens with its first save.
 - A host whose small messages take over 10 s to reach seven servers and return now saves nothing.
 

@@ -193,13 +193,21 @@ func (p *proving) busy(r *Route, q *inquiry) (servers disperse.Set) {
 	return servers
 }
 
-// offerAgainIfLacking is for the items that seven answers have not saved. A server that signed may
+// offerAgainIfLacking is for the items that the answers have not saved. A server that signed may
 // have lost its disk, or be a liar while honest ones were never sent the item. It goes by both
 // routes, since a relay may do nothing but show the old receipts again.
 func (o *Outbox) offerAgainIfLacking(h *hostQueue, q *inquiry, now time.Time) {
 	for _, it := range q.items {
 		p := it.proof
-		if !it.hasReceipts || now.Sub(p.receiptsAt) < p.patience || q.answeredSince(p.receiptsAt) < disperse.Quorum {
+		waited := now.Sub(p.receiptsAt)
+		if !it.hasReceipts || waited < p.patience {
+			continue
+		}
+		// While the servers that have yet to answer could be enough, they may only be overloaded.
+		answered := q.answeredSince(p.receiptsAt)
+		tooManyLack := quorum.Believed(answered &^ p.freshHolders(now))
+		restAreSilent := answered.Len() >= disperse.Quorum && waited >= quorum.FreshFor
+		if !tooManyLack && !restAreSilent {
 			continue
 		}
 		p.patience = min(2*p.patience, quorum.FreshFor)
@@ -211,11 +219,11 @@ func (o *Outbox) offerAgainIfLacking(h *hostQueue, q *inquiry, now time.Time) {
 	}
 }
 
-// answeredSince counts the servers that have answered a challenge which was made at some time or later.
-func (q *inquiry) answeredSince(t time.Time) (servers int) {
-	for _, madeAt := range q.answered {
+// answeredSince returns the servers that have answered a challenge which was made at some time or later.
+func (q *inquiry) answeredSince(t time.Time) (servers disperse.Set) {
+	for server, madeAt := range q.answered {
 		if !madeAt.Before(t) {
-			servers++
+			servers = servers.With(server)
 		}
 	}
 	return servers
@@ -228,6 +236,8 @@ func (o *Outbox) takeFreshWords(c *request, words []chain.Word, now time.Time) {
 		h.proving.noteOverdue(c)
 		return
 	}
+	wasCrowdedOut := h.proving.isCrowdedOut()
+	savedSome := false
 	h.proving.overdue &^= c.Servers
 	h.proving.wordless |= c.Servers
 	q := c.inquiry
@@ -241,15 +251,20 @@ func (o *Outbox) takeFreshWords(c *request, words []chain.Word, now time.Time) {
 		isAboutIt := word.Kind == chain.WordHeldNow && word.Checkpoint == c.Checkpoint.Hash
 		if isAboutIt && word.Nonce == c.Nonce && c.Servers.Has(int(word.Server)) {
 			h.proving.wordless &^= c.Servers
-			o.countWord(h, c, word, now)
+			saved := o.countWord(h, c, word, now)
+			savedSome = savedSome || saved > 0
 		}
 	}
-	o.settleInOrder(h, now)
-	o.reviewHostAt(h, now)
+	if savedSome {
+		o.settleInOrder(h, now)
+	}
+	if savedSome || wasCrowdedOut {
+		o.reviewHostAt(h, now)
+	}
 }
 
-// countWord saves the items for which a word that answers a challenge is the seventh.
-func (o *Outbox) countWord(h *hostQueue, c *request, word *chain.Word, now time.Time) {
+// countWord saves the items for which a word that answers a challenge is the seventh, and counts them.
+func (o *Outbox) countWord(h *hostQueue, c *request, word *chain.Word, now time.Time) (saved int) {
 	own := h.ownSpans(c.Checkpoint.Epoch, word)
 	for _, it := range c.inquiry.items {
 		isInSpan := func(span chain.Range) bool { return span.Has(it.Header.Index) }
@@ -266,8 +281,10 @@ func (o *Outbox) countWord(h *hostQueue, c *request, word *chain.Word, now time.
 			it.holders = holders
 			it.savedAt = now
 			o.finish(it)
+			saved++
 		}
 	}
+	return saved
 }
 
 // ownSpans returns the spans of a word that end in one of the host's unsettled batches. Each

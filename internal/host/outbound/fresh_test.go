@@ -136,6 +136,26 @@ func TestABatchThatTooFewHoldGoesAgainByBothRoutes(t *testing.T) {
 	r.expectSaved(it)
 }
 
+// Three servers lack a batch, and three others do not answer. Those may be overloaded, or may be liars.
+func TestABatchGoesAgainOnlyOnceTheSilentServersHaveHadTheirTime(t *testing.T) {
+	t.Parallel()
+	r, it := withStaleBatch(t, 0)
+	var offers []Request
+	answerFor := func(d time.Duration) {
+		for range d / reviewProvingEvery {
+			requests := r.requests(r.box.main)
+			offers = append(offers, ofKind(Offer, requests)...)
+			r.answer(r.box.main, requests, firstSeven>>disperse.Liars, it)
+			r.answer(r.box.main, requests, lastThree, nil)
+			r.pass(reviewProvingEvery)
+		}
+	}
+	answerFor(quorum.FreshFor - time.Second)
+	r.expectOffers(offers)
+	answerFor(3 * time.Second)
+	r.expectOffers(offers, it)
+}
+
 // R36.
 func TestOffersMakeWayForChallengesThatCameTooLate(t *testing.T) {
 	t.Parallel()

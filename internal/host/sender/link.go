@@ -23,6 +23,7 @@ type link struct {
 	hangUp context.CancelCauseFunc
 	wake   chan struct{}
 	fanout *fanout.Fanout // nil unless the route is direct
+	words  chain.WordVerifier
 
 	// Each of these is only for the goroutine that takes that server's refusals.
 	refusers [disperse.Servers]refuser
@@ -189,7 +190,7 @@ func (l *link) takeWords(id uint64, words []chain.Word) (wasOpen bool) {
 		return false
 	}
 	cluster := l.sender.cluster()
-	words = slices.DeleteFunc(words, func(word chain.Word) bool { return !word.Verify(cluster) })
+	words = slices.DeleteFunc(words, func(word chain.Word) bool { return !l.words.Verify(&word, cluster) })
 	l.sender.Do(func(o *outbound.Outbox) { o.Held(l.route, id, words, time.Now()) })
 	return true
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -254,6 +255,24 @@ func checkWord(cluster *trust.Cluster, v *vector) (string, result) {
 		return "signature", result{}
 	}
 	return "ok", result{}
+}
+
+// Several of the false words have the signature of a good one, which a verifier may remember.
+func TestAVerifierThatHasSeenGoodWordsPassesNoFalseOne(t *testing.T) {
+	cluster := must(trust.ParseCluster(must(os.ReadFile(filepath.Join(vectorDir, "cluster.json")))))
+	vectors := slices.DeleteFunc(readVectors(t, "words"), func(v vector) bool { return v.Expect == "malformed" })
+	for _, first := range vectors {
+		for _, second := range vectors {
+			var verifier chain.WordVerifier
+			for _, v := range []vector{first, second} {
+				var w chain.Word
+				w.Read(codec.NewReader(v.Bytes))
+				if verifier.Verify(&w, cluster) != (v.Expect == "ok") {
+					t.Errorf("in a row with %q and %q, %q is misjudged", first.Name, second.Name, v.Name)
+				}
+			}
+		}
+	}
 }
 
 func checkRun(_ *trust.Cluster, v *vector) (string, result) {

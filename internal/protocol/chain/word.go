@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"slices"
+	"sync/atomic"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -156,7 +157,24 @@ func (w *Word) Sign(cluster trust.ClusterID, key ed25519.PrivateKey) {
 
 // Verify reports whether w's server signed it with its current key. An earlier key
 // may have been retired for being stolen.
-func (w *Word) Verify(cluster *trust.Cluster) bool {
+func (w *Word) Verify(cluster *trust.Cluster) bool { return new(WordVerifier).Verify(w, cluster) }
+
+// A WordVerifier remembers each server's last good signature. An emitter that carries a whole fleet
+// gets the words of a tree one after another, and so checks one signature for all of them.
+// It is safe for concurrent use.
+type WordVerifier struct {
+	last [disperse.Servers]atomic.Pointer[treeOfWords]
+}
+
+type treeOfWords struct {
+	cluster   *trust.Cluster
+	size      uint8
+	root      Hash
+	signature trust.Signature
+}
+
+// Verify is Word.Verify.
+func (v *WordVerifier) Verify(w *Word, cluster *trust.Cluster) bool {
 	if int(w.Server) >= disperse.Servers {
 		return false
 	}
@@ -164,8 +182,17 @@ func (w *Word) Verify(cluster *trust.Cluster) bool {
 	if !pathFits {
 		return false
 	}
+	tree := treeOfWords{cluster: cluster, size: w.TreeSize, root: root, signature: w.Signature}
+	last := v.last[w.Server].Load()
+	if last != nil && *last == tree {
+		return true
+	}
 	key := cluster.Servers[w.Server].Current().Sign
-	return key.Signed(signedForWords(cluster.ID(), w.TreeSize, root), w.Signature)
+	if !key.Signed(signedForWords(cluster.ID(), w.TreeSize, root), w.Signature) {
+		return false
+	}
+	v.last[w.Server].Store(&tree)
+	return true
 }
 
 // Append appends w's encoding.
