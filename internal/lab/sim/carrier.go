@@ -33,6 +33,8 @@ type carrier struct {
 	closing bool             // the emitter is stopping cleanly
 	claimed bool             // by a fault that stops or starts it
 
+	keepsEpochsOpen bool // its hosts do not turn an epoch before its time
+
 	rekeying rekeying // in this run
 
 	spooledItems    []*item        // those that were first seen in its spool
@@ -46,6 +48,8 @@ type writer struct {
 	nextSeq  uint64
 	saved    uint64 // the last entry that this writer was told is saved
 	floods   bool   // it is about to offer more than the whole buffer, at one moment
+
+	batchesToFlush int // it is about to write so many small batches, one after another
 
 	leastVersions map[uint64]uint32 // by sequence number: see carrier.leastVersion
 
@@ -213,7 +217,13 @@ func (c *carrier) write(p *process, wr *writer, host *emitter.Host) {
 				offer(int(w.plan.buffer) / (entries - 4))
 			}
 		}
-		if dice.oneIn(w.plan.entriesByEpoch) {
+		for wr.batchesToFlush > 0 && p.isAlive() && !c.closing {
+			wr.batchesToFlush--
+			offer(0)
+			w.unlocked(host.Flush)
+			w.sleep(20 * time.Millisecond)
+		}
+		if dice.oneIn(w.plan.entriesByEpoch) && !c.keepsEpochsOpen {
 			w.unlocked(host.Turn)
 		} else if dice.oneIn(10) {
 			w.unlocked(host.Flush)

@@ -18,6 +18,7 @@ func (w *world) noteReceipt(n *node, it *item) {
 			w.violated("R8", "%s gave a receipt for %v, although %s", n.name, it, it.flaw)
 		}
 		w.checkSynced(n, it)
+		w.checkSignatureIsHeld(n, it)
 	}
 	it.lapsed = it.lapsed.Without(n.index)
 	if it.hasReceiptFrom(n) {

@@ -23,6 +23,8 @@ const (
 	diskDice
 	authorityDice
 	relayDice
+	robberyDice
+	windowDice
 )
 
 func newDice(seed, sequence uint64) *dice {

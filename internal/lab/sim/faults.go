@@ -447,6 +447,6 @@ func (f *fault) robHost() {
 func (f *fault) rebuildMeanwhile() {
 	if f.rebuilds < maxRebuilds {
 		f.rebuilds++
-		f.rebuildAll("amid faults", f.judgeAmidFaults)
+		f.rebuildAll(amidFaults, f.judgeAmidFaults)
 	}
 }

@@ -14,8 +14,8 @@ import (
 
 const (
 	port = 7400
-	// window is how much a connection takes before its writer has to wait.
-	window = 32 << 10
+	// sendWindow is how much a connection takes before its writer has to wait.
+	sendWindow = 32 << 10
 	// tagSize is how much of the end of a packet goes into the trace. TLS's tag is
 	// there, and depends on all the rest.
 	tagSize = 16
@@ -311,10 +311,10 @@ func (c *conn) Write(b []byte) (int, error) {
 			return 0, err
 		}
 		peerIsGone := c.peer.closed && !c.peer.owner.unplugged
-		if c.unread >= window && peerIsGone {
+		if c.unread >= sendWindow && peerIsGone {
 			return 0, &net.OpError{Op: "write", Net: "tcp", Err: syscall.EPIPE}
 		}
-		if c.unread < window {
+		if c.unread < sendWindow {
 			c.send(bytes.Clone(b))
 			return len(b), nil
 		}

@@ -99,7 +99,7 @@ func (w *world) expireAmidFaults(earlierDate time.Time) {
 		w.sleep(w.dice.between(0, time.Second))
 		cuts := w.signCuts(asked)
 		if len(cuts) > 0 && w.dice.oneIn(3) {
-			w.spawn(&w.faulting, func() { w.rebuildAll("amid faults", w.judgeAmidFaults) })
+			w.spawn(&w.faulting, func() { w.rebuildAll(amidFaults, w.judgeAmidFaults) })
 			w.sleep(w.dice.between(0, 10*w.plan.longestDistance))
 		}
 		w.publishCuts(cuts)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // The record is the simulator's own knowledge of every checkpoint and batch that
@@ -26,6 +27,7 @@ type item struct {
 	checkpoint *chain.Checkpoint // its own, or that of its epoch
 	opening    *item             // the checkpoint's item; for a checkpoint, itself
 	header     chain.Header      // zero for a checkpoint
+	signature  trust.Signature   // of that header
 	// parts has bytes that each server must keep, and that occur nowhere else: its
 	// share of a batch, or its wrapped key share of a checkpoint.
 	parts   [disperse.Servers][]byte
@@ -94,6 +96,7 @@ func (r *record) addCheckpoint(s *stream, c *chain.Checkpoint) *item {
 func (r *record) addBatch(header *chain.SignedHeader, shares *disperse.Codeword) *item {
 	opening := r.byHash[header.Checkpoint]
 	it := &item{stream: opening.stream, hash: header.Fingerprint, checkpoint: opening.checkpoint, opening: opening, header: header.Header}
+	it.signature = header.Signature
 	for server := range it.parts {
 		it.parts[server] = shares.Share(server)
 	}

@@ -28,9 +28,9 @@ import (
 type Runner struct {
 	// Command returns the program and the arguments that play one seed. It must write
 	// the story to standard error, and a Report as the first line of standard output.
-	Command  func(seed uint64) []string
-	Exact    bool // that program has the runtime that repeats
-	Workers  int
+	Command func(seed uint64) []string
+	Exact   bool // that program has the runtime that repeats
+	Workers int
 	// Patience is the processor time that one schedule may take, and the real time for which it may take none.
 	Patience time.Duration
 }
