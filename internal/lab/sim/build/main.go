@@ -20,6 +20,7 @@ import (
 var (
 	bugs    = flag.String("planted", "", "hunt the planted bugs whose names match this pattern")
 	seeds   = flag.String("seeds", "1-1000", "the schedules in which each planted bug must be caught")
+	without = flag.String("without", "", "leave out these kinds of fault, to show that the others catch a bug too")
 	workers = flag.Int("workers", runtime.GOMAXPROCS(0), "how many schedules to play at once")
 )
 
@@ -60,7 +61,7 @@ func build(program string, bug *planted.Bug) error {
 		return err
 	}
 	compile := exec.Command("go", "test", "-c", "-vet=off", "-trimpath", "-tags=exactreplay", "-overlay="+index, "-o", program, "./internal/lab/sim")
-	// Erasing dead keys costs time, and no thief in the simulator reads memory. Fixing
+	// Erasing dead keys costs time, and a thief in the simulator reads only the live ones. Fixing
 	// the experiments here also gives everyone the same traces.
 	compile.Env = append(os.Environ(), "CGO_ENABLED=0", "GOEXPERIMENT=")
 	compile.Stdout, compile.Stderr = os.Stderr, os.Stderr
@@ -102,12 +103,12 @@ func hunt(bug *planted.Bug) (catch string, err error) {
 	if err := build(program, bug); err != nil {
 		return "", err
 	}
-	output, _ := exec.Command(program, "-seeds", *seeds, "-workers", fmt.Sprint(*workers), "-until-failure", "-patience=1m").Output() // it fails if all goes well
+	output, _ := exec.Command(program, "-seeds", *seeds, "-without", *without, "-workers", fmt.Sprint(*workers), "-until-failure", "-patience=1m").Output() // it fails if all goes well
 	found := failure.FindStringSubmatch(string(output))
 	if found == nil {
 		return "", fmt.Errorf("the schedules %s all passed", *seeds)
 	}
-	if exec.Command(filepath.Join("bin", "sim"), "-seeds", found[1]).Run() != nil {
+	if exec.Command(filepath.Join("bin", "sim"), "-seeds", found[1], "-without", *without).Run() != nil {
 		return "", fmt.Errorf("seed %s fails in bin/sim too, without the bug", found[1])
 	}
 	return found[0], nil

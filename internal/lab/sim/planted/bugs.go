@@ -4,7 +4,7 @@ import "slices"
 
 // Bugs lists them all. An edit keeps every name in use that the old text used, or
 // the product would not compile: hence "false &&" where a line could have been deleted.
-var Bugs = slices.Concat(inTheEmitter, aboutRelays, inTheIntake, inTheStore, inExpiry, inClusterFiles, inCatchingUp, inTheRebuild)
+var Bugs = slices.Concat(inTheEmitter, aboutRelays, inTheIntake, aboutThePast, inTheStore, inExpiry, inClusterFiles, inCatchingUp, inTheRebuild)
 
 var inTheEmitter = []Bug{
 	{"four-receipts", "an emitter takes four receipts for a save", []Edit{{
@@ -86,6 +86,37 @@ var inTheIntake = []Bug{
 	{"any-grant-will-do", "a grant for one host opens the key shares of all", []Edit{{
 		`return c.grant.Covers(host)`,
 		`return true`}}},
+}
+
+// withoutRatchet gives all indexes of an epoch one ticket key, at hosts and servers alike.
+var withoutRatchet = []Edit{{
+	`r.descend(0, *s, index)`,
+	`r.descend(0, *s, 0)`}, {
+	`if index <= r.index { return }`,
+	`if true { return }`}}
+
+// withDismissal has a server pass over a span whose numbers a checkpoint takes, unless
+// one of the first sixteen headers with such numbers is validly signed.
+var withDismissal = []Edit{{
+	`return obstacleIn(e, span, span.Indexes.Last), nil`,
+	`opening, err := s.readCheckpoint(e.number(), span.Checkpoint, bill)
+	if err != nil { return nil, err }
+	checks, isSigned := 0, false
+	err = s.readHeaders(e.number(), span.Indexes, bill, func(header *chain.SignedHeader) {
+		if opening != nil && checks < 16 && conflict.Rivals(conflict.OfBatch(e.number(), header), *checkpoint) {
+			checks++
+			isSigned = isSigned || header.SignedUnder(opening, span.Checkpoint)
+		}
+	})
+	if err != nil { return nil, err }
+	if isSigned || checks < 16 { return obstacleIn(e, span, span.Indexes.Last), nil }`}}
+
+var aboutThePast = []Bug{
+	{"past-has-tickets", "a thief can make tickets for the positions that the host has signed", withoutRatchet},
+	{"past-is-replaced", "a thief has those tickets, and his decoys hide saved batches from the search for rivals", slices.Concat(withoutRatchet, withDismissal)},
+	{"repeat-with-another-signature", "a server that holds an unsigned copy gives a receipt for the true batch", []Edit{{
+		`if !e.fingerprints.isSignedLike(header) {`,
+		`if false && !e.fingerprints.isSignedLike(header) {`}}},
 }
 
 var inTheStore = []Bug{
@@ -171,6 +202,15 @@ var inTheRebuild = []Bug{
 		`return false`}, {
 		`isSaved := s.savedWith.Compare(l.savedByNow) <= 0`,
 		`isSaved := false`}}},
+	{"window-ends-early", "a window of time ends before the entries of its last microsecond", []Edit{{
+		`if time > e.window.Until {`,
+		`if time >= e.window.Until {`}}},
+	{"window-begins-late", "a window by number passes over the epoch that ends with its first entry", []Edit{{
+		`return s.NextSeq > w.From && s.MaxTime >= w.Since`,
+		`return s.NextSeq > w.From+1 && s.MaxTime >= w.Since`}}},
+	{"evidence-overstates", "evidence is verified as if all servers had been heard", []Edit{{
+		`report, err := v.fold.Finish(v.heard)`,
+		`report, err := v.fold.Finish(disperse.Servers)`}}},
 	{"silence-is-a-gap", "a rebuild calls missing what silent servers may have", []Edit{{
 		`case !h.turnout.ProvesAbsence(): return proof.Awaited`,
 		`case h.turnout.Ready < 4: return proof.Awaited`}, {
