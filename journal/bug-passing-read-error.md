@@ -6,8 +6,8 @@ Fixed.
 
 **Cause.** Reads take an I/O error for a hole. That is right for a reader, but work that replaces a file went on without those records, and deleted it.
 
-**Fix.** The store counts each file's failed reads. Work that meets one deletes nothing and is tried again, and gives up the unreadable part only in the eighth failing attempt, about two minutes later. Bytes that are wrong for the first time are read again at once. A log that a start could not read whole is scanned again when it is rewritten. A move that meets a failure has the segment verified first.
+**Fix.** The store counts each file's failed reads. Work that meets one deletes nothing and is tried again, and gives up the unreadable part only after eight failing attempts and two minutes. The count alone was not enough, since merging, expiry and purging each make their own attempts. Bytes that are wrong for the first time are read again at once. A log that a start could not read whole is scanned again when it is rewritten. A move that meets a failure has the segment verified first.
 
-**Cost.** A bad sector holds up rewriting or merging for two minutes, in which a busy server's backlog can fill. A file with new damage is copied twice. A fault that fails one file's reads for longer, while writes succeed, is still taken for a loss.
+**Cost.** A bad sector holds up rewriting or merging for two minutes, in which a busy server's backlog can fill. A file with new damage is copied twice. A fault that fails one file's reads for longer, while writes succeed, is [still taken for a loss](bug-long-read-fault.md).
 
-**Test.** `TestOneFailedReadDeletesNothing`, `TestALogIsGivenUpOnlyOnceItHasFailedInEveryAttempt`, `TestALogThatAStartFailedToReadLosesNothing` and `TestASegmentThatTheDiskFailsToReadDoesNotMove` in `internal/server/store`.
+**Test.** `TestOneFailedReadDeletesNothing`, `TestALogIsGivenUpOnlyOnceItHasFailedInEveryAttempt`, `TestAttemptsInQuickSuccessionGiveUpNoFile`, `TestALogThatAStartFailedToReadLosesNothing` and `TestASegmentThatTheDiskFailsToReadDoesNotMove` in `internal/server/store`.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // A smallPartition is a real folder that has only so much room. It counts blocks, so punched
@@ -62,5 +63,35 @@ func TestExpiryFreesAFullDiskAlthoughOneHostIsOnHold(t *testing.T) {
 	}
 	if must(t, s.scrub(s.unpaced())); s.Losses() > 0 {
 		t.Error("blocks that stay are damaged:", s.TakeLosses())
+	}
+}
+
+// Holes free little of epochs that are smaller than a block of the disk. An operator who then
+// makes room must get the rest back, without a restart or new cuts.
+func TestAPunchedSegmentIsRewrittenOnceThereIsRoom(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	disk := &smallPartition{FS: durable.OS, t: t, dir: dir, size: 96 << 20}
+	s := open(t, dir, Options{FS: disk, manual: true, Now: at(today), Reserve: 1 << 20})
+	var records []Record
+	var cuts []trust.Cut
+	for n := range 300 {
+		h := newHost(2 * n).sealsAgo(100 * day)
+		records = append(records, h.epochs(3, 1)...)
+		cuts = append(cuts, cutOf(h, 3, 90*day+time.Hour)...)
+	}
+	must(t, s.Append(aged(100*day, records)))
+	settle(t, s)
+	before := roomTaken(t, dir)
+
+	disk.size = before + s.reserve()/2
+	must(t, errors.Join(s.measureSpace(), s.AddCuts(cuts), s.expire()))
+	if s.Stats().Merged > 0 {
+		t.Fatal("it was rewritten without room")
+	}
+	disk.size = 96 << 20
+	must(t, errors.Join(s.measureSpace(), s.expire()))
+	if after := roomTaken(t, dir); after > before/2 {
+		t.Errorf("two thirds of %d KiB have expired, and %d KiB are still taken", before>>10, after>>10)
 	}
 }

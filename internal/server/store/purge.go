@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -123,6 +124,16 @@ func (o *purgeOrders) lastUnpurged(name chain.Stream) uint32 {
 	return math.MaxUint32
 }
 
+// isAnyLifted reports whether some epochs that were purged are no longer so.
+func (s *Store) isAnyLifted(earlier *purgeOrders) bool {
+	for name, from := range earlier.from {
+		if s.lastUnpurged(name) >= from {
+			return true
+		}
+	}
+	return false
+}
+
 // Keepable returns the epochs of a stream that repair may bring in. It leaves out
 // those that are cut or purged.
 //
@@ -164,12 +175,18 @@ func (s *Store) freePurgedSegments() error {
 		return err
 	}
 
+	// One segment may have the checkpoint that spares the shares in another. So all are looked at
+	// before any is punched. The second look meets the same failures, and reports them.
+	for _, f := range segments {
+		_, _ = s.purgedBlocks(f, purged[f])
+	}
+
 	// Where a segment has to be rewritten, the small ones make room for the large.
 	slices.SortFunc(segments, func(a, b *file) int { return cmp.Compare(a.size, b.size) })
 	var firstErr error
 	for _, f := range segments {
 		err := s.withClaim([]*file{f}, func() error {
-			if err := s.freePurgedIn(f, purged[f]); err != nil {
+			if err := s.freePurgedIn(f, purged[f], orders); err != nil {
 				return err
 			}
 			f.purgedUnder.Store(orders)
@@ -214,10 +231,13 @@ func (s *Store) findPurged(orders *purgeOrders) (map[*file][]purgedIndex, error)
 // may be a tenth of each of many large segments, and a full disk has no room to
 // copy the other nine tenths of even one. So rewriting is only for a segment that
 // cannot be punched.
-func (s *Store) freePurgedIn(f *file, indexes []purgedIndex) error {
+func (s *Store) freePurgedIn(f *file, indexes []purgedIndex, orders *purgeOrders) error {
 	blocks, err := s.purgedBlocks(f, indexes)
 	if err != nil || len(blocks) == 0 {
 		return err
+	}
+	if s.isAnyLifted(orders) {
+		return nil // the next pass goes by the new orders
 	}
 	if !f.remote {
 		err := s.changeKnowingly(f, func() error { return s.punch(f, blocks) })
@@ -241,7 +261,8 @@ func (s *Store) freePurgedIn(f *file, indexes []purgedIndex) error {
 	return s.merge([]*file{f}, s.behindCommits())
 }
 
-// purgedBlocks returns where the purged blocks lie. Neighbours are joined.
+// purgedBlocks returns where the purged blocks lie. Neighbours are joined. Their checkpoints may
+// lift a purge, so the caller must ask isAnyLifted before it frees them.
 func (s *Store) purgedBlocks(f *file, indexes []purgedIndex) (blocks []extent, err error) {
 	slices.SortFunc(indexes, func(a, b purgedIndex) int { return cmp.Compare(a.at.offset, b.at.offset) })
 	for _, purged := range indexes {
@@ -252,6 +273,14 @@ func (s *Store) purgedBlocks(f *file, indexes []purgedIndex) (blocks []extent, e
 		x, err := parseIndex(frame, f)
 		if err != nil {
 			continue // the scrub reports it, and its blocks go when the segment is mended
+		}
+		failedReads := f.failedReads.Load()
+		d := decoder{store: s, stream: x.stream, source: s.readBlock}
+		if err := s.spareOtherEnrollments(&d, x.pieces); err != nil {
+			return nil, err
+		}
+		if f.failedReads.Load() > failedReads {
+			return nil, fmt.Errorf("%w: %s", errUnreadable, f.stem())
 		}
 		for _, p := range x.pieces {
 			if p.epoch >= purged.fromEpoch {

@@ -79,7 +79,7 @@ func (s *Store) unlistDropped() {
 	}
 	for _, f := range dropped {
 		if f.remote {
-			s.opts.Logger.Warn("the indexes of a remote segment are lost: delete its object once the server is ready", "object", f.object())
+			s.opts.Logger.Warn("the indexes of a remote segment are lost: unless their file comes back, delete its object once the server is ready", "object", f.object())
 		}
 		// An older catalogue may have named a segment that has since been put back.
 		if s.view.Load().byID[f.id] == nil && s.ctx.Err() == nil {

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -156,5 +158,73 @@ func TestALogThatAStartFailedToReadLosesNothing(t *testing.T) {
 	m.check(t, s)
 	if len(s.TakeLosses()) == 0 {
 		t.Error("the server is not told that the store holds more than it did")
+	}
+}
+
+// Merging, expiry and purging each make their own attempts, so eight can come within seconds.
+func TestAttemptsInQuickSuccessionGiveUpNoFile(t *testing.T) {
+	t.Parallel()
+	disk := &stretchDisk{FS: durable.OS}
+	s := open(t, t.TempDir(), Options{FS: disk, manual: true})
+	must(t, errors.Join(s.Append(newHost(0).epochs(10, 5)), s.turn()))
+	log := s.view.Load().logs[0]
+	disk.path, disk.failing = s.path(log), true
+	s.opts.manual = false // so that the time counts
+	for range 2 * copyAttempts {
+		if err := s.rewriteLogs(); !errors.Is(err, errUnreadable) {
+			t.Fatal("an attempt gave", err)
+		}
+	}
+	log.firstFailedCopy -= copyPatience
+	must(t, s.rewriteLogs()) // a bad sector must not hold up rewriting for ever
+}
+
+func TestAFileThatCanBeReadAgainAfterALongFaultHasLostNothing(t *testing.T) {
+	t.Parallel()
+	dir, disk, h, m := t.TempDir(), &stretchDisk{FS: durable.OS}, newHost(0), model{}
+	s, records := open(t, dir, Options{FS: disk, manual: true}), h.epochs(10, 5)
+	m.add(records...)
+	must(t, errors.Join(s.Append(records), s.turn()))
+	disk.path, disk.failing = s.path(s.view.Load().logs[0]), true
+	for range copyAttempts {
+		s.rewriteLogs()
+	}
+	must(t, s.Close())
+
+	held := readBack(t, open(t, dir, Options{manual: true}), m, h.stream, chain.Everything)
+	knownbug.Expect(t, "a server deletes what its disk has failed to read for two minutes, although the fault may pass", func(t testing.TB) {
+		if len(held) != len(m) {
+			t.Errorf("it holds %d records of %d", len(held), len(m))
+		}
+	})
+}
+
+// R8. The start after the failed sync cannot read that log, and so writes nothing again. For the
+// start after that, it is no longer the last log.
+func TestACommitWhoseSyncFailedIsWrittenAgainByTheFirstStartThatReadsIt(t *testing.T) {
+	t.Parallel()
+	const syncOfACommit = 2 // the write is the first step
+	disk, h, l := faultfs.New(), newHost(0), &life{offered: model{}}
+	offer := func(s *Store) error {
+		records := h.epochs(1, 2)
+		l.offered.add(records...)
+		return s.Append(records)
+	}
+	s := open(t, "/data", Options{FS: disk, manual: true})
+	must(t, offer(s))
+	disk.Fail(faultfs.Fault{Step: syncOfACommit})
+	if offer(s) == nil {
+		t.Fatal("the sync has not failed")
+	}
+
+	disk = disk.Kill()
+	unreadable := &stretchDisk{FS: disk, path: s.path(s.view.Load().logs[0]), failing: true}
+	must(t, offer(open(t, "/data", Options{FS: unreadable, manual: true})))
+
+	disk = disk.Kill()
+	shown := l.holds(t, open(t, "/data", Options{FS: disk, manual: true}))
+	kept := l.holds(t, open(t, "/data", Options{FS: disk.Crash(faultfs.LoseAll, 0), manual: true}))
+	if len(kept) < len(shown) {
+		t.Errorf("the restart shows %d records, and a power cut leaves %d", len(shown), len(kept))
 	}
 }

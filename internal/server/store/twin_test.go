@@ -1,0 +1,109 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// asTwin gives a checkpoint to a second enrollment of its life's number.
+func asTwin(r Record) Record {
+	r.Checkpoint.Enrollment.Root = trust.Key{1}
+	return r
+}
+
+func purgingTheTwin(name chain.Stream) *trust.Cluster {
+	twin := trust.Enrollment{Host: name.Host, Life: name.Life, Root: trust.Key{1}}
+	return &trust.Cluster{Purges: []trust.Purge{{Host: name.Host, Life: name.Life, Enrollment: twin.Digest(), FromEpoch: 1}}}
+}
+
+// waysToFreePurged are the works that delete purged epochs from segments.
+var waysToFreePurged = map[string]func(*Store) error{
+	"punching": (*Store).freePurged,
+	"merging":  func(s *Store) error { return s.merge(s.view.Load().segments, s.unpaced()) },
+}
+
+// The order stays in the cluster file for ever, so every start has to find out anew whose the stream is.
+func TestAPurgeOfATwinSparesASegmentThatAStartCouldNotRead(t *testing.T) {
+	t.Parallel()
+	for way, free := range waysToFreePurged {
+		for _, indexes := range []string{"with enrollments", "of the first kind"} {
+			t.Run(way+", "+indexes, func(t *testing.T) {
+				dir, h, m := t.TempDir(), newHost(0), model{}
+				s, records := open(t, dir, Options{manual: true}), h.epochs(20, 20)
+				m.add(records...)
+				must(t, s.Append(records))
+				settle(t, s)
+				if indexes == "of the first kind" {
+					s = withIndexesOfTheFirstKind(t, s)
+				}
+				disk := &badInodeDisk{durable.OS, s.path(s.view.Load().segments[0]), syscall.EIO}
+				must(t, s.Close())
+
+				s = open(t, dir, Options{FS: disk, manual: true, Policy: purgingTheTwin(h.stream)})
+				look(t, s)
+				must(t, s.freePurged())
+				disk.path = ""
+				look(t, s)
+				must(t, free(s))
+				look(t, s)
+				m.check(t, s)
+			})
+		}
+	}
+}
+
+func TestAPurgeOfATwinSparesALogThatAStartCouldNotRead(t *testing.T) {
+	t.Parallel()
+	for _, index := range []string{"saved", "lost"} {
+		t.Run("its index is "+index, func(t *testing.T) {
+			dir, h, m := t.TempDir(), newHost(0), model{}
+			s, records := open(t, dir, Options{manual: true}), h.epochs(1, 20)
+			m.add(records...)
+			must(t, errors.Join(s.Append(records), s.Close()))
+			log := s.view.Load().logs[0]
+			if index == "lost" {
+				must(t, os.Remove(s.pathOf(log, logIndexExt)))
+			}
+
+			disk := &stretchDisk{FS: durable.OS, path: s.path(log), failing: true}
+			s = open(t, dir, Options{FS: disk, manual: true, Policy: purgingTheTwin(h.stream)})
+			disk.failing = false
+			must(t, s.rewriteLogs())
+			look(t, s)
+			m.check(t, s)
+		})
+	}
+}
+
+// Repair brings both enrollments to a new disk, in any order. The smallest segment, which is punched
+// first, has only shares.
+func TestAPurgeOfATwinSparesAHolderBetweenTheTwinsEpochs(t *testing.T) {
+	t.Parallel()
+	for way, free := range waysToFreePurged {
+		t.Run(way, func(t *testing.T) {
+			dir, h, m := t.TempDir(), newHost(0), model{}
+			s := open(t, dir, Options{manual: true})
+			oldest := asTwin(h.begin(0))
+			records := h.epochs(20, 20)
+			lastShare := h.share(800)
+			newest := asTwin(h.begin(0))
+			m.add(records...)
+			m.add(lastShare)
+			for _, commit := range [][]Record{{oldest, lastShare, newest}, records} {
+				must(t, s.Append(commit))
+				settle(t, s)
+			}
+			must(t, s.Close())
+
+			s = open(t, dir, Options{manual: true, Policy: purgingTheTwin(h.stream)})
+			must(t, free(s))
+			m.checkRange(t, s, h.stream, chain.Range{First: oldest.Epoch + 1, Last: newest.Epoch - 1})
+		})
+	}
+}
