@@ -170,6 +170,7 @@ func TestEightEpochsDoNotHideSavedNumbers(t *testing.T) {
 	f.thief.Now += time.Minute.Microseconds()
 	rival := f.thief.begin()
 	f.thief.offer(t)
+	t.Logf("the checkpoint that begins at entry 1 has %d receipts", rival.acked.Len())
 
 	// Whatever the servers have signed, the lower epoch stands (R21).
 	f.thief.notes.Witnessed = []chain.Witnessed{{Epoch: rival.checkpoint.Epoch, Checkpoint: rival.hash(), Receipts: rival.receipts}}
@@ -193,7 +194,7 @@ func TestEightEpochsDoNotHideSavedNumbers(t *testing.T) {
 	}
 }
 
-// The next two guard against rules that would be too strict.
+// The next three guard against rules that would be too strict.
 
 // Whoever has a server's unwrap key can make that server's tickets. What he leaves stays after the
 // server is re-keyed. An unsigned batch in one epoch must not make it refuse an honest host ever after.
@@ -204,17 +205,7 @@ func TestAnUnsignedBatchInAnOldEpochBlocksNoHonestHost(t *testing.T) {
 	h.save(t)
 
 	const server = 9
-	old := h.at(1, 2)
-	_, ticketKey, err := old.checkpoint.Unwrap(server, s.Servers[server].Keys[0].Unwrap)
-	check(t, err)
-	junk := *old.batch
-	junk.Index, junk.FirstSeq, junk.End, junk.Signature = 4, 1_000_000, chain.More, trust.Signature{}
-	junk.Fingerprint = junk.Sum()
-	ratchet := ticketKey.Ratchet(junk.Index)
-	junk.Tickets[server] = junk.Ticket(&ratchet)
-	planted := &part{checkpoint: old.checkpoint, batch: &junk}
-	check(t, h.offerTo(t, server, []*part{planted}, new(sync.Mutex)))
-	t.Logf("the unsigned batch was taken: %v", planted.acked != 0)
+	t.Logf("the unsigned batch was taken: %v", h.leaveUnsignedBatch(t, server))
 
 	var refused []uint32
 	for i := range 4 {
@@ -229,6 +220,46 @@ func TestAnUnsignedBatchInAnOldEpochBlocksNoHonestHost(t *testing.T) {
 	if refused != nil {
 		t.Errorf("server %d refuses the honest host's epochs %v", server, refused)
 	}
+}
+
+// While repair has not brought the next epoch, the server compares later ones with the nearest
+// that it holds, which has the unsigned batch. That must end as soon as repair has caught up.
+func TestAnUnsignedBatchBeforeAGapBlocksAHostOnlyUntilRepair(t *testing.T) {
+	const server = 9
+	s := ownSite(t, 0)
+	h := s.host("gapped")
+	isHeld := s.holdRepair(everyone, h.name())
+	isHeld.Store(true)
+	h.epoch(t, 2, chain.Turn)
+	h.save(t)
+	if !h.leaveUnsignedBatch(t, server) {
+		t.Fatal("the test cannot tell: the server has not taken the unsigned batch")
+	}
+
+	for range 3 {
+		h.begin()
+		h.batch(perBatch, chain.Turn)
+		h.offer(t)
+	}
+	isHeld.Store(false)
+	eventually(t, "repair has caught up", func() bool { return s.has(t, server, h.parts[len(h.parts)-1]) })
+	h.epoch(t, 1, chain.Stop)
+	h.save(t)
+}
+
+// leaveUnsignedBatch uses a server's unwrap key to offer it a batch of epoch 1 with high numbers.
+func (h *host) leaveUnsignedBatch(t *testing.T, server int) (wasTaken bool) {
+	old := h.at(1, 2)
+	_, ticketKey, err := old.checkpoint.Unwrap(server, h.site.Servers[server].Keys[0].Unwrap)
+	check(t, err)
+	junk := *old.batch
+	junk.Index, junk.FirstSeq, junk.End, junk.Signature = 4, 1_000_000, chain.More, trust.Signature{}
+	junk.Fingerprint = junk.Sum()
+	ratchet := ticketKey.Ratchet(junk.Index)
+	junk.Tickets[server] = junk.Ticket(&ratchet)
+	planted := &part{checkpoint: old.checkpoint, batch: &junk}
+	check(t, h.offerTo(t, server, []*part{planted}, new(sync.Mutex)))
+	return planted.acked != 0
 }
 
 // Three liars answer no peer check. A bid that one honest peer objects to then has
@@ -316,9 +347,8 @@ func TestNoNewDiskGivesAThiefHisSeventhReceipt(t *testing.T) {
 	s.tellPeers(accomplices, anyHost, lie)
 	f.thief.to = honest
 	f.thief.offer(t)
-	if rival.acked != laggards {
-		t.Fatalf("servers %010b have signed for the thief's checkpoint, want only those that have missed the batch", rival.acked)
-	}
+	t.Logf("servers %010b have signed for the thief's checkpoint", rival.acked)
+	refusedByHolders(t, rival)
 	isHeld.Store(false)
 	eventually(t, "all servers have the batch", func() bool { return s.has(t, 7, saved) && s.has(t, 8, saved) && s.has(t, 9, saved) })
 	eventually(t, "all servers are green", func() bool { return s.areGreen(honest) })

@@ -188,9 +188,10 @@ func (s *site) waitReady(t *testing.T, which disperse.Set) {
 func (s *site) story(server int, c *wire.Caller, host string) *hostile.Story {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c.Role != wire.RolePeer {
-		return s.stories[audience{server: server, caller: c.Key}]
-	} else if story := s.stories[audience{server: server, host: host}]; story != nil {
+	if story := s.stories[audience{server: server, caller: c.Key}]; story != nil || c.Role != wire.RolePeer {
+		return story
+	}
+	if story := s.stories[audience{server: server, host: host}]; story != nil {
 		return story
 	}
 	return s.stories[audience{server: server, host: anyHost}]
