@@ -1,0 +1,73 @@
+//go:build integration && slow
+
+package test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/labtest"
+)
+
+// startDocumentedRsyslog runs the omrelp action of docs/inputs.md, aimed at ip, and returns a connection to its /dev/log.
+func (r *emitRig) startDocumentedRsyslog(ip string) (log net.Conn) {
+	page, err := os.ReadFile("../docs/inputs.md")
+	must(r, err)
+	action := string(regexp.MustCompile("module\\(load=\"omrelp\"\\)[^`]*").Find(page))
+	if !strings.Contains(action, `target="127.0.0.1" port="2514"`) {
+		r.Fatalf("the page gives this action: %q", action)
+	}
+	config := fmt.Sprintf(`global(workDirectory=%q)
+module(load="imuxsock" SysSock.Use="off")
+input(type="imuxsock" socket=%q)
+%s`, r.dir, r.path("log"), strings.Replace(action, "127.0.0.1", ip, 1))
+	must(r, os.WriteFile(r.path("rsyslog.conf"), []byte(config), 0o600))
+	cmd := labtest.Command(r.Context(), "/usr/sbin/rsyslogd", "-n", "-f", r.path("rsyslog.conf"), "-i", r.path("rsyslog.pid"))
+	must(r, cmd.Start())
+	r.Cleanup(func() { cmd.Wait() })
+
+	r.until("rsyslog's socket", func() bool {
+		log, err = net.Dial("unixgram", r.path("log"))
+		return err == nil
+	})
+	r.Cleanup(func() { log.Close() })
+	return log
+}
+
+// An action's queue has room for 1,000 messages in memory. When it is full, and has no
+// file, rsyslog waits two seconds for each further message and then discards it.
+func TestTheDocumentedRsyslogActionLosesNothingWhileTheEmitterIsDown(t *testing.T) {
+	r := oneHostRig(t)
+	// The port stays unused for a while, so it is on a loopback address of this test's own.
+	ip := fmt.Sprintf("127.250.%d.%d", rand.N(256), 1+rand.N(254))
+	log := r.startDocumentedRsyslog(ip)
+	want := numberedEntries(0, 1600)
+	for _, message := range want {
+		_, err := fmt.Fprint(log, "<13>test: ", message)
+		must(t, err)
+	}
+	time.Sleep(10 * time.Second)
+
+	// rsyslog calls again every 30 s, and does not keep the order of its memory and its file.
+	r.start("--relp", ip+":2514")
+	var lost []string
+	for deadline := time.Now().Add(3 * time.Minute); time.Now().Before(deadline); time.Sleep(time.Second) {
+		if r.metric("entries_saved_total") == 0 {
+			lost = want
+			continue
+		}
+		texts := syslogTexts(strings.Split(string(labtest.Rebuild(t, r.c, r.host, "--format", "raw").Stdout), "\n"))
+		lost = slices.DeleteFunc(slices.Clone(want), func(text string) bool { return texts[text] > 0 })
+		if len(lost) == 0 {
+			return
+		}
+	}
+	t.Errorf("%d of %d messages are lost: %q", len(lost), len(want), lost[:min(len(lost), 3)])
+}
