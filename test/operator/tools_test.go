@@ -51,6 +51,9 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 				t.Errorf("%s lacks %s", name, setting)
 			}
 		}
+		if strings.Contains(text, "\nSuccessExitStatus=") {
+			t.Errorf("%s passes a failure off as a success", name)
+		}
 		must(t, os.WriteFile(unit, []byte(strings.Replace(text, "/usr/local/bin", string(labtest.Programs(t)), 1)), 0o644))
 		// A setting that systemd does not know is only a warning.
 		if out := tool(t, "", "systemd-analyze", "verify", unit); strings.Contains(out, "shardwitness") {
