@@ -27,6 +27,7 @@ type emitRig struct {
 	c     *cluster.Cluster
 	host  string
 	dir   string
+	env   []string // added to that of emit
 	cmd   *exec.Cmd
 	stdin io.WriteCloser
 	out   bytes.Buffer
@@ -73,6 +74,7 @@ func (r *emitRig) start(flags ...string) {
 	defer log.Close()
 	args := []string{"emit", "--cluster", r.c.File(), "--identity", r.c.Host(r.host), "--metrics", ":0"}
 	cmd := labtest.Command(r.Context(), r.c.Programs.Shardwitness(), append(args, flags...)...)
+	cmd.Env = append(os.Environ(), r.env...)
 	r.out.Reset()
 	r.cmd, cmd.Stdout, cmd.Stderr = cmd, &r.out, log
 	r.stdin, err = cmd.StdinPipe()

@@ -3,8 +3,11 @@
 package test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"os"
+	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,4 +49,30 @@ func TestALateRecordOfAnotherMachineIsReadOrNoted(t *testing.T) {
 	r.stop()
 	outcome := r.checkEntryOrNote("the intruder logs in", 0)
 	knownbug.Expect(t, "a record that is dated before the cursor is skipped", func(t testing.TB) { must(t, outcome) })
+}
+
+// Any user can log such a record. As JSON, journalctl needs forty times its size for it.
+func TestALargeJournalRecordDoesNotKeepLaterOnesFromBeingRead(t *testing.T) {
+	r := oneHostRig(t)
+	journalctl, err := exec.LookPath("journalctl")
+	must(t, err)
+	must(t, os.Mkdir(r.path("bin"), 0o700))
+	const spareKiB = 256 << 10
+	script := fmt.Sprintf("#!/bin/sh\nulimit -d %d\nexec %s \"$@\"\n", spareKiB, journalctl)
+	must(t, os.WriteFile(r.path("bin/journalctl"), []byte(script), 0o700))
+	r.env = []string{"PATH=" + r.path("bin") + ":" + os.Getenv("PATH")}
+
+	const size = 16 << 20
+	r.collect(1, 10, "before")
+	r.collect(1, 20, "large\nBLOB\n"+string(binary.LittleEndian.AppendUint64(nil, size))+strings.Repeat("\x01", size))
+	r.collect(1, 30, "the intruder logs in")
+	r.start("--journal-dir", r.path("journal"))
+	r.untilSaved(1)
+	const patience = 20 * time.Second
+	isRead := r.savesBefore(2, time.Now().Add(patience))
+	knownbug.Expect(t, "one large record stops the reading of the journal", func(t testing.TB) {
+		if !isRead {
+			t.Errorf("with %d KiB to spare, nothing after the large record is read in %v", spareKiB, patience)
+		}
+	})
 }

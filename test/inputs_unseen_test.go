@@ -4,6 +4,7 @@ package test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -12,11 +13,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -335,6 +338,101 @@ func TestAnInputThatReadsNothingShowsInTheMonitoring(t *testing.T) {
 	knownbug.Expect(t, "an input that reads nothing looks healthy", func(t testing.TB) {
 		if status == http.StatusOK && !strings.Contains(metrics, "unreadable") && !strings.Contains(metrics, "trouble") {
 			t.Fatal("the only input is unreadable, but /readyz says ready and no metric tells of it")
+		}
+	})
+}
+
+// The sender dies in the middle of its first message.
+func TestAFirstSyslogMessageThatIsCutShortIsNoted(t *testing.T) {
+	r := oneHostRig(t)
+	const whole = "<38>sshd: Accepted password for root"
+	r.start("--syslog", "tcp://:0")
+	must(t, r.send("tcp", r.address("syslog tcp"), whole[:20]).Close())
+	r.untilSaved(1)
+	r.stop()
+	outcome := r.checkEntryOrNote(whole, 0)
+	knownbug.Expect(t, "a first syslog message that is cut short passes for a whole one", func(t testing.TB) { must(t, outcome) })
+}
+
+// The log is rotated twice, and the one in between is removed, all while the emitter is down.
+func TestALogThatIsBegunAndDestroyedWhileTheEmitterIsDownIsNoted(t *testing.T) {
+	r := oneHostRig(t)
+	r.appendTo("app.log", "before\n")
+	r.start("--follow", r.path("app.log"))
+	r.untilSaved(1)
+	r.stop()
+	must(t, os.Rename(r.path("app.log"), r.path("app.log.1")))
+	r.appendTo("app.log", "the intruder logs in\n")
+	must(t, os.Remove(r.path("app.log")))
+	time.Sleep(fileTick)
+	r.appendTo("app.log", "after\n")
+	r.start("--follow", r.path("app.log"))
+	r.untilRebuilt("after")
+	r.stop()
+	outcome := r.checkEntryOrNote("the intruder logs in", 0)
+	knownbug.Expect(t, "a log that is begun and destroyed while the emitter is down is not noted", func(t testing.TB) { must(t, outcome) })
+}
+
+func TestLinesThatAreAddedToARotatedLogWhileTheEmitterIsDownAreRead(t *testing.T) {
+	l := &rotatedLog{emitRig: oneHostRig(t)}
+	l.write()
+	l.start("--follow", l.path("app.log"))
+	l.untilSaved(1)
+	l.writeAndRename()
+	l.write()
+	l.untilSaved(3)
+	l.stop()
+	l.writeTo("app.log.1")
+	l.write()
+	l.start("--follow", l.path("app.log"))
+	l.untilRebuilt("line 5")
+	l.stop()
+	got, _ := l.rebuilt(0)
+	knownbug.Expect(t, "lines that are added to a rotated log while the emitter is down are not read", func(t testing.TB) {
+		if !slices.Contains(got, "line 4") {
+			t.Errorf("line 4 is in app.log.1, and the stream has %q", got)
+		}
+	})
+}
+
+// Any local user can take a port while the emitter is down.
+func TestAPortThatIsTakenDoesNotKeepTheOtherInputsFromStarting(t *testing.T) {
+	r := oneHostRig(t)
+	taken, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer taken.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	r.appendTo("app.log", "the intruder logs in\n")
+	said, _ := labtest.Command(ctx, r.c.Programs.Shardwitness(), "emit", "--cluster", r.c.File(), "--identity", r.c.Host(r.host),
+		"--relp", taken.Addr().String(), "--follow", r.path("app.log")).CombinedOutput()
+	read := labtest.Rebuild(t, r.c, r.host, "--format", "raw").Stdout
+	knownbug.Expect(t, "a port that is taken keeps the emitter from starting", func(t testing.TB) {
+		if !strings.Contains(string(read), "the intruder logs in") {
+			t.Errorf("the followed log is not read, and emit says: %s", said)
+		}
+	})
+}
+
+// A local user leaves a message of nearly the largest size unfinished on each of a listener's connections.
+func TestUnfinishedMessagesCannotTakeHundredsOfMiB(t *testing.T) {
+	r := oneHostRig(t)
+	r.start("--syslog", "tcp://:0")
+	address := r.address("syslog tcp")
+	var senders sync.WaitGroup
+	for range 256 {
+		conn := r.send("tcp", address, "<38>")
+		must(t, conn.SetWriteDeadline(time.Now().Add(15*time.Second)))
+		senders.Go(func() { io.WriteString(conn, largestEntry[100:]) }) // emit may make it wait
+	}
+	senders.Wait()
+	stopWatching := cluster.WatchPeakRSS(r.cmd.Process.Pid)
+	time.Sleep(3 * time.Second)
+	peakMiB := stopWatching() >> 20
+	r.kill()
+	knownbug.Expect(t, "a local user can make emit hold hundreds of MiB for each listener", func(t testing.TB) {
+		if peakMiB > 200 {
+			t.Errorf("emit took %d MiB", peakMiB)
 		}
 	})
 }
