@@ -427,7 +427,7 @@ func TestUnfinishedMessagesCannotTakeHundredsOfMiB(t *testing.T) {
 	}
 	senders.Wait()
 	stopWatching := cluster.WatchPeakRSS(r.cmd.Process.Pid)
-	time.Sleep(3 * time.Second)
+	time.Sleep(20 * time.Second) // the kernel may still have most of it
 	peakMiB := stopWatching() >> 20
 	r.kill()
 	knownbug.Expect(t, "a local user can make emit hold hundreds of MiB for each listener", func(t testing.TB) {
