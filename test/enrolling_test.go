@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
@@ -111,6 +112,30 @@ func TestRevokingAnInvestigatorStopsAForgottenGrant(t *testing.T) {
 	knownbug.Expect(t, "a restored authority cannot revoke a forgotten grant by name", func(t testing.TB) {
 		if len(read) > 0 {
 			t.Errorf("all ten servers have the revocation, and the investigator reads %q", read)
+		}
+	})
+}
+
+// The host is enrolled after the authority's backup was made, and is reinstalled after the restore.
+func TestARestoredAuthorityGivesNoLifesNumberOutAgain(t *testing.T) {
+	t.Parallel()
+	r := newForgetfulRig(t)
+	program := r.c.Programs.Shardwitness()
+	must(t, r.c.Enroll(t.Context(), "web-1"))
+	emitText(t, r.c, "web-1", "the first life\n")
+	must(t, r.c.WaitReady(t.Context(), cluster.All()...))
+
+	second := filepath.Join(t.TempDir(), "identity")
+	r.exits(0, program, "keygen", "host", "web-1", "--identity", second)
+	if out := labtest.Run(t, nil, program, "enroll", "--authority", r.backup, "--out", second, filepath.Join(second, identity.RequestFile)); out.Exit != 0 {
+		t.Logf("the restored authority refuses: %s", out.Stderr)
+		return
+	}
+	r.exits(0, program, "install", "--cluster", r.c.File(), "--identity", second, filepath.Join(second, "web-1.pem"))
+	out := labtest.Run(t, strings.NewReader("the second life\n"), program, "emit", "--cluster", r.c.File(), "--identity", second)
+	knownbug.Expect(t, "a restored authority gives a life's number out again", func(t testing.TB) {
+		if out.Exit != 0 {
+			t.Errorf("the host that it has enrolled saves nothing: exit %d\n%s", out.Exit, out.Stderr)
 		}
 	})
 }
