@@ -102,7 +102,7 @@ func ParseCuts(file []byte) (signedUnder trust.Digest, cuts []trust.Cut, err err
 		cuts[i].Read(r)
 	}
 	if r.Done() != nil {
-		return trust.Digest{}, nil, errors.New("the file of cuts is damaged: copy it again")
+		return trust.Digest{}, nil, errors.New("the file of cuts is damaged: copy it again, or ask and sign again if an earlier release wrote it")
 	}
 	return signedUnder, cuts, nil
 }

@@ -20,6 +20,9 @@ import (
 
 const cutsFile = "cuts"
 
+var errFirstCuts = errors.New("an earlier release wrote these cuts, and this one cannot check them. Without them, what has expired would look lost. " +
+	"Nothing was changed: keep the earlier release on this cluster for as long as its entries are needed, and set up a new cluster for this one")
+
 // A CutSet is the highest cut of every life that has one. It never changes.
 type CutSet struct {
 	Cuts []*trust.Cut // in the order of their streams

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -261,4 +262,37 @@ func TestACutThatFindsNoRoomIsObeyedAndDeletesNothingUntilItIsSynced(t *testing.
 		t.Error("no room was freed")
 	}
 	wantCut(t, afterAPowerCut(), m, h.stream, 55)
+}
+
+// Cuts of the first layout cannot be checked any more. To take their file for a damaged one would
+// drop them on all ten servers at once, and what has expired would then look lost.
+func TestAStoreWithCutsOfTheFirstLayoutIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	dir, h := t.TempDir(), newHost(0)
+	s := open(t, dir, clockAt(at(today)))
+	history(t, s, h)
+	must(t, s.Close())
+
+	const firstKindOfCuts, addedBytes, signatureBytes = 8, 1 + 32, 64
+	cut := cutOf(h, 10, 90*day)[0].Append(nil)
+	signatureAt := len(cut) - signatureBytes
+	frame := beginFrame(nil, s.opts.Owner.stamp(), firstKindOfCuts)
+	frame = append(append(frame, cut[:signatureAt-addedBytes]...), cut[signatureAt:]...)
+	must(t, os.WriteFile(filepath.Join(dir, cutsFile), endFrame(frame, 0), 0o600))
+
+	before := copyOf(t, dir)
+	s, err := Open(dir, clockAt(at(today)))
+	if err == nil {
+		s.Close()
+		t.Fatal("the store opens without its cuts")
+	}
+	if !strings.Contains(err.Error(), "earlier release") {
+		t.Errorf("the error is %q", err)
+	}
+	after := copyOf(t, dir)
+	for name, content := range before {
+		if !bytes.Equal(after[name], content) {
+			t.Errorf("%s has changed", name)
+		}
+	}
 }

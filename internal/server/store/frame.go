@@ -26,9 +26,10 @@ const (
 	kindLogEnd
 	kindDirectory
 	kindTrailer
-	kindCuts
+	kindFirstCuts // cuts that name no cluster file; a store that has them is not opened
 	kindScrub
 	kindIndex
+	kindCuts
 )
 
 var (

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -67,6 +68,9 @@ func (s *Store) readState(name string, kind byte) (*codec.Reader, error) {
 		return nil, nil
 	} else if err != nil && !isLoss(err) {
 		return nil, err
+	}
+	if found, _, _ := parseFrame(b, s.opts.Owner.stamp()); found == kindFirstCuts {
+		return nil, fmt.Errorf("%s: %w", path, errFirstCuts)
 	}
 	r := frameFields(b, s.opts.Owner.stamp(), kind)
 	if r.Err() == nil && s.small.byName[name] == nil {
