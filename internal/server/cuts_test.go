@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -13,12 +14,13 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server"
+	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // asPeer returns a client with the last server's identity.
 func (b *bench) asPeer() *wire.Client {
-	client := wire.NewClient(b.Cluster, wire.AsServer(b.Servers[9].Keys[0].Sign))
+	client := wire.NewClientOn(b.machine, b.Cluster, wire.AsServer(b.Servers[9].Keys[0].Sign))
 	b.t.Cleanup(client.Close)
 	return client
 }
@@ -243,10 +245,15 @@ func TestRepairBringsNothingBackFromBelowACut(t *testing.T) {
 	b.writeLife(life, all[1:])
 	b.stop(all...)
 
+	disk, err := store.Open(filepath.Join(b.data(0), "store"), store.Options{Owner: store.OwnerOf(b.Cluster.ID(), 0)})
+	if err == nil {
+		err = errors.Join(disk.AddCuts([]trust.Cut{*life.cut}), disk.Close())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+
 	// Its peers cannot ask it for the cut, since it takes no calls.
-	b.start(0)
-	b.mustPublish(0, life.cut)
-	b.stop(0)
 	deaf, err := server.Open(server.Config{Cluster: b.Cluster, Identity: b.Servers[0], Data: b.data(0)})
 	if err != nil {
 		t.Fatal(err)
@@ -304,7 +311,7 @@ func (b *bench) playPeers(script func(wire.Kind) []wire.Message) {
 				answers = scriptedParts(question, script)
 			}
 			if question.Kind == wire.KindAskStatus {
-				answers = []wire.Message{&wire.Status{State: chain.Ready}}
+				answers = []wire.Message{&wire.Status{State: chain.Ready, ClusterDigest: b.Cluster.Digest()}}
 			}
 			if len(answers) == 0 || answers[len(answers)-1].Kind() != wire.KindError {
 				answers = append(answers, &wire.Done{})

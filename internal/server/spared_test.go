@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server/store"
@@ -154,4 +155,83 @@ func TestAWipedServerGetsTheCutsFromBeforeAHold(t *testing.T) {
 		t.Fatal("the server lacks the hold")
 	}
 	b.obeys(0, life)
+}
+
+// contestedLife has the last three servers obey a cut, as liars may pretend to, and the others get a hold
+// in its place. It returns with all of them stopped.
+func (b *bench) contestedLife() *cutLife {
+	b.t.Helper()
+	b.start(all...)
+	life := b.newCutLife("web-1")
+	b.writeLife(life, all)
+	b.ready(all...)
+	obeying, others := all[7:], all[:7]
+	b.stop(others...)
+	for _, i := range obeying {
+		b.mustPublish(i, life.cut)
+	}
+	b.stop(obeying...)
+	b.start(others...)
+	b.placeHold(others...)
+	b.stop(others...)
+	return life
+}
+
+// R33. All seven honest servers have the hold. One gets a new disk, and starts from the cluster file with which
+// it was installed. If it obeyed the three who answer first, it would be the fourth to show their cut.
+func TestANewDiskDoesNotLetThreePeersSpreadACutThatAHoldContests(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		life := b.contestedLife()
+		b.dir = "/new"
+		b.start(0)
+		b.dir = "/data"
+		b.start(all[7:]...)
+		time.Sleep(3 * time.Second)
+		b.publishCuts(0, life.cut) // it may be refused
+
+		b.start(all[1:7]...)
+		b.ready(all[:7]...)
+		time.Sleep(time.Minute)
+		for _, i := range all[:7] {
+			if b.missing(i, life.Stream(), life.expired) > 0 {
+				t.Errorf("server %d lacks epochs that are on hold", i)
+			}
+		}
+	})
+}
+
+// R33. A server is cut off from six peers, which may get a hold meanwhile. Somebody then hands it a cut.
+func TestAServerThatIsCutOffTakesNoCut(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		b.start(all...)
+		life := b.newCutLife("web-1")
+		b.writeLife(life, all)
+		b.ready(all...)
+		b.stop(all[1:7]...)
+		time.Sleep(time.Minute)
+		err := b.publishCuts(0, life.cut)
+		if err == nil || b.missing(0, life.Stream(), life.expired) > 0 {
+			t.Errorf("with three peers in reach, the server has taken the cut (%v)", err)
+		}
+
+		b.start(all[1:4]...)
+		b.mustPublish(0, life.cut)
+		b.obeys(0, life)
+	})
+}
+
+// R16 and R33. Three servers have obeyed a cut before the others got a hold. Nobody lies, and only one is down.
+func TestServersThatObeyedAContestedCutStillCountForTheOthers(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		b.contestedLife()
+		b.start(all[1:]...)
+		time.Sleep(time.Minute)
+		knownbug.Expect(t, "servers that have obeyed a contested cut count as down for the others", func(t testing.TB) {
+			for _, i := range all[1:] {
+				if state := b.servers[i].Status().State; state != chain.Ready {
+					t.Errorf("nine servers have been up for a minute, and server %d is %v", i, state)
+				}
+			}
+		})
+	})
 }
