@@ -37,6 +37,8 @@ type Head struct {
 	PurgedFrom uint32 `json:"purged_from_epoch,omitzero"`
 	// Expired means that the life was cut whole (R33). Epoch and Sealed are then zero.
 	Expired bool `json:"expired,omitzero"`
+	// EndIsUnsure means that such a life may have gone on beyond LastSeq.
+	EndIsUnsure bool `json:"end_is_unsure,omitzero"`
 
 	enrollment *trust.Enrollment // nil if nothing is left of the life
 }
@@ -74,7 +76,7 @@ func (v *Investigator) Hosts(ctx context.Context) (*Census, error) {
 	census := &Census{Complete: quorum.HeardEnough(heard), Branched: len(files.Others) > 0}
 	for _, last := range ends {
 		if last.Epoch == trust.WholeLife {
-			gone := Head{Host: last.Host, Life: last.Life, LastSeq: last.NextSeq - 1, Revoked: true, Expired: true}
+			gone := Head{Host: last.Host, Life: last.Life, LastSeq: last.NextSeq - 1, Revoked: true, Expired: true, EndIsUnsure: last.EndIsUnsure}
 			census.Heads = append(census.Heads, gone)
 			continue
 		}

@@ -253,7 +253,11 @@ func writeLives(w io.Writer, lives []listedLife) error {
 		if len(l.Lately) > 0 {
 			lately = strings.Join(l.Lately, "; ")
 		}
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%s\n", l.Host, l.Life, l.LastSeq, stampOrDash(l.Sealed), l.State, lately)
+		last := fmt.Sprint(l.LastSeq)
+		if l.EndIsUnsure {
+			last += " or later"
+		}
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\n", l.Host, l.Life, last, stampOrDash(l.Sealed), l.State, lately)
 	}
 	return table.Flush()
 }

@@ -1,6 +1,8 @@
 package attack
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -195,5 +197,52 @@ func TestARebuildObeysAContestedCutOnlyIfFourServersShowIt(t *testing.T) {
 		if head.Expired != (head.Host == gone.name()) {
 			t.Errorf("the census has %+v", head)
 		}
+	}
+}
+
+// Sixty entries were saved, and the signers of the cut could agree only on forty.
+func TestACensusSaysThatTheEndOfAWholeCutIsUnsure(t *testing.T) {
+	t.Parallel()
+	s := sharedSite(t, everyone)
+	h := s.host("unsure").usual(t)
+	cut := h.CutWhole()
+	cut.FirstSeq, cut.EndIsUnsure = 41, true
+	check(t, cut.Sign(s.Cluster, s.Authority))
+	s.publish(t, cut, everyone)
+
+	census, err := s.investigator(t).Hosts(patient(t))
+	check(t, err)
+	i := slices.IndexFunc(census.Heads, func(head rebuild.Head) bool { return head.Host == h.name() })
+	if i < 0 {
+		t.Fatal("the census lacks the host")
+	}
+	if head := census.Heads[i]; !head.Expired || head.LastSeq != 40 || !head.EndIsUnsure {
+		t.Errorf("the census has %+v", head)
+	}
+}
+
+// The investigator has the restored authority's cluster file, and the honest servers have the branch with
+// the hold. The liars' cut is not contested by the file that the rebuild goes by, so it must not end intact (R34).
+func TestACutThatOnlyAnotherBranchContestsLeavesARebuildIncomplete(t *testing.T) {
+	t.Parallel()
+	s := ownSite(t, everyone)
+	held := s.host("held").usual(t)
+	withHold, restored := s.Cluster.Successor(), s.Cluster.Successor()
+	withHold.Holds = []trust.Hold{{Name: "case-17", Hosts: "*"}}
+	check(t, withHold.Sign(s.Authority))
+	check(t, restored.Sign(s.Authority))
+	client := wire.NewClient(s.Cluster, wire.AsInvestigator(s.Investigator("*")))
+	defer client.Close()
+	for server := range everyone.All() {
+		check(t, client.Ask(patient(t), server, &wire.ClusterFile{File: withHold.Marshal()}, nil))
+	}
+	cut := held.CutAt(held.at(3, 0).checkpoint)
+	check(t, cut.Sign(restored, s.Authority))
+
+	s.file = filepath.Join(t.TempDir(), "cluster.json")
+	check(t, os.WriteFile(s.file, restored.Marshal(), 0o600))
+	o := s.investigator(t).hearsFirst(servers(0, 1, 2), showCut(cut)).rebuild(t, whole(held))
+	if o.Verdict != rebuild.Incomplete {
+		t.Errorf("the rebuild gives %v", o)
 	}
 }

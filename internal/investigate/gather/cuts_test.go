@@ -1,7 +1,9 @@
 package gather
 
 import (
+	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -132,4 +134,55 @@ func TestACutThatOvertakesACensusLeavesItComplete(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A learner is a client that gets a newer cluster file from the first server that names it.
+type learner struct {
+	*trial
+	newer      *trust.Cluster
+	hasLearned atomic.Bool
+}
+
+func (l *learner) Known() trust.Known { return trust.Known{Own: l.Cluster()} }
+
+func (l *learner) Cluster() *trust.Cluster {
+	if l.hasLearned.Load() {
+		return l.newer
+	}
+	return l.trial.Cluster()
+}
+
+func (l *learner) LearnFile(context.Context, int) error {
+	l.hasLearned.Store(true)
+	return nil
+}
+
+// The investigator's file is from before a hold. One liar keeps the newer file to itself, and is
+// the first to answer, with a cut of the whole life that no honest server has obeyed (R33).
+func TestACensusWeighsACutByTheFileThatItEndsWith(t *testing.T) {
+	t.Parallel()
+	s := newStream(1)
+	withHold := s.World.Cluster.Successor()
+	withHold.Holds = []trust.Hold{{Name: "case-17", Hosts: "*"}}
+	if err := withHold.Sign(s.World.Authority); err != nil {
+		t.Fatal(err)
+	}
+	lists := func(c *call) error {
+		head := &wire.Listed{Stream: s.Stream(), Outline: chain.Outline{Epoch: 1}}
+		head.Outline.Add(s.epochs[0].Span())
+		return c.send(head, &wire.Mark{State: chain.Ready, ClusterDigest: withHold.Digest()})
+	}
+	r := &learner{trial: &trial{stream: s}, newer: withHold}
+	for server := range r.servers {
+		r.servers[server] = after(time.Millisecond, on(wire.KindAskHeads, lists, honest))
+	}
+	r.servers[0] = func(c *call) error { return c.send(&wire.Cut{Cut: *s.CutWhole()}) }
+	synctest.Test(t, func(t *testing.T) {
+		g := New(r, patience)
+		defer g.Close()
+		ends, heard, err := g.ListStreams(t.Context(), func(string) bool { return true })
+		if err != nil || heard < 7 || len(ends) != 1 || ends[0].Epoch != 1 {
+			t.Errorf("%d servers give the ends %+v, and the error %v", heard, ends, err)
+		}
+	})
 }

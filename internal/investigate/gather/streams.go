@@ -34,6 +34,8 @@ type LastSigned struct {
 	NextSeq    uint64
 	Time       int64
 	End        chain.End
+
+	EndIsUnsure bool // as in its cut
 }
 
 // A streamUnion is the furthest that any server has shown each stream to go.
@@ -50,7 +52,13 @@ type streamUnion struct {
 	listed  disperse.Set                  // have given their list, or have failed to
 	changed signal
 
-	contested map[chain.Stream]expiry.Showings // of the whole cuts that a hold contests
+	wholeCuts map[chain.Stream]*wholeCut
+}
+
+// A wholeCut is the first signed cut of a whole life that was shown, and who has shown one.
+type wholeCut struct {
+	cut      *trust.Cut
+	showings expiry.Showings
 }
 
 // A listedEnd is where one server says that a stream ends.
@@ -94,6 +102,7 @@ func (u *streamUnion) hearServers(ctx context.Context) (heard int, err error) {
 	asking, stopAsking := context.WithCancel(ctx)
 	defer stopAsking()
 
+	u.wholeCuts = map[chain.Stream]*wholeCut{}
 	var failures [disperse.Servers]error
 	done := make(chan int, disperse.Servers)
 	for server := range disperse.Servers {
@@ -124,6 +133,7 @@ func (u *streamUnion) hearServers(ctx context.Context) (heard int, err error) {
 	if refusal != nil && !quorum.CanRebuild(finished) {
 		return 0, fmt.Errorf("%w: %w", ErrDenied, refusal)
 	}
+	u.addWholeCuts()
 	return finished.Len(), context.Cause(ctx)
 }
 
@@ -276,39 +286,44 @@ func (u *streamUnion) list(ctx context.Context, server int) (listed []listedEnd,
 	return slices.CompactFunc(listed, func(a, b listedEnd) bool { return a.Stream == b.Stream }), err
 }
 
-// takeWholeCut adds a life of which nothing is left, so that a cut cannot take a host out of
+// takeWholeCut notes a life of which nothing is left, so that a cut cannot take a host out of
 // the list unseen (R33). One signature is checked for each life, and one that fails ends the list.
 func (u *streamUnion) takeWholeCut(server int, f wire.Frame) error {
 	var m wire.Cut
 	if err := f.Decode(&m); err != nil {
 		return err
 	}
-	end := listedEnd{Stream: chain.StreamOf(&m.Cut), Position: chain.Position{Epoch: m.Cut.Epoch}}
-	if m.Cut.Epoch != trust.WholeLife || !u.covered(end.Host) || u.reached(end) {
+	if m.Cut.Epoch != trust.WholeLife || !u.covered(m.Cut.Host) {
 		return nil
 	}
-	cluster := u.gatherer.client.Cluster()
-	if err := m.Cut.Verify(cluster); err != nil {
-		return err
+	stream := chain.StreamOf(&m.Cut)
+	u.mu.Lock()
+	isNew := u.wholeCuts[stream] == nil
+	u.mu.Unlock()
+	if isNew {
+		if err := m.Cut.Verify(u.gatherer.client.Cluster()); err != nil {
+			return err
+		}
 	}
-	if m.Cut.IsContestedBy(cluster) && !u.confirm(server, &m.Cut) {
-		return nil
+
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.wholeCuts[stream] == nil {
+		u.wholeCuts[stream] = &wholeCut{cut: &m.Cut}
 	}
-	u.add(LastSigned{Stream: end.Stream, Position: end.Position, NextSeq: m.Cut.FirstSeq})
+	u.wholeCuts[stream].showings.Note(server, &m.Cut)
 	return nil
 }
 
-// confirm notes that a server has shown a contested cut, and reports whether four have.
-func (u *streamUnion) confirm(server int, cut *trust.Cut) bool {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.contested == nil {
-		u.contested = map[chain.Stream]expiry.Showings{}
+// addWholeCuts comes last, since any server may bring a cluster file with a hold that contests a cut.
+func (u *streamUnion) addWholeCuts() {
+	files := u.gatherer.client.Known().All()
+	for stream, shown := range u.wholeCuts {
+		cut := shown.cut
+		if shown.showings.Confirm(cut) || !slices.ContainsFunc(files, cut.IsContestedBy) {
+			u.add(LastSigned{Stream: stream, Position: chain.Position{Epoch: cut.Epoch}, NextSeq: cut.FirstSeq, EndIsUnsure: cut.EndIsUnsure})
+		}
 	}
-	showings := u.contested[chain.StreamOf(cut)]
-	showings.Note(server, cut)
-	u.contested[chain.StreamOf(cut)] = showings
-	return showings.Confirm(cut)
 }
 
 // checkMark says why a server's list may not be relied on, if there is a reason.
