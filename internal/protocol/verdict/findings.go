@@ -13,9 +13,16 @@ type findings struct {
 	verdict  Verdict
 	list     []Finding
 	latest   map[Kind]int // indexes into list
-	counts   map[Kind]int
+	counts   map[class]int
 	omitted  map[Kind]uint64
 	troubles map[Trouble]int // of the Source findings in the list
+}
+
+// A class is the findings that share a bound. Holes that may be on their way are open ends, like
+// crashes, but have a bound of their own: a report that lacks them all would call the record sound.
+type class struct {
+	kind   Kind
+	isHole bool
 }
 
 func newFindings() findings {
@@ -23,7 +30,7 @@ func newFindings() findings {
 		verdict:  Intact,
 		list:     []Finding{},
 		latest:   map[Kind]int{},
-		counts:   map[Kind]int{},
+		counts:   map[class]int{},
 		omitted:  map[Kind]uint64{},
 		troubles: map[Trouble]int{},
 	}
@@ -38,7 +45,8 @@ func (s *findings) add(f Finding) {
 	if isRemark {
 		bound = MaxRemarks
 	}
-	full := s.counts[f.Kind] >= bound
+	its := class{kind: f.Kind, isHole: f.MayBeOnItsWay()}
+	full := s.counts[its] >= bound
 
 	i, isNotFirst := s.latest[f.Kind]
 	if isNotFirst && s.list[i].saysTheSameAs(&f) {
@@ -56,7 +64,7 @@ func (s *findings) add(f Finding) {
 	}
 	s.latest[f.Kind] = len(s.list)
 	s.list = append(s.list, f)
-	s.counts[f.Kind]++
+	s.counts[its]++
 }
 
 // saysTheSameAs reports whether two findings of one kind differ only in their numbers.
