@@ -7,7 +7,7 @@ Fixed.
 **Cause.** Of a flag that takes one value, the last one won. That was so for every such flag.
 
 **Fix.** Before any command runs, its command line is read once more. Two different values for a flag that does not add them up are bad usage.
-Only `--cluster` and lengths of time, such as `--timeout`, can still be overridden, since they do not say what a command acts on.
+Only `--cluster` and six lengths of time, such as `--timeout`, can still be overridden. They are listed by name, and none says what is held, deleted or rebuilt.
 
 **Cost.** A script can no longer override another flag by repeating it.
 

@@ -15,9 +15,13 @@ import (
 )
 
 // isOverridable reports whether a flag's last value wins, so that a script can put its own after a
-// wrapper's. Such flags say where a command starts and how long it waits, and never what it acts on.
+// wrapper's. None of these flags says what is held, deleted or rebuilt.
 func isOverridable(flag *pflag.Flag) bool {
-	return flag.Name == "cluster" || flag.Value.Type() == "duration"
+	switch flag.Name {
+	case "cluster", "timeout", "wait", "patience", "linger", "remote-after", "silent-after":
+		return true
+	}
+	return false
 }
 
 // refuseRepeatedFlags fails if a flag that takes one value was given two. The last would win

@@ -26,11 +26,13 @@ func TestSizes(t *testing.T) {
 }
 
 // Every flag of every command either adds up its values, or refuses a second one before the command runs.
-// Only --cluster and lengths of time may be overridden.
+// Only a few, which say nothing of what is held, deleted or rebuilt, may be overridden.
 func TestNoFlagDropsAValueThatItWasGiven(t *testing.T) {
+	overridable := []string{"cluster", "timeout", "wait", "patience", "linger", "remote-after", "silent-after"}
 	// Two values for the types, and the flags, that do not take 1 and 2.
 	pairs := map[string][2]string{
 		"bool":         {"true", "false"},
+		"duration":     {"1s", "2s"},
 		"TIME":         {"2027-01-01T00:00:00Z", "2027-01-02T00:00:00Z"},
 		"servers-have": {strings.Repeat("0", 16), strings.Repeat("1", 16)},
 		"enrollment":   {strings.Repeat("0", 64), strings.Repeat("1", 64)},
@@ -45,7 +47,7 @@ func TestNoFlagDropsAValueThatItWasGiven(t *testing.T) {
 			t.Errorf("%s has a hook that takes the place of the check", cmd.CommandPath())
 		}
 		cmd.Flags().VisitAll(func(flag *pflag.Flag) {
-			if _, addsUp := flag.Value.(pflag.SliceValue); addsUp || flag.Name == "cluster" || flag.Value.Type() == "duration" {
+			if _, addsUp := flag.Value.(pflag.SliceValue); addsUp || slices.Contains(overridable, flag.Name) {
 				return
 			}
 			values := cmp.Or(pairs[flag.Name], pairs[flag.Value.Type()], [2]string{"1", "2"})
