@@ -13,6 +13,7 @@ has a place and room on the disk for that note, so the first batch after a windo
 noticed where it waits.
 
 **Cost.** Each open batch reserves 216 bytes more on the disk, and carries 15 other source notes in place of 16. A window that ends within 15 s of
-such a note is open. No format changes. The lab's checker accepts that note, and that verdict, of a host that has refused entries.
+such a note is open. No format changes. The lab's checker accepts that note only beside the count of a refusal, and that verdict only within the note's reach.
+It demands that a window around a refusal has the count or is open.
 
-**Tests.** `TestAWindowInWhichTheBufferWasFullIsNotJustIntact`, and `TestAWindowInWhichNothingFoundRoomIsOpen` for sixteen ways of having no room.
+**Tests.** `TestAWindowInWhichTheBufferWasFullIsNotJustIntact`, and `TestAWindowInWhichNothingFoundRoomIsOpen` for sixteen ways of having no room. `TestAWaitThatSpansTheTurnOfAnEpochOpensTheWindow` is for a note that comes an epoch later.

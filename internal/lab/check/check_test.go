@@ -43,6 +43,8 @@ type story struct {
 	closing  time.Duration // how long a clean stop takes
 	// windowVerdict says what a window gets. If it is nil, none is asked for.
 	windowVerdict func(since, until time.Duration) rebuild.Verdict
+	// whyOpen is the detail of the open end of each window that is open.
+	whyOpen string
 }
 
 func newStory(t *testing.T) *story {
@@ -161,7 +163,11 @@ func (s *story) windows() Rebuilder {
 		for _, e := range s.entries {
 			each(e)
 		}
-		return &rebuild.Report{Verdict: s.windowVerdict(request.Since.Sub(s.start), request.Until.Sub(s.start))}, nil
+		report := &rebuild.Report{Verdict: s.windowVerdict(request.Since.Sub(s.start), request.Until.Sub(s.start))}
+		if report.Verdict == rebuild.Open {
+			report.Findings = []rebuild.Finding{{Kind: rebuild.OpenEnd, Detail: s.whyOpen}}
+		}
+		return report, nil
 	}
 }
 
@@ -222,6 +228,25 @@ func forged(change func(*record.Ack)) func(*story) {
 	}
 }
 
+func refuse(s *story) { s.refuse = 9 }
+
+// noted adds a source finding. The story's refusal has the number 0.
+func noted(trouble rebuild.Trouble, source string, first uint64) func(*story) {
+	return func(s *story) {
+		s.report.Findings = append(s.report.Findings, rebuild.Finding{Kind: rebuild.Source, Trouble: trouble, Source: source, First: first, Count: 3})
+	}
+}
+
+// openFor has every window be open, for one reason.
+func openFor(why string) func(*story) {
+	return func(s *story) {
+		intactIf(func(time.Duration) bool { return false })(s)
+		s.whyOpen = why
+	}
+}
+
+const heldBack = "an input was not being read promptly at the end of the window"
+
 func kill(s *story) { s.killed = true }
 
 // lossAsOpenEnd loses three saved entries, and reports them as if they were still on their way.
@@ -267,6 +292,16 @@ var plantings = []struct {
 	{"a refused entry that comes back", func(s *story) { s.refuse = 9 }, func(s *story) {
 		s.entries[8].Data = s.plan.Entry(nil, 0, workload.Arrival{N: 9, Size: 50})
 	}, PromiseGenuine},
+	{"the note of a late refusal", refuse, noted(rebuild.SourceUnreadable, "", 0), ""},
+	{"such a note without a refusal", nil, noted(rebuild.SourceUnreadable, "", 0), FalseAlarm},
+	{"such a note after a kill, without a refusal", kill, noted(rebuild.SourceUnreadable, "", 0), FalseAlarm},
+	{"such a note in another batch", refuse, noted(rebuild.SourceUnreadable, "", 30), FalseAlarm},
+	{"such a note of an input that there is not", refuse, noted(rebuild.SourceUnreadable, "file", 0), FalseAlarm},
+	{"a lost input beside a refusal", refuse, noted(rebuild.SourceLost, "", 0), FalseAlarm},
+	{"a window that is open for a late refusal", refuse, openFor(heldBack), ""},
+	{"such a window without a refusal", nil, openFor(heldBack), FalseAlarm},
+	{"a window that is open for something else beside a refusal", refuse, openFor("the host was not recording"), FalseAlarm},
+	{"a window that says nothing of its refusal", refuse, intactIf(func(until time.Duration) bool { return until > 0 }), Misleading},
 	{"a kill", kill, nil, ""},
 	{"a number reused after a kill", func(s *story) { s.killed, s.rewind = true, 5 }, nil, PromiseOrder},
 	{"an open end in the wrong place", kill, func(s *story) { s.report.Findings[0].First-- }, FalseAlarm},

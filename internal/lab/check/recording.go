@@ -129,6 +129,7 @@ const (
 	endUnknown windowEnd = iota
 	endRecorded
 	endUnrecorded
+	endAfterRefusal // an entry in the window found no room
 )
 
 // windows returns the windows to ask of a host: in the midst of each run, into each
@@ -175,6 +176,10 @@ func (c *checker) checkWindows(ctx context.Context, rebuilder Rebuilder, hosts [
 	}
 	chosen := slices.DeleteFunc(slices.Clone(hosts), func(h *history) bool { return len(h.faults) == 0 })
 	chosen = chosen[:min(len(chosen), hostsWithWindows)]
+	refusing := slices.IndexFunc(hosts, func(h *history) bool { return len(h.faults) == 0 && h.counts.Refused > 0 })
+	if refusing >= 0 && refusing < len(hosts)-1 {
+		chosen = append(chosen, hosts[refusing]) // the busiest of those
+	}
 	if len(hosts) > 0 && len(hosts[len(hosts)-1].faults) == 0 {
 		chosen = append(chosen, hosts[len(hosts)-1]) // the quietest
 	}
@@ -186,7 +191,7 @@ func (c *checker) checkWindows(ctx context.Context, rebuilder Rebuilder, hosts [
 	}
 	return forEach(ctx, chosen, parallel, func(_ int, h *history) error {
 		sealings := c.sealings(h)
-		windows := h.windows(sealings)
+		windows := append(h.windows(sealings), c.windowsOfRefusals(h)...)
 		if isSlow {
 			windows = slices.DeleteFunc(windows, func(w window) bool { return w.end != endRecorded })
 			windows = windows[:min(len(windows), 1)]
@@ -232,22 +237,10 @@ func (c *checker) checkWindow(ctx context.Context, rebuilder Rebuilder, h *histo
 	}
 	everDied := slices.ContainsFunc(h.runs, func(r run) bool { return !r.stopped() }) || h.mayHaveDiedStarting()
 	hasNoExcuse := !everDied && !hasWrongClock && !c.WrongClocks && c.canTestify()
-	wasHeldBack := report.Verdict == "open" && c.refusedBy(h, w.until.Add(noteReach))
-	if w.end == endRecorded && hasNoExcuse && !isIntact && !wasHeldBack {
+	if w.end == endAfterRefusal && hasNoExcuse && !admitsRefusal(report) {
+		violate(Misleading, "an entry found no room in it, and it is intact, with %s", describe(report))
+	}
+	if w.end == endRecorded && hasNoExcuse && !isIntact && !c.isOpenForALateRefusal(h, w, report, sealings) {
 		violate(FalseAlarm, "the host was recording with a right clock, and the verdict is %s, with %s", report.Verdict, describe(report))
 	}
-}
-
-// noteReach is how long before a refusal a window may end, and be open for it: 15 s by R25,
-// and one by which the note's seconds are rounded up.
-const noteReach = 16 * time.Second
-
-// refusedBy reports whether the host refused an entry that was due by some time.
-func (c *checker) refusedBy(h *history, by time.Time) bool {
-	for w := h.walk(c.plan); w.next(); {
-		if w.seq == 0 && !h.runs[w.run].at(w.At).After(by) {
-			return true
-		}
-	}
-	return false
 }

@@ -40,6 +40,7 @@ type finding struct {
 	Kind, Detail       string
 	First, Last, Count uint64
 	Since, Until       time.Time
+	Source, Trouble    string
 }
 
 // A stream is a host's rebuild, while it is compared with what was sent.
@@ -180,7 +181,7 @@ func (s *stream) judgeFindings(report *answer) {
 		if f.Kind == "refused" {
 			refused += f.Count
 		}
-		if !s.explains(f) {
+		if !s.explains(f, report) {
 			s.violate(FalseAlarm, "nothing explains %s from %d to %d (%s); %d was the last saved and %d the last rebuilt", f.Kind, f.First, f.Last, f.Detail, s.savedThrough, s.last)
 		}
 	}
@@ -191,7 +192,7 @@ func (s *stream) judgeFindings(report *answer) {
 	}
 }
 
-func (s *stream) explains(f finding) bool {
+func (s *stream) explains(f finding, report *answer) bool {
 	killed := slices.ContainsFunc(s.runs, func(r run) bool { return !r.stopped() })
 	// Past a dead host's last saved entry, faulty servers choose how much is left of it (R20).
 	unsaved := s.dead() && f.First > s.savedThrough && (s.Faults || s.Hostile+s.Down > 0)
@@ -209,7 +210,7 @@ func (s *stream) explains(f finding) bool {
 	case "refused":
 		return s.counts.Refused > 0 || killed
 	case "source":
-		return s.Slowed || s.counts.Refused > 0 || killed && f.Count > 0 // a refusal that is sealed late says so
+		return s.explainsNote(f, report)
 	case "clock":
 		return s.faults.Has(workload.Clock) || s.WrongClocks || s.Overrun // a backlog is no cause
 	case "stopped":
