@@ -21,6 +21,9 @@ After eight new disks, each put in when all were green, the rebuild ends before 
 Neither was kept. The first is not enough. With the second a refill takes a signature for each batch of 90 days, and at 400,000 batches a second it would need some twenty cores only to keep pace with
 the fleet. No disk could then be replaced at the load that the system is sized for.
 
+Both changes were built again, with the vouching deleted and the checks priced. `TestADecoyDoesNotHideASignedRivalFromThePeerCheck` then fails in its set-up, which waits for
+repair to spread an unsigned decoy. No server that checks every signature can do that, so the fix needs that test to plant its decoy, and the two tests of vouching to go or be reversed.
+
 **What is left to try.** Keep the first change, and let a batch vouch in repair only if it leads to a tip that seven peers list. Four honest servers then hold the voucher too, so it lasts as long as
 the batch does, and a refill checks one signature for each closed epoch as it does now. The first change still costs some twelve million signatures after 30 s away, on the way of live writes, and has not been measured on a fleet.
 
