@@ -158,3 +158,18 @@ func TestFetchesAreHeldWhileMoreServersAreListingThanCanLie(t *testing.T) {
 		}
 	})
 }
+
+// The linger falls to zero when all jobs but one have ended. To hold a part for a share of that
+// is to look at it again and again at once, and on a simulated clock that would never end.
+func TestAPartIsNotHeldOnceThereIsNoLinger(t *testing.T) {
+	const tooManyLooks = 1000
+	var looks atomic.Int32
+	config := fetch.Config{Linger: busyLinger, IsBusy: func() bool { return looks.Add(1) < tooManyLooks }}
+	inWorld(t, config, func(w *world) {
+		time.AfterFunc(busyLinger/2, func() { w.SetLinger(0) })
+		w.mustRead(0, hostName(0), 1)
+		if looks.Load() >= tooManyLooks {
+			t.Error("the lane spins while it holds a part")
+		}
+	})
+}

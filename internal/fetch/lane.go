@@ -234,7 +234,7 @@ func (f *Fetcher) dispatchLane(server int, l *lane) {
 		case !l.isDue(now):
 			f.dispatchAt(server, l, l.dueAt())
 			return
-		case l.mayHold(now) && f.expectsMoreParts(server, l):
+		case f.Linger() > 0 && l.mayHold(now) && f.expectsMoreParts(server, l):
 			l.hold(now, f.Linger()/looksInLinger)
 			f.dispatchAt(server, l, l.dueAt())
 			return
