@@ -1,10 +1,12 @@
 package rebuild
 
 import (
+	"math"
 	"testing"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
@@ -94,4 +96,57 @@ func TestAnAuditReadsTheHeadersThatDecideAHole(t *testing.T) {
 	servers := &spread{script: s, reached: map[chain.Position]disperse.Set{at(1, 2): 0}}
 	servers.ask(t, chain.Whole, false).is(t, "damaged; valid 1-3 7-18; gap 4-6; open-end 19")
 	servers.ask(t, chain.Whole, true).is(t, "damaged; valid; gap 4-6; open-end 19")
+}
+
+// A server sends a stored run whole, and that of a host which writes line by line has hundreds of headers.
+func TestALostTailOfManySmallBatchesIsTruncated(t *testing.T) {
+	s := host(t).dated(chain.Stop).begin()
+	for range 600 {
+		s.batch(1, chain.More)
+	}
+	servers := s.batch(0, chain.Stop).onThreeServers(at(2, 0))
+	servers.lastThreeTake = 200 * time.Millisecond
+	o := servers.ask(t, chain.Whole, false).is(t, "damaged; valid 1-6; truncated 7-606")
+	o.sameOffline(t, s.World.Cluster)
+}
+
+// Seven servers fail, and come back with old disks. Meanwhile the host has written two more epochs to the
+// other three, and has died. It saved nothing of those, so only the headers before them show the loss.
+func TestALostTailThatEndsInUnsavedEpochsIsTruncated(t *testing.T) {
+	s := host(t).dated(chain.Stop).dated(chain.Turn).dated(chain.Turn)
+	servers := s.begin().ahead(0, chain.Turn).begin().onThreeServers(at(2, 0))
+	servers.lastThreeTake = 50 * time.Millisecond
+	o := servers.ask(t, chain.Whole, false).is(t, "damaged; valid 1-6; truncated 7-15; open-end 16")
+	o.sameOffline(t, s.World.Cluster)
+}
+
+// One of the seven that have lost the tail claims it in its statement, and denies it afterwards.
+func TestALiarWhoClaimsALostTailDoesNotHideItsSignedEnd(t *testing.T) {
+	servers := host(t).dated(chain.Stop).dated(chain.Turn).dated(chain.More).batch(0, chain.Stop).onThreeServers(at(2, 0))
+	servers.boasting = 0b1
+	servers.lastThreeTake = 200 * time.Millisecond
+	o := servers.ask(t, chain.Whole, false)
+	if o.Verdict == Intact {
+		t.Errorf("a lost tail is %s", o)
+	}
+	knownbug.Expect(t, "a liar that claims a lost tail keeps the three servers that hold it from being asked", func(t testing.TB) {
+		o.is(t, "damaged; valid 1-6; truncated 7-18")
+	})
+}
+
+// The host stopped cleanly and was revoked. Only then does a thief with its keys sign another epoch, which no honest server would take.
+func TestAThiefOfARevokedLifeAndOneLiarDoNotDamageLaterWindows(t *testing.T) {
+	s := host(t).dated(chain.Stop)
+	s.revoke(t, wholeHost)
+	servers := s.dated(chain.Stop).onThreeServers(at(2, 0))
+	for position := range servers.reached {
+		servers.reached[position] = oneServer
+	}
+	servers.ask(t, numbers(2, 4), false).is(t, "intact; valid 2-4")
+	later := servers.ask(t, times(s.Now+100*hour, math.MaxInt64), false)
+	knownbug.Expect(t, "a thief and one liar make a revoked life truncated in every later window", func(t testing.TB) {
+		if later.Verdict == Damaged {
+			t.Errorf("a window long after the revocation is %s", later)
+		}
+	})
 }

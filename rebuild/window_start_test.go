@@ -27,6 +27,7 @@ type spread struct {
 
 	withholding disperse.Set // list what is on its way, and give none of it
 	denying     disperse.Set // hold and give all, but state that nothing reaches the window
+	boasting    disperse.Set // state that they hold the last position
 	failing     disperse.Set // are honest, and go down once they have given their outlines
 
 	lastThreeTake   time.Duration // for each answer, beyond what the others do
@@ -111,6 +112,10 @@ func (s *spread) statement(server int, q chain.Question) wire.Message {
 			life.Touched = []chain.Range{{First: life.Start, Last: outline.Epoch}}
 		}
 	}
+	if s.boasting.Has(server) {
+		last := s.epochs[len(s.epochs)-1]
+		life.Epochs.Last, life.LastIndex = last.checkpoint.Epoch, uint32(len(last.batches))
+	}
 	m := &wire.Statement{Statement: chain.Statement{Question: q, Server: uint8(server),
 		ClusterDigest: s.World.Cluster.Digest(), State: chain.Ready, Lives: []chain.Life{life}}}
 	m.Sign(s.World.Cluster.ID(), s.World.Servers[server].Link())
@@ -131,6 +136,7 @@ func (s *spread) fetch(server int, q *wire.Fetch, send func(wire.Message) error)
 			continue
 		}
 		answers := []wire.Message{&wire.HeldCheckpoint{Checkpoint: e.raw, KeyShare: &e.keyShares[server]}}
+		var shares []chain.Share
 		for _, b := range e.batches {
 			if q.Want&wire.Headers == 0 || !s.holds(server, at(number, b.Index)) {
 				continue
@@ -139,7 +145,12 @@ func (s *spread) fetch(server int, q *wire.Fetch, send func(wire.Message) error)
 			if q.Want&wire.Data == 0 {
 				share.Data = nil
 			}
-			answers = append(answers, &wire.HeldRun{Epoch: number, Run: chain.AppendRun(nil, []chain.Share{share})})
+			shares = append(shares, share)
+		}
+		for len(shares) > 0 {
+			n := chain.RunLen(shares)
+			answers = append(answers, &wire.HeldRun{Epoch: number, Run: chain.AppendRun(nil, shares[:n])})
+			shares = shares[n:]
 		}
 		for _, m := range answers {
 			if err := send(m); err != nil {

@@ -110,6 +110,6 @@ func (o *outlet) noteHoles(next item) {
 	held := o.held.SignedEpoch
 	tip, hasHole := held.Tip()
 	skipsToNext := next.SignedEpoch != nil && next.Branches[0].Checkpoint.PrevBatch != tip
-	decidesEarlierHoles := held.SavedByNow().Epoch == held.Epoch
+	decidesEarlierHoles := savesOwnCheckpoint(held)
 	o.followsHole = hasHole || skipsToNext || o.followsHole && !decidesEarlierHoles
 }

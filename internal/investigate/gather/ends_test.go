@@ -1,0 +1,25 @@
+package gather
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// Seven honest servers answer at once. Three liars name a further life at the last moment, and never show it.
+func TestTheWaitForSignedEndsDelaysARunByABoundedTime(t *testing.T) {
+	t.Parallel()
+	hosts := smallHosts()
+	liar := on(wire.KindAskStatement, after(340*time.Millisecond, claims(2)), exceptProbes(after(time.Hour, honest)))
+	o := hosts.rebuild(t, 1, group{3, liar}, group{7, after(time.Millisecond, honest)})
+	if o.incomplete > 0 || o.took > time.Duration(len(hosts.names))*time.Second {
+		t.Errorf("%d hosts are incomplete after %v", o.incomplete, o.took)
+	}
+	knownbug.Expect(t, "the wait for signed ends is not counted against a run's allowance", func(t testing.TB) {
+		if o.took > 90*time.Second {
+			t.Errorf("%d hosts took %v", len(hosts.names), o.took)
+		}
+	})
+}
