@@ -366,7 +366,9 @@ func (o *Outbox) FallBack(now time.Time) {
 	}
 	o.spare = o.openRoute(trust.Relay{}, now)
 	o.spare.isFallBack = true
-	o.race.relaysSilentSince = now
+	if o.race.relaysSilentSince.Before(o.progress.since) {
+		o.race.relaysSilentSince = o.progress.since // they may have had nothing to save until then
+	}
 	o.spare.DialSpread = o.fleetSpread()
 	o.spare.wasSlow = true // it gets one offer until it has shown that the servers are up
 }

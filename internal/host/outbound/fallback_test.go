@@ -27,8 +27,28 @@ func TestAHostGoesDirectAlthoughTheServersAreSlow(t *testing.T) {
 					t.Errorf("after three minutes it has not gone direct, and has offered the servers only %d batches", n.offered[direct])
 				}
 				itsTurn := stalledAfter + furtherRelayTrial + relays*fallBackSpread
-				// By then the receipts are stale, and the servers need as long again for their words (R36).
-				n.expectNoWaitOver(itsTurn + (winsForChangeover+1)*(save+longestRest) + save)
+				n.expectNoWaitOver(itsTurn + (winsForChangeover+1)*(save+longestRest))
+			})
+		}
+	}
+}
+
+// R32. A host's turn is drawn at random, and may come just before or just after it replaces its
+// main relay. The same limit holds for each.
+func TestAHostGoesDirectInTimeWheneverItsTurnComes(t *testing.T) {
+	t.Parallel()
+	for _, save := range []time.Duration{2 * time.Second, 3 * time.Second} {
+		for _, turn := range []float64{0, 0.25, 0.5, 0.75, 1} {
+			t.Run(fmt.Sprint(save, " ", turn), func(t *testing.T) {
+				t.Parallel()
+				const relays = 2
+				n := newNetwork(t, relays)
+				n.box.progress.turn = turn
+				n.setTimes(map[string]time.Duration{"r0": never, "r1": never, direct: save})
+				n.write(time.Minute)
+				n.expectMain(direct)
+				latestTurn := stalledAfter + furtherRelayTrial + relays*fallBackSpread
+				n.expectNoWaitOver(latestTurn + (winsForChangeover+1)*(save+longestRest))
 			})
 		}
 	}
