@@ -369,3 +369,58 @@ func TestNoNewDiskGivesAThiefHisSeventhReceipt(t *testing.T) {
 		t.Errorf("entries 1-10 were saved before the theft, and the rebuild gives: %v", o)
 	}
 }
+
+// A server signs for a batch that nobody else has yet, and gets a new disk. Its peers' first lists show
+// nothing of that batch. Six more then sign in good time, so the batch is saved, and the host is stolen.
+// The thief fakes a crash before the batch, and asks the new disk for a receipt. Two servers lie by then,
+// and a third only after the new disk has the batch: there are never more than three faults (R16, R36).
+func TestAServerOnProbationGivesAThiefNoSeventhReceipt(t *testing.T) {
+	const replaced = 3
+	earlyLiars := servers(0, 1)
+	s := ownSite(t, accomplices)
+	h := s.host("probation")
+	isHeld := s.holdRepair(everyone, h.name())
+	h.epoch(t, 1, chain.More)
+	h.save(t)
+	h.to = servers(replaced)
+	saved := h.batch(perBatch, chain.More)
+	h.save(t)
+
+	s.probation = time.Hour // so that what follows is in good time, however slow the machine is
+	s.wipe(t, replaced)
+	eventually(t, "the new disk has all that its peers have", func() bool { return s.has(t, replaced, h.at(1, 1)) })
+	s.waitReady(t, servers(replaced))
+	isHeld.Store(true)
+	for i := range (accomplices | holders).Without(replaced).All() {
+		check(t, h.offerTo(t, i, []*part{saved}, new(sync.Mutex)))
+	}
+	if saved.acked != accomplices|holders {
+		t.Fatalf("the batch has receipts from servers %010b", saved.acked)
+	}
+
+	f := steal(t, h)
+	f.thief.Tip.Batch, f.thief.Tip.NextSeq = h.at(1, 1).hash(), saved.batch.FirstSeq
+	rival := f.thief.begin()
+	s.tellPeers(earlyLiars, anyHost, inEpoch(1, func(e *hostile.Epoch) { e.Drop(chain.Only(saved.batch.Index)) }))
+	f.thief.to = laggards.With(replaced)
+	f.thief.offer(t)
+	if rival.acked&laggards != laggards {
+		t.Fatalf("of the servers that have missed the batch, only %010b have signed for the thief's checkpoint", rival.acked)
+	}
+	f.thief.forgeReceipts(rival, rival.receipts, accomplices, time.Now().UnixMicro())
+	own := f.thief.batch(perBatch, chain.More)
+	f.thief.to = laggards
+	f.thief.offer(t)
+	isHeld.Store(false)
+	eventually(t, "the new disk has the batch", func() bool { return s.has(t, replaced, saved) })
+	refusedByHolders(t, rival)
+	o := s.investigator(t).hears(accomplices, f.serving(rival, own)).rebuild(t, whole(h))
+	for _, e := range o.valid {
+		if bytes.HasPrefix(e.Data, []byte("thief")) {
+			t.Errorf("entry %d was saved before the theft, and comes back valid as %q", e.Seq, e.Data)
+		}
+	}
+	if ranges(o.valid) != "1-10" {
+		t.Errorf("entries 1-10 were saved before the theft, and the rebuild gives: %v", o)
+	}
+}

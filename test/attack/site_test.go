@@ -45,6 +45,7 @@ type site struct {
 	ring      hostile.Ring
 	nodes     [disperse.Servers]node
 	idle      chan *investigator
+	probation time.Duration // of the servers that are started from now on
 
 	mu      sync.Mutex
 	stories map[audience]*hostile.Story
@@ -130,7 +131,7 @@ func layOut(t *testing.T, ring disperse.Set) *site {
 	dir, err := os.MkdirTemp("", "attack")
 	check(t, err)
 	s := &site{World: fixture.New(addresses...), dir: dir, file: filepath.Join(dir, "cluster.json"),
-		idle: make(chan *investigator, cap(subtests)), stories: map[audience]*hostile.Story{}}
+		idle: make(chan *investigator, cap(subtests)), stories: map[audience]*hostile.Story{}, probation: time.Nanosecond}
 	check(t, os.WriteFile(s.file, s.Cluster.Marshal(), 0o600))
 	for i := range ring.All() {
 		s.ring.Add(i, s.Servers[i])
@@ -151,7 +152,7 @@ func (s *site) data(i int) string { return filepath.Join(s.dir, fmt.Sprint("data
 func (s *site) start(t *testing.T, which disperse.Set) {
 	t.Helper()
 	for i := range which.All() {
-		real, err := server.Open(server.Config{Cluster: s.Cluster, Identity: s.Servers[i], Data: s.data(i), Logger: slog.New(slog.DiscardHandler), Probation: time.Nanosecond})
+		real, err := server.Open(server.Config{Cluster: s.Cluster, Identity: s.Servers[i], Data: s.data(i), Logger: slog.New(slog.DiscardHandler), Probation: s.probation})
 		check(t, err)
 		l, err := net.Listen("tcp", s.Cluster.Servers[i].Address)
 		check(t, err)
