@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 var allowance = Allowance{PerSecond: 1 << 20, Burst: 8 << 20}
@@ -121,6 +123,43 @@ func TestFloodsNeverFillTheBacklogOfLogs(t *testing.T) {
 			}
 		}
 	}
+}
+
+// R27. A host that has written nothing lately offers one entry of 160 KiB, which is too large for a trickle.
+func TestFloodsLeaveAQuietHostRoomForALargeEntry(t *testing.T) {
+	const size, log, commit = 256 << 20, 32 << 20, 8 << 20
+	const commitEvery, rewriteEvery = 20 * time.Millisecond, 2 * time.Second
+	const floods, floodsRecord, quietRecord = 100, 64 << 10, 40 << 10
+	disk := Disk{Space: Room{1, 1}, Backlog: Room{size, size}}
+	lives := make([]Life, floods)
+	var queued int64
+	next, tries, refused := 0, 0, 0
+	for now := commitEvery; now < 2*time.Minute; now += commitEvery {
+		committing := queued
+		queued = 0
+		for refusals := 0; queued < commit && refusals < floods; next++ {
+			life := &lives[next%floods]
+			if life.IsRecordHeldBack(now, disk, floodsRecord) {
+				refusals++
+				continue
+			}
+			life.Stored(now, floodsRecord)
+			queued += floodsRecord
+		}
+		disk.Backlog.Left -= committing
+		tries++
+		if new(Life).IsRecordHeldBack(now, disk, quietRecord) {
+			refused++
+		}
+		if now%rewriteEvery == 0 {
+			disk.Backlog.Left = min(size, disk.Backlog.Left+log)
+		}
+	}
+	knownbug.Expect(t, "a hundred floods keep a quiet host's large entry waiting", func(t testing.TB) {
+		if refused > 0 {
+			t.Errorf("it is refused at %d moments of %d", refused, tries)
+		}
+	})
 }
 
 func TestAThiefsBackfillLeavesOthersTheirPart(t *testing.T) {
