@@ -1,7 +1,9 @@
 package catchup
 
 import (
+	"iter"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -26,6 +28,7 @@ type View struct {
 	mayHaveForgotten bool
 	frontier         map[chain.Stream]head
 	lackingHosts     map[string]bool
+	unsettledStreams []chain.Stream
 }
 
 // View returns the tracker's conclusions.
@@ -52,7 +55,7 @@ func (t *Tracker) View() *View {
 	for stream, l := range t.lags {
 		// The streams of the frontier are counted below.
 		if hasWitnesses && l.mayLackSaved(heardPeers) && !t.isUnsettled(stream) {
-			v.Unsettled++
+			v.noteUnsettled(stream)
 		}
 		if !l.isBehind() {
 			continue
@@ -75,7 +78,7 @@ func (t *Tracker) View() *View {
 		// Junk from the peers that were heard says nothing of what the others hold.
 		isUnsettled := !lacksOnlyJunk || !hasHeardAll
 		if isUnsettled {
-			v.Unsettled++
+			v.noteUnsettled(stream)
 		}
 		// Something saved may be lacking, so it shows even if no epoch has failed.
 		if hasWitnesses && !t.owed[stream] {
@@ -96,6 +99,14 @@ func (t *Tracker) State() chain.State {
 		return chain.Ready
 	}
 }
+
+func (v *View) noteUnsettled(stream chain.Stream) {
+	v.Unsettled++
+	v.unsettledStreams = append(v.unsettledStreams, stream)
+}
+
+// UnsettledStreams yields the streams that Unsettled counts, in no order.
+func (v *View) UnsettledStreams() iter.Seq[chain.Stream] { return slices.Values(v.unsettledStreams) }
 
 // noteLacking is for StateFor, which has no need of it unless the server is ready.
 func (v *View) noteLacking(stream chain.Stream) {
