@@ -11,7 +11,7 @@ Every earlier measurement had been of one large hole.
 
 1. **A fetch named one range,** from the first hole to the last. The peers sent nearly the whole epoch, and the server decoded it, and then read its own headers back
    for each run, to find that it held most of it. A fetch now also names up to 64 ranges to leave out. By itself that would cost a signature check for each hole,
-   so a good signature now vouches across the spans that the server holds.
+   so a good signature was made to vouch across the spans that the server holds. ([That was given up later](bug-copied-host-strips-signatures.md).)
 2. **An outline with more than four spans was never remembered,** so each comparison with a peer read it from the disk again. Such an epoch now stays loaded.
    To compare it with a peer that has holes too took a read for each of the peer's spans, and now takes one.
 3. **A visit whose outlines outgrew their room reserved the most,** and kept that through its fetches, so that only 32 of 2,048 visits could run. Room is now

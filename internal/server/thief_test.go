@@ -58,7 +58,7 @@ func (b *bench) validEntries(h *fixture.Host) (map[uint64]string, *rebuild.Repor
 // A thief tries to replace entries that were saved before the theft (P1, P2, P4). He has three
 // servers, and a fourth was down for a part of the epoch.
 //
-// He has repair bring sixteen badly signed decoys to the low indexes of the epoch, and then offers a
+// All servers hold sixteen badly signed decoys at the low indexes of the epoch, and he offers a
 // checkpoint that takes a saved number. If that were saved, it would overrule the true batches (R9, R21).
 func TestDecoysDoNotLetACheckpointTakeTheNumbersOfSavedEntries(t *testing.T) {
 	b := newBench(t)
@@ -89,25 +89,19 @@ func TestDecoysDoNotLetACheckpointTakeTheNumbersOfSavedEntries(t *testing.T) {
 	for range 16 {
 		decoys = append(decoys, unsignedBatch(fromTheStart))
 	}
-	decoys = append(decoys, fromTheStart.Batch(chain.More)) // repair takes its word for the others
+	decoys = append(decoys, fromTheStart.Batch(chain.More))
 
-	// The fourth server takes the decoys as it comes back, since those positions are free there. (They
-	// are planted, so that the test need not race with repair.) The liars serve them too.
+	// The fourth server takes the decoys as it comes back, since those positions are free there. The liars
+	// serve them too. Repair does not spread them, but they must do no harm even on the holders' disks.
 	for _, i := range liars {
 		b.wipe(i)
 	}
-	b.plant(append([]int{late}, liars...), decoys...)
-	b.start(late)
-	b.start(liars...)
+	b.stop(honest...)
+	b.plant(all, decoys...)
+	b.start(all...)
 	b.ready(all...)
-	for end := time.Now().Add(30 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		lacking := 0
-		for _, i := range all {
-			lacking += b.missing(i, h.Stream(), decoys)
-		}
-		if lacking == 0 {
-			break
-		}
+	for _, i := range all {
+		b.eventually("it holds the decoys", func() bool { return b.missing(i, h.Stream(), decoys) == 0 })
 	}
 
 	thief := clone(h)
@@ -137,8 +131,8 @@ func TestDecoysDoNotLetACheckpointTakeTheNumbersOfSavedEntries(t *testing.T) {
 	}
 }
 
-// Repair keeps a bad signature if a later header vouches for the batch. So whoever has a copy of a
-// host's memory can put a decoy beside a saved batch on all peers. A server that has lost its disk
+// Whoever has a copy of a host's memory can give a decoy to a server that has missed a saved batch, and
+// repair then puts that batch beside it. Here all peers hold both. A server that has lost its disk
 // must still give no second receipt for the position (R9, R16).
 func TestADecoyDoesNotHideASignedRivalFromThePeerCheck(t *testing.T) {
 	b := newBench(t)
@@ -157,6 +151,10 @@ func TestADecoyDoesNotHideASignedRivalFromThePeerCheck(t *testing.T) {
 	b.write(h, all[6:], checkpoint, decoy)
 	b.write(h, all[:6], checkpoint, first)
 	b.write(h, all[6:], checkpoint, voucher)
+	b.stop(all[:6]...)
+	b.plant(all[:6], checkpoint, decoy, voucher) // repair does not spread it
+	b.start(all[:6]...)
+	b.ready(all...)
 	for _, i := range all {
 		b.eventually("repair", func() bool { return b.missing(i, h.Stream(), []any{first, decoy}) == 0 })
 	}
@@ -180,6 +178,43 @@ func TestADecoyDoesNotHideASignedRivalFromThePeerCheck(t *testing.T) {
 		case wire.KindRefusal:
 			return
 		}
+	}
+}
+
+// A server with a new disk cannot settle a stream of which too few peers serve a batch. Whoever offers
+// it that batch has to show the signature, at any priority (R10).
+func TestAServerThatFillsInRefusesAWorthlessSignature(t *testing.T) {
+	b := newBench(t)
+	h := b.Enroll("web-1", 1)
+	checkpoint := h.Begin()
+	unsigned := unsignedBatch(clone(h))
+	b.plant(all[1:], checkpoint, unsigned)
+	b.start(all...)
+	b.ready(all...)
+
+	for _, priority := range []wire.Priority{wire.Backfill, wire.Urgent} {
+		l := b.dial(h, 0)
+		opening, _ := l.offerOf(checkpoint, wire.Backfill)
+		offer, _ := l.offerOf(unsigned, priority)
+		l.conn.SetDeadline(time.Now().Add(patience))
+		l.conn.Queue(opening)
+		l.conn.Send(offer)
+		var refusal wire.Refusal
+		for {
+			f, err := l.conn.Receive()
+			if err != nil {
+				t.Fatalf("at priority %d the batch is not refused: %v", priority, err)
+			}
+			if f.Decode(&refusal) == nil {
+				break
+			}
+		}
+		if refusal.Reason.Code != wire.CodeInvalid {
+			t.Errorf("at priority %d the refusal is: %s", priority, refusal.Reason.Text)
+		}
+	}
+	if b.missing(0, h.Stream(), []any{unsigned}) == 0 {
+		t.Error("the server holds the batch")
 	}
 }
 

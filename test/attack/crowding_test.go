@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -51,8 +50,8 @@ func TestAThiefCannotCrowdOutASavedBatchOverManyNewDisks(t *testing.T) {
 }
 
 // The host runs on after its memory was copied, and saves a batch. The thief gives unsigned copies to the
-// three servers that have missed it, and offers nothing to a new disk. Repair keeps such a copy if a signed
-// batch follows it. The liars help each new disk to another of those, so that none gets four honest holders.
+// three servers that have missed it, and offers nothing to a new disk. Repair must not keep such a copy even if a
+// signed batch follows it: the liars help each new disk to another of those, so that none gets four honest holders.
 func TestAThiefCannotHaveRepairDropWhatIsSavedAfterTheTheft(t *testing.T) {
 	s := ownSite(t, accomplices)
 	honest := everyone &^ accomplices
@@ -98,9 +97,7 @@ func TestAThiefCannotHaveRepairDropWhatIsSavedAfterTheTheft(t *testing.T) {
 	eventually(t, "all servers are green", func() bool { return s.areGreen(honest) })
 
 	o := s.investigator(t).hears(accomplices, denyAll).rebuild(t, whole(h))
-	knownbug.Expect(t, "with a copy of a running host's memory and three liars, repair drops later batches from new disks", func(t testing.TB) {
-		if ranges(o.valid) != "1-10" {
-			t.Errorf("entries 1-10 were saved, and after eight new disks the rebuild gives: %v", o)
-		}
-	})
+	if ranges(o.valid) != "1-10" {
+		t.Errorf("entries 1-10 were saved, and after eight new disks the rebuild gives: %v", o)
+	}
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -156,11 +155,9 @@ func TestAThiefCannotStripTheSignatureOfWhatIsSavedAfterTheTheft(t *testing.T) {
 
 	shares := s.shares(t, newDisk, h.Stream())
 	isAsSaved := func(share chain.Share) bool { return share.SignedHeader == saved.batch.SignedHeader }
-	knownbug.Expect(t, "a copy of a running host's memory can strip the signatures of later batches from a new disk", func(t testing.TB) {
-		if !slices.ContainsFunc(shares, isAsSaved) {
-			t.Error("the server is green, and lacks the signature of a saved batch")
-		}
-	})
+	if !slices.ContainsFunc(shares, isAsSaved) {
+		t.Error("the server is green, and lacks the signature of a saved batch")
+	}
 }
 
 // Two servers lie, and a third has a new disk. Its peer check must find the saved batch, even

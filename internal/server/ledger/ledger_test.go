@@ -69,7 +69,7 @@ func (b *bench) startCommitting() {
 // enter withholds every answer, since the bench has no connection.
 func (b *bench) enter(id chain.Stream, offer *Offer) (Outcome, error) {
 	burst := &Burst{Carrier: b.carrier, Cluster: b.world.Cluster, Time: time.Now(), Uptime: b.uptime(), Disk: b.Disk()}
-	return b.Stream(id).Enter(b.t.Context(), offer, burst, func() bool { return true })
+	return b.Stream(id).Enter(b.t.Context(), offer, burst, alwaysAskThePeers)
 }
 
 func (b *bench) mustEnter(id chain.Stream, offer *Offer) *EpochState {
@@ -187,7 +187,7 @@ func TestAQuietHostDoesNotWaitForTheRoomThatFloodsHaveTaken(t *testing.T) {
 	cancel()
 	enter := func(offer *Offer) (Outcome, error) {
 		burst := &Burst{Carrier: b.carrier, Cluster: b.world.Cluster, Time: time.Now(), Uptime: b.uptime(), Disk: b.Disk()}
-		return b.Stream(host.Stream()).Enter(ended, offer, burst, func() bool { return true })
+		return b.Stream(host.Stream()).Enter(ended, offer, burst, alwaysAskThePeers)
 	}
 
 	opened, err := enter(checkpointOffer(host.Begin()))
@@ -222,7 +222,7 @@ func TestAnOfferThatHasWaitedIsJudgedByTheDiskAsItIsNow(t *testing.T) {
 		empty := budget.Room{Left: 1 << 30, Size: 1 << 30}
 		asItWas := budget.Disk{Space: empty, Backlog: empty}
 		burst := &Burst{Carrier: b.carrier, Cluster: b.world.Cluster, Time: time.Now(), Uptime: b.uptime(), Disk: asItWas}
-		return b.Stream(host.Stream()).Enter(ctx, offer, burst, func() bool { return true })
+		return b.Stream(host.Stream()).Enter(ctx, offer, burst, alwaysAskThePeers)
 	}
 	opened, err := enter(t.Context(), checkpointOffer(host.Begin()))
 	if err != nil {
@@ -236,3 +236,5 @@ func TestAnOfferThatHasWaitedIsJudgedByTheDiskAsItIsNow(t *testing.T) {
 		t.Errorf("the disk has filled meanwhile, and the answer is %v", err)
 	}
 }
+
+func alwaysAskThePeers(bool) (bool, error) { return true, nil }

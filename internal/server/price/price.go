@@ -72,8 +72,8 @@ const (
 	CatalogueRow budget.Work = 192
 	// ComparedStretch is looking up one stretch, or comparing it with a peer's.
 	ComparedStretch = 2 * budget.Microsecond
-	// RepairedEpoch is asking the peers for an epoch, and checking its last signature.
-	RepairedEpoch = 200 * budget.Microsecond
+	// RepairedEpoch is asking the peers for an epoch. Each of its batches adds a Signature.
+	RepairedEpoch = 140 * budget.Microsecond
 	// RepairedByte is what one byte of a peer's answer adds to receiving, decoding and storing.
 	RepairedByte budget.Work = 6
 )

@@ -62,62 +62,20 @@ func TestThreeLiarsCannotPoisonWhatIsKept(t *testing.T) {
 	}
 }
 
-// Batch 1 has a bad signature, and the server holds batch 2. Batch 3 is signed, and commits to both.
-func TestAHeldSpanPassesOnOnlyWhatASignatureVouchesFor(t *testing.T) {
-	w := fixture.New()
-	h := w.Enroll("web-1", 1)
-	c := h.Begin()
-	var batches []*chain.Batch
-	for range 3 {
-		batches = append(batches, h.Batch(chain.More, []byte("entry")))
-	}
-	batches[0].Signature[0]++
-	keptOf := func(held chain.Span, offered ...*chain.Batch) int {
-		e := newServedEpoch(h.Stream(), c.Epoch)
-		e.held = []chain.Span{held}
-		for peer := range disperse.Needed {
-			var shares []chain.Share
-			for _, batch := range offered {
-				shares = append(shares, fixture.ShareOf(batch, peer))
-			}
-			if err := e.add(peer, served(c, shares...)); err != nil {
-				t.Fatal(err)
-			}
-		}
-		all, _ := e.rebuild(9, func(*chain.Checkpoint) error { return nil })
-		return len(all[0].shares)
-	}
-
-	held := batches[1].Span()
-	if kept := keptOf(held, batches[0], batches[2]); kept != 2 {
-		t.Errorf("with a signed batch after the span, it keeps %d of 2", kept)
-	}
-	if kept := keptOf(held, batches[0]); kept != 0 {
-		t.Errorf("with no signature at all, it keeps %d", kept)
-	}
-	held.Tip[0]++
-	if kept := keptOf(held, batches[0], batches[2]); kept != 1 {
-		t.Errorf("with a span of another chain, it keeps %d, and not just the signed one", kept)
-	}
-}
-
 // Four peers agree on a worthless signature. Whoever has the header key signs a header that names
-// that batch as its parent. The batch may be kept only if a rebuild would then accept it (R19).
-func TestOnlyABatchThatFollowsAndIsKeptVouchesForAnother(t *testing.T) {
-	for name, c := range map[string]struct {
-		change func(*chain.Header)
-		isKept bool
-	}{
-		"it follows":         {func(*chain.Header) {}, true},
-		"it skips an index":  {func(h *chain.Header) { h.Index++ }, false},
-		"it skips a number":  {func(h *chain.Header) { h.FirstSeq++ }, false},
-		"it does not decode": {func(h *chain.Header) { h.Root[0]++ }, false},
+// that batch as its parent. That header may not last, so the batch must not be kept on its word (R15).
+func TestNoBatchVouchesForAnother(t *testing.T) {
+	for name, change := range map[string]func(*chain.Header){
+		"it follows":         func(*chain.Header) {},
+		"it skips an index":  func(h *chain.Header) { h.Index++ },
+		"it skips a number":  func(h *chain.Header) { h.FirstSeq++ },
+		"it does not decode": func(h *chain.Header) { h.Root[0]++ },
 	} {
 		h := fixture.New().Enroll("web-1", 1)
 		checkpoint := h.Begin()
 		unsigned, voucher := h.Batch(chain.More, []byte("one")), h.Batch(chain.More, []byte("two"))
 		unsigned.Signature[0]++
-		c.change(&voucher.Header)
+		change(&voucher.Header)
 		voucher.Fingerprint = voucher.Sum()
 		voucher.Signature = trust.Sign(h.Epoch.Signer.Key, voucher.Fingerprint[:])
 
@@ -129,8 +87,35 @@ func TestOnlyABatchThatFollowsAndIsKeptVouchesForAnother(t *testing.T) {
 		}
 		all, _ := e.rebuild(9, func(*chain.Checkpoint) error { return nil })
 		shares := all[0].shares
-		if isKept := len(shares) > 0 && shares[0].Index == 1; isKept != c.isKept {
-			t.Errorf("%s: the unsigned batch is kept: %v", name, isKept)
+		if len(shares) > 0 && shares[0].Index == 1 {
+			t.Errorf("%s: the unsigned batch is kept", name)
 		}
+	}
+}
+
+// The peers answer one by one, and only the seventh has the true signature.
+func TestEachSignatureIsCheckedOnceAndCounted(t *testing.T) {
+	h := fixture.New().Enroll("web-1", 1)
+	checkpoint, batch := h.Begin(), h.Batch(chain.More, []byte("one"))
+	e := newServedEpoch(h.Stream(), checkpoint.Epoch)
+	var kept []chain.Share
+	for peer := range disperse.Quorum + 1 {
+		share := fixture.ShareOf(batch, peer)
+		if peer < disperse.Quorum-1 {
+			share.Signature[0]++
+		}
+		if err := e.add(peer, served(checkpoint, share)); err != nil {
+			t.Fatal(err)
+		}
+		all, _ := e.rebuild(9, func(*chain.Checkpoint) error { return nil })
+		for _, one := range all {
+			kept = append(kept, one.shares...)
+		}
+	}
+	if len(kept) != 1 || kept[0].SignedHeader != batch.SignedHeader {
+		t.Errorf("it keeps %d shares, and not just the signed one", len(kept))
+	}
+	if e.unpaidSignatures != 2 {
+		t.Errorf("it counts %d checks for two signatures", e.unpaidSignatures)
 	}
 }

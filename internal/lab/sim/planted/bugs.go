@@ -55,8 +55,8 @@ var aboutRelays = []Bug{
 
 var inTheIntake = []Bug{
 	{"skipped-peer-check", "a server that may have forgotten a rival does not ask its peers", []Edit{{
-		`if needsPeerCheck() {`,
-		`if false && needsPeerCheck() {`}}},
+		`if needsPeerCheck {`,
+		`if false && needsPeerCheck {`}}},
 	{"peer-check-ignored", "a server gives a receipt although its peers object", []Edit{{
 		`b.pending.decide(b.hasPassed())`,
 		`b.pending.decide(true)`}}},
