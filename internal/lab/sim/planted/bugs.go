@@ -95,6 +95,15 @@ var withoutRatchet = []Edit{{
 	`if index <= r.index { return }`,
 	`if true { return }`}}
 
+// withDecoysInRepair has repair keep any signature on which four peers agree.
+var withDecoysInRepair = []Edit{{
+	`if header.SignedUnder(c, hash) { return header }`,
+	`agreeing := 0
+	for other := range b.from.All() {
+		if b.copies[other].Signature == header.Signature { agreeing++ }
+	}
+	if agreeing >= disperse.Needed || header.SignedUnder(c, hash) { return header }`}}
+
 // withDismissal has a server pass over a span whose numbers a checkpoint takes, unless
 // one of the first sixteen headers with such numbers is validly signed.
 var withDismissal = []Edit{{
@@ -113,7 +122,7 @@ var withDismissal = []Edit{{
 
 var aboutThePast = []Bug{
 	{"past-has-tickets", "a thief can make tickets for the positions that the host has signed", withoutRatchet},
-	{"past-is-replaced", "a thief has those tickets, and his decoys hide saved batches from the search for rivals", slices.Concat(withoutRatchet, withDismissal)},
+	{"past-is-replaced", "a thief has those tickets, and his decoys hide saved batches from the search for rivals", slices.Concat(withoutRatchet, withDecoysInRepair, withDismissal)},
 	{"repeat-with-another-signature", "a server that holds an unsigned copy gives a receipt for the true batch", []Edit{{
 		`if !e.fingerprints.isSignedLike(header) {`,
 		`if false && !e.fingerprints.isSignedLike(header) {`}}},
