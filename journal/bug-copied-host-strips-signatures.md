@@ -26,6 +26,10 @@ Catching up costs one signature check for each batch, which is priced at 60 µs,
 |---|---|---|
 | 400 hosts, catching up after 25 s away (a trial of the first check alone) | 3.5 s | 6.9 s |
 | 400 hosts, refilling an empty disk (a trial of both) | 3.1 s | 5.8 s |
+| 4,000 hosts, three servers away for 6 s: catching up | 15.4 s | 10.9 s |
+| The same: p99 meanwhile | 1.2 s | 1.7 s |
+
+Other tests shared the cores in the last two rows, so those show only that the servers still catch up.
 
 **At the design load the cost is severe.** These figures are estimates from that price. At 400,000 batches a second, 30 s away are twelve million signatures, or 720 core-seconds, and those that hosts
 resend are checked on the way of live writes. Repair needs 24 cores only to keep pace with such a fleet. A refill takes 17 core-hours for each billion batches, and 90 days of that load are
