@@ -445,6 +445,23 @@ func TestStartingCheckingAndStretchesReadNoSegment(t *testing.T) {
 	}
 }
 
+// restCatalogue leaves Pebble nothing to do, so that the catalogue's files stay as they are.
+// A flush may begin a compaction, and the tables which that replaces are deleted later still.
+func restCatalogue(t testing.TB, s *Store) {
+	t.Helper()
+	db := s.catalogue.db
+	must(t, db.Flush())
+	must(t, db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	eventually(t, "the catalogue is at rest", func() bool {
+		work := db.Metrics()
+		levels, err := db.SSTables()
+		must(t, err)
+		onDisk, err := filepath.Glob(filepath.Join(s.catalogue.dir, "*.sst"))
+		must(t, err)
+		return work.Flush.NumInProgress+work.Compact.NumInProgress == 0 && len(onDisk) == len(slices.Concat(levels...))
+	})
+}
+
 // Pebble goes on with the files that it has open. Unless the store notices, the
 // next start has to read the indexes of every segment.
 func TestTheCatalogueIsMendedWhileTheStoreRuns(t *testing.T) {
@@ -456,6 +473,7 @@ func TestTheCatalogueIsMendedWhileTheStoreRuns(t *testing.T) {
 		must(t, errors.Join(s.saveAccount(), s.catalogue.db.Flush()))
 		look(t, s)
 		m.check(t, s)
+		restCatalogue(t, s)
 		paths, _ := filepath.Glob(filepath.Join(s.catalogue.dir, pattern))
 		for _, path := range paths {
 			must(t, os.Remove(path))
