@@ -99,3 +99,149 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [review.md](review.md) | A review of the cryptography and the quorum rules |
 | [race.md](race.md) | Why the race detector made clusters crawl |
 | [bugs.md](bugs.md) | Every bug that was found, and how |
+
+## Bugs
+
+One file for each: how it showed, its cause, the fix and its cost, and its test. [bugs.md](bugs.md) has the earlier ones.
+
+| Open, in whole or in part | |
+|---|---|
+| [bug-buried-record-of-a-read.md](bug-buried-record-of-a-read.md) | An investigator can bury the record of a read |
+| [bug-cluster-file-fills.md](bug-cluster-file-fills.md) | Revocations can fill the cluster file, and then no breach can be answered |
+| [bug-collapse-outlasts-fault.md](bug-collapse-outlasts-fault.md) | A collapse of writes can outlast its cause |
+| [bug-copied-host-runs-on.md](bug-copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
+| [bug-copies-of-a-log.md](bug-copies-of-a-log.md) | Copies beside a log are sealed as new lines |
+| [bug-deaf-input-is-ready.md](bug-deaf-input-is-ready.md) | An input that reads nothing looks healthy |
+| [bug-enrollment-ends.md](bug-enrollment-ends.md) | A host whose enrollment ends while it runs never writes again |
+| [bug-first-syslog-message-cut-short.md](bug-first-syslog-message-cut-short.md) | A first syslog message that is cut short passes for a whole one |
+| [bug-flood-in-an-outage.md](bug-flood-in-an-outage.md) | A flood during an outage delays other inputs afterwards |
+| [bug-floods-delay-a-large-entry.md](bug-floods-delay-a-large-entry.md) | A hundred floods keep a quiet host's large entry waiting |
+| [bug-followed-log-loses-lines.md](bug-followed-log-loses-lines.md) | A followed log can lose lines with no finding |
+| [bug-forgotten-grant.md](bug-forgotten-grant.md) | A restored authority cannot revoke a forgotten grant by name |
+| [bug-hung-relays-stop-a-running-host.md](bug-hung-relays-stop-a-running-host.md) | With all relays hung, a running host saves nothing for a minute or more |
+| [bug-image-on-the-same-device.md](bug-image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
+| [bug-journal-goes-deaf.md](bug-journal-goes-deaf.md) | `--journal` can miss records with no finding |
+| [bug-kill-forgets-margin.md](bug-kill-forgets-margin.md) | A killed emitter forgets what it owed to the last three servers |
+| [bug-killed-starts.md](bug-killed-starts.md) | On a nearly full disk, a start that is killed while it makes a lost catalogue again begins anew |
+| [bug-large-journal-record.md](bug-large-journal-record.md) | One large record from any user stops `--journal` |
+| [bug-large-rivals.md](bug-large-rivals.md) | A copy's large rivals take the host's saved batches out of a rebuild |
+| [bug-liar-keeps-a-revoked-life-open.md](bug-liar-keeps-a-revoked-life-open.md) | One liar keeps later windows open for a life that crashed and was revoked |
+| [bug-liars-keep-servers-unsettled.md](bug-liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
+| [bug-link-to-the-keys.md](bug-link-to-the-keys.md) | A link in a log's folder puts the host's keys into its stream |
+| [bug-listener-takes-memory.md](bug-listener-takes-memory.md) | A local user can make `emit` hold hundreds of MiB for each listener |
+| [bug-log-changes-while-down.md](bug-log-changes-while-down.md) | A followed log loses lines that are written while the emitter is down |
+| [bug-long-read-fault.md](bug-long-read-fault.md) | A server deletes what its disk has failed to read for two minutes |
+| [bug-lost-bucket-is-awaited.md](bug-lost-bucket-is-awaited.md) | A batch that was never saved, in a lost bucket, keeps a server's statements about its host from counting |
+| [bug-missed-revocation.md](bug-missed-revocation.md) | Four servers that have missed a revocation still open key shares |
+| [bug-number-given-out-again.md](bug-number-given-out-again.md) | A restored authority can give a life's number out again |
+| [bug-questions-take-memory.md](bug-questions-take-memory.md) | Questions can take a server past its memory limit |
+| [bug-read-only-file-system.md](bug-read-only-file-system.md) | A server does not start on a file system that has turned read-only |
+| [bug-refusals-of-a-put-off-start.md](bug-refusals-of-a-put-off-start.md) | A start on a full disk can end without sealing its count of refused entries |
+| [bug-refused-line-exits-zero.md](bug-refused-line-exits-zero.md) | `emit` exits with 0 after refusing a line of its input |
+| [bug-rekey-under-the-wrong-number.md](bug-rekey-under-the-wrong-number.md) | `rekey` takes one server's request under another's number |
+| [bug-relays-crowd-out-hosts.md](bug-relays-crowd-out-hosts.md) | Hostile relays can take the servers' room for hosts |
+| [bug-relays-hang-up-on-a-backlog.md](bug-relays-hang-up-on-a-backlog.md) | Honest relays hang up on a host that is saving its backlog |
+| [bug-relays-hold-a-host.md](bug-relays-hold-a-host.md) | Hostile relays can delay a host for minutes |
+| [bug-repeated-enrolling.md](bug-repeated-enrolling.md) | Repeating the steps that enroll hosts can leave new ones out |
+| [bug-restored-authority-revokes.md](bug-restored-authority-revokes.md) | A restored authority's revocations can fail to hold |
+| [bug-retired-keys-in-a-window.md](bug-retired-keys-in-a-window.md) | In a window, retired keys forge a date or a fork |
+| [bug-running-host-is-incomplete.md](bug-running-host-is-incomplete.md) | An honest running host is `incomplete` for one rebuild |
+| [bug-short-freezes.md](bug-short-freezes.md) | Freezes of under two seconds can be repeated unseen |
+| [bug-signed-ends-in-other-hands.md](bug-signed-ends-in-other-hands.md) | Liars can misuse the question for a signed end |
+| [bug-slow-liars-hold-an-audit.md](bug-slow-liars-hold-an-audit.md) | Slow liars hold up `hosts` and `audit` over one unsaved batch |
+| [bug-slow-link-large-entry.md](bug-slow-link-large-entry.md) | A host on a slow link may never save a large entry |
+| [bug-split-by-a-contested-cut.md](bug-split-by-a-contested-cut.md) | Servers that obeyed a contested cut count as down for the others |
+| [bug-stop-put-off.md](bug-stop-put-off.md) | A local user can keep SIGTERM from ending `emit` |
+| [bug-syslog-lost-at-stop.md](bug-syslog-lost-at-stop.md) | A clean stop throws away waiting syslog messages uncounted |
+| [bug-taken-port-stops-start.md](bug-taken-port-stops-start.md) | A port that is taken keeps the emitter from starting |
+| [bug-thief-and-liar-starve-repair.md](bug-thief-and-liar-starve-repair.md) | One stolen host and one liar starve repair, and keep a server unready |
+| [bug-thief-stops-resending.md](bug-thief-stops-resending.md) | One stolen host stops all resending through a relay |
+| [bug-thieves-fill-a-relay.md](bug-thieves-fill-a-relay.md) | A few stolen hosts make a relay turn away others' large batches |
+| [bug-unsaved-batch-is-incomplete.md](bug-unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
+| [bug-users-records-look-dropped.md](bug-users-records-look-dropped.md) | Any user's journal records make false `dropped` findings |
+
+| Fixed | |
+|---|---|
+| [bug-at-risk-and-exit-zero.md](bug-at-risk-and-exit-zero.md) | `status` said that saved entries were at risk, and exited with 0 |
+| [bug-audit-skims-the-proof-of-a-loss.md](bug-audit-skims-the-proof-of-a-loss.md) | An audit calls a loss an open end because it skims the epoch that proves it |
+| [bug-backlog-before-first-save.md](bug-backlog-before-first-save.md) | A flood's backlog had no bound until a run's first save |
+| [bug-behind-in-nothing-while-unsettled.md](bug-behind-in-nothing-while-unsettled.md) | `status` showed "ready" and 0 behind for a server that lacked a saved batch |
+| [bug-catching-up-looks-long-winded.md](bug-catching-up-looks-long-winded.md) | A round takes an honest server that is catching up for a long-winded liar |
+| [bug-census-with-a-contested-cut.md](bug-census-with-a-contested-cut.md) | One liar could have `hosts` call a life on hold expired |
+| [bug-census-with-missing-objects.md](bug-census-with-missing-objects.md) | `hosts` can show an earlier last entry than was saved, if objects are missing |
+| [bug-clock-ahead-stops-moves.md](bug-clock-ahead-stops-moves.md) | A clock that was ahead for one commit keeps all later segments from moving |
+| [bug-copied-host-strips-signatures.md](bug-copied-host-strips-signatures.md) | A copy of a running host's memory strips the signatures of what that host saves next |
+| [bug-cut-answer-taken-for-junk.md](bug-cut-answer-taken-for-junk.md) | One liar's overlong answers made repair take a saved batch for junk |
+| [bug-cut-of-a-late-batch.md](bug-cut-of-a-late-batch.md) | A batch that was saved between asking and publishing was cut |
+| [bug-cut-on-a-server-that-missed-a-hold.md](bug-cut-on-a-server-that-missed-a-hold.md) | One new disk let three liars delete what was on hold, on every server |
+| [bug-cut-that-ignores-a-hold.md](bug-cut-that-ignores-a-hold.md) | A restored authority's cut deleted what was on hold |
+| [bug-cuts-of-an-earlier-release.md](bug-cuts-of-an-earlier-release.md) | A store dropped the cuts of an earlier release |
+| [bug-doubted-epoch-keeps-a-life.md](bug-doubted-epoch-keeps-a-life.md) | One liar kept a dead host's whole life from being cut |
+| [bug-emit-limit-without-margin.md](bug-emit-limit-without-margin.md) | An emitter's limit on its heap left no margin within 64 MB |
+| [bug-empty-slice.md](bug-empty-slice.md) | A slice without hosts was an error |
+| [bug-end-of-a-whole-cut.md](bug-end-of-a-whole-cut.md) | Three liars could make the cut of a whole life name too low an end |
+| [bug-expiry-on-a-full-disk.md](bug-expiry-on-a-full-disk.md) | Expiry cannot free a full disk if more than 3% of the old data must stay |
+| [bug-failed-hole-asks-for-all.md](bug-failed-hole-asks-for-all.md) | A failed fetch of a hole asked for the whole epoch |
+| [bug-first-epoch-ticket-keys.md](bug-first-epoch-ticket-keys.md) | For seconds after an epoch is prepared, a thief can recover all its ticket keys |
+| [bug-floods-fill-the-backlog.md](bug-floods-fill-the-backlog.md) | A hundred stolen hosts at the default allowance got an honest host refused |
+| [bug-four-clocks-date-a-repair.md](bug-four-clocks-date-a-repair.md) | Three liars and one wrong clock dated a repaired epoch in the future |
+| [bug-gives-up-after-servers-return.md](bug-gives-up-after-servers-return.md) | `emit` gave up although the servers had returned |
+| [bug-hole-called-sound.md](bug-hole-called-sound.md) | A report with a hole called the record sound |
+| [bug-http-redirection.md](bug-http-redirection.md) | A POST to an unclean path was neither saved nor refused |
+| [bug-idle-callers-blind-metrics.md](bug-idle-callers-blind-metrics.md) | Eight idle callers blinded the monitoring |
+| [bug-image-on-another-device.md](bug-image-on-another-device.md) | An image of a disk, with holes, is ready at once on another device |
+| [bug-joined-receipts.md](bug-joined-receipts.md) | One host's receipts hid the next one's, or ended the round |
+| [bug-junk-that-was-never-fetched.md](bug-junk-that-was-never-fetched.md) | Repair called batches junk that it had not asked for |
+| [bug-key-in-two-roles.md](bug-key-in-two-roles.md) | A key with two roles could stop all writes |
+| [bug-lane-spins-without-linger.md](bug-lane-spins-without-linger.md) | A fetcher spins when all jobs but one have ended |
+| [bug-liars-lengthen-a-step.md](bug-liars-lengthen-a-step.md) | Three liars made one step of the tracker as long as a pause |
+| [bug-log-with-two-names.md](bug-log-with-two-names.md) | A second name for a rotated log made the follower loop |
+| [bug-long-host-name.md](bug-long-host-name.md) | A host with a long name could not be rebuilt again |
+| [bug-margin-without-a-saved-batch.md](bug-margin-without-a-saved-batch.md) | A server counted towards the margin while it lacked a saved batch |
+| [bug-never-direct-to-slow-servers.md](bug-never-direct-to-slow-servers.md) | With hostile relays and slow servers, a host never went direct |
+| [bug-no-room-for-a-cut.md](bug-no-room-for-a-cut.md) | A server with no room for a cut does not testify |
+| [bug-old-files-replace-new-ones.md](bug-old-files-replace-new-ones.md) | Old files that are copied into a store delete its new records |
+| [bug-one-batch-swallowed.md](bug-one-batch-swallowed.md) | Relays that swallowed one batch kept a host from the servers |
+| [bug-one-liar-raises-the-frontier.md](bug-one-liar-raises-the-frontier.md) | One liar put all live writes of a returning server under peer checks |
+| [bug-passing-read-error.md](bug-passing-read-error.md) | One passing EIO deletes a sound file |
+| [bug-peer-check.md](bug-peer-check.md) | A thief blinds or ends a server's peer checks, and three liars stall them |
+| [bug-probation-gives-a-receipt.md](bug-probation-gives-a-receipt.md) | A server on probation gave a thief his seventh receipt, and saved entries were replaced |
+| [bug-provable-loss-is-intact.md](bug-provable-loss-is-intact.md) | A lost tail is `open` or `intact` although the host's signed headers prove the loss |
+| [bug-punched-segment-is-not-rewritten.md](bug-punched-segment-is-not-rewritten.md) | Expired epochs that holes could not free stay although there is room again |
+| [bug-purge-blocks-cluster-files.md](bug-purge-blocks-cluster-files.md) | A purge on a full disk blocks all later cluster files |
+| [bug-purge-of-a-twin-after-a-failed-read.md](bug-purge-of-a-twin-after-a-failed-read.md) | A purge of a twin deletes the holder's saved data, if a start has not seen the holder's checkpoints |
+| [bug-purge-of-a-twin.md](bug-purge-of-a-twin.md) | A purge of a twin deletes the holder's saved data, if that has moved to the remote store |
+| [bug-questions-follow-the-clock.md](bug-questions-follow-the-clock.md) | On a slow machine, a rebuild of all hosts asked many small questions |
+| [bug-reader-misses-a-replaced-file.md](bug-reader-misses-a-replaced-file.md) | A reader silently leaves out a file that has just been replaced |
+| [bug-refill-larger-than-the-disk.md](bug-refill-larger-than-the-disk.md) | A refill that is larger than the local disk fills it |
+| [bug-relay-and-large-cluster-file.md](bug-relay-and-large-cluster-file.md) | A relay could not pass on a large cluster file |
+| [bug-relay-keeps-closed-sessions.md](bug-relay-keeps-closed-sessions.md) | One silent server and one stolen host could exhaust a relay's memory |
+| [bug-repeated-flag.md](bug-repeated-flag.md) | `hold --hosts a --hosts b` held only b |
+| [bug-restart-after-a-failed-sync.md](bug-restart-after-a-failed-sync.md) | After a failed fsync, a restart shows records that are not on the disk |
+| [bug-revocation-makes-a-gap.md](bug-revocation-makes-a-gap.md) | A revocation makes an honest host `damaged` |
+| [bug-rivals-fill-the-memory.md](bug-rivals-fill-the-memory.md) | One stolen host takes a server far beyond its memory limit |
+| [bug-rsyslog-action-loses-messages.md](bug-rsyslog-action-loses-messages.md) | The documented rsyslog action lost messages |
+| [bug-scrub-skips-the-bucket.md](bug-scrub-skips-the-bucket.md) | One failed request makes the scrub skip the rest of a bucket |
+| [bug-segment-put-back.md](bug-segment-put-back.md) | A segment that is put back leaves the ledger stale, and a rival gets a receipt |
+| [bug-signed-end-misses-a-long-tail.md](bug-signed-end-misses-a-long-tail.md) | A lost tail is `open` if its last run is long, or if its last epochs were never saved |
+| [bug-slow-to-go-direct.md](bug-slow-to-go-direct.md) | With hostile relays and slow servers, a host took too long to go direct |
+| [bug-spans-beyond-the-bound.md](bug-spans-beyond-the-bound.md) | Over 1,024 spans hid saved batches from repair |
+| [bug-stale-receipts.md](bug-stale-receipts.md) | A receipt outlived the disk that gave it, and a saved entry was lost |
+| [bug-start-panics-after-a-merge.md](bug-start-panics-after-a-merge.md) | A server that is killed in a merge panics at every start |
+| [bug-starts-on-a-full-spool.md](bug-starts-on-a-full-spool.md) | Many starts on a full disk left a spool unable to free itself |
+| [bug-summary-of-fewer-hosts.md](bug-summary-of-fewer-hosts.md) | A folder's summary was intact over a damaged host |
+| [bug-summary-takes-numbers.md](bug-summary-takes-numbers.md) | A server refuses the cut of an honest host, for numbers that nothing has taken |
+| [bug-summary-with-unknown-host.md](bug-summary-with-unknown-host.md) | A summary with an unknown host was intact |
+| [bug-thief-replaces-saved-entries.md](bug-thief-replaces-saved-entries.md) | A thief replaces entries that were saved before the theft |
+| [bug-thief-strips-signatures.md](bug-thief-strips-signatures.md) | A thief strips the signatures of saved batches, or forks them in an audit |
+| [bug-unfinished-results.md](bug-unfinished-results.md) | A run that failed replaced earlier results, or left secrets in a hidden file |
+| [bug-unit-hides-unsaved-entries.md](bug-unit-hides-unsaved-entries.md) | The emitter's unit called a stop with unsaved entries a success |
+| [bug-unreadable-inode.md](bug-unreadable-inode.md) | One unreadable inode keeps a store from opening |
+| [bug-unreadable-list.md](bug-unreadable-list.md) | One stolen host makes an honest server's whole list unreadable to its peers |
+| [bug-unusable-log-stops-start.md](bug-unusable-log-stops-start.md) | One unusable log kept the emitter from starting |
+| [bug-vague-list-lowers-the-frontier.md](bug-vague-list-lowers-the-frontier.md) | One holder's vague list took a saved batch out of the peer checks |
+| [bug-wait-for-a-host-with-nothing.md](bug-wait-for-a-host-with-nothing.md) | A server waited for a host that had nothing to resend |
+| [bug-wait-on-old-lists.md](bug-wait-on-old-lists.md) | `status --wait` succeeded on lists that were older than a saved batch |
+| [bug-window-begins-in-what-is-unsaved.md](bug-window-begins-in-what-is-unsaved.md) | One liar makes a window of an honest host `damaged` |
+| [bug-window-without-room.md](bug-window-without-room.md) | A window in which every entry was refused was intact |
+| [bug-wrong-clock-ages-records.md](bug-wrong-clock-ages-records.md) | A server whose clock was behind made records old for good |

@@ -1,3 +1,5 @@
+//go:build slow
+
 package test
 
 import (
@@ -9,8 +11,9 @@ import (
 
 // Seven servers are put back to an old disk. The other three are up, prompt and honest, and hold the host's
 // second run with its signed stop, which shows that all of it was saved (R35). 'hosts' shows that stop.
+//
+// A rebuild waits only briefly for the last three servers. So that they are prompt, this test runs beside no other.
 func TestALossThatThreeServersCanProveIsNotIntact(t *testing.T) {
-	t.Parallel()
 	c := labtest.Up(t, "web-1")
 	restart := func(meanwhile func(server int, name string) error) {
 		must(t, c.Down())
