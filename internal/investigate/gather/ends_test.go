@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -17,9 +16,19 @@ func TestTheWaitForSignedEndsDelaysARunByABoundedTime(t *testing.T) {
 	if o.incomplete > 0 || o.took > time.Duration(len(hosts.names))*time.Second {
 		t.Errorf("%d hosts are incomplete after %v", o.incomplete, o.took)
 	}
-	knownbug.Expect(t, "the wait for signed ends is not counted against a run's allowance", func(t testing.TB) {
-		if o.took > 90*time.Second {
-			t.Errorf("%d hosts took %v", len(hosts.names), o.took)
-		}
-	})
+	if o.took > 90*time.Second {
+		t.Errorf("%d hosts took %v", len(hosts.names), o.took)
+	}
+}
+
+// The liars are never later than a distant server would be, which would add up all the same.
+func TestLiarsWhoAreALittleLateWithSignedEndsDelayARunByABoundedTime(t *testing.T) {
+	t.Parallel()
+	hosts := smallHosts()
+	const late = 240 * time.Millisecond
+	liar := on(wire.KindAskStatement, after(late, claims(2)), exceptProbes(after(late, empty)))
+	o := hosts.rebuild(t, 1, group{3, liar}, group{7, after(time.Millisecond, honest)})
+	if o.incomplete > 0 || o.took > time.Minute {
+		t.Errorf("%d hosts are incomplete after %v", o.incomplete, o.took)
+	}
 }
