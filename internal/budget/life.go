@@ -188,13 +188,26 @@ func (l *Life) IsHeldBack(now time.Duration, disk Disk) bool {
 }
 
 // IsRecordHeldBack is IsHeldBack for a record that the life's host offers, and that takes
-// so many bytes on the disk. A trickle of small ones may use the whole backlog.
+// so many bytes on the disk. A trickle of small ones may use the whole backlog, and a
+// larger record of a quiet life may use half of what is kept for trickles.
 func (l *Life) IsRecordHeldBack(now time.Duration, disk Disk, bytes int64) bool {
-	if !l.isTrickle(now, bytes) {
-		return l.IsHeldBack(now, disk)
-	}
 	l.fade(now)
-	return hadItsShare(l.space, disk.Space, spaceIsShortAt) || hadItsShare(l.backlog, disk.Backlog, backlogIsShortAt)
+	backlog := forFloods(disk.Backlog)
+	if l.isTrickle(now, bytes) {
+		backlog = disk.Backlog
+	} else if l.backlog <= quietBacklog {
+		backlog = forQuietLives(disk.Backlog)
+	}
+	return hadItsShare(l.space, disk.Space, spaceIsShortAt) || hadItsShare(l.backlog, backlog, backlogIsShortAt)
+}
+
+// forQuietLives returns the backlog of logs without half of the part that is kept for trickles.
+//
+// Floods overshoot their part by two commits at most, which leaves room here. Any number of stolen lives
+// can be quiet and then all write at once. They overshoot by no more, which still leaves room for trickles.
+func forQuietLives(backlog Room) Room {
+	kept := backlog.Size / keptForTrickles / 2
+	return Room{Left: backlog.Left - kept, Size: backlog.Size - kept}
 }
 
 // forFloods returns the backlog of logs without the part that is kept for trickles.

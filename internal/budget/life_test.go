@@ -4,8 +4,6 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 var allowance = Allowance{PerSecond: 1 << 20, Burst: 8 << 20}
@@ -155,11 +153,29 @@ func TestFloodsLeaveAQuietHostRoomForALargeEntry(t *testing.T) {
 			disk.Backlog.Left = min(size, disk.Backlog.Left+log)
 		}
 	}
-	knownbug.Expect(t, "a hundred floods keep a quiet host's large entry waiting", func(t testing.TB) {
-		if refused > 0 {
-			t.Errorf("it is refused at %d moments of %d", refused, tries)
+	if refused > 0 {
+		t.Errorf("it is refused at %d moments of %d", refused, tries)
+	}
+}
+
+// R27. Each of a thief's lives is quiet until it offers its one large record.
+func TestQuietLivesThatAllWriteAtOnceLeaveRoomForTrickles(t *testing.T) {
+	const size, commit, record = 256 << 20, 8 << 20, 512 << 10
+	disk := Disk{Space: Room{1, 1}, Backlog: Room{size, size}}
+	var queued int64
+	for range 2 * size / commit {
+		committing := queued
+		queued = 0
+		for queued < commit && !new(Life).IsRecordHeldBack(0, disk, record) {
+			queued += record
 		}
-	})
+		disk.Backlog.Left -= committing
+	}
+	var honest Life
+	honest.Stored(0, 3<<20)
+	if honest.IsRecordHeldBack(0, disk, 200) {
+		t.Errorf("%d bytes are left, and a trickle is refused", disk.Backlog.Left)
+	}
 }
 
 func TestAThiefsBackfillLeavesOthersTheirPart(t *testing.T) {

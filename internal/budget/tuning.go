@@ -226,11 +226,13 @@ const (
 	backlogIsShortAt = 2
 	refillIsShortAt  = 64
 
-	// One part in so many of the backlog is only for trickles. A trickle is the bytes that
+	// One part in so many of the backlog is kept from floods. A trickle is the bytes that
 	// four average hosts put on one server's disk.
 	keptForTrickles  = 4
 	tricklePerSecond = 16 << 10
 	trickleAtOnce    = 2 * tricklePerSecond
+	// A life is quiet if it has lately written no more than this, which is what two average hosts have.
+	quietBacklog = 256 << 10
 )
 
 // A Split says how a server's limits are divided.
