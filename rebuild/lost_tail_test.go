@@ -9,6 +9,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 )
 
 // Four liars and three honest servers saved a whole stream. Two of the liars spoil their shares of
@@ -144,9 +145,46 @@ func TestAThiefOfARevokedLifeAndOneLiarDoNotDamageLaterWindows(t *testing.T) {
 	}
 	servers.ask(t, numbers(2, 4), false).is(t, "intact; valid 2-4")
 	later := servers.ask(t, times(s.Now+100*hour, math.MaxInt64), false)
-	knownbug.Expect(t, "a thief and one liar make a revoked life truncated in every later window", func(t testing.TB) {
-		if later.Verdict == Damaged {
-			t.Errorf("a window long after the revocation is %s", later)
-		}
-	})
+	if later.Verdict == Damaged {
+		t.Errorf("a window long after the revocation is %s", later)
+	}
+}
+
+// Seven servers have lost the second run of a life that has since been revoked.
+func TestARevocationDoesNotHideALostTailFromItsOwnWindow(t *testing.T) {
+	s := host(t).dated(chain.Stop)
+	stop := s.Now
+	servers := s.dated(chain.More).batch(0, chain.Stop).onThreeServers(at(2, 0))
+	s.revoke(t, wholeHost)
+	servers.ask(t, chain.Whole, false).is(t, "damaged; valid 1-6; truncated 7-12")
+	servers.ask(t, times(stop+1, math.MaxInt64), false).is(t, "damaged; valid; truncated 7-12").sameOffline(t, s.World.Cluster)
+	servers.ask(t, times(s.Now+hour, math.MaxInt64), false).is(t, "open; valid; open-end 7").sameOffline(t, s.World.Cluster)
+}
+
+// unopened returns an epoch as one server shows it for a signed end.
+func (s *script) unopened(e *epoch) *proof.SignedEpoch {
+	prover := proof.Prover{Cluster: s.World.Cluster, Stream: s.Stream(), HeadersOnly: true}
+	assembly := prover.NewAssembly(e.checkpoint.Epoch)
+	assembly.AddCheckpoint(0, e.raw, nil)
+	for _, b := range e.batches {
+		assembly.AddRun(0, chain.AppendRun(nil, []chain.Share{{SignedHeader: b.SignedHeader}}))
+	}
+	assembly.Try(0, true)
+	return assembly.Close(new(proof.Answers))
+}
+
+// The thief chooses the times in what he signs. The next life shows since when the servers have refused him.
+func TestASignedEndOfARevokedLifeCountsOnlyUntilTheServersHadTheOrder(t *testing.T) {
+	for obeyedBy, want := range map[int]string{7: "intact; valid 4-5", 6: "damaged; valid 4-5; truncated 7-12"} {
+		t.Run(want, func(t *testing.T) {
+			old := host(t).dated(chain.Stop)
+			old.revoke(t, firstLife)
+			young := old.nextLife(old.Now + hour).obeyedBy(obeyedBy).dated(chain.Stop)
+			old.Now += 2 * hour
+			old.dated(chain.More).batch(0, chain.Stop)
+			old.signedEnds = append(old.signedEnds, old.unopened(old.epochs[1]))
+			old.epochs = old.epochs[:1]
+			old.runLives(t, times(young.Now-2000, young.Now-1), young).is(t, want)
+		})
+	}
 }

@@ -117,6 +117,9 @@ func (s *script) runLives(t *testing.T, w chain.Window, others ...*script) *outc
 		statement.Sign(s.World.Cluster.ID(), s.World.Servers[server].Link())
 		check(t, r.Statement(statement))
 	}
+	for _, end := range s.signedEnds {
+		check(t, r.SignedEnd(end))
+	}
 	for _, life := range lives {
 		for _, d := range life.signedEpochs() {
 			check(t, r.SignedEpoch(d))

@@ -32,6 +32,8 @@ type script struct {
 	obeyed [disperse.Servers]uint32 // the version of the cluster file that each server's receipts name
 	says   string                   // what its entries start with
 
+	signedEnds []*proof.SignedEpoch // for runLives
+
 	hidden map[chain.Position]bool
 	silent disperse.Set
 	later  time.Duration

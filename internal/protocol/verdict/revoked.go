@@ -35,12 +35,19 @@ type Revocations struct {
 // Revocations may be called once the fold has finished.
 func (f *Fold) Revocations() Revocations { return f.outcome.revocations }
 
+// revokedWithTailBeforeWindow reports whether the life is revoked, and nothing proven of it reaches
+// the window. Another life may then show that the servers had the order, of that version, in time.
+func (l *lifeFold) revokedWithTailBeforeWindow() (since uint32, isSo bool) {
+	since, isRevoked := l.params.Cluster.RevokedSince(l.params.Question.Host, l.number, l.record.enrollment)
+	endsBeforeWindow := l.params.timeWindow().HasSince && !l.edges.entered
+	return since, isRevoked && endsBeforeWindow && len(l.purges) == 0
+}
+
 // reportOpenTail adds the finding that a life has no sealed end, or holds it back if
 // another life may yet show that this one was revoked before the window.
 func (l *lifeFold) reportOpenTail(open Finding) {
-	since, isRevoked := l.params.Cluster.RevokedSince(l.params.Question.Host, l.number, l.record.enrollment)
-	endsBeforeWindow := l.params.timeWindow().HasSince && !l.edges.entered
-	if !isRevoked || !endsBeforeWindow || len(l.purges) > 0 {
+	since, isRevoked := l.revokedWithTailBeforeWindow()
+	if !isRevoked {
 		l.outcome.findings.add(open)
 		return
 	}

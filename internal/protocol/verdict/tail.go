@@ -20,6 +20,7 @@ type signedEnd struct {
 	last       frontier       // of all that it has
 	saved      chain.Position // as far as it shows
 	savedBelow uint64         // the numbers below this one lie at or before that position
+	latest     int64          // of the times that it claims
 }
 
 // SignedEnd takes what a server has shown of the end of a life. It comes before all lives.
@@ -39,7 +40,7 @@ func (f *Fold) SignedEnd(e *proof.SignedEpoch) error {
 func signedEndOf(br *proof.Branch) signedEnd {
 	c := br.Checkpoint
 	alone := proof.SignedEpoch{Epoch: c.Epoch, Branches: []*proof.Branch{br}}
-	end := signedEnd{checkpoint: c, hash: br.Hash, saved: alone.SavedByNow()}
+	end := signedEnd{checkpoint: c, hash: br.Hash, saved: alone.SavedByNow(), latest: c.Time}
 	start := chain.Position{Epoch: c.Epoch}
 	end.last.add(start, chain.More)
 	if start.Compare(end.saved) <= 0 {
@@ -47,6 +48,7 @@ func signedEndOf(br *proof.Branch) signedEnd {
 	}
 	for _, b := range br.Batches {
 		end.savedBelow = max(end.savedBelow, numbersSaved(c.Epoch, b, end.saved))
+		end.latest = max(end.latest, b.MaxTime)
 		// A stop with entries of its own lies beyond what it shows to be saved.
 		closes := b.End
 		if b.Count > 0 {
