@@ -19,8 +19,14 @@ func (in *intake) sayWhatIsHeld(try attempt) error {
 	if err := b.checkInForce(try.burst.Cluster, try.burst.Time); err != nil {
 		return err
 	}
+	isChallenge := try.nonce.Answer() == chain.WordHeldNow
 	lookUp := b.stream.HeldAtOnce
-	if try.mayWait {
+	switch {
+	case isChallenge && !try.mayWait:
+		return ledger.ErrWouldWait
+	case isChallenge:
+		lookUp = b.stream.Unrivalled
+	case try.mayWait:
 		lookUp = b.stream.Held
 	}
 	held, group, err := lookUp(b.epochNumber, b.hash, &try.burst.Bill)

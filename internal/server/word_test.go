@@ -1,0 +1,141 @@
+package server_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// challenge returns the server's word on a checkpoint's epoch, as a host asks for it whose receipts are stale.
+func (l *line) challenge(c *chain.Checkpoint) *chain.Word {
+	l.b.t.Helper()
+	l.conn.SetDeadline(time.Now().Add(patience))
+	if err := l.conn.Send(&wire.AskHeld{Slot: l.slots.Of(c.Hash()), Nonce: chain.WordNonce{1}}); err != nil {
+		l.b.t.Fatal(err)
+	}
+	var held wire.Held
+	f, err := l.conn.Receive()
+	if err == nil {
+		err = f.Decode(&held)
+	}
+	if err != nil {
+		l.b.t.Fatal(err)
+	}
+	return &held.Word
+}
+
+// Seven words save an item as seven receipts do (R36). Repair brings a server whatever four peers hold,
+// so it may hold an item together with a rival that is saved. It must then not speak for that item (R9).
+func TestAChallengeIsNotAnsweredForWhatHasARival(t *testing.T) {
+	// Each is given a copy of the host's memory from before its epoch 2, and one from before that epoch's batch.
+	for name, rivalsOf := range map[string]func(earlier, later *fixture.Host, own *chain.Checkpoint) []any{
+		"a batch at its position": func(_, later *fixture.Host, own *chain.Checkpoint) []any {
+			return []any{own, later.Batch(chain.More, []byte("rival"))}
+		},
+		"a checkpoint that takes its numbers": func(_, later *fixture.Host, _ *chain.Checkpoint) []any {
+			return []any{later.Begin()}
+		},
+		"another checkpoint of its epoch": func(earlier, _ *fixture.Host, _ *chain.Checkpoint) []any {
+			return []any{earlier.Begin()}
+		},
+		"a batch whose numbers it takes": func(earlier, _ *fixture.Host, _ *chain.Checkpoint) []any {
+			return []any{earlier.Batch(chain.More, []byte("rival"))}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSimulatedTime(t, func(t *testing.T, b *bench) {
+				b.start(all...)
+				b.ready(all...)
+				h := b.Enroll("web-1", 1)
+				first := h.Begin()
+				b.write(h, all, first)
+				earlier := clone(h)
+				checkpoint := h.Begin()
+				rivals := rivalsOf(earlier, clone(h), checkpoint)
+				batch := h.Batch(chain.More, []byte("own"))
+
+				l := b.dial(h, 0)
+				l.takes(checkpoint, batch)
+				if word := l.challenge(checkpoint); !word.Has(0) || !word.Has(1) {
+					t.Fatalf("without a rival, the word lists only %v", word.Indexes)
+				}
+				b.write(h, all[3:], append([]any{first}, rivals...)...)
+				b.eventually("repair has brought the rival", func() bool { return b.missing(0, h.Stream(), rivals) == 0 })
+				if word := l.challenge(checkpoint); len(word.Indexes) > 0 {
+					t.Errorf("the rival is saved, and the word lists %v", word.Indexes)
+				}
+			})
+		})
+	}
+}
+
+// A host's memory is copied, and the thief has its network. He lets a batch reach one server at a time, each
+// just before it gets a new disk, and so collects seven stale receipts. He then gives those servers an unsigned
+// copy. If seven words list that, the host calls a batch saved whose signature is nowhere (R10, R36).
+func TestSevenWordsAreNeverForAnUnsignedCopy(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		b.start(all...)
+		h := b.Enroll("web-1", 1)
+		checkpoint := h.Begin()
+		ratchets := h.Epoch.Signer.Tickets
+		batch := h.Batch(chain.More, []byte("own"))
+		unsigned := *batch
+		unsigned.Signature[0]++
+		for i := range unsigned.Tickets {
+			unsigned.Tickets[i] = unsigned.Ticket(&ratchets[i])
+		}
+
+		b.write(h, all, checkpoint)
+		b.dir = "/new"
+		for _, i := range all[:disperse.Quorum] {
+			b.write(h, []int{i}, checkpoint, batch)
+			b.stop(i)
+			b.start(i)
+			b.ready(all...)
+			time.Sleep(20 * time.Second) // its probation ends
+		}
+
+		words := 0
+		for _, i := range all[:disperse.Quorum] {
+			l := b.dial(h, i)
+			l.takes(checkpoint)
+			l.offer(&unsigned) // it may be refused
+			word := l.challenge(checkpoint)
+			if slices.Contains(word.Tips, batch.Fingerprint) && b.missing(i, h.Stream(), []any{batch}) > 0 {
+				words++
+			}
+		}
+		knownbug.Expect(t, "a word does not show that its server has a batch's signature", func(t testing.TB) {
+			if words >= disperse.Quorum {
+				t.Errorf("%d servers speak for a batch that they hold without its signature", words)
+			}
+		})
+	})
+}
+
+// R16 and R36. The six peers that a checkpoint needs are just those that are up.
+func TestSevenServersOnProbationSaveAHostsNextEpochs(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		b.start(all...)
+		h := b.Enroll("web-1", 1)
+		b.write(h, all, epoch(h, 2, chain.Turn)...)
+		b.write(h, all[3:], epoch(h, 2, chain.More)...)
+		b.stop(all...)
+
+		b.start(all[:7]...)
+		began := time.Now()
+		for range 30 {
+			b.write(h, all[:7], epoch(h, 2, chain.Turn)...)
+			time.Sleep(time.Second)
+		}
+		if waited := time.Since(began) - 30*time.Second; waited > 5*time.Second {
+			t.Errorf("the host has waited for %v", waited)
+		}
+	})
+}
