@@ -115,7 +115,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-enrollment-ends.md](bug-enrollment-ends.md) | A host whose enrollment ends while it runs never writes again |
 | [bug-first-syslog-message-cut-short.md](bug-first-syslog-message-cut-short.md) | A first syslog message that is cut short passes for a whole one |
 | [bug-flood-in-an-outage.md](bug-flood-in-an-outage.md) | A flood during an outage delays other inputs afterwards |
-| [bug-floods-delay-a-large-entry.md](bug-floods-delay-a-large-entry.md) | A hundred floods keep a quiet host's large entry waiting |
 | [bug-followed-log-loses-lines.md](bug-followed-log-loses-lines.md) | A followed log can lose lines with no finding |
 | [bug-forgotten-grant.md](bug-forgotten-grant.md) | A restored authority cannot revoke a forgotten grant by name |
 | [bug-hung-relays-stop-a-running-host.md](bug-hung-relays-stop-a-running-host.md) | With all relays hung, a running host saves nothing for a minute or more |
@@ -147,7 +146,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-retired-keys-in-a-window.md](bug-retired-keys-in-a-window.md) | In a window, retired keys forge a date or a fork |
 | [bug-running-host-is-incomplete.md](bug-running-host-is-incomplete.md) | An honest running host is `incomplete` for one rebuild |
 | [bug-short-freezes.md](bug-short-freezes.md) | Freezes of under two seconds can be repeated unseen |
-| [bug-signed-ends-in-other-hands.md](bug-signed-ends-in-other-hands.md) | Liars can misuse the question for a signed end |
+| [bug-signed-ends-in-other-hands.md](bug-signed-ends-in-other-hands.md) | A liar who claims a lost tail hides its signed end |
 | [bug-slow-liars-hold-an-audit.md](bug-slow-liars-hold-an-audit.md) | Slow liars hold up `hosts` and `audit` over one unsaved batch |
 | [bug-slow-link-large-entry.md](bug-slow-link-large-entry.md) | A host on a slow link may never save a large entry |
 | [bug-split-by-a-contested-cut.md](bug-split-by-a-contested-cut.md) | Servers that obeyed a contested cut count as down for the others |
@@ -159,6 +158,8 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-thieves-fill-a-relay.md](bug-thieves-fill-a-relay.md) | A few stolen hosts make a relay turn away others' large batches |
 | [bug-unsaved-batch-is-incomplete.md](bug-unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
 | [bug-users-records-look-dropped.md](bug-users-records-look-dropped.md) | Any user's journal records make false `dropped` findings |
+| [bug-verifiers-disagree.md](bug-verifiers-disagree.md) | The two verifiers disagree on a few forged bundles |
+| [bug-word-for-an-unsigned-copy.md](bug-word-for-an-unsigned-copy.md) | Seven words can save a batch whose signature no server has |
 
 | Fixed | |
 |---|---|
@@ -183,6 +184,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-expiry-on-a-full-disk.md](bug-expiry-on-a-full-disk.md) | Expiry cannot free a full disk if more than 3% of the old data must stay |
 | [bug-failed-hole-asks-for-all.md](bug-failed-hole-asks-for-all.md) | A failed fetch of a hole asked for the whole epoch |
 | [bug-first-epoch-ticket-keys.md](bug-first-epoch-ticket-keys.md) | For seconds after an epoch is prepared, a thief can recover all its ticket keys |
+| [bug-floods-delay-a-large-entry.md](bug-floods-delay-a-large-entry.md) | A hundred floods kept a quiet host's large entry waiting |
 | [bug-floods-fill-the-backlog.md](bug-floods-fill-the-backlog.md) | A hundred stolen hosts at the default allowance got an honest host refused |
 | [bug-four-clocks-date-a-repair.md](bug-four-clocks-date-a-repair.md) | Three liars and one wrong clock dated a repaired epoch in the future |
 | [bug-gives-up-after-servers-return.md](bug-gives-up-after-servers-return.md) | `emit` gave up although the servers had returned |
@@ -224,6 +226,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-scrub-skips-the-bucket.md](bug-scrub-skips-the-bucket.md) | One failed request makes the scrub skip the rest of a bucket |
 | [bug-segment-put-back.md](bug-segment-put-back.md) | A segment that is put back leaves the ledger stale, and a rival gets a receipt |
 | [bug-signed-end-misses-a-long-tail.md](bug-signed-end-misses-a-long-tail.md) | A lost tail is `open` if its last run is long, or if its last epochs were never saved |
+| [bug-signed-end-of-a-revoked-life.md](bug-signed-end-of-a-revoked-life.md) | A thief and one liar made a revoked life truncated in every later window |
 | [bug-slow-to-go-direct.md](bug-slow-to-go-direct.md) | With hostile relays and slow servers, a host took too long to go direct |
 | [bug-spans-beyond-the-bound.md](bug-spans-beyond-the-bound.md) | Over 1,024 spans hid saved batches from repair |
 | [bug-stale-receipts.md](bug-stale-receipts.md) | A receipt outlived the disk that gave it, and a saved entry was lost |
@@ -241,7 +244,9 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-unusable-log-stops-start.md](bug-unusable-log-stops-start.md) | One unusable log kept the emitter from starting |
 | [bug-vague-list-lowers-the-frontier.md](bug-vague-list-lowers-the-frontier.md) | One holder's vague list took a saved batch out of the peer checks |
 | [bug-wait-for-a-host-with-nothing.md](bug-wait-for-a-host-with-nothing.md) | A server waited for a host that had nothing to resend |
+| [bug-wait-for-signed-ends.md](bug-wait-for-signed-ends.md) | Liars could hold up a run by the wait for signed ends, for every host anew |
 | [bug-wait-on-old-lists.md](bug-wait-on-old-lists.md) | `status --wait` succeeded on lists that were older than a saved batch |
 | [bug-window-begins-in-what-is-unsaved.md](bug-window-begins-in-what-is-unsaved.md) | One liar makes a window of an honest host `damaged` |
 | [bug-window-without-room.md](bug-window-without-room.md) | A window in which every entry was refused was intact |
+| [bug-word-for-a-batch-with-a-rival.md](bug-word-for-a-batch-with-a-rival.md) | A server's word spoke for a batch whose rival it also held |
 | [bug-wrong-clock-ages-records.md](bug-wrong-clock-ages-records.md) | A server whose clock was behind made records old for good |
