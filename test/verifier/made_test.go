@@ -15,7 +15,7 @@ import (
 
 var seeds = flag.Int("bundles", 300, "how many random bundles to compare the verifiers on")
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
