@@ -14,19 +14,20 @@ demo: build
 	scripts/demo
 
 # The tests of these packages have servers, or crowds of callers, in their own process. They would
-# starve each other, so they run one package at a time, after all the others.
-CROWDED := emitter rebuild internal/server internal/relay internal/lab/sim test test/attack test/callers
+# starve each other, so each has its cores to itself. The longest come first.
+CROWDED := test/attack test internal/lab/sim emitter rebuild internal/server test/callers internal/relay
 UNCROWDED = $$(go list -tags integration ./... | grep -vxF $(addprefix -e $(shell go list -m)/,$(CROWDED)))
+
+# Runs the command $(1) on the crowded packages one by one, and on all the others four at a time.
+on_all_packages = scripts/lanes '$(1) -p 4 $(UNCROWDED)' $(foreach package,$(CROWDED),'$(1) ./$(package)')
 
 # Needs only Go. .ci/run runs it with TESTFLAGS='-tags integration'.
 test:
-	go test -p 4 -timeout 30m $(TESTFLAGS) $(UNCROWDED)
-	go test -p 1 -timeout 30m $(TESTFLAGS) $(addprefix ./,$(CROWDED))
+	@$(call on_all_packages,go test -timeout 30m $(TESTFLAGS))
 
 # The same tests under the race detector, which makes a cluster ten times as heavy.
 race:
-	scripts/race -p 4 -tags integration $(UNCROWDED)
-	scripts/race -p 1 -tags integration $(addprefix ./,$(CROWDED))
+	@$(call on_all_packages,scripts/race -tags integration)
 
 # The tests that take minutes or gigabytes. With KNOWN_BUGS=fail, those of open bugs fail.
 slow:
