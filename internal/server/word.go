@@ -19,24 +19,31 @@ func (in *intake) sayWhatIsHeld(try attempt) error {
 	if err := b.checkInForce(try.burst.Cluster, try.burst.Time); err != nil {
 		return err
 	}
+	word := in.unsignedWord(try, chain.WordHeld, nil)
+	group, err := try.listIn(&word)
+	if err != nil {
+		return err
+	}
+	in.server.committer.SignAndSendAfter(group, in.outbox, &wire.Held{ID: try.id, Word: word})
+	return nil
+}
+
+// listIn fills in the word that a question asks for, and returns the commit that makes all of it durable.
+func (try attempt) listIn(word *chain.Word) (group uint64, err error) {
+	b := try.binding
 	isChallenge := try.nonce.Answer() == chain.WordHeldNow
 	lookUp := b.stream.HeldAtOnce
 	switch {
 	case isChallenge && !try.mayWait:
-		return ledger.ErrWouldWait
+		return 0, ledger.ErrWouldWait
 	case isChallenge:
-		lookUp = b.stream.Unrivalled
+		return b.stream.AnswerChallenge(word, b.epochNumber, try.nonce, &try.burst.Bill)
 	case try.mayWait:
 		lookUp = b.stream.Held
 	}
 	held, group, err := lookUp(b.epochNumber, b.hash, &try.burst.Bill)
-	if err != nil {
-		return err
-	}
-	word := in.unsignedWord(try, chain.WordHeld, nil)
-	word.SetSpans(try.nonce, held)
-	in.server.committer.SignAndSendAfter(group, in.outbox, &wire.Held{ID: try.id, Word: word})
-	return nil
+	word.SetHeld(held)
+	return group, err
 }
 
 // wordOverAllowance returns the word that goes with the refusal of a host that writes too

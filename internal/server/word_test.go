@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -15,8 +14,13 @@ import (
 // challenge returns the server's word on a checkpoint's epoch, as a host asks for it whose receipts are stale.
 func (l *line) challenge(c *chain.Checkpoint) *chain.Word {
 	l.b.t.Helper()
+	return l.challengeAbout(c, chain.Range{Last: chain.MaxEpochBatches})
+}
+
+func (l *line) challengeAbout(c *chain.Checkpoint, indexes chain.Range) *chain.Word {
+	l.b.t.Helper()
 	l.conn.SetDeadline(time.Now().Add(patience))
-	if err := l.conn.Send(&wire.AskHeld{Slot: l.slots.Of(c.Hash()), Nonce: chain.WordNonce{1}}); err != nil {
+	if err := l.conn.Send(&wire.AskHeld{Slot: l.slots.Of(c.Hash()), Nonce: chain.NewWordNonce(indexes)}); err != nil {
 		l.b.t.Fatal(err)
 	}
 	var held wire.Held
@@ -28,6 +32,13 @@ func (l *line) challenge(c *chain.Checkpoint) *chain.Word {
 		l.b.t.Fatal(err)
 	}
 	return &held.Word
+}
+
+// digestOf returns what a host expects in a word for some batches, which follow each other.
+func digestOf(batches ...*chain.Batch) chain.Hash {
+	first := batches[0].Index
+	indexes := chain.Range{First: first, Last: batches[len(batches)-1].Index}
+	return chain.DigestOfMarks(indexes, func(index uint32) chain.Mark { return batches[index-first].Mark() })
 }
 
 // Seven words save an item as seven receipts do (R36). Repair brings a server whatever four peers hold,
@@ -107,15 +118,50 @@ func TestSevenWordsAreNeverForAnUnsignedCopy(t *testing.T) {
 			l.takes(checkpoint)
 			l.offer(&unsigned) // it may be refused
 			word := l.challenge(checkpoint)
-			if slices.Contains(word.Tips, batch.Fingerprint) && b.missing(i, h.Stream(), []any{batch}) > 0 {
+			if slices.Contains(word.Digests, digestOf(batch)) && b.missing(i, h.Stream(), []any{batch}) > 0 {
 				words++
 			}
 		}
-		knownbug.Expect(t, "a word does not show that its server has a batch's signature", func(t testing.TB) {
-			if words >= disperse.Quorum {
-				t.Errorf("%d servers speak for a batch that they hold without its signature", words)
+		if words >= disperse.Quorum {
+			t.Errorf("%d servers speak for a batch that they hold without its signature", words)
+		}
+	})
+}
+
+// A word must let an honest host save whatever the server holds, also after a restart, beside
+// holes, and between the epochs that its crashes have left without a close (R36).
+func TestAChallengeIsAnsweredForAllThatAnHonestHostAsksAbout(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		b.start(all...)
+		b.ready(all...)
+		h := b.Enroll("web-1", 1)
+		before := epoch(h, 2, chain.More)
+		checkpoint := h.Begin()
+		batches := []*chain.Batch{nil} // by index
+		for range 7 {
+			batches = append(batches, h.Batch(chain.More, []byte("own")))
+		}
+		after := epoch(h, 0, chain.More)
+		b.write(h, all[:1], before...)
+		b.write(h, all[:1], checkpoint, batches[1], batches[2], batches[3], batches[5], batches[6], batches[7])
+		b.write(h, all[:1], after...)
+
+		for _, when := range []string{"from memory", "after a restart"} {
+			l := b.dial(h, 0)
+			l.takes(checkpoint)
+			word := l.challengeAbout(checkpoint, chain.Range{First: 2, Last: 6})
+			indexes := []chain.Range{{First: 2, Last: 3}, {First: 5, Last: 6}}
+			digests := []chain.Hash{digestOf(batches[2:4]...), digestOf(batches[5:7]...)}
+			if !slices.Equal(word.Indexes, indexes) || !slices.Equal(word.Digests, digests) {
+				t.Errorf("%s, the word lists %v with %x, want %v with %x", when, word.Indexes, word.Digests, indexes, digests)
 			}
-		})
+			if word := l.challengeAbout(checkpoint, chain.Range{First: 6, Last: 2}); len(word.Indexes) > 0 {
+				t.Errorf("%s, it lists %v when it is asked about nothing", when, word.Indexes)
+			}
+			b.stop(0)
+			b.start(0)
+			b.ready(0)
+		}
 	})
 }
 

@@ -1,7 +1,7 @@
 package outbound
 
 import (
-	"crypto/rand"
+	"cmp"
 	"slices"
 	"time"
 
@@ -157,6 +157,7 @@ func (o *Outbox) challenge(h *hostQueue, q *inquiry, now time.Time) {
 		mainIsLate = mainIsLate || now.Sub(it.proof.receiptsAt) >= hedgeChallengeAfter
 	}
 
+	var asked []*Item
 	for turn, r := range [...]*Route{o.main, o.spare} {
 		if r == nil || !r.isConnected || r == o.spare && !mainIsLate {
 			continue
@@ -168,12 +169,37 @@ func (o *Outbox) challenge(h *hostQueue, q *inquiry, now time.Time) {
 			}
 			*lastMade = now
 			what := Request{Kind: Challenge, Host: h.index, Checkpoint: q.checkpoint, Servers: disperse.Set(0).With(server)}
-			rand.Read(what.Nonce[:])
+			if asked == nil {
+				asked = h.toAskAbout(q)
+			}
+			what.Items = asked
+			what.Nonce = chain.NewWordNonce(indexesOf(asked))
 			c := o.openRequest(r, what, 0, now)
 			c.inquiry = q
 			h.proving.challenges = append(h.proving.challenges, c)
 		}
 	}
+}
+
+// toAskAbout returns the items that a challenge names: the first that an inquiry waits for, and those of
+// its epoch that follow without a break. Their receipts may well come before the answer does.
+//
+// The challenge keeps them. A word has one digest for many items, and some may be settled before it comes.
+func (h *hostQueue) toAskAbout(q *inquiry) []*Item {
+	first := slices.MinFunc(q.items, func(a, b *Item) int { return cmp.Compare(a.serial, b.serial) })
+	asked := []*Item{first}
+	for _, it := range h.unsettled[first.serial-h.settled+1:] {
+		next := chain.Position{Epoch: first.Checkpoint.Epoch, Index: first.Header.Index + uint32(len(asked))}
+		if it.Position() != next {
+			break
+		}
+		asked = append(asked, it)
+	}
+	return asked
+}
+
+func indexesOf(asked []*Item) chain.Range {
+	return chain.Range{First: asked[0].Header.Index, Last: asked[len(asked)-1].Header.Index}
 }
 
 // busy returns the servers that have a challenge of this inquiry open on a route, or too many of any.
@@ -251,7 +277,7 @@ func (o *Outbox) takeFreshWords(c *request, words []chain.Word, now time.Time) {
 		isAboutIt := word.Kind == chain.WordHeldNow && word.Checkpoint == c.Checkpoint.Hash
 		if isAboutIt && word.Nonce == c.Nonce && c.Servers.Has(int(word.Server)) {
 			h.proving.wordless &^= c.Servers
-			saved := o.countWord(h, c, word, now)
+			saved := o.countWord(c, word, now)
 			savedSome = savedSome || saved > 0
 		}
 	}
@@ -264,11 +290,10 @@ func (o *Outbox) takeFreshWords(c *request, words []chain.Word, now time.Time) {
 }
 
 // countWord saves the items for which a word that answers a challenge is the seventh, and counts them.
-func (o *Outbox) countWord(h *hostQueue, c *request, word *chain.Word, now time.Time) (saved int) {
-	own := h.ownSpans(c.Checkpoint.Epoch, word)
+func (o *Outbox) countWord(c *request, word *chain.Word, now time.Time) (saved int) {
+	own := ownRanges(c, word)
 	for _, it := range c.inquiry.items {
-		isInSpan := func(span chain.Range) bool { return span.Has(it.Header.Index) }
-		isHeld := it.IsCheckpoint() && word.Has(0) || slices.ContainsFunc(own, isInSpan)
+		isHeld := slices.ContainsFunc(own, func(indexes chain.Range) bool { return indexes.Has(it.Header.Index) })
 		if it.finished || !isHeld {
 			continue
 		}
@@ -287,14 +312,15 @@ func (o *Outbox) countWord(h *hostQueue, c *request, word *chain.Word, now time.
 	return saved
 }
 
-// ownSpans returns the spans of a word that end in one of the host's unsettled batches. Each
-// fingerprint commits to the one before, so no rival is in those.
-func (h *hostQueue) ownSpans(epoch uint32, word *chain.Word) (own []chain.Range) {
-	for i, span := range word.Indexes {
-		last := chain.Position{Epoch: epoch, Index: span.Last}
-		place, isFound := slices.BinarySearchFunc(h.unsettled, last, byPosition)
-		if isFound && h.unsettled[place].Header.Fingerprint == word.Tips[i] {
-			own = append(own, span)
+// ownRanges returns the ranges of a word in which the server has the host's own batches, with the host's
+// own signatures. A rival does not pass, and nor does a copy that a thief has stripped of its signature.
+func ownRanges(c *request, word *chain.Word) (own []chain.Range) {
+	asked := indexesOf(c.Items)
+	markAt := func(index uint32) chain.Mark { return c.Items[index-asked.First].Header.Mark() }
+	for i, indexes := range word.Indexes {
+		wasAsked := asked.Has(indexes.First) && asked.Has(indexes.Last)
+		if wasAsked && word.Digests[i] == chain.DigestOfMarks(indexes, markAt) {
+			own = append(own, indexes)
 		}
 	}
 	return own

@@ -89,7 +89,7 @@ func TestOnlyAFreshWordOnTheVeryBatchIsTheSeventh(t *testing.T) {
 		"another nonce":      func(_ *rig, w *chain.Word) { w.Nonce[0]++ },
 		"no nonce":           func(_ *rig, w *chain.Word) { w.Kind = chain.WordHeld },
 		"another checkpoint": func(_ *rig, w *chain.Word) { w.Checkpoint[0]++ },
-		"a rival":            func(_ *rig, w *chain.Word) { w.Tips[0][0]++ },
+		"a rival":            func(_ *rig, w *chain.Word) { w.Digests[0][0]++ },
 		"a longer chain":     func(_ *rig, w *chain.Word) { w.Indexes[0].Last++ },
 		"one of the six":     func(_ *rig, w *chain.Word) { w.Server = 1 },
 		"too late":           func(r *rig, _ *chain.Word) { r.now = r.now.Add(quorum.FreshFor) },
@@ -105,6 +105,25 @@ func TestOnlyAFreshWordOnTheVeryBatchIsTheSeventh(t *testing.T) {
 			r.expectSaved()
 		})
 	}
+}
+
+// R36. Seven servers have the batch's fingerprint, and a thief has given them another signature with it.
+func TestWordsOnAnUnsignedCopySaveNothing(t *testing.T) {
+	t.Parallel()
+	r, it := withStaleBatch(t, 0)
+	unsigned := it.Header
+	unsigned.Signature[0]++
+	for _, challenge := range ofKind(Challenge, r.requests(r.box.main)) {
+		word := wordFor(challenge, it)
+		word.SetHeldNow(challenge.Nonce, []chain.Span{unsigned.Span()}, func(uint32) chain.Mark { return unsigned.Mark() })
+		r.box.Held(r.box.main, challenge.ID, []chain.Word{word}, r.now)
+	}
+	r.review()
+	r.expectSaved()
+
+	r.pass(challengeSpacing)
+	r.answer(r.box.main, r.requests(r.box.main), firstSeven, it)
+	r.expectSaved(it)
 }
 
 // R36.

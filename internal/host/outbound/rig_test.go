@@ -192,9 +192,11 @@ func wordFor(challenge Request, last *Item) chain.Word {
 	}
 	var spans []chain.Span
 	if last != nil {
-		spans = append(spans, chain.Span{Indexes: chain.Range{Last: last.Header.Index}, Tip: last.Header.Fingerprint})
+		spans = append(spans, chain.Span{Indexes: chain.Range{Last: last.Header.Index}})
 	}
-	word.SetSpans(challenge.Nonce, spans)
+	word.SetHeldNow(challenge.Nonce, spans, func(index uint32) chain.Mark {
+		return challenge.Items[index-challenge.Items[0].Header.Index].Header.Mark()
+	})
 	return word
 }
 

@@ -52,7 +52,7 @@ func (f *Front) haulIn(ctx context.Context, conn *wire.Conn, hauls chan<- *haul)
 	defer close(hauls)
 	reader := offers.NewReader(f.index)
 	var requests []offers.Request
-	seen := map[chain.Hash]chain.Span{}
+	seen := &claims{last: map[chain.Hash]uint32{}, marks: map[place]chain.Mark{}}
 	for h := new(haul); ; {
 		frame, err := conn.Receive()
 		if err != nil {
@@ -79,18 +79,45 @@ func (f *Front) haulIn(ctx context.Context, conn *wire.Conn, hauls chan<- *haul)
 	}
 }
 
-// addToHaul is given the span that the server claims of each checkpoint, when it is asked with
-// a nonce. That reaches to the highest batch which the connection has brought.
-func (f *Front) addToHaul(h *haul, r *offers.Request, seen map[chain.Hash]chain.Span) {
-	if r.Share.Index >= seen[r.CheckpointHash].Indexes.Last {
-		seen[r.CheckpointHash] = chain.Span{Indexes: chain.Range{Last: r.Share.Index}, Tip: r.Hash}
+// claims is what the server says that it holds, when it is asked with a nonce: all of an epoch, up to the
+// highest batch which the connection has brought. It remembers the marks only of the latest batches.
+type claims struct {
+	last              map[chain.Hash]uint32 // by checkpoint
+	marks, olderMarks map[place]chain.Mark
+}
+
+type place struct {
+	checkpoint chain.Hash
+	index      uint32
+}
+
+const marksRemembered = 1 << 14
+
+func (c *claims) note(r *offers.Request) {
+	if len(c.marks) >= marksRemembered {
+		c.olderMarks = c.marks
+		c.marks = map[place]chain.Mark{}
 	}
+	c.marks[place{r.CheckpointHash, r.Share.Index}] = r.Share.Mark()
+	c.last[r.CheckpointHash] = max(c.last[r.CheckpointHash], r.Share.Index)
+}
+
+func (c *claims) answer(word *chain.Word, nonce chain.WordNonce) {
+	all := chain.Span{Indexes: chain.Range{Last: c.last[word.Checkpoint]}}
+	word.SetHeldNow(nonce, []chain.Span{all}, func(index uint32) chain.Mark {
+		at := place{word.Checkpoint, index}
+		return cmp.Or(c.marks[at], c.olderMarks[at])
+	})
+}
+
+func (f *Front) addToHaul(h *haul, r *offers.Request, seen *claims) {
+	seen.note(r)
 	switch {
 	case r.Kind == wire.KindAskHeld:
 		everything := []chain.Range{{First: 0, Last: chain.MaxEpochBatches}}
 		word := chain.Word{Server: uint8(f.index), Time: time.Now().UnixMicro(), Checkpoint: r.CheckpointHash, Indexes: everything}
 		if r.Nonce.Answer() == chain.WordHeldNow {
-			word.SetSpans(r.Nonce, []chain.Span{seen[r.CheckpointHash]})
+			seen.answer(&word, r.Nonce)
 		}
 		word.Sign(f.server.Cluster().ID(), f.key)
 		h.words = append(h.words, &wire.Held{ID: r.ID, Word: word})

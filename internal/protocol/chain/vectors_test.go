@@ -57,6 +57,7 @@ type result struct {
 	ClusterID      hexBytes      `json:"cluster_id,omitempty"`
 	CheckpointHash hexBytes      `json:"checkpoint_hash,omitempty"`
 	Fingerprints   []hexBytes    `json:"fingerprints,omitempty"`
+	DigestOfMarks  hexBytes      `json:"digest_of_marks,omitempty"`
 	WrongShares    []int         `json:"wrong_shares,omitempty"`
 	EntryKey       hexBytes      `json:"first_entry_key,omitempty"`
 	BatchKey       hexBytes      `json:"first_batch_key,omitempty"`
@@ -284,5 +285,7 @@ func checkRun(_ *trust.Cluster, v *vector) (string, result) {
 	for _, s := range shares {
 		res.Fingerprints = append(res.Fingerprints, slice(s.Fingerprint))
 	}
+	indexes := chain.Range{First: shares[0].Index, Last: shares[len(shares)-1].Index}
+	res.DigestOfMarks = slice(chain.DigestOfMarks(indexes, func(index uint32) chain.Mark { return shares[index-indexes.First].Mark() }))
 	return "ok", res
 }

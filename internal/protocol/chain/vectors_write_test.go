@@ -378,7 +378,9 @@ func (s *scene) wordVectors() []vector {
 	}
 	forNonce := func(name, expect string, edit func(*chain.Word)) vector {
 		w := chain.Word{Server: 9, Time: 1790000100_000000, Checkpoint: s.checkpoint.Hash()}
-		w.SetSpans(chain.WordNonce{1, 2, 3}, []chain.Span{s.checkpoint.Span(), {Indexes: chain.Range{First: 2, Last: 4}, Tip: chain.Hash{4}}})
+		spans := []chain.Span{s.checkpoint.Span(), {Indexes: chain.Range{First: 2, Last: 4}}}
+		upToIndex3 := chain.WordNonce{1, 2, 3, 15: 3}
+		w.SetHeldNow(upToIndex3, spans, func(index uint32) chain.Mark { return s.batches[index-1].Mark() })
 		w.Sign(s.Cluster.ID(), key)
 		edit(&w)
 		return vector{Name: name, Expect: expect, Bytes: w.Append(nil)}
@@ -401,8 +403,8 @@ func (s *scene) wordVectors() []vector {
 		oneOfFive("a tree that is too large", "malformed", func(w *chain.Word) { w.TreeSize = chain.MaxWordsSigned + 1 }),
 		forNonce("held now", "ok", func(*chain.Word) {}),
 		forNonce("another nonce", "signature", func(w *chain.Word) { w.Nonce[0]++ }),
-		forNonce("another last fingerprint", "signature", func(w *chain.Word) { w.Tips[1][0]++ }),
-		forNonce("a span without its last fingerprint", "malformed", func(w *chain.Word) { w.Tips = w.Tips[:1] }),
+		forNonce("another digest", "signature", func(w *chain.Word) { w.Digests[1][0]++ }),
+		forNonce("a range without its digest", "malformed", func(w *chain.Word) { w.Digests = w.Digests[:1] }),
 	}
 }
 

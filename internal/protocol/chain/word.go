@@ -2,7 +2,9 @@ package chain
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"sync/atomic"
 
@@ -21,13 +23,31 @@ const (
 	WordHeld WordKind = iota
 	// WordOverAllowance has the index that the server refused, because its host writes too much (R27).
 	WordOverAllowance
-	// WordHeldNow is WordHeld in answer to a nonce. Each of its ranges is a span, and comes with
-	// its last fingerprint. So it shows which batches were held, and that they were held lately (R36).
+	// WordHeldNow is WordHeld in answer to a nonce. Each of its ranges comes with a digest. So it shows
+	// which batches were held, with which signatures, and that they were held lately (R36).
 	WordHeldNow
 )
 
 // A WordNonce is what a host draws to ask for a WordHeldNow. With the zero nonce it asks for a WordHeld.
+// It is twelve random bytes, and then the first and the last index that the host asks about.
 type WordNonce [16]byte
+
+const firstIndexInNonce, lastIndexInNonce = 12, 14
+
+// NewWordNonce draws a nonce that asks about some indexes.
+func NewWordNonce(indexes Range) (n WordNonce) {
+	rand.Read(n[:firstIndexInNonce])
+	binary.BigEndian.PutUint16(n[firstIndexInNonce:], uint16(indexes.First))
+	binary.BigEndian.PutUint16(n[lastIndexInNonce:], uint16(indexes.Last))
+	return n
+}
+
+// Asked returns those of some indexes that n asks about, and whether there are any.
+func (n WordNonce) Asked(indexes Range) (Range, bool) {
+	first := max(indexes.First, uint32(binary.BigEndian.Uint16(n[firstIndexInNonce:])))
+	last := min(indexes.Last, uint32(binary.BigEndian.Uint16(n[lastIndexInNonce:])))
+	return Range{First: first, Last: last}, first <= last
+}
 
 // Answer returns the kind of word that n asks for.
 func (n WordNonce) Answer() WordKind {
@@ -61,8 +81,8 @@ type Word struct {
 	Indexes    []Range // in order, and not overlapping
 
 	// Only of a WordHeldNow.
-	Nonce WordNonce
-	Tips  []Hash // one for each range; that of the checkpoint alone is its hash
+	Nonce   WordNonce
+	Digests []Hash // the DigestOfMarks of each range
 
 	TreeSize  uint8
 	Leaf      uint8
@@ -75,27 +95,36 @@ func (w *Word) Has(index uint32) bool {
 	return slices.ContainsFunc(w.Indexes, func(g Range) bool { return g.Has(index) })
 }
 
-// SetSpans makes w list some spans of its checkpoint, which are in the order of their first
-// indexes, as the answer to a nonce.
-func (w *Word) SetSpans(nonce WordNonce, spans []Span) {
-	w.Kind = nonce.Answer()
-	w.Nonce = nonce
+// SetHeld makes w a WordHeld for some spans of its checkpoint, which are in the order of their first indexes.
+func (w *Word) SetHeld(spans []Span) {
+	w.Kind = WordHeld
 	w.Indexes = nil
-	w.Tips = nil
 	for i := range spans {
-		span := &spans[i]
+		indexes := spans[i].Indexes
 		last := len(w.Indexes) - 1
 		switch {
-		case w.Kind == WordHeld && last >= 0 && span.Indexes.First <= w.Indexes[last].Last+1:
-			w.Indexes[last] = w.Indexes[last].Hull(span.Indexes)
-		case last >= 0 && span.Indexes.First <= w.Indexes[last].Last: // only rivals overlap
+		case last >= 0 && indexes.First <= w.Indexes[last].Last+1:
+			w.Indexes[last] = w.Indexes[last].Hull(indexes)
 		case len(w.Indexes) == MaxWordRanges:
 			return
-		case w.Kind == WordHeld:
-			w.Indexes = append(w.Indexes, span.Indexes)
 		default:
-			w.Indexes = append(w.Indexes, span.Indexes)
-			w.Tips = append(w.Tips, span.Tip)
+			w.Indexes = append(w.Indexes, indexes)
+		}
+	}
+}
+
+// SetHeldNow makes w the answer to a nonce. It lists what that asks about of some spans of w's
+// checkpoint, which are in order and do not overlap.
+func (w *Word) SetHeldNow(nonce WordNonce, spans []Span, markAt func(index uint32) Mark) {
+	w.Kind = WordHeldNow
+	w.Nonce = nonce
+	w.Indexes = nil
+	w.Digests = nil
+	for i := range spans {
+		indexes, isAsked := nonce.Asked(spans[i].Indexes)
+		if isAsked && len(w.Indexes) < MaxWordRanges {
+			w.Indexes = append(w.Indexes, indexes)
+			w.Digests = append(w.Digests, DigestOfMarks(indexes, markAt))
 		}
 	}
 }
@@ -111,8 +140,8 @@ func (w *Word) appendBody(b []byte) []byte {
 	}
 	if w.Kind == WordHeldNow {
 		b = append(b, w.Nonce[:]...)
-		for _, tip := range w.Tips {
-			b = append(b, tip[:]...)
+		for _, digest := range w.Digests {
+			b = append(b, digest[:]...)
 		}
 	}
 	return b
@@ -220,12 +249,12 @@ func (w *Word) Read(r *codec.Reader) {
 		lowest = g.Last + 1
 	}
 	w.Nonce = WordNonce{}
-	w.Tips = nil
+	w.Digests = nil
 	if w.Kind == WordHeldNow {
 		r.Fill(w.Nonce[:])
-		w.Tips = make([]Hash, len(w.Indexes))
-		for i := range w.Tips {
-			r.Fill(w.Tips[i][:])
+		w.Digests = make([]Hash, len(w.Indexes))
+		for i := range w.Digests {
+			r.Fill(w.Digests[i][:])
 		}
 	}
 	w.TreeSize = r.U8(MaxWordsSigned)

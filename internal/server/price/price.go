@@ -53,6 +53,8 @@ const (
 	// ListedStretch and ListedSpan are each one item of a list.
 	ListedStretch budget.Work = 256
 	ListedSpan    budget.Work = 128
+	// ListedMark is hashing one batch's mark, for the answer to a challenge.
+	ListedMark budget.Work = 40
 	// KeptCut is one cut in a list, or in the file of all cuts.
 	KeptCut budget.Work = 256
 

@@ -139,7 +139,10 @@ def read_run(r):
 
 
 def runs(case, result):
-    result["fingerprints"] = [header.fingerprint.hex() for header in whole(read_run, unhex(case["bytes"]))]
+    headers = whole(read_run, unhex(case["bytes"]))
+    result["fingerprints"] = [header.fingerprint.hex() for header in headers]
+    marks = [header.fingerprint + H(header.fingerprint + header.signature)[:8] for header in headers]
+    result["digest_of_marks"] = H(L("marks") + b"".join(marks)).hex()
 
 
 def clusters(case, result):
@@ -165,7 +168,7 @@ def words(case, result):
             require(lowest <= first <= last, "the ranges are out of order")
             lowest = last + 1
         if kind == 2:
-            r.take(16 + 32 * len(ranges))  # the nonce, and each range's last fingerprint
+            r.take(16 + 32 * len(ranges))  # the nonce, and each range's digest
         body = r.since(0)
         size, leaf = r.uint(1, high=64), r.uint(1, high=63)
         path = r.list(lambda r: r.take(32), 6)
