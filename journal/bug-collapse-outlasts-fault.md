@@ -1,11 +1,16 @@
-# A collapse of writes can outlast its cause
+# A collapse of writes could outlast its cause
 
-Open.
+Fixed.
 
-**How it shows.** With three servers out, a seventh is slow for 10 s. The backlog of 9 s then grows to a minute, although the link has room to work it off.
+**How it showed.** With three servers out, a seventh was slow for 10 s. Without relays, the backlog of 9 s then grew to 39 s in a minute and a half, although the link had room to work it off in 31.
+With relays it was gone after 43 s, but 58 of 60 hosts were then direct, and stayed so.
 
-**Cause.** Hosts hang up on slow connections, and send their whole backlog again at each change of route or connection.
+**Cause.** Hosts hung up on connections that were only slow, and sent all that was open again. Each new route was given seconds of backlog before it had saved anything. And the direct route
+raced against the relays, which on a full link it always wins.
 
-**What is left to try.** No fix has been built yet. It belongs with the other faults of racing routes against each other: what a host sends again should be bounded by what is being saved, a slow route that moves bytes is not dead, and the oldest unsaved item should try every route within a stated time.
+**Fix.** [The rules for a stall](stalls.md) replace that race. A connection is dead only if its bytes do not move. A host that is behind has only as many offers open as its route has earned by saving.
+It goes direct only if its relays make no progress, and returns when one saves in good time, however quick the servers are. The same fleet now recovers in about 30 s by relays, and no host goes direct.
 
-**Test.** `TestAFleetRecoversFromASlowSeventhServerWhileItsLoadGoesOn`. Expected to fail.
+**Cost.** A backlog begins with eight offers, and doubles with each round of saves. A route that takes over 2.5 s for each save by a relay carries only eight batches in that time.
+
+**Test.** `TestAFleetRecoversFromASlowSeventhServerWhileItsLoadGoesOn`, `TestANewRouteIsGivenABacklogOnlyAsFastAsItSaves` and `TestAHostReturnsToARelayThatIsSlowerThanTheDirectRoute`.

@@ -1,11 +1,18 @@
-# With all relays hung, a running host saves nothing for a minute or more
+# With all relays hung, a running host saved nothing for a minute or more
 
-Open.
+Fixed.
 
-**How it shows.** With 40 hung relays and ten ready servers, a host first saves after 6 to 66 s. If four servers then restart, it saves nothing for another 30 to 90 s. Nothing is lost. That breaks promises 40 and 41.
+**How it showed.** With 40 hung relays and ten ready servers, a host first saved after 6 to 66 s. If four servers then restarted, it saved nothing for another 30 to 90 s. Nothing was lost. That broke promises 40 and 41.
 
-**Cause.** `Outbox.reviewProgress` spreads the first direct call over 1.5 s for each relay, and `dialler.pause` waits long after a failed call. Only a host that is [about to give up](bug-gives-up-after-servers-return.md) ends those waits.
+**Cause.** The first direct call was spread over 1.5 s for each relay, with no bound. And every later call waited about as long, whatever had become of the last.
 
-**What is left to try.** No fix has been built yet. Cap the first wait. Call a needed server again after a few seconds if the last call was refused, since that costs it nothing.
+**Fix.** An honest relay welcomes a host even in an outage of the servers. So if no further relay does, the calls are spread over only six seconds. A server that is down, or whose connection has ended,
+is called again after about five seconds. The pause grows only with calls that have cost the server a handshake and led nowhere.
 
-**Test.** `TestARunningHostSavesSoonWhileAllRelaysHang` and `TestARunningHostFindsServersThatHaveReturnedWhileAllRelaysHang`. Expected to fail.
+**What remains.** Relays that welcome a host and then save nothing look just like an outage. The wait is then as long as before, but never over 66 s, and R32 now states it.
+
+**Cost.** If all relays are away for over six seconds, a whole fleet calls the servers within six more. After an outage, the hosts that are direct call a returning server within about seven seconds.
+Neither has been measured with 40,000 hosts.
+
+**Test.** `TestARunningHostSavesSoonWhileAllRelaysHang`, `TestARunningHostFindsServersThatHaveReturnedWhileAllRelaysHang`, `TestTheServersAreCalledWithinTheStatedTime` and
+`TestAHostOfAFleetCallsAServerThatIsDownEveryFewSeconds`.

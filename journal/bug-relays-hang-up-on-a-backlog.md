@@ -1,11 +1,14 @@
-# Honest relays hang up on a host that is saving its backlog
+# Honest relays hung up on a host that was saving its backlog
 
-Open.
+Fixed.
 
-**How it shows.** The batches of an outage are sent some fifteen times each. Three liars make that worse with long refusals. A relay that is full gets the whole window again after each rest.
+**How it showed.** The 4,000 batches of an outage were sent 44,000 times. Three liars made that worse with long refusals. A relay that was full got the whole window again after each rest.
 
-**Cause.** A host may have 3,200 offers open, and a relay hangs up when 1 MiB of answers is unread. The next relay gets the whole window.
+**Cause.** A host could have 3,200 offers open, and a relay hangs up when 1 MiB of answers is unread. The next relay got the whole window. A relay also passed on every refusal, which the host reads only slowly.
 
-**What is left to try.** No fix has been built yet. It belongs with the other faults of racing routes against each other: what a host sends again should be bounded by what is being saved, a slow route that moves bytes is not dead, and the oldest unsaved item should try every route within a stated time.
+**Fix.** A host has at most 128 offers open at a relay, whose answers fit. If it is behind, it has only as many as the relay has earned by saving, and an offer that is given up takes back the rest.
+A relay passes on at most 32 KiB a second of each server's refusals. Those batches are now sent about 5,500 times.
 
-**Test.** `TestARelayDoesNotHangUpOnAHostThatIsSavingItsBacklog`, `TestThreeLiarsCannotMakeHonestRelaysHangUpOnAHost` and `TestAHostDoesNotSendItsBacklogAgainAndAgainToARelayThatIsFull`. Expected to fail.
+**Cost.** One host saves at most 128 batches in each round trip by a relay. A server's proof of a rival or a cut may reach a host only with a later refusal.
+
+**Test.** `TestARelayDoesNotHangUpOnAHostThatIsSavingItsBacklog`, `TestThreeLiarsCannotMakeHonestRelaysHangUpOnAHost` and `TestAHostDoesNotSendItsBacklogAgainAndAgainToARelayThatIsFull`.

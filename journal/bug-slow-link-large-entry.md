@@ -1,11 +1,15 @@
-# A host on a slow link may never save a large entry
+# A host on a slow link might never save a large entry
 
-Open.
+Fixed.
 
-**How it shows.** A 1 MiB entry over 3 Mbit/s was still unsaved after 110 connections. By relays it took ten times its size.
+**How it showed.** A 1 MiB entry over 3 Mbit/s was still unsaved after 110 connections. By relays it took twelve times its size.
 
-**Cause.** A server can answer nothing before a whole frame has come, the ping waits behind that frame, and the host hangs up after four silent seconds.
+**Cause.** A server can answer nothing before a whole frame has come, the ping waits behind that frame, and the host hung up after four silent seconds. By relays, the host also took the five seconds
+that the batch needed for a stall, and sent it by further routes.
 
-**What is left to try.** No fix has been built yet. A connection should count as dead only when its bytes do not move.
+**Fix.** A connection is given up only if the server's machine has acknowledged no more bytes for that time either. One answer no longer takes back all the patience that a slow link has earned.
+And a large batch gets a second for each 64 KiB before the host has stalled. The entry now takes 6.4 s and ten connections, or twice its size by relays.
 
-**Test.** `TestAHostOnASlowLinkSavesALargeEntry` and `TestAHostOnASlowLinkSavesALargeEntryByItsRelays`. Expected to fail.
+**Cost.** Relays that are both hostile can hold a batch of 1 MiB for 16 s longer.
+
+**Test.** `TestAHostOnASlowLinkSavesALargeEntry`, `TestAHostOnASlowLinkSavesALargeEntryByItsRelays`, `TestASilentServerIsKeptForAsLongAsItsBytesMove` and `TestOnlyWhatHasArrivedCountsAsDelivered`.

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
 
@@ -46,11 +45,9 @@ func TestARunningHostSavesSoonWhileAllRelaysHang(t *testing.T) {
 	const patience = 20 * time.Second
 	deadline := time.Now().Add(patience)
 	waiting := slices.DeleteFunc(rigs, func(r *emitRig) bool { return r.savesBefore(1, deadline) })
-	knownbug.Expect(t, "with all relays hung, a host waits up to a minute before it calls the servers", func(t testing.TB) {
-		if len(waiting) > 0 {
-			t.Errorf("%d hosts have saved nothing after %v", len(waiting), patience)
-		}
-	})
+	if len(waiting) > 0 {
+		t.Errorf("%d hosts have saved nothing after %v", len(waiting), patience)
+	}
 }
 
 // Promise 41. The host has gone direct already when four servers restart.
@@ -74,9 +71,7 @@ func TestARunningHostFindsServersThatHaveReturnedWhileAllRelaysHang(t *testing.T
 
 	const patience = 15 * time.Second
 	isSaved := r.savesBefore(2, time.Now().Add(patience))
-	knownbug.Expect(t, "with all relays hung, a host calls a server that has returned only after 30 to 90 s", func(t testing.TB) {
-		if !isSaved {
-			t.Errorf("the entry is not saved, %v after all ten servers were ready again", patience)
-		}
-	})
+	if !isSaved {
+		t.Errorf("the entry is not saved, %v after all ten servers were ready again", patience)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"time"
 
@@ -16,6 +17,8 @@ type dialler struct {
 	fanout *Fanout
 	server int
 	isDown bool // the operator has been told that there is no connection
+
+	fleetPause time.Duration // see pauseInAFleet
 }
 
 // A socket is a connection that a dialler has made.
@@ -32,6 +35,7 @@ type socket struct {
 func (d *dialler) run(ctx context.Context) {
 	var backoff time.Duration
 	for ctx.Err() == nil {
+		began := time.Now()
 		lasted, err := d.connect(ctx)
 		if ctx.Err() != nil {
 			return
@@ -42,6 +46,10 @@ func (d *dialler) run(ctx context.Context) {
 		}
 		if d.hasLied(err) {
 			sleep(ctx, redialLate) // a liar gets no quick second chance to make us work
+		}
+		if d.fanout.config.DialSpread > 0 {
+			d.pauseInAFleet(ctx, time.Since(began), lasted, err)
+			continue
 		}
 		d.pause(ctx, backoff)
 		backoff = min(2*backoff+redialSoon, redialLate)
@@ -126,15 +134,31 @@ func (d *dialler) hasLied(err error) bool {
 	return errors.Is(err, errProtocol)
 }
 
+// pauseInAFleet waits before the next attempt of a host that 40,000 others may be doing the same as.
+//
+// A call that no server has taken up has cost it nothing, so a server that is down is called every few
+// seconds, and is soon found when it returns. But handshakes that lead nowhere take an overloaded
+// server's processors. So the pause doubles with each of those, up to the DialSpread.
+func (d *dialler) pauseInAFleet(ctx context.Context, took, lasted time.Duration, err error) {
+	spread := d.fanout.config.DialSpread
+	failure, isOfTheNetwork := errors.AsType[*net.OpError](err)
+	wasNotTakenUp := isOfTheNetwork && failure.Op == "dial"
+	if wasNotTakenUp || lasted > redialLate {
+		d.fleetPause = 0
+	}
+	d.fleetPause = min(max(2*d.fleetPause, redialInAFleet), spread)
+
+	wait := d.fleetPause/2 + rand.N(d.fleetPause)
+	if lasted == 0 {
+		wait -= took // a call that has timed out has been a pause itself
+	}
+	await(ctx, d.fanout.mayDial[d.server], time.NewTimer(wait))
+}
+
 // pause waits before the next attempt. A server that is needed is tried again at once, and
 // so is one that many streams are waiting for. A lone host that can do without it waits
 // longer, because a whole fleet of such hosts may be dialling.
 func (d *dialler) pause(ctx context.Context, backoff time.Duration) {
-	spread := d.fanout.config.DialSpread
-	if spread > 0 {
-		await(ctx, d.fanout.mayDial[d.server], time.NewTimer(spread/2+rand.N(spread)))
-		return
-	}
 	began := time.Now()
 	isDue := false
 	for !isDue && ctx.Err() == nil {

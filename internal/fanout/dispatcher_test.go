@@ -713,3 +713,26 @@ func (s *modelServer) step(r *rig, server int, dice *rand.Rand) {
 	}
 	s.onItsWay = r.write(server)
 }
+
+// The server can answer nothing until a whole frame has come, and the ping is behind that frame.
+func TestASilentServerIsKeptForAsLongAsItsBytesMove(t *testing.T) {
+	t.Parallel()
+	const server = 9
+	r := newRig(t)
+	r.newHost("web-1").offerCheckpoint()
+	r.write(server)
+	for tick := range int64(100) {
+		r.d.delivered(server, tick+1)
+		if r.d.tick(r.now).Has(server) {
+			t.Fatalf("it was given up after %d ticks", tick)
+		}
+	}
+	var dead disperse.Set
+	for range ticksForAnEcho - 1 {
+		r.d.delivered(server, 100)
+		dead = r.d.tick(r.now)
+	}
+	if !dead.Has(server) {
+		t.Error("it is kept although nothing moves")
+	}
+}

@@ -9,9 +9,14 @@ import (
 
 // liveness tells a dead connection from a quiet one. TCP alone can take many minutes
 // to, and all that time the server would be offered nothing that could reach it.
+//
+// A connection is dead only if it is silent and its bytes do not move. A server can answer
+// nothing before a whole frame has come, and a ping waits behind all that was written before it.
+// To hang up on a slow link would send all that again, and make the link slower still.
 type liveness struct {
 	heard       bool // since the last tick
 	silentTicks int
+	delivered   int64 // bytes, by the last tick
 
 	awaitsEcho   bool
 	owesPing     bool // it is awaited, and the ping is still to be sent
@@ -26,6 +31,15 @@ func (l *liveness) takeOwedPing() bool {
 
 // heard says that a server has sent something which is no other event.
 func (d *dispatcher) heard(server int) { d.links[server].connection.liveness.heard = true }
+
+// delivered says, before a tick, how many bytes of a connection have reached the server's machine.
+func (d *dispatcher) delivered(server int, bytes int64) {
+	l := &d.links[server].connection.liveness
+	if bytes > l.delivered {
+		l.delivered = bytes
+		l.ticksAwaited = 0
+	}
+}
 
 // echoed takes the echo of a ping.
 func (d *dispatcher) echoed(server int) error {
@@ -61,9 +75,9 @@ func (d *dispatcher) tickLink(to *link) (isDead bool) {
 		l.heard = false
 		l.silentTicks = 0
 		l.ticksAwaited = 0
-		if !l.awaitsEcho {
-			to.extraTicks = 0
-		}
+		// Even on a slow link the checkpoint that begins a connection is answered soon,
+		// so one answer must not take back all the patience that the link has earned.
+		to.extraTicks = max(to.extraTicks-1, 0)
 		return false
 	}
 	l.silentTicks++

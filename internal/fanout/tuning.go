@@ -80,6 +80,8 @@ const (
 	redialSoon = 50 * time.Millisecond // on average, while the server is needed
 	redialLate = 2 * time.Second       // at most, while the other servers are enough
 
+	redialInAFleet = 5 * time.Second // on average, unless the server has turned calls away
+
 	// savesStalledAfter is how long offers go without a save before the servers that are
 	// connected count as too few.
 	savesStalledAfter = 150 * time.Millisecond

@@ -43,8 +43,6 @@ type choice struct {
 	dialPause time.Duration
 	dialAt    time.Time
 	improveAt time.Time
-
-	directAgainAt time.Time // the direct route is not tried in turn before then
 }
 
 // distrust sends a route's relay to the back of the order for some minutes.
@@ -83,7 +81,10 @@ func (o *Outbox) RelaysListed(ranked []trust.Relay, now time.Time) {
 }
 
 // Connected says that a relay has welcomed the host.
-func (o *Outbox) Connected(r *Route) { r.isConnected = true }
+func (o *Outbox) Connected(r *Route) {
+	r.isConnected = true
+	o.progress.relaysAnswer = o.progress.relaysAnswer || r.isFurther
+}
 
 // Ended says that a relay cannot be reached, has hung up, is leaving or has lied.
 func (o *Outbox) Ended(r *Route, now time.Time) {
@@ -109,10 +110,6 @@ func (o *Outbox) Ended(r *Route, now time.Time) {
 	c.dialAt = now.Add(o.about(c.dialPause))
 }
 
-func (o *Outbox) hasStalled(now time.Time) bool {
-	return o.hosts[0].released > 0 && now.Sub(o.progress.since) >= stalledAfter
-}
-
 func (o *Outbox) openRoute(relay trust.Relay, now time.Time) *Route {
 	r := &Route{
 		Relay: relay,
@@ -125,7 +122,8 @@ func (o *Outbox) openRoute(relay trust.Relay, now time.Time) *Route {
 	// If overloaded servers are why saves have stalled, a whole fleet is trying further relays, and
 	// must not send its backlog by each. So such a relay gets one offer until it has shown itself quick.
 	// The same goes for a host that has gone direct, and tries one relay after another.
-	r.wasSlow = o.hasStalled(now) || o.IsDirect()
+	r.isFurther = o.hasStalled(now)
+	r.wasSlow = r.isFurther || o.IsDirect()
 	o.effects.Opened = append(o.effects.Opened, r)
 	return r
 }
@@ -142,27 +140,29 @@ func (o *Outbox) closeRoute(r *Route, now time.Time) {
 	o.effects.Closed = append(o.effects.Closed, r)
 	o.reviewAllHostsAt(now) // a survey may have been waiting for it
 
-	// The direct route races against all relays together, which are replaced every few seconds.
-	directKeepsItsWins := r == o.main && o.spare != nil && o.spare.IsDirect()
-	if !directKeepsItsWins {
-		o.race.spareWins = 0
-	}
-	if r == o.main {
+	switch r {
+	case o.main:
 		o.main = nil
-	} else {
+		o.race.spareWins = 0
+	case o.spare:
 		o.spare = nil
+		o.race.spareWins = 0
+	default:
+		o.standby = standby{}
 	}
 }
 
-// changeOver swaps the routes. The new main route gets all that is unsaved.
+// changeOver swaps the routes. What the old main route has open stays with it, and the new one
+// is given the backlog only as fast as it saves.
 func (o *Outbox) changeOver(now time.Time) {
 	o.main, o.spare = o.spare, o.main
 	o.race.spareWins = 0
 	o.stats.Changeovers++
+	o.main.feeds[0].narrow()
 	o.feedMain(&o.hosts[0], now)
 }
 
-// reviewRoutes keeps two routes in use, or one if there is no other.
+// reviewRoutes keeps a main route and a spare, or just the first if there is no other.
 func (o *Outbox) reviewRoutes(now time.Time) {
 	if !o.choice.isMade {
 		return
@@ -173,10 +173,9 @@ func (o *Outbox) reviewRoutes(now time.Time) {
 		o.reviewProgress(now)
 		o.improveSpare(now)
 	}
+	o.reviewStandby(now)
 
-	// The direct route has to win its place from the relays. Otherwise an outage of the
-	// servers would end with the whole fleet on it.
-	if o.main == nil && o.spare != nil && (!o.spare.IsDirect() || !hasRelays) {
+	if o.main == nil && o.spare != nil {
 		o.changeOver(now)
 	}
 	if o.main == nil {
@@ -247,12 +246,9 @@ func (o *Outbox) isInUse(relay trust.Relay) bool {
 	return false
 }
 
-// prefersSpare reports whether the host would rather have the spare as its main route.
+// prefersSpare reports whether the host would rather have the spare than its main relay.
 func (o *Outbox) prefersSpare(now time.Time) bool {
-	switch {
-	case o.spare.IsDirect():
-		return false
-	case o.main == nil || o.main.IsDirect():
+	if o.main == nil {
 		return true
 	}
 	return o.spare.rank < o.main.rank && !o.choice.isTroubled(o.spare.Relay, now)
@@ -266,7 +262,7 @@ func (o *Outbox) improveSpare(now time.Time) {
 		return
 	}
 	c.improveAt = now.Add(o.about(improveEvery))
-	if o.main == nil || o.spare == nil || o.spare.IsDirect() {
+	if o.main == nil || o.spare == nil {
 		return
 	}
 	best, found := o.bestUnused(now)
@@ -293,92 +289,6 @@ func (o *Outbox) endDroppingRoutes(now time.Time) {
 		}
 		if o.hasCome(owed.savedAt.Add(stalledAfter), now) {
 			o.Ended(r, now)
-		}
-	}
-}
-
-// A progress tells whether the routes in use are good enough. It matters only with relays, and
-// so to an emitter of one host.
-//
-// Two hostile relays could save one small batch now and then, and let the backlog grow for ever.
-// So the clock restarts only when all that was waiting at its start is settled, or a fair amount.
-type progress struct {
-	since        time.Time
-	awaitedBelow uint64 // the serial after the last item that was released by then
-	settledBytes int64  // since then
-
-	replaceAt time.Time // when a relay is next replaced
-	turn      float64   // the host's place among those that go direct, from 0 to 1
-}
-
-func (p *progress) restart(h *hostQueue, now time.Time) {
-	*p = progress{since: now, awaitedBelow: h.nextToRelease(), replaceAt: now.Add(stalledAfter), turn: p.turn}
-}
-
-// add counts items that have just been settled.
-func (p *progress) add(h *hostQueue, cost int64, now time.Time) {
-	p.settledBytes += cost
-	fairAmount := max(min(fairProgress, h.pace.AllowedRate), 1)
-	if h.settled >= p.awaitedBelow || p.settledBytes >= fairAmount {
-		p.restart(h, now)
-	}
-}
-
-// reviewProgress tries further relays while nothing is saved, and then the direct route (R32).
-//
-// A host cannot tell hostile relays from an outage of the servers, and the servers cannot take a
-// whole fleet's connections at once. The number of relays says how large the fleet is, and so
-// over how long a time its hosts have to spread. That holds for every later call too. Hosts that
-// call again at once take the servers' processors from the relays, and the fleet never recovers.
-func (o *Outbox) reviewProgress(now time.Time) {
-	if o.hosts[0].released == 0 {
-		return
-	}
-	p := &o.progress
-	if o.hasCome(p.replaceAt, now) {
-		// A large batch on a slow link needs time, so each relay is given longer than the last.
-		p.replaceAt = now.Add(min(now.Sub(p.since), longestTrial))
-		o.replaceARelay(now)
-	}
-
-	directAt := p.since.Add(stalledAfter + furtherRelayTrial + time.Duration(p.turn*float64(o.fleetSpread())))
-	if directAt.Before(o.choice.directAgainAt) {
-		directAt = o.choice.directAgainAt
-	}
-	if o.hasCome(directAt, now) {
-		o.FallBack(now)
-	}
-}
-
-// fleetSpread returns over how long a time the fleet's calls to the servers have to be spread.
-func (o *Outbox) fleetSpread() time.Duration {
-	return time.Duration(len(o.choice.relays)) * fallBackSpread
-}
-
-// FallBack makes the direct route the spare, unless it is in use, or nothing is waiting. It
-// is an event for a host that is about to give up, and so cannot wait for its turn.
-func (o *Outbox) FallBack(now time.Time) {
-	if len(o.choice.relays) == 0 || o.hosts[0].released == 0 || o.isInUse(trust.Relay{}) {
-		return
-	}
-	if o.spare != nil {
-		o.closeRoute(o.spare, now)
-	}
-	o.spare = o.openRoute(trust.Relay{}, now)
-	o.spare.isFallBack = true
-	if o.race.relaysSilentSince.Before(o.progress.since) {
-		o.race.relaysSilentSince = o.progress.since // they may have had nothing to save until then
-	}
-	o.spare.DialSpread = o.fleetSpread()
-	o.spare.wasSlow = true // it gets one offer until it has shown that the servers are up
-}
-
-// replaceARelay ends the spare, or the main route if only that is a relay.
-func (o *Outbox) replaceARelay(now time.Time) {
-	for _, r := range [...]*Route{o.spare, o.main} {
-		if r != nil && !r.IsDirect() {
-			o.Ended(r, now)
-			return
 		}
 	}
 }

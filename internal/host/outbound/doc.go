@@ -4,7 +4,7 @@
 //
 // A route is a relay, or the direct way to the ten servers. All routes take the same three
 // requests: save this item, ask the servers what they hold, and resend these shares to one
-// server. The Outbox uses at most two routes, the main route and the spare.
+// server. The Outbox has a main route and a spare, and tries the direct route as a standby.
 //
 //	event                      file        what comes of it
 //
@@ -16,7 +16,7 @@
 //	Denied, OverAllowance      answers.go  four servers stop a host, or slow it
 //	Held, Resent               margin.go   a saved item is kept until all ten have it (R31)
 //	RelaysListed, Ended        choice.go   routes are opened, swapped and given up
-//	FallBack                   choice.go   the direct route is tried out of turn
+//	FallBack                   stall.go    a host that has stalled goes direct, and returns
 //
 // An event returns what its own caller needs. Review follows each event, and also runs at the
 // time that it last asked for. It does what has come due, and returns the effects on others.

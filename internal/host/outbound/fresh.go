@@ -58,8 +58,8 @@ type inquiry struct {
 	items      []*Item // some may be finished
 	// answered has, for each server, when the latest challenge to be answered in any way was made.
 	answered [disperse.Servers]time.Time
-	// lastMade has when each server was last challenged, by the main route and by the spare.
-	lastMade [2][disperse.Servers]time.Time
+	// lastMade has when each server was last challenged, by the main route, the spare and the standby.
+	lastMade [3][disperse.Servers]time.Time
 }
 
 // A proving is all that one host does for such items.
@@ -148,7 +148,7 @@ func (q *inquiry) isOver(now time.Time) bool {
 }
 
 // challenge asks the servers that have yet to show that they hold all of an inquiry's items. A relay
-// may pass offers on and drop challenges, so after a while the spare is used too.
+// may pass offers on and drop challenges, so after a while the other routes are used too.
 func (o *Outbox) challenge(h *hostQueue, q *inquiry, now time.Time) {
 	var wanted disperse.Set
 	mainIsLate := o.main == nil || !o.main.isConnected
@@ -158,8 +158,8 @@ func (o *Outbox) challenge(h *hostQueue, q *inquiry, now time.Time) {
 	}
 
 	var asked []*Item
-	for turn, r := range [...]*Route{o.main, o.spare} {
-		if r == nil || !r.isConnected || r == o.spare && !mainIsLate {
+	for turn, r := range [...]*Route{o.main, o.spare, o.standby.route} {
+		if r == nil || !r.isConnected || r != o.main && !mainIsLate {
 			continue
 		}
 		for server := range (wanted &^ h.proving.busy(r, q)).All() {

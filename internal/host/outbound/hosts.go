@@ -15,6 +15,8 @@ type hostQueue struct {
 	settled   uint64  // how many items came before those
 	released  int     // how many of those may be offered
 
+	unsettledBytes int64 // by their costs
+
 	erasedThrough uint32 // the host's disk has no checkpoint key of this epoch or an earlier one
 	resumedAfter  uint32 // the last epoch that an earlier run wrote
 	byBothBelow   uint64 // items with a lower serial go by both routes at once
@@ -59,6 +61,7 @@ func (o *Outbox) Spooled(it *Item, shares *chain.Batch, pace Pace, now time.Time
 	}
 	it.serial = h.settled + uint64(len(h.unsettled))
 	h.unsettled = append(h.unsettled, it)
+	h.unsettledBytes += it.Cost
 	o.release(h, now)
 }
 
@@ -139,6 +142,7 @@ func (o *Outbox) settleInOrder(h *hostQueue, now time.Time) {
 	h.settled += uint64(ready)
 	h.released -= ready
 	h.pace.Backlog -= cost
+	h.unsettledBytes -= cost
 	o.progress.add(h, cost, now)
 	if h.released < len(h.unsettled) {
 		o.release(h, now)
@@ -166,6 +170,7 @@ func (o *Outbox) Stop(host int) (abandoned []*Item) {
 	}
 	h.released = 0
 	h.unsettled = nil
+	h.unsettledBytes = 0
 	h.stopped = true
 	o.dropMargin(h)
 	for r := range o.routes() {

@@ -85,6 +85,8 @@ func (it *Item) shareSize() int64 { return shareOverhead + int64(it.Header.Size)
 
 func (it *Item) isSaved() bool { return !it.savedAt.IsZero() }
 
+func (it *Item) wasCut() bool { return it.finished && !it.isSaved() }
+
 func (it *Item) needsReceipts() bool { return !it.finished && !it.hasReceipts }
 
 func isFinished(it *Item) bool { return it.finished }

@@ -16,14 +16,17 @@ type Route struct {
 	// Relay is zero for the direct route. It never changes, so any goroutine may read it.
 	Relay trust.Relay
 	// DialSpread is set if the route is the direct one, and is used because the relays fail.
-	// It is about how long to wait before a server is called again.
+	// It is about the longest wait before a server is called again.
 	DialSpread time.Duration
 
 	rank        int  // the relay's place in the host's order of preference
 	isFallBack  bool // it is direct because the relays saved nothing
+	isFurther   bool // it was called because the host had stalled
 	isConnected bool
 	isClosed    bool
-	givenUp     *Item // the first offer that it has given up since it last saved one
+	givenUp     *Item // an offer that it has given up, and has not saved since
+
+	strandedBelow uint64 // of the direct route: the serial after the backlog that the relays left it
 
 	feeds []feed // for each host
 
@@ -41,11 +44,11 @@ type Route struct {
 	stoppedHosts []int
 
 	lastTook time.Duration // from an offer to its seven receipts
+	savedAt  time.Time     // when those came
 
 	// Of use while it is the spare.
-	wasSlow   bool          // with its last answer
-	slowSince time.Time     // when the first of the slow answers in a row came
-	lateness  time.Duration // the times of the answers with which it has lost against the direct route
+	wasSlow   bool      // with its last answer
+	slowSince time.Time // when the first of the slow answers in a row came
 	restUntil time.Time
 }
 
@@ -87,7 +90,7 @@ func (q *request) isOpen() bool { return q.route.open[q.ID] == q }
 // routes yields the routes that are in use.
 func (o *Outbox) routes() iter.Seq[*Route] {
 	return func(yield func(*Route) bool) {
-		for _, r := range [...]*Route{o.main, o.spare} {
+		for _, r := range [...]*Route{o.main, o.spare, o.standby.route} {
 			if r != nil && !yield(r) {
 				return
 			}
@@ -111,6 +114,7 @@ func (o *Outbox) openRequest(r *Route, what Request, size int64, now time.Time) 
 		q.place = r.offers.PushBack(q)
 		r.openBytes += size
 		r.feeds[q.Host].openBytes += size
+		r.feeds[q.Host].openOffers++
 		q.queued = r.feeds[q.Host].openBytes
 	}
 	if q.Kind == Resend {
@@ -134,6 +138,7 @@ func (o *Outbox) closeRequest(q *request) {
 		r.offers.Remove(q.place)
 		r.openBytes -= q.size
 		r.feeds[q.Host].openBytes -= q.size
+		r.feeds[q.Host].openOffers--
 	}
 	if q.Kind == Resend && q.isWritten {
 		r.resendings[q.Server].writtenBytes -= q.size

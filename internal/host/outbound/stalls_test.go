@@ -6,8 +6,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 // R32. Every relay passes everything on at once, except one batch. Hostile relays can do that to an alarm.
@@ -110,9 +108,7 @@ func TestRelaysCannotHoldALoudHostToAFixedRate(t *testing.T) {
 		n.spool(it, nil)
 		n.run(linger)
 	}
-	knownbug.Expect(t, "two relays can hold a loud host to a fixed rate", func(t testing.TB) {
-		n.checkWaits(t, 30*time.Second)
-	})
+	n.checkWaits(t, 30*time.Second)
 }
 
 // R32. The honest routes take a little longer than HedgeAfter, so a spare gets one offer at a time. Each time
@@ -143,9 +139,7 @@ func TestOneHostileRelayCannotHoldAHostWhoseOtherRoutesAreALittleSlow(t *testing
 					spareWasOffered = false
 				}
 			}
-			knownbug.Expect(t, "one relay can have its stall blamed on the spare", func(t testing.TB) {
-				n.checkWaits(t, 2*stalledAfter)
-			})
+			n.checkWaits(t, 2*stalledAfter)
 		})
 	}
 }
@@ -198,9 +192,7 @@ func TestAHostDoesNotSendItsBacklogAgainAndAgainToARelayThatIsFull(t *testing.T)
 	during := sent()
 	n.write(15 * time.Second)
 	n.expectNoWaitOver(outage + 10*time.Second)
-	knownbug.Expect(t, "a host sends its backlog again and again to a full relay", func(t testing.TB) {
-		if sent() > 3*n.made {
-			t.Errorf("%d batches were sent %d times: %d during the outage, and %d after it", n.made, sent(), during, sent()-during)
-		}
-	})
+	if sent() > 3*n.made {
+		t.Errorf("%d batches were sent %d times: %d during the outage, and %d after it", n.made, sent(), during, sent()-during)
+	}
 }

@@ -1,0 +1,120 @@
+package outbound
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// R32. On a full link a connection of one's own is always the quicker. That must not keep a fleet on the servers.
+func TestAHostReturnsToARelayThatIsSlowerThanTheDirectRoute(t *testing.T) {
+	t.Parallel()
+	const slower = goodTime * 3 / 4
+	n := newNetwork(t, 4)
+	n.setTimes(map[string]time.Duration{"r0": never, "r1": never, "r2": never, "r3": never})
+	n.write(20 * time.Second)
+	n.expectMain(direct)
+	n.setTimes(map[string]time.Duration{"r0": slower, "r1": slower, "r2": slower, "r3": slower})
+	n.write(15 * time.Second)
+	if n.box.isInUse(trust.Relay{}) {
+		t.Errorf("it keeps its connections to the servers: %+v", n.box.Stats())
+	}
+}
+
+// R32. The relays save whatever they are offered while the host goes direct, and nothing otherwise.
+func TestRelaysCannotLetABacklogGrowByWinningAHostBack(t *testing.T) {
+	t.Parallel()
+	const relays = 4
+	n := newNetwork(t, relays)
+	n.takes = func(route string, _ *Item) time.Duration {
+		switch {
+		case route == direct:
+			return 5 * quick
+		case n.box.IsDirect():
+			return quick
+		}
+		return never
+	}
+	n.write(5 * time.Minute)
+	n.expectNoWaitOver(2 * (stalledAfter + furtherRelayTrial + relays*fallBackSpread))
+}
+
+// R32. The relays save at a fixed part of the rate at which the host writes.
+func TestRelaysCannotLetAHostFallBehindSlowly(t *testing.T) {
+	t.Parallel()
+	for _, part := range []float64{0.5, 0.8, 0.95} {
+		t.Run(fmt.Sprint(part), func(t *testing.T) {
+			t.Parallel()
+			const relays = 2
+			n := newNetwork(t, relays)
+			due := map[*Item]time.Time{}
+			last := n.now
+			n.takes = func(route string, it *Item) time.Duration {
+				if route == direct {
+					return quick
+				}
+				if due[it].IsZero() {
+					last = slices.MaxFunc([]time.Time{last, n.now}, time.Time.Compare).Add(time.Duration(float64(linger) / part))
+					due[it] = last
+				}
+				return max(due[it].Sub(n.now), quick)
+			}
+			n.write(15 * time.Minute)
+			longestWithoutProgress := 2*stalledAfter + furtherRelayTrial + 2*relays*fallBackSpread
+			n.expectNoWaitOver(2 * longestWithoutProgress)
+		})
+	}
+}
+
+// R32. However many relays there are, and whatever the host's turn.
+func TestTheServersAreCalledWithinTheStatedTime(t *testing.T) {
+	t.Parallel()
+	for relaysWelcome, stated := range map[bool]time.Duration{true: 66 * time.Second, false: 12 * time.Second} {
+		r := newRig(t, 1, 200)
+		r.box.progress.turn = 1
+		r.open(0, 2)
+		for range stated / time.Second {
+			if r.box.isInUse(trust.Relay{}) {
+				t.Fatal("the last host of a fleet has called the servers before its turn")
+			}
+			for route := range r.box.routes() {
+				if relaysWelcome {
+					r.box.Connected(route)
+				}
+			}
+			r.review()
+			r.pass(time.Second)
+		}
+		if !r.box.isInUse(trust.Relay{}) {
+			t.Errorf("it has not called the servers after %v", stated)
+		}
+	}
+}
+
+// R32. What a change of route sends again does not grow with the backlog.
+func TestANewRouteIsGivenABacklogOnlyAsFastAsItSaves(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 3)
+	r.open(0, 2)
+	r.saveAll()
+	for range 1000 {
+		r.batch(0, 100)
+	}
+	if open := len(r.requests(r.box.main)); open != mostOpenAtARelay {
+		t.Errorf("a relay that keeps up has %d offers open", open)
+	}
+
+	r.pass(behindAfter + time.Second)
+	r.box.Ended(r.box.main, r.now)
+	r.review()
+	for _, want := range []int{leastOpen, 2 * leastOpen, 4 * leastOpen} {
+		offers := r.requests(r.box.main)
+		if len(offers) != want {
+			t.Fatalf("the new route is given %d offers, and has earned %d", len(offers), want)
+		}
+		r.save(r.box.main, offers...)
+	}
+}
