@@ -1,11 +1,13 @@
 # One large record from any user stops `--journal`
 
-Open.
+Fixed.
 
-**How it shows.** After a record with a binary field of 16 MiB, a host that is short of memory reads nothing more from its journal. There are `unreadable` notes.
+**How it showed.** After a record with a binary field of 16 MiB, a host that was short of memory read nothing more from its journal. There were `unreadable` notes.
 
-**Cause.** `journalctl` needs forty times that size to print it as JSON. It fails, and is started again at the same cursor.
+**Cause.** `journalctl` needs forty times that size to print it as JSON. It failed, and was started again at the same cursor.
 
-**What is left to try.** No fix has been built yet. Read `--output=export`, or step over a record after a failure at the same cursor, and count it as refused.
+**Fix.** The emitter reads the export format, and makes the same JSON itself. A record that is too large is refused, and the position moves past it. `journalctl` may have 256 MiB, so that it fails before the kernel has to kill anything. If it fails, and fails again when it is asked for the next record alone, that record is refused too, and the next run begins after it.
 
-**Test.** `TestALargeJournalRecordDoesNotKeepLaterOnesFromBeingRead`. Expected to fail.
+**Cost.** An entry's members now come in the journal's order, where `journalctl` shuffled them.
+
+**Test.** `TestALargeJournalRecordDoesNotKeepLaterOnesFromBeingRead`, and the cases `huge` and `json` of `TestInputsWithARealJournald`.

@@ -28,6 +28,7 @@ type emitRig struct {
 	host  string
 	dir   string
 	env   []string // added to that of emit
+	under []string // the command that emit is run by, if any
 	cmd   *exec.Cmd
 	stdin io.WriteCloser
 	out   bytes.Buffer
@@ -73,7 +74,8 @@ func (r *emitRig) start(flags ...string) {
 	must(r, err)
 	defer log.Close()
 	args := []string{"emit", "--cluster", r.c.File(), "--identity", r.c.Host(r.host), "--metrics", ":0"}
-	cmd := labtest.Command(r.Context(), r.c.Programs.Shardwitness(), append(args, flags...)...)
+	args = slices.Concat(r.under, []string{r.c.Programs.Shardwitness()}, args, flags)
+	cmd := labtest.Command(r.Context(), args[0], args[1:]...)
 	cmd.Env = append(os.Environ(), r.env...)
 	r.out.Reset()
 	r.cmd, cmd.Stdout, cmd.Stderr = cmd, &r.out, log

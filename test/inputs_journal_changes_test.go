@@ -10,17 +10,7 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
-
-// collect adds a record to one machine's file, as systemd-journal-remote does when it arrives.
-func (r *emitRig) collect(machine, second int, message string) {
-	export := fmt.Sprintf("__REALTIME_TIMESTAMP=%d\n__MONOTONIC_TIMESTAMP=%d\n_BOOT_ID=%032d\nMESSAGE=%s\n\n",
-		(1_700_000_000+second)*1_000_000, second*1_000_000, machine, message)
-	must(r, os.MkdirAll(r.path("journal"), 0o700))
-	r.program(export, "/lib/systemd/systemd-journal-remote", "-o", r.path(fmt.Sprintf("journal/remote-%d.journal", machine)), "-")
-}
 
 func TestAJournalThatIsRemovedAndMadeAgainIsReadOrNoted(t *testing.T) {
 	r := oneHostRig(t)
@@ -33,7 +23,7 @@ func TestAJournalThatIsRemovedAndMadeAgainIsReadOrNoted(t *testing.T) {
 	time.Sleep(30 * time.Second)
 	r.stop()
 	outcome := r.checkEntryOrNote("the intruder logs in", 0)
-	knownbug.Expect(t, "a journal that is made again is not read", func(t testing.TB) { must(t, outcome) })
+	must(t, outcome)
 }
 
 // The second machine's upload is a few seconds behind the first one's.
@@ -48,7 +38,7 @@ func TestALateRecordOfAnotherMachineIsReadOrNoted(t *testing.T) {
 	r.untilRebuilt("second machine")
 	r.stop()
 	outcome := r.checkEntryOrNote("the intruder logs in", 0)
-	knownbug.Expect(t, "a record that is dated before the cursor is skipped", func(t testing.TB) { must(t, outcome) })
+	must(t, outcome)
 }
 
 // Any user can log such a record. As JSON, journalctl needs forty times its size for it.
@@ -70,9 +60,7 @@ func TestALargeJournalRecordDoesNotKeepLaterOnesFromBeingRead(t *testing.T) {
 	r.untilSaved(1)
 	const patience = 20 * time.Second
 	isRead := r.savesBefore(2, time.Now().Add(patience))
-	knownbug.Expect(t, "one large record stops the reading of the journal", func(t testing.TB) {
-		if !isRead {
-			t.Errorf("with %d KiB to spare, nothing after the large record is read in %v", spareKiB, patience)
-		}
-	})
+	if !isRead {
+		t.Errorf("with %d KiB to spare, nothing after the large record is read in %v", spareKiB, patience)
+	}
 }

@@ -14,19 +14,23 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
+	"github.com/shardwitness/shardwitness/rebuild"
 )
 
 func TestInputsWithRealPrograms(t *testing.T) {
 	runOnHosts(t, map[string]func(*emitRig){
-		"logger":    loggerSends,
-		"curl":      curlPosts,
-		"omfwd":     rsyslogForwards,
-		"omrelp":    rsyslogOutlivesTheEmitter,
-		"journal":   journalThroughKills,
-		"reboots":   journalSpansBoots,
-		"vacuumed":  journalLosesTheCursor,
-		"logrotate": logrotateRotates,
-		"promtool":  promtoolChecksEmit,
+		"logger":     loggerSends,
+		"curl":       curlPosts,
+		"omfwd":      rsyslogForwards,
+		"omrelp":     rsyslogOutlivesTheEmitter,
+		"journal":    journalThroughKills,
+		"reboots":    journalSpansBoots,
+		"vacuumed":   journalLosesTheCursor,
+		"late":       lateRecordsAreReadOnce,
+		"put-back":   journalFileIsPutBack,
+		"no-journal": journalHasNoFiles,
+		"logrotate":  logrotateRotates,
+		"promtool":   promtoolChecksEmit,
 	})
 }
 
@@ -220,6 +224,79 @@ func journalLosesTheCursor(r *emitRig) {
 	if cursor := string(r.spooledPosition()); strings.Contains(cursor, "x=") {
 		r.Errorf("the spool has a hash of the last record: %s", cursor)
 	}
+}
+
+// collect adds a record to one machine's file, as systemd-journal-remote does when it arrives.
+func (r *emitRig) collect(machine, second int, message string) {
+	export := fmt.Sprintf("__REALTIME_TIMESTAMP=%d\n__MONOTONIC_TIMESTAMP=%d\n_BOOT_ID=%032d\nMESSAGE=%s\n\n",
+		(1_700_000_000+second)*1_000_000, second*1_000_000, machine, message)
+	must(r, os.MkdirAll(r.path("journal"), 0o700))
+	r.program(export, "/lib/systemd/systemd-journal-remote", "-o", r.path(fmt.Sprintf("journal/remote-%d.journal", machine)), "-")
+}
+
+// collected returns the messages that collect has added, and the report.
+func (r *emitRig) collected(codes ...int) (messages []string, report string) {
+	entries, report := r.rebuilt(codes...)
+	for _, entry := range entries {
+		var record struct{ Message string }
+		must(r, json.Unmarshal([]byte(entry), &record))
+		messages = append(messages, record.Message)
+	}
+	return messages, report
+}
+
+// The first machine's clock is far ahead, so all that the others send is dated before the cursor.
+func lateRecordsAreReadOnce(r *emitRig) {
+	want := numberedEntries(0, 5)
+	r.collect(1, 1000, want[0])
+	r.start("--journal-dir", r.path("journal"))
+	r.untilSaved(1)
+	r.collect(2, 10, want[1])
+	r.untilSaved(2)
+	r.kill()
+	r.collect(2, 20, want[2])
+	r.collect(3, 30, want[3])
+	r.start("--journal-dir", r.path("journal"))
+	r.untilSaved(2)
+	r.collect(2, 2000, want[4])
+	r.untilSaved(3)
+	r.stop()
+	got, report := r.collected(5)
+	r.same(got, want)
+	if strings.Contains(report, `"dropped"`) || strings.Contains(report, `"lost"`) {
+		r.Errorf("all was read, and the report is %s", report)
+	}
+}
+
+// An older copy of a file takes its place, so that later records get numbers that were read before.
+func journalFileIsPutBack(r *emitRig) {
+	want := numberedEntries(0, 4)
+	file := r.path("journal/remote-1.journal")
+	r.collect(1, 10, want[0])
+	r.program("", "cp", "--sparse=always", file, r.path("copy"))
+	r.collect(1, 20, want[1])
+	r.collect(1, 30, want[2])
+	r.start("--journal-dir", r.path("journal"))
+	r.untilSaved(3)
+	r.stop()
+	must(r, os.Rename(r.path("copy"), file))
+	r.collect(1, 40, want[3])
+	r.start("--journal-dir", r.path("journal"))
+	r.untilSaved(1)
+	r.stop()
+	got, report := r.collected(0)
+	r.same(got, want)
+	if !strings.Contains(report, `"lost"`) {
+		r.Errorf("the report is %s", report)
+	}
+}
+
+func journalHasNoFiles(r *emitRig) {
+	r.start("--journal-dir", r.path("journal"))
+	r.untilTrouble(rebuild.SourceUnreadable)
+	r.collect(1, 10, "first")
+	r.untilSaved(1)
+	r.stop()
 }
 
 func logrotateRotates(r *emitRig) {

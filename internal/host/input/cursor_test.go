@@ -1,6 +1,12 @@
 package input
 
-import "testing"
+import (
+	"fmt"
+	"reflect"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/host/spool"
+)
 
 func TestACursorLosesItsHash(t *testing.T) {
 	got := withoutHash("s=ab;i=1f;b=cd;m=12;t=34;x=9e3779b97f4a7c15")
@@ -18,14 +24,54 @@ func TestRecordsThatAreMissingFromAJournalAreCounted(t *testing.T) {
 		{"", 0},
 		{"s=a;i=9;b=1", 0},
 		{"s=a;i=a;b=1", 0},
-		{"s=other;i=50;b=1", 0}, // another machine's journal, in between
+		{"s=other;i=50;b=other", 0x4f}, // another machine's journal, in between, which lacks its start
 		{"s=a;i=10;b=1", 5},
 		{"s=a;i=10;b=1", 0},
-		{"s=a;i=99;b=2", 0}, // another boot
-		{"s=other;i=52;b=1", 1},
+		{"s=a;i=11;b=2", 0}, // another boot
+		{"s=a;i=99;b=3", 0x87},
+		{"s=other;i=52;b=other", 1},
+		{"s=user;i=9a;b=3", 0},
+		{"s=user;i=9b;b=3", 0},
+		{"s=a;i=9a;b=3", 0}, // journald was started again, and goes by each file's own last number
+		{"s=user;i=9c;b=3", 0},
+		{"s=a;i=9f;b=3", 2},
+		{"s=wiped;i=1;b=3", 0},
+		{"s=wiped;i=3;b=3", 1},
 	} {
 		if got := numbers.missingBefore(step.cursor); got != step.missing {
 			t.Errorf("before %q, %d are missing, want %d", step.cursor, got, step.missing)
 		}
+	}
+}
+
+// Root and a user log by turns. The user's file has an "s" of its own, and both take their numbers from one counter.
+func TestAUsersRecordsAreNotMissingFromTheSystemsJournal(t *testing.T) {
+	t.Parallel()
+	numbers := journalNumbers{}
+	var missing uint64
+	for _, cursor := range []string{"s=system;i=1;b=1", "s=user;i=2;b=1", "s=system;i=3;b=1", "s=user;i=4;b=1", "s=system;i=5;b=1"} {
+		missing += numbers.missingBefore(cursor)
+	}
+	if missing > 0 {
+		t.Errorf("all five records were read, and %d are said to be missing", missing)
+	}
+}
+
+func TestAJournalPositionKeepsItsNumbersOrSaysThatItCannot(t *testing.T) {
+	p := journalPosition{at: parseCursor("s=a;i=9;b=1;m=2;t=3"), together: 17, numbers: journalNumbers{"sa": 9, "b1": 9}}
+	got, hadTooMany := decodeJournalPosition(p.encode(nil))
+	if !reflect.DeepEqual(got, p) || hadTooMany {
+		t.Errorf("%+v became %+v", p, got)
+	}
+	for i := range 1000 {
+		p.numbers[fmt.Sprint("s", i)] = 1
+	}
+	encoded := p.encode(nil)
+	got, hadTooMany = decodeJournalPosition(encoded)
+	if len(encoded) > spool.MaxSource || got.at != p.at || !hadTooMany {
+		t.Errorf("%d bytes give %+v", len(encoded), got)
+	}
+	if got, _ = decodeJournalPosition([]byte(p.at.text)); got.at != p.at {
+		t.Errorf("a bare cursor gives %+v", got)
 	}
 }

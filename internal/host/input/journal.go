@@ -1,27 +1,59 @@
 package input
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
-	"os"
+	"maps"
+	"math/bits"
 	"os/exec"
 	"path/filepath"
-	"strconv"
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
-// journal takes each of journald's records, as journalctl prints it in JSON, as
-// an entry. Its cursor is the position.
+// journal takes each of journald's records, in JSON, as an entry.
+//
+// One journalctl follows all files from a cursor. It is not trusted to find everything: it
+// misses folders that are made later, records that are dated before its cursor, and now and
+// then some in a rotation. So the position has the last number read of each series of files,
+// and their headers say how far each really goes. Wherever the two stay apart, or the numbers
+// skip, the reading begins again. What is still missing after that is sealed as a note (R25).
 type journal struct {
-	dir     string // empty for this machine's journal
-	cursor  string // of the last record handed over, without its hash
-	numbers journalNumbers
+	dir string // empty for this machine's journal
+	out *sink
+
+	journalPosition
+	encoded []byte
+
+	atStart     map[string]*journalSeries // what the files had before this journalctl was started
+	arrears     map[string]arrear         // by series
+	isTroubled  bool                      // the last look at the files has failed
+	doubted     cursor                    // the way to it has had a second reading
+	isBehind    bool                      // it counts among the signs of a delay
+	unprintable cursor                    // the last record that journalctl has failed over
 }
+
+// An arrear is a series whose files do not end where the reading of it stands.
+type arrear struct {
+	read    uint64 // the last number that was read
+	goal    uint64 // the last one in its files, at an earlier look
+	mayMove bool   // journald may copy it to another series, and remove it
+	looks   uint   // at which journalctl should have moved on since then
+}
+
+var (
+	errReadAgain  = errors.New("journalctl may have passed over some records")
+	errNotLate    = errors.New("the rest comes after the cursor")
+	errJournalctl = errors.New("journalctl has failed")
+)
+
+const errUnprintable = refusal("journalctl cannot print a record, which is huge or damaged")
 
 func newJournal(dir string) (adapter, string, error) {
 	if _, err := exec.LookPath("journalctl"); err != nil {
@@ -31,9 +63,6 @@ func newJournal(dir string) (adapter, string, error) {
 		return &journal{}, "of this machine", nil
 	}
 	dir, err := filepath.Abs(dir)
-	if err == nil {
-		_, err = os.Stat(dir)
-	}
 	return &journal{dir: dir}, dir, err
 }
 
@@ -44,131 +73,368 @@ func (j *journal) source() string {
 	return "journal:" + j.dir
 }
 
+func (j *journal) folders() []string {
+	if j.dir == "" {
+		return machineJournal
+	}
+	return []string{j.dir}
+}
+
 func (j *journal) run(stop context.Context, out *sink) error {
-	j.cursor = string(out.host.Position(j.source()))
+	j.out = out
+	j.resume()
 	for {
-		if err := j.follow(stop, out); err != nil || stop.Err() != nil {
+		err := j.readLateRecords(stop)
+		if err == nil {
+			err = j.follow(stop)
+		}
+		switch {
+		case stop.Err() != nil:
+			if j.isTroubled {
+				out.input.Report(emitter.SourceUnreadable, 0)
+			}
+			return nil
+		case errors.Is(err, errJournalctl):
+			out.log.Warn("journalctl has ended, and will be started again", "error", err)
+			out.input.Report(emitter.SourceUnreadable, 0)
+			pause(stop, 2*time.Second)
+		case err != errReadAgain:
 			return err
 		}
-		out.log.Warn("journalctl has ended, and will be started again")
-		out.input.Report(emitter.SourceUnreadable, 0)
-		if !pause(stop, 2*time.Second) {
-			return nil
+	}
+}
+
+// resume takes up the position of the last run. If that has no numbers, nothing can tell
+// late records from those that were read, and all up to its cursor is taken to be read.
+func (j *journal) resume() {
+	var hadTooMany bool
+	j.journalPosition, hadTooMany = decodeJournalPosition(j.out.host.Position(j.source()))
+	if j.at.text == "" || len(j.numbers) > 0 {
+		return
+	}
+	if hadTooMany {
+		j.out.log.Warn("the journal has too many series of files for a position, so records that came late may stay unread")
+		j.out.input.Report(emitter.SourceLost, 0)
+	}
+	for key, series := range j.lookAtFiles() {
+		if series.firstTime <= j.at.realtime {
+			j.numbers[key] = series.last
 		}
 	}
+	j.numbers.pass(j.at)
 }
 
-func (j *journal) arguments() []string {
+// lookAtFiles reads the headers. It seals a note if that fails twice running: a file that is
+// just being made has none yet.
+func (j *journal) lookAtFiles() map[string]*journalSeries {
+	found, err := lookAtJournal(j.folders())
+	if err != nil && j.isTroubled {
+		j.out.input.Report(emitter.SourceUnreadable, 0)
+	} else if err != nil {
+		j.out.warn("cannot read all of the journal", "error", err)
+	}
+	j.isTroubled = err != nil
+	if err == nil {
+		j.numbers.forgetOld(found, j.at)
+	}
+	return found
+}
+
+// checkProgress compares the files with what has been read. It returns errReadAgain when a
+// series has stood still for two looks, then for four, and so on, since a large journal may
+// take journalctl long to open.
+func (j *journal) checkProgress(isQuiet bool) error {
+	found := j.lookAtFiles()
+	arrears := map[string]arrear{}
+	var verdict error
+	var isBehind bool
+	for key, series := range found {
+		read := j.numbers[key]
+		if read == series.last {
+			continue
+		}
+		a, isKnown := j.arrears[key]
+		if isKnown && read < a.goal {
+			isBehind = true
+		} else {
+			a.goal = series.last
+		}
+		isPassedOver := isQuiet || series.lastTime <= j.at.realtime
+		if !isKnown || a.read != read {
+			a.read = read
+			a.looks = 0
+		} else if isPassedOver {
+			a.looks++
+			if isTimeToRestart(a.looks) {
+				verdict = errReadAgain
+			}
+		}
+		a.mayMove = series.sharesCount
+		arrears[key] = a
+	}
+	for key, a := range j.arrears {
+		if found[key] == nil && !a.mayMove && j.numbers[key] < a.goal {
+			j.out.warn("another machine's journal was removed before it was read")
+			j.out.input.Report(emitter.SourceLost, a.goal-j.numbers[key])
+		}
+	}
+	j.arrears = arrears
+	j.setBehind(isBehind)
+	return verdict
+}
+
+func isTimeToRestart(looks uint) bool {
+	return looks >= overdueLooks && (bits.OnesCount(looks) == 1 || looks%mostLooksToARestart == 0)
+}
+
+// setBehind marks the input as held back while it has not read what the files had at an earlier look.
+func (j *journal) setBehind(isBehind bool) {
+	if isBehind && !j.isBehind {
+		j.out.signs.blocked.Add(1)
+	} else if !isBehind && j.isBehind {
+		j.out.signs.blocked.Add(-1)
+	}
+	j.isBehind = isBehind
+}
+
+// follow runs journalctl from the cursor. What it has read but not handed over is no loss,
+// since the next run starts from there.
+func (j *journal) follow(stop context.Context) error {
 	// Without --merge, --follow keeps to the latest boot, even with --boot=all or a cursor.
-	args := []string{"--follow", "--no-tail", "--merge", "--all", "--output=json"}
+	what := reading{files: []string{"--merge"}, from: j.at.text, follows: true}
 	if j.dir != "" {
-		args = append(args, "--directory="+j.dir)
+		what.files = append(what.files, "--directory="+j.dir)
 	}
-	if j.cursor != "" {
-		// Not --after-cursor: if that record is gone, it skips the oldest one left.
-		args = append(args, "--cursor="+j.cursor)
+	from := resumption{at: j.at, isFound: j.at.text == ""}
+	if j.atStart[j.at.series] == nil {
+		from.copies = j.together
 	}
-	return args
-}
-
-// follow runs journalctl once. What it has read but not handed over is no loss,
-// since the next run starts from the cursor.
-func (j *journal) follow(stop context.Context, out *sink) error {
-	running, kill := context.WithCancel(stop)
-	defer kill()
-	cmd := exec.CommandContext(running, "journalctl", j.arguments()...)
-	cmd.Env = append(os.Environ(), "SYSTEMD_COLORS=0")
-	cmd.Stderr = complaints{out}
-	records, err := cmd.StdoutPipe()
-	if err != nil {
-		return err
+	if j.at.text != "" && j.at == j.unprintable {
+		what.from = j.at.justAfter()
+		from.isFound = true
 	}
-	if err := cmd.Start(); err != nil {
-		out.warn("cannot start journalctl", "error", err)
-		return nil
-	}
-	err = j.read(running, records, out)
-	kill()
-	cmd.Wait()
-	if stop.Err() != nil {
-		return nil
+	err := j.read(stop, what, func(r *journalRecord) error { return j.takeNext(stop, r, &from) })
+	if err == io.EOF {
+		return errJournalctl
 	}
 	return err
 }
 
-// read returns only the emitter's errors.
-func (j *journal) read(ctx context.Context, records io.Reader, out *sink) error {
-	in := newScanner(records, 64<<10)
-	defer in.wipe()
-	source := j.source()
-	j.numbers = journalNumbers{}
-	j.numbers.missingBefore(j.cursor)
-	for resuming := j.cursor != ""; ; {
-		line, err := in.line()
-		if err == errTooLarge {
-			out.refuse(1, err)
-			clear(j.numbers) // its number is not known, and must not count as missing too
-			continue
-		}
-		if err != nil || in.err != nil { // journalctl ends every whole record with a newline
+// A resumption is the search for the last record read, with which each journalctl begins.
+type resumption struct {
+	at      cursor
+	isFound bool
+	// copies is how many records of its instant were read under other numbers. When journald
+	// moves its records from memory to the disk, they join another series.
+	copies uint64
+}
+
+// takeNext deals with one record of the journalctl that follows.
+func (j *journal) takeNext(stop context.Context, r *journalRecord, from *resumption) error {
+	c := r.cursor
+	if c.instant == from.at.instant {
+		from.isFound = true
+		if from.copies > 0 {
+			from.copies--
+			j.numbers[c.series] = max(j.numbers[c.series], c.number)
 			return nil
 		}
-		cursor, facility, severity, err := parseJournal(line)
-		if err != nil {
-			out.warn("journalctl printed something that is not a record", "error", err)
+	}
+	// A file that was put back uses its numbers again, but for later records.
+	wasRead := c.number <= j.numbers[c.series] && c.realtime <= j.at.realtime
+	if wasRead {
+		return nil
+	}
+
+	if from.isFound && j.needsSecondReading(c) {
+		j.doubted = c
+		return errReadAgain
+	}
+	missing := j.numbers.missingBefore(c.text)
+	if !from.isFound {
+		from.isFound = true
+		j.out.log.Warn("the last record read is no longer in the journal, so later ones may be gone unread too")
+		j.out.input.Report(emitter.SourceLost, missing)
+	} else if missing > 0 {
+		j.reportMissing(missing)
+	}
+	if c.instant != j.at.instant {
+		j.together = 0
+	}
+	j.together++
+	j.at = c
+	return j.handOver(stop, r)
+}
+
+// needsSecondReading reports whether journalctl may have passed over records on its way to c.
+// A gap is believed only from one that found c there at its start, and met no rotation. A new
+// series may be all that shows that the old one was wiped before it was read to its end.
+func (j *journal) needsSecondReading(c cursor) bool {
+	series := j.atStart[c.series]
+	cameSinceStart := c != j.doubted && (series == nil || c.number > series.last)
+	if j.numbers.gapBefore(c) == 0 {
+		return cameSinceStart && j.numbers[c.series] == 0
+	}
+	now, _ := lookAtJournal(j.folders())
+	hasSameFiles := maps.EqualFunc(now, j.atStart, func(a, b *journalSeries) bool { return slices.Equal(a.files, b.files) })
+	return cameSinceStart || !hasSameFiles
+}
+
+func (j *journal) reportMissing(count uint64) {
+	j.out.warn("records are missing from the journal", "count", count)
+	j.out.input.Report(emitter.SourceDropped, count)
+}
+
+// readLateRecords reads what following from the cursor would pass over: the records of another
+// machine whose upload is behind, or of a boot whose clock is.
+func (j *journal) readLateRecords(stop context.Context) error {
+	j.atStart = j.lookAtFiles()
+	oldestFirst := slices.SortedFunc(maps.Keys(j.atStart), func(a, b string) int {
+		return cmp.Compare(j.atStart[a].firstTime, j.atStart[b].firstTime)
+	})
+	for _, key := range oldestFirst {
+		series, a := j.atStart[key], j.arrears[key]
+		isOverdue := a.looks >= overdueLooks && a.read == j.numbers[key]
+		if series.last < j.numbers[key] && isOverdue {
+			j.goBack(key, series)
+		}
+		mayBeLate := j.at.text != "" && series.firstTime <= j.at.realtime
+		if series.last <= j.numbers[key] || !mayBeLate && !isOverdue {
 			continue
 		}
-		cursor = withoutHash(cursor)
-		missing := j.numbers.missingBefore(cursor)
-		if resuming {
-			if resuming = false; cursor == j.cursor {
-				continue
-			}
-			out.log.Warn("the last record read is no longer in the journal, so later ones may be gone unread too")
-			out.input.Report(emitter.SourceLost, missing)
-		} else if missing > 0 {
-			out.warn("records are missing from the journal", "count", missing)
-			out.input.Report(emitter.SourceDropped, missing)
-		}
-		if err := out.putAt(ctx, line, source, []byte(cursor)); err != nil {
+		err := j.readLateRecordsOf(stop, key, series)
+		hasEnded := err == io.EOF || errors.Is(err, errJournalctl) // one bad file must not stop the others
+		if !hasEnded && err != errNotLate || stop.Err() != nil {
 			return err
 		}
-		j.cursor = cursor
-		if out.rule.matches(facility, severity) {
-			out.host.Flush()
+		if hasEnded && isOverdue && j.numbers[key] < a.goal {
+			j.reportMissing(0) // the header counts them, and journalctl cannot find them
+			j.numbers[key] = a.goal
+			j.keepPosition()
 		}
 	}
+	return nil
 }
 
-// parseJournal reads the fields that say where a record is and how grave it is.
-func parseJournal(line []byte) (cursor string, facility, severity int, err error) {
-	var record struct {
-		Cursor string `json:"__CURSOR"`
-		// Any program may log these, repeated or in binary, which makes them arrays.
-		// Those are not decoded, since they would take forty times their size.
-		Facility json.RawMessage `json:"SYSLOG_FACILITY"`
-		Severity json.RawMessage `json:"PRIORITY"`
+// goBack is for a series that has lost its end. Its numbers may be used again, so the
+// cursor can go only by its time.
+func (j *journal) goBack(key string, series *journalSeries) {
+	j.out.log.Warn("a journal file has lost records that were read, so later ones may be gone unread too", "file", series.files[0])
+	j.out.input.Report(emitter.SourceLost, 0)
+	j.numbers[key] = series.last
+	if j.at.series == key {
+		j.at = parseCursor(withoutField(withoutField(j.at.text, "s"), "i"))
 	}
-	if err = json.Unmarshal(line, &record); err == nil && record.Cursor == "" {
-		err = errors.New("it has no cursor")
-	}
-	number := func(field json.RawMessage, otherwise int) int {
-		var text string
-		if json.Unmarshal(field, &text) != nil {
-			return otherwise
-		}
-		if n, err := strconv.Atoi(text); err == nil {
-			return n
-		}
-		return otherwise
-	}
-	return record.Cursor, number(record.Facility, userFacility), number(record.Severity, len(severities)-1), err
+	j.keepPosition()
 }
 
-// complaints logs what journalctl writes to its standard error.
-type complaints struct{ out *sink }
+// readLateRecordsOf returns errNotLate if it has come to the cursor, and io.EOF if the series ends before that.
+func (j *journal) readLateRecordsOf(stop context.Context, key string, series *journalSeries) error {
+	read := j.numbers[key]
+	what := reading{from: fmt.Sprintf("s=%s;i=%x", series.id, read+1)}
+	for _, file := range series.files {
+		what.files = append(what.files, "--file="+file)
+	}
+	// Numbers that are shared with other series do not show what is missing from this one.
+	mayLackStart := series.sharesCount && read > 0 && series.first > read+1
+	return j.read(stop, what, func(r *journalRecord) error {
+		c := r.cursor
+		switch {
+		case c.series != key || c.number <= j.numbers[key]:
+			return nil
+		case c.boot == j.at.boot && c.monotonic < j.at.monotonic:
+			// One boot's records come in order, so this is a copy from memory to the disk.
+			j.numbers[key] = c.number
+			return nil
+		case c.boot == j.at.boot || c.realtime > j.at.realtime:
+			return errNotLate
+		}
+		missing := j.numbers.missingBefore(c.text)
+		if mayLackStart {
+			mayLackStart = false
+			j.out.input.Report(emitter.SourceLost, 0)
+		} else if missing > 0 && !series.sharesCount {
+			j.reportMissing(missing)
+		}
+		return j.handOver(stop, r)
+	})
+}
 
-func (c complaints) Write(p []byte) (int, error) {
-	c.out.log.Warn("journalctl says", "text", string(bytes.TrimSpace(p)))
-	return len(p), nil
+// A reading says what one journalctl is to print.
+type reading struct {
+	files   []string // the arguments that choose them
+	from    string   // a cursor, or empty for the oldest record
+	follows bool
+}
+
+// read runs journalctl once, and returns io.EOF if it has printed all that there is.
+// A record that it fails over goes to take as refused, so that the next run begins after it.
+func (j *journal) read(stop context.Context, what reading, take func(*journalRecord) error) error {
+	// Not --after-cursor: if that record is gone, it skips the oldest one left.
+	seek := "--cursor=" + cmp.Or(what.from, "t=1")
+	args := slices.Clone(what.files)
+	if what.from != "" {
+		args = append(args, seek)
+	}
+	var look func(isQuiet bool) error
+	if what.follows {
+		args = append(args, "--follow", "--no-tail")
+		look = j.checkProgress
+	}
+	program, err := startJournalctl(stop, j.out, look, args)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errJournalctl, err)
+	}
+	var last cursor
+	err = program.each(func(r *journalRecord) error {
+		last = r.cursor
+		return take(r)
+	})
+	if !errors.Is(err, errJournalctl) {
+		return err
+	}
+
+	if last.text != "" {
+		seek = "--after-cursor=" + last.text
+	}
+	culprit, isFound := findUnprintable(stop, j.out, what.files, seek)
+	if !isFound {
+		return err
+	}
+	if err := take(&journalRecord{cursor: culprit, refusal: errUnprintable}); err != nil {
+		return err
+	}
+	if culprit == j.unprintable {
+		return err // stepping over it has not helped
+	}
+	j.unprintable = culprit
+	return errReadAgain
+}
+
+// handOver seals a record, or its refusal, with the position, which has been moved past it.
+func (j *journal) handOver(stop context.Context, r *journalRecord) error {
+	var entry []byte
+	if r.refusal == nil {
+		entry = r.json()
+		defer clear(entry)
+	}
+	if r.refusal != nil || len(entry) > chain.MaxEntry {
+		j.out.refuse(1, cmp.Or[error](r.refusal, errTooLarge))
+		j.keepPosition()
+		return nil
+	}
+	j.encoded = j.encode(j.encoded[:0])
+	if err := j.out.putAt(stop, entry, j.source(), j.encoded); err != nil {
+		return err
+	}
+	if j.out.rule.matches(r.priority()) {
+		j.out.host.Flush()
+	}
+	return nil
+}
+
+// keepPosition is for a move without an entry. If the disk has no room for it, a later start
+// only says the same again.
+func (j *journal) keepPosition() {
+	j.out.host.SetPosition(j.source(), j.encode(nil))
 }

@@ -17,6 +17,18 @@ const (
 	smallRELPWindow = 128
 )
 
+// How a journal is read.
+const (
+	// overdueLooks is for how many looks journalctl may leave a record unprinted before it is started again.
+	overdueLooks = 2
+	// mostLooksToARestart bounds the doubling of that time.
+	mostLooksToARestart = 64
+	// numbersAlwaysKept is how many series and boots a position holds before old ones are forgotten.
+	numbersAlwaysKept = 32
+	// journalctlMemory is far more than journalctl needs for any record that fits into an entry.
+	journalctlMemory = 256 << 20
+)
+
 // maxConnections bounds the connections of one listener. More wait their turn.
 const maxConnections = 256
 

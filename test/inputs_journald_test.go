@@ -1,0 +1,301 @@
+//go:build integration
+
+package test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shardwitness/shardwitness/internal/lab/labtest"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// R25. Each case has a real journald, with a /run and a /var/log of its own.
+func TestInputsWithARealJournald(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can run journald, and log as several users")
+	}
+	runOnHosts(t, map[string]func(*emitRig){
+		"persistent":      journalIsMadePersistent,
+		"flushed-stopped": journalIsFlushedDuringAStop,
+		"wiped":           journalIsWiped,
+		"users":           usersLogByTurns,
+		"user-file-gone":  aUsersFileIsRemovedUnread,
+		"rotating":        journalRotatesUnderLoad,
+		"huge":            hugeRecordsAreSteppedOver,
+		"json":            recordsAreWhatJournalctlPrints,
+	})
+}
+
+// A journald is one instance, and the namespace that it shares with an emitter.
+type journald struct {
+	*emitRig
+	root   string // of the namespace, as the test sees it
+	daemon *exec.Cmd
+	logged []string // the messages so far
+}
+
+func newJournald(r *emitRig, isPersistent bool) *journald {
+	const script = `mount -t tmpfs run /run && mount -t tmpfs log /var/log &&
+		mkdir -p /run/systemd/journald.conf.d /run/systemd/journal /run/log/journal && touch "$0" && exec sleep 1000`
+	holder := labtest.Command(r.Context(), "unshare", "--mount", "sh", "-c", script, r.path("mounted"))
+	must(r, holder.Start())
+	r.Cleanup(func() { holder.Wait() })
+	r.until("the mounts", func() bool {
+		_, err := os.Stat(r.path("mounted"))
+		return err == nil
+	})
+	r.under = []string{"nsenter", "--mount", "--target", strconv.Itoa(holder.Process.Pid)}
+	j := &journald{emitRig: r, root: fmt.Sprintf("/proc/%d/root", holder.Process.Pid)}
+	const config = "[Journal]\nReadKMsg=no\nAudit=\nForwardToWall=no\nRateLimitBurst=0\n" +
+		"SystemMaxFileSize=128M\nSystemMaxUse=2G\nSystemKeepFree=1M\nRuntimeMaxUse=64M\nRuntimeKeepFree=1M\n"
+	must(r, os.WriteFile(j.root+"/run/systemd/journald.conf.d/test.conf", []byte(config), 0o600))
+	j.startDaemon()
+	if isPersistent {
+		j.makePersistent()
+	}
+	return j
+}
+
+func (j *journald) inside(stdin string, args ...string) string {
+	j.Helper()
+	out := labtest.Run(j, strings.NewReader(stdin), j.under[0], slices.Concat(j.under[1:], args)...)
+	if out.Exit != 0 {
+		j.Fatalf("%s exited %d: %s", args, out.Exit, out.Stderr)
+	}
+	return string(out.Stdout)
+}
+
+func (j *journald) startDaemon() {
+	daemon := labtest.Command(j.Context(), j.under[0], slices.Concat(j.under[1:], []string{"unshare", "--net", "/lib/systemd/systemd-journald"})...)
+	daemon.Env = []string{"SYSTEMD_LOG_TARGET=null", "PATH=" + os.Getenv("PATH")}
+	must(j, daemon.Start())
+	j.Cleanup(func() { daemon.Wait() })
+	j.daemon = daemon
+	j.until("journald", func() bool {
+		return labtest.Run(j, nil, j.under[0], slices.Concat(j.under[1:], []string{"journalctl", "--sync"})...).Exit == 0
+	})
+}
+
+func (j *journald) restartDaemon() {
+	must(j, j.daemon.Process.Signal(syscall.SIGTERM))
+	j.daemon.Wait()
+	j.startDaemon()
+}
+
+func (j *journald) makePersistent() {
+	must(j, os.Mkdir(j.root+"/var/log/journal", 0o755))
+	j.inside("", "journalctl", "--flush")
+}
+
+// log returns once the journal has so many more messages from a user.
+func (j *journald) log(user, count int) {
+	messages := numberedEntries(len(j.logged), len(j.logged)+count)
+	j.logged = append(j.logged, messages...)
+	j.inside(asLines(messages), "setpriv", "--reuid", strconv.Itoa(user), "systemd-cat")
+	j.until("the journal to have a message", func() bool {
+		return strings.Contains(j.inside("", "journalctl", "--merge", "--output=cat", "--lines=20"), messages[count-1])
+	})
+}
+
+// logFields sends one record in journald's own protocol. Names and values take turns.
+func (j *journald) logFields(fields ...string) {
+	fd, err := unix.MemfdCreate("record", unix.MFD_ALLOW_SEALING|unix.MFD_CLOEXEC)
+	must(j, err)
+	record := os.NewFile(uintptr(fd), "record")
+	defer record.Close()
+	for field := range slices.Chunk(fields, 2) {
+		_, err := fmt.Fprintf(record, "%s\n%s%s\n", field[0], binary.LittleEndian.AppendUint64(nil, uint64(len(field[1]))), field[1])
+		must(j, err)
+	}
+	_, err = unix.FcntlInt(record.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_SEAL|unix.F_SEAL_SHRINK|unix.F_SEAL_GROW|unix.F_SEAL_WRITE)
+	must(j, err)
+	conn, err := net.ListenUnixgram("unixgram", &net.UnixAddr{})
+	must(j, err)
+	defer conn.Close()
+	_, _, err = conn.WriteMsgUnix(nil, unix.UnixRights(fd), &net.UnixAddr{Net: "unixgram", Name: j.root + "/run/systemd/journal/socket"})
+	must(j, err)
+	j.inside("", "journalctl", "--sync")
+}
+
+func (j *journald) untilRead() { j.untilRebuilt(j.logged[len(j.logged)-1]) }
+
+// finish stops the emitter, checks that its stream has each message once, and returns the troubles.
+func (j *journald) finish(codes ...int) (troubles []rebuild.Trouble) {
+	j.Helper()
+	j.untilRead()
+	j.stop()
+	entries, report := j.rebuilt(codes...)
+	var messages []string
+	cursors := map[string]bool{}
+	for _, entry := range entries {
+		var record struct {
+			Message any
+			Cursor  string `json:"__CURSOR"`
+		}
+		must(j, json.Unmarshal([]byte(entry), &record))
+		if text, _ := record.Message.(string); strings.HasPrefix(text, "entry ") {
+			messages = append(messages, text)
+		}
+		if cursors[record.Cursor] {
+			j.Errorf("this record came twice: %s", entry)
+		}
+		cursors[record.Cursor] = true
+	}
+	j.same(messages, j.logged)
+	for _, f := range j.sourceFindings(report) {
+		troubles = append(troubles, f.Trouble)
+	}
+	return troubles
+}
+
+// finishWithoutLoss is finish, for a stream that must not say that anything is missing.
+// A starved machine may hold the input back, and that is no loss.
+func (j *journald) finishWithoutLoss(codes ...int) {
+	j.Helper()
+	troubles := j.finish(codes...)
+	if slices.Contains(troubles, rebuild.SourceDropped) || slices.Contains(troubles, rebuild.SourceLost) {
+		j.Errorf("every record was read, and the troubles are %q", troubles)
+	}
+}
+
+func journalIsMadePersistent(r *emitRig) {
+	j := newJournald(r, false)
+	j.log(0, 50)
+	r.start("--journal")
+	j.untilRead()
+	j.makePersistent()
+	j.log(0, 50)
+	j.finishWithoutLoss(0)
+}
+
+func journalIsFlushedDuringAStop(r *emitRig) {
+	j := newJournald(r, false)
+	j.log(0, 50)
+	r.start("--journal")
+	j.untilRead()
+	r.stop()
+	j.log(1000, 50)
+	j.makePersistent()
+	j.log(1000, 50)
+	r.start("--journal")
+	j.finishWithoutLoss(0)
+}
+
+func journalIsWiped(r *emitRig) {
+	j := newJournald(r, true)
+	j.log(0, 5)
+	r.start("--journal")
+	j.untilRead()
+	j.inside("", "sh", "-c", "rm -r /var/log/journal/*")
+	j.restartDaemon()
+	j.log(0, 5)
+	if troubles := j.finish(0); len(troubles) == 0 {
+		r.Error("nothing says that the journal was wiped")
+	}
+}
+
+// Each user has a file of their own, and journald forgets its count when it is started again.
+func usersLogByTurns(r *emitRig) {
+	j := newJournald(r, true)
+	turns := func() {
+		for _, user := range []int{1000, 0, 1001, 1000, 0, 1001} {
+			j.log(user, 3)
+		}
+		j.untilRead()
+	}
+	r.start("--journal")
+	turns()
+	r.kill()
+	j.restartDaemon()
+	r.start("--journal")
+	turns()
+	j.inside("", "journalctl", "--rotate")
+	turns()
+	j.finishWithoutLoss(5)
+}
+
+func aUsersFileIsRemovedUnread(r *emitRig) {
+	j := newJournald(r, true)
+	j.log(0, 3)
+	r.start("--journal")
+	j.untilRead()
+	r.stop()
+	j.log(1000, 7)
+	j.log(0, 3)
+	j.inside("", "sh", "-c", "rm /var/log/journal/*/user-1000.journal")
+	j.logged = slices.Delete(j.logged, 3, 10)
+	r.start("--journal")
+	if troubles := j.finish(0); !slices.Contains(troubles, rebuild.SourceDropped) {
+		r.Errorf("seven records are gone, and the troubles are %q", troubles)
+	}
+}
+
+func journalRotatesUnderLoad(r *emitRig) {
+	j := newJournald(r, true)
+	r.start("--journal")
+	for round := range 12 {
+		j.log(1000*(round%2), 500)
+		must(r, j.daemon.Process.Signal(syscall.SIGUSR2))
+	}
+	j.finishWithoutLoss(0)
+}
+
+// journalctl may have 32 MiB here. The first record is too large for an entry, and the others for journalctl.
+func hugeRecordsAreSteppedOver(r *emitRig) {
+	j := newJournald(r, true)
+	journalctl, err := exec.LookPath("journalctl")
+	must(r, err)
+	must(r, os.Mkdir(r.path("bin"), 0o700))
+	script := fmt.Sprintf("#!/bin/sh\nulimit -d %d\nexec %s \"$@\"\n", 32<<10, journalctl)
+	must(r, os.WriteFile(r.path("bin/journalctl"), []byte(script), 0o700))
+	r.env = []string{"PATH=" + r.path("bin") + ":" + os.Getenv("PATH")}
+	j.log(0, 1)
+	j.logFields("MESSAGE", "large", "BLOB", strings.Repeat("\x01", 2<<20))
+	j.log(0, 1)
+	j.logFields("MESSAGE", "huge", "BLOB", strings.Repeat("\x01", 40<<20))
+	j.log(0, 1)
+	j.logFields("MESSAGE", "the last", "BLOB", strings.Repeat("\x02", 40<<20))
+	r.start("--journal")
+	r.until("three refusals", func() bool { return r.metric("entries_refused_total") == 3 })
+	r.stop()
+	r.start("--journal")
+	j.log(0, 1)
+	j.untilRead()
+	if refused := r.metric("entries_refused_total"); refused != 0 {
+		r.Errorf("the second run has refused %d records again", refused)
+	}
+	j.finishWithoutLoss(0)
+}
+
+func recordsAreWhatJournalctlPrints(r *emitRig) {
+	j := newJournald(r, true)
+	j.logFields("MESSAGE", "two\nlines\t\"\\ é <&>", "EMPTY", "", "TWICE", "a", "TWICE", "\x00\xff", "ESCAPE", "\x1b[0m",
+		"DELETE", "\x7f", "NEXT_LINE", "\u0085", "NO_CHARACTER", "\ufffe", "RETURN", "a\r", "FAKE", "\n\n__CURSOR=s=1\n")
+	j.log(0, 1)
+	r.start("--journal")
+	j.finishWithoutLoss(0)
+	entries, _ := r.rebuilt(0)
+	printed := bytes.Split([]byte(j.inside("", "journalctl", "--merge", "--all", "--output=json")), []byte("\n"))
+	for i, entry := range entries {
+		var got, want map[string]any
+		must(r, json.Unmarshal([]byte(entry), &got))
+		must(r, json.Unmarshal(printed[i], &want))
+		if !reflect.DeepEqual(got, want) {
+			r.Errorf("the entry is\n%s\nand journalctl prints\n%s", entry, printed[i])
+		}
+	}
+}
