@@ -206,3 +206,97 @@ func TestARivalDoesNotWinBecauseTheHostsBatchIsShut(t *testing.T) {
 	fold(nil).is(t, "damaged; valid 1-3; fork 4-6; open-end 7; 3 apart")
 	fold(s.lastSaved()).is(t, "damaged; valid 1-3; inserted 4-6; altered 4-6; open-end 7; 3 apart")
 }
+
+// A host runs on for some epochs after its memory was copied. Its receipts file names only the last of those, and
+// must still settle all that the copy has signed, even checkpoints that have seven receipts by a stale one (R21, R36).
+func TestALaterReceiptsFileSettlesWhatACopyHasSigned(t *testing.T) {
+	for name, c := range map[string]struct {
+		sign func(thief *script)
+		want string
+	}{
+		"a rival batch": {
+			sign: func(thief *script) { thief.batch(2, chain.More) },
+			want: "damaged; valid 1-33; inserted 7-8; 2 apart",
+		},
+		"a saved checkpoint that takes the numbers": {
+			sign: func(thief *script) { thief.dated(chain.Stop) },
+			want: "damaged; valid 1-33; inserted 7-12; 6 apart",
+		},
+		"three saved epochs after a close of its own": {
+			sign: func(thief *script) { thief.batch(3, chain.Turn).dated(chain.Turn).dated(chain.Turn).dated(chain.Stop) },
+			want: "damaged; valid 1-33; inserted 7-27; 21 apart",
+		},
+	} {
+		for _, receiptsAreLate := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, with late receipts: %v", name, receiptsAreLate), func(t *testing.T) {
+				w, listeners := listen(t)
+				s := newScript(w, "web-1")
+				s.Now = time.Now().Add(-time.Minute).UnixMicro()
+				thief := s.dated(chain.More).thief()
+				c.sign(thief)
+				s.batch(3, chain.Turn)
+				var late chain.Notes
+				for range 3 {
+					if receiptsAreLate {
+						s.epoch(chain.Turn)
+						late.Witnessed = append(late.Witnessed, s.witnessed(s.epochs[len(s.epochs)-1], s.Now).Witnessed...)
+					} else {
+						s.dated(chain.Turn)
+					}
+				}
+				s.begin()
+				s.batch(3, chain.More, late).batch(3, chain.Stop, s.witnessed(s.epochs[4], s.Now))
+				file := s.lastSaved()[0].PEM()
+
+				s.epochs[0].batches = append(s.epochs[0].batches, thief.epochs[0].batches...)
+				s.epochs = append(s.epochs, thief.epochs[1:]...)
+				v := s.serve(t, w.Cluster, listeners)
+				v.outcome(t, Request{Receipts: file}, nil).is(t, c.want)
+				for _, seq := range []uint64{8, 11, 20} {
+					o := v.outcome(t, Request{From: seq, To: seq, Receipts: file}, nil)
+					if len(o.valid) != 1 || string(o.valid[0].Data) != fmt.Sprint("entry ", seq) {
+						t.Errorf("entry %d alone gives %v", seq, o)
+					}
+				}
+			})
+		}
+	}
+}
+
+// The checkpoints are followed back in steps, and a thief's receipts for a far epoch must not end that early.
+func TestAReceiptsFileSettlesAForkHundredsOfEpochsBefore(t *testing.T) {
+	w, listeners := listen(t)
+	s := newScript(w, "web-1")
+	s.Now = time.Now().Add(-10 * time.Minute).UnixMicro()
+	thief := s.dated(chain.More).thief().batch(2, chain.More)
+	s.batch(3, chain.Turn).dated(chain.Turn)
+	for range 270 {
+		s.begin().batch(0, chain.Turn)
+	}
+	file := s.dated(chain.Stop).lastSaved()[0].PEM()
+	far := s.thief()
+	for range 270 {
+		far.Begin()
+	}
+	file = append(file, far.dated(chain.Stop).lastSaved()[0].PEM()...)
+
+	s.epochs[0].batches = append(s.epochs[0].batches, thief.epochs[0].batches...)
+	v := s.serve(t, w.Cluster, listeners)
+	v.outcome(t, Request{From: 7, To: 9, Receipts: file}, nil).is(t, "damaged; valid 7-9; inserted 7-8; 2 apart")
+}
+
+// The file of a stolen host may be the thief's. He can get receipts for an epoch that descends from whatever he
+// likes, since servers compare only numbers. It must not help a rival of what was saved before the theft (P4, R21).
+func TestAThiefsReceiptsFileDoesNotHelpARivalOfThePast(t *testing.T) {
+	w, listeners := listen(t)
+	s := newScript(w, "web-1")
+	s.Now = time.Now().Add(-time.Minute).UnixMicro()
+	thief := s.dated(chain.Turn).thief() // with a checkpoint key that an old disk has kept
+	s.dated(chain.More)
+	thief.epoch(chain.Turn).begin()
+	thief.batch(0, chain.Stop, thief.witnessed(thief.epochs[2], thief.Now))
+	file := thief.lastSaved()[0].PEM()
+	thief.epochs = thief.epochs[1:]
+	o := s.with(thief).serve(t, w.Cluster, listeners).outcome(t, Request{Receipts: file}, nil)
+	o.is(t, "damaged; valid 1-12; inserted 7-12; gap 13; 6 apart")
+}

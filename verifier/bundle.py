@@ -71,6 +71,7 @@ class Branch:
         self.borrowed, successor = read_receipts(r), r.bytes()
         self.successor = whole(Checkpoint, successor) if successor else None
         self.successor_receipts = read_receipts(r) if successor else None
+        self.heir = self.successor if successor and r.uint(1, high=1) else None
         self.batches = r.list(Batch, 2**30)
         self.hash, self.witnessed = self.checkpoint.hash, None
         require(rising([(b.index, b.fingerprint) for b in self.batches]), "batches are out of order")

@@ -31,6 +31,10 @@ func (l *line) receiptFor(c *chain.Checkpoint) (receipt chain.Receipt, isGiven b
 
 // validEntries rebuilds a host as an investigator does.
 func (b *bench) validEntries(h *fixture.Host) (map[uint64]string, *rebuild.Report) {
+	return b.validEntriesGiven(h, nil)
+}
+
+func (b *bench) validEntriesGiven(h *fixture.Host, receiptsFile []byte) (map[uint64]string, *rebuild.Report) {
 	check := func(err error) {
 		if err != nil {
 			b.t.Fatal(err)
@@ -47,7 +51,7 @@ func (b *bench) validEntries(h *fixture.Host) (map[uint64]string, *rebuild.Repor
 	check(err)
 	defer investigator.Close()
 	entries := map[uint64]string{}
-	report, err := investigator.Rebuild(b.t.Context(), rebuild.Request{Host: h.Enrollment.Host}, func(e rebuild.Entry) error {
+	report, err := investigator.Rebuild(b.t.Context(), rebuild.Request{Host: h.Enrollment.Host, Receipts: receiptsFile}, func(e rebuild.Entry) error {
 		entries[e.Seq] = string(e.Data)
 		return nil
 	})

@@ -79,7 +79,19 @@ func TestWhatTheHostHasSavedBesideLargeRivalsIsExportedApart(t *testing.T) {
 	}
 }
 
-// The same, but the host has died in that epoch. Nothing says which of the four chains is its own.
+// With a receipts file from the next epoch, that chain is valid, although it takes a second reading to open it.
+func TestALaterReceiptsFileSettlesLargeRivals(t *testing.T) {
+	t.Parallel()
+	f, v := besideRivals(t, 40, 80<<10)
+	f.victim.batch(0, chain.Turn)
+	f.victim.epoch(t, 1, chain.Stop)
+	f.victim.save(t)
+	if o := v.rebuild(t, withReceipts(f.victim)); ranges(o.valid) != "1-235" {
+		t.Errorf("1-235 were saved, and the rebuild gives: %v", o)
+	}
+}
+
+// Without the file again, and the host has died in that epoch. Nothing says which of the four chains is its own.
 func TestADeadHostsBatchesBesideLargeRivalsAreExportedApart(t *testing.T) {
 	t.Parallel()
 	f, v := besideRivals(t, 40, 80<<10)

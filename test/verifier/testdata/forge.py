@@ -200,12 +200,12 @@ class Forger:
         return c.hash, body, tips[0]
 
     def successor(self, life, c, tip):
-        """Now and then, a saved checkpoint of the next epoch that starts inside this one."""
+        """Now and then, a saved checkpoint of the next epoch that starts inside this one. Half of them are heirs."""
         if not self.odd(0.08):
             return b"\0"
         inside = SimpleNamespace(**vars(tip) | {"seq": self.rng.randint(c.first_seq, max(c.first_seq, tip.seq))})
         raw, _ = self.checkpoint(life, c.epoch + self.pick(1, 0.05, 2), inside)
-        return sized(raw) + self.some_receipts(whole(Checkpoint, raw).hash, tip.time)
+        return sized(raw) + self.some_receipts(whole(Checkpoint, raw).hash, tip.time) + u8(whole(Checkpoint, raw).hash[0] % 2)
 
     def revocations(self):
         whom = [{"lives": ["web-1/1"]}, {"lives": ["web-1/2"]}, {"hosts": ["web-1"]}, {"hosts": ["db-1", "web-1"]}]
