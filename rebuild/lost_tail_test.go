@@ -174,8 +174,9 @@ func (s *script) unopened(e *epoch) *proof.SignedEpoch {
 }
 
 // The thief chooses the times in what he signs. The next life shows since when the servers have refused him.
+// From then on his signed end is no damage. It leaves the window open, because a lost tail looks the same: see the next test.
 func TestASignedEndOfARevokedLifeCountsOnlyUntilTheServersHadTheOrder(t *testing.T) {
-	for obeyedBy, want := range map[int]string{7: "intact; valid 4-5", 6: "damaged; valid 4-5; truncated 7-12"} {
+	for obeyedBy, want := range map[int]string{7: "open; valid 4-5; open-end 7", 6: "damaged; valid 4-5; truncated 7-12"} {
 		t.Run(want, func(t *testing.T) {
 			old := host(t).dated(chain.Stop)
 			old.revoke(t, firstLife)
@@ -187,4 +188,38 @@ func TestASignedEndOfARevokedLifeCountsOnlyUntilTheServersHadTheOrder(t *testing
 			old.runLives(t, times(young.Now-2000, young.Now-1), young).is(t, want)
 		})
 	}
+}
+
+// The old life's clock is 30 s ahead. It saves 7 to 12, which seven servers lose, and is then revoked.
+// The servers have the order before the window begins, and yet those entries are dated inside it.
+func TestALostTailOfARevokedLifeThatIsDatedInsideTheWindowIsNotIntact(t *testing.T) {
+	old := host(t).dated(chain.Stop)
+	old.wait(minute)
+	now := old.Now
+	old.wait(30 * second)
+	old.datedBy(-30*time.Second, chain.More).batch(0, chain.Stop)
+	old.revoke(t, firstLife)
+	young := old.nextLife(now + 10*second).obeyedBy(7).dated(chain.Turn)
+	young.wait(15 * second)
+	young.dated(chain.Turn).wait(15 * second)
+	young.dated(chain.Stop)
+	window := times(now+20*second, now+40*second)
+	old.runLives(t, window, young).is(t, "intact; valid 7-12 7-12; stopped 7")
+
+	old.signedEnds = append(old.signedEnds, old.unopened(old.epochs[1]))
+	old.epochs = old.epochs[:1]
+	old.runLives(t, window, young).is(t, "open; valid 7-12; open-end 7")
+}
+
+// The life never saved anything, so only the thief's signed end shows the enrollment that the order for its host stops.
+func TestAThiefOfARevokedLifeThatSavedNothingDoesNotDamageLaterWindows(t *testing.T) {
+	s := host(t)
+	s.revoke(t, wholeHost)
+	servers := s.dated(chain.Stop).onThreeServers(at(1, 0))
+	for position := range servers.reached {
+		servers.reached[position] = oneServer
+	}
+	later := times(s.Now+100*hour, math.MaxInt64)
+	servers.ask(t, later, false).is(t, "open; valid; open-end 1").sameOffline(t, s.World.Cluster)
+	servers.ask(t, later, true).is(t, "open; valid; open-end 1")
 }

@@ -31,6 +31,7 @@ type lifeRecord struct {
 	// that stand unless the servers had that version before the window.
 	revokedSince uint32
 	heldBack     []Finding
+	ifRefused    *Finding // takes their place otherwise, unless it is nil
 }
 
 // joinOf says how a checkpoint follows the place, which it adjoins or not.

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -41,6 +42,21 @@ func (l *lifeFold) revokedWithTailBeforeWindow() (since uint32, isSo bool) {
 	since, isRevoked := l.params.Cluster.RevokedSince(l.params.Question.Host, l.number, l.record.enrollment)
 	endsBeforeWindow := l.params.timeWindow().HasSince && !l.edges.entered
 	return since, isRevoked && endsBeforeWindow && len(l.purges) == 0
+}
+
+// mayBeSignedAfterRevocation is revokedWithTailBeforeWindow for a tail that only some signed ends make damage.
+// If no checkpoint of the life was accepted, they show its enrollment. The one that the fewest orders stop counts.
+func (l *lifeFold) mayBeSignedAfterRevocation(savedEnds []signedEnd) (since uint32, mayBe bool) {
+	if len(savedEnds) == 0 || l.hasOtherWordOnTail() {
+		return 0, false
+	}
+	if l.record.enrollment == nil {
+		youngest := slices.MaxFunc(savedEnds, func(a, b signedEnd) int {
+			return cmp.Compare(a.checkpoint.Enrollment.TimesRevoked, b.checkpoint.Enrollment.TimesRevoked)
+		})
+		l.record.enrollment = &youngest.checkpoint.Enrollment
+	}
+	return l.revokedWithTailBeforeWindow()
 }
 
 // reportOpenTail adds the finding that a life has no sealed end, or holds it back if
@@ -132,6 +148,9 @@ func (o *outcome) settleRevoked(records []lifeRecord, known []uint32) (left []li
 	for _, record := range records {
 		if record.revokedSince != 0 && (obeyed.stops(&record) || slices.Contains(known, record.number)) {
 			o.revocations.Before = append(o.revocations.Before, record.number)
+			if record.ifRefused != nil {
+				o.findings.add(*record.ifRefused)
+			}
 			continue
 		}
 		for _, finding := range record.heldBack {
