@@ -1,12 +1,15 @@
-# The two verifiers disagree on a few forged bundles
+# The two verifiers disagreed on a few forged bundles
 
-Open.
+Fixed.
 
-**How it shows.** With `-bundles 1200`, `TestRandomBundles` fails on the seeds 832, 844 and 1163. On the first, the Python verifier says `intact` where the product says `purged`. On the others it accepts a bundle that the product refuses.
+**How it showed.** With `-bundles 1200`, `TestRandomBundles` failed on the seeds 832, 844 and 1163. On the first, the Python verifier said `intact` where the product said `purged`. On the others it accepted a bundle that the product refused.
 These bundles are made with every key at hand, the authority's included.
 
-**Cause.** It has not been traced. By reading, the forger signs cluster files that do not name all the files that their predecessors replace. The product forgets a file that is replaced, while the specification and the Python verifier keep it.
+**Cause.** The forger signs cluster files that do not name all the files that their predecessors replace. The product forgot a file once it was replaced, and with it all that the file had named.
+So it took the purges of a file that the authority had already replaced, and refused a statement whose file it had been given. The specification and the Python verifier keep every file.
 
-**What is left to try.** No fix has been built yet. If that is the cause, both verifiers should refuse such files alike.
+**Fix.** The fold keeps every file that it has taken, as the specification says.
 
-**Test.** `TestTheVerifiersAgreeOnFurtherRandomBundles`. Expected to fail.
+**Cost.** None. No rule and no format changed.
+
+**Test.** `TestTheVerifiersAgreeOnFurtherRandomBundles`, in `test/verifier`.

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
 
@@ -21,10 +20,8 @@ func TestTheVerifiersAgreeOnFurtherRandomBundles(t *testing.T) {
 			must(t, err)
 			bundles, err := filepath.Glob(filepath.Join(dir, "*.evidence"))
 			must(t, err)
-			knownbug.Expect(t, "the two verifiers disagree on a few forged bundles", func(t testing.TB) {
-				_, err := Compare(t.Context(), program, filepath.Join(dir, "cluster.json"), bundles...)
-				must(t, err)
-			})
+			_, err = Compare(t.Context(), program, filepath.Join(dir, "cluster.json"), bundles...)
+			must(t, err)
 		})
 	}
 }

@@ -26,11 +26,18 @@ var ErrUnknownFile = errors.New("a server's statement names a cluster file that 
 // Epochs are proven ahead of the fold, and so always under the file in the parameters.
 // See checkKeys for when that matters.
 func (f *Fold) ClusterFile(file *trust.Cluster) {
-	if f.files.Includes(file.Digest()) {
+	if f.knowsFile(file.Digest()) {
 		return
 	}
+	f.taken = append(f.taken, file)
 	f.files = f.files.With(file)
 	f.takePurges(file)
+}
+
+// knowsFile reports whether any file that the fold has taken includes one. Those that were replaced
+// since count too: nothing makes an authority name all that its earlier files have named.
+func (f *Fold) knowsFile(file trust.Digest) bool {
+	return slices.ContainsFunc(f.taken, func(taken *trust.Cluster) bool { return taken.Includes(file) })
 }
 
 // checkBranch makes the verdict incomplete if an honest server has a file that the fold's
