@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -30,5 +31,22 @@ func TestLiarsWhoAreALittleLateWithSignedEndsDelayARunByABoundedTime(t *testing.
 	o := hosts.rebuild(t, 1, group{3, liar}, group{7, after(time.Millisecond, honest)})
 	if o.incomplete > 0 || o.took > time.Minute {
 		t.Errorf("%d hosts are incomplete after %v", o.incomplete, o.took)
+	}
+}
+
+// Three honest servers are 240 ms away. Three near ones crash late in the run, so seven honest ones always answer.
+func TestDistantServersStillCountAfterThreeNearOnesCrash(t *testing.T) {
+	t.Parallel()
+	hosts := smallHosts()
+	near := after(time.Millisecond, honest)
+	crashes := func(c *call) error {
+		if slices.Index(hosts.names, c.stream.Enrollment.Host) >= len(hosts.names)-15 {
+			return down(c)
+		}
+		return near(c)
+	}
+	o := hosts.rebuild(t, 1, group{3, crashes}, group{3, after(240*time.Millisecond, honest)}, group{4, near})
+	if o.incomplete > 0 {
+		t.Errorf("%d hosts are incomplete", o.incomplete)
 	}
 }

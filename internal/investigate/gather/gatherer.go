@@ -21,6 +21,8 @@ type Gatherer struct {
 	standing *standing
 	entrance *entrance
 
+	endsStanding *standing // has only the waits for signed ends
+
 	learning [disperse.Servers]chan struct{} // each holds a token while its server is asked for its cluster file
 
 	// The run's first chunks each take a place in scouts. The others wait until one of those has ended.
@@ -44,6 +46,7 @@ func New(client Client, patience time.Duration) *Gatherer {
 		memory:   newMemory(),
 		standing: &standing{patience: patience},
 	}
+	g.endsStanding = &standing{patience: patience / endsPatienceRatio}
 	g.entrance = newEntrance(g.jobsInLine)
 	g.scouts = make(chan struct{}, firstChunks)
 	g.scouted, g.endScouting = context.WithCancel(context.Background())
@@ -60,7 +63,10 @@ func (g *Gatherer) Close() { g.fetcher.Close() }
 func (g *Gatherer) Checker() *chain.StatementChecker { return g.fetcher.Checker() }
 
 // Forgive has every server waited for again, however much time it has wasted so far.
-func (g *Gatherer) Forgive() { g.standing.forgive() }
+func (g *Gatherer) Forgive() {
+	g.standing.forgive()
+	g.endsStanding.forgive()
+}
 
 // GivenUpOn returns the servers that have cost the run so much time that it no longer waits for them.
 func (g *Gatherer) GivenUpOn() disperse.Set {

@@ -47,7 +47,7 @@ type standing struct {
 
 	mu      sync.Mutex
 	wasted  tally                           // on answers that failed, or were wrong
-	late    [disperse.Servers]time.Duration // lost in waiting for answers that only make up the seven, or for signed ends
+	late    [disperse.Servers]time.Duration // lost in waiting for answers that only make up the seven
 	fadedAt time.Time
 
 	// lost is what all servers together have cost in both ways, so that liars gain nothing by taking turns.
