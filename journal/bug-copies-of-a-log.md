@@ -1,11 +1,13 @@
-# Copies beside a log are sealed as new lines
+# Copies beside a log were sealed as new lines
 
-Open.
+Fixed.
 
-**How it shows.** A dated backup is read again, a copy over an earlier copy yields half a line that nobody wrote, and an unpacked old log makes a restart repeat the live one.
+**How it showed.** A dated backup was read again, a copy over an earlier copy yielded half a line that nobody wrote, and an unpacked old log made a restart repeat the live one.
 
-**Cause.** The follower guesses from names, sizes and times which files are successors.
+**Cause.** The follower guessed from names, sizes and times which files were successors, and kept reading a copy as if it had a writer.
 
-**What is left to try.** No fix has been built yet. A file that is seen under a rotated name while ours still has the log's name should never be one.
+**Fix.** A file that is seen under a rotated name while the log keeps its own is never a successor. It is read only as the copy of a log that has been truncated, which is sealed as a note, and is closed at its end.
 
-**Test.** `TestABackupBesideALogThatIsRotatedByDateIsNotReadAgain`, `TestACopyOverAnEarlierCopyMakesUpNoLine` and `TestUnpackingAnOldLogDoesNotMakeARestartReadTheLiveOneAgain`. Expected to fail.
+**Cost.** None. An old log that is unpacked with a new time while the emitter is down can still be read again, and then a finding is there.
+
+**Test.** `TestABackupBesideALogThatIsRotatedByDateIsNotReadAgain`, `TestACopyOverAnEarlierCopyMakesUpNoLine`, `TestUnpackingAnOldLogDoesNotMakeARestartReadTheLiveOneAgain` and `TestEachFollowedFileHasAPosition`.

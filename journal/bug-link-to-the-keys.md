@@ -1,11 +1,13 @@
-# A link in a log's folder puts the host's keys into its stream
+# A link in a log's folder put the host's keys into its stream
 
-Open.
+Fixed.
 
-**How it shows.** Whoever may write in that folder links the log's name to the identity's files, and the emitter seals them.
+**How it showed.** Whoever may write in that folder linked the log's name to the identity's files, and the emitter sealed them.
 
-**Cause.** The follower opens whatever a link leads to.
+**Cause.** The follower opened whatever a link led to.
 
-**What is left to try.** No fix has been built yet. It should refuse a file of the identity or the spool.
+**Fix.** The follower opens files in one place, which checks the open file and not its name. It refuses one whose path or inode is that of a file under the identity or the spool, and anything in `/proc`. The stream gets an `unreadable` note.
 
-**Test.** `TestALinkInALogsFolderCannotPutTheHostsKeysIntoItsStream`. Expected to fail.
+**Cost.** A log cannot be kept in either folder. A link can still lead to any other file that the emitter's user may read.
+
+**Test.** `TestALinkInALogsFolderCannotPutTheHostsKeysIntoItsStream` and `TestNoNameLeadsAFollowerToTheHostsOwnFiles`.

@@ -1,11 +1,13 @@
-# A followed log loses lines that are written while the emitter is down
+# A followed log lost lines that were written while the emitter was down
 
-Open.
+Fixed.
 
-**How it shows.** A log that is begun and destroyed meanwhile leaves only a `stopped` finding. Lines that are added to a rotated log are not read, and a `source` finding says so.
+**How it showed.** A log that was begun and destroyed meanwhile left only a `stopped` finding. Lines that were added to a rotated log were not read.
 
-**Cause.** A start takes the next file that it finds for the successor, and the spool has a position for one file only.
+**Cause.** A start took the next file that it found for the successor, and the spool had a position for one file only.
 
-**What is left to try.** No fix has been built yet. Seal a note whenever a start finds its file rotated, and keep a position for each open file. `TestRotationsThatCouldSkipALog` asserts the present rules.
+**Fix.** A start that finds its file rotated seals a `lost` note. Each rotated file [has a position](bug-followed-log-loses-lines.md), and is read on from there.
 
-**Test.** `TestALogThatIsBegunAndDestroyedWhileTheEmitterIsDownIsNoted` and `TestLinesThatAreAddedToARotatedLogWhileTheEmitterIsDownAreRead`. Expected to fail.
+**Cost.** An ordinary rotation while the emitter is down has a finding too, since nothing tells it from the other kind. `TestRotationsThatCouldSkipALog` and `TestFollowedFiles` asserted that it had none, and now assert that it has exactly one.
+
+**Test.** `TestALogThatIsBegunAndDestroyedWhileTheEmitterIsDownIsNoted` and `TestLinesThatAreAddedToARotatedLogWhileTheEmitterIsDownAreRead`.

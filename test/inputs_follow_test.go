@@ -67,14 +67,20 @@ func followRotations(r *emitRig, copyTruncate bool) {
 	r.untilSaved(4)
 	r.stop()
 	report := r.expect("a", "b", "c, and longer than what was there", "d", "e", "f, without a newline", "g")
-	var troubles, want []string
+	var troubles []string
 	for _, f := range r.sourceFindings(report) {
 		if f.First > 1 { // before that, the file did not exist yet
 			troubles = append(troubles, fmt.Sprint(f.Trouble, " at ", f.First))
 		}
 	}
+	// Nothing shows how often the log was begun anew while the emitter was down, nor
+	// whether a line came between a copy and its truncation.
+	want := []string{"lost at 4"}
 	if copyTruncate {
-		want = []string{"cut at 4"} // nothing shows how often it was emptied while the emitter was down
+		want = []string{"cut at 2", "cut at 4"}
+		if slices.Contains(troubles, "cut at 3") {
+			want[0] = "cut at 3" // b was read before the truncation
+		}
 	}
 	if !slices.Equal(troubles, want) {
 		r.Errorf("the source findings are %q, want %q", troubles, want)

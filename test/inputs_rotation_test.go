@@ -70,37 +70,38 @@ func whileDown(meddle func(*rotatedLog), lost string, troubles ...string) func(*
 	}
 }
 
-// R25. No rotation loses a line without a finding, and an ordinary one has no finding.
+// R25. No rotation loses a line without a finding, and a renaming that the emitter sees has no finding.
+// One that it does not see has one, since another file may have had the log's name in between.
 func TestRotationsThatCouldSkipALog(t *testing.T) {
 	runOnHosts(t, map[string]func(*emitRig){
 		"touched": whileDown(func(l *rotatedLog) {
 			l.writeAndRename()
 			l.writeAndRename()
 			must(l, os.Chtimes(l.path("app.log.2"), time.Now(), time.Now()))
-		}, ""),
+		}, "", "lost at 2"),
 		"written-late": whileDown(func(l *rotatedLog) {
 			l.writeAndRename()
 			l.writeAndRename()
 			l.writeTo("app.log.2")
-		}, ""),
+		}, "", "lost at 2"),
 		"backed-up": whileDown(func(l *rotatedLog) {
 			l.copy("app.log", "app.log.20270105")
 			l.writeAndRename()
-		}, ""),
+		}, "", "lost at 2"),
 		"old-one-unpacked": whileDown(func(l *rotatedLog) {
 			l.writeAndRename()
 			l.overwrite("app.log.5", "from long ago\n")
 			must(l, os.Chtimes(l.path("app.log.5"), fixedTime, fixedTime))
-		}, ""),
+		}, "", "lost at 2"),
 		"older-compressed": whileDown(func(l *rotatedLog) {
 			l.writeAndRename()
 			l.overwrite("app.log.2.gz", "compressed just now")
-		}, ""),
+		}, "", "lost at 2"),
 		"next-compressed": whileDown(func(l *rotatedLog) {
 			l.writeAndRename()
 			l.writeAndRename()
 			l.rename("app.log.1", "app.log.1.gz")
-		}, "line 3", "lost at 3"),
+		}, "line 3", "lost at 2"),
 		"next-date-compressed": whileDown(func(l *rotatedLog) {
 			l.rename("app.log", "app.log-20270104")
 			l.write()
@@ -198,7 +199,7 @@ func logIsMovedAwayBeforeItsFirstLine(r *emitRig) {
 	r.expectTroubles(r.expect("before", "late", "late", "late", "decoy"), "lost at 5")
 }
 
-// Only the newest file has a position, so what an earlier one got meanwhile cannot be found.
+// Each file has a position, so what an earlier one got meanwhile is read.
 func rotatedFileGrowsWhileDown(r *emitRig) {
 	l := &rotatedLog{emitRig: r}
 	l.write()
@@ -215,7 +216,7 @@ func rotatedFileGrowsWhileDown(r *emitRig) {
 		}
 		r.start("--follow", r.path("app.log"))
 		l.write()
-		r.untilSaved(1)
+		r.untilRebuilt(l.lines[len(l.lines)-1])
 		if run == 2 {
 			l.writeTo("app.log.1") // this one is read, and is no trouble for a later start
 		}
@@ -223,7 +224,7 @@ func rotatedFileGrowsWhileDown(r *emitRig) {
 	}
 	r.start("--follow", r.path("app.log"))
 	r.stop()
-	r.expectTroubles(r.expect(slices.Delete(l.lines, 5, 6)...), "lost at 6")
+	r.expectTroubles(r.expect(l.lines...))
 }
 
 // The rotated file is the one that was written to last, and must not be read again.
@@ -257,7 +258,7 @@ func logIsCopiedAndThenRenamed(r *emitRig) {
 	l.write()
 	r.untilRebuilt("line 3")
 	r.stop()
-	r.expectTroubles(r.expect(l.lines...))
+	r.expectTroubles(r.expect(l.lines...), "cut at 2") // a line may have come between the copy and the truncation
 }
 
 func logBecomesALink(r *emitRig) {

@@ -91,7 +91,7 @@ func TestAHoleInARotatedLogCannotPutOffTheStop(t *testing.T) {
 	must(r, os.Truncate(r.path("app.log.1"), 4<<40))
 	time.Sleep(2 * time.Second)
 	outcome := r.checkEndAfterSIGTERM()
-	knownbug.Expect(t, "a sparse rotated log keeps emit from stopping", func(t testing.TB) { must(t, outcome) })
+	must(t, outcome)
 }
 
 // The sender has written everything and closed before the stop. The outage is too short for a note.
@@ -150,7 +150,7 @@ func TestAKillLosesNoLateLineOfARotatedLogUnseen(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	r.stop()
 	outcome := r.checkEntryOrNote("later still", 5)
-	knownbug.Expect(t, "a kill loses the late lines of a rotated log", func(t testing.TB) { must(t, outcome) })
+	must(t, outcome)
 }
 
 // An intruder has put a decoy in a log's place and removed the true one, which its daemon still writes.
@@ -175,7 +175,7 @@ func TestARestartThatDropsARemovedLogSaysSo(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	r.stop()
 	outcome := r.checkEntryOrNote("the intruder logs in", 0)
-	knownbug.Expect(t, "a restart drops a removed log without a note", func(t testing.TB) { must(t, outcome) })
+	must(t, outcome)
 }
 
 // After a rotation the daemon has the new log open, and has not written yet. An intruder gives that
@@ -198,7 +198,7 @@ func TestALaterLogThatIsRemovedBehindADecoyIsNoted(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	r.stop()
 	outcome := r.checkEntryOrNote("the intruder logs in", 0)
-	knownbug.Expect(t, "a log that is removed behind a decoy is not noted", func(t testing.TB) { must(t, outcome) })
+	must(t, outcome)
 }
 
 // Whoever may write in a log's folder cannot read the emitter's, but can link to it.
@@ -220,13 +220,11 @@ func TestALinkInALogsFolderCannotPutTheHostsKeysIntoItsStream(t *testing.T) {
 	}
 	r.stop()
 	stream := labtest.Rebuild(r, r.c, r.host, "--format", "raw").Stdout
-	knownbug.Expect(t, "a link in a log's folder seals the host's keys into its stream", func(t testing.TB) {
-		for name, text := range secrets {
-			if bytes.Contains(stream, text) {
-				t.Errorf("the stream has all of %s", name)
-			}
+	for name, text := range secrets {
+		if bytes.Contains(stream, text) {
+			t.Errorf("the stream has all of %s", name)
 		}
-	})
+	}
 }
 
 // logrotate's dateext names rotated files by date, as people name their backups.
@@ -244,11 +242,9 @@ func TestABackupBesideALogThatIsRotatedByDateIsNotReadAgain(t *testing.T) {
 	r.untilRebuilt("\nd\n")
 	r.stop()
 	got, _ := r.rebuilt(0)
-	knownbug.Expect(t, "a dated backup is read as a new log", func(t testing.TB) {
-		if want := []string{"a", "b", "c", "d"}; !slices.Equal(got, want) {
-			t.Errorf("the stream is %q, want %q", got, want)
-		}
-	})
+	if want := []string{"a", "b", "c", "d"}; !slices.Equal(got, want) {
+		t.Errorf("the stream is %q, want %q", got, want)
+	}
 }
 
 // A script rotates with "cp app.log app.log.1", and empties the log a moment later. The second cp
@@ -273,11 +269,9 @@ func TestACopyOverAnEarlierCopyMakesUpNoLine(t *testing.T) {
 	r.stop()
 	got, report := r.rebuilt(0)
 	findings := r.sourceFindings(report)
-	knownbug.Expect(t, "a copy over an earlier copy makes up lines", func(t testing.TB) {
-		if len(findings) == 0 && !slices.Equal(got, want) {
-			t.Errorf("there is no source finding, and the stream is %q, want %q", got, want)
-		}
-	})
+	if !slices.Equal(got, want) {
+		t.Errorf("the stream is %q with the findings %+v, want %q", got, findings, want)
+	}
 }
 
 // gunzip makes a new file with an old time.
@@ -296,11 +290,9 @@ func TestUnpackingAnOldLogDoesNotMakeARestartReadTheLiveOneAgain(t *testing.T) {
 	r.stop()
 	got, report := r.rebuilt(0)
 	findings := r.sourceFindings(report)
-	knownbug.Expect(t, "an unpacked old log makes a restart read the live one again", func(t testing.TB) {
-		if want := []string{"a", "b", "c"}; !slices.Equal(got, want) || len(findings) > 0 {
-			t.Errorf("the stream is %q with the findings %+v, want %q and none", got, findings, want)
-		}
-	})
+	if want := []string{"a", "b", "c"}; !slices.Equal(got, want) || len(findings) > 0 {
+		t.Errorf("the stream is %q with the findings %+v, want %q and none", got, findings, want)
+	}
 }
 
 // The exit code is all that "emit <file && rm file" goes by.
@@ -370,7 +362,7 @@ func TestALogThatIsBegunAndDestroyedWhileTheEmitterIsDownIsNoted(t *testing.T) {
 	r.untilRebuilt("after")
 	r.stop()
 	outcome := r.checkEntryOrNote("the intruder logs in", 0)
-	knownbug.Expect(t, "a log that is begun and destroyed while the emitter is down is not noted", func(t testing.TB) { must(t, outcome) })
+	must(t, outcome)
 }
 
 func TestLinesThatAreAddedToARotatedLogWhileTheEmitterIsDownAreRead(t *testing.T) {
@@ -388,11 +380,9 @@ func TestLinesThatAreAddedToARotatedLogWhileTheEmitterIsDownAreRead(t *testing.T
 	l.untilRebuilt("line 5")
 	l.stop()
 	got, _ := l.rebuilt(0)
-	knownbug.Expect(t, "lines that are added to a rotated log while the emitter is down are not read", func(t testing.TB) {
-		if !slices.Contains(got, "line 4") {
-			t.Errorf("line 4 is in app.log.1, and the stream has %q", got)
-		}
-	})
+	if !slices.Contains(got, "line 4") {
+		t.Errorf("line 4 is in app.log.1, and the stream has %q", got)
+	}
 }
 
 // Any local user can take a port while the emitter is down.

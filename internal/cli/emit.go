@@ -91,6 +91,10 @@ func (o *emitOptions) openInputs(cmd *cobra.Command, log *slog.Logger) (*input.S
 		o.inputs.Stdin = cmd.InOrStdin()
 	}
 	o.inputs.Linger, o.inputs.Logger = o.emitter.Linger, log
+	o.inputs.Private = []string{o.identity}
+	if o.emitter.Spool != "" {
+		o.inputs.Private = append(o.inputs.Private, o.emitter.Spool)
+	}
 	return input.Open(o.inputs)
 }
 

@@ -1,284 +1,199 @@
 package input
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
 )
 
-const (
-	// followInterval is how often a file that has nothing new is looked at.
-	followInterval = 50 * time.Millisecond
-	// rotationQuiet is how long a rotated file may keep the next one waiting, if it
-	// does not stand still. Its writers do not all reopen it at the same moment.
-	rotationQuiet = time.Second
-)
+// A follower keeps these rules (R25):
+//
+//   - A file is opened as soon as it is seen with the log's name. From then on it has a
+//     position of its own, and is read whatever is done to its name, since a daemon writes
+//     to the file that it has open.
+//   - Files are read in the order in which they had the name.
+//   - Whenever the follower cannot know that it has seen all lines, it seals a note before
+//     it moves a position. So a crash in between repeats the note, and does not lose it.
+//
+// This file has its main loop. succession.go decides which files it opens, read.go reads
+// them, copies.go deals with truncation, left.go closes them, and resume.go is for a start.
 
-var (
-	errRewritten = errors.New("the file was truncated or rewritten")
-	errOvertaken = errors.New("the file is still being written to, but the next one cannot wait")
+const (
+	// followInterval is how often the log's name is looked at.
+	followInterval = 50 * time.Millisecond
+	// rotationQuiet is how long a file has to stand still to count as finished, and how
+	// long half a line in a rotated file may keep the next one waiting.
+	rotationQuiet = time.Second
+	// lastReadTime bounds the reading of rotated files at a stop.
+	lastReadTime = stallTime / 2
 )
 
 // A follower takes each line of a file as an entry, through rotations.
 type follower struct {
-	path   string
-	at     place     // just after the last line handed over; without an inode between two files
-	stored *position // of the last run, until it has been looked for
-
-	stop     context.Context
+	path     string
+	private  []string // folders whose files it never opens
+	maxFiles int
 	out      *sink
-	file     *os.File
-	gone     bool     // file has been removed or replaced, and that is reported
-	offset   int64    // of the next read
-	modified int64    // the file's time at the last read
-	lookAt   int64    // the offset from which to look for a later file again
-	next     *os.File // the one after file, once it is time to move on
-	lag      lag
-	succession
 
-	left       []*leftFile
-	leftReadAt time.Time
-	hasAdopted bool // the files that earlier runs have left
+	// files are in the order of their turns. The last is the head: the latest to have had the name.
+	files   []*logFile
+	vacated []string // slots that are still to be emptied
+	folder  folder
+
+	leftReadAt    time.Time
+	troubledSince time.Time
+	complaint     string
+}
+
+// A logFile is one that a follower has open.
+type logFile struct {
+	file *os.File // nil in a head that a start has not found
+	fileFacts
+	at    place
+	slot  string
+	saved position // what the slot has
+
+	isDue        bool      // it has yet to be read up to size in this round
+	size         int64     // at the start of its last round
+	searched     int64     // there is no newline from at.offset up to here
+	waitingSince time.Time // when its half line began to keep a later file waiting
+	isMissed     bool      // a note says that it is no longer in the folder
+	lag          lag
+	leftFile
 }
 
 // newFollower does not look at the file. Whoever can write in its folder could otherwise
 // keep the emitter from starting, with all its other inputs.
-func newFollower(path string) (adapter, string, error) {
+func (c *Config) newFollower(path string) (adapter, string, error) {
 	path, err := filepath.Abs(path)
-	return &follower{path: path}, path, err
+	maxFiles := max(minOpenFiles, min(maxOpenFiles, maxOpenFilesOfAll/len(c.Follow)))
+	return &follower{path: path, private: c.Private, maxFiles: maxFiles}, path, err
 }
 
 func (f *follower) source() string { return "file:" + f.path }
 
-func (f *follower) run(stop context.Context, out *sink) error {
-	f.stop, f.out = stop, out
-	if encoded := out.host.Position(f.source()); encoded != nil {
-		stored, err := decodePosition(encoded)
-		if err != nil {
-			return err
-		}
-		f.stored = &stored
+// head returns the latest file to have had the log's name, or nil if none ever had.
+func (f *follower) head() *logFile {
+	if len(f.files) == 0 {
+		return nil
 	}
-	defer f.keepExactPosition()
-	defer f.closeLeftFiles()
-	defer f.readLeftFilesOnceMore()
-	var troubledSince time.Time
-	for complained := ""; ; {
-		began := time.Now()
-		trouble := f.open()
+	return f.files[len(f.files)-1]
+}
+
+func (f *follower) run(stop context.Context, out *sink) error {
+	f.out = out
+	stored, err := f.storedPositions()
+	if err != nil {
+		return err
+	}
+	for {
+		trouble := f.resume(stop, stored)
 		if trouble == nil {
-			var failed error
-			if trouble, failed = f.follow(out); failed != nil && stop.Err() == nil {
-				return failed
-			}
+			break
 		}
-		f.readLeftFiles()
-		ranForLong := time.Since(began) >= rotationQuiet
 		running := pause(stop, followInterval)
-		if trouble == nil || trouble == errStopped || trouble == errRewritten {
-			troubledSince, complained = time.Time{}, ""
-		} else {
-			if troubledSince.IsZero() || ranForLong && trouble == errRotating {
-				troubledSince = time.Now()
-			}
-			// Files are missing, or change their names, for a moment in every rotation.
-			// An intruder can keep that up for ever.
-			lasts := time.Since(troubledSince) >= rotationQuiet
-			isWorthSaying := lasts || trouble != errRotating
-			if lasts || !running && isWorthSaying {
-				out.input.Report(emitter.SourceUnreadable, 0)
-			}
-			if isWorthSaying && trouble.Error() != complained {
-				complained = trouble.Error()
-				out.log.Warn("waiting until the file can be read", "error", trouble)
-			}
+		f.reportTrouble(trouble, running)
+		if !running {
+			return nil
 		}
+	}
+	defer f.finish()
+	for {
+		trouble, failed := f.step(stop)
+		if failed != nil {
+			return failed
+		}
+		running := stop.Err() == nil
+		f.reportTrouble(trouble, running)
 		if !running {
 			return nil
 		}
 	}
 }
 
-// keepExactPosition is for a clean stop. If the disk has no room for it, the
-// position of the last entry will do.
-func (f *follower) keepExactPosition() {
-	if f.stored != nil || f.at.Inode == 0 {
+// step looks for new files, and then reads for followInterval. So the name is watched
+// also while there is a backlog, or while the emitter has no room.
+func (f *follower) step(stop context.Context) (trouble, failed error) {
+	interval, cancel := context.WithTimeout(stop, followInterval)
+	defer cancel()
+	now := time.Now()
+	lookTrouble := f.look(now)
+	f.closeSpentFiles(now)
+	if !slices.ContainsFunc(f.files, func(l *logFile) bool { return l.isDue }) {
+		f.beginRound(now)
+	}
+	handedOver := f.linesRead()
+	readTrouble, failed := f.readRound(interval)
+	for _, l := range f.files {
+		l.lag.update(&f.out.signs, l.searched, l.size, time.Now())
+	}
+	if f.linesRead() == handedOver {
+		<-interval.Done()
+	}
+	return cmp.Or(readTrouble, lookTrouble), failed
+}
+
+func (f *follower) linesRead() (lines int64) {
+	for _, l := range f.files {
+		lines += l.at.lines
+	}
+	return lines
+}
+
+// reportTrouble takes what keeps the follower from reading at present, or nil.
+func (f *follower) reportTrouble(trouble error, running bool) {
+	if trouble == nil || trouble == errStopped {
+		f.troubledSince, f.complaint = time.Time{}, ""
 		return
 	}
-	if f.at.Offset > 0 && f.at.Offset == f.offset {
-		f.at.Modified = max(f.at.Modified, f.modified) // it may have been touched since its last line
+	if f.troubledSince.IsZero() {
+		f.troubledSince = time.Now()
 	}
-	f.out.host.SetPosition(f.source(), f.at.exact().encode())
+	// Files are missing, or change their names, for a moment in every rotation.
+	// An intruder can keep that up for ever.
+	lasts := time.Since(f.troubledSince) >= rotationQuiet
+	isWorthSaying := lasts || trouble != errRotating
+	if lasts || !running && isWorthSaying || errors.Is(trouble, errNotRegular) {
+		f.out.input.Report(emitter.SourceUnreadable, 0)
+	}
+	if isWorthSaying && trouble.Error() != f.complaint {
+		f.complaint = trouble.Error()
+		f.out.log.Warn("waiting until the file can be read", "error", trouble)
+	}
 }
 
-// open sets f.file to the version that has f.at. If that place is no longer to be
-// found, it seals a note of that and goes on with the next version.
-func (f *follower) open() error {
-	if f.stored != nil || f.at.Inode != 0 {
-		trouble, err := f.findPlace()
-		if err != nil {
-			return err
-		}
-		if trouble != 0 {
-			f.losePlace(trouble)
-		}
-	}
-	if f.at.Inode != 0 {
-		return nil
-	}
-	file, err := openNext(f.path, f.at.Modified, f.hasLeft)
-	if err != nil {
-		return err
-	}
-	f.begin(file)
-	return nil
-}
-
-func (f *follower) findPlace() (trouble emitter.Trouble, err error) {
-	all, err := versions(f.path)
-	if err != nil {
-		return 0, err
-	}
-	if f.stored != nil {
-		found, trouble, err := locate(all, *f.stored)
-		if err != nil {
-			return 0, err
-		}
-		if trouble != 0 {
-			found.fileFacts = f.stored.withoutFile()
-		}
-		// The copy has what the file had when it was copied. Nothing shows what was
-		// added after that, nor how often the file was emptied.
-		isInCopy := found.Inode != 0 && found.Inode != f.stored.Inode
-		if isInCopy {
-			f.out.warn("the file was copied and truncated while the emitter was down: lines that are in no copy are lost")
-			f.out.input.Report(emitter.SourceCut, 0)
-		}
-		f.at, f.stored = found, nil
-		if f.at.Inode == 0 {
-			return trouble, nil
-		}
-	}
-	f.file, f.at, trouble, err = reopen(all, f.at)
-	return trouble, err
-}
-
-// losePlace seals a note that lines may be missing (R25), and only then moves the
-// position. So a crash in between repeats the note, and does not lose it.
-func (f *follower) losePlace(trouble emitter.Trouble) {
-	f.out.warn("the file last read was truncated, compressed or removed: any lines added to it since are lost")
+// note seals that lines may be missing.
+func (f *follower) note(trouble emitter.Trouble, why string) {
+	f.out.warn(why)
 	f.out.input.Report(trouble, 0)
-	f.at = place{fileFacts: f.at.withoutFile()}
-	f.out.host.SetPosition(f.source(), f.at.coarse().encode()) // or else the next entry moves it
 }
 
-func (f *follower) begin(file *os.File) {
-	f.file = file
-	f.at = startOf(f.path, file, f.at.fileFacts)
-	f.gone = false
-	f.overtakenAt = time.Time{}
-	if f.at.isOf(f.heir) {
-		f.heir = version{}
-	}
-}
-
-// follow reads file after file, until there is trouble with one or the emitter has failed.
-func (f *follower) follow(out *sink) (trouble, failed error) {
-	if !f.hasAdopted {
-		f.hasAdopted = true
-		f.adoptLeftFiles()
-	}
-	for {
-		f.takeBack(f.at.Inode)
-		trouble, failed = f.handOver(out)
-		file, next := f.file, f.next
-		f.file, f.next = nil, nil
-		switch trouble {
-		case io.EOF:
-			f.leave(file, f.offset, time.Now())
-		case errOvertaken:
-			f.leave(file, f.at.Offset, time.Now()) // half a line waits there for its other half
-		default:
-			file.Close()
-			next.Close()
-			return trouble, failed
-		}
-		f.at.Modified = f.modified
-		f.begin(next)
-	}
-}
-
-// handOver reads one file from f.at on.
-func (f *follower) handOver(out *sink) (trouble, failed error) {
-	in := newScanner(f, 64<<10)
-	defer in.wipe()
-	defer f.lag.end(&out.signs)
-	f.offset, in.offset = f.at.Offset, f.at.Offset
-	f.lookAt = 0
-	source, lines := f.source(), f.at.Lines
-	for {
-		start := in.offset
-		line, err := in.line()
-		switch {
-		case err == errCut: // it is read again from f.at
-		case err == errTooLarge && in.err != nil && in.err != io.EOF:
-		case err == errTooLarge:
-			lines++
-			out.refuse(1, err)
-		case err != nil:
-			return err, nil
-		default:
-			lines++
-			at := f.at.after(start, line[:in.offset-start], lines, f.modified) // with its newline, if it has one
-			if err := out.putAt(f.stop, line, source, at.coarse().encode()); err != nil {
-				return nil, err
-			}
-			f.at = at
-			out.flushFor(line)
+// finish is for a stop. It first reads what was added to the left files since their last
+// round: one that is removed before the next start cannot be opened again.
+func (f *follower) finish() {
+	ctx, cancel := context.WithTimeout(f.out.abort, lastReadTime)
+	defer cancel()
+	for _, l := range f.files {
+		l.isDue = false
+		if l.isLeft {
+			f.makeDue(l, time.Now())
 		}
 	}
-}
-
-// Read waits for the file to grow. It returns io.EOF or errOvertaken only when f.next takes over.
-func (f *follower) Read(p []byte) (int, error) {
-	for f.stop.Err() == nil {
-		f.readLeftFiles()
-		n, err := f.file.ReadAt(p, f.offset)
-		if err != nil && err != io.EOF {
-			return 0, err
+	f.readRound(ctx)
+	for _, l := range slices.Clone(f.files) {
+		if l.isLeft && !l.removedAt.IsZero() {
+			f.giveUp(l) // the next start could not tell whether it still had a writer
 		}
-		info, err := f.file.Stat()
-		if err != nil {
-			return 0, err
-		}
-		// Checked after the read, since a file can be truncated and grow past
-		// the old offset at any moment before it.
-		if info.Size() < f.offset+int64(n) || !f.at.isIn(f.file) {
-			clear(p[:n])
-			return 0, errRewritten
-		}
-		f.modified = info.ModTime().UnixNano()
-		f.lag.update(&f.out.signs, f.offset+int64(n), info.Size(), time.Now())
-
-		// A writer can see to it that the end is never reached. So it is enough to
-		// have read what the file had at the last look.
-		if f.offset >= min(f.lookAt, info.Size()) {
-			f.lookAt = info.Size()
-			if err := f.moveOn(info, time.Now()); err != nil {
-				clear(p[:n])
-				return 0, err
-			}
-		}
-		if n > 0 {
-			f.offset += int64(n)
-			return n, nil
-		}
-		pause(f.stop, followInterval)
 	}
-	return 0, errStopped
+	f.savePositions(true) // if the disk has no room for them, those of the last entries will do
+	for _, l := range f.files {
+		l.file.Close()
+		l.lag.end(&f.out.signs)
+	}
 }

@@ -25,6 +25,7 @@ type Config struct {
 	OTLP       []string
 	HTTP       []string // JSON lines
 	Follow     []string // files
+	Private    []string // folders whose files are never followed: the identity and the spool
 	Journal    bool
 	JournalDir string // implies Journal
 	FlushOn    Rule
@@ -66,7 +67,7 @@ func Open(c Config) (*Set, error) {
 		s.add("relp", c.RELP, listenRELP),
 		s.add("otlp", c.OTLP, listenOTLP),
 		s.add("http", c.HTTP, listenLines),
-		s.add("follow", c.Follow, newFollower),
+		s.add("follow", c.Follow, c.newFollower),
 	)
 	if c.Journal || c.JournalDir != "" {
 		err = errors.Join(err, s.add("journal", []string{c.JournalDir}, newJournal))

@@ -1,12 +1,13 @@
 package input
 
 import (
-	"errors"
-	"io"
+	"io/fs"
 	"os"
 	"slices"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/shardwitness/shardwitness/emitter"
 )
@@ -14,21 +15,16 @@ import (
 // A daemon writes to the file that it has open, whatever that is called. An intruder
 // can rename a log as a rotation would, put a decoy in its place, and never tell the
 // daemon. So a follower keeps the files that it has left open, and reads what is still
-// added to them (R25). Such lines have no position: only the newest file has one.
+// added to them (R25).
 
-// A leftFile is an earlier version of a followed file.
+// A leftFile is what decides when a follower closes a file.
 type leftFile struct {
-	file      *os.File
-	inode     uint64
-	offset    int64     // just after the last line that was handed over
-	size      int64     // at the last look
-	activeAt  time.Time // when it was left or last grew; zero if an earlier run left it
+	activeAt  time.Time // when it was left or last grew; zero if it is from before the first start
 	removedAt time.Time // when it was first seen without a name; zero while it has one
-	grewLate  bool      // it has grown since it was left
+	grewLate  bool      // it has grown since it was left, and the operator has been told
 }
 
-// isSpent reports whether l should be closed, so that its blocks are freed. Rotated
-// files are removed all the time, and nothing says whether a writer still has one open.
+// isSpent reports whether l should be closed, so that its blocks are freed.
 func (l *leftFile) isSpent(now time.Time) bool {
 	if l.removedAt.IsZero() {
 		return false
@@ -36,172 +32,91 @@ func (l *leftFile) isSpent(now time.Time) bool {
 	return now.Sub(l.removedAt) > keepRemovedFor && now.Sub(l.activeAt) > keepRemovedFor
 }
 
-// mayHaveAWriter reports whether giving l up has to be sealed. An intruder could
-// otherwise push the true log out with a run of decoys.
-func (l *leftFile) mayHaveAWriter(now time.Time) bool {
-	return l.grewLate || now.Sub(l.activeAt) < keepRemovedFor
-}
-
-// leave keeps a file that has been read up to offset.
-func (f *follower) leave(file *os.File, offset int64, activeAt time.Time) {
-	left := &leftFile{file: file, inode: inodeOf(file), offset: offset, size: offset, activeAt: activeAt}
-	f.left = append(f.left, left)
-	if len(f.left) > maxLeftFiles {
-		quietest := slices.MinFunc(f.left, func(a, b *leftFile) int { return a.activeAt.Compare(b.activeAt) })
-		f.giveUp(quietest, time.Now())
-	}
-}
-
-// adoptLeftFiles keeps the files that earlier runs have left, from their present ends.
-//
-// Those were made before the file that is being read. Later ones are still to be read
-// from their starts, or are copies, which copytruncate may be writing just now.
-//
-// Nothing says where the last run stopped in them. So if one has been written to since,
-// lines are missing, and that is sealed.
-func (f *follower) adoptLeftFiles() {
-	readUntil := max(f.at.Modified, f.at.LeftModified) // zero at the first start
-	all, _ := listVersions(f.path)                     // in a folder that cannot be listed, no rotation is followed either
-	for _, v := range all {
-		isEarlier := v.born != 0 && v.born < f.at.Born
-		if v.current || !isEarlier {
-			continue
-		}
-		if readUntil != 0 && v.size > 0 && v.modified > readUntil {
-			f.out.warn("a rotated file was written to while the emitter was down: those lines are lost")
-			f.out.input.Report(emitter.SourceLost, 0)
-		}
-		file, err := v.open()
-		if err == nil {
-			f.leave(file, v.size, time.Time{})
-		}
-	}
-}
-
-// hasLeft reports whether v is one of the files that the follower has left.
-func (f *follower) hasLeft(v version) bool {
-	return slices.ContainsFunc(f.left, func(l *leftFile) bool { return l.inode == v.inode })
-}
-
-// takeBack closes the left file, if there is one, that is being followed again.
-func (f *follower) takeBack(inode uint64) {
-	i := slices.IndexFunc(f.left, func(l *leftFile) bool { return l.inode == inode })
-	if i >= 0 {
-		f.left[i].file.Close()
-		f.left = slices.Delete(f.left, i, i+1)
-	}
-}
-
-func (f *follower) giveUp(l *leftFile, now time.Time) {
-	if l.mayHaveAWriter(now) {
-		f.out.warn("a rotated file is no longer read, although its writer may still have it open")
-		f.out.input.Report(emitter.SourceLost, 0)
-	}
-	f.takeBack(l.inode)
-}
-
-func (f *follower) closeLeftFiles() {
-	for _, l := range f.left {
-		l.file.Close()
-	}
-}
-
-// readLeftFiles hands over what was added to the left files, if it is time to look.
-func (f *follower) readLeftFiles() {
-	now := time.Now()
-	if now.Sub(f.leftReadAt) < lookEvery {
+// leave is for a file that has had its turn, and that a later one has overtaken.
+func (f *follower) leave(l *logFile, now time.Time) {
+	if l.isCopy {
+		f.close(l)
 		return
 	}
-	f.leftReadAt = now
-	for _, l := range slices.Clone(f.left) {
-		err := f.readLeftFile(l, now)
-		if err != nil {
-			f.out.warn("cannot read what was added to a rotated file", "error", err)
-			f.out.input.Report(emitter.SourceUnreadable, 0)
-		}
-		if l.isSpent(now) {
-			f.giveUp(l, now)
-		}
+	if !l.isLeft {
+		l.isLeft, l.activeAt = true, now
 	}
+	// File times are coarse, so only a time that is well past shows a later write by changing.
+	l.isAtRest = l.at.offset == l.size && now.Sub(time.Unix(0, l.modified)) >= rotationQuiet && !l.hasGrown()
 }
 
-// readLeftFilesOnceMore is for a stop, since the next run begins at their ends.
-func (f *follower) readLeftFilesOnceMore() {
-	f.leftReadAt = time.Time{}
-	f.readLeftFiles()
-	hasHalfALine := func(l *leftFile) bool { return l.offset < l.size }
-	if slices.ContainsFunc(f.left, hasHalfALine) {
-		f.out.refuse(1, errCut)
-	}
-}
-
-func (f *follower) readLeftFile(l *leftFile, now time.Time) error {
-	info, err := l.file.Stat()
-	if err != nil {
-		return err
-	}
+// watchLeft takes what l is like at the start of a round.
+func (f *follower) watchLeft(l *logFile, info fs.FileInfo, now time.Time) {
 	hasName := info.Sys().(*syscall.Stat_t).Nlink > 0
 	if !hasName && l.removedAt.IsZero() {
 		l.removedAt = now
 	}
-	// No position is spooled until the lines below have been handed over.
-	f.at.LeftModified = max(f.at.LeftModified, info.ModTime().UnixNano())
-	if info.Size() == l.size {
-		return nil
-	}
-	if info.Size() < l.size {
-		f.out.input.Report(emitter.SourceCut, 0)
-		l.offset = 0
+	if !l.isLeft || info.Size() <= l.size {
+		return
 	}
 	if !l.grewLate {
 		f.out.log.Warn("a rotated file is still being written to, and is read as well: have its writer reopen it")
 	}
-	l.grewLate = true
-	l.activeAt = now
-	l.size = info.Size()
-
-	// The newest file is not read meanwhile.
-	f.out.signs.blocked.Add(1)
-	defer f.out.signs.blocked.Add(-1)
-	return f.handOverAddedLines(l)
+	l.grewLate, l.activeAt = true, now
 }
 
-// handOverAddedLines takes the whole lines between l's offset and its size.
-func (f *follower) handOverAddedLines(l *leftFile) error {
-	added := io.NewSectionReader(l.file, l.offset, l.size-l.offset)
-	in := newScanner(unfinished{added}, 64<<10)
-	defer in.wipe()
-	in.offset = l.offset
-	for {
-		line, err := in.line()
-		if in.err == errMayGrow {
-			return nil // what is left has no newline yet
+func (f *follower) closeSpentFiles(now time.Time) {
+	for _, l := range slices.Clone(f.files) {
+		if l.isLeft && !l.isDue && l.isSpent(now) {
+			f.giveUp(l)
 		}
-		if in.err != nil {
-			return in.err
-		}
-		if err == errTooLarge {
-			f.out.refuse(1, err)
-		} else if _, err := f.out.put(f.out.abort, line); err != nil {
-			return err
-		}
-		l.offset = in.offset
 	}
 }
 
-var errMayGrow = errors.New("the file may still grow")
-
-// An unfinished reader never says that its last line is whole. It gives an error only
-// when it has no bytes to give.
-type unfinished struct{ file io.Reader }
-
-func (u unfinished) Read(p []byte) (int, error) {
-	n, err := u.file.Read(p)
-	if n > 0 {
-		return n, nil
+// makeRoom reports whether another file may be opened. To that end it gives up the
+// quietest of those that have nothing to be read.
+func (f *follower) makeRoom() bool {
+	if len(f.files) < f.maxFiles {
+		return true
 	}
-	if err == io.EOF {
-		return 0, errMayGrow
+	hasLines := func(l *logFile) bool { return l == f.head() || l.searched < l.size || l.hasGrown() }
+	idle := slices.DeleteFunc(slices.Clone(f.files), hasLines)
+	if len(idle) == 0 {
+		return false
 	}
-	return 0, err
+	f.giveUp(slices.MinFunc(idle, func(a, b *logFile) int { return a.activeAt.Compare(b.activeAt) }))
+	return true
+}
+
+// giveUp closes a file, and seals a note unless it can have no more lines. An intruder could
+// otherwise remove the true log while its daemon is quiet, or push it out with a run of decoys.
+func (f *follower) giveUp(l *logFile) {
+	hasUnread := l.at.offset < l.size || l.hasGrown()
+	isGone := closeForGood(l.file)
+	if hasUnread || !isGone {
+		f.note(emitter.SourceLost, "a rotated file is no longer read, although a writer may still add to it")
+	}
+	f.close(l)
+}
+
+// closeForGood closes a file, and reports whether that was the end of it: it has no name,
+// and no other program has it open. Only then does the kernel say that it is deleted.
+func closeForGood(file *os.File) bool {
+	events, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
+	if err != nil {
+		file.Close()
+		return false
+	}
+	defer unix.Close(events)
+	_, err = unix.InotifyAddWatch(events, nameInProc(file), unix.IN_DELETE_SELF)
+	file.Close()
+	if err != nil {
+		return false
+	}
+	var event [4 * unix.SizeofInotifyEvent]byte
+	n, _ := unix.Read(events, event[:])
+	return n > 0
+}
+
+func (f *follower) close(l *logFile) {
+	l.file.Close()
+	l.lag.end(&f.out.signs)
+	l.isDue = false
+	f.files = slices.DeleteFunc(f.files, func(other *logFile) bool { return other == l })
+	f.vacated = append(f.vacated, l.slot)
 }

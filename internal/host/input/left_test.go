@@ -1,6 +1,8 @@
 package input
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 )
@@ -9,18 +11,48 @@ func TestWhenALeftFileIsGivenUp(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	lately, longAgo := now.Add(-time.Minute), now.Add(-time.Hour)
 	for name, c := range map[string]struct {
-		file           leftFile
-		spent, isAlarm bool
+		file  leftFile
+		spent bool
 	}{
-		"rotated long ago":             {leftFile{activeAt: longAgo}, false, false},
-		"rotated a moment ago":         {leftFile{activeAt: lately}, false, true},
-		"compressed a moment ago":      {leftFile{activeAt: longAgo, removedAt: lately}, false, false},
-		"compressed long ago":          {leftFile{activeAt: longAgo, removedAt: longAgo}, true, false},
-		"removed, and written to":      {leftFile{activeAt: lately, removedAt: longAgo, grewLate: true}, false, true},
-		"removed, with a quiet writer": {leftFile{activeAt: longAgo, removedAt: longAgo, grewLate: true}, true, true},
+		"rotated long ago":             {leftFile{activeAt: longAgo}, false},
+		"rotated a moment ago":         {leftFile{activeAt: lately}, false},
+		"compressed a moment ago":      {leftFile{activeAt: longAgo, removedAt: lately}, false},
+		"compressed long ago":          {leftFile{activeAt: longAgo, removedAt: longAgo}, true},
+		"removed, and written to":      {leftFile{activeAt: lately, removedAt: longAgo, grewLate: true}, false},
+		"removed, with a quiet writer": {leftFile{activeAt: longAgo, removedAt: longAgo, grewLate: true}, true},
 	} {
-		if c.file.isSpent(now) != c.spent || c.file.mayHaveAWriter(now) != c.isAlarm {
-			t.Errorf("%s: spent is %v, and it may have a writer: %v", name, c.file.isSpent(now), c.file.mayHaveAWriter(now))
+		if c.file.isSpent(now) != c.spent {
+			t.Errorf("%s: spent is %v", name, c.file.isSpent(now))
+		}
+	}
+}
+
+// Giving a file up is sealed as a note, unless closeForGood says that it can have no more lines.
+func TestOnlyAFileWithoutNameAndWriterIsGoneForGood(t *testing.T) {
+	for name, c := range map[string]struct{ isRemoved, hasWriter, isGone bool }{
+		"rotated":                      {false, false, false},
+		"rotated, with a quiet writer": {false, true, false},
+		"removed, with a quiet writer": {true, true, false},
+		"compressed":                   {true, false, true},
+	} {
+		path := filepath.Join(t.TempDir(), "app.log.1")
+		writer, err := os.Create(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer writer.Close()
+		file, err := os.Open(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !c.hasWriter {
+			writer.Close()
+		}
+		if c.isRemoved {
+			os.Remove(path)
+		}
+		if isGone := closeForGood(file); isGone != c.isGone {
+			t.Errorf("%s: gone is %v", name, isGone)
 		}
 	}
 }

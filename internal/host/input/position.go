@@ -1,22 +1,21 @@
 package input
 
 import (
-	"bytes"
+	"context"
 	"errors"
-	"io"
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 
-	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
-	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 )
 
 // sizeStep is how coarsely a position gives a file's size. It is four times the
 // padding of a batch, so it tells less of a line's length than the batch does.
 const sizeStep = 1 << 10
 
-// A position is what the spool keeps of a place.
+// A position is what the spool keeps of one open file.
 //
 // A thief gets the spool, perhaps long after the file is gone, and can run any
 // check that the emitter can. So a position has nothing that is computed from the
@@ -25,173 +24,190 @@ const sizeStep = 1 << 10
 // do anyway, and the offset is found again by counting them in the file.
 type position struct {
 	fileFacts
-	Lines   int64
-	Unended bool // the last of them had no newline
+	start, lines int64 // as in a place
+	unended      bool
 
-	// Size is the offset, rounded up to sizeStep. Only at a clean stop is it Exact:
-	// one length, of all that was read, by which a small file that was emptied and
-	// filled again while the emitter was away is told from one that grew.
-	Size  int64
-	Exact bool
+	// size is the offset, rounded up to sizeStep. It is exact at a clean stop: one
+	// length, of all that was read, by which a small file that was emptied and filled
+	// again while the emitter was away is told from one that grew. It is also exact
+	// after a last line without a newline, whose end no counting would find.
+	size  int64
+	exact bool
 }
 
-// coarse returns the position that is spooled with an entry.
-func (p place) coarse() position {
-	return position{fileFacts: p.fileFacts, Lines: p.Lines, Unended: p.Unended, Size: roundUp(p.Offset)}
-}
-
-// exact returns the position that is spooled at a clean stop.
-func (p place) exact() position {
-	stored := p.coarse()
-	stored.Size, stored.Exact = p.Offset, true
-	return stored
+// fileFacts are what a follower knows of a file, besides how far it has read.
+type fileFacts struct {
+	fileID         // without an inode in a head that a start has not found
+	modified int64 // the file's time at the last read
+	turn     int64 // files are read in this order
+	// horizon is a time up to which the rotated files have been dealt with: no older one
+	// is a successor or a copy that is still to be read. Only the head's counts.
+	horizon  int64
+	isCopy   bool // it was made before the head was truncated, so it has no writer
+	isLeft   bool // a later file has had its turn
+	isAtRest bool // it is left, was read to its end, and has stood still since modified
 }
 
 func roundUp(offset int64) int64 { return (offset + sizeStep - 1) / sizeStep * sizeStep }
 
-func (p position) encode() []byte {
-	b := codec.U64(make([]byte, 0, 64), p.Inode)
-	for _, n := range [...]int64{p.Born, p.Modified, p.NewestRotated, p.LeftModified, p.Lines, p.Size} {
-		b = codec.I64(b, n)
+// positionAt returns the position of l if it is read up to a place.
+func (l *logFile) positionAt(at place, exact bool) position {
+	p := position{fileFacts: l.fileFacts, start: at.start, lines: at.lines, unended: at.unended}
+	p.size, p.exact = at.offset, exact || at.unended
+	if !p.exact {
+		p.size = roundUp(at.offset)
 	}
-	return codec.Bool(codec.Bool(b, p.Unended), p.Exact)
+	return p
 }
+
+func (p *position) numbers() [7]*int64 {
+	return [...]*int64{&p.born, &p.modified, &p.turn, &p.horizon, &p.start, &p.lines, &p.size}
+}
+
+func (p *position) flags() [5]*bool {
+	return [...]*bool{&p.unended, &p.exact, &p.isCopy, &p.isLeft, &p.isAtRest}
+}
+
+func (p position) encode() []byte {
+	b := codec.U64(make([]byte, 0, 69), p.inode)
+	for _, n := range p.numbers() {
+		b = codec.I64(b, *n)
+	}
+	for _, flag := range p.flags() {
+		b = codec.Bool(b, *flag)
+	}
+	return b
+}
+
+var errBadPosition = errors.New("the position in the spool is not one of a followed file")
 
 func decodePosition(b []byte) (p position, err error) {
 	r := codec.NewReader(b)
-	p.Inode = r.U64()
-	for _, n := range [...]*int64{&p.Born, &p.Modified, &p.NewestRotated, &p.LeftModified, &p.Lines, &p.Size} {
+	p.inode = r.U64()
+	for _, n := range p.numbers() {
 		*n = r.I64()
 	}
-	p.Unended = r.Bool()
-	p.Exact = r.Bool()
-	if r.Done() != nil || p.Lines < 0 || p.Size < p.Lines {
-		return p, errors.New("the position in the spool is not one of a followed file")
+	for _, flag := range p.flags() {
+		*flag = r.Bool()
+	}
+	if r.Done() != nil || p.start < 0 || p.lines < 0 || p.size < p.start {
+		return p, errBadPosition
 	}
 	return p, nil
 }
 
-// find counts p's lines in f, and returns the place after them. It reports
-// whether that is where p says it should be.
-func (p position) find(f *os.File) (_ place, fits bool, _ error) {
-	offset, lines, err := countLines(f, p.Lines, p.Size)
+// solePositionSize tells a solePosition from a position.
+const solePositionSize = 58
+
+// A solePosition is what earlier versions of the program kept: the position of the newest
+// file, and nothing of the others but a time.
+type solePosition struct {
+	position
+	newestRotated int64 // when the newest rotated file was made, as that one was begun
+	leftModified  int64 // the latest time that an earlier file had when it was last read
+}
+
+func decodeSolePosition(b []byte) (p solePosition, err error) {
+	r := codec.NewReader(b)
+	p.inode = r.U64()
+	for _, n := range [...]*int64{&p.born, &p.modified, &p.newestRotated, &p.leftModified, &p.lines, &p.size} {
+		*n = r.I64()
+	}
+	p.unended = r.Bool()
+	p.exact = r.Bool()
+	if p.unended {
+		p.lines-- // that line was counted too
+	}
+	if r.Done() != nil || p.lines < 0 || p.size < p.lines {
+		return p, errBadPosition
+	}
+	return p, nil
+}
+
+// allows reports whether p may have been made at an offset.
+func (p position) allows(offset int64) bool {
+	return offset >= p.start && (offset == p.size || !p.exact && roundUp(offset) == p.size)
+}
+
+// find returns the place after p's lines in f, and whether that is where p says it should be.
+func (p position) find(ctx context.Context, f *os.File) (_ place, fits bool, _ error) {
+	info, err := f.Stat()
 	if err != nil {
 		return place{}, false, err
 	}
-	if p.Unended && lines == p.Lines-1 {
-		lines++
+	found := place{start: p.start, offset: info.Size(), lines: p.lines, unended: p.unended}
+
+	// A start would otherwise read all rotated files once more.
+	isUnchanged := p.isAtRest && info.ModTime().UnixNano() == p.modified && p.allows(info.Size())
+	if !isUnchanged {
+		wanted := p.lines
+		if p.unended {
+			wanted++ // there is no such newline, so the count goes on to the size
+		}
+		found.offset, found.lines, err = passLines(ctx, f, p.start, wanted, p.size)
+		isUnfinished := found.lines < wanted && found.offset < min(p.size, info.Size())
+		if isUnfinished && ctx.Err() != nil {
+			return place{}, false, errStopped
+		}
 	}
-	sizeFits := offset == p.Size || !p.Exact && roundUp(offset) == p.Size
-	if lines != p.Lines || !sizeFits {
-		return place{}, false, nil
+	if err != nil || found.lines != p.lines || !p.allows(found.offset) || found.offset > info.Size() {
+		return place{}, false, err
 	}
-	found := place{fileFacts: p.fileFacts, Offset: offset, Lines: lines, Unended: p.Unended}
-	size := min(offset, sampleSize)
-	found.Head, err = sampleOf(f, 0, size)
-	if err == nil {
-		found.Tail, err = sampleOf(f, offset-size, size)
-	}
+	found, err = found.sampledFrom(f)
 	return found, err == nil, err
 }
 
-// countLines reads f until it has passed the wanted number of newlines, or limit
-// bytes, or the file's end. It returns how far it got.
-func countLines(f *os.File, wanted, limit int64) (offset, lines int64, err error) {
-	buf := make([]byte, min(limit, 256<<10))
-	defer clear(buf)
-	for lines < wanted && offset < limit && err == nil {
-		var n int
-		n, err = f.ReadAt(buf[:min(int64(len(buf)), limit-offset)], offset)
-		seal.Erasing(func() { // a search leaves text in registers
-			for rest := buf[:n]; len(rest) > 0 && lines < wanted; {
-				line, _, ended := bytes.Cut(rest, newline)
-				length := len(line)
-				if ended {
-					length++
-					lines++
-				}
-				rest, offset = rest[length:], offset+int64(length)
-			}
-		})
+// Each open file has a slot, which is a source of its own in the spool. The first is the
+// follower's source, and the others add a NUL, which no path has, and their number.
+const slotSeparator = "\x00"
+
+// withoutSlots returns sources with all the slots of a follower as one.
+func withoutSlots(sources []string) []string {
+	var plain []string
+	for _, source := range sources {
+		name, _, _ := strings.Cut(source, slotSeparator)
+		plain = append(plain, name)
 	}
-	if err == io.EOF {
-		err = nil
-	}
-	return offset, lines, err
+	slices.Sort(plain)
+	return slices.Compact(plain)
 }
 
-// locate finds a position of an earlier run among the versions of a file. If it
-// is in none of them, it says what has become of the file instead.
-func locate(all []version, p position) (place, emitter.Trouble, error) {
-	if p.Inode == 0 {
-		return place{fileFacts: p.fileFacts}, 0, nil // the last run was between two files
+func (f *follower) freeSlot() string {
+	isTaken := map[string]bool{}
+	for _, l := range f.files {
+		isTaken[l.slot] = true
 	}
-	v, trouble, err := holderOf(all, p)
-	if trouble != 0 || err != nil {
-		return place{}, trouble, err
+	for _, slot := range f.vacated {
+		isTaken[slot] = true
 	}
-	f, err := v.open()
-	if err != nil {
-		return place{}, 0, err
+	slot := f.source()
+	for n := 1; isTaken[slot]; n++ {
+		slot = fmt.Sprint(f.source(), slotSeparator, n)
 	}
-	defer f.Close()
-	found, fits, err := p.find(f)
-	if err != nil {
-		return place{}, 0, err
-	}
-	// A log changes only by growing. This one has had its end cut off, or has been
-	// rewritten to the same length.
-	changedInPlace := v.current && v.size == found.Offset && found.Offset > 0 && v.modified != p.Modified
-	if !fits || changedInPlace {
-		return place{}, emitter.SourceCut, nil
-	}
-	found.Inode, found.Born = v.inode, v.born
-	return found, 0, nil
+	return slot
 }
 
-// holderOf returns the version that should have the lines which were being read:
-// the same file under whatever name, or the copy made before it was truncated.
-func holderOf(all []version, p position) (version, emitter.Trouble, error) {
-	same := slices.IndexFunc(all, p.isOf)
-	if same >= 0 && !all[same].current {
-		return all[same], 0, nil
-	}
-	if same < 0 {
-		return version{}, emitter.SourceLost, nil
-	}
-	for _, v := range all {
-		if v.current || v.made() <= p.NewestRotated {
+// savePositions spools those that have changed. No line is handed over until it has succeeded.
+//
+// A crash keeps them up to some point, so their order matters. The head's comes last,
+// since its horizon says that the files before it have positions. Slots are emptied
+// after that, so that there is always a head.
+func (f *follower) savePositions(exact bool) error {
+	for _, l := range f.files {
+		p := l.positionAt(l.at, exact)
+		if p == l.saved {
 			continue
 		}
-		// The file has kept its name, so a rotated one that is new is a copy of it.
-		untouched, err := beginsWith(all[same], v)
-		if err != nil || !untouched {
-			return v, 0, err
+		if err := f.out.host.SetPosition(l.slot, p.encode()); err != nil {
+			return err
 		}
+		l.saved = p
 	}
-	return all[same], 0, nil
-}
-
-// beginsWith reports whether a file still begins with a copy that was made of it,
-// going by both ends of the copy.
-func beginsWith(file, copied version) (bool, error) {
-	if file.size < copied.size {
-		return false, nil
-	}
-	var samples [2][2]sample
-	size := min(copied.size, sampleSize)
-	for i, v := range []version{file, copied} {
-		f, err := v.open()
-		if err != nil {
-			return false, err
+	for len(f.vacated) > 0 {
+		if err := f.out.host.SetPosition(f.vacated[0], nil); err != nil {
+			return err
 		}
-		defer f.Close()
-		for j, offset := range []int64{0, copied.size - size} {
-			samples[i][j], err = sampleOf(f, offset, size)
-			if err != nil {
-				return false, err
-			}
-		}
+		f.vacated = f.vacated[1:]
 	}
-	return samples[0] == samples[1], nil
+	return nil
 }

@@ -3,8 +3,6 @@ package input
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -16,91 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/shardwitness/shardwitness/emitter"
 )
-
-// sampleSize bounds the two samples by which a file is recognised.
-const sampleSize = 1 << 10
-
-// fileFacts say which file is being read, and tell nothing of its text.
-type fileFacts struct {
-	Inode    uint64
-	Born     int64 // zero if the file system does not say. Inodes are used again.
-	Modified int64 // the file's time at the last read. Older files have been read already.
-	// NewestRotated is when the newest rotated file was made, of those that there
-	// were when this one was begun. It is zero if this one had been rotated by then.
-	NewestRotated int64
-	// LeftModified is the latest time that an earlier file had when it was last read.
-	LeftModified int64
-}
-
-func (facts fileFacts) isOf(v version) bool { return v.inode == facts.Inode && v.born == facts.Born }
-
-// withoutFile returns the facts that still hold between two files.
-func (facts fileFacts) withoutFile() fileFacts {
-	return fileFacts{Modified: facts.Modified, LeftModified: facts.LeftModified}
-}
-
-// A place is where a followed file has been read to. It has checksums of the bytes
-// at the file's start and before Offset, by which a truncation is noticed whatever
-// follows it. They stay in memory, and only while those bytes are in a file: what
-// goes on the disk is a position.
-type place struct {
-	fileFacts
-	Offset     int64
-	Lines      int64 // before Offset
-	Unended    bool  // the last of them had no newline
-	Head, Tail sample
-}
-
-type sample struct{ Size, Sum uint32 }
-
-func sampleOf(f *os.File, offset, size int64) (sample, error) {
-	var buf [sampleSize]byte
-	defer clear(buf[:])
-	_, err := f.ReadAt(buf[:size], offset)
-	return sample{uint32(size), crc32.ChecksumIEEE(buf[:size])}, err
-}
-
-// startOf returns the place at which a version of path begins, given how far the
-// earlier ones have been read.
-func startOf(path string, f *os.File, read fileFacts) place {
-	facts := read.withoutFile()
-	facts.Inode = inodeOf(f)
-	facts.Born = bornAt(int(f.Fd()), "")
-	all, _ := listVersions(path) // in a folder that cannot be listed, no copy is found either
-	isCurrent := slices.ContainsFunc(all, func(v version) bool { return v.current && facts.isOf(v) })
-	for _, v := range all {
-		if isCurrent && !v.current {
-			facts.NewestRotated = max(facts.NewestRotated, v.made())
-		}
-	}
-	return place{fileFacts: facts}
-}
-
-// after returns the place that follows a line that begins at start, and is the
-// file's number-th.
-func (p place) after(start int64, line []byte, number, modified int64) place {
-	if start == int64(p.Head.Size) {
-		head := line[:min(len(line), sampleSize-int(start))]
-		p.Head = sample{p.Head.Size + uint32(len(head)), crc32.Update(p.Head.Sum, crc32.IEEETable, head)}
-	}
-	tail := line[max(0, len(line)-sampleSize):]
-	p.Tail = sample{uint32(len(tail)), crc32.ChecksumIEEE(tail)}
-	p.Offset, p.Modified = start+int64(len(line)), modified
-	p.Lines, p.Unended = number, line[len(line)-1] != '\n'
-	return p
-}
-
-// isIn reports whether f has the bytes that led up to p.
-func (p place) isIn(f *os.File) bool {
-	has := func(want sample, offset int64) bool {
-		got, err := sampleOf(f, offset, int64(want.Size))
-		return err == nil && got == want
-	}
-	return has(p.Head, 0) && has(p.Tail, p.Offset-int64(p.Tail.Size))
-}
 
 // bornAt returns when a file was made, or zero. An empty path is for dirfd itself.
 func bornAt(dirfd int, path string) int64 {
@@ -114,26 +28,23 @@ func bornAt(dirfd int, path string) int64 {
 
 func inode(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
 
-func inodeOf(f *os.File) uint64 {
-	info, err := f.Stat()
-	if err != nil {
-		return 0 // the samples still tell
-	}
-	return inode(info)
+// A fileID says which file is meant, whatever its name, and tells nothing of its text.
+type fileID struct {
+	inode uint64
+	born  int64 // zero if the file system does not say. Inodes are used again.
 }
 
-// A version is the followed file, or one that it was rotated into.
+// A version is a file that has the log's name, or a name that a rotation gives.
 type version struct {
+	fileID
 	path     string
-	inode    uint64
-	born     int64
 	modified int64
 	size     int64
 	current  bool
 	label    label // unless it is current
 }
 
-func (v version) is(other version) bool { return v.inode == other.inode && v.born == other.born }
+func (v version) is(other version) bool { return v.fileID == other.fileID }
 
 // made returns when v was made, as nearly as the file system says.
 func (v version) made() int64 { return cmp.Or(v.born, v.modified) }
@@ -181,7 +92,7 @@ func versions(path string) ([]version, error) {
 		return nil, err
 	}
 	second, err := listVersions(path)
-	if err == nil && !slices.EqualFunc(first, second, func(a, b version) bool { return a.path == b.path && a.inode == b.inode }) {
+	if err == nil && !slices.EqualFunc(first, second, func(a, b version) bool { return a.path == b.path && a.is(b) }) {
 		err = errRotating
 	}
 	return second, err
@@ -190,20 +101,25 @@ func versions(path string) ([]version, error) {
 func listVersions(path string) ([]version, error) {
 	dir, base := filepath.Split(path)
 	names, err := os.ReadDir(dir)
-	var rotated, current []version
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) {
+		err = nil // the log's own name may still be of use, and if not, that is reported
+	}
+	var suffixes []string
 	for _, name := range names {
-		suffix, ok := strings.CutPrefix(name.Name(), base)
-		if !ok || suffix != "" && !rotatedSuffix.MatchString(suffix) {
-			continue
+		suffix, isOfLog := strings.CutPrefix(name.Name(), base)
+		if isOfLog && rotatedSuffix.MatchString(suffix) {
+			suffixes = append(suffixes, suffix)
 		}
+	}
+	var rotated, current []version
+	for _, suffix := range append(suffixes, "") {
 		info, err := os.Stat(path + suffix)
 		if err != nil || !info.Mode().IsRegular() {
 			continue
 		}
 		v := version{
+			fileID:   fileID{inode(info), bornAt(unix.AT_FDCWD, path+suffix)},
 			path:     path + suffix,
-			inode:    inode(info),
-			born:     bornAt(unix.AT_FDCWD, path+suffix),
 			modified: info.ModTime().UnixNano(),
 			size:     info.Size(),
 			current:  suffix == "",
@@ -226,91 +142,43 @@ func listVersions(path string) ([]version, error) {
 	slices.SortStableFunc(rotated, func(a, b version) int {
 		return cmp.Or(cmp.Compare(a.begun(), b.begun()), cmp.Compare(count(b), count(a)))
 	})
+	// A second name of the log itself is no rotated file.
+	if len(current) > 0 {
+		rotated = slices.DeleteFunc(rotated, current[0].is)
+	}
 	return append(rotated, current...), err
 }
 
-func (v version) open() (*os.File, error) {
-	f, err := openRegular(v.path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && inodeOf(f) != v.inode {
-		f.Close()
-		return nil, errRotating
+// versionOf returns the version that is a given file, if one is.
+func versionOf(all []version, id fileID) (_ version, isListed bool) {
+	i := slices.IndexFunc(all, func(v version) bool { return v.fileID == id })
+	if i < 0 {
+		return version{}, false
 	}
-	return f, err
+	return all[i], true
 }
 
-// openRegular opens nothing but a regular file. /dev/null would pass for a log with
-// nothing in it, and a plain open of a named pipe would never return.
-func openRegular(path string) (*os.File, error) {
-	f, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return nil, err
-	}
-	info, err := f.Stat()
-	if err == nil && !info.Mode().IsRegular() {
-		err = fmt.Errorf("%s is not a regular file", path)
-	}
-	if err != nil {
-		f.Close()
-		return nil, err
-	}
-	return f, nil
-}
+// compressedSuffix fits app.log.1.gz and app.log-20270131.zst.
+var compressedSuffix = regexp.MustCompile(`^([._-][0-9][0-9._-]*)\.[A-Za-z][A-Za-z0-9]*$`)
 
-// oldestAfter returns the first version that has anything and was written after a time.
-func oldestAfter(all []version, modified int64) (version, bool) {
-	for _, v := range all {
-		if v.size > 0 && (v.current || v.modified > modified) {
-			return v, true
+// isCompressedBetween reports whether a version between two others is left only in
+// compressed form. Both its name and its time have to say so: some tools count their
+// files upwards, and some date a compressed file by when it was compressed.
+func isCompressedBetween(path string, own, next version) bool {
+	dir, base := filepath.Split(path)
+	names, _ := os.ReadDir(dir) // it was listed a moment ago
+	for _, name := range names {
+		suffix, isOfLog := strings.CutPrefix(name.Name(), base)
+		match := compressedSuffix.FindStringSubmatch(suffix)
+		if !isOfLog || match == nil {
+			continue
+		}
+		label := labelOf(match[1])
+		isBetween := label.isAfter(own.label) && (next.current || next.label.isAfter(label))
+		info, err := name.Info()
+		if isBetween && err == nil && info.ModTime().UnixNano() > own.begun() {
+			return true
 		}
 	}
-	return version{}, false
-}
-
-// copySlack is how much older than the last read a copy may be: the file goes on
-// growing, and being read, between its copying and its truncation.
-const copySlack = int64(time.Minute)
-
-// reopen opens the version that has p: the same file under whatever name, or else
-// the copy made before it was truncated. Failing both, it says what has become of
-// the file instead.
-func reopen(all []version, p place) (*os.File, place, emitter.Trouble, error) {
-	for _, same := range []bool{true, false} {
-		for _, v := range slices.Backward(all) {
-			mayBeCopy := p.Offset > 0 && v.modified >= p.Modified-copySlack
-			if same != p.isOf(v) || !same && !mayBeCopy {
-				continue
-			}
-			f, err := v.open()
-			if err != nil {
-				return nil, p, 0, err
-			}
-			if p.isIn(f) {
-				p.Inode, p.Born = v.inode, v.born
-				return f, p, 0, nil
-			}
-			f.Close()
-		}
-	}
-	if slices.ContainsFunc(all, p.isOf) {
-		return nil, p, emitter.SourceCut, nil
-	}
-	return nil, p, emitter.SourceLost, nil
-}
-
-// openNext opens the oldest version of path that was written after a time, or the
-// current one if there is no such time, or no such version. It passes over the rotated
-// files that have been left, whose later lines are read anyway.
-func openNext(path string, modified int64, hasLeft func(version) bool) (*os.File, error) {
-	if modified == 0 {
-		return openRegular(path)
-	}
-	all, err := versions(path)
-	if err != nil {
-		return nil, err
-	}
-	all = slices.DeleteFunc(all, func(v version) bool { return !v.current && hasLeft(v) })
-	if v, ok := oldestAfter(all, modified); ok {
-		return v.open()
-	}
-	return openRegular(path)
+	return false
 }

@@ -184,7 +184,7 @@ func FuzzSmallDecoders(f *testing.F) {
 	f.Add([]byte("__CURSOR=s=1\nPRIORITY\n\x20\x4e\x00\x00\x00\x00\x00\x00" + strings.Repeat("\x00", 20_000) + "\n\n"))
 	f.Add([]byte("<191>"))
 	f.Add([]byte("AAEC\n"))
-	f.Add(place{}.after(0, []byte("line\n"), 1, 1).coarse().encode())
+	f.Add(new(logFile).positionAt(place{}.after([]byte("line\n")), false).encode())
 	rule, _ := ParseRule([]string{"*.err"})
 	fuzz.Run(f, func(t *testing.T, b []byte) {
 		record, _ := newScanner(bytes.NewReader(b), 16).journalRecord()

@@ -1,184 +1,237 @@
 package input
 
 import (
-	"io"
-	"io/fs"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
 )
 
-// This file decides when a follower moves on, and to which file. It keeps three rules (R25):
-//
-//   - Versions are read in the order in which they were begun. Writing to one, or
-//     touching it, does not change its place.
-//   - Nothing that is done to one version keeps the next waiting for over rotationQuiet.
-//   - A later version that is known of, and cannot be read, is sealed as a note.
+// This file decides which files a follower opens (R25). A file is one of the log's if it is
+// seen with the log's name, or if it may have had that name between two looks. So a file
+// that is seen under a rotated name while the head still has the log's name is never one.
 
-// A succession is what a follower knows of the files that come after its own.
-type succession struct {
-	heir        version   // the latest to have had the log's name; without an inode if that is our own
-	overtakenAt time.Time // when a later file was first seen to have bytes
-	isWaiting   bool      // one has, and that counts in the input's signs
+var (
+	errNotRegular = errors.New("not a regular file")
+	errNoRoom     = errors.New("too many rotated files are waiting to be read")
+)
+
+// A folder is what a follower knows of the one that its log is in.
+type folder struct {
+	versions []version // at the last listing
+	listedAt time.Time
+	modified time.Time       // the folder's own time, just before that
+	known    map[fileID]bool // rotated files that are not waiting to be opened
 }
 
-// moveOn sets f.next if it is time to leave the file described by info. It then
-// returns io.EOF if that file is finished, or errOvertaken if it is still being written to.
-func (f *follower) moveOn(info fs.FileInfo, now time.Time) error {
-	own, later, err := f.laterVersions(info)
-	if err != nil {
-		return err
+// look opens the files that have had the log's name since the last look.
+func (f *follower) look(now time.Time) error {
+	dir, err := os.Stat(filepath.Dir(f.path))
+	var modified time.Time
+	if err == nil {
+		modified = dir.ModTime()
 	}
-	f.watchHeir(later)
-
-	// Until a later file has bytes, the writer may not have changed over.
-	isOvertaken := slices.ContainsFunc(later, func(v version) bool { return v.size > 0 })
-	f.setWaiting(isOvertaken)
-	if !isOvertaken {
-		f.overtakenAt = time.Time{}
+	// A folder's time is coarse, and says nothing of where a link leads.
+	isAsListed := modified.Equal(f.folder.modified) && now.Sub(f.folder.listedAt) < lookEvery
+	if isAsListed && f.headHasName() {
 		return nil
-	}
-	if f.overtakenAt.IsZero() {
-		f.overtakenAt = now
-	}
-	isFinished := info.Size() == f.offset && now.Sub(info.ModTime()) >= rotationQuiet
-	if !isFinished && now.Sub(f.overtakenAt) < rotationQuiet {
-		return nil
-	}
-
-	// An empty version gets its turn too, since a daemon may have it open.
-	f.next, err = later[0].open()
-	if err != nil {
-		return err
-	}
-	if isCompressedBetween(f.path, own, later[0]) {
-		f.out.warn("a rotated file was compressed before it was read: use delaycompress")
-		f.out.input.Report(emitter.SourceLost, 0)
-	}
-	if isFinished {
-		return io.EOF
-	}
-	return errOvertaken
-}
-
-// setWaiting marks the input as held back while a later file waits. Each file can hold
-// up the next for only a moment, but an intruder can put any number of them in a row.
-func (f *follower) setWaiting(isWaiting bool) {
-	if isWaiting == f.isWaiting {
-		return
-	}
-	f.isWaiting = isWaiting
-	if isWaiting {
-		f.out.signs.blocked.Add(1)
-	} else {
-		f.out.signs.blocked.Add(-1)
-	}
-}
-
-// watchHeir seals a note if a file has had the log's name, and is gone before its turn.
-// A daemon that opened it meanwhile now writes where nobody reads.
-func (f *follower) watchHeir(later []version) {
-	if f.heir.inode != 0 && !slices.ContainsFunc(later, f.heir.is) {
-		f.out.warn("a file had the log's name, and was removed or moved away before it was read")
-		f.out.input.Report(emitter.SourceLost, 0)
-		f.heir = version{}
-	}
-	if len(later) > 0 && later[len(later)-1].current {
-		f.heir = later[len(later)-1]
-	}
-}
-
-// laterVersions returns the version described by info, and those that are still to be read
-// after it. One that was removed or replaced is read on for as long as it is written to,
-// but the stream has to say what happened.
-func (f *follower) laterVersions(info fs.FileInfo) (own version, later []version, err error) {
-	named, err := os.Stat(f.path)
-	if err == nil && os.SameFile(named, info) {
-		return version{}, nil, nil
 	}
 	all, err := versions(f.path)
 	if err != nil {
-		return version{}, nil, err
+		return err
 	}
-	i := slices.IndexFunc(all, func(v version) bool { return v.inode == inode(info) })
-	isGone := i < 0
-	if isGone && !f.gone {
-		f.gone = true
-		f.out.log.Warn("the file was removed or replaced, and not rotated")
-		f.out.input.Report(emitter.SourceLost, 0)
-	}
-	if isNameUnusable(f.path, isGone) {
-		f.out.warn("the log's name is not that of a regular file")
-		f.out.input.Report(emitter.SourceUnreadable, 0)
-	}
-	if !isGone {
-		own = all[i]
-	}
+	f.folder.versions, f.folder.listedAt, f.folder.modified = all, now, modified
 
-	for _, v := range all[i+1:] {
-		wasThereBefore := v.made() <= f.at.NewestRotated
-		if isGone {
-			wasThereBefore = v.modified <= info.ModTime().UnixNano()
-		}
-		isOld := wasThereBefore || f.hasLeft(v) || !isGone && isBackupOf(own, v)
-		if v.current || !isOld {
-			later = append(later, v)
-		}
+	err = f.openSuccessors(all, now)
+	f.noteMissingFiles(all)
+	if err != nil {
+		return err
 	}
-	return own, later, nil
+	f.folder.known = map[fileID]bool{}
+	for _, v := range all {
+		f.folder.known[v.fileID] = true
+	}
+	if len(all) > 0 && all[len(all)-1].current {
+		f.passStrangers(all, now)
+		return nil
+	}
+	return f.whyNameIsUnusable(all)
 }
 
-// isNameUnusable reports whether what is logged under a name would go unread, as it
-// does through a link to /dev/null. After a rotation the name may be free for a long
-// time: many daemons make the new file only when they have a line for it.
-func isNameUnusable(path string, wasRemoved bool) bool {
-	if _, err := os.Lstat(path); os.IsNotExist(err) {
-		return wasRemoved
-	}
-	info, err := os.Stat(path)
-	return err != nil || !info.Mode().IsRegular()
+func (f *follower) headHasName() bool {
+	head := f.head()
+	named, err := os.Stat(f.path)
+	return err == nil && head != nil && head.file != nil && inode(named) == head.inode
 }
 
-// isBackupOf reports whether someone has made v as a copy of own. Its text alone does not
-// show that, since a log may begin just as the one before it did. It must also be named
-// in another manner than the rotated file is.
-func isBackupOf(own, v version) bool {
-	if v.current || v.label.isCount() == own.label.isCount() {
-		return false
+// fileOf returns the open file that is v, or nil.
+func (f *follower) fileOf(v version) *logFile {
+	i := slices.IndexFunc(f.files, func(l *logFile) bool { return l.file != nil && l.fileID == v.fileID })
+	if i < 0 {
+		return nil
 	}
-	isCopy, err := beginsWith(own, v)
-	return err == nil && isCopy && v.size > 0
+	return f.files[i]
 }
 
-// compressedSuffix fits app.log.1.gz and app.log-20270131.zst.
-var compressedSuffix = regexp.MustCompile(`^([._-][0-9][0-9._-]*)\.[A-Za-z][A-Za-z0-9]*$`)
-
-// isCompressedBetween reports whether a version between two others is left only in
-// compressed form. Both its name and its time have to say so: some tools count their
-// files upwards, and some date a compressed file by when it was compressed.
-func isCompressedBetween(path string, own, next version) bool {
-	if own.inode == 0 {
-		return false // that it is gone has been sealed already
+// openSuccessors opens the versions that come after the head, oldest first.
+func (f *follower) openSuccessors(all []version, now time.Time) error {
+	var named version
+	if len(all) > 0 && all[len(all)-1].current {
+		named = all[len(all)-1]
 	}
-	dir, base := filepath.Split(path)
-	names, _ := os.ReadDir(dir) // it was listed a moment ago
-	for _, name := range names {
-		suffix, isOfLog := strings.CutPrefix(name.Name(), base)
-		match := compressedSuffix.FindStringSubmatch(suffix)
-		if !isOfLog || match == nil {
+	head := f.head()
+	if head != nil && f.fileOf(named) == head {
+		return nil
+	}
+	for _, v := range all {
+		// A file that was unpacked or restored is new, but its text is older than the head.
+		isOld := f.folder.known[v.fileID] || f.fileOf(v) != nil || head != nil && v.modified < head.born
+		if isOld && !v.current {
 			continue
 		}
-		label := labelOf(match[1])
-		isBetween := label.isAfter(own.label) && (next.current || next.label.isAfter(label))
-		info, err := name.Info()
-		if isBetween && err == nil && info.ModTime().UnixNano() > own.begun() {
+		err := f.openSuccessor(v, all, now)
+		if err != nil && (v.current || err == errRotating || err == errNoRoom) {
+			return err
+		}
+		if err != nil {
+			f.note(emitter.SourceLost, fmt.Sprint("a rotated file cannot be read: ", err))
+		}
+		f.folder.known[v.fileID] = true
+	}
+	return nil
+}
+
+// openSuccessor makes v the head.
+func (f *follower) openSuccessor(v version, all []version, now time.Time) error {
+	before := f.head()
+	next := f.fileOf(v) // it may have been given the name back
+	if next == nil {
+		if !f.makeRoom() {
+			return errNoRoom
+		}
+		file, err := f.open(v)
+		if err != nil {
+			return err
+		}
+		next = &logFile{file: file, fileFacts: fileFacts{fileID: v.fileID, modified: v.modified}}
+		if !v.current && f.mayBeBackup(next, v, all) {
+			file.Close()
+			f.note(emitter.SourceLost, "a rotated file has nothing but what another begins with, and is passed over as a backup")
+			return nil
+		}
+		f.add(next)
+	}
+	f.moveToEnd(next)
+	next.isLeft, next.isAtRest, next.isCopy, next.isMissed = false, false, false, false
+	next.waitingSince = time.Time{}
+	next.horizon = max(next.horizon, v.born-1)
+	if v.current {
+		next.horizon = max(next.horizon, horizonOf(all, now))
+	}
+	if before == nil {
+		return nil
+	}
+	next.horizon = max(next.horizon, before.horizon)
+	own, isListed := versionOf(all, before.fileID)
+	if isListed && isCompressedBetween(f.path, own, v) {
+		f.note(emitter.SourceLost, "a rotated file was compressed before it was read: use delaycompress")
+	}
+	if before.file == nil {
+		f.close(before)
+	}
+	return nil
+}
+
+// horizonOf returns a time by which all the rotated files had been begun, and last written to.
+func horizonOf(all []version, now time.Time) (horizon int64) {
+	for _, v := range all {
+		for _, at := range [...]int64{v.begun(), v.modified} {
+			if !v.current && at <= now.UnixNano() {
+				horizon = max(horizon, at)
+			}
+		}
+	}
+	return horizon
+}
+
+// mayBeBackup reports whether the head, or the file with the log's name, begins with all of a
+// rotated file that was never seen with that name. A log may also begin just as the one before
+// it did, so one that is counted like the rotated head is not taken for a backup of that.
+func (f *follower) mayBeBackup(rotated *logFile, v version, all []version) bool {
+	if v.size == 0 {
+		return false
+	}
+	if head := f.head(); head != nil && head.file != nil {
+		own, isListed := versionOf(all, head.fileID)
+		isNamedAlike := isListed && own.label.isCount() && v.label.isCount()
+		if !isNamedAlike && beginsWith(head.file, rotated.file, v.size) {
 			return true
 		}
 	}
-	return false
+	named := all[len(all)-1]
+	if !named.current || v.made() < named.made() {
+		return false
+	}
+	file, err := f.open(named)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return beginsWith(file, rotated.file, v.size)
+}
+
+// add gives a file a slot, and the last turn.
+func (f *follower) add(l *logFile) {
+	l.slot = f.freeSlot()
+	f.moveToEnd(l)
+}
+
+func (f *follower) moveToEnd(l *logFile) {
+	head := f.head()
+	if head == l {
+		return
+	}
+	if head != nil {
+		l.turn = head.turn + 1
+	}
+	f.files = append(slices.DeleteFunc(f.files, func(other *logFile) bool { return other == l }), l)
+}
+
+// noteMissingFiles seals a note for a file that is removed or moved away before a later one has
+// taken over. It is still read, but a writer that opens the log anew may find something else.
+func (f *follower) noteMissingFiles(all []version) {
+	for _, l := range f.files {
+		_, isListed := versionOf(all, l.fileID)
+		if !isListed && !l.isLeft && !l.isCopy && !l.isMissed {
+			l.isMissed = true
+			f.note(emitter.SourceLost, "the file was removed or replaced, and not rotated")
+		}
+	}
+}
+
+// whyNameIsUnusable is for a log's name that no regular file has. It returns an error if what is
+// logged under it would go unread, as it does through a link to /dev/null. After a rotation
+// the name may be free for a long time: many daemons make the new file only when they have a line for it.
+func (f *follower) whyNameIsUnusable(all []version) error {
+	_, err := os.Lstat(f.path)
+	if err == nil {
+		info, err := os.Stat(f.path)
+		if err == nil && info.Mode().IsRegular() {
+			return errRotating // it has come since the listing
+		}
+		if err != nil {
+			return err
+		}
+		return fmt.Errorf("%s is %w", f.path, errNotRegular)
+	}
+	if head := f.head(); head != nil && os.IsNotExist(err) {
+		if _, wasRotated := versionOf(all, head.fileID); wasRotated {
+			return nil
+		}
+	}
+	return err
 }

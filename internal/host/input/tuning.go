@@ -32,10 +32,15 @@ const (
 // maxConnections bounds the connections of one listener. More wait their turn.
 const maxConnections = 256
 
-// How long a follower keeps the files that it has left.
+// How many files a follower keeps open, and for how long.
 const (
-	// maxLeftFiles bounds the open files. It is most of a year of daily rotations.
-	maxLeftFiles = 256
+	// maxOpenFiles is most of a year of daily rotations.
+	maxOpenFiles = 256
+	// maxOpenFilesOfAll is shared among the followers. Each may have as many copies open
+	// again, and all of those need a position, of which the spool keeps 4,096.
+	maxOpenFilesOfAll = 1536
+	// minOpenFiles is what a follower gets however many others there are.
+	minOpenFiles = 3
 	// keepRemovedFor is how long a file without a name has to stand still. Its blocks
 	// are not freed until then.
 	keepRemovedFor = 10 * time.Minute

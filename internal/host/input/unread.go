@@ -31,7 +31,7 @@ func (s *Set) reportUnread(host *emitter.Host, log *slog.Logger) {
 		}
 	}
 	known := host.Sources()
-	for _, source := range known {
+	for _, source := range withoutSlots(known) {
 		marker := unreadPrefix + source
 		reported := slices.Contains(known, marker)
 		// If a marker cannot be written, the next start only does the same again.

@@ -148,10 +148,17 @@ func (s *Spool) EndFile() error {
 	return errors.Join(err, log.close())
 }
 
-// Reserve sets n bytes aside for later calls of Save. Without that, a disk that
+// Reserve sets n bytes aside for later calls of Save, and more for positions. Without that, a disk that
 // the log has filled could never be freed. If the disk has less, Reserve takes
 // what there is and returns ErrFull. Any other error is final.
 func (s *Spool) Reserve(n int64) error {
+	// Each frame repeats all of its stream's positions, and a followed log can have hundreds.
+	const frames, lengths = 2, 4
+	for _, state := range s.states {
+		for _, source := range state.Sources {
+			n += frames * int64(len(source.Name)+len(source.Position)+lengths)
+		}
+	}
 	s.stateRoom = min(n, reserveStep)
 	state := &s.state
 	if state.err != nil || state.room() >= n*7/8 {

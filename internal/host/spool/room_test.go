@@ -2,6 +2,7 @@ package spool
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
@@ -59,5 +60,29 @@ func TestAFullDiskAndAFaultAtEveryStepLoseNothing(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// A followed log has a position for each of its rotated files. If those did not fit, a full disk could never be freed.
+func TestAFullDiskHasRoomForAStateWithManyPositions(t *testing.T) {
+	t.Parallel()
+	_, states := history()
+	state := states[1]
+	state.Sources = nil
+	for i := range 256 {
+		state.Sources = append(state.Sources, Source{Name: fmt.Sprintf("%0100d", i), Position: make([]byte, 69)})
+	}
+	disk := faultfs.New()
+	s, _, err := Open(disk, "/spool", testFileSize)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	if err := errors.Join(s.Save([]State{state}), s.Reserve(8<<10)); err != nil {
+		t.Fatal(err)
+	}
+	disk.SetCapacity(0)
+	if err := s.Save([]State{state}); err != nil {
+		t.Fatal(err)
 	}
 }

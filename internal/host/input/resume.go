@@ -1,0 +1,253 @@
+package input
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardwitness/shardwitness/emitter"
+)
+
+// A storedFile is a slot that the last run has left.
+type storedFile struct {
+	slot string
+	position
+	sole *solePosition // if an earlier version of the program wrote it
+}
+
+// storedPositions returns the follower's slots in the order of their turns.
+func (f *follower) storedPositions() (stored []storedFile, _ error) {
+	for _, slot := range f.out.host.Sources() {
+		if source, _, _ := strings.Cut(slot, slotSeparator); source != f.source() {
+			continue
+		}
+		encoded := f.out.host.Position(slot)
+		s := storedFile{slot: slot}
+		var err error
+		if len(encoded) == solePositionSize {
+			s.sole = new(solePosition)
+			*s.sole, err = decodeSolePosition(encoded)
+			s.position = s.sole.position
+			s.turn = maxOpenFiles // the files that were left come before it
+		} else {
+			s.position, err = decodePosition(encoded)
+		}
+		if err != nil {
+			return nil, err
+		}
+		stored = append(stored, s)
+	}
+	slices.SortFunc(stored, func(a, b storedFile) int { return cmp.Compare(a.turn, b.turn) })
+
+	// A crash came between the positions of some copies and that of the head, so they are found anew.
+	for len(stored) > 0 && stored[len(stored)-1].isCopy {
+		f.vacated = append(f.vacated, stored[len(stored)-1].slot)
+		stored = stored[:len(stored)-1]
+	}
+	return stored, nil
+}
+
+// resume opens the files that the last run had, and finds its places in them. If it fails
+// it has moved no position, and can be tried again.
+func (f *follower) resume(stop context.Context, stored []storedFile) error {
+	// Counting the lines of a large file takes long, and nothing is read meanwhile.
+	f.out.signs.blocked.Add(1)
+	defer f.out.signs.blocked.Add(-1)
+
+	all, err := versions(f.path)
+	if err != nil {
+		return err
+	}
+	f.files, f.folder = nil, folder{known: map[fileID]bool{}}
+	if len(stored) == 0 {
+		f.beginAfresh(all)
+		return nil
+	}
+	err = f.reopen(stored, all)
+	if err == nil {
+		err = f.findPlaces(stop, stored, all)
+	}
+	if err != nil {
+		closeAll(f.files)
+	}
+	return err
+}
+
+// beginAfresh is for the first start, before which all rotated files were written.
+func (f *follower) beginAfresh(all []version) {
+	for _, v := range all {
+		f.folder.known[v.fileID] = true
+	}
+	if len(all) == 0 || !all[len(all)-1].current {
+		return
+	}
+	named := all[len(all)-1]
+	file, err := f.open(named)
+	if err != nil {
+		return // the first look says why
+	}
+	horizon := max(named.born-1, horizonOf(all, time.Now()))
+	facts := fileFacts{fileID: named.fileID, modified: named.modified, turn: maxOpenFiles, horizon: horizon}
+	f.add(&logFile{file: file, fileFacts: facts})
+	f.openEarlierFiles(all)
+}
+
+// openEarlierFiles keeps the newest of the files that were made before the head and have
+// no positions, from their present ends. A writer may still have one of them open. Later
+// ones are successors or copies.
+func (f *follower) openEarlierFiles(all []version) (opened []version) {
+	head := f.head()
+	for _, v := range slices.Backward(all) {
+		isEarlier := v.born != 0 && v.born < head.born && !v.current
+		if !isEarlier || f.fileOf(v) != nil || len(f.files) >= f.maxFiles {
+			continue
+		}
+		file, err := f.open(v)
+		if err != nil {
+			continue
+		}
+		end, err := place{start: v.size, offset: v.size}.sampledFrom(file)
+		if err != nil {
+			file.Close()
+			continue
+		}
+		facts := fileFacts{fileID: v.fileID, modified: v.modified, turn: f.files[0].turn - 1, horizon: head.horizon, isLeft: true}
+		l := &logFile{file: file, fileFacts: facts, at: end, slot: f.freeSlot(), size: v.size, searched: v.size}
+		f.files = slices.Insert(f.files, 0, l)
+		opened = append(opened, v)
+	}
+	return opened
+}
+
+// reopen gives f a file for each that is stored. One that cannot be found stays closed.
+func (f *follower) reopen(stored []storedFile, all []version) error {
+	for _, s := range stored {
+		l := &logFile{fileFacts: s.fileFacts, slot: s.slot, isMissed: true}
+		l.activeAt = time.Unix(0, s.modified)
+		f.files = append(f.files, l)
+		v, isListed := versionOf(all, s.fileID)
+		if !isListed {
+			continue
+		}
+		var err error
+		l.file, err = f.open(v)
+		l.isMissed = err != nil
+		if err == errRotating || err != nil && v.current {
+			return err
+		}
+	}
+	return nil
+}
+
+// findPlaces goes on from reopen, and seals what may have been missed while the emitter was down.
+func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []version) error {
+	files := slices.Clone(f.files)
+	var truncated []int
+	for i, l := range files {
+		if l.file == nil {
+			continue
+		}
+		at, fits, err := stored[i].find(stop, l.file)
+		if err != nil {
+			return err
+		}
+		l.at, l.size, l.searched = at, at.offset, at.offset
+		if fits && stored[i].sole == nil {
+			l.saved = l.positionAt(at, false) // an exact position stays for as long as it is true
+		}
+		if !fits {
+			truncated = append(truncated, i)
+		}
+	}
+	head, last := f.head(), stored[len(stored)-1]
+	if last.sole != nil {
+		f.convert(*last.sole, all)
+	}
+	for _, v := range all {
+		f.folder.known[v.fileID] = v.begun() <= head.horizon
+		if last.sole != nil && last.inode == 0 {
+			f.folder.known[v.fileID] = v.modified <= last.modified
+		}
+	}
+	own, isListed := versionOf(all, head.fileID)
+	if own.current {
+		if err := f.checkHead(stop, last.position, slices.Contains(truncated, len(files)-1)); err != nil {
+			return err
+		}
+	}
+
+	for _, i := range truncated {
+		if files[i] != head || !own.current {
+			f.note(emitter.SourceCut, "a rotated file was truncated or rewritten while the emitter was down")
+		}
+	}
+	for _, l := range files {
+		if l.file != nil || l.inode == 0 {
+			continue
+		}
+		f.note(emitter.SourceLost, "a file that was being read was compressed or removed: any lines added to it since are lost")
+		l.fileID = fileID{}
+	}
+	for _, l := range files {
+		if l.file == nil && l != head { // the head's slot keeps the horizon until there is another
+			f.close(l)
+		}
+	}
+	if isListed && !own.current {
+		f.note(emitter.SourceLost, "the file was rotated while the emitter was down: nothing shows whether another had its name in between")
+	}
+	return nil
+}
+
+// checkHead is for a head that still has the log's name. It may have been emptied and filled
+// again so that its position fits.
+func (f *follower) checkHead(stop context.Context, p position, isTruncated bool) error {
+	head := f.head()
+	all, err := versions(f.path) // after the place was found, so that no truncation falls between the two
+	if err != nil {
+		return err
+	}
+	wasCopied, err := f.wasCopiedAndEmptied(all)
+	if err != nil {
+		return err
+	}
+	info, err := head.file.Stat()
+	if err != nil {
+		return err
+	}
+	// A log changes only by growing. This one has had its end cut off, or has been
+	// rewritten to the same length.
+	changedInPlace := info.Size() == head.at.offset && info.Size() > 0 && info.ModTime().UnixNano() != p.modified
+	if !isTruncated && !wasCopied && !changedInPlace {
+		return nil
+	}
+	return f.goOnAfterTruncation(head, all, p.size, func(copied *logFile) (place, bool, error) {
+		return p.find(stop, copied.file)
+	})
+}
+
+// convert gives a head that was stored as a solePosition its horizon, and the earlier files
+// their positions. Nothing says where the last run stopped in those. So if one has been
+// written to since, lines may be missing, and that is sealed.
+func (f *follower) convert(p solePosition, all []version) {
+	head := f.head()
+	head.horizon = max(p.newestRotated, p.born-1)
+	if p.inode == 0 {
+		head.horizon = p.modified
+	}
+	readUntil := p.leftModified
+	if p.exact || readUntil == 0 { // a clean stop read them once more
+		readUntil = max(readUntil, p.modified)
+	}
+	for _, v := range f.openEarlierFiles(all) {
+		if v.size > 0 && v.modified > readUntil {
+			f.note(emitter.SourceLost, "a rotated file was written to before it had a position: those lines may be lost")
+		}
+	}
+	if own, _ := versionOf(all, head.fileID); own.current {
+		isLater := func(v version) bool { return v.made() > p.newestRotated || f.fileOf(v) != nil }
+		head.horizon = max(head.horizon, horizonOf(slices.DeleteFunc(slices.Clone(all), isLater), time.Now()))
+	}
+}
