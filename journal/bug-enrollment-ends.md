@@ -1,11 +1,15 @@
 # A host whose enrollment ends while it runs never writes again
 
-Open.
+Fixed.
 
-**How it shows.** After `enroll --until` has passed, the host is refused even with a renewed enrollment, and its spool is never saved.
+**How it showed.** After `enroll --until` had passed, the host was refused even with a renewed enrollment, and its spool was never saved. Renewing in good time did not help unless `emit` was restarted.
 
-**Cause.** A checkpoint carries the edition under which it was signed, and servers judge each offer by that one.
+**Cause.** A checkpoint carries the edition under which it was signed, and servers judged each offer by that one. The emitter read its enrollment only at its start.
 
-**What is left to try.** No fix has been built yet. A carrier should show the life's present edition, and `emit` should read it again.
+**Fix.** A carrier shows the life's newest edition beside a checkpoint that has an older one, and the server goes by that end if the authority has signed it for the same life.
+An emitter whose enrollment has an end looks at its credential every second. It presents a renewal from then on, and turns its epoch.
 
-**Test.** `TestAHostWritesAgainOnceItsEnrollmentIsRenewed`. Expected to fail.
+**Cost.** `OfferCheckpoint` has a new field, of one byte when it is empty. A renewal costs the server one more signature check. A host that is renewed only after its end has stopped by then, and goes on at its next start.
+
+**Tests.** `TestAHostWritesAgainOnceItsEnrollmentIsRenewed`, `TestWhatWasSpooledUnderAnEndedEnrollmentIsSavedOnceThatIsRenewed` and `TestARunningHostThatIsRenewedInTimeWritesOnPastItsFirstEnd` in `emitter`.
+`TestOnlyTheAuthoritysRenewalOfTheSameLifeMovesItsEnd` in `internal/server`.

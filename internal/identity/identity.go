@@ -235,6 +235,20 @@ func DecodeEnrollments(file []byte) ([]*trust.Enrollment, error) {
 	return all, nil
 }
 
+// LoadEnrollment reads the enrollment that is installed in dir, and no private key.
+// It checks no signature.
+func LoadEnrollment(disk durable.FS, dir string) (*trust.Enrollment, error) {
+	file, err := durable.ReadFile(disk, filepath.Join(dir, CredentialFile))
+	if err != nil {
+		return nil, err
+	}
+	enrollments, err := DecodeEnrollments(file)
+	if err != nil {
+		return nil, err
+	}
+	return enrollments[len(enrollments)-1], nil
+}
+
 // EncodeGrant returns g as a credential file.
 func EncodeGrant(g *trust.Grant) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: grantPEM, Bytes: g.Append(nil)})

@@ -47,6 +47,7 @@ func samples() []wire.Message {
 		&wire.Welcome{State: chain.Ready, Version: 2, Cluster: []byte("{}")},
 		&wire.Error{Code: wire.CodeLater, Text: "later"}, &wire.Done{}, &wire.ClusterFile{File: []byte("{}")}, &wire.Ping{},
 		&wire.OfferCheckpoint{Slot: 300, Priority: wire.Urgent, Checkpoint: checkpoint},
+		&wire.OfferCheckpoint{Renewal: &trust.Enrollment{Host: "web-1", Life: 2}, Checkpoint: checkpoint},
 		&wire.OfferShares{Priority: wire.Backfill, Shares: shares},
 		&wire.AskHeld{Slot: wire.MaxSlots - 1, Nonce: chain.WordNonce{1}}, &wire.Held{ID: 300, Word: word},
 		&wire.RelayCheckpoint{ID: 300, Slot: 7, Priority: wire.Urgent, Checkpoint: checkpoint},

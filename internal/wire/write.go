@@ -41,8 +41,10 @@ func readID(r *codec.Reader) uint64 { return r.Uvarint(math.MaxUint64) }
 // connection: one number for each checkpoint, each share and each AskHeld. The server gives
 // each number back in one Ack, Kept, Held or Refusal.
 type OfferCheckpoint struct {
-	Slot       uint32
-	Priority   Priority
+	Slot     uint32
+	Priority Priority
+	// Renewal is the life's present enrollment, if the checkpoint was signed under another edition.
+	Renewal    *trust.Enrollment
 	Checkpoint []byte
 }
 
@@ -51,12 +53,21 @@ func (*OfferCheckpoint) Kind() Kind { return KindOfferCheckpoint }
 func (m *OfferCheckpoint) Append(b []byte) []byte {
 	b = codec.Uvarint(b, m.Slot)
 	b = append(b, byte(m.Priority))
+	b = codec.Bool(b, m.Renewal != nil)
+	if m.Renewal != nil {
+		b = m.Renewal.Append(b)
+	}
 	return append(b, m.Checkpoint...)
 }
 
 func (m *OfferCheckpoint) Read(r *codec.Reader) {
 	m.Slot = readSlot(r, MaxSlots)
 	m.Priority = readPriority(r)
+	m.Renewal = nil
+	if r.Bool() {
+		m.Renewal = new(trust.Enrollment)
+		m.Renewal.Read(r)
+	}
 	m.Checkpoint = r.Rest()
 }
 

@@ -20,10 +20,12 @@ func (c senderCalls) Known() trust.Known           { return *c.e.known.Load() }
 func (c senderCalls) Adopt(cluster *trust.Cluster) { c.e.adopt(cluster) }
 
 func (c senderCalls) Enrollment(host int) *trust.Enrollment {
-	return c.e.hosts[host].identity.Enrollment
+	return c.e.hosts[host].enrollment()
 }
 
-func (c senderCalls) Credentials(host int) *wire.Credentials { return c.e.hosts[host].credentials() }
+func (c senderCalls) Credentials(host int) *wire.Credentials {
+	return c.e.hosts[host].edition.Load().credentials()
+}
 
 func (c senderCalls) ReadSpool(buffer []byte, place spool.Place) (*spool.Record, error) {
 	return c.e.spool.Read(buffer, place)

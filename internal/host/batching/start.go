@@ -61,6 +61,7 @@ func (e *Emitter) start(ctx context.Context) error {
 	e.tasks.Go(e.runReporter)
 	e.tasks.Go(e.runTidier)
 	e.tasks.Go(e.watchForFreezes)
+	e.tasks.Go(e.watchForRenewals)
 	e.tasks.Go(func() { e.sender.Run(e.running) })
 	return nil
 }
@@ -81,6 +82,7 @@ func (h *Host) loadIdentity() (err error) {
 	if err != nil {
 		return err
 	}
+	h.useEdition(h.identity.Enrollment)
 	h.identityLock, err = config.Machine.LockFile(filepath.Join(dir, identity.TreeFile))
 	if err != nil {
 		return err

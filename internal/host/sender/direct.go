@@ -58,6 +58,8 @@ func (d *directLink) streamFor(request *outbound.Request) (*fanout.Stream, *fano
 	host := &d.hosts[request.Host]
 	if host.checkpoint == nil || host.checkpoint.Hash != request.Checkpoint.Hash {
 		host.checkpoint = &fanout.Checkpoint{Hash: request.Checkpoint.Hash, Encoded: request.Checkpoint.Encoded}
+		hosts, index := d.link.sender.config.Hosts, request.Host
+		host.checkpoint.Enrollment = func() *trust.Enrollment { return hosts.Enrollment(index) }
 	}
 	return host.stream, host.checkpoint
 }

@@ -93,6 +93,16 @@ func (e *Enrollment) InForce(c *Cluster, now time.Time) error {
 	return nil
 }
 
+// Renews reports whether e is an edition of the same life as old, with a later end.
+// It checks no signature.
+func (e *Enrollment) Renews(old *Enrollment) bool {
+	if old.NotAfter.IsZero() {
+		return false
+	}
+	endsLater := e.NotAfter.IsZero() || e.NotAfter.After(old.NotAfter)
+	return endsLater && e.Digest() == old.Digest()
+}
+
 // Append appends e's encoding.
 func (e *Enrollment) Append(b []byte) []byte { return append(e.appendBody(b), e.Signature[:]...) }
 
