@@ -84,11 +84,9 @@ func TestRekeyRefusesARequestUnderAnotherServersNumber(t *testing.T) {
 	must(t, os.WriteFile(request, r.exits(0, program, "keygen", "server", server.Name, "--rekey", "--identity", r.c.Identity(3)).Stdout, 0o600))
 
 	out := labtest.Run(t, nil, program, "rekey", "--authority", r.c.Authority(), "4", request)
-	knownbug.Expect(t, "rekey takes one server's request under another's number", func(t testing.TB) {
-		if out.Exit == 0 {
-			t.Errorf("server 4 now has the new keys of server 3\n%s", out.Stderr)
-		}
-	})
+	if out.Exit == 0 {
+		t.Errorf("server 4 now has the new keys of server 3\n%s", out.Stderr)
+	}
 }
 
 // The investigator is granted a second key after the authority's backup was made.

@@ -46,6 +46,8 @@ type Request struct {
 	Link   trust.Key `json:"link"`
 	Unwrap trust.Key `json:"unwrap,omitzero"` // servers
 	Root   trust.Key `json:"root,omitzero"`   // hosts
+	// FirstLink is the oldest key in the folder of a server that is re-keyed. It shows which server that is.
+	FirstLink trust.Key `json:"first_link,omitzero"`
 }
 
 // An Identity is a loaded folder.
@@ -133,6 +135,9 @@ func (id *Identity) addGeneration(root trust.Key) (Request, error) {
 			return Request{}, err
 		}
 		req.Unwrap = trust.Key(g.Unwrap.PublicKey().Bytes())
+	}
+	if len(id.Keys) > 0 {
+		req.FirstLink = trust.PublicKey(id.Keys[0].Sign)
 	}
 	id.Keys = append(id.Keys, g)
 	file := keysFile{Role: id.Role, Name: id.Name}
