@@ -54,11 +54,9 @@ func TestAHostThatRanKeygenTwiceIsEnrolled(t *testing.T) {
 	r.keygen("web-2")
 	r.keygen("web-2")
 	out, isEnrolled := r.enrollAll("web-2")
-	knownbug.Expect(t, "a second keygen empties the host's request", func(t testing.TB) {
-		if !isEnrolled {
-			t.Errorf("enroll exits with %d, and web-2 is not enrolled\n%s", out.Exit, out.Stderr)
-		}
-	})
+	if !isEnrolled {
+		t.Errorf("enroll exits with %d, and web-2 is not enrolled\n%s", out.Exit, out.Stderr)
+	}
 }
 
 func TestARevokedHostsOldRequestKeepsNoOtherFromBeingEnrolled(t *testing.T) {
@@ -66,11 +64,9 @@ func TestARevokedHostsOldRequestKeepsNoOtherFromBeingEnrolled(t *testing.T) {
 	r.sign(r.c.Authority(), "revoke", "host", "web-1")
 	r.keygen("web-2")
 	out, isEnrolled := r.enrollAll("web-2")
-	knownbug.Expect(t, "one bad request keeps all hosts from being enrolled", func(t testing.TB) {
-		if !isEnrolled {
-			t.Errorf("enroll exits with %d, and web-2 is not enrolled\n%s", out.Exit, out.Stderr)
-		}
-	})
+	if !isEnrolled {
+		t.Errorf("enroll exits with %d, and web-2 is not enrolled\n%s", out.Exit, out.Stderr)
+	}
 }
 
 // To publish such a file would stop server 4, and leave the stolen keys of server 3 in force.

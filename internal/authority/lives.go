@@ -14,7 +14,6 @@ type lifeCounter struct {
 	cluster *trust.Cluster
 	terms   Terms
 	last    map[string]uint32 // the highest number that each host is known to have had
-	begun   map[string]bool   // the hosts that this set has given a life
 }
 
 // newLifeCounter also goes by the cluster file, which can be had back from the
@@ -32,26 +31,20 @@ func newLifeCounter(c *trust.Cluster, records []Record, terms Terms) *lifeCounte
 	for _, order := range c.Purges {
 		last[order.Host] = max(last[order.Host], order.Life)
 	}
-	return &lifeCounter{cluster: c, terms: terms, last: last, begun: map[string]bool{}}
+	return &lifeCounter{cluster: c, terms: terms, last: last}
 }
 
-// newRecord returns the record for keys that the register does not have.
-func (l *lifeCounter) newRecord(r identity.Request) (Record, error) {
-	if r.Role != identity.Host {
-		return Record{Request: r}, nil
-	}
+// next returns the record of the life that a host's new keys begin. A set has one such request for a host.
+func (l *lifeCounter) next(r identity.Request) (Record, error) {
 	last := l.last[r.Name]
 	timesRevoked := l.cluster.TimesRevoked(r.Name)
 	isKnown := last > 0 || timesRevoked > 0
 	switch {
-	case l.begun[r.Name]:
-		return Record{}, fmt.Errorf("there are several requests with new keys for %s, and a host makes one: find out who made the others", r.Name)
 	case isKnown && !trust.MatchesAny(l.terms.NewLives, r.Name):
 		return Record{}, fmt.Errorf("%s was enrolled before, and this request has other keys: if you know why, add --new-life %s", r.Name, r.Name)
 	case last >= trust.MaxLives:
 		return Record{}, fmt.Errorf("%s has had all the %d lives that a host may have: give the machine another name", r.Name, trust.MaxLives)
 	}
-	l.begun[r.Name] = true
 	return Record{Request: r, Life: last + 1, TimesRevoked: timesRevoked}, nil
 }
 

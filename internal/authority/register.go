@@ -19,13 +19,14 @@ import (
 // A Record is one line of the register: keys that the authority has signed for.
 type Record struct {
 	identity.Request
-	Life         uint32 `json:"life,omitzero"`          // hosts
-	TimesRevoked uint32 `json:"times_revoked,omitzero"` // hosts, as in their enrollments
+	Life         uint32    `json:"life,omitzero"`          // hosts
+	TimesRevoked uint32    `json:"times_revoked,omitzero"` // hosts, as in their enrollments
+	Until        time.Time `json:"until,omitzero"`         // hosts: the end of the last edition that was signed
 }
 
-// Enrollment returns a host's enrollment, unsigned and without an end.
+// Enrollment returns a host's enrollment, unsigned.
 func (r Record) Enrollment(c *trust.Cluster) *trust.Enrollment {
-	return &trust.Enrollment{Cluster: c.ID(), Host: r.Name, Life: r.Life, Root: r.Root, Link: r.Link, TimesRevoked: r.TimesRevoked}
+	return &trust.Enrollment{Cluster: c.ID(), Host: r.Name, Life: r.Life, Root: r.Root, Link: r.Link, NotAfter: r.Until, TimesRevoked: r.TimesRevoked}
 }
 
 // IsRevoked reports whether c revokes the record's keys.
@@ -38,35 +39,49 @@ func (r Record) IsRevoked(c *trust.Cluster) bool {
 
 // Terms are what the operator says about a set of enrollments.
 type Terms struct {
-	// Until is when the hosts may no longer write, or zero for never. Enrolling them
-	// again with a later time renews them.
+	// Until is when the hosts may no longer write. Enrolling them again with a later time
+	// renews them. Zero leaves a life the end that it has, and gives a new one none.
 	Until time.Time
 	// NewLives are patterns of the known hosts that may each begin one more life.
 	// A request says nothing of who made it, and a thief can leave any number.
 	NewLives []string
 }
 
-// Enroll returns an enrollment without an end for each request, in order. It
-// gives no known host a new life.
+// Enroll returns an enrollment for each request, in order. It gives no known host a new life.
 func (a *Authority) Enroll(requests ...identity.Request) ([]*trust.Enrollment, error) {
 	return a.EnrollOn(Terms{}, requests...)
 }
 
-// EnrollOn returns an enrollment for each request, in order. Keys that were seen
-// before keep the life that they have.
+// EnrollOn returns an enrollment for each request, in order, or enrolls none. Keys that
+// were seen before keep the life that they have.
 func (a *Authority) EnrollOn(terms Terms, requests ...identity.Request) ([]*trust.Enrollment, error) {
-	enrollments := make([]*trust.Enrollment, len(requests))
-	err := a.locked(func(c *trust.Cluster) error {
-		records, err := a.register(c, identity.Host, terms, requests)
+	return a.enroll(terms, requests, stopAtRefusal)
+}
+
+// EnrollEach is EnrollOn for requests that anybody may have left. One that is refused
+// keeps no other from being enrolled.
+func (a *Authority) EnrollEach(terms Terms, requests ...identity.Request) (enrollments []*trust.Enrollment, refusals []error, err error) {
+	enrollments, err = a.enroll(terms, requests, func(refusal error) error {
+		refusals = append(refusals, refusal)
+		return nil
+	})
+	return enrollments, refusals, err
+}
+
+func stopAtRefusal(refusal error) error { return refusal }
+
+func (a *Authority) enroll(terms Terms, requests []identity.Request, onRefusal func(error) error) (enrollments []*trust.Enrollment, err error) {
+	err = a.locked(func(c *trust.Cluster) error {
+		records, err := a.register(c, identity.Host, terms, requests, onRefusal)
 		if err != nil {
 			return err
 		}
 		var signers errgroup.Group
 		signers.SetLimit(runtime.GOMAXPROCS(0))
-		for i, record := range records {
-			enrollments[i] = record.Enrollment(c)
-			enrollments[i].NotAfter = wholeSeconds(terms.Until)
-			signers.Go(func() error { return enrollments[i].Sign(c, a.key) })
+		for _, record := range records {
+			enrollment := record.Enrollment(c)
+			enrollments = append(enrollments, enrollment)
+			signers.Go(func() error { return enrollment.Sign(c, a.key) })
 		}
 		return signers.Wait()
 	})
@@ -97,7 +112,7 @@ func (a *Authority) Recall(enrollments ...*trust.Enrollment) (recalled []Record,
 			}
 			known[e.Digest()] = true
 			request := identity.Request{Role: identity.Host, Name: e.Host, Link: e.Link, Root: e.Root}
-			recalled = append(recalled, Record{Request: request, Life: e.Life, TimesRevoked: e.TimesRevoked})
+			recalled = append(recalled, Record{Request: request, Life: e.Life, TimesRevoked: e.TimesRevoked, Until: e.NotAfter})
 		}
 		return a.writeRegister(append(records, recalled...))
 	})
@@ -114,7 +129,7 @@ func (a *Authority) Grant(r identity.Request, hosts []string, until time.Time) (
 		if err := g.Sign(c, a.key); err != nil {
 			return err
 		}
-		_, err := a.register(c, identity.Investigator, Terms{}, []identity.Request{r})
+		_, err := a.register(c, identity.Investigator, Terms{}, []identity.Request{r}, stopAtRefusal)
 		return err
 	})
 	if err != nil {
@@ -166,54 +181,30 @@ func (a *Authority) notInRegister(role identity.Role, name string, life uint32) 
 	return fmt.Errorf("there is no %s %s: 'shardwitness show %s' lists them", role, name, a.dir)
 }
 
-// register records all the requests or none, and returns the record of each.
-func (a *Authority) register(c *trust.Cluster, role identity.Role, terms Terms, requests []identity.Request) ([]Record, error) {
+// register records the requests, and returns the record of each that is not refused. It tells
+// onRefusal of the others, and records none if that returns an error.
+func (a *Authority) register(c *trust.Cluster, role identity.Role, terms Terms, requests []identity.Request, onRefusal func(error) error) ([]Record, error) {
+	if err := trust.CheckTime(wholeSeconds(terms.Until)); err != nil {
+		return nil, err
+	}
 	records, err := a.readRegister()
 	if err != nil {
 		return nil, err
 	}
-	before := len(records)
-	lives := newLifeCounter(c, records, terms)
-	byKey := map[trust.Key]Record{}
-	remember := func(r Record) {
-		byKey[r.Link] = r
-		if r.Role == identity.Host {
-			byKey[r.Root] = r
-		}
-	}
-	for _, r := range records {
-		remember(r)
-	}
-
-	found := make([]Record, len(requests))
-	for i, r := range requests {
-		if err := checkRequest(r, role); err != nil {
+	admission := newAdmission(c, records, role, terms, requests)
+	var found []Record
+	for _, request := range requests {
+		record, refusal := admission.admit(request)
+		if refusal == nil {
+			found = append(found, record)
+		} else if err := onRefusal(refusal); err != nil {
 			return nil, err
 		}
-		record, known := byKey[r.Link]
-		if !known {
-			record, known = byKey[r.Root]
-		}
-		if known && record.Request != r {
-			return nil, fmt.Errorf("the request of %s repeats a key of %s %s: every machine makes its own keys", r.Name, record.Role, record.Name)
-		}
-		if !known {
-			record, err = lives.newRecord(r)
-			if err != nil {
-				return nil, err
-			}
-			records = append(records, record)
-			remember(record)
-		}
-		if record.IsRevoked(c) {
-			return nil, fmt.Errorf("the keys of %s are revoked: make new ones with 'shardwitness keygen'", r.Name)
-		}
-		found[i] = record
 	}
-	if len(records) == before {
+	if !admission.hasChanged {
 		return found, nil
 	}
-	return found, a.writeRegister(records)
+	return found, a.writeRegister(admission.records)
 }
 
 func (a *Authority) readRegister() ([]Record, error) {

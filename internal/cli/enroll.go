@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +15,9 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
+// exitSomeLeftOut says that enroll has signed for some requests, and has refused others.
+const exitSomeLeftOut = 3
+
 func newEnrollCommand() *cobra.Command {
 	var out string
 	var terms authority.Terms
@@ -24,8 +28,10 @@ func newEnrollCommand() *cobra.Command {
 and print them. They are public; each host picks its own with 'install'.
 
 The same request always gets the same life, so it is safe to repeat this command,
-and that is also how an enrollment is renewed. If one request is bad, none is
-enrolled.
+and that is also how an enrollment is renewed. Without --until, a life keeps the
+end that it has. A running emitter takes a renewal as soon as it is installed.
+
+A bad request is named and left out. The exit code is then 3, or 1 if all are bad.
 
 New keys under a known name are refused, unless --new-life names that host. They
 then start its next life, one at a time, and leave its earlier lives alone.`,
@@ -35,20 +41,32 @@ then start its next life, one at a time, and leave its earlier lives alone.`,
 	}
 	cmd.Flags().StringVar(&out, "out", "", "write one file for each host, `DIR`/NAME.pem, instead of printing")
 	cmd.Flags().StringSliceVar(&terms.NewLives, "new-life", nil, "known `HOSTS` that may begin a new life; * stands for any characters")
-	timeFlag(cmd, &terms.Until, "until", "when the hosts may no longer write (default never)")
+	timeFlag(cmd, &terms.Until, "until", "when the hosts may no longer write (default never, for a new life)")
 	return withAuthority(cmd, func(a *authority.Authority, args []string) error {
 		var requests []identity.Request
+		var refusals []error
 		for _, name := range args {
-			more, err := readRequests(cmd, name)
+			file, err := readInput(cmd, name)
 			if err != nil {
 				return err
 			}
+			more, unreadable := parseEachRequest(file)
 			requests = append(requests, more...)
+			for _, err := range unreadable {
+				refusals = append(refusals, fmt.Errorf("%s: %w", name, err))
+			}
 		}
 		warnIfPast(cmd, terms.Until)
-		enrollments, err := a.EnrollOn(terms, requests...)
+		enrollments, refused, err := a.EnrollEach(terms, requests...)
 		if err != nil {
 			return err
+		}
+		refusals = append(refusals, refused...)
+		for _, refusal := range refusals {
+			say(cmd, "Left out: %s.", printable(refusal.Error()))
+		}
+		if len(enrollments) == 0 {
+			return errors.New("no host was enrolled")
 		}
 		for _, e := range enrollments {
 			if e.Life > 1 {
@@ -59,6 +77,9 @@ then start its next life, one at a time, and leave its earlier lives alone.`,
 			return err
 		}
 		say(cmd, "Enrolled: %d. Back up the authority's folder.", len(enrollments))
+		if len(refusals) > 0 {
+			return ExitError{Code: exitSomeLeftOut, Err: fmt.Errorf("requests that were left out: %d", len(refusals))}
+		}
 		return nil
 	})
 }

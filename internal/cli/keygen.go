@@ -23,7 +23,10 @@ func newKeygenCommand() *cobra.Command {
 		Short: "Make keys for an authority, a server, a relay, a host or an investigator",
 		Long: `Make private keys in a new folder, and print their public half: the request
 that the authority needs. Run this on the machine that will use the keys, and
-never copy a host's folder. An authority's name becomes its cluster's.`,
+never copy a host's folder. An authority's name becomes its cluster's.
+
+Keys are never replaced. Repeated for the same role and name, this prints the
+same request again. For new keys, use an empty folder.`,
 		Example: `  shardwitness keygen authority acme --identity /media/vault/authority
   shardwitness keygen server witness-0 --identity /etc/shardwitness/server > witness-0.json
   shardwitness keygen host web-1 --identity /var/lib/shardwitness-emitter/identity > web-1.json`,
@@ -45,10 +48,15 @@ never copy a host's folder. An authority's name becomes its cluster's.`,
 			case again:
 				request, err = addServerKeys(dir, name)
 			default:
-				_, request, err = identity.Create(dir, role, name)
+				request, err = makeKeysOnce(cmd, dir, role, name)
 			}
 			if err != nil {
 				return err
+			}
+			if role == identity.Host {
+				if err := handToOwner(dir); err != nil {
+					return err
+				}
 			}
 			if role == identity.Authority || role == identity.Server {
 				say(cmd, "Back up %s now: it cannot be made again.", filepath.Join(dir, identity.KeysFile))
@@ -59,6 +67,23 @@ never copy a host's folder. An authority's name becomes its cluster's.`,
 	identityFlag(cmd, &dir)
 	cmd.Flags().BoolVar(&again, "rekey", false, "add new keys to a server's folder; the old ones stay, to open what is stored")
 	return cmd
+}
+
+// makeKeysOnce can be repeated, since the shell has emptied the request's file before it runs.
+// An authority has no request that anybody needs.
+func makeKeysOnce(cmd *cobra.Command, dir string, role identity.Role, name string) (identity.Request, error) {
+	id, err := identity.Load(dir)
+	isRepeated := err == nil && id.Role == role && id.Name == name && role != identity.Authority
+	if !isRepeated {
+		_, request, err := identity.Create(dir, role, name)
+		return request, err
+	}
+	request, err := id.Request()
+	if err != nil {
+		return identity.Request{}, fmt.Errorf("%s already holds keys, and %w: choose an empty folder", dir, err)
+	}
+	say(cmd, "%s already holds the keys of %s, so no new ones were made. For new keys, use an empty folder.", dir, name)
+	return request, nil
 }
 
 func addServerKeys(dir, name string) (identity.Request, error) {

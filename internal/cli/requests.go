@@ -47,19 +47,48 @@ func readRequests(cmd *cobra.Command, name string) ([]identity.Request, error) {
 }
 
 func parseRequests(b []byte) ([]identity.Request, error) {
-	var requests []identity.Request
-	d := json.NewDecoder(bytes.NewReader(b))
-	d.DisallowUnknownFields()
-	for {
-		var r identity.Request
-		err := d.Decode(&r)
-		if err == io.EOF && len(requests) > 0 {
-			return requests, nil
-		} else if err != nil {
-			return nil, fmt.Errorf("request %d cannot be read (%w): give what 'shardwitness keygen' printed, or its %s", len(requests)+1, err, identity.RequestFile)
-		}
-		requests = append(requests, r)
+	requests, unreadable := parseEachRequest(b)
+	if len(unreadable) > 0 {
+		return nil, unreadable[0]
 	}
+	return requests, nil
+}
+
+// parseEachRequest reads a file that was joined from many, of which any may be cut short or be junk.
+// A request has no brace but its outer two, so each opening brace begins one.
+func parseEachRequest(file []byte) (requests []identity.Request, unreadable []error) {
+	isInJunk := false // a run of junk is named once
+	refuse := func(err error) {
+		if isInJunk {
+			return
+		}
+		isInJunk = true
+		number := len(requests) + len(unreadable) + 1
+		const advice = "give what 'shardwitness keygen' printed, or its " + identity.RequestFile
+		unreadable = append(unreadable, fmt.Errorf("request %d cannot be read (%w): %s", number, err, advice))
+	}
+	rest := bytes.TrimSpace(file)
+	if len(rest) == 0 {
+		refuse(io.EOF)
+	}
+	for len(rest) > 0 {
+		end := len(rest)
+		if next := bytes.IndexByte(rest[1:], '{'); next >= 0 {
+			end = 1 + next
+		}
+		var request identity.Request
+		decoder := json.NewDecoder(bytes.NewReader(rest[:end]))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(&request); err != nil {
+			refuse(err)
+		} else {
+			requests = append(requests, request)
+			isInJunk = false
+			end = int(decoder.InputOffset())
+		}
+		rest = bytes.TrimSpace(rest[end:])
+	}
+	return requests, unreadable
 }
 
 func readRequest(cmd *cobra.Command, name string) (identity.Request, error) {

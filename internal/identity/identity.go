@@ -113,6 +113,20 @@ func CreateOn(disk durable.FS, dir string, role Role, name string) (*Identity, R
 	return id, req, err
 }
 
+// Request returns the request that was stored with id's newest keys.
+func (id *Identity) Request() (Request, error) {
+	name := filepath.Join(id.Dir, RequestFile)
+	file, err := durable.ReadFile(id.disk, name)
+	if err != nil {
+		return Request{}, err
+	}
+	var request Request
+	if json.Unmarshal(file, &request) != nil || request.Link != trust.PublicKey(id.Link()) {
+		return Request{}, fmt.Errorf("%s is not the request for the keys beside it", name)
+	}
+	return request, nil
+}
+
 // Rekey gives a server a new generation of keys. The old ones stay, because
 // stored key shares are wrapped to them.
 func (id *Identity) Rekey() (Request, error) {

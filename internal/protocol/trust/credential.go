@@ -73,7 +73,7 @@ func (e *Enrollment) Sign(c *Cluster, authority ed25519.PrivateKey) error {
 	}
 	e.Cluster = c.ID()
 	e.Signature = Sign(authority, e.signed())
-	return errors.Join(CheckName(e.Host), checkTime(e.NotAfter), e.Verify(c))
+	return errors.Join(CheckName(e.Host), CheckTime(e.NotAfter), e.Verify(c))
 }
 
 // Verify checks that c's authority signed e. That stays true for ever: neither
@@ -148,7 +148,7 @@ func (g *Grant) Sign(c *Cluster, authority ed25519.PrivateKey) error {
 	}
 	g.Cluster = c.ID()
 	g.Signature = Sign(authority, g.signed())
-	errs := []error{CheckName(g.Holder), checkTime(g.NotAfter), g.Verify(c)}
+	errs := []error{CheckName(g.Holder), CheckTime(g.NotAfter), g.Verify(c)}
 	for _, h := range g.Hosts {
 		errs = append(errs, CheckPattern(h))
 	}
