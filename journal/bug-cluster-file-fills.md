@@ -1,11 +1,15 @@
 # Revocations can fill the cluster file, and then no breach can be answered
 
-Open.
+Fixed. The file still has a bound, which [the known issues](../docs/known-issues.md) state.
 
-**How it shows.** After some 14,000 single revocations, or one and a third of 40,000 hosts at once, nothing can be revoked, re-keyed or held.
+**How it showed.** After some 14,000 single revocations, or one and a third of 40,000 hosts at once, nothing could be revoked, re-keyed or held.
 
-**Cause.** Each revoked host is listed twice and for ever, and the file keeps no reserve.
+**Cause.** Each revoked host was listed once by its name and once more for each life, and the file kept no reserve.
 
-**What is left to try.** No fix has been built yet. The list should be compact, and a reserve should be kept for re-keying, holds and keys.
+**Fix.** An order lists a host once, and has one number, `through_life`, for the lives of all its hosts. Two revocations of 40,000 hosts with names of 26 characters take 3.0 of the 4.2 MB.
+Lists of hosts may not use the last 256 KiB. Those are for everything else, which is short: re-keyings, holds, purges, and revoked keys, investigators and relays.
+So that a breach of the whole fleet can be answered when its names no longer fit, `revoke host '*'` revokes every life so far with one short order.
 
-**Test.** `TestRevokedHostsNeverKeepTheAuthorityFromAnsweringABreach`. Expected to fail.
+**Cost.** The cluster file has a new field, and `*` among an order's hosts. Nothing shortens the file yet, since an enrollment counts the orders for its host.
+
+**Tests.** `TestRevokedHostsNeverKeepTheAuthorityFromAnsweringABreach`, `TestAFullClusterFileHasRoomToAnswerABreach` and `TestRevokingAHostClosesTheNumbersOfItsLives` in `internal/authority`.

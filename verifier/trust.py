@@ -17,7 +17,7 @@ Relay = namedtuple("Relay", "name address site key drained")
 Hold = namedtuple("Hold", "name hosts since until")
 Allowance = namedtuple("Allowance", "hosts bytes_per_second burst_bytes")
 Purge = namedtuple("Purge", "host life enrollment from_epoch ordered")
-Revocation = namedtuple("Revocation", "id since_version lives hosts")
+Revocation = namedtuple("Revocation", "id since_version lives hosts through_life")
 
 MAX_LIVES = 4096
 
@@ -116,10 +116,11 @@ class Cluster:
                                      from_hex(relay["key"]), "drained" in relay))
         self.revocations = []
         for order in listing(file.get("revocations", [])):
-            fields(order, "id since_version lives? hosts?")
+            fields(order, "id since_version lives? hosts? through_life?")
             self.revocations.append(Revocation(order["id"].encode(), number(order["since_version"], high=self.version),
                                                [from_life(life) for life in listing(order.get("lives", []))],
-                                               [host.encode() for host in listing(order.get("hosts", []))]))
+                                               [host.encode() for host in listing(order.get("hosts", []))],
+                                               number(order.get("through_life", 0), 0, MAX_LIVES)))
         for hold in listing(file.get("holds", [])):
             fields(hold, "name hosts since? until?")
             self.holds.append(Hold(hold["name"].encode(), hold["hosts"].encode(),
@@ -148,7 +149,7 @@ class Cluster:
         names = [self.name] + [s.site for s in self.servers] + [h.name for h in self.holds] + [p.host for p in self.purges]
         names += [name for r in self.relays for name in (r.name, r.site)]
         for order in self.revocations:
-            names += [order.id] + order.hosts + [host for host, _ in order.lives]
+            names += [order.id] + [host for host in order.hosts if host != b"*"] + [host for host, _ in order.lives]
         require(all(re.fullmatch(NAME, name) for name in names), "a bad name")
         require(all(re.fullmatch(PATTERN, rule.hosts) for rule in self.holds + self.allowances), "a bad pattern")
         keys = [key for s in self.servers for k in s.generations for key in (k.sign, k.unwrap)] + [r.key for r in self.relays]
@@ -169,9 +170,11 @@ class Cluster:
 
     def revoked_since(self, host, life, enrollment):
         """The lowest version from which on the revocations stop a life, or None. Its enrollment may be None."""
+        of_host = [r for r in self.revocations if host in r.hosts or b"*" in r.hosts]
         stopping = [r.since_version for r in self.revocations if (host, life) in r.lives]
+        stopping += [r.since_version for r in of_host if life <= r.through_life]
         if enrollment:
-            stopping += sorted(r.since_version for r in self.revocations if host in r.hosts)[enrollment.times_revoked:]
+            stopping += sorted(r.since_version for r in of_host)[enrollment.times_revoked:]
         return min(stopping, default=None)
 
     def server_signed(self, server, version, signature, message):

@@ -10,7 +10,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -64,19 +63,17 @@ func TestRevokedHostsNeverKeepTheAuthorityFromAnsweringABreach(t *testing.T) {
 			left = left[len(some):]
 		}
 	}
-	knownbug.Expect(t, "revocations can fill the cluster file, and then nothing more can be signed", func(t testing.TB) {
-		if len(left) > 0 {
-			t.Errorf("%d hosts cannot be revoked: %v", len(left), err)
-		}
+	if len(left) > 0 {
+		t.Errorf("%d hosts cannot be revoked: %v", len(left), err)
+	}
 
-		if _, err := a.Rekey(3, serverRequests()[3].Request); err != nil {
-			t.Errorf("a stolen server cannot be re-keyed: %v", err)
-		}
-		if _, err := a.Hold(trust.Hold{Name: "case-17", Hosts: fleet[0], Since: time.Unix(1e9, 0), Until: time.Unix(2e9, 0)}); err != nil {
-			t.Errorf("no hold can be placed: %v", err)
-		}
-		if _, err := a.Revoke(alice.Link, trust.Key{2}, trust.Key{3}); err != nil {
-			t.Errorf("an investigator's keys cannot be revoked: %v", err)
-		}
-	})
+	if _, err := a.Rekey(3, serverRequests()[3].Request); err != nil {
+		t.Errorf("a stolen server cannot be re-keyed: %v", err)
+	}
+	if _, err := a.Hold(trust.Hold{Name: "case-17", Hosts: fleet[0], Since: time.Unix(1e9, 0), Until: time.Unix(2e9, 0)}); err != nil {
+		t.Errorf("no hold can be placed: %v", err)
+	}
+	if _, err := a.Revoke(alice.Link, trust.Key{2}, trust.Key{3}); err != nil {
+		t.Errorf("an investigator's keys cannot be revoked: %v", err)
+	}
 }

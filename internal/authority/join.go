@@ -30,7 +30,7 @@ func (a *Authority) TakeIn(file []byte, serversHave trust.ShortDigest, confirm f
 		}
 		if theirs.Supersedes(ours) {
 			result = theirs
-			return a.writeCluster(theirs)
+			return a.writeCluster(theirs, trust.MaxClusterSize)
 		}
 
 		result, err = trust.Join(ours, theirs, serversHave)
@@ -43,7 +43,7 @@ func (a *Authority) TakeIn(file []byte, serversHave trust.ShortDigest, confirm f
 		if err := result.Sign(a.key); err != nil {
 			return err
 		}
-		return a.writeCluster(result)
+		return a.writeCluster(result, trust.MaxClusterSize)
 	})
 	if err != nil {
 		return nil, err

@@ -2,7 +2,9 @@ package authority
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
@@ -13,7 +15,7 @@ import (
 type lifeCounter struct {
 	cluster *trust.Cluster
 	terms   Terms
-	last    map[string]uint32 // the highest number that each host is known to have had
+	last    map[string]uint32 // for each known host, the highest number that it is known to have had
 }
 
 // newLifeCounter also goes by the cluster file, which can be had back from the
@@ -21,11 +23,16 @@ type lifeCounter struct {
 func newLifeCounter(c *trust.Cluster, records []Record, terms Terms) *lifeCounter {
 	last := map[string]uint32{}
 	for _, r := range records {
-		last[r.Name] = max(last[r.Name], r.Life)
+		if r.Role == identity.Host {
+			last[r.Name] = max(last[r.Name], r.Life)
+		}
 	}
 	for _, order := range c.Revocations {
 		for _, life := range order.Lives {
 			last[life.Host] = max(last[life.Host], life.Life)
+		}
+		for _, host := range order.Hosts {
+			last[host] = max(last[host], order.ThroughLife)
 		}
 	}
 	for _, order := range c.Purges {
@@ -36,21 +43,19 @@ func newLifeCounter(c *trust.Cluster, records []Record, terms Terms) *lifeCounte
 
 // next returns the record of the life that a host's new keys begin. A set has one such request for a host.
 func (l *lifeCounter) next(r identity.Request) (Record, error) {
-	last := l.last[r.Name]
-	timesRevoked := l.cluster.TimesRevoked(r.Name)
-	isKnown := last > 0 || timesRevoked > 0
+	last, isKnown := l.last[r.Name]
 	switch {
 	case isKnown && !trust.MatchesAny(l.terms.NewLives, r.Name):
 		return Record{}, fmt.Errorf("%s was enrolled before, and this request has other keys: if you know why, add --new-life %s", r.Name, r.Name)
 	case last >= trust.MaxLives:
 		return Record{}, fmt.Errorf("%s has had all the %d lives that a host may have: give the machine another name", r.Name, trust.MaxLives)
 	}
-	return Record{Request: r, Life: last + 1, TimesRevoked: timesRevoked}, nil
+	return Record{Request: r, Life: last + 1, TimesRevoked: l.cluster.TimesRevoked(r.Name)}, nil
 }
 
 // A HostRevocation says which lives RevokeHosts stops.
 type HostRevocation struct {
-	Hosts []string
+	Hosts []string // names, or trust.EveryHost alone
 	// Life picks one life of each host. Zero means all so far, also those that the
 	// register has forgotten.
 	Life uint32
@@ -62,47 +67,76 @@ type HostRevocation struct {
 // order, since the register cannot show that nothing was enrolled since the last.
 func (a *Authority) RevokeHosts(what HostRevocation) (*trust.Cluster, error) {
 	hosts := slices.Compact(slices.Sorted(slices.Values(what.Hosts)))
-	return a.amend(func(c *trust.Cluster) error {
+	if slices.Contains(hosts, trust.EveryHost) {
+		if len(hosts) > 1 || what.Life != 0 {
+			return nil, fmt.Errorf("%q stands for every life of every host, so it takes no other name and no --life", trust.EveryHost)
+		}
+		return a.amend(func(c *trust.Cluster) error { return addOrders(c, trust.Revocation{Hosts: hosts}) })
+	}
+
+	c, err := a.amendRoutinely(func(c *trust.Cluster) error {
 		records, err := a.readRegister()
 		if err != nil {
 			return err
 		}
-		registered := map[string][]uint32{}
+		lastLives := map[string]uint32{}
 		for _, r := range records {
 			if r.Role == identity.Host && (what.Life == 0 || r.Life == what.Life) {
-				registered[r.Name] = append(registered[r.Name], r.Life)
+				lastLives[r.Name] = max(lastLives[r.Name], r.Life)
 			}
 		}
-
-		order := trust.Revocation{ID: rand.Text(), Since: c.Version}
 		for _, host := range hosts {
-			numbers := registered[host]
-			if len(numbers) == 0 && !what.Forgotten {
+			if lastLives[host] == 0 && !what.Forgotten {
 				return fmt.Errorf("%w. If this authority has forgotten it, add --forgotten", a.notInRegister(identity.Host, host, what.Life))
 			}
-			if what.Life == 0 {
-				order.Hosts = append(order.Hosts, host)
-			} else {
-				numbers = []uint32{what.Life}
-			}
-			order.Lives = append(order.Lives, unrevokedLives(c, host, numbers)...)
 		}
-		if len(order.Hosts) == 0 && len(order.Lives) == 0 {
-			return errUnchanged
+		if what.Life == 0 {
+			return addOrders(c, ordersForHosts(hosts, lastLives)...)
 		}
-		c.Revocations = append(c.Revocations, order)
-		return nil
+		return addOrders(c, ordersForLives(c, hosts, what.Life)...)
 	})
+	if errors.Is(err, errNoRoom) {
+		return nil, fmt.Errorf("%w. Revoke a stolen host by its key, which 'shardwitness show %s' lists, or all hosts as '%s'", err, a.dir, trust.EveryHost)
+	}
+	return c, err
 }
 
-// unrevokedLives returns, in order, those of a host's lives whose numbers c leaves open.
-func unrevokedLives(c *trust.Cluster, host string, numbers []uint32) []trust.LifeName {
+func addOrders(c *trust.Cluster, orders ...trust.Revocation) error {
+	if len(orders) == 0 {
+		return errUnchanged
+	}
+	for _, order := range orders {
+		order.ID = rand.Text()
+		order.Since = c.Version
+		c.Revocations = append(c.Revocations, order)
+	}
+	return nil
+}
+
+// ordersForHosts names each host once, however many lives it has had: those that have had equally many share an order.
+func ordersForHosts(hosts []string, lastLives map[string]uint32) []trust.Revocation {
+	byLastLife := map[uint32][]string{}
+	for _, host := range hosts {
+		byLastLife[lastLives[host]] = append(byLastLife[lastLives[host]], host)
+	}
+	var orders []trust.Revocation
+	for _, last := range slices.Sorted(maps.Keys(byLastLife)) {
+		orders = append(orders, trust.Revocation{Hosts: byLastLife[last], ThroughLife: last})
+	}
+	return orders
+}
+
+// ordersForLives returns an order for those of the hosts' lives with one number that c leaves open, if there are any.
+func ordersForLives(c *trust.Cluster, hosts []string, number uint32) []trust.Revocation {
 	var lives []trust.LifeName
-	for _, number := range slices.Compact(slices.Sorted(slices.Values(numbers))) {
+	for _, host := range hosts {
 		life := trust.LifeName{Host: host, Life: number}
 		if !c.IsLifeRevoked(life) {
 			lives = append(lives, life)
 		}
 	}
-	return lives
+	if len(lives) == 0 {
+		return nil
+	}
+	return []trust.Revocation{{Lives: lives}}
 }

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -124,5 +125,70 @@ func TestRecallTakesOnlyWhatTheAuthoritySigned(t *testing.T) {
 	}
 	if got := lives(t, a, recalled[0].Request, hostRequest("web")); !slices.Equal(got, []uint32{2, 3}) {
 		t.Errorf("lives %v", got)
+	}
+}
+
+func TestAFullClusterFileHasRoomToAnswerABreach(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	stolen, other := newLife(t, a, "web"), newLife(t, a, "db")
+	c, err := a.Cluster()
+	must(t, err)
+	size := len(c.Marshal())
+
+	// Ever shorter lists of long names fill the file in few steps.
+	const nameLength, bytesForEach = 240, 252
+	for count := trust.MaxClusterSize / bytesForEach; count > 0; count /= 2 {
+		if size+count*bytesForEach > trust.MaxClusterSize-breachReserve && count > 1 {
+			continue
+		}
+		var names []string
+		for i := range count {
+			names = append(names, fmt.Sprintf("%0*d", nameLength, i))
+		}
+		if c, err := a.RevokeHosts(HostRevocation{Hosts: names, Forgotten: true}); err == nil {
+			size = len(c.Marshal())
+		}
+	}
+	for range 20 {
+		_, err = a.RevokeHosts(HostRevocation{Hosts: []string{"gone"}, Forgotten: true})
+		if err != nil {
+			break
+		}
+	}
+	refused(t, err, "Revoke a stolen host by its key")
+
+	_, err = a.Rekey(3, serverRequests()[3].Request)
+	must(t, err)
+	_, err = a.Hold(trust.Hold{Name: "case", Hosts: "*"})
+	must(t, err)
+	c, err = a.Revoke(stolen.Link)
+	must(t, err)
+	refused(t, stolen.InForce(c, time.Now()), "revoked")
+	must(t, other.InForce(c, time.Now()))
+	c, err = a.RevokeHosts(HostRevocation{Hosts: []string{trust.EveryHost}})
+	must(t, err)
+	refused(t, other.InForce(c, time.Now()), "revoked")
+
+	// Later lives write, and a new name is still a new host's.
+	must(t, newLife(t, a, "db").InForce(c, time.Now()))
+	fresh, err := a.Enroll(hostRequest("mail"))
+	must(t, err)
+	must(t, fresh[0].InForce(c, time.Now()))
+}
+
+func TestRevokingAHostClosesTheNumbersOfItsLives(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	restore := backUpRegister(t, a)
+	for _, host := range []string{"web", "web", "db"} {
+		newLife(t, a, host)
+	}
+	c, err := a.RevokeHosts(HostRevocation{Hosts: []string{"web", "db"}})
+	must(t, err)
+	restore()
+	for host, last := range map[string]uint32{"web": 2, "db": 1} {
+		next := newLife(t, a, host)
+		if !c.IsLifeRevoked(trust.LifeName{Host: host, Life: last}) || next.IsRevoked(c) || next.Life != last+1 {
+			t.Errorf("the next life of %s is %d, under the orders %v", host, next.Life, c.Revocations)
+		}
 	}
 }

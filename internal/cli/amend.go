@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -33,7 +34,9 @@ wrote before stays valid. To return under the same name, it makes new keys.
 Servers hang up on a revoked relay, and its hosts move to others.
 
 Without --life, this stops every life that the host has had so far, even one
-that this authority has forgotten because it was restored from a backup.
+that this authority has forgotten because it was restored from a backup. The
+name '*' does that for every host, and asks first. It takes next to no room in
+the cluster file, where a list of names takes some 40 bytes for each.
 
 An investigator's name stands only for the keys in the register. 'revoke key'
 takes a key that the register lacks. 'shardwitness show' prints it for the
@@ -48,11 +51,18 @@ with those that are not revoked. If that machine was taken over, name them all.`
 	}
 	cmd.Flags().Uint32Var(&hosts.Life, "life", 0, "revoke only this life of the host (default all so far)")
 	cmd.Flags().BoolVar(&hosts.Forgotten, "forgotten", false, "revoke a host or a life although it is not in the register")
+	confirmation := confirmationFlag(cmd)
 	return amending(cmd, func(a *authority.Authority, args []string) (*trust.Cluster, error) {
 		kind, names := args[0], args[1:]
 		switch kind {
 		case string(identity.Host):
 			hosts.Hosts = names
+			if slices.Contains(names, trust.EveryHost) {
+				say(cmd, "This STOPS EVERY HOST for good. Each will need new keys and a new life.")
+				if err := confirmation.ask(); err != nil {
+					return nil, err
+				}
+			}
 			return a.RevokeHosts(hosts)
 		case string(identity.Investigator):
 			return revokeInvestigators(cmd, a, names, hosts.Life)

@@ -56,6 +56,9 @@ func showCluster(w io.Writer, file string) error {
 			fmt.Fprintf(w, "revoked\t%s, life %d, since version %d\n", life.Host, life.Life, order.Since)
 		}
 		for _, host := range order.Hosts {
+			if host == trust.EveryHost {
+				host = "every host"
+			}
 			fmt.Fprintf(w, "revoked\t%s, every life until then, since version %d\n", host, order.Since)
 		}
 	}

@@ -22,9 +22,14 @@ type Revocation struct {
 	// Lives are revoked by their numbers, whichever keys were given them. They are in order.
 	Lives []LifeName `json:"lives,omitempty"`
 	// Hosts lose every enrollment that was signed without knowledge of this order.
-	// They are in order.
+	// They are in order. EveryHost may be among them.
 	Hosts []string `json:"hosts,omitempty"`
+	// ThroughLife revokes the lives of each of Hosts up to that number, as if they were in Lives.
+	ThroughLife uint32 `json:"through_life,omitzero"`
 }
+
+// EveryHost stands for all hosts in an order. Such an order is short, so it fits when a list of names would not.
+const EveryHost = "*"
 
 // A LifeName is a host and the number of one of its lives. In text it is HOST/LIFE.
 type LifeName struct {
@@ -55,12 +60,12 @@ func (n *LifeName) UnmarshalText(text []byte) error {
 
 func (r *Revocation) namesLife(life LifeName) bool {
 	_, found := slices.BinarySearchFunc(r.Lives, life, LifeName.Compare)
-	return found
+	return found || life.Life <= r.ThroughLife && r.namesHost(life.Host)
 }
 
 func (r *Revocation) namesHost(host string) bool {
 	_, found := slices.BinarySearch(r.Hosts, host)
-	return found
+	return found || len(r.Hosts) > 0 && r.Hosts[0] == EveryHost // it sorts before any name
 }
 
 // TimesRevoked counts the orders that revoke a host as a whole.
@@ -176,9 +181,12 @@ func (r *Revocation) check(version uint32) error {
 		return fmt.Errorf("the revocation %s does not list its hosts and lives in order", r.ID)
 	}
 	for _, host := range r.Hosts {
-		if err := CheckName(host); err != nil {
+		if err := CheckName(host); err != nil && host != EveryHost {
 			return err
 		}
+	}
+	if r.ThroughLife > MaxLives {
+		return checkLife(r.ThroughLife)
 	}
 	for _, life := range r.Lives {
 		if err := errors.Join(CheckName(life.Host), checkLife(life.Life)); err != nil {

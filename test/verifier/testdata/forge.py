@@ -209,8 +209,11 @@ class Forger:
 
     def revocations(self):
         whom = [{"lives": ["web-1/1"]}, {"lives": ["web-1/2"]}, {"hosts": ["web-1"]}, {"hosts": ["db-1", "web-1"]}]
-        return [{"id": f"r{i}", "since_version": self.orders.randint(2, 3)} | named
-                for i, named in enumerate(whom) if self.orders.random() < 0.4]
+        orders = [{"id": f"r{i}", "since_version": self.orders.randint(2, 3)} | named
+                  for i, named in enumerate(whom) if self.orders.random() < 0.4]
+        if len(orders) > 1 and "hosts" in orders[-1]:  # the other ways to name a host
+            orders[-1] |= {"through_life": 1} if orders[0]["since_version"] == 2 else {"hosts": ["*"]}
+        return orders
 
     def turnout(self):
         return bytes(self.pick((10, 10), 0.06, (7, 7), (10, 6), (6, 6), (0, 0)))
