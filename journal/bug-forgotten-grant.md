@@ -1,11 +1,13 @@
 # A restored authority cannot revoke a forgotten grant by name
 
-Open.
+Fixed.
 
-**How it shows.** An investigator is granted a second key after the authority's backup. After a restore, `revoke investigator` and `publish`, that key still reads.
+**How it showed.** An investigator was granted a second key after the authority's backup. After a restore, `revoke investigator` and `publish`, that key still read.
 
-**Cause.** The cluster file revokes keys, and the restored register lacks that one.
+**Cause.** The cluster file revoked keys, and the restored register lacked that one.
 
-**What is left to try.** No fix has been built yet. Put the revoked name into the cluster file, and never grant to that name again.
+**Fix.** `revoke investigator` puts the name into the cluster file, and a grant to a name that is there is revoked. A join keeps the names of both branches.
 
-**Test.** `TestRevokingAnInvestigatorStopsAForgottenGrant`. Expected to fail.
+**Cost.** The cluster file has a new field, `revoked_holders`. A revoked name cannot be used again. To replace one key of an investigator who stays, there is `revoke key`.
+
+**Tests.** `TestRevokingAnInvestigatorStopsAForgottenGrant` in `test`, and `forgotten-grant.txtar` in `test/operator`.

@@ -103,11 +103,9 @@ func TestRevokingAnInvestigatorStopsAForgottenGrant(t *testing.T) {
 	r.sign(r.backup, "revoke", "investigator", "investigator")
 	r.exits(0, program, "publish", "--cluster", fileOf(r.backup), "--identity", r.c.Host("web-1"), "--timeout", "3m")
 	read := labtest.Run(t, nil, program, rebuild...).Stdout
-	knownbug.Expect(t, "a restored authority cannot revoke a forgotten grant by name", func(t testing.TB) {
-		if len(read) > 0 {
-			t.Errorf("all ten servers have the revocation, and the investigator reads %q", read)
-		}
-	})
+	if len(read) > 0 {
+		t.Errorf("all ten servers have the revocation, and the investigator reads %q", read)
+	}
 }
 
 // The host is enrolled after the authority's backup was made, and is reinstalled after the restore.

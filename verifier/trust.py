@@ -95,11 +95,12 @@ class Cluster:
         require(trusted is None or self.id == trusted.id, "the bundle is from another cluster")
 
     def parse(self, file):
-        fields(file, "format authority signature version name retention_days servers relays? revoked? revocations? "
+        fields(file, "format authority signature version name retention_days servers relays? revoked? revoked_holders? revocations? "
                      "holds? allowances? purges? keys_from? replaces?")
         self.name, self.version = file["name"].encode(), number(file["version"])
         self.retention_days = number(file["retention_days"], high=36500)
         self.revoked = [from_hex(key) for key in listing(file.get("revoked", []))]
+        self.revoked_holders = [holder.encode() for holder in listing(file.get("revoked_holders", []))]
         self.replaces = [from_hex(name, size=8) for name in listing(file.get("replaces", []))]
         require("keys_from" not in file or any(from_hex(file["keys_from"])), "the cluster file has its keys from no file")
         self.servers, self.holds, self.allowances, self.purges = [], [], [], []
@@ -147,7 +148,7 @@ class Cluster:
         require(len(self.revocations) == len({r.id for r in self.revocations}), "two revocations have one id")
         require(all(r.lives == sorted(r.lives) and r.hosts == sorted(r.hosts) for r in self.revocations), "a revocation is out of order")
         names = [self.name] + [s.site for s in self.servers] + [h.name for h in self.holds] + [p.host for p in self.purges]
-        names += [name for r in self.relays for name in (r.name, r.site)]
+        names += [name for r in self.relays for name in (r.name, r.site)] + self.revoked_holders
         for order in self.revocations:
             names += [order.id] + [host for host in order.hosts if host != b"*"] + [host for host, _ in order.lives]
         require(all(re.fullmatch(NAME, name) for name in names), "a bad name")

@@ -269,7 +269,7 @@ def main(arguments, out):
         print(f"The authority has {deed} {{ordered}}.".format(**order), file=sys.stderr)
     for order in report.get("cuts", []):
         print("The authority has let life {life} expire below number {first_seq}, as older than {date}.".format(**order), file=sys.stderr)
-    if bundle.brief.grant.link in trusted.revoked:
+    if bundle.brief.grant.link in trusted.revoked or bundle.brief.grant.holder in trusted.revoked_holders:
         print("The authority has revoked the key that signed this evidence.", file=sys.stderr)
     for sentence in case.disclosures.sentences():
         print(sentence, file=sys.stderr)

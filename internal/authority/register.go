@@ -34,7 +34,8 @@ func (r Record) IsRevoked(c *trust.Cluster) bool {
 	if r.Role == identity.Host {
 		return r.Enrollment(c).IsRevoked(c)
 	}
-	return c.IsRevoked(r.Link)
+	grant := trust.Grant{Holder: r.Name, Link: r.Link}
+	return grant.IsRevoked(c)
 }
 
 // Terms are what the operator says about a set of enrollments.
@@ -126,6 +127,9 @@ func (a *Authority) Recall(enrollments ...*trust.Enrollment) (recalled []Record,
 func (a *Authority) Grant(r identity.Request, hosts []string, until time.Time) (*trust.Grant, error) {
 	g := &trust.Grant{Holder: r.Name, Link: r.Link, Hosts: hosts, NotAfter: wholeSeconds(until)}
 	err := a.locked(func(c *trust.Cluster) error {
+		if slices.Contains(c.RevokedHolders, r.Name) {
+			return fmt.Errorf("the investigator %s is revoked for good: make new keys under another name", r.Name)
+		}
 		if err := g.Sign(c, a.key); err != nil {
 			return err
 		}

@@ -30,7 +30,8 @@ func newRevokeCommand() *cobra.Command {
 		Use:   "revoke host|investigator|relay|key NAME...",
 		Short: "Stop a host from writing, an investigator from reading, or a relay from carrying",
 		Long: `Revoke the keys of a host, an investigator or a relay, for good. What the host
-wrote before stays valid. To return under the same name, it makes new keys.
+wrote before stays valid. To return under the same name, a host or a relay makes
+new keys.
 Servers hang up on a revoked relay, and its hosts move to others.
 
 Without --life, this stops every life that the host has had so far, even one
@@ -38,9 +39,9 @@ that this authority has forgotten because it was restored from a backup. The
 name '*' does that for every host, and asks first. It takes next to no room in
 the cluster file, where a list of names takes some 40 bytes for each.
 
-An investigator's name stands only for the keys in the register. 'revoke key'
-takes a key that the register lacks. 'shardwitness show' prints it for the
-investigator's folder, and servers log it whenever they open key shares for it.
+An investigator's name is revoked with every key that was granted under it, also
+a forgotten one, and is never granted anything again. 'revoke key' takes a single
+key, such as that of a lost laptop. 'shardwitness show' on the authority lists them.
 
 An emitter that carries several hosts holds the keys of them all, and goes on
 with those that are not revoked. If that machine was taken over, name them all.`,
@@ -50,7 +51,7 @@ with those that are not revoked. If that machine was taken over, name them all.`
 		Args: cobra.MinimumNArgs(2),
 	}
 	cmd.Flags().Uint32Var(&hosts.Life, "life", 0, "revoke only this life of the host (default all so far)")
-	cmd.Flags().BoolVar(&hosts.Forgotten, "forgotten", false, "revoke a host or a life although it is not in the register")
+	cmd.Flags().BoolVar(&hosts.Forgotten, "forgotten", false, "revoke a host, a life or an investigator although it is not in the register")
 	confirmation := confirmationFlag(cmd)
 	return amending(cmd, func(a *authority.Authority, args []string) (*trust.Cluster, error) {
 		kind, names := args[0], args[1:]
@@ -65,7 +66,10 @@ with those that are not revoked. If that machine was taken over, name them all.`
 			}
 			return a.RevokeHosts(hosts)
 		case string(identity.Investigator):
-			return revokeInvestigators(cmd, a, names, hosts.Life)
+			if hosts.Life != 0 {
+				return nil, usageError("--life is for hosts")
+			}
+			return a.RevokeInvestigators(names, hosts.Forgotten)
 		case string(identity.Relay):
 			return a.RevokeRelays(names...)
 		case "key":
@@ -73,35 +77,6 @@ with those that are not revoked. If that machine was taken over, name them all.`
 		}
 		return nil, usageError("only a host, an investigator or a relay can be revoked; for a server, see 'shardwitness rekey'")
 	})
-}
-
-// adviceOnForgottenGrants is given every time, since an authority cannot tell that it was restored.
-const adviceOnForgottenGrants = "If this authority was ever restored from a backup, a key that it has forgotten can still read: " +
-	"give it to 'shardwitness revoke key'. 'shardwitness show' prints the key of an investigator's folder, " +
-	"and the servers log it with \"opening key shares\""
-
-func revokeInvestigators(cmd *cobra.Command, a *authority.Authority, names []string, life uint32) (*trust.Cluster, error) {
-	var keys []trust.Key
-	var holders []string
-	for _, name := range names {
-		found, err := a.Find(identity.Investigator, name, life)
-		if err != nil {
-			return nil, fmt.Errorf("%w. %s", err, adviceOnForgottenGrants)
-		}
-		for _, key := range found {
-			keys = append(keys, key)
-			holders = append(holders, name)
-		}
-	}
-	c, err := a.Revoke(keys...)
-	if err != nil {
-		return nil, err
-	}
-	for i, key := range keys {
-		say(cmd, "Revoked the key %s of %s.", key, holders[i])
-	}
-	say(cmd, "%s.", adviceOnForgottenGrants)
-	return c, nil
 }
 
 func revokeKeys(a *authority.Authority, texts []string) (*trust.Cluster, error) {

@@ -51,6 +51,9 @@ func showCluster(w io.Writer, file string) error {
 	for _, key := range c.Revoked {
 		fmt.Fprintf(w, "revoked\t%s\n", key)
 	}
+	for _, holder := range c.RevokedHolders {
+		fmt.Fprintf(w, "revoked\tinvestigator %s\n", holder)
+	}
 	for _, order := range c.Revocations {
 		for _, life := range order.Lives {
 			fmt.Fprintf(w, "revoked\t%s, life %d, since version %d\n", life.Host, life.Life, order.Since)

@@ -42,6 +42,7 @@ func newScene() *scene {
 	s.Cluster.Servers[9].Keys = append(s.Cluster.Servers[9].Keys, fresh)
 	s.Servers[9].Keys = []identity.Generation{spare.Servers[9].Keys[0]}
 	s.Cluster.Revoked = []trust.Key{spare.Cluster.Authority}
+	s.Cluster.RevokedHolders = []string{"mallory"}
 	s.Cluster.Revocations = []trust.Revocation{{ID: "X7", Since: 2, Lives: []trust.LifeName{{Host: "db-1", Life: 2}, {Host: "db-1", Life: 10}}, Hosts: []string{"db-1"}, ThroughLife: 1}}
 	s.Cluster.Holds = []trust.Hold{{Name: "case-7", Hosts: "web-*", Since: time.Unix(1790000000, 0).UTC()}}
 	s.Cluster.Purges = []trust.Purge{{Host: "db-1", Life: 2, Enrollment: trust.Digest{7}, FromEpoch: 4711, Ordered: time.Unix(1790000000, 0).UTC()}}

@@ -163,9 +163,14 @@ func (g *Grant) Verify(c *Cluster) error {
 	return nil
 }
 
+// IsRevoked reports whether the authority has revoked g: by its key, or by its holder's name.
+func (g *Grant) IsRevoked(c *Cluster) bool {
+	return c.IsRevoked(g.Link) || slices.Contains(c.RevokedHolders, g.Holder)
+}
+
 // InForce checks that a verified grant may still be used.
 func (g *Grant) InForce(c *Cluster, now time.Time) error {
-	if err := inForce(c.IsRevoked(g.Link), g.NotAfter, now); err != nil {
+	if err := inForce(g.IsRevoked(c), g.NotAfter, now); err != nil {
 		return fmt.Errorf("grant of %s is %w", g.Holder, err)
 	}
 	return nil

@@ -38,6 +38,7 @@ func Join(ours, theirs *Cluster, serversHave ShortDigest) (*Cluster, error) {
 	}
 	next.RetentionDays = max(ours.RetentionDays, theirs.RetentionDays)
 	next.Revoked = union(theirs.Revoked, ours.Revoked, itself)
+	next.RevokedHolders = union(theirs.RevokedHolders, ours.RevokedHolders, itself)
 	next.Relays = joinRelays(next, slices.Concat(theirs.Relays, ours.Relays))
 	next.Revocations = JoinRevocations(theirs, ours)
 	next.Holds = union(theirs.Holds, ours.Holds, itself)
