@@ -1,6 +1,6 @@
 # In a window, retired keys forge a date or a fork
 
-Fixed.
+Open. It is fixed unless all of a life's honest epochs have expired.
 
 **How it showed.** A thief with three liars and one retired server key got his entries `intact` in a window, witnessed a year before they were written. With four retired keys
 the host's saved entries became a fork. A rebuild of the whole life was right in both cases, and `verify` agreed with the wrong answers.
@@ -14,7 +14,11 @@ behind, it reads the life from its start. The fold then takes the version from t
 **Cost.** After a re-keying, a window over older data costs as much more as an audit of the life up to there, until those data expire. No further secret is read, and the evidence does not grow.
 That no earlier checkpoint names a newer file is the word of the investigator who signs the evidence.
 
-**What remains.** A life of which no honest epoch is left has no version to go by. The [threat model](../docs/threat-model.md#how-servers-are-counted) says so, and `TestRetiredKeysCannotDateALifeWithoutAnHonestEpoch` is expected to fail.
-It would take a version of the cluster file in each enrollment and each cut, which was not built.
+**A life that is stolen before its first epoch** had no version to go by either. An enrollment now names the version of the last re-keying, and servers take nothing from the life until they have it.
+So receipts are checked under that version at least, whatever a checkpoint names. An enrollment is longer by 4 bytes for that, and a host that is enrolled between `rekey` and `publish` waits for the second.
 
-**Tests.** `TestRetiredKeysCountForNothingInAWindow` in `test/attack`, and `TestAWindowTakesItsVersionFromItsFirstEpoch` in `rebuild`.
+**What is open.** Once the last honest epoch has expired, only the enrollment's version is left, so keys that were retired after the enrollment count again. A cut would have to name the highest version of
+what it deletes. Seven servers would have to agree on that, and so read every checkpoint that expires, where they now read summaries. That was not built. The [threat model](../docs/threat-model.md#how-servers-are-counted) says so.
+
+**Tests.** `TestRetiredKeysCountForNothingInAWindow` in `test/attack`. `TestAWindowTakesItsVersionFromItsFirstEpoch` and `TestRetiredKeysCannotDateALifeWithoutAnHonestEpoch` in `rebuild`.
+`TestALifeWaitsForTheVersionThatItNeeds` in `internal/server`. `TestRetiredKeysCannotDateALifeWhoseHonestEpochsHaveExpired` is expected to fail.

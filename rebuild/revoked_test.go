@@ -152,10 +152,21 @@ func TestOneLiarDoesNotKeepAWindowOpenForARevokedLife(t *testing.T) {
 
 func TestOneLiarDoesNotKeepAWindowOpenForALifeThatIsRevokedByItsNumber(t *testing.T) {
 	old, young := replaced(t, firstLife)
+	young.Enrollment.NeededVersion = old.World.Cluster.NeededVersion("web-1")
+	check(t, young.Enrollment.Sign(old.World.Cluster, old.World.Authority))
 	young.obeyed[6] = 1
 	young.dated(chain.Turn).dated(chain.Stop)
 	o := old.runLives(t, times(young.epochs[1].checkpoint.Time+1, young.Now-1), young)
-	knownbug.Expect(t, "a liar that names an old cluster file keeps windows open for a life that is revoked by its number", func(t testing.TB) {
+	o.is(t, "intact; valid 7-11")
+}
+
+// The other life began before the order, so its enrollment cannot know of that.
+func TestOneLiarDoesNotKeepAWindowOpenForALifeThatIsRevokedAfterTheNextBegan(t *testing.T) {
+	old, young := replaced(t, firstLife)
+	young.obeyed[6] = 1
+	young.dated(chain.Turn).dated(chain.Stop)
+	o := old.runLives(t, times(young.epochs[1].checkpoint.Time+1, young.Now-1), young)
+	knownbug.Expect(t, "a liar keeps windows open for a life that is revoked by its number after the next has begun", func(t testing.TB) {
 		o.is(t, "intact; valid 7-11")
 	})
 }

@@ -113,11 +113,31 @@ func TestRetiredKeysCannotDateALifeWithoutAnHonestEpoch(t *testing.T) {
 	retired := fixture.New()
 	running := rekeyed(t, retired)
 	thief := newScript(running, "web-1")
+	thief.Enrollment.NeededVersion = running.Cluster.NeededVersion("web-1")
+	check(t, thief.Enrollment.Sign(running.Cluster, running.Authority))
 	thief.World = retired
 	thief.dated(chain.Stop)
 	thief.World = running
 	o := thief.run(t, chain.Whole, nil).is(t, "intact; valid 1-6")
-	knownbug.Expect(t, "retired keys count in a life of which no honest epoch is left", func(t testing.TB) {
+	if !o.valid[0].Witnessed.IsZero() {
+		t.Error("the thief's entries pass as witnessed")
+	}
+}
+
+// The host was enrolled before the re-keying, and its last honest epoch, which named the new keys, has expired.
+func TestRetiredKeysCannotDateALifeWhoseHonestEpochsHaveExpired(t *testing.T) {
+	t.Parallel()
+	retired := fixture.New()
+	running := rekeyed(t, retired)
+	thief := newScript(running, "web-1").dated(chain.Turn)
+	thief.World = retired
+	thief.dated(chain.Stop)
+	thief.World = running
+	o := thief.showing(thief.cutAt(2), oneServer).without(at(1, 0)).run(t, chain.Whole, nil)
+	if len(o.valid) == 0 || o.valid[0].Seq != 7 {
+		t.Fatalf("it is %s", o)
+	}
+	knownbug.Expect(t, "retired keys count in a life whose honest epochs have all expired", func(t testing.TB) {
 		if !o.valid[0].Witnessed.IsZero() {
 			t.Error("the thief's entries pass as witnessed")
 		}

@@ -38,11 +38,9 @@ func TestRevokeHostStopsALifeWhoseRevocationWasNeverPublished(t *testing.T) {
 	r.ask(0, r.backup, "publish", "--timeout", "3m")
 
 	out := labtest.Run(t, strings.NewReader("the thief's entry\n"), program, "emit", "--cluster", r.c.File(), "--identity", second, "--timeout", "20s")
-	knownbug.Expect(t, "a restored authority's revocation can leave a stolen life writing", func(t testing.TB) {
-		if out.Exit == 0 {
-			t.Errorf("all ten servers have the revocation of web-1, and its thief still saves: %s", out.Stdout)
-		}
-	})
+	if out.Exit == 0 {
+		t.Errorf("all ten servers have the revocation of web-1, and its thief still saves: %s", out.Stdout)
+	}
 }
 
 // R34: a server opens no key share for a grant that any file which it has been shown revokes.

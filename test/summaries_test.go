@@ -83,8 +83,8 @@ func TestAFolderThatIsResumedKeepsItsGaps(t *testing.T) {
 	investigate(t, c, 4, args, "1 damaged", "1 were kept from an earlier run")
 }
 
-// replaceCrashedLife has web-1 crash, revokes it with the given flags, and enrolls it again. Nothing is published.
-func replaceCrashedLife(t *testing.T, revokeFlags ...string) forgetfulRig {
+// crashFirstLife has web-1 save an entry and crash.
+func crashFirstLife(t *testing.T) forgetfulRig {
 	r := newForgetfulRig(t, "web-1")
 	c := r.c
 	crashing := newEmitRig(t, c, "web-1")
@@ -93,11 +93,12 @@ func replaceCrashedLife(t *testing.T, revokeFlags ...string) forgetfulRig {
 	crashing.start("--follow", log)
 	crashing.untilSaved(1)
 	crashing.kill()
-
-	r.sign(c.Authority(), append([]string{"revoke", "host", "web-1"}, revokeFlags...)...)
-	must(t, os.RemoveAll(c.Host("web-1")))
-	must(t, c.Enroll(t.Context(), "web-1"))
 	return r
+}
+
+func (r forgetfulRig) beginNextLife() {
+	must(r, os.RemoveAll(r.c.Host("web-1")))
+	must(r, r.c.Enroll(r.Context(), "web-1"))
 }
 
 func (r forgetfulRig) expectSince(exit int, since time.Time) {
@@ -109,8 +110,10 @@ func (r forgetfulRig) expectSince(exit int, since time.Time) {
 // R22. The new life's first run has the revocation before the servers do.
 func TestAnAuditKnowsSinceWhenACrashedLifeWasRevoked(t *testing.T) {
 	t.Parallel()
-	r := replaceCrashedLife(t, "--life", "1")
+	r := crashFirstLife(t)
 	c := r.c
+	r.beginNextLife() // one that began after the order would wait for the servers to have that
+	r.sign(c.Authority(), "revoke", "host", "web-1", "--life", "1")
 	r.emit(c.Authority(), "web-1", "unpublished")
 	unpublished := time.Now()
 	r.ask(0, c.Authority(), "publish", "--timeout", "3m")
@@ -124,9 +127,20 @@ func TestAnAuditKnowsSinceWhenACrashedLifeWasRevoked(t *testing.T) {
 
 // R22. Where the host is revoked as a whole, the new life's entries wait in its spool until the servers have the order.
 func TestANewLifeSavesOnceItsHostsRevocationIsPublished(t *testing.T) {
+	saveOncePublished(t)
+}
+
+// R22. So they do where the old life was revoked by its number.
+func TestANewLifeSavesOnceTheRevocationOfTheOldOnesNumberIsPublished(t *testing.T) {
+	saveOncePublished(t, "--life", "1")
+}
+
+func saveOncePublished(t *testing.T, revokeFlags ...string) {
 	t.Parallel()
-	r := replaceCrashedLife(t)
+	r := crashFirstLife(t)
 	c := r.c
+	r.sign(c.Authority(), append([]string{"revoke", "host", "web-1"}, revokeFlags...)...)
+	r.beginNextLife()
 	early := labtest.Run(t, strings.NewReader("unpublished\n"), c.Programs.Shardwitness(),
 		"emit", "--cluster", c.File(), "--identity", c.Host("web-1"), "--timeout", "3s")
 	if early.Exit != 75 {

@@ -24,7 +24,7 @@ class LastSaved:
         require(self.saved_from(cluster, 0), "the last receipts do not show a save")
 
     def saved_from(self, cluster, version):
-        version = max(version, self.checkpoint.cluster_version)
+        version = max(version, self.checkpoint.receipt_version)
         return witnessed_time(cluster, version, self.header.fingerprint, self.receipts) is not None
 
 
@@ -97,7 +97,7 @@ class Branch:
                  for digest, receipts in b.contents.notes.receipts if digest == self.hash]
         self.receipt_sets = [self.borrowed] + noted[:8]
         self.begun = seen_at(next((receipts for receipts in self.receipt_sets if receipts), []))
-        self.witness(cluster, c.cluster_version)
+        self.witness(cluster, c.receipt_version)
 
     def witness(self, cluster, version):
         """Sets the witnessed time, counting only the servers' keys from that version on."""
@@ -112,8 +112,8 @@ class Branch:
         s.verify(cluster)
         require((s.enrollment.host, s.enrollment.life, s.epoch, s.prev_checkpoint)
                 == (c.enrollment.host, c.enrollment.life, c.epoch + 1, self.hash), "a successor does not follow its checkpoint")
-        require(s.cluster_version >= c.cluster_version, "a successor names an older cluster file")
-        require(witnessed_time(cluster, s.cluster_version, s.hash, self.successor_receipts) is not None,
+        require(s.receipt_version >= c.receipt_version, "a successor names an older cluster file")
+        require(witnessed_time(cluster, s.receipt_version, s.hash, self.successor_receipts) is not None,
                 "a successor was not saved")
 
     def overrules(self, b):

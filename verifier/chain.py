@@ -20,6 +20,7 @@ class Checkpoint:
     def __init__(self, r):
         start = r.at
         self.enrollment, self.cluster_version = Enrollment(r), r.uint(4)
+        self.receipt_version = max(self.cluster_version, self.enrollment.needed_version)
         self.epoch, self.time, self.first_seq = r.uint(4, 1, 2**28 - 1), r.time(), r.uint(8, 1, 2**62)
         self.prev_checkpoint, self.prev_batch = r.take(32), r.take(32)
         self.header_key, self.commitment = r.take(32), r.take(32)

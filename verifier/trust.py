@@ -196,6 +196,7 @@ class Enrollment:
         self.root, self.link = r.take(32), r.take(32)
         self.digest = H(L("life") + r.since(start))
         self.not_after, self.times_revoked = r.date(), r.uint(4)
+        self.orders_digest, self.needed_version = r.take(8), r.uint(4)
         self.body, self.signature = r.since(start), r.take(64)
 
     def verifies(self, cluster):

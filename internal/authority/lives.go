@@ -50,7 +50,13 @@ func (l *lifeCounter) next(r identity.Request) (Record, error) {
 	case last >= trust.MaxLives:
 		return Record{}, fmt.Errorf("%s has had all the %d lives that a host may have: give the machine another name", r.Name, trust.MaxLives)
 	}
-	return Record{Request: r, Life: last + 1, TimesRevoked: l.cluster.TimesRevoked(r.Name)}, nil
+	return Record{
+		Request:       r,
+		Life:          last + 1,
+		TimesRevoked:  l.cluster.TimesRevoked(r.Name),
+		OrdersDigest:  l.cluster.OrdersDigest(r.Name),
+		NeededVersion: l.cluster.NeededVersion(r.Name),
+	}, nil
 }
 
 // A HostRevocation says which lives RevokeHosts stops.

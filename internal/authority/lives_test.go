@@ -192,3 +192,37 @@ func TestRevokingAHostClosesTheNumbersOfItsLives(t *testing.T) {
 		}
 	}
 }
+
+func TestARevocationStopsALifeThatCountsALostOrder(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	newLife(t, a, "web")
+	backup, err := a.Cluster()
+	must(t, err)
+	restore := backUpRegister(t, a)
+	lost, err := a.RevokeHosts(HostRevocation{Hosts: []string{"web"}})
+	must(t, err)
+	stolen := newLife(t, a, "web")
+	must(t, stolen.InForce(lost, time.Now()))
+
+	restore()
+	must(t, a.writeCluster(backup, trust.MaxClusterSize))
+	c, err := a.RevokeHosts(HostRevocation{Hosts: []string{"web"}})
+	must(t, err)
+	refused(t, stolen.InForce(c, time.Now()), "revoked")
+	must(t, newLife(t, a, "web").InForce(c, time.Now()))
+}
+
+func TestALifeNeedsTheLastRekeyingAndTheOrdersForItsHostsLives(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	first := newLife(t, a, "web")
+	rekeyed, err := a.Rekey(3, serverRequests()[3].Request)
+	must(t, err)
+	revoking, err := a.RevokeHosts(HostRevocation{Hosts: []string{"web"}, Life: 1})
+	must(t, err)
+	_, err = a.Retain(30)
+	must(t, err)
+	got := []uint32{first.NeededVersion, newLife(t, a, "db").NeededVersion, newLife(t, a, "web").NeededVersion}
+	if want := []uint32{1, rekeyed.Version, revoking.Version}; !slices.Equal(got, want) {
+		t.Errorf("the lives need the versions %v, want %v", got, want)
+	}
+}

@@ -19,14 +19,38 @@ import (
 // A Record is one line of the register: keys that the authority has signed for.
 type Record struct {
 	identity.Request
-	Life         uint32    `json:"life,omitzero"`          // hosts
-	TimesRevoked uint32    `json:"times_revoked,omitzero"` // hosts, as in their enrollments
-	Until        time.Time `json:"until,omitzero"`         // hosts: the end of the last edition that was signed
+	// The rest is for hosts, and is as in their enrollments.
+	Life          uint32             `json:"life,omitzero"`
+	TimesRevoked  uint32             `json:"times_revoked,omitzero"`
+	OrdersDigest  trust.OrdersDigest `json:"orders_digest,omitzero"`
+	NeededVersion uint32             `json:"needed_version,omitzero"`
+	Until         time.Time          `json:"until,omitzero"` // the end of the last edition that was signed
+}
+
+func recordOf(e *trust.Enrollment) Record {
+	return Record{
+		Request:       identity.Request{Role: identity.Host, Name: e.Host, Link: e.Link, Root: e.Root},
+		Life:          e.Life,
+		TimesRevoked:  e.TimesRevoked,
+		OrdersDigest:  e.OrdersDigest,
+		NeededVersion: e.NeededVersion,
+		Until:         e.NotAfter,
+	}
 }
 
 // Enrollment returns a host's enrollment, unsigned.
 func (r Record) Enrollment(c *trust.Cluster) *trust.Enrollment {
-	return &trust.Enrollment{Cluster: c.ID(), Host: r.Name, Life: r.Life, Root: r.Root, Link: r.Link, NotAfter: r.Until, TimesRevoked: r.TimesRevoked}
+	return &trust.Enrollment{
+		Cluster:       c.ID(),
+		Host:          r.Name,
+		Life:          r.Life,
+		Root:          r.Root,
+		Link:          r.Link,
+		NotAfter:      r.Until,
+		TimesRevoked:  r.TimesRevoked,
+		OrdersDigest:  r.OrdersDigest,
+		NeededVersion: r.NeededVersion,
+	}
 }
 
 // IsRevoked reports whether c revokes the record's keys.
@@ -112,8 +136,7 @@ func (a *Authority) Recall(enrollments ...*trust.Enrollment) (recalled []Record,
 				return err
 			}
 			known[e.Digest()] = true
-			request := identity.Request{Role: identity.Host, Name: e.Host, Link: e.Link, Root: e.Root}
-			recalled = append(recalled, Record{Request: request, Life: e.Life, TimesRevoked: e.TimesRevoked, Until: e.NotAfter})
+			recalled = append(recalled, recordOf(e))
 		}
 		return a.writeRegister(append(records, recalled...))
 	})

@@ -145,6 +145,22 @@ func TestANewLifeWaitsForTheRevocationOfTheOld(t *testing.T) {
 	b.dial(h, 0).takes(checkpoint)
 }
 
+// R21, R22: no receipt of a life may come from a server that is behind what its enrollment needs.
+func TestALifeWaitsForTheVersionThatItNeeds(t *testing.T) {
+	b := newBench(t)
+	b.start(all[:7]...)
+	h := b.Enroll("web-1", 1)
+	h.Enrollment.NeededVersion = b.Cluster.Version + 1
+	if err := h.Enrollment.Sign(b.Cluster, b.Authority); err != nil {
+		t.Fatal(err)
+	}
+	checkpoint := h.Begin()
+	b.dial(h, 0).refuses(wire.CodeLater, checkpoint)
+
+	b.publish(func(*trust.Cluster) {})
+	b.dial(h, 0).takes(checkpoint)
+}
+
 // The server waits for the news for three seconds (R28), and the peer has to bring it within those.
 func TestAServerThatMissedARevocationAsksItsPeersFirst(t *testing.T) {
 	onSimulatedTime(t, missARevocation)

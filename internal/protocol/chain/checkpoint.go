@@ -50,6 +50,12 @@ type WrappedShare struct {
 // Stream returns the stream that c belongs to.
 func (c *Checkpoint) Stream() Stream { return Stream{c.Enrollment.Host, c.Enrollment.Life} }
 
+// ReceiptVersion returns the version of the cluster file from which on the servers' keys count for c's epoch.
+// A thief chooses the version that c names, but not the one without which its life gets no receipts (R21).
+func (c *Checkpoint) ReceiptVersion() uint32 {
+	return max(c.ClusterVersion, c.Enrollment.NeededVersion)
+}
+
 func (c *Checkpoint) appendBody(b []byte) []byte {
 	b = codec.U32(codec.U32(c.Enrollment.Append(b), c.ClusterVersion), c.Epoch)
 	b = codec.U64(codec.I64(b, c.Time), c.FirstSeq)

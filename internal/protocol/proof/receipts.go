@@ -100,7 +100,7 @@ func (p *Prover) withSet(r *Receipts, version uint32, checkpoint chain.Hash, set
 func (p *Prover) collectReceipts(e *SignedEpoch) {
 	e.cluster = p.Cluster
 	for _, br := range e.Branches {
-		version := br.Checkpoint.ClusterVersion
+		version := br.Checkpoint.ReceiptVersion()
 		var earlier *Receipts
 		var ownSets, earlierSets int
 		for _, b := range br.Batches {
@@ -147,8 +147,8 @@ func (e *SignedEpoch) Borrow(next *SignedEpoch) {
 // borrow takes one set of receipts, since only one goes into the evidence. Where there is
 // a choice it has to be a good one, or a thief's note could push out the host's own.
 func (br *Branch) borrow(offered *Receipts, hasAlternatives bool) {
-	if offered.version != br.Checkpoint.ClusterVersion {
-		offered = offered.underVersion(br.Checkpoint.ClusterVersion)
+	if offered.version != br.Checkpoint.ReceiptVersion() {
+		offered = offered.underVersion(br.Checkpoint.ReceiptVersion())
 	}
 	if hasAlternatives {
 		if !offered.Saved() {
@@ -201,7 +201,7 @@ func (e *SignedEpoch) Lend(checkpoint chain.Hash, set []chain.Receipt) bool {
 		}
 		receipts := &Receipts{
 			cluster:    e.cluster,
-			version:    br.Checkpoint.ClusterVersion,
+			version:    br.Checkpoint.ReceiptVersion(),
 			checkpoint: br.Hash,
 			sets:       [][]chain.Receipt{set},
 		}

@@ -41,9 +41,12 @@ type Enrollment struct {
 	Root     Key       // of the tree of checkpoint keys
 	Link     Key       // the host's TLS key
 	NotAfter time.Time // when it may no longer write; zero for never
-	// TimesRevoked is what Cluster.TimesRevoked gave for the host when the life began.
-	TimesRevoked uint32
-	Signature    Signature
+	// These are what the Cluster's methods of the same names gave for the host when the life began.
+	TimesRevoked  uint32
+	OrdersDigest  OrdersDigest
+	NeededVersion uint32
+
+	Signature Signature
 }
 
 // LifeName returns e's host and the number of its life.
@@ -61,7 +64,9 @@ func (e *Enrollment) appendLife(b []byte) []byte {
 func (e *Enrollment) appendBody(b []byte) []byte {
 	b = e.appendLife(b)
 	b = appendTime(b, e.NotAfter)
-	return codec.U32(b, e.TimesRevoked)
+	b = codec.U32(b, e.TimesRevoked)
+	b = append(b, e.OrdersDigest[:]...)
+	return codec.U32(b, e.NeededVersion)
 }
 
 func (e *Enrollment) signed() []byte { return e.appendBody([]byte("shardwitness/1 enrollment\x00")) }
@@ -114,6 +119,8 @@ func (e *Enrollment) Read(r *codec.Reader) {
 	r.Fill(e.Link[:])
 	e.NotAfter = readTime(r)
 	e.TimesRevoked = r.U32()
+	r.Fill(e.OrdersDigest[:])
+	e.NeededVersion = r.U32()
 	r.Fill(e.Signature[:])
 	if checkLife(e.Life) != nil {
 		r.Fail()

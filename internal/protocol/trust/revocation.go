@@ -2,11 +2,14 @@ package trust
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 )
 
 // A Revocation stops some lives from writing, for good (R2).
@@ -83,6 +86,61 @@ func (c *Cluster) TimesRevoked(host string) uint32 {
 	return times
 }
 
+// An OrdersDigest names the orders that revoke a host as a whole. Zeros name none in particular.
+// Eight bytes are enough, since only the authority chooses the orders' IDs.
+type OrdersDigest = ShortDigest
+
+// OrdersDigest names the orders that TimesRevoked counts.
+func (c *Cluster) OrdersDigest(host string) OrdersDigest {
+	var ids []string
+	for i := range c.Revocations {
+		if c.Revocations[i].namesHost(host) {
+			ids = append(ids, c.Revocations[i].ID)
+		}
+	}
+	if len(ids) == 0 {
+		return OrdersDigest{}
+	}
+	slices.Sort(ids)
+	message := []byte("shardwitness/1 orders\x00")
+	for _, id := range ids {
+		message = codec.Bytes(message, id)
+	}
+	return Digest(sha256.Sum256(message)).Short()
+}
+
+// hasMissedAnOrder reports whether c revokes e's host by an order that e was signed without.
+//
+// The count alone cannot show that. A restored authority may have lost an order that was never
+// published, and its next one then takes that place. If c has fewer orders, e saves nothing yet (R22).
+func (e *Enrollment) hasMissedAnOrder(c *Cluster) bool {
+	times := c.TimesRevoked(e.Host)
+	if times != e.TimesRevoked {
+		return times > e.TimesRevoked
+	}
+	return e.OrdersDigest != OrdersDigest{} && e.OrdersDigest != c.OrdersDigest(e.Host)
+}
+
+// NeededVersion returns the version that servers must have before they take anything from a new life of
+// a host: the last that has re-keyed a server, or has revoked one of the host's lives by its number.
+//
+// So no receipt of that life is ever under a key that was retired before it began (R21), and any seven
+// show that four honest servers had those orders (R22). Other changes of the file hold no life up.
+func (c *Cluster) NeededVersion(host string) uint32 {
+	var version uint32
+	for i := range c.Servers {
+		version = max(version, c.Servers[i].Current().Since)
+	}
+	byHost := func(life LifeName, host string) int { return cmp.Compare(life.Host, host) }
+	for i := range c.Revocations {
+		order := &c.Revocations[i]
+		if _, found := slices.BinarySearchFunc(order.Lives, host, byHost); found {
+			version = max(version, order.Since)
+		}
+	}
+	return version
+}
+
 // IsLifeRevoked reports whether nobody may write under a life's number any more.
 //
 // A purge counts too, so that no server gives a receipt where it drops what it holds.
@@ -98,7 +156,7 @@ func (c *Cluster) IsLifeRevoked(life LifeName) bool {
 // IsRevoked reports whether the authority has revoked e: by its key, by its
 // life's number, or with its whole host.
 func (e *Enrollment) IsRevoked(c *Cluster) bool {
-	return c.IsRevoked(e.Link) || c.IsLifeRevoked(e.LifeName()) || c.TimesRevoked(e.Host) > e.TimesRevoked
+	return c.IsRevoked(e.Link) || c.IsLifeRevoked(e.LifeName()) || e.hasMissedAnOrder(c)
 }
 
 // RevokedSince returns the lowest version from which on the revocations stop a life.

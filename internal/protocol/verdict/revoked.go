@@ -20,7 +20,8 @@ import (
 // A liar among those seven can date its receipt late, or name an older version. Neither helps it for
 // long. Receipts are older than any checkpoint that chains back to the batch in which they are
 // sealed, whatever their own dates. And an honest server gives a life no receipt before it has
-// all the orders for the host that the life's enrollment counts, whatever version it names.
+// all the orders for the host that the life's enrollment counts, and the version that it needs,
+// whatever version its receipt names.
 //
 // The receipts come from another life of the host, which the rebuild reads anyway. An
 // audit reads none, and is told what a rebuild of the window's first moment has found.
@@ -130,6 +131,7 @@ func (l *lifeFold) noteObedience(br *proof.Branch) {
 			version:      chain.VersionObeyedBefore(math.MaxInt64, cluster, l.version, note.Checkpoint, note.Receipts),
 			timesRevoked: l.record.enrollment.TimesRevoked,
 		})
+		l.record.obeyed.add(obedience{version: l.record.enrollment.NeededVersion})
 	}
 }
 

@@ -37,7 +37,7 @@ func (l *lifeFold) takeFirstVersion(e *proof.SignedEpoch) {
 	}
 	lowest := uint32(math.MaxUint32)
 	for _, br := range e.Branches {
-		lowest = min(lowest, br.Checkpoint.ClusterVersion)
+		lowest = min(lowest, br.Checkpoint.ReceiptVersion())
 	}
 	l.raiseVersion(lowest)
 }
@@ -50,7 +50,7 @@ func (l *lifeFold) raiseVersion(version uint32) {
 	}
 	l.version = version
 	l.lastSaved = slices.DeleteFunc(l.lastSaved, func(saved *chain.LastSaved) bool {
-		if saved.Checkpoint.ClusterVersion >= version {
+		if saved.Checkpoint.ReceiptVersion() >= version {
 			return false
 		}
 		_, stillSaved := chain.Saved(l.params.Cluster, version, saved.Header.Fingerprint, saved.Receipts)

@@ -124,7 +124,7 @@ class Forger:
         secret, root = self.rng.randbytes(32), public(("root", life))
         link = "twin" if self.orders.random() < 0.03 else "link"  # the life's number was given out twice
         context = CLUSTER_ID + sized(HOST) + u32(life) + u32(epoch)
-        body = (credential("enrollment", enrolled(life, link) + u64(0) + u32(life - 1))
+        body = (credential("enrollment", enrolled(life, link) + u64(0) + u32(life - 1) + bytes(8) + u32(life))
                 + u32(1 if self.retired else 2) + u32(epoch) + u64(self.tick(tip.time)) + u64(max(1, tip.seq + self.pick(0, 0.06, -2, -1, 2)))
                 + self.pick(tip.checkpoint, 0.03, ZEROS) + self.pick(tip.prev, 0.04, tip.checkpoint, ZEROS)
                 + public("header") + H(L("secret") + context + secret) + bytes(1120))

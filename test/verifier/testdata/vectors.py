@@ -58,7 +58,7 @@ def batches(case, result):
                   invalid=[e.seq for e in got.entries if not e.valid], end=got.close, refused=got.notes.refused)
     result["sources"] = [f"{TROUBLES.index(n.trouble) + 1} {n.count} {n.source}" for n in got.notes.sources]
     for digest, saved in got.notes.receipts:
-        result["witnessed"] = witnessed_time(CLUSTER, c.cluster_version, digest, saved)
+        result["witnessed"] = witnessed_time(CLUSTER, c.receipt_version, digest, saved)
     require(got.sound, "", "entry")
     require(got.close == header.end, "", "close")
 
