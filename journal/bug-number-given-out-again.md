@@ -1,11 +1,15 @@
 # A restored authority can give a life's number out again
 
-Open.
+Fixed.
 
-**How it shows.** A host is enrolled after the authority's backup, and again after the restore, without `recall`. The second saves nothing, and says why.
+**How it showed.** A host was enrolled after the authority's backup, and again after the restore, without `recall`. The second saved nothing, and said why.
 
-**Cause.** The authority signs without knowing that it was restored.
+**Cause.** The authority signed without knowing that it was restored.
 
-**What is left to try.** No fix has been built yet. It should notice a restore by its files' inodes and times of change, and sign nothing until `recall` has run.
+**Fix.** It notes its register's time of change in `standing.json`, and no copy has that time. If the two differ, it begins no life until `join` and `recall` have both run.
+It signs all else at once, so that a breach can be answered. An image of the whole disk keeps the time, and cannot be noticed.
 
-**Test.** `TestARestoredAuthorityGivesNoLifesNumberOutAgain`. Expected to fail.
+**Cost.** A folder that is copied elsewhere, or whose files get another owner or mode, looks restored too. `recall --nothing-missed` says that it is not. Each write of the register takes two more small files' syncs.
+
+**Tests.** `TestARestoredAuthorityGivesNoLifesNumberOutAgain` in `test`. `TestARestoredAuthorityBeginsNoLifeBeforeItHasJoinedAndRecalled`, `TestAFolderThatIsRenamedIsNoCopy` and
+`TestNoCrashKeepsALaterRestoreFromBeingNoticed` in `internal/authority`.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
 
@@ -125,9 +124,7 @@ func TestARestoredAuthorityGivesNoLifesNumberOutAgain(t *testing.T) {
 	}
 	r.exits(0, program, "install", "--cluster", r.c.File(), "--identity", second, filepath.Join(second, "web-1.pem"))
 	out := labtest.Run(t, strings.NewReader("the second life\n"), program, "emit", "--cluster", r.c.File(), "--identity", second)
-	knownbug.Expect(t, "a restored authority gives a life's number out again", func(t testing.TB) {
-		if out.Exit != 0 {
-			t.Errorf("the host that it has enrolled saves nothing: exit %d\n%s", out.Exit, out.Stderr)
-		}
-	})
+	if out.Exit != 0 {
+		t.Errorf("the host that it has enrolled saves nothing: exit %d\n%s", out.Exit, out.Stderr)
+	}
 }

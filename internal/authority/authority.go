@@ -3,7 +3,8 @@
 //
 // Each operation locks the folder, and has made its change durable before it
 // returns what it signed. So a crash never leads to two cluster files with one
-// version, nor to two hosts with one life. Restoring the folder from a backup can.
+// version, nor to two hosts with one life. Restoring the folder from a backup
+// can lead to the first, and restored.go keeps it from leading to the second.
 package authority
 
 import (

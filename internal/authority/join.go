@@ -20,33 +20,39 @@ type Joining struct {
 // in trust.Join.
 func (a *Authority) TakeIn(file []byte, serversHave trust.ShortDigest, confirm func(Joining) error) (result *trust.Cluster, err error) {
 	err = a.locked(func(ours *trust.Cluster) error {
-		theirs, err := trust.Known{Own: ours}.Parse(file)
-		if errors.Is(err, trust.ErrNotNewer) {
-			result = ours
-			return nil
-		}
+		result, err = a.takeIn(ours, file, serversHave, confirm)
 		if err != nil {
 			return err
 		}
-		if theirs.Supersedes(ours) {
-			result = theirs
-			return a.writeCluster(theirs, trust.MaxClusterSize)
-		}
-
-		result, err = trust.Join(ours, theirs, serversHave)
-		if err != nil {
-			return err
-		}
-		if err := confirm(Joining{Ours: ours, Theirs: theirs, Joined: result}); err != nil {
-			return err
-		}
-		if err := result.Sign(a.key); err != nil {
-			return err
-		}
-		return a.writeCluster(result, trust.MaxClusterSize)
+		return a.changeStanding(func(s *standing) { s.NeedsJoin = false })
 	})
 	if err != nil {
 		return nil, err
 	}
 	return result, nil
+}
+
+func (a *Authority) takeIn(ours *trust.Cluster, file []byte, serversHave trust.ShortDigest, confirm func(Joining) error) (*trust.Cluster, error) {
+	theirs, err := trust.Known{Own: ours}.Parse(file)
+	if errors.Is(err, trust.ErrNotNewer) {
+		return ours, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	if theirs.Supersedes(ours) {
+		return theirs, a.writeCluster(theirs, trust.MaxClusterSize)
+	}
+
+	joined, err := trust.Join(ours, theirs, serversHave)
+	if err != nil {
+		return nil, err
+	}
+	if err := confirm(Joining{Ours: ours, Theirs: theirs, Joined: joined}); err != nil {
+		return nil, err
+	}
+	if err := joined.Sign(a.key); err != nil {
+		return nil, err
+	}
+	return joined, a.writeCluster(joined, trust.MaxClusterSize)
 }

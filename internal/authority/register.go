@@ -138,7 +138,10 @@ func (a *Authority) Recall(enrollments ...*trust.Enrollment) (recalled []Record,
 			known[e.Digest()] = true
 			recalled = append(recalled, recordOf(e))
 		}
-		return a.writeRegister(append(records, recalled...))
+		if err := a.writeRegister(append(records, recalled...)); err != nil {
+			return err
+		}
+		return a.changeStanding(func(s *standing) { s.NeedsRecall = false })
 	})
 	if err != nil {
 		return nil, err
@@ -218,6 +221,10 @@ func (a *Authority) register(c *trust.Cluster, role identity.Role, terms Terms, 
 	if err != nil {
 		return nil, err
 	}
+	s, err := a.readStanding()
+	if err != nil {
+		return nil, err
+	}
 	admission := newAdmission(c, records, role, terms, requests)
 	var found []Record
 	for _, request := range requests {
@@ -228,7 +235,12 @@ func (a *Authority) register(c *trust.Cluster, role identity.Role, terms Terms, 
 			return nil, err
 		}
 	}
-	if !admission.hasChanged {
+	beginsLives := role == identity.Host && len(admission.records) > len(records)
+	if err := s.checkMayBeginLives(); err != nil && beginsLives {
+		return nil, err
+	}
+	wasInterrupted := s.RegisterStamp == 0 // a backup of that state would not be known for one
+	if !admission.hasChanged && !wasInterrupted {
 		return found, nil
 	}
 	return found, a.writeRegister(admission.records)
@@ -258,7 +270,11 @@ func (a *Authority) writeRegister(records []Record) error {
 			return err
 		}
 	}
-	return durable.WriteFile(a.fs, filepath.Join(a.dir, RegisterFile), file.Bytes())
+	s, err := a.readStanding()
+	if err != nil {
+		return err
+	}
+	return a.replaceRegister(file.Bytes(), s)
 }
 
 func wholeSeconds(t time.Time) time.Time { return t.Truncate(time.Second).UTC() }

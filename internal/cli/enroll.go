@@ -85,6 +85,7 @@ then start its next life, one at a time, and leave its earlier lives alone.`,
 }
 
 func newRecallCommand() *cobra.Command {
+	var nothingMissed bool
 	cmd := &cobra.Command{
 		Use:   "recall ENROLLMENTS...",
 		Short: "Put enrollments back into the register of a restored authority",
@@ -93,11 +94,23 @@ enrolled since, and would give their lives' numbers out again. Recall adds to it
 register whichever of the given enrollments it lacks ("-" is standard input).
 
 They bear the authority's own signature, so they may come from anywhere: from
-what 'enroll' wrote, or from the servers, by 'shardwitness hosts --enrollments'.`,
+what 'enroll' wrote, or from the servers, by 'shardwitness hosts --enrollments'.
+
+The authority notices when its folder is a copy, and then begins no life until
+'join' and 'recall' have both been run.`,
 		Example: "  shardwitness recall --authority /media/vault/authority enrollments.pem",
-		Args:    cobra.MinimumNArgs(1),
+		Args: func(cmd *cobra.Command, args []string) error {
+			if nothingMissed {
+				return cobra.NoArgs(cmd, args)
+			}
+			return cobra.MinimumNArgs(1)(cmd, args)
+		},
 	}
+	cmd.Flags().BoolVar(&nothingMissed, "nothing-missed", false, "say that the folder has all that was ever signed, as when it was only moved")
 	return withAuthority(cmd, func(a *authority.Authority, args []string) error {
+		if nothingMissed {
+			return a.ConfirmNothingMissed()
+		}
 		var enrollments []*trust.Enrollment
 		for _, name := range args {
 			file, err := readInput(cmd, name)

@@ -47,6 +47,8 @@ type Info struct {
 	Size     int64
 	Identity uint64 // differs from that of all others which exist or are open
 	Changed  int64  // differs after a file was written, cut or renamed, and on another device; not for telling the time
+	// Stamp is Changed without regard to the device, so it stays the same on a disk that is carried about.
+	Stamp int64
 }
 
 // A File is an open file. After a failed Sync its contents are unknown, and

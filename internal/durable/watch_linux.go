@@ -19,7 +19,7 @@ func (osFS) Stat(name string) (Info, error) {
 		return Info{}, &os.PathError{Op: "stat", Path: name, Err: err}
 	}
 	changed := st.Ctim.Nano() ^ thisMachine.markOf(st.Dev)
-	return Info{Size: st.Size, Identity: st.Ino, Changed: changed}, nil
+	return Info{Size: st.Size, Identity: st.Ino, Changed: changed, Stamp: st.Ctim.Nano()}, nil
 }
 
 // A Watch collects the names in one folder that anyone has changed.

@@ -168,6 +168,10 @@ func (c *Cluster) Enroll(ctx context.Context, hosts ...string) error {
 	if err != nil {
 		return err
 	}
+	// A lab on several machines gives each a copy of the folder, and hosts of its own.
+	if err := a.ConfirmNothingMissed(); err != nil {
+		return err
+	}
 	enrollments, err := a.EnrollOn(authority.Terms{NewLives: []string{"*"}}, requests...)
 	if err != nil {
 		return err

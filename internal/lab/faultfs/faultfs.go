@@ -179,7 +179,7 @@ func (f *FS) Stat(name string) (info durable.Info, err error) {
 			f.identities++
 			n.identity = f.identities
 		}
-		info = durable.Info{Size: int64(len(n.data)), Identity: n.identity, Changed: int64(n.changed)}
+		info = durable.Info{Size: int64(len(n.data)), Identity: n.identity, Changed: int64(n.changed), Stamp: int64(n.changed)}
 		return nil
 	})
 	return info, err

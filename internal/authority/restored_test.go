@@ -1,0 +1,122 @@
+package authority
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// backUp returns a function that copies the authority's files back, as they are now.
+func backUp(t *testing.T, a *Authority) (restore func()) {
+	files := map[string][]byte{}
+	for _, name := range []string{ClusterFile, RegisterFile, StandingFile} {
+		path := filepath.Join(a.dir, name)
+		file, err := durable.ReadFile(a.fs, path)
+		must(t, err)
+		files[path] = file
+	}
+	return func() {
+		for path, file := range files {
+			must(t, durable.WriteFile(a.fs, path, file))
+		}
+	}
+}
+
+func join(t *testing.T, a *Authority, theirs *trust.Cluster) *trust.Cluster {
+	joined, err := a.TakeIn(theirs.Marshal(), trust.ShortDigest{}, func(Joining) error { return nil })
+	must(t, err)
+	return joined
+}
+
+// Each branch revokes the host. A life that began before the join would be revoked by it.
+func TestARestoredAuthorityBeginsNoLifeBeforeItHasJoinedAndRecalled(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	known := hostRequest("db")
+	lives(t, a, hostRequest("web"), known)
+	restore := backUp(t, a)
+	inForce, err := a.RevokeHosts(HostRevocation{Hosts: []string{"web"}})
+	must(t, err)
+	forgotten := newLife(t, a, "web")
+	restore()
+
+	// All else can be signed at once, and none of it makes the authority forget the restore.
+	_, err = a.RevokeHosts(HostRevocation{Hosts: []string{"web"}})
+	must(t, err)
+	_, err = a.Grant(identity.Request{Role: identity.Investigator, Name: "alice", Link: trust.Key{1}}, nil, time.Now())
+	must(t, err)
+	_, err = a.EnrollOn(Terms{Until: time.Now().Add(time.Hour)}, known)
+	must(t, err)
+
+	begin := func() error {
+		_, _, err := a.EnrollEach(Terms{NewLives: []string{"web"}}, hostRequest("web"))
+		return err
+	}
+	refused(t, begin(), "shardwitness join")
+	restoreAgain := backUp(t, a)
+	_, err = a.Recall(forgotten)
+	must(t, err)
+	refused(t, begin(), "shardwitness join")
+	restoreAgain()
+	joined := join(t, a, inForce)
+	refused(t, begin(), "shardwitness recall")
+	_, err = a.Recall(forgotten)
+	must(t, err)
+
+	next := newLife(t, a, "web")
+	must(t, next.InForce(joined, time.Now()))
+	if next.Life != 3 {
+		t.Errorf("the next life is %d", next.Life)
+	}
+}
+
+func TestAFolderThatIsRenamedIsNoCopy(t *testing.T) {
+	a := newAuthority(t, durable.OS)
+	newLife(t, a, "web")
+	moved := filepath.Join(t.TempDir(), "authority")
+	must(t, os.Rename(a.dir, moved))
+	a, err := Open(moved)
+	must(t, err)
+	newLife(t, a, "web")
+}
+
+func TestNoCrashKeepsALaterRestoreFromBeingNoticed(t *testing.T) {
+	request := hostRequest("web")
+	eachCrash(t, func(a *Authority) error {
+		_, err := a.Enroll(request)
+		return err
+	}, func(a *Authority) {
+		backUp(t, a)()
+		_, err := a.Enroll(hostRequest("db"))
+		refused(t, err, "restored from a backup")
+	})
+}
+
+// The first branch was never published, and turns up only after the authority has joined the servers' file and gone on.
+func TestALateJoinLeavesAHostsCurrentLifeAlone(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	first := newLife(t, a, "web")
+	inForce, err := a.Cluster()
+	must(t, err)
+	restore := backUp(t, a)
+	stray, err := a.RevokeHosts(HostRevocation{Hosts: []string{"web"}})
+	must(t, err)
+	restore()
+
+	join(t, a, inForce)
+	_, err = a.Recall(first)
+	must(t, err)
+	_, err = a.RevokeHosts(HostRevocation{Hosts: []string{"web"}})
+	must(t, err)
+	current := newLife(t, a, "web")
+	joined := join(t, a, stray)
+	knownbug.Expect(t, "a late join revokes a host's current life if each branch has revoked that host", func(t testing.TB) {
+		must(t, current.InForce(joined, time.Now()))
+	})
+}
