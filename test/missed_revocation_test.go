@@ -69,11 +69,9 @@ func TestARevocationOnAnotherBranchOutlastsARestart(t *testing.T) {
 	must(t, r.c.Start(t.Context(), 0))
 	must(t, r.c.WaitReady(t.Context(), 0))
 	countAfter, _ := countKeyShares(t.Context(), client, 0)
-	knownbug.Expect(t, "a restart forgets a revocation on another branch", func(t testing.TB) {
-		if countAfter > 0 {
-			t.Errorf("after a restart, and having heard all nine peers, server 0 gives %d key shares", countAfter)
-		}
-	})
+	if countAfter > 0 {
+		t.Errorf("after a restart, and having heard all nine peers, server 0 gives %d key shares", countAfter)
+	}
 }
 
 // R28. The site with four servers is down when a grant is revoked, and comes back before its link does.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -23,6 +24,7 @@ func (s *Server) adopt(cluster *trust.Cluster) {
 	previous := s.Cluster()
 	known := s.Known().With(cluster)
 	if known.Own == previous {
+		s.keepOtherBranches(known.Others)
 		s.known.Store(&known)
 		s.warnOfOtherBranch(cluster)
 		return
@@ -50,8 +52,39 @@ func (s *Server) warnOfOtherBranch(other *trust.Cluster) {
 func (s *Server) keepCluster(cluster *trust.Cluster) {
 	err := durable.WriteFile(s.fs, filepath.Join(s.config.Data, clusterCopy), cluster.Marshal())
 	if err != nil {
+		s.folder.hasFailedToKeep.Store(true)
 		s.log.Warn("cannot keep a copy of the cluster file", "error", err)
 	}
+}
+
+// keepOtherBranches is keepCluster for the files of other branches, whose revocations count too (R34).
+// No peer would show them again. Those that a join has included are passed over at the next start.
+func (s *Server) keepOtherBranches(others []*trust.Cluster) {
+	err := durable.WriteFile(s.fs, filepath.Join(s.config.Data, otherBranches), encodeBranches(others))
+	if err != nil {
+		s.folder.hasFailedToKeep.Store(true)
+		s.log.Warn("cannot keep the cluster files of other branches", "error", err)
+	}
+}
+
+func encodeBranches(others []*trust.Cluster) (file []byte) {
+	for _, other := range others {
+		file = codec.Bytes(file, other.Marshal())
+	}
+	return file
+}
+
+// withKeptBranches adds the signed files among what keepOtherBranches has written. None of
+// them comes into force: they were refused once, and the copy that showed why may be lost.
+func withKeptBranches(known trust.Known, kept []byte) trust.Known {
+	r := codec.NewReader(kept)
+	for r.Len() > 0 && r.Err() == nil {
+		other, err := known.Parse(r.Bytes(trust.MaxClusterSize))
+		if err == nil {
+			known.Others = append(known.Others, other)
+		}
+	}
+	return known
 }
 
 // A fileWatch is how the operator's cluster file looked when it was last read.

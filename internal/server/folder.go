@@ -18,8 +18,9 @@ import (
 // Beside the store, the data folder says whose it is, and keeps the newest
 // cluster file seen, so that an old file cannot undo a revocation.
 const (
-	ownerFile   = "owner" // the cluster's ID, the server's index, and the SHA-256 of both
-	clusterCopy = "cluster.json"
+	ownerFile     = "owner" // the cluster's ID, the server's index, and the SHA-256 of both
+	clusterCopy   = "cluster.json"
+	otherBranches = "other-branches" // the cluster files that it has refused, each after its length
 )
 
 // claimFolder locks the data folder, and settles who the server is.
@@ -49,8 +50,9 @@ func (s *Server) readFolder() error {
 	}
 	s.folder = folderCheck{locked: locked.Identity, sound: map[string]durable.Info{}}
 
-	kept, _ := durable.ReadFile(s.fs, filepath.Join(dir, clusterCopy)) // peers pass it on again if it is lost
-	known := trust.Resume(s.config.Cluster, kept)
+	kept, _ := durable.ReadFile(s.fs, filepath.Join(dir, clusterCopy))           // peers pass it on again if it is lost
+	keptBranches, _ := durable.ReadFile(s.fs, filepath.Join(dir, otherBranches)) // most servers have none
+	known := withKeptBranches(trust.Resume(s.config.Cluster, kept), keptBranches)
 	s.known.Store(&known)
 	cluster := known.Own
 	if cluster.Supersedes(s.config.Cluster) {

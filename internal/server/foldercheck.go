@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -17,6 +18,9 @@ import (
 type folderCheck struct {
 	locked uint64                  // the identity of the folder that is locked
 	sound  map[string]durable.Info // the files, as they were when last found right
+
+	// hasFailedToKeep says that a file is out of date although nobody has touched it. Any goroutine sets it.
+	hasFailedToKeep atomic.Bool
 }
 
 // checkFolder stops the server if the folder has become another's. Any other
@@ -44,7 +48,15 @@ func (s *Server) restoreFolder() error {
 	if ownerErr != nil {
 		return ownerErr
 	}
-	return s.ifChanged(clusterCopy, s.restoreClusterCopy)
+	if s.folder.hasFailedToKeep.Swap(false) {
+		delete(s.folder.sound, clusterCopy)
+		delete(s.folder.sound, otherBranches)
+	}
+	copyErr := s.ifChanged(clusterCopy, s.restoreClusterCopy)
+	if copyErr != nil || len(s.Known().Others) == 0 {
+		return copyErr
+	}
+	return s.ifChanged(otherBranches, s.restoreOtherBranches)
 }
 
 // lockAgainIfReplaced is needed since the lock stays with a folder that is
@@ -86,8 +98,17 @@ func (s *Server) ifChanged(name string, restore func() error) error {
 func (s *Server) restoreClusterCopy() error {
 	s.adopting.Lock()
 	defer s.adopting.Unlock()
-	name := filepath.Join(s.config.Data, clusterCopy)
-	current := s.Cluster().Marshal()
+	return s.restoreFile(clusterCopy, s.Cluster().Marshal())
+}
+
+func (s *Server) restoreOtherBranches() error {
+	s.adopting.Lock()
+	defer s.adopting.Unlock()
+	return s.restoreFile(otherBranches, encodeBranches(s.Known().Others))
+}
+
+func (s *Server) restoreFile(name string, current []byte) error {
+	name = filepath.Join(s.config.Data, name)
 	kept, _ := durable.ReadFile(s.fs, name) // one that cannot be read is written again too
 	if bytes.Equal(kept, current) {
 		return nil

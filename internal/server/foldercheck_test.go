@@ -9,12 +9,15 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/server/store"
+	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 func TestARunningServerRefillsItsDeletedDataFolder(t *testing.T) {
@@ -64,6 +67,38 @@ func TestAServerStartsOnAFullDiskAndWritesItsOwnerLater(t *testing.T) {
 	b.eventually("the owner is written", func() bool {
 		owner, _ := durable.ReadFile(disk, filepath.Join(b.data(0), "owner"))
 		return len(owner) > 0
+	})
+}
+
+// Otherwise a restart would undo the revocations of both (R34).
+func TestClusterFilesThatCouldNotBeKeptAreWrittenLater(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		disk := faultfs.New()
+		b.tune = func(_ int, c *server.Config) { c.Store.FS = disk }
+		b.start(0)
+		time.Sleep(10 * time.Second) // the server has found its copy sound by then
+
+		disk.SetCapacity(0)
+		b.publish(func(next *trust.Cluster) { next.Revoked = []trust.Key{{1}} })
+		other := b.Cluster.Successor()
+		other.Revoked = []trust.Key{{2}}
+		if err := other.Sign(b.Authority); err != nil {
+			t.Fatal(err)
+		}
+		client := wire.NewClientOn(b.machine, b.Cluster, wire.AsInvestigator(b.Investigator("*")))
+		defer client.Close()
+		if err := client.Ask(t.Context(), 0, &wire.ClusterFile{File: other.Marshal()}, nil); err == nil {
+			t.Fatal("the server has taken a file of another branch")
+		}
+		disk.SetCapacity(1 << 40)
+		time.Sleep(10 * time.Second)
+
+		b.stop(0)
+		b.start(0)
+		known := b.servers[0].Known()
+		if !known.Own.IsRevoked(trust.Key{1}) || !known.Includes(other.Digest()) {
+			t.Errorf("after a restart the server has version %d, and %d other branches", known.Own.Version, len(known.Others))
+		}
 	})
 }
 
