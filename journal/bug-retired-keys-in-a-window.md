@@ -1,6 +1,6 @@
 # In a window, retired keys forge a date or a fork
 
-Open. It is fixed unless all of a life's honest epochs have expired.
+Fixed.
 
 **How it showed.** A thief with three liars and one retired server key got his entries `intact` in a window, witnessed a year before they were written. With four retired keys
 the host's saved entries became a fork. A rebuild of the whole life was right in both cases, and `verify` agreed with the wrong answers.
@@ -17,8 +17,10 @@ That no earlier checkpoint names a newer file is the word of the investigator wh
 **A life that is stolen before its first epoch** had no version to go by either. An enrollment now names the version of the last re-keying, and servers take nothing from the life until they have it.
 So receipts are checked under that version at least, whatever a checkpoint names. An enrollment is longer by 4 bytes for that, and a host that is enrolled between `rekey` and `publish` waits for the second.
 
-**What is open.** Once the last honest epoch has expired, only the enrollment's version is left, so keys that were retired after the enrollment count again. A cut would have to name the highest version of
-what it deletes. Seven servers would have to agree on that, and so read every checkpoint that expires, where they now read summaries. That was not built. The [threat model](../docs/threat-model.md#how-servers-are-counted) says so.
+**A life whose honest epochs have all expired** had only the enrollment's version left. A cut could name the highest version of what it deletes, but seven servers would have to read every checkpoint for that.
+Instead the epoch that names the version is kept. A re-keying has its date in the cluster file, and a server consents to no cut at a checkpoint that does not name it, if anything up to there was received after that date.
+So a thief who names an old version keeps the life from being cut any further, until it is revoked and cut whole. The same holds for an honest host that wrote its last epochs between a `rekey` and its `publish`.
+For other hosts a cut that falls into that time is put off until the next asking. If the authority's clock was ahead, the rule begins late by as much.
 
-**Tests.** `TestRetiredKeysCountForNothingInAWindow` in `test/attack`. `TestAWindowTakesItsVersionFromItsFirstEpoch` and `TestRetiredKeysCannotDateALifeWithoutAnHonestEpoch` in `rebuild`.
-`TestALifeWaitsForTheVersionThatItNeeds` in `internal/server`. `TestRetiredKeysCannotDateALifeWhoseHonestEpochsHaveExpired` is expected to fail.
+**Tests.** `TestRetiredKeysCountForNothingInAWindow` in `test/attack`. `TestAWindowTakesItsVersionFromItsFirstEpoch`, `TestRetiredKeysCannotDateALifeWithoutAnHonestEpoch` and
+`TestRetiredKeysCannotDateALifeThatIsCutAtItsLastHonestEpoch` in `rebuild`. `TestALifeWaitsForTheVersionThatItNeeds` and `TestNoCutTakesTheLastEpochThatNamesARekeying` in `internal/server`.

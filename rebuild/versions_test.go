@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -124,22 +123,19 @@ func TestRetiredKeysCannotDateALifeWithoutAnHonestEpoch(t *testing.T) {
 	}
 }
 
-// The host was enrolled before the re-keying, and its last honest epoch, which named the new keys, has expired.
-func TestRetiredKeysCannotDateALifeWhoseHonestEpochsHaveExpired(t *testing.T) {
+// The host was enrolled before the re-keying. Servers consent to no cut beyond its last honest epoch.
+func TestRetiredKeysCannotDateALifeThatIsCutAtItsLastHonestEpoch(t *testing.T) {
 	t.Parallel()
 	retired := fixture.New()
 	running := rekeyed(t, retired)
-	thief := newScript(running, "web-1").dated(chain.Turn)
+	thief := newScript(running, "web-1").dated(chain.Turn).dated(chain.Turn)
 	thief.World = retired
 	thief.dated(chain.Stop)
 	thief.World = running
-	o := thief.showing(thief.cutAt(2), oneServer).without(at(1, 0)).run(t, chain.Whole, nil)
-	if len(o.valid) == 0 || o.valid[0].Seq != 7 {
-		t.Fatalf("it is %s", o)
-	}
-	knownbug.Expect(t, "retired keys count in a life whose honest epochs have all expired", func(t testing.TB) {
-		if !o.valid[0].Witnessed.IsZero() {
-			t.Error("the thief's entries pass as witnessed")
+	cut := thief.showing(thief.cutAt(2), oneServer).without(at(1, 0))
+	for _, e := range cut.run(t, chain.Whole, nil).is(t, "intact; valid 7-18; expired 1-6").valid {
+		if isHonest := e.Seq <= 12; e.Witnessed.IsZero() == isHonest {
+			t.Errorf("entry %d has the witnessed time %v", e.Seq, e.Witnessed)
 		}
-	})
+	}
 }

@@ -106,7 +106,9 @@ class Cluster:
         self.servers, self.holds, self.allowances, self.purges = [], [], [], []
         for server in listing(file["servers"]):
             fields(server, "address site keys")
-            keys = [fields(k, "since_version sign unwrap") for k in listing(server["keys"])]
+            keys = [fields(k, "since_version sign unwrap signed?") for k in listing(server["keys"])]
+            for k in keys:
+                from_date(k.get("signed"))  # only servers go by it
             keys = [Keys(number(k["since_version"]), from_hex(k["sign"]), from_hex(k["unwrap"])) for k in keys]
             self.servers.append(Server(server["address"].encode(), server["site"].encode(), keys))
         self.relays = []

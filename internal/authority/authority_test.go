@@ -182,7 +182,7 @@ func TestRekeyKeepsOldKeysAndNeverReturnsToThem(t *testing.T) {
 	for range 2 {
 		c, err := a.Rekey(3, fresh)
 		must(t, err)
-		if keys := c.Servers[3].Keys; c.Version != 2 || len(keys) != 2 || keys[0] != old || c.IndexOf(fresh.Link) != 3 {
+		if keys := c.Servers[3].Keys; c.Version != 2 || len(keys) != 2 || keys[0] != old || keys[1].Signed.IsZero() || c.IndexOf(fresh.Link) != 3 {
 			t.Fatalf("version %d has keys %v", c.Version, keys)
 		}
 	}

@@ -229,7 +229,7 @@ func (q *inquiry) consentToEpoch(p expiry.Proposal, walk *expiry.Walk, checkpoin
 	if reached != p.Epoch || checkpoint == nil {
 		return nil, nil
 	}
-	if walk.IsTaken(checkpoint.FirstSeq) {
+	if walk.IsTaken(checkpoint.FirstSeq) || walk.MayLoseVersion(q.cluster, checkpoint) {
 		return nil, nil
 	}
 

@@ -197,6 +197,35 @@ func TestEachLifeIsCutAtItsLastOldEpoch(t *testing.T) {
 	}
 }
 
+// A rebuild keeps retired keys from counting by the versions that a life has named (R21).
+func TestNoCutTakesTheLastEpochThatNamesARekeying(t *testing.T) {
+	b := newBench(t)
+	p := &past{b: b}
+	old, rekeyed := b.Cluster, b.Cluster.Successor()
+	inForce := old.Servers[9].Current()
+	inForce.Since, inForce.Signed = rekeyed.Version, daysAgo(100)
+	rekeyed.Servers[9].Keys = []trust.Generation{fixture.New().Cluster.Servers[9].Current(), inForce}
+	if err := rekeyed.Sign(b.Authority); err != nil {
+		t.Fatal(err)
+	}
+	stolen, silent, slow := b.Enroll("stolen", 1), b.Enroll("silent", 1), b.Enroll("slow", 1)
+	p.epochs(stolen, 101)
+	ofSilent := p.epochs(silent, 102, 101)
+	p.epochs(slow, 101, 99)
+	b.Cluster = rekeyed
+	honest := p.epochs(stolen, 99)
+	ofSlow := p.epochs(slow, 98)
+	b.Cluster = old
+	p.epochs(stolen, 98, 1)
+	b.Cluster = rekeyed
+	p.start(all...)
+
+	plan, _ := b.plan()
+	wantCut(t, plan, stolen, honest[0])
+	wantCut(t, plan, silent, ofSilent[1])
+	wantCut(t, plan, slow, ofSlow[0])
+}
+
 // The host is silent, and its next epochs are 3 and on. A cut at the thief's would take them.
 func TestNoServerConsentsToPassOverNumbersThatAHostMayYetUse(t *testing.T) {
 	b := newBench(t)

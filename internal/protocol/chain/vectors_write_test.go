@@ -38,7 +38,7 @@ func newScene() *scene {
 	spare := fixture.New()
 	s.Cluster = s.Cluster.Successor()
 	fresh := spare.Cluster.Servers[9].Current()
-	fresh.Since = 2
+	fresh.Since, fresh.Signed = 2, time.Unix(1780000000, 0).UTC()
 	s.Cluster.Servers[9].Keys = append(s.Cluster.Servers[9].Keys, fresh)
 	s.Servers[9].Keys = []identity.Generation{spare.Servers[9].Keys[0]}
 	s.Cluster.Revoked = []trust.Key{spare.Cluster.Authority}

@@ -149,8 +149,9 @@ type Walk struct {
 	// and after a summary, for which a whole stretch vouches.
 	ends map[chain.Hash]bool
 
-	earliest int64 // of all times so far
-	nextSeq  uint64
+	earliest     int64 // of all times so far
+	lastReceived int64 // of all that need not be kept
+	nextSeq      uint64
 	// takenBelow follows the numbers of the epochs before the last step, and takenSoFar includes that step.
 	takenBelow, takenSoFar uint64
 
@@ -193,6 +194,7 @@ func (w *Walk) Step(held Held) bool {
 		return false
 	}
 
+	w.lastReceived = max(w.lastReceived, held.LastReceived)
 	w.nextSeq = max(w.nextSeq, held.NextSeq)
 	w.takenBelow = w.takenSoFar
 	if !held.isSummary() {
@@ -297,6 +299,17 @@ func (w *Walk) Reach() Reach {
 // Summaries do not count, since they may have the numbers of later epochs. Nor need they: numbers
 // never go back in a whole stretch, and its last epoch is never in a summary.
 func (w *Walk) IsTaken(seq uint64) bool { return seq < w.takenBelow }
+
+// MayLoseVersion reports whether an epoch of the walk may name a re-keying that its last, which has this checkpoint, does not.
+//
+// A cut must not keep such a checkpoint as the life's first. A rebuild counts receipts under the highest version that a life has
+// named (R21), and a thief names an old one. With the honest epochs gone, keys that were stolen and retired would count again.
+//
+// Nothing that was received before a re-keying was signed can name it, so no checkpoint need be read. An honest host
+// names it as soon as it is published, and so the cut is only put off until those epochs are old.
+func (w *Walk) MayLoseVersion(cluster *trust.Cluster, last *chain.Checkpoint) bool {
+	return cluster.WasRekeyedBefore(last.ReceiptVersion(), time.UnixMicro(w.lastReceived))
+}
 
 // Ending is for a walk that was given all that is held. If none of that must be kept, it
 // returns the last epoch that has a checkpoint, and the number after the last entry.
