@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"path/filepath"
 	"slices"
 )
 
@@ -91,7 +90,7 @@ func (s *Store) unlistDropped() {
 // adoptStrays enters the segments that the store did not make, if they are whole
 // and fit into a gap. The others are left for the next start to judge.
 func (s *Store) adoptStrays() (failure error) {
-	names, err := s.fs.List(filepath.Join(s.dir, segmentDir))
+	names, err := s.sortedSegmentNames()
 	if err != nil {
 		return unlessMissing(err)
 	}
@@ -99,7 +98,7 @@ func (s *Store) adoptStrays() (failure error) {
 	for _, name := range names {
 		f, ext := s.parseOwnName(name)
 		readable := ext == segmentExt || ext == remoteExt && s.bucket != nil
-		if f != nil && readable && s.view.Load().byID[f.id] == nil {
+		if f != nil && readable && s.view.Load().byID[f.id] == nil && !hasNote(f, names) {
 			strays = append(strays, f)
 		}
 	}

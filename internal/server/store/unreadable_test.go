@@ -3,12 +3,12 @@ package store
 import (
 	"errors"
 	"io/fs"
+	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -192,11 +192,87 @@ func TestAFileThatCanBeReadAgainAfterALongFaultHasLostNothing(t *testing.T) {
 	must(t, s.Close())
 
 	held := readBack(t, open(t, dir, Options{manual: true}), m, h.stream, chain.Everything)
-	knownbug.Expect(t, "a server deletes what its disk has failed to read for two minutes, although the fault may pass", func(t testing.TB) {
-		if len(held) != len(m) {
-			t.Errorf("it holds %d records of %d", len(held), len(m))
+	if len(held) != len(m) {
+		t.Errorf("it holds %d records of %d", len(held), len(m))
+	}
+}
+
+// giveUp returns a store that has replaced a log or a segment whose first block still cannot be read.
+func giveUp(t *testing.T, dir, kind string, records []Record) (*Store, *stretchDisk) {
+	disk := &stretchDisk{FS: durable.OS}
+	s := open(t, dir, Options{FS: disk, manual: true})
+	must(t, errors.Join(s.Append(records), s.turn()))
+	source, replace := s.view.Load().logs[0], s.rewriteLogs
+	if kind == "segment" {
+		settle(t, s)
+		source = s.view.Load().segments[0]
+		replace = func() error { return s.merge([]*file{source}, s.unpaced()) }
+	}
+	disk.path, disk.failing = s.path(source), true
+	for range copyAttempts - 1 {
+		replace()
+	}
+	must(t, replace())
+	return s, disk
+}
+
+func isThere(path string) bool {
+	_, err := durable.OS.Stat(path)
+	return err == nil
+}
+
+func TestAKeptFileOutlastsRestartsAndIsTakenBackWhileTheStoreRuns(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"log", "segment"} {
+		dir, records, m := t.TempDir(), newHost(0).epochs(10, 5), model{}
+		m.add(records...)
+		s, disk := giveUp(t, dir, kind, records)
+		must(t, errors.Join(s.retryKeptFiles(), s.Close()))
+		s = open(t, dir, Options{FS: disk, manual: true})
+		must(t, s.retryKeptFiles())
+		look(t, s)
+		if len(tellsTheTruth(t, s, m)) == len(m) {
+			t.Fatalf("the %s has been read in spite of the fault", kind)
 		}
-	})
+
+		s.TakeLosses()
+		disk.failing = false
+		must(t, s.retryKeptFiles())
+		look(t, s)
+		m.check(t, s)
+		if len(s.TakeLosses()) == 0 {
+			t.Error("the server is not told that the store holds more than it did")
+		}
+		if isThere(disk.path) {
+			t.Errorf("the %s is still kept", kind)
+		}
+	}
+}
+
+// A bad sector must not take a whole file's room for ever.
+func TestAKeptFileGoesOnceItsOwnRecordsAreRepaired(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"log", "segment"} {
+		h := newHost(0)
+		records := h.epochs(1, 40)
+		s, disk := giveUp(t, t.TempDir(), kind, records)
+
+		// Rivals at the same positions are no reason to let it go.
+		rivals := slices.Clone(records)
+		for i := 1; i < len(rivals); i++ {
+			rivals[i].Share.Root[0]++
+			rivals[i].Share.Fingerprint = rivals[i].Share.Sum()
+		}
+		must(t, errors.Join(s.Append(rivals), s.retryKeptFiles()))
+		if !isThere(disk.path) {
+			t.Fatalf("rivals have taken the place of the %s", kind)
+		}
+
+		must(t, errors.Join(s.Append(records), s.retryKeptFiles()))
+		if isThere(disk.path) {
+			t.Errorf("the %s is still kept", kind)
+		}
+	}
 }
 
 // R8. The start after the failed sync cannot read that log, and so writes nothing again. For the

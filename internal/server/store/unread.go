@@ -1,0 +1,252 @@
+package store
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+// A file that the disk has failed to read is deleted only once the store holds all that is still
+// wanted of it in other files.
+//
+// A bad sector and a fault that will pass look alike for as long as they last. Rewriting cannot
+// wait to find out, since its backlog would stop all writes. So it goes on with what it can read,
+// and the old file is kept: it stays where it is, outside the view, and a note says that it must
+// not be removed. What can be read of it later is appended to the log. More often repair has
+// brought the same records by then, and the file goes without being read again.
+
+// keepUnread writes the note on a file that is about to be replaced. That of a log has its index,
+// if that is whole. Otherwise nothing would say what the unread part holds.
+func (s *Store) keepUnread(f *file) error {
+	var note []byte
+	if f.log != nil && !f.isBad(unknownMark) {
+		note = s.encodeLogIndex(f, 0)
+	}
+	if err := durable.WriteFile(s.fs, s.pathOf(f, keptExt), note); err != nil {
+		return err
+	}
+	f.isKept = true
+	s.opts.Logger.Warn("the disk cannot read all of a file, which is kept until it can, or until the rest is repaired", "file", f.stem())
+	return nil
+}
+
+// hasNote reports whether f is kept, given the names in the segments' folder.
+func hasNote(f *file, sortedNames []string) bool {
+	_, found := slices.BinarySearch(sortedNames, f.stem()+keptExt)
+	return found
+}
+
+func (s *Store) sortedSegmentNames() ([]string, error) {
+	names, err := s.fs.List(filepath.Join(s.dir, segmentDir))
+	slices.Sort(names)
+	return names, err
+}
+
+func (s *Store) retryKeptFiles() error { return s.retryKept(logExt, remoteExt, segmentExt) }
+
+// retryKept tries again to read the kept files that have some endings.
+func (s *Store) retryKept(endings ...string) error {
+	names, err := s.sortedSegmentNames()
+	if err != nil {
+		return unlessMissing(err)
+	}
+	for _, name := range names {
+		noted, ext := s.parseOwnName(name)
+		if noted == nil || ext != keptExt || s.view.Load().hasID(noted.id) {
+			continue
+		}
+		f, ext := s.findKept(noted)
+		if f != nil && slices.Contains(endings, ext) {
+			err = errors.Join(err, s.retryKeptFile(f))
+		}
+	}
+	return err
+}
+
+// findKept returns the file that a note is about, and its ending. It returns nil if that is away or
+// cannot even be looked at. The note stays, since the file may come back.
+func (s *Store) findKept(noted *file) (*file, string) {
+	for _, ext := range []string{logExt, remoteExt, segmentExt} {
+		found, err := s.fs.Stat(s.pathOf(noted, ext))
+		if err != nil || ext == remoteExt && s.bucket == nil {
+			continue
+		}
+		f, _ := parseName(noted.stem() + ext)
+		if ext == logExt {
+			f.log = newLogIndex()
+			f.log.size.Store(found.Size)
+		}
+		return f, ext
+	}
+	return nil, ""
+}
+
+// retryKeptFile takes back what the store lacks of f, and removes f unless a read has failed.
+func (s *Store) retryKeptFile(f *file) error {
+	defer s.handles.drop(f)
+	if err := s.eachKeptIndex(f, s.takeBack); err != nil {
+		return err
+	}
+	if f.failedReads.Load() > 0 || f.gone.Load() {
+		return nil
+	}
+	if err := s.syncCuts(); err != nil { // what they hide was not taken back
+		return err
+	}
+	s.opts.Logger.Info("all that is wanted of a kept file is held again", "file", f.stem())
+	if err := s.removeSegment(f); err != nil {
+		return err
+	}
+	return s.remove(s.pathOf(f, keptExt))
+}
+
+func (s *Store) eachKeptIndex(f *file, visit func(*index) error) error {
+	if f.log == nil {
+		_, err := s.eachIndex(f, s.behindCommits(), func(x *index, _ extent) error { return visit(x) })
+		return err
+	}
+	note, _ := durable.ReadFile(s.fs, s.pathOf(f, keptExt)) // without it, the log is scanned
+	if _, isWhole := s.decodeLogIndex(f, note); !isWhole {
+		f.log.parts = newLogIndex().parts
+		scan := func(b []byte) error {
+			s.scanLog(f, b)
+			return nil
+		}
+		if err := s.withLog(f, s.behindCommits(), scan); err != nil {
+			return err
+		}
+	}
+	for _, x := range s.indexesOf(f) {
+		if err := visit(&x); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takeBack appends those pieces of a kept file's index that are wanted, lacking and sound.
+func (s *Store) takeBack(x *index) error {
+	d := decoder{store: s, stream: x.stream, source: s.readBlock}
+	pieces := slices.Clone(x.pieces)
+	if err := s.spareOtherEnrollments(&d, pieces); err != nil {
+		return err
+	}
+	slices.SortFunc(pieces, comparePieces)
+	for epoch := range byEpoch(pieces) {
+		if !s.unexpired(x.stream).Has(epoch[0].epoch) {
+			continue
+		}
+		lacking, err := s.lackingPieces(x.stream, epoch)
+		if err != nil {
+			return err
+		}
+		records, err := d.records(lacking)
+		if err != nil {
+			return err
+		}
+		if err := s.appendTakenBack(records); err != nil {
+			return err
+		}
+	}
+	return s.sleep(0)
+}
+
+func (s *Store) appendTakenBack(records []Record) error {
+	if len(records) == 0 {
+		return nil
+	}
+	if s.Full() {
+		return ErrFull
+	}
+	// What the server has read meanwhile is as wrong now as after a loss.
+	s.losses.begin()
+	defer s.losses.add(Loss{records[0].Stream, chain.Only(records[0].Epoch)})
+	return s.Append(records)
+}
+
+// unlistedPieces leaves out those of one epoch's pieces that the view's indexes list just as they are.
+// That is nearly all, and their blocks need not be read at each attempt.
+func (s *Store) unlistedPieces(name chain.Stream, pieces []piece) ([]piece, error) {
+	listed := map[chain.Span]bool{}
+	err := s.walk(name, chain.Only(pieces[0].epoch), func(parts []part, left *chain.Range) error {
+		held, err := s.untidyPieces(name, parts, *left)
+		for _, p := range held {
+			listed[p.span] = true
+		}
+		return err
+	})
+	return slices.DeleteFunc(slices.Clone(pieces), func(p piece) bool { return listed[p.span] }), err
+}
+
+// lackingPieces returns those of one epoch's pieces of which the view lacks some record. It goes by
+// hashes and not by positions, since a rival may have taken the place of an unread batch.
+func (s *Store) lackingPieces(name chain.Stream, pieces []piece) (lacking []piece, err error) {
+	pieces, err = s.unlistedPieces(name, pieces)
+	if len(pieces) == 0 || err != nil {
+		return nil, err
+	}
+	before := map[chain.Hash]chain.Hash{} // for the hash of each record that is held, that of the one before
+	err = s.Read(name, chain.Only(pieces[0].epoch), chain.Everything, false, func(b Block) error {
+		records, err := parseBlock(b.Bytes, b.Checkpoint)
+		for _, r := range records {
+			span := r.Share.Span()
+			if b.Checkpoint {
+				span = r.Checkpoint.Span()
+			}
+			before[span.Tip] = span.Prev
+		}
+		return err
+	})
+	for _, p := range pieces {
+		hash, isHeld := p.span.Tip, true
+		for index := p.span.Indexes.First; index <= p.span.Indexes.Last && isHeld; index++ {
+			hash, isHeld = before[hash]
+		}
+		if !isHeld {
+			lacking = append(lacking, p)
+		}
+	}
+	return lacking, err
+}
+
+// records returns the records of those pieces that are sound.
+func (d *decoder) records(pieces []piece) (all []Record, err error) {
+	for i := range pieces {
+		p := &pieces[i]
+		block, err := d.block(p)
+		if err != nil {
+			return nil, err
+		}
+		if block == nil {
+			continue
+		}
+		records, err := parseBlock(slices.Clone(block), p.isCheckpoint())
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range records {
+			r.Stream, r.Epoch, r.Received = d.stream, p.epoch, p.received
+			all = append(all, r)
+		}
+	}
+	return all, nil
+}
+
+// parseBlock returns records that have only their checkpoint or their share.
+func parseBlock(block []byte, isCheckpoint bool) (records []Record, err error) {
+	if isCheckpoint {
+		checkpoint, err := chain.ParseCheckpoint(block)
+		if err != nil {
+			return nil, err
+		}
+		return []Record{{Checkpoint: checkpoint}}, nil
+	}
+	shares, err := chain.ParseRun(nil, block)
+	for _, share := range shares {
+		records = append(records, Record{Share: share})
+	}
+	return records, err
+}
