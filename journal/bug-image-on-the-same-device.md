@@ -1,13 +1,19 @@
 # An image with holes that is put back onto the same device is ready at once
 
-Open.
+Fixed.
 
-**How it showed.** The store vouches for a segment with wrong bytes until the scrub reaches it, within 30 days. So it does for a remote object with the right length and wrong bytes.
+**How it showed.** The store vouched for a segment with wrong bytes until the scrub reached it, within 30 days. The operator would take the next server out meanwhile.
 
-**Cause.** Two histories look alike. In one the server was stopped and started. In the other an image with holes was written over its disk in between. Names, lengths, times of change and the device are the same, and only the blocks differ.
+**Cause.** Two histories look alike. In one the machine was stopped and started. In the other an image with holes was written over its disk in between. Names, lengths, times of change and the device are the same, and only the blocks differ.
 
-**What was tried.** An image on [another device](bug-image-on-another-device.md) is now noticed. This one would take a reading of the whole store at every start, and the server would not be ready for hours after each.
+**Fix.** So the store reads its blocks in both. An image comes into use only by being mounted, and what `durable` reports as a file's time of change now includes the boot and the mounting.
+That replaces the [naming of devices](bug-image-on-another-device.md) by serial numbers. A restart of the server alone still reads nothing.
 
-**Cost.** None.
+**Cost.** After each boot a server reads its whole local store, about 20 minutes for each terabyte at 800 MB a second. It serves, writes and testifies meanwhile, but `status` does not call it ready,
+and a segment moves to the remote store only once it has been read. On a file system other than ext4 and XFS that is so after each start.
 
-**Test.** `TestAnImageWithHolesOnTheSameDeviceIsNotVouchedFor` in `internal/server/store`, expected to fail.
+**What is not covered.** Wrong bytes that appear under a mounted file system, as when a machine is resumed with its memory from a damaged snapshot, and a remote object with the right length and wrong bytes.
+Those cannot be told from rot, and are found by a read or by the scrub.
+
+**Test.** `TestAFileInAnImageOnTheSameDeviceCountsAsChanged` in `internal/durable`, on a made-up machine, and `TestAnImageWithHolesOnTheSameDeviceIsNotVouchedFor` in `internal/server/store`.
+The latter used to write its image without unmounting the disk, and now mounts it anew. No real image was tried.

@@ -2,7 +2,6 @@ package durable
 
 import (
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,76 +9,117 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// changedOn returns what Stat says of a file on a made-up machine. The file's device is the folder
-// devices/disk/part there if the attributes have one, and otherwise devices/disk.
-func changedOn(t *testing.T, file string, attributes map[string]string) int64 {
-	t.Helper()
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	root := t.TempDir()
-	for name, value := range attributes {
-		must(os.MkdirAll(filepath.Dir(filepath.Join(root, name)), 0o700))
-		must(os.WriteFile(filepath.Join(root, name), []byte(value+"\n"), 0o600))
-	}
-	device := filepath.Join(root, "devices/disk")
-	if attributes["devices/disk/part/partition"] != "" {
-		device = filepath.Join(device, "part")
-	}
-	var st unix.Stat_t
-	must(unix.Stat(file, &st))
-	link := filepath.Join(root, "sys/dev/block", fmt.Sprintf("%d:%d", unix.Major(st.Dev), unix.Minor(st.Dev)))
-	must(os.MkdirAll(filepath.Dir(link), 0o700))
-	must(os.Symlink(device, link))
+// A madeUpMachine has one file, on a disk with a serial number. An image has the same files with
+// the same times, which that file stands for.
+type madeUpMachine struct {
+	t          *testing.T
+	root, file string
+}
 
+const bootID = "proc/sys/kernel/random/boot_id"
+
+func newMadeUpMachine(t *testing.T) *madeUpMachine {
+	m := &madeUpMachine{t: t, root: t.TempDir()}
+	m.file = filepath.Join(m.root, "segment")
+	m.write("segment", "")
+	m.write(bootID, "first")
+	m.attach("sda", "naa.1")
+	return m
+}
+
+func (m *madeUpMachine) must(err error) {
+	m.t.Helper()
+	if err != nil {
+		m.t.Fatal(err)
+	}
+}
+
+func (m *madeUpMachine) write(name, value string) {
+	m.must(os.MkdirAll(filepath.Dir(filepath.Join(m.root, name)), 0o700))
+	m.must(os.WriteFile(filepath.Join(m.root, name), []byte(value+"\n"), 0o600))
+}
+
+// attach puts a disk under the file's device number.
+func (m *madeUpMachine) attach(disk, serial string) {
+	m.write(filepath.Join("devices", disk, "device/wwid"), serial)
+	var st unix.Stat_t
+	m.must(unix.Stat(m.file, &st))
+	link := filepath.Join(m.root, "sys/dev/block", fmt.Sprintf("%d:%d", unix.Major(st.Dev), unix.Minor(st.Dev)))
+	m.must(os.MkdirAll(filepath.Dir(link), 0o700))
+	m.must(os.RemoveAll(link))
+	m.must(os.Symlink(filepath.Join(m.root, "devices", disk), link))
+}
+
+func (m *madeUpMachine) mount(kind, disk string) {
+	m.must(os.MkdirAll(filepath.Join(m.root, "sys/fs", kind, disk), 0o700))
+}
+
+// unmount moves the folder away, so that its inode number is not used again.
+func (m *madeUpMachine) unmount(kind, disk string) {
+	m.must(os.Rename(filepath.Join(m.root, "sys/fs", kind, disk), filepath.Join(m.t.TempDir(), disk)))
+}
+
+// changed returns what Stat says of the file in a new process.
+func (m *madeUpMachine) changed() int64 {
 	defer func(real *machine) { thisMachine = real }(thisMachine)
-	thisMachine = &machine{root: root}
-	info, err := OS.Stat(file)
-	must(err)
+	thisMachine = &machine{root: m.root}
+	info, err := OS.Stat(m.file)
+	m.must(err)
 	return info.Changed
 }
 
-// The store vouches for a file that it has read for as long as Changed stays the same. An image
-// has the same files with the same times, which one file on two made-up machines stands for.
+// The store vouches for a file that it has read for as long as Changed stays the same.
 func TestAFileInAnImageOnAnotherDeviceCountsAsChanged(t *testing.T) {
-	const boot = "proc/sys/kernel/random/boot_id"
-	type attributes = map[string]string
-	disk := attributes{boot: "first", "devices/disk/device/wwid": "naa.1"}
-	partition := attributes{boot: "first", "devices/disk/wwid": "eui.1", "devices/disk/part/partition": "1"}
-	volume := attributes{boot: "first", "devices/disk/dm/uuid": "LVM-1", "devices/disk/slaves/a/serial": "A", "devices/disk/slaves/b/serial": "B"}
-	partlyNameless := attributes{boot: "first", "devices/disk/slaves/a/serial": "A", "devices/disk/slaves/b/serial": ""}
-	nameless := attributes{boot: "first", "devices/disk/diskseq": "9"}
-
-	file := filepath.Join(t.TempDir(), "segment")
-	if err := os.WriteFile(file, nil, 0o600); err != nil {
-		t.Fatal(err)
+	for _, disk := range []string{"sda", "sdb"} {
+		m := newMadeUpMachine(t)
+		m.mount("ext4", "sda")
+		before := m.changed()
+		m.unmount("ext4", "sda")
+		m.attach(disk, "naa.2")
+		m.mount("ext4", disk)
+		if m.changed() == before {
+			t.Errorf("on another disk, named %s, the file counts as unchanged", disk)
+		}
 	}
+}
+
+func TestAFileInAnImageOnTheSameDeviceCountsAsChanged(t *testing.T) {
+	remount := func(m *madeUpMachine, kind string) {
+		m.unmount(kind, "sda")
+		m.mount(kind, "sda")
+	}
+	boot := func(m *madeUpMachine, _ string) { m.write(bootID, "second") }
+	nothing := func(*madeUpMachine, string) {}
 	for _, c := range []struct {
-		name           string
-		before, change attributes
-		isChanged      bool
+		name, kind string
+		between    func(m *madeUpMachine, kind string)
+		isChanged  bool
 	}{
-		{"the same disk after a boot", disk, attributes{boot: "second"}, false},
-		{"another disk", disk, attributes{"devices/disk/device/wwid": "naa.2"}, true},
-		{"the same partition after a boot", partition, attributes{boot: "second"}, false},
-		{"another partition", partition, attributes{"devices/disk/part/partition": "2"}, true},
-		{"a partition of another disk", partition, attributes{"devices/disk/wwid": "eui.2"}, true},
-		{"the same volume after a boot", volume, attributes{boot: "second"}, false},
-		{"another volume", volume, attributes{"devices/disk/dm/uuid": "LVM-2"}, true},
-		{"a volume on another disk", volume, attributes{"devices/disk/slaves/b/serial": "C"}, true},
-		{"a volume on a nameless disk after a boot", partlyNameless, attributes{boot: "second"}, true},
-		{"a nameless disk that has stayed", nameless, nil, false},
-		{"a nameless disk after a boot", nameless, attributes{boot: "second"}, true},
-		{"a nameless disk that is attached anew", nameless, attributes{"devices/disk/diskseq": "10"}, true},
-		{"a machine that tells nothing", attributes{}, nil, true},
+		{"ext4 that has stayed mounted", "ext4", nothing, false},
+		{"XFS that has stayed mounted", "xfs", nothing, false},
+		{"ext4 that is mounted anew", "ext4", remount, true},
+		{"XFS that is mounted anew", "xfs", remount, true},
+		{"after a boot", "ext4", boot, true},
+		{"a file system that tells nothing", "other", nothing, true},
 	} {
-		after := maps.Clone(c.before)
-		maps.Copy(after, c.change)
-		if isChanged := changedOn(t, file, c.before) != changedOn(t, file, after); isChanged != c.isChanged {
+		m := newMadeUpMachine(t)
+		m.mount(c.kind, "sda")
+		before := m.changed()
+		c.between(m, c.kind)
+		if isChanged := m.changed() != before; isChanged != c.isChanged {
 			t.Errorf("%s: that the file has changed is %t", c.name, isChanged)
+		}
+	}
+}
+
+func TestAMachineThatTellsNothingVouchesForNoFileAfterARestart(t *testing.T) {
+	for _, hidden := range []string{"proc", "sys/dev"} {
+		m := newMadeUpMachine(t)
+		m.mount("ext4", "sda")
+		m.must(os.RemoveAll(filepath.Join(m.root, hidden)))
+		before := m.changed()
+		if m.changed() == before {
+			t.Errorf("without %s, the file counts as unchanged", hidden)
 		}
 	}
 }

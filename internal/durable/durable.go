@@ -46,8 +46,8 @@ type FS interface {
 type Info struct {
 	Size     int64
 	Identity uint64 // differs from that of all others which exist or are open
-	Changed  int64  // differs after a file was written, cut or renamed, and on another device; not for telling the time
-	// Stamp is Changed without regard to the device, so it stays the same on a disk that is carried about.
+	Changed  int64  // differs after a file was written, cut or renamed, and once its file system is mounted anew; not for telling the time
+	// Stamp is Changed without regard to the mounting, so it stays the same on a disk that is carried about.
 	Stamp int64
 }
 

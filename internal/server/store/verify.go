@@ -5,8 +5,8 @@ import "errors"
 // The store vouches for a segment only if it has written or read all of its blocks,
 // and the file has not changed since. A copy of a disk may have runs of zeros behind
 // the right names, lengths and indexes, and comparing with the peers cannot show those.
-// But a copy has a new time of change, which its maker cannot set, and an image lies on
-// another device. durable.Info.Changed shows both.
+// But a copy has a new time of change, which its maker cannot set, and an image has to be
+// mounted. durable.Info.Changed shows both.
 //
 // A segment that is not verified is served like any other, since each read checks its
 // own blocks. The server only does not tell the operator that it is ready, because the
