@@ -1,15 +1,17 @@
 # One stolen host and one liar starve repair, and keep a server unready
 
-Open.
+Fixed.
 
-**How it shows.** A thief leaves 64 epochs of badly signed batches that claim many entries. One liar claims them too, and answers their fetches late and
+**How it showed.** A thief leaves 64 epochs of badly signed batches that claim many entries. One liar claims them too, and answers their fetches late and
 at too great a length. On an empty disk, an honest host's 640 epochs were back after 60 s instead of 2, and the server was not ready after 73 s instead of 5.
-Nothing is lost, and the server stays out of the margin.
 
-**Cause.** Each go at such an epoch reserves the largest room, of which there are about eight, first come first served. The liar's cut answers earn further goes, and
-the server is not ready until the thief's stream has been tried.
+**Cause.** Each go at such an epoch reserves the largest room, of which there are about eight, in the order of asking. All 64 asked at once.
+And the stream counted as tried only after three tries at the whole page.
 
-**What was tried.** Letting one stream hold only one large reservation ended the starving in a trial, but not the unreadiness. It is not built, and would slow the refill of a single loud host.
-The rest needs a server's statements and consents to go by each stream alone once six peers are heard.
+**Fix.** The fetches of one visit share a window of half the memory, and only the oldest may go beyond it. Once one has failed, the later ones that would have to wait are put off to the next page.
+So the three tries are at the first bad epoch and a few more. The honest host is now back after 2.7 s, as without the liar, and the server is ready after 33 s.
 
-**Test.** `TestOneThiefAndOneLiarCannotStarveRepair`, which is expected to fail.
+**Cost.** One loud host alone is refilled with four of the largest epochs in flight and not eight, and with one after a failure. That was not measured on a long link.
+Liars who end each slice late can still make the three tries take many minutes, but no longer 64 times that. Several thieves each take their turn at the memory.
+
+**Test.** `TestOneThiefAndOneLiarCannotStarveRepair` in `test/attack` (tag `slow`), and `window_test.go` in `internal/server/repair`.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -79,14 +78,12 @@ func TestOneThiefAndOneLiarCannotStarveRepair(t *testing.T) {
 	limit := time.Minute + 3*max(usualHonest, usualReady)
 	honestAfter, readyAfter, held := refill(limit)
 	t.Logf("with the liar: %v and %v", honestAfter, readyAfter)
-	knownbug.Expect(t, "One stolen host and one liar can starve repair, and keep a server unready.", func(t testing.TB) {
-		if honestAfter == 0 || honestAfter > 10*time.Second+3*usualHonest {
-			t.Errorf("the honest host has waited for the thief's: %d of its 640 epochs are back", held)
-		}
-		if readyAfter == 0 {
-			t.Errorf("after %v the server is not ready", limit)
-		}
-	})
+	if honestAfter == 0 || honestAfter > 10*time.Second+3*usualHonest {
+		t.Errorf("the honest host has waited for the thief's: %d of its 640 epochs are back", held)
+	}
+	if readyAfter == 0 {
+		t.Errorf("after %v the server is not ready", limit)
+	}
 }
 
 // Server 9 has an empty disk, and lacks over a million entries that are far too old to be in any spool.

@@ -18,13 +18,18 @@ type memory struct {
 	spans  *semaphore.Weighted // of outlines, from all peers together
 	epochs *semaphore.Weighted // that are being fetched
 	bytes  *semaphore.Weighted // of shares, from each peer
+
+	// window is the limit of each visit's window. With the oldest fetch beyond it, that is half of bytes.
+	window int
 }
 
 // newMemory returns one part in so many of what a server may use for repair.
 func newMemory(c Config, oneIn int) *memory {
+	bytes := max(c.scaled(allBytes/oneIn), largestAnswer)
 	return &memory{
 		spans:  semaphore.NewWeighted(int64(max(c.scaled(allSpans/oneIn), disperse.Servers*mostSpans))),
 		epochs: semaphore.NewWeighted(int64(c.scaled(allEpochs / oneIn))),
-		bytes:  semaphore.NewWeighted(int64(max(c.scaled(allBytes/oneIn), largestAnswer))),
+		bytes:  semaphore.NewWeighted(int64(bytes)),
+		window: max(bytes/2-largestAnswer, leastWindow),
 	}
 }

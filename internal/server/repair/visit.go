@@ -156,6 +156,9 @@ func (v *visit) doPage(ctx context.Context, page chain.Range) error {
 	}
 	for _, f := range fetches {
 		result.Fetched = result.Fetched || f.kept > 0
+		if f.wasPutOff {
+			result.Epochs.Last = min(result.Epochs.Last, f.epoch-1) // it follows one that has failed
+		}
 		// A failure shows that an epoch was never saved only if everybody who was asked has
 		// answered, if this server still has the key that it would need, and if it has had a
 		// place for all that passed the checks.
@@ -209,8 +212,10 @@ func (v *visit) runFetches(ctx context.Context, fetches []*epochFetch) error {
 	defer workload.start()
 
 	var group errgroup.Group
-	for _, f := range fetches {
-		// Taking the place first bounds the goroutines of all visits together.
+	places := newWindow(v.memory.window, len(fetches))
+	for i, f := range fetches {
+		f.place = places[i]
+		// Taking this first bounds the goroutines of all visits together.
 		if err := v.memory.epochs.Acquire(ctx, 1); err != nil {
 			return errors.Join(err, group.Wait())
 		}
@@ -218,7 +223,13 @@ func (v *visit) runFetches(ctx context.Context, fetches []*epochFetch) error {
 		group.Go(func() error {
 			defer workload.stop()
 			defer v.memory.epochs.Release(1)
-			return f.run(ctx)
+			err := f.run(ctx)
+			f.place.leave(len(f.wanted) > 0)
+			if errors.Is(err, errPutOff) {
+				f.wasPutOff = true
+				return nil
+			}
+			return err
 		})
 	}
 	return group.Wait()

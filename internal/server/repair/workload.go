@@ -29,6 +29,13 @@ func (w *workload) reserve(ctx context.Context, from *semaphore.Weighted, amount
 	return from.Acquire(ctx, int64(amount))
 }
 
+// widen waits for the visit's other fetches, which is not work either.
+func (w *workload) widen(ctx context.Context, p *place, room int) error {
+	w.stop()
+	defer w.start()
+	return p.widen(ctx, room)
+}
+
 // awaitTurn enters a throttle. To wait for that is not work either.
 func (w *workload) awaitTurn(ctx context.Context, t *throttle, bytes int) error {
 	w.stop()
