@@ -1,13 +1,14 @@
 # Servers that obeyed a contested cut count as down for the others
 
-Open.
+Fixed.
 
-**How it shows.** Up to three servers obey a cut, and the others get a hold on its host before they meet it. With three such servers and one more down, the other six never become ready.
-Nothing is lost, and no answer is wrong.
+**How it showed.** Up to three servers obey a cut, and the others get a hold on its host before they meet it. With three such servers and one more down, the other six never became ready.
 
-**Cause.** A peer's list counts only once its cuts are obeyed, since its silence below a cut means nothing (R16). The others must not obey this one.
+**Cause.** A peer's list counted only once its cuts were obeyed, since its silence below a cut means nothing (R16). The others must not obey this one.
 
-**What would fix it.** A peer could count for every stream but the contested one. Catching up counts peers for a whole round and not for each stream, so that changes its design, and was not tried.
-Until then, release the hold, or replace the disks of those that obeyed.
+**Fix.** The list counts, and is taken to put every epoch below the contested cut in doubt, in a way that no comparison clears. For those epochs the peer is then just like one that is not heard.
 
-**Test.** `TestServersThatObeyedAContestedCutStillCountForTheOthers`, which is expected to fail.
+**Cost.** None. While such peers and those that are down make four, that one life is unsettled, as it must be.
+The servers that obeyed have still deleted what is on hold, and with three liars one of them can take the cut to all. That takes a cut which is published just before the hold, or within 30 s after it.
+
+**Test.** `TestServersThatObeyedAContestedCutStillCountForTheOthers` and `TestTheSilenceOfPeersBelowAContestedCutDeniesNothing` in `internal/server`.

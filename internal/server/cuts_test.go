@@ -43,7 +43,7 @@ func (b *bench) mustPublish(server int, cuts ...*trust.Cut) {
 // statedCut returns the cut in a server's statement about a host's first life, and the server's state.
 func (b *bench) statedCut(server int, host string) (*trust.Cut, chain.State) {
 	b.t.Helper()
-	client := wire.NewClient(b.Cluster, wire.AsInvestigator(b.Investigator("*")))
+	client := wire.NewClientOn(b.machine, b.Cluster, wire.AsInvestigator(b.Investigator("*")))
 	defer client.Close()
 	var statement wire.Statement
 	question := &wire.AskStatement{Question: chain.Question{Host: host, Window: chain.Whole}}

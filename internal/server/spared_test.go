@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server/store"
@@ -226,12 +225,40 @@ func TestServersThatObeyedAContestedCutStillCountForTheOthers(t *testing.T) {
 		b.contestedLife()
 		b.start(all[1:]...)
 		time.Sleep(time.Minute)
-		knownbug.Expect(t, "servers that have obeyed a contested cut count as down for the others", func(t testing.TB) {
-			for _, i := range all[1:] {
-				if state := b.servers[i].Status().State; state != chain.Ready {
-					t.Errorf("nine servers have been up for a minute, and server %d is %v", i, state)
-				}
+		for _, i := range all[1:] {
+			if state := b.servers[i].Status().State; state != chain.Ready {
+				t.Errorf("nine servers have been up for a minute, and server %d is %v", i, state)
 			}
-		})
+		}
+	})
+}
+
+// R16 and R20. Three servers have obeyed the cut, three more holders are down, and the other four
+// have new disks. Six peers answer each of them, and none shows the epochs that are on hold.
+func TestTheSilenceOfPeersBelowAContestedCutDeniesNothing(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		life := b.contestedLife()
+		b.start(all[:7]...)
+		b.Cluster = b.servers[0].Cluster()
+		b.stop(all[:7]...)
+		b.start(all[7:]...)
+		b.dir = "/new"
+		b.start(all[:4]...)
+		b.dir = "/data"
+		b.ready(all[:4]...)
+		b.write(life.Host, all[:4], life.kept...) // so that they lack nothing which the three still show
+		time.Sleep(time.Minute)
+		for _, i := range all[:4] {
+			cut, state := b.statedCut(i, "web-1")
+			if cut != nil || state == chain.Ready || b.servers[i].Status().Unsettled == 0 {
+				t.Errorf("server %d lacks epochs that are on hold, is %v for their host, and has the cut %v", i, state, cut)
+			}
+			if _, state := b.statedCut(i, "web-2"); state != chain.Ready {
+				t.Errorf("server %d is %v for another host", i, state)
+			}
+		}
+		if b.missing(0, life.Stream(), life.expired) == 0 {
+			t.Error("the epochs have come from somewhere")
+		}
 	})
 }

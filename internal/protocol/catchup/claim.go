@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // A Claim is what one peer has listed of a stream, if that left some epochs in doubt.
@@ -39,6 +40,25 @@ func (own *Holdings) Claim(theirs []chain.Stretch) *Claim {
 	// The tracker's work goes by the range, and a liar chooses how many there are.
 	// To doubt more is always safe: a pass finds out what is held.
 	return &Claim{Stretches: condense(theirs), Doubts: doubts.coveredBy(maxClaimDoubts), Entries: own.entriesBehind(theirs, doubts)}
+}
+
+// WithHiddenEpochs returns the stretches of a peer that has obeyed a cut which this server does not.
+//
+// That peer's silence below the cut says nothing of what was saved there (R16). So it is taken to hold
+// something in each of those epochs, with a zero tip, which no comparison can clear. For them it then
+// counts just like a peer that is not heard, and for all other epochs and streams like any other.
+func WithHiddenEpochs(listed []chain.Stretch, cut *trust.Cut) []chain.Stretch {
+	hidden := chain.Stretch{Epochs: chain.Range{First: 1, Last: cut.Epoch - 1}, FirstSeq: 1, NextSeq: max(cut.FirstSeq, 1)}
+	if cut.Epoch <= hidden.Epochs.First {
+		return listed
+	}
+	// The list may be from just before the peer took the cut.
+	for len(listed) > 0 && listed[0].Epochs.First <= hidden.Epochs.Last {
+		hidden.Epochs.Last = max(hidden.Epochs.Last, listed[0].Epochs.Last)
+		hidden.NextSeq = max(hidden.NextSeq, listed[0].NextSeq)
+		listed = listed[1:]
+	}
+	return slices.Concat([]chain.Stretch{hidden}, listed)
 }
 
 func (own *Holdings) doubts(theirs []chain.Stretch) Ranges {

@@ -1,10 +1,10 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -16,8 +16,9 @@ import (
 // silence there may count for something only once this server has that cut too. Otherwise
 // it would call itself ready, deny those epochs, and give receipts to their rivals (R16).
 
-// ErrContestedCut means that a holder has left out a cut until four peers have shown it. The
-// answer that carried it does not count, as with any cut that this server lacks.
+// ErrContestedCut means that a holder has left out a cut until four peers have shown it. An
+// answer about that stream does not count, as with any cut that this server lacks. A list counts
+// for all but the epochs below that cut.
 var ErrContestedCut = errors.New("its cut was signed under another cluster file than one that has a legal hold on it, and fewer than four peers have that cut")
 
 // ask is Client.Ask for a peer check, whose answer may carry cuts. It takes each cut
@@ -79,14 +80,15 @@ var errCutsOutOfOrder = errors.New("lists its cuts out of order")
 //
 // A liar's answer comes to an end: it must name each life once, in order, and a cut of a
 // life that has none here must be signed.
-func (f *follower) takeCuts(ctx context.Context) error {
+//
+// What a contested cut hides is added to the peer's claims.
+func (f *follower) takeCuts(ctx context.Context, claims map[chain.Stream]*catchup.Claim) error {
 	ctx, cancel := context.WithTimeout(ctx, cutsPatience)
 	defer cancel()
 	holder := f.repairer.holder
 	var previous chain.Stream
 	question := &wire.AskCuts{Unless: holder.CutsDigest()}
-	var contested error
-	err := f.repairer.client.Ask(ctx, f.peer, question, func(frame wire.Frame) error {
+	return f.repairer.client.Ask(ctx, f.peer, question, func(frame wire.Frame) error {
 		var part wire.Cuts
 		if err := frame.Decode(&part); err != nil {
 			return err
@@ -101,10 +103,32 @@ func (f *follower) takeCuts(ctx context.Context) error {
 		}
 		err := holder.TakeCuts(f.peer, part.Cuts)
 		if errors.Is(err, ErrContestedCut) {
-			contested = err
-			return nil // the peer's word for the later cuts is needed too
+			return f.doubtHiddenEpochs(part.Cuts, claims)
 		}
 		return err
 	})
-	return cmp.Or(err, contested)
+}
+
+// doubtHiddenEpochs is for some of a peer's cuts, of which this server has left out one or more.
+func (f *follower) doubtHiddenEpochs(cuts []trust.Cut, claims map[chain.Stream]*catchup.Claim) error {
+	for i := range cuts {
+		cut := &cuts[i]
+		stream := chain.StreamOf(cut)
+		isObeyed := cut.Epoch <= f.repairer.holder.Keepable(stream).First
+		if isObeyed {
+			continue
+		}
+		var listed []chain.Stretch
+		if claims[stream] != nil {
+			listed = claims[stream].Stretches
+		}
+		claim, err := f.compare(stream, catchup.WithHiddenEpochs(listed, cut))
+		if err != nil {
+			return err
+		}
+		if claim != nil {
+			claims[stream] = claim
+		}
+	}
+	return nil
 }
