@@ -264,6 +264,16 @@ func TestRepairBringsNothingBackFromBelowACut(t *testing.T) {
 	if status := deaf.Status(); status.Unrepaired > 0 || status.BehindEntries > 0 {
 		t.Errorf("it misses what was cut: %+v", status)
 	}
+
+	// The store hides what is below a cut, so no read would show that repair has stored it.
+	if repaired, kept := deaf.RepairedEntries(), life.Tip.NextSeq-life.cut.FirstSeq; repaired > kept {
+		t.Errorf("repair has stored %d entries, and the cut keeps %d", repaired, kept)
+	}
+	// A fetch may also have begun before the cut came.
+	stored, err := deaf.KeepRepaired(life.expired[0].(*chain.Checkpoint))
+	if stored > 0 || err != nil {
+		t.Errorf("a late fetch has stored %d records from below the cut: %v", stored, err)
+	}
 	deaf.Close()
 	b.start(0)
 	b.obeys(0, life)

@@ -7,6 +7,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/repair"
 )
 
 // CutsDigest returns what the server names when it asks its peers for their cuts.
@@ -17,6 +18,15 @@ func (s *Server) RemoteBytes() int64 { return s.store.Stats().RemoteBytes }
 
 // DamagedFiles returns how many files the server has found damaged or deleted.
 func (s *Server) DamagedFiles() int64 { return s.store.Stats().Damaged }
+
+// RepairedEntries returns how many entries repair has stored, whether or not the store shows them.
+func (s *Server) RepairedEntries() uint64 { return s.counters.repairedEntries.Load() }
+
+// KeepRepaired ends a fetch that has brought a checkpoint, and returns how many records were stored.
+func (s *Server) KeepRepaired(c *chain.Checkpoint) (int, error) {
+	kept, err := newHolder(s).Keep(repair.Rebuilt{Checkpoint: c})
+	return kept.Records, err
+}
 
 // LookForCut does for one life what the two rounds of the asking do, whether or not the
 // server is ready. It returns the epoch that it consents to, and the price of it all.
