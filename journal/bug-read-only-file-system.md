@@ -1,13 +1,15 @@
 # A server does not start on a file system that has turned read-only
 
-Open.
+Fixed.
 
-**How it showed.** The start fails with the file system's error, so the server serves nothing of what it holds. Nothing is lost.
+**How it showed.** The start failed with the file system's error, so the server served nothing of what it holds.
 
 **Cause.** A start syncs every log, and writes the last one again, before it shows anything. A file system turns read-only after a failed write, which is just when what can be read may not be on the disk.
 
-**What was tried.** No fix was built. It would take a mode that serves readers and gives no receipts, not even for repeats. Copy the folder to a sound disk, as in the runbook for disks.
+**Fix.** A start that meets that error begins again, and takes the disk for one with no room at all, which the store could already serve from. It syncs and removes nothing.
+The server then takes no checkpoint, so it signs no receipt or word, and it does not tell `status` that it is ready.
 
-**Cost.** None.
+**Cost.** None. It takes a restart to write again. A catalogue that is damaged too is made in memory.
 
-**Test.** `TestAStoreOnAReadOnlyFileSystemStartsAndServes` in `internal/server/store`, expected to fail.
+**Test.** `TestAStoreOnAReadOnlyFileSystemStartsAndServes` and `TestAStoreOnAReadOnlyFileSystemServesWithADamagedCatalogueAndChangesNothing` in `internal/server/store`, and
+`TestAServerOnAReadOnlyFileSystemServesAndAcknowledgesNothing` in `internal/server`. The disks are made up. No real file system was turned read-only.

@@ -2,9 +2,12 @@ package server_test
 
 import (
 	"context"
+	"io/fs"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -88,5 +91,35 @@ func TestAServerWithNoRoomForACutStillTestifies(t *testing.T) {
 		if time.Now().After(end) {
 			t.Fatal("after 15 s, with nine peers up, its statements still say that it is starting")
 		}
+	}
+}
+
+// A readOnlyDisk opens no file for writing, like a file system that has met an error.
+type readOnlyDisk struct{ durable.FS }
+
+func (d readOnlyDisk) Open(name string, mode durable.Mode) (durable.File, error) {
+	if mode&(durable.Write|durable.Create) != 0 {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.EROFS}
+	}
+	return d.FS.Open(name, mode)
+}
+
+// R8. What such a server can read may not be on its disk, and it cannot sync it.
+func TestAServerOnAReadOnlyFileSystemServesAndAcknowledgesNothing(t *testing.T) {
+	b := newBench(t)
+	b.start(all...)
+	h := b.Enroll("web-1", 1)
+	written := epoch(h, 1, chain.Stop)
+	b.write(h, all, written...)
+	b.stop(0)
+	b.tune = func(_ int, c *server.Config) { c.Store.FS = readOnlyDisk{durable.OS} }
+	b.start(0)
+	b.eventually("it testifies", func() bool { return b.stateFor(0, "web-1") == chain.Ready })
+	if missing := b.missing(0, h.Stream(), written); missing > 0 {
+		t.Errorf("%d records are not served", missing)
+	}
+	b.dial(h, 0).refuses(wire.CodeLater, written[0])
+	if state := b.servers[0].Status().State; state == chain.Ready {
+		t.Error("the server counts towards the margin")
 	}
 }

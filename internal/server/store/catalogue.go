@@ -38,6 +38,8 @@ type catalogue struct {
 	cache  int64 // bytes
 	logger *slog.Logger
 
+	isReadOnly bool // that file system is
+
 	mu       gate.RWLock // held exclusively to close or replace db
 	db       *pebble.DB
 	made     uint64      // how many there have been
@@ -59,6 +61,7 @@ var errNoCatalogue = errors.New("the catalogue could not be opened")
 
 func newCatalogue(dir string, o Options) *catalogue {
 	c := &catalogue{dir: dir, cache: o.CatalogueCache, logger: o.Logger}
+	_, c.isReadOnly = o.FS.(frozenDisk)
 	// Pebble writes from goroutines of its own. So a test that numbers the steps
 	// of a simulated disk, to fail each in turn, has its files kept in memory.
 	c.onDisk = !o.manual || o.FS == durable.OS || o.catalogueOnDisk
@@ -129,6 +132,9 @@ func (c *catalogue) reopen(overlaid bool) (err error) {
 	if c.db != nil {
 		c.db.Close()
 		c.db = nil
+	}
+	if c.damaged.Load() && c.isReadOnly {
+		c.files, c.onDisk = vfs.NewMem(), false // the damaged files cannot be removed
 	}
 	if c.damaged.Load() {
 		if err := c.files.RemoveAll(c.dir); err != nil {

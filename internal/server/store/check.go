@@ -103,7 +103,7 @@ func (s *Store) checkLogs() (err error) {
 			err = errors.Join(err, s.saveLogIndex(f))
 		}
 	}
-	if logs[len(logs)-1].hurt.Load() {
+	if logs[len(logs)-1].hurt.Load() && !s.IsReadOnly() {
 		err = errors.Join(err, s.turn())
 	}
 	return err

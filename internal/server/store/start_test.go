@@ -1,15 +1,16 @@
 package store
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -136,15 +137,37 @@ func (d readOnlyDisk) Open(name string, mode durable.Mode) (durable.File, error)
 	return d.FS.Open(name, mode)
 }
 
+func (readOnlyDisk) Remove(name string) error {
+	return &fs.PathError{Op: "remove", Path: name, Err: syscall.EROFS}
+}
+
 func TestAStoreOnAReadOnlyFileSystemStartsAndServes(t *testing.T) {
 	t.Parallel()
 	dir, m := sample(t)
 	s, err := Open(dir, Options{FS: readOnlyDisk{durable.OS}, manual: true})
-	if err == nil {
-		defer s.Close()
+	must(t, err)
+	defer s.Close()
+	m.check(t, s)
+}
+
+func TestAStoreOnAReadOnlyFileSystemServesWithADamagedCatalogueAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	dir, m := sample(t)
+	manifests, err := filepath.Glob(filepath.Join(dir, catalogueDir, "MANIFEST-*"))
+	must(t, err)
+	for _, manifest := range manifests {
+		must(t, os.Remove(manifest))
 	}
-	knownbug.Expect(t, "a server does not start on a file system that has turned read-only", func(t testing.TB) {
-		must(t, err)
-		m.check(t, s)
-	})
+	must(t, os.WriteFile(filepath.Join(dir, segmentDir, "left"+tmpExt), nil, 0o600))
+	before := copyOf(t, dir)
+
+	s := open(t, dir, Options{FS: readOnlyDisk{durable.OS}})
+	m.check(t, s)
+	if err := s.Append(newHost(5).epochs(1, 1)); !errors.Is(err, ErrFull) {
+		t.Error("an append gives", err)
+	}
+	must(t, s.Close())
+	if !reflect.DeepEqual(before, copyOf(t, dir)) {
+		t.Error("the store has changed its files")
+	}
 }
