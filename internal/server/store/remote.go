@@ -44,15 +44,12 @@ func (s *Store) moveSegments() error {
 	return nil
 }
 
-// isMovable reports whether f is local and sound. A move copies bytes as they are, so it
+// isMovable reports whether f is known to be sound. A move copies bytes as they are, so it
 // would take holes along unseen.
-func (f *file) isMovable() bool {
-	if f.remote || f.pieces == 0 {
-		return false
-	}
-	isDamaged := f.hurt.Load()
-	return !isDamaged && f.isVerified()
-}
+func (f *file) isMovable() bool { return f.isLocalAndSound() && f.isVerified() }
+
+// isLocalAndSound goes by the damage that has been found so far.
+func (f *file) isLocalAndSound() bool { return !f.remote && f.pieces > 0 && !f.hurt.Load() }
 
 // AwaitsMoves reports whether the disk is nearly full, and moving segments will end that.
 // Repair should then wait, since it can be faster than the remote store, and would take
@@ -64,7 +61,8 @@ func (s *Store) AwaitsMoves() bool {
 	}
 	var movable int64
 	for _, f := range s.view.Load().segments {
-		if f.isMovable() {
+		// After a boot none is verified. That comes by itself, and the oldest then move first.
+		if f.isLocalAndSound() {
 			movable += f.size
 		}
 	}

@@ -252,6 +252,34 @@ func TestMoreThanTheDiskHoldsIsTakenWithoutFillingIt(t *testing.T) {
 	m.check(t, s)
 }
 
+// After a boot no segment may move until it has been read again. Repair must not fill the disk meanwhile.
+func TestRepairAwaitsTheMovesOfSegmentsThatAreNotVerifiedYet(t *testing.T) {
+	t.Parallel()
+	remote, disk, h := startS3(t), faultfs.New(), newHost(0)
+	disk.SetCapacity(8 << 20)
+	o := remote.options()
+	o.FS = disk
+	s := open(t, "/store", o)
+	for !s.AwaitsMoves() {
+		records := h.epochs(1, 0)
+		for range 10 {
+			records = append(records, h.share(64))
+		}
+		must(t, s.Append(records))
+		settle(t, s)
+	}
+	for _, f := range s.view.Load().segments {
+		s.vouchFor(f, neverVerified)
+	}
+	if !s.AwaitsMoves() {
+		t.Fatal("repair may go on, and take the room of live writes")
+	}
+	must(t, errors.Join(s.verifySegments(), s.moveSegments()))
+	if s.AwaitsMoves() {
+		t.Error("repair still waits")
+	}
+}
+
 func TestAPurgeWaitsUntilTheRemoteStoreShowsWhoseStreamItIs(t *testing.T) {
 	t.Parallel()
 	remote, h := startS3(t), newHost(0)
