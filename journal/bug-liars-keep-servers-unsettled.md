@@ -2,10 +2,23 @@
 
 Open.
 
-**How it shows.** The batch is on three liars and one honest server. Honest servers that restart count that stream as unsettled for as long as the liars lie, so `status --wait` fails. Nothing is lost. That breaks promise 42.
+**How it shows.** The batch is on three liars and one honest server. The other honest servers count that stream as unsettled for as long as the liars withhold it, so `status --wait` fails. They are ready, and nothing is lost. That breaks promise 42.
 
-**Cause.** By R24 only a comparison settles a stream. Four peers claim the batch, and three of them never supply it.
+**Cause.** By R24 only a comparison settles a stream. Four peers claim the batch, or are not heard, and three of them never supply it.
 
-**What is left to try.** No fix has been built yet. For that stream it looks just like a saved batch with four honest holders, three of them slow. But `status` could name such streams, and judge the margin of all others apart.
+**No fix is possible** that keeps the margin true. Take two histories.
 
-**Test.** `TestLiarsWithAnUnsavedBatchCannotKeepHonestServersUnsettled`. Expected to fail.
+| | Servers 0 to 2 | Server 3 | Servers 4 to 6 | Servers 7 to 9 |
+|---|---|---|---|---|
+| The batch was never saved | lie, and withhold it | serves it | lack it | lack it |
+| It was saved | hold it, and cannot serve it for a while | serves it | lie that they lack it | lack it |
+
+Servers 7 to 9 hear the same in both for any length of time, and so does `status`, since a liar can say whatever its honest twin does. In the second, one more lost disk loses a saved batch,
+so the wait must fail. It must therefore fail in the first. Liars can in any case make it fail, just by saying that they are catching up.
+
+**What was considered.** `status` could pass while naming such streams. That is the false margin of the second history.
+A peer that sends nonsense could be taken for a liar, and its claims ignored. That would pass the test below, whose liars do, and not help against liars that are silent. A fault in an honest server's list would then give a false margin.
+
+**What to do.** Replace the liars, whom `status` names if they are not heard.
+
+**Test.** `TestLiarsWithAnUnsavedBatchCannotKeepHonestServersUnsettled` in `test`, expected to fail. `TestAnUnsavedBatchThatLiarsWithholdLooksLikeASavedOneThatIsAtRisk` in `test/attack` plays both histories.

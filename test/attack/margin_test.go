@@ -107,6 +107,51 @@ func TestAServerThatHasFailedToFetchDoesNotCountTowardsTheMargin(t *testing.T) {
 	s.replaceIfAllGreen(t, h, 4, func() { isHeld.Store(false) })
 }
 
+// No rule can let a server count towards the margin while three liars claim an unsaved batch, and
+// withhold it. In one history servers 0 to 2 are those liars. In the other they are honest holders of
+// a saved batch, whose fetches fail for a while, and servers 4 to 6 lie that they lack it. The last
+// three servers hear the same in both, and in the second one more lost disk would lose the batch.
+func TestAnUnsavedBatchThatLiarsWithholdLooksLikeASavedOneThatIsAtRisk(t *testing.T) {
+	withholding, denying, lacking := servers(0, 1, 2), servers(4, 5, 6), servers(7, 8, 9)
+	for name, wasSaved := range map[string]bool{"unsaved": false, "saved": true} {
+		t.Run(name, func(t *testing.T) {
+			liars, reached := withholding, withholding|servers(3)
+			if wasSaved {
+				liars, reached = denying, reached|denying
+			}
+			s := ownSite(t, liars)
+			h := s.host("withheld")
+			if wasSaved {
+				s.tellPeers(denying, h.name(), denyAll)
+			}
+			isHeld := s.holdRepair(withholding, h.name())
+			isHeld.Store(true)
+			h.to = reached
+			h.epoch(t, 1, chain.Stop)
+			h.save(t)
+
+			for i := range lacking.All() {
+				var status wire.Status
+				eventually(t, "the server has tried and failed", func() bool {
+					status = s.nodes[i].Status()
+					return status.State == chain.Ready && status.Unheard == 0 && status.Unrepaired == 1 && status.BehindEntries == 0
+				})
+				if status.Unsettled != 1 {
+					t.Errorf("server %d lacks a batch that four peers claim, and says %+v", i, status)
+				}
+			}
+
+			// Only the future tells the two apart.
+			if wasSaved {
+				isHeld.Store(false)
+				for i := range lacking.All() {
+					eventually(t, "the batch is repaired", func() bool { return s.has(t, i, h.at(1, 1)) })
+				}
+			}
+		})
+	}
+}
+
 // The lists of a large fleet are half a minute apart. Until the next ones, three servers that
 // have missed a saved batch know nothing of it, and `status --wait` must not take their word.
 func TestStatusWaitsForListsThatShowAllThatIsSaved(t *testing.T) {
