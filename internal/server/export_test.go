@@ -28,6 +28,9 @@ func (s *Server) KeepRepaired(c *chain.Checkpoint) (int, error) {
 	return kept.Records, err
 }
 
+// StopAwaitingUnsaved does at once what a question about the stream would set off.
+func (s *Server) StopAwaitingUnsaved(id chain.Stream) { s.stopAwaitingUnsaved(id) }
+
 // LookForCut does for one life what the two rounds of the asking do, whether or not the
 // server is ready. It returns the epoch that it consents to, and the price of it all.
 func (s *Server) LookForCut(id chain.Stream, date time.Time) (epoch uint32, bill budget.Work, err error) {

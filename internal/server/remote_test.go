@@ -115,3 +115,59 @@ func TestNothingIsCutOfALifeThatAwaitsAnObject(t *testing.T) {
 	wantCut(t, plan, h, nil)
 	wantCut(t, plan, other, kept)
 }
+
+// loseLastEpoch has all servers hold a host's first epoch, and only some its second. Some of those lose
+// their objects before repair has spread it. It returns once all are up, and have repaired the first.
+func (b *bench) loseLastEpoch(holders, losers []int) chain.Stream {
+	p, h := &past{b: b}, b.Enroll("web-1", 1)
+	p.epochs(h, 10)
+	p.epoch(h, daysAgo(9), holders)
+	url, folder := b.startS3()
+	after := time.Millisecond
+	b.tune = func(i int, c *server.Config) {
+		c.Store.Remote = store.Remote{URL: fmt.Sprint(url, "/", i), AccessKey: "tester", SecretKey: "not-a-secret", After: after}
+	}
+	for i := range all {
+		p.write(i)
+	}
+	b.start(losers...)
+	for _, i := range losers {
+		b.eventually("all has moved", func() bool { return b.servers[i].RemoteBytes() > 0 })
+		b.stop(i)
+		b.must(os.RemoveAll(filepath.Join(folder, fmt.Sprint(i))))
+	}
+	after = oneDay
+	b.start(all...)
+	for _, i := range losers {
+		b.eventually("the first epoch is repaired", func() bool { return b.servers[i].RepairedEntries() > 0 })
+	}
+	for i := range all {
+		b.eventually("a server is level", func() bool {
+			status := b.servers[i].Status()
+			return status.State == chain.Ready && status.Unsettled == 0
+		})
+	}
+	return h.Stream()
+}
+
+// R18. Three servers had the last epoch, so it was never saved. Two have lost their objects.
+func TestAServerTestifiesAgainOnceSevenPeersDenyWhatALostObjectHad(t *testing.T) {
+	b := newBench(t)
+	b.loseLastEpoch(all[:3], all[:2])
+	for i := range 2 {
+		b.eventually("its statements count", func() bool { return b.stateFor(i, "web-1") == chain.Ready })
+	}
+}
+
+// R18. Four servers had the last epoch, so it was saved if three of the others lie. Two have lost their
+// objects, and seven peers of each then show nothing of it. But one of those awaits it too.
+func TestAServerGoesOnAwaitingWhatFourMayHaveHeld(t *testing.T) {
+	b := newBench(t)
+	id := b.loseLastEpoch(all[:4], all[:2])
+	for i := range 2 {
+		b.servers[i].StopAwaitingUnsaved(id)
+		if state := b.stateFor(i, "web-1"); state != chain.Starting {
+			t.Errorf("server %d denies an epoch that may have been saved, as %v", i, state)
+		}
+	}
+}

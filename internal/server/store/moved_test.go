@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -17,8 +18,8 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
+	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -229,7 +230,8 @@ func TestACensusIsIncompleteWhileTheEndOfALifeIsInMissingObjects(t *testing.T) {
 	}
 }
 
-// No peer has the last batch, so repair never brings it back. Its index says nothing of whether it was saved.
+// No peer has the last batch, so repair never brings it back. Its index says nothing of whether it was saved,
+// so the server asks its peers about just that batch: see TestAServerTestifiesAgainOnceSevenPeersDenyWhatALostObjectHad.
 func TestAStreamStopsAwaitingALostObjectOnceAllThatWasSavedIsRepaired(t *testing.T) {
 	t.Parallel()
 	remote, h := startS3(t), newHost(0)
@@ -242,11 +244,16 @@ func TestAStreamStopsAwaitingALostObjectOnceAllThatWasSavedIsRepaired(t *testing
 	must(t, os.Remove(remote.segments("server")[0]))
 	must(t, errors.Join(s.checkObjects(), s.Append(saved)))
 
+	awaited, err := s.FirstAwaited(h.stream, 0)
+	must(t, err)
+	want := map[chain.Hash]catchup.Ranges{neverSaved.Share.Checkpoint: {chain.Only(neverSaved.Share.Index)}}
+	if awaited == nil || awaited.Epoch != neverSaved.Epoch || !reflect.DeepEqual(awaited.Indexes, want) {
+		t.Fatalf("the stream awaits %+v", awaited)
+	}
+	s.StopAwaiting(awaited)
 	awaits, err := s.AwaitsObject(h.stream)
 	must(t, err)
-	knownbug.Expect(t, "a batch that was never saved, in a lost bucket, keeps the server's statements about its host from counting", func(t testing.TB) {
-		if awaits {
-			t.Error("the stream still awaits the object")
-		}
-	})
+	if awaits {
+		t.Error("the stream still awaits the object")
+	}
 }

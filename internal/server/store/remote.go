@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
-	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // remoteChunk is how much background work asks of the remote store at once.
@@ -160,80 +159,6 @@ func (f *file) objectEnd() int64 {
 
 // lacksObject reports whether f is a remote segment whose object is missing.
 func (f *file) lacksObject() bool { return f.remote && f.objectEnd() == 0 }
-
-// AwaitsObject reports whether something of a stream was in a remote object that is missing or
-// cut short, and has not been repaired. The object may yet come back with it.
-func (s *Store) AwaitsObject(name chain.Stream) (bool, error) { return s.AwaitsObjectFrom(name, 0) }
-
-// AwaitsObjectFrom is AwaitsObject for one epoch and all later ones.
-func (s *Store) AwaitsObjectFrom(name chain.Stream, epoch uint32) (awaits bool, err error) {
-	if s.bucket == nil || !slices.ContainsFunc(s.view.Load().segments, (*file).lacksSomeOfObject) {
-		return false, nil
-	}
-	err = s.walk(name, chain.Range{First: epoch, Last: chain.Everything.Last}, func(parts []part, left *chain.Range) error {
-		missing, err := s.piecesOfMissingObjects(parts, *left)
-		if err != nil || len(missing) == 0 {
-			return err
-		}
-		held, err := s.untidyPieces(name, parts, *left)
-		if err != nil {
-			return err
-		}
-		for i := range missing {
-			if !isAmong(&missing[i], held) {
-				return errAwaited
-			}
-		}
-		return nil
-	})
-	if err == errAwaited {
-		return true, nil
-	}
-	return false, err
-}
-
-// errAwaited ends the walk of AwaitsObject.
-var errAwaited = errors.New("a piece of a missing object is held nowhere else")
-
-func (f *file) lacksSomeOfObject() bool {
-	return f.remote && f.hurt.Load() && f.objectEnd() < f.remoteSize
-}
-
-// piecesOfMissingObjects reads the indexes that such segments still have on the local disk.
-func (s *Store) piecesOfMissingObjects(parts []part, epochs chain.Range) (missing []piece, err error) {
-	for _, p := range parts {
-		if !p.file.lacksSomeOfObject() {
-			continue
-		}
-		frame, err := s.readExtent(p.file, p.index)
-		if err != nil {
-			return nil, err
-		}
-		x, err := s.parsed.index(frame, p.file, p.index.offset)
-		if err != nil {
-			continue // without its index, the object would bring nothing back
-		}
-		for _, listed := range x.pieces {
-			if epochs.Has(listed.epoch) && listed.isLost() {
-				missing = append(missing, listed)
-			}
-		}
-	}
-	return missing, nil
-}
-
-// isAmong reports whether some sorted pieces have all of p's positions, under p's checkpoint.
-func isAmong(p *piece, sorted []piece) bool {
-	first, _ := slices.BinarySearchFunc(sorted, p.epoch, func(other piece, epoch uint32) int { return cmp.Compare(other.epoch, epoch) })
-	next := p.span.Indexes.First
-	for i := first; i < len(sorted) && sorted[i].epoch == p.epoch; i++ {
-		span := &sorted[i].span
-		if span.Checkpoint == p.span.Checkpoint && span.Indexes.Has(next) {
-			next = span.Indexes.Last + 1
-		}
-	}
-	return next > p.span.Indexes.Last
-}
 
 // usableBytes returns how much of an object of some size can be f's blocks.
 func (f *file) usableBytes(objectSize int64) int64 {

@@ -1,0 +1,134 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+// An Awaited is what one epoch had in remote objects that are missing or cut short, and has
+// not been repaired. The objects may yet come back with it.
+type Awaited struct {
+	Epoch uint32
+	// Indexes are those that are held nowhere else, by the hash of their checkpoint.
+	Indexes map[chain.Hash]catchup.Ranges
+
+	pieces []piece
+}
+
+// AwaitsObject reports whether something of a stream is awaited.
+func (s *Store) AwaitsObject(name chain.Stream) (bool, error) {
+	awaited, err := s.FirstAwaited(name, 0)
+	return awaited != nil, err
+}
+
+// FirstAwaited returns what is awaited of the lowest such epoch from a given one on, or nil.
+func (s *Store) FirstAwaited(name chain.Stream, from uint32) (awaited *Awaited, err error) {
+	if s.bucket == nil || !slices.ContainsFunc(s.view.Load().segments, (*file).lacksSomeOfObject) {
+		return nil, nil
+	}
+	err = s.walk(name, chain.Range{First: from, Last: chain.Everything.Last}, func(parts []part, left *chain.Range) error {
+		missing, err := s.piecesOfMissingObjects(parts, *left)
+		if err != nil || len(missing) == 0 {
+			return err
+		}
+		held, err := s.untidyPieces(name, parts, *left)
+		if err != nil {
+			return err
+		}
+		slices.SortFunc(missing, comparePieces)
+		for epoch := range byEpoch(missing) {
+			awaited = awaitedAmong(epoch, held)
+			if awaited != nil {
+				return errAwaited
+			}
+		}
+		return nil
+	})
+	if err == errAwaited {
+		return awaited, nil
+	}
+	return nil, err
+}
+
+// errAwaited ends the walk of FirstAwaited.
+var errAwaited = errors.New("a piece of a missing object is held nowhere else")
+
+// awaitedAmong returns what one epoch's missing pieces had at positions that some sorted pieces lack, or nil.
+func awaitedAmong(missing, held []piece) *Awaited {
+	awaited := &Awaited{Epoch: missing[0].epoch, Indexes: map[chain.Hash]catchup.Ranges{}}
+	heldUnder := map[chain.Hash]catchup.Ranges{}
+	first, _ := slices.BinarySearchFunc(held, awaited.Epoch, func(p piece, epoch uint32) int { return cmp.Compare(p.epoch, epoch) })
+	for i := first; i < len(held) && held[i].epoch == awaited.Epoch; i++ {
+		span := &held[i].span
+		heldUnder[span.Checkpoint] = heldUnder[span.Checkpoint].With(span.Indexes)
+	}
+	for _, p := range missing {
+		checkpoint := p.span.Checkpoint
+		lacking := catchup.Ranges{p.span.Indexes}.Without(heldUnder[checkpoint])
+		if len(lacking) > 0 {
+			awaited.Indexes[checkpoint] = awaited.Indexes[checkpoint].With(lacking...)
+			awaited.pieces = append(awaited.pieces, p)
+		}
+	}
+	if len(awaited.pieces) == 0 {
+		return nil
+	}
+	return awaited
+}
+
+// StopAwaiting is for what the caller has shown never to have been saved. It deletes nothing,
+// and lasts until the object is back or the store is closed.
+func (s *Store) StopAwaiting(awaited *Awaited) {
+	for _, p := range awaited.pieces {
+		p.file.stopAwaiting(p.extents[0].offset)
+	}
+}
+
+func (f *file) stopAwaiting(block int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.cut {
+		return // it has come back meanwhile
+	}
+	if f.neverSaved == nil {
+		f.neverSaved = map[int64]bool{}
+	}
+	f.neverSaved[block] = true
+}
+
+func (f *file) wasNeverSaved(block int64) bool {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.neverSaved[block]
+}
+
+func (f *file) lacksSomeOfObject() bool {
+	return f.remote && f.hurt.Load() && f.objectEnd() < f.remoteSize
+}
+
+// piecesOfMissingObjects reads the indexes that such segments still have on the local disk.
+func (s *Store) piecesOfMissingObjects(parts []part, epochs chain.Range) (missing []piece, err error) {
+	for _, p := range parts {
+		if !p.file.lacksSomeOfObject() {
+			continue
+		}
+		frame, err := s.readExtent(p.file, p.index)
+		if err != nil {
+			return nil, err
+		}
+		x, err := s.parsed.index(frame, p.file, p.index.offset)
+		if err != nil {
+			continue // without its index, the object would bring nothing back
+		}
+		for _, listed := range x.pieces {
+			if epochs.Has(listed.epoch) && listed.isLost() && !p.file.wasNeverSaved(listed.extents[0].offset) {
+				missing = append(missing, listed)
+			}
+		}
+	}
+	return missing, nil
+}
