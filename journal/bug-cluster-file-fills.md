@@ -12,4 +12,5 @@ So that a breach of the whole fleet can be answered when its names no longer fit
 
 **Cost.** The cluster file has a new field, and `*` among an order's hosts. Nothing shortens the file yet, since an enrollment counts the orders for its host.
 
-**Tests.** `TestRevokedHostsNeverKeepTheAuthorityFromAnsweringABreach`, `TestAFullClusterFileHasRoomToAnswerABreach` and `TestRevokingAHostClosesTheNumbersOfItsLives` in `internal/authority`.
+**Tests.** `TestRevokedHostsNeverKeepTheAuthorityFromAnsweringABreach`, `TestAFullClusterFileHasRoomToAnswerABreach` and `TestRevokingAHostClosesTheNumbersOfItsLives` in `internal/authority`,
+and `whole-fleet.txtar` in `test/operator`.
