@@ -1,11 +1,17 @@
-# Questions can take a server past its memory limit
+# Questions could take a server past its memory limit
 
-Open.
+Fixed.
 
-**How it shows.** Three liars, or one grant, took a server to twice its limit with questions for outlines or shares.
+**How it showed.** Three liars, or one grant, took a server to twice its limit with questions for outlines or shares.
 
-**Cause.** A read holds a chapter's pieces, uncharged, while its answer is paced, and not every read takes one of the caller's places.
+**Cause.** A read holds a chapter's pieces, uncharged, while its answer is paced. Only a peer's fetches took one of the caller's places.
 
-**What is left to try.** No fix has been built yet. Every read of the store should take such a place.
+**Fix.** Every answer that reads indexes or records takes a place: fetches, outlines, statements, heads, sizes of epochs, and a question of many parts as a whole.
+A peer or a grant has four places of each of three kinds, so that a quick read never waits for a slow one. All grants together share one more place
+for each 32 MiB of the server's memory.
 
-**Test.** `TestLiarsCannotTakeAServerPastItsMemoryByAskingForOutlines`, `TestAGrantCannotTakeAServerPastItsMemoryByAskingForOutlines` and `TestAGrantCannotTakeAServerPastItsMemoryByFetching`. Expected to fail.
+**Cost.** A rebuild has at most 28 reads under way on a server with the least memory, and 12 while another grant has all the spare places. Its other questions wait.
+A peer has at most four questions for outlines under way, and four of many parts.
+
+**Test.** `TestLiarsCannotTakeAServerPastItsMemoryByAskingForOutlines`, `TestAGrantCannotTakeAServerPastItsMemoryByAskingForOutlines`,
+`TestAGrantCannotTakeAServerPastItsMemoryByFetching` and `TestOneGrantTakesOnlyTheSparePlacesFromAnother`.

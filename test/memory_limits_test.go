@@ -102,11 +102,9 @@ func (r memoryRig) askAtOnce(question wire.Part, connections int, callers ...*wi
 	r.c.Stop(0)
 	running.Wait()
 	r.Logf("the server had held %d MiB, and then held %d", before>>20, after>>20)
-	knownbug.Expect(r.T, "questions take a server past its memory limit", func(t testing.TB) {
-		if after > r.c.MemoryLimit {
-			t.Errorf("questions took the server to %d MiB, with a limit of %d", after>>20, r.c.MemoryLimit>>20)
-		}
-	})
+	if after > r.c.MemoryLimit {
+		r.Errorf("questions took the server to %d MiB, with a limit of %d", after>>20, r.c.MemoryLimit>>20)
+	}
 }
 
 func (r memoryRig) liars() (liars []*wire.Credentials) {
@@ -134,7 +132,7 @@ func (r memoryRig) fragments() chain.Stream {
 	return thief.Stream()
 }
 
-// R26. Each question holds a whole chapter's index while its answer is paced, and is not charged for that.
+// R26. Each question holds a whole chapter's index while its answer is paced, so only a few may be answered at once.
 func TestLiarsCannotTakeAServerPastItsMemoryByAskingForOutlines(t *testing.T) {
 	r := newMemoryRig(t, budget.MinMemory)
 	r.askAtOnce(&wire.AskOutlines{Stream: r.fragments(), Epochs: chain.Everything}, 128, r.liars()...)

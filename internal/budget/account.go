@@ -31,9 +31,7 @@ type Account struct {
 	reading     Turn // at the pacer's rate
 	queueing    Turn // for bulkRoom
 
-	// The reads of the disk that are under way; nil if there is no limit. Those for many streams
-	// are all quick, and have places of their own, so that they never wait for a slow one.
-	reads, sharedReads places
+	reads [readKinds]places // see BeginRead
 
 	mu         sync.Mutex
 	spent      bucket // of its own processor time
@@ -146,40 +144,6 @@ func (a *Account) limitPeer(ctx context.Context, work Work) error {
 	secondsAhead := a.served.used/float64(peerReadRate) - 1
 	a.mu.Unlock()
 	return sleep(ctx, time.Duration(secondsAhead*float64(time.Second)))
-}
-
-// BeginRead waits until the caller may have one more read of the disk under way.
-// Unless it fails, EndRead must follow.
-func (a *Account) BeginRead(ctx context.Context) error { return a.reads.take(ctx) }
-
-// EndRead ends what BeginRead began.
-func (a *Account) EndRead() { a.reads.leave() }
-
-// BeginSharedRead is BeginRead for a question that reads a little of each of many streams.
-func (a *Account) BeginSharedRead(ctx context.Context) error { return a.sharedReads.take(ctx) }
-
-// EndSharedRead ends what BeginSharedRead began.
-func (a *Account) EndSharedRead() { a.sharedReads.leave() }
-
-// places bounds how many do something at once. A nil one has room for all.
-type places chan struct{}
-
-func (p places) take(ctx context.Context) error {
-	if p == nil {
-		return nil
-	}
-	select {
-	case p <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
-func (p places) leave() {
-	if p != nil {
-		<-p
-	}
 }
 
 // Queued returns the bytes that the caller has waiting for a commit.

@@ -66,6 +66,7 @@ type Budget struct {
 	pacer        *Pacer
 	rebuildPacer *Pacer              // for investigators: see Observe
 	bulk         *semaphore.Weighted // room in the next commit for those who bring much
+	spareReads   places              // for investigators: see BeginRead
 
 	// mu guards who holds what: the pools, the maps, and those fields of accounts
 	// and connections that say so.
@@ -98,6 +99,7 @@ func New(limits Limits, uptime func() time.Duration) *Budget {
 		pacer:        newPacer(limits.Cores, uptime),
 		rebuildPacer: newPacer(limits.Cores, uptime),
 		bulk:         semaphore.NewWeighted(bulkRoom),
+		spareReads:   make(places, limits.Memory/memoryPerSpareRead),
 		silent:       newPool(),
 		speaking:     newPool(),
 		guests:       newPool(),

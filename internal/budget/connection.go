@@ -318,15 +318,9 @@ func (b *Budget) accountOf(class Class, key Key) *Account {
 	if known := b.byHolder[holder]; known != nil {
 		return known
 	}
-	account := &Account{budget: b, class: class, pool: &b.guests}
+	account := &Account{budget: b, class: class, pool: &b.guests, reads: newReadPlaces(class)}
 	if class == Peer {
 		account.pool = &b.peers
-	}
-	if class != Investigator {
-		account.reads = make(places, maxReadsByCaller)
-	}
-	if class == Peer {
-		account.sharedReads = make(places, maxReadsByCaller)
 	}
 	b.byHolder[holder] = account
 	return account

@@ -172,7 +172,11 @@ const (
 	peerReadRate Work = 200 << 20
 	// maxReadsByCaller keeps a peer from filling the disk's queue, in which commits
 	// would wait. Rates cannot, since the size of a read is known when it is done.
+	// It is for each ReadKind.
 	maxReadsByCaller = 4
+	// The investigators share one more place for so many bytes of the server's memory. A read
+	// of a loud host, or of a thief's fragments, takes up to a fifth of that.
+	memoryPerSpareRead = 32 << 20
 )
 
 // The pacer.

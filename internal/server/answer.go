@@ -112,6 +112,11 @@ func (r *response) holdMemory(bytes int) error {
 
 func (r *response) releaseMemory() { r.to.meter.Release(r.memory) }
 
+// beginRead takes one of the caller's places. Every answer that reads indexes or records has one (R26).
+func (r *response) beginRead(kind budget.ReadKind) (end func(), err error) {
+	return r.to.account.BeginRead(r.to.meter.Context(), kind)
+}
+
 // send adds a message to the answer, and charges for it and for the work of making it.
 func (r *response) send(m wire.Message, work budget.Work) error {
 	if err := r.queue(m); err != nil {

@@ -33,8 +33,13 @@ func (r *response) parts(q *wire.AskParts) error {
 	if err := r.holdMemory(price.PartMemory * len(q.Parts)); err != nil {
 		return err
 	}
+	endRead, err := r.beginRead(budget.SharedRead)
+	if err != nil {
+		return err
+	}
+	defer endRead()
 	shared := &sharedAnswer{response: r, parts: q.Parts, drafting: make(chan struct{}, maxDrafts)}
-	// Late drafts end within the question, so that a connection never has more than maxDrafts.
+	// Late drafts end within the question, so that its place stands for at most maxDrafts.
 	defer shared.drafters.Wait()
 	if err := shared.answer(); err != nil {
 		return err
@@ -277,11 +282,6 @@ func (a *sharedAnswer) fetches(numbers []int) error {
 	if len(numbers) == 0 {
 		return nil
 	}
-	if err := a.to.account.BeginSharedRead(a.to.meter.Context()); err != nil {
-		return err
-	}
-	defer a.to.account.EndSharedRead()
-
 	wants := make([]store.Want, len(numbers))
 	for i, number := range numbers {
 		wants[i] = wantOf(a.parts[number].(*wire.Fetch))

@@ -22,7 +22,11 @@ func (r *response) reaches(q *wire.AskReach) error {
 	if err != nil {
 		return err
 	}
-	defer r.to.account.EndRead()
+	endRead, err := r.beginRead(budget.LongRead)
+	if err != nil {
+		return err
+	}
+	defer endRead()
 	for _, id := range r.server.store.Streams("") {
 		if !r.to.maySee(id.Host) {
 			continue
@@ -65,7 +69,11 @@ func (r *response) consent(q *wire.AskConsent) error {
 	if err != nil {
 		return err
 	}
-	defer r.to.account.EndRead()
+	endRead, err := r.beginRead(budget.LongRead)
+	if err != nil {
+		return err
+	}
+	defer endRead()
 	answer := expiry.Answer{Server: uint8(r.server.index), Date: q.Date, ClusterFile: inquiry.cluster.Digest(), Moment: q.Moment.ID()}
 	if err := r.holdMemory(len(q.Proposals) * price.ProposalMemory); err != nil {
 		return err
@@ -97,7 +105,7 @@ func (r *response) consent(q *wire.AskConsent) error {
 	return r.send(&wire.Consent{Answer: answer}, price.Signature)
 }
 
-// beginInquiry checks a question about a date. Unless it fails, EndRead must follow.
+// beginInquiry checks a question about a date.
 func (r *response) beginInquiry(date time.Time) (*inquiry, error) {
 	if r.to.isHost() {
 		return nil, errNotForHost
@@ -107,7 +115,7 @@ func (r *response) beginInquiry(date time.Time) (*inquiry, error) {
 	if err := expiry.CheckDate(q.date, q.cluster, q.now); err != nil {
 		return nil, refusef(wire.CodeInvalid, "%v", err)
 	}
-	return q, r.to.account.BeginRead(r.to.meter.Context())
+	return q, nil
 }
 
 // An inquiry judges lives by one date, and by one cluster file even if a newer one comes

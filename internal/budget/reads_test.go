@@ -1,0 +1,38 @@
+package budget
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// takeAllPlaces begins reads until one would have to wait, and returns how many it has begun.
+func takeAllPlaces(t *testing.T, account *Account, kind ReadKind) (taken int) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	for ; taken < 10_000; taken++ {
+		if _, err := account.BeginRead(ctx, kind); err != nil {
+			break
+		}
+	}
+	return taken
+}
+
+func TestOneGrantTakesOnlyTheSparePlacesFromAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(Limits{OpenFiles: 20_000, Memory: MinMemory}, startClock())
+		_, stolen := admit(t, b, Investigator, 0)
+		if taken := takeAllPlaces(t, stolen, LongRead); taken != maxReadsByCaller+MinMemory/memoryPerSpareRead {
+			t.Errorf("the first grant has %d reads under way", taken)
+		}
+		for _, class := range []Class{Investigator, Peer} {
+			_, other := admit(t, b, class, 1)
+			for kind := range readKinds {
+				if taken := takeAllPlaces(t, other, kind); taken != maxReadsByCaller {
+					t.Errorf("a caller of class %d has %d reads of kind %d under way", class, taken, kind)
+				}
+			}
+		}
+	})
+}
