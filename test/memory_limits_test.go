@@ -16,7 +16,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/machine"
@@ -272,9 +271,7 @@ func TestHostileRelaysCannotTakeTheRoomOfHostsThatGoDirect(t *testing.T) {
 	}
 
 	out := labtest.Emit(t, c, "web-1", strings.NewReader("entry\n"), "--timeout", "60s")
-	knownbug.Expect(t, "hostile relays can take the servers' room for hosts", func(t testing.TB) {
-		if out.Exit != 0 {
-			t.Errorf("all ten servers are up and honest, and the only host saves nothing: emit exits with %d\n%s", out.Exit, out.Stderr)
-		}
-	})
+	if out.Exit != 0 {
+		t.Errorf("all ten servers are up and honest, and the only host saves nothing: emit exits with %d\n%s", out.Exit, out.Stderr)
+	}
 }

@@ -71,10 +71,11 @@ type Budget struct {
 	// mu guards who holds what: the pools, the maps, and those fields of accounts
 	// and connections that say so.
 	mu sync.Mutex
-	// Strangers may use whatever the guests leave free. Those who are still silent are kept
+	// Strangers may use whatever the guests and the relays leave free. Those who are still silent are kept
 	// apart from those whose handshake has begun, so that neither kind can crowd out the other.
 	silent, speaking pool
-	guests           pool // hosts, relays and investigators
+	guests           pool // hosts and investigators
+	relays           pool // a reserve, and whatever the hosts leave free: see roomOfRelays
 	peers            pool // a reserve that nobody else can use
 	byOrigin         map[origin]*Account
 	// byHolder keeps an account when its last connection ends, so that hanging up
@@ -103,6 +104,7 @@ func New(limits Limits, uptime func() time.Duration) *Budget {
 		silent:       newPool(),
 		speaking:     newPool(),
 		guests:       newPool(),
+		relays:       newPool(),
 		peers:        newPool(),
 		byOrigin:     map[origin]*Account{},
 		byHolder:     map[Holder]*Account{},
@@ -139,8 +141,8 @@ func (b *Budget) Stats() Stats {
 	defer b.mu.Unlock()
 	return Stats{
 		Strangers:  b.heldByStrangers(connections),
-		Admitted:   b.guests.held[connections] + b.peers.held[connections],
-		Memory:     b.heldByStrangers(memory) + b.guests.held[memory] + b.peers.held[memory],
+		Admitted:   b.guests.held[connections] + b.relays.held[connections] + b.peers.held[connections],
+		Memory:     b.heldByStrangers(memory) + b.guests.held[memory] + b.relays.held[memory] + b.peers.held[memory],
 		Evicted:    b.evicted.Load(),
 		TurnedAway: b.turnedAway.Load(),
 		Waits:      b.waits.Load(),

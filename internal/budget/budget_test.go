@@ -132,6 +132,40 @@ func TestThievesMakeRoomForAnEmitterOfManyHosts(t *testing.T) {
 	}
 }
 
+// R29.
+func TestRelaysGiveWayToHostsAndKeepTheirReserve(t *testing.T) {
+	b := New(Limits{OpenFiles: 20_000, Memory: 700 << 20}, startClock())
+	honest, _ := admit(t, b, Relay, 0)
+	if err := honest.Hold(4 << 20); err != nil {
+		t.Fatal(err)
+	}
+	for key := 1; key <= 6; key++ {
+		for range maxConnectionsByRelay {
+			hostile := arrive(t.Context(), b, 0)
+			hostile.Admit(Relay, keyOf(key))
+			hostile.Hold(4 << 20)
+		}
+	}
+	if held := b.Stats().Memory; held < b.split.roomOfHosts()[memory] {
+		t.Fatalf("the relays have only %d MiB", held>>20)
+	}
+
+	var hosts []caller
+	for key := range int(b.split.Hosts()) {
+		host, _ := admit(t, b, Host, 100+key)
+		hosts = append(hosts, host)
+	}
+	for _, host := range hosts {
+		host.Hold(1 << 20) // until the hosts have all of their memory
+	}
+	if honest.isEvicted() {
+		t.Error("the relay that holds least has lost its connection")
+	}
+	if held := b.Stats().Memory; held > b.split.callers[memory]+b.split.relays[memory] {
+		t.Errorf("the callers hold %d MiB", held>>20)
+	}
+}
+
 func TestNoOrderOfEventsPassesALimitOrLeaks(t *testing.T) {
 	b := New(Limits{OpenFiles: 300, Memory: MinMemory, Cores: 1 << 20}, startClock())
 	random := rand.New(rand.NewPCG(1, 2))

@@ -211,14 +211,18 @@ func (c *Connection) Close() {
 	c.leave()
 }
 
-// rearrange changes who holds what, under the lock. The strangers then give way as
-// far as they must. Those who were evicted are hung up on once the lock is free.
+// rearrange changes who holds what, under the lock. The relays and the strangers then give
+// way as far as they must. Those who were evicted are hung up on once the lock is free.
 func (b *Budget) rearrange(change func(*evictions) error) error {
 	var evicted evictions
 	b.mu.Lock()
 	err := change(&evicted)
 	for r := range resources {
-		for b.heldByStrangers(r) > b.split.callers[r]-b.guests.held[r] {
+		for b.relays.held[r] > b.roomOfRelays()[r] {
+			evicted.add(b.relays.greediest(r).stalest())
+		}
+		borrowedByRelays := max(0, b.relays.held[r]-b.split.relays[r])
+		for b.heldByStrangers(r) > b.split.callers[r]-b.guests.held[r]-borrowedByRelays {
 			evicted.add(b.largerPoolOfStrangers(r).greediest(r).stalest())
 		}
 	}
@@ -275,16 +279,28 @@ func (b *Budget) makeRoom(account *Account, more amounts, evicted *evictions) er
 
 // limitFor returns how far an admitted account may fill its pool.
 func (b *Budget) limitFor(account *Account) amounts {
-	if account.class == Peer {
+	switch account.class {
+	case Peer:
 		return b.split.peers
+	case Relay:
+		return b.roomOfRelays()
+	case Host:
+		return b.split.roomOfHosts()
 	}
-	limit := b.split.guests
-	if account.class == Host {
-		for r := range resources {
-			limit[r] -= b.split.investigators[r]
-		}
+	return b.split.guests
+}
+
+// roomOfRelays returns their reserve, and what the hosts are not using at present.
+//
+// All relays may be hostile, and hosts then come directly (R29). So nothing that relays hold
+// counts against a host: they give back what they have borrowed as the hosts arrive. Stolen
+// hosts can do no more than that to honest relays, which keep their reserve.
+func (b *Budget) roomOfRelays() amounts {
+	room := b.split.relays
+	for r, ofHosts := range b.split.roomOfHosts() {
+		room[r] += max(0, ofHosts-b.guests.held[r])
 	}
-	return limit
+	return room
 }
 
 func (b *Budget) maxConnections(class Class) int64 {
@@ -319,8 +335,11 @@ func (b *Budget) accountOf(class Class, key Key) *Account {
 		return known
 	}
 	account := &Account{budget: b, class: class, pool: &b.guests, reads: newReadPlaces(class)}
-	if class == Peer {
+	switch class {
+	case Peer:
 		account.pool = &b.peers
+	case Relay:
+		account.pool = &b.relays
 	}
 	b.byHolder[holder] = account
 	return account

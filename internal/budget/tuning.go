@@ -110,6 +110,8 @@ const (
 	strangerFiles = 1000
 	// investigatorFiles lets a rebuild begin on a full server without evicting a host.
 	investigatorFiles = 128
+	// relayFiles keeps that many relays connected to a server that hosts have filled.
+	relayFiles = 100
 
 	acceptRetry = 100 * time.Millisecond
 
@@ -244,6 +246,7 @@ type Split struct {
 	// Connections and bytes.
 	callers, guests, peers amounts
 	investigators          amounts // the part of the guests' that hosts must leave free
+	relays                 amounts // their reserve, beside the callers' part
 	connectionsByPeer      int64
 	whyNoConnections       error // names the limit that bounds the guests' connections
 
@@ -285,7 +288,8 @@ func Divide(limits Limits) Split {
 	s.Heap = bytes - logsBeingRewritten - programMemory - slack
 
 	s.peers = amounts{connections: peerCount * s.connectionsByPeer, memory: min(1<<30, bytes*3/32)}
-	filesLeft := files - min(ownFiles, files/2) - s.peers[connections]
+	s.relays = amounts{connections: min(relayFiles, files/128), memory: bytes / 16}
+	filesLeft := files - min(ownFiles, files/2) - s.peers[connections] - s.relays[connections]
 	s.callers = amounts{connections: max(2, filesLeft), memory: bytes*3/8 - 64<<20}
 	s.guests = amounts{
 		connections: s.callers[connections] - min(strangerFiles, (s.callers[connections]+3)/4),
@@ -301,6 +305,15 @@ func Divide(limits Limits) Split {
 		s.whyNoConnections = ErrNoMemory
 	}
 	return s
+}
+
+// roomOfHosts returns how far hosts may fill the guests' pool.
+func (s *Split) roomOfHosts() amounts {
+	room := s.guests
+	for r := range resources {
+		room[r] -= s.investigators[r]
+	}
+	return room
 }
 
 // Hosts returns how many emitters fit, if each has one connection.
