@@ -136,11 +136,9 @@ func TestASiteThatWasCutOffHearsOfARevocationFirst(t *testing.T) {
 		must(t, c.Cut(n, false))
 	}
 	asking.Wait()
-	knownbug.Expect(t, "a server that was cut off opens key shares before it asks its peers", func(t testing.TB) {
-		for i, count := range given {
-			if count > 0 {
-				t.Errorf("with its link back, server %d gave %d key shares to a revoked investigator", site[i], count)
-			}
+	for i, count := range given {
+		if count > 0 {
+			t.Errorf("with its link back, server %d gave %d key shares to a revoked investigator", site[i], count)
 		}
-	})
+	}
 }

@@ -65,6 +65,10 @@ func TestAServerThatWakesFromAPauseHearsOfARevocationFirst(t *testing.T) {
 		t.Errorf("publish ended with %d:\n%s", out.Exit, out.Stderr)
 	}
 
+	if !strings.Contains(string(out.Stderr), "Servers 1, 2, 3 would still open key shares") {
+		t.Errorf("publish does not say who would open key shares:\n%s", out.Stderr)
+	}
+
 	// The questions wait in the sockets, and are the first thing that the servers see.
 	var asking sync.WaitGroup
 	for _, n := range paused {

@@ -30,6 +30,7 @@ force, and pass it on to their peers and to the emitters.
 
 A server that lacks the file still honours the keys that it revokes. So publish
 keeps trying each server until --timeout, and then names those that lack it.
+Those would still open key shares for a revoked investigator, and four are enough.
 
 A server takes only a file that names the one which it has. If four are on another
 branch, as after a restore of the authority, nothing is published: see 'join'.
@@ -162,9 +163,23 @@ func reportPublished(cmd *cobra.Command, given *trust.Cluster, answers []answer)
 	if len(lacking) == 1 {
 		who = fmt.Sprintf("server %s lacks", lacking[0])
 	}
+	say(cmd, "%s", stillOpening(lacking))
 	return ExitError{exitPartial, fmt.Errorf("%d of ten servers have version %d, and %s it. "+
 		"Such a server honours revoked keys until it hears a peer: publish again, or put the file on its disk before it returns",
 		len(answers)-len(lacking), version, who)}
+}
+
+// stillOpening says what a revoked investigator can get from the servers that lack the file (R28).
+func stillOpening(lacking []string) string {
+	who := "Servers " + strings.Join(lacking, ", ")
+	if len(lacking) == 1 {
+		who = "Server " + lacking[0]
+	}
+	warning := who + " would still open key shares for a grant that this file revokes, while out of touch with the others."
+	if len(lacking) >= disperse.Needed {
+		return warning + " Four key shares are enough, so that investigator may still be able to read."
+	}
+	return warning + fmt.Sprintf(" Reading takes four, so that investigator would need %d more from servers that were taken over.", disperse.Needed-len(lacking))
 }
 
 // pause waits for a time, and reports whether ctx is still alive.

@@ -5,7 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/gate"
+	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -116,62 +119,105 @@ func wasPaused(lastRan, now time.Time) bool {
 	return max(byMonotonicClock, byWallClock) > longestHeartbeat
 }
 
-// askPeersForNews adopts the newest cluster file that the peers have. It returns
-// when all nine have answered, a moment after six have, or when its time is up.
+// A grantNews is what a server has tried, for one grant, while it was out of touch.
+type grantNews struct {
+	asking    gate.Lock
+	goodUntil time.Time // guarded by asking
+}
+
+// hearNews is called for each question for key shares. It returns the cluster files that the
+// peers have shown, once those are as recent as the server can get them (R28).
+//
+// Any six peers include one of any four. So a server that has just heard six lacks no revocation
+// that four honest servers had then. Any other server may have been cut off, and the question
+// may be the first thing to come over a link that is back. So it calls its peers.
+//
+// If too few answer it goes on, since any four servers must be able to rebuild. The same grant
+// then need not wait again for a while: its holder has shown that he reaches this server while
+// the peers do not, and calling them more often would keep nothing from him.
+func (s *Server) hearNews(to *admittedConn) []*trust.Cluster {
+	files, isInTouch := s.repairer.RecentFiles(inTouchFor)
+	if isInTouch {
+		return files
+	}
+	news := to.news
+	news.asking.Lock()
+	defer news.asking.Unlock()
+	began := time.Now()
+	if began.Before(news.goodUntil) {
+		return files
+	}
+	if s.askPeersForNews(s.ctx, s.askPeerForNews) >= catchup.Witnesses {
+		news.goodUntil = began.Add(inTouchFor)
+	} else {
+		news.goodUntil = time.Now().Add(newsRestAfterFailure)
+	}
+	return files
+}
+
+// askPeersAfterPause is the round of a newsWatch. The peers may be starting too, so it keeps calling.
+func (s *Server) askPeersAfterPause(ctx context.Context) {
+	s.askPeersForNews(ctx, func(ctx context.Context, peer int) bool {
+		for !s.askPeerForNews(ctx, peer) {
+			select {
+			case <-ctx.Done():
+				return false
+			case <-time.After(newsRetry):
+			}
+		}
+		return true
+	})
+}
+
+// askPeersForNews adopts the newest cluster file that the peers have. It returns how many have
+// answered, once all nine calls are over, a moment after six have answered, or when its time is up.
 //
 // Six are not always enough, since three may lie and others may have been paused
 // together with us. The moment lets the rest of the honest ones in, and is all
 // that three silent servers can cost.
-func (s *Server) askPeersForNews(ctx context.Context) {
+func (s *Server) askPeersForNews(ctx context.Context, ask func(ctx context.Context, peer int) bool) (heard int) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithTimeout(ctx, newsPatience)
 	defer cancel()
 
-	answered := make(chan struct{}, disperse.Servers)
+	outcomes := make(chan bool, disperse.Servers)
 	for peer := range disperse.Servers {
-		if peer == s.index {
-			continue
+		if peer != s.index {
+			asking.Go(func() { outcomes <- ask(ctx, peer) })
 		}
-		asking.Go(func() {
-			if s.askPeerForNews(ctx, peer) {
-				answered <- struct{}{}
-			}
-		})
 	}
 
 	var stragglersAreLate <-chan time.Time
-	for heard := 0; heard < disperse.Servers-1; heard++ {
-		if heard == disperse.Quorum-1 {
+	for range disperse.Servers - 1 {
+		if heard == catchup.Witnesses && stragglersAreLate == nil {
 			stragglersAreLate = time.After(newsStragglers)
 		}
 		select {
-		case <-answered:
+		case hasAnswered := <-outcomes:
+			if hasAnswered {
+				heard++
+			}
 		case <-stragglersAreLate:
-			return
+			return heard
 		case <-ctx.Done():
-			return
+			return heard
 		}
 	}
+	return heard
 }
 
-// askPeerForNews tries until the peer answers or ctx ends, and reports which.
+// askPeerForNews calls a peer once, and reports whether it has answered.
 // Connecting is all that it takes: a peer's Welcome has its file unless we have the same.
 func (s *Server) askPeerForNews(ctx context.Context, peer int) bool {
-	for {
-		conn, welcome, err := wire.DialFrom(ctx, s.config.Machine, s.Cluster(), peer, s.credentials)
-		if err == nil {
-			conn.Close()
-			shown, err := s.Known().Parse(welcome.Cluster)
-			if err == nil {
-				s.adopt(shown)
-			}
-			return true
-		}
-		select {
-		case <-ctx.Done():
-			return false
-		case <-time.After(newsRetry):
-		}
+	conn, welcome, err := wire.DialFrom(ctx, s.config.Machine, s.Cluster(), peer, s.credentials)
+	if err != nil {
+		return false
 	}
+	conn.Close()
+	shown, err := s.Known().Parse(welcome.Cluster)
+	if err == nil {
+		s.adopt(shown)
+	}
+	return true
 }

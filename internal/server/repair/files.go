@@ -27,13 +27,13 @@ func (p *peerFiles) note(peer int, askedAt time.Time) {
 }
 
 // areFresh asks the wall clock too, since the monotonic one stands still while a machine is suspended.
-func (p *peerFiles) areFresh() bool {
+func (p *peerFiles) areFresh(freshFor time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
 	fresh := 0
 	for _, then := range p.knownAt {
-		if max(now.Sub(then), now.Round(0).Sub(then.Round(0))) <= filesFreshFor {
+		if max(now.Sub(then), now.Round(0).Sub(then.Round(0))) <= freshFor {
 			fresh++
 		}
 	}
@@ -46,10 +46,17 @@ func (p *peerFiles) areFresh() bool {
 func (r *Repairer) PeersFiles(ctx context.Context) ([]*trust.Cluster, error) {
 	ctx, cancel := context.WithTimeout(ctx, silentAfter)
 	defer cancel()
-	for !r.files.areFresh() {
+	for !r.files.areFresh(filesFreshFor) {
 		if !sleep(ctx, longestRedial) {
 			return nil, ErrOutOfTouch
 		}
 	}
 	return r.client.Known().All(), nil
+}
+
+// RecentFiles is PeersFiles for a caller that does not wait, and that says how lately six peers
+// must have been heard. It reports whether they have.
+func (r *Repairer) RecentFiles(within time.Duration) (files []*trust.Cluster, isInTouch bool) {
+	isInTouch = r.files.areFresh(within) // first, so that the files are no older than that
+	return r.client.Known().All(), isInTouch
 }
