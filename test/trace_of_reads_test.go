@@ -7,7 +7,6 @@ import (
 	"os"
 	"testing"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -33,9 +32,7 @@ func TestAnInvestigatorCannotBuryTheRecordOfARead(t *testing.T) {
 		client.Ask(t.Context(), 0, question, func(wire.Frame) error { return nil }) // the server may refuse it
 	}
 	added := countLines() - before
-	knownbug.Expect(t, "an investigator can flood the log that records reads", func(t testing.TB) {
-		if added > questions/10 {
-			t.Errorf("%d questions that opened nothing have added %d lines", questions, added)
-		}
-	})
+	if added > questions/10 {
+		t.Errorf("%d questions that opened nothing have added %d lines", questions, added)
+	}
 }

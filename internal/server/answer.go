@@ -24,6 +24,7 @@ type response struct {
 	memory     int           // that the connection is charged for it
 	readBuffer int           // of that memory, the store's buffer
 	flushedAt  time.Duration // the uptime when the caller last heard something
+	traced     *wire.Fetch   // the last part whose key shares were logged
 	connErr    error         // why the connection is lost, once it is
 }
 
