@@ -22,14 +22,17 @@ func (d *dispatcher) take(c *connection, number uint64) (sent, error) {
 		return sent{}, fmt.Errorf("%w: it answers something that is not open", errProtocol)
 	}
 	delete(c.open, number)
+	c.highestAnswered = max(c.highestAnswered, number)
 	c.count(&s, -int(s.size))
 	return s, nil
 }
 
 // madeRoom is called once an answer has been acted on. What waited for it can now be sent.
 func (d *dispatcher) madeRoom(c *connection, s *sent) {
-	c.list(&s.request.stream.tracks[c.server])
-	somethingWaits := !c.lines[quiet].isEmpty() || !c.lines[loud].isEmpty() || !c.resendings.isEmpty()
+	t := &s.request.stream.tracks[c.server]
+	c.list(t)
+	c.listForResending(t)
+	somethingWaits := !c.lines[quiet].isEmpty() || !c.lines[loud].isEmpty() || !c.resendLine.isEmpty()
 	if somethingWaits {
 		d.wake(c.server)
 	}

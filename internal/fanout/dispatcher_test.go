@@ -434,15 +434,51 @@ func TestAnUrgentOfferGoesToAllAndAsUrgent(t *testing.T) {
 func TestAServerThatNeverAnswersIsResentOneWindow(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
-	h := r.newHost("web-1")
-	shares := make([]wire.OfferedShare, 1)
-	shares[0].Set(h.host.Batch(chain.More, make([]byte, 256<<10)), 9)
-	for range 100 {
-		r.d.resend(h.stream, h.nextID(), h.checkpoint, 9, shares, r.now)
+	for i := range 100 {
+		r.newHost(fmt.Sprint("web-", i)).resendLarge(9, 1)
 	}
 	if sent := bytesOf(r.write(9)); sent < windows[backfill] || sent > windows[backfill]+roundSize {
 		t.Errorf("it was sent %d bytes", sent)
 	}
+}
+
+// R26. The server answers nothing of the thief's.
+func TestAThiefsResendingsLeaveTheWindowToOthers(t *testing.T) {
+	t.Parallel()
+	for name, sharesInEach := range map[string]int{"many": 1, "one larger than the window": 10} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			thief, honest := r.newHost("thief"), r.newHost("honest")
+			for range 10 {
+				thief.resendLarge(9, sharesInEach)
+			}
+			r.write(9)
+			honest.offerCheckpoint()
+			r.acknowledge(9, r.write(9)...)
+			honest.resend(9, 1)
+			for range ticksUntilKeptBack {
+				r.d.tick(r.now)
+			}
+			if sent := r.write(9); len(sent) != 1 || len(sent[0].resent.Share.Data) > 1000 {
+				t.Errorf("the server was sent %d messages, where the honest host's one share was due", len(sent))
+			}
+		})
+	}
+}
+
+// Nothing that was sent later is answered, so the link may only be narrow.
+func TestASlowLinkIsResentNoMoreThanOneWindow(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	for i := range 20 {
+		r.newHost(fmt.Sprint("web-", i)).resendLarge(9, 1)
+	}
+	r.write(9)
+	for range 2 * ticksUntilKeptBack {
+		r.d.heard(9)
+		r.d.tick(r.now)
+	}
+	r.expectParts(r.write(9))
 }
 
 func TestAServerThatIsTooSlowForLiveSharesIsResentNothingMeanwhile(t *testing.T) {

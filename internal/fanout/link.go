@@ -32,18 +32,21 @@ type connection struct {
 	owedToLoud int    // bytes; see takeLive
 	resting    []*track
 	nextWaking time.Time
-	resendings queue[*request]
+	resendLine queue[*track]
 	resendFrom time.Time // until then the resendings wait
 
 	// What was sent.
-	open         map[uint64]sent
-	nextNumber   uint64
-	firstFresh   uint64         // the first number that was sent after an acknowledgment; zero before one
-	unanswered   [laneCount]int // bytes
-	slotCount    uint32
-	freeSlots    []uint32
-	paidChecks   int    // signature checks that the server may have without waiting
-	acknowledged []sent // what the acknowledgment in hand names
+	open            map[uint64]sent
+	nextNumber      uint64
+	firstFresh      uint64         // the first number that was sent after an acknowledgment; zero before one
+	unanswered      [laneCount]int // bytes
+	highestAnswered uint64
+	inWindow        map[*track]bool // those with resendings that count in unanswered
+	keptBack        int             // bytes of the other resendings
+	slotCount       uint32
+	freeSlots       []uint32
+	paidChecks      int    // signature checks that the server may have without waiting
+	acknowledged    []sent // what the acknowledgment in hand names
 
 	liveness liveness
 }
@@ -58,7 +61,7 @@ func (d *dispatcher) dialling(server int, now time.Time) {
 // connected starts a connection with all that is owed to its server.
 func (d *dispatcher) connected(server int) {
 	l := &d.links[server]
-	l.connection = &connection{server: server, open: map[uint64]sent{}}
+	l.connection = &connection{server: server, open: map[uint64]sent{}, inWindow: map[*track]bool{}}
 	d.stats.Connected = d.stats.Connected.With(server)
 	for place := d.streams.Front(); place != nil; place = place.Next() {
 		s := place.Value.(*stream)
@@ -129,10 +132,9 @@ func (d *dispatcher) endOverdueErrands(now time.Time) {
 			d.doWithout(r, server)
 		}
 	}
-	hasEnded := func(r *request) bool { return r.hasEnded }
 	d.errands = slices.DeleteFunc(d.errands, hasEnded)
 	for server := range d.stats.Connected.All() {
-		d.links[server].connection.resendings.removeIf(hasEnded)
+		d.links[server].connection.dropEndedResendings()
 	}
 }
 

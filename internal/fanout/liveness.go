@@ -61,6 +61,7 @@ func (d *dispatcher) tick(now time.Time) (dead disperse.Set) {
 		for lane := range l.connection.lines {
 			l.connection.lines[lane].dropIdle()
 		}
+		d.passOverKeptBack(l.connection)
 		isDead := d.tickLink(l)
 		if isDead {
 			dead = dead.With(server)

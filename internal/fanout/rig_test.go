@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -93,6 +94,13 @@ func (h *rigHost) resend(server, batches int) {
 		shares[i].Set(h.host.Batch(chain.More, make([]byte, 100)), server)
 	}
 	h.rig.d.resend(h.stream, h.nextID(), h.checkpoint, server, shares, h.rig.now)
+}
+
+// resendLarge is resend with shares of 64 KiB.
+func (h *rigHost) resendLarge(server, batches int) {
+	var share wire.OfferedShare
+	share.Set(h.host.Batch(chain.More, make([]byte, 256<<10)), server)
+	h.rig.d.resend(h.stream, h.nextID(), h.checkpoint, server, slices.Repeat([]wire.OfferedShare{share}, batches), h.rig.now)
 }
 
 // A written message is one that a server has been sent, with the number that it has there.

@@ -20,6 +20,7 @@ type track struct {
 	slots      []*slot    // that are bound on the connection, the one last used first
 
 	pacing pacing
+	resend resendState
 }
 
 // pacing slows a track whose offers a server refuses. It outlasts a connection, so that
@@ -87,12 +88,16 @@ func byUrgency(a, b *request) int {
 // enqueue has a request wait for a server that is connected.
 func (d *dispatcher) enqueue(l *link, r *request) {
 	d.wake(l.server)
+	t := &r.stream.tracks[l.server]
 	if r.kind == resending {
-		l.connection.resendings.push(r)
+		if len(t.resend.waiting) > 2*len(r.stream.open) {
+			t.resend.waiting = slices.DeleteFunc(t.resend.waiting, hasEnded)
+		}
+		t.resend.waiting = append(t.resend.waiting, r)
+		l.connection.listForResending(t)
 		return
 	}
 
-	t := &r.stream.tracks[l.server]
 	// A server that reads nothing must not make the queue grow beyond what is open.
 	if len(t.waiting) > 2*len(r.stream.open) {
 		d.dropEnded(t)

@@ -28,6 +28,11 @@ const (
 	shareOverhead = 210
 	questionSize  = 128
 
+	// A resending no longer counts against the window once later things have been answered for so many ticks.
+	// An honest server keeps back at most half of mostKeptBack for the large queues of one connection.
+	ticksUntilKeptBack = 3
+	mostKeptBack       = 8 << 20
+
 	// slotsPerTrack is enough for the open epoch, the one before, and one that is resent.
 	slotsPerTrack = 3
 )

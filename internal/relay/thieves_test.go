@@ -119,8 +119,8 @@ func (c *caller) spoiled(size int) *chain.Batch {
 	return batch
 }
 
-// R26 and R31. All hosts' resendings for a server wait in one queue, and share one window. A thief's
-// fill that window, since the server keeps them until his fines are paid.
+// R26 and R31. All hosts' resendings for a server share one window. A thief's must not
+// fill that window, although the server keeps them until his fines are paid.
 func TestOneStolenHostDoesNotHoldUpAnothersResending(t *testing.T) {
 	const server = disperse.Servers - 1
 	b := newRunningBench(t)
@@ -148,13 +148,11 @@ func TestOneStolenHostDoesNotHoldUpAnothersResending(t *testing.T) {
 	thief.keepOpen(1200, func(id uint64) wire.Message { return &wire.Resend{ID: id, Server: server, Shares: shares} })
 	b.eventually("the thief's requests are open", func() bool { return b.relay.Stats().Memory > 16<<20 })
 
-	knownbug.Expect(t, "one stolen host stops all resending through a relay", func(t testing.TB) {
-		for range 2 {
-			if took, tookAll := resend(); !tookAll || took > 5*time.Second {
-				t.Errorf("one share was answered after %v, and taken: %v", took, tookAll)
-			}
+	for range 2 {
+		if took, tookAll := resend(); !tookAll || took > 5*time.Second {
+			t.Errorf("one share was answered after %v, and taken: %v", took, tookAll)
 		}
-	})
+	}
 }
 
 // R26. Once a few thieves hold the half that goes to whoever asks first, no other host has room for one

@@ -1,0 +1,112 @@
+package fanout
+
+import (
+	"maps"
+	"slices"
+)
+
+// This file shares a connection's window for resendings among its streams (R26, R31).
+//
+// A server keeps a stolen host's junk unanswered until that host's fines are paid. So streams take
+// turns, each has little on its way, and what the server is keeping back leaves the window.
+
+// resendState is what one track has to do with resendings.
+type resendState struct {
+	waiting    []*request // oldest first; some may have ended
+	isListed   bool       // in its connection's resendLine
+	unanswered int        // bytes that were sent
+	lastNumber uint64     // of those
+
+	ticksOvertaken int
+	// isKeptBack says that those bytes do not count against the window. Nothing more is sent until they are answered.
+	isKeptBack bool
+}
+
+// mayGoOn reports whether the track may be sent another resending. An honest host has only one at a time.
+func (s *resendState) mayGoOn() bool { return !s.isKeptBack && s.unanswered < loudAfter }
+
+func hasEnded(r *request) bool { return r.hasEnded }
+
+// listForResending puts a track at the back of the line, if it has a resending that may go.
+func (c *connection) listForResending(t *track) {
+	s := &t.resend
+	if !s.isListed && len(s.waiting) > 0 && s.mayGoOn() {
+		s.isListed = true
+		c.resendLine.push(t)
+	}
+}
+
+// takeResendingTurn sends one resending of the track at the front of the line.
+func (c *connection) takeResendingTurn(next *round) {
+	t := c.resendLine.pop()
+	s := &t.resend
+	s.isListed = false
+	if len(s.waiting) > 0 && s.mayGoOn() {
+		r := s.waiting[0]
+		s.waiting = slices.Delete(s.waiting, 0, 1)
+		if !r.hasEnded {
+			c.sendResending(r, next)
+			s.lastNumber = c.nextNumber - 1
+		}
+	}
+	c.listForResending(t)
+}
+
+// countResent adds to the bytes of a track's resendings that are unanswered, or takes away.
+func (c *connection) countResent(t *track, bytes int) {
+	s := &t.resend
+	s.unanswered += bytes
+	if s.isKeptBack {
+		c.keptBack += bytes
+	} else {
+		c.unanswered[backfill] += bytes
+		c.inWindow[t] = true
+	}
+	if s.unanswered == 0 {
+		delete(c.inWindow, t)
+		s.isKeptBack = false
+		s.ticksOvertaken = 0
+	}
+}
+
+// passOverKeptBack takes out of the window the resendings that the server is keeping back.
+//
+// Time alone does not show that, since a narrow link is slow too, and must get no more than the window.
+// But once something later has been answered, they have crossed the link. An honest host's are then
+// answered within the second by which a server paces them.
+func (d *dispatcher) passOverKeptBack(c *connection) {
+	var overdue []*resendState
+	bytes := 0
+	for t := range c.inWindow {
+		s := &t.resend
+		if c.highestAnswered <= s.lastNumber {
+			s.ticksOvertaken = 0
+			continue
+		}
+		s.ticksOvertaken++
+		if s.ticksOvertaken >= ticksUntilKeptBack {
+			overdue = append(overdue, s)
+			bytes += s.unanswered
+		}
+	}
+	// A liar that keeps everything back must not make the connection remember without a bound.
+	if bytes == 0 || c.keptBack >= mostKeptBack {
+		return
+	}
+	for _, s := range overdue {
+		s.isKeptBack = true
+	}
+	maps.DeleteFunc(c.inWindow, func(t *track, _ bool) bool { return t.resend.isKeptBack })
+	c.unanswered[backfill] -= bytes
+	c.keptBack += bytes
+	d.wake(c.server)
+}
+
+// dropEndedResendings is for a line that does not move, which would keep closed streams for ever.
+func (c *connection) dropEndedResendings() {
+	c.resendLine.removeIf(func(t *track) bool {
+		s := &t.resend
+		s.isListed = slices.ContainsFunc(s.waiting, func(r *request) bool { return !r.hasEnded })
+		return !s.isListed
+	})
+}
