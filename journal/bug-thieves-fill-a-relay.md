@@ -1,11 +1,15 @@
-# A few stolen hosts make a relay turn away others' large batches
+# A few stolen hosts made a relay turn away others' large batches
 
-Open.
+Fixed.
 
-**How it shows.** Three thieves leave an honest host no room for a batch of 256 KiB.
+**How it showed.** Three thieves left an honest host no room for a batch of 256 KiB.
 
-**Cause.** An even share of a relay's memory is less than one batch, and a request without room is refused.
+**Cause.** An even share of a relay's memory is less than one batch, and a request without room was refused, whoever held the rest.
 
-**What is left to try.** No fix has been built yet. The relay should wait for memory, in turn by host.
+**Fix.** A host that finds no room takes it from the host that holds most, if that holds more than it would itself. That host's newest requests are dropped, and it is told
+just as if they had found no room. Waiting for memory would not do: the servers keep a thief's junk unanswered, and a relay that reads nothing echoes no pings.
 
-**Test.** `TestAFewStolenHostsLeaveAnotherRoomForOneBatch`. Expected to fail.
+**Cost.** An honest host with a large backlog can have a request turned away that the relay had taken, and sends it again.
+Thieves still get equal shares. On the smallest relay it takes about a hundred to leave no room for a batch of 256 KiB, and about 25 for one of 1 MiB.
+
+**Test.** `TestAFewStolenHostsLeaveAnotherRoomForOneBatch`.

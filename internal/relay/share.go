@@ -18,14 +18,38 @@ type sharedMemory struct {
 	used  atomic.Int64
 }
 
-// hasRoom reports whether a host that holds so many bytes may have so many more.
+// makeRoom reports whether a host that holds so many bytes may have so many more.
+//
+// With many hosts an even share is less than one large batch. So a host that finds no room takes
+// it from the one that holds most, for as long as that holds more than this one would. Waiting
+// would not do, since the servers keep a thief's junk unanswered. Thieves thus leave an honest
+// host as much as each of them has, and a host within its even share never loses anything.
+func (r *Relay) makeRoom(held, more int64) bool {
+	if held+more > mostMemoryOfAHost {
+		return false
+	}
+	if r.memory.hasRoom(held, more, r.sessions.count) {
+		return true
+	}
+	for lacking := more; lacking > 0; {
+		greediest := r.sessions.holdingMoreThan(held + more)
+		if greediest == nil {
+			return false
+		}
+		freed := greediest.giveUpNewest()
+		if freed == 0 {
+			return false
+		}
+		lacking -= freed
+	}
+	return true
+}
+
+// hasRoom is makeRoom without taking from another host.
 //
 // Half of the limit goes to whoever asks first. The other half is divided evenly, so a host
 // that holds little always finds room, whatever the others do.
 func (m *sharedMemory) hasRoom(held, more int64, hosts func() int) bool {
-	if held+more > mostMemoryOfAHost {
-		return false
-	}
 	half := m.limit / 2
 	if m.used.Load()+more <= half {
 		return true

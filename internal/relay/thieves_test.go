@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -155,8 +154,8 @@ func TestOneStolenHostDoesNotHoldUpAnothersResending(t *testing.T) {
 	}
 }
 
-// R26. Once a few thieves hold the half that goes to whoever asks first, no other host has room for one
-// ordinary batch: its even share is smaller than that. The thieves can do the same at every relay.
+// R26. Once a few thieves hold the half that goes to whoever asks first, another host must take the room
+// for one ordinary batch from them: its even share is smaller than that. The thieves can do the same at every relay.
 func TestAFewStolenHostsLeaveAnotherRoomForOneBatch(t *testing.T) {
 	b := newBench(t, budget.MinMemory)
 	b.start(0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
@@ -189,7 +188,5 @@ func TestAFewStolenHostsLeaveAnotherRoomForOneBatch(t *testing.T) {
 		}
 		time.Sleep(250 * time.Millisecond)
 	}
-	knownbug.Expect(t, "a few stolen hosts leave another no room for a large batch", func(t testing.TB) {
-		t.Errorf("a host with nothing open was turned away twenty times in five seconds, with one full batch: %+v", b.relay.Stats())
-	})
+	t.Errorf("a host with nothing open was turned away twenty times in five seconds, with one full batch: %+v", b.relay.Stats())
 }
