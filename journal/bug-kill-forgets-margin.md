@@ -1,11 +1,15 @@
-# A killed emitter forgets what it owed to the last three servers
+# A killed emitter forgot what it owed to the last three servers
 
-Open.
+Fixed.
 
-**How it shows.** After a kill and a start, saved batches stay on seven servers until repair spreads them, although the spool still has them.
+**How it showed.** After a kill and a start, saved batches stayed on seven servers until repair spread them, although the spool still had them.
 
-**Cause.** A start skips the spool's saved records.
+**Cause.** A start skipped the spool's saved records.
 
-**What is left to try.** No fix has been built yet. It should hand them to the margin with no known holders.
+**Fix.** A start hands the saved records of each host's last 16 epochs to the margin, with no known holders. One word from each server then settles an epoch.
+A batch cannot be resent without its checkpoint, so a file stays while it has the checkpoint of an open epoch, or of a batch that some server may lack, unless the spool is crowded.
+Older epochs are left to repair: a quiet host's spool has thousands, and a fleet that starts after a power cut must not ask about them all.
 
-**Test.** `TestAnEmitterThatWasKilledStillKeepsTheMargin`. Expected to fail.
+**Cost.** After a kill, up to 16 questions to each server. One host's spool keeps one more file for up to a minute. An emitter of many hosts keeps up to a minute of its files, within its buffer.
+
+**Test.** `TestAnEmitterThatWasKilledStillKeepsTheMargin` and `TestAFileStaysWhileItsCheckpointIsNeeded`.

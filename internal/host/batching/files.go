@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/host/outbound"
 	"github.com/shardwitness/shardwitness/internal/host/spool"
 )
 
@@ -19,6 +20,9 @@ type spoolFile struct {
 	unsettled int       // items that no state has passed yet
 
 	awaitingBackfill int // as the Outbox last said
+
+	checkpointsIn       []uint64 // the earlier files that have the checkpoints of its batches
+	hasNeededCheckpoint bool     // as markNeededCheckpoints last found
 }
 
 func totalSize(files []*spoolFile) (size int64) {
@@ -58,6 +62,39 @@ func (e *Emitter) enterLastFile(place spool.Place) {
 	last.unsettled++
 }
 
+// noteCheckpointFile is told of each of h's items in the spool, in order.
+func (h *Host) noteCheckpointFile(it *outbound.Item) {
+	f := h.e.file(it.Place.File)
+	if it.IsCheckpoint() {
+		h.checkpointFile = f
+		return
+	}
+	isElsewhere := h.checkpointFile != nil && h.checkpointFile != f
+	if isElsewhere && !slices.Contains(f.checkpointsIn, h.checkpointFile.number) {
+		f.checkpointsIn = append(f.checkpointsIn, h.checkpointFile.number)
+	}
+}
+
+// markNeededCheckpoints finds the files with the checkpoint of a batch that some server may lack,
+// now or later. After a kill, no batch can be resent without its checkpoint (R31).
+func (e *Emitter) markNeededCheckpoints() {
+	isNeeded := map[uint64]bool{}
+	for _, h := range e.hosts {
+		if h.checkpointFile != nil {
+			isNeeded[h.checkpointFile.number] = true
+		}
+	}
+	for _, f := range slices.Backward(e.files) {
+		f.hasNeededCheckpoint = isNeeded[f.number]
+		if f.unsettled == 0 && f.awaitingBackfill == 0 {
+			continue
+		}
+		for _, number := range f.checkpointsIn {
+			isNeeded[number] = true
+		}
+	}
+}
+
 // leaveFile counts an item of the given file as passed by its host's state.
 func (e *Emitter) leaveFile(number uint64) {
 	f := e.file(number)
@@ -93,7 +130,8 @@ func (e *Emitter) endFile() error {
 // spareFiles chooses the files to remove.
 //
 // A file with anything unsaved is never among them. One that is all saved stays while
-// some server lacks a part of it, because backfill costs a quarter of what repair does.
+// some server lacks a part of it, or of an epoch that begins in it, because backfill costs a
+// quarter of what repair does.
 // But three silent servers must not fill the buffer or the memory that way, so the
 // oldest go when either is crowded, and all go if keepNone is set.
 func spareFiles(files []*spoolFile, buffer int64, hosts int, keepNone bool) (spare []*spoolFile) {
@@ -109,7 +147,7 @@ func spareFiles(files []*spoolFile, buffer int64, hosts int, keepNone bool) (spa
 		diskIsCrowded := size > buffer-3*fileSize(buffer)
 		memoryIsCrowded := remembered > backfillItems+hosts*backfillItemsPerHost
 		mayKeep := !keepNone && !diskIsCrowded && !memoryIsCrowded
-		if mayKeep && f.awaitingBackfill > 0 {
+		if mayKeep && (f.awaitingBackfill > 0 || f.hasNeededCheckpoint) {
 			continue
 		}
 		spare = append(spare, f)

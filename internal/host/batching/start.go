@@ -250,10 +250,16 @@ func (h *Host) provenAfter(known chain.Position) (proven spool.State, stopped bo
 	return proven, header.End == chain.Stop
 }
 
-// resend hands the Outbox what earlier runs left unsaved. No other goroutine runs yet.
+// resend hands the Outbox what earlier runs left in the spool. No other goroutine runs yet.
 func (h *Host) resend(spooled *spool.Stream) {
 	e := h.e
+	saved := h.leftSaved(spooled)
 	items := h.leftUnsaved(spooled)
+	for _, it := range slices.Concat(saved, items) {
+		if it.InSpool {
+			h.noteCheckpointFile(it)
+		}
+	}
 	for _, it := range items {
 		e.room.unsaved.Add(it.Cost)
 		h.unsavedBytes.Add(it.Cost)
@@ -266,6 +272,9 @@ func (h *Host) resend(spooled *spool.Stream) {
 	e.sender.Do(func(o *outbound.Outbox) {
 		o.Resumed(h.index, h.erasedThrough)
 		now := time.Now()
+		for _, it := range saved {
+			o.SavedEarlier(it, now)
+		}
 		for _, it := range items {
 			o.Spooled(it, nil, h.pace(), now)
 		}
@@ -283,6 +292,28 @@ func (h *Host) keepRoomForOwedReceipts(offeredAgain []*outbound.Item) {
 	}
 	h.e.disk.keepForReceipts(int64(checkpoints))
 	h.roomReleasedThrough = h.firstEpoch - 1 - checkpoints
+}
+
+// leftSaved makes items of what earlier runs saved, and did not live to remove (R31). It leaves
+// out batches whose checkpoint had to go because the spool was crowded.
+func (h *Host) leftSaved(spooled *spool.Stream) (items []*outbound.Item) {
+	var current *outbound.Checkpoint
+	for _, record := range spooled.Passed {
+		encoded := record.Checkpoint
+		isOfAnotherEpoch := current == nil || current.Epoch != record.Epoch
+		if isOfAnotherEpoch && record.Epoch == spooled.Saved.Epoch {
+			encoded = spooled.Saved.Checkpoint
+		}
+		if isOfAnotherEpoch {
+			parsed, err := chain.ParseCheckpoint(encoded)
+			if err != nil {
+				continue
+			}
+			current = &outbound.Checkpoint{Epoch: parsed.Epoch, Hash: parsed.Hash(), FirstSeq: parsed.FirstSeq, Encoded: encoded}
+		}
+		items = append(items, &outbound.Item{Host: h.index, Checkpoint: current, Header: record.Header, InSpool: true, Place: record.Place})
+	}
+	return items
 }
 
 // leftUnsaved makes items of what earlier runs left unsaved, and notes how far they got.

@@ -96,6 +96,7 @@ func (e *Emitter) findSpareFiles(keepNone bool) (spare []*spoolFile, spoolSize i
 			f.awaitingBackfill = o.AwaitingBackfill(f.number)
 		}
 	})
+	e.markNeededCheckpoints()
 	spare = spareFiles(e.files, e.config.Buffer, len(e.hosts), keepNone)
 	spoolSize = totalSize(e.files)
 	e.findPinning(spoolSize - totalSize(spare))

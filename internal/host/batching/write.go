@@ -173,6 +173,7 @@ func (h *Host) noteSpooled(u *unspooled, place spool.Place) {
 	it.InSpool = true
 	it.Place = place
 	h.e.enterLastFile(place)
+	h.noteCheckpointFile(it)
 	h.spooledEntries += uint64(it.Header.Count)
 	if it.IsCheckpoint() {
 		h.eraseKey(&erasure{epoch: it.Checkpoint.Epoch, keys: u.keys})

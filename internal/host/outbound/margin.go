@@ -145,6 +145,14 @@ func (o *Outbox) keep(h *hostQueue, it *Item, now time.Time) {
 	}
 }
 
+// SavedEarlier takes an item that an earlier run saved, and that the spool still has. That run's
+// knowledge of who holds it is gone, so every server is asked. It comes before any Spooled of its host.
+func (o *Outbox) SavedEarlier(it *Item, now time.Time) {
+	it.savedAt = now.Add(-onItsWayFor)
+	it.finished = true
+	o.keep(&o.hosts[it.Host], it, now)
+}
+
 func (o *Outbox) planSurvey(h *hostQueue, now time.Time) {
 	m := &h.margin
 	m.surveyAt = earlier(m.surveyAt, now.Add(o.about(surveyEvery))) // a server may have returned meanwhile

@@ -94,12 +94,15 @@ type State struct {
 
 // A Stream is what Open found of one stream.
 type Stream struct {
-	Saved   State
+	Saved State
+	// Passed has, in order, the records of the latest epochs that Saved has passed, as far as the
+	// log still has them. Some server may lack them (R31).
+	Passed  []Pending
 	Unsaved []Pending // in order, each following the one before
 	Last    State     // as it will be once all of them are saved
 }
 
-// A Pending is a record that is not known to be saved. Its ciphertext and its
+// A Pending is a record that the servers may still need. Its ciphertext and its
 // tickets stay on disk.
 type Pending struct {
 	Place      Place

@@ -224,7 +224,8 @@ func (c *Contents) add(body []byte, place Place) error {
 		c.Streams[record.Stream] = stream
 	}
 	position := chain.Position{Epoch: record.Epoch, Index: record.Header.Index}
-	if position.Compare(stream.Saved.Position) <= 0 {
+	isPassed := position.Compare(stream.Saved.Position) <= 0
+	if isPassed && stream.Saved.Epoch-record.Epoch >= passedEpochs {
 		return nil
 	}
 
@@ -242,6 +243,10 @@ func (c *Contents) add(body []byte, place Place) error {
 	} else {
 		next := chain.Position{Epoch: last.Epoch, Index: last.Index + 1}
 		follows = position == next && record.Header.Prev == last.Tip.Batch
+	}
+	if isPassed {
+		stream.Passed = append(stream.Passed, pending)
+		return nil
 	}
 	if !follows {
 		return fmt.Errorf("%w: what %s wrote before epoch %d, batch %d is missing", ErrDamaged, record.Stream, record.Epoch, record.Header.Index)

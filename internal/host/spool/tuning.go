@@ -22,3 +22,7 @@ const (
 	smallGroupBuffer = 256 << 10
 	groupBufferSlack = 16
 )
+
+// passedEpochs is how many epochs' saved records a start takes up again. Each costs every server a
+// question, and the log of a quiet host has thousands. Repair has long since spread the older ones.
+const passedEpochs = 16
