@@ -53,6 +53,13 @@ func (d *diskRoom) promise(n int64) bool {
 	return fits
 }
 
+// want has the writer try for n bytes of free room, as after a promise that could not be given.
+func (d *diskRoom) want(n int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.wanted = max(d.wanted, n)
+}
+
 // overdraw takes n bytes whether they are there or not. It is for what has room kept
 // for it: receipts, and the records that open and close a run, which have the closing room.
 func (d *diskRoom) overdraw(n int64) {
@@ -140,9 +147,11 @@ func (e *Emitter) usableRoom() int64 {
 	return e.spool.Room()
 }
 
-func (e *Emitter) keepClosingRoom() error {
-	return e.spool.KeepClosingRoom(closingRoom + int64(len(e.hosts))*closingRoomPerHost)
+func (e *Emitter) closingRoomSize() int64 {
+	return closingRoom + int64(len(e.hosts))*closingRoomPerHost
 }
+
+func (e *Emitter) keepClosingRoom() error { return e.spool.KeepClosingRoom(e.closingRoomSize()) }
 
 // keepRoomAhead takes more of the disk, if the room is running low. It is for the
 // goroutine that writes the spool. A full disk is no error.

@@ -74,6 +74,8 @@ func (h *Host) signNext(u *unspooled) {
 		Leaves:     signed.Codeword.Leaves(),
 		Sources:    u.item.Sources,
 		Ciphertext: signed.Codeword.Ciphertext(),
+
+		CarriesReceipts: u.item.CarriesReceipts,
 	}
 	diskIsBehind := e.room.unspooled.Load() > e.room.cache/2
 	if diskIsBehind {

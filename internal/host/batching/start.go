@@ -341,6 +341,8 @@ func (h *Host) leftUnsaved(spooled *spool.Stream) (items []*outbound.Item) {
 		} else {
 			cost := int64(header.Size) + batchCost
 			it = &outbound.Item{Host: h.index, Checkpoint: current, Header: header, Cost: cost, Made: time.Now(), Sources: pending.Sources}
+			it.CarriesReceipts = pending.CarriesReceipts
+			h.receiptsSealedThrough = max(h.receiptsSealedThrough, it.CarriesReceipts)
 		}
 		it.InSpool = true
 		it.Place = pending.Place
@@ -354,7 +356,7 @@ func (h *Host) leftUnsaved(spooled *spool.Stream) (items []*outbound.Item) {
 //
 // A run costs a checkpoint and a stop. On a full disk those take room that is kept for receipts,
 // and enough runs during one outage would leave none. The spool could then never free itself.
-// So such a run seals nothing until there is room, or the receipts have come. Its stream
+// So such a run seals nothing until there is room, or it gains nothing by waiting. Its stream
 // truly shows meanwhile that the host was not recording (R25).
 func (h *Host) startSealing() error {
 	if h.state.Stopped != "" {
@@ -380,11 +382,26 @@ func (h *Host) startSealing() error {
 
 // startIfThereIsRoom looks again at a start that was put off. The caller holds h.mu.
 func (h *Host) startIfThereIsRoom(now time.Time) {
-	if h.e.disk.isUsedUp() {
+	if h.e.disk.isUsedUp() && !h.gainsNothingByWaiting() {
+		h.e.disk.want(checkpointRoom) // so that the last file goes too, once all of it is saved
 		h.turnTimer.Reset(putOffStartRetry)
 		return
 	}
 	h.startLate(now)
+	h.cutOwedReceipts(h.resumedAt.Epoch)
+}
+
+// gainsNothingByWaiting reports whether a start that was put off should use the room that is kept
+// for it. All that earlier runs left must be saved, and one of two things must hold.
+//
+// Either some of that waits for receipts to be sealed (R11). Those are then all in hand, and the spool
+// records which batch carries them, so this is needed only once, however many runs it takes to save
+// that batch. Or the spool has given back all that it can, and something else has filled the disk.
+func (h *Host) gainsNothingByWaiting() bool {
+	e := h.e
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return h.allSaved() && (len(h.unpassed) > 0 || totalSize(e.files) <= e.closingRoomSize())
 }
 
 // startLate opens the first epoch after that was put off. The caller holds h.mu.

@@ -69,6 +69,8 @@ type Record struct {
 	Leaves     [disperse.Servers]chain.Hash // of the shares, which are not kept
 	Sources    []Source                     // the positions that moved with this batch
 	Ciphertext []byte
+	// CarriesReceipts is the last epoch whose checkpoint's receipts are sealed in the batch, or zero.
+	CarriesReceipts uint32
 }
 
 // A Place says where in the log a record is.
@@ -110,4 +112,6 @@ type Pending struct {
 	Checkpoint []byte
 	Header     chain.SignedHeader // of a checkpoint: its hash as the fingerprint, and FirstSeq
 	Sources    []Source
+
+	CarriesReceipts uint32 // as in its Record
 }

@@ -26,6 +26,7 @@ const (
 	kindCheckpoint = iota + 1
 	kindBatch
 	kindState
+	kindBatchWithReceipts
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -101,7 +102,12 @@ func (rec *Record) append(b []byte) []byte {
 		b = appendHead(b, kindCheckpoint, rec.Stream, rec.Epoch)
 		return append(b, rec.Checkpoint...)
 	}
-	b = appendHead(b, kindBatch, rec.Stream, rec.Epoch)
+	if rec.CarriesReceipts == 0 {
+		b = appendHead(b, kindBatch, rec.Stream, rec.Epoch)
+	} else {
+		b = appendHead(b, kindBatchWithReceipts, rec.Stream, rec.Epoch)
+		b = codec.U32(b, rec.CarriesReceipts)
+	}
 	b = rec.Header.Append(b)
 	for server := range rec.Tickets {
 		b = append(b, rec.Tickets[server][:]...)
@@ -122,13 +128,16 @@ func appendHead(b []byte, kind byte, stream chain.Stream, epoch uint32) []byte {
 func parseRecord(body []byte) (*Record, error) {
 	rec := new(Record)
 	r := codec.NewReader(body)
-	kind := r.U8(kindBatch)
+	kind := r.U8(kindBatchWithReceipts)
 	rec.Stream.Read(r)
 	rec.Epoch = r.U32()
 	switch {
 	case kind == kindCheckpoint && r.Len() > 0:
 		rec.Checkpoint = r.Rest()
-	case kind == kindBatch:
+	case kind == kindBatch || kind == kindBatchWithReceipts:
+		if kind == kindBatchWithReceipts {
+			rec.CarriesReceipts = r.U32()
+		}
 		rec.Header.Read(r)
 		for i := range rec.Tickets {
 			r.Fill(rec.Tickets[i][:])

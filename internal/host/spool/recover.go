@@ -230,6 +230,7 @@ func (c *Contents) add(body []byte, place Place) error {
 	}
 
 	pending := Pending{Place: place, Epoch: record.Epoch, Checkpoint: bytes.Clone(record.Checkpoint), Header: record.Header, Sources: record.Sources}
+	pending.CarriesReceipts = record.CarriesReceipts
 	last := &stream.Last
 	var follows bool
 	if record.Checkpoint != nil {
