@@ -122,6 +122,7 @@ func (o *Outbox) openRoute(relay trust.Relay, now time.Time) *Route {
 	// If overloaded servers are why saves have stalled, a whole fleet is trying further relays, and
 	// must not send its backlog by each. So such a relay gets one offer until it has shown itself quick.
 	// The same goes for a host that has gone direct, and tries one relay after another.
+	o.beginTrial(r, now)
 	r.isFurther = o.hasStalled(now)
 	r.wasSlow = r.isFurther || o.IsDirect()
 	o.effects.Opened = append(o.effects.Opened, r)
@@ -287,7 +288,8 @@ func (o *Outbox) endDroppingRoutes(now time.Time) {
 		if r.IsDirect() || owed == nil || !owed.isSaved() {
 			continue
 		}
-		if o.hasCome(owed.savedAt.Add(stalledAfter), now) {
+		isOverdue := o.hasCome(owed.savedAt.Add(stalledAfter), now)
+		if isOverdue && (!o.IsDirect() || o.canAffordARelay(now)) {
 			o.Ended(r, now)
 		}
 	}

@@ -28,6 +28,10 @@ type Route struct {
 
 	strandedBelow uint64 // of the direct route: the serial after the backlog that the relays left it
 
+	// Of a relay, while the host goes direct: see canAffordARelay.
+	triedSince    time.Time
+	settledBefore uint64
+
 	feeds []feed // for each host
 
 	// Requests are open from when they are decided on, and not from when they are written.

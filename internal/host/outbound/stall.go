@@ -214,6 +214,10 @@ func (o *Outbox) goDirect(now time.Time) {
 	o.changeOver(now)
 	o.main.strandedBelow = h.nextToRelease()
 	o.progress.restart(h, now)
+	if o.spare != nil {
+		o.beginTrial(o.spare, now)
+		o.spare.settledBefore = h.nextToRelease() // the backlog pays for nothing
+	}
 }
 
 // wantsARelay reports whether a host that goes direct is ready to return. It first saves the backlog
@@ -223,7 +227,7 @@ func (o *Outbox) wantsARelay(now time.Time) bool {
 }
 
 // returnIfInGoodTime takes a relay's save while the host goes direct. The relay need not be as
-// quick as the direct route. If it is late, and the servers are not, the next relay is tried.
+// quick as the direct route. If it is late, and the servers are not, it is tried again, or the next one is.
 func (o *Outbox) returnIfInGoodTime(took time.Duration, now time.Time) {
 	if !o.wantsARelay(now) {
 		return
@@ -231,10 +235,30 @@ func (o *Outbox) returnIfInGoodTime(took time.Duration, now time.Time) {
 	byDirect := max(o.main.lastTook, o.main.longestWait(now))
 	isLate := took > goodTime && isClearlyQuicker(byDirect, took)
 	if isLate {
-		o.Ended(o.spare, now)
+		o.spare.restUntil = earlier(o.spare.restUntil, now.Add(stalledAfter))
+		if o.canAffordARelay(now) {
+			o.Ended(o.spare, now)
+		}
 		return
 	}
 	o.closeRoute(o.main, now)
 	o.changeOver(now)
 	o.progress.restart(&o.hosts[0], now)
+}
+
+// canAffordARelay reports whether a host that goes direct may give up a late relay for the next.
+//
+// Each new route has to bring the servers a checkpoint, which is as large as ten batches of a quiet host.
+// On a full link all relays are late, and a fleet that went from one to the next would keep it full.
+// So the host first saves enough to pay for that, or waits. Meanwhile it tries the same relay again.
+func (o *Outbox) canAffordARelay(now time.Time) bool {
+	r := o.spare
+	hasPaid := o.hosts[0].settled >= r.settledBefore+itemsForARelay
+	return hasPaid || o.hasCome(r.triedSince.Add(improveEvery), now)
+}
+
+// beginTrial notes from when on a relay is being tried.
+func (o *Outbox) beginTrial(r *Route, now time.Time) {
+	r.triedSince = now
+	r.settledBefore = o.hosts[0].settled
 }

@@ -118,3 +118,28 @@ func TestANewRouteIsGivenABacklogOnlyAsFastAsItSaves(t *testing.T) {
 		r.save(r.box.main, offers...)
 	}
 }
+
+// R32. Each new relay has to bring the servers a checkpoint. On a full link all relays are late, and
+// a fleet of quiet hosts that went from one to the next would keep it full.
+func TestAQuietHostThatGoesDirectDoesNotGoFromOneLateRelayToTheNext(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4)
+	writeQuietly := func(seconds int, byRelays time.Duration) {
+		n.setTimes(map[string]time.Duration{"r0": byRelays, "r1": byRelays, "r2": byRelays, "r3": byRelays})
+		for range seconds {
+			n.writeOne(false)
+			n.run(time.Second)
+		}
+	}
+	writeQuietly(15, 20*time.Second)
+	n.expectMain(direct)
+	before := len(n.opened)
+	writeQuietly(30, 2*goodTime)
+	if tried := len(n.opened) - before; tried > 0 {
+		t.Errorf("it has called %d further relays", tried)
+	}
+	writeQuietly(10, quick)
+	if n.box.isInUse(trust.Relay{}) {
+		t.Errorf("it has not returned to its relay: %+v", n.box.Stats())
+	}
+}
