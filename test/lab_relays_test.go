@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/badrelay"
+	"github.com/shardwitness/shardwitness/internal/lab/check"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
@@ -119,5 +120,16 @@ func TestTheLabInPartsWithRelaysAndFaults(t *testing.T) {
 	bystander, _ := c.RelayPID(1)
 	if server == serverBefore || relay == relayBefore || bystander != bystanderBefore {
 		t.Error("want server 3 and relay 0 restarted, and relay 1 left alone")
+	}
+}
+
+// The lab has to notice hosts that have not recovered. Here the fault lasts for as long as the load does.
+func TestTheLabNoticesHostsThatHaveNotRecovered(t *testing.T) {
+	t.Parallel()
+	name := smallWorkload(t, `"hosts_per_emitter": 1, "relays": 1, "duration_s": 8, "recovered_by_s": 1,
+		"faults": [{"at_s": 0, "for_s": 8, "do": "kill", "relays": [0]}]`)
+	s := playWorkload(t, 1, name)
+	if s.BehindUntil < 1 || s.OffRelaysUntil < 1 || s.Broken[check.Progress] != 2 || s.Violations != 2 {
+		t.Errorf("behind until %v s, off the relays until %v s, and these violations: %v", s.BehindUntil, s.OffRelaysUntil, s.Broken)
 	}
 }

@@ -147,6 +147,7 @@ func (c *checker) read(ctx context.Context, config Config) ([]*process, error) {
 		if p.begin.From == 0 {
 			r.add(Counts{Processes: 1, Emitters: uint64(p.begin.Emitters)})
 		}
+		r.Recovery.Add(p.usage.Recovery)
 		r.EmitterCPU, r.EmitterPeakRSS, r.Lag = r.EmitterCPU+p.usage.CPU, max(r.EmitterPeakRSS, p.usage.PeakRSS), max(r.Lag, p.usage.Lag)
 	}
 	if r.Workload == nil {

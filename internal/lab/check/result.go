@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/record"
 	"github.com/shardwitness/shardwitness/internal/lab/workload"
 )
 
@@ -94,11 +95,12 @@ type Result struct {
 	Quiet    Histogram   `json:"quiet"`
 	Urgent   Histogram   `json:"urgent"`
 
-	EmitterCPU     time.Duration `json:"emitter_cpu_ns"`
-	EmitterPeakRSS int64         `json:"emitter_peak_rss"`
-	Lag            time.Duration `json:"lag_ns"`
-	RebuildTime    time.Duration `json:"rebuild_ns"` // of the slowest machine
-	RebuildCPU     time.Duration `json:"rebuild_cpu_ns"`
+	EmitterCPU     time.Duration   `json:"emitter_cpu_ns"`
+	EmitterPeakRSS int64           `json:"emitter_peak_rss"`
+	Lag            time.Duration   `json:"lag_ns"`
+	Recovery       record.Recovery `json:"recovery,omitzero"`
+	RebuildTime    time.Duration   `json:"rebuild_ns"` // of the slowest machine
+	RebuildCPU     time.Duration   `json:"rebuild_cpu_ns"`
 
 	// These are known only to whoever runs the servers and the relays.
 	Cost     Cost               `json:"cost"`
@@ -166,6 +168,7 @@ func (r *Result) Merge(other *Result) error {
 		}
 		r.CatchUps[i] = Later(r.CatchUps[i], took)
 	}
+	r.Recovery.Add(other.Recovery)
 	r.Quiet.Add(&other.Quiet)
 	r.Urgent.Add(&other.Urgent)
 	r.EmitterCPU, r.RebuildCPU = r.EmitterCPU+other.EmitterCPU, r.RebuildCPU+other.RebuildCPU
@@ -178,6 +181,24 @@ func (r *Result) Merge(other *Result) error {
 func (r *Result) ExpectAllHosts() {
 	if r.Hosts != uint64(r.Workload.Hosts) {
 		r.Violate(Progress, "%d hosts were checked, and the workload has %d", r.Hosts, r.Workload.Hosts)
+	}
+}
+
+// ExpectRecovery makes it a violation if the workload says by when the hosts must have recovered,
+// and they had not, or have refused anything.
+func (r *Result) ExpectRecovery() {
+	by := r.Workload.RecoveredBy.Duration()
+	if by == 0 {
+		return
+	}
+	if r.Refused > 0 {
+		r.Violate(Progress, "%d entries were refused", r.Refused)
+	}
+	if r.Recovery.BehindUntil >= by {
+		r.Violate(Progress, "a host had a backlog at %v, and none may from %v on", r.Recovery.BehindUntil, by)
+	}
+	if r.Recovery.OffRelaysUntil >= by {
+		r.Violate(Progress, "a host was off its relays at %v, and none may be from %v on", r.Recovery.OffRelaysUntil, by)
 	}
 }
 

@@ -30,6 +30,11 @@ type Summary struct {
 	Probes       []Probe   `json:"probes,omitempty"`
 	LagMillis    float64   `json:"generator_lag_ms"` // it is part of the time to saved
 
+	// These are zero unless the workload says by when the hosts must have recovered.
+	BehindUntil    float64 `json:"behind_until_s,omitzero"`
+	OffRelaysUntil float64 `json:"off_relays_until_s,omitzero"`
+	MostOffRelays  int     `json:"most_off_relays,omitzero"`
+
 	// These are zero unless the lab ran the servers and the relays.
 	StoredPerByte  float64 `json:"stored_bytes_per_byte"`
 	WrittenPerByte float64 `json:"written_bytes_per_byte"`
@@ -77,6 +82,9 @@ func (r *Result) Summary(windows []Window) *Summary {
 		EmitterCPU:     Ratio(r.EmitterCPU, time.Second), EmitterPeakRSS: Ratio(r.EmitterPeakRSS, 1e6),
 		RebuiltPerS: math.Round(Ratio(float64(r.Rebuilt), r.RebuildTime.Seconds())), RebuildCPU: Ratio(r.RebuildCPU, time.Second),
 	}
+	s.BehindUntil = Ratio(r.Recovery.BehindUntil, time.Second)
+	s.OffRelaysUntil = Ratio(r.Recovery.OffRelaysUntil, time.Second)
+	s.MostOffRelays = r.Recovery.MostOffRelays
 	s.StoredPerByte = Ratio(r.Cost.Stored, int64(r.SavedBytes))
 	s.WrittenPerByte = Ratio(r.Cost.Written, int64(r.SavedBytes))
 	s.ServerCPU = Ratio(r.Cost.ServerCPU, time.Second)

@@ -210,7 +210,7 @@ func (c *Cluster) MetricsAddress(n int) string { return addToPort(c.Address(n), 
 func (c *Cluster) BehindProxy(n int) string { return addToPort(c.Address(n), portStep) }
 
 func (c *Cluster) listenAddress(n int) string {
-	if c.network != nil && c.network.hasServers {
+	if c.network != nil && c.network.servers.Has(n) {
 		return c.BehindProxy(n)
 	}
 	return c.Address(n)

@@ -87,3 +87,25 @@ func TestSearchFindsTextAcrossReads(t *testing.T) {
 		t.Errorf("found %q", found)
 	}
 }
+
+func TestANarrowLinkTakesItsTimeAndLosesNothing(t *testing.T) {
+	const bytesPerSecond = 1 << 20
+	const sent = narrowBurst + bytesPerSecond/2
+	c := must(Create(t.TempDir(), nil))(t)
+	must(0, c.ProxyServer(2))(t)
+	defer c.Down()
+	must(0, c.Narrow(2, bytesPerSecond))(t)
+	listener := must(net.Listen("tcp", c.listenAddress(2)))(t)
+	defer listener.Close()
+	client := must(net.Dial("tcp", c.Address(2)))(t)
+	defer client.Close()
+	server := must(listener.Accept())(t)
+	defer server.Close()
+
+	began := time.Now()
+	go client.Write(make([]byte, sent))
+	must(io.ReadFull(server, make([]byte, sent)))(t)
+	if took := time.Since(began); took < 450*time.Millisecond {
+		t.Errorf("half a second's worth has passed in %v", took)
+	}
+}

@@ -117,6 +117,7 @@ func newMergeCommand() *cobra.Command {
 			return err
 		}
 		all.ExpectAllHosts()
+		all.ExpectRecovery()
 		return report(all, all.Summary(windows))
 	}
 	return cmd

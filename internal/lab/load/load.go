@@ -29,6 +29,10 @@ import (
 const (
 	watchEvery          = 100 * time.Millisecond
 	wholeEmitterThreads = 64 // see useManyThreads
+
+	// See lookAtEmitters.
+	lookEvery             = 500 * time.Millisecond
+	longestWithoutBacklog = 2 * time.Second
 )
 
 // Tuning is how the emitters are set up. Zero leaves each to its default.
@@ -265,10 +269,18 @@ func (l *loader) watch(ctx context.Context, start time.Time) (stop func()) {
 	wg.Go(func() {
 		cluster.Sleep(ctx, time.Until(start))
 		before := usage().CPU
+		var recovery record.Recovery
+		var lookedAt time.Duration
 		for going := true; going; {
 			going = cluster.Sleep(ctx, watchEvery) == nil
+			now := time.Since(start)
+			isJudged := l.Workload.RecoveredBy > 0 && now < l.Workload.Duration.Duration()
+			if isJudged && now-lookedAt >= lookEvery {
+				lookedAt = now
+				l.lookAtEmitters(&recovery, now)
+			}
 			u := usage()
-			l.record.Usage(record.Usage{CPU: u.CPU - before, PeakRSS: u.PeakRSS, Lag: time.Duration(l.lag.Load())})
+			l.record.Usage(record.Usage{CPU: u.CPU - before, PeakRSS: u.PeakRSS, Lag: time.Duration(l.lag.Load()), Recovery: recovery})
 			l.record.Flush()
 			l.heap.follow()
 		}
@@ -277,6 +289,23 @@ func (l *loader) watch(ctx context.Context, start time.Time) (stop func()) {
 		cancel()
 		wg.Wait()
 	}
+}
+
+// lookAtEmitters notes whether any emitter has a backlog, or is off its relays. One that has any
+// connection to a server is, since those connections are what a large fleet must not keep.
+func (l *loader) lookAtEmitters(recovery *record.Recovery, now time.Duration) {
+	offRelays := 0
+	for _, e := range l.emitters {
+		s := e.Stats()
+		if s.OldestUnsaved > longestWithoutBacklog {
+			recovery.BehindUntil = now
+		}
+		if l.Workload.Relays > 0 && (s.Relay == "" || s.Connected > 0) {
+			recovery.OffRelaysUntil = now
+			offRelays++
+		}
+	}
+	recovery.MostOffRelays = max(recovery.MostOffRelays, offRelays)
 }
 
 func usage() record.Usage {

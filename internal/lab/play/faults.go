@@ -1,6 +1,7 @@
 package play
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -159,6 +160,7 @@ type server struct {
 
 type state struct {
 	down, paused, cut bool
+	linkRate          float64 // bytes a second; zero unless its link is narrow
 	how               string
 	trouble           cluster.Trouble
 }
@@ -233,6 +235,21 @@ func (r *run) prepareTrouble() error {
 	return nil
 }
 
+// prepareNarrowLinks puts a proxy before each server whose link will be narrow.
+func (r *run) prepareNarrowLinks() error {
+	for _, f := range r.workload.Faults {
+		if f.Do != workload.Narrow {
+			continue
+		}
+		for _, n := range f.Servers {
+			if err := r.cluster.ProxyServer(n); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func (s *server) end(ctx context.Context, fault int) error {
 	s.faults = slices.DeleteFunc(s.faults, func(i int) bool { return i == fault })
 	s.past.changes++
@@ -248,6 +265,9 @@ func (r *run) stateUnder(faults []int) (want state) {
 			want.paused = true
 		case workload.Cut:
 			want.cut = true
+		case workload.Narrow:
+			rate := f.PerByte * r.workload.BytesPerSecond()
+			want.linkRate = min(cmp.Or(want.linkRate, rate), rate)
 		case workload.Hostile:
 			want.how = f.How
 		case workload.Clock:
@@ -281,6 +301,9 @@ func (s *server) settle(ctx context.Context) error {
 	}
 	if want.cut != have.cut {
 		errs = append(errs, s.cluster.Cut(s.n, want.cut))
+	}
+	if want.linkRate != have.linkRate {
+		errs = append(errs, s.cluster.Narrow(s.n, want.linkRate))
 	}
 	if want.down {
 		errs = append(errs, s.cluster.Stop(s.n))

@@ -106,7 +106,7 @@ func (c *Charge) check(local *workload.Workload) error {
 		}
 	}
 	for i, f := range local.Faults {
-		needsWholeRun := slices.Contains([]string{workload.Cut, workload.Clock, workload.Full, workload.Attack}, f.Do)
+		needsWholeRun := slices.Contains([]string{workload.Cut, workload.Narrow, workload.Clock, workload.Full, workload.Attack}, f.Do)
 		if isHere(f) && needsWholeRun {
 			return fmt.Errorf("fault %d (%s) cannot be caused from here: take it out of the workload, and cause it yourself", i, f.Do)
 		}

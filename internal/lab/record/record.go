@@ -86,6 +86,22 @@ type Usage struct {
 	CPU     time.Duration `json:"cpu_ns"`
 	PeakRSS int64         `json:"peak_rss"`
 	Lag     time.Duration `json:"lag_ns"` // the latest that an arrival was offered
+	Recovery
+}
+
+// Recovery says until when, from the first arrival on, some emitter was seen in a bad way. It is
+// looked at only in a workload that has a time by which the hosts must have recovered.
+type Recovery struct {
+	BehindUntil    time.Duration `json:"behind_until_ns,omitzero"`
+	OffRelaysUntil time.Duration `json:"off_relays_until_ns,omitzero"`
+	MostOffRelays  int           `json:"most_off_relays,omitzero"` // at one time
+}
+
+// Add takes in that of other emitters. Their worst moments need not have been the same.
+func (r *Recovery) Add(other Recovery) {
+	r.BehindUntil = max(r.BehindUntil, other.BehindUntil)
+	r.OffRelaysUntil = max(r.OffRelaysUntil, other.OffRelaysUntil)
+	r.MostOffRelays += other.MostOffRelays
 }
 
 // End says that the process ended of its own accord, having offered all that Offering announced.
