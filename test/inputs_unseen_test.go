@@ -77,7 +77,7 @@ func TestARELPClientCannotPutOffTheStop(t *testing.T) {
 	}()
 	time.Sleep(3 * time.Second)
 	outcome := r.checkEndAfterSIGTERM()
-	knownbug.Expect(t, "a slow RELP client keeps emit from stopping", func(t testing.TB) { must(t, outcome) })
+	must(t, outcome)
 }
 
 func TestAHoleInARotatedLogCannotPutOffTheStop(t *testing.T) {

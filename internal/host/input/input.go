@@ -16,6 +16,10 @@ import (
 // StopTime bounds how long the inputs take to stop, if the emitter does not hold them up.
 const StopTime = 2 * stallTime
 
+// listenersStopTime is when, in a stop, the listeners hang up on all their clients. Any local
+// user can be a client, and no input is read until the emitter has ended and started again.
+const listenersStopTime = StopTime - 2*time.Second
+
 // Config lists the inputs. An address without a host is on loopback.
 type Config struct {
 	Stdin      io.Reader // lines, if not nil
@@ -111,12 +115,22 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 			e.Hosts()[0].Flush()
 		}
 	})
+	listenersAbort, cutOff := context.WithCancel(abort)
+	defer cutOff()
+	context.AfterFunc(stop, func() {
+		if pauseWhileSaving(running, e, listenersStopTime) {
+			cutOff()
+		}
+	})
 	s.reportUnread(e.Hosts()[0], s.config.Logger)
 	s.reportRemovedListeners(e.Hosts()[0], s.config.Logger)
 	for name, a := range s.adapters {
 		out := &sink{
 			emitter: e, host: e.Hosts()[0], input: e.Hosts()[0].Input(name), abort: abort,
 			rule: s.config.FlushOn, linger: s.config.Linger, log: s.config.Logger.With("input", name),
+		}
+		if _, keepsPosition := a.(resumer); !keepsPosition && a != s.stdin {
+			out.abort = listenersAbort
 		}
 		out.log.Info("reading")
 		group.Go(func() error {
@@ -150,6 +164,23 @@ func (s *Set) Close() {
 			c.Close()
 		}
 	}
+}
+
+// pauseWhileSaving is pause, but does not count the time in which the emitter saves nothing.
+// What has been read is worth waiting out an outage for, and the caller has a timeout for that.
+func pauseWhileSaving(ctx context.Context, e *emitter.Emitter, d time.Duration) bool {
+	for d > 0 {
+		began := time.Now()
+		if !pause(ctx, grace/5) {
+			return false
+		}
+		stats := e.Stats()
+		isStuck := stats.DiskFull || min(stats.OldestUnsaved, time.Since(stats.LastSave)) > lookEvery
+		if !isStuck {
+			d -= time.Since(began)
+		}
+	}
+	return true
 }
 
 // pause waits for d, and reports false if ctx ended first.

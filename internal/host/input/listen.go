@@ -137,6 +137,7 @@ func (s streams) run(stop context.Context, out *sink) error {
 		serving.Go(func() {
 			defer c.Close()
 			defer context.AfterFunc(stop, func() { c.SetReadDeadline(time.Now().Add(grace)) })()
+			defer context.AfterFunc(out.abort, func() { c.Close() })()
 			s.serve(stop, c, out)
 		})
 	}
