@@ -1,11 +1,13 @@
 # A clean stop throws away waiting syslog messages uncounted
 
-Open.
+Fixed.
 
-**How it shows.** With a full buffer, thousands of messages that the sender had written were lost, with no finding and an exit code of 0.
+**How it showed.** With a full buffer, thousands of messages that the sender had written were lost, with no finding and an exit code of 0.
 
-**Cause.** The read deadline passes while the input waits for room, and the socket is closed unread.
+**Cause.** The read deadline passed while the input waited for room, and the socket was closed unread.
 
-**What is left to try.** No fix has been built yet. What the kernel has queued should still be read, or be noted as dropped.
+**Fix.** Past that deadline a connection is still read, until it has been waited for a quarter of a second in all. One that is closed before its sender has ended or fallen silent gets a `dropped` note. Connections that the kernel still has queued when the listener closes get an `unreadable` note.
 
-**Test.** `TestSyslogMessagesLeftInTheSocketAtAStopAreCounted`. Expected to fail.
+**Cost.** With an open syslog connection, a stop takes a quarter of a second longer.
+
+**Test.** `TestSyslogMessagesLeftInTheSocketAtAStopAreCounted` and `TestAStopReadsWhatWasSentOrKnowsThatItHasNot`.

@@ -120,12 +120,10 @@ func TestSyslogMessagesLeftInTheSocketAtAStopAreCounted(t *testing.T) {
 	saysDropped := slices.ContainsFunc(r.sourceFindings(report), func(f rebuild.Finding) bool {
 		return f.Trouble == rebuild.SourceDropped || f.Trouble == rebuild.SourceLost
 	})
-	knownbug.Expect(t, "a stop throws away what waits in a syslog socket, uncounted", func(t testing.TB) {
-		if len(got)+counts.Refused != sent && !saysDropped {
-			t.Fatalf("%d messages were sent, %d came back and %d were refused; the source findings are %+v",
-				sent, len(got), counts.Refused, r.sourceFindings(report))
-		}
-	})
+	if len(got)+counts.Refused != sent && !saysDropped {
+		t.Fatalf("%d messages were sent, %d came back and %d were refused; the source findings are %+v",
+			sent, len(got), counts.Refused, r.sourceFindings(report))
+	}
 }
 
 // One of a daemon's workers still has the old file open. The emitter runs all the while, until it is killed.

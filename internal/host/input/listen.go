@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/shardwitness/shardwitness/emitter"
 )
 
@@ -93,6 +95,19 @@ func (l *limitedListener) Close() error {
 	return l.Listener.Close()
 }
 
+// hasQueue reports whether the kernel has connections that were not accepted yet.
+func hasQueue(l *net.TCPListener) (isQueued bool) {
+	raw, err := l.SyscallConn()
+	if err != nil {
+		return false
+	}
+	raw.Control(func(fd uintptr) {
+		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+		isQueued = ready > 0
+	})
+	return isQueued
+}
+
 // A limitedConn gives its slot back when it is closed.
 type limitedConn struct {
 	net.Conn
@@ -106,7 +121,7 @@ func (c *limitedConn) Close() error {
 
 // streams is an adapter that gives each connection to serve.
 type streams struct {
-	net.Listener
+	*net.TCPListener
 	serve func(stop context.Context, c net.Conn, out *sink)
 }
 
@@ -115,14 +130,20 @@ func listenStreams(address string, serve func(context.Context, net.Conn, *sink))
 	if err != nil {
 		return nil, "", err
 	}
-	return streams{l, serve}, "tcp://" + l.Addr().String(), nil
+	return streams{l.(*net.TCPListener), serve}, "tcp://" + l.Addr().String(), nil
 }
 
 func (s streams) run(stop context.Context, out *sink) error {
-	listener := limitConnections(s.Listener, out)
+	listener := limitConnections(s.TCPListener, out)
 	// Closing at once would reset the connections that the kernel has queued,
 	// whose senders may have written and left.
-	defer context.AfterFunc(stop, func() { time.AfterFunc(grace/5, func() { listener.Close() }) })()
+	defer context.AfterFunc(stop, func() {
+		time.Sleep(grace / 5)
+		if hasQueue(s.TCPListener) {
+			out.input.Report(emitter.SourceUnreadable, 0) // what they have sent is lost
+		}
+		listener.Close()
+	})()
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	for {

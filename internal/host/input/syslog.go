@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"strings"
 	"time"
 
@@ -28,11 +29,49 @@ func listenSyslog(url string) (adapter, string, error) {
 }
 
 func serveSyslog(_ context.Context, c net.Conn, out *sink) {
-	stream := newSyslogStream(c, 16<<10, &out.signs)
+	conn := &drainedConn{Conn: c, patience: lastWait}
+	stream := newSyslogStream(conn, 16<<10, &out.signs)
 	out.drain(stream.in, stream.next) // however a connection ends, the others go on
 	if stream.seemsCutShort {
 		out.input.Report(emitter.SourceDropped, 1)
 	}
+	if !conn.isDrained {
+		out.warn("a connection was closed while its sender may have had more")
+		out.input.Report(emitter.SourceDropped, 0)
+	}
+}
+
+// lastWait is for how long, in all, a sender is waited for once the deadline of a stop has passed.
+const lastWait = grace / 2
+
+// A drainedConn reads on past the deadline of a stop, for as long as it hardly has to wait. That
+// deadline can pass while the input waits for room, and a sender never repeats what it has written.
+type drainedConn struct {
+	net.Conn
+	isOverdue bool
+	patience  time.Duration // what is left of lastWait
+	isDrained bool          // the sender has ended or fallen silent, and all of its bytes were read
+}
+
+func (c *drainedConn) Read(p []byte) (int, error) {
+	if !c.isOverdue {
+		n, err := c.Conn.Read(p)
+		c.isOverdue = errors.Is(err, os.ErrDeadlineExceeded)
+		if !c.isOverdue {
+			c.isDrained = err != nil && !errors.Is(err, net.ErrClosed)
+			return n, err
+		}
+	}
+	began := time.Now()
+	c.SetReadDeadline(began.Add(c.patience))
+	n, err := c.Conn.Read(p)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		c.isDrained = c.patience >= lastWait/2
+	} else {
+		c.isDrained = err != nil && !errors.Is(err, net.ErrClosed)
+	}
+	c.patience -= time.Since(began)
+	return n, err
 }
 
 // A syslogStream cuts one connection into messages, in either framing of RFC 6587.
