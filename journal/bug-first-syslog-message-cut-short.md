@@ -1,11 +1,13 @@
 # A first syslog message that is cut short passes for a whole one
 
-Open.
+Fixed.
 
-**How it shows.** A sender without counts dies inside its first message. The part is sealed, and no finding says so.
+**How it showed.** A sender without counts died inside its first message. The part was sealed, and no finding said so.
 
-**Cause.** Some senders end each message by closing, so `syslogStream.line` does not note a first message without a newline.
+**Cause.** Some senders end each message by closing, so `syslogStream.line` did not note a first message without a newline.
 
-**What is left to try.** No fix has been built yet. Whether it was cut cannot be known, but that it had no end can. Noting that gives those honest senders a finding, which `aMessageThatIsCutShortIsReported` forbids, so it should be a trouble with a name of its own.
+**Fix.** Whether it was cut cannot be known, but that it had no end can. The exception is gone.
 
-**Test.** `TestAFirstSyslogMessageThatIsCutShortIsNoted`. Expected to fail.
+**Cost.** A sender that ends its messages only by closing now causes a `dropped` note, at most one in ten seconds.
+
+**Test.** `TestAFirstSyslogMessageThatIsCutShortIsNoted`. The case `cut-short` of `TestNetworkInputs` wanted no finding for the very same traffic, and now wants one.

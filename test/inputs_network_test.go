@@ -168,7 +168,7 @@ func anUnendedMessageIsReported(r *emitRig) {
 	r.expect("<38>first")
 }
 
-// A sender that never ends a line, and opens a connection for each message, is no alarm.
+// A message that only the end of its connection ends may be a part of one, even if it is the first.
 func aMessageThatIsCutShortIsReported(r *emitRig) {
 	var want []string
 	sendAndClose := func(text string, messages ...string) (report string) {
@@ -180,11 +180,13 @@ func aMessageThatIsCutShortIsReported(r *emitRig) {
 		return r.expect(want...)
 	}
 	sendAndClose("<38>one\n<38>two\n", "<38>one", "<38>two")
-	sendAndClose("9 <38>three", "<38>three")
-	if findings := r.sourceFindings(sendAndClose("<38>four", "<38>four")); len(findings) > 0 {
+	if findings := r.sourceFindings(sendAndClose("9 <38>three", "<38>three")); len(findings) > 0 {
 		r.Errorf("whole messages give %+v", findings)
 	}
-	if findings := r.sourceFindings(sendAndClose("<38>five\n<38>access gra", "<38>five", "<38>access gra")); len(findings) != 1 {
+	if findings := r.sourceFindings(sendAndClose("<38>four", "<38>four")); len(findings) != 1 {
+		r.Errorf("a first message without an end gives %+v", findings)
+	}
+	if findings := r.sourceFindings(sendAndClose("<38>five\n<38>access gra", "<38>five", "<38>access gra")); len(findings) != 2 {
 		r.Errorf("half a line gives %+v", findings)
 	}
 }

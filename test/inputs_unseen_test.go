@@ -341,7 +341,7 @@ func TestAFirstSyslogMessageThatIsCutShortIsNoted(t *testing.T) {
 	r.untilSaved(1)
 	r.stop()
 	outcome := r.checkEntryOrNote(whole, 0)
-	knownbug.Expect(t, "a first syslog message that is cut short passes for a whole one", func(t testing.TB) { must(t, outcome) })
+	must(t, outcome)
 }
 
 // The log is rotated twice, and the one in between is removed, all while the emitter is down.

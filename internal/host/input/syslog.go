@@ -88,7 +88,7 @@ type syslogStream struct {
 	hasCounts bool // the first message had one
 
 	// seemsCutShort means that the connection was closed inside its last message, which is kept.
-	// A first message without a newline does not count: some senders end each by closing.
+	// Some senders end each message by closing, but theirs cannot be told from one that is cut short.
 	seemsCutShort bool
 
 	isInMessage bool
@@ -136,7 +136,7 @@ func (s *syslogStream) line() ([]byte, error) {
 	began := s.in.offset
 	message, err := s.in.line()
 	lacksNewline := err == nil && s.in.offset == began+int64(len(message))
-	if lacksNewline && began > 0 {
+	if lacksNewline {
 		s.seemsCutShort = true
 	}
 	return message, err
