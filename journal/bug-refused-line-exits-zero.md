@@ -1,11 +1,13 @@
 # `emit` exits with 0 after refusing a line of its input
 
-Open.
+Fixed.
 
-**How it shows.** `emit <file && rm file` loses a line that was too long. Only the counts say so.
+**How it showed.** `emit <file && rm file` lost a line that was too long. Only the counts said so.
 
-**Cause.** The exit code goes only by what was accepted.
+**Cause.** The exit code went only by what was accepted.
 
-**What is left to try.** No fix has been built yet. Such a refusal needs an exit code.
+**Fix.** `emit` exits 65 if a line of standard input was too long, or was not base64 where it had to be. A line that SIGTERM interrupts is counted as before, and the exit code stays 0. Listeners do not change it, or any local user could.
 
-**Test.** `TestEmitDoesNotExitZeroWhenItRefusedALineOfItsInput`. Expected to fail.
+**Cost.** A new exit code. Two cases of `TestEmitStdin` wanted 0 after such a refusal, and now want 65.
+
+**Test.** `TestEmitDoesNotExitZeroWhenItRefusedALineOfItsInput`.

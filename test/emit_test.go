@@ -19,7 +19,7 @@ func TestEmitStdin(t *testing.T) {
 		"exact-bytes": func(r *emitRig) {
 			r.start()
 			r.feed("a\r\n\n\x00\xff\n" + largestEntry + "\n" + largestEntry + "y\nlast")
-			if counts := r.exited(0); counts != (emitCounts{5, 5, 1, 5}) {
+			if counts := r.exited(65); counts != (emitCounts{5, 5, 1, 5}) {
 				r.Errorf("got %+v", counts)
 			}
 			r.logged("(larger than 1 MiB)")
@@ -31,7 +31,7 @@ func TestEmitStdin(t *testing.T) {
 			r.start("--base64")
 			encode := func(s string) string { return base64.StdEncoding.EncodeToString([]byte(s)) }
 			r.feed(asLines([]string{encode("a\nb\x80"), "not base64", "", encode(largestEntry), encode(largestEntry + "y")}))
-			if counts := r.exited(0); counts != (emitCounts{3, 3, 2, 3}) {
+			if counts := r.exited(65); counts != (emitCounts{3, 3, 2, 3}) {
 				r.Errorf("got %+v", counts)
 			}
 			r.expect("a\nb\x80", "", largestEntry)

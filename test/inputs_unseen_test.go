@@ -297,11 +297,9 @@ func TestUnpackingAnOldLogDoesNotMakeARestartReadTheLiveOneAgain(t *testing.T) {
 func TestEmitDoesNotExitZeroWhenItRefusedALineOfItsInput(t *testing.T) {
 	r := oneHostRig(t)
 	out := labtest.Emit(t, r.c, r.host, strings.NewReader("a\n"+largestEntry+"y\n"))
-	knownbug.Expect(t, "emit exits with 0 after refusing a line", func(t testing.TB) {
-		if out.Exit == 0 {
-			t.Fatalf("emit exited 0 with %s", out.Stdout)
-		}
-	})
+	if out.Exit == 0 {
+		t.Fatalf("emit exited 0 with %s", out.Stdout)
+	}
 }
 
 func TestEightIdleCallersCannotKeepScrapersOut(t *testing.T) {

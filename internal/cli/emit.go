@@ -19,6 +19,9 @@ import (
 // exitNotSaved is EX_TEMPFAIL: nothing accepted is lost, and a later start can save it.
 const exitNotSaved = 75
 
+// exitLinesRefused is EX_DATAERR: all else is saved, but standard input had lines that are not.
+const exitLinesRefused = 65
+
 type emitOptions struct {
 	emitter  emitter.Config
 	inputs   input.Config
@@ -41,7 +44,8 @@ is on loopback.
 It exits 0 once its input has ended, or on SIGTERM, with everything saved. If
 nothing can be saved for --timeout while standard input is waiting for room, or
 while it is stopping, it exits 75 and the next start saves what is in the spool.
-Either way its last line gives this run's counts in JSON.`,
+It exits 65 if it has refused a line of standard input, and saved all others.
+In each case its last line gives this run's counts in JSON.`,
 		Example: `  my-service | shardwitness emit --cluster cluster.json --identity host
   shardwitness emit --cluster cluster.json --identity host \
       --journal --follow /var/log/nginx/access.log --relp :2514 --otlp :4318
@@ -131,6 +135,10 @@ func (o *emitOptions) run(cmd *cobra.Command, log *slog.Logger) error {
 		counts += fmt.Sprintf(`, "given_up": %d`, s.GivenUp)
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "{%s}\n", counts)
+	if err == nil && inputs.UnfitLines() > 0 {
+		return ExitError{Code: exitLinesRefused, Err: fmt.Errorf(
+			"%d of the lines of standard input could not be entries and are not saved, so keep their source: all others are saved", inputs.UnfitLines())}
+	}
 	return err
 }
 

@@ -157,6 +157,14 @@ func (s *Set) Waiting() time.Duration {
 	return s.stdin.waiting()
 }
 
+// UnfitLines returns how many lines of standard input could not be entries, once Run has returned.
+func (s *Set) UnfitLines() int {
+	if s.stdin == nil {
+		return 0
+	}
+	return s.stdin.unfit
+}
+
 // Close releases the sockets.
 func (s *Set) Close() {
 	for _, a := range s.adapters {

@@ -25,6 +25,7 @@ type stdin struct {
 	stop     context.Context
 	pipe     *pipe // r, if it may have to be waited for
 	midLine  bool
+	unfit    int                       // lines that were refused for what they are
 	deadline time.Time                 // for finishing a line, once stopped
 	readAt   atomic.Pointer[time.Time] // of the lines that are being handed over; nil between them
 }
@@ -46,7 +47,14 @@ func (s *stdin) run(stop context.Context, out *sink) (err error) {
 		defer lines.wipe()
 		next = lines.next
 	}
-	if err := out.drain(in, next); err != io.EOF && err != errStopped {
+	counted := func() ([]byte, error) {
+		line, err := next()
+		if errors.As(err, new(refusal)) && err != errCut {
+			s.unfit++
+		}
+		return line, err
+	}
+	if err := out.drain(in, counted); err != io.EOF && err != errStopped {
 		return err
 	}
 	return nil
