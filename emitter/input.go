@@ -37,6 +37,10 @@ func (in *Input) AppendAt(ctx context.Context, entry []byte, source string, posi
 	return Mark(mark), err
 }
 
+// UnreadableInputs returns the names of h's inputs that have been reported as
+// SourceUnreadable in the last five seconds.
+func (h *Host) UnreadableInputs() []string { return h.inner().UnreadableInputs() }
+
 // A Trouble is what went wrong with an input.
 type Trouble = chain.SourceTrouble
 

@@ -1,11 +1,13 @@
 # An input that reads nothing looks healthy
 
-Open.
+Fixed.
 
-**How it shows.** `/readyz` says ready and no metric tells of it, although a warning is logged and a note is sealed.
+**How it showed.** `/readyz` said ready and no metric told of an input that read nothing, although a warning was logged and a note was sealed.
 
-**Cause.** The monitoring knows nothing of the inputs' troubles.
+**Cause.** The monitoring knew nothing of the inputs' troubles.
 
-**What is left to try.** No fix has been built yet. It needs a gauge, an alert and a 503.
+**Fix.** The report that seals an `unreadable` note also marks its input for five seconds, so the stream and the monitoring cannot differ for any kind of input. While one is marked, `/readyz` is 503 and names it, and `shardwitness_emitter_inputs_unreadable` counts it. The alert is `ShardWitnessInputUnreadable`.
 
-**Test.** `TestAnInputThatReadsNothingShowsInTheMonitoring`. Expected to fail.
+**Cost.** An emitter is not ready while it waits for a file, although its other inputs work.
+
+**Test.** `TestAnInputThatReadsNothingShowsInTheMonitoring`, `TestAnEmitterIsReadyOnlyWhileItsInputsAreRead`, and the alert's own in `alerts_test.yml`.

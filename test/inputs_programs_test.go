@@ -294,6 +294,7 @@ func journalFileIsPutBack(r *emitRig) {
 func journalHasNoFiles(r *emitRig) {
 	r.start("--journal-dir", r.path("journal"))
 	r.untilTrouble(rebuild.SourceUnreadable)
+	r.untilUnready("journal")
 	r.collect(1, 10, "first")
 	r.untilSaved(1)
 	r.stop()

@@ -323,11 +323,9 @@ func TestAnInputThatReadsNothingShowsInTheMonitoring(t *testing.T) {
 	r.untilTrouble(rebuild.SourceUnreadable)
 	status, _ := r.monitor("/readyz")
 	_, metrics := r.monitor("/metrics")
-	knownbug.Expect(t, "an input that reads nothing looks healthy", func(t testing.TB) {
-		if status == http.StatusOK && !strings.Contains(metrics, "unreadable") && !strings.Contains(metrics, "trouble") {
-			t.Fatal("the only input is unreadable, but /readyz says ready and no metric tells of it")
-		}
-	})
+	if status == http.StatusOK && !strings.Contains(metrics, "unreadable") && !strings.Contains(metrics, "trouble") {
+		t.Fatal("the only input is unreadable, but /readyz says ready and no metric tells of it")
+	}
 }
 
 // The sender dies in the middle of its first message.

@@ -175,6 +175,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The spool's disk is full. Entries are pushed back or refused.
+      - alert: ShardWitnessInputUnreadable
+        expr: max_over_time(shardwitness_emitter_inputs_unreadable[2m]) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: An input is not being read, so what the host logs there is not being saved.
       - alert: ShardWitnessEntriesRefused
         expr: increase(shardwitness_emitter_entries_refused_total[10m]) > 0
         labels: {severity: warning}

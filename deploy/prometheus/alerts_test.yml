@@ -235,6 +235,19 @@ tests:
           - exp_labels: {severity: warning, job: shardwitness-emitter, instance: web}
             exp_annotations: {summary: "The emitter does not answer. An intruder's first step looks like this."}
 
+  - name: an input is unreadable for a moment, and later stays so
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_emitter_inputs_unreadable{instance="web"}', values: '0x4 1 0x9 1x14'}
+    alert_rule_test:
+      - {eval_time: 7m, alertname: ShardWitnessInputUnreadable}
+      - {eval_time: 9m, alertname: ShardWitnessInputUnreadable}
+      - eval_time: 20m
+        alertname: ShardWitnessInputUnreadable
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: web}
+            exp_annotations: {summary: "An input is not being read, so what the host logs there is not being saved."}
+
   - name: a host is flooded for a minute, and later its disk fills
     interval: 1m
     input_series:

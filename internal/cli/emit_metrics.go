@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -52,9 +53,11 @@ func registerEmitterMetrics(r prometheus.Registerer, e *emitter.Emitter) {
 		func(s emitter.Stats) float64 { return oneIf(s.Slowed > 0) })
 	gauge("disk_full", "1 while the spool's disk has less room than the emitter wants to set aside.",
 		func(s emitter.Stats) float64 { return oneIf(s.DiskFull) })
+	gauge("inputs_unreadable", "Inputs that cannot be read, or are held back. /readyz names them.",
+		func(emitter.Stats) float64 { return float64(len(e.Hosts()[0].UnreadableInputs())) })
 }
 
-// emitterReady says why an entry given now would not be saved. e is nil while it is being opened.
+// emitterReady says why an entry given now would not be read and saved. e is nil while it is being opened.
 func emitterReady(e *emitter.Emitter) error {
 	if e == nil {
 		return errors.New("starting")
@@ -65,6 +68,9 @@ func emitterReady(e *emitter.Emitter) error {
 	stats := e.Stats()
 	if !hasAWayToSave(stats) {
 		return fmt.Errorf("%d servers are connected, and %d must acknowledge", stats.Connected, disperse.Quorum)
+	}
+	if names := e.Hosts()[0].UnreadableInputs(); len(names) > 0 {
+		return fmt.Errorf("these inputs are not being read, and the log says why: %s", strings.Join(names, ", "))
 	}
 	return nil
 }

@@ -34,6 +34,9 @@ func (in *Input) report(trouble chain.SourceTrouble, count uint64) {
 	if h.writable() != nil || trouble < chain.SourceCut || trouble > chain.SourceSlowed {
 		return
 	}
+	if trouble == chain.SourceUnreadable {
+		in.unreadableUntil = h.e.uptime() + unreadableLasts
+	}
 	state := &in.troubles[trouble]
 	state.count += count
 	if state.owed {
@@ -52,6 +55,18 @@ func (in *Input) report(trouble chain.SourceTrouble, count uint64) {
 			in.sealTrouble(trouble)
 		}
 	})
+}
+
+// UnreadableInputs returns the names of the inputs that have just been reported as unreadable.
+func (h *Host) UnreadableInputs() (names []string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, in := range h.inputs {
+		if h.e.uptime() < in.unreadableUntil {
+			names = append(names, in.name)
+		}
+	}
+	return names
 }
 
 // sealTrouble cuts a batch with the note that is owed. The caller holds h.mu.
