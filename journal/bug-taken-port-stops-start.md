@@ -1,11 +1,13 @@
 # A port that is taken keeps the emitter from starting
 
-Open.
+Fixed.
 
-**How it shows.** A local user takes the port of one input while the emitter is down. Every start then fails, so no other input is read either.
+**How it showed.** A local user took the port of one input while the emitter was down. Every start then failed, so no other input was read either.
 
-**Cause.** Any input's error ends the start.
+**Cause.** Any input's error ended the start.
 
-**What is left to try.** No fix has been built yet. Treat a failed listen as `unreadable`, and try again.
+**Fix.** A listener whose address is in use, is not the machine's, or lacks its folder, is sealed as `unreadable` and tried again every second. `emit` waits for the port of `--metrics` too. An address that is malformed or forbidden still ends the start.
 
-**Test.** `TestAPortThatIsTakenDoesNotKeepTheOtherInputsFromStarting`. Expected to fail.
+**Cost.** Some mistakes in a configuration now show in `/readyz` and the log, and no longer as a failed start.
+
+**Test.** `TestAPortThatIsTakenDoesNotKeepTheOtherInputsFromStarting` and `TestAnEmitterIsReadyOnlyWhileItsInputsAreRead`.

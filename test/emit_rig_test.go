@@ -73,7 +73,10 @@ func (r *emitRig) start(flags ...string) {
 	log, err := os.Create(r.path("emit.log"))
 	must(r, err)
 	defer log.Close()
-	args := []string{"emit", "--cluster", r.c.File(), "--identity", r.c.Host(r.host), "--metrics", ":0"}
+	args := []string{"emit", "--cluster", r.c.File(), "--identity", r.c.Host(r.host)}
+	if !slices.Contains(flags, "--metrics") {
+		args = append(args, "--metrics", ":0")
+	}
 	args = slices.Concat(r.under, []string{r.c.Programs.Shardwitness()}, args, flags)
 	cmd := labtest.Command(r.Context(), args[0], args[1:]...)
 	cmd.Env = append(os.Environ(), r.env...)

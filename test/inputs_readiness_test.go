@@ -1,6 +1,10 @@
 package test
 
 import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -35,6 +39,11 @@ func TestAnEmitterIsReadyOnlyWhileItsInputsAreRead(t *testing.T) {
 			r.untilReady()
 			r.stop()
 		},
+		"relp-port":    portIsTaken("--relp", "tcp", "", "1 syslog 5 first\n"),
+		"http-port":    portIsTaken("--http", "tcp", "", "POST / HTTP/1.1\r\nHost: x\r\nContent-Length: 5\r\n\r\nfirst"),
+		"tcp-port":     portIsTaken("--syslog", "tcp", "tcp://", "first\n"),
+		"udp-port":     portIsTaken("--syslog", "udp", "udp://", "first"),
+		"metrics-port": metricsPortIsTaken,
 		"socket": func(r *emitRig) {
 			dir, err := os.MkdirTemp("", "") // a socket's name has to be short
 			must(r, err)
@@ -46,4 +55,44 @@ func TestAnEmitterIsReadyOnlyWhileItsInputsAreRead(t *testing.T) {
 			r.stop()
 		},
 	})
+}
+
+// takePort uses a loopback address of its own, so that no other test gets the port once it is free.
+func (r *emitRig) takePort(network string) (address string, holder io.Closer) {
+	anyPort := fmt.Sprintf("127.%d.%d.%d:0", 1+rand.N(254), rand.N(256), 1+rand.N(254))
+	if network == "udp" {
+		conn, err := net.ListenPacket(network, anyPort)
+		must(r, err)
+		return conn.LocalAddr().String(), conn
+	}
+	listener, err := net.Listen(network, anyPort)
+	must(r, err)
+	return listener.Addr().String(), listener
+}
+
+func portIsTaken(flag, network, scheme, request string) func(*emitRig) {
+	return func(r *emitRig) {
+		address, holder := r.takePort(network)
+		defer holder.Close()
+		r.start(flag, scheme+address)
+		r.untilUnready(address)
+		must(r, holder.Close())
+		r.logged(`(listening at last)`)
+		r.send(network, address, request)
+		r.untilSaved(1)
+		r.stop()
+		r.expect("first")
+		r.expectUnread(true)
+	}
+}
+
+func metricsPortIsTaken(r *emitRig) {
+	address, holder := r.takePort("tcp")
+	defer holder.Close()
+	r.appendTo("app.log", "first\n")
+	r.start("--follow", r.path("app.log"), "--metrics", address)
+	r.untilRebuilt("first")
+	must(r, holder.Close())
+	r.untilReady()
+	r.stop()
 }

@@ -391,11 +391,9 @@ func TestAPortThatIsTakenDoesNotKeepTheOtherInputsFromStarting(t *testing.T) {
 	said, _ := labtest.Command(ctx, r.c.Programs.Shardwitness(), "emit", "--cluster", r.c.File(), "--identity", r.c.Host(r.host),
 		"--relp", taken.Addr().String(), "--follow", r.path("app.log")).CombinedOutput()
 	read := labtest.Rebuild(t, r.c, r.host, "--format", "raw").Stdout
-	knownbug.Expect(t, "a port that is taken keeps the emitter from starting", func(t testing.TB) {
-		if !strings.Contains(string(read), "the intruder logs in") {
-			t.Errorf("the followed log is not read, and emit says: %s", said)
-		}
-	})
+	if !strings.Contains(string(read), "the intruder logs in") {
+		t.Errorf("the followed log is not read, and emit says: %s", said)
+	}
 }
 
 // A local user leaves a message of nearly the largest size unfinished on each of a listener's connections.

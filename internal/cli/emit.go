@@ -112,6 +112,7 @@ func (o *emitOptions) run(cmd *cobra.Command, log *slog.Logger) error {
 	defer inputs.Close()
 	var opened atomic.Pointer[emitter.Emitter]
 	o.monitor.address = input.Loopback(o.monitor.address)
+	o.monitor.waitsForPort = true // or any local user could keep the host from recording
 	stopMonitor, err := o.monitor.start(log, func() error { return emitterReady(opened.Load()) })
 	if err != nil {
 		return err

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -8,6 +10,7 @@ import (
 	"net/http/pprof"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,6 +24,8 @@ type monitor struct {
 	registry *prometheus.Registry
 	address  string
 	pprof    bool
+	// waitsForPort has the command run without its monitor while another program has the address.
+	waitsForPort bool
 }
 
 // monitorFlags adds --metrics and --pprof.
@@ -41,12 +46,35 @@ func (m *monitor) start(log *slog.Logger, ready func() error) (stop func(), err 
 		return func() {}, nil
 	}
 	listener, err := net.Listen("tcp", m.address)
-	if err != nil {
+	mustWait := m.waitsForPort && (errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, syscall.EADDRNOTAVAIL))
+	if err != nil && !mustWait {
 		return nil, fmt.Errorf("--metrics: %w", err)
 	}
 	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	if mustWait {
+		log.Warn("cannot serve metrics, and will keep trying", "error", err)
+		ctx, cancel := context.WithCancel(context.Background())
+		go m.serveOnceFree(ctx, log, ready)
+		return cancel, nil
+	}
 	log.Info("serving metrics", "address", listener.Addr().String())
 	return m.serve(listener, log, ready), nil
+}
+
+func (m *monitor) serveOnceFree(ctx context.Context, log *slog.Logger, ready func() error) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Second):
+		}
+		listener, err := net.Listen("tcp", m.address)
+		if err == nil {
+			log.Info("serving metrics", "address", listener.Addr().String())
+			context.AfterFunc(ctx, m.serve(listener, log, ready))
+			return
+		}
+	}
 }
 
 func (m *monitor) serve(listener net.Listener, log *slog.Logger, ready func() error) (stop func()) {

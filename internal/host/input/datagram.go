@@ -76,7 +76,7 @@ func listenUnix(path string) (adapter, string, error) {
 	}
 	c, err := net.ListenUnixgram(address.Net, address)
 	if err != nil {
-		return nil, "", err
+		return nil, "unix://" + path, err
 	}
 	u := unixSyslog{UnixConn: c, path: path}
 	u.made, err = os.Lstat(path)
@@ -132,7 +132,7 @@ func listenUDP(address string) (adapter, string, error) {
 	}
 	c, err := net.ListenPacket("udp", Loopback(address))
 	if err != nil {
-		return nil, "", err
+		return nil, "udp://" + Loopback(address), err
 	}
 	u := &udpSyslog{UDPConn: c.(*net.UDPConn)}
 	u.SetReadBuffer(4 << 20) // or as much as net.core.rmem_max allows

@@ -67,7 +67,7 @@ type web struct {
 func listenHTTP(address, route string, format httpFormat) (adapter, string, error) {
 	l, err := listenTCP(address)
 	if err != nil {
-		return nil, "", err
+		return nil, "http://" + Loopback(address), err
 	}
 	h := &web{Listener: l, route: route, format: format, bodies: make(chan struct{}, maxBodies), unpacking: make(chan struct{}, 1)}
 	return h, "http://" + l.Addr().String(), nil

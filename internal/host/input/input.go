@@ -87,7 +87,9 @@ func Open(c Config) (*Set, error) {
 func (s *Set) add(kind string, places []string, open func(string) (adapter, string, error)) error {
 	for _, place := range places {
 		a, at, err := open(place)
-		if err != nil {
+		if mayPass(err) {
+			a = &awaitedListener{open: open, place: place, why: err}
+		} else if err != nil {
 			return fmt.Errorf("--%s %s: %w", kind, place, err)
 		}
 		name := kind + " " + at

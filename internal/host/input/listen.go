@@ -3,6 +3,7 @@ package input
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"strings"
 	"sync"
@@ -29,6 +30,39 @@ func listenTCP(address string) (net.Listener, error) {
 		return nil, errNoPort
 	}
 	return net.Listen("tcp", Loopback(address))
+}
+
+// mayPass reports whether a failure to listen is one that another program can cause, or end.
+func mayPass(err error) bool {
+	isOfListening := errors.As(err, new(*net.OpError))
+	return isOfListening && (errors.Is(err, unix.EADDRINUSE) || errors.Is(err, unix.EADDRNOTAVAIL) || errors.Is(err, unix.ENOENT))
+}
+
+// An awaitedListener is one whose address could not be had at the start. Any local user can take a
+// port while the emitter is down, and must not keep the other inputs from being read that way.
+type awaitedListener struct {
+	open  func(place string) (adapter, string, error)
+	place string
+	why   error
+}
+
+func (l *awaitedListener) run(stop context.Context, out *sink) error {
+	out.log.Warn("cannot listen, and will keep trying", "error", l.why)
+	for {
+		out.input.Report(emitter.SourceUnreadable, 0)
+		if !pause(stop, lookEvery) {
+			return nil
+		}
+		listener, at, err := l.open(l.place)
+		if err != nil {
+			continue
+		}
+		if c, ok := listener.(io.Closer); ok {
+			defer c.Close()
+		}
+		out.log.Info("listening at last", "address", at)
+		return listener.run(stop, out)
+	}
 }
 
 // A limitedListener serves at most maxConnections at once.
@@ -128,7 +162,7 @@ type streams struct {
 func listenStreams(address string, serve func(context.Context, net.Conn, *sink)) (adapter, string, error) {
 	l, err := listenTCP(address)
 	if err != nil {
-		return nil, "", err
+		return nil, "tcp://" + Loopback(address), err
 	}
 	return streams{l.(*net.TCPListener), serve}, "tcp://" + l.Addr().String(), nil
 }
