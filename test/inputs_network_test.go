@@ -64,6 +64,7 @@ func TestNetworkInputs(t *testing.T) {
 		"together":  inputsFromAFile,
 		"junk":      inputsSurviveJunk,
 		"unpacking": smallPostsThatGrowTakeTurns,
+		"large":     largeMessagesTakeTurns,
 		"count":     aCountInAMessageIsText,
 		"unended":   anUnendedMessageIsReported,
 		"cut-short": aMessageThatIsCutShortIsReported,
@@ -147,6 +148,28 @@ func smallPostsThatGrowTakeTurns(r *emitRig) {
 	must(r, err)
 	if peakKiB > 400<<10 {
 		r.Errorf("emit took %d MiB", peakKiB>>10)
+	}
+}
+
+// More connections have a large message than may hold one at once, and all of them stay open.
+func largeMessagesTakeTurns(r *emitRig) {
+	const connections = 40
+	r.start("--syslog", "tcp://:0", "--relp", ":0")
+	message := largestEntry[:100<<10]
+	var senders sync.WaitGroup
+	for input, text := range map[string]string{
+		"syslog tcp": message + "\nsmall\n",
+		"relp tcp":   fmt.Sprintf("1 syslog %d %s\n2 syslog 5 small\n", len(message), message),
+	} {
+		for range connections {
+			conn := r.send("tcp", r.address(input), "")
+			senders.Go(func() { io.WriteString(conn, text) })
+		}
+	}
+	senders.Wait()
+	r.untilSaved(4 * connections)
+	if counts := r.stop(); counts.Refused > 0 {
+		r.Errorf("got %+v", counts)
 	}
 }
 

@@ -20,7 +20,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -412,9 +411,7 @@ func TestUnfinishedMessagesCannotTakeHundredsOfMiB(t *testing.T) {
 	time.Sleep(20 * time.Second) // the kernel may still have most of it
 	peakMiB := stopWatching() >> 20
 	r.kill()
-	knownbug.Expect(t, "a local user can make emit hold hundreds of MiB for each listener", func(t testing.TB) {
-		if peakMiB > 200 {
-			t.Errorf("emit took %d MiB", peakMiB)
-		}
-	})
+	if peakMiB > 200 {
+		t.Errorf("emit took %d MiB", peakMiB)
+	}
 }

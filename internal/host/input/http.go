@@ -56,9 +56,10 @@ type httpFormat interface {
 // web answers 200 only once every entry of a request is saved (P1).
 type web struct {
 	net.Listener
-	route  string
-	format httpFormat
-	bodies chan struct{}
+	route       string
+	format      httpFormat
+	bodies      chan struct{}
+	largeBodies chan struct{}
 	// unpacking is held by the one request that is being unzipped and cut into entries. A few
 	// kilobytes can grow to a hundred megabytes there. It waits for no client meanwhile.
 	unpacking chan struct{}
@@ -69,7 +70,12 @@ func listenHTTP(address, route string, format httpFormat) (adapter, string, erro
 	if err != nil {
 		return nil, "http://" + Loopback(address), err
 	}
-	h := &web{Listener: l, route: route, format: format, bodies: make(chan struct{}, maxBodies), unpacking: make(chan struct{}, 1)}
+	h := &web{
+		Listener: l, route: route, format: format,
+		bodies:      make(chan struct{}, maxBodies),
+		largeBodies: make(chan struct{}, maxLargeBodies),
+		unpacking:   make(chan struct{}, 1),
+	}
 	return h, "http://" + l.Addr().String(), nil
 }
 
@@ -145,7 +151,9 @@ func (h *web) take(w http.ResponseWriter, r *http.Request, out *sink) (last *emi
 		return nil, err
 	}
 	defer func() { <-h.bodies }()
-	sent, err := readBody(http.MaxBytesReader(w, r.Body, maxBody))
+	claim := &bufferClaim{above: smallBody, places: h.largeBodies, await: func() error { return awaitPlace(h.largeBodies, out) }}
+	defer claim.release()
+	sent, err := readBody(http.MaxBytesReader(w, r.Body, maxBody), claim)
 	defer clear(sent)
 	if err != nil {
 		return nil, err
@@ -209,14 +217,15 @@ func unzip(sent []byte, encoding string) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		return readBody(unzipped)
+		return readBody(unzipped, nil)
 	}
 	return nil, rejection{http.StatusUnsupportedMediaType, "Content-Encoding must be gzip or absent"}
 }
 
 // readBody returns what it has read also with an error, to be wiped.
-func readBody(body io.Reader) ([]byte, error) {
+func readBody(body io.Reader, claim *bufferClaim) ([]byte, error) {
 	in := newScanner(body, 16<<10)
+	in.claim = claim
 	b := in.peek(maxBody + 1)
 	if len(b) > maxBody || errors.As(in.err, new(*http.MaxBytesError)) {
 		return in.buf, errBodySize

@@ -130,6 +130,7 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 		out := &sink{
 			emitter: e, host: e.Hosts()[0], input: e.Hosts()[0].Input(name), abort: abort,
 			rule: s.config.FlushOn, linger: s.config.Linger, log: s.config.Logger.With("input", name),
+			largeMessages: make(chan struct{}, maxLargeMessages),
 		}
 		if _, keepsPosition := a.(resumer); !keepsPosition && a != s.stdin {
 			out.abort = listenersAbort

@@ -115,6 +115,8 @@ func serveRELP(stop context.Context, c net.Conn, out *sink) {
 
 func readRELP(session, stop context.Context, c net.Conn, out *sink, owed chan<- relpAnswer) error {
 	in := newScanner(c, 16<<10)
+	in.claim = out.newStreamClaim(session)
+	defer in.claim.release()
 	defer in.wipe()
 	for stop.Err() == nil {
 		f, err := in.relpFrame()

@@ -15,6 +15,8 @@ type scanner struct {
 	r    io.Reader
 	err  error // why nothing more can be read
 	size int   // of buf, except while a larger entry passes through
+	// claim, if not nil, is asked before buf gets another size.
+	claim *bufferClaim
 
 	buf                []byte
 	wiped, start, stop int   // buf[wiped:start] was given out, and buf[start:stop] is next
@@ -43,8 +45,13 @@ func (s *scanner) fill() bool {
 	}
 	s.release()
 	held, into := s.buffered(), s.buf
-	if held == len(s.buf) || held == 0 && len(s.buf) > s.size {
-		into = make([]byte, max(s.size, 2*held))
+	if held == len(s.buf) || held <= len(s.buf)/4 && len(s.buf) > s.size {
+		size := max(s.size, 2*held)
+		s.err = s.claim.resize(size)
+		if s.err != nil {
+			return false
+		}
+		into = make([]byte, size)
 		seal.Erasing(func() { copy(into, s.buf[s.start:s.stop]) })
 		s.wipe()
 	} else if s.start > 0 {

@@ -31,6 +31,8 @@ func listenSyslog(url string) (adapter, string, error) {
 func serveSyslog(_ context.Context, c net.Conn, out *sink) {
 	conn := &drainedConn{Conn: c, patience: lastWait}
 	stream := newSyslogStream(conn, 16<<10, &out.signs)
+	stream.in.claim = out.newStreamClaim(out.abort)
+	defer stream.in.claim.release()
 	out.drain(stream.in, stream.next) // however a connection ends, the others go on
 	if stream.seemsCutShort {
 		out.input.Report(emitter.SourceDropped, 1)

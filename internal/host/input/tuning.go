@@ -32,6 +32,14 @@ const (
 // maxConnections bounds the connections of one listener. More wait their turn.
 const maxConnections = 256
 
+// How much of unfinished messages and requests one listener holds (see bufferClaim).
+const (
+	smallMessage     = 64 << 10
+	maxLargeMessages = 24
+	smallBody        = 1 << 20
+	maxLargeBodies   = 2
+)
+
 // How many files a follower keeps open, and for how long.
 const (
 	// maxOpenFiles is most of a year of daily rotations.
