@@ -156,18 +156,20 @@ func readJSON(raw []byte, level int) ([]byte, func(func([]byte) error) error, er
 		json.Compact(&members, raw)
 		return append(members.Bytes()[1:members.Len()-1], ','), nil, nil
 	}
-	var items json.RawMessage
-	d := json.NewDecoder(bytes.NewReader(raw))
-	for d.Token(); d.More(); {
-		from := d.InputOffset()
-		name, _ := d.Token()
-		key := bytes.Trim(raw[from:d.InputOffset()], ", \t\r\n")
-		var value json.RawMessage
-		if err := d.Decode(&value); err != nil {
+	var items []byte
+	for rest := bytes.TrimSpace(raw)[len("{"):]; ; {
+		var key, value []byte
+		key, rest = cutJSON(rest)
+		if len(key) == 0 {
+			break
+		}
+		value, rest = cutJSON(rest)
+		var name string
+		if err := json.Unmarshal(key, &name); err != nil {
 			return nil, nil, err
 		}
 		// Some encoders spell the list's name as protobuf does.
-		if text, _ := name.(string); !strings.EqualFold(strings.ReplaceAll(text, "_", ""), otlpLists[level]) {
+		if !strings.EqualFold(strings.ReplaceAll(name, "_", ""), otlpLists[level]) {
 			members.Write(key)
 			members.WriteByte(':')
 			json.Compact(&members, value)
@@ -184,20 +186,45 @@ func readJSON(raw []byte, level int) ([]byte, func(func([]byte) error) error, er
 	return members.Bytes(), func(visit func([]byte) error) error { return eachItem(items, visit) }, nil
 }
 
-// eachItem visits a JSON array, which may be null or absent, without holding all its items at once.
+// eachItem visits a valid JSON array, which may be null or absent.
 func eachItem(array []byte, visit func([]byte) error) error {
-	defer clear(array)
-	d := json.NewDecoder(bytes.NewReader(array))
-	for d.Token(); d.More(); {
-		var item json.RawMessage
-		if err := d.Decode(&item); err != nil {
-			return err
+	rest, isArray := bytes.CutPrefix(array, []byte("["))
+	if !isArray {
+		return nil
+	}
+	for {
+		var item []byte
+		item, rest = cutJSON(rest)
+		if len(item) == 0 {
+			return nil
 		}
-		err := visit(item)
-		clear(item)
-		if err != nil {
+		if err := visit(item); err != nil {
 			return err
 		}
 	}
-	return nil
+}
+
+// cutJSON returns the next key or value from inside a valid object or array, or nothing at its end.
+// It copies nothing. A json.Decoder would hold a large request twice more at each level.
+func cutJSON(inside []byte) (next, rest []byte) {
+	const between = ",: \t\r\n"
+	inside = bytes.TrimLeft(inside, between)
+	depth, isInString := 0, false
+	for i := 0; i < len(inside); i++ {
+		c := inside[i]
+		switch {
+		case isInString && c == '\\':
+			i++
+		case c == '"':
+			isInString = !isInString
+		case isInString:
+		case c == '{' || c == '[':
+			depth++
+		case depth > 0 && (c == '}' || c == ']'):
+			depth--
+		case depth == 0 && strings.IndexByte(between+"}]", c) >= 0:
+			return inside[:i], inside[i:]
+		}
+	}
+	return inside, nil
 }

@@ -176,3 +176,15 @@ func FuzzOTLPJSON(f *testing.F) { fuzzOTLP(f, readJSON, []byte(jsonExport)) }
 func FuzzOTLPProtobuf(f *testing.F) {
 	fuzzOTLP(f, readProtobuf, export("shop", &logs.LogRecord{Body: text("a"), TraceId: []byte{1}}, &logs.LogRecord{}))
 }
+
+func TestJSONIsCutBetweenItsValues(t *testing.T) {
+	want := []string{`"a\\"`, `"]\",:"`, `{"b" : [1, {"}":"{"}]}`, `[]`, `-1.5e3`, `null`, `""`}
+	var got []string
+	eachItem([]byte("[ "+strings.Join(want, " ,\n")+"]"), func(item []byte) error {
+		got = append(got, string(item))
+		return nil
+	})
+	if !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
