@@ -1,11 +1,13 @@
-# A start on a full disk can end without sealing its count of refused entries
+# A start on a full disk could end without sealing its count of refused entries
 
-Open.
+Fixed.
 
-**How it shows.** An emitter starts on a full disk during an outage, refuses 100 entries, and is stopped. No later run seals that count, which breaks promise 13. The stream does show that time as not recorded.
+**How it showed.** An emitter started on a full disk during an outage, refused 100 entries, and was stopped. No later run sealed that count, which broke promise 13. The stream did show that time as not recorded.
 
-**Cause.** Such a start [opens no epoch](bug-starts-on-a-full-spool.md), and so has the count only in its memory.
+**Cause.** Such a start [opens no epoch](bug-starts-on-a-full-spool.md), and so had the count only in its memory.
 
-**What is left to try.** No fix has been built yet. Keep the count in the spool's state, which has room set aside, and have the next epoch seal it.
+**Fix.** Its stop leaves the count in the spool's state, which has room set aside, as the position of a source. The next epoch seals the count and forgets the source in one batch.
 
-**Test.** `TestTheRefusalsOfAStartThatWasPutOffAreSealed`. Expected to fail.
+**Cost.** Each such stop takes a few hundred bytes of the state's room. The half of that room which frees a full disk is never used for it. So after some fifty such stops, with no byte free on the disk in between, the count is only logged. A kill loses it, as it does any count that is not yet spooled.
+
+**Test.** `TestTheRefusalsOfAStartThatWasPutOffAreSealed` and `TestTheRefusalsOfManyStartsThatWerePutOffAreSealedOnce`.

@@ -215,7 +215,7 @@ func (h *Host) resume(spooled *spool.Stream) error {
 	h.erasedThrough = last.Epoch
 	h.firstEpoch = last.Epoch + 1
 	h.resumedAt = *last
-	h.positions = last.Sources
+	h.positions = inputPositions(last.Sources)
 	for _, source := range h.positions {
 		h.sources[source.Name] = true
 	}
@@ -428,7 +428,12 @@ func (h *Host) beginFirstEpoch(now time.Time) (err error) {
 	}
 	h.e.disk.overdraw(checkpointRoom)
 	length := EpochLength - rand.N(EpochLength-time.Second)
-	return h.beginEpoch(tip, now, length)
+	err = h.beginEpoch(tip, now, length)
+	if err != nil {
+		return err
+	}
+	h.sealEarlierRefusals()
+	return nil
 }
 
 // replaceLostEpoch is for a run that died after it had spooled an epoch's close, and before
