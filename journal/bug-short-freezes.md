@@ -1,11 +1,13 @@
-# Freezes of under two seconds can be repeated unseen
+# Freezes of under two seconds could be repeated unseen
 
-Open.
+Fixed.
 
-**How it shows.** An emitter is stopped forty times for 0.9 s, 20 ms apart. The rebuild says `intact`, with no finding.
+**How it showed.** An emitter was stopped forty times for 0.9 s, 20 ms apart. The rebuild said `intact`, with no finding.
 
-**Cause.** An idle emitter looks at its clock once a second, and counts no stall that is shorter than another second.
+**Cause.** An idle emitter looked at its clock once a second, and counted no stall that was shorter than another second.
 
-**What is left to try.** No fix has been built yet. Look at the clock every 100 ms, and add up all lateness. That costs processor time on idle hosts.
+**Fix.** It looks four times a second, and keeps a second sum, of all its lateness. Of that it forgives a third of the time that passes, so that a machine which is merely busy raises no alarm. At ten seconds each further stall is sealed as a stop.
 
-**Test.** `TestFreezesOfUnderASecondAddUp`. Expected to fail.
+**Cost.** An idle emitter wakes three more times a second. An honest one that gets no processor for most of half a minute now has `stopped` findings, which are true. Freezes of under 0.375 s can still be repeated unseen, and so can those of up to 1.25 s with pauses between them: each delays an entry by no more than that.
+
+**Test.** `TestFreezesOfUnderASecondAddUp` and `TestWhichStallsAreSealed`, which asserted that gaps of 1.9 s were never sealed.

@@ -8,8 +8,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 // R25. The emitter stands still for 36 seconds of 37, and never for a whole one.
@@ -28,9 +26,7 @@ func TestFreezesOfUnderASecondAddUp(t *testing.T) {
 	r.exited(0)
 
 	output := investigate(t, r.c, 0, []string{"rebuild", r.host}, "2 entries proven")
-	knownbug.Expect(t, "freezes of under two seconds can be repeated unseen", func(t testing.TB) {
-		if !strings.Contains(output, "the host was not recording") {
-			t.Errorf("the rebuild says nothing of the freezes:\n%s", output)
-		}
-	})
+	if !strings.Contains(output, "the host was not recording") {
+		t.Errorf("the rebuild says nothing of the freezes:\n%s", output)
+	}
 }

@@ -11,16 +11,20 @@ func TestWhichStallsAreSealed(t *testing.T) {
 	for name, c := range map[string]struct {
 		gap         time.Duration // between two signs of life
 		worked      time.Duration // in that gap, on all cores
-		punctual    int           // signs that come on time before each gap
+		punctual    time.Duration // for which signs come on time before each gap
 		firstSealed int           // the number of the gap
 	}{
 		"one long freeze":                      {gap: 11 * time.Second, firstSealed: 1},
 		"a long freeze after a burst of work":  {gap: 11 * time.Second, worked: 20 * time.Second, firstSealed: 1},
 		"freezes of eight seconds":             {gap: 8 * time.Second, worked: 20 * time.Millisecond, firstSealed: 2},
-		"the same, five minutes apart":         {gap: 8 * time.Second, punctual: 300, firstSealed: 2},
-		"freezes of two seconds":               {gap: 2 * time.Second, firstSealed: 11},
-		"a machine that is always late":        {gap: 1900 * time.Millisecond, firstSealed: never},
-		"a snapshot every ten minutes":         {gap: 6 * time.Second, punctual: 600, firstSealed: never},
+		"the same, five minutes apart":         {gap: 8 * time.Second, punctual: 5 * time.Minute, firstSealed: 2},
+		"freezes of two seconds":               {gap: 2 * time.Second, firstSealed: 6},
+		"freezes of under two seconds":         {gap: 1900 * time.Millisecond, firstSealed: 7},
+		"freezes of under a second":            {gap: 900 * time.Millisecond, firstSealed: 29},
+		"freezes of half a second":             {gap: 500 * time.Millisecond, firstSealed: 120},
+		"a machine that is always late":        {gap: 370 * time.Millisecond, firstSealed: never},
+		"a machine that often stalls":          {gap: 1200 * time.Millisecond, punctual: 2 * time.Second, firstSealed: never},
+		"a snapshot every ten minutes":         {gap: 6 * time.Second, punctual: 10 * time.Minute, firstSealed: never},
 		"one of many emitters in a process":    {gap: 8 * time.Second, worked: 30 * time.Second, firstSealed: never},
 		"the same, with one core for them all": {gap: 8 * time.Second, worked: 7 * time.Second, firstSealed: never},
 	} {
@@ -37,7 +41,7 @@ func TestWhichStallsAreSealed(t *testing.T) {
 
 			for gap := 1; sign.uptime < time.Hour; gap++ {
 				before := detector.last.Load()
-				for range c.punctual {
+				for range c.punctual / awakeEvery {
 					pass(awakeEvery, 0)
 				}
 				began := opened.Add(sign.uptime)
