@@ -43,6 +43,7 @@ type machine struct {
 	name, root string
 	address    string
 	service    *exec.Cmd
+	exitStatus int // of the last service that was stopped
 }
 
 func newSite(t testing.TB) *site {
@@ -110,6 +111,8 @@ func (m *machine) localize(text string) string {
 
 var systemctl = regexp.MustCompile(`(?m)^systemctl (enable --now|start|stop) (\S+)\n\z`)
 
+var askForExitStatus = regexp.MustCompile(`systemctl show --value --property ExecMainStatus [a-z-]+`)
+
 // run runs a block, which may end with systemctl, and returns its output.
 func (m *machine) run(block string) string {
 	t := m.site.t
@@ -117,6 +120,7 @@ func (m *machine) run(block string) string {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	script := strings.Replace(systemctl.ReplaceAllString(block, ""), "systemd-sysusers\n", "", 1)
+	script = askForExitStatus.ReplaceAllString(script, fmt.Sprint("echo ", m.exitStatus))
 	if strings.Contains(script, "systemctl") {
 		t.Fatalf("this would reach the real systemd:\n%s", script)
 	}
@@ -130,7 +134,7 @@ func (m *machine) run(block string) string {
 	}
 	if call := systemctl.FindStringSubmatch(block); call != nil && call[1] == "stop" {
 		m.stop()
-	} else if call != nil {
+	} else if call != nil && m.service == nil {
 		m.start(call[2])
 	}
 	return stdout.String()
@@ -175,7 +179,9 @@ func (m *machine) stop() {
 	m.service = nil
 	must(m.site.t, service.Process.Signal(syscall.SIGTERM))
 	defer time.AfterFunc(patience, func() { service.Process.Kill() }).Stop()
-	if err := service.Wait(); err != nil {
+	err := service.Wait()
+	m.exitStatus = service.ProcessState.ExitCode()
+	if err != nil {
 		m.site.t.Fatalf("stopping the service on %s: %v", m.name, err)
 	}
 }

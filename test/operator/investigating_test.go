@@ -3,6 +3,7 @@ package operator
 import (
 	"crypto/sha256"
 	"fmt"
+	"os/exec"
 	"strings"
 	"testing"
 )
@@ -29,5 +30,40 @@ func TestInvestigatorsGuide(t *testing.T) {
 	}
 	if strings.Contains(page, "hello from") {
 		t.Error("the report shows an entry")
+	}
+}
+
+// The guide's own commands have to fail for a host with unsaved entries, before they come to revoke it.
+func TestTheInvestigatorsGuideStopsAtAHostThatIsNotSaved(t *testing.T) {
+	t.Parallel()
+	beforeRevoking, _, _ := strings.Cut(openGuide(t, "investigating.md").text, "shardwitness revoke")
+	passes := func(exitStatus int) bool {
+		for _, block := range shellBlock.FindAllStringSubmatch(beforeRevoking, -1) {
+			if !askForExitStatus.MatchString(block[2]) {
+				continue
+			}
+			script := askForExitStatus.ReplaceAllString(block[2], fmt.Sprint("echo ", exitStatus))
+			if exec.CommandContext(t.Context(), "bash", "-c", script).Run() != nil {
+				return false
+			}
+		}
+		return true
+	}
+	const notSaved = 75
+	if !passes(0) || passes(notSaved) {
+		t.Errorf("the guide goes on after a clean stop: %v, and after one with unsaved entries: %v", passes(0), passes(notSaved))
+	}
+}
+
+// docs/deploy.md has the authority's folder backed up after every use.
+func TestTheGuidesBackUpTheAuthorityAfterEveryUse(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"deploy.md", "investigating.md", "runbooks.md", "relays.md"} {
+		for _, block := range shellBlock.FindAllStringSubmatch(openGuide(t, name).text, -1) {
+			usesIt := strings.Contains(block[2], "--authority ")
+			if usesIt && !strings.Contains(block[2], "cp -a /var/lib/shardwitness-authority /media/backup/") {
+				t.Errorf("%s makes no backup after:\n%s", name, block[2])
+			}
+		}
 	}
 }
