@@ -31,6 +31,7 @@ func TestEachFollowedFileHasAPosition(t *testing.T) {
 		"emptied-before-any-read": logIsCopiedAndEmptiedUnread,
 		"removed-with-a-writer":   rotatedLogIsRemoved(true, "lost at 3"),
 		"removed-for-good":        rotatedLogIsRemoved(false),
+		"folder-comes-late":       folderIsMissingAtAStart,
 		"name-given-back":         logGetsItsNameBack,
 	})
 }
@@ -187,6 +188,23 @@ func rotatedLogIsRemoved(hasWriter bool, troubles ...string) func(*emitRig) {
 	}
 }
 
+// The log's disk is mounted after the emitter has started.
+func folderIsMissingAtAStart(r *emitRig) {
+	must(r, os.Mkdir(r.path("logs"), 0o700))
+	r.appendTo("logs/app.log", "a\n")
+	r.start("--follow", r.path("logs/app.log"))
+	r.untilSaved(1)
+	r.stop()
+	r.appendTo("logs/app.log", "b\n")
+	must(r, os.Rename(r.path("logs"), r.path("unmounted")))
+	r.start("--follow", r.path("logs/app.log"))
+	r.logged(`(no such file)`)
+	must(r, os.Rename(r.path("unmounted"), r.path("logs")))
+	r.untilSaved(1)
+	r.stop()
+	r.expect("a", "b")
+}
+
 func logGetsItsNameBack(r *emitRig) {
 	l := &rotatedLog{emitRig: r}
 	l.write()
@@ -222,8 +240,17 @@ func TestNoNameLeadsAFollowerToTheHostsOwnFiles(t *testing.T) {
 		"link":      refuses(func(r *emitRig) error { return os.Symlink(keysOf(r), r.path("app.log")) }),
 		"hard-link": refuses(func(r *emitRig) error { return os.Link(keysOf(r), r.path("app.log")) }),
 		"spool":     refuses(func(r *emitRig) error { return os.Symlink("spool/state", r.path("app.log")) }),
-		"memory":    refuses(func(r *emitRig) error { return os.Symlink("/proc/self/mem", r.path("app.log")) }),
-		"by-proc":   refuses(func(r *emitRig) error { return os.Symlink("/proc/self/root"+keysOf(r), r.path("app.log")) }),
+		"linked-spool": func(r *emitRig) {
+			must(r, os.Mkdir(r.path("spool"), 0o700))
+			must(r, os.Symlink(r.path("spool"), filepath.Join(r.c.Host(r.host), "spool")))
+			must(r, os.Symlink("spool/state", r.path("app.log")))
+			r.start("--follow", r.path("app.log"))
+			r.logged(`(is never followed)`)
+			r.stop()
+			r.expect()
+		},
+		"memory":  refuses(func(r *emitRig) error { return os.Symlink("/proc/self/mem", r.path("app.log")) }),
+		"by-proc": refuses(func(r *emitRig) error { return os.Symlink("/proc/self/root"+keysOf(r), r.path("app.log")) }),
 		"rotated": func(r *emitRig) {
 			r.start("--follow", r.path("app.log"))
 			r.logged(`(no such file)`)

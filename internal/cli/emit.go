@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -95,10 +97,8 @@ func (o *emitOptions) openInputs(cmd *cobra.Command, log *slog.Logger) (*input.S
 		o.inputs.Stdin = cmd.InOrStdin()
 	}
 	o.inputs.Linger, o.inputs.Logger = o.emitter.Linger, log
-	o.inputs.Private = []string{o.identity}
-	if o.emitter.Spool != "" {
-		o.inputs.Private = append(o.inputs.Private, o.emitter.Spool)
-	}
+	// The usual spool is named too, since it may be a link to another disk.
+	o.inputs.Private = []string{o.identity, cmp.Or(o.emitter.Spool, filepath.Join(o.identity, "spool"))}
 	return input.Open(o.inputs)
 }
 

@@ -187,6 +187,17 @@ func (f *follower) freeSlot() string {
 	return slot
 }
 
+// willDoFor reports whether a start that finds p goes on just as it would from a later
+// position. A position that is spooled by itself costs a batch, even if the buffer is full.
+// So a log that is written to all through an outage must not make a new one at every look.
+func (p position) willDoFor(later position) bool {
+	later.modified = p.modified
+	if p.isAtRest {
+		later.isAtRest = true // the start sees by the file's time that it no longer is
+	}
+	return p == later
+}
+
 // savePositions spools those that have changed. No line is handed over until it has succeeded.
 //
 // A crash keeps them up to some point, so their order matters. The head's comes last,
@@ -195,7 +206,7 @@ func (f *follower) freeSlot() string {
 func (f *follower) savePositions(exact bool) error {
 	for _, l := range f.files {
 		p := l.positionAt(l.at, exact)
-		if p == l.saved {
+		if p == l.saved || !exact && l.saved.willDoFor(p) {
 			continue
 		}
 		if err := f.out.host.SetPosition(l.slot, p.encode()); err != nil {

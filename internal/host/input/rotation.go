@@ -101,8 +101,8 @@ func versions(path string) ([]version, error) {
 func listVersions(path string) ([]version, error) {
 	dir, base := filepath.Split(path)
 	names, err := os.ReadDir(dir)
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) {
-		err = nil // the log's own name may still be of use, and if not, that is reported
+	if errors.Is(err, fs.ErrPermission) {
+		_, err = os.Stat(path) // the log itself can be followed in a folder that cannot be listed
 	}
 	var suffixes []string
 	for _, name := range names {

@@ -1,0 +1,23 @@
+package input
+
+import "testing"
+
+// A log that is written to while the buffer is full must not fill the spool with positions.
+func TestWhichPositionsAreWorthABatch(t *testing.T) {
+	for name, c := range map[string]struct {
+		saved, later position
+		willDo       bool
+	}{
+		"written to, and not read": {position{}, position{fileFacts: fileFacts{modified: 1}}, true},
+		"no longer at rest":        {position{fileFacts: fileFacts{isAtRest: true}}, position{fileFacts: fileFacts{modified: 1}}, true},
+		"come to rest":             {position{}, position{fileFacts: fileFacts{isAtRest: true}}, false},
+		"a line was refused":       {position{}, position{lines: 1}, false},
+		"truncated":                {position{lines: 1, size: sizeStep}, position{}, false},
+		"a new horizon":            {position{}, position{fileFacts: fileFacts{horizon: 1}}, false},
+		"another file":             {position{}, position{fileFacts: fileFacts{fileID: fileID{inode: 1}}}, false},
+	} {
+		if c.saved.willDoFor(c.later) != c.willDo {
+			t.Errorf("%s: the saved position will do: %v", name, !c.willDo)
+		}
+	}
+}
