@@ -8,7 +8,7 @@ could have called a batch saved that a saved checkpoint overrules. The test show
 
 **Cause.** A word listed what was held, without the search for rivals that precedes a receipt (R9).
 
-**Fix.** The answer to a challenge lists nothing if any of the epoch has a rival, in that epoch or in a neighbouring one (`StreamState.Unrivalled`). The host then offers the item again,
+**Fix.** The answer to a challenge lists nothing if any of the epoch has a rival, in that epoch or in a neighbouring one (`StreamState.AnswerChallenge`). The host then offers the item again,
 and is shown the rival (R7). The words by which a host keeps the margin (R31) save nothing, and are as they were.
 
 **Cost.** A challenge is no longer answered on its connection's goroutine. It looks at the neighbouring epochs, as a checkpoint does. That has not been measured on a fleet. No format has changed.
