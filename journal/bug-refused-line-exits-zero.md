@@ -8,6 +8,6 @@ Fixed.
 
 **Fix.** `emit` exits 65 if a line of standard input was too long, or was not base64 where it had to be. A line that SIGTERM interrupts is counted as before, and the exit code stays 0. Listeners do not change it, or any local user could.
 
-**Cost.** A new exit code. Two cases of `TestEmitStdin` wanted 0 after such a refusal, and now want 65.
+**Cost.** A new exit code. Two cases of `TestEmitStdin`, and two tests that only needed a refusal, wanted 0 after such a refusal, and now want 65.
 
 **Test.** `TestEmitDoesNotExitZeroWhenItRefusedALineOfItsInput`.

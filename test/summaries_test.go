@@ -15,7 +15,9 @@ import (
 func TestRefusalsAreInEverySummary(t *testing.T) {
 	t.Parallel()
 	c := labtest.Up(t, "padded", "plain")
-	emitText(t, c, "padded", "before\n"+largestEntry+"y\nafter\n")
+	if out := labtest.Emit(t, c, "padded", strings.NewReader("before\n"+largestEntry+"y\nafter\n")); out.Exit != 65 {
+		t.Fatalf("emit exited with %d: %s", out.Exit, out.Stderr)
+	}
 	emitText(t, c, "plain", "one\n")
 	investigate(t, c, 0, []string{"audit"}, "padded  source", "refused entries", "hosts that need a look: 1", "0 damaged, but 1 had trouble")
 	investigate(t, c, 0, []string{"rebuild", "--all", "--out", t.TempDir()}, "0 damaged, but 1 refused entries\n")

@@ -147,7 +147,10 @@ func TestHonestServers(t *testing.T) {
 	d.emit("crashed", lines(10))
 	d.expect(open, "restarted", "crashed", d.receipts("crashed"))
 
-	d.emit("flooded", "before\n"+strings.Repeat("x", 1<<20+1)+"\n"+strings.Repeat("y", 1<<20)+"\n")
+	flood := "before\n" + strings.Repeat("x", 1<<20+1) + "\n" + strings.Repeat("y", 1<<20) + "\n"
+	if out := labtest.Emit(d.t, d.c, "flooded", strings.NewReader(flood)); out.Exit != 65 {
+		d.t.Fatalf("emit: exit %d\n%s", out.Exit, out.Stderr)
+	}
 	d.expect(intact, "refusal", "flooded")
 
 	d.emit("unicode", everyRune())
