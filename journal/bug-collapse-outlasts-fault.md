@@ -13,4 +13,5 @@ It goes direct only if its relays make no progress, and returns when one saves i
 
 **Cost.** A backlog begins with eight offers, and doubles with each round of saves. A route that takes over 2.5 s for each save by a relay carries only eight batches in that time.
 
-**Test.** `TestAFleetRecoversFromASlowSeventhServerWhileItsLoadGoesOn`, `TestANewRouteIsGivenABacklogOnlyAsFastAsItSaves`, `TestAQuietHostThatGoesDirectDoesNotGoFromOneLateRelayToTheNext` and `TestAHostReturnsToARelayThatIsSlowerThanTheDirectRoute`.
+**Test.** `TestAFleetRecoversFromASlowSeventhServerWhileItsLoadGoesOn`, `TestANewRouteIsGivenABacklogOnlyAsFastAsItSaves`, `TestAQuietHostWaitsLongerForRelaysThatHaveJustSavedLate`,
+`TestAQuietHostThatGoesDirectDoesNotGoFromOneLateRelayToTheNext` and `TestAHostReturnsToARelayThatIsSlowerThanTheDirectRoute`.

@@ -43,6 +43,9 @@ type choice struct {
 	dialPause time.Duration
 	dialAt    time.Time
 	improveAt time.Time
+
+	calledServersAt time.Time     // when the direct route was last opened as a standby
+	relaysQueue     time.Duration // how long the last save by a relay took, if it was offered since
 }
 
 // distrust sends a route's relay to the back of the order for some minutes.

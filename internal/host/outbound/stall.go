@@ -59,10 +59,14 @@ func (p *progress) add(h *hostQueue, cost int64, now time.Time) {
 	}
 }
 
-// noteRelaysSave takes an item for which a relay has brought receipts, before those are counted.
-func (o *Outbox) noteRelaysSave(it *Item) {
+// noteRelaysSave takes an offer for which a relay has brought receipts, before those are counted.
+func (o *Outbox) noteRelaysSave(q *request, now time.Time) {
 	o.progress.relaysAnswer = true
-	isOldest := it.serial <= o.hosts[0].settled
+	// Relays that save only once the servers are called earn no patience by that.
+	if q.since.After(o.choice.calledServersAt) {
+		o.choice.relaysQueue = now.Sub(q.since)
+	}
+	isOldest := q.Item.serial <= o.hosts[0].settled
 	if isOldest && o.standby.route != nil {
 		o.standby.relaysHaveCome = true
 	}
@@ -84,8 +88,17 @@ func (o *Outbox) stallsAt() time.Time {
 	p := &o.progress
 	// The first second was open when the clock restarted, and may have come in that same burst.
 	streamSaved := o.Oldest(0).Made.Sub(p.oldestMade) - leastReach
-	putOff := min(max(streamSaved, 0), o.fleetSpread())
+	putOff := min(max(streamSaved, 0)+o.queueAtRelays(), o.fleetSpread())
 	return p.since.Add(stalledAfter + putOff + o.timeToSend(slowLink))
+}
+
+// queueAtRelays returns how long the last save by a relay took, if that was not in good time. A quiet
+// host saves too seldom to show that it keeps pace, and this is all that it sees of a fleet's backlog.
+func (o *Outbox) queueAtRelays() time.Duration {
+	if o.IsDirect() || o.choice.relaysQueue <= goodTime {
+		return 0
+	}
+	return o.choice.relaysQueue
 }
 
 func (o *Outbox) hasStalled(now time.Time) bool {
@@ -152,8 +165,7 @@ func (o *Outbox) fleetSpread() time.Duration {
 // the relays. It carries one offer, to show whether the servers are up, and challenges (R36).
 type standby struct {
 	route          *Route // nil if the direct route is not being tried
-	openedAt       time.Time
-	relaysHaveCome bool // since it was opened, a relay has brought receipts for the oldest item
+	relaysHaveCome bool   // since it was opened, a relay has brought receipts for the oldest item
 }
 
 // FallBack opens the direct route as a standby, unless it is in use, or nothing is waiting. It
@@ -165,7 +177,9 @@ func (o *Outbox) FallBack(now time.Time) {
 	r := o.openRoute(trust.Relay{}, now)
 	r.isFallBack = true
 	r.DialSpread = o.fleetSpread()
-	o.standby = standby{route: r, openedAt: now}
+	o.standby = standby{route: r}
+	o.choice.calledServersAt = now
+	o.choice.relaysQueue = 0
 }
 
 // reviewStandby gives the direct route up if the relays make progress again, and makes it the
@@ -179,7 +193,7 @@ func (o *Outbox) reviewStandby(now time.Time) {
 		return
 	}
 	hasRelays := len(o.choice.relays) > 0
-	hasProgressed := !o.progress.since.Before(o.standby.openedAt)
+	hasProgressed := !o.progress.since.Before(o.choice.calledServersAt)
 	grace := relaysGrace
 	if o.standby.relaysHaveCome {
 		grace = stalledAfter

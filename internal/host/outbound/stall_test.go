@@ -143,3 +143,19 @@ func TestAQuietHostThatGoesDirectDoesNotGoFromOneLateRelayToTheNext(t *testing.T
 		t.Errorf("it has not returned to its relay: %+v", n.box.Stats())
 	}
 }
+
+// R32. A fleet's backlog waits at the relays, so a quiet host's saves are seconds apart and ever later.
+// Were it to call the servers, its handshakes would take the link from the relays, and others would follow.
+func TestAQuietHostWaitsLongerForRelaysThatHaveJustSavedLate(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4)
+	n.box.progress.turn = 0
+	for _, took := range []time.Duration{4 * time.Second, 8 * time.Second} {
+		n.takes = func(string, *Item) time.Duration { return took }
+		n.writeOne(false)
+		n.run(took + time.Second)
+	}
+	if len(n.opened) != 2 {
+		t.Errorf("it has opened %d routes", len(n.opened))
+	}
+}
