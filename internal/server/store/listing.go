@@ -75,7 +75,7 @@ func (s *Store) reconcile() (err error) {
 	a.loaded = false
 	a.mu.Unlock()
 
-	full := s.free.Load() < s.reserve()/4
+	full := !s.hasRoomForCatalogue()
 	for range 3 {
 		shortages := c.shortages.Load()
 		err = s.reconcileOnce(full)
@@ -98,6 +98,11 @@ func (s *Store) reconcile() (err error) {
 	c.stuck.Store(true) // so that it is tried again
 	return err
 }
+
+// hasRoomForCatalogue reports whether the catalogue may be written to the disk. That keeps what a
+// start has listed if it is killed. But it must leave room for the cuts, since nothing is deleted
+// before they are written, and only deleting ends a full disk.
+func (s *Store) hasRoomForCatalogue() bool { return s.free.Load() >= s.reserve()/catalogueLeaves }
 
 // An unreadableSegment is a failure to list that is not the catalogue's fault.
 type unreadableSegment struct{ error }
@@ -122,6 +127,9 @@ func (s *Store) reconcileOnce(overlaid bool) error {
 		s.account.mu.Unlock()
 		if err := s.saveIfDue(); err != nil {
 			return err
+		}
+		if !overlaid && s.measureSpace() == nil && !s.hasRoomForCatalogue() {
+			return syscall.ENOSPC // the rest is listed in memory
 		}
 	}
 	if err := s.saveAccount(); err != nil {

@@ -48,7 +48,7 @@ func (f slowSegment) ReadAt(b []byte, offset int64) (int, error) {
 func TestStartsThatAreKilledStillMakeALostCatalogueAgain(t *testing.T) {
 	t.Parallel()
 	const segments, starts = 40, 3 // one start has the time for 26 of them
-	for name, free := range map[string]int64{"with room": 1 << 30, "on a nearly full disk": 8 << 20} {
+	for name, free := range map[string]int64{"with room": 1 << 30, "on a nearly full disk": 8 << 20, "with no room at all": 0} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			disk, h := faultfs.New(), newHost(0)
@@ -81,11 +81,11 @@ func TestStartsThatAreKilledStillMakeALostCatalogueAgain(t *testing.T) {
 			fail := func(t testing.TB) {
 				t.Errorf("no start came to an end: they listed %s of %d segments", strings.Join(listed, ", "), segments)
 			}
-			if name == "with room" {
+			if free > 0 {
 				fail(t)
 				return
 			}
-			knownbug.Expect(t, "on a nearly full disk, a start that is killed while it makes a lost catalogue again keeps none of its progress", fail)
+			knownbug.Expect(t, "on a disk with no room, a start that is killed while it makes a lost catalogue again keeps none of its progress", fail)
 		})
 	}
 }

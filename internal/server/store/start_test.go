@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -118,7 +119,39 @@ func TestFilesFromAfterABackupReplaceNothingThatWasWrittenSinceItWasRestored(t *
 	m.check(t, open(t, restored, Options{manual: true}))
 }
 
-// On a nearly full disk the catalogue is made in memory, so a start that is killed has to begin anew.
+// A fillingDisk has no room left once a segment has been opened.
+type fillingDisk struct {
+	durable.FS
+	isFull atomic.Bool
+}
+
+func (d *fillingDisk) Open(name string, mode durable.Mode) (durable.File, error) {
+	if filepath.Ext(name) == segmentExt {
+		d.isFull.Store(true)
+	}
+	return d.FS.Open(name, mode)
+}
+
+func (d *fillingDisk) Space(string) (free, total int64, err error) {
+	if d.isFull.Load() {
+		return 1 << 20, 1 << 40, nil
+	}
+	return 1 << 30, 1 << 40, nil
+}
+
+// A catalogue can take gigabytes. If it took the last of the disk, no cut could be written, and nothing would ever expire.
+func TestACatalogueThatIsMadeAgainLeavesRoomForTheCuts(t *testing.T) {
+	t.Parallel()
+	dir, m := sample(t)
+	must(t, os.RemoveAll(filepath.Join(dir, catalogueDir)))
+	s := open(t, dir, Options{FS: &fillingDisk{FS: durable.OS}, manual: true, catalogueOnDisk: true})
+	if !s.catalogue.overlaid.Load() {
+		t.Error("the catalogue goes on writing to the disk")
+	}
+	m.check(t, s)
+}
+
+// On a disk with no room the catalogue is made in memory, so a start that is killed has to begin anew.
 func TestTheServersUnitGivesAStartAllTheTimeThatItNeeds(t *testing.T) {
 	unit, err := os.ReadFile("../../../deploy/systemd/shardwitness-server.service")
 	must(t, err)
