@@ -41,5 +41,5 @@ The ping that counts took 47 ms at most, and the limit never moved. So the excep
 
 ## What is left
 
-The limit falls only once the first flood is on the link, so live writes to that server still queue for up to 10 s at first, and for seconds now and then. One fetch is always allowed, and the largest is
+The limit fell only once the first flood was on the link, which [has since been fixed](bug-repair-floods-a-narrow-link.md). Live writes to that server still queue for seconds now and then. One fetch is always allowed, and the largest is
 over 20 MB from four peers. A link on which that takes much more than five seconds can still lose a round.

@@ -19,12 +19,19 @@ import (
 // The pings show that queue. While they are slow the limit falls in proportion, and while they are
 // quick it grows. It goes by the fourth slowest peer, so three liars can neither feign a queue
 // nor hide one. One fetch may always be under way, so repair never stops.
+//
+// Pings tell of a queue only once it is there, and what has been asked for cannot be called back. So
+// the limit begins low, and grows only while it holds fetches back. Until a queue has made it fall, each
+// fetch that ends adds its own bytes. A wide link then doubles it with each round trip, and a narrow one
+// adds only what it carries.
 type throttle struct {
 	mu      sync.Mutex
 	limit   float64
 	asked   int
 	waiting []*throttled
 	pings   [disperse.Servers]pingTimes
+
+	hasFallen bool // the limit has, since repair was last idle
 }
 
 // A throttled is a fetch that waits for its turn.
@@ -39,7 +46,7 @@ type pingTimes struct {
 	openSince time.Time
 }
 
-func newThrottle() *throttle { return &throttle{limit: mostAsked} }
+func newThrottle() *throttle { return &throttle{limit: leastAsked} }
 
 // enter waits until so many more bytes may be asked for. Unless it fails, leave must follow.
 func (t *throttle) enter(ctx context.Context, bytes int) error {
@@ -69,6 +76,9 @@ func (t *throttle) leave(bytes int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.asked -= bytes
+	if !t.hasFallen && len(t.waiting) > 0 && t.queue() <= longestQueue {
+		t.limit = min(t.limit+float64(bytes), mostAsked)
+	}
 	t.admit()
 }
 
@@ -117,11 +127,14 @@ func (t *throttle) adjust() {
 	queue := t.queue()
 	isOfRepairsMaking := t.asked > leastAsked
 	switch {
-	case queue <= longestQueue/2: // pings tell of a queue late, so growth ends early
+	case t.asked == 0:
+		t.hasFallen = false
+	case queue <= longestQueue/2 && len(t.waiting) > 0: // pings tell of a queue late, so growth ends early
 		t.limit = min(t.limit*throttleGrowth, mostAsked)
 	case queue > longestQueue && isOfRepairsMaking:
 		inProportion := float64(t.asked) * longestQueue.Seconds() / queue.Seconds()
 		t.limit = max(min(t.limit, inProportion), leastAsked)
+		t.hasFallen = true
 	}
 	t.admit()
 }

@@ -32,7 +32,12 @@ func (l *link) queue(bytes int) time.Duration {
 // peers take the given time over each ping, whatever the link does. It returns the longest queue
 // on the link, and the part of it that was used, both in the last two minutes.
 func repairOver(l *link, liarsTake time.Duration) (longest time.Duration, used float64) {
-	const room, roundTrip = 512 << 10, 30 * time.Millisecond
+	return repairAtADistance(l, 30*time.Millisecond, liarsTake, time.Minute)
+}
+
+// repairAtADistance is repairOver for any round trip, and looks at the two minutes after some time.
+func repairAtADistance(l *link, roundTrip, liarsTake, after time.Duration) (longest time.Duration, used float64) {
+	const room = 512 << 10
 	const answers = disperse.Needed * room / 2
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -65,7 +70,7 @@ func repairOver(l *link, liarsTake time.Duration) (longest time.Duration, used f
 		})
 	}
 
-	time.Sleep(time.Minute)
+	time.Sleep(after)
 	arrived.Store(0)
 	const seconds = 120
 	for range seconds {
@@ -87,4 +92,25 @@ func TestRepairUsesALinkWithoutQueueingPingsOutOfTime(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Live writes that queue behind a first flood are late, and are then repaired at four times the cost.
+func TestRepairDoesNotBeginWithAFlood(t *testing.T) {
+	for _, bytesPerSecond := range []float64{1.3e6, 6.5e6} {
+		synctest.Test(t, func(t *testing.T) {
+			longest, _ := repairAtADistance(&link{bytesPerSecond: bytesPerSecond}, 30*time.Millisecond, time.Millisecond, 0)
+			if longest >= silentAfter {
+				t.Errorf("at %g bytes a second, the queue reached %v", bytesPerSecond, longest)
+			}
+		})
+	}
+}
+
+// A ping to the other side of the world is slow without any queue.
+func TestRepairSoonUsesAWideLinkThatIsLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, used := repairAtADistance(&link{bytesPerSecond: 200e6}, 300*time.Millisecond, time.Millisecond, 0); used < 0.9 {
+			t.Errorf("%.2f of the link was used", used)
+		}
+	})
 }
