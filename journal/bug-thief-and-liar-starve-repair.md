@@ -9,7 +9,9 @@ at too great a length. On an empty disk, an honest host's 640 epochs were back a
 And the stream counted as tried only after three tries at the whole page.
 
 **Fix.** The fetches of one visit share a window of half the memory, and only the oldest may go beyond it. Once one has failed, the later ones that would have to wait are put off to the next page.
-So the three tries are at the first bad epoch and a few more. The honest host is now back after 2.7 s, as without the liar, and the server is ready after 33 s.
+So the three tries are at the first bad epoch and a few more. The honest host is now back after 5 s, and the server is ready after 34 s.
+
+The first version ended pages of small epochs early too, and went on with fetches beyond a page's end. A thief's 400 small epochs then took over three times as long. A page of those now always fits.
 
 **Cost.** One loud host alone is refilled with four of the largest epochs in flight and not eight, and with one after a failure. That was not measured on a long link.
 Liars who end each slice late can still make the three tries take many minutes, but no longer 64 times that. Several thieves each take their turn at the memory.

@@ -19,7 +19,8 @@ type memory struct {
 	epochs *semaphore.Weighted // that are being fetched
 	bytes  *semaphore.Weighted // of shares, from each peer
 
-	// window is the limit of each visit's window. With the oldest fetch beyond it, that is half of bytes.
+	// window is the limit of each visit's window. With the oldest fetch beyond it, that is half of bytes,
+	// unless that is less than leastWindow.
 	window int
 }
 

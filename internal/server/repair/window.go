@@ -30,6 +30,7 @@ type place struct {
 	window         *window
 	room           int
 	followsFailure bool
+	isPutOff       bool
 }
 
 // errPutOff ends a fetch that is left to a later page.
@@ -67,6 +68,12 @@ func (p *place) tryToWiden(room int) (<-chan struct{}, error) {
 	more := max(0, room-p.room)
 	fits := more == 0 || w.taken+more <= w.limit
 	if !fits && p.followsFailure {
+		// The page ends here, so the later ones would only do what the next page does again.
+		for _, later := range w.running[slices.Index(w.running, p):] {
+			later.isPutOff = true
+		}
+	}
+	if p.isPutOff {
 		return nil, errPutOff
 	}
 	if !fits && p != w.running[0] {

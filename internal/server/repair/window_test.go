@@ -3,6 +3,9 @@ package repair
 import (
 	"errors"
 	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 func mustWait(t *testing.T, p *place, room int) <-chan struct{} {
@@ -45,5 +48,22 @@ func TestOnlyFetchesThatWouldWaitBehindAFailureArePutOff(t *testing.T) {
 	mustWait(t, places[1], 1)
 	if _, err := places[4].tryToWiden(1); !errors.Is(err, errPutOff) {
 		t.Fatal("a fetch after the failed one gives", err)
+	}
+}
+
+func TestNoFetchGoesOnBehindOneThatIsPutOff(t *testing.T) {
+	places := newWindow(10, 3)
+	places[0].leave(true)
+	places[1].tryToWiden(11)
+	if _, err := places[2].tryToWiden(1); !errors.Is(err, errPutOff) {
+		t.Fatal("a fetch beyond the end of the page gives", err)
+	}
+}
+
+// A thief's hundreds of small epochs would otherwise take several times as many pages.
+func TestAPageOfSmallEpochsFitsIntoEveryWindow(t *testing.T) {
+	places := newWindow(newMemory(Config{Scale: 0.01}, retriesShare).window, catchup.PageEpochs)
+	for _, p := range places {
+		mustGet(t, p, roomFor(chain.MaxCandidates*usualCheckpointSize))
 	}
 }
