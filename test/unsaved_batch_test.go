@@ -57,13 +57,11 @@ func TestSlowLiarsCannotHoldUpAListOrAnAuditOverAnUnsavedBatch(t *testing.T) {
 	}
 	running.Wait()
 
-	knownbug.Expect(t, "slow liars hold up 'hosts' and 'audit' over one unsaved batch", func(t testing.TB) {
-		for i, command := range commands {
-			if wasKilled[i] {
-				t.Errorf("%s is still at work on twenty entries after %v", command, patience)
-			}
+	for i, command := range commands {
+		if wasKilled[i] {
+			t.Errorf("%s is still at work on twenty entries after %v", command, patience)
 		}
-	})
+	}
 }
 
 // Promise 42. The batch is on three liars and one honest server, so four peers claim it, and nobody can fetch it.

@@ -206,7 +206,7 @@ func (c *chunk) ask(ctx context.Context, server int, epochs []*pendingEpoch) {
 		account:  l.account,
 		limit:    c.limit,
 	}
-	if l.health.isHurried(server) {
+	if l.isHurried(server) {
 		f.timeAllowed = 2*c.othersTook + l.gatherer.grace()
 	}
 	c.asked = append(c.asked, f)
@@ -315,6 +315,8 @@ func (c *chunk) review(ctx context.Context) (done bool) {
 	v := c.reader.statements.view(0)
 	down := disperse.Everyone &^ v.spoke &^ v.pending
 	doubted := c.reader.health.doubted() | down
+	// To wait for the listing of one that is out of time, and only then for its share, would be to wait twice.
+	pending &^= c.reader.statements.outOfTime()
 	var asks [disperse.Servers][]*pendingEpoch
 	done = true
 	for _, e := range c.epochs {

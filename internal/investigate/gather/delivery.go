@@ -73,12 +73,12 @@ func (f *delivery) run(ctx context.Context, l *lifeReader, p *page, hedge *fetch
 
 		// A server that gave no listing is probably down, and not worth a second try.
 		// Nor is one that is hurried by now.
-		isUp := p.listings[f.server].Load().covers(p.epochs.First)
-		if !isUp {
+		listed := p.listings[f.server].Load()
+		if listed != nil && !listed.covers(p.epochs.First) {
 			return false
 		}
 		failureMayPass := fetch.MayPass(f.err) && !f.stoppedShort()
-		return failureMayPass && !l.health.isHurried(f.server)
+		return failureMayPass && !l.isHurried(f.server)
 	})
 }
 

@@ -22,6 +22,7 @@ type Gatherer struct {
 	entrance *entrance
 
 	endsStanding *standing // has only the waits for signed ends
+	heardOut     heardOutServers
 
 	learning [disperse.Servers]chan struct{} // each holds a token while its server is asked for its cluster file
 
@@ -62,10 +63,12 @@ func (g *Gatherer) Close() { g.fetcher.Close() }
 // Checker returns what remembers the signatures of the statements that were gathered.
 func (g *Gatherer) Checker() *chain.StatementChecker { return g.fetcher.Checker() }
 
-// Forgive has every server waited for again, however much time it has wasted so far.
+// Forgive has every server waited for again, however much time it has wasted so far. The one exception
+// is the next gathering of a host for which seven servers have spoken and this one was heard out in vain.
 func (g *Gatherer) Forgive() {
 	g.standing.forgive()
 	g.endsStanding.forgive()
+	g.heardOut.beginSecondTry()
 }
 
 // GivenUpOn returns the servers that have cost the run so much time that it no longer waits for them.

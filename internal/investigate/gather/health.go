@@ -16,12 +16,14 @@ type serverHealth struct {
 	allowance time.Duration // of wasted time, for each server; one answer that runs out of time uses it up
 	standing  *standing
 	charge    hostsCharge
+	heardOut  disperse.Set // were out of time in an earlier try
 
 	mu       sync.Mutex
 	suspects disperse.Set // offered something wrong, or did not show what they claimed
 	laggards disperse.Set // were not needed for the last page
 	caught   disperse.Set // have failed a challenge
 	stalled  disperse.Set // have run out of time with shares
+	timedOut disperse.Set // have run out of time with any question about epochs
 
 	tally       tally
 	queuedUntil time.Time // the job stood in line for memory until then, which is no server's fault
@@ -71,6 +73,18 @@ func (h *serverHealth) noteStall(server int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.stalled = h.stalled.With(server)
+}
+
+func (h *serverHealth) noteTimeout(server int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.timedOut = h.timedOut.With(server)
+}
+
+func (h *serverHealth) timedOutServers() disperse.Set {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.timedOut | h.heardOut
 }
 
 func (h *serverHealth) hasStalled(server int) bool {

@@ -148,6 +148,11 @@ func (l *lifeReader) makePage(ctx context.Context, epochs chain.Range, width int
 // noteTimeout charges a try that ran out of time, without waiting for the next tries. The
 // server may be doubted now, and then nobody need wait for those unless shares are missing.
 func (l *lifeReader) noteTimeout(p *page, server int, began time.Time, err error) {
+	// To hang up just before each try ends is no better than to run out of time.
+	isOurDoing := errors.Is(err, context.Canceled) || errors.Is(err, errNoRoom) || errors.Is(err, errTooMuch)
+	if errors.Is(err, fetch.ErrSlow) || err != nil && !isOurDoing && time.Since(began) >= l.gatherer.patience {
+		l.health.noteTimeout(server)
+	}
 	if errors.Is(err, fetch.ErrSlow) {
 		l.challenger.waste(only(server), began)
 		p.changed.fire()

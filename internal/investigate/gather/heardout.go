@@ -1,0 +1,79 @@
+package gather
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/shardwitness/shardwitness/internal/fetch"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+)
+
+// This file bounds the wait for a fourth share once seven servers have spoken.
+//
+// What a dead host never saved may stay on three servers for ever, and each of three liars could be
+// the fourth holder. So could an honest server that is slow, which is why a rebuild hears them out.
+// But it does not do so again for a second reading of an epoch, or for a round's second try at a host.
+// And an audit, which returns no entries, waits only until they have run out of time once.
+//
+// They are still asked after that, and get about as long as the others took. What they do not supply is
+// awaited, and never absent, so this can make a verdict incomplete and no other.
+
+// outOfTime returns the servers that have used up their time for a question about this host. If more
+// than three have, the link or a thief is to blame, and it returns none.
+func (w *statementWatcher) outOfTime() disperse.Set {
+	v := w.view(0)
+	if !v.isEnough() {
+		return 0
+	}
+	servers := w.health.timedOutServers()
+	for server, err := range w.failures() {
+		if errors.Is(err, fetch.ErrSlow) || errors.Is(err, fetch.ErrSilent) {
+			servers = servers.With(server)
+		}
+	}
+	if !quorum.MayDoWithout(servers) {
+		return 0
+	}
+	return servers
+}
+
+// isHurried reports whether a server gets only about as long as the others, even for a share that is missing.
+func (l *lifeReader) isHurried(server int) bool {
+	hearsOut := !l.job.HeadersOnly && !l.readsAgain && !l.health.heardOut.Has(server)
+	return l.health.isHurried(server) || !hearsOut && l.statements.outOfTime().Has(server)
+}
+
+// heardOutServers has, by host, the servers that were out of time when its last gathering ended.
+// They count for the first gathering of that host after the next forgiving, which is a round's second try.
+type heardOutServers struct {
+	mu       sync.Mutex
+	thisTry  map[string]disperse.Set
+	firstTry map[string]disperse.Set
+}
+
+func (h *heardOutServers) note(host string, servers disperse.Set) {
+	if servers == 0 {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.thisTry == nil {
+		h.thisTry = map[string]disperse.Set{}
+	}
+	h.thisTry[host] = servers
+}
+
+func (h *heardOutServers) beginSecondTry() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.firstTry, h.thisTry = h.thisTry, nil
+}
+
+func (h *heardOutServers) take(host string) disperse.Set {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	servers := h.firstTry[host]
+	delete(h.firstTry, host)
+	return servers
+}

@@ -1,0 +1,87 @@
+package gather
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// holdsOnly is an honest server that has the first so many epochs.
+func holdsOnly(epochs int) conduct {
+	return func(c *call) error {
+		c.stream = &stream{Host: c.Host, epochs: c.epochs[:epochs]}
+		return honest(c)
+	}
+}
+
+// tryTwice gathers the host as a round does when it is left unfinished, and returns how long each try took.
+func (r *trial) tryTwice(t *testing.T, isAudit bool, between func()) (took [2]time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(r, patience)
+		defer g.Close()
+		for try := range took {
+			began := time.Now()
+			r.entries = 0
+			job := Job{Host: "web-1", Window: chain.Whole, HeadersOnly: isAudit, Among: 1, Expect: func(uint64) {}}
+			if _, err := g.Run(t.Context(), job, r); err != nil {
+				t.Error(err)
+			}
+			took[try] = time.Since(began)
+			between()
+			g.Forgive()
+		}
+	})
+	return took
+}
+
+// A dead host's last epochs are on three honest servers, and three others could each be the fourth holder.
+func TestLiarsAreHeardOutOnlyOnceOverWhatWasNeverSaved(t *testing.T) {
+	t.Parallel()
+	stalls := after(time.Hour, honest)
+	for name, liar := range map[string]conduct{
+		"silent":                   stalls,
+		"silent, except to probes": exceptProbes(stalls),
+		"only a statement":         on(wire.KindAskStatement, honest, exceptProbes(stalls)),
+		"all but shares":           stallsOnFetches,
+		"hangs up just in time":    on(wire.KindAskStatement, honest, exceptProbes(after(justInTime, down))),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, unsaved := range []int{1, 5} {
+				s := newStream(1 + unsaved)
+				servers := []group{{3, after(time.Millisecond, honest)}, {4, after(time.Millisecond, holdsOnly(1))}, {3, liar}}
+				audit := s.newTrial(servers...).tryTwice(t, true, func() {})
+				if audit[0] > 2*patience+patience/2 || audit[1] > patience/2 {
+					t.Errorf("with %d unsaved epochs, the two tries of an audit took %v", unsaved, audit)
+				}
+				r := s.newTrial(servers...)
+				rebuild := r.tryTwice(t, false, func() {})
+				if rebuild[0] > 7*patience || rebuild[1] > patience/2 || r.entries != 1 {
+					t.Errorf("with %d unsaved epochs, the two tries of a rebuild took %v, for %d entries", unsaved, rebuild, r.entries)
+				}
+			}
+		})
+	}
+}
+
+// Three liars deny the stream. Its fourth honest holder hangs during the first try, and is back for the second.
+func TestAServerThatWasHeardOutInVainStillCountsInASecondTry(t *testing.T) {
+	t.Parallel()
+	s := newStream(3)
+	var isBack atomic.Bool
+	hangsAtFirst := func(c *call) error {
+		if !isBack.Load() {
+			return after(time.Hour, honest)(c)
+		}
+		return after(time.Millisecond, honest)(c)
+	}
+	r := s.newTrial(group{3, after(time.Millisecond, honest)}, group{1, on(wire.KindFetch, exceptProbes(hangsAtFirst), honest)}, group{6, empty})
+	r.tryTwice(t, false, func() { isBack.Store(true) })
+	if r.entries != len(s.epochs) {
+		t.Errorf("%d of %d entries", r.entries, len(s.epochs))
+	}
+}
