@@ -1,17 +1,17 @@
-# An honest running host is `incomplete` for one rebuild
+# An honest running host was `incomplete` for one rebuild
 
-Open. One way to it is closed.
+Fixed.
 
 **How it showed.** With seven honest servers ready, and relays that drop batches, a running host was now and then `incomplete`. The finding said that the hole had been saved, perhaps during the rebuild.
 
-**Cause.** A rebuild asks a second time for a hole. If the host fills it just after that, and the rebuild then reads a header which says so, the hole is known to be saved and is not at hand.
-Entries leave a rebuild in order, so it cannot go back later.
+**Cause.** The rebuild passed on a header that was sealed after its last question for a hole, and that header said that the hole was saved. Entries leave a rebuild in order, so it could not go back.
+Such a header came with the second reading itself, or with a later epoch. And some holes were never asked for again: the fifth of a life, and one before its first epoch.
 
-**Fix.** The second reading of a life's last epoch could itself bring such headers. It now leaves out all that is newer than the first reading.
+**Fix.** No header is passed on that calls a hole saved and is newer than the last question for that hole. Every hole that the later headers call saved is asked for again, wherever it is.
+Once a hole remains that they do not call saved, all that is newer than those headers is left out.
 
-**Cost.** What a running host wrote in that quarter of a second is left for the next rebuild.
+**Cost.** What a running host wrote after that moment is left for the next rebuild. All that was saved when the rebuild began is still in it. No rule of the verdict and no format changed.
+The newer headers are left out only if seven servers were heard about all later epochs. With fewer, the verdict is `incomplete` anyway.
 
-**What is open.** A rebuild asks again for only four holes of a life, since each costs a quarter of a second and liars can cause them while honest servers are behind. A fifth can still be `unavailable`, and so can one whose
-header comes in a later epoch that is read afterwards. The verdict is true, and the next rebuild has the entries. To call such a hole an open end would let four liars pass off a loss as one.
-
-**Tests.** `TestABatchThatIsSavedDuringTheSecondReadingLeavesAHostOpen` in `rebuild`. `TestAHostThatFillsManyHolesDuringARebuildIsOpen` is expected to fail.
+**Tests.** `TestABatchThatIsSavedDuringTheSecondReadingLeavesAHostOpen`, `TestAHostThatFillsManyHolesDuringARebuildIsOpen` and `TestAHostThatFillsItsFirstEpochDuringARebuildIsOpen`, in `rebuild`.
+In `internal/investigate/gather`, `TestAHeaderThatIsReadAfterTheSecondQuestionMakesNoGap` expected the `incomplete` of this bug, and now expects `open`. `TestManyUnsavedEpochsAreNotEachReadAgain` bounds the time.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
@@ -211,9 +210,16 @@ func TestAHostThatFillsManyHolesDuringARebuildIsOpen(t *testing.T) {
 	servers.reached[at(6, 1)] = 0
 	servers.arrivesAtFetch = map[chain.Position]disperse.Set{at(6, 1): disperse.Everyone}
 	o := servers.ask(t, chain.Whole, false)
-	knownbug.Expect(t, "a running host that fills more than four holes during a rebuild is incomplete", func(t testing.TB) {
-		if o.Verdict != Open {
-			t.Errorf("an honest host that is running is %s", o)
-		}
-	})
+	if o.Verdict != Open {
+		t.Errorf("an honest host that is running is %s", o)
+	}
+}
+
+// No server has the host's first epoch when they list it. Then the host saves all, and says so.
+func TestAHostThatFillsItsFirstEpochDuringARebuildIsOpen(t *testing.T) {
+	s := host(t).begin().ahead(0, chain.Turn).begin().ahead(1, chain.More)
+	servers := &spread{script: s, allArrivesAfter: 100 * time.Millisecond}
+	servers.reached = map[chain.Position]disperse.Set{at(1, 0): 0, at(2, 1): 0}
+	servers.arrivesAtFetch = map[chain.Position]disperse.Set{at(2, 1): disperse.Everyone}
+	servers.ask(t, chain.Whole, false).is(t, "open; valid 1-6; open-end 7").sameOffline(t, s.World.Cluster)
 }

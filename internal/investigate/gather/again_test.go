@@ -135,6 +135,7 @@ func TestABatchThatIsSavedDuringARebuildIsFound(t *testing.T) {
 
 // The batch arrives just after it has been asked for again, and the stop follows it. A slow answer
 // to the first reading then brings that stop. The host is honest, and nothing is lost.
+// The stop is newer than the second question, and so is left for the next rebuild.
 func TestAHeaderThatIsReadAfterTheSecondQuestionMakesNoGap(t *testing.T) {
 	const epochs = chunkSize/epochCost + 1 // so that the stop is not fetched together with the hole
 	var began sync.Once
@@ -159,7 +160,7 @@ func TestAHeaderThatIsReadAfterTheSecondQuestionMakesNoGap(t *testing.T) {
 		})
 		return c.send(withoutTheStop...)
 	})
-	if got != "incomplete with 64 entries; unavailable 2" {
+	if got != "open with 63 entries; open-end 2; open-end 65" {
 		t.Error(got)
 	}
 }

@@ -85,3 +85,16 @@ func TestAServerThatWasHeardOutInVainStillCountsInASecondTry(t *testing.T) {
 		t.Errorf("%d of %d entries", r.entries, len(s.epochs))
 	}
 }
+
+// Each unsaved epoch is a hole. The liars answer truly, and as slowly as they may.
+func TestManyUnsavedEpochsAreNotEachReadAgain(t *testing.T) {
+	t.Parallel()
+	took := func(epochs int) time.Duration {
+		s := newBacklog(epochs, chain.More)
+		liar := on(wire.KindAskStatement, honest, on(wire.KindFetch, exceptProbes(after(justInTime, empty)), honest))
+		return s.rebuild(t, group{3, honest}, group{4, holdsOnly(1)}, group{3, liar}).took
+	}
+	if few, many := took(10), took(60); few > time.Minute || many > time.Minute {
+		t.Errorf("10 epochs take %v, and 60 take %v", few, many)
+	}
+}
