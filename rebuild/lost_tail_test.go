@@ -130,9 +130,7 @@ func TestALiarWhoClaimsALostTailDoesNotHideItsSignedEnd(t *testing.T) {
 	if o.Verdict == Intact {
 		t.Errorf("a lost tail is %s", o)
 	}
-	knownbug.Expect(t, "a liar that claims a lost tail keeps the three servers that hold it from being asked", func(t testing.TB) {
-		o.is(t, "damaged; valid 1-6; truncated 7-18")
-	})
+	o.is(t, "damaged; valid 1-6; truncated 7-18")
 }
 
 // The host stopped cleanly and was revoked. Only then does a thief with its keys sign another epoch, which no honest server would take.
@@ -222,4 +220,28 @@ func TestAThiefOfARevokedLifeThatSavedNothingDoesNotDamageLaterWindows(t *testin
 	later := times(s.Now+100*hour, math.MaxInt64)
 	servers.ask(t, later, false).is(t, "open; valid; open-end 1").sameOffline(t, s.World.Cluster)
 	servers.ask(t, later, true).is(t, "open; valid; open-end 1")
+}
+
+// lostTailClaimedBy rebuilds a tail that seven servers have lost, and that ends in epochs which were
+// never saved. Some of the seven claim it in their statements, and deny it afterwards.
+func lostTailClaimedBy(t *testing.T, boasting disperse.Set) *outcome {
+	s := host(t).dated(chain.Stop).dated(chain.Turn).dated(chain.Turn)
+	servers := s.begin().ahead(0, chain.Turn).begin().onThreeServers(at(2, 0))
+	servers.boasting = boasting
+	servers.lastThreeTake = 50 * time.Millisecond
+	return servers.ask(t, chain.Whole, false)
+}
+
+func TestThreeLiarsWhoClaimALostTailDoNotHideItsNumbers(t *testing.T) {
+	lostTailClaimedBy(t, 0b111).is(t, "damaged; valid 1-6; truncated 7-15; open-end 16")
+}
+
+func TestFourLiarsWhoClaimALostTailDoNotHideItsNumbers(t *testing.T) {
+	o := lostTailClaimedBy(t, 0b1111)
+	if o.Verdict == Intact {
+		t.Errorf("a lost tail is %s", o)
+	}
+	knownbug.Expect(t, "four liars that claim a lost tail keep the three servers that hold it from being asked", func(t testing.TB) {
+		o.is(t, "damaged; valid 1-6; truncated 7-15; open-end 16")
+	})
 }
