@@ -40,6 +40,7 @@ const (
 	recordCut
 	recordClusterFile
 	recordSignedEnd
+	recordRemainder
 )
 
 // ErrEvidence means that evidence is not as its investigator signed it, or holds

@@ -6,7 +6,7 @@ from recording import seen_at
 from trust import Cluster, Cut, Grant, Statement, read_question, read_receipts, rising, witnessed_time
 
 MAGIC = b"shardwitness/1 evidence\n"
-BRIEF, STATEMENT, DOSSIER, BLANK, END, CUT, FURTHER_FILE, SIGNED_END = 1, 2, 3, 4, 5, 6, 7, 8
+BRIEF, STATEMENT, DOSSIER, BLANK, END, CUT, FURTHER_FILE, SIGNED_END, REMAINDER = 1, 2, 3, 4, 5, 6, 7, 8, 9
 ABSENT, DOUBTFUL, SPOILED, AWAITED, SHUT = 1, 2, 3, 4, 5
 
 
@@ -156,6 +156,10 @@ class SignedEnd(Dossier):
     """A checkpoint with some headers, which a server showed before any life was read."""
 
 
+class Remainder(Dossier):
+    """A further reading of the last epoch, for the batches of a fork that were shut. It changes no finding."""
+
+
 class Blank:
     """Epochs in which nothing signed was found."""
 
@@ -165,7 +169,7 @@ class Blank:
 
 
 class Bundle:
-    """Checks the brief at once. Iterating gives the further cluster files, statements, signed ends, dossiers and blanks,
+    """Checks the brief at once. Iterating gives the further cluster files, statements, signed ends, dossiers, remainders and blanks,
     each after its checks, and the cuts, whose signatures are checked when they are taken.
 
     `heard` is set once the last record has passed.
@@ -238,6 +242,12 @@ class Bundle:
                 require(all(br.lack for br in end.branches), "a signed end has a secret")
                 end.check(cluster, question.host)
                 yield end
+                continue
+            if kind == REMAINDER:
+                rest = whole(Remainder, body)
+                require(rest.life == life and (rest.life, rest.epoch) == last_dossier, "a remainder does not follow its epoch")
+                rest.check(cluster, question.host)
+                yield rest
                 continue
             require(kind in (DOSSIER, BLANK), f"a record of kind {kind} is out of place")
             item = whole(Dossier if kind == DOSSIER else Blank, body)

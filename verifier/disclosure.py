@@ -15,6 +15,11 @@ class Disclosures:
             if not branch.lack:
                 self.add_branch(dossier.life, branch)
 
+    def add_remainder(self, remainder):
+        readable = sum(b.count for branch in remainder.branches for b in branch.batches if b.contents)
+        if readable:
+            self.counts.setdefault(remainder.life, Counter()).update(entries=readable)
+
     def add_branch(self, life, branch):
         first = branch.checkpoint.first_seq
         end = max([first] + [b.next_seq for b in branch.batches])

@@ -12,7 +12,7 @@ import re
 import sys
 from datetime import datetime, timedelta
 
-from bundle import Bundle, Dossier, SignedEnd
+from bundle import Bundle, Dossier, Remainder, SignedEnd
 from disclosure import Disclosures
 from life import Life, settle_revoked
 from notation import QUORUM, THRESHOLD, Refused, require
@@ -105,6 +105,9 @@ class Case:
         for item in self.bundle:
             if isinstance(item, Cluster):
                 self.take_orders(item, life)
+                continue
+            if isinstance(item, Remainder):
+                self.disclosures.add_remainder(item)
                 continue
             if isinstance(item, SignedEnd):
                 self.signed_ends.setdefault(item.life, []).extend(item.branches)

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -100,9 +99,10 @@ func TestADeadHostsBatchesBesideLargeRivalsAreExportedApart(t *testing.T) {
 		t.Errorf("the rebuild gives: %v", o)
 	}
 	own := slices.DeleteFunc(slices.Clone(o.apart), func(e rebuild.Entry) bool { return string(e.Data) != f.victim.says(e.Seq) })
-	knownbug.Expect(t, "without receipts or a next checkpoint, only a part of a very large fork is exported", func(t testing.TB) {
-		if ranges(own) != "31-230" {
-			t.Errorf("of the host's 31-230, %s are exported apart", ranges(own))
-		}
-	})
+	if ranges(own) != "31-230" {
+		t.Errorf("of the host's 31-230, %s are exported apart", ranges(own))
+	}
+	if want := (40 + 3*38) * perBatch; len(o.apart) != want {
+		t.Errorf("the four chains have %d entries, and %d are exported apart", want, len(o.apart))
+	}
 }

@@ -96,6 +96,9 @@ func (v *investigator) rebuild(t *testing.T, r rebuild.Request) *outcome {
 	if again.String() != o.String() {
 		t.Errorf("the rebuild gave\n  %v\nand its evidence gives\n  %v", o, again)
 	}
+	if again.Apart != o.Apart {
+		t.Errorf("the rebuild set %d entries apart, and its evidence sets %d apart", o.Apart, again.Apart)
+	}
 	return o
 }
 

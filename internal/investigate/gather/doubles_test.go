@@ -195,6 +195,8 @@ func (*trial) ClusterFile(*trust.Cluster) error           { return nil }
 func (*trial) Begin(*trust.Cluster, chain.Question) error { return nil }
 func (*trial) Statement(*chain.Statement) error           { return nil }
 func (*trial) SignedEnd(*proof.SignedEpoch) error         { return nil }
+func (*trial) ShutRivals() map[chain.Hash]uint32          { return nil }
+func (*trial) Remainder(*proof.SignedEpoch) error         { return nil }
 func (*trial) LastSaved() []*chain.LastSaved              { return nil }
 func (*trial) Passed(uint32) bool                         { return false }
 

@@ -18,6 +18,30 @@ type Favour struct {
 	// What the first reading had borrowed for their checkpoint, if anything.
 	checkpoint chain.Hash
 	borrowed   []chain.Receipt
+
+	// RemainderFrom, unless it is zero, is the lowest index among the batches, and nothing else is wanted of the epoch.
+	RemainderFrom uint32
+}
+
+// FavourRemainder returns the favour for some batches that were left shut, given with their indexes.
+func FavourRemainder(epoch uint32, shut map[chain.Hash]uint32) *Favour {
+	f := &Favour{Epoch: epoch, batches: map[chain.Hash]bool{}, RemainderFrom: chain.MaxEpochBatches}
+	for fingerprint, index := range shut {
+		f.batches[fingerprint] = true
+		f.RemainderFrom = min(f.RemainderFrom, index)
+	}
+	return f
+}
+
+// KeepOnly leaves no batch of e open or shut but the favoured ones.
+func (f *Favour) KeepOnly(e *SignedEpoch) {
+	for _, br := range e.Branches {
+		for i, b := range br.Batches {
+			if !f.batches[b.Fingerprint] && (b.Lack == None || b.Shut) {
+				br.Batches[i] = &Batch{SignedHeader: b.SignedHeader, Lack: Spoiled}
+			}
+		}
+	}
 }
 
 // HasShut reports whether a batch of e was left shut for want of room.

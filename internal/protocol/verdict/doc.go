@@ -7,6 +7,7 @@
 // checkpoint or batch that it accepted, and the hole after that place. lifeFold.take, in
 // life.go, is the one step that everything else hangs from:
 //
+//	remainder.go          R21        the rest of a very large fork
 //	branches.go           R34        which cluster files count
 //	cut.go, purge.go      R33, R27   epochs that were rightly deleted
 //	rivals.go             R21        who holds a position that is claimed twice

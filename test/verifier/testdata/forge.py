@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-from bundle import BLANK, BRIEF, CUT, DOSSIER, END, FURTHER_FILE, MAGIC, SIGNED_END, STATEMENT
+from bundle import BLANK, BRIEF, CUT, DOSSIER, END, FURTHER_FILE, MAGIC, REMAINDER, SIGNED_END, STATEMENT
 from chain import Checkpoint, Header, Ratchets
 from notation import H, L, MAC, ZEROS, listed, node, share_root, sized, u8, u16, u32, u64, uvar, whole
 from trust import Cluster, Cut, spell
@@ -99,6 +99,7 @@ class Forger:
         self.branches = random.Random(f"branches {seed}")  # for further cluster files
         self.saves = random.Random(f"saves {seed}")  # for what headers say was saved, and how far servers had got
         self.ender = random.Random(f"ends {seed}")  # for the signed ends, and the epochs that only they show
+        self.rereader = random.Random(f"remainders {seed}")
         self.unopened, self.signed_ends = {}, []  # each branch as a signed end has it, by hash; and the records
         self.retired = False  # the open epoch names version 1, and a retired key signs for it
         self.malice = self.rng.choice([0.2, 0.5, 1, 1, 2]) / restraint
@@ -355,6 +356,9 @@ class Forger:
         records = [(BRIEF, brief), *records, (END, u8(self.pick(10, 0.05, 7, 6)))]
         if self.rng.random() < 0.15:
             self.mangle(records)
+        for at in reversed(range(len(records))):  # now and then an epoch comes again, in its place or not
+            if records[at][0] == DOSSIER and self.rereader.random() < 0.04:
+                records.insert(at + self.rereader.choice([0, 1, 1, 1, 1, 2]), (REMAINDER, records[at][1]))
         out, link = MAGIC, ZEROS
         for kind, body in records:
             link = H(link + u8(kind) + H(body))
