@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
@@ -238,10 +237,15 @@ func TestThreeLiarsWhoClaimALostTailDoNotHideItsNumbers(t *testing.T) {
 
 func TestFourLiarsWhoClaimALostTailDoNotHideItsNumbers(t *testing.T) {
 	o := lostTailClaimedBy(t, 0b1111)
-	if o.Verdict == Intact {
-		t.Errorf("a lost tail is %s", o)
-	}
-	knownbug.Expect(t, "four liars that claim a lost tail keep the three servers that hold it from being asked", func(t testing.TB) {
-		o.is(t, "damaged; valid 1-6; truncated 7-15; open-end 16")
-	})
+	o.is(t, "damaged; valid 1-6; truncated 7-15; open-end 16")
+}
+
+// All ten statements agree, and only the reading shows that seven servers lack the tail.
+func TestSevenLiarsWhoClaimALostTailDoNotHideItsNumbers(t *testing.T) {
+	s := host(t).dated(chain.More).batch(3, chain.More).batch(0, chain.Stop)
+	servers := s.onThreeServers(at(1, 2))
+	servers.boasting = 0b1111111
+	servers.lastThreeTake = 200 * time.Millisecond
+	servers.ask(t, chain.Whole, false).is(t, "damaged; valid 1-3; truncated 4-9").sameOffline(t, s.World.Cluster)
+	servers.ask(t, chain.Whole, true).is(t, "damaged; valid; truncated 4-9")
 }

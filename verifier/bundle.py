@@ -153,7 +153,7 @@ class Dossier:
 
 
 class SignedEnd(Dossier):
-    """A checkpoint with some headers, which a server showed before any life was read."""
+    """A checkpoint with some headers, which a server showed before any life was read, or after its own."""
 
 
 class Remainder(Dossier):
@@ -238,7 +238,7 @@ class Bundle:
                 continue
             if kind == SIGNED_END:
                 end = whole(SignedEnd, body)
-                require(not life and self.brief.asks_for(end.life), "a signed end comes too late, or was not asked for")
+                require(life in (0, end.life) and self.brief.asks_for(end.life), "a signed end comes too late, or was not asked for")
                 require(all(br.lack for br in end.branches), "a signed end has a secret")
                 end.check(cluster, question.host)
                 yield end

@@ -14,7 +14,7 @@ from datetime import datetime, timedelta
 
 from bundle import Bundle, Dossier, Remainder, SignedEnd
 from disclosure import Disclosures
-from life import Life, settle_revoked
+from life import End, Life, settle_revoked
 from notation import QUORUM, THRESHOLD, Refused, require
 from recording import nobody_recording, stops_between
 from trust import Cluster, Cut, Statement
@@ -32,7 +32,7 @@ class Case:
         self.orders, self.order_versions = [], {}  # the purges, and by enrollment the version of the file that each is from
         self.statements = {}  # by server
         self.cuts = {}  # the highest of each life
-        self.signed_ends = {}  # their branches, by life
+        self.signed_ends = {}  # what those that came before all lives show, by life
         self.disclosures = Disclosures()
         self.latest = 0  # the life of the last dossier
         self.lives, self.findings, self.entries = {}, [], 0
@@ -110,7 +110,10 @@ class Case:
                 self.disclosures.add_remainder(item)
                 continue
             if isinstance(item, SignedEnd):
-                self.signed_ends.setdefault(item.life, []).extend(item.branches)
+                if life:
+                    life.signed_ends = life.signed_ends + [End(br, life.horizon) for br in item.branches]
+                else:
+                    self.signed_ends.setdefault(item.life, []).extend(End(br, (item.epoch + 1, 0)) for br in item.branches)
                 continue
             if isinstance(item, Statement):
                 self.take_statement(item)

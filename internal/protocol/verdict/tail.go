@@ -13,7 +13,7 @@ import (
 // proves a loss only if it was sealed before the servers were asked. That is known of the
 // headers up to the horizon, and of those that came before anything was read.
 
-// A signedEnd is a checkpoint with some headers, which a server showed before its life was read.
+// A signedEnd is a checkpoint with some headers, which a server showed before its life was read, or when the reading had ended below the horizon.
 type signedEnd struct {
 	checkpoint *chain.Checkpoint
 	hash       chain.Hash     // of that
@@ -23,24 +23,31 @@ type signedEnd struct {
 	latest     int64          // of the times that it claims
 }
 
-// SignedEnd takes what a server has shown of the end of a life. It comes before all lives.
+// SignedEnd takes what a server has shown of the end of a life. It comes before all lives, or
+// else it is of the current one, and then shows what was saved only up to the horizon.
 func (f *Fold) SignedEnd(e *proof.SignedEpoch) error {
-	if f.current != nil || !f.params.asksFor(e.Life) {
+	l := f.current
+	if l != nil && l.number != e.Life || !f.params.asksFor(e.Life) {
 		return ErrOrder
 	}
 	for _, br := range e.Branches {
 		if br.Lack == proof.None {
 			return ErrOrder // a secret here would be left out of what the evidence is said to disclose
 		}
-		f.signedEnds[e.Life] = append(f.signedEnds[e.Life], signedEndOf(br))
+		if l != nil {
+			l.signedEnds = append(l.signedEnds, signedEndOf(br, l.horizon))
+		} else {
+			everything := chain.Position{Epoch: e.Epoch, Index: chain.MaxEpochBatches}
+			f.signedEnds[e.Life] = append(f.signedEnds[e.Life], signedEndOf(br, everything))
+		}
 	}
 	return nil
 }
 
-func signedEndOf(br *proof.Branch) signedEnd {
+func signedEndOf(br *proof.Branch, horizon chain.Position) signedEnd {
 	c := br.Checkpoint
 	alone := proof.SignedEpoch{Epoch: c.Epoch, Branches: []*proof.Branch{br}}
-	end := signedEnd{checkpoint: c, hash: br.Hash, saved: alone.SavedByNow(), latest: c.Time}
+	end := signedEnd{checkpoint: c, hash: br.Hash, saved: alone.SavedThrough(horizon), latest: c.Time}
 	start := chain.Position{Epoch: c.Epoch}
 	end.last.add(start, chain.More)
 	if start.Compare(end.saved) <= 0 {

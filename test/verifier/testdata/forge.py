@@ -356,6 +356,11 @@ class Forger:
         records = [(BRIEF, brief), *records, (END, u8(self.pick(10, 0.05, 7, 6)))]
         if self.rng.random() < 0.15:
             self.mangle(records)
+        for end in [record for record in records if record[0] == SIGNED_END and self.rereader.random() < 0.4]:
+            own = [at for at, (kind, body) in enumerate(records) if kind in (DOSSIER, BLANK) and body[:4] == end[1][:4]]
+            if own:  # it comes after the reading of its life instead, or within it
+                records.insert(self.rereader.choice([own[-1]] * 3 + own) + 1, end)
+                records.remove(end)
         for at in reversed(range(len(records))):  # now and then an epoch comes again, in its place or not
             if records[at][0] == DOSSIER and self.rereader.random() < 0.04:
                 records.insert(at + self.rereader.choice([0, 1, 1, 1, 1, 2]), (REMAINDER, records[at][1]))
