@@ -8,7 +8,7 @@ Fixed.
 
 **Fix.** Every answer that reads indexes or records takes a place: fetches, outlines, statements, heads, sizes of epochs, and a question of many parts as a whole.
 A peer or a grant has four places of each of three kinds, so that a quick read never waits for a slow one. All grants together share one more place
-for each 32 MiB of the server's memory.
+for each 32 MiB of the server's memory. A chapter's pieces are allocated at once, since on a starved machine the garbage of growing that list took a server just past its limit.
 
 **Cost.** A rebuild has at most 28 reads under way on a server with the least memory, and 12 while another grant has all the spare places. Its other questions wait.
 A peer has at most four questions for outlines under way, and four of many parts.
