@@ -75,5 +75,8 @@ func emitterReady(e *emitter.Emitter) error {
 	return nil
 }
 
-// hasAWayToSave reports whether an emitter is connected to a relay, or to enough servers.
-func hasAWayToSave(s emitter.Stats) bool { return s.Relays > 0 || s.Connected >= disperse.Quorum }
+// hasAWayToSave reports whether an emitter is connected to enough servers, or to relays that have
+// not failed it. A relay welcomes a host even while it reaches no server.
+func hasAWayToSave(s emitter.Stats) bool {
+	return s.Connected >= disperse.Quorum || s.Relays > 0 && !s.RelaysFail
+}

@@ -168,6 +168,9 @@ type standby struct {
 	relaysHaveCome bool   // since it was opened, a relay has brought receipts for the oldest item
 }
 
+// IsTryingServers reports whether the direct route is a standby.
+func (o *Outbox) IsTryingServers() bool { return o.standby.route != nil }
+
 // FallBack opens the direct route as a standby, unless it is in use, or nothing is waiting. It
 // is an event for a host that is about to give up, and so cannot wait for its turn.
 func (o *Outbox) FallBack(now time.Time) {
