@@ -28,3 +28,30 @@ The first row is a contagion. A host that has gone direct takes more than its sh
 They are now swapped only if the spare has saved within a second.
 
 A short bound on every host's wait for the direct route was not built. With it, each outage of the servers that is longer than the bound ends with the whole fleet calling them.
+
+## With real processes
+
+    swlab run workloads/recover-slow-seventh.json --hosts-dir /dev/shm
+    swlab run workloads/recover-servers-restart.json --hosts-dir /dev/shm
+    swlab run workloads/recover-relays-restart.json --hosts-dir /dev/shm
+
+Each has 1,000 whole emitters, four relays and 3,000 entries a second. Everything ran on eight cores of a busy machine, which that load fills to two thirds, with the spools in memory.
+In the first, three servers are out throughout. The link of a fourth carries 1.3 times what it needs, and for 10 s only 0.2 times. In the others, all servers or all relays are killed, and start again after 15 s.
+
+These are three runs of each, at fd20fb4 less some unrelated commits. Times are from the end of the fault, and the limit is 60 s. **Nothing was refused, and no run had a violation.**
+
+| | The backlog was gone after, s | All hosts were on their relays after, s | The most that were off them |
+|---|---|---|---|
+| A slow seventh server | 13.7, 14.3, 14.7 | 17.2, 15.2, 15.7 | 30, 17, 40 |
+| All servers restart | 20.8, 16.8, 14.2 | 25.6, 20.4, 17.8 | 820, 709, 790 |
+| All relays restart | 7.0, 0.9, 1.0 | 12.4, 8.7, 6.5 | 1,000 each time |
+
+With four relays, every host's turn to call the servers comes within 12 s, which is why so many did in an outage of 15. None of this has been run with 40,000 hosts, or with 50 entries a second for each.
+
+The slow seventh server found two faults in the first version of the rules, which the smaller tests had passed. A quiet host's checkpoint and handshake cost the link as much as 20 s of its entries.
+
+| | The backlog was gone after | All were on their relays after | The most that were off them |
+|---|---|---|---|
+| At first | 56 s | over 70 s | 1,000 |
+| A host that goes direct no longer tries one late relay after another | 23 s, 32 s | 50 s, 56 s | 1,000 |
+| And a relay's late save puts the stall off | as above | as above | 17 to 40 |
