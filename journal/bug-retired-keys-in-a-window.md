@@ -22,5 +22,8 @@ Instead the epoch that names the version is kept. A re-keying has its date in th
 So a thief who names an old version keeps the life from being cut any further, until it is revoked and cut whole. The same holds for an honest host that wrote its last epochs between a `rekey` and its `publish`.
 For other hosts a cut that falls into that time is put off until the next asking. If the authority's clock was ahead, the rule begins late by as much.
 
-**Tests.** `TestRetiredKeysCountForNothingInAWindow` in `test/attack`. `TestAWindowTakesItsVersionFromItsFirstEpoch`, `TestRetiredKeysCannotDateALifeWithoutAnHonestEpoch` and
-`TestRetiredKeysCannotDateALifeThatIsCutAtItsLastHonestEpoch` in `rebuild`. `TestALifeWaitsForTheVersionThatItNeeds` and `TestNoCutTakesTheLastEpochThatNamesARekeying` in `internal/server`.
+**A cut at a checkpoint that does not open** still lost the version. A thief names the re-keying in a checkpoint whose key shares do not fit together, which no server can see, and the servers consent to a cut there.
+A rebuild took its version only from checkpoints that it accepts, so a later window was `intact` with forged dates. The checkpoint of a cut now raises the version whether it opens or not, in both verifiers. That costs nothing.
+
+**Tests.** `TestRetiredKeysCountForNothingInAWindow` in `test/attack`. `TestAWindowTakesItsVersionFromItsFirstEpoch`, `TestRetiredKeysCannotDateALifeWithoutAnHonestEpoch`,
+`TestRetiredKeysCannotDateALifeThatIsCutAtItsLastHonestEpoch` and `TestRetiredKeysCannotDateALifeThatIsCutAtACheckpointWhichDoesNotOpen` in `rebuild`. `TestALifeWaitsForTheVersionThatItNeeds` and `TestNoCutTakesTheLastEpochThatNamesARekeying` in `internal/server`.

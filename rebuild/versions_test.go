@@ -7,6 +7,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -136,6 +137,36 @@ func TestRetiredKeysCannotDateALifeThatIsCutAtItsLastHonestEpoch(t *testing.T) {
 	for _, e := range cut.run(t, chain.Whole, nil).is(t, "intact; valid 7-18; expired 1-6").valid {
 		if isHonest := e.Seq <= 12; e.Witnessed.IsZero() == isHonest {
 			t.Errorf("entry %d has the witnessed time %v", e.Seq, e.Witnessed)
+		}
+	}
+}
+
+// Servers consent to a cut at any checkpoint that names the re-keying. The thief has signed one whose
+// key shares do not fit together, which no server can see. The honest epochs have then all expired.
+func TestRetiredKeysCannotDateALifeThatIsCutAtACheckpointWhichDoesNotOpen(t *testing.T) {
+	t.Parallel()
+	retired := fixture.New()
+	running := rekeyed(t, retired)
+	thief := newScript(running, "web-1").dated(chain.Turn)
+	rival := thief.thief()
+	thief.begin()
+	for i := range thief.epochs[1].keyShares {
+		thief.epochs[1].keyShares[i][0]++
+	}
+	thief.World, rival.World = retired, retired
+	thief.dated(chain.Turn).dated(chain.Stop)
+	thief.World = running
+
+	// One liar shows another checkpoint of that epoch, which names the old version.
+	shownByOne := rival.begin().epochs[1]
+	shownByOne.lacking = disperse.Everyone &^ oneServer
+	thief.epochs = append(thief.epochs, shownByOne)
+
+	cut := thief.showing(thief.cutAt(2), oneServer).without(at(1, 0))
+	for _, window := range []chain.Window{chain.Whole, numbers(14, 15)} {
+		o := cut.run(t, window, nil)
+		if len(o.valid) == 0 || !o.valid[0].Witnessed.IsZero() {
+			t.Errorf("the thief's entries are missing, or pass as witnessed: %v", o)
 		}
 	}
 }
