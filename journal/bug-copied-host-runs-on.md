@@ -17,5 +17,6 @@ No rule of repair can fix it with bounded room: [eleven histories look alike](..
 - A server could drop a rival that seven servers deny, to make room. That would pass the test below, in which no peer has the rivals. A thief whose liars serve them is not hindered by it at all.
 
 What is left is unbounded room, with readers that page through a position, or an agreement among the servers that a rival will never be saved.
+The eleven histories also differ once [servers keep the seven receipts of what was saved](bug-stale-receipt-overrules.md#what-is-left-to-try). So this is no proof that the bug cannot be fixed.
 
 **Test.** `TestAServerWithNoPlaceForASavedRecordStaysUnsettled`, marked as expected to fail.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 )
@@ -299,4 +300,50 @@ func TestAThiefsReceiptsFileDoesNotHelpARivalOfThePast(t *testing.T) {
 	thief.epochs = thief.epochs[1:]
 	o := s.with(thief).serve(t, w.Cluster, listeners).outcome(t, Request{Receipts: file}, nil)
 	o.is(t, "damaged; valid 1-12; inserted 7-12; gap 13; 6 apart")
+}
+
+// A host saves 7 to 9 after its memory was copied, and dies. The thief's rival is on four servers, of which one is honest.
+// No server compares a batch with the one before it, so all seven receipts for his next batch are true (R9).
+func besideAThiefsSavedBatch(t *testing.T) (s, thief *script) {
+	s = host(t).dated(chain.More)
+	thief = s.thief().batch(3, chain.More).batch(3, chain.More)
+	return s.batch(3, chain.More), thief
+}
+
+// The investigator has joined a copy of the host's receipts file to the one that the thief has left on its disk.
+func TestAThiefsReceiptsDoNotOverrideTheHostsInAJoinedFile(t *testing.T) {
+	s, thief := besideAThiefsSavedBatch(t)
+	both := s.with(thief)
+	for _, file := range [][]*chain.LastSaved{
+		slices.Concat(s.lastSaved(), thief.lastSaved()),
+		slices.Concat(thief.lastSaved(), s.lastSaved()),
+	} {
+		both.run(t, numbers(1, 9), file).is(t, "damaged; valid 1-9; inserted 7-9; 3 apart")
+	}
+}
+
+// As above, but the host has closed the epoch, and its file is of the next. Neither file names a rival, so it is a fork.
+func TestJoinedFilesThatDescendFromTwoRivalsLeaveAFork(t *testing.T) {
+	w, listeners := listen(t)
+	s := newScript(w, "web-1")
+	s.Now = time.Now().Add(-time.Minute).UnixMicro()
+	thief := s.dated(chain.More).thief().batch(2, chain.More).batch(1, chain.More)
+	hosts := s.batch(3, chain.Turn).dated(chain.Stop).lastSaved()[0].PEM()
+	thiefs := thief.lastSaved()[0].PEM()
+	s.epochs[0].batches = append(s.epochs[0].batches, thief.epochs[0].batches...)
+	v := s.serve(t, w.Cluster, listeners)
+	for _, file := range [][]byte{slices.Concat(hosts, thiefs), slices.Concat(thiefs, hosts)} {
+		v.outcome(t, Request{Receipts: file}, nil).is(t, "damaged; valid 1-6 10-15; fork 7-9; 6 apart")
+	}
+}
+
+func TestAThiefsReceiptsFileDoesNotMakeHisRivalValid(t *testing.T) {
+	s, thief := besideAThiefsSavedBatch(t)
+	s.with(thief).run(t, numbers(7, 9), nil).is(t, "damaged; valid; fork 7-9; open-end 13; 6 apart")
+	o := s.with(thief).run(t, numbers(7, 9), thief.lastSaved())
+	knownbug.Expect(t, "a thief's receipts file makes valid his rival of what the host saved after the theft", func(t testing.TB) {
+		if slices.ContainsFunc(o.valid, isThiefs) {
+			t.Errorf("the host has saved 7 to 9, and the thief's entries are valid there: %v", o)
+		}
+	})
 }
