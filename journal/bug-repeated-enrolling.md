@@ -8,7 +8,7 @@ Repeating `enroll` took away an earlier `--until`. And if the emitter's unit was
 **Cause.** `keygen` refused a folder that had keys. `enroll` took all requests or none, and the register kept no end. systemd hands a folder to the unit's user only once.
 
 **Fix.** For the same role and name, `keygen` prints the stored request again. `enroll` names each request that it cannot read or refuses, signs for the others, and exits with 3. Where two new requests
-claim one name or one key it refuses both, since the thief's may be the first. The register keeps each life's end. Run as root, `keygen` and `install` give a host's identity to the owner of the folder above it.
+claim one name or one key it refuses both, since the thief's may be the first. The register keeps each life's end. Run as root, `keygen` and `install` [write a host's identity as its owner](bug-root-follows-an-emitters-links.md).
 
 **Cost.** `enroll` has a new exit code. An end can be moved as far as one likes, but not taken away.
 

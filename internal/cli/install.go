@@ -39,13 +39,8 @@ standard input), check it against the cluster file, and store it.`,
 			if _, err := credentialsOf(c, id); err != nil {
 				return err
 			}
-			if err := id.Install(file); err != nil {
+			if err := asOwnerOf(dir, func() error { return id.Install(file) }); err != nil {
 				return err
-			}
-			if id.Role == identity.Host {
-				if err := handToOwner(dir); err != nil {
-					return err
-				}
 			}
 			say(cmd, "Installed the credential of %s %s.", id.Role, id.Name)
 			return nil

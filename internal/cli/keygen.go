@@ -47,16 +47,17 @@ same request again. For new keys, use an empty folder.`,
 				return usageError("--rekey is for servers: any other %s makes new keys in a new folder", role)
 			case again:
 				request, err = addServerKeys(dir, name)
+			case role == identity.Host:
+				yieldEmptyFolder(dir)
+				err = asOwnerOf(dir, func() (err error) {
+					request, err = makeKeysOnce(cmd, dir, role, name)
+					return err
+				})
 			default:
 				request, err = makeKeysOnce(cmd, dir, role, name)
 			}
 			if err != nil {
 				return err
-			}
-			if role == identity.Host {
-				if err := handToOwner(dir); err != nil {
-					return err
-				}
 			}
 			if role == identity.Authority || role == identity.Server {
 				say(cmd, "Back up %s now: it cannot be made again.", filepath.Join(dir, identity.KeysFile))

@@ -6,48 +6,81 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"syscall"
 
-	"github.com/shardwitness/shardwitness/internal/identity"
+	"golang.org/x/sys/unix"
 )
 
-// handToOwner gives a host's identity to the user who owns the folder above it, if root has just written to it.
+// An owner is a user and a group. The zero one is root.
+type owner struct{ user, group int }
+
+// asOwnerOf runs write, which writes to an identity, with the rights of the user whose folder that is.
 //
 // systemd hands the emitter's folder to its user only at the first start. What root puts there later would
 // be unreadable to the emitter: keys after a start that came too early, a new life's keys, or a renewal.
-// That user may be hostile, so only the files of an identity are handed over, and no link leads out of that folder.
-func handToOwner(dir string) error {
+// And that user may be hostile. With root's rights, a link in the folder would lead to any file of the machine.
+func asOwnerOf(dir string, write func() error) error {
 	if os.Geteuid() != 0 {
-		return nil
+		return write()
 	}
-	dir, err := filepath.Abs(dir)
-	if err != nil {
-		return err
+	o := ownerOf(filepath.Clean(dir))
+	if o.user == 0 {
+		return write()
 	}
-	above, err := os.OpenRoot(filepath.Dir(dir))
-	if err != nil {
-		return err
-	}
-	defer above.Close()
-	info, err := above.Stat(".")
-	if err != nil {
-		return err
-	}
-	owner, isKnown := info.Sys().(*syscall.Stat_t)
-	if !isKnown || owner.Uid == 0 {
-		return nil
-	}
-
-	folder, err := above.OpenRoot(filepath.Base(dir))
-	if err != nil {
-		return err
-	}
-	defer folder.Close()
-	for _, name := range []string{identity.KeysFile, identity.TreeFile, identity.RequestFile, identity.CredentialFile, "."} {
-		err := folder.Lchown(name, int(owner.Uid), int(owner.Gid))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("handing %s to its owner: %w", dir, err)
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread() // never unlocked, so nothing else runs on this thread
+		if err := o.takeOverThread(); err != nil {
+			result <- err
+			return
 		}
+		result <- write()
+	}()
+	err := <-result
+	if errors.Is(err, fs.ErrPermission) {
+		return fmt.Errorf("as user %d, whose folder %s is: %w", o.user, dir, err)
+	}
+	return err
+}
+
+// ownerOf returns whose a folder is, or will be. A link is its maker's, unless root has made it.
+func ownerOf(dir string) owner {
+	info, err := os.Lstat(dir)
+	if above := filepath.Dir(dir); errors.Is(err, fs.ErrNotExist) && above != dir {
+		return ownerOf(above)
+	}
+	if err == nil && ownerIn(info).user == 0 {
+		info, err = os.Stat(dir)
+	}
+	if err != nil {
+		return owner{} // whoever uses the folder meets the same error
+	}
+	return ownerIn(info)
+}
+
+func ownerIn(info fs.FileInfo) owner {
+	stat := info.Sys().(*syscall.Stat_t)
+	return owner{user: int(stat.Uid), group: int(stat.Gid)}
+}
+
+// takeOverThread leaves the calling thread with o's rights to files, and no others.
+func (o owner) takeOverThread() error {
+	err := errors.Join(unix.Setgroups(nil), unix.Setfsgid(o.group), unix.Setfsuid(o.user))
+	if err != nil {
+		return fmt.Errorf("taking the rights of user %d: %w", o.user, err)
+	}
+	// The call reports no refusal, but only the user that was in force.
+	if user, _ := unix.SetfsuidRetUid(o.user); user != o.user {
+		return fmt.Errorf("cannot take the rights of user %d: run this as that user", o.user)
 	}
 	return nil
+}
+
+// yieldEmptyFolder removes an empty folder of root's from another user's, so that it is made again as that user's.
+func yieldEmptyFolder(dir string) {
+	dir = filepath.Clean(dir)
+	if os.Geteuid() == 0 && ownerOf(dir).user == 0 && ownerOf(filepath.Dir(dir)).user != 0 {
+		unix.Rmdir(dir) // one that is not empty stays root's
+	}
 }
