@@ -8,8 +8,10 @@ Fixed.
 
 **Fix.** A carrier shows the life's newest edition beside a checkpoint that has an older one, and the server goes by that end if the authority has signed it for the same life.
 An emitter whose enrollment has an end looks at its credential every second. It presents a renewal from then on, and turns its epoch.
+It binds its earlier slots again too. Without that, a host that was renewed in time was still stopped at its first end, if another host spoke for it and the servers had put off a batch until then.
 
 **Cost.** `OfferCheckpoint` has a new field, of one byte when it is empty. A renewal costs the server one more signature check. A host that is renewed only after its end has stopped by then, and goes on at its next start.
 
-**Tests.** `TestAHostWritesAgainOnceItsEnrollmentIsRenewed`, `TestWhatWasSpooledUnderAnEndedEnrollmentIsSavedOnceThatIsRenewed` and `TestARunningHostThatIsRenewedInTimeWritesOnPastItsFirstEnd` in `emitter`.
+**Tests.** `TestAHostWritesAgainOnceItsEnrollmentIsRenewed`, `TestWhatWasSpooledUnderAnEndedEnrollmentIsSavedOnceThatIsRenewed` and `TestARunningHostThatIsRenewedInTimeWritesOnPastItsFirstEnd` in `emitter`,
+with `TestARenewalDuringAnOutageThatOutlastsTheEndLosesNothing`. `TestASlotIsBoundAgainOnceAfterARenewal` in `internal/fanout`.
 `TestOnlyTheAuthoritysRenewalOfTheSameLifeMovesItsEnd` in `internal/server`.

@@ -11,6 +11,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -513,6 +514,24 @@ func TestAServerThatHasForgottenAnEpochGetsItsCheckpointAtOnce(t *testing.T) {
 	// A liar could ask for ever, and each time costs a checkpoint.
 	r.refuse(0, wire.CodeNeedCheckpoint, again[1:]...)
 	r.expectParts(r.write(0))
+}
+
+// A server judges a share by the end that it was shown with the slot's checkpoint.
+func TestASlotIsBoundAgainOnceAfterARenewal(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	h := r.newHost("web-1")
+	newest := new(trust.Enrollment)
+	h.checkpoint.Enrollment = func() *trust.Enrollment { return newest }
+	h.offerCheckpoint()
+	r.serve(disperse.Servers)
+	h.offerBatch(100)
+	r.expectParts(r.write(0), share)
+
+	newest = new(trust.Enrollment)
+	h.offerBatch(100)
+	h.offerBatch(100)
+	r.expectParts(r.write(0), preface, share, share)
 }
 
 func TestAQuestionDoesWithoutServersThatAreSilentOrDown(t *testing.T) {

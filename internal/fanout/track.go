@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // A track is what one stream has to do with one server.
@@ -162,17 +164,18 @@ func (c *connection) wakeRested(now time.Time) {
 type slot struct {
 	number     uint32
 	checkpoint *Checkpoint
-	usedAt     time.Time // when the checkpoint, or a share under it, was last sent
-	isLost     bool      // the server has refused the checkpoint, or has forgotten it
+	edition    *trust.Enrollment // the life's newest when the slot was bound; the server goes by its end
+	usedAt     time.Time         // when the checkpoint, or a share under it, was last sent
+	isLost     bool              // the server has refused the checkpoint, or has forgotten it
 	// isBroken says that the server may not have read the last share that was sent in the
 	// slot. The next one then cannot be written as following it.
 	isBroken bool
 }
 
-// slotOf returns the slot that is bound to a checkpoint, or nil.
+// slotOf returns the slot that is bound to a checkpoint, or nil. One from before a renewal has to be bound again.
 func (t *track) slotOf(checkpoint *Checkpoint) *slot {
 	for i, s := range t.slots {
-		if s.checkpoint.Hash == checkpoint.Hash && !s.isLost {
+		if s.checkpoint.Hash == checkpoint.Hash && !s.isLost && s.edition == checkpoint.edition() {
 			copy(t.slots[1:], t.slots[:i])
 			t.slots[0] = s
 			return s
@@ -190,7 +193,7 @@ func (c *connection) bind(t *track, checkpoint *Checkpoint) *slot {
 		replaced = len(t.slots) - 1
 	}
 
-	bound := &slot{checkpoint: checkpoint}
+	bound := &slot{checkpoint: checkpoint, edition: checkpoint.edition()}
 	if replaced < 0 {
 		bound.number = c.newSlotNumber()
 	} else {
