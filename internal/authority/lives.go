@@ -77,7 +77,7 @@ func (a *Authority) RevokeHosts(what HostRevocation) (*trust.Cluster, error) {
 		if len(hosts) > 1 || what.Life != 0 {
 			return nil, fmt.Errorf("%q stands for every life of every host, so it takes no other name and no --life", trust.EveryHost)
 		}
-		return a.amend(func(c *trust.Cluster) error { return addOrders(c, trust.Revocation{Hosts: hosts}) })
+		return a.amendForBreach(func(c *trust.Cluster) error { return addOrders(c, trust.Revocation{Hosts: hosts}) })
 	}
 
 	c, err := a.amendRoutinely(func(c *trust.Cluster) error {

@@ -69,7 +69,7 @@ func (a *Authority) RevokeRelays(names ...string) (*trust.Cluster, error) {
 
 // amendRelays signs a new version only if change has made a difference to the relays.
 func (a *Authority) amendRelays(change func(next *trust.Cluster) error) (*trust.Cluster, error) {
-	return a.amend(func(c *trust.Cluster) error {
+	return a.amendForBreach(func(c *trust.Cluster) error {
 		before := slices.Clone(c.Relays)
 		if err := change(c); err != nil {
 			return err
