@@ -19,8 +19,8 @@ So receipts are checked under that version at least, whatever a checkpoint names
 
 **A life whose honest epochs have all expired** had only the enrollment's version left. A cut could name the highest version of what it deletes, but seven servers would have to read every checkpoint for that.
 Instead the epoch that names the version is kept. A re-keying has its date in the cluster file, and a server consents to no cut at a checkpoint that does not name it, if anything up to there was received after that date.
-So a thief who names an old version keeps the life from being cut any further, until it is revoked and cut whole. The same holds for an honest host that wrote its last epochs between a `rekey` and its `publish`.
-For other hosts a cut that falls into that time is put off until the next asking. If the authority's clock was ahead, the rule begins late by as much.
+So a thief who names an old version keeps the life from being cut any further, until it is revoked and cut whole. The same holds for an honest host that wrote its last epochs between a `keygen --rekey` and its `publish`.
+For other hosts a cut that falls into that time is put off until the next asking. The date [takes two clocks](bug-misdated-rekeying.md).
 
 **A cut at a checkpoint that does not open** still lost the version. A thief names the re-keying in a checkpoint whose key shares do not fit together, which no server can see, and the servers consent to a cut there.
 A rebuild took its version only from checkpoints that it accepts, so a later window was `intact` with forged dates. The checkpoint of a cut now raises the version whether it opens or not, in both verifiers. That costs nothing.

@@ -194,6 +194,41 @@ func TestRekeyKeepsOldKeysAndNeverReturnsToThem(t *testing.T) {
 	refused(t, err, "re-key that server")
 }
 
+// A late date lets a cut take the last epoch that names the re-keying, and an early one puts off every cut (R33).
+func TestOneWrongClockCannotMisdateARekeying(t *testing.T) {
+	const day = 24 * time.Hour
+	a := newAuthority(t, faultfs.New())
+	rekey := func(authorityIsAheadBy time.Duration) (made time.Time, _ *trust.Cluster, _ error) {
+		request := serverRequests()[3].Request
+		made = time.Now().Add(-authorityIsAheadBy)
+		request.Made = made.Unix()
+		c, err := a.Rekey(3, request)
+		return made, c, err
+	}
+	for _, ahead := range []time.Duration{3 * day, time.Hour, -time.Hour} {
+		made, c, err := rekey(ahead)
+		must(t, err)
+		if signed := c.Servers[3].Current().Signed; signed.After(made) || signed.After(time.Now()) {
+			t.Errorf("with a clock that is ahead by %v, a request of %v is dated %v", ahead, made, signed)
+		}
+	}
+	for _, ahead := range []time.Duration{365 * day, -365 * day} {
+		_, _, err := rekey(ahead)
+		refused(t, err, "set the clock")
+	}
+}
+
+func TestARealRequestToRekeySaysWhenItWasMade(t *testing.T) {
+	before := time.Now().Unix()
+	id, _, err := identity.Create(t.TempDir(), identity.Server, "server-3")
+	must(t, err)
+	request, err := id.Rekey()
+	must(t, err)
+	if request.Made < before || request.Made > time.Now().Unix() {
+		t.Errorf("it was made at %d", request.Made)
+	}
+}
+
 func TestHoldsSurviveTheClusterFile(t *testing.T) {
 	a := newAuthority(t, faultfs.New())
 	hold := trust.Hold{Name: "case", Hosts: "web-*", Since: time.Date(2027, 1, 1, 0, 0, 0, 0, time.FixedZone("", 3600))}

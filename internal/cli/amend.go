@@ -96,7 +96,8 @@ func newRekeyCommand() *cobra.Command {
 		Long: `Replace the keys of one server with those that 'keygen --rekey' made on it.
 Whoever stole the old keys can then no longer pose as that server, but can still
 open its key shares of earlier epochs. A request that another server has made is
-refused. One from a new folder, without the old keys, cannot show whose it is.`,
+refused. One from a new folder, without the old keys, cannot show whose it is.
+A request may be a week old by this machine's clock, or a day ahead, and no more.`,
 		Example: "  shardwitness rekey --authority /media/vault/authority 3 witness-3.json",
 		Args:    cobra.ExactArgs(2),
 	}

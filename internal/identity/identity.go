@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
@@ -48,6 +49,8 @@ type Request struct {
 	Root   trust.Key `json:"root,omitzero"`   // hosts
 	// FirstLink is the oldest key in the folder of a server that is re-keyed. It shows which server that is.
 	FirstLink trust.Key `json:"first_link,omitzero"`
+	// Made is when a server made its request, in seconds since 1970. The authority is offline, and its clock may be wrong.
+	Made int64 `json:"made,omitzero"`
 }
 
 // An Identity is a loaded folder.
@@ -149,6 +152,7 @@ func (id *Identity) addGeneration(root trust.Key) (Request, error) {
 			return Request{}, err
 		}
 		req.Unwrap = trust.Key(g.Unwrap.PublicKey().Bytes())
+		req.Made = time.Now().Unix()
 	}
 	if len(id.Keys) > 0 {
 		req.FirstLink = trust.PublicKey(id.Keys[0].Sign)
