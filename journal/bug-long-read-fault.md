@@ -13,3 +13,4 @@ It removes the file only when each wanted record of it is held in another, which
 the file stays until it can be read or the operator deletes it. In the first case that is so even after all in it has expired. The log names the file.
 
 **Test.** `TestAFileThatCanBeReadAgainAfterALongFaultHasLostNothing`, `TestAKeptFileOutlastsRestartsAndIsTakenBackWhileTheStoreRuns` and `TestAKeptFileGoesOnceItsOwnRecordsAreRepaired` in `internal/server/store`.
+`TestFailingEveryStepOfKeepingAFileLosesNothing` there fails or crashes each step of it.

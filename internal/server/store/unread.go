@@ -85,13 +85,22 @@ func (s *Store) findKept(noted *file) (*file, string) {
 }
 
 // retryKeptFile takes back what the store lacks of f, and removes f unless a read has failed.
+//
+// As in a rewrite, bytes that are wrong for the first time are read again. A scan of a log
+// marks no damage, so there are always two passes. The second finds little that is lacking.
 func (s *Store) retryKeptFile(f *file) error {
 	defer s.handles.drop(f)
-	if err := s.eachKeptIndex(f, s.takeBack); err != nil {
-		return err
-	}
-	if f.failedReads.Load() > 0 || f.gone.Load() {
-		return nil
+	for pass := 1; ; pass++ {
+		marks := f.marks()
+		if err := s.eachKeptIndex(f, s.takeBack); err != nil {
+			return err
+		}
+		if f.failedReads.Load() > 0 || f.gone.Load() {
+			return nil
+		}
+		if pass > 1 && f.marks() == marks {
+			break
+		}
 	}
 	if err := s.syncCuts(); err != nil { // what they hide was not taken back
 		return err

@@ -2,8 +2,10 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -302,5 +304,116 @@ func TestACommitWhoseSyncFailedIsWrittenAgainByTheFirstStartThatReadsIt(t *testi
 	kept := l.holds(t, open(t, "/data", Options{FS: disk.Crash(faultfs.LoseAll, 0), manual: true}))
 	if len(kept) < len(shown) {
 		t.Errorf("the restart shows %d records, and a power cut leaves %d", len(shown), len(kept))
+	}
+}
+
+// keepAndTakeBack has the store give up a log or a segment, and then read it after all. It carries on
+// after failures as a server would. It returns the path of that file, and arranges the fault first.
+func keepAndTakeBack(t *testing.T, simulated *faultfs.FS, kind string, records []Record, fault faultfs.Fault) string {
+	disk := &stretchDisk{FS: simulated}
+	s := open(t, "/data", Options{FS: disk, manual: true})
+	defer s.Close()
+	must(t, errors.Join(s.Append(records), s.turn()))
+	source, replace := s.view.Load().logs[0], s.rewriteLogs
+	if kind == "segment" {
+		settle(t, s)
+		source = s.view.Load().segments[0]
+		replace = func() error { return s.merge([]*file{source}, s.unpaced()) }
+	}
+	disk.path, disk.failing = s.path(source), true
+	for range copyAttempts - 1 {
+		replace()
+	}
+	simulated.Fail(fault)
+	replace()
+	s.retryKeptFiles()
+	disk.failing = false
+	s.retryKeptFiles()
+	return disk.path
+}
+
+func TestFailingEveryStepOfKeepingAFileLosesNothing(t *testing.T) {
+	t.Parallel()
+	records, m := newHost(0).epochs(3, 5), model{}
+	m.add(records...)
+	recovers := func(t *testing.T, disk *faultfs.FS, path string) {
+		// The fault outlasts one start.
+		s := open(t, "/data", Options{FS: &stretchDisk{FS: disk, path: path, failing: true}, manual: true})
+		must(t, errors.Join(s.retryKeptFiles(), s.Close()))
+
+		s = open(t, "/data", Options{FS: disk.Crash(faultfs.LoseAll, 0), manual: true})
+		must(t, s.retryKeptFiles())
+		settle(t, s)
+		look(t, s)
+		m.check(t, s)
+	}
+	for _, kind := range []string{"log", "segment"} {
+		for _, fault := range []faultfs.Fault{{}, {Persist: true}, {Err: syscall.ENOSPC}, {Halt: true}, {Halt: true, Persist: true}} {
+			for fault.Step = 1; ; fault.Step++ {
+				disk := faultfs.New()
+				path := keepAndTakeBack(t, disk, kind, records, fault)
+				if disk.Failed() == "" {
+					break
+				}
+				name := fmt.Sprint(kind, " ", fault.Step, " ", strings.Fields(disk.Failed())[0])
+				for _, loss := range faultfs.Losses {
+					t.Run(name+" "+loss.String(), func(t *testing.T) { recovers(t, disk.Crash(loss, uint64(fault.Step)), path) })
+				}
+				t.Run(name+" kill", func(t *testing.T) { recovers(t, disk.Kill(), path) })
+			}
+			if fault.Step < 15 {
+				t.Fatalf("keeping a %s has only %d steps", kind, fault.Step)
+			}
+		}
+	}
+}
+
+// A garblingDisk gives zeros, and no error, for one read of a file.
+type garblingDisk struct {
+	durable.FS
+	path  string
+	reads int // until that one
+}
+
+type garblingFile struct {
+	durable.File
+	disk *garblingDisk
+}
+
+func (d *garblingDisk) Open(name string, mode durable.Mode) (durable.File, error) {
+	f, err := d.FS.Open(name, mode)
+	if err != nil || name != d.path {
+		return f, err
+	}
+	return garblingFile{f, d}, nil
+}
+
+func (f garblingFile) ReadAt(b []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(b, offset)
+	if f.disk.reads--; f.disk.reads == 0 {
+		clear(b)
+	}
+	return n, err
+}
+
+// A disk that has failed reads for minutes may also give wrong bytes once as it comes back.
+func TestOneWrongReadOfAKeptFileDeletesNothing(t *testing.T) {
+	t.Parallel()
+	records, m := newHost(0).epochs(3, 5), model{}
+	m.add(records...)
+	for _, kind := range []string{"log", "segment"} {
+		for read := 1; ; read++ {
+			s, failing := giveUp(t, t.TempDir(), kind, records)
+			garbling := &garblingDisk{FS: durable.OS, path: failing.path, reads: read}
+			failing.FS, failing.failing = garbling, false
+			must(t, errors.Join(s.retryKeptFiles(), s.retryKeptFiles()))
+			if garbling.reads > 0 {
+				break
+			}
+			look(t, s)
+			if held := tellsTheTruth(t, s, m); len(held) != len(m) {
+				t.Errorf("read %d of the %s was wrong, and %d records of %d are left", read, kind, len(held), len(m))
+			}
+		}
 	}
 }
