@@ -6,11 +6,12 @@ import "github.com/shardwitness/shardwitness/internal/protocol/chain"
 // repair has not brought back. The server's word about that stream must then not count (R18).
 //
 // Repair never brings back a batch that was not saved, so the peers are asked about the stream
-// in the background. If many wait for that already, the next question about it will do.
-func (s *Server) awaitsObject(id chain.Stream, from uint32) (bool, error) {
+// in the background. If many wait for that already, the next question about it will do. A peer's
+// question sets nothing off, or two servers that await the same batch would ask each other for ever.
+func (s *Server) awaitsObject(id chain.Stream, from uint32, isAskedByPeer bool) (bool, error) {
 	awaited, err := s.store.FirstAwaited(id, from)
-	if awaited == nil {
-		return false, err
+	if awaited == nil || isAskedByPeer {
+		return awaited != nil, err
 	}
 	select {
 	case s.awaitedStreams <- id:

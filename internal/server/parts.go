@@ -193,7 +193,7 @@ func (a *sharedAnswer) statements(numbers []int) error {
 		question := a.parts[number].(*wire.AskStatement)
 		var statement *chain.Statement
 		isReady := a.draft(func(isLate *atomic.Bool) (err error) {
-			statement, err = a.server.stateHoldings(question.Question, func(lives int) bool {
+			statement, err = a.stateHoldings(question.Question, func(lives int) bool {
 				return lives <= sharedPartLives && !isLate.Load()
 			})
 			return err

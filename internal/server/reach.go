@@ -136,7 +136,7 @@ func (q *inquiry) canJudge(id chain.Stream) (bool, error) {
 		return false, q.charge(price.Answer)
 	}
 	// Repair may not know what a missing object had, and it may be the young end of a life that looks old.
-	awaitsObject, err := q.server.awaitsObject(id, 0)
+	awaitsObject, err := q.server.awaitsObject(id, 0, false)
 	if err != nil {
 		return false, err
 	}

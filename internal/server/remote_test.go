@@ -9,10 +9,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server"
@@ -169,5 +171,27 @@ func TestAServerGoesOnAwaitingWhatFourMayHaveHeld(t *testing.T) {
 		if state := b.stateFor(i, "web-1"); state != chain.Starting {
 			t.Errorf("server %d denies an epoch that may have been saved, as %v", i, state)
 		}
+	}
+}
+
+// Each of two servers that await the same batch asks the other for a statement. If that set off
+// the other's asking, one question would keep all ten servers busy for as long as they run.
+func TestServersThatAwaitTheSameBatchDoNotAskForEver(t *testing.T) {
+	b := newBench(t)
+	var asked atomic.Int64
+	b.stories = map[int]*hostile.Story{9: {Instead: func(_ int, question wire.Message) []wire.Message {
+		if _, isForStatement := question.(*wire.AskStatement); isForStatement {
+			asked.Add(1)
+		}
+		return nil
+	}}}
+	id := b.loseLastEpoch(all[:4], all[:2])
+	const askings, statementsOfEach = 5, 2
+	for range askings {
+		b.servers[0].StopAwaitingUnsaved(id)
+	}
+	time.Sleep(time.Second)
+	if asked := asked.Load(); asked > askings*statementsOfEach {
+		t.Errorf("a peer has been asked for %d statements", asked)
 	}
 }
