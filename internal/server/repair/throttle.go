@@ -44,6 +44,7 @@ type throttled struct {
 type pingTimes struct {
 	lastTook  time.Duration
 	openSince time.Time
+	quickest  time.Duration // of those that began while nothing was asked for, which is the peer's distance
 }
 
 func newThrottle() *throttle { return &throttle{limit: leastAsked} }
@@ -102,6 +103,7 @@ func (t *throttle) timePing(peer int) (end func(err error)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.pings[peer].openSince = began
+	wasIdle := t.asked == 0
 	return func(err error) {
 		took := time.Since(began)
 		t.mu.Lock()
@@ -110,7 +112,11 @@ func (t *throttle) timePing(peer int) (end func(err error)) {
 		if err != nil && took < longestQueue {
 			took = 0
 		}
-		t.pings[peer] = pingTimes{lastTook: took}
+		quickest := t.pings[peer].quickest
+		if err == nil && wasIdle && (quickest == 0 || took < quickest) {
+			quickest = took
+		}
+		t.pings[peer] = pingTimes{lastTook: took, quickest: quickest}
 	}
 }
 
@@ -139,7 +145,7 @@ func (t *throttle) adjust() {
 	t.admit()
 }
 
-// queue returns how long the fourth slowest peer takes over a ping. The mutex is held.
+// queue returns how long the fourth slowest peer takes over a ping, beyond its distance. The mutex is held.
 func (t *throttle) queue() time.Duration {
 	var times []time.Duration
 	for _, ping := range t.pings {
@@ -148,7 +154,7 @@ func (t *throttle) queue() time.Duration {
 			took = max(took, time.Since(ping.openSince))
 		}
 		if took > 0 {
-			times = append(times, took)
+			times = append(times, max(took-min(ping.quickest, farthestPeer), 0))
 		}
 	}
 	if len(times) <= disperse.Liars {

@@ -37,6 +37,10 @@ func repairOver(l *link, liarsTake time.Duration) (longest time.Duration, used f
 
 // repairAtADistance is repairOver for any round trip, and looks at the two minutes after some time.
 func repairAtADistance(l *link, roundTrip, liarsTake, after time.Duration) (longest time.Duration, used float64) {
+	return repairThrough(newThrottle(), l, roundTrip, liarsTake, after)
+}
+
+func repairThrough(t *throttle, l *link, roundTrip, liarsTake, after time.Duration) (longest time.Duration, used float64) {
 	const room = 512 << 10
 	const answers = disperse.Needed * room / 2
 	ctx, cancel := context.WithCancel(context.Background())
@@ -44,7 +48,6 @@ func repairAtADistance(l *link, roundTrip, liarsTake, after time.Duration) (long
 	defer running.Wait()
 	defer cancel()
 
-	t := newThrottle()
 	running.Go(func() { t.run(ctx) })
 	for peer := 1; peer < disperse.Servers; peer++ {
 		running.Go(func() {
@@ -113,4 +116,23 @@ func TestRepairSoonUsesAWideLinkThatIsLong(t *testing.T) {
 			t.Errorf("%.2f of the link was used", used)
 		}
 	})
+}
+
+// Over a satellite every ping takes longer than the longest queue, although there is none.
+func TestDistanceIsNotTakenForAQueue(t *testing.T) {
+	const roundTrip = 600 * time.Millisecond
+	for _, liarsTake := range []time.Duration{time.Millisecond, silentAfter} {
+		synctest.Test(t, func(t *testing.T) {
+			throttle := newThrottle()
+			for peer := 1; peer < disperse.Servers; peer++ { // each is pinged before its list is read
+				end := throttle.timePing(peer)
+				time.Sleep(roundTrip)
+				end(nil)
+			}
+			longest, used := repairThrough(throttle, &link{bytesPerSecond: 50e6}, roundTrip, liarsTake, time.Minute)
+			if longest >= silentAfter || used < 0.9 {
+				t.Errorf("with liars who take %v, the queue reached %v, and %.2f of the link was used", liarsTake, longest, used)
+			}
+		})
+	}
 }
