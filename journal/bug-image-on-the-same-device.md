@@ -16,4 +16,4 @@ and a segment moves to the remote store only once it has been read. On a file sy
 Those cannot be told from rot, and are found by a read or by the scrub.
 
 **Test.** `TestAFileInAnImageOnTheSameDeviceCountsAsChanged` in `internal/durable`, on a made-up machine, and `TestAnImageWithHolesOnTheSameDeviceIsNotVouchedFor` in `internal/server/store`.
-The latter used to write its image without unmounting the disk, and now mounts it anew. No real image was tried.
+The latter used to write its image under a mounted disk, and now boots a made-up machine in between.

@@ -26,6 +26,17 @@ type machine struct {
 
 var thisMachine = &machine{root: "/"}
 
+// OnMachine returns OS as a new process sees it, on a machine that has its sys and proc in root.
+// A test can so boot that machine, or mount its disk anew.
+func OnMachine(root string) FS { return machineFS{machine: &machine{root: root}} }
+
+type machineFS struct {
+	osFS
+	machine *machine
+}
+
+func (f machineFS) Stat(name string) (Info, error) { return f.machine.stat(name) }
+
 // markOf returns a number, never negative, that differs from one mounting to another.
 func (m *machine) markOf(device uint64) int64 {
 	mark, isKnown := m.marks.Load(device)

@@ -9,7 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func (osFS) Stat(name string) (Info, error) {
+func (osFS) Stat(name string) (Info, error) { return thisMachine.stat(name) }
+
+func (m *machine) stat(name string) (Info, error) {
 	var st unix.Stat_t
 	err := unix.Stat(name, &st)
 	for err == unix.EINTR {
@@ -18,7 +20,7 @@ func (osFS) Stat(name string) (Info, error) {
 	if err != nil {
 		return Info{}, &os.PathError{Op: "stat", Path: name, Err: err}
 	}
-	changed := st.Ctim.Nano() ^ thisMachine.markOf(st.Dev)
+	changed := st.Ctim.Nano() ^ m.markOf(st.Dev)
 	return Info{Size: st.Size, Identity: st.Ino, Changed: changed, Stamp: st.Ctim.Nano()}, nil
 }
 

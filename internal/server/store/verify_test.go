@@ -1,11 +1,15 @@
 package store
 
 import (
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 )
@@ -102,37 +106,64 @@ func TestWhatTheStoreItselfChangesStaysVerified(t *testing.T) {
 	expectVerified("a restart")
 }
 
-// A diskOfImages gives every file the time of change that it has first seen. As on a real disk,
-// that is reported together with the mounting: see TestAFileInAnImageOnTheSameDeviceCountsAsChanged.
+// A diskOfImages gives every file the time of change that it has first seen, as an image does. What
+// durable adds to that time stays as it is.
 type diskOfImages struct {
 	durable.FS
-	changed  sync.Map
-	mounting int64
+	stamps sync.Map
 }
 
 func (d *diskOfImages) Stat(name string) (durable.Info, error) {
 	info, err := d.FS.Stat(name)
 	if err == nil {
-		first, _ := d.changed.LoadOrStore(name, info.Changed)
-		info.Changed = first.(int64) ^ d.mounting
+		first, _ := d.stamps.LoadOrStore(name, info.Stamp)
+		info.Changed ^= info.Stamp ^ first.(int64)
 	}
 	return info, err
+}
+
+// newMachine makes up the sys and proc of a machine that has dir on ext4, on a disk with a serial number.
+// It returns their root, and what starts that machine anew.
+func newMachine(t *testing.T, dir string) (root string, boot func()) {
+	root = t.TempDir()
+	var st unix.Stat_t
+	must(t, unix.Stat(dir, &st))
+	for _, folder := range []string{"proc/sys/kernel/random", "sys/dev/block", "sys/fs/ext4/sda", "sys/devices/sda"} {
+		must(t, os.MkdirAll(filepath.Join(root, folder), 0o700))
+	}
+	disk, number := filepath.Join(root, "sys/devices/sda"), fmt.Sprintf("%d:%d", unix.Major(st.Dev), unix.Minor(st.Dev))
+	must(t, os.WriteFile(filepath.Join(disk, "wwid"), []byte("naa.1"), 0o600))
+	must(t, os.Symlink(disk, filepath.Join(root, "sys/dev/block", number)))
+	boot = func() {
+		must(t, os.WriteFile(filepath.Join(root, "proc/sys/kernel/random/boot_id"), []byte(rand.Text()), 0o600))
+	}
+	boot()
+	return root, boot
 }
 
 // Nothing but its blocks tells such an image from the disk as the store has left it. But no image can
 // be written under a file system that is in use.
 func TestAnImageWithHolesOnTheSameDeviceIsNotVouchedFor(t *testing.T) {
 	t.Parallel()
-	disk := &diskOfImages{FS: durable.OS}
-	dir, options := t.TempDir(), Options{FS: disk, manual: true, catalogueOnDisk: true}
-	s := open(t, dir, options)
+	dir, disk := t.TempDir(), &diskOfImages{}
+	root, boot := newMachine(t, dir)
+	start := func() *Store {
+		disk.FS = durable.OnMachine(root)
+		return open(t, dir, Options{FS: disk, manual: true, catalogueOnDisk: true})
+	}
+	s := start()
 	must(t, s.Append(newHost(0).epochs(10, 5)))
 	settle(t, s)
 	must(t, s.Close())
+	s = start()
+	if look(t, s); s.Unverified() > 0 {
+		t.Fatal("a restart alone has the store read its files again")
+	}
+	must(t, s.Close())
 	flip(t, s.path(s.view.Load().segments[0]), func(int) int { return 10 })
-	disk.mounting++
+	boot()
 
-	s = open(t, dir, options)
+	s = start()
 	look(t, s)
 	if s.Unverified() == 0 && s.Losses() == 0 {
 		t.Error("the store vouches for a damaged segment")
