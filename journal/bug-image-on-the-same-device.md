@@ -17,3 +17,4 @@ Those cannot be told from rot, and are found by a read or by the scrub.
 
 **Test.** `TestAFileInAnImageOnTheSameDeviceCountsAsChanged` in `internal/durable`, on a made-up machine, and `TestAnImageWithHolesOnTheSameDeviceIsNotVouchedFor` in `internal/server/store`.
 The latter used to write its image under a mounted disk, and now boots a made-up machine in between.
+On a real ext4 image, mounting it anew did give its folder in `/sys/fs` a new inode number.

@@ -12,4 +12,4 @@ The server then takes no checkpoint, so it signs no receipt or word, and it does
 **Cost.** None. It takes a restart to write again. A catalogue that is damaged too is made in memory.
 
 **Test.** `TestAStoreOnAReadOnlyFileSystemStartsAndServes` and `TestAStoreOnAReadOnlyFileSystemServesWithADamagedCatalogueAndChangesNothing` in `internal/server/store`, and
-`TestAServerOnAReadOnlyFileSystemServesAndAcknowledgesNothing` in `internal/server`. The disks are made up. No real file system was turned read-only.
+`TestAServerOnAReadOnlyFileSystemServesAndAcknowledgesNothing` in `internal/server`. Their disks are made up. By hand, a real server also started on an ext4 image that was remounted read-only, refused writes, and was one of the four of a rebuild.
