@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server"
@@ -36,10 +37,7 @@ func (b *bench) startS3() (url, folder string) {
 	build.Env = append(os.Environ(), "CGO_ENABLED=0", "GOFLAGS=")
 	program, err := build.Output()
 	b.must(err)
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	b.must(err)
-	address := free.Addr().String()
-	free.Close()
+	address := labtest.FreeAddress(b.t)
 
 	root := b.t.TempDir()
 	folder = filepath.Join(root, "logs")

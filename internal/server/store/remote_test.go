@@ -5,7 +5,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -51,10 +50,7 @@ func startS3(t testing.TB) *s3 {
 	build.Dir, build.Stderr, build.Env = "../../../tools/s3", os.Stderr, append(os.Environ(), "CGO_ENABLED=0", "GOFLAGS=")
 	program, err := build.Output()
 	must(t, err)
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	address, root := free.Addr().String(), t.TempDir()
-	free.Close()
+	address, root := labtest.FreeAddress(t), t.TempDir()
 	server := exec.Command(strings.TrimSpace(string(program)), "--access", "tester", "--secret", "not-a-secret", "--port", address, "--quiet",
 		"posix", "--sidecar", t.TempDir(), root)
 	server.Stderr, server.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
