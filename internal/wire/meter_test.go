@@ -59,6 +59,43 @@ func TestAConnectionGivesItsLargeBuffersBackBeforeItWaits(t *testing.T) {
 	}
 }
 
+// A sink takes all that is written.
+type sink struct{ net.Conn }
+
+func (sink) Write(b []byte) (int, error) { return len(b), nil }
+
+// A countingPurse adds up all that it has ever been asked to hold.
+type countingPurse struct {
+	purse
+	asked int
+}
+
+func (p *countingPurse) Hold(bytes int) error {
+	p.asked += bytes
+	return p.purse.Hold(bytes)
+}
+
+// R26. Memory is not ample, so the buffer goes once the answer is over, and no sooner.
+func TestALongAnswerGrowsItsBufferOnlyOnce(t *testing.T) {
+	const memory = 1 << 20
+	for _, size := range []int{10 << 10, 300 << 10} { // the larger leaves nothing for the last flush
+		meter := &countingPurse{purse: purse{left: memory}}
+		conn := wire.NewConn(sink{})
+		conn.SetMeter(meter)
+		for range 500 {
+			if err := conn.Queue(&wire.HeldRun{Run: make([]byte, size)}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := conn.Flush(); err != nil {
+			t.Fatal(err)
+		}
+		if held := memory - meter.left; meter.asked > memory || held > 4<<10 {
+			t.Errorf("with messages of %d bytes it has taken %d in all, and still holds %d", size, meter.asked, held)
+		}
+	}
+}
+
 // accepted runs a server's side of a handshake with whatever the client does.
 func accepted(t *testing.T, client func(w *fixture.World), greet func(*fixture.World, wire.Greeting)) error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

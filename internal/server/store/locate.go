@@ -48,14 +48,15 @@ func (s *Store) locate(name chain.Stream, w chain.Window) (chain.Life, error) {
 }
 
 func (s *Store) locateExactly(life *chain.Life, name chain.Stream, parts []part, epochs chain.Range, w chain.Window) error {
-	pieces, err := s.untidyPieces(name, parts, epochs) // a span that is there twice changes nothing
-	for epoch := range byEpoch(pieces) {
-		o := outline(epoch)
-		for i := range o.Spans {
-			note(life, chain.Only(o.Epoch), w.Reached(&o.Spans[i]), w.Touches(&o.Spans[i]))
+	return s.withPieces(name, parts, epochs, func(pieces []piece) error { // a span that is there twice changes nothing
+		for epoch := range byEpoch(pieces) {
+			o := outline(epoch)
+			for i := range o.Spans {
+				note(life, chain.Only(o.Epoch), w.Reached(&o.Spans[i]), w.Touches(&o.Spans[i]))
+			}
 		}
-	}
-	return err
+		return nil
+	})
 }
 
 func note(life *chain.Life, epochs chain.Range, reached, touched bool) {
