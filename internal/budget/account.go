@@ -31,7 +31,7 @@ type Account struct {
 	reading     Turn // at the pacer's rate
 	queueing    Turn // for bulkRoom
 
-	reads [readKinds]places // see BeginRead
+	reads [readKinds]*readPlaces // see BeginRead
 
 	mu         sync.Mutex
 	spent      bucket // of its own processor time

@@ -1,6 +1,10 @@
 package budget
 
-import "context"
+import (
+	"context"
+	"errors"
+	"sync"
+)
 
 // A read of the store keeps an index and a buffer in memory for as long as its answer takes,
 // and their size is known only once they are there. So it is the number of reads that has a
@@ -23,34 +27,88 @@ type places chan struct{}
 
 func (p places) leave() { <-p }
 
-// BeginRead waits until the caller may have one more read under way. Unless it fails,
-// the function that it returns must be called once the read is over.
+// readPlaces are one caller's places for one kind of read.
+type readPlaces struct {
+	own places
+	// A thief can make all reads about his host slow, and a rebuild or a repair may have many of them
+	// waiting. So these are only for a read about a host of which no other is under way or waiting.
+	kept places
+
+	mu     sync.Mutex
+	byHost map[string]int // reads that are under way or waiting
+}
+
+// count notes that a read about a host has come or gone, and returns how many there are now.
+func (p *readPlaces) count(host string, change int) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	reads := p.byHost[host] + change
+	if reads == 0 {
+		delete(p.byHost, host)
+	} else {
+		p.byHost[host] = reads
+	}
+	return reads
+}
+
+// BeginRead waits until the caller may have one more read under way. The host is empty for a read
+// about many. Unless it fails, the function that it returns must be called once the read is over.
 //
 // A rebuild needs more reads at once than a peer does, so investigators also share some spare
 // places. A stolen grant can take all of those, and other grants are then left with their own.
-func (a *Account) BeginRead(ctx context.Context, kind ReadKind) (end func(), err error) {
-	own := a.reads[kind]
-	var spare places
+func (a *Account) BeginRead(ctx context.Context, kind ReadKind, host string) (end func(), err error) {
+	p := a.reads[kind]
+	if p == nil {
+		return nil, errMayNotRead
+	}
+	var spare, kept places
 	if a.class == Investigator {
 		spare = a.budget.spareReads
 	}
+	if p.count(host, +1) == 1 {
+		kept = p.kept
+	}
+	taken, err := takePlace(ctx, p.own, spare, kept)
+	if err != nil {
+		p.count(host, -1)
+		return nil, err
+	}
+	return func() {
+		taken.leave()
+		p.count(host, -1)
+	}, nil
+}
+
+var errMayNotRead = errors.New("hosts and relays may not read what is stored")
+
+// takePlace waits for a place of any of the three. It takes a kept one only if the others are full.
+func takePlace(ctx context.Context, own, spare, kept places) (places, error) {
 	select {
 	case own <- struct{}{}:
-		return own.leave, nil
+		return own, nil
 	case spare <- struct{}{}:
-		return spare.leave, nil
+		return spare, nil
+	default:
+	}
+	select {
+	case own <- struct{}{}:
+		return own, nil
+	case spare <- struct{}{}:
+		return spare, nil
+	case kept <- struct{}{}:
+		return kept, nil
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
 }
 
 // newReadPlaces returns the places of one caller. Hosts and relays may read nothing, and have none.
-func newReadPlaces(class Class) (byKind [readKinds]places) {
+func newReadPlaces(class Class) (byKind [readKinds]*readPlaces) {
 	if class != Peer && class != Investigator {
 		return byKind
 	}
 	for kind := range byKind {
-		byKind[kind] = make(places, maxReadsByCaller)
+		byKind[kind] = &readPlaces{own: make(places, maxReadsByCaller), kept: make(places, keptReadsByCaller), byHost: map[string]int{}}
 	}
 	return byKind
 }

@@ -12,7 +12,7 @@ func takeAllPlaces(t *testing.T, account *Account, kind ReadKind) (taken int) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	for ; taken < 10_000; taken++ {
-		if _, err := account.BeginRead(ctx, kind); err != nil {
+		if _, err := account.BeginRead(ctx, kind, "thief"); err != nil {
 			break
 		}
 	}
@@ -33,6 +33,31 @@ func TestOneGrantTakesOnlyTheSparePlacesFromAnother(t *testing.T) {
 					t.Errorf("a caller of class %d has %d reads of kind %d under way", class, taken, kind)
 				}
 			}
+		}
+	})
+}
+
+func TestOnlyAFewOtherHostsPassOneThatHasAllPlaces(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(Limits{OpenFiles: 20_000, Memory: MinMemory}, startClock())
+		_, peer := admit(t, b, Peer, 0)
+		takeAllPlaces(t, peer, Listing)
+		mayBegin := func(host string) (end func()) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			end, _ = peer.BeginRead(ctx, Listing, host)
+			return end
+		}
+		endFirst := mayBegin("web-1")
+		if endFirst == nil || mayBegin("web-1") != nil {
+			t.Fatal("another host does not get exactly one place")
+		}
+		if mayBegin("web-2") == nil || mayBegin("web-3") != nil {
+			t.Fatal("the kept places are not for exactly two hosts")
+		}
+		endFirst()
+		if mayBegin("thief") != nil || mayBegin("web-3") == nil {
+			t.Error("the place that was left has not gone to the host without one")
 		}
 	})
 }

@@ -176,6 +176,8 @@ const (
 	// would wait. Rates cannot, since the size of a read is known when it is done.
 	// It is for each ReadKind.
 	maxReadsByCaller = 4
+	// keptReadsByCaller are beside those, for hosts that have no other read: see readPlaces.
+	keptReadsByCaller = 2
 	// The investigators share one more place for so many bytes of the server's memory. A read
 	// of a loud host, or of a thief's fragments, takes up to a fifth of that.
 	memoryPerSpareRead = 32 << 20

@@ -113,9 +113,12 @@ func (r *response) holdMemory(bytes int) error {
 
 func (r *response) releaseMemory() { r.to.meter.Release(r.memory) }
 
+// manyHosts stands for the host of a read that is not about one alone.
+const manyHosts = ""
+
 // beginRead takes one of the caller's places. Every answer that reads indexes or records has one (R26).
-func (r *response) beginRead(kind budget.ReadKind) (end func(), err error) {
-	return r.to.account.BeginRead(r.to.meter.Context(), kind)
+func (r *response) beginRead(kind budget.ReadKind, host string) (end func(), err error) {
+	return r.to.account.BeginRead(r.to.meter.Context(), kind, host)
 }
 
 // send adds a message to the answer, and charges for it and for the work of making it.

@@ -33,7 +33,7 @@ func (r *response) parts(q *wire.AskParts) error {
 	if err := r.holdMemory(price.PartMemory * len(q.Parts)); err != nil {
 		return err
 	}
-	endRead, err := r.beginRead(budget.SharedRead)
+	endRead, err := r.beginRead(budget.SharedRead, manyHosts)
 	if err != nil {
 		return err
 	}

@@ -8,9 +8,11 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -271,5 +273,39 @@ func TestEveryPartEndsWhileReadsAreStuck(t *testing.T) {
 	})
 	if err != nil {
 		t.Errorf("%d parts ended: %v", ended, err)
+	}
+}
+
+// R26. A thief's epochs can take longer to list than a rebuild waits, and a rebuild asks for many
+// at once. Here they take for ever. They must not leave another host's question without a place.
+func TestSlowListingsOfAThiefLeaveAPlaceForAnotherHost(t *testing.T) {
+	const questions = 63 // a rebuild keeps the last of its 64 for another host
+	b := newBench(t)
+	thief := b.Enroll("a-thief", 1)
+	b.plantRecords(rivalEpochs(thief, 1))
+	disk := &stuckDisk{FS: durable.OS, freed: make(chan struct{})}
+	metric := b.watch(func(c *server.Config) {
+		c.Store.FS = disk
+		c.Limits = budget.Limits{Memory: budget.MinMemory}
+	})
+	b.start(0)
+	client := b.asInvestigator("*")
+	b.eventually("the server answers", func() bool { return client.AskOne(t.Context(), 0, &wire.AskStatus{}, new(wire.Status)) == nil })
+
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	list := func(h *fixture.Host) error {
+		return client.Ask(ctx, 0, listAll(h), func(wire.Frame) error { return nil })
+	}
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer cancel()
+	disk.isStuck.Store(true)
+	defer close(disk.freed)
+	for range questions {
+		asking.Go(func() { list(thief) })
+	}
+	b.eventually("the thief's questions have come", func() bool { return metric("parts_total") >= questions })
+	if err := list(b.Enroll("web-1", 1)); err != nil {
+		t.Errorf("the other host's question has failed: %v", err)
 	}
 }

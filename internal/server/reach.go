@@ -22,7 +22,7 @@ func (r *response) reaches(q *wire.AskReach) error {
 	if err != nil {
 		return err
 	}
-	endRead, err := r.beginRead(budget.LongRead)
+	endRead, err := r.beginRead(budget.LongRead, manyHosts)
 	if err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func (r *response) consent(q *wire.AskConsent) error {
 	if err != nil {
 		return err
 	}
-	endRead, err := r.beginRead(budget.LongRead)
+	endRead, err := r.beginRead(budget.LongRead, manyHosts)
 	if err != nil {
 		return err
 	}
