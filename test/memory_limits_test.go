@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -69,6 +70,11 @@ func (r memoryRig) writer(h *fixture.Host) func(slot uint32, c *chain.Checkpoint
 // askAtOnce has each caller ask one question again and again, on so many connections, while an honest host
 // writes. It reads every answer. It ends early once the server is at twice its limit.
 func (r memoryRig) askAtOnce(question wire.Part, connections int, callers ...*wire.Credentials) {
+	r.askAllAtOnce([]wire.Message{question}, connections, callers...)
+}
+
+// askAllAtOnce is askAtOnce with the connections shared among several questions.
+func (r memoryRig) askAllAtOnce(questions []wire.Message, connections int, callers ...*wire.Credentials) {
 	pid, _ := r.c.PID(0)
 	peak := func() int64 { return cluster.WatchPeakRSS(pid)() }
 	before := peak()
@@ -86,7 +92,8 @@ func (r memoryRig) askAtOnce(question wire.Part, connections int, callers ...*wi
 	for _, caller := range callers {
 		client := wire.NewClient(r.c.Trust, caller)
 		defer client.Close()
-		for range connections {
+		for n := range connections {
+			question := questions[n%len(questions)]
 			running.Go(func() {
 				for cluster.Sleep(ctx, 100*time.Millisecond) == nil {
 					client.Ask(ctx, 0, question, func(wire.Frame) error { return nil })
@@ -137,7 +144,16 @@ func TestLiarsCannotTakeAServerPastItsMemoryByAskingForOutlines(t *testing.T) {
 	r.askAtOnce(&wire.AskOutlines{Stream: r.fragments(), Epochs: chain.Everything}, 128, r.liars()...)
 }
 
-// The same with a grant for one host, and no liar.
+// R26. Each kind of read has places of its own, and a question of many parts may read several at once.
+func TestLiarsCannotTakeAServerPastItsMemoryWithAllKindsOfQuestion(t *testing.T) {
+	r := newMemoryRig(t, budget.MinMemory)
+	list := &wire.AskOutlines{Stream: r.fragments(), Epochs: chain.Everything}
+	manyLists := &wire.AskParts{Parts: slices.Repeat([]wire.Part{list}, 200)}
+	fetch := &wire.Fetch{Stream: list.Stream, Epochs: chain.Everything, Indexes: chain.Everything, Want: wire.Headers | wire.Data}
+	r.askAllAtOnce([]wire.Message{list, manyLists, fetch}, 120, r.liars()...)
+}
+
+// Outlines again, with a grant for one host, and no liar.
 func TestAGrantCannotTakeAServerPastItsMemoryByAskingForOutlines(t *testing.T) {
 	r := newMemoryRig(t, 2<<30)
 	r.askAtOnce(&wire.AskOutlines{Stream: r.fragments(), Epochs: chain.Everything}, 2000, wire.AsInvestigator(r.world.Investigator("stolen")))

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
 
@@ -124,11 +123,11 @@ type haul struct {
 }
 
 // hauls saves each read the clearing of a megabyte, and the first touch of its pages.
-var hauls = sync.Pool{New: func() any { return new(haul) }}
+var hauls spares[haul]
 
 func (h *haul) release() {
 	if h.stretches = nil; cap(h.buf) <= 4*readAhead {
-		hauls.Put(h)
+		hauls.giveBack(h)
 	}
 }
 

@@ -48,7 +48,7 @@ func (s *Store) locate(name chain.Stream, w chain.Window) (chain.Life, error) {
 }
 
 func (s *Store) locateExactly(life *chain.Life, name chain.Stream, parts []part, epochs chain.Range, w chain.Window) error {
-	return s.withPieces(name, parts, epochs, func(pieces []piece) error { // a span that is there twice changes nothing
+	return s.bySection(name, parts, &epochs, func(pieces []piece) error { // a span that is there twice changes nothing
 		for epoch := range byEpoch(pieces) {
 			o := outline(epoch)
 			for i := range o.Spans {

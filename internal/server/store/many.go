@@ -58,7 +58,7 @@ func (m *ManyReader) FromRemote() error {
 }
 
 func (m *ManyReader) read(wants []Want, mayBeRemote bool) error {
-	fetched := hauls.Get().(*haul)
+	fetched := hauls.take()
 	defer fetched.release()
 	for len(wants) > 0 {
 		var group []plan

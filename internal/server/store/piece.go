@@ -133,36 +133,66 @@ func parseIndex(b []byte, f *file) (*index, error) { return new(index).parse(b, 
 
 // parse is parseIndex in the memory that x already has.
 func (x *index) parse(b []byte, f *file) (*index, error) {
-	kind, fields, _ := parseFrame(b, f.id)
-	if !isIndex(kind) {
-		return nil, errDamaged
+	r, n, err := x.beginParsing(b, f)
+	if err != nil {
+		return nil, err
 	}
-	r := codec.NewReader(fields)
-	x.stream.Read(r)
-	x.written = r.I64()
-	n := r.Count(maxFrame, 80)
 	x.pieces = slices.Grow(x.pieces[:0], n)[:n]
 	for i := range x.pieces {
-		p := &x.pieces[i]
-		p.file, p.epoch, p.received = f, uint32(r.Uvarint(math.MaxUint32)), x.written-r.Varint()
-		p.span.ReadLinked(r)
-		p.extents, p.sum, p.size = readExtents(r, p.extents), r.U32(), 0
-		p.enrollment = nil
-		if p.isCheckpoint() && kind == kindIndex {
-			p.enrollment = readEnrollment(r)
-		}
-		for _, e := range p.extents {
-			p.size += e.length
-		}
-		if len(p.extents) == 0 || chapterOf(p.epoch) != x.chapter() {
-			r.Fail()
-		}
+		r.next(&x.pieces[i])
 	}
-	if r.Done() != nil || len(x.pieces) == 0 {
+	if !r.isSound() {
 		return nil, errDamaged
 	}
 	return x, nil
 }
+
+// An indexReader decodes the pieces of an index one by one.
+type indexReader struct {
+	fields  *codec.Reader
+	kind    byte
+	file    *file
+	written int64
+	read    int    // pieces so far
+	chapter uint32 // of the first
+}
+
+// beginParsing reads all of x but its pieces, and returns their number.
+func (x *index) beginParsing(b []byte, f *file) (_ indexReader, pieces int, err error) {
+	kind, fields, _ := parseFrame(b, f.id)
+	if !isIndex(kind) {
+		return indexReader{}, 0, errDamaged
+	}
+	r := codec.NewReader(fields)
+	x.stream.Read(r)
+	x.written = r.I64()
+	return indexReader{fields: r, kind: kind, file: f, written: x.written}, r.Count(maxFrame, leastPieceSize), nil
+}
+
+// next decodes a piece into p, and into the memory of its extents.
+func (x *indexReader) next(p *piece) {
+	r := x.fields
+	p.file, p.epoch, p.received = x.file, uint32(r.Uvarint(math.MaxUint32)), x.written-r.Varint()
+	p.span.ReadLinked(r)
+	p.extents, p.sum, p.size = readExtents(r, p.extents), r.U32(), 0
+	p.enrollment = nil
+	if p.isCheckpoint() && x.kind == kindIndex {
+		p.enrollment = readEnrollment(r)
+	}
+	for _, e := range p.extents {
+		p.size += e.length
+	}
+	if x.read == 0 {
+		x.chapter = chapterOf(p.epoch)
+	}
+	x.read++
+	if len(p.extents) == 0 || chapterOf(p.epoch) != x.chapter {
+		r.Fail()
+	}
+}
+
+// isSound reports, after the last piece, whether the index was well formed.
+func (x *indexReader) isSound() bool { return x.fields.Done() == nil && x.read > 0 }
 
 // A summary says enough about pieces of one chapter that most questions need
 // not read their index.

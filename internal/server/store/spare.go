@@ -9,9 +9,16 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
-// A thief's chapter has megabytes of pieces, and liars can ask about it as fast as the server
-// answers. If each answer left those to the collector, they could outrun it, and take the server
-// past its memory (R26). So that memory is used again.
+// A thief's chapter has megabytes of pieces, and liars can ask about it many times at once, and as
+// fast as the server answers (R26). So a read holds only a section of such a chapter at a time. It
+// also uses the memory of earlier reads again, or they could outrun the collector.
+
+const (
+	manyPieces    = 2048 // a chapter that may have more is read in sections
+	sectionEpochs = 32
+	// leastPieceSize is the fewest bytes that a piece takes in an index.
+	leastPieceSize = 80
+)
 
 // spares keeps values that are not in use, until the next collection. A sync.Pool would keep
 // one for each processor, which on a large machine is more than were ever in use at once.
@@ -41,16 +48,42 @@ func (s *spares[T]) giveBack(value *T) {
 	s.idle = append(s.idle, pointer)
 }
 
-// A largeIndex is the memory for reading an index that parsedIndexes would not keep.
-type largeIndex struct {
-	index
-	bytes []byte
+var (
+	spareIndexBytes spares[[]byte]
+	sparePieces     spares[[]piece]
+)
+
+// hasManyPieces reports whether the parts of a chapter may have more than manyPieces.
+func hasManyPieces(parts []part) bool {
+	var pieces int64
+	for _, p := range parts {
+		pieces += p.index.length / leastPieceSize
+		if p.inLog != nil {
+			p.file.log.mu.RLock()
+			pieces += int64(len(p.inLog.pieces))
+			p.file.log.mu.RUnlock()
+		}
+	}
+	return pieces > manyPieces
 }
 
-var (
-	spareIndexes spares[largeIndex]
-	sparePieces  spares[[]piece]
-)
+// bySection shows use the untidy pieces of one chapter's parts, in order, and some whole epochs at a
+// time. It must not keep their list. As with a visitor of walk, left.First moves past what is done.
+func (s *Store) bySection(name chain.Stream, parts []part, left *chain.Range, use func([]piece) error) error {
+	wanted := intersect(*left, epochsOf(parts[0].chapter))
+	width := uint32(1 << chapterBits)
+	if hasManyPieces(parts) {
+		width = sectionEpochs
+	}
+	for section := wanted; section.First <= wanted.Last; section.First = section.Last + 1 {
+		section.Last = section.First + min(width-1, wanted.Last-section.First)
+		left.First = section.First
+		if err := s.withPieces(name, parts, section, use); err != nil || section.Last == wanted.Last {
+			return err
+		}
+	}
+	return nil
+}
 
 // withPieces is untidyPieces for a caller that keeps nothing of the list once use has returned.
 func (s *Store) withPieces(name chain.Stream, parts []part, epochs chain.Range, use func([]piece) error) error {
@@ -67,33 +100,31 @@ func (s *Store) withPieces(name chain.Stream, parts []part, epochs chain.Range, 
 	return use(pieces)
 }
 
-// withIndex shows use the pieces of a part of a segment. It may keep copies of them, but not the list.
-func (s *Store) withIndex(p *part, use func([]piece)) (isSound bool, err error) {
-	if p.index.length <= maxParsed {
-		b, err := s.readExtent(p.file, p.index)
-		if err != nil {
-			return false, err
-		}
-		x, damage := s.parsed.index(b, p.file, p.index.offset)
-		if damage == nil {
-			use(x.pieces)
-		}
-		return damage == nil, nil
-	}
-
-	large := spareIndexes.take()
-	defer func() {
-		clear(large.pieces) // or the next to be parsed would overwrite the extents of the copies
-		spareIndexes.giveBack(large)
-	}()
-	large.bytes = slices.Grow(large.bytes[:0], int(p.index.length))[:p.index.length]
-	b, err := s.readAt(p.file, large.bytes, p.index.offset, durable.Read)
+// appendFromLargeIndex appends the wanted pieces of an index that parsedIndexes would not keep,
+// without ever having the others in memory. It appends nothing of a damaged one.
+func (s *Store) appendFromLargeIndex(pieces []piece, p *part, isWanted func(*piece) bool) (_ []piece, isSound bool, err error) {
+	buffer := spareIndexBytes.take()
+	defer spareIndexBytes.giveBack(buffer)
+	*buffer = slices.Grow((*buffer)[:0], int(p.index.length))[:p.index.length]
+	b, err := s.readAt(p.file, *buffer, p.index.offset, durable.Read)
 	if err != nil {
-		return false, err
+		return nil, false, err
 	}
-	x, damage := large.parse(b, p.file)
-	if damage == nil {
-		use(x.pieces)
+	r, count, damage := new(index).beginParsing(b, p.file)
+	if damage != nil {
+		return pieces, false, nil
 	}
-	return damage == nil, nil
+	before := len(pieces)
+	var next piece
+	for range count {
+		r.next(&next)
+		if len(next.extents) > 0 && isWanted(&next) {
+			pieces = append(pieces, next)
+			next.extents = nil // they now belong to that copy
+		}
+	}
+	if !r.isSound() {
+		return slices.Delete(pieces, before, len(pieces)), false, nil
+	}
+	return pieces, true, nil
 }

@@ -72,3 +72,28 @@ func TestALargeIndexSpoilsNoPiecesOfAnEarlierOne(t *testing.T) {
 	}
 	known.check(t, s)
 }
+
+// R26. The epochs are in a log, in a segment, and in both. Sections lose and repeat nothing.
+func TestAChapterOfFragmentsIsReadInSections(t *testing.T) {
+	const shares = 63
+	s, thief, known := open(t, t.TempDir(), Options{manual: true}), newHost(0), model{}
+	for round := range 3 {
+		records := thief.fragments(100, shares)
+		must(t, s.Append(records))
+		known.add(records...)
+
+		most := 0
+		must(t, s.walkPieces(thief.stream, chain.Everything, func(pieces []piece, _ *chain.Range) error {
+			most = max(most, len(pieces))
+			return nil
+		}))
+		if most == 0 || most > sectionEpochs*(shares+1) {
+			t.Errorf("in round %d a read holds %d pieces at once", round, most)
+		}
+		for _, epochs := range []chain.Range{chain.Everything, {First: 31, Last: 97}, chain.Only(33)} {
+			known.checkRange(t, s, thief.stream, epochs)
+		}
+		settle(t, s)
+	}
+	known.check(t, s)
+}

@@ -158,11 +158,7 @@ type EpochSize struct {
 
 // EpochSizes calls each, in order, for those of the epochs that are held.
 func (s *Store) EpochSizes(name chain.Stream, epochs chain.Range, each func(EpochSize) error) error {
-	return s.walk(name, epochs, func(parts []part, left *chain.Range) error {
-		pieces, err := s.untidyPieces(name, parts, *left)
-		if err != nil {
-			return err
-		}
+	return s.walkPieces(name, epochs, func(pieces []piece, left *chain.Range) error {
 		return s.eachTidyEpoch(name, pieces, left, func(epoch []piece) error {
 			size := EpochSize{Epoch: epoch[0].epoch, Received: epoch[0].received, FirstSeq: epoch[0].span.FirstSeq}
 			for i := range epoch {
