@@ -12,4 +12,6 @@ Older epochs are left to repair: a quiet host's spool has thousands, and a fleet
 
 **Cost.** After a kill, up to 16 questions to each server. One host's spool keeps one more file for up to a minute. An emitter of many hosts keeps up to a minute of its files, within its buffer.
 
+The spool does not say which of the records that it has passed were given up after a cut. A start offers those too, and a server that has not yet heard of the cut keeps them until it does.
+
 **Test.** `TestAnEmitterThatWasKilledStillKeepsTheMargin` and `TestAFileStaysWhileItsCheckpointIsNeeded`.

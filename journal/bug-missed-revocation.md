@@ -3,6 +3,7 @@
 Open.
 
 It is fixed for servers that can reach a peer that knows. For four that can reach none, there is no fix that keeps both promises.
+Four that also hear three liars count as in touch, and do not call the others first. That gives away no more, since the investigator can reach them through those liars while they are still cut off.
 
 **How it shows.** A site that was down or cut off while a grant was revoked lets that investigator read. It did so even just after its link was back.
 

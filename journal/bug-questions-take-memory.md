@@ -8,13 +8,24 @@ Fixed.
 
 **Fix.** Every answer that reads indexes or records takes a place: fetches, outlines, statements, heads, sizes of epochs, and a question of many parts as a whole.
 A peer or a grant has four places of each of three kinds, so that a quick read never waits for a slow one. All grants together share one more place
-for each 32 MiB of the server's memory. A chapter's pieces are allocated at once, which leaves less to the collector.
+for each 32 MiB of the server's memory.
 
-**Cost.** A rebuild has at most 28 reads under way on a server with the least memory, and 12 while another grant has all the spare places. Its other questions wait.
-A peer has at most four questions for outlines under way, and four of many parts.
+That was not enough. Each read still held over 4 MiB for a thief's chapter, and left five times as much to the collector. At 2 GB a second, a collection that was held up
+for a moment let the server reach 530 of its 512 MiB. With all three kinds of question at once, three liars took it to 573. So now:
 
-**What is left.** The liars still take the heap up to the collector's limit, and the server to about 395 of its 512 MiB. With `GOMAXPROCS=32` on three busy cores it reached 527 and 530 MiB
-in two of five runs, one of them after that last change. Probably the collector falls behind there, but that has not been confirmed. With as many threads as cores, four runs of four stayed below 400.
+- A chapter of many pieces is read 32 epochs at a time, and a large index is decoded piece by piece.
+- Reads use the memory of earlier ones again. Nothing is kept for each processor, or past a collection.
+- A connection keeps its buffer for the length of a long answer.
+- A server whose heap may have at most 2 GiB collects when that has doubled, and not tripled.
 
-**Test.** `TestLiarsCannotTakeAServerPastItsMemoryByAskingForOutlines`, `TestAGrantCannotTakeAServerPastItsMemoryByAskingForOutlines`,
-`TestAGrantCannotTakeAServerPastItsMemoryByFetching` and `TestOneGrantTakesOnlyTheSparePlacesFromAnother`.
+The places also undid a defence. A rebuild or a repair keeps one of its questions for another host, but a thief's slow reads took all the places on the server, and that question
+waited behind them until it was given up. So a caller has two more places of each kind, for hosts of which it is reading nothing else.
+
+**Cost.** A rebuild has at most 32 reads under way on a server with the least memory, and 16 while another grant has all the spare places. Its other questions wait.
+A peer has at most six questions for outlines under way, and four of many parts. The index of a thief's or a loud host's chapter is read up to eight times in one answer.
+A small server collects twice as often. Three stolen hosts can still make another's large read wait until one of theirs has ended.
+For what many grants can do, see [that bug](bug-many-grants-take-memory.md).
+
+**Test.** `TestLiarsCannotTakeAServerPastItsMemoryByAskingForOutlines`, `TestLiarsCannotTakeAServerPastItsMemoryWithAllKindsOfQuestion`, `TestAGrantCannotTakeAServerPastItsMemoryByAskingForOutlines`,
+`TestAGrantCannotTakeAServerPastItsMemoryByFetching`, `TestOneGrantTakesOnlyTheSparePlacesFromAnother`, `TestAChapterOfFragmentsIsReadInSections`, `TestListingFragmentsAgainLeavesLittleToTheCollector`,
+`TestALongAnswerGrowsItsBufferOnlyOnce` and `TestSlowListingsOfAThiefLeaveAPlaceForAnotherHost`.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 // takeAllPlaces begins reads until one would have to wait, and returns how many it has begun.
@@ -58,6 +60,26 @@ func TestOnlyAFewOtherHostsPassOneThatHasAllPlaces(t *testing.T) {
 		endFirst()
 		if mayBegin("thief") != nil || mayBegin("web-3") == nil {
 			t.Error("the place that was left has not gone to the host without one")
+		}
+	})
+}
+
+// R26. Each grant has places of its own, and only a fetch's buffer is charged for.
+func TestTheReadsOfManyGrantsFitIntoMemory(t *testing.T) {
+	const grants, memoryOfARead = 50, 1 << 20
+	reads := 0
+	synctest.Test(t, func(t *testing.T) {
+		b := New(Limits{OpenFiles: 20_000, Memory: MinMemory}, startClock())
+		for key := range grants {
+			_, stolen := admit(t, b, Investigator, key)
+			for kind := range readKinds {
+				reads += takeAllPlaces(t, stolen, kind)
+			}
+		}
+	})
+	knownbug.Expect(t, "many stolen grants can take a server past its memory limit", func(t testing.TB) {
+		if reads*memoryOfARead > MinMemory {
+			t.Errorf("%d grants have %d reads under way", grants, reads)
 		}
 	})
 }
