@@ -443,6 +443,19 @@ func TestAServerThatNeverAnswersIsResentOneWindow(t *testing.T) {
 	}
 }
 
+// R26. One host gets only a small part of that window.
+func TestAServerThatNeverAnswersIsResentLittleOfOneHost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	h := r.newHost("web-1")
+	for range 100 {
+		h.resendLarge(9, 1)
+	}
+	if sent := bytesOf(r.write(9)); sent == 0 || sent > 2*loudAfter {
+		t.Errorf("it was sent %d bytes", sent)
+	}
+}
+
 // R26. The server answers nothing of the thief's.
 func TestAThiefsResendingsLeaveTheWindowToOthers(t *testing.T) {
 	t.Parallel()
