@@ -108,6 +108,9 @@ func (f *follower) goOnAfterTruncation(l *logFile, all []version, readSize int64
 	l.at, l.size, l.searched = place{}, 0, 0
 	l.isDue, l.isAtRest = false, false
 	l.horizon = horizon
+	if info, err := l.file.Stat(); err == nil { // or the next start would see this change again
+		l.modified = info.ModTime().UnixNano()
+	}
 	if len(copies) == 0 {
 		return nil
 	}

@@ -81,6 +81,10 @@ func (f *follower) beginAfresh(all []version) {
 		f.folder.known[v.fileID] = true
 	}
 	if len(all) == 0 || !all[len(all)-1].current {
+		// Without a position the next start would be a first one too, and pass over what is rotated meanwhile.
+		now := time.Now()
+		facts := fileFacts{modified: lastCompressed(f.path, now), turn: maxOpenFiles, horizon: horizonOf(all, now)}
+		f.add(&logFile{fileFacts: facts, isMissed: true})
 		return
 	}
 	named := all[len(all)-1]
@@ -183,6 +187,13 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 			f.note(emitter.SourceCut, "a rotated file was truncated or rewritten while the emitter was down")
 		}
 	}
+	if head.file == nil {
+		compressed := lastCompressed(f.path, time.Now())
+		if head.inode == 0 && compressed > max(head.modified, head.horizon) {
+			f.note(emitter.SourceLost, "a file was begun, rotated and compressed while the emitter was down")
+		}
+		head.modified = max(head.modified, compressed)
+	}
 	for _, l := range files {
 		if l.file != nil || l.inode == 0 {
 			continue
@@ -219,7 +230,11 @@ func (f *follower) checkHead(stop context.Context, p position, isTruncated bool)
 	}
 	// A log changes only by growing. This one has had its end cut off, or has been
 	// rewritten to the same length.
-	changedInPlace := info.Size() == head.at.offset && info.Size() > 0 && info.ModTime().UnixNano() != p.modified
+	changedInPlace := info.Size() == head.at.offset && info.ModTime().UnixNano() != p.modified
+	// Any text fits a position at the start of a file, and a copy may have been compressed.
+	if head.at.offset == 0 && lastCompressed(f.path, info.ModTime()) > max(p.modified, p.horizon) {
+		wasCopied = true
+	}
 	if !isTruncated && !wasCopied && !changedInPlace {
 		return nil
 	}

@@ -161,6 +161,22 @@ func versionOf(all []version, id fileID) (_ version, isListed bool) {
 // compressedSuffix fits app.log.1.gz and app.log-20270131.zst.
 var compressedSuffix = regexp.MustCompile(`^([._-][0-9][0-9._-]*)\.[A-Za-z][A-Za-z0-9]*$`)
 
+// lastCompressed returns the latest time that a compressed version of path has, up to a limit.
+func lastCompressed(path string, limit time.Time) (last int64) {
+	dir, base := filepath.Split(path)
+	names, _ := os.ReadDir(dir) // it was listed a moment ago
+	for _, name := range names {
+		suffix, isOfLog := strings.CutPrefix(name.Name(), base)
+		if !isOfLog || !compressedSuffix.MatchString(suffix) {
+			continue
+		}
+		if info, err := name.Info(); err == nil && !info.ModTime().After(limit) {
+			last = max(last, info.ModTime().UnixNano())
+		}
+	}
+	return last
+}
+
 // isCompressedBetween reports whether a version between two others is left only in
 // compressed form. Both its name and its time have to say so: some tools count their
 // files upwards, and some date a compressed file by when it was compressed.
