@@ -105,7 +105,7 @@ func (f *follower) goOnAfterTruncation(l *logFile, all []version, readSize int64
 
 	f.note(emitter.SourceCut, "the file was truncated or rewritten: any lines that were unread, and are in no copy, are lost")
 	l.lag.end(&f.out.signs)
-	l.at, l.size, l.searched = place{}, 0, 0
+	l.at, l.size, l.longest, l.searched = place{}, 0, 0, 0
 	l.isDue, l.isAtRest = false, false
 	l.horizon = horizon
 	if info, err := l.file.Stat(); err == nil { // or the next start would see this change again

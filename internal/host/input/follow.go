@@ -61,6 +61,7 @@ type logFile struct {
 
 	isDue        bool      // it has yet to be read up to size in this round
 	size         int64     // at the start of its last round
+	longest      int64     // the greatest size at which its present text has been seen
 	searched     int64     // there is no newline from at.offset up to here
 	waitingSince time.Time // when its half line began to keep a later file waiting
 	isMissed     bool      // a note says that it is no longer in the folder
@@ -128,6 +129,7 @@ func (f *follower) step(stop context.Context) (trouble, failed error) {
 	if !slices.ContainsFunc(f.files, func(l *logFile) bool { return l.isDue }) {
 		f.beginRound(now)
 	}
+	f.watchWaitingFiles()
 	handedOver := f.linesRead()
 	readTrouble, failed := f.readRound(interval)
 	for _, l := range f.files {
