@@ -55,9 +55,10 @@ type follower struct {
 type logFile struct {
 	file *os.File // nil in a head that a start has not found
 	fileFacts
-	at    place
-	slot  string
-	saved position // what the slot has
+	at       place
+	slot     string
+	saved    position // what the slot has
+	isStored bool     // the slot has been written to
 
 	isDue        bool      // it has yet to be read up to size in this round
 	size         int64     // at the start of its last round

@@ -118,5 +118,7 @@ func (f *follower) close(l *logFile) {
 	l.lag.end(&f.out.signs)
 	l.isDue = false
 	f.files = slices.DeleteFunc(f.files, func(other *logFile) bool { return other == l })
-	f.vacated = append(f.vacated, l.slot)
+	if l.isStored {
+		f.vacated = append(f.vacated, l.slot)
+	}
 }

@@ -128,7 +128,7 @@ func (f *follower) openEarlierFiles(all []version) (opened []version) {
 // reopen gives f a file for each that is stored. One that cannot be found stays closed.
 func (f *follower) reopen(stored []storedFile, all []version) error {
 	for _, s := range stored {
-		l := &logFile{fileFacts: s.fileFacts, slot: s.slot, isMissed: true}
+		l := &logFile{fileFacts: s.fileFacts, slot: s.slot, isStored: true, isMissed: true}
 		l.activeAt = time.Unix(0, s.modified)
 		f.files = append(f.files, l)
 		v, isListed := versionOf(all, s.fileID)
