@@ -75,6 +75,23 @@ func (f *follower) passStrangers(all []version, now time.Time) {
 	}
 }
 
+// noteEmptyCopies is for a head that was empty when it was copied. Nothing else shows its
+// truncation, and a line may have come just before that. Any copy is empty at first, so this waits.
+func (f *follower) noteEmptyCopies(all []version, now time.Time) {
+	head := f.head()
+	for _, v := range all {
+		isNew := v.modified > head.horizon && now.Sub(time.Unix(0, v.modified)) >= rotationQuiet
+		if !isNew || v.size > 0 || f.fileOf(v) != nil {
+			continue
+		}
+		if strangers, err := f.strangers(all); err != nil || len(strangers) > 0 {
+			return // the horizon must not pass them
+		}
+		f.note(emitter.SourceCut, "the file has an empty copy: if it was then truncated, any lines that came in between are lost")
+		head.horizon = v.modified
+	}
+}
+
 // goOnAfterTruncation seals that l has lost its text, and has it read again from its start.
 // If it is the head, its copies come first. It had been read for about readSize bytes, and
 // find returns that place in a copy, if the copy has it.

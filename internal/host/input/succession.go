@@ -57,6 +57,7 @@ func (f *follower) look(now time.Time) error {
 	}
 	if len(all) > 0 && all[len(all)-1].current {
 		f.passStrangers(all, now)
+		f.noteEmptyCopies(all, now)
 		return nil
 	}
 	return f.whyNameIsUnusable(all)
