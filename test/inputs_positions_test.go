@@ -24,6 +24,7 @@ func TestEachFollowedFileHasAPosition(t *testing.T) {
 		"upgrade-after-a-kill":    upgraded(false, func(*rotatedLog) {}),
 		"upgrade-and-rename":      upgraded(false, (*rotatedLog).writeAndRename, "lost at 1"),
 		"upgrade-and-copy":        upgraded(true, func(l *rotatedLog) { l.write(); l.rotate(true) }, "cut at 1"),
+		"upgrade-and-late-line":   upgraded(true, func(l *rotatedLog) { l.appendTo("app.log.1", "late\n") }, "lost at 1"),
 		"more-files-than-slots":   logIsRotatedHundredsOfTimes,
 		"hole":                    holeInARotatedLog,
 		"half-a-line":             halfALineOutlivesARestart,

@@ -1,0 +1,57 @@
+//go:build slow
+
+package test
+
+import (
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+)
+
+// The emitter is held for a moment, so that it all falls between two of its looks.
+func TestALineThatIsCutOffBetweenTwoLooksIsNoted(t *testing.T) {
+	runOnHosts(t, map[string]func(*emitRig){"web-1": func(r *emitRig) {
+		r.appendTo("app.log", "a\n")
+		r.start("--follow", r.path("app.log"))
+		r.untilSaved(1)
+		must(r, r.cmd.Process.Signal(syscall.SIGSTOP))
+		time.Sleep(fileTick)
+		r.appendTo("app.log", "the intruder logs in\n")
+		must(r, os.Truncate(r.path("app.log"), int64(len("a\n"))))
+		r.appendTo("app.log", "b\n")
+		must(r, r.cmd.Process.Signal(syscall.SIGCONT))
+		r.untilSaved(2)
+		r.stop()
+		outcome := r.checkEntryOrNote("the intruder logs in", 0)
+		knownbug.Expect(r, "a line that is cut off before the emitter has looked leaves no note", func(t testing.TB) { must(t, outcome) })
+	}})
+}
+
+// The link stands for one that the log's writer makes, to a file that only the emitter's user may read.
+func TestALinkInALogsFolderCannotPutAnotherFileIntoTheStream(t *testing.T) {
+	runOnHosts(t, map[string]func(*emitRig){"web-1": func(r *emitRig) {
+		must(r, os.Mkdir(r.path("private"), 0o700))
+		r.overwrite("private/secret", "a password\n")
+		r.appendTo("app.log", "a\n")
+		r.start("--follow", r.path("app.log"))
+		r.untilSaved(1)
+		must(r, os.Rename(r.path("app.log"), r.path("app.log.1")))
+		must(r, os.Symlink(r.path("private/secret"), r.path("app.log")))
+		for range 2 { // the emitter looks for a later file before it takes the second of these
+			saved := r.metric("entries_saved_total")
+			r.appendTo("app.log.1", "late\n")
+			r.untilSaved(saved + 1)
+		}
+		r.stop()
+		got, _ := r.rebuilt(0)
+		knownbug.Expect(r, "a link in a log's folder puts any file that the emitter may read into the stream", func(t testing.TB) {
+			if strings.Contains(strings.Join(got, ""), "password") {
+				t.Errorf("the stream is %q", got)
+			}
+		})
+	}})
+}
