@@ -76,6 +76,7 @@ func missingAtAStop(whileDown func(*rotatedLog), troubles ...string) func(*emitR
 func runAgainAfter(r *emitRig, whileDown func(*rotatedLog), troubles []string) {
 	l := &rotatedLog{emitRig: r}
 	r.overwrite("app.log.2", "from before the first start\n")
+	time.Sleep(fileTick)
 	r.overwrite("app.log.4.gz", "from long before it\n")
 	time.Sleep(fileTick)
 	r.start("--follow", r.path("app.log"))

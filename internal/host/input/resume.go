@@ -92,7 +92,8 @@ func (f *follower) beginAfresh(all []version) {
 	if err != nil {
 		return // the first look says why
 	}
-	horizon := max(named.born-1, horizonOf(all, time.Now()))
+	now := time.Now()
+	horizon := max(named.born-1, horizonOf(all, now), lastCompressed(f.path, now))
 	facts := fileFacts{fileID: named.fileID, modified: named.modified, turn: maxOpenFiles, horizon: horizon}
 	f.add(&logFile{file: file, fileFacts: facts})
 	f.openEarlierFiles(all)
