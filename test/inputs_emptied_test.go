@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -163,4 +164,33 @@ func TestEmptyRotationsInAnOutageDoNotOutgrowTheBuffer(t *testing.T) {
 	r.untilSaved(2)
 	r.stop()
 	r.expect("a", "b")
+}
+
+// A run ends before it has read all of one copy, and the next start finds another.
+func TestCopiesAreReadInOrderAcrossARestart(t *testing.T) {
+	c := labtest.Up(t)
+	must(t, c.Enroll(t.Context(), "web-1"))
+	r := newEmitRig(t, c, "web-1")
+	want := numberedEntries(0, 2003)
+	r.appendTo("app.log", asLines(want[:1]))
+	r.start("--follow", r.path("app.log"))
+	r.untilSaved(1)
+	r.stop()
+	r.appendTo("app.log", asLines(want[1:2001]))
+	r.rotate(true)
+
+	must(t, c.Pause(1, 2, 3, 4))
+	r.start("--follow", r.path("app.log"), "--buffer", "64KiB", "--timeout", "1s")
+	r.until("the copy to be begun", func() bool { return r.metric("entries_accepted_total") > 0 })
+	must(t, r.cmd.Process.Signal(syscall.SIGTERM))
+	r.exited(75)
+	must(t, c.Resume(1, 2, 3, 4))
+
+	r.appendTo("app.log", asLines(want[2001:2002]))
+	r.rotate(true)
+	r.appendTo("app.log", asLines(want[2002:]))
+	r.start("--follow", r.path("app.log"))
+	r.untilRebuilt(want[2002])
+	r.stop()
+	r.expect(want...)
 }

@@ -106,6 +106,7 @@ func (f *follower) run(stop context.Context, out *sink) error {
 		}
 	}
 	defer f.finish()
+	f.beginRound(time.Now()) // or the copies that this start has found would be due before the earlier files
 	for {
 		trouble, failed := f.step(stop)
 		if failed != nil {
