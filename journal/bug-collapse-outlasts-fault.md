@@ -11,7 +11,7 @@ raced against the relays, which on a full link it always wins.
 **Fix.** [The rules for a stall](stalls.md) replace that race. A connection is dead only if its bytes do not move. A host that is behind has only as many offers open as its route has earned by saving.
 It goes direct only if its relays make no progress, and returns when one saves in good time, however quick the servers are. The same fleet now recovers in about 30 s by relays, and no host goes direct.
 
-**Cost.** A backlog begins with eight offers, and doubles with each round of saves. A route that takes over 2.5 s for each save by a relay carries only eight batches in that time.
+**Cost.** A backlog begins with eight offers, and doubles with each round of saves. A relay that takes over 2.5 s for each save carries only [what the host writes in that time](bug-late-saves-starve-a-host.md), and one that takes over 5 s only eight batches.
 
 **Test.** `TestAFleetRecoversFromASlowSeventhServerWhileItsLoadGoesOn`, `TestANewRouteIsGivenABacklogOnlyAsFastAsItSaves`, `TestAQuietHostWaitsLongerForRelaysThatHaveJustSavedLate`,
 `TestAQuietHostThatGoesDirectDoesNotGoFromOneLateRelayToTheNext` and `TestAHostReturnsToARelayThatIsSlowerThanTheDirectRoute`.

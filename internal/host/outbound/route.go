@@ -201,3 +201,12 @@ func (r *Route) longestWait(now time.Time) time.Duration {
 	}
 	return now.Sub(oldest.since)
 }
+
+// streamOpenAfter returns how much later than an item the one in the route's newest offer was made.
+func (r *Route) streamOpenAfter(it *Item) time.Duration {
+	newest := r.offers.Back()
+	if newest == nil {
+		return 0
+	}
+	return newest.Value.(*request).Item.Made.Sub(it.Made)
+}

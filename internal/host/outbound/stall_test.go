@@ -159,3 +159,21 @@ func TestAQuietHostWaitsLongerForRelaysThatHaveJustSavedLate(t *testing.T) {
 		t.Errorf("it has opened %d routes", len(n.opened))
 	}
 }
+
+// R32. Three servers are out, and a fourth has room for any load but takes seconds for each commit.
+// That looks like a long queue at the relays, and giving room back would not shorten it.
+func TestAHostKeepsPaceByRelaysWhoseSavesAreAllLate(t *testing.T) {
+	t.Parallel()
+	for _, took := range []time.Duration{3 * time.Second, 4500 * time.Millisecond} {
+		t.Run(fmt.Sprint(took), func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, 4)
+			n.takes = func(string, *Item) time.Duration { return took }
+			n.write(2 * time.Minute)
+			n.expectNoWaitOver(3 * took)
+			if len(n.opened) != 2 {
+				t.Errorf("it has opened %d routes", len(n.opened))
+			}
+		})
+	}
+}
