@@ -804,3 +804,59 @@ func TestASilentServerIsKeptForAsLongAsItsBytesMove(t *testing.T) {
 		t.Error("it is kept although nothing moves")
 	}
 }
+
+// A proxy takes all bytes at once, so they cannot be seen to move. Each connection has its checkpoint
+// answered, and then a large frame takes twenty ticks.
+func TestPatienceGrowsAlthoughEachConnectionBeginsWithAnAnswer(t *testing.T) {
+	t.Parallel()
+	const server, needed = 9, 20
+	r := newRig(t)
+	r.newHost("web-1").offerCheckpoint()
+	silentTicksUntilDead := func(answers int) (ticks int) {
+		r.d.disconnected(server)
+		r.d.connected(server)
+		r.write(server)
+		for range answers {
+			r.d.heard(server)
+			r.d.tick(r.now)
+		}
+		for !r.d.tick(r.now).Has(server) {
+			ticks++
+		}
+		return ticks
+	}
+	var ticks int
+	for range 6 {
+		ticks = silentTicksUntilDead(2)
+	}
+	if ticks < needed {
+		t.Errorf("the sixth connection is given up after %d ticks", ticks)
+	}
+	if ticks = silentTicksUntilDead(60); ticks != ticksForAnEcho {
+		t.Errorf("after a minute of answers, a silent connection is kept for %d ticks", ticks)
+	}
+}
+
+// After a save that took a second, a host puts five seconds of offers in the link, ahead of any ping.
+func TestSlowSavesEarnAConnectionTheTimeForItsQueue(t *testing.T) {
+	t.Parallel()
+	const server = 9
+	for took, want := range map[time.Duration]int{
+		40 * time.Millisecond: ticksForAnEcho,
+		time.Second:           ticksForAnEcho + mostTicksForAQueue,
+		time.Hour:             ticksForAnEcho + mostTicksForAQueue,
+	} {
+		r := newRig(t)
+		r.newHost("web-1").offerCheckpoint()
+		r.write(server)
+		r.pass(took)
+		r.serve(disperse.Quorum)
+		ticks := 0
+		for !r.d.tick(r.now).Has(server) {
+			ticks++
+		}
+		if ticks != want {
+			t.Errorf("after a save in %v, a silent server is kept for %d ticks, and should be for %d", took, ticks, want)
+		}
+	}
+}

@@ -15,6 +15,7 @@ import (
 // To hang up on a slow link would send all that again, and make the link slower still.
 type liveness struct {
 	heard       bool // since the last tick
+	heardTicks  int  // in all
 	silentTicks int
 	delivered   int64 // bytes, by the last tick
 
@@ -76,15 +77,18 @@ func (d *dispatcher) tickLink(to *link) (isDead bool) {
 		l.heard = false
 		l.silentTicks = 0
 		l.ticksAwaited = 0
-		// Even on a slow link the checkpoint that begins a connection is answered soon,
-		// so one answer must not take back all the patience that the link has earned.
-		to.extraTicks = max(to.extraTicks-1, 0)
+		// Even on a slow link what begins a connection is answered soon. If that took back
+		// some patience, each connection could lose what the end of the last one had earned.
+		l.heardTicks++
+		if l.heardTicks > ticksOfAFreshConnection {
+			to.extraTicks = max(to.extraTicks-1, 0)
+		}
 		return false
 	}
 	l.silentTicks++
 	if l.awaitsEcho {
 		l.ticksAwaited++
-		if l.ticksAwaited < ticksForAnEcho+to.extraTicks {
+		if l.ticksAwaited < ticksForAnEcho+to.extraTicks+d.ticksForAQueue() {
 			return false
 		}
 		// The server may only be slow, and each new connection would make it slower.
@@ -97,4 +101,11 @@ func (d *dispatcher) tickLink(to *link) (isDead bool) {
 		d.wake(to.server)
 	}
 	return false
+}
+
+// ticksForAQueue returns how much longer an echo may take because saves are slow. A host fills a
+// slow link with several seconds of offers, and a ping waits behind those. If a proxy holds
+// them, they cannot be seen to move.
+func (d *dispatcher) ticksForAQueue() int {
+	return min(int(queuePerSave*d.lastSaveTook/tickEvery), mostTicksForAQueue)
 }

@@ -78,6 +78,13 @@ const (
 	idleTicksBeforePing = 15 // on a connection with nothing open
 	ticksForAnEcho      = 3
 	mostExtraTicks      = 30 // for the echo of a server that has been slow before
+
+	// A server has to be heard in more ticks than these before it loses any of those extra ones.
+	ticksOfAFreshConnection = 10
+
+	// A link's queue may grow to so many times what the last save took before the next save shows it.
+	queuePerSave       = 8
+	mostTicksForAQueue = 8
 )
 
 // When a server is dialled again.
