@@ -2,7 +2,7 @@
 
 Open.
 
-**How it shows.** Between two looks, or while the emitter is down, a log gets a line, is cut back to where it had been read, and grows again. The line is not in the stream, and no `source` finding says so. An honest `copytruncate` can do that to a log that was empty, if its copy is compressed at once or is made in another folder.
+**How it shows.** Between two looks, or while the emitter is down, a log gets a line, is cut back to where it had been read, and grows again. The line is not in the stream, and no `source` finding says so. An honest `copytruncate` can do that to a log that was empty, if its copy is compressed at once or is made in another folder. A check with the real rsyslog, `copytruncate` and `compress` once lost 22 lines of a quiet log with no finding at that place, most likely in this way.
 
 **Cause.** The file is then just what it would be if the line had never been written.
 
