@@ -31,6 +31,9 @@ func TestInputsWithARealJournald(t *testing.T) {
 	runOnHosts(t, map[string]func(*emitRig){
 		"persistent":      journalIsMadePersistent,
 		"flushed-stopped": journalIsFlushedDuringAStop,
+		"flushed-again":   journalIsFlushedWhileItIsFollowed,
+		"clock":           clockIsSetBack,
+		"clock-and-boots": clockIsSetBackBetweenBoots,
 		"wiped":           journalIsWiped,
 		"users":           usersLogByTurns,
 		"user-file-gone":  aUsersFileIsRemovedUnread,
@@ -46,6 +49,8 @@ type journald struct {
 	root   string // of the namespace, as the test sees it
 	daemon *exec.Cmd
 	logged []string // the messages so far
+
+	daemonEnv []string
 }
 
 func newJournald(r *emitRig, isPersistent bool) *journald {
@@ -81,7 +86,7 @@ func (j *journald) inside(stdin string, args ...string) string {
 
 func (j *journald) startDaemon() {
 	daemon := labtest.Command(j.Context(), j.under[0], slices.Concat(j.under[1:], []string{"unshare", "--net", "/lib/systemd/systemd-journald"})...)
-	daemon.Env = []string{"SYSTEMD_LOG_TARGET=null", "PATH=" + os.Getenv("PATH")}
+	daemon.Env = append([]string{"SYSTEMD_LOG_TARGET=null", "PATH=" + os.Getenv("PATH")}, j.daemonEnv...)
 	must(j, daemon.Start())
 	j.Cleanup(func() { daemon.Wait() })
 	j.daemon = daemon
@@ -107,7 +112,7 @@ func (j *journald) log(user, count int) {
 	j.logged = append(j.logged, messages...)
 	j.inside(asLines(messages), "setpriv", "--reuid", strconv.Itoa(user), "systemd-cat")
 	j.until("the journal to have a message", func() bool {
-		return strings.Contains(j.inside("", "journalctl", "--merge", "--output=cat", "--lines=20"), messages[count-1])
+		return j.inside("", "journalctl", "--merge", "--output=cat", "MESSAGE="+messages[count-1]) != ""
 	})
 }
 
@@ -193,6 +198,88 @@ func journalIsFlushedDuringAStop(r *emitRig) {
 	j.log(1000, 50)
 	r.start("--journal")
 	j.finishWithoutLoss(0)
+}
+
+// Records that come in together have the same time, and so have their copies.
+func journalIsFlushedWhileItIsFollowed(r *emitRig) {
+	j := newJournald(r, true)
+	r.start("--journal")
+	for range 2 {
+		j.inside("", "journalctl", "--relinquish-var")
+		j.log(0, 50)
+		j.untilRead()
+		j.inside("", "journalctl", "--flush")
+		j.log(0, 1)
+		j.untilRead()
+	}
+	j.finishWithoutLoss(0)
+}
+
+// clockLibrary moves a program's clock by OFFSET seconds.
+const clockLibrary = `
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+int clock_gettime(clockid_t clock, struct timespec *now) {
+	int result = syscall(SYS_clock_gettime, clock, now);
+	if (clock == CLOCK_REALTIME)
+		now->tv_sec += atol(getenv("OFFSET"));
+	return result;
+}
+`
+
+// setClock starts journald again, with a clock that is so many seconds from the right one.
+func (j *journald) setClock(offset int) {
+	if j.daemonEnv == nil {
+		j.program(clockLibrary, "gcc", "-shared", "-fPIC", "-o", j.path("clock.so"), "-x", "c", "-")
+	}
+	j.daemonEnv = []string{"LD_PRELOAD=" + j.path("clock.so"), fmt.Sprint("OFFSET=", offset)}
+	j.restartDaemon()
+}
+
+// boot is setClock, and also gives the machine another boot id.
+func (j *journald) boot(offset int) {
+	j.inside("", "sh", "-c", "id=$(mktemp -p /run) && cat /proc/sys/kernel/random/uuid >$id && mount --bind $id /proc/sys/kernel/random/boot_id")
+	j.setClock(offset)
+}
+
+func clockIsSetBack(r *emitRig) {
+	j := newJournald(r, true)
+	j.log(1000, 3)
+	j.log(0, 3)
+	r.start("--journal")
+	j.untilRead()
+	j.setClock(-3600)
+	j.log(0, 3)
+	j.untilRead()
+	r.stop()
+	j.log(0, 3)
+	r.start("--journal")
+	j.finishWithoutLoss(0)
+}
+
+// No order of the records agrees with both their numbers and their dates.
+func clockIsSetBackBetweenBoots(r *emitRig) {
+	j := newJournald(r, true)
+	for _, offsets := range [][]int{{0}, {-3600, -1800}, {-7200, -900, -5400}} {
+		for _, offset := range offsets {
+			j.boot(offset)
+			for _, user := range []int{1000, 0, 1001, 0} {
+				j.log(user, 2)
+			}
+		}
+		r.start("--journal")
+		r.until("every message", func() bool {
+			read := labtest.Rebuild(r, r.c, r.host, "--format", "raw").Stdout
+			return !slices.ContainsFunc(j.logged, func(message string) bool { return !bytes.Contains(read, []byte(message)) })
+		})
+		r.stop()
+	}
+	got, _ := j.collected(0)
+	got = slices.DeleteFunc(got, func(message string) bool { return !strings.HasPrefix(message, "entry ") })
+	j.same(slices.Sorted(slices.Values(got)), j.logged)
 }
 
 func journalIsWiped(r *emitRig) {

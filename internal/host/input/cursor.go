@@ -26,6 +26,14 @@ type instant struct {
 	realtime  uint64
 }
 
+// isBefore reports whether journalctl may pass over a record of i on its way to one of other.
+func (i instant) isBefore(other instant) bool {
+	if i.boot == other.boot {
+		return i.monotonic < other.monotonic
+	}
+	return i.realtime <= other.realtime
+}
+
 func parseCursor(text string) cursor {
 	number := func(name string) uint64 {
 		n, _ := strconv.ParseUint(cursorField(text, name), 16, 64)
@@ -131,8 +139,21 @@ func (last journalNumbers) forgetOld(present map[string]*journalSeries, at curso
 type journalPosition struct {
 	at       cursor // of the record from which the journal is followed
 	together uint64 // how many records of that instant were read
+	latest   uint64 // the highest date that was read, which is past the cursor's once a clock was set back
 	numbers  journalNumbers
 }
+
+// moveTo has the journal followed from c, which is being read.
+func (p *journalPosition) moveTo(c cursor) {
+	if c.instant != p.at.instant {
+		p.together = 0
+	}
+	p.together++
+	p.at = c
+}
+
+// latestKey stands in a position before that date. No series or boot has such a key.
+const latestKey = "t"
 
 // tooManyNumbers stands in a position for numbers that did not fit.
 const tooManyNumbers = "?"
@@ -143,6 +164,10 @@ func (p *journalPosition) encode(b []byte) []byte {
 	b = append(b, ' ')
 	b = strconv.AppendUint(b, p.together, 16)
 	withoutNumbers := len(b)
+	if p.latest > p.at.realtime {
+		b = append(b, " "+latestKey+":"...)
+		b = strconv.AppendUint(b, p.latest, 16)
+	}
 	for key, number := range p.numbers {
 		b = append(b, ' ')
 		b = append(b, key...)
@@ -169,5 +194,7 @@ func decodeJournalPosition(b []byte) (p journalPosition, hadTooMany bool) {
 			p.numbers[key] = number
 		}
 	}
+	p.latest = max(p.numbers[latestKey], p.at.realtime)
+	delete(p.numbers, latestKey)
 	return p, rest == tooManyNumbers
 }

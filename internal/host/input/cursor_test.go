@@ -58,7 +58,7 @@ func TestAUsersRecordsAreNotMissingFromTheSystemsJournal(t *testing.T) {
 }
 
 func TestAJournalPositionKeepsItsNumbersOrSaysThatItCannot(t *testing.T) {
-	p := journalPosition{at: parseCursor("s=a;i=9;b=1;m=2;t=3"), together: 17, numbers: journalNumbers{"sa": 9, "b1": 9}}
+	p := journalPosition{at: parseCursor("s=a;i=9;b=1;m=2;t=3"), together: 17, latest: 8, numbers: journalNumbers{"sa": 9, "b1": 9}}
 	got, hadTooMany := decodeJournalPosition(p.encode(nil))
 	if !reflect.DeepEqual(got, p) || hadTooMany {
 		t.Errorf("%+v became %+v", p, got)

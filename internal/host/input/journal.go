@@ -37,6 +37,9 @@ type journal struct {
 	doubted     cursor                    // the way to it has had a second reading
 	isBehind    bool                      // it counts among the signs of a delay
 	unprintable cursor                    // the last record that journalctl has failed over
+	unmoved     string                    // a series in memory whose removal was awaited in vain
+	isAstray    bool                      // see goesAstray
+	strayedFrom cursor
 }
 
 // An arrear is a series whose files do not end where the reading of it stands.
@@ -241,13 +244,21 @@ func (j *journal) takeNext(stop context.Context, r *journalRecord, from *resumpt
 		}
 	}
 	// A file that was put back uses its numbers again, but for later records.
-	wasRead := c.number <= j.numbers[c.series] && c.realtime <= j.at.realtime
+	wasRead := c.number <= j.numbers[c.series] && c.realtime <= j.latest
 	if wasRead {
 		return nil
 	}
 
+	if j.isBeingMovedToDisk(c) && j.awaitMove(stop) {
+		return errReadAgain
+	}
 	if from.isFound && j.needsSecondReading(c) {
 		j.doubted = c
+		return errReadAgain
+	}
+	wasSetBack := min(c.realtime, j.at.realtime) < j.latest
+	hasSkipped := !from.isFound || j.numbers.gapBefore(c) > 0
+	if wasSetBack && hasSkipped && j.isOwn(c.series) && j.goesAstray() {
 		return errReadAgain
 	}
 	missing := j.numbers.missingBefore(c.text)
@@ -258,12 +269,27 @@ func (j *journal) takeNext(stop context.Context, r *journalRecord, from *resumpt
 	} else if missing > 0 {
 		j.reportMissing(missing)
 	}
-	if c.instant != j.at.instant {
-		j.together = 0
-	}
-	j.together++
-	j.at = c
+	j.moveTo(c)
 	return j.handOver(stop, r)
+}
+
+// isBeingMovedToDisk reports whether c may be a copy of a record in memory. A journalctl that has
+// seen both files orders the records of one instant by their hashes, and repeats or skips some.
+func (j *journal) isBeingMovedToDisk(c cursor) bool {
+	series := j.atStart[j.at.series]
+	return series != nil && series.isInMemory && c.boot == j.at.boot && c.series != j.at.series && j.unmoved != j.at.series
+}
+
+// awaitMove reports whether the cursor's series is removed soon. A move that has failed leaves it.
+func (j *journal) awaitMove(stop context.Context) bool {
+	for began := time.Now(); time.Since(began) < longestMove; {
+		found, _ := lookAtJournal(j.folders())
+		if found[j.at.series] == nil || !pause(stop, lookEvery/20) {
+			return true
+		}
+	}
+	j.unmoved = j.at.series
+	return false
 }
 
 // needsSecondReading reports whether journalctl may have passed over records on its way to c.
@@ -299,10 +325,14 @@ func (j *journal) readLateRecords(stop context.Context) error {
 			j.goBack(key, series)
 		}
 		mayBeLate := j.at.text != "" && series.firstTime <= j.at.realtime
-		if series.last <= j.numbers[key] || !mayBeLate && !isOverdue {
+		if series.last <= j.numbers[key] || !mayBeLate && !isOverdue && !j.isAstray {
 			continue
 		}
-		err := j.readLateRecordsOf(stop, key, series)
+		if isOverdue && j.latest > j.at.realtime && series.sharesCount && j.goesAstray() {
+			return errReadAgain
+		}
+		toTheEnd := j.isAstray && series.sharesCount || isOverdue && j.latest > j.at.realtime
+		err := j.readLateRecordsOf(stop, key, series, toTheEnd)
 		hasEnded := err == io.EOF || errors.Is(err, errJournalctl) // one bad file must not stop the others
 		if !hasEnded && err != errNotLate || stop.Err() != nil {
 			return err
@@ -313,8 +343,28 @@ func (j *journal) readLateRecords(stop context.Context) error {
 			j.keepPosition()
 		}
 	}
+	j.isAstray = false
 	return nil
 }
+
+// goesAstray has each of this machine's series read to its end, unless that was tried from this cursor.
+//
+// journalctl orders the records of two boots by their dates. Once the clock was set back there is
+// no such order, and it passes over some or all of what is new. Only a series by itself is safe.
+// Read like that, the numbers cannot show that nothing is missing, so a note is sealed first.
+func (j *journal) goesAstray() bool {
+	if j.isAstray || j.strayedFrom == j.at {
+		return false
+	}
+	j.isAstray = true
+	j.strayedFrom = j.at
+	j.out.log.Warn("the journal's dates are out of order, so its files are read one series after another")
+	j.out.input.Report(emitter.SourceDropped, 0)
+	return true
+}
+
+// isOwn reports whether a series is this machine's.
+func (j *journal) isOwn(key string) bool { return j.atStart[key] != nil && j.atStart[key].sharesCount }
 
 // goBack is for a series that has lost its end. Its numbers may be used again, so the
 // cursor can go only by its time.
@@ -329,7 +379,8 @@ func (j *journal) goBack(key string, series *journalSeries) {
 }
 
 // readLateRecordsOf returns errNotLate if it has come to the cursor, and io.EOF if the series ends before that.
-func (j *journal) readLateRecordsOf(stop context.Context, key string, series *journalSeries) error {
+// With toTheEnd it goes on, and takes the cursor along.
+func (j *journal) readLateRecordsOf(stop context.Context, key string, series *journalSeries, toTheEnd bool) error {
 	read := j.numbers[key]
 	what := reading{from: fmt.Sprintf("s=%s;i=%x", series.id, read+1)}
 	for _, file := range series.files {
@@ -339,15 +390,19 @@ func (j *journal) readLateRecordsOf(stop context.Context, key string, series *jo
 	mayLackStart := series.sharesCount && read > 0 && series.first > read+1
 	return j.read(stop, what, func(r *journalRecord) error {
 		c := r.cursor
+		isLate := c.isBefore(j.at.instant)
 		switch {
 		case c.series != key || c.number <= j.numbers[key]:
 			return nil
-		case c.boot == j.at.boot && c.monotonic < j.at.monotonic:
-			// One boot's records come in order, so this is a copy from memory to the disk.
-			j.numbers[key] = c.number
+		case isLate && c.boot == j.at.boot && j.mayHaveCopies(series):
+			j.numbers[key] = c.number // one boot's records come in order, so this is one
 			return nil
-		case c.boot == j.at.boot || c.realtime > j.at.realtime:
+		case !isLate && !toTheEnd:
 			return errNotLate
+		case !isLate:
+			j.moveTo(c)
+		case series.sharesCount && j.isOwn(j.at.series) && j.goesAstray():
+			return errReadAgain
 		}
 		missing := j.numbers.missingBefore(c.text)
 		if mayLackStart {
@@ -358,6 +413,13 @@ func (j *journal) readLateRecordsOf(stop context.Context, key string, series *jo
 		}
 		return j.handOver(stop, r)
 	})
+}
+
+// mayHaveCopies reports whether a series may repeat what was read of the cursor's boot. An upload
+// can, and so can the system's files on the disk, if the cursor is in a journal that was in memory.
+func (j *journal) mayHaveCopies(series *journalSeries) bool {
+	from := j.atStart[j.at.series]
+	return !series.sharesCount || !series.isUsers && (from == nil || from.isInMemory)
 }
 
 // A reading says what one journalctl is to print.
@@ -413,6 +475,7 @@ func (j *journal) read(stop context.Context, what reading, take func(*journalRec
 
 // handOver seals a record, or its refusal, with the position, which has been moved past it.
 func (j *journal) handOver(stop context.Context, r *journalRecord) error {
+	j.latest = max(j.latest, r.cursor.realtime)
 	var entry []byte
 	if r.refusal == nil {
 		entry = r.json()

@@ -13,8 +13,10 @@ import (
 	"syscall"
 )
 
+const journalInMemory = "/run/log/journal"
+
 // machineJournal lists the folders in which journalctl --merge looks.
-var machineJournal = []string{"/run/log/journal", "/var/log/journal", "/var/log/journal/remote"}
+var machineJournal = []string{journalInMemory, "/var/log/journal", "/var/log/journal/remote"}
 
 var errNoRecords = errors.New("no journal file with a record was found")
 
@@ -25,6 +27,8 @@ type journalSeries struct {
 	first, last         uint64 // numbers
 	firstTime, lastTime uint64 // of the oldest record that begins a file, and of the last one
 	sharesCount         bool   // it is this machine's, so other series may have the numbers that it skips
+	isUsers             bool   // journald copies nothing to it
+	isInMemory          bool   // journald may copy it to the disk, and remove it
 }
 
 // lookAtJournal reads the headers of the journal's files. It returns all the series that it
@@ -113,6 +117,8 @@ func addJournalFile(found map[string]*journalSeries, path string) error {
 		series.last = field(headerLast)
 		series.lastTime = field(headerLastTime)
 	}
-	series.sharesCount = strings.HasPrefix(name, "system") || strings.HasPrefix(name, "user-")
+	series.isUsers = strings.HasPrefix(name, "user-")
+	series.sharesCount = strings.HasPrefix(name, "system") || series.isUsers
+	series.isInMemory = strings.HasPrefix(path, journalInMemory+"/")
 	return nil
 }

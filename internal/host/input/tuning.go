@@ -23,6 +23,8 @@ const (
 	overdueLooks = 2
 	// mostLooksToARestart bounds the doubling of that time.
 	mostLooksToARestart = 64
+	// longestMove is how long journald is given to move its records from memory to the disk.
+	longestMove = 5 * time.Second
 	// numbersAlwaysKept is how many series and boots a position holds before old ones are forgotten.
 	numbersAlwaysKept = 32
 	// journalctlMemory is far more than journalctl needs for any record that fits into an entry.
