@@ -17,6 +17,7 @@ import (
 )
 
 // startDocumentedRsyslog runs the omrelp action of docs/inputs.md, aimed at ip, and returns a connection to its /dev/log.
+// It also reads app.log.
 func (r *emitRig) startDocumentedRsyslog(ip string) (log net.Conn) {
 	page, err := os.ReadFile("../docs/inputs.md")
 	must(r, err)
@@ -27,7 +28,9 @@ func (r *emitRig) startDocumentedRsyslog(ip string) (log net.Conn) {
 	config := fmt.Sprintf(`global(workDirectory=%q)
 module(load="imuxsock" SysSock.Use="off")
 input(type="imuxsock" socket=%q)
-%s`, r.dir, r.path("log"), strings.Replace(action, "127.0.0.1", ip, 1))
+module(load="imfile")
+input(type="imfile" file=%q tag="app")
+%s`, r.dir, r.path("log"), r.path("app.log"), strings.Replace(action, "127.0.0.1", ip, 1))
 	must(r, os.WriteFile(r.path("rsyslog.conf"), []byte(config), 0o600))
 	cmd := labtest.Command(r.Context(), "/usr/sbin/rsyslogd", "-n", "-f", r.path("rsyslog.conf"), "-i", r.path("rsyslog.pid"))
 	must(r, cmd.Start())
@@ -53,6 +56,22 @@ func TestTheDocumentedRsyslogActionLosesNothingWhileTheEmitterIsDown(t *testing.
 		_, err := fmt.Fprint(log, "<13>test: ", message)
 		must(t, err)
 	}
+	r.expectAllAfterAWait(ip, want)
+}
+
+// A file's lines come in batches, which can fill a small queue before rsyslog has turned to the queue's file.
+func TestTheDocumentedRsyslogActionLosesNothingOfABurst(t *testing.T) {
+	r := oneHostRig(t)
+	ip := fmt.Sprintf("127.251.%d.%d", rand.N(256), 1+rand.N(254))
+	want := numberedEntries(0, 60_000)
+	r.appendTo("app.log", asLines(want))
+	r.startDocumentedRsyslog(ip)
+	r.expectAllAfterAWait(ip, want)
+}
+
+// expectAllAfterAWait starts the emitter late, and waits until its stream has every message.
+func (r *emitRig) expectAllAfterAWait(ip string, want []string) {
+	t := r.T
 	time.Sleep(10 * time.Second)
 
 	// rsyslog calls again every 30 s, and does not keep the order of its memory and its file.
