@@ -102,111 +102,110 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 
 ## Bugs
 
-One file for each: how it showed, its cause, the fix and its cost, and its test. [bugs.md](bugs.md) has the earlier ones.
+One file for each: how it showed, its cause, the fix and its cost, and its test. [bugs.md](bugs.md) has the earlier ones, and [cost-of-the-fixes.md](cost-of-the-fixes.md) their cost together.
 
 | Open, in whole or in part | |
 |---|---|
-| [bug-buried-record-of-a-read.md](bug-buried-record-of-a-read.md) | An investigator can bury the record of a read |
-| [bug-cluster-file-fills.md](bug-cluster-file-fills.md) | Revocations can fill the cluster file, and then no breach can be answered |
-| [bug-collapse-outlasts-fault.md](bug-collapse-outlasts-fault.md) | A collapse of writes can outlast its cause |
 | [bug-copied-host-runs-on.md](bug-copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
-| [bug-copies-of-a-log.md](bug-copies-of-a-log.md) | Copies beside a log are sealed as new lines |
-| [bug-deaf-input-is-ready.md](bug-deaf-input-is-ready.md) | An input that reads nothing looks healthy |
-| [bug-enrollment-ends.md](bug-enrollment-ends.md) | A host whose enrollment ends while it runs never writes again |
-| [bug-first-syslog-message-cut-short.md](bug-first-syslog-message-cut-short.md) | A first syslog message that is cut short passes for a whole one |
-| [bug-flood-in-an-outage.md](bug-flood-in-an-outage.md) | A flood during an outage delays other inputs afterwards |
-| [bug-followed-log-loses-lines.md](bug-followed-log-loses-lines.md) | A followed log can lose lines with no finding |
-| [bug-forgotten-grant.md](bug-forgotten-grant.md) | A restored authority cannot revoke a forgotten grant by name |
-| [bug-hung-relays-stop-a-running-host.md](bug-hung-relays-stop-a-running-host.md) | With all relays hung, a running host saves nothing for a minute or more |
-| [bug-image-on-the-same-device.md](bug-image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
-| [bug-journal-goes-deaf.md](bug-journal-goes-deaf.md) | `--journal` can miss records with no finding |
-| [bug-kill-forgets-margin.md](bug-kill-forgets-margin.md) | A killed emitter forgets what it owed to the last three servers |
-| [bug-killed-starts.md](bug-killed-starts.md) | On a nearly full disk, a start that is killed while it makes a lost catalogue again begins anew |
-| [bug-large-journal-record.md](bug-large-journal-record.md) | One large record from any user stops `--journal` |
-| [bug-large-rivals.md](bug-large-rivals.md) | A copy's large rivals take the host's saved batches out of a rebuild |
+| [bug-join-revokes-a-current-life.md](bug-join-revokes-a-current-life.md) | A join revokes a host's current life |
+| [bug-killed-starts.md](bug-killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
+| [bug-last-room-of-the-cluster-file.md](bug-last-room-of-the-cluster-file.md) | The cluster file's last room can be used up |
 | [bug-liar-keeps-a-revoked-life-open.md](bug-liar-keeps-a-revoked-life-open.md) | One liar keeps later windows open for a life that crashed and was revoked |
 | [bug-liars-keep-servers-unsettled.md](bug-liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
-| [bug-link-to-the-keys.md](bug-link-to-the-keys.md) | A link in a log's folder puts the host's keys into its stream |
-| [bug-listener-takes-memory.md](bug-listener-takes-memory.md) | A local user can make `emit` hold hundreds of MiB for each listener |
-| [bug-log-changes-while-down.md](bug-log-changes-while-down.md) | A followed log loses lines that are written while the emitter is down |
-| [bug-long-read-fault.md](bug-long-read-fault.md) | A server deletes what its disk has failed to read for two minutes |
-| [bug-lost-bucket-is-awaited.md](bug-lost-bucket-is-awaited.md) | A batch that was never saved, in a lost bucket, keeps a server's statements about its host from counting |
+| [bug-line-cut-off-unseen.md](bug-line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
+| [bug-link-to-another-file.md](bug-link-to-another-file.md) | A link in a log's folder can put another file into the stream |
+| [bug-many-grants-take-memory.md](bug-many-grants-take-memory.md) | Many stolen grants can take a server past its memory limit |
+| [bug-many-thieves-fill-a-relay.md](bug-many-thieves-fill-a-relay.md) | Many stolen hosts make a relay turn away others' largest batches |
 | [bug-missed-revocation.md](bug-missed-revocation.md) | Four servers that have missed a revocation still open key shares |
-| [bug-number-given-out-again.md](bug-number-given-out-again.md) | A restored authority can give a life's number out again |
-| [bug-questions-take-memory.md](bug-questions-take-memory.md) | Questions can take a server past its memory limit |
-| [bug-read-only-file-system.md](bug-read-only-file-system.md) | A server does not start on a file system that has turned read-only |
-| [bug-refusals-of-a-put-off-start.md](bug-refusals-of-a-put-off-start.md) | A start on a full disk can end without sealing its count of refused entries |
-| [bug-refused-line-exits-zero.md](bug-refused-line-exits-zero.md) | `emit` exits with 0 after refusing a line of its input |
-| [bug-rekey-under-the-wrong-number.md](bug-rekey-under-the-wrong-number.md) | `rekey` takes one server's request under another's number |
-| [bug-relays-crowd-out-hosts.md](bug-relays-crowd-out-hosts.md) | Hostile relays can take the servers' room for hosts |
-| [bug-relays-hang-up-on-a-backlog.md](bug-relays-hang-up-on-a-backlog.md) | Honest relays hang up on a host that is saving its backlog |
-| [bug-relays-hold-a-host.md](bug-relays-hold-a-host.md) | Hostile relays can delay a host for minutes |
-| [bug-repeated-enrolling.md](bug-repeated-enrolling.md) | Repeating the steps that enroll hosts can leave new ones out |
-| [bug-restored-authority-revokes.md](bug-restored-authority-revokes.md) | A restored authority's revocations can fail to hold |
-| [bug-retired-keys-in-a-window.md](bug-retired-keys-in-a-window.md) | In a window, retired keys forge a date or a fork |
-| [bug-running-host-is-incomplete.md](bug-running-host-is-incomplete.md) | An honest running host is `incomplete` for one rebuild |
-| [bug-short-freezes.md](bug-short-freezes.md) | Freezes of under two seconds can be repeated unseen |
-| [bug-signed-ends-in-other-hands.md](bug-signed-ends-in-other-hands.md) | A liar who claims a lost tail hides its signed end |
-| [bug-slow-liars-hold-an-audit.md](bug-slow-liars-hold-an-audit.md) | Slow liars hold up `hosts` and `audit` over one unsaved batch |
-| [bug-slow-link-large-entry.md](bug-slow-link-large-entry.md) | A host on a slow link may never save a large entry |
-| [bug-split-by-a-contested-cut.md](bug-split-by-a-contested-cut.md) | Servers that obeyed a contested cut count as down for the others |
-| [bug-stop-put-off.md](bug-stop-put-off.md) | A local user can keep SIGTERM from ending `emit` |
-| [bug-syslog-lost-at-stop.md](bug-syslog-lost-at-stop.md) | A clean stop throws away waiting syslog messages uncounted |
-| [bug-taken-port-stops-start.md](bug-taken-port-stops-start.md) | A port that is taken keeps the emitter from starting |
-| [bug-thief-and-liar-starve-repair.md](bug-thief-and-liar-starve-repair.md) | One stolen host and one liar starve repair, and keep a server unready |
-| [bug-thief-stops-resending.md](bug-thief-stops-resending.md) | One stolen host stops all resending through a relay |
-| [bug-thieves-fill-a-relay.md](bug-thieves-fill-a-relay.md) | A few stolen hosts make a relay turn away others' large batches |
+| [bug-refusals-without-room.md](bug-refusals-without-room.md) | A run on a disk without a free byte can lose its count of refused entries |
+| [bug-spool-cannot-free-itself.md](bug-spool-cannot-free-itself.md) | A spool that has filled its disk cannot free itself |
+| [bug-stale-receipt-overrules.md](bug-stale-receipt-overrules.md) | A thief's stale receipt overrules what a host saves after the theft |
+| [bug-stolen-trickles-fill-the-backlog.md](bug-stolen-trickles-fill-the-backlog.md) | The trickles of many hundreds of stolen lives fill the backlog of logs |
+| [bug-thiefs-receipts-file.md](bug-thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
 | [bug-unsaved-batch-is-incomplete.md](bug-unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
-| [bug-users-records-look-dropped.md](bug-users-records-look-dropped.md) | Any user's journal records make false `dropped` findings |
-| [bug-verifiers-disagree.md](bug-verifiers-disagree.md) | The two verifiers disagree on a few forged bundles |
-| [bug-word-for-an-unsigned-copy.md](bug-word-for-an-unsigned-copy.md) | Seven words can save a batch whose signature no server has |
 
 | Fixed | |
 |---|---|
 | [bug-at-risk-and-exit-zero.md](bug-at-risk-and-exit-zero.md) | `status` said that saved entries were at risk, and exited with 0 |
 | [bug-audit-skims-the-proof-of-a-loss.md](bug-audit-skims-the-proof-of-a-loss.md) | An audit calls a loss an open end because it skims the epoch that proves it |
+| [bug-awaiting-servers-ask-for-ever.md](bug-awaiting-servers-ask-for-ever.md) | Servers that await the same batch ask each other for ever |
 | [bug-backlog-before-first-save.md](bug-backlog-before-first-save.md) | A flood's backlog had no bound until a run's first save |
 | [bug-behind-in-nothing-while-unsettled.md](bug-behind-in-nothing-while-unsettled.md) | `status` showed "ready" and 0 behind for a server that lacked a saved batch |
+| [bug-buried-record-of-a-read.md](bug-buried-record-of-a-read.md) | An investigator could bury the record of a read |
 | [bug-catching-up-looks-long-winded.md](bug-catching-up-looks-long-winded.md) | A round takes an honest server that is catching up for a long-winded liar |
 | [bug-census-with-a-contested-cut.md](bug-census-with-a-contested-cut.md) | One liar could have `hosts` call a life on hold expired |
 | [bug-census-with-missing-objects.md](bug-census-with-missing-objects.md) | `hosts` can show an earlier last entry than was saved, if objects are missing |
 | [bug-clock-ahead-stops-moves.md](bug-clock-ahead-stops-moves.md) | A clock that was ahead for one commit keeps all later segments from moving |
+| [bug-cluster-file-fills.md](bug-cluster-file-fills.md) | Revocations can fill the cluster file, and then no breach can be answered |
+| [bug-collapse-outlasts-fault.md](bug-collapse-outlasts-fault.md) | A collapse of writes could outlast its cause |
 | [bug-copied-host-strips-signatures.md](bug-copied-host-strips-signatures.md) | A copy of a running host's memory strips the signatures of what that host saves next |
+| [bug-copies-of-a-log.md](bug-copies-of-a-log.md) | Copies beside a log were sealed as new lines |
+| [bug-copies-out-of-order.md](bug-copies-out-of-order.md) | A restart could read the copies of a log out of order |
 | [bug-cut-answer-taken-for-junk.md](bug-cut-answer-taken-for-junk.md) | One liar's overlong answers made repair take a saved batch for junk |
 | [bug-cut-of-a-late-batch.md](bug-cut-of-a-late-batch.md) | A batch that was saved between asking and publishing was cut |
 | [bug-cut-on-a-server-that-missed-a-hold.md](bug-cut-on-a-server-that-missed-a-hold.md) | One new disk let three liars delete what was on hold, on every server |
 | [bug-cut-that-ignores-a-hold.md](bug-cut-that-ignores-a-hold.md) | A restored authority's cut deleted what was on hold |
 | [bug-cuts-of-an-earlier-release.md](bug-cuts-of-an-earlier-release.md) | A store dropped the cuts of an earlier release |
+| [bug-deaf-input-is-ready.md](bug-deaf-input-is-ready.md) | An input that reads nothing looks healthy |
+| [bug-distance-is-taken-for-a-queue.md](bug-distance-is-taken-for-a-queue.md) | Repair crawls if the fourth slowest peer is far away |
+| [bug-distant-servers-are-doubted.md](bug-distant-servers-are-doubted.md) | The wait for signed ends had distant honest servers doubted |
 | [bug-doubted-epoch-keeps-a-life.md](bug-doubted-epoch-keeps-a-life.md) | One liar kept a dead host's whole life from being cut |
 | [bug-emit-limit-without-margin.md](bug-emit-limit-without-margin.md) | An emitter's limit on its heap left no margin within 64 MB |
 | [bug-empty-slice.md](bug-empty-slice.md) | A slice without hosts was an error |
 | [bug-end-of-a-whole-cut.md](bug-end-of-a-whole-cut.md) | Three liars could make the cut of a whole life name too low an end |
+| [bug-enrollment-ends.md](bug-enrollment-ends.md) | A host whose enrollment ends while it runs never writes again |
 | [bug-expiry-on-a-full-disk.md](bug-expiry-on-a-full-disk.md) | Expiry cannot free a full disk if more than 3% of the old data must stay |
 | [bug-failed-hole-asks-for-all.md](bug-failed-hole-asks-for-all.md) | A failed fetch of a hole asked for the whole epoch |
+| [bug-false-statements-in-the-guides.md](bug-false-statements-in-the-guides.md) | The guides could lose a host's last entries, and said things that were not so |
 | [bug-first-epoch-ticket-keys.md](bug-first-epoch-ticket-keys.md) | For seconds after an epoch is prepared, a thief can recover all its ticket keys |
+| [bug-first-syslog-message-cut-short.md](bug-first-syslog-message-cut-short.md) | A first syslog message that is cut short passes for a whole one |
+| [bug-flood-in-an-outage.md](bug-flood-in-an-outage.md) | A flood during an outage delays other inputs afterwards |
 | [bug-floods-delay-a-large-entry.md](bug-floods-delay-a-large-entry.md) | A hundred floods kept a quiet host's large entry waiting |
 | [bug-floods-fill-the-backlog.md](bug-floods-fill-the-backlog.md) | A hundred stolen hosts at the default allowance got an honest host refused |
+| [bug-followed-log-loses-lines.md](bug-followed-log-loses-lines.md) | A followed log could lose lines with no finding |
+| [bug-forgotten-grant.md](bug-forgotten-grant.md) | A restored authority cannot revoke a forgotten grant by name |
 | [bug-four-clocks-date-a-repair.md](bug-four-clocks-date-a-repair.md) | Three liars and one wrong clock dated a repaired epoch in the future |
 | [bug-gives-up-after-servers-return.md](bug-gives-up-after-servers-return.md) | `emit` gave up although the servers had returned |
+| [bug-hang-ups-behind-a-buffer.md](bug-hang-ups-behind-a-buffer.md) | A host still hung up on a slow link whose bytes it could not see move |
 | [bug-hole-called-sound.md](bug-hole-called-sound.md) | A report with a hole called the record sound |
 | [bug-http-redirection.md](bug-http-redirection.md) | A POST to an unclean path was neither saved nor refused |
+| [bug-hung-relays-stop-a-running-host.md](bug-hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [bug-idle-callers-blind-metrics.md](bug-idle-callers-blind-metrics.md) | Eight idle callers blinded the monitoring |
 | [bug-image-on-another-device.md](bug-image-on-another-device.md) | An image of a disk, with holes, is ready at once on another device |
+| [bug-image-on-the-same-device.md](bug-image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
+| [bug-joined-receipts-files.md](bug-joined-receipts-files.md) | In a joined receipts file, a thief's block overrode the host's |
 | [bug-joined-receipts.md](bug-joined-receipts.md) | One host's receipts hid the next one's, or ended the round |
+| [bug-journal-goes-deaf.md](bug-journal-goes-deaf.md) | `--journal` can miss records with no finding |
 | [bug-junk-that-was-never-fetched.md](bug-junk-that-was-never-fetched.md) | Repair called batches junk that it had not asked for |
+| [bug-kept-file-is-read-once.md](bug-kept-file-is-read-once.md) | One wrong read of a kept file has it deleted |
 | [bug-key-in-two-roles.md](bug-key-in-two-roles.md) | A key with two roles could stop all writes |
+| [bug-kill-forgets-margin.md](bug-kill-forgets-margin.md) | A killed emitter forgot what it owed to the last three servers |
 | [bug-lane-spins-without-linger.md](bug-lane-spins-without-linger.md) | A fetcher spins when all jobs but one have ended |
+| [bug-large-journal-record.md](bug-large-journal-record.md) | One large record from any user stops `--journal` |
+| [bug-large-rivals.md](bug-large-rivals.md) | A copy's large rivals take the host's saved batches out of a rebuild |
+| [bug-late-burst-in-an-outage.md](bug-late-burst-in-an-outage.md) | A burst late in an outage is taken for a flood |
+| [bug-late-saves-starve-a-host.md](bug-late-saves-starve-a-host.md) | A host fell ever further behind while each save took three seconds |
+| [bug-later-receipts-file-settles-nothing.md](bug-later-receipts-file-settles-nothing.md) | A receipts file settled only the rivals of its own epoch |
 | [bug-liars-lengthen-a-step.md](bug-liars-lengthen-a-step.md) | Three liars made one step of the tracker as long as a pause |
+| [bug-link-to-the-keys.md](bug-link-to-the-keys.md) | A link in a log's folder put the host's keys into its stream |
+| [bug-listener-takes-memory.md](bug-listener-takes-memory.md) | A local user can make `emit` hold hundreds of MiB for each listener |
+| [bug-log-changes-while-down.md](bug-log-changes-while-down.md) | A followed log lost lines that were written while the emitter was down |
+| [bug-log-with-nothing-read.md](bug-log-with-nothing-read.md) | A log that was empty or missing at a stop could lose lines with no finding |
 | [bug-log-with-two-names.md](bug-log-with-two-names.md) | A second name for a rotated log made the follower loop |
 | [bug-long-host-name.md](bug-long-host-name.md) | A host with a long name could not be rebuilt again |
+| [bug-long-read-fault.md](bug-long-read-fault.md) | A server deletes what its disk has failed to read for two minutes |
+| [bug-lost-bucket-is-awaited.md](bug-lost-bucket-is-awaited.md) | A batch that was never saved, in a lost bucket, keeps a server's statements about its host from counting |
 | [bug-margin-without-a-saved-batch.md](bug-margin-without-a-saved-batch.md) | A server counted towards the margin while it lacked a saved batch |
+| [bug-misdated-rekeying.md](bug-misdated-rekeying.md) | A wrong clock on the authority misdates a re-keying for good |
 | [bug-never-direct-to-slow-servers.md](bug-never-direct-to-slow-servers.md) | With hostile relays and slow servers, a host never went direct |
 | [bug-no-room-for-a-cut.md](bug-no-room-for-a-cut.md) | A server with no room for a cut does not testify |
+| [bug-number-given-out-again.md](bug-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [bug-old-files-replace-new-ones.md](bug-old-files-replace-new-ones.md) | Old files that are copied into a store delete its new records |
 | [bug-one-batch-swallowed.md](bug-one-batch-swallowed.md) | Relays that swallowed one batch kept a host from the servers |
 | [bug-one-liar-raises-the-frontier.md](bug-one-liar-raises-the-frontier.md) | One liar put all live writes of a returning server under peer checks |
 | [bug-passing-read-error.md](bug-passing-read-error.md) | One passing EIO deletes a sound file |
 | [bug-peer-check.md](bug-peer-check.md) | A thief blinds or ends a server's peer checks, and three liars stall them |
+| [bug-positions-outgrow-the-buffer.md](bug-positions-outgrow-the-buffer.md) | Empty rotations in an outage made the spool outgrow its buffer |
 | [bug-probation-gives-a-receipt.md](bug-probation-gives-a-receipt.md) | A server on probation gave a thief his seventh receipt, and saved entries were replaced |
 | [bug-provable-loss-is-intact.md](bug-provable-loss-is-intact.md) | A lost tail is `open` or `intact` although the host's signed headers prove the loss |
 | [bug-punched-segment-is-not-rewritten.md](bug-punched-segment-is-not-rewritten.md) | Expired epochs that holes could not free stay although there is room again |
@@ -214,39 +213,74 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-purge-of-a-twin-after-a-failed-read.md](bug-purge-of-a-twin-after-a-failed-read.md) | A purge of a twin deletes the holder's saved data, if a start has not seen the holder's checkpoints |
 | [bug-purge-of-a-twin.md](bug-purge-of-a-twin.md) | A purge of a twin deletes the holder's saved data, if that has moved to the remote store |
 | [bug-questions-follow-the-clock.md](bug-questions-follow-the-clock.md) | On a slow machine, a rebuild of all hosts asked many small questions |
+| [bug-questions-take-memory.md](bug-questions-take-memory.md) | Questions could take a server past its memory limit |
+| [bug-race-detector-crashes.md](bug-race-detector-crashes.md) | The race detector crashed in tests with a fake clock |
+| [bug-read-only-file-system.md](bug-read-only-file-system.md) | A server does not start on a file system that has turned read-only |
 | [bug-reader-misses-a-replaced-file.md](bug-reader-misses-a-replaced-file.md) | A reader silently leaves out a file that has just been replaced |
+| [bug-ready-behind-useless-relays.md](bug-ready-behind-useless-relays.md) | A host was ready while its relays could save nothing |
+| [bug-refill-after-a-boot.md](bug-refill-after-a-boot.md) | A refill fills the local disk while its segments are being verified |
 | [bug-refill-larger-than-the-disk.md](bug-refill-larger-than-the-disk.md) | A refill that is larger than the local disk fills it |
+| [bug-refusals-lengthen-a-backlog.md](bug-refusals-lengthen-a-backlog.md) | A flood that is held back lengthens the backlog with its refusals |
+| [bug-refusals-of-a-put-off-start.md](bug-refusals-of-a-put-off-start.md) | A start on a full disk could end without sealing its count of refused entries |
+| [bug-refused-line-exits-zero.md](bug-refused-line-exits-zero.md) | `emit` exits with 0 after refusing a line of its input |
+| [bug-rekey-under-the-wrong-number.md](bug-rekey-under-the-wrong-number.md) | `rekey` takes one server's request under another's number |
 | [bug-relay-and-large-cluster-file.md](bug-relay-and-large-cluster-file.md) | A relay could not pass on a large cluster file |
 | [bug-relay-keeps-closed-sessions.md](bug-relay-keeps-closed-sessions.md) | One silent server and one stolen host could exhaust a relay's memory |
+| [bug-relays-crowd-out-hosts.md](bug-relays-crowd-out-hosts.md) | Hostile relays could take the servers' room for hosts |
+| [bug-relays-hang-up-on-a-backlog.md](bug-relays-hang-up-on-a-backlog.md) | Honest relays hung up on a host that was saving its backlog |
+| [bug-relays-hold-a-host.md](bug-relays-hold-a-host.md) | Hostile relays could delay a host without bound |
+| [bug-repair-floods-a-narrow-link.md](bug-repair-floods-a-narrow-link.md) | Repair drowns a narrow link in its own queue |
+| [bug-repeated-enrolling.md](bug-repeated-enrolling.md) | Repeating the steps that enroll hosts can leave new ones out |
 | [bug-repeated-flag.md](bug-repeated-flag.md) | `hold --hosts a --hosts b` held only b |
 | [bug-restart-after-a-failed-sync.md](bug-restart-after-a-failed-sync.md) | After a failed fsync, a restart shows records that are not on the disk |
+| [bug-restored-authority-revokes.md](bug-restored-authority-revokes.md) | A restored authority's revocations can fail to hold |
+| [bug-retired-keys-in-a-window.md](bug-retired-keys-in-a-window.md) | In a window, retired keys forge a date or a fork |
+| [bug-revocation-hides-a-lost-tail.md](bug-revocation-hides-a-lost-tail.md) | A revocation made a window intact although its entries were lost |
 | [bug-revocation-makes-a-gap.md](bug-revocation-makes-a-gap.md) | A revocation makes an honest host `damaged` |
 | [bug-rivals-fill-the-memory.md](bug-rivals-fill-the-memory.md) | One stolen host takes a server far beyond its memory limit |
+| [bug-root-follows-an-emitters-links.md](bug-root-follows-an-emitters-links.md) | Run as root, `install` and `keygen` follow the links of the emitter's user |
 | [bug-rsyslog-action-loses-messages.md](bug-rsyslog-action-loses-messages.md) | The documented rsyslog action lost messages |
+| [bug-running-host-is-incomplete.md](bug-running-host-is-incomplete.md) | An honest running host was `incomplete` for one rebuild |
 | [bug-scrub-skips-the-bucket.md](bug-scrub-skips-the-bucket.md) | One failed request makes the scrub skip the rest of a bucket |
 | [bug-segment-put-back.md](bug-segment-put-back.md) | A segment that is put back leaves the ledger stale, and a rival gets a receipt |
+| [bug-short-freezes.md](bug-short-freezes.md) | Freezes of under two seconds could be repeated unseen |
 | [bug-signed-end-misses-a-long-tail.md](bug-signed-end-misses-a-long-tail.md) | A lost tail is `open` if its last run is long, or if its last epochs were never saved |
 | [bug-signed-end-of-a-revoked-life.md](bug-signed-end-of-a-revoked-life.md) | A thief and one liar made a revoked life truncated in every later window |
+| [bug-signed-ends-in-other-hands.md](bug-signed-ends-in-other-hands.md) | Liars who claimed a lost tail hid its signed end |
+| [bug-slow-liars-hold-an-audit.md](bug-slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
+| [bug-slow-link-large-entry.md](bug-slow-link-large-entry.md) | A host on a slow link might never save a large entry |
 | [bug-slow-to-go-direct.md](bug-slow-to-go-direct.md) | With hostile relays and slow servers, a host took too long to go direct |
 | [bug-spans-beyond-the-bound.md](bug-spans-beyond-the-bound.md) | Over 1,024 spans hid saved batches from repair |
+| [bug-split-by-a-contested-cut.md](bug-split-by-a-contested-cut.md) | Servers that obeyed a contested cut count as down for the others |
 | [bug-stale-receipts.md](bug-stale-receipts.md) | A receipt outlived the disk that gave it, and a saved entry was lost |
 | [bug-start-panics-after-a-merge.md](bug-start-panics-after-a-merge.md) | A server that is killed in a merge panics at every start |
 | [bug-starts-on-a-full-spool.md](bug-starts-on-a-full-spool.md) | Many starts on a full disk left a spool unable to free itself |
+| [bug-stop-put-off.md](bug-stop-put-off.md) | A local user can keep SIGTERM from ending `emit` |
 | [bug-summary-of-fewer-hosts.md](bug-summary-of-fewer-hosts.md) | A folder's summary was intact over a damaged host |
 | [bug-summary-takes-numbers.md](bug-summary-takes-numbers.md) | A server refuses the cut of an honest host, for numbers that nothing has taken |
 | [bug-summary-with-unknown-host.md](bug-summary-with-unknown-host.md) | A summary with an unknown host was intact |
+| [bug-syslog-lost-at-stop.md](bug-syslog-lost-at-stop.md) | A clean stop throws away waiting syslog messages uncounted |
+| [bug-taken-port-stops-start.md](bug-taken-port-stops-start.md) | A port that is taken keeps the emitter from starting |
+| [bug-test-port-is-taken-twice.md](bug-test-port-is-taken-twice.md) | A test's server now and then finds its port taken |
+| [bug-thief-and-liar-starve-repair.md](bug-thief-and-liar-starve-repair.md) | One stolen host and one liar starve repair, and keep a server unready |
 | [bug-thief-replaces-saved-entries.md](bug-thief-replaces-saved-entries.md) | A thief replaces entries that were saved before the theft |
+| [bug-thief-stops-resending.md](bug-thief-stops-resending.md) | One stolen host stopped all resending through a relay |
 | [bug-thief-strips-signatures.md](bug-thief-strips-signatures.md) | A thief strips the signatures of saved batches, or forks them in an audit |
+| [bug-thieves-fill-a-relay.md](bug-thieves-fill-a-relay.md) | A few stolen hosts made a relay turn away others' large batches |
+| [bug-truncation-behind-a-backlog.md](bug-truncation-behind-a-backlog.md) | Lines that were cut off behind a backlog left no finding |
 | [bug-unfinished-results.md](bug-unfinished-results.md) | A run that failed replaced earlier results, or left secrets in a hidden file |
 | [bug-unit-hides-unsaved-entries.md](bug-unit-hides-unsaved-entries.md) | The emitter's unit called a stop with unsaved entries a success |
 | [bug-unreadable-inode.md](bug-unreadable-inode.md) | One unreadable inode keeps a store from opening |
 | [bug-unreadable-list.md](bug-unreadable-list.md) | One stolen host makes an honest server's whole list unreadable to its peers |
 | [bug-unusable-log-stops-start.md](bug-unusable-log-stops-start.md) | One unusable log kept the emitter from starting |
+| [bug-users-records-look-dropped.md](bug-users-records-look-dropped.md) | Any user's journal records make false `dropped` findings |
 | [bug-vague-list-lowers-the-frontier.md](bug-vague-list-lowers-the-frontier.md) | One holder's vague list took a saved batch out of the peer checks |
+| [bug-verifiers-disagree.md](bug-verifiers-disagree.md) | The two verifiers disagreed on a few forged bundles |
 | [bug-wait-for-a-host-with-nothing.md](bug-wait-for-a-host-with-nothing.md) | A server waited for a host that had nothing to resend |
 | [bug-wait-for-signed-ends.md](bug-wait-for-signed-ends.md) | Liars could hold up a run by the wait for signed ends, for every host anew |
 | [bug-wait-on-old-lists.md](bug-wait-on-old-lists.md) | `status --wait` succeeded on lists that were older than a saved batch |
 | [bug-window-begins-in-what-is-unsaved.md](bug-window-begins-in-what-is-unsaved.md) | One liar makes a window of an honest host `damaged` |
 | [bug-window-without-room.md](bug-window-without-room.md) | A window in which every entry was refused was intact |
 | [bug-word-for-a-batch-with-a-rival.md](bug-word-for-a-batch-with-a-rival.md) | A server's word spoke for a batch whose rival it also held |
+| [bug-word-for-an-unsigned-copy.md](bug-word-for-an-unsigned-copy.md) | Seven words could save a batch whose signature no server has |
 | [bug-wrong-clock-ages-records.md](bug-wrong-clock-ages-records.md) | A server whose clock was behind made records old for good |
