@@ -22,6 +22,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 |---|---|
 | [emitter.md](emitter.md) | The spool, erasing keys, and speed |
 | [emitter-cost.md](emitter-cost.md) | Busy, idle and quiet emitters, and servers that come back |
+| [stalls.md](stalls.md) | What a host does when its saves stall |
 | [one-owner-for-sending.md](one-owner-for-sending.md) | The emitter's sending as a state machine, and receipts checked by the standard library |
 | [routes.md](routes.md) | How a host chooses among relays, hedges, goes direct and keeps its margin |
 | [relays.md](relays.md) | Relays: one fanout for them and for emitters, and words in place of ten receipts |
@@ -106,7 +107,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 
 | Open, in whole or in part | |
 |---|---|
+| [bug-census-misses-a-cut-life.md](bug-census-misses-a-cut-life.md) | `hosts` leaves out a life that is cut while it runs |
 | [bug-copied-host-runs-on.md](bug-copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
+| [bug-flood-after-a-start-in-an-outage.md](bug-flood-after-a-start-in-an-outage.md) | A flood can fill the buffer of a run that begins in an outage |
+| [bug-hung-relays-stop-a-running-host.md](bug-hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [bug-join-revokes-a-current-life.md](bug-join-revokes-a-current-life.md) | A join revokes a host's current life |
 | [bug-killed-starts.md](bug-killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
 | [bug-last-room-of-the-cluster-file.md](bug-last-room-of-the-cluster-file.md) | The cluster file's last room can be used up |
@@ -118,6 +122,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-many-thieves-fill-a-relay.md](bug-many-thieves-fill-a-relay.md) | Many stolen hosts make a relay turn away others' largest batches |
 | [bug-missed-revocation.md](bug-missed-revocation.md) | Four servers that have missed a revocation still open key shares |
 | [bug-refusals-without-room.md](bug-refusals-without-room.md) | A run on a disk without a free byte can lose its count of refused entries |
+| [bug-slow-liars-hold-an-audit.md](bug-slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [bug-spool-cannot-free-itself.md](bug-spool-cannot-free-itself.md) | A spool that has filled its disk cannot free itself |
 | [bug-stale-receipt-overrules.md](bug-stale-receipt-overrules.md) | A thief's stale receipt overrules what a host saves after the theft |
 | [bug-stolen-trickles-fill-the-backlog.md](bug-stolen-trickles-fill-the-backlog.md) | The trickles of many hundreds of stolen lives fill the backlog of logs |
@@ -169,12 +174,13 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-hang-ups-behind-a-buffer.md](bug-hang-ups-behind-a-buffer.md) | A host still hung up on a slow link whose bytes it could not see move |
 | [bug-hole-called-sound.md](bug-hole-called-sound.md) | A report with a hole called the record sound |
 | [bug-http-redirection.md](bug-http-redirection.md) | A POST to an unclean path was neither saved nor refused |
-| [bug-hung-relays-stop-a-running-host.md](bug-hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [bug-idle-callers-blind-metrics.md](bug-idle-callers-blind-metrics.md) | Eight idle callers blinded the monitoring |
 | [bug-image-on-another-device.md](bug-image-on-another-device.md) | An image of a disk, with holes, is ready at once on another device |
 | [bug-image-on-the-same-device.md](bug-image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
 | [bug-joined-receipts-files.md](bug-joined-receipts-files.md) | In a joined receipts file, a thief's block overrode the host's |
 | [bug-joined-receipts.md](bug-joined-receipts.md) | One host's receipts hid the next one's, or ended the round |
+| [bug-journal-after-the-clock-is-set-back.md](bug-journal-after-the-clock-is-set-back.md) | The journal is repeated or skipped after the clock is set back |
+| [bug-journal-flush-repeats-records.md](bug-journal-flush-repeats-records.md) | A flush of the journal repeats records |
 | [bug-journal-goes-deaf.md](bug-journal-goes-deaf.md) | `--journal` can miss records with no finding |
 | [bug-junk-that-was-never-fetched.md](bug-junk-that-was-never-fetched.md) | Repair called batches junk that it had not asked for |
 | [bug-kept-file-is-read-once.md](bug-kept-file-is-read-once.md) | One wrong read of a kept file has it deleted |
@@ -240,6 +246,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-rivals-fill-the-memory.md](bug-rivals-fill-the-memory.md) | One stolen host takes a server far beyond its memory limit |
 | [bug-root-follows-an-emitters-links.md](bug-root-follows-an-emitters-links.md) | Run as root, `install` and `keygen` follow the links of the emitter's user |
 | [bug-rsyslog-action-loses-messages.md](bug-rsyslog-action-loses-messages.md) | The documented rsyslog action lost messages |
+| [bug-rsyslog-discards-in-a-burst.md](bug-rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
 | [bug-running-host-is-incomplete.md](bug-running-host-is-incomplete.md) | An honest running host was `incomplete` for one rebuild |
 | [bug-scrub-skips-the-bucket.md](bug-scrub-skips-the-bucket.md) | One failed request makes the scrub skip the rest of a bucket |
 | [bug-segment-put-back.md](bug-segment-put-back.md) | A segment that is put back leaves the ledger stale, and a rival gets a receipt |
@@ -247,7 +254,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-signed-end-misses-a-long-tail.md](bug-signed-end-misses-a-long-tail.md) | A lost tail is `open` if its last run is long, or if its last epochs were never saved |
 | [bug-signed-end-of-a-revoked-life.md](bug-signed-end-of-a-revoked-life.md) | A thief and one liar made a revoked life truncated in every later window |
 | [bug-signed-ends-in-other-hands.md](bug-signed-ends-in-other-hands.md) | Liars who claimed a lost tail hid its signed end |
-| [bug-slow-liars-hold-an-audit.md](bug-slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [bug-slow-link-large-entry.md](bug-slow-link-large-entry.md) | A host on a slow link might never save a large entry |
 | [bug-slow-to-go-direct.md](bug-slow-to-go-direct.md) | With hostile relays and slow servers, a host took too long to go direct |
 | [bug-spans-beyond-the-bound.md](bug-spans-beyond-the-bound.md) | Over 1,024 spans hid saved batches from repair |
@@ -283,4 +289,5 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-window-without-room.md](bug-window-without-room.md) | A window in which every entry was refused was intact |
 | [bug-word-for-a-batch-with-a-rival.md](bug-word-for-a-batch-with-a-rival.md) | A server's word spoke for a batch whose rival it also held |
 | [bug-word-for-an-unsigned-copy.md](bug-word-for-an-unsigned-copy.md) | Seven words could save a batch whose signature no server has |
+| [bug-words-out-of-step.md](bug-words-out-of-step.md) | On a slow link, seven words were never fresh at one moment |
 | [bug-wrong-clock-ages-records.md](bug-wrong-clock-ages-records.md) | A server whose clock was behind made records old for good |

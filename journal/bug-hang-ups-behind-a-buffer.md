@@ -11,8 +11,7 @@ The first hang-up earned one second more for the next connection, and the answer
 **Fix.** An echo may take longer by eight times what the last save took, and by at most 8 s. Answers take earned patience back only once a connection has had them in ten different seconds.
 In 30 runs of that test the host then hung up on nobody, and the large entry is saved.
 
-**What is left.** That test has a second cause of long gaps, which has not been found. With 60 of its clusters at once on five cores, 3 of 120 had a gap of 28 to 39 s, and 50 more had none over 21 s.
-The batches are small, so the likely cause is a window that `feed.noteSpeed` has made too large from one quick answer. A window that grows by no more than what is saved has not been tried.
+That test had [two more causes](bug-words-out-of-step.md) of long gaps.
 
 **Cost.** While saves take a second or more, a dead connection is given up after 12 s, where it was 4 s. Nothing changes while they take under 125 ms.
 

@@ -1,6 +1,6 @@
 # With all relays hung, a running host saved nothing for a minute or more
 
-Fixed.
+Open for relays that welcome a host, and fixed for those that hang.
 
 **How it showed.** With 40 hung relays and ten ready servers, a host first saved after 6 to 66 s. If four servers then restarted, it saved nothing for another 30 to 90 s. Nothing was lost. That broke promises 40 and 41.
 
@@ -9,7 +9,10 @@ Fixed.
 **Fix.** An honest relay welcomes a host even in an outage of the servers. So if no further relay does, the calls are spread over only six seconds. A server that is down, or whose connection has ended,
 is called again after about five seconds. The pause grows only with calls that have cost the server a handshake and led nowhere.
 
+The first version also took a save from just before the hang for an answer, so a busy host still waited for 49 s. Only a save during the stall counts now (`TestRelaysThatHangInMidStreamAreGivenUpSoon`).
+
 **What remains.** Relays that welcome a host and then save nothing look just like an outage. The wait is then as long as before, but never over 66 s, and R32 now states it.
+`TestRelaysThatOnlyWelcomeAHostAreGivenUpSoon` shows that, and is expected to fail.
 
 **Cost.** If all relays are away for over six seconds, a whole fleet calls the servers within six more. After an outage, the hosts that are direct call a returning server within about seven seconds.
 Neither has been measured with 40,000 hosts.

@@ -162,7 +162,7 @@ func (o *Outbox) challenge(h *hostQueue, q *inquiry, now time.Time) {
 		if r == nil || !r.isConnected || r != o.main && !mainIsLate {
 			continue
 		}
-		for server := range (wanted &^ h.proving.busy(r, q)).All() {
+		for server := range (wanted &^ h.proving.busy(r, q, now)).All() {
 			lastMade := &q.lastMade[turn][server]
 			if now.Sub(*lastMade) < challengeSpacing {
 				continue
@@ -202,8 +202,11 @@ func indexesOf(asked []*Item) chain.Range {
 	return chain.Range{First: asked[0].Header.Index, Last: asked[len(asked)-1].Header.Index}
 }
 
-// busy returns the servers that have a challenge of this inquiry open on a route, or too many of any.
-func (p *proving) busy(r *Route, q *inquiry) (servers disperse.Set) {
+// busy returns the servers that have a recent challenge of this inquiry open on a route, or too many of any.
+//
+// Seven words must be fresh at one moment, and a word that was long on its way is not fresh for long.
+// If each challenge waited for the answer to the last, the servers could take turns at being stale for ever.
+func (p *proving) busy(r *Route, q *inquiry, now time.Time) (servers disperse.Set) {
 	var open [disperse.Servers]int
 	for _, c := range p.challenges {
 		if c.route != r {
@@ -211,7 +214,8 @@ func (p *proving) busy(r *Route, q *inquiry) (servers disperse.Set) {
 		}
 		for server := range c.Servers.All() {
 			open[server]++
-			if c.inquiry == q || open[server] >= mostChallengesOfAServer {
+			isRecent := c.inquiry == q && now.Sub(c.since) < challengeAgainAfter
+			if isRecent || open[server] >= mostChallengesOfAServer {
 				servers = servers.With(server)
 			}
 		}

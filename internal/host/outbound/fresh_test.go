@@ -208,3 +208,36 @@ func TestARouteIsGivenOnlyWhatItCanCarryInTime(t *testing.T) {
 		t.Errorf("the receipts of only %d items have come in time", len(r.settled))
 	}
 }
+
+// R36. Each answer takes seven seconds, so a word is fresh for only three more. Half of the
+// servers have answered their first challenge at once and without a word, and so are out of step.
+func TestSlowWordsThatAreOutOfStepStillSave(t *testing.T) {
+	t.Parallel()
+	const step, delay = challengeSpacing / 2, 14
+	r, it := withStaleBatch(t, 0)
+	onTheirWay := map[int][]Request{}
+	for tick := 0; tick < 120 && len(r.settled) == 0; tick++ {
+		for _, challenge := range ofKind(Challenge, r.requests(r.box.main)) {
+			isEarly := challenge.Servers&0b11111 != 0
+			if isEarly && tick < delay/2 {
+				r.box.Held(r.box.main, challenge.ID, nil, r.now)
+				continue
+			}
+			onTheirWay[tick+delay] = append(onTheirWay[tick+delay], challenge)
+		}
+		r.answer(r.box.main, onTheirWay[tick], disperse.Everyone, it)
+		r.pass(step)
+	}
+	r.expectSaved(it)
+}
+
+// R36. One quick answer must not fill a slow link with more than the challenges can wait behind.
+func TestAWindowGrowsByNoMoreThanIsSaved(t *testing.T) {
+	t.Parallel()
+	var f feed
+	now := time.Now()
+	f.noteSpeed(&request{since: now.Add(-10 * time.Millisecond), size: 4000, queued: firstWindow}, now)
+	if f.window != firstWindow+4000 {
+		t.Errorf("after 4,000 bytes were saved, the window is %d", f.window)
+	}
+}

@@ -30,7 +30,7 @@ type progress struct {
 
 	nextTrialAt  time.Time // zero until the first: see tryAnotherRelay
 	hasSwapped   bool      // the last trial was of the spare as the main route
-	relaysAnswer bool      // one has saved something, or has been called because of the stall and has welcomed the host
+	relaysAnswer bool      // during the stall one has saved something, or has been called and has welcomed the host
 
 	turn float64 // the host's place among those that call the servers, from 0 to 1
 }
@@ -61,7 +61,7 @@ func (p *progress) add(h *hostQueue, cost int64, now time.Time) {
 
 // noteRelaysSave takes an offer for which a relay has brought receipts, before those are counted.
 func (o *Outbox) noteRelaysSave(q *request, now time.Time) {
-	o.progress.relaysAnswer = true
+	o.progress.relaysAnswer = o.progress.relaysAnswer || o.hasStalled(now)
 	// Relays that save only once the servers are called earn no patience by that.
 	if q.since.After(o.choice.calledServersAt) {
 		o.choice.relaysQueue = now.Sub(q.since)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -176,4 +177,53 @@ func TestAHostKeepsPaceByRelaysWhoseSavesAreAllLate(t *testing.T) {
 			}
 		})
 	}
+}
+
+// secondsToCallServers returns how long a host that is last in its fleet's turn takes to open the direct route.
+func (r *rig) secondsToCallServers(eachSecond func()) (seconds int) {
+	r.box.progress.turn = 1
+	for ; seconds < 100 && !r.box.isInUse(trust.Relay{}); seconds++ {
+		eachSecond()
+		r.review()
+		r.pass(time.Second)
+	}
+	return seconds
+}
+
+// All relays hang while a busy host has several batches open. None welcomes it or saves afterwards.
+func TestRelaysThatHangInMidStreamAreGivenUpSoon(t *testing.T) {
+	t.Parallel()
+	for saves := 1; saves <= 2; saves++ {
+		r := newRig(t, 1, 40)
+		r.open(0, 2)
+		r.saveAll()
+		for range 3 {
+			r.batch(0, 100)
+		}
+		for _, offer := range r.requests(r.box.main)[:saves] {
+			r.batch(0, 100)
+			r.save(r.box.main, offer)
+		}
+		if seconds := r.secondsToCallServers(func() {}); seconds > 12 {
+			t.Errorf("with %d saved before the hang, the servers are called after %d s", saves, seconds)
+		}
+	}
+}
+
+func TestRelaysThatOnlyWelcomeAHostAreGivenUpSoon(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 40)
+	r.open(0, 2)
+	r.saveAll()
+	r.batch(0, 100)
+	seconds := r.secondsToCallServers(func() {
+		for route := range r.box.routes() {
+			r.box.Connected(route)
+		}
+	})
+	knownbug.Expect(t, "relays that welcome a host and save nothing hold it for a minute", func(t testing.TB) {
+		if seconds > 12 {
+			t.Errorf("the servers are called after %d s", seconds)
+		}
+	})
 }

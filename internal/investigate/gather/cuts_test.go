@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -185,4 +186,34 @@ func TestACensusWeighsACutByTheFileThatItEndsWith(t *testing.T) {
 			t.Errorf("%d servers give the ends %+v, and the error %v", heard, ends, err)
 		}
 	})
+}
+
+// Ten honest servers list a life, and obey a cut before they are asked to show its end.
+func TestALifeThatIsCutDuringACensusIsStillListed(t *testing.T) {
+	t.Parallel()
+	s := newStream(3)
+	for name, cut := range map[string]*trust.Cut{"whole": s.CutWhole(), "part": s.CutAt(s.epochs[2].Checkpoint)} {
+		lists := func(c *call) error {
+			head := &wire.Listed{Stream: s.Stream(), Outline: chain.Outline{Epoch: 1}}
+			head.Outline.Add(s.epochs[0].Span())
+			return c.send(head, &wire.Mark{State: chain.Ready, ClusterDigest: s.World.Cluster.Digest()})
+		}
+		r := &trial{stream: s}
+		for server := range r.servers {
+			r.servers[server] = on(wire.KindAskHeads, lists, func(c *call) error { return c.send(&wire.Cut{Cut: *cut}) })
+		}
+		synctest.Test(t, func(t *testing.T) {
+			g := New(r, patience)
+			defer g.Close()
+			ends, heard, err := g.ListStreams(t.Context(), func(string) bool { return true })
+			if err != nil {
+				t.Fatal(err)
+			}
+			knownbug.Expect(t, "a census leaves out a life that is cut while it runs", func(t testing.TB) {
+				if heard >= 7 && len(ends) != 1 {
+					t.Errorf("%s: %d lives, on the word of %d servers", name, len(ends), heard)
+				}
+			})
+		})
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -97,4 +98,17 @@ func TestManyUnsavedEpochsAreNotEachReadAgain(t *testing.T) {
 	if few, many := took(10), took(60); few > time.Minute || many > time.Minute {
 		t.Errorf("10 epochs take %v, and 60 take %v", few, many)
 	}
+}
+
+// A rebuild should wait for a liar's listing once and for its shares once, as an audit does.
+func TestSlowLiarsCannotHoldUpARebuildOverAnUnsavedBatch(t *testing.T) {
+	t.Parallel()
+	liar := on(wire.KindAskStatement, honest, exceptProbes(after(time.Hour, honest)))
+	r := newStream(2).newTrial(group{3, after(time.Millisecond, honest)}, group{4, after(time.Millisecond, holdsOnly(1))}, group{3, liar})
+	took := r.tryTwice(t, false, func() {})[0]
+	knownbug.Expect(t, "a rebuild gives a slow liar several tries over an unsaved batch", func(t testing.TB) {
+		if took > 2*patience+patience/2 {
+			t.Errorf("the rebuild took %v, with a patience of %v", took, patience)
+		}
+	})
 }
