@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
@@ -98,11 +97,14 @@ func TestFalseReceiptsNeverCount(t *testing.T) {
 		w := s.writer(t, dir)
 		var mark emitter.Mark
 		var seq uint64
-		for ; lies.Load() < 12 || w.acks.Load() < 24; time.Sleep(50 * time.Millisecond) {
-			if seq++; seq > uint64(patience/(50*time.Millisecond)) {
-				t.Fatalf("only %d lies were told", lies.Load())
-			}
+		// A host that saves nothing keeps only eight offers open (R32), and one acknowledgment can cover
+		// them all. So each entry waits for the answers to the last, or those might never be enough.
+		for lies.Load() < 12 || w.acks.Load() < 24 {
+			seq++
 			mark = w.write(t, seq, seq)
+			eventually(t, "six servers have acknowledged and three have lied again", func() bool {
+				return w.acks.Load() >= 6*int64(seq) && lies.Load() >= 3*int64(seq)
+			})
 		}
 		if stats := w.host.Stats(); stats.Saved > 0 {
 			t.Fatalf("%d entries count as saved on six real receipts", stats.Saved)
