@@ -128,6 +128,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-stolen-trickles-fill-the-backlog.md](bug-stolen-trickles-fill-the-backlog.md) | The trickles of many hundreds of stolen lives fill the backlog of logs |
 | [bug-thiefs-receipts-file.md](bug-thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
 | [bug-unsaved-batch-is-incomplete.md](bug-unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
+| [bug-words-out-of-step.md](bug-words-out-of-step.md) | On a slow link, seven words were never fresh at one moment |
 
 | Fixed | |
 |---|---|
@@ -267,6 +268,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-summary-with-unknown-host.md](bug-summary-with-unknown-host.md) | A summary with an unknown host was intact |
 | [bug-syslog-lost-at-stop.md](bug-syslog-lost-at-stop.md) | A clean stop throws away waiting syslog messages uncounted |
 | [bug-taken-port-stops-start.md](bug-taken-port-stops-start.md) | A port that is taken keeps the emitter from starting |
+| [bug-test-of-false-receipts-waits.md](bug-test-of-false-receipts-waits.md) | The test of false receipts could wait for ever on a slow machine |
 | [bug-test-port-is-taken-twice.md](bug-test-port-is-taken-twice.md) | A test's server now and then finds its port taken |
 | [bug-thief-and-liar-starve-repair.md](bug-thief-and-liar-starve-repair.md) | One stolen host and one liar starve repair, and keep a server unready |
 | [bug-thief-replaces-saved-entries.md](bug-thief-replaces-saved-entries.md) | A thief replaces entries that were saved before the theft |
@@ -289,5 +291,4 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-window-without-room.md](bug-window-without-room.md) | A window in which every entry was refused was intact |
 | [bug-word-for-a-batch-with-a-rival.md](bug-word-for-a-batch-with-a-rival.md) | A server's word spoke for a batch whose rival it also held |
 | [bug-word-for-an-unsigned-copy.md](bug-word-for-an-unsigned-copy.md) | Seven words could save a batch whose signature no server has |
-| [bug-words-out-of-step.md](bug-words-out-of-step.md) | On a slow link, seven words were never fresh at one moment |
 | [bug-wrong-clock-ages-records.md](bug-wrong-clock-ages-records.md) | A server whose clock was behind made records old for good |

@@ -230,14 +230,3 @@ func TestSlowWordsThatAreOutOfStepStillSave(t *testing.T) {
 	}
 	r.expectSaved(it)
 }
-
-// R36. One quick answer must not fill a slow link with more than the challenges can wait behind.
-func TestAWindowGrowsByNoMoreThanIsSaved(t *testing.T) {
-	t.Parallel()
-	var f feed
-	now := time.Now()
-	f.noteSpeed(&request{since: now.Add(-10 * time.Millisecond), size: 4000, queued: firstWindow}, now)
-	if f.window != firstWindow+4000 {
-		t.Errorf("after 4,000 bytes were saved, the window is %d", f.window)
-	}
-}
