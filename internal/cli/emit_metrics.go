@@ -66,7 +66,9 @@ func emitterReady(e *emitter.Emitter) error {
 		return err
 	}
 	stats := e.Stats()
-	if !hasAWayToSave(stats) {
+	// A relay welcomes a host even while it reaches no server.
+	hasOnlyFailingRelays := stats.RelaysFail && stats.Connected < disperse.Quorum
+	if !hasAWayToSave(stats) || hasOnlyFailingRelays {
 		return fmt.Errorf("%d servers are connected, and %d must acknowledge", stats.Connected, disperse.Quorum)
 	}
 	if names := e.Hosts()[0].UnreadableInputs(); len(names) > 0 {
@@ -75,8 +77,5 @@ func emitterReady(e *emitter.Emitter) error {
 	return nil
 }
 
-// hasAWayToSave reports whether an emitter is connected to enough servers, or to relays that have
-// not failed it. A relay welcomes a host even while it reaches no server.
-func hasAWayToSave(s emitter.Stats) bool {
-	return s.Connected >= disperse.Quorum || s.Relays > 0 && !s.RelaysFail
-}
+// hasAWayToSave reports whether an emitter is connected to a relay, or to enough servers.
+func hasAWayToSave(s emitter.Stats) bool { return s.Relays > 0 || s.Connected >= disperse.Quorum }
