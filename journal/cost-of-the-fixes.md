@@ -9,6 +9,15 @@ three runs of each commit, in turn. No run had a violation.
 | Entries rebuilt in a second | 1.85M to 1.91M | 0.75M to 0.94M |
 | p99 to saved | 160 to 389 ms | 102 to 107 ms |
 
-Why the rebuild takes twice as long has not been traced. The commits after ad4a34a are not in these figures.
+A later comparison, made in the same way, had no violation either.
+
+| | 258f806 | 8cb9fab |
+|---|---|---|
+| The servers' processor time | 236 to 272 s | 304 to 312 s |
+| Entries rebuilt in a second | 1.83M to 1.95M | 0.71M to 0.86M |
+| p99 to saved | 130 to 244 ms | 101 to 106 ms |
+| Catching up | 6.4 to 11.5 s | 12.0 to 12.3 s |
+
+The rebuild uses as much processor time as before. Why it takes twice as long has not been traced. The commits after 8cb9fab are not in these figures.
 
 The formats of the wire, the index, cuts, enrollments, the spool and the evidence have all changed since 258f806, so a cluster's servers, relays and hosts must be upgraded together.
