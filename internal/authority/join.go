@@ -2,6 +2,7 @@ package authority
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -11,18 +12,31 @@ type Joining struct {
 	Ours, Theirs, Joined *trust.Cluster
 }
 
-// TakeIn makes the current cluster file include one that this authority signed and has
+// TakeIn makes the current cluster file include others that this authority signed and has
 // forgotten, as after a restore from an old backup (R34). It returns the file that is
-// current afterwards.
+// current afterwards. It takes in all of them, or none.
 //
-// If one of the two includes the other, that one is kept and nothing is signed. Otherwise
-// TakeIn signs a file that joins them, unless confirm returns an error. serversHave is as
-// in trust.Join.
-func (a *Authority) TakeIn(file []byte, serversHave trust.ShortDigest, confirm func(Joining) error) (result *trust.Cluster, err error) {
+// If one file includes all the others, that one is kept and nothing is signed. Otherwise
+// TakeIn joins the branches one after the other, and keeps the result unless confirm returns
+// an error. The authority then begins no life until it has taken them in after all.
+// serversHave is as in trust.Join.
+func (a *Authority) TakeIn(files []*trust.Cluster, serversHave trust.ShortDigest, confirm func([]Joining) error) (result *trust.Cluster, err error) {
 	err = a.locked(func(ours *trust.Cluster) error {
-		result, err = a.takeIn(ours, file, serversHave, confirm)
+		known, err := withFiles(ours, files)
 		if err != nil {
 			return err
+		}
+		if err := a.changeStanding(func(s *standing) { s.noteShown(ours, known.All()) }); err != nil {
+			return err
+		}
+		result, err = a.joinAll(known, serversHave, confirm)
+		if err != nil {
+			return err
+		}
+		if result != ours {
+			if err := a.writeCluster(result, trust.MaxClusterSize); err != nil {
+				return err
+			}
 		}
 		return a.changeStanding(func(s *standing) { s.NeedsJoin = false })
 	})
@@ -32,27 +46,39 @@ func (a *Authority) TakeIn(file []byte, serversHave trust.ShortDigest, confirm f
 	return result, nil
 }
 
-func (a *Authority) takeIn(ours *trust.Cluster, file []byte, serversHave trust.ShortDigest, confirm func(Joining) error) (*trust.Cluster, error) {
-	theirs, err := trust.Known{Own: ours}.Parse(file)
-	if errors.Is(err, trust.ErrNotNewer) {
-		return ours, nil
+// withFiles returns the newest file of each branch. It checks that our authority has signed them.
+func withFiles(ours *trust.Cluster, files []*trust.Cluster) (trust.Known, error) {
+	known := trust.Known{Own: ours}
+	for _, file := range files {
+		shown, err := known.Parse(file.Marshal())
+		if errors.Is(err, trust.ErrNotNewer) {
+			continue
+		}
+		if err != nil {
+			return trust.Known{}, err
+		}
+		known = known.With(shown)
 	}
-	if err != nil {
-		return nil, err
-	}
-	if theirs.Supersedes(ours) {
-		return theirs, a.writeCluster(theirs, trust.MaxClusterSize)
-	}
+	return known, nil
+}
 
-	joined, err := trust.Join(ours, theirs, serversHave)
-	if err != nil {
-		return nil, err
+// joinAll signs each join before it asks, since the next one names its digest. None of them leaves memory before that.
+func (a *Authority) joinAll(known trust.Known, serversHave trust.ShortDigest, confirm func([]Joining) error) (*trust.Cluster, error) {
+	current := known.Own
+	if len(known.Others) == 0 {
+		return current, nil
 	}
-	if err := confirm(Joining{Ours: ours, Theirs: theirs, Joined: joined}); err != nil {
-		return nil, err
+	var joinings []Joining
+	for _, theirs := range known.Others {
+		joined, err := trust.Join(current, theirs, serversHave)
+		if err == nil {
+			err = joined.Sign(a.key)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("joining version %d (%s): %w", theirs.Version, theirs.Digest().Short(), err)
+		}
+		joinings = append(joinings, Joining{Ours: current, Theirs: theirs, Joined: joined})
+		current = joined
 	}
-	if err := joined.Sign(a.key); err != nil {
-		return nil, err
-	}
-	return joined, a.writeCluster(joined, trust.MaxClusterSize)
+	return current, confirm(joinings)
 }

@@ -236,7 +236,7 @@ func (a *Authority) register(c *trust.Cluster, role identity.Role, terms Terms, 
 		}
 	}
 	beginsLives := role == identity.Host && len(admission.records) > len(records)
-	if err := s.checkMayBeginLives(); err != nil && beginsLives {
+	if err := s.checkMayBeginLives(c); err != nil && beginsLives {
 		return nil, err
 	}
 	wasInterrupted := s.RegisterStamp == 0 // a backup of that state would not be known for one

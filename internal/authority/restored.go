@@ -3,8 +3,10 @@ package authority
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -29,6 +31,18 @@ type standing struct {
 	RegisterStamp int64 `json:"register_stamp"`
 	NeedsJoin     bool  `json:"needs_join,omitzero"`
 	NeedsRecall   bool  `json:"needs_recall,omitzero"`
+	// Shown has the files that were given to a join, and that the cluster file did not include then.
+	Shown []trust.Digest `json:"shown,omitempty"`
+}
+
+// noteShown adds some files to Shown, and drops those that c includes.
+func (s *standing) noteShown(c *trust.Cluster, files []*trust.Cluster) {
+	for _, file := range files {
+		if !slices.Contains(s.Shown, file.Digest()) {
+			s.Shown = append(s.Shown, file.Digest())
+		}
+	}
+	s.Shown = slices.DeleteFunc(s.Shown, c.Includes)
 }
 
 var (
@@ -39,7 +53,13 @@ var (
 )
 
 // checkMayBeginLives says what a restored authority has yet to do, if anything.
-func (s standing) checkMayBeginLives() error {
+func (s standing) checkMayBeginLives(c *trust.Cluster) error {
+	for _, file := range s.Shown {
+		if !c.Includes(file) {
+			return fmt.Errorf("this authority begins no life before 'shardwitness join' has taken in the cluster file %s, which it was shown. "+
+				"If that file is to be given up, run 'shardwitness recall --nothing-missed'", file.Short())
+		}
+	}
 	switch {
 	case s.NeedsJoin:
 		return errNeedsJoin

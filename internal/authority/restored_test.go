@@ -30,7 +30,7 @@ func backUp(t *testing.T, a *Authority) (restore func()) {
 }
 
 func join(t *testing.T, a *Authority, theirs *trust.Cluster) *trust.Cluster {
-	joined, err := a.TakeIn(theirs.Marshal(), trust.ShortDigest{}, func(Joining) error { return nil })
+	joined, err := a.TakeIn([]*trust.Cluster{theirs}, trust.ShortDigest{}, func([]Joining) error { return nil })
 	must(t, err)
 	return joined
 }

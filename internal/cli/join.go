@@ -30,7 +30,8 @@ If one branch has retired a key at a version where the other still has it, the
 join needs --servers-have. A key that the servers' own branch has retired then
 counts for no receipt from that version on.
 
-It shows the effect of a join, and asks before it signs.`,
+It shows the effect of a join, and asks before it signs. It takes in all the
+files or none, and the authority begins no life while one of them is left.`,
 		Example: "  shardwitness join --authority /media/vault/authority /media/exchange/in-force/*.json",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -40,30 +41,49 @@ It shows the effect of a join, and asks before it signs.`,
 		return serversHave.UnmarshalText([]byte(text[:digits]))
 	})
 	confirmation := confirmationFlag(cmd)
-	confirm := func(j authority.Joining) error {
-		say(cmd, "Neither of the authority's own file, %s, and %s replaces the other. Version %d will join them.",
-			describeFile(j.Ours), describeFile(j.Theirs), j.Joined.Version)
-		for _, effect := range effectsOfJoin(j) {
-			say(cmd, "  %s", effect)
+	confirm := func(joinings []authority.Joining) error {
+		for _, j := range joinings {
+			say(cmd, "Neither of the authority's own file, %s, and %s replaces the other. Version %d will join them.",
+				describeFile(j.Ours), describeFile(j.Theirs), j.Joined.Version)
+			for _, effect := range effectsOfJoin(j) {
+				say(cmd, "  %s", effect)
+			}
 		}
 		return confirmation.ask()
 	}
-	return amending(cmd, func(a *authority.Authority, names []string) (current *trust.Cluster, err error) {
-		for _, name := range names {
-			file, err := readInput(cmd, name)
-			if err != nil {
-				return nil, err
-			}
-			current, err = a.TakeIn(file, serversHave, confirm)
-			if errors.Is(err, trust.ErrWhichBranch) {
-				return nil, fmt.Errorf("%s: %w. Say with --servers-have which file the servers have in force: 'shardwitness status --json' shows each one's cluster_digest", name, err)
-			}
-			if err != nil {
-				return nil, fmt.Errorf("%s: %w", name, err)
-			}
+	return amending(cmd, func(a *authority.Authority, names []string) (*trust.Cluster, error) {
+		files, err := readOwnFiles(cmd, a, names)
+		if err != nil {
+			return nil, err
 		}
-		return current, nil
+		current, err := a.TakeIn(files, serversHave, confirm)
+		if errors.Is(err, trust.ErrWhichBranch) {
+			return nil, fmt.Errorf("%w. Say with --servers-have which file the servers have in force, and name that file first: "+
+				"'shardwitness status --json' shows each one's cluster_digest", err)
+		}
+		return current, err
 	})
+}
+
+// readOwnFiles reads cluster files that the authority has signed.
+func readOwnFiles(cmd *cobra.Command, a *authority.Authority, names []string) ([]*trust.Cluster, error) {
+	ours, err := a.Cluster()
+	if err != nil {
+		return nil, err
+	}
+	var files []*trust.Cluster
+	for _, name := range names {
+		text, err := readInput(cmd, name)
+		if err != nil {
+			return nil, err
+		}
+		file, err := ours.ParseVersion(text)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+		files = append(files, file)
+	}
+	return files, nil
 }
 
 func describeFile(c *trust.Cluster) string {
