@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -91,6 +93,10 @@ func (o *hostsOptions) run(cmd *cobra.Command, _ []string) error {
 		return err
 	}
 	defer investigator.Close()
+	// A part of the enrollments would have the authority believe that it has recalled all its lives.
+	if o.enrollments && !slices.Contains(investigator.Patterns(), trust.EveryHost) {
+		return errors.New("--enrollments needs a grant for all hosts: ask the authority for one with --hosts '*'")
+	}
 	began := time.Now()
 	census, err := investigator.Hosts(cmd.Context())
 	if err != nil {

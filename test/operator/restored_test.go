@@ -38,6 +38,33 @@ func TestTheRunbookForARestoredAuthority(t *testing.T) {
 	}
 }
 
+// The guide's investigator may read only web-*, and web-3 is stolen before it has written. Its request still lies among the others.
+func TestTheRunbookRecallsEveryForgottenLife(t *testing.T) {
+	t.Parallel()
+	s, runbooks := deploy(t, 2), openGuide(t, "runbooks.md")
+	authority, operator := s.on("the authority")[0], s.on("the operator's machine")[0]
+
+	// None of this is in a backup. Of db-1, only the servers have the enrollment.
+	for _, host := range []string{"db-1", "web-3"} {
+		operator.run("shardwitness keygen host " + host + " --identity " + host + " > /media/exchange/hosts/" + host + ".json")
+		authority.run("shardwitness enroll" + atAuthority + "--out /media/exchange/enrollments /media/exchange/hosts/" + host + ".json")
+	}
+	const asDB = " --cluster /etc/shardwitness/cluster.json --identity db-1 "
+	operator.run("shardwitness install" + asDB + "/media/exchange/enrollments/db-1.pem; rm /media/exchange/enrollments/db-1.pem")
+	operator.run("echo hello | shardwitness emit" + asDB)
+	authority.run("shardwitness revoke" + atAuthority + "host '*' --yes")
+	authority.run("cp /var/lib/shardwitness-authority/cluster.json /media/exchange/; rm -r /var/lib/shardwitness-authority")
+	operator.run("shardwitness publish --cluster /media/exchange/cluster.json --identity ~/identity --timeout 3m")
+
+	runbooks.done = strings.Index(runbooks.text, "## The authority was restored from a backup")
+	s.follow(runbooks, "Alerts")
+	for _, host := range []string{"db-1", "web-3"} {
+		authority.says(fails("shardwitness enroll"+atAuthority+"/media/exchange/hosts/"+host+".json"), "are revoked")
+	}
+	narrow := "shardwitness hosts --cluster /etc/shardwitness/cluster.json --identity ~/identity --enrollments"
+	s.on("the investigator's machine")[0].says(fails(narrow), "a grant for all hosts")
+}
+
 func TestCutsOfAnAuthorityThatHasForgottenAHoldAreNotPublished(t *testing.T) {
 	t.Parallel()
 	s := deploy(t, 2)
