@@ -118,27 +118,34 @@ func (a *Authority) enroll(terms Terms, requests []identity.Request, onRefusal f
 
 // Recall puts back into the register those of some enrollments that it lacks, and
 // returns them. They bear the authority's own signature, so anyone may bring them.
+// Each life gets the latest end that any of its editions has.
 func (a *Authority) Recall(enrollments ...*trust.Enrollment) (recalled []Record, err error) {
 	err = a.locked(func(c *trust.Cluster) error {
 		records, err := a.readRegister()
 		if err != nil {
 			return err
 		}
-		known := map[trust.Digest]bool{}
-		for _, record := range records {
-			known[record.Enrollment(c).Digest()] = true
+		places := map[trust.Digest]int{}
+		for place, record := range records {
+			places[record.Enrollment(c).Digest()] = place
 		}
 		for _, e := range enrollments {
-			if known[e.Digest()] {
+			place, isKnown := places[e.Digest()]
+			if isKnown && !e.Renews(records[place].Enrollment(c)) {
 				continue
 			}
 			if err := e.Verify(c); err != nil {
 				return err
 			}
-			known[e.Digest()] = true
+			if isKnown {
+				records[place].Until = e.NotAfter
+				continue
+			}
+			places[e.Digest()] = len(records)
+			records = append(records, recordOf(e))
 			recalled = append(recalled, recordOf(e))
 		}
-		if err := a.writeRegister(append(records, recalled...)); err != nil {
+		if err := a.writeRegister(records); err != nil {
 			return err
 		}
 		return a.changeStanding(func(s *standing) { s.NeedsRecall = false })

@@ -3,6 +3,7 @@ package authority
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -119,4 +120,34 @@ func TestALateJoinLeavesAHostsCurrentLifeAlone(t *testing.T) {
 	knownbug.Expect(t, "a late join revokes a host's current life if each branch has revoked that host", func(t testing.TB) {
 		must(t, current.InForce(joined, time.Now()))
 	})
+}
+
+// Enrolling is repeated for the whole fleet whenever a host is added, and each host installs what it is given.
+func TestARecalledRenewalIsNotTakenBack(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	known, forgotten := hostRequest("web"), hostRequest("db")
+	soon := wholeSeconds(time.Now().Add(time.Hour))
+	later := soon.AddDate(1, 0, 0)
+	_, err := a.EnrollOn(Terms{Until: soon}, known)
+	must(t, err)
+	restore := backUp(t, a)
+	first, err := a.EnrollOn(Terms{Until: soon}, known, forgotten)
+	must(t, err)
+	renewals, err := a.EnrollOn(Terms{Until: later}, known, forgotten)
+	must(t, err)
+	restore()
+
+	forged := *renewals[0]
+	forged.NotAfter = time.Time{}
+	_, err = a.Recall(&forged)
+	refused(t, err, "not signed")
+	_, err = a.Recall(slices.Concat(first, renewals, first)...)
+	must(t, err)
+	repeated, err := a.Enroll(known, forgotten)
+	must(t, err)
+	for _, e := range repeated {
+		if !e.NotAfter.Equal(later) {
+			t.Errorf("%s was renewed until %s, and now ends at %s", e.Host, later, e.NotAfter)
+		}
+	}
 }
