@@ -6,7 +6,7 @@ Fixed.
 
 **Cause.** The authority signed without knowing that it was restored.
 
-**Fix.** It notes its register's time of change in `standing.json`, and no copy has that time. If the two differ, it begins no life until `join` and `recall` have both run.
+**Fix.** It notes the times of change of its register and [its cluster file](bug-restore-not-noticed.md) in `standing.json`, and no copy has those times. If one differs, it begins no life until `join` and `recall` have both run.
 It signs all else at once, so that a breach can be answered. An image of the whole disk keeps the time, and cannot be noticed.
 
 **Cost.** A folder that is copied elsewhere, or whose files get another owner or mode, looks restored too. `recall --nothing-missed` says that it is not. Each write of the register takes two more small files' syncs.

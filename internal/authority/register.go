@@ -246,9 +246,8 @@ func (a *Authority) register(c *trust.Cluster, role identity.Role, terms Terms, 
 	if err := s.checkMayBeginLives(c); err != nil && beginsLives {
 		return nil, err
 	}
-	wasInterrupted := s.RegisterStamp == 0 // a backup of that state would not be known for one
-	if !admission.hasChanged && !wasInterrupted {
-		return found, nil
+	if !admission.hasChanged {
+		return found, a.stampFiles(s) // an earlier call may have died before that
 	}
 	return found, a.writeRegister(admission.records)
 }
@@ -277,11 +276,7 @@ func (a *Authority) writeRegister(records []Record) error {
 			return err
 		}
 	}
-	s, err := a.readStanding()
-	if err != nil {
-		return err
-	}
-	return a.replaceRegister(file.Bytes(), s)
+	return a.replaceFile(RegisterFile, file.Bytes())
 }
 
 func wholeSeconds(t time.Time) time.Time { return t.Truncate(time.Second).UTC() }

@@ -14,9 +14,9 @@ import (
 
 // This file is how the authority notices that it was restored from a backup (R2).
 //
-// No program can give a file the time of change that it once had. So the authority notes that of
-// its register whenever it writes one, and a register with another time is a copy. Only an image of
-// the whole disk escapes that.
+// No program can give a file the time of change that it once had. So the authority notes those of
+// its register and its cluster file whenever it writes one, and a file with another time is a copy. Only
+// an image of the whole disk escapes that.
 //
 // A restored authority begins no life until it has taken in the cluster files and the enrollments that
 // it has missed. It may sign all else at once, since a breach must be answered: a join mends a
@@ -27,10 +27,11 @@ const StandingFile = "standing.json"
 
 // A standing is what that file holds.
 type standing struct {
-	// RegisterStamp is zero while the register is being replaced, so that a crash does not look like a restore.
-	RegisterStamp int64 `json:"register_stamp"`
-	NeedsJoin     bool  `json:"needs_join,omitzero"`
-	NeedsRecall   bool  `json:"needs_recall,omitzero"`
+	// Stamps has the times of change, by the file's name. One that is being replaced is left out, so that a
+	// crash does not look like a restore. The other then still gives a backup of that state away.
+	Stamps      map[string]int64 `json:"stamps"`
+	NeedsJoin   bool             `json:"needs_join,omitzero"`
+	NeedsRecall bool             `json:"needs_recall,omitzero"`
 	// Shown has the files that were given to a join, and that the cluster file did not include then.
 	Shown []trust.Digest `json:"shown,omitempty"`
 }
@@ -76,9 +77,10 @@ func (a *Authority) ConfirmNothingMissed() error {
 	})
 }
 
-// readStanding takes a file that is missing or damaged for a sign of a restore.
+// readStanding returns the standing for the files that are there now. It takes one
+// that is missing or damaged for a sign of a restore.
 func (a *Authority) readStanding() (standing, error) {
-	stamp, err := a.registerStamp()
+	stamps, err := a.readStamps()
 	if err != nil {
 		return standing{}, err
 	}
@@ -87,50 +89,68 @@ func (a *Authority) readStanding() (standing, error) {
 		return standing{}, err
 	}
 	var s standing
-	isSound := json.Unmarshal(file, &s) == nil
-	if !isSound || s.RegisterStamp != stamp && s.RegisterStamp != 0 {
-		return standing{RegisterStamp: stamp, NeedsJoin: true, NeedsRecall: true}, nil
+	isSound := json.Unmarshal(file, &s) == nil && len(s.Stamps) > 0
+	if !isSound || hasOtherStamp(stamps, s.Stamps) {
+		s = standing{NeedsJoin: true, NeedsRecall: true}
 	}
+	s.Stamps = stamps
 	return s, nil
 }
 
-// changeStanding writes the standing as change leaves it, for the register that is there now.
+func hasOtherStamp(found, noted map[string]int64) bool {
+	for name, stamp := range noted {
+		if found[name] != stamp {
+			return true
+		}
+	}
+	return false
+}
+
+// changeStanding writes the standing as change leaves it.
 func (a *Authority) changeStanding(change func(*standing)) error {
 	s, err := a.readStanding()
 	if err != nil {
 		return err
 	}
 	change(&s)
-	return a.stampRegister(s)
+	return a.stampFiles(s)
 }
 
-// replaceRegister writes the register, and leaves the authority with the given standing.
-func (a *Authority) replaceRegister(file []byte, s standing) error {
-	s.RegisterStamp = 0
+// replaceFile writes the register or the cluster file, and leaves the authority's standing as it was.
+func (a *Authority) replaceFile(name string, file []byte) error {
+	s, err := a.readStanding()
+	if err != nil {
+		return err
+	}
+	delete(s.Stamps, name)
 	if err := a.writeStanding(s); err != nil {
 		return err
 	}
-	if err := durable.WriteFile(a.fs, filepath.Join(a.dir, RegisterFile), file); err != nil {
+	if err := durable.WriteFile(a.fs, filepath.Join(a.dir, name), file); err != nil {
 		return err
 	}
-	return a.stampRegister(s)
+	return a.stampFiles(s)
 }
 
-func (a *Authority) stampRegister(s standing) (err error) {
-	s.RegisterStamp, err = a.registerStamp()
+func (a *Authority) stampFiles(s standing) (err error) {
+	s.Stamps, err = a.readStamps()
 	if err != nil {
 		return err
 	}
 	return a.writeStanding(s)
 }
 
-// registerStamp is zero if the register is lost, which whoever reads that will report.
-func (a *Authority) registerStamp() (int64, error) {
-	info, err := a.fs.Stat(filepath.Join(a.dir, RegisterFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
+// readStamps has zero for a file that is lost, which whoever reads that will report.
+func (a *Authority) readStamps() (map[string]int64, error) {
+	stamps := map[string]int64{}
+	for _, name := range []string{RegisterFile, ClusterFile} {
+		info, err := a.fs.Stat(filepath.Join(a.dir, name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		stamps[name] = info.Stamp
 	}
-	return info.Stamp, err
+	return stamps, nil
 }
 
 func (a *Authority) writeStanding(s standing) error {

@@ -151,3 +151,50 @@ func TestARecalledRenewalIsNotTakenBack(t *testing.T) {
 		}
 	}
 }
+
+// A tool such as rsync copies only the files that differ, and a revocation leaves the register as it is.
+func TestARestoreOfTheClusterFileAloneIsNoticed(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	first := newLife(t, a, "web")
+	backup, err := a.Cluster()
+	must(t, err)
+	inForce, err := a.RevokeHosts(HostRevocation{Hosts: []string{"web"}})
+	must(t, err)
+	must(t, durable.WriteFile(a.fs, a.ClusterPath(), backup.Marshal()))
+
+	_, err = a.Retain(30)
+	must(t, err)
+	_, err = a.EnrollOn(Terms{NewLives: []string{"web"}}, hostRequest("web"))
+	refused(t, err, "restored from a backup")
+	joined := join(t, a, inForce)
+	_, err = a.Recall(first)
+	must(t, err)
+	must(t, newLife(t, a, "web").InForce(joined, time.Now()))
+}
+
+// The guides back the folder up after each command, and a script does that even if the command was killed.
+func TestABackupOfAnInterruptedCommandIsNoticed(t *testing.T) {
+	commands := map[string]func(*Authority) error{
+		"enroll": func(a *Authority) error { _, err := a.Enroll(hostRequest("web")); return err },
+		"retain": func(a *Authority) error { _, err := a.Retain(30); return err },
+	}
+	for name, command := range commands {
+		t.Run(name, func(t *testing.T) {
+			for step := 1; ; step++ {
+				disk := faultfs.New()
+				a := newAuthority(t, disk)
+				disk.Fail(faultfs.Fault{Step: step, Halt: true})
+				if command(a) == nil {
+					return
+				}
+				disk.Fail(faultfs.Fault{})
+				a.fs = disk.Kill()
+				restore := backUp(t, a)
+				newLife(t, a, "db") // the kill alone does not look like a restore
+				restore()
+				_, err := a.Enroll(hostRequest("db"))
+				refused(t, err, "restored from a backup")
+			}
+		})
+	}
+}
