@@ -11,7 +11,7 @@ Lists of hosts may not use the last 256 KiB. Those are for everything else, whic
 Keys, purges and routine changes may not use the last 64 KiB, since one command that revoked 3,600 keys could take all the rest.
 So that a breach of the whole fleet can be answered when its names no longer fit, `revoke host '*'` revokes every life so far with one short order.
 
-**Cost.** The cluster file has a new field, and `*` among an order's hosts. Nothing shortens the file yet, since an enrollment counts the orders for its host.
+**Cost.** The cluster file has a new field, and `*` among an order's hosts. An enrollment counts the orders for its host, so only an order for every host can take the place of earlier ones.
 
 **Tests.** `TestRevokedHostsNeverKeepTheAuthorityFromAnsweringABreach`, `TestAFullClusterFileHasRoomToAnswerABreach`, `TestRevokedKeysLeaveRoomToAnswerABreach` and `TestRevokingAHostClosesTheNumbersOfItsLives` in `internal/authority`,
 and `whole-fleet.txtar` in `test/operator`.

@@ -77,7 +77,7 @@ func (a *Authority) RevokeHosts(what HostRevocation) (*trust.Cluster, error) {
 		if len(hosts) > 1 || what.Life != 0 {
 			return nil, fmt.Errorf("%q stands for every life of every host, so it takes no other name and no --life", trust.EveryHost)
 		}
-		return a.amendForBreach(func(c *trust.Cluster) error { return addOrders(c, trust.Revocation{Hosts: hosts}) })
+		return a.amendForBreach(a.revokeEveryHost)
 	}
 
 	c, err := a.amendRoutinely(func(c *trust.Cluster) error {
@@ -102,7 +102,7 @@ func (a *Authority) RevokeHosts(what HostRevocation) (*trust.Cluster, error) {
 		return addOrders(c, ordersForLives(c, hosts, what.Life)...)
 	})
 	if errors.Is(err, errNoRoom) {
-		return nil, fmt.Errorf("%w. Revoke a stolen host by its key, which 'shardwitness show %s' lists, or all hosts as '%s'", err, a.dir, trust.EveryHost)
+		return nil, fmt.Errorf("%w. Revoke a stolen host by its key, which 'shardwitness show %s' lists, or all hosts as '%s', which also makes room", err, a.dir, trust.EveryHost)
 	}
 	return c, err
 }

@@ -54,7 +54,7 @@ func (a *Authority) DrainRelays(names ...string) (*trust.Cluster, error) {
 // RevokeRelays takes the named relays out of the cluster file, and revokes their keys.
 // The revocation keeps a file that joins two branches from bringing them back (R34).
 func (a *Authority) RevokeRelays(names ...string) (*trust.Cluster, error) {
-	return a.amendRelays(func(c *trust.Cluster) error {
+	return a.amendForBreach(func(c *trust.Cluster) error {
 		for _, name := range names {
 			i, err := findRelay(c, name)
 			if err != nil {
@@ -69,7 +69,7 @@ func (a *Authority) RevokeRelays(names ...string) (*trust.Cluster, error) {
 
 // amendRelays signs a new version only if change has made a difference to the relays.
 func (a *Authority) amendRelays(change func(next *trust.Cluster) error) (*trust.Cluster, error) {
-	return a.amendForBreach(func(c *trust.Cluster) error {
+	return a.amend(func(c *trust.Cluster) error {
 		before := slices.Clone(c.Relays)
 		if err := change(c); err != nil {
 			return err

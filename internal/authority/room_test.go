@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
+	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -66,13 +68,122 @@ func TestRevokedKeysLeaveRoomToAnswerABreach(t *testing.T) {
 	must(t, err)
 }
 
+// useUpTheLastRoom leaves the file as hundreds of commands would that each revoke an investigator, in few steps.
+func useUpTheLastRoom(t *testing.T, a *Authority) {
+	fill(t, func(count int) error {
+		_, err := a.amendWithin(upTo(trust.MaxClusterSize), func(c *trust.Cluster) error {
+			c.RevokedHolders = append(c.RevokedHolders, longNames(count)...)
+			return nil
+		})
+		return err
+	})
+}
+
+func TestNoLongOrRoutineChangeTakesTheLastRoom(t *testing.T) {
+	t.Parallel()
+	a := withNoRoomForNames(t)
+	_, err := a.Hold(trust.Hold{Name: "old-case", Hosts: "*"})
+	must(t, err)
+	_, err = a.RevokeInvestigators(longNames(770), true)
+	must(t, err)
+
+	var relays []RelaySpec
+	for i, name := range longNames(100) {
+		request := identity.Request{Role: identity.Relay, Name: name, Link: trust.Key{1, byte(i)}}
+		relays = append(relays, RelaySpec{Request: request, Address: fmt.Sprintf("relay-%d:7410", i), Site: "dublin"})
+	}
+	_, err = a.AddRelays(relays...)
+	refused(t, err, "no room")
+	_, err = a.RevokeInvestigators(longNames(100), true)
+	refused(t, err, "no room")
+
+	// Short answers do go into the last reserve, and a hold can still be released there.
+	c, err := a.Cluster()
+	must(t, err)
+	for len(c.Marshal()) < trust.MaxClusterSize-lastReserve+1024 {
+		c, err = a.RevokeInvestigators(longNames(3), true)
+		must(t, err)
+	}
+	_, err = a.AddRelays(relays[0])
+	refused(t, err, "no room")
+	_, err = a.Release("old-case")
+	must(t, err)
+}
+
+func TestRevokingEveryHostMakesRoomInAFullFile(t *testing.T) {
+	t.Parallel()
+	a := newAuthority(t, faultfs.New())
+	revoke := func(what HostRevocation) *trust.Cluster {
+		c, err := a.RevokeHosts(what)
+		must(t, err)
+		return c
+	}
+
+	// These lives are revoked by number or by name, or not at all. The register has forgotten the last two.
+	old := []*trust.Enrollment{newLife(t, a, "db")}
+	revoke(HostRevocation{Hosts: []string{"db"}, Life: 1})
+	for range 3 {
+		old = append(old, newLife(t, a, "web"))
+		revoke(HostRevocation{Hosts: []string{"web"}})
+	}
+	restore := backUpRegister(t, a)
+	old = append(old, newLife(t, a, "web"), newLife(t, a, "gone"))
+	restore()
+	revoke(HostRevocation{Hosts: []string{"gone"}, Life: 1, Forgotten: true})
+
+	// The fleet is revoked again and again, and answers to breaches take the rest.
+	fleet := longNames((trust.MaxClusterSize - breachReserve - 8<<10) / 258 / 4)
+	records, err := a.Records()
+	must(t, err)
+	for _, name := range fleet {
+		records = append(records, Record{Request: hostRequest(name), Life: 1})
+	}
+	must(t, a.writeRegister(records))
+	for range 4 {
+		revoke(HostRevocation{Hosts: fleet})
+	}
+	useUpTheLastRoom(t, a)
+	full, err := a.Cluster()
+	must(t, err)
+
+	c := revoke(HostRevocation{Hosts: []string{trust.EveryHost}})
+	if size := len(c.Marshal()); size > trust.MaxClusterSize/4 {
+		t.Fatalf("the file still has %d bytes", size)
+	}
+	for _, e := range old {
+		refused(t, e.InForce(c, time.Now()), "revoked")
+	}
+	for _, host := range []string{"web", "db", "gone", "unknown", fleet[0]} {
+		if c.TimesRevoked(host) <= full.TimesRevoked(host) {
+			t.Errorf("the orders for %s went from %d to %d", host, full.TimesRevoked(host), c.TimesRevoked(host))
+		}
+	}
+	for _, host := range []string{"db", "gone"} {
+		next := newLife(t, a, host)
+		must(t, next.InForce(c, time.Now()))
+		if next.Life != 2 {
+			t.Errorf("the next life of %s is %d", host, next.Life)
+		}
+	}
+	_, err = a.Rekey(3, serverRequests()[3].Request)
+	must(t, err)
+	revoke(HostRevocation{Hosts: fleet})
+}
+
+// The life counts more orders than the file has, since a restore has lost them. Only its number was revoked.
+func TestFoldingKeepsALifeRevokedThatCountsLostOrders(t *testing.T) {
+	record := Record{Request: hostRequest("web"), Life: 1, TimesRevoked: 5}
+	c := &trust.Cluster{Version: 3, Revocations: []trust.Revocation{{ID: "a", Since: 2, Lives: []trust.LifeName{{Host: "web", Life: 1}}}}}
+	must(t, foldOrders(c, []Record{record}))
+	if !record.IsRevoked(c) {
+		t.Errorf("it is not revoked by %v", c.Revocations)
+	}
+}
+
 func TestABreachCanBeAnsweredHoweverManyCameBefore(t *testing.T) {
 	t.Parallel()
 	a := withNoRoomForNames(t)
-	fill(t, func(count int) error {
-		_, err := a.RevokeInvestigators(longNames(count), true)
-		return err
-	})
+	useUpTheLastRoom(t, a)
 	knownbug.Expect(t, "the answers to breaches use up the cluster file's last room", func(t testing.TB) {
 		for _, server := range []int{3, 4} {
 			_, err := a.Rekey(server, serverRequests()[server].Request)

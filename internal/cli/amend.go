@@ -37,7 +37,8 @@ Servers hang up on a revoked relay, and its hosts move to others.
 Without --life, this stops every life that the host has had so far, even one
 that this authority has forgotten because it was restored from a backup. The
 name '*' does that for every host, and asks first. It takes next to no room in
-the cluster file, where a list of names takes some 40 bytes for each.
+the cluster file, where a list of names takes some 40 bytes for each. In a file
+that is nearly full, it takes the place of the earlier orders, and so makes room.
 
 An investigator's name is revoked with every key that was granted under it, also
 a forgotten one, and is never granted anything again. 'revoke key' takes a single

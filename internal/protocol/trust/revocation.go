@@ -74,7 +74,7 @@ func (r *Revocation) namesHost(host string) bool {
 // TimesRevoked counts the orders that revoke a host as a whole.
 //
 // An enrollment says how many its authority knew of, and is revoked once there are
-// more. Orders are never taken back, so that stops every earlier enrollment, remembered
+// more. The count never falls, so that stops every earlier enrollment, remembered
 // or not, and no later one. It needs no clock, and holds when two branches are joined.
 func (c *Cluster) TimesRevoked(host string) uint32 {
 	var times uint32
