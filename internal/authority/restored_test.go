@@ -1,10 +1,12 @@
 package authority
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/cryptotest"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -120,6 +122,58 @@ func TestALateJoinLeavesAHostsCurrentLifeAlone(t *testing.T) {
 	knownbug.Expect(t, "a late join revokes a host's current life if each branch has revoked that host", func(t testing.TB) {
 		must(t, current.InForce(joined, time.Now()))
 	})
+}
+
+// Two copies of the folder each revoke web, and one of them begins its next life. If the other's order came first,
+// that life should stay. If it came last, it answers the theft of that life, which must not write again.
+// The authority that joins them has the same bytes before it in both histories.
+func TestAJoinCannotTellALateOrderFromAnEarlyOne(t *testing.T) {
+	origin := newAuthority(t, faultfs.New())
+	newLife(t, origin, "web")
+	next := hostRequest("web")
+	contents := func(a *Authority, name string) []byte {
+		file, err := durable.ReadFile(a.fs, filepath.Join(a.dir, name))
+		must(t, err)
+		return file
+	}
+	copyOfOrigin := func() *Authority {
+		a := *origin
+		a.fs = faultfs.New()
+		must(t, a.fs.MkdirAll(a.dir))
+		for _, name := range []string{ClusterFile, RegisterFile} {
+			must(t, durable.WriteFile(a.fs, filepath.Join(a.dir, name), contents(origin, name)))
+		}
+		must(t, a.ConfirmNothingMissed())
+		return &a
+	}
+	revoke := func(a *Authority, seed uint64) *trust.Cluster {
+		cryptotest.SetGlobalRandom(t, seed) // for the order's ID
+		c, err := a.RevokeHosts(HostRevocation{Hosts: []string{"web"}})
+		must(t, err)
+		return c
+	}
+
+	var seen [][]byte
+	for _, isTheft := range []bool{false, true} {
+		ours, other := copyOfOrigin(), copyOfOrigin()
+		var stray *trust.Cluster
+		if !isTheft {
+			stray = revoke(other, 1)
+		}
+		revoke(ours, 2)
+		current, err := ours.EnrollOn(Terms{NewLives: []string{"web"}}, next)
+		must(t, err)
+		if isTheft {
+			stray = revoke(other, 1)
+		}
+		seen = append(seen, slices.Concat(contents(ours, ClusterFile), contents(ours, RegisterFile), current[0].Append(nil), stray.Marshal()))
+		if isTheft {
+			refused(t, current[0].InForce(join(t, ours, stray), time.Now()), "revoked")
+		}
+	}
+	if !bytes.Equal(seen[0], seen[1]) {
+		t.Error("the two histories can be told apart, so a join could now spare the life in the first")
+	}
 }
 
 // Enrolling is repeated for the whole fleet whenever a host is added, and each host installs what it is given.
