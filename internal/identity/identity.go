@@ -3,6 +3,7 @@
 package identity
 
 import (
+	"bytes"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -254,6 +255,10 @@ func DecodeEnrollments(file []byte) ([]*trust.Enrollment, error) {
 	}
 	if len(all) == 0 {
 		return nil, errors.New("it holds no enrollment")
+	}
+	// The decoder passes over a block that it cannot read.
+	if begun := bytes.Count(file, []byte("-----BEGIN ")); begun != len(all) {
+		return nil, fmt.Errorf("only %d of its %d enrollments can be read: it is damaged or was cut short", len(all), begun)
 	}
 	return all, nil
 }
