@@ -1,9 +1,12 @@
 package authority
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"testing/cryptotest"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -30,7 +33,7 @@ func backUp(t *testing.T, a *Authority) (restore func()) {
 }
 
 func join(t *testing.T, a *Authority, theirs *trust.Cluster) *trust.Cluster {
-	joined, err := a.TakeIn(theirs.Marshal(), trust.ShortDigest{}, func(Joining) error { return nil })
+	joined, err := a.TakeIn([]*trust.Cluster{theirs}, trust.ShortDigest{}, func([]Joining) error { return nil })
 	must(t, err)
 	return joined
 }
@@ -119,4 +122,133 @@ func TestALateJoinLeavesAHostsCurrentLifeAlone(t *testing.T) {
 	knownbug.Expect(t, "a late join revokes a host's current life if each branch has revoked that host", func(t testing.TB) {
 		must(t, current.InForce(joined, time.Now()))
 	})
+}
+
+// Two copies of the folder each revoke web, and one of them begins its next life. If the other's order came first,
+// that life should stay. If it came last, it answers the theft of that life, which must not write again.
+// The authority that joins them has the same bytes before it in both histories.
+func TestAJoinCannotTellALateOrderFromAnEarlyOne(t *testing.T) {
+	origin := newAuthority(t, faultfs.New())
+	newLife(t, origin, "web")
+	next := hostRequest("web")
+	contents := func(a *Authority, name string) []byte {
+		file, err := durable.ReadFile(a.fs, filepath.Join(a.dir, name))
+		must(t, err)
+		return file
+	}
+	copyOfOrigin := func() *Authority {
+		a := *origin
+		a.fs = faultfs.New()
+		must(t, a.fs.MkdirAll(a.dir))
+		for _, name := range []string{ClusterFile, RegisterFile} {
+			must(t, durable.WriteFile(a.fs, filepath.Join(a.dir, name), contents(origin, name)))
+		}
+		must(t, a.ConfirmNothingMissed())
+		return &a
+	}
+	revoke := func(a *Authority, seed uint64) *trust.Cluster {
+		cryptotest.SetGlobalRandom(t, seed) // for the order's ID
+		c, err := a.RevokeHosts(HostRevocation{Hosts: []string{"web"}})
+		must(t, err)
+		return c
+	}
+
+	var seen [][]byte
+	for _, isTheft := range []bool{false, true} {
+		ours, other := copyOfOrigin(), copyOfOrigin()
+		var stray *trust.Cluster
+		if !isTheft {
+			stray = revoke(other, 1)
+		}
+		revoke(ours, 2)
+		current, err := ours.EnrollOn(Terms{NewLives: []string{"web"}}, next)
+		must(t, err)
+		if isTheft {
+			stray = revoke(other, 1)
+		}
+		seen = append(seen, slices.Concat(contents(ours, ClusterFile), contents(ours, RegisterFile), current[0].Append(nil), stray.Marshal()))
+		if isTheft {
+			refused(t, current[0].InForce(join(t, ours, stray), time.Now()), "revoked")
+		}
+	}
+	if !bytes.Equal(seen[0], seen[1]) {
+		t.Error("the two histories can be told apart, so a join could now spare the life in the first")
+	}
+}
+
+// Enrolling is repeated for the whole fleet whenever a host is added, and each host installs what it is given.
+func TestARecalledRenewalIsNotTakenBack(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	known, forgotten := hostRequest("web"), hostRequest("db")
+	soon := wholeSeconds(time.Now().Add(time.Hour))
+	later := soon.AddDate(1, 0, 0)
+	_, err := a.EnrollOn(Terms{Until: soon}, known)
+	must(t, err)
+	restore := backUp(t, a)
+	first, err := a.EnrollOn(Terms{Until: soon}, known, forgotten)
+	must(t, err)
+	renewals, err := a.EnrollOn(Terms{Until: later}, known, forgotten)
+	must(t, err)
+	restore()
+
+	forged := *renewals[0]
+	forged.NotAfter = time.Time{}
+	_, err = a.Recall(&forged)
+	refused(t, err, "not signed")
+	_, err = a.Recall(slices.Concat(first, renewals, first)...)
+	must(t, err)
+	repeated, err := a.Enroll(known, forgotten)
+	must(t, err)
+	for _, e := range repeated {
+		if !e.NotAfter.Equal(later) {
+			t.Errorf("%s was renewed until %s, and now ends at %s", e.Host, later, e.NotAfter)
+		}
+	}
+}
+
+// A tool such as rsync copies only the files that differ, and a revocation leaves the register as it is.
+func TestARestoreOfTheClusterFileAloneIsNoticed(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	first := newLife(t, a, "web")
+	backup, err := a.Cluster()
+	must(t, err)
+	inForce, err := a.RevokeHosts(HostRevocation{Hosts: []string{"web"}})
+	must(t, err)
+	must(t, durable.WriteFile(a.fs, a.ClusterPath(), backup.Marshal()))
+
+	_, err = a.Retain(30)
+	must(t, err)
+	_, err = a.EnrollOn(Terms{NewLives: []string{"web"}}, hostRequest("web"))
+	refused(t, err, "restored from a backup")
+	joined := join(t, a, inForce)
+	_, err = a.Recall(first)
+	must(t, err)
+	must(t, newLife(t, a, "web").InForce(joined, time.Now()))
+}
+
+// The guides back the folder up after each command, and a script does that even if the command was killed.
+func TestABackupOfAnInterruptedCommandIsNoticed(t *testing.T) {
+	commands := map[string]func(*Authority) error{
+		"enroll": func(a *Authority) error { _, err := a.Enroll(hostRequest("web")); return err },
+		"retain": func(a *Authority) error { _, err := a.Retain(30); return err },
+	}
+	for name, command := range commands {
+		t.Run(name, func(t *testing.T) {
+			for step := 1; ; step++ {
+				disk := faultfs.New()
+				a := newAuthority(t, disk)
+				disk.Fail(faultfs.Fault{Step: step, Halt: true})
+				if command(a) == nil {
+					return
+				}
+				disk.Fail(faultfs.Fault{})
+				a.fs = disk.Kill()
+				restore := backUp(t, a)
+				newLife(t, a, "db") // the kill alone does not look like a restore
+				restore()
+				_, err := a.Enroll(hostRequest("db"))
+				refused(t, err, "restored from a backup")
+			}
+		})
+	}
 }
