@@ -1,11 +1,14 @@
-# `hosts` leaves out a life that is cut while it runs
+# `hosts` left out a life that was cut while it ran
 
-Open.
+Fixed.
 
 **How it showed.** `hosts` ran during `expire publish`, with no liar. It had no row for a revoked life that was cut whole in those two seconds, and called its list complete. The next list showed the life as `expired`.
 
-**Cause.** The servers list a life, and are then asked to show its end. If they show a cut instead, `prove` in `internal/investigate/gather/streams.go` takes the claim as backed, and drops the cut. So the life is neither among the ends nor among the whole cuts.
+**Cause.** The servers list a life, and are then asked to show its end. If they showed a cut instead, `prove` in `internal/investigate/gather/streams.go` took the claim as backed, and dropped the cut. So the life was neither among the ends nor among the whole cuts.
 
-**What was tried.** Noting the cut in `prove` mends a whole cut. After a partial one the server should list again, or not count. `TestACutThatOvertakesACensusLeavesItComplete` expects the wrong answer, and has to be replaced with the fix.
+**Fix.** Only what enters the list backs a server's claim. A whole cut is noted as if the server had listed it. A partial cut backs nothing: that server counts once another has shown a later part of the life.
 
-**Test.** `TestALifeThatIsCutDuringACensusIsStillListed`, which is expected to fail.
+**Cost.** A server that is so far behind that a cut takes all that it has just listed does not count, if no other shows that life within the patience. The list may then be incomplete, and says so.
+
+**Tests.** `TestALifeThatIsCutDuringACensusIsStillListed` and `TestServersWhoseListsAreOvertakenByACutStillCount`. `TestACutThatOvertakesACensusLeavesItComplete` expected an empty list.
+It is now `TestACutThatOvertakesACensusIsListedAndLeavesItComplete`, which expects the life, and still that a forged cut counts for nothing.

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -110,30 +109,56 @@ func TestServersThatLackACutStillCount(t *testing.T) {
 }
 
 // A life is cut whole between the servers' lists and their showing of its end.
-func TestACutThatOvertakesACensusLeavesItComplete(t *testing.T) {
+func TestACutThatOvertakesACensusIsListedAndLeavesItComplete(t *testing.T) {
 	t.Parallel()
 	s := newStream(1)
 	forged := *s.CutWhole()
 	forged.FirstSeq++
-	for cut, wantHeard := range map[*trust.Cut]bool{s.CutWhole(): true, &forged: false} {
-		lists := func(c *call) error {
-			head := &wire.Listed{Stream: s.Stream(), Outline: chain.Outline{Epoch: 1}}
-			head.Outline.Add(s.epochs[0].Span())
-			return c.send(head, &wire.Mark{State: chain.Ready, ClusterDigest: s.World.Cluster.Digest()})
+	expired := LastSigned{Stream: s.Stream(), Position: chain.Position{Epoch: trust.WholeLife}, NextSeq: s.CutWhole().FirstSeq}
+	for cut, want := range map[*trust.Cut][]LastSigned{s.CutWhole(): {expired}, &forged: nil} {
+		ends, heard := s.newTrial(group{10, isOvertakenBy(cut)}).census(t)
+		if isSigned := want != nil; !slices.Equal(ends, want) || (heard >= 7) != isSigned {
+			t.Errorf("with a signed cut (%v): the ends %+v from %d servers", isSigned, ends, heard)
 		}
-		showsCut := func(c *call) error { return c.send(&wire.Cut{Cut: *cut}) }
-		r := &trial{stream: s}
-		for server := range r.servers {
-			r.servers[server] = on(wire.KindAskHeads, lists, showsCut)
+	}
+}
+
+// listsThrough is a server that lists an epoch as the last of the stream.
+func listsThrough(epoch uint32) conduct {
+	return func(c *call) error {
+		head := &wire.Listed{Stream: c.Stream(), Outline: chain.Outline{Epoch: epoch}}
+		head.Outline.Add(c.epochs[epoch-1].Span())
+		return c.send(head, &wire.Mark{State: chain.Ready, ClusterDigest: c.World.Cluster.Digest()})
+	}
+}
+
+// isOvertakenBy is a server that lists the first epoch, and has obeyed a cut when it is asked to show that.
+func isOvertakenBy(cut *trust.Cut) conduct {
+	return on(wire.KindAskHeads, listsThrough(1), func(c *call) error { return c.send(&wire.Cut{Cut: *cut}) })
+}
+
+func (r *trial) census(t *testing.T) (ends []LastSigned, heard int) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(r, patience)
+		defer g.Close()
+		var err error
+		ends, heard, err = g.ListStreams(t.Context(), func(string) bool { return true })
+		if err != nil {
+			t.Fatal(err)
 		}
-		synctest.Test(t, func(t *testing.T) {
-			g := New(r, patience)
-			defer g.Close()
-			ends, heard, err := g.ListStreams(t.Context(), func(string) bool { return true })
-			if err != nil || len(ends) != 0 || (heard >= 7) != wantHeard {
-				t.Errorf("with a signed cut (%v): %d ends from %d servers, and the error %v", wantHeard, len(ends), heard, err)
-			}
-		})
+	})
+	return ends, heard
+}
+
+// Three servers are behind, and a cut takes all that they have listed. Three others are down.
+func TestServersWhoseListsAreOvertakenByACutStillCount(t *testing.T) {
+	t.Parallel()
+	s := newStream(3)
+	cut := s.CutAt(s.epochs[2].Checkpoint)
+	holder := after(time.Second, on(wire.KindAskHeads, listsThrough(3), hasCut(cut)))
+	ends, heard := s.newTrial(group{3, isOvertakenBy(cut)}, group{4, holder}, group{3, down}).census(t)
+	if heard < 7 || len(ends) != 1 || ends[0].Epoch != 3 {
+		t.Errorf("%d servers give the ends %+v", heard, ends)
 	}
 }
 
@@ -193,27 +218,9 @@ func TestALifeThatIsCutDuringACensusIsStillListed(t *testing.T) {
 	t.Parallel()
 	s := newStream(3)
 	for name, cut := range map[string]*trust.Cut{"whole": s.CutWhole(), "part": s.CutAt(s.epochs[2].Checkpoint)} {
-		lists := func(c *call) error {
-			head := &wire.Listed{Stream: s.Stream(), Outline: chain.Outline{Epoch: 1}}
-			head.Outline.Add(s.epochs[0].Span())
-			return c.send(head, &wire.Mark{State: chain.Ready, ClusterDigest: s.World.Cluster.Digest()})
+		ends, heard := s.newTrial(group{10, isOvertakenBy(cut)}).census(t)
+		if heard >= 7 && len(ends) != 1 {
+			t.Errorf("%s: %d lives, on the word of %d servers", name, len(ends), heard)
 		}
-		r := &trial{stream: s}
-		for server := range r.servers {
-			r.servers[server] = on(wire.KindAskHeads, lists, func(c *call) error { return c.send(&wire.Cut{Cut: *cut}) })
-		}
-		synctest.Test(t, func(t *testing.T) {
-			g := New(r, patience)
-			defer g.Close()
-			ends, heard, err := g.ListStreams(t.Context(), func(string) bool { return true })
-			if err != nil {
-				t.Fatal(err)
-			}
-			knownbug.Expect(t, "a census leaves out a life that is cut while it runs", func(t testing.TB) {
-				if heard >= 7 && len(ends) != 1 {
-					t.Errorf("%s: %d lives, on the word of %d servers", name, len(ends), heard)
-				}
-			})
-		})
 	}
 }

@@ -263,7 +263,11 @@ func (u *streamUnion) list(ctx context.Context, server int) (listed []listedEnd,
 			return f.Decode(&mark)
 		}
 		if f.Kind == wire.KindCut {
-			return u.takeWholeCut(server, f)
+			var m wire.Cut
+			if err := f.Decode(&m); err != nil {
+				return err
+			}
+			return u.takeWholeCut(server, &m.Cut)
 		}
 		var m wire.Listed
 		if err := f.Decode(&m); err != nil {
@@ -288,20 +292,16 @@ func (u *streamUnion) list(ctx context.Context, server int) (listed []listedEnd,
 
 // takeWholeCut notes a life of which nothing is left, so that a cut cannot take a host out of
 // the list unseen (R33). One signature is checked for each life, and one that fails ends the list.
-func (u *streamUnion) takeWholeCut(server int, f wire.Frame) error {
-	var m wire.Cut
-	if err := f.Decode(&m); err != nil {
-		return err
-	}
-	if m.Cut.Epoch != trust.WholeLife || !u.covered(m.Cut.Host) {
+func (u *streamUnion) takeWholeCut(server int, cut *trust.Cut) error {
+	if cut.Epoch != trust.WholeLife || !u.covered(cut.Host) {
 		return nil
 	}
-	stream := chain.StreamOf(&m.Cut)
+	stream := chain.StreamOf(cut)
 	u.mu.Lock()
 	isNew := u.wholeCuts[stream] == nil
 	u.mu.Unlock()
 	if isNew {
-		if err := m.Cut.Verify(u.gatherer.client.Cluster()); err != nil {
+		if err := cut.Verify(u.gatherer.client.Cluster()); err != nil {
 			return err
 		}
 	}
@@ -309,9 +309,9 @@ func (u *streamUnion) takeWholeCut(server int, f wire.Frame) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.wholeCuts[stream] == nil {
-		u.wholeCuts[stream] = &wholeCut{cut: &m.Cut}
+		u.wholeCuts[stream] = &wholeCut{cut: cut}
 	}
-	u.wholeCuts[stream].showings.Note(server, &m.Cut)
+	u.wholeCuts[stream].showings.Note(server, cut)
 	return nil
 }
 
@@ -366,7 +366,7 @@ func (u *streamUnion) show(ctx context.Context, server int, ends []listedEnd) (l
 	failures := u.gatherer.fetcher.AskAll(ctx, requests)
 	for i, end := range ends {
 		// What one end lacks does not keep the others from being proven.
-		if u.reached(end) || failures[i] == nil && u.prove(&shown[i]) {
+		if u.reached(end) || failures[i] == nil && u.prove(server, &shown[i]) {
 			continue
 		}
 		left = append(left, end)
@@ -379,10 +379,14 @@ func (u *streamUnion) show(ctx context.Context, server int, ends []listedEnd) (l
 }
 
 // prove adds what is signed of an end, and reports whether that backs it.
-func (u *streamUnion) prove(shown *shownEnd) (isBacked bool) {
+//
+// Only what enters the union backs an end, or a life could drop out of a complete list. So a cut of
+// a part of the life does not. The epoch that such a cut keeps was saved, and its holders will show
+// that the life goes further than this server has listed.
+func (u *streamUnion) prove(server int, shown *shownEnd) (isBacked bool) {
 	cluster := u.gatherer.client.Cluster()
-	if shown.hasExpired(cluster) {
-		return true
+	if shown.isCutWhole(cluster) {
+		return u.takeWholeCut(server, shown.cut) == nil
 	}
 	for _, checkpoint := range shown.checkpoints {
 		if checkpoint.Verify(cluster, nil) == nil {
@@ -402,12 +406,12 @@ type shownEnd struct {
 	size        int
 }
 
-// hasExpired reports whether the end was cut off after the server had listed it.
-func (s *shownEnd) hasExpired(cluster *trust.Cluster) bool {
+// isCutWhole reports whether the life was cut whole after the server had listed it.
+func (s *shownEnd) isCutWhole(cluster *trust.Cluster) bool {
 	if s.cut == nil || chain.StreamOf(s.cut) != s.listed.Stream {
 		return false
 	}
-	return s.listed.Epoch < s.cut.Epoch && s.cut.Verify(cluster) == nil
+	return s.cut.Epoch == trust.WholeLife && s.cut.Verify(cluster) == nil
 }
 
 func (s *shownEnd) receive(f wire.Frame) error {
