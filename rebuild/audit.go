@@ -40,5 +40,5 @@ func (v *Investigator) auditWithReceipts(ctx context.Context, req Request) (*Rep
 	if _, err := v.perform(ctx, firstMoment); err != nil {
 		return nil, err
 	}
-	return v.perform(ctx, &run{req: req, isAudit: true, revokedBefore: firstMoment.fold.Revocations().Before})
+	return v.perform(ctx, &run{req: req, isAudit: true, revocations: firstMoment.fold.Revocations()})
 }

@@ -30,6 +30,8 @@ type spread struct {
 	boasting    disperse.Set // state that they hold the last position
 	failing     disperse.Set // are honest, and go down once they have given their outlines
 
+	isOut func(wire.Part) bool // unless it is nil, all ten are down for the parts that it picks
+
 	lastThreeTake   time.Duration // for each answer, beyond what the others do
 	allArrivesAfter time.Duration // if it is not zero, all ten hold everything from then on
 	began           time.Time
@@ -50,6 +52,9 @@ func (s *spread) Ask(_ context.Context, server int, question wire.Message, each 
 	}
 	send := func(m wire.Message) error { return each(wire.Frame{Kind: m.Kind(), Body: m.Append(nil)}) }
 	return question.(*wire.AskParts).AnswerInOrder(send, func(part wire.Part) error {
+		if s.isOut != nil && s.isOut(part) {
+			return errOutage
+		}
 		switch q := part.(type) {
 		case *wire.AskStatement:
 			return send(s.statement(server, q.Question))
@@ -85,6 +90,9 @@ func (s *spread) outlines(server int) (outlines []chain.Outline) {
 			continue
 		}
 		outline := chain.Outline{Epoch: number}
+		if last := len(outlines) - 1; last >= 0 && outlines[last].Epoch == number {
+			outline, outlines = outlines[last], outlines[:last] // it is a rival
+		}
 		outline.Add(e.checkpoint.Span())
 		for _, b := range e.batches {
 			if s.holds(server, at(number, b.Index)) {

@@ -70,6 +70,7 @@ func (g *lineage) read(ctx context.Context, l *lifeReader, epochs chain.Range) e
 	}
 	var links []link
 	err := l.auditor().sweep(ctx, epochs, chain.MaxEpochBatches, func(it item) error {
+		l.basis.relyOnEpochs(it)
 		for _, br := range it.Branches {
 			links = append(links, link{epoch: it.Epoch, checkpoint: br.Hash, parent: br.Checkpoint.PrevCheckpoint})
 		}

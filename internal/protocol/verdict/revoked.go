@@ -32,6 +32,8 @@ type Revocations struct {
 	Before []uint32
 	// LeaveWindowOpen means that some such life is not shown to have been revoked by then.
 	LeaveWindowOpen bool
+	// MayBeMore means that fewer than seven servers were heard, so that another try may find more.
+	MayBeMore bool
 }
 
 // Revocations may be called once the fold has finished.
