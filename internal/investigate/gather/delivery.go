@@ -65,6 +65,8 @@ func (f *delivery) run(ctx context.Context, l *lifeReader, p *page, hedge *fetch
 		}
 		request := l.asker.request(f.server, f.question, f.receive)
 		request.Size = f.expected
+		wasOutOfTime := l.statements.outOfTime().Has(f.server)
+		tryBegan := time.Now()
 		f.err = hedge.Ask(ctx, request)
 		if errors.Is(f.err, fetch.ErrSlow) {
 			l.health.noteStall(f.server)
@@ -75,6 +77,9 @@ func (f *delivery) run(ctx context.Context, l *lifeReader, p *page, hedge *fetch
 		// Nor is one that is hurried by now.
 		listed := p.listings[f.server].Load()
 		if listed != nil && !listed.covers(p.epochs.First) {
+			return false
+		}
+		if wasOutOfTime && l.usedUpItsTime(tryBegan, f.err) {
 			return false
 		}
 		failureMayPass := fetch.MayPass(f.err) && !f.stoppedShort()

@@ -87,6 +87,18 @@ func (h *serverHealth) timedOutServers() disperse.Set {
 	return h.timedOut | h.heardOut
 }
 
+// exhaustedServers returns those that have wasted all their allowance for this host.
+func (h *serverHealth) exhaustedServers() (servers disperse.Set) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for server, wasted := range h.tally.wasted {
+		if wasted >= h.allowance {
+			servers = servers.With(server)
+		}
+	}
+	return servers
+}
+
 func (h *serverHealth) hasStalled(server int) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -3,6 +3,7 @@ package gather
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -16,11 +17,14 @@ import (
 // But it does not do so again for a second reading of an epoch, or for a round's second try at a host.
 // And an audit, which returns no entries, waits only until they have run out of time once.
 //
+// A first reading gives every question for shares one full try. It repeats a try that has used up
+// its time only if the server was not out of time before. So one stall of an honest holder loses nothing.
+//
 // They are still asked after that, and get about as long as the others took. What they do not supply is
 // awaited, and never absent, so this can make a verdict incomplete and no other.
 
-// outOfTime returns the servers that have used up their time for a question about this host. If more
-// than three have, the link or a thief is to blame, and it returns none.
+// outOfTime returns the servers that have used up their time for a question about this host, or have wasted
+// as much on several. If more than three have run out, the link or a thief is to blame, and it returns none.
 func (w *statementWatcher) outOfTime() disperse.Set {
 	v := w.view(0)
 	if !v.isEnough() {
@@ -35,7 +39,17 @@ func (w *statementWatcher) outOfTime() disperse.Set {
 	if !quorum.MayDoWithout(servers) {
 		return 0
 	}
+	// To answer just in time, without the shares that were listed, is no better than to run out of time.
+	if withWasters := servers | w.health.exhaustedServers(); quorum.MayDoWithout(withWasters) {
+		return withWasters
+	}
 	return servers
+}
+
+// usedUpItsTime reports whether a try that began at some moment took most of its time to fail.
+// One that failed quickly, as on a lost connection, costs little to repeat.
+func (l *lifeReader) usedUpItsTime(began time.Time, err error) bool {
+	return err != nil && time.Since(began) >= l.gatherer.patience/2
 }
 
 // isHurried reports whether a server gets only about as long as the others, even for a share that is missing.

@@ -100,15 +100,67 @@ func TestManyUnsavedEpochsAreNotEachReadAgain(t *testing.T) {
 	}
 }
 
-// A rebuild should wait for a liar's listing once and for its shares once, as an audit does.
+// timeOverUnsaved returns how long a rebuild takes if all but the stream's first epoch is on three honest servers alone.
+func (s *stream) timeOverUnsaved(t *testing.T, liar conduct) time.Duration {
+	r := s.newTrial(group{3, after(time.Millisecond, honest)}, group{4, after(time.Millisecond, holdsOnly(1))}, group{3, liar})
+	return r.tryTwice(t, false, func() {})[0]
+}
+
+// A rebuild waits for a liar's listing once and for its shares once, or else for its shares twice.
 func TestSlowLiarsCannotHoldUpARebuildOverAnUnsavedBatch(t *testing.T) {
 	t.Parallel()
-	liar := on(wire.KindAskStatement, honest, exceptProbes(after(time.Hour, honest)))
-	r := newStream(2).newTrial(group{3, after(time.Millisecond, honest)}, group{4, after(time.Millisecond, holdsOnly(1))}, group{3, liar})
-	took := r.tryTwice(t, false, func() {})[0]
-	knownbug.Expect(t, "a rebuild gives a slow liar several tries over an unsaved batch", func(t testing.TB) {
-		if took > 2*patience+patience/2 {
-			t.Errorf("the rebuild took %v, with a patience of %v", took, patience)
+	for name, liar := range map[string]conduct{
+		"only a statement": on(wire.KindAskStatement, honest, exceptProbes(after(time.Hour, honest))),
+		"all but shares":   stallsOnFetches,
+	} {
+		if took := newStream(2).timeOverUnsaved(t, liar); took > 2*patience+patience/2 {
+			t.Errorf("%s: the rebuild took %v, with a patience of %v", name, took, patience)
+		}
+	}
+}
+
+// The liars list the unsaved epochs and then give nothing of them, each just before their time is up.
+func TestLiarsWhoNeverRunOutOfTimeAreHeardOutOnlyOnce(t *testing.T) {
+	t.Parallel()
+	liar := on(wire.KindFetch, exceptProbes(after(justInTime, empty)), after(justInTime, honest))
+	if took := newStream(6).timeOverUnsaved(t, liar); took > time.Minute {
+		t.Errorf("the rebuild took %v", took)
+	}
+}
+
+// Six servers deny a batch that may be saved, so its fourth holder is needed. That one always takes a second for shares.
+func TestAFourthHolderThatStallsOnceLosesNothing(t *testing.T) {
+	t.Parallel()
+	s := newStream(1)
+	for _, kind := range []wire.Kind{wire.KindAskOutlines, wire.KindFetch} {
+		var hasStalled atomic.Bool
+		slow := on(wire.KindFetch, after(time.Second, honest), honest)
+		stallsOnce := func(c *call) error {
+			if !hasStalled.Swap(true) {
+				return after(time.Hour, honest)(c)
+			}
+			return slow(c)
+		}
+		r := s.rebuild(t, group{3, honest}, group{1, on(kind, stallsOnce, slow)}, group{6, empty})
+		if r.entries != 1 {
+			t.Errorf("a stall in a question of kind %d has lost the entry", kind)
+		}
+	}
+}
+
+// The liars answer all but the questions for data, so that no challenge catches them.
+func TestSlowLiarsCannotHoldUpARebuildOverManyUnsavedEpochs(t *testing.T) {
+	t.Parallel()
+	liar := func(c *call) error {
+		if fetch, isFetch := c.question.(*wire.Fetch); isFetch && fetch.Want&wire.Data != 0 {
+			return after(time.Hour, honest)(c)
+		}
+		return honest(c)
+	}
+	took := newBacklog(20, chain.More).timeOverUnsaved(t, liar)
+	knownbug.Expect(t, "slow liars are heard out for each unsaved epoch", func(t testing.TB) {
+		if took > time.Minute {
+			t.Errorf("the rebuild took %v", took)
 		}
 	})
 }
