@@ -1,13 +1,16 @@
-# Many stolen grants can take a server past its memory limit
+# Many stolen grants could take a server past its memory limit
 
-Open.
+Fixed.
 
-**How it shows.** Four grants that asked all kinds of question about a thief's fragments took a server to 856 of its 512 MiB. Since [chapters are read in sections](bug-questions-take-memory.md)
-they reach 379. But each further grant adds at least twelve reads, so with more of them there is still no bound. That was worked out, and not run.
+**How it showed.** Forty grants that asked all kinds of question about a thief's fragments took a server to 1,037 of its 512 MiB.
 
-**Cause.** Each grant has places of its own, and the index and the pieces that a read holds are not charged to its connection.
+**Cause.** Each grant has places of its own for reads, and the index and the pieces that a read holds are not charged to its connection. So each further grant added at least twelve reads.
 
-**What is left to try.** One bound for all grants would let stolen ones keep an honest rebuild from reading at all. A read should be charged for its section once the size is known,
-so that the greediest grant loses connections. That has not been built. Revoking the grants ends the attack.
+**Fix.** All grants together have one read under way for each 10 MiB of the server's memory. The same attack now takes the server to about 200 MiB.
+That bound alone would let stolen grants keep an honest rebuild from reading. So a place that comes free goes to the grant that has fewest.
+And a grant with fewer than four reads may end the oldest read of one that has at least two more, if that has run for a second. A grant with none may end anyone's.
 
-**Test.** `TestTheReadsOfManyGrantsFitIntoMemory`. Expected to fail.
+**Cost.** A server with the least memory has 51 such places, of which one grant can use 34. Two busy rebuilds may wait for each other there, and a third that begins may cost the busiest up to four connections.
+Against more stolen grants than places, an honest one has about one read at a time, and loses any that takes over a second, so that its rebuild may be `incomplete`. Revoking the grants ends that.
+
+**Tests.** `TestManyGrantsCannotTakeAServerPastItsMemory` in `test`. `TestTheReadsOfManyGrantsFitIntoMemory`, `TestStolenGrantsLeaveAnHonestOneItsReads` and `TestGrantsThatEachHaveSomeReadsWaitForEachOther` in `internal/budget`.

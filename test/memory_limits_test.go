@@ -159,6 +159,19 @@ func TestAGrantCannotTakeAServerPastItsMemoryByAskingForOutlines(t *testing.T) {
 	r.askAtOnce(&wire.AskOutlines{Stream: r.fragments(), Epochs: chain.Everything}, 2000, wire.AsInvestigator(r.world.Investigator("stolen")))
 }
 
+// R26. Each grant has places of its own, so all of them together need a bound too.
+func TestManyGrantsCannotTakeAServerPastItsMemory(t *testing.T) {
+	r := newMemoryRig(t, budget.MinMemory)
+	list := &wire.AskOutlines{Stream: r.fragments(), Epochs: chain.Everything}
+	manyLists := &wire.AskParts{Parts: slices.Repeat([]wire.Part{list}, 200)}
+	fetch := &wire.Fetch{Stream: list.Stream, Epochs: chain.Everything, Indexes: chain.Everything, Want: wire.Headers | wire.Data}
+	var grants []*wire.Credentials
+	for range 40 {
+		grants = append(grants, wire.AsInvestigator(r.world.Investigator("stolen")))
+	}
+	r.askAllAtOnce([]wire.Message{list, manyLists, fetch}, 12, grants...)
+}
+
 // No host is stolen: a loud one has filled its epochs.
 func TestAGrantCannotTakeAServerPastItsMemoryByFetching(t *testing.T) {
 	r := newMemoryRig(t, budget.MinMemory)

@@ -31,6 +31,8 @@ type Account struct {
 	reading     Turn // at the pacer's rate
 	queueing    Turn // for bulkRoom
 
+	beginningRead Turn // see grantReads
+
 	reads [readKinds]*readPlaces // see BeginRead
 
 	mu         sync.Mutex

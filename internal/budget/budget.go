@@ -67,6 +67,7 @@ type Budget struct {
 	rebuildPacer *Pacer              // for investigators: see Observe
 	bulk         *semaphore.Weighted // room in the next commit for those who bring much
 	spareReads   places              // for investigators: see BeginRead
+	grantReads   grantReads
 
 	// mu guards who holds what: the pools, the maps, and those fields of accounts
 	// and connections that say so.
@@ -101,6 +102,7 @@ func New(limits Limits, uptime func() time.Duration) *Budget {
 		rebuildPacer: newPacer(limits.Cores, uptime),
 		bulk:         semaphore.NewWeighted(bulkRoom),
 		spareReads:   make(places, limits.Memory/memoryPerSpareRead),
+		grantReads:   grantReads{limit: int(limits.Memory / memoryPerGrantRead)},
 		silent:       newPool(),
 		speaking:     newPool(),
 		guests:       newPool(),

@@ -211,6 +211,16 @@ func (c *Connection) Close() {
 	c.leave()
 }
 
+// evict hangs up on the connection, to make room for another caller.
+func (c *Connection) evict() {
+	c.budget.rearrange(func(evicted *evictions) error {
+		if c.place != nil {
+			evicted.add(c)
+		}
+		return nil
+	})
+}
+
 // rearrange changes who holds what, under the lock. The relays and the strangers then give
 // way as far as they must. Those who were evicted are hung up on once the lock is free.
 func (b *Budget) rearrange(change func(*evictions) error) error {

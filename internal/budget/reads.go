@@ -56,7 +56,25 @@ func (p *readPlaces) count(host string, change int) int {
 //
 // A rebuild needs more reads at once than a peer does, so investigators also share some spare
 // places. A stolen grant can take all of those, and other grants are then left with their own.
-func (a *Account) BeginRead(ctx context.Context, kind ReadKind, host string) (end func(), err error) {
+// Many grants together have a bound as well: see grantReads.
+func (c *Connection) BeginRead(ctx context.Context, kind ReadKind, host string) (end func(), err error) {
+	leaveOwnPlace, err := c.account.takeReadPlace(ctx, kind, host)
+	if err != nil || c.account.class != Investigator {
+		return leaveOwnPlace, err
+	}
+	endGrantRead, err := c.budget.grantReads.begin(ctx, c)
+	if err != nil {
+		leaveOwnPlace()
+		return nil, err
+	}
+	return func() {
+		endGrantRead()
+		leaveOwnPlace()
+	}, nil
+}
+
+// takeReadPlace is the part of BeginRead that is about one caller.
+func (a *Account) takeReadPlace(ctx context.Context, kind ReadKind, host string) (leave func(), err error) {
 	p := a.reads[kind]
 	if p == nil {
 		return nil, errMayNotRead

@@ -2,19 +2,18 @@ package budget
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 // takeAllPlaces begins reads until one would have to wait, and returns how many it has begun.
-func takeAllPlaces(t *testing.T, account *Account, kind ReadKind) (taken int) {
+func takeAllPlaces(t *testing.T, c caller, kind ReadKind) (taken int) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	for ; taken < 10_000; taken++ {
-		if _, err := account.BeginRead(ctx, kind, "thief"); err != nil {
+		if _, err := c.BeginRead(ctx, kind, "thief"); err != nil {
 			break
 		}
 	}
@@ -24,12 +23,12 @@ func takeAllPlaces(t *testing.T, account *Account, kind ReadKind) (taken int) {
 func TestOneGrantTakesOnlyTheSparePlacesFromAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := New(Limits{OpenFiles: 20_000, Memory: MinMemory}, startClock())
-		_, stolen := admit(t, b, Investigator, 0)
+		stolen, _ := admit(t, b, Investigator, 0)
 		if taken := takeAllPlaces(t, stolen, LongRead); taken != maxReadsByCaller+MinMemory/memoryPerSpareRead {
 			t.Errorf("the first grant has %d reads under way", taken)
 		}
 		for _, class := range []Class{Investigator, Peer} {
-			_, other := admit(t, b, class, 1)
+			other, _ := admit(t, b, class, 1)
 			for kind := range readKinds {
 				if taken := takeAllPlaces(t, other, kind); taken != maxReadsByCaller {
 					t.Errorf("a caller of class %d has %d reads of kind %d under way", class, taken, kind)
@@ -42,7 +41,7 @@ func TestOneGrantTakesOnlyTheSparePlacesFromAnother(t *testing.T) {
 func TestOnlyAFewOtherHostsPassOneThatHasAllPlaces(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := New(Limits{OpenFiles: 20_000, Memory: MinMemory}, startClock())
-		_, peer := admit(t, b, Peer, 0)
+		peer, _ := admit(t, b, Peer, 0)
 		takeAllPlaces(t, peer, Listing)
 		mayBegin := func(host string) (end func()) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -64,22 +63,85 @@ func TestOnlyAFewOtherHostsPassOneThatHasAllPlaces(t *testing.T) {
 	})
 }
 
-// R26. Each grant has places of its own, and only a fetch's buffer is charged for.
+// R26. Each grant has places of its own, and what a read holds is not charged for.
 func TestTheReadsOfManyGrantsFitIntoMemory(t *testing.T) {
 	const grants, memoryOfARead = 50, 1 << 20
 	reads := 0
 	synctest.Test(t, func(t *testing.T) {
 		b := New(Limits{OpenFiles: 20_000, Memory: MinMemory}, startClock())
 		for key := range grants {
-			_, stolen := admit(t, b, Investigator, key)
+			stolen, _ := admit(t, b, Investigator, key)
 			for kind := range readKinds {
 				reads += takeAllPlaces(t, stolen, kind)
 			}
 		}
 	})
-	knownbug.Expect(t, "many stolen grants can take a server past its memory limit", func(t testing.TB) {
-		if reads*memoryOfARead > MinMemory {
-			t.Errorf("%d grants have %d reads under way", grants, reads)
+	if reads*memoryOfARead > MinMemory {
+		t.Errorf("%d grants have %d reads under way", grants, reads)
+	}
+}
+
+// readForEver has a grant keep one read under way that never ends by itself. It calls again when it is hung up on.
+func readForEver(t *testing.T, b *Budget, key int, kind ReadKind) {
+	for t.Context().Err() == nil {
+		c := arrive(t.Context(), b, 0)
+		if _, err := c.Admit(Investigator, keyOf(key)); err != nil {
+			t.Error(err)
+			return
+		}
+		if end, err := c.BeginRead(c.ctx, kind, "thief"); err == nil {
+			<-c.ctx.Done()
+			end()
+		}
+		c.Close()
+	}
+}
+
+func TestStolenGrantsLeaveAnHonestOneItsReads(t *testing.T) {
+	// The most thieves outnumber the places.
+	for thieves, want := range map[int]int{3: maxReadsByCaller, 10: maxReadsByCaller, 100: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			b := New(Limits{OpenFiles: 20_000, Memory: 2 * MinMemory}, startClock())
+			b.grantReads.limit = MinMemory / memoryPerGrantRead // the rest is for the thieves' connections
+			for key := range thieves {
+				for n := range 2 + 100/thieves {
+					go readForEver(t, b, key, ReadKind(n)%readKinds)
+				}
+			}
+			time.Sleep(time.Minute)
+
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			var reading []caller
+			for range want {
+				honest, _ := admit(t, b, Investigator, thieves)
+				if _, err := honest.BeginRead(ctx, LongRead, "web-1"); err != nil {
+					t.Fatalf("beside %d thieves, read %d cannot begin: %v", thieves, len(reading)+1, err)
+				}
+				reading = append(reading, honest)
+			}
+			if want == 1 {
+				return
+			}
+			time.Sleep(time.Minute)
+			if slices.ContainsFunc(reading, caller.isEvicted) {
+				t.Errorf("%d thieves have ended a read of a grant that has less than its share", thieves)
+			}
+		})
+	}
+}
+
+func TestGrantsThatEachHaveSomeReadsWaitForEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(Limits{OpenFiles: 20_000, Memory: MinMemory}, startClock())
+		for key := range 3 {
+			for n := range 30 {
+				go readForEver(t, b, key, ReadKind(n)%readKinds)
+			}
+			time.Sleep(time.Minute)
+		}
+		if evicted := b.Stats().Evicted; evicted > maxReadsByCaller {
+			t.Errorf("three busy grants have cost each other %d connections", evicted)
 		}
 	})
 }

@@ -181,6 +181,12 @@ const (
 	// The investigators share one more place for so many bytes of the server's memory. A read
 	// of a loud host, or of a thief's fragments, takes up to a fifth of that.
 	memoryPerSpareRead = 32 << 20
+	// All grants together have one read under way for so many bytes. On the smallest server, that
+	// is more than one grant can use.
+	memoryPerGrantRead = 10 << 20
+	// A grant that finds no place ends another's read only so often, and only one that has run so long.
+	evictReadEvery      = 250 * time.Millisecond
+	shortestEvictedRead = time.Second
 )
 
 // The pacer.

@@ -118,7 +118,7 @@ const manyHosts = ""
 
 // beginRead takes one of the caller's places. Every answer that reads indexes or records has one (R26).
 func (r *response) beginRead(kind budget.ReadKind, host string) (end func(), err error) {
-	return r.to.account.BeginRead(r.to.meter.Context(), kind, host)
+	return r.to.meter.BeginRead(r.to.meter.Context(), kind, host)
 }
 
 // send adds a message to the answer, and charges for it and for the work of making it.
