@@ -9,8 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -170,4 +173,53 @@ func BenchmarkLine(b *testing.B) {
 			}
 		})
 	}
+}
+
+// A stalledDisk takes nothing until it is closed.
+type stalledDisk chan struct{}
+
+func (d stalledDisk) Write(b []byte) (int, error) {
+	<-d
+	return len(b), nil
+}
+
+func liveBytes() int64 {
+	runtime.GC()
+	runtime.GC() // pools keep their contents through one collection
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// A rebuild of 200 hosts has all of them proven at once, and the disk takes none of it.
+// The jobs' shares are 384 MiB, and the collector's limit is 800.
+func TestManyWritersHoldLittleWhileTheDiskIsStalled(t *testing.T) {
+	const hosts, entries, limit = 200, 2500, 200 << 20
+	data := make([]byte, 330)
+	rand.Read(data)
+	synctest.Test(t, func(t *testing.T) {
+		before := liveBytes()
+		disk := make(stalledDisk)
+		options := Options{Format: JSONL, Among: hosts, Room: NewRoom()}
+		var writing sync.WaitGroup
+		for range hosts {
+			writing.Go(func() {
+				w := NewWriter(disk, options)
+				for seq := range uint64(entries) {
+					w.Add(rebuild.Entry{Host: "web-1", Life: 1, Seq: seq + 1, Time: noon, Witnessed: noon, Data: data})
+				}
+				if output, err := w.Close(); err != nil || output.Bytes < entries*uint64(len(data)) {
+					t.Errorf("the output is %+v, with the error %v", output, err)
+				}
+			})
+		}
+		synctest.Wait()
+		held := liveBytes() - before
+		t.Logf("the writers hold %d MiB", held>>20)
+		if held > limit {
+			t.Errorf("that is more than %d", limit>>20)
+		}
+		close(disk)
+		writing.Wait()
+	})
 }

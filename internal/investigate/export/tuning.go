@@ -9,8 +9,11 @@ const (
 // smallBlock is how far a block grows bit by bit. A quiet host needs no more.
 const smallBlock = 16 << 10
 
-// maxBlocksAhead bounds the blocks that wait to be written, among all writers.
-const maxBlocksAhead = 16
+// These bound the blocks that wait to be written: of one writer, and of all that share a Room.
+const (
+	maxBlocksAhead = 16
+	blocksInRoom   = 32
+)
 
 // mixedStretch is how many bytes go through appendForms after one that is not ASCII.
 const mixedStretch = 64

@@ -30,6 +30,23 @@ type Options struct {
 	Terminal bool // raw entries are shown with their control characters escaped
 	Hash     bool // compute the SHA-256 of all that is written
 	Among    int  // so many writers run side by side, and divide the memory that one would have
+	Room     Room // is shared by those writers; nil gives this one a room of its own
+}
+
+// A Room has the buffers into which full blocks are formatted, and so bounds the blocks that wait
+// to be written. Each of hundreds of writers would otherwise keep a few while the disk is slow,
+// and those take several times the memory that their hosts' jobs have booked.
+type Room chan []byte
+
+// NewRoom returns a room for any number of writers.
+func NewRoom() Room { return newRoom(blocksInRoom) }
+
+func newRoom(blocks int) Room {
+	room := make(Room, blocks)
+	for range blocks {
+		room <- nil
+	}
+	return room
 }
 
 // A Writer formats blocks of entries on all cores, and writes them in order.
@@ -47,7 +64,8 @@ type Writer struct {
 
 type block struct {
 	entries   []rebuild.Entry // their data is in data
-	data, out []byte
+	data      []byte
+	out       []byte // belongs to the room, and is nil while the block is open
 	formatted chan struct{}
 }
 
@@ -58,6 +76,9 @@ var blocks = sync.Pool{New: func() any { return new(block) }}
 // NewWriter returns a Writer, which must be closed.
 func NewWriter(to io.Writer, o Options) *Writer {
 	ahead := max(min(runtime.GOMAXPROCS(0), maxBlocksAhead)/max(o.Among, 1), 1)
+	if o.Room == nil {
+		o.Room = newRoom(ahead + 1) // and one that is being written
+	}
 	w := &Writer{
 		options: o,
 		to:      to,
@@ -94,7 +115,7 @@ func (w *Writer) Add(e rebuild.Entry) error {
 
 func (w *Writer) verbatim() bool { return w.options.Format == Raw && !w.options.Terminal }
 
-// flush hands the open block to drain.
+// flush hands the open block to drain, once there is room for it.
 func (w *Writer) flush() {
 	if w.closed == nil {
 		// Thousands of writers may be waiting for their first entry, and need no goroutine for that.
@@ -102,6 +123,7 @@ func (w *Writer) flush() {
 		go w.drain()
 	}
 	b := w.open
+	b.out = <-w.options.Room
 	b.formatted = make(chan struct{})
 	if w.verbatim() {
 		close(b.formatted)
@@ -126,7 +148,7 @@ func (w *Writer) format(b *block) {
 	}
 }
 
-// drain writes the blocks in order. After a failure it only takes them, so that Add never blocks.
+// drain writes the blocks in order. After a failure it only takes them, so that they leave the room.
 func (w *Writer) drain() {
 	defer close(w.closed)
 	for b := range w.full {
@@ -140,7 +162,8 @@ func (w *Writer) drain() {
 		}
 		b.entries = b.entries[:0]
 		b.data = b.data[:0]
-		b.out = b.out[:0]
+		w.options.Room <- b.out[:0]
+		b.out = nil
 		blocks.Put(b)
 	}
 }

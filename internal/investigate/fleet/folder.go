@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/investigate/export"
 	"github.com/shardwitness/shardwitness/internal/investigate/report"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -47,6 +48,7 @@ type folder struct {
 	receipts     *joinedReceipts
 	slice        Slice
 	shelver      *shelver
+	room         export.Room
 	kept         atomic.Int64 // hosts that an earlier round had finished
 	purgedSince  atomic.Int64 // the same, but they were purged afterwards
 }
@@ -58,7 +60,7 @@ func (r Round) Rebuild(ctx context.Context, dir string, order Order) (*Summary, 
 	if err != nil {
 		return nil, err
 	}
-	f := &folder{Order: order, dir: dir, investigator: r.Investigator, receipts: receipts, slice: r.Slice}
+	f := &folder{Order: order, dir: dir, investigator: r.Investigator, receipts: receipts, slice: r.Slice, room: export.NewRoom()}
 	if err := durable.OS.MkdirAll(dir); err != nil {
 		return nil, err
 	}

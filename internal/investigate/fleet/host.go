@@ -172,7 +172,7 @@ func (f *folder) write(ctx context.Context, host string) (*rebuild.Report, error
 		}
 		apart.Write(export.AppendApart(nil, e, why)) // flush reports a failure
 	}
-	options := export.Options{Format: f.Format, Hash: true, Among: f.investigator.Among}
+	options := export.Options{Format: f.Format, Hash: true, Among: f.investigator.Among, Room: f.room}
 	out := export.NewWriter(files.create(f.entriesFile()), options)
 	closeOutput := sync.OnceValues(out.Close)
 	req.Drain = func() { closeOutput() }
