@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
@@ -145,6 +146,24 @@ func TestAThiefOfARevokedLifeAndOneLiarDoNotDamageLaterWindows(t *testing.T) {
 	if later.Verdict == Damaged {
 		t.Errorf("a window long after the revocation is %s", later)
 	}
+}
+
+// As above, for the whole stream. But for the order of the revocation and the second run, which no
+// server can prove, this is the next test's history, and every answer is the same.
+func TestAThiefOfARevokedLifeAndLiarsCannotMakeItTruncated(t *testing.T) {
+	s := host(t).dated(chain.Stop)
+	s.revoke(t, wholeHost)
+	servers := s.dated(chain.More).batch(0, chain.Stop).onThreeServers(at(2, 0))
+	byThree := servers.ask(t, chain.Whole, false)
+	for position := range servers.reached {
+		servers.reached[position] = oneServer
+	}
+	byOne := servers.ask(t, chain.Whole, false)
+	knownbug.Expect(t, "a thief and one liar make a revoked life truncated", func(t testing.TB) {
+		if byThree.Verdict == Damaged || byOne.Verdict == Damaged {
+			t.Errorf("nothing is lost, and the life is %q with three liars, and %q with one", byThree, byOne)
+		}
+	})
 }
 
 // Seven servers have lost the second run of a life that has since been revoked.

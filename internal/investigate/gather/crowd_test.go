@@ -51,6 +51,7 @@ var smallHosts = sync.OnceValue(func() *crowd {
 type outcome struct {
 	took                time.Duration
 	entries, incomplete int
+	signedEnds          int
 	bytesSent           [disperse.Servers]int64
 }
 
@@ -91,6 +92,7 @@ func (hosts *crowd) rebuild(t *testing.T, jobs int, groups ...group) (o outcome)
 	})
 	for _, sink := range sinks {
 		o.entries += sink.entries
+		o.signedEnds += sink.signedEnds
 		if min(sink.heard, sink.heardOnWhereToLook) < disperse.Quorum {
 			o.incomplete++
 		}

@@ -165,6 +165,7 @@ type trial struct {
 	entries, heard     int
 	heardOnWhereToLook int
 	lastEpoch          uint32
+	signedEnds         int
 
 	cuts               []uint32 // their epochs
 	entriesBeforeCut   int
@@ -194,11 +195,15 @@ func (r *trial) Ask(ctx context.Context, server int, question wire.Message, each
 func (*trial) ClusterFile(*trust.Cluster) error           { return nil }
 func (*trial) Begin(*trust.Cluster, chain.Question) error { return nil }
 func (*trial) Statement(*chain.Statement) error           { return nil }
-func (*trial) SignedEnd(*proof.SignedEpoch) error         { return nil }
 func (*trial) ShutRivals() map[chain.Hash]uint32          { return nil }
 func (*trial) Remainder(*proof.SignedEpoch) error         { return nil }
 func (*trial) LastSaved() []*chain.LastSaved              { return nil }
 func (*trial) Passed(uint32) bool                         { return false }
+
+func (r *trial) SignedEnd(*proof.SignedEpoch) error {
+	r.signedEnds++
+	return nil
+}
 
 func (r *trial) Cut(cut *trust.Cut) error {
 	r.cuts = append(r.cuts, cut.Epoch)

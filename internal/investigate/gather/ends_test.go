@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -49,4 +50,28 @@ func TestDistantServersStillCountAfterThreeNearOnesCrash(t *testing.T) {
 	if o.incomplete > 0 {
 		t.Errorf("%d hosts are incomplete", o.incomplete)
 	}
+}
+
+// Seven near servers have lost the last host of a run. The three that hold it are 240 ms away.
+func TestALongRunHearsTheSignedEndsOfDistantServers(t *testing.T) {
+	t.Parallel()
+	hosts := smallHosts()
+	last := hosts.names[len(hosts.names)-1]
+	hasLostOne := func(c *call) error {
+		if c.stream.Enrollment.Host == last {
+			return empty(c)
+		}
+		return honest(c)
+	}
+	servers := []group{{7, after(time.Millisecond, hasLostOne)}, {3, after(240*time.Millisecond, honest)}}
+	alone := &crowd{names: []string{last}, streams: hosts.streams}
+	if o := alone.rebuild(t, 1, servers...); o.signedEnds == 0 {
+		t.Error("a rebuild of that host alone sees no signed end")
+	}
+	o := hosts.rebuild(t, 1, servers...)
+	knownbug.Expect(t, "a long run no longer waits for the signed ends of slow servers", func(t testing.TB) {
+		if o.signedEnds == 0 {
+			t.Error("the run sees no signed end")
+		}
+	})
 }
