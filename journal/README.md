@@ -107,7 +107,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 
 | Open, in whole or in part | |
 |---|---|
-| [bug-census-misses-a-cut-life.md](bug-census-misses-a-cut-life.md) | `hosts` leaves out a life that is cut while it runs |
 | [bug-copied-host-runs-on.md](bug-copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [bug-flood-after-a-start-in-an-outage.md](bug-flood-after-a-start-in-an-outage.md) | A flood can fill the buffer of a run that begins in an outage |
 | [bug-hung-relays-stop-a-running-host.md](bug-hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
@@ -118,10 +117,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-liars-keep-servers-unsettled.md](bug-liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
 | [bug-line-cut-off-unseen.md](bug-line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
 | [bug-link-to-another-file.md](bug-link-to-another-file.md) | A link in a log's folder can put another file into the stream |
-| [bug-many-grants-take-memory.md](bug-many-grants-take-memory.md) | Many stolen grants can take a server past its memory limit |
 | [bug-many-thieves-fill-a-relay.md](bug-many-thieves-fill-a-relay.md) | Many stolen hosts make a relay turn away others' largest batches |
 | [bug-missed-revocation.md](bug-missed-revocation.md) | Four servers that have missed a revocation still open key shares |
 | [bug-refusals-without-room.md](bug-refusals-without-room.md) | A run on a disk without a free byte can lose its count of refused entries |
+| [bug-signed-ends-can-be-misused.md](bug-signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
 | [bug-slow-liars-hold-an-audit.md](bug-slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [bug-spool-cannot-free-itself.md](bug-spool-cannot-free-itself.md) | A spool that has filled its disk cannot free itself |
 | [bug-stale-receipt-overrules.md](bug-stale-receipt-overrules.md) | A thief's stale receipt overrules what a host saves after the theft |
@@ -139,6 +138,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-behind-in-nothing-while-unsettled.md](bug-behind-in-nothing-while-unsettled.md) | `status` showed "ready" and 0 behind for a server that lacked a saved batch |
 | [bug-buried-record-of-a-read.md](bug-buried-record-of-a-read.md) | An investigator could bury the record of a read |
 | [bug-catching-up-looks-long-winded.md](bug-catching-up-looks-long-winded.md) | A round takes an honest server that is catching up for a long-winded liar |
+| [bug-census-misses-a-cut-life.md](bug-census-misses-a-cut-life.md) | `hosts` left out a life that was cut while it ran |
 | [bug-census-with-a-contested-cut.md](bug-census-with-a-contested-cut.md) | One liar could have `hosts` call a life on hold expired |
 | [bug-census-with-missing-objects.md](bug-census-with-missing-objects.md) | `hosts` can show an earlier last entry than was saved, if objects are missing |
 | [bug-clock-ahead-stops-moves.md](bug-clock-ahead-stops-moves.md) | A clock that was ahead for one commit keeps all later segments from moving |
@@ -202,6 +202,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-long-host-name.md](bug-long-host-name.md) | A host with a long name could not be rebuilt again |
 | [bug-long-read-fault.md](bug-long-read-fault.md) | A server deletes what its disk has failed to read for two minutes |
 | [bug-lost-bucket-is-awaited.md](bug-lost-bucket-is-awaited.md) | A batch that was never saved, in a lost bucket, keeps a server's statements about its host from counting |
+| [bug-many-grants-take-memory.md](bug-many-grants-take-memory.md) | Many stolen grants could take a server past its memory limit |
 | [bug-margin-without-a-saved-batch.md](bug-margin-without-a-saved-batch.md) | A server counted towards the margin while it lacked a saved batch |
 | [bug-misdated-rekeying.md](bug-misdated-rekeying.md) | A wrong clock on the authority misdates a re-keying for good |
 | [bug-never-direct-to-slow-servers.md](bug-never-direct-to-slow-servers.md) | With hostile relays and slow servers, a host never went direct |
@@ -210,6 +211,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-old-files-replace-new-ones.md](bug-old-files-replace-new-ones.md) | Old files that are copied into a store delete its new records |
 | [bug-one-batch-swallowed.md](bug-one-batch-swallowed.md) | Relays that swallowed one batch kept a host from the servers |
 | [bug-one-liar-raises-the-frontier.md](bug-one-liar-raises-the-frontier.md) | One liar put all live writes of a returning server under peer checks |
+| [bug-outage-beyond-the-window.md](bug-outage-beyond-the-window.md) | An outage during a search beyond the window was not reported |
 | [bug-passing-read-error.md](bug-passing-read-error.md) | One passing EIO deletes a sound file |
 | [bug-peer-check.md](bug-peer-check.md) | A thief blinds or ends a server's peer checks, and three liars stall them |
 | [bug-positions-outgrow-the-buffer.md](bug-positions-outgrow-the-buffer.md) | Empty rotations in an outage made the spool outgrow its buffer |
@@ -225,6 +227,8 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-read-only-file-system.md](bug-read-only-file-system.md) | A server does not start on a file system that has turned read-only |
 | [bug-reader-misses-a-replaced-file.md](bug-reader-misses-a-replaced-file.md) | A reader silently leaves out a file that has just been replaced |
 | [bug-ready-behind-useless-relays.md](bug-ready-behind-useless-relays.md) | A host was ready while its relays could save nothing |
+| [bug-recall-forgets-a-renewal.md](bug-recall-forgets-a-renewal.md) | A restored authority took a renewal back |
+| [bug-recall-of-a-cut-file.md](bug-recall-of-a-cut-file.md) | A file of enrollments that was cut short was recalled as if it were whole |
 | [bug-refill-after-a-boot.md](bug-refill-after-a-boot.md) | A refill fills the local disk while its segments are being verified |
 | [bug-refill-larger-than-the-disk.md](bug-refill-larger-than-the-disk.md) | A refill that is larger than the local disk fills it |
 | [bug-refusals-lengthen-a-backlog.md](bug-refusals-lengthen-a-backlog.md) | A flood that is held back lengthens the backlog with its refusals |
@@ -240,6 +244,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-repeated-enrolling.md](bug-repeated-enrolling.md) | Repeating the steps that enroll hosts can leave new ones out |
 | [bug-repeated-flag.md](bug-repeated-flag.md) | `hold --hosts a --hosts b` held only b |
 | [bug-restart-after-a-failed-sync.md](bug-restart-after-a-failed-sync.md) | After a failed fsync, a restart shows records that are not on the disk |
+| [bug-restore-not-noticed.md](bug-restore-not-noticed.md) | Two kinds of restore were not noticed |
 | [bug-restored-authority-revokes.md](bug-restored-authority-revokes.md) | A restored authority's revocations can fail to hold |
 | [bug-retired-keys-in-a-window.md](bug-retired-keys-in-a-window.md) | In a window, retired keys forge a date or a fork |
 | [bug-revocation-hides-a-lost-tail.md](bug-revocation-hides-a-lost-tail.md) | A revocation made a window intact although its entries were lost |
@@ -248,6 +253,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-root-follows-an-emitters-links.md](bug-root-follows-an-emitters-links.md) | Run as root, `install` and `keygen` follow the links of the emitter's user |
 | [bug-rsyslog-action-loses-messages.md](bug-rsyslog-action-loses-messages.md) | The documented rsyslog action lost messages |
 | [bug-rsyslog-discards-in-a-burst.md](bug-rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
+| [bug-runbook-recalls-too-little.md](bug-runbook-recalls-too-little.md) | The runbook for a restored authority recalled only some of the forgotten lives |
 | [bug-running-host-is-incomplete.md](bug-running-host-is-incomplete.md) | An honest running host was `incomplete` for one rebuild |
 | [bug-scrub-skips-the-bucket.md](bug-scrub-skips-the-bucket.md) | One failed request makes the scrub skip the rest of a bucket |
 | [bug-segment-put-back.md](bug-segment-put-back.md) | A segment that is put back leaves the ledger stale, and a rival gets a receipt |
@@ -255,6 +261,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-signed-end-misses-a-long-tail.md](bug-signed-end-misses-a-long-tail.md) | A lost tail is `open` if its last run is long, or if its last epochs were never saved |
 | [bug-signed-end-of-a-revoked-life.md](bug-signed-end-of-a-revoked-life.md) | A thief and one liar made a revoked life truncated in every later window |
 | [bug-signed-ends-in-other-hands.md](bug-signed-ends-in-other-hands.md) | Liars who claimed a lost tail hid its signed end |
+| [bug-slow-disk-fills-a-rebuild.md](bug-slow-disk-fills-a-rebuild.md) | A rebuild of many hosts could pass 1 GiB |
 | [bug-slow-link-large-entry.md](bug-slow-link-large-entry.md) | A host on a slow link might never save a large entry |
 | [bug-slow-to-go-direct.md](bug-slow-to-go-direct.md) | With hostile relays and slow servers, a host took too long to go direct |
 | [bug-spans-beyond-the-bound.md](bug-spans-beyond-the-bound.md) | Over 1,024 spans hid saved batches from repair |
@@ -276,6 +283,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-thief-strips-signatures.md](bug-thief-strips-signatures.md) | A thief strips the signatures of saved batches, or forks them in an audit |
 | [bug-thieves-fill-a-relay.md](bug-thieves-fill-a-relay.md) | A few stolen hosts made a relay turn away others' large batches |
 | [bug-truncation-behind-a-backlog.md](bug-truncation-behind-a-backlog.md) | Lines that were cut off behind a backlog left no finding |
+| [bug-unfinished-join.md](bug-unfinished-join.md) | A join that stopped halfway left a restored authority believing that it was whole |
 | [bug-unfinished-results.md](bug-unfinished-results.md) | A run that failed replaced earlier results, or left secrets in a hidden file |
 | [bug-unit-hides-unsaved-entries.md](bug-unit-hides-unsaved-entries.md) | The emitter's unit called a stop with unsaved entries a success |
 | [bug-unreadable-inode.md](bug-unreadable-inode.md) | One unreadable inode keeps a store from opening |
