@@ -1,24 +1,23 @@
 # On a slow link, seven words were never fresh at one moment
 
-Open in part.
+Fixed.
 
-**How it showed.** `TestAHostOnASlowLinkSavesTheBacklogOfAnEarlierRun` failed now and then on a crowded machine. Receipts kept coming, but the oldest batch stayed unsaved for up to 38 s.
+**How it showed.** `TestAHostOnASlowLinkSavesTheBacklogOfAnEarlierRun` failed now and then, with no save reported for up to 38 s. That had three causes, and the last was the test's own.
 
-**Cause.** A word is fresh for ten seconds from its challenge (R36), and a server was challenged again only once it had answered. With seven seconds of offers in the link, each server's word
-was fresh for three seconds in every seven, and the servers were out of step. The link was that full because one quick answer could set the window to many times what had been saved.
+**The words were out of step.** A word is fresh for ten seconds from its challenge (R36), and a server was challenged again only once it had answered. With seven seconds of offers in the link, each server's word
+was fresh for three seconds in every seven, and not in the same three. Now a challenge that has had no answer for two seconds is followed by another.
 
-**Fix.** A challenge that has had no answer for two seconds is followed by another.
+**The window was too large.** It was set from all the bytes that were open when an offer was made, and from the time that this one offer took. But those bytes may have crossed the link long before,
+and only have waited for their receipts. On a fake clock, a pause of the servers of one second put 16 s of offers into the link, and nothing was saved for 21 s.
+The time now counts from the oldest of those offers, less the route's own delay. So the window rests only on what the link has certainly carried, and still opens at once on a quick route.
 
-**What was tried for the rest.** A window that grows by no more than what is saved removed the long gaps. But batches then waited 21 s behind relays whose saves all take 4.5 s, where
-`TestAHostKeepsPaceByRelaysWhoseSavesAreAllLate` allows 13.5, and three more tests rely on a window that opens at once. So that is not in.
+A window that grows by no more than is saved was tried first. It made batches wait 21 s behind relays whose saves all take 4.5 s, and is not in.
 
-| Clusters of that test, 60 to 140 at once | Gaps over 25 s | The longest |
-|---|---|---|
-| Before | 4 of 60 | 38 s |
-| The window alone | 1 of 60 | 29 s |
-| **The challenges alone** | **1 of 120** | **32 s** |
-| Both | 0 of 140 | 20 s |
+**The test took a wait for reports for a wait for saves.** A run's first epoch has a random length, so now and then it ended while the test wrote its backlog. The next epoch's entries are reported only once a batch
+with its checkpoint's receipts is saved (R11), and that batch is behind the whole backlog. With that turn forced, reports pause for 36 s while batches are saved all along. `emit` goes by those saves, and does not give up.
+The test now sets the first run's clock. Its two cases still allow 25 s between reports. A third has the epoch turn, and allows 25 s between saves.
+Earlier counts of failures in some hundred runs did not tell this cause from the others.
 
-**Cost.** A server that is slow to answer gets up to five challenges for an epoch in ten seconds, where it got one.
+**Cost.** A server that is slow to answer gets up to five challenges for an epoch in ten seconds, where it got one. On a route that is kept full, the window is up to half as large as it was.
 
-**Test.** `TestSlowWordsThatAreOutOfStepStillSave`. In `TestAHostOnASlowLinkSavesTheBacklogOfAnEarlierRun` the check of the longest gap is expected to fail now and then. Its other checks are not.
+**Tests.** `TestSlowWordsThatAreOutOfStepStillSave` and `TestAPauseOfTheServersDoesNotMakeAHostFillASlowLink`, on a fake clock, and `TestAHostOnASlowLinkSavesTheBacklogOfAnEarlierRun`.

@@ -80,13 +80,14 @@ const (
 // A request is a Request that has not been answered.
 type request struct {
 	Request
-	route     *Route
-	since     time.Time
-	size      int64
-	isWritten bool
-	place     *list.Element // of an offer, in Route.offers
-	queued    int64         // of an offer: the bytes that its host had open on the route, with its own
-	inquiry   *inquiry      // of a challenge
+	route       *Route
+	since       time.Time
+	size        int64
+	isWritten   bool
+	place       *list.Element // of an offer, in Route.offers
+	queued      int64         // of an offer: the bytes that its host had open on the route, with its own
+	queuedSince time.Time     // of an offer: when the route's oldest open one was made
+	inquiry     *inquiry      // of a challenge
 }
 
 func (q *request) isOpen() bool { return q.route.open[q.ID] == q }
@@ -120,6 +121,7 @@ func (o *Outbox) openRequest(r *Route, what Request, size int64, now time.Time) 
 		r.feeds[q.Host].openBytes += size
 		r.feeds[q.Host].openOffers++
 		q.queued = r.feeds[q.Host].openBytes
+		q.queuedSince = r.oldestOffer().since
 	}
 	if q.Kind == Resend {
 		queue := &r.resendings[q.Server]

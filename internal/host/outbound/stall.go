@@ -258,6 +258,12 @@ func (o *Outbox) returnIfInGoodTime(took time.Duration, now time.Time) {
 		}
 		return
 	}
+	// A new main route begins with a few offers. If all saves are late, a host that left each
+	// route as soon as it had stalled there would never earn the room to gain on its backlog.
+	isNoBetter := took > goodTime && !isClearlyQuicker(took, max(byDirect, o.mainWait(now)))
+	if isNoBetter && o.hosts[0].settled < o.main.strandedBelow {
+		return
+	}
 	o.closeRoute(o.main, now)
 	o.changeOver(now)
 	o.progress.restart(&o.hosts[0], now)

@@ -1,0 +1,159 @@
+package outbound
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+)
+
+// A slowUplink carries a host's requests in the order of their writing, and takes any number at once.
+// The servers answer what has come through it, unless they are pausing.
+type slowUplink struct {
+	*rig
+	bytesPerSecond int64
+	freeAt         time.Time
+	pending        []pendingOffer
+
+	longestQueue time.Duration
+	longestGap   time.Duration // between two saves
+	lastSave     time.Time
+}
+
+// withBacklogOnSlowUplink returns one whose host has yet to save so many batches of an earlier run.
+func withBacklogOnSlowUplink(t *testing.T, bytesPerSecond int64, batches int) *slowUplink {
+	l := &slowUplink{rig: newRig(t, 1, 0), bytesPerSecond: bytesPerSecond}
+	l.lastSave = l.now
+	l.checkpoint(0, 1)
+	for range batches {
+		l.batch(0, 8<<10)
+	}
+	return l
+}
+
+func (l *slowUplink) run(d time.Duration, serversAnswer bool) {
+	const step = 10 * time.Millisecond
+	for range d / step {
+		if serversAnswer {
+			l.answerWhatHasCome()
+		}
+		for _, request := range l.requests(l.box.main) {
+			l.carry(request)
+		}
+		if len(l.settled) > 0 || l.box.Oldest(0) == nil {
+			l.settled = nil
+			l.lastSave = l.now
+		}
+		l.longestGap = max(l.longestGap, l.now.Sub(l.lastSave))
+		l.pass(step)
+	}
+}
+
+func (l *slowUplink) carry(request Request) {
+	size := int64(100)
+	if request.Kind == Offer {
+		size = request.Item.offerSize()
+	}
+	begins := slices.MaxFunc([]time.Time{l.freeAt, l.now}, time.Time.Compare)
+	l.freeAt = begins.Add(time.Duration(size) * time.Second / time.Duration(l.bytesPerSecond))
+	l.longestQueue = max(l.longestQueue, l.freeAt.Sub(l.now))
+	l.pending = append(l.pending, pendingOffer{l.box.main, request, l.freeAt})
+}
+
+func (l *slowUplink) answerWhatHasCome() {
+	for len(l.pending) > 0 && !l.now.Before(l.pending[0].due) {
+		next := l.pending[0]
+		l.pending = l.pending[1:]
+		switch next.offer.Kind {
+		case Offer:
+			l.save(next.route, next.offer)
+		case Challenge:
+			l.vouch(next.route, next.offer)
+		}
+	}
+}
+
+// R36. While the servers pause, the link runs empty. The first offer after that is answered at
+// once, although a whole window was open when it was made. That does not show a quick link.
+func TestAPauseOfTheServersDoesNotMakeAHostFillASlowLink(t *testing.T) {
+	t.Parallel()
+	for _, before := range []time.Duration{0, 20 * time.Second} {
+		for pause := time.Second; pause < quorum.FreshFor; pause += time.Second {
+			t.Run(fmt.Sprint("after ", before, " for ", pause), func(t *testing.T) {
+				t.Parallel()
+				l := withBacklogOnSlowUplink(t, 48<<10, 500)
+				l.run(before, true)
+				l.run(pause, false)
+				l.run(2*time.Minute, true)
+				if l.longestQueue > quorum.FreshFor-challengeAgainAfter {
+					t.Errorf("the link had a queue of %v, behind which words are not fresh together", l.longestQueue)
+				}
+				if l.longestGap > pause+quorum.FreshFor {
+					t.Errorf("nothing was saved for %v", l.longestGap)
+				}
+				if l.box.Oldest(0) != nil {
+					t.Error("the backlog is not saved")
+				}
+			})
+		}
+	}
+}
+
+// R36. Each save takes longer than a queue may be, but it does so however little is open.
+func TestAHostKeepsPaceAlthoughEverySaveTakesSixSeconds(t *testing.T) {
+	t.Parallel()
+	const took = 6 * time.Second
+	for name, takesAfter := range map[string]func(time.Duration) time.Duration{
+		"at once":         func(time.Duration) time.Duration { return took },
+		"by degrees":      func(d time.Duration) time.Duration { return min(quick+d/10, took) },
+		"after an outage": func(d time.Duration) time.Duration { return max(40*time.Second-d, 0) + took },
+	} {
+		for _, relays := range []int{0, 4, 40} {
+			t.Run(fmt.Sprint(name, " with ", relays, " relays"), func(t *testing.T) {
+				t.Parallel()
+				n := newNetwork(t, relays)
+				began := n.now
+				n.takes = func(string, *Item) time.Duration { return takesAfter(n.now.Sub(began)) }
+				n.write(5 * time.Minute)
+				n.expectNoWaitOver(2 * time.Minute)
+				n.worst = 0
+				n.write(time.Minute)
+				n.expectNoWaitOver(3 * took)
+			})
+		}
+	}
+}
+
+func TestAHostKeepsPaceAlthoughEverySaveTakesNineSeconds(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 0)
+	n.setTimes(map[string]time.Duration{direct: 9 * time.Second})
+	n.write(5 * time.Minute)
+	knownbug.Expect(t, "a host's backlog grows while every save takes nine seconds", func(t testing.TB) {
+		n.checkWaits(t, 2*time.Minute)
+	})
+}
+
+// R32. All saves are late, and the host has gone direct with a backlog. Then that route alone fails.
+func TestAHostLeavesADirectRouteThatFailsForARelayThatIsLate(t *testing.T) {
+	t.Parallel()
+	const late = 3 * time.Second
+	for name, fails := range map[string]time.Duration{"silent": never, "giving up": givesUp} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, 2)
+			n.setTimes(map[string]time.Duration{direct: late, "r0": never, "r1": never})
+			for !n.box.IsDirect() {
+				n.write(time.Second)
+			}
+			n.setTimes(map[string]time.Duration{direct: fails, "r0": late, "r1": late})
+			n.write(90 * time.Second)
+			if n.box.IsDirect() {
+				t.Errorf("it still goes direct: %+v", n.box.Stats())
+			}
+		})
+	}
+}
