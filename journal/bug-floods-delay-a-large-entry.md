@@ -9,9 +9,9 @@ It got in only just after a log had been rewritten. Its later entries wait too, 
 larger record was then held back, whoever offers it.
 
 **Fix.** A life that has lately written at most 256 KiB may use half of that quarter for a larger record (`forQuietLives`). Floods overshoot by less than that. Stolen lives that keep quiet
-and then all write at once overshoot this second bar by no more, so trickles still have room, unless [many hundreds of stolen lives trickle too](bug-stolen-trickles-fill-the-backlog.md).
+and then all write at once overshoot this second bar by no more, so trickles still have room.
 
-**Cost.** The room that only trickles can use is an eighth of the backlog, where it was a quarter. So it takes about 600 stolen lives to fill it, where 800 did not. A host that has written more than 256 KiB in the last half minute or so still waits with the floods for its next large entry.
+**Cost.** The room that only trickles can use is an eighth of the backlog, where it was a quarter. So about 600 stolen lives could fill it, where 800 could not, until [that was fixed too](bug-stolen-trickles-fill-the-backlog.md). A host that has written more than 256 KiB in the last half minute or so still waits with the floods for its next large entry.
 So does a quiet one, if a thief has so many lives that they outrun the disk while each stays quiet.
 
 **Tests.** `TestFloodsLeaveAQuietHostRoomForALargeEntry` and `TestQuietLivesThatAllWriteAtOnceLeaveRoomForTrickles`, in `internal/budget`.

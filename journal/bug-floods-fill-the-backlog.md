@@ -12,8 +12,8 @@ was judged by the disk as it was before the wait, while a flood has hundreds wai
 **Fix.** The last quarter of the backlog is only for trickles: small records, up to 16 KiB a second for each life. Floods meet their bar in the other three quarters (`forFloods`).
 An offer that has waited is judged by the disk as it is then (`StreamState.Enter`).
 
-**Cost.** Large records and repair can use three quarters of the backlog, where they had nearly all. Thousands of stolen hosts that each trickle can still use up the
-last quarter, if together they bring more than the disk rewrites.
+**Cost.** Large records and repair can use three quarters of the backlog, where they had nearly all. Stolen hosts that each trickle could still use up the
+last quarter, which [has been fixed since](bug-stolen-trickles-fill-the-backlog.md).
 
 **Tests.** `TestFloodsNeverFillTheBacklogOfLogs` in `internal/budget`, `TestAnOfferThatHasWaitedIsJudgedByTheDiskAsItIsNow` in `internal/server/ledger`, and with real
 processes `TestLargeBatchesAtTheDefaultAllowanceGetNoHonestHostRefused` in `test/callers`.

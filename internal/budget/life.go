@@ -193,18 +193,20 @@ func (l *Life) IsHeldBack(now time.Duration, disk Disk) bool {
 func (l *Life) IsRecordHeldBack(now time.Duration, disk Disk, bytes int64) bool {
 	l.fade(now)
 	backlog := forFloods(disk.Backlog)
+	written := l.backlog
 	if l.isTrickle(now, bytes) {
+		// Nothing is kept behind the trickles, so this one counts as written. It then leaves room for a smaller one.
 		backlog = disk.Backlog
+		written += float64(bytes)
 	} else if l.backlog <= quietBacklog {
 		backlog = forQuietLives(disk.Backlog)
 	}
-	return hadItsShare(l.space, disk.Space, spaceIsShortAt) || hadItsShare(l.backlog, backlog, backlogIsShortAt)
+	return hadItsShare(l.space, disk.Space, spaceIsShortAt) || hadItsShare(written, backlog, backlogIsShortAt)
 }
 
 // forQuietLives returns the backlog of logs without half of the part that is kept for trickles.
 //
-// Floods overshoot their part by two commits at most, which leaves room here. Any number of stolen lives
-// can be quiet and then all write at once. They overshoot by no more, which still leaves room for trickles.
+// Any number of stolen lives can be quiet and then all write at once. That still leaves room for trickles.
 func forQuietLives(backlog Room) Room {
 	kept := backlog.Size / keptForTrickles / 2
 	return Room{Left: backlog.Left - kept, Size: backlog.Size - kept}
@@ -212,9 +214,8 @@ func forQuietLives(backlog Room) Room {
 
 // forFloods returns the backlog of logs without the part that is kept for trickles.
 //
-// Many floods each write little, and so stop only when little is left. What they have on its way to the
-// disk by then is not counted yet, and would fill the rest. The part that is kept is four times as large as
-// two full commits. So the store does not become full, which would refuse everyone.
+// Many floods each write little, and so stop only when little is left. That would be too little for the
+// small records of a host that has lately written a few large ones.
 func forFloods(backlog Room) Room {
 	kept := backlog.Size / keptForTrickles
 	return Room{Left: backlog.Left - kept, Size: backlog.Size - kept}

@@ -4,8 +4,6 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 var allowance = Allowance{PerSecond: 1 << 20, Burst: 8 << 20}
@@ -181,18 +179,17 @@ func TestQuietLivesThatAllWriteAtOnceLeaveRoomForTrickles(t *testing.T) {
 }
 
 // refusalsAmongMixedFloods returns how often an honest trickle is refused, while so many stolen
-// lives write large records whenever they may, and trickles otherwise.
-func refusalsAmongMixedFloods(stolen int) (refused int) {
+// lives write large records whenever they may, and trickles otherwise. As in a server's ledger,
+// a record counts in the backlog from when it is let in.
+func refusalsAmongMixedFloods(stolen int, honestEvery time.Duration) (refused int) {
 	const size, log, commit, large, small = 256 << 20, 32 << 20, 8 << 20, 512 << 10, 16 << 10
 	const step = 20 * time.Millisecond
 	disk := Disk{Space: Room{1, 1}, Backlog: Room{size, size}}
 	lives := make([]Life, stolen)
 	var honest Life
-	var queued int64
 	next := 0
 	for now := step; now < 2*time.Minute; now += step {
-		committing := queued
-		queued = 0
+		var queued int64
 		for refusals := 0; queued < commit && refusals < stolen; next++ {
 			life, bytes := &lives[next%stolen], int64(large)
 			if life.IsRecordHeldBack(now, disk, bytes) {
@@ -204,12 +201,13 @@ func refusalsAmongMixedFloods(stolen int) (refused int) {
 			}
 			life.Stored(now, bytes)
 			queued += bytes
+			disk.Backlog.Left -= bytes
 		}
-		disk.Backlog.Left -= committing
 		if honest.IsRecordHeldBack(now, disk, 200) {
 			refused++
-		} else {
+		} else if now%honestEvery == 0 {
 			honest.Stored(now, 200)
+			disk.Backlog.Left -= 200
 		}
 		if now%(2*time.Second) == 0 {
 			disk.Backlog.Left = min(size, disk.Backlog.Left+log)
@@ -219,14 +217,12 @@ func refusalsAmongMixedFloods(stolen int) (refused int) {
 }
 
 func TestFloodsThatAlsoTrickleLeaveRoomForAnHonestTrickle(t *testing.T) {
-	if refused := refusalsAmongMixedFloods(400); refused > 0 {
-		t.Errorf("among 400 stolen lives it is refused %d times", refused)
-	}
-	knownbug.Expect(t, "the trickles of many hundreds of stolen lives fill the backlog of logs", func(t testing.TB) {
-		if refused := refusalsAmongMixedFloods(800); refused > 0 {
-			t.Errorf("among 800 stolen lives it is refused %d times", refused)
+	const busy, quiet = 20 * time.Millisecond, time.Second
+	for stolen, honestEvery := range map[int]time.Duration{400: busy, 800: busy, 1200: busy, 4000: quiet} {
+		if refused := refusalsAmongMixedFloods(stolen, honestEvery); refused > 0 {
+			t.Errorf("among %d stolen lives it is refused %d times", stolen, refused)
 		}
-	})
+	}
 }
 
 func TestAThiefsBackfillLeavesOthersTheirPart(t *testing.T) {

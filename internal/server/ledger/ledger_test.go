@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"sync"
@@ -234,6 +235,47 @@ func TestAnOfferThatHasWaitedIsJudgedByTheDiskAsItIsNow(t *testing.T) {
 	_, err = enter(waiting, shareOffer(opened.Epoch, host.Batch(chain.More, make([]byte, 1<<20))))
 	if err != errDiskFull {
 		t.Errorf("the disk has filled meanwhile, and the answer is %v", err)
+	}
+}
+
+// R27. Each stolen life brings only a trickle. All of them come in one burst, and before the next commit.
+func TestTricklesOnTheirWayToTheDiskCountInItsBacklog(t *testing.T) {
+	const backlog, stolen = 1 << 20, 80
+	b := newBenchOn(t, store.Options{Backlog: backlog})
+	open := func(name string) (*fixture.Host, *EpochState) {
+		host := b.world.Enroll(name, 1)
+		return host, b.mustEnter(host.Stream(), checkpointOffer(host.Begin()))
+	}
+	var trickles []func() error
+	burst := &Burst{Carrier: b.carrier, Cluster: b.world.Cluster, Time: time.Now(), Uptime: b.uptime(), Disk: b.Disk()}
+	for i := range stolen {
+		thief, e := open(fmt.Sprint("thief-", i))
+		trickles = append(trickles, func() error {
+			offer := shareOffer(e, thief.Batch(chain.More, make([]byte, 64<<10)))
+			_, err := b.Stream(thief.Stream()).Enter(t.Context(), offer, burst, alwaysAskThePeers)
+			return err
+		})
+	}
+	honest, e := open("honest")
+	for _, trickle := range trickles {
+		if err := trickle(); err != nil && err != errHeldBack {
+			t.Fatal(err)
+		}
+	}
+	last, err := b.enter(honest.Stream(), shareOffer(e, honest.Batch(chain.More, []byte("an entry"))))
+	if err != nil {
+		t.Fatalf("the honest host is refused: %v", err)
+	}
+	if unwritten := b.committer.Unwritten(); unwritten > backlog {
+		t.Errorf("%d bytes are on their way to a backlog of %d", unwritten, backlog)
+	}
+
+	b.startCommitting()
+	if err := b.committer.AwaitDurable(last.Group); err != nil {
+		t.Fatal(err)
+	}
+	if unwritten := b.committer.Unwritten(); unwritten != 0 {
+		t.Errorf("all is durable, and %d bytes still count as unwritten", unwritten)
 	}
 }
 
