@@ -10,6 +10,6 @@ Fixed.
 just as if they had found no room. Waiting for memory would not do: the servers keep a thief's junk unanswered, and a relay that reads nothing echoes no pings.
 
 **Cost.** An honest host with a large backlog can have a request turned away that the relay had taken, and sends it again.
-Thieves still get equal shares. On the smallest relay it takes about a hundred to leave no room for a batch of 256 KiB, and about 25 for one of 1 MiB. That is [still open](bug-many-thieves-fill-a-relay.md).
+By size alone, on the smallest relay about a hundred thieves still left no room for a batch of 256 KiB, and about 25 none for one of 1 MiB. That [has been fixed since](bug-many-thieves-fill-a-relay.md).
 
 **Test.** `TestAFewStolenHostsLeaveAnotherRoomForOneBatch`.

@@ -2,6 +2,8 @@ package relay
 
 import (
 	"context"
+	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,21 +20,30 @@ type sharedMemory struct {
 	used  atomic.Int64
 }
 
-// makeRoom reports whether a host that holds so many bytes may have so many more.
+// makeRoom reports whether a session may have so many more bytes.
 //
-// With many hosts an even share is less than one large batch. So a host that finds no room takes
-// it from the one that holds most, for as long as that holds more than this one would. Waiting
-// would not do, since the servers keep a thief's junk unanswered. Thieves thus leave an honest
-// host as much as each of them has, and a host within its even share never loses anything.
-func (r *Relay) makeRoom(held, more int64) bool {
+// With many hosts an even share is less than one large batch. So a host that finds no room takes it
+// from others. Waiting would not do, since the servers keep a thief's junk unanswered.
+func (r *Relay) makeRoom(s *session, more int64, now time.Duration) bool {
+	held := s.held.Load()
 	if held+more > mostMemoryOfAHost {
 		return false
 	}
-	if r.memory.hasRoom(held, more, r.sessions.count) {
+	// Half of the limit goes to whoever asks first. The other half is divided evenly, so a host
+	// that holds little always finds room, whatever the others do.
+	half := r.memory.limit / 2
+	if r.memory.used.Load()+more <= half {
 		return true
 	}
+	evenShare := half / int64(max(r.sessions.count(), 1))
+	if held+more <= evenShare {
+		return true
+	}
+
+	c := claim{wouldHold: held + more, lately: s.lately.average(now)}
+	c.mayPassEquals = held <= evenShare && now < time.Duration(r.savesQuicklyUntil.Load())
 	for lacking := more; lacking > 0; {
-		greediest := r.sessions.holdingMoreThan(held + more)
+		greediest := r.sessions.greediestBelow(c, evenShare, now)
 		if greediest == nil {
 			return false
 		}
@@ -45,17 +56,71 @@ func (r *Relay) makeRoom(held, more int64) bool {
 	return true
 }
 
-// hasRoom is makeRoom without taking from another host.
+// A claim is that of a host which finds no room.
+type claim struct {
+	wouldHold int64
+	lately    float64
+	// mayPassEquals is only for a host's one large request, and only while saves are quick. When they
+	// are slow, honest hosts hold their room for long too, and would take it from each other in turn.
+	mayPassEquals bool
+}
+
+// prevailsOver reports whether a host that holds so much, and has lately held so much, has to give way.
 //
-// Half of the limit goes to whoever asks first. The other half is divided evenly, so a host
-// that holds little always finds room, whatever the others do.
-func (m *sharedMemory) hasRoom(held, more int64, hosts func() int) bool {
-	half := m.limit / 2
-	if m.used.Load()+more <= half {
-		return true
+// By size alone, some dozens of thieves could each keep one large batch for ever, and drive out any that
+// is larger. But to keep the room they have to hold it, and an honest host does so only until a save.
+func (c claim) prevailsOver(held int64, lately float64) bool {
+	if c.lately > 2*lately {
+		return false
 	}
-	evenShare := half / int64(max(hosts(), 1))
-	return held+more <= evenShare
+	return held > c.wouldHold || c.mayPassEquals && lately > 2*c.lately
+}
+
+// greediestBelow returns the session that has lately held most, of those over which a claim
+// prevails, or nil. A host within its even share never loses anything.
+func (l *sessionList) greediestBelow(c claim, evenShare int64, now time.Duration) (greediest *session) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	most := -1.0
+	for _, s := range l.byKey {
+		held := s.held.Load()
+		if held <= evenShare {
+			continue
+		}
+		lately := s.lately.average(now)
+		if lately > most && c.prevailsOver(held, lately) {
+			greediest = s
+			most = lately
+		}
+	}
+	return greediest
+}
+
+// A recentUse is the memory that a session has lately held, as an average in which the past fades.
+type recentUse struct {
+	mu     sync.Mutex
+	held   int64
+	since  time.Duration // the relay's uptime when it came to hold that
+	before float64       // the average then
+}
+
+func (u *recentUse) average(now time.Duration) float64 {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.averageLocked(now)
+}
+
+func (u *recentUse) averageLocked(now time.Duration) float64 {
+	past := math.Exp2(-float64(max(now-u.since, 0)) / float64(useHalfLife))
+	return past*u.before + (1-past)*float64(u.held)
+}
+
+func (u *recentUse) set(held int64, now time.Duration) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.before = u.averageLocked(now)
+	u.held = held
+	u.since = now
 }
 
 // turns share half of the processors among the hosts that send more than is usual, one

@@ -2,35 +2,139 @@ package relay
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/fanout"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
-// R26. The thieves hold the half that goes to whoever asks first, and none holds more than one large batch.
-func TestManyStolenHostsLeaveAnotherRoomForTheLargestBatch(t *testing.T) {
-	const idleHosts, batch = 400, chain.MaxEntry
-	r := new(Relay)
+// A crowdedRelay is the smallest relay, on a fake clock and with no connections. Its servers answer nothing by themselves.
+type crowdedRelay struct {
+	*Relay
+	t      *testing.T
+	lastID uint64
+}
+
+// newCrowdedRelay returns one with so many hosts, which have been idle for a minute.
+func newCrowdedRelay(t *testing.T, hosts int) (*crowdedRelay, []*session) {
+	r := &crowdedRelay{Relay: &Relay{opened: time.Now(), fanout: fanout.New(fanout.Config{})}, t: t}
 	r.memory.limit = budget.MinMemory / memoryPerRequestMemory
 	r.sessions.byKey = map[trust.Key]*session{}
-	connect := func(holding int64) {
-		s, number := new(session), len(r.sessions.byKey)
-		s.held.Store(holding)
-		r.memory.used.Add(holding)
-		r.sessions.byKey[trust.Key{byte(number), byte(number >> 8)}] = s
+	var sessions []*session
+	for host := range hosts {
+		sessions = append(sessions, r.connect(host))
 	}
-	for range idleHosts {
-		connect(0)
+	time.Sleep(time.Minute)
+	return r, sessions
+}
+
+// connect ends the host's earlier session, if it has one.
+func (r *crowdedRelay) connect(host int) *session {
+	key := trust.Key{byte(host), byte(host >> 8)}
+	if earlier := r.sessions.byKey[key]; earlier != nil {
+		earlier.closeRequests()
 	}
-	thieves := 0
-	for ; thieves < 100 && r.makeRoom(0, batch); thieves++ {
-		connect(batch)
+	s := r.newSession(nil, nil, nil)
+	s.stream = r.fanout.Open(s)
+	r.sessions.byKey[key] = s
+	return s
+}
+
+// offer reports whether the relay takes a batch of so many bytes.
+func (r *crowdedRelay) offer(s *session, size int) bool {
+	r.lastID++
+	isOpen, err := s.openRequest(r.lastID, disperse.Expanded(size))
+	if err != nil {
+		r.t.Fatal(err)
 	}
-	knownbug.Expect(t, "many stolen hosts leave another no room at a relay for the largest batch", func(t testing.TB) {
-		if !r.makeRoom(0, batch) {
-			t.Errorf("with %d thieves, a host that has nothing open is turned away", thieves)
+	if isOpen {
+		s.stream.Offer(r.lastID, fanout.Offer{Checkpoint: new(fanout.Checkpoint)})
+	}
+	return isOpen
+}
+
+// save reports whether the session still had a request, which is then saved.
+func (r *crowdedRelay) save(s *session) bool {
+	id, wasOpen := s.stream.DropNewest()
+	if wasOpen {
+		s.Saved(id, nil)
+	}
+	return wasOpen
+}
+
+// R26. The thieves hold the half that goes to whoever asks first, and none holds more than one large batch.
+// They take any room that comes free before the honest host can.
+func TestManyStolenHostsLeaveAnotherRoomForTheLargestBatch(t *testing.T) {
+	const idleHosts, step = 400, 100 * time.Millisecond
+	for name, c := range map[string]struct {
+		thieves, size int
+		callAgain     bool
+	}{
+		"as large as its own": {thieves: 100, size: chain.MaxEntry},
+		"a little smaller":    {thieves: 100, size: chain.MaxEntry * 9 / 10},
+		"just enough thieves": {thieves: 26, size: chain.MaxEntry},
+		"hundreds of thieves": {thieves: 300, size: chain.MaxEntry},
+		"on new connections":  {thieves: 100, size: chain.MaxEntry, callAgain: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r, hosts := newCrowdedRelay(t, c.thieves+idleHosts)
+				honest, neighbour := hosts[c.thieves], hosts[c.thieves+1]
+				pass := func(d time.Duration) {
+					for range d / step {
+						r.offer(neighbour, 100)
+						time.Sleep(step)
+						r.save(neighbour)
+						for thief := range c.thieves {
+							if c.callAgain {
+								hosts[thief] = r.connect(thief)
+							}
+							if hosts[thief].held.Load() == 0 {
+								r.offer(hosts[thief], c.size)
+							}
+						}
+					}
+				}
+				for batch := range 3 {
+					pass(20 * time.Second)
+					if !r.offer(honest, chain.MaxEntry) {
+						t.Fatalf("a host that has nothing open is turned away with batch %d", batch)
+					}
+					pass(step)
+					if !r.save(honest) {
+						t.Fatalf("batch %d is driven out before it is saved", batch)
+					}
+				}
+				if used := r.memory.used.Load(); used > r.memory.limit {
+					t.Errorf("the requests take %d bytes of %d", used, r.memory.limit)
+				}
+			})
+		})
+	}
+}
+
+// The servers are overloaded. If hosts took each other's room in turn, none might keep it until a save.
+func TestHostsWithEqualBatchesKeepTheirRoomWhileSavesAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, hosts := newCrowdedRelay(t, 400)
+		holders := 0
+		for r.offer(hosts[holders], chain.MaxEntry) {
+			holders++
+		}
+		time.Sleep(2 * quickSave)
+		r.save(hosts[0])
+		r.offer(hosts[0], chain.MaxEntry)
+		for range 30 {
+			for _, s := range hosts[holders:] {
+				if r.offer(s, chain.MaxEntry) {
+					t.Fatal("a host has taken the room of its equal")
+				}
+			}
+			time.Sleep(time.Second)
 		}
 	})
 }
