@@ -9,7 +9,8 @@ when [the rules for a stall](stalls.md) came in.
 used to hang up on its one relay now and then, and was unready for that moment.
 
 **Fix.** Relays do not count while the host is trying the servers, or has fallen back on them. It is then ready only if it reaches seven.
+The first version applied that to the timeout of `emit` too, so a host that was only slowed to its allowance could give up. It now bears on readiness alone.
 
 **Cost.** A host that has stalled is unready for the moment in which it calls the servers. An idle host notices an outage only after its next heartbeat.
 
-**Test.** `TestEndpointsAndAlertsAgree`.
+**Tests.** `TestEndpointsAndAlertsAgree` and `TestFailingRelaysBearOnReadinessAndNotOnTheTimeoutOfASlowedHost`.

@@ -199,7 +199,7 @@ func (o *emitOptions) watch(stop, abort context.Context, inputs *input.Set, e *e
 		}
 		s, stopping := e.Stats(), time.Since(lastRunning)
 		waiting := inputs.Waiting()
-		if s.Slowed > 0 && hasAWayToSave(s) {
+		if waitsForItsAllowance(s) {
 			waiting = 0 // under a small allowance, one large entry can take longer than the timeout
 		}
 		sinceSave := time.Since(s.LastSave)
@@ -218,6 +218,10 @@ func (o *emitOptions) watch(stop, abort context.Context, inputs *input.Set, e *e
 		}
 	}
 }
+
+// waitsForItsAllowance reports whether a host's inputs may be waiting only because it is slowed.
+// Servers that put its offers off make its relays seem to fail, so that does not count against them.
+func waitsForItsAllowance(s emitter.Stats) bool { return s.Slowed > 0 && hasAWayToSave(s) }
 
 // lastTriesPerTimeout bounds how often a host that is giving up calls the servers that it cannot
 // reach. They may return in time, but a whole fleet may be calling them.

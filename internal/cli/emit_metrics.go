@@ -66,9 +66,7 @@ func emitterReady(e *emitter.Emitter) error {
 		return err
 	}
 	stats := e.Stats()
-	// A relay welcomes a host even while it reaches no server.
-	hasOnlyFailingRelays := stats.RelaysFail && stats.Connected < disperse.Quorum
-	if !hasAWayToSave(stats) || hasOnlyFailingRelays {
+	if !hasAWorkingWayToSave(stats) {
 		return fmt.Errorf("%d servers are connected, and %d must acknowledge", stats.Connected, disperse.Quorum)
 	}
 	if names := e.Hosts()[0].UnreadableInputs(); len(names) > 0 {
@@ -79,3 +77,9 @@ func emitterReady(e *emitter.Emitter) error {
 
 // hasAWayToSave reports whether an emitter is connected to a relay, or to enough servers.
 func hasAWayToSave(s emitter.Stats) bool { return s.Relays > 0 || s.Connected >= disperse.Quorum }
+
+// hasAWorkingWayToSave leaves out relays that have failed the host. A relay welcomes it even while it reaches no server.
+func hasAWorkingWayToSave(s emitter.Stats) bool {
+	hasOnlyFailingRelays := s.RelaysFail && s.Connected < disperse.Quorum
+	return hasAWayToSave(s) && !hasOnlyFailingRelays
+}
