@@ -14,6 +14,13 @@ The first version also took a save from just before the hang for an answer, so a
 **What remains.** Relays that welcome a host and then save nothing look just like an outage. The wait is then as long as before, but never over 66 s, and R32 now states it.
 `TestRelaysThatOnlyWelcomeAHostAreGivenUpSoon` shows that, and is expected to fail.
 
+**What was tried for that.** The calls were spread over six seconds whatever the relays do. In `TestAFleetRecoversFromAServerThatWasTooSlow`, 100 hosts then called the servers 169 times for one outage of 30 s,
+where they do 42 times and the test allows 50. So that is not in.
+
+No rule on the host alone can do better. Until it calls the servers, all that it knows has come through the relays, and hostile ones can show it exactly what honest ones do in an outage: a welcome, and the signed words of six servers or of none.
+So whatever share of the hosts calls within twelve seconds of such an attack also does so in each outage. Asking relays for words would catch only those that do not bother, and was not built.
+What is left is to make a call so cheap that the servers can take a whole fleet's at once, which is a new protocol.
+
 **Cost.** If all relays are away for over six seconds, a whole fleet calls the servers within six more. After an outage, the hosts that are direct call a returning server within about seven seconds.
 Neither has been measured with 40,000 hosts.
 
