@@ -55,9 +55,10 @@ func (f *theft) unsigned(t *testing.T, to disperse.Set, n int, change func(*chai
 	f.thief.parts, f.thief.to = f.thief.parts[:f.thief.sent], to
 	change(&b.Header)
 	b.Signature = trust.Signature(bytes.Repeat([]byte{0xff}, len(b.Signature))) // out of range, so it fails quickly
+	f.recoverTicketKeys() // once, since that takes ten key exchanges
 	for range n {
 		b.Fingerprint = b.Sum()
-		f.add(new(b))
+		f.addWithStolenKeys(new(b))
 		b.Index, b.Prev = b.Index+1, b.Fingerprint
 	}
 	f.thief.save(t)
