@@ -48,6 +48,7 @@ func TestRepairedDecoysDoNotLetAThiefReplaceSavedEntries(t *testing.T) {
 		"no liar, a site that was away and a new disk":        {away: laggards, newDisk: servers(0)},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s := ownSite(t, c.liars)
 			h := s.host("decoys")
 			isHeld := s.holdRepair(everyone&^c.liars, h.name())
@@ -163,6 +164,7 @@ func TestAThiefCannotStripTheSignatureOfWhatIsSavedAfterTheTheft(t *testing.T) {
 // Two servers lie, and a third has a new disk. Its peer check must find the saved batch, even
 // if repair has put a badly signed rival beside that at every holder (R16).
 func TestARepairedDecoyDoesNotBlindThePeerCheck(t *testing.T) {
+	t.Parallel()
 	liars, missed, wiped := servers(0, 1), servers(8, 9), 2
 	s := ownSite(t, liars)
 	h := s.host("blind")

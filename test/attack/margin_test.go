@@ -77,6 +77,7 @@ func (s *site) replaceIfAllGreen(t *testing.T, h *host, disk int, mend func()) {
 // The three servers of one site cannot call server 3. They cannot know what it holds, so
 // `status` must not say that saved entries survive three liars and the loss of three more.
 func TestAServerThatCannotHearAPeerDoesNotCountTowardsTheMargin(t *testing.T) {
+	t.Parallel()
 	s := ownSite(t, accomplices)
 	s.stop(laggards)
 	s.startOn(t, laggards, firewalled{blocked: s.Cluster.Servers[3].Address})
@@ -95,6 +96,7 @@ func TestAServerThatCannotHearAPeerDoesNotCountTowardsTheMargin(t *testing.T) {
 // Server 3 fails its peers' fetches for a while, so the three that have missed a saved batch try
 // and fail. They know that they lack it, and must not count towards the margin.
 func TestAServerThatHasFailedToFetchDoesNotCountTowardsTheMargin(t *testing.T) {
+	t.Parallel()
 	s := ownSite(t, accomplices)
 	eventually(t, "the margin is full", func() bool { return s.areGreen(everyone) })
 	h := s.host("unfetched")
