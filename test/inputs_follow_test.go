@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -174,4 +177,20 @@ func followAWriterThatNeverReopens(r *emitRig) {
 	logs("after the removal")
 	r.stop()
 	r.expect(want...)
+}
+
+// betweenTwoLooks holds the emitter while the log is meddled with.
+func (r *emitRig) betweenTwoLooks(meddle func()) {
+	r.Helper()
+	must(r, r.cmd.Process.Signal(syscall.SIGSTOP))
+	r.until("all threads to stop", func() bool {
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", r.cmd.Process.Pid))
+		return !slices.ContainsFunc(threads, func(thread string) bool {
+			status, err := os.ReadFile(thread)
+			return err == nil && !strings.Contains(string(status), "T (stopped)")
+		})
+	})
+	time.Sleep(fileTick)
+	meddle()
+	must(r, r.cmd.Process.Signal(syscall.SIGCONT))
 }

@@ -5,29 +5,27 @@ package test
 import (
 	"os"
 	"strings"
-	"syscall"
 	"testing"
-	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
-// The emitter is held for a moment, so that it all falls between two of its looks.
+// The emitter is held for a moment, so that it all falls between two of its looks. The log has
+// grown by the next, and there is no copy: it is just as if only "b" had been written.
 func TestALineThatIsCutOffBetweenTwoLooksIsNoted(t *testing.T) {
 	runOnHosts(t, map[string]func(*emitRig){"web-1": func(r *emitRig) {
 		r.appendTo("app.log", "a\n")
 		r.start("--follow", r.path("app.log"))
 		r.untilSaved(1)
-		must(r, r.cmd.Process.Signal(syscall.SIGSTOP))
-		time.Sleep(fileTick)
-		r.appendTo("app.log", "the intruder logs in\n")
-		must(r, os.Truncate(r.path("app.log"), int64(len("a\n"))))
-		r.appendTo("app.log", "b\n")
-		must(r, r.cmd.Process.Signal(syscall.SIGCONT))
+		r.betweenTwoLooks(func() {
+			r.appendTo("app.log", "the intruder logs in\n")
+			must(r, os.Truncate(r.path("app.log"), int64(len("a\n"))))
+			r.appendTo("app.log", "b\n")
+		})
 		r.untilSaved(2)
 		r.stop()
 		outcome := r.checkEntryOrNote("the intruder logs in", 0)
-		knownbug.Expect(r, "a line that is cut off before the emitter has looked leaves no note", func(t testing.TB) { must(t, outcome) })
+		knownbug.Expect(r, "a line that is cut off without a copy leaves no note if the log has grown by the next look", func(t testing.TB) { must(t, outcome) })
 	}})
 }
 

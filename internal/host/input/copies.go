@@ -105,7 +105,7 @@ func (f *follower) goOnAfterTruncation(l *logFile, all []version, readSize int64
 		return err
 	}
 	copies, err := f.openCopies(strangers)
-	horizon := l.horizon
+	horizon := max(l.horizon, lastCompressed(f.path, time.Now()))
 	for _, v := range strangers {
 		horizon = max(horizon, v.modified)
 	}
@@ -124,6 +124,7 @@ func (f *follower) goOnAfterTruncation(l *logFile, all []version, readSize int64
 	l.lag.end(&f.out.signs)
 	l.at, l.size, l.longest, l.searched = place{}, 0, 0, 0
 	l.isDue, l.isAtRest = false, false
+	l.seen = stamp{}
 	l.horizon = horizon
 	if info, err := l.file.Stat(); err == nil { // or the next start would see this change again
 		l.modified = info.ModTime().UnixNano()

@@ -22,7 +22,8 @@ import (
 //     it moves a position. So a crash in between repeats the note, and does not lose it.
 //
 // This file has its main loop. succession.go decides which files it opens, read.go reads
-// them, copies.go deals with truncation, left.go closes them, and resume.go is for a start.
+// them, copies.go and unseen.go deal with truncation, left.go closes them, and resume.go
+// is for a start.
 
 const (
 	// followInterval is how often the log's name is looked at.
@@ -66,6 +67,8 @@ type logFile struct {
 	searched     int64     // there is no newline from at.offset up to here
 	waitingSince time.Time // when its half line began to keep a later file waiting
 	isMissed     bool      // a note says that it is no longer in the folder
+	blindUntil   int64     // up to this time of the file, it may have been emptied without its text showing that
+	seen         stamp
 	lag          lag
 	leftFile
 }

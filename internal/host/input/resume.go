@@ -232,10 +232,9 @@ func (f *follower) checkHead(stop context.Context, p position, isTruncated bool)
 	// A log changes only by growing. This one has had its end cut off, or has been
 	// rewritten to the same length.
 	changedInPlace := info.Size() == head.at.offset && info.ModTime().UnixNano() != p.modified
-	// Any text fits a position at the start of a file, and a copy may have been compressed.
-	if head.at.offset == 0 && lastCompressed(f.path, info.ModTime()) > max(p.modified, p.horizon) {
-		wasCopied = true
-	}
+	// A position has no checksum, so other lines of about the same length fit it too.
+	head.blindUntil = info.ModTime().UnixNano()
+	head.seen = stampOf(info)
 	if !isTruncated && !wasCopied && !changedInPlace {
 		return nil
 	}
@@ -253,6 +252,7 @@ func (f *follower) convert(p solePosition, all []version) {
 	if p.inode == 0 {
 		head.horizon = p.modified
 	}
+	head.horizon = max(head.horizon, lastCompressed(f.path, time.Unix(0, p.modified)))
 	readUntil := p.leftModified
 	if p.exact || readUntil == 0 { // a clean stop read them once more
 		readUntil = max(readUntil, p.modified)

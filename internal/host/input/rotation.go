@@ -161,17 +161,35 @@ func versionOf(all []version, id fileID) (_ version, isListed bool) {
 // compressedSuffix fits app.log.1.gz and app.log-20270131.zst.
 var compressedSuffix = regexp.MustCompile(`^([._-][0-9][0-9._-]*)\.[A-Za-z][A-Za-z0-9]*$`)
 
-// lastCompressed returns the latest time that a compressed version of path has, up to a limit.
-func lastCompressed(path string, limit time.Time) (last int64) {
+// compressedTimes returns the times of the versions of path that are left only in compressed form.
+// One that is still being compressed is not among them, since it has yet to get its original's time.
+func compressedTimes(path string) (times []int64) {
 	dir, base := filepath.Split(path)
 	names, _ := os.ReadDir(dir) // it was listed a moment ago
 	for _, name := range names {
 		suffix, isOfLog := strings.CutPrefix(name.Name(), base)
-		if !isOfLog || !compressedSuffix.MatchString(suffix) {
+		if !isOfLog {
 			continue
 		}
-		if info, err := name.Info(); err == nil && !info.ModTime().After(limit) {
-			last = max(last, info.ModTime().UnixNano())
+		match := compressedSuffix.FindStringSubmatch(suffix)
+		if match == nil {
+			continue
+		}
+		_, hasOriginal := slices.BinarySearchFunc(names, base+match[1], func(other fs.DirEntry, original string) int {
+			return strings.Compare(other.Name(), original)
+		})
+		if info, err := name.Info(); err == nil && !hasOriginal {
+			times = append(times, info.ModTime().UnixNano())
+		}
+	}
+	return times
+}
+
+// lastCompressed returns the latest of the compressedTimes of path, up to a limit.
+func lastCompressed(path string, limit time.Time) (last int64) {
+	for _, at := range compressedTimes(path) {
+		if at <= limit.UnixNano() {
+			last = max(last, at)
 		}
 	}
 	return last

@@ -58,6 +58,7 @@ func (f *follower) look(now time.Time) error {
 	if len(all) > 0 && all[len(all)-1].current {
 		f.passStrangers(all, now)
 		f.noteEmptyCopies(all, now)
+		f.noteCompressedCopies(all)
 		return nil
 	}
 	return f.whyNameIsUnusable(all)
@@ -131,7 +132,7 @@ func (f *follower) openSuccessor(v version, all []version, now time.Time) error 
 	next.waitingSince = time.Time{}
 	next.horizon = max(next.horizon, v.born-1)
 	if v.current {
-		next.horizon = max(next.horizon, horizonOf(all, now))
+		next.horizon = max(next.horizon, horizonOf(all, now), lastCompressed(f.path, now))
 	}
 	if before == nil {
 		return nil
