@@ -1,11 +1,13 @@
-# A link in a log's folder can put another file into the stream
+# A link in a log's folder could put another file into the stream
 
-Open.
+Fixed.
 
-**How it shows.** Whoever may write in that folder links the log's name to a file that the emitter's user may read. Its lines are sealed as the log's, and investigators can read them. The host's keys and spool [are refused](bug-link-to-the-keys.md).
+**How it showed.** Whoever may write in that folder linked the log's name to a file that the emitter's user may read. Its lines were sealed as the log's, and investigators could read them. Only the host's keys and spool [were refused](bug-link-to-the-keys.md).
 
-**Cause.** A follower goes by links, since many honest logs are links.
+**Cause.** A follower went by any link, since many honest logs are links.
 
-**What is left to try.** No fix has been built yet. Resolve the path one step at a time, and refuse a link whose owner is neither root nor the owner of the file that it leads to. The test would then need a second user.
+**Fix.** After it has opened a file, the follower walks the path from one open folder to the next, and has to arrive at that same file. Each link on the way must belong to root, to the emitter's user or to the file's owner, all of whom can read the file anyway. Otherwise the input is `unreadable`. The links in `/var/log/containers` are root's, and a daemon's link to its current log is its own.
 
-**Test.** `TestALinkInALogsFolderCannotPutAnotherFileIntoTheStream`. Expected to fail.
+**Cost.** An honest link of a third user, such as one who deploys a program, has to be given to root with `chown -h`. The warning says so. Hard links are left to the kernel's `fs.protected_hardlinks`.
+
+**Test.** `TestALinkInALogsFolderCannotPutAnotherFileIntoTheStream` and `TestWhoseLinksAreFollowed`. Both need root. The first used to make its link as the emitter's own user, which is what an administrator's link looks like, and now makes it as another.

@@ -8,6 +8,6 @@ Fixed.
 
 **Fix.** The follower opens files in one place, which checks the open file and not its name. It refuses one whose path or inode is that of a file under the identity or the spool, and anything in `/proc`. The stream gets an `unreadable` note.
 
-**Cost.** A log cannot be kept in either folder. A link can still lead to any other file that the emitter's user may read.
+**Cost.** A log cannot be kept in either folder. Links to other files have [a rule of their own](bug-link-to-another-file.md).
 
 **Test.** `TestALinkInALogsFolderCannotPutTheHostsKeysIntoItsStream` and `TestNoNameLeadsAFollowerToTheHostsOwnFiles`.

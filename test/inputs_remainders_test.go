@@ -29,8 +29,12 @@ func TestALineThatIsCutOffBetweenTwoLooksIsNoted(t *testing.T) {
 	}})
 }
 
-// The link stands for one that the log's writer makes, to a file that only the emitter's user may read.
+// The log's writer makes a link to a file that only the emitter's user may read.
 func TestALinkInALogsFolderCannotPutAnotherFileIntoTheStream(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can make another user's link")
+	}
+	const writer = 1000
 	runOnHosts(t, map[string]func(*emitRig){"web-1": func(r *emitRig) {
 		must(r, os.Mkdir(r.path("private"), 0o700))
 		r.overwrite("private/secret", "a password\n")
@@ -38,18 +42,21 @@ func TestALinkInALogsFolderCannotPutAnotherFileIntoTheStream(t *testing.T) {
 		r.start("--follow", r.path("app.log"))
 		r.untilSaved(1)
 		must(r, os.Rename(r.path("app.log"), r.path("app.log.1")))
-		must(r, os.Symlink(r.path("private/secret"), r.path("app.log")))
+		must(r, os.Symlink(r.path("private/secret"), r.path("link")))
+		must(r, os.Lchown(r.path("link"), writer, writer))
+		must(r, os.Rename(r.path("link"), r.path("app.log")))
 		for range 2 { // the emitter looks for a later file before it takes the second of these
 			saved := r.metric("entries_saved_total")
 			r.appendTo("app.log.1", "late\n")
 			r.untilSaved(saved + 1)
 		}
 		r.stop()
-		got, _ := r.rebuilt(0)
-		knownbug.Expect(r, "a link in a log's folder puts any file that the emitter may read into the stream", func(t testing.TB) {
-			if strings.Contains(strings.Join(got, ""), "password") {
-				t.Errorf("the stream is %q", got)
-			}
-		})
+		got, report := r.rebuilt(0)
+		if strings.Contains(strings.Join(got, ""), "password") {
+			r.Errorf("the stream is %q", got)
+		}
+		if !strings.Contains(report, `"unreadable"`) {
+			r.Errorf("the source findings are %+v", r.sourceFindings(report))
+		}
 	}})
 }
