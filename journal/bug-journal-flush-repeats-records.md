@@ -8,6 +8,6 @@ Fixed.
 
 **Fix.** When the next record after one in memory is in another series of that boot, the emitter waits for the move to end, and starts `journalctl` again.
 
-**Cost.** If the move takes over five seconds, those records can still be repeated. Records that are moved before they are read can get a false `dropped` note, if users' files on the disk took numbers earlier in that boot.
+**Cost.** A move that is slow or fails has [a fix of its own](bug-slow-flush-repeats-records.md). Records that are moved before they are read can get a false `dropped` note, if users' files on the disk took numbers earlier in that boot.
 
 **Test.** `TestInputsWithARealJournald`, in the case `flushed-again`.

@@ -32,6 +32,9 @@ func TestInputsWithARealJournald(t *testing.T) {
 		"persistent":      journalIsMadePersistent,
 		"flushed-stopped": journalIsFlushedDuringAStop,
 		"flushed-again":   journalIsFlushedWhileItIsFollowed,
+		"flushed-slowly":  journalIsFlushedSlowly,
+		"flushed-unread":  journalIsFlushedSlowlyBeforeItIsRead,
+		"flush-killed":    journaldIsKilledInAFlush,
 		"clock":           clockIsSetBack,
 		"clock-and-boots": clockIsSetBackBetweenBoots,
 		"wiped":           journalIsWiped,
@@ -212,6 +215,73 @@ func journalIsFlushedWhileItIsFollowed(r *emitRig) {
 		j.log(0, 1)
 		j.untilRead()
 	}
+	j.finishWithoutLoss(0)
+}
+
+// slowRemovalLibrary makes a program's first removal of a journal file take eight seconds.
+const slowRemovalLibrary = `
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int unlinkat(int folder, const char *name, int flags) {
+	static int removals;
+	if (strstr(name, ".journal") && removals++ == 0)
+		sleep(8);
+	return syscall(SYS_unlinkat, folder, name, flags);
+}
+`
+
+// followBeforeASlowFlush returns a journald that has its last records in memory, and an emitter that has read them.
+func followBeforeASlowFlush(r *emitRig) *journald {
+	j := newJournald(r, true)
+	j.program(slowRemovalLibrary, "gcc", "-shared", "-fPIC", "-o", j.path("slow.so"), "-x", "c", "-")
+	j.daemonEnv = []string{"LD_PRELOAD=" + j.path("slow.so")}
+	j.restartDaemon()
+	r.start("--journal")
+	j.inside("", "journalctl", "--relinquish-var")
+	j.log(0, 50)
+	j.untilRead()
+	return j
+}
+
+func journalIsFlushedSlowly(r *emitRig) {
+	j := followBeforeASlowFlush(r)
+	j.inside("", "journalctl", "--flush")
+	j.log(0, 1)
+	j.finishWithoutLoss(0)
+}
+
+func journalIsFlushedSlowlyBeforeItIsRead(r *emitRig) {
+	j := followBeforeASlowFlush(r)
+	r.stop()
+	j.log(0, 50)
+	j.beginFlush()
+	r.start("--journal")
+	j.log(0, 1)
+	j.finishWithoutLoss(0)
+}
+
+// beginFlush returns once the last message has its copy on the disk.
+func (j *journald) beginFlush() {
+	must(j, j.daemon.Process.Signal(syscall.SIGUSR1))
+	j.until("the copies", func() bool {
+		return j.inside("", "journalctl", "--directory=/var/log/journal", "--output=cat", "MESSAGE="+j.logged[len(j.logged)-1]) != ""
+	})
+}
+
+// The records stay in memory beside their copies, and the emitter must not wait for ever for their removal.
+func journaldIsKilledInAFlush(r *emitRig) {
+	j := followBeforeASlowFlush(r)
+	j.beginFlush()
+	must(j, j.daemon.Process.Kill())
+	j.daemon.Wait()
+	j.daemonEnv = nil
+	j.startDaemon()
+	j.log(0, 1)
+	j.untilRead()
+	j.inside("", "journalctl", "--flush")
+	j.log(0, 1)
 	j.finishWithoutLoss(0)
 }
 

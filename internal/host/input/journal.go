@@ -37,7 +37,7 @@ type journal struct {
 	doubted     cursor                    // the way to it has had a second reading
 	isBehind    bool                      // it counts among the signs of a delay
 	unprintable cursor                    // the last record that journalctl has failed over
-	unmoved     string                    // a series in memory whose removal was awaited in vain
+	unmoved     cursor                    // the end of a series in memory whose removal was awaited in vain
 	isAstray    bool                      // see goesAstray
 	strayedFrom cursor
 }
@@ -53,6 +53,7 @@ type arrear struct {
 var (
 	errReadAgain  = errors.New("journalctl may have passed over some records")
 	errNotLate    = errors.New("the rest comes after the cursor")
+	errUnmoved    = errors.New("the records in memory stay there beside their copies")
 	errJournalctl = errors.New("journalctl has failed")
 )
 
@@ -90,6 +91,9 @@ func (j *journal) run(stop context.Context, out *sink) error {
 		err := j.readLateRecords(stop)
 		if err == nil {
 			err = j.follow(stop)
+		}
+		if err == errUnmoved {
+			err = j.readUnmoved(stop)
 		}
 		switch {
 		case stop.Err() != nil:
@@ -249,8 +253,12 @@ func (j *journal) takeNext(stop context.Context, r *journalRecord, from *resumpt
 		return nil
 	}
 
-	if j.isBeingMovedToDisk(c) && j.awaitMove(stop) {
-		return errReadAgain
+	if j.isCopyOfUnmoved(c) {
+		j.numbers[c.series] = max(j.numbers[c.series], c.number)
+		return nil
+	}
+	if j.isBeingMovedToDisk(c) && j.at != j.unmoved {
+		return j.awaitMove(stop)
 	}
 	if from.isFound && j.needsSecondReading(c) {
 		j.doubted = c
@@ -277,19 +285,40 @@ func (j *journal) takeNext(stop context.Context, r *journalRecord, from *resumpt
 // seen both files orders the records of one instant by their hashes, and repeats or skips some.
 func (j *journal) isBeingMovedToDisk(c cursor) bool {
 	series := j.atStart[j.at.series]
-	return series != nil && series.isInMemory && c.boot == j.at.boot && c.series != j.at.series && j.unmoved != j.at.series
+	return series != nil && series.isInMemory && c.boot == j.at.boot && c.series != j.at.series
 }
 
-// awaitMove reports whether the cursor's series is removed soon. A move that has failed leaves it.
-func (j *journal) awaitMove(stop context.Context) bool {
+// awaitMove returns errReadAgain if the cursor's series is removed soon. If the move is slow, or
+// has failed, it returns errUnmoved.
+func (j *journal) awaitMove(stop context.Context) error {
 	for began := time.Now(); time.Since(began) < longestMove; {
 		found, _ := lookAtJournal(j.folders())
 		if found[j.at.series] == nil || !pause(stop, lookEvery/20) {
-			return true
+			return errReadAgain
 		}
 	}
-	j.unmoved = j.at.series
-	return false
+	return errUnmoved
+}
+
+// readUnmoved reads the cursor's series to its end by itself, so that no copy comes between its
+// records. All that journald copies from it has then been read.
+func (j *journal) readUnmoved(stop context.Context) error {
+	j.atStart = j.lookAtFiles()
+	key := j.at.series
+	if series := j.atStart[key]; series != nil && series.last > j.numbers[key] {
+		err := j.readLateRecordsOf(stop, key, series, true)
+		if err != io.EOF && !errors.Is(err, errJournalctl) {
+			return err
+		}
+	}
+	j.unmoved = j.at
+	return errReadAgain
+}
+
+// isCopyOfUnmoved reports whether c is a copy of one of the last records that readUnmoved has
+// read. Earlier copies are before the cursor, and are known by that.
+func (j *journal) isCopyOfUnmoved(c cursor) bool {
+	return j.at == j.unmoved && j.isBeingMovedToDisk(c) && c.instant == j.at.instant
 }
 
 // needsSecondReading reports whether journalctl may have passed over records on its way to c.
@@ -393,6 +422,9 @@ func (j *journal) readLateRecordsOf(stop context.Context, key string, series *jo
 		isLate := c.isBefore(j.at.instant)
 		switch {
 		case c.series != key || c.number <= j.numbers[key]:
+			return nil
+		case j.isCopyOfUnmoved(c):
+			j.numbers[key] = c.number
 			return nil
 		case isLate && c.boot == j.at.boot && j.mayHaveCopies(series):
 			j.numbers[key] = c.number // one boot's records come in order, so this is one
