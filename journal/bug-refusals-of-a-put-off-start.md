@@ -6,8 +6,8 @@ Fixed.
 
 **Cause.** Such a start [opens no epoch](bug-starts-on-a-full-spool.md), and so had the count only in its memory.
 
-**Fix.** Its stop leaves the count in the spool's state, which has room set aside, as the position of a source. The next epoch seals the count and forgets the source in one batch.
+**Fix.** Its stop first left the count in the spool's state. That served for some fifty stops and for no kill, and [a tally](bug-refusals-without-room.md) has taken its place.
 
-**Cost.** Each such stop takes a few hundred bytes of the state's room. The half of that room which frees a full disk is never used for it. So after some fifty such stops, with no byte free on the disk in between, the count is only logged. A kill loses it, as it does any count that is not yet spooled.
+**Cost.** That of the tally.
 
 **Test.** `TestTheRefusalsOfAStartThatWasPutOffAreSealed` and `TestTheRefusalsOfManyStartsThatWerePutOffAreSealedOnce`.

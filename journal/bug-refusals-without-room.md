@@ -1,11 +1,13 @@
-# A run on a disk without a free byte can lose its count of refused entries
+# A run on a disk without a free byte could lose its count of refused entries
 
-Open.
+Fixed.
 
-**How it shows.** A start is put off, because the disk is full during an outage, and refuses entries. If it is killed, no later run seals their count. The same goes for one that is stopped after very many like it. The stream does show those times as not recorded.
+**How it showed.** A run refused entries because its disk was full during an outage. If it was killed, no later run sealed their count. The same went for a start that was put off and stopped, after some fifty like it.
 
-**Cause.** The count is [left in the spool's state](bug-refusals-of-a-put-off-start.md) only at a stop. Each writing of the state takes some of the room that is set aside, and half of that has to stay for freeing the disk.
+**Cause.** The count was in memory until a batch had room. Only the stop of a start that was put off [left it in the spool's state](bug-refusals-of-a-put-off-start.md), and each writing of that took some of the room that is set aside.
 
-**What is left to try.** Keep the count in a block of its own, which is set aside beforehand and overwritten in place every second. A kill would still lose the last second's.
+**Fix.** Each stream has a tally, in a slot that is written at its first start and overwritten in place. A refusal that may find no room for a batch is added to it before the caller hears of the refusal. The batch that seals it records how much of the tally is sealed, and a start seals the difference. The count in the state is gone, with its rule for sharing the state's room.
 
-**Test.** `TestNoRunThatWasPutOffLosesItsRefusals`. Expected to fail.
+**Cost.** The spool has a new file, with 32 bytes for each stream, and a batch is promised 32 bytes more. Each such refusal is a write to the page cache. The file is synced every five seconds, so a power cut can lose the count of that time. Where nothing can be overwritten on a full disk, [as on ZFS](bug-spool-cannot-free-itself.md), or the disk was already full at the stream's first start with this file, the count is still only logged at a stop.
+
+**Test.** `TestNoRunThatWasPutOffLosesItsRefusals` and `TestTheRefusalsOfAKilledRunOnAFullDiskAreSealedOnce`.

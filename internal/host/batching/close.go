@@ -230,9 +230,7 @@ func (e *Emitter) shutDown() (err error) {
 // fail it: the next start then sends again what was saved, and finds room as it can.
 func (e *Emitter) tidyForNextRun() error {
 	e.report(e.toReport.take(nil))
-	for _, h := range e.hosts {
-		h.keepUnsealedRefusals()
-	}
+	tallyErr := e.syncTallies()
 	var endErr error
 	if e.lastFileIsSaved() { // otherwise it stays, and its room is the next start's
 		endErr = e.endFile()
@@ -241,7 +239,7 @@ func (e *Emitter) tidyForNextRun() error {
 	removeErr := unlessFull(e.removeFiles(spare))
 	roomErr := unlessFull(e.keepClosingRoom())
 	receiptsErr := e.eachHost(context.Background(), maxErasing, (*Host).writeLastReceiptsFile)
-	return cmp.Or(endErr, removeErr, roomErr, receiptsErr)
+	return cmp.Or(tallyErr, endErr, removeErr, roomErr, receiptsErr)
 }
 
 // writeLastReceiptsFile is writeReceiptsFile, but a full disk does not fail a run that

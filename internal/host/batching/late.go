@@ -54,6 +54,7 @@ func (h *Host) putOffRefusals(now time.Time) {
 		h.open.arrears.add("", now.Add(-h.e.linger()))
 	}
 	h.open.arrears.waited = true
+	h.tallyRefusals()
 }
 
 // reachOf returns how long before it was made the trouble of a note began.

@@ -118,6 +118,10 @@ func (e *Emitter) recover(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	err = e.resumeTallies()
+	if err != nil {
+		return err
+	}
 	err = e.reserveForStates()
 	if err != nil {
 		return err
@@ -215,8 +219,8 @@ func (h *Host) resume(spooled *spool.Stream) error {
 	h.erasedThrough = last.Epoch
 	h.firstEpoch = last.Epoch + 1
 	h.resumedAt = *last
-	h.positions = inputPositions(last.Sources)
-	for _, source := range h.positions {
+	h.positions = last.Sources
+	for _, source := range inputPositions(h.positions) {
 		h.sources[source.Name] = true
 	}
 	return nil

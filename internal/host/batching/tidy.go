@@ -30,6 +30,9 @@ func (e *Emitter) runTidier() {
 			ticker.Reset(tidyEvery)
 		}
 		err := unlessFull(e.trim(isTick))
+		if err == nil && isTick {
+			err = unlessFull(e.spool.SyncTallies())
+		}
 		if err != nil {
 			e.fail(fmt.Errorf("writing the spool: %w", err))
 			return

@@ -3,59 +3,88 @@ package batching
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/shardwitness/shardwitness/internal/host/spool"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 )
 
-// A run whose start is put off has no epoch in which to seal its count of refusals. If it
-// ends so, it leaves the count in the spool's state, as the position of a source of its own.
-// The batch that seals the count also forgets that source, so no crash loses or repeats it.
+// On a full disk, a count of refusals can wait for a batch for as long as the run lasts (R4).
+// So such refusals are also added to the stream's tally in the spool, which needs no room.
 //
-// The source is named after the epoch that the run would have opened. A batch that forgets it
-// is of that epoch or a later one, so none that is still in the spool can forget a newer count.
+// The batch that seals them records how much of the tally is sealed, as the position of a source
+// of the emitter's own. Both numbers only grow. A start seals their difference, and so no crash
+// loses a count that was tallied, or repeats one.
 
-const unsealedPrefix = "\x00refused before epoch "
+const tallySource = "\x00tally"
 
-func isUnsealedCount(source spool.Source) bool { return strings.HasPrefix(source.Name, unsealedPrefix) }
-
-func countIn(source spool.Source) uint64 { return codec.NewReader(source.Position).U64() }
+func isTallySource(source spool.Source) bool { return source.Name == tallySource }
 
 // inputPositions returns those of the sources that are the inputs'.
 func inputPositions(sources []spool.Source) []spool.Source {
-	return slices.DeleteFunc(slices.Clone(sources), isUnsealedCount)
+	return slices.DeleteFunc(slices.Clone(sources), isTallySource)
 }
 
-// sealEarlierRefusals adds what earlier runs could not seal to the open batch. The caller holds h.mu.
-func (h *Host) sealEarlierRefusals() {
-	for _, source := range h.resumedAt.Sources {
-		if isUnsealedCount(source) {
-			h.open.refused += countIn(source)
-			forgotten := spool.Source{Name: source.Name}
-			h.overdrawRoom(roomForPosition(&forgotten), chain.More)
-			h.moveSource(forgotten)
-			h.startLinger()
+// resumeTallies gives each host's open batch what earlier runs could not seal. No other goroutine runs yet.
+func (e *Emitter) resumeTallies() error {
+	var streams []chain.Stream
+	for _, h := range e.hosts {
+		streams = append(streams, h.stream())
+	}
+	tallies, err := e.spool.OpenTallies(streams)
+	if err != nil {
+		return err
+	}
+	for i, h := range e.hosts {
+		if index := spool.Find(h.resumedAt.Sources, tallySource); index >= 0 {
+			h.sealedTally = codec.NewReader(h.resumedAt.Sources[index].Position).U64()
+		}
+		if tallies[i] > h.sealedTally {
+			h.open.refused = tallies[i] - h.sealedTally
+			h.open.isTallied = true
 		}
 	}
+	return nil
 }
 
-// keepUnsealedRefusals is for the end of a run. No other goroutine runs any longer.
-func (h *Host) keepUnsealedRefusals() {
-	count := h.open.refused
-	if !h.startIsPutOff.Load() || count == 0 {
+// sealEarlierRefusals has the first batch cut soon if it begins with a tally. The caller holds h.mu.
+func (h *Host) sealEarlierRefusals() {
+	if h.open.isTallied {
+		h.overdrawRoom(0, chain.More)
+		h.startLinger()
+	}
+}
+
+// tallyRefusals keeps the open batch's count, if a batch may find no room. The write goes to the page
+// cache, and nobody is told of a refusal before it. The caller holds h.mu.
+func (h *Host) tallyRefusals() {
+	mayFindNoRoom := h.startIsPutOff.Load() || h.e.diskIsShort() || h.open.arrears.waited
+	if !mayFindNoRoom {
 		return
 	}
-	// Without the rest of the state's room, a full disk could never be freed.
-	if !h.e.spool.HasSpareRoomForStates() {
-		h.e.log.Warn("the disk has no room for this run's count of refused entries", "host", h.Name(), "refused", count)
+	h.open.isTallied = true
+	err := h.e.spool.SetTally(h.stream(), h.sealedTally+h.open.refused)
+	h.open.tallyFailed = err != nil
+	if unlessFull(err) != nil {
+		h.e.fail(fmt.Errorf("writing the spool: %w", err))
+	}
+}
+
+// sealTally is for the open batch as it is cut. batchRoom includes the room for this. The caller holds h.mu.
+func (h *Host) sealTally() {
+	if !h.open.isTallied {
 		return
 	}
-	name := fmt.Sprint(unsealedPrefix, h.firstEpoch)
-	if earlier := spool.Find(h.state.Sources, name); earlier >= 0 {
-		count += countIn(h.state.Sources[earlier])
+	h.sealedTally += h.open.refused
+	h.open.sources = append(h.open.sources, spool.Source{Name: tallySource, Position: codec.U64(nil, h.sealedTally)})
+}
+
+// syncTallies is for the end of a run. No other goroutine runs any longer.
+func (e *Emitter) syncTallies() error {
+	for _, h := range e.hosts {
+		if h.open.tallyFailed {
+			e.log.Warn("the disk has no room for this run's count of refused entries", "host", h.Name(), "refused", h.open.refused)
+		}
 	}
-	h.state.Sources = spool.Merge(h.state.Sources, []spool.Source{{Name: name, Position: codec.U64(nil, count)}})
-	h.stateChanged = true
+	return unlessFull(e.spool.SyncTallies())
 }

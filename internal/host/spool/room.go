@@ -172,6 +172,3 @@ func (s *Spool) Reserve(n int64) error {
 	state.keepIfFinal(err)
 	return err
 }
-
-// HasSpareRoomForStates reports whether at least half of what Reserve wanted is still set aside.
-func (s *Spool) HasSpareRoomForStates() bool { return s.state.room() >= s.stateRoom/2 }

@@ -34,6 +34,8 @@ type Spool struct {
 	stateSize int64 // of the state file when it was last rewritten
 	stateRoom int64 // what a rewritten state file has to have behind its frames
 
+	tallies tallies
+
 	mu      sync.Mutex // guards readers
 	readers map[uint64]durable.File
 }
@@ -217,5 +219,5 @@ func (s *Spool) Close() error {
 	for _, f := range s.readers {
 		f.Close()
 	}
-	return errors.Join(s.log.close(), s.state.close(), s.lock.Close())
+	return errors.Join(s.log.close(), s.state.close(), s.tallies.close(), s.lock.Close())
 }
