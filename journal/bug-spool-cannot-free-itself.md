@@ -16,6 +16,7 @@ only if receipts are still to be sealed, or once the files are gone.
 **Cost.** The spool's log has a new kind of record. Older spools are read as before, but an earlier release cannot read a spool with such a record: stop cleanly, with everything saved, before going back.
 
 **What is left to try.** A file of random bytes would hold room on any file system. But entries that were accepted before the disk filled are chained ahead of the receipts, and would use that room first.
-The state would have to keep the checkpoints whose receipts are owed, so that saved batches can go at once, and such a file would make room for writing the state. That changes what a run may report as saved, and has not been built.
+The state would have to keep the checkpoints whose receipts are owed, so that saved batches can go at once, and such a file would make room for writing the state. That changes what a run may report as saved, and has not been built. Nor has a file of random bytes that grows with all that is promised: it would double the room that is taken on every file system, and no ZFS was at hand to try it on.
+A full disk of this kind has no room for [the tally of refusals](bug-refusals-without-room.md) either.
 
 **Test.** `TestASpoolThatHasFilledItsDiskFreesItselfAfterManyRunsThatGotTheirReceipts` passes. `TestASpoolThatHasFilledADiskWhichSetsNoRoomAsideFreesItself` is expected to fail.

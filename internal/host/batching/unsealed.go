@@ -18,11 +18,10 @@ import (
 
 const tallySource = "\x00tally"
 
-func isTallySource(source spool.Source) bool { return source.Name == tallySource }
-
 // inputPositions returns those of the sources that are the inputs'.
 func inputPositions(sources []spool.Source) []spool.Source {
-	return slices.DeleteFunc(slices.Clone(sources), isTallySource)
+	isOwn := func(source spool.Source) bool { return source.Name == tallySource || source.Name == habitsSource }
+	return slices.DeleteFunc(slices.Clone(sources), isOwn)
 }
 
 // resumeTallies gives each host's open batch what earlier runs could not seal. No other goroutine runs yet.
