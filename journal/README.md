@@ -117,9 +117,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-liar-keeps-a-revoked-life-open.md](bug-liar-keeps-a-revoked-life-open.md) | One liar keeps later windows open for a life that crashed and was revoked |
 | [bug-liars-keep-servers-unsettled.md](bug-liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
 | [bug-line-cut-off-unseen.md](bug-line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
-| [bug-link-to-another-file.md](bug-link-to-another-file.md) | A link in a log's folder can put another file into the stream |
 | [bug-missed-revocation.md](bug-missed-revocation.md) | Four servers that have missed a revocation still open key shares |
-| [bug-refusals-without-room.md](bug-refusals-without-room.md) | A run on a disk without a free byte can lose its count of refused entries |
 | [bug-signed-ends-can-be-misused.md](bug-signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
 | [bug-slow-liars-hold-an-audit.md](bug-slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [bug-spool-cannot-free-itself.md](bug-spool-cannot-free-itself.md) | A spool that has filled its disk cannot free itself |
@@ -192,6 +190,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-late-saves-starve-a-host.md](bug-late-saves-starve-a-host.md) | A host fell ever further behind while each save took three seconds |
 | [bug-later-receipts-file-settles-nothing.md](bug-later-receipts-file-settles-nothing.md) | A receipts file settled only the rivals of its own epoch |
 | [bug-liars-lengthen-a-step.md](bug-liars-lengthen-a-step.md) | Three liars made one step of the tracker as long as a pause |
+| [bug-link-to-another-file.md](bug-link-to-another-file.md) | A link in a log's folder could put another file into the stream |
 | [bug-link-to-the-keys.md](bug-link-to-the-keys.md) | A link in a log's folder put the host's keys into its stream |
 | [bug-listener-takes-memory.md](bug-listener-takes-memory.md) | A local user can make `emit` hold hundreds of MiB for each listener |
 | [bug-log-changes-while-down.md](bug-log-changes-while-down.md) | A followed log lost lines that were written while the emitter was down |
@@ -232,6 +231,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-refill-larger-than-the-disk.md](bug-refill-larger-than-the-disk.md) | A refill that is larger than the local disk fills it |
 | [bug-refusals-lengthen-a-backlog.md](bug-refusals-lengthen-a-backlog.md) | A flood that is held back lengthens the backlog with its refusals |
 | [bug-refusals-of-a-put-off-start.md](bug-refusals-of-a-put-off-start.md) | A start on a full disk could end without sealing its count of refused entries |
+| [bug-refusals-without-room.md](bug-refusals-without-room.md) | A run on a disk without a free byte could lose its count of refused entries |
 | [bug-refused-line-exits-zero.md](bug-refused-line-exits-zero.md) | `emit` exits with 0 after refusing a line of its input |
 | [bug-rekey-under-the-wrong-number.md](bug-rekey-under-the-wrong-number.md) | `rekey` takes one server's request under another's number |
 | [bug-relay-and-large-cluster-file.md](bug-relay-and-large-cluster-file.md) | A relay could not pass on a large cluster file |
@@ -261,6 +261,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-signed-end-of-a-revoked-life.md](bug-signed-end-of-a-revoked-life.md) | A thief and one liar made a revoked life truncated in every later window |
 | [bug-signed-ends-in-other-hands.md](bug-signed-ends-in-other-hands.md) | Liars who claimed a lost tail hid its signed end |
 | [bug-slow-disk-fills-a-rebuild.md](bug-slow-disk-fills-a-rebuild.md) | A rebuild of many hosts could pass 1 GiB |
+| [bug-slow-flush-repeats-records.md](bug-slow-flush-repeats-records.md) | A slow or failed flush of the journal repeats records |
 | [bug-slow-link-large-entry.md](bug-slow-link-large-entry.md) | A host on a slow link might never save a large entry |
 | [bug-slow-to-go-direct.md](bug-slow-to-go-direct.md) | With hostile relays and slow servers, a host took too long to go direct |
 | [bug-spans-beyond-the-bound.md](bug-spans-beyond-the-bound.md) | Over 1,024 spans hid saved batches from repair |
