@@ -257,3 +257,36 @@ func TestAStreamStopsAwaitingALostObjectOnceAllThatWasSavedIsRepaired(t *testing
 		t.Error("the stream still awaits the object")
 	}
 }
+
+// A move copies bytes as they are, and an upload takes minutes. A read finds a rotten block meanwhile.
+// If the store forgot that, it would tell the server that it lacks nothing, and the block would not be repaired.
+func TestDamageThatIsFoundDuringAMoveIsNotForgotten(t *testing.T) {
+	t.Parallel()
+	remote, h := startS3(t), newHost(0)
+	s := open(t, t.TempDir(), remote.options())
+	must(t, s.Append([]Record{h.begin(0), h.share(8000), h.share(8000), h.share(8000)}))
+	settle(t, s)
+	segment := s.view.Load().segments[0]
+	flip(t, s.path(segment), middle)
+	if !segment.isMovable() {
+		t.Fatal("the damage is known before the move has begun")
+	}
+
+	must(t, s.Read(h.stream, chain.Everything, chain.Everything, true, func(Block) error { return nil }))
+	before, err := s.Stretches(h.stream)
+	must(t, err)
+	if s.Losses() == 0 {
+		t.Fatal("the read has not found the damage")
+	}
+	must(t, s.withClaim([]*file{segment}, func() error { return s.move(segment) }))
+
+	after, err := s.Stretches(h.stream)
+	must(t, err)
+	if !slices.Equal(before, after) {
+		t.Errorf("before the move the store held %+v, and now it claims %+v", before, after)
+	}
+	must(t, s.mergeSegments())
+	if s.view.Load().segments[0].hurt.Load() {
+		t.Error("the segment has not been mended")
+	}
+}

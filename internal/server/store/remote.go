@@ -99,6 +99,19 @@ func (s *Store) move(old *file) error {
 	return s.keepObject(f)
 }
 
+// inheritDamagedBlocks is for the copy that a move has made. It has all the blocks of the original, at
+// the same offsets, and so also those that have been found damaged since the move began.
+func (f *file) inheritDamagedBlocks(original *file) {
+	original.mu.RLock()
+	defer original.mu.RUnlock()
+	for mark := range original.bad {
+		isOfBlock := mark > unknownMark
+		if isOfBlock {
+			f.mark(func() { f.bad[mark] = true })
+		}
+	}
+}
+
 // keepObject removes the note on a segment that is in force. The claim keeps
 // it from being replaced meanwhile, which would need the note again.
 func (s *Store) keepObject(f *file) error {
