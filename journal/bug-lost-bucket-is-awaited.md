@@ -9,7 +9,7 @@ Fixed.
 **Fix.** The peers can tell them apart, since one whose object is away says "starting" for that host. The server asks them for their statements and their outlines of that epoch.
 If seven are ready and have nothing there, at most three honest servers can have held the batch, so it was never saved. The store then stops awaiting it, and deletes nothing. No message is new.
 
-**Cost.** The first question about such a host after each start sets off the asking, and its own answer does not count yet. So `expire ask` may have to be run twice.
+**Cost.** After each start, the asking begins once repair is done, or with the first question about such a host, whose own answer does not count yet. So `expire ask` may have to be run twice.
 The server still waits while three peers are down, lie, or had the batch too. That is just when it may have been saved.
 
 **Test.** `TestAServerTestifiesAgainOnceSevenPeersDenyWhatALostObjectHad` and `TestAServerGoesOnAwaitingWhatFourMayHaveHeld` in `internal/server`.

@@ -1,6 +1,10 @@
 package server
 
-import "github.com/shardwitness/shardwitness/internal/protocol/chain"
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
 
 // awaitsObject reports whether a missing object had something of a stream, from an epoch on, that
 // repair has not brought back. The server's word about that stream must then not count (R18).
@@ -32,19 +36,101 @@ func (s *Server) askAboutAwaited() {
 	}
 }
 
-// stopAwaitingUnsaved goes on until it meets something that may have been saved.
-func (s *Server) stopAwaitingUnsaved(id chain.Stream) {
+// stopAwaitingUnsaved goes on until it meets something that may have been saved. It reports whether
+// nothing of the stream is awaited any longer.
+func (s *Server) stopAwaitingUnsaved(id chain.Stream) bool {
 	for s.repairer.StateFor(id.Host) == chain.Ready {
 		losses := s.store.Losses()
 		awaited, err := s.store.FirstAwaited(id, 0)
 		if awaited == nil || err != nil {
-			return
+			return err == nil
 		}
 		wasNeverSaved := s.repairer.WasNeverSaved(s.ctx, id, awaited.Epoch, awaited.Indexes)
 		if !wasNeverSaved || s.store.Losses() != losses {
-			return
+			return false
 		}
 		s.log.Info("no longer awaiting what a missing object had, since it was never saved", "stream", id, "epoch", awaited.Epoch)
 		s.store.StopAwaiting(awaited)
 	}
+	return false
+}
+
+// mayAwaitObject reports whether some stream may await an object. The server must then not count towards
+// the margin (R24). Repair cannot show that, if the objects of seven servers are missing at once.
+func (s *Server) mayAwaitObject() bool {
+	if !s.store.LacksObjects() {
+		return false
+	}
+	losses := s.nothingAwaitedAt.Load()
+	return losses == nil || *losses != s.store.Losses()
+}
+
+// isLevelWithPeers reports whether repair knows of nothing saved that is lacking.
+func (s *Server) isLevelWithPeers() bool {
+	status := s.repairer.Status()
+	return status.State == chain.Ready && status.Unsettled == 0
+}
+
+// An awaitedSearch goes through all streams, and stays at the first epoch that is awaited. What it has
+// passed cannot come to be awaited without a new loss.
+type awaitedSearch struct {
+	losses  uint64         // the store's count when it began
+	streams []chain.Stream // that are left
+	epoch   uint32         // of the first of those
+
+	nextAsking time.Time
+	logged     chain.Stream // the last at which it has had to stay
+}
+
+// watchAwaited finds out when nothing is awaited any longer. It runs until the server stops, and
+// reads nothing while the server is out of the margin anyway.
+func (s *Server) watchAwaited() {
+	tick := time.NewTicker(housekeepingEvery)
+	defer tick.Stop()
+	var search awaitedSearch
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-tick.C:
+		}
+		if !s.mayAwaitObject() || !s.isLevelWithPeers() {
+			continue
+		}
+		losses := s.store.Losses()
+		if search.losses != losses || len(search.streams) == 0 {
+			search.losses, search.streams, search.epoch = losses, s.store.Streams(""), 0
+		}
+		if s.advance(&search) {
+			s.nothingAwaitedAt.Store(&losses)
+		}
+	}
+}
+
+// advance takes a search as far as it can go, and reports whether that is to its end.
+func (s *Server) advance(search *awaitedSearch) (hasEnded bool) {
+	for len(search.streams) > 0 {
+		id := search.streams[0]
+		awaited, err := s.store.FirstAwaited(id, search.epoch)
+		if err != nil || s.ctx.Err() != nil {
+			return false
+		}
+		if awaited == nil {
+			search.streams, search.epoch = search.streams[1:], 0
+			continue
+		}
+		search.epoch = awaited.Epoch
+		if time.Now().Before(search.nextAsking) {
+			return false
+		}
+		if !s.stopAwaitingUnsaved(id) {
+			if search.logged != id {
+				search.logged = id
+				s.log.Warn("a missing object had entries that may have been saved, and too few peers can supply them: check --remote", "stream", id)
+			}
+			search.nextAsking = time.Now().Add(awaitedRetryEvery)
+			return false
+		}
+	}
+	return true
 }

@@ -31,6 +31,12 @@ func (s *Server) KeepRepaired(c *chain.Checkpoint) (int, error) {
 // StopAwaitingUnsaved does at once what a question about the stream would set off.
 func (s *Server) StopAwaitingUnsaved(id chain.Stream) { s.stopAwaitingUnsaved(id) }
 
+// AwaitedRetryEvery is how often a server asks its peers, unprompted, about what it goes on awaiting.
+const AwaitedRetryEvery = awaitedRetryEvery
+
+// HasRepairToDo goes by the comparison with the peers alone.
+func (s *Server) HasRepairToDo() bool { return !s.isLevelWithPeers() }
+
 // LookForCut does for one life what the two rounds of the asking do, whether or not the
 // server is ready. It returns the epoch that it consents to, and the price of it all.
 func (s *Server) LookForCut(id chain.Stream, date time.Time) (epoch uint32, bill budget.Work, err error) {

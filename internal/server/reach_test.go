@@ -79,7 +79,7 @@ func (p *past) start(servers ...int) {
 	for _, i := range servers {
 		b.eventually("a server is level", func() bool {
 			status := b.servers[i].Status()
-			return status.State == chain.Ready && status.Unsettled == 0 && status.BehindEntries == 0
+			return status.State == chain.Ready && status.BehindEntries == 0 && !b.servers[i].HasRepairToDo()
 		})
 	}
 }

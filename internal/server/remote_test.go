@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -142,10 +143,7 @@ func (b *bench) loseLastEpoch(holders, losers []int) chain.Stream {
 		b.eventually("the first epoch is repaired", func() bool { return b.servers[i].RepairedEntries() > 0 })
 	}
 	for i := range all {
-		b.eventually("a server is level", func() bool {
-			status := b.servers[i].Status()
-			return status.State == chain.Ready && status.Unsettled == 0
-		})
+		b.eventually("a server is level", func() bool { return !b.servers[i].HasRepairToDo() })
 	}
 	return h.Stream()
 }
@@ -183,13 +181,46 @@ func TestServersThatAwaitTheSameBatchDoNotAskForEver(t *testing.T) {
 		}
 		return nil
 	}}}
+	began := time.Now()
 	id := b.loseLastEpoch(all[:4], all[:2])
 	const askings, statementsOfEach = 5, 2
 	for range askings {
 		b.servers[0].StopAwaitingUnsaved(id)
 	}
 	time.Sleep(time.Second)
-	if asked := asked.Load(); asked > askings*statementsOfEach {
+	unprompted := 2 * (1 + int64(time.Since(began)/server.AwaitedRetryEvery))
+	if asked := asked.Load(); asked > (askings+unprompted)*statementsOfEach {
 		t.Errorf("a peer has been asked for %d statements", asked)
+	}
+}
+
+// R24. All ten had saved the host's epoch, and seven have lost their objects. Three holders are too few to set
+// repair going. An operator who is told that all is whole may replace their disks, or delete the right bucket.
+func TestAServerThatAwaitsAnObjectIsOutOfTheMargin(t *testing.T) {
+	b := newBench(t)
+	p := &past{b: b}
+	p.epochs(b.Enroll("web-1", 1), 10)
+	b.loseObjects(p)
+	b.start(all...)
+	b.eventually("repair has nothing left to do", func() bool { return !slices.ContainsFunc(b.servers[:], (*server.Server).HasRepairToDo) })
+
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		for i := range 7 {
+			if status := b.servers[i].Status(); status.State == chain.Ready && status.Unsettled == 0 {
+				t.Fatalf("server %d lacks a saved epoch, and says that it holds all that was saved", i)
+			}
+		}
+	}
+}
+
+// R24. Nobody asks about the host. The servers find out by themselves that its last epoch was never saved.
+func TestAServerIsBackInTheMarginOnceAllThatItAwaitsIsRepairedOrWasNeverSaved(t *testing.T) {
+	b := newBench(t)
+	b.loseLastEpoch(all[:3], all[:2])
+	for i := range 2 {
+		b.eventually("it counts towards the margin", func() bool {
+			status := b.servers[i].Status()
+			return status.State == chain.Ready && status.Unsettled == 0
+		})
 	}
 }

@@ -25,9 +25,14 @@ func (s *Store) AwaitsObject(name chain.Stream) (bool, error) {
 	return awaited != nil, err
 }
 
+// LacksObjects reports whether any remote object is missing or cut short.
+func (s *Store) LacksObjects() bool {
+	return s.bucket != nil && slices.ContainsFunc(s.view.Load().segments, (*file).lacksSomeOfObject)
+}
+
 // FirstAwaited returns what is awaited of the lowest such epoch from a given one on, or nil.
 func (s *Store) FirstAwaited(name chain.Stream, from uint32) (awaited *Awaited, err error) {
-	if s.bucket == nil || !slices.ContainsFunc(s.view.Load().segments, (*file).lacksSomeOfObject) {
+	if !s.LacksObjects() {
 		return nil, nil
 	}
 	err = s.walk(name, chain.Range{First: from, Last: chain.Everything.Last}, func(parts []part, left *chain.Range) error {
