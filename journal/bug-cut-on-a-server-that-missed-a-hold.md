@@ -11,6 +11,6 @@ A server that was down or cut off when the hold was placed would do the same.
 **Fix.** A server takes a cut only if it knows the files that six peers have named in the last 30 s, and it judges the cut by all of those (`Repairer.PeersFiles`).
 
 **Cost.** A server with fewer than six peers in reach refuses cuts, after waiting for 5 s, and gets them later. It is not ready at such a time anyway.
-A hold that is less than 30 s old may still be missed. `TestRepairBringsNothingBackFromBelowACut` now puts its cut on the lone server's disk.
+A hold that was less than 30 s old could still be missed, which is [fixed too](bug-cut-just-after-a-hold.md). `TestRepairBringsNothingBackFromBelowACut` now puts its cut on the lone server's disk.
 
 **Tests.** `TestANewDiskDoesNotLetThreePeersSpreadACutThatAHoldContests` and `TestAServerThatIsCutOffTakesNoCut`.

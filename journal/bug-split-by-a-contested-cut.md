@@ -9,6 +9,6 @@ Fixed.
 **Fix.** The list counts, and is taken to put every epoch below the contested cut in doubt, in a way that no comparison clears. For those epochs the peer is then just like one that is not heard.
 
 **Cost.** None. While such peers and those that are down make four, that one life is unsettled, as it must be.
-The servers that obeyed have still deleted what is on hold, and with three liars one of them can take the cut to all. That takes a cut which is published just before the hold, or within 30 s after it.
+The servers that obeyed have still deleted what is on hold, and with three liars one of them can take the cut to all. That takes a cut which is published before the hold has reached seven servers.
 
 **Test.** `TestServersThatObeyedAContestedCutStillCountForTheOthers` and `TestTheSilenceOfPeersBelowAContestedCutDeniesNothing` in `internal/server`.

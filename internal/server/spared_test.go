@@ -1,12 +1,15 @@
 package server_test
 
 import (
+	"errors"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -101,6 +104,21 @@ func (b *bench) placeHold(servers ...int) {
 	}
 }
 
+// putCutOnDisks has some stopped servers obey a cut, without any other hearing of it.
+func (b *bench) putCutOnDisks(cut *trust.Cut, servers ...int) {
+	b.t.Helper()
+	for _, i := range servers {
+		options := store.Options{Owner: store.OwnerOf(b.Cluster.ID(), i), FS: b.machine.Disk()}
+		disk, err := store.Open(filepath.Join(b.data(i), "store"), options)
+		if err == nil {
+			err = errors.Join(disk.AddCuts([]trust.Cut{*cut}), disk.Close())
+		}
+		if err != nil {
+			b.t.Fatal(err)
+		}
+	}
+}
+
 // R33. Three servers obey a cut, as liars may pretend to, while the others are away. Those come back with a
 // hold. They must neither follow the three, nor be kept from their work by them.
 func TestThreePeersCannotSpreadACutThatAHoldContests(t *testing.T) {
@@ -109,11 +127,8 @@ func TestThreePeersCannotSpreadACutThatAHoldContests(t *testing.T) {
 	life := b.newCutLife("web-1")
 	b.writeLife(life, all)
 	obeying, others := all[7:], all[:7]
-	b.stop(others...)
-	for _, i := range obeying {
-		b.mustPublish(i, life.cut)
-	}
-	b.stop(obeying...)
+	b.stop(all...)
+	b.putCutOnDisks(life.cut, obeying...)
 	b.start(others...)
 	b.placeHold(others...)
 
@@ -165,11 +180,8 @@ func (b *bench) contestedLife() *cutLife {
 	b.writeLife(life, all)
 	b.ready(all...)
 	obeying, others := all[7:], all[:7]
-	b.stop(others...)
-	for _, i := range obeying {
-		b.mustPublish(i, life.cut)
-	}
-	b.stop(obeying...)
+	b.stop(all...)
+	b.putCutOnDisks(life.cut, obeying...)
 	b.start(others...)
 	b.placeHold(others...)
 	b.stop(others...)
@@ -216,6 +228,39 @@ func TestAServerThatIsCutOffTakesNoCut(t *testing.T) {
 		b.start(all[1:4]...)
 		b.mustPublish(0, life.cut)
 		b.obeys(0, life)
+	})
+}
+
+// R33. Three liars have a cut that reached nobody else. Server 0 loses touch with the honest servers, which then get
+// a hold. Seconds later the liars show it their cut. If it obeyed, it would be the fourth to show that to the others.
+func TestAServerThatHasOnlyJustBeenCutOffTakesNoCut(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		b.start(all...)
+		life := b.newCutLife("web-1")
+		b.writeLife(life, all)
+		b.ready(all...)
+		holding, liars := all[1:7], all[7:]
+		b.stop(all[1:]...)
+
+		held := b.Cluster.Successor()
+		held.Holds = []trust.Hold{{Name: "case-17", Hosts: "*"}}
+		if err := held.Sign(b.Authority); err != nil {
+			t.Fatal(err)
+		}
+		b.putCutOnDisks(life.cut, liars...)
+		b.start(liars...)
+		time.Sleep(10 * time.Second)
+		b.stop(liars...)
+
+		b.tune = func(_ int, c *server.Config) { c.Cluster = held }
+		b.start(holding...)
+		b.start(liars...)
+		time.Sleep(time.Minute)
+		for _, i := range all[:7] {
+			if b.missing(i, life.Stream(), life.expired) > 0 {
+				t.Errorf("server %d has deleted epochs that are on hold", i)
+			}
+		}
 	})
 }
 

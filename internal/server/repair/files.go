@@ -18,12 +18,73 @@ var ErrOutOfTouch = errors.New("this server takes no cut until it has the cluste
 type peerFiles struct {
 	mu      sync.Mutex
 	knownAt [disperse.Servers]time.Time
+
+	// calls counts the calls of PeersFiles, and knownAfter is that count when each peer was last asked.
+	// A clock could not order two things that happen at the same instant.
+	calls      uint64
+	knownAfter [disperse.Servers]uint64
+	// wanted has each peer's follower ask at once. So however many wait, a peer is asked one question at a time.
+	wanted [disperse.Servers]chan struct{}
 }
 
-func (p *peerFiles) note(peer int, askedAt time.Time) {
+func newPeerFiles() *peerFiles {
+	p := new(peerFiles)
+	for peer := range p.wanted {
+		p.wanted[peer] = make(chan struct{}, 1)
+	}
+	return p
+}
+
+// beginAsking is called before a peer is asked for its status, and what it returns if that names a known file.
+func (p *peerFiles) beginAsking(peer int) (noteKnown func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.knownAt[peer] = askedAt
+	askedAt, calls := time.Now(), p.calls
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.knownAt[peer], p.knownAfter[peer] = askedAt, calls
+	}
+}
+
+// callPeers has all peers asked again, and returns the number of this call.
+func (p *peerFiles) callPeers() (call uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.calls++
+	for _, wanted := range p.wanted {
+		select {
+		case wanted <- struct{}{}:
+		default:
+		}
+	}
+	return p.calls
+}
+
+// haveAnswered reports whether six peers have been asked since a call, and have named files that are known here.
+func (p *peerFiles) haveAnswered(call uint64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	answered := 0
+	for _, after := range p.knownAfter {
+		if after >= call {
+			answered++
+		}
+	}
+	return answered >= catchup.Witnesses
+}
+
+// restBeforeAsking waits until a peer's next ping is due or wanted, and reports whether ctx is still alive.
+func (p *peerFiles) restBeforeAsking(ctx context.Context, peer int) bool {
+	timer := time.NewTimer(pingEvery)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+		return false
+	case <-timer.C:
+	case <-p.wanted[peer]:
+	}
+	return true
 }
 
 // areFresh asks the wall clock too, since the monotonic one stands still while a machine is suspended.
@@ -41,13 +102,14 @@ func (p *peerFiles) areFresh(freshFor time.Duration) bool {
 }
 
 // PeersFiles returns the cluster files that the peers have shown, once those include what six of
-// them have had lately. Any six include one of any four, so no hold that four honest peers had
-// filesFreshFor ago is missing, even if this server has been down, cut off, or given a new disk.
+// them have had since the call. Any six include one of any four, so no hold that four honest peers
+// had before it is missing, even if this server has been down, cut off, or given a new disk.
 func (r *Repairer) PeersFiles(ctx context.Context) ([]*trust.Cluster, error) {
 	ctx, cancel := context.WithTimeout(ctx, silentAfter)
 	defer cancel()
-	for !r.files.areFresh(filesFreshFor) {
-		if !sleep(ctx, longestRedial) {
+	call := r.files.callPeers()
+	for !r.files.haveAnswered(call) {
+		if !sleep(ctx, lookForFilesEvery) {
 			return nil, ErrOutOfTouch
 		}
 	}
