@@ -42,4 +42,4 @@ The ping that counts took 47 ms at most, and the limit never moved. So the excep
 ## What is left
 
 The limit fell only once the first flood was on the link, which [has since been fixed](bug-repair-floods-a-narrow-link.md). Live writes to that server still queue for seconds now and then. One fetch is always allowed, and the largest is
-over 20 MB from four peers. A link on which that takes much more than five seconds can still lose a round.
+over 20 MB from four peers. A link on which that takes much more than five seconds can still lose a round. Such epochs are [then fetched bit by bit](bug-large-epoch-on-a-narrow-link.md).

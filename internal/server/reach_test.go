@@ -59,7 +59,7 @@ func (p *past) write(i int) {
 	if b.tune != nil {
 		b.tune(i, &config)
 	}
-	options := store.Options{Owner: store.OwnerOf(b.Cluster.ID(), i), Remote: config.Store.Remote}
+	options := store.Options{Owner: store.OwnerOf(b.Cluster.ID(), i), Remote: config.Store.Remote, FS: b.machine.Disk()}
 	disk, err := store.Open(filepath.Join(b.data(i), "store"), options)
 	if err == nil {
 		err = errors.Join(disk.Append(p.records[i]), disk.Close())

@@ -32,6 +32,8 @@ type throttle struct {
 	pings   [disperse.Servers]pingTimes
 
 	hasFallen bool // the limit has, since repair was last idle
+	// wasFlooded says that repair has made a queue which can end a round, and the limit has been low ever since.
+	wasFlooded bool
 }
 
 // A throttled is a fetch that waits for its turn.
@@ -141,8 +143,23 @@ func (t *throttle) adjust() {
 		inProportion := float64(t.asked) * longestQueue.Seconds() / queue.Seconds()
 		t.limit = max(min(t.limit, inProportion), leastAsked)
 		t.hasFallen = true
+		t.wasFlooded = t.wasFlooded || queue > floodedQueue
+	}
+	if t.limit > largestAnswer {
+		t.wasFlooded = false
 	}
 	t.admit()
+}
+
+// largestFetch returns how large one peer's answer should be at most. Since one fetch may always be under way, a large
+// epoch could otherwise end each round on a very narrow link, and begin again in the next.
+func (t *throttle) largestFetch() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.wasFlooded {
+		return largestAnswer
+	}
+	return int(t.limit) / disperse.Needed
 }
 
 // queue returns how long the fourth slowest peer takes over a ping, beyond its distance. The mutex is held.
