@@ -118,6 +118,7 @@ func (d *diskOfImages) Stat(name string) (durable.Info, error) {
 	if err == nil {
 		first, _ := d.stamps.LoadOrStore(name, info.Stamp)
 		info.Changed ^= info.Stamp ^ first.(int64)
+		info.Stamp = first.(int64)
 	}
 	return info, err
 }
