@@ -3,10 +3,12 @@ package server_test
 import (
 	"errors"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server"
@@ -261,6 +263,30 @@ func TestAServerThatHasOnlyJustBeenCutOffTakesNoCut(t *testing.T) {
 				t.Errorf("server %d has deleted epochs that are on hold", i)
 			}
 		}
+	})
+}
+
+// R33. A server with a new disk cannot take its first peers' cuts, since it hears fewer than six. With a fleet's long lists it
+// then leaves each alone for half a minute. They come back one by one, so no six are ever being followed at the same time.
+func TestANewDiskGetsTheCutsOfPeersThatComeBackOneByOne(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		life := b.newCutLife("web-1")
+		b.putCutOnDisks(life.cut, all[1:]...)
+		longList := slices.Repeat([]wire.Message{&wire.Stretches{}}, 16*15_000/wire.MaxStreamsListed)
+		story := &hostile.Story{Instead: func(_ int, question wire.Message) []wire.Message {
+			if _, isForList := question.(*wire.AskStretches); isForList {
+				return longList
+			}
+			return nil
+		}}
+		b.stories = map[int]*hostile.Story{}
+		b.start(0)
+		for _, i := range all[1:] {
+			b.stories[i] = story
+			b.start(i)
+			time.Sleep(4 * time.Second)
+		}
+		b.ready(0)
 	})
 }
 
