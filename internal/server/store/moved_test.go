@@ -18,6 +18,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -289,4 +290,25 @@ func TestDamageThatIsFoundDuringAMoveIsNotForgotten(t *testing.T) {
 	if s.view.Load().segments[0].hurt.Load() {
 		t.Error("the segment has not been mended")
 	}
+}
+
+// The bucket is gone for good, and repair has brought back all that was in it.
+func TestALostBucketIsForgottenOnceAllOfItIsRepaired(t *testing.T) {
+	t.Parallel()
+	remote, h := startS3(t), newHost(0)
+	s := open(t, t.TempDir(), remote.options())
+	records := h.epochs(2, 2)
+	must(t, s.Append(records))
+	settle(t, s)
+	must(t, s.moveSegments())
+	must(t, os.Remove(remote.segments("server")[0]))
+	must(t, errors.Join(s.checkObjects(), s.Append(records)))
+	settle(t, s)
+	must(t, errors.Join(s.mergeSegments(), s.tidySegments(), s.expire(), s.checkObjects()))
+
+	knownbug.Expect(t, "a segment whose object is missing stays until all in it has expired", func(t testing.TB) {
+		if s.LacksObjects() {
+			t.Error("the lost segment's indexes are still there, and each start reads them again")
+		}
+	})
 }
