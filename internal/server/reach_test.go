@@ -59,7 +59,7 @@ func (p *past) write(i int) {
 	if b.tune != nil {
 		b.tune(i, &config)
 	}
-	options := store.Options{Owner: store.OwnerOf(b.Cluster.ID(), i), Remote: config.Store.Remote}
+	options := store.Options{Owner: store.OwnerOf(b.Cluster.ID(), i), Remote: config.Store.Remote, FS: b.machine.Disk()}
 	disk, err := store.Open(filepath.Join(b.data(i), "store"), options)
 	if err == nil {
 		err = errors.Join(disk.Append(p.records[i]), disk.Close())
@@ -79,7 +79,7 @@ func (p *past) start(servers ...int) {
 	for _, i := range servers {
 		b.eventually("a server is level", func() bool {
 			status := b.servers[i].Status()
-			return status.State == chain.Ready && status.Unsettled == 0 && status.BehindEntries == 0
+			return status.State == chain.Ready && status.BehindEntries == 0 && !b.servers[i].HasRepairToDo()
 		})
 	}
 }
