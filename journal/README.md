@@ -112,11 +112,14 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-hung-relays-stop-a-running-host.md](bug-hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [bug-join-revokes-a-current-life.md](bug-join-revokes-a-current-life.md) | A join revokes a host's current life |
 | [bug-killed-starts.md](bug-killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
+| [bug-large-batch-on-a-narrow-link.md](bug-large-batch-on-a-narrow-link.md) | The largest batches are never repaired over a very narrow link |
 | [bug-last-room-of-the-cluster-file.md](bug-last-room-of-the-cluster-file.md) | The cluster file's last room can be used up |
 | [bug-late-saves-grow-a-backlog.md](bug-late-saves-grow-a-backlog.md) | While every save took six seconds, a host's backlog grew |
 | [bug-liar-keeps-a-revoked-life-open.md](bug-liar-keeps-a-revoked-life-open.md) | One liar keeps later windows open for a life that crashed and was revoked |
 | [bug-liars-keep-servers-unsettled.md](bug-liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
 | [bug-line-cut-off-unseen.md](bug-line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
+| [bug-lost-bucket-is-not-forgotten.md](bug-lost-bucket-is-not-forgotten.md) | A server that has lost its bucket keeps the indexes of what was in it |
+| [bug-many-thieves-delay-repair.md](bug-many-thieves-delay-repair.md) | Many stolen hosts and one liar delay the repair of other hosts |
 | [bug-missed-revocation.md](bug-missed-revocation.md) | Four servers that have missed a revocation still open key shares |
 | [bug-signed-ends-can-be-misused.md](bug-signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
 | [bug-slow-liars-hold-an-audit.md](bug-slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
@@ -144,6 +147,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-copies-of-a-log.md](bug-copies-of-a-log.md) | Copies beside a log were sealed as new lines |
 | [bug-copies-out-of-order.md](bug-copies-out-of-order.md) | A restart could read the copies of a log out of order |
 | [bug-cut-answer-taken-for-junk.md](bug-cut-answer-taken-for-junk.md) | One liar's overlong answers made repair take a saved batch for junk |
+| [bug-cut-just-after-a-hold.md](bug-cut-just-after-a-hold.md) | A cut that comes within 30 s after a hold deletes what is on hold, on every server |
 | [bug-cut-of-a-late-batch.md](bug-cut-of-a-late-batch.md) | A batch that was saved between asking and publishing was cut |
 | [bug-cut-on-a-server-that-missed-a-hold.md](bug-cut-on-a-server-that-missed-a-hold.md) | One new disk let three liars delete what was on hold, on every server |
 | [bug-cut-that-ignores-a-hold.md](bug-cut-that-ignores-a-hold.md) | A restored authority's cut deleted what was on hold |
@@ -184,6 +188,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-key-in-two-roles.md](bug-key-in-two-roles.md) | A key with two roles could stop all writes |
 | [bug-kill-forgets-margin.md](bug-kill-forgets-margin.md) | A killed emitter forgot what it owed to the last three servers |
 | [bug-lane-spins-without-linger.md](bug-lane-spins-without-linger.md) | A fetcher spins when all jobs but one have ended |
+| [bug-large-epoch-on-a-narrow-link.md](bug-large-epoch-on-a-narrow-link.md) | A large epoch is never repaired over a very narrow link |
 | [bug-large-journal-record.md](bug-large-journal-record.md) | One large record from any user stops `--journal` |
 | [bug-large-rivals.md](bug-large-rivals.md) | A copy's large rivals take the host's saved batches out of a rebuild |
 | [bug-late-burst-in-an-outage.md](bug-late-burst-in-an-outage.md) | A burst late in an outage is taken for a flood |
@@ -201,8 +206,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-lost-bucket-is-awaited.md](bug-lost-bucket-is-awaited.md) | A batch that was never saved, in a lost bucket, keeps a server's statements about its host from counting |
 | [bug-many-grants-take-memory.md](bug-many-grants-take-memory.md) | Many stolen grants could take a server past its memory limit |
 | [bug-many-thieves-fill-a-relay.md](bug-many-thieves-fill-a-relay.md) | Many stolen hosts made a relay turn away others' largest batches |
+| [bug-margin-with-missing-objects.md](bug-margin-with-missing-objects.md) | Servers that await their objects count towards the margin |
 | [bug-margin-without-a-saved-batch.md](bug-margin-without-a-saved-batch.md) | A server counted towards the margin while it lacked a saved batch |
 | [bug-misdated-rekeying.md](bug-misdated-rekeying.md) | A wrong clock on the authority misdates a re-keying for good |
+| [bug-move-forgets-damage.md](bug-move-forgets-damage.md) | A move to the remote store forgets damage that is found meanwhile |
 | [bug-never-direct-to-slow-servers.md](bug-never-direct-to-slow-servers.md) | With hostile relays and slow servers, a host never went direct |
 | [bug-no-room-for-a-cut.md](bug-no-room-for-a-cut.md) | A server with no room for a cut does not testify |
 | [bug-number-given-out-again.md](bug-number-given-out-again.md) | A restored authority can give a life's number out again |
