@@ -8,9 +8,9 @@ Fixed.
 
 **Fix.** All grants together have one read under way for each 10 MiB of the server's memory. The same attack now takes the server to about 200 MiB.
 That bound alone would let stolen grants keep an honest rebuild from reading. So a place that comes free goes to the grant that has fewest.
-And a grant with fewer than four reads may end the oldest read of one that has at least two more, if that has run for a second. A grant with none may end anyone's.
+And a grant with fewer than four reads may end the oldest read of the greediest, if that grant has at least two more and that read has run for a second. A grant with none may do so however few the greediest has.
 
-**Cost.** A server with the least memory has 51 such places, of which one grant can use 34. Two busy rebuilds may wait for each other there, and a third that begins may cost the busiest up to four connections.
+**Cost.** A server with the least memory has 51 such places, of which one grant can use 34. Two busy rebuilds may wait for each other there, and a third costs the busiest a connection whenever it has hardly any reads and finds no place for 250 ms. An honest rebuild is the busiest itself if enough stolen grants fill the server with fewer reads each.
 Against more stolen grants than places, an honest one has about one read at a time, and loses any that takes over a second, so that its rebuild may be `incomplete`. Revoking the grants ends that.
 
 **Tests.** `TestManyGrantsCannotTakeAServerPastItsMemory` in `test`. `TestTheReadsOfManyGrantsFitIntoMemory`, `TestStolenGrantsLeaveAnHonestOneItsReads` and `TestGrantsThatEachHaveSomeReadsWaitForEachOther` in `internal/budget`.

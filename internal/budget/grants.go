@@ -105,20 +105,23 @@ func (g *grantReads) heldByGrant() map[*Account]int {
 	return held
 }
 
-// chooseVictim returns the read that has to make way for a waiting one, or nil. Of those that
-// have had their time, it is the oldest of the greediest grant.
+// chooseVictim returns the read that has to make way for a waiting one, or nil. It is the oldest
+// of the greediest grants. If that has not had its time, no other takes its turn: thieves who keep
+// their reads brief could otherwise have every slow read of a modest grant ended.
 func (g *grantReads) chooseVictim(waiter *grantRead) *grantRead {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	held := g.heldByGrant()
 	var victim *grantRead
 	for _, read := range g.running {
-		hasHadItsTime := !read.isEvicted && time.Since(read.began) >= shortestEvictedRead
-		if hasHadItsTime && (victim == nil || held[read.account] > held[victim.account]) {
+		if !read.isEvicted && (victim == nil || held[read.account] > held[victim.account]) {
 			victim = read
 		}
 	}
-	if victim == nil || !slices.Contains(g.waiting, waiter) || !mayDisplace(held[waiter.account], held[victim.account]) {
+	if victim == nil || time.Since(victim.began) < shortestEvictedRead {
+		return nil
+	}
+	if !slices.Contains(g.waiting, waiter) || !mayDisplace(held[waiter.account], held[victim.account]) {
 		return nil
 	}
 	victim.isEvicted = true

@@ -145,3 +145,47 @@ func TestGrantsThatEachHaveSomeReadsWaitForEachOther(t *testing.T) {
 		}
 	})
 }
+
+// readBriefly has a grant begin a read at each full second, and end it just before the next.
+func readBriefly(t *testing.T, b *Budget, key int, kind ReadKind) {
+	for t.Context().Err() == nil {
+		c := arrive(t.Context(), b, 0)
+		if _, err := c.Admit(Investigator, keyOf(key)); err != nil {
+			t.Error(err)
+			return
+		}
+		round, cancel := context.WithTimeout(c.ctx, shortestEvictedRead*9/10)
+		if end, err := c.BeginRead(round, kind, "thief"); err == nil {
+			<-round.Done()
+			end()
+		}
+		cancel()
+		c.Close()
+		sleep(t.Context(), shortestEvictedRead/10)
+	}
+}
+
+// Two stolen grants fill the server with reads that are too young to be ended. A third has none, and asks
+// for a place. The only read that is old enough is an honest one over a slow link.
+func TestThievesWithBriefReadsCannotEndAnHonestGrantsOnlyRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(Limits{OpenFiles: 20_000, Memory: MinMemory}, startClock())
+		honest, _ := admit(t, b, Investigator, 3)
+		if _, err := honest.BeginRead(honest.ctx, LongRead, "web-1"); err != nil {
+			t.Fatal(err)
+		}
+		b.grantReads.limit = 1 + 2*int(readKinds)*maxReadsByCaller
+		for key := range 2 {
+			for n := range int(readKinds) * maxReadsByCaller {
+				go readBriefly(t, b, key, ReadKind(n)%readKinds)
+			}
+		}
+		time.Sleep(shortestEvictedRead / 10)
+		go readBriefly(t, b, 2, LongRead)
+
+		time.Sleep(time.Minute)
+		if honest.isEvicted() {
+			t.Error("the grant with one read has lost it, while two others had twelve each")
+		}
+	})
+}
