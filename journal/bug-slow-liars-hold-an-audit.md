@@ -11,7 +11,7 @@ An audit, a second reading and a round's second try still ask them, but give the
 It used to give three, which took up to 57 s with real processes. Now it repeats a slow try only if the server was not out of time before. And a server that has wasted 10 s on a host
 counts as out of time too, since liars could otherwise answer just in time, with none of the shares that they had listed.
 
-**Cost.** If an honest server has run out of time once, is much slower than the others, and is the fourth holder of something, an audit of that host is `incomplete`. So is a round's second try. A rebuild is `incomplete` if such a holder stalls twice, where it took three times. The next command starts afresh.
+**Cost.** If an honest server has run out of time once, is much slower than the others, and is the fourth holder of something, an audit of that host is `incomplete`. So is a round's second try. A rebuild is `incomplete` if such a holder stalls twice, where it took three times, or if its disk stalls once for over 20 s, where it took 30 to 40. The next command starts afresh.
 
 **What remains.** An audit takes about 11 s in this case and is `incomplete`, because [the batch may have been saved](bug-unsaved-batch-is-incomplete.md). On a simulated clock, a rebuild over one unsaved epoch took 20 to 46 s with nine kinds of liar.
 But liars who stall only on questions for data pass every challenge, and are heard out for each unsaved epoch in turn. That costs about 20 s an epoch, where it cost 40, and a dead host can leave 64.

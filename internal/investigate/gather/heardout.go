@@ -18,7 +18,8 @@ import (
 // And an audit, which returns no entries, waits only until they have run out of time once.
 //
 // A first reading gives every question for shares one full try. It repeats a try that has used up
-// its time only if the server was not out of time before. So one stall of an honest holder loses nothing.
+// its time only if the server was not out of time before. So a stall of an honest holder that is
+// shorter than two tries loses nothing.
 //
 // They are still asked after that, and get about as long as the others took. What they do not supply is
 // awaited, and never absent, so this can make a verdict incomplete and no other.
