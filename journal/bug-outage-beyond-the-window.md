@@ -8,7 +8,7 @@ Likewise, an audit called a revoked life `open` when the servers had failed duri
 
 **Cause.** The verdict counts the servers that accounted for each epoch which it is given. These epochs are not given to it, and their count was dropped.
 
-**Fix.** Such readings lower the count with which the fold is finished, as the search for retired keys already did. An audit takes that over from the rebuild of its first moment.
+**Fix.** Such readings lower the count with which the fold is finished, as the search for retired keys already did. An audit that is left open takes that over from the rebuild of its first moment.
 The walk back to a window's left edge was examined too, and needed no change: after an outage it begins earlier, and passes on all that it reads from there.
 
 **Cost.** Such a report is at best `incomplete`, even if the epochs that were missed had nothing to add. No format changed.

@@ -11,6 +11,8 @@ const auditCaveat = "An audit checks checkpoints and signed headers, and takes f
 	"Only a rebuild finds shares or key shares that were spoiled, entries whose tags fail, " +
 	"and the receipts that decide a fork or show that a clock is wrong."
 
+const sayReceiptsAwaited = "too few servers supplied the epochs whose receipts could show when a life was revoked: try again when more are up"
+
 // Audit checks a host's chain of checkpoints and headers for a period, whose
 // sides are open where they are zero. It gathers and proves as Rebuild does, but
 // asks for no key shares and no data. The report's entries are those of the
@@ -40,5 +42,15 @@ func (v *Investigator) auditWithReceipts(ctx context.Context, req Request) (*Rep
 	if _, err := v.perform(ctx, firstMoment); err != nil {
 		return nil, err
 	}
-	return v.perform(ctx, &run{req: req, isAudit: true, revocations: firstMoment.fold.Revocations()})
+	found := firstMoment.fold.Revocations()
+	audit := &run{req: req, isAudit: true, revokedBefore: found.Before}
+	report, err := v.perform(ctx, audit)
+	if err != nil {
+		return nil, err
+	}
+	if found.MayBeMore && audit.fold.Revocations().LeaveWindowOpen {
+		report.Findings = append(report.Findings, Finding{Kind: Unavailable, Detail: sayReceiptsAwaited})
+		report.Verdict = report.Verdict.Worse(Incomplete)
+	}
+	return report, nil
 }

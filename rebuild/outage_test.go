@@ -10,6 +10,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/investigate/gather"
 	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -30,6 +31,20 @@ func whileReading(epoch uint32) func(wire.Part) bool {
 
 func isUnavailable(f Finding) bool { return f.Kind == Unavailable }
 
+// forkWithLateReceipts has a fork in epoch 2, with the entries 7 to 12. The receipts that settle it are in epoch 20.
+func forkWithLateReceipts(t *testing.T) *spread {
+	s := host(t).dated(chain.Turn)
+	thief := s.thief().epoch(chain.Turn)
+	s.epoch(chain.Turn)
+	late := s.witnessed(s.epochs[1], s.Now)
+	for range 17 {
+		s.epoch(chain.Turn)
+	}
+	s.begin().batch(3, chain.Stop, late)
+	s.epochs = slices.Insert(s.epochs, 2, thief.epochs[1])
+	return &spread{script: s}
+}
+
 // The servers are back for all that the window needs of its own epochs. But what settles its fork lies
 // beyond those, so the report must say that another try may find more.
 func TestAnOutageDuringTheSearchForWhatSettlesAForkIsReported(t *testing.T) {
@@ -48,18 +63,7 @@ func TestAnOutageDuringTheSearchForWhatSettlesAForkIsReported(t *testing.T) {
 			s.epochs[0].batches = append(s.epochs[0].batches, thief.epochs[0].batches...)
 			return &spread{script: s, receiptsFile: file}
 		}, "damaged; valid 7-9; inserted 7-8"},
-		"on the way to receipts that were sealed late": {func(t *testing.T) *spread {
-			s := host(t).dated(chain.Turn)
-			thief := s.thief().epoch(chain.Turn)
-			s.epoch(chain.Turn)
-			late := s.witnessed(s.epochs[1], s.Now)
-			for range 17 {
-				s.epoch(chain.Turn)
-			}
-			s.begin().batch(3, chain.Stop, late)
-			s.epochs = slices.Insert(s.epochs, 2, thief.epochs[1])
-			return &spread{script: s}
-		}, "damaged; valid 7-9; inserted 7-9"},
+		"on the way to receipts that were sealed late": {forkWithLateReceipts, "damaged; valid 7-9; inserted 7-9"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			servers := c.fork(t)
@@ -70,6 +74,41 @@ func TestAnOutageDuringTheSearchForWhatSettlesAForkIsReported(t *testing.T) {
 				t.Errorf("the report says nothing of the outage: %s", o)
 			}
 		})
+	}
+}
+
+// The epoch with the receipts is listed by seven or more, and its headers come. So all those count as heard,
+// although too few shares come to open it.
+func TestReceiptsBeyondTheWindowThatAreListedAndNotSuppliedAreReported(t *testing.T) {
+	const liars, seven = disperse.Set(0b111), disperse.Set(0b111_1111)
+	for name, fail := range map[string]func(*spread){
+		"seven servers fail after their listings": func(s *spread) {
+			s.stayUp = 0b111
+			s.isOut = func(part wire.Part) bool { return part.Kind() == wire.KindFetch && whileReading(20)(part) }
+		},
+		"three of its seven holders lie, and one is down": func(s *spread) {
+			s.reached = map[chain.Position]disperse.Set{at(20, 0): seven, at(20, 1): seven}
+			s.withholding, s.failing = liars, 0b1000
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			servers := forkWithLateReceipts(t)
+			fail(servers)
+			o := servers.ask(t, numbers(7, 9), false)
+			if !slices.ContainsFunc(o.Findings, isUnavailable) {
+				t.Errorf("the report says nothing of the outage: %s", o)
+			}
+		})
+	}
+}
+
+// The liars withhold the epoch with the receipts, and the four honest holders supply it.
+func TestLiarsAloneCannotMakeASearchForReceiptsUnavailable(t *testing.T) {
+	const liars, seven = disperse.Set(0b111), disperse.Set(0b111_1111)
+	s := forkWithLateReceipts(t).script
+	for _, servers := range []*spread{{script: s, withholding: liars}, {script: s, failing: liars}} {
+		servers.reached = map[chain.Position]disperse.Set{at(20, 0): seven, at(20, 1): seven}
+		servers.ask(t, numbers(7, 9), false).is(t, "damaged; valid 7-9; inserted 7-9")
 	}
 }
 
@@ -99,7 +138,12 @@ func TestAnOutageDuringAnAuditsSearchForReceiptsIsReported(t *testing.T) {
 		q, isFetch := part.(*wire.Fetch)
 		return isFetch && q.Want&wire.KeyShares != 0
 	}
-	for want, servers := range map[Verdict]*spread{Open: {script: s}, Incomplete: {script: s, isOut: opensEpochs}} {
+	for servers, want := range map[*spread]Verdict{
+		{script: s}:                                    Open,
+		{script: s, failing: 0b111}:                    Open,
+		{script: s, isOut: opensEpochs}:                Incomplete,
+		{script: s, isOut: opensEpochs, stayUp: 0b111}: Incomplete,
+	} {
 		v := newInvestigator(machine.Real{}, s.World.Cluster, s.key, s.grant)
 		synctest.Test(t, func(t *testing.T) {
 			defer time.Sleep(time.Second) // for the answers that nobody waited for

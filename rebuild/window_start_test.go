@@ -30,7 +30,8 @@ type spread struct {
 	boasting    disperse.Set // state that they hold the last position
 	failing     disperse.Set // are honest, and go down once they have given their outlines
 
-	isOut func(wire.Part) bool // unless it is nil, all ten are down for the parts that it picks
+	isOut  func(wire.Part) bool // unless it is nil, the servers are down for the parts that it picks
+	stayUp disperse.Set         // even then
 
 	lastThreeTake   time.Duration // for each answer, beyond what the others do
 	allArrivesAfter time.Duration // if it is not zero, all ten hold everything from then on
@@ -52,7 +53,7 @@ func (s *spread) Ask(_ context.Context, server int, question wire.Message, each 
 	}
 	send := func(m wire.Message) error { return each(wire.Frame{Kind: m.Kind(), Body: m.Append(nil)}) }
 	return question.(*wire.AskParts).AnswerInOrder(send, func(part wire.Part) error {
-		if s.isOut != nil && s.isOut(part) {
+		if s.isOut != nil && s.isOut(part) && !s.stayUp.Has(server) {
 			return errOutage
 		}
 		switch q := part.(type) {

@@ -32,7 +32,7 @@ type Revocations struct {
 	Before []uint32
 	// LeaveWindowOpen means that some such life is not shown to have been revoked by then.
 	LeaveWindowOpen bool
-	// MayBeMore means that fewer than seven servers were heard, so that another try may find more.
+	// MayBeMore means that fewer than seven servers were heard, or that shares are awaited, so that another try may find more.
 	MayBeMore bool
 }
 
