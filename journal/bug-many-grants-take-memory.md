@@ -6,7 +6,7 @@ Fixed.
 
 **Cause.** Each grant has places of its own for reads, and the index and the pieces that a read holds are not charged to its connection. So each further grant added at least twelve reads.
 
-**Fix.** All grants together have one read under way for each 10 MiB of the server's memory. The same attack now takes the server to about 200 MiB.
+**Fix.** All grants together have one read under way for each 10 MiB of the server's memory. The same attack now takes the server to between 160 and 360 MiB.
 That bound alone would let stolen grants keep an honest rebuild from reading. So a place that comes free goes to the grant that has fewest.
 And a grant with fewer than four reads may end the oldest read of the greediest, if that grant has at least two more and that read has run for a second. A grant with none may do so however few the greediest has.
 
