@@ -3,6 +3,7 @@ package hostile
 import (
 	"bytes"
 	"context"
+	"sync"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -47,6 +48,57 @@ func (e *Epoch) plunder() *loot {
 	return e.loot
 }
 
+// trueCiphertext returns what the host has sealed in a batch, or nil if the members lack it.
+func (e *Epoch) trueCiphertext(s *chain.Share) []byte {
+	recovered := &e.inquiry.front.recovered
+	if known := recovered.get(s.Fingerprint); known != nil {
+		return known
+	}
+	if e.loot.shares == nil {
+		e.gather()
+	}
+	shares := e.loot.shares[s.Fingerprint]
+	if shares == nil {
+		return nil
+	}
+	original, _ := disperse.Recover(nil, s.Root, int(s.Size), shares, 0)
+	if original == nil {
+		return nil
+	}
+	recovered.put(s.Fingerprint, original.Ciphertext())
+	return original.Ciphertext()
+}
+
+// ciphertexts are those that a liar has recovered. Without them it would ask the other
+// members for every epoch in every answer, and a rebuild would wait for it and ask again.
+type ciphertexts struct {
+	mu            sync.Mutex
+	byFingerprint map[chain.Hash][]byte
+	size          int
+}
+
+// mostCiphertextsSize bounds them. Further ones are recovered anew each time.
+const mostCiphertextsSize = 16 << 20
+
+func (c *ciphertexts) get(fingerprint chain.Hash) []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.byFingerprint[fingerprint]
+}
+
+func (c *ciphertexts) put(fingerprint chain.Hash, ciphertext []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.size+len(ciphertext) > mostCiphertextsSize {
+		return
+	}
+	if c.byFingerprint == nil {
+		c.byFingerprint = map[chain.Hash][]byte{}
+	}
+	c.byFingerprint[fingerprint] = bytes.Clone(ciphertext)
+	c.size += len(ciphertext)
+}
+
 // gather fetches the epoch's true shares from the members, who do not lie to each other.
 func (e *Epoch) gather() {
 	e.loot.shares = map[chain.Hash]*[disperse.Servers][]byte{}
@@ -89,18 +141,12 @@ func (e *Epoch) reseal(s *chain.Share, rewrite func([]chain.Entry)) *disperse.Co
 	if l.opener == nil || s.Count == 0 {
 		return nil
 	}
-	if l.shares == nil {
-		e.gather()
-	}
-	if l.shares[s.Fingerprint] == nil {
-		return nil
-	}
-	original, _ := disperse.Recover(nil, s.Root, int(s.Size), l.shares[s.Fingerprint], 0)
-	if original == nil {
+	ciphertext := e.trueCiphertext(s)
+	if ciphertext == nil {
 		return nil
 	}
 	plaintext := make([]byte, s.Size)
-	contents, err := l.opener.Open(&s.Header, original.Ciphertext(), plaintext, nil)
+	contents, err := l.opener.Open(&s.Header, ciphertext, plaintext, nil)
 	if err != nil {
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 
 // This test has the tag because it compiles the whole standard library once more.
 func TestMakeSimRepeatsBitForBit(t *testing.T) {
+	t.Parallel()
 	lastLine := func(variables ...string) string {
 		command := exec.Command("make", append([]string{"--silent", "sim"}, variables...)...)
 		command.Dir = "../../.."
