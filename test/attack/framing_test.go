@@ -55,7 +55,7 @@ func (f *theft) unsigned(t *testing.T, to disperse.Set, n int, change func(*chai
 	f.thief.parts, f.thief.to = f.thief.parts[:f.thief.sent], to
 	change(&b.Header)
 	b.Signature = trust.Signature(bytes.Repeat([]byte{0xff}, len(b.Signature))) // out of range, so it fails quickly
-	f.recoverTicketKeys() // once, since that takes ten key exchanges
+	f.recoverTicketKeys()                                                       // once, since that takes ten key exchanges
 	for range n {
 		b.Fingerprint = b.Sum()
 		f.addWithStolenKeys(new(b))
