@@ -3,7 +3,8 @@ export GOEXPERIMENT := runtimesecret
 
 BUILD := CGO_ENABLED=0 go build -trimpath
 
-.PHONY: build demo test race slow sim planted soak bench lint fuzz dist clean
+.PHONY: build demo test race slow sim planted soak bench fuzz dist clean
+.PHONY: lint lint-as-released lint-without-experiment lint-peers
 
 # Two static programs: bin/shardwitness, the product, and bin/swlab.
 build:
@@ -15,7 +16,7 @@ demo: build
 
 # The tests of these packages have servers, or crowds of callers, in their own process. They would
 # starve each other, so each has its cores to itself. The longest come first.
-CROWDED := test/attack test internal/lab/sim emitter rebuild internal/server test/callers internal/relay
+CROWDED := test/attack test internal/lab/sim internal/server emitter test/callers rebuild internal/relay
 UNCROWDED = $$(go list -tags integration ./... | grep -vxF $(addprefix -e $(shell go list -m)/,$(CROWDED)))
 
 # Runs the command $(1) on the crowded packages one by one, and on all the others four at a time.
@@ -53,11 +54,18 @@ bench: build
 	cd tools/peers && $(BUILD) -o ../../bin/ . tool
 	bin/peers $(BENCHFLAGS)
 
-lint:
+# Each part compiles with other flags, so 'make -j' can run them side by side without repeating work.
+lint: lint-as-released lint-without-experiment lint-peers
+
+lint-as-released:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet -tags integration,slow ./...
 	go tool staticcheck -tags integration,slow ./...
+
+lint-without-experiment:
 	GOEXPERIMENT= go vet ./...
+
+lint-peers:
 	go vet -C tools/peers .
 
 # Gives every Fuzz function that matches FUZZ, in PACKAGES, this many INPUTS. Only our

@@ -29,3 +29,28 @@ Without the traces, the busiest peer was asked 24 to 39 questions before that fi
 
 Only eight packages have servers, or crowds of callers, in the test's own process. The other 66 used to run one at a time as well, and now run four at a time.
 That took 203 s with their builds, where their tests alone add up to 538 s.
+
+## One test spent its time on keys
+
+Later `test/attack` took 17 minutes under the detector, of the 30 that it may. In a run of its parallel tests, `TestThiefCannotFrameHonestServers` was alone after five minutes.
+Its thief makes 73,728 batches, and for each of them the harness opened all ten key shares again to get his ticket keys. It now does that once for each epoch, and offers the same batches.
+
+| Under the detector | Before | After |
+|---|---|---|
+| That test, on eight shared cores | stopped after 12 minutes | 73 s |
+| `test/attack` | 1,039 s on sixteen shared cores | 534 s on eight |
+
+The second row also has this change: six cases that mostly sleep, for some 20 s each, no longer run one after another. There are still at most three sites of their own at a time.
+The other tests that run alone were left so. Some of them weigh the heap, or look at the servers after a fixed time.
+
+## How much margin three tests of the emitter have
+
+These failed under the detector at a load of 400. We timed and profiled each alone under it, and then gave each a twenty-fifth of one core.
+
+| Test | Its limit | It takes | With a twenty-fifth of a core |
+|---|---|---|---|
+| `TestARelayPassesOnALargeClusterFile` | 20 s to open | 1.4 s, about half of it to parse the file | It fails. |
+| `TestASpoolThatHasFilledItsDiskFreesItselfAfterManyStarts` | 30 s to save | 3.3 to 3.5 s | It fails: its ten servers took 150 s to become ready. |
+| `TestARelayThatDeliversToSevenDoesNotTakeTheMargin` | 60 s for each wait | 18 s in all, with 3 s of processor time | It passes in 32 s. |
+
+The profiles show no needless work, so the tests and the product were left as they are.
