@@ -55,7 +55,9 @@ func (f *theft) unsigned(t *testing.T, to disperse.Set, n int, change func(*chai
 	f.thief.parts, f.thief.to = f.thief.parts[:f.thief.sent], to
 	change(&b.Header)
 	b.Signature = trust.Signature(bytes.Repeat([]byte{0xff}, len(b.Signature))) // out of range, so it fails quickly
-	f.recoverTicketKeys()                                                       // once, since that takes ten key exchanges
+
+	// The keys are recovered once and not for each batch, since that takes ten key exchanges.
+	f.recoverTicketKeys()
 	for range n {
 		b.Fingerprint = b.Sum()
 		f.addWithStolenKeys(new(b))
