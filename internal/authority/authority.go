@@ -89,6 +89,9 @@ func (a *Authority) locked(f func(*trust.Cluster) error) error {
 	if err != nil {
 		return err
 	}
+	if err := a.outdateInterruptedStanding(); err != nil {
+		return err
+	}
 	return f(c)
 }
 

@@ -53,12 +53,13 @@ var (
 		"has told it which it has forgotten. If there is none, run 'shardwitness recall --nothing-missed'")
 )
 
-// checkMayBeginLives says what a restored authority has yet to do, if anything.
+// checkMayBeginLives says what a restored authority has yet to do, if anything. The files
+// that it was shown come last, since the way to give them up ends the other needs too.
 func (s standing) checkMayBeginLives(c *trust.Cluster) error {
+	var left []trust.ShortDigest
 	for _, file := range s.Shown {
 		if !c.Includes(file) {
-			return fmt.Errorf("this authority begins no life before 'shardwitness join' has taken in the cluster file %s, which it was shown. "+
-				"If that file is to be given up, run 'shardwitness recall --nothing-missed'", file.Short())
+			left = append(left, file.Short())
 		}
 	}
 	switch {
@@ -66,6 +67,9 @@ func (s standing) checkMayBeginLives(c *trust.Cluster) error {
 		return errNeedsJoin
 	case s.NeedsRecall:
 		return errNeedsRecall
+	case len(left) > 0:
+		return fmt.Errorf("this authority begins no life before 'shardwitness join' has taken in the cluster files %s, which it was shown. "+
+			"If all of those are to be given up, run 'shardwitness recall --nothing-missed'", left)
 	}
 	return nil
 }
@@ -84,17 +88,46 @@ func (a *Authority) readStanding() (standing, error) {
 	if err != nil {
 		return standing{}, err
 	}
+	s, err := a.readNotedStanding()
+	if err != nil {
+		return standing{}, err
+	}
+	if len(s.Stamps) == 0 || hasOtherStamp(stamps, s.Stamps) {
+		s = standing{NeedsJoin: true, NeedsRecall: true}
+	}
+	s.Stamps = stamps
+	return s, nil
+}
+
+// readNotedStanding returns the standing as it was written. It has no stamps if it is missing or damaged.
+func (a *Authority) readNotedStanding() (standing, error) {
 	file, err := durable.ReadFile(a.fs, filepath.Join(a.dir, StandingFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return standing{}, err
 	}
 	var s standing
-	isSound := json.Unmarshal(file, &s) == nil && len(s.Stamps) > 0
-	if !isSound || hasOtherStamp(stamps, s.Stamps) {
-		s = standing{NeedsJoin: true, NeedsRecall: true}
+	if json.Unmarshal(file, &s) != nil {
+		return standing{}, nil
 	}
-	s.Stamps = stamps
 	return s, nil
+}
+
+// outdateInterruptedStanding writes anew the one file whose time a killed command has left noted.
+// A backup of that state is then known for one even if it is put back by a tool that skips unchanged files.
+func (a *Authority) outdateInterruptedStanding() error {
+	s, err := a.readNotedStanding()
+	if err != nil || len(s.Stamps) != 1 {
+		return err
+	}
+	name := RegisterFile
+	if _, isNoted := s.Stamps[ClusterFile]; isNoted {
+		name = ClusterFile
+	}
+	file, err := durable.ReadFile(a.fs, filepath.Join(a.dir, name))
+	if err != nil {
+		return nil // a lost register must not keep a breach from being answered
+	}
+	return a.replaceFile(name, file)
 }
 
 func hasOtherStamp(found, noted map[string]int64) bool {

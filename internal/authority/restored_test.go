@@ -2,6 +2,8 @@ package authority
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,8 +18,8 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
-// backUp returns a function that copies the authority's files back, as they are now.
-func backUp(t *testing.T, a *Authority) (restore func()) {
+// readFolder returns the authority's files by their paths.
+func readFolder(t *testing.T, a *Authority) map[string][]byte {
 	files := map[string][]byte{}
 	for _, name := range []string{ClusterFile, RegisterFile, StandingFile} {
 		path := filepath.Join(a.dir, name)
@@ -25,6 +27,12 @@ func backUp(t *testing.T, a *Authority) (restore func()) {
 		must(t, err)
 		files[path] = file
 	}
+	return files
+}
+
+// backUp returns a function that copies the authority's files back, as they are now.
+func backUp(t *testing.T, a *Authority) (restore func()) {
+	files := readFolder(t, a)
 	return func() {
 		for path, file := range files {
 			must(t, durable.WriteFile(a.fs, path, file))
@@ -246,6 +254,69 @@ func TestABackupOfAnInterruptedCommandIsNoticed(t *testing.T) {
 				restore := backUp(t, a)
 				newLife(t, a, "db") // the kill alone does not look like a restore
 				restore()
+				_, err := a.Enroll(hostRequest("db"))
+				refused(t, err, "restored from a backup")
+			}
+		})
+	}
+}
+
+// The way to give a file up also ends the need for a recall. So it is not advised while that is due, and names all that it gives up.
+func TestNoRefusalAdvisesToGiveUpAFileBeforeTheRecall(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	restore := backUp(t, a)
+	var branches []*trust.Cluster
+	for _, days := range []uint32{30, 40, 50} {
+		restore()
+		branch, err := a.Retain(days)
+		must(t, err)
+		branches = append(branches, branch)
+	}
+	strays, inForce := branches[:2], branches[2]
+	must(t, a.ConfirmNothingMissed())
+	forgotten := newLife(t, a, "web")
+	restore()
+
+	join(t, a, inForce)
+	_, err := a.TakeIn(strays, trust.ShortDigest{}, func([]Joining) error { return errors.New("declined") })
+	refused(t, err, "declined")
+	_, err = a.Enroll(hostRequest("db"))
+	if !errors.Is(err, errNeedsRecall) {
+		t.Errorf("before the recall, the refusal is: %v", err)
+	}
+
+	_, err = a.Recall(forgotten)
+	must(t, err)
+	_, err = a.Enroll(hostRequest("db"))
+	for _, stray := range strays {
+		refused(t, err, stray.Digest().Short().String())
+	}
+}
+
+// The backup has the time of only one file, and a tool such as rsync leaves that one alone if it has not changed since.
+func TestABackupOfAnInterruptedCommandIsNoticedIfOnlyWhatDiffersIsPutBack(t *testing.T) {
+	commands := map[string]func(a *Authority, n uint32) error{
+		"enroll": func(a *Authority, n uint32) error { _, err := a.Enroll(hostRequest(fmt.Sprint("web-", n))); return err },
+		"retain": func(a *Authority, n uint32) error { _, err := a.Retain(n); return err },
+	}
+	for name, command := range commands {
+		t.Run(name, func(t *testing.T) {
+			for step := 1; ; step++ {
+				disk := faultfs.New()
+				a := newAuthority(t, disk)
+				disk.Fail(faultfs.Fault{Step: step, Halt: true})
+				if command(a, 1) == nil {
+					return
+				}
+				disk.Fail(faultfs.Fault{})
+				a.fs = disk.Kill()
+				backup := readFolder(t, a)
+				must(t, command(a, 2))
+				for path, now := range readFolder(t, a) {
+					if !bytes.Equal(now, backup[path]) {
+						must(t, durable.WriteFile(a.fs, path, backup[path]))
+					}
+				}
 				_, err := a.Enroll(hostRequest("db"))
 				refused(t, err, "restored from a backup")
 			}
