@@ -10,10 +10,10 @@ investigators. From then on the authority could sign no cluster file, so no serv
 **What was done.** Each host is listed once, and [two reserves](bug-cluster-file-fills.md) keep lists and routine changes from taking the room of a breach. One change may take at most 1 KiB of the last reserve, and to add or drain relays may take none.
 
 In a file of over 3.5 MiB, `revoke host '*'` takes the place of the earlier orders. It stops all that they stopped, and is written as often as it takes for each host's count of orders to rise, so the format and the servers' rules are as they were.
-An order stays if the register lacks a life that it names. So a file that revoked hosts have filled, as a fleet's would be, can be emptied even when it has no byte left.
+An order stays if the register [lacks a life that it names](bug-fold-drops-an-order-for-a-skipped-life.md). So a file that revoked hosts have filled, as a fleet's would be, can be emptied even when it has no byte left.
 
-**What that costs.** Every host needs a new life. A rebuild then knows only that the older lives were revoked by that version, so a window after one that had no sealed end and was revoked by its number may be `open` again.
-A join with a branch from before brings the old orders back. It then does not fit, or revokes the current lives of their hosts and says so: give such a branch up if you can. After a restore from an older backup, only `recall` knows the old lives' numbers.
+**What that costs.** Every host needs a new life. A rebuild then knows only that the older lives were revoked by that version, so a window after one that had no sealed end and was revoked by its number may be `open` again, or `damaged` if a thief has signed on.
+A join with a branch from before [leaves the replaced orders out](bug-join-brings-folded-orders-back.md). After a restore from an older backup, only `recall` knows the old lives' numbers.
 
 **What is open.** A full file refuses a re-keying until the fleet has been revoked, and nothing gives back the room of re-keyings, revoked keys and investigators, purges, or the 24 bytes of each change. Those last alone end a cluster after 170,000 changes.
 A join of two branches that do not fit into one file is refused.

@@ -36,8 +36,10 @@ func orderForEveryHost() trust.Revocation {
 // keeps that life's number from being given out again.
 func foldOrders(c *trust.Cluster, records []Record) error {
 	lastLives := map[string]uint32{}
+	known := map[trust.LifeName]bool{}
 	for _, r := range records {
 		if r.Role == identity.Host {
+			known[trust.LifeName{Host: r.Name, Life: r.Life}] = true
 			lastLives[r.Name] = max(lastLives[r.Name], r.Life)
 		}
 	}
@@ -46,7 +48,7 @@ func foldOrders(c *trust.Cluster, records []Record) error {
 	dropped := map[string]uint32{}
 	needed := uint32(1)
 	for _, order := range c.Revocations {
-		if !namesOnlyKnownLives(order, lastLives) {
+		if !namesOnlyKnownLives(order, known, lastLives) {
 			kept = append(kept, order)
 			continue
 		}
@@ -70,14 +72,14 @@ func foldOrders(c *trust.Cluster, records []Record) error {
 }
 
 // namesOnlyKnownLives is false for an order for every host, since no host has that name.
-func namesOnlyKnownLives(order trust.Revocation, lastLives map[string]uint32) bool {
+func namesOnlyKnownLives(order trust.Revocation, known map[trust.LifeName]bool, lastLives map[string]uint32) bool {
 	for _, host := range order.Hosts {
 		if lastLives[host] < max(order.ThroughLife, 1) {
 			return false
 		}
 	}
 	for _, life := range order.Lives {
-		if lastLives[life.Host] < life.Life {
+		if !known[life] {
 			return false
 		}
 	}

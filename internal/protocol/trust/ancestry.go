@@ -56,6 +56,21 @@ func (c *Cluster) Supersedes(old *Cluster) bool {
 	return c.ID() == old.ID() && c.Version > old.Version && c.Includes(old.Digest())
 }
 
+// versionSharedWith returns a version such that both c and other include one file of at least that version, or zero.
+//
+// Each file is one version above a file that it replaces. So c includes a file of every
+// version up to its own, and of any n+1 of those the other has one, if it lacks only n in all.
+func (c *Cluster) versionSharedWith(other *Cluster) uint32 {
+	inOther := ancestry(other)
+	var lacked uint32
+	for _, file := range ancestry(c) {
+		if _, found := slices.BinarySearchFunc(inOther, file, compareShort); !found {
+			lacked++
+		}
+	}
+	return c.Version - min(lacked, c.Version)
+}
+
 // KeysDigest returns the digest of the last file that changed a server's keys, which
 // may be c. Whoever has a file that includes it knows of every re-keying that c does.
 func (c *Cluster) KeysDigest() Digest {

@@ -190,7 +190,7 @@ func JoinRevocations(a, b *Cluster) []Revocation {
 	sinceInA := a.revocationVersions()
 	sinceInB := b.revocationVersions()
 	var joined []Revocation
-	for _, order := range a.Revocations {
+	for _, order := range a.ordersNotReplacedIn(b) {
 		since, isInB := sinceInB[order.ID]
 		if !isInB {
 			since = b.Version + 1
@@ -198,13 +198,48 @@ func JoinRevocations(a, b *Cluster) []Revocation {
 		order.Since = max(order.Since, since)
 		joined = append(joined, order)
 	}
-	for _, order := range b.Revocations {
+	for _, order := range b.ordersNotReplacedIn(a) {
 		if _, isInA := sinceInA[order.ID]; !isInA {
 			order.Since = max(order.Since, a.Version+1)
 			joined = append(joined, order)
 		}
 	}
 	return joined
+}
+
+// ordersNotReplacedIn returns c's orders, but for those that another branch had too, and has
+// replaced by orders for every host (R2). They would revoke the lives that it has begun since.
+//
+// It leaves none out unless the other branch's own orders for every host make each host's
+// count rise. So the join revokes every life that c's branch has begun, whatever is left out.
+func (c *Cluster) ordersNotReplacedIn(other *Cluster) []Revocation {
+	inOurs, inOther := c.revocationVersions(), other.revocationVersions()
+	forEveryHost := 0
+	for _, order := range other.Revocations {
+		_, isShared := inOurs[order.ID]
+		if !isShared && order.namesHost(EveryHost) {
+			forEveryHost++
+		}
+	}
+
+	sharedVersion := c.versionSharedWith(other)
+	var kept []Revocation
+	replaced, needed := map[string]int{}, 1
+	for _, order := range c.Revocations {
+		_, isShared := inOther[order.ID]
+		if isShared || order.Since > sharedVersion || order.namesHost(EveryHost) {
+			kept = append(kept, order)
+			continue
+		}
+		for _, host := range order.Hosts {
+			replaced[host]++
+			needed = max(needed, replaced[host]+1)
+		}
+	}
+	if forEveryHost < needed {
+		return c.Revocations
+	}
+	return kept
 }
 
 // revocationVersions returns the Since of each order, by its ID.
