@@ -8,9 +8,11 @@ Fixed.
 spool is held up, a note that an input is slowed can find no room, and so can the count of refusals. R25 then demands that the next batch says since when it has waited,
 as an input that was unreadable. The test took every such note for an error. With one sync of two seconds it failed without the detector, for the count of refusals.
 
-**Fix.** The test accepts that note for the two inputs that are slowed and for the host's count, if it is for under ten seconds. The quiet input still may have no note at all.
-A second test keeps what the first no longer shows: it lets no note wait for room, and demands that inputs which are only slowed have no other note.
+**Fix.** The test makes all of its checks as before, on a spool that keeps sixteen times the host's burst free on its disk. So no note has to wait for room, and none is tolerated.
+The same flood also runs with the usual room. There the quiet input must lose nothing and have no note, and only the slowed inputs and the host's count may say that they have waited.
+
+The emitter stays as it is. The note never names an input that had no trouble, and a window near a note that an input was slowed is open in any case.
 
 **Cost.** None.
 
-**Tests.** `TestAFloodOfOneInputBlindsNoOther` and `TestInputsThatAreOnlySlowedAreNotCalledUnreadable`.
+**Tests.** `TestAFloodOfOneInputBlindsNoOther`, `TestAFloodThatUsesUpTheSpoolsRoomBlindsNoOtherInput` and `TestInputsThatAreOnlySlowedAreNotCalledUnreadable`.
