@@ -102,6 +102,25 @@ func TestAPauseOfTheServersDoesNotMakeAHostFillASlowLink(t *testing.T) {
 	}
 }
 
+// R36. On these links even the least window takes longer than a queue may be. That looks like the
+// route's own delay, but must not bring the first window back, which takes twice as long.
+func TestAHostDoesNotOverfillTheSlowestLinksAgainAndAgain(t *testing.T) {
+	t.Parallel()
+	for _, bytesPerSecond := range []int64{slowestLink, 5 << 10} {
+		t.Run(fmt.Sprint(bytesPerSecond, " bytes a second"), func(t *testing.T) {
+			t.Parallel()
+			l := withBacklogOnSlowUplink(t, bytesPerSecond, 500)
+			l.run(time.Minute, true) // in which the first window drains
+			l.longestQueue = 0
+			l.longestGap = 0
+			l.run(3*time.Minute, true)
+			if l.longestQueue >= quorum.FreshFor || l.longestGap >= quorum.FreshFor {
+				t.Errorf("the link had a queue of %v, and nothing was saved for %v", l.longestQueue, l.longestGap)
+			}
+		})
+	}
+}
+
 // R36. Each save takes longer than a queue may be, but it does so however little is open.
 func TestAHostKeepsPaceAlthoughEverySaveTakesSixSeconds(t *testing.T) {
 	t.Parallel()
@@ -125,6 +144,46 @@ func TestAHostKeepsPaceAlthoughEverySaveTakesSixSeconds(t *testing.T) {
 			})
 		}
 	}
+}
+
+// writeLargeBatches has a host without relays write two batches a second for four minutes. Each save takes
+// the given time, once the outage with which that begins is over. Only the last minute's waits are kept.
+func writeLargeBatches(t *testing.T, size uint32, outage, took time.Duration) *network {
+	const every = 500 * time.Millisecond
+	n := newNetwork(t, 0)
+	began := n.now
+	n.takes = func(string, *Item) time.Duration { return max(outage-n.now.Sub(began), 0) + took }
+	for range 4 {
+		n.worst = 0
+		for range time.Minute / every {
+			n.spool(n.newBatch(0, size), nil)
+			n.run(every)
+		}
+		n.open(0, n.hosts[0].checkpoint.Epoch+1)
+	}
+	return n
+}
+
+// R36. A batch that is larger than the least window shows the route's own delay too, if it goes alone.
+func TestAHostWithLargeBatchesKeepsPaceAlthoughSavesAreLate(t *testing.T) {
+	t.Parallel()
+	const took = 3 * time.Second
+	for _, size := range []uint32{40 << 10, 100 << 10} {
+		for _, outage := range []time.Duration{0, 40 * time.Second} {
+			t.Run(fmt.Sprint(size, " bytes after ", outage), func(t *testing.T) {
+				t.Parallel()
+				writeLargeBatches(t, size, outage, took).expectNoWaitOver(3 * took)
+			})
+		}
+	}
+}
+
+func TestAHostWithLargeBatchesKeepsPaceAlthoughEverySaveTakesFiveSeconds(t *testing.T) {
+	t.Parallel()
+	n := writeLargeBatches(t, 40<<10, 40*time.Second, 5*time.Second)
+	knownbug.Expect(t, "after an outage, a backlog of large batches grows while every save takes five seconds", func(t testing.TB) {
+		n.checkWaits(t, 2*time.Minute)
+	})
 }
 
 func TestAHostKeepsPaceAlthoughEverySaveTakesNineSeconds(t *testing.T) {
