@@ -13,7 +13,10 @@ A new connection begins with the average of a host that has held the largest bat
 
 That last way to take room is open only while the relay has saved something within a second, in the last five. In an overload, honest hosts would otherwise drive each other out in turn, and none might last until a save.
 
+The first version let a thief who had been idle size his request so that only the honest host held more, and drive that one out while the other thieves kept their room.
+So while saves are quick, a host that has lately held over twice as much as the loser gives way in its place (`TestAnIdleThiefCannotAimAtAHostWhileOthersKeepTheRoom`).
+
 **Cost.** Each request takes two more looks at the clock and two powers, which has not been measured. While memory is short, a host that has only just connected, or that keeps large batches open
-about as much as each thief does, still has to wait or go direct. So does one on a relay that has no quick saves at all.
+about as much as each thief does, still has to wait or go direct. One that has only just connected is also the first to lose what it has beyond its even share, however little that is. So does one on a relay that has no quick saves at all.
 
 **Tests.** `TestManyStolenHostsLeaveAnotherRoomForTheLargestBatch` and `TestHostsWithEqualBatchesKeepTheirRoomWhileSavesAreSlow`, on a fake clock. Each part of the rule has a case that fails without it.

@@ -41,9 +41,10 @@ func (r *Relay) makeRoom(s *session, more int64, now time.Duration) bool {
 	}
 
 	c := claim{wouldHold: held + more, lately: s.lately.average(now)}
-	c.mayPassEquals = held <= evenShare && now < time.Duration(r.savesQuicklyUntil.Load())
+	c.savesAreQuick = now < time.Duration(r.savesQuicklyUntil.Load())
+	c.mayPassEquals = held <= evenShare && c.savesAreQuick
 	for lacking := more; lacking > 0; {
-		greediest := r.sessions.greediestBelow(c, evenShare, now)
+		greediest := r.sessions.givingWayTo(c, evenShare, now)
 		if greediest == nil {
 			return false
 		}
@@ -58,8 +59,9 @@ func (r *Relay) makeRoom(s *session, more int64, now time.Duration) bool {
 
 // A claim is that of a host which finds no room.
 type claim struct {
-	wouldHold int64
-	lately    float64
+	wouldHold     int64
+	lately        float64
+	savesAreQuick bool
 	// mayPassEquals is only for a host's one large request, and only while saves are quick. When they
 	// are slow, honest hosts hold their room for long too, and would take it from each other in turn.
 	mayPassEquals bool
@@ -76,24 +78,35 @@ func (c claim) prevailsOver(held int64, lately float64) bool {
 	return held > c.wouldHold || c.mayPassEquals && lately > 2*c.lately
 }
 
-// greediestBelow returns the session that has lately held most, of those over which a claim
+// givingWayTo returns the session that has lately held most, of those over which a claim
 // prevails, or nil. A host within its even share never loses anything.
-func (l *sessionList) greediestBelow(c claim, evenShare int64, now time.Duration) (greediest *session) {
+//
+// A thief can size his claim so that it prevails over one honest host alone. So while saves are
+// quick, a session that has lately held over twice as much as that one gives way in its place.
+func (l *sessionList) givingWayTo(c claim, evenShare int64, now time.Duration) *session {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	most := -1.0
+	var beaten, greediest *session
+	mostOfBeaten, most := -1.0, -1.0
 	for _, s := range l.byKey {
 		held := s.held.Load()
 		if held <= evenShare {
 			continue
 		}
 		lately := s.lately.average(now)
-		if lately > most && c.prevailsOver(held, lately) {
+		if lately > most {
 			greediest = s
 			most = lately
 		}
+		if lately > mostOfBeaten && c.prevailsOver(held, lately) {
+			beaten = s
+			mostOfBeaten = lately
+		}
 	}
-	return greediest
+	if beaten != nil && c.savesAreQuick && most > 2*mostOfBeaten {
+		return greediest
+	}
+	return beaten
 }
 
 // A recentUse is the memory that a session has lately held, as an average in which the past fades.

@@ -117,6 +117,38 @@ func TestManyStolenHostsLeaveAnotherRoomForTheLargestBatch(t *testing.T) {
 	}
 }
 
+// R26. Some thieves keep the room, with batches a little smaller than the honest host's. Another has held
+// nothing. It passes its even share, and then asks for so much that only the honest host holds more.
+func TestAnIdleThiefCannotAimAtAHostWhileOthersKeepTheRoom(t *testing.T) {
+	const thieves, idleHosts = 30, 400
+	const smaller, overEvenShare = chain.MaxEntry * 9 / 10, 64 << 10
+	synctest.Test(t, func(t *testing.T) {
+		r, hosts := newCrowdedRelay(t, thieves+idleHosts)
+		idleThief, honest, neighbour := hosts[0], hosts[thieves], hosts[thieves+1]
+		keepTheRoom := func() {
+			for _, thief := range hosts[1:thieves] {
+				if thief.held.Load() == 0 {
+					r.offer(thief, smaller)
+				}
+			}
+		}
+		keepTheRoom()
+		time.Sleep(20 * time.Second)
+		r.offer(neighbour, 100)
+		r.save(neighbour)
+		if !r.offer(honest, chain.MaxEntry) {
+			t.Fatal("a host that has nothing open is turned away")
+		}
+		time.Sleep(10 * time.Millisecond)
+		r.offer(idleThief, overEvenShare)
+		keepTheRoom()
+		r.offer(idleThief, smaller)
+		if !r.save(honest) {
+			t.Error("its batch is driven out before it is saved")
+		}
+	})
+}
+
 // The servers are overloaded. If hosts took each other's room in turn, none might keep it until a save.
 func TestHostsWithEqualBatchesKeepTheirRoomWhileSavesAreSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
