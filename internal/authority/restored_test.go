@@ -323,3 +323,24 @@ func TestABackupOfAnInterruptedCommandIsNoticedIfOnlyWhatDiffersIsPutBack(t *tes
 		})
 	}
 }
+
+// The second life has never written, so only the file that enroll wrote knows of it, and that is not recalled.
+func TestARestoredAuthorityNeverGivesALifesNumberOutAgain(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	first := newLife(t, a, "web")
+	inForce, err := a.Cluster()
+	must(t, err)
+	restore := backUp(t, a)
+	forgotten := newLife(t, a, "web")
+	restore()
+
+	join(t, a, inForce)
+	_, err = a.Recall(first)
+	must(t, err)
+	next := newLife(t, a, "web")
+	knownbug.Expect(t, "a restored authority gives out again the number of a life that it cannot recall", func(t testing.TB) {
+		if next.Life == forgotten.Life {
+			t.Errorf("two enrollments are of life %d", next.Life)
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/server"
@@ -121,4 +122,31 @@ func TestFourClocksThatAreAheadDoNotSetTheDateOfWhatIsRepaired(t *testing.T) {
 	if ahead := time.Until(time.UnixMicro(listed.Outline.Received)); ahead > time.Hour {
 		t.Errorf("an epoch of today is dated %d days ahead", ahead/oneDay)
 	}
+}
+
+// R33. The host's clock is behind, and so are those of server 0 and of two peers. Three liars say the same.
+// The four peers who tell the true time look just like three liars and one clock that is ahead.
+func TestAServerWhoseClockIsBehindBelievesFourPeers(t *testing.T) {
+	b := newBench(t)
+	b.tune = func(i int, c *server.Config) {
+		if i < 6 {
+			c.Now = func() time.Time { return time.Now().Add(-100 * oneDay) }
+		}
+	}
+	b.start(all...)
+	b.eventually("the server hears all its peers", func() bool { return b.servers[0].Status().Unheard == 0 })
+	h := b.Enroll("web-1", 1)
+	h.Now = daysAgo(100).UnixMicro()
+	b.write(h, all[:1], epoch(h, 1, chain.Turn)...)
+
+	var listed wire.Listed
+	peer := b.asPeer()
+	b.eventually("the epoch is listed", func() bool {
+		return peer.AskOne(t.Context(), 0, &wire.AskOutlines{Stream: h.Stream(), Epochs: chain.Everything}, &listed) == nil
+	})
+	knownbug.Expect(t, "a server whose clock is behind gives old dates unless five peers tell a later time", func(t testing.TB) {
+		if age := time.Since(time.UnixMicro(listed.Outline.Received)); age > time.Hour {
+			t.Errorf("an epoch of today is dated %d days ago", age/oneDay)
+		}
+	})
 }

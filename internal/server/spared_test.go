@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server"
@@ -331,5 +332,33 @@ func TestTheSilenceOfPeersBelowAContestedCutDeniesNothing(t *testing.T) {
 		if b.missing(0, life.Stream(), life.expired) == 0 {
 			t.Error("the epochs have come from somewhere")
 		}
+	})
+}
+
+// R33. One honest server obeys a cut before there is a hold, and three liars show that cut too. The other six
+// get the hold first. They see what a new disk sees in TestAWipedServerGetsTheCutsFromBeforeAHold, and that has to obey.
+func TestACutThatOneHonestServerObeyedBeforeAHoldDoesNotSpread(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		b.start(all...)
+		life := b.newCutLife("web-1")
+		b.writeLife(life, all)
+		b.ready(all...)
+		obeying, holding := all[6:], all[:6]
+		b.stop(all...)
+		b.putCutOnDisks(life.cut, obeying...)
+		b.start(holding...)
+		b.placeHold(holding...)
+
+		b.start(obeying...)
+		time.Sleep(time.Minute)
+		lost := 0
+		for _, i := range holding {
+			lost += min(b.missing(i, life.Stream(), life.expired), 1)
+		}
+		knownbug.Expect(t, "three liars can spread a cut that one honest server obeyed before a hold", func(t testing.TB) {
+			if lost > 0 {
+				t.Errorf("%d servers have deleted epochs that are on hold", lost)
+			}
+		})
 	})
 }

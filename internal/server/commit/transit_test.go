@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -58,4 +59,22 @@ func TestOnlyMostOfTheRelaysCanMakeTheTransitLong(t *testing.T) {
 	if usual := transit.usualWait(now + 2*timingLasts); usual != 0 {
 		t.Errorf("it is still %v when no relay is sending", usual)
 	}
+}
+
+// R17. The link has no queue. Two of three relays let their clocks run at half speed, which looks like one that grows.
+func TestRelaysThatLieAboutTheirClocksCannotMakeALinkSeemFull(t *testing.T) {
+	var transit transit
+	var stopwatches [3]Stopwatch
+	var now time.Duration
+	for now < time.Minute {
+		now += 100 * time.Millisecond
+		for relay, sent := range []time.Duration{now, now / 2, now / 2} {
+			transit.note(trust.Key{byte(relay)}, stopwatches[relay].Queued(sent, now), now)
+		}
+	}
+	knownbug.Expect(t, "if most relays lie about their clocks, repair gives way to a queue that is not there", func(t testing.TB) {
+		if wait := transit.usualWait(now); wait > time.Millisecond {
+			t.Errorf("offers are taken to queue for %v", wait)
+		}
+	})
 }
