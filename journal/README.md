@@ -108,7 +108,9 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | Open, in whole or in part | |
 |---|---|
 | [bug-copied-host-runs-on.md](bug-copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
+| [bug-cut-spreads-past-a-hold.md](bug-cut-spreads-past-a-hold.md) | Three liars can spread a cut that one honest server obeyed before a hold |
 | [bug-flood-after-a-start-in-an-outage.md](bug-flood-after-a-start-in-an-outage.md) | A flood can fill the buffer of a run that begins in an outage |
+| [bug-handshakes-keep-hosts-from-a-relay.md](bug-handshakes-keep-hosts-from-a-relay.md) | Handshakes from thousands of addresses keep new hosts from a relay |
 | [bug-hung-relays-stop-a-running-host.md](bug-hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [bug-join-revokes-a-current-life.md](bug-join-revokes-a-current-life.md) | A join revokes a host's current life |
 | [bug-killed-starts.md](bug-killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
@@ -117,15 +119,24 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-late-saves-grow-a-backlog.md](bug-late-saves-grow-a-backlog.md) | While every save took six seconds, a host's backlog grew |
 | [bug-liar-keeps-a-revoked-life-open.md](bug-liar-keeps-a-revoked-life-open.md) | One liar keeps later windows open for a life that crashed and was revoked |
 | [bug-liars-keep-servers-unsettled.md](bug-liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
+| [bug-life-number-given-out-again.md](bug-life-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [bug-line-cut-off-unseen.md](bug-line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
 | [bug-lost-bucket-is-not-forgotten.md](bug-lost-bucket-is-not-forgotten.md) | A server that has lost its bucket keeps the indexes of what was in it |
+| [bug-many-thieves-behind-a-relay.md](bug-many-thieves-behind-a-relay.md) | Many stolen hosts behind one relay can slow its other hosts |
 | [bug-many-thieves-delay-repair.md](bug-many-thieves-delay-repair.md) | Many stolen hosts and one liar delay the repair of other hosts |
 | [bug-missed-revocation.md](bug-missed-revocation.md) | Four servers that have missed a revocation still open key shares |
+| [bug-own-link-taken-for-relays.md](bug-own-link-taken-for-relays.md) | A host takes its own slow link for hostile relays |
+| [bug-refusals-lost-in-a-power-cut.md](bug-refusals-lost-in-a-power-cut.md) | On a full disk, a count of refused entries can still be lost |
+| [bug-relay-draws-out-an-overload.md](bug-relay-draws-out-an-overload.md) | After a long overload, a hostile main relay can stay slow for up to 30 s |
+| [bug-relays-clocks-slow-repair.md](bug-relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
 | [bug-signed-ends-can-be-misused.md](bug-signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
+| [bug-six-clocks-behind.md](bug-six-clocks-behind.md) | A server whose clock is behind gives old dates if only four peers tell the true time |
 | [bug-slow-liars-hold-an-audit.md](bug-slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [bug-spool-cannot-free-itself.md](bug-spool-cannot-free-itself.md) | A spool that has filled its disk cannot free itself |
 | [bug-stale-receipt-overrules.md](bug-stale-receipt-overrules.md) | A thief's stale receipt overrules what a host saves after the theft |
+| [bug-steady-input-refused-after-an-outage.md](bug-steady-input-refused-after-an-outage.md) | A steady input's datagrams are refused while an outage's backlog is saved |
 | [bug-thiefs-receipts-file.md](bug-thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
+| [bug-two-relays-hold-batches.md](bug-two-relays-hold-batches.md) | Two hostile relays can hold every batch for seconds |
 | [bug-unsaved-batch-is-incomplete.md](bug-unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
 
 | Fixed | |
