@@ -87,7 +87,8 @@ type awaitedSearch struct {
 func (s *Server) watchAwaited() {
 	tick := time.NewTicker(housekeepingEvery)
 	defer tick.Stop()
-	var search awaitedSearch
+	// The rest also comes before the first asking. After a start it is over before the probation is.
+	search := awaitedSearch{nextAsking: time.Now().Add(s.config.AskAboutAwaitedEvery)}
 	for {
 		select {
 		case <-s.ctx.Done():
@@ -128,7 +129,7 @@ func (s *Server) advance(search *awaitedSearch) (hasEnded bool) {
 				search.logged = id
 				s.log.Warn("a missing object had entries that may have been saved, and too few peers can supply them: check --remote", "stream", id)
 			}
-			search.nextAsking = time.Now().Add(awaitedRetryEvery)
+			search.nextAsking = time.Now().Add(s.config.AskAboutAwaitedEvery)
 			return false
 		}
 	}

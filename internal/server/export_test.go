@@ -31,9 +31,6 @@ func (s *Server) KeepRepaired(c *chain.Checkpoint) (int, error) {
 // StopAwaitingUnsaved does at once what a question about the stream would set off.
 func (s *Server) StopAwaitingUnsaved(id chain.Stream) { s.stopAwaitingUnsaved(id) }
 
-// AwaitedRetryEvery is how often a server asks its peers, unprompted, about what it goes on awaiting.
-const AwaitedRetryEvery = awaitedRetryEvery
-
 // HasRepairToDo goes by the comparison with the peers alone.
 func (s *Server) HasRepairToDo() bool { return !s.isLevelWithPeers() }
 

@@ -77,10 +77,7 @@ func (p *past) start(servers ...int) {
 	}
 	b.start(servers...)
 	for _, i := range servers {
-		b.eventually("a server is level", func() bool {
-			status := b.servers[i].Status()
-			return status.State == chain.Ready && status.BehindEntries == 0 && !b.servers[i].HasRepairToDo()
-		})
+		b.level(i)
 	}
 }
 

@@ -74,6 +74,16 @@ func (b *bench) loseObjects(p *past) {
 	after = oneDay
 }
 
+// levelButForObjects waits until only missing objects can keep some servers out of the margin.
+func (b *bench) levelButForObjects(servers ...int) {
+	for _, i := range servers {
+		b.eventually("a server has nothing left to repair", func() bool {
+			status := b.servers[i].Status()
+			return status.State == chain.Ready && status.BehindEntries == 0 && !b.servers[i].HasRepairToDo()
+		})
+	}
+}
+
 // Seven such lists would make a census that is complete, and lacks the host (R18).
 func TestAListOfHostsDoesNotCountWhileAMissingObjectHidesOne(t *testing.T) {
 	b := newBench(t)
@@ -110,7 +120,14 @@ func TestNothingIsCutOfALifeThatAwaitsAnObject(t *testing.T) {
 	kept := old.epochs(other, 100, 99)[1]
 	b.amendBeforeStart(func(c *trust.Cluster) { c.Revoked = []trust.Key{h.Enrollment.Link} })
 	b.loseObjects(young)
-	old.start(all...)
+	for i := range all {
+		old.write(i)
+	}
+	b.start(all...)
+	b.levelButForObjects(all[:7]...)
+	for _, i := range all[7:] {
+		b.level(i)
+	}
 
 	plan, _ := b.plan()
 	wantCut(t, plan, h, nil)
@@ -119,7 +136,9 @@ func TestNothingIsCutOfALifeThatAwaitsAnObject(t *testing.T) {
 
 // loseLastEpoch has all servers hold a host's first epoch, and only some its second. Some of those lose
 // their objects before repair has spread it. It returns once all are up, and have repaired the first.
-func (b *bench) loseLastEpoch(holders, losers []int) chain.Stream {
+//
+// The losers ask about the second by themselves once in each period. With oneDay, only a question makes them ask.
+func (b *bench) loseLastEpoch(holders, losers []int, period time.Duration) chain.Stream {
 	p, h := &past{b: b}, b.Enroll("web-1", 1)
 	p.epochs(h, 10)
 	p.epoch(h, daysAgo(9), holders)
@@ -127,6 +146,7 @@ func (b *bench) loseLastEpoch(holders, losers []int) chain.Stream {
 	after := time.Millisecond
 	b.tune = func(i int, c *server.Config) {
 		c.Store.Remote = store.Remote{URL: fmt.Sprint(url, "/", i), AccessKey: "tester", SecretKey: "not-a-secret", After: after}
+		c.AskAboutAwaitedEvery = period
 	}
 	for i := range all {
 		p.write(i)
@@ -143,7 +163,11 @@ func (b *bench) loseLastEpoch(holders, losers []int) chain.Stream {
 		b.eventually("the first epoch is repaired", func() bool { return b.servers[i].RepairedEntries() > 0 })
 	}
 	for i := range all {
-		b.eventually("a server is level", func() bool { return !b.servers[i].HasRepairToDo() })
+		if slices.Contains(losers, i) {
+			b.levelButForObjects(i)
+		} else {
+			b.level(i)
+		}
 	}
 	return h.Stream()
 }
@@ -151,7 +175,7 @@ func (b *bench) loseLastEpoch(holders, losers []int) chain.Stream {
 // R18. Three servers had the last epoch, so it was never saved. Two have lost their objects.
 func TestAServerTestifiesAgainOnceSevenPeersDenyWhatALostObjectHad(t *testing.T) {
 	b := newBench(t)
-	b.loseLastEpoch(all[:3], all[:2])
+	b.loseLastEpoch(all[:3], all[:2], oneDay)
 	for i := range 2 {
 		b.eventually("its statements count", func() bool { return b.stateFor(i, "web-1") == chain.Ready })
 	}
@@ -161,7 +185,7 @@ func TestAServerTestifiesAgainOnceSevenPeersDenyWhatALostObjectHad(t *testing.T)
 // objects, and seven peers of each then show nothing of it. But one of those awaits it too.
 func TestAServerGoesOnAwaitingWhatFourMayHaveHeld(t *testing.T) {
 	b := newBench(t)
-	id := b.loseLastEpoch(all[:4], all[:2])
+	id := b.loseLastEpoch(all[:4], all[:2], oneDay)
 	for i := range 2 {
 		b.servers[i].StopAwaitingUnsaved(id)
 		if state := b.stateFor(i, "web-1"); state != chain.Starting {
@@ -181,16 +205,33 @@ func TestServersThatAwaitTheSameBatchDoNotAskForEver(t *testing.T) {
 		}
 		return nil
 	}}}
-	began := time.Now()
-	id := b.loseLastEpoch(all[:4], all[:2])
+	id := b.loseLastEpoch(all[:4], all[:2], oneDay)
 	const askings, statementsOfEach = 5, 2
 	for range askings {
 		b.servers[0].StopAwaitingUnsaved(id)
 	}
 	time.Sleep(time.Second)
-	unprompted := 2 * (1 + int64(time.Since(began)/server.AwaitedRetryEvery))
-	if asked := asked.Load(); asked > (askings+unprompted)*statementsOfEach {
+	if asked := asked.Load(); asked > askings*statementsOfEach {
 		t.Errorf("a peer has been asked for %d statements", asked)
+	}
+}
+
+// A server that goes on awaiting a batch asks again by itself, since a peer may have been down. It rests in between.
+func TestAServerRestsBeforeItAsksAgainAboutWhatItAwaits(t *testing.T) {
+	const period, askings, statementsOfEach = 3 * time.Second, 3, 2
+	b := newBench(t)
+	var asked atomic.Int64
+	b.stories = map[int]*hostile.Story{9: {Instead: func(_ int, question wire.Message) []wire.Message {
+		if _, isForStatement := question.(*wire.AskStatement); isForStatement {
+			asked.Add(1)
+		}
+		return nil
+	}}}
+	began := time.Now()
+	b.loseLastEpoch(all[:4], all[:1], period)
+	b.eventually("it asks again and again", func() bool { return asked.Load() > (askings-1)*statementsOfEach })
+	if took := time.Since(began); took < askings*period {
+		t.Errorf("a peer has been asked for %d statements in %v", asked.Load(), took)
 	}
 }
 
@@ -216,7 +257,7 @@ func TestAServerThatAwaitsAnObjectIsOutOfTheMargin(t *testing.T) {
 // R24. Nobody asks about the host. The servers find out by themselves that its last epoch was never saved.
 func TestAServerIsBackInTheMarginOnceAllThatItAwaitsIsRepairedOrWasNeverSaved(t *testing.T) {
 	b := newBench(t)
-	b.loseLastEpoch(all[:3], all[:2])
+	b.loseLastEpoch(all[:3], all[:2], time.Second)
 	for i := range 2 {
 		b.eventually("it counts towards the margin", func() bool {
 			status := b.servers[i].Status()
