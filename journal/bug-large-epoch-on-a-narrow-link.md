@@ -7,7 +7,7 @@ Fixed.
 **Cause.** [One fetch is always allowed](bug-repair-floods-a-narrow-link.md), and it asked for the whole epoch. Pings queued behind that and ran out of time, so the round ended, and the next began the same fetch again.
 
 **Fix.** Once repair has made pings take three seconds, it fetches large epochs a few batches at a time, until the throttle's limit is high again. It goes by the size of what has passed the checks.
-That ends with the first go that leads nowhere, so what counts as junk is still decided by whole answers. The epoch now takes a little over two minutes.
+That ends with the first go that [leaves something out](bug-liar-and-a-narrow-link.md), so what counts as junk is still decided by whole answers. The epoch now takes a little over two minutes.
 
 **Cost.** None on a link that repair has not flooded. On one that it has, a large epoch takes some dozens of round trips, and a thief's junk one more go for each size that is tried.
 [The largest batches](bug-large-batch-on-a-narrow-link.md) are still too much for such a link.

@@ -14,4 +14,5 @@ It begins that once repair has nothing left to do, and by itself asks its peers 
 it stays out of the margin until the object is back or its disk is replaced. It asks again every 10 s.
 
 **Test.** `TestAServerThatAwaitsAnObjectIsOutOfTheMargin` and `TestAServerIsBackInTheMarginOnceAllThatItAwaitsIsRepairedOrWasNeverSaved` in `internal/server`.
-Two helpers there used to wait for such a server to be settled, and now wait for its repair to be done.
+`TestAServerRestsBeforeItAsksAgainAboutWhatItAwaits` bounds the asking that no question sets off. The tests of the asking that a question sets off turn the other off, and keep their limits.
+Where a test used to wait for a server with a missing object to be settled, it now waits for that server to be ready and its repair to be done.

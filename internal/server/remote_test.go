@@ -218,7 +218,7 @@ func TestServersThatAwaitTheSameBatchDoNotAskForEver(t *testing.T) {
 
 // A server that goes on awaiting a batch asks again by itself, since a peer may have been down. It rests in between.
 func TestAServerRestsBeforeItAsksAgainAboutWhatItAwaits(t *testing.T) {
-	const period, askings, statementsOfEach = 3 * time.Second, 3, 2
+	const period, statementsOfEach = 5 * time.Second, 2
 	b := newBench(t)
 	var asked atomic.Int64
 	b.stories = map[int]*hostile.Story{9: {Instead: func(_ int, question wire.Message) []wire.Message {
@@ -227,12 +227,17 @@ func TestAServerRestsBeforeItAsksAgainAboutWhatItAwaits(t *testing.T) {
 		}
 		return nil
 	}}}
-	began := time.Now()
 	b.loseLastEpoch(all[:4], all[:1], period)
-	b.eventually("it asks again and again", func() bool { return asked.Load() > (askings-1)*statementsOfEach })
-	if took := time.Since(began); took < askings*period {
-		t.Errorf("a peer has been asked for %d statements in %v", asked.Load(), took)
+	b.eventually("it asks", func() bool { return asked.Load() > 0 })
+
+	began, before := time.Now(), asked.Load()
+	time.Sleep(2*period - time.Second)
+	meanwhile := asked.Load() - before
+	askings := 2 + int64(time.Since(began)/period) // one may have been under way
+	if meanwhile > askings*statementsOfEach {
+		t.Errorf("a peer has been asked for %d statements in %v", meanwhile, time.Since(began))
 	}
+	b.eventually("it asks again", func() bool { return asked.Load() > statementsOfEach })
 }
 
 // R24. All ten had saved the host's epoch, and seven have lost their objects. Three holders are too few to set
