@@ -210,6 +210,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-late-burst-in-an-outage.md](bug-late-burst-in-an-outage.md) | A burst late in an outage is taken for a flood |
 | [bug-late-saves-starve-a-host.md](bug-late-saves-starve-a-host.md) | A host fell ever further behind while each save took three seconds |
 | [bug-later-receipts-file-settles-nothing.md](bug-later-receipts-file-settles-nothing.md) | A receipts file settled only the rivals of its own epoch |
+| [bug-liar-and-a-narrow-link.md](bug-liar-and-a-narrow-link.md) | One liar keeps a large epoch from a very narrow link, or keeps that server unready |
 | [bug-liars-lengthen-a-step.md](bug-liars-lengthen-a-step.md) | Three liars made one step of the tracker as long as a pause |
 | [bug-link-to-another-file.md](bug-link-to-another-file.md) | A link in a log's folder could put another file into the stream |
 | [bug-link-to-the-keys.md](bug-link-to-the-keys.md) | A link in a log's folder put the host's keys into its stream |
