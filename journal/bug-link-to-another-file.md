@@ -10,4 +10,4 @@ Fixed.
 
 **Cost.** An honest link of a third user, such as one who deploys a program, has to be given to root with `chown -h`. The warning says so. Hard links are left to the kernel's `fs.protected_hardlinks`.
 
-**Test.** `TestALinkInALogsFolderCannotPutAnotherFileIntoTheStream` and `TestWhoseLinksAreFollowed`. Both need root. The first used to make its link as the emitter's own user, which is what an administrator's link looks like, and now makes it as another.
+**Test.** `TestALinkInALogsFolderCannotPutAnotherFileIntoTheStream` and `TestWhoseLinksAreFollowed`. The second needs root, and the first needs root or a user namespace. The first used to make its link as the emitter's own user, which is what an administrator's link looks like, and now makes it as another.

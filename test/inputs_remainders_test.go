@@ -31,19 +31,22 @@ func TestALineThatIsCutOffBetweenTwoLooksIsNoted(t *testing.T) {
 
 // The log's writer makes a link to a file that only the emitter's user may read.
 func TestALinkInALogsFolderCannotPutAnotherFileIntoTheStream(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("only root can make another user's link")
-	}
 	const writer = 1000
 	runOnHosts(t, map[string]func(*emitRig){"web-1": func(r *emitRig) {
 		must(r, os.Mkdir(r.path("private"), 0o700))
 		r.overwrite("private/secret", "a password\n")
 		r.appendTo("app.log", "a\n")
+		if os.Geteuid() == 0 {
+			must(r, os.Symlink(r.path("private/secret"), r.path("link")))
+			must(r, os.Lchown(r.path("link"), writer, writer))
+		} else {
+			// Only root can give a link away. But in a user namespace, root's link /proc/self is a stranger's.
+			r.under = []string{"unshare", "--user", "--map-root-user"}
+			must(r, os.Symlink("/proc/self/root"+r.path("private/secret"), r.path("link")))
+		}
 		r.start("--follow", r.path("app.log"))
 		r.untilSaved(1)
 		must(r, os.Rename(r.path("app.log"), r.path("app.log.1")))
-		must(r, os.Symlink(r.path("private/secret"), r.path("link")))
-		must(r, os.Lchown(r.path("link"), writer, writer))
 		must(r, os.Rename(r.path("link"), r.path("app.log")))
 		for range 2 { // the emitter looks for a later file before it takes the second of these
 			saved := r.metric("entries_saved_total")
