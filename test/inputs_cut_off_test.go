@@ -21,6 +21,32 @@ func TestLinesThatAreCutOffUnseenAreNotedByTheirTraces(t *testing.T) {
 	})
 }
 
+// A write that finds the disk full gives the log a new time and no bytes. A report keeps only so
+// many findings, and a note at each look would use those up in a minute.
+func TestALogThatKeepsChangingWithoutGrowthIsNotedEveryTenSeconds(t *testing.T) {
+	r := oneHostRig(t)
+	r.appendTo("app.log", "a\n")
+	r.start("--follow", r.path("app.log"))
+	r.untilSaved(1)
+	began := time.Now()
+	touch := func() { must(r, os.Chtimes(r.path("app.log"), time.Time{}, time.Now())) }
+	touch()
+	r.logged(`(changed without growing)`)
+	for range 100 {
+		touch()
+		time.Sleep(20 * time.Millisecond)
+	}
+	r.appendTo("app.log", "b\n")
+	r.untilSaved(2)
+	most := 2 + int(time.Since(began)/(10*time.Second))
+	r.stop()
+	report := r.expect("a", "b")
+	r.expectTroubles(report, "cut at 2")
+	if notes := len(r.sourceFindings(report)); notes > most {
+		t.Errorf("%d notes were sealed, want at most %d", notes, most)
+	}
+}
+
 func (r *emitRig) logrotate(directives string) {
 	r.Helper()
 	r.overwrite("logrotate.conf", fmt.Sprintf("%q {\nrotate 50\n%s\n}\n", r.path("app.log"), directives))

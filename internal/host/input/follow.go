@@ -33,6 +33,8 @@ const (
 	rotationQuiet = time.Second
 	// lastReadTime bounds the reading of rotated files at a stop.
 	lastReadTime = stallTime / 2
+	// changeNotedEvery is how often a file that keeps changing without growth gets a note.
+	changeNotedEvery = 10 * time.Second
 )
 
 // A follower takes each line of a file as an entry, through rotations.
@@ -71,6 +73,9 @@ type logFile struct {
 	seen         stamp
 	lag          lag
 	leftFile
+
+	hasUnnotedChange bool // see noteChangeWithoutGrowth
+	changeNotedAt    time.Time
 }
 
 // newFollower does not look at the file. Whoever can write in its folder could otherwise
@@ -194,6 +199,7 @@ func (f *follower) finish() {
 	}
 	f.readRound(ctx)
 	for _, l := range slices.Clone(f.files) {
+		f.noteOwedChange(l)
 		if l.isLeft && !l.removedAt.IsZero() {
 			f.giveUp(l) // the next start could not tell whether it still had a writer
 		}

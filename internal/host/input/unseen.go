@@ -26,12 +26,42 @@ func stampOf(info fs.FileInfo) stamp { return stamp{info.Size(), info.ModTime().
 func (l *logFile) hasChangedWithoutGrowth(info fs.FileInfo) bool {
 	before, now := l.seen, stampOf(info)
 	l.seen = now
-	if l.isCopy || before == (stamp{}) || now == before || now.size != before.size {
+	isFirstLook := before == stamp{}
+	if l.isCopy || now == before || now.size != before.size && !isFirstLook {
 		return false
 	}
 	canTell := awaitWrites(l.file)
 	after, err := l.file.Stat()
-	return canTell && err == nil && after.Size() == now.size // if it has shrunk, the next look finds that
+	if !canTell || err != nil {
+		return false
+	}
+	if isFirstLook { // the truncation that has just been noted sets the size first, and may have had its time still to set
+		l.seen = stampOf(after)
+		return false
+	}
+	return after.Size() == now.size // if it has shrunk, the next look finds that
+}
+
+// noteChangeWithoutGrowth seals a note at once for the first such change at a size. Each write that
+// finds the disk full is one too, so the next note waits for changeNotedEvery, or for the file to grow.
+func (f *follower) noteChangeWithoutGrowth(l *logFile, info fs.FileInfo) {
+	hasGrown := info.Size() != l.seen.size
+	if l.hasChangedWithoutGrowth(info) {
+		l.hasUnnotedChange = true
+	}
+	if hasGrown || time.Since(l.changeNotedAt) >= changeNotedEvery {
+		f.noteOwedChange(l)
+	}
+	if hasGrown {
+		l.changeNotedAt = time.Time{}
+	}
+}
+
+func (f *follower) noteOwedChange(l *logFile) {
+	if l.hasUnnotedChange {
+		f.note(emitter.SourceCut, "the file has changed without growing: any lines that were written and cut off again are lost")
+		l.hasUnnotedChange, l.changeNotedAt = false, time.Now()
+	}
 }
 
 // awaitWrites returns once every write that has given a file its time has also given it its

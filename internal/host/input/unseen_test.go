@@ -1,6 +1,7 @@
 package input
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
@@ -42,5 +43,41 @@ func TestAnAppendIsNeverAChangeWithoutGrowth(t *testing.T) {
 		if l.hasChangedWithoutGrowth(info) {
 			t.Fatalf("an append at byte %d was taken for a truncation", info.Size())
 		}
+	}
+}
+
+// A truncation gives a file its size before its time. Whoever starts over in between must not take that time for a second one.
+func TestOneTruncationIsNotTakenForTwo(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "app.log")
+	for range 20 {
+		check(t, os.WriteFile(path, make([]byte, 1<<20), 0o600))
+		file, err := os.Open(path)
+		check(t, err)
+		defer file.Close()
+		stat := func() fs.FileInfo {
+			info, err := file.Stat()
+			check(t, err)
+			return info
+		}
+		truncated := make(chan error, 1)
+		go func() { truncated <- os.Truncate(path, 0) }()
+		info := stat()
+		for info.Size() > 0 && len(truncated) == 0 {
+			info = stat()
+		}
+
+		l := &logFile{file: file}
+		l.hasChangedWithoutGrowth(info)
+		check(t, <-truncated)
+		if l.hasChangedWithoutGrowth(stat()) {
+			t.Fatal("the end of a truncation was taken for another")
+		}
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
 }
