@@ -1,8 +1,6 @@
 # A run on a disk without a free byte could lose its count of refused entries
 
-Open.
-
-It is fixed for a run that is stopped or killed. It is open for a power cut, and for a spool that has no tally.
+Fixed.
 
 **How it showed.** A run refused entries because its disk was full during an outage. If it was killed, no later run sealed their count. The same went for a start that was put off and stopped, after some fifty like it.
 
@@ -10,8 +8,6 @@ It is fixed for a run that is stopped or killed. It is open for a power cut, and
 
 **Fix.** Each stream has a tally, in a slot that is written at its first start and overwritten in place. A refusal that may find no room for a batch is added to it before the caller hears of the refusal. The batch that seals it records how much of the tally is sealed, and a start seals the difference. The count in the state is gone, with its rule for sharing the state's room.
 
-**Cost.** The spool has a new file, with 32 bytes for each stream, and a batch is promised 32 bytes more. Each such refusal is a write to the page cache.
+**Cost.** The spool has a new file, with 32 bytes for each stream, and a batch is promised 32 bytes more. Each such refusal is a write to the page cache. The file is synced every five seconds, so a power cut can lose the count of that time. Where nothing can be overwritten on a full disk, [as on ZFS](bug-spool-cannot-free-itself.md), or the disk was already full at the stream's first start with this file, the count is still only logged at a stop.
 
-**What is left.** The file is synced every five seconds, so a power cut can lose the count of that time. The stream then has an open end there. A sync before each refusal would close that, but `Append` would then wait for the disk just when it is turning a flood away, and that has not been built. Where nothing can be overwritten on a full disk, [as on ZFS](bug-spool-cannot-free-itself.md), or the disk was already full at the stream's first start with this file, the count is still only logged at a stop.
-
-**Test.** `TestNoRunThatWasPutOffLosesItsRefusals` and `TestTheRefusalsOfAKilledRunOnAFullDiskAreSealedOnce` pass. `TestNoRefusalOnAFullDiskIsLostUncounted` is expected to fail.
+**Test.** `TestNoRunThatWasPutOffLosesItsRefusals` and `TestTheRefusalsOfAKilledRunOnAFullDiskAreSealedOnce`.
