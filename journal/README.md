@@ -108,30 +108,46 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | Open, in whole or in part | |
 |---|---|
 | [bug-copied-host-runs-on.md](bug-copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
+| [bug-cut-spreads-past-a-hold.md](bug-cut-spreads-past-a-hold.md) | Three liars can spread a cut that one honest server obeyed before a hold |
 | [bug-flood-after-a-start-in-an-outage.md](bug-flood-after-a-start-in-an-outage.md) | A flood can fill the buffer of a run that begins in an outage |
+| [bug-handshakes-keep-hosts-from-a-relay.md](bug-handshakes-keep-hosts-from-a-relay.md) | Handshakes from thousands of addresses keep new hosts from a relay |
 | [bug-hung-relays-stop-a-running-host.md](bug-hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [bug-join-revokes-a-current-life.md](bug-join-revokes-a-current-life.md) | A join revokes a host's current life |
 | [bug-killed-starts.md](bug-killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
+| [bug-large-batch-on-a-narrow-link.md](bug-large-batch-on-a-narrow-link.md) | The largest batches are never repaired over a very narrow link |
 | [bug-last-room-of-the-cluster-file.md](bug-last-room-of-the-cluster-file.md) | The cluster file's last room can be used up |
 | [bug-late-saves-grow-a-backlog.md](bug-late-saves-grow-a-backlog.md) | While every save took six seconds, a host's backlog grew |
 | [bug-liar-keeps-a-revoked-life-open.md](bug-liar-keeps-a-revoked-life-open.md) | One liar keeps later windows open for a life that crashed and was revoked |
 | [bug-liars-keep-servers-unsettled.md](bug-liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
+| [bug-life-number-given-out-again.md](bug-life-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [bug-line-cut-off-unseen.md](bug-line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
+| [bug-lost-bucket-is-not-forgotten.md](bug-lost-bucket-is-not-forgotten.md) | A server that has lost its bucket keeps the indexes of what was in it |
+| [bug-many-thieves-behind-a-relay.md](bug-many-thieves-behind-a-relay.md) | Many stolen hosts behind one relay can slow its other hosts |
+| [bug-many-thieves-delay-repair.md](bug-many-thieves-delay-repair.md) | Many stolen hosts and one liar delay the repair of other hosts |
 | [bug-missed-revocation.md](bug-missed-revocation.md) | Four servers that have missed a revocation still open key shares |
+| [bug-own-link-taken-for-relays.md](bug-own-link-taken-for-relays.md) | A host takes its own slow link for hostile relays |
+| [bug-refusals-lost-in-a-power-cut.md](bug-refusals-lost-in-a-power-cut.md) | On a full disk, a count of refused entries can still be lost |
+| [bug-relay-draws-out-an-overload.md](bug-relay-draws-out-an-overload.md) | After a long overload, a hostile main relay can stay slow for up to 30 s |
+| [bug-relays-clocks-slow-repair.md](bug-relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
 | [bug-signed-ends-can-be-misused.md](bug-signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
+| [bug-six-clocks-behind.md](bug-six-clocks-behind.md) | A server whose clock is behind gives old dates if only four peers tell the true time |
 | [bug-slow-liars-hold-an-audit.md](bug-slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [bug-spool-cannot-free-itself.md](bug-spool-cannot-free-itself.md) | A spool that has filled its disk cannot free itself |
 | [bug-stale-receipt-overrules.md](bug-stale-receipt-overrules.md) | A thief's stale receipt overrules what a host saves after the theft |
+| [bug-steady-input-refused-after-an-outage.md](bug-steady-input-refused-after-an-outage.md) | A steady input's datagrams are refused while an outage's backlog is saved |
 | [bug-thiefs-receipts-file.md](bug-thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
+| [bug-two-relays-hold-batches.md](bug-two-relays-hold-batches.md) | Two hostile relays can hold every batch for seconds |
 | [bug-unsaved-batch-is-incomplete.md](bug-unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
 
 | Fixed | |
 |---|---|
+| [bug-advice-skips-the-recall.md](bug-advice-skips-the-recall.md) | The advice to give up a branch skipped the recall |
 | [bug-at-risk-and-exit-zero.md](bug-at-risk-and-exit-zero.md) | `status` said that saved entries were at risk, and exited with 0 |
 | [bug-audit-skims-the-proof-of-a-loss.md](bug-audit-skims-the-proof-of-a-loss.md) | An audit calls a loss an open end because it skims the epoch that proves it |
 | [bug-awaiting-servers-ask-for-ever.md](bug-awaiting-servers-ask-for-ever.md) | Servers that await the same batch ask each other for ever |
 | [bug-backlog-before-first-save.md](bug-backlog-before-first-save.md) | A flood's backlog had no bound until a run's first save |
 | [bug-behind-in-nothing-while-unsettled.md](bug-behind-in-nothing-while-unsettled.md) | `status` showed "ready" and 0 behind for a server that lacked a saved batch |
+| [bug-brief-reads-end-a-slow-one.md](bug-brief-reads-end-a-slow-one.md) | Three stolen grants could end every slow read of an honest one |
 | [bug-buried-record-of-a-read.md](bug-buried-record-of-a-read.md) | An investigator could bury the record of a read |
 | [bug-catching-up-looks-long-winded.md](bug-catching-up-looks-long-winded.md) | A round takes an honest server that is catching up for a long-winded liar |
 | [bug-census-misses-a-cut-life.md](bug-census-misses-a-cut-life.md) | `hosts` left out a life that was cut while it ran |
@@ -144,6 +160,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-copies-of-a-log.md](bug-copies-of-a-log.md) | Copies beside a log were sealed as new lines |
 | [bug-copies-out-of-order.md](bug-copies-out-of-order.md) | A restart could read the copies of a log out of order |
 | [bug-cut-answer-taken-for-junk.md](bug-cut-answer-taken-for-junk.md) | One liar's overlong answers made repair take a saved batch for junk |
+| [bug-cut-just-after-a-hold.md](bug-cut-just-after-a-hold.md) | A cut that comes within 30 s after a hold deletes what is on hold, on every server |
 | [bug-cut-of-a-late-batch.md](bug-cut-of-a-late-batch.md) | A batch that was saved between asking and publishing was cut |
 | [bug-cut-on-a-server-that-missed-a-hold.md](bug-cut-on-a-server-that-missed-a-hold.md) | One new disk let three liars delete what was on hold, on every server |
 | [bug-cut-that-ignores-a-hold.md](bug-cut-that-ignores-a-hold.md) | A restored authority's cut deleted what was on hold |
@@ -164,6 +181,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-flood-in-an-outage.md](bug-flood-in-an-outage.md) | A flood during an outage delays other inputs afterwards |
 | [bug-floods-delay-a-large-entry.md](bug-floods-delay-a-large-entry.md) | A hundred floods kept a quiet host's large entry waiting |
 | [bug-floods-fill-the-backlog.md](bug-floods-fill-the-backlog.md) | A hundred stolen hosts at the default allowance got an honest host refused |
+| [bug-fold-drops-an-order-for-a-skipped-life.md](bug-fold-drops-an-order-for-a-skipped-life.md) | `revoke host '*'` dropped the order for a life that the register had skipped |
 | [bug-followed-log-loses-lines.md](bug-followed-log-loses-lines.md) | A followed log could lose lines with no finding |
 | [bug-forgotten-grant.md](bug-forgotten-grant.md) | A restored authority cannot revoke a forgotten grant by name |
 | [bug-four-clocks-date-a-repair.md](bug-four-clocks-date-a-repair.md) | Three liars and one wrong clock dated a repaired epoch in the future |
@@ -174,6 +192,8 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-idle-callers-blind-metrics.md](bug-idle-callers-blind-metrics.md) | Eight idle callers blinded the monitoring |
 | [bug-image-on-another-device.md](bug-image-on-another-device.md) | An image of a disk, with holes, is ready at once on another device |
 | [bug-image-on-the-same-device.md](bug-image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
+| [bug-interrupted-backup-put-back-in-part.md](bug-interrupted-backup-put-back-in-part.md) | A backup of an interrupted command was not noticed if only what differed was put back |
+| [bug-join-brings-folded-orders-back.md](bug-join-brings-folded-orders-back.md) | A join brought back the orders that `revoke host '*'` had replaced |
 | [bug-joined-receipts-files.md](bug-joined-receipts-files.md) | In a joined receipts file, a thief's block overrode the host's |
 | [bug-joined-receipts.md](bug-joined-receipts.md) | One host's receipts hid the next one's, or ended the round |
 | [bug-journal-after-the-clock-is-set-back.md](bug-journal-after-the-clock-is-set-back.md) | The journal is repeated or skipped after the clock is set back |
@@ -184,6 +204,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-key-in-two-roles.md](bug-key-in-two-roles.md) | A key with two roles could stop all writes |
 | [bug-kill-forgets-margin.md](bug-kill-forgets-margin.md) | A killed emitter forgot what it owed to the last three servers |
 | [bug-lane-spins-without-linger.md](bug-lane-spins-without-linger.md) | A fetcher spins when all jobs but one have ended |
+| [bug-large-epoch-on-a-narrow-link.md](bug-large-epoch-on-a-narrow-link.md) | A large epoch is never repaired over a very narrow link |
 | [bug-large-journal-record.md](bug-large-journal-record.md) | One large record from any user stops `--journal` |
 | [bug-large-rivals.md](bug-large-rivals.md) | A copy's large rivals take the host's saved batches out of a rebuild |
 | [bug-late-burst-in-an-outage.md](bug-late-burst-in-an-outage.md) | A burst late in an outage is taken for a flood |
@@ -201,8 +222,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-lost-bucket-is-awaited.md](bug-lost-bucket-is-awaited.md) | A batch that was never saved, in a lost bucket, keeps a server's statements about its host from counting |
 | [bug-many-grants-take-memory.md](bug-many-grants-take-memory.md) | Many stolen grants could take a server past its memory limit |
 | [bug-many-thieves-fill-a-relay.md](bug-many-thieves-fill-a-relay.md) | Many stolen hosts made a relay turn away others' largest batches |
+| [bug-margin-with-missing-objects.md](bug-margin-with-missing-objects.md) | Servers that await their objects count towards the margin |
 | [bug-margin-without-a-saved-batch.md](bug-margin-without-a-saved-batch.md) | A server counted towards the margin while it lacked a saved batch |
 | [bug-misdated-rekeying.md](bug-misdated-rekeying.md) | A wrong clock on the authority misdates a re-keying for good |
+| [bug-move-forgets-damage.md](bug-move-forgets-damage.md) | A move to the remote store forgets damage that is found meanwhile |
 | [bug-never-direct-to-slow-servers.md](bug-never-direct-to-slow-servers.md) | With hostile relays and slow servers, a host never went direct |
 | [bug-no-room-for-a-cut.md](bug-no-room-for-a-cut.md) | A server with no room for a cut does not testify |
 | [bug-number-given-out-again.md](bug-number-given-out-again.md) | A restored authority can give a life's number out again |
@@ -227,6 +250,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-ready-behind-useless-relays.md](bug-ready-behind-useless-relays.md) | A host was ready while its relays could save nothing |
 | [bug-recall-forgets-a-renewal.md](bug-recall-forgets-a-renewal.md) | A restored authority took a renewal back |
 | [bug-recall-of-a-cut-file.md](bug-recall-of-a-cut-file.md) | A file of enrollments that was cut short was recalled as if it were whole |
+| [bug-receipts-listed-and-not-supplied.md](bug-receipts-listed-and-not-supplied.md) | Receipts that were listed and not supplied passed for none |
 | [bug-refill-after-a-boot.md](bug-refill-after-a-boot.md) | A refill fills the local disk while its segments are being verified |
 | [bug-refill-larger-than-the-disk.md](bug-refill-larger-than-the-disk.md) | A refill that is larger than the local disk fills it |
 | [bug-refusals-lengthen-a-backlog.md](bug-refusals-lengthen-a-backlog.md) | A flood that is held back lengthens the backlog with its refusals |
@@ -254,6 +278,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-rsyslog-discards-in-a-burst.md](bug-rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
 | [bug-runbook-recalls-too-little.md](bug-runbook-recalls-too-little.md) | The runbook for a restored authority recalled only some of the forgotten lives |
 | [bug-running-host-is-incomplete.md](bug-running-host-is-incomplete.md) | An honest running host was `incomplete` for one rebuild |
+| [bug-schedule-near-its-limit.md](bug-schedule-near-its-limit.md) | One schedule of the simulator came near its limit |
 | [bug-scrub-skips-the-bucket.md](bug-scrub-skips-the-bucket.md) | One failed request makes the scrub skip the rest of a bucket |
 | [bug-segment-put-back.md](bug-segment-put-back.md) | A segment that is put back leaves the ledger stale, and a rival gets a receipt |
 | [bug-short-freezes.md](bug-short-freezes.md) | Freezes of under two seconds could be repeated unseen |

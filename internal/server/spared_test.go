@@ -1,12 +1,18 @@
 package server_test
 
 import (
+	"errors"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -101,6 +107,21 @@ func (b *bench) placeHold(servers ...int) {
 	}
 }
 
+// putCutOnDisks has some stopped servers obey a cut, without any other hearing of it.
+func (b *bench) putCutOnDisks(cut *trust.Cut, servers ...int) {
+	b.t.Helper()
+	for _, i := range servers {
+		options := store.Options{Owner: store.OwnerOf(b.Cluster.ID(), i), FS: b.machine.Disk()}
+		disk, err := store.Open(filepath.Join(b.data(i), "store"), options)
+		if err == nil {
+			err = errors.Join(disk.AddCuts([]trust.Cut{*cut}), disk.Close())
+		}
+		if err != nil {
+			b.t.Fatal(err)
+		}
+	}
+}
+
 // R33. Three servers obey a cut, as liars may pretend to, while the others are away. Those come back with a
 // hold. They must neither follow the three, nor be kept from their work by them.
 func TestThreePeersCannotSpreadACutThatAHoldContests(t *testing.T) {
@@ -109,11 +130,8 @@ func TestThreePeersCannotSpreadACutThatAHoldContests(t *testing.T) {
 	life := b.newCutLife("web-1")
 	b.writeLife(life, all)
 	obeying, others := all[7:], all[:7]
-	b.stop(others...)
-	for _, i := range obeying {
-		b.mustPublish(i, life.cut)
-	}
-	b.stop(obeying...)
+	b.stop(all...)
+	b.putCutOnDisks(life.cut, obeying...)
 	b.start(others...)
 	b.placeHold(others...)
 
@@ -165,11 +183,8 @@ func (b *bench) contestedLife() *cutLife {
 	b.writeLife(life, all)
 	b.ready(all...)
 	obeying, others := all[7:], all[:7]
-	b.stop(others...)
-	for _, i := range obeying {
-		b.mustPublish(i, life.cut)
-	}
-	b.stop(obeying...)
+	b.stop(all...)
+	b.putCutOnDisks(life.cut, obeying...)
 	b.start(others...)
 	b.placeHold(others...)
 	b.stop(others...)
@@ -219,6 +234,63 @@ func TestAServerThatIsCutOffTakesNoCut(t *testing.T) {
 	})
 }
 
+// R33. Three liars have a cut that reached nobody else. Server 0 loses touch with the honest servers, which then get
+// a hold. Seconds later the liars show it their cut. If it obeyed, it would be the fourth to show that to the others.
+func TestAServerThatHasOnlyJustBeenCutOffTakesNoCut(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		b.start(all...)
+		life := b.newCutLife("web-1")
+		b.writeLife(life, all)
+		b.ready(all...)
+		holding, liars := all[1:7], all[7:]
+		b.stop(all[1:]...)
+
+		held := b.Cluster.Successor()
+		held.Holds = []trust.Hold{{Name: "case-17", Hosts: "*"}}
+		if err := held.Sign(b.Authority); err != nil {
+			t.Fatal(err)
+		}
+		b.putCutOnDisks(life.cut, liars...)
+		b.start(liars...)
+		time.Sleep(10 * time.Second)
+		b.stop(liars...)
+
+		b.tune = func(_ int, c *server.Config) { c.Cluster = held }
+		b.start(holding...)
+		b.start(liars...)
+		time.Sleep(time.Minute)
+		for _, i := range all[:7] {
+			if b.missing(i, life.Stream(), life.expired) > 0 {
+				t.Errorf("server %d has deleted epochs that are on hold", i)
+			}
+		}
+	})
+}
+
+// R33. A server with a new disk cannot take its first peers' cuts, since it hears fewer than six. With a fleet's long lists it
+// then leaves each alone for half a minute. They come back one by one, so no six are ever being followed at the same time.
+func TestANewDiskGetsTheCutsOfPeersThatComeBackOneByOne(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		life := b.newCutLife("web-1")
+		b.putCutOnDisks(life.cut, all[1:]...)
+		longList := slices.Repeat([]wire.Message{&wire.Stretches{}}, 16*15_000/wire.MaxStreamsListed)
+		story := &hostile.Story{Instead: func(_ int, question wire.Message) []wire.Message {
+			if _, isForList := question.(*wire.AskStretches); isForList {
+				return longList
+			}
+			return nil
+		}}
+		b.stories = map[int]*hostile.Story{}
+		b.start(0)
+		for _, i := range all[1:] {
+			b.stories[i] = story
+			b.start(i)
+			time.Sleep(4 * time.Second)
+		}
+		b.ready(0)
+	})
+}
+
 // R16 and R33. Three servers have obeyed a cut before the others got a hold. Nobody lies, and only one is down.
 func TestServersThatObeyedAContestedCutStillCountForTheOthers(t *testing.T) {
 	onSimulatedTime(t, func(t *testing.T, b *bench) {
@@ -260,5 +332,33 @@ func TestTheSilenceOfPeersBelowAContestedCutDeniesNothing(t *testing.T) {
 		if b.missing(0, life.Stream(), life.expired) == 0 {
 			t.Error("the epochs have come from somewhere")
 		}
+	})
+}
+
+// R33. One honest server obeys a cut before there is a hold, and three liars show that cut too. The other six
+// get the hold first. They see what a new disk sees in TestAWipedServerGetsTheCutsFromBeforeAHold, and that has to obey.
+func TestACutThatOneHonestServerObeyedBeforeAHoldDoesNotSpread(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		b.start(all...)
+		life := b.newCutLife("web-1")
+		b.writeLife(life, all)
+		b.ready(all...)
+		obeying, holding := all[6:], all[:6]
+		b.stop(all...)
+		b.putCutOnDisks(life.cut, obeying...)
+		b.start(holding...)
+		b.placeHold(holding...)
+
+		b.start(obeying...)
+		time.Sleep(time.Minute)
+		lost := 0
+		for _, i := range holding {
+			lost += min(b.missing(i, life.Stream(), life.expired), 1)
+		}
+		knownbug.Expect(t, "three liars can spread a cut that one honest server obeyed before a hold", func(t testing.TB) {
+			if lost > 0 {
+				t.Errorf("%d servers have deleted epochs that are on hold", lost)
+			}
+		})
 	})
 }
