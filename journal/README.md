@@ -311,6 +311,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-thief-stops-resending.md](bug-thief-stops-resending.md) | One stolen host stopped all resending through a relay |
 | [bug-thief-strips-signatures.md](bug-thief-strips-signatures.md) | A thief strips the signatures of saved batches, or forks them in an audit |
 | [bug-thieves-fill-a-relay.md](bug-thieves-fill-a-relay.md) | A few stolen hosts made a relay turn away others' large batches |
+| [bug-too-many-cut-findings.md](bug-too-many-cut-findings.md) | One truncation, or a full disk, gave too many `cut` findings |
 | [bug-truncation-behind-a-backlog.md](bug-truncation-behind-a-backlog.md) | Lines that were cut off behind a backlog left no finding |
 | [bug-unfinished-join.md](bug-unfinished-join.md) | A join that stopped halfway left a restored authority believing that it was whole |
 | [bug-unfinished-results.md](bug-unfinished-results.md) | A run that failed replaced earlier results, or left secrets in a hidden file |
