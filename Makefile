@@ -3,7 +3,7 @@ export GOEXPERIMENT := runtimesecret
 
 BUILD := CGO_ENABLED=0 go build -trimpath
 
-.PHONY: build demo test race slow sim planted soak bench lint fuzz dist clean
+.PHONY: build demo test race slow sim planted soak promises bench lint fuzz dist clean
 
 # Two static programs: bin/shardwitness, the product, and bin/swlab.
 build:
@@ -47,6 +47,12 @@ planted:
 # Random fault schedules, with new seeds each time. SOAKFLAGS='--seed N --runs 1' repeats one.
 soak: build
 	bin/swlab soak $(SOAKFLAGS)
+
+# Records real clients while real processes fail, and holds the record against each promise:
+# see test/promises/README.md.
+PROMISEFLAGS ?= --scenario all
+promises: build
+	python3 test/promises/check.py $(PROMISEFLAGS)
 
 # Ours beside NATS JetStream, syslog-ng and journald: see docs/peers.md.
 bench: build

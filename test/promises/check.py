@@ -1,0 +1,165 @@
+#!/usr/bin/env python3
+"""Checks the promises of docs/promises.md from the outside: real processes, real clients, seeded faults."""
+
+import argparse
+import collections
+import json
+import os
+import resource
+import shutil
+import signal
+import sys
+import tempfile
+import traceback
+
+sys.dont_write_bytecode = True
+
+import record
+import selftest
+from judge import Judge, Verdicts
+from scenarios import SCENARIOS, Run
+from world import World
+
+OVERTIME = 600  # seconds that a run may take beyond --seconds
+
+PROMISES = {
+    1: "confirmed only on seven receipts", 2: "what is confirmed comes back despite three liars",
+    3: "further crashes delay, and never lose", 4: "any four servers can rebuild", 5: "killing all ten loses nothing",
+    6: "all ten disks can be replaced in turn", 7: "emit's last line and exit code are true", 8: "what emit accepted outlives exit 75",
+    9: "nothing is repeated unless it was sent again", 10: "a followed file resumes exactly",
+    11: "no quorum: pushed back, never confirmed", 12: "a refused request adds nothing", 13: "refusals are counted and sealed",
+    14: "a flood holds back only itself", 15: "entries come in order", 16: "no false entry, whoever lies", 17: "a number keeps its entry", 18: "holes are named exactly",
+    19: "'intact' is true", 20: "an honest host is never 'damaged'", 21: "seven honest servers give the right verdict",
+    22: "six servers give 'incomplete'", 23: "exit code, report and output agree", 24: "windows are exact",
+    25: "receipts show a cut tail", 26: "not recording is a finding", 27: "hosts and audit are complete and true",
+    28: "rebuild --all is right, and resumes", 29: "evidence verifies, unless changed", 30: "no plaintext; three servers give nothing",
+    31: "a thief cannot displace the past", 33: "one of two copies stops", 34: "only a good grant reads",
+    35: "revocation stops writes and voids nothing", 36: "re-keying loses nothing", 37: "crashes cost no right answer",
+    38: "an old disk misleads nobody", 39: "'ready' and the margins are true", 40: "seven honest servers keep saving",
+    41: "writes resume after a fault", 42: "servers get ready again", 43: "commands end in time", 44: "nothing crashes",
+    46: "a cut takes nothing young or held", 47: "expiry is not damage", 48: "expiry works with three out", 49: "a full disk loses nothing; a purge shows",
+}
+
+
+def out_of_time(*_):
+    raise TimeoutError("the run is out of time")
+
+
+def play(name, seed, seconds):
+    """Returns the run's folder, its events, and whatever went wrong with the harness itself."""
+    folder = tempfile.mkdtemp(prefix=f"promise-check-{name}-{seed}-")
+    world = World(os.getcwd(), folder, f"{name} {seed}")
+    signal.signal(signal.SIGALRM, out_of_time)
+    signal.alarm(seconds + OVERTIME)
+    try:
+        run = Run(world, seconds)
+        SCENARIOS[name](run)
+        run.finish()
+    except Exception:
+        world.errors.append(traceback.format_exc())
+    except BaseException:
+        world.close()
+        shutil.rmtree(folder, ignore_errors=True)
+        raise
+    finally:
+        signal.alarm(0)
+    events = [dict(event) for event in list(world.record.events)]  # as they were before anything is shut down
+    world.close()
+    for entry in os.scandir(folder):
+        if entry.name != "logs":
+            shutil.rmtree(entry.path, ignore_errors=True) if entry.is_dir() else os.remove(entry.path)
+    return folder, events, world.errors
+
+
+def totals_of(events):
+    totals = collections.Counter(schedules=1)
+    for e in events:
+        if e["kind"] == "fault":
+            node = "server" if e["node"][0] == "s" and e["node"][1:].isdigit() else "relay" if e["node"][1:].isdigit() else "host"
+            totals[f"fault: {node} {e['what']}"] += 1
+        elif e["kind"] == "rebuild":
+            totals.update({"rebuilds": 1, "entries checked": len(e["entries"]), "fault: rebuild paused": int(e["disturbed"])})
+        elif e["kind"] == "all":
+            totals["fault: rebuild killed"] += e["resumed"]
+        elif e["kind"] == "send" and e["answer"] == "saved":
+            totals["entries confirmed"] += e["count"]
+        elif e["kind"] in ("verify", "audit", "hosts", "status", "theft", "revoke", "expiry", "purge"):
+            totals[e["kind"]] += 1
+    return totals
+
+
+def show(verdicts, totals):
+    for number, title in PROMISES.items():
+        complaints, checks = verdicts.broken.get(number, []), verdicts.checks[number]
+        state = "BROKEN" if complaints else "held" if checks else "not reached"
+        print(f"{number:3} {state:11} {title} ({f'{len(complaints)} of ' if complaints else ''}{checks} checks)")
+        for complaint in complaints[:3]:
+            print(f"{'':18}{complaint}")
+    print(", ".join(f"{name} {count}" for name, count in sorted({**totals, **verdicts.figures}.items()) if count))
+
+
+def main():
+    about = "\n".join(f"  {name:13} {play.__doc__}" for name, play in SCENARIOS.items())
+    parser = argparse.ArgumentParser(description=__doc__, epilog=f"scenarios:\n{about}", formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--scenario", default="random", help="one name, several with commas, or 'all' (default random)")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--runs", type=int, default=1, help="of each scenario, with the seeds that follow --seed")
+    parser.add_argument("--seconds", type=int, default=40, help="of faults in each run (default 40)")
+    parser.add_argument("--keep", action="store_true", help="keep the record and the logs of a run that broke nothing too")
+    parser.add_argument("--judge", metavar="RECORD", help="only judge a record that was kept")
+    parser.add_argument("--json", metavar="FILE", help="append one line of JSON for each run")
+    parser.add_argument("--self-test", action="store_true", help="plant faults in a good record, and see that each is found")
+    args = parser.parse_args()
+    names = list(SCENARIOS) if args.scenario == "all" else args.scenario.split(",")
+    if unknown := set(names) - set(SCENARIOS):
+        parser.error(f"no scenario is called {', '.join(unknown)}")
+    if args.judge:
+        events = record.load(args.judge)
+        verdicts = Judge(events).judge()
+        show(verdicts, totals_of(events))
+        return 1 if verdicts.broken else 0
+    if not all(os.access(f"bin/{program}", os.X_OK) for program in ("shardwitness", "swlab")):
+        parser.error("run this in the project's root, after 'make build'")
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(most, 16384) if most > 0 else 16384, most))
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    if args.self_test:
+        folder, events, errors = play("outage", args.seed, 0)
+        shutil.rmtree(folder)
+        print(*errors, sep="\n", end="", file=sys.stderr)
+        return 2 if errors else selftest.run(events)
+
+    overall, totals, failed = Verdicts(), collections.Counter(), False
+    for seed in range(args.seed, args.seed + args.runs):
+        for name in names:
+            folder, events, errors = play(name, seed, args.seconds)
+            try:
+                verdicts = Judge(events).judge()
+            except Exception:
+                verdicts = Verdicts()
+                errors.append(traceback.format_exc())
+            record.expected_digest.cache_clear()
+            outcome = f"BROKEN {sorted(verdicts.broken)}" if verdicts.broken else "held"
+            if errors:
+                failed, outcome = True, f"{outcome}, but the HARNESS FAILED:\n{errors[0]}"
+            if verdicts.broken or errors or args.keep:
+                record.save(events, f"{folder}/record.jsonl.gz")
+                outcome += f"; the record and the logs are in {folder}"
+            else:
+                shutil.rmtree(folder)
+            print(f"{name} --seed {seed}: {outcome}", flush=True)
+            totals += totals_of(events)
+            overall.checks += verdicts.checks
+            for number, complaints in verdicts.broken.items():
+                overall.broken[number] += [f"{name} {seed}: {complaint}" for complaint in complaints]
+            for figure, value in verdicts.figures.items():
+                overall.figures[figure] = max(value, overall.figures.get(figure, 0))
+            if args.json:
+                with open(args.json, "a") as out:
+                    print(json.dumps({"scenario": name, "seed": seed, "errors": errors, "totals": totals_of(events), **vars(verdicts)}), file=out)
+    show(overall, totals)
+    return 1 if overall.broken else 2 if failed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
