@@ -107,28 +107,26 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 
 | Open, in whole or in part | |
 |---|---|
-| [bug-census-misses-a-cut-life.md](bug-census-misses-a-cut-life.md) | `hosts` leaves out a life that is cut while it runs |
 | [bug-copied-host-runs-on.md](bug-copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [bug-flood-after-a-start-in-an-outage.md](bug-flood-after-a-start-in-an-outage.md) | A flood can fill the buffer of a run that begins in an outage |
 | [bug-hung-relays-stop-a-running-host.md](bug-hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [bug-join-revokes-a-current-life.md](bug-join-revokes-a-current-life.md) | A join revokes a host's current life |
 | [bug-killed-starts.md](bug-killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
+| [bug-large-batch-on-a-narrow-link.md](bug-large-batch-on-a-narrow-link.md) | The largest batches are never repaired over a very narrow link |
 | [bug-last-room-of-the-cluster-file.md](bug-last-room-of-the-cluster-file.md) | The cluster file's last room can be used up |
+| [bug-late-saves-grow-a-backlog.md](bug-late-saves-grow-a-backlog.md) | While every save took six seconds, a host's backlog grew |
 | [bug-liar-keeps-a-revoked-life-open.md](bug-liar-keeps-a-revoked-life-open.md) | One liar keeps later windows open for a life that crashed and was revoked |
 | [bug-liars-keep-servers-unsettled.md](bug-liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
 | [bug-line-cut-off-unseen.md](bug-line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
-| [bug-link-to-another-file.md](bug-link-to-another-file.md) | A link in a log's folder can put another file into the stream |
-| [bug-many-grants-take-memory.md](bug-many-grants-take-memory.md) | Many stolen grants can take a server past its memory limit |
-| [bug-many-thieves-fill-a-relay.md](bug-many-thieves-fill-a-relay.md) | Many stolen hosts make a relay turn away others' largest batches |
+| [bug-lost-bucket-is-not-forgotten.md](bug-lost-bucket-is-not-forgotten.md) | A server that has lost its bucket keeps the indexes of what was in it |
+| [bug-many-thieves-delay-repair.md](bug-many-thieves-delay-repair.md) | Many stolen hosts and one liar delay the repair of other hosts |
 | [bug-missed-revocation.md](bug-missed-revocation.md) | Four servers that have missed a revocation still open key shares |
-| [bug-refusals-without-room.md](bug-refusals-without-room.md) | A run on a disk without a free byte can lose its count of refused entries |
+| [bug-signed-ends-can-be-misused.md](bug-signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
 | [bug-slow-liars-hold-an-audit.md](bug-slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [bug-spool-cannot-free-itself.md](bug-spool-cannot-free-itself.md) | A spool that has filled its disk cannot free itself |
 | [bug-stale-receipt-overrules.md](bug-stale-receipt-overrules.md) | A thief's stale receipt overrules what a host saves after the theft |
-| [bug-stolen-trickles-fill-the-backlog.md](bug-stolen-trickles-fill-the-backlog.md) | The trickles of many hundreds of stolen lives fill the backlog of logs |
 | [bug-thiefs-receipts-file.md](bug-thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
 | [bug-unsaved-batch-is-incomplete.md](bug-unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
-| [bug-words-out-of-step.md](bug-words-out-of-step.md) | On a slow link, seven words were never fresh at one moment |
 
 | Fixed | |
 |---|---|
@@ -137,8 +135,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-awaiting-servers-ask-for-ever.md](bug-awaiting-servers-ask-for-ever.md) | Servers that await the same batch ask each other for ever |
 | [bug-backlog-before-first-save.md](bug-backlog-before-first-save.md) | A flood's backlog had no bound until a run's first save |
 | [bug-behind-in-nothing-while-unsettled.md](bug-behind-in-nothing-while-unsettled.md) | `status` showed "ready" and 0 behind for a server that lacked a saved batch |
+| [bug-brief-reads-end-a-slow-one.md](bug-brief-reads-end-a-slow-one.md) | Three stolen grants could end every slow read of an honest one |
 | [bug-buried-record-of-a-read.md](bug-buried-record-of-a-read.md) | An investigator could bury the record of a read |
 | [bug-catching-up-looks-long-winded.md](bug-catching-up-looks-long-winded.md) | A round takes an honest server that is catching up for a long-winded liar |
+| [bug-census-misses-a-cut-life.md](bug-census-misses-a-cut-life.md) | `hosts` left out a life that was cut while it ran |
 | [bug-census-with-a-contested-cut.md](bug-census-with-a-contested-cut.md) | One liar could have `hosts` call a life on hold expired |
 | [bug-census-with-missing-objects.md](bug-census-with-missing-objects.md) | `hosts` can show an earlier last entry than was saved, if objects are missing |
 | [bug-clock-ahead-stops-moves.md](bug-clock-ahead-stops-moves.md) | A clock that was ahead for one commit keeps all later segments from moving |
@@ -148,6 +148,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-copies-of-a-log.md](bug-copies-of-a-log.md) | Copies beside a log were sealed as new lines |
 | [bug-copies-out-of-order.md](bug-copies-out-of-order.md) | A restart could read the copies of a log out of order |
 | [bug-cut-answer-taken-for-junk.md](bug-cut-answer-taken-for-junk.md) | One liar's overlong answers made repair take a saved batch for junk |
+| [bug-cut-just-after-a-hold.md](bug-cut-just-after-a-hold.md) | A cut that comes within 30 s after a hold deletes what is on hold, on every server |
 | [bug-cut-of-a-late-batch.md](bug-cut-of-a-late-batch.md) | A batch that was saved between asking and publishing was cut |
 | [bug-cut-on-a-server-that-missed-a-hold.md](bug-cut-on-a-server-that-missed-a-hold.md) | One new disk let three liars delete what was on hold, on every server |
 | [bug-cut-that-ignores-a-hold.md](bug-cut-that-ignores-a-hold.md) | A restored authority's cut deleted what was on hold |
@@ -188,12 +189,14 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-key-in-two-roles.md](bug-key-in-two-roles.md) | A key with two roles could stop all writes |
 | [bug-kill-forgets-margin.md](bug-kill-forgets-margin.md) | A killed emitter forgot what it owed to the last three servers |
 | [bug-lane-spins-without-linger.md](bug-lane-spins-without-linger.md) | A fetcher spins when all jobs but one have ended |
+| [bug-large-epoch-on-a-narrow-link.md](bug-large-epoch-on-a-narrow-link.md) | A large epoch is never repaired over a very narrow link |
 | [bug-large-journal-record.md](bug-large-journal-record.md) | One large record from any user stops `--journal` |
 | [bug-large-rivals.md](bug-large-rivals.md) | A copy's large rivals take the host's saved batches out of a rebuild |
 | [bug-late-burst-in-an-outage.md](bug-late-burst-in-an-outage.md) | A burst late in an outage is taken for a flood |
 | [bug-late-saves-starve-a-host.md](bug-late-saves-starve-a-host.md) | A host fell ever further behind while each save took three seconds |
 | [bug-later-receipts-file-settles-nothing.md](bug-later-receipts-file-settles-nothing.md) | A receipts file settled only the rivals of its own epoch |
 | [bug-liars-lengthen-a-step.md](bug-liars-lengthen-a-step.md) | Three liars made one step of the tracker as long as a pause |
+| [bug-link-to-another-file.md](bug-link-to-another-file.md) | A link in a log's folder could put another file into the stream |
 | [bug-link-to-the-keys.md](bug-link-to-the-keys.md) | A link in a log's folder put the host's keys into its stream |
 | [bug-listener-takes-memory.md](bug-listener-takes-memory.md) | A local user can make `emit` hold hundreds of MiB for each listener |
 | [bug-log-changes-while-down.md](bug-log-changes-while-down.md) | A followed log lost lines that were written while the emitter was down |
@@ -202,14 +205,19 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-long-host-name.md](bug-long-host-name.md) | A host with a long name could not be rebuilt again |
 | [bug-long-read-fault.md](bug-long-read-fault.md) | A server deletes what its disk has failed to read for two minutes |
 | [bug-lost-bucket-is-awaited.md](bug-lost-bucket-is-awaited.md) | A batch that was never saved, in a lost bucket, keeps a server's statements about its host from counting |
+| [bug-many-grants-take-memory.md](bug-many-grants-take-memory.md) | Many stolen grants could take a server past its memory limit |
+| [bug-many-thieves-fill-a-relay.md](bug-many-thieves-fill-a-relay.md) | Many stolen hosts made a relay turn away others' largest batches |
+| [bug-margin-with-missing-objects.md](bug-margin-with-missing-objects.md) | Servers that await their objects count towards the margin |
 | [bug-margin-without-a-saved-batch.md](bug-margin-without-a-saved-batch.md) | A server counted towards the margin while it lacked a saved batch |
 | [bug-misdated-rekeying.md](bug-misdated-rekeying.md) | A wrong clock on the authority misdates a re-keying for good |
+| [bug-move-forgets-damage.md](bug-move-forgets-damage.md) | A move to the remote store forgets damage that is found meanwhile |
 | [bug-never-direct-to-slow-servers.md](bug-never-direct-to-slow-servers.md) | With hostile relays and slow servers, a host never went direct |
 | [bug-no-room-for-a-cut.md](bug-no-room-for-a-cut.md) | A server with no room for a cut does not testify |
 | [bug-number-given-out-again.md](bug-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [bug-old-files-replace-new-ones.md](bug-old-files-replace-new-ones.md) | Old files that are copied into a store delete its new records |
 | [bug-one-batch-swallowed.md](bug-one-batch-swallowed.md) | Relays that swallowed one batch kept a host from the servers |
 | [bug-one-liar-raises-the-frontier.md](bug-one-liar-raises-the-frontier.md) | One liar put all live writes of a returning server under peer checks |
+| [bug-outage-beyond-the-window.md](bug-outage-beyond-the-window.md) | An outage during a search beyond the window was not reported |
 | [bug-passing-read-error.md](bug-passing-read-error.md) | One passing EIO deletes a sound file |
 | [bug-peer-check.md](bug-peer-check.md) | A thief blinds or ends a server's peer checks, and three liars stall them |
 | [bug-positions-outgrow-the-buffer.md](bug-positions-outgrow-the-buffer.md) | Empty rotations in an outage made the spool outgrow its buffer |
@@ -225,10 +233,14 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-read-only-file-system.md](bug-read-only-file-system.md) | A server does not start on a file system that has turned read-only |
 | [bug-reader-misses-a-replaced-file.md](bug-reader-misses-a-replaced-file.md) | A reader silently leaves out a file that has just been replaced |
 | [bug-ready-behind-useless-relays.md](bug-ready-behind-useless-relays.md) | A host was ready while its relays could save nothing |
+| [bug-recall-forgets-a-renewal.md](bug-recall-forgets-a-renewal.md) | A restored authority took a renewal back |
+| [bug-recall-of-a-cut-file.md](bug-recall-of-a-cut-file.md) | A file of enrollments that was cut short was recalled as if it were whole |
+| [bug-receipts-listed-and-not-supplied.md](bug-receipts-listed-and-not-supplied.md) | Receipts that were listed and not supplied passed for none |
 | [bug-refill-after-a-boot.md](bug-refill-after-a-boot.md) | A refill fills the local disk while its segments are being verified |
 | [bug-refill-larger-than-the-disk.md](bug-refill-larger-than-the-disk.md) | A refill that is larger than the local disk fills it |
 | [bug-refusals-lengthen-a-backlog.md](bug-refusals-lengthen-a-backlog.md) | A flood that is held back lengthens the backlog with its refusals |
 | [bug-refusals-of-a-put-off-start.md](bug-refusals-of-a-put-off-start.md) | A start on a full disk could end without sealing its count of refused entries |
+| [bug-refusals-without-room.md](bug-refusals-without-room.md) | A run on a disk without a free byte could lose its count of refused entries |
 | [bug-refused-line-exits-zero.md](bug-refused-line-exits-zero.md) | `emit` exits with 0 after refusing a line of its input |
 | [bug-rekey-under-the-wrong-number.md](bug-rekey-under-the-wrong-number.md) | `rekey` takes one server's request under another's number |
 | [bug-relay-and-large-cluster-file.md](bug-relay-and-large-cluster-file.md) | A relay could not pass on a large cluster file |
@@ -240,6 +252,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-repeated-enrolling.md](bug-repeated-enrolling.md) | Repeating the steps that enroll hosts can leave new ones out |
 | [bug-repeated-flag.md](bug-repeated-flag.md) | `hold --hosts a --hosts b` held only b |
 | [bug-restart-after-a-failed-sync.md](bug-restart-after-a-failed-sync.md) | After a failed fsync, a restart shows records that are not on the disk |
+| [bug-restore-not-noticed.md](bug-restore-not-noticed.md) | Two kinds of restore were not noticed |
 | [bug-restored-authority-revokes.md](bug-restored-authority-revokes.md) | A restored authority's revocations can fail to hold |
 | [bug-retired-keys-in-a-window.md](bug-retired-keys-in-a-window.md) | In a window, retired keys forge a date or a fork |
 | [bug-revocation-hides-a-lost-tail.md](bug-revocation-hides-a-lost-tail.md) | A revocation made a window intact although its entries were lost |
@@ -248,13 +261,17 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-root-follows-an-emitters-links.md](bug-root-follows-an-emitters-links.md) | Run as root, `install` and `keygen` follow the links of the emitter's user |
 | [bug-rsyslog-action-loses-messages.md](bug-rsyslog-action-loses-messages.md) | The documented rsyslog action lost messages |
 | [bug-rsyslog-discards-in-a-burst.md](bug-rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
+| [bug-runbook-recalls-too-little.md](bug-runbook-recalls-too-little.md) | The runbook for a restored authority recalled only some of the forgotten lives |
 | [bug-running-host-is-incomplete.md](bug-running-host-is-incomplete.md) | An honest running host was `incomplete` for one rebuild |
+| [bug-schedule-near-its-limit.md](bug-schedule-near-its-limit.md) | One schedule of the simulator came near its limit |
 | [bug-scrub-skips-the-bucket.md](bug-scrub-skips-the-bucket.md) | One failed request makes the scrub skip the rest of a bucket |
 | [bug-segment-put-back.md](bug-segment-put-back.md) | A segment that is put back leaves the ledger stale, and a rival gets a receipt |
 | [bug-short-freezes.md](bug-short-freezes.md) | Freezes of under two seconds could be repeated unseen |
 | [bug-signed-end-misses-a-long-tail.md](bug-signed-end-misses-a-long-tail.md) | A lost tail is `open` if its last run is long, or if its last epochs were never saved |
 | [bug-signed-end-of-a-revoked-life.md](bug-signed-end-of-a-revoked-life.md) | A thief and one liar made a revoked life truncated in every later window |
 | [bug-signed-ends-in-other-hands.md](bug-signed-ends-in-other-hands.md) | Liars who claimed a lost tail hid its signed end |
+| [bug-slow-disk-fills-a-rebuild.md](bug-slow-disk-fills-a-rebuild.md) | A rebuild of many hosts could pass 1 GiB |
+| [bug-slow-flush-repeats-records.md](bug-slow-flush-repeats-records.md) | A slow or failed flush of the journal repeats records |
 | [bug-slow-link-large-entry.md](bug-slow-link-large-entry.md) | A host on a slow link might never save a large entry |
 | [bug-slow-to-go-direct.md](bug-slow-to-go-direct.md) | With hostile relays and slow servers, a host took too long to go direct |
 | [bug-spans-beyond-the-bound.md](bug-spans-beyond-the-bound.md) | Over 1,024 spans hid saved batches from repair |
@@ -262,12 +279,15 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-stale-receipts.md](bug-stale-receipts.md) | A receipt outlived the disk that gave it, and a saved entry was lost |
 | [bug-start-panics-after-a-merge.md](bug-start-panics-after-a-merge.md) | A server that is killed in a merge panics at every start |
 | [bug-starts-on-a-full-spool.md](bug-starts-on-a-full-spool.md) | Many starts on a full disk left a spool unable to free itself |
+| [bug-stolen-trickles-fill-the-backlog.md](bug-stolen-trickles-fill-the-backlog.md) | The trickles of many hundreds of stolen lives filled the backlog of logs |
 | [bug-stop-put-off.md](bug-stop-put-off.md) | A local user can keep SIGTERM from ending `emit` |
 | [bug-summary-of-fewer-hosts.md](bug-summary-of-fewer-hosts.md) | A folder's summary was intact over a damaged host |
 | [bug-summary-takes-numbers.md](bug-summary-takes-numbers.md) | A server refuses the cut of an honest host, for numbers that nothing has taken |
 | [bug-summary-with-unknown-host.md](bug-summary-with-unknown-host.md) | A summary with an unknown host was intact |
 | [bug-syslog-lost-at-stop.md](bug-syslog-lost-at-stop.md) | A clean stop throws away waiting syslog messages uncounted |
 | [bug-taken-port-stops-start.md](bug-taken-port-stops-start.md) | A port that is taken keeps the emitter from starting |
+| [bug-test-counts-epochs-of-a-late-stop.md](bug-test-counts-epochs-of-a-late-stop.md) | A test of epochs needed servers that answer within five seconds |
+| [bug-test-of-a-flood-needs-a-quick-disk.md](bug-test-of-a-flood-needs-a-quick-disk.md) | A test of a flood needed a disk that never stalls |
 | [bug-test-of-false-receipts-waits.md](bug-test-of-false-receipts-waits.md) | The test of false receipts could wait for ever on a slow machine |
 | [bug-test-port-is-taken-twice.md](bug-test-port-is-taken-twice.md) | A test's server now and then finds its port taken |
 | [bug-thief-and-liar-starve-repair.md](bug-thief-and-liar-starve-repair.md) | One stolen host and one liar starve repair, and keep a server unready |
@@ -276,6 +296,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-thief-strips-signatures.md](bug-thief-strips-signatures.md) | A thief strips the signatures of saved batches, or forks them in an audit |
 | [bug-thieves-fill-a-relay.md](bug-thieves-fill-a-relay.md) | A few stolen hosts made a relay turn away others' large batches |
 | [bug-truncation-behind-a-backlog.md](bug-truncation-behind-a-backlog.md) | Lines that were cut off behind a backlog left no finding |
+| [bug-unfinished-join.md](bug-unfinished-join.md) | A join that stopped halfway left a restored authority believing that it was whole |
 | [bug-unfinished-results.md](bug-unfinished-results.md) | A run that failed replaced earlier results, or left secrets in a hidden file |
 | [bug-unit-hides-unsaved-entries.md](bug-unit-hides-unsaved-entries.md) | The emitter's unit called a stop with unsaved entries a success |
 | [bug-unreadable-inode.md](bug-unreadable-inode.md) | One unreadable inode keeps a store from opening |
@@ -291,4 +312,5 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-window-without-room.md](bug-window-without-room.md) | A window in which every entry was refused was intact |
 | [bug-word-for-a-batch-with-a-rival.md](bug-word-for-a-batch-with-a-rival.md) | A server's word spoke for a batch whose rival it also held |
 | [bug-word-for-an-unsigned-copy.md](bug-word-for-an-unsigned-copy.md) | Seven words could save a batch whose signature no server has |
+| [bug-words-out-of-step.md](bug-words-out-of-step.md) | On a slow link, seven words were never fresh at one moment |
 | [bug-wrong-clock-ages-records.md](bug-wrong-clock-ages-records.md) | A server whose clock was behind made records old for good |

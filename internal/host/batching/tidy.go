@@ -28,8 +28,12 @@ func (e *Emitter) runTidier() {
 		case <-ticker.C:
 			isTick = true
 			ticker.Reset(tidyEvery)
+			e.keepHabits()
 		}
 		err := unlessFull(e.trim(isTick))
+		if err == nil && isTick {
+			err = unlessFull(e.spool.SyncTallies())
+		}
 		if err != nil {
 			e.fail(fmt.Errorf("writing the spool: %w", err))
 			return
