@@ -3,7 +3,7 @@ export GOEXPERIMENT := runtimesecret
 
 BUILD := CGO_ENABLED=0 go build -trimpath
 
-.PHONY: build demo test race slow sim planted soak bench fuzz dist clean
+.PHONY: build demo test race slow sim planted soak promises bench fuzz dist clean
 .PHONY: lint lint-as-released lint-without-experiment lint-peers
 
 # Two static programs: bin/shardwitness, the product, and bin/swlab.
@@ -48,6 +48,12 @@ planted:
 # Random fault schedules, with new seeds each time. SOAKFLAGS='--seed N --runs 1' repeats one.
 soak: build
 	bin/swlab soak $(SOAKFLAGS)
+
+# Records real clients while real processes fail, and holds the record against each promise:
+# see test/promises/README.md.
+PROMISEFLAGS ?= --scenario all
+promises: build
+	python3 test/promises/check.py $(PROMISEFLAGS)
 
 # Ours beside NATS JetStream, syslog-ng and journald: see docs/peers.md.
 bench: build
