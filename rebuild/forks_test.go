@@ -347,3 +347,38 @@ func TestAThiefsReceiptsFileDoesNotMakeHisRivalValid(t *testing.T) {
 		}
 	})
 }
+
+// A host saves 7 to 9 after its memory was copied, and dies. The thief forks that batch, and then saves an epoch
+// at the same numbers. That takes no new disk, since servers compare an epoch only with its neighbours (R9).
+func TestALaterEpochCannotTakeTheNumbersOfAFork(t *testing.T) {
+	s := host(t).dated(chain.More)
+	thief := s.thief()
+	before := thief.Tip
+	thief.batch(2, chain.More).begin()
+	thief.Tip.NextSeq = before.NextSeq
+	thief.dated(chain.Stop)
+	s.batch(3, chain.More)
+	shown := s.with(thief).without(at(2, 0))
+	shown.run(t, chain.Whole, nil).is(t, "damaged; valid 1-6; fork 7-12; open-end 13; 11 apart")
+	shown.run(t, numbers(9, 9), nil).is(t, "damaged; valid; fork 9-9; open-end 13; 2 apart")
+}
+
+// The thief's checkpoint has seven receipts, of which one is stale. The host has saved its own during an outage,
+// and sealed those receipts only three epochs later. His must not end the search for them (R21, R36).
+func TestAThiefsReceiptsDoNotEndTheSearchForTheHosts(t *testing.T) {
+	w, listeners := listen(t)
+	s := newScript(w, "web-1")
+	s.Now = time.Now().Add(-time.Minute).UnixMicro()
+	thief := s.dated(chain.Turn).thief().dated(chain.Stop)
+	thief.epochs = thief.epochs[1:]
+	var late chain.Notes
+	for range 3 {
+		s.epoch(chain.Turn)
+		late.Witnessed = append(late.Witnessed, s.witnessed(s.epochs[len(s.epochs)-1], s.Now).Witnessed...)
+	}
+	s.begin()
+	s.batch(3, chain.More, late).batch(3, chain.Stop, s.witnessed(s.epochs[4], s.Now))
+	v := s.with(thief).serve(t, w.Cluster, listeners)
+	v.outcome(t, Request{}, nil).is(t, "damaged; valid 1-6 13-30; fork 7-12; 12 apart")
+	v.outcome(t, Request{From: 8, To: 8}, nil).is(t, "damaged; valid; fork 8-8; 2 apart")
+}
