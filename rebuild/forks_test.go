@@ -108,16 +108,25 @@ func TestOneLaterBatchSettlesManyForks(t *testing.T) {
 
 // A host's memory is copied. The host crashes and writes on, and the copy then adds
 // a batch to the epoch that has no close, with the numbers of saved entries (R21).
+// The next test has the same history with the parts exchanged, so only the host's receipts file can settle it.
 func TestACopyCannotDisplaceTheEpochAfterACrash(t *testing.T) {
-	s := host(t).dated(chain.More)
+	w, listeners := listen(t)
+	s := newScript(w, "web-1")
+	s.Now = time.Now().Add(-time.Minute).UnixMicro()
+	s.dated(chain.More)
 	copied := s.thief().batch(4, chain.More)
 	unsaved := *s.thief().epoch(chain.Stop)
 	s.dated(chain.Turn).dated(chain.Stop)
-	s.with(copied).run(t, chain.Whole, nil).is(t, "damaged; valid 1-18; inserted 7-10; open-end 7; 4 apart")
+	s.with(copied).run(t, chain.Whole, nil).is(t, "damaged; valid 1-6 13-18; fork 7-12; 10 apart")
 
 	// With fewer than four servers behind it, the batch is a header and no more.
 	copied.epochs[0].lacking = 0b1111111000
 	s.with(copied).run(t, chain.Whole, nil).is(t, "open; valid 1-18; rejected-share 7-10; open-end 7")
+
+	// While a fourth server may yet supply it, it could be the one that was saved.
+	awaited := s.with(copied)
+	copied.epochs[0].lacking, awaited.silent = 0b1111110000, 0b1
+	awaited.run(t, chain.Whole, nil).is(t, "incomplete; valid 1-18; unavailable 7; open-end 7")
 
 	// Without seven receipts, a later epoch overrules nothing.
 	copied.epochs[0].lacking = 0
@@ -126,9 +135,40 @@ func TestACopyCannotDisplaceTheEpochAfterACrash(t *testing.T) {
 	if o := shown.run(t, chain.Whole, nil); o.String() != "damaged; valid 1-10; inserted 7-12; open-end 11; 6 apart" {
 		t.Errorf("an epoch that was not saved gives %v", o)
 	}
+
+	s.epochs[0].batches = append(s.epochs[0].batches, copied.epochs[0].batches...)
+	o := s.serve(t, w.Cluster, listeners).outcome(t, Request{Receipts: s.lastSaved()[0].PEM()}, nil)
+	o.is(t, "damaged; valid 1-18; inserted 7-10; open-end 7; 4 apart")
 }
 
-// As above, but the epoch after the crash has no entries, and ends before its receipts
+// The host saves 7 to 10 and dies. The thief has two epochs with seven receipts each, the first of them by a stale one (R36).
+func TestASavedCheckpointDoesNotOverruleABatchThatMayHaveBeenSaved(t *testing.T) {
+	s := host(t).dated(chain.More)
+	thief := s.thief().dated(chain.Turn)
+	s.batch(4, chain.More)
+	s.with(thief).run(t, chain.Whole, nil).is(t, "damaged; valid 1-6; fork 7-12; open-end 13; 10 apart")
+
+	thief.dated(chain.Stop)
+	if o := s.with(thief).run(t, chain.Whole, nil); o.String() != "damaged; valid 1-6 13-18; fork 7-12; 10 apart" {
+		t.Errorf("with one more epoch the rebuild gives %v", o)
+	}
+}
+
+// The thief adds to an epoch that ended in a crash. He has also saved a checkpoint that follows a part
+// of his addition, by a stale receipt. That must not stand in for the host's own, which starts lower.
+func TestTheLowestSavedCheckpointContestsACopysBatches(t *testing.T) {
+	world := host(t).World
+	for range 8 { // checkpoints are in the order of their hashes
+		s := newScript(world, "web-1").dated(chain.More)
+		thief := s.thief().batch(2, chain.More)
+		second := thief.thief().dated(chain.Stop)
+		thief.batch(2, chain.More)
+		s.dated(chain.Stop)
+		s.with(thief).with(second).run(t, chain.Whole, nil).is(t, "damaged; valid 1-6; fork 7-14; open-end 15; 16 apart")
+	}
+}
+
+// A copy adds to an epoch that ended in a crash. The epoch after it has no entries, and ends before its receipts
 // come. They are sealed further on, and still protect the entries of later epochs.
 func TestLateReceiptsOfAnEmptyEpochOverruleACopy(t *testing.T) {
 	for _, distance := range []int{1, 5} {
@@ -147,8 +187,12 @@ func TestLateReceiptsOfAnEmptyEpochOverruleACopy(t *testing.T) {
 			// The servers hold the copy's batch beside the host's own, under one checkpoint.
 			s.epochs[0].batches = append(s.epochs[0].batches, copied.epochs[0].batches...)
 			v := s.serve(t, w.Cluster, listeners)
-			v.outcome(t, Request{}, nil).is(t, "damaged; valid 1-12; inserted 7-10; open-end 7; 4 apart")
-			v.outcome(t, Request{From: 8, To: 9}, nil).is(t, "damaged; valid 8-9; inserted 8-9; 2 apart")
+			v.outcome(t, Request{}, nil).is(t, "damaged; valid 1-6; fork 7-10; fork 7; fork 7-12; open-end 13; 10 apart")
+			v.outcome(t, Request{From: 8, To: 9}, nil).is(t, "damaged; valid; fork 8-9; open-end 13; 4 apart")
+
+			file := s.lastSaved()[0].PEM()
+			v.outcome(t, Request{Receipts: file}, nil).is(t, "damaged; valid 1-12; inserted 7-10; open-end 7; 4 apart")
+			v.outcome(t, Request{From: 8, To: 9, Receipts: file}, nil).is(t, "damaged; valid 8-9; inserted 8-9; 2 apart")
 		})
 	}
 }

@@ -116,9 +116,13 @@ class Branch:
         require(witnessed_time(cluster, s.receipt_version, s.hash, self.successor_receipts) is not None,
                 "a successor was not saved")
 
-    def overrules(self, b):
+    def runs_into_successor(self, b):
         """Whether a batch takes numbers from the saved checkpoint of the next epoch (R21)."""
         return self.successor is not None and b.next_seq > self.successor.first_seq
+
+    def overrules(self, b):
+        """Whether it does, and is known not to have been saved. The successor's receipts alone may be stale (R36)."""
+        return self.runs_into_successor(b) and bool(self.heir or not (b.sound or b.lack == AWAITED))
 
     def check_headers(self):
         followers = {}  # the headers that have passed, by their prev

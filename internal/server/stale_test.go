@@ -3,7 +3,6 @@ package server_test
 import (
 	"testing"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -88,12 +87,15 @@ func TestAStaleReceiptDoesNotOverruleWhatAHostSavesLater(t *testing.T) {
 		}
 	}
 
-	_, report = b.validEntries(h)
-	knownbug.Expect(t, "without the receipts file, a stale receipt has a saved batch called an insertion", func(t testing.TB) {
-		for _, finding := range report.Findings {
-			if finding.Kind == rebuild.Inserted && finding.First == 2 {
-				t.Errorf("entry 2 was saved, and the rebuild says: %s", finding.Detail)
-			}
+	entries, report = b.validEntries(h)
+	for _, finding := range report.Findings {
+		if finding.Kind == rebuild.Inserted && finding.First == 2 {
+			t.Errorf("entry 2 was saved, and the rebuild says: %s", finding.Detail)
 		}
-	})
+	}
+	for seq, entry := range entries {
+		if entry == lie {
+			t.Errorf("the thief's entry is valid as number %d", seq)
+		}
+	}
 }

@@ -29,7 +29,7 @@
 // Either is a pair of rivals.
 //
 // A thief need not keep to that order, and can get seven receipts for a far epoch that takes old
-// numbers. They gain him nothing: only a checkpoint of the very next epoch can overrule a batch (R21).
+// numbers. They gain him nothing: only a checkpoint of the very next epoch can contest a batch (R21).
 package conflict
 
 import "github.com/shardwitness/shardwitness/internal/protocol/chain"
