@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -390,6 +391,111 @@ func TestAThiefsReceiptsFileDoesNotMakeHisRivalValid(t *testing.T) {
 			t.Errorf("the host has saved 7 to 9, and the thief's entries are valid there: %v", o)
 		}
 	})
+}
+
+// The thief's file is of a later epoch, which he has saved. It descends from his rival, and must not make that valid either.
+func TestAThiefsLaterReceiptsFileDoesNotMakeHisRivalValid(t *testing.T) {
+	w, listeners := listen(t)
+	s := newScript(w, "web-1")
+	s.Now = time.Now().Add(-time.Minute).UnixMicro()
+	thief := s.dated(chain.More).thief().batch(3, chain.Turn).dated(chain.Stop)
+	s.batch(3, chain.More)
+	s.epochs[0].batches = append(s.epochs[0].batches, thief.epochs[0].batches...)
+	s.epochs = append(s.epochs, thief.epochs[1])
+	v := s.serve(t, w.Cluster, listeners)
+	v.outcome(t, Request{From: 7, To: 9}, nil).is(t, "damaged; valid; fork 7-9; 6 apart")
+	o := v.outcome(t, Request{From: 7, To: 9, Receipts: thief.lastSaved()[0].PEM()}, nil)
+	knownbug.Expect(t, "a thief's later receipts file makes valid his rival of what the host saved after the theft", func(t testing.TB) {
+		o.is(t, "damaged; valid; fork 7-9; 6 apart")
+	})
+}
+
+// The thief's file names a batch that no server shows, with a stale receipt (R36). It takes the numbers of the epoch that
+// the host saved after a crash, and whose receipts it sealed two epochs later. That epoch is no insertion.
+func TestAThiefsReceiptsFileDoesNotMakeASavedEpochAnInsertion(t *testing.T) {
+	w, listeners := listen(t)
+	s := newScript(w, "web-1")
+	s.Now = time.Now().Add(-time.Minute).UnixMicro()
+	file := s.dated(chain.More).thief().batch(2, chain.More).lastSaved()[0].PEM()
+	s.epoch(chain.Turn).dated(chain.Turn).begin()
+	s.batch(3, chain.More, s.witnessed(s.epochs[1], s.Now)).batch(3, chain.Stop, s.witnessed(s.epochs[3], s.Now))
+	v := s.serve(t, w.Cluster, listeners)
+	v.outcome(t, Request{}, nil).is(t, "open; valid 1-24; open-end 7")
+	o := v.outcome(t, Request{Receipts: file}, nil)
+	knownbug.Expect(t, "a thief's receipts file has an epoch that the host saved after the theft called an insertion", func(t testing.TB) {
+		o.is(t, "damaged; valid 1-6 13-24; fork 7-12; 6 apart")
+	})
+}
+
+// The file is believed on the investigator's word, so a finding says when nothing else has decided between rivals.
+func TestAFindingSaysThatTheReceiptsFileHasDecided(t *testing.T) {
+	// Each history begins after entry 6, and returns what the thief has signed.
+	histories := map[string]struct {
+		write     func(s, thief *script) *script
+		needsFile bool
+	}{
+		"two batches": {func(s, thief *script) *script {
+			s.batch(3, chain.More)
+			return thief.batch(3, chain.More).batch(3, chain.More)
+		}, true},
+		"two checkpoints without receipts": {func(s, thief *script) *script {
+			s.epoch(chain.Stop)
+			return thief.epoch(chain.Turn).epoch(chain.Stop)
+		}, true},
+		"two checkpoints with receipts": {func(s, thief *script) *script {
+			s.dated(chain.Stop)
+			return thief.dated(chain.Stop)
+		}, true},
+		"the host's batch and a saved checkpoint": {func(s, thief *script) *script {
+			s.batch(3, chain.More)
+			return thief.dated(chain.Stop)
+		}, true},
+		"the host's batch and a saved checkpoint, with a later file": {func(s, thief *script) *script {
+			s.batch(3, chain.Turn).dated(chain.Turn).dated(chain.Stop)
+			return thief.dated(chain.Stop)
+		}, true},
+		"a batch and the host's checkpoint": {func(s, thief *script) *script {
+			s.dated(chain.Turn).dated(chain.Stop)
+			return thief.batch(3, chain.More)
+		}, true},
+		"sealed receipts decide": {func(s, thief *script) *script {
+			s.dated(chain.Stop)
+			return thief.epoch(chain.Stop)
+		}, false},
+		"the earlier batch stands": {func(s, thief *script) *script {
+			s.batch(3, chain.More)
+			return thief.epoch(chain.Stop)
+		}, false},
+	}
+	for name, history := range histories {
+		t.Run(name, func(t *testing.T) {
+			w, listeners := listen(t)
+			s := newScript(w, "web-1")
+			s.Now = time.Now().Add(-time.Minute).UnixMicro()
+			thief := history.write(s, s.dated(chain.More).thief())
+			file := s.lastSaved()[0].PEM()
+			s.epochs[0].batches = append(s.epochs[0].batches, thief.epochs[0].batches...)
+			slices.SortStableFunc(s.epochs[0].batches, func(a, b *chain.Batch) int { return int(a.Index) - int(b.Index) })
+			s.epochs = append(s.epochs, thief.epochs[1:]...)
+			v := s.serve(t, w.Cluster, listeners)
+
+			without := v.outcome(t, Request{}, nil)
+			isFork := func(f Finding) bool { return f.Kind == Fork }
+			if slices.ContainsFunc(without.Findings, isFork) != history.needsFile {
+				t.Fatalf("without the file: %v", without)
+			}
+			o := v.outcome(t, Request{Receipts: file}, nil)
+			inserted := slices.DeleteFunc(slices.Clone(o.Findings), func(f Finding) bool { return f.Kind != Inserted })
+			if len(inserted) == 0 || slices.ContainsFunc(o.valid, isThiefs) {
+				t.Fatalf("with the file: %v", o)
+			}
+			for _, f := range inserted {
+				if strings.Contains(f.Detail, "receipts file") != history.needsFile {
+					t.Errorf("the finding from %d says: %s", f.First, f.Detail)
+				}
+			}
+		})
+	}
 }
 
 // A host saves 7 to 9 after its memory was copied, and dies. The thief forks that batch, and then saves an epoch

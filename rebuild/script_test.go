@@ -191,6 +191,7 @@ func (s *script) signedEpochs() (signedEpochs []*proof.SignedEpoch) {
 type outcome struct {
 	*Report
 	valid, apart []Entry
+	reasons      []string // for those that are apart
 	evidence     bytes.Buffer
 }
 
@@ -200,9 +201,10 @@ func (o *outcome) each(e Entry) error {
 	return nil
 }
 
-func (o *outcome) setApart(e Entry, _ string) {
+func (o *outcome) setApart(e Entry, why string) {
 	e.Data = slices.Clone(e.Data)
 	o.apart = append(o.apart, e)
+	o.reasons = append(o.reasons, why)
 }
 
 // fold folds the given signedEpochs, under statements that name head as the last epoch.
