@@ -532,3 +532,36 @@ func TestAThiefsReceiptsDoNotEndTheSearchForTheHosts(t *testing.T) {
 	v.outcome(t, Request{}, nil).is(t, "damaged; valid 1-6 13-30; fork 7-12; 12 apart")
 	v.outcome(t, Request{From: 8, To: 8}, nil).is(t, "damaged; valid; fork 8-8; 2 apart")
 }
+
+// The thief has the keys of an epoch that the host had prepared, and a stale receipt for a rival of it. He fills a
+// batch of the host's own branch with false receipts. They must not keep the true ones from being checked (R21).
+func TestFalseReceiptsDoNotCrowdOutTheHosts(t *testing.T) {
+	for _, isLate := range []bool{false, true} {
+		t.Run(fmt.Sprint("sealed in the next epoch: ", isLate), func(t *testing.T) {
+			w, listeners := listen(t)
+			s := newScript(w, "web-1")
+			s.Now = time.Now().Add(-time.Minute).UnixMicro()
+			thief := s.dated(chain.Turn).thief().dated(chain.Stop)
+			thief.epochs = thief.epochs[1:]
+			s.begin()
+			own, junk := s.witnessed(s.epochs[1], s.Now), s.witnessed(s.epochs[1], s.Now)
+			junk.Witnessed[0].Receipts[0].Time++
+			junk.Witnessed = slices.Repeat(junk.Witnessed, chain.MaxWitnessed)
+			if isLate {
+				s.batch(3, chain.Turn).begin()
+			}
+			flood := s.thief().batch(0, chain.More, junk)
+			s.batch(3, chain.More).batch(3, chain.Stop, own)
+			last := s.epochs[len(s.epochs)-1]
+			last.batches = append(last.batches, flood.epochs[0].batches...)
+			slices.SortStableFunc(last.batches, func(a, b *chain.Batch) int { return int(a.Index) - int(b.Index) })
+
+			o := s.with(thief).serve(t, w.Cluster, listeners).outcome(t, Request{}, nil)
+			for seq := uint64(7); seq < s.Tip.NextSeq; seq++ {
+				if fault := o.faultAt(seq, false); fault != "" {
+					t.Errorf("entry %d %s: %v", seq, fault, o)
+				}
+			}
+		})
+	}
+}

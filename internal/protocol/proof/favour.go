@@ -15,9 +15,8 @@ type Favour struct {
 	Epoch   uint32
 	batches map[chain.Hash]bool // by fingerprint
 
-	// What the first reading had borrowed for their checkpoint, if anything.
-	checkpoint chain.Hash
-	borrowed   []chain.Receipt
+	// receipts has those that the first reading has found, by checkpoint. The second may leave shut the batches that carry them.
+	receipts map[chain.Hash][]chain.Receipt
 
 	// RemainderFrom, unless it is zero, is the lowest index among the batches, and nothing else is wanted of the epoch.
 	RemainderFrom uint32
@@ -51,14 +50,32 @@ func (e *SignedEpoch) HasShut() bool {
 	})
 }
 
+// ShutBatches returns, by fingerprint, the indexes of those batches.
+func (e *SignedEpoch) ShutBatches() map[chain.Hash]uint32 {
+	shut := map[chain.Hash]uint32{}
+	for _, br := range e.Branches {
+		for _, b := range br.Batches {
+			if b.Shut {
+				shut[b.Fingerprint] = b.Index
+			}
+		}
+	}
+	return shut
+}
+
 // Favour returns what a second reading of e has to make room for, or nil if the first has opened all of that.
 // It goes by the host's receipts file, and by the next epoch, which may be nil.
 func (e *SignedEpoch) Favour(lastSaved []*chain.LastSaved, next *SignedEpoch) *Favour {
-	br, batches := e.likeliestSaved(lastSaved, next)
+	batches := e.likeliestSaved(lastSaved, next)
 	if !slices.ContainsFunc(batches, func(b *Batch) bool { return b.Shut }) {
 		return nil
 	}
-	f := &Favour{Epoch: e.Epoch, batches: map[chain.Hash]bool{}, checkpoint: br.Hash, borrowed: br.borrowed}
+	f := &Favour{Epoch: e.Epoch, batches: map[chain.Hash]bool{}, receipts: map[chain.Hash][]chain.Receipt{}}
+	for _, br := range e.Branches {
+		if br.Receipts.Saved() {
+			f.receipts[br.Hash] = br.Receipts.goodSet()
+		}
+	}
 	for _, b := range batches {
 		f.batches[b.Fingerprint] = true
 	}
@@ -67,15 +84,17 @@ func (e *SignedEpoch) Favour(lastSaved []*chain.LastSaved, next *SignedEpoch) *F
 
 // Restore gives the second reading of an epoch the receipts that were found for the first.
 func (f *Favour) Restore(second *SignedEpoch) {
-	if len(f.borrowed) > 0 {
-		second.Lend(f.checkpoint, f.borrowed)
+	for checkpoint, set := range f.receipts {
+		if second.LacksReceipts(checkpoint) {
+			second.Lend(checkpoint, set)
+		}
 	}
 }
 
 // likeliestSaved follows the order in which the verdict decides between rivals (R21). The receipts
 // file names a chain. Sealed receipts name only a checkpoint, so among its batches the next epoch's
 // choice is followed: the verdict is a fork there, and these entries are at least exported apart.
-func (e *SignedEpoch) likeliestSaved(lastSaved []*chain.LastSaved, next *SignedEpoch) (*Branch, []*Batch) {
+func (e *SignedEpoch) likeliestSaved(lastSaved []*chain.LastSaved, next *SignedEpoch) []*Batch {
 	for _, br := range e.Branches {
 		var last *chain.SignedHeader
 		for _, saved := range lastSaved {
@@ -84,22 +103,22 @@ func (e *SignedEpoch) likeliestSaved(lastSaved []*chain.LastSaved, next *SignedE
 			}
 		}
 		if last != nil {
-			return br, br.chainThrough(last.Fingerprint, last.Prev)
+			return br.chainThrough(last.Fingerprint, last.Prev)
 		}
 	}
 
 	br := e.savedOrOnlyBranch()
 	if br == nil {
-		return nil, nil
+		return nil
 	}
 	later := next.savedOrOnlyBranch()
 	if later != nil && later.Checkpoint.PrevCheckpoint == br.Hash {
-		return br, br.chainThrough(later.Checkpoint.PrevBatch, later.Checkpoint.PrevBatch)
+		return br.chainThrough(later.Checkpoint.PrevBatch, later.Checkpoint.PrevBatch)
 	}
 	if len(e.Branches) == 1 {
-		return nil, nil // nothing tells its batches apart
+		return nil // nothing tells its batches apart
 	}
-	return br, br.Batches
+	return br.Batches
 }
 
 // savedOrOnlyBranch returns nil if e is nil, or has rival checkpoints and no receipts for any.

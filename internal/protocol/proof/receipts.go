@@ -168,21 +168,13 @@ func (e *SignedEpoch) Saved() bool {
 	return slices.ContainsFunc(e.Branches, func(br *Branch) bool { return br.Receipts.Saved() })
 }
 
-// LateNotes yields the receipts, unchecked, that e carries for earlier epochs
-// from a given one on. Each branch has its own bound, so a thief's crowds out no other's.
-func (e *SignedEpoch) LateNotes(from uint32) iter.Seq[chain.Witnessed] {
+// SealedReceipts yields all the sets of receipts that e carries, unchecked. There is no bound but the
+// size of the epoch, since a thief who has a branch's keys could use up any other before the host's set comes.
+func (e *SignedEpoch) SealedReceipts() iter.Seq[chain.Witnessed] {
 	return func(yield func(chain.Witnessed) bool) {
 		for _, br := range e.Branches {
-			sets := map[chain.Hash]int{}
 			for _, b := range br.Batches {
 				for _, note := range b.Contents.Notes.Witnessed {
-					if note.Epoch < from || note.Epoch >= e.Epoch {
-						continue
-					}
-					sets[note.Checkpoint]++
-					if sets[note.Checkpoint] > maxNotes {
-						continue
-					}
 					if !yield(note) {
 						return
 					}
@@ -190,6 +182,11 @@ func (e *SignedEpoch) LateNotes(from uint32) iter.Seq[chain.Witnessed] {
 			}
 		}
 	}
+}
+
+// LacksReceipts reports whether e has a checkpoint with a hash, and no seven receipts for it yet.
+func (e *SignedEpoch) LacksReceipts(checkpoint chain.Hash) bool {
+	return slices.ContainsFunc(e.Branches, func(br *Branch) bool { return br.Hash == checkpoint && !br.Receipts.Saved() })
 }
 
 // Lend gives one of e's checkpoints receipts from elsewhere if they cover it,
