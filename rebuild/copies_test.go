@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -94,4 +96,26 @@ func (o *outcome) faultAt(seq uint64, isBeforeTheft bool) string {
 		return "is exported as " + o.reasons[i]
 	}
 	return ""
+}
+
+// A copy adds to an epoch that ended in a crash, and the host has saved the next one. An audit sees no
+// receipts, so it cannot tell this from a thief's epoch that takes the numbers of saved batches.
+func TestAnAuditDoesNotCallASavedEpochAnInsertion(t *testing.T) {
+	s := host(t).dated(chain.More)
+	copied := s.thief().batch(4, chain.More)
+	s.dated(chain.Stop)
+	s.epochs[0].batches = append(s.epochs[0].batches, copied.epochs[0].batches...)
+	servers := &spread{script: s}
+	servers.ask(t, chain.Whole, false).is(t, "damaged; valid 1-6; fork 7-12; open-end 13")
+
+	audit := servers.ask(t, chain.Whole, true)
+	asksForRebuild := func(f Finding) bool { return strings.Contains(f.Detail, "rebuild the host") }
+	if audit.Verdict != Damaged || !slices.ContainsFunc(audit.Findings, asksForRebuild) {
+		t.Errorf("the audit does not ask for a rebuild: %+v", audit.Findings)
+	}
+	knownbug.Expect(t, "an audit calls inserted what a host has saved after a crash, if a copy has added to the epoch before", func(t testing.TB) {
+		if slices.ContainsFunc(audit.Findings, func(f Finding) bool { return f.Kind == Inserted }) {
+			t.Errorf("the host has saved 7 to 12, and the audit gives %v", audit)
+		}
+	})
 }

@@ -73,6 +73,27 @@ func TestAnOutageDuringTheSearchForWhatSettlesAForkIsReported(t *testing.T) {
 	}
 }
 
+// The thief's checkpoint has receipts, of which one is stale. The host's are sealed far on, and are looked for only if the next
+// epoch follows its checkpoint. The servers are away for just that question, whose silence must not pass for an answer.
+func TestAnOutageDuringTheLookAtWhatFollowsARivalIsReported(t *testing.T) {
+	s := host(t).dated(chain.Turn)
+	thief := s.thief().dated(chain.Turn)
+	s.epoch(chain.Turn)
+	late := s.witnessed(s.epochs[1], s.Now)
+	s.dated(chain.Turn).dated(chain.Turn).begin().batch(3, chain.Stop, late)
+	s.epochs = slices.Insert(s.epochs, 2, thief.epochs[1])
+	servers := &spread{script: s}
+	servers.ask(t, numbers(7, 9), false).is(t, "damaged; valid; fork 7-9")
+
+	servers.isOut = func(part wire.Part) bool {
+		q, isFetch := part.(*wire.Fetch)
+		return isFetch && q.Epochs.Has(3) && q.Want&wire.KeyShares == 0
+	}
+	if o := servers.ask(t, numbers(7, 9), false); !slices.ContainsFunc(o.Findings, isUnavailable) {
+		t.Errorf("the report says nothing of the outage: %s", o)
+	}
+}
+
 // A walk goes back from a window to find its left edge. Wherever the servers fail, it finds that or says so.
 func TestAnOutageOnTheWayBackToAWindowsEdgeIsHarmlessOrReported(t *testing.T) {
 	s := host(t)

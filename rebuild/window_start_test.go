@@ -52,7 +52,7 @@ func (s *spread) Ask(_ context.Context, server int, question wire.Message, each 
 	}
 	send := func(m wire.Message) error { return each(wire.Frame{Kind: m.Kind(), Body: m.Append(nil)}) }
 	return question.(*wire.AskParts).AnswerInOrder(send, func(part wire.Part) error {
-		if s.isOut != nil && s.isOut(part) {
+		if s.silent.Has(server) || s.isOut != nil && s.isOut(part) {
 			return errOutage
 		}
 		switch q := part.(type) {
@@ -86,7 +86,7 @@ func (s *spread) holds(server int, p chain.Position) bool {
 func (s *spread) outlines(server int) (outlines []chain.Outline) {
 	for _, e := range s.epochs {
 		number := e.checkpoint.Epoch
-		if !s.holds(server, at(number, 0)) {
+		if e.lacking.Has(server) || !s.holds(server, at(number, 0)) {
 			continue
 		}
 		outline := chain.Outline{Epoch: number}
@@ -109,15 +109,16 @@ func (s *spread) statement(server int, q chain.Question) wire.Message {
 	for _, outline := range s.outlines(server) {
 		life.Epochs = chain.Range{First: 1, Last: outline.Epoch}
 		life.LastIndex = outline.Last()
-		span := &outline.Spans[0]
-		if s.denying.Has(server) || !q.Window.Reached(span) {
-			continue
-		}
-		if life.Start == 0 {
-			life.Start = outline.Epoch
-		}
-		if q.Window.Touches(span) {
-			life.Touched = []chain.Range{{First: life.Start, Last: outline.Epoch}}
+		for _, span := range outline.Spans {
+			if s.denying.Has(server) || !q.Window.Reached(&span) {
+				continue
+			}
+			if life.Start == 0 {
+				life.Start = outline.Epoch
+			}
+			if q.Window.Touches(&span) {
+				life.Touched = []chain.Range{{First: life.Start, Last: outline.Epoch}}
+			}
 		}
 	}
 	if s.boasting.Has(server) {
@@ -140,7 +141,7 @@ func (s *spread) fetch(server int, q *wire.Fetch, send func(wire.Message) error)
 	for _, e := range s.epochs {
 		number := e.checkpoint.Epoch
 		_, isOnItsWay := s.reached[at(number, 0)]
-		if !q.Epochs.Has(number) || !s.holds(server, at(number, 0)) || isOnItsWay && s.withholding.Has(server) {
+		if !q.Epochs.Has(number) || e.lacking.Has(server) || !s.holds(server, at(number, 0)) || isOnItsWay && s.withholding.Has(server) {
 			continue
 		}
 		answers := []wire.Message{&wire.HeldCheckpoint{Checkpoint: e.raw, KeyShare: &e.keyShares[server]}}
