@@ -108,7 +108,9 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | Open, in whole or in part | |
 |---|---|
 | [bug-copied-host-runs-on.md](bug-copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
+| [bug-cut-spreads-past-a-hold.md](bug-cut-spreads-past-a-hold.md) | Three liars can spread a cut that one honest server obeyed before a hold |
 | [bug-flood-after-a-start-in-an-outage.md](bug-flood-after-a-start-in-an-outage.md) | A flood can fill the buffer of a run that begins in an outage |
+| [bug-handshakes-keep-hosts-from-a-relay.md](bug-handshakes-keep-hosts-from-a-relay.md) | Handshakes from thousands of addresses keep new hosts from a relay |
 | [bug-hung-relays-stop-a-running-host.md](bug-hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [bug-join-revokes-a-current-life.md](bug-join-revokes-a-current-life.md) | A join revokes a host's current life |
 | [bug-killed-starts.md](bug-killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
@@ -117,24 +119,35 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-late-saves-grow-a-backlog.md](bug-late-saves-grow-a-backlog.md) | While every save took six seconds, a host's backlog grew |
 | [bug-liar-keeps-a-revoked-life-open.md](bug-liar-keeps-a-revoked-life-open.md) | One liar keeps later windows open for a life that crashed and was revoked |
 | [bug-liars-keep-servers-unsettled.md](bug-liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
+| [bug-life-number-given-out-again.md](bug-life-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [bug-line-cut-off-unseen.md](bug-line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
 | [bug-lost-bucket-is-not-forgotten.md](bug-lost-bucket-is-not-forgotten.md) | A server that has lost its bucket keeps the indexes of what was in it |
+| [bug-many-thieves-behind-a-relay.md](bug-many-thieves-behind-a-relay.md) | Many stolen hosts behind one relay can slow its other hosts |
 | [bug-many-thieves-delay-repair.md](bug-many-thieves-delay-repair.md) | Many stolen hosts and one liar delay the repair of other hosts |
 | [bug-missed-revocation.md](bug-missed-revocation.md) | Four servers that have missed a revocation still open key shares |
+| [bug-own-link-taken-for-relays.md](bug-own-link-taken-for-relays.md) | A host takes its own slow link for hostile relays |
+| [bug-refusals-lost-in-a-power-cut.md](bug-refusals-lost-in-a-power-cut.md) | On a full disk, a count of refused entries can still be lost |
+| [bug-relay-draws-out-an-overload.md](bug-relay-draws-out-an-overload.md) | After a long overload, a hostile main relay can stay slow for up to 30 s |
+| [bug-relays-clocks-slow-repair.md](bug-relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
 | [bug-signed-ends-can-be-misused.md](bug-signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
+| [bug-six-clocks-behind.md](bug-six-clocks-behind.md) | A server whose clock is behind gives old dates if only four peers tell the true time |
 | [bug-slow-liars-hold-an-audit.md](bug-slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [bug-spool-cannot-free-itself.md](bug-spool-cannot-free-itself.md) | A spool that has filled its disk cannot free itself |
 | [bug-stale-receipt-overrules.md](bug-stale-receipt-overrules.md) | A thief's stale receipt overrules what a host saves after the theft |
+| [bug-steady-input-refused-after-an-outage.md](bug-steady-input-refused-after-an-outage.md) | A steady input's datagrams are refused while an outage's backlog is saved |
 | [bug-thiefs-receipts-file.md](bug-thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
+| [bug-two-relays-hold-batches.md](bug-two-relays-hold-batches.md) | Two hostile relays can hold every batch for seconds |
 | [bug-unsaved-batch-is-incomplete.md](bug-unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
 
 | Fixed | |
 |---|---|
+| [bug-advice-skips-the-recall.md](bug-advice-skips-the-recall.md) | The advice to give up a branch skipped the recall |
 | [bug-at-risk-and-exit-zero.md](bug-at-risk-and-exit-zero.md) | `status` said that saved entries were at risk, and exited with 0 |
 | [bug-audit-skims-the-proof-of-a-loss.md](bug-audit-skims-the-proof-of-a-loss.md) | An audit calls a loss an open end because it skims the epoch that proves it |
 | [bug-awaiting-servers-ask-for-ever.md](bug-awaiting-servers-ask-for-ever.md) | Servers that await the same batch ask each other for ever |
 | [bug-backlog-before-first-save.md](bug-backlog-before-first-save.md) | A flood's backlog had no bound until a run's first save |
 | [bug-behind-in-nothing-while-unsettled.md](bug-behind-in-nothing-while-unsettled.md) | `status` showed "ready" and 0 behind for a server that lacked a saved batch |
+| [bug-brief-reads-end-a-slow-one.md](bug-brief-reads-end-a-slow-one.md) | Three stolen grants could end every slow read of an honest one |
 | [bug-buried-record-of-a-read.md](bug-buried-record-of-a-read.md) | An investigator could bury the record of a read |
 | [bug-catching-up-looks-long-winded.md](bug-catching-up-looks-long-winded.md) | A round takes an honest server that is catching up for a long-winded liar |
 | [bug-census-misses-a-cut-life.md](bug-census-misses-a-cut-life.md) | `hosts` left out a life that was cut while it ran |
@@ -168,6 +181,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-flood-in-an-outage.md](bug-flood-in-an-outage.md) | A flood during an outage delays other inputs afterwards |
 | [bug-floods-delay-a-large-entry.md](bug-floods-delay-a-large-entry.md) | A hundred floods kept a quiet host's large entry waiting |
 | [bug-floods-fill-the-backlog.md](bug-floods-fill-the-backlog.md) | A hundred stolen hosts at the default allowance got an honest host refused |
+| [bug-fold-drops-an-order-for-a-skipped-life.md](bug-fold-drops-an-order-for-a-skipped-life.md) | `revoke host '*'` dropped the order for a life that the register had skipped |
 | [bug-followed-log-loses-lines.md](bug-followed-log-loses-lines.md) | A followed log could lose lines with no finding |
 | [bug-forgotten-grant.md](bug-forgotten-grant.md) | A restored authority cannot revoke a forgotten grant by name |
 | [bug-four-clocks-date-a-repair.md](bug-four-clocks-date-a-repair.md) | Three liars and one wrong clock dated a repaired epoch in the future |
@@ -178,6 +192,8 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-idle-callers-blind-metrics.md](bug-idle-callers-blind-metrics.md) | Eight idle callers blinded the monitoring |
 | [bug-image-on-another-device.md](bug-image-on-another-device.md) | An image of a disk, with holes, is ready at once on another device |
 | [bug-image-on-the-same-device.md](bug-image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
+| [bug-interrupted-backup-put-back-in-part.md](bug-interrupted-backup-put-back-in-part.md) | A backup of an interrupted command was not noticed if only what differed was put back |
+| [bug-join-brings-folded-orders-back.md](bug-join-brings-folded-orders-back.md) | A join brought back the orders that `revoke host '*'` had replaced |
 | [bug-joined-receipts-files.md](bug-joined-receipts-files.md) | In a joined receipts file, a thief's block overrode the host's |
 | [bug-joined-receipts.md](bug-joined-receipts.md) | One host's receipts hid the next one's, or ended the round |
 | [bug-journal-after-the-clock-is-set-back.md](bug-journal-after-the-clock-is-set-back.md) | The journal is repeated or skipped after the clock is set back |
@@ -194,6 +210,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-late-burst-in-an-outage.md](bug-late-burst-in-an-outage.md) | A burst late in an outage is taken for a flood |
 | [bug-late-saves-starve-a-host.md](bug-late-saves-starve-a-host.md) | A host fell ever further behind while each save took three seconds |
 | [bug-later-receipts-file-settles-nothing.md](bug-later-receipts-file-settles-nothing.md) | A receipts file settled only the rivals of its own epoch |
+| [bug-liar-and-a-narrow-link.md](bug-liar-and-a-narrow-link.md) | One liar keeps a large epoch from a very narrow link, or keeps that server unready |
 | [bug-liars-lengthen-a-step.md](bug-liars-lengthen-a-step.md) | Three liars made one step of the tracker as long as a pause |
 | [bug-link-to-another-file.md](bug-link-to-another-file.md) | A link in a log's folder could put another file into the stream |
 | [bug-link-to-the-keys.md](bug-link-to-the-keys.md) | A link in a log's folder put the host's keys into its stream |
@@ -234,6 +251,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-ready-behind-useless-relays.md](bug-ready-behind-useless-relays.md) | A host was ready while its relays could save nothing |
 | [bug-recall-forgets-a-renewal.md](bug-recall-forgets-a-renewal.md) | A restored authority took a renewal back |
 | [bug-recall-of-a-cut-file.md](bug-recall-of-a-cut-file.md) | A file of enrollments that was cut short was recalled as if it were whole |
+| [bug-receipts-listed-and-not-supplied.md](bug-receipts-listed-and-not-supplied.md) | Receipts that were listed and not supplied passed for none |
 | [bug-refill-after-a-boot.md](bug-refill-after-a-boot.md) | A refill fills the local disk while its segments are being verified |
 | [bug-refill-larger-than-the-disk.md](bug-refill-larger-than-the-disk.md) | A refill that is larger than the local disk fills it |
 | [bug-refusals-lengthen-a-backlog.md](bug-refusals-lengthen-a-backlog.md) | A flood that is held back lengthens the backlog with its refusals |
@@ -261,6 +279,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-rsyslog-discards-in-a-burst.md](bug-rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
 | [bug-runbook-recalls-too-little.md](bug-runbook-recalls-too-little.md) | The runbook for a restored authority recalled only some of the forgotten lives |
 | [bug-running-host-is-incomplete.md](bug-running-host-is-incomplete.md) | An honest running host was `incomplete` for one rebuild |
+| [bug-schedule-near-its-limit.md](bug-schedule-near-its-limit.md) | One schedule of the simulator came near its limit |
 | [bug-scrub-skips-the-bucket.md](bug-scrub-skips-the-bucket.md) | One failed request makes the scrub skip the rest of a bucket |
 | [bug-segment-put-back.md](bug-segment-put-back.md) | A segment that is put back leaves the ledger stale, and a rival gets a receipt |
 | [bug-short-freezes.md](bug-short-freezes.md) | Freezes of under two seconds could be repeated unseen |
@@ -292,6 +311,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-thief-stops-resending.md](bug-thief-stops-resending.md) | One stolen host stopped all resending through a relay |
 | [bug-thief-strips-signatures.md](bug-thief-strips-signatures.md) | A thief strips the signatures of saved batches, or forks them in an audit |
 | [bug-thieves-fill-a-relay.md](bug-thieves-fill-a-relay.md) | A few stolen hosts made a relay turn away others' large batches |
+| [bug-too-many-cut-findings.md](bug-too-many-cut-findings.md) | One truncation, or a full disk, gave too many `cut` findings |
 | [bug-truncation-behind-a-backlog.md](bug-truncation-behind-a-backlog.md) | Lines that were cut off behind a backlog left no finding |
 | [bug-unfinished-join.md](bug-unfinished-join.md) | A join that stopped halfway left a restored authority believing that it was whole |
 | [bug-unfinished-results.md](bug-unfinished-results.md) | A run that failed replaced earlier results, or left secrets in a hidden file |

@@ -5,8 +5,6 @@ Open.
 **How it shows.** A host saves a batch after its memory was copied, on four honest servers and three liars. The liars deny it, and serve a thief's rival that one honest server has taken. While one of the four is away,
 a rebuild returns the thief's entries as valid. It [reports `unavailable`](bug-awaited-rival-unreported.md), and once the server is back it reports the fork. What was saved before the theft is not affected.
 
-If all that is awaited is the later batch in which the host has sealed its receipts, and that lies beyond the window, there is no `unavailable` finding. The host's entries are then called `inserted`, and the verdict is `damaged`.
-
 **Cause.** A rival that does not open cannot be told from one that would fail the checks, so it takes no position from one that passes them.
 
 **Why there is no fix.** Two histories look alike. In the first, the batch that opens is the thief's. In the second it is the host's, three liars show a rival that no honest server has, and a server is away.
