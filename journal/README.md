@@ -107,6 +107,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 
 | Open, in whole or in part | |
 |---|---|
+| [bug-audit-calls-a-saved-epoch-inserted.md](bug-audit-calls-a-saved-epoch-inserted.md) | An audit calls a saved epoch an insertion |
 | [bug-copied-host-runs-on.md](bug-copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [bug-cut-spreads-past-a-hold.md](bug-cut-spreads-past-a-hold.md) | Three liars can spread a cut that one honest server obeyed before a hold |
 | [bug-flood-after-a-start-in-an-outage.md](bug-flood-after-a-start-in-an-outage.md) | A flood can fill the buffer of a run that begins in an outage |
@@ -129,11 +130,11 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-refusals-lost-in-a-power-cut.md](bug-refusals-lost-in-a-power-cut.md) | On a full disk, a count of refused entries can still be lost |
 | [bug-relay-draws-out-an-overload.md](bug-relay-draws-out-an-overload.md) | After a long overload, a hostile main relay can stay slow for up to 30 s |
 | [bug-relays-clocks-slow-repair.md](bug-relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
+| [bug-rival-valid-while-holders-are-away.md](bug-rival-valid-while-holders-are-away.md) | A thief's rival is valid while a holder of the host's batch is away |
 | [bug-signed-ends-can-be-misused.md](bug-signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
 | [bug-six-clocks-behind.md](bug-six-clocks-behind.md) | A server whose clock is behind gives old dates if only four peers tell the true time |
 | [bug-slow-liars-hold-an-audit.md](bug-slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [bug-spool-cannot-free-itself.md](bug-spool-cannot-free-itself.md) | A spool that has filled its disk cannot free itself |
-| [bug-stale-receipt-overrules.md](bug-stale-receipt-overrules.md) | A thief's stale receipt overrules what a host saves after the theft |
 | [bug-steady-input-refused-after-an-outage.md](bug-steady-input-refused-after-an-outage.md) | A steady input's datagrams are refused while an outage's backlog is saved |
 | [bug-thiefs-receipts-file.md](bug-thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
 | [bug-two-relays-hold-batches.md](bug-two-relays-hold-batches.md) | Two hostile relays can hold every batch for seconds |
@@ -144,6 +145,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-advice-skips-the-recall.md](bug-advice-skips-the-recall.md) | The advice to give up a branch skipped the recall |
 | [bug-at-risk-and-exit-zero.md](bug-at-risk-and-exit-zero.md) | `status` said that saved entries were at risk, and exited with 0 |
 | [bug-audit-skims-the-proof-of-a-loss.md](bug-audit-skims-the-proof-of-a-loss.md) | An audit calls a loss an open end because it skims the epoch that proves it |
+| [bug-awaited-rival-unreported.md](bug-awaited-rival-unreported.md) | A thief's entries were called intact while the host's were awaited |
 | [bug-awaiting-servers-ask-for-ever.md](bug-awaiting-servers-ask-for-ever.md) | Servers that await the same batch ask each other for ever |
 | [bug-backlog-before-first-save.md](bug-backlog-before-first-save.md) | A flood's backlog had no bound until a run's first save |
 | [bug-behind-in-nothing-while-unsettled.md](bug-behind-in-nothing-while-unsettled.md) | `status` showed "ready" and 0 behind for a server that lacked a saved batch |
@@ -177,6 +179,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-failed-hole-asks-for-all.md](bug-failed-hole-asks-for-all.md) | A failed fetch of a hole asked for the whole epoch |
 | [bug-false-statements-in-the-guides.md](bug-false-statements-in-the-guides.md) | The guides could lose a host's last entries, and said things that were not so |
 | [bug-first-epoch-ticket-keys.md](bug-first-epoch-ticket-keys.md) | For seconds after an epoch is prepared, a thief can recover all its ticket keys |
+| [bug-first-receipts-end-the-search.md](bug-first-receipts-end-the-search.md) | A thief could end the search for the host's receipts |
 | [bug-first-syslog-message-cut-short.md](bug-first-syslog-message-cut-short.md) | A first syslog message that is cut short passes for a whole one |
 | [bug-flood-in-an-outage.md](bug-flood-in-an-outage.md) | A flood during an outage delays other inputs afterwards |
 | [bug-floods-delay-a-large-entry.md](bug-floods-delay-a-large-entry.md) | A hundred floods kept a quiet host's large entry waiting |
@@ -209,6 +212,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-large-rivals.md](bug-large-rivals.md) | A copy's large rivals take the host's saved batches out of a rebuild |
 | [bug-late-burst-in-an-outage.md](bug-late-burst-in-an-outage.md) | A burst late in an outage is taken for a flood |
 | [bug-late-saves-starve-a-host.md](bug-late-saves-starve-a-host.md) | A host fell ever further behind while each save took three seconds |
+| [bug-later-epoch-takes-a-forks-numbers.md](bug-later-epoch-takes-a-forks-numbers.md) | A thief's later epoch was valid at the numbers of a fork |
 | [bug-later-receipts-file-settles-nothing.md](bug-later-receipts-file-settles-nothing.md) | A receipts file settled only the rivals of its own epoch |
 | [bug-liar-and-a-narrow-link.md](bug-liar-and-a-narrow-link.md) | One liar keeps a large epoch from a very narrow link, or keeps that server unready |
 | [bug-liars-lengthen-a-step.md](bug-liars-lengthen-a-step.md) | Three liars made one step of the tracker as long as a pause |
@@ -292,6 +296,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-slow-to-go-direct.md](bug-slow-to-go-direct.md) | With hostile relays and slow servers, a host took too long to go direct |
 | [bug-spans-beyond-the-bound.md](bug-spans-beyond-the-bound.md) | Over 1,024 spans hid saved batches from repair |
 | [bug-split-by-a-contested-cut.md](bug-split-by-a-contested-cut.md) | Servers that obeyed a contested cut count as down for the others |
+| [bug-stale-receipt-overrules.md](bug-stale-receipt-overrules.md) | A thief's stale receipt overrules what a host saves after the theft |
 | [bug-stale-receipts.md](bug-stale-receipts.md) | A receipt outlived the disk that gave it, and a saved entry was lost |
 | [bug-start-panics-after-a-merge.md](bug-start-panics-after-a-merge.md) | A server that is killed in a merge panics at every start |
 | [bug-starts-on-a-full-spool.md](bug-starts-on-a-full-spool.md) | Many starts on a full disk left a spool unable to free itself |
