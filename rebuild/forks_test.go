@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -108,16 +109,25 @@ func TestOneLaterBatchSettlesManyForks(t *testing.T) {
 
 // A host's memory is copied. The host crashes and writes on, and the copy then adds
 // a batch to the epoch that has no close, with the numbers of saved entries (R21).
+// The next test has the same history with the parts exchanged, so only the host's receipts file can settle it.
 func TestACopyCannotDisplaceTheEpochAfterACrash(t *testing.T) {
-	s := host(t).dated(chain.More)
+	w, listeners := listen(t)
+	s := newScript(w, "web-1")
+	s.Now = time.Now().Add(-time.Minute).UnixMicro()
+	s.dated(chain.More)
 	copied := s.thief().batch(4, chain.More)
 	unsaved := *s.thief().epoch(chain.Stop)
 	s.dated(chain.Turn).dated(chain.Stop)
-	s.with(copied).run(t, chain.Whole, nil).is(t, "damaged; valid 1-18; inserted 7-10; open-end 7; 4 apart")
+	s.with(copied).run(t, chain.Whole, nil).is(t, "damaged; valid 1-6 13-18; fork 7-12; 10 apart")
 
 	// With fewer than four servers behind it, the batch is a header and no more.
 	copied.epochs[0].lacking = 0b1111111000
 	s.with(copied).run(t, chain.Whole, nil).is(t, "open; valid 1-18; rejected-share 7-10; open-end 7")
+
+	// While a fourth server may yet supply it, it could be the one that was saved.
+	awaited := s.with(copied)
+	copied.epochs[0].lacking, awaited.silent = 0b1111110000, 0b1
+	awaited.run(t, chain.Whole, nil).is(t, "incomplete; valid 1-18; unavailable 7; open-end 7")
 
 	// Without seven receipts, a later epoch overrules nothing.
 	copied.epochs[0].lacking = 0
@@ -126,9 +136,40 @@ func TestACopyCannotDisplaceTheEpochAfterACrash(t *testing.T) {
 	if o := shown.run(t, chain.Whole, nil); o.String() != "damaged; valid 1-10; inserted 7-12; open-end 11; 6 apart" {
 		t.Errorf("an epoch that was not saved gives %v", o)
 	}
+
+	s.epochs[0].batches = append(s.epochs[0].batches, copied.epochs[0].batches...)
+	o := s.serve(t, w.Cluster, listeners).outcome(t, Request{Receipts: s.lastSaved()[0].PEM()}, nil)
+	o.is(t, "damaged; valid 1-18; inserted 7-10; open-end 7; 4 apart")
 }
 
-// As above, but the epoch after the crash has no entries, and ends before its receipts
+// The host saves 7 to 10 and dies. The thief has two epochs with seven receipts each, the first of them by a stale one (R36).
+func TestASavedCheckpointDoesNotOverruleABatchThatMayHaveBeenSaved(t *testing.T) {
+	s := host(t).dated(chain.More)
+	thief := s.thief().dated(chain.Turn)
+	s.batch(4, chain.More)
+	s.with(thief).run(t, chain.Whole, nil).is(t, "damaged; valid 1-6; fork 7-12; open-end 13; 10 apart")
+
+	thief.dated(chain.Stop)
+	if o := s.with(thief).run(t, chain.Whole, nil); o.String() != "damaged; valid 1-6 13-18; fork 7-12; 10 apart" {
+		t.Errorf("with one more epoch the rebuild gives %v", o)
+	}
+}
+
+// The thief adds to an epoch that ended in a crash. He has also saved a checkpoint that follows a part
+// of his addition, by a stale receipt. That must not stand in for the host's own, which starts lower.
+func TestTheLowestSavedCheckpointContestsACopysBatches(t *testing.T) {
+	world := host(t).World
+	for range 8 { // checkpoints are in the order of their hashes
+		s := newScript(world, "web-1").dated(chain.More)
+		thief := s.thief().batch(2, chain.More)
+		second := thief.thief().dated(chain.Stop)
+		thief.batch(2, chain.More)
+		s.dated(chain.Stop)
+		s.with(thief).with(second).run(t, chain.Whole, nil).is(t, "damaged; valid 1-6; fork 7-14; open-end 15; 16 apart")
+	}
+}
+
+// A copy adds to an epoch that ended in a crash. The epoch after it has no entries, and ends before its receipts
 // come. They are sealed further on, and still protect the entries of later epochs.
 func TestLateReceiptsOfAnEmptyEpochOverruleACopy(t *testing.T) {
 	for _, distance := range []int{1, 5} {
@@ -147,8 +188,12 @@ func TestLateReceiptsOfAnEmptyEpochOverruleACopy(t *testing.T) {
 			// The servers hold the copy's batch beside the host's own, under one checkpoint.
 			s.epochs[0].batches = append(s.epochs[0].batches, copied.epochs[0].batches...)
 			v := s.serve(t, w.Cluster, listeners)
-			v.outcome(t, Request{}, nil).is(t, "damaged; valid 1-12; inserted 7-10; open-end 7; 4 apart")
-			v.outcome(t, Request{From: 8, To: 9}, nil).is(t, "damaged; valid 8-9; inserted 8-9; 2 apart")
+			v.outcome(t, Request{}, nil).is(t, "damaged; valid 1-6; fork 7-10; fork 7; fork 7-12; open-end 13; 10 apart")
+			v.outcome(t, Request{From: 8, To: 9}, nil).is(t, "damaged; valid; fork 8-9; open-end 13; 4 apart")
+
+			file := s.lastSaved()[0].PEM()
+			v.outcome(t, Request{Receipts: file}, nil).is(t, "damaged; valid 1-12; inserted 7-10; open-end 7; 4 apart")
+			v.outcome(t, Request{From: 8, To: 9, Receipts: file}, nil).is(t, "damaged; valid 8-9; inserted 8-9; 2 apart")
 		})
 	}
 }
@@ -346,4 +391,177 @@ func TestAThiefsReceiptsFileDoesNotMakeHisRivalValid(t *testing.T) {
 			t.Errorf("the host has saved 7 to 9, and the thief's entries are valid there: %v", o)
 		}
 	})
+}
+
+// The thief's file is of a later epoch, which he has saved. It descends from his rival, and must not make that valid either.
+func TestAThiefsLaterReceiptsFileDoesNotMakeHisRivalValid(t *testing.T) {
+	w, listeners := listen(t)
+	s := newScript(w, "web-1")
+	s.Now = time.Now().Add(-time.Minute).UnixMicro()
+	thief := s.dated(chain.More).thief().batch(3, chain.Turn).dated(chain.Stop)
+	s.batch(3, chain.More)
+	s.epochs[0].batches = append(s.epochs[0].batches, thief.epochs[0].batches...)
+	s.epochs = append(s.epochs, thief.epochs[1])
+	v := s.serve(t, w.Cluster, listeners)
+	v.outcome(t, Request{From: 7, To: 9}, nil).is(t, "damaged; valid; fork 7-9; 6 apart")
+	o := v.outcome(t, Request{From: 7, To: 9, Receipts: thief.lastSaved()[0].PEM()}, nil)
+	knownbug.Expect(t, "a thief's later receipts file makes valid his rival of what the host saved after the theft", func(t testing.TB) {
+		o.is(t, "damaged; valid; fork 7-9; 6 apart")
+	})
+}
+
+// The thief's file names a batch that no server shows, with a stale receipt (R36). It takes the numbers of the epoch that
+// the host saved after a crash, and whose receipts it sealed two epochs later. That epoch is no insertion.
+func TestAThiefsReceiptsFileDoesNotMakeASavedEpochAnInsertion(t *testing.T) {
+	w, listeners := listen(t)
+	s := newScript(w, "web-1")
+	s.Now = time.Now().Add(-time.Minute).UnixMicro()
+	file := s.dated(chain.More).thief().batch(2, chain.More).lastSaved()[0].PEM()
+	s.epoch(chain.Turn).dated(chain.Turn).begin()
+	s.batch(3, chain.More, s.witnessed(s.epochs[1], s.Now)).batch(3, chain.Stop, s.witnessed(s.epochs[3], s.Now))
+	v := s.serve(t, w.Cluster, listeners)
+	v.outcome(t, Request{}, nil).is(t, "open; valid 1-24; open-end 7")
+	o := v.outcome(t, Request{Receipts: file}, nil)
+	knownbug.Expect(t, "a thief's receipts file has an epoch that the host saved after the theft called an insertion", func(t testing.TB) {
+		o.is(t, "damaged; valid 1-6 13-24; fork 7-12; 6 apart")
+	})
+}
+
+// The file is believed on the investigator's word, so a finding says when nothing else has decided between rivals.
+func TestAFindingSaysThatTheReceiptsFileHasDecided(t *testing.T) {
+	// Each history begins after entry 6, and returns what the thief has signed.
+	histories := map[string]struct {
+		write     func(s, thief *script) *script
+		needsFile bool
+	}{
+		"two batches": {func(s, thief *script) *script {
+			s.batch(3, chain.More)
+			return thief.batch(3, chain.More).batch(3, chain.More)
+		}, true},
+		"two checkpoints without receipts": {func(s, thief *script) *script {
+			s.epoch(chain.Stop)
+			return thief.epoch(chain.Turn).epoch(chain.Stop)
+		}, true},
+		"two checkpoints with receipts": {func(s, thief *script) *script {
+			s.dated(chain.Stop)
+			return thief.dated(chain.Stop)
+		}, true},
+		"the host's batch and a saved checkpoint": {func(s, thief *script) *script {
+			s.batch(3, chain.More)
+			return thief.dated(chain.Stop)
+		}, true},
+		"the host's batch and a saved checkpoint, with a later file": {func(s, thief *script) *script {
+			s.batch(3, chain.Turn).dated(chain.Turn).dated(chain.Stop)
+			return thief.dated(chain.Stop)
+		}, true},
+		"a batch and the host's checkpoint": {func(s, thief *script) *script {
+			s.dated(chain.Turn).dated(chain.Stop)
+			return thief.batch(3, chain.More)
+		}, true},
+		"sealed receipts decide": {func(s, thief *script) *script {
+			s.dated(chain.Stop)
+			return thief.epoch(chain.Stop)
+		}, false},
+		"the earlier batch stands": {func(s, thief *script) *script {
+			s.batch(3, chain.More)
+			return thief.epoch(chain.Stop)
+		}, false},
+	}
+	for name, history := range histories {
+		t.Run(name, func(t *testing.T) {
+			w, listeners := listen(t)
+			s := newScript(w, "web-1")
+			s.Now = time.Now().Add(-time.Minute).UnixMicro()
+			thief := history.write(s, s.dated(chain.More).thief())
+			file := s.lastSaved()[0].PEM()
+			s.epochs[0].batches = append(s.epochs[0].batches, thief.epochs[0].batches...)
+			slices.SortStableFunc(s.epochs[0].batches, func(a, b *chain.Batch) int { return int(a.Index) - int(b.Index) })
+			s.epochs = append(s.epochs, thief.epochs[1:]...)
+			v := s.serve(t, w.Cluster, listeners)
+
+			without := v.outcome(t, Request{}, nil)
+			isFork := func(f Finding) bool { return f.Kind == Fork }
+			if slices.ContainsFunc(without.Findings, isFork) != history.needsFile {
+				t.Fatalf("without the file: %v", without)
+			}
+			o := v.outcome(t, Request{Receipts: file}, nil)
+			inserted := slices.DeleteFunc(slices.Clone(o.Findings), func(f Finding) bool { return f.Kind != Inserted })
+			if len(inserted) == 0 || slices.ContainsFunc(o.valid, isThiefs) {
+				t.Fatalf("with the file: %v", o)
+			}
+			for _, f := range inserted {
+				if strings.Contains(f.Detail, "receipts file") != history.needsFile {
+					t.Errorf("the finding from %d says: %s", f.First, f.Detail)
+				}
+			}
+		})
+	}
+}
+
+// A host saves 7 to 9 after its memory was copied, and dies. The thief forks that batch, and then saves an epoch
+// at the same numbers. That takes no new disk, since servers compare an epoch only with its neighbours (R9).
+func TestALaterEpochCannotTakeTheNumbersOfAFork(t *testing.T) {
+	s := host(t).dated(chain.More)
+	thief := s.thief()
+	before := thief.Tip
+	thief.batch(2, chain.More).begin()
+	thief.Tip.NextSeq = before.NextSeq
+	thief.dated(chain.Stop)
+	s.batch(3, chain.More)
+	shown := s.with(thief).without(at(2, 0))
+	shown.run(t, chain.Whole, nil).is(t, "damaged; valid 1-6; fork 7-12; open-end 13; 11 apart")
+	shown.run(t, numbers(9, 9), nil).is(t, "damaged; valid; fork 9-9; open-end 13; 2 apart")
+}
+
+// The thief's checkpoint has seven receipts, of which one is stale. The host has saved its own during an outage,
+// and sealed those receipts only three epochs later. His must not end the search for them (R21, R36).
+func TestAThiefsReceiptsDoNotEndTheSearchForTheHosts(t *testing.T) {
+	w, listeners := listen(t)
+	s := newScript(w, "web-1")
+	s.Now = time.Now().Add(-time.Minute).UnixMicro()
+	thief := s.dated(chain.Turn).thief().dated(chain.Stop)
+	thief.epochs = thief.epochs[1:]
+	var late chain.Notes
+	for range 3 {
+		s.epoch(chain.Turn)
+		late.Witnessed = append(late.Witnessed, s.witnessed(s.epochs[len(s.epochs)-1], s.Now).Witnessed...)
+	}
+	s.begin()
+	s.batch(3, chain.More, late).batch(3, chain.Stop, s.witnessed(s.epochs[4], s.Now))
+	v := s.with(thief).serve(t, w.Cluster, listeners)
+	v.outcome(t, Request{}, nil).is(t, "damaged; valid 1-6 13-30; fork 7-12; 12 apart")
+	v.outcome(t, Request{From: 8, To: 8}, nil).is(t, "damaged; valid; fork 8-8; 2 apart")
+}
+
+// The thief has the keys of an epoch that the host had prepared, and a stale receipt for a rival of it. He fills a
+// batch of the host's own branch with false receipts. They must not keep the true ones from being checked (R21).
+func TestFalseReceiptsDoNotCrowdOutTheHosts(t *testing.T) {
+	for _, isLate := range []bool{false, true} {
+		t.Run(fmt.Sprint("sealed in the next epoch: ", isLate), func(t *testing.T) {
+			w, listeners := listen(t)
+			s := newScript(w, "web-1")
+			s.Now = time.Now().Add(-time.Minute).UnixMicro()
+			thief := s.dated(chain.Turn).thief().dated(chain.Stop)
+			thief.epochs = thief.epochs[1:]
+			s.begin()
+			own, junk := s.witnessed(s.epochs[1], s.Now), s.witnessed(s.epochs[1], s.Now)
+			junk.Witnessed[0].Receipts[0].Time++
+			junk.Witnessed = slices.Repeat(junk.Witnessed, chain.MaxWitnessed)
+			if isLate {
+				s.batch(3, chain.Turn).begin()
+			}
+			flood := s.thief().batch(0, chain.More, junk)
+			s.batch(3, chain.More).batch(3, chain.Stop, own)
+			last := s.epochs[len(s.epochs)-1]
+			last.batches = append(last.batches, flood.epochs[0].batches...)
+			slices.SortStableFunc(last.batches, func(a, b *chain.Batch) int { return int(a.Index) - int(b.Index) })
+
+			o := s.with(thief).serve(t, w.Cluster, listeners).outcome(t, Request{}, nil)
+			for seq := uint64(7); seq < s.Tip.NextSeq; seq++ {
+				if fault := o.faultAt(seq, false); fault != "" {
+					t.Errorf("entry %d %s: %v", seq, fault, o)
+				}
+			}
+		})
+	}
 }
