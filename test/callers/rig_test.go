@@ -1,11 +1,9 @@
 package callers
 
 import (
-	"bufio"
 	"context"
 	"flag"
 	"fmt"
-	"net/http"
 	"os"
 	"slices"
 	"strconv"
@@ -134,11 +132,8 @@ func (r *rig) dial(ctx context.Context, me *wire.Credentials) (*wire.Conn, error
 // metric returns one of the target's, by its name without the common prefix.
 func (r *rig) metric(name string) float64 {
 	r.Helper()
-	response, err := http.Get("http://" + r.cluster.MetricsAddress(target) + "/metrics")
-	r.must(err)
-	defer response.Body.Close()
-	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
-		if text, ok := strings.CutPrefix(lines.Text(), "shardwitness_server_"+name+" "); ok {
+	for line := range strings.SplitSeq(r.scrape(), "\n") {
+		if text, ok := strings.CutPrefix(line, "shardwitness_server_"+name+" "); ok {
 			value, err := strconv.ParseFloat(text, 64)
 			r.must(err)
 			return value
@@ -245,7 +240,7 @@ func (r *rig) carriesOn() (took string) {
 	}
 	saved := time.Now()
 	r.must(r.cluster.Start(r.patient(), others[0]))
-	r.must(r.cluster.WaitReady(r.patient(), others[0]))
+	r.waitReady(others[0])
 	ready := time.Now()
 	rebuilt := labtest.Rebuild(r, r.cluster, "newcomer", "--format", "raw")
 	if rebuilt.Exit != 0 || string(rebuilt.Stdout) != entries {

@@ -146,7 +146,8 @@ func (p process) awaitListening(ctx context.Context, exited <-chan error) error 
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	for {
-		if conn, err := net.DialTimeout("tcp", p.listen, time.Second); err == nil {
+		// A call has no deadline of its own, since a busy caller could be late for every one.
+		if conn, err := new(net.Dialer).DialContext(ctx, "tcp", p.listen); err == nil {
 			return conn.Close()
 		}
 		select {
