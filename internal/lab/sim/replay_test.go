@@ -28,4 +28,11 @@ func TestMakeSimRepeatsBitForBit(t *testing.T) {
 	if again := lastLine("SEEDS=1-12", "SIMFLAGS=-logs -workers 3"); again != first {
 		t.Errorf("two runs differ:\n%s\n%s", first, again)
 	}
+
+	// Two runs seldom show a dependence on addresses, so bin/sim has a test that brings one about.
+	const test = "TestASelectDoesNotDependOnWhereItsTimersLie"
+	output, err := exec.Command("../../../bin/sim", "-test.v", "-test.run=^"+test+"$").CombinedOutput()
+	if err != nil || !strings.Contains(string(output), "--- PASS: "+test) {
+		t.Errorf("%s did not pass in bin/sim: %v\n%s", test, err, output)
+	}
 }

@@ -32,6 +32,14 @@ var changes = []change{
 	{"runtime/select.go", 1, "j := cheaprandn(uint32(norder + 1))", "j := randn(uint32(norder + 1))"},
 	{"runtime/time.go", 1, "t.rand = cheaprand()", "t.rand = uint32(bubbleRand())"},
 
+	// A select goes through its channels in the order of their addresses, and starts their timers
+	// in that order. That decides which of them draws which number, and how the heap of timers is
+	// laid out. Channels are now in the order in which they were made.
+	{"runtime/chan.go", 1, "type hchan struct {\n", "var channelsMade atomic.Uintptr\n\ntype hchan struct {\n"},
+	{"runtime/chan.go", 1, "\tlock mutex\n", "\tlock mutex\n\n\tserial uintptr\n"},
+	{"runtime/chan.go", 1, "\tc.dataqsiz = uint(size)\n", "\tc.dataqsiz = uint(size)\n\tc.serial = channelsMade.Add(1)\n"},
+	{"runtime/select.go", 1, "return uintptr(unsafe.Pointer(c))\n", "return c.serial\n"},
+
 	// The monitor thread preempts goroutines, and takes the processor from one that is
 	// in a system call, by the real clock.
 	{"runtime/proc.go", 1, "func retake(now int64) uint32 {\n", "func retake(now int64) uint32 {\n\tif bubblesSeeded {\n\t\treturn 0\n\t}\n"},
