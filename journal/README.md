@@ -290,6 +290,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-signed-end-misses-a-long-tail.md](bug-signed-end-misses-a-long-tail.md) | A lost tail is `open` if its last run is long, or if its last epochs were never saved |
 | [bug-signed-end-of-a-revoked-life.md](bug-signed-end-of-a-revoked-life.md) | A thief and one liar made a revoked life truncated in every later window |
 | [bug-signed-ends-in-other-hands.md](bug-signed-ends-in-other-hands.md) | Liars who claimed a lost tail hid its signed end |
+| [bug-simulator-does-not-repeat.md](bug-simulator-does-not-repeat.md) | The simulator gave two traces for one seed |
 | [bug-slow-disk-fills-a-rebuild.md](bug-slow-disk-fills-a-rebuild.md) | A rebuild of many hosts could pass 1 GiB |
 | [bug-slow-flush-repeats-records.md](bug-slow-flush-repeats-records.md) | A slow or failed flush of the journal repeats records |
 | [bug-slow-link-large-entry.md](bug-slow-link-large-entry.md) | A host on a slow link might never save a large entry |
@@ -311,6 +312,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-test-of-a-flood-needs-a-quick-disk.md](bug-test-of-a-flood-needs-a-quick-disk.md) | A test of a flood needed a disk that never stalls |
 | [bug-test-of-false-receipts-waits.md](bug-test-of-false-receipts-waits.md) | The test of false receipts could wait for ever on a slow machine |
 | [bug-test-port-is-taken-twice.md](bug-test-port-is-taken-twice.md) | A test's server now and then finds its port taken |
+| [bug-test-waits-behind-its-attackers.md](bug-test-waits-behind-its-attackers.md) | A test's own questions waited behind its attackers |
 | [bug-thief-and-liar-starve-repair.md](bug-thief-and-liar-starve-repair.md) | One stolen host and one liar starve repair, and keep a server unready |
 | [bug-thief-replaces-saved-entries.md](bug-thief-replaces-saved-entries.md) | A thief replaces entries that were saved before the theft |
 | [bug-thief-stops-resending.md](bug-thief-stops-resending.md) | One stolen host stopped all resending through a relay |
