@@ -46,6 +46,9 @@ These are three runs of each, at fd20fb4 less some unrelated commits. Times are 
 | All servers restart | 20.8, 16.8, 14.2 | 25.6, 20.4, 17.8 | 820, 709, 790 |
 | All relays restart | 7.0, 0.9, 1.0 | 12.4, 8.7, 6.5 | 1,000 each time |
 
+After the later fixes to the routes, at 1a0f327, one more run of each had the backlog gone after 14.4, 2.4 and 0.2 s, and all hosts on their relays after 16.9, 2.4 and 8.3 s.
+Those ran on all 32 cores of a busy machine. Again nothing was refused, and there was no violation.
+
 With four relays, every host's turn to call the servers comes within 12 s, which is why so many did in an outage of 15. None of this has been run with 40,000 hosts, or with 50 entries a second for each.
 
 The slow seventh server found two faults in the first version of the rules, which the smaller tests had passed. A quiet host's checkpoint and handshake cost the link as much as 20 s of its entries.
