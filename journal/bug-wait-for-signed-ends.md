@@ -7,9 +7,8 @@ Fixed.
 **Cause.** The two waits for [signed ends](bug-provable-loss-is-intact.md) counted against no allowance.
 
 **Fix.** What the run loses by them is charged to the servers that are waited for, [in a count of its own](bug-distant-servers-are-doubted.md). Only three times the fourth statement's time is free, and the time for which
-a question waits for company. Once the run has lost 20 s in this way, those servers are neither waited for nor asked for signed ends.
+a question waits for company. Once the run has lost 10 s in this way, the statements of those servers are no longer waited for.
 
-**Cost.** Honest servers that are always much slower than the others look the same. In a long run with few jobs they go unheard too, and a tail that all seven others have lost then gets the verdict
-that those seven give it, which can be `intact`. That takes more than three faults. A host that is rebuilt alone is not affected, and `--patience` scales the allowance.
+**Cost.** Honest servers that are always much slower than the others look the same. In a long run with few jobs they went unheard too, which was [a bug of its own](bug-long-run-misses-a-lost-tail.md).
 
 **Tests.** `TestTheWaitForSignedEndsDelaysARunByABoundedTime` and `TestLiarsWhoAreALittleLateWithSignedEndsDelayARunByABoundedTime`, in `internal/investigate/gather`.

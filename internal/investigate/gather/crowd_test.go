@@ -61,6 +61,9 @@ func (hosts *crowd) rebuild(t *testing.T, jobs int, groups ...group) (o outcome)
 	client.distances = hosts.distances
 	for server, conduct := range client.servers {
 		client.servers[server] = func(c *call) error {
+			if c.question.Kind() == wire.KindAskHeads {
+				return hosts.listHeads(c, conduct)
+			}
 			c.stream = hosts.streams[c.question.(wire.Part).About()]
 			each := c.each
 			c.each = func(f wire.Frame) error {
@@ -98,6 +101,29 @@ func (hosts *crowd) rebuild(t *testing.T, jobs int, groups ...group) (o outcome)
 		}
 	}
 	return o
+}
+
+// listHeads lists the ends that a server's statements would claim. It takes as long as the slowest of those.
+func (hosts *crowd) listHeads(c *call, server conduct) error {
+	heads := make([][]wire.Message, len(hosts.names))
+	var asking errgroup.Group
+	for i, name := range hosts.names {
+		keep := func(f wire.Frame) error {
+			var m wire.Statement
+			err := f.Decode(&m)
+			for _, life := range m.Lives {
+				outline := chain.Outline{Epoch: life.Epochs.Last, Spans: []chain.Span{{Indexes: chain.Range{Last: life.LastIndex}}}}
+				heads[i] = append(heads[i], &wire.Listed{Stream: chain.Stream{Host: name, Life: life.Life}, Outline: outline})
+			}
+			return err
+		}
+		question := &wire.AskStatement{Question: chain.Question{Host: name, Window: chain.Whole}}
+		asking.Go(func() error { return server(&call{c.Context, hosts.streams[name], c.server, question, keep}) })
+	}
+	if err := asking.Wait(); err != nil {
+		return err
+	}
+	return c.send(append(slices.Concat(heads...), &wire.Mark{State: chain.Ready, ClusterDigest: c.World.Cluster.Digest()})...)
 }
 
 // exceptProbes answers at once the questions that take no work, so that it never counts as silent.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -69,9 +68,51 @@ func TestALongRunHearsTheSignedEndsOfDistantServers(t *testing.T) {
 		t.Error("a rebuild of that host alone sees no signed end")
 	}
 	o := hosts.rebuild(t, 1, servers...)
-	knownbug.Expect(t, "a long run no longer waits for the signed ends of slow servers", func(t testing.TB) {
-		if o.signedEnds == 0 {
-			t.Error("the run sees no signed end")
+	if o.signedEnds == 0 {
+		t.Error("the run sees no signed end")
+	}
+}
+
+// Seven near servers have lost every host. To show what it has listed must not use up a server's allowance.
+func TestALongRunHearsTheSignedEndOfEveryHostThatIsLost(t *testing.T) {
+	t.Parallel()
+	hosts := smallHosts()
+	o := hosts.rebuild(t, 1, group{7, after(time.Millisecond, empty)}, group{3, after(240*time.Millisecond, honest)})
+	if o.signedEnds != 3*len(hosts.names) {
+		t.Errorf("three servers have shown %d signed ends of %d hosts", o.signedEnds, len(hosts.names))
+	}
+}
+
+// Only one distant server holds the last host. Two liars, who are as late, claim a further life of every host.
+func TestLiarsCannotKeepADistantServersSignedEndFromBeingHeard(t *testing.T) {
+	t.Parallel()
+	hosts := smallHosts()
+	const late = 240 * time.Millisecond
+	hasLostOne := func(c *call) error {
+		if c.stream.Enrollment.Host == hosts.names[len(hosts.names)-1] {
+			return empty(c)
 		}
-	})
+		return honest(c)
+	}
+	liar := on(wire.KindAskStatement, after(late, claims(2)), exceptProbes(after(late, empty)))
+	o := hosts.rebuild(t, 1, group{7, after(time.Millisecond, hasLostOne)}, group{2, liar}, group{1, after(late, honest)})
+	if o.signedEnds == 0 || o.took > 20*time.Second {
+		t.Errorf("%d signed ends after %v", o.signedEnds, o.took)
+	}
+}
+
+// The liars claim more batches than any host has, and show the true end of each.
+func TestASignedEndShortOfItsClaimDoesNotExcuseTheWait(t *testing.T) {
+	t.Parallel()
+	hosts := smallHosts()
+	const late = 240 * time.Millisecond
+	overstates := func(c *call) error {
+		life := c.life()
+		life.LastIndex = 5
+		return c.send(c.statement(life))
+	}
+	liar := after(late, on(wire.KindAskStatement, overstates, honest))
+	if o := hosts.rebuild(t, 1, group{7, after(time.Millisecond, honest)}, group{3, liar}); o.took > 20*time.Second {
+		t.Errorf("%d hosts took %v", len(hosts.names), o.took)
+	}
 }

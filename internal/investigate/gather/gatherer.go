@@ -22,6 +22,7 @@ type Gatherer struct {
 	entrance *entrance
 
 	endsStanding *standing // has only the waits for signed ends
+	heads        headLists
 	heardOut     heardOutServers
 
 	learning [disperse.Servers]chan struct{} // each holds a token while its server is asked for its cluster file
@@ -68,6 +69,7 @@ func (g *Gatherer) Checker() *chain.StatementChecker { return g.fetcher.Checker(
 func (g *Gatherer) Forgive() {
 	g.standing.forgive()
 	g.endsStanding.forgive()
+	g.heads.forget()
 	g.heardOut.beginSecondTry()
 }
 
