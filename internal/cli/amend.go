@@ -52,6 +52,9 @@ with those that are not revoked. If that machine was taken over, name them all.`
 		Args: cobra.MinimumNArgs(2),
 	}
 	cmd.Flags().Uint32Var(&hosts.Life, "life", 0, "revoke only this life of the host (default all so far)")
+	// This lets a restored authority revoke a name that its register has lost. It is off so that a misspelt name is
+	// refused, and not taken for a revocation. Turn it on only after a restore, for a name that you have checked. The
+	// gain was not measured. No journal entry is about this switch; the nearest is journal/lives.md.
 	cmd.Flags().BoolVar(&hosts.Forgotten, "forgotten", false, "revoke a host, a life or an investigator although it is not in the register")
 	confirmation := confirmationFlag(cmd)
 	return amending(cmd, func(a *authority.Authority, args []string) (*trust.Cluster, error) {

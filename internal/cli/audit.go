@@ -49,6 +49,8 @@ It is that of the worst host. A period that has ended can be intact while hosts 
 	timeFlag(cmd, &o.until, "until", "the latest time, by each host's clock")
 	silenceFlag(cmd, &o.silence)
 	o.roundOptions.flags(cmd)
+	// JSON can be read by a program. It is off because a person reads the table more easily, so turn it on in scripts.
+	// The gain was not measured. No journal entry is about this switch; the nearest is journal/fleet-tools.md.
 	cmd.Flags().BoolVar(&o.asJSON, "json", false, "write JSON")
 	return cmd
 }

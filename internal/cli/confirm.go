@@ -20,6 +20,9 @@ type confirmation struct {
 // confirmationFlag adds --yes.
 func confirmationFlag(cmd *cobra.Command) *confirmation {
 	c := &confirmation{cmd: cmd}
+	// This lets a command sign with nobody at the terminal. It is off because the question is what catches a typo
+	// before it is signed. Turn it on in a script whose effect has been read. The gain was not measured. See "A typo
+	// could order 81 days deleted" in journal/bugs.md.
 	cmd.Flags().BoolVar(&c.given, "yes", false, "sign without asking; a script needs this")
 	return c
 }

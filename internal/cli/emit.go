@@ -72,15 +72,28 @@ In each case its last line gives this run's counts in JSON.`,
 
 func (o *emitOptions) inputFlags(cmd *cobra.Command) {
 	f, in := cmd.Flags(), &o.inputs
+	// This seals a pipe beside the other inputs. It is off because a service has nothing on its standard input. Turn
+	// it on when something is piped in as well. The gain was not measured. No journal entry is about this switch; the
+	// nearest is journal/inputs.md.
 	f.BoolVar(&o.stdin, "stdin", false, "read standard input although there are other inputs")
+	// Base64 lets an entry have any bytes, line ends included. It is off because logs are plain lines. Turn it on when
+	// the writer encodes its entries. The gain was not measured. No journal entry is about this switch; the nearest is
+	// journal/inputs.md.
 	f.BoolVar(&in.Base64, "base64", false, "each line of standard input is an entry in base64")
 	f.StringArrayVar(&in.Syslog, "syslog", nil, "take syslog at `URL`: tcp://ADDR, udp://ADDR or unix://PATH (repeatable)")
 	f.StringArrayVar(&in.RELP, "relp", nil, "take RELP on `ADDR`, answering once saved (repeatable)")
 	f.StringArrayVar(&in.OTLP, "otlp", nil, "take OTLP/HTTP logs on `ADDR`, answering once saved (repeatable)")
 	f.StringArrayVar(&in.HTTP, "http", nil, "take JSON lines posted to `ADDR`, answering once saved (repeatable)")
 	f.StringArrayVar(&in.Follow, "follow", nil, "follow the lines of `FILE` through rotations (repeatable)")
+	// This seals all that journald collects. Like every listener and file, it is off until the operator names it,
+	// since hosts differ in what they have and what may be read. Turn it on where systemd keeps the logs. The gain was
+	// not measured. No journal entry is about this switch; the nearest is journal/inputs.md.
 	f.BoolVar(&in.Journal, "journal", false, "follow this machine's systemd journal")
 	f.StringVar(&in.JournalDir, "journal-dir", "", "follow the journal files in `DIR` instead")
+	// A flush shortens the time in which an intruder can still destroy an entry. On the steady workload at 14deeb9,
+	// the p99 to saved was 10 to 13 ms with it, against 95 to 96 ms for all entries (journal/baseline.md). It is off
+	// because one hostile server then learns the moment of each such event. It also costs the servers commits
+	// (journal/server-cost.md). Turn it on for rare entries, such as logins, whose loss would be worse than that leak.
 	f.StringSliceVar(&o.flushOn, "flush-on", nil,
 		"send entries that match `SELECTORS`, such as auth,*.crit, at once; servers and the network then see when they occur")
 }

@@ -106,6 +106,9 @@ The authority notices when its folder is a copy, and then begins no life until
 			return cobra.MinimumNArgs(1)(cmd, args)
 		},
 	}
+	// This lets an authority whose folder was only moved enroll again without a recall. It is off because, after a
+	// real restore, it can give a life's number out twice. Turn it on only if nothing was signed since the folder was
+	// copied. The gain was not measured. See journal/bug-number-given-out-again.md.
 	cmd.Flags().BoolVar(&nothingMissed, "nothing-missed", false, "say that the folder has all that was ever signed, as when it was only moved")
 	return withAuthority(cmd, func(a *authority.Authority, args []string) error {
 		if nothingMissed {

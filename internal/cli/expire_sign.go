@@ -39,6 +39,9 @@ taken back, not even by a legal hold.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	outFileFlag(cmd, &out, "write the cuts to this `FILE`")
+	// The list shows what each life will lose. It is off because a fleet has a cut for nearly every life, which would
+	// bury the summary. Turn it on to check particular hosts before signing. The gain was not measured. No journal
+	// entry is about this switch; the nearest is journal/expiry.md.
 	cmd.Flags().BoolVar(&listCuts, "list", false, "list each cut too")
 	confirm := confirmationFlag(cmd)
 	return withAuthority(cmd, func(a *authority.Authority, args []string) error {

@@ -81,7 +81,12 @@ host that the grant covers, and otherwise with 0.`,
 	identityFlag(cmd, &o.identity)
 	silenceFlag(cmd, &o.silence)
 	cmd.Flags().DurationVar(&o.lookBack, "look-back", 0, "how far back to look for stops; 0 is not at all (default: by the number of hosts)")
+	// JSON can be read by a program. It is off because a person reads the table more easily, so turn it on in scripts.
+	// The gain was not measured. No journal entry is about this switch; the nearest is journal/fleet-tools.md.
 	cmd.Flags().BoolVar(&o.asJSON, "json", false, "write JSON")
+	// The enrollments tell a restored authority of the lives that it has forgotten. This is off because they take the
+	// place of the table. Turn it on after such a restore. The gain was not measured. See
+	// journal/bug-runbook-recalls-too-little.md.
 	cmd.Flags().BoolVar(&o.enrollments, "enrollments", false, "write the lives' enrollments instead, for 'shardwitness recall'")
 	cmd.MarkFlagsMutuallyExclusive("json", "enrollments")
 	return cmd

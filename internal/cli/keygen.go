@@ -66,6 +66,9 @@ same request again. For new keys, use an empty folder.`,
 		},
 	}
 	identityFlag(cmd, &dir)
+	// New keys shut a thief of the old ones out of later epochs. This is off so that a repeated keygen changes no key.
+	// Turn it on to re-key a server, as docs/runbooks.md describes. The gain was not measured. No journal entry is
+	// about this switch; the nearest is journal/bug-rekey-under-the-wrong-number.md.
 	cmd.Flags().BoolVar(&again, "rekey", false, "add new keys to a server's folder; the old ones stay, to open what is stored")
 	return cmd
 }

@@ -31,7 +31,13 @@ type monitor struct {
 // monitorFlags adds --metrics and --pprof.
 func monitorFlags(cmd *cobra.Command) *monitor {
 	m := &monitor{registry: prometheus.NewRegistry()}
+	// The alerts in deploy/ rest on these pages. They are off until an address is given, because they are plain HTTP
+	// and ask for no key. Turn them on in every deployment, on an address that only the monitoring can reach. The gain
+	// was not measured. No journal entry is about this switch; the nearest is journal/operating.md.
 	cmd.Flags().StringVar(&m.address, "metrics", "", "serve /metrics, /healthz and /readyz on `ADDR`, in plain HTTP")
+	// Profiles show where time and memory go. They are off because whoever reaches the address could read them, and
+	// keep the process busy making them. Turn them on while looking into a slow or large process. The gain was not
+	// measured. No journal entry is about this switch; the nearest is journal/server-cost.md.
 	cmd.Flags().BoolVar(&m.pprof, "pprof", false, "also serve /debug/pprof on the --metrics address")
 	return m
 }

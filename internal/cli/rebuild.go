@@ -68,7 +68,13 @@ of its own.
 	flags.StringVar(&o.receipts, "receipts", "", "the host's receipts.pem `FILE`, to tell a cut tail from an open end")
 	o.output.flags(cmd)
 	flags.StringVar(&o.out, "out", "", "write each host, and a summary, into `DIR`")
+	// One run over all hosts shares its questions and what it learns of the servers. It is off because it reads and
+	// writes out all that the grant covers. Turn it on when it is not known which hosts matter. Its gain over one
+	// command for each host was not measured. See journal/many-hosts-at-once.md.
 	flags.BoolVar(&o.all, "all", false, "with --out: take every host that the grant covers")
+	// Evidence lets a third party verify each host offline. It is off because it takes more disk, and holds the epoch
+	// secrets. Turn it on when the results may have to be shown to others. The gain was not measured. No journal entry
+	// is about this switch; the nearest is journal/fleet-tools.md.
 	flags.BoolVar(&o.keepEvidence, "keep-evidence", false, "with --out: write each host's evidence")
 	o.roundOptions.flags(cmd)
 	for _, single := range []string{"evidence", "report", "apart"} {

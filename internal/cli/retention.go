@@ -92,6 +92,9 @@ pattern that matches no enrolled host is taken for a mistake.`,
 	cmd.MarkFlagRequired("hosts")
 	timeFlag(cmd, &hold.Since, "since", "the start of the period (default open)")
 	timeFlag(cmd, &hold.Until, "until", "the end of the period (default open)")
+	// This lets a hold cover hosts that are not yet enrolled. It is off because a hold on a misspelt name would keep
+	// nothing. Turn it on when such hosts are really meant. The gain was not measured. See "A typo could order 81 days
+	// deleted" in journal/bugs.md.
 	cmd.Flags().BoolVar(&futureHosts, "future-hosts", false, "accept a pattern that matches no host yet")
 	confirm := confirmationFlag(cmd)
 	return amending(cmd, func(a *authority.Authority, args []string) (*trust.Cluster, error) {

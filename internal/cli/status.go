@@ -150,6 +150,8 @@ read that risk from margin.saved, which is then negative.`,
 		},
 	}
 	s.addFlags(cmd, 2*time.Second)
+	// JSON can be read by a program. It is off because a person reads the table more easily, so turn it on in scripts.
+	// The gain was not measured. No journal entry is about this switch; the nearest is journal/operating.md.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON instead of a table")
 	cmd.Flags().DurationVar(&wait, "wait", 0, "wait this long for all ten to be ready, and exit with 3 if they are not")
 	cmd.Flags().StringVar(&filesDir, "save-files", "", "write the newest cluster file of each branch into this `DIR`, for 'shardwitness join'")

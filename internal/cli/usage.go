@@ -76,6 +76,9 @@ an investigator's those that the grant covers. No key share is opened.`,
 	cmd.Flags().Lookup("identity").Usage = "the `DIR` of a server or an investigator"
 	cmd.Flags().Uint32Var(&life, "life", 0, "the life of HOST")
 	cmd.Flags().IntVar(&top, "top", 20, "list `N` lives")
+	// A row for each epoch shows where a flood began. It is off because a life has an epoch for every minute. Turn it
+	// on to choose the epoch from which to purge. The gain was not measured. No journal entry is about this switch;
+	// the nearest is journal/purges.md.
 	cmd.Flags().BoolVar(&eachEpoch, "each", false, "give each epoch a row of its own")
 	return cmd
 }

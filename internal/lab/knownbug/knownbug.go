@@ -20,6 +20,9 @@ import (
 // A check that passes does not fail the test, since some bugs are races that a run can miss.
 func Expect(t testing.TB, bug string, check func(t testing.TB)) {
 	t.Helper()
+	// This shows which open bugs are still there. It is off because CI could not pass while any is open. Turn it on
+	// when working on one. The gain was not measured. No journal entry is about this switch; journal/README.md lists
+	// the open bugs.
 	if os.Getenv("KNOWN_BUGS") == "fail" {
 		check(t)
 		return

@@ -53,6 +53,9 @@ file, and a cluster whose authority's key is not in DIR. docs/lab.md explains th
 	f.Float64Var(&o.Focus, "focus", 0, "the `share` of those that go to the first address; the rest are spread over all")
 	f.Int64Var(&o.BytesPerSecond, "rate", workload.DefaultAttackRate, "the `bytes` a second that all kinds send together")
 	f.IntVar(&o.cores, "cores", workload.DefaultAttackCores, "use at most this many processors")
+	// An attacker that takes a server's place can then listen behind that server's proxy. It is off because a plain
+	// lab has no proxies. The lab turns it on when it has put them in. The gain was not measured. No journal entry is
+	// about this switch; the nearest is journal/attacking-the-lab.md.
 	f.BoolVar(&o.behindProxy, "behind-proxy", false, "the lab's proxies have the servers' addresses")
 	cobra.CheckErr(f.MarkHidden("behind-proxy"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -30,7 +30,13 @@ unless flags say otherwise.`,
 	var config check.Config
 	flags, records, conditions := cmd.Flags(), recordFlag(cmd), conditionFlags(cmd)
 	flags.IntVar(&config.Parallel, "parallel", 0, "hosts to rebuild at once (default: by the cores)")
+	// The rebuilt entries can then be looked at. It is off because they take as much disk as the load wrote. Turn it
+	// on to study a violation. The gain was not measured. No journal entry is about this switch; the nearest is
+	// journal/lab.md.
 	keep := flags.Bool("keep-entries", false, "write the entries and reports to the folder \"rebuilt\" among the records")
+	// This saves the time of the rebuilds. It is off because only they show that nothing was lost. Turn it on when
+	// only the times to saved are wanted. The gain was not measured. No journal entry is about this switch; the
+	// nearest is journal/lab.md.
 	skip := flags.Bool("no-rebuild", false, "only check the receipts and measure the times: this proves little")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := cluster.Open(args[0])
@@ -63,6 +69,9 @@ func conditionFlags(cmd *cobra.Command) func(*workload.Workload) (check.Conditio
 	flags := cmd.Flags()
 	hostile := flags.Int("hostile", 0, "how many servers are hostile now")
 	down := flags.Int("down", 0, "how many servers are down now")
+	// The checker then allows for what faults may rightly cause. It is off because that makes it less strict. Turn it
+	// on after causing faults by hand. The gain was not measured. No journal entry is about this switch; the nearest
+	// is journal/lab.md.
 	faults := flags.Bool("faults", false, "servers had faults that the workload does not list")
 	file := flags.String("conditions", "", "read all of this from a `file` that 'swlab run' wrote")
 	return func(w *workload.Workload) (check.Conditions, error) {

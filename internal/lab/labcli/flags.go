@@ -86,6 +86,9 @@ func profiled(cmd *cobra.Command) *cobra.Command {
 
 // reportFlags adds --timeline, and returns what prints the last line of a run.
 func reportFlags(cmd *cobra.Command) func(*check.Result, *check.Summary) error {
+	// The timeline shows when saves were slow. It is off because it prints a line for every second. Turn it on to see
+	// how a fault played out. The gain was not measured. No journal entry is about this switch; the nearest is
+	// journal/lab.md.
 	timeline := cmd.Flags().Bool("timeline", false, "first print each second's entries and times to saved, in ms")
 	return func(result *check.Result, summary *check.Summary) error {
 		for i := 0; *timeline && i < len(result.BySecond); i++ {

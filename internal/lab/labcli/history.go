@@ -51,6 +51,8 @@ rebuilds both hours and the whole stream, and checks every byte. It needs about
 	}
 	cmd.Flags().IntVar(&config.Days, "days", 90, "days of epochs")
 	cmd.Flags().IntVar(&config.Entries, "entries", 20_000_000, "entries in all; at least the two hours' 360,000 are written")
+	// A history that is kept need not be written again. This is off because it leaves ten servers' data on the disk.
+	// Turn it on to run further commands against it. The gain was not measured. It is used in journal/baseline.md.
 	cmd.Flags().BoolVar(&keep, "keep", false, "leave the cluster's folder, for 'swlab up'")
 	return cmd
 }

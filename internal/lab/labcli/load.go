@@ -90,6 +90,9 @@ After a crash the same command goes on, and leaves out what was due meanwhile.`,
 	group := flags.Int("group", -1, "slice only this group of hosts: those that the same faults befall, and step their clocks as those say")
 	flags.StringVar(&config.Site, "site", "", "prefer the relays of this `site`")
 	flags.DurationVar(&config.StopAt, "stop-at", 0, "stop cleanly this long after the start (default: at the workload's end)")
+	// Buffering takes the record's writes off the hosts' path. It is off because a kill would then lose the end of the
+	// record, which the checker needs. Turn it on for a large load that nothing will kill. The gain was not measured.
+	// No journal entry is about this switch; the nearest is journal/lab.md.
 	flags.BoolVar(&config.Buffered, "buffer-record", false, "write the record in the background: cheaper, but only for a process that nothing will kill")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if config.Workload, err = loadWorkload(args[1]); err != nil {

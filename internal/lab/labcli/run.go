@@ -24,6 +24,9 @@ was broken.`,
 	flags.StringVar(&o.Profiles, "profiles", "", "write CPU profiles of servers, relays, load and checker to this `folder`")
 	flags.StringVar(&o.Dir, "dir", "", "make the cluster under this `folder` (default: that for temporary files)")
 	flags.StringVar(&o.HostsDir, "hosts-dir", "", "keep the hosts' keys and spools under this `folder`, such as one on another disk")
+	// A cluster that is kept can be started again and examined. This is off because it leaves ten servers' data on the
+	// disk. Turn it on to run further commands against it. The gain was not measured. It is used in
+	// journal/fleet-tools.md.
 	flags.BoolVar(&o.Keep, "keep", false, "leave the cluster's folder, for 'swlab up'")
 	flags.IntVar(&o.Processes, "processes", 0, "divide the hosts among this many load processes (default: by the rate)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

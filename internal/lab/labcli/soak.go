@@ -39,6 +39,9 @@ can play again, and its records and logs are kept.`,
 	seed := flags.Int64("seed", 0, "of the first run; the others count up from it (default: from the clock)")
 	parallel := flags.Int("parallel", max(1, runtime.GOMAXPROCS(0)/4), "runs at once")
 	flags.StringVar(&s.dir, "dir", "", "work under this `folder` (default: that for temporary files)")
+	// The disks show what each server held. They are not kept by default, because every failed run would leave ten.
+	// Turn this on when repeating a seed that fails. The gain was not measured. No journal entry is about this switch;
+	// the nearest is journal/lab.md.
 	flags.BoolVar(&s.keep, "keep", false, "also keep the servers' disks of a run that fails")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if s.out = cmd.OutOrStdout(); !flags.Changed("seed") {

@@ -10,6 +10,8 @@ import (
 	"time"
 )
 
+// With the tag exactreplay, a seed repeats bit for bit. It is off because it needs a changed runtime. 'make sim'
+// turns it on, so use that to replay a failure. The gain was not measured. See journal/simulator.md.
 const exactReplay = true
 
 // seedRuntime exists only in the runtime that package overlay makes.

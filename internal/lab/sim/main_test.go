@@ -18,6 +18,9 @@ import (
 // This file makes the test program into bin/sim. Only a test may open a synctest
 // bubble, or seed crypto/rand.
 
+// -logs and -everything make a story say more, and are off because it then gets very long. -until-failure saves
+// the time of the later schedules, and is off so that a run counts all its failures. Turn them on when chasing one
+// failure. Their gains were not measured. No journal entry is about them; the nearest is journal/simulator.md.
 var (
 	seedsFlag      = flag.String("seeds", "", "play these schedules, such as 1-200, and sum them up")
 	replayFlag     = flag.Uint64("replay", 0, "play the schedule of this seed, and tell its story")

@@ -21,6 +21,9 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
+// This saves writing the vectors by hand. It is off because vectors that follow the code would catch no change of
+// format. Turn it on only for a change that is meant. The gain was not measured. No journal entry is about this
+// switch; the nearest is journal/second-verifier.md.
 var update = flag.Bool("update", false, "write new test vectors; only for a new version of the formats")
 
 const vectorDir = "../../../testdata"
