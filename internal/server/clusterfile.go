@@ -21,6 +21,7 @@ func (s *Server) adopt(cluster *trust.Cluster) {
 	if s.Known().Includes(cluster.Digest()) {
 		return
 	}
+	defer s.notePurgesOfWhatIsHeld()
 	previous := s.Cluster()
 	known := s.Known().With(cluster)
 	if known.Own == previous {

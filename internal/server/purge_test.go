@@ -82,3 +82,56 @@ func TestNoInvestigatorHearsOfAPurgedStreamWithoutTheOrder(t *testing.T) {
 		t.Errorf("the stream ends in epoch %d, and the investigator knows of the purges %v", last, client.Cluster().Purges)
 	}
 }
+
+// besideAHold has server 0 obey a purge of a restored authority, while the others have a hold on that host.
+// It returns what the purge has taken, and the cluster files of both branches.
+func besideAHold(t *testing.T) (b *bench, stream chain.Stream, taken []any, purging, holding *trust.Cluster) {
+	b = newBench(t)
+	b.start(all...)
+	h := b.Enroll("web-1", 1)
+	kept, taken := epoch(h, 3, chain.Turn), epoch(h, 3, chain.Stop)
+	b.write(h, all, slices.Concat(kept, taken)...)
+	b.stop(all...)
+
+	purging, holding = b.Cluster.Successor(), b.Cluster.Successor()
+	purgeFrom(h, 2)(purging)
+	holding.Holds = append(holding.Holds, trust.Hold{Name: "case-1", Hosts: "web-1"})
+	for _, branch := range []*trust.Cluster{purging, holding} {
+		if err := branch.Sign(b.Authority); err != nil {
+			t.Fatal(err)
+		}
+	}
+	b.Cluster = holding
+	b.start(all[1:]...)
+	b.Cluster = purging
+	b.start(0)
+	b.eventually("it has purged, and has compared itself with its peers", func() bool {
+		status := b.servers[0].Status()
+		hasCompared := status.State == chain.Ready && !status.IsOnProbation && len(b.servers[0].Known().Others) == 1
+		return hasCompared && b.missing(0, h.Stream(), taken) == len(taken)
+	})
+	return b, h.Stream(), taken, purging, holding
+}
+
+func TestAServerThatHasPurgedWhatAnotherBranchHoldsDoesNotCountAsWhole(t *testing.T) {
+	b, _, _, _, _ := besideAHold(t)
+	if status := b.servers[0].Status(); status.Unsettled == 0 {
+		t.Errorf("it lacks an epoch that is on hold, and says %+v", status)
+	}
+}
+
+func TestAServerRefillsWhatASuspendedPurgeHadTaken(t *testing.T) {
+	b, stream, taken, purging, holding := besideAHold(t)
+	joined, err := trust.Join(purging, holding, trust.ShortDigest{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.publish(func(next *trust.Cluster) { *next = *joined })
+	b.eventually("it counts as whole", func() bool {
+		status := b.servers[0].Status()
+		return status.ClusterVersion == joined.Version && status.State == chain.Ready && status.Unsettled == 0
+	})
+	if missing := b.missing(0, stream, taken); missing > 0 {
+		t.Errorf("it counts as whole, and lacks %d records that are on hold", missing)
+	}
+}

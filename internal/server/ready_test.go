@@ -239,6 +239,40 @@ func TestAThiefCannotBuryWhatWasSaved(t *testing.T) {
 	}
 }
 
+// Server 9 is given new keys, and keeps its disk but not its old keys. Its files match its peers', but are of no use to a rebuild.
+func TestAServerThatHasKeptItsDiskWithoutItsOldKeysDoesNotCountAsWhole(t *testing.T) {
+	b := newBench(t)
+	b.start(all...)
+	h := b.Enroll("web-1", 1)
+	b.write(h, all, epoch(h, 2, chain.Stop)...)
+	b.stop(all...)
+
+	other := fixture.New()
+	b.Servers[9] = other.Servers[9]
+	newKeys := other.Cluster.Servers[9].Current()
+	newKeys.Since = 2
+	b.Cluster = b.Cluster.Successor()
+	b.Cluster.Servers[9].Keys = append(b.Cluster.Servers[9].Keys, newKeys)
+	if err := b.Cluster.Sign(b.Authority); err != nil {
+		t.Fatal(err)
+	}
+	b.start(all...)
+	later := b.Enroll("web-2", 1)
+	b.write(later, all, epoch(later, 2, chain.Stop)...)
+	b.eventually("it has compared itself with its peers", func() bool {
+		status := b.servers[9].Status()
+		return status.State == chain.Ready && !status.IsOnProbation && status.BehindEntries == 0
+	})
+	for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(50 * time.Millisecond) {
+		if status := b.servers[9].Status(); status.Unsettled == 0 {
+			t.Fatalf("it can open nothing of a saved stream, and says %+v", status)
+		}
+	}
+
+	b.publish(purgeFrom(h, 1))
+	b.eventually("it counts again once those epochs have gone", func() bool { return b.servers[9].Status().Unsettled == 0 })
+}
+
 // Server 9 is given new keys, and the old ones are not restored. It can never take what
 // was wrapped to those, and must not pass that off as a thief's junk.
 func TestAServerThatHasLostItsOldKeysDoesNotCountAsWhole(t *testing.T) {

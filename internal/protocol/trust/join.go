@@ -63,6 +63,11 @@ func yieldToHolds(orders []Purge, other *Cluster) []Purge {
 	return orders
 }
 
+// PurgesWhatIsHeldBy reports whether a join with another branch would suspend one of c's purges.
+func (c *Cluster) PurgesWhatIsHeldBy(other *Cluster) bool {
+	return !slices.Equal(c.Purges, yieldToHolds(c.Purges, other))
+}
+
 // union returns first, and then those items of second whose keys are new.
 func union[T any, K comparable](first, second []T, key func(T) K) []T {
 	var all []T

@@ -79,7 +79,14 @@ func (s *Store) SetPolicy(c *trust.Cluster) {
 	s.enrollments.mu.Lock()
 	defer s.enrollments.mu.Unlock()
 	s.enrollments.orders = orders
+	before := s.purges.Load()
 	s.applyPurges()
+
+	// A join can suspend an order that was carried out (R34). What it took is then lost, like
+	// anything else that the server should hold and does not, so it has to compare anew.
+	if s.isRecovered() && s.isAnyLifted(before) {
+		s.losses.add(lossOfAnything)
+	}
 }
 
 func (s *Store) isRecovered() bool { return s.view.Load() != nil }
