@@ -226,3 +226,45 @@ func TestARebuildThatDiesLeavesNoEvidenceBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestNoResultOverwritesAnother(t *testing.T) {
+	t.Parallel()
+	c := labtest.Up(t, "web-1")
+	entries := strings.Repeat("an entry\n", 2000)
+	emitText(t, c, "web-1", entries)
+	dir := t.TempDir()
+	out, evidence := filepath.Join(dir, "out"), filepath.Join(dir, "evidence")
+
+	// runIntoOut runs a command as a shell does with '>out 2>&1'.
+	runIntoOut := func(args ...string) (exit int, written string) {
+		file, err := os.Create(out)
+		must(t, err)
+		defer file.Close()
+		cmd := exec.CommandContext(t.Context(), c.Programs.Shardwitness(), append(args, "--cluster", c.File(), "--format", "raw")...)
+		cmd.Stdout, cmd.Stderr = file, file
+		must(t, cmd.Start())
+		_ = cmd.Wait() // the caller judges the exit code
+		text, err := os.ReadFile(out)
+		must(t, err)
+		return cmd.ProcessState.ExitCode(), string(text)
+	}
+	rebuildWith := func(flags ...string) []string {
+		return append([]string{"rebuild", "web-1", "--identity", c.Investigator()}, flags...)
+	}
+
+	for _, descriptor := range []string{"/dev/stdout", "/dev/stderr"} {
+		exit, written := runIntoOut(rebuildWith("--report", descriptor, "--evidence", evidence)...)
+		if exit != 0 || !strings.Contains(written, entries) || !strings.Contains(written, `"verdict"`) {
+			t.Errorf("with a report to %s, the exit code is %d, and the entries or the report are not whole", descriptor, exit)
+		}
+	}
+	for _, args := range [][]string{
+		rebuildWith("--report", out),
+		rebuildWith("--report", filepath.Join(dir, "both"), "--evidence", dir+"/./both"),
+		{"verify", evidence, "--report", evidence},
+	} {
+		if exit, written := runIntoOut(args...); exit != 2 || !strings.Contains(written, "choose another name") {
+			t.Errorf("%v exits with %d", args, exit)
+		}
+	}
+}

@@ -151,6 +151,9 @@ func (o *rebuildOptions) many(cmd *cobra.Command, round fleet.Round, req rebuild
 
 func (o *rebuildOptions) one(cmd *cobra.Command, investigator *rebuild.Investigator, req rebuild.Request) (err error) {
 	req.SkipWitnessed = o.output.format == export.Raw && o.output.apart == ""
+	if err := checkResultNames([]string{o.output.report, o.output.apart, o.evidence}, o.receipts); err != nil {
+		return err
+	}
 	var evidence *resultFile
 	if o.evidence != "" {
 		if evidence, err = createResult(o.evidence); err != nil {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -58,7 +59,7 @@ func replaceable(name string) string {
 
 func (r *resultFile) open() (err error) {
 	if r.target == "" {
-		r.file, err = os.OpenFile(r.name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+		r.file, err = openDirectly(r.name)
 		return err
 	}
 	r.file = createNameless(filepath.Dir(r.target))
@@ -73,6 +74,60 @@ func (r *resultFile) open() (err error) {
 		r.hidden = hidden
 	}
 	return err
+}
+
+// openDirectly opens a pipe, a device or a descriptor. A name for the standard output or error gets
+// a copy of that descriptor. If the file behind it were opened anew, the two would overwrite each other.
+func openDirectly(name string) (*os.File, error) {
+	for _, standard := range []*os.File{os.Stdout, os.Stderr} {
+		if isOpenAs(name, standard) {
+			fd, err := unix.FcntlInt(standard.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+			if err != nil {
+				return nil, err
+			}
+			return os.NewFile(uintptr(fd), name), nil
+		}
+	}
+	return os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+}
+
+// isOpenAs reports whether a name stands for the regular file that is open as file.
+func isOpenAs(name string, file *os.File) bool {
+	named, err := os.Stat(name)
+	if err != nil || !named.Mode().IsRegular() {
+		return false
+	}
+	open, err := file.Stat()
+	return err == nil && os.SameFile(named, open)
+}
+
+// checkResultNames refuses a result that would replace the entries, another result, or a file
+// that the command reads. An empty name stands for a file that was not asked for.
+func checkResultNames(results []string, read string) error {
+	taken := []string{replaceable(read)}
+	for _, name := range results {
+		target := replaceable(name)
+		if target == "" {
+			continue
+		}
+		if isOpenAs(target, os.Stdout) {
+			return usageError("the entries are being written to %s: choose another name", name)
+		}
+		if slices.ContainsFunc(taken, func(other string) bool { return isSamePlace(target, other) }) {
+			return usageError("%s is given for two files, and one would replace the other: choose another name", name)
+		}
+		taken = append(taken, target)
+	}
+	return nil
+}
+
+// isSamePlace reports whether two paths end in the same name in the same folder. The file need not exist.
+func isSamePlace(a, b string) bool {
+	folderOfA, nameOfA := filepath.Split(a)
+	folderOfB, nameOfB := filepath.Split(b)
+	infoOfA, errOfA := os.Stat(folderOfA + ".")
+	infoOfB, errOfB := os.Stat(folderOfB + ".")
+	return nameOfA == nameOfB && errOfA == nil && errOfB == nil && os.SameFile(infoOfA, infoOfB)
 }
 
 // createNameless returns a file in dir that can be given a name later, or nil if there can be none.
