@@ -203,6 +203,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-journal-flush-repeats-records.md](bug-journal-flush-repeats-records.md) | A flush of the journal repeats records |
 | [bug-journal-goes-deaf.md](bug-journal-goes-deaf.md) | `--journal` can miss records with no finding |
 | [bug-junk-that-was-never-fetched.md](bug-junk-that-was-never-fetched.md) | Repair called batches junk that it had not asked for |
+| [bug-kept-disk-without-its-keys.md](bug-kept-disk-without-its-keys.md) | A server that kept its disk and lost its old keys counted as whole |
 | [bug-kept-file-is-read-once.md](bug-kept-file-is-read-once.md) | One wrong read of a kept file has it deleted |
 | [bug-key-in-two-roles.md](bug-key-in-two-roles.md) | A key with two roles could stop all writes |
 | [bug-kill-forgets-margin.md](bug-kill-forgets-margin.md) | A killed emitter forgot what it owed to the last three servers |
@@ -224,6 +225,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-log-with-two-names.md](bug-log-with-two-names.md) | A second name for a rotated log made the follower loop |
 | [bug-long-host-name.md](bug-long-host-name.md) | A host with a long name could not be rebuilt again |
 | [bug-long-read-fault.md](bug-long-read-fault.md) | A server deletes what its disk has failed to read for two minutes |
+| [bug-long-run-misses-a-lost-tail.md](bug-long-run-misses-a-lost-tail.md) | A long run missed a lost tail that only distant servers held |
 | [bug-lost-bucket-is-awaited.md](bug-lost-bucket-is-awaited.md) | A batch that was never saved, in a lost bucket, keeps a server's statements about its host from counting |
 | [bug-many-grants-take-memory.md](bug-many-grants-take-memory.md) | Many stolen grants could take a server past its memory limit |
 | [bug-many-thieves-fill-a-relay.md](bug-many-thieves-fill-a-relay.md) | Many stolen hosts made a relay turn away others' largest batches |
@@ -274,6 +276,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-restart-after-a-failed-sync.md](bug-restart-after-a-failed-sync.md) | After a failed fsync, a restart shows records that are not on the disk |
 | [bug-restore-not-noticed.md](bug-restore-not-noticed.md) | Two kinds of restore were not noticed |
 | [bug-restored-authority-revokes.md](bug-restored-authority-revokes.md) | A restored authority's revocations can fail to hold |
+| [bug-result-overwrites-the-entries.md](bug-result-overwrites-the-entries.md) | A report could overwrite the entries or the evidence |
 | [bug-retired-keys-in-a-window.md](bug-retired-keys-in-a-window.md) | In a window, retired keys forge a date or a fork |
 | [bug-revocation-hides-a-lost-tail.md](bug-revocation-hides-a-lost-tail.md) | A revocation made a window intact although its entries were lost |
 | [bug-revocation-makes-a-gap.md](bug-revocation-makes-a-gap.md) | A revocation makes an honest host `damaged` |
@@ -306,6 +309,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-summary-of-fewer-hosts.md](bug-summary-of-fewer-hosts.md) | A folder's summary was intact over a damaged host |
 | [bug-summary-takes-numbers.md](bug-summary-takes-numbers.md) | A server refuses the cut of an honest host, for numbers that nothing has taken |
 | [bug-summary-with-unknown-host.md](bug-summary-with-unknown-host.md) | A summary with an unknown host was intact |
+| [bug-suspended-purge-is-not-refilled.md](bug-suspended-purge-is-not-refilled.md) | Servers never refilled what a suspended purge had taken, and counted as whole |
 | [bug-syslog-lost-at-stop.md](bug-syslog-lost-at-stop.md) | A clean stop throws away waiting syslog messages uncounted |
 | [bug-taken-port-stops-start.md](bug-taken-port-stops-start.md) | A port that is taken keeps the emitter from starting |
 | [bug-test-counts-epochs-of-a-late-stop.md](bug-test-counts-epochs-of-a-late-stop.md) | A test of epochs needed servers that answer within five seconds |
