@@ -201,7 +201,9 @@ func TestNoCutTakesTheLastEpochThatNamesARekeying(t *testing.T) {
 	old, rekeyed := b.Cluster, b.Cluster.Successor()
 	inForce := old.Servers[9].Current()
 	inForce.Since, inForce.Signed = rekeyed.Version, daysAgo(100)
-	rekeyed.Servers[9].Keys = []trust.Generation{fixture.New().Cluster.Servers[9].Current(), inForce}
+	retired := fixture.New()
+	rekeyed.Servers[9].Keys = []trust.Generation{retired.Cluster.Servers[9].Current(), inForce}
+	b.Servers[9].Keys = slices.Concat(retired.Servers[9].Keys, b.Servers[9].Keys) // without them it would never count as whole
 	if err := rekeyed.Sign(b.Authority); err != nil {
 		t.Fatal(err)
 	}
