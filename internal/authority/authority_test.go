@@ -194,6 +194,23 @@ func TestRekeyKeepsOldKeysAndNeverReturnsToThem(t *testing.T) {
 	refused(t, err, "re-key that server")
 }
 
+func TestAnOldRequestDoesNotPassForARekeying(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	c, err := a.Cluster()
+	must(t, err)
+	first := c.Servers[3].Current()
+	_, err = a.Rekey(3, identity.Request{Role: identity.Server, Name: "x", Link: first.Sign, Unwrap: first.Unwrap})
+	refused(t, err, "nothing was re-keyed")
+
+	second := serverRequests()[3].Request
+	_, err = a.Rekey(3, second)
+	must(t, err)
+	_, err = a.Revoke(trust.Key{1})
+	must(t, err)
+	_, err = a.Rekey(3, second)
+	refused(t, err, "nothing was re-keyed")
+}
+
 // A late date lets a cut take the last epoch that names the re-keying, and an early one puts off every cut (R33).
 func TestOneWrongClockCannotMisdateARekeying(t *testing.T) {
 	const day = 24 * time.Hour

@@ -16,7 +16,7 @@ import (
 //
 // No program can give a file the time of change that it once had. So the authority notes those of
 // its register and its cluster file whenever it writes one, and a file with another time is a copy. Only
-// an image of the whole disk escapes that.
+// an image of the whole disk escapes that, or a folder that is made anew around the keys. A join may give those away.
 //
 // A restored authority begins no life until it has taken in the cluster files and the enrollments that
 // it has missed. It may sign all else at once, since a breach must be answered: a join mends a
@@ -37,10 +37,17 @@ type standing struct {
 }
 
 // noteShown adds some files to Shown, and drops those that c includes.
+//
+// A file that the authority has signed and does not know proves a restore, also one that left no
+// other sign. Lives may have been begun beside that file, so a recall is due.
 func (s *standing) noteShown(c *trust.Cluster, files []*trust.Cluster) {
 	for _, file := range files {
-		if !slices.Contains(s.Shown, file.Digest()) {
-			s.Shown = append(s.Shown, file.Digest())
+		if c.Includes(file.Digest()) || slices.Contains(s.Shown, file.Digest()) {
+			continue
+		}
+		s.Shown = append(s.Shown, file.Digest())
+		if !s.NeedsJoin {
+			s.NeedsRecall = true
 		}
 	}
 	s.Shown = slices.DeleteFunc(s.Shown, c.Includes)

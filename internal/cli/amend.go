@@ -15,9 +15,16 @@ import (
 // amending makes cmd one of the commands that sign a new version of the cluster file.
 func amending(cmd *cobra.Command, amend func(a *authority.Authority, args []string) (*trust.Cluster, error)) *cobra.Command {
 	return withAuthority(cmd, func(a *authority.Authority, args []string) error {
+		before, err := a.Cluster()
+		if err != nil {
+			return err
+		}
 		c, err := amend(a, args)
 		if err != nil {
 			return err
+		}
+		if c.Digest() == before.Digest() {
+			say(cmd, "The cluster file had this already, so nothing was signed.")
 		}
 		say(cmd, "%s is at version %d. Nothing changes until the servers have it: run 'shardwitness publish'.", a.ClusterPath(), c.Version)
 		return nil
@@ -55,7 +62,7 @@ with those that are not revoked. If that machine was taken over, name them all.`
 	// This lets a restored authority revoke a name that its register has lost. It is off so that a misspelt name is
 	// refused, and not taken for a revocation. Turn it on only after a restore, for a name that you have checked. The
 	// gain was not measured. No journal entry is about this switch; the nearest is journal/lives.md.
-	cmd.Flags().BoolVar(&hosts.Forgotten, "forgotten", false, "revoke a host, a life or an investigator although it is not in the register")
+	cmd.Flags().BoolVar(&hosts.Forgotten, "forgotten", false, "revoke a host, a life, an investigator or a key although it is not in the register")
 	confirmation := confirmationFlag(cmd)
 	return amending(cmd, func(a *authority.Authority, args []string) (*trust.Cluster, error) {
 		kind, names := args[0], args[1:]
@@ -77,17 +84,22 @@ with those that are not revoked. If that machine was taken over, name them all.`
 		case string(identity.Relay):
 			return a.RevokeRelays(names...)
 		case "key":
-			return revokeKeys(a, names)
+			return revokeKeys(a, names, hosts.Forgotten)
 		}
 		return nil, usageError("only a host, an investigator or a relay can be revoked; for a server, see 'shardwitness rekey'")
 	})
 }
 
-func revokeKeys(a *authority.Authority, texts []string) (*trust.Cluster, error) {
+func revokeKeys(a *authority.Authority, texts []string, isForgotten bool) (*trust.Cluster, error) {
 	keys := make([]trust.Key, len(texts))
 	for i, text := range texts {
 		if err := keys[i].UnmarshalText([]byte(text)); err != nil {
 			return nil, fmt.Errorf("bad key %q: give all its 64 hexadecimal digits", text)
+		}
+	}
+	if !isForgotten {
+		if err := a.CheckKeysAreKnown(keys); err != nil {
+			return nil, err
 		}
 	}
 	return a.Revoke(keys...)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -73,12 +74,16 @@ then start its next life, one at a time, and leave its earlier lives alone.`,
 				say(cmd, "%s is on life %d. Its earlier lives can still write, unless they are revoked.", e.Host, e.Life)
 			}
 		}
-		if err := writeEnrollments(cmd, out, enrollments); err != nil {
+		tooLong, err := writeEnrollments(cmd, out, enrollments)
+		if err != nil {
 			return err
 		}
+		for _, host := range tooLong {
+			say(cmd, "Left out of --out, since its name is too long for a file: %s. Enroll it again without --out.", host)
+		}
 		say(cmd, "Enrolled: %d. Back up the authority's folder.", len(enrollments))
-		if len(refusals) > 0 {
-			return ExitError{Code: exitSomeLeftOut, Err: fmt.Errorf("requests that were left out: %d", len(refusals))}
+		if leftOut := len(refusals) + len(tooLong); leftOut > 0 {
+			return ExitError{Code: exitSomeLeftOut, Err: fmt.Errorf("requests that were left out: %d", leftOut)}
 		}
 		return nil
 	})
@@ -138,28 +143,32 @@ The authority notices when its folder is a copy, and then begins no life until
 	})
 }
 
-// writeEnrollments syncs nothing, since the same command makes the files again.
-func writeEnrollments(cmd *cobra.Command, dir string, enrollments []*trust.Enrollment) error {
+// writeEnrollments syncs nothing, since the same command makes the files again. It returns the
+// hosts whose names are too long for a file, which must not cost the others their enrollments.
+func writeEnrollments(cmd *cobra.Command, dir string, enrollments []*trust.Enrollment) (tooLong []string, err error) {
 	if dir == "" {
 		out := bufio.NewWriter(cmd.OutOrStdout())
 		for _, e := range enrollments {
 			out.Write(identity.EncodeEnrollment(e))
 		}
-		return out.Flush()
+		return nil, out.Flush()
 	}
 	files := map[string][]byte{}
 	for _, e := range enrollments {
 		files[e.Host] = append(files[e.Host], identity.EncodeEnrollment(e)...)
 	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return err
+		return nil, err
 	}
 	for host, file := range files {
-		if err := os.WriteFile(filepath.Join(dir, host+".pem"), file, 0o644); err != nil {
-			return err
+		err := os.WriteFile(filepath.Join(dir, host+".pem"), file, 0o644)
+		if errors.Is(err, syscall.ENAMETOOLONG) {
+			tooLong = append(tooLong, host)
+		} else if err != nil {
+			return nil, err
 		}
 	}
-	return nil
+	return tooLong, nil
 }
 
 // warnIfPast only warns, because an offline machine's clock may be the wrong one.
