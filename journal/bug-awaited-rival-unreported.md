@@ -16,6 +16,6 @@ cannot be read. A rebuild returned the thief's entries as valid, with the verdic
 **Fix.** Whatever is awaited and could still make a fork is reported as `unavailable`, in every window that has not ended before its first number. Every reading for [the search for receipts](bug-first-receipts-end-the-search.md) counts towards the servers that were heard.
 
 **Cost.** While a server is away, three liars who serve a thief's rival can make `incomplete` a window that lies after it. The entries are returned all the same. A host whose keys were not copied has no rivals.
-The rule changed in the specification and in both verifiers. No format did. The thief's entries are [still returned](bug-rival-valid-while-holders-are-away.md) in that time.
+The rule changed in the specification and in both verifiers. No format did. A later fix [withholds those entries](bug-rival-valid-while-holders-are-away.md).
 
 **Tests.** `TestARivalThatMayYetComeIsReportedInEveryWindow` and `TestAnOutageDuringTheLookAtWhatFollowsARivalIsReported`, in `rebuild`.

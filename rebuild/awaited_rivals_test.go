@@ -1,11 +1,14 @@
 package rebuild
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // onFourServers is for what a host has saved on servers 0 to 3 and on three liars, who deny it.
@@ -14,6 +17,8 @@ func onFourServers(epochs ...*epoch) {
 		e.lacking = 0b1111110000
 	}
 }
+
+const afterACrash = "a batch and the host's checkpoint"
 
 // awaitedHistories returns histories in which a host has saved entries 7 to 9 after its memory was copied, and a thief
 // has rivals of them. Server 0 is away, and without it the host's branch cannot be read, or cannot be shown to be saved.
@@ -46,7 +51,7 @@ func awaitedHistories(t *testing.T) map[string]*script {
 		onFourServers(own.dated(chain.Stop).epochs...)
 		thief.dated(chain.Stop)
 	})
-	add("a batch and the host's checkpoint", func(_, own, thief *script) {
+	add(afterACrash, func(_, own, thief *script) {
 		onFourServers(own.dated(chain.Stop).epochs...)
 		thief.batch(6, chain.Stop)
 	})
@@ -97,13 +102,127 @@ func TestARivalThatMayYetComeIsReportedInEveryWindow(t *testing.T) {
 	}
 }
 
+// P2 and R21. The thief's entries are exported apart, and what was saved before the theft waits for nobody.
 func TestAThiefsRivalIsNotValidWhileAHolderOfTheHostsIsAway(t *testing.T) {
 	for name, shown := range awaitedHistories(t) {
+		if name == afterACrash {
+			continue // see the next test
+		}
 		o := shown.run(t, numbers(7, 9), nil)
-		knownbug.Expect(t, "while a holder of what the host saved after a theft is away, the thief's rival is valid", func(t testing.TB) {
-			if slices.ContainsFunc(o.valid, isThiefs) {
-				t.Errorf("%s: the host has saved 7 to 9, and the thief's entries are valid there: %v", name, o)
+		if len(o.valid) > 0 || !slices.ContainsFunc(o.apart, isThiefs) {
+			t.Errorf("%s: the host has saved 7 to 9, and the rebuild gives %v", name, o)
+		}
+		if shown.epochs[0].lacking == 0 && ranges(shown.run(t, chain.Whole, nil).valid[:6]) != " 1-6" {
+			t.Errorf("%s: what was saved before the theft is not valid", name)
+		}
+	}
+}
+
+func TestAThiefsBatchIsNotValidWhileTheEpochAfterACrashIsAwaited(t *testing.T) {
+	o := awaitedHistories(t)[afterACrash].run(t, numbers(7, 9), nil)
+	knownbug.Expect(t, "while a holder of the epoch after a crash is away, what a thief has added to the epoch before is valid", func(t testing.TB) {
+		if slices.ContainsFunc(o.valid, isThiefs) {
+			t.Errorf("the host has saved 7 to 9, and the thief's entries are valid there: %v", o)
+		}
+	})
+}
+
+// The thief leaves the index of the host's batch alone, and takes its numbers at the next.
+func TestAThiefsBatchIsNotValidAtTheNumbersOfAnAwaitedOneBeforeIt(t *testing.T) {
+	before := host(t).dated(chain.More)
+	own, thief := before.thief(), before.thief()
+	own.says = before.says
+	onFourServers(own.batch(3, chain.More).epochs...)
+	thief.batch(0, chain.More).batch(3, chain.Stop)
+	thief.epochs[0].batches = thief.epochs[0].batches[1:]
+	shown := before.with(own).with(thief)
+	shown.run(t, numbers(1, 9), nil).is(t, "damaged; valid 1-9; inserted 7-9; 3 apart")
+	shown.silent = 0b1
+	shown.run(t, numbers(1, 9), nil).is(t, "incomplete; valid 1-6; unavailable 7-9; unavailable 7-9; 3 apart")
+}
+
+// The host's epoch opens, but its receipts are sealed in the next, and that is awaited.
+func TestAThiefsEpochIsNotValidWhileTheHostsReceiptsAreAwaited(t *testing.T) {
+	s := host(t).dated(chain.Turn)
+	thief := s.thief().dated(chain.Stop)
+	thief.epochs = thief.epochs[1:]
+	s.epoch(chain.Turn).begin().batch(0, chain.Stop, s.witnessed(s.epochs[1], s.Now))
+	onFourServers(s.epochs[2])
+	s.epochs = slices.Insert(s.epochs, 2, thief.epochs...)
+	s.silent = 0b1
+	o := (&spread{script: s}).ask(t, chain.Whole, false)
+	if o.Verdict != Incomplete || ranges(o.valid) != " 1-6" || o.Apart != 12 {
+		t.Errorf("the rebuild gives %v", o)
+	}
+}
+
+// P4. With the header key a thief signs rivals of what was saved before the theft. Three liars show them while three honest
+// servers are away. He can copy the true stamp, or make one with the keys that he has, and neither withholds anything.
+func TestNoAwaitedRivalWithholdsWhatWasSavedBeforeTheTheft(t *testing.T) {
+	s := host(t).dated(chain.More)
+	s.silent = 0b1110000
+	later := s.thief().batch(3, chain.More).epochs[0].batches[0]
+	for name, edit := range map[string]func(*chain.Batch){
+		"other shares":   func(b *chain.Batch) { b.Codeword, b.Root = later.Codeword, later.Root },
+		"other times":    func(b *chain.Batch) { b.MaxTime++ },
+		"a close":        func(b *chain.Batch) { b.End = chain.Stop },
+		"a later batch":  func(b *chain.Batch) { b.Codeword, b.Root, b.Stamp = later.Codeword, later.Root, later.Stamp },
+		"another parent": func(b *chain.Batch) { b.Prev[0]++ },
+		"another stamp":  func(b *chain.Batch) { b.Stamp[0]++ },
+	} {
+		thief := s.thief()
+		for _, saved := range s.epochs[0].batches {
+			rival := *saved
+			edit(&rival)
+			rival.Fingerprint = rival.Sum()
+			rival.Signature = trust.Sign(thief.Epoch.Signer.Key, rival.Fingerprint[:])
+			thief.epochs[0].batches = append(thief.epochs[0].batches, &rival)
+		}
+		for _, lacking := range []disperse.Set{0b0001111111, 0} {
+			thief.epochs[0].lacking = lacking
+			if o := s.with(thief).run(t, chain.Whole, nil); ranges(o.valid) != " 1-6" || len(o.apart) > 0 {
+				t.Errorf("%s, which servers %010b lack: %v", name, lacking, o)
 			}
-		})
+		}
+	}
+}
+
+// P2, P4 and R21. A host saves on after its memory was copied twice, and does not crash. Any of its later epochs may be
+// on only four servers, of which one is away. No entry of a copy is valid at the number of one of the host's.
+func TestNoCopyIsValidAtTheNumbersOfWhatIsAwaited(t *testing.T) {
+	world := host(t).World
+	endsInCrash := func(e *epoch) bool { return len(e.batches) == 0 || e.batches[len(e.batches)-1].End == chain.More }
+	for seed := range uint64(150) {
+		dice := rand.New(rand.NewPCG(seed, 1))
+		before := newScript(world, "web-1").dated(chain.More)
+		before.quick, before.silent = true, 0b1
+		stolenAt := before.Tip.NextSeq
+		own := before.thief()
+		own.says = before.says
+		own.goOn(dice, false, stolenAt)
+		if slices.ContainsFunc(own.epochs[:len(own.epochs)-1], endsInCrash) {
+			continue
+		}
+		for _, e := range own.epochs {
+			if dice.IntN(3) > 0 {
+				onFourServers(e)
+			}
+		}
+		shown := before.with(own)
+		for range 2 {
+			thief := before.thief()
+			thief.goOn(dice, true, stolenAt)
+			for _, e := range thief.epochs {
+				e.batches = slices.DeleteFunc(e.batches, func(*chain.Batch) bool { return dice.IntN(4) == 0 })
+			}
+			thief.epochs = slices.DeleteFunc(thief.epochs, func(*epoch) bool { return dice.IntN(4) == 0 })
+			shown = shown.with(thief)
+		}
+		epochs := shown.signedEpochs()
+		o := shown.fold(t, chain.Whole, nil, lastEpochOf(epochs), epochs)
+		displaces := func(e Entry) bool { return isThiefs(e) && e.Seq < own.Tip.NextSeq }
+		if len(o.valid) < 6 || ranges(o.valid[:6]) != " 1-6" || slices.ContainsFunc(o.valid, displaces) {
+			t.Errorf("seed %d: the host has saved all below %d, and the rebuild gives %v", seed, own.Tip.NextSeq, o)
+		}
 	}
 }

@@ -22,13 +22,14 @@ import (
 // signs each record together with all before it, so a verifier never acts on a
 // record that nobody answers for.
 const (
-	evidenceLine  = "shardwitness/1 evidence\n"
-	evidenceLabel = "shardwitness/1 evidence\x00"
-	recordPrefix  = 5 // the kind and a four-byte length
-	maxRecord     = 1 << 30
-	maxGrant      = 2 << 20
-	maxLastSaved  = 16 << 10
-	maxReceipts   = chain.MaxLives
+	evidenceLine      = "shardwitness/2 evidence\n"
+	firstEvidenceLine = "shardwitness/1 evidence\n" // of a format that is no longer read
+	evidenceLabel     = "shardwitness/2 evidence\x00"
+	recordPrefix      = 5 // the kind and a four-byte length
+	maxRecord         = 1 << 30
+	maxGrant          = 2 << 20
+	maxLastSaved      = 16 << 10
+	maxReceipts       = chain.MaxLives
 )
 
 const (
@@ -153,6 +154,9 @@ func newEvidenceReader(from io.Reader) (*evidenceReader, error) {
 	r.from = io.TeeReader(from, r.whole)
 	line := make([]byte, len(evidenceLine))
 	_, err := io.ReadFull(r.from, line)
+	if string(line) == firstEvidenceLine {
+		return nil, errors.New("it is evidence of format 1, and this program reads only format 2: verify it with the release that wrote it")
+	}
 	if err != nil || string(line) != evidenceLine {
 		return nil, errors.New("it does not start as evidence does: give the file that 'rebuild --evidence' wrote")
 	}

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 )
 
@@ -188,4 +190,17 @@ func FuzzForgedBundle(f *testing.F) {
 			o.is(t, o.String())
 		}
 	})
+}
+
+// Headers of format 1 have no stamps, so nothing of that format may be read as if it had.
+func TestTheFirstFormatIsRefusedByName(t *testing.T) {
+	s := host(t).epoch(chain.Stop)
+	older := func(b []byte) []byte { return bytes.Replace(b, []byte("shardwitness/2"), []byte("shardwitness/1"), 1) }
+	_, ofEvidence := s.verify(t, older(s.run(t, chain.Whole, nil).evidence.Bytes()))
+	_, ofCluster := trust.ParseCluster(older(s.World.Cluster.Marshal()))
+	for _, err := range []error{ofEvidence, ofCluster} {
+		if err == nil || !strings.Contains(err.Error(), "of format 1") {
+			t.Errorf("the error is: %v", err)
+		}
+	}
 }

@@ -127,7 +127,7 @@ func TestACopyCannotDisplaceTheEpochAfterACrash(t *testing.T) {
 	// While a fourth server may yet supply it, it could be the one that was saved.
 	awaited := s.with(copied)
 	copied.epochs[0].lacking, awaited.silent = 0b1111110000, 0b1
-	awaited.run(t, chain.Whole, nil).is(t, "incomplete; valid 1-18; unavailable 7; open-end 7")
+	awaited.run(t, chain.Whole, nil).is(t, "incomplete; valid 1-6 13-18; unavailable 7; unavailable 7-12; unavailable 7-12; 6 apart")
 
 	// Without seven receipts, a later epoch overrules nothing.
 	copied.epochs[0].lacking = 0

@@ -151,7 +151,7 @@ func TestARunThatFailsLeavesTheEntriesApartAlone(t *testing.T) {
 	dir := t.TempDir()
 	apart, evidence := filepath.Join(dir, "apart.jsonl"), filepath.Join(dir, "evidence")
 	must(t, os.WriteFile(apart, []byte("the intruder's entries, from an earlier run\n"), 0o600))
-	must(t, os.WriteFile(evidence, []byte("shardwitness/1 evidence\n"), 0o600))
+	must(t, os.WriteFile(evidence, []byte("shardwitness/2 evidence\n"), 0o600))
 	out := labtest.Run(t, nil, c.Programs.Shardwitness(), "verify", "--cluster", c.File(), evidence, "--apart", apart)
 	if left, _ := os.ReadFile(apart); out.Exit != 1 || len(left) == 0 {
 		t.Errorf("exit %d, and %d bytes are left of the file", out.Exit, len(left))

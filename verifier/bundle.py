@@ -5,7 +5,7 @@ from notation import H, L, SERVERS, ZEROS, Refused, require, share_root, signed,
 from recording import seen_at
 from trust import Cluster, Cut, Grant, Statement, read_question, read_receipts, rising, witnessed_time
 
-MAGIC = b"shardwitness/1 evidence\n"
+MAGIC = b"shardwitness/2 evidence\n"
 BRIEF, STATEMENT, DOSSIER, BLANK, END, CUT, FURTHER_FILE, SIGNED_END, REMAINDER = 1, 2, 3, 4, 5, 6, 7, 8, 9
 ABSENT, DOUBTFUL, SPOILED, AWAITED, SHUT = 1, 2, 3, 4, 5
 
@@ -55,7 +55,7 @@ class Batch(Header):
         self.shut = lack == SHUT  # the investigator found it sound, and had no room for it
         self.lack = SPOILED if self.shut else lack
         self.ciphertext = None if self.lack else r.take(self.size)
-        self.contents = None
+        self.contents, self.stamped = None, False
 
     @property
     def sound(self):
@@ -85,6 +85,7 @@ class Branch:
         ratchets = None if self.lack else Ratchets(c, self.secret)
         for b in self.batches:
             require(ratchets or not b.shut, "a batch is said to be sound without its secret")
+            b.stamped = b.lack == AWAITED and bool(ratchets) and b.stamp == ratchets.stamp(b.index, b.unstamped)
             if b.lack:
                 continue
             require(ratchets, "a ciphertext comes without its secret")
@@ -142,7 +143,7 @@ class Dossier:
 
     def __init__(self, r):
         self.life, self.epoch, (self.heard, self.ready) = r.uint(4), r.uint(4), read_turnout(r)
-        self.saved_before = (r.uint(4), r.uint(4))
+        self.saved_before, self.receipts_awaited = (r.uint(4), r.uint(4)), bool(r.uint(1, high=1))
         self.forged = r.list(lambda r: r.range(), 8193)
         self.rejected = r.list(lambda r: (r.uint(8), r.uint(8), r.uint(8)), 256)
         self.branches = r.list(Branch, 200)
@@ -181,7 +182,7 @@ class Bundle:
 
     def __init__(self, file, trusted):
         self.file, self.link, self.heard = file, ZEROS, None
-        require(file.read(len(MAGIC)) == MAGIC, "this is not a bundle of evidence")
+        require(file.read(len(MAGIC)) == MAGIC, "this is not a bundle of evidence in the format shardwitness/2")
         kind, body, signature = self.record()
         require(kind == BRIEF, "the bundle does not begin with its brief")
         self.brief = whole(lambda r: Brief(r, trusted), body)

@@ -55,7 +55,7 @@ class Header:
         self.count, self.min_time, self.max_time = r.uint(4), r.time(), r.time()
         front = r.since(start)
         self.size, flags, self.unsaved = r.uint(4, 256, 2**21), r.uint(1, high=4 + STOP), r.uint(2, high=self.index)
-        self.prev, self.root = r.take(32), r.take(32)
+        self.stamp, self.prev, self.root = r.take(8), r.take(32), r.take(32)
         self.end = flags % 4  # the rest says that the batch has a source note, which only an audit needs
         require(self.end <= STOP, "a header has an unknown end")
         self.fingerprint, self.signature = H(L("header") + r.since(start)), r.take(64)
@@ -63,6 +63,7 @@ class Header:
         require(self.min_time <= self.max_time, "a header's times are out of order")
         self.next_seq = self.first_seq + self.count
         self.bound = front + u8(flags) + u16(self.unsaved)
+        self.unstamped = front + u32(self.size) + u8(flags) + u16(self.unsaved) + bytes(8) + self.prev + self.root
 
     def fits(self, checkpoint):
         return (self.checkpoint == checkpoint.hash
@@ -76,7 +77,7 @@ class Header:
                 and self.prev == other.fingerprint and self.first_seq == other.next_seq)
 
     def twin_of(self, other):
-        """Whether the two differ at most in prev."""
+        """Whether the two differ at most in prev and stamp."""
         return (self.bound, self.size, self.root) == (other.bound, other.size, other.root)
 
 
@@ -85,7 +86,7 @@ class Ratchets:
 
     def __init__(self, checkpoint, secret):
         require(checkpoint.commits_to(secret), "an epoch's secret does not match its commitment", "secret")
-        keys = HKDF(SHA256(), 64, checkpoint.context("epoch"), b"shardwitness/1 ratchets").derive(secret)
+        keys = HKDF(SHA256(), 64, checkpoint.context("epoch"), b"shardwitness/2 ratchets").derive(secret)
         self.first_seq, self.entries, self.batches = checkpoint.first_seq, [keys[:32]], [keys[32:]]
 
     @staticmethod
@@ -99,6 +100,9 @@ class Ratchets:
 
     def batch_key(self, index):
         return H(b"\x12" + self.step(self.batches, b"\x11", index - 1))
+
+    def stamp(self, index, unstamped):
+        return MAC(H(b"\x18" + self.step(self.batches, b"\x11", index - 1)), unstamped)[:8]
 
 
 Entry = namedtuple("Entry", "seq time data valid")

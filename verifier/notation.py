@@ -127,7 +127,7 @@ def listed(items):
 
 
 def L(use):
-    return b"shardwitness/1 " + use.encode() + b"\0"
+    return b"shardwitness/2 " + use.encode() + b"\0"
 
 
 def H(data):

@@ -22,7 +22,7 @@ Revocation = namedtuple("Revocation", "id since_version lives hosts through_life
 MAX_LIVES = 4096
 
 HEADER = re.compile(rb'\{\n'
-                    rb'  "format": "shardwitness/1 cluster",\n'
+                    rb'  "format": "shardwitness/2 cluster",\n'
                     rb'  "authority": "(?P<authority>[0-9a-f]{64})",\n'
                     rb'  "signature": "(?P<signature>[0-9a-f]{128})",\n'
                     rb'(?=  "version": [0-9]{1,10},\n)')

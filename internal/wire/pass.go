@@ -38,8 +38,8 @@ type Greeting struct {
 }
 
 const (
-	passLabel       = "shardwitness/1 pass"
-	sealedPassLabel = "shardwitness/1 sealed pass"
+	passLabel       = "shardwitness/2 pass"
+	sealedPassLabel = "shardwitness/2 sealed pass"
 	maxProtocolName = 255
 	// A grant that names many hosts makes a Hello too long for a pass.
 	maxSealedPass = 4 * maxProtocolName

@@ -78,7 +78,7 @@ func TestAShareThatFollowsTakesAbout200BytesBesidesItsData(t *testing.T) {
 		overhead += len(encodeShares(1000, server, all[0], all[1])) - len(encodeShares(1000, server, all[0]))
 		overhead -= len(all[1].Codeword.Share(server))
 	}
-	if mean := overhead / disperse.Servers; mean > 200 {
+	if mean := overhead / disperse.Servers; mean > 200+len(all[1].Stamp) {
 		t.Errorf("it takes %d", mean)
 	}
 }

@@ -25,7 +25,7 @@ func Rank(relays []trust.Relay, host trust.Key, site string) []trust.Relay {
 		if relay.Site == site {
 			distance = 0
 		}
-		hash := sha256.Sum256(slices.Concat([]byte("shardwitness/1 relay choice\x00"), host[:], relay.Key[:]))
+		hash := sha256.Sum256(slices.Concat([]byte("shardwitness/2 relay choice\x00"), host[:], relay.Key[:]))
 		weights[relay.Key] = append([]byte{distance}, hash[:]...)
 		ranked = append(ranked, relay)
 	}

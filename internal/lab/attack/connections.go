@@ -51,7 +51,7 @@ func stranger(ctx context.Context, c *caller) {
 	defer raw.Close()
 	conn := tls.Client(raw, &tls.Config{
 		InsecureSkipVerify: true,
-		NextProtos:         []string{"shardwitness/1"},
+		NextProtos:         []string{"shardwitness/2"},
 		Certificates:       []tls.Certificate{selfMadeCertificate()},
 	})
 	if conn.Handshake() != nil || c.number%4 == 0 {

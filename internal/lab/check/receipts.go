@@ -39,9 +39,9 @@ type notary struct {
 }
 
 func newNotary(k keys) *notary {
-	named := binary.AppendUvarint(append([]byte("shardwitness/1 cluster id\x00"), k.authority...), uint64(len(k.name)))
+	named := binary.AppendUvarint(append([]byte("shardwitness/2 cluster id\x00"), k.authority...), uint64(len(k.name)))
 	id := sha256.Sum256(append(named, k.name...))
-	return &notary{keys: k, prefix: append([]byte("shardwitness/1 commit\x00"), id[:]...), known: map[[sha256.Size]byte]bool{}}
+	return &notary{keys: k, prefix: append([]byte("shardwitness/2 commit\x00"), id[:]...), known: map[[sha256.Size]byte]bool{}}
 }
 
 // good reports whether a's server has signed for a's leaves.

@@ -71,7 +71,7 @@ func (c *Checkpoint) appendBody(b []byte) []byte {
 // Hash identifies c. It leaves out the signature and its path, so signing the
 // same contents twice does not make a rival.
 func (c *Checkpoint) Hash() Hash {
-	b := append(make([]byte, 0, 2<<10), "shardwitness/1 checkpoint\x00"...)
+	b := append(make([]byte, 0, 2<<10), "shardwitness/2 checkpoint\x00"...)
 	return sha256.Sum256(c.appendBody(b))
 }
 
@@ -144,7 +144,7 @@ func (c *Checkpoint) Verify(cluster *trust.Cluster, known *Checkpoint) error {
 
 // Context binds a use of the epoch secret to c's cluster, stream and epoch.
 func (c *Checkpoint) Context(use string) []byte {
-	b := append(append(make([]byte, 0, 160), "shardwitness/1 "...), use...)
+	b := append(append(make([]byte, 0, 160), "shardwitness/2 "...), use...)
 	b = append(append(b, 0), c.Enrollment.Cluster[:]...)
 	return codec.U32(c.Stream().Append(b), c.Epoch)
 }
@@ -179,7 +179,7 @@ func (c *Checkpoint) Secret(shares *[disperse.Servers]disperse.Secret, from disp
 	return disperse.Secret{}, false
 }
 
-const ticketExport = "shardwitness/1 ticket"
+const ticketExport = "shardwitness/2 ticket"
 
 // Wrap encrypts a key share to its server's unwrap key.
 func (c *Checkpoint) Wrap(server int, share *disperse.Secret, to trust.Key) (seal.TicketSecret, error) {

@@ -441,7 +441,7 @@ func (s *section) sum() Hash {
 	if s.spans == nil {
 		return s.digest
 	}
-	b := s.epochs.Append([]byte("shardwitness/1 held spans\x00"))
+	b := s.epochs.Append([]byte("shardwitness/2 held spans\x00"))
 	for i := range s.spans {
 		b = append(s.spans[i].Indexes.Append(b), s.spans[i].Tip[:]...)
 	}
@@ -459,7 +459,7 @@ func (s *section) absorb(next *section) {
 	first, second := s.sum(), next.sum()
 	s.absorbUnknown(next)
 	if first != (Hash{}) && second != (Hash{}) {
-		s.digest = sha256.Sum256(slices.Concat([]byte("shardwitness/1 held sections\x00"), first[:], second[:]))
+		s.digest = sha256.Sum256(slices.Concat([]byte("shardwitness/2 held sections\x00"), first[:], second[:]))
 	}
 }
 

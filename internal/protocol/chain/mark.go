@@ -24,7 +24,7 @@ func (s *SignedHeader) Mark() Mark {
 // Index 0 is the checkpoint, which has no mark.
 func DigestOfMarks(indexes Range, markAt func(index uint32) Mark) Hash {
 	digest := sha256.New()
-	digest.Write([]byte("shardwitness/1 marks\x00"))
+	digest.Write([]byte("shardwitness/2 marks\x00"))
 	for index := max(indexes.First, 1); index <= indexes.Last; index++ {
 		mark := markAt(index)
 		digest.Write(mark.Fingerprint[:])

@@ -63,12 +63,7 @@ func (o *Opener) Open(h *Header, ciphertext, plaintext []byte, entries []Entry) 
 	if !h.Within(o.firstSeq) || len(ciphertext) != int(h.Size) {
 		return Contents{}, ErrDecrypt
 	}
-	for len(o.batchKeys) < int(h.Index) {
-		next := o.batchKeys[len(o.batchKeys)-1]
-		next.Step()
-		o.batchKeys = append(o.batchKeys, next)
-	}
-	plaintext, err := o.batchKeys[h.Index-1].Cipher().Open(plaintext[:0], ciphertext[:nonceSize], ciphertext[nonceSize:], h.appendBound(o.bound[:0]))
+	plaintext, err := o.batchKey(h.Index).Cipher().Open(plaintext[:0], ciphertext[:nonceSize], ciphertext[nonceSize:], h.appendBound(o.bound[:0]))
 	if err != nil {
 		return Contents{}, ErrDecrypt
 	}
@@ -96,6 +91,21 @@ func (o *Opener) Open(h *Header, ciphertext, plaintext []byte, entries []Entry) 
 // OpenInPlace is Open with the plaintext written over the ciphertext.
 func (o *Opener) OpenInPlace(h *Header, ciphertext []byte, entries []Entry) (Contents, error) {
 	return o.Open(h, ciphertext, ciphertext[min(nonceSize, len(ciphertext)):], entries) // GCM allows an exact overlap
+}
+
+// IsStamped reports whether whoever made a well-formed header had the batch key of its index. That takes no share.
+func (o *Opener) IsStamped(h *Header) bool {
+	key := o.batchKey(h.Index).StampKey()
+	return h.Stamp == h.stampUnder(&key)
+}
+
+func (o *Opener) batchKey(index uint32) *seal.BatchKey {
+	for len(o.batchKeys) < int(index) {
+		next := o.batchKeys[len(o.batchKeys)-1]
+		next.Step()
+		o.batchKeys = append(o.batchKeys, next)
+	}
+	return &o.batchKeys[index-1]
 }
 
 func (o *Opener) seek(to uint64) {

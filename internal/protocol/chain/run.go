@@ -13,7 +13,7 @@ import (
 // fingerprint. All headers come first, so they can be sent without the data.
 
 // minRunHeader is the least that one header takes in a run.
-const minRunHeader = 5 + 32 + 64
+const minRunHeader = 5 + 8 + 32 + 64
 
 // RunLen returns how many of the leading shares make one run.
 func RunLen(shares []Share) int {
@@ -29,7 +29,7 @@ func RunLen(shares []Share) int {
 const packedTroubled = 1 << 16
 
 // AppendPacked appends what the header before does not tell of h: its count, size, flags,
-// unsaved positions and times. The times count from the given one.
+// unsaved positions, times and stamp. The times count from the given one.
 func (h *Header) AppendPacked(b []byte, from int64) []byte {
 	packed := h.Size/disperse.Unit<<2 | uint32(h.End)
 	if h.Troubled {
@@ -39,7 +39,8 @@ func (h *Header) AppendPacked(b []byte, from int64) []byte {
 	b = codec.Uvarint(b, packed)
 	b = codec.Uvarint(b, uint32(h.Unsaved))
 	b = codec.Varint(b, h.MinTime-from)
-	return codec.Varint(b, h.MaxTime-h.MinTime)
+	b = codec.Varint(b, h.MaxTime-h.MinTime)
+	return append(b, h.Stamp[:]...)
 }
 
 // ReadPacked is the inverse of AppendPacked. It does not check that h is well formed.
@@ -53,6 +54,7 @@ func (h *Header) ReadPacked(r *codec.Reader, from int64) {
 	h.Unsaved = uint16(r.Uvarint(MaxEpochBatches))
 	h.MinTime = from + r.Varint()
 	h.MaxTime = h.MinTime + r.Varint()
+	r.Fill(h.Stamp[:])
 }
 
 // AppendRun appends shares, which must make one run. Either all have their

@@ -44,7 +44,7 @@ func (p *TreeProof) read(r *codec.Reader) {
 }
 
 func (s *Statement) leaf() Hash {
-	return sha256.Sum256(s.appendBody([]byte("shardwitness/1 statement\x00")))
+	return sha256.Sum256(s.appendBody([]byte("shardwitness/2 statement\x00")))
 }
 
 // A signedTree is all that the check of a tree's signature depends on.
@@ -58,7 +58,7 @@ type signedTree struct {
 }
 
 func treeMessage(cluster trust.ClusterID, size uint32, root Hash) []byte {
-	b := append([]byte("shardwitness/1 statements\x00"), cluster[:]...)
+	b := append([]byte("shardwitness/2 statements\x00"), cluster[:]...)
 	b = codec.U32(b, size)
 	return append(b, root[:]...)
 }

@@ -64,6 +64,7 @@ type result struct {
 	WrongShares    []int         `json:"wrong_shares,omitempty"`
 	EntryKey       hexBytes      `json:"first_entry_key,omitempty"`
 	BatchKey       hexBytes      `json:"first_batch_key,omitempty"`
+	Stamped        bool          `json:"stamped,omitempty"`
 	Entries        []vectorEntry `json:"entries,omitempty"`
 	Invalid        []uint64      `json:"invalid,omitempty"`
 	End            chain.End     `json:"end,omitempty"`
@@ -171,6 +172,7 @@ func checkBatch(cluster *trust.Cluster, v *vector) (string, result) {
 	}
 	entryKey, batchKey := seal.Ratchets(v.Secret, c.Context("epoch"))
 	res.EntryKey, res.BatchKey = entryKey[:], batchKey[:]
+	res.Stamped = o.IsStamped(&h.Header)
 	contents, err := o.Open(&h.Header, word.Ciphertext(), nil, nil)
 	if err != nil {
 		return "decrypt", res

@@ -147,6 +147,7 @@ func (s *scene) batchVectors() (all []vector) {
 		}
 	})
 	add("the same batch under another prev", "ok", s.resign(b, func(h *chain.Header) { h.Prev[0]++ }))
+	add("the same batch under another stamp", "ok", s.resign(b, func(h *chain.Header) { h.Stamp[0]++ }))
 	add("a byte after the checkpoint", "malformed", b, func(v *vector) { v.Checkpoint = append(v.Checkpoint, 0) })
 	add("epoch 0", "malformed", b, checkpoint(func(c *chain.Checkpoint) { c.Epoch = 0 }))
 	add("index 0", "malformed", s.resign(b, func(h *chain.Header) { h.Index = 0 }))
@@ -245,7 +246,7 @@ func (s *scene) clusterVectors() []vector {
 		{Name: "signed keys from no file", Expect: "malformed", File: s.signFile(edit(`"replaces"`, keysFrom("00")))},
 		{Name: "two generations of one version, signed", Expect: "ok", File: s.signFile(edit(`"since_version": 2`, `"since_version": 1`))},
 		{Name: "another retention, signed", Expect: "ok", File: s.signFile(edit(`"retention_days": 90`, `"retention_days": 1`))},
-		{Name: "another version of the format", Expect: "malformed", File: edit("shardwitness/1", "shardwitness/2")},
+		{Name: "another version of the format", Expect: "malformed", File: edit("shardwitness/2", "shardwitness/1")},
 	}
 }
 

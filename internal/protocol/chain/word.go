@@ -149,14 +149,14 @@ func (w *Word) appendBody(b []byte) []byte {
 
 // hash returns the leaf that stands for w.
 func (w *Word) hash() Hash {
-	b := append(make([]byte, 0, 128), "shardwitness/1 word\x00"...)
+	b := append(make([]byte, 0, 128), "shardwitness/2 word\x00"...)
 	return sha256.Sum256(w.appendBody(b))
 }
 
 // signedForWords returns what a server signs for a tree of words. Its label keeps such a
 // signature from passing for a commit's, whose leaves count as receipts.
 func signedForWords(cluster trust.ClusterID, treeSize uint8, root Hash) []byte {
-	b := append(make([]byte, 0, 128), "shardwitness/1 words\x00"...)
+	b := append(make([]byte, 0, 128), "shardwitness/2 words\x00"...)
 	b = append(b, cluster[:]...)
 	b = append(b, treeSize)
 	return append(b, root[:]...)

@@ -135,7 +135,7 @@ func (a *Answer) appendBody(b []byte) []byte {
 }
 
 func (a *Answer) signed(cluster trust.ClusterID) []byte {
-	message := []byte("shardwitness/1 expiry answer\x00")
+	message := []byte("shardwitness/2 expiry answer\x00")
 	message = append(message, cluster[:]...)
 	return a.appendBody(message)
 }

@@ -14,8 +14,8 @@ import (
 // This file has the two files that an operator carries to the authority and back.
 
 const (
-	answersMagic = "shardwitness/1 answers\n"
-	cutsMagic    = "shardwitness/1 cuts\n"
+	answersMagic = "shardwitness/2 answers\n"
+	cutsMagic    = "shardwitness/2 cuts\n"
 
 	leastObstacleSize = leastStreamSize + 1
 	leastCutSize      = leastStreamSize + 32 + 8 + 4 + 32 + 8 + 1 + 1 + 32 + 64

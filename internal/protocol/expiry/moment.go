@@ -38,7 +38,7 @@ type Moment [disperse.Servers]Token
 type MomentID [sha256.Size]byte
 
 // ID returns the digest of all ten tokens.
-func (m *Moment) ID() MomentID { return sha256.Sum256(m.Append([]byte("shardwitness/1 moment\x00"))) }
+func (m *Moment) ID() MomentID { return sha256.Sum256(m.Append([]byte("shardwitness/2 moment\x00"))) }
 
 // Append appends m's encoding.
 func (m *Moment) Append(b []byte) []byte {

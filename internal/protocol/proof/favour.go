@@ -16,7 +16,8 @@ type Favour struct {
 	batches map[chain.Hash]bool // by fingerprint
 
 	// receipts has those that the first reading has found, by checkpoint. The second may leave shut the batches that carry them.
-	receipts map[chain.Hash][]chain.Receipt
+	receipts        map[chain.Hash][]chain.Receipt
+	receiptsAwaited bool // as in the first reading
 
 	// RemainderFrom, unless it is zero, is the lowest index among the batches, and nothing else is wanted of the epoch.
 	RemainderFrom uint32
@@ -71,6 +72,7 @@ func (e *SignedEpoch) Favour(lastSaved []*chain.LastSaved, next *SignedEpoch) *F
 		return nil
 	}
 	f := &Favour{Epoch: e.Epoch, batches: map[chain.Hash]bool{}, receipts: map[chain.Hash][]chain.Receipt{}}
+	f.receiptsAwaited = e.ReceiptsAwaited
 	for _, br := range e.Branches {
 		if br.Receipts.Saved() {
 			f.receipts[br.Hash] = br.Receipts.goodSet()
@@ -84,6 +86,7 @@ func (e *SignedEpoch) Favour(lastSaved []*chain.LastSaved, next *SignedEpoch) *F
 
 // Restore gives the second reading of an epoch the receipts that were found for the first.
 func (f *Favour) Restore(second *SignedEpoch) {
+	second.ReceiptsAwaited = f.receiptsAwaited
 	for checkpoint, set := range f.receipts {
 		if second.LacksReceipts(checkpoint) {
 			second.Lend(checkpoint, set)

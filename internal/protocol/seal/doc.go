@@ -15,6 +15,7 @@ const (
 	useNodeChildren
 	stepTicket
 	useTicket
+	useStamp
 )
 
 func derive(prefix byte, key *[32]byte) [32]byte {

@@ -18,7 +18,7 @@ type BatchKey [32]byte
 
 // Ratchets derives both ratchets' first values from an epoch secret.
 func Ratchets(secret, context []byte) (EntryKey, BatchKey) {
-	b, err := hkdf.Key(sha256.New, secret, context, "shardwitness/1 ratchets", 64)
+	b, err := hkdf.Key(sha256.New, secret, context, "shardwitness/2 ratchets", 64)
 	if err != nil {
 		panic(err) // the length is a constant
 	}
@@ -59,6 +59,22 @@ func (k *BatchKey) Step() { *k = derive(stepBatch, (*[32]byte)(k)) }
 func (k *BatchKey) Cipher() cipher.AEAD {
 	key := derive(useBatch, (*[32]byte)(k))
 	return newGCM(&key)
+}
+
+// A Stamp shows that a header was made by someone who had the batch key of its index. It is a MAC that is cut
+// to 8 bytes, which is enough since a thief cannot test a guess without an investigator's rebuild.
+type Stamp [8]byte
+
+// A StampKey stamps the header at one index. It does not lead back to the batch key.
+type StampKey [32]byte
+
+// StampKey returns the key for the header at k's position.
+func (k *BatchKey) StampKey() StampKey { return derive(useStamp, (*[32]byte)(k)) }
+
+// Stamp returns the stamp for all the other fields of a header.
+func (k *StampKey) Stamp(fields []byte) Stamp {
+	sum := hmacSum((*[32]byte)(k), fields, nil)
+	return Stamp(sum[:len(Stamp{})])
 }
 
 // MAC returns the tag of head and body.

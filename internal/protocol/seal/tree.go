@@ -136,7 +136,7 @@ func shift(level int) int { return (Levels - 1 - level) * levelBits }
 func position(epoch uint32, level int) uint32 { return epoch >> shift(level) }
 
 func certified(root *[32]byte, level int, position uint32, key *[32]byte) []byte {
-	b := append(make([]byte, 0, 96), "shardwitness/1 node\x00"...)
+	b := append(make([]byte, 0, 96), "shardwitness/2 node\x00"...)
 	b = append(append(b, root[:]...), byte(level))
 	return append(codec.U32(b, position), key[:]...)
 }

@@ -69,7 +69,7 @@ func (e *Enrollment) appendBody(b []byte) []byte {
 	return codec.U32(b, e.NeededVersion)
 }
 
-func (e *Enrollment) signed() []byte { return e.appendBody([]byte("shardwitness/1 enrollment\x00")) }
+func (e *Enrollment) signed() []byte { return e.appendBody([]byte("shardwitness/2 enrollment\x00")) }
 
 // Sign signs e for cluster c.
 func (e *Enrollment) Sign(c *Cluster, authority ed25519.PrivateKey) error {
@@ -146,7 +146,7 @@ func (g *Grant) appendBody(b []byte) []byte {
 	return appendTime(b, g.NotAfter)
 }
 
-func (g *Grant) signed() []byte { return g.appendBody([]byte("shardwitness/1 grant\x00")) }
+func (g *Grant) signed() []byte { return g.appendBody([]byte("shardwitness/2 grant\x00")) }
 
 // Sign signs g for cluster c.
 func (g *Grant) Sign(c *Cluster, authority ed25519.PrivateKey) error {

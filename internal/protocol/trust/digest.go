@@ -22,5 +22,5 @@ func (d *Digest) UnmarshalText(text []byte) error { return unhex(d[:], text) }
 // Digest names the life that e began. It leaves out e's terms, so it stays the
 // same when the enrollment is renewed.
 func (e *Enrollment) Digest() Digest {
-	return sha256.Sum256(e.appendLife([]byte("shardwitness/1 life\x00")))
+	return sha256.Sum256(e.appendLife([]byte("shardwitness/2 life\x00")))
 }

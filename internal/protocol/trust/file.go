@@ -12,7 +12,7 @@ import (
 )
 
 // ClusterFormat names this version of the cluster file.
-const ClusterFormat = "shardwitness/1 cluster"
+const ClusterFormat = "shardwitness/2 cluster"
 
 // MaxClusterSize bounds a cluster file.
 const MaxClusterSize = 4 << 20
@@ -22,7 +22,8 @@ var (
 	ErrTampered     = errors.New("the cluster file was changed after the authority signed it: get a fresh copy")
 	ErrOtherCluster = errors.New("the cluster file is that of another cluster")
 
-	errNoHeader = errors.New("not a cluster file of format " + ClusterFormat + ", or one that was reformatted: copy it byte for byte")
+	errNoHeader    = errors.New("not a cluster file of format " + ClusterFormat + ", or one that was reformatted: copy it byte for byte")
+	errFirstFormat = errors.New("the cluster file is of format 1, and this program reads only format 2: use the release that made that cluster")
 )
 
 // The file is JSON, but its first five lines are fixed, so that a reader finds
@@ -40,6 +41,9 @@ const (
 	bodyOffset      = signatureOffset + 2*len(Signature{}) + len(afterSignature)
 	longestVersion  = len("4294967295")
 )
+
+// firstFormatStart is how a file of format 1 begins. Its batches have no stamps, and so cannot be read.
+const firstFormatStart = "{\n" + `  "format": "shardwitness/1 cluster"`
 
 // A header is what the first lines of a cluster file claim.
 type header struct {
@@ -131,6 +135,9 @@ func (c *Cluster) parseOurs(h header, file []byte) (*Cluster, error) {
 func readHeader(file []byte) (header, error) {
 	if len(file) > MaxClusterSize {
 		return header{}, errors.New("not a cluster file: too large")
+	}
+	if bytes.HasPrefix(file, []byte(firstFormatStart)) {
+		return header{}, errFirstFormat
 	}
 	rest, ok := file, true
 	skip := func(text string) {

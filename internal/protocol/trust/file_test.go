@@ -21,7 +21,7 @@ func signAsItIs(file string, authority ed25519.PrivateKey) []byte {
 	lines := strings.SplitAfterN(file, "\n", 5)
 	digest := sha256.Sum256([]byte(lines[4]))
 	key := trust.PublicKey(authority)
-	signature := ed25519.Sign(authority, slices.Concat([]byte("shardwitness/1 cluster\x00"), key[:], digest[:]))
+	signature := ed25519.Sign(authority, slices.Concat([]byte("shardwitness/2 cluster\x00"), key[:], digest[:]))
 	lines[2] = `  "authority": "` + key.String() + "\",\n"
 	lines[3] = `  "signature": "` + hex.EncodeToString(signature) + "\",\n"
 	return []byte(strings.Join(lines, ""))

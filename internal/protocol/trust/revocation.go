@@ -102,7 +102,7 @@ func (c *Cluster) OrdersDigest(host string) OrdersDigest {
 		return OrdersDigest{}
 	}
 	slices.Sort(ids)
-	message := []byte("shardwitness/1 orders\x00")
+	message := []byte("shardwitness/2 orders\x00")
 	for _, id := range ids {
 		message = codec.Bytes(message, id)
 	}

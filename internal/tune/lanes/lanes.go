@@ -20,7 +20,7 @@ import (
 
 // Bounds on what is copied into a lane.
 const (
-	MaxHead  = 2 * block
+	MaxHead  = 3 * block
 	MaxShort = 2*block - 1 - 8
 )
 

@@ -55,7 +55,7 @@ def make_cluster(purges=(), version=3, replaces=(), revocations=(), rekeyed=Fals
     if rekeyed:
         servers[8]["keys"].append(keys("fresh", version))
     authority = public("authority")
-    file = {"format": "shardwitness/1 cluster", "authority": authority.hex(), "signature": "", "version": 2,
+    file = {"format": "shardwitness/2 cluster", "authority": authority.hex(), "signature": "", "version": 2,
             "name": "forged", "retention_days": 90, "servers": servers}
     if revocations:
         file |= {"version": 3, "revocations": revocations}
@@ -100,6 +100,7 @@ class Forger:
         self.saves = random.Random(f"saves {seed}")  # for what headers say was saved, and how far servers had got
         self.ender = random.Random(f"ends {seed}")  # for the signed ends, and the epochs that only they show
         self.rereader = random.Random(f"remainders {seed}")
+        self.stamper = random.Random(f"stamps {seed}")  # for bad stamps, and receipts that are awaited
         self.unopened, self.signed_ends = {}, []  # each branch as a signed end has it, by hash; and the records
         self.retired = False  # the open epoch names version 1, and a retired key signs for it
         self.malice = self.rng.choice([0.2, 0.5, 1, 1, 2]) / restraint
@@ -169,7 +170,9 @@ class Forger:
         text = nonce + AESGCM(key).encrypt(nonce, self.plaintext(c, keys, first, times, end), front + flags)
         copies = []
         for prev in [self.pick(tip.prev, 0.03, ZEROS)] + self.pick([], 0.05, [self.rng.randbytes(32)]):
-            header = front + u32(len(text)) + flags + prev + share_root(text)
+            before, after = front + u32(len(text)) + flags, prev + share_root(text)
+            stamp = keys.stamp(index, before + bytes(8) + after) if self.stamper.random() < 0.7 else self.stamper.randbytes(8)
+            header = before + stamp + after
             header += self.pick(sign("header", H(L("header") + header)), 0.004, bytes(64))
             copies.append((whole(Header, header), header, text))
         prev = self.rng.choice(copies)[0].fingerprint
@@ -242,7 +245,7 @@ class Forger:
                               for _ in range(self.pick(1, 0.12, 2, 2, 3)))
             tips = [tip for _, _, tip in branches]
             if self.ender.random() < (0.2 if epoch == epochs else 0.03):
-                self.signed_ends.append((SIGNED_END, u32(life) + u32(epoch) + bytes(12) + listed([self.unopened[h] for h, _, _ in branches])))
+                self.signed_ends.append((SIGNED_END, u32(life) + u32(epoch) + bytes(13) + listed([self.unopened[h] for h, _, _ in branches])))
                 if self.ender.random() < 0.7:
                     self.heads[life] = self.ender.choice([epochs, max(1, epoch - 1)])
                     continue
@@ -254,7 +257,7 @@ class Forger:
             forged = self.pick([], 0.15, [u32(1) + u32(1)], [u32(2) + u32(3)], [u32(0) + u32(0), u32(4) + u32(9)])
             rejected = self.pick([], 0.1, [u64(2) + u64(3) + u64(1)], [bytes(16) + u64(2)], [u64(4) + u64(0) + u64(1)])
             saved_before = self.saves.choice([bytes(8), u32(epoch) + u32(self.saves.randint(0, 4)), u32(epoch + 1) + u32(0)])
-            self.records.append((DOSSIER, u32(life) + u32(epoch) + self.turnout() + saved_before
+            self.records.append((DOSSIER, u32(life) + u32(epoch) + self.turnout() + saved_before + u8(self.stamper.random() < 0.15)
                                  + listed(forged) + listed(rejected) + listed([body for _, body, _ in branches])))
 
     def question(self):

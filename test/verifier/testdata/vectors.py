@@ -53,6 +53,7 @@ def batches(case, result):
     result["wrong_shares"] = sorted(i for i, share in shares.items() if share != ten_shares(ciphertext)[i])
     ratchets = Ratchets(c, unhex(case["secret"]))
     result.update(first_entry_key=ratchets.entries[0].hex(), first_batch_key=ratchets.batches[0].hex())
+    result["stamped"] = header.stamp == ratchets.stamp(header.index, header.unstamped)
     got = Contents(c, ratchets, header, ciphertext)
     result.update(entries=[{"seq": e.seq, "time": e.time, "data": e.data.hex()} for e in got.entries if e.valid],
                   invalid=[e.seq for e in got.entries if not e.valid], end=got.close, refused=got.notes.refused)
@@ -110,7 +111,7 @@ def unwrap(case, result):
         raise Refused("key-share", "") from None
     require(committed(c, server, share), "", "key-share")
     header = whole(Header, unhex(case["signed_header"]))
-    key = ticket_key(export(b"shardwitness/1 ticket"), header.index)
+    key = ticket_key(export(b"shardwitness/2 ticket"), header.index)
     result.update(key_share=share.hex(), ticket=MAC(key, header.fingerprint + header.signature).hex())
 
 
@@ -130,7 +131,7 @@ def read_run(r):
         time = wrap(low + r.svar())
         troubled, packed = divmod(packed, 65536)
         header = whole(Header, checkpoint + u32(index + n) + u64(seq) + u32(count) + u64(low) + u64(time)
-                       + u32(packed // 4 * 256) + u8(packed % 4 + 4 * troubled) + u16(unsaved) + prev + r.take(32 + 64))
+                       + u32(packed // 4 * 256) + u8(packed % 4 + 4 * troubled) + u16(unsaved) + r.take(8) + prev + r.take(32 + 64))
         prev, seq = header.fingerprint, header.next_seq
         headers.append(header)
     if not r.done():
@@ -182,7 +183,7 @@ def words(case, result):
 
 def cuts(case, result):
     def read_file(r):
-        require(r.take(20) == b"shardwitness/1 cuts\n", "not a file of cuts")
+        require(r.take(20) == b"shardwitness/2 cuts\n", "not a file of cuts")
         r.take(32)  # the digest of the cluster file, on which no cut depends
         return r.list(Cut, 2**31)
 
@@ -212,7 +213,7 @@ class Answer:
 
 
 def read_answers(r):
-    require(r.take(23) == b"shardwitness/1 answers\n", "not a file of answers")
+    require(r.take(23) == b"shardwitness/2 answers\n", "not a file of answers")
     date, moment, given = r.uint(8, 1, 2**37 - 1), r.take(32), r.list(Answer, 2**31)
     r.list(lambda r: (r.name(), r.uint(4), r.uint(1, high=6)), 2**31)
     return date, moment, given
