@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -113,9 +112,28 @@ func TestAnAuditDoesNotCallASavedEpochAnInsertion(t *testing.T) {
 	if audit.Verdict != Damaged || !slices.ContainsFunc(audit.Findings, asksForRebuild) {
 		t.Errorf("the audit does not ask for a rebuild: %+v", audit.Findings)
 	}
-	knownbug.Expect(t, "an audit calls inserted what a host has saved after a crash, if a copy has added to the epoch before", func(t testing.TB) {
-		if slices.ContainsFunc(audit.Findings, func(f Finding) bool { return f.Kind == Inserted }) {
-			t.Errorf("the host has saved 7 to 12, and the audit gives %v", audit)
-		}
-	})
+	audit.is(t, "damaged; valid; disputed 7-12; open-end 11")
+}
+
+// What the host has saved in later epochs is no insertion either, and nothing of it is missing.
+func TestAnAuditDoesNotCallTheEpochsAfterADisputedOneInsertions(t *testing.T) {
+	s := host(t).dated(chain.More)
+	copied := s.thief().batch(4, chain.More)
+	s.dated(chain.Turn).dated(chain.Stop)
+	s.epochs[0].batches = append(s.epochs[0].batches, copied.epochs[0].batches...)
+	servers := &spread{script: s}
+	servers.ask(t, chain.Whole, false).is(t, "damaged; valid 1-6 13-18; fork 7-12")
+	servers.ask(t, chain.Whole, true).is(t, "damaged; valid; disputed 7-18; open-end 11")
+}
+
+// P4. The same is said of a thief's epoch at numbers from before the theft. The past is not called forked, and all of it counts.
+func TestAnAuditDoesNotCallAThiefsEpochAFork(t *testing.T) {
+	s := host(t).dated(chain.More)
+	s.Tip.NextSeq, s.says = 4, "thief"
+	servers := &spread{script: s.epoch(chain.Stop)}
+	servers.ask(t, chain.Whole, false).is(t, "damaged; valid 1-6; inserted 4-9; open-end 7")
+	audit := servers.ask(t, chain.Whole, true).is(t, "damaged; valid; disputed 4-9; open-end 7")
+	if audit.Entries != 6 {
+		t.Errorf("the audit counts %d of 6 saved entries", audit.Entries)
+	}
 }

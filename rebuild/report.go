@@ -55,6 +55,7 @@ const (
 	Inserted    = verdict.Inserted    // signed entries claim numbers that are not theirs
 	Truncated   = verdict.Truncated   // receipts or headers show that they were saved, and nothing later is proven
 	Fork        = verdict.Fork        // two signed versions, and no receipts to choose between them
+	Disputed    = verdict.Disputed    // in an audit: an insertion, or one branch of a fork, and only a rebuild can tell which
 	Purged      = verdict.Purged      // the authority had the servers drop the rest of the life, from First on
 	Unavailable = verdict.Unavailable // servers that are silent or behind could still supply them
 	OpenEnd     = verdict.OpenEnd     // nothing proves that the stream, an epoch or a window, ends before First

@@ -39,6 +39,7 @@ var kindWording = map[rebuild.Kind]kindWords{
 	rebuild.Inserted:      {"Inserted", inserted},
 	rebuild.Truncated:     {"Truncated", missing},
 	rebuild.Fork:          {"Fork", missing},
+	rebuild.Disputed:      {"Disputed", inserted},
 	rebuild.Purged:        {"Purged", missing},
 	rebuild.Unavailable:   {"Unavailable", waiting},
 	rebuild.OpenEnd:       {"Open end", open},

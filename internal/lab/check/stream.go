@@ -227,7 +227,7 @@ func (s *stream) judgeVerdict(report *answer) {
 	}
 	allowed := []string{"intact"}
 	switch {
-	case has("gap", "altered", "inserted", "truncated", "fork"):
+	case has("gap", "altered", "inserted", "truncated", "fork", "disputed"):
 		allowed = []string{"damaged"}
 	case has("unavailable") || servers-s.Down < quorum:
 		allowed = []string{"incomplete"}

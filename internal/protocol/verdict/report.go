@@ -48,6 +48,7 @@ const (
 	Inserted    Kind = "inserted"    // signed entries claim numbers that are not theirs
 	Truncated   Kind = "truncated"   // receipts or headers show that they were saved, and nothing later is proven
 	Fork        Kind = "fork"        // two signed versions, and no receipts to choose between them
+	Disputed    Kind = "disputed"    // in an audit: an insertion, or one branch of a fork, and only a rebuild can tell which
 	Purged      Kind = "purged"      // the authority had the servers drop the rest of the life, from First on
 	Unavailable Kind = "unavailable" // servers that are silent or behind could still supply them
 	OpenEnd     Kind = "open-end"    // nothing proves that the stream, an epoch or a window, ends before First
@@ -67,7 +68,7 @@ const (
 // Verdict returns the best verdict that a report with a finding of kind k can have.
 func (k Kind) Verdict() Verdict {
 	switch k {
-	case Gap, Altered, Inserted, Truncated, Fork, Purged:
+	case Gap, Altered, Inserted, Truncated, Fork, Disputed, Purged:
 		return Damaged
 	case Unavailable:
 		return Incomplete
