@@ -10,7 +10,7 @@ numbers, which servers allow since they compare only neighbouring epochs (R9). A
 **Fix.** An epoch that starts inside a fork is one more branch of it (R21). So no entry is valid at a number that a fork covers.
 
 **Cost.** A thief's long branch takes the host's later epochs into the fork, as far as its numbers go. One epoch of his can cover 2²⁰ numbers.
-With a stale receipt for a checkpoint that starts at a far number, he covers all the rest of the life. Those entries are exported apart, and are valid only with the host's receipts file.
+Those entries are exported apart, and are valid only with the host's receipts file, which is [an open bug](bug-long-rival-forks-later-epochs.md). A checkpoint at a far number [no longer covers all the rest of the life](bug-far-rival-forks-the-rest-of-a-life.md).
 The rule changed in the specification and in both verifiers. No format did.
 
 **Test.** `TestALaterEpochCannotTakeTheNumbersOfAFork`, in `rebuild`.

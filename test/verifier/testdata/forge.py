@@ -100,7 +100,7 @@ class Forger:
         self.saves = random.Random(f"saves {seed}")  # for what headers say was saved, and how far servers had got
         self.ender = random.Random(f"ends {seed}")  # for the signed ends, and the epochs that only they show
         self.rereader = random.Random(f"remainders {seed}")
-        self.stamper = random.Random(f"stamps {seed}")  # for bad stamps, and receipts that are awaited
+        self.stamper = random.Random(f"stamps {seed}")  # for bad stamps, receipts that are awaited, and leaps in the numbers
         self.unopened, self.signed_ends = {}, []  # each branch as a signed end has it, by hash; and the records
         self.retired = False  # the open epoch names version 1, and a retired key signs for it
         self.malice = self.rng.choice([0.2, 0.5, 1, 1, 2]) / restraint
@@ -126,8 +126,9 @@ class Forger:
         secret, root = self.rng.randbytes(32), public(("root", life))
         link = "twin" if self.orders.random() < 0.03 else "link"  # the life's number was given out twice
         context = CLUSTER_ID + sized(HOST) + u32(life) + u32(epoch)
+        leap = self.stamper.choice([2**20 - 4, 2**20, 2**21]) if self.stamper.random() < 0.03 * self.malice else 0
         body = (credential("enrollment", enrolled(life, link) + u64(0) + u32(life - 1) + bytes(8) + u32(life))
-                + u32(1 if self.retired else 2) + u32(epoch) + u64(self.tick(tip.time)) + u64(max(1, tip.seq + self.pick(0, 0.06, -2, -1, 2)))
+                + u32(1 if self.retired else 2) + u32(epoch) + u64(self.tick(tip.time)) + u64(max(1, tip.seq + self.pick(0, 0.06, -2, -1, 2)) + leap)
                 + self.pick(tip.checkpoint, 0.03, ZEROS) + self.pick(tip.prev, 0.04, tip.checkpoint, ZEROS)
                 + public("header") + H(L("secret") + context + secret) + bytes(1120))
         parent, path = ("root", life), b""
