@@ -172,3 +172,21 @@ func TestACheckpointWhoseReceiptsComeLaterGetsItsRoomInASecondReading(t *testing
 		t.Errorf("%d of %d saved batches were opened; the checkpoint is saved: %v", n, len(s.batches), second.Saved())
 	}
 }
+
+// R21. Three servers are left when the first slice is read, and so its batch and the secret are both awaited.
+func TestAStampIsCheckedWithTheSecretOfAnotherSlice(t *testing.T) {
+	s := newSealed(2)
+	collector := Collector{Cluster: s.Cluster}
+	for i, up := range []disperse.Set{0b111, 0b1111} {
+		c := s.prover().NewAssembly(s.checkpoint.Epoch)
+		c.Restrict(chain.Only(uint32(i + 1)))
+		for server := range up.All() {
+			s.offer(c, server, s.shares(server, 2))
+		}
+		c.Try(0, true)
+		collector.Add(c.Close(&Answers{Fetched: up, Usable: up, Ready: up, LastIndex: chain.MaxEpochBatches}))
+	}
+	if b := collector.Close().Branches[0].Batches[0]; b.Lack != Awaited || !b.Stamped {
+		t.Errorf("its lack is %d, and stamped is %v", b.Lack, b.Stamped)
+	}
+}
