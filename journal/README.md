@@ -107,7 +107,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 
 | Open, in whole or in part | |
 |---|---|
-| [bug-audit-calls-a-saved-epoch-inserted.md](bug-audit-calls-a-saved-epoch-inserted.md) | An audit calls a saved epoch an insertion |
 | [bug-copied-host-runs-on.md](bug-copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [bug-cut-spreads-past-a-hold.md](bug-cut-spreads-past-a-hold.md) | Three liars can spread a cut that one honest server obeyed before a hold |
 | [bug-flood-after-a-start-in-an-outage.md](bug-flood-after-a-start-in-an-outage.md) | A flood can fill the buffer of a run that begins in an outage |
@@ -122,6 +121,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-liars-keep-servers-unsettled.md](bug-liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
 | [bug-life-number-given-out-again.md](bug-life-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [bug-line-cut-off-unseen.md](bug-line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
+| [bug-long-rival-forks-later-epochs.md](bug-long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
 | [bug-lost-bucket-is-not-forgotten.md](bug-lost-bucket-is-not-forgotten.md) | A server that has lost its bucket keeps the indexes of what was in it |
 | [bug-many-thieves-behind-a-relay.md](bug-many-thieves-behind-a-relay.md) | Many stolen hosts behind one relay can slow its other hosts |
 | [bug-many-thieves-delay-repair.md](bug-many-thieves-delay-repair.md) | Many stolen hosts and one liar delay the repair of other hosts |
@@ -130,7 +130,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-refusals-lost-in-a-power-cut.md](bug-refusals-lost-in-a-power-cut.md) | On a full disk, a count of refused entries can still be lost |
 | [bug-relay-draws-out-an-overload.md](bug-relay-draws-out-an-overload.md) | After a long overload, a hostile main relay can stay slow for up to 30 s |
 | [bug-relays-clocks-slow-repair.md](bug-relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
-| [bug-rival-valid-while-holders-are-away.md](bug-rival-valid-while-holders-are-away.md) | A thief's rival is valid while a holder of the host's batch is away |
+| [bug-rival-valid-while-the-epoch-after-a-crash-is-awaited.md](bug-rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
 | [bug-signed-ends-can-be-misused.md](bug-signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
 | [bug-six-clocks-behind.md](bug-six-clocks-behind.md) | A server whose clock is behind gives old dates if only four peers tell the true time |
 | [bug-slow-liars-hold-an-audit.md](bug-slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
@@ -144,6 +144,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 |---|---|
 | [bug-advice-skips-the-recall.md](bug-advice-skips-the-recall.md) | The advice to give up a branch skipped the recall |
 | [bug-at-risk-and-exit-zero.md](bug-at-risk-and-exit-zero.md) | `status` said that saved entries were at risk, and exited with 0 |
+| [bug-audit-calls-a-saved-epoch-inserted.md](bug-audit-calls-a-saved-epoch-inserted.md) | An audit called a saved epoch an insertion |
 | [bug-audit-skims-the-proof-of-a-loss.md](bug-audit-skims-the-proof-of-a-loss.md) | An audit calls a loss an open end because it skims the epoch that proves it |
 | [bug-awaited-rival-unreported.md](bug-awaited-rival-unreported.md) | A thief's entries were called intact while the host's were awaited |
 | [bug-awaiting-servers-ask-for-ever.md](bug-awaiting-servers-ask-for-ever.md) | Servers that await the same batch ask each other for ever |
@@ -178,6 +179,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-expiry-on-a-full-disk.md](bug-expiry-on-a-full-disk.md) | Expiry cannot free a full disk if more than 3% of the old data must stay |
 | [bug-failed-hole-asks-for-all.md](bug-failed-hole-asks-for-all.md) | A failed fetch of a hole asked for the whole epoch |
 | [bug-false-statements-in-the-guides.md](bug-false-statements-in-the-guides.md) | The guides could lose a host's last entries, and said things that were not so |
+| [bug-far-rival-forks-the-rest-of-a-life.md](bug-far-rival-forks-the-rest-of-a-life.md) | A rival checkpoint at a far number forked all the rest of a life |
 | [bug-first-epoch-ticket-keys.md](bug-first-epoch-ticket-keys.md) | For seconds after an epoch is prepared, a thief can recover all its ticket keys |
 | [bug-first-receipts-end-the-search.md](bug-first-receipts-end-the-search.md) | A thief could end the search for the host's receipts |
 | [bug-first-syslog-message-cut-short.md](bug-first-syslog-message-cut-short.md) | A first syslog message that is cut short passes for a whole one |
@@ -224,6 +226,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-log-with-nothing-read.md](bug-log-with-nothing-read.md) | A log that was empty or missing at a stop could lose lines with no finding |
 | [bug-log-with-two-names.md](bug-log-with-two-names.md) | A second name for a rotated log made the follower loop |
 | [bug-long-host-name.md](bug-long-host-name.md) | A host with a long name could not be rebuilt again |
+| [bug-long-name-stops-enroll.md](bug-long-name-stops-enroll.md) | One long name kept other hosts from their enrollments |
 | [bug-long-read-fault.md](bug-long-read-fault.md) | A server deletes what its disk has failed to read for two minutes |
 | [bug-long-run-misses-a-lost-tail.md](bug-long-run-misses-a-lost-tail.md) | A long run missed a lost tail that only distant servers held |
 | [bug-lost-bucket-is-awaited.md](bug-lost-bucket-is-awaited.md) | A batch that was never saved, in a lost bucket, keeps a server's statements about its host from counting |
@@ -237,6 +240,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-no-room-for-a-cut.md](bug-no-room-for-a-cut.md) | A server with no room for a cut does not testify |
 | [bug-number-given-out-again.md](bug-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [bug-old-files-replace-new-ones.md](bug-old-files-replace-new-ones.md) | Old files that are copied into a store delete its new records |
+| [bug-old-request-passes-for-a-rekeying.md](bug-old-request-passes-for-a-rekeying.md) | An old request passed for a re-keying |
 | [bug-one-batch-swallowed.md](bug-one-batch-swallowed.md) | Relays that swallowed one batch kept a host from the servers |
 | [bug-one-liar-raises-the-frontier.md](bug-one-liar-raises-the-frontier.md) | One liar put all live writes of a returning server under peer checks |
 | [bug-outage-beyond-the-window.md](bug-outage-beyond-the-window.md) | An outage during a search beyond the window was not reported |
@@ -274,12 +278,14 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-repeated-enrolling.md](bug-repeated-enrolling.md) | Repeating the steps that enroll hosts can leave new ones out |
 | [bug-repeated-flag.md](bug-repeated-flag.md) | `hold --hosts a --hosts b` held only b |
 | [bug-restart-after-a-failed-sync.md](bug-restart-after-a-failed-sync.md) | After a failed fsync, a restart shows records that are not on the disk |
+| [bug-restore-from-the-keys-alone.md](bug-restore-from-the-keys-alone.md) | An authority that was restored from its keys alone gave a life's number out again |
 | [bug-restore-not-noticed.md](bug-restore-not-noticed.md) | Two kinds of restore were not noticed |
 | [bug-restored-authority-revokes.md](bug-restored-authority-revokes.md) | A restored authority's revocations can fail to hold |
 | [bug-result-overwrites-the-entries.md](bug-result-overwrites-the-entries.md) | A report could overwrite the entries or the evidence |
 | [bug-retired-keys-in-a-window.md](bug-retired-keys-in-a-window.md) | In a window, retired keys forge a date or a fork |
 | [bug-revocation-hides-a-lost-tail.md](bug-revocation-hides-a-lost-tail.md) | A revocation made a window intact although its entries were lost |
 | [bug-revocation-makes-a-gap.md](bug-revocation-makes-a-gap.md) | A revocation makes an honest host `damaged` |
+| [bug-rival-valid-while-holders-are-away.md](bug-rival-valid-while-holders-are-away.md) | A thief's rival was valid while a holder of the host's batch was away |
 | [bug-rivals-fill-the-memory.md](bug-rivals-fill-the-memory.md) | One stolen host takes a server far beyond its memory limit |
 | [bug-root-follows-an-emitters-links.md](bug-root-follows-an-emitters-links.md) | Run as root, `install` and `keygen` follow the links of the emitter's user |
 | [bug-rsyslog-action-loses-messages.md](bug-rsyslog-action-loses-messages.md) | The documented rsyslog action lost messages |
@@ -327,6 +333,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-unfinished-join.md](bug-unfinished-join.md) | A join that stopped halfway left a restored authority believing that it was whole |
 | [bug-unfinished-results.md](bug-unfinished-results.md) | A run that failed replaced earlier results, or left secrets in a hidden file |
 | [bug-unit-hides-unsaved-entries.md](bug-unit-hides-unsaved-entries.md) | The emitter's unit called a stop with unsaved entries a success |
+| [bug-unknown-key-is-revoked.md](bug-unknown-key-is-revoked.md) | Revoking the wrong key passed for a revocation |
 | [bug-unreadable-inode.md](bug-unreadable-inode.md) | One unreadable inode keeps a store from opening |
 | [bug-unreadable-list.md](bug-unreadable-list.md) | One stolen host makes an honest server's whole list unreadable to its peers |
 | [bug-unusable-log-stops-start.md](bug-unusable-log-stops-start.md) | One unusable log kept the emitter from starting |
