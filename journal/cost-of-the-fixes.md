@@ -27,4 +27,4 @@ Two later comparisons, made in the same way, had no violation either.
 
 The rebuild uses as much processor time as before. Why it takes over twice as long has not been traced. The commits after 1a0f327 are not in these figures.
 
-The formats of the wire, the index, cuts, enrollments, the spool and the evidence have all changed since 258f806, so a cluster's servers, relays and hosts must be upgraded together.
+The formats of the wire, the index, cuts, enrollments, the spool and the evidence have all changed since 258f806, so [a cluster of that commit cannot be upgraded](bug-upgrade-loses-everything.md). Its files are refused.
