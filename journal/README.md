@@ -337,6 +337,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-unreadable-inode.md](bug-unreadable-inode.md) | One unreadable inode keeps a store from opening |
 | [bug-unreadable-list.md](bug-unreadable-list.md) | One stolen host makes an honest server's whole list unreadable to its peers |
 | [bug-unusable-log-stops-start.md](bug-unusable-log-stops-start.md) | One unusable log kept the emitter from starting |
+| [bug-upgrade-loses-everything.md](bug-upgrade-loses-everything.md) | An upgrade started without a word, and lost every saved entry |
 | [bug-users-records-look-dropped.md](bug-users-records-look-dropped.md) | Any user's journal records make false `dropped` findings |
 | [bug-vague-list-lowers-the-frontier.md](bug-vague-list-lowers-the-frontier.md) | One holder's vague list took a saved batch out of the peer checks |
 | [bug-verifiers-disagree.md](bug-verifiers-disagree.md) | The two verifiers disagreed on a few forged bundles |
