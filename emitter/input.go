@@ -60,5 +60,6 @@ const (
 // The note does not wait for a linger: until its batch is cut, a thief could take
 // it out of memory. A trouble that lasts should be reported again and again, so
 // that a rebuild of any later time shows it too. Such reports are added up, and
-// sealed every ten seconds.
+// sealed every ten seconds. No position is spooled before the losses that its input
+// has reported by then.
 func (in *Input) Report(trouble Trouble, count uint64) { in.inner().Report(trouble, count) }

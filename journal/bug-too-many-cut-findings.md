@@ -8,6 +8,6 @@ Fixed.
 
 **Fix.** The first look at a file's text waits for the file's lock, and goes by the time that it has then. After a note, further changes at the same size are sealed as one: ten seconds later, or before the next line, or at a stop.
 
-**Cost.** A kill can lose such a second note. The first is then at the same place in the log, and at most ten seconds older.
+**Cost.** At first a kill could lose such a second note. That has [a fix of its own](bug-position-spooled-before-its-note.md).
 
 **Test.** `TestOneTruncationIsNotTakenForTwo` and `TestALogThatKeepsChangingWithoutGrowthIsNotedEveryTenSeconds`.

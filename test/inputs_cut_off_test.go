@@ -7,6 +7,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/shardwitness/shardwitness/rebuild"
 )
 
 // R25. Lines come and go while the emitter is not looking, and the log still fits its position afterwards.
@@ -45,6 +47,43 @@ func TestALogThatKeepsChangingWithoutGrowthIsNotedEveryTenSeconds(t *testing.T) 
 	if notes := len(r.sourceFindings(report)); notes > most {
 		t.Errorf("%d notes were sealed, want at most %d", notes, most)
 	}
+}
+
+// The second change comes too soon for a note of its own. The log then grows, which hides it from a start.
+func TestAKillDoesNotLoseANoteThatWasPutOff(t *testing.T) {
+	r := oneHostRig(t)
+	r.appendTo("app.log", "a\n")
+	r.appendTo("other.log", "")
+	flags := []string{"--follow", r.path("app.log"), "--follow", r.path("other.log")}
+	r.start(flags...)
+	r.untilSaved(1)
+	touch := func() { must(r, os.Chtimes(r.path("app.log"), time.Time{}, time.Now())) }
+	touch()
+	r.logged(`(changed without growing)`)
+	touch()
+	// Nothing shows when the follower has looked, so another log gives it time for many looks.
+	for saved := 2; saved <= 11; saved++ {
+		r.appendTo("other.log", "other\n")
+		r.untilSaved(saved)
+	}
+	r.kill()
+	r.appendTo("app.log", "b\n")
+	r.start(flags...)
+	r.untilSaved(1)
+	r.stop()
+	_, report := r.rebuilt(0, 5)
+	if cuts := r.countTroubles(report, rebuild.SourceCut); cuts != 2 {
+		t.Errorf("the log has changed twice, and %d notes say so", cuts)
+	}
+}
+
+func (r *emitRig) countTroubles(report string, trouble rebuild.Trouble) (count int) {
+	for _, f := range r.sourceFindings(report) {
+		if f.Trouble == trouble {
+			count++
+		}
+	}
+	return count
 }
 
 func (r *emitRig) logrotate(directives string) {

@@ -40,6 +40,7 @@ func TestInputsWithARealJournald(t *testing.T) {
 		"wiped":           journalIsWiped,
 		"users":           usersLogByTurns,
 		"user-file-gone":  aUsersFileIsRemovedUnread,
+		"many-gaps":       gapsAreNotedBeforeAKill,
 		"rotating":        journalRotatesUnderLoad,
 		"huge":            hugeRecordsAreSteppedOver,
 		"json":            recordsAreWhatJournalctlPrints,
@@ -398,6 +399,41 @@ func aUsersFileIsRemovedUnread(r *emitRig) {
 	r.start("--journal")
 	if troubles := j.finish(0); !slices.Contains(troubles, rebuild.SourceDropped) {
 		r.Errorf("seven records are gone, and the troubles are %q", troubles)
+	}
+}
+
+// There are more gaps than get a batch of their own.
+func gapsAreNotedBeforeAKill(r *emitRig) {
+	const gaps, each = 20, 2
+	j := newJournald(r, true)
+	j.log(0, 1)
+	r.start("--journal")
+	j.untilRead()
+	r.stop()
+	for range gaps {
+		j.log(1000, each)
+		j.log(0, 1)
+	}
+	j.inside("", "sh", "-c", "rm /var/log/journal/*/user-1000.journal")
+	r.start("--journal")
+	j.untilRead()
+	r.kill()
+	entries, report := r.rebuilt(5)
+	var missing uint64
+	var places []uint64
+	for _, f := range r.sourceFindings(report) {
+		if f.Trouble == rebuild.SourceDropped {
+			missing += f.Count
+			places = append(places, f.First)
+		}
+	}
+	if missing != gaps*each {
+		r.Fatalf("%d records are gone, and the notes count %d", gaps*each, missing)
+	}
+	afterSecondGap := j.logged[2*(each+1)]
+	want := 1 + slices.IndexFunc(entries, func(entry string) bool { return strings.Contains(entry, afterSecondGap) })
+	if len(places) < 2 || places[1] != uint64(want) {
+		r.Errorf("the second gap is before entry %d, and the notes are at %d", want, places)
 	}
 }
 

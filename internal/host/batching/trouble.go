@@ -21,7 +21,7 @@ type recurring struct {
 // The note does not wait for a linger: until its batch is cut, a thief could take
 // it out of memory. A trouble that lasts should be reported again and again, so
 // that a rebuild of any later time shows it too. Such reports are added up, and
-// sealed every ten seconds.
+// sealed every ten seconds, or before the input's position moves.
 func (in *Input) Report(trouble chain.SourceTrouble, count uint64) {
 	in.host.mu.Lock()
 	defer in.host.mu.Unlock()
@@ -84,13 +84,58 @@ func (in *Input) queueNote(trouble chain.SourceTrouble) {
 	if !state.owed {
 		return
 	}
-	i := slices.IndexFunc(h.sourceNotes, func(n chain.SourceNote) bool { return n.Trouble == trouble && n.Source == in.name })
-	if i < 0 {
-		i = len(h.sourceNotes)
-		h.sourceNotes = append(h.sourceNotes, chain.SourceNote{Trouble: trouble, Source: in.name})
-	}
-	h.sourceNotes[i].Count += state.count
+	h.sourceNotes = joinNote(h.sourceNotes, chain.SourceNote{Trouble: trouble, Source: in.name, Count: state.count})
 	*state = recurring{quietUntil: h.e.uptime() + troubleEvery}
+}
+
+// joinNote adds a note's count to that of the same trouble and input, or else adds the note.
+func joinNote(notes []chain.SourceNote, note chain.SourceNote) []chain.SourceNote {
+	i := slices.IndexFunc(notes, func(n chain.SourceNote) bool { return n.Trouble == note.Trouble && n.Source == note.Source })
+	if i < 0 {
+		return append(notes, note)
+	}
+	notes[i].Count += note.Count
+	return notes
+}
+
+// notesBeforePosition is called before one of the given inputs moves a position. It returns the
+// room that the notes take which have to go into the same batch. The caller holds h.mu.
+//
+// No position is spooled past a loss before its note is (R25). A start goes on from the position,
+// so it would not find the loss again, and a kill would have taken the only word of it.
+func (h *Host) notesBeforePosition(inputs ...*Input) (room int64, _ error) {
+	for _, in := range inputs {
+		if !in.troubles[chain.SourceDropped].owed {
+			continue
+		}
+		in.queueNote(chain.SourceDropped)
+		getsOwnBatch := in.gaps.allow(h.e.uptime())
+		if getsOwnBatch {
+			h.cutForSourceNotes()
+		}
+	}
+	// One place stays free, so that a note which comes later can still have the batch cut.
+	if len(h.open.sourceNotes)+len(h.sourceNotes) >= mostSourceNotes {
+		h.cutForSourceNotes()
+	}
+	if len(h.open.sourceNotes)+len(h.sourceNotes) >= mostSourceNotes {
+		return 0, ErrBackpressure
+	}
+	return int64(len(h.sourceNotes)) * sourceNoteRoom, nil
+}
+
+// gapBatches counts the batches that are cut so that a note stands exactly at its gap.
+type gapBatches struct {
+	until time.Duration // of the emitter's uptime
+	left  int
+}
+
+func (g *gapBatches) allow(uptime time.Duration) bool {
+	if uptime >= g.until {
+		*g = gapBatches{until: uptime + troubleEvery, left: mostGapBatches}
+	}
+	g.left--
+	return g.left >= 0
 }
 
 // queueAllNotes is queueNote for all that is owed. The caller holds h.mu.

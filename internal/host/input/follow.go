@@ -74,8 +74,7 @@ type logFile struct {
 	lag          lag
 	leftFile
 
-	hasUnnotedChange bool // see noteChangeWithoutGrowth
-	changeNotedAt    time.Time
+	changeNotedAt time.Time // see noteChangeWithoutGrowth
 }
 
 // newFollower does not look at the file. Whoever can write in its folder could otherwise

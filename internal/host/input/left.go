@@ -114,6 +114,7 @@ func closeForGood(file *os.File) bool {
 }
 
 func (f *follower) close(l *logFile) {
+	f.noteOwedChange(l)
 	l.file.Close()
 	l.lag.end(&f.out.signs)
 	l.isDue = false

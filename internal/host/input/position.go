@@ -46,6 +46,10 @@ type fileFacts struct {
 	isCopy   bool // it was made before the head was truncated, so it has no writer
 	isLeft   bool // a later file has had its turn
 	isAtRest bool // it is left, was read to its end, and has stood still since modified
+
+	// hasUnnotedChange says that a note is put off (see noteChangeWithoutGrowth). It is in the
+	// position so that the next start seals that note if the emitter is killed first.
+	hasUnnotedChange bool
 }
 
 func roundUp(offset int64) int64 { return (offset + sizeStep - 1) / sizeStep * sizeStep }
@@ -68,13 +72,19 @@ func (p *position) flags() [5]*bool {
 	return [...]*bool{&p.unended, &p.exact, &p.isCopy, &p.isLeft, &p.isAtRest}
 }
 
+// positionSize is that of a position without hasUnnotedChange, which adds a byte only while it is set.
+const positionSize = 69
+
 func (p position) encode() []byte {
-	b := codec.U64(make([]byte, 0, 69), p.inode)
+	b := codec.U64(make([]byte, 0, positionSize+1), p.inode)
 	for _, n := range p.numbers() {
 		b = codec.I64(b, *n)
 	}
 	for _, flag := range p.flags() {
 		b = codec.Bool(b, *flag)
+	}
+	if p.hasUnnotedChange {
+		b = codec.Bool(b, true)
 	}
 	return b
 }
@@ -89,6 +99,9 @@ func decodePosition(b []byte) (p position, err error) {
 	}
 	for _, flag := range p.flags() {
 		*flag = r.Bool()
+	}
+	if len(b) > positionSize {
+		p.hasUnnotedChange = r.Bool()
 	}
 	if r.Done() != nil || p.start < 0 || p.lines < 0 || p.size < p.start {
 		return p, errBadPosition
