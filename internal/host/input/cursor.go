@@ -84,7 +84,8 @@ func bootKey(id string) string   { return "b" + id[max(len(id)-keyDigits, 0):] }
 // journald gives a record the number after the higher of two: the last one in the record's
 // file, and the last one that it gave out in any file. So the numbers of one series skip
 // whenever a user logs, who has a series of their own, and those of one boot skip when
-// journald is started again. A record is missing only if both skip.
+// journald is started again. A record is missing only if both skip. Containers share
+// a boot and do not share their numbers, so these methods take cursors from journal.counted.
 type journalNumbers map[string]uint64
 
 // gapBefore returns how many records lie between those that were read and c.
@@ -97,9 +98,8 @@ func (last journalNumbers) gapBefore(c cursor) uint64 {
 	return c.number - expected
 }
 
-// missingBefore is gapBefore, and also takes note that the record at a cursor has been read.
-func (last journalNumbers) missingBefore(text string) uint64 {
-	c := parseCursor(text)
+// missingBefore is gapBefore, and also takes note that the record at c has been read.
+func (last journalNumbers) missingBefore(c cursor) uint64 {
 	missing := last.gapBefore(c)
 	last.pass(c)
 	return missing

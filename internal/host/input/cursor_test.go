@@ -38,7 +38,7 @@ func TestRecordsThatAreMissingFromAJournalAreCounted(t *testing.T) {
 		{"s=wiped;i=1;b=3", 0},
 		{"s=wiped;i=3;b=3", 1},
 	} {
-		if got := numbers.missingBefore(step.cursor); got != step.missing {
+		if got := numbers.missingBefore(parseCursor(step.cursor)); got != step.missing {
 			t.Errorf("before %q, %d are missing, want %d", step.cursor, got, step.missing)
 		}
 	}
@@ -50,7 +50,7 @@ func TestAUsersRecordsAreNotMissingFromTheSystemsJournal(t *testing.T) {
 	numbers := journalNumbers{}
 	var missing uint64
 	for _, cursor := range []string{"s=system;i=1;b=1", "s=user;i=2;b=1", "s=system;i=3;b=1", "s=user;i=4;b=1", "s=system;i=5;b=1"} {
-		missing += numbers.missingBefore(cursor)
+		missing += numbers.missingBefore(parseCursor(cursor))
 	}
 	if missing > 0 {
 		t.Errorf("all five records were read, and %d are said to be missing", missing)

@@ -32,6 +32,7 @@ type journal struct {
 	encoded []byte
 
 	atStart     map[string]*journalSeries // what the files had before this journalctl was started
+	writers     map[string]writer         // by series, also of those that are gone
 	arrears     map[string]arrear         // by series
 	isTroubled  bool                      // the last look at the files has failed
 	doubted     cursor                    // the way to it has had a second reading
@@ -86,6 +87,7 @@ func (j *journal) folders() []string {
 
 func (j *journal) run(stop context.Context, out *sink) error {
 	j.out = out
+	j.writers = map[string]writer{}
 	j.resume()
 	for {
 		err := j.readLateRecords(stop)
@@ -116,7 +118,15 @@ func (j *journal) run(stop context.Context, out *sink) error {
 func (j *journal) resume() {
 	var hadTooMany bool
 	j.journalPosition, hadTooMany = decodeJournalPosition(j.out.host.Position(j.source()))
-	if j.at.text == "" || len(j.numbers) > 0 {
+	if j.at.text == "" {
+		return
+	}
+	// Earlier versions kept one count for a boot, whoever had written its records.
+	if number, hasBareBoot := j.numbers[j.at.boot]; hasBareBoot && !j.writerOf(j.at.series).isUpload {
+		delete(j.numbers, j.at.boot)
+		j.numbers[j.counted(j.at).boot] = number
+	}
+	if len(j.numbers) > 0 {
 		return
 	}
 	if hadTooMany {
@@ -128,7 +138,7 @@ func (j *journal) resume() {
 			j.numbers[key] = series.last
 		}
 	}
-	j.numbers.pass(j.at)
+	j.numbers.pass(j.counted(j.at))
 }
 
 // lookAtFiles reads the headers. It seals a note if that fails twice running: a file that is
@@ -141,8 +151,9 @@ func (j *journal) lookAtFiles() map[string]*journalSeries {
 		j.out.warn("cannot read all of the journal", "error", err)
 	}
 	j.isTroubled = err != nil
+	j.learnWriters(found)
 	if err == nil {
-		j.numbers.forgetOld(found, j.at)
+		j.numbers.forgetOld(found, j.counted(j.at))
 	}
 	return found
 }
@@ -265,11 +276,11 @@ func (j *journal) takeNext(stop context.Context, r *journalRecord, from *resumpt
 		return errReadAgain
 	}
 	wasSetBack := min(c.realtime, j.at.realtime) < j.latest
-	hasSkipped := !from.isFound || j.numbers.gapBefore(c) > 0
+	hasSkipped := !from.isFound || j.numbers.gapBefore(j.counted(c)) > 0
 	if wasSetBack && hasSkipped && j.isOwn(c.series) && j.goesAstray() {
 		return errReadAgain
 	}
-	missing := j.numbers.missingBefore(c.text)
+	missing := j.numbers.missingBefore(j.counted(c))
 	if !from.isFound {
 		from.isFound = true
 		j.out.log.Warn("the last record read is no longer in the journal, so later ones may be gone unread too")
@@ -285,7 +296,7 @@ func (j *journal) takeNext(stop context.Context, r *journalRecord, from *resumpt
 // seen both files orders the records of one instant by their hashes, and repeats or skips some.
 func (j *journal) isBeingMovedToDisk(c cursor) bool {
 	series := j.atStart[j.at.series]
-	return series != nil && series.isInMemory && c.boot == j.at.boot && c.series != j.at.series
+	return series != nil && series.isInMemory && j.haveOneCount(c, j.at) && c.series != j.at.series
 }
 
 // awaitMove returns errReadAgain if the cursor's series is removed soon. If the move is slow, or
@@ -327,8 +338,11 @@ func (j *journal) isCopyOfUnmoved(c cursor) bool {
 func (j *journal) needsSecondReading(c cursor) bool {
 	series := j.atStart[c.series]
 	cameSinceStart := c != j.doubted && (series == nil || c.number > series.last)
-	if j.numbers.gapBefore(c) == 0 {
+	if j.numbers.gapBefore(j.counted(c)) == 0 {
 		return cameSinceStart && j.numbers[c.series] == 0
+	}
+	if c != j.doubted && c.series != j.at.series && j.mayBeUploadedCopies(c, j.at) {
+		return true // journalctl prints only one of two equal records, and the gap may be the others
 	}
 	now, _ := lookAtJournal(j.folders())
 	hasSameFiles := maps.EqualFunc(now, j.atStart, func(a, b *journalSeries) bool { return slices.Equal(a.files, b.files) })
@@ -417,26 +431,33 @@ func (j *journal) readLateRecordsOf(stop context.Context, key string, series *jo
 	}
 	// Numbers that are shared with other series do not show what is missing from this one.
 	mayLackStart := series.sharesCount && read > 0 && series.first > read+1
+	var originals originals
 	return j.read(stop, what, func(r *journalRecord) error {
 		c := r.cursor
-		isLate := c.isBefore(j.at.instant)
-		switch {
-		case c.series != key || c.number <= j.numbers[key]:
+		if c.series != key || c.number <= j.numbers[key] {
 			return nil
-		case j.isCopyOfUnmoved(c):
+		}
+		hasOriginal, err := j.hasOriginal(stop, r, &originals)
+		if err != nil {
+			return err
+		}
+		isLate := c.isBefore(j.at.instant)
+		isOfAnotherContainer := c.boot == j.at.boot && !j.haveOneCount(c, j.at)
+		switch {
+		case hasOriginal, j.isCopyOfUnmoved(c):
 			j.numbers[key] = c.number
 			return nil
-		case isLate && c.boot == j.at.boot && j.mayHaveCopies(series):
+		case isLate && c.boot == j.at.boot && j.mayBeFlushed(c, series):
 			j.numbers[key] = c.number // one boot's records come in order, so this is one
 			return nil
 		case !isLate && !toTheEnd:
 			return errNotLate
 		case !isLate:
 			j.moveTo(c)
-		case series.sharesCount && j.isOwn(j.at.series) && j.goesAstray():
+		case series.sharesCount && j.isOwn(j.at.series) && !isOfAnotherContainer && j.goesAstray():
 			return errReadAgain
 		}
-		missing := j.numbers.missingBefore(c.text)
+		missing := j.numbers.missingBefore(j.counted(c))
 		if mayLackStart {
 			mayLackStart = false
 			j.out.input.Report(emitter.SourceLost, 0)
@@ -447,11 +468,15 @@ func (j *journal) readLateRecordsOf(stop context.Context, key string, series *jo
 	})
 }
 
-// mayHaveCopies reports whether a series may repeat what was read of the cursor's boot. An upload
-// can, and so can the system's files on the disk, if the cursor is in a journal that was in memory.
-func (j *journal) mayHaveCopies(series *journalSeries) bool {
+// mayBeFlushed reports whether c, of the given series, may repeat what was read of the cursor's boot.
+// The system's files on the disk can, if the cursor is in a journal that the same journald had in
+// memory. If the cursor's series is gone and was not copied, a note says that it is lost.
+func (j *journal) mayBeFlushed(c cursor, series *journalSeries) bool {
+	if !series.sharesCount || series.isUsers {
+		return false
+	}
 	from := j.atStart[j.at.series]
-	return !series.sharesCount || !series.isUsers && (from == nil || from.isInMemory)
+	return from == nil || from.isInMemory && j.haveOneCount(c, j.at)
 }
 
 // A reading says what one journalctl is to print.

@@ -23,6 +23,7 @@ var errNoRecords = errors.New("no journal file with a record was found")
 // A journalSeries is what the headers of its files say of one series of records.
 type journalSeries struct {
 	id                  string
+	machine             string // the end of the id of the machine or container that wrote its files
 	files               []string
 	first, last         uint64 // numbers
 	firstTime, lastTime uint64 // of the oldest record that begins a file, and of the last one
@@ -72,6 +73,7 @@ func isMachineID(name string) bool {
 // Where a header has its fields, by systemd's "Journal File Format". They have never moved.
 const (
 	journalSignature = "LPKSHHRH"
+	headerMachine    = 40
 	headerSeries     = 72
 	headerRecords    = 152
 	headerLast       = 160
@@ -110,6 +112,8 @@ func addJournalFile(found map[string]*journalSeries, path string) error {
 		series = &journalSeries{id: id, first: field(headerFirst), firstTime: field(headerFirstTime)}
 		found[seriesKey(id)] = series
 	}
+	machine := hex.EncodeToString(header[headerMachine:][:16])
+	series.machine = machine[len(machine)-keyDigits:]
 	series.files = append(series.files, path)
 	series.first = min(series.first, field(headerFirst))
 	series.firstTime = min(series.firstTime, field(headerFirstTime))

@@ -1,0 +1,81 @@
+//go:build integration
+
+package test
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// R25. Containers have the boot id of their host.
+func TestJournalsThatShareABootAreReadWhole(t *testing.T) {
+	runOnHosts(t, map[string]func(*emitRig){
+		"late":           aContainersUploadIsLate,
+		"gap-hidden":     aContainersNumbersHideNoGap,
+		"uploaded-twice": recordsAreUploadedTwice,
+	})
+}
+
+// upload adds records of the one boot to a file. Each is the numbered entry of its second.
+func (r *emitRig) upload(file string, seconds ...int) {
+	var export strings.Builder
+	for _, second := range seconds {
+		fmt.Fprintf(&export, "__REALTIME_TIMESTAMP=%d\n__MONOTONIC_TIMESTAMP=%d\n_BOOT_ID=%032d\nMESSAGE=%s\n\n",
+			(1_700_000_000+second)*1_000_000, second*1_000_000, 1, entryOf(second))
+	}
+	must(r, os.MkdirAll(r.path("journal"), 0o700))
+	r.program(export.String(), "/lib/systemd/systemd-journal-remote", "-o", r.path("journal/remote-"+file+".journal"), "-")
+}
+
+func entryOf(second int) string { return numberedEntries(second, second+1)[0] }
+
+// expectUploads stops the emitter once it has read the last second, and checks that it has all up to that once.
+func (r *emitRig) expectUploads(last int) {
+	r.Helper()
+	r.untilRebuilt(entryOf(last))
+	r.stop()
+	got, report := r.collected(0)
+	r.same(slices.Sorted(slices.Values(got)), numberedEntries(1, last+1))
+	if r.countTroubles(report, rebuild.SourceDropped)+r.countTroubles(report, rebuild.SourceLost) > 0 {
+		r.Errorf("all was read, and the report is %s", report)
+	}
+}
+
+func aContainersUploadIsLate(r *emitRig) {
+	r.upload("a", 1)
+	r.upload("b", 4)
+	r.start("--journal-dir", r.path("journal"))
+	r.untilSaved(2)
+	r.stop()
+	r.upload("a", 2, 3, 5)
+	r.start("--journal-dir", r.path("journal"))
+	r.expectUploads(5)
+}
+
+// journalctl passes over the late record of a. The next has a number that b has passed already.
+func aContainersNumbersHideNoGap(r *emitRig) {
+	r.upload("a", 1)
+	r.upload("b", 3, 4, 5, 6)
+	r.start("--journal-dir", r.path("journal"))
+	r.untilSaved(5)
+	r.betweenTwoLooks(func() { r.upload("a", 2, 7) })
+	r.expectUploads(7)
+}
+
+func recordsAreUploadedTwice(r *emitRig) {
+	r.upload("a", 1, 2, 4)
+	r.upload("b", 1, 2)
+	r.start("--journal-dir", r.path("journal"))
+	r.untilSaved(3)
+	r.stop()
+	r.upload("c", 1, 2, 3, 4, 5)
+	r.upload("b", 4, 6)
+	r.upload("a", 7)
+	r.start("--journal-dir", r.path("journal"))
+	r.expectUploads(7)
+}
