@@ -25,10 +25,26 @@ type stdin struct {
 	stop     context.Context
 	pipe     *pipe // r, if it may have to be waited for
 	midLine  bool
-	unfit    int                       // lines that were refused for what they are
-	deadline time.Time                 // for finishing a line, once stopped
+	unfit    int // lines that were refused for what they are
+	lastLine lastLine
 	readAt   atomic.Pointer[time.Time] // of the lines that are being handed over; nil between them
 }
+
+// A lastLine is what has been spent on finishing a line since the stop.
+type lastLine struct {
+	began  time.Time
+	bytes  int
+	waited time.Duration // for the writer. The emitter's own time does not count against it.
+}
+
+// isGivenUp reports whether the writer is too slow, or its line has no end. A line
+// that can be an entry is never given up for its length.
+func (l *lastLine) isGivenUp() bool {
+	isEndless := l.bytes > longestBase64Line && time.Since(l.began) > listenersStopTime
+	return l.waited >= grace || isEndless
+}
+
+var longestBase64Line = base64.StdEncoding.EncodedLen(chain.MaxEntry) + len("\r")
 
 func (s *stdin) run(stop context.Context, out *sink) (err error) {
 	defer s.readAt.Store(nil)
@@ -73,18 +89,11 @@ func (s *stdin) waiting() time.Duration {
 func (s *stdin) Read(p []byte) (int, error) {
 	s.readAt.Store(nil)
 	for {
+		read := s.r.Read
 		if s.stop.Err() != nil {
-			if s.deadline.IsZero() {
-				s.deadline = time.Now().Add(grace)
-			}
-			if !s.midLine || time.Now().After(s.deadline) {
-				return 0, errStopped
-			}
-			if p = p[:1]; s.pipe != nil {
-				s.pipe.SetReadDeadline(s.deadline)
-			}
+			read = s.readAfterStop
 		}
-		n, err := s.r.Read(p)
+		n, err := read(p)
 		if n > 0 {
 			s.midLine = p[n-1] != '\n'
 			s.readAt.Store(new(time.Now()))
@@ -93,6 +102,29 @@ func (s *stdin) Read(p []byte) (int, error) {
 			return n, err
 		}
 	}
+}
+
+// readAfterStop reads one more byte of the last line.
+func (s *stdin) readAfterStop(p []byte) (int, error) {
+	last := &s.lastLine
+	if last.began.IsZero() {
+		last.began = time.Now()
+	}
+	if !s.midLine || last.isGivenUp() {
+		return 0, errStopped
+	}
+	last.bytes++
+	if s.pipe == nil {
+		return s.r.Read(p[:1])
+	}
+	if n, _ := s.pipe.readNow(p[:1]); n > 0 { // otherwise the next read says why
+		return n, nil
+	}
+	began := time.Now()
+	s.pipe.SetReadDeadline(began.Add(grace - last.waited))
+	n, err := s.pipe.Read(p[:1])
+	last.waited += time.Since(began)
+	return n, err
 }
 
 // base64Lines decodes entries that may hold newlines.
@@ -105,7 +137,7 @@ func (b *base64Lines) wipe() { clear(b.entry) }
 
 func (b *base64Lines) next() ([]byte, error) {
 	b.wipe()
-	line, err := b.in.lineOf(base64.StdEncoding.EncodedLen(chain.MaxEntry) + len("\r"))
+	line, err := b.in.lineOf(longestBase64Line)
 	if err != nil {
 		return nil, err
 	}
