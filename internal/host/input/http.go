@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"path"
+	"sync"
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
@@ -41,9 +42,13 @@ func (r rejection) temporary() bool {
 var (
 	errBusy     = rejection{http.StatusTooManyRequests, "the emitter is behind, and took nothing of this request: send it again later"}
 	errNotSaved = rejection{http.StatusServiceUnavailable, "not saved in time: send it again later, which may repeat some entries"}
+	errMethod   = rejection{http.StatusMethodNotAllowed, "nothing of this request was taken: send it with POST"}
+	errNoLength = rejection{http.StatusLengthRequired, "nothing of this request was taken: give it a Content-Length, or send chunks with HTTP/1.1"}
 	errBodySize = rejection{http.StatusRequestEntityTooLarge, "the request is too large, and nothing of it was taken: send fewer entries at a time"}
 	errLineSize = rejection{http.StatusRequestEntityTooLarge, errTooLarge.Error() + ". Nothing of this request was taken"}
 )
+
+const errNotHTTP = refusal("a request is not valid HTTP, or has ended within its header")
 
 // An httpFormat is what differs between the inputs over HTTP.
 type httpFormat interface {
@@ -56,7 +61,7 @@ type httpFormat interface {
 // web answers 200 only once every entry of a request is saved (P1).
 type web struct {
 	net.Listener
-	route       string
+	path        string // empty for any
 	format      httpFormat
 	bodies      chan struct{}
 	largeBodies chan struct{}
@@ -65,13 +70,13 @@ type web struct {
 	unpacking chan struct{}
 }
 
-func listenHTTP(address, route string, format httpFormat) (adapter, string, error) {
+func listenHTTP(address, path string, format httpFormat) (adapter, string, error) {
 	l, err := listenTCP(address)
 	if err != nil {
 		return nil, "http://" + Loopback(address), err
 	}
 	h := &web{
-		Listener: l, route: route, format: format,
+		Listener: l, path: path, format: format,
 		bodies:      make(chan struct{}, maxBodies),
 		largeBodies: make(chan struct{}, maxLargeBodies),
 		unpacking:   make(chan struct{}, 1),
@@ -80,10 +85,15 @@ func listenHTTP(address, route string, format httpFormat) (adapter, string, erro
 }
 
 func (h *web) run(stop context.Context, out *sink) error {
-	mux := http.NewServeMux()
-	mux.HandleFunc(h.route, func(w http.ResponseWriter, r *http.Request) { h.handle(w, r, out) })
+	unhandled := &unhandledRequests{out: out}
+	handle := func(w http.ResponseWriter, r *http.Request) {
+		unhandled.handles(r)
+		h.handle(w, r, out)
+	}
 	server := &http.Server{
-		Handler:           withCleanPath(mux),
+		Handler:           http.HandlerFunc(handle),
+		ConnContext:       unhandled.connContext,
+		ConnState:         unhandled.connState,
 		BaseContext:       func(net.Listener) context.Context { return out.abort },
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       time.Minute,
@@ -105,14 +115,51 @@ func (h *web) run(stop context.Context, out *sink) error {
 	return nil
 }
 
-// withCleanPath keeps mux from answering a path such as //ingest with a redirection.
-// Many clients neither follow that nor call it a failure, and their entries would be lost.
-func withCleanPath(mux *http.ServeMux) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r.URL.Path = path.Clean("/" + r.URL.Path)
-		r.URL.RawPath = ""
-		mux.ServeHTTP(w, r)
-	})
+// unhandledRequests counts as refused the requests that net/http turns away by itself.
+type unhandledRequests struct {
+	out   *sink
+	begun sync.Map // the connections with a request that has not come to the handler
+}
+
+type connKey struct{}
+
+func (u *unhandledRequests) connContext(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, conn)
+}
+
+func (u *unhandledRequests) handles(r *http.Request) { u.begun.Delete(r.Context().Value(connKey{})) }
+
+func (u *unhandledRequests) connState(conn net.Conn, state http.ConnState) {
+	if state == http.StateActive {
+		u.begun.Store(conn, true)
+		return
+	}
+	_, wasUnhandled := u.begun.LoadAndDelete(conn)
+	if wasUnhandled && state == http.StateClosed {
+		u.out.refuse(1, errNotHTTP)
+	}
+}
+
+// checkRequest says why a request cannot be taken, whatever its body is.
+func (h *web) checkRequest(r *http.Request) error {
+	// A path such as //v1/logs gets no redirection. Many clients neither follow that nor
+	// call it a failure, and their entries would be lost.
+	if h.path != "" && path.Clean("/"+r.URL.Path) != h.path {
+		return rejection{http.StatusNotFound, "nothing of this request was taken: send it to " + h.path}
+	}
+	if r.Method != http.MethodPost {
+		return errMethod
+	}
+	// net/http gives such a request an empty body, whatever the client has sent.
+	if r.Header.Get("Content-Length") == "" && len(r.TransferEncoding) == 0 {
+		return errNoLength
+	}
+	return nil
+}
+
+// mayHaveEntries is false for a request such as a monitor's GET, whose rejection loses nothing.
+func mayHaveEntries(r *http.Request) bool {
+	return r.ContentLength != 0 || r.Method == http.MethodPost || r.Method == http.MethodPut
 }
 
 func (h *web) handle(w http.ResponseWriter, r *http.Request, out *sink) {
@@ -134,8 +181,11 @@ func (h *web) handle(w http.ResponseWriter, r *http.Request, out *sink) {
 	if no.temporary() {
 		out.signs.turnedAway.Store(true)
 		w.Header().Set("Retry-After", "2")
-	} else if err != nil {
+	} else if err != nil && mayHaveEntries(r) {
 		out.refuse(1, err) // the client will drop it, and how many entries it held is not known
+	}
+	if no == errMethod {
+		w.Header().Set("Allow", http.MethodPost)
 	}
 	client.SetWriteDeadline(time.Now().Add(answerTimeout))
 	h.format.answer(w, r, no.status, no.message)
@@ -143,6 +193,9 @@ func (h *web) handle(w http.ResponseWriter, r *http.Request, out *sink) {
 
 // take hands a request's entries over. If all went in, it returns the last.
 func (h *web) take(w http.ResponseWriter, r *http.Request, out *sink) (last *emitter.Mark, err error) {
+	if err := h.checkRequest(r); err != nil {
+		return nil, err
+	}
 	// During an outage, each retry would add another copy to the spool.
 	if out.stalled() {
 		return nil, errBusy
@@ -240,7 +293,7 @@ func readBody(body io.Reader, claim *bufferClaim) ([]byte, error) {
 type jsonLines struct{}
 
 func listenLines(address string) (adapter, string, error) {
-	return listenHTTP(address, "POST /", jsonLines{})
+	return listenHTTP(address, "", jsonLines{})
 }
 
 func (jsonLines) lines(r *http.Request, body []byte, _ *Rule) ([]byte, bool, error) {

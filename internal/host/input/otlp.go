@@ -38,7 +38,7 @@ type otlpEncoding func(raw []byte, level int) (members []byte, list func(visit f
 type otlp struct{}
 
 func listenOTLP(address string) (adapter, string, error) {
-	return listenHTTP(address, "POST /v1/logs", otlp{})
+	return listenHTTP(address, "/v1/logs", otlp{})
 }
 
 func mediaType(r *http.Request) string {
