@@ -105,7 +105,7 @@ func (f *follower) goOnAfterTruncation(l *logFile, all []version, readSize int64
 		return err
 	}
 	copies, err := f.openCopies(strangers)
-	horizon := max(l.horizon, lastCompressed(f.path, time.Now()))
+	horizon := max(l.horizon, f.lastCompressed(time.Now()))
 	for _, v := range strangers {
 		horizon = max(horizon, v.modified)
 	}

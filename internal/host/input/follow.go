@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
@@ -39,7 +40,7 @@ const (
 
 // A follower takes each line of a file as an entry, through rotations.
 type follower struct {
-	path     string
+	logName
 	private  []string // folders whose files it never opens
 	maxFiles int
 	out      *sink
@@ -82,7 +83,14 @@ type logFile struct {
 func (c *Config) newFollower(path string) (adapter, string, error) {
 	path, err := filepath.Abs(path)
 	maxFiles := max(minOpenFiles, min(maxOpenFiles, maxOpenFilesOfAll/len(c.Follow)))
-	return &follower{path: path, private: c.Private, maxFiles: maxFiles}, path, err
+	name := logName{path: path}
+	for _, other := range c.Follow {
+		other, _ := filepath.Abs(other) // its own follower reports a failure
+		if other != path && strings.HasPrefix(other, path) {
+			name.longer = append(name.longer, other)
+		}
+	}
+	return &follower{logName: name, private: c.Private, maxFiles: maxFiles}, path, err
 }
 
 func (f *follower) source() string { return "file:" + f.path }

@@ -46,8 +46,8 @@ func TestWhoseLinksAreFollowed(t *testing.T) {
 		"root's, to another's":         {link("behind", "planted", root), false},
 		"another's, behind a kernel's": {fmt.Sprint("/proc/self/root", dir, "/planted"), false},
 	} {
-		f := &follower{path: c.path}
-		all, err := versions(c.path)
+		f := &follower{logName: logName{path: c.path}}
+		all, err := logName{path: c.path}.versions()
 		must(err)
 		file, err := f.open(all[0])
 		file.Close()

@@ -56,7 +56,7 @@ func (f *follower) resume(stop context.Context, stored []storedFile) error {
 	f.out.signs.blocked.Add(1)
 	defer f.out.signs.blocked.Add(-1)
 
-	all, err := versions(f.path)
+	all, err := f.versions()
 	if err != nil {
 		return err
 	}
@@ -83,7 +83,7 @@ func (f *follower) beginAfresh(all []version) {
 	if len(all) == 0 || !all[len(all)-1].current {
 		// Without a position the next start would be a first one too, and pass over what is rotated meanwhile.
 		now := time.Now()
-		facts := fileFacts{modified: lastCompressed(f.path, now), turn: maxOpenFiles, horizon: horizonOf(all, now)}
+		facts := fileFacts{modified: f.lastCompressed(now), turn: maxOpenFiles, horizon: horizonOf(all, now)}
 		f.add(&logFile{fileFacts: facts, isMissed: true})
 		return
 	}
@@ -93,7 +93,7 @@ func (f *follower) beginAfresh(all []version) {
 		return // the first look says why
 	}
 	now := time.Now()
-	horizon := max(named.born-1, horizonOf(all, now), lastCompressed(f.path, now))
+	horizon := max(named.born-1, horizonOf(all, now), f.lastCompressed(now))
 	facts := fileFacts{fileID: named.fileID, modified: named.modified, turn: maxOpenFiles, horizon: horizon}
 	f.add(&logFile{file: file, fileFacts: facts})
 	f.openEarlierFiles(all)
@@ -189,7 +189,7 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 		}
 	}
 	if head.file == nil {
-		compressed := lastCompressed(f.path, time.Now())
+		compressed := f.lastCompressed(time.Now())
 		if head.inode == 0 && compressed > max(head.modified, head.horizon) {
 			f.note(emitter.SourceLost, "a file was begun, rotated and compressed while the emitter was down")
 		}
@@ -217,7 +217,7 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 // again so that its position fits.
 func (f *follower) checkHead(stop context.Context, p position, isTruncated bool) error {
 	head := f.head()
-	all, err := versions(f.path) // after the place was found, so that no truncation falls between the two
+	all, err := f.versions() // after the place was found, so that no truncation falls between the two
 	if err != nil {
 		return err
 	}
@@ -252,7 +252,7 @@ func (f *follower) convert(p solePosition, all []version) {
 	if p.inode == 0 {
 		head.horizon = p.modified
 	}
-	head.horizon = max(head.horizon, lastCompressed(f.path, time.Unix(0, p.modified)))
+	head.horizon = max(head.horizon, f.lastCompressed(time.Unix(0, p.modified)))
 	readUntil := p.leftModified
 	if p.exact || readUntil == 0 { // a clean stop read them once more
 		readUntil = max(readUntil, p.modified)

@@ -84,29 +84,48 @@ var rotatedSuffix = regexp.MustCompile(`^[._-][0-9][0-9._-]*$`)
 
 var errRotating = errors.New("the file is being rotated")
 
-// versions lists those of path, oldest first.
-func versions(path string) ([]version, error) {
+// A logName says which files in a folder are versions of one log.
+type logName struct {
+	path string
+	// longer are the paths of other followed logs that begin with path. Such a log may be named
+	// like a rotated file of this one, as web-2 is beside web, and it has a follower of its own.
+	longer []string
+}
+
+// suffixOf returns what a name in the log's folder adds to the log's, unless it is not of this log.
+func (n logName) suffixOf(name string) (suffix string, isOfLog bool) {
+	suffix, isOfLog = strings.CutPrefix(name, filepath.Base(n.path))
+	isOfOther := func(other string) bool {
+		rest, hasPrefix := strings.CutPrefix(n.path+suffix, other)
+		return hasPrefix && (rest == "" || rotatedSuffix.MatchString(rest) || compressedSuffix.MatchString(rest))
+	}
+	return suffix, isOfLog && !slices.ContainsFunc(n.longer, isOfOther)
+}
+
+// versions lists those of the log, oldest first.
+func (n logName) versions() ([]version, error) {
 	// A rotation renames several files, and a listing made meanwhile can miss one.
-	first, err := listVersions(path)
+	first, err := n.listVersions()
 	if err != nil {
 		return nil, err
 	}
-	second, err := listVersions(path)
+	second, err := n.listVersions()
 	if err == nil && !slices.EqualFunc(first, second, func(a, b version) bool { return a.path == b.path && a.is(b) }) {
 		err = errRotating
 	}
 	return second, err
 }
 
-func listVersions(path string) ([]version, error) {
-	dir, base := filepath.Split(path)
+func (n logName) listVersions() ([]version, error) {
+	path := n.path
+	dir := filepath.Dir(path)
 	names, err := os.ReadDir(dir)
 	if errors.Is(err, fs.ErrPermission) {
 		_, err = os.Stat(path) // the log itself can be followed in a folder that cannot be listed
 	}
 	var suffixes []string
 	for _, name := range names {
-		suffix, isOfLog := strings.CutPrefix(name.Name(), base)
+		suffix, isOfLog := n.suffixOf(name.Name())
 		if isOfLog && rotatedSuffix.MatchString(suffix) {
 			suffixes = append(suffixes, suffix)
 		}
@@ -161,13 +180,13 @@ func versionOf(all []version, id fileID) (_ version, isListed bool) {
 // compressedSuffix fits app.log.1.gz and app.log-20270131.zst.
 var compressedSuffix = regexp.MustCompile(`^([._-][0-9][0-9._-]*)\.[A-Za-z][A-Za-z0-9]*$`)
 
-// compressedTimes returns the times of the versions of path that are left only in compressed form.
+// compressedTimes returns the times of the versions that are left only in compressed form.
 // One that is still being compressed is not among them, since it has yet to get its original's time.
-func compressedTimes(path string) (times []int64) {
-	dir, base := filepath.Split(path)
+func (n logName) compressedTimes() (times []int64) {
+	dir, base := filepath.Split(n.path)
 	names, _ := os.ReadDir(dir) // it was listed a moment ago
 	for _, name := range names {
-		suffix, isOfLog := strings.CutPrefix(name.Name(), base)
+		suffix, isOfLog := n.suffixOf(name.Name())
 		if !isOfLog {
 			continue
 		}
@@ -185,9 +204,9 @@ func compressedTimes(path string) (times []int64) {
 	return times
 }
 
-// lastCompressed returns the latest of the compressedTimes of path, up to a limit.
-func lastCompressed(path string, limit time.Time) (last int64) {
-	for _, at := range compressedTimes(path) {
+// lastCompressed returns the latest of the compressedTimes, up to a limit.
+func (n logName) lastCompressed(limit time.Time) (last int64) {
+	for _, at := range n.compressedTimes() {
 		if at <= limit.UnixNano() {
 			last = max(last, at)
 		}
@@ -198,11 +217,11 @@ func lastCompressed(path string, limit time.Time) (last int64) {
 // isCompressedBetween reports whether a version between two others is left only in
 // compressed form. Both its name and its time have to say so: some tools count their
 // files upwards, and some date a compressed file by when it was compressed.
-func isCompressedBetween(path string, own, next version) bool {
-	dir, base := filepath.Split(path)
+func (n logName) isCompressedBetween(own, next version) bool {
+	dir := filepath.Dir(n.path)
 	names, _ := os.ReadDir(dir) // it was listed a moment ago
 	for _, name := range names {
-		suffix, isOfLog := strings.CutPrefix(name.Name(), base)
+		suffix, isOfLog := n.suffixOf(name.Name())
 		match := compressedSuffix.FindStringSubmatch(suffix)
 		if !isOfLog || match == nil {
 			continue

@@ -40,7 +40,7 @@ func (f *follower) look(now time.Time) error {
 	if isAsListed && f.headHasName() {
 		return nil
 	}
-	all, err := versions(f.path)
+	all, err := f.versions()
 	if err != nil {
 		return err
 	}
@@ -132,14 +132,14 @@ func (f *follower) openSuccessor(v version, all []version, now time.Time) error 
 	next.waitingSince = time.Time{}
 	next.horizon = max(next.horizon, v.born-1)
 	if v.current {
-		next.horizon = max(next.horizon, horizonOf(all, now), lastCompressed(f.path, now))
+		next.horizon = max(next.horizon, horizonOf(all, now), f.lastCompressed(now))
 	}
 	if before == nil {
 		return nil
 	}
 	next.horizon = max(next.horizon, before.horizon)
 	own, isListed := versionOf(all, before.fileID)
-	if isListed && isCompressedBetween(f.path, own, v) {
+	if isListed && f.isCompressedBetween(own, v) {
 		f.note(emitter.SourceLost, "a rotated file was compressed before it was read: use delaycompress")
 	}
 	if before.file == nil {

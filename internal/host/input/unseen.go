@@ -101,7 +101,7 @@ func (f *follower) noteCompressedCopies(all []version) {
 	if named, _ := versionOf(all, head.fileID); !named.current {
 		return
 	}
-	times := compressedTimes(f.path)
+	times := f.compressedTimes()
 	now := time.Now().UnixNano()
 	times = slices.DeleteFunc(times, func(at int64) bool { return at <= head.horizon || at > now })
 	if len(times) == 0 {
