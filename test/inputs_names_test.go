@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/shardwitness/shardwitness/rebuild"
 )
 
 func TestALogThatIsNamedLikeARotatedFileOfAnotherIsReadOnce(t *testing.T) {
@@ -31,4 +33,35 @@ func TestALogThatIsNamedLikeARotatedFileOfAnotherIsReadOnce(t *testing.T) {
 	got, report := r.rebuilt(0)
 	r.same(slices.Sorted(slices.Values(got)), want)
 	r.expectTroubles(report)
+}
+
+func TestAMissingLogThatComesAndIsRotatedBetweenTwoLooksIsNoted(t *testing.T) {
+	runOnHosts(t, map[string]func(*emitRig){
+		"compressed": missingLogComes("app.log", true, rebuild.SourceLost, "second"),
+		"copied":     missingLogComes("app.log", false, rebuild.SourceCut, "first", "second"),
+		"no-folder":  missingLogComes("new/app.log", true, rebuild.SourceLost, "second"),
+	})
+}
+
+func missingLogComes(name string, compress bool, trouble rebuild.Trouble, want ...string) func(*emitRig) {
+	return func(r *emitRig) {
+		r.start("--follow", r.path(name))
+		r.logged(`(waiting until the file can be read)`)
+		r.betweenTwoLooks(func() {
+			must(r, os.MkdirAll(r.path("new"), 0o700))
+			r.appendTo(name, "first\n")
+			time.Sleep(fileTick)
+			r.appendTo(name+".1", "first\n")
+			r.appendTo(name, "in no file\n")
+			r.overwrite(name, "second\n")
+			if compress {
+				r.program("", "gzip", r.path(name+".1"))
+			}
+		})
+		r.untilSaved(len(want))
+		r.stop()
+		if report := r.expect(want...); r.countTroubles(report, trouble) != 1 {
+			r.Errorf("want one note that lines are %s, and the report is %s", trouble, report)
+		}
+	}
 }

@@ -34,6 +34,8 @@ const (
 	rotationQuiet = time.Second
 	// lastReadTime bounds the reading of rotated files at a stop.
 	lastReadTime = stallTime / 2
+	// fileTimeLag is how far the time that a file is given can be behind the clock.
+	fileTimeLag = 20 * time.Millisecond
 	// changeNotedEvery is how often a file that keeps changing without growth gets a note.
 	changeNotedEvery = 10 * time.Second
 )

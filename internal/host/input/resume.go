@@ -3,6 +3,8 @@ package input
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"slices"
 	"strings"
 	"time"
@@ -56,11 +58,16 @@ func (f *follower) resume(stop context.Context, stored []storedFile) error {
 	f.out.signs.blocked.Add(1)
 	defer f.out.signs.blocked.Add(-1)
 
+	f.files, f.folder = nil, folder{known: map[fileID]bool{}}
+	began := time.Now()
 	all, err := f.versions()
+	if len(stored) == 0 && errors.Is(err, fs.ErrNotExist) {
+		f.beginWithoutFolder(began)
+		return nil
+	}
 	if err != nil {
 		return err
 	}
-	f.files, f.folder = nil, folder{known: map[fileID]bool{}}
 	if len(stored) == 0 {
 		f.beginAfresh(all)
 		return nil
@@ -73,6 +80,15 @@ func (f *follower) resume(stop context.Context, stored []storedFile) error {
 		closeAll(f.files)
 	}
 	return err
+}
+
+// beginWithoutFolder is for a first start at which the log's folder is missing. What is written there
+// from now on is to be read, even if it is rotated before the next look. Older files may come
+// with the folder, if it is mounted, and the head's times have those passed over.
+func (f *follower) beginWithoutFolder(now time.Time) {
+	since := now.Add(-fileTimeLag).UnixNano()
+	facts := fileFacts{fileID: fileID{born: since}, modified: since, turn: maxOpenFiles, horizon: since}
+	f.add(&logFile{fileFacts: facts, isMissed: true})
 }
 
 // beginAfresh is for the first start, before which all rotated files were written.

@@ -61,7 +61,24 @@ func (f *follower) look(now time.Time) error {
 		f.noteCompressedCopies(all)
 		return nil
 	}
+	f.noteCompressedWhileMissing(now)
 	return f.whyNameIsUnusable(all)
+}
+
+// noteCompressedWhileMissing is for a head that stands for a missing log. A new compressed file
+// then shows that the log has been there between two looks, with lines that were never read.
+func (f *follower) noteCompressedWhileMissing(now time.Time) {
+	head := f.head()
+	if head == nil || head.file != nil {
+		return
+	}
+	dealtWith := max(head.modified, head.horizon)
+	isUnread := func(at int64) bool { return at > dealtWith && at <= now.UnixNano() && !f.hasRotatedFileOf(at) }
+	unread := slices.DeleteFunc(f.compressedTimes(), func(at int64) bool { return !isUnread(at) })
+	if len(unread) > 0 {
+		f.note(emitter.SourceLost, "a file was begun, rotated and compressed before it could be opened")
+		head.modified = slices.Max(unread)
+	}
 }
 
 func (f *follower) headHasName() bool {
@@ -125,6 +142,10 @@ func (f *follower) openSuccessor(v version, all []version, now time.Time) error 
 			f.note(emitter.SourceLost, "a rotated file has nothing but what another begins with, and is passed over as a backup")
 			return nil
 		}
+		f.noteCompressedWhileMissing(now)
+		if isYoungerThanLog(v, all) {
+			f.note(emitter.SourceCut, "the file was copied before it could be opened: if it was then truncated, any lines that came in between are lost")
+		}
 		f.add(next)
 	}
 	f.moveToEnd(next)
@@ -146,6 +167,13 @@ func (f *follower) openSuccessor(v version, all []version, now time.Time) error 
 		f.close(before)
 	}
 	return nil
+}
+
+// isYoungerThanLog reports whether a rotated file was made after the one that has the log's name.
+// It is then a copy of that, and never had the name itself.
+func isYoungerThanLog(v version, all []version) bool {
+	named := all[len(all)-1]
+	return named.current && named.born != 0 && v.born > named.born
 }
 
 // horizonOf returns a time by which all the rotated files had been begun, and last written to.
