@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -19,7 +20,28 @@ const noticeTime = 10 * time.Second
 type losses struct {
 	last         time.Time
 	whileRunning time.Time // the last that came without a stop
+	ofShares     time.Time // the last that can have taken a share or a checkpoint
 	unfilled     bool
+}
+
+// filesKeptInMemory hold no share and no checkpoint. A running server writes them again from its memory.
+var filesKeptInMemory = []string{
+	dataDir + "/owner", dataDir + "/cluster.json", dataDir + "/other-branches", dataDir + "/store/cuts", dataDir + "/store/scrub",
+}
+
+// owedUpTo returns the time before which all that was saved must be on a server that says it is whole.
+// That reaches past a loss only where a receipt may have outlived what it was given for (R24, R36).
+func (l *losses) owedUpTo() time.Time {
+	lapsedAt := l.ofShares.Add(quorum.FreshFor)
+	if lapsedAt.After(l.last) {
+		return lapsedAt
+	}
+	return l.last
+}
+
+// mayHaveTaken reports whether any loss excuses a server for lacking an item that it has signed for.
+func (l *losses) mayHaveTaken(it *item) bool {
+	return !l.ofShares.IsZero() && !it.written.After(l.ofShares.Add(noticeTime))
 }
 
 // isRecentWhileRunning reports whether the server may not yet know of a loss.
@@ -35,6 +57,20 @@ func (l *losses) mayHaveSwallowed(it *item) bool {
 
 // noteLoss counts n as faulty, because it has lost data or is about to.
 func (n *node) noteLoss() {
+	n.losses.ofShares = time.Now()
+	n.noteFault()
+}
+
+// noteLossOf is noteLoss for one file.
+func (n *node) noteLossOf(file string) {
+	if n.process != nil && slices.Contains(filesKeptInMemory, file) {
+		n.noteFault()
+	} else {
+		n.noteLoss()
+	}
+}
+
+func (n *node) noteFault() {
 	n.losses.last, n.losses.unfilled = time.Now(), true
 	if n.process != nil {
 		n.losses.whileRunning = time.Now()
@@ -88,13 +124,16 @@ func (w *world) watchRefills(n *node) {
 		if !isWhole || n.lie != "" || !n.losses.last.Equal(lostAt) {
 			continue
 		}
-		lacking := n.firstLacking(lostAt.Add(quorum.FreshFor))
+		lacking := n.firstLacking(n.losses.owedUpTo())
 		if lacking != nil {
 			w.violated("R36", "%s says that it is whole, and lacks %v, which was saved %v after its loss",
 				n.name, lacking, lacking.savedAt.Sub(lostAt).Round(time.Millisecond))
 		}
 		for _, it := range w.record.items {
 			if it.hasReceiptFrom(n) && !n.accountsFor(it) {
+				if !n.losses.mayHaveTaken(it) {
+					w.violated("P1", "%s says that it is whole, and lacks %v, which it has signed for and no loss can have taken", n.name, it)
+				}
 				it.lapsed = it.lapsed.With(n.index)
 				w.saw("a receipt outlived its disk")
 			}

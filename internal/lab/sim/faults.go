@@ -297,7 +297,7 @@ func (f *fault) loseFile() {
 		if !whileRunning {
 			n.kill()
 		}
-		n.noteLoss()
+		n.noteLossOf(lost)
 		n.disk.Remove(lost) // which fails if the server, or a crash, has just removed it too
 		n.disk.SyncDir(folder)
 		if !whileRunning {
