@@ -279,4 +279,48 @@ func TestTricklesOnTheirWayToTheDiskCountInItsBacklog(t *testing.T) {
 	}
 }
 
+// R27. The models of package budget take this for granted: a record is in the backlog from when it is
+// let in, with at least the room that it then takes there.
+func TestARecordCountsInTheBacklogFromItsAdmission(t *testing.T) {
+	t.Parallel()
+	const hosts = 4 // many more large batches would wait for a commit
+	const framing = 1 << 10 // of a log and its commit
+	for name, entrySize := range map[string]int{"checkpoints alone": 0, "small batches": 1, "trickles": 64 << 10, "large batches": 1 << 20} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			before := b.Disk().Backlog.Left
+			var last Outcome
+			enter := func(stream chain.Stream, offer *Offer) {
+				left := b.Disk().Backlog.Left
+				var err error
+				if last, err = b.enter(stream, offer); err != nil {
+					t.Fatal(err)
+				}
+				if counted := left - b.Disk().Backlog.Left; counted <= int64(len(offer.Record.Share.Data)) {
+					t.Errorf("a record with a share of %d bytes counts as %d", len(offer.Record.Share.Data), counted)
+				}
+			}
+			for i := range hosts {
+				host := b.world.Enroll(fmt.Sprint("web-", i), 1)
+				enter(host.Stream(), checkpointOffer(host.Begin()))
+				if entrySize > 0 {
+					enter(host.Stream(), shareOffer(last.Epoch, host.Batch(chain.More, make([]byte, entrySize))))
+				}
+			}
+			counted := before - b.Disk().Backlog.Left
+
+			b.startCommitting()
+			if err := b.committer.AwaitDurable(last.Group); err != nil {
+				t.Fatal(err)
+			}
+			if taken := before - b.Disk().Backlog.Left; taken > counted+framing {
+				t.Errorf("the records counted as %d bytes when they were let in, and take %d", counted, taken)
+			}
+			if unwritten := b.committer.Unwritten(); unwritten != 0 {
+				t.Errorf("all is durable, and %d bytes still count as unwritten", unwritten)
+			}
+		})
+	}
+}
+
 func alwaysAskThePeers(bool) (bool, error) { return true, nil }
