@@ -134,6 +134,9 @@ func TestNothingIsCutOfALifeThatAwaitsAnObject(t *testing.T) {
 	wantCut(t, plan, other, kept)
 }
 
+// defaultPeriod leaves a server to ask about what it awaits as often as it does in production.
+const defaultPeriod time.Duration = 0
+
 // loseLastEpoch has all servers hold a host's first epoch, and only some its second. Some of those lose
 // their objects before repair has spread it. It returns once all are up, and have repaired the first.
 //
@@ -216,6 +219,37 @@ func TestServersThatAwaitTheSameBatchDoNotAskForEver(t *testing.T) {
 	}
 }
 
+// R18 and R24. This is the last two tests with the default period, and with nobody but the servers asking.
+func TestServersThatAskByThemselvesGoOnAwaitingWhatFourMayHaveHeld(t *testing.T) {
+	const period, losers, statementsOfEach = 10 * time.Second, 2, 2
+	b := newBench(t)
+	var asked atomic.Int64
+	b.stories = map[int]*hostile.Story{9: {Instead: func(_ int, question wire.Message) []wire.Message {
+		if _, isForStatement := question.(*wire.AskStatement); isForStatement {
+			asked.Add(1)
+		}
+		return nil
+	}}}
+	began := time.Now()
+	b.loseLastEpoch(all[:4], all[:losers], defaultPeriod)
+	b.eventually("both ask", func() bool { return asked.Load() > statementsOfEach })
+	time.Sleep(time.Second)
+
+	statements := asked.Load()
+	askings := losers * int64(time.Since(began)/period)
+	if statements > askings*statementsOfEach {
+		t.Errorf("a peer has been asked for %d statements in %v", statements, time.Since(began))
+	}
+	for i := range losers {
+		if status := b.servers[i].Status(); status.State == chain.Ready && status.Unsettled == 0 {
+			t.Errorf("server %d lacks an epoch that may have been saved, and counts towards the margin", i)
+		}
+		if state := b.stateFor(i, "web-1"); state != chain.Starting {
+			t.Errorf("server %d denies an epoch that may have been saved, as %v", i, state)
+		}
+	}
+}
+
 // A server that goes on awaiting a batch asks again by itself, since a peer may have been down. It rests in between.
 func TestAServerRestsBeforeItAsksAgainAboutWhatItAwaits(t *testing.T) {
 	const period, statementsOfEach = 5 * time.Second, 2
@@ -262,7 +296,7 @@ func TestAServerThatAwaitsAnObjectIsOutOfTheMargin(t *testing.T) {
 // R24. Nobody asks about the host. The servers find out by themselves that its last epoch was never saved.
 func TestAServerIsBackInTheMarginOnceAllThatItAwaitsIsRepairedOrWasNeverSaved(t *testing.T) {
 	b := newBench(t)
-	b.loseLastEpoch(all[:3], all[:2], time.Second)
+	b.loseLastEpoch(all[:3], all[:2], defaultPeriod)
 	for i := range 2 {
 		b.eventually("it counts towards the margin", func() bool {
 			status := b.servers[i].Status()
