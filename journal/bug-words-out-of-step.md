@@ -15,7 +15,9 @@ A window that grows by no more than is saved was tried first. It made batches wa
 
 **The test took a wait for reports for a wait for saves.** A run's first epoch has a random length, so now and then it ended while the test wrote its backlog. The next epoch's entries are reported only once a batch
 with its checkpoint's receipts is saved (R11), and that batch is behind the whole backlog. With that turn forced, reports pause for 36 s while batches are saved all along. `emit` goes by those saves, and does not give up.
-The test now sets the first run's clock. Its two cases still allow 25 s between reports. A third has the epoch turn, and allows 25 s between saves.
+The test runs on the real clock, and begins a whole epoch before its outage. Its two cases still allow 25 s between reports. A third turns the epoch in the outage, and allows 25 s in which the backlog does not shrink.
+The limit on reports cannot hold there. The receipts do not exist before the outage ends, and by then the whole backlog is sealed and chained ahead of any batch that could carry them. Batches count as saved in order,
+and this link needs over 30 s for those. To report sooner would let an old copy of the host fork what was reported (R11).
 Earlier counts of failures in some hundred runs did not tell this cause from the others.
 
 **Cost.** A server that is slow to answer gets up to five challenges for an epoch in ten seconds, where it got one. On a route that is kept full, the window is up to half as large as it was.
