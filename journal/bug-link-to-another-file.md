@@ -10,4 +10,5 @@ Fixed.
 
 **Cost.** An honest link of a third user, such as one who deploys a program, has to be given to root with `chown -h`. The warning says so. Hard links are left to the kernel's `fs.protected_hardlinks`.
 
-**Test.** `TestALinkInALogsFolderCannotPutAnotherFileIntoTheStream` and `TestWhoseLinksAreFollowed`. The second needs root, and the first needs root or a user namespace. The first used to make its link as the emitter's own user, which is what an administrator's link looks like, and now makes it as another.
+**Test.** `TestALinkInALogsFolderCannotPutAnotherFileIntoTheStream` and `TestWhoseLinksAreFollowed`. The first needs root or a user namespace. It used to make its link as the emitter's own user, and now makes it as another. Its old demand was wrong: whoever acts as that user can read the file and the host's keys, and could as well copy the file into the log.
+And to refuse that user's links would refuse all of root's to an emitter that runs as root, such as those in `/var/log/containers`. `TestALinkOfTheEmittersOwnUserIsFollowed` covers that case.

@@ -25,9 +25,6 @@ import (
 
 // R25. Each case has a real journald, with a /run and a /var/log of its own.
 func TestInputsWithARealJournald(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("only root can run journald, and log as several users")
-	}
 	runOnHosts(t, map[string]func(*emitRig){
 		"persistent":      journalIsMadePersistent,
 		"flushed-stopped": journalIsFlushedDuringAStop,
@@ -54,23 +51,78 @@ type journald struct {
 	logged []string // the messages so far
 
 	daemonEnv []string
+	preloaded []string // into the daemon
+}
+
+// An ordinary user is root in a user namespace, but is the only user there. So journald is told by
+// senderLibrary that a message is from the user who is named in senderFile, while that exists.
+const (
+	senderFile    = "/run/sender"
+	senderLibrary = `
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static void rename_sender(struct ucred *sender) {
+	FILE *file = fopen("` + senderFile + `", "re");
+	if (file) {
+		fscanf(file, "%u", &sender->uid);
+		fclose(file);
+	}
+}
+
+int getsockopt(int fd, int level, int name, void *value, socklen_t *size) {
+	int result = syscall(SYS_getsockopt, fd, level, name, value, size);
+	if (result == 0 && level == SOL_SOCKET && name == SO_PEERCRED)
+		rename_sender(value);
+	return result;
+}
+
+ssize_t recvmsg(int fd, struct msghdr *message, int flags) {
+	ssize_t result = syscall(SYS_recvmsg, fd, message, flags);
+	if (result < 0)
+		return result;
+	for (struct cmsghdr *c = CMSG_FIRSTHDR(message); c; c = CMSG_NXTHDR(message, c))
+		if (c->cmsg_level == SOL_SOCKET && c->cmsg_type == SCM_CREDENTIALS)
+			rename_sender((struct ucred *)CMSG_DATA(c));
+	return result;
+}
+`
+)
+
+func isRoot() bool { return os.Geteuid() == 0 }
+
+// preload compiles a library, which the daemon has from its next start on.
+func (j *journald) preload(name, source string) {
+	j.program(source, "gcc", "-shared", "-fPIC", "-o", j.path(name), "-x", "c", "-")
+	j.preloaded = append(j.preloaded, j.path(name))
 }
 
 func newJournald(r *emitRig, isPersistent bool) *journald {
 	const script = `mount -t tmpfs run /run && mount -t tmpfs log /var/log &&
 		mkdir -p /run/systemd/journald.conf.d /run/systemd/journal /run/log/journal && touch "$0" && exec sleep 1000`
-	holder := labtest.Command(r.Context(), "unshare", "--mount", "sh", "-c", script, r.path("mounted"))
+	unshare, enter := []string{"--mount"}, []string{"nsenter", "--mount"}
+	if !isRoot() {
+		unshare = append(unshare, "--user", "--map-root-user")
+		enter = append(enter, "--user", "--preserve-credentials")
+	}
+	holder := labtest.Command(r.Context(), "unshare", append(unshare, "sh", "-c", script, r.path("mounted"))...)
 	must(r, holder.Start())
 	r.Cleanup(func() { holder.Wait() })
 	r.until("the mounts", func() bool {
 		_, err := os.Stat(r.path("mounted"))
 		return err == nil
 	})
-	r.under = []string{"nsenter", "--mount", "--target", strconv.Itoa(holder.Process.Pid)}
+	r.under = append(enter, "--target", strconv.Itoa(holder.Process.Pid))
 	j := &journald{emitRig: r, root: fmt.Sprintf("/proc/%d/root", holder.Process.Pid)}
 	const config = "[Journal]\nReadKMsg=no\nAudit=\nForwardToWall=no\nRateLimitBurst=0\n" +
 		"SystemMaxFileSize=128M\nSystemMaxUse=2G\nSystemKeepFree=1M\nRuntimeMaxUse=64M\nRuntimeKeepFree=1M\n"
 	must(r, os.WriteFile(j.root+"/run/systemd/journald.conf.d/test.conf", []byte(config), 0o600))
+	if !isRoot() {
+		j.preload("sender.so", senderLibrary)
+	}
 	j.startDaemon()
 	if isPersistent {
 		j.makePersistent()
@@ -89,7 +141,7 @@ func (j *journald) inside(stdin string, args ...string) string {
 
 func (j *journald) startDaemon() {
 	daemon := labtest.Command(j.Context(), j.under[0], slices.Concat(j.under[1:], []string{"unshare", "--net", "/lib/systemd/systemd-journald"})...)
-	daemon.Env = append([]string{"SYSTEMD_LOG_TARGET=null", "PATH=" + os.Getenv("PATH")}, j.daemonEnv...)
+	daemon.Env = append([]string{"SYSTEMD_LOG_TARGET=null", "PATH=" + os.Getenv("PATH"), "LD_PRELOAD=" + strings.Join(j.preloaded, " ")}, j.daemonEnv...)
 	must(j, daemon.Start())
 	j.Cleanup(func() { daemon.Wait() })
 	j.daemon = daemon
@@ -113,7 +165,13 @@ func (j *journald) makePersistent() {
 func (j *journald) log(user, count int) {
 	messages := numberedEntries(len(j.logged), len(j.logged)+count)
 	j.logged = append(j.logged, messages...)
-	j.inside(asLines(messages), "setpriv", "--reuid", strconv.Itoa(user), "systemd-cat")
+	if isRoot() {
+		j.inside(asLines(messages), "setpriv", "--reuid", strconv.Itoa(user), "systemd-cat")
+	} else {
+		must(j, os.WriteFile(j.root+senderFile, []byte(strconv.Itoa(user)), 0o600))
+		defer os.Remove(j.root + senderFile)
+		j.inside(asLines(messages), "systemd-cat")
+	}
 	j.until("the journal to have a message", func() bool {
 		return j.inside("", "journalctl", "--merge", "--output=cat", "MESSAGE="+messages[count-1]) != ""
 	})
@@ -235,8 +293,7 @@ int unlinkat(int folder, const char *name, int flags) {
 // followBeforeASlowFlush returns a journald that has its last records in memory, and an emitter that has read them.
 func followBeforeASlowFlush(r *emitRig) *journald {
 	j := newJournald(r, true)
-	j.program(slowRemovalLibrary, "gcc", "-shared", "-fPIC", "-o", j.path("slow.so"), "-x", "c", "-")
-	j.daemonEnv = []string{"LD_PRELOAD=" + j.path("slow.so")}
+	j.preload("slow.so", slowRemovalLibrary)
 	j.restartDaemon()
 	r.start("--journal")
 	j.inside("", "journalctl", "--relinquish-var")
@@ -276,7 +333,7 @@ func journaldIsKilledInAFlush(r *emitRig) {
 	j.beginFlush()
 	must(j, j.daemon.Process.Kill())
 	j.daemon.Wait()
-	j.daemonEnv = nil
+	j.preloaded = j.preloaded[:len(j.preloaded)-1] // the removals are no longer slow
 	j.startDaemon()
 	j.log(0, 1)
 	j.untilRead()
@@ -303,9 +360,9 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
 // setClock starts journald again, with a clock that is so many seconds from the right one.
 func (j *journald) setClock(offset int) {
 	if j.daemonEnv == nil {
-		j.program(clockLibrary, "gcc", "-shared", "-fPIC", "-o", j.path("clock.so"), "-x", "c", "-")
+		j.preload("clock.so", clockLibrary)
 	}
-	j.daemonEnv = []string{"LD_PRELOAD=" + j.path("clock.so"), fmt.Sprint("OFFSET=", offset)}
+	j.daemonEnv = []string{fmt.Sprint("OFFSET=", offset)}
 	j.restartDaemon()
 }
 

@@ -63,3 +63,24 @@ func TestALinkInALogsFolderCannotPutAnotherFileIntoTheStream(t *testing.T) {
 		}
 	}})
 }
+
+// The emitter's own user makes the link, as an administrator does who moves a log. That user could just as
+// well have copied the file into the log. The stream has both files, and nothing is unreadable.
+func TestALinkOfTheEmittersOwnUserIsFollowed(t *testing.T) {
+	runOnHosts(t, map[string]func(*emitRig){"web-1": func(r *emitRig) {
+		must(r, os.Mkdir(r.path("private"), 0o700))
+		r.appendTo("app.log", "a\n")
+		r.start("--follow", r.path("app.log"))
+		r.untilSaved(1)
+		r.overwrite("private/moved.log", "b\n")
+		must(r, os.Rename(r.path("app.log"), r.path("app.log.1")))
+		must(r, os.Symlink(r.path("private/moved.log"), r.path("app.log")))
+		r.untilSaved(2)
+		r.stop()
+		got, report := r.rebuilt(0)
+		r.same(got, []string{"a", "b"})
+		if strings.Contains(report, `"unreadable"`) {
+			r.Errorf("the source findings are %+v", r.sourceFindings(report))
+		}
+	}})
+}

@@ -24,7 +24,7 @@ func asOwnerOf(dir string, write func() error) error {
 	if os.Geteuid() != 0 {
 		return write()
 	}
-	o := ownerOf(filepath.Clean(dir))
+	o := ownerOf(filepath.Clean(dir), ownerIn)
 	if o.user == 0 {
 		return write()
 	}
@@ -45,18 +45,18 @@ func asOwnerOf(dir string, write func() error) error {
 }
 
 // ownerOf returns whose a folder is, or will be. A link is its maker's, unless root has made it.
-func ownerOf(dir string) owner {
+func ownerOf(dir string, whose func(fs.FileInfo) owner) owner {
 	info, err := os.Lstat(dir)
 	if above := filepath.Dir(dir); errors.Is(err, fs.ErrNotExist) && above != dir {
-		return ownerOf(above)
+		return ownerOf(above, whose)
 	}
-	if err == nil && ownerIn(info).user == 0 {
+	if err == nil && whose(info).user == 0 {
 		info, err = os.Stat(dir)
 	}
 	if err != nil {
 		return owner{} // whoever uses the folder meets the same error
 	}
-	return ownerIn(info)
+	return whose(info)
 }
 
 func ownerIn(info fs.FileInfo) owner {
@@ -80,7 +80,11 @@ func (o owner) takeOverThread() error {
 // yieldEmptyFolder removes an empty folder of root's from another user's, so that it is made again as that user's.
 func yieldEmptyFolder(dir string) {
 	dir = filepath.Clean(dir)
-	if os.Geteuid() == 0 && ownerOf(dir).user == 0 && ownerOf(filepath.Dir(dir)).user != 0 {
+	if os.Geteuid() == 0 && isRootsInAnothers(dir, ownerIn) {
 		unix.Rmdir(dir) // one that is not empty stays root's
 	}
+}
+
+func isRootsInAnothers(dir string, whose func(fs.FileInfo) owner) bool {
+	return ownerOf(dir, whose).user == 0 && ownerOf(filepath.Dir(dir), whose).user != 0
 }

@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
@@ -19,6 +23,79 @@ const (
 	emitterUser = 61234
 	otherUser   = 61235
 )
+
+// This is the rule behind the other tests of this file, which need root. It needs none, since each file only
+// stands for one of the user who is named with it.
+func TestWithWhoseRightsRootWritesToAnIdentity(t *testing.T) {
+	const root = 0
+	t.Chdir(t.TempDir())
+	owners := map[uint64]int{} // by inode; the rest are root's
+	whose := func(info fs.FileInfo) owner {
+		user := owners[info.Sys().(*syscall.Stat_t).Ino]
+		return owner{user, user}
+	}
+	for _, file := range []struct {
+		name, linksTo string
+		user          int
+	}{
+		{"etc", "", root},
+		{"state", "", emitterUser},
+		{"state/roots", "", root},
+		{"state/planted", "../etc", emitterUser},
+		{"etc/moved", "../state", root},
+		{"etc/roots", "", root},
+		{"shared", "", otherUser},
+		{"shared/identity", "", emitterUser},
+	} {
+		var err error
+		if file.linksTo == "" {
+			err = os.Mkdir(file.name, 0o700)
+		} else {
+			err = os.Symlink(file.linksTo, file.name)
+		}
+		info, statErr := os.Lstat(file.name)
+		if err := errors.Join(err, statErr); err != nil {
+			t.Fatal(err)
+		}
+		owners[info.Sys().(*syscall.Stat_t).Ino] = file.user
+	}
+	for name, c := range map[string]struct {
+		dir       string
+		user      int
+		isYielded bool // if it is empty
+	}{
+		"a new folder in the emitter's":          {"state/new/identity", emitterUser, false},
+		"a new folder in root's":                 {"etc/identity", root, false},
+		"root's folder in root's":                {"etc/roots", root, false},
+		"root's folder in the emitter's":         {"state/roots", root, true},
+		"the emitter's folder in another user's": {"shared/identity", emitterUser, false},
+		"the emitter's link to root's folder":    {"state/planted", emitterUser, false},
+		"a new folder behind that link":          {"state/planted/identity", emitterUser, false},
+		"root's link to the emitter's folder":    {"etc/moved", emitterUser, false},
+	} {
+		if got := ownerOf(c.dir, whose); got != (owner{c.user, c.user}) {
+			t.Errorf("%s is written as %+v", name, got)
+		}
+		if got := isRootsInAnothers(c.dir, whose); got != c.isYielded {
+			t.Errorf("%s is yielded: %v", name, got)
+		}
+	}
+}
+
+// Root's rights must never be used by mistake. A process that cannot take the user's has to say so.
+func TestAThreadHasTheUsersRightsOrNoneAreTaken(t *testing.T) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		runtime.LockOSThread() // the thread ends with this goroutine
+		err := owner{emitterUser, emitterUser}.takeOverThread()
+		inForce, _ := unix.SetfsuidRetUid(-1)
+		if isTaken := inForce == emitterUser; isTaken != (err == nil) {
+			t.Errorf("files are written as user %d, and the error is %v", inForce, err)
+		}
+	}()
+	<-done
+}
 
 // A stateFolder is the working folder of a test in which root enrolls a host. It belongs to the emitter's user.
 // The identity has a relative name, since that user may not pass through the test's other folders.

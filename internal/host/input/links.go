@@ -25,7 +25,7 @@ func mayLink(linkOwner, fileOwner, emitterUser uint32) bool {
 
 // checkLinks says why the links of an absolute path must not lead to a file that was opened by it.
 func checkLinks(path string, opened fs.FileInfo) error {
-	end, linkOwners, err := walk(path)
+	end, links, err := walk(path)
 	file := opened.Sys().(*syscall.Stat_t)
 	hasChanged := err == unix.ENOENT || err == nil && (end.Dev != file.Dev || end.Ino != file.Ino)
 	if hasChanged {
@@ -34,17 +34,22 @@ func checkLinks(path string, opened fs.FileInfo) error {
 	if err != nil {
 		return fmt.Errorf("checking the links of %s: %w", path, err)
 	}
-	for _, owner := range linkOwners {
-		if !mayLink(owner, file.Uid, uint32(os.Geteuid())) {
-			return fmt.Errorf("%s leads through a link of user %d to a file of user %d: if that is meant, give the link to root with chown -h", path, owner, file.Uid)
+	return checkOwners(path, links, file.Uid, uint32(os.Geteuid()))
+}
+
+// checkOwners says which of the links on a path must not lead to a file of the given owner.
+func checkOwners(path string, links []unix.Stat_t, fileOwner, emitterUser uint32) error {
+	for _, link := range links {
+		if !mayLink(link.Uid, fileOwner, emitterUser) {
+			return fmt.Errorf("%s leads through a link of user %d to a file of user %d: if that is meant, give the link to root with chown -h", path, link.Uid, fileOwner)
 		}
 	}
 	return nil
 }
 
-// walk returns the file that an absolute path leads to, and the owners of the links on the way.
+// walk returns the file that an absolute path leads to, and the links on the way.
 // It goes from one open folder to the next, so no link can be swapped in behind a step.
-func walk(path string) (end unix.Stat_t, linkOwners []uint32, _ error) {
+func walk(path string) (end unix.Stat_t, links []unix.Stat_t, _ error) {
 	at := unix.AT_FDCWD
 	defer func() { unix.Close(at) }()
 	steps := stepsOf(path)
@@ -56,13 +61,13 @@ func walk(path string) (end unix.Stat_t, linkOwners []uint32, _ error) {
 			return end, nil, err
 		}
 		if end.Mode&unix.S_IFMT == unix.S_IFLNK {
-			linkOwners = append(linkOwners, end.Uid)
+			links = append(links, end)
 			target, isOfProc, err := readLink(next)
 			unix.Close(next)
 			if err != nil {
 				return end, nil, err
 			}
-			if len(linkOwners) > mostLinks {
+			if len(links) > mostLinks {
 				return end, nil, unix.ELOOP
 			}
 			if !isOfProc {
@@ -78,7 +83,7 @@ func walk(path string) (end unix.Stat_t, linkOwners []uint32, _ error) {
 		unix.Close(at)
 		at = next
 	}
-	return end, linkOwners, nil
+	return end, links, nil
 }
 
 // stepsOf returns the names in a path. The first of an absolute one is "/".

@@ -6,13 +6,15 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
+// Only root can give a link away. So each path is walked, and judged as if its links had the owners that are
+// meant. Under root they do have them, and a follower then has to agree.
 func TestWhoseLinksAreFollowed(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("only root can make the links of several users")
-	}
-	const root, daemon, intruder = 0, 1000, 1001
+	const root, daemon, intruder, emitterUser = 0, 1000, 1001, 1002
+	isRoot := os.Geteuid() == root
 	dir := t.TempDir()
 	must := func(err error) {
 		t.Helper()
@@ -23,12 +25,30 @@ func TestWhoseLinksAreFollowed(t *testing.T) {
 	log := filepath.Join(dir, "pods/0.log")
 	must(os.Mkdir(filepath.Dir(log), 0o700))
 	must(os.WriteFile(log, nil, 0o600))
-	must(os.Chown(log, daemon, daemon))
+	type identity struct{ device, inode uint64 }
+	owners := map[identity]uint32{} // the rest are root's
+	give := func(path string, owner int) {
+		var stat unix.Stat_t
+		must(unix.Lstat(path, &stat))
+		owners[identity{stat.Dev, stat.Ino}] = uint32(owner)
+		if isRoot {
+			must(os.Lchown(path, owner, owner))
+		}
+	}
+	give(log, daemon)
 	link := func(name, target string, owner int) string {
 		path := filepath.Join(dir, name)
 		must(os.Symlink(target, path))
-		must(os.Lchown(path, owner, owner))
+		give(path, owner)
 		return path
+	}
+	judge := func(path string, user uint32) error {
+		end, links, err := walk(path)
+		must(err)
+		for i, link := range links {
+			links[i].Uid = owners[identity{link.Dev, link.Ino}]
+		}
+		return checkOwners(path, links, owners[identity{end.Dev, end.Ino}], user)
 	}
 	for name, c := range map[string]struct {
 		path       string
@@ -46,14 +66,29 @@ func TestWhoseLinksAreFollowed(t *testing.T) {
 		"root's, to another's":         {link("behind", "planted", root), false},
 		"another's, behind a kernel's": {fmt.Sprint("/proc/self/root", dir, "/planted"), false},
 	} {
+		expect := func(err error) {
+			isRefused := err != nil && strings.Contains(err.Error(), fmt.Sprint("a link of user ", intruder))
+			if c.isFollowed && err != nil || !c.isFollowed && !isRefused {
+				t.Errorf("%s: %v", name, err)
+			}
+		}
+		expect(judge(c.path, emitterUser))
+		if !isRoot {
+			continue
+		}
 		f := &follower{path: c.path}
 		all, err := versions(c.path)
 		must(err)
 		file, err := f.open(all[0])
 		file.Close()
-		isRefused := err != nil && strings.Contains(err.Error(), fmt.Sprint("a link of user ", intruder))
-		if c.isFollowed && err != nil || !c.isFollowed && !isRefused {
-			t.Errorf("%s: %v", name, err)
-		}
+		expect(err)
+	}
+
+	own := link("own", log, emitterUser)
+	if err := judge(own, emitterUser); err != nil {
+		t.Errorf("the emitter's own: %v", err)
+	}
+	if judge(own, root) == nil {
+		t.Error("an emitter that runs as root follows that user's link too")
 	}
 }
