@@ -2,6 +2,8 @@
 
 Fixed.
 
+[A host that looks just like the thieves](bug-relay-cannot-tell-a-host-from-thieves.md) is still turned away.
+
 **How it showed.** On the smallest relay, some dozens of thieves that each held as much as one large batch left an honest host no room for such a batch. They can do that at every relay.
 The host offers the batch again, and goes direct once it has stalled (R32), so this delayed its entries and lost none. With a real relay and 60 thieves, a batch was turned away six times.
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/fanout"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -111,6 +112,49 @@ func TestManyStolenHostsLeaveAnotherRoomForTheLargestBatch(t *testing.T) {
 				}
 				if used := r.memory.used.Load(); used > r.memory.limit {
 					t.Errorf("the requests take %d bytes of %d", used, r.memory.limit)
+				}
+			})
+		})
+	}
+}
+
+// R26. The thieves have only just taken the room, or the relay has not had the time to tell them from the host.
+func TestAHostThatHasNothingOpenGetsRoomAtOnce(t *testing.T) {
+	const thieves, idleHosts = 100, 400
+	for name, c := range map[string]struct {
+		after                      time.Duration
+		othersSave, isNew, isKnown bool
+	}{
+		"a moment after the thieves": {after: 10 * time.Millisecond, othersSave: true},
+		"a second after them":        {after: time.Second, othersSave: true},
+		"in the same instant":        {othersSave: true, isKnown: true},
+		"while nothing is saved":     {after: 20 * time.Second, isKnown: true},
+		"on a new connection":        {after: 20 * time.Second, othersSave: true, isNew: true, isKnown: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r, hosts := newCrowdedRelay(t, thieves+idleHosts)
+				honest, neighbour := hosts[thieves], hosts[thieves+1]
+				for _, thief := range hosts[:thieves] {
+					r.offer(thief, chain.MaxEntry)
+				}
+				time.Sleep(c.after)
+				if c.othersSave {
+					r.offer(neighbour, 100)
+					r.save(neighbour)
+				}
+				if c.isNew {
+					honest = r.connect(thieves)
+				}
+				check := func(t testing.TB) {
+					if !r.offer(honest, chain.MaxEntry) {
+						t.Error("a host that has nothing open is turned away")
+					}
+				}
+				if c.isKnown {
+					knownbug.Expect(t, "many stolen hosts leave a host that looks like them no room at a relay for the largest batch", check)
+				} else {
+					check(t)
 				}
 			})
 		})
