@@ -2,10 +2,18 @@
 
 Open.
 
+It is fixed for inputs that together bring up to three quarters of what the host can save, and open beyond that.
+
 **How it showed.** One of four inputs brought 256 KiB a second before, during and after an outage of a minute. The servers then saved three times that, and the input was held back for 15 s, with most of the buffer free. Its datagrams are refused meanwhile, and counted.
 
-**Cause.** While a backlog is too long, each input gets an equal share of half the rate at which it is saved, or 128 KiB a second. An input's habit counts only during the outage.
+**Cause.** While a backlog is too long, each input gets an equal share of half the rate at which it is saved, or 128 KiB a second. An input's habit counted only during the outage.
 
-**What is left to try.** An input could keep its habit's rate for as long as the backlog shrinks. A flood that has become a habit would then delay the other inputs for longer. That has not been tried.
+**Fix.** What an outage has left does not count against an input that cannot wait, unless the outage's own rule would call that input a flood. A quarter of each save is taken off that excuse, so the backlog still has to shrink.
 
-**Test.** `TestASteadyInputIsNotRefusedWhileABacklogIsSaved` in `internal/host/batching` is expected to fail.
+**Cost.** An input that stays within that rule can make an outage's backlog last up to four times as long as it takes to save. No entry waits longer behind it than at the outage's end, apart from the usual two seconds or 4 MiB.
+
+**What is left.** An input that brings over three quarters of what is saved still has datagrams refused. With no demand that the backlog shrinks, a flood that has become a habit could keep the other inputs waiting for ever.
+A new input in a run that began in the outage has no habit, and so passes for a flood afterwards, as it did before.
+
+**Tests.** `TestASteadyInputIsNotRefusedWhileABacklogIsSaved`, `TestASteadyInputLosesNothingAfterOutagesOfAnyLength` and `TestAFloodCannotKeepTheBacklogOfAnOutage` in `internal/host/batching` pass, on a made-up clock.
+`TestASteadyInputThatAllButFillsItsLinkLosesNothingAfterAnOutage` is expected to fail.
