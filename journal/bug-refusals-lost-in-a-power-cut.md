@@ -2,10 +2,16 @@
 
 Open.
 
+A power cut could lose five seconds of the count. It can now lose 80 ms and the time of two syncs, about as on a disk with room.
+
 **How it showed.** A run refused 1,011 entries on a full disk during an outage, and the power failed. The stream said 3. It said the same after a mere kill, if the disk had been too full to make the file of tallies.
 
-**Cause.** [A tally](bug-refusals-without-room.md) is synced only every five seconds, and needs a slot that was written while there was room.
+**Cause.** [A tally](bug-refusals-without-room.md) was synced only every five seconds, and needs a slot that was written while there was room.
 
-**What is left to try.** A sync before each refusal would mend the first case, but would let a flood of datagrams keep the disk busy. A start could refuse to run without a slot, but the host would then record nothing. Neither has been tried.
+**Fix.** A tally is synced as soon as it has changed, and then not again for the default linger.
 
-**Test.** `TestRefusalsOnAFullDiskAreAlwaysSealed` in `emitter` is expected to fail.
+**Cost.** While a host refuses entries and has no room for a batch, its spool syncs up to twelve times a second, as it does when it has room.
+
+**What is left to try.** A sync before each refusal would mend the rest of the first case, but would let a flood of datagrams keep the disk busy. A start could refuse to run without a slot, but the host would then record nothing. Neither has been tried.
+
+**Tests.** `TestRefusalsOnAFullDiskAreSyncedAsSoonAsABatchWouldBe` passes. `TestRefusalsOnAFullDiskAreAlwaysSealed` in `emitter` is expected to fail.

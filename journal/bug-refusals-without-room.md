@@ -8,6 +8,6 @@ Fixed.
 
 **Fix.** Each stream has a tally, in a slot that is written at its first start and overwritten in place. A refusal that may find no room for a batch is added to it before the caller hears of the refusal. The batch that seals it records how much of the tally is sealed, and a start seals the difference. The count in the state is gone, with its rule for sharing the state's room.
 
-**Cost.** The spool has a new file, with 32 bytes for each stream, and a batch is promised 32 bytes more. Each such refusal is a write to the page cache. The file is synced every five seconds, so a power cut can lose the count of that time. Where nothing can be overwritten on a full disk, [as on ZFS](bug-spool-cannot-free-itself.md), or the disk was already full at the stream's first start with this file, the count is still only logged at a stop.
+**Cost.** The spool has a new file, with 32 bytes for each stream, and a batch is promised 32 bytes more. Each such refusal is a write to the page cache. The file was synced every five seconds, so [a power cut could lose the count of that time](bug-refusals-lost-in-a-power-cut.md). Where nothing can be overwritten on a full disk, [as on ZFS](bug-spool-cannot-free-itself.md), or the disk was already full at the stream's first start with this file, the count is still only logged at a stop.
 
 **Test.** `TestNoRunThatWasPutOffLosesItsRefusals` and `TestTheRefusalsOfAKilledRunOnAFullDiskAreSealedOnce`.

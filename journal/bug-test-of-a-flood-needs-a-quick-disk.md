@@ -1,18 +1,16 @@
-# A test of a flood needed a disk that never stalls
+# A flood and a slow sync made the stream call an input unreadable
 
 Fixed.
 
-**How it showed.** Under the race detector, `TestAFloodOfOneInputBlindsNoOther` found a note that the input `file` had been unreadable for one second.
+**How it showed.** Under the race detector, `TestAFloodOfOneInputBlindsNoOther` found a note that the input `file` had been unreadable for one second. It had only been slowed.
 
-**Cause.** The test was wrong. The flood is allowed 256 KiB a second, and the spool keeps about as much room ahead on its disk. If the goroutine that writes the
-spool is held up, a note that an input is slowed can find no room, and so can the count of refusals. R25 then demands that the next batch says since when it has waited,
-as an input that was unreadable. The test took every such note for an error. With one sync of two seconds it failed without the detector, for the count of refusals.
+**Cause.** The spool keeps 256 KiB of room ahead on its disk, and a flood could take all of that during one sync. A note of any input, or the count of refusals, then had to wait. R25 demands that the next batch says so,
+as an input that was unreadable. This was first taken for a fault of the test, which was given a spool with 32 MiB of room. But the note was false, and one input's flood could put it on another.
 
-**Fix.** The test makes all of its checks as before, on a spool that keeps sixteen times the host's burst free on its disk. So no note has to wait for room, and none is tolerated.
-The same flood also runs with the usual room. There the quiet input must lose nothing and have no note, and only the slowed inputs and the host's count may say that they have waited.
+**Fix.** Entries leave an eighth of that room to notes and counts, unless the disk has no more to give. The test is again as it was, at the usual room. Its twin that tolerated such notes is gone, and so is the setting for a larger room.
 
-The emitter stays as it is. The note never names an input that had no trouble, and a window near a note that an input was slowed is open in any case.
+**Cost.** A burst waits for the spool's writer 32 KiB sooner. That has not been measured. More than about a dozen batches of notes or counts during one sync still have to wait, and the stream then says so.
 
-**Cost.** None.
+**Tests.** `TestAFloodDuringASlowSyncLeavesRoomForNotesAndCounts` fails without the fix. Also `TestAFloodOfOneInputBlindsNoOther` and `TestInputsThatAreOnlySlowedAreNotCalledUnreadable`.
 
-**Tests.** `TestAFloodOfOneInputBlindsNoOther`, `TestAFloodThatUsesUpTheSpoolsRoomBlindsNoOtherInput` and `TestInputsThatAreOnlySlowedAreNotCalledUnreadable`.
+**Found by** a run under the race detector, and a reviewer of the tests.

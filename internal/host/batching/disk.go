@@ -37,11 +37,26 @@ type diskRoom struct {
 // free is the room that can still be promised. The caller holds d.mu.
 func (d *diskRoom) free() int64 { return d.size - d.promised - d.kept }
 
+// freeForEntries is the part of that room which entries may take. The caller holds d.mu.
+//
+// A flood can take all of it during one sync. Its next entry then waits for the writer, at no cost. But a note
+// or a count that waits makes the stream call an input unreadable (R25). So some room is left to those,
+// unless the disk has no more to give.
+func (d *diskRoom) freeForEntries() int64 {
+	if d.short {
+		return d.free()
+	}
+	return d.free() - d.ahead/notesPartOfRoomAhead
+}
+
 // promise takes n bytes of the room, if they are there.
-func (d *diskRoom) promise(n int64) bool {
+func (d *diskRoom) promise(n int64, isForEntry bool) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	fits := n <= d.free()
+	if isForEntry {
+		fits = n <= d.freeForEntries()
+	}
 	if fits {
 		d.promised += n
 	} else {
@@ -203,7 +218,12 @@ func (e *Emitter) outOfRoom(cause error) error {
 
 // promiseRoom gets the open batch n more bytes on the disk, and with them what it
 // takes to end that batch in the given way. The caller holds h.mu.
-func (h *Host) promiseRoom(n int64, end chain.End) bool {
+func (h *Host) promiseRoom(n int64, end chain.End) bool { return h.askForRoom(n, end, false) }
+
+// promiseRoomForEntry is promiseRoom for an entry, which has to leave some room to notes.
+func (h *Host) promiseRoomForEntry(n int64) bool { return h.askForRoom(n, chain.More, true) }
+
+func (h *Host) askForRoom(n int64, end chain.End, isForEntry bool) bool {
 	if h.epoch == nil {
 		return false
 	}
@@ -215,7 +235,7 @@ func (h *Host) promiseRoom(n int64, end chain.End) bool {
 	if n+overhead == 0 {
 		return true
 	}
-	promised := h.e.disk.promise(n + overhead)
+	promised := h.e.disk.promise(n+overhead, isForEntry)
 	if promised {
 		h.open.addRoom(n, overhead)
 	}

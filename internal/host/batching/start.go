@@ -60,6 +60,7 @@ func (e *Emitter) start(ctx context.Context) error {
 
 	e.tasks.Go(e.runReporter)
 	e.tasks.Go(e.runTidier)
+	e.tasks.Go(e.keepTalliesSynced)
 	e.tasks.Go(e.watchForFreezes)
 	e.tasks.Go(e.watchForRenewals)
 	e.tasks.Go(func() { e.sender.Run(e.running) })

@@ -31,9 +31,6 @@ func (e *Emitter) runTidier() {
 			e.keepHabits()
 		}
 		err := unlessFull(e.trim(isTick))
-		if err == nil && isTick {
-			err = unlessFull(e.spool.SyncTallies())
-		}
 		if err != nil {
 			e.fail(fmt.Errorf("writing the spool: %w", err))
 			return

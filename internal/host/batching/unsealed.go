@@ -3,6 +3,7 @@ package batching
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/host/spool"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -63,9 +64,32 @@ func (h *Host) tallyRefusals() {
 	}
 	h.open.isTallied = true
 	err := h.e.spool.SetTally(h.stream(), h.sealedTally+h.open.refused)
+	h.e.tallied.raise()
 	h.open.tallyFailed = err != nil
 	if unlessFull(err) != nil {
 		h.e.fail(fmt.Errorf("writing the spool: %w", err))
+	}
+}
+
+// keepTalliesSynced makes a count that is tallied durable as soon as one that gets a batch. It rests
+// for a linger after each sync, so that a flood of refusals cannot keep the disk busy.
+func (e *Emitter) keepTalliesSynced() {
+	for {
+		select {
+		case <-e.running.Done():
+			return
+		case <-e.tallied:
+		}
+		err := unlessFull(e.spool.SyncTallies())
+		if err != nil {
+			e.fail(fmt.Errorf("writing the spool: %w", err))
+			return
+		}
+		select {
+		case <-e.running.Done():
+			return
+		case <-time.After(DefaultLinger):
+		}
 	}
 }
 
