@@ -283,7 +283,7 @@ func TestTricklesOnTheirWayToTheDiskCountInItsBacklog(t *testing.T) {
 // let in, with at least the room that it then takes there.
 func TestARecordCountsInTheBacklogFromItsAdmission(t *testing.T) {
 	t.Parallel()
-	const hosts = 4 // many more large batches would wait for a commit
+	const hosts = 4         // many more large batches would wait for a commit
 	const framing = 1 << 10 // of a log and its commit
 	for name, entrySize := range map[string]int{"checkpoints alone": 0, "small batches": 1, "trickles": 64 << 10, "large batches": 1 << 20} {
 		t.Run(name, func(t *testing.T) {
