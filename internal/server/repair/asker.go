@@ -17,12 +17,15 @@ type asker struct {
 	size     int // that an answer is expected to have
 	patience time.Duration
 	began    time.Time
+	// waitsForFour keeps it from giving up while more peers are awaited than can lie. The link is then what
+	// is slow. A visit's patience cannot grow to suit such a link, since each round begins with the least.
+	waitsForFour bool
 
 	ctx    context.Context
 	cancel context.CancelFunc
 	hedge  *fetch.Hedge
 	late   <-chan struct{}  // nil once the hedge has run out
-	giveUp <-chan time.Time // nil until then
+	giveUp <-chan time.Time // nil until then, and while it waits for four
 
 	asked, waiting disperse.Set
 	ended          chan endedAnswer
@@ -95,10 +98,13 @@ func (a *asker) next() (development, int) {
 			return a.note(end)
 		case <-a.late:
 			a.late = nil
-			// If the others took long too, the parts have stood in this server's own queues.
-			a.giveUp = time.After(a.patience + time.Since(a.began))
+			a.beginGivingUp()
 			return overdue, -1
 		case <-a.giveUp:
+			if a.waitsForFour && a.waiting.Len() > disperse.Liars {
+				a.giveUp = nil
+				continue
+			}
 			owed := a.hedge.TimeOwed(a.patience)
 			if owed == 0 {
 				return exhausted, -1
@@ -108,8 +114,14 @@ func (a *asker) next() (development, int) {
 	}
 }
 
+// beginGivingUp sets the end of the wait. If the others took long too, the parts have stood in this server's own queues.
+func (a *asker) beginGivingUp() { a.giveUp = time.After(a.patience + time.Since(a.began)) }
+
 func (a *asker) note(end endedAnswer) (development, int) {
 	a.waiting &^= disperse.Set(0).With(end.peer)
+	if a.isOverdue() && a.giveUp == nil {
+		a.beginGivingUp()
+	}
 	if end.err != nil {
 		return failed, end.peer
 	}
