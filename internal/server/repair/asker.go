@@ -130,6 +130,11 @@ func (a *asker) note(end endedAnswer) (development, int) {
 
 func (a *asker) isOverdue() bool { return a.late == nil }
 
+// awaitsOnlyStragglers reports whether the answers are overdue, and all that are missing could be liars'.
+func (a *asker) awaitsOnlyStragglers() bool {
+	return a.isOverdue() && a.waiting != 0 && a.waiting.Len() <= disperse.Liars
+}
+
 // close gives up the answers that are still on their way. No frame is passed on after it.
 func (a *asker) close() {
 	a.cancel()
