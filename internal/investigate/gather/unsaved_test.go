@@ -164,3 +164,23 @@ func TestSlowLiarsCannotHoldUpARebuildOverManyUnsavedEpochs(t *testing.T) {
 		}
 	})
 }
+
+// Six servers deny a stream, so its fourth holder is needed. That one always takes a second for shares, and a thief has made it
+// choke on the first epochs. Until the last epoch it looks like a liar who stalls, so to hurry such liars would lose that epoch (R18).
+func TestAFourthHolderThatChokesOnManyEpochsStillGivesTheNext(t *testing.T) {
+	t.Parallel()
+	const choked = 6
+	holder := func(c *call) error {
+		fetch, isFetch := c.question.(*wire.Fetch)
+		if !isFetch || fetch.Want&wire.Data == 0 {
+			return honest(c)
+		}
+		if fetch.Epochs.First <= choked {
+			return after(time.Hour, honest)(c)
+		}
+		return after(time.Second, honest)(c)
+	}
+	if r := newStream(choked+1).rebuild(t, group{3, honest}, group{1, holder}, group{6, empty}); r.entries != 1 {
+		t.Errorf("%d entries, and the last epoch has one", r.entries)
+	}
+}
