@@ -7,7 +7,8 @@ before the server [counts towards the margin](bug-margin-with-missing-objects.md
 
 **Cause.** The store cannot tell a bucket that is gone from one whose name is mistyped, so it deletes nothing for a missing object.
 
-**What was tried.** No fix was built. With a mistyped name, what is repaired moves to the wrong bucket. If the store had dropped the old segments, correcting the name would lose both copies.
+**What was tried.** We built a store that drops such a segment once no stream awaits anything. The test then passes. But with a mistyped name, what is repaired moves to the wrong bucket, and correcting the name then lost both copies.
+`TestWhatIsRepairedUnderAMistypedPrefixDoesNotReplaceItsOriginal` shows that, and the change was taken out again.
 So a fix needs the operator's word that the bucket is gone. Today that is given by refilling the server from an empty disk.
 
 **Test.** `TestALostBucketIsForgottenOnceAllOfItIsRepaired` in `internal/server/store`, expected to fail.

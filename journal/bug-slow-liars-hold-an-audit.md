@@ -17,8 +17,11 @@ counts as out of time too, since liars could otherwise answer just in time, with
 But liars who stall only on questions for data pass every challenge, and are heard out for each unsaved epoch in turn. That costs about 20 s an epoch, where it cost 40, and a dead host can leave 64.
 `TestSlowLiarsCannotHoldUpARebuildOverManyUnsavedEpochs` shows that, and is expected to fail.
 
-Two ways were considered for that, and not built. To hurry such a server from its second stall on would let a thief, who can make one epoch slow on an honest fourth holder, cost later epochs their entries (R18).
-To ask for the epochs side by side would divide the time by only two to four, since no more questions may be open to a server that is slow.
+**What was tried for that.** We built a rebuild that hurries a server once it has stalled on four questions for shares. The test then passes, but an honest fourth holder, which a thief has made choke on six epochs, loses the seventh its entry (R18).
+`TestAFourthHolderThatChokesOnManyEpochsStillGivesTheNext` shows that. To lose a saved entry is worse than to wait, so the change was taken out again.
+
+No other rule can do much better. Such a holder may answer for any one of 64 epochs after 9 s, and for none of the others. Until then it looks like a liar, so every epoch has to be given that long.
+To ask side by side would divide the time by only two to four, since no more questions may be open to a server that is slow. That still leaves over two minutes, and was not built.
 
 **Tests.** `TestSlowLiarsCannotHoldUpAListOrAnAuditOverAnUnsavedBatch` in `test`. `TestLiarsAreHeardOutOnlyOnceOverWhatWasNeverSaved`, `TestSlowLiarsCannotHoldUpARebuildOverAnUnsavedBatch`,
 `TestLiarsWhoNeverRunOutOfTimeAreHeardOutOnlyOnce`, `TestAFourthHolderThatStallsOnceLosesNothing` and `TestAServerThatWasHeardOutInVainStillCountsInASecondTry` in `internal/investigate/gather`.

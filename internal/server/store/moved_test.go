@@ -312,3 +312,30 @@ func TestALostBucketIsForgottenOnceAllOfItIsRepaired(t *testing.T) {
 		}
 	})
 }
+
+// What is repaired under a mistyped name moves to the wrong place. To forget the segments whose objects seem lost would lose both copies.
+func TestWhatIsRepairedUnderAMistypedPrefixDoesNotReplaceItsOriginal(t *testing.T) {
+	t.Parallel()
+	remote, dir, h := startS3(t), t.TempDir(), newHost(0)
+	s := open(t, dir, remote.options())
+	records := h.epochs(2, 2)
+	must(t, s.Append(records))
+	settle(t, s)
+	want, err := s.Stretches(h.stream)
+	must(t, errors.Join(err, s.moveSegments(), s.Close()))
+
+	mistyped := remote.options()
+	mistyped.Remote.URL += "-mistyped"
+	s = open(t, dir, mistyped)
+	must(t, errors.Join(s.checkObjects(), s.Append(records)))
+	settle(t, s)
+	must(t, errors.Join(s.moveSegments(), s.mergeSegments(), s.tidySegments(), s.expire(), s.checkObjects(), s.Close()))
+
+	s = open(t, dir, remote.options())
+	must(t, s.checkObjects())
+	got, err := s.Stretches(h.stream)
+	must(t, err)
+	if !slices.Equal(got, want) {
+		t.Errorf("it holds %+v, and held %+v", got, want)
+	}
+}
