@@ -24,7 +24,7 @@ OVERTIME = 600  # seconds that a run may take beyond --seconds
 
 PROMISES = {
     1: "confirmed only on seven receipts", 2: "what is confirmed comes back despite three liars",
-    3: "further crashes delay, and never lose", 4: "any four servers can rebuild", 5: "killing all ten loses nothing",
+    3: "further crashes delay, and never lose", 4: "any four servers can rebuild", 5: "a kill or power cut of all ten loses nothing",
     6: "all ten disks can be replaced in turn", 7: "emit's last line and exit code are true", 8: "what emit accepted outlives exit 75",
     9: "nothing is repeated unless it was sent again", 10: "a followed file resumes exactly",
     11: "no quorum: pushed back, never confirmed", 12: "a refused request adds nothing", 13: "refusals are counted and sealed",

@@ -1,8 +1,10 @@
-"""What some scenarios put around the nodes: small disks that really fill, clocks that can be set, and a remote store."""
+"""What some scenarios put around the nodes: small disks that really fill or lose power, clocks that can be set, and a remote store."""
 
 import contextlib
+import fcntl
 import json
 import os
+import signal
 import socket
 import struct
 import subprocess
@@ -33,6 +35,9 @@ var clockError = func() *int64 {
 	return (*int64)(unsafe.Pointer(&shared[0]))
 }()
 """
+
+SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2  # EXT4_IOC_SHUTDOWN, and EXT4_GOING_FLAGS_NOLOGFLUSH
+LOOP_DEVICES = 7  # their major number
 
 
 def go(folder, *args, **environment):
@@ -79,6 +84,44 @@ class Disk:
             thread.join()
             ballast.close()
             os.remove(ballast.name)
+
+
+class PoweredDisk:
+    """An ext4 on a loop device, in a namespace of its own, which can lose all that was not synced. The path becomes a link to it."""
+
+    MOUNT = 'mount -o loop,commit=300,noauto_da_alloc "$0.image" "$0"'
+
+    def __init__(self, world, path, size):
+        self.world, self.path, self.mount_point = world, path, f"{world.folder}/mount-{next(world.serials)}"
+        os.mkdir(self.mount_point)
+        script = f'mkfs.ext4 -q -b 4096 "$0.image" {size} >/dev/null && {self.MOUNT} && ln -s "/proc/$$/root$0" "$1" && exec sleep infinity'
+        self.holder = Process(world, None, ["unshare", "-m", "sh", "-c", script, self.mount_point, path])
+        until(lambda: os.path.exists(path) or not self.holder.running(), 30)
+        if not os.path.exists(path):
+            raise HarnessError("this machine does not let us mount a loop device")
+
+    def sync(self):
+        self.world.tool("sync", "--file-system", f"{self.path}/")
+
+    def cut(self, process):
+        """Ends a process and the disk's writing in one moment. Returns whether a mark that was not synced is lost."""
+        folder, mark = os.open(self.path, os.O_RDONLY), f"{self.path}/unsynced"
+        try:
+            if os.major(os.fstat(folder).st_dev) != LOOP_DEVICES or not self.holder.running():
+                raise HarnessError(f"{self.path} is not on its own disk")
+            with open(mark, "wb") as f:
+                f.write(written := os.urandom(16))
+            process.asked_to_end = True
+            process.popen.send_signal(signal.SIGKILL)
+            fcntl.ioctl(folder, SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
+        finally:
+            os.close(folder)
+        process.wait()
+        script = f'until umount "$0"; do sleep 0.1; done; {self.MOUNT}'
+        self.world.tool("nsenter", "--mount", "--target", self.holder.popen.pid, "sh", "-c", script, self.mount_point)
+        with contextlib.suppress(FileNotFoundError), open(mark, "rb") as f:
+            return f.read() != written
+        return True
 
 
 class Clocks:
