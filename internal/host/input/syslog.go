@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
@@ -38,7 +39,7 @@ func serveSyslog(_ context.Context, c net.Conn, out *sink) {
 		out.input.Report(emitter.SourceDropped, 1)
 	}
 	if !conn.isDrained {
-		out.warn("a connection was closed while its sender may have had more")
+		out.warn("a connection has ended while its sender may have had more")
 		out.input.Report(emitter.SourceDropped, 0)
 	}
 }
@@ -53,27 +54,47 @@ type drainedConn struct {
 	isOverdue bool
 	patience  time.Duration // what is left of lastWait
 	isDrained bool          // the sender has ended or fallen silent, and all of its bytes were read
+	hasSent   bool          // a byte has come
 }
 
 func (c *drainedConn) Read(p []byte) (int, error) {
 	if !c.isOverdue {
-		n, err := c.Conn.Read(p)
+		n, err := c.read(p)
 		c.isOverdue = errors.Is(err, os.ErrDeadlineExceeded)
 		if !c.isOverdue {
-			c.isDrained = err != nil && !errors.Is(err, net.ErrClosed)
+			c.isDrained = c.endsWithAllRead(err)
 			return n, err
 		}
 	}
 	began := time.Now()
 	c.SetReadDeadline(began.Add(c.patience))
-	n, err := c.Conn.Read(p)
+	n, err := c.read(p)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		c.isDrained = c.patience >= lastWait/2
 	} else {
-		c.isDrained = err != nil && !errors.Is(err, net.ErrClosed)
+		c.isDrained = c.endsWithAllRead(err)
 	}
 	c.patience -= time.Since(began)
 	return n, err
+}
+
+func (c *drainedConn) read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.hasSent = true
+	}
+	return n, err
+}
+
+// endsWithAllRead reports whether the error of a read shows that the sender had nothing more.
+//
+// Only an orderly end comes after the last byte. A sender can write, close and exit while the
+// input is pushed back. Its kernel gives up on the rest after some minutes, and resets the connection.
+// Nothing pushes a connection's first byte back, so a reset without any is a probe of the port,
+// as load balancers make them.
+func (c *drainedConn) endsWithAllRead(err error) bool {
+	isProbe := !c.hasSent && errors.Is(err, syscall.ECONNRESET)
+	return err == io.EOF || isProbe
 }
 
 // A syslogStream cuts one connection into messages, in either framing of RFC 6587.
