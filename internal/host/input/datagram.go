@@ -25,11 +25,13 @@ type datagramConn interface {
 
 // receive calls each for every datagram, cut to size bytes. When stop ends, shut
 // turns new ones away, and receive returns once the socket's queue is empty.
-func receive(stop context.Context, c datagramConn, size int, shut func(fd int) error, each func([]byte)) error {
+func receive(stop context.Context, c datagramConn, signs *signs, size int, shut func(fd int) error, each func([]byte)) error {
 	raw, err := c.SyscallConn()
 	if err != nil {
 		return err
 	}
+	signs.beginListening()
+	defer signs.endListening()
 	buf := make([]byte, size)
 	readQueue := func(fd uintptr, more func() bool) {
 		for more() {
@@ -37,7 +39,9 @@ func receive(stop context.Context, c datagramConn, size int, shut func(fd int) e
 			if err != nil {
 				return
 			}
+			signs.endListening()
 			each(buf[:n])
+			signs.beginListening()
 			clear(buf[:n])
 		}
 	}
@@ -111,7 +115,7 @@ func (u unixSyslog) run(stop context.Context, out *sink) error {
 	defer done()
 	watcher.Go(func() { u.watchName(watching, out) })
 	shut := func(fd int) error { return unix.Shutdown(fd, unix.SHUT_RD) }
-	return receive(stop, u, chain.MaxEntry+1, shut, func(message []byte) {
+	return receive(stop, u, &out.signs, chain.MaxEntry+1, shut, func(message []byte) {
 		if len(message) > chain.MaxEntry {
 			out.refuse(1, errTooLarge)
 		} else if _, err := out.put(out.abort, message); err != nil {
@@ -152,7 +156,7 @@ func (u *udpSyslog) run(stop context.Context, out *sink) error {
 			}
 		}
 	}()
-	err := receive(stop, u, 1<<16, dropEverything, func(message []byte) {
+	err := receive(stop, u, &out.signs, 1<<16, dropEverything, func(message []byte) {
 		_, err := out.input.Append(message)
 		if err != nil {
 			out.signs.turnedAway.Store(true)

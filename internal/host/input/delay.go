@@ -13,9 +13,15 @@ import (
 // read without touching the emitter. What the host logs meanwhile is sealed late, or
 // is taken out of the log first. The stream would show a host that had nothing to
 // say, so each input is watched, and a time in which it is held back is sealed (R25).
+//
+// An input that is stuck cannot say so, wherever that is: on a file system that hangs, say.
+// So it counts as held back unless it shows otherwise between every two looks. One that polls
+// its source has to finish a poll. One that is sent its entries has to be waiting for them.
 
 // signs is where an adapter's goroutines show how its input is doing.
 type signs struct {
+	alive      atomic.Bool  // it has been through its loop since the last look
+	listening  atomic.Bool  // it is in a wait that the kernel ends as soon as something comes
 	handedOver atomic.Int64 // bytes that the emitter has accepted since the last look
 	waiting    atomic.Int32 // goroutines that are waiting for it to accept an entry
 	blocked    atomic.Int32 // clients and files that are not being read, whatever else flows
@@ -23,8 +29,27 @@ type signs struct {
 	unanswered atomic.Int32 // clients that may send nothing more until an entry is saved
 }
 
+// showLife is for an input that has looked at its source, and has dealt with what it found.
+func (s *signs) showLife() { s.alive.Store(true) }
+
+// beginListening and endListening enclose the wait of an input for its senders.
+func (s *signs) beginListening() { s.listening.Store(true) }
+
+func (s *signs) endListening() {
+	s.showLife()
+	s.listening.Store(false)
+}
+
+// takeSignOfLife reports whether the input has shown that it is alive since the last call.
+func (s *signs) takeSignOfLife() bool {
+	isListening := s.listening.Load() // first, or a wait could end unseen between the two
+	wasAlive := s.alive.Swap(false)
+	return isListening || wasAlive
+}
+
 // A look is what an input's signs, and the emitter, showed at one moment.
 type look struct {
+	lifeless       bool // it has not shown that it is alive
 	handedOver     int64
 	waiting        bool
 	blocked        bool
@@ -40,7 +65,7 @@ type look struct {
 func (l look) isHeldBack() bool {
 	starved := l.waiting && l.handedOver < flowingBytes
 	shutOut := l.needsEmitter && l.emitterIsStuck
-	return l.blocked || starved || shutOut
+	return l.lifeless || l.blocked || starved || shutOut
 }
 
 // A delay measures one time in which an input is held back.
@@ -88,10 +113,11 @@ func (s *sink) watchForDelays(ctx, stop context.Context) context.CancelFunc {
 			if seconds == 0 {
 				continue
 			}
-			if isNew {
-				s.log.Warn("the input is not being read promptly, and the stream will say so", "since", current.began)
-			}
 			s.input.Report(emitter.SourceUnreadable, seconds)
+			if isNew {
+				// The watch waits for nothing that the input may be stuck on, and so not for the log.
+				go s.log.Warn("the input is not being read promptly, and the stream will say so", "since", current.began)
+			}
 		}
 	}()
 	return end
@@ -99,6 +125,7 @@ func (s *sink) watchForDelays(ctx, stop context.Context) context.CancelFunc {
 
 func (s *sink) look() look {
 	l := look{
+		lifeless:     !s.signs.takeSignOfLife(),
 		handedOver:   s.signs.handedOver.Swap(0),
 		waiting:      s.signs.waiting.Load() > 0,
 		blocked:      s.signs.blocked.Load() > 0,

@@ -120,6 +120,7 @@ func (f *follower) run(stop context.Context, out *sink) error {
 		if failed != nil {
 			return failed
 		}
+		out.signs.showLife()
 		running := stop.Err() == nil
 		f.reportTrouble(trouble, running)
 		if !running {

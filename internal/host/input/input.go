@@ -46,7 +46,8 @@ func (c *Config) Empty() bool {
 // An adapter reads one source.
 type adapter interface {
 	// run hands entries to out until the source ends, or until stop does and
-	// what was already read has been dealt with. An error stops every input.
+	// what was already read has been dealt with. An error stops every input. It has
+	// to show out.signs that it is alive, or it is sealed as held back.
 	run(stop context.Context, out *sink) error
 }
 
@@ -117,6 +118,9 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 			e.Hosts()[0].Flush()
 		}
 	})
+	// An input that is stuck outlasts abort, and the emitter's epochs go on turning meanwhile.
+	watching, endWatches := context.WithCancel(context.WithoutCancel(abort))
+	defer endWatches()
 	listenersAbort, cutOff := context.WithCancel(abort)
 	defer cutOff()
 	context.AfterFunc(stop, func() {
@@ -137,7 +141,7 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 		}
 		out.log.Info("reading")
 		group.Go(func() error {
-			endWatch := out.watchForDelays(running, stop)
+			endWatch := out.watchForDelays(watching, stop)
 			err := a.run(stop, out)
 			if stop.Err() == nil {
 				endWatch() // an input that was told to stop stays watched while others hold up the emitter's stop

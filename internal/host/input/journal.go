@@ -187,6 +187,7 @@ func (j *journal) checkProgress(isQuiet bool) error {
 	}
 	j.arrears = arrears
 	j.setBehind(isBehind)
+	j.out.signs.showLife()
 	return verdict
 }
 
@@ -277,6 +278,7 @@ func (j *journal) takeNext(stop context.Context, r *journalRecord, from *resumpt
 	} else if missing > 0 {
 		j.reportMissing(missing)
 	}
+	j.out.signs.showLife() // a journalctl that is started again and again may never last until a look
 	j.moveTo(c)
 	return j.handOver(stop, r)
 }

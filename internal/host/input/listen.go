@@ -91,7 +91,9 @@ func limitConnections(l net.Listener, out *sink) *limitedListener {
 // Accept takes a connection before it has a slot for it, since nothing else shows
 // that a client is waiting.
 func (l *limitedListener) Accept() (net.Conn, error) {
+	l.out.signs.beginListening()
 	c, err := l.Listener.Accept()
+	l.out.signs.endListening()
 	if err != nil {
 		if !errors.Is(err, net.ErrClosed) {
 			l.out.input.Report(emitter.SourceUnreadable, 0)

@@ -52,10 +52,6 @@ func (f *follower) storedPositions() (stored []storedFile, _ error) {
 // resume opens the files that the last run had, and finds its places in them. If it fails
 // it has moved no position, and can be tried again.
 func (f *follower) resume(stop context.Context, stored []storedFile) error {
-	// Counting the lines of a large file takes long, and nothing is read meanwhile.
-	f.out.signs.blocked.Add(1)
-	defer f.out.signs.blocked.Add(-1)
-
 	all, err := versions(f.path)
 	if err != nil {
 		return err

@@ -23,6 +23,7 @@ type stdin struct {
 	base64 bool
 
 	stop     context.Context
+	signs    *signs
 	pipe     *pipe // r, if it may have to be waited for
 	midLine  bool
 	unfit    int                       // lines that were refused for what they are
@@ -33,6 +34,7 @@ type stdin struct {
 func (s *stdin) run(stop context.Context, out *sink) (err error) {
 	defer s.readAt.Store(nil)
 	s.stop = stop
+	s.signs = &out.signs
 	if s.pipe, err = openPipe(s.r); err != nil {
 		return err
 	} else if s.pipe != nil {
@@ -84,7 +86,7 @@ func (s *stdin) Read(p []byte) (int, error) {
 				s.pipe.SetReadDeadline(s.deadline)
 			}
 		}
-		n, err := s.r.Read(p)
+		n, err := s.readSource(p)
 		if n > 0 {
 			s.midLine = p[n-1] != '\n'
 			s.readAt.Store(new(time.Now()))
@@ -93,6 +95,16 @@ func (s *stdin) Read(p []byte) (int, error) {
 			return n, err
 		}
 	}
+}
+
+// readSource may wait for a writer for any time. A file has none, so a read of it that lasts is stuck.
+func (s *stdin) readSource(p []byte) (int, error) {
+	_, isFile := s.r.(*os.File) // run has put a pipe in the place of all that can be waited for
+	if !isFile {
+		s.signs.beginListening()
+	}
+	defer s.signs.endListening()
+	return s.r.Read(p)
 }
 
 // base64Lines decodes entries that may hold newlines.
