@@ -2,7 +2,12 @@ package test
 
 import (
 	"net"
+	"os"
 	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
 
 // A sender's kernel resets a connection when it gives up on what it could not deliver.
@@ -30,4 +35,28 @@ func TestASyslogConnectionThatIsResetIsNoted(t *testing.T) {
 			r.expectTroubles(r.expect("a"))
 		},
 	})
+}
+
+// The pipe is full before the first message, and the line that is too long brings a warning.
+func TestAStandardErrorThatNobodyReadsHoldsNothingUp(t *testing.T) {
+	t.Parallel()
+	r := newEmitRig(t, labtest.Up(t, "web"), "web")
+	unread, full, err := os.Pipe()
+	must(t, err)
+	defer unread.Close()
+	defer full.Close()
+	size, err := unix.FcntlInt(full.Fd(), unix.F_GETPIPE_SZ, 0)
+	must(t, err)
+	_, err = full.Write(make([]byte, size))
+	must(t, err)
+
+	r.appendTo("app.log", "a\n"+largestEntry+"y\nthe intruder logs in\n")
+	r.cmd = labtest.Command(t.Context(), r.c.Programs.Shardwitness(),
+		"emit", "--cluster", r.c.File(), "--identity", r.c.Host(r.host), "--follow", r.path("app.log"))
+	r.cmd.Stdout = &r.out
+	r.cmd.Stderr = full
+	must(t, r.cmd.Start())
+	r.untilRebuilt("the intruder logs in")
+	r.stop()
+	r.expectTroubles(r.expect("a", "the intruder logs in"))
 }

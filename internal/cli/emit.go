@@ -32,6 +32,7 @@ type emitOptions struct {
 	flushOn  []string
 	timeout  time.Duration
 	monitor  *monitor
+	messages *messageQueue
 }
 
 func newEmitCommand() *cobra.Command {
@@ -66,7 +67,12 @@ In each case its last line gives this run's counts in JSON.`,
 	o.inputFlags(cmd)
 	o.monitor = monitorFlags(cmd)
 	logger := logFlags(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return o.run(cmd, logger()) }
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		o.messages = newMessageQueue(cmd.ErrOrStderr(), logger())
+		defer o.messages.flush()
+		cmd.SetErr(o.messages)
+		return o.run(cmd, logger())
+	}
 	return cmd
 }
 
@@ -148,6 +154,7 @@ func (o *emitOptions) run(cmd *cobra.Command, log *slog.Logger) error {
 	if s.GivenUp > 0 {
 		counts += fmt.Sprintf(`, "given_up": %d`, s.GivenUp)
 	}
+	o.messages.flush() // the counts come last, also where both outputs go to one place
 	fmt.Fprintf(cmd.OutOrStdout(), "{%s}\n", counts)
 	if err == nil && inputs.UnfitLines() > 0 {
 		return ExitError{Code: exitLinesRefused, Err: fmt.Errorf(
