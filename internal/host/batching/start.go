@@ -189,8 +189,9 @@ func (h *Host) resume(spooled *spool.Stream) error {
 	keysAreAhead := h.tree.Next() > spooled.Last.Epoch+1
 	receiptsAreAhead := proven.Epoch > 0
 	if stoppedCleanly {
-		// Such a host needs nothing from its old spool.
-		proven.Sources = spooled.Last.Sources
+		// Such a host needs nothing from its old spool, but its inputs do. That is kept
+		// with the new state, so that a crash cannot come between the move and their notes.
+		proven.Sources = spool.Merge(spooled.Last.Sources, []spool.Source{{Name: movedSource, Position: []byte{1}}})
 		*spooled = spool.Stream{Saved: proven, Last: proven}
 		h.stateChanged = true
 	} else if keysAreAhead || receiptsAreAhead {

@@ -20,7 +20,9 @@ const tallySource = "\x00tally"
 
 // inputPositions returns those of the sources that are the inputs'.
 func inputPositions(sources []spool.Source) []spool.Source {
-	isOwn := func(source spool.Source) bool { return source.Name == tallySource || source.Name == habitsSource }
+	isOwn := func(source spool.Source) bool {
+		return source.Name == tallySource || source.Name == habitsSource || source.Name == movedSource
+	}
 	return slices.DeleteFunc(slices.Clone(sources), isOwn)
 }
 

@@ -130,6 +130,7 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 	})
 	s.reportUnread(e.Hosts()[0], s.config.Logger)
 	s.reportRemovedListeners(e.Hosts()[0], s.config.Logger)
+	sinks := map[string]*sink{}
 	for name, a := range s.adapters {
 		out := &sink{
 			emitter: e, host: e.Hosts()[0], input: e.Hosts()[0].Input(name), abort: abort,
@@ -139,6 +140,11 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 		if _, keepsPosition := a.(resumer); !keepsPosition && a != s.stdin {
 			out.abort = listenersAbort
 		}
+		sinks[name] = out
+	}
+	s.reportPositionsLeftBehind(e.Hosts()[0], sinks)
+	for name, a := range s.adapters {
+		out := sinks[name]
 		out.log.Info("reading")
 		group.Go(func() error {
 			endWatch := out.watchForDelays(watching, stop)

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/host/batching"
 )
 
 // unreadPrefix marks, among a host's positions, a source that has been reported as
@@ -64,6 +65,27 @@ func (s *Set) reportRemovedListeners(host *emitter.Host, log *slog.Logger) {
 		if err := host.SetPosition(listenerPrefix+listener, []byte{1}); err != nil {
 			log.Warn("cannot remember a listener, so a start without it would seal no note", "input", listener, "error", err)
 		}
+	}
+}
+
+// reportPositionsLeftBehind seals a note for each file or journal after a change of spool. Such an
+// input would take this start for its first: it would pass over what was rotated since the last
+// run, and repeat the rest. A run that has no such input leaves the note to the next that has.
+func (s *Set) reportPositionsLeftBehind(host *emitter.Host, sinks map[string]*sink) {
+	inner := (*batching.Host)(host)
+	if !inner.HasLeftPositionsBehind() {
+		return
+	}
+	var hasReported bool
+	for name, a := range s.adapters {
+		if _, keepsPosition := a.(resumer); keepsPosition {
+			sinks[name].log.Warn("the last run had another spool, and its positions are not here: entries may be lost or repeated")
+			sinks[name].input.Report(emitter.SourceLost, 0)
+			hasReported = true
+		}
+	}
+	if hasReported {
+		inner.ForgetMove() // if that fails, the next start only says it again
 	}
 }
 

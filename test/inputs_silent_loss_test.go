@@ -60,3 +60,44 @@ func TestAStandardErrorThatNobodyReadsHoldsNothingUp(t *testing.T) {
 	r.stop()
 	r.expectTroubles(r.expect("a", "the intruder logs in"))
 }
+
+func TestPositionsThatStayInAnOldSpoolAreNoted(t *testing.T) {
+	t.Parallel()
+	follow := func(r *emitRig, spool, lastLine string) {
+		r.start("--follow", r.path("app.log"), "--spool", r.path(spool))
+		r.untilRebuilt(lastLine)
+		r.stop()
+	}
+	runOnHosts(t, map[string]func(*emitRig){
+		"new-spool": func(r *emitRig) {
+			r.appendTo("app.log", "a\n")
+			follow(r, "old", "a")
+			r.appendTo("app.log", "passed over\n")
+			r.rotate(false)
+			r.appendTo("app.log", "b\n")
+			follow(r, "new", "b")
+			r.appendTo("app.log", "c\n")
+			follow(r, "new", "c")
+			r.expectTroubles(r.expect("a", "b", "c"), "lost at 2")
+		},
+		"pipe-in-between": func(r *emitRig) {
+			r.appendTo("app.log", "a\n")
+			follow(r, "old", "a")
+			r.start("--spool", r.path("new"))
+			r.feed("b\n")
+			r.exited(0)
+			r.expectTroubles(r.expect("a", "b"))
+			r.appendTo("app.log", "c\n")
+			follow(r, "new", "c")
+			r.expectTroubles(r.expect("a", "b", "a", "c"), "lost at 3")
+		},
+		"whole-folder": func(r *emitRig) {
+			r.appendTo("app.log", "a\n")
+			follow(r, "old", "a")
+			must(r, os.Rename(r.path("old"), r.path("new")))
+			r.appendTo("app.log", "b\n")
+			follow(r, "new", "b")
+			r.expectTroubles(r.expect("a", "b"))
+		},
+	})
+}
