@@ -16,4 +16,4 @@ progress or taking a record from the `journalctl` that follows, and a listener o
 **Cost.** A journal that spends over ten seconds on late records now gets an `unreadable` note, since its new records do wait meanwhile. A call that hangs
 still keeps `emit` from exiting, and that time is sealed too.
 
-**Test.** `TestAnInputThatIsStuckIsNotRecording`, which also checks that idle inputs get no note.
+**Tests.** `TestAnInputThatIsStuckIsNotRecording`, which also checks that idle inputs get no note, and `TestAnHonestJournalIsNotHeldBack`.
