@@ -114,7 +114,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-hung-relays-stop-a-running-host.md](bug-hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [bug-join-revokes-a-current-life.md](bug-join-revokes-a-current-life.md) | A join revokes a host's current life |
 | [bug-killed-starts.md](bug-killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
-| [bug-large-batch-on-a-narrow-link.md](bug-large-batch-on-a-narrow-link.md) | The largest batches are never repaired over a very narrow link |
 | [bug-last-room-of-the-cluster-file.md](bug-last-room-of-the-cluster-file.md) | The cluster file's last room can be used up |
 | [bug-late-saves-grow-a-backlog.md](bug-late-saves-grow-a-backlog.md) | While every save took six seconds, a host's backlog grew |
 | [bug-liar-keeps-a-revoked-life-open.md](bug-liar-keeps-a-revoked-life-open.md) | One liar keeps later windows open for a life that crashed and was revoked |
@@ -124,10 +123,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-long-rival-forks-later-epochs.md](bug-long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
 | [bug-lost-bucket-is-not-forgotten.md](bug-lost-bucket-is-not-forgotten.md) | A server that has lost its bucket keeps the indexes of what was in it |
 | [bug-many-thieves-behind-a-relay.md](bug-many-thieves-behind-a-relay.md) | Many stolen hosts behind one relay can slow its other hosts |
-| [bug-many-thieves-delay-repair.md](bug-many-thieves-delay-repair.md) | Many stolen hosts and one liar delay the repair of other hosts |
 | [bug-missed-revocation.md](bug-missed-revocation.md) | Four servers that have missed a revocation still open key shares |
 | [bug-own-link-taken-for-relays.md](bug-own-link-taken-for-relays.md) | A host takes its own slow link for hostile relays |
 | [bug-refusals-lost-in-a-power-cut.md](bug-refusals-lost-in-a-power-cut.md) | On a full disk, a count of refused entries can still be lost |
+| [bug-relay-cannot-tell-a-host-from-thieves.md](bug-relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
 | [bug-relay-draws-out-an-overload.md](bug-relay-draws-out-an-overload.md) | After a long overload, a hostile main relay can stay slow for up to 30 s |
 | [bug-relays-clocks-slow-repair.md](bug-relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
 | [bug-rival-valid-while-the-epoch-after-a-crash-is-awaited.md](bug-rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
@@ -210,6 +209,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-key-in-two-roles.md](bug-key-in-two-roles.md) | A key with two roles could stop all writes |
 | [bug-kill-forgets-margin.md](bug-kill-forgets-margin.md) | A killed emitter forgot what it owed to the last three servers |
 | [bug-lane-spins-without-linger.md](bug-lane-spins-without-linger.md) | A fetcher spins when all jobs but one have ended |
+| [bug-large-batch-on-a-narrow-link.md](bug-large-batch-on-a-narrow-link.md) | The largest batches are never repaired over a very narrow link |
 | [bug-large-epoch-on-a-narrow-link.md](bug-large-epoch-on-a-narrow-link.md) | A large epoch is never repaired over a very narrow link |
 | [bug-large-journal-record.md](bug-large-journal-record.md) | One large record from any user stops `--journal` |
 | [bug-large-rivals.md](bug-large-rivals.md) | A copy's large rivals take the host's saved batches out of a rebuild |
@@ -231,12 +231,14 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-long-run-misses-a-lost-tail.md](bug-long-run-misses-a-lost-tail.md) | A long run missed a lost tail that only distant servers held |
 | [bug-lost-bucket-is-awaited.md](bug-lost-bucket-is-awaited.md) | A batch that was never saved, in a lost bucket, keeps a server's statements about its host from counting |
 | [bug-many-grants-take-memory.md](bug-many-grants-take-memory.md) | Many stolen grants could take a server past its memory limit |
+| [bug-many-thieves-delay-repair.md](bug-many-thieves-delay-repair.md) | Many stolen hosts and one liar delay the repair of other hosts |
 | [bug-many-thieves-fill-a-relay.md](bug-many-thieves-fill-a-relay.md) | Many stolen hosts made a relay turn away others' largest batches |
 | [bug-margin-with-missing-objects.md](bug-margin-with-missing-objects.md) | Servers that await their objects count towards the margin |
 | [bug-margin-without-a-saved-batch.md](bug-margin-without-a-saved-batch.md) | A server counted towards the margin while it lacked a saved batch |
 | [bug-misdated-rekeying.md](bug-misdated-rekeying.md) | A wrong clock on the authority misdates a re-keying for good |
 | [bug-move-forgets-damage.md](bug-move-forgets-damage.md) | A move to the remote store forgets damage that is found meanwhile |
 | [bug-never-direct-to-slow-servers.md](bug-never-direct-to-slow-servers.md) | With hostile relays and slow servers, a host never went direct |
+| [bug-new-spool-loses-positions.md](bug-new-spool-loses-positions.md) | After a change of spool, followed lines were lost and repeated without a note |
 | [bug-no-room-for-a-cut.md](bug-no-room-for-a-cut.md) | A server with no room for a cut does not testify |
 | [bug-number-given-out-again.md](bug-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [bug-old-files-replace-new-ones.md](bug-old-files-replace-new-ones.md) | Old files that are copied into a store delete its new records |
@@ -255,6 +257,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-purge-of-a-twin.md](bug-purge-of-a-twin.md) | A purge of a twin deletes the holder's saved data, if that has moved to the remote store |
 | [bug-questions-follow-the-clock.md](bug-questions-follow-the-clock.md) | On a slow machine, a rebuild of all hosts asked many small questions |
 | [bug-questions-take-memory.md](bug-questions-take-memory.md) | Questions could take a server past its memory limit |
+| [bug-queued-checkpoints-count-too-little.md](bug-queued-checkpoints-count-too-little.md) | A checkpoint on its way to the disk counted for a fifth of its size |
 | [bug-race-detector-crashes.md](bug-race-detector-crashes.md) | The race detector crashed in tests with a fake clock |
 | [bug-read-only-file-system.md](bug-read-only-file-system.md) | A server does not start on a file system that has turned read-only |
 | [bug-reader-misses-a-replaced-file.md](bug-reader-misses-a-replaced-file.md) | A reader silently leaves out a file that has just been replaced |
@@ -277,6 +280,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-repair-floods-a-narrow-link.md](bug-repair-floods-a-narrow-link.md) | Repair drowns a narrow link in its own queue |
 | [bug-repeated-enrolling.md](bug-repeated-enrolling.md) | Repeating the steps that enroll hosts can leave new ones out |
 | [bug-repeated-flag.md](bug-repeated-flag.md) | `hold --hosts a --hosts b` held only b |
+| [bug-reset-syslog-connection.md](bug-reset-syslog-connection.md) | A syslog connection that was reset lost messages without a note |
 | [bug-restart-after-a-failed-sync.md](bug-restart-after-a-failed-sync.md) | After a failed fsync, a restart shows records that are not on the disk |
 | [bug-restore-from-the-keys-alone.md](bug-restore-from-the-keys-alone.md) | An authority that was restored from its keys alone gave a life's number out again |
 | [bug-restore-not-noticed.md](bug-restore-not-noticed.md) | Two kinds of restore were not noticed |
@@ -300,6 +304,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-signed-end-of-a-revoked-life.md](bug-signed-end-of-a-revoked-life.md) | A thief and one liar made a revoked life truncated in every later window |
 | [bug-signed-ends-in-other-hands.md](bug-signed-ends-in-other-hands.md) | Liars who claimed a lost tail hid its signed end |
 | [bug-simulator-does-not-repeat.md](bug-simulator-does-not-repeat.md) | The simulator gave two traces for one seed |
+| [bug-simulator-expects-a-needless-probation.md](bug-simulator-expects-a-needless-probation.md) | The simulator expected a probation of a server that had lost no share |
 | [bug-slow-disk-fills-a-rebuild.md](bug-slow-disk-fills-a-rebuild.md) | A rebuild of many hosts could pass 1 GiB |
 | [bug-slow-flush-repeats-records.md](bug-slow-flush-repeats-records.md) | A slow or failed flush of the journal repeats records |
 | [bug-slow-link-large-entry.md](bug-slow-link-large-entry.md) | A host on a slow link might never save a large entry |
@@ -312,6 +317,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-starts-on-a-full-spool.md](bug-starts-on-a-full-spool.md) | Many starts on a full disk left a spool unable to free itself |
 | [bug-stolen-trickles-fill-the-backlog.md](bug-stolen-trickles-fill-the-backlog.md) | The trickles of many hundreds of stolen lives filled the backlog of logs |
 | [bug-stop-put-off.md](bug-stop-put-off.md) | A local user can keep SIGTERM from ending `emit` |
+| [bug-stuck-input-looks-quiet.md](bug-stuck-input-looks-quiet.md) | An input that was stuck looked like a quiet one |
 | [bug-summary-of-fewer-hosts.md](bug-summary-of-fewer-hosts.md) | A folder's summary was intact over a damaged host |
 | [bug-summary-takes-numbers.md](bug-summary-takes-numbers.md) | A server refuses the cut of an honest host, for numbers that nothing has taken |
 | [bug-summary-with-unknown-host.md](bug-summary-with-unknown-host.md) | A summary with an unknown host was intact |
@@ -319,7 +325,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-syslog-lost-at-stop.md](bug-syslog-lost-at-stop.md) | A clean stop throws away waiting syslog messages uncounted |
 | [bug-taken-port-stops-start.md](bug-taken-port-stops-start.md) | A port that is taken keeps the emitter from starting |
 | [bug-test-counts-epochs-of-a-late-stop.md](bug-test-counts-epochs-of-a-late-stop.md) | A test of epochs needed servers that answer within five seconds |
-| [bug-test-of-a-flood-needs-a-quick-disk.md](bug-test-of-a-flood-needs-a-quick-disk.md) | A test of a flood needed a disk that never stalls |
+| [bug-test-of-a-flood-needs-a-quick-disk.md](bug-test-of-a-flood-needs-a-quick-disk.md) | A flood and a slow sync made the stream call an input unreadable |
 | [bug-test-of-false-receipts-waits.md](bug-test-of-false-receipts-waits.md) | The test of false receipts could wait for ever on a slow machine |
 | [bug-test-port-is-taken-twice.md](bug-test-port-is-taken-twice.md) | A test's server now and then finds its port taken |
 | [bug-test-waits-behind-its-attackers.md](bug-test-waits-behind-its-attackers.md) | A test's own questions waited behind its attackers |
@@ -334,6 +340,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-unfinished-results.md](bug-unfinished-results.md) | A run that failed replaced earlier results, or left secrets in a hidden file |
 | [bug-unit-hides-unsaved-entries.md](bug-unit-hides-unsaved-entries.md) | The emitter's unit called a stop with unsaved entries a success |
 | [bug-unknown-key-is-revoked.md](bug-unknown-key-is-revoked.md) | Revoking the wrong key passed for a revocation |
+| [bug-unread-messages-stop-an-input.md](bug-unread-messages-stop-an-input.md) | An input stopped at its next warning if nobody read standard error |
 | [bug-unreadable-inode.md](bug-unreadable-inode.md) | One unreadable inode keeps a store from opening |
 | [bug-unreadable-list.md](bug-unreadable-list.md) | One stolen host makes an honest server's whole list unreadable to its peers |
 | [bug-unusable-log-stops-start.md](bug-unusable-log-stops-start.md) | One unusable log kept the emitter from starting |
