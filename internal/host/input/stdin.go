@@ -23,6 +23,7 @@ type stdin struct {
 	base64 bool
 
 	stop     context.Context
+	signs    *signs
 	pipe     *pipe // r, if it may have to be waited for
 	midLine  bool
 	unfit    int // lines that were refused for what they are
@@ -49,6 +50,7 @@ var longestBase64Line = base64.StdEncoding.EncodedLen(chain.MaxEntry) + len("\r"
 func (s *stdin) run(stop context.Context, out *sink) (err error) {
 	defer s.readAt.Store(nil)
 	s.stop = stop
+	s.signs = &out.signs
 	if s.pipe, err = openPipe(s.r); err != nil {
 		return err
 	} else if s.pipe != nil {
@@ -89,7 +91,7 @@ func (s *stdin) waiting() time.Duration {
 func (s *stdin) Read(p []byte) (int, error) {
 	s.readAt.Store(nil)
 	for {
-		read := s.r.Read
+		read := s.readSource
 		if s.stop.Err() != nil {
 			read = s.readAfterStop
 		}
@@ -115,16 +117,26 @@ func (s *stdin) readAfterStop(p []byte) (int, error) {
 	}
 	last.bytes++
 	if s.pipe == nil {
-		return s.r.Read(p[:1])
+		return s.readSource(p[:1])
 	}
 	if n, _ := s.pipe.readNow(p[:1]); n > 0 { // otherwise the next read says why
 		return n, nil
 	}
 	began := time.Now()
 	s.pipe.SetReadDeadline(began.Add(grace - last.waited))
-	n, err := s.pipe.Read(p[:1])
+	n, err := s.readSource(p[:1])
 	last.waited += time.Since(began)
 	return n, err
+}
+
+// readSource may wait for a writer for any time. A file has none, so a read of it that lasts is stuck.
+func (s *stdin) readSource(p []byte) (int, error) {
+	_, isFile := s.r.(*os.File) // run has put a pipe in the place of all that can be waited for
+	if !isFile {
+		s.signs.beginListening()
+	}
+	defer s.signs.endListening()
+	return s.r.Read(p)
 }
 
 // base64Lines decodes entries that may hold newlines.

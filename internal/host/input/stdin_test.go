@@ -20,7 +20,7 @@ func TestAStopReadsToTheEndOfALineHoweverLongThatTakes(t *testing.T) {
 	check(t, err)
 	defer p.Close()
 	stop, cancel := context.WithCancel(t.Context())
-	s := &stdin{r: p, pipe: p, stop: stop}
+	s := &stdin{r: p, pipe: p, stop: stop, signs: new(signs)}
 
 	var one [1]byte
 	_, err = s.Read(one[:])
