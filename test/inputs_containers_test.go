@@ -18,6 +18,7 @@ func TestJournalsThatShareABootAreReadWhole(t *testing.T) {
 		"late":           aContainersUploadIsLate,
 		"gap-hidden":     aContainersNumbersHideNoGap,
 		"uploaded-twice": recordsAreUploadedTwice,
+		"same-instant":   recordsOfOneInstantAreUploadedTwice,
 	})
 }
 
@@ -25,11 +26,19 @@ func TestJournalsThatShareABootAreReadWhole(t *testing.T) {
 func (r *emitRig) upload(file string, seconds ...int) {
 	var export strings.Builder
 	for _, second := range seconds {
-		fmt.Fprintf(&export, "__REALTIME_TIMESTAMP=%d\n__MONOTONIC_TIMESTAMP=%d\n_BOOT_ID=%032d\nMESSAGE=%s\n\n",
-			(1_700_000_000+second)*1_000_000, second*1_000_000, 1, entryOf(second))
+		export.WriteString(exportedRecord(second, entryOf(second)))
 	}
+	r.uploadExport(file, export.String())
+}
+
+func exportedRecord(second int, message string) string {
+	return fmt.Sprintf("__REALTIME_TIMESTAMP=%d\n__MONOTONIC_TIMESTAMP=%d\n_BOOT_ID=%032d\nMESSAGE=%s\n\n",
+		(1_700_000_000+second)*1_000_000, second*1_000_000, 1, message)
+}
+
+func (r *emitRig) uploadExport(file, export string) {
 	must(r, os.MkdirAll(r.path("journal"), 0o700))
-	r.program(export.String(), "/lib/systemd/systemd-journal-remote", "-o", r.path("journal/remote-"+file+".journal"), "-")
+	r.program(export, "/lib/systemd/systemd-journal-remote", "-o", r.path("journal/remote-"+file+".journal"), "-")
 }
 
 func entryOf(second int) string { return numberedEntries(second, second+1)[0] }
@@ -78,4 +87,21 @@ func recordsAreUploadedTwice(r *emitRig) {
 	r.upload("a", 7)
 	r.start("--journal-dir", r.path("journal"))
 	r.expectUploads(7)
+}
+
+// journalctl orders the records of one instant by their hashes, so it prints some of the copies.
+func recordsOfOneInstantAreUploadedTwice(r *emitRig) {
+	const together = 30
+	var export strings.Builder
+	for _, message := range numberedEntries(2, 2+together) {
+		export.WriteString(exportedRecord(2, message))
+	}
+	r.upload("a", 1)
+	r.upload("b", 1)
+	r.uploadExport("a", export.String())
+	r.start("--journal-dir", r.path("journal"))
+	r.untilSaved(1 + together)
+	r.uploadExport("b", export.String())
+	r.upload("b", 2+together)
+	r.expectUploads(2 + together)
 }

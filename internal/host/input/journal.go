@@ -33,6 +33,7 @@ type journal struct {
 
 	atStart     map[string]*journalSeries // what the files had before this journalctl was started
 	writers     map[string]writer         // by series, also of those that are gone
+	lastRead    map[recordIdentity]string // the series of the records that were read at the cursor's instant
 	arrears     map[string]arrear         // by series
 	isTroubled  bool                      // the last look at the files has failed
 	doubted     cursor                    // the way to it has had a second reading
@@ -88,6 +89,7 @@ func (j *journal) folders() []string {
 func (j *journal) run(stop context.Context, out *sink) error {
 	j.out = out
 	j.writers = map[string]writer{}
+	j.lastRead = map[recordIdentity]string{}
 	j.resume()
 	for {
 		err := j.readLateRecords(stop)
@@ -269,6 +271,12 @@ func (j *journal) takeNext(stop context.Context, r *journalRecord, from *resumpt
 		j.numbers[c.series] = max(j.numbers[c.series], c.number)
 		return nil
 	}
+	if j.repeatsLastRead(r) {
+		if c.number == j.numbers[c.series]+1 { // any before it are left to readLateRecords
+			j.numbers[c.series] = c.number
+		}
+		return nil
+	}
 	if j.isBeingMovedToDisk(c) && j.at != j.unmoved {
 		return j.awaitMove(stop)
 	}
@@ -290,6 +298,10 @@ func (j *journal) takeNext(stop context.Context, r *journalRecord, from *resumpt
 		j.reportMissing(missing)
 	}
 	j.out.signs.showLife() // a journalctl that is started again and again may never last until a look
+	if c.instant != j.at.instant {
+		clear(j.lastRead)
+	}
+	j.lastRead[r.identity()] = c.series
 	j.moveTo(c)
 	return j.handOver(stop, r)
 }

@@ -51,7 +51,7 @@ func (j *journal) mayBeUploadedCopies(a, b cursor) bool {
 	return a.boot == b.boot && (j.writerOf(a.series).isUpload || j.writerOf(b.series).isUpload)
 }
 
-// A recordIdentity is what a record and its copies have in common. It is never kept, for its hash.
+// A recordIdentity is what a record and its copies have in common. It is never spooled, because of its hash.
 type recordIdentity struct {
 	instant
 	hash string
@@ -63,6 +63,15 @@ func (r *journalRecord) identity() recordIdentity {
 		hash = strings.Clone(cursorField(string(texts[0]), "x"))
 	}
 	return recordIdentity{r.cursor.instant, hash}
+}
+
+// repeatsLastRead reports whether r is an uploaded copy of a record of the cursor's instant, or the original
+// of one. journalctl leaves a copy out only if it comes right after its original, and records that came in
+// together need not.
+func (j *journal) repeatsLastRead(r *journalRecord) bool {
+	c := r.cursor
+	series, wasRead := j.lastRead[r.identity()]
+	return wasRead && series != c.series && (j.writerOf(series).isUpload || j.writerOf(c.series).isUpload)
 }
 
 // originals are the records that were read in other series, over a stretch of the cursor's boot.
