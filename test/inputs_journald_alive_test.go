@@ -3,7 +3,6 @@
 package test
 
 import (
-	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -11,9 +10,6 @@ import (
 
 // R25. A journal has to show that it is alive, whether it has no records or is rotated all the time.
 func TestAnHonestJournalIsNotHeldBack(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("only root can run journald")
-	}
 	t.Parallel()
 	eachMoment := func(act func(*journald)) func(*emitRig) {
 		return func(r *emitRig) {
