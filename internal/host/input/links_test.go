@@ -76,8 +76,8 @@ func TestWhoseLinksAreFollowed(t *testing.T) {
 		if !isRoot {
 			continue
 		}
-		f := &follower{path: c.path}
-		all, err := versions(c.path)
+		f := &follower{logName: logName{path: c.path}}
+		all, err := f.versions()
 		must(err)
 		file, err := f.open(all[0])
 		file.Close()
