@@ -13,5 +13,6 @@ To return the later epochs would make his entries valid at the numbers of saved 
 
 **What was tried.** The fork no longer reaches [numbers that no host can have got to](bug-far-rival-forks-the-rest-of-a-life.md). To cover only the numbers that the thief's entries really have would gain little, since 16 MiB hold nearly 2²⁰ empty ones.
 What is left is to tell the two histories apart, which takes [proof that a batch was saved](bug-stale-receipt-overrules.md#what-is-left-to-try).
+That [was built](bug-thiefs-receipts-file.md#a-second-round-was-built-and-left-out), and made the test below pass, but was left out for what it broke.
 
 **Test.** `TestALongRivalDoesNotForkWhatAHostSavesInLaterEpochs`, marked as expected to fail.

@@ -33,3 +33,4 @@ The histories look alike because only the host ever sees seven receipts together
 Four honest servers would then hold proof of each saved batch, and one is enough to show it. Short of a stale receipt no rival has such proof, and the same round could refuse stale ones.
 A rebuild would need no receipts file to choose, and repair would know which of any number of rivals to keep. The brief allows it, since it only forbids a save with fewer than seven receipts.
 It costs a second round trip and sync for each save, seven receipts on each server for each batch, and changes to the protocol, the store, repair, the relays and the evidence.
+A form of it that leaves the servers alone [was built, measured and left out](bug-thiefs-receipts-file.md#a-second-round-was-built-and-left-out).

@@ -23,9 +23,41 @@ These were considered, and not built.
 |---|---|
 | Servers refuse a batch that does not follow the one which they hold. | The thief gives them none at the position before it. To wait for that would stop every server that has missed a batch. |
 | Believe only the batch that the file names. | A stale receipt lets him name his rival. And the true file would no longer settle anything before its batch. |
-| The host leaves each batch's seven receipts with the servers. | That is [the fix that is left to try](bug-stale-receipt-overrules.md#what-is-left-to-try). |
+| Seven servers attest, now and then, that they hold the whole chain and no rival. | A rival opens only if four servers serve it, so one of the seven would have to be the thief's liar. He would refuse. |
 
 Joining an honest copy of the file, from that batch on, [keeps his rival from being valid](bug-joined-receipts-files.md).
 
 **Tests.** `TestAThiefsReceiptsFileDoesNotMakeHisRivalValid`, `TestAThiefsLaterReceiptsFileDoesNotMakeHisRivalValid` and `TestAThiefsReceiptsFileDoesNotMakeASavedEpochAnInsertion`, marked as expected to fail.
 `TestNoCopyDisplacesWhatItsHostHasSaved` checks over random histories that no answer is wrong without a file or with the host's own, and that a thief's file does not reach the past.
+
+## A second round was built, and left out
+
+**What was built.** A host sealed the seven receipts of each batch with entries in a later batch, and reported the entries only once that one was saved too. A rebuild let a batch win only by receipts
+of its own, sealed or named in a file, and never by descent from the file. Two rivals with receipts were a fork. An empty batch counted if it led to entries that had receipts. Heirs were gone.
+The emitter, the spool, the evidence, both verifiers and the specification changed. Servers, repair and relays did not.
+
+**What it fixed.** The three tests above passed, and so did [that of a long rival](bug-long-rival-forks-later-epochs.md), and the random histories with every file of a thief's.
+`TestACopysLargeRivalsDoNotSpoilWhatTheHostHasSaved` passed once its host sealed its receipts, and needed no file. So did the simulator's 200 schedules.
+
+**What it broke.**
+
+- The promise that an entry takes at most four times its size. An average batch's receipts are larger than its entries.
+- `TestAFleetRecoversFromASlowSeventhServerWhileItsLoadGoesOn`. Behind a backlog a host took about 8,050 bytes a second of a server's link, and not 5,700. So a link with 30% to spare never caught up.
+- `TestAHostOnASlowLinkSavesTheBacklogOfAnEarlierRun`. The receipts are sealed behind the whole backlog, so nothing was reported for 41 s, where 25 are allowed.
+- The host's own file no longer settled a fork with a checkpoint that has a stale receipt. No sound rule can, since the thief's file may look the same.
+- An emitter that was killed while its stop waited for the last receipts left an open end, where it leaves a clean stop.
+
+**What it cost.** These are single runs against d237626, with the whole cluster on six cores of a busy machine, and no delay between the sites. So the times are rough.
+`steady.json` was scaled to 100 hosts at 50 entries a second each, for 25 s, and `many-hosts.json` to 7,500 hosts at one a second, which fills those cores.
+
+| | steady, before | after | many hosts, before | after |
+|---|---|---|---|---|
+| Time to saved, p50 and p99 (ms) | 56, 97 | 79, 201 | 98, 1,262 | 1,286, 4,325 |
+| Stored bytes a byte | 3.72 | 7.72 | 13.7 | 33.9 |
+| Bytes on the ten disks for an entry of 300 | 1,117 | 2,314 | 4,118 | 10,164 |
+| Batches | 24,380 | 48,347 | 197,536 | 297,849 |
+| Processor seconds: servers, emitter | 23, 13 | 30, 20 | 93, 54 | 131, 69 |
+| Catching up after 6 s away (s) | | | 8.9 | 22.0 |
+
+**What is left to try.** Servers could check a batch's receipts when the host shows them, and keep only that they did. That would save the room on the disks, though not on the links, and need not wait behind a backlog.
+It changes the offers, the relays, the store and repair.
