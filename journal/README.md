@@ -158,6 +158,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-clock-ahead-stops-moves.md](bug-clock-ahead-stops-moves.md) | A clock that was ahead for one commit keeps all later segments from moving |
 | [bug-cluster-file-fills.md](bug-cluster-file-fills.md) | Revocations can fill the cluster file, and then no breach can be answered |
 | [bug-collapse-outlasts-fault.md](bug-collapse-outlasts-fault.md) | A collapse of writes could outlast its cause |
+| [bug-containers-late-records.md](bug-containers-late-records.md) | Late records of a container were dropped without a note |
 | [bug-copied-host-strips-signatures.md](bug-copied-host-strips-signatures.md) | A copy of a running host's memory strips the signatures of what that host saves next |
 | [bug-copies-of-a-log.md](bug-copies-of-a-log.md) | Copies beside a log were sealed as new lines |
 | [bug-copies-out-of-order.md](bug-copies-out-of-order.md) | A restart could read the copies of a log out of order |
@@ -187,6 +188,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-floods-fill-the-backlog.md](bug-floods-fill-the-backlog.md) | A hundred stolen hosts at the default allowance got an honest host refused |
 | [bug-fold-drops-an-order-for-a-skipped-life.md](bug-fold-drops-an-order-for-a-skipped-life.md) | `revoke host '*'` dropped the order for a life that the register had skipped |
 | [bug-followed-log-loses-lines.md](bug-followed-log-loses-lines.md) | A followed log could lose lines with no finding |
+| [bug-followed-log-taken-for-a-rotated-file.md](bug-followed-log-taken-for-a-rotated-file.md) | A followed log was also read as another's rotated file |
 | [bug-forgotten-grant.md](bug-forgotten-grant.md) | A restored authority cannot revoke a forgotten grant by name |
 | [bug-four-clocks-date-a-repair.md](bug-four-clocks-date-a-repair.md) | Three liars and one wrong clock dated a repaired epoch in the future |
 | [bug-gives-up-after-servers-return.md](bug-gives-up-after-servers-return.md) | `emit` gave up although the servers had returned |
@@ -236,6 +238,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-margin-with-missing-objects.md](bug-margin-with-missing-objects.md) | Servers that await their objects count towards the margin |
 | [bug-margin-without-a-saved-batch.md](bug-margin-without-a-saved-batch.md) | A server counted towards the margin while it lacked a saved batch |
 | [bug-misdated-rekeying.md](bug-misdated-rekeying.md) | A wrong clock on the authority misdates a re-keying for good |
+| [bug-missing-log-comes-and-is-rotated.md](bug-missing-log-comes-and-is-rotated.md) | A missing log that came and was rotated between two looks lost lines |
 | [bug-move-forgets-damage.md](bug-move-forgets-damage.md) | A move to the remote store forgets damage that is found meanwhile |
 | [bug-never-direct-to-slow-servers.md](bug-never-direct-to-slow-servers.md) | With hostile relays and slow servers, a host never went direct |
 | [bug-new-spool-loses-positions.md](bug-new-spool-loses-positions.md) | After a change of spool, followed lines were lost and repeated without a note |
@@ -248,7 +251,9 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-outage-beyond-the-window.md](bug-outage-beyond-the-window.md) | An outage during a search beyond the window was not reported |
 | [bug-passing-read-error.md](bug-passing-read-error.md) | One passing EIO deletes a sound file |
 | [bug-peer-check.md](bug-peer-check.md) | A thief blinds or ends a server's peer checks, and three liars stall them |
+| [bug-position-spooled-before-its-note.md](bug-position-spooled-before-its-note.md) | A position was spooled past a loss before its note was |
 | [bug-positions-outgrow-the-buffer.md](bug-positions-outgrow-the-buffer.md) | Empty rotations in an outage made the spool outgrow its buffer |
+| [bug-post-without-a-length.md](bug-post-without-a-length.md) | A POST without a length got 200, and nothing was saved |
 | [bug-probation-gives-a-receipt.md](bug-probation-gives-a-receipt.md) | A server on probation gave a thief his seventh receipt, and saved entries were replaced |
 | [bug-provable-loss-is-intact.md](bug-provable-loss-is-intact.md) | A lost tail is `open` or `intact` although the host's signed headers prove the loss |
 | [bug-punched-segment-is-not-rewritten.md](bug-punched-segment-is-not-rewritten.md) | Expired epochs that holes could not free stay although there is room again |
@@ -316,6 +321,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-start-panics-after-a-merge.md](bug-start-panics-after-a-merge.md) | A server that is killed in a merge panics at every start |
 | [bug-starts-on-a-full-spool.md](bug-starts-on-a-full-spool.md) | Many starts on a full disk left a spool unable to free itself |
 | [bug-stolen-trickles-fill-the-backlog.md](bug-stolen-trickles-fill-the-backlog.md) | The trickles of many hundreds of stolen lives filled the backlog of logs |
+| [bug-stop-inside-a-long-line.md](bug-stop-inside-a-long-line.md) | A stop inside a long line lost it, and the next emitter sealed its tail |
 | [bug-stop-put-off.md](bug-stop-put-off.md) | A local user can keep SIGTERM from ending `emit` |
 | [bug-stuck-input-looks-quiet.md](bug-stuck-input-looks-quiet.md) | An input that was stuck looked like a quiet one |
 | [bug-summary-of-fewer-hosts.md](bug-summary-of-fewer-hosts.md) | A folder's summary was intact over a damaged host |
