@@ -4,6 +4,7 @@ package test
 
 import (
 	"bufio"
+	"io"
 	"net/http"
 	"testing"
 )
@@ -40,4 +41,30 @@ func TestARequestWhoseBodyIsNotTakenIsRejectedAndCounted(t *testing.T) {
 		t.Errorf("%d are refused, want %d", counts.Refused, refused)
 	}
 	r.expect("saved")
+}
+
+func TestALaterRequestOfAConnectionThatIsNotValidIsCounted(t *testing.T) {
+	r := oneHostRig(t)
+	r.start("--http", ":0")
+	conn := r.send("tcp", r.address("http http"), "POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 6\r\n\r\nsaved\n")
+	answers := bufio.NewReader(conn)
+	_, err := http.ReadResponse(answers, nil)
+	must(t, err)
+	_, err = io.WriteString(conn, "POST / HTTP/1.1\r\nHost: h\r\nContent-Length: five\r\n\r\nlost\n")
+	must(t, err)
+	_, err = io.ReadAll(answers)
+	must(t, err)
+	r.until("the count of refusals", func() bool { return r.metric("entries_refused_total") == 1 })
+	r.stop()
+	r.expect("saved")
+}
+
+func TestAProbeWithOptionsIsNoRefusal(t *testing.T) {
+	r := oneHostRig(t)
+	r.start("--http", ":0")
+	_, err := io.ReadAll(r.send("tcp", r.address("http http"), "OPTIONS * HTTP/1.0\r\n\r\n"))
+	must(t, err)
+	if counts := r.stop(); counts.Refused != 0 {
+		t.Errorf("%d are refused", counts.Refused)
+	}
 }

@@ -11,7 +11,7 @@ import (
 	"net"
 	"net/http"
 	"path"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
@@ -85,24 +85,25 @@ func listenHTTP(address, path string, format httpFormat) (adapter, string, error
 }
 
 func (h *web) run(stop context.Context, out *sink) error {
-	unhandled := &unhandledRequests{out: out}
 	handle := func(w http.ResponseWriter, r *http.Request) {
-		unhandled.handles(r)
+		r.Context().Value(connKey{}).(*requestConn).isHandled.Store(true)
 		h.handle(w, r, out)
 	}
 	server := &http.Server{
 		Handler:           http.HandlerFunc(handle),
-		ConnContext:       unhandled.connContext,
-		ConnState:         unhandled.connState,
+		ConnContext:       withConn,
+		ConnState:         func(conn net.Conn, state http.ConnState) { conn.(*requestConn).enter(state) },
 		BaseContext:       func(net.Listener) context.Context { return out.abort },
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       time.Minute,
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          slog.NewLogLogger(out.log.Handler(), slog.LevelDebug),
+
+		DisableGeneralOptionsHandler: true, // or net/http would answer "OPTIONS *" past the handler
 	}
 	defer server.Close()
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(limitConnections(h.Listener, out)) }()
+	go func() { failed <- server.Serve(requestListener{limitConnections(h.Listener, out), out}) }()
 	select {
 	case err := <-failed:
 		return err
@@ -115,29 +116,54 @@ func (h *web) run(stop context.Context, out *sink) error {
 	return nil
 }
 
-// unhandledRequests counts as refused the requests that net/http turns away by itself.
-type unhandledRequests struct {
-	out   *sink
-	begun sync.Map // the connections with a request that has not come to the handler
+// A requestListener's connections count as refused the requests that net/http turns away by itself.
+type requestListener struct {
+	net.Listener
+	out *sink
+}
+
+func (l requestListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &requestConn{Conn: conn, out: l.out}, nil
+}
+
+type requestConn struct {
+	net.Conn
+	out *sink
+
+	// These are of the present request.
+	hasBegun  atomic.Bool
+	isHandled atomic.Bool // it has come to the handler
+}
+
+// Write shows a request too. net/http does not call a connection active again for
+// one that has arrived whole, but it answers it.
+func (c *requestConn) Write(p []byte) (int, error) {
+	c.hasBegun.Store(true)
+	return c.Conn.Write(p)
+}
+
+func (c *requestConn) enter(state http.ConnState) {
+	switch state {
+	case http.StateActive:
+		c.hasBegun.Store(true)
+	case http.StateIdle:
+		c.hasBegun.Store(false)
+		c.isHandled.Store(false)
+	case http.StateClosed:
+		if c.hasBegun.Load() && !c.isHandled.Load() {
+			c.out.refuse(1, errNotHTTP)
+		}
+	}
 }
 
 type connKey struct{}
 
-func (u *unhandledRequests) connContext(ctx context.Context, conn net.Conn) context.Context {
+func withConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, conn)
-}
-
-func (u *unhandledRequests) handles(r *http.Request) { u.begun.Delete(r.Context().Value(connKey{})) }
-
-func (u *unhandledRequests) connState(conn net.Conn, state http.ConnState) {
-	if state == http.StateActive {
-		u.begun.Store(conn, true)
-		return
-	}
-	_, wasUnhandled := u.begun.LoadAndDelete(conn)
-	if wasUnhandled && state == http.StateClosed {
-		u.out.refuse(1, errNotHTTP)
-	}
 }
 
 // checkRequest says why a request cannot be taken, whatever its body is.
