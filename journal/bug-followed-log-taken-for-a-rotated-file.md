@@ -8,7 +8,7 @@ Fixed.
 
 **Fix.** A name belongs to the longest followed path that it fits.
 
-**Cost.** A spool in which one follower has a position in the other log gives one `lost` note after the upgrade. Two paths that reach one folder by different links are not compared.
+**Cost.** A spool in which one follower has a position in the other log gives one `lost` note after the upgrade. Two paths that reach one folder by different links needed [a further fix](bug-followed-logs-behind-different-links.md).
 
 **Test.** `TestALogThatIsNamedLikeARotatedFileOfAnotherIsReadOnce`.
 

@@ -12,12 +12,21 @@ import (
 )
 
 func TestALogThatIsNamedLikeARotatedFileOfAnotherIsReadOnce(t *testing.T) {
+	followWebAndWeb2(oneHostRig(t), "web-2")
+}
+
+func TestLogsWhosePathsReachOneFolderByDifferentLinksAreReadOnce(t *testing.T) {
 	r := oneHostRig(t)
+	must(r, os.Symlink(".", r.path("link")))
+	followWebAndWeb2(r, "link/web-2")
+}
+
+func followWebAndWeb2(r *emitRig, pathOfWeb2 string) {
 	want := numberedEntries(0, 5)
 	r.appendTo("web-2", want[0]+"\n")
 	time.Sleep(fileTick)
 	r.appendTo("web", want[1]+"\n")
-	r.start("--follow", r.path("web"), "--follow", r.path("web-2"))
+	r.start("--follow", r.path("web"), "--follow", r.path(pathOfWeb2))
 	r.untilSaved(2)
 	r.appendTo("web-2", want[2]+"\n")
 	r.untilSaved(3)

@@ -88,7 +88,8 @@ func (c *Config) newFollower(path string) (adapter, string, error) {
 	name := logName{path: path}
 	for _, other := range c.Follow {
 		other, _ := filepath.Abs(other) // its own follower reports a failure
-		if other != path && strings.HasPrefix(other, path) {
+		rest, hasPrefix := strings.CutPrefix(filepath.Base(other), filepath.Base(path))
+		if hasPrefix && rest != "" {
 			name.longer = append(name.longer, other)
 		}
 	}

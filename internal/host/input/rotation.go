@@ -87,7 +87,7 @@ var errRotating = errors.New("the file is being rotated")
 // A logName says which files in a folder are versions of one log.
 type logName struct {
 	path string
-	// longer are the paths of other followed logs that begin with path. Such a log may be named
+	// longer are the paths of other followed logs whose names begin with this one's. Such a log may be named
 	// like a rotated file of this one, as web-2 is beside web, and it has a follower of its own.
 	longer []string
 }
@@ -96,10 +96,21 @@ type logName struct {
 func (n logName) suffixOf(name string) (suffix string, isOfLog bool) {
 	suffix, isOfLog = strings.CutPrefix(name, filepath.Base(n.path))
 	isOfOther := func(other string) bool {
-		rest, hasPrefix := strings.CutPrefix(n.path+suffix, other)
-		return hasPrefix && (rest == "" || rotatedSuffix.MatchString(rest) || compressedSuffix.MatchString(rest))
+		rest, hasPrefix := strings.CutPrefix(name, filepath.Base(other))
+		fits := hasPrefix && (rest == "" || rotatedSuffix.MatchString(rest) || compressedSuffix.MatchString(rest))
+		return fits && isSameFolder(filepath.Dir(n.path), filepath.Dir(other))
 	}
 	return suffix, isOfLog && !slices.ContainsFunc(n.longer, isOfOther)
+}
+
+// isSameFolder reports whether two paths lead to one folder at present, by whatever links or mounts.
+func isSameFolder(a, b string) bool {
+	if a == b {
+		return true
+	}
+	first, firstErr := os.Stat(a)
+	second, secondErr := os.Stat(b)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
 // versions lists those of the log, oldest first.
