@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"os/signal"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
@@ -68,9 +71,11 @@ In each case its last line gives this run's counts in JSON.`,
 	o.monitor = monitorFlags(cmd)
 	logger := logFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		// A reader of the messages that has gone must not end the recording. The signal is
+		// taken and not ignored, since journalctl would inherit that.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 		o.messages = newMessageQueue(cmd.ErrOrStderr(), logger())
-		defer o.messages.flush()
-		cmd.SetErr(o.messages)
+		cmd.SetErr(o.messages) // Run adds any error, and flushes it
 		return o.run(cmd, logger())
 	}
 	return cmd

@@ -97,6 +97,10 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	root.SetErr(stderr)
 	markFailures(root)
 	cmd, err := root.ExecuteContextC(ctx)
+	if queue, isQueued := cmd.ErrOrStderr().(*messageQueue); isQueued {
+		stderr = queue
+		defer queue.flush()
+	}
 	if err == nil {
 		return 0
 	}
