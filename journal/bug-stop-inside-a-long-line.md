@@ -8,7 +8,7 @@ Fixed.
 
 **Fix.** Only the time in which the pipe is empty counts. A line is given up for its length only if it cannot be an entry, and after eight seconds.
 
-**Cost.** A stop can take a second or two longer, and eight if the line has no end. A writer that stalls in the middle of a line still leaves its tail in the pipe, after a refusal.
+**Cost.** A stop can take a second or two longer, and eight if the line has no end. A writer that stalls in the middle of a line still leaves its tail in the pipe, after a refusal. That [now has a note](bug-rest-of-a-line-sealed-without-a-note.md).
 
 **Test.** `TestAStopReadsToTheEndOfALineHoweverLongThatTakes`.
 

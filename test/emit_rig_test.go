@@ -24,14 +24,15 @@ import (
 // An emitRig is one host of a running cluster, and its emit process.
 type emitRig struct {
 	*testing.T
-	c     *cluster.Cluster
-	host  string
-	dir   string
-	env   []string // added to that of emit
-	under []string // the command that emit is run by, if any
-	cmd   *exec.Cmd
-	stdin io.WriteCloser
-	out   bytes.Buffer
+	c      *cluster.Cluster
+	host   string
+	dir    string
+	env    []string // added to that of emit
+	under  []string // the command that emit is run by, if any
+	source *os.File // its standard input, if that is not to be stdin
+	cmd    *exec.Cmd
+	stdin  io.WriteCloser
+	out    bytes.Buffer
 }
 
 // runOnHosts runs each test, side by side, on a host of its own in one cluster.
@@ -82,8 +83,12 @@ func (r *emitRig) start(flags ...string) {
 	cmd.Env = append(os.Environ(), r.env...)
 	r.out.Reset()
 	r.cmd, cmd.Stdout, cmd.Stderr = cmd, &r.out, log
-	r.stdin, err = cmd.StdinPipe()
-	must(r, err)
+	if r.source != nil {
+		cmd.Stdin = r.source
+	} else {
+		r.stdin, err = cmd.StdinPipe()
+		must(r, err)
+	}
 	must(r, cmd.Start())
 	r.Cleanup(func() { cmd.Wait() })
 	r.logged(`msg=(reading)`)

@@ -7,11 +7,13 @@ import (
 	"log/slog"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/host/input"
+	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
 
 // A trap is a log in which every writer is stuck until it is opened. It stands for any call that hangs.
@@ -90,4 +92,40 @@ func TestAnInputThatIsStuckIsNotRecording(t *testing.T) {
 			r.expectTroubles(r.expect("a"))
 		},
 	})
+}
+
+func TestAStopLeavesAnInputThatIsStuckBehind(t *testing.T) {
+	t.Parallel()
+	r := newEmitRig(t, labtest.Up(t, "web"), "web")
+	r.appendTo("app.log", "a\n"+largestEntry+"y\nb\n")
+	log := trap{entered: make(chan struct{}, 1), opened: make(chan struct{})}
+	wake := sync.OnceFunc(func() { close(log.opened) })
+	defer wake()
+	inputs, err := input.Open(input.Config{
+		Follow: []string{r.path("app.log")},
+		Logger: slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelWarn})),
+	})
+	must(r, err)
+	defer inputs.Close()
+	e, err := emitter.Open(r.Context(), emitter.Config{ClusterFile: r.c.File(), Identities: []string{r.c.Host(r.host)}})
+	must(r, err)
+	stop, stopInputs := context.WithCancel(r.Context())
+	defer stopInputs()
+	ended := make(chan error, 1)
+	go func() { ended <- inputs.Run(stop, r.Context(), e) }()
+
+	<-log.entered
+	stopInputs()
+	r.until("the end of the inputs", func() bool { return len(ended) > 0 })
+	if err := <-ended; err == nil {
+		t.Error("no error says that an input was left behind")
+	}
+	must(r, e.Close(r.Context()))
+	wake()
+	r.expectUnread(true)
+
+	r.start("--follow", r.path("app.log"))
+	r.untilSaved(1)
+	r.stop()
+	r.expect("a", "b")
 }

@@ -1,9 +1,12 @@
 package test
 
 import (
+	"context"
 	"net"
 	"os"
+	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -97,6 +100,77 @@ func TestPositionsThatStayInAnOldSpoolAreNoted(t *testing.T) {
 			must(r, os.Rename(r.path("old"), r.path("new")))
 			r.appendTo("app.log", "b\n")
 			follow(r, "new", "b")
+			r.expectTroubles(r.expect("a", "b"))
+		},
+	})
+}
+
+// The line that is too long brings a warning at once, and an error at the end.
+func TestEmitEndsAsItShouldWhateverBecomesOfStandardError(t *testing.T) {
+	t.Parallel()
+	withReader := func(fail func(r *emitRig, reader, writer *os.File)) func(*emitRig) {
+		return func(r *emitRig) {
+			reader, writer, err := os.Pipe()
+			must(r, err)
+			defer reader.Close()
+			defer writer.Close()
+			fail(r, reader, writer)
+			ctx, cancel := context.WithTimeout(r.Context(), time.Minute)
+			defer cancel()
+			r.cmd = labtest.Command(ctx, r.c.Programs.Shardwitness(), "emit", "--cluster", r.c.File(), "--identity", r.c.Host(r.host))
+			r.cmd.Stdin = strings.NewReader("a\n" + largestEntry + "y\nb\n")
+			r.cmd.Stdout = &r.out
+			r.cmd.Stderr = writer
+			must(r, r.cmd.Start())
+			r.exited(65)
+			r.expect("a", "b")
+		}
+	}
+	runOnHosts(t, map[string]func(*emitRig){
+		"gone": withReader(func(r *emitRig, reader, _ *os.File) { must(r, reader.Close()) }),
+		"stalled": withReader(func(r *emitRig, _, writer *os.File) {
+			size, err := unix.FcntlInt(writer.Fd(), unix.F_GETPIPE_SZ, 0)
+			must(r, err)
+			_, err = writer.Write(make([]byte, size))
+			must(r, err)
+		}),
+	})
+}
+
+// The writer stalls in the middle of a line, and the first emitter has to leave the rest in the pipe.
+func TestTheRestOfALineThatAStopHasCutIsNoted(t *testing.T) {
+	t.Parallel()
+	newPipe := func(r *emitRig) (reader, writer *os.File) {
+		reader, writer, err := os.Pipe()
+		must(r, err)
+		r.Cleanup(func() {
+			reader.Close()
+			writer.Close()
+		})
+		return reader, writer
+	}
+	run := func(r *emitRig, reader, writer *os.File, text string, lines int) {
+		_, err := writer.WriteString(text)
+		must(r, err)
+		r.source = reader
+		r.start()
+		r.untilSaved(lines)
+		r.stop()
+	}
+	runOnHosts(t, map[string]func(*emitRig){
+		"same-pipe": func(r *emitRig) {
+			reader, writer := newPipe(r)
+			run(r, reader, writer, "a\nthe user says: ", 1)
+			run(r, reader, writer, "", 0)
+			run(r, reader, writer, "root logs in\nb\n", 2)
+			run(r, reader, writer, "c\n", 1)
+			r.expectTroubles(r.expect("a", "root logs in", "b", "c"), "dropped at 2")
+		},
+		"other-pipe": func(r *emitRig) {
+			reader, writer := newPipe(r)
+			run(r, reader, writer, "a\nthe user says: ", 1)
+			reader, writer = newPipe(r)
+			run(r, reader, writer, "b\n", 1)
 			r.expectTroubles(r.expect("a", "b"))
 		},
 	})

@@ -137,7 +137,7 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 			rule: s.config.FlushOn, linger: s.config.Linger, log: s.config.Logger.With("input", name),
 			largeMessages: make(chan struct{}, maxLargeMessages),
 		}
-		if _, keepsPosition := a.(resumer); !keepsPosition && a != s.stdin {
+		if s.isListener(a) {
 			out.abort = listenersAbort
 		}
 		sinks[name] = out
@@ -148,7 +148,12 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 		out.log.Info("reading")
 		group.Go(func() error {
 			endWatch := out.watchForDelays(watching, stop)
-			err := a.run(stop, out)
+			var err error
+			if s.isListener(a) {
+				err = a.run(stop, out)
+			} else {
+				err = runUnlessStuck(stop, a, out)
+			}
 			if stop.Err() == nil {
 				endWatch() // an input that was told to stop stays watched while others hold up the emitter's stop
 			}
@@ -160,6 +165,39 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 		})
 	}
 	return group.Wait()
+}
+
+func (s *Set) isListener(a adapter) bool {
+	_, keepsPosition := a.(resumer)
+	return !keepsPosition && a != s.stdin
+}
+
+var errStuck = errors.New("it is stuck, perhaps on a file system that hangs, and the emitter has stopped without it")
+
+// runUnlessStuck runs an input that reads files. A call to a file system that hangs cannot be
+// ended, so a stop leaves the input behind once it has done nothing for stuckLooks. If it wakes,
+// it finds the emitter closed. Its position is that of its last entry, as after a kill.
+func runUnlessStuck(stop context.Context, a adapter, out *sink) error {
+	ended := make(chan error, 1)
+	go func() { ended <- a.run(stop, out) }()
+	select {
+	case err := <-ended:
+		return err
+	case <-stop.Done():
+	}
+	for looks := 0; looks < stuckLooks; looks++ {
+		select {
+		case err := <-ended:
+			return err
+		case <-time.After(lookEvery):
+		}
+		// The watch for delays takes no more signs once stop has ended.
+		l := out.look()
+		if !l.lifeless || l.waiting || l.handedOver > 0 {
+			looks = 0
+		}
+	}
+	return errStuck
 }
 
 // Waiting returns for how long lines read from standard input have been waiting for room.
@@ -175,7 +213,7 @@ func (s *Set) UnfitLines() int {
 	if s.stdin == nil {
 		return 0
 	}
-	return s.stdin.unfit
+	return int(s.stdin.unfit.Load())
 }
 
 // Close releases the sockets.

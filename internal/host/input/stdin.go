@@ -1,6 +1,7 @@
 package input
 
 import (
+	"bytes"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -9,7 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 )
 
 // grace is how long a writer gets to finish what it was sending when the inputs are stopped.
@@ -26,7 +29,7 @@ type stdin struct {
 	signs    *signs
 	pipe     *pipe // r, if it may have to be waited for
 	midLine  bool
-	unfit    int // lines that were refused for what they are
+	unfit    atomic.Int64 // lines that were refused for what they are
 	lastLine lastLine
 	readAt   atomic.Pointer[time.Time] // of the lines that are being handed over; nil between them
 }
@@ -51,6 +54,8 @@ func (s *stdin) run(stop context.Context, out *sink) (err error) {
 	defer s.readAt.Store(nil)
 	s.stop = stop
 	s.signs = &out.signs
+	stream := streamID(s.r)
+	mayBeginWithRest := stream != nil && bytes.Equal(out.host.Position(cutLineSource), stream) && !isAtStart(s.r)
 	if s.pipe, err = openPipe(s.r); err != nil {
 		return err
 	} else if s.pipe != nil {
@@ -68,14 +73,58 @@ func (s *stdin) run(stop context.Context, out *sink) (err error) {
 	counted := func() ([]byte, error) {
 		line, err := next()
 		if errors.As(err, new(refusal)) && err != errCut {
-			s.unfit++
+			s.unfit.Add(1)
+		}
+		if mayBeginWithRest && err == nil {
+			out.log.Warn("the last run stopped in the middle of a line, so the first entry may be the rest of that")
+			out.input.Report(emitter.SourceDropped, 0)
+		}
+		if mayBeginWithRest && err != errStopped {
+			out.host.SetPosition(cutLineSource, nil) // if that fails, the next start only says it again
+			mayBeginWithRest = false
 		}
 		return line, err
 	}
-	if err := out.drain(in, counted); err != io.EOF && err != errStopped {
-		return err
+	err = out.drain(in, counted)
+	if err != io.EOF && s.midLine && stream != nil {
+		failed := out.host.SetPosition(cutLineSource, stream)
+		if failed != nil {
+			out.input.Report(emitter.SourceDropped, 0) // the next run cannot say it, so this one does
+		}
 	}
-	return nil
+	if err == io.EOF || err == errStopped {
+		return nil
+	}
+	return err
+}
+
+// cutLineSource has the streamID of a standard input that was left in the middle of a line.
+//
+// The next emitter on that stream would seal the rest as an entry that nobody wrote (R25). It
+// keeps that line and seals a note, since a named pipe may have a new writer and a whole line.
+const cutLineSource = "stdin in a line"
+
+// isAtStart reports whether r is a file that is read from its beginning.
+func isAtStart(r io.Reader) bool {
+	file, canSeek := r.(io.Seeker)
+	if !canSeek {
+		return false
+	}
+	offset, err := file.Seek(0, io.SeekCurrent)
+	return err == nil && offset == 0
+}
+
+// streamID tells a pipe, socket or file from others. It is nil for a reader that no other process can have.
+func streamID(r io.Reader) []byte {
+	file, isFile := r.(*os.File)
+	if !isFile {
+		return nil
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil
+	}
+	return codec.U64(nil, inode(info))
 }
 
 func (s *stdin) waiting() time.Duration {

@@ -9,6 +9,9 @@ const (
 	// heldBackAfter is how long an input may be held back without a note. It is the
 	// same as for a freeze: a machine that is merely overloaded stalls for less.
 	heldBackAfter = 10 * time.Second
+	// stuckLooks is for how many looks a stop waits for an input that does nothing. It is
+	// longer than heldBackAfter, so that the time is sealed.
+	stuckLooks = 15
 	// flowingBytes is what an input has to hand over between two looks for its
 	// waiting to be the ordinary backpressure of a fast pipe.
 	flowingBytes = 256 << 10

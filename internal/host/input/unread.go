@@ -37,7 +37,7 @@ func (s *Set) reportUnread(host *emitter.Host, log *slog.Logger) {
 		reported := slices.Contains(known, marker)
 		// If a marker cannot be written, the next start only does the same again.
 		switch {
-		case strings.HasPrefix(source, unreadPrefix), strings.HasPrefix(source, listenerPrefix):
+		case strings.HasPrefix(source, unreadPrefix), strings.HasPrefix(source, listenerPrefix), source == cutLineSource:
 		case given[source] && reported:
 			host.SetPosition(marker, nil)
 		case !given[source] && !reported:
