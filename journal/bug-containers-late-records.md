@@ -8,7 +8,7 @@ Fixed.
 
 **Fix.** An uploaded record is a copy only if a record with the same times and hash is found among those that were read. That also holds for the copies which `journalctl` prints of records that came in together, and which were repeated before. Each upload has a count of its own, and each journald has one by its machine id.
 
-**Cost.** One more run of `journalctl` for such late records. A record that is uploaded again after its original was removed is in the stream twice. The position has other keys, and takes over the old count of the cursor's boot.
+**Cost.** One more run of `journalctl` for such late records. A record that is uploaded again after its original was removed is [in the stream twice](bug-journal-record-uploaded-again.md). The position has other keys, and takes over the old count of the cursor's boot.
 
 **Test.** `TestJournalsThatShareABootAreReadWhole`.
 

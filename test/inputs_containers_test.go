@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -104,4 +105,25 @@ func recordsOfOneInstantAreUploadedTwice(r *emitRig) {
 	r.uploadExport("b", export.String())
 	r.upload("b", 2+together)
 	r.expectUploads(2 + together)
+}
+
+// An uploader that has lost its state sends all again, and the collector has removed the old file.
+func TestARecordThatIsUploadedAgainAfterItsOriginalIsGoneIsNotRepeatedInSilence(t *testing.T) {
+	r := oneHostRig(t)
+	r.upload("a", 1, 2)
+	r.upload("b", 3)
+	r.start("--journal-dir", r.path("journal"))
+	r.untilSaved(3)
+	r.stop()
+	must(r, os.Remove(r.path("journal/remote-a.journal")))
+	r.upload("a", 1, 2, 4)
+	r.start("--journal-dir", r.path("journal"))
+	r.untilRebuilt(entryOf(4))
+	r.stop()
+	got, report := r.collected(0)
+	knownbug.Expect(t, "a record that is uploaded again is repeated without a finding", func(t testing.TB) {
+		if len(got) != 4 && len(r.sourceFindings(report)) == 0 {
+			t.Errorf("the stream is %q, and has no source finding", got)
+		}
+	})
 }
