@@ -85,6 +85,11 @@ func (o *Outbox) awaitWords(h *hostQueue, it *Item, now time.Time) {
 	isFirst := false
 	if it.proof == nil {
 		it.proof = &proof{patience: firstOfferAgainAfter}
+		if it.Header.End == chain.Stop {
+			// A stop is let out only once all before it is saved (R35), so no earlier challenge has named
+			// it, and all later epochs wait for it. It begins a new inquiry, whose challenges go at once.
+			p.inquiries = slices.DeleteFunc(p.inquiries, func(q *inquiry) bool { return q.checkpoint.Epoch == it.Checkpoint.Epoch })
+		}
 		q := p.inquiryInto(it.Checkpoint)
 		isFirst = len(q.items) == 0
 		q.items = append(q.items, it)

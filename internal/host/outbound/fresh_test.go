@@ -230,3 +230,28 @@ func TestSlowWordsThatAreOutOfStepStillSave(t *testing.T) {
 	}
 	r.expectSaved(it)
 }
+
+// A stop is let out only once all before it is saved (R35), and all later epochs wait for it. If it
+// also waited for the next turn to challenge, the waits of a backlog's stops would add up.
+func TestTheStopsOfABacklogAreSavedWithoutAPause(t *testing.T) {
+	t.Parallel()
+	const runs = 20
+	r := newRig(t, 1, 0)
+	r.box.Resumed(0, runs)
+	var items []*Item
+	for epoch := range uint32(runs) {
+		items = append(items, r.checkpoint(0, epoch+1), r.batch(0, 100))
+		stop := r.newBatch(0, 100)
+		stop.Header.End = chain.Stop
+		items = append(items, r.spool(stop, new(chain.Batch)))
+	}
+	for requests := r.requests(r.box.main); len(requests) > 0; requests = r.requests(r.box.main) {
+		r.save(r.box.main, ofKind(Offer, requests)...)
+		for _, challenge := range ofKind(Challenge, requests) {
+			r.vouch(r.box.main, challenge)
+		}
+	}
+	if len(r.settled) != len(items) {
+		t.Errorf("the host pauses with %d of %d items saved", len(r.settled), len(items))
+	}
+}
