@@ -252,7 +252,9 @@ func (a *sharedAnswer) outlines(number int) error {
 	a.chargeForFragments(q.Stream)
 
 	var outlines []chain.Outline
+	var teller *stateTeller
 	isReady := a.draft(func(isLate *atomic.Bool) error {
+		teller = a.newStateTeller(q.Stream, q.Epochs, q.Assumed)
 		spans := 0
 		return a.readOutlines(q, func(outline chain.Outline) error {
 			spans += len(outline.Spans)
@@ -274,7 +276,7 @@ func (a *sharedAnswer) outlines(number int) error {
 		}
 		return nil
 	}
-	return a.sendPart(number, func() error { return a.sendOutlines(q, replay) })
+	return a.sendPart(number, func() error { return a.sendOutlines(q, teller, replay) })
 }
 
 // fetches answers those that need the remote store last, since that may be away.
@@ -283,11 +285,17 @@ func (a *sharedAnswer) fetches(numbers []int) error {
 		return nil
 	}
 	wants := make([]store.Want, len(numbers))
+	tellers := make([]*stateTeller, len(a.parts))
 	for i, number := range numbers {
-		wants[i] = wantOf(a.parts[number].(*wire.Fetch))
+		q := a.parts[number].(*wire.Fetch)
+		wants[i] = wantOf(q)
 		wants[i].Tag = number
+		tellers[number] = a.newStateTeller(q.Stream, q.Epochs, q.Assumed)
 	}
-	reader := store.ManyReader{Store: a.server.store, Limit: sharedPartBytes, Visit: a.fetch}
+	visit := func(want store.Want, read func(each func(store.Block) error) error) error {
+		return a.fetch(want, tellers[want.Tag], read)
+	}
+	reader := store.ManyReader{Store: a.server.store, Limit: sharedPartBytes, Visit: visit}
 	if a.to.isInvestigator() {
 		reader.Limit = sharedPartBytesOfInvestigator
 	}
@@ -311,11 +319,11 @@ func (a *sharedAnswer) fetches(numbers []int) error {
 	return a.handBackAll(&reader.Left)
 }
 
-func (a *sharedAnswer) fetch(want store.Want, read func(each func(store.Block) error) error) error {
+func (a *sharedAnswer) fetch(want store.Want, teller *stateTeller, read func(each func(store.Block) error) error) error {
 	q := a.parts[want.Tag].(*wire.Fetch)
 	a.unpaid += price.SharedFetch
 	a.chargeForFragments(q.Stream)
-	return a.sendPart(want.Tag, func() error { return a.sendBlocks(q, read) })
+	return a.sendPart(want.Tag, func() error { return a.sendBlocks(q, teller, read) })
 }
 
 // handBackAll hands back some wants, and empties their list.

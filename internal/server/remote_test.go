@@ -22,6 +22,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
+	"github.com/shardwitness/shardwitness/rebuild"
 )
 
 func (b *bench) must(err error) {
@@ -302,5 +303,29 @@ func TestAServerIsBackInTheMarginOnceAllThatItAwaitsIsRepairedOrWasNeverSaved(t 
 			status := b.servers[i].Status()
 			return status.State == chain.Ready && status.Unsettled == 0
 		})
+	}
+}
+
+// R24. The servers list their buckets only now and then. So their statements say "ready", and it is
+// the rebuild's own fetches that find the objects gone. Those may yet come back.
+func TestTheFirstRebuildAfterObjectsGoMissingIsIncomplete(t *testing.T) {
+	b := newBench(t)
+	p, h := &past{b: b}, b.Enroll("web-1", 1)
+	p.epochs(h, 10, 9)
+	url, folder := b.startS3()
+	b.tune = func(i int, c *server.Config) {
+		c.Store.Remote = store.Remote{URL: fmt.Sprint(url, "/", i), AccessKey: "tester", SecretKey: "not-a-secret", After: time.Millisecond}
+	}
+	p.start(all...)
+	for i := range all {
+		b.eventually("all has moved", func() bool { return b.servers[i].RemoteBytes() > 0 })
+	}
+	for i := range 7 {
+		b.must(os.RemoveAll(filepath.Join(folder, fmt.Sprint(i))))
+	}
+
+	_, report := b.validEntries(h)
+	if report.Verdict != rebuild.Incomplete {
+		t.Errorf("the host is %v: %+v", report.Verdict, report.Findings)
 	}
 }

@@ -384,8 +384,10 @@ func (c *chunk) answersOn(e *pendingEpoch, got *listings, doubted disperse.Set) 
 	answers := &proof.Answers{Fetched: e.fetched, Doubted: doubted}
 	for server, l := range got {
 		state := e.states[server]
-		if l.covers(e.number) {
-			state = l.state // what it was when it gave its outline is the least that it has been since
+		if l.covers(e.number) && e.fetched.Has(server) {
+			state = min(state, l.state) // either answer may be taken for a denial
+		} else if l.covers(e.number) {
+			state = l.state
 		} else if e.asked.Has(server) {
 			answers.LastIndex = chain.MaxEpochBatches
 		}

@@ -55,15 +55,17 @@ func (f *delivery) run(ctx context.Context, l *lifeReader, p *page, hedge *fetch
 		ctx, cancel = context.WithTimeout(ctx, f.timeAllowed)
 		defer cancel()
 	}
-	f.state, _ = l.statements.state(ctx, f.server)
+	question := *f.question
+	question.Assumed, _ = l.statements.state(ctx, f.server)
 	tryAgain(ctx, func() bool {
 		f.free()
+		f.state = question.Assumed
 		f.arena = newArena(int64(f.expected))
 		if l.isAsGoodAsSilent(f.server) {
 			f.err = fetch.ErrSilent
 			return false
 		}
-		request := l.asker.request(f.server, f.question, f.receive)
+		request := l.asker.request(f.server, &question, f.receive)
 		request.Size = f.expected
 		wasOutOfTime := l.statements.outOfTime().Has(f.server)
 		tryBegan := time.Now()
@@ -104,6 +106,9 @@ func (f *delivery) stoppedShort() bool {
 }
 
 func (f *delivery) receive(frame wire.Frame) error {
+	if frame.Kind == wire.KindMark {
+		return lowerState(&f.state, frame)
+	}
 	p, err := f.decode(frame)
 	if err != nil {
 		return err

@@ -14,7 +14,7 @@ import (
 
 // A listing is what one server says that it holds of some epochs.
 type listing struct {
-	state    chain.State
+	state    chain.State // that of the server's statement, unless the answer has lowered it
 	began    time.Time
 	took     time.Duration // from the beginning of its page
 	through  uint32        // it is complete up to this epoch; 0 if the server gave nothing
@@ -109,7 +109,11 @@ func (l *lifeReader) list(ctx context.Context, p *page, server int, epochs chain
 
 func (l *lifeReader) receiveListing(ctx context.Context, server int, epochs chain.Range, width int, into *listing) error {
 	brokenOff := false
-	err := l.asker.askForList(ctx, server, &wire.AskOutlines{Stream: l.stream, Epochs: epochs}, 0, func(f wire.Frame) error {
+	question := &wire.AskOutlines{Stream: l.stream, Epochs: epochs, Assumed: into.state}
+	err := l.asker.askForList(ctx, server, question, 0, func(f wire.Frame) error {
+		if f.Kind == wire.KindMark {
+			return lowerState(&into.state, f)
+		}
 		var m wire.Listed
 		if err := f.Decode(&m); err != nil {
 			return err
@@ -131,4 +135,18 @@ func (l *lifeReader) receiveListing(ctx context.Context, server int, epochs chai
 		into.through = epochs.Last
 	}
 	return err
+}
+
+// lowerState takes a server's word that it has lost something, or has started again, since its
+// statement. What its answer leaves out is then no denial by a ready server (R24).
+func lowerState(state *chain.State, f wire.Frame) error {
+	var mark wire.Mark
+	if err := f.Decode(&mark); err != nil {
+		return err
+	}
+	if mark.State >= *state {
+		return fetch.ErrJunk
+	}
+	*state = mark.State
+	return nil
 }

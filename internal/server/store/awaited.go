@@ -31,11 +31,20 @@ func (s *Store) LacksObjects() bool {
 }
 
 // FirstAwaited returns what is awaited of the lowest such epoch from a given one on, or nil.
-func (s *Store) FirstAwaited(name chain.Stream, from uint32) (awaited *Awaited, err error) {
+func (s *Store) FirstAwaited(name chain.Stream, from uint32) (*Awaited, error) {
+	return s.FirstAwaitedIn(name, chain.Range{First: from, Last: chain.Everything.Last})
+}
+
+// FirstAwaitedIn is FirstAwaited for a range of epochs.
+func (s *Store) FirstAwaitedIn(name chain.Stream, epochs chain.Range) (awaited *Awaited, err error) {
+	if s.bucket == nil {
+		return nil, nil
+	}
+	s.awaitLossUnderWay()
 	if !s.LacksObjects() {
 		return nil, nil
 	}
-	err = s.walk(name, chain.Range{First: from, Last: chain.Everything.Last}, func(parts []part, left *chain.Range) error {
+	err = s.walk(name, epochs, func(parts []part, left *chain.Range) error {
 		missing, err := s.piecesOfMissingObjects(parts, *left)
 		if err != nil || len(missing) == 0 {
 			return err

@@ -87,3 +87,9 @@ func (a *account) leaveToTrace(f *file) {
 		a.untraced = append(a.untraced, f)
 	}
 }
+
+// awaitLossUnderWay returns once every loss that Losses has counted is shown to readers.
+func (s *Store) awaitLossUnderWay() {
+	s.account.mu.Lock()
+	defer s.account.mu.Unlock()
+}
