@@ -401,9 +401,13 @@ func (s *Store) list(f *file, addsRecords bool) (*listing, error) {
 		l.changed = stat.Changed // otherwise the first check looks at the file again
 	}
 	var key, value, contents []byte
+	var endOfBlocks int64
 	batch := s.catalogue.db.NewBatch()
 	defer batch.Close()
 	d, err := s.eachIndex(f, s.unpaced(), func(x *index, at extent) error {
+		for i := range x.pieces {
+			endOfBlocks = max(endOfBlocks, x.pieces[i].extents[0].end())
+		}
 		m, st := summarize(x.pieces, x.written), s.streams.ensure(x.stream)
 		l.info.add(&m, len(x.pieces))
 		raise(&st.last, m.bounds().Last)
@@ -423,6 +427,9 @@ func (s *Store) list(f *file, addsRecords bool) (*listing, error) {
 		return nil, err
 	}
 	l.info.size, l.info.remoteSize, l.info.since = d.size, d.remoteSize, d.since
+	if f.remote && d.salvaged {
+		l.info.remoteSize = endOfBlocks // all that the indexes need of the object: see usableBytes
+	}
 	return &l, errors.Join(batch.Set(contentsKey(f.id), contents, nil), batch.Commit(pebble.NoSync))
 }
 

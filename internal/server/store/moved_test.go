@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -337,5 +338,48 @@ func TestWhatIsRepairedUnderAMistypedPrefixDoesNotReplaceItsOriginal(t *testing.
 	must(t, err)
 	if !slices.Equal(got, want) {
 		t.Errorf("it holds %+v, and held %+v", got, want)
+	}
+}
+
+// The end of a .remote file says how long its object is. Without that, and without the catalogue,
+// the store must still serve what is in the object, and must still notice when that goes.
+func TestASegmentThatHasLostItsDirectoryStillWatchesItsObject(t *testing.T) {
+	t.Parallel()
+	remote, dir, h := startS3(t), t.TempDir(), newHost(0)
+	s := open(t, dir, remote.options())
+	must(t, s.Append(h.epochs(2, 2)))
+	settle(t, s)
+	must(t, s.moveSegments())
+	name := s.path(s.view.Load().segments[0])
+	d, err := s.readDirectory(s.view.Load().segments[0], s.unpaced())
+	must(t, errors.Join(err, s.Close()))
+	endOfIndexes := d.clusters[len(d.clusters)-1].end()
+	must(t, errors.Join(os.Truncate(name, endOfIndexes), os.RemoveAll(filepath.Join(dir, catalogueDir))))
+
+	expectEpochs := func(when string, want int) {
+		t.Helper()
+		must(t, s.checkObjects())
+		if got := len(outlines(t, s, h.stream, chain.Everything)); got != want {
+			t.Fatalf("%s, the store claims %d epochs", when, got)
+		}
+	}
+	s = open(t, dir, remote.options())
+	expectEpochs("with the object there", 2)
+	must(t, s.Close())
+
+	s = open(t, dir, remote.options())
+	expectEpochs("after a restart", 2)
+	putBack := emptyBucket(t, filepath.Join(remote.objects, "server"))
+	expectEpochs("with the object away", 0)
+	if !s.LacksObjects() {
+		t.Error("the object is not awaited")
+	}
+	putBack()
+	expectEpochs("with the object back", 2)
+
+	must(t, s.mergeSegments())
+	expectEpochs("after mending", 2)
+	if s.view.Load().segments[0].hurt.Load() {
+		t.Error("the segment has not been mended")
 	}
 }

@@ -174,11 +174,15 @@ func (f *file) objectEnd() int64 {
 func (f *file) lacksObject() bool { return f.remote && f.objectEnd() == 0 }
 
 // usableBytes returns how much of an object of some size can be f's blocks.
+//
+// An object that is too long is another object. But a segment that may have lost its directory
+// knows only where its last block ends, and its own object goes on beyond that.
 func (f *file) usableBytes(objectSize int64) int64 {
-	if objectSize > f.remoteSize {
-		return 0 // it is another object
+	mayLackDirectory := f.isBad(unknownMark)
+	if objectSize > f.remoteSize && !mayLackDirectory {
+		return 0
 	}
-	return objectSize
+	return min(objectSize, f.remoteSize)
 }
 
 // checkObjects brings the remote segments into line with the objects that exist.
@@ -223,7 +227,7 @@ func (s *Store) compareObjects(segments []*file) error {
 		if err != nil {
 			return err
 		}
-		if size == f.remoteSize {
+		if f.usableBytes(size) == f.remoteSize {
 			s.regainObject(f)
 		} else {
 			s.loseBlocks(f, f.usableBytes(size))
