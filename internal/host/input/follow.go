@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
@@ -33,13 +34,15 @@ const (
 	rotationQuiet = time.Second
 	// lastReadTime bounds the reading of rotated files at a stop.
 	lastReadTime = stallTime / 2
+	// fileTimeLag is how far the time that a file is given can be behind the clock.
+	fileTimeLag = 20 * time.Millisecond
 	// changeNotedEvery is how often a file that keeps changing without growth gets a note.
 	changeNotedEvery = 10 * time.Second
 )
 
 // A follower takes each line of a file as an entry, through rotations.
 type follower struct {
-	path     string
+	logName
 	private  []string // folders whose files it never opens
 	maxFiles int
 	out      *sink
@@ -74,8 +77,7 @@ type logFile struct {
 	lag          lag
 	leftFile
 
-	hasUnnotedChange bool // see noteChangeWithoutGrowth
-	changeNotedAt    time.Time
+	changeNotedAt time.Time // see noteChangeWithoutGrowth
 }
 
 // newFollower does not look at the file. Whoever can write in its folder could otherwise
@@ -83,7 +85,14 @@ type logFile struct {
 func (c *Config) newFollower(path string) (adapter, string, error) {
 	path, err := filepath.Abs(path)
 	maxFiles := max(minOpenFiles, min(maxOpenFiles, maxOpenFilesOfAll/len(c.Follow)))
-	return &follower{path: path, private: c.Private, maxFiles: maxFiles}, path, err
+	name := logName{path: path}
+	for _, other := range c.Follow {
+		other, _ := filepath.Abs(other) // its own follower reports a failure
+		if other != path && strings.HasPrefix(other, path) {
+			name.longer = append(name.longer, other)
+		}
+	}
+	return &follower{logName: name, private: c.Private, maxFiles: maxFiles}, path, err
 }
 
 func (f *follower) source() string { return "file:" + f.path }
@@ -120,6 +129,7 @@ func (f *follower) run(stop context.Context, out *sink) error {
 		if failed != nil {
 			return failed
 		}
+		out.signs.showLife()
 		running := stop.Err() == nil
 		f.reportTrouble(trouble, running)
 		if !running {
