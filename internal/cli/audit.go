@@ -34,8 +34,10 @@ expired is counted in the last line, and listed only with --since.
 It asks for no key shares and no data, and takes four servers' word that they hold
 them. So only 'rebuild' finds shares that were spoiled and entries whose tags fail.
 Of an uneventful epoch that seven servers outline alike it reads only the checkpoint.
-One case needs receipts, which are encrypted: a life that crashed and was revoked.
-Of such a host it opens the few epochs around --since, and shows nothing of them.
+Two cases need receipts or notes, which are encrypted. Of a life that crashed and was
+revoked, it opens the few epochs around --since. And before it calls a period intact,
+it rebuilds the part that the headers put in doubt: the end, after a note or a stop
+near --until, or all from a jump of the clock on. It shows none of those entries.
 
 ` + verdictHelp + `
 It is that of the worst host. A period that has ended can be intact while hosts run.`,

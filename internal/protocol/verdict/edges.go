@@ -87,12 +87,16 @@ func (l *lifeFold) reopen(first uint64) {
 
 // isPastWindow reports whether the window's right edge is proven. That takes one
 // checkpoint beyond it, whose receipts show whether the host's clock was ahead. An
-// audit sees no receipts, and does not wait for them.
+// audit reads as far, for the signs in the headers, but does not wait for the receipts
+// of a clock that has jumped: that is a sign already.
 //
 // Either reads on while a later header may show that something missing had been saved (R35).
 func (l *lifeFold) isPastWindow() bool {
-	if len(l.shortfalls) > 0 {
+	if len(l.shortfalls) > 0 || !l.edges.passed {
 		return false
 	}
-	return l.edges.passed && (l.options.HeadersOnly || !l.watch.AwaitsConfirmation())
+	if _, hasSign := l.signs.RebuildFrom(); hasSign && l.options.HeadersOnly {
+		return true
+	}
+	return !l.watch.AwaitsConfirmation()
 }

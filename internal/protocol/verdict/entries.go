@@ -92,6 +92,12 @@ func (l *lifeFold) exportApart(e Entry, why string) {
 // takeHeader is takeEntries for an audit, which knows only a batch's header.
 func (l *lifeFold) takeHeader(b *proof.Batch) {
 	hasEntries := b.Count > 0
+	l.signs.Time(b.MinTime, hasEntries)
+	l.signs.Time(b.MaxTime, hasEntries)
+	if b.Troubled {
+		l.signs.Note(b.MaxTime)
+	}
+
 	l.seeTime(b.MinTime, hasEntries)
 	if touchesWindow(&l.window, b) {
 		if l.edges.passed {

@@ -67,6 +67,7 @@ func (l *lifeFold) watchCheckpoint(br *proof.Branch, join recording.Join) {
 	}
 	l.record.lastReceipts = br.Receipts
 
+	l.signs.Checkpoint(c)
 	if !l.edges.passed {
 		l.watch.Begin(c, l.place.next)
 	}
@@ -84,11 +85,25 @@ func (l *lifeFold) watchCheckpoint(br *proof.Branch, join recording.Join) {
 }
 
 // watchBreak takes a crash or damage that the host's times put outside the window.
-// An audit sees no receipts that could confirm that, so it takes the host's word.
+// An audit sees no receipts that could confirm that, and leaves it to a rebuild.
 func (l *lifeFold) watchBreak(before uint64) {
-	if !l.edges.passed && !l.options.HeadersOnly {
+	switch {
+	case l.edges.passed:
+	case l.options.HeadersOnly:
+		l.signs.Break()
+	default:
 		l.watch.Break(before)
 	}
+}
+
+// RebuildFrom is for an audit whose fold has finished. It reports whether the headers give a sign that notes
+// or receipts may leave the window open, and from which time on a rebuild has to judge it.
+func (f *Fold) RebuildFrom() (since time.Time, isNeeded bool) {
+	starts := f.outcome.rebuildFrom
+	if len(starts) == 0 {
+		return time.Time{}, false
+	}
+	return TimeOf(slices.Min(starts)), true
 }
 
 // watchReceipts compares a batch's time with that of the receipts which it carries.
@@ -159,6 +174,9 @@ func (l *lifeFold) reportDoubts(stoppedForGood bool) {
 	l.outcome.reportDoubt(l.window, l.number, Clock, doubts.Early, sayJumpsAhead)
 	if !l.options.HeadersOnly {
 		l.outcome.reportDoubt(l.window, l.number, OpenEnd, doubts.Unconfirmed, sayUnconfirmed)
+	}
+	if from, isNeeded := l.signs.RebuildFrom(); isNeeded {
+		l.outcome.rebuildFrom = append(l.outcome.rebuildFrom, from)
 	}
 	l.record.next = l.place.next
 	l.record.absent = doubts.Absent
