@@ -38,12 +38,21 @@ class Watch:
         self.first = self.last = self.stopped_at = None  # the first and the highest time seen, and that of the last stop
         self.from_start = False
         self.first_witnessed = self.last_witnessed = None  # of the first accepted checkpoint, and of the last
+        self.forget_clock()
+
+    def forget_clock(self):
         self.usual, self.lead = None, 0  # how far ahead the first checkpoint claimed to be, and the last
         self.opened, self.busy = None, False  # the time of the open epoch's checkpoint; whether it has had an entry
         self.not_before = -FARTHEST  # the true time is at least this
         self.restarted = False  # there was a clean stop, and no receipts have been carried since
         self.edge = None
         self.broken = self.displaced = self.early = self.absent = self.delayed = None  # places, each with a reason for doubt
+
+    def start_over(self, time):
+        """Takes the time of a checkpoint which shows that all before it was sealed before the window."""
+        self.forget_clock()
+        if self.first is not None:
+            self.first, self.last = min(self.first, clamp(time)), clamp(time)
 
     def is_ahead(self, lead):
         return lead > (SKEW if self.usual is None else tolerance(self.usual))

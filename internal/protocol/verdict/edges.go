@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 	"github.com/shardwitness/shardwitness/internal/protocol/recording"
 )
 
@@ -10,12 +11,14 @@ import (
 // A host's times are claims, and need not rise. So an edge is not a time but a point in
 // the chain: the first proven thing that reaches the window's start, or goes beyond its end.
 
-// edges is which of a window's edges the place has crossed. Neither is ever crossed back.
+// edges is which of a window's edges the place has crossed. Neither is crossed
+// back, unless the servers' receipts refute the time that crossed them: see takeBackEdges.
 type edges struct {
 	window   chain.Window
 	entered  bool // a proven time has reached the window's start
 	passed   bool // a proven time or number has gone beyond its end
 	reopened bool // something after that claims a time inside
+	isFinal  bool // the window has an entry, or the servers saw a checkpoint after its start
 }
 
 func (e *edges) seeTime(time int64) {
@@ -75,6 +78,39 @@ func (l *lifeFold) seeTime(now int64, isEntry bool) {
 func (l *lifeFold) advanceTo(next uint64) {
 	l.place.next = next
 	l.edges.seeNumber(next)
+}
+
+// mayTakeBackEdges reports whether a later checkpoint could still refute the passing of the window's end.
+// That takes receipts, which an audit does not have.
+func (l *lifeFold) mayTakeBackEdges() bool {
+	passedByTime := l.edges.passed && l.place.next <= l.window.To
+	return passedByTime && !l.edges.isFinal && l.params.timeWindow().HasSince && !l.options.HeadersOnly
+}
+
+// takeBackEdges takes a checkpoint that is about to be accepted. If both the host and the checked receipts
+// of seven servers put it before the window, then all before it was sealed before the window began. A time
+// there that passed the window's end was false, and the window is still to come (R23).
+//
+// This lets no thief into an old window. Honest servers do not date a checkpoint before a window that
+// has begun. Nor is a window that a fast clock has already put entries into ever entered again.
+func (l *lifeFold) takeBackEdges(br *proof.Branch) {
+	begun, dated := br.Receipts.UncheckedTime()
+	if dated && begun >= l.window.Since {
+		l.edges.isFinal = true
+	}
+	claimed := br.Checkpoint.Time
+	if !l.mayTakeBackEdges() || claimed >= l.window.Since {
+		return
+	}
+	witnessedAt, saved := br.Receipts.WitnessedTime()
+	if !saved || !recording.Anchors(witnessedAt, l.window.Since) {
+		return
+	}
+	l.edges.entered = false
+	l.edges.passed = false
+	l.watch = recording.NewWatch(l.params.timeWindow(), l.window.From)
+	l.record.span.First = min(l.record.span.First, claimed)
+	l.record.span.Last = claimed
 }
 
 // reopen takes back the proof of the window's right edge, since the entry first comes

@@ -74,6 +74,7 @@ func (e *Entry) fill(from *chain.Entry) {
 
 // passOn gives the caller a valid entry.
 func (l *lifeFold) passOn(e *Entry, receipts *proof.Receipts) error {
+	l.edges.isFinal = true
 	l.proven.add(e, receipts)
 	l.entries++
 	l.outcome.report.Entries++

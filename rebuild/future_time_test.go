@@ -1,0 +1,78 @@
+package rebuild
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
+)
+
+// glitch seals an epoch of six entries, of which three are dated a day ahead.
+func (s *script) glitch() *script {
+	s.begin()
+	s.batch(0, chain.More, s.witnessed(s.epochs[len(s.epochs)-1], s.Now)).wait(24 * hour)
+	s.batch(3, chain.More).wait(-24 * hour)
+	return s.batch(3, chain.Turn)
+}
+
+func TestAFutureTimeDoesNotEmptyLaterWindows(t *testing.T) {
+	s, serve := auditedHost(t)
+	s.glitch()
+	for range 20 {
+		s.dated(chain.Turn)
+	}
+	since := s.Now + 1
+	until := s.dated(chain.Turn).Now
+	s.dated(chain.Turn).glitch().dated(chain.Stop)
+	v := serve()
+	v.outcome(t, Request{Since: verdict.TimeOf(since), Until: verdict.TimeOf(until)}, nil).is(t, "intact; valid 139-144")
+
+	// A window after the last stop is open for that reason alone.
+	late := Request{Since: verdict.TimeOf(s.Now + minute), Until: verdict.TimeOf(s.Now + 2*minute)}
+	v.outcome(t, late, nil).is(t, "open; valid; stopped 163; open-end 163")
+}
+
+// In each case the clock has passed a window, and is then put back to before it for one epoch.
+func TestAClockThatIsPutBackDoesNotEnterAnOldWindow(t *testing.T) {
+	for name, c := range map[string]struct {
+		lead     int64 // of the host's clock, from the start
+		isEmpty  bool
+		receipts func(s *script, since int64) chain.Notes
+		want     string
+	}{
+		"the servers see it after the window": {0, true,
+			func(s *script, since int64) chain.Notes { return s.witnessed(s.epochs[2], since+minute) },
+			"open; valid; open-end 10; clock 10-15; 6 apart"},
+		"three liars date it before the window": {0, true,
+			func(s *script, since int64) chain.Notes { return s.shaded(s.epochs[2], since+minute, -hour) },
+			"open; valid; open-end 10; clock 10-15; 6 apart"},
+		"the thief alters the receipts' times": {0, true,
+			func(s *script, since int64) chain.Notes {
+				notes := s.witnessed(s.epochs[2], since+minute)
+				for i := range notes.Witnessed[0].Receipts {
+					notes.Witnessed[0].Receipts[i].Time = since - second
+				}
+				return notes
+			},
+			"open; valid; open-end 10; clock 10-15; 6 apart"},
+		"a fast clock has put entries into the window": {minute, false,
+			func(s *script, since int64) chain.Notes { return s.witnessed(s.epochs[2], since-second) },
+			"open; valid 4-6; open-end 10; clock 10-15; 6 apart"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := host(t).begin()
+			s.later = time.Hour
+			s.batch(3, chain.More, s.witnessed(s.epochs[0], s.Now-c.lead))
+			since := s.Now + 1
+			if c.isEmpty {
+				s.wait(6 * second)
+			}
+			s.batch(3, chain.Turn).wait(6 * second)
+			s.begin().batch(0, chain.Turn) // the thief keeps its receipts out
+			s.Now = since - 2*second
+			s.begin().batch(3, chain.Turn, c.receipts(s, since)).epoch(chain.Stop)
+			s.run(t, times(since, since+5*second), nil).is(t, c.want)
+		})
+	}
+}
