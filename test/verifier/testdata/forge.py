@@ -393,6 +393,20 @@ class Replacer(Forger):
         return ZEROS + sized(HOST) + b"".join(map(u64, [0, 2**64 - 1, since, until]))
 
 
+class Glitcher(Forger):
+    """One of its first times is a day ahead, and its window lies among the last. Receipts may then take the edges back (R23)."""
+
+    def tick(self, time):
+        if len(self.times) == 2:
+            self.times.append(time + DAY)
+            return self.times[-1]
+        return super().tick(self.times[1] if len(self.times) == 3 else time)
+
+    def question(self):
+        since = self.rng.choice(self.times[-6:]) + self.rng.choice([0, 1, 7])
+        return ZEROS + sized(HOST) + b"".join(map(u64, [0, self.pick(2**64 - 1, 0.2, 6), since, since + 2 * SECOND]))
+
+
 if __name__ == "__main__":
     folder, first, count = Path(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3])
     (folder / "cluster.json").write_bytes(CLUSTER_FILE)
@@ -402,5 +416,7 @@ if __name__ == "__main__":
             (folder / f"{seed}-one-life.evidence").write_bytes(Forger(seed).bundle(only_life=1 + seed // 8 % 2))
         if seed % 4 == 1:
             (folder / f"{seed}-replaced.evidence").write_bytes(Replacer(seed, restraint=4).bundle())
+        if seed % 5 == 2:
+            (folder / f"{seed}-glitch.evidence").write_bytes(Glitcher(seed, restraint=4).bundle())
         if seed % 3 == 0:  # few of the others are intact, which is the verdict that matters most
             (folder / f"{seed}-mild.evidence").write_bytes(Forger(seed, restraint=10).bundle())
