@@ -3,6 +3,8 @@ package input
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"slices"
 	"strings"
 	"time"
@@ -52,11 +54,16 @@ func (f *follower) storedPositions() (stored []storedFile, _ error) {
 // resume opens the files that the last run had, and finds its places in them. If it fails
 // it has moved no position, and can be tried again.
 func (f *follower) resume(stop context.Context, stored []storedFile) error {
-	all, err := versions(f.path)
+	f.files, f.folder = nil, folder{known: map[fileID]bool{}}
+	began := time.Now()
+	all, err := f.versions()
+	if len(stored) == 0 && errors.Is(err, fs.ErrNotExist) {
+		f.beginWithoutFolder(began)
+		return nil
+	}
 	if err != nil {
 		return err
 	}
-	f.files, f.folder = nil, folder{known: map[fileID]bool{}}
 	if len(stored) == 0 {
 		f.beginAfresh(all)
 		return nil
@@ -71,6 +78,15 @@ func (f *follower) resume(stop context.Context, stored []storedFile) error {
 	return err
 }
 
+// beginWithoutFolder is for a first start at which the log's folder is missing. What is written there
+// from now on is to be read, even if it is rotated before the next look. Older files may come
+// with the folder, if it is mounted, and the head's times have those passed over.
+func (f *follower) beginWithoutFolder(now time.Time) {
+	since := now.Add(-fileTimeLag).UnixNano()
+	facts := fileFacts{fileID: fileID{born: since}, modified: since, turn: maxOpenFiles, horizon: since}
+	f.add(&logFile{fileFacts: facts, isMissed: true})
+}
+
 // beginAfresh is for the first start, before which all rotated files were written.
 func (f *follower) beginAfresh(all []version) {
 	for _, v := range all {
@@ -79,7 +95,7 @@ func (f *follower) beginAfresh(all []version) {
 	if len(all) == 0 || !all[len(all)-1].current {
 		// Without a position the next start would be a first one too, and pass over what is rotated meanwhile.
 		now := time.Now()
-		facts := fileFacts{modified: lastCompressed(f.path, now), turn: maxOpenFiles, horizon: horizonOf(all, now)}
+		facts := fileFacts{modified: f.lastCompressed(now), turn: maxOpenFiles, horizon: horizonOf(all, now)}
 		f.add(&logFile{fileFacts: facts, isMissed: true})
 		return
 	}
@@ -89,7 +105,7 @@ func (f *follower) beginAfresh(all []version) {
 		return // the first look says why
 	}
 	now := time.Now()
-	horizon := max(named.born-1, horizonOf(all, now), lastCompressed(f.path, now))
+	horizon := max(named.born-1, horizonOf(all, now), f.lastCompressed(now))
 	facts := fileFacts{fileID: named.fileID, modified: named.modified, turn: maxOpenFiles, horizon: horizon}
 	f.add(&logFile{file: file, fileFacts: facts})
 	f.openEarlierFiles(all)
@@ -185,7 +201,7 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 		}
 	}
 	if head.file == nil {
-		compressed := lastCompressed(f.path, time.Now())
+		compressed := f.lastCompressed(time.Now())
 		if head.inode == 0 && compressed > max(head.modified, head.horizon) {
 			f.note(emitter.SourceLost, "a file was begun, rotated and compressed while the emitter was down")
 		}
@@ -213,7 +229,7 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 // again so that its position fits.
 func (f *follower) checkHead(stop context.Context, p position, isTruncated bool) error {
 	head := f.head()
-	all, err := versions(f.path) // after the place was found, so that no truncation falls between the two
+	all, err := f.versions() // after the place was found, so that no truncation falls between the two
 	if err != nil {
 		return err
 	}
@@ -248,7 +264,7 @@ func (f *follower) convert(p solePosition, all []version) {
 	if p.inode == 0 {
 		head.horizon = p.modified
 	}
-	head.horizon = max(head.horizon, lastCompressed(f.path, time.Unix(0, p.modified)))
+	head.horizon = max(head.horizon, f.lastCompressed(time.Unix(0, p.modified)))
 	readUntil := p.leftModified
 	if p.exact || readUntil == 0 { // a clean stop read them once more
 		readUntil = max(readUntil, p.modified)
