@@ -19,6 +19,11 @@ where they do 42 times and the test allows 50. So that is not in.
 
 No rule on the host alone can do better. Until it calls the servers, all that it knows has come through the relays, and hostile ones can show it exactly what honest ones do in an outage: a welcome, and the signed words of six servers or of none.
 So whatever share of the hosts calls within twelve seconds of such an attack also does so in each outage. Asking relays for words would catch only those that do not bother, and was not built.
+
+Calling one server first was tried in the model of those two tests, and not on real connections. Within six seconds a host asks one random server whether it holds the oldest item, and calls all ten if it does not.
+That catches relays that drop everything: none of 100 hosts then took over 12 s. But 66 still did if the relays passed the item to six servers, and 89 if they passed it to all ten and kept the receipts.
+One server's answer is then just what it is in an outage of others. The outage of 30 s also cost 123 such questions, besides 46 calls. So that is not in either.
+
 What is left is to make a call so cheap that the servers can take a whole fleet's at once, which is a new protocol.
 
 **Cost.** If all relays are away for over six seconds, a whole fleet calls the servers within six more. After an outage, the hosts that are direct call a returning server within about seven seconds.
