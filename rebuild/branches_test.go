@@ -117,3 +117,40 @@ func TestARekeyingThatComesLateMakesARebuildIncomplete(t *testing.T) {
 	late := []*record{s.withFile(t, honest[0], before.Cluster), fileRecord(after.Cluster)}
 	s.verifies(t, "incomplete; valid 1-6; unavailable 0", late, honest[1:])
 }
+
+// R34. A restored authority has forgotten a hold, and has signed a purge that only one server shows.
+func TestThePurgeOfOneBranchHidesNothingThatAnotherHolds(t *testing.T) {
+	t.Parallel()
+	s := newScript(fixture.New(), "web-1").epoch(chain.Turn).epoch(chain.Stop)
+	signed := func(next *trust.Cluster, holds ...trust.Hold) *trust.Cluster {
+		next.Holds = holds
+		check(t, next.Sign(s.World.Authority))
+		return next
+	}
+	purging := s.purgedFrom(t, 2).World.Cluster
+	holding := signed(s.World.Cluster.Successor(), trust.Hold{Name: "case-1", Hosts: "web-*"})
+	holdingOthers := signed(s.World.Cluster.Successor(), trust.Hold{Name: "case-1", Hosts: "db-*"})
+	released := signed(holding.Successor())
+	heldTooLate := signed(purging.Successor(), holding.Holds...)
+	joined, err := trust.Join(purging, holding, trust.ShortDigest{})
+	check(t, err)
+	check(t, joined.Sign(s.World.Authority))
+
+	honest := records(t, s.run(t, chain.Whole, nil).evidence.Bytes())
+	files := func(first *trust.Cluster, others ...*trust.Cluster) []*record {
+		all := []*record{s.withFile(t, honest[0], first)}
+		for _, other := range others {
+			all = append(all, fileRecord(other))
+		}
+		return all
+	}
+	rest, last := honest[1:], len(honest)-1
+	const spared, purged = "damaged; valid 1-12; purged 13", "damaged; valid 1-6; purged 7"
+	s.verifies(t, spared, files(holding, purging), s.naming(rest, 10, holding))
+	s.verifies(t, spared, files(s.World.Cluster, purging, holding), rest)
+	s.verifies(t, spared, files(purging, joined), rest)
+	s.verifies(t, spared, files(holding), honest[1:last], []*record{fileRecord(purging)}, honest[last:])
+	s.verifies(t, purged, files(holdingOthers, purging), rest)
+	s.verifies(t, purged, files(holding, released, purging), rest)
+	s.verifies(t, purged, files(purging, heldTooLate), rest)
+}

@@ -168,6 +168,13 @@ class Cluster:
         """Whether this is the file with that digest, or replaces it."""
         return digest == self.digest or digest[:8] in self.replaces
 
+    def purged_from(self, enrollment):
+        """The first epoch of its order for an enrollment, or None."""
+        return next((order.from_epoch for order in self.purges if order.enrollment == enrollment), None)
+
+    def holds_host(self, host):
+        return any(fnmatch.fnmatchcase(host, hold.hosts) for hold in self.holds)
+
     def supersedes(self, other):
         return self.version > other.version and self.includes(other.digest)
 

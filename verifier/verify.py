@@ -21,6 +21,7 @@ from trust import Cluster, Cut, Statement
 
 EXIT = {"intact": 0, "incomplete": 3, "damaged": 4, "open": 5}
 DAMAGED = {"gap", "altered", "inserted", "truncated", "fork", "purged"}
+SUSPENDED = 2**32 - 1  # the first epoch of an order that covers none
 
 
 class Case:
@@ -41,9 +42,12 @@ class Case:
 
     def take_orders(self, file, open_life):
         """R34: the purges of every file count, whichever branch it is of, and whenever it comes."""
+        if not open_life:
+            self.orders = [self.as_joined(order) for order in self.orders]
         for order in file.purges:
             if order.host != self.brief.question.host or not self.brief.asks_for(order.life):
                 continue
+            order = self.as_joined(order)
             known = next((p for p in self.orders if p.enrollment == order.enrollment), None)
             if known and known.from_epoch <= order.from_epoch:
                 continue
@@ -56,6 +60,17 @@ class Case:
                 open_life.take_order(order)
             elif order.life in self.lives:
                 self.lives[order.life].take_order_after_end(order)
+
+    def as_joined(self, order):
+        """R34: the order without the epochs that a join of the files so far would spare."""
+        files = self.bundle.files
+        newest = [file for file in files if not any(other is not file and other.includes(file.digest) for other in files)]
+        starts = [file.purged_from(order.enrollment) for file in newest]
+        if all(start is None for start in starts):
+            return order
+        held_below = [SUSPENDED if start is None else start for file, start in zip(newest, starts) if file.holds_host(order.host)]
+        kept = [start for start in starts if start is not None and start >= max(held_below, default=0)]
+        return order._replace(from_epoch=max(order.from_epoch, min(kept, default=SUSPENDED)))
 
     def add(self, kind, life, first, last=None):
         before = self.findings[-1] if self.findings else {}

@@ -68,6 +68,34 @@ func (c *Cluster) PurgesWhatIsHeldBy(other *Cluster) bool {
 	return !slices.Equal(c.Purges, yieldToHolds(c.Purges, other))
 }
 
+// AsJoined returns an order without the epochs that a join of some files would spare. Otherwise one
+// liar could hide all that is on hold, with the purge of a branch that the servers have refused.
+func (p Purge) AsJoined(files []*Cluster) Purge {
+	var newest []*Cluster
+	for _, file := range files {
+		replacesIt := func(other *Cluster) bool { return other != file && other.Includes(file.Digest()) }
+		if !slices.ContainsFunc(files, replacesIt) {
+			newest = append(newest, file)
+		}
+	}
+	var joined []Purge
+	for _, file := range newest {
+		order, isOrdered := file.PurgeOf(p.Enrollment)
+		if !isOrdered {
+			continue
+		}
+		orders := []Purge{order}
+		for _, other := range newest {
+			orders = yieldToHolds(orders, other)
+		}
+		joined = joinPurges(joined, orders)
+	}
+	if len(joined) > 0 {
+		p.FromEpoch = max(p.FromEpoch, joined[0].FromEpoch)
+	}
+	return p
+}
+
 // union returns first, and then those items of second whose keys are new.
 func union[T any, K comparable](first, second []T, key func(T) K) []T {
 	var all []T

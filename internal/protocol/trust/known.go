@@ -29,11 +29,14 @@ func (k Known) Includes(file Digest) bool {
 	return includes(k.Own) || slices.ContainsFunc(k.Others, includes)
 }
 
-// Purges returns the orders of all known files. A server on any branch may have carried them out.
+// Purges returns the orders of all known files, as a join would leave them. A server on any branch may have carried them out.
 func (k Known) Purges() []Purge {
-	purges := k.Own.Purges
+	purges := slices.Clone(k.Own.Purges)
 	for _, other := range k.Others {
 		purges = joinPurges(purges, other.Purges)
+	}
+	for i, order := range purges {
+		purges[i] = order.AsJoined(k.All())
 	}
 	return purges
 }

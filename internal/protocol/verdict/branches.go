@@ -21,7 +21,7 @@ import (
 var ErrUnknownFile = errors.New("a server's statement names a cluster file that is left out")
 
 // ClusterFile takes a signed file of the same cluster. If it supersedes the fold's own, it
-// takes that one's place. Its purges count in any case.
+// takes that one's place. Its purges count in any case, as far as a join would keep them.
 //
 // Epochs are proven ahead of the fold, and so always under the file in the parameters.
 // See checkKeys for when that matters.
@@ -31,6 +31,7 @@ func (f *Fold) ClusterFile(file *trust.Cluster) {
 	}
 	f.taken = append(f.taken, file)
 	f.files = f.files.With(file)
+	f.spareWhatIsHeld()
 	f.takePurges(file)
 }
 

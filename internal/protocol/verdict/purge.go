@@ -35,7 +35,7 @@ func (f *Fold) takePurges(file *trust.Cluster) {
 		order := PurgeOrder{
 			Life:           purge.Life,
 			Enrollment:     purge.Enrollment,
-			FromEpoch:      purge.FromEpoch,
+			FromEpoch:      purge.AsJoined(f.taken).FromEpoch,
 			Ordered:        purge.Ordered,
 			ClusterVersion: file.Version,
 		}
@@ -49,6 +49,19 @@ func (f *Fold) takePurges(file *trust.Cluster) {
 			continue
 		}
 		f.applyLatePurge(order)
+	}
+}
+
+// spareWhatIsHeld has the orders that were taken before a file yield to it (R34). Once a life
+// has been begun it is too late, since epochs may have been left out for them.
+func (f *Fold) spareWhatIsHeld() {
+	if f.current != nil {
+		return
+	}
+	orders := f.outcome.report.Purges
+	for i, order := range orders {
+		taken := trust.Purge{Enrollment: order.Enrollment, FromEpoch: order.FromEpoch}
+		orders[i].FromEpoch = taken.AsJoined(f.taken).FromEpoch
 	}
 }
 
