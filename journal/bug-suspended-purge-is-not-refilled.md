@@ -10,6 +10,7 @@ gave 10 of 30 entries, until the three were restarted. They also counted towards
 **Cause.** A server compares only the epochs that it may keep, and compares a stream again only when a peer's list changes. Nothing told repair that it might now keep more.
 
 **Fix.** A cluster file that lifts a purge counts as a loss, so the server compares everything anew. Until the join, a server reports an unsettled stream if it knows of another branch with a hold that forbids one of its purges.
+What had been punched out of segments needed [a fix of its own](bug-holes-of-a-suspended-purge.md).
 
 **Cost.** Those servers are on probation once after the join.
 

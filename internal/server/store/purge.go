@@ -81,6 +81,7 @@ func (s *Store) SetPolicy(c *trust.Cluster) {
 	s.enrollments.orders = orders
 	before := s.purges.Load()
 	s.applyPurges()
+	s.noteSuspended(orders, before)
 
 	// A join can suspend an order that was carried out (R34). What it took is then lost, like
 	// anything else that the server should hold and does not, so it has to compare anew.

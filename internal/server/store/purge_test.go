@@ -4,6 +4,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -218,5 +219,57 @@ func TestUsageFindsWhoTakesTheRoom(t *testing.T) {
 	s.SetPolicy(purging(hosts[2].stream, 1))
 	if got, _ := s.Usage(free); got[hosts[2].stream] != 0 {
 		t.Errorf("a purged stream takes %d bytes", got[hosts[2].stream])
+	}
+}
+
+// R34. The indexes still list what was punched out, so nothing but reading shows that it is gone.
+func TestTheStoreDoesNotVouchForWhatASuspendedPurgeHasPunchedOut(t *testing.T) {
+	t.Parallel()
+	suspendAfterPunching(t, Options{manual: true}, false)
+	suspendAfterPunching(t, Options{manual: true}, true)
+}
+
+// suspendAfterPunching moves the punched segments first, if there is a remote store.
+func suspendAfterPunching(t *testing.T, options Options, isAtStart bool) {
+	dir := t.TempDir()
+	s := open(t, dir, options)
+	thief, _, _ := flooded(t, s)
+	settle(t, s)
+	s.SetPolicy(purging(thief, 300))
+	must(t, s.freePurged())
+	if s.bucket != nil {
+		must(t, s.moveSegments())
+		if !s.view.Load().segments[0].remote {
+			t.Fatal("nothing has moved")
+		}
+	}
+
+	options.Policy = purging(thief, trust.Suspended)
+	if isAtStart {
+		must(t, s.Close())
+		s = open(t, dir, options)
+	} else {
+		s.SetPolicy(options.Policy)
+	}
+	if s.bucket != nil {
+		must(t, s.checkObjects())
+	}
+	must(t, s.verifySegments())
+	if s.Unverified() == 0 {
+		t.Error("it vouches for blocks that it has punched out")
+	}
+	must(t, s.verifySuspended())
+	must(t, s.readUnread())
+	stretches, err := s.Stretches(thief)
+	must(t, err)
+	if unverified := s.Unverified(); unverified > 0 {
+		t.Errorf("it has yet to verify %d bytes", unverified)
+	}
+	// Each segment has 150 epochs of the flood. A hole spares the blocks at its edges.
+	for epoch, isHeld := range map[uint32]bool{299: true, 375: false, 525: false, 675: false} {
+		hasIt := func(stretch chain.Stretch) bool { return stretch.Epochs.Has(epoch) }
+		if slices.ContainsFunc(stretches, hasIt) != isHeld {
+			t.Errorf("it is wrong about epoch %d", epoch)
+		}
 	}
 }

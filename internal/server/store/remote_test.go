@@ -642,3 +642,9 @@ func TestARemoteStoreThatIsAwayHoldsUpNoLocalStream(t *testing.T) {
 		t.Fatal("giving up on the remote store counts as a loss:", s.TakeLosses())
 	}
 }
+
+func TestTheHolesOfASuspendedPurgeAreFoundInTheRemoteStore(t *testing.T) {
+	t.Parallel()
+	suspendAfterPunching(t, startS3(t).options(), false)
+	suspendAfterPunching(t, startS3(t).options(), true)
+}

@@ -126,18 +126,21 @@ func (s *Store) tryToScrub(f *file, pace pacer) (isPutOff bool, err error) {
 func (s *Store) scrubSegment(f *file, pace pacer) error {
 	in := s.sweepBlocks(f, pace)
 	d := decoder{store: s, source: func(_ *file, e extent) ([]byte, error) { return in.get(e) }}
-	_, err := s.eachIndex(f, pace, func(x *index, _ extent) error {
-		d.stream = x.stream
-		kept := s.unexpired(x.stream)
-		for i := range x.pieces {
-			if p := &x.pieces[i]; kept.Has(p.epoch) {
-				if _, err := d.block(p); err != nil {
-					return err
-				}
-				s.counts.scrubbed.Add(p.size)
-			}
-		}
-		return nil
-	})
+	_, err := s.eachIndex(f, pace, func(x *index, _ extent) error { return s.scrubIndex(&d, x) })
 	return err
+}
+
+// scrubIndex checks the blocks that an index lists, apart from those that have expired or are purged.
+func (s *Store) scrubIndex(d *decoder, x *index) error {
+	d.stream = x.stream
+	kept := s.unexpired(x.stream)
+	for i := range x.pieces {
+		if p := &x.pieces[i]; kept.Has(p.epoch) {
+			if _, err := d.block(p); err != nil {
+				return err
+			}
+			s.counts.scrubbed.Add(p.size)
+		}
+	}
+	return nil
 }

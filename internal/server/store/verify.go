@@ -21,7 +21,12 @@ func (f *file) isVerified() bool { return f.verified.Load() == f.changed.Load() 
 // Unverified returns how many bytes the store claims to hold and cannot vouch for:
 // those of the segments that it has yet to read, and all those in a remote store
 // that did not answer the last check. Losses rises before this falls.
+//
+// A stream that verifySuspended has yet to read counts as one byte.
 func (s *Store) Unverified() (bytes int64) {
+	if unread := s.suspended.Load(); unread != nil {
+		bytes = int64(len(unread.from))
+	}
 	objectsAreChecked := s.objectsAreChecked.Load()
 	for _, f := range s.view.Load().segments {
 		if !f.isVerified() {
