@@ -86,7 +86,8 @@ func newStatusCommand() *cobra.Command {
 		Long: `Ask all ten servers how they are, and work out two margins:
 
   writes  how many more servers can fail, by crashing or by lying, with entries
-          still being saved: those that acknowledge, less seven
+          still being saved: those that acknowledge, and are on one branch of
+          the cluster file, less seven
   saved   how many more can lose their data with every saved entry still there
           to be rebuilt, even if three others lie: those that are ready, behind
           in nothing and sure to lack no saved entry, less those three, less the
@@ -199,7 +200,8 @@ func (c clusterStatus) onOtherBranch() (n int) {
 func summarize(known trust.Known, answers []answer) clusterStatus {
 	c := known.Own
 	status := clusterStatus{Cluster: c.Name, Version: c.Version, Digest: c.Digest(), known: known}
-	acknowledging, ready := 0, 0
+	var acknowledging []answer
+	ready := 0
 	for i, a := range answers {
 		s := serverStatus{
 			Index: i, State: a.State.String(), BehindEntries: a.behindEntries(), SecondsToGo: a.secondsToGo(),
@@ -212,7 +214,7 @@ func summarize(known trust.Known, answers []answer) clusterStatus {
 		if a.err != nil {
 			s.State, s.Error = unreachable, printable(strings.TrimPrefix(a.err.Error(), fmt.Sprintf("server %d: ", i)))
 		} else if a.State != chain.Starting && !a.DiskFull {
-			acknowledging++
+			acknowledging = append(acknowledging, a)
 			// A full disk is falling behind, even before its server has noticed. And a
 			// server that is ready may still be fetching some hosts' entries (R24).
 			if a.State == chain.Ready && a.BehindEntries == 0 && a.Unsettled == 0 {
@@ -222,8 +224,23 @@ func summarize(known trust.Known, answers []answer) clusterStatus {
 		}
 		status.Servers = append(status.Servers, s)
 	}
-	status.Margin = marginOf(acknowledging, ready)
+	status.Margin = marginOf(mostOnOneBranch(known, acknowledging), ready)
 	return status
+}
+
+// mostOnOneBranch counts the servers that can save a host's entries together. One on another branch of the
+// cluster file may refuse a life that the rest admit. A file that was not shown may be of any branch.
+func mostOnOneBranch(known trust.Known, servers []answer) (most int) {
+	for _, branch := range known.All() {
+		count := 0
+		for _, a := range servers {
+			if branch.Includes(a.ClusterDigest) || !known.Includes(a.ClusterDigest) {
+				count++
+			}
+		}
+		most = max(most, count)
+	}
+	return most
 }
 
 // behindEntries counts at least one entry for each stream of which the server may lack saved ones.

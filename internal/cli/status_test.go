@@ -41,6 +41,30 @@ func TestMargins(t *testing.T) {
 	}
 }
 
+// A server on another branch may refuse a life that the others admit.
+func TestTheMarginOfWritesCountsTheServersOfOneBranch(t *testing.T) {
+	world := fixture.New()
+	branch := func(retention uint32) *trust.Cluster {
+		next := world.Cluster.Successor()
+		next.RetentionDays = retention
+		if err := next.Sign(world.Authority); err != nil {
+			t.Fatal(err)
+		}
+		return next
+	}
+	ours, theirs := branch(100), branch(200)
+	digests := map[rune]trust.Digest{'o': ours.Digest(), 't': theirs.Digest(), 'b': world.Cluster.Digest()}
+	for files, want := range map[string]int{"tttooooooo": -1, "oottttttto": 0, "tbbooooooo": 1, "tttttttttt": 2} {
+		answers := answersOf("rrrrrrrrr-")
+		for i, file := range files {
+			answers[i].ClusterDigest = digests[file]
+		}
+		if got := summarize(trust.Known{Own: ours, Others: []*trust.Cluster{theirs}}, answers).Margin.Writes; got != want {
+			t.Errorf("%s, of which the last is down: a margin of %d, want %d", files, got, want)
+		}
+	}
+}
+
 // The server has tried and failed to get a saved batch, or does not hear one of its holders.
 func TestAServerThatMayLackSavedEntriesIsNotShownAsBehindInNothing(t *testing.T) {
 	servers := summarize(trust.Known{Own: fixture.New().Cluster}, answersOf("urrrrrrrrr")).Servers
