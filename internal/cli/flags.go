@@ -111,6 +111,9 @@ func (v *timeValue) Set(s string) error {
 	if err != nil {
 		return errors.New("use RFC 3339, as in 2027-01-31T09:00:00Z")
 	}
+	if t.IsZero() {
+		return errors.New("that time stands for none: give another, or leave the flag out")
+	}
 	*v = timeValue(t)
 	return nil
 }
