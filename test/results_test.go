@@ -258,7 +258,10 @@ func TestNoResultOverwritesAnother(t *testing.T) {
 			t.Errorf("with a report to %s, the exit code is %d, and the entries or the report are not whole", descriptor, exit)
 		}
 	}
+	link := filepath.Join(dir, "link")
+	must(t, os.Symlink("linked", link))
 	for _, args := range [][]string{
+		rebuildWith("--report", link, "--evidence", filepath.Join(dir, "linked")),
 		rebuildWith("--report", out),
 		rebuildWith("--report", filepath.Join(dir, "both"), "--evidence", dir+"/./both"),
 		{"verify", evidence, "--report", evidence},

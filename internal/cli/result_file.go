@@ -104,9 +104,9 @@ func isOpenAs(name string, file *os.File) bool {
 // checkResultNames refuses a result that would replace the entries, another result, or a file
 // that the command reads. An empty name stands for a file that was not asked for.
 func checkResultNames(results []string, read string) error {
-	taken := []string{replaceable(read)}
+	taken := []string{destination(read)}
 	for _, name := range results {
-		target := replaceable(name)
+		target := destination(name)
 		if target == "" {
 			continue
 		}
@@ -119,6 +119,32 @@ func checkResultNames(results []string, read string) error {
 		taken = append(taken, target)
 	}
 	return nil
+}
+
+// destination returns the file in which a result ends up, also by way of a descriptor or of a link
+// to a file that does not exist yet. It is empty for what results can share, such as a pipe or the standard error.
+func destination(name string) string {
+	if target := replaceable(name); target != "" || name == "" {
+		return target
+	}
+	info, err := os.Stat(name)
+	isShared := err == nil && !info.Mode().IsRegular() || isOpenAs(name, os.Stdout) || isOpenAs(name, os.Stderr)
+	if isShared {
+		return ""
+	}
+	const mostLinks = 40 // as in the kernel
+	for range mostLinks {
+		linked, err := os.Readlink(name)
+		if err != nil {
+			break
+		}
+		if !filepath.IsAbs(linked) {
+			folder, _ := filepath.Split(name)
+			linked = folder + linked
+		}
+		name = linked
+	}
+	return name
 }
 
 // isSamePlace reports whether two paths end in the same name in the same folder. The file need not exist.
