@@ -1,9 +1,13 @@
 package attack
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
+	"github.com/shardwitness/shardwitness/internal/investigate/export"
+	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -99,5 +103,35 @@ func TestThiefBackdates(t *testing.T) {
 	o = v.rebuild(t, whole(f.victim))
 	if o.is(t, "intact; valid 1-35"); !slices.ContainsFunc(o.found(rebuild.Clock), func(f rebuild.Finding) bool { return f.First == 31 }) {
 		t.Errorf("nothing says that the clock runs backwards at 31: %+v", o.Findings)
+	}
+}
+
+func TestAResumedRoundRebuildsAHostWhoseEntriesApartHaveChanged(t *testing.T) {
+	t.Parallel()
+	s := sharedSite(t, accomplices)
+	f := newTheft(t, s, "resumed", 0)
+	f.speakAsHost()
+	window := between(f.victim.at(1, 2), f.victim.at(1, 3))
+	f.thief.batch(0, chain.Turn)
+	f.thief.Now = window.Since.UnixMicro()
+	f.thief.epoch(t, 1, chain.Stop)
+	f.thief.save(t)
+
+	dir := t.TempDir()
+	round := fleet.Round{Investigator: s.investigator(t).Investigator, Hosts: []string{f.victim.name()}, Jobs: 1}
+	run := func() (kept int) {
+		summary, err := round.Rebuild(patient(t), dir, fleet.Order{Request: window, Format: export.Raw})
+		check(t, err)
+		return summary.Kept
+	}
+	run()
+	if run() != 1 {
+		t.Fatal("a host whose files are unchanged is not kept")
+	}
+	apart := filepath.Join(dir, "hosts", f.victim.name(), "apart.jsonl")
+	check(t, os.Truncate(apart, 0))
+	run()
+	if text, _ := os.ReadFile(apart); len(text) == 0 {
+		t.Error("the host is kept without its entries apart")
 	}
 }

@@ -140,6 +140,9 @@ func (f *folder) load(dir, host string) *rebuild.Report {
 	if f.Evidence && !hashesTo(filepath.Join(dir, evidenceFile), r.EvidenceSHA256) {
 		return nil
 	}
+	if r.Apart > 0 && !hashesTo(filepath.Join(dir, apartFile), r.ApartSHA256) {
+		return nil
+	}
 	return &r
 }
 
@@ -166,9 +169,10 @@ func (f *folder) write(ctx context.Context, host string) (*rebuild.Report, error
 		req.Evidence = files.create(evidenceFile)
 	}
 	var apart io.Writer
+	apartHash := sha256.New()
 	req.Apart = func(e rebuild.Entry, why string) {
 		if apart == nil {
-			apart = files.create(apartFile)
+			apart = io.MultiWriter(apartHash, files.create(apartFile))
 		}
 		apart.Write(export.AppendApart(nil, e, why)) // flush reports a failure
 	}
@@ -183,6 +187,9 @@ func (f *folder) write(ctx context.Context, host string) (*rebuild.Report, error
 		return nil, fmt.Errorf("rebuilding %s: %w", host, err)
 	}
 	report.Output = output
+	if apart != nil {
+		report.ApartSHA256 = hex.EncodeToString(apartHash.Sum(nil))
+	}
 	files.create(reportFile).Write(encode(report))
 	return report, files.flush()
 }

@@ -178,6 +178,8 @@ type Report struct {
 
 	// EvidenceSHA256 is the hash of the evidence that was written or read.
 	EvidenceSHA256 string `json:"evidence_sha256,omitempty"`
+	// ApartSHA256 is the hash of the file of entries apart, which a round over many hosts fills in if it has written one.
+	ApartSHA256 string `json:"apart_sha256,omitempty"`
 	// Discloses is what that evidence gives away, by life.
 	Discloses []Disclosure `json:"evidence_discloses,omitempty"`
 	// Output is filled in by whoever wrote the entries out.
