@@ -118,7 +118,7 @@ func TestAResumedRoundRebuildsAHostWhoseEntriesApartHaveChanged(t *testing.T) {
 	f.thief.save(t)
 
 	dir := t.TempDir()
-	round := fleet.Round{Investigator: s.investigator(t).Investigator, Hosts: []string{f.victim.name()}, Jobs: 1}
+	round := fleet.Round{Investigator: s.investigator(t).Investigator, Hosts: []string{f.victim.name()}, Jobs: 1, Progress: func(int, int) {}}
 	run := func() (kept int) {
 		summary, err := round.Rebuild(patient(t), dir, fleet.Order{Request: window, Format: export.Raw})
 		check(t, err)
