@@ -74,6 +74,7 @@ func (e *Entry) fill(from *chain.Entry) {
 
 // passOn gives the caller a valid entry.
 func (l *lifeFold) passOn(e *Entry, receipts *proof.Receipts) error {
+	l.edges.isFinal = true
 	l.proven.add(e, receipts)
 	l.entries++
 	l.outcome.report.Entries++
@@ -92,6 +93,12 @@ func (l *lifeFold) exportApart(e Entry, why string) {
 // takeHeader is takeEntries for an audit, which knows only a batch's header.
 func (l *lifeFold) takeHeader(b *proof.Batch) {
 	hasEntries := b.Count > 0
+	l.signs.Time(b.MinTime, hasEntries)
+	l.signs.Time(b.MaxTime, hasEntries)
+	if b.Troubled {
+		l.signs.Note(b.MaxTime)
+	}
+
 	l.seeTime(b.MinTime, hasEntries)
 	if touchesWindow(&l.window, b) {
 		if l.edges.passed {
