@@ -15,5 +15,6 @@ Otherwise [one liar among the first four lists](bug-liar-and-a-narrow-link.md) m
 
 **Tests.** `TestTheLargestBatchesAreRepairedOverAVeryNarrowLink` and `TestALiarCannotKeepTheLargestBatchesFromAVeryNarrowLink` in `internal/server` (tag `slow`).
 The first was wrong as it stood: its six batches had 2,133,248 bytes each, which is more than a batch may have, so no peer offered them and no fix could pass. It now has the same 12 MB in seven batches, with the same limit, and fails without the fix.
+Those are an eighth short of the limit, so `TestFullBatchesAreRepairedOverAVeryNarrowLink` has six that are within 1% of it.
 
 **Found by** a tester of repair over narrow links.
