@@ -144,6 +144,8 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-advice-skips-the-recall.md](bug-advice-skips-the-recall.md) | The advice to give up a branch skipped the recall |
 | [bug-at-risk-and-exit-zero.md](bug-at-risk-and-exit-zero.md) | `status` said that saved entries were at risk, and exited with 0 |
 | [bug-audit-calls-a-saved-epoch-inserted.md](bug-audit-calls-a-saved-epoch-inserted.md) | An audit called a saved epoch an insertion |
+| [bug-audit-misses-a-delay-at-the-end.md](bug-audit-misses-a-delay-at-the-end.md) | An audit called a period intact although a full disk held the log back at its end |
+| [bug-audit-misses-a-jump-of-the-clock.md](bug-audit-misses-a-jump-of-the-clock.md) | An audit called a period intact although the clock had jumped over its end |
 | [bug-audit-skims-the-proof-of-a-loss.md](bug-audit-skims-the-proof-of-a-loss.md) | An audit calls a loss an open end because it skims the epoch that proves it |
 | [bug-awaited-rival-unreported.md](bug-awaited-rival-unreported.md) | A thief's entries were called intact while the host's were awaited |
 | [bug-awaiting-servers-ask-for-ever.md](bug-awaiting-servers-ask-for-ever.md) | Servers that await the same batch ask each other for ever |
@@ -181,6 +183,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-false-statements-in-the-guides.md](bug-false-statements-in-the-guides.md) | The guides could lose a host's last entries, and said things that were not so |
 | [bug-far-rival-forks-the-rest-of-a-life.md](bug-far-rival-forks-the-rest-of-a-life.md) | A rival checkpoint at a far number forked all the rest of a life |
 | [bug-first-epoch-ticket-keys.md](bug-first-epoch-ticket-keys.md) | For seconds after an epoch is prepared, a thief can recover all its ticket keys |
+| [bug-first-moment-is-no-bound.md](bug-first-moment-is-no-bound.md) | The first moment of the year 1 was taken as no bound |
 | [bug-first-receipts-end-the-search.md](bug-first-receipts-end-the-search.md) | A thief could end the search for the host's receipts |
 | [bug-first-syslog-message-cut-short.md](bug-first-syslog-message-cut-short.md) | A first syslog message that is cut short passes for a whole one |
 | [bug-flood-in-an-outage.md](bug-flood-in-an-outage.md) | A flood during an outage delays other inputs afterwards |
@@ -191,9 +194,11 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-followed-log-taken-for-a-rotated-file.md](bug-followed-log-taken-for-a-rotated-file.md) | A followed log was also read as another's rotated file |
 | [bug-forgotten-grant.md](bug-forgotten-grant.md) | A restored authority cannot revoke a forgotten grant by name |
 | [bug-four-clocks-date-a-repair.md](bug-four-clocks-date-a-repair.md) | Three liars and one wrong clock dated a repaired epoch in the future |
+| [bug-future-time-empties-later-windows.md](bug-future-time-empties-later-windows.md) | One entry with a future time emptied every later window of time |
 | [bug-gives-up-after-servers-return.md](bug-gives-up-after-servers-return.md) | `emit` gave up although the servers had returned |
 | [bug-hang-ups-behind-a-buffer.md](bug-hang-ups-behind-a-buffer.md) | A host still hung up on a slow link whose bytes it could not see move |
 | [bug-hole-called-sound.md](bug-hole-called-sound.md) | A report with a hole called the record sound |
+| [bug-holes-of-a-suspended-purge.md](bug-holes-of-a-suspended-purge.md) | Servers claimed what a suspended purge had punched out |
 | [bug-http-redirection.md](bug-http-redirection.md) | A POST to an unclean path was neither saved nor refused |
 | [bug-idle-callers-blind-metrics.md](bug-idle-callers-blind-metrics.md) | Eight idle callers blinded the monitoring |
 | [bug-image-on-another-device.md](bug-image-on-another-device.md) | An image of a disk, with holes, is ready at once on another device |
@@ -231,6 +236,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-long-name-stops-enroll.md](bug-long-name-stops-enroll.md) | One long name kept other hosts from their enrollments |
 | [bug-long-read-fault.md](bug-long-read-fault.md) | A server deletes what its disk has failed to read for two minutes |
 | [bug-long-run-misses-a-lost-tail.md](bug-long-run-misses-a-lost-tail.md) | A long run missed a lost tail that only distant servers held |
+| [bug-loss-after-a-statement-counts-as-denial.md](bug-loss-after-a-statement-counts-as-denial.md) | The first rebuild after a loss took it for the denial of a ready server |
 | [bug-lost-bucket-is-awaited.md](bug-lost-bucket-is-awaited.md) | A batch that was never saved, in a lost bucket, keeps a server's statements about its host from counting |
 | [bug-many-grants-take-memory.md](bug-many-grants-take-memory.md) | Many stolen grants could take a server past its memory limit |
 | [bug-many-thieves-delay-repair.md](bug-many-thieves-delay-repair.md) | Many stolen hosts and one liar delay the repair of other hosts |
@@ -248,6 +254,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-old-request-passes-for-a-rekeying.md](bug-old-request-passes-for-a-rekeying.md) | An old request passed for a re-keying |
 | [bug-one-batch-swallowed.md](bug-one-batch-swallowed.md) | Relays that swallowed one batch kept a host from the servers |
 | [bug-one-liar-raises-the-frontier.md](bug-one-liar-raises-the-frontier.md) | One liar put all live writes of a returning server under peer checks |
+| [bug-other-branch-counts-for-writes.md](bug-other-branch-counts-for-writes.md) | Servers on another branch counted towards the margin of writes |
 | [bug-outage-beyond-the-window.md](bug-outage-beyond-the-window.md) | An outage during a search beyond the window was not reported |
 | [bug-passing-read-error.md](bug-passing-read-error.md) | One passing EIO deletes a sound file |
 | [bug-peer-check.md](bug-peer-check.md) | A thief blinds or ends a server's peer checks, and three liars stall them |
@@ -276,12 +283,14 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-refusals-of-a-put-off-start.md](bug-refusals-of-a-put-off-start.md) | A start on a full disk could end without sealing its count of refused entries |
 | [bug-refusals-without-room.md](bug-refusals-without-room.md) | A run on a disk without a free byte could lose its count of refused entries |
 | [bug-refused-line-exits-zero.md](bug-refused-line-exits-zero.md) | `emit` exits with 0 after refusing a line of its input |
+| [bug-refused-purge-hides-a-hold.md](bug-refused-purge-hides-a-hold.md) | One server could hide all that was on hold, with a purge that the others had refused |
 | [bug-rekey-under-the-wrong-number.md](bug-rekey-under-the-wrong-number.md) | `rekey` takes one server's request under another's number |
 | [bug-relay-and-large-cluster-file.md](bug-relay-and-large-cluster-file.md) | A relay could not pass on a large cluster file |
 | [bug-relay-keeps-closed-sessions.md](bug-relay-keeps-closed-sessions.md) | One silent server and one stolen host could exhaust a relay's memory |
 | [bug-relays-crowd-out-hosts.md](bug-relays-crowd-out-hosts.md) | Hostile relays could take the servers' room for hosts |
 | [bug-relays-hang-up-on-a-backlog.md](bug-relays-hang-up-on-a-backlog.md) | Honest relays hung up on a host that was saving its backlog |
 | [bug-relays-hold-a-host.md](bug-relays-hold-a-host.md) | Hostile relays could delay a host without bound |
+| [bug-remote-file-without-trailer-hides-a-loss.md](bug-remote-file-without-trailer-hides-a-loss.md) | A `.remote` file without its trailer hid the loss of its object |
 | [bug-repair-floods-a-narrow-link.md](bug-repair-floods-a-narrow-link.md) | Repair drowns a narrow link in its own queue |
 | [bug-repeated-enrolling.md](bug-repeated-enrolling.md) | Repeating the steps that enroll hosts can leave new ones out |
 | [bug-repeated-flag.md](bug-repeated-flag.md) | `hold --hosts a --hosts b` held only b |
@@ -291,6 +300,8 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-restore-not-noticed.md](bug-restore-not-noticed.md) | Two kinds of restore were not noticed |
 | [bug-restored-authority-revokes.md](bug-restored-authority-revokes.md) | A restored authority's revocations can fail to hold |
 | [bug-result-overwrites-the-entries.md](bug-result-overwrites-the-entries.md) | A report could overwrite the entries or the evidence |
+| [bug-result-overwrites-through-a-link.md](bug-result-overwrites-through-a-link.md) | The evidence could replace a report that was named by a link or a descriptor |
+| [bug-resumed-round-ignores-apart.md](bug-resumed-round-ignores-apart.md) | A resumed round kept a host whose entries apart were gone |
 | [bug-retired-keys-in-a-window.md](bug-retired-keys-in-a-window.md) | In a window, retired keys forge a date or a fork |
 | [bug-revocation-hides-a-lost-tail.md](bug-revocation-hides-a-lost-tail.md) | A revocation made a window intact although its entries were lost |
 | [bug-revocation-makes-a-gap.md](bug-revocation-makes-a-gap.md) | A revocation makes an honest host `damaged` |
@@ -323,6 +334,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-stolen-trickles-fill-the-backlog.md](bug-stolen-trickles-fill-the-backlog.md) | The trickles of many hundreds of stolen lives filled the backlog of logs |
 | [bug-stop-inside-a-long-line.md](bug-stop-inside-a-long-line.md) | A stop inside a long line lost it, and the next emitter sealed its tail |
 | [bug-stop-put-off.md](bug-stop-put-off.md) | A local user can keep SIGTERM from ending `emit` |
+| [bug-stops-in-a-backlog-add-up.md](bug-stops-in-a-backlog-add-up.md) | Each clean stop in a backlog held up all later entries |
 | [bug-stuck-input-looks-quiet.md](bug-stuck-input-looks-quiet.md) | An input that was stuck looked like a quiet one |
 | [bug-summary-of-fewer-hosts.md](bug-summary-of-fewer-hosts.md) | A folder's summary was intact over a damaged host |
 | [bug-summary-takes-numbers.md](bug-summary-takes-numbers.md) | A server refuses the cut of an honest host, for numbers that nothing has taken |
