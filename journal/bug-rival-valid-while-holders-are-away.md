@@ -1,6 +1,6 @@
 # A thief's rival was valid while a holder of the host's batch was away
 
-Fixed. [One history is left](bug-rival-valid-while-the-epoch-after-a-crash-is-awaited.md), in which the host has crashed.
+Fixed. [One history is left](bug-rival-valid-while-the-epoch-after-a-crash-is-awaited.md), in which the host has crashed. [Another](bug-unopened-batch-clears-the-way.md) was found and fixed later.
 
 **How it showed.** A host saves a batch after its memory was copied, on four honest servers and three liars. The liars deny it, and serve a thief's rival that one honest server has taken. While one of the four was away,
 a rebuild returned the thief's entries as valid. It [reported `unavailable`](bug-awaited-rival-unreported.md), and once the server was back it reported the fork. The same happened if the thief's rival was a checkpoint with a stale receipt.
@@ -18,7 +18,7 @@ Only signed headers count, so a copy that an honest server holds unsigned change
 With fewer than seven servers a rebuild may see no holder of the host's batch at all. It then returns what opens, as it must if any four are to be enough, and is `incomplete`.
 
 **Cost.** A header has 143 bytes instead of 135. Each share takes 8 bytes more on the wire (205 besides its data, where it took 197) and on each server's disk. Sealing a batch takes one more hash and one more MAC, and a rebuild checks stamps only of awaited batches.
-While a server is away, a thief and three liars can make what the host saves after the theft wait for it. A receipts file ends that wait between batches, and not between checkpoints.
+While a server is away, a thief and three liars can make what the host saves after the theft wait for it. The liars can [be the ones that are away, and stay so](bug-silent-liars-withhold-after-a-theft.md). The host's receipts file [ends that wait](bug-awaited-checkpoint-beats-the-file.md).
 The formats are now version 2: labels, the TLS protocol name, the cluster file and the evidence. Nothing converts a cluster of version 1. Its cluster file and its bundles are refused with an error that names the format.
 
 **Tests.** In `rebuild`: `TestAThiefsRivalIsNotValidWhileAHolderOfTheHostsIsAway`, `TestAThiefsBatchIsNotValidAtTheNumbersOfAnAwaitedOneBeforeIt`, `TestAThiefsEpochIsNotValidWhileTheHostsReceiptsAreAwaited`,

@@ -3,7 +3,7 @@
 Open.
 
 **How it shows.** A host's memory is copied. The host crashes and saves its next epoch, on four honest servers and three liars. The thief adds a batch to the epoch before, at the same numbers. The liars serve that, and deny the host's epoch.
-While one of the four is away, a rebuild returns the thief's entries as valid, and reports `unavailable` there. Once the server is back it reports the fork. What was saved before the theft is not affected.
+While one of the four is away, a rebuild returns the thief's entries as valid, and reports `unavailable` there. The host's receipts file does not help meanwhile, and the rest of the host's epoch can be called a gap. Once the server is back it reports the fork. What was saved before the theft is not affected.
 
 **Found by** a developer, as the one history that [stamps](bug-rival-valid-while-holders-are-away.md) do not settle.
 

@@ -25,6 +25,33 @@ func mayYetProveSaved(e *proof.SignedEpoch, br *proof.Branch) bool {
 	return (hasAwaitedPart || e.ReceiptsAwaited) && !br.Receipts.Saved()
 }
 
+// mayYetCompete reports whether a checkpoint that loses for some reason may not lose once all servers are back.
+//
+// A claim to numbers that have been accepted does not count, since they may be from before the theft. Nor does one
+// that would lose to the receipts file whatever came, or silent liars could keep the file from ever deciding.
+func (l *lifeFold) mayYetCompete(e *proof.SignedEpoch, br *proof.Branch, why string) bool {
+	if e.Epoch == l.cut.FirstKept() || why == sayTooFar || l.fileChoosesAgainst(e, br) {
+		return false
+	}
+	if why != sayReused {
+		return mayYetProveSaved(e, br)
+	}
+	// The batch that has reserved its numbers did not open, and may be a thief's.
+	first := br.Checkpoint.FirstSeq
+	isSaved := br.Receipts.Saved() || l.namedByFile(e.Epoch)[br.Hash]
+	return first >= l.place.next && (mayYetProveSaved(e, br) || isSaved && l.hole.awaitsFrom(first))
+}
+
+// awaitCheckpoint withholds one that may yet compete. It would then contest any numbers that are reserved from its start on.
+func (l *lifeFold) awaitCheckpoint(br *proof.Branch) {
+	first := br.Checkpoint.FirstSeq
+	l.reportAwaitedRival(first)
+	l.withhold(br, br.Batches)
+	if first < l.hole.reservedBelow {
+		l.hole.add(piece{first: first, next: l.hole.reservedBelow, lack: proof.Awaited})
+	}
+}
+
 // noteAwaited takes the batches at the next index, and the one that holds it, which may be nil.
 func (c *batchChoice) noteAwaited(rivals []*proof.Batch, holder *proof.Batch, at *place) {
 	for _, b := range rivals {
@@ -67,7 +94,12 @@ func (l *lifeFold) awaitContested(b *proof.Batch) {
 // So every window is told, unless it has ended before that number.
 func (l *lifeFold) reportAwaitedRival(first uint64) {
 	comesAfterEdge := l.edges.passed && first >= l.place.next
-	if !comesAfterEdge {
-		l.reportPoint(Unavailable, max(first, l.window.From), sayAwaitedRival)
+	if comesAfterEdge {
+		return
 	}
+	why := sayAwaitedRival
+	if l.fileHasDecided {
+		why += sayFileDecided
+	}
+	l.reportPoint(Unavailable, max(first, l.window.From), why)
 }
