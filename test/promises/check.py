@@ -18,7 +18,7 @@ import record
 import selftest
 from judge import Judge, Verdicts
 from scenarios import SCENARIOS, Run
-from world import World
+from world import MachineLacks, World
 
 OVERTIME = 600  # seconds that a run may take beyond --seconds
 
@@ -55,12 +55,12 @@ def play(name, seed, seconds):
         run = Run(world, seconds)
         SCENARIOS[name](run)
         run.finish()
-    except Exception:
-        world.errors.append(traceback.format_exc())
-    except BaseException:
+    except (MachineLacks, KeyboardInterrupt, SystemExit):
         world.close()
         shutil.rmtree(folder, ignore_errors=True)
         raise
+    except Exception:
+        world.errors.append(traceback.format_exc())
     finally:
         signal.alarm(0)
     events = [dict(event) for event in list(world.record.events)]  # as they were before anything is shut down
@@ -129,10 +129,16 @@ def main():
         print(*errors, sep="\n", end="", file=sys.stderr)
         return 2 if errors else selftest.run(events)
 
-    overall, totals, failed = Verdicts(), collections.Counter(), False
+    overall, totals, failed, left_out = Verdicts(), collections.Counter(), False, {}
     for seed in range(args.seed, args.seed + args.runs):
         for name in names:
-            folder, events, errors = play(name, seed, args.seconds)
+            try:
+                folder, events, errors = play(name, seed, args.seconds)
+            except MachineLacks as lack:
+                print(f"{name} --seed {seed}: LEFT OUT, since {lack}", flush=True)
+                left_out[name] = lack
+                failed = failed or args.scenario != "all"
+                continue
             try:
                 verdicts = Judge(events).judge()
             except Exception:
@@ -158,6 +164,8 @@ def main():
                 with open(args.json, "a") as out:
                     print(json.dumps({"scenario": name, "seed": seed, "errors": errors, "totals": totals_of(events), **vars(verdicts)}), file=out)
     show(overall, totals)
+    for name, lack in left_out.items():
+        print(f"LEFT OUT: {name}, since {lack}. Nothing above shows what it checks: {SCENARIOS[name].__doc__}")
     return 1 if overall.broken else 2 if failed else 0
 
 

@@ -10,7 +10,7 @@ import struct
 import subprocess
 import threading
 
-from world import HarnessError, Process, until
+from world import HarnessError, MachineLacks, Process, until
 
 # The programs are static and read the clock without a system call, so nothing can be put in front of it at run time.
 # This goes into the standard library's package time. Like a real step of the clock, it leaves monotonic readings alone.
@@ -58,7 +58,7 @@ class Disk:
         holder = Process(world, None, ["unshare", "-rm", "sh", "-c", script, mount_point, path])
         until(lambda: os.path.exists(path) or not holder.running(), 30)
         if not os.path.exists(path):
-            raise HarnessError("this machine does not let 'unshare -rm' mount a file system")
+            raise MachineLacks("it needs 'unshare -rm' to mount a file system")
 
     @contextlib.contextmanager
     def filled(self):
@@ -98,7 +98,7 @@ class PoweredDisk:
         self.holder = Process(world, None, ["unshare", "-m", "sh", "-c", script, self.mount_point, path])
         until(lambda: os.path.exists(path) or not self.holder.running(), 30)
         if not os.path.exists(path):
-            raise HarnessError("this machine does not let us mount a loop device")
+            raise MachineLacks("it needs root, loop devices and mkfs.ext4")
 
     def sync(self):
         self.world.tool("sync", "--file-system", f"{self.path}/")
