@@ -14,6 +14,8 @@ It is fixed for inputs that together bring up to three quarters of what the host
 
 **What is left.** An input that brings over three quarters of what is saved still has datagrams refused. With no demand that the backlog shrinks, a flood that has become a habit could keep the other inputs waiting for ever.
 A new input in a run that began in the outage has no habit, and so passes for a flood afterwards, as it did before.
+And if saves stop again before the backlog is short, an input of over about 400 KiB a second can have datagrams refused in the first ten seconds. That is the price of [holding back a flood on a narrow link](bug-flood-on-a-narrow-link.md).
 
-**Tests.** `TestASteadyInputIsNotRefusedWhileABacklogIsSaved`, `TestASteadyInputLosesNothingAfterOutagesOfAnyLength` and `TestAFloodCannotKeepTheBacklogOfAnOutage` in `internal/host/batching` pass, on a made-up clock.
-`TestASteadyInputThatAllButFillsItsLinkLosesNothingAfterAnOutage` is expected to fail.
+**Tests.** `TestASteadyInputIsNotRefusedWhileABacklogIsSaved`, `TestASteadyInputLosesNothingAfterOutagesOfAnyLength` and `TestAFloodCannotKeepTheBacklogOfAnOutage` in `internal/host/batching` pass, on a made-up clock, and so does `TestASteadyInputLosesNothingInASecondOutage`.
+With real processes, a link of 9 Mbit/s and an outage of 40 s, an input of 256 KiB a second had over 800 datagrams refused without the fix, and none with it.
+`TestASteadyInputThatAllButFillsItsLinkLosesNothingAfterAnOutage` and `TestAFastSteadyInputLosesNothingInASecondOutage` are expected to fail.

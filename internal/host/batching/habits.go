@@ -31,7 +31,7 @@ func (h *Host) keepHabits() {
 	var encoded []byte
 	for _, in := range h.inputs {
 		habit := in.habit
-		habit.advance(backlog.movedAt)
+		habit.advance(backlog.keptUpAt)
 		next := codec.Bytes(encoded, in.name)
 		next = codec.Uvarint(next, uint64(math.Ceil(habit.rate()/habitStep)))
 		if len(next) > spool.MaxSource {
