@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
@@ -249,6 +250,42 @@ func TestALoudHostGetsAPartOfALinkThatQuietHostsFill(t *testing.T) {
 	if loudBytes < quietBytes/4 || loudBytes > quietBytes/2 {
 		t.Errorf("batches of %d bytes went for the loud host, and of %d for the quiet ones", loudBytes, quietBytes)
 	}
+}
+
+// R17 and R27. Until it has much on its way a flood passes for quiet, so it may cost the others its first batch.
+func TestAFloodTakesNothingFromQuietHostsThatFillALink(t *testing.T) {
+	t.Parallel()
+	const floodSize, quietSize, quietHosts = 200 << 10, 40 << 10, 100
+	r := newRig(t)
+	thief := r.newHost("thief")
+	for range 20 {
+		thief.offerBatch(floodSize)
+	}
+	for i := range quietHosts {
+		r.newHost(fmt.Sprint("quiet-", i)).offerBatch(quietSize)
+	}
+
+	floodBatches, quietBatches := 0, 0
+	for quietBatches < quietHosts {
+		messages := r.d.nextRound(9, nil, r.now).messages
+		if len(messages) == 0 {
+			t.Fatalf("nothing more is sent after %d quiet batches", quietBatches)
+		}
+		for _, m := range messages {
+			switch {
+			case m.batch == nil:
+			case m.batch.Size < floodSize:
+				quietBatches++
+			case quietBatches < quietHosts:
+				floodBatches++
+			}
+		}
+	}
+	knownbug.Expect(t, "a flood gets a quarter of a link that the other hosts alone would fill", func(t testing.TB) {
+		if floodBatches > 1 {
+			t.Errorf("%d batches of the flood go while quiet hosts are waiting", floodBatches)
+		}
+	})
 }
 
 // Server 8 reads and never answers, and server 9 never reads. One offer is never saved,

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/cutting"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -139,7 +140,7 @@ func goesAsFarAs(plan *expiry.Plan, cut trust.Cut) bool {
 }
 
 // wantCut checks a host's cut in a plan. With a nil checkpoint there must be none.
-func wantCut(t *testing.T, plan *expiry.Plan, h *fixture.Host, at *chain.Checkpoint) {
+func wantCut(t testing.TB, plan *expiry.Plan, h *fixture.Host, at *chain.Checkpoint) {
 	t.Helper()
 	var got, want trust.Cut
 	for _, cut := range plan.Cuts {
@@ -223,6 +224,34 @@ func TestNoCutTakesTheLastEpochThatNamesARekeying(t *testing.T) {
 	wantCut(t, plan, stolen, honest[0])
 	wantCut(t, plan, silent, ofSilent[1])
 	wantCut(t, plan, slow, ofSlow[0])
+}
+
+// R33. The re-keying was signed 100 days ago, and published after both hosts had written their epochs
+// of 99 and 98 days ago. Only one of them wrote again. No epoch of the other names the re-keying.
+func TestALifeThatEndedBetweenARekeyingAndItsPublishingIsCutUpToTheDate(t *testing.T) {
+	b := newBench(t)
+	p := &past{b: b}
+	rekeyed := b.Cluster.Successor()
+	inForce := b.Cluster.Servers[9].Current()
+	inForce.Since, inForce.Signed = rekeyed.Version, daysAgo(100)
+	retired := fixture.New()
+	rekeyed.Servers[9].Keys = []trust.Generation{retired.Cluster.Servers[9].Current(), inForce}
+	b.Servers[9].Keys = slices.Concat(retired.Servers[9].Keys, b.Servers[9].Keys)
+	if err := rekeyed.Sign(b.Authority); err != nil {
+		t.Fatal(err)
+	}
+	ended, goesOn := b.Enroll("ended", 1), b.Enroll("goes-on", 1)
+	ofEnded := p.epochs(ended, 102, 101, 99, 98)
+	p.epochs(goesOn, 102, 101, 99, 98)
+	b.Cluster = rekeyed
+	afterPublishing := p.epochs(goesOn, 97)
+	p.start(all...)
+
+	plan, _ := b.plan()
+	wantCut(t, plan, goesOn, afterPublishing[0])
+	knownbug.Expect(t, "what a life wrote last, between a re-keying and its publishing, is never cut", func(t testing.TB) {
+		wantCut(t, plan, ended, ofEnded[3])
+	})
 }
 
 // The host is silent, and its next epochs are 3 and on. A cut at the thief's would take them.
