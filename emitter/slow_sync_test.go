@@ -66,3 +66,31 @@ func TestAFloodDuringASlowSyncLeavesRoomForNotesAndCounts(t *testing.T) {
 		t.Errorf("the stream says %v, and that %d entries were refused", got, refusals(report))
 	}
 }
+
+// R25. Entries are refused in each of hundreds of lingers while one sync lasts. A batch for each count would use up the room for notes.
+func TestRefusalsDuringASlowSyncLeaveRoomForNotes(t *testing.T) {
+	t.Parallel()
+	const lingers = 300
+	w := up(t, "a")
+	disk := &stallingDisk{FS: diskOf(t, w.Host("a"))}
+	config := w.config("a").WithFS(disk)
+	e := w.open(config)
+	h := e.Hosts()[0]
+	quiet := h.Input("auth")
+	w.save(h, []byte("before"))
+
+	disk.isStalled.Store(true)
+	defer disk.isStalled.Store(false)
+	for range lingers {
+		h.Refused(1)
+		time.Sleep(config.Linger)
+	}
+	quiet.Report(emitter.SourceCut, 1)
+	disk.isStalled.Store(false)
+	check(t, e.Close(w.ctx))
+
+	_, report := w.rebuild("a")
+	if got := troubles(report); !maps.Equal(got, map[string]uint64{"auth cut": 1}) || refusals(report) != lingers {
+		t.Errorf("the stream says %v, and that %d entries were refused", got, refusals(report))
+	}
+}

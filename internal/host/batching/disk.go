@@ -97,6 +97,13 @@ func (d *diskRoom) margin() int64 { return max(d.ahead, d.promised) }
 
 func (d *diskRoom) isLow() bool { return d.free() < d.wanted+d.margin()/2 }
 
+// awaitsWriter reports whether room is low only because the writer has not yet got round to taking more.
+func (d *diskRoom) awaitsWriter() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return !d.short && d.isLow()
+}
+
 // target returns the size that the room should have, and whether to ask for it now.
 func (d *diskRoom) target() (size int64, due bool) {
 	d.mu.Lock()
