@@ -24,7 +24,8 @@ type losses struct {
 	unfilled     bool
 }
 
-// filesKeptInMemory hold no share and no checkpoint. A running server writes them again from its memory.
+// filesKeptInMemory hold no share and no checkpoint. A running server writes each again within a second, if it
+// has anything to put there: it may know of no other branch, and may not have read the scrub's place yet.
 var filesKeptInMemory = []string{
 	dataDir + "/owner", dataDir + "/cluster.json", dataDir + "/other-branches", dataDir + "/store/cuts", dataDir + "/store/scrub",
 }
