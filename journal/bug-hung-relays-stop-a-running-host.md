@@ -31,3 +31,6 @@ Neither has been measured with 40,000 hosts.
 
 **Test.** `TestARunningHostSavesSoonWhileAllRelaysHang`, `TestARunningHostFindsServersThatHaveReturnedWhileAllRelaysHang`, `TestTheServersAreCalledWithinTheStatedTime` and
 `TestAHostOfAFleetCallsAServerThatIsDownEveryFewSeconds`.
+
+**Relays that save a little** put the stall off by one more spread, and a batch may wait for two such times, which makes about four minutes. In the model, forty that saved at a third of the host's pace held one for 112 s.
+`TestRelaysThatAllSaveALittleCannotHoldABatchForMinutes` in `internal/host/outbound` is expected to fail.

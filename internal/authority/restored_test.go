@@ -344,3 +344,21 @@ func TestARestoredAuthorityNeverGivesALifesNumberOutAgain(t *testing.T) {
 		}
 	})
 }
+
+// An image keeps the files' times too, so nothing on the disk shows that it was put back.
+func TestAnAuthorityWhoseWholeDiskIsPutBackNeverGivesALifesNumberOutAgain(t *testing.T) {
+	disk := faultfs.New()
+	a := newAuthority(t, disk)
+	newLife(t, a, "web")
+	image := disk.Kill()
+	a.fs = disk.Kill()
+	forgotten := newLife(t, a, "web")
+
+	a.fs = image
+	next := newLife(t, a, "web")
+	knownbug.Expect(t, "an authority whose whole disk was put back gives a life's number out again", func(t testing.TB) {
+		if next.Life == forgotten.Life {
+			t.Errorf("two enrollments are of life %d", next.Life)
+		}
+	})
+}

@@ -150,3 +150,28 @@ func TestAServerWhoseClockIsBehindBelievesFourPeers(t *testing.T) {
 		}
 	})
 }
+
+// R33. A host died 100 days ago, with its last epoch on server 0 and three liars. They serve it only now, and call it new.
+func TestLiarsCannotHaveRepairDateAnOldUnsavedEpochAnew(t *testing.T) {
+	b := newBench(t)
+	p := &past{b: b}
+	h := b.Enroll("web-1", 1)
+	p.epoch(h, daysAgo(100), all[:4])
+	for _, liar := range all[1:4] {
+		for j := range p.records[liar] {
+			p.records[liar][j].Received = time.Now().UnixMicro()
+		}
+	}
+	p.start(all...)
+
+	var listed wire.Listed
+	peer := b.asPeer()
+	b.eventually("the epoch is repaired", func() bool {
+		return peer.AskOne(t.Context(), 9, &wire.AskOutlines{Stream: h.Stream(), Epochs: chain.Everything}, &listed) == nil
+	})
+	knownbug.Expect(t, "liars can have repair give an old, unsaved epoch a new date", func(t testing.TB) {
+		if age := time.Since(time.UnixMicro(listed.Outline.Received)); age < 99*oneDay {
+			t.Errorf("an epoch of 100 days ago is dated %d days ago", age/oneDay)
+		}
+	})
+}

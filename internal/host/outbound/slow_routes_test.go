@@ -98,3 +98,22 @@ func TestAHostCannotTellAnOverloadedServerFromHostileRelays(t *testing.T) {
 		t.Errorf("the servers are called after %v, so the two histories can now be told apart", calledAfter)
 	}
 }
+
+// R32. The servers are quick, and all forty relays save the host's stream at a part of its pace.
+func TestRelaysThatAllSaveALittleCannotHoldABatchForMinutes(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 40)
+	n.box.progress.turn = 1
+	began := n.now
+	n.takes = func(route string, it *Item) time.Duration {
+		if route == "" {
+			return quick
+		}
+		due := began.Add(3 * it.Made.Sub(began))
+		return max(due.Sub(n.now), quick)
+	}
+	n.write(5 * time.Minute)
+	knownbug.Expect(t, "relays that all save a little can hold a batch for minutes", func(t testing.TB) {
+		n.checkWaits(t, stalledAfter+furtherRelayTrial+longestSpread)
+	})
+}

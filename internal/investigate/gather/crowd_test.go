@@ -52,6 +52,7 @@ type outcome struct {
 	took                time.Duration
 	entries, incomplete int
 	signedEnds          int
+	signedEndsOfLast    int // of the last host alone
 	bytesSent           [disperse.Servers]int64
 }
 
@@ -96,6 +97,7 @@ func (hosts *crowd) rebuild(t *testing.T, jobs int, groups ...group) (o outcome)
 	for _, sink := range sinks {
 		o.entries += sink.entries
 		o.signedEnds += sink.signedEnds
+		o.signedEndsOfLast = sink.signedEnds
 		if min(sink.heard, sink.heardOnWhereToLook) < disperse.Quorum {
 			o.incomplete++
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -115,4 +116,36 @@ func TestASignedEndShortOfItsClaimDoesNotExcuseTheWait(t *testing.T) {
 	if o := hosts.rebuild(t, 1, group{7, after(time.Millisecond, honest)}, group{3, liar}); o.took > 20*time.Second {
 		t.Errorf("%d hosts took %v", len(hosts.names), o.took)
 	}
+}
+
+// A thief has left a badly signed last batch of each of twenty hosts on the distant servers, which are honest.
+func TestAThiefCannotKeepADistantServersSignedEndFromBeingHeard(t *testing.T) {
+	t.Parallel()
+	hosts := smallHosts()
+	hasLostOne := func(c *call) error {
+		if c.stream.Enrollment.Host == hosts.names[len(hosts.names)-1] {
+			return empty(c)
+		}
+		return honest(c)
+	}
+	signedEndsWith := func(stolen int) int {
+		states := func(c *call) error {
+			life := c.life()
+			if slices.Contains(hosts.names[100:100+stolen], c.stream.Enrollment.Host) { // the run goes by the lists by then
+				life.LastIndex = 2 // the host has signed one batch
+			}
+			return c.send(c.statement(life))
+		}
+		distant := after(240*time.Millisecond, on(wire.KindAskStatement, states, honest))
+		return hosts.rebuild(t, 1, group{7, after(time.Millisecond, hasLostOne)}, group{3, distant}).signedEndsOfLast
+	}
+	if signedEndsWith(2) == 0 {
+		t.Fatal("with two stolen hosts, the run sees no signed end of the host that is lost")
+	}
+	seen := signedEndsWith(20)
+	knownbug.Expect(t, "a thief with many hosts uses up an honest distant server's allowance", func(t testing.TB) {
+		if seen == 0 {
+			t.Error("the run sees no signed end of the host that is lost")
+		}
+	})
 }
