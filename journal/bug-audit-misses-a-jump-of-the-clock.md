@@ -13,7 +13,7 @@ a restart near the period's end, and a break just before its start. [investigati
 
 **Cost.** A host whose clock has jumped is rebuilt from the jump to the period's end, since a step is measured against the error before it. So is one with a break just before the start.
 
-**Limits.** A clock that is steadily wrong gives no sign. A step during a stop, or in an epoch without entries, looks like any stop or outage, and a fleet has too many of those to rebuild all that follows each.
-So well before the end the first is not followed up, and the second shows only if it is over two minutes.
+**Limits.** A clock that is steadily wrong gives no sign in the headers. A step during a stop, or in an epoch without entries, looks like any stop or outage, and a fleet has too many of those to rebuild all that follows each.
+Those are found [by the servers' dates](bug-audit-misses-a-wrong-clock.md).
 
 **Test.** `TestAnAuditIsNotIntactWhereARebuildIsOpen` in `rebuild`.

@@ -16,7 +16,7 @@ A thief who puts the clock back cannot use this. Honest servers do not date a ch
 
 **Cost.** The verdict's rules in evidence change. Such a rebuild reads every epoch from the false time to the window, and some beyond it. An empty window of a host that was cut off is read on to the next checkpoint with receipts.
 
-**Limits.** All are on the safe side. A window that begins before the next witnessed checkpoint stays `open`. An audit has no receipts, and still calls the later windows `open`.
-A crash or a stop that ends at the false time is still reported in them, beside their entries.
+**Limits.** All are on the safe side. A window that begins before the next witnessed checkpoint stays `open`.
+[An audit](bug-audit-misses-a-wrong-clock.md), and [a crash or a stop that ends at the false time](bug-crash-ends-at-a-future-time.md), have fixes of their own.
 
 **Tests.** `TestAFutureTimeDoesNotEmptyLaterWindows` and `TestAClockThatIsPutBackDoesNotEnterAnOldWindow` in `rebuild`.

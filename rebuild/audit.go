@@ -5,14 +5,16 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 )
 
 // auditCaveat says what an audit leaves unchecked.
 const auditCaveat = "An audit checks checkpoints and signed headers, and takes four servers' word that they hold the shares. " +
 	"Of an uneventful epoch that seven servers outline alike, and whose end the next checkpoint names, it reads only the checkpoint. " +
 	"Only a rebuild finds shares or key shares that were spoiled, entries whose tags fail, " +
-	"and the receipts that decide a fork or show that a clock is wrong. " +
-	"Where the headers give a sign of a delay at the period's end, or of a clock that has jumped, an audit rebuilds that part before it says intact."
+	"and the receipts that decide a fork. " +
+	"Where the headers give a sign of a delay at the period's end, or of a clock that has jumped or is wrong, an audit rebuilds that part before it says intact."
 
 const sayReceiptsAwaited = "too few servers supplied the epochs whose receipts could show when a life was revoked: try again when more are up"
 
@@ -25,6 +27,7 @@ const sayReceiptsAwaited = "too few servers supplied the epochs whose receipts c
 // revoked, only receipts can show that this was before the period (R22), so the epochs at the period's
 // start are opened. And a period is not called intact while its headers give a sign that an input was
 // held back at its end, or that the clock has moved an edge (R25): that part of it is rebuilt first.
+// Nor is it called open for a time that the servers' dates refute (R23): a rebuild then judges all of it.
 func (v *Investigator) Audit(ctx context.Context, host string, since, until time.Time) (*Report, error) {
 	req := Request{Host: host, Since: since, Until: until, SkipWitnessed: true}
 	audit := &run{req: req, isAudit: true}
@@ -35,7 +38,14 @@ func (v *Investigator) Audit(ctx context.Context, host string, since, until time
 	if err != nil {
 		return nil, err
 	}
-	if from, isNeeded := audit.fold.RebuildFrom(); isNeeded && report.Verdict == Intact {
+	if audit.fold.IsMisled() && report.Verdict == Open {
+		if report, err = v.Rebuild(ctx, req, func(Entry) error { return nil }); err != nil {
+			return nil, err
+		}
+		for i := range report.Lives {
+			report.Lives[i].Proven = []verdict.Stretch{}
+		}
+	} else if from, isNeeded := audit.fold.RebuildFrom(); isNeeded && report.Verdict == Intact {
 		if err := v.addRebuilt(ctx, report, req, from); err != nil {
 			return nil, err
 		}

@@ -131,3 +131,63 @@ func TestAnUneventfulPeriodIsAuditedByHeadersAlone(t *testing.T) {
 		t.Errorf("the audit is %s, and asks for a rebuild from %s", report.Verdict, from)
 	}
 }
+
+// No time jumps in these lives, or only where any host's may. Each case returns a period.
+func TestAnAuditSeesAWrongClockByTheServersDates(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		rest func(*script) (since, until int64)
+		want Verdict
+	}{
+		"a clock that is steadily ahead": {func(s *script) (int64, int64) {
+			since := s.aheadBy(time.Hour, 3).Now
+			return since, s.aheadBy(time.Hour, 8).Now - 3500_000
+		}, Open},
+		"a clock that is steadily behind": {func(s *script) (int64, int64) {
+			since := s.aheadBy(-3*time.Minute, 3).Now + 90*second
+			for range 8 {
+				s.datedBy(3*time.Minute, chain.More).wait(50 * second)
+				s.batch(3, chain.Turn)
+			}
+			return since + 2*minute, s.Now - 90*second
+		}, Open},
+		"a clock that is steadily a little ahead": {func(s *script) (int64, int64) {
+			since := s.aheadBy(30*time.Second, 5).Now
+			return since, s.aheadBy(30*time.Second, 8).Now - 3500_000
+		}, Intact},
+		"a clock that was moved in a stop well before the end": {func(s *script) (int64, int64) {
+			since := s.Now
+			s.dated(chain.Stop).wait(hour)
+			return since, s.longAheadBy(time.Hour, 5).Now - 90*second
+		}, Open},
+		"a clock that was moved a little in an empty epoch": {func(s *script) (int64, int64) {
+			since := s.Now
+			began := s.begin().wait(90 * second)
+			s.batch(0, chain.Turn, s.witnessed(s.epochs[2], began))
+			return since, s.longAheadBy(90*time.Second, 5).Now - 90*second
+		}, Open},
+		"a crash that a thief has dated several epochs early": {func(s *script) (int64, int64) {
+			since := s.dated(chain.More).aheadBy(-time.Minute, 5).Now + 500_000
+			return since, s.aheadBy(-time.Minute, 8).Now - 3500_000
+		}, Open},
+		"an old backlog that is far from both edges": {func(s *script) (int64, int64) {
+			since := s.dated(chain.Turn).Now
+			return since, s.dated(chain.Turn).aheadBy(-time.Minute, 2).longAheadBy(0, 5).Now - 90*second
+		}, Intact},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, serve := auditedHost(t)
+			since, until := c.rest(s)
+			serve().bothSay(t, verdict.TimeOf(since), verdict.TimeOf(until), c.want)
+		})
+	}
+}
+
+// longAheadBy is aheadBy, with epochs of nearly a minute.
+func (s *script) longAheadBy(lead time.Duration, epochs int) *script {
+	for range epochs {
+		s.datedBy(-lead, chain.More).wait(55 * second)
+		s.batch(3, chain.Turn)
+	}
+	return s
+}

@@ -76,3 +76,37 @@ func TestAClockThatIsPutBackDoesNotEnterAnOldWindow(t *testing.T) {
 		})
 	}
 }
+
+// The emitter comes back with a clock that is a day ahead, and that is put right within its first epoch.
+func TestACrashOrAStopThatEndsAtAFutureTimeIsNotInLaterWindows(t *testing.T) {
+	for name, end := range map[string]chain.End{"a crash": chain.More, "a stop": chain.Stop} {
+		t.Run(name, func(t *testing.T) {
+			s := host(t).dated(end)
+			s.wait(24 * hour)
+			s.begin().wait(-24 * hour)
+			s.batch(3, chain.Turn, s.witnessed(s.epochs[1], s.Now))
+			since := s.dated(chain.Turn).Now + 1
+			until := s.dated(chain.Turn).Now
+			s.dated(chain.Turn).dated(chain.Stop)
+			s.run(t, times(since, until), nil).is(t, "intact; valid 16-21")
+
+			// The servers saw the emitter's return inside this window.
+			began := s.epochs[0].batches[1].MaxTime + 1
+			if o := s.run(t, times(began, until), nil); o.NotRecording.Crashes+o.NotRecording.Stops != 1 {
+				t.Errorf("a window around the interruption gives %v", o)
+			}
+		})
+	}
+}
+
+func TestAnAuditIsNotOpenForAFutureTimeThatReceiptsRefute(t *testing.T) {
+	s, serve := auditedHost(t)
+	s.glitch()
+	for range 5 {
+		s.dated(chain.Turn)
+	}
+	since := s.Now + 1
+	until := s.dated(chain.Turn).Now
+	s.dated(chain.Turn).dated(chain.Stop)
+	serve().bothSay(t, verdict.TimeOf(since), verdict.TimeOf(until), Intact)
+}

@@ -57,6 +57,7 @@ type epoch struct {
 	keyShares  [disperse.Servers]disperse.Secret
 	batches    []*chain.Batch
 	lacking    disperse.Set // servers that do not hold it
+	seenAfter  int64        // how long after its claimed times the servers got it
 	rotten     bool         // no share of its batches is right
 }
 
@@ -97,6 +98,7 @@ func (s *script) dated(end chain.End) *script { return s.datedBy(0, end) }
 // datedBy is dated, with servers that see the checkpoint some time after it claims to be sealed.
 func (s *script) datedBy(after time.Duration, end chain.End) *script {
 	s.begin()
+	s.epochs[len(s.epochs)-1].seenAfter = after.Microseconds()
 	receipts := s.witnessed(s.epochs[len(s.epochs)-1], s.Now+after.Microseconds())
 	return s.batch(3, chain.More, receipts).batch(3, end)
 }

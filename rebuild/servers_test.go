@@ -45,10 +45,10 @@ func (s *script) serve(t *testing.T, cluster *trust.Cluster, listeners []net.Lis
 		check(t, err)
 		var records []store.Record
 		for _, e := range s.epochs {
-			r := store.Record{Stream: s.Stream(), Epoch: e.checkpoint.Epoch, Received: e.checkpoint.Time, Checkpoint: e.checkpoint}
+			r := store.Record{Stream: s.Stream(), Epoch: e.checkpoint.Epoch, Received: e.checkpoint.Time + e.seenAfter, Checkpoint: e.checkpoint}
 			records, r.Checkpoint = append(records, r), nil
 			for _, b := range e.batches {
-				r.Share = fixture.ShareOf(b, i)
+				r.Share, r.Received = fixture.ShareOf(b, i), e.batches[len(e.batches)-1].MaxTime+e.seenAfter
 				records = append(records, r)
 			}
 		}

@@ -103,7 +103,7 @@ class Watch:
         """close is that of the epoch which br adjoins, or 0."""
         life, c = self.life, br.checkpoint
         lead = None if br.begun is None else clamp(c.time) - clamp(br.begun)
-        if close == STOP and life.inside(c.time):
+        if close == STOP and life.resumes_inside(br):
             self.stop(life.clock, c.time, br.witnessed)
         if self.first is None:
             self.first = self.last = clamp(c.time)

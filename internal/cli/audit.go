@@ -37,7 +37,8 @@ Of an uneventful epoch that seven servers outline alike it reads only the checkp
 Two cases need receipts or notes, which are encrypted. Of a life that crashed and was
 revoked, it opens the few epochs around --since. And before it calls a period intact,
 it rebuilds the part that the headers put in doubt: the end, after a note or a stop
-near --until, or all from a jump of the clock on. It shows none of those entries.
+near --until, all from a jump of the clock on, or the whole period if the servers'
+dates show a wrong clock or a backlog at an edge. It shows none of those entries.
 
 ` + verdictHelp + `
 It is that of the worst host. A period that has ended can be intact while hosts run.`,

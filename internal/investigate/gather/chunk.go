@@ -95,6 +95,9 @@ func (c *chunk) run(ctx context.Context, numbers []uint32) (result, error) {
 		return result{}, err
 	}
 	for _, e := range c.epochs {
+		if l.job.HeadersOnly && e.settled != nil {
+			e.settled.Offset = c.page.offsetOf(e.number)
+		}
 		r.epochs = append(r.epochs, e.settled)
 	}
 	if len(r.epochs) == 0 {

@@ -4,14 +4,16 @@ package recording
 //
 // Most doubts of a Watch rest on those. So an audit cannot decide them, but it can see what
 // may give rise to one, and have that part of its window rebuilt. The headers of a host that
-// runs on with a steady clock, and seals no note near the window's end, give no sign.
+// runs on with a right clock, and seals no note near the window's end, give no sign.
 type Signs struct {
 	window Window
 	found  bool
 	from   int64
+	misled bool
 
-	begun      bool // a checkpoint has been seen
-	running    bool // the emitter has been running since the open epoch's checkpoint
+	begun      bool  // a checkpoint has been seen
+	first      int64 // the time of that checkpoint
+	running    bool  // the emitter has been running since the open epoch's checkpoint
 	opened     int64
 	hasEntries bool
 	clock      int64
@@ -55,10 +57,46 @@ func (s *Signs) Checkpoint(c Checkpoint) {
 		}
 	}
 	s.Time(claimed, false)
+	if !s.begun {
+		s.first = claimed
+	}
 	s.begun = true
 	s.running = true
 	s.opened = claimed
 	s.hasEntries = false
+}
+
+// An Offset is how far an epoch's latest time lies after (Lead) or before (Lag) the time at which the
+// servers got its newest part. A lead is a clock that is ahead. A lag is one that is behind, or a backlog.
+type Offset struct{ Lead, Lag int64 }
+
+// Dates takes the offset of the epoch whose checkpoint was the last, with its latest time.
+//
+// A wrong clock need not jump, and matters only where it moves an edge. A rebuild measures its error
+// there against the error at the window's start, so it has to judge the whole window.
+func (s *Signs) Dates(join Join, latest int64, offset Offset) {
+	w := s.window
+	latest = Clamp(latest)
+	// The batch's way to the servers hides a part of the lead.
+	isAhead, isBehind := offset.Lead > Step/2, offset.Lag > Step
+	mayEndEarly := isAhead && w.endsBefore(latest+LongestEpoch)
+	mayBeDisplaced := isBehind && s.opened < w.Since
+	mayHideAStop := isBehind && join == AfterStop && w.endsBefore(latest+offset.Lag)
+	if mayEndEarly || mayHideAStop {
+		s.add(s.first)
+	}
+	if mayBeDisplaced {
+		s.add(w.Since)
+	}
+	if isAhead && w.endsBefore(latest) && latest-offset.Lead < w.Since {
+		s.misled = true
+	}
+}
+
+// IsMisled reports whether the clock passed the window's end in an epoch that the servers had before
+// the window began. Receipts may then take the passing back (R23), and with it the audit's doubts.
+func (s *Signs) IsMisled() bool {
+	return s.misled
 }
 
 // Time takes a time that the host sealed.

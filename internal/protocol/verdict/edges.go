@@ -113,6 +113,18 @@ func (l *lifeFold) takeBackEdges(br *proof.Branch) {
 	l.record.span.Last = claimed
 }
 
+// mayResumeInside reports whether a crash or a stop, which a checkpoint ends, may reach into the window.
+// It does not if that checkpoint's time is plainly false, and its receipts put it before the window (R23).
+func (l *lifeFold) mayResumeInside(br *proof.Branch) bool {
+	claimed := br.Checkpoint.Time
+	if l.edges.passed || l.edges.entered || claimed <= l.window.Until {
+		return l.edges.mayBeInside(claimed)
+	}
+	witnessedAt, saved := br.Receipts.WitnessedTime()
+	wasBefore := saved && recording.Anchors(witnessedAt, l.window.Since)
+	return !wasBefore || recording.Lead(claimed, witnessedAt) <= recording.Skew
+}
+
 // reopen takes back the proof of the window's right edge, since the entry first comes
 // after it and claims a time inside. Without it the output would pass for all there is.
 func (l *lifeFold) reopen(first uint64) {

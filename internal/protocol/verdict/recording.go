@@ -51,7 +51,7 @@ func joinOf(p *place, c *chain.Checkpoint, adjoins bool) recording.Join {
 func (l *lifeFold) watchCheckpoint(br *proof.Branch, join recording.Join) {
 	c := recording.Checkpoint{Join: join, Time: br.Checkpoint.Time}
 	c.Begun, c.Dated = br.Receipts.UncheckedTime()
-	if join == recording.AfterStop && l.edges.mayBeInside(c.Time) {
+	if join == recording.AfterStop && l.mayResumeInside(br) {
 		l.outcome.reportStop(l.window, l.number, l.place.next, Finding{
 			Detail:         sayStopped,
 			Since:          TimeOf(l.place.time),
@@ -105,6 +105,10 @@ func (f *Fold) RebuildFrom() (since time.Time, isNeeded bool) {
 	}
 	return TimeOf(slices.Min(starts)), true
 }
+
+// IsMisled is for an audit whose fold has finished. It reports whether a time
+// that the servers' dates refute has passed the window, so that only a rebuild can judge that.
+func (f *Fold) IsMisled() bool { return f.outcome.isMisled }
 
 // watchReceipts compares a batch's time with that of the receipts which it carries.
 func (l *lifeFold) watchReceipts(e *proof.SignedEpoch, br *proof.Branch, b *proof.Batch) {
@@ -178,6 +182,7 @@ func (l *lifeFold) reportDoubts(stoppedForGood bool) {
 	if from, isNeeded := l.signs.RebuildFrom(); isNeeded {
 		l.outcome.rebuildFrom = append(l.outcome.rebuildFrom, from)
 	}
+	l.outcome.isMisled = l.outcome.isMisled || l.signs.IsMisled()
 	l.record.next = l.place.next
 	l.record.absent = doubts.Absent
 }
