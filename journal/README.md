@@ -110,14 +110,20 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-copied-host-runs-on.md](bug-copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [bug-cut-spreads-past-a-hold.md](bug-cut-spreads-past-a-hold.md) | Three liars can spread a cut that one honest server obeyed before a hold |
 | [bug-flood-after-a-start-in-an-outage.md](bug-flood-after-a-start-in-an-outage.md) | A flood can fill the buffer of a run that begins in an outage |
+| [bug-flood-on-a-narrow-link.md](bug-flood-on-a-narrow-link.md) | On a narrow link, a flood of datagrams passed the time between its batches off as outages |
+| [bug-floods-share-a-full-link.md](bug-floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
 | [bug-handshakes-keep-hosts-from-a-relay.md](bug-handshakes-keep-hosts-from-a-relay.md) | Handshakes from thousands of addresses keep new hosts from a relay |
+| [bug-held-back-life-is-not-repaired.md](bug-held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
 | [bug-hung-relays-stop-a-running-host.md](bug-hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [bug-join-revokes-a-current-life.md](bug-join-revokes-a-current-life.md) | A join revokes a host's current life |
+| [bug-journal-record-uploaded-again.md](bug-journal-record-uploaded-again.md) | A journal record that is uploaded again can be repeated without a finding |
 | [bug-killed-starts.md](bug-killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
+| [bug-large-fetches-wait-in-line.md](bug-large-fetches-wait-in-line.md) | Large fetches of many stolen hosts delay those of other hosts |
 | [bug-last-room-of-the-cluster-file.md](bug-last-room-of-the-cluster-file.md) | The cluster file's last room can be used up |
 | [bug-late-saves-grow-a-backlog.md](bug-late-saves-grow-a-backlog.md) | While every save took six seconds, a host's backlog grew |
 | [bug-liar-keeps-a-revoked-life-open.md](bug-liar-keeps-a-revoked-life-open.md) | One liar keeps later windows open for a life that crashed and was revoked |
 | [bug-liars-keep-servers-unsettled.md](bug-liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
+| [bug-life-between-rekeying-and-publishing.md](bug-life-between-rekeying-and-publishing.md) | A life that ends between a re-keying and its publishing is not cut up to the date |
 | [bug-life-number-given-out-again.md](bug-life-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [bug-line-cut-off-unseen.md](bug-line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
 | [bug-long-rival-forks-later-epochs.md](bug-long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
@@ -131,10 +137,12 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-relays-clocks-slow-repair.md](bug-relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
 | [bug-rival-valid-while-the-epoch-after-a-crash-is-awaited.md](bug-rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
 | [bug-signed-ends-can-be-misused.md](bug-signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
+| [bug-silent-liars-withhold-after-a-theft.md](bug-silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
 | [bug-six-clocks-behind.md](bug-six-clocks-behind.md) | A server whose clock is behind gives old dates if only four peers tell the true time |
 | [bug-slow-liars-hold-an-audit.md](bug-slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [bug-spool-cannot-free-itself.md](bug-spool-cannot-free-itself.md) | A spool that has filled its disk cannot free itself |
 | [bug-steady-input-refused-after-an-outage.md](bug-steady-input-refused-after-an-outage.md) | A steady input's datagrams are refused while an outage's backlog is saved |
+| [bug-thief-uses-up-a-distant-server.md](bug-thief-uses-up-a-distant-server.md) | A thief with many hosts can keep a distant server's signed end from being heard |
 | [bug-thiefs-receipts-file.md](bug-thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
 | [bug-two-relays-hold-batches.md](bug-two-relays-hold-batches.md) | Two hostile relays can hold every batch for seconds |
 | [bug-unsaved-batch-is-incomplete.md](bug-unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
@@ -146,7 +154,9 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-audit-calls-a-saved-epoch-inserted.md](bug-audit-calls-a-saved-epoch-inserted.md) | An audit called a saved epoch an insertion |
 | [bug-audit-misses-a-delay-at-the-end.md](bug-audit-misses-a-delay-at-the-end.md) | An audit called a period intact although a full disk held the log back at its end |
 | [bug-audit-misses-a-jump-of-the-clock.md](bug-audit-misses-a-jump-of-the-clock.md) | An audit called a period intact although the clock had jumped over its end |
+| [bug-audit-misses-a-wrong-clock.md](bug-audit-misses-a-wrong-clock.md) | An audit called a period intact although a wrong clock had moved its edge |
 | [bug-audit-skims-the-proof-of-a-loss.md](bug-audit-skims-the-proof-of-a-loss.md) | An audit calls a loss an open end because it skims the epoch that proves it |
+| [bug-awaited-checkpoint-beats-the-file.md](bug-awaited-checkpoint-beats-the-file.md) | A rival checkpoint on one server held back what the receipts file stood for |
 | [bug-awaited-rival-unreported.md](bug-awaited-rival-unreported.md) | A thief's entries were called intact while the host's were awaited |
 | [bug-awaiting-servers-ask-for-ever.md](bug-awaiting-servers-ask-for-ever.md) | Servers that await the same batch ask each other for ever |
 | [bug-backlog-before-first-save.md](bug-backlog-before-first-save.md) | A flood's backlog had no bound until a run's first save |
@@ -164,6 +174,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-copied-host-strips-signatures.md](bug-copied-host-strips-signatures.md) | A copy of a running host's memory strips the signatures of what that host saves next |
 | [bug-copies-of-a-log.md](bug-copies-of-a-log.md) | Copies beside a log were sealed as new lines |
 | [bug-copies-out-of-order.md](bug-copies-out-of-order.md) | A restart could read the copies of a log out of order |
+| [bug-crash-ends-at-a-future-time.md](bug-crash-ends-at-a-future-time.md) | A crash or a stop that ended at a future time was reported in later windows |
 | [bug-cut-answer-taken-for-junk.md](bug-cut-answer-taken-for-junk.md) | One liar's overlong answers made repair take a saved batch for junk |
 | [bug-cut-just-after-a-hold.md](bug-cut-just-after-a-hold.md) | A cut that comes within 30 s after a hold deletes what is on hold, on every server |
 | [bug-cut-of-a-late-batch.md](bug-cut-of-a-late-batch.md) | A batch that was saved between asking and publishing was cut |
@@ -192,6 +203,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-fold-drops-an-order-for-a-skipped-life.md](bug-fold-drops-an-order-for-a-skipped-life.md) | `revoke host '*'` dropped the order for a life that the register had skipped |
 | [bug-followed-log-loses-lines.md](bug-followed-log-loses-lines.md) | A followed log could lose lines with no finding |
 | [bug-followed-log-taken-for-a-rotated-file.md](bug-followed-log-taken-for-a-rotated-file.md) | A followed log was also read as another's rotated file |
+| [bug-followed-logs-behind-different-links.md](bug-followed-logs-behind-different-links.md) | Two logs were confused if their paths reached one folder by different links |
 | [bug-forgotten-grant.md](bug-forgotten-grant.md) | A restored authority cannot revoke a forgotten grant by name |
 | [bug-four-clocks-date-a-repair.md](bug-four-clocks-date-a-repair.md) | Three liars and one wrong clock dated a repaired epoch in the future |
 | [bug-future-time-empties-later-windows.md](bug-future-time-empties-later-windows.md) | One entry with a future time emptied every later window of time |
@@ -200,10 +212,12 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-hole-called-sound.md](bug-hole-called-sound.md) | A report with a hole called the record sound |
 | [bug-holes-of-a-suspended-purge.md](bug-holes-of-a-suspended-purge.md) | Servers claimed what a suspended purge had punched out |
 | [bug-http-redirection.md](bug-http-redirection.md) | A POST to an unclean path was neither saved nor refused |
+| [bug-hung-file-system-holds-a-stop.md](bug-hung-file-system-holds-a-stop.md) | A file system that hung kept `emit` from stopping |
 | [bug-idle-callers-blind-metrics.md](bug-idle-callers-blind-metrics.md) | Eight idle callers blinded the monitoring |
 | [bug-image-on-another-device.md](bug-image-on-another-device.md) | An image of a disk, with holes, is ready at once on another device |
 | [bug-image-on-the-same-device.md](bug-image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
 | [bug-interrupted-backup-put-back-in-part.md](bug-interrupted-backup-put-back-in-part.md) | A backup of an interrupted command was not noticed if only what differed was put back |
+| [bug-invalid-requests-miscounted.md](bug-invalid-requests-miscounted.md) | An invalid request on a kept connection was not counted, and a harmless one was |
 | [bug-join-brings-folded-orders-back.md](bug-join-brings-folded-orders-back.md) | A join brought back the orders that `revoke host '*'` had replaced |
 | [bug-joined-receipts-files.md](bug-joined-receipts-files.md) | In a joined receipts file, a thief's block overrode the host's |
 | [bug-joined-receipts.md](bug-joined-receipts.md) | One host's receipts hid the next one's, or ended the round |
@@ -232,6 +246,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-log-changes-while-down.md](bug-log-changes-while-down.md) | A followed log lost lines that were written while the emitter was down |
 | [bug-log-with-nothing-read.md](bug-log-with-nothing-read.md) | A log that was empty or missing at a stop could lose lines with no finding |
 | [bug-log-with-two-names.md](bug-log-with-two-names.md) | A second name for a rotated log made the follower loop |
+| [bug-logger-stalls-sealing.md](bug-logger-stalls-sealing.md) | A logger that blocked stalled the sealing of a program that uses package `emitter` |
 | [bug-long-host-name.md](bug-long-host-name.md) | A host with a long name could not be rebuilt again |
 | [bug-long-name-stops-enroll.md](bug-long-name-stops-enroll.md) | One long name kept other hosts from their enrollments |
 | [bug-long-read-fault.md](bug-long-read-fault.md) | A server deletes what its disk has failed to read for two minutes |
@@ -262,6 +277,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-positions-outgrow-the-buffer.md](bug-positions-outgrow-the-buffer.md) | Empty rotations in an outage made the spool outgrow its buffer |
 | [bug-post-without-a-length.md](bug-post-without-a-length.md) | A POST without a length got 200, and nothing was saved |
 | [bug-probation-gives-a-receipt.md](bug-probation-gives-a-receipt.md) | A server on probation gave a thief his seventh receipt, and saved entries were replaced |
+| [bug-promise-check-needs-root.md](bug-promise-check-needs-root.md) | `make promises` failed for anyone but root |
 | [bug-provable-loss-is-intact.md](bug-provable-loss-is-intact.md) | A lost tail is `open` or `intact` although the host's signed headers prove the loss |
 | [bug-punched-segment-is-not-rewritten.md](bug-punched-segment-is-not-rewritten.md) | Expired epochs that holes could not free stay although there is room again |
 | [bug-purge-blocks-cluster-files.md](bug-purge-blocks-cluster-files.md) | A purge on a full disk blocks all later cluster files |
@@ -281,6 +297,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-refill-larger-than-the-disk.md](bug-refill-larger-than-the-disk.md) | A refill that is larger than the local disk fills it |
 | [bug-refusals-lengthen-a-backlog.md](bug-refusals-lengthen-a-backlog.md) | A flood that is held back lengthens the backlog with its refusals |
 | [bug-refusals-of-a-put-off-start.md](bug-refusals-of-a-put-off-start.md) | A start on a full disk could end without sealing its count of refused entries |
+| [bug-refusals-use-up-the-room-for-notes.md](bug-refusals-use-up-the-room-for-notes.md) | Refusals during a slow sync used up the room for notes |
 | [bug-refusals-without-room.md](bug-refusals-without-room.md) | A run on a disk without a free byte could lose its count of refused entries |
 | [bug-refused-line-exits-zero.md](bug-refused-line-exits-zero.md) | `emit` exits with 0 after refusing a line of its input |
 | [bug-refused-purge-hides-a-hold.md](bug-refused-purge-hides-a-hold.md) | One server could hide all that was on hold, with a purge that the others had refused |
@@ -295,6 +312,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-repeated-enrolling.md](bug-repeated-enrolling.md) | Repeating the steps that enroll hosts can leave new ones out |
 | [bug-repeated-flag.md](bug-repeated-flag.md) | `hold --hosts a --hosts b` held only b |
 | [bug-reset-syslog-connection.md](bug-reset-syslog-connection.md) | A syslog connection that was reset lost messages without a note |
+| [bug-rest-of-a-line-sealed-without-a-note.md](bug-rest-of-a-line-sealed-without-a-note.md) | The rest of a line that a stop had cut was sealed as an entry, without a note |
 | [bug-restart-after-a-failed-sync.md](bug-restart-after-a-failed-sync.md) | After a failed fsync, a restart shows records that are not on the disk |
 | [bug-restore-from-the-keys-alone.md](bug-restore-from-the-keys-alone.md) | An authority that was restored from its keys alone gave a life's number out again |
 | [bug-restore-not-noticed.md](bug-restore-not-noticed.md) | Two kinds of restore were not noticed |
@@ -329,6 +347,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-split-by-a-contested-cut.md](bug-split-by-a-contested-cut.md) | Servers that obeyed a contested cut count as down for the others |
 | [bug-stale-receipt-overrules.md](bug-stale-receipt-overrules.md) | A thief's stale receipt overrules what a host saves after the theft |
 | [bug-stale-receipts.md](bug-stale-receipts.md) | A receipt outlived the disk that gave it, and a saved entry was lost |
+| [bug-standard-error-ends-or-holds-emit.md](bug-standard-error-ends-or-holds-emit.md) | Standard error could still kill `emit`, or keep it from exiting |
 | [bug-start-panics-after-a-merge.md](bug-start-panics-after-a-merge.md) | A server that is killed in a merge panics at every start |
 | [bug-starts-on-a-full-spool.md](bug-starts-on-a-full-spool.md) | Many starts on a full disk left a spool unable to free itself |
 | [bug-stolen-trickles-fill-the-backlog.md](bug-stolen-trickles-fill-the-backlog.md) | The trickles of many hundreds of stolen lives filled the backlog of logs |
@@ -358,6 +377,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-unfinished-results.md](bug-unfinished-results.md) | A run that failed replaced earlier results, or left secrets in a hidden file |
 | [bug-unit-hides-unsaved-entries.md](bug-unit-hides-unsaved-entries.md) | The emitter's unit called a stop with unsaved entries a success |
 | [bug-unknown-key-is-revoked.md](bug-unknown-key-is-revoked.md) | Revoking the wrong key passed for a revocation |
+| [bug-unopened-batch-clears-the-way.md](bug-unopened-batch-clears-the-way.md) | A batch that did not open cleared the way for a thief's epoch |
 | [bug-unread-messages-stop-an-input.md](bug-unread-messages-stop-an-input.md) | An input stopped at its next warning if nobody read standard error |
 | [bug-unreadable-inode.md](bug-unreadable-inode.md) | One unreadable inode keeps a store from opening |
 | [bug-unreadable-list.md](bug-unreadable-list.md) | One stolen host makes an honest server's whole list unreadable to its peers |
