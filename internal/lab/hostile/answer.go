@@ -112,6 +112,14 @@ func (q *inquiry) repeat(story *Story, question wire.Message) error {
 
 func (q *inquiry) pass(frame wire.Frame) error { return q.out.Queue(frame.Raw()) }
 
+// passAsIfReady leaves out the mark by which the real server would take back the "ready" of the liar's statement.
+func (q *inquiry) passAsIfReady(frame wire.Frame) error {
+	if frame.Kind == wire.KindMark {
+		return nil
+	}
+	return q.pass(frame)
+}
+
 // tell sends all answers to a question but the final Done.
 func (q *inquiry) tell(story *Story, question wire.Message) error {
 	if story != nil && story.Instead != nil {
@@ -146,6 +154,7 @@ func (q *inquiry) tell(story *Story, question wire.Message) error {
 			}
 			return q.epochs(story, m.Stream, m.Epochs, 0, q.tellOutline)
 		}
+		return q.ask(question, q.passAsIfReady)
 	case *wire.Fetch:
 		if story.rewrites() {
 			if err := q.tellCut(story, m.Stream, m.Epochs); err != nil {
@@ -153,6 +162,7 @@ func (q *inquiry) tell(story *Story, question wire.Message) error {
 			}
 			return q.epochs(story, m.Stream, m.Epochs, m.Want, func(e *Epoch) error { return q.tellEpoch(e, m) })
 		}
+		return q.ask(question, q.passAsIfReady)
 	}
 	return q.ask(question, q.pass)
 }
