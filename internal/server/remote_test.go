@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -292,6 +293,25 @@ func TestAServerThatAwaitsAnObjectIsOutOfTheMargin(t *testing.T) {
 			}
 		}
 	}
+}
+
+// R24. As in the last test, but one of the three holders has a new disk. Only two peers list the epoch to it.
+func TestANewDiskIsOutOfTheMarginWhileItsPeersAwaitWhatItLacks(t *testing.T) {
+	b := newBench(t)
+	p := &past{b: b}
+	p.epochs(b.Enroll("web-1", 1), 10)
+	b.loseObjects(p)
+	b.wipe(9)
+	b.start(all...)
+	b.ready(all...)
+
+	knownbug.Expect(t, "a peer's list does not say what it awaits", func(t testing.TB) {
+		for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+			if status := b.servers[9].Status(); status.State == chain.Ready && status.Unsettled == 0 {
+				t.Fatal("the server holds nothing, and says that it holds all that was saved")
+			}
+		}
+	})
 }
 
 // R24. Nobody asks about the host. The servers find out by themselves that its last epoch was never saved.
