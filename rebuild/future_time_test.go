@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 )
@@ -31,6 +32,26 @@ func TestAFutureTimeDoesNotEmptyLaterWindows(t *testing.T) {
 	// A window after the last stop is open for that reason alone.
 	late := Request{Since: verdict.TimeOf(s.Now + minute), Until: verdict.TimeOf(s.Now + 2*minute)}
 	v.outcome(t, late, nil).is(t, "open; valid; stopped 163; open-end 163")
+}
+
+func TestAFutureTimeDoesNotKeepLaterAuditsOpen(t *testing.T) {
+	s, serve := auditedHost(t)
+	s.glitch().dated(chain.Turn).dated(chain.Turn)
+	since := verdict.TimeOf(s.Now + 1)
+	until := verdict.TimeOf(s.dated(chain.Turn).Now)
+	s.dated(chain.Turn).dated(chain.Stop)
+	v := serve()
+	if o := v.outcome(t, Request{Since: since, Until: until}, nil); o.Verdict != Intact {
+		t.Fatalf("the rebuild is %v", o)
+	}
+	report, err := v.Audit(t.Context(), "web-1", since, until)
+	check(t, err)
+
+	knownbug.Expect(t, "an audit has no receipts to refute a future time", func(t testing.TB) {
+		if report.Verdict != Intact {
+			t.Errorf("the audit is %s: %+v", report.Verdict, report.Findings)
+		}
+	})
 }
 
 // In each case the clock has passed a window, and is then put back to before it for one epoch.
