@@ -14,7 +14,7 @@ before [datagrams were let through after an outage](bug-steady-input-refused-aft
 **Cost.** If saves stop while the backlog is too long, a steady input of over about 400 KiB a second can have datagrams refused in the first ten seconds. They are counted.
 An input that grows louder while a backlog is saved has no larger habit until that is over.
 
-**What is left.** Where a batch takes well over ten seconds, a flood still gets three times its habit in most of that time, and can fill the buffer. And each input always has 128 KiB a second, which is more than a link of 2 Mbit/s can save.
+**What is left.** Where a batch takes over ten seconds, a flood still gets three times its habit, and can fill the buffer. And each input always has 128 KiB a second, which is more than a link of 2 Mbit/s can save.
 The start of an outage could go by how long the last batches took. That has not been built.
 
 **Tests.** `TestAFloodCannotPassTheTimeBetweenItsBatchesOffAsOutages` in `internal/host/batching` fails without the fix. `TestAFloodIsHeldBackAlthoughEachOfItsBatchesTakesHalfAMinute` is expected to fail.
