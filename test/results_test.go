@@ -271,3 +271,23 @@ func TestNoResultOverwritesAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestNoResultOverwritesTheWarnings(t *testing.T) {
+	t.Parallel()
+	c := labtest.Up(t, "web-1")
+	emitText(t, c, "web-1", "an entry\n")
+	name := filepath.Join(t.TempDir(), "warnings")
+	warnings, err := os.Create(name)
+	must(t, err)
+	defer warnings.Close()
+
+	cmd := exec.CommandContext(t.Context(), c.Programs.Shardwitness(), "rebuild", "web-1", "--cluster", c.File(), "--identity", c.Investigator(), "--report", name)
+	cmd.Stderr = warnings
+	must(t, cmd.Start())
+	_ = cmd.Wait() // the exit code is judged below
+	written, err := os.ReadFile(name)
+	must(t, err)
+	if exit := cmd.ProcessState.ExitCode(); exit != 2 || !strings.Contains(string(written), "choose another name") {
+		t.Errorf("it exits with %d, and leaves %s", exit, written)
+	}
+}

@@ -101,8 +101,8 @@ func isOpenAs(name string, file *os.File) bool {
 	return err == nil && os.SameFile(named, open)
 }
 
-// checkResultNames refuses a result that would replace the entries, another result, or a file
-// that the command reads. An empty name stands for a file that was not asked for.
+// checkResultNames refuses a result that would replace the entries, the warnings, another result,
+// or a file that the command reads. An empty name stands for a file that was not asked for.
 func checkResultNames(results []string, read string) error {
 	taken := []string{destination(read)}
 	for _, name := range results {
@@ -112,6 +112,9 @@ func checkResultNames(results []string, read string) error {
 		}
 		if isOpenAs(target, os.Stdout) {
 			return usageError("the entries are being written to %s: choose another name", name)
+		}
+		if isOpenAs(target, os.Stderr) {
+			return usageError("the warnings are being written to %s: choose another name", name)
 		}
 		if slices.ContainsFunc(taken, func(other string) bool { return isSamePlace(target, other) }) {
 			return usageError("%s is given for two files, and one would replace the other: choose another name", name)
