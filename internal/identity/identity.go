@@ -299,14 +299,18 @@ func (id *Identity) Install(credentials []byte) error {
 
 // Adopt is Install in memory only, so that a credential can be checked first.
 func (id *Identity) Adopt(credentials []byte) error {
-	link, found := trust.PublicKey(id.Link()), false
+	link, found, isAnyUnreadable := trust.PublicKey(id.Link()), false, false
 	for block, rest := pem.Decode(credentials); block != nil; block, rest = pem.Decode(rest) {
 		r := codec.NewReader(block.Bytes)
 		switch {
 		case block.Type == enrollmentPEM && id.Role == Host:
 			e := new(trust.Enrollment)
 			e.Read(r)
-			if r.Done() != nil || e.Link != link {
+			if r.Done() != nil {
+				isAnyUnreadable = true
+				continue
+			}
+			if e.Link != link {
 				continue
 			}
 			if id.Enrollment != nil && (id.Enrollment.Life != e.Life || id.Enrollment.Host != e.Host) {
@@ -320,6 +324,10 @@ func (id *Identity) Adopt(credentials []byte) error {
 				id.Grant, found = g, true
 			}
 		}
+	}
+	if !found && isAnyUnreadable {
+		return fmt.Errorf("this release cannot read the credential for %s: it is damaged, or of format 1. "+
+			"Leave a folder of format 1 to the earlier release, and make new keys in a new one", id.Dir)
 	}
 	if !found {
 		return fmt.Errorf("the credential is not for the keys in %s: take its %s to the authority", id.Dir, RequestFile)

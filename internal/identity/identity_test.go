@@ -1,9 +1,11 @@
 package identity
 
 import (
+	"encoding/pem"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,4 +86,18 @@ func FuzzLoad(f *testing.F) {
 			t.Fatal("loaded another key's enrollment")
 		}
 	})
+}
+
+// An enrollment of format 1 is shorter.
+func TestACredentialThatCannotBeReadIsNotCalledAnothers(t *testing.T) {
+	id, req := create(t, Host)
+	block, _ := pem.Decode(enrollment(req, 1))
+	block.Bytes = block.Bytes[:len(block.Bytes)-8]
+	shorter := pem.EncodeToMemory(block)
+	if err := id.Adopt(shorter); err == nil || !strings.Contains(err.Error(), "format 1") {
+		t.Errorf("on its own: %v", err)
+	}
+	if err := id.Adopt(slices.Concat(shorter, enrollment(req, 1))); err != nil {
+		t.Errorf("beside one that fits: %v", err)
+	}
 }

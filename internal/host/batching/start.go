@@ -139,6 +139,9 @@ func (e *Emitter) recover(ctx context.Context) error {
 // openSpool opens the spool, and lists its files.
 func (e *Emitter) openSpool() (*spool.Contents, error) {
 	opened, found, err := spool.Open(e.config.FS, e.config.Spool, fileSize(e.config.Buffer))
+	if errors.Is(err, spool.ErrOtherFormat) {
+		return nil, fmt.Errorf("%w. It may hold entries that are not saved: run the release that wrote it until it stops cleanly, and give this one an empty folder", err)
+	}
 	if errors.Is(err, spool.ErrDamaged) {
 		return nil, fmt.Errorf("%w. Going on could reuse sequence numbers: move %s aside and, unless the last run stopped cleanly, %s", err, e.config.Spool, reenroll)
 	}

@@ -26,6 +26,9 @@ const (
 // ErrDamaged means that something which was once synced cannot be read back.
 var ErrDamaged = errors.New("the spool is damaged")
 
+// ErrOtherFormat means that a record is just as it was written, and yet cannot be decoded.
+var ErrOtherFormat = errors.New("the spool is not in the format of this release")
+
 // ErrFull means that the disk had no room. Nothing was written, and the same
 // call may be made again.
 var ErrFull = errors.New("the spool's disk is full")

@@ -216,7 +216,7 @@ func (s *Spool) reopen(a *appender, name string, each func(body []byte, offset i
 func (c *Contents) add(body []byte, place Place) error {
 	record, err := parseRecord(body)
 	if err != nil {
-		return err
+		return ErrOtherFormat // since its checksum is right
 	}
 	stream := c.Streams[record.Stream]
 	if stream == nil {
@@ -236,7 +236,7 @@ func (c *Contents) add(body []byte, place Place) error {
 	if record.Checkpoint != nil {
 		checkpoint, err := chain.ParseCheckpoint(record.Checkpoint)
 		if err != nil {
-			return fmt.Errorf("%w: %w", ErrDamaged, err)
+			return ErrOtherFormat
 		}
 		pending.Header.Fingerprint = checkpoint.Hash()
 		pending.Header.FirstSeq = checkpoint.FirstSeq

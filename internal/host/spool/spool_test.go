@@ -167,6 +167,28 @@ func TestDamageIsNeverTakenForATornEnd(t *testing.T) {
 	}
 }
 
+// In format 1, both a checkpoint and a batch are shorter. To call that damage is to have the spool moved aside.
+func TestARecordOfAnotherFormatIsNotTakenForDamage(t *testing.T) {
+	records, _ := history()
+	for _, record := range records[:2] {
+		disk, places := filled(t, records[:1])
+		frame := record.append(beginFrame(nil))
+		frame = frame[:len(frame)-8]
+		endFrame(frame, 0)
+		name := (&Spool{dir: "/spool"}).logName(places[0].File)
+		if err := durable.WriteFile(disk, name, frame); err != nil {
+			t.Fatal(err)
+		}
+		_, _, err := Open(disk, "/spool", testFileSize)
+		if errors.Is(err, ErrDamaged) || !errors.Is(err, ErrOtherFormat) {
+			t.Errorf("at index %d: %v", record.Header.Index, err)
+		}
+		if after, _ := durable.ReadFile(disk, name); !bytes.Equal(after, frame) {
+			t.Errorf("at index %d, the file has changed", record.Header.Index)
+		}
+	}
+}
+
 // FuzzRecover gives each input to the decoders as a file, and as the body of a
 // frame, since a fuzzer rarely gets past a checksum.
 func FuzzRecover(f *testing.F) {
