@@ -12,5 +12,6 @@ Until a join, every rebuild gave none of the host's 30 entries, and called them 
 **Fix.** A rebuild takes each order as a join of the files that it knows would leave it. So it returns what another branch holds, and still reports the life as purged. The specification and the Python verifier say the same.
 
 **Cost.** The rule of evidence has changed for bundles with both a purge and a hold or a join that suspends it. A hold that is first shown after a life was begun does not lift an order in that rebuild.
+One server that shows a forgotten hold has an order that all others have obeyed reported as suspended, and what it took as `truncated` too, just as after a join. The verdict is `damaged` either way.
 
 **Test.** `TestThePurgeOfOneBranchHidesNothingThatAnotherHolds` in `rebuild`.
