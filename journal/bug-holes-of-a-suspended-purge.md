@@ -13,6 +13,6 @@ That breaks promises 6 and 39. Only the scrub found the loss, and in a large sto
 
 **Cost.** While an order is suspended, each start reads that stream before the server is ready.
 
-**Limits.** A server that is down from before the join until the hold is released and a later epoch is purged never sees the suspended order. It is left to the scrub.
+**Limits.** A server that is down from before the join until the hold is released and a later epoch is purged never sees the suspended order. That has [an entry of its own](bug-holes-of-a-narrowed-purge.md).
 
 **Tests.** `TestTheStoreDoesNotVouchForWhatASuspendedPurgeHasPunchedOut` and `TestTheHolesOfASuspendedPurgeAreFoundInTheRemoteStore` (tag `integration`) in `internal/server/store`.

@@ -64,13 +64,7 @@ func (s *Store) lastToKeep(name chain.Stream) uint32 {
 
 // SetPolicy takes the purges of a cluster file, which may be nil. Calls must not overlap.
 func (s *Store) SetPolicy(c *trust.Cluster) {
-	orders := map[chain.Stream][]trust.Purge{}
-	if c != nil {
-		for _, order := range c.Purges {
-			name := chain.Stream{Host: order.Host, Life: order.Life}
-			orders[name] = append(orders[name], order)
-		}
-	}
+	orders := ordersByStream(c)
 	if s.isRecovered() {
 		for _, name := range slices.SortedFunc(maps.Keys(orders), chain.Stream.Compare) {
 			_ = s.examine(name, false) // freePurged tries again, and reports a failure
@@ -78,16 +72,28 @@ func (s *Store) SetPolicy(c *trust.Cluster) {
 	}
 	s.enrollments.mu.Lock()
 	defer s.enrollments.mu.Unlock()
+	earlierOrders := s.enrollments.orders
 	s.enrollments.orders = orders
 	before := s.purges.Load()
 	s.applyPurges()
-	s.noteSuspended(orders, before)
+	s.noteSuspended(orders, earlierOrders, before)
 
 	// A join can suspend an order that was carried out (R34). What it took is then lost, like
 	// anything else that the server should hold and does not, so it has to compare anew.
 	if s.isRecovered() && s.isAnyLifted(before) {
 		s.losses.add(lossOfAnything)
 	}
+}
+
+func ordersByStream(c *trust.Cluster) map[chain.Stream][]trust.Purge {
+	orders := map[chain.Stream][]trust.Purge{}
+	if c != nil {
+		for _, order := range c.Purges {
+			name := chain.Stream{Host: order.Host, Life: order.Life}
+			orders[name] = append(orders[name], order)
+		}
+	}
+	return orders
 }
 
 func (s *Store) isRecovered() bool { return s.view.Load() != nil }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -272,4 +273,60 @@ func suspendAfterPunching(t *testing.T, options Options, isAtStart bool) {
 			t.Errorf("it is wrong about epoch %d", epoch)
 		}
 	}
+}
+
+// punchedFrom300 returns a store that has carried out a purge, and the options that it runs with.
+func punchedFrom300(t *testing.T, dir string) (*Store, chain.Stream, Options) {
+	options := Options{manual: true}
+	s := open(t, dir, options)
+	thief, _, _ := flooded(t, s)
+	settle(t, s)
+	options.Policy = purging(thief, 300)
+	s.SetPolicy(options.Policy)
+	must(t, s.freePurged())
+	return s, thief, options
+}
+
+// vouchesFor reports whether the store claims an epoch, once it has done all but the scrub.
+func vouchesFor(t *testing.T, s *Store, name chain.Stream, epoch uint32) bool {
+	must(t, s.verifySegments())
+	must(t, s.verifySuspended())
+	must(t, s.readUnread())
+	stretches, err := s.Stretches(name)
+	must(t, err)
+	return s.Unverified() == 0 && slices.ContainsFunc(stretches, func(stretch chain.Stretch) bool { return stretch.Epochs.Has(epoch) })
+}
+
+// R34. The order was suspended, the hold was released, and the life was purged again from a later epoch.
+func TestAStoreThatMissesASuspensionDoesNotVouchForWhatItHasPunchedOut(t *testing.T) {
+	t.Parallel()
+	for _, isAtStart := range []bool{false, true} {
+		dir := t.TempDir()
+		s, thief, options := punchedFrom300(t, dir)
+		options.EarlierPolicy, options.Policy = options.Policy, purging(thief, 600)
+		if isAtStart {
+			must(t, s.Close())
+			s = open(t, dir, options)
+		} else {
+			s.SetPolicy(options.Policy)
+		}
+		if vouchesFor(t, s, thief, 375) || !vouchesFor(t, s, thief, 299) {
+			t.Errorf("it is wrong about what it holds (at a start: %v)", isAtStart)
+		}
+	}
+}
+
+func TestAStoreThatIsStoppedAsItLearnsOfANarrowerPurgeStillFindsItsHoles(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	s, thief, options := punchedFrom300(t, dir)
+	options.Policy = purging(thief, 600)
+	s.SetPolicy(options.Policy)
+	must(t, s.Close())
+	isClaimed := vouchesFor(t, open(t, dir, options), thief, 375)
+	knownbug.Expect(t, "the store keeps no note that it has yet to look for holes", func(t testing.TB) {
+		if isClaimed {
+			t.Error("it vouches for an epoch that it has punched out")
+		}
+	})
 }

@@ -15,9 +15,9 @@ import (
 //
 // It keeps no note of that, and reads the stream again after each start for as long as the order is suspended.
 
-// noteSuspended adds to the streams that are to be read. It is given the new orders, and what
-// was purged before them. The caller holds the lock of the enrollments.
-func (s *Store) noteSuspended(orders map[chain.Stream][]trust.Purge, before *purgeOrders) {
+// noteSuspended adds to the streams that are to be read. It is given the new orders, the earlier ones, and what
+// was purged under those. The caller holds the lock of the enrollments.
+func (s *Store) noteSuspended(orders, earlierOrders map[chain.Stream][]trust.Purge, before *purgeOrders) {
 	unread := &purgeOrders{from: map[chain.Stream]uint32{}}
 	if earlier := s.suspended.Load(); earlier != nil {
 		maps.Copy(unread.from, earlier.from)
@@ -26,13 +26,25 @@ func (s *Store) noteSuspended(orders map[chain.Stream][]trust.Purge, before *pur
 	for name := range orders {
 		isAtStart := before == nil
 		isLifted := isAtStart || s.lastUnpurged(name) > before.lastUnpurged(name)
-		if isLifted && slices.ContainsFunc(orders[name], isSuspended) {
+		if isLifted && slices.ContainsFunc(orders[name], isSuspended) || isNarrowed(earlierOrders[name], orders[name]) {
 			unread.from[name] = 1
 		}
 	}
 	if len(unread.from) > 0 {
 		s.suspended.Store(unread)
 	}
+}
+
+// isNarrowed reports whether an order takes less than it did. A server that has missed
+// the suspension sees only that, if the life was purged again from a later epoch.
+func isNarrowed(earlier, later []trust.Purge) bool {
+	for _, was := range earlier {
+		takesLess := func(now trust.Purge) bool { return now.Enrollment == was.Enrollment && now.FromEpoch > was.FromEpoch }
+		if slices.ContainsFunc(later, takesLess) {
+			return true
+		}
+	}
+	return false
 }
 
 // verifySuspended reads those streams. Any hole is then reported as damage, and repaired.
