@@ -5,7 +5,7 @@ Open. It is fixed unless the server stops just as it learns of the later order, 
 **Found by** a tester who attacked the fix for [a suspended purge](bug-suspended-purge-is-not-refilled.md).
 
 **How it showed.** A server obeys a purge, and is then away while a join suspends it, the hold is released, and the life is purged from a later epoch. It then claims the epochs
-in between, which it has punched out, until its scrub comes round. That breaks promises 6 and 39.
+in between, which it has punched out, until its scrub comes round. With three such servers the margin was full, but they and a fourth gave 5,000 of 15,000 entries. That breaks promises 6 and 39.
 
 **Cause.** The store [looked for holes](bug-holes-of-a-suspended-purge.md) only under an order that was suspended.
 
