@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 )
@@ -31,6 +32,26 @@ func TestAFutureTimeDoesNotEmptyLaterWindows(t *testing.T) {
 	// A window after the last stop is open for that reason alone.
 	late := Request{Since: verdict.TimeOf(s.Now + minute), Until: verdict.TimeOf(s.Now + 2*minute)}
 	v.outcome(t, late, nil).is(t, "open; valid; stopped 163; open-end 163")
+}
+
+func TestAFutureTimeDoesNotKeepLaterAuditsOpen(t *testing.T) {
+	s, serve := auditedHost(t)
+	s.glitch().dated(chain.Turn).dated(chain.Turn)
+	since := verdict.TimeOf(s.Now + 1)
+	until := verdict.TimeOf(s.dated(chain.Turn).Now)
+	s.dated(chain.Turn).dated(chain.Stop)
+	v := serve()
+	if o := v.outcome(t, Request{Since: since, Until: until}, nil); o.Verdict != Intact {
+		t.Fatalf("the rebuild is %v", o)
+	}
+	report, err := v.Audit(t.Context(), "web-1", since, until)
+	check(t, err)
+
+	knownbug.Expect(t, "an audit has no receipts to refute a future time", func(t testing.TB) {
+		if report.Verdict != Intact {
+			t.Errorf("the audit is %s: %+v", report.Verdict, report.Findings)
+		}
+	})
 }
 
 // In each case the clock has passed a window, and is then put back to before it for one epoch.
@@ -75,4 +96,38 @@ func TestAClockThatIsPutBackDoesNotEnterAnOldWindow(t *testing.T) {
 			s.run(t, times(since, since+5*second), nil).is(t, c.want)
 		})
 	}
+}
+
+// The emitter comes back with a clock that is a day ahead, and that is put right within its first epoch.
+func TestACrashOrAStopThatEndsAtAFutureTimeIsNotInLaterWindows(t *testing.T) {
+	for name, end := range map[string]chain.End{"a crash": chain.More, "a stop": chain.Stop} {
+		t.Run(name, func(t *testing.T) {
+			s := host(t).dated(end)
+			s.wait(24 * hour)
+			s.begin().wait(-24 * hour)
+			s.batch(3, chain.Turn, s.witnessed(s.epochs[1], s.Now))
+			since := s.dated(chain.Turn).Now + 1
+			until := s.dated(chain.Turn).Now
+			s.dated(chain.Turn).dated(chain.Stop)
+			s.run(t, times(since, until), nil).is(t, "intact; valid 16-21")
+
+			// The servers saw the emitter's return inside this window.
+			began := s.epochs[0].batches[1].MaxTime + 1
+			if o := s.run(t, times(began, until), nil); o.NotRecording.Crashes+o.NotRecording.Stops != 1 {
+				t.Errorf("a window around the interruption gives %v", o)
+			}
+		})
+	}
+}
+
+func TestAnAuditIsNotOpenForAFutureTimeThatReceiptsRefute(t *testing.T) {
+	s, serve := auditedHost(t)
+	s.glitch()
+	for range 5 {
+		s.dated(chain.Turn)
+	}
+	since := s.Now + 1
+	until := s.dated(chain.Turn).Now
+	s.dated(chain.Turn).dated(chain.Stop)
+	serve().bothSay(t, verdict.TimeOf(since), verdict.TimeOf(until), Intact)
 }
