@@ -8,7 +8,7 @@ Fixed.
 
 **Fix.** `emit` takes SIGPIPE and goes on. Its last error goes through the queue.
 
-**Cost.** `emit` also exits 0 if nobody is left to read its counts.
+**Cost.** `emit` also exits 0 if nobody is left to read its counts. A stalled pipe that standard output shares needed [a further fix](bug-standard-output-holds-emit.md).
 
 **Test.** `TestEmitEndsAsItShouldWhateverBecomesOfStandardError`.
 

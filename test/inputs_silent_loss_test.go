@@ -137,6 +137,29 @@ func TestEmitEndsAsItShouldWhateverBecomesOfStandardError(t *testing.T) {
 	})
 }
 
+// Both outputs go to one place under systemd, and with 2>&1.
+func TestEmitExitsAlthoughBothItsOutputsAreStalled(t *testing.T) {
+	t.Parallel()
+	r := newEmitRig(t, labtest.Up(t, "web"), "web")
+	reader, writer, err := os.Pipe()
+	must(r, err)
+	defer reader.Close()
+	defer writer.Close()
+	size, err := unix.FcntlInt(writer.Fd(), unix.F_GETPIPE_SZ, 0)
+	must(r, err)
+	_, err = writer.Write(make([]byte, size))
+	must(r, err)
+
+	ctx, cancel := context.WithTimeout(r.Context(), time.Minute)
+	defer cancel()
+	cmd := labtest.Command(ctx, r.c.Programs.Shardwitness(), "emit", "--cluster", r.c.File(), "--identity", r.c.Host(r.host))
+	cmd.Stdin = strings.NewReader("a\n")
+	cmd.Stdout = writer
+	cmd.Stderr = writer
+	must(r, cmd.Run())
+	r.expect("a")
+}
+
 // The writer stalls in the middle of a line, and the first emitter has to leave the rest in the pipe.
 func TestTheRestOfALineThatAStopHasCutIsNoted(t *testing.T) {
 	t.Parallel()

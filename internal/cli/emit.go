@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -160,12 +161,29 @@ func (o *emitOptions) run(cmd *cobra.Command, log *slog.Logger) error {
 		counts += fmt.Sprintf(`, "given_up": %d`, s.GivenUp)
 	}
 	o.messages.flush() // the counts come last, also where both outputs go to one place
-	fmt.Fprintf(cmd.OutOrStdout(), "{%s}\n", counts)
+	printCounts(cmd.OutOrStdout(), counts)
 	if err == nil && inputs.UnfitLines() > 0 {
 		return ExitError{Code: exitLinesRefused, Err: fmt.Errorf(
 			"%d of the lines of standard input could not be entries and are not saved, so keep their source: all others are saved", inputs.UnfitLines())}
 	}
 	return err
+}
+
+// countsPatience is how long a standard output that takes nothing may put off the end of the program.
+const countsPatience = 5 * time.Second
+
+// printCounts does not wait for ever. Standard output often goes where the messages go, and a
+// supervisor starts no new emitter until this one has exited (R25).
+func printCounts(w io.Writer, counts string) {
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		fmt.Fprintf(w, "{%s}\n", counts)
+	}()
+	select {
+	case <-written:
+	case <-time.After(countsPatience):
+	}
 }
 
 // feed runs the inputs until they end or ctx does, and then closes e.
