@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -19,6 +20,26 @@ func TestLogsWhosePathsReachOneFolderByDifferentLinksAreReadOnce(t *testing.T) {
 	r := oneHostRig(t)
 	must(r, os.Symlink(".", r.path("link")))
 	followWebAndWeb2(r, "link/web-2")
+}
+
+func TestALogThatIsFollowedByALinkOfAnotherNameIsReadOnce(t *testing.T) {
+	r := oneHostRig(t)
+	r.appendTo("web-2", "a\n")
+	time.Sleep(fileTick)
+	r.appendTo("web", "b\n")
+	must(r, os.Symlink("web-2", r.path("other")))
+	r.start("--follow", r.path("web"), "--follow", r.path("other"))
+	r.untilSaved(2)
+	r.appendTo("web-2", "c\n")
+	r.untilRebuilt("c\n")
+	r.stop() // which reads what was added to the rotated files
+	got, _ := r.rebuilt(0)
+	slices.Sort(got)
+	knownbug.Expect(t, "the follower of web takes web-2 for a rotated file", func(t testing.TB) {
+		if !slices.Equal(got, []string{"a", "b", "c"}) {
+			t.Errorf("the stream has %q", got)
+		}
+	})
 }
 
 func followWebAndWeb2(r *emitRig, pathOfWeb2 string) {
