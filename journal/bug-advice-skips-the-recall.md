@@ -12,3 +12,5 @@ That command ends both needs, so a forgotten life's number could be given out ag
 **Cost.** None.
 
 **Test.** `TestNoRefusalAdvisesToGiveUpAFileBeforeTheRecall` in `internal/authority`.
+
+**Found by** someone whom this entry did not record when it was written.

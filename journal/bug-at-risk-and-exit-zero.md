@@ -12,3 +12,5 @@ while servers catch up, and read `margin.saved` from it.
 **Cost.** None.
 
 **Test.** `TestStatusFailsWhenItSaysThatSavedEntriesAreAtRisk`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** As a rule, the headers of one more epoch for each hole.
 
 **Test.** `TestAnAuditReadsTheHeadersThatDecideAHole` in `rebuild`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -19,3 +19,5 @@ cannot be read. A rebuild returned the thief's entries as valid, with the verdic
 The rule changed in the specification and in both verifiers. No format did. A later fix [withholds those entries](bug-rival-valid-while-holders-are-away.md).
 
 **Tests.** `TestARivalThatMayYetComeIsReportedInEveryWindow` and `TestAnOutageDuringTheLookAtWhatFollowsARivalIsReported`, in `rebuild`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** None.
 
 **Test.** `TestServersThatAwaitTheSameBatchDoNotAskForEver` in `internal/server`.
+
+**Found by** someone whom this entry did not record when it was written.

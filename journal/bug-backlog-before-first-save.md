@@ -16,3 +16,5 @@ grew with the wait for the first save, up to 16 MiB, and never passed 6 MiB afte
 **Cost.** A run that begins in an outage now treats it like any other: beyond 4 MiB of backlog, a loud input that can wait does so for up to 10 s.
 
 **Test.** `TestAFloodLeavesOnlyAShortBacklogBeforeTheFirstSave`, in `emitter`, and `TestARestartInAnOutageCostsAnInputThatCannotWaitNothing`, in `internal/host/batching`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -14,3 +14,5 @@ The Status message and the metrics are as before, with the two figures apart.
 whose other three holders are out of reach. Those servers stay `ready`.
 
 **Test.** `TestAServerThatMayLackSavedEntriesIsNotShownAsBehindInNothing`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -12,3 +12,5 @@ So a rebuild over a slow link could be kept from finishing by three grants, wher
 **Cost.** A grant that finds no place may wait up to a second longer.
 
 **Test.** `TestThievesWithBriefReadsCannotEndAnHonestGrantsOnlyRead` in `internal/budget`.
+
+**Found by** someone whom this entry did not record when it was written.

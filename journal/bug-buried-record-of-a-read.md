@@ -13,3 +13,5 @@ for one life. The last of them names all epochs, and covers the rest. The server
 so many bytes. Each of those lines records a true read by that grant. This was not tried with a real journald.
 
 **Test.** `TestAnInvestigatorCannotBuryTheRecordOfARead` and `TestRepeatedReadsAddFewLinesAndHideNoOtherRead`.
+
+**Found by** someone whom this entry did not record when it was written.

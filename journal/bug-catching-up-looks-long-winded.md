@@ -11,3 +11,5 @@ Fixed.
 **Cost.** A liar that says that it is catching up can send 4 KiB for each question that the rebuild chooses to repeat.
 
 **Test.** `TestAServerThatIsCatchingUpCountsThroughoutARun` in `internal/investigate/gather`, under the build tag `slow`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -12,3 +12,5 @@ Fixed.
 
 **Tests.** `TestALifeThatIsCutDuringACensusIsStillListed` and `TestServersWhoseListsAreOvertakenByACutStillCount`. `TestACutThatOvertakesACensusLeavesItComplete` expected an empty list.
 It is now `TestACutThatOvertakesACensusIsListedAndLeavesItComplete`, which expects the life, and still that a forged cut counts for nothing.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -12,3 +12,5 @@ that no honest server had obeyed. The census was complete, and listed the life a
 **Cost.** None.
 
 **Tests.** `TestACensusWeighsACutByTheFileThatItEndsWith`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** While that is so on four servers, a census is incomplete, and so is the list of hosts for a round.
 
 **Test.** `TestACensusIsIncompleteWhileTheEndOfALifeIsInMissingObjects` in `internal/server/store`.
+
+**Found by** someone whom this entry did not record when it was written.

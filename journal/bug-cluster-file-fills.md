@@ -15,3 +15,5 @@ So that a breach of the whole fleet can be answered when its names no longer fit
 
 **Tests.** `TestRevokedHostsNeverKeepTheAuthorityFromAnsweringABreach`, `TestAFullClusterFileHasRoomToAnswerABreach`, `TestRevokedKeysLeaveRoomToAnswerABreach` and `TestRevokingAHostClosesTheNumbersOfItsLives` in `internal/authority`,
 and `whole-fleet.txtar` in `test/operator`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

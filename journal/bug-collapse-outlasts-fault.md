@@ -15,3 +15,5 @@ It goes direct only if its relays make no progress, and returns when one saves i
 
 **Test.** `TestAFleetRecoversFromASlowSeventhServerWhileItsLoadGoesOn`, `TestANewRouteIsGivenABacklogOnlyAsFastAsItSaves`, `TestAQuietHostWaitsLongerForRelaysThatHaveJustSavedLate`,
 `TestAQuietHostThatGoesDirectDoesNotGoFromOneLateRelayToTheNext` and `TestAHostReturnsToARelayThatIsSlowerThanTheDirectRoute`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

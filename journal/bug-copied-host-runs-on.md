@@ -28,3 +28,5 @@ What is left is unbounded room, with readers that page through a position, or an
 The eleven histories also differ once [servers keep the seven receipts of what was saved](bug-stale-receipt-overrules.md#what-is-left-to-try). So this is no proof that the bug cannot be fixed.
 
 **Test.** `TestAServerWithNoPlaceForASavedRecordStaysUnsettled`, marked as expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -40,3 +40,5 @@ closed epoch. That has been neither proved nor built.
 
 **Tests.** `TestAThiefCannotStripTheSignatureOfWhatIsSavedAfterTheTheft` and `TestAServerThatFillsInRefusesAWorthlessSignature` fail without the first check.
 `TestAThiefCannotHaveRepairDropWhatIsSavedAfterTheTheft` and `TestNoBatchVouchesForAnother` fail without the second.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** None. An old log that is unpacked with a new time while the emitter is down can still be read again, and then a finding is there.
 
 **Test.** `TestABackupBesideALogThatIsRotatedByDateIsNotReadAgain`, `TestACopyOverAnEarlierCopyMakesUpNoLine`, `TestUnpackingAnOldLogDoesNotMakeARestartReadTheLiveOneAgain` and `TestEachFollowedFileHasAPosition`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

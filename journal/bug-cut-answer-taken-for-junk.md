@@ -13,3 +13,5 @@ and counts as not having answered, so the failure proves nothing.
 **Cost.** A liar can make a server read a few dozen of the largest answers for such an epoch.
 
 **Tests.** `TestALiarCannotMakeRepairTakeASavedBatchForJunk`, `TestAnAnswerThatNeverFitsLeavesItsStreamUnsettled`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

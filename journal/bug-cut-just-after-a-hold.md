@@ -12,3 +12,5 @@ It obeyed, that made four who showed the cut, and all seven honest servers delet
 **Cost.** Each message with new cuts, of which there can be 1,024, waits for one round trip to the peers. A server with fewer than six peers in reach refuses cuts from the first moment, and gets them later.
 
 **Test.** `TestAServerThatHasOnlyJustBeenCutOffTakesNoCut` in `internal/server`. `TestANewDiskGetsTheCutsOfPeersThatComeBackOneByOne` shows that a peer is asked even while its list is left alone. Four other tests had three servers obey a cut by publishing it just after the others had stopped. They now put it on those servers' disks.
+
+**Found by** someone whom this entry did not record when it was written.

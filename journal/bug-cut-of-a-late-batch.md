@@ -13,3 +13,5 @@ no longer excuses a young batch that was saved after the asking began.
 **Cost.** A hole that is never filled stops the cuts of its life until that is revoked, as a missing end already did.
 
 **Tests.** `TestABatchThatIsSavedAfterTheAskingIsNotCut`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

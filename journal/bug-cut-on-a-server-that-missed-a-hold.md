@@ -14,3 +14,5 @@ A server that was down or cut off when the hold was placed would do the same.
 A hold that was less than 30 s old could still be missed, which is [fixed too](bug-cut-just-after-a-hold.md). `TestRepairBringsNothingBackFromBelowACut` now puts its cut on the lone server's disk.
 
 **Tests.** `TestANewDiskDoesNotLetThreePeersSpreadACutThatAHoldContests` and `TestAServerThatIsCutOffTakesNoCut`.
+
+**Found by** someone whom this entry did not record when it was written.

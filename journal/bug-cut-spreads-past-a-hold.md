@@ -10,3 +10,5 @@ Open. It is a limit of what can be known.
 A cut that comes [after the hold](bug-cut-just-after-a-hold.md) is obeyed by no honest server.
 
 **Test.** `TestACutThatOneHonestServerObeyedBeforeAHoldDoesNotSpread` in `internal/server` is expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

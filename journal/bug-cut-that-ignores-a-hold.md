@@ -16,3 +16,5 @@ servers to show them. If one to three servers obey a cut and the others get the 
 
 **Tests.** `TestNoServerDeletesWhatItsOwnFileHoldsForACutThatIgnoresTheHold`, `TestThreePeersCannotSpreadACutThatAHoldContests`,
 `TestAWipedServerGetsTheCutsFromBeforeAHold` and `TestARebuildObeysAContestedCutOnlyIfFourServersShowIt`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

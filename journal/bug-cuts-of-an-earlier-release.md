@@ -13,3 +13,5 @@ carried over, since their signatures cover other bytes.
 **Cost.** A cluster that has cut anything under an earlier release cannot be upgraded in place.
 
 **Tests.** `TestAStoreWithCutsOfTheFirstLayoutIsLeftAlone`.
+
+**Found by** someone whom this entry did not record when it was written.

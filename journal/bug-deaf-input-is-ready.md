@@ -11,3 +11,5 @@ Fixed.
 **Cost.** An emitter is not ready while it waits for a file, although its other inputs work.
 
 **Test.** `TestAnInputThatReadsNothingShowsInTheMonitoring`, `TestAnEmitterIsReadyOnlyWhileItsInputsAreRead`, and the alert's own in `alerts_test.yml`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** If other traffic has filled a link ever since the server started, up to a second of that queue passes for distance. A peer that is further away than 1.5 s still keeps repair slow.
 
 **Test.** `TestDistanceIsNotTakenForAQueue` in `internal/server/repair`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** Liars can use both allowances, so this one is 20 s, and the two make a minute. A run with few jobs therefore stops hearing the signed ends of distant servers after 20 s of waiting, where it was 40 s.
 
 **Test.** `TestDistantServersStillCountAfterThreeNearOnesCrash`, in `internal/investigate/gather`.
+
+**Found by** someone whom this entry did not record when it was written.

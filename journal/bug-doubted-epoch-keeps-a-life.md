@@ -12,3 +12,5 @@ could never settle the stream, and consented to no cut of it.
 **Cost.** The servers still count that stream as unsettled, so `status --wait` fails until the liar is replaced or the life is cut. Nothing tells it from a saved batch with a slow holder.
 
 **Test.** `TestOneLiarCannotKeepAWholeLifeFromBeingCut`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

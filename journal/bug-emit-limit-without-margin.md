@@ -12,3 +12,5 @@ It usually stayed lower only because the collector ran earlier, at twice what wa
 **Cost.** An emitter that takes lines as fast as it can collects a little more often.
 
 **Test.** `TestAnEmitterWhoseHeapReachesItsLimitKeepsWithinItsMemory`, in `emitter`.
+
+**Found by** someone whom this entry did not record when it was written.

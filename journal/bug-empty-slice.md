@@ -11,3 +11,5 @@ Fixed.
 **Cost.** None.
 
 **Tests.** `TestASliceWithoutHostsIsNoError`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -13,3 +13,5 @@ every later number as expired too. The true end cannot be named: with the number
 **Cost.** A cut has one more byte. A liar can have the second finding added to any life that is cut whole.
 
 **Tests.** `TestTheCutOfAWholeLifeSaysIfItsEndMayBeTooLow`, `TestAWholeCutWithAnUnsureEndAccountsForAllLaterNumbers` and `TestACensusSaysThatTheEndOfAWholeCutIsUnsure`.
+
+**Found by** someone whom this entry did not record when it was written.

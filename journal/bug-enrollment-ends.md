@@ -15,3 +15,5 @@ It binds its earlier slots again too. Without that, a host that was renewed in t
 **Tests.** `TestAHostWritesAgainOnceItsEnrollmentIsRenewed`, `TestWhatWasSpooledUnderAnEndedEnrollmentIsSavedOnceThatIsRenewed` and `TestARunningHostThatIsRenewedInTimeWritesOnPastItsFirstEnd` in `emitter`,
 with `TestARenewalDuringAnOutageThatOutlastsTheEndLosesNothing`. `TestASlotIsBoundAgainOnceAfterARenewal` in `internal/fanout`.
 `TestOnlyTheAuthoritysRenewalOfTheSameLifeMovesItsEnd` in `internal/server`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -15,3 +15,5 @@ Fixed.
 **Cost.** Revoking a host that is cut off now waits for a decision. The authority is offline and cannot know what a spool holds, so `revoke` itself cannot check this.
 
 **Test.** `TestTheInvestigatorsGuideStopsAtAHostThatIsNotSaved`, `TestTheGuidesBackUpTheAuthorityAfterEveryUse` and `TestInvestigatorsGuide`. No test runs the guide under systemd, or the runbooks with `--remote`.
+
+**Found by** someone whom this entry did not record when it was written.

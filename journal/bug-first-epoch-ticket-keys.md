@@ -15,3 +15,5 @@ The epoch secret can still be on the heap for that time, as [the threat model](.
 
 **Tests.** `TestTheEphemeralKeyIsNeverOnTheHeap` and `TestX25519AgreesWithTheStandardLibrary`. `TestAThiefFindsNoKeyThatWasUsedAndNoEntry` now looks for every link that leads to a used ticket key,
 and must find the next one.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -19,3 +19,5 @@ It checks every set that names such a checkpoint, reads shut batches again for t
 and his swollen epochs are read several times. If he seals over 16,384 sets, the rest of the life is read again for each of his forks, so he can make the part after the theft very slow to rebuild.
 
 **Tests.** `TestAThiefsReceiptsDoNotEndTheSearchForTheHosts`, `TestFalseReceiptsDoNotCrowdOutTheHosts`, `TestLargeRivalsDoNotHideTheHostsReceipts` and `TestEarlierForksDoNotUseUpTheSearchForReceipts`, in `rebuild`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** A sender that ends its messages only by closing now causes a `dropped` note, at most one in ten seconds.
 
 **Test.** `TestAFirstSyslogMessageThatIsCutShortIsNoted`. The case `cut-short` of `TestNetworkInputs` wanted no finding for the very same traffic, and now wants one.
+
+**Found by** someone whom this entry did not record when it was written.

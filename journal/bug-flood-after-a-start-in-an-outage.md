@@ -15,3 +15,5 @@ It is fixed for an input that an earlier run has had, and open for one that is n
 **What is left.** For a new input, a flood and an honest load of the same rate are the same history. Taking its usual rate for zero was tried. The test then passes, but an honest input of 1 MB a second loses 351 of 600 datagrams with most of the buffer free, and a loss is worse than a wait. A flood that was being saved before the outage passes for usual too.
 
 **Test.** `TestARunThatBeginsInAnOutageKnowsTheHabitsOfTheLast` passes. `TestAFloodCannotFillTheBufferOfARunThatBeginsInAnOutage` is expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** On a host with several inputs, an honest one that grows far louder during an outage is pushed back sooner, or has its datagrams refused and counted sooner. A flood that was already being saved before the outage counts as a habit, and a run that begins in an outage [knows of none for a new input](bug-flood-after-a-start-in-an-outage.md), so both can still fill the buffer.
 
 **Test.** `TestAFloodDuringAnOutageDoesNotDelayALaterEntryOfAnotherInput` and `TestOnlyAnInputThatGrowsFarLouderIsHeldBackInAnOutage`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

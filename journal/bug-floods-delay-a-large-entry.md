@@ -15,3 +15,5 @@ and then all write at once overshoot this second bar by no more, so trickles sti
 So does a quiet one, if a thief has so many lives that they outrun the disk while each stays quiet.
 
 **Tests.** `TestFloodsLeaveAQuietHostRoomForALargeEntry` and `TestQuietLivesThatAllWriteAtOnceLeaveRoomForTrickles`, in `internal/budget`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -17,3 +17,5 @@ last quarter, which [has been fixed since](bug-stolen-trickles-fill-the-backlog.
 
 **Tests.** `TestFloodsNeverFillTheBacklogOfLogs` in `internal/budget`, `TestAnOfferThatHasWaitedIsJudgedByTheDiskAsItIsNow` in `internal/server/ledger`, and with real
 processes `TestLargeBatchesAtTheDefaultAllowanceGetNoHonestHostRefused` in `test/callers`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -12,3 +12,5 @@ since it counted more orders than the file had. Servers still saved nothing of i
 **Cost.** None.
 
 **Test.** `TestFoldingKeepsAnOrderForALifeThatTheRegisterHasSkipped` in `internal/authority`.
+
+**Found by** someone whom this entry did not record when it was written.

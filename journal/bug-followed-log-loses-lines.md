@@ -11,3 +11,5 @@ Fixed.
 **Cost.** Positions have a new format, which is read alongside the old one, and which an older program cannot read. Every `copytruncate` now has a `cut` finding. So that the spool's state has room for the positions, more is set aside for it. A log with more than 256 uncompressed rotated files has a `lost` finding at each rotation.
 
 **Test.** `TestAKillLosesNoLateLineOfARotatedLogUnseen`, `TestARestartThatDropsARemovedLogSaysSo`, `TestALaterLogThatIsRemovedBehindADecoyIsNoted`, `TestEachFollowedFileHasAPosition`, `TestLogrotateUnderKills` and `TestOnlyAFileWithoutNameAndWriterIsGoneForGood`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

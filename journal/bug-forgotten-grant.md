@@ -11,3 +11,5 @@ Fixed.
 **Cost.** The cluster file has a new field, `revoked_holders`. A revoked name cannot be used again. To replace one key of an investigator who stays, there is `revoke key`.
 
 **Tests.** `TestRevokingAnInvestigatorStopsAForgottenGrant` in `test`, and `forgotten-grant.txtar` in `test/operator`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -15,3 +15,5 @@ a date up to the fourth latest of its peers' clocks, which was a late one too.
 **What remains.** While only four peers have answered since a start, repair goes by those four.
 
 **Test.** `TestFourClocksThatAreAheadDoNotSetTheDateOfWhatIsRepaired`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** One more call to each server from a host that is about to give up.
 
 **Test.** `TestAHostThatIsAboutToGiveUpFindsServersThatHaveReturned`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -9,3 +9,5 @@ Open.
 **What is left to try.** Giving relays such a key changes the cluster file's format, and has not been tried. Meanwhile, open a relay's port only to its site's hosts.
 
 **Test.** `TestHandshakesFromThousandsOfAddressesDoNotHoldUpANewHostAtARelay` in `internal/budget` is expected to fail. It greets the host as a relay does, so a fix with passes would have to change that line.
+
+**Found by** someone whom this entry did not record when it was written.

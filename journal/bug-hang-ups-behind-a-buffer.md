@@ -16,3 +16,5 @@ That test had [two more causes](bug-words-out-of-step.md) of long gaps.
 **Cost.** While saves take a second or more, a dead connection is given up after 12 s, where it was 4 s. Nothing changes while they take under 125 ms.
 
 **Test.** `TestSlowSavesEarnAConnectionTheTimeForItsQueue` and `TestPatienceGrowsAlthoughEachConnectionBeginsWithAnAnswer`.
+
+**Found by** someone whom this entry did not record when it was written.

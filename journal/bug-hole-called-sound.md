@@ -13,3 +13,5 @@ entries count as not proven. Holes have a bound of their own in a report, so tha
 **Cost.** None.
 
 **Tests.** `TestAHoleIsNotPassedOffAsARunningHost`, `TestAHoleThatMayBeOnItsWayIsNotCalledSound`, `TestCrashesCannotPushAHoleOutOfAReport` and `TestARoundNamesTheHostsThatHaveAHole`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

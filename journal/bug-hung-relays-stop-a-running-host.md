@@ -34,3 +34,5 @@ Neither has been measured with 40,000 hosts.
 
 **Relays that save a little** put the stall off by one more spread, and a batch may wait for two such times, which makes about four minutes. In the model, forty that saved at a third of the host's pace held one for 112 s.
 `TestRelaysThatAllSaveALittleCannotHoldABatchForMinutes` in `internal/host/outbound` is expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -12,3 +12,5 @@ That has since been [replaced by the mounting](bug-image-on-the-same-device.md),
 **Cost.** Each store is read once after this change, and again after a disk of its RAID is replaced. Where the kernel shows no serial number, as for Btrfs, ZFS and some virtual disks, it is read after each boot. It serves and writes meanwhile, but is not ready.
 
 **Test.** `TestAFileInAnImageOnAnotherDeviceCountsAsChanged` in `internal/durable`, with made-up devices. No real image was tried.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** One more write after a crash.
 
 **Test.** `TestABackupOfAnInterruptedCommandIsNoticedIfOnlyWhatDiffersIsPutBack` in `internal/authority`.
+
+**Found by** someone whom this entry did not record when it was written.

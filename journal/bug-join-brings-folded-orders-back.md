@@ -13,3 +13,5 @@ It does so only if that branch's orders for every host make each host's count ri
 **Cost.** Where the branch with the old orders has made joins of its own since the two parted, the shared version is underestimated, and its latest shared orders may be kept. `join` then names their hosts before it signs.
 
 **Tests.** `TestAJoinDoesNotBringFoldedOrdersBack` and `TestNoFoldOrJoinBringsALifeBack` in `internal/authority`.
+
+**Found by** someone whom this entry did not record when it was written.

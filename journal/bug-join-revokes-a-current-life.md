@@ -19,3 +19,5 @@ or leave the file out if nobody has it in force.
 
 **Tests.** `TestARestoredAuthorityBeginsNoLifeBeforeItHasJoinedAndRecalled` in `internal/authority`. `TestAJoinCannotTellALateOrderFromAnEarlyOne` plays both histories, and compares the bytes.
 `TestALateJoinLeavesAHostsCurrentLifeAlone` is expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -12,3 +12,5 @@ the host's receipts to the thief's. If the thief's came last, his rival was vali
 **Cost.** The rule changed in the specification and in both verifiers. No format did. [The thief's file alone](bug-thiefs-receipts-file.md) is still believed.
 
 **Tests.** `TestAThiefsReceiptsDoNotOverrideTheHostsInAJoinedFile` and `TestJoinedFilesThatDescendFromTwoRivalsLeaveAFork`, in `rebuild`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** The position has one more field while the clock is behind. Reading by series changes the order, and cannot tell whether a user's files were removed, so it seals a `dropped` note without a count.
 
 **Test.** `TestInputsWithARealJournald`, in the cases `clock` and `clock-and-boots`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** A move that is slow or fails has [a fix of its own](bug-slow-flush-repeats-records.md). Records that are moved before they are read can get a false `dropped` note, if users' files on the disk took numbers earlier in that boot.
 
 **Test.** `TestInputsWithARealJournald`, in the case `flushed-again`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** The position in the spool is longer. An earlier version's bare cursor is still taken, but an earlier version cannot take the new one. Each header is read once a second. A late record waits for about three seconds. A position has room for about a hundred machines, and beyond that each start seals a `lost` note.
 
 **Test.** `TestAJournalThatIsRemovedAndMadeAgainIsReadOrNoted`, `TestALateRecordOfAnotherMachineIsReadOrNoted`, `TestInputsWithARealJournald`, and the cases `late`, `put-back` and `no-journal` of `TestInputsWithRealPrograms`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

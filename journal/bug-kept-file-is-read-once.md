@@ -11,3 +11,5 @@ Fixed.
 **Cost.** A kept file's indexes are read once more before it goes.
 
 **Test.** `TestOneWrongReadOfAKeptFileDeletesNothing` in `internal/server/store`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -15,3 +15,5 @@ Older epochs are left to repair: a quiet host's spool has thousands, and a fleet
 The spool does not say which of the records that it has passed were given up after a cut. A start offers those too, and a server that has not yet heard of the cut keeps them until it does.
 
 **Test.** `TestAnEmitterThatWasKilledStillKeepsTheMargin` and `TestAFileStaysWhileItsCheckpointIsNeeded`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -16,3 +16,5 @@ Under another supervisor, give a start all the time that it needs, or free some 
 
 **Test.** `TestTheServersUnitGivesAStartAllTheTimeThatItNeeds`, `TestACatalogueThatIsMadeAgainLeavesRoomForTheCuts`, and `TestStartsThatAreKilledStillMakeALostCatalogueAgain` (tag `slow`),
 whose case with no room at all is expected to fail, in `internal/server/store`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

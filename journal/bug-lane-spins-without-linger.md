@@ -12,3 +12,5 @@ lasts until the part's hold is over. A simulated clock never gets there.
 **Cost.** None.
 
 **Test.** `TestAPartIsNotHeldOnceThereIsNoLinger` in `internal/fetch`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -13,3 +13,5 @@ That ends with the first go that [leaves something out](bug-liar-and-a-narrow-li
 [The largest batches](bug-large-batch-on-a-narrow-link.md) needed a fix of their own.
 
 **Test.** `TestALargeEpochIsRepairedOverAVeryNarrowLink` in `internal/server` (tag `slow`).
+
+**Found by** someone whom this entry did not record when it was written.

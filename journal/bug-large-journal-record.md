@@ -11,3 +11,5 @@ Fixed.
 **Cost.** An entry's members now come in the journal's order, where `journalctl` shuffled them.
 
 **Test.** `TestALargeJournalRecordDoesNotKeepLaterOnesFromBeingRead`, and the cases `huge` and `json` of `TestInputsWithARealJournald`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -20,3 +20,5 @@ An older verifier refuses a bundle that has one. A thief's fork takes its whole 
 
 **Tests.** `TestADeadHostsBatchesBesideLargeRivalsAreExportedApart`, `TestACopysLargeRivalsDoNotSpoilWhatTheHostHasSaved` and `TestWhatTheHostHasSavedBesideLargeRivalsIsExportedApart` in `test/attack`, `TestARivalDoesNotWinBecauseTheHostsBatchIsShut`
 in `rebuild`, and `TestACheckpointWhoseReceiptsComeLaterGetsItsRoomInASecondReading` in `internal/protocol/proof`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -23,3 +23,5 @@ To drop the names of old files would make each of them another branch, which str
 and so another handshake and other memory limits for servers, relays and hosts.
 
 **Tests.** `TestRevokingEveryHostMakesRoomInAFullFile`, `TestFoldingKeepsALifeRevokedThatCountsLostOrders` and `TestNoLongOrRoutineChangeTakesTheLastRoom` in `internal/authority`. `TestABreachCanBeAnsweredHoweverManyCameBefore` is expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** None that is known.
 
 **Test.** `TestABurstLateInAnOutageIsNotTakenForAFlood`.
+
+**Found by** someone whom this entry did not record when it was written.

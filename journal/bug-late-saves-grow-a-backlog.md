@@ -26,3 +26,5 @@ After an outage, batches of 40 KiB or more then go one at a time. Those of 12 or
 
 **Tests.** `TestAHostWithLargeBatchesKeepsPaceAlthoughSavesAreLate`, `TestAHostDoesNotOverfillTheSlowestLinksAgainAndAgain`, `TestAHostKeepsPaceAlthoughEverySaveTakesSixSeconds` and `TestAHostLeavesADirectRouteThatFailsForARelayThatIsLate`. `TestAHostKeepsPaceAlthoughEverySaveTakesNineSeconds` and
 `TestAHostWithLargeBatchesKeepsPaceAlthoughEverySaveTakesFiveSeconds` are expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -12,3 +12,5 @@ had some wait for nearly three minutes, and went to and fro between its relays a
 **Cost.** Under a lasting overload the queue at a relay can be 5 s long, where it was 2.5 s. If saves take longer than that, the host's window shrinks as it always has.
 
 **Test.** `TestAHostKeepsPaceByRelaysWhoseSavesAreAllLate`.
+
+**Found by** someone whom this entry did not record when it was written.

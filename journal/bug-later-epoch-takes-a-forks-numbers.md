@@ -14,3 +14,5 @@ Those entries are exported apart, and are valid only with the host's receipts fi
 The rule changed in the specification and in both verifiers. No format did.
 
 **Test.** `TestALaterEpochCannotTakeTheNumbersOfAFork`, in `rebuild`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -16,3 +16,5 @@ The file may be the thief's, and he can make up where he descends from. So an he
 who could as well leave the rival out. A rebuild that is given the file and meets rivals reads all checkpoints up to the file's once, whatever its window, and keeps up to 262,144 hashes.
 
 **Tests.** `TestALaterReceiptsFileSettlesWhatACopyHasSigned`, `TestAReceiptsFileSettlesAForkHundredsOfEpochsBefore`, `TestALaterReceiptsFileSettlesLargeRivals`, `TestAThiefsReceiptsFileDoesNotHelpARivalOfThePast`, and the first half of `TestAStaleReceiptDoesNotOverruleWhatAHostSavesLater`.
+
+**Found by** someone whom this entry did not record when it was written.

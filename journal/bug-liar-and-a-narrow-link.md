@@ -14,3 +14,5 @@ It fails without a conclusion, and the next pass has all the lists. The epoch no
 **Cost.** None on a link that repair has not flooded. On one that it has, a thief's large epoch is judged one pass later. Its whole answers can then still end a round, as [the largest batches](bug-large-batch-on-a-narrow-link.md) can.
 
 **Tests.** `TestALiarCannotKeepALargeEpochFromAVeryNarrowLink` and `TestALiarWhoGivesOneBatchAtATimeCannotKeepAServerUnready` in `internal/server` (tag `slow`).
+
+**Found by** someone whom this entry did not record when it was written.

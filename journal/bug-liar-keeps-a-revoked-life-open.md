@@ -21,3 +21,5 @@ Or the host could count no receipt that names a file from before such an order. 
 
 **Tests.** `TestOneLiarDoesNotKeepAWindowOpenForARevokedLife` in `rebuild`, `TestANewLifeWaitsForTheRevocationOfTheOld` in `internal/server`, and `TestANewLifeSavesOnceItsHostsRevocationIsPublished` in `test`.
 `TestOneLiarDoesNotKeepAWindowOpenForALifeThatIsRevokedByItsNumber` in `rebuild`. `TestOneLiarDoesNotKeepAWindowOpenForALifeThatIsRevokedAfterTheNextBegan` is expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

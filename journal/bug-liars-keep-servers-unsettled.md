@@ -25,3 +25,5 @@ A peer that sends nonsense could be taken for a liar, and its claims ignored. Th
 
 **A new date.** If a whole epoch is on those four alone, the liars can also serve it late and call it new. To the others that looks like a new epoch of a host whose clock is behind, which one liar calls old.
 So repair keeps it for one more retention. `TestLiarsCannotHaveRepairDateAnOldUnsavedEpochAnew` in `internal/server` is expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

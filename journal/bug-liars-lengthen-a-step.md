@@ -12,3 +12,5 @@ over two seconds. The server would take that for a pause, begin a new round, and
 **Cost.** A pass may compare some epochs of a fragmented stream that it need not have. A step that takes two seconds for any other reason still counts as a pause.
 
 **Test.** `TestThreeLiarsCannotMakeAStepAsLongAsAPause`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

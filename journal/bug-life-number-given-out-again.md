@@ -16,3 +16,5 @@ And the authority cannot tell a full `recall` from a partial one, so that would 
 **What is left to try.** An enrollment could name the life before it, so that a rebuild expects nothing of the numbers between, and the number could come from the clock. That changes the enrollment, the verdict's rules and the second verifier.
 
 **Test.** `TestARestoredAuthorityNeverGivesALifesNumberOutAgain` in `internal/authority` is expected to fail. So is `TestAnAuthorityWhoseWholeDiskIsPutBackNeverGivesALifesNumberOutAgain`, for the image of a whole disk.
+
+**Found by** someone whom this entry did not record when it was written.

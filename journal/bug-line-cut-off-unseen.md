@@ -20,3 +20,5 @@ It is fixed wherever the truncation leaves a trace, as logrotate's does with its
 inotify reports three modifications for either, and fanotify adds only the process, to root alone. The file's change counter is not shown to programs. So a finding for the first would be one for every honest log. The same goes for `copytruncate` with `olddir` on a log of which nothing has been read. And whoever gives the log its old time again leaves only a new change time, as each renaming and `chmod` does. Send what matters by syslog or the journal, or make the log append-only with `chattr +a`.
 
 **Test.** `TestLinesThatAreCutOffUnseenAreNotedByTheirTraces` and `TestAnAppendIsNeverAChangeWithoutGrowth` pass. `TestALineThatIsCutOffBetweenTwoLooksIsNoted` is expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -12,3 +12,5 @@ Fixed.
 
 **Test.** `TestALinkInALogsFolderCannotPutAnotherFileIntoTheStream` and `TestWhoseLinksAreFollowed`. The first needs root or a user namespace. It used to make its link as the emitter's own user, and now makes it as another. Its old demand was wrong: whoever acts as that user can read the file and the host's keys, and could as well copy the file into the log.
 And to refuse that user's links would refuse all of root's to an emitter that runs as root, such as those in `/var/log/containers`. `TestALinkOfTheEmittersOwnUserIsFollowed` covers that case.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** A log cannot be kept in either folder. Links to other files have [a rule of their own](bug-link-to-another-file.md).
 
 **Test.** `TestALinkInALogsFolderCannotPutTheHostsKeysIntoItsStream` and `TestNoNameLeadsAFollowerToTheHostsOwnFiles`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -13,3 +13,5 @@ With the worst that we found for each listener, all of `emit` then took 77 MiB f
 **Cost.** Whoever holds those places delays other senders' large messages, and what follows them on their connections. It took 256 connections, or eight posts, to do that before.
 
 **Test.** `TestUnfinishedMessagesCannotTakeHundredsOfMiB`, and the cases `large` and `unpacking` of `TestNetworkInputs`.
+
+**Found by** someone whom this entry did not record when it was written.

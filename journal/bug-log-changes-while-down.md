@@ -11,3 +11,5 @@ Fixed.
 **Cost.** An ordinary rotation while the emitter is down has a finding too, since nothing tells it from the other kind. `TestRotationsThatCouldSkipALog` and `TestFollowedFiles` asserted that it had none, and now assert that it has exactly one.
 
 **Test.** `TestALogThatIsBegunAndDestroyedWhileTheEmitterIsDownIsNoted` and `TestLinesThatAreAddedToARotatedLogWhileTheEmitterIsDownAreRead`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** An empty log that is touched while the emitter is down has a `cut` finding, as any other has. So has one that logrotate copies, which `notifempty` avoids.
 
 **Test.** `TestALogWithNothingReadLosesNoLineUnseen`.
+
+**Found by** someone whom this entry did not record when it was written.

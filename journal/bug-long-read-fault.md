@@ -14,3 +14,5 @@ the file stays until it can be read or the operator deletes it. In the first cas
 
 **Test.** `TestAFileThatCanBeReadAgainAfterALongFaultHasLostNothing`, `TestAKeptFileOutlastsRestartsAndIsTakenBackWhileTheStoreRuns` and `TestAKeptFileGoesOnceItsOwnRecordsAreRepaired` in `internal/server/store`.
 `TestFailingEveryStepOfKeepingAFileLosesNothing` there fails or crashes each step of it.
+
+**Found by** someone whom this entry did not record when it was written.

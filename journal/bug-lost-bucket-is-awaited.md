@@ -14,3 +14,5 @@ The server still waits while three peers are down, lie, or had the batch too. Th
 
 **Test.** `TestAServerTestifiesAgainOnceSevenPeersDenyWhatALostObjectHad` and `TestAServerGoesOnAwaitingWhatFourMayHaveHeld` in `internal/server`.
 `TestAStreamStopsAwaitingALostObjectOnceAllThatWasSavedIsRepaired` in `internal/server/store` used to ask that of the store alone, which cannot know. It now plays the server's part.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -12,3 +12,5 @@ before the server [counts towards the margin](bug-margin-with-missing-objects.md
 So a fix needs the operator's word that the bucket is gone. Today that is given by refilling the server from an empty disk.
 
 **Test.** `TestALostBucketIsForgottenOnceAllOfItIsRepaired` in `internal/server/store`, expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -14,3 +14,5 @@ And a grant with fewer than four reads may end the oldest read of the greediest,
 Against more stolen grants than places, an honest one has about one read at a time, and loses any that takes over a second, so that its rebuild may be `incomplete`. Revoking the grants ends that.
 
 **Tests.** `TestManyGrantsCannotTakeAServerPastItsMemory` in `test`. `TestTheReadsOfManyGrantsFitIntoMemory`, `TestStolenGrantsLeaveAnHonestOneItsReads` and `TestGrantsThatEachHaveSomeReadsWaitForEachOther` in `internal/budget`.
+
+**Found by** someone whom this entry did not record when it was written.

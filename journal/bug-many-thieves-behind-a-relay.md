@@ -10,3 +10,5 @@ And two that flooded left no room in which another's large batch could wait, so 
 **What is left to try.** A stream could give up its place while it waits for the disk, and the room could be shared out by stream. Both bound what a server spends on one connection, so each needs another bound in its place. Neither has been tried.
 
 **Test.** `TestManyStreamsThatFloodLeaveTheirCarrierTheTimeOfTheOthers` in `internal/budget`, and `TestSixteenStreamsThatWaitForTheDiskDoNotHoldUpAnothersCheckpoint` and `TestTwoStreamsThatFloodLeaveAnotherRoomForALargeBatch` in `internal/server`, are expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

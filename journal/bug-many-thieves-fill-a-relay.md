@@ -22,3 +22,5 @@ So while saves are quick, a host that has lately held over twice as much as the 
 about as much as each thief does, still has to wait or go direct. One that has only just connected is also the first to lose what it has beyond its even share, however little that is. So does one on a relay that has no quick saves at all.
 
 **Tests.** `TestManyStolenHostsLeaveAnotherRoomForTheLargestBatch` and `TestHostsWithEqualBatchesKeepTheirRoomWhileSavesAreSlow`, on a fake clock. Each part of the rule has a case that fails without it.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -16,3 +16,5 @@ it stays out of the margin until the object is back or its disk is replaced. It 
 **Test.** `TestAServerThatAwaitsAnObjectIsOutOfTheMargin` and `TestAServerIsBackInTheMarginOnceAllThatItAwaitsIsRepairedOrWasNeverSaved` in `internal/server`.
 `TestAServerRestsBeforeItAsksAgainAboutWhatItAwaits` bounds the asking that no question sets off. The tests of the asking that a question sets off turn the other off, and keep their limits.
 Where a test used to wait for a server with a missing object to be settled, it now waits for that server to be ready and its repair to be done.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -18,3 +18,5 @@ The Status message has a new field.
 
 **Tests.** `TestAServerThatCannotHearAPeerDoesNotCountTowardsTheMargin`, `TestAServerThatHasFailedToFetchDoesNotCountTowardsTheMargin`,
 `TestALaterHoleCountsAgainstTheMarginWhoeverIsHeard`, `TestALaterHoleThatHasFailedCountsAgainstTheMarginUnlessItIsJunk`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -13,3 +13,5 @@ so one wrong clock puts cuts off by a week at most.
 **Cost.** A server's request has the field `made`. A request cannot be kept ready for more than a week, and a wrong clock has to be set before a server is re-keyed.
 
 **Tests.** `TestOneWrongClockCannotMisdateARekeying` and `TestARealRequestToRekeySaysWhenItWasMade` in `internal/authority`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -25,3 +25,5 @@ What an operator can do is to put the new file on those servers' disks before th
 
 **Test.** `TestASiteThatWasCutOffHearsOfARevocationFirst` passes. `TestASiteThatReturnsAloneOpensNothingForARevokedGrant` is the second history, and is expected to fail.
 `TestAServerThatWakesAloneDoesNotWaitForEver` is the first.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -12,3 +12,5 @@ Unless repair had been quicker, the server then counted towards the margin witho
 **Cost.** None.
 
 **Test.** `TestDamageThatIsFoundDuringAMoveIsNotForgotten` in `internal/server/store`.
+
+**Found by** someone whom this entry did not record when it was written.

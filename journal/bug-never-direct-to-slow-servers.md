@@ -13,3 +13,5 @@ afresh, so that the direct route was no longer clearly quicker, and also wiped o
 **Cost.** Where overloaded servers are why no relay saves anything, a host whose direct offers do get saved now goes direct, where it used to stay with the relays by accident.
 
 **Test.** `TestAHostGoesDirectAlthoughTheServersAreSlow` and `TestAHostWhoseRelaysAreAllDownGoesDirectToSlowServers`, in `internal/host/outbound`, and `TestAHostWithoutRelaysKeepsUpOverASlowDirectRoute`, in `emitter`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** A full server that restarts can show expired epochs again, until it has heard from a peer.
 
 **Test.** `TestAServerWithNoRoomForACutStillTestifies` in `internal/server`, and `TestACutThatFindsNoRoomIsObeyedAndDeletesNothingUntilItIsSynced` in `internal/server/store`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -13,3 +13,5 @@ It signs all else at once, so that a breach can be answered. An image of the who
 
 **Tests.** `TestARestoredAuthorityGivesNoLifesNumberOutAgain` in `test`. `TestARestoredAuthorityBeginsNoLifeBeforeItHasJoinedAndRecalled`, `TestAFolderThatIsRenamedIsNoCopy` and
 `TestNoCrashKeepsALaterRestoreFromBeingNoticed` in `internal/authority`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** Segments of different runs are never merged, so each restart leaves a few more files, and an empty one of 4 KiB once they have expired. The format is the same. Two runs that begin from the same files and last a year each share a number by a chance of one in 16,000. Files that were all written before this fix can still share numbers.
 
 **Test.** `TestOldFilesThatAreCopiedInReplaceNothingNew` and `TestFilesFromAfterABackupReplaceNothingThatWasWrittenSinceItWasRestored` in `internal/server/store`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

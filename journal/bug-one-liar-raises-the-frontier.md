@@ -11,3 +11,5 @@ Fixed.
 **Cost.** None. While three peers are not heard, one liar's claim still counts.
 
 **Tests.** `TestOneLiarCannotPutAllLiveWritesUnderPeerChecks`, `TestLowClaimsNeverTakeASavedBatchOutOfThePeerChecks`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -9,3 +9,5 @@ Open.
 **What is left to try.** It could look at whether its sockets drain. But a hostile relay can read slowly, so that alone must not keep a host from the servers. That has not been tried.
 
 **Test.** `TestAHostWhoseOwnLinkIsTooSlowStaysWithItsRelays` in `internal/host/outbound` is expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** A bad sector holds up rewriting or merging for two minutes, in which a busy server's backlog can fill. A file with new damage is copied twice. A fault that fails one file's reads for longer, while writes succeed, is [still taken for a loss](bug-long-read-fault.md).
 
 **Test.** `TestOneFailedReadDeletesNothing`, `TestALogIsGivenUpOnlyOnceItHasFailedInEveryAttempt`, `TestAttemptsInQuickSuccessionGiveUpNoFile`, `TestALogThatAStartFailedToReadLosesNothing` and `TestASegmentThatTheDiskFailsToReadDoesNotMove` in `internal/server/store`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -17,3 +17,5 @@ a copy of a host learns of the rival from the servers that hold it. While three 
 
 **Tests.** `TestARepairedDecoyDoesNotBlindThePeerCheck`, `TestADecoyDoesNotHideASignedRivalFromThePeerCheck`, `TestAThiefsBidDoesNotEndAllPeerChecks` and `TestThreeLiarsCannotStallPeerChecks`.
 `TestAnUndecidedBidHoldsUpNoOther` and `TestThreeLiarsHaveNoVetoInAPeerCheck` guard against a rule that is too strict.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

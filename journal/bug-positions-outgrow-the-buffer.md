@@ -11,3 +11,5 @@ Fixed.
 **Cost.** Such a time is sealed as `unreadable` after one second, and not after ten.
 
 **Test.** `TestEmptyRotationsInAnOutageDoNotOutgrowTheBuffer`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -16,3 +16,5 @@ and the stream has been found settled, since the server then holds the batch and
 What that costs a large fleet has not been measured.
 
 **Test.** `TestAServerOnProbationGivesAThiefNoSeventhReceipt`, in `test/attack`, and `TestOnlyStreamsThatStayUnsettledAreCheckedAfterAProbation`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -18,3 +18,5 @@ A signed checkpoint after a clean stop now always makes the verdict `open`, even
 
 **Tests.** `TestALossThatThreeServersCanProveIsNotIntact` in `test`. In `rebuild`, `TestATailThatSignedHeadersShowToBeSavedIsNotAnOpenEnd`, `TestWhatThreeServersShowOfATailDecidesItsVerdict` and
 `TestWhatIsSavedBetweenTheStatementsIsReadAndNotTruncated`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** A purge reads its stream's indexes twice, and the checkpoints that no index names. Shares can still be dropped on that one server while no file that it can read has a checkpoint of their enrollment, and so can remote segments with indexes of the first kind whose objects are missing at the start.
 
 **Test.** `TestAPurgeOfATwinSparesASegmentThatAStartCouldNotRead`, `TestAPurgeOfATwinSparesALogThatAStartCouldNotRead` and `TestAPurgeOfATwinSparesAHolderBetweenTheTwinsEpochs` in `internal/server/store`.
+
+**Found by** someone whom this entry did not record when it was written.

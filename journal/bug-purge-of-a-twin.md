@@ -11,3 +11,5 @@ Fixed.
 **Cost.** A new kind of index frame (10), with 33 more bytes for each checkpoint. Stores with the old kind open as before, and merges convert them. An older program takes the new indexes for damage, so a server cannot go back. The first write to a stream whose newest epoch moved with an old index waits for one remote read.
 
 **Test.** `TestAPurgeOfATwinSparesAHolderWhoseEpochsHaveMoved`, `TestAMovedStreamsEnrollmentIsKnownWithoutItsObjects`, `TestAnEnrollmentThatNoIndexNamesIsReadFromTheRemoteStore` and `TestIndexesOfTheFirstKindAreReadAndAMergeAddsTheirEnrollments` in `internal/server/store`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -13,3 +13,5 @@ Three liars cannot cause that wait. The same simulated machine now has up to 26 
 **Cost.** Among hundreds of hosts, a step of one host may wait for 2.5 s where it was 0.8. One host alone never waits. What that costs a large rebuild has not been measured.
 
 **Test.** `TestARoundAsksOneQuestionForFiftyHostsOnASlowMachineToo`, in `internal/investigate/gather`.
+
+**Found by** someone whom this entry did not record when it was written.

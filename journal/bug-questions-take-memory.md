@@ -29,3 +29,5 @@ For what many grants can do, see [that bug](bug-many-grants-take-memory.md).
 **Test.** `TestLiarsCannotTakeAServerPastItsMemoryByAskingForOutlines`, `TestLiarsCannotTakeAServerPastItsMemoryWithAllKindsOfQuestion`, `TestAGrantCannotTakeAServerPastItsMemoryByAskingForOutlines`,
 `TestAGrantCannotTakeAServerPastItsMemoryByFetching`, `TestOneGrantTakesOnlyTheSparePlacesFromAnother`, `TestAChapterOfFragmentsIsReadInSections`, `TestListingFragmentsAgainLeavesLittleToTheCollector`,
 `TestALongAnswerGrowsItsBufferOnlyOnce` and `TestSlowListingsOfAThiefLeaveAPlaceForAnotherHost`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -16,3 +16,5 @@ The script stops if the lines that it changes are gone.
 
 **Test.** `TestTheRaceDetectorSurvivesFakeTimersThatAreReadAtOnce` crashed inside the detector in 12 of 12 runs without the copy, and passed 30 of 30 with it.
 The crash of `internal/server` itself was not seen again, so that it had this cause is inferred from its address.
+
+**Found by** someone whom this entry did not record when it was written.

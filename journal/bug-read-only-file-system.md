@@ -13,3 +13,5 @@ The server then takes no checkpoint, so it signs no receipt or word, and it does
 
 **Test.** `TestAStoreOnAReadOnlyFileSystemStartsAndServes` and `TestAStoreOnAReadOnlyFileSystemServesWithADamagedCatalogueAndChangesNothing` in `internal/server/store`, and
 `TestAServerOnAReadOnlyFileSystemServesAndAcknowledgesNothing` in `internal/server`. Their disks are made up. By hand, a real server also started on an ext4 image that was remounted read-only, refused writes, and was one of the four of a rebuild.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -14,3 +14,5 @@ The first version applied that to the timeout of `emit` too, so a host that was 
 **Cost.** A host that has stalled is unready for the moment in which it calls the servers. An idle host notices an outage only after its next heartbeat.
 
 **Tests.** `TestEndpointsAndAlertsAgree` and `TestFailingRelaysBearOnReadinessAndNotOnTheTimeoutOfASlowedHost`.
+
+**Found by** someone whom this entry did not record when it was written.

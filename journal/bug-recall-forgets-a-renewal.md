@@ -11,3 +11,5 @@ Fixed.
 **Cost.** None.
 
 **Test.** `TestARecalledRenewalIsNotTakenBack` in `internal/authority`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** None.
 
 **Test.** `cut-short-recall.txtar` in `test/operator`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -13,3 +13,5 @@ of its first moment awaited shares. It adds that finding itself, and no longer l
 **Cost.** Liars who withhold a dead host's unsaved tail can add `unavailable` to a fork that nothing settles, and make `incomplete` an audit of a revoked life that would be `open`. No format changed.
 
 **Tests.** `TestReceiptsBeyondTheWindowThatAreListedAndNotSuppliedAreReported`, `TestLiarsAloneCannotMakeASearchForReceiptsUnavailable` and `TestAnOutageDuringAnAuditsSearchForReceiptsIsReported`, in `rebuild`.
+
+**Found by** someone whom this entry did not record when it was written.

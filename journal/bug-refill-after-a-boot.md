@@ -11,3 +11,5 @@ Fixed.
 **Cost.** None.
 
 **Test.** `TestRepairAwaitsTheMovesOfSegmentsThatAreNotVerifiedYet` in `internal/server/store`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** Recent segments are pushed out to the remote store, which is slower to read.
 
 **Test.** `TestARefillLargerThanTheLocalDiskMovesOn` and `TestMoreThanTheDiskHoldsIsTakenWithoutFillingIt` in `internal/server/store`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

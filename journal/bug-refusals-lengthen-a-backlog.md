@@ -11,3 +11,5 @@ Fixed.
 **Cost.** A crash can then lose half a second more of that count. The first refusal's `dropped` note is still sealed at once.
 
 **Test.** `TestAFloodThatIsHeldBackDoesNotAddABatchInEachLinger`.
+
+**Found by** someone whom this entry did not record when it was written.

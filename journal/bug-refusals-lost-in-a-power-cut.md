@@ -15,3 +15,5 @@ A power cut could lose five seconds of the count. It can now lose 80 ms and the 
 **What is left to try.** A sync before each refusal would mend the rest of the first case, but would let a flood of datagrams keep the disk busy. A start could refuse to run without a slot, but the host would then record nothing. Neither has been tried.
 
 **Tests.** `TestRefusalsOnAFullDiskAreSyncedAsSoonAsABatchWouldBe` passes. `TestRefusalsOnAFullDiskAreAlwaysSealed` in `emitter` is expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

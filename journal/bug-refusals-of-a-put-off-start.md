@@ -11,3 +11,5 @@ Fixed.
 **Cost.** That of the tally.
 
 **Test.** `TestTheRefusalsOfAStartThatWasPutOffAreSealed` and `TestTheRefusalsOfManyStartsThatWerePutOffAreSealedOnce`.
+
+**Found by** someone whom this entry did not record when it was written.

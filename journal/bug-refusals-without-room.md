@@ -11,3 +11,5 @@ Fixed.
 **Cost.** The spool has a new file, with 32 bytes for each stream, and a batch is promised 32 bytes more. Each such refusal is a write to the page cache. The file was synced every five seconds, so [a power cut could lose the count of that time](bug-refusals-lost-in-a-power-cut.md). Where nothing can be overwritten on a full disk, [as on ZFS](bug-spool-cannot-free-itself.md), or the disk was already full at the stream's first start with this file, the count is still only logged at a stop.
 
 **Test.** `TestNoRunThatWasPutOffLosesItsRefusals` and `TestTheRefusalsOfAKilledRunOnAFullDiskAreSealedOnce`.
+
+**Found by** someone whom this entry did not record when it was written.

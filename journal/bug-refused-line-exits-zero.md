@@ -11,3 +11,5 @@ Fixed.
 **Cost.** A new exit code. Two cases of `TestEmitStdin`, and two tests that only needed a refusal, wanted 0 after such a refusal, and now want 65.
 
 **Test.** `TestEmitDoesNotExitZeroWhenItRefusedALineOfItsInput`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

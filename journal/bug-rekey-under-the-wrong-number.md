@@ -12,3 +12,5 @@ since `keygen --rekey` may be run twice before the authority sees anything. A se
 **Cost.** A request has one more field, `first_link`.
 
 **Test.** `TestRekeyRefusesARequestUnderAnotherServersNumber` in `test`.
+
+**Found by** someone whom this entry did not record when it was written.

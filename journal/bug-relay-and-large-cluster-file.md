@@ -11,3 +11,5 @@ Fixed.
 **Cost.** A change of such a file still ends the hosts' connections once.
 
 **Test.** `TestARelayShowsAHostAClusterFileOfAnySize` and `TestARelayPassesOnALargeClusterFile`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -9,3 +9,5 @@ Open.
 **What is left to try.** With short rests, the hedges of a whole fleet feed the overload. A question that costs the servers less than an offer might show that they are quick. That has not been tried.
 
 **Test.** `TestAHostileRelayCannotDrawOutALongOverload` in `internal/host/outbound` is expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -12,3 +12,5 @@ Open.
 **What is left to try.** Each [way to check their word](full-link.md#relays-that-lie-about-the-queue) that we know would disbelieve some links that are truly full, and none was built. The servers' `transit_wait_seconds` shows the lie. Revoke those relays.
 
 **Test.** `TestRelaysThatLieAboutTheirClocksCannotMakeALinkSeemFull` in `internal/server/commit` is expected to fail. `TestOnlyWhatAServerSeesForItselfSlowsARebuild` shows what such a wait does to repair.
+
+**Found by** someone whom this entry did not record when it was written.

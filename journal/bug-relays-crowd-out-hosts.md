@@ -13,3 +13,5 @@ and whatever the hosts leave free. As hosts arrive, the greediest relay loses co
 On a server that hosts have filled, the relays together have only the reserve.
 
 **Test.** `TestHostileRelaysCannotTakeTheRoomOfHostsThatGoDirect` and `TestRelaysGiveWayToHostsAndKeepTheirReserve`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -12,3 +12,5 @@ A relay passes on at most 32 KiB a second of each server's refusals. Those batch
 **Cost.** One host saves at most 128 batches in each round trip by a relay. A server's proof of a rival or a cut may reach a host only with a later refusal.
 
 **Test.** `TestARelayDoesNotHangUpOnAHostThatIsSavingItsBacklog`, `TestThreeLiarsCannotMakeHonestRelaysHangUpOnAHost` and `TestAHostDoesNotSendItsBacklogAgainAndAgainToARelayThatIsFull`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

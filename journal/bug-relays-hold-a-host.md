@@ -14,3 +14,5 @@ by up to 1.5 s for each relay of the cluster, and at most a minute.
 
 **Test.** `TestOneHostileRelayCannotHoldAHostWhoseOtherRoutesAreALittleSlow`, `TestRelaysCannotHoldALoudHostToAFixedRate`, `TestRelaysCannotLetAHostFallBehindSlowly` and
 `TestRelaysCannotLetABacklogGrowByWinningAHostBack`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -14,3 +14,5 @@ claim one name or one key it refuses both, since the thief's may be the first. T
 
 **Tests.** `TestAHostThatRanKeygenTwiceIsEnrolled` and `TestARevokedHostsOldRequestKeepsNoOtherFromBeingEnrolled` in `test`, `repeated-enrolling.txtar` in `test/operator`, and
 `TestWhatRootAddsToAnEmittersFolderBelongsToItsUser` in `internal/cli`, which needs root. The unit itself was not run under systemd.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -12,3 +12,5 @@ Only `--cluster` and six lengths of time, such as `--timeout`, can still be over
 **Cost.** A script can no longer override another flag by repeating it.
 
 **Tests.** `TestAHoldLeavesOutNoHostThatWasNamed`, and `TestNoFlagDropsAValueThatItWasGiven`, which tries every flag of every command.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** A start after a kill writes up to 256 MiB for each such log. On a full disk it writes over acknowledged bytes, with the same bytes.
 
 **Test.** `TestWhatARestartShowsAfterAFailedSyncIsOnTheDisk` and `TestACommitWhoseSyncFailedIsWrittenAgainByTheFirstStartThatReadsIt` in `internal/server/store`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -12,3 +12,5 @@ And a backup that was made after a killed `enroll` was never known for one, so a
 **Cost.** Each new cluster file takes two more small files' syncs. A `cluster.json` that is put into the folder by hand counts as a restore, and so does a `standing.json` of the earlier form.
 
 **Tests.** `TestARestoreOfTheClusterFileAloneIsNoticed` and `TestABackupOfAnInterruptedCommandIsNoticed` in `internal/authority`.
+
+**Found by** someone whom this entry did not record when it was written.

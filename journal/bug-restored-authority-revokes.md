@@ -14,3 +14,5 @@ If it cannot write those, or its copy of the file in force, it now tries again e
 
 **Tests.** `TestRevokeHostStopsALifeWhoseRevocationWasNeverPublished` and `TestARevocationOnAnotherBranchOutlastsARestart` in `test`. `TestARevocationStopsALifeThatCountsALostOrder` in `internal/authority`.
 `TestClusterFilesThatCouldNotBeKeptAreWrittenLater` in `internal/server`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -27,3 +27,5 @@ A rebuild took its version only from checkpoints that it accepts, so a later win
 
 **Tests.** `TestRetiredKeysCountForNothingInAWindow` in `test/attack`. `TestAWindowTakesItsVersionFromItsFirstEpoch`, `TestRetiredKeysCannotDateALifeWithoutAnHonestEpoch`,
 `TestRetiredKeysCannotDateALifeThatIsCutAtItsLastHonestEpoch` and `TestRetiredKeysCannotDateALifeThatIsCutAtACheckpointWhichDoesNotOpen` in `rebuild`. `TestALifeWaitsForTheVersionThatItNeeds` and `TestNoCutTakesTheLastEpochThatNamesARekeying` in `internal/server`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -13,3 +13,5 @@ The lost entries were dated inside that window, and three servers showed their s
 In the other a thief signs the same epoch after the revocation, and gives it to the same servers. Every answer is the same in both. `--life` asks for the next life alone.
 
 **Test.** `TestALostTailOfARevokedLifeThatIsDatedInsideTheWindowIsNotIntact`, in `rebuild`. `TestASignedEndOfARevokedLifeCountsOnlyUntilTheServersHadTheOrder` expected `intact` for the second history, and now expects `open`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -12,3 +12,5 @@ given its receipt before the order. With three liars and the three servers that 
 **Cost.** What a revoked life never saved is an open end with its exact numbers, where it was a gap. Nothing that was saved is affected: the host's headers and receipts still make its loss a gap.
 
 **Tests.** `TestARevocationThatNoServerHasMakesNoGap` and `TestARevocationMakesNoGapOfWhatWasNeverSaved`, in `rebuild`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -12,3 +12,5 @@ was given the file, and with a link in the place of the identity `keygen` wrote 
 **Cost.** That user must be able to reach the folder by the name that is given. An identity that root has made elsewhere and moved in stays root's, until `chown` is run on it.
 
 **Tests.** `TestALinkInAnIdentityGivesItsUserNoneOfRootsFiles`, `TestALinkForAnIdentityPutsNoKeysIntoRootsFolders` and `TestARenewalGivesNoKeysToTheOwnerOfTheFolderAbove` in `internal/cli`. They need root.
+
+**Found by** someone whom this entry did not record when it was written.

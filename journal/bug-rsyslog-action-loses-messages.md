@@ -11,3 +11,5 @@ Fixed.
 **Cost.** During an outage, waiting messages lie in plain text in rsyslog's folder.
 
 **Test.** `TestTheDocumentedRsyslogActionLosesNothingWhileTheEmitterIsDown`, which takes the action from that page.
+
+**Found by** someone whom this entry did not record when it was written.

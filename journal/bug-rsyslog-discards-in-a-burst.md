@@ -11,3 +11,5 @@ Fixed.
 **Cost.** In an outage rsyslog holds more messages in memory, which its own crash would lose.
 
 **Test.** `TestTheDocumentedRsyslogActionLosesNothingOfABurst`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -13,3 +13,5 @@ They also left out the files that `enroll` had written, which alone show a life 
 **Cost.** Two more steps in the runbook.
 
 **Test.** `TestTheRunbookRecallsEveryForgottenLife` in `test/operator`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -15,3 +15,5 @@ The newer headers are left out only if seven servers were heard about all later 
 
 **Tests.** `TestABatchThatIsSavedDuringTheSecondReadingLeavesAHostOpen`, `TestAHostThatFillsManyHolesDuringARebuildIsOpen` and `TestAHostThatFillsItsFirstEpochDuringARebuildIsOpen`, in `rebuild`.
 In `internal/investigate/gather`, `TestAHeaderThatIsReadAfterTheSecondQuestionMakesNoGap` expected the `incomplete` of this bug, and now expects `open`. `TestManyUnsavedEpochsAreNotEachReadAgain` bounds the time.
+
+**Found by** someone whom this entry did not record when it was written.

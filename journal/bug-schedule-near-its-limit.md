@@ -13,3 +13,5 @@ They were so slow that the last four rebuilds took seven simulated minutes.
 **Cost.** None to the product. Schedules in which four or more servers reseal entries have other traces than before.
 
 **Test.** `TestSchedules`. No test asserts a speed, so none fails without the fix.
+
+**Found by** someone whom this entry did not record when it was written.

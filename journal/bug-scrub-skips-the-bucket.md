@@ -11,3 +11,5 @@ Fixed.
 **Cost.** An object that is never given out makes each pass 21 hours longer. A restart forgets the segments that were put off before the noted place, and they wait for the next pass.
 
 **Test.** `TestAShortFailureOfTheRemoteStoreCostsTheScrubNoSegment` in `internal/server/store`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **What it cost.** The server compares everything with its peers once more, and has its receipts checked by them until it has read their lists.
 
 **Test.** `TestASegmentThatIsPutBackKeepsItsPositions`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** An idle emitter wakes three more times a second. An honest one that gets no processor for most of half a minute now has `stopped` findings, which are true. Freezes of under 0.375 s can still be repeated unseen, and so can those of up to 1.25 s with pauses between them: each delays an entry by no more than that.
 
 **Test.** `TestFreezesOfUnderASecondAddUp` and `TestWhichStallsAreSealed`, which asserted that gaps of 1.9 s were never sealed.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -14,3 +14,5 @@ It said the same if the host had gone on writing to the three after it had lost 
 **What remains.** Each step back is a round trip, so a distant server shows only a few. Of an earlier epoch only the first 96 KiB of headers are read. The truncation then ends too early, and an open end follows it.
 
 **Tests.** `TestALostTailOfManySmallBatchesIsTruncated` and `TestALostTailThatEndsInUnsavedEpochsIsTruncated`, in `rebuild`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -14,3 +14,5 @@ and [that cannot be helped](bug-revocation-hides-a-lost-tail.md).
 The thief can still make `truncated` the windows that reach into the life's proven part, and by claiming late times, those before which no receipts show the revocation. A rebuild sees the same there as after a real loss.
 
 **Tests.** `TestAThiefOfARevokedLifeThatSavedNothingDoesNotDamageLaterWindows`, `TestAThiefOfARevokedLifeAndOneLiarDoNotDamageLaterWindows`, `TestASignedEndOfARevokedLifeCountsOnlyUntilTheServersHadTheOrder` and `TestARevocationDoesNotHideALostTailFromItsOwnWindow`, in `rebuild`.
+
+**Found by** someone whom this entry did not record when it was written.

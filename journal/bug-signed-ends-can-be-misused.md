@@ -8,3 +8,5 @@ Open. This case remains after the fixes for [a revoked life](bug-signed-end-of-a
 Asking for more than one witness would not do: three liars look like the three servers that are left after such a loss, and four holders could rebuild it. The error is a false alarm about a host that really was stolen.
 
 **Test.** `TestAThiefOfARevokedLifeAndLiarsCannotMakeItTruncated` in `rebuild` is expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

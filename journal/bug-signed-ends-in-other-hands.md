@@ -16,3 +16,5 @@ The rules of evidence changed, in the specification and in both verifiers: an ol
 and `TestSevenLiarsWhoClaimALostTailDoNotHideItsNumbers`, in `rebuild`.
 
 Two other misuses of signed ends are fixed: [by the thief of a revoked life](bug-signed-end-of-a-revoked-life.md), and [to hold up a run](bug-wait-for-signed-ends.md).
+
+**Found by** someone whom this entry did not record when it was written.

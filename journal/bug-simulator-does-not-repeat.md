@@ -22,3 +22,5 @@ checks are unchanged. With the fix, 42 runs of that seed at that commit agreed i
 
 **Test.** `TestASelectDoesNotDependOnWhereItsTimersLie` waits for two timers that are due together, with their addresses in either order. Without the fix the
 addresses decide which one wins. Only `bin/sim` has this test, and `TestMakeSimRepeatsBitForBit` runs it there.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -9,3 +9,5 @@ Open. It is a limit of what can be known.
 **Why no rule mends it.** Three liars and one clock that is ahead look the same as those four. Believing them [dates an epoch outside every grant](bug-four-clocks-date-a-repair.md). `TestAFewWrongClocksDoNotSetTheDateOfWhatAHostWrites` has that history.
 
 **Test.** `TestAServerWhoseClockIsBehindBelievesFourPeers` in `internal/server` is expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -12,3 +12,5 @@ With a stalled disk, the writers of 200 hosts of that size held 1,075 MiB. The t
 **Cost.** At most 32 blocks are formatted or written at a time. The effect on speed has not been measured.
 
 **Test.** `TestManyWritersHoldLittleWhileTheDiskIsStalled` in `internal/investigate/export`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** One more run of `journalctl`. A start during such a move waits the five seconds again.
 
 **Test.** `TestInputsWithARealJournald`, in the cases `flushed-slowly`, `flushed-unread` and `flush-killed`.
+
+**Found by** someone whom this entry did not record when it was written.

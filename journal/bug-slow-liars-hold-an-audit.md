@@ -25,3 +25,5 @@ To ask side by side would divide the time by only two to four, since no more que
 
 **Tests.** `TestSlowLiarsCannotHoldUpAListOrAnAuditOverAnUnsavedBatch` in `test`. `TestLiarsAreHeardOutOnlyOnceOverWhatWasNeverSaved`, `TestSlowLiarsCannotHoldUpARebuildOverAnUnsavedBatch`,
 `TestLiarsWhoNeverRunOutOfTimeAreHeardOutOnlyOnce`, `TestAFourthHolderThatStallsOnceLosesNothing` and `TestAServerThatWasHeardOutInVainStillCountsInASecondTry` in `internal/investigate/gather`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -13,3 +13,5 @@ And a large batch gets a second for each 64 KiB before the host has stalled. The
 **Cost.** Relays that are both hostile can hold a batch of 1 MiB for 16 s longer.
 
 **Test.** `TestAHostOnASlowLinkSavesALargeEntry`, `TestAHostOnASlowLinkSavesALargeEntryByItsRelays`, `TestASilentServerIsKeptForAsLongAsItsBytesMove` and `TestOnlyWhatHasArrivedCountsAsDelivered`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

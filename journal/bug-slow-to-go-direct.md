@@ -16,3 +16,5 @@ open at a time, and has to win three races.
 
 **Test.** `TestAHostGoesDirectAlthoughTheServersAreSlow` and `TestAHostGoesDirectInTimeWheneverItsTurnComes`, in `internal/host/outbound`.
 `TestAFleetRecoversFromAServerThatWasTooSlow` bounds the cost.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

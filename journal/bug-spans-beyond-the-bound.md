@@ -12,3 +12,5 @@ batches in the later spans, and said that it lacked nothing saved.
 **Cost.** Such an epoch is fetched again about once a minute, for as long as the server's digest of it differs from that of four peers.
 
 **Test.** `TestAThousandSpansDoNotHideSavedBatchesFromRepair`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

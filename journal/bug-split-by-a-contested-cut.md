@@ -12,3 +12,5 @@ Fixed.
 The servers that obeyed have still deleted what is on hold, and with three liars one of them can take the cut to all. That takes a cut which is published before the hold has reached seven servers.
 
 **Test.** `TestServersThatObeyedAContestedCutStillCountForTheOthers` and `TestTheSilenceOfPeersBelowAContestedCutDeniesNothing` in `internal/server`.
+
+**Found by** someone whom this entry did not record when it was written.

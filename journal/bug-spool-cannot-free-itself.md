@@ -20,3 +20,5 @@ The state would have to keep the checkpoints whose receipts are owed, so that sa
 A full disk of this kind has no room for [the tally of refusals](bug-refusals-without-room.md) either.
 
 **Test.** `TestASpoolThatHasFilledItsDiskFreesItselfAfterManyRunsThatGotTheirReceipts` passes. `TestASpoolThatHasFilledADiskWhichSetsNoRoomAsideFreesItself` is expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -21,7 +21,7 @@ The rule changed in the specification and in both verifiers. No format did.
 
 ## What is left to try
 
-The fork is as much as can be said while a save takes one round. These would not tell the two histories apart. None was built.
+The fork is as much as can be said while a save takes one round. These three would not tell the two histories apart, and were not built.
 
 | | why not |
 |---|---|
@@ -34,3 +34,5 @@ Four honest servers would then hold proof of each saved batch, and one is enough
 A rebuild would need no receipts file to choose, and repair would know which of any number of rivals to keep. The brief allows it, since it only forbids a save with fewer than seven receipts.
 It costs a second round trip and sync for each save, seven receipts on each server for each batch, and changes to the protocol, the store, repair, the relays and the evidence.
 A form of it that leaves the servers alone [was built, measured and left out](bug-thiefs-receipts-file.md#a-second-round-was-built-and-left-out).
+
+**Found by** someone whom this entry did not record when it was written.

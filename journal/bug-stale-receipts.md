@@ -25,3 +25,5 @@ says that it is whole, checks relayed receipts at the host again, and has the fa
 **Tests.** `TestAReceiptFromADiskThatWasReplacedSinceDoesNotLoseASavedEntry`, `TestAReceiptThatIsOnlyAMomentOldDoesNotLoseASavedEntry` and
 `TestARelayThatKeepsAReceiptDoesNotLoseASavedEntry` run with the real times. `TestAHostOnASlowLinkSavesTheBacklogOfAnEarlierRun` shows that a slow link still saves.
 The halves have `outbound/fresh_test.go` and `repair/probation_test.go`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -12,3 +12,5 @@ measures their backlog by that view. The tests of crashes use a simulated disk, 
 **Cost.** None.
 
 **Test.** `TestAStartRemovesLargeSegmentsThatAMergeHasLeft` in `internal/server/store`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

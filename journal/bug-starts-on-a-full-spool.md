@@ -11,3 +11,5 @@ Fixed.
 **Cost.** Such a start refuses entries meanwhile, and the stream shows that time as not recorded.
 
 **Test.** `TestASpoolThatHasFilledItsDiskFreesItselfAfterManyStarts`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -19,3 +19,5 @@ And if saves stop again before the backlog is short, an input of over about 400 
 **Tests.** `TestASteadyInputIsNotRefusedWhileABacklogIsSaved`, `TestASteadyInputLosesNothingAfterOutagesOfAnyLength` and `TestAFloodCannotKeepTheBacklogOfAnOutage` in `internal/host/batching` pass, on a made-up clock, and so does `TestASteadyInputLosesNothingInASecondOutage`.
 With real processes, a link of 9 Mbit/s and an outage of 40 s, an input of 256 KiB a second had over 800 datagrams refused without the fix, and none with it.
 `TestASteadyInputThatAllButFillsItsLinkLosesNothingAfterAnOutage` and `TestAFastSteadyInputLosesNothingInASecondOutage` are expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -17,3 +17,5 @@ is never refused among 1,400 stolen lives, and one that writes 200 bytes a secon
 
 **Tests.** `TestTricklesOnTheirWayToTheDiskCountInItsBacklog` in `internal/server/ledger`, and `TestFloodsThatAlsoTrickleLeaveRoomForAnHonestTrickle` in `internal/budget`.
 The second is a model, which now counts a record when the ledger does.
+
+**Found by** someone whom this entry did not record when it was written.

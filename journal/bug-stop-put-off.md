@@ -11,3 +11,5 @@ Fixed.
 **Cost.** A RELP or HTTP client that has not had its answers by then sends those entries again. A syslog message that was read and is still waiting for the host's allowance is refused, and counted.
 
 **Test.** `TestARELPClientCannotPutOffTheStop` and `TestAHoleInARotatedLogCannotPutOffTheStop`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

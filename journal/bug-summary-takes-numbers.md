@@ -13,3 +13,5 @@ But a summary has the highest number of whole files, and those may reach into la
 **What it cost.** Nothing.
 
 **Tests.** `TestASummaryTakesNoNumbersFromTheEpochAfterIt` and `TestSummariesDoNotChangeWhichNumbersAreTaken`.
+
+**Found by** someone whom this entry did not record when it was written.

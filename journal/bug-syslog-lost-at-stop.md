@@ -11,3 +11,5 @@ Fixed.
 **Cost.** With an open syslog connection, a stop takes a quarter of a second longer.
 
 **Test.** `TestSyslogMessagesLeftInTheSocketAtAStopAreCounted` and `TestAStopReadsWhatWasSentOrKnowsThatItHasNot`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

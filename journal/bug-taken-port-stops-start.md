@@ -11,3 +11,5 @@ Fixed.
 **Cost.** Some mistakes in a configuration now show in `/readyz` and the log, and no longer as a failed start.
 
 **Test.** `TestAPortThatIsTakenDoesNotKeepTheOtherInputsFromStarting` and `TestAnEmitterIsReadyOnlyWhileItsInputsAreRead`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -13,3 +13,5 @@ With four servers away for six seconds, the test failed in the same way without 
 **Cost.** None.
 
 **Test.** `TestEpochsTurnByTheGivenClock`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -12,3 +12,5 @@ only eight offers open. If it took that long to connect, each server covered all
 **Cost.** None.
 
 **Test.** `TestFalseReceiptsNeverCount`.
+
+**Found by** someone whom this entry did not record when it was written.

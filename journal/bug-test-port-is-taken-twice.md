@@ -12,3 +12,5 @@ all but a listener that names the number, so the S3 server then took it. That or
 **Cost.** None.
 
 **Test.** None of its own, since the fault was in the tests.
+
+**Found by** someone whom this entry did not record when it was written.

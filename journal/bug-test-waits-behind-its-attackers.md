@@ -26,3 +26,5 @@ The attacks, the checks and the product are as they were.
 **Cost.** One short process for each reading of a metric.
 
 **Test.** The forced run above, which fails before the fix and passes after it. It takes over a minute and moves processes between cores, so it is not part of the suite.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -17,3 +17,5 @@ The first version ended pages of small epochs early too, and went on with fetche
 Liars who end each slice late can still make the three tries take many minutes, but no longer 64 times that. Several thieves each take their turn at the memory.
 
 **Test.** `TestOneThiefAndOneLiarCannotStarveRepair` in `test/attack` (tag `slow`), and `window_test.go` in `internal/server/repair`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -21,3 +21,5 @@ on the servers that hold it, and their consent to cuts within its numbers. Whoev
 
 **Tests.** `TestRepairedDecoysDoNotLetAThiefReplaceSavedEntries`, `TestDecoysDoNotLetACheckpointTakeTheNumbersOfSavedEntries`, `TestEightEpochsDoNotHideSavedNumbers`,
 `TestNoServerSignsForACheckpointThatTakesNumbersFromBelowTheCut` and `TestNumbersNeverGoBackInAWholeStretch`. `TestAnUnsignedBatchInAnOldEpochBlocksNoHonestHost` guards against a rule that is too strict.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -14,3 +14,5 @@ Time alone does not do that, or a narrow link would get more than a window.
 
 **Test.** `TestOneStolenHostDoesNotHoldUpAnothersResending`, `TestAThiefsResendingsLeaveTheWindowToOthers` and `TestASlowLinkIsResentNoMoreThanOneWindow`.
 `TestAServerThatNeverAnswersIsResentOneWindow` now fills the window with a hundred hosts, since one no longer can.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

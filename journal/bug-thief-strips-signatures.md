@@ -16,3 +16,5 @@ Repair decodes badly signed batches before it drops them. None of this has been 
 
 **Tests.** `TestRepairItselfDoesNotStripSignatures`, `TestAReceiptIsNeverForAnUnsignedCopy`, `TestARepeatMustHaveTheSignatureThatIsHeld`, `TestNoBatchVouchesForAnother`,
 `TestAThiefCannotStripSignaturesFromNewDisks`, `TestAThiefCannotSpoilTheSignatureOfASavedBatchOnANewDisk`, `TestAnAuditDoesNotCallThePastForked` and `TestAThiefCannotCrowdOutASavedBatchOverManyNewDisks`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

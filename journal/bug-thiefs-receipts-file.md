@@ -27,25 +27,34 @@ These were considered, and not built.
 
 Joining an honest copy of the file, from that batch on, [keeps his rival from being valid](bug-joined-receipts-files.md).
 
-**Tests.** `TestAThiefsReceiptsFileDoesNotMakeHisRivalValid`, `TestAThiefsLaterReceiptsFileDoesNotMakeHisRivalValid` and `TestAThiefsReceiptsFileDoesNotMakeASavedEpochAnInsertion`, marked as expected to fail.
+**Tests.** `TestAThiefsReceiptsFileDoesNotMakeHisRivalValid`, `TestAThiefsLaterReceiptsFileDoesNotMakeHisRivalValid`, `TestAThiefsReceiptsFileDoesNotMakeASavedEpochAnInsertion`
+and `TestAThiefsFileDoesNotChooseAgainstACheckpointThatIsAwaited`, marked as expected to fail.
 `TestNoCopyDisplacesWhatItsHostHasSaved` checks over random histories that no answer is wrong without a file or with the host's own, and that a thief's file does not reach the past.
 
 ## A second round was built, and left out
 
 **What was built.** A host sealed the seven receipts of each batch with entries in a later batch, and reported the entries only once that one was saved too. A rebuild let a batch win only by receipts
 of its own, sealed or named in a file, and never by descent from the file. Two rivals with receipts were a fork. An empty batch counted if it led to entries that had receipts. Heirs were gone.
-The emitter, the spool, the evidence, both verifiers and the specification changed. Servers, repair and relays did not.
+The emitter, the spool, the evidence, both verifiers and the specification changed. Servers, repair and relays did not. Its last state is 65432560, which is in the history, but none of it is in the tree.
 
 **What it fixed.** The three tests above passed, and so did [that of a long rival](bug-long-rival-forks-later-epochs.md), and the random histories with every file of a thief's.
 `TestACopysLargeRivalsDoNotSpoilWhatTheHostHasSaved` passed once its host sealed its receipts, and needed no file. So did the simulator's 200 schedules.
 
-**What it broke.**
+**What it broke, and was mended.**
+
+- Receipts were sealed behind a whole backlog, so `TestAHostOnASlowLinkSavesTheBacklogOfAnEarlierRun` saw no report for 41 s, where 25 are allowed. They were then sent ahead of an earlier run's backlog, and it passed.
+- A tester found that a thief's entries were valid at confirmed numbers with no receipts file, in 12 of about 460 scripted histories. That took a stale receipt and one honest server away. After two more rules, 2,400 passed.
+
+**What it broke, and was not mended.** That tester advised against keeping it. All but the last of these need no thief.
 
 - The promise that an entry takes at most four times its size. An average batch's receipts are larger than its entries.
-- `TestAFleetRecoversFromASlowSeventhServerWhileItsLoadGoesOn`. Behind a backlog a host took about 8,050 bytes a second of a server's link, and not 5,700. So a link with 30% to spare never caught up.
-- `TestAHostOnASlowLinkSavesTheBacklogOfAnEarlierRun`. The receipts are sealed behind the whole backlog, so nothing was reported for 41 s, where 25 are allowed.
+- `TestAFleetRecoversFromASlowSeventhServerWhileItsLoadGoesOn`. Behind a backlog a host took about 8,050 bytes a second of a server's link, and not 5,700. So a link with 30% to spare never caught up. The test passed only with a faster link.
+- In an outage, a spool of small batches took 5.8 times its `--buffer`.
+- An emitter that was stopped in an outage, and killed ten seconds later, left its host `open` for good, where it leaves a clean stop.
+- Receipts still waited behind the running emitter's own backlog.
 - The host's own file no longer settled a fork with a checkpoint that has a stale receipt. No sound rule can, since the thief's file may look the same.
-- An emitter that was killed while its stop waited for the last receipts left an open end, where it leaves a clean stop.
+
+It also left [the epoch after a crash](bug-rival-valid-while-the-epoch-after-a-crash-is-awaited.md) and [crowding out](bug-copied-host-runs-on.md) as they were. The full CI was never run on it.
 
 **What it cost.** These are single runs against d237626, with the whole cluster on six cores of a busy machine, and no delay between the sites. So the times are rough.
 `steady.json` was scaled to 100 hosts at 50 entries a second each, for 25 s, and `many-hosts.json` to 7,500 hosts at one a second, which fills those cores.
@@ -61,3 +70,5 @@ The emitter, the spool, the evidence, both verifiers and the specification chang
 
 **What is left to try.** Servers could check a batch's receipts when the host shows them, and keep only that they did. That would save the room on the disks, though not on the links, and need not wait behind a backlog.
 It changes the offers, the relays, the store and repair.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -13,3 +13,5 @@ just as if they had found no room. Waiting for memory would not do: the servers 
 By size alone, on the smallest relay about a hundred thieves still left no room for a batch of 256 KiB, and about 25 none for one of 1 MiB. That [has been fixed since](bug-many-thieves-fill-a-relay.md).
 
 **Test.** `TestAFewStolenHostsLeaveAnotherRoomForOneBatch`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** At first a kill could lose such a second note. That has [a fix of its own](bug-position-spooled-before-its-note.md).
 
 **Test.** `TestOneTruncationIsNotTakenForTwo` and `TestALogThatKeepsChangingWithoutGrowthIsNotedEveryTenSeconds`.
+
+**Found by** someone whom this entry did not record when it was written.

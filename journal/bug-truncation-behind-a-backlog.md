@@ -11,3 +11,5 @@ Fixed.
 **Cost.** A few more system calls at each look.
 
 **Test.** `TestLinesThatAreCutOffBehindABacklogAreNoted`.
+
+**Found by** someone whom this entry did not record when it was written.

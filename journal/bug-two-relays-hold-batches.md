@@ -9,3 +9,5 @@ Open.
 **What is left to try.** A host could try a third relay now and then while both are slow. Each trial costs the servers a checkpoint, and a whole fleet would do that in each overload. That has not been tried.
 
 **Test.** `TestTwoHostileRelaysCannotHoldEveryBatchForSeconds` in `internal/host/outbound` is expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

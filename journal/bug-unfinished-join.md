@@ -12,3 +12,5 @@ After `recall` the authority began lives all the same, and the join revoked them
 **Cost.** An operator who has shown `join` a file, and then wants to give that branch up, has to say so with `recall --nothing-missed`.
 
 **Test.** `unfinished-join.txtar` in `test/operator`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -13,3 +13,5 @@ file system cannot do that, it has a hidden name and SIGPIPE is ignored; SIGKILL
 **Cost.** None.
 
 **Tests.** `TestARunThatFailsLeavesTheEntriesApartAlone`, `TestARebuildThatDiesLeavesNoEvidenceBehind` and `TestAResultReplacesALinkedFileOnlyOnceItIsWhole`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

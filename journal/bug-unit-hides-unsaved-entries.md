@@ -11,3 +11,5 @@ Fixed.
 **Cost.** A stop during an outage leaves the unit shown as failed. It starts again as before.
 
 **Test.** `TestSystemdAcceptsTheUnits` reads the unit. No test runs it under systemd.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** The joined stretch says only that something may be held, so peers ask for its outlines.
 
 **Test.** `TestStretchesAlwaysFitOnTheWire` in `internal/server/store`, and `TestAThiefCannotMakeAServersListUnreadable` (tag `slow`) in `internal/server`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

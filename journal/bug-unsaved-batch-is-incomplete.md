@@ -15,3 +15,5 @@ Open.
 **What is left to try.** Nothing that we know of. One of the two promises has to fail here, and `incomplete` is the answer that hides no loss.
 
 **Test.** `TestAnUnsavedBatchLeavesAHostOpenWhileSevenServersAreReady`. Expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** `--follow` with a pipe or a folder is now a warning and a finding, and no longer an error at the start. A port that is taken still ends the start.
 
 **Test.** `TestOneUnusableLogDoesNotKeepTheOtherInputsFromStarting`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -11,3 +11,5 @@ Fixed.
 **Cost.** A series that begins after its first number, or that skips between two boots, now counts too. So a first start on a journal whose old files were deleted may say so.
 
 **Test.** `TestAUsersRecordsAreNotMissingFromTheSystemsJournal`, and the cases `users`, `user-file-gone` and `rotating` of `TestInputsWithARealJournald`. `TestRecordsThatAreMissingFromAJournalAreCounted` had two machines with one boot, and now gives each its own.
+
+**Found by** someone whom this entry did not record when it was written.

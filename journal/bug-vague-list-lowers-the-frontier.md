@@ -13,3 +13,5 @@ is that of the time before the doubt. A stolen host can keep its own stream in d
 **Cost.** If four peers list a stream so, a server that is catching up checks all offers of that epoch with its peers.
 
 **Test.** `TestAVagueListDoesNotTakeASavedBatchOutOfThePeerChecks`.
+
+**Found by** someone whom this entry did not record when it was written.

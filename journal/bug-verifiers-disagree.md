@@ -13,3 +13,5 @@ So it took the purges of a file that the authority had already replaced, and ref
 **Cost.** None. No rule and no format changed.
 
 **Test.** `TestTheVerifiersAgreeOnFurtherRandomBundles`, in `test/verifier`.
+
+**Found by** someone whom this entry did not record when it was written.

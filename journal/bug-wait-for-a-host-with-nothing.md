@@ -11,3 +11,5 @@ Fixed.
 **Cost.** None. A stolen host can still seem busy, and so put off repair by a bounded time, as the known issues say.
 
 **Test.** `TestAServerDoesNotWaitForAHostThatHasNothingToResend`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -12,3 +12,5 @@ a question waits for company. Once the run has lost 10 s in this way, the statem
 **Cost.** Honest servers that are always much slower than the others look the same. In a long run with few jobs they went unheard too, which was [a bug of its own](bug-long-run-misses-a-lost-tail.md).
 
 **Tests.** `TestTheWaitForSignedEndsDelaysARunByABoundedTime` and `TestLiarsWhoAreALittleLateWithSignedEndsDelayARunByABoundedTime`, in `internal/investigate/gather`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -14,3 +14,5 @@ Without `--wait`, the table says for how many seconds it cannot vouch.
 **Cost.** The wait takes about a second more, and up to 30 s and the reading of a list in a large fleet. The Status message has a new field.
 
 **Tests.** `TestStatusWaitsForListsThatShowAllThatIsSaved`, `TestTheComparisonIsAsOldAsTheListsThatItNeeds`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -15,3 +15,5 @@ the window. It also goes back if it finds nothing signed. The check is made as t
 **Cost.** Such a window reads an epoch or two more. No format changes.
 
 **Tests.** `TestAWindowThatBeginsInWhatIsOnItsWayIsNotDamaged` and `TestAWindowWhoseFirstEpochNobodyShowsIsNotDamaged`, in `rebuild`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -17,3 +17,5 @@ such a note is open. No format changes. The lab's checker accepts that note only
 It demands that a window around a refusal has the count or is open.
 
 **Tests.** `TestAWindowInWhichTheBufferWasFullIsNotJustIntact`, and `TestAWindowInWhichNothingFoundRoomIsOpen` for sixteen ways of having no room. `TestAWaitThatSpansTheTurnOfAnEpochOpensTheWindow` is for a note that comes an epoch later.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -14,3 +14,5 @@ and is shown the rival (R7). The words by which a host keeps the margin (R31) sa
 **Cost.** A challenge is no longer answered on its connection's goroutine. It looks at the neighbouring epochs, as a checkpoint does. That has not been measured on a fleet. No format has changed.
 
 **Test.** `TestAChallengeIsNotAnsweredForWhatHasARival`.
+
+**Found by** someone whom this entry did not record when it was written.

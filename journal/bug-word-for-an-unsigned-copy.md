@@ -20,3 +20,5 @@ Checking the signatures on the server would have needed no new format. But after
 otherwise a host cannot save what an earlier run has left, or what has waited for 10 s. A server hashes 40 bytes for each batch that a challenge asks about, and reads those headers once if they are not in memory.
 
 **Tests.** `TestSevenWordsAreNeverForAnUnsignedCopy` for the servers, `TestWordsOnAnUnsignedCopySaveNothing` for the host, and `TestAChallengeIsAnsweredForAllThatAnHonestHostAsksAbout`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -23,3 +23,5 @@ Earlier counts of failures in some hundred runs did not tell this cause from the
 **Cost.** A server that is slow to answer gets up to five challenges for an epoch in ten seconds, where it got one. On a route that is kept full, the window is up to half as large as it was.
 
 **Tests.** `TestSlowWordsThatAreOutOfStepStillSave` and `TestAPauseOfTheServersDoesNotMakeAHostFillASlowLink`, on a fake clock, and `TestAHostOnASlowLinkSavesTheBacklogOfAnEarlierRun`.
+
+**Found by** someone whom this entry did not record when it was written.

@@ -17,3 +17,5 @@ only a grant that ends after that time opens them. Nothing is lost. No format ch
 **What remains.** If fewer than five peers tell the true time, nothing sets them apart from liars and clocks that are ahead.
 
 **Tests.** `TestAServerWhoseClockIsBehindDoesNotAgeWhatItRepairs`, `TestARefillUnderAWrongClockMakesNothingOld`, `TestAFewWrongClocksDoNotSetTheDateOfWhatAHostWrites`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -41,6 +41,30 @@ func TestAnAwaitedCheckpointWithholdsNothingThatTheReceiptsFileChooses(t *testin
 	o.sameOffline(t, own.World.Cluster)
 }
 
+// P2 and R21. The twin of that history, which looks the same to a rebuild. The three silent servers are honest, and with server 0 they
+// hold what the host has saved. Three of the other six lie. The thief has stale receipts (R36), and the file is his.
+func TestAThiefsFileDoesNotChooseAgainstACheckpointThatIsAwaited(t *testing.T) {
+	own := host(t).dated(chain.Turn)
+	thief := own.thief().dated(chain.Turn).dated(chain.Turn).dated(chain.Stop)
+	own.dated(chain.Turn).dated(chain.Turn).dated(chain.Stop)
+	thief.epochs = thief.epochs[1:]
+	for _, e := range own.epochs[1:] {
+		e.lacking = 0b0001111110
+	}
+	shown := own.with(thief)
+	shown.silent = 0b1110000000
+	slices.SortStableFunc(shown.epochs, func(a, b *epoch) int { return int(a.checkpoint.Epoch) - int(b.checkpoint.Epoch) })
+	o := (&spread{script: shown, receiptsFile: thief.lastSaved()}).ask(t, chain.Whole, false)
+	if o.Verdict == Intact {
+		t.Errorf("the host's epochs are awaited, and the rebuild gives %v", o)
+	}
+	knownbug.Expect(t, "a thief's receipts file makes his epochs valid while the host's are awaited", func(t testing.TB) {
+		if ranges(o.valid) != " 1-6" {
+			t.Errorf("the thief has signed rivals of 7 to 24, and the rebuild gives %v", o)
+		}
+	})
+}
+
 // The host's checkpoint is awaited, and a thief's receipts, which name his rival, have been joined to the host's later ones.
 func TestACheckpointThatTheReceiptsFileDescendsFromIsStillAwaited(t *testing.T) {
 	s := host(t).dated(chain.Turn)
