@@ -105,8 +105,8 @@ func (e *Emitter) receiptsAreLate() bool {
 	return lateAfter != 0 && e.uptime() > lateAfter
 }
 
-// hostsThatOweReceipts returns those with saved items that still wait for a
-// checkpoint's receipts to be saved.
+// hostsThatOweReceipts returns those with saved items that still wait for
+// receipts to be saved.
 func (e *Emitter) hostsThatOweReceipts() (owing []*Host) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -169,7 +169,7 @@ func (h *Host) reopenForReceipts() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.handover.Lock()
-	h.witnessed = append(h.witnessed, h.lateReceipts...)
+	h.owed = append(h.owed, h.lateReceipts...)
 	h.lateReceipts = nil
 	h.handover.Unlock()
 

@@ -17,10 +17,10 @@ var errNoDiskRoom = errors.New("no room is set aside on the disk")
 // disk afterwards cannot cost an entry. The goroutine that writes the spool keeps
 // more room ahead, and says how much there is.
 //
-// A batch stays in the spool until its checkpoint's receipts are sealed and saved (R11).
+// A batch stays in the spool until its receipts and its checkpoint's are sealed and saved (R11).
 // If entries could take the last of the room, those receipts would wait for room that only
-// they can free. So each checkpoint keeps receiptsRoom from all promises, from when it is
-// signed or found in the spool until its receipts are saved.
+// they can free. So each checkpoint, and each batch with entries, keeps receiptsRoom from all
+// promises, from when it is signed or found in the spool until its receipts are saved.
 type diskRoom struct {
 	ahead    int64     // the least room that should be free
 	low      signal    // wakes the writer to take more
@@ -68,12 +68,12 @@ func (d *diskRoom) overdraw(n int64) {
 	d.promised += n
 }
 
-// keepForReceipts keeps the room for the receipts of so many more checkpoints. A negative
+// keepForReceipts keeps the room for the receipts of so many more items. A negative
 // number lets it go.
-func (d *diskRoom) keepForReceipts(checkpoints int64) {
+func (d *diskRoom) keepForReceipts(items int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.kept += checkpoints * receiptsRoom
+	d.kept += items * receiptsRoom
 }
 
 // margin is the room that should be free. It grows with what is on its way to the
@@ -245,10 +245,10 @@ func (b *openBatch) addRoom(contents, overhead int64) {
 	b.onDisk += contents + overhead
 }
 
-// roomForReceipts bounds what a checkpoint's receipts add to a batch.
-func roomForReceipts(w chain.Witnessed) int64 {
+// roomForReceipts bounds what one set of receipts adds to a batch.
+func roomForReceipts(o owedReceipts) int64 {
 	n := receiptsNoteHead
-	for _, receipt := range w.Receipts {
+	for _, receipt := range o.receipts {
 		n += receiptHead + len(receipt.Path)*len(chain.Hash{})
 	}
 	return int64(n)

@@ -219,6 +219,7 @@ func (h *Host) resume(spooled *spool.Stream) error {
 	h.erasedThrough = last.Epoch
 	h.firstEpoch = last.Epoch + 1
 	h.resumedAt = *last
+	h.cutBelow.Store(last.Tip.NextSeq)
 	h.positions = last.Sources
 	for _, source := range inputPositions(h.positions) {
 		h.sources[source.Name] = true
@@ -285,17 +286,20 @@ func (h *Host) resend(spooled *spool.Stream) {
 	})
 }
 
-// keepRoomForOwedReceipts does so for the checkpoints that are offered again. They are
-// those of the last epochs before this run, with none left out.
+// keepRoomForOwedReceipts does so for the checkpoints and the batches with entries that are offered
+// again. The checkpoints are those of the last epochs before this run, with none left out.
 func (h *Host) keepRoomForOwedReceipts(offeredAgain []*outbound.Item) {
-	var checkpoints uint32
+	var checkpoints, batches uint32
 	for _, it := range offeredAgain {
 		if it.IsCheckpoint() {
 			checkpoints++
+		} else if it.Header.Count > 0 {
+			batches++
 		}
 	}
-	h.e.disk.keepForReceipts(int64(checkpoints))
+	h.e.disk.keepForReceipts(int64(checkpoints + batches))
 	h.roomReleasedThrough = h.firstEpoch - 1 - checkpoints
+	h.inheritsDebt = checkpoints+batches > 0
 }
 
 // leftSaved makes items of what earlier runs saved, and did not live to remove (R31). It leaves
@@ -327,12 +331,11 @@ func (h *Host) leftUnsaved(spooled *spool.Stream) (items []*outbound.Item) {
 	parsed, err := chain.ParseCheckpoint(saved.Checkpoint)
 	if err == nil { // a new life has none
 		current = &outbound.Checkpoint{Epoch: parsed.Epoch, Hash: saved.Tip.Checkpoint, FirstSeq: parsed.FirstSeq, Encoded: saved.Checkpoint}
-		h.cutThrough.Store(current.Epoch)
 		if saved.Noted {
-			h.receiptsSavedThrough = current.Epoch
+			h.receiptsSavedThrough = chain.Position{Epoch: current.Epoch}
 		} else {
 			// Its receipts died with the last run, but the servers will give new ones.
-			h.receiptsSavedThrough = current.Epoch - 1 // or the state would not be here: see mayPass
+			h.receiptsSavedThrough = chain.Position{Epoch: current.Epoch - 1} // or the state would not be here: see mayPass
 			items = append(items, h.checkpointItem(current))
 		}
 	}
@@ -346,12 +349,11 @@ func (h *Host) leftUnsaved(spooled *spool.Stream) (items []*outbound.Item) {
 			cost := int64(header.Size) + batchCost
 			it = &outbound.Item{Host: h.index, Checkpoint: current, Header: header, Cost: cost, Made: time.Now(), Sources: pending.Sources}
 			it.CarriesReceipts = pending.CarriesReceipts
-			h.receiptsSealedThrough = max(h.receiptsSealedThrough, it.CarriesReceipts)
+			h.receiptsSealedThrough = h.receiptsSealedThrough.Later(it.CarriesReceipts)
 		}
 		it.InSpool = true
 		it.Place = pending.Place
 		items = append(items, it)
-		h.cutThrough.Store(pending.Epoch)
 	}
 	return items
 }
@@ -375,8 +377,7 @@ func (h *Host) startSealing() error {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	owesReceipts := h.roomReleasedThrough < h.resumedAt.Epoch
-	if owesReceipts && h.e.disk.isUsedUp() {
+	if h.inheritsDebt && h.e.disk.isUsedUp() {
 		h.startIsPutOff.Store(true)
 		h.turnTimer.Reset(putOffStartRetry)
 		return nil
@@ -392,7 +393,7 @@ func (h *Host) startIfThereIsRoom(now time.Time) {
 		return
 	}
 	h.startLate(now)
-	h.cutOwedReceipts(h.resumedAt.Epoch)
+	h.cutOwedReceipts(h.resumedAt.Position, false)
 }
 
 // gainsNothingByWaiting reports whether a start that was put off should use the room that is kept

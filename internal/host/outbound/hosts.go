@@ -107,7 +107,8 @@ func (o *Outbox) release(h *hostQueue, now time.Time) {
 			break
 		}
 		endsEpoch := it.Header.End != chain.More
-		it.keepsReceipts = it.IsCheckpoint() || endsEpoch || h.released < maxKeepingReceipts
+		areToBeSealed := it.IsCheckpoint() || it.Header.Count > 0
+		it.keepsReceipts = areToBeSealed || endsEpoch || h.released < maxKeepingReceipts
 		h.released++
 		if goesByBothRoutes(it) {
 			h.byBothBelow = h.nextToRelease()

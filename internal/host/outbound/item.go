@@ -38,8 +38,8 @@ type Item struct {
 
 	// What the host records once the item is settled. The Outbox only carries these.
 	Sources         []spool.Source
-	RefilledBy      int64  // the host's meter when the batch was cut; zero if an earlier run cut it
-	CarriesReceipts uint32 // the last epoch whose checkpoint's receipts are sealed in it
+	RefilledBy      int64          // the host's meter when the batch was cut; zero if an earlier run cut it
+	CarriesReceipts chain.Position // the last whose receipts are sealed in it
 
 	serial uint64       // its place among its host's items of this run, from 0
 	shares *chain.Batch // nil if they have to be made again from the spool

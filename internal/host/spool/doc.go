@@ -69,8 +69,8 @@ type Record struct {
 	Leaves     [disperse.Servers]chain.Hash // of the shares, which are not kept
 	Sources    []Source                     // the positions that moved with this batch
 	Ciphertext []byte
-	// CarriesReceipts is the last epoch whose checkpoint's receipts are sealed in the batch, or zero.
-	CarriesReceipts uint32
+	// CarriesReceipts is the last position whose receipts are sealed in the batch, or zero.
+	CarriesReceipts chain.Position
 }
 
 // A Place says where in the log a record is.
@@ -113,5 +113,5 @@ type Pending struct {
 	Header     chain.SignedHeader // of a checkpoint: its hash as the fingerprint, and FirstSeq
 	Sources    []Source
 
-	CarriesReceipts uint32 // as in its Record
+	CarriesReceipts chain.Position // as in its Record
 }

@@ -26,7 +26,8 @@ const (
 	kindCheckpoint = iota + 1
 	kindBatch
 	kindState
-	kindBatchWithReceipts
+	kindBatchWithReceipts      // the last are a checkpoint's
+	kindBatchWithBatchReceipts // the last are a batch's
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -102,11 +103,16 @@ func (rec *Record) append(b []byte) []byte {
 		b = appendHead(b, kindCheckpoint, rec.Stream, rec.Epoch)
 		return append(b, rec.Checkpoint...)
 	}
-	if rec.CarriesReceipts == 0 {
+	switch carried := rec.CarriesReceipts; {
+	case carried.Epoch == 0:
 		b = appendHead(b, kindBatch, rec.Stream, rec.Epoch)
-	} else {
+	case carried.Index == 0:
 		b = appendHead(b, kindBatchWithReceipts, rec.Stream, rec.Epoch)
-		b = codec.U32(b, rec.CarriesReceipts)
+		b = codec.U32(b, carried.Epoch)
+	default:
+		b = appendHead(b, kindBatchWithBatchReceipts, rec.Stream, rec.Epoch)
+		b = codec.U32(b, carried.Epoch)
+		b = codec.U32(b, carried.Index)
 	}
 	b = rec.Header.Append(b)
 	for server := range rec.Tickets {
@@ -128,15 +134,18 @@ func appendHead(b []byte, kind byte, stream chain.Stream, epoch uint32) []byte {
 func parseRecord(body []byte) (*Record, error) {
 	rec := new(Record)
 	r := codec.NewReader(body)
-	kind := r.U8(kindBatchWithReceipts)
+	kind := r.U8(kindBatchWithBatchReceipts)
 	rec.Stream.Read(r)
 	rec.Epoch = r.U32()
 	switch {
 	case kind == kindCheckpoint && r.Len() > 0:
 		rec.Checkpoint = r.Rest()
-	case kind == kindBatch || kind == kindBatchWithReceipts:
-		if kind == kindBatchWithReceipts {
-			rec.CarriesReceipts = r.U32()
+	case kind == kindBatch || kind == kindBatchWithReceipts || kind == kindBatchWithBatchReceipts:
+		if kind != kindBatch {
+			rec.CarriesReceipts.Epoch = r.U32()
+		}
+		if kind == kindBatchWithBatchReceipts {
+			rec.CarriesReceipts.Index = r.U32()
 		}
 		rec.Header.Read(r)
 		for i := range rec.Tickets {

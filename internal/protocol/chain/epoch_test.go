@@ -91,6 +91,7 @@ func TestASealerKeepsTheLimitsOfAnEpoch(t *testing.T) {
 	h := fixture.New().Enroll("web-1", 1)
 	longest := slices.Repeat([]chain.Receipt{{Leaf: chain.MaxCommit - 1, Path: make([]chain.Hash, 16)}}, disperse.Servers)
 	notes := chain.Notes{Refused: 1, Witnessed: slices.Repeat([]chain.Witnessed{{Receipts: longest}}, chain.MaxWitnessed)}
+	notes.Saved = slices.Repeat([]chain.SavedBatch{{Receipts: longest}}, chain.MaxSavedBatches)
 	longestName := string(bytes.Repeat([]byte("x"), chain.MaxSourceName))
 	notes.Sources = slices.Repeat([]chain.SourceNote{{Trouble: chain.SourceCut, Source: longestName}}, chain.MaxSourceNotes)
 	for _, size := range []int{40, 250 << 10, chain.MaxEntry} {

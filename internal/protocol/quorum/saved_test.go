@@ -214,14 +214,22 @@ func TestNothingOvertakesWhatIsNotReady(t *testing.T) {
 	}
 }
 
-func TestEntriesWaitForTheirCheckpointsReceipts(t *testing.T) {
+func TestEntriesWaitForTheirCheckpointsReceiptsAndTheirOwn(t *testing.T) {
 	t.Parallel()
-	for receiptsSavedThrough, want := range map[uint32]bool{0: false, 4: false, 5: true, 6: true} {
-		if quorum.Reportable(5, true, receiptsSavedThrough) != want {
-			t.Errorf("entries of epoch 5 with receipts saved through %d: want reportable %v", receiptsSavedThrough, want)
+	at := chain.Position{Epoch: 5, Index: 2}
+	for receiptsSavedThrough, want := range map[chain.Position]bool{
+		{}:                   false,
+		{Epoch: 4, Index: 9}: false,
+		{Epoch: 5}:           false,
+		{Epoch: 5, Index: 1}: false,
+		{Epoch: 5, Index: 2}: true,
+		{Epoch: 6}:           true,
+	} {
+		if quorum.Reportable(at, true, receiptsSavedThrough) != want {
+			t.Errorf("entries at %v with receipts saved through %v: want reportable %v", at, receiptsSavedThrough, want)
 		}
-		if !quorum.Reportable(5, false, receiptsSavedThrough) {
-			t.Errorf("an empty batch waits, with receipts saved through %d", receiptsSavedThrough)
+		if !quorum.Reportable(at, false, receiptsSavedThrough) {
+			t.Errorf("an empty batch waits, with receipts saved through %v", receiptsSavedThrough)
 		}
 	}
 }
