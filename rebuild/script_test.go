@@ -187,6 +187,22 @@ func (s *script) signedEpochs() (signedEpochs []*proof.SignedEpoch) {
 	return signedEpochs
 }
 
+// lendBatchReceipts gives the contested batches of some epochs the receipts that those carry, as a rebuild does.
+func lendBatchReceipts(signedEpochs []*proof.SignedEpoch, file []*chain.LastSaved) {
+	for i, e := range signedEpochs {
+		var next *proof.SignedEpoch
+		if i+1 < len(signedEpochs) {
+			next = signedEpochs[i+1]
+		}
+		e.SeekBatchReceipts(next, file)
+		for _, later := range signedEpochs[i+1:] {
+			for note := range later.SealedBatchReceipts() {
+				e.LendToBatch(note.Fingerprint, note.Receipts)
+			}
+		}
+	}
+}
+
 // An outcome is all that a rebuild gave.
 type outcome struct {
 	*Report
@@ -232,6 +248,7 @@ func (s *script) fold(t testing.TB, w chain.Window, receipts []*chain.LastSaved,
 		statement.Sign(s.World.Cluster.ID(), s.World.Servers[server].Link())
 		check(t, r.Statement(statement))
 	}
+	lendBatchReceipts(signedEpochs, receipts)
 	for _, d := range signedEpochs {
 		d.SavedBefore = s.savedBefore
 		check(t, r.SignedEpoch(d))

@@ -71,7 +71,9 @@ class Branch:
         self.borrowed, successor = read_receipts(r), r.bytes()
         self.successor = whole(Checkpoint, successor) if successor else None
         self.successor_receipts = read_receipts(r) if successor else None
-        self.heir = self.successor if successor and r.uint(1, high=1) else None
+        batch_receipts = r.list(lambda r: (r.take(32), read_receipts(r)), 2**30)
+        require(rising([fingerprint for fingerprint, _ in batch_receipts]), "batches' receipts are out of order")
+        self.batch_receipts = dict(batch_receipts)
         self.batches = r.list(Batch, 2**30)
         self.hash, self.witnessed = self.checkpoint.hash, None
         require(rising([(b.index, b.fingerprint) for b in self.batches]), "batches are out of order")
@@ -82,6 +84,8 @@ class Branch:
         self.check_headers()
         if self.successor:
             self.check_successor(cluster)
+        for fingerprint in self.batch_receipts:
+            require(self.has_receipts(cluster, 0, fingerprint), "a batch's receipts do not show that it was saved")
         ratchets = None if self.lack else Ratchets(c, self.secret)
         for b in self.batches:
             require(ratchets or not b.shut, "a batch is said to be sound without its secret")
@@ -120,9 +124,10 @@ class Branch:
         """Whether a batch takes numbers from the saved checkpoint of the next epoch (R21)."""
         return self.successor is not None and b.next_seq > self.successor.first_seq
 
-    def overrules(self, b):
-        """Whether it does, and is known not to have been saved. The successor's receipts alone may be stale (R36)."""
-        return self.runs_into_successor(b) and bool(self.heir or not (b.sound or b.lack == AWAITED))
+    def has_receipts(self, cluster, version, fingerprint):
+        """Whether a batch has seven sealed receipts, counting only the servers' keys from that version on."""
+        version = max(version, self.checkpoint.receipt_version)
+        return witnessed_time(cluster, version, fingerprint, self.batch_receipts.get(fingerprint, [])) is not None
 
     def check_headers(self):
         followers = {}  # the headers that have passed, by their prev
@@ -143,6 +148,7 @@ class Dossier:
     def __init__(self, r):
         self.life, self.epoch, (self.heard, self.ready) = r.uint(4), r.uint(4), read_turnout(r)
         self.saved_before = (r.uint(4), r.uint(4))
+        self.may_miss_receipts = bool(r.uint(1, high=1))
         self.forged = r.list(lambda r: r.range(), 8193)
         self.rejected = r.list(lambda r: (r.uint(8), r.uint(8), r.uint(8)), 256)
         self.branches = r.list(Branch, 200)

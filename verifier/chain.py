@@ -107,7 +107,7 @@ Entry = namedtuple("Entry", "seq time data valid")
 class Notes:
     def __init__(self):
         self.refused, self.receipts, self.close_tag = 0, [], None
-        self.sources = []
+        self.sources, self.saved_batches = [], 0
 
 
 SourceNote = namedtuple("SourceNote", "trouble count source")
@@ -122,7 +122,7 @@ def read_source_note(r):
 
 def read_notes(r):
     notes = Notes()
-    while not r.done() and (kind := r.uint(1, high=4)):
+    while not r.done() and (kind := r.uint(1, high=5)):
         body = r.bytes()
         if kind == 1:
             notes.refused = whole(lambda r: r.uint(8), body)
@@ -131,9 +131,13 @@ def read_notes(r):
             require(len(notes.receipts) <= 16, "too many notes")
         elif kind == 3:
             notes.close_tag = whole(lambda r: r.take(16), body)
-        else:
+        elif kind == 4:
             notes.sources.append(whole(read_source_note, body))
             require(len(notes.sources) <= 16, "too many notes")
+        else:  # a batch's receipts, which a bundle repeats beside that batch where they matter
+            whole(lambda r: (r.uint(4), r.take(32), read_receipts(r)), body)
+            notes.saved_batches += 1
+            require(notes.saved_batches <= 16, "too many notes")
     return notes
 
 

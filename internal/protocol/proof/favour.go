@@ -16,7 +16,9 @@ type Favour struct {
 	batches map[chain.Hash]bool // by fingerprint
 
 	// receipts has those that the first reading has found, by checkpoint. The second may leave shut the batches that carry them.
-	receipts map[chain.Hash][]chain.Receipt
+	receipts        map[chain.Hash][]chain.Receipt
+	batchReceipts   map[chain.Hash]map[chain.Hash]*Receipts
+	mayMissReceipts bool
 
 	// RemainderFrom, unless it is zero, is the lowest index among the batches, and nothing else is wanted of the epoch.
 	RemainderFrom uint32
@@ -64,14 +66,17 @@ func (e *SignedEpoch) ShutBatches() map[chain.Hash]uint32 {
 }
 
 // Favour returns what a second reading of e has to make room for, or nil if the first has opened all of that.
-// It goes by the host's receipts file, and by the next epoch, which may be nil.
+// It goes by sealed receipts, by the host's receipts file, and by the next epoch, which may be nil.
 func (e *SignedEpoch) Favour(lastSaved []*chain.LastSaved, next *SignedEpoch) *Favour {
 	batches := e.likeliestSaved(lastSaved, next)
 	if !slices.ContainsFunc(batches, func(b *Batch) bool { return b.Shut }) {
 		return nil
 	}
 	f := &Favour{Epoch: e.Epoch, batches: map[chain.Hash]bool{}, receipts: map[chain.Hash][]chain.Receipt{}}
+	f.batchReceipts = map[chain.Hash]map[chain.Hash]*Receipts{}
+	f.mayMissReceipts = e.MayMissReceipts
 	for _, br := range e.Branches {
+		f.batchReceipts[br.Hash] = br.batchReceipts
 		if br.Receipts.Saved() {
 			f.receipts[br.Hash] = br.Receipts.goodSet()
 		}
@@ -84,6 +89,10 @@ func (e *SignedEpoch) Favour(lastSaved []*chain.LastSaved, next *SignedEpoch) *F
 
 // Restore gives the second reading of an epoch the receipts that were found for the first.
 func (f *Favour) Restore(second *SignedEpoch) {
+	second.MayMissReceipts = f.mayMissReceipts
+	for _, br := range second.Branches {
+		br.batchReceipts = f.batchReceipts[br.Hash]
+	}
 	for checkpoint, set := range f.receipts {
 		if second.LacksReceipts(checkpoint) {
 			second.Lend(checkpoint, set)
@@ -91,10 +100,18 @@ func (f *Favour) Restore(second *SignedEpoch) {
 	}
 }
 
-// likeliestSaved follows the order in which the verdict decides between rivals (R21). The receipts
-// file names a chain. Sealed receipts name only a checkpoint, so among its batches the next epoch's
-// choice is followed: the verdict is a fork there, and these entries are at least exported apart.
+// likeliestSaved begins with the batches that have sealed receipts, since those decide between rivals (R21).
+// Without any, the verdict is a fork. The chain of the receipts file, or else the next epoch's choice,
+// is then followed, so that these entries are the first to be exported apart.
 func (e *SignedEpoch) likeliestSaved(lastSaved []*chain.LastSaved, next *SignedEpoch) []*Batch {
+	var confirmed []*Batch
+	for _, br := range e.Branches {
+		confirmed = append(confirmed, br.withoutLosers(lastSaved)...)
+	}
+	if len(confirmed) > 0 {
+		return confirmed
+	}
+
 	for _, br := range e.Branches {
 		var last *chain.SignedHeader
 		for _, saved := range lastSaved {
@@ -119,6 +136,17 @@ func (e *SignedEpoch) likeliestSaved(lastSaved []*chain.LastSaved, next *SignedE
 		return nil // nothing tells its batches apart
 	}
 	return br.Batches
+}
+
+// withoutLosers returns nothing unless a batch of br has sealed receipts. It then leaves out the batches that
+// lose to confirmed ones. Room is given in the order of the indexes, so what follows the last of those takes none of theirs.
+func (br *Branch) withoutLosers(lastSaved []*chain.LastSaved) []*Batch {
+	if len(br.batchReceipts) == 0 {
+		return nil
+	}
+	confirmed := br.Confirmed(0, lastSaved, false)
+	losesItsPosition := func(b *Batch) bool { return confirmed.HasRivalOf(b) && !confirmed.Has(b) }
+	return slices.DeleteFunc(slices.Clone(br.Batches), losesItsPosition)
 }
 
 // savedOrOnlyBranch returns nil if e is nil, or has rival checkpoints and no receipts for any.

@@ -8,7 +8,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
-// Receipts is the sets of receipts that a host sealed for one checkpoint. Seven
+// Receipts is the sets of receipts that a host sealed for one checkpoint, or for one batch. Seven
 // signatures cost more than all else in a small epoch, so they are only checked
 // when someone relies on them. A nil *Receipts has none.
 type Receipts struct {

@@ -99,6 +99,7 @@ class Forger:
         self.branches = random.Random(f"branches {seed}")  # for further cluster files
         self.saves = random.Random(f"saves {seed}")  # for what headers say was saved, and how far servers had got
         self.ender = random.Random(f"ends {seed}")  # for the signed ends, and the epochs that only they show
+        self.confirms = random.Random(f"confirms {seed}")  # for the receipts of batches
         self.rereader = random.Random(f"remainders {seed}")
         self.unopened, self.signed_ends = {}, []  # each branch as a signed end has it, by hash; and the records
         self.retired = False  # the open epoch names version 1, and a retired key signs for it
@@ -152,9 +153,11 @@ class Forger:
         if self.odd(0.08):
             name = self.pick(b"follow /var/log/auth.log", 0.3, b"", b"x" * 200, b"x" * 201, b"\x1b[2J", b"\xc3\xa9")
             text += note(4, u8(self.rng.randrange(7)) + u64(self.rng.randrange(3)) + sized(name)) * self.pick(1, 0.2, 16, 17)
+        if self.confirms.random() < 0.1:
+            text += note(5, u32(c.epoch) + ZEROS + b"\0") * self.confirms.choice([1, 1, 1, 16, 17])
         if end:
             text += note(3, self.pick(MAC(keys.entry_key(after), b"\x02" + u64(after) + u8(end)), 0.04, bytes(16)))
-        text += self.pick(b"", 0.03, note(4, b""), note(5, b""), note(1, b"short"), b"\x00\x07", note(2, bytes(37)))
+        text += self.pick(b"", 0.03, note(4, b""), note(6, b""), note(1, b"short"), b"\x00\x07", note(2, bytes(37)))
         return text + bytes(-(len(text) + 28) % 256)
 
     def batch(self, c, keys, index, tip, end):
@@ -180,6 +183,7 @@ class Forger:
         c = whole(Checkpoint, raw)
         self.checkpoints.setdefault(life, []).append(c)
         keys, lack, batches = Ratchets(c, secret), self.pick(0, 0.06, 1, 2, 3, 4), []
+        confirmed = {}
         tips = [SimpleNamespace(checkpoint=c.hash, prev=c.hash, seq=c.first_seq, time=c.time)]
         count = self.pick(self.rng.randint(1, 4), 0.05, 0)
         for index in range(1, count + 1):
@@ -189,24 +193,28 @@ class Forger:
             for header, signed_header, text in [copy for copies, _ in made for copy in copies]:
                 if self.odd(0.06):
                     self.last_saved.append(sized(raw) + signed_header + receipts(header.fingerprint, c.time, retired=self.retired))
+                if self.confirms.random() < (0.5 if len(made) > 1 else 0.2) * self.malice:
+                    signers = range(6 if self.confirms.random() < 0.01 else 7)
+                    confirmed[header.fingerprint] = receipts(header.fingerprint, c.time, signers, self.retired)
                 missing = lack or self.pick(0, 0.1, 1, 2, 3, 4)
                 if not lack and self.ender.random() < 0.06 * self.malice:
                     missing = 5  # shut
                 if not self.odd(0.06):
                     batches.append((index, header.fingerprint, signed_header + u8(missing) + (b"" if missing else text), len(signed_header)))
         borrowed = self.some_receipts(c.hash, c.time) if self.odd(0.1) else b"\0"
-        body = sized(raw) + u8(lack) + (b"" if lack else secret) + borrowed + self.successor(life, c, tips[0]) + listed([b[2] for b in sorted(batches)])
+        body = sized(raw) + u8(lack) + (b"" if lack else secret) + borrowed + self.successor(life, c, tips[0])
+        body += listed([fingerprint + given for fingerprint, given in sorted(confirmed.items())]) + listed([b[2] for b in sorted(batches)])
         headers = [b[2][:b[3]] + u8(4) for b in sorted(batches)]
-        self.unopened[c.hash] = sized(raw) + u8(4) + b"\0\0" + listed(headers[self.ender.randint(0, len(headers)) // 2:])
+        self.unopened[c.hash] = sized(raw) + u8(4) + b"\0\0\0" + listed(headers[self.ender.randint(0, len(headers)) // 2:])
         return c.hash, body, tips[0]
 
     def successor(self, life, c, tip):
-        """Now and then, a saved checkpoint of the next epoch that starts inside this one. Half of them are heirs."""
+        """Now and then, a saved checkpoint of the next epoch that starts inside this one."""
         if not self.odd(0.08):
             return b"\0"
         inside = SimpleNamespace(**vars(tip) | {"seq": self.rng.randint(c.first_seq, max(c.first_seq, tip.seq))})
         raw, _ = self.checkpoint(life, c.epoch + self.pick(1, 0.05, 2), inside)
-        return sized(raw) + self.some_receipts(whole(Checkpoint, raw).hash, tip.time) + u8(whole(Checkpoint, raw).hash[0] % 2)
+        return sized(raw) + self.some_receipts(whole(Checkpoint, raw).hash, tip.time)
 
     def revocations(self):
         whom = [{"lives": ["web-1/1"]}, {"lives": ["web-1/2"]}, {"hosts": ["web-1"]}, {"hosts": ["db-1", "web-1"]}]
@@ -242,7 +250,7 @@ class Forger:
                               for _ in range(self.pick(1, 0.12, 2, 2, 3)))
             tips = [tip for _, _, tip in branches]
             if self.ender.random() < (0.2 if epoch == epochs else 0.03):
-                self.signed_ends.append((SIGNED_END, u32(life) + u32(epoch) + bytes(12) + listed([self.unopened[h] for h, _, _ in branches])))
+                self.signed_ends.append((SIGNED_END, u32(life) + u32(epoch) + bytes(13) + listed([self.unopened[h] for h, _, _ in branches])))
                 if self.ender.random() < 0.7:
                     self.heads[life] = self.ender.choice([epochs, max(1, epoch - 1)])
                     continue
@@ -254,7 +262,7 @@ class Forger:
             forged = self.pick([], 0.15, [u32(1) + u32(1)], [u32(2) + u32(3)], [u32(0) + u32(0), u32(4) + u32(9)])
             rejected = self.pick([], 0.1, [u64(2) + u64(3) + u64(1)], [bytes(16) + u64(2)], [u64(4) + u64(0) + u64(1)])
             saved_before = self.saves.choice([bytes(8), u32(epoch) + u32(self.saves.randint(0, 4)), u32(epoch + 1) + u32(0)])
-            self.records.append((DOSSIER, u32(life) + u32(epoch) + self.turnout() + saved_before
+            self.records.append((DOSSIER, u32(life) + u32(epoch) + self.turnout() + saved_before + u8(self.confirms.random() < 0.1)
                                  + listed(forged) + listed(rejected) + listed([body for _, body, _ in branches])))
 
     def question(self):
