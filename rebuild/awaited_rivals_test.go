@@ -34,12 +34,12 @@ func awaitedHistories(t *testing.T) map[string]*script {
 		thief.batch(3, chain.Stop)
 	})
 	add("the host's batch and a saved checkpoint", func(_, own, thief *script) {
-		onFourServers(own.batch(3, chain.More).epochs...)
+		onFourServers(own.confirmed(3, chain.More).epochs...)
 		thief.dated(chain.Stop)
 	})
 	add("the host's whole epoch and a saved checkpoint", func(before, own, thief *script) {
 		onFourServers(before.epochs...)
-		onFourServers(own.batch(3, chain.More).epochs...)
+		onFourServers(own.confirmed(3, chain.More).epochs...)
 		thief.dated(chain.Stop)
 	})
 	add("two saved checkpoints", func(_, own, thief *script) {
@@ -48,7 +48,7 @@ func awaitedHistories(t *testing.T) map[string]*script {
 	})
 	add("a batch and the host's checkpoint", func(_, own, thief *script) {
 		onFourServers(own.dated(chain.Stop).epochs...)
-		thief.batch(6, chain.Stop)
+		thief.confirmed(6, chain.Stop)
 	})
 	add("the batch with the host's receipts", func(_, own, thief *script) {
 		rest := own.begin().batch(3, chain.More).thief()

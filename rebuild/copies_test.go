@@ -13,11 +13,12 @@ import (
 )
 
 // goOn has a host or its copy seal a few more batches and epochs. It returns a receipts file for each step.
-// A host seals the receipts of every checkpoint, and never goes back in its numbers. A thief need do neither.
-func (s *script) goOn(dice *rand.Rand, isThief bool, stolenAt uint64) (files [][]*chain.LastSaved) {
+// A host seals the receipts of every checkpoint and of every batch with entries, and never goes back in its numbers. A thief need do neither.
+func (s *script) goOn(dice, receiptDice *rand.Rand, isThief bool, stolenAt uint64) (files [][]*chain.LastSaved) {
 	isClosed := false
 	for range 1 + dice.IntN(4) {
 		var notes chain.Notes
+		s.confirms = !isThief || receiptDice.IntN(2) == 0
 		if isClosed || dice.IntN(2) == 0 {
 			if isThief && dice.IntN(2) == 0 {
 				s.Tip.NextSeq = stolenAt + dice.Uint64N(8)
@@ -32,25 +33,31 @@ func (s *script) goOn(dice *rand.Rand, isThief bool, stolenAt uint64) (files [][
 		isClosed = end != chain.More
 		files = append(files, s.lastSaved())
 	}
+	if len(s.owed) > 0 && isClosed {
+		s.begin().batch(0, chain.More, s.witnessed(s.epochs[len(s.epochs)-1], s.Now))
+	} else if len(s.owed) > 0 {
+		s.batch(0, chain.More)
+	}
 	return files
 }
 
 // P1, P2 and R21. A host saves on after its memory was copied twice. The copies get seven receipts for whatever they
-// like after that moment, as stale ones allow (R36), and the servers show any of their epochs. With no receipts file, or with
-// one of the host's own, each of the host's entries is valid or in a fork, and no other entry is valid at its number.
+// like after that moment, as stale ones allow (R36), and the servers show any of their epochs. With no receipts file, with
+// one of the host's own or with a thief's, each of the host's entries is valid or in a fork, and no other entry is valid at its number.
 func TestNoCopyDisplacesWhatItsHostHasSaved(t *testing.T) {
 	world := host(t).World
 	for seed := range uint64(80) {
 		dice := rand.New(rand.NewPCG(seed, 0))
+		receiptDice := rand.New(rand.NewPCG(seed, 1))
 		s := newScript(world, "web-1").dated(chain.More)
 		s.quick = true
 		stolenAt := s.Tip.NextSeq
 		copies := []*script{s.thief(), s.thief()}
-		files := append(s.goOn(dice, false, stolenAt), nil)
+		files := append(s.goOn(dice, receiptDice, false, stolenAt), nil)
 		var thiefs [][]*chain.LastSaved
 		shown := s
 		for _, thief := range copies {
-			thiefs = append(thiefs, thief.goOn(dice, true, stolenAt)...)
+			thiefs = append(thiefs, thief.goOn(dice, receiptDice, true, stolenAt)...)
 			thief.epochs = slices.DeleteFunc(thief.epochs, func(*epoch) bool { return dice.IntN(4) == 0 })
 			shown = shown.with(thief)
 		}
@@ -66,10 +73,8 @@ func TestNoCopyDisplacesWhatItsHostHasSaved(t *testing.T) {
 		for i, file := range files {
 			check(file, s.Tip.NextSeq, fmt.Sprint("the host's file ", i))
 		}
-
-		// A thief's file can make his rivals valid, but it must not reach the past.
 		for i, file := range thiefs {
-			check(file, stolenAt, fmt.Sprint("the thief's file ", i))
+			check(file, s.Tip.NextSeq, fmt.Sprint("the thief's file ", i))
 		}
 	}
 }
@@ -102,7 +107,7 @@ func (o *outcome) faultAt(seq uint64, isBeforeTheft bool) string {
 // receipts, so it cannot tell this from a thief's epoch that takes the numbers of saved batches.
 func TestAnAuditDoesNotCallASavedEpochAnInsertion(t *testing.T) {
 	s := host(t).dated(chain.More)
-	copied := s.thief().batch(4, chain.More)
+	copied := s.thief().confirmed(4, chain.More)
 	s.dated(chain.Stop)
 	s.epochs[0].batches = append(s.epochs[0].batches, copied.epochs[0].batches...)
 	servers := &spread{script: s}

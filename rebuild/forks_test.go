@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 )
@@ -109,7 +108,7 @@ func TestOneLaterBatchSettlesManyForks(t *testing.T) {
 
 // A host's memory is copied. The host crashes and writes on, and the copy then adds
 // a batch to the epoch that has no close, with the numbers of saved entries (R21).
-// The next test has the same history with the parts exchanged, so only the host's receipts file can settle it.
+// The next test has the same history with the parts exchanged. Only the batch's own receipts tell the two apart.
 func TestACopyCannotDisplaceTheEpochAfterACrash(t *testing.T) {
 	w, listeners := listen(t)
 	s := newScript(w, "web-1")
@@ -118,7 +117,7 @@ func TestACopyCannotDisplaceTheEpochAfterACrash(t *testing.T) {
 	copied := s.thief().batch(4, chain.More)
 	unsaved := *s.thief().epoch(chain.Stop)
 	s.dated(chain.Turn).dated(chain.Stop)
-	s.with(copied).run(t, chain.Whole, nil).is(t, "damaged; valid 1-6 13-18; fork 7-12; 10 apart")
+	s.with(copied).run(t, chain.Whole, nil).is(t, "damaged; valid 1-18; inserted 7-10; open-end 7; 4 apart")
 
 	// With fewer than four servers behind it, the batch is a header and no more.
 	copied.epochs[0].lacking = 0b1111111000
@@ -146,7 +145,7 @@ func TestACopyCannotDisplaceTheEpochAfterACrash(t *testing.T) {
 func TestASavedCheckpointDoesNotOverruleABatchThatMayHaveBeenSaved(t *testing.T) {
 	s := host(t).dated(chain.More)
 	thief := s.thief().dated(chain.Turn)
-	s.batch(4, chain.More)
+	s.confirmed(4, chain.More)
 	s.with(thief).run(t, chain.Whole, nil).is(t, "damaged; valid 1-6; fork 7-12; open-end 13; 10 apart")
 
 	thief.dated(chain.Stop)
@@ -161,9 +160,9 @@ func TestTheLowestSavedCheckpointContestsACopysBatches(t *testing.T) {
 	world := host(t).World
 	for range 8 { // checkpoints are in the order of their hashes
 		s := newScript(world, "web-1").dated(chain.More)
-		thief := s.thief().batch(2, chain.More)
+		thief := s.thief().confirmed(2, chain.More)
 		second := thief.thief().dated(chain.Stop)
-		thief.batch(2, chain.More)
+		thief.confirmed(2, chain.More)
 		s.dated(chain.Stop)
 		s.with(thief).with(second).run(t, chain.Whole, nil).is(t, "damaged; valid 1-6; fork 7-14; open-end 15; 16 apart")
 	}
@@ -188,8 +187,8 @@ func TestLateReceiptsOfAnEmptyEpochOverruleACopy(t *testing.T) {
 			// The servers hold the copy's batch beside the host's own, under one checkpoint.
 			s.epochs[0].batches = append(s.epochs[0].batches, copied.epochs[0].batches...)
 			v := s.serve(t, w.Cluster, listeners)
-			v.outcome(t, Request{}, nil).is(t, "damaged; valid 1-6; fork 7-10; fork 7; fork 7-12; open-end 13; 10 apart")
-			v.outcome(t, Request{From: 8, To: 9}, nil).is(t, "damaged; valid; fork 8-9; open-end 13; 4 apart")
+			v.outcome(t, Request{}, nil).is(t, "damaged; valid 1-12; inserted 7-10; open-end 7; 4 apart")
+			v.outcome(t, Request{From: 8, To: 9}, nil).is(t, "damaged; valid 8-9; inserted 8-9; 2 apart")
 
 			file := s.lastSaved()[0].PEM()
 			v.outcome(t, Request{Receipts: file}, nil).is(t, "damaged; valid 1-12; inserted 7-10; open-end 7; 4 apart")
@@ -253,8 +252,9 @@ func TestARivalDoesNotWinBecauseTheHostsBatchIsShut(t *testing.T) {
 	fold(s.lastSaved()).is(t, "damaged; valid 1-3; inserted 4-6; altered 4-6; open-end 7; 3 apart")
 }
 
-// A host runs on for some epochs after its memory was copied. Its receipts file names only the last of those, and
-// must still settle all that the copy has signed, even checkpoints that have seven receipts by a stale one (R21, R36).
+// A host runs on for some epochs after its memory was copied. Its receipts settle all that the copy has signed, with the file of the
+// last epoch or without it. The exception is a checkpoint that has seven receipts too, by a stale one. The thief could leave
+// just such a file, so that is a fork, and no entry of the copy's is valid (R21, R36).
 func TestALaterReceiptsFileSettlesWhatACopyHasSigned(t *testing.T) {
 	for name, c := range map[string]struct {
 		sign func(thief *script)
@@ -266,11 +266,11 @@ func TestALaterReceiptsFileSettlesWhatACopyHasSigned(t *testing.T) {
 		},
 		"a saved checkpoint that takes the numbers": {
 			sign: func(thief *script) { thief.dated(chain.Stop) },
-			want: "damaged; valid 1-33; inserted 7-12; 6 apart",
+			want: "damaged; valid 1-6 16-33; fork 7-15; 15 apart",
 		},
 		"three saved epochs after a close of its own": {
 			sign: func(thief *script) { thief.batch(3, chain.Turn).dated(chain.Turn).dated(chain.Turn).dated(chain.Stop) },
-			want: "damaged; valid 1-33; inserted 7-27; 21 apart",
+			want: "damaged; valid 1-9 28-33; inserted 7-9; fork 10-27; 39 apart",
 		},
 	} {
 		for _, receiptsAreLate := range []bool{false, true} {
@@ -280,7 +280,7 @@ func TestALaterReceiptsFileSettlesWhatACopyHasSigned(t *testing.T) {
 				s.Now = time.Now().Add(-time.Minute).UnixMicro()
 				thief := s.dated(chain.More).thief()
 				c.sign(thief)
-				s.batch(3, chain.Turn)
+				s.confirming().batch(3, chain.Turn)
 				var late chain.Notes
 				for range 3 {
 					if receiptsAreLate {
@@ -297,10 +297,12 @@ func TestALaterReceiptsFileSettlesWhatACopyHasSigned(t *testing.T) {
 				s.epochs[0].batches = append(s.epochs[0].batches, thief.epochs[0].batches...)
 				s.epochs = append(s.epochs, thief.epochs[1:]...)
 				v := s.serve(t, w.Cluster, listeners)
-				v.outcome(t, Request{Receipts: file}, nil).is(t, c.want)
+				v.outcome(t, Request{}, nil).is(t, c.want)
+				whole := v.outcome(t, Request{Receipts: file}, nil).is(t, c.want)
 				for _, seq := range []uint64{8, 11, 20} {
 					o := v.outcome(t, Request{From: seq, To: seq, Receipts: file}, nil)
-					if len(o.valid) != 1 || string(o.valid[0].Data) != fmt.Sprint("entry ", seq) {
+					isValid := slices.ContainsFunc(whole.valid, func(e Entry) bool { return e.Seq == seq })
+					if o.faultAt(seq, isValid) != "" || len(o.valid) > 0 != isValid {
 						t.Errorf("entry %d alone gives %v", seq, o)
 					}
 				}
@@ -309,13 +311,13 @@ func TestALaterReceiptsFileSettlesWhatACopyHasSigned(t *testing.T) {
 	}
 }
 
-// The checkpoints are followed back in steps, and a thief's receipts for a far epoch must not end that early.
+// Neither the distance from the file, nor a thief's receipts for a far epoch, keep the host's own receipts from settling a fork.
 func TestAReceiptsFileSettlesAForkHundredsOfEpochsBefore(t *testing.T) {
 	w, listeners := listen(t)
 	s := newScript(w, "web-1")
 	s.Now = time.Now().Add(-10 * time.Minute).UnixMicro()
 	thief := s.dated(chain.More).thief().batch(2, chain.More)
-	s.batch(3, chain.Turn).dated(chain.Turn)
+	s.confirming().batch(3, chain.Turn).dated(chain.Turn)
 	for range 270 {
 		s.begin().batch(0, chain.Turn)
 	}
@@ -386,11 +388,9 @@ func TestAThiefsReceiptsFileDoesNotMakeHisRivalValid(t *testing.T) {
 	s, thief := besideAThiefsSavedBatch(t)
 	s.with(thief).run(t, numbers(7, 9), nil).is(t, "damaged; valid; fork 7-9; open-end 13; 6 apart")
 	o := s.with(thief).run(t, numbers(7, 9), thief.lastSaved())
-	knownbug.Expect(t, "a thief's receipts file makes valid his rival of what the host saved after the theft", func(t testing.TB) {
-		if slices.ContainsFunc(o.valid, isThiefs) {
-			t.Errorf("the host has saved 7 to 9, and the thief's entries are valid there: %v", o)
-		}
-	})
+	if slices.ContainsFunc(o.valid, isThiefs) {
+		t.Errorf("the host has saved 7 to 9, and the thief's entries are valid there: %v", o)
+	}
 }
 
 // The thief's file is of a later epoch, which he has saved. It descends from his rival, and must not make that valid either.
@@ -405,9 +405,7 @@ func TestAThiefsLaterReceiptsFileDoesNotMakeHisRivalValid(t *testing.T) {
 	v := s.serve(t, w.Cluster, listeners)
 	v.outcome(t, Request{From: 7, To: 9}, nil).is(t, "damaged; valid; fork 7-9; 6 apart")
 	o := v.outcome(t, Request{From: 7, To: 9, Receipts: thief.lastSaved()[0].PEM()}, nil)
-	knownbug.Expect(t, "a thief's later receipts file makes valid his rival of what the host saved after the theft", func(t testing.TB) {
-		o.is(t, "damaged; valid; fork 7-9; 6 apart")
-	})
+	o.is(t, "damaged; valid; fork 7-9; 6 apart")
 }
 
 // The thief's file names a batch that no server shows, with a stale receipt (R36). It takes the numbers of the epoch that
@@ -422,12 +420,10 @@ func TestAThiefsReceiptsFileDoesNotMakeASavedEpochAnInsertion(t *testing.T) {
 	v := s.serve(t, w.Cluster, listeners)
 	v.outcome(t, Request{}, nil).is(t, "open; valid 1-24; open-end 7")
 	o := v.outcome(t, Request{Receipts: file}, nil)
-	knownbug.Expect(t, "a thief's receipts file has an epoch that the host saved after the theft called an insertion", func(t testing.TB) {
-		o.is(t, "damaged; valid 1-6 13-24; fork 7-12; 6 apart")
-	})
+	o.is(t, "damaged; valid 1-6 13-24; fork 7-12; 6 apart")
 }
 
-// The file is believed on the investigator's word, so a finding says when nothing else has decided between rivals.
+// The file may be a thief's, so a finding says when nothing else has decided between rivals. The host has then reported none of them.
 func TestAFindingSaysThatTheReceiptsFileHasDecided(t *testing.T) {
 	// Each history begins after entry 6, and returns what the thief has signed.
 	histories := map[string]struct {
@@ -442,22 +438,14 @@ func TestAFindingSaysThatTheReceiptsFileHasDecided(t *testing.T) {
 			s.epoch(chain.Stop)
 			return thief.epoch(chain.Turn).epoch(chain.Stop)
 		}, true},
-		"two checkpoints with receipts": {func(s, thief *script) *script {
-			s.dated(chain.Stop)
-			return thief.dated(chain.Stop)
-		}, true},
-		"the host's batch and a saved checkpoint": {func(s, thief *script) *script {
-			s.batch(3, chain.More)
-			return thief.dated(chain.Stop)
-		}, true},
-		"the host's batch and a saved checkpoint, with a later file": {func(s, thief *script) *script {
-			s.batch(3, chain.Turn).dated(chain.Turn).dated(chain.Stop)
-			return thief.dated(chain.Stop)
-		}, true},
+		"the host's batch has sealed receipts": {func(s, thief *script) *script {
+			s.confirmed(3, chain.More)
+			return thief.batch(3, chain.More).batch(3, chain.More)
+		}, false},
 		"a batch and the host's checkpoint": {func(s, thief *script) *script {
 			s.dated(chain.Turn).dated(chain.Stop)
 			return thief.batch(3, chain.More)
-		}, true},
+		}, false},
 		"sealed receipts decide": {func(s, thief *script) *script {
 			s.dated(chain.Stop)
 			return thief.epoch(chain.Stop)

@@ -52,10 +52,10 @@ func TestAnOutageDuringTheSearchForWhatSettlesAForkIsReported(t *testing.T) {
 		fork    func(t *testing.T) *spread
 		settled string
 	}{
-		"on the way back from the receipts file": {func(t *testing.T) *spread {
+		"on the way to a rival batch's receipts": {func(t *testing.T) *spread {
 			s := host(t).dated(chain.More)
 			thief := s.thief().batch(2, chain.More)
-			s.batch(3, chain.Turn)
+			s.confirming().batch(3, chain.Turn)
 			for range 30 {
 				s.dated(chain.Turn)
 			}

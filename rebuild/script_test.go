@@ -32,6 +32,10 @@ type script struct {
 	obeyed [disperse.Servers]uint32 // the version of the cluster file that each server's receipts name
 	says   string                   // what its entries start with
 
+	// confirms has each batch carry the receipts of those before it, as an emitter's do. Only then has the host reported them (R11).
+	confirms bool
+	owed     []chain.SavedBatch
+
 	signedEnds []*proof.SignedEpoch // for runLives
 
 	hidden map[chain.Position]bool
@@ -83,9 +87,29 @@ func (s *script) batch(entries int, end chain.End, notes ...chain.Notes) *script
 		s.Now += 1000
 		s.Epoch.Sealer.Append(s.Now, fmt.Appendf(nil, "%s %d", s.says, s.Epoch.Sealer.NextSeq()))
 	}
-	b, e := s.Epoch.Signer.Sign(s.Epoch.Sealer.Cut(s.Now, append(notes, chain.Notes{})[0], end)), s.epochs[len(s.epochs)-1]
+	carried := append(notes, chain.Notes{})[0]
+	carried.Saved, s.owed = append(carried.Saved, s.owed...), nil
+	b, e := s.Epoch.Signer.Sign(s.Epoch.Sealer.Cut(s.Now, carried, end)), s.epochs[len(s.epochs)-1]
 	s.Tip.Batch, s.Tip.NextSeq, e.batches = b.Fingerprint, b.NextSeq(), append(e.batches, b)
+	if s.confirms && entries > 0 {
+		s.owed = []chain.SavedBatch{s.savedBatch(e, b)}
+	}
 	return s
+}
+
+func (s *script) savedBatch(e *epoch, b *chain.Batch) chain.SavedBatch {
+	return chain.SavedBatch{Epoch: e.checkpoint.Epoch, Fingerprint: b.Fingerprint, Receipts: s.receipts(b.Fingerprint, s.Now)}
+}
+
+// confirming has the receipts of each further batch with entries sealed in the batch after it.
+func (s *script) confirming() *script {
+	s.confirms = true
+	return s
+}
+
+// confirmed seals a batch with entries, and then one that carries its receipts.
+func (s *script) confirmed(entries int, end chain.End) *script {
+	return s.confirming().batch(entries, chain.More).batch(0, end)
 }
 
 // epoch seals two batches of three entries.
@@ -108,6 +132,7 @@ func (s *script) thief() *script {
 	open.Signer.Key = slices.Clone(open.Signer.Key)
 	last := *s.epochs[len(s.epochs)-1]
 	last.batches = nil
+	t.confirms, t.owed = false, nil
 	host.Epoch, t.Host, t.says, t.epochs = &open, &host, "thief", []*epoch{&last}
 	return &t
 }

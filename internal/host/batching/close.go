@@ -58,8 +58,8 @@ func (e *Emitter) lost() error {
 // drain stops the streams, and waits until all is saved.
 //
 // A stop is dated when its host stopped taking entries, however long the servers take, or an
-// intruder who cuts them off could hide that time (R25). So a stop cannot carry receipts that
-// come much later: a batch that claims to be older than its receipts shows a wrong clock.
+// intruder who cuts them off could hide that time (R25). So a stop cannot carry a checkpoint's receipts
+// that come much later: a batch that claims to be older than its receipts shows a wrong clock.
 // If the spool waits for such receipts (R11), one more epoch carries them, as the next run's would.
 func (e *Emitter) drain(ctx context.Context) error {
 	err := e.stopStreams(ctx, e.hosts, (*Host).refuseMore)
@@ -85,6 +85,7 @@ func (e *Emitter) stopStreams(ctx context.Context, hosts []*Host, dateStop func(
 	briefly, cancel := context.WithTimeout(ctx, stopWaitsForReceipts)
 	defer cancel()
 	e.await(briefly, e.forAll((*Host).allSaved))
+	e.await(ctx, e.forAll(func(h *Host) bool { return !h.stopAwaitsEntries() }))
 
 	// The closing batches overdraw the disk's room, so the entries have to have used theirs.
 	err := e.awaitSpooled(ctx)
@@ -99,7 +100,19 @@ func (e *Emitter) stopStreams(ctx context.Context, hosts []*Host, dateStop func(
 	return e.await(ctx, e.forAll((*Host).allSaved))
 }
 
-// receiptsAreLate reports whether receipts that come now are too late for a stop that is under way.
+// stopAwaitsEntries reports whether all that h's stop still needs is the receipts of some batches with entries.
+// Those say nothing of the host's clock, so it can carry them however late they come, and no further epoch is needed.
+func (h *Host) stopAwaitsEntries() bool {
+	hasUnreportedEntries := h.savedThrough.Load()+1 < h.cutBelow.Load()
+	if h.allSaved() || !hasUnreportedEntries || h.startIsPutOff.Load() || h.unsavedCheckpoints.Load() > 0 {
+		return false
+	}
+	h.handover.Lock()
+	defer h.handover.Unlock()
+	return len(h.lateReceipts) == 0
+}
+
+// receiptsAreLate reports whether a checkpoint's receipts that come now are too late for a stop that is under way.
 func (e *Emitter) receiptsAreLate() bool {
 	lateAfter := time.Duration(e.receiptsLateAfter.Load())
 	return lateAfter != 0 && e.uptime() > lateAfter

@@ -131,11 +131,11 @@ func (d *diskRoom) isShort() bool {
 	return d.short
 }
 
-// isUsedUp reports whether a checkpoint would have to overdraw the room, and the disk has no more.
+// isUsedUp reports whether the room is too small for a checkpoint and a first batch, and the disk has no more.
 func (d *diskRoom) isUsedUp() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.short && d.free() < checkpointRoom
+	return d.short && d.free() < runRoom
 }
 
 // usableRoom is the spool's room for entries. There is none until the close that

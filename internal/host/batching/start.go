@@ -388,7 +388,7 @@ func (h *Host) startSealing() error {
 // startIfThereIsRoom looks again at a start that was put off. The caller holds h.mu.
 func (h *Host) startIfThereIsRoom(now time.Time) {
 	if h.e.disk.isUsedUp() && !h.gainsNothingByWaiting() {
-		h.e.disk.want(checkpointRoom) // so that the last file goes too, once all of it is saved
+		h.e.disk.want(runRoom) // so that the last file goes too, once all of it is saved
 		h.turnTimer.Reset(putOffStartRetry)
 		return
 	}

@@ -146,13 +146,27 @@ func (c Confirmed) HasRivalOf(b *Batch) bool {
 	return slices.ContainsFunc(c[b.Index], func(other *Batch) bool { return !other.IsTwinOf(b) })
 }
 
+// Narrow leaves out, at an index, those that cannot contest the numbers from next on. One that starts
+// below next has lost already. An empty one yields to another that ends before its entries would begin.
+func (c Confirmed) Narrow(index uint32, next uint64) {
+	if len(c[index]) == 0 {
+		return
+	}
+	standing := slices.DeleteFunc(c[index], func(b *Batch) bool { return b.FirstSeq < next })
+	yields := func(b *Batch) bool {
+		endsBefore := func(other *Batch) bool { return other.FirstSeq < b.FirstSeq && other.NextSeq() <= b.FirstSeq }
+		return b.Count == 0 && slices.ContainsFunc(standing, endsBefore)
+	}
+	c[index] = slices.DeleteFunc(slices.Clone(standing), yields)
+}
+
 // Confirmed returns the batches that have seven receipts of their own: sealed ones, which count under
 // the keys from a version of the cluster file on, or those of a receipts file. If sealed receipts
 // may have been missed, any sound batch with entries may have them.
 //
 // A host seals none for a batch without entries. Such a batch counts if it is sound, and leads
-// to one that counts for its entries. A thief gains nothing by that: those entries then have seven
-// receipts, and the numbers of whatever the empty batch stands against.
+// to one that counts for its entries. A thief gains nothing by that: after Narrow, those entries
+// have seven receipts, and the numbers of whatever the empty batch stands against.
 func (br *Branch) Confirmed(version uint32, lastSaved []*chain.LastSaved, mayBeMissed bool) Confirmed {
 	named := map[chain.Hash]bool{}
 	confirmed := Confirmed{}

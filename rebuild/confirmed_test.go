@@ -1,0 +1,159 @@
+package rebuild
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+// These tests are of what a host has reported as saved after its memory was copied (R11, R21).
+// Each history begins after entry 6, and the host's next entries are 7 to 9.
+
+// onServers returns servers that hold all that a host and its copy have signed.
+func onServers(s, thief *script) *spread {
+	s.epochs[0].batches = append(s.epochs[0].batches, thief.epochs[0].batches...)
+	slices.SortStableFunc(s.epochs[0].batches, func(a, b *chain.Batch) int { return int(a.Index) - int(b.Index) })
+	s.epochs = append(s.epochs, thief.epochs[1:]...)
+	return &spread{script: s}
+}
+
+// No rival of 7 to 9 has seven receipts of its own, whatever else the thief has saved and named in his file.
+func TestAConfirmedBatchIsValidWhateverTheThiefsFileDescendsFrom(t *testing.T) {
+	hosts := map[string]func(s *script){
+		"the host dies":              func(s *script) { s.confirmed(3, chain.More) },
+		"it has an empty batch":      func(s *script) { s.batch(0, chain.More).confirmed(3, chain.More) },
+		"it seals them in the close": func(s *script) { s.confirmed(3, chain.Stop) },
+	}
+	thieves := map[string]func(thief *script){
+		"a later batch": func(thief *script) {
+			thief.batch(3, chain.More).batch(0, chain.More).batch(0, chain.More).confirmed(3, chain.More)
+		},
+		"a later epoch": func(thief *script) { thief.batch(3, chain.Turn).confirming().dated(chain.Stop) },
+		"empty batches": func(thief *script) {
+			thief.batch(0, chain.More).batch(0, chain.More).batch(0, chain.More).batch(0, chain.More)
+		},
+	}
+	for hostsPart, write := range hosts {
+		for thiefsPart, steal := range thieves {
+			t.Run(hostsPart+", and the file names "+thiefsPart, func(t *testing.T) {
+				s := host(t).dated(chain.More)
+				thief := s.thief()
+				write(s)
+				steal(thief)
+				for _, file := range [][]*chain.LastSaved{nil, thief.lastSaved()} {
+					o := s.with(thief).run(t, numbers(7, 9), file)
+					if ranges(o.valid) != " 7-9" || slices.ContainsFunc(o.valid, isThiefs) {
+						t.Errorf("with %d files, the rebuild gives %v", len(file), o)
+					}
+				}
+			})
+		}
+	}
+}
+
+// The thief has seven receipts for a rival, of which one is stale (R36). He names it in his file, or seals them.
+func TestARivalWithStaleReceiptsOnlyForksAConfirmedBatch(t *testing.T) {
+	for name, write := range map[string]func(s, thief *script) (file []*chain.LastSaved){
+		"his file names it": func(s, thief *script) []*chain.LastSaved {
+			s.confirmed(3, chain.More)
+			return thief.batch(3, chain.More).lastSaved()
+		},
+		"no server shows what his file names": func(s, thief *script) []*chain.LastSaved {
+			s.confirmed(3, chain.More)
+			return thief.thief().batch(3, chain.More).lastSaved()
+		},
+		"he seals them": func(s, thief *script) []*chain.LastSaved {
+			s.confirmed(3, chain.More)
+			return thief.confirmed(3, chain.More).lastSaved()
+		},
+		"it stands against an empty batch": func(s, thief *script) []*chain.LastSaved {
+			s.batch(0, chain.More).confirmed(3, chain.More)
+			return thief.batch(3, chain.More).lastSaved()
+		},
+		"it stands against the close before the host's entries": func(s, thief *script) []*chain.LastSaved {
+			s.batch(0, chain.Turn).confirming().dated(chain.More).batch(0, chain.More)
+			return thief.batch(3, chain.More).lastSaved()
+		},
+		"it is a checkpoint, and his file is of the next": func(s, thief *script) []*chain.LastSaved {
+			s.confirming().dated(chain.More).batch(0, chain.More)
+			return thief.confirming().dated(chain.Turn).dated(chain.Stop).lastSaved()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := host(t).dated(chain.More)
+			thief := s.thief()
+			file := write(s, thief)
+			o := s.with(thief).run(t, chain.Whole, file)
+			servers := onServers(s, thief)
+			servers.receiptsFile = file
+			for _, o := range []*outcome{o, servers.ask(t, numbers(7, 9), false)} {
+				isContested := func(e Entry) bool { return 7 <= e.Seq && e.Seq <= 9 }
+				isFork := func(f Finding) bool { return f.Kind == Fork && f.First == 7 && f.Last >= 9 }
+				if slices.ContainsFunc(o.valid, isContested) || !slices.ContainsFunc(o.Findings, isFork) {
+					t.Errorf("the rebuild gives %v", o)
+				}
+			}
+		})
+	}
+}
+
+// sealedAfterACrash has a host die with the receipts of 7 to 9, and get them again some epochs later.
+// The thief's file names his rival, with a stale receipt.
+func sealedAfterACrash(t *testing.T, epochsBetween int) *spread {
+	s := host(t).dated(chain.More)
+	thief := s.thief().batch(3, chain.More)
+	s.batch(3, chain.More)
+	late := s.savedBatch(s.epochs[0], s.epochs[0].batches[2])
+	for range epochsBetween {
+		s.dated(chain.Turn)
+	}
+	s.begin().batch(0, chain.Stop, chain.Notes{Saved: []chain.SavedBatch{late}})
+	file := thief.lastSaved()
+	servers := onServers(s, thief)
+	servers.receiptsFile = file
+	return servers
+}
+
+func TestABatchsReceiptsAreFoundHoweverLateTheyAreSealed(t *testing.T) {
+	for _, epochsBetween := range []int{0, 1, 18} {
+		t.Run(fmt.Sprint(epochsBetween), func(t *testing.T) {
+			servers := sealedAfterACrash(t, epochsBetween)
+			servers.ask(t, numbers(7, 9), false).is(t, "damaged; valid; fork 7-9")
+			servers.receiptsFile = nil
+			servers.ask(t, numbers(7, 9), false).is(t, "damaged; valid 7-9; inserted 7-9")
+		})
+	}
+}
+
+// The host's receipts are in an epoch that cannot be read for now, so the thief's must not decide.
+func TestARivalWithReceiptsIsNotValidWhileTheHostsMayBeAwaited(t *testing.T) {
+	servers := sealedAfterACrash(t, 18)
+	servers.isOut = whileReading(20)
+	o := servers.ask(t, numbers(7, 9), false)
+	if len(o.valid) > 0 || !slices.ContainsFunc(o.Findings, isUnavailable) {
+		t.Errorf("the rebuild gives %v", o)
+	}
+}
+
+// The thief forks an empty batch at the end of an epoch, and goes on with the numbers of the next.
+func TestAForkOfEmptyBatchesDoesNotReachTheNextEpoch(t *testing.T) {
+	s := host(t).dated(chain.More)
+	thief := s.thief().batch(0, chain.More).batch(3, chain.More)
+	s.batch(0, chain.Turn).confirming().dated(chain.More).batch(0, chain.Stop)
+	s.with(thief).run(t, chain.Whole, nil).is(t, "damaged; valid 1-12; inserted 7-9; fork 7; 3 apart")
+}
+
+// P4. The thief saves a batch far ahead that has the numbers of the past, and seals its receipts.
+func TestReceiptsForOldNumbersDoNotReachThePast(t *testing.T) {
+	s := host(t).begin()
+	early := s.thief()
+	s.batch(3, chain.More).batch(3, chain.More)
+	early.batch(0, chain.More).batch(0, chain.More).confirmed(3, chain.More)
+	early.epochs[0].batches = early.epochs[0].batches[2:] // no honest server takes the first two, whose tickets he lacks
+	o := s.with(early).run(t, numbers(1, 6), early.lastSaved())
+	if ranges(o.valid) != " 1-6" || slices.ContainsFunc(o.valid, isThiefs) {
+		t.Errorf("the rebuild gives %v", o)
+	}
+}
