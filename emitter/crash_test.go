@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -149,10 +150,14 @@ func TestNothingOfAnEpochIsSentBeforeItsKeyIsErased(t *testing.T) {
 	h, want := e.Hosts()[0], entries("a", 3, 10)
 	w.save(h, want[0]) // and with it the receipts of the first checkpoint
 	disk.gate.Lock()
-	old := must(h.Append(want[1]))(t)
+	must(h.Append(want[1]))(t)
 	h.Turn()
 	mark := must(h.Append(want[2]))(t)
-	must(h.Wait(w.ctx, old))(t)
+	// The old epoch's last entry is not reported meanwhile, since the next epoch carries its receipts (R11).
+	eventually(t, "the servers have the old epoch", func() bool {
+		got, _ := w.rebuild("a")
+		return len(got) >= 2
+	})
 	_, err := h.Wait(briefly(t), mark)
 	got, _ := w.rebuild("a")
 	disk.gate.Unlock()
@@ -193,6 +198,43 @@ func TestAnEntryIsNotSavedBeforeItsCheckpointsReceiptsAre(t *testing.T) {
 	w.stop(6)
 	w.start(6)
 	must(h.Wait(w.ctx, mark))(t)
+}
+
+// R11 and R21. Without a batch's own receipts on the servers, a thief's receipts file could make his rival of it valid.
+// That holds across a crash, in which the receipts are lost.
+func TestAnEntryIsNotSavedBeforeItsBatchsReceiptsAre(t *testing.T) {
+	t.Parallel()
+	w := up(t, "a")
+	e := w.open(w.config("a"))
+	h, want := e.Hosts()[0], entries("a", 2, 10)
+	w.save(h, want[0]) // and with it the receipts of the checkpoint
+	w.stop(6, 7, 8, 9)
+	var carriers atomic.Int64
+	w.puppets(func(o *offer) answers {
+		isAfterTheEntry := o.header != nil && o.header.FirstSeq > 2
+		if isAfterTheEntry {
+			carriers.Add(1)
+			return nil
+		}
+		return answers{o.honestly()}
+	}, 6)
+	mark := must(h.Append(want[1]))(t)
+	eventually(t, "a batch follows with the receipts", func() bool { return carriers.Load() > 0 })
+	if _, err := h.Wait(briefly(t), mark); err == nil {
+		t.Fatal("the entry was reported saved")
+	}
+
+	e.Kill()
+	e = w.open(w.config("a"))
+	h = e.Hosts()[0]
+	if through := h.Stats().SavedThrough; through > 1 {
+		t.Fatalf("after a crash, the entries through %d are reported saved", through)
+	}
+	w.stop(6)
+	w.start(6)
+	eventually(t, "the entry is reported saved", func() bool { return h.Stats().SavedThrough == 2 })
+	check(t, e.Close(w.ctx))
+	w.expect("a", rebuild.Open, want)
 }
 
 func TestAFullDiskPushesBackAndFreesItself(t *testing.T) {
