@@ -138,6 +138,23 @@ func (h *host) save(t *testing.T) {
 	}
 }
 
+// confirm does what an emitter does before it reports entries as saved (R11). It saves
+// further batches, which carry the receipts of all with entries so far. The epoch must be open.
+func (h *host) confirm(t *testing.T) {
+	t.Helper()
+	var owed []chain.SavedBatch
+	for _, p := range h.parts[:h.sent] {
+		if p.batch != nil && p.batch.Count > 0 {
+			owed = append(owed, chain.SavedBatch{Epoch: p.checkpoint.Epoch, Fingerprint: p.hash(), Receipts: p.receipts})
+		}
+	}
+	for some := range slices.Chunk(owed, chain.MaxSavedBatches) {
+		h.notes.Saved = some
+		h.batch(0, chain.More)
+	}
+	h.save(t)
+}
+
 // offer offers what is new, and returns it once every server has answered.
 func (h *host) offer(t *testing.T) []*part {
 	t.Helper()

@@ -53,15 +53,19 @@ func TestACopysLargeRivalsDoNotSpoilWhatTheHostHasSaved(t *testing.T) {
 	for name, size := range map[string]int{"small rivals": 1 << 10, "large rivals": 80 << 10} {
 		t.Run(name, func(t *testing.T) {
 			f, v := besideRivals(t, batches, size)
+			f.victim.confirm(t)
 			o := v.rebuild(t, withReceipts(f.victim))
 			if want := fmt.Sprint("1-", 30+batches*perBatch); ranges(o.valid) != want {
 				t.Errorf("%s were saved, and the rebuild gives: %v", want, o)
+			}
+			if without := v.rebuild(t, whole(f.victim)); ranges(without.valid) != ranges(o.valid) {
+				t.Errorf("without the receipts file, the rebuild gives: %v", without)
 			}
 		})
 	}
 }
 
-// Without the receipts file such an epoch is a fork. The host's next checkpoint says which
+// If the host has sealed no receipts of its batches, and so has reported none, such an epoch is a fork. The host's next checkpoint says which
 // chain is its own, so all of that is exported apart, and no entry of the copy's is valid.
 func TestWhatTheHostHasSavedBesideLargeRivalsIsExportedApart(t *testing.T) {
 	t.Parallel()
@@ -78,10 +82,11 @@ func TestWhatTheHostHasSavedBesideLargeRivalsIsExportedApart(t *testing.T) {
 	}
 }
 
-// With a receipts file from the next epoch, that chain is valid, although it takes a second reading to open it.
+// With its receipts, and a file from the next epoch, that chain is valid, although it takes a second reading to open it.
 func TestALaterReceiptsFileSettlesLargeRivals(t *testing.T) {
 	t.Parallel()
 	f, v := besideRivals(t, 40, 80<<10)
+	f.victim.confirm(t)
 	f.victim.batch(0, chain.Turn)
 	f.victim.epoch(t, 1, chain.Stop)
 	f.victim.save(t)
@@ -90,7 +95,7 @@ func TestALaterReceiptsFileSettlesLargeRivals(t *testing.T) {
 	}
 }
 
-// Without the file again, and the host has died in that epoch. Nothing says which of the four chains is its own.
+// Without any receipts again, and the host has died in that epoch. Nothing says which of the four chains is its own.
 func TestADeadHostsBatchesBesideLargeRivalsAreExportedApart(t *testing.T) {
 	t.Parallel()
 	f, v := besideRivals(t, 40, 80<<10)
