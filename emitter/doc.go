@@ -3,7 +3,8 @@
 //
 // An entry is sealed as it is appended, and its key is erased. It is then synced to a
 // spool on the host's disk, in a batch with others, and each of the ten servers is offered
-// a share of that batch. It is saved once seven have signed for theirs.
+// a share of that batch. It is reported as saved once seven have signed for theirs, and seven
+// have signed for a later batch that carries those signatures.
 //
 // An emitter of one host goes by relays if the cluster file lists any, and checks all that
 // they bring back. One that carries several hosts always calls the servers itself.

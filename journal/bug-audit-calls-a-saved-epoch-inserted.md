@@ -3,7 +3,7 @@
 Open.
 
 **How it shows.** A host's memory is copied. The host crashes and saves its next epoch, and the thief adds a batch to the epoch before, which three liars and one honest server take.
-A rebuild reports a fork. An audit says that the host's epoch is `inserted`. Its verdict is `damaged`, it returns no entries, and the finding says to rebuild the host.
+A rebuild calls the thief's batch inserted, or reports a fork if that has seven receipts. An audit says that the host's epoch is `inserted`. Its verdict is `damaged`, it returns no entries, and the finding says to rebuild the host.
 
 **Cause.** Only its receipts let a checkpoint contest an earlier batch (R21). They are encrypted, and an audit opens nothing.
 

@@ -25,6 +25,6 @@ Three more ways were judged on paper, and none is enough.
 - A server could drop a rival that seven servers deny, to make room. That would pass the test below, in which no peer has the rivals. A thief whose liars serve them is not hindered by it at all.
 
 What is left is unbounded room, with readers that page through a position, or an agreement among the servers that a rival will never be saved.
-The eleven histories also differ once [servers keep the seven receipts of what was saved](bug-stale-receipt-overrules.md#what-is-left-to-try). So this is no proof that the bug cannot be fixed.
+A host now [seals the seven receipts of each batch](bug-thiefs-receipts-file.md), but servers cannot read them. The eleven histories would differ if they could, and refused stale ones. So this is no proof that the bug cannot be fixed.
 
 **Test.** `TestAServerWithNoPlaceForASavedRecordStaysUnsettled`, marked as expected to fail.

@@ -9,6 +9,6 @@ the host's receipts to the thief's. If the thief's came last, his rival was vali
 
 **Fix.** A chain no longer counts from where any block names another batch. Where two chains still differ, neither counts, which leaves a fork. The order of the blocks no longer matters.
 
-**Cost.** The rule changed in the specification and in both verifiers. No format did. [The thief's file alone](bug-thiefs-receipts-file.md) is still believed.
+**Cost.** The rule changed in the specification and in both verifiers. No format did. [A later fix](bug-thiefs-receipts-file.md) has each block speak only for the batch that it names.
 
 **Tests.** `TestAThiefsReceiptsDoNotOverrideTheHostsInAJoinedFile` and `TestJoinedFilesThatDescendFromTwoRivalsLeaveAFork`, in `rebuild`.

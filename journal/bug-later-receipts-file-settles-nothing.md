@@ -12,6 +12,8 @@ The heir's chain of batches counts as saved. Of several checkpoints with sealed 
 
 The file may be the thief's, and he can make up where he descends from. So an heir needs sealed receipts, the file only chooses among checkpoints that have those, and the batch that an heir names has to open. None of that is to be had for the past.
 
+Heirs have since been removed. [A host now seals the receipts of each batch](bug-thiefs-receipts-file.md), which settles these rivals without any file, unless they have seven receipts too.
+
 **Cost.** A successor in the evidence has one more byte, so an older bundle that has a successor no longer verifies. No honest host's has one. That the file descends from an heir rests on the investigator's signature,
 who could as well leave the rival out. A rebuild that is given the file and meets rivals reads all checkpoints up to the file's once, whatever its window, and keeps up to 262,144 hashes.
 

@@ -11,6 +11,6 @@ a rebuild returns the thief's entries as valid. It [reports `unavailable`](bug-a
 For that they need only the header key of the open epoch, so the second history includes batches that were saved before the theft. To hold the batch back would let them keep those from being rebuilt while any server is down,
 and break the promise that any four honest holders are enough. With all four holders away the rebuild does not even see that there is a rival.
 
-[A second round](bug-stale-receipt-overrules.md#what-is-left-to-try) would tell the two apart, since one honest holder could then show the receipts.
+[A second round](bug-thiefs-receipts-file.md) would tell the two apart, since one honest holder could then show the receipts.
 
 **Test.** `TestAThiefsRivalIsNotValidWhileAHolderOfTheHostsIsAway`, marked as expected to fail.

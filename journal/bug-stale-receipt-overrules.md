@@ -19,17 +19,13 @@ The rule changed in the specification and in both verifiers. No format did.
 **Tests.** `TestAStaleReceiptDoesNotOverruleWhatAHostSavesLater`, `TestASavedCheckpointDoesNotOverruleABatchThatMayHaveBeenSaved` and `TestTheLowestSavedCheckpointContestsACopysBatches`.
 `TestACopyCannotDisplaceTheEpochAfterACrash` and `TestLateReceiptsOfAnEmptyEpochOverruleACopy` had pinned the unsound answer. They now demand that answer with the host's receipts file, and the fork without it.
 
-## What is left to try
+## The second round
 
-The fork is as much as can be said while a save takes one round. These would not tell the two histories apart. None was built.
+The fork was as much as could be said while a save took one round. [It now takes two](bug-thiefs-receipts-file.md), so a saved checkpoint overrules a batch that has no receipts of its own, and forks one that has.
+The host's epoch after a crash is thus valid again without any file. These would not have told the two histories apart, and none was built.
 
 | | why not |
 |---|---|
 | Count only receipts whose times are close. | Liars choose their times, and would take that protection from honest hosts. |
 | Ask the peers before signing any checkpoint. | The thief collects his receipts before the host's batch is sent. |
 | Let a server disown the receipts of its lost disk. | A liar would disown the host's. |
-
-The histories look alike because only the host ever sees seven receipts together. Suppose that it sent them back to the servers, and reported a save only once seven had stored them.
-Four honest servers would then hold proof of each saved batch, and one is enough to show it. Short of a stale receipt no rival has such proof, and the same round could refuse stale ones.
-A rebuild would need no receipts file to choose, and repair would know which of any number of rivals to keep. The brief allows it, since it only forbids a save with fewer than seven receipts.
-It costs a second round trip and sync for each save, seven receipts on each server for each batch, and changes to the protocol, the store, repair, the relays and the evidence.

@@ -1,31 +1,48 @@
-# A thief's receipts file makes his rival valid
+# A thief's receipts file made his rival valid
 
-Open.
+Fixed.
 
-**How it shows.** A host saves a batch after its memory was copied. The thief gets a rival of it onto one honest server that has missed it, and three liars serve that too. He then saves a batch or an epoch that
-follows the rival, and leaves those receipts on the host. Without a file the rebuild reports a fork. With his, it returns his entries as valid, and exports the host's apart as `inserted`. The verdict is `damaged`.
-It takes no new disk. What was saved before the theft is not affected.
+**How it showed.** A host saves a batch after its memory was copied. The thief gets a rival of it onto one honest server that has missed it, and three liars serve that too. He then saves a batch or an epoch that
+follows the rival, and leaves those receipts on the host. Without a file the rebuild reported a fork. With his, it returned his entries as valid, and exported the host's apart as `inserted`. It took no new disk.
+With [a stale receipt](bug-stale-receipt-overrules.md) he could even have the file name his rival itself, or a batch that no server shows, whose numbers then made the host's next epoch an insertion.
 
-**Cause.** The file stands for all that it descends from (R21), because an honest host saves in order. A thief need not, and the file is taken from the very host that he had.
+**Found by** a tester who attacked the rules for the receipts file.
 
-With [a stale receipt](bug-stale-receipt-overrules.md) he can even have the file name his rival itself, or a batch that no server shows, whose numbers then make the host's next epoch an insertion.
+**Cause.** The file stood for all that it descends from, because an honest host saves in order. A thief need not, and the file is taken from the very host that he had.
+No rule could tell his file from the host's, since only the host ever saw a batch's seven receipts together.
 
-**What was tried.** A file that settles nothing was built: what it names counted as one more branch of a fork. That removed the wrong answer, over random histories and with every file that a host or two copies could leave.
-But the host's true file then brought nothing back, so a thief could keep from being valid all that the host saves beside his rivals, and `TestACopysLargeRivalsDoNotSpoilWhatTheHostHasSaved` demands otherwise.
-[No rule tells the two files apart](../docs/threat-model.md#a-thief-on-a-host) while a save takes one round. The change was left out.
+**Fix.** The invariant is that no rival is valid at the number of an entry that the host has reported as saved, whatever file a rebuild is given, and that the entry is valid unless a rival has seven receipts too.
 
-So to give a file is the investigator's word that it is the host's own, and the guide says how to rebuild a host that a thief has had. A finding says when only the file has decided,
-which `TestAFindingSaysThatTheReceiptsFileHasDecided` checks. Neither is a fix.
+A save now takes two rounds (R11). The host seals a batch's seven receipts in a later batch, and reports the entries only once that one is saved. Four honest servers then hold the proof, and a rebuild
+reads on until it has it. A rival without receipts loses to it. One that has them, by a stale receipt or in a file, is a fork, since receipts never beat receipts (R21). If the proof may be in
+something that cannot be read for now, no sound batch loses for want of it. A file speaks only for the batch that it names, so heirs, and the walk back from the file, are gone. Servers, repair and relays did not change.
 
-These were considered, and not built.
+A batch without entries has no receipts sealed, or the rounds would never end. So a thief could aim a rival with entries at such a batch, and take the numbers of the host's next one.
+An empty batch therefore counts as confirmed if it leads to confirmed entries.
+
+**Cost.** It is high, and [breaks the promise on storage](bug-receipts-double-the-storage.md). These are single runs of `workloads/steady.json`, scaled to 100 hosts at 50 entries a second each for 25 s,
+with the whole cluster on six cores of a busy machine, and no delay between the sites.
+
+COSTTABLE
+
+- Each save takes one more round trip and one more sync on the host and on the servers. The brief's 30 ms between sites come on top of these times once more.
+- A host's allowance pays for the carriers. On a full disk each batch keeps 6 kB for its receipts, so fewer small batches fit.
+- After an outage nothing of the backlog is reported before all of it is saved, since the carriers come behind it. The last batch of an epoch waits for the next checkpoint.
+- A stop waits for its last batches' receipts until the emitter gives up, and not only for five seconds. An emitter that is killed in that time leaves an open end, where it left a clean stop.
+- Where a thief's checkpoint has seven receipts by a stale one, the host's own file no longer settles that fork. His could look just the same.
+- A batch that was saved, and not yet reported, now loses to a saved checkpoint that takes its numbers. That was a fork. So do the batches of streams that older emitters wrote.
+- A rebuild that meets rival batches reads the rest of the life, whatever its window.
+- There is a new kind of note and a new kind of record in the spool. Evidence has two more fields, so older bundles no longer verify.
+
+**Tried first, or considered.**
 
 | | why not |
 |---|---|
+| A file that settles nothing. This was built. | A thief could keep from being valid all that the host saves beside his rivals, which `TestACopysLargeRivalsDoNotSpoilWhatTheHostHasSaved` forbids. |
 | Servers refuse a batch that does not follow the one which they hold. | The thief gives them none at the position before it. To wait for that would stop every server that has missed a batch. |
-| Believe only the batch that the file names. | A stale receipt lets him name his rival. And the true file would no longer settle anything before its batch. |
-| The host leaves each batch's seven receipts with the servers. | That is [the fix that is left to try](bug-stale-receipt-overrules.md#what-is-left-to-try). |
+| Believe only the batch that the file names, and keep one round. | A stale receipt lets him name his rival. |
+| Seven servers attest, now and then, that they hold the whole chain and no rival. | A rival opens only if four servers serve it, so one of the seven would have to be the thief's liar. He would refuse. Only the receipts of the save itself cannot be withheld. |
 
-Joining an honest copy of the file, from that batch on, [keeps his rival from being valid](bug-joined-receipts-files.md).
-
-**Tests.** `TestAThiefsReceiptsFileDoesNotMakeHisRivalValid`, `TestAThiefsLaterReceiptsFileDoesNotMakeHisRivalValid` and `TestAThiefsReceiptsFileDoesNotMakeASavedEpochAnInsertion`, marked as expected to fail.
-`TestNoCopyDisplacesWhatItsHostHasSaved` checks over random histories that no answer is wrong without a file or with the host's own, and that a thief's file does not reach the past.
+**Tests.** `TestAThiefsReceiptsFileDoesNotMakeHisRivalValid`, `TestAThiefsLaterReceiptsFileDoesNotMakeHisRivalValid`, `TestAThiefsReceiptsFileDoesNotMakeASavedEpochAnInsertion`, those of `rebuild/confirmed_test.go`,
+and `TestAnEntryIsNotSavedBeforeItsBatchsReceiptsAre`. `TestNoCopyDisplacesWhatItsHostHasSaved` now demands over random histories that no answer is wrong with a thief's file either.
+`TestALaterReceiptsFileSettlesWhatACopyHasSigned` had demanded that the file choose between saved checkpoints, which is the wrong answer when the file is the thief's. It now demands the fork.

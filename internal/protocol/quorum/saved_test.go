@@ -214,7 +214,7 @@ func TestNothingOvertakesWhatIsNotReady(t *testing.T) {
 	}
 }
 
-func TestEntriesWaitForTheirCheckpointsReceiptsAndTheirOwn(t *testing.T) {
+func TestEntriesWaitForTheirCheckpointsReceipts(t *testing.T) {
 	t.Parallel()
 	at := chain.Position{Epoch: 5, Index: 2}
 	for receiptsSavedThrough, want := range map[chain.Position]bool{
