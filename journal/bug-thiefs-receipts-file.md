@@ -30,7 +30,7 @@ COSTTABLE
 - After an outage nothing of the backlog is reported before all of it is saved, since the carriers come behind it. The last batch of an epoch waits for the next checkpoint.
 - A stop waits for its last batches' receipts until the emitter gives up, and not only for five seconds. An emitter that is killed in that time leaves an open end, where it left a clean stop.
 - Where a thief's checkpoint has seven receipts by a stale one, the host's own file no longer settles that fork. His could look just the same.
-- A batch that was saved, and not yet reported, now loses to a saved checkpoint that takes its numbers. That was a fork. So do the batches of streams that older emitters wrote.
+- A batch that was saved, and not yet reported, now loses to a saved checkpoint that takes its numbers. That was a fork.
 - A rebuild that meets rival batches reads the rest of the life, whatever its window.
 - There is a new kind of note and a new kind of record in the spool. Evidence has two more fields, so older bundles no longer verify.
 

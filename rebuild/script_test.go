@@ -225,6 +225,7 @@ func lendBatchReceipts(signedEpochs []*proof.SignedEpoch, file []*chain.LastSave
 				e.LendToBatch(note.Fingerprint, note.Receipts)
 			}
 		}
+		e.MayMissReceipts = e.SeeksBatchReceipts() && slices.ContainsFunc(signedEpochs[i:], (*proof.SignedEpoch).AwaitsShares)
 	}
 }
 

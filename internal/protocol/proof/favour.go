@@ -17,6 +17,7 @@ type Favour struct {
 
 	// receipts has those that the first reading has found, by checkpoint. The second may leave shut the batches that carry them.
 	receipts        map[chain.Hash][]chain.Receipt
+	receiptsAwaited bool // as in the first reading
 	batchReceipts   map[chain.Hash]map[chain.Hash]*Receipts
 	mayMissReceipts bool
 
@@ -73,6 +74,7 @@ func (e *SignedEpoch) Favour(lastSaved []*chain.LastSaved, next *SignedEpoch) *F
 		return nil
 	}
 	f := &Favour{Epoch: e.Epoch, batches: map[chain.Hash]bool{}, receipts: map[chain.Hash][]chain.Receipt{}}
+	f.receiptsAwaited = e.ReceiptsAwaited
 	f.batchReceipts = map[chain.Hash]map[chain.Hash]*Receipts{}
 	f.mayMissReceipts = e.MayMissReceipts
 	for _, br := range e.Branches {
@@ -89,6 +91,7 @@ func (e *SignedEpoch) Favour(lastSaved []*chain.LastSaved, next *SignedEpoch) *F
 
 // Restore gives the second reading of an epoch the receipts that were found for the first.
 func (f *Favour) Restore(second *SignedEpoch) {
+	second.ReceiptsAwaited = f.receiptsAwaited
 	second.MayMissReceipts = f.mayMissReceipts
 	for _, br := range second.Branches {
 		br.batchReceipts = f.batchReceipts[br.Hash]
