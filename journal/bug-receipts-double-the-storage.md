@@ -2,7 +2,7 @@
 
 Open.
 
-**How it shows.** At 50 entries a second for each host, an entry takes STORED times its size on the ten disks, and four are promised. Hosts that fill their batches are hardly affected. Nothing is lost.
+**How it shows.** At 50 entries a second for each host, an entry takes 7.7 times its size on the ten disks, where it took 3.7, and four are promised. At one entry a second it takes 34 times, where it took 14. Hosts that fill their batches are hardly affected. Nothing is lost.
 
 **Found by** the lab's workload, when the cost of [the second round](bug-thiefs-receipts-file.md) was measured.
 

@@ -20,10 +20,17 @@ something that cannot be read for now, no sound batch loses for want of it. A fi
 A batch without entries has no receipts sealed, or the rounds would never end. So a thief could aim a rival with entries at such a batch, and take the numbers of the host's next one.
 An empty batch therefore counts as confirmed if it leads to confirmed entries.
 
-**Cost.** It is high, and [breaks the promise on storage](bug-receipts-double-the-storage.md). These are single runs of `workloads/steady.json`, scaled to 100 hosts at 50 entries a second each for 25 s,
-with the whole cluster on six cores of a busy machine, and no delay between the sites.
+**Cost.** It is high, and [breaks the promise on storage](bug-receipts-double-the-storage.md). These are single runs against d237626, with the whole cluster on six cores of a busy machine, and no delay between the sites.
+So the times are rough. `steady.json` was scaled to 100 hosts at 50 entries a second each, for 25 s, and `many-hosts.json` to 7,500 hosts at one a second, which fills those cores.
 
-COSTTABLE
+| | steady, before | after | many hosts, before | after |
+|---|---|---|---|---|
+| Time to saved, p50 and p99 (ms) | 56, 97 | 79, 201 | 98, 1,262 | 1,286, 4,325 |
+| Stored bytes a byte | 3.72 | 7.72 | 13.7 | 33.9 |
+| Bytes on the ten disks for an entry of 300 | 1,117 | 2,314 | 4,118 | 10,164 |
+| Batches | 24,380 | 48,347 | 197,536 | 297,849 |
+| Processor seconds: servers, emitter | 23, 13 | 30, 20 | 93, 54 | 131, 69 |
+| Catching up after 6 s away (s) | | | 8.9 | 22.0 |
 
 - Each save takes one more round trip and one more sync on the host and on the servers. The brief's 30 ms between sites come on top of these times once more.
 - A host's allowance pays for the carriers. On a full disk each batch keeps 6 kB for its receipts, so fewer small batches fit.

@@ -3,7 +3,6 @@ package rebuild
 import (
 	"testing"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -40,9 +39,7 @@ func TestALongRivalDoesNotForkWhatAHostSavesInLaterEpochs(t *testing.T) {
 			t.Errorf("entry %d %s: %v", seq, fault, o)
 		}
 	}
-	knownbug.Expect(t, "a thief's long batch takes all that a host saves after a crash into a fork", func(t testing.TB) {
-		if ranges(o.valid) != " 1-24" {
-			t.Errorf("the host has saved 1 to 24, and the rebuild gives %v", o)
-		}
-	})
+	if ranges(o.valid) != " 1-24" {
+		t.Errorf("the host has saved 1 to 24, and the rebuild gives %v", o)
+	}
 }
