@@ -35,6 +35,8 @@ So the times are rough. `steady.json` was scaled to 100 hosts at 50 entries a se
 - Each save takes one more round trip and one more sync on the host and on the servers. The brief's 30 ms between sites come on top of these times once more.
 - A host's allowance pays for the carriers. On a full disk each batch keeps 6 kB for its receipts, so fewer small batches fit.
 - After an outage nothing of the backlog is reported before all of it is saved, since the carriers come behind it. The last batch of an epoch waits for the next checkpoint.
+  `TestAHostOnASlowLinkSavesTheBacklogOfAnEarlierRun` fails for this: nothing is reported for 41 s, where it allows 25.
+- Behind a backlog an average host takes about 8,050 bytes a second of a server's link, and not 5,700. `TestAFleetRecoversFromASlowSeventhServerWhileItsLoadGoesOn` sizes its link by the old figure, and fails.
 - A stop waits for its last batches' receipts until the emitter gives up, and not only for five seconds. An emitter that is killed in that time leaves an open end, where it left a clean stop.
 - Where a thief's checkpoint has seven receipts by a stale one, the host's own file no longer settles that fork. His could look just the same.
 - A batch that was saved, and not yet reported, now loses to a saved checkpoint that takes its numbers. That was a fork.
