@@ -157,3 +157,52 @@ func TestReceiptsForOldNumbersDoNotReachThePast(t *testing.T) {
 		t.Errorf("the rebuild gives %v", o)
 	}
 }
+
+// The thief has sealed seven receipts, of which one is stale, for a rival of a batch without entries. A server is
+// away, so some of the host's way from that batch to its entries cannot be read. The rival must not be valid meanwhile.
+func TestARivalOfAnEmptyBatchIsNotValidWhileTheHostsWayOnIsAwaited(t *testing.T) {
+	for name, c := range map[string]struct {
+		write   func(s *script)
+		awaited []chain.Position
+	}{
+		"that batch": {
+			write:   func(s *script) { s.batch(0, chain.More).confirmed(3, chain.More) },
+			awaited: []chain.Position{at(1, 3)},
+		},
+		"the empty batch after it": {
+			write:   func(s *script) { s.batch(0, chain.More).batch(0, chain.More).confirmed(3, chain.More) },
+			awaited: []chain.Position{at(1, 4)},
+		},
+		"the entries and their receipts": {
+			write:   func(s *script) { s.batch(0, chain.More).confirmed(3, chain.More) },
+			awaited: []chain.Position{at(1, 4), at(1, 5)},
+		},
+		"the epoch after a close": {
+			write:   func(s *script) { s.batch(0, chain.Turn).confirming().dated(chain.More).batch(0, chain.More) },
+			awaited: []chain.Position{at(2, 1), at(2, 2), at(2, 3)},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			before := host(t).dated(chain.More)
+			own, thief := before.thief(), before.thief().confirmed(3, chain.More)
+			own.says = before.says
+			c.write(own)
+			shown := before.with(thief)
+			shown.silent = 0b1
+			for _, e := range own.epochs {
+				for _, b := range e.batches {
+					part := *e
+					part.batches = []*chain.Batch{b}
+					if slices.Contains(c.awaited, at(e.checkpoint.Epoch, b.Index)) {
+						onFourServers(&part)
+					}
+					shown.epochs = append(shown.epochs, &part)
+				}
+			}
+			o := shown.run(t, chain.Whole, nil)
+			if ranges(o.valid) != " 1-6" || !slices.ContainsFunc(o.apart, isThiefs) {
+				t.Errorf("the host has confirmed 7 to 9, and the rebuild gives %v", o)
+			}
+		})
+	}
+}

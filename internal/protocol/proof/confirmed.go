@@ -23,11 +23,19 @@ var errBatchReceipts = errors.New("the receipts that are given for a batch do no
 
 // SeekBatchReceipts notes which of e's batches need their receipts, gives them those that e itself
 // carries, and reports whether any do. Next may be nil. With an honest host none does.
+//
+// A batch without entries stands on the receipts of later ones, which may be of any later epoch.
+// So the search for those never ends early.
 func (e *SignedEpoch) SeekBatchReceipts(next *SignedEpoch, lastSaved []*chain.LastSaved) (isContested bool) {
 	e.sought = nil
+	e.hasContestedEmptyBatch = false
 	for _, br := range e.Branches {
 		for _, b := range br.Batches[br.firstContested(next, lastSaved):] {
-			if b.Count == 0 || !b.mayBeSound() {
+			if !b.mayBeSound() {
+				continue
+			}
+			if b.Count == 0 {
+				e.hasContestedEmptyBatch = true
 				continue
 			}
 			if e.sought == nil {
@@ -36,7 +44,7 @@ func (e *SignedEpoch) SeekBatchReceipts(next *SignedEpoch, lastSaved []*chain.La
 			e.sought[b.Fingerprint] = br
 		}
 	}
-	if e.sought == nil {
+	if !e.SeeksBatchReceipts() {
 		return false
 	}
 	for note := range e.SealedBatchReceipts() {
@@ -106,8 +114,8 @@ func (e *SignedEpoch) SealedBatchReceipts() iter.Seq[chain.SavedBatch] {
 // SoughtBatches yields the fingerprints of the batches that still need their receipts.
 func (e *SignedEpoch) SoughtBatches() iter.Seq[chain.Hash] { return maps.Keys(e.sought) }
 
-// SeeksBatchReceipts reports whether there are any.
-func (e *SignedEpoch) SeeksBatchReceipts() bool { return len(e.sought) > 0 }
+// SeeksBatchReceipts reports whether there are any, or a batch without entries is contested.
+func (e *SignedEpoch) SeeksBatchReceipts() bool { return len(e.sought) > 0 || e.hasContestedEmptyBatch }
 
 // LendToBatch gives one of those batches a set of receipts, if they cover it.
 func (e *SignedEpoch) LendToBatch(fingerprint chain.Hash, set []chain.Receipt) {
@@ -162,7 +170,7 @@ func (c Confirmed) Narrow(index uint32, next uint64) {
 
 // Confirmed returns the batches that have seven receipts of their own: sealed ones, which count under
 // the keys from a version of the cluster file on, or those of a receipts file. If sealed receipts
-// may have been missed, any sound batch with entries may have them.
+// may have been missed, any sound batch may have them, or lead to one that has.
 //
 // A host seals none for a batch without entries. Such a batch counts if it is sound, and leads
 // to one that counts for its entries. A thief gains nothing by that: after Narrow, those entries
@@ -185,7 +193,7 @@ func (br *Branch) Confirmed(version uint32, lastSaved []*chain.LastSaved, mayBeM
 		hasReceipts := named[b.Fingerprint] || br.batchReceipts[b.Fingerprint].FromVersion(version).Saved()
 		countsForItsEntries := b.Count > 0 && (hasReceipts || mayBeMissed && b.Passed())
 		follows := func(child *Batch) bool { return child.Follows(&b.SignedHeader) }
-		leadsToEntries := b.Count == 0 && b.Passed() && slices.ContainsFunc(children[b.Fingerprint], follows)
+		leadsToEntries := b.Count == 0 && b.Passed() && (mayBeMissed || slices.ContainsFunc(children[b.Fingerprint], follows))
 		if countsForItsEntries || leadsToEntries {
 			confirmed[b.Index] = append(confirmed[b.Index], b)
 			children[b.Prev] = append(children[b.Prev], b)
