@@ -206,3 +206,25 @@ func TestARivalOfAnEmptyBatchIsNotValidWhileTheHostsWayOnIsAwaited(t *testing.T)
 		})
 	}
 }
+
+// The thief's file names a rival of the host's close, with a stale receipt, and so claims the first number of the host's next epoch.
+// The receipts of that epoch's checkpoint are awaited. It must not lose for that, and leave its numbers to the thief's next epoch.
+func TestAThiefsFileDoesNotBeatACheckpointWhoseReceiptsAreAwaited(t *testing.T) {
+	before := host(t).dated(chain.More)
+	own, thief := before.thief(), before.thief()
+	own.says = before.says
+	file := thief.batch(1, chain.Turn).lastSaved()
+	thief.confirming().dated(chain.Stop)
+
+	own.batch(0, chain.Turn).begin().confirming().batch(3, chain.More)
+	rest := own.thief()
+	onFourServers(rest.batch(0, chain.More, chain.Notes{
+		Witnessed: own.witnessed(own.epochs[1], own.Now).Witnessed,
+		Saved:     own.owed,
+	}).epochs...)
+	shown := before.with(own).with(rest).with(thief)
+	shown.silent = 0b1
+	if o := shown.run(t, numbers(7, 9), file); slices.ContainsFunc(o.valid, isThiefs) {
+		t.Errorf("the host has confirmed 7 to 9, and the rebuild gives %v", o)
+	}
+}
