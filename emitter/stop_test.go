@@ -1,10 +1,13 @@
 package emitter_test
 
 import (
+	"context"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -64,4 +67,39 @@ func TestAStopDuringAnOutageIsDatedWhenRecordingEnded(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A service manager kills what has not stopped after some seconds. By then the stop must be in the spool, servers or not.
+func TestAStopDuringAnOutageOutlivesAKillSomeSecondsLater(t *testing.T) {
+	t.Parallel()
+	const grace = 8 * time.Second
+	w := up(t, "a")
+	config := w.config("a")
+	config.Spool = t.TempDir()
+	e := w.open(config)
+	h, want := e.Hosts()[0], entries("a", 3, 10)
+	w.save(h, want[0])
+	h.Turn() // the first epoch may end at any moment
+	w.save(h, want[1])
+	w.stop(6, 7, 8, 9)
+	must(h.Append(want[2]))(t)
+
+	ctx, giveUp := context.WithCancel(w.ctx)
+	closed := make(chan error)
+	go func() { closed <- e.Close(ctx) }()
+	time.Sleep(grace)
+	asKilled := t.TempDir()
+	check(t, os.CopyFS(asKilled, os.DirFS(config.Spool)))
+	giveUp()
+	<-closed
+
+	w.start(6, 7, 8, 9)
+	config.Spool = asKilled
+	check(t, w.open(config).Close(w.ctx))
+	_, report := w.rebuild("a")
+	knownbug.Expect(t, "a stop is not spooled while entries wait for the servers", func(t testing.TB) {
+		if report.Verdict != rebuild.Intact {
+			t.Errorf("the host is %s: %+v", report.Verdict, report.Findings)
+		}
+	})
 }

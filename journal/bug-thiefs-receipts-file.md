@@ -41,6 +41,10 @@ So the times are rough. `steady.json` was scaled to 100 hosts at 50 entries a se
 - Where a thief's checkpoint has seven receipts by a stale one, the host's own file no longer settles that fork. His could look just the same.
 - A batch that was saved, and not yet reported, now loses to a saved checkpoint that takes its numbers. That was a fork.
 - A rebuild that meets rival batches reads the rest of the life, whatever its window.
+- What an older emitter has saved has no sealed receipts, and nothing marks it as older. A thief's checkpoint with a stale receipt now overrules such a batch, and is valid in its place. That was a fork.
+- An older emitter's spool has no room kept for receipts. With a backlog on a full disk it cannot free itself until somebody makes room.
+- The buffer does not count the room for receipts. In an outage a spool of small batches takes up to six times `--buffer` on the disk.
+- An older rebuild cannot read the closing batch, and calls a stopped host `open`. An older emitter calls a spool with a carrier in it damaged.
 - There is a new kind of note and a new kind of record in the spool. Evidence has two more fields, so older bundles no longer verify.
 
 **Tried first, or considered.**
