@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 // These tests are of what a host has reported as saved after its memory was copied (R11, R21).
@@ -155,5 +156,46 @@ func TestReceiptsForOldNumbersDoNotReachThePast(t *testing.T) {
 	o := s.with(early).run(t, numbers(1, 6), early.lastSaved())
 	if ranges(o.valid) != " 1-6" || slices.ContainsFunc(o.valid, isThiefs) {
 		t.Errorf("the rebuild gives %v", o)
+	}
+}
+
+// R11 and R35. The host has confirmed 7 to 9 by a carrier that went ahead, and has died before the rest of its backlog was saved.
+func TestACarrierBeyondAHoleConfirmsItsBatch(t *testing.T) {
+	for name, c := range map[string]struct {
+		hasRival, hasFile bool
+		want              string
+	}{
+		"nobody has copied the host":    {false, false, "open; valid 1-9"},
+		"a thief has signed a rival":    {true, false, "damaged; valid 1-9"},
+		"his rival has a stale receipt": {true, true, "damaged; valid 1-6"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := host(t).dated(chain.More)
+			thief := s.thief()
+			if c.hasRival {
+				thief.batch(3, chain.More)
+			}
+			s.batch(3, chain.More)
+			late := s.savedBatch(s.epochs[0], s.epochs[0].batches[2])
+			s.ahead(4, chain.More).ahead(4, chain.Turn)
+			s.begin().ahead(0, chain.More).ahead(0, chain.Stop)
+			s.begin().ahead(0, chain.More)
+			s.Epoch.Sealer.UnsavedFrom(0)
+			s.batch(0, chain.More, chain.Notes{Saved: []chain.SavedBatch{late}})
+
+			servers := onServers(s, thief)
+			servers.reached = map[chain.Position]disperse.Set{at(1, 4): 0, at(1, 5): 0, at(2, 1): 0, at(2, 2): 0, at(3, 1): 0, at(3, 2): 0b1111}
+			if c.hasFile {
+				servers.receiptsFile = thief.lastSaved()
+			}
+			o := servers.ask(t, chain.Whole, false)
+			if got := fmt.Sprintf("%s; valid%s", o.Verdict, ranges(o.valid)); got != c.want || slices.ContainsFunc(o.valid, isThiefs) {
+				t.Errorf("the rebuild gives %v", o)
+			}
+			o = servers.ask(t, numbers(7, 9), false)
+			if isValid := ranges(o.valid) == " 7-9"; isValid == c.hasFile || slices.ContainsFunc(o.valid, isThiefs) {
+				t.Errorf("a window gives %v", o)
+			}
+		})
 	}
 }

@@ -9,6 +9,7 @@
 //	event                      file        what comes of it
 //
 //	Spooled, KeyErased         hosts.go    an item is released
+//	                           ahead.go    a carrier goes ahead of an earlier run's backlog (R11)
 //	NextRequests               offers.go   it goes by the main route, within a window
 //	                           hedge.go    and by the spare, if the main route is late (R32)
 //	Saved, Failed, Cut         answers.go  receipts are counted, and items are settled in order

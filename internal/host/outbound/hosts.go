@@ -14,6 +14,7 @@ type hostQueue struct {
 	unsettled []*Item // in the order of the stream
 	settled   uint64  // how many items came before those
 	released  int     // how many of those may be offered
+	lane      lane    // those that go ahead of their turn
 
 	unsettledBytes int64 // by their costs
 
@@ -62,6 +63,7 @@ func (o *Outbox) Spooled(it *Item, shares *chain.Batch, pace Pace, now time.Time
 	it.serial = h.settled + uint64(len(h.unsettled))
 	h.unsettled = append(h.unsettled, it)
 	h.unsettledBytes += it.Cost
+	h.joinLane(it)
 	o.release(h, now)
 }
 
@@ -117,6 +119,7 @@ func (o *Outbox) release(h *hostQueue, now time.Time) {
 			o.spare.restUntil = now // or the main relay could keep an alarm for that long (R32)
 		}
 	}
+	h.releaseLane()
 	if wasIdle {
 		o.progress.restart(h, now)
 	}
@@ -145,7 +148,8 @@ func (o *Outbox) settleInOrder(h *hostQueue, now time.Time) {
 	h.pace.Backlog -= cost
 	h.unsettledBytes -= cost
 	o.progress.add(h, cost, now)
-	if h.released < len(h.unsettled) {
+	o.countLane(h)
+	if h.released < len(h.unsettled) || h.lane.released < len(h.lane.items) {
 		o.release(h, now)
 	}
 }
@@ -171,6 +175,7 @@ func (o *Outbox) Stop(host int) (abandoned []*Item) {
 	}
 	h.released = 0
 	h.unsettled = nil
+	h.lane = lane{}
 	h.unsettledBytes = 0
 	h.stopped = true
 	o.dropMargin(h)

@@ -44,6 +44,8 @@ type Item struct {
 	serial uint64       // its place among its host's items of this run, from 0
 	shares *chain.Batch // nil if they have to be made again from the spool
 
+	goesAhead bool // it is in its host's lane, or has been
+
 	firstOfferedAt time.Time // in this run; zero until then
 	hasReceipts    bool      // it waits for words, and is not offered meanwhile (R36)
 	proof          *proof    // nil unless its receipts have not sufficed

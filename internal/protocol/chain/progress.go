@@ -23,7 +23,7 @@ func SavedWhenSealed(epoch uint32, h *Header) Position {
 }
 
 // SavedWhenSent returns the position that has to be saved before a host may send the checkpoint
-// or the batch at a position, or anything after it. That is zero if there is none.
+// or the batch at a position. That is zero if there is none.
 //
 // A stop waits for all that is before it, since no later header may ever come to say that this was saved.
 func SavedWhenSent(at Position, end End) Position {
