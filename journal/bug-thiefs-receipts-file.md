@@ -34,14 +34,26 @@ So the times are rough. `steady.json` was scaled to 100 hosts at 50 entries a se
 
 - Each save takes one more round trip and one more sync on the host and on the servers. The brief's 30 ms between sites come on top of these times once more.
 - A host's allowance pays for the carriers. On a full disk each batch keeps 6 kB for its receipts, so fewer small batches fit.
-- After an outage nothing of the backlog is reported before all of it is saved, since the carriers come behind it. The last batch of an epoch waits for the next checkpoint.
-  `TestAHostOnASlowLinkSavesTheBacklogOfAnEarlierRun` fails for this: nothing is reported for 41 s, where it allows 25.
-- Behind a backlog an average host takes about 8,050 bytes a second of a server's link, and not 5,700. `TestAFleetRecoversFromASlowSeventhServerWhileItsLoadGoesOn` sizes its link by the old figure, and fails.
+- After an outage that a run has lived through, nothing of its backlog is reported before all of that is saved, since the carriers come behind it. The last batch of an epoch waits for the next checkpoint.
+  [An earlier run's backlog is reported as it is saved](bug-carriers-wait-behind-a-backlog.md).
+- An average host takes more of a server's link: see below.
 - A stop waits for its last batches' receipts until the emitter gives up, and not only for five seconds. An emitter that is killed in that time leaves an open end, where it left a clean stop.
 - Where a thief's checkpoint has seven receipts by a stale one, the host's own file no longer settles that fork. His could look just the same.
 - A batch that was saved, and not yet reported, now loses to a saved checkpoint that takes its numbers. That was a fork.
 - A rebuild that meets rival batches reads the rest of the life, whatever its window.
 - There is a new kind of note and a new kind of record in the spool. Evidence has two more fields, so older bundles no longer verify.
+
+**The link.** `TestAFleetRecoversFromASlowSeventhServerWhileItsLoadGoesOn` gives its link 1.3 times what its hosts take. These are the bytes that this link carried, for each host and each second of its
+entries, in one run of each kind. "Behind" is from the start of the fault until the fleet has recovered.
+
+| | before, direct | before, by relays | after, direct | after, by relays |
+|---|---|---|---|---|
+| No fault, for 15 s | 5,570 | 5,560 | 9,330 | 9,400 |
+| Behind | 5,440 | 5,790 | 7,760 | 8,330 |
+| Recovered after (s) | 20 | 27 | 20 | 32 |
+
+The test had assumed 5,700, where the mean behind is 5,610. It now assumes the new mean, 8,040. The "after" runs had 8,050. The old link, of 7,410, cannot be met by sending less. A host that is behind already
+puts its receipts in ordinary batches. A set takes about 1,550 bytes, of which 1,150 are signatures and paths. With those alone a host would take about 7,400, which leaves nothing to work off a backlog.
 
 **Tried first, or considered.**
 
