@@ -38,7 +38,7 @@ So the times are rough. `steady.json` was scaled to 100 hosts at 50 entries a se
   [An earlier run's backlog is reported as it is saved](bug-carriers-wait-behind-a-backlog.md).
 - An average host takes more of a server's link: see below.
 - A stop waits for its last batches' receipts until the emitter gives up, and not only for five seconds. An emitter that is killed in that time leaves an open end, where it left a clean stop.
-- Where a thief's checkpoint has seven receipts by a stale one, the host's own file no longer settles that fork. His could look just the same.
+- Where a thief's checkpoint has seven receipts by a stale one, the host's own file no longer settles that fork. His could look just the same. Nor does it [end the wait for a rival checkpoint](bug-awaited-checkpoint-beats-the-file.md).
 - A batch that was saved, and not yet reported, now loses to a saved checkpoint that takes its numbers. That was a fork.
 - A rebuild that meets rival batches reads the rest of the life, whatever its window.
 - What an older emitter has saved has no sealed receipts, and nothing marks it as older. A thief's checkpoint with a stale receipt now overrules such a batch, and is valid in its place. That was a fork.
