@@ -116,6 +116,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-future-time-keeps-later-periods-open.md](bug-future-time-keeps-later-periods-open.md) | One entry with a future time keeps later periods open in an audit, or after its life has ended |
 | [bug-handshakes-keep-hosts-from-a-relay.md](bug-handshakes-keep-hosts-from-a-relay.md) | Handshakes from thousands of addresses keep new hosts from a relay |
 | [bug-held-back-life-is-not-repaired.md](bug-held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
+| [bug-holes-of-a-narrowed-purge.md](bug-holes-of-a-narrowed-purge.md) | A server that missed a purge's suspension could claim what it had punched out |
 | [bug-hung-relays-stop-a-running-host.md](bug-hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [bug-join-revokes-a-current-life.md](bug-join-revokes-a-current-life.md) | A join revokes a host's current life |
 | [bug-journal-record-uploaded-again.md](bug-journal-record-uploaded-again.md) | A journal record that is uploaded again can be repeated without a finding |
@@ -188,6 +189,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-distance-is-taken-for-a-queue.md](bug-distance-is-taken-for-a-queue.md) | Repair crawls if the fourth slowest peer is far away |
 | [bug-distant-servers-are-doubted.md](bug-distant-servers-are-doubted.md) | The wait for signed ends had distant honest servers doubted |
 | [bug-doubted-epoch-keeps-a-life.md](bug-doubted-epoch-keeps-a-life.md) | One liar kept a dead host's whole life from being cut |
+| [bug-earlier-format-is-called-damage.md](bug-earlier-format-is-called-damage.md) | A spool of format 1 was called damaged, and its credential another's |
 | [bug-emit-limit-without-margin.md](bug-emit-limit-without-margin.md) | An emitter's limit on its heap left no margin within 64 MB |
 | [bug-empty-slice.md](bug-empty-slice.md) | A slice without hosts was an error |
 | [bug-end-of-a-whole-cut.md](bug-end-of-a-whole-cut.md) | Three liars could make the cut of a whole life name too low an end |
@@ -321,6 +323,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-restore-not-noticed.md](bug-restore-not-noticed.md) | Two kinds of restore were not noticed |
 | [bug-restored-authority-revokes.md](bug-restored-authority-revokes.md) | A restored authority's revocations can fail to hold |
 | [bug-result-overwrites-the-entries.md](bug-result-overwrites-the-entries.md) | A report could overwrite the entries or the evidence |
+| [bug-result-overwrites-the-warnings.md](bug-result-overwrites-the-warnings.md) | A report could replace the warnings |
 | [bug-result-overwrites-through-a-link.md](bug-result-overwrites-through-a-link.md) | The evidence could replace a report that was named by a link or a descriptor |
 | [bug-resumed-round-ignores-apart.md](bug-resumed-round-ignores-apart.md) | A resumed round kept a host whose entries apart were gone |
 | [bug-retired-keys-in-a-window.md](bug-retired-keys-in-a-window.md) | In a window, retired keys forge a date or a fork |
