@@ -213,6 +213,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-four-clocks-date-a-repair.md](bug-four-clocks-date-a-repair.md) | Three liars and one wrong clock dated a repaired epoch in the future |
 | [bug-future-time-empties-later-windows.md](bug-future-time-empties-later-windows.md) | One entry with a future time emptied every later window of time |
 | [bug-gives-up-after-servers-return.md](bug-gives-up-after-servers-return.md) | `emit` gave up although the servers had returned |
+| [bug-habit-lost-in-a-long-outage.md](bug-habit-lost-in-a-long-outage.md) | After a long outage, a steady input passed for a flood in the next one |
 | [bug-hang-ups-behind-a-buffer.md](bug-hang-ups-behind-a-buffer.md) | A host still hung up on a slow link whose bytes it could not see move |
 | [bug-hole-called-sound.md](bug-hole-called-sound.md) | A report with a hole called the record sound |
 | [bug-holes-of-a-suspended-purge.md](bug-holes-of-a-suspended-purge.md) | Servers claimed what a suspended purge had punched out |
