@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
@@ -46,11 +47,28 @@ func TestAFutureTimeDoesNotKeepLaterAuditsOpen(t *testing.T) {
 	}
 	report, err := v.Audit(t.Context(), "web-1", since, until)
 	check(t, err)
+	if report.Verdict != Intact {
+		t.Errorf("the audit is %s: %+v", report.Verdict, report.Findings)
+	}
+}
 
-	knownbug.Expect(t, "an audit has no receipts to refute a future time", func(t testing.TB) {
-		if report.Verdict != Intact {
-			t.Errorf("the audit is %s: %+v", report.Verdict, report.Findings)
-		}
+func TestAFutureTimeInALifeThatHasEndedDoesNotKeepLaterWindowsOpen(t *testing.T) {
+	windowAfter := func(lead int64) *outcome {
+		old := newScript(fixture.New(), "web-1").dated(chain.More)
+		old.wait(lead)
+		old.batch(3, chain.More).wait(-lead)
+		old.batch(3, chain.Stop).revoke(t, firstLife)
+		young := old.nextLife(old.Now + minute).obeyedBy(7).dated(chain.Turn).dated(chain.Turn)
+		since := young.Now + 1
+		until := young.dated(chain.Turn).Now
+		return old.runLives(t, times(since, until), young.dated(chain.Turn).dated(chain.Stop))
+	}
+	const want = "intact; valid 13-18"
+	windowAfter(0).is(t, want)
+	o := windowAfter(24 * hour)
+
+	knownbug.Expect(t, "only a later checkpoint of the same life refutes a future time", func(t testing.TB) {
+		o.is(t, want)
 	})
 }
 

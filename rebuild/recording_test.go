@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
@@ -336,4 +338,24 @@ func TestACrashDatedBeforeAWindowLeavesItOpen(t *testing.T) {
 	}
 	afterwards := Request{Since: verdict.TimeOf(s.Now - 2000), Until: verdict.TimeOf(s.Now)}
 	v.outcome(t, afterwards, nil).is(t, "intact; valid 22-24")
+}
+
+// An idle emitter comes back after five minutes with a clock that is an hour behind. That is put right before any server answers.
+func TestAStopIsNotHiddenByARestartWithAnOldClockAndNoNetwork(t *testing.T) {
+	windowInTheStop := func(lag int64) *outcome {
+		s := newScript(fixture.New(), "web-1").dated(chain.Stop)
+		stopped := s.Now
+		s.wait(5*minute - lag)
+		s.begin().wait(5*second + lag)
+		s.batch(0, chain.More, s.witnessed(s.epochs[1], s.Now)).batch(3, chain.Turn).dated(chain.Stop)
+		return s.run(t, times(stopped+2*minute, stopped+3*minute), nil)
+	}
+	windowInTheStop(0).is(t, "open; valid; stopped 7; open-end 7")
+	o := windowInTheStop(hour)
+
+	knownbug.Expect(t, "the restart looks like an idle host's outage", func(t testing.TB) {
+		if o.Verdict == Intact {
+			t.Errorf("a window in which the emitter was stopped is %v", o)
+		}
+	})
 }

@@ -36,7 +36,7 @@ func listen(t *testing.T) (*fixture.World, []net.Listener) {
 	return fixture.New(addresses...), listeners
 }
 
-// serve starts ten real servers that received each epoch when it was sealed.
+// serve starts ten real servers that received each epoch's batches when the last was sealed, or as much later as its seenAfter says.
 func (s *script) serve(t *testing.T, cluster *trust.Cluster, listeners []net.Listener) *Investigator {
 	var serving sync.WaitGroup
 	for i, l := range listeners {

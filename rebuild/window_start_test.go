@@ -40,6 +40,9 @@ type spread struct {
 	arrivesAtFetch map[chain.Position]disperse.Set
 	fetchAfter     time.Duration
 	hasFetched     atomic.Bool
+
+	dateOf       func(server int, e *epoch) int64 // unless it is nil, when a server says that it got an epoch
+	needsRebuild bool                             // the last audit found a sign
 }
 
 func (s *spread) Cluster() *trust.Cluster              { return s.World.Cluster }
@@ -94,6 +97,9 @@ func (s *spread) outlines(server int) (outlines []chain.Outline) {
 		outline := chain.Outline{Epoch: number}
 		if last := len(outlines) - 1; last >= 0 && outlines[last].Epoch == number {
 			outline, outlines = outlines[last], outlines[:last] // it is a rival
+		}
+		if s.dateOf != nil {
+			outline.Received = s.dateOf(server, e)
 		}
 		outline.Add(e.checkpoint.Span())
 		for _, b := range e.batches {
@@ -197,6 +203,7 @@ func (s *spread) ask(t *testing.T, window chain.Window, isAudit bool) *outcome {
 		check(t, err)
 		o.Report, err = r.finish(heard)
 		check(t, err)
+		_, s.needsRebuild = r.fold.RebuildFrom()
 	})
 	return o
 }
