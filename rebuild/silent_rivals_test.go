@@ -65,6 +65,28 @@ func TestAThiefsFileDoesNotChooseAgainstACheckpointThatIsAwaited(t *testing.T) {
 	})
 }
 
+// R20. The host's batch is on four honest servers, of which one is away. One liar shows a thief's rival of it, which
+// nobody can supply. The two are sorted by their fingerprints, so the history is played until both orders are all but sure.
+func TestARivalThatNobodyHoldsDoesNotMakeAnAwaitedBatchAGap(t *testing.T) {
+	world := host(t).World
+	for range 30 {
+		before := newScript(world, "web-1").dated(chain.More)
+		own, thief := before.thief(), before.thief()
+		own.says = before.says
+		own.batch(3, chain.Turn).dated(chain.Stop)
+		own.epochs[0].lacking = 0b1111110000
+		thief.batch(3, chain.Turn).epochs[0].lacking = 0b0111111111
+		shown := before.with(own).with(thief)
+		shown.silent = 0b1
+		o := (&spread{script: shown}).ask(t, chain.Whole, false)
+		isAwaited := func(f Finding) bool { return f.Kind == Unavailable && f.First == 7 && f.Last == 9 }
+		if o.Verdict != Incomplete || !slices.ContainsFunc(o.Findings, isAwaited) {
+			t.Fatalf("7 to 9 come back with the server that is away, and the rebuild gives %v", o)
+		}
+		o.sameOffline(t, world.Cluster)
+	}
+}
+
 // The host's checkpoint is awaited, and a thief's receipts, which name his rival, have been joined to the host's later ones.
 func TestACheckpointThatTheReceiptsFileDescendsFromIsStillAwaited(t *testing.T) {
 	s := host(t).dated(chain.Turn)
