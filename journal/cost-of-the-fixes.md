@@ -28,3 +28,13 @@ Two later comparisons, made in the same way, had no violation either.
 The rebuild uses as much processor time as before. Why it takes over twice as long has not been traced. The commits after 1a0f327 are not in these figures.
 
 The formats of the wire, the index, cuts, enrollments, the spool and the evidence have all changed since 258f806, so [a cluster of that commit cannot be upgraded](bug-upgrade-loses-everything.md). Its files are refused.
+
+A fourth comparison was made in the same way, and had no violation. The rebuild's slowest run at 258f806 was also the one in which the machine waited most for its host.
+
+| | 258f806 | efb34bf |
+|---|---|---|
+| The servers' processor time | 250 to 295 s | 293 to 323 s |
+| Entries rebuilt in a second | 1.51M to 2.01M | 0.74M to 0.82M |
+| p99 to saved | 137 to 272 ms | 101 to 105 ms |
+| Catching up | 7.1 to 13.1 s | 11.9 to 12.2 s |
+| Stored bytes a byte | 3.54 to 3.55 | 3.59 |

@@ -471,7 +471,12 @@ func gapsAreNotedBeforeAKill(r *emitRig) {
 		j.log(1000, each)
 		j.log(0, 1)
 	}
-	j.inside("", "sh", "-c", "rm /var/log/journal/*/user-1000.journal")
+	// Journald may have rotated that user's file meanwhile.
+	j.inside("", "sh", "-c", "rm /var/log/journal/*/user-1000*.journal")
+	left := j.inside("", "journalctl", "--merge", "--output=cat")
+	if count := strings.Count(left, "entry "); count != 1+gaps {
+		r.Fatalf("the journal still has %d messages, and only root's %d should be left", count, 1+gaps)
+	}
 	r.start("--journal")
 	j.untilRead()
 	r.kill()
