@@ -132,15 +132,19 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-life-number-given-out-again.md](bug-life-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [bug-line-cut-off-unseen.md](bug-line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
 | [bug-long-rival-forks-later-epochs.md](bug-long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
+| [bug-longer-rival-hides-an-awaited-batch.md](bug-longer-rival-hides-an-awaited-batch.md) | A rival that starts inside an awaited batch has it called a gap |
 | [bug-lost-bucket-is-not-forgotten.md](bug-lost-bucket-is-not-forgotten.md) | A server that has lost its bucket keeps the indexes of what was in it |
 | [bug-many-thieves-behind-a-relay.md](bug-many-thieves-behind-a-relay.md) | Many stolen hosts behind one relay can slow its other hosts |
 | [bug-missed-revocation.md](bug-missed-revocation.md) | Four servers that have missed a revocation still open key shares |
 | [bug-new-disk-while-peers-await-objects.md](bug-new-disk-while-peers-await-objects.md) | A new disk says that it lacks nothing while its peers' objects are missing |
+| [bug-no-habit-after-a-start-in-an-outage.md](bug-no-habit-after-a-start-in-an-outage.md) | A steady input of a run that began in an outage is refused in the next one |
+| [bug-notes-counted-too-few-journal-records.md](bug-notes-counted-too-few-journal-records.md) | Once, the notes counted 38 of 40 journal records that a test had removed |
 | [bug-own-link-taken-for-relays.md](bug-own-link-taken-for-relays.md) | A host takes its own slow link for hostile relays |
 | [bug-refusals-lost-in-a-power-cut.md](bug-refusals-lost-in-a-power-cut.md) | On a full disk, a count of refused entries can still be lost |
 | [bug-relay-cannot-tell-a-host-from-thieves.md](bug-relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
 | [bug-relay-draws-out-an-overload.md](bug-relay-draws-out-an-overload.md) | After a long overload, a hostile main relay can stay slow for up to 30 s |
 | [bug-relays-clocks-slow-repair.md](bug-relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
+| [bug-results-can-still-overwrite-files.md](bug-results-can-still-overwrite-files.md) | The Python verifier's report can overwrite the entries or the evidence |
 | [bug-rival-valid-while-the-epoch-after-a-crash-is-awaited.md](bug-rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
 | [bug-signed-ends-can-be-misused.md](bug-signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
 | [bug-silent-liars-withhold-after-a-theft.md](bug-silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
