@@ -6,5 +6,5 @@ Open.
 
 **How it showed.** That case of `TestInputsWithARealJournald` failed once. It did not fail in 120 further runs without the race detector.
 
-**Cause.** It is not known. Either the emitter missed a gap, or the test had not removed all 40: it took for granted that they were in one file. The test now removes that user's rotated files too,
-and checks what is left before it starts the emitter. Its demands are the same, so another failure will show which it is.
+**Cause.** It was not reproduced. By reading, the likeliest is that the test killed the emitter as soon as a rebuild showed the last entry, while an earlier batch with one note was still on its way.
+The test now waits until all is saved, and checks that it has removed all 40 records. Its demands are the same. If it fails again, suspect the emitter.

@@ -479,6 +479,7 @@ func gapsAreNotedBeforeAKill(r *emitRig) {
 	}
 	r.start("--journal")
 	j.untilRead()
+	r.untilSaved(r.metric("entries_accepted_total")) // the last batch may have overtaken one with a note
 	r.kill()
 	entries, report := r.rebuilt(5)
 	var missing uint64
