@@ -13,7 +13,7 @@ It is fixed for inputs that together bring up to three quarters of what the host
 **Cost.** An input that stays within that rule can make an outage's backlog last up to four times as long as it takes to save. No entry waits longer behind it than at the outage's end, apart from the usual two seconds or 4 MiB.
 
 **What is left.** An input that brings over three quarters of what is saved still has datagrams refused. With no demand that the backlog shrinks, a flood that has become a habit could keep the other inputs waiting for ever.
-A new input in a run that began in the outage has no habit, and so passes for a flood afterwards, as it did before.
+A new input in a run that began in the outage passes for a flood afterwards [until the host is seen to save faster than it brings](bug-no-habit-after-a-start-in-an-outage.md), which takes up to about a second on a link that is twice as fast.
 And if saves stop again before the backlog is short, an input of over about 400 KiB a second can have datagrams refused in the first ten seconds. That is the price of [holding back a flood on a narrow link](bug-flood-on-a-narrow-link.md).
 
 **Tests.** `TestASteadyInputIsNotRefusedWhileABacklogIsSaved`, `TestASteadyInputLosesNothingAfterOutagesOfAnyLength` and `TestAFloodCannotKeepTheBacklogOfAnOutage` in `internal/host/batching` pass, on a made-up clock, and so does `TestASteadyInputLosesNothingInASecondOutage`.
