@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -35,11 +34,9 @@ func TestALogThatIsFollowedByALinkOfAnotherNameIsReadOnce(t *testing.T) {
 	r.stop() // which reads what was added to the rotated files
 	got, _ := r.rebuilt(0)
 	slices.Sort(got)
-	knownbug.Expect(t, "the follower of web takes web-2 for a rotated file", func(t testing.TB) {
-		if !slices.Equal(got, []string{"a", "b", "c"}) {
-			t.Errorf("the stream has %q", got)
-		}
-	})
+	if !slices.Equal(got, []string{"a", "b", "c"}) {
+		t.Errorf("the stream has %q", got)
+	}
 }
 
 func followWebAndWeb2(r *emitRig, pathOfWeb2 string) {

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
@@ -82,14 +81,13 @@ type logFile struct {
 
 // newFollower does not look at the file. Whoever can write in its folder could otherwise
 // keep the emitter from starting, with all its other inputs.
-func (c *Config) newFollower(path string) (adapter, string, error) {
+func (c *Config) newFollower(path string, targets *targets) (adapter, string, error) {
 	path, err := filepath.Abs(path)
 	maxFiles := max(minOpenFiles, min(maxOpenFiles, maxOpenFilesOfAll/len(c.Follow)))
-	name := logName{path: path}
+	name := logName{path: path, targets: targets}
 	for _, other := range c.Follow {
 		other, _ := filepath.Abs(other) // its own follower reports a failure
-		rest, hasPrefix := strings.CutPrefix(filepath.Base(other), filepath.Base(path))
-		if hasPrefix && rest != "" {
+		if hasLongerName(other, path) {
 			name.longer = append(name.longer, other)
 		}
 	}
@@ -108,6 +106,8 @@ func (f *follower) head() *logFile {
 
 func (f *follower) run(stop context.Context, out *sink) error {
 	f.out = out
+	f.targets.update(f.path)
+	f.targets.awaitOthers(stop)
 	stored, err := f.storedPositions()
 	if err != nil {
 		return err

@@ -40,6 +40,7 @@ func (f *follower) look(now time.Time) error {
 	if isAsListed && f.headHasName() {
 		return nil
 	}
+	f.targets.update(f.path)
 	all, err := f.versions()
 	if err != nil {
 		return err

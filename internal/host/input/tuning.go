@@ -36,6 +36,9 @@ const (
 	journalctlMemory = 256 << 20
 )
 
+// longestWaitForTargets is how long a follower's start waits to hear where the others' paths lead.
+const longestWaitForTargets = time.Second
+
 // maxConnections bounds the connections of one listener. More wait their turn.
 const maxConnections = 256
 
