@@ -75,3 +75,22 @@ func TestAJournalPositionKeepsItsNumbersOrSaysThatItCannot(t *testing.T) {
 		t.Errorf("a bare cursor gives %+v", got)
 	}
 }
+
+func TestTheDatesOfUploadsNeverCrowdTheNumbersOutOfAPosition(t *testing.T) {
+	p := journalPosition{at: parseCursor("s=a;i=9;b=1;m=2;t=3"), together: 1, latest: 3, numbers: journalNumbers{"sa": 9}}
+	p.setUploadDate("m0", 1)
+	if got, _ := decodeJournalPosition(p.encode(nil)); !reflect.DeepEqual(got, p) {
+		t.Errorf("%+v became %+v", p, got)
+	}
+	for i := range uint64(2 * mostUploadDates) {
+		p.setUploadDate(fmt.Sprint("m", i+1), 1<<50+i)
+	}
+	if len(p.uploads) != mostUploadDates || p.uploads["m0"] != 0 {
+		t.Errorf("%d machines are remembered, and the oldest has the date %d", len(p.uploads), p.uploads["m0"])
+	}
+	encoded := p.encode(nil)
+	got, hadTooMany := decodeJournalPosition(encoded)
+	if len(encoded) > spool.MaxSource || hadTooMany || !reflect.DeepEqual(got.numbers, p.numbers) || len(got.uploads) == 0 {
+		t.Errorf("%d bytes give %+v", len(encoded), got)
+	}
+}

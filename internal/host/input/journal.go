@@ -547,6 +547,7 @@ func (j *journal) read(stop context.Context, what reading, take func(*journalRec
 // handOver seals a record, or its refusal, with the position, which has been moved past it.
 func (j *journal) handOver(stop context.Context, r *journalRecord) error {
 	j.latest = max(j.latest, r.cursor.realtime)
+	j.noteRepeatedUpload(r)
 	var entry []byte
 	if r.refusal == nil {
 		entry = r.json()
