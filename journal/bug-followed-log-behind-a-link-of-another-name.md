@@ -1,6 +1,8 @@
 # A log that was followed by a link of another name could be read twice
 
-Fixed.
+Open.
+
+It is fixed for a link that is there at the start, and open for one that is pointed at the file later.
 
 **Found by** a tester who attacked the fix for [links to a folder](bug-followed-logs-behind-different-links.md).
 
@@ -13,7 +15,8 @@ Nobody resolves another's path, so a file system that hangs holds up no other fo
 
 **Cost.** A follower's start waits until all have resolved their paths, for at most a second. Each listing resolves one path more.
 
-**Limits.** The others go by what they have been told when they list their folder. If a link takes over a second to resolve at a start, or is pointed at a file that another follower has open already, that file's lines can still come twice.
-So they can if the link reaches the folder by another mount than the other path does.
+**What is left.** The others go by what they have been told when they list their folder. If a link takes over a second to resolve at a start, or is pointed at a file that another follower has open already, that file's lines can still come twice.
+So they can if the link reaches the folder by another mount than the other path does. A note whenever two followers have one file open would cover all three. That has not been built.
 
 **Tests.** `TestALogThatIsFollowedByALinkOfAnotherNameIsReadOnce` fails without the fix. `TestWhichNamesAreLeftToTheFollowerOfALink` and `TestAFollowerThatHangsDoesNotKeepTheOthersFromStarting` are in `internal/host/input`.
+`TestALinkThatIsMadeToAFileOfAnotherFollowerRepeatsNothingInSilence` is expected to fail.

@@ -1,6 +1,8 @@
 # A journal record that was uploaded again could be repeated without a finding
 
-Fixed.
+Open.
+
+It is fixed for a collector of up to about 90 machines, and open beyond that.
 
 **Found by** the developer of [the fix for containers](bug-containers-late-records.md).
 
@@ -14,7 +16,8 @@ An upload that is merely behind the others gets no note.
 
 **Cost.** A machine whose clock is set back gets such a note too, once. A position has up to 24 bytes more for each machine, and tells a thief when its last record was written.
 
-**Limits.** The dates get only the room that the numbers leave in a position: enough for about 90 machines. With more, a start forgets some, and a run remembers 512. A machine that is forgotten can repeat records without a note.
+**What is left.** The dates get only the room that the numbers leave in a position: enough for about 90 machines. With more, a start forgets some, and a run remembers 512. A machine that is forgotten can repeat records without a note.
 So can one that sends only the records of its very last instant again into the same file, which looks just like equal records that came in together. Records without `_MACHINE_ID`, which journald always sets, are judged only where a new series begins.
 
 **Tests.** `TestARecordThatIsUploadedAgainAfterItsOriginalIsGoneIsNotRepeatedInSilence` and the case `sent-again` of `TestJournalsThatShareABootAreReadWhole` fail without the fix. `TestTheDatesOfUploadsNeverCrowdTheNumbersOutOfAPosition` is in `internal/host/input`.
+`TestAPositionKeepsTheDateOfEachMachineThatItHasANumberFor` is expected to fail.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -37,6 +38,26 @@ func TestALogThatIsFollowedByALinkOfAnotherNameIsReadOnce(t *testing.T) {
 	if !slices.Equal(got, []string{"a", "b", "c"}) {
 		t.Errorf("the stream has %q", got)
 	}
+}
+
+func TestALinkThatIsMadeToAFileOfAnotherFollowerRepeatsNothingInSilence(t *testing.T) {
+	r := oneHostRig(t)
+	r.appendTo("web-2", "")
+	time.Sleep(fileTick)
+	r.appendTo("web", "a\n")
+	r.start("--follow", r.path("web"), "--follow", r.path("other"))
+	r.untilSaved(1)
+	must(r, os.Symlink("web-2", r.path("other")))
+	r.appendTo("web-2", "b\n")
+	r.untilRebuilt("b\n")
+	r.stop()
+	got, report := r.rebuilt(0)
+	notes := r.countTroubles(report, rebuild.SourceLost) + r.countTroubles(report, rebuild.SourceCut)
+	knownbug.Expect(t, "a file that one follower has open is read again by one whose link is then pointed at it", func(t testing.TB) {
+		if len(got) != 2 && notes == 0 {
+			t.Errorf("the stream has %q", got)
+		}
+	})
 }
 
 func followWebAndWeb2(r *emitRig, pathOfWeb2 string) {
