@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
@@ -351,11 +350,60 @@ func TestAStopIsNotHiddenByARestartWithAnOldClockAndNoNetwork(t *testing.T) {
 		return s.run(t, times(stopped+2*minute, stopped+3*minute), nil)
 	}
 	windowInTheStop(0).is(t, "open; valid; stopped 7; open-end 7")
-	o := windowInTheStop(hour)
+	windowInTheStop(hour).is(t, "open; valid; stopped 7; open-end 7")
+}
 
-	knownbug.Expect(t, "the restart looks like an idle host's outage", func(t testing.TB) {
-		if o.Verdict == Intact {
-			t.Errorf("a window in which the emitter was stopped is %v", o)
-		}
-	})
+// The emitter is stopped for five minutes. It comes back with the time of its stop, and without a network.
+func TestARestartIsDatedByTheFirstReceiptsAfterIt(t *testing.T) {
+	for name, comeBack := range map[string]func(*script){
+		"the clock jumps in an empty epoch": func(s *script) {
+			s.begin().wait(5 * minute)
+			s.batch(0, chain.Turn, s.witnessed(s.epochs[1], s.Now))
+		},
+		"the clock creeps through epochs with entries": func(s *script) {
+			for range 5 {
+				s.begin().batch(3, chain.More).wait(minute)
+				s.batch(3, chain.Turn)
+			}
+		},
+		"the receipts are forged": func(s *script) {
+			s.begin()
+			forged := s.witnessed(s.epochs[1], s.Now+5*minute)
+			for i := range forged.Witnessed[0].Receipts {
+				forged.Witnessed[0].Receipts[i].Time = s.Now
+			}
+			s.wait(5 * minute)
+			s.batch(0, chain.Turn, forged)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := host(t).dated(chain.Stop)
+			stopped := s.Now
+			comeBack(s)
+			running := s.dated(chain.Turn).Now
+			s.dated(chain.Turn).dated(chain.Stop)
+			for _, c := range []struct {
+				since, until int64
+				want         Verdict
+				stops        uint64
+			}{
+				{stopped - minute, stopped + 3*minute, Open, 1},
+				{stopped + 2*minute, stopped + 3*minute, Open, 1},
+				{stopped + 2*minute, running + 1500_000, Intact, 1},
+				{running, running + 1500_000, Intact, 0},
+			} {
+				if o := s.run(t, times(c.since, c.until), nil); o.Verdict != c.want || o.NotRecording.Stops != c.stops {
+					t.Errorf("from %d to %d s after the stop: %v", (c.since-stopped)/second, (c.until-stopped)/second, o)
+				}
+			}
+		})
+	}
+}
+
+func TestANewLifeWithAnOldClockHidesNoStop(t *testing.T) {
+	old := host(t).dated(chain.Stop)
+	young := old.nextLife(old.Now)
+	young.begin().wait(5 * minute)
+	young.batch(0, chain.Turn, young.witnessed(young.epochs[0], young.Now)).dated(chain.Stop)
+	old.runLives(t, times(old.Now+2*minute, old.Now+3*minute), young).is(t, "open; valid; open-end 1")
 }

@@ -17,6 +17,8 @@ type Checkpoint struct {
 	Time  int64 // the host's claim
 	Begun int64 // when the servers saw it, if Dated
 	Dated bool
+	// IsHostsFirst means that it begins the host's first life, so that no stop can lie before it.
+	IsHostsFirst bool
 }
 
 // Doubts are a life's reasons why a window is not proven. Each is a place, which
@@ -35,6 +37,9 @@ type Doubts struct {
 	// Absent is where the window's end falls while this life was not recording.
 	// That is a doubt only if no other life was.
 	Absent uint64
+	// Unwitnessed is a start of the emitter that only the host's word puts before the
+	// window's end. Like Absent, it is a doubt only if no other life was recording.
+	Unwitnessed uint64
 	// Delayed is the first note which says that an input was not being read promptly
 	// at the window's end.
 	Delayed uint64
@@ -42,7 +47,7 @@ type Doubts struct {
 
 // A Watch follows the clock of one life, up to the end of a window. Its caller
 // tells it of what is accepted, in order. Once the window has been passed, it calls
-// only the methods whose names start with Confirm, and Delay.
+// only the methods whose names start with Confirm, Witnessed and Delay.
 type Watch struct {
 	window   Window
 	firstSeq uint64 // entries below it are not asked for
@@ -60,8 +65,16 @@ type Watch struct {
 
 	clock     int64 // the last time that was claimed
 	notBefore int64 // the true time is at least this
-	restarted bool  // there was a clean stop, and no receipts have been carried since
 	edge      *edge
+
+	start *start // the last, until receipts date it
+}
+
+// A start is the first checkpoint of a run of the emitter.
+type start struct {
+	place   uint64
+	join    Join
+	claimed int64
 }
 
 // An edge is a passing of the window's end that no later checkpoint has confirmed.
@@ -101,10 +114,10 @@ func (w *Watch) Break(place uint64) {
 	}
 }
 
-// IsBroken reports whether a break still stands. Checking a checkpoint's seven
-// receipts is costly, and Witnessed needs them only then.
-func (w *Watch) IsBroken() bool {
-	return w.doubts.Broken != 0
+// NeedsWitness reports whether a break still stands, or a start is not dated yet. Checking
+// a checkpoint's seven receipts is costly, and Witnessed needs them only then.
+func (w *Watch) NeedsWitness() bool {
+	return w.doubts.Broken != 0 || w.start != nil
 }
 
 // Witnessed takes the checked, witnessed time of the last checkpoint.
@@ -112,6 +125,15 @@ func (w *Watch) Witnessed(time int64) {
 	if Anchors(time, w.window.Since) {
 		w.doubts.Broken = 0
 	}
+	if w.start == nil {
+		return
+	}
+	mayBeAfterTheEnd := w.window.endsBefore(Clamp(time)) && BeganLate(w.start.join, w.start.claimed, time)
+	w.doubts.Unwitnessed = 0
+	if mayBeAfterTheEnd {
+		w.doubts.Unwitnessed = w.start.place
+	}
+	w.start = nil
 }
 
 // Begin takes a checkpoint, before its time is given to Time.
@@ -121,6 +143,13 @@ func (w *Watch) Begin(c Checkpoint, place uint64) {
 	if wasNotRecording && w.window.endsBefore(Clamp(c.Time)) {
 		w.doubts.Absent = place
 	}
+	isStart := c.Join == AfterStop || c.Join == AtLifeStart
+	if isStart && w.window.HasUntil && Clamp(c.Time) <= w.window.Until {
+		w.start = &start{place: place, join: c.Join, claimed: c.Time}
+		if !c.IsHostsFirst {
+			w.doubts.Unwitnessed = place // until receipts show otherwise
+		}
+	}
 	if c.Dated && !w.hasUsualLead {
 		w.usualLead = Lead(c.Time, c.Begun)
 		w.hasUsualLead = true
@@ -128,9 +157,6 @@ func (w *Watch) Begin(c Checkpoint, place uint64) {
 	if c.Join != AfterTurn {
 		w.running = false
 		w.lead = 0
-	}
-	if c.Join == AfterStop {
-		w.restarted = true
 	}
 }
 
@@ -146,15 +172,10 @@ func (w *Watch) Open(c Checkpoint) {
 
 // Receipts takes the time at which the servers signed some receipts, and the latest
 // time of the batch that carries them, before that batch's own times.
-func (w *Watch) Receipts(seen, claimed int64, place uint64) {
+func (w *Watch) Receipts(seen, claimed int64) {
 	if w.isBehind(Lag(claimed, seen)) {
 		w.notBefore = max(w.notBefore, Clamp(seen))
-		// An intruder who puts the clock back during a stop makes the stop look short.
-		if w.restarted && w.window.endsBefore(Clamp(seen)) {
-			w.doubts.Absent = place
-		}
 	}
-	w.restarted = false
 }
 
 // Time takes a time that the host sealed.

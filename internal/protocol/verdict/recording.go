@@ -19,7 +19,8 @@ type lifeRecord struct {
 	number     uint32
 	span       recording.Span
 	next       uint64 // the number after its last entry
-	absent     uint64 // as in recording.Doubts
+	absent     uint64 // Absent or else Unwitnessed, of recording.Doubts
+	isUnsure   bool   // it is the latter
 	isCutWhole bool   // its span ends at the date of the cut, and not at a sealed stop
 
 	// The receipts of its first checkpoint and of its last.
@@ -51,15 +52,11 @@ func joinOf(p *place, c *chain.Checkpoint, adjoins bool) recording.Join {
 func (l *lifeFold) watchCheckpoint(br *proof.Branch, join recording.Join) {
 	c := recording.Checkpoint{Join: join, Time: br.Checkpoint.Time}
 	c.Begun, c.Dated = br.Receipts.UncheckedTime()
-	if join == recording.AfterStop && l.mayResumeInside(br) {
-		l.outcome.reportStop(l.window, l.number, l.place.next, Finding{
-			Detail:         sayStopped,
-			Since:          TimeOf(l.place.time),
-			Until:          TimeOf(c.Time),
-			SinceWitnessed: witnessed(l.record.lastReceipts),
-			UntilWitnessed: witnessed(br.Receipts),
-		})
+	c.IsHostsFirst = join == recording.AtLifeStart && l.number == 1
+	if join == recording.AfterStop {
+		l.watchStop(br)
 	}
+	l.dateEarlierStop(br)
 	if !l.record.span.Seen {
 		fromStart := br.Checkpoint.PrevCheckpoint == chain.Hash{}
 		l.record.span = recording.Span{Seen: true, First: c.Time, Last: c.Time, FromStart: fromStart}
@@ -76,11 +73,58 @@ func (l *lifeFold) watchCheckpoint(br *proof.Branch, join recording.Join) {
 	if !l.edges.passed {
 		l.watch.Open(c)
 	}
-	if l.watch.IsBroken() {
+	if l.watch.NeedsWitness() {
 		witnessedAt, saved := br.Receipts.WitnessedTime()
 		if saved {
 			l.watch.Witnessed(witnessedAt)
 		}
+	}
+}
+
+// An earlierStop is one that the host's times put before the window, and no receipts have dated yet.
+type earlierStop struct {
+	before  uint64
+	resumed int64 // the host's claim
+	finding Finding
+}
+
+// watchStop takes the stop that a checkpoint ends.
+func (l *lifeFold) watchStop(br *proof.Branch) {
+	stop := Finding{Detail: sayStopped, Since: TimeOf(l.place.time), Until: TimeOf(br.Checkpoint.Time)}
+	isInside := l.mayResumeInside(br)
+	mayBeMisdated := !l.edges.passed && !l.options.HeadersOnly
+	if !isInside && !mayBeMisdated {
+		return
+	}
+	stop.SinceWitnessed = witnessed(l.record.lastReceipts)
+	stop.UntilWitnessed = witnessed(br.Receipts)
+	if isInside {
+		l.outcome.reportStop(l.window, l.number, l.place.next, stop)
+		return
+	}
+	stop.Detail = sayStoppedEarlier
+	l.earlierStop = &earlierStop{before: l.place.next, resumed: br.Checkpoint.Time, finding: stop}
+}
+
+// dateEarlierStop lets the first checkpoint with receipts decide whether a stop may have lasted into the window.
+func (l *lifeFold) dateEarlierStop(br *proof.Branch) {
+	if l.earlierStop == nil {
+		return
+	}
+	witnessedAt, saved := br.Receipts.WitnessedTime()
+	if !saved {
+		return
+	}
+	isLate := recording.BeganLate(recording.AfterStop, l.earlierStop.resumed, witnessedAt)
+	if isLate && !recording.Anchors(witnessedAt, l.window.Since) {
+		l.reportEarlierStop()
+	}
+	l.earlierStop = nil
+}
+
+func (l *lifeFold) reportEarlierStop() {
+	if l.earlierStop != nil {
+		l.outcome.reportStop(l.window, l.number, l.earlierStop.before, l.earlierStop.finding)
 	}
 }
 
@@ -117,7 +161,7 @@ func (l *lifeFold) watchReceipts(e *proof.SignedEpoch, br *proof.Branch, b *proo
 			l.watch.ConfirmByReceipts(seen, b.MaxTime)
 			continue
 		}
-		l.watch.Receipts(seen, b.MaxTime, l.place.next)
+		l.watch.Receipts(seen, b.MaxTime)
 		if recording.Lag(b.MaxTime, seen) > recording.Skew {
 			l.reportSkew(e, br, sayBehind)
 		}
@@ -168,6 +212,7 @@ func (l *lifeFold) reportDoubts(stoppedForGood bool) {
 		l.record.span.Stopped = true
 		l.record.span.StoppedAt = l.place.time
 	}
+	l.reportEarlierStop()
 	doubts := l.watch.Doubts()
 	if doubts.Broken >= l.window.From && doubts.Broken <= l.window.To {
 		l.reportBroken(doubts.Broken)
@@ -185,6 +230,10 @@ func (l *lifeFold) reportDoubts(stoppedForGood bool) {
 	l.outcome.isMisled = l.outcome.isMisled || l.signs.IsMisled()
 	l.record.next = l.place.next
 	l.record.absent = doubts.Absent
+	if doubts.Absent == 0 && !l.options.HeadersOnly {
+		l.record.absent = doubts.Unwitnessed
+		l.record.isUnsure = true
+	}
 }
 
 // reportBroken reports a break that only the host's word puts before the window. If the
@@ -247,6 +296,9 @@ func (o *outcome) reportRecording(params *Parameters, records []lifeRecord, revo
 	detail := sayNotYetRecording
 	if hadBegun {
 		detail = sayNotRecording
+	}
+	if records[i].isUnsure {
+		detail = sayUnwitnessed
 	}
 	o.reportDoubt(params.Question.Window, records[i].number, OpenEnd, records[i].absent, detail)
 }
