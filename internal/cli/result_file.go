@@ -103,8 +103,11 @@ func isOpenAs(name string, file *os.File) bool {
 
 // checkResultNames refuses a result that would replace the entries, the warnings, another result,
 // or a file that the command reads. An empty name stands for a file that was not asked for.
-func checkResultNames(results []string, read string) error {
-	taken := []string{destination(read)}
+func checkResultNames(results []string, read ...string) error {
+	var taken []string
+	for _, name := range read {
+		taken = append(taken, destination(name))
+	}
 	for _, name := range results {
 		target := destination(name)
 		if target == "" {
@@ -120,6 +123,22 @@ func checkResultNames(results []string, read string) error {
 			return usageError("%s is given for two files, and one would replace the other: choose another name", name)
 		}
 		taken = append(taken, target)
+	}
+	return nil
+}
+
+// checkEvidenceName refuses evidence that would be mixed with the entries or the warnings.
+// A report can be read among them, but evidence with anything else in it does not verify.
+func checkEvidenceName(name string) error {
+	named, err := os.Stat(name)
+	if err != nil || named.Mode()&os.ModeCharDevice != 0 {
+		return nil
+	}
+	for _, standard := range []*os.File{os.Stdout, os.Stderr} {
+		open, err := standard.Stat()
+		if err == nil && os.SameFile(named, open) {
+			return usageError("the entries or the warnings are being written to %s: choose another name for the evidence", name)
+		}
 	}
 	return nil
 }
