@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -144,5 +145,105 @@ func TestAnUnopenedBatchDoesNotClearTheWayForAThiefsEpoch(t *testing.T) {
 				t.Errorf("%s, and servers %010b show the batch: the host has saved 1 to 15, and the rebuild gives %v", name, liars, o)
 			}
 		}
+	}
+}
+
+// R20. One liar shows only the second of a thief's batches, which starts inside the host's third.
+func TestARivalThatStartsInsideAnAwaitedBatchDoesNotMakeItAGap(t *testing.T) {
+	before := host(t).dated(chain.More)
+	own, thief := before.thief(), before.thief()
+	own.says = before.says
+	own.batch(1, chain.More).batch(1, chain.More).batch(10, chain.Turn).dated(chain.Stop)
+	onFourServers(own.epochs[0])
+	rivals := thief.batch(9, chain.More).batch(1, chain.More).epochs[0]
+	rivals.batches, rivals.lacking = rivals.batches[1:], 0b0111111111
+	shown := before.with(own).with(thief)
+	shown.silent = 0b1
+	o := (&spread{script: shown}).ask(t, chain.Whole, false)
+	o.is(t, "incomplete; valid 1-6 19-24; unavailable 7-18")
+	o.sameOffline(t, before.World.Cluster)
+}
+
+// R20. The host's close and its next epoch are awaited. Two copies fork at a later index, and at numbers of that epoch.
+func TestAForkDoesNotMakeTheNextAwaitedEpochAGap(t *testing.T) {
+	before := host(t).dated(chain.More)
+	own := before.thief()
+	own.says = before.says
+	onFourServers(own.batch(1, chain.Turn).dated(chain.Stop).epochs...)
+	shown := before.with(own)
+	for entries := range 2 {
+		thief := before.thief().batch(4, chain.More).batch(1+entries, chain.More)
+		thief.epochs[0].batches = thief.epochs[0].batches[1:]
+		shown = shown.with(thief)
+	}
+	shown.silent = 0b1
+	if o := shown.run(t, chain.Whole, nil); lostAmong(o, 7, 14) != nil {
+		t.Errorf("7 to 13 are awaited, and the rebuild gives %v", o)
+	}
+}
+
+// lostAmong returns a finding that calls one of some numbers lost, or nil.
+func lostAmong(o *outcome, first, next uint64) *Finding {
+	for i, f := range o.Findings {
+		isLoss := f.Kind == Gap || f.Kind == Truncated || f.Kind == Altered
+		if isLoss && max(f.First, first) < min(f.Last+1, next) {
+			return &o.Findings[i]
+		}
+	}
+	return nil
+}
+
+// R20. A host saves on after its memory was copied twice, and does not crash. Server 0 is away, and any of the host's later epochs may
+// be on only four servers. The copies' batches have any lengths, and any number of servers show any of them.
+func TestNoAwaitedNumberIsCalledLost(t *testing.T) {
+	world := host(t).World
+	for seed := range uint64(100) {
+		dice := rand.New(rand.NewPCG(seed, 2))
+		before := newScript(world, "web-1").dated(chain.More)
+		before.quick, before.silent = seed%10 != 0, 0b1
+		own := before.thief()
+		own.says = before.says
+		own.goOnAtAnyLength(dice)
+		onFourServers(own.epochs[:1+dice.IntN(len(own.epochs))]...)
+		shown := before.with(own.dated(chain.Stop))
+		for range 2 {
+			thief := before.thief()
+			thief.goOnAtAnyLength(dice)
+			for _, e := range thief.epochs {
+				e.batches = slices.DeleteFunc(e.batches, func(*chain.Batch) bool { return dice.IntN(2) == 0 })
+				e.lacking = []disperse.Set{0b0111111111, 0b0001111111, 0b0001101111}[dice.IntN(3)]
+			}
+			thief.epochs = thief.epochs[:1+dice.IntN(len(thief.epochs))]
+			shown = shown.with(thief)
+		}
+		for _, file := range [][]*chain.LastSaved{nil, own.lastSaved()} {
+			epochs := shown.signedEpochs()
+			o := shown.fold(t, chain.Whole, file, lastEpochOf(epochs), epochs)
+			if !shown.quick {
+				o.sameOffline(t, world.Cluster)
+			}
+			for _, e := range own.epochs {
+				for _, b := range e.batches {
+					if e.lacking != 0 && lostAmong(o, b.FirstSeq, b.NextSeq()) != nil {
+						t.Fatalf("seed %d: %d to %d are awaited, and the rebuild gives %v", seed, b.FirstSeq, b.NextSeq()-1, o)
+					}
+				}
+			}
+		}
+	}
+}
+
+// goOnAtAnyLength closes the open epoch after some more batches, and may add another.
+func (s *script) goOnAtAnyLength(dice *rand.Rand) {
+	finishEpoch := func() {
+		for range dice.IntN(4) {
+			s.batch(dice.IntN(10), chain.More)
+		}
+		s.batch(dice.IntN(10), chain.Turn)
+	}
+	finishEpoch()
+	if dice.IntN(2) == 0 {
+		s.dated(chain.More)
+		finishEpoch()
 	}
 }
