@@ -648,3 +648,44 @@ func TestTheHolesOfASuspendedPurgeAreFoundInTheRemoteStore(t *testing.T) {
 	suspendAfterPunching(t, startS3(t).options(), false)
 	suspendAfterPunching(t, startS3(t).options(), true)
 }
+
+// Nothing but the scrub reads an object, so no copy and no change of one shows that it has holes.
+func TestTheHolesOfANarrowedPurgeAreFoundInTheRemoteStore(t *testing.T) {
+	t.Parallel()
+	for _, mishap := range []string{"none", "a lost catalogue", "a catalogue from before the purge", "missing objects"} {
+		t.Run(mishap, func(t *testing.T) {
+			dir, options := t.TempDir(), startS3(t).options()
+			catalogue, oldCatalogue := filepath.Join(dir, catalogueDir), t.TempDir()
+			s := open(t, dir, options)
+			thief, _, _ := flooded(t, s)
+			settle(t, s)
+			must(t, s.Close())
+			must(t, os.CopyFS(oldCatalogue, os.DirFS(catalogue)))
+
+			options.Policy = purging(thief, 300)
+			s = open(t, dir, options)
+			must(t, errors.Join(s.freePurged(), s.moveSegments(), s.Close()))
+			if !s.view.Load().segments[1].remote {
+				t.Fatal("the holes have not moved")
+			}
+
+			options.Policy = purging(thief, 600)
+			switch mishap {
+			case "a lost catalogue":
+				must(t, os.RemoveAll(catalogue))
+			case "a catalogue from before the purge":
+				must(t, errors.Join(os.RemoveAll(catalogue), os.CopyFS(catalogue, os.DirFS(oldCatalogue))))
+			case "missing objects":
+				mistyped := options
+				mistyped.Remote.URL += "-mistyped"
+				s = open(t, dir, mistyped)
+				must(t, errors.Join(s.checkObjects(), s.verifySuspended(), s.Close()))
+			}
+			s = open(t, dir, options)
+			must(t, s.checkObjects())
+			if vouchesFor(t, s, thief, 375) || !vouchesFor(t, s, thief, 299) {
+				t.Error("it is wrong about what it holds")
+			}
+		})
+	}
+}
