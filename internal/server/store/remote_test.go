@@ -43,6 +43,7 @@ type s3 struct {
 	remote  Remote
 	objects string // the folder in which the server keeps the bucket
 	state   atomic.Int32
+	refuses atomic.Pointer[func(*http.Request) bool] // if set, it picks reads to refuse, in any state
 }
 
 func startS3(t testing.TB) *s3 {
@@ -79,6 +80,10 @@ func (s *s3) proxy(address string) http.HandlerFunc {
 	next := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
 	next.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
 	return func(w http.ResponseWriter, r *http.Request) {
+		if refuses := s.refuses.Load(); refuses != nil && r.Header.Get("Range") != "" && (*refuses)(r) {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
 		switch state := s.state.Load(); {
 		case state == down:
 			panic(http.ErrAbortHandler)
