@@ -100,8 +100,12 @@ func decodePosition(b []byte) (p position, err error) {
 	for _, flag := range p.flags() {
 		*flag = r.Bool()
 	}
-	if len(b) > positionSize {
-		p.hasUnnotedChange = r.Bool()
+	p.hasUnnotedChange = len(b) > positionSize
+	if p.hasUnnotedChange {
+		isSet := r.Bool()
+		if !isSet {
+			return p, errBadPosition
+		}
 	}
 	if r.Done() != nil || p.start < 0 || p.lines < 0 || p.size < p.start {
 		return p, errBadPosition
