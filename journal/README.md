@@ -113,15 +113,14 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-flood-after-a-start-in-an-outage.md](bug-flood-after-a-start-in-an-outage.md) | A flood can fill the buffer of a run that begins in an outage |
 | [bug-flood-on-a-narrow-link.md](bug-flood-on-a-narrow-link.md) | On a narrow link, a flood of datagrams passed the time between its batches off as outages |
 | [bug-floods-share-a-full-link.md](bug-floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
-| [bug-followed-log-behind-a-link-of-another-name.md](bug-followed-log-behind-a-link-of-another-name.md) | A log that is followed by a link of another name can be read twice |
+| [bug-followed-log-behind-a-link-of-another-name.md](bug-followed-log-behind-a-link-of-another-name.md) | A log that was followed by a link of another name could be read twice |
 | [bug-future-time-keeps-later-periods-open.md](bug-future-time-keeps-later-periods-open.md) | One entry with a future time keeps later periods open after its life has ended |
 | [bug-handshakes-keep-hosts-from-a-relay.md](bug-handshakes-keep-hosts-from-a-relay.md) | Handshakes from thousands of addresses keep new hosts from a relay |
 | [bug-held-back-life-is-not-repaired.md](bug-held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
-| [bug-holes-of-a-narrowed-purge.md](bug-holes-of-a-narrowed-purge.md) | A server that missed a purge's suspension could claim what it had punched out |
 | [bug-hung-relays-stop-a-running-host.md](bug-hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [bug-interruption-without-receipts.md](bug-interruption-without-receipts.md) | A crash or a stop that ends at a future time is still in later windows if its checkpoint has no receipts |
 | [bug-join-revokes-a-current-life.md](bug-join-revokes-a-current-life.md) | A join revokes a host's current life |
-| [bug-journal-record-uploaded-again.md](bug-journal-record-uploaded-again.md) | A journal record that is uploaded again can be repeated without a finding |
+| [bug-journal-record-uploaded-again.md](bug-journal-record-uploaded-again.md) | A journal record that was uploaded again could be repeated without a finding |
 | [bug-killed-starts.md](bug-killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
 | [bug-large-fetches-wait-in-line.md](bug-large-fetches-wait-in-line.md) | Large fetches of many stolen hosts delay those of other hosts |
 | [bug-last-room-of-the-cluster-file.md](bug-last-room-of-the-cluster-file.md) | The cluster file's last room can be used up |
@@ -132,13 +131,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-life-number-given-out-again.md](bug-life-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [bug-line-cut-off-unseen.md](bug-line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
 | [bug-long-rival-forks-later-epochs.md](bug-long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
-| [bug-longer-rival-hides-an-awaited-batch.md](bug-longer-rival-hides-an-awaited-batch.md) | A rival that starts inside an awaited batch has it called a gap |
 | [bug-lost-bucket-is-not-forgotten.md](bug-lost-bucket-is-not-forgotten.md) | A server that has lost its bucket keeps the indexes of what was in it |
 | [bug-many-thieves-behind-a-relay.md](bug-many-thieves-behind-a-relay.md) | Many stolen hosts behind one relay can slow its other hosts |
 | [bug-missed-revocation.md](bug-missed-revocation.md) | Four servers that have missed a revocation still open key shares |
 | [bug-new-disk-while-peers-await-objects.md](bug-new-disk-while-peers-await-objects.md) | A new disk says that it lacks nothing while its peers' objects are missing |
-| [bug-no-habit-after-a-start-in-an-outage.md](bug-no-habit-after-a-start-in-an-outage.md) | A steady input of a run that began in an outage is refused in the next one |
-| [bug-notes-counted-too-few-journal-records.md](bug-notes-counted-too-few-journal-records.md) | Once, the notes counted 38 of 40 journal records that a test had removed |
 | [bug-own-link-taken-for-relays.md](bug-own-link-taken-for-relays.md) | A host takes its own slow link for hostile relays |
 | [bug-refusals-lost-in-a-power-cut.md](bug-refusals-lost-in-a-power-cut.md) | On a full disk, a count of refused entries can still be lost |
 | [bug-relay-cannot-tell-a-host-from-thieves.md](bug-relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
@@ -151,8 +147,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-slow-liars-hold-an-audit.md](bug-slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [bug-spool-cannot-free-itself.md](bug-spool-cannot-free-itself.md) | A spool that has filled its disk cannot free itself |
 | [bug-steady-input-refused-after-an-outage.md](bug-steady-input-refused-after-an-outage.md) | A steady input's datagrams are refused while an outage's backlog is saved |
-| [bug-stop-hidden-by-an-old-clock.md](bug-stop-hidden-by-an-old-clock.md) | A restart with an old clock and no network hides a stop from the windows inside it |
-| [bug-thief-uses-up-a-distant-server.md](bug-thief-uses-up-a-distant-server.md) | A thief with many hosts can keep a distant server's signed end from being heard |
 | [bug-thiefs-receipts-file.md](bug-thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
 | [bug-two-relays-hold-batches.md](bug-two-relays-hold-batches.md) | Two hostile relays can hold every batch for seconds |
 | [bug-unsaved-batch-is-incomplete.md](bug-unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
@@ -222,6 +216,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-habit-lost-in-a-long-outage.md](bug-habit-lost-in-a-long-outage.md) | After a long outage, a steady input passed for a flood in the next one |
 | [bug-hang-ups-behind-a-buffer.md](bug-hang-ups-behind-a-buffer.md) | A host still hung up on a slow link whose bytes it could not see move |
 | [bug-hole-called-sound.md](bug-hole-called-sound.md) | A report with a hole called the record sound |
+| [bug-holes-of-a-narrowed-purge.md](bug-holes-of-a-narrowed-purge.md) | A server that missed a purge's suspension could claim what it had punched out |
 | [bug-holes-of-a-suspended-purge.md](bug-holes-of-a-suspended-purge.md) | Servers claimed what a suspended purge had punched out |
 | [bug-http-redirection.md](bug-http-redirection.md) | A POST to an unclean path was neither saved nor refused |
 | [bug-hung-file-system-holds-a-stop.md](bug-hung-file-system-holds-a-stop.md) | A file system that hung kept `emit` from stopping |
@@ -252,6 +247,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-later-receipts-file-settles-nothing.md](bug-later-receipts-file-settles-nothing.md) | A receipts file settled only the rivals of its own epoch |
 | [bug-liar-and-a-narrow-link.md](bug-liar-and-a-narrow-link.md) | One liar keeps a large epoch from a very narrow link, or keeps that server unready |
 | [bug-liars-lengthen-a-step.md](bug-liars-lengthen-a-step.md) | Three liars made one step of the tracker as long as a pause |
+| [bug-library-loses-positions-in-silence.md](bug-library-loses-positions-in-silence.md) | A program that uses the library lost its positions to a change of spool, with no note |
 | [bug-link-to-another-file.md](bug-link-to-another-file.md) | A link in a log's folder could put another file into the stream |
 | [bug-link-to-the-keys.md](bug-link-to-the-keys.md) | A link in a log's folder put the host's keys into its stream |
 | [bug-listener-takes-memory.md](bug-listener-takes-memory.md) | A local user can make `emit` hold hundreds of MiB for each listener |
@@ -263,6 +259,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-long-name-stops-enroll.md](bug-long-name-stops-enroll.md) | One long name kept other hosts from their enrollments |
 | [bug-long-read-fault.md](bug-long-read-fault.md) | A server deletes what its disk has failed to read for two minutes |
 | [bug-long-run-misses-a-lost-tail.md](bug-long-run-misses-a-lost-tail.md) | A long run missed a lost tail that only distant servers held |
+| [bug-longer-rival-hides-an-awaited-batch.md](bug-longer-rival-hides-an-awaited-batch.md) | A rival that starts inside an awaited batch has it called a gap |
 | [bug-loss-after-a-statement-counts-as-denial.md](bug-loss-after-a-statement-counts-as-denial.md) | The first rebuild after a loss took it for the denial of a ready server |
 | [bug-lost-bucket-is-awaited.md](bug-lost-bucket-is-awaited.md) | A batch that was never saved, in a lost bucket, keeps a server's statements about its host from counting |
 | [bug-many-grants-take-memory.md](bug-many-grants-take-memory.md) | Many stolen grants could take a server past its memory limit |
@@ -275,7 +272,9 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-move-forgets-damage.md](bug-move-forgets-damage.md) | A move to the remote store forgets damage that is found meanwhile |
 | [bug-never-direct-to-slow-servers.md](bug-never-direct-to-slow-servers.md) | With hostile relays and slow servers, a host never went direct |
 | [bug-new-spool-loses-positions.md](bug-new-spool-loses-positions.md) | After a change of spool, followed lines were lost and repeated without a note |
+| [bug-no-habit-after-a-start-in-an-outage.md](bug-no-habit-after-a-start-in-an-outage.md) | A steady input of a run that began in an outage was refused in the next one |
 | [bug-no-room-for-a-cut.md](bug-no-room-for-a-cut.md) | A server with no room for a cut does not testify |
+| [bug-notes-counted-too-few-journal-records.md](bug-notes-counted-too-few-journal-records.md) | Once, the notes counted 38 of 40 journal records that a test had removed |
 | [bug-number-given-out-again.md](bug-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [bug-old-files-replace-new-ones.md](bug-old-files-replace-new-ones.md) | Old files that are copied into a store delete its new records |
 | [bug-old-request-passes-for-a-rekeying.md](bug-old-request-passes-for-a-rekeying.md) | An old request passed for a re-keying |
@@ -319,6 +318,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-relays-crowd-out-hosts.md](bug-relays-crowd-out-hosts.md) | Hostile relays could take the servers' room for hosts |
 | [bug-relays-hang-up-on-a-backlog.md](bug-relays-hang-up-on-a-backlog.md) | Honest relays hung up on a host that was saving its backlog |
 | [bug-relays-hold-a-host.md](bug-relays-hold-a-host.md) | Hostile relays could delay a host without bound |
+| [bug-relp-messages-lost-at-a-shutdown.md](bug-relp-messages-lost-at-a-shutdown.md) | RELP messages were lost at a shutdown with no note |
 | [bug-remote-file-without-trailer-hides-a-loss.md](bug-remote-file-without-trailer-hides-a-loss.md) | A `.remote` file without its trailer hid the loss of its object |
 | [bug-repair-floods-a-narrow-link.md](bug-repair-floods-a-narrow-link.md) | Repair drowns a narrow link in its own queue |
 | [bug-repeated-enrolling.md](bug-repeated-enrolling.md) | Repeating the steps that enroll hosts can leave new ones out |
@@ -367,6 +367,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-start-panics-after-a-merge.md](bug-start-panics-after-a-merge.md) | A server that is killed in a merge panics at every start |
 | [bug-starts-on-a-full-spool.md](bug-starts-on-a-full-spool.md) | Many starts on a full disk left a spool unable to free itself |
 | [bug-stolen-trickles-fill-the-backlog.md](bug-stolen-trickles-fill-the-backlog.md) | The trickles of many hundreds of stolen lives filled the backlog of logs |
+| [bug-stop-hidden-by-an-old-clock.md](bug-stop-hidden-by-an-old-clock.md) | A restart with an old clock and no network hides a stop from the windows inside it |
 | [bug-stop-inside-a-long-line.md](bug-stop-inside-a-long-line.md) | A stop inside a long line lost it, and the next emitter sealed its tail |
 | [bug-stop-put-off.md](bug-stop-put-off.md) | A local user can keep SIGTERM from ending `emit` |
 | [bug-stops-in-a-backlog-add-up.md](bug-stops-in-a-backlog-add-up.md) | Each clean stop in a backlog held up all later entries |
@@ -386,6 +387,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-thief-replaces-saved-entries.md](bug-thief-replaces-saved-entries.md) | A thief replaces entries that were saved before the theft |
 | [bug-thief-stops-resending.md](bug-thief-stops-resending.md) | One stolen host stopped all resending through a relay |
 | [bug-thief-strips-signatures.md](bug-thief-strips-signatures.md) | A thief strips the signatures of saved batches, or forks them in an audit |
+| [bug-thief-uses-up-a-distant-server.md](bug-thief-uses-up-a-distant-server.md) | A thief with many hosts could keep a distant server's signed end from being heard |
 | [bug-thieves-fill-a-relay.md](bug-thieves-fill-a-relay.md) | A few stolen hosts made a relay turn away others' large batches |
 | [bug-too-many-cut-findings.md](bug-too-many-cut-findings.md) | One truncation, or a full disk, gave too many `cut` findings |
 | [bug-truncation-behind-a-backlog.md](bug-truncation-behind-a-backlog.md) | Lines that were cut off behind a backlog left no finding |
