@@ -165,6 +165,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-awaiting-servers-ask-for-ever.md](bug-awaiting-servers-ask-for-ever.md) | Servers that await the same batch ask each other for ever |
 | [bug-backlog-before-first-save.md](bug-backlog-before-first-save.md) | A flood's backlog had no bound until a run's first save |
 | [bug-behind-in-nothing-while-unsettled.md](bug-behind-in-nothing-while-unsettled.md) | `status` showed "ready" and 0 behind for a server that lacked a saved batch |
+| [bug-braces-cost-the-authority.md](bug-braces-cost-the-authority.md) | A request of nothing but braces cost the authority thousands of times its size |
 | [bug-brief-reads-end-a-slow-one.md](bug-brief-reads-end-a-slow-one.md) | Three stolen grants could end every slow read of an honest one |
 | [bug-buried-record-of-a-read.md](bug-buried-record-of-a-read.md) | An investigator could bury the record of a read |
 | [bug-catching-up-looks-long-winded.md](bug-catching-up-looks-long-winded.md) | A round takes an honest server that is catching up for a long-winded liar |
@@ -278,6 +279,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-number-given-out-again.md](bug-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [bug-old-files-replace-new-ones.md](bug-old-files-replace-new-ones.md) | Old files that are copied into a store delete its new records |
 | [bug-old-request-passes-for-a-rekeying.md](bug-old-request-passes-for-a-rekeying.md) | An old request passed for a re-keying |
+| [bug-old-segments-without-their-keys.md](bug-old-segments-without-their-keys.md) | A server without its old keys counted as whole once its old segments were copied in |
 | [bug-one-batch-swallowed.md](bug-one-batch-swallowed.md) | Relays that swallowed one batch kept a host from the servers |
 | [bug-one-liar-raises-the-frontier.md](bug-one-liar-raises-the-frontier.md) | One liar put all live writes of a returning server under peer checks |
 | [bug-other-branch-counts-for-writes.md](bug-other-branch-counts-for-writes.md) | Servers on another branch counted towards the margin of writes |
@@ -285,6 +287,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-passing-read-error.md](bug-passing-read-error.md) | One passing EIO deletes a sound file |
 | [bug-peer-check.md](bug-peer-check.md) | A thief blinds or ends a server's peer checks, and three liars stall them |
 | [bug-position-spooled-before-its-note.md](bug-position-spooled-before-its-note.md) | A position was spooled past a loss before its note was |
+| [bug-position-with-two-encodings.md](bug-position-with-two-encodings.md) | A followed file's position had two encodings |
 | [bug-positions-outgrow-the-buffer.md](bug-positions-outgrow-the-buffer.md) | Empty rotations in an outage made the spool outgrow its buffer |
 | [bug-post-without-a-length.md](bug-post-without-a-length.md) | A POST without a length got 200, and nothing was saved |
 | [bug-probation-gives-a-receipt.md](bug-probation-gives-a-receipt.md) | A server on probation gave a thief his seventh receipt, and saved entries were replaced |
