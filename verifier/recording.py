@@ -50,7 +50,7 @@ class Watch:
         self.usual, self.lead = None, 0  # how far ahead the first checkpoint claimed to be, and the last
         self.opened, self.busy = None, False  # the time of the open epoch's checkpoint; whether it has had an entry
         self.not_before = -FARTHEST  # the true time is at least this
-        self.start = None  # the place and the time of the last run's first checkpoint, and whether it begins the life, until receipts date it
+        self.start = None  # the time of the last run's first checkpoint, and whether it begins the life, until receipts date it
         self.unwitnessed = None  # the place of a start that only the host's word puts before the window's end
         self.edge = None
         self.broken = self.displaced = self.early = self.absent = self.delayed = None  # places, each with a reason for doubt
@@ -124,10 +124,8 @@ class Watch:
             stopped_before_the_end = close == STOP and clamp(life.clock) < self.until
             if (stopped_before_the_end or begins_life) and self.is_after_window(c.time):
                 self.absent = life.next
-            if (close == STOP or begins_life) and self.has_until and clamp(c.time) <= self.until:
-                self.start = (life.next, c.time, close != STOP)
-                if close == STOP or life.number > 1:
-                    self.unwitnessed = life.next
+            if (close == STOP or begins_life and life.number > 1) and self.has_until and clamp(c.time) <= self.until:
+                self.start, self.unwitnessed = (c.time, close != STOP), life.next
             if self.usual is None:
                 self.usual = lead
             if close != TURN:
@@ -141,9 +139,10 @@ class Watch:
         if br.witnessed is not None and clamp(br.witnessed) < self.since:
             self.broken = None
         if br.witnessed is not None and self.start:
-            place, claimed, begins_life = self.start
-            may_be_after_the_end = self.is_after_window(br.witnessed) and began_late(claimed, br.witnessed, begins_life)
-            self.start, self.unwitnessed = None, place if may_be_after_the_end else None
+            claimed, begins_life = self.start
+            if not (self.is_after_window(br.witnessed) and began_late(claimed, br.witnessed, begins_life)):
+                self.unwitnessed = None
+            self.start = None
 
     def confirm_by_checkpoint(self, lead):
         edge = self.edge

@@ -67,14 +67,7 @@ type Watch struct {
 	notBefore int64 // the true time is at least this
 	edge      *edge
 
-	start *start // the last, until receipts date it
-}
-
-// A start is the first checkpoint of a run of the emitter.
-type start struct {
-	place   uint64
-	join    Join
-	claimed int64
+	start *Checkpoint // the first of the emitter's last run, until receipts date it
 }
 
 // An edge is a passing of the window's end that no later checkpoint has confirmed.
@@ -128,10 +121,9 @@ func (w *Watch) Witnessed(time int64) {
 	if w.start == nil {
 		return
 	}
-	mayBeAfterTheEnd := w.window.endsBefore(Clamp(time)) && BeganLate(w.start.join, w.start.claimed, time)
-	w.doubts.Unwitnessed = 0
-	if mayBeAfterTheEnd {
-		w.doubts.Unwitnessed = w.start.place
+	mayBeAfterTheEnd := w.window.endsBefore(Clamp(time)) && BeganLate(w.start.Join, w.start.Time, time)
+	if !mayBeAfterTheEnd {
+		w.doubts.Unwitnessed = 0
 	}
 	w.start = nil
 }
@@ -143,12 +135,10 @@ func (w *Watch) Begin(c Checkpoint, place uint64) {
 	if wasNotRecording && w.window.endsBefore(Clamp(c.Time)) {
 		w.doubts.Absent = place
 	}
-	isStart := c.Join == AfterStop || c.Join == AtLifeStart
-	if isStart && w.window.HasUntil && Clamp(c.Time) <= w.window.Until {
-		w.start = &start{place: place, join: c.Join, claimed: c.Time}
-		if !c.IsHostsFirst {
-			w.doubts.Unwitnessed = place // until receipts show otherwise
-		}
+	isRestart := c.Join == AfterStop || c.Join == AtLifeStart && !c.IsHostsFirst
+	if isRestart && w.window.HasUntil && Clamp(c.Time) <= w.window.Until {
+		w.start = &c
+		w.doubts.Unwitnessed = place // until receipts show otherwise
 	}
 	if c.Dated && !w.hasUsualLead {
 		w.usualLead = Lead(c.Time, c.Begun)
