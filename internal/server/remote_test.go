@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/server/store"
@@ -167,10 +167,15 @@ func (b *bench) loseLastEpoch(holders, losers []int, period time.Duration) chain
 	for _, i := range losers {
 		b.eventually("the first epoch is repaired", func() bool { return b.servers[i].RepairedEntries() > 0 })
 	}
+	mayBeSaved := len(holders) >= disperse.Needed
 	for i := range all {
-		if slices.Contains(losers, i) {
+		switch {
+		case slices.Contains(losers, i):
 			b.levelButForObjects(i)
-		} else {
+		case mayBeSaved && !slices.Contains(holders, i):
+			b.levelButForObjects(i)
+			b.eventually("a server that lacks the epoch is out of the margin", func() bool { return b.servers[i].Status().Unsettled > 0 })
+		default:
 			b.level(i)
 		}
 	}
@@ -305,13 +310,30 @@ func TestANewDiskIsOutOfTheMarginWhileItsPeersAwaitWhatItLacks(t *testing.T) {
 	b.start(all...)
 	b.ready(all...)
 
-	knownbug.Expect(t, "a peer's list does not say what it awaits", func(t testing.TB) {
-		for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
-			if status := b.servers[9].Status(); status.State == chain.Ready && status.Unsettled == 0 {
-				t.Fatal("the server holds nothing, and says that it holds all that was saved")
-			}
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if status := b.servers[9].Status(); status.State == chain.Ready && status.Unsettled == 0 {
+			t.Fatal("the server holds nothing, and says that it holds all that was saved")
 		}
-	})
+	}
+}
+
+// R24. As in the last test, once the peers have said what they await.
+func TestOnlyAServerThatLacksWhatItsPeersAwaitIsOutOfTheMargin(t *testing.T) {
+	b := newBench(t)
+	p := &past{b: b}
+	p.epochs(b.Enroll("web-1", 1), 12, 11, 10)
+	b.loseObjects(p)
+	b.wipe(9)
+	b.start(all...)
+	b.level(7)
+	b.level(8)
+	b.levelButForObjects(9)
+
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if status := b.servers[9].Status(); status.State == chain.Ready && status.Unsettled == 0 {
+			t.Fatal("the server holds nothing, and says that it holds all that was saved")
+		}
+	}
 }
 
 // R24. Nobody asks about the host. The servers find out by themselves that its last epoch was never saved.
