@@ -64,6 +64,7 @@ type logFile struct {
 	slot     string
 	saved    position // what the slot has
 	isStored bool     // the slot has been written to
+	isSynced bool     // the follower is stopping, and all that it has read is on the disk
 
 	isDue        bool      // it has yet to be read up to size in this round
 	size         int64     // at the start of its last round
@@ -215,6 +216,7 @@ func (f *follower) finish() {
 			f.giveUp(l) // the next start could not tell whether it still had a writer
 		}
 	}
+	f.syncFiles()
 	f.savePositions(true) // if the disk has no room for them, those of the last entries will do
 	for _, l := range f.files {
 		l.file.Close()

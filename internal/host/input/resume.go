@@ -170,6 +170,10 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 		if err != nil {
 			return err
 		}
+		if fits && stored[i].mayCountLostLines(l.file) {
+			f.out.log.Warn("the machine has crashed, which may have taken the file's end, so it is read again from its start")
+			at, fits = place{}, false
+		}
 		l.at, l.size, l.searched = at, at.offset, at.offset
 		if fits && stored[i].sole == nil {
 			l.saved = l.positionAt(at, false) // an exact position stays for as long as it is true
