@@ -28,6 +28,7 @@ func TestInputsWithRealPrograms(t *testing.T) {
 		"vacuumed":   journalLosesTheCursor,
 		"late":       lateRecordsAreReadOnce,
 		"put-back":   journalFileIsPutBack,
+		"power-cut":  journalLosesItsEndInAPowerCut,
 		"no-journal": journalHasNoFiles,
 		"logrotate":  logrotateRotates,
 		"promtool":   promtoolChecksEmit,
@@ -285,6 +286,35 @@ func journalFileIsPutBack(r *emitRig) {
 	r.untilSaved(1)
 	r.stop()
 	got, report := r.collected(0)
+	r.same(got, want)
+	if !strings.Contains(report, `"lost"`) {
+		r.Errorf("the report is %s", report)
+	}
+}
+
+// The next boot has used the lost records' numbers again, and has gone past them, when the emitter starts.
+func journalLosesItsEndInAPowerCut(r *emitRig) {
+	want := numberedEntries(0, 8)
+	file := r.path("journal/remote-1.journal")
+	r.collect(1, 10, want[0])
+	r.program("", "cp", "--sparse=always", file, r.path("synced"))
+	for i, message := range want[1:4] {
+		r.collect(1, 20+i, message)
+	}
+	r.start("--journal-dir", r.path("journal"))
+	r.untilSaved(4)
+	r.kill()
+	must(r, os.Rename(r.path("synced"), file))
+	const nextBoot = 2
+	for i, message := range want[4:] {
+		export := fmt.Sprintf("__REALTIME_TIMESTAMP=%d\n__MONOTONIC_TIMESTAMP=%d\n_BOOT_ID=%032d\nMESSAGE=%s\n\n",
+			(1_700_000_100+i)*1_000_000, (1+i)*1_000_000, nextBoot, message)
+		r.program(export, "/lib/systemd/systemd-journal-remote", "-o", file, "-")
+	}
+	r.start("--journal-dir", r.path("journal"))
+	r.untilRebuilt(want[7])
+	r.stop()
+	got, report := r.collected(5)
 	r.same(got, want)
 	if !strings.Contains(report, `"lost"`) {
 		r.Errorf("the report is %s", report)

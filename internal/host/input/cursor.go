@@ -73,6 +73,9 @@ func (c cursor) justAfter() string {
 		cursorField(c.text, "s"), c.number+1, cursorField(c.text, "b"), c.monotonic+1, c.realtime+1)
 }
 
+// dateAlone returns a cursor from which journalctl begins with the first record that is dated no earlier than c.
+func (c cursor) dateAlone() string { return fmt.Sprintf("t=%x", c.realtime) }
+
 // The ids of series and boots are random, so their ends tell them apart. A position has to hold many.
 const keyDigits = 12
 

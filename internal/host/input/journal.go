@@ -40,6 +40,7 @@ type journal struct {
 	isBehind    bool                      // it counts among the signs of a delay
 	unprintable cursor                    // the last record that journalctl has failed over
 	unmoved     cursor                    // the end of a series in memory whose removal was awaited in vain
+	gone        cursor                    // the last record read, if it was not found by its number
 	isAstray    bool                      // see goesAstray
 	strayedFrom cursor
 }
@@ -234,6 +235,9 @@ func (j *journal) follow(stop context.Context) error {
 		what.from = j.at.justAfter()
 		from.isFound = true
 	}
+	if j.at.text != "" && j.at == j.gone {
+		what.from = j.at.dateAlone()
+	}
 	err := j.read(stop, what, func(r *journalRecord) error { return j.takeNext(stop, r, &from) })
 	if err == io.EOF {
 		return errJournalctl
@@ -287,6 +291,12 @@ func (j *journal) takeNext(stop context.Context, r *journalRecord, from *resumpt
 	wasSetBack := min(c.realtime, j.at.realtime) < j.latest
 	hasSkipped := !from.isFound || j.numbers.gapBefore(j.counted(c)) > 0
 	if wasSetBack && hasSkipped && j.isOwn(c.series) && j.goesAstray() {
+		return errReadAgain
+	}
+	// A power cut takes a file's end, and journald gives those numbers to the next boot's first
+	// records. So the cursor's number may have led past some. Its date cannot, while dates rise.
+	if !from.isFound && !wasSetBack && j.gone != j.at {
+		j.gone = j.at
 		return errReadAgain
 	}
 	missing := j.numbers.missingBefore(j.counted(c))
