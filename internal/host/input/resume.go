@@ -54,7 +54,7 @@ func (f *follower) storedPositions() (stored []storedFile, _ error) {
 // resume opens the files that the last run had, and finds its places in them. If it fails
 // it has moved no position, and can be tried again.
 func (f *follower) resume(stop context.Context, stored []storedFile) error {
-	f.files, f.folder = nil, folder{known: map[fileID]bool{}}
+	f.files, f.folder = nil, folder{known: map[listing]bool{}}
 	began := time.Now()
 	all, err := f.versions()
 	if len(stored) == 0 && errors.Is(err, fs.ErrNotExist) {
@@ -90,7 +90,7 @@ func (f *follower) beginWithoutFolder(now time.Time) {
 // beginAfresh is for the first start, before which all rotated files were written.
 func (f *follower) beginAfresh(all []version) {
 	for _, v := range all {
-		f.folder.known[v.fileID] = true
+		f.folder.known[v.listing()] = true
 	}
 	if len(all) == 0 || !all[len(all)-1].current {
 		// Without a position the next start would be a first one too, and pass over what is rotated meanwhile.
@@ -187,9 +187,9 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 		f.convert(*last.sole, all)
 	}
 	for _, v := range all {
-		f.folder.known[v.fileID] = v.begun() <= head.horizon
+		f.folder.known[v.listing()] = v.begun() <= head.horizon
 		if last.sole != nil && last.inode == 0 {
-			f.folder.known[v.fileID] = v.modified <= last.modified
+			f.folder.known[v.listing()] = v.modified <= last.modified
 		}
 	}
 	own, isListed := versionOf(all, head.fileID)

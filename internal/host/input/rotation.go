@@ -46,6 +46,21 @@ type version struct {
 
 func (v version) is(other version) bool { return v.fileID == other.fileID }
 
+// A listing is what a file that is not open is known again by.
+type listing struct {
+	fileID
+	modified int64 // zero if the file system says when files were made
+}
+
+// listing adds v's time where its fileID is only an inode. A rotation removes the oldest
+// file, and the next log may get that inode and be rotated too before the follower looks.
+func (v version) listing() listing {
+	if v.born != 0 {
+		return listing{fileID: v.fileID}
+	}
+	return listing{v.fileID, v.modified}
+}
+
 // made returns when v was made, as nearly as the file system says.
 func (v version) made() int64 { return cmp.Or(v.born, v.modified) }
 
