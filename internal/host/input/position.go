@@ -113,8 +113,12 @@ func decodePosition(b []byte) (p position, err error) {
 	for _, flag := range p.flags() {
 		*flag = r.Bool()
 	}
-	if len(b) > positionSize {
-		p.hasUnnotedChange = r.Bool()
+	p.hasUnnotedChange = len(b) > positionSize
+	if p.hasUnnotedChange {
+		isSet := r.Bool()
+		if !isSet {
+			return p, errBadPosition
+		}
 	}
 	if len(b) == positionSizeWithBoot {
 		p.boot = r.U64()
