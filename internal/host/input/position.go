@@ -113,17 +113,14 @@ func decodePosition(b []byte) (p position, err error) {
 	for _, flag := range p.flags() {
 		*flag = r.Bool()
 	}
-	p.hasUnnotedChange = len(b) > positionSize
-	if p.hasUnnotedChange {
-		isSet := r.Bool()
-		if !isSet {
-			return p, errBadPosition
-		}
+	if len(b) > positionSize {
+		p.hasUnnotedChange = r.Bool()
 	}
 	if len(b) == positionSizeWithBoot {
 		p.boot = r.U64()
 	}
-	if r.Done() != nil || p.start < 0 || p.lines < 0 || p.size < p.start {
+	hasNeedlessEnd := len(b) > len(p.encode())
+	if r.Done() != nil || hasNeedlessEnd || p.start < 0 || p.lines < 0 || p.size < p.start {
 		return p, errBadPosition
 	}
 	return p, nil
