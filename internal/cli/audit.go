@@ -71,6 +71,7 @@ func (o *auditOptions) run(cmd *cobra.Command, hosts []string) error {
 		return err
 	}
 	defer investigator.Close()
+	investigator.Refresh(cmd.Context())
 	investigator.Patience = o.patience
 	shapeRebuildHeap()
 	bar := newProgressBar(cmd, "audit", "hosts")

@@ -98,6 +98,7 @@ func (o *hostsOptions) run(cmd *cobra.Command, _ []string) error {
 		return err
 	}
 	defer investigator.Close()
+	investigator.Refresh(cmd.Context())
 	// A part of the enrollments would have the authority believe that it has recalled all its lives.
 	if o.enrollments && !slices.Contains(investigator.Patterns(), trust.EveryHost) {
 		return errors.New("--enrollments needs a grant for all hosts: ask the authority for one with --hosts '*'")

@@ -113,6 +113,7 @@ func (o *rebuildOptions) run(cmd *cobra.Command, hosts []string) error {
 		return err
 	}
 	defer investigator.Close()
+	investigator.Refresh(cmd.Context())
 	investigator.Patience = o.patience
 	if o.receipts != "" {
 		if req.Receipts, err = os.ReadFile(o.receipts); err != nil {
