@@ -205,12 +205,13 @@ class Forger:
         return c.hash, body, tips[0]
 
     def successor(self, life, c, tip):
-        """Now and then, a saved checkpoint of the next epoch that starts inside this one. Half of them are heirs."""
+        """Now and then, a saved checkpoint of the next epoch that starts inside this one. A quarter are awaited heirs, and half of the rest are heirs."""
         if not self.odd(0.08):
             return b"\0"
         inside = SimpleNamespace(**vars(tip) | {"seq": self.rng.randint(c.first_seq, max(c.first_seq, tip.seq))})
         raw, _ = self.checkpoint(life, c.epoch + self.pick(1, 0.05, 2), inside)
-        return sized(raw) + self.some_receipts(whole(Checkpoint, raw).hash, tip.time) + u8(whole(Checkpoint, raw).hash[0] % 2)
+        digest = whole(Checkpoint, raw).hash
+        return sized(raw) + self.some_receipts(digest, tip.time) + u8(2 if digest[1] % 4 == 0 else digest[0] % 2)
 
     def revocations(self):
         whom = [{"lives": ["web-1/1"]}, {"lives": ["web-1/2"]}, {"hosts": ["web-1"]}, {"hosts": ["db-1", "web-1"]}]
