@@ -16,7 +16,7 @@ The host's receipts file did not help meanwhile, and the rest of the host's epoc
 The awaited heir wins nothing: both are `unavailable` until the receipts come, or the servers deny it.
 
 **The gap.** The numbers of a checkpoint whose receipts may yet come, and the link through it, are `unavailable` and not a gap, with or without the file.
-One case is left. If the thief's batch passes over some numbers, a rebuild without the file calls those a gap before it has read the next epoch.
+One case is left. If the thief's batch passes over some numbers, a rebuild without the file calls those a gap before it has read the next epoch. That host is `damaged` with all servers up too.
 
 The specification and both verifiers changed. In the evidence, the byte that marks an heir has a third value.
 
@@ -48,4 +48,5 @@ That breaks P4, and no investigator could end it. So the host would have to leav
 | The next checkpoint carries them in the clear. | That leaves the servers' records alone. But after a crash no entry could be reported until a second checkpoint is saved, and that can be signed only once the receipts are in. It changes the checkpoint's format and the order of an emitter's start, also in an outage. |
 
 **Tests.** `TestTheReceiptsFileWithholdsAThiefsBatchWhileTheEpochAfterACrashIsAwaited` and `TestTheAwaitedEpochAfterACrashIsNotAGap` show the fixes, in `rebuild`.
+`TestWithTheReceiptsFileNoCopyIsValidAtTheNumbersOfWhatIsAwaited` plays random histories with crashes, and 1,200 of them were played once.
 `TestAThiefsBatchIsNotValidWhileTheEpochAfterACrashIsAwaited` shows what is open, and `TestAThiefsFileAndAnAwaitedCheckpointReplaceNothingFromBeforeTheTheft` the cost. Both are marked as expected to fail.

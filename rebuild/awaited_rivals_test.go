@@ -326,3 +326,38 @@ func TestAThiefsFileAndAnAwaitedCheckpointReplaceNothingFromBeforeTheTheft(t *te
 		}
 	})
 }
+
+// P2, P4 and R21. These are the histories of TestNoCopyIsValidAtTheNumbersOfWhatIsAwaited, but the host may crash, and the rebuild has its receipts file.
+func TestWithTheReceiptsFileNoCopyIsValidAtTheNumbersOfWhatIsAwaited(t *testing.T) {
+	world := host(t).World
+	for seed := range uint64(50) {
+		dice := rand.New(rand.NewPCG(seed, 1))
+		before := newScript(world, "web-1").dated(chain.More)
+		before.silent = 0b1
+		stolenAt := before.Tip.NextSeq
+		own := before.thief()
+		own.says = before.says
+		own.goOn(dice, false, stolenAt)
+		for _, e := range own.epochs {
+			if dice.IntN(3) > 0 {
+				onFourServers(e)
+			}
+		}
+		shown := before.with(own)
+		for range 2 {
+			thief := before.thief()
+			thief.goOn(dice, true, stolenAt)
+			for _, e := range thief.epochs {
+				e.batches = slices.DeleteFunc(e.batches, func(*chain.Batch) bool { return dice.IntN(4) == 0 })
+			}
+			thief.epochs = slices.DeleteFunc(thief.epochs, func(*epoch) bool { return dice.IntN(4) == 0 })
+			shown = shown.with(thief)
+		}
+		slices.SortStableFunc(shown.epochs, func(a, b *epoch) int { return int(a.checkpoint.Epoch) - int(b.checkpoint.Epoch) })
+		o := (&spread{script: shown, receiptsFile: own.lastSaved()}).ask(t, chain.Whole, false)
+		displaces := func(e Entry) bool { return isThiefs(e) && e.Seq < own.Tip.NextSeq }
+		if len(o.valid) < 6 || ranges(o.valid[:6]) != " 1-6" || slices.ContainsFunc(o.valid, displaces) {
+			t.Errorf("seed %d: the host has saved all below %d, and the rebuild gives %v", seed, own.Tip.NextSeq, o)
+		}
+	}
+}
