@@ -247,3 +247,72 @@ func (s *script) goOnAtAnyLength(dice *rand.Rand) {
 		finishEpoch()
 	}
 }
+
+// P1, P3 and R21. A thief's checkpoints are on one server, and name a parent that nobody has. No host can have saved anything under those.
+func TestAnAwaitedCheckpointWithoutAParentWithholdsNothing(t *testing.T) {
+	own := host(t).dated(chain.Turn)
+	thief := own.thief()
+	own.dated(chain.Turn).dated(chain.Stop)
+	for range 2 {
+		thief.Tip.Checkpoint = chain.Hash{1}
+		thief.epoch(chain.Turn).epochs[len(thief.epochs)-1].lacking = 0b1111111110
+	}
+	thief.epochs = thief.epochs[1:]
+	shown := own.with(thief)
+	for _, silent := range []disperse.Set{0b1110000000, 0b1111110000} {
+		shown.silent = silent
+		o := shown.run(t, chain.Whole, nil)
+		if o.Verdict != Incomplete || ranges(o.valid) != " 1-18" || slices.ContainsFunc(o.valid, isThiefs) {
+			t.Errorf("the host has saved 1 to 18, servers %010b are silent, and the rebuild gives %v", silent, o)
+		}
+	}
+}
+
+// P2 and R21. The parent of the host's awaited checkpoint has lost to a thief's batch and epoch. It is no orphan, and still withholds his.
+func TestAnAwaitedCheckpointWhoseParentHasLostStillWithholds(t *testing.T) {
+	before := host(t).dated(chain.More)
+	own, thief := before.thief(), before.thief()
+	own.says = before.says
+	onFourServers(own.dated(chain.Turn).dated(chain.Stop).epochs...)
+	thief.batch(3, chain.Turn).begin()
+	thief.batch(0, chain.Turn, thief.witnessed(thief.epochs[1], thief.Now)).dated(chain.Stop)
+	shown := before.with(own).with(thief)
+	shown.silent = 0b1
+	if o := shown.run(t, numbers(10, 18), nil); len(o.valid) > 0 {
+		t.Errorf("the host has saved 10 to 18, and the rebuild gives %v", o)
+	}
+}
+
+// P2 and R21. The twins that keep a rebuild from returning what opens, whether it reaches seven servers or four. In each pair the servers give
+// the same answers. In one history the host has saved the epoch that opens. In the other it has saved its rival, and the epoch is a thief's.
+func TestAnAwaitedRivalLooksTheSameWhoeverSignedIt(t *testing.T) {
+	world := host(t).World
+	for name, writeRival := range map[string]func(*script){
+		"a checkpoint": func(s *script) { s.dated(chain.Stop) },
+		"a batch":      func(s *script) { s.batch(3, chain.More) },
+	} {
+		for _, silent := range []disperse.Set{0b1110000000, 0b1111110000} {
+			play := func(hostOpens bool) *outcome {
+				before := newScript(world, "web-1").dated(chain.More)
+				opens, rival := before.thief(), before.thief()
+				if hostOpens {
+					opens.says = before.says
+				} else {
+					rival.says = before.says
+				}
+				opens.dated(chain.Stop)
+				writeRival(rival)
+				for _, e := range rival.epochs {
+					e.lacking = 0b0001111110
+				}
+				shown := before.with(opens).with(rival)
+				shown.silent = silent
+				return shown.run(t, chain.Whole, nil)
+			}
+			one, twin := play(true), play(false)
+			if ranges(one.valid) != ranges(twin.valid) || slices.ContainsFunc(twin.valid, isThiefs) {
+				t.Errorf("%s, and servers %010b are silent: one history gives %v, and its twin %v", name, silent, one, twin)
+			}
+		}
+	}
+}

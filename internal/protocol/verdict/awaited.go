@@ -19,6 +19,17 @@ import (
 //
 // Only a receipts file can withhold more, on the investigator's word that it is the host's own: see awaitHeir.
 
+// isOrphan reports whether the epoch just before a checkpoint has been accepted, and no checkpoint of that is its parent.
+// Tainted has the rivals of the accepted one.
+//
+// A host uses each epoch in turn and saves in order. So it has reported nothing under a checkpoint unless it had saved the parent,
+// and any seven servers include one that shows that. With fewer, a rebuild has gone by what opens when it accepted that epoch.
+func (p *place) isOrphan(c *chain.Checkpoint, tainted map[chain.Hash]Kind) bool {
+	_, parentIsRival := tainted[c.PrevCheckpoint]
+	followsPlace := !p.isAtStart() && c.Epoch == p.position.Epoch+1
+	return followsPlace && c.PrevCheckpoint != p.checkpoint && !parentIsRival
+}
+
 // mayYetCompete reports whether a checkpoint that loses for some reason may not lose once all servers are back.
 //
 // A claim to numbers that have been accepted does not count, since they may be from before the theft. Nor does one
