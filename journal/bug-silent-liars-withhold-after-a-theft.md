@@ -19,7 +19,7 @@ On real processes, with a copy's checkpoint on one server and three servers down
 | 451, 531 | a checkpoint with the true parent | from four servers | has a twin |
 | 387 | a stamped batch that runs into the next, saved checkpoint | from four servers | has a twin |
 
-Those that have a twin break promise 4 for the entries that are withheld. No seed of the 200 that `make test` plays has failed so far, but on stock Go no two runs are alike.
+Those that have a twin break promise 4 for the entries that are withheld. Since the fix, the seeds 387, 451 and 531 still fail, and none of 910001 to 910400 does, where seven did. No seed of the 200 that `make test` plays has failed so far, but on stock Go no two runs are alike.
 
 ## What is fixed
 
