@@ -183,7 +183,7 @@ func (list *hostList) hostNames() []string {
 func (list *hostList) addRecentPast(cmd *cobra.Command, investigator *rebuild.Investigator) error {
 	bar := newProgressBar(cmd, "looking back", "hosts")
 	round := fleet.Round{Investigator: investigator, Hosts: list.hostNames(), Jobs: fleet.UsualJobs, Progress: bar.show}
-	summary, err := round.Audit(cmd.Context(), list.LookedBackTo, time.Time{})
+	summary, err := round.LookBack(cmd.Context(), list.LookedBackTo)
 	bar.close()
 	if err != nil {
 		return err

@@ -53,6 +53,9 @@ func (l *lifeFold) watchCheckpoint(br *proof.Branch, join recording.Join) {
 	c := recording.Checkpoint{Join: join, Time: br.Checkpoint.Time}
 	c.Begun, c.Dated = br.Receipts.UncheckedTime()
 	c.IsHostsFirst = join == recording.AtLifeStart && l.number == 1
+	if c.Dated && recording.Lead(c.Time, c.Begun) > recording.Step {
+		l.outcome.doubtsClock = true
+	}
 	if join == recording.AfterStop {
 		l.watchStop(br)
 	}
@@ -154,9 +157,17 @@ func (f *Fold) RebuildFrom() (since time.Time, isNeeded bool) {
 // that the servers' dates refute has passed the window, so that only a rebuild can judge that.
 func (f *Fold) IsMisled() bool { return f.outcome.isMisled }
 
+// DoubtsClock is for a rebuild whose fold has finished. It reports whether the receipts that it has
+// read show a clock that is wrong by more than a step, or leave a break before the window undated.
+// A longer window that shares an edge with this one may then be open, whatever this one is.
+func (f *Fold) DoubtsClock() bool { return f.outcome.doubtsClock }
+
 // watchReceipts compares a batch's time with that of the receipts which it carries.
 func (l *lifeFold) watchReceipts(e *proof.SignedEpoch, br *proof.Branch, b *proof.Batch) {
 	for seen := range b.ReceiptTimes() {
+		if recording.Lag(b.MaxTime, seen) > recording.Step {
+			l.outcome.doubtsClock = true
+		}
 		if l.edges.passed {
 			l.watch.ConfirmByReceipts(seen, b.MaxTime)
 			continue
@@ -214,6 +225,9 @@ func (l *lifeFold) reportDoubts(stoppedForGood bool) {
 	}
 	l.reportEarlierStop()
 	doubts := l.watch.Doubts()
+	if doubts.Broken != 0 {
+		l.outcome.doubtsClock = true
+	}
 	if doubts.Broken >= l.window.From && doubts.Broken <= l.window.To {
 		l.reportBroken(doubts.Broken)
 	}
