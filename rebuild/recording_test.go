@@ -407,3 +407,49 @@ func TestANewLifeWithAnOldClockHidesNoStop(t *testing.T) {
 	young.batch(0, chain.Turn, young.witnessed(young.epochs[0], young.Now)).dated(chain.Stop)
 	old.runLives(t, times(old.Now+2*minute, old.Now+3*minute), young).is(t, "open; valid; open-end 1")
 }
+
+// The clock is put ahead, the emitter is stopped, and the clock is put right. It is started again at the time that its stop claims.
+func TestAStopIsNotHiddenByAClockThatIsAheadBeforeIt(t *testing.T) {
+	for name, runAhead := range map[string]func(*script){
+		"the clock jumps in an empty epoch": func(s *script) {
+			began := s.begin().Now
+			s.batch(0, chain.More, s.witnessed(s.epochs[1], began)).wait(5 * minute)
+			s.batch(0, chain.Stop)
+		},
+		"the clock creeps through epochs with entries, without a network": func(s *script) {
+			for range 5 {
+				s.begin().batch(3, chain.More).wait(minute)
+				s.batch(3, chain.Turn)
+			}
+			s.epoch(chain.Stop)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := host(t).dated(chain.Turn)
+			stopped := s.Now
+			runAhead(s)
+			running := s.dated(chain.Turn).Now
+			s.dated(chain.Turn).dated(chain.Stop)
+			servers := &spread{script: s, dateOf: func(_ int, e *epoch) int64 { return e.batches[len(e.batches)-1].MaxTime }}
+			for until, want := range map[int64]Verdict{stopped + 150*second: Open, running + 1500_000: Intact} {
+				if o := servers.ask(t, times(stopped+2*minute, until), false); o.Verdict != want {
+					t.Errorf("the rebuild is %v, want %s", o, want)
+				}
+				if report := servers.audit(t, stopped+2*minute, until); report.Verdict != want {
+					t.Errorf("the audit is %s, want %s: %+v", report.Verdict, want, report.Findings)
+				}
+			}
+		})
+	}
+}
+
+func TestARebuildReadsOnToTheEndOfAnOutage(t *testing.T) {
+	s := host(t).dated(chain.Turn)
+	cutOff := s.Now
+	for range 30 {
+		s.begin().batch(3, chain.More).wait(minute - second)
+		s.batch(3, chain.Turn)
+	}
+	s.dated(chain.Turn).dated(chain.Stop)
+	(&spread{script: s}).ask(t, times(cutOff+150*second, cutOff+210*second), false).is(t, "intact; valid 22-27")
+}

@@ -52,6 +52,8 @@ class Watch:
         self.not_before = -FARTHEST  # the true time is at least this
         self.start = None  # the place and the time of the last run's first checkpoint, and whether it begins the life, until receipts date it
         self.unwitnessed = None  # the place of a start that only the host's word puts before the window's end
+        self.carried = None  # when the servers signed the last receipts that the host has carried
+        self.unheard, self.run_has_ended = None, False  # where the clock passed the window's end long after that
         self.edge = None
         self.broken = self.displaced = self.early = self.absent = self.delayed = None  # places, each with a reason for doubt
 
@@ -98,8 +100,19 @@ class Watch:
         else:
             earliest = -FARTHEST if self.opened is None else self.opened - max(0, self.lead) - STEP
             self.edge = Edge(time, self.life.next, overran, earliest)
+            if self.opened is not None and self.carried is not None and self.may_have_ended_early(self.carried):
+                self.unheard = self.life.next
+
+    def may_have_ended_early(self, seen):
+        """Whether a run whose last receipts are of this time may truly have ended well before the window did."""
+        return self.is_ahead(clamp(self.until - EPOCH - STEP) - clamp(seen))
+
+    def awaits(self):
+        """Whether something later could still decide about the window's end."""
+        return self.edge or self.unheard and not self.run_has_ended
 
     def receipts(self, seen, max_time):
+        self.carried = seen
         if self.is_behind(clamp(seen) - clamp(max_time)):
             self.not_before = max(self.not_before, clamp(seen))
 
@@ -133,6 +146,7 @@ class Watch:
             if close != TURN:
                 self.opened, self.lead = None, 0
         life.see(c.time)
+        self.run_has_ended |= bool(self.unheard) and close != TURN
         self.confirm_by_checkpoint(lead)
         if not life.passed:
             self.opened, self.busy = clamp(c.time), False
@@ -152,21 +166,23 @@ class Watch:
         self.edge = None
         if lead is not None and self.is_ahead(lead) and edge.time - lead >= edge.earliest:
             if edge.time - lead <= self.until:
-                self.early = edge.place
+                self.early, self.unheard = edge.place, None
             else:
                 self.edge = edge._replace(suspect=True)  # an outage could have hidden the rest of the lead
 
     def confirm_by_receipts(self, seen, max_time):
+        if not self.run_has_ended and not self.may_have_ended_early(seen):
+            self.unheard = None
         if self.edge and self.edge.suspect:
             if self.edge.time - (clamp(max_time) - clamp(seen)) <= self.until:
-                self.early = self.edge.place
+                self.early, self.unheard = self.edge.place, None
             self.edge = None
 
     def confirm_by_time(self, time):
         if self.edge:
             lead = clamp(self.life.clock) - clamp(time)
             if lead > STEP and self.edge.time - lead >= self.edge.earliest:
-                self.early, self.edge = self.edge.place, None
+                self.early, self.edge, self.unheard = self.edge.place, None, None
 
     def source_note(self, note, max_time):
         seconds = note.count if note.trouble == "unreadable" else 0
@@ -203,6 +219,8 @@ class Watch:
             self.doubt("clock", self.early)
         elif self.edge and (self.edge.overran or self.edge.suspect):
             self.doubt("open-end", self.edge.place)
+        else:
+            self.unwitnessed = self.unwitnessed or self.unheard
         if self.has_until and self.stopped_at is not None and clamp(self.stopped_at) < self.until:
             self.absent = self.life.next
         self.absent = self.absent or self.unwitnessed

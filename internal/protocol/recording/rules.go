@@ -10,7 +10,8 @@
 // servers saw it, so one that claims a later time shows a clock that is ahead. A
 // batch was sealed after the receipts that it carries, so one that claims an
 // earlier time shows a clock that is behind. A backlog shows neither, which is why
-// an outage raises no alarm, unless the emitter was started in it: see BeganLate.
+// an outage raises no alarm, unless the emitter was started or stopped in it: see BeganLate
+// and Watch.mayHaveEndedEarly.
 //
 // docs/evidence.md specifies all of this. Times are microseconds since 1970.
 package recording

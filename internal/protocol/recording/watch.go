@@ -37,8 +37,8 @@ type Doubts struct {
 	// Absent is where the window's end falls while this life was not recording.
 	// That is a doubt only if no other life was.
 	Absent uint64
-	// Unwitnessed is a start of the emitter that only the host's word puts before the
-	// window's end. Like Absent, it is a doubt only if no other life was recording.
+	// Unwitnessed is where only the host's word says that a run of the emitter had begun by the
+	// window's end, or had lasted until then. Like Absent, it is a doubt only if no other life was recording.
 	Unwitnessed uint64
 	// Delayed is the first note which says that an input was not being read promptly
 	// at the window's end.
@@ -68,6 +68,13 @@ type Watch struct {
 	edge      *edge
 
 	start *start // the last, until receipts date it
+
+	// The emitter was running after the time of the latest receipts that it has carried.
+	carried    int64
+	hasCarried bool
+	// unheard is where the clock passed the window's end long after that time, until the same run carries later ones.
+	unheard     uint64
+	runHasEnded bool // since then
 }
 
 // A start is the first checkpoint of a run of the emitter.
@@ -173,6 +180,8 @@ func (w *Watch) Open(c Checkpoint) {
 // Receipts takes the time at which the servers signed some receipts, and the latest
 // time of the batch that carries them, before that batch's own times.
 func (w *Watch) Receipts(seen, claimed int64) {
+	w.carried = Clamp(seen)
+	w.hasCarried = true
 	if w.isBehind(Lag(claimed, seen)) {
 		w.notBefore = max(w.notBefore, Clamp(seen))
 	}
@@ -213,13 +222,27 @@ func (w *Watch) pass(claimed int64, place uint64) {
 	if w.running {
 		w.edge.earliest = w.opened - max(0, w.lead) - Step
 		w.edge.overran = overruns(w.opened, claimed)
+		if w.hasCarried && w.mayHaveEndedEarly(w.carried) {
+			w.unheard = place
+		}
 	}
 }
 
+// mayHaveEndedEarly reports whether a run, whose last receipts are of the time seen, may
+// truly have ended well before the window did. A host that reaches the servers carries some in each epoch.
+//
+// An intruder can put the clock ahead, stop the emitter, and start it again once the time that the
+// stop claims has come. The next run's clock is then right, so only receipts in the same run tell.
+// An honest stop in an outage looks the same.
+func (w *Watch) mayHaveEndedEarly(seen int64) bool {
+	return w.isAhead(Lead(w.window.Until-LongestEpoch, seen))
+}
+
 // AwaitsConfirmation reports whether a later checkpoint could still show that the
-// clock passed the window's end too soon.
+// clock passed the window's end too soon, or later receipts that the emitter was running then.
 func (w *Watch) AwaitsConfirmation() bool {
-	return w.edge != nil
+	awaitsReceipts := w.unheard != 0 && !w.runHasEnded
+	return w.edge != nil || awaitsReceipts
 }
 
 // ConfirmByCheckpoint takes any checkpoint, after its time.
@@ -227,6 +250,9 @@ func (w *Watch) AwaitsConfirmation() bool {
 // One without receipts ends the wait, unless the clock seemed to jump. Then the
 // wait lasts through a backlog, whose receipts come only once the outage is over.
 func (w *Watch) ConfirmByCheckpoint(c Checkpoint) {
+	if w.unheard != 0 && c.Join != AfterTurn {
+		w.runHasEnded = true
+	}
 	if w.edge == nil || w.edge.suspect {
 		return
 	}
@@ -250,6 +276,9 @@ func (w *Watch) ConfirmByCheckpoint(c Checkpoint) {
 // ConfirmByReceipts is Receipts beyond the window. The batch was sealed after its
 // receipts, so the clock was ahead by no more than the difference of their times.
 func (w *Watch) ConfirmByReceipts(seen, claimed int64) {
+	if !w.runHasEnded && !w.mayHaveEndedEarly(seen) {
+		w.unheard = 0
+	}
 	if w.edge == nil || !w.edge.suspect {
 		return
 	}
@@ -273,6 +302,7 @@ func (w *Watch) ConfirmByTime(claimed int64) {
 
 func (w *Watch) endEarly() {
 	w.doubts.Early = w.edge.place
+	w.unheard = 0
 	w.edge = nil
 }
 
@@ -297,6 +327,9 @@ func (w *Watch) Doubts() Doubts {
 	doubts := w.doubts
 	if w.edge != nil && (w.edge.overran || w.edge.suspect) {
 		doubts.Unconfirmed = w.edge.place
+	}
+	if doubts.Unconfirmed == 0 && doubts.Unwitnessed == 0 {
+		doubts.Unwitnessed = w.unheard
 	}
 	return doubts
 }
