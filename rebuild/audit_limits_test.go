@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/investigate/gather"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -127,10 +126,19 @@ func TestAnInterruptionWithoutReceiptsIsNotInLaterWindows(t *testing.T) {
 			if got := ranges(o.valid); got != " 16-21" {
 				t.Fatalf("the rebuild is %v", o)
 			}
-
-			knownbug.Expect(t, "only a checkpoint's own receipts set its interruption aside", func(t testing.TB) {
-				o.is(t, "intact; valid 16-21")
-			})
+			o.is(t, "intact; valid 16-21")
 		})
+	}
+}
+
+func TestAnInterruptionWithoutReceiptsIsInTheWindowsThatItCovers(t *testing.T) {
+	for end, want := range map[chain.End]string{chain.More: "open; valid; open-end 7", chain.Stop: "open; valid; stopped 7; open-end 7"} {
+		s := host(t).dated(end)
+		ended := s.wait(10 * minute)
+		s.epoch(chain.Turn).dated(chain.Turn).dated(chain.Stop)
+		o := s.run(t, times(ended+minute, ended+2*minute), nil).is(t, want)
+		if o.NotRecording.Crashes+o.NotRecording.Stops != 1 {
+			t.Errorf("the report has %+v", o.NotRecording)
+		}
 	}
 }

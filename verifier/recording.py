@@ -1,6 +1,7 @@
 """Decides when the host was recording, and whether its clock was right: docs/evidence.md, "When the host was recording"."""
 
 from collections import namedtuple
+from functools import partial
 
 from chain import STOP, TURN
 from notation import QUORUM, THRESHOLD, ZEROS
@@ -120,7 +121,9 @@ class Watch:
         """close is that of the epoch which br adjoins, or 0."""
         life, c = self.life, br.checkpoint
         lead = None if br.begun is None else clamp(c.time) - clamp(br.begun)
-        if close == STOP and life.resumes_inside(br):
+        if close == STOP and life.resumes_inside(br) and life.passes_on_hosts_word(br):
+            life.passing = partial(self.report_stop, life.next, self.stop_times(life.clock, c.time, None))
+        elif close == STOP and life.resumes_inside(br):
             self.stop(life.clock, c.time, br.witnessed)
         elif close == STOP and not life.passed:
             self.earlier_stop = (life.next, self.stop_times(life.clock, c.time, br.witnessed))
@@ -208,6 +211,8 @@ class Watch:
     def end(self):
         if self.earlier_stop:
             self.report_stop(*self.earlier_stop)
+        if self.life.passing:
+            self.life.passing()
         if self.broken and self.life.window.first <= self.broken <= self.life.window.last:
             self.life.open_end(self.broken)
         if self.displaced:

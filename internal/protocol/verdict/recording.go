@@ -101,6 +101,10 @@ func (l *lifeFold) watchStop(br *proof.Branch) {
 	}
 	stop.SinceWitnessed = witnessed(l.record.lastReceipts)
 	stop.UntilWitnessed = witnessed(br.Receipts)
+	if isInside && l.passesOnHostsWord(br) {
+		l.passing = &interruption{before: l.place.next, finding: stop, isStop: true}
+		return
+	}
 	if isInside {
 		l.outcome.reportStop(l.window, l.number, l.place.next, stop)
 		return
@@ -198,8 +202,34 @@ func (l *lifeFold) reportCrash(br *proof.Branch) {
 	finding.Until = TimeOf(br.Checkpoint.Time)
 	finding.SinceWitnessed = witnessed(l.record.lastReceipts)
 	finding.UntilWitnessed = witnessed(br.Receipts)
-	l.outcome.findings.add(finding)
-	l.outcome.report.NotRecording.add(finding)
+	if l.passesOnHostsWord(br) {
+		l.passing = &interruption{finding: finding}
+		return
+	}
+	l.outcome.reportCrash(finding)
+}
+
+func (o *outcome) reportCrash(crash Finding) {
+	o.findings.add(crash)
+	o.report.NotRecording.add(crash)
+}
+
+// An interruption is a crash or a stop whose finding is held back.
+type interruption struct {
+	finding Finding
+	isStop  bool
+	before  uint64 // of a stop
+}
+
+// reportPassing reports the interruption that has passed over the window, since nothing has taken that back.
+func (l *lifeFold) reportPassing() {
+	switch {
+	case l.passing == nil:
+	case l.passing.isStop:
+		l.outcome.reportStop(l.window, l.number, l.passing.before, l.passing.finding)
+	default:
+		l.outcome.reportCrash(l.passing.finding)
+	}
 }
 
 // reportStop completes a finding that has the two ends of a stop, and adds it.
@@ -224,6 +254,7 @@ func (l *lifeFold) reportDoubts(stoppedForGood bool) {
 		l.record.span.StoppedAt = l.place.time
 	}
 	l.reportEarlierStop()
+	l.reportPassing()
 	doubts := l.watch.Doubts()
 	if doubts.Broken != 0 {
 		l.outcome.doubtsClock = true
