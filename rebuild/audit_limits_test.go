@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/investigate/gather"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -133,7 +134,7 @@ func TestAnInterruptionWithoutReceiptsIsNotInLaterWindows(t *testing.T) {
 
 func TestAnInterruptionWithoutReceiptsIsInTheWindowsThatItCovers(t *testing.T) {
 	for end, want := range map[chain.End]string{chain.More: "open; valid; open-end 7", chain.Stop: "open; valid; stopped 7; open-end 7"} {
-		s := host(t).dated(end)
+		s := newScript(fixture.New(), "web-1").dated(end)
 		ended := s.wait(10 * minute)
 		s.epoch(chain.Turn).dated(chain.Turn).dated(chain.Stop)
 		o := s.run(t, times(ended+minute, ended+2*minute), nil).is(t, want)
