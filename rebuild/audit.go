@@ -44,8 +44,12 @@ func (v *Investigator) Audit(ctx context.Context, host string, since, until time
 // The servers' dates cannot stand in for that. They are unsigned, and are those of an epoch's
 // newest part, which a thief can hold back until the time that it claims.
 func (v *Investigator) checkEdges(ctx context.Context, report *Report, req Request) error {
+	window, err := req.window()
+	if err != nil {
+		return err
+	}
 	if !req.Since.IsZero() {
-		first, doubtsClock, err := v.rebuildMoment(ctx, req, req.Since)
+		first, doubtsClock, err := v.rebuildMoment(ctx, req, window.Since)
 		if err != nil {
 			return err
 		}
@@ -57,7 +61,7 @@ func (v *Investigator) checkEdges(ctx context.Context, report *Report, req Reque
 	if req.Until.IsZero() {
 		return nil
 	}
-	last, doubtsClock, err := v.rebuildMoment(ctx, req, req.Until)
+	last, doubtsClock, err := v.rebuildMoment(ctx, req, window.Until)
 	if err != nil {
 		return err
 	}
@@ -68,10 +72,10 @@ func (v *Investigator) checkEdges(ctx context.Context, report *Report, req Reque
 	return nil
 }
 
-// rebuildMoment rebuilds one moment of a period, and discards the entries.
-func (v *Investigator) rebuildMoment(ctx context.Context, req Request, moment time.Time) (_ *Report, doubtsClock bool, err error) {
-	req.Since = moment
-	req.Until = moment
+// rebuildMoment rebuilds one microsecond of a period, and discards the entries.
+func (v *Investigator) rebuildMoment(ctx context.Context, req Request, moment int64) (_ *Report, doubtsClock bool, err error) {
+	req.Since = verdict.TimeOf(moment)
+	req.Until = req.Since
 	r := &run{req: req, each: func(Entry) error { return nil }}
 	report, err := v.perform(ctx, r)
 	if err != nil {

@@ -143,3 +143,10 @@ func TestAnInterruptionWithoutReceiptsIsInTheWindowsThatItCovers(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAuditTakesEdgesBetweenTwoMicroseconds(t *testing.T) {
+	s, serve := auditedHost(t)
+	since := verdict.TimeOf(s.Now).Add(time.Nanosecond)
+	until := verdict.TimeOf(s.longAheadBy(0, 4).Now - 90*second).Add(time.Nanosecond)
+	serve().bothSay(t, since, until, Intact)
+}
