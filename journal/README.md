@@ -107,9 +107,9 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 
 | Open, in whole or in part | |
 |---|---|
-| [bug-audit-can-still-miss-a-wrong-clock.md](bug-audit-can-still-miss-a-wrong-clock.md) | An audit can still call a period intact whose edge a wrong clock has moved |
 | [bug-copied-host-runs-on.md](bug-copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [bug-cut-spreads-past-a-hold.md](bug-cut-spreads-past-a-hold.md) | Three liars can spread a cut that one honest server obeyed before a hold |
+| [bug-date-from-a-clock-that-was-ahead.md](bug-date-from-a-clock-that-was-ahead.md) | A server whose clock was ahead keeps the false dates for good |
 | [bug-flood-after-a-start-in-an-outage.md](bug-flood-after-a-start-in-an-outage.md) | A flood can fill the buffer of a run that begins in an outage |
 | [bug-flood-on-a-narrow-link.md](bug-flood-on-a-narrow-link.md) | On a narrow link, a flood of datagrams passed the time between its batches off as outages |
 | [bug-floods-share-a-full-link.md](bug-floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
@@ -118,7 +118,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-handshakes-keep-hosts-from-a-relay.md](bug-handshakes-keep-hosts-from-a-relay.md) | Handshakes from thousands of addresses keep new hosts from a relay |
 | [bug-held-back-life-is-not-repaired.md](bug-held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
 | [bug-hung-relays-stop-a-running-host.md](bug-hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
-| [bug-interruption-without-receipts.md](bug-interruption-without-receipts.md) | A crash or a stop that ends at a future time is still in later windows if its checkpoint has no receipts |
 | [bug-join-revokes-a-current-life.md](bug-join-revokes-a-current-life.md) | A join revokes a host's current life |
 | [bug-journal-record-uploaded-again.md](bug-journal-record-uploaded-again.md) | A journal record that was uploaded again could be repeated without a finding |
 | [bug-killed-starts.md](bug-killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
@@ -139,6 +138,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-relay-cannot-tell-a-host-from-thieves.md](bug-relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
 | [bug-relay-draws-out-an-overload.md](bug-relay-draws-out-an-overload.md) | After a long overload, a hostile main relay can stay slow for up to 30 s |
 | [bug-relays-clocks-slow-repair.md](bug-relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
+| [bug-relays-keep-three-servers-unsettled.md](bug-relays-keep-three-servers-unsettled.md) | Relays that deliver to seven servers keep the others unsettled under load |
 | [bug-revoked-key-keeps-windows-open.md](bug-revoked-key-keeps-windows-open.md) | A crashed life that is revoked by its key keeps later windows open |
 | [bug-rival-valid-while-the-epoch-after-a-crash-is-awaited.md](bug-rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
 | [bug-signed-ends-can-be-misused.md](bug-signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
@@ -156,6 +156,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-advice-skips-the-recall.md](bug-advice-skips-the-recall.md) | The advice to give up a branch skipped the recall |
 | [bug-at-risk-and-exit-zero.md](bug-at-risk-and-exit-zero.md) | `status` said that saved entries were at risk, and exited with 0 |
 | [bug-audit-calls-a-saved-epoch-inserted.md](bug-audit-calls-a-saved-epoch-inserted.md) | An audit called a saved epoch an insertion |
+| [bug-audit-can-still-miss-a-wrong-clock.md](bug-audit-can-still-miss-a-wrong-clock.md) | An audit could still call a period intact whose edge a wrong clock has moved |
 | [bug-audit-misses-a-delay-at-the-end.md](bug-audit-misses-a-delay-at-the-end.md) | An audit called a period intact although a full disk held the log back at its end |
 | [bug-audit-misses-a-jump-of-the-clock.md](bug-audit-misses-a-jump-of-the-clock.md) | An audit called a period intact although the clock had jumped over its end |
 | [bug-audit-misses-a-wrong-clock.md](bug-audit-misses-a-wrong-clock.md) | An audit called a period intact although a wrong clock had moved its edge |
@@ -228,6 +229,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-image-on-the-same-device.md](bug-image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
 | [bug-inode-used-again.md](bug-inode-used-again.md) | Without birth times, a rotated file that had an old file's inode was passed over with no finding |
 | [bug-interrupted-backup-put-back-in-part.md](bug-interrupted-backup-put-back-in-part.md) | A backup of an interrupted command was not noticed if only what differed was put back |
+| [bug-interruption-without-receipts.md](bug-interruption-without-receipts.md) | A crash or a stop that ends at a future time was still in later windows if its checkpoint had no receipts |
 | [bug-invalid-requests-miscounted.md](bug-invalid-requests-miscounted.md) | An invalid request on a kept connection was not counted, and a harmless one was |
 | [bug-join-brings-folded-orders-back.md](bug-join-brings-folded-orders-back.md) | A join brought back the orders that `revoke host '*'` had replaced |
 | [bug-joined-receipts-files.md](bug-joined-receipts-files.md) | In a joined receipts file, a thief's block overrode the host's |
@@ -378,6 +380,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-start-panics-after-a-merge.md](bug-start-panics-after-a-merge.md) | A server that is killed in a merge panics at every start |
 | [bug-starts-on-a-full-spool.md](bug-starts-on-a-full-spool.md) | Many starts on a full disk left a spool unable to free itself |
 | [bug-stolen-trickles-fill-the-backlog.md](bug-stolen-trickles-fill-the-backlog.md) | The trickles of many hundreds of stolen lives filled the backlog of logs |
+| [bug-stop-hidden-by-a-fast-clock.md](bug-stop-hidden-by-a-fast-clock.md) | A clock that is put ahead before a stop hid that stop from the windows inside it |
 | [bug-stop-hidden-by-an-old-clock.md](bug-stop-hidden-by-an-old-clock.md) | A restart with an old clock and no network hides a stop from the windows inside it |
 | [bug-stop-inside-a-long-line.md](bug-stop-inside-a-long-line.md) | A stop inside a long line lost it, and the next emitter sealed its tail |
 | [bug-stop-put-off.md](bug-stop-put-off.md) | A local user can keep SIGTERM from ending `emit` |
