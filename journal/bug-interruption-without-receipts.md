@@ -14,4 +14,4 @@ That takes a later checkpoint which seven checked receipts put before the window
 
 **Cost.** None is known.
 
-**Tests.** `TestAnInterruptionWithoutReceiptsIsNotInLaterWindows` and `TestAnInterruptionWithoutReceiptsIsInTheWindowsThatItCovers` in `rebuild`.
+**Tests.** `TestAnInterruptionWithoutReceiptsIsNotInLaterWindows` and `TestAnInterruptionWithoutReceiptsIsInTheWindowsThatItCovers` in `rebuild`. `TestBundlesOfWrongClocks` in `test/verifier` compares both verifiers on such hosts.

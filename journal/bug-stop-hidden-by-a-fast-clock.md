@@ -18,4 +18,4 @@ If the emitter runs on through the outage, the window is `intact` once its backl
 
 **Limits.** A stop can still be dated late by those 80 to 190 s. The rule says nothing of a life that has carried no receipts at all before the window's end.
 
-**Tests.** `TestAStopIsNotHiddenByAClockThatIsAheadBeforeIt` and `TestARebuildReadsOnToTheEndOfAnOutage` in `rebuild`.
+**Tests.** `TestAStopIsNotHiddenByAClockThatIsAheadBeforeIt` and `TestARebuildReadsOnToTheEndOfAnOutage` in `rebuild`. `TestBundlesOfWrongClocks` in `test/verifier` compares both verifiers on such hosts.

@@ -90,6 +90,14 @@ def note(kind, body):
     return u8(kind) + sized(body)
 
 
+def signed_records(records):
+    out, link = MAGIC, ZEROS
+    for kind, body in records:
+        link = H(link + u8(kind) + H(body))
+        out += u8(kind) + u32(len(body)) + body + sign("investigator", L("evidence") + link)
+    return out
+
+
 class Forger:
     def __init__(self, seed, restraint=1):
         self.rng = random.Random(seed)
@@ -369,11 +377,7 @@ class Forger:
         for at in reversed(range(len(records))):  # now and then an epoch comes again, in its place or not
             if records[at][0] == DOSSIER and self.rereader.random() < 0.04:
                 records.insert(at + self.rereader.choice([0, 1, 1, 1, 1, 2]), (REMAINDER, records[at][1]))
-        out, link = MAGIC, ZEROS
-        for kind, body in records:
-            link = H(link + u8(kind) + H(body))
-            out += u8(kind) + u32(len(body)) + body + sign("investigator", L("evidence") + link)
-        return out
+        return signed_records(records)
 
 
 class Replacer(Forger):
