@@ -23,4 +23,4 @@ The rule was tried on that start too, and made the first hour of `swlab history`
 A stop between two lives that is hidden in this way opens the windows that end in it, but has no finding in one that only begins in it.
 
 **Tests.** `TestAStopIsNotHiddenByARestartWithAnOldClockAndNoNetwork`, `TestARestartIsDatedByTheFirstReceiptsAfterIt`, `TestANewLifeWithAnOldClockHidesNoStop` and a case of `TestAnAuditIsNotIntactWhereARebuildIsOpen`, all in `rebuild`.
-They use scripted hosts. The fix has not been tried on separate programs.
+They use scripted hosts. A tester repeated the case on separate programs: the window in the stop that had been `intact` is `open`, for a rebuild and for an audit.
