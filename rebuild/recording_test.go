@@ -443,6 +443,15 @@ func TestAStopIsNotHiddenByAClockThatIsAheadBeforeIt(t *testing.T) {
 	}
 }
 
+// A host is started for the first time without a network, so it has no receipts to carry.
+func TestAFastClockHidesNoStopOfAHostThatHasHadNoReceipts(t *testing.T) {
+	s := host(t)
+	began := s.begin().wait(5 * minute)
+	s.batch(0, chain.Stop).dated(chain.Turn).dated(chain.Stop)
+	s.run(t, times(began+2*minute, began+4*minute), nil).is(t, "open; valid; open-end 1")
+	s.run(t, times(began, began+minute), nil).is(t, "intact; valid")
+}
+
 func TestARebuildReadsOnToTheEndOfAnOutage(t *testing.T) {
 	s := host(t).dated(chain.Turn)
 	cutOff := s.Now

@@ -70,6 +70,7 @@ type Watch struct {
 	start *Checkpoint // the first of the emitter's last run, until receipts date it
 
 	// The emitter was running after the time of the latest receipts that it has carried.
+	// Until a life has carried any, the time of its start stands in for that.
 	carried    int64
 	hasCarried bool
 	// unheard is where the clock passed the window's end long after that time, until the same run carries later ones.
@@ -146,6 +147,10 @@ func (w *Watch) Begin(c Checkpoint, place uint64) {
 	if isRestart && w.window.HasUntil && Clamp(c.Time) <= w.window.Until {
 		w.start = &c
 		w.doubts.Unwitnessed = place // until receipts show otherwise
+	}
+	if c.Join == AtLifeStart {
+		w.carried = Clamp(c.Time)
+		w.hasCarried = true
 	}
 	if c.Dated && !w.hasUsualLead {
 		w.usualLead = Lead(c.Time, c.Begun)

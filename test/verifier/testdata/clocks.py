@@ -109,6 +109,8 @@ def cases():
 
     first = Script().epoch(0).seal(310, TURN, seen=310).ordinary(310, STOP)
     yield "a host's very first start", first.window(0, 60), INTACT, []
+    unheard = Script().epoch(0).seal(310, STOP).ordinary(311, STOP)
+    yield "a fast clock before the first receipts", unheard.window(100, 200), OPEN, ["open-end"]
 
     for name, end, kinds in (("crash", MORE, ["open-end"]), ("stop", STOP, ["open-end", "stopped"])):
         future = Script().ordinary(0, end).epoch(86400).seal(86401, TURN).ordinary(20).ordinary(30).ordinary(40, STOP)
