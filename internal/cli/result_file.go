@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -13,6 +14,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
 )
 
 // A resultFile is readable only by its owner, and gets its name only once it is
@@ -22,6 +25,7 @@ import (
 // The file therefore has no name at all while it is written, if the file system allows that.
 type resultFile struct {
 	*bufio.Writer
+	disk   durable.FS
 	file   *os.File
 	name   string // as it was given
 	target string // what keep replaces; empty for a pipe or a device, which is written directly
@@ -32,7 +36,7 @@ func createResult(name string) (*resultFile, error) {
 	if name == "" {
 		return nil, nil
 	}
-	r := &resultFile{name: name, target: replaceable(name)}
+	r := &resultFile{disk: durable.OS, name: name, target: replaceable(name)}
 	if err := r.open(); err != nil {
 		return nil, fmt.Errorf("cannot write %s: %w", name, err)
 	}
@@ -197,7 +201,8 @@ func (r *resultFile) newHiddenName() string {
 	return filepath.Join(filepath.Dir(r.target), ".shardwitness-"+rand.Text())
 }
 
-// keep gives the file its name.
+// keep gives the file its name. A power cut leaves the earlier file of that name or all of
+// this one, and this one once keep has returned: evidence may be all that a purge leaves.
 func (r *resultFile) keep() error {
 	if r == nil {
 		return nil
@@ -219,11 +224,32 @@ func (r *resultFile) keep() error {
 	if err := r.file.Close(); err != nil {
 		return err
 	}
-	if err := os.Rename(r.hidden, r.target); err != nil {
+	if err := r.syncHidden(); err != nil {
+		return fmt.Errorf("cannot write %s: %w", r.name, err)
+	}
+	if err := r.disk.Rename(r.hidden, r.target); err != nil {
 		return err
 	}
 	r.hidden = ""
-	return nil
+	return unlessUnsyncable(r.disk.SyncDir(filepath.Dir(r.target)))
+}
+
+func (r *resultFile) syncHidden() error {
+	file, err := r.disk.Open(r.hidden, durable.Read)
+	if err != nil {
+		return unlessUnsyncable(err)
+	}
+	defer file.Close()
+	return unlessUnsyncable(file.Sync())
+}
+
+// unlessUnsyncable lets a result be kept where nothing can be synced: on some shared file
+// systems, and in a folder that may be written to but not read.
+func unlessUnsyncable(err error) error {
+	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, os.ErrPermission) {
+		return nil
+	}
+	return err
 }
 
 // discard removes the file, unless it was kept.

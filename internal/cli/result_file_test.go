@@ -3,7 +3,10 @@ package cli
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
 )
 
 func TestAResultReplacesALinkedFileOnlyOnceItIsWhole(t *testing.T) {
@@ -34,5 +37,55 @@ func TestAResultReplacesALinkedFileOnlyOnceItIsWhole(t *testing.T) {
 		if string(got) != want || len(names) != 2 {
 			t.Errorf("the file has %q, want %q, and the folder has %v", got, want, names)
 		}
+	}
+}
+
+// A watchedDisk lists the steps that make a file durable.
+type watchedDisk struct {
+	durable.FS
+	steps []string
+}
+
+type watchedFile struct {
+	durable.File
+	disk *watchedDisk
+}
+
+func (d *watchedDisk) Open(name string, mode durable.Mode) (durable.File, error) {
+	file, err := d.FS.Open(name, mode)
+	return watchedFile{file, d}, err
+}
+
+func (f watchedFile) Sync() error {
+	if size, _ := f.Size(); size > 0 {
+		f.disk.steps = append(f.disk.steps, "sync the contents")
+	}
+	return f.File.Sync()
+}
+
+func (d *watchedDisk) Rename(from, to string) error {
+	d.steps = append(d.steps, "rename")
+	return d.FS.Rename(from, to)
+}
+
+func (d *watchedDisk) SyncDir(dir string) error {
+	d.steps = append(d.steps, "sync the folder")
+	return d.FS.SyncDir(dir)
+}
+
+func TestAResultIsSyncedBeforeItGetsItsName(t *testing.T) {
+	result, err := createResult(filepath.Join(t.TempDir(), "evidence"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer result.discard()
+	disk := &watchedDisk{FS: result.disk}
+	result.disk = disk
+	result.WriteString("all that a purge leaves")
+	if err := result.keep(); err != nil {
+		t.Fatal(err)
+	}
+	if want := []string{"sync the contents", "rename", "sync the folder"}; !slices.Equal(disk.steps, want) {
+		t.Errorf("the steps are %q, want %q", disk.steps, want)
 	}
 }
