@@ -113,3 +113,22 @@ func missingLogComes(name string, compress bool, trouble rebuild.Trouble, want .
 		}
 	}
 }
+
+// The log was renamed before the first start, and its writer has not opened it anew.
+func TestAFirstStartWithoutTheLogKeepsItsRotatedFilesOpen(t *testing.T) {
+	r := oneHostRig(t)
+	r.appendTo("app.log.1", "before the first start\n")
+	time.Sleep(fileTick)
+	r.start("--follow", r.path("app.log"))
+	r.logged(`(waiting until the file can be read)`)
+	r.appendTo("app.log.1", "a\n")
+	r.stop()
+
+	r.appendTo("app.log.1", "b\n")
+	r.appendTo("app.log", "c\n")
+	r.start("--follow", r.path("app.log"))
+	r.untilRebuilt("c\n")
+	r.appendTo("app.log.1", "d\n")
+	r.stop()
+	r.expect("a", "b", "c", "d")
+}

@@ -97,6 +97,7 @@ func (f *follower) beginAfresh(all []version) {
 		now := time.Now()
 		facts := fileFacts{modified: f.lastCompressed(now), turn: maxOpenFiles, horizon: horizonOf(all, now)}
 		f.add(&logFile{fileFacts: facts, isMissed: true})
+		f.openEarlierFiles(all, now.UnixNano())
 		return
 	}
 	named := all[len(all)-1]
@@ -108,16 +109,16 @@ func (f *follower) beginAfresh(all []version) {
 	horizon := max(named.born-1, horizonOf(all, now), f.lastCompressed(now))
 	facts := fileFacts{fileID: named.fileID, modified: named.modified, turn: maxOpenFiles, horizon: horizon}
 	f.add(&logFile{file: file, fileFacts: facts})
-	f.openEarlierFiles(all)
+	f.openEarlierFiles(all, named.born)
 }
 
-// openEarlierFiles keeps the newest of the files that were made before the head and have
+// openEarlierFiles keeps the newest of the files that were made before headBorn and have
 // no positions, from their present ends. A writer may still have one of them open. Later
 // ones are successors or copies.
-func (f *follower) openEarlierFiles(all []version) (opened []version) {
+func (f *follower) openEarlierFiles(all []version, headBorn int64) (opened []version) {
 	head := f.head()
 	for _, v := range slices.Backward(all) {
-		isEarlier := v.born != 0 && v.born < head.born && !v.current
+		isEarlier := v.born != 0 && v.born < headBorn && !v.current
 		if !isEarlier || f.fileOf(v) != nil || len(f.files) >= f.maxFiles {
 			continue
 		}
@@ -273,7 +274,7 @@ func (f *follower) convert(p solePosition, all []version) {
 	if p.exact || readUntil == 0 { // a clean stop read them once more
 		readUntil = max(readUntil, p.modified)
 	}
-	for _, v := range f.openEarlierFiles(all) {
+	for _, v := range f.openEarlierFiles(all, head.born) {
 		if v.size > 0 && v.modified > readUntil {
 			f.note(emitter.SourceLost, "a rotated file was written to before it had a position: those lines may be lost")
 		}
