@@ -3,8 +3,11 @@
 package test
 
 import (
+	"encoding/json"
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -131,4 +134,43 @@ func TestAFirstStartWithoutTheLogKeepsItsRotatedFilesOpen(t *testing.T) {
 	r.appendTo("app.log.1", "d\n")
 	r.stop()
 	r.expect("a", "b", "c", "d")
+}
+
+// The line's count would be spooled although the position after it cannot be, so each start would count it again.
+func TestALongLineThatComesWithoutRoomForAPositionIsCountedOnce(t *testing.T) {
+	const buffer = 32 << 10
+	r := oneHostRig(t)
+	flags := []string{"--follow", r.path("app.log"), "--follow", r.path("other.log"), "--buffer", fmt.Sprint(buffer)}
+	r.appendTo("app.log", "a\n")
+	r.appendTo("other.log", "")
+	r.start(flags...)
+	r.untilSaved(1)
+	must(t, r.c.Pause(1, 2, 3, 4))
+	for n, unsaved := 0, 0; unsaved < buffer; n, unsaved = n+1, r.metric("spool_bytes") {
+		must(t, os.Rename(r.path("other.log"), r.path(fmt.Sprint("other.log-", 20270000+n))))
+		r.appendTo("other.log", "")
+		r.until("a position", func() bool { return r.metric("spool_bytes") > unsaved })
+	}
+	r.appendTo("app.log", strings.Repeat("x", 2<<20)+"\n")
+	time.Sleep(time.Second)
+	r.kill()
+
+	must(t, r.c.Resume(1, 2, 3, 4))
+	r.appendTo("app.log", "b\n")
+	r.start(flags...)
+	r.untilRebuilt("b\n")
+	r.stop()
+	got, text := r.rebuilt(0, 5)
+	r.same(got, []string{"a", "b"})
+	var report rebuild.Report
+	must(t, json.Unmarshal([]byte(text), &report))
+	var refused uint64
+	for _, finding := range report.Findings {
+		if finding.Kind == rebuild.Refused {
+			refused += finding.Count
+		}
+	}
+	if refused != 1 {
+		t.Errorf("one line was refused, and the stream says %d", refused)
+	}
 }
