@@ -24,6 +24,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
@@ -693,4 +694,32 @@ func TestTheHolesOfANarrowedPurgeAreFoundInTheRemoteStore(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Something other than the store has taken the reserve. The remote store has room for all that is old.
+func TestADiskWithoutAFreeByteFreesItselfByMoves(t *testing.T) {
+	t.Parallel()
+	remote, disk, h := startS3(t), faultfs.New(), newHost(0)
+	o := remote.options()
+	o.FS = disk
+	s := open(t, "/store", o)
+	m := history(t, s, h)
+	settle(t, s)
+	disk.SetCapacity(disk.Used())
+	must(t, s.measureSpace())
+
+	err := s.moveSegments()
+	m.check(t, s)
+	knownbug.Expect(t, "a move needs room for the indexes that stay, before it frees any", func(t testing.TB) {
+		if s.Stats().RemoteBytes == 0 {
+			t.Errorf("nothing has moved: %v", err)
+		}
+	})
+
+	disk.SetCapacity(disk.Used() + disk.Used()/20)
+	must(t, s.moveSegments())
+	if s.Stats().RemoteBytes == 0 {
+		t.Error("nothing has moved although a little room was made")
+	}
+	m.check(t, s)
 }
