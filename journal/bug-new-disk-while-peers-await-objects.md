@@ -17,4 +17,4 @@ While four do so, no server counts towards the margin. An epoch that four server
 
 **Tests.** `TestANewDiskIsOutOfTheMarginWhileItsPeersAwaitWhatItLacks` and `TestOnlyAServerThatLacksWhatItsPeersAwaitIsOutOfTheMargin` in `internal/server`,
 `TestAwaitedStretchesAreWhatTheStoreHeldBeforeItsObjectWentMissing` in its `store`, and `TestWhatThePeersAwaitCountsAgainstTheMargin` and `TestTheComparisonIsAsOldAsTheListsThatWhatIsAwaitedNeeds` in `internal/protocol/catchup`.
-The helper `loseLastEpoch` used to wait until servers that lacked an epoch which four had held said that they held all that was saved. That was this bug, so it now waits for them to say that they may not.
+The function `loseLastEpoch` used to wait until servers that lacked an epoch which four had held said that they held all that was saved. That was this bug, so it now waits for them to say that they may not.
