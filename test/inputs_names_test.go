@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -119,15 +120,29 @@ func missingLogComes(name string, compress bool, trouble rebuild.Trouble, want .
 
 // The log was renamed before the first start, and its writer has not opened it anew.
 func TestAFirstStartWithoutTheLogKeepsItsRotatedFilesOpen(t *testing.T) {
-	r := oneHostRig(t)
+	runOnHosts(t, map[string]func(*emitRig){
+		"missing": func(r *emitRig) { startBesideARotatedFile(r, func() {}) },
+		"cannot-be-opened": func(r *emitRig) {
+			startBesideARotatedFile(r, func() {
+				private := filepath.Join(r.c.Host(r.host), "private")
+				must(r, os.WriteFile(private, []byte("never followed\n"), 0o600))
+				must(r, os.Symlink(private, r.path("app.log")))
+			})
+		},
+	})
+}
+
+func startBesideARotatedFile(r *emitRig, makeLog func()) {
 	r.appendTo("app.log.1", "before the first start\n")
 	time.Sleep(fileTick)
+	makeLog()
 	r.start("--follow", r.path("app.log"))
 	r.logged(`(waiting until the file can be read)`)
 	r.appendTo("app.log.1", "a\n")
 	r.stop()
 
 	r.appendTo("app.log.1", "b\n")
+	must(r, os.RemoveAll(r.path("app.log")))
 	r.appendTo("app.log", "c\n")
 	r.start("--follow", r.path("app.log"))
 	r.untilRebuilt("c\n")

@@ -93,23 +93,29 @@ func (f *follower) beginAfresh(all []version) {
 		f.folder.known[v.listing()] = true
 	}
 	if len(all) == 0 || !all[len(all)-1].current {
-		// Without a position the next start would be a first one too, and pass over what is rotated meanwhile.
-		now := time.Now()
-		facts := fileFacts{modified: f.lastCompressed(now), turn: maxOpenFiles, horizon: horizonOf(all, now)}
-		f.add(&logFile{fileFacts: facts, isMissed: true})
-		f.openEarlierFiles(all, now.UnixNano())
+		f.beginWithoutLog(all, time.Now().UnixNano())
 		return
 	}
 	named := all[len(all)-1]
 	file, err := f.open(named)
 	if err != nil {
-		return // the first look says why
+		f.beginWithoutLog(all, named.born) // the first look says why
+		return
 	}
 	now := time.Now()
 	horizon := max(named.born-1, horizonOf(all, now), f.lastCompressed(now))
 	facts := fileFacts{fileID: named.fileID, modified: named.modified, turn: maxOpenFiles, horizon: horizon}
 	f.add(&logFile{file: file, fileFacts: facts})
 	f.openEarlierFiles(all, named.born)
+}
+
+// beginWithoutLog is for a first start at which the log is missing, or cannot be opened. Without
+// a position the next start would be a first one too, and pass over what is rotated meanwhile.
+func (f *follower) beginWithoutLog(all []version, headBorn int64) {
+	now := time.Now()
+	facts := fileFacts{modified: f.lastCompressed(now), turn: maxOpenFiles, horizon: horizonOf(all, now)}
+	f.add(&logFile{fileFacts: facts, isMissed: true})
+	f.openEarlierFiles(all, headBorn)
 }
 
 // openEarlierFiles keeps the newest of the files that were made before headBorn and have
