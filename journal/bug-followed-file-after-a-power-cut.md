@@ -12,6 +12,6 @@ Fixed.
 
 Syncing the log before each read would have made the position true by construction. It was not built, since every line would wait for the log's disk before it is sealed, and the log's name would go unwatched meanwhile.
 
-**Cost.** After a power cut, or a kill and then a reboot, each log that has changed is repeated from its start, with a finding, even if it has lost nothing. So is one after a kill alone, if `/proc/sys/kernel/random/boot_id` is hidden from the emitter. A stop waits for one sync of each file, and counts as stuck if one takes fifteen seconds. A position has nine more bytes, and an older program can read it only after a clean stop. A log on another machine that alone loses power is not covered.
+**Cost.** After a power cut, or a kill and then a reboot, each log that has changed is repeated from its start, with a finding, even if it has lost nothing. So is one after a kill alone, if `/proc/sys/kernel/random/boot_id` is hidden from the emitter. A stop waits for one sync of each file, and counts as stuck if one takes fifteen seconds. If the log's disk hangs, the process cannot end until that sync returns, but it gives up its spool, and another can start. A position has nine more bytes, and an older program can read it only after a clean stop. A log on another machine that alone loses power is not covered.
 
 **Test.** `TestAFollowedFileLosesNoLineToAPowerCut`.

@@ -10,6 +10,6 @@ Fixed.
 
 **Fix.** If `journalctl` does not begin with the last record read, it is started once more, from that record's date alone. The same trial then left no record unread, and the note is sealed as before.
 
-**Cost.** One more start of `journalctl` whenever the last record read is gone. If the next boot's clock is behind as well, the records that have both an old number and an old date are still passed over, with a note.
+**Cost.** One more start of `journalctl` whenever the last record read is gone. If the next boot's clock is behind as well, some records have both an old number and an old date, which is [another bug](bug-journal-after-a-power-cut-and-an-old-clock.md).
 
 **Test.** `TestInputsWithRealPrograms/power-cut`.

@@ -91,7 +91,7 @@ func (j *journal) run(stop context.Context, out *sink) error {
 	j.out = out
 	j.writers = map[string]writer{}
 	j.lastRead = map[recordIdentity]string{}
-	j.resume()
+	j.resume(stop)
 	for {
 		err := j.readLateRecords(stop)
 		if err == nil {
@@ -118,7 +118,7 @@ func (j *journal) run(stop context.Context, out *sink) error {
 
 // resume takes up the position of the last run. If that has no numbers, nothing can tell
 // late records from those that were read, and all up to its cursor is taken to be read.
-func (j *journal) resume() {
+func (j *journal) resume(stop context.Context) {
 	var hadTooMany bool
 	j.journalPosition, hadTooMany = decodeJournalPosition(j.out.host.Position(j.source()))
 	if j.at.text == "" {
@@ -130,6 +130,7 @@ func (j *journal) resume() {
 		j.numbers[j.counted(j.at).boot] = number
 	}
 	if len(j.numbers) > 0 {
+		j.findReusedNumbers(stop)
 		return
 	}
 	if hadTooMany {
@@ -389,7 +390,7 @@ func (j *journal) readLateRecords(stop context.Context) error {
 		series, a := j.atStart[key], j.arrears[key]
 		isOverdue := a.looks >= overdueLooks && a.read == j.numbers[key]
 		if series.last < j.numbers[key] && isOverdue {
-			j.goBack(key, series)
+			j.goBack(key, series, series.last)
 		}
 		mayBeLate := j.at.text != "" && series.firstTime <= j.at.realtime
 		if series.last <= j.numbers[key] || !mayBeLate && !isOverdue && !j.isAstray {
@@ -433,12 +434,12 @@ func (j *journal) goesAstray() bool {
 // isOwn reports whether a series is this machine's.
 func (j *journal) isOwn(key string) bool { return j.atStart[key] != nil && j.atStart[key].sharesCount }
 
-// goBack is for a series that has lost its end. Its numbers may be used again, so the
-// cursor can go only by its time.
-func (j *journal) goBack(key string, series *journalSeries) {
+// goBack is for a series that has lost the records after lastKept. Their numbers may be used
+// again, so the cursor can go only by its time.
+func (j *journal) goBack(key string, series *journalSeries, lastKept uint64) {
 	j.out.log.Warn("a journal file has lost records that were read, so later ones may be gone unread too", "file", series.files[0])
 	j.out.input.Report(emitter.SourceLost, 0)
-	j.numbers[key] = series.last
+	j.numbers[key] = lastKept
 	if j.at.series == key {
 		j.at = parseCursor(withoutField(withoutField(j.at.text, "s"), "i"))
 	}

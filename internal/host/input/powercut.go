@@ -16,11 +16,16 @@ import (
 //
 // A running follower never syncs a log: each line would wait for a disk before it is sealed.
 
+// bootID returns the id of the machine's present boot as journald writes it, or nothing.
+func bootID() string {
+	text, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return strings.ReplaceAll(strings.TrimSpace(string(text)), "-", "")
+}
+
 // thisBoot returns a number that stands for the machine's present boot, and is not zero. If the
 // kernel does not say, each run passes for a boot of its own, which repeats lines and loses none.
 var thisBoot = sync.OnceValue(func() uint64 {
-	text, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	digits := strings.ReplaceAll(string(text), "-", "")
+	digits := bootID()
 	id, err := strconv.ParseUint(digits[:min(len(digits), 16)], 16, 64)
 	if err != nil {
 		id = rand.Uint64()
