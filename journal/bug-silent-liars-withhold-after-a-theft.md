@@ -1,6 +1,6 @@
 # Silent liars withhold what a host saves after a theft
 
-Open. It is fixed for a rival that names no parent. For any other, no rule of a rebuild can fix it with this protocol, as is shown below.
+Open. It is fixed for a rival that names no parent, in a rebuild that hears seven ready servers. For any other, no rule of a rebuild can fix it with this protocol, as is shown below.
 
 **Found by** a tester who attacked [the fix for awaited rivals](bug-rival-valid-while-holders-are-away.md), which caused it. Before that fix these entries were valid.
 
@@ -14,22 +14,24 @@ On real processes, with a copy's checkpoint on one server and three servers down
 
 | seeds | the awaited rival | the rebuild | now |
 |---|---|---|---|
-| 219, 910094, 910173, 910241, 910261, 910299 | a thief's checkpoint whose parent does not exist | from four servers | fixed |
+| 219, 910094, 910173, 910241, 910261, 910299 | a thief's checkpoint whose parent does not exist | from four servers | has a twin |
 | 910244 | the same | with all honest servers up, and three liars | fixed |
 | 451, 531 | a checkpoint with the true parent | from four servers | has a twin |
 | 387 | a stamped batch that runs into the next, saved checkpoint | from four servers | has a twin |
 
-Those that have a twin break promise 4 for the entries that are withheld. Since the fix, the seeds 387, 451 and 531 still fail, and none of 910001 to 910400 does, where seven did. No seed of the 200 that `make test` plays has failed so far, but on stock Go no two runs are alike.
+Those that have a twin break promise 4 for the entries that are withheld. No seed of the 200 that `make test` plays has failed so far, but on stock Go no two runs are alike.
 
 ## What is fixed
 
 **Cause.** Any awaited checkpoint withheld its epoch, even one under which no host can have reported an entry.
 
 **Fix.** A host uses each epoch in turn and saves in order. So if it has reported an entry under a checkpoint, it has saved that checkpoint's parent in the epoch just before, and any seven servers include one that shows the parent (R18).
-A checkpoint is an *orphan* if that epoch has been accepted, and has no such parent among all its rivals. An orphan withholds nothing, and is still reported as `unavailable`. The specification and both verifiers changed. No format did.
+A checkpoint is an *orphan* if that epoch has been accepted, seven ready servers have answered, and it has no such parent among all its rivals. An orphan withholds nothing, and is still reported as `unavailable`. The specification and both verifiers changed. No format did.
 
-**Cost.** With fewer than seven servers, a rebuild may see nothing of one of the host's epochs, and [accept a thief's](../docs/threat-model.md#a-thief-on-a-host), as it did before. The host's next checkpoint is then an orphan, and no longer holds back his next epoch. The verdict is `incomplete`.
-A thief who names the true parent loses nothing by this fix.
+**Cost.** None. A thief who names the true parent loses nothing by this fix.
+
+**A part of it was undone.** At first the rule held for any number of servers, which also cured the six seeds in the table's first row. A tester who attacked it found [a new wrong answer](bug-orphan-rule-cleared-the-way-for-a-thief.md).
+That history is the twin of those seeds, so a rebuild from fewer than seven servers withholds again.
 
 ## Why the rest has no fix
 
@@ -59,5 +61,5 @@ To withhold nothing when fewer than seven servers testify would restore promise 
 None of the traced seeds failed for one of those, and a thief who wants the epoch withheld can avoid them all.
 Only a change of the protocol removes the twin: [a stale receipt](bug-stale-receipt-overrules.md#what-is-left-to-try) would have to count for nothing, so that only one checkpoint of an epoch can have seven.
 
-**Tests.** `TestAnAwaitedCheckpointWithoutAParentWithholdsNothing` shows the fix, and `TestAnAwaitedCheckpointWhoseParentHasLostStillWithholds` its limit. `TestAnAwaitedRivalLooksTheSameWhoeverSignedIt` plays the answers of both histories.
+**Tests.** `TestAnAwaitedCheckpointWithoutAParentWithholdsNothing` shows the fix, with a mark on its rebuild from four servers, and `TestAnAwaitedCheckpointWhoseParentHasLostStillWithholds` its limit. `TestAnAwaitedRivalLooksTheSameWhoeverSignedIt` plays the answers of both histories.
 `TestSilentLiarsDoNotWithholdWhatAHostSavesAfterATheft` shows what is open, and is marked as expected to fail.

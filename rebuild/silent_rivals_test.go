@@ -259,13 +259,17 @@ func TestAnAwaitedCheckpointWithoutAParentWithholdsNothing(t *testing.T) {
 	}
 	thief.epochs = thief.epochs[1:]
 	shown := own.with(thief)
-	for _, silent := range []disperse.Set{0b1110000000, 0b1111110000} {
+	expectAll := func(t testing.TB, silent disperse.Set) {
 		shown.silent = silent
 		o := shown.run(t, chain.Whole, nil)
 		if o.Verdict != Incomplete || ranges(o.valid) != " 1-18" || slices.ContainsFunc(o.valid, isThiefs) {
 			t.Errorf("the host has saved 1 to 18, servers %010b are silent, and the rebuild gives %v", silent, o)
 		}
 	}
+	expectAll(t, 0b1110000000)
+	knownbug.Expect(t, "in a rebuild from four servers, a thief's checkpoint without a parent withholds what a host saves after the theft", func(t testing.TB) {
+		expectAll(t, 0b1111110000)
+	})
 }
 
 // P2 and R21. The parent of the host's awaited checkpoint has lost to a thief's batch and epoch. It is no orphan, and still withholds his.
@@ -314,5 +318,21 @@ func TestAnAwaitedRivalLooksTheSameWhoeverSignedIt(t *testing.T) {
 				t.Errorf("%s, and servers %010b are silent: one history gives %v, and its twin %v", name, silent, one, twin)
 			}
 		}
+	}
+}
+
+// P2 and R21. All four honest holders of one of the host's epochs are away, and a thief's empty rival of it is accepted.
+// Server 4 shows the host's next checkpoint. That is no orphan, since fewer than seven servers have denied its parent.
+func TestAnAwaitedCheckpointWhoseParentMayBeAwayStillWithholds(t *testing.T) {
+	own := host(t).dated(chain.Turn)
+	thief := own.thief().begin()
+	thief.batch(0, chain.Turn, thief.witnessed(thief.epochs[1], thief.Now)).dated(chain.Stop)
+	own.dated(chain.Turn).dated(chain.Stop)
+	onFourServers(own.epochs[1])
+	own.epochs[2].lacking = 0b1111100001
+	shown := own.with(thief)
+	shown.silent = 0b1111
+	if o := shown.run(t, chain.Whole, nil); o.Verdict != Incomplete || ranges(o.valid) != " 1-6" {
+		t.Errorf("the host has saved 7 to 18, and the rebuild gives %v", o)
 	}
 }

@@ -23,11 +23,11 @@ import (
 // Tainted has the rivals of the accepted one.
 //
 // A host uses each epoch in turn and saves in order. So it has reported nothing under a checkpoint unless it had saved the parent,
-// and any seven servers include one that shows that. With fewer, a rebuild has gone by what opens when it accepted that epoch.
-func (p *place) isOrphan(c *chain.Checkpoint, tainted map[chain.Hash]Kind) bool {
+// and any seven ready servers include one that shows that. With fewer, all that hold the parent may be away, so nothing is an orphan.
+func (l *lifeFold) isOrphan(c *chain.Checkpoint, tainted map[chain.Hash]Kind) bool {
 	_, parentIsRival := tainted[c.PrevCheckpoint]
-	followsPlace := !p.isAtStart() && c.Epoch == p.position.Epoch+1
-	return followsPlace && c.PrevCheckpoint != p.checkpoint && !parentIsRival
+	followsPlace := !l.place.isAtStart() && c.Epoch == l.place.position.Epoch+1
+	return followsPlace && c.PrevCheckpoint != l.place.checkpoint && !parentIsRival && l.hole.turnout.ProvesAbsence()
 }
 
 // mayYetCompete reports whether a checkpoint that loses for some reason may not lose once all servers are back.
