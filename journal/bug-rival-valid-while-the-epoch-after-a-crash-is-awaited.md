@@ -24,6 +24,7 @@ The specification and both verifiers changed. In the evidence, the byte that mar
 
 The file may be a thief's, and the checkpoint his own, at numbers from before the theft. While that is awaited, his file withholds those entries, back to the start of the epoch in which the theft took place.
 Three liars can keep it awaited, if one honest server is away or has taken it. Nothing takes the place of those entries. They are exported apart, the finding says to rebuild without the file, and that returns them.
+His checkpoints at those numbers are then no insertions, so the report can also name a fork there, with the verdict `damaged`.
 Before this change no file could touch them. It was kept because it removes a wrong answer, and what it causes is a delay that the investigator can end at once.
 
 The file's own receipts cannot tell the two cases apart. They are for a batch, and a server compares only a checkpoint with the epoch before (R9, R16). And a thief can have a later epoch saved, whatever it names as its parent.

@@ -336,3 +336,33 @@ func TestAnAwaitedCheckpointWhoseParentMayBeAwayStillWithholds(t *testing.T) {
 		t.Errorf("the host has saved 7 to 18, and the rebuild gives %v", o)
 	}
 }
+
+// P2 and R21. Two copies fork at numbers above the start of the host's next epoch. That epoch takes nothing that was accepted, so it
+// is no insertion, and a thief's rival of it does not stand alone. Server 0 is away, and the host does not crash.
+func TestAForkAtHigherNumbersDoesNotClearTheWayForAThiefsEpoch(t *testing.T) {
+	world := host(t).World
+	for name, fork := range map[string]func(thief *script, entries int){
+		"of batches": func(thief *script, entries int) { thief.batch(entries, chain.Turn).begin().batch(0, chain.Turn) },
+		"of checkpoints": func(thief *script, entries int) {
+			thief.begin()
+			thief.batch(entries, chain.Turn, thief.witnessed(thief.epochs[1], thief.Now))
+		},
+	} {
+		before := newScript(world, "web-1").dated(chain.More)
+		own, thief, other := before.thief(), before.thief(), before.thief()
+		own.says = before.says
+		own.batch(1, chain.Turn).begin().batch(1, chain.Turn, own.witnessed(own.epochs[1], own.Now))
+		onFourServers(own.epochs...)
+		own.dated(chain.Stop)
+		for i, copied := range []*script{thief, other} {
+			fork(copied.batch(3, chain.More), 1+i)
+			copied.epochs[0].batches = copied.epochs[0].batches[1:]
+		}
+		thief.Tip.NextSeq = 13
+		shown := before.with(own).with(thief.dated(chain.Stop)).with(other)
+		shown.silent = 0b1
+		if o := shown.run(t, chain.Whole, nil); slices.ContainsFunc(o.valid, isThiefs) || ranges(o.valid) != " 1-6" {
+			t.Errorf("the host has saved 7 to 14, and with a fork %s the rebuild gives %v", name, o)
+		}
+	}
+}

@@ -44,7 +44,7 @@ func (l *lifeFold) mayYetCompete(e *proof.SignedEpoch, br *proof.Branch, why str
 	// The batch that has reserved its numbers did not open, and may be a thief's.
 	first := br.Checkpoint.FirstSeq
 	isSaved := br.Receipts.Saved() || l.namedByFile(e.Epoch)[br.Hash]
-	return first >= l.place.next && (e.MayYetProveSaved(br) || isSaved && l.hole.awaitsFrom(first))
+	return first >= l.firstUnaccepted() && (e.MayYetProveSaved(br) || isSaved && l.hole.awaitsFrom(first))
 }
 
 // awaitCheckpoint withholds one that may yet compete. It would then contest any numbers that are reserved from its start on.
