@@ -53,6 +53,9 @@ func (l *lifeFold) watchCheckpoint(br *proof.Branch, join recording.Join) {
 	c := recording.Checkpoint{Join: join, Time: br.Checkpoint.Time}
 	c.Begun, c.Dated = br.Receipts.UncheckedTime()
 	c.IsHostsFirst = join == recording.AtLifeStart && l.number == 1
+	if c.Dated && recording.Lead(c.Time, c.Begun) > recording.Step {
+		l.outcome.doubtsClock = true
+	}
 	if join == recording.AfterStop {
 		l.watchStop(br)
 	}
@@ -98,6 +101,10 @@ func (l *lifeFold) watchStop(br *proof.Branch) {
 	}
 	stop.SinceWitnessed = witnessed(l.record.lastReceipts)
 	stop.UntilWitnessed = witnessed(br.Receipts)
+	if isInside && l.passesOnHostsWord(br) {
+		l.passing = &interruption{before: l.place.next, finding: stop, isStop: true}
+		return
+	}
 	if isInside {
 		l.outcome.reportStop(l.window, l.number, l.place.next, stop)
 		return
@@ -154,9 +161,17 @@ func (f *Fold) RebuildFrom() (since time.Time, isNeeded bool) {
 // that the servers' dates refute has passed the window, so that only a rebuild can judge that.
 func (f *Fold) IsMisled() bool { return f.outcome.isMisled }
 
+// DoubtsClock is for a rebuild whose fold has finished. It reports whether the receipts that it has
+// read show a clock that is wrong by more than a step, or leave a break before the window undated.
+// A longer window that shares an edge with this one may then be open, whatever this one is.
+func (f *Fold) DoubtsClock() bool { return f.outcome.doubtsClock }
+
 // watchReceipts compares a batch's time with that of the receipts which it carries.
 func (l *lifeFold) watchReceipts(e *proof.SignedEpoch, br *proof.Branch, b *proof.Batch) {
 	for seen := range b.ReceiptTimes() {
+		if recording.Lag(b.MaxTime, seen) > recording.Step {
+			l.outcome.doubtsClock = true
+		}
 		if l.edges.passed {
 			l.watch.ConfirmByReceipts(seen, b.MaxTime)
 			continue
@@ -187,8 +202,34 @@ func (l *lifeFold) reportCrash(br *proof.Branch) {
 	finding.Until = TimeOf(br.Checkpoint.Time)
 	finding.SinceWitnessed = witnessed(l.record.lastReceipts)
 	finding.UntilWitnessed = witnessed(br.Receipts)
-	l.outcome.findings.add(finding)
-	l.outcome.report.NotRecording.add(finding)
+	if l.passesOnHostsWord(br) {
+		l.passing = &interruption{finding: finding}
+		return
+	}
+	l.outcome.reportCrash(finding)
+}
+
+func (o *outcome) reportCrash(crash Finding) {
+	o.findings.add(crash)
+	o.report.NotRecording.add(crash)
+}
+
+// An interruption is a crash or a stop whose finding is held back.
+type interruption struct {
+	finding Finding
+	isStop  bool
+	before  uint64 // of a stop
+}
+
+// reportPassing reports the interruption that has passed over the window, since nothing has taken that back.
+func (l *lifeFold) reportPassing() {
+	switch {
+	case l.passing == nil:
+	case l.passing.isStop:
+		l.outcome.reportStop(l.window, l.number, l.passing.before, l.passing.finding)
+	default:
+		l.outcome.reportCrash(l.passing.finding)
+	}
 }
 
 // reportStop completes a finding that has the two ends of a stop, and adds it.
@@ -213,7 +254,11 @@ func (l *lifeFold) reportDoubts(stoppedForGood bool) {
 		l.record.span.StoppedAt = l.place.time
 	}
 	l.reportEarlierStop()
+	l.reportPassing()
 	doubts := l.watch.Doubts()
+	if doubts.Broken != 0 {
+		l.outcome.doubtsClock = true
+	}
 	if doubts.Broken >= l.window.From && doubts.Broken <= l.window.To {
 		l.reportBroken(doubts.Broken)
 	}
