@@ -138,6 +138,7 @@ func (c *chunk) gather(ctx context.Context) error {
 		if done {
 			return context.Cause(ctx) // after a cancellation, servers only seemed silent
 		}
+		c.markNeedless()
 		select {
 		case f := <-c.deliveries:
 			c.take(f)
@@ -149,6 +150,16 @@ func (c *chunk) gather(ctx context.Context) error {
 			c.late = true
 		case <-ctx.Done():
 			return context.Cause(ctx)
+		}
+	}
+}
+
+// markNeedless keeps a question from being tried again once none of its epochs waits for an answer.
+func (c *chunk) markNeedless() {
+	isWaiting := func(e *pendingEpoch) bool { return e.settled == nil && !e.givenUp }
+	for _, f := range c.asked {
+		if !f.taken && !slices.ContainsFunc(f.epochs, isWaiting) {
+			f.isNeedless.Store(true)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package gather
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/fetch"
@@ -26,6 +27,7 @@ type delivery struct {
 	began       time.Time
 	timeAllowed time.Duration // zero unless its server is hurried
 	taken       bool          // by the chunk
+	isNeedless  atomic.Bool   // all its epochs have been settled or given up without it
 
 	// The rest belongs to its own goroutine until it is delivered.
 	account     *account
@@ -79,6 +81,10 @@ func (f *delivery) run(ctx context.Context, l *lifeReader, p *page, hedge *fetch
 		// Nor is one that is hurried by now.
 		listed := p.listings[f.server].Load()
 		if listed != nil && !listed.covers(p.epochs.First) {
+			return false
+		}
+		// Only a few questions may be open to a server, and a needless one would hold up one that is needed.
+		if f.isNeedless.Load() {
 			return false
 		}
 		if wasOutOfTime && l.usedUpItsTime(tryBegan, f.err) {

@@ -119,6 +119,20 @@ func TestSlowLiarsCannotHoldUpARebuildOverAnUnsavedBatch(t *testing.T) {
 	}
 }
 
+// The honest holders of the unsaved epoch list it last, so the liars are asked for each epoch apart.
+// Which servers are chosen first is left to chance, and so this is played several times.
+func TestAQuestionThatIsNoLongerNeededIsNotPutToASlowLiarAgain(t *testing.T) {
+	t.Parallel()
+	prompt := after(time.Millisecond, honest)
+	listsLast := on(wire.KindAskOutlines, after(5*time.Millisecond, honest), prompt)
+	for range 10 {
+		r := newStream(2).newTrial(group{3, listsLast}, group{4, after(time.Millisecond, holdsOnly(1))}, group{3, stallsOnFetches})
+		if took := r.tryTwice(t, false, func() {})[0]; took > 2*patience+patience/2 {
+			t.Fatalf("the rebuild took %v, with a patience of %v", took, patience)
+		}
+	}
+}
+
 // The liars list the unsaved epochs and then give nothing of them, each just before their time is up.
 func TestLiarsWhoNeverRunOutOfTimeAreHeardOutOnlyOnce(t *testing.T) {
 	t.Parallel()
