@@ -114,6 +114,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-flood-on-a-narrow-link.md](bug-flood-on-a-narrow-link.md) | On a narrow link, a flood of datagrams passed the time between its batches off as outages |
 | [bug-floods-share-a-full-link.md](bug-floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
 | [bug-followed-log-behind-a-link-of-another-name.md](bug-followed-log-behind-a-link-of-another-name.md) | A log that was followed by a link of another name could be read twice |
+| [bug-full-disk-cannot-move.md](bug-full-disk-cannot-move.md) | A server's disk without a free byte cannot free itself by moves |
 | [bug-future-time-keeps-later-periods-open.md](bug-future-time-keeps-later-periods-open.md) | One entry with a future time keeps later periods open after its life has ended |
 | [bug-handshakes-keep-hosts-from-a-relay.md](bug-handshakes-keep-hosts-from-a-relay.md) | Handshakes from thousands of addresses keep new hosts from a relay |
 | [bug-held-back-life-is-not-repaired.md](bug-held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
@@ -203,6 +204,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-first-epoch-ticket-keys.md](bug-first-epoch-ticket-keys.md) | For seconds after an epoch is prepared, a thief can recover all its ticket keys |
 | [bug-first-moment-is-no-bound.md](bug-first-moment-is-no-bound.md) | The first moment of the year 1 was taken as no bound |
 | [bug-first-receipts-end-the-search.md](bug-first-receipts-end-the-search.md) | A thief could end the search for the host's receipts |
+| [bug-first-start-without-the-log.md](bug-first-start-without-the-log.md) | A first start without the log did not read what was added to its rotated files |
 | [bug-first-syslog-message-cut-short.md](bug-first-syslog-message-cut-short.md) | A first syslog message that is cut short passes for a whole one |
 | [bug-flood-in-an-outage.md](bug-flood-in-an-outage.md) | A flood during an outage delays other inputs afterwards |
 | [bug-floods-delay-a-large-entry.md](bug-floods-delay-a-large-entry.md) | A hundred floods kept a quiet host's large entry waiting |
@@ -219,6 +221,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-habit-lost-in-a-long-outage.md](bug-habit-lost-in-a-long-outage.md) | After a long outage, a steady input passed for a flood in the next one |
 | [bug-hang-ups-behind-a-buffer.md](bug-hang-ups-behind-a-buffer.md) | A host still hung up on a slow link whose bytes it could not see move |
 | [bug-hanging-disk-counts-in-the-margin.md](bug-hanging-disk-counts-in-the-margin.md) | A server whose disk hung counted towards the margin of writes |
+| [bug-hold-with-an-end-promises-too-much.md](bug-hold-with-an-end-promises-too-much.md) | `hold --until` said that it kept more than it does |
 | [bug-hole-called-sound.md](bug-hole-called-sound.md) | A report with a hole called the record sound |
 | [bug-holes-of-a-narrowed-purge.md](bug-holes-of-a-narrowed-purge.md) | A server that missed a purge's suspension could claim what it had punched out |
 | [bug-holes-of-a-suspended-purge.md](bug-holes-of-a-suspended-purge.md) | Servers claimed what a suspended purge had punched out |
@@ -263,6 +266,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-log-with-two-names.md](bug-log-with-two-names.md) | A second name for a rotated log made the follower loop |
 | [bug-logger-stalls-sealing.md](bug-logger-stalls-sealing.md) | A logger that blocked stalled the sealing of a program that uses package `emitter` |
 | [bug-long-host-name.md](bug-long-host-name.md) | A host with a long name could not be rebuilt again |
+| [bug-long-line-counted-at-each-start.md](bug-long-line-counted-at-each-start.md) | Without room, a followed line that is too long was counted again at each start |
 | [bug-long-name-stops-enroll.md](bug-long-name-stops-enroll.md) | One long name kept other hosts from their enrollments |
 | [bug-long-read-fault.md](bug-long-read-fault.md) | A server deletes what its disk has failed to read for two minutes |
 | [bug-long-run-misses-a-lost-tail.md](bug-long-run-misses-a-lost-tail.md) | A long run missed a lost tail that only distant servers held |
@@ -277,6 +281,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-misdated-rekeying.md](bug-misdated-rekeying.md) | A wrong clock on the authority misdates a re-keying for good |
 | [bug-missing-log-comes-and-is-rotated.md](bug-missing-log-comes-and-is-rotated.md) | A missing log that came and was rotated between two looks lost lines |
 | [bug-move-forgets-damage.md](bug-move-forgets-damage.md) | A move to the remote store forgets damage that is found meanwhile |
+| [bug-needless-question-holds-up-a-rebuild.md](bug-needless-question-holds-up-a-rebuild.md) | A question that was no longer needed was put to a slow liar again |
 | [bug-never-direct-to-slow-servers.md](bug-never-direct-to-slow-servers.md) | With hostile relays and slow servers, a host never went direct |
 | [bug-new-disk-while-peers-await-objects.md](bug-new-disk-while-peers-await-objects.md) | A new disk said that it lacked nothing while its peers' objects were missing |
 | [bug-new-spool-loses-positions.md](bug-new-spool-loses-positions.md) | After a change of spool, followed lines were lost and repeated without a note |
@@ -345,6 +350,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-result-overwrites-the-warnings.md](bug-result-overwrites-the-warnings.md) | A report could replace the warnings |
 | [bug-result-overwrites-through-a-link.md](bug-result-overwrites-through-a-link.md) | The evidence could replace a report that was named by a link or a descriptor |
 | [bug-results-can-still-overwrite-files.md](bug-results-can-still-overwrite-files.md) | A report could overwrite the cluster file or the investigator's keys, and the Python verifier's could overwrite anything |
+| [bug-results-lost-in-a-power-cut.md](bug-results-lost-in-a-power-cut.md) | A power cut could empty the evidence of a rebuild that had succeeded |
 | [bug-resumed-round-ignores-apart.md](bug-resumed-round-ignores-apart.md) | A resumed round kept a host whose entries apart were gone |
 | [bug-retired-keys-in-a-window.md](bug-retired-keys-in-a-window.md) | In a window, retired keys forge a date or a fork |
 | [bug-revocation-hides-a-lost-tail.md](bug-revocation-hides-a-lost-tail.md) | A revocation made a window intact although its entries were lost |
