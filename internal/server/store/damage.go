@@ -42,8 +42,8 @@ func (s *Store) regainObject(f *file) {
 	}
 	s.opts.Logger.Info("the object of a remote segment is back", "file", f.stem())
 	s.losses.begin()
-	s.widenPunchable(fromFirstEpoch(ordered))
 	f.uncut()
+	s.searchAgain(ordered)
 	a.fileChanged(f)
 	a.leaveToTrace(f)
 }

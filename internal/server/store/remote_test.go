@@ -694,3 +694,59 @@ func TestTheHolesOfANarrowedPurgeAreFoundInTheRemoteStore(t *testing.T) {
 		})
 	}
 }
+
+// movedWithHoles returns a closed store that has moved the holes of a purge from epoch 300 on. Its options have a narrower one.
+func movedWithHoles(t *testing.T) (dir string, thief chain.Stream, options Options) {
+	dir, options = t.TempDir(), startS3(t).options()
+	s := open(t, dir, options)
+	thief, _, _ = flooded(t, s)
+	settle(t, s)
+	s.SetPolicy(purging(thief, 300))
+	must(t, errors.Join(s.freePurged(), s.moveSegments(), s.Close()))
+	if !s.view.Load().segments[1].remote {
+		t.Fatal("the holes have not moved")
+	}
+	options.Policy = purging(thief, 600)
+	return dir, thief, options
+}
+
+func TestTheHolesOfARemoteSegmentThatIsPutBackAreFound(t *testing.T) {
+	t.Parallel()
+	dir, thief, options := movedWithHoles(t)
+	names, err := filepath.Glob(filepath.Join(dir, "segments", "*"+remoteExt))
+	must(t, err)
+	away := t.TempDir()
+	for _, name := range names {
+		must(t, os.Rename(name, filepath.Join(away, filepath.Base(name))))
+	}
+	s := open(t, dir, options)
+	must(t, errors.Join(s.checkObjects(), s.tidySegments(), s.verifySuspended()))
+
+	for _, name := range names {
+		must(t, os.Rename(filepath.Join(away, filepath.Base(name)), name))
+	}
+	must(t, errors.Join(s.adoptStrays(), s.checkObjects()))
+	if vouchesFor(t, s, thief, 375) || !vouchesFor(t, s, thief, 299) {
+		t.Error("it is wrong about what it holds")
+	}
+}
+
+// Objects come back one by one. The first sets off a search, which passes over those that are still missing.
+func TestASearchForHolesDoesNotCoverAnObjectThatComesBackMeanwhile(t *testing.T) {
+	t.Parallel()
+	dir, thief, options := movedWithHoles(t)
+	s := open(t, dir, options)
+	segments := s.view.Load().segments
+	for _, f := range segments[:2] {
+		s.loseBlocks(f, 0)
+	}
+	s.regainObject(segments[0])
+	punchable, orders := s.punchable.Load(), s.purges.Load()
+	s.regainObject(segments[1])
+	s.narrowPunchable(punchable, orders)
+
+	must(t, s.checkObjects())
+	if vouchesFor(t, s, thief, 375) || !vouchesFor(t, s, thief, 299) {
+		t.Error("it is wrong about what it holds")
+	}
+}

@@ -37,6 +37,14 @@ func (s *Store) widenPunchable(from map[chain.Stream]uint32) {
 	}
 }
 
+// searchAgain is for a remote segment that readers have just got back. It may have holes in any stream with an
+// order. The note is replaced even if it is wide enough, since a search that is under way has passed over
+// that segment. The caller holds the account's lock.
+func (s *Store) searchAgain(ordered []chain.Stream) {
+	s.widenPunchable(fromFirstEpoch(ordered))
+	s.punchable.Store(&purgeOrders{from: s.punchable.Load().from})
+}
+
 // restorePunchable takes what the catalogue has saved, which is nil if it has nothing. If that may be too old,
 // any stream with an order may have holes anywhere. The caller holds the account's lock.
 func (s *Store) restorePunchable(saved map[chain.Stream]uint32, unlisted []*file, ordered []chain.Stream) {
@@ -118,14 +126,20 @@ func (s *Store) verifySuspended() error {
 		areAllRead = areAllRead && isRead
 	}
 
+	if areAllRead {
+		s.narrowPunchable(punchable, orders)
+	}
+	return nil
+}
+
+// narrowPunchable ends a search that began with this note and these orders, unless either has been replaced.
+func (s *Store) narrowPunchable(punchable, orders *purgeOrders) {
 	s.account.mu.Lock()
 	defer s.account.mu.Unlock()
-	isUnchanged := s.punchable.Load() == punchable && s.purges.Load() == orders
-	if areAllRead && isUnchanged {
+	if s.punchable.Load() == punchable && s.purges.Load() == orders {
 		s.punchable.Store(orders)
 		s.account.hasPunchableChanged = true
 	}
-	return nil
 }
 
 // scrubIndexes checks the blocks that some indexes of a segment list.
