@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -334,6 +335,29 @@ func TestOnlyAServerThatLacksWhatItsPeersAwaitIsOutOfTheMargin(t *testing.T) {
 			t.Fatal("the server holds nothing, and says that it holds all that was saved")
 		}
 	}
+}
+
+// R24. The missing objects had only the older part of a life, as is usual. Three servers hold all of it.
+func TestAServerThatHoldsTheOldEpochsWhichItsPeersAwaitStaysInTheMargin(t *testing.T) {
+	b := newBench(t)
+	old, young := &past{b: b}, &past{b: b}
+	h := b.Enroll("web-1", 1)
+	old.epochs(h, slices.Repeat([]int{12}, 40)...)
+	young.epochs(h, slices.Repeat([]int{10}, 40)...)
+	b.loseObjects(old)
+	for i := range all {
+		young.write(i)
+	}
+	b.start(all...)
+	b.levelButForObjects(all...)
+
+	knownbug.Expect(t, "what a peer awaits is compared only with what is in memory", func(t testing.TB) {
+		for end := time.Now().Add(5 * time.Second); b.servers[9].Status().Unsettled > 0; time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(end) {
+				t.Fatal("the server holds everything, and says that it may lack something saved")
+			}
+		}
+	})
 }
 
 // R24. Nobody asks about the host. The servers find out by themselves that its last epoch was never saved.
