@@ -113,7 +113,11 @@ func (o *auditOptions) needsLook(r *rebuild.Report, f rebuild.Finding) bool {
 }
 
 func isListed(kind rebuild.Kind) bool {
-	return kind.Verdict() != rebuild.Intact || kind == rebuild.Clock || kind == rebuild.Stopped || kind == rebuild.Source
+	switch kind {
+	case rebuild.Clock, rebuild.Stopped, rebuild.Source, rebuild.Refused:
+		return true
+	}
+	return kind.Verdict() != rebuild.Intact
 }
 
 // addLastStop lists a host that was stopped a while ago and never started again. A
