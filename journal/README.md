@@ -151,6 +151,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-thiefs-receipts-file.md](bug-thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
 | [bug-two-relays-hold-batches.md](bug-two-relays-hold-batches.md) | Two hostile relays can hold every batch for seconds |
 | [bug-unsaved-batch-is-incomplete.md](bug-unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
+| [bug-whole-servers-doubt-what-peers-await.md](bug-whole-servers-doubt-what-peers-await.md) | Servers that hold everything can doubt what their peers await |
 
 | Fixed | |
 |---|---|
@@ -158,6 +159,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-at-risk-and-exit-zero.md](bug-at-risk-and-exit-zero.md) | `status` said that saved entries were at risk, and exited with 0 |
 | [bug-audit-calls-a-saved-epoch-inserted.md](bug-audit-calls-a-saved-epoch-inserted.md) | An audit called a saved epoch an insertion |
 | [bug-audit-can-still-miss-a-wrong-clock.md](bug-audit-can-still-miss-a-wrong-clock.md) | An audit could still call a period intact whose edge a wrong clock has moved |
+| [bug-audit-drops-refusals.md](bug-audit-drops-refusals.md) | An audit that had to rebuild a host left its refusals out of the list |
 | [bug-audit-misses-a-delay-at-the-end.md](bug-audit-misses-a-delay-at-the-end.md) | An audit called a period intact although a full disk held the log back at its end |
 | [bug-audit-misses-a-jump-of-the-clock.md](bug-audit-misses-a-jump-of-the-clock.md) | An audit called a period intact although the clock had jumped over its end |
 | [bug-audit-misses-a-wrong-clock.md](bug-audit-misses-a-wrong-clock.md) | An audit called a period intact although a wrong clock had moved its edge |
@@ -215,6 +217,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-followed-log-taken-for-a-rotated-file.md](bug-followed-log-taken-for-a-rotated-file.md) | A followed log was also read as another's rotated file |
 | [bug-followed-logs-behind-different-links.md](bug-followed-logs-behind-different-links.md) | Two logs were confused if their paths reached one folder by different links |
 | [bug-forgotten-grant.md](bug-forgotten-grant.md) | A restored authority cannot revoke a forgotten grant by name |
+| [bug-fork-at-higher-numbers-cleared-the-way.md](bug-fork-at-higher-numbers-cleared-the-way.md) | A fork at higher numbers made an insertion of the host's next epoch, and a thief's was valid |
 | [bug-four-clocks-date-a-repair.md](bug-four-clocks-date-a-repair.md) | Three liars and one wrong clock dated a repaired epoch in the future |
 | [bug-future-time-empties-later-windows.md](bug-future-time-empties-later-windows.md) | One entry with a future time emptied every later window of time |
 | [bug-gives-up-after-servers-return.md](bug-gives-up-after-servers-return.md) | `emit` gave up although the servers had returned |
@@ -224,6 +227,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-hold-with-an-end-promises-too-much.md](bug-hold-with-an-end-promises-too-much.md) | `hold --until` said that it kept more than it does |
 | [bug-hole-called-sound.md](bug-hole-called-sound.md) | A report with a hole called the record sound |
 | [bug-holes-of-a-narrowed-purge.md](bug-holes-of-a-narrowed-purge.md) | A server that missed a purge's suspension could claim what it had punched out |
+| [bug-holes-of-a-segment-that-is-put-back.md](bug-holes-of-a-segment-that-is-put-back.md) | A remote segment that came back could hide the holes of a suspended purge |
 | [bug-holes-of-a-suspended-purge.md](bug-holes-of-a-suspended-purge.md) | Servers claimed what a suspended purge had punched out |
 | [bug-http-redirection.md](bug-http-redirection.md) | A POST to an unclean path was neither saved nor refused |
 | [bug-hung-file-system-holds-a-stop.md](bug-hung-file-system-holds-a-stop.md) | A file system that hung kept `emit` from stopping |
@@ -296,6 +300,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-old-segments-without-their-keys.md](bug-old-segments-without-their-keys.md) | A server without its old keys counted as whole once its old segments were copied in |
 | [bug-one-batch-swallowed.md](bug-one-batch-swallowed.md) | Relays that swallowed one batch kept a host from the servers |
 | [bug-one-liar-raises-the-frontier.md](bug-one-liar-raises-the-frontier.md) | One liar put all live writes of a returning server under peer checks |
+| [bug-orphan-rule-cleared-the-way-for-a-thief.md](bug-orphan-rule-cleared-the-way-for-a-thief.md) | With four servers away, the host's checkpoint was taken for an orphan, and a thief's epoch was valid |
 | [bug-other-branch-counts-for-writes.md](bug-other-branch-counts-for-writes.md) | Servers on another branch counted towards the margin of writes |
 | [bug-outage-beyond-the-window.md](bug-outage-beyond-the-window.md) | An outage during a search beyond the window was not reported |
 | [bug-passing-read-error.md](bug-passing-read-error.md) | One passing EIO deletes a sound file |
