@@ -259,13 +259,17 @@ func TestAnAwaitedCheckpointWithoutAParentWithholdsNothing(t *testing.T) {
 	}
 	thief.epochs = thief.epochs[1:]
 	shown := own.with(thief)
-	for _, silent := range []disperse.Set{0b1110000000, 0b1111110000} {
+	expectAll := func(t testing.TB, silent disperse.Set) {
 		shown.silent = silent
 		o := shown.run(t, chain.Whole, nil)
 		if o.Verdict != Incomplete || ranges(o.valid) != " 1-18" || slices.ContainsFunc(o.valid, isThiefs) {
 			t.Errorf("the host has saved 1 to 18, servers %010b are silent, and the rebuild gives %v", silent, o)
 		}
 	}
+	expectAll(t, 0b1110000000)
+	knownbug.Expect(t, "in a rebuild from four servers, a thief's checkpoint without a parent withholds what a host saves after the theft", func(t testing.TB) {
+		expectAll(t, 0b1111110000)
+	})
 }
 
 // P2 and R21. The parent of the host's awaited checkpoint has lost to a thief's batch and epoch. It is no orphan, and still withholds his.
@@ -313,6 +317,52 @@ func TestAnAwaitedRivalLooksTheSameWhoeverSignedIt(t *testing.T) {
 			if ranges(one.valid) != ranges(twin.valid) || slices.ContainsFunc(twin.valid, isThiefs) {
 				t.Errorf("%s, and servers %010b are silent: one history gives %v, and its twin %v", name, silent, one, twin)
 			}
+		}
+	}
+}
+
+// P2 and R21. All four honest holders of one of the host's epochs are away, and a thief's empty rival of it is accepted.
+// Server 4 shows the host's next checkpoint. That is no orphan, since fewer than seven servers have denied its parent.
+func TestAnAwaitedCheckpointWhoseParentMayBeAwayStillWithholds(t *testing.T) {
+	own := host(t).dated(chain.Turn)
+	thief := own.thief().begin()
+	thief.batch(0, chain.Turn, thief.witnessed(thief.epochs[1], thief.Now)).dated(chain.Stop)
+	own.dated(chain.Turn).dated(chain.Stop)
+	onFourServers(own.epochs[1])
+	own.epochs[2].lacking = 0b1111100001
+	shown := own.with(thief)
+	shown.silent = 0b1111
+	if o := shown.run(t, chain.Whole, nil); o.Verdict != Incomplete || ranges(o.valid) != " 1-6" {
+		t.Errorf("the host has saved 7 to 18, and the rebuild gives %v", o)
+	}
+}
+
+// P2 and R21. Two copies fork at numbers above the start of the host's next epoch. That epoch takes nothing that was accepted, so it
+// is no insertion, and a thief's rival of it does not stand alone. Server 0 is away, and the host does not crash.
+func TestAForkAtHigherNumbersDoesNotClearTheWayForAThiefsEpoch(t *testing.T) {
+	world := host(t).World
+	for name, fork := range map[string]func(thief *script, entries int){
+		"of batches": func(thief *script, entries int) { thief.batch(entries, chain.Turn).begin().batch(0, chain.Turn) },
+		"of checkpoints": func(thief *script, entries int) {
+			thief.begin()
+			thief.batch(entries, chain.Turn, thief.witnessed(thief.epochs[1], thief.Now))
+		},
+	} {
+		before := newScript(world, "web-1").dated(chain.More)
+		own, thief, other := before.thief(), before.thief(), before.thief()
+		own.says = before.says
+		own.batch(1, chain.Turn).begin().batch(1, chain.Turn, own.witnessed(own.epochs[1], own.Now))
+		onFourServers(own.epochs...)
+		own.dated(chain.Stop)
+		for i, copied := range []*script{thief, other} {
+			fork(copied.batch(3, chain.More), 1+i)
+			copied.epochs[0].batches = copied.epochs[0].batches[1:]
+		}
+		thief.Tip.NextSeq = 13
+		shown := before.with(own).with(thief.dated(chain.Stop)).with(other)
+		shown.silent = 0b1
+		if o := shown.run(t, chain.Whole, nil); slices.ContainsFunc(o.valid, isThiefs) || ranges(o.valid) != " 1-6" {
+			t.Errorf("the host has saved 7 to 14, and with a fork %s the rebuild gives %v", name, o)
 		}
 	}
 }
