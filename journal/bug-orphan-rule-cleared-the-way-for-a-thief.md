@@ -11,6 +11,6 @@ The thief's next epoch was valid at numbers that the host had saved, even with t
 
 **Fix.** Nothing is an orphan unless seven ready servers have answered for its epoch and the one before. The specification and both verifiers changed. No format did.
 
-**Cost.** A rebuild from fewer than seven servers again withholds an epoch for a thief's checkpoint without a parent. The servers' answers are the same in both histories, and a wrong answer is worse than a withheld one.
+**Cost.** A rebuild from fewer than seven ready servers again withholds an epoch for a thief's checkpoint without a parent. The simulator's seeds 219, 910094 and 910244 were run, and fail again. A wrong answer is worse than a withheld one.
 
 **Test.** `TestAnAwaitedCheckpointWhoseParentMayBeAwayStillWithholds` in `rebuild`.

@@ -1,6 +1,6 @@
 # Silent liars withhold what a host saves after a theft
 
-Open. It is fixed for a rival that names no parent, in a rebuild that hears seven ready servers. For any other, no rule of a rebuild can fix it with this protocol, as is shown below.
+Open. It is fixed for a rival that names no parent, in a rebuild that hears seven ready servers. For a rival with the true parent, no rule of a rebuild can fix it with this protocol, as is shown below.
 
 **Found by** a tester who attacked [the fix for awaited rivals](bug-rival-valid-while-holders-are-away.md), which caused it. Before that fix these entries were valid.
 
@@ -15,7 +15,7 @@ On real processes, with a copy's checkpoint on one server and three servers down
 | seeds | the awaited rival | the rebuild | now |
 |---|---|---|---|
 | 219, 910094, 910173, 910241, 910261, 910299 | a thief's checkpoint whose parent does not exist | from four servers | has a twin |
-| 910244 | the same | with all honest servers up, and three liars | fixed |
+| 910244 | the same | with all honest servers up, of which only two are ready, and three liars | still fails |
 | 451, 531 | a checkpoint with the true parent | from four servers | has a twin |
 | 387 | a stamped batch that runs into the next, saved checkpoint | from four servers | has a twin |
 
@@ -32,6 +32,7 @@ A checkpoint is an *orphan* if that epoch has been accepted, seven ready servers
 
 **A part of it was undone.** At first the rule held for any number of servers, which also cured the six seeds in the table's first row. A tester who attacked it found [a new wrong answer](bug-orphan-rule-cleared-the-way-for-a-thief.md).
 That history is the twin of those seeds, so a rebuild from fewer than seven servers withholds again.
+So does one with fewer than seven that are ready, as in seed 910244. Within three faults it would be enough that seven are heard (R18). That was not built, since a server that is catching up may have lost the parent with its disk.
 
 ## Why the rest has no fix
 
@@ -58,7 +59,7 @@ The twin needs four servers that have not denied *B*. So seven denials by ready 
 To withhold nothing when fewer than seven servers testify would restore promise 4. But that gives the wrong answer of the twin from four servers, and with one honest server away, three liars could turn the rule off by saying that they are starting.
 
 **What was not built.** Some other rivals have no twin either: a child of an orphan, one that has no entries and no descendant, and one that seven servers deny of which some are catching up.
-None of the traced seeds failed for one of those, and a thief who wants the epoch withheld can avoid them all.
+None of the traced seeds failed for one of those, but for 910244, and a thief who wants the epoch withheld can avoid them all.
 Only a change of the protocol removes the twin: [a stale receipt](bug-stale-receipt-overrules.md#what-is-left-to-try) would have to count for nothing, so that only one checkpoint of an epoch can have seven.
 
 **Tests.** `TestAnAwaitedCheckpointWithoutAParentWithholdsNothing` shows the fix, with a mark on its rebuild from four servers, and `TestAnAwaitedCheckpointWhoseParentHasLostStillWithholds` its limit. `TestAnAwaitedRivalLooksTheSameWhoeverSignedIt` plays the answers of both histories.
