@@ -120,6 +120,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-held-back-life-is-not-repaired.md](bug-held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
 | [bug-hung-relays-stop-a-running-host.md](bug-hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [bug-join-revokes-a-current-life.md](bug-join-revokes-a-current-life.md) | A join revokes a host's current life |
+| [bug-journal-after-a-power-cut-and-an-old-clock.md](bug-journal-after-a-power-cut-and-an-old-clock.md) | After a power cut, a boot whose clock is behind can have its first journal records passed over |
 | [bug-journal-record-uploaded-again.md](bug-journal-record-uploaded-again.md) | A journal record that was uploaded again could be repeated without a finding |
 | [bug-killed-starts.md](bug-killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
 | [bug-large-fetches-wait-in-line.md](bug-large-fetches-wait-in-line.md) | Large fetches of many stolen hosts delay those of other hosts |
