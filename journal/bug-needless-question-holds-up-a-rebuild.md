@@ -11,6 +11,6 @@ Only a few questions may be open to a slow server, so the one that mattered wait
 
 **Fix.** A question is not repeated once all its epochs are settled or given up. That test is unchanged, and its history then stayed within the limit in 8,000 runs of 8,000.
 
-**Cost.** None.
+**Cost.** None is left. At first it [had honest holders blamed](bug-holder-blamed-for-a-withdrawn-question.md).
 
 **Test.** `TestAQuestionThatIsNoLongerNeededIsNotPutToASlowLiarAgain` in `internal/investigate/gather`.

@@ -227,8 +227,9 @@ func (c *chunk) ask(ctx context.Context, server int, epochs []*pendingEpoch) {
 	go func() {
 		f.run(ctx, l, page, hedge)
 		// Our own lack of room is nobody's fault. Whether an answer should have been
-		// too long shows only beside the others.
-		blameless := f.err == nil || errors.Is(f.err, errNoRoom) || errors.Is(f.err, errTooMuch)
+		// too long shows only beside the others. And an honest server would have made good
+		// a lost connection in the try that we withdrew: to blame it could cost a later share.
+		blameless := f.err == nil || f.isWithdrawn || errors.Is(f.err, errNoRoom) || errors.Is(f.err, errTooMuch)
 		if !blameless && ctx.Err() == nil {
 			l.challenger.waste(only(server), f.began)
 		}

@@ -39,6 +39,7 @@ type delivery struct {
 	checkpoints int
 	reached     uint32 // the epoch of the last frame
 	err         error
+	isWithdrawn bool // it was owed another try, and had become needless
 }
 
 // A piece is a checkpoint or a run.
@@ -83,15 +84,16 @@ func (f *delivery) run(ctx context.Context, l *lifeReader, p *page, hedge *fetch
 		if listed != nil && !listed.covers(p.epochs.First) {
 			return false
 		}
-		// Only a few questions may be open to a server, and a needless one would hold up one that is needed.
-		if f.isNeedless.Load() {
-			return false
-		}
 		if wasOutOfTime && l.usedUpItsTime(tryBegan, f.err) {
 			return false
 		}
 		failureMayPass := fetch.MayPass(f.err) && !f.stoppedShort()
-		return failureMayPass && !l.isHurried(f.server)
+		if !failureMayPass || l.isHurried(f.server) {
+			return false
+		}
+		// Only a few questions may be open to a server, and a needless one would hold up one that is needed.
+		f.isWithdrawn = f.isNeedless.Load()
+		return !f.isWithdrawn
 	})
 }
 
