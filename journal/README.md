@@ -149,6 +149,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-slow-liars-hold-an-audit.md](bug-slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [bug-spool-cannot-free-itself.md](bug-spool-cannot-free-itself.md) | A spool that has filled its disk cannot free itself |
 | [bug-steady-input-refused-after-an-outage.md](bug-steady-input-refused-after-an-outage.md) | A steady input's datagrams are refused while an outage's backlog is saved |
+| [bug-thiefs-batches-keep-servers-behind.md](bug-thiefs-batches-keep-servers-behind.md) | A thief's unsigned batches keep servers behind |
 | [bug-thiefs-receipts-file.md](bug-thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
 | [bug-two-relays-hold-batches.md](bug-two-relays-hold-batches.md) | Two hostile relays can hold every batch for seconds |
 | [bug-unsaved-batch-is-incomplete.md](bug-unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
@@ -204,6 +205,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-failed-hole-asks-for-all.md](bug-failed-hole-asks-for-all.md) | A failed fetch of a hole asked for the whole epoch |
 | [bug-false-statements-in-the-guides.md](bug-false-statements-in-the-guides.md) | The guides could lose a host's last entries, and said things that were not so |
 | [bug-far-rival-forks-the-rest-of-a-life.md](bug-far-rival-forks-the-rest-of-a-life.md) | A rival checkpoint at a far number forked all the rest of a life |
+| [bug-fast-clock-before-the-first-receipts.md](bug-fast-clock-before-the-first-receipts.md) | A fast clock still hid a stop of a host that had carried no receipts |
 | [bug-first-epoch-ticket-keys.md](bug-first-epoch-ticket-keys.md) | For seconds after an epoch is prepared, a thief can recover all its ticket keys |
 | [bug-first-moment-is-no-bound.md](bug-first-moment-is-no-bound.md) | The first moment of the year 1 was taken as no bound |
 | [bug-first-receipts-end-the-search.md](bug-first-receipts-end-the-search.md) | A thief could end the search for the host's receipts |
@@ -226,6 +228,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-hang-ups-behind-a-buffer.md](bug-hang-ups-behind-a-buffer.md) | A host still hung up on a slow link whose bytes it could not see move |
 | [bug-hanging-disk-counts-in-the-margin.md](bug-hanging-disk-counts-in-the-margin.md) | A server whose disk hung counted towards the margin of writes |
 | [bug-hold-with-an-end-promises-too-much.md](bug-hold-with-an-end-promises-too-much.md) | `hold --until` said that it kept more than it does |
+| [bug-holder-blamed-for-a-withdrawn-question.md](bug-holder-blamed-for-a-withdrawn-question.md) | An honest holder was blamed for a question that the rebuild had not repeated |
 | [bug-hole-called-sound.md](bug-hole-called-sound.md) | A report with a hole called the record sound |
 | [bug-holes-of-a-narrowed-purge.md](bug-holes-of-a-narrowed-purge.md) | A server that missed a purge's suspension could claim what it had punched out |
 | [bug-holes-of-a-segment-that-is-put-back.md](bug-holes-of-a-segment-that-is-put-back.md) | A remote segment that came back could hide the holes of a suspended purge |
