@@ -452,6 +452,17 @@ func TestAFastClockHidesNoStopOfAHostThatHasHadNoReceipts(t *testing.T) {
 	s.run(t, times(began, began+minute), nil).is(t, "intact; valid")
 }
 
+// An audit sees no receipts. If it waited for some, it would read on to the end of the run, and meet the purge.
+func TestAnAuditOfALifesFirstMinutesEndsWithThem(t *testing.T) {
+	s := host(t)
+	began := s.Now
+	s.longAheadBy(0, 20)
+	servers := &spread{script: s.purgedFrom(t, 15), dateOf: func(_ int, e *epoch) int64 { return e.batches[len(e.batches)-1].MaxTime }}
+	if report := servers.audit(t, began, began+5*minute); report.Verdict != Intact {
+		t.Errorf("the audit is %s: %+v", report.Verdict, report.Findings)
+	}
+}
+
 func TestARebuildReadsOnToTheEndOfAnOutage(t *testing.T) {
 	s := host(t).dated(chain.Turn)
 	cutOff := s.Now

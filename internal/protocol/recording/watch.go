@@ -234,10 +234,14 @@ func (w *Watch) mayHaveEndedEarly(seen int64) bool {
 }
 
 // AwaitsConfirmation reports whether a later checkpoint could still show that the
-// clock passed the window's end too soon, or later receipts that the emitter was running then.
+// clock passed the window's end too soon.
 func (w *Watch) AwaitsConfirmation() bool {
-	awaitsReceipts := w.unheard != 0 && !w.runHasEnded
-	return w.edge != nil || awaitsReceipts
+	return w.edge != nil
+}
+
+// AwaitsReceipts reports whether later receipts could still show that the emitter was running at the window's end.
+func (w *Watch) AwaitsReceipts() bool {
+	return w.unheard != 0 && !w.runHasEnded
 }
 
 // ConfirmByCheckpoint takes any checkpoint, after its time.

@@ -153,5 +153,6 @@ func (l *lifeFold) isPastWindow() bool {
 	if _, hasSign := l.signs.RebuildFrom(); hasSign && l.options.HeadersOnly {
 		return true
 	}
-	return !l.watch.AwaitsConfirmation()
+	awaitsReceipts := l.watch.AwaitsReceipts() && !l.options.HeadersOnly // an audit would never see any
+	return !l.watch.AwaitsConfirmation() && !awaitsReceipts
 }
