@@ -14,5 +14,6 @@ A rebuild and an audit of each window that was asked in that stop were `intact`.
 **Cost.** If a life is begun in an outage, and its emitter stops before that is over, a window that ends late in that run is `open` for good, with all its entries. Any later run already paid that price.
 
 **Limits.** Such a stop can still be dated late by up to 190 s after the start, as it can for any clock whose usual error is not known.
+At first the rule missed [a rebuild that begins later in a life](bug-fast-clock-behind-held-receipts.md), and made [an audit wait for receipts](bug-audit-waits-for-receipts.md).
 
 **Tests.** `TestAFastClockHidesNoStopOfAHostThatHasHadNoReceipts` in `rebuild`, and a case of `TestBundlesOfWrongClocks` in `test/verifier`.

@@ -452,6 +452,22 @@ func TestAFastClockHidesNoStopOfAHostThatHasHadNoReceipts(t *testing.T) {
 	s.run(t, times(began, began+minute), nil).is(t, "intact; valid")
 }
 
+// A checkpoint's receipts are held up while the clock is put ahead, and nothing else gets out.
+// A rebuild of a later window begins with that checkpoint, so it reads no receipts before the window's end.
+func TestAFastClockHidesNoStopBehindReceiptsThatWereHeldUp(t *testing.T) {
+	s := host(t).dated(chain.Turn)
+	stopped := s.begin().wait(5 * minute)
+	s.batch(0, chain.Turn).begin().batch(3, chain.More).wait(minute)
+	s.batch(3, chain.More).batch(0, chain.Stop, s.witnessed(s.epochs[1], stopped))
+	s.dated(chain.Turn).dated(chain.Stop)
+	servers := &spread{script: s, dateOf: func(_ int, e *epoch) int64 { return e.batches[len(e.batches)-1].MaxTime }}
+	since, until := stopped+310*second, stopped+350*second
+	servers.ask(t, times(since, until), false).is(t, "open; valid; open-end 10")
+	if report := servers.audit(t, since, until); report.Verdict != Open {
+		t.Errorf("the audit is %s: %+v", report.Verdict, report.Findings)
+	}
+}
+
 // An audit sees no receipts. If it waited for some, it would read on to the end of the run, and meet the purge.
 func TestAnAuditOfALifesFirstMinutesEndsWithThem(t *testing.T) {
 	s := host(t)

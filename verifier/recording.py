@@ -142,8 +142,8 @@ class Watch:
                 self.absent = life.next
             if (close == STOP or begins_life and life.number > 1) and self.has_until and clamp(c.time) <= self.until:
                 self.start, self.unwitnessed = (c.time, close != STOP), life.next
-            if begins_life:
-                self.carried = c.time  # until it has carried any receipts
+            if self.carried is None:
+                self.carried = c.time  # until any receipts have been read
             if self.usual is None:
                 self.usual = lead
             if close != TURN:

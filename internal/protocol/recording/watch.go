@@ -70,7 +70,7 @@ type Watch struct {
 	start *Checkpoint // the first of the emitter's last run, until receipts date it
 
 	// The emitter was running after the time of the latest receipts that it has carried.
-	// Until a life has carried any, the time of its start stands in for that.
+	// Until any have been read, the time of the first checkpoint stands in for that.
 	carried    int64
 	hasCarried bool
 	// unheard is where the clock passed the window's end long after that time, until the same run carries later ones.
@@ -148,7 +148,7 @@ func (w *Watch) Begin(c Checkpoint, place uint64) {
 		w.start = &c
 		w.doubts.Unwitnessed = place // until receipts show otherwise
 	}
-	if c.Join == AtLifeStart {
+	if !w.hasCarried {
 		w.carried = Clamp(c.Time)
 		w.hasCarried = true
 	}
