@@ -366,3 +366,22 @@ func TestAForkAtHigherNumbersDoesNotClearTheWayForAThiefsEpoch(t *testing.T) {
 		}
 	}
 }
+
+// P2 and R21. The host's receipts file is from the end of an epoch, and the batch that it names is awaited. A liar shows a longer rival
+// of that. It must not make an insertion of the host's next epoch, or a thief's later one would stand alone. Nobody crashes.
+func TestARivalOfTheBatchInTheReceiptsFileDoesNotClearTheWayForAThiefsEpoch(t *testing.T) {
+	before := host(t).dated(chain.More)
+	own, thief := before.thief(), before.thief()
+	own.says = before.says
+	file := own.batch(1, chain.Turn).lastSaved()
+	onFourServers(own.epochs[0])
+	own.dated(chain.Stop)
+	thief.batch(2, chain.Turn).begin().dated(chain.Stop)
+	thief.epochs = slices.Delete(thief.epochs, 1, 2)
+	thief.epochs[0].lacking = 0b0111111111
+	shown := before.with(own).with(thief)
+	shown.silent = 0b1
+	if o := shown.run(t, chain.Whole, file); slices.ContainsFunc(o.valid, isThiefs) || ranges(o.valid) != " 1-6 8-13" {
+		t.Errorf("the host has saved 1 to 13, of which 7 is awaited, and the rebuild gives %v", o)
+	}
+}
