@@ -24,7 +24,7 @@ func hideBirthTimes(t *testing.T) {
 	must(t, unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
 	_, _, errno := unix.Syscall(unix.SYS_PRCTL, unix.PR_SET_SECCOMP, unix.SECCOMP_MODE_FILTER, uintptr(unsafe.Pointer(&program)))
 	if errno != 0 {
-		t.Skip("this kernel cannot filter system calls:", errno)
+		t.Fatal("this kernel cannot filter system calls:", errno)
 	}
 }
 
