@@ -12,9 +12,12 @@ In 21 of 40 random schedules of such boots and ordinary ones, 2 to 41 records we
 **Fix.** A position has a number for each boot of which anything was read. If it has none for the present boot, a start looks for that boot's first record in each series. Where that would pass for read, it seals `lost` and goes back to just before it.
 The same 40 schedules then lost no record, and repeated none. On an ext4 that was shut down without a flush, 298 records stayed unread without the fix, and none with it.
 
+A tester who attacked this fix found that it left out a series with no record of the present boot yet, as a user's is. If that user logged within seconds of the start, the reused numbers passed for read,
+and 3 of 12 such schedules lost 5 to 18 records, with a note. So a series that ends before its position now goes back to its end at that start. None of 36 further schedules then lost a record, or repeated one.
+
 **Cost.** The first start in each boot runs `journalctl` once more for each of the machine's series that it has read from: the system's, and one for each user.
 
 **What is left.** Such records are still passed over, with a note, if the machine boots once more before the emitter starts, or if they are another machine's. Of any boot but the present one, a position cannot say that it was never read,
 since it forgets old boots to make room. To take every unknown boot for unread would repeat whole boots, so that was not built. A position would have to keep the boot of each series' last record, which leaves room for fewer series.
 
-**Tests.** `TestInputsWithARealJournald/cut-and-clock` fails without the fix. `TestAJournalOfAnotherBootLosesNoRecordToAPowerCutAndAnOldClock` is expected to fail.
+**Tests.** `TestInputsWithARealJournald/cut-and-clock` and `cut-and-user` fail without the fix. `TestAJournalOfAnotherBootLosesNoRecordToAPowerCutAndAnOldClock` is expected to fail.

@@ -35,6 +35,7 @@ func TestInputsWithARealJournald(t *testing.T) {
 		"clock":           clockIsSetBack,
 		"clock-and-boots": clockIsSetBackBetweenBoots,
 		"cut-and-clock":   clockIsBehindAfterAPowerCut,
+		"cut-and-user":    aUserLogsLateAfterAPowerCut,
 		"wiped":           journalIsWiped,
 		"users":           usersLogByTurns,
 		"user-file-gone":  aUsersFileIsRemovedUnread,
@@ -440,6 +441,26 @@ func clockIsBehindAfterAPowerCut(r *emitRig) {
 	logByTurns(2)
 	r.start("--journal")
 	j.untilAllAreRead()
+	r.stop()
+	j.expectEachOnce(5)
+}
+
+// The user's file has lost its end too, and has nothing of the next boot when the emitter starts.
+func aUserLogsLateAfterAPowerCut(r *emitRig) {
+	j := newJournald(r, true)
+	j.log(1000, 2)
+	j.inside("", "sh", "-c", "journalctl --sync && cp -a --sparse=always /var/log/journal /var/log/synced")
+	j.log(1000, 40)
+	r.start("--journal")
+	j.untilRead()
+	r.kill()
+	j.inside("", "sh", "-c", "rm -r /var/log/journal && mv /var/log/synced /var/log/journal")
+	j.boot(-3600)
+	j.log(0, 1)
+	r.start("--journal")
+	j.untilAllAreRead()
+	j.log(1000, 60)
+	j.untilRead()
 	r.stop()
 	j.expectEachOnce(5)
 }

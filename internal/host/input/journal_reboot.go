@@ -24,8 +24,11 @@ func (j *journal) findReusedNumbers(stop context.Context) {
 		}
 		first := j.firstOfBoot(stop, series, boot)
 		passesForRead := first.series == key && first.number <= j.numbers[key] && first.realtime <= j.latest
-		if passesForRead {
+		switch {
+		case passesForRead:
 			j.goBack(key, series, first.number-1)
+		case first.text == "" && series.last < j.numbers[key]:
+			j.goBack(key, series, series.last) // by a later look, this boot may have used the numbers after it
 		}
 		j.out.signs.showLife()
 	}
