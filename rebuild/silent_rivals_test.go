@@ -385,3 +385,20 @@ func TestARivalOfTheBatchInTheReceiptsFileDoesNotClearTheWayForAThiefsEpoch(t *t
 		t.Errorf("the host has saved 1 to 13, of which 7 is awaited, and the rebuild gives %v", o)
 	}
 }
+
+// P1 and R20. A copy adds two batches to an epoch that ended in a crash, and the servers show only the second.
+// The host's next epoch has the numbers of the first, and all ten servers hold that. So they are part of the fork, and no gap.
+func TestAThiefsBatchAtHigherNumbersDoesNotMakeASavedEpochAGap(t *testing.T) {
+	own := host(t).dated(chain.More)
+	thief := own.thief().batch(3, chain.More).batch(1, chain.More)
+	thief.epochs[0].batches = thief.epochs[0].batches[1:]
+	shown := own.dated(chain.Stop).with(thief)
+	for _, w := range []chain.Window{chain.Whole, numbers(7, 8)} {
+		o := shown.run(t, w, nil)
+		for seq := uint64(7); seq <= min(12, w.To); seq++ {
+			if fault := o.faultAt(seq, false); fault != "" || lostAmong(o, seq, seq+1) != nil {
+				t.Errorf("entry %d was saved, and the rebuild gives %v", seq, o)
+			}
+		}
+	}
+}
