@@ -2,7 +2,7 @@
 
 Fixed.
 
-**Found by** a tester of the core, by reading. It was not shown on separate programs.
+**Found by** a tester of the core, by reading. Another tester then showed it on separate programs, with an emitter whose clock was a day ahead for one run.
 
 **How it shows.** After a future time, an audit has a rebuild judge the host's whole period. If that host had also refused entries, it was not listed for them. That breaks promise 27.
 
