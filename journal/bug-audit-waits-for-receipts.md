@@ -5,7 +5,7 @@ Fixed.
 **Found by** a tester who attacked the fix for [a fast clock before the first receipts](bug-fast-clock-before-the-first-receipts.md), which had caused it.
 
 **How it showed.** An honest host runs on, and is purged from a much later epoch on. An audit of its first five minutes was `damaged`, while a rebuild of them was `intact`.
-Without a purge the verdict was right, but the audit read all the headers of the run.
+Separate programs showed the same for its first 192 s. Without a purge the verdict was right, but the audit read all the headers of the run.
 
 **Cause.** Since a life's start stood in for receipts, a period that ended over 190 s after it waited for later ones. An audit reads only headers, so it never saw any.
 
