@@ -9,7 +9,7 @@ A folder of `--out` that was written just before was whole: its hosts are synced
 
 **Cause.** The files of `--evidence`, `--report` and `--apart` got their names without a sync.
 
-**Fix.** Each is synced, then renamed, and then its folder is synced. Where the file system or the folder's rights allow no sync, the result is kept as before. What goes to standard output is the caller's to sync.
+**Fix.** Each is synced, then renamed, and then its folder is synced. Where the file system allows no sync, the result is kept as before. [Links, descriptors and folders that cannot be read](bug-results-synced-too-late-or-not-at-all.md) took a second fix. What goes to standard output is the caller's to sync.
 
 **Cost.** The command waits for its files to reach the disk. That was not measured.
 

@@ -25,18 +25,19 @@ import (
 // The file therefore has no name at all while it is written, if the file system allows that.
 type resultFile struct {
 	*bufio.Writer
-	disk   durable.FS
-	file   *os.File
-	name   string // as it was given
-	target string // what keep replaces; empty for a pipe or a device, which is written directly
-	hidden string // the file's name until then, if it has one
+	disk    durable.FS
+	syncAll func(path string) error // syncs the file system that a file is in
+	file    *os.File
+	name    string // as it was given
+	target  string // what keep replaces; empty for a pipe or a device, which is written directly
+	hidden  string // the file's name until then, if it has one
 }
 
 func createResult(name string) (*resultFile, error) {
 	if name == "" {
 		return nil, nil
 	}
-	r := &resultFile{disk: durable.OS, name: name, target: replaceable(name)}
+	r := &resultFile{disk: durable.OS, syncAll: syncFileSystemOf, name: name, target: replaceable(name)}
 	if err := r.open(); err != nil {
 		return nil, fmt.Errorf("cannot write %s: %w", name, err)
 	}
@@ -208,10 +209,14 @@ func (r *resultFile) keep() error {
 		return nil
 	}
 	if r.target == "" {
-		return cmp.Or(r.Flush(), r.file.Close())
+		return cmp.Or(r.Flush(), r.syncIfRegular(), r.file.Close())
 	}
 	if err := r.Flush(); err != nil {
 		return err
+	}
+	// This can take long, so it comes while a command that dies still leaves nothing behind.
+	if err := r.syncFile(cmp.Or(r.hidden, descriptorPath(r.file))); err != nil {
+		return fmt.Errorf("cannot write %s: %w", r.name, err)
 	}
 	// A link cannot replace a file, so that takes a rename too.
 	if r.hidden == "" {
@@ -224,18 +229,51 @@ func (r *resultFile) keep() error {
 	if err := r.file.Close(); err != nil {
 		return err
 	}
-	if err := r.syncHidden(); err != nil {
-		return fmt.Errorf("cannot write %s: %w", r.name, err)
-	}
 	if err := r.disk.Rename(r.hidden, r.target); err != nil {
 		return err
 	}
 	r.hidden = ""
-	return unlessUnsyncable(r.disk.SyncDir(filepath.Dir(r.target)))
+	return r.syncName(r.target)
 }
 
-func (r *resultFile) syncHidden() error {
-	file, err := r.disk.Open(r.hidden, durable.Read)
+// syncIfRegular is for a result that is written directly. A descriptor, or a link to a
+// file that did not exist, can lead to a file like any other.
+func (r *resultFile) syncIfRegular() error {
+	info, err := r.file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	if err := unlessUnsyncable(r.file.Sync()); err != nil {
+		return err
+	}
+	path, err := filepath.EvalSymlinks(r.name)
+	if err != nil {
+		return nil // the file has no name that could be synced
+	}
+	return r.syncName(path)
+}
+
+// syncName makes a file's name durable. A folder that may not be read cannot be synced
+// by itself, so its whole file system is.
+func (r *resultFile) syncName(path string) error {
+	err := r.disk.SyncDir(filepath.Dir(path))
+	if errors.Is(err, os.ErrPermission) {
+		err = r.syncAll(path)
+	}
+	return unlessUnsyncable(err)
+}
+
+func syncFileSystemOf(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return os.NewSyscallError("syncfs", unix.Syncfs(int(file.Fd())))
+}
+
+func (r *resultFile) syncFile(path string) error {
+	file, err := r.disk.Open(path, durable.Read)
 	if err != nil {
 		return unlessUnsyncable(err)
 	}
@@ -244,7 +282,7 @@ func (r *resultFile) syncHidden() error {
 }
 
 // unlessUnsyncable lets a result be kept where nothing can be synced: on some shared file
-// systems, and in a folder that may be written to but not read.
+// systems, and if the file may be written to but not read.
 func unlessUnsyncable(err error) error {
 	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, os.ErrPermission) {
 		return nil

@@ -89,3 +89,88 @@ func TestAResultIsSyncedBeforeItGetsItsName(t *testing.T) {
 		t.Errorf("the steps are %q, want %q", disk.steps, want)
 	}
 }
+
+// A listingDisk notes what a folder holds whenever a file is opened to be synced.
+type listingDisk struct {
+	durable.FS
+	folder string
+	names  []string
+}
+
+func (d *listingDisk) Open(name string, mode durable.Mode) (durable.File, error) {
+	names, err := d.List(d.folder)
+	if err != nil {
+		return nil, err
+	}
+	d.names = append(d.names, names...)
+	return d.FS.Open(name, mode)
+}
+
+// A command that is killed while it waits for the disk must not leave evidence under a hidden name.
+func TestAResultGetsNoHiddenNameUntilItIsSynced(t *testing.T) {
+	folder := t.TempDir()
+	result, err := createResult(filepath.Join(folder, "evidence"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer result.discard()
+	disk := &listingDisk{FS: result.disk, folder: folder}
+	result.disk = disk
+	before, err := disk.List(folder) // empty, if the file system has files without names
+	if err != nil {
+		t.Fatal(err)
+	}
+	result.WriteString("secrets")
+	if err := result.keep(); err != nil {
+		t.Fatal(err)
+	}
+	if !slices.Equal(disk.names, before) {
+		t.Errorf("during the sync the folder holds %q, want %q", disk.names, before)
+	}
+}
+
+type diskWithUnreadableFolders struct{ durable.FS }
+
+func (diskWithUnreadableFolders) SyncDir(string) error { return os.ErrPermission }
+
+func TestAResultInAFolderThatCannotBeReadIsSyncedOnceItHasItsName(t *testing.T) {
+	result, err := createResult(filepath.Join(t.TempDir(), "evidence"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer result.discard()
+	disk := &watchedDisk{FS: result.disk}
+	result.disk = diskWithUnreadableFolders{disk}
+	result.syncAll = func(path string) error {
+		disk.steps = append(disk.steps, "sync the file system")
+		return syncFileSystemOf(path)
+	}
+	result.WriteString("all that a purge leaves")
+	if err := result.keep(); err != nil {
+		t.Fatal(err)
+	}
+	if want := []string{"sync the contents", "rename", "sync the file system"}; !slices.Equal(disk.steps, want) {
+		t.Errorf("the steps are %q, want %q", disk.steps, want)
+	}
+}
+
+func TestAResultBehindALinkToANewFileIsSynced(t *testing.T) {
+	link := filepath.Join(t.TempDir(), "link")
+	if err := os.Symlink("evidence", link); err != nil {
+		t.Fatal(err)
+	}
+	result, err := createResult(link)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer result.discard()
+	disk := &watchedDisk{FS: result.disk}
+	result.disk = disk
+	result.WriteString("all that a purge leaves")
+	if err := result.keep(); err != nil {
+		t.Fatal(err)
+	}
+	if !slices.Contains(disk.steps, "sync the folder") {
+		t.Errorf("the steps are %q", disk.steps)
+	}
+}
