@@ -8,7 +8,7 @@ Fixed.
 
 **Cause.** A first start keeps the files that were made before the log, from their ends. With no log there was no time to compare with, and it kept none.
 
-**Fix.** It then keeps those that were made before the start, or before the log that it cannot open. A rotated file that cannot be opened at that start is still passed over.
+**Fix.** It then keeps those that were made before the start, or before the log that it cannot open. A rotated file that cannot be opened at that start is passed over, [with a note](bug-rotated-file-passed-over-at-the-first-start.md).
 
 **Cost.** None.
 

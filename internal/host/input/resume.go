@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
@@ -130,10 +131,12 @@ func (f *follower) openEarlierFiles(all []version, headBorn int64) (opened []ver
 		}
 		file, err := f.open(v)
 		if err != nil {
+			f.noteEarlierFileUnread(err)
 			continue
 		}
 		end, err := place{start: v.size, offset: v.size}.sampledFrom(file)
 		if err != nil {
+			f.noteEarlierFileUnread(err)
 			file.Close()
 			continue
 		}
@@ -143,6 +146,11 @@ func (f *follower) openEarlierFiles(all []version, headBorn int64) (opened []ver
 		opened = append(opened, v)
 	}
 	return opened
+}
+
+// noteEarlierFileUnread is for a file that gets no position, and so is never looked at again.
+func (f *follower) noteEarlierFileUnread(why error) {
+	f.note(emitter.SourceLost, fmt.Sprint("a rotated file cannot be read, so any lines that are still added to it are lost: ", why))
 }
 
 // reopen gives f a file for each that is stored. One that cannot be found stays closed.
