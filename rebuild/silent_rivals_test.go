@@ -366,3 +366,39 @@ func TestAForkAtHigherNumbersDoesNotClearTheWayForAThiefsEpoch(t *testing.T) {
 		}
 	}
 }
+
+// P2 and R21. The host's receipts file is from the end of an epoch, and the batch that it names is awaited. A liar shows a longer rival
+// of that. It must not make an insertion of the host's next epoch, or a thief's later one would stand alone. Nobody crashes.
+func TestARivalOfTheBatchInTheReceiptsFileDoesNotClearTheWayForAThiefsEpoch(t *testing.T) {
+	before := host(t).dated(chain.More)
+	own, thief := before.thief(), before.thief()
+	own.says = before.says
+	file := own.batch(1, chain.Turn).lastSaved()
+	onFourServers(own.epochs[0])
+	own.dated(chain.Stop)
+	thief.batch(2, chain.Turn).begin().dated(chain.Stop)
+	thief.epochs = slices.Delete(thief.epochs, 1, 2)
+	thief.epochs[0].lacking = 0b0111111111
+	shown := before.with(own).with(thief)
+	shown.silent = 0b1
+	if o := shown.run(t, chain.Whole, file); slices.ContainsFunc(o.valid, isThiefs) || ranges(o.valid) != " 1-6 8-13" {
+		t.Errorf("the host has saved 1 to 13, of which 7 is awaited, and the rebuild gives %v", o)
+	}
+}
+
+// P1 and R20. A copy adds two batches to an epoch that ended in a crash, and the servers show only the second.
+// The host's next epoch has the numbers of the first, and all ten servers hold that. So they are part of the fork, and no gap.
+func TestAThiefsBatchAtHigherNumbersDoesNotMakeASavedEpochAGap(t *testing.T) {
+	own := host(t).dated(chain.More)
+	thief := own.thief().batch(3, chain.More).batch(1, chain.More)
+	thief.epochs[0].batches = thief.epochs[0].batches[1:]
+	shown := own.dated(chain.Stop).with(thief)
+	for _, w := range []chain.Window{chain.Whole, numbers(7, 8)} {
+		o := shown.run(t, w, nil)
+		for seq := uint64(7); seq <= min(12, w.To); seq++ {
+			if fault := o.faultAt(seq, false); fault != "" || lostAmong(o, seq, seq+1) != nil {
+				t.Errorf("entry %d was saved, and the rebuild gives %v", seq, o)
+			}
+		}
+	}
+}
