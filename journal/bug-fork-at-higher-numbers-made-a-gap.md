@@ -11,8 +11,10 @@ A rebuild reported the fork from that batch on, and said of the host's saved ent
 
 **Fix.** Such a fork starts at the lower of the two first numbers (R21). The specification and both verifiers changed. No format did.
 
-**What is left.** The numbers before any other fork are still named when the fold comes to it. So they can be called a gap although a later epoch, which is exported apart, has them: if the checkpoint's receipts are [awaited](bug-rival-valid-while-the-epoch-after-a-crash-is-awaited.md), for one.
+**A second case.** One of the host's checkpoints is awaited, and two of a thief's fork at higher numbers. The host's next epoch lies before them, and was called a gap too.
+The numbers before a fork of checkpoints that has an awaited rival are now `unavailable`, as they already were before a fork of batches.
+The case of [an awaited epoch after a crash](bug-rival-valid-while-the-epoch-after-a-crash-is-awaited.md#what-is-fixed) stays as it was.
 
 **Cost.** The same entries are valid. A window of those numbers that was `incomplete` while servers were away can now be `damaged`, as the whole stream was.
 
-**Test.** `TestAThiefsBatchAtHigherNumbersDoesNotMakeASavedEpochAGap` in `rebuild`.
+**Tests.** `TestAThiefsBatchAtHigherNumbersDoesNotMakeASavedEpochAGap` and `TestAForkOfCheckpointsDoesNotMakeAGapOfWhatFollowsAnAwaitedOne` in `rebuild`.

@@ -402,3 +402,19 @@ func TestAThiefsBatchAtHigherNumbersDoesNotMakeASavedEpochAGap(t *testing.T) {
 		}
 	}
 }
+
+// R20. The host's checkpoint is awaited, and two copies' rivals of it fork at higher numbers. The host's next epoch lies before those.
+func TestAForkOfCheckpointsDoesNotMakeAGapOfWhatFollowsAnAwaitedOne(t *testing.T) {
+	own := host(t).dated(chain.Turn)
+	copies := []*script{own.thief(), own.thief()}
+	onFourServers(own.dated(chain.Turn).dated(chain.Stop).epochs[1])
+	shown := own
+	for _, thief := range copies {
+		thief.Tip.NextSeq = 20
+		shown = shown.with(thief.dated(chain.Stop))
+	}
+	shown.silent = 0b1
+	if o := shown.run(t, chain.Whole, nil); lostAmong(o, 7, 19) != nil || ranges(o.valid) != " 1-6" {
+		t.Errorf("the host has saved 7 to 18, and the rebuild gives %v", o)
+	}
+}

@@ -110,10 +110,10 @@ func (l *lifeFold) withhold(br *proof.Branch, batches []*proof.Batch) {
 	l.hole.add(piece{first: l.place.next, next: next, lack: proof.Awaited})
 }
 
-// awaitNumbersBefore takes the lowest batch of a fork that has an awaited rival. If that rival is the
+// awaitNumbersBefore takes the first number of a fork that has an awaited rival. If that rival is the
 // host's, the numbers before the fork may be those of the host's later epochs, which have not been read yet.
-func (l *lifeFold) awaitNumbersBefore(b *proof.Batch) {
-	l.hole.add(piece{first: l.place.next, next: b.FirstSeq, lack: proof.Awaited})
+func (l *lifeFold) awaitNumbersBefore(fork uint64) {
+	l.hole.add(piece{first: l.place.next, next: fork, lack: proof.Awaited})
 }
 
 // awaitContested takes an awaited batch that runs into a saved checkpoint of the next epoch. It reserves
