@@ -70,7 +70,7 @@ type Watch struct {
 	start *Checkpoint // the first of the emitter's last run, until receipts date it
 
 	// The emitter was running after the time of the latest receipts that it has carried.
-	// Until a life has carried any, the time of its start stands in for that.
+	// Until any have been read, the time of the first checkpoint stands in for that.
 	carried    int64
 	hasCarried bool
 	// unheard is where the clock passed the window's end long after that time, until the same run carries later ones.
@@ -148,7 +148,7 @@ func (w *Watch) Begin(c Checkpoint, place uint64) {
 		w.start = &c
 		w.doubts.Unwitnessed = place // until receipts show otherwise
 	}
-	if c.Join == AtLifeStart {
+	if !w.hasCarried {
 		w.carried = Clamp(c.Time)
 		w.hasCarried = true
 	}
@@ -234,10 +234,14 @@ func (w *Watch) mayHaveEndedEarly(seen int64) bool {
 }
 
 // AwaitsConfirmation reports whether a later checkpoint could still show that the
-// clock passed the window's end too soon, or later receipts that the emitter was running then.
+// clock passed the window's end too soon.
 func (w *Watch) AwaitsConfirmation() bool {
-	awaitsReceipts := w.unheard != 0 && !w.runHasEnded
-	return w.edge != nil || awaitsReceipts
+	return w.edge != nil
+}
+
+// AwaitsReceipts reports whether later receipts could still show that the emitter was running at the window's end.
+func (w *Watch) AwaitsReceipts() bool {
+	return w.unheard != 0 && !w.runHasEnded
 }
 
 // ConfirmByCheckpoint takes any checkpoint, after its time.
