@@ -131,6 +131,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-life-between-rekeying-and-publishing.md](bug-life-between-rekeying-and-publishing.md) | A life that ends between a re-keying and its publishing is not cut up to the date |
 | [bug-life-number-given-out-again.md](bug-life-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [bug-line-cut-off-unseen.md](bug-line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
+| [bug-long-line-counted-again-after-a-kill.md](bug-long-line-counted-again-after-a-kill.md) | A kill can have a followed line that is too long counted twice |
 | [bug-long-rival-forks-later-epochs.md](bug-long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
 | [bug-lost-bucket-is-not-forgotten.md](bug-lost-bucket-is-not-forgotten.md) | A server that has lost its bucket keeps the indexes of what was in it |
 | [bug-many-thieves-behind-a-relay.md](bug-many-thieves-behind-a-relay.md) | Many stolen hosts behind one relay can slow its other hosts |
@@ -166,6 +167,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-audit-misses-a-jump-of-the-clock.md](bug-audit-misses-a-jump-of-the-clock.md) | An audit called a period intact although the clock had jumped over its end |
 | [bug-audit-misses-a-wrong-clock.md](bug-audit-misses-a-wrong-clock.md) | An audit called a period intact although a wrong clock had moved its edge |
 | [bug-audit-skims-the-proof-of-a-loss.md](bug-audit-skims-the-proof-of-a-loss.md) | An audit calls a loss an open end because it skims the epoch that proves it |
+| [bug-audit-waits-for-receipts.md](bug-audit-waits-for-receipts.md) | An audit from a life's start read on to the end of the run |
 | [bug-awaited-checkpoint-beats-the-file.md](bug-awaited-checkpoint-beats-the-file.md) | A rival checkpoint on one server held back what the receipts file stood for |
 | [bug-awaited-rival-unreported.md](bug-awaited-rival-unreported.md) | A thief's entries were called intact while the host's were awaited |
 | [bug-awaiting-servers-ask-for-ever.md](bug-awaiting-servers-ask-for-ever.md) | Servers that await the same batch ask each other for ever |
@@ -206,6 +208,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-false-statements-in-the-guides.md](bug-false-statements-in-the-guides.md) | The guides could lose a host's last entries, and said things that were not so |
 | [bug-far-rival-forks-the-rest-of-a-life.md](bug-far-rival-forks-the-rest-of-a-life.md) | A rival checkpoint at a far number forked all the rest of a life |
 | [bug-fast-clock-before-the-first-receipts.md](bug-fast-clock-before-the-first-receipts.md) | A fast clock still hid a stop of a host that had carried no receipts |
+| [bug-fast-clock-behind-held-receipts.md](bug-fast-clock-behind-held-receipts.md) | A fast clock hid a stop from a rebuild that had read no receipts |
 | [bug-first-epoch-ticket-keys.md](bug-first-epoch-ticket-keys.md) | For seconds after an epoch is prepared, a thief can recover all its ticket keys |
 | [bug-first-moment-is-no-bound.md](bug-first-moment-is-no-bound.md) | The first moment of the year 1 was taken as no bound |
 | [bug-first-receipts-end-the-search.md](bug-first-receipts-end-the-search.md) | A thief could end the search for the host's receipts |
@@ -221,6 +224,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-followed-logs-behind-different-links.md](bug-followed-logs-behind-different-links.md) | Two logs were confused if their paths reached one folder by different links |
 | [bug-forgotten-grant.md](bug-forgotten-grant.md) | A restored authority cannot revoke a forgotten grant by name |
 | [bug-fork-at-higher-numbers-cleared-the-way.md](bug-fork-at-higher-numbers-cleared-the-way.md) | A fork at higher numbers made an insertion of the host's next epoch, and a thief's was valid |
+| [bug-fork-at-higher-numbers-made-a-gap.md](bug-fork-at-higher-numbers-made-a-gap.md) | A thief's batch at higher numbers made a gap of what all servers held |
 | [bug-four-clocks-date-a-repair.md](bug-four-clocks-date-a-repair.md) | Three liars and one wrong clock dated a repaired epoch in the future |
 | [bug-future-time-empties-later-windows.md](bug-future-time-empties-later-windows.md) | One entry with a future time emptied every later window of time |
 | [bug-gives-up-after-servers-return.md](bug-gives-up-after-servers-return.md) | `emit` gave up although the servers had returned |
@@ -360,14 +364,17 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-result-overwrites-through-a-link.md](bug-result-overwrites-through-a-link.md) | The evidence could replace a report that was named by a link or a descriptor |
 | [bug-results-can-still-overwrite-files.md](bug-results-can-still-overwrite-files.md) | A report could overwrite the cluster file or the investigator's keys, and the Python verifier's could overwrite anything |
 | [bug-results-lost-in-a-power-cut.md](bug-results-lost-in-a-power-cut.md) | A power cut could empty the evidence of a rebuild that had succeeded |
+| [bug-results-synced-too-late-or-not-at-all.md](bug-results-synced-too-late-or-not-at-all.md) | Some results were still not synced, and a kill during the sync left hidden evidence |
 | [bug-resumed-round-ignores-apart.md](bug-resumed-round-ignores-apart.md) | A resumed round kept a host whose entries apart were gone |
 | [bug-retired-keys-in-a-window.md](bug-retired-keys-in-a-window.md) | In a window, retired keys forge a date or a fork |
 | [bug-revocation-hides-a-lost-tail.md](bug-revocation-hides-a-lost-tail.md) | A revocation made a window intact although its entries were lost |
 | [bug-revocation-makes-a-gap.md](bug-revocation-makes-a-gap.md) | A revocation makes an honest host `damaged` |
 | [bug-rival-hides-an-awaited-batch.md](bug-rival-hides-an-awaited-batch.md) | A rival that nobody held had an awaited batch called a gap |
+| [bug-rival-of-the-files-batch-cleared-the-way.md](bug-rival-of-the-files-batch-cleared-the-way.md) | A rival of the batch in the host's receipts file cleared the way for a thief's epoch |
 | [bug-rival-valid-while-holders-are-away.md](bug-rival-valid-while-holders-are-away.md) | A thief's rival was valid while a holder of the host's batch was away |
 | [bug-rivals-fill-the-memory.md](bug-rivals-fill-the-memory.md) | One stolen host takes a server far beyond its memory limit |
 | [bug-root-follows-an-emitters-links.md](bug-root-follows-an-emitters-links.md) | Run as root, `install` and `keygen` follow the links of the emitter's user |
+| [bug-rotated-file-passed-over-at-the-first-start.md](bug-rotated-file-passed-over-at-the-first-start.md) | A first start passed over a rotated file that it could not open, and said nothing |
 | [bug-rsyslog-action-loses-messages.md](bug-rsyslog-action-loses-messages.md) | The documented rsyslog action lost messages |
 | [bug-rsyslog-discards-in-a-burst.md](bug-rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
 | [bug-runbook-recalls-too-little.md](bug-runbook-recalls-too-little.md) | The runbook for a restored authority recalled only some of the forgotten lives |
