@@ -337,6 +337,26 @@ func TestAnAwaitedCheckpointWhoseParentMayBeAwayStillWithholds(t *testing.T) {
 	}
 }
 
+// All four honest holders of the host's epoch are away. Three liars deny it and serve a thief's, as does one honest server.
+func TestAThiefsEpochIsNotValidWhileEveryHonestHolderOfTheHostsIsAway(t *testing.T) {
+	own := host(t).dated(chain.Turn)
+	thief := own.thief().dated(chain.Stop)
+	thief.epochs = thief.epochs[1:]
+	own.dated(chain.Stop)
+	onFourServers(own.epochs[1])
+	shown := own.with(thief)
+	shown.silent = 0b1111
+	o := shown.run(t, chain.Whole, nil)
+	if o.Verdict != Incomplete {
+		t.Fatalf("four servers are away, and the rebuild gives %v", o)
+	}
+	knownbug.Expect(t, "a rebuild that sees nothing of the host's epoch returns a thief's", func(t testing.TB) {
+		if slices.ContainsFunc(o.valid, isThiefs) {
+			t.Errorf("the host has saved 7 to 12, and the thief's entries are valid there: %v", o)
+		}
+	})
+}
+
 // P2 and R21. Two copies fork at numbers above the start of the host's next epoch. That epoch takes nothing that was accepted, so it
 // is no insertion, and a thief's rival of it does not stand alone. Server 0 is away, and the host does not crash.
 func TestAForkAtHigherNumbersDoesNotClearTheWayForAThiefsEpoch(t *testing.T) {

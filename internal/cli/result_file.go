@@ -220,6 +220,7 @@ func (r *resultFile) keep() error {
 	}
 	// A link cannot replace a file, so that takes a rename too.
 	if r.hidden == "" {
+		signal.Ignore(syscall.SIGPIPE) // entries may still be on their way to a closed pipe
 		hidden := r.newHiddenName()
 		if err := unix.Linkat(unix.AT_FDCWD, descriptorPath(r.file), unix.AT_FDCWD, hidden, unix.AT_SYMLINK_FOLLOW); err != nil {
 			return fmt.Errorf("cannot write %s: %w", r.name, err)
