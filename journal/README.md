@@ -125,6 +125,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-killed-starts.md](bug-killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
 | [bug-large-fetches-wait-in-line.md](bug-large-fetches-wait-in-line.md) | Large fetches of many stolen hosts delay those of other hosts |
 | [bug-last-room-of-the-cluster-file.md](bug-last-room-of-the-cluster-file.md) | The cluster file's last room can be used up |
+| [bug-late-receipts-hide-a-freeze.md](bug-late-receipts-hide-a-freeze.md) | Receipts from after a freeze can hide it behind a fast clock |
 | [bug-late-saves-grow-a-backlog.md](bug-late-saves-grow-a-backlog.md) | While every save took six seconds, a host's backlog grew |
 | [bug-liar-keeps-a-revoked-life-open.md](bug-liar-keeps-a-revoked-life-open.md) | One liar keeps later windows open for a life that crashed and was revoked |
 | [bug-liars-keep-servers-unsettled.md](bug-liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
@@ -143,6 +144,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-relays-clocks-slow-repair.md](bug-relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
 | [bug-relays-keep-three-servers-unsettled.md](bug-relays-keep-three-servers-unsettled.md) | Relays that deliver to seven servers keep the others unsettled under load |
 | [bug-revoked-key-keeps-windows-open.md](bug-revoked-key-keeps-windows-open.md) | A crashed life that is revoked by its key keeps later windows open |
+| [bug-rival-valid-while-all-holders-are-away.md](bug-rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
 | [bug-rival-valid-while-the-epoch-after-a-crash-is-awaited.md](bug-rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
 | [bug-signed-ends-can-be-misused.md](bug-signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
 | [bug-silent-liars-withhold-after-a-theft.md](bug-silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
