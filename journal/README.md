@@ -138,6 +138,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-many-thieves-behind-a-relay.md](bug-many-thieves-behind-a-relay.md) | Many stolen hosts behind one relay can slow its other hosts |
 | [bug-missed-revocation.md](bug-missed-revocation.md) | Four servers that have missed a revocation still open key shares |
 | [bug-own-link-taken-for-relays.md](bug-own-link-taken-for-relays.md) | A host takes its own slow link for hostile relays |
+| [bug-purge-makes-a-thiefs-batch-valid.md](bug-purge-makes-a-thiefs-batch-valid.md) | A purge of the epoch after a crash makes a thief's batch valid |
 | [bug-refusals-lost-in-a-power-cut.md](bug-refusals-lost-in-a-power-cut.md) | On a full disk, a count of refused entries can still be lost |
 | [bug-relay-cannot-tell-a-host-from-thieves.md](bug-relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
 | [bug-relay-draws-out-an-overload.md](bug-relay-draws-out-an-overload.md) | After a long overload, a hostile main relay can stay slow for up to 30 s |
