@@ -99,6 +99,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [second-verifier.md](second-verifier.md) | A verifier from the documents alone |
 | [review.md](review.md) | A review of the cryptography and the quorum rules |
 | [race.md](race.md) | Why the race detector made clusters crawl |
+| [last-checks.md](last-checks.md) | The checks after the last fix, and what failed in them |
 | [bugs.md](bugs.md) | Every bug that was found, and how |
 
 ## Bugs

@@ -12,6 +12,8 @@ In a folder that may be written to but not read, it was left under a hidden name
 **Fix.** The contents are synced while the file has no name. A regular file that is written directly is synced, and so is its folder. For a folder that may not be read, the whole file system is synced.
 A second sync of the file's contents was tried for that, and did not save its name.
 
+`TestARebuildThatDiesLeavesNoEvidenceBehind` failed once for the hidden name, before this fix. A closed pipe can now no longer end the command in the moment for which that name exists. No test can aim at that moment.
+
 **Cost.** In such a folder the command waits for all that others have written to that file system. That was not measured.
 
 **Test.** `TestAResultGetsNoHiddenNameUntilItIsSynced`, `TestAResultBehindALinkToANewFileIsSynced` and `TestAResultInAFolderThatCannotBeReadIsSyncedOnceItHasItsName`. The cuts and the kill were repeated by hand.
