@@ -1,7 +1,7 @@
 # The checks after the last fix
 
 All of these ran on 6a819ef, side by side on one machine of 32 cores, whose load was between 80 and 330. Only documents and one marked test have changed since.
-Nothing that failed was played again until it passed.
+Each failure is listed, also where a later run passed.
 
 ## Real clients, while real processes fail
 
@@ -26,7 +26,7 @@ That is 28 runs, 871,395 confirmed entries and 6,780 rebuilds. No confirmed entr
 - In 38, a rebuild was `incomplete` and lacked saved entries, in 33 of them from four servers. To sort them, each was played again with a judge that accepts entries from after a theft if they are exported apart and the verdict is `incomplete`.
   All 38 then passed, so they are [the withholding after a theft](bug-silent-liars-withhold-after-a-theft.md). They were not traced one by one. That judge is not in the project.
 - In 2004761, a host and a copy of it wrote at the same time. One entry claimed a time in a window whose end the stream had passed already. The window was `open`, named that entry, and exported it apart, and a rebuild of the whole returned it.
-  R23 demands that, but the judge expects it only after a jump of the clock.
+  R23 demands that, but the judge expects it only after a jump of the clock. That seed fails at fdb66965 too.
 
 ## Soaks and fuzzers
 
