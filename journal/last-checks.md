@@ -41,3 +41,8 @@ With a load of about 250, parts of `.ci/run` were run beside all this, and these
 - `TestRelaysAreAddedDrainedAndRevokedUnderLoad`: a command's output was not read within the second that the test allows after its end.
 - Seven slow tests of `emitter`, at 0b6972a. Six missed a time limit. In `TestAWaitThatSpansTheTurnOfAnEpochOpensTheWindow`, two of 48 windows were `intact`. That test takes it for granted that each host's entry begins to wait within a second.
   All of `make slow` then passed on 6a819ef, with a load of about 110.
+
+## The whole of `.ci/run`
+
+It was run on 00e88661, in a fresh clone on a quiet machine, and **failed**. The linters, the build, `make test` and `make race` passed.
+One case of `make slow` did not, for [a stall of repair](bug-repair-stalls-on-a-narrow-link.md) that is older than the last fixes.
