@@ -145,6 +145,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-relay-draws-out-an-overload.md](bug-relay-draws-out-an-overload.md) | After a long overload, a hostile main relay can stay slow for up to 30 s |
 | [bug-relays-clocks-slow-repair.md](bug-relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
 | [bug-relays-keep-three-servers-unsettled.md](bug-relays-keep-three-servers-unsettled.md) | Relays that deliver to seven servers keep the others unsettled under load |
+| [bug-repair-stalls-on-a-narrow-link.md](bug-repair-stalls-on-a-narrow-link.md) | Repair of a large epoch over a very narrow link sometimes stops short of its end |
 | [bug-revoked-key-keeps-windows-open.md](bug-revoked-key-keeps-windows-open.md) | A crashed life that is revoked by its key keeps later windows open |
 | [bug-rival-valid-while-all-holders-are-away.md](bug-rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
 | [bug-rival-valid-while-the-epoch-after-a-crash-is-awaited.md](bug-rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
