@@ -39,10 +39,15 @@ With a load of about 250, parts of `.ci/run` were run beside all this, and these
 
 - `TestNoAttackStopsAServerOrTakesItPastItsMemory/questions`: a rebuild gave all entries, but heard fewer than seven servers, and so was `incomplete`.
 - `TestRelaysAreAddedDrainedAndRevokedUnderLoad`: a command's output was not read within the second that the test allows after its end.
-- Seven slow tests of `emitter`, at 0b6972a. Six missed a time limit. In `TestAWaitThatSpansTheTurnOfAnEpochOpensTheWindow`, two of 48 windows were `intact`. That test takes it for granted that each host's entry begins to wait within a second.
+- Seven slow tests of `emitter`, at 0b6972a. Six missed a time limit. In `TestAWaitThatSpansTheTurnOfAnEpochOpensTheWindow`, two of 48 windows were `intact`. Its cause is told below.
   All of `make slow` then passed on 6a819ef, with a load of about 110.
 
 ## The whole of `.ci/run`
 
-It was run on 00e88661, in a fresh clone on a quiet machine, and **failed**. The linters, the build, `make test` and `make race` passed.
-One case of `make slow` did not, for [a stall of repair](bug-repair-stalls-on-a-narrow-link.md) that is older than the last fixes.
+It was run on 00e88661, in a fresh clone, and **failed**. The linters, the build, `make test` and `make race` passed. Two tests of `make slow` did not.
+
+- One failed on the quiet machine, for [a stall of repair](bug-repair-stalls-on-a-narrow-link.md) that is older than the last fixes.
+- `TestAWaitThatSpansTheTurnOfAnEpochOpensTheWindow` failed while the search for that stall kept the machine busy. Under load it fails in 3 of 28 runs, at fdb66965 and at 00e88661 alike, and with little load it passed 16 of 16 at each.
+  Its `fill` takes a wait of 30 ms for a full buffer. In all six failures the entry that should have waited was taken within the window, so `intact` was right. The test has not been mended.
+
+`workloads/many-hosts.json`, which that run did not reach, passed by itself at the same commit.
