@@ -122,9 +122,6 @@ func (o *outlet) followReceiptsFile(ctx context.Context, next *proof.SignedEpoch
 			return err
 		}
 		e.NameHeir(heir)
-		if next.MayYetProveSaved(heir) {
-			e.AwaitHeir(heir)
-		}
 	}
 	return nil
 }

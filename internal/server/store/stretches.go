@@ -26,9 +26,8 @@ type account struct {
 	unread   map[*stream]bool // those with doubts, or digests that are not known
 
 	// What the catalogue does not have yet.
-	changedStreams      map[*stream]bool
-	changedFiles        map[uint64]*file
-	hasPunchableChanged bool
+	changedStreams map[*stream]bool
+	changedFiles   map[uint64]*file
 
 	dropped []*file // lost, and their rows are still in the catalogue
 
