@@ -99,6 +99,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [second-verifier.md](second-verifier.md) | A verifier from the documents alone |
 | [review.md](review.md) | A review of the cryptography and the quorum rules |
 | [race.md](race.md) | Why the race detector made clusters crawl |
+| [last-checks.md](last-checks.md) | The checks after the last fix, and what failed in them |
 | [bugs.md](bugs.md) | Every bug that was found, and how |
 
 ## Bugs
@@ -107,44 +108,46 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 
 | Open, in whole or in part | |
 |---|---|
-| [bug-audit-can-still-miss-a-wrong-clock.md](bug-audit-can-still-miss-a-wrong-clock.md) | An audit can still call a period intact whose edge a wrong clock has moved |
 | [bug-copied-host-runs-on.md](bug-copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [bug-cut-spreads-past-a-hold.md](bug-cut-spreads-past-a-hold.md) | Three liars can spread a cut that one honest server obeyed before a hold |
+| [bug-date-from-a-clock-that-was-ahead.md](bug-date-from-a-clock-that-was-ahead.md) | A server whose clock was ahead keeps the false dates for good |
 | [bug-flood-after-a-start-in-an-outage.md](bug-flood-after-a-start-in-an-outage.md) | A flood can fill the buffer of a run that begins in an outage |
 | [bug-flood-on-a-narrow-link.md](bug-flood-on-a-narrow-link.md) | On a narrow link, a flood of datagrams passed the time between its batches off as outages |
 | [bug-floods-share-a-full-link.md](bug-floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
-| [bug-followed-log-behind-a-link-of-another-name.md](bug-followed-log-behind-a-link-of-another-name.md) | A log that is followed by a link of another name can be read twice |
+| [bug-followed-log-behind-a-link-of-another-name.md](bug-followed-log-behind-a-link-of-another-name.md) | A log that was followed by a link of another name could be read twice |
+| [bug-full-disk-cannot-move.md](bug-full-disk-cannot-move.md) | A server's disk without a free byte cannot free itself by moves |
 | [bug-future-time-keeps-later-periods-open.md](bug-future-time-keeps-later-periods-open.md) | One entry with a future time keeps later periods open after its life has ended |
 | [bug-handshakes-keep-hosts-from-a-relay.md](bug-handshakes-keep-hosts-from-a-relay.md) | Handshakes from thousands of addresses keep new hosts from a relay |
 | [bug-held-back-life-is-not-repaired.md](bug-held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
-| [bug-holes-of-a-narrowed-purge.md](bug-holes-of-a-narrowed-purge.md) | A server that missed a purge's suspension could claim what it had punched out |
 | [bug-hung-relays-stop-a-running-host.md](bug-hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
-| [bug-interruption-without-receipts.md](bug-interruption-without-receipts.md) | A crash or a stop that ends at a future time is still in later windows if its checkpoint has no receipts |
 | [bug-join-revokes-a-current-life.md](bug-join-revokes-a-current-life.md) | A join revokes a host's current life |
-| [bug-journal-record-uploaded-again.md](bug-journal-record-uploaded-again.md) | A journal record that is uploaded again can be repeated without a finding |
+| [bug-journal-after-a-power-cut-and-an-old-clock.md](bug-journal-after-a-power-cut-and-an-old-clock.md) | After a power cut, a boot whose clock is behind can have its first journal records passed over |
+| [bug-journal-record-uploaded-again.md](bug-journal-record-uploaded-again.md) | A journal record that was uploaded again could be repeated without a finding |
 | [bug-killed-starts.md](bug-killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
 | [bug-large-fetches-wait-in-line.md](bug-large-fetches-wait-in-line.md) | Large fetches of many stolen hosts delay those of other hosts |
 | [bug-last-room-of-the-cluster-file.md](bug-last-room-of-the-cluster-file.md) | The cluster file's last room can be used up |
+| [bug-late-receipts-hide-a-freeze.md](bug-late-receipts-hide-a-freeze.md) | Receipts from after a freeze can hide it behind a fast clock |
 | [bug-late-saves-grow-a-backlog.md](bug-late-saves-grow-a-backlog.md) | While every save took six seconds, a host's backlog grew |
 | [bug-liar-keeps-a-revoked-life-open.md](bug-liar-keeps-a-revoked-life-open.md) | One liar keeps later windows open for a life that crashed and was revoked |
 | [bug-liars-keep-servers-unsettled.md](bug-liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
 | [bug-life-between-rekeying-and-publishing.md](bug-life-between-rekeying-and-publishing.md) | A life that ends between a re-keying and its publishing is not cut up to the date |
 | [bug-life-number-given-out-again.md](bug-life-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [bug-line-cut-off-unseen.md](bug-line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
+| [bug-long-line-counted-again-after-a-kill.md](bug-long-line-counted-again-after-a-kill.md) | A kill can have a followed line that is too long counted twice |
 | [bug-long-rival-forks-later-epochs.md](bug-long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
-| [bug-longer-rival-hides-an-awaited-batch.md](bug-longer-rival-hides-an-awaited-batch.md) | A rival that starts inside an awaited batch has it called a gap |
 | [bug-lost-bucket-is-not-forgotten.md](bug-lost-bucket-is-not-forgotten.md) | A server that has lost its bucket keeps the indexes of what was in it |
 | [bug-many-thieves-behind-a-relay.md](bug-many-thieves-behind-a-relay.md) | Many stolen hosts behind one relay can slow its other hosts |
 | [bug-missed-revocation.md](bug-missed-revocation.md) | Four servers that have missed a revocation still open key shares |
-| [bug-new-disk-while-peers-await-objects.md](bug-new-disk-while-peers-await-objects.md) | A new disk says that it lacks nothing while its peers' objects are missing |
-| [bug-no-habit-after-a-start-in-an-outage.md](bug-no-habit-after-a-start-in-an-outage.md) | A steady input of a run that began in an outage is refused in the next one |
-| [bug-notes-counted-too-few-journal-records.md](bug-notes-counted-too-few-journal-records.md) | Once, the notes counted 38 of 40 journal records that a test had removed |
 | [bug-own-link-taken-for-relays.md](bug-own-link-taken-for-relays.md) | A host takes its own slow link for hostile relays |
+| [bug-purge-makes-a-thiefs-batch-valid.md](bug-purge-makes-a-thiefs-batch-valid.md) | A purge of the epoch after a crash makes a thief's batch valid |
 | [bug-refusals-lost-in-a-power-cut.md](bug-refusals-lost-in-a-power-cut.md) | On a full disk, a count of refused entries can still be lost |
 | [bug-relay-cannot-tell-a-host-from-thieves.md](bug-relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
 | [bug-relay-draws-out-an-overload.md](bug-relay-draws-out-an-overload.md) | After a long overload, a hostile main relay can stay slow for up to 30 s |
 | [bug-relays-clocks-slow-repair.md](bug-relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
-| [bug-results-can-still-overwrite-files.md](bug-results-can-still-overwrite-files.md) | The Python verifier's report can overwrite the entries or the evidence |
+| [bug-relays-keep-three-servers-unsettled.md](bug-relays-keep-three-servers-unsettled.md) | Relays that deliver to seven servers keep the others unsettled under load |
+| [bug-repair-stalls-on-a-narrow-link.md](bug-repair-stalls-on-a-narrow-link.md) | Repair of a large epoch over a very narrow link sometimes stops short of its end |
+| [bug-revoked-key-keeps-windows-open.md](bug-revoked-key-keeps-windows-open.md) | A crashed life that is revoked by its key keeps later windows open |
+| [bug-rival-valid-while-all-holders-are-away.md](bug-rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
 | [bug-rival-valid-while-the-epoch-after-a-crash-is-awaited.md](bug-rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
 | [bug-signed-ends-can-be-misused.md](bug-signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
 | [bug-silent-liars-withhold-after-a-theft.md](bug-silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
@@ -152,26 +155,30 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-slow-liars-hold-an-audit.md](bug-slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [bug-spool-cannot-free-itself.md](bug-spool-cannot-free-itself.md) | A spool that has filled its disk cannot free itself |
 | [bug-steady-input-refused-after-an-outage.md](bug-steady-input-refused-after-an-outage.md) | A steady input's datagrams are refused while an outage's backlog is saved |
-| [bug-stop-hidden-by-an-old-clock.md](bug-stop-hidden-by-an-old-clock.md) | A restart with an old clock and no network hides a stop from the windows inside it |
-| [bug-thief-uses-up-a-distant-server.md](bug-thief-uses-up-a-distant-server.md) | A thief with many hosts can keep a distant server's signed end from being heard |
+| [bug-thiefs-batches-keep-servers-behind.md](bug-thiefs-batches-keep-servers-behind.md) | A thief's unsigned batches keep servers behind |
 | [bug-thiefs-receipts-file.md](bug-thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
 | [bug-two-relays-hold-batches.md](bug-two-relays-hold-batches.md) | Two hostile relays can hold every batch for seconds |
 | [bug-unsaved-batch-is-incomplete.md](bug-unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
+| [bug-whole-servers-doubt-what-peers-await.md](bug-whole-servers-doubt-what-peers-await.md) | Servers that hold everything can doubt what their peers await |
 
 | Fixed | |
 |---|---|
 | [bug-advice-skips-the-recall.md](bug-advice-skips-the-recall.md) | The advice to give up a branch skipped the recall |
 | [bug-at-risk-and-exit-zero.md](bug-at-risk-and-exit-zero.md) | `status` said that saved entries were at risk, and exited with 0 |
 | [bug-audit-calls-a-saved-epoch-inserted.md](bug-audit-calls-a-saved-epoch-inserted.md) | An audit called a saved epoch an insertion |
+| [bug-audit-can-still-miss-a-wrong-clock.md](bug-audit-can-still-miss-a-wrong-clock.md) | An audit could still call a period intact whose edge a wrong clock has moved |
+| [bug-audit-drops-refusals.md](bug-audit-drops-refusals.md) | An audit that had to rebuild a host left its refusals out of the list |
 | [bug-audit-misses-a-delay-at-the-end.md](bug-audit-misses-a-delay-at-the-end.md) | An audit called a period intact although a full disk held the log back at its end |
 | [bug-audit-misses-a-jump-of-the-clock.md](bug-audit-misses-a-jump-of-the-clock.md) | An audit called a period intact although the clock had jumped over its end |
 | [bug-audit-misses-a-wrong-clock.md](bug-audit-misses-a-wrong-clock.md) | An audit called a period intact although a wrong clock had moved its edge |
 | [bug-audit-skims-the-proof-of-a-loss.md](bug-audit-skims-the-proof-of-a-loss.md) | An audit calls a loss an open end because it skims the epoch that proves it |
+| [bug-audit-waits-for-receipts.md](bug-audit-waits-for-receipts.md) | An audit from a life's start read on to the end of the run |
 | [bug-awaited-checkpoint-beats-the-file.md](bug-awaited-checkpoint-beats-the-file.md) | A rival checkpoint on one server held back what the receipts file stood for |
 | [bug-awaited-rival-unreported.md](bug-awaited-rival-unreported.md) | A thief's entries were called intact while the host's were awaited |
 | [bug-awaiting-servers-ask-for-ever.md](bug-awaiting-servers-ask-for-ever.md) | Servers that await the same batch ask each other for ever |
 | [bug-backlog-before-first-save.md](bug-backlog-before-first-save.md) | A flood's backlog had no bound until a run's first save |
 | [bug-behind-in-nothing-while-unsettled.md](bug-behind-in-nothing-while-unsettled.md) | `status` showed "ready" and 0 behind for a server that lacked a saved batch |
+| [bug-braces-cost-the-authority.md](bug-braces-cost-the-authority.md) | A request of nothing but braces cost the authority thousands of times its size |
 | [bug-brief-reads-end-a-slow-one.md](bug-brief-reads-end-a-slow-one.md) | Three stolen grants could end every slow read of an honest one |
 | [bug-buried-record-of-a-read.md](bug-buried-record-of-a-read.md) | An investigator could bury the record of a read |
 | [bug-catching-up-looks-long-winded.md](bug-catching-up-looks-long-winded.md) | A round takes an honest server that is catching up for a long-winded liar |
@@ -205,35 +212,49 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-failed-hole-asks-for-all.md](bug-failed-hole-asks-for-all.md) | A failed fetch of a hole asked for the whole epoch |
 | [bug-false-statements-in-the-guides.md](bug-false-statements-in-the-guides.md) | The guides could lose a host's last entries, and said things that were not so |
 | [bug-far-rival-forks-the-rest-of-a-life.md](bug-far-rival-forks-the-rest-of-a-life.md) | A rival checkpoint at a far number forked all the rest of a life |
+| [bug-fast-clock-before-the-first-receipts.md](bug-fast-clock-before-the-first-receipts.md) | A fast clock still hid a stop of a host that had carried no receipts |
+| [bug-fast-clock-behind-held-receipts.md](bug-fast-clock-behind-held-receipts.md) | A fast clock hid a stop from a rebuild that had read no receipts |
 | [bug-first-epoch-ticket-keys.md](bug-first-epoch-ticket-keys.md) | For seconds after an epoch is prepared, a thief can recover all its ticket keys |
 | [bug-first-moment-is-no-bound.md](bug-first-moment-is-no-bound.md) | The first moment of the year 1 was taken as no bound |
 | [bug-first-receipts-end-the-search.md](bug-first-receipts-end-the-search.md) | A thief could end the search for the host's receipts |
+| [bug-first-start-without-the-log.md](bug-first-start-without-the-log.md) | A first start without the log did not read what was added to its rotated files |
 | [bug-first-syslog-message-cut-short.md](bug-first-syslog-message-cut-short.md) | A first syslog message that is cut short passes for a whole one |
 | [bug-flood-in-an-outage.md](bug-flood-in-an-outage.md) | A flood during an outage delays other inputs afterwards |
 | [bug-floods-delay-a-large-entry.md](bug-floods-delay-a-large-entry.md) | A hundred floods kept a quiet host's large entry waiting |
 | [bug-floods-fill-the-backlog.md](bug-floods-fill-the-backlog.md) | A hundred stolen hosts at the default allowance got an honest host refused |
 | [bug-fold-drops-an-order-for-a-skipped-life.md](bug-fold-drops-an-order-for-a-skipped-life.md) | `revoke host '*'` dropped the order for a life that the register had skipped |
+| [bug-followed-file-after-a-power-cut.md](bug-followed-file-after-a-power-cut.md) | After a power cut, the first lines of the next boot were skipped with no finding |
 | [bug-followed-log-loses-lines.md](bug-followed-log-loses-lines.md) | A followed log could lose lines with no finding |
 | [bug-followed-log-taken-for-a-rotated-file.md](bug-followed-log-taken-for-a-rotated-file.md) | A followed log was also read as another's rotated file |
 | [bug-followed-logs-behind-different-links.md](bug-followed-logs-behind-different-links.md) | Two logs were confused if their paths reached one folder by different links |
 | [bug-forgotten-grant.md](bug-forgotten-grant.md) | A restored authority cannot revoke a forgotten grant by name |
+| [bug-fork-at-higher-numbers-cleared-the-way.md](bug-fork-at-higher-numbers-cleared-the-way.md) | A fork at higher numbers made an insertion of the host's next epoch, and a thief's was valid |
+| [bug-fork-at-higher-numbers-made-a-gap.md](bug-fork-at-higher-numbers-made-a-gap.md) | A thief's batch at higher numbers made a gap of what all servers held |
 | [bug-four-clocks-date-a-repair.md](bug-four-clocks-date-a-repair.md) | Three liars and one wrong clock dated a repaired epoch in the future |
 | [bug-future-time-empties-later-windows.md](bug-future-time-empties-later-windows.md) | One entry with a future time emptied every later window of time |
 | [bug-gives-up-after-servers-return.md](bug-gives-up-after-servers-return.md) | `emit` gave up although the servers had returned |
 | [bug-habit-lost-in-a-long-outage.md](bug-habit-lost-in-a-long-outage.md) | After a long outage, a steady input passed for a flood in the next one |
 | [bug-hang-ups-behind-a-buffer.md](bug-hang-ups-behind-a-buffer.md) | A host still hung up on a slow link whose bytes it could not see move |
+| [bug-hanging-disk-counts-in-the-margin.md](bug-hanging-disk-counts-in-the-margin.md) | A server whose disk hung counted towards the margin of writes |
+| [bug-hold-with-an-end-promises-too-much.md](bug-hold-with-an-end-promises-too-much.md) | `hold --until` said that it kept more than it does |
+| [bug-holder-blamed-for-a-withdrawn-question.md](bug-holder-blamed-for-a-withdrawn-question.md) | An honest holder was blamed for a question that the rebuild had not repeated |
 | [bug-hole-called-sound.md](bug-hole-called-sound.md) | A report with a hole called the record sound |
+| [bug-holes-of-a-narrowed-purge.md](bug-holes-of-a-narrowed-purge.md) | A server that missed a purge's suspension could claim what it had punched out |
+| [bug-holes-of-a-segment-that-is-put-back.md](bug-holes-of-a-segment-that-is-put-back.md) | A remote segment that came back could hide the holes of a suspended purge |
 | [bug-holes-of-a-suspended-purge.md](bug-holes-of-a-suspended-purge.md) | Servers claimed what a suspended purge had punched out |
 | [bug-http-redirection.md](bug-http-redirection.md) | A POST to an unclean path was neither saved nor refused |
 | [bug-hung-file-system-holds-a-stop.md](bug-hung-file-system-holds-a-stop.md) | A file system that hung kept `emit` from stopping |
 | [bug-idle-callers-blind-metrics.md](bug-idle-callers-blind-metrics.md) | Eight idle callers blinded the monitoring |
 | [bug-image-on-another-device.md](bug-image-on-another-device.md) | An image of a disk, with holes, is ready at once on another device |
 | [bug-image-on-the-same-device.md](bug-image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
+| [bug-inode-used-again.md](bug-inode-used-again.md) | Without birth times, a rotated file that had an old file's inode was passed over with no finding |
 | [bug-interrupted-backup-put-back-in-part.md](bug-interrupted-backup-put-back-in-part.md) | A backup of an interrupted command was not noticed if only what differed was put back |
+| [bug-interruption-without-receipts.md](bug-interruption-without-receipts.md) | A crash or a stop that ends at a future time was still in later windows if its checkpoint had no receipts |
 | [bug-invalid-requests-miscounted.md](bug-invalid-requests-miscounted.md) | An invalid request on a kept connection was not counted, and a harmless one was |
 | [bug-join-brings-folded-orders-back.md](bug-join-brings-folded-orders-back.md) | A join brought back the orders that `revoke host '*'` had replaced |
 | [bug-joined-receipts-files.md](bug-joined-receipts-files.md) | In a joined receipts file, a thief's block overrode the host's |
 | [bug-joined-receipts.md](bug-joined-receipts.md) | One host's receipts hid the next one's, or ended the round |
+| [bug-journal-after-a-power-cut.md](bug-journal-after-a-power-cut.md) | After a power cut, the first journal records of the next boot were never read |
 | [bug-journal-after-the-clock-is-set-back.md](bug-journal-after-the-clock-is-set-back.md) | The journal is repeated or skipped after the clock is set back |
 | [bug-journal-flush-repeats-records.md](bug-journal-flush-repeats-records.md) | A flush of the journal repeats records |
 | [bug-journal-goes-deaf.md](bug-journal-goes-deaf.md) | `--journal` can miss records with no finding |
@@ -253,6 +274,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-later-receipts-file-settles-nothing.md](bug-later-receipts-file-settles-nothing.md) | A receipts file settled only the rivals of its own epoch |
 | [bug-liar-and-a-narrow-link.md](bug-liar-and-a-narrow-link.md) | One liar keeps a large epoch from a very narrow link, or keeps that server unready |
 | [bug-liars-lengthen-a-step.md](bug-liars-lengthen-a-step.md) | Three liars made one step of the tracker as long as a pause |
+| [bug-library-loses-positions-in-silence.md](bug-library-loses-positions-in-silence.md) | A program that uses the library lost its positions to a change of spool, with no note |
 | [bug-link-to-another-file.md](bug-link-to-another-file.md) | A link in a log's folder could put another file into the stream |
 | [bug-link-to-the-keys.md](bug-link-to-the-keys.md) | A link in a log's folder put the host's keys into its stream |
 | [bug-listener-takes-memory.md](bug-listener-takes-memory.md) | A local user can make `emit` hold hundreds of MiB for each listener |
@@ -261,9 +283,11 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-log-with-two-names.md](bug-log-with-two-names.md) | A second name for a rotated log made the follower loop |
 | [bug-logger-stalls-sealing.md](bug-logger-stalls-sealing.md) | A logger that blocked stalled the sealing of a program that uses package `emitter` |
 | [bug-long-host-name.md](bug-long-host-name.md) | A host with a long name could not be rebuilt again |
+| [bug-long-line-counted-at-each-start.md](bug-long-line-counted-at-each-start.md) | Without room, a followed line that is too long was counted again at each start |
 | [bug-long-name-stops-enroll.md](bug-long-name-stops-enroll.md) | One long name kept other hosts from their enrollments |
 | [bug-long-read-fault.md](bug-long-read-fault.md) | A server deletes what its disk has failed to read for two minutes |
 | [bug-long-run-misses-a-lost-tail.md](bug-long-run-misses-a-lost-tail.md) | A long run missed a lost tail that only distant servers held |
+| [bug-longer-rival-hides-an-awaited-batch.md](bug-longer-rival-hides-an-awaited-batch.md) | A rival that starts inside an awaited batch has it called a gap |
 | [bug-loss-after-a-statement-counts-as-denial.md](bug-loss-after-a-statement-counts-as-denial.md) | The first rebuild after a loss took it for the denial of a ready server |
 | [bug-lost-bucket-is-awaited.md](bug-lost-bucket-is-awaited.md) | A batch that was never saved, in a lost bucket, keeps a server's statements about its host from counting |
 | [bug-many-grants-take-memory.md](bug-many-grants-take-memory.md) | Many stolen grants could take a server past its memory limit |
@@ -274,19 +298,28 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-misdated-rekeying.md](bug-misdated-rekeying.md) | A wrong clock on the authority misdates a re-keying for good |
 | [bug-missing-log-comes-and-is-rotated.md](bug-missing-log-comes-and-is-rotated.md) | A missing log that came and was rotated between two looks lost lines |
 | [bug-move-forgets-damage.md](bug-move-forgets-damage.md) | A move to the remote store forgets damage that is found meanwhile |
+| [bug-needless-question-holds-up-a-rebuild.md](bug-needless-question-holds-up-a-rebuild.md) | A question that was no longer needed was put to a slow liar again |
 | [bug-never-direct-to-slow-servers.md](bug-never-direct-to-slow-servers.md) | With hostile relays and slow servers, a host never went direct |
+| [bug-new-disk-while-peers-await-objects.md](bug-new-disk-while-peers-await-objects.md) | A new disk said that it lacked nothing while its peers' objects were missing |
 | [bug-new-spool-loses-positions.md](bug-new-spool-loses-positions.md) | After a change of spool, followed lines were lost and repeated without a note |
+| [bug-no-habit-after-a-start-in-an-outage.md](bug-no-habit-after-a-start-in-an-outage.md) | A steady input of a run that began in an outage was refused in the next one |
 | [bug-no-room-for-a-cut.md](bug-no-room-for-a-cut.md) | A server with no room for a cut does not testify |
+| [bug-notes-counted-too-few-journal-records.md](bug-notes-counted-too-few-journal-records.md) | Once, the notes counted 38 of 40 journal records that a test had removed |
 | [bug-number-given-out-again.md](bug-number-given-out-again.md) | A restored authority can give a life's number out again |
+| [bug-objects-that-are-not-given-out.md](bug-objects-that-are-not-given-out.md) | A server stayed in the margin although it could read only its oldest remote object |
+| [bug-old-cluster-file-hides-a-moved-server.md](bug-old-cluster-file-hides-a-moved-server.md) | With an old cluster file, a server that had moved was taken for one that is down |
 | [bug-old-files-replace-new-ones.md](bug-old-files-replace-new-ones.md) | Old files that are copied into a store delete its new records |
 | [bug-old-request-passes-for-a-rekeying.md](bug-old-request-passes-for-a-rekeying.md) | An old request passed for a re-keying |
+| [bug-old-segments-without-their-keys.md](bug-old-segments-without-their-keys.md) | A server without its old keys counted as whole once its old segments were copied in |
 | [bug-one-batch-swallowed.md](bug-one-batch-swallowed.md) | Relays that swallowed one batch kept a host from the servers |
 | [bug-one-liar-raises-the-frontier.md](bug-one-liar-raises-the-frontier.md) | One liar put all live writes of a returning server under peer checks |
+| [bug-orphan-rule-cleared-the-way-for-a-thief.md](bug-orphan-rule-cleared-the-way-for-a-thief.md) | With four servers away, the host's checkpoint was taken for an orphan, and a thief's epoch was valid |
 | [bug-other-branch-counts-for-writes.md](bug-other-branch-counts-for-writes.md) | Servers on another branch counted towards the margin of writes |
 | [bug-outage-beyond-the-window.md](bug-outage-beyond-the-window.md) | An outage during a search beyond the window was not reported |
 | [bug-passing-read-error.md](bug-passing-read-error.md) | One passing EIO deletes a sound file |
 | [bug-peer-check.md](bug-peer-check.md) | A thief blinds or ends a server's peer checks, and three liars stall them |
 | [bug-position-spooled-before-its-note.md](bug-position-spooled-before-its-note.md) | A position was spooled past a loss before its note was |
+| [bug-position-with-two-encodings.md](bug-position-with-two-encodings.md) | A followed file's position had two encodings |
 | [bug-positions-outgrow-the-buffer.md](bug-positions-outgrow-the-buffer.md) | Empty rotations in an outage made the spool outgrow its buffer |
 | [bug-post-without-a-length.md](bug-post-without-a-length.md) | A POST without a length got 200, and nothing was saved |
 | [bug-probation-gives-a-receipt.md](bug-probation-gives-a-receipt.md) | A server on probation gave a thief his seventh receipt, and saved entries were replaced |
@@ -320,6 +353,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-relays-crowd-out-hosts.md](bug-relays-crowd-out-hosts.md) | Hostile relays could take the servers' room for hosts |
 | [bug-relays-hang-up-on-a-backlog.md](bug-relays-hang-up-on-a-backlog.md) | Honest relays hung up on a host that was saving its backlog |
 | [bug-relays-hold-a-host.md](bug-relays-hold-a-host.md) | Hostile relays could delay a host without bound |
+| [bug-relp-messages-lost-at-a-shutdown.md](bug-relp-messages-lost-at-a-shutdown.md) | RELP messages were lost at a shutdown with no note |
 | [bug-remote-file-without-trailer-hides-a-loss.md](bug-remote-file-without-trailer-hides-a-loss.md) | A `.remote` file without its trailer hid the loss of its object |
 | [bug-repair-floods-a-narrow-link.md](bug-repair-floods-a-narrow-link.md) | Repair drowns a narrow link in its own queue |
 | [bug-repeated-enrolling.md](bug-repeated-enrolling.md) | Repeating the steps that enroll hosts can leave new ones out |
@@ -333,14 +367,19 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-result-overwrites-the-entries.md](bug-result-overwrites-the-entries.md) | A report could overwrite the entries or the evidence |
 | [bug-result-overwrites-the-warnings.md](bug-result-overwrites-the-warnings.md) | A report could replace the warnings |
 | [bug-result-overwrites-through-a-link.md](bug-result-overwrites-through-a-link.md) | The evidence could replace a report that was named by a link or a descriptor |
+| [bug-results-can-still-overwrite-files.md](bug-results-can-still-overwrite-files.md) | A report could overwrite the cluster file or the investigator's keys, and the Python verifier's could overwrite anything |
+| [bug-results-lost-in-a-power-cut.md](bug-results-lost-in-a-power-cut.md) | A power cut could empty the evidence of a rebuild that had succeeded |
+| [bug-results-synced-too-late-or-not-at-all.md](bug-results-synced-too-late-or-not-at-all.md) | Some results were still not synced, and a kill during the sync left hidden evidence |
 | [bug-resumed-round-ignores-apart.md](bug-resumed-round-ignores-apart.md) | A resumed round kept a host whose entries apart were gone |
 | [bug-retired-keys-in-a-window.md](bug-retired-keys-in-a-window.md) | In a window, retired keys forge a date or a fork |
 | [bug-revocation-hides-a-lost-tail.md](bug-revocation-hides-a-lost-tail.md) | A revocation made a window intact although its entries were lost |
 | [bug-revocation-makes-a-gap.md](bug-revocation-makes-a-gap.md) | A revocation makes an honest host `damaged` |
 | [bug-rival-hides-an-awaited-batch.md](bug-rival-hides-an-awaited-batch.md) | A rival that nobody held had an awaited batch called a gap |
+| [bug-rival-of-the-files-batch-cleared-the-way.md](bug-rival-of-the-files-batch-cleared-the-way.md) | A rival of the batch in the host's receipts file cleared the way for a thief's epoch |
 | [bug-rival-valid-while-holders-are-away.md](bug-rival-valid-while-holders-are-away.md) | A thief's rival was valid while a holder of the host's batch was away |
 | [bug-rivals-fill-the-memory.md](bug-rivals-fill-the-memory.md) | One stolen host takes a server far beyond its memory limit |
 | [bug-root-follows-an-emitters-links.md](bug-root-follows-an-emitters-links.md) | Run as root, `install` and `keygen` follow the links of the emitter's user |
+| [bug-rotated-file-passed-over-at-the-first-start.md](bug-rotated-file-passed-over-at-the-first-start.md) | A first start passed over a rotated file that it could not open, and said nothing |
 | [bug-rsyslog-action-loses-messages.md](bug-rsyslog-action-loses-messages.md) | The documented rsyslog action lost messages |
 | [bug-rsyslog-discards-in-a-burst.md](bug-rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
 | [bug-runbook-recalls-too-little.md](bug-runbook-recalls-too-little.md) | The runbook for a restored authority recalled only some of the forgotten lives |
@@ -349,6 +388,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-scrub-skips-the-bucket.md](bug-scrub-skips-the-bucket.md) | One failed request makes the scrub skip the rest of a bucket |
 | [bug-segment-put-back.md](bug-segment-put-back.md) | A segment that is put back leaves the ledger stale, and a rival gets a receipt |
 | [bug-short-freezes.md](bug-short-freezes.md) | Freezes of under two seconds could be repeated unseen |
+| [bug-short-lines-fail-the-fuzzers.md](bug-short-lines-fail-the-fuzzers.md) | Very short lines failed the fuzzers of the framings |
 | [bug-signed-end-misses-a-long-tail.md](bug-signed-end-misses-a-long-tail.md) | A lost tail is `open` if its last run is long, or if its last epochs were never saved |
 | [bug-signed-end-of-a-revoked-life.md](bug-signed-end-of-a-revoked-life.md) | A thief and one liar made a revoked life truncated in every later window |
 | [bug-signed-ends-in-other-hands.md](bug-signed-ends-in-other-hands.md) | Liars who claimed a lost tail hid its signed end |
@@ -367,6 +407,8 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-start-panics-after-a-merge.md](bug-start-panics-after-a-merge.md) | A server that is killed in a merge panics at every start |
 | [bug-starts-on-a-full-spool.md](bug-starts-on-a-full-spool.md) | Many starts on a full disk left a spool unable to free itself |
 | [bug-stolen-trickles-fill-the-backlog.md](bug-stolen-trickles-fill-the-backlog.md) | The trickles of many hundreds of stolen lives filled the backlog of logs |
+| [bug-stop-hidden-by-a-fast-clock.md](bug-stop-hidden-by-a-fast-clock.md) | A clock that is put ahead before a stop hid that stop from the windows inside it |
+| [bug-stop-hidden-by-an-old-clock.md](bug-stop-hidden-by-an-old-clock.md) | A restart with an old clock and no network hides a stop from the windows inside it |
 | [bug-stop-inside-a-long-line.md](bug-stop-inside-a-long-line.md) | A stop inside a long line lost it, and the next emitter sealed its tail |
 | [bug-stop-put-off.md](bug-stop-put-off.md) | A local user can keep SIGTERM from ending `emit` |
 | [bug-stops-in-a-backlog-add-up.md](bug-stops-in-a-backlog-add-up.md) | Each clean stop in a backlog held up all later entries |
@@ -386,6 +428,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bug-thief-replaces-saved-entries.md](bug-thief-replaces-saved-entries.md) | A thief replaces entries that were saved before the theft |
 | [bug-thief-stops-resending.md](bug-thief-stops-resending.md) | One stolen host stopped all resending through a relay |
 | [bug-thief-strips-signatures.md](bug-thief-strips-signatures.md) | A thief strips the signatures of saved batches, or forks them in an audit |
+| [bug-thief-uses-up-a-distant-server.md](bug-thief-uses-up-a-distant-server.md) | A thief with many hosts could keep a distant server's signed end from being heard |
 | [bug-thieves-fill-a-relay.md](bug-thieves-fill-a-relay.md) | A few stolen hosts made a relay turn away others' large batches |
 | [bug-too-many-cut-findings.md](bug-too-many-cut-findings.md) | One truncation, or a full disk, gave too many `cut` findings |
 | [bug-truncation-behind-a-backlog.md](bug-truncation-behind-a-backlog.md) | Lines that were cut off behind a backlog left no finding |

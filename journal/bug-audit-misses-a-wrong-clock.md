@@ -18,7 +18,7 @@ The servers log those readings.
 
 **Limits.** The dates are of an epoch's newest part, and the receipts of its checkpoint. A thief who holds back only the last batch can hide his lead from an audit, as he can hide it from a rebuild by holding back the checkpoint.
 An epoch that fewer than four of the servers that were heard list gives no sign. A crash that is dated early by under 10 s gives one only if it comes just before the period.
-These are [an open bug](bug-audit-can-still-miss-a-wrong-clock.md).
+These were [a bug of their own](bug-audit-can-still-miss-a-wrong-clock.md), which is fixed.
 
 **Tests.** `TestAnAuditSeesAWrongClockByTheServersDates` and `TestAnAuditIsNotOpenForAFutureTimeThatReceiptsRefute` in `rebuild`.
 The servers of those tests used to date each epoch by the host's claim, and now by the time that its receipts name.

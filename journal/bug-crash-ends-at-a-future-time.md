@@ -13,6 +13,6 @@ The window is still `open` unless a later checkpoint takes the passing back. The
 
 **Cost.** The verdict's rules in evidence change, and seven more signatures are checked for such a checkpoint.
 
-**Limits.** If that checkpoint's receipts [were never sealed](bug-interruption-without-receipts.md), or the false time is not beyond the window's end, nothing sets it aside, and the interruption is reported as before. So is a hole that ends at the false time.
+**Limits.** A checkpoint whose receipts were never sealed [needed a fix of its own](bug-interruption-without-receipts.md). If the false time is not beyond the window's end, nothing sets it aside, and the interruption is reported as before. So is a hole that ends at the false time.
 
 **Test.** `TestACrashOrAStopThatEndsAtAFutureTimeIsNotInLaterWindows` in `rebuild`.

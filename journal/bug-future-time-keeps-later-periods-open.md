@@ -11,6 +11,8 @@ An audit used to call later periods `open` even if the life ran on. [That is fix
 
 **Cause.** Only the receipts of a later checkpoint of the same life refute such a time (R23), and a life that has ended has no later checkpoint.
 
-**What a fix needs.** A new rule in both verifiers, which has not been tried.
+**What a fix needs.** A new rule in both verifiers, which has not been tried. Receipts which show that the servers had the revocation before the window (R22) could refute the time as well.
+But they come with the next life, when this one has been judged as having passed the window: its tail has not been looked at, and its later entries have been listed apart.
+A rule that took all this back could give a false `intact`, which is worse than this bug.
 
 **Test.** `TestAFutureTimeInALifeThatHasEndedDoesNotKeepLaterWindowsOpen` in `rebuild`, expected to fail.

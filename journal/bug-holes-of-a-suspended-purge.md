@@ -11,7 +11,7 @@ That breaks promises 6 and 39. Only the scrub found the loss, and in a large sto
 
 **Fix.** The store vouches for a stream whose purge is suspended only once it has read all its blocks, local or remote. The holes are then damage like any other.
 
-**Cost.** While an order is suspended, each start reads that stream before the server is ready.
+**Cost.** The server reads that stream before it is ready.
 
 **Limits.** A server that is down from before the join until the hold is released and a later epoch is purged never sees the suspended order. That has [an entry of its own](bug-holes-of-a-narrowed-purge.md).
 

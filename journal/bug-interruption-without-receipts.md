@@ -1,14 +1,17 @@
-# A crash or a stop that ends at a future time is still in later windows if its checkpoint has no receipts
+# A crash or a stop that ends at a future time was still in later windows if its checkpoint had no receipts
 
-Open.
+Fixed.
 
 **Found by** the developer who fixed [the case with receipts](bug-crash-ends-at-a-future-time.md).
 
-**How it shows.** An emitter comes back with its clock a day ahead, and never seals the receipts of its first checkpoint. The clock is put right. Each window of that day then reports the stop, or is `open` for the crash.
-It has all its entries, and nothing is wrongly called `intact`.
+**How it showed.** An emitter comes back with its clock a day ahead, and never seals the receipts of its first checkpoint. The clock is put right. Each window of that day then reported the stop, or was `open` for the crash.
+It had all its entries, and nothing was wrongly called `intact`.
 
-**Cause.** The finding is made when that checkpoint is accepted, and only its own receipts can set it aside (R23). A later checkpoint takes back the passing of the window's end, but not the finding.
+**Cause.** The finding was made when that checkpoint was accepted, and only its own receipts could set it aside (R23). A later checkpoint took back the passing of the window's end, but not the finding.
 
-**What a fix needs.** Both verifiers would have to hold such a finding back until it is known whether the passing stands. That has not been tried.
+**Fix.** If a checkpoint without receipts takes the clock from before the window to beyond it, both verifiers hold the finding back until the end of the life. It is dropped if the passing is taken back.
+That takes a later checkpoint which seven checked receipts put before the window, so the interruption had truly ended by then.
 
-**Test.** `TestAnInterruptionWithoutReceiptsIsNotInLaterWindows` in `rebuild`, expected to fail.
+**Cost.** None is known.
+
+**Tests.** `TestAnInterruptionWithoutReceiptsIsNotInLaterWindows` and `TestAnInterruptionWithoutReceiptsIsInTheWindowsThatItCovers` in `rebuild`. `TestBundlesOfWrongClocks` in `test/verifier` compares both verifiers on such hosts.

@@ -1,13 +1,23 @@
-# A journal record that is uploaded again can be repeated without a finding
+# A journal record that was uploaded again could be repeated without a finding
 
 Open.
 
-**How it showed.** A collector removed a machine's journal file after it was read, and the machine uploaded its records again. They were in the stream twice, and the rebuild was intact with no `source` finding. Nothing was lost, and the two entries have the same times and boot id.
+It is fixed for a collector of up to about 90 machines, and open beyond that.
+
+**Found by** the developer of [the fix for containers](bug-containers-late-records.md).
+
+**How it showed.** A collector removed a machine's journal file after it was read, and the machine uploaded its records again. They were in the stream twice, and the rebuild was intact with no `source` finding. Nothing was lost.
+The same happened if they were sent again into the same file.
 
 **Cause.** A copy is known only by its original, which has to be in another series of the journal and of the cursor's boot. A position may hold no hash of a record, since a thief could test guesses against it.
 
-**What is left to try.** No fix has been built. A note for every late record without an original would be false for each upload that is merely behind. A position could keep the last monotonic time of each machine and boot, and a record before that could get a note.
+**Fix.** A machine uploads in order. So the position keeps the date of each machine's last record, and a `dropped` note without a count is sealed where an upload goes back before it. The records are still read again, since nothing proves that they are copies.
+An upload that is merely behind the others gets no note.
 
-**Test.** `TestARecordThatIsUploadedAgainAfterItsOriginalIsGoneIsNotRepeatedInSilence`, which is expected to fail.
+**Cost.** A machine whose clock is set back gets such a note too, once. A position has up to 24 bytes more for each machine, and tells a thief when its last record was written.
 
-**Found by** the developer of [the fix for containers](bug-containers-late-records.md).
+**What is left.** The dates get only the room that the numbers leave in a position: enough for about 90 machines. With more, a start forgets some, and a run remembers 512. A machine that is forgotten can repeat records without a note.
+So can one that sends only the records of its very last instant again into the same file, which looks just like equal records that came in together. Records without `_MACHINE_ID`, which journald always sets, are judged only where a new series begins.
+
+**Tests.** `TestARecordThatIsUploadedAgainAfterItsOriginalIsGoneIsNotRepeatedInSilence` and the case `sent-again` of `TestJournalsThatShareABootAreReadWhole` fail without the fix. `TestTheDatesOfUploadsNeverCrowdTheNumbersOutOfAPosition` is in `internal/host/input`.
+`TestAPositionKeepsTheDateOfEachMachineThatItHasANumberFor` is expected to fail.

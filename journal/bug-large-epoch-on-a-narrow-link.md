@@ -10,7 +10,7 @@ Fixed.
 That ends with the first go that [leaves something out](bug-liar-and-a-narrow-link.md), so what counts as junk is still decided by whole answers. The epoch now takes a little over two minutes.
 
 **Cost.** None on a link that repair has not flooded. On one that it has, a large epoch takes some dozens of round trips, and a thief's junk one more go for each size that is tried.
-[The largest batches](bug-large-batch-on-a-narrow-link.md) needed a fix of their own.
+[The largest batches](bug-large-batch-on-a-narrow-link.md) needed a fix of their own. [Repair can still stop short of the end](bug-repair-stalls-on-a-narrow-link.md).
 
 **Test.** `TestALargeEpochIsRepairedOverAVeryNarrowLink` in `internal/server` (tag `slow`).
 

@@ -12,11 +12,14 @@ For an order that names a life by its number, the enrollment names the order's v
 
 **Cost.** A host that is enrolled again saves nothing until its revocation is published. Its entries wait in its spool. A window of such a host reads one epoch more. The verdict's rules in evidence change, and an enrollment has the field `needed_version`.
 
-**What is open.** An enrollment cannot know of an order that comes after it. If a life is revoked by its number when the next has begun, a liar can still name an older file. Servers could refuse every checkpoint that
-names a newer file than their own, but then each change of the file would stop hosts' writes until seven servers had it. The error is on the safe side, and that was not built.
+**What is open.** An enrollment cannot know of an order that comes after it. If a life is revoked by its number when the next has begun, a liar can still name an older file. The error is on the safe side.
+
+**What was tried.** We had servers put off every checkpoint that names a newer file than their own, and the verdict take seven receipts to show the version that the life has named. The test of this bug then passes.
+But a host whose file is ahead of the servers' saves nothing, and `TestAHostOnAnotherBranchSaysSoUntilTheBranchesAreJoined` in `emitter` fails: after the authority is restored from a backup, such a host waits until
+someone joins the branches. Hosts pass no file on to servers, so three liars who alone were given a new file could also stop every host. Writes that stop are worse than a window that stays open, and the change was taken out again.
 
 No rule of the verdict can mend it. Of six receipts that name the order, three may be liars', and the seventh an honest server's that lacks it. Four honest servers and three liars could then still save for the old life.
-So the new life has to seal other receipts. Two ways were examined, and not built. The host could seal the best seven of all ten, but a relay shows it only those that the relay chooses.
+So the new life has to seal other receipts. Two more ways were examined, and not built. The host could seal the best seven of all ten, but a relay shows it only those that the relay chooses.
 Or the host could count no receipt that names a file from before such an order. It would then save nothing while four honest servers lack that file, and three liars who have been given it alone could bring that about.
 
 **Tests.** `TestOneLiarDoesNotKeepAWindowOpenForARevokedLife` in `rebuild`, `TestANewLifeWaitsForTheRevocationOfTheOld` in `internal/server`, and `TestANewLifeSavesOnceItsHostsRevocationIsPublished` in `test`.

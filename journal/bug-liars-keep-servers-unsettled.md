@@ -23,6 +23,13 @@ A peer that sends nonsense could be taken for a liar, and its claims ignored. Th
 
 **Test.** `TestLiarsWithAnUnsavedBatchCannotKeepHonestServersUnsettled` in `test`, expected to fail. `TestAnUnsavedBatchThatLiarsWithholdLooksLikeASavedOneThatIsAtRisk` in `test/attack` plays both histories.
 
+**The liars need not all hold it.** The promise check met that by chance (`stolen-cuts`, seed 9402, at fdb66965). A life was revoked with 69 entries unsaved, and all ten servers were settled afterwards.
+Then servers 1, 4 and 6 began to lie, by `invent`, `drop` and `bad-key`. Five honest servers at once counted 69 entries as behind, and then stayed unsettled in one stream for 30 s, until an expiry deleted that life.
+Servers 3 and 5 stayed settled. Rebuilds called just those 69 entries `unavailable`, as they do [whenever four servers could hold an unsaved batch](bug-unsaved-batch-is-incomplete.md). The thefts of that run were of other lives.
+
+The record does not show who held the batch. So we cut a host off from all but servers 3, 5 and 6, killed and revoked it, and played the same lies, at 39442db4. The same five servers showed the same counts, and settled once the lying had ended.
+An inventing liar claims a batch after an epoch's last, which makes the fourth claim.
+
 **A new date.** If a whole epoch is on those four alone, the liars can also serve it late and call it new. To the others that looks like a new epoch of a host whose clock is behind, which one liar calls old.
 So repair keeps it for one more retention. `TestLiarsCannotHaveRepairDateAnOldUnsavedEpochAnew` in `internal/server` is expected to fail.
 

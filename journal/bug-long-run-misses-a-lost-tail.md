@@ -15,7 +15,7 @@ The list is renewed after 1,000 s, and for a round's second try.
 A liar who really holds a signed end that the others lack can take 0.35 s to show it, at each such host. A slow server sends one list of all its streams, which the run keeps in memory.
 
 **Limits.** What reaches a distant server after its list was made is not heard of until the renewal, and that was sealed after the run began. A list that takes over 5 s counts only once it has come. `--patience` scales these times.
-A thief can leave badly signed last batches on an honest server, which it lists and cannot back. With ten stolen hosts or more he can so [use up its allowance](bug-thief-uses-up-a-distant-server.md), and that matters only if seven others have lost a tail as well.
+A thief can leave badly signed last batches on an honest server, which it lists and cannot back. With ten stolen hosts or more he could so [use up its allowance](bug-thief-uses-up-a-distant-server.md), which has a fix of its own.
 
 **Tests.** `TestALongRunHearsTheSignedEndsOfDistantServers`, `TestALongRunHearsTheSignedEndOfEveryHostThatIsLost`, `TestLiarsCannotKeepADistantServersSignedEndFromBeingHeard` and
 `TestASignedEndShortOfItsClaimDoesNotExcuseTheWait` in `internal/investigate/gather`.

@@ -12,7 +12,8 @@ A power cut could lose five seconds of the count. It can now lose 80 ms and the 
 
 **Cost.** While a host refuses entries and has no room for a batch, its spool syncs up to twelve times a second, as it does when it has room.
 
-**What is left to try.** A sync before each refusal would mend the rest of the first case, but would let a flood of datagrams keep the disk busy. A start could refuse to run without a slot, but the host would then record nothing. Neither has been tried.
+**What was tried for the rest.** A sync before each refusal mends the first case. But the host's lock is held meanwhile, so a flood of datagrams would keep the disk busy and every input waiting, and `TestRefusalsOnAFullDiskAreSyncedAsSoonAsABatchWouldBe` fails.
+A start that refuses to run without a slot loses no count, but the emitter then does not start at all in the second case, and records nothing. Both were built and left out.
 
 **Tests.** `TestRefusalsOnAFullDiskAreSyncedAsSoonAsABatchWouldBe` passes. `TestRefusalsOnAFullDiskAreAlwaysSealed` in `emitter` is expected to fail.
 

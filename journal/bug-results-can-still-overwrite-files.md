@@ -1,9 +1,17 @@
-# The Python verifier's report can overwrite the entries or the evidence
+# A report could overwrite the cluster file or the investigator's keys, and the Python verifier's could overwrite anything
 
-Open. No test shows it yet.
+Fixed.
 
 **Found by** a tester who attacked the last fixes before efb34bfc.
 
-**How it shows.** `verify.py ev --report ev` destroys the evidence, and `--report e >e` loses the entries. Both exit with 0. In Go, a report can still replace the cluster file, and `--evidence /dev/stderr` mixes the evidence with the messages.
+**How it showed.** `verify.py ev --report ev` destroyed the evidence, and `--report e >e` lost the entries. Both exited with 0.
+In Go, a report could still replace the cluster file or the investigator's keys, and `--evidence /dev/stderr` mixed the evidence with the messages.
 
-**Cause.** [The check of results' names](bug-result-overwrites-the-entries.md) is only in Go, and leaves out those two cases. No fix has been tried.
+**Cause.** [The check of results' names](bug-result-overwrites-the-entries.md) was only in Go, and left out those cases.
+
+**Fix.** Both verifiers refuse a result that would replace a file which they read, before any work is done. Evidence may not go where the entries or the warnings go.
+The Python verifier also refuses a report to the file that has its entries or its warnings.
+
+**Cost.** None.
+
+**Tests.** `TestNoResultReplacesWhatARebuildNeeds` in `test`, and `TestTheSecondVerifiersReportOverwritesNothing` in `test/verifier`.

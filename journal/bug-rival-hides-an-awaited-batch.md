@@ -1,6 +1,6 @@
 # A rival that nobody held had an awaited batch called a gap
 
-Fixed for a rival with the same numbers. [It is open for others](bug-longer-rival-hides-an-awaited-batch.md).
+Fixed. This fix was for a rival with the same numbers, and [a later one](bug-longer-rival-hides-an-awaited-batch.md) is for all others.
 
 **Found by** the tester who checked the promises after the fixes for awaited rivals. It was shown on scripted hosts, with the real prover and evidence, and not on running servers.
 

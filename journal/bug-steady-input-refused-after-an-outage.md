@@ -13,8 +13,11 @@ It is fixed for inputs that together bring up to three quarters of what the host
 **Cost.** An input that stays within that rule can make an outage's backlog last up to four times as long as it takes to save. No entry waits longer behind it than at the outage's end, apart from the usual two seconds or 4 MiB.
 
 **What is left.** An input that brings over three quarters of what is saved still has datagrams refused. With no demand that the backlog shrinks, a flood that has become a habit could keep the other inputs waiting for ever.
-A new input in a run that began in the outage has no habit, and so passes for a flood afterwards, as it did before.
+A new input in a run that began in the outage passes for a flood afterwards [until the host is seen to save faster than it brings](bug-no-habit-after-a-start-in-an-outage.md), which takes up to about a second on a link that is twice as fast.
 And if saves stop again before the backlog is short, an input of over about 400 KiB a second can have datagrams refused in the first ten seconds. That is the price of [holding back a flood on a narrow link](bug-flood-on-a-narrow-link.md).
+
+**What was tried for the rest.** Datagrams were never held back while they stayed within five quarters of their habit. Both tests that are expected to fail then pass, but `TestAFloodCannotKeepTheBacklogOfAnOutage` fails.
+And an input of 2 MiB a second whose link had fallen to half of that put 610 MiB ahead of the other inputs in ten minutes, where it now puts 4 to 12. That was on a made-up clock, and the change was left out.
 
 **Tests.** `TestASteadyInputIsNotRefusedWhileABacklogIsSaved`, `TestASteadyInputLosesNothingAfterOutagesOfAnyLength` and `TestAFloodCannotKeepTheBacklogOfAnOutage` in `internal/host/batching` pass, on a made-up clock, and so does `TestASteadyInputLosesNothingInASecondOutage`.
 With real processes, a link of 9 Mbit/s and an outage of 40 s, an input of 256 KiB a second had over 800 datagrams refused without the fix, and none with it.

@@ -38,3 +38,15 @@ A fourth comparison was made in the same way, and had no violation. The rebuild'
 | p99 to saved | 137 to 272 ms | 101 to 105 ms |
 | Catching up | 7.1 to 13.1 s | 11.9 to 12.2 s |
 | Stored bytes a byte | 3.54 to 3.55 | 3.59 |
+
+The last comparison is of the programs after the last fix. It was made in the same way, and had no violation.
+
+| | 258f806 | 6a819ef |
+|---|---|---|
+| The servers' processor time | 240, 253 and 277 s | 289, 298 and 317 s |
+| Entries rebuilt in a second | 1.78M, 1.80M and 1.82M | 0.73M, 0.82M and 0.84M |
+| p99 to saved | 130, 165 and 307 ms | 100, 101 and 109 ms |
+| Catching up | 7.0, 8.4 and 9.9 s | 11.9, 12.0 and 12.5 s |
+| Stored bytes a byte | 3.54 to 3.55 | 3.59 |
+
+That workload has no audit. An audit of a period of 3,000 hosts took 28 s, where fdb66965 took 11, since it [now rebuilds both edges](bug-audit-can-still-miss-a-wrong-clock.md).

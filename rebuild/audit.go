@@ -14,7 +14,7 @@ const auditCaveat = "An audit checks checkpoints and signed headers, and takes f
 	"Of an uneventful epoch that seven servers outline alike, and whose end the next checkpoint names, it reads only the checkpoint. " +
 	"Only a rebuild finds shares or key shares that were spoiled, entries whose tags fail, " +
 	"and the receipts that decide a fork. " +
-	"Where the headers give a sign of a delay at the period's end, or of a clock that has jumped or is wrong, an audit rebuilds that part before it says intact."
+	"Before it says intact, an audit rebuilds the period's first and last moment, and any part in which headers or receipts give a sign of a delay or of a wrong clock."
 
 const sayReceiptsAwaited = "too few servers supplied the epochs whose receipts could show when a life was revoked: try again when more are up"
 
@@ -23,12 +23,81 @@ const sayReceiptsAwaited = "too few servers supplied the epochs whose receipts c
 // asks for no key shares and no data. The report's entries are those of the
 // batches that touch the period, and it lists no stretches: no entry is proven.
 //
-// There are two exceptions, since receipts and notes are encrypted. If a life without a sealed end is
-// revoked, only receipts can show that this was before the period (R22), so the epochs at the period's
-// start are opened. And a period is not called intact while its headers give a sign that an input was
-// held back at its end, or that the clock has moved an edge (R25): that part of it is rebuilt first.
-// Nor is it called open for a time that the servers' dates refute (R23): a rebuild then judges all of it.
+// But receipts and notes are encrypted, and only they show whether the host was recording, with a right
+// clock, at the period's edges (R25). So before a period is called intact, its first and its last
+// moment are rebuilt, which opens a few epochs each. If their receipts put the clock in doubt, all of it is.
+// AuditHeaders says what else may be opened.
 func (v *Investigator) Audit(ctx context.Context, host string, since, until time.Time) (*Report, error) {
+	report, isRebuilt, err := v.auditHeaders(ctx, host, since, until)
+	if err != nil || isRebuilt || report.Verdict != Intact {
+		return report, err
+	}
+	req := Request{Host: host, Since: since, Until: until, SkipWitnessed: true}
+	if err := v.checkEdges(ctx, report, req); err != nil {
+		return nil, err
+	}
+	return report, nil
+}
+
+// checkEdges rebuilds the first and the last moment of a period that its headers call intact.
+//
+// The servers' dates cannot stand in for that. They are unsigned, and are those of an epoch's
+// newest part, which a thief can hold back until the time that it claims.
+func (v *Investigator) checkEdges(ctx context.Context, report *Report, req Request) error {
+	window, err := req.window()
+	if err != nil {
+		return err
+	}
+	if !req.Since.IsZero() {
+		first, doubtsClock, err := v.rebuildMoment(ctx, req, window.Since)
+		if err != nil {
+			return err
+		}
+		// It may well be open, since a host need not be recording when a period begins.
+		if doubtsClock || first.Verdict.Worse(Open) != Open {
+			return v.addRebuilt(ctx, report, req, req.Since)
+		}
+	}
+	if req.Until.IsZero() {
+		return nil
+	}
+	last, doubtsClock, err := v.rebuildMoment(ctx, req, window.Until)
+	if err != nil {
+		return err
+	}
+	if doubtsClock {
+		return v.addRebuilt(ctx, report, req, req.Since)
+	}
+	addReasons(report, last)
+	return nil
+}
+
+// rebuildMoment rebuilds one microsecond of a period, and discards the entries.
+func (v *Investigator) rebuildMoment(ctx context.Context, req Request, moment int64) (_ *Report, doubtsClock bool, err error) {
+	req.Since = verdict.TimeOf(moment)
+	req.Until = req.Since
+	r := &run{req: req, each: func(Entry) error { return nil }}
+	report, err := v.perform(ctx, r)
+	if err != nil {
+		return nil, false, err
+	}
+	return report, r.fold.DoubtsClock(), nil
+}
+
+// AuditHeaders is Audit without the rebuild of both edges, for those who want the stops and troubles
+// that headers show. It opens nothing of an uneventful host, so its "intact" can miss a wrong clock.
+//
+// If a life without a sealed end is revoked, only receipts can show that this was before the period (R22),
+// so the epochs at the period's start are opened. And a period is not called intact while its headers give a sign
+// that an input was held back at its end, or that the clock has moved an edge (R25): that part of it is rebuilt first.
+// Nor is it called open for a time that the servers' dates refute (R23): a rebuild then judges all of it.
+func (v *Investigator) AuditHeaders(ctx context.Context, host string, since, until time.Time) (*Report, error) {
+	report, _, err := v.auditHeaders(ctx, host, since, until)
+	return report, err
+}
+
+// auditHeaders also reports whether it has rebuilt the whole period.
+func (v *Investigator) auditHeaders(ctx context.Context, host string, since, until time.Time) (_ *Report, isRebuilt bool, _ error) {
 	req := Request{Host: host, Since: since, Until: until, SkipWitnessed: true}
 	audit := &run{req: req, isAudit: true}
 	report, err := v.perform(ctx, audit)
@@ -36,22 +105,24 @@ func (v *Investigator) Audit(ctx context.Context, host string, since, until time
 		report, err = v.auditWithReceipts(ctx, audit)
 	}
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	if audit.fold.IsMisled() && report.Verdict == Open {
 		if report, err = v.Rebuild(ctx, req, func(Entry) error { return nil }); err != nil {
-			return nil, err
+			return nil, false, err
 		}
+		isRebuilt = true
 		for i := range report.Lives {
 			report.Lives[i].Proven = []verdict.Stretch{}
 		}
 	} else if from, isNeeded := audit.fold.RebuildFrom(); isNeeded && report.Verdict == Intact {
 		if err := v.addRebuilt(ctx, report, req, from); err != nil {
-			return nil, err
+			return nil, false, err
 		}
+		isRebuilt = from.Equal(since)
 	}
 	report.Caveats = []string{auditCaveat}
-	return report, nil
+	return report, isRebuilt, nil
 }
 
 // addRebuilt rebuilds an audited period from a time on, and adds to the audit's report
@@ -59,8 +130,17 @@ func (v *Investigator) Audit(ctx context.Context, host string, since, until time
 func (v *Investigator) addRebuilt(ctx context.Context, report *Report, req Request, from time.Time) error {
 	req.Since = from
 	rebuilt, err := v.Rebuild(ctx, req, func(Entry) error { return nil })
-	if err != nil || rebuilt.Verdict == Intact {
+	if err != nil {
 		return err
+	}
+	addReasons(report, rebuilt)
+	return nil
+}
+
+// addReasons adds to an audit's report, which is intact, whatever keeps a rebuild of a part of its period from being so.
+func addReasons(report, rebuilt *Report) {
+	if rebuilt.Verdict == Intact {
+		return
 	}
 	report.Verdict = rebuilt.Verdict
 	for _, f := range rebuilt.Findings {
@@ -75,7 +155,6 @@ func (v *Investigator) addRebuilt(ctx context.Context, report *Report, req Reque
 	slices.SortStableFunc(report.Findings, func(a, b Finding) int {
 		return cmp.Or(cmp.Compare(a.Life, b.Life), cmp.Compare(a.First, b.First))
 	})
-	return nil
 }
 
 // auditWithReceipts learns from a rebuild of a period's first moment which lives the

@@ -73,6 +73,12 @@ func TestAnAuditIsNotIntactWhereARebuildIsOpen(t *testing.T) {
 			s.stepped(0, -2*time.Hour, 0, 0, 0, 0)
 			return s.Now - 1500_000
 		}, Open},
+		"a restart with an old clock, which is put right before the servers answer": {func(s *script) int64 {
+			stopped := s.dated(chain.Stop).Now
+			s.begin().wait(5 * minute)
+			s.batch(0, chain.Turn, s.witnessed(s.epochs[3], s.Now)).dated(chain.Stop)
+			return stopped + 3*minute
+		}, Open},
 		"an idle host's outage over the end": {func(s *script) int64 {
 			began := s.begin().wait(20 * minute)
 			s.batch(0, chain.Turn, s.witnessed(s.epochs[2], began)).dated(chain.Stop)

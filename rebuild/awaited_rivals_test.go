@@ -3,8 +3,10 @@ package rebuild
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -220,6 +222,139 @@ func TestNoCopyIsValidAtTheNumbersOfWhatIsAwaited(t *testing.T) {
 		}
 		epochs := shown.signedEpochs()
 		o := shown.fold(t, chain.Whole, nil, lastEpochOf(epochs), epochs)
+		displaces := func(e Entry) bool { return isThiefs(e) && e.Seq < own.Tip.NextSeq }
+		if len(o.valid) < 6 || ranges(o.valid[:6]) != " 1-6" || slices.ContainsFunc(o.valid, displaces) {
+			t.Errorf("seed %d: the host has saved all below %d, and the rebuild gives %v", seed, own.Tip.NextSeq, o)
+		}
+	}
+}
+
+// afterACrashAndACopy returns a host that has crashed and saved entries 7 to 24 in three more epochs, and servers at which a thief has
+// added entries to the epoch before the crash. The first of the three is on only four servers, of which server 0 is away.
+func afterACrashAndACopy(world *fixture.World, added int) (files [][]*chain.LastSaved, servers *spread) {
+	before := newScript(world, "web-1").dated(chain.More)
+	own, thief := before.thief(), before.thief()
+	own.says = before.says
+	thief.batch(added, chain.More)
+	for _, end := range []chain.End{chain.Turn, chain.Turn, chain.Stop} {
+		files = append(files, own.dated(end).lastSaved())
+	}
+	onFourServers(own.epochs[1])
+	shown := before.with(thief).with(own)
+	shown.silent = 0b1
+	return files, &spread{script: shown}
+}
+
+// P2 and R21. The file may name the awaited epoch, or any that descends from it.
+func TestTheReceiptsFileWithholdsAThiefsBatchWhileTheEpochAfterACrashIsAwaited(t *testing.T) {
+	world := host(t).World
+	for _, added := range []int{3, 6} {
+		files, servers := afterACrashAndACopy(world, added)
+		for i, file := range files {
+			servers.receiptsFile, servers.silent = file, 0b1
+			for window, valid := range map[chain.Window]string{chain.Whole: " 1-6 13-24", numbers(1, 6): " 1-6", numbers(8, 9): ""} {
+				o := servers.ask(t, window, false)
+				if ranges(o.valid) != valid || o.Verdict == Damaged {
+					t.Errorf("%d entries added, file %d, window %v: the rebuild gives %v", added, i, window, o)
+				}
+				offline := new(outcome)
+				report, err := verify(t.Context(), world.Cluster, &o.evidence, offline.each, nil)
+				check(t, err)
+				offline.Report = report
+				if offline.String() != o.String() {
+					t.Errorf("the rebuild gives %v, and its evidence %v", o, offline)
+				}
+			}
+			servers.silent = 0
+			if o := servers.ask(t, chain.Whole, false); ranges(o.valid) != " 1-24" || slices.ContainsFunc(o.valid, isThiefs) {
+				t.Errorf("%d entries added, file %d: once the server is back, the rebuild gives %v", added, i, o)
+			}
+		}
+	}
+}
+
+// R20. The thief's batch takes some of the numbers of the host's epoch, or all of them.
+func TestTheAwaitedEpochAfterACrashIsNotAGap(t *testing.T) {
+	world := host(t).World
+	for _, added := range []int{3, 6} {
+		_, servers := afterACrashAndACopy(world, added)
+		if o := servers.ask(t, chain.Whole, false); o.Verdict != Incomplete {
+			t.Errorf("7 to 12 are awaited, and the rebuild gives %v", o)
+		}
+	}
+
+	// The host's epoch opens, and only the batch with its receipts is awaited.
+	before := newScript(world, "web-1").dated(chain.More)
+	own, thief := before.thief(), before.thief()
+	own.says = before.says
+	thief.batch(3, chain.More)
+	own.epoch(chain.Turn).begin().batch(0, chain.Turn, own.witnessed(own.epochs[1], own.Now))
+	onFourServers(own.epochs[2])
+	shown := before.with(thief).with(own.dated(chain.Stop))
+	shown.silent = 0b1
+	if o := (&spread{script: shown}).ask(t, chain.Whole, false); lostAmong(o, 7, 13) != nil {
+		t.Errorf("the receipts for 7 to 12 are awaited, and the rebuild gives %v", o)
+	}
+}
+
+// P4. The twin of those histories: the batches are from before the theft, three liars show a thief's checkpoint at their numbers, and the file is
+// his. It withholds them, but puts nothing in their place. They are valid without the file, and with it once the server that is away is back.
+func TestAThiefsFileAndAnAwaitedCheckpointReplaceNothingFromBeforeTheTheft(t *testing.T) {
+	before := host(t).dated(chain.More)
+	thief := before.thief()
+	thief.Tip.NextSeq = 4
+	thief.epoch(chain.Turn).dated(chain.Stop)
+	thief.epochs[1].lacking = 0b0001111111
+	servers := &spread{script: before.with(thief)}
+	rebuild := func(file []*chain.LastSaved, silent disperse.Set) *outcome {
+		servers.receiptsFile, servers.silent = file, silent
+		return servers.ask(t, numbers(1, 6), false)
+	}
+	for _, o := range []*outcome{rebuild(nil, 0b1), rebuild(thief.lastSaved(), 0)} {
+		if ranges(o.valid) != " 1-6" || slices.ContainsFunc(o.valid, isThiefs) {
+			t.Errorf("the host has saved 1 to 6 before the theft, and the rebuild gives %v", o)
+		}
+	}
+	o := rebuild(thief.lastSaved(), 0b1)
+	namesTheFile := func(f Finding) bool { return strings.Contains(f.Detail, "rebuild without it") }
+	if o.Verdict != Incomplete || slices.ContainsFunc(o.valid, isThiefs) || !slices.ContainsFunc(o.Findings, namesTheFile) {
+		t.Errorf("with the thief's file, the rebuild gives %v", o)
+	}
+	knownbug.Expect(t, "a thief's receipts file withholds batches from before the theft while his checkpoint is awaited", func(t testing.TB) {
+		if ranges(o.valid) != " 1-6" {
+			t.Errorf("the host has saved 1 to 6 before the theft, and the rebuild gives %v", o)
+		}
+	})
+}
+
+// P2, P4 and R21. These are the histories of TestNoCopyIsValidAtTheNumbersOfWhatIsAwaited, but the host may crash, and the rebuild has its receipts file.
+func TestWithTheReceiptsFileNoCopyIsValidAtTheNumbersOfWhatIsAwaited(t *testing.T) {
+	world := host(t).World
+	for seed := range uint64(50) {
+		dice := rand.New(rand.NewPCG(seed, 1))
+		before := newScript(world, "web-1").dated(chain.More)
+		before.silent = 0b1
+		stolenAt := before.Tip.NextSeq
+		own := before.thief()
+		own.says = before.says
+		own.goOn(dice, false, stolenAt)
+		for _, e := range own.epochs {
+			if dice.IntN(3) > 0 {
+				onFourServers(e)
+			}
+		}
+		shown := before.with(own)
+		for range 2 {
+			thief := before.thief()
+			thief.goOn(dice, true, stolenAt)
+			for _, e := range thief.epochs {
+				e.batches = slices.DeleteFunc(e.batches, func(*chain.Batch) bool { return dice.IntN(4) == 0 })
+			}
+			thief.epochs = slices.DeleteFunc(thief.epochs, func(*epoch) bool { return dice.IntN(4) == 0 })
+			shown = shown.with(thief)
+		}
+		slices.SortStableFunc(shown.epochs, func(a, b *epoch) int { return int(a.checkpoint.Epoch) - int(b.checkpoint.Epoch) })
+		o := (&spread{script: shown, receiptsFile: own.lastSaved()}).ask(t, chain.Whole, false)
 		displaces := func(e Entry) bool { return isThiefs(e) && e.Seq < own.Tip.NextSeq }
 		if len(o.valid) < 6 || ranges(o.valid[:6]) != " 1-6" || slices.ContainsFunc(o.valid, displaces) {
 			t.Errorf("seed %d: the host has saved all below %d, and the rebuild gives %v", seed, own.Tip.NextSeq, o)

@@ -2,10 +2,12 @@ package rebuild
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -71,4 +73,21 @@ func TestAPurgeHidesNoOtherLoss(t *testing.T) {
 	s.without(at(2, 0), at(3, 0)).run(t, chain.Whole, nil).is(t, "damaged; valid 1-6; open-end 7; purged 7")
 	s.without(at(2, 2), at(3, 0)).run(t, chain.Whole, receipts).is(t, "damaged; valid 1-9; truncated 10-12; purged 10; open-end 13")
 	s.without(at(1, 2), at(3, 0)).run(t, chain.Whole, nil).is(t, "damaged; valid 1-3 7-12; gap 4-6; purged 13")
+}
+
+// P2 and R27. A copy adds a batch to an epoch that ended in a crash, and three liars and one honest server hold it.
+// Only the host's next epoch speaks against that batch, and the authority purges the life from there on.
+func TestAPurgeDoesNotMakeAThiefsBatchValid(t *testing.T) {
+	own := host(t).dated(chain.More)
+	thief := own.thief().batch(3, chain.More)
+	thief.epochs[0].lacking = 0b0001111110
+	shown := own.dated(chain.Stop).with(thief)
+	shown.run(t, numbers(7, 8), nil).is(t, "damaged; valid; fork 7-8; open-end 13; 4 apart")
+
+	o := shown.without(at(2, 0)).purgedFrom(t, 2).run(t, numbers(7, 8), own.lastSaved())
+	knownbug.Expect(t, "a purge of the epoch after a crash makes valid what a thief has added to the epoch before", func(t testing.TB) {
+		if slices.ContainsFunc(o.valid, isThiefs) || o.Verdict == Intact {
+			t.Errorf("the host's 7 to 12 were saved and purged, and the rebuild gives %v", o)
+		}
+	})
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
@@ -351,11 +350,142 @@ func TestAStopIsNotHiddenByARestartWithAnOldClockAndNoNetwork(t *testing.T) {
 		return s.run(t, times(stopped+2*minute, stopped+3*minute), nil)
 	}
 	windowInTheStop(0).is(t, "open; valid; stopped 7; open-end 7")
-	o := windowInTheStop(hour)
+	windowInTheStop(hour).is(t, "open; valid; stopped 7; open-end 7")
+}
 
-	knownbug.Expect(t, "the restart looks like an idle host's outage", func(t testing.TB) {
-		if o.Verdict == Intact {
-			t.Errorf("a window in which the emitter was stopped is %v", o)
-		}
-	})
+// The emitter is stopped for five minutes. It comes back with the time of its stop, and without a network.
+func TestARestartIsDatedByTheFirstReceiptsAfterIt(t *testing.T) {
+	for name, comeBack := range map[string]func(*script){
+		"the clock jumps in an empty epoch": func(s *script) {
+			s.begin().wait(5 * minute)
+			s.batch(0, chain.Turn, s.witnessed(s.epochs[1], s.Now))
+		},
+		"the clock creeps through epochs with entries": func(s *script) {
+			for range 5 {
+				s.begin().batch(3, chain.More).wait(minute)
+				s.batch(3, chain.Turn)
+			}
+		},
+		"the receipts are forged": func(s *script) {
+			s.begin()
+			forged := s.witnessed(s.epochs[1], s.Now+5*minute)
+			for i := range forged.Witnessed[0].Receipts {
+				forged.Witnessed[0].Receipts[i].Time = s.Now
+			}
+			s.wait(5 * minute)
+			s.batch(0, chain.Turn, forged)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := host(t).dated(chain.Stop)
+			stopped := s.Now
+			comeBack(s)
+			running := s.dated(chain.Turn).Now
+			s.dated(chain.Turn).dated(chain.Stop)
+			for _, c := range []struct {
+				since, until int64
+				want         Verdict
+				stops        uint64
+			}{
+				{stopped - minute, stopped + 3*minute, Open, 1},
+				{stopped + 2*minute, stopped + 3*minute, Open, 1},
+				{stopped + 2*minute, running + 1500_000, Intact, 1},
+				{running, running + 1500_000, Intact, 0},
+			} {
+				if o := s.run(t, times(c.since, c.until), nil); o.Verdict != c.want || o.NotRecording.Stops != c.stops {
+					t.Errorf("from %d to %d s after the stop: %v", (c.since-stopped)/second, (c.until-stopped)/second, o)
+				}
+			}
+		})
+	}
+}
+
+func TestANewLifeWithAnOldClockHidesNoStop(t *testing.T) {
+	old := host(t).dated(chain.Stop)
+	young := old.nextLife(old.Now)
+	young.begin().wait(5 * minute)
+	young.batch(0, chain.Turn, young.witnessed(young.epochs[0], young.Now)).dated(chain.Stop)
+	old.runLives(t, times(old.Now+2*minute, old.Now+3*minute), young).is(t, "open; valid; open-end 1")
+}
+
+// The clock is put ahead, the emitter is stopped, and the clock is put right. It is started again at the time that its stop claims.
+func TestAStopIsNotHiddenByAClockThatIsAheadBeforeIt(t *testing.T) {
+	for name, runAhead := range map[string]func(*script){
+		"the clock jumps in an empty epoch": func(s *script) {
+			began := s.begin().Now
+			s.batch(0, chain.More, s.witnessed(s.epochs[1], began)).wait(5 * minute)
+			s.batch(0, chain.Stop)
+		},
+		"the clock creeps through epochs with entries, without a network": func(s *script) {
+			for range 5 {
+				s.begin().batch(3, chain.More).wait(minute)
+				s.batch(3, chain.Turn)
+			}
+			s.epoch(chain.Stop)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := host(t).dated(chain.Turn)
+			stopped := s.Now
+			runAhead(s)
+			running := s.dated(chain.Turn).Now
+			s.dated(chain.Turn).dated(chain.Stop)
+			servers := &spread{script: s, dateOf: func(_ int, e *epoch) int64 { return e.batches[len(e.batches)-1].MaxTime }}
+			for until, want := range map[int64]Verdict{stopped + 150*second: Open, running + 1500_000: Intact} {
+				if o := servers.ask(t, times(stopped+2*minute, until), false); o.Verdict != want {
+					t.Errorf("the rebuild is %v, want %s", o, want)
+				}
+				if report := servers.audit(t, stopped+2*minute, until); report.Verdict != want {
+					t.Errorf("the audit is %s, want %s: %+v", report.Verdict, want, report.Findings)
+				}
+			}
+		})
+	}
+}
+
+// A host is started for the first time without a network, so it has no receipts to carry.
+func TestAFastClockHidesNoStopOfAHostThatHasHadNoReceipts(t *testing.T) {
+	s := host(t)
+	began := s.begin().wait(5 * minute)
+	s.batch(0, chain.Stop).dated(chain.Turn).dated(chain.Stop)
+	s.run(t, times(began+2*minute, began+4*minute), nil).is(t, "open; valid; open-end 1")
+	s.run(t, times(began, began+minute), nil).is(t, "intact; valid")
+}
+
+// A checkpoint's receipts are held up while the clock is put ahead, and nothing else gets out.
+// A rebuild of a later window begins with that checkpoint, so it reads no receipts before the window's end.
+func TestAFastClockHidesNoStopBehindReceiptsThatWereHeldUp(t *testing.T) {
+	s := host(t).dated(chain.Turn)
+	stopped := s.begin().wait(5 * minute)
+	s.batch(0, chain.Turn).begin().batch(3, chain.More).wait(minute)
+	s.batch(3, chain.More).batch(0, chain.Stop, s.witnessed(s.epochs[1], stopped))
+	s.dated(chain.Turn).dated(chain.Stop)
+	servers := &spread{script: s, dateOf: func(_ int, e *epoch) int64 { return e.batches[len(e.batches)-1].MaxTime }}
+	since, until := stopped+310*second, stopped+350*second
+	servers.ask(t, times(since, until), false).is(t, "open; valid; open-end 10")
+	if report := servers.audit(t, since, until); report.Verdict != Open {
+		t.Errorf("the audit is %s: %+v", report.Verdict, report.Findings)
+	}
+}
+
+// An audit sees no receipts. If it waited for some, it would read on to the end of the run, and meet the purge.
+func TestAnAuditOfALifesFirstMinutesEndsWithThem(t *testing.T) {
+	s := host(t)
+	began := s.Now
+	s.longAheadBy(0, 20)
+	servers := &spread{script: s.purgedFrom(t, 15), dateOf: func(_ int, e *epoch) int64 { return e.batches[len(e.batches)-1].MaxTime }}
+	if report := servers.audit(t, began, began+5*minute); report.Verdict != Intact {
+		t.Errorf("the audit is %s: %+v", report.Verdict, report.Findings)
+	}
+}
+
+func TestARebuildReadsOnToTheEndOfAnOutage(t *testing.T) {
+	s := host(t).dated(chain.Turn)
+	cutOff := s.Now
+	for range 30 {
+		s.begin().batch(3, chain.More).wait(minute - second)
+		s.batch(3, chain.Turn)
+	}
+	s.dated(chain.Turn).dated(chain.Stop)
+	(&spread{script: s}).ask(t, times(cutOff+150*second, cutOff+210*second), false).is(t, "intact; valid 22-27")
 }

@@ -54,6 +54,36 @@ func TestACrashedLifeEndsWhereTheServersHadItsRevocation(t *testing.T) {
 	}
 }
 
+// revokeKey is revoke for the life's key.
+func (s *script) revokeKey(t *testing.T) {
+	next := s.World.Cluster.Successor()
+	next.Revoked = append(next.Revoked, s.Enrollment.Link)
+	check(t, next.Sign(s.World.Authority))
+	s.World.Cluster = next
+}
+
+func TestACrashedLifeEndsWhereTheServersHadTheRevocationOfItsKey(t *testing.T) {
+	for obeyedBy, want := range map[int]string{7: "intact; valid 4-5", 6: "open; valid 4-5; open-end 7"} {
+		t.Run(want, func(t *testing.T) {
+			old := host(t).dated(chain.More)
+			old.revokeKey(t)
+			young := old.nextLife(old.Now + hour).obeyedBy(obeyedBy).dated(chain.Stop)
+			old.runLives(t, times(young.Now-2000, young.Now-1), young).is(t, want)
+		})
+	}
+}
+
+func TestALaterClusterFileDoesNotOpenAWindowAfterTheRevocationOfAKey(t *testing.T) {
+	old := host(t).dated(chain.More)
+	old.revokeKey(t)
+	young := old.nextLife(old.Now + hour).obeyedBy(7).dated(chain.Stop)
+	old.revoke(t, trust.Revocation{Hosts: []string{"web-2"}})
+	o := old.runLives(t, times(young.Now-2000, young.Now-1), young)
+	knownbug.Expect(t, "a life that is revoked by its key keeps open the windows before the last change of the cluster file", func(t testing.TB) {
+		o.is(t, "intact; valid 4-5")
+	})
+}
+
 func TestAWindowInWhichARevokedLifeCouldStillSaveIsOpen(t *testing.T) {
 	old := host(t).dated(chain.More)
 	old.revoke(t, firstLife)

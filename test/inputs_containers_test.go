@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -20,6 +19,7 @@ func TestJournalsThatShareABootAreReadWhole(t *testing.T) {
 		"gap-hidden":     aContainersNumbersHideNoGap,
 		"uploaded-twice": recordsAreUploadedTwice,
 		"same-instant":   recordsOfOneInstantAreUploadedTwice,
+		"sent-again":     aMachineSendsItsRecordsAgain,
 	})
 }
 
@@ -107,6 +107,34 @@ func recordsOfOneInstantAreUploadedTwice(r *emitRig) {
 	r.expectUploads(2 + together)
 }
 
+// The second container is behind the first, which is no repeat. Then the first sends two records again, into the same file.
+func aMachineSendsItsRecordsAgain(r *emitRig) {
+	upload := func(machine int, seconds ...int) {
+		for _, second := range seconds {
+			export := fmt.Sprintf("_MACHINE_ID=%032d\n%s", machine, exportedRecord(second, entryOf(second)))
+			r.uploadExport(fmt.Sprint(machine), export)
+		}
+	}
+	upload(1, 2, 3)
+	r.start("--journal-dir", r.path("journal"))
+	r.untilSaved(2)
+	r.stop()
+	upload(2, 1, 4)
+	r.start("--journal-dir", r.path("journal"))
+	r.expectUploads(4)
+
+	upload(1, 2, 3, 5)
+	r.start("--journal-dir", r.path("journal"))
+	r.untilRebuilt(entryOf(5))
+	r.stop()
+	got, report := r.collected(0)
+	r.same(got[4:], []string{entryOf(2), entryOf(3), entryOf(5)})
+	notes := slices.DeleteFunc(r.sourceFindings(report), func(f rebuild.Finding) bool { return f.Trouble != rebuild.SourceDropped })
+	if len(notes) != 1 || notes[0].First != 5 {
+		r.Errorf("the repeats begin at entry 5, and the report is %s", report)
+	}
+}
+
 // An uploader that has lost its state sends all again, and the collector has removed the old file.
 func TestARecordThatIsUploadedAgainAfterItsOriginalIsGoneIsNotRepeatedInSilence(t *testing.T) {
 	r := oneHostRig(t)
@@ -121,9 +149,7 @@ func TestARecordThatIsUploadedAgainAfterItsOriginalIsGoneIsNotRepeatedInSilence(
 	r.untilRebuilt(entryOf(4))
 	r.stop()
 	got, report := r.collected(0)
-	knownbug.Expect(t, "a record that is uploaded again is repeated without a finding", func(t testing.TB) {
-		if len(got) != 4 && len(r.sourceFindings(report)) == 0 {
-			t.Errorf("the stream is %q, and has no source finding", got)
-		}
-	})
+	if len(got) != 4 && len(r.sourceFindings(report)) == 0 {
+		t.Errorf("the stream is %q, and has no source finding", got)
+	}
 }

@@ -34,6 +34,8 @@ func TestInputsWithARealJournald(t *testing.T) {
 		"flush-killed":    journaldIsKilledInAFlush,
 		"clock":           clockIsSetBack,
 		"clock-and-boots": clockIsSetBackBetweenBoots,
+		"cut-and-clock":   clockIsBehindAfterAPowerCut,
+		"cut-and-user":    aUserLogsLateAfterAPowerCut,
 		"wiped":           journalIsWiped,
 		"users":           usersLogByTurns,
 		"user-file-gone":  aUsersFileIsRemovedUnread,
@@ -399,15 +401,68 @@ func clockIsSetBackBetweenBoots(r *emitRig) {
 			}
 		}
 		r.start("--journal")
-		r.until("every message", func() bool {
-			read := labtest.Rebuild(r, r.c, r.host, "--format", "raw").Stdout
-			return !slices.ContainsFunc(j.logged, func(message string) bool { return !bytes.Contains(read, []byte(message)) })
-		})
+		j.untilAllAreRead()
 		r.stop()
 	}
-	got, _ := j.collected(0)
+	j.expectEachOnce(0)
+}
+
+func (j *journald) untilAllAreRead() {
+	j.until("every message", func() bool {
+		read := labtest.Rebuild(j, j.c, j.host, "--format", "raw").Stdout
+		return !slices.ContainsFunc(j.logged, func(message string) bool { return !bytes.Contains(read, []byte(message)) })
+	})
+}
+
+// expectEachOnce checks that the stream has each message once, in any order.
+func (j *journald) expectEachOnce(codes ...int) {
+	got, _ := j.collected(codes...)
 	got = slices.DeleteFunc(got, func(message string) bool { return !strings.HasPrefix(message, "entry ") })
 	j.same(slices.Sorted(slices.Values(got)), j.logged)
+}
+
+// The next boot's first records have the numbers of the lost ones, and older dates.
+func clockIsBehindAfterAPowerCut(r *emitRig) {
+	j := newJournald(r, true)
+	logByTurns := func(count int) {
+		j.log(1000, count)
+		j.log(0, count)
+	}
+	logByTurns(2)
+	j.inside("", "sh", "-c", "journalctl --sync && cp -a --sparse=always /var/log/journal /var/log/synced")
+	logByTurns(20)
+	r.start("--journal")
+	j.untilRead()
+	r.kill()
+	j.inside("", "sh", "-c", "rm -r /var/log/journal && mv /var/log/synced /var/log/journal")
+	j.boot(-3600)
+	logByTurns(30)
+	j.setClock(0)
+	logByTurns(2)
+	r.start("--journal")
+	j.untilAllAreRead()
+	r.stop()
+	j.expectEachOnce(5)
+}
+
+// The user's file has lost its end too, and has nothing of the next boot when the emitter starts.
+func aUserLogsLateAfterAPowerCut(r *emitRig) {
+	j := newJournald(r, true)
+	j.log(1000, 2)
+	j.inside("", "sh", "-c", "journalctl --sync && cp -a --sparse=always /var/log/journal /var/log/synced")
+	j.log(1000, 40)
+	r.start("--journal")
+	j.untilRead()
+	r.kill()
+	j.inside("", "sh", "-c", "rm -r /var/log/journal && mv /var/log/synced /var/log/journal")
+	j.boot(-3600)
+	j.log(0, 1)
+	r.start("--journal")
+	j.untilAllAreRead()
+	j.log(1000, 60)
+	j.untilRead()
+	r.stop()
+	j.expectEachOnce(5)
 }
 
 func journalIsWiped(r *emitRig) {

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -28,6 +29,7 @@ func TestInputsWithRealPrograms(t *testing.T) {
 		"vacuumed":   journalLosesTheCursor,
 		"late":       lateRecordsAreReadOnce,
 		"put-back":   journalFileIsPutBack,
+		"power-cut":  journalLosesItsEndInAPowerCut,
 		"no-journal": journalHasNoFiles,
 		"logrotate":  logrotateRotates,
 		"promtool":   promtoolChecksEmit,
@@ -289,6 +291,74 @@ func journalFileIsPutBack(r *emitRig) {
 	if !strings.Contains(report, `"lost"`) {
 		r.Errorf("the report is %s", report)
 	}
+}
+
+// The next boot has used the lost records' numbers again, and has gone past them, when the emitter starts.
+func journalLosesItsEndInAPowerCut(r *emitRig) {
+	want := numberedEntries(0, 8)
+	file := r.path("journal/remote-1.journal")
+	r.collect(1, 10, want[0])
+	r.program("", "cp", "--sparse=always", file, r.path("synced"))
+	for i, message := range want[1:4] {
+		r.collect(1, 20+i, message)
+	}
+	r.start("--journal-dir", r.path("journal"))
+	r.untilSaved(4)
+	r.kill()
+	must(r, os.Rename(r.path("synced"), file))
+	const nextBoot = 2
+	for i, message := range want[4:] {
+		export := fmt.Sprintf("__REALTIME_TIMESTAMP=%d\n__MONOTONIC_TIMESTAMP=%d\n_BOOT_ID=%032d\nMESSAGE=%s\n\n",
+			(1_700_000_100+i)*1_000_000, (1+i)*1_000_000, nextBoot, message)
+		r.program(export, "/lib/systemd/systemd-journal-remote", "-o", file, "-")
+	}
+	r.start("--journal-dir", r.path("journal"))
+	r.untilRebuilt(want[7])
+	r.stop()
+	got, report := r.collected(5)
+	r.same(got, want)
+	if !strings.Contains(report, `"lost"`) {
+		r.Errorf("the report is %s", report)
+	}
+}
+
+// R25. The clock has no battery, so the boot after the power cut begins with old dates, and is
+// then told the time. It is not the boot in which the emitter starts.
+func TestAJournalOfAnotherBootLosesNoRecordToAPowerCutAndAnOldClock(t *testing.T) {
+	r := oneHostRig(t)
+	want := numberedEntries(0, 8)
+	file := r.path("journal/system.journal")
+	must(r, os.MkdirAll(r.path("journal"), 0o700))
+	write := func(boot, second, n int) {
+		export := fmt.Sprintf("__REALTIME_TIMESTAMP=%d\n__MONOTONIC_TIMESTAMP=%d\n_BOOT_ID=%032d\nMESSAGE=%s\n\n",
+			(1_700_000_000+second)*1_000_000, (1+n)*1_000_000, boot, want[n])
+		r.program(export, "/lib/systemd/systemd-journal-remote", "-o", file, "-")
+	}
+	write(1, 10, 0)
+	r.program("", "cp", "--sparse=always", file, r.path("synced"))
+	write(1, 20, 1)
+	write(1, 21, 2)
+	write(1, 22, 3)
+	r.start("--journal-dir", r.path("journal"))
+	r.untilSaved(4)
+	r.kill()
+	must(r, os.Rename(r.path("synced"), file))
+	write(2, 11, 4)
+	write(2, 12, 5)
+	write(2, 100, 6)
+	write(2, 101, 7)
+	r.start("--journal-dir", r.path("journal"))
+	r.untilRebuilt(want[7])
+	r.stop()
+	got, report := r.collected(5)
+	if !strings.Contains(report, `"lost"`) {
+		r.Errorf("the report is %s", report)
+	}
+	knownbug.Expect(t, "records with an old number and an old date pass for read", func(t testing.TB) {
+		if !slices.Equal(got, want) {
+			t.Errorf("the stream is %q, want %q", got, want)
+		}
+	})
 }
 
 func journalHasNoFiles(r *emitRig) {

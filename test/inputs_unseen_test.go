@@ -79,6 +79,46 @@ func TestARELPClientCannotPutOffTheStop(t *testing.T) {
 	must(t, outcome)
 }
 
+// At a shutdown the client ends too, and never sends again what was not answered.
+func TestRELPMessagesThatAStopLeavesUnreadAreNoted(t *testing.T) {
+	r := oneHostRig(t)
+	r.start("--relp", ":0")
+	c := r.send("tcp", r.address("relp tcp"), "1 open 0\n2 syslog 5 first\n")
+	r.untilSaved(1)
+	go io.Copy(io.Discard, c)
+	go func() {
+		for number := 3; ; number++ {
+			if _, err := fmt.Fprintf(c, "%d syslog 4 more\n", number); err != nil {
+				return
+			}
+			time.Sleep(time.Millisecond)
+		}
+	}()
+	r.untilSaved(2)
+	must(r, r.cmd.Process.Signal(syscall.SIGTERM))
+	r.exited(0)
+
+	_, report := r.rebuilt(0)
+	isDropped := func(f rebuild.Finding) bool { return f.Trouble == rebuild.SourceDropped }
+	if !slices.ContainsFunc(r.sourceFindings(report), isDropped) {
+		t.Fatalf("the client was still sending at the stop, and the source findings are %+v", r.sourceFindings(report))
+	}
+}
+
+func TestAStopBesideAnIdleRELPClientNotesNothing(t *testing.T) {
+	r := oneHostRig(t)
+	r.start("--relp", ":0")
+	r.send("tcp", r.address("relp tcp"), "1 open 0\n2 syslog 5 first\n")
+	r.untilSaved(1)
+	must(r, r.cmd.Process.Signal(syscall.SIGTERM))
+	r.exited(0)
+
+	_, report := r.rebuilt(0)
+	if findings := r.sourceFindings(report); len(findings) > 0 {
+		t.Fatalf("every message was answered, and the source findings are %+v", findings)
+	}
+}
+
 func TestAHoleInARotatedLogCannotPutOffTheStop(t *testing.T) {
 	r := oneHostRig(t)
 	r.appendTo("app.log", "a\n")

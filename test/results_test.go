@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -290,4 +291,28 @@ func TestNoResultOverwritesTheWarnings(t *testing.T) {
 	if exit := cmd.ProcessState.ExitCode(); exit != 2 || !strings.Contains(string(written), "choose another name") {
 		t.Errorf("it exits with %d, and leaves %s", exit, written)
 	}
+}
+
+func TestNoResultReplacesWhatARebuildNeeds(t *testing.T) {
+	t.Parallel()
+	c := labtest.Up(t, "web-1")
+	emitText(t, c, "web-1", "an entry\n")
+	evidence := filepath.Join(t.TempDir(), "evidence")
+	if out := labtest.Rebuild(t, c, "web-1", "--evidence", evidence); out.Exit != 0 {
+		t.Fatalf("the rebuild exits with %d: %s", out.Exit, out.Stderr)
+	}
+
+	expectRefusal := func(what string, out labtest.Output) {
+		if out.Exit != 2 || !strings.Contains(string(out.Stderr), "choose another name") {
+			t.Errorf("%s exits with %d", what, out.Exit)
+		}
+	}
+	for _, descriptor := range []string{"/dev/stdout", "/dev/stderr"} {
+		expectRefusal("a rebuild with evidence to "+descriptor, labtest.Rebuild(t, c, "web-1", "--evidence", descriptor))
+	}
+	for _, name := range []string{c.File(), filepath.Join(c.Investigator(), identity.KeysFile), filepath.Join(c.Investigator(), identity.CredentialFile)} {
+		expectRefusal("a rebuild with a report to "+name, labtest.Rebuild(t, c, "web-1", "--report", name))
+	}
+	expectRefusal("a verification with a report to the cluster file",
+		labtest.Run(t, nil, c.Programs.Shardwitness(), "verify", evidence, "--cluster", c.File(), "--report", c.File()))
 }

@@ -71,7 +71,9 @@ class Branch:
         self.borrowed, successor = read_receipts(r), r.bytes()
         self.successor = whole(Checkpoint, successor) if successor else None
         self.successor_receipts = read_receipts(r) if successor else None
-        self.heir = self.successor if successor and r.uint(1, high=1) else None
+        role = r.uint(1, high=2) if successor else 0
+        self.heir = self.successor if role == 1 else None
+        self.heir_is_awaited = role == 2
         self.batches = r.list(Batch, 2**30)
         self.hash, self.witnessed = self.checkpoint.hash, None
         require(rising([(b.index, b.fingerprint) for b in self.batches]), "batches are out of order")
@@ -114,12 +116,15 @@ class Branch:
         require((s.enrollment.host, s.enrollment.life, s.epoch, s.prev_checkpoint)
                 == (c.enrollment.host, c.enrollment.life, c.epoch + 1, self.hash), "a successor does not follow its checkpoint")
         require(s.receipt_version >= c.receipt_version, "a successor names an older cluster file")
-        require(witnessed_time(cluster, s.receipt_version, s.hash, self.successor_receipts) is not None,
+        require(self.heir_is_awaited or witnessed_time(cluster, s.receipt_version, s.hash, self.successor_receipts) is not None,
                 "a successor was not saved")
 
     def runs_into_successor(self, b):
         """Whether a batch takes numbers from the saved checkpoint of the next epoch (R21)."""
-        return self.successor is not None and b.next_seq > self.successor.first_seq
+        return self.successor is not None and not self.heir_is_awaited and b.next_seq > self.successor.first_seq
+
+    def runs_into_awaited_heir(self, b):
+        return self.heir_is_awaited and b.next_seq > self.successor.first_seq
 
     def overrules(self, b):
         """Whether it does, and is known not to have been saved. The successor's receipts alone may be stale (R36)."""

@@ -1,6 +1,7 @@
 """Decides when the host was recording, and whether its clock was right: docs/evidence.md, "When the host was recording"."""
 
 from collections import namedtuple
+from functools import partial
 
 from chain import STOP, TURN
 from notation import QUORUM, THRESHOLD, ZEROS
@@ -24,6 +25,11 @@ def seen_at(receipts):
     return times[THRESHOLD - 1] if len(times) >= QUORUM else None
 
 
+def began_late(claimed, witnessed, begins_life=False):
+    """Whether a run may have begun only when the servers first saw one of its checkpoints."""
+    return clamp(witnessed) - clamp(claimed) > (SKEW if begins_life else STEP)
+
+
 def tolerance(usual_error):
     return min(SKEW, max(0, usual_error) + STEP)
 
@@ -38,13 +44,17 @@ class Watch:
         self.first = self.last = self.stopped_at = None  # the first and the highest time seen, and that of the last stop
         self.from_start = False
         self.first_witnessed = self.last_witnessed = None  # of the first accepted checkpoint, and of the last
+        self.earlier_stop = None  # the last one that the host's times put before the window, until receipts date it
         self.forget_clock()
 
     def forget_clock(self):
         self.usual, self.lead = None, 0  # how far ahead the first checkpoint claimed to be, and the last
         self.opened, self.busy = None, False  # the time of the open epoch's checkpoint; whether it has had an entry
         self.not_before = -FARTHEST  # the true time is at least this
-        self.restarted = False  # there was a clean stop, and no receipts have been carried since
+        self.start = None  # the time of the last run's first checkpoint, and whether it begins the life, until receipts date it
+        self.unwitnessed = None  # the place of a start that only the host's word puts before the window's end
+        self.carried = None  # when the servers signed the last receipts that the host has carried
+        self.unheard, self.run_has_ended = None, False  # where the clock passed the window's end long after that
         self.edge = None
         self.broken = self.displaced = self.early = self.absent = self.delayed = None  # places, each with a reason for doubt
 
@@ -91,20 +101,36 @@ class Watch:
         else:
             earliest = -FARTHEST if self.opened is None else self.opened - max(0, self.lead) - STEP
             self.edge = Edge(time, self.life.next, overran, earliest)
+            if self.opened is not None and self.carried is not None and self.may_have_ended_early(self.carried):
+                self.unheard = self.life.next
+
+    def may_have_ended_early(self, seen):
+        """Whether a run whose last receipts are of this time may truly have ended well before the window did."""
+        return self.is_ahead(clamp(self.until - EPOCH - STEP) - clamp(seen))
+
+    def awaits(self):
+        """Whether something later could still decide about the window's end."""
+        return self.edge or self.unheard and not self.run_has_ended
 
     def receipts(self, seen, max_time):
+        self.carried = seen
         if self.is_behind(clamp(seen) - clamp(max_time)):
             self.not_before = max(self.not_before, clamp(seen))
-            if self.restarted and self.is_after_window(seen):
-                self.absent = self.life.next  # the stop lasted longer than the host claims
-        self.restarted = False
 
     def checkpoint(self, br, close):
         """close is that of the epoch which br adjoins, or 0."""
         life, c = self.life, br.checkpoint
         lead = None if br.begun is None else clamp(c.time) - clamp(br.begun)
-        if close == STOP and life.resumes_inside(br):
+        if close == STOP and life.resumes_inside(br) and life.passes_on_hosts_word(br):
+            life.passing = partial(self.report_stop, life.next, self.stop_times(life.clock, c.time, None))
+        elif close == STOP and life.resumes_inside(br):
             self.stop(life.clock, c.time, br.witnessed)
+        elif close == STOP and not life.passed:
+            self.earlier_stop = (life.next, self.stop_times(life.clock, c.time, br.witnessed))
+        if self.earlier_stop and br.witnessed is not None:
+            if began_late(self.earlier_stop[1]["until"], br.witnessed) and clamp(br.witnessed) >= self.since:
+                self.report_stop(*self.earlier_stop)
+            self.earlier_stop = None
         if self.first is None:
             self.first = self.last = clamp(c.time)
             self.from_start, self.first_witnessed = c.prev_checkpoint == ZEROS, br.witnessed
@@ -114,12 +140,16 @@ class Watch:
             stopped_before_the_end = close == STOP and clamp(life.clock) < self.until
             if (stopped_before_the_end or begins_life) and self.is_after_window(c.time):
                 self.absent = life.next
+            if (close == STOP or begins_life and life.number > 1) and self.has_until and clamp(c.time) <= self.until:
+                self.start, self.unwitnessed = (c.time, close != STOP), life.next
+            if self.carried is None:
+                self.carried = c.time  # until any receipts have been read
             if self.usual is None:
                 self.usual = lead
             if close != TURN:
                 self.opened, self.lead = None, 0
-            self.restarted |= close == STOP
         life.see(c.time)
+        self.run_has_ended |= bool(self.unheard) and close != TURN
         self.confirm_by_checkpoint(lead)
         if not life.passed:
             self.opened, self.busy = clamp(c.time), False
@@ -127,6 +157,11 @@ class Watch:
                 self.lead = lead
         if br.witnessed is not None and clamp(br.witnessed) < self.since:
             self.broken = None
+        if br.witnessed is not None and self.start:
+            claimed, begins_life = self.start
+            if not (self.is_after_window(br.witnessed) and began_late(claimed, br.witnessed, begins_life)):
+                self.unwitnessed = None
+            self.start = None
 
     def confirm_by_checkpoint(self, lead):
         edge = self.edge
@@ -135,21 +170,23 @@ class Watch:
         self.edge = None
         if lead is not None and self.is_ahead(lead) and edge.time - lead >= edge.earliest:
             if edge.time - lead <= self.until:
-                self.early = edge.place
+                self.early, self.unheard = edge.place, None
             else:
                 self.edge = edge._replace(suspect=True)  # an outage could have hidden the rest of the lead
 
     def confirm_by_receipts(self, seen, max_time):
+        if not self.run_has_ended and not self.may_have_ended_early(seen):
+            self.unheard = None
         if self.edge and self.edge.suspect:
             if self.edge.time - (clamp(max_time) - clamp(seen)) <= self.until:
-                self.early = self.edge.place
+                self.early, self.unheard = self.edge.place, None
             self.edge = None
 
     def confirm_by_time(self, time):
         if self.edge:
             lead = clamp(self.life.clock) - clamp(time)
             if lead > STEP and self.edge.time - lead >= self.edge.earliest:
-                self.early, self.edge = self.edge.place, None
+                self.early, self.edge, self.unheard = self.edge.place, None, None
 
     def source_note(self, note, max_time):
         seconds = note.count if note.trouble == "unreadable" else 0
@@ -158,16 +195,25 @@ class Watch:
         if note.trouble in ("unreadable", "slowed") and ends_in_it:
             self.delayed = self.delayed or self.life.next
 
+    def stop_times(self, since, until, until_witnessed):
+        return {"since": since, "until": until, "since_witnessed": self.last_witnessed, "until_witnessed": until_witnessed}
+
     def stop(self, since, until, until_witnessed, ongoing=False):
+        self.report_stop(self.life.next, self.stop_times(since, until, until_witnessed), ongoing)
+
+    def report_stop(self, place, times, ongoing=False):
         life = self.life
-        if life.window.first <= life.next <= life.window.last:
-            times = {"since": since, "until": until, "since_witnessed": self.last_witnessed, "until_witnessed": until_witnessed}
-            life.case.add_stop(life.number, life.next, times, ongoing)
+        if life.window.first <= place <= life.window.last:
+            life.case.add_stop(life.number, place, times, ongoing)
 
     def doubt(self, kind, place):
         self.life.finding(kind, max(place, self.life.window.first))
 
     def end(self):
+        if self.earlier_stop:
+            self.report_stop(*self.earlier_stop)
+        if self.life.passing:
+            self.life.passing()
         if self.broken and self.life.window.first <= self.broken <= self.life.window.last:
             self.life.open_end(self.broken)
         if self.displaced:
@@ -179,8 +225,11 @@ class Watch:
             self.doubt("clock", self.early)
         elif self.edge and (self.edge.overran or self.edge.suspect):
             self.doubt("open-end", self.edge.place)
+        else:
+            self.unwitnessed = self.unwitnessed or self.unheard
         if self.has_until and self.stopped_at is not None and clamp(self.stopped_at) < self.until:
             self.absent = self.life.next
+        self.absent = self.absent or self.unwitnessed
 
 
 def stops_between(watches):

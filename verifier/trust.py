@@ -185,6 +185,8 @@ class Cluster:
         stopping += [r.since_version for r in of_host if life <= r.through_life]
         if enrollment:
             stopping += sorted(r.since_version for r in of_host)[enrollment.times_revoked:]
+        if enrollment and enrollment.link in self.revoked:
+            stopping.append(self.version)  # a revoked key has no version, and only this file is known to list it
         return min(stopping, default=None)
 
     def server_signed(self, server, version, signature, message):

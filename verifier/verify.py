@@ -8,6 +8,7 @@ After exit code 1, discard whatever was written.
 import argparse
 import base64
 import json
+import os
 import re
 import sys
 from datetime import datetime, timedelta
@@ -256,6 +257,14 @@ def verdict_line(report, has_hole):
     return f"{line}; evidence signed by {report['investigator']}"
 
 
+def is_same_file(name, other):
+    """Whether `name` is the regular file that `other`, a name or a descriptor, stands for."""
+    try:
+        return os.path.isfile(name) and os.path.samestat(os.stat(name), os.stat(other))
+    except OSError:
+        return False
+
+
 def main(arguments, out):
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("evidence", help="a file from 'shardwitness rebuild --evidence'")
@@ -263,6 +272,10 @@ def main(arguments, out):
     parser.add_argument("--format", choices=FORMATS, default="jsonl", help="how to write the entries")
     parser.add_argument("--report", metavar="FILE", help="write the verdict and the findings to FILE, as JSON")
     args = parser.parse_args(arguments)
+    in_use = {"the evidence": args.evidence, "the cluster file": args.cluster, "the entries": 1, "the warnings": 2}
+    for what, other in in_use.items():
+        if args.report and is_same_file(args.report, other):
+            parser.error(f"the report would overwrite {what}: choose another name")
     try:
         with open(args.cluster, "rb") as file:
             trusted = Cluster(file.read())

@@ -113,7 +113,7 @@ groups:
         expr: shardwitness_server_disk_full == 1
         labels: {severity: critical}
         annotations:
-          summary: The server refuses writes for lack of room.
+          summary: The server refuses writes for lack of room, or its disk hangs.
       - alert: ShardWitnessDiskFilling
         expr: |
           shardwitness_server_disk_free_bytes / shardwitness_server_disk_size_bytes < 0.15

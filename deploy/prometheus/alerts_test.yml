@@ -65,7 +65,7 @@ tests:
         alertname: ShardWitnessDiskFull
         exp_alerts:
           - exp_labels: {severity: critical, instance: "0"}
-            exp_annotations: {summary: "The server refuses writes for lack of room."}
+            exp_annotations: {summary: "The server refuses writes for lack of room, or its disk hangs."}
 
   - name: seven are ready, then one may lack something that was saved
     interval: 1m

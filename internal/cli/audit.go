@@ -36,9 +36,9 @@ them. So only 'rebuild' finds shares that were spoiled and entries whose tags fa
 Of an uneventful epoch that seven servers outline alike it reads only the checkpoint.
 Two cases need receipts or notes, which are encrypted. Of a life that crashed and was
 revoked, it opens the few epochs around --since. And before it calls a period intact,
-it rebuilds the part that the headers put in doubt: the end, after a note or a stop
-near --until, all from a jump of the clock on, or the whole period if the servers'
-dates show a wrong clock or a backlog at an edge. It shows none of those entries.
+it rebuilds the few epochs around --since and --until, all from a jump of the clock on,
+and the whole period if there are signs of a wrong clock or a backlog at an edge.
+It shows none of those entries, and the servers log what it opens.
 
 ` + verdictHelp + `
 It is that of the worst host. A period that has ended can be intact while hosts run.`,
@@ -71,6 +71,7 @@ func (o *auditOptions) run(cmd *cobra.Command, hosts []string) error {
 		return err
 	}
 	defer investigator.Close()
+	investigator.Refresh(cmd.Context())
 	investigator.Patience = o.patience
 	shapeRebuildHeap()
 	bar := newProgressBar(cmd, "audit", "hosts")
@@ -112,7 +113,11 @@ func (o *auditOptions) needsLook(r *rebuild.Report, f rebuild.Finding) bool {
 }
 
 func isListed(kind rebuild.Kind) bool {
-	return kind.Verdict() != rebuild.Intact || kind == rebuild.Clock || kind == rebuild.Stopped || kind == rebuild.Source
+	switch kind {
+	case rebuild.Clock, rebuild.Stopped, rebuild.Source, rebuild.Refused:
+		return true
+	}
+	return kind.Verdict() != rebuild.Intact
 }
 
 // addLastStop lists a host that was stopped a while ago and never started again. A

@@ -65,6 +65,7 @@ are left, and no file is written then.`,
 			}
 			defer client.Close()
 			given := client.Cluster()
+			client.Refresh(cmd.Context())
 			if date.IsZero() {
 				date = cutting.LatestDate(given, time.Now())
 			}
@@ -139,6 +140,7 @@ A server that was missed gets them from its peers.`,
 				return fmt.Errorf("nothing was published: %w", err)
 			}
 
+			client.Adopt(known.Own) // a server may have moved since the given file
 			faults := cutting.Publish(cmd.Context(), client, cuts, s.timeout)
 			lacking := sayFaults(cmd, &faults)
 			switch len(lacking) {

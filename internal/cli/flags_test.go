@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 )
 
@@ -90,4 +91,18 @@ func FuzzParseRequests(f *testing.F) {
 			t.Errorf("%v came back as %v, %v", requests, again, err)
 		}
 	})
+}
+
+// Requests come from hosts, and one may be stolen. Each brace used to cost the authority's machine a decoder.
+func TestAFileOfBracesCostsLittleToRefuse(t *testing.T) {
+	const request = `{"role":"host","name":"a","link":"00000000000000000000000000000000000000000000000000000000000000ff"}`
+	for _, junk := range []string{"{", "{}", "{}x", `{"name":`} {
+		file := []byte(strings.Repeat(junk, 1<<16) + request)
+		var requests []identity.Request
+		var unreadable []error
+		allocated := fuzz.AllocatedBy(func() { requests, unreadable = parseEachRequest(file) })
+		if len(requests) != 1 || len(unreadable) != 1 || allocated > 32*uint64(len(file)) {
+			t.Errorf("%s: %d requests, %d refusals, and %d bytes allocated for %d", junk, len(requests), len(unreadable), allocated, len(file))
+		}
+	}
 }

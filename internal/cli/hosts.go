@@ -98,6 +98,7 @@ func (o *hostsOptions) run(cmd *cobra.Command, _ []string) error {
 		return err
 	}
 	defer investigator.Close()
+	investigator.Refresh(cmd.Context())
 	// A part of the enrollments would have the authority believe that it has recalled all its lives.
 	if o.enrollments && !slices.Contains(investigator.Patterns(), trust.EveryHost) {
 		return errors.New("--enrollments needs a grant for all hosts: ask the authority for one with --hosts '*'")
@@ -183,7 +184,7 @@ func (list *hostList) hostNames() []string {
 func (list *hostList) addRecentPast(cmd *cobra.Command, investigator *rebuild.Investigator) error {
 	bar := newProgressBar(cmd, "looking back", "hosts")
 	round := fleet.Round{Investigator: investigator, Hosts: list.hostNames(), Jobs: fleet.UsualJobs, Progress: bar.show}
-	summary, err := round.Audit(cmd.Context(), list.LookedBackTo, time.Time{})
+	summary, err := round.LookBack(cmd.Context(), list.LookedBackTo)
 	bar.close()
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/investigate/export"
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -112,6 +113,7 @@ func (o *rebuildOptions) run(cmd *cobra.Command, hosts []string) error {
 		return err
 	}
 	defer investigator.Close()
+	investigator.Refresh(cmd.Context())
 	investigator.Patience = o.patience
 	if o.receipts != "" {
 		if req.Receipts, err = os.ReadFile(o.receipts); err != nil {
@@ -151,7 +153,11 @@ func (o *rebuildOptions) many(cmd *cobra.Command, round fleet.Round, req rebuild
 
 func (o *rebuildOptions) one(cmd *cobra.Command, investigator *rebuild.Investigator, req rebuild.Request) (err error) {
 	req.SkipWitnessed = o.output.format == export.Raw && o.output.apart == ""
-	if err := checkResultNames([]string{o.output.report, o.output.apart, o.evidence}, o.receipts); err != nil {
+	read := []string{o.receipts, o.cluster, filepath.Join(o.identity, identity.KeysFile), filepath.Join(o.identity, identity.CredentialFile)}
+	if err := checkResultNames([]string{o.output.report, o.output.apart, o.evidence}, read...); err != nil {
+		return err
+	}
+	if err := checkEvidenceName(o.evidence); err != nil {
 		return err
 	}
 	var evidence *resultFile

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -76,19 +77,35 @@ func parseEachRequest(file []byte) (requests []identity.Request, unreadable []er
 		if next := bytes.IndexByte(rest[1:], '{'); next >= 0 {
 			end = 1 + next
 		}
-		var request identity.Request
-		decoder := json.NewDecoder(bytes.NewReader(rest[:end]))
-		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(&request); err != nil {
+		request, length, err := parseFirstRequest(rest[:end])
+		if err != nil {
 			refuse(err)
 		} else {
 			requests = append(requests, request)
 			isInJunk = false
-			end = int(decoder.InputOffset())
+			end = length
 		}
 		rest = bytes.TrimSpace(rest[end:])
 	}
 	return requests, unreadable
+}
+
+// leastRequestSize is that of a request with only the shortest role and its link key, in hexadecimal.
+const leastRequestSize = len(`{"role":"host","link":""}`) + 64
+
+var errRequestTooShort = errors.New("it is too short")
+
+// parseFirstRequest returns the request with which b begins, and its length. A decoder takes
+// kilobytes, so a stolen host must not be able to have one made for each byte of its file.
+func parseFirstRequest(b []byte) (identity.Request, int, error) {
+	if len(b) < leastRequestSize {
+		return identity.Request{}, 0, errRequestTooShort
+	}
+	var request identity.Request
+	decoder := json.NewDecoder(bytes.NewReader(b))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(&request)
+	return request, int(decoder.InputOffset()), err
 }
 
 func readRequest(cmd *cobra.Command, name string) (identity.Request, error) {

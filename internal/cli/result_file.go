@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -13,6 +14,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
 )
 
 // A resultFile is readable only by its owner, and gets its name only once it is
@@ -22,17 +25,19 @@ import (
 // The file therefore has no name at all while it is written, if the file system allows that.
 type resultFile struct {
 	*bufio.Writer
-	file   *os.File
-	name   string // as it was given
-	target string // what keep replaces; empty for a pipe or a device, which is written directly
-	hidden string // the file's name until then, if it has one
+	disk    durable.FS
+	syncAll func(path string) error // syncs the file system that a file is in
+	file    *os.File
+	name    string // as it was given
+	target  string // what keep replaces; empty for a pipe or a device, which is written directly
+	hidden  string // the file's name until then, if it has one
 }
 
 func createResult(name string) (*resultFile, error) {
 	if name == "" {
 		return nil, nil
 	}
-	r := &resultFile{name: name, target: replaceable(name)}
+	r := &resultFile{disk: durable.OS, syncAll: syncFileSystemOf, name: name, target: replaceable(name)}
 	if err := r.open(); err != nil {
 		return nil, fmt.Errorf("cannot write %s: %w", name, err)
 	}
@@ -103,8 +108,11 @@ func isOpenAs(name string, file *os.File) bool {
 
 // checkResultNames refuses a result that would replace the entries, the warnings, another result,
 // or a file that the command reads. An empty name stands for a file that was not asked for.
-func checkResultNames(results []string, read string) error {
-	taken := []string{destination(read)}
+func checkResultNames(results []string, read ...string) error {
+	var taken []string
+	for _, name := range read {
+		taken = append(taken, destination(name))
+	}
 	for _, name := range results {
 		target := destination(name)
 		if target == "" {
@@ -120,6 +128,22 @@ func checkResultNames(results []string, read string) error {
 			return usageError("%s is given for two files, and one would replace the other: choose another name", name)
 		}
 		taken = append(taken, target)
+	}
+	return nil
+}
+
+// checkEvidenceName refuses evidence that would be mixed with the entries or the warnings.
+// A report can be read among them, but evidence with anything else in it does not verify.
+func checkEvidenceName(name string) error {
+	named, err := os.Stat(name)
+	if err != nil || named.Mode()&os.ModeCharDevice != 0 {
+		return nil
+	}
+	for _, standard := range []*os.File{os.Stdout, os.Stderr} {
+		open, err := standard.Stat()
+		if err == nil && os.SameFile(named, open) {
+			return usageError("the entries or the warnings are being written to %s: choose another name for the evidence", name)
+		}
 	}
 	return nil
 }
@@ -178,19 +202,25 @@ func (r *resultFile) newHiddenName() string {
 	return filepath.Join(filepath.Dir(r.target), ".shardwitness-"+rand.Text())
 }
 
-// keep gives the file its name.
+// keep gives the file its name. A power cut leaves the earlier file of that name or all of
+// this one, and this one once keep has returned: evidence may be all that a purge leaves.
 func (r *resultFile) keep() error {
 	if r == nil {
 		return nil
 	}
 	if r.target == "" {
-		return cmp.Or(r.Flush(), r.file.Close())
+		return cmp.Or(r.Flush(), r.syncIfRegular(), r.file.Close())
 	}
 	if err := r.Flush(); err != nil {
 		return err
 	}
+	// This can take long, so it comes while a command that dies still leaves nothing behind.
+	if err := r.syncFile(cmp.Or(r.hidden, descriptorPath(r.file))); err != nil {
+		return fmt.Errorf("cannot write %s: %w", r.name, err)
+	}
 	// A link cannot replace a file, so that takes a rename too.
 	if r.hidden == "" {
+		signal.Ignore(syscall.SIGPIPE) // entries may still be on their way to a closed pipe
 		hidden := r.newHiddenName()
 		if err := unix.Linkat(unix.AT_FDCWD, descriptorPath(r.file), unix.AT_FDCWD, hidden, unix.AT_SYMLINK_FOLLOW); err != nil {
 			return fmt.Errorf("cannot write %s: %w", r.name, err)
@@ -200,11 +230,65 @@ func (r *resultFile) keep() error {
 	if err := r.file.Close(); err != nil {
 		return err
 	}
-	if err := os.Rename(r.hidden, r.target); err != nil {
+	if err := r.disk.Rename(r.hidden, r.target); err != nil {
 		return err
 	}
 	r.hidden = ""
-	return nil
+	return r.syncName(r.target)
+}
+
+// syncIfRegular is for a result that is written directly. A descriptor, or a link to a
+// file that did not exist, can lead to a file like any other.
+func (r *resultFile) syncIfRegular() error {
+	info, err := r.file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	if err := unlessUnsyncable(r.file.Sync()); err != nil {
+		return err
+	}
+	path, err := filepath.EvalSymlinks(r.name)
+	if err != nil {
+		return nil // the file has no name that could be synced
+	}
+	return r.syncName(path)
+}
+
+// syncName makes a file's name durable. A folder that may not be read cannot be synced
+// by itself, so its whole file system is.
+func (r *resultFile) syncName(path string) error {
+	err := r.disk.SyncDir(filepath.Dir(path))
+	if errors.Is(err, os.ErrPermission) {
+		err = r.syncAll(path)
+	}
+	return unlessUnsyncable(err)
+}
+
+func syncFileSystemOf(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return os.NewSyscallError("syncfs", unix.Syncfs(int(file.Fd())))
+}
+
+func (r *resultFile) syncFile(path string) error {
+	file, err := r.disk.Open(path, durable.Read)
+	if err != nil {
+		return unlessUnsyncable(err)
+	}
+	defer file.Close()
+	return unlessUnsyncable(file.Sync())
+}
+
+// unlessUnsyncable lets a result be kept where nothing can be synced: on some shared file
+// systems, and if the file may be written to but not read.
+func unlessUnsyncable(err error) error {
+	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, os.ErrPermission) {
+		return nil
+	}
+	return err
 }
 
 // discard removes the file, unless it was kept.

@@ -81,7 +81,8 @@ func newHoldCommand() *cobra.Command {
 		Short: "Keep what some hosts wrote from expiring",
 		Long: `Place a legal hold. Repeat it under the same name to cover more hosts or periods.
 A hold keeps the authority from signing cuts. It cannot undo one that is signed
-already, even if that is not published yet.
+already, even if that is not published yet. With --until, it does not keep a life
+that begins after that time.
 
 The command shows which hosts the hold covers, and asks before it signs. A
 pattern that matches no enrolled host is taken for a mistake.`,
@@ -113,7 +114,7 @@ pattern that matches no enrolled host is taken for a mistake.`,
 		}
 
 		say(cmd, "This places the hold %s.", describeHold(hold))
-		say(cmd, "It covers %s. Nothing of theirs from its start on expires until it is released.", describeHosts(covered))
+		say(cmd, "It covers %s. %s", describeHosts(covered), describeWhatIsKept(hold))
 		if err := sayWhatIsCut(cmd, a, hold); err != nil {
 			return nil, err
 		}
@@ -127,6 +128,16 @@ pattern that matches no enrolled host is taken for a mistake.`,
 		}
 		return a.Hold(hold)
 	})
+}
+
+// describeWhatIsKept follows R33. A life is cut only from its start, so one that the period
+// touches also keeps all that comes after the period. One that begins later keeps nothing.
+func describeWhatIsKept(hold trust.Hold) string {
+	if hold.Until.IsZero() {
+		return "Nothing of theirs from its start on expires until it is released."
+	}
+	return "Nothing of theirs from its period expires until it is released.\n" +
+		"A life that begins after its end expires as usual. To keep those too, leave out --until."
 }
 
 func sayWhatIsCut(cmd *cobra.Command, a *authority.Authority, hold trust.Hold) error {

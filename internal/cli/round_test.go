@@ -49,3 +49,12 @@ func TestARoundNamesTheHostsThatHaveAHole(t *testing.T) {
 		t.Errorf("the round says:\n%s", said.String())
 	}
 }
+
+// Headers show refusals as trouble with a source. An audit that has to rebuild a host sees them for what they are.
+func TestAnAuditThatHasRebuiltAHostStillListsItsRefusals(t *testing.T) {
+	refused := rebuild.Finding{Kind: rebuild.Refused, Life: 1, First: 7, Count: 3}
+	report := &rebuild.Report{Findings: []rebuild.Finding{refused}}
+	if !(&auditOptions{}).needsLook(report, refused) {
+		t.Error("a host that has refused entries is not listed")
+	}
+}

@@ -32,7 +32,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("unrepaired_epochs", "Epochs with signed batches that too few peers would supply.", float64(s.Unrepaired), nil)
 	gauge("disk_free_bytes", "Room left on the disk of the data folder.", float64(s.DiskFree), nil)
 	gauge("disk_size_bytes", "The size of the disk of the data folder.", float64(s.DiskTotal), nil)
-	gauge("disk_full", "1 while it refuses writes for lack of room.", oneIf(s.DiskFull), nil)
+	gauge("disk_full", "1 while it refuses writes for lack of room, or its disk hangs.", oneIf(s.DiskFull), nil)
 }
 
 func oneIf(b bool) float64 {

@@ -288,7 +288,7 @@ func (s serverStatus) notes(ours *trust.Cluster) string {
 	}
 	var notes []string
 	if s.DiskFull {
-		notes = append(notes, "disk full: refusing writes")
+		notes = append(notes, "disk full: refusing writes (or the disk hangs, if its log says so)")
 	}
 	if s.HeldBack > 0 {
 		notes = append(notes, fmt.Sprintf("hosts that it neither takes nor repairs for want of disk, which its log names: %d", s.HeldBack))

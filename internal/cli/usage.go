@@ -60,6 +60,7 @@ an investigator's those that the grant covers. No key share is opened.`,
 				return err
 			}
 			defer client.Close()
+			client.Refresh(cmd.Context())
 			ctx, cancel := context.WithTimeoutCause(cmd.Context(), s.timeout, fmt.Errorf("no answer within %s", s.timeout))
 			defer cancel()
 

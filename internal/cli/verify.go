@@ -23,7 +23,7 @@ ends in an error, with exit code 1.
 		Example: "  shardwitness verify --cluster cluster.json web-1.evidence --report report.json > web-1.jsonl",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := checkResultNames([]string{output.report, output.apart}, args[0]); err != nil {
+			if err := checkResultNames([]string{output.report, output.apart}, args[0], cluster); err != nil {
 				return err
 			}
 			evidence, err := os.Open(args[0])

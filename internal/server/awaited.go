@@ -65,10 +65,35 @@ func (s *Server) mayAwaitObject() bool {
 	return losses == nil || *losses != s.store.Losses()
 }
 
-// isLevelWithPeers reports whether repair knows of nothing saved that is lacking.
-func (s *Server) isLevelWithPeers() bool {
-	status := s.repairer.Status()
-	return status.State == chain.Ready && status.Unsettled == 0
+// An awaitedList is what the missing objects had, for the peers' margins (R24). It covers all that is
+// awaited for as long as the store's count of losses stays the same. It never changes.
+type awaitedList struct {
+	losses    uint64
+	streams   []chain.Stream
+	stretches map[chain.Stream][]chain.Stretch
+}
+
+func (l *awaitedList) stretchesOf(id chain.Stream) ([]chain.Stretch, error) {
+	return l.stretches[id], nil
+}
+
+// renewAwaitedList makes the list unless it is up to date. After a failure, the next call begins again.
+func (s *Server) renewAwaitedList() {
+	list := &awaitedList{losses: s.store.Losses(), stretches: map[chain.Stream][]chain.Stretch{}}
+	if old := s.awaitedList.Load(); old != nil && old.losses == list.losses {
+		return
+	}
+	for _, id := range s.store.Streams("") {
+		stretches, err := s.store.AwaitedStretches(id)
+		if err != nil || s.ctx.Err() != nil || s.store.Losses() != list.losses {
+			return
+		}
+		if len(stretches) > 0 {
+			list.streams = append(list.streams, id)
+			list.stretches[id] = stretches
+		}
+	}
+	s.awaitedList.Store(list)
 }
 
 // An awaitedSearch goes through all streams, and stays at the first epoch that is awaited. What it has
@@ -83,7 +108,7 @@ type awaitedSearch struct {
 }
 
 // watchAwaited finds out when nothing is awaited any longer. It runs until the server stops, and
-// reads nothing while the server is out of the margin anyway.
+// does not search while the server is out of the margin anyway.
 func (s *Server) watchAwaited() {
 	tick := time.NewTicker(housekeepingEvery)
 	defer tick.Stop()
@@ -95,7 +120,11 @@ func (s *Server) watchAwaited() {
 			return
 		case <-tick.C:
 		}
-		if !s.mayAwaitObject() || !s.isLevelWithPeers() {
+		if !s.mayAwaitObject() {
+			continue
+		}
+		s.renewAwaitedList()
+		if !s.repairer.IsLevel() {
 			continue
 		}
 		losses := s.store.Losses()

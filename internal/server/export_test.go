@@ -32,7 +32,7 @@ func (s *Server) KeepRepaired(c *chain.Checkpoint) (int, error) {
 func (s *Server) StopAwaitingUnsaved(id chain.Stream) { s.stopAwaitingUnsaved(id) }
 
 // HasRepairToDo goes by the comparison with the peers alone.
-func (s *Server) HasRepairToDo() bool { return !s.isLevelWithPeers() }
+func (s *Server) HasRepairToDo() bool { return !s.repairer.IsLevel() }
 
 // LookForCut does for one life what the two rounds of the asking do, whether or not the
 // server is ready. It returns the epoch that it consents to, and the price of it all.

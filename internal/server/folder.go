@@ -72,7 +72,6 @@ func (s *Server) readFolder() error {
 		return err
 	}
 	if !bytes.Equal(kept, cluster.Marshal()) {
-		s.config.Store.EarlierPolicy, _ = trust.ParseCluster(kept) // nil if the copy is lost
 		s.keepCluster(cluster)
 	}
 	return nil

@@ -12,8 +12,8 @@ import (
 
 // A server that lacks an earlier key of its own may still have the disk that it filled under that key.
 // Its files then match its peers', but it can open no key share in them, and so is of no use to a rebuild.
-// It stays out of the margin until no such epoch is left. It cannot come by another, since it takes
-// only epochs whose key share it can open (R8, R15).
+// It stays out of the margin until no such epoch is left. It takes only epochs whose key share it can
+// open (R8, R15), so it comes by another only if old files are put back.
 
 // lacksAKeyFrom reports whether a key that the server has had at some version of the cluster file, or since, is lost.
 func (s *Server) lacksAKeyFrom(version uint32) bool {
@@ -26,18 +26,32 @@ func (s *Server) lacksAKeyFrom(version uint32) bool {
 	return false
 }
 
-// watchLostKeys clears mayHoldUnopenable once the epochs in question have gone.
+// mayHoldUnopenable reports whether some epoch in the store may be wrapped to a key that the server has lost.
+func (s *Server) mayHoldUnopenable() bool {
+	if !s.lacksAKey {
+		return false
+	}
+	losses := s.allOpenableAt.Load()
+	return losses == nil || *losses != s.store.Losses()
+}
+
+// watchLostKeys finds out when the epochs in question have gone. It runs until the server stops,
+// and begins anew at each loss, since the store counts a file that is put back as one.
 func (s *Server) watchLostKeys() {
 	tick := time.NewTicker(housekeepingEvery)
 	defer tick.Stop()
+	searchedAt := s.store.Losses()
 	streams := s.store.Streams("")
 	for {
+		losses := s.store.Losses()
+		if losses != searchedAt {
+			searchedAt, streams = losses, s.store.Streams("")
+		}
 		for len(streams) > 0 && s.ctx.Err() == nil && !s.mayNeedALostKey(streams[0]) {
 			streams = streams[1:]
 		}
 		if len(streams) == 0 {
-			s.mayHoldUnopenable.Store(false)
-			return
+			s.allOpenableAt.Store(&losses)
 		}
 		select {
 		case <-s.ctx.Done():

@@ -63,3 +63,12 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 	}
 	tool(t, readFile(t, repository, "deploy/systemd/sysusers.conf"), "systemd-sysusers", "--dry-run", "--root", dir, "-")
 }
+
+// Units stop in the reverse of their order, and rsyslog forgets what is unanswered when it ends.
+func TestTheEmittersUnitStopsAfterRsyslog(t *testing.T) {
+	unit, err := os.ReadFile("../../deploy/systemd/shardwitness-emitter.service")
+	must(t, err)
+	if !strings.Contains(string(unit), "\nBefore=rsyslog.service\n") {
+		t.Error("the emitter may stop while rsyslog is still sending")
+	}
+}

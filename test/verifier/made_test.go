@@ -3,7 +3,9 @@
 package verifier
 
 import (
+	"encoding/json"
 	"flag"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -56,6 +58,33 @@ func TestRandomBundles(t *testing.T) {
 			}
 			if len(got.Kinds) != 15 {
 				t.Errorf("there are fifteen kinds of finding, and the bundles had %v", got.Kinds)
+			}
+		})
+	}
+}
+
+// Each of these bundles has a stop or a crash that a wrong clock has dated, and a verdict that is known beforehand.
+func TestBundlesOfWrongClocks(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	out, err := script(t.Context(), "clocks.py", dir)
+	must(t, err)
+	var cases []struct {
+		Name, Bundle string
+		Exit         int
+		Kinds        []string
+	}
+	must(t, json.Unmarshal(out, &cases))
+	if len(cases) == 0 {
+		t.Fatal("there are no bundles")
+	}
+	for _, want := range cases {
+		t.Run(want.Name, func(t *testing.T) {
+			got, err := Compare(t.Context(), labtest.Programs(t).Shardwitness(), filepath.Join(dir, "cluster.json"), want.Bundle)
+			must(t, err)
+			kinds := slices.Sorted(maps.Keys(got.Kinds))
+			if got.Exits[0] != want.Exit || !slices.Equal(kinds, want.Kinds) {
+				t.Errorf("the exit code is %d with the findings %v, want %d with %v", got.Exits[0], kinds, want.Exit, want.Kinds)
 			}
 		})
 	}

@@ -257,6 +257,25 @@ func TestChangedBundles(t *testing.T) {
 	d.compare()
 }
 
+func TestTheSecondVerifiersReportOverwritesNothing(t *testing.T) {
+	t.Parallel()
+	d := newDocket(t, "web")
+	d.emit("web", lines(20))
+	d.expect(intact, "whole", "web")
+
+	entries, warnings := filepath.Join(d.dir, "entries"), filepath.Join(d.dir, "warnings")
+	const script = `/usr/bin/python3 -B "$1" "$2" --cluster "$3" --report "$4" >"$5" 2>"$6"`
+	for _, report := range []string{entries, warnings, "/dev/stdout", d.bundles[0], d.c.File()} {
+		out := labtest.Run(t, nil, "sh", "-c", script, "sh", program+"/verify.py", d.bundles[0], d.c.File(), report, entries, warnings)
+		said, err := os.ReadFile(warnings)
+		must(t, err)
+		if out.Exit != 2 || !bytes.Contains(said, []byte("choose another name")) {
+			t.Errorf("with a report to %s, the exit code is %d: %s", report, out.Exit, said)
+		}
+	}
+	d.compare()
+}
+
 // The investigator has the file of an authority that has forgotten a purge (R34).
 func TestBundlesFromAnotherBranch(t *testing.T) {
 	t.Parallel()

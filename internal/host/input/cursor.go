@@ -73,6 +73,9 @@ func (c cursor) justAfter() string {
 		cursorField(c.text, "s"), c.number+1, cursorField(c.text, "b"), c.monotonic+1, c.realtime+1)
 }
 
+// dateAlone returns a cursor from which journalctl begins with the first record that is dated no earlier than c.
+func (c cursor) dateAlone() string { return fmt.Sprintf("t=%x", c.realtime) }
+
 // The ids of series and boots are random, so their ends tell them apart. A position has to hold many.
 const keyDigits = 12
 
@@ -141,6 +144,7 @@ type journalPosition struct {
 	together uint64 // how many records of that instant were read
 	latest   uint64 // the highest date that was read, which is past the cursor's once a clock was set back
 	numbers  journalNumbers
+	uploads  uploadDates
 }
 
 // moveTo has the journal followed from c, which is being read.
@@ -169,15 +173,27 @@ func (p *journalPosition) encode(b []byte) []byte {
 		b = strconv.AppendUint(b, p.latest, 16)
 	}
 	for key, number := range p.numbers {
-		b = append(b, ' ')
-		b = append(b, key...)
-		b = append(b, ':')
-		b = strconv.AppendUint(b, number, 16)
+		b = appendKeyed(b, key, number)
 		if len(b) > spool.MaxSource {
 			return append(b[:withoutNumbers], " "+tooManyNumbers...)
 		}
 	}
+	// The dates get only the room that is left. Without the numbers, records could stay unread.
+	for key, date := range p.uploads {
+		longer := appendKeyed(b, key, date)
+		if len(longer) > spool.MaxSource {
+			break
+		}
+		b = longer
+	}
 	return b
+}
+
+func appendKeyed(b []byte, key string, number uint64) []byte {
+	b = append(b, ' ')
+	b = append(b, key...)
+	b = append(b, ':')
+	return strconv.AppendUint(b, number, 16)
 }
 
 // decodeJournalPosition also takes a bare cursor, which is what earlier versions kept.
@@ -190,7 +206,12 @@ func decodeJournalPosition(b []byte) (p journalPosition, hadTooMany bool) {
 	for field := range strings.FieldsSeq(rest) {
 		key, digits, _ := strings.Cut(field, ":")
 		number, err := strconv.ParseUint(digits, 16, 64)
-		if err == nil && key != "" {
+		if err != nil || key == "" {
+			continue
+		}
+		if strings.HasPrefix(key, machinePrefix) {
+			p.setUploadDate(key, number)
+		} else {
 			p.numbers[key] = number
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/host/spool"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 func TestACursorLosesItsHash(t *testing.T) {
@@ -74,4 +75,43 @@ func TestAJournalPositionKeepsItsNumbersOrSaysThatItCannot(t *testing.T) {
 	if got, _ = decodeJournalPosition([]byte(p.at.text)); got.at != p.at {
 		t.Errorf("a bare cursor gives %+v", got)
 	}
+}
+
+func TestTheDatesOfUploadsNeverCrowdTheNumbersOutOfAPosition(t *testing.T) {
+	p := journalPosition{at: parseCursor("s=a;i=9;b=1;m=2;t=3"), together: 1, latest: 3, numbers: journalNumbers{"sa": 9}}
+	p.setUploadDate("m0", 1)
+	if got, _ := decodeJournalPosition(p.encode(nil)); !reflect.DeepEqual(got, p) {
+		t.Errorf("%+v became %+v", p, got)
+	}
+	for i := range uint64(2 * mostUploadDates) {
+		p.setUploadDate(fmt.Sprint("m", i+1), 1<<50+i)
+	}
+	if len(p.uploads) != mostUploadDates || p.uploads["m0"] != 0 {
+		t.Errorf("%d machines are remembered, and the oldest has the date %d", len(p.uploads), p.uploads["m0"])
+	}
+	encoded := p.encode(nil)
+	got, hadTooMany := decodeJournalPosition(encoded)
+	if len(encoded) > spool.MaxSource || hadTooMany || !reflect.DeepEqual(got.numbers, p.numbers) || len(got.uploads) == 0 {
+		t.Errorf("%d bytes give %+v", len(encoded), got)
+	}
+}
+
+func TestAPositionKeepsTheDateOfEachMachineThatItHasANumberFor(t *testing.T) {
+	machinesKept := func(machines int) int {
+		p := journalPosition{at: parseCursor("s=a;i=9;b=1;m=2;t=3"), numbers: journalNumbers{}}
+		for i := range machines {
+			p.numbers[seriesKey(fmt.Sprintf("%032x", i))] = 1_000_000
+			p.setUploadDate(fmt.Sprintf("%s%08x", machinePrefix, i), 1_700_000_000_000_000)
+		}
+		got, _ := decodeJournalPosition(p.encode(nil))
+		return len(got.uploads)
+	}
+	if kept := machinesKept(90); kept != 90 {
+		t.Errorf("%d of 90 dates are kept", kept)
+	}
+	knownbug.Expect(t, "a start forgets how far some machines had uploaded, and their repeats get no note", func(t testing.TB) {
+		if kept := machinesKept(150); kept != 150 {
+			t.Errorf("%d of 150 dates are kept", kept)
+		}
+	})
 }

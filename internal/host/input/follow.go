@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
@@ -65,6 +64,7 @@ type logFile struct {
 	slot     string
 	saved    position // what the slot has
 	isStored bool     // the slot has been written to
+	isSynced bool     // the follower is stopping, and all that it has read is on the disk
 
 	isDue        bool      // it has yet to be read up to size in this round
 	size         int64     // at the start of its last round
@@ -82,14 +82,13 @@ type logFile struct {
 
 // newFollower does not look at the file. Whoever can write in its folder could otherwise
 // keep the emitter from starting, with all its other inputs.
-func (c *Config) newFollower(path string) (adapter, string, error) {
+func (c *Config) newFollower(path string, targets *targets) (adapter, string, error) {
 	path, err := filepath.Abs(path)
 	maxFiles := max(minOpenFiles, min(maxOpenFiles, maxOpenFilesOfAll/len(c.Follow)))
-	name := logName{path: path}
+	name := logName{path: path, targets: targets}
 	for _, other := range c.Follow {
 		other, _ := filepath.Abs(other) // its own follower reports a failure
-		rest, hasPrefix := strings.CutPrefix(filepath.Base(other), filepath.Base(path))
-		if hasPrefix && rest != "" {
+		if hasLongerName(other, path) {
 			name.longer = append(name.longer, other)
 		}
 	}
@@ -108,6 +107,8 @@ func (f *follower) head() *logFile {
 
 func (f *follower) run(stop context.Context, out *sink) error {
 	f.out = out
+	f.targets.update(f.path)
+	f.targets.awaitOthers(stop)
 	stored, err := f.storedPositions()
 	if err != nil {
 		return err
@@ -215,6 +216,7 @@ func (f *follower) finish() {
 			f.giveUp(l) // the next start could not tell whether it still had a writer
 		}
 	}
+	f.syncFiles()
 	f.savePositions(true) // if the disk has no room for them, those of the last entries will do
 	for _, l := range f.files {
 		l.file.Close()

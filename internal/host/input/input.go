@@ -67,12 +67,14 @@ func Open(c Config) (*Set, error) {
 		s.stdin = &stdin{r: c.Stdin, base64: c.Base64}
 		s.adapters["stdin"] = s.stdin
 	}
+	targets := newTargets(len(c.Follow))
+	newFollower := func(path string) (adapter, string, error) { return c.newFollower(path, targets) }
 	err := errors.Join(
 		s.add("syslog", c.Syslog, listenSyslog),
 		s.add("relp", c.RELP, listenRELP),
 		s.add("otlp", c.OTLP, listenOTLP),
 		s.add("http", c.HTTP, listenLines),
-		s.add("follow", c.Follow, c.newFollower),
+		s.add("follow", c.Follow, newFollower),
 	)
 	if c.Journal || c.JournalDir != "" {
 		err = errors.Join(err, s.add("journal", []string{c.JournalDir}, newJournal))

@@ -40,6 +40,7 @@ type journal struct {
 	isBehind    bool                      // it counts among the signs of a delay
 	unprintable cursor                    // the last record that journalctl has failed over
 	unmoved     cursor                    // the end of a series in memory whose removal was awaited in vain
+	gone        cursor                    // the last record read, if it was not found by its number
 	isAstray    bool                      // see goesAstray
 	strayedFrom cursor
 }
@@ -90,7 +91,7 @@ func (j *journal) run(stop context.Context, out *sink) error {
 	j.out = out
 	j.writers = map[string]writer{}
 	j.lastRead = map[recordIdentity]string{}
-	j.resume()
+	j.resume(stop)
 	for {
 		err := j.readLateRecords(stop)
 		if err == nil {
@@ -117,7 +118,7 @@ func (j *journal) run(stop context.Context, out *sink) error {
 
 // resume takes up the position of the last run. If that has no numbers, nothing can tell
 // late records from those that were read, and all up to its cursor is taken to be read.
-func (j *journal) resume() {
+func (j *journal) resume(stop context.Context) {
 	var hadTooMany bool
 	j.journalPosition, hadTooMany = decodeJournalPosition(j.out.host.Position(j.source()))
 	if j.at.text == "" {
@@ -129,6 +130,7 @@ func (j *journal) resume() {
 		j.numbers[j.counted(j.at).boot] = number
 	}
 	if len(j.numbers) > 0 {
+		j.findReusedNumbers(stop)
 		return
 	}
 	if hadTooMany {
@@ -234,6 +236,9 @@ func (j *journal) follow(stop context.Context) error {
 		what.from = j.at.justAfter()
 		from.isFound = true
 	}
+	if j.at.text != "" && j.at == j.gone {
+		what.from = j.at.dateAlone()
+	}
 	err := j.read(stop, what, func(r *journalRecord) error { return j.takeNext(stop, r, &from) })
 	if err == io.EOF {
 		return errJournalctl
@@ -287,6 +292,12 @@ func (j *journal) takeNext(stop context.Context, r *journalRecord, from *resumpt
 	wasSetBack := min(c.realtime, j.at.realtime) < j.latest
 	hasSkipped := !from.isFound || j.numbers.gapBefore(j.counted(c)) > 0
 	if wasSetBack && hasSkipped && j.isOwn(c.series) && j.goesAstray() {
+		return errReadAgain
+	}
+	// A power cut takes a file's end, and journald gives those numbers to the next boot's first
+	// records. So the cursor's number may have led past some. Its date cannot, while dates rise.
+	if !from.isFound && !wasSetBack && j.gone != j.at {
+		j.gone = j.at
 		return errReadAgain
 	}
 	missing := j.numbers.missingBefore(j.counted(c))
@@ -379,7 +390,7 @@ func (j *journal) readLateRecords(stop context.Context) error {
 		series, a := j.atStart[key], j.arrears[key]
 		isOverdue := a.looks >= overdueLooks && a.read == j.numbers[key]
 		if series.last < j.numbers[key] && isOverdue {
-			j.goBack(key, series)
+			j.goBack(key, series, series.last)
 		}
 		mayBeLate := j.at.text != "" && series.firstTime <= j.at.realtime
 		if series.last <= j.numbers[key] || !mayBeLate && !isOverdue && !j.isAstray {
@@ -423,12 +434,12 @@ func (j *journal) goesAstray() bool {
 // isOwn reports whether a series is this machine's.
 func (j *journal) isOwn(key string) bool { return j.atStart[key] != nil && j.atStart[key].sharesCount }
 
-// goBack is for a series that has lost its end. Its numbers may be used again, so the
-// cursor can go only by its time.
-func (j *journal) goBack(key string, series *journalSeries) {
+// goBack is for a series that has lost the records after lastKept. Their numbers may be used
+// again, so the cursor can go only by its time.
+func (j *journal) goBack(key string, series *journalSeries, lastKept uint64) {
 	j.out.log.Warn("a journal file has lost records that were read, so later ones may be gone unread too", "file", series.files[0])
 	j.out.input.Report(emitter.SourceLost, 0)
-	j.numbers[key] = series.last
+	j.numbers[key] = lastKept
 	if j.at.series == key {
 		j.at = parseCursor(withoutField(withoutField(j.at.text, "s"), "i"))
 	}
@@ -547,6 +558,7 @@ func (j *journal) read(stop context.Context, what reading, take func(*journalRec
 // handOver seals a record, or its refusal, with the position, which has been moved past it.
 func (j *journal) handOver(stop context.Context, r *journalRecord) error {
 	j.latest = max(j.latest, r.cursor.realtime)
+	j.noteRepeatedUpload(r)
 	var entry []byte
 	if r.refusal == nil {
 		entry = r.json()

@@ -33,6 +33,10 @@ type position struct {
 	// after a last line without a newline, whose end no counting would find.
 	size  int64
 	exact bool
+
+	// boot is the one in which the lines were counted, while they may have been only in the
+	// machine's memory. It is zero if they are known to be on the disk (see powercut.go).
+	boot uint64
 }
 
 // fileFacts are what a follower knows of a file, besides how far it has read.
@@ -57,6 +61,9 @@ func roundUp(offset int64) int64 { return (offset + sizeStep - 1) / sizeStep * s
 // positionAt returns the position of l if it is read up to a place.
 func (l *logFile) positionAt(at place, exact bool) position {
 	p := position{fileFacts: l.fileFacts, start: at.start, lines: at.lines, unended: at.unended}
+	if !l.isSynced {
+		p.boot = thisBoot()
+	}
 	p.size, p.exact = at.offset, exact || at.unended
 	if !p.exact {
 		p.size = roundUp(at.offset)
@@ -72,19 +79,25 @@ func (p *position) flags() [5]*bool {
 	return [...]*bool{&p.unended, &p.exact, &p.isCopy, &p.isLeft, &p.isAtRest}
 }
 
-// positionSize is that of a position without hasUnnotedChange, which adds a byte only while it is set.
-const positionSize = 69
+// A position ends after its flags, after hasUnnotedChange or after boot: as early as it can.
+const (
+	positionSize         = 69
+	positionSizeWithBoot = positionSize + 1 + 8
+)
 
 func (p position) encode() []byte {
-	b := codec.U64(make([]byte, 0, positionSize+1), p.inode)
+	b := codec.U64(make([]byte, 0, positionSizeWithBoot), p.inode)
 	for _, n := range p.numbers() {
 		b = codec.I64(b, *n)
 	}
 	for _, flag := range p.flags() {
 		b = codec.Bool(b, *flag)
 	}
-	if p.hasUnnotedChange {
-		b = codec.Bool(b, true)
+	if p.hasUnnotedChange || p.boot != 0 {
+		b = codec.Bool(b, p.hasUnnotedChange)
+	}
+	if p.boot != 0 {
+		b = codec.U64(b, p.boot)
 	}
 	return b
 }
@@ -103,7 +116,11 @@ func decodePosition(b []byte) (p position, err error) {
 	if len(b) > positionSize {
 		p.hasUnnotedChange = r.Bool()
 	}
-	if r.Done() != nil || p.start < 0 || p.lines < 0 || p.size < p.start {
+	if len(b) == positionSizeWithBoot {
+		p.boot = r.U64()
+	}
+	hasNeedlessEnd := len(b) > len(p.encode())
+	if r.Done() != nil || hasNeedlessEnd || p.start < 0 || p.lines < 0 || p.size < p.start {
 		return p, errBadPosition
 	}
 	return p, nil

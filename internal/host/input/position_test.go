@@ -21,3 +21,16 @@ func TestWhichPositionsAreWorthABatch(t *testing.T) {
 		}
 	}
 }
+
+// The last byte is written only while it is set. So a position that ends in a zero there is not the emitter's.
+func TestAPositionHasOnlyOneEncoding(t *testing.T) {
+	var p position
+	if _, err := decodePosition(append(p.encode(), 0)); err == nil {
+		t.Error("a position with a needless last byte was accepted")
+	}
+	for _, p.hasUnnotedChange = range []bool{false, true} {
+		if got, err := decodePosition(p.encode()); err != nil || got != p {
+			t.Errorf("%+v came back as %+v, %v", p, got, err)
+		}
+	}
+}

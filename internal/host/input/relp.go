@@ -22,7 +22,10 @@ const (
 	relpOffers = relpOK + "\nrelp_version=0\nrelp_software=shardwitness\ncommands=syslog"
 )
 
-var errNotRELP = errors.New("this is not RELP: for plain syslog, listen with --syslog")
+var (
+	errNotRELP  = errors.New("this is not RELP: for plain syslog, listen with --syslog")
+	errNotTaken = errors.New("a message was read, but the emitter did not take it")
+)
 
 func listenRELP(address string) (adapter, string, error) { return listenStreams(address, serveRELP) }
 
@@ -80,14 +83,21 @@ type relpAnswer struct {
 }
 
 // serveRELP answers a message only once it is saved (P1). Whatever is left
-// unanswered, the client sends again on its next connection.
+// unanswered, the client sends again on its next connection, unless it ends first.
+// At a shutdown it does, so a stop that may have left messages unread seals a note (R25).
 func serveRELP(stop context.Context, c net.Conn, out *sink) {
 	session, hangUp := context.WithCancel(out.abort)
 	defer hangUp()
 	owed := make(chan relpAnswer, relpWindow)
+	in := newScanner(c, 16<<10)
+	in.claim = out.newStreamClaim(session)
+	var hadMore bool // the reader's, until it closes owed
 	go func() {
 		defer close(owed)
-		err := readRELP(session, stop, c, out, owed)
+		defer in.claim.release()
+		defer in.wipe()
+		err := readRELP(session, stop, in, out, owed)
+		hadMore = in.buffered() > 0 || err == errNotTaken
 		if err == errNotRELP {
 			out.refuse(1, err)
 		}
@@ -97,27 +107,33 @@ func serveRELP(stop context.Context, c net.Conn, out *sink) {
 			time.AfterFunc(stallTime, hangUp)
 		}
 	}()
+	var isDrained bool
 	if answerRELP(session, c, out, owed) == nil {
 		io.WriteString(c, "0 serverclose 0\n")
-		// Closing with commands unread resets the connection, which can take
-		// the last answers with it.
-		c.SetReadDeadline(time.Now().Add(grace))
-		in := newScanner(c, 4<<10)
-		for in.fill() {
-			in.take(in.buffered())
-		}
+		isDrained = discardRest(c) == 0
 	}
 	hangUp()
 	c.Close()
 	for range owed {
 	}
+	if stop.Err() != nil && (hadMore || !isDrained) {
+		out.warn("a connection has ended while its sender may have had more")
+		out.input.Report(emitter.SourceDropped, 0)
+	}
 }
 
-func readRELP(session, stop context.Context, c net.Conn, out *sink, owed chan<- relpAnswer) error {
-	in := newScanner(c, 16<<10)
-	in.claim = out.newStreamClaim(session)
-	defer in.claim.release()
-	defer in.wipe()
+// discardRest reads for a moment more, and returns how many bytes came. Closing with
+// commands unread resets the connection, which can take the last answers with it.
+func discardRest(c net.Conn) int64 {
+	c.SetReadDeadline(time.Now().Add(grace))
+	in := newScanner(c, 4<<10)
+	for in.fill() {
+		in.take(in.buffered())
+	}
+	return in.offset
+}
+
+func readRELP(session, stop context.Context, in *scanner, out *sink, owed chan<- relpAnswer) error {
 	for stop.Err() == nil {
 		f, err := in.relpFrame()
 		answer := relpAnswer{number: f.number, text: relpOK}
@@ -130,7 +146,7 @@ func readRELP(session, stop context.Context, c net.Conn, out *sink, owed chan<- 
 		case f.command == "syslog":
 			mark, err := out.put(session, f.data)
 			if err != nil {
-				return err
+				return errNotTaken
 			}
 			answer.entry = &mark
 		case f.command == "open":

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
@@ -54,7 +55,7 @@ func (f *follower) storedPositions() (stored []storedFile, _ error) {
 // resume opens the files that the last run had, and finds its places in them. If it fails
 // it has moved no position, and can be tried again.
 func (f *follower) resume(stop context.Context, stored []storedFile) error {
-	f.files, f.folder = nil, folder{known: map[fileID]bool{}}
+	f.files, f.folder = nil, folder{known: map[listing]bool{}}
 	began := time.Now()
 	all, err := f.versions()
 	if len(stored) == 0 && errors.Is(err, fs.ErrNotExist) {
@@ -90,43 +91,52 @@ func (f *follower) beginWithoutFolder(now time.Time) {
 // beginAfresh is for the first start, before which all rotated files were written.
 func (f *follower) beginAfresh(all []version) {
 	for _, v := range all {
-		f.folder.known[v.fileID] = true
+		f.folder.known[v.listing()] = true
 	}
 	if len(all) == 0 || !all[len(all)-1].current {
-		// Without a position the next start would be a first one too, and pass over what is rotated meanwhile.
-		now := time.Now()
-		facts := fileFacts{modified: f.lastCompressed(now), turn: maxOpenFiles, horizon: horizonOf(all, now)}
-		f.add(&logFile{fileFacts: facts, isMissed: true})
+		f.beginWithoutLog(all, time.Now().UnixNano())
 		return
 	}
 	named := all[len(all)-1]
 	file, err := f.open(named)
 	if err != nil {
-		return // the first look says why
+		f.beginWithoutLog(all, named.born) // the first look says why
+		return
 	}
 	now := time.Now()
 	horizon := max(named.born-1, horizonOf(all, now), f.lastCompressed(now))
 	facts := fileFacts{fileID: named.fileID, modified: named.modified, turn: maxOpenFiles, horizon: horizon}
 	f.add(&logFile{file: file, fileFacts: facts})
-	f.openEarlierFiles(all)
+	f.openEarlierFiles(all, named.born)
 }
 
-// openEarlierFiles keeps the newest of the files that were made before the head and have
+// beginWithoutLog is for a first start at which the log is missing, or cannot be opened. Without
+// a position the next start would be a first one too, and pass over what is rotated meanwhile.
+func (f *follower) beginWithoutLog(all []version, headBorn int64) {
+	now := time.Now()
+	facts := fileFacts{modified: f.lastCompressed(now), turn: maxOpenFiles, horizon: horizonOf(all, now)}
+	f.add(&logFile{fileFacts: facts, isMissed: true})
+	f.openEarlierFiles(all, headBorn)
+}
+
+// openEarlierFiles keeps the newest of the files that were made before headBorn and have
 // no positions, from their present ends. A writer may still have one of them open. Later
 // ones are successors or copies.
-func (f *follower) openEarlierFiles(all []version) (opened []version) {
+func (f *follower) openEarlierFiles(all []version, headBorn int64) (opened []version) {
 	head := f.head()
 	for _, v := range slices.Backward(all) {
-		isEarlier := v.born != 0 && v.born < head.born && !v.current
+		isEarlier := v.born != 0 && v.born < headBorn && !v.current
 		if !isEarlier || f.fileOf(v) != nil || len(f.files) >= f.maxFiles {
 			continue
 		}
 		file, err := f.open(v)
 		if err != nil {
+			f.noteEarlierFileUnread(err)
 			continue
 		}
 		end, err := place{start: v.size, offset: v.size}.sampledFrom(file)
 		if err != nil {
+			f.noteEarlierFileUnread(err)
 			file.Close()
 			continue
 		}
@@ -136,6 +146,11 @@ func (f *follower) openEarlierFiles(all []version) (opened []version) {
 		opened = append(opened, v)
 	}
 	return opened
+}
+
+// noteEarlierFileUnread is for a file that gets no position, and so is never looked at again.
+func (f *follower) noteEarlierFileUnread(why error) {
+	f.note(emitter.SourceLost, fmt.Sprint("a rotated file cannot be read, so any lines that are still added to it are lost: ", why))
 }
 
 // reopen gives f a file for each that is stored. One that cannot be found stays closed.
@@ -170,6 +185,10 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 		if err != nil {
 			return err
 		}
+		if fits && stored[i].mayCountLostLines(l.file) {
+			f.out.log.Warn("the machine has crashed, which may have taken the file's end, so it is read again from its start")
+			at, fits = place{}, false
+		}
 		l.at, l.size, l.searched = at, at.offset, at.offset
 		if fits && stored[i].sole == nil {
 			l.saved = l.positionAt(at, false) // an exact position stays for as long as it is true
@@ -183,9 +202,9 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 		f.convert(*last.sole, all)
 	}
 	for _, v := range all {
-		f.folder.known[v.fileID] = v.begun() <= head.horizon
+		f.folder.known[v.listing()] = v.begun() <= head.horizon
 		if last.sole != nil && last.inode == 0 {
-			f.folder.known[v.fileID] = v.modified <= last.modified
+			f.folder.known[v.listing()] = v.modified <= last.modified
 		}
 	}
 	own, isListed := versionOf(all, head.fileID)
@@ -269,7 +288,7 @@ func (f *follower) convert(p solePosition, all []version) {
 	if p.exact || readUntil == 0 { // a clean stop read them once more
 		readUntil = max(readUntil, p.modified)
 	}
-	for _, v := range f.openEarlierFiles(all) {
+	for _, v := range f.openEarlierFiles(all, head.born) {
 		if v.size > 0 && v.modified > readUntil {
 			f.note(emitter.SourceLost, "a rotated file was written to before it had a position: those lines may be lost")
 		}

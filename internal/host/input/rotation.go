@@ -46,6 +46,21 @@ type version struct {
 
 func (v version) is(other version) bool { return v.fileID == other.fileID }
 
+// A listing is what a file that is not open is known again by.
+type listing struct {
+	fileID
+	modified int64 // zero if the file system says when files were made
+}
+
+// listing adds v's time where its fileID is only an inode. A rotation removes the oldest
+// file, and the next log may get that inode and be rotated too before the follower looks.
+func (v version) listing() listing {
+	if v.born != 0 {
+		return listing{fileID: v.fileID}
+	}
+	return listing{v.fileID, v.modified}
+}
+
 // made returns when v was made, as nearly as the file system says.
 func (v version) made() int64 { return cmp.Or(v.born, v.modified) }
 
@@ -90,17 +105,28 @@ type logName struct {
 	// longer are the paths of other followed logs whose names begin with this one's. Such a log may be named
 	// like a rotated file of this one, as web-2 is beside web, and it has a follower of its own.
 	longer []string
+	// targets are the files that the followed paths lead to, for which the same holds.
+	targets *targets
 }
 
 // suffixOf returns what a name in the log's folder adds to the log's, unless it is not of this log.
 func (n logName) suffixOf(name string) (suffix string, isOfLog bool) {
 	suffix, isOfLog = strings.CutPrefix(name, filepath.Base(n.path))
-	isOfOther := func(other string) bool {
-		rest, hasPrefix := strings.CutPrefix(name, filepath.Base(other))
-		fits := hasPrefix && (rest == "" || rotatedSuffix.MatchString(rest) || compressedSuffix.MatchString(rest))
-		return fits && isSameFolder(filepath.Dir(n.path), filepath.Dir(other))
+	if !isOfLog {
+		return suffix, false
 	}
-	return suffix, isOfLog && !slices.ContainsFunc(n.longer, isOfOther)
+	folder := filepath.Dir(n.path)
+	isOfOther := func(other string) bool { return isNameOfLog(name, other) && isSameFolder(folder, filepath.Dir(other)) }
+	// A target's folder is not looked at again, since its owner may have put a link in its place.
+	isOfTarget := func(target string) bool { return isNameOfLog(name, target) && filepath.Dir(target) == realPath(folder) }
+	isFollowed := slices.ContainsFunc(n.longer, isOfOther) || slices.ContainsFunc(n.targets.longerThan(n.path), isOfTarget)
+	return suffix, !isFollowed
+}
+
+// isNameOfLog reports whether name is the last one in a log's path, or one that a rotation makes of that.
+func isNameOfLog(name, path string) bool {
+	rest, hasPrefix := strings.CutPrefix(name, filepath.Base(path))
+	return hasPrefix && (rest == "" || rotatedSuffix.MatchString(rest) || compressedSuffix.MatchString(rest))
 }
 
 // isSameFolder reports whether two paths lead to one folder at present, by whatever links or mounts.

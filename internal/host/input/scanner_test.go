@@ -2,14 +2,18 @@ package input
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -36,27 +40,53 @@ func asRELP(r io.Reader) (*scanner, func() ([]byte, error)) {
 	in := newScanner(r, 16)
 	return in, func() ([]byte, error) {
 		f, err := in.relpFrame()
-		return fmt.Appendf(nil, "%d/%s/%s", f.number, f.command, f.data), err
+		entry := strconv.AppendInt(nil, int64(f.number), 10) // fmt allocates too much under the race detector
+		entry = append(append(entry, '/'), f.command...)
+		entry = append(append(entry, '/'), f.data...)
+		return entry, err
 	}
 }
 
-// scan collects the entries of r, and checks that the scanner has kept none of them.
+// scan collects the entries of r.
 func scan(t *testing.T, r io.Reader, frame framing) (got []string) {
+	scanEach(t, r, frame, func(entry []byte, isRefused bool) {
+		if isRefused {
+			got = append(got, refused)
+		} else {
+			got = append(got, string(entry))
+		}
+	})
+	return got
+}
+
+// scanPacked is scan for fuzzers, which count what the test allocates too. A string for each empty
+// line would be over their limit. Each entry follows its length plus one, and a refusal is a zero.
+func scanPacked(t *testing.T, r io.Reader, frame framing) (got []byte) {
+	scanEach(t, r, frame, func(entry []byte, isRefused bool) {
+		if isRefused {
+			got = append(got, 0)
+		} else {
+			got = binary.AppendUvarint(got, uint64(len(entry)+1))
+			got = append(got, entry...)
+		}
+	})
+	return got
+}
+
+// scanEach visits the entries of r, and checks that the scanner has kept none of them.
+func scanEach(t *testing.T, r io.Reader, frame framing, visit func(entry []byte, isRefused bool)) {
 	in, next := frame(r)
 	for {
 		entry, err := next()
-		if errors.As(err, new(refusal)) {
-			got = append(got, refused)
-		} else if err == nil {
-			got = append(got, string(entry))
-		} else {
+		_, isRefused := errors.AsType[refusal](err)
+		if err != nil && !isRefused {
 			break
 		}
+		visit(entry, isRefused)
 	}
 	if len(bytes.Trim(in.buf[:in.start], "\x00"))+len(bytes.Trim(in.buf[in.stop:], "\x00")) > 0 {
 		t.Errorf("bytes that were handed over are still in the buffer")
 	}
-	return got
 }
 
 type scanCase struct {
@@ -155,10 +185,44 @@ func TestListenersDefaultToLoopback(t *testing.T) {
 	}
 }
 
+// R25. A connection's messages share one timer.
+func TestEachUnfinishedSyslogMessageHoldsTheInputBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		from, to := io.Pipe()
+		defer to.Close()
+		var s signs
+		stream := newSyslogStream(from, 16, &s)
+		for n, wait := range []time.Duration{2 * lookEvery, lookEvery / 2, 2 * lookEvery, 2 * lookEvery} {
+			var reading sync.WaitGroup
+			reading.Go(func() { stream.next() })
+			io.WriteString(to, "<1>a")
+			time.Sleep(wait)
+			if isHeld := s.blocked.Load() == 1; isHeld != (wait > lookEvery) {
+				t.Errorf("after %v of message %d, blocked is %d", wait, n, s.blocked.Load())
+			}
+			io.WriteString(to, "\n")
+			reading.Wait()
+			time.Sleep(2 * lookEvery)
+			if got := s.blocked.Load(); got != 0 {
+				t.Errorf("after message %d, blocked is %d", n, got)
+			}
+		}
+	})
+}
+
 func FuzzLines(f *testing.F) {
 	f.Add([]byte("a\r\n\nsomething longer than the buffer\nb"))
+	f.Add(bytes.Repeat([]byte("\n"), 4096))
 	fuzz.Run(f, func(t *testing.T, b []byte) {
-		got := strings.Join(scan(t, iotest.HalfReader(bytes.NewReader(b)), asLines), "\n")
+		var lines []byte
+		scanEach(t, iotest.HalfReader(bytes.NewReader(b)), asLines, func(entry []byte, isRefused bool) {
+			if isRefused {
+				entry = []byte(refused)
+			}
+			lines = append(lines, entry...)
+			lines = append(lines, '\n')
+		})
+		got := strings.TrimSuffix(string(lines), "\n")
 		if len(b) <= chain.MaxEntry && got != strings.TrimSuffix(string(b), "\n") {
 			t.Errorf("got %q", got)
 		}
@@ -168,9 +232,12 @@ func FuzzLines(f *testing.F) {
 // fuzzFraming checks that how bytes are split over packets changes nothing.
 func fuzzFraming(f *testing.F, seed string, frame framing) {
 	f.Add([]byte(seed))
+	for _, shortest := range []string{"\n", "a\n", "1 a", "0 ", "1 a 0\n"} {
+		f.Add(bytes.Repeat([]byte(shortest), 4096))
+	}
 	fuzz.Run(f, func(t *testing.T, b []byte) {
-		whole, dripped := scan(t, bytes.NewReader(b), frame), scan(t, iotest.OneByteReader(bytes.NewReader(b)), frame)
-		if !slices.Equal(whole, dripped) {
+		whole, dripped := scanPacked(t, bytes.NewReader(b), frame), scanPacked(t, iotest.OneByteReader(bytes.NewReader(b)), frame)
+		if !bytes.Equal(whole, dripped) {
 			t.Errorf("%q at once, %q byte by byte", whole, dripped)
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/host/batching"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 )
@@ -55,7 +56,9 @@ func (s *stdin) run(stop context.Context, out *sink) (err error) {
 	s.stop = stop
 	s.signs = &out.signs
 	stream := streamID(s.r)
-	mayBeginWithRest := stream != nil && bytes.Equal(out.host.Position(cutLineSource), stream) && !isAtStart(s.r)
+	// A change of spool is noted by the files and journals, whose positions it leaves behind.
+	cutStream := (*batching.Host)(out.host).Position(cutLineSource)
+	mayBeginWithRest := stream != nil && bytes.Equal(cutStream, stream) && !isAtStart(s.r)
 	if s.pipe, err = openPipe(s.r); err != nil {
 		return err
 	} else if s.pipe != nil {

@@ -24,8 +24,8 @@ var (
 type folder struct {
 	versions []version // at the last listing
 	listedAt time.Time
-	modified time.Time       // the folder's own time, just before that
-	known    map[fileID]bool // rotated files that are not waiting to be opened
+	modified time.Time        // the folder's own time, just before that
+	known    map[listing]bool // rotated files that are not waiting to be opened
 }
 
 // look opens the files that have had the log's name since the last look.
@@ -40,6 +40,7 @@ func (f *follower) look(now time.Time) error {
 	if isAsListed && f.headHasName() {
 		return nil
 	}
+	f.targets.update(f.path)
 	all, err := f.versions()
 	if err != nil {
 		return err
@@ -51,9 +52,9 @@ func (f *follower) look(now time.Time) error {
 	if err != nil {
 		return err
 	}
-	f.folder.known = map[fileID]bool{}
+	f.folder.known = map[listing]bool{}
 	for _, v := range all {
-		f.folder.known[v.fileID] = true
+		f.folder.known[v.listing()] = true
 	}
 	if len(all) > 0 && all[len(all)-1].current {
 		f.passStrangers(all, now)
@@ -108,7 +109,7 @@ func (f *follower) openSuccessors(all []version, now time.Time) error {
 	}
 	for _, v := range all {
 		// A file that was unpacked or restored is new, but its text is older than the head.
-		isOld := f.folder.known[v.fileID] || f.fileOf(v) != nil || head != nil && v.modified < head.born
+		isOld := f.folder.known[v.listing()] || f.fileOf(v) != nil || head != nil && v.modified < head.born
 		if isOld && !v.current {
 			continue
 		}
@@ -119,7 +120,7 @@ func (f *follower) openSuccessors(all []version, now time.Time) error {
 		if err != nil {
 			f.note(emitter.SourceLost, fmt.Sprint("a rotated file cannot be read: ", err))
 		}
-		f.folder.known[v.fileID] = true
+		f.folder.known[v.listing()] = true
 	}
 	return nil
 }

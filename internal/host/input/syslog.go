@@ -115,7 +115,8 @@ type syslogStream struct {
 	seemsCutShort bool
 
 	isInMessage bool
-	overdue     *time.Timer // set once the rest of this message has had to be waited for
+	isAwaited   bool        // the rest of this message has had to be waited for
+	overdue     *time.Timer // runs from then; all messages share it, since a sender can make each one wait
 }
 
 func newSyslogStream(conn io.Reader, bufferSize int, signs *signs) *syslogStream {
@@ -177,20 +178,25 @@ func (s *syslogStream) count() (length, start int, isCounted bool) {
 // is too high, or its sender ends messages in some other way, all that is sent after it
 // waits here, and the host would look like one with nothing to say.
 func (s *syslogStream) Read(p []byte) (int, error) {
-	if s.isInMessage && s.overdue == nil {
-		s.overdue = time.AfterFunc(lookEvery, func() { s.signs.blocked.Add(1) })
+	if s.isInMessage && !s.isAwaited {
+		s.isAwaited = true
+		if s.overdue == nil {
+			s.overdue = time.AfterFunc(lookEvery, func() { s.signs.blocked.Add(1) })
+		} else {
+			s.overdue.Reset(lookEvery)
+		}
 	}
 	return s.conn.Read(p)
 }
 
 func (s *syslogStream) endMessage() {
 	s.isInMessage = false
-	if s.overdue == nil {
+	if !s.isAwaited {
 		return
 	}
 	wasInTime := s.overdue.Stop()
 	if !wasInTime {
 		s.signs.blocked.Add(-1)
 	}
-	s.overdue = nil
+	s.isAwaited = false
 }

@@ -81,6 +81,14 @@ func (r Round) Audit(ctx context.Context, since, until time.Time) (*Summary, err
 	return r.run(ctx, nil, nil, work{first: audit, again: audit, settle: func() error { return nil }})
 }
 
+// LookBack reads each host's headers from a time on: see rebuild.Investigator.AuditHeaders.
+func (r Round) LookBack(ctx context.Context, since time.Time) (*Summary, error) {
+	audit := func(ctx context.Context, host string) (*rebuild.Report, error) {
+		return r.Investigator.AuditHeaders(ctx, host, since, time.Time{})
+	}
+	return r.run(ctx, nil, nil, work{first: audit, again: audit, settle: func() error { return nil }})
+}
+
 // A reporter audits or rebuilds one host.
 type reporter func(ctx context.Context, host string) (*rebuild.Report, error)
 

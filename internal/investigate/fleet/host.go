@@ -78,7 +78,7 @@ func (f *folder) rebuildAgain(ctx context.Context, host string) (*rebuild.Report
 // has the servers show theirs, and it lists all of a host's orders.
 func (f *folder) purgesOf(ctx context.Context, host string) (orders []rebuild.PurgeOrder, areAll bool, err error) {
 	now := time.Now().Truncate(time.Second)
-	present, err := f.investigator.Audit(ctx, host, now, now)
+	present, err := f.investigator.AuditHeaders(ctx, host, now, now)
 	if errors.Is(err, rebuild.ErrUnknownHost) {
 		return nil, true, nil // seven say so, and a purged host is known by its order
 	}

@@ -138,6 +138,7 @@ func (c *chunk) gather(ctx context.Context) error {
 		if done {
 			return context.Cause(ctx) // after a cancellation, servers only seemed silent
 		}
+		c.markNeedless()
 		select {
 		case f := <-c.deliveries:
 			c.take(f)
@@ -149,6 +150,16 @@ func (c *chunk) gather(ctx context.Context) error {
 			c.late = true
 		case <-ctx.Done():
 			return context.Cause(ctx)
+		}
+	}
+}
+
+// markNeedless keeps a question from being tried again once none of its epochs waits for an answer.
+func (c *chunk) markNeedless() {
+	isWaiting := func(e *pendingEpoch) bool { return e.settled == nil && !e.givenUp }
+	for _, f := range c.asked {
+		if !f.taken && !slices.ContainsFunc(f.epochs, isWaiting) {
+			f.isNeedless.Store(true)
 		}
 	}
 }
@@ -216,8 +227,9 @@ func (c *chunk) ask(ctx context.Context, server int, epochs []*pendingEpoch) {
 	go func() {
 		f.run(ctx, l, page, hedge)
 		// Our own lack of room is nobody's fault. Whether an answer should have been
-		// too long shows only beside the others.
-		blameless := f.err == nil || errors.Is(f.err, errNoRoom) || errors.Is(f.err, errTooMuch)
+		// too long shows only beside the others. And an honest server would have made good
+		// a lost connection in the try that we withdrew: to blame it could cost a later share.
+		blameless := f.err == nil || f.isWithdrawn || errors.Is(f.err, errNoRoom) || errors.Is(f.err, errTooMuch)
 		if !blameless && ctx.Err() == nil {
 			l.challenger.waste(only(server), f.began)
 		}

@@ -3,6 +3,7 @@ package gather
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/fetch"
@@ -26,6 +27,7 @@ type delivery struct {
 	began       time.Time
 	timeAllowed time.Duration // zero unless its server is hurried
 	taken       bool          // by the chunk
+	isNeedless  atomic.Bool   // all its epochs have been settled or given up without it
 
 	// The rest belongs to its own goroutine until it is delivered.
 	account     *account
@@ -37,6 +39,7 @@ type delivery struct {
 	checkpoints int
 	reached     uint32 // the epoch of the last frame
 	err         error
+	isWithdrawn bool // it was owed another try, and had become needless
 }
 
 // A piece is a checkpoint or a run.
@@ -85,7 +88,12 @@ func (f *delivery) run(ctx context.Context, l *lifeReader, p *page, hedge *fetch
 			return false
 		}
 		failureMayPass := fetch.MayPass(f.err) && !f.stoppedShort()
-		return failureMayPass && !l.isHurried(f.server)
+		if !failureMayPass || l.isHurried(f.server) {
+			return false
+		}
+		// Only a few questions may be open to a server, and a needless one would hold up one that is needed.
+		f.isWithdrawn = f.isNeedless.Load()
+		return !f.isWithdrawn
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -118,7 +117,7 @@ func TestASignedEndShortOfItsClaimDoesNotExcuseTheWait(t *testing.T) {
 	}
 }
 
-// A thief has left a badly signed last batch of each of twenty hosts on the distant servers, which are honest.
+// A thief has left a badly signed last batch of each of many hosts on the distant servers, which are honest.
 func TestAThiefCannotKeepADistantServersSignedEndFromBeingHeard(t *testing.T) {
 	t.Parallel()
 	hosts := smallHosts()
@@ -142,10 +141,68 @@ func TestAThiefCannotKeepADistantServersSignedEndFromBeingHeard(t *testing.T) {
 	if signedEndsWith(2) == 0 {
 		t.Fatal("with two stolen hosts, the run sees no signed end of the host that is lost")
 	}
-	seen := signedEndsWith(20)
-	knownbug.Expect(t, "a thief with many hosts uses up an honest distant server's allowance", func(t testing.TB) {
-		if seen == 0 {
-			t.Error("the run sees no signed end of the host that is lost")
+	for _, stolen := range []int{20, 99} {
+		if signedEndsWith(stolen) == 0 {
+			t.Errorf("with %d stolen hosts, the run sees no signed end of the host that is lost", stolen)
 		}
-	})
+	}
+}
+
+// The thief has left a badly signed last batch of every host, and seven servers have lost the last of them.
+func TestTheSignedEndBelowAThiefsBatchIsHeardInALongRun(t *testing.T) {
+	t.Parallel()
+	hosts := smallHosts()
+	hasLostOne := func(c *call) error {
+		if c.stream.Enrollment.Host == hosts.names[len(hosts.names)-1] {
+			return empty(c)
+		}
+		return honest(c)
+	}
+	states := func(c *call) error {
+		life := c.life()
+		life.LastIndex = 2
+		return c.send(c.statement(life))
+	}
+	distant := after(240*time.Millisecond, on(wire.KindAskStatement, states, honest))
+	o := hosts.rebuild(t, 1, group{7, after(time.Millisecond, hasLostOne)}, group{3, distant})
+	if o.signedEndsOfLast != 3 || o.took > 20*time.Second {
+		t.Errorf("%d signed ends of the host that is lost, after %v", o.signedEndsOfLast, o.took)
+	}
+}
+
+// The liars claim more batches than any host has, and never answer when they are asked to prove that.
+func TestLiarsWhoNeverProveTheirListsDelayARunByABoundedTime(t *testing.T) {
+	t.Parallel()
+	hosts := smallHosts()
+	overstates := func(c *call) error {
+		life := c.life()
+		life.LastIndex = 5
+		return c.send(c.statement(life))
+	}
+	liar := on(wire.KindAskStatement, after(240*time.Millisecond, overstates), exceptProbes(after(time.Hour, honest)))
+	o := hosts.rebuild(t, 1, group{7, after(time.Millisecond, honest)}, group{3, liar})
+	if o.incomplete > 0 || o.took > 30*time.Second {
+		t.Errorf("%d hosts are incomplete after %v", o.incomplete, o.took)
+	}
+}
+
+// To prove the ends of a whole fleet would take longer than a run waits.
+func TestADistantServerIsNotAskedToProveWhatTheOthersHold(t *testing.T) {
+	t.Parallel()
+	hosts := smallHosts()
+	isStolen := func(c *call) bool { return slices.Contains(hosts.names[100:120], c.stream.Enrollment.Host) }
+	distant := func(c *call) error {
+		q, isFetch := c.question.(*wire.Fetch)
+		isForAnEnd := isFetch && q.Epochs.Last > 0 && q.Want == wire.Checkpoints|wire.Headers
+		if isForAnEnd && !isStolen(c) {
+			t.Errorf("it is asked for the end of %s", c.stream.Enrollment.Host)
+		}
+		if c.question.Kind() == wire.KindAskStatement && isStolen(c) {
+			life := c.life()
+			life.LastIndex = 2
+			return c.send(c.statement(life))
+		}
+		return honest(c)
+	}
+	hosts.rebuild(t, 1, group{7, after(time.Millisecond, honest)}, group{3, after(240*time.Millisecond, distant)})
 }

@@ -7,10 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // This file hears the signed ends of servers whose statements a run no longer waits for (R35).
@@ -19,6 +21,10 @@ import (
 // It asks such a server once where all its streams end, and from then on waits for it only at the hosts
 // of which that list claims more than the others do. An honest server shows what it has listed, and is
 // never given up for that. A liar who does not has an allowance of his own, so he cannot use up another's.
+//
+// But a thief can leave badly signed last batches on an honest server, which it lists and cannot back. So a
+// server that has used up its allowance is asked for all its disputed ends at once. From then on the run goes
+// by what the hosts have signed of those, which it has in hand. So there is no false claim left to wait for.
 
 // A headList is where one server has said that all its streams end.
 type headList struct {
@@ -26,6 +32,10 @@ type headList struct {
 	came   chan struct{} // closed once ends is set
 	ends   []listedEnd   // in the order of streams
 	wasted atomic.Int64  // the time that the run has lost on claims that were not backed
+
+	proving sync.Once
+	proven  *headList                  // see provenList
+	answers map[chain.Stream]*shownEnd // of a proven list: what shows each of its ends
 }
 
 // headLists has the list of each server that was asked for one.
@@ -86,7 +96,8 @@ func (l *headList) endsOf(host string) []listedEnd {
 	return l.ends[first:last]
 }
 
-// awaitHeadLists returns the lists of some servers, without those that are late or have wasted their allowance.
+// awaitHeadLists returns the lists of some servers, without those that are late. Of one
+// that has wasted its allowance, it returns only what is proven.
 func (g *Gatherer) awaitHeadLists(ctx context.Context, servers disperse.Set) (lists [disperse.Servers]*headList) {
 	for server := range servers.All() {
 		lists[server] = g.headListOf(server)
@@ -94,11 +105,115 @@ func (g *Gatherer) awaitHeadLists(ctx context.Context, servers disperse.Set) (li
 	for server := range servers.All() {
 		hasCome := lists[server].await(ctx, g.patience/headListWaitRatio)
 		isSpent := time.Duration(lists[server].wasted.Load()) >= g.patience/headListWasteRatio
-		if !hasCome || isSpent {
+		if !hasCome {
+			lists[server] = nil
+		} else if isSpent {
+			lists[server] = g.provenList(server, lists[server])
+		}
+	}
+	// The proofs are made side by side, and have their own limits of time.
+	for server, list := range lists {
+		if list != nil && !list.await(ctx, patiencesOfHeadList*g.patience) {
 			lists[server] = nil
 		}
 	}
 	return lists
+}
+
+// provenList returns the last signed positions of those streams whose ends in a list are
+// disputed. They may still be on their way. The server is asked for them only once.
+func (g *Gatherer) provenList(server int, list *headList) *headList {
+	list.proving.Do(func() {
+		list.proven = &headList{asked: time.Now(), came: make(chan struct{})}
+		go func() {
+			defer close(list.proven.came)
+			list.proven.ends, list.proven.answers = g.proveEnds(server, g.disputedEnds(list))
+		}()
+	})
+	return list.proven
+}
+
+// disputedEnds leaves out of a list the ends that seven servers' lists reach, which is nearly all.
+// Four honest servers hold those, so any seven statements lead to them.
+func (g *Gatherer) disputedEnds(list *headList) []listedEnd {
+	var asked, lists []*headList
+	for server := range disperse.Servers {
+		asked = append(asked, g.headListOf(server))
+	}
+	for _, other := range asked {
+		if other.await(context.Background(), g.patience/headListWaitRatio) {
+			lists = append(lists, other)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(list.ends), func(end listedEnd) bool {
+		reaching := 0
+		for _, other := range lists {
+			if other.reaches(end) {
+				reaching++
+			}
+		}
+		return reaching >= disperse.Quorum
+	})
+}
+
+// reaches reports whether the list has a stream go at least as far as an end.
+func (l *headList) reaches(end listedEnd) bool {
+	return slices.ContainsFunc(l.endsOf(end.Host), func(own listedEnd) bool {
+		return own.Life == end.Life && own.Position.Compare(end.Position) >= 0
+	})
+}
+
+// proveEnds has a server show some ends. It returns how far their streams are signed, in the order
+// of streams, and the answers that show it. It leaves out those that are not shown in time.
+func (g *Gatherer) proveEnds(server int, claimed []listedEnd) (proven []listedEnd, answers map[chain.Stream]*shownEnd) {
+	ctx, cancel := context.WithTimeout(context.Background(), g.patience/headListWaitRatio)
+	defer cancel()
+	answers = map[chain.Stream]*shownEnd{}
+	for ends := range slices.Chunk(claimed, showsAtOnce) {
+		if ctx.Err() != nil {
+			break
+		}
+		var shown []*shownEnd
+		var requests []fetch.Request
+		for _, end := range ends {
+			answer := &shownEnd{listed: end}
+			request := answer.request(server)
+			request.Size = largePart + 1 // so it is asked alone, and an end that a thief has made slow holds up no other
+			shown = append(shown, answer)
+			requests = append(requests, request)
+		}
+		g.fetcher.AskAll(ctx, requests) // what came of an answer that failed proves itself all the same
+
+		for _, answer := range shown {
+			signed := answer.keepSigned(g.client.Cluster())
+			if signed.Epoch > 0 {
+				proven = append(proven, listedEnd{Stream: answer.listed.Stream, Position: signed})
+				answers[answer.listed.Stream] = answer
+			}
+		}
+	}
+	return proven, answers
+}
+
+// keepSigned drops the checkpoints that are not signed or came twice, since the answer may be kept for
+// long. It returns the last position that is signed, whose epoch is 0 if there is none.
+func (s *shownEnd) keepSigned(cluster *trust.Cluster) (last chain.Position) {
+	var kept []*chain.Checkpoint
+	isSeen := map[chain.Hash]bool{}
+	for _, checkpoint := range s.checkpoints {
+		hash := checkpoint.Hash()
+		if isSeen[hash] || checkpoint.Verify(cluster, nil) != nil {
+			continue
+		}
+		isSeen[hash] = true
+		kept = append(kept, checkpoint)
+		signed := lastSignedOf(checkpoint, s.lastHeaders).Position
+		if signed.Compare(last) > 0 {
+			last = signed
+		}
+	}
+	s.checkpoints = kept
+	return last
 }
 
 // listedClaims returns those of a list's ends that fewer than four of the heard servers reach, from the last life to the first.

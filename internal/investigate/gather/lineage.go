@@ -122,6 +122,9 @@ func (o *outlet) followReceiptsFile(ctx context.Context, next *proof.SignedEpoch
 			return err
 		}
 		e.NameHeir(heir)
+		if next.MayYetProveSaved(heir) {
+			e.AwaitHeir(heir)
+		}
 	}
 	return nil
 }

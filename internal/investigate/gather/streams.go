@@ -356,12 +356,7 @@ func (u *streamUnion) show(ctx context.Context, server int, ends []listedEnd) (l
 	requests := make([]fetch.Request, len(ends))
 	for i, end := range ends {
 		shown[i].listed = end
-		requests[i] = fetch.Request{Server: server, Each: shown[i].receive, Part: &wire.Fetch{
-			Stream:  end.Stream,
-			Epochs:  chain.Only(end.Epoch),
-			Indexes: chain.Range{First: end.Index - min(end.Index, maxUnsigned), Last: chain.MaxEpochBatches},
-			Want:    wire.Checkpoints | wire.Headers,
-		}}
+		requests[i] = shown[i].request(server)
 	}
 	failures := u.gatherer.fetcher.AskAll(ctx, requests)
 	for i, end := range ends {
@@ -404,6 +399,17 @@ type shownEnd struct {
 	lastHeaders []chain.Share // from the last on, and without data
 	cut         *trust.Cut    // the last that was sent, or nil
 	size        int
+}
+
+// request asks a server for the checkpoint and the last headers of the end that it has listed.
+func (s *shownEnd) request(server int) fetch.Request {
+	end := s.listed
+	return fetch.Request{Server: server, Each: s.receive, Part: &wire.Fetch{
+		Stream:  end.Stream,
+		Epochs:  chain.Only(end.Epoch),
+		Indexes: chain.Range{First: end.Index - min(end.Index, maxUnsigned), Last: chain.MaxEpochBatches},
+		Want:    wire.Checkpoints | wire.Headers,
+	}}
 }
 
 // isCutWhole reports whether the life was cut whole after the server had listed it.

@@ -119,6 +119,20 @@ func TestSlowLiarsCannotHoldUpARebuildOverAnUnsavedBatch(t *testing.T) {
 	}
 }
 
+// The honest holders of the unsaved epoch list it last, so the liars are asked for each epoch apart.
+// Which servers are chosen first is left to chance, and so this is played several times.
+func TestAQuestionThatIsNoLongerNeededIsNotPutToASlowLiarAgain(t *testing.T) {
+	t.Parallel()
+	prompt := after(time.Millisecond, honest)
+	listsLast := on(wire.KindAskOutlines, after(5*time.Millisecond, honest), prompt)
+	for range 10 {
+		r := newStream(2).newTrial(group{3, listsLast}, group{4, after(time.Millisecond, holdsOnly(1))}, group{3, stallsOnFetches})
+		if took := r.tryTwice(t, false, func() {})[0]; took > 2*patience+patience/2 {
+			t.Fatalf("the rebuild took %v, with a patience of %v", took, patience)
+		}
+	}
+}
+
 // The liars list the unsaved epochs and then give nothing of them, each just before their time is up.
 func TestLiarsWhoNeverRunOutOfTimeAreHeardOutOnlyOnce(t *testing.T) {
 	t.Parallel()
@@ -183,4 +197,41 @@ func TestAFourthHolderThatChokesOnManyEpochsStillGivesTheNext(t *testing.T) {
 	if r := newStream(choked+1).rebuild(t, group{3, honest}, group{1, holder}, group{6, empty}); r.entries != 1 {
 		t.Errorf("%d entries, and the last epoch has one", r.entries)
 	}
+}
+
+// The fourth holder of the second epoch is honest and slow. For each host, it loses the connection on which it was
+// asked for the first epoch, which others have supplied by then. A second try would have cleared its name.
+func TestAHolderIsNotBlamedForAQuestionThatWasNotRepeated(t *testing.T) {
+	t.Parallel()
+	var hasFailed atomic.Bool
+	holder := func(c *call) error {
+		fetch, isFetch := c.question.(*wire.Fetch)
+		switch {
+		case !isFetch || fetch.Want&wire.Data == 0:
+			return honest(c)
+		case fetch.Epochs.Has(2):
+			return after(8*time.Second, honest)(c)
+		case !hasFailed.Swap(true):
+			return after(7*time.Second, down)(c)
+		}
+		return honest(c)
+	}
+	listsLast := on(wire.KindAskOutlines, after(5*time.Millisecond, honest), honest)
+	deniesAll := on(wire.KindAskStatement, honest, empty)
+	r := newStream(2).newTrial(group{1, holder}, group{3, listsLast}, group{3, holdsOnly(1)}, group{3, deniesAll})
+	synctest.Test(t, func(t *testing.T) {
+		g := New(r, patience)
+		defer g.Close()
+		for host := range 8 {
+			hasFailed.Store(false)
+			r.entries = 0
+			job := Job{Host: "web-1", Window: chain.Whole, Among: 1, Expect: func(uint64) {}}
+			if _, err := g.Run(t.Context(), job, r); err != nil {
+				t.Error(err)
+			}
+			if r.entries != 2 {
+				t.Errorf("host %d has %d of 2 entries", host, r.entries)
+			}
+		}
+	})
 }

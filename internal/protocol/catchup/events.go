@@ -23,6 +23,7 @@ type ListRead struct {
 	AskedAt    time.Duration // on the tracker's clock
 	Claims     map[chain.Stream]*Claim
 	Overflowed bool // the list was not read to its end
+	Awaited    Awaited
 }
 
 // PeerFailed says that a peer has stopped answering, or answers nonsense.

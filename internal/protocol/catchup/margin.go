@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
@@ -92,7 +93,7 @@ func (t *Tracker) comparedAt() time.Duration {
 	})
 	for len(oldestFirst) > Witnesses {
 		listers &^= disperse.Set(0).With(oldestFirst[0])
-		if t.mayLackAnySaved(listers) {
+		if t.mayLackAnySaved(listers) || t.mayLackAwaited(listers) {
 			break
 		}
 		oldestFirst = oldestFirst[1:]
@@ -107,4 +108,54 @@ func (t *Tracker) mayLackAnySaved(listers disperse.Set) bool {
 		}
 	}
 	return false
+}
+
+// Awaited is what a peer's missing remote objects had, and this server may lack. The zero value says that there is nothing.
+type Awaited struct {
+	Doubts map[chain.Stream]Ranges
+	// IsUnknown means that it may be anything.
+	IsUnknown bool
+}
+
+// mayLackAwaited reports whether the server may lack something saved that some of these peers await.
+//
+// One mistyped name can hide the objects of seven servers at once, and then no four put a saved batch in doubt.
+// So for the margin a peer's doubts include what it awaits, and one that cannot say what that is counts
+// as not heard. Nothing is fetched for such doubts. A liar gains no more by them than by silence.
+func (t *Tracker) mayLackAwaited(listers disperse.Set) bool {
+	var known disperse.Set
+	for peer := range listers.All() {
+		if !t.peers[peer].inObjects.IsUnknown {
+			known = known.With(peer)
+		}
+	}
+	if known != listers && (known.Len() < Witnesses || t.mayLackAnySaved(known)) {
+		return true
+	}
+	for peer := range known.All() {
+		for stream := range t.peers[peer].inObjects.Doubts {
+			if t.couldFourHoldOrAwait(stream, known) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// couldFourHoldOrAwait reports whether four peers could put one epoch of a stream in doubt, if their
+// objects were back. Nothing is assumed about those that are not among the listers.
+func (t *Tracker) couldFourHoldOrAwait(stream chain.Stream, listers disperse.Set) bool {
+	needed := disperse.Needed - unheard(listers)
+	if needed < 1 {
+		return true
+	}
+	l := t.lags[stream]
+	var doubts [disperse.Servers]Ranges
+	for peer := range listers.All() {
+		doubts[peer] = t.peers[peer].inObjects.Doubts[stream]
+		if l != nil && l.doubters.Has(peer) {
+			doubts[peer] = doubts[peer].With(l.claims[peer].firmDoubts()...)
+		}
+	}
+	return len(AtLeast(needed, doubts[:]...)) > 0
 }

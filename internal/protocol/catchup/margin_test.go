@@ -110,3 +110,47 @@ func TestTheComparisonIsAsOldAsTheListsThatItNeeds(t *testing.T) {
 	b.listAt(peers(6, 6), late)
 	expect("two lists are old, and a new one shows something", late)
 }
+
+// The server has nothing of an epoch. Of its peers, some hold that, some await it, some cannot say what they await, and the rest have nothing.
+func TestWhatThePeersAwaitCountsAgainstTheMargin(t *testing.T) {
+	const holds, awaits, cannotSay, kinds = 0, 1, 2, 4
+	own := &Holdings{Keepable: chain.Everything}
+	claim := own.Claim([]chain.Stretch{chainOf(5, 5)})
+	for mix := range kinds * kinds * kinds * kinds * kinds {
+		b := newBench(t)
+		b.list(peers(0, 8))
+		couldHave := 0
+		for peer, rest := 0, mix; peer < 5; peer, rest = peer+1, rest/kinds {
+			list := ListRead{Round: b.Round(), Peer: peer}
+			switch rest % kinds {
+			case holds:
+				list.Claims = map[chain.Stream]*Claim{web: claim}
+			case awaits:
+				list.Awaited.Doubts = map[chain.Stream]Ranges{web: claim.Doubts}
+			case cannotSay:
+				list.Awaited.IsUnknown = true
+			default:
+				continue
+			}
+			b.step(list)
+			couldHave++
+		}
+		v := b.View()
+		if isOut := v.Unsettled > 0 || v.MayLackAwaited; isOut != (couldHave >= disperse.Needed) || v.State != chain.Ready {
+			t.Fatalf("in mix %d, %d peers could have the epoch, and it says %+v", mix, couldHave, v)
+		}
+	}
+}
+
+// Three lists are old, and cannot be left out: with a fourth peer, their peers could have what the server lacks.
+func TestTheComparisonIsAsOldAsTheListsThatWhatIsAwaitedNeeds(t *testing.T) {
+	const early, late = time.Second, time.Minute
+	b := newBench(t)
+	b.listAt(peers(0, 8), early)
+	b.listAt(peers(0, 4), late)
+	awaited := Awaited{Doubts: map[chain.Stream]Ranges{web: {chain.Only(5)}}}
+	b.step(ListRead{Round: b.Round(), Peer: 5, AskedAt: late, Awaited: awaited})
+	if v := b.View(); v.ComparedAt != early || v.MayLackAwaited {
+		t.Errorf("it says %+v", v)
+	}
+}

@@ -52,6 +52,8 @@ type peerState struct {
 	wasHeard bool
 	// askedAt is when it was asked for the latest list that has been read to its end.
 	askedAt time.Duration
+	// inObjects is what that list has said of the peer's missing objects.
+	inObjects Awaited
 	// freshAt is when its list was last believed as it came, whatever had been cleared before.
 	freshAt time.Duration
 }
@@ -92,6 +94,7 @@ func (t *Tracker) Step(event Event, now time.Duration) []*Visit {
 			t.setPeer(e.Peer, overflowing, e.Claims, now)
 		} else if e.Round == t.round {
 			t.peers[e.Peer].askedAt = e.AskedAt
+			t.peers[e.Peer].inObjects = e.Awaited
 			t.setPeer(e.Peer, heard, e.Claims, now)
 		}
 	case PeerFailed:

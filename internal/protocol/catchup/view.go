@@ -22,6 +22,9 @@ type View struct {
 	// ComparedAt. While there are any, no other server's disk should be touched.
 	Unsettled  uint64
 	ComparedAt time.Duration
+	// MayLackAwaited says that it may also lack something saved that its peers await in missing
+	// objects. That keeps it out of the margin, and from nothing else.
+	MayLackAwaited bool
 	// Unheard is the peers of which it has no whole list.
 	Unheard disperse.Set
 
@@ -43,6 +46,7 @@ func (t *Tracker) View() *View {
 		State:            t.State(),
 		Progress:         t.progress,
 		ComparedAt:       t.comparedAt(),
+		MayLackAwaited:   t.mayLackAwaited(heardPeers),
 		Unheard:          disperse.Everyone &^ heardPeers.With(t.self),
 		mayHaveForgotten: t.mayHaveForgotten,
 		frontier:         maps.Clone(t.frontier),

@@ -10,7 +10,8 @@
 // servers saw it, so one that claims a later time shows a clock that is ahead. A
 // batch was sealed after the receipts that it carries, so one that claims an
 // earlier time shows a clock that is behind. A backlog shows neither, which is why
-// an outage raises no alarm.
+// an outage raises no alarm, unless the emitter was started or stopped in it: see BeganLate
+// and Watch.mayHaveEndedEarly.
 //
 // docs/evidence.md specifies all of this. Times are microseconds since 1970.
 package recording
@@ -133,6 +134,19 @@ func endsInDelay(w Window, sealed int64, seconds uint64) bool {
 	lasted := int64(min(seconds, uint64(farthest/second))) * second
 	began := sealed - lasted - NoteReach
 	return w.HasUntil && began <= w.Until && w.Until <= sealed+NoteReach
+}
+
+// BeganLate reports whether a run of the emitter may have begun only at the time witnessed, when the
+// servers first saw one of its checkpoints, and not at the time claimed by its first.
+//
+// Until then nothing checks the clock. An intruder can start the emitter with an old time and no
+// network, and put the clock right before the servers answer. An honest start in an outage looks the same.
+// A life's first run is allowed what any steadily wrong clock is, or no window at its start could be proven.
+func BeganLate(join Join, claimed, witnessed int64) bool {
+	if join == AtLifeStart {
+		return Lag(claimed, witnessed) > Skew
+	}
+	return Lag(claimed, witnessed) > Step
 }
 
 // Anchors reports whether a checkpoint, which seven checked receipts date, shows

@@ -46,13 +46,14 @@ func (s *Signs) add(from int64) {
 
 // Checkpoint takes a checkpoint, with its time.
 //
-// A stop near the window's end is a sign, since a clock that was moved during it
-// shows no jump, and may have dated the stop on the wrong side of that end.
+// A start near the window's end is a sign, since a clock that was moved before it
+// shows no jump, and may have dated the start on the wrong side of that end.
 func (s *Signs) Checkpoint(c Checkpoint) {
 	claimed := Clamp(c.Time)
 	if c.Join != AfterTurn {
 		s.running = false
-		if s.begun && claimed >= s.window.Until-LongestEpoch {
+		isRead := s.begun || c.Join == AtLifeStart
+		if isRead && claimed >= s.window.Until-LongestEpoch {
 			s.add(s.window.Until)
 		}
 	}
@@ -81,7 +82,7 @@ func (s *Signs) Dates(join Join, latest int64, offset Offset) {
 	isAhead, isBehind := offset.Lead > Step/2, offset.Lag > Step
 	mayEndEarly := isAhead && w.endsBefore(latest+LongestEpoch)
 	mayBeDisplaced := isBehind && s.opened < w.Since
-	mayHideAStop := isBehind && join == AfterStop && w.endsBefore(latest+offset.Lag)
+	mayHideAStop := isBehind && (join == AfterStop || join == AtLifeStart) && w.endsBefore(latest+offset.Lag)
 	if mayEndEarly || mayHideAStop {
 		s.add(s.first)
 	}

@@ -17,6 +17,8 @@ type Checkpoint struct {
 	Time  int64 // the host's claim
 	Begun int64 // when the servers saw it, if Dated
 	Dated bool
+	// IsHostsFirst means that it begins the host's first life, so that no stop can lie before it.
+	IsHostsFirst bool
 }
 
 // Doubts are a life's reasons why a window is not proven. Each is a place, which
@@ -35,6 +37,9 @@ type Doubts struct {
 	// Absent is where the window's end falls while this life was not recording.
 	// That is a doubt only if no other life was.
 	Absent uint64
+	// Unwitnessed is where only the host's word says that a run of the emitter had begun by the
+	// window's end, or had lasted until then. Like Absent, it is a doubt only if no other life was recording.
+	Unwitnessed uint64
 	// Delayed is the first note which says that an input was not being read promptly
 	// at the window's end.
 	Delayed uint64
@@ -42,7 +47,7 @@ type Doubts struct {
 
 // A Watch follows the clock of one life, up to the end of a window. Its caller
 // tells it of what is accepted, in order. Once the window has been passed, it calls
-// only the methods whose names start with Confirm, and Delay.
+// only the methods whose names start with Confirm, Witnessed and Delay.
 type Watch struct {
 	window   Window
 	firstSeq uint64 // entries below it are not asked for
@@ -60,8 +65,17 @@ type Watch struct {
 
 	clock     int64 // the last time that was claimed
 	notBefore int64 // the true time is at least this
-	restarted bool  // there was a clean stop, and no receipts have been carried since
 	edge      *edge
+
+	start *Checkpoint // the first of the emitter's last run, until receipts date it
+
+	// The emitter was running after the time of the latest receipts that it has carried.
+	// Until any have been read, the time of the first checkpoint stands in for that.
+	carried    int64
+	hasCarried bool
+	// unheard is where the clock passed the window's end long after that time, until the same run carries later ones.
+	unheard     uint64
+	runHasEnded bool // since then
 }
 
 // An edge is a passing of the window's end that no later checkpoint has confirmed.
@@ -101,10 +115,10 @@ func (w *Watch) Break(place uint64) {
 	}
 }
 
-// IsBroken reports whether a break still stands. Checking a checkpoint's seven
-// receipts is costly, and Witnessed needs them only then.
-func (w *Watch) IsBroken() bool {
-	return w.doubts.Broken != 0
+// NeedsWitness reports whether a break still stands, or a start is not dated yet. Checking
+// a checkpoint's seven receipts is costly, and Witnessed needs them only then.
+func (w *Watch) NeedsWitness() bool {
+	return w.doubts.Broken != 0 || w.start != nil
 }
 
 // Witnessed takes the checked, witnessed time of the last checkpoint.
@@ -112,6 +126,14 @@ func (w *Watch) Witnessed(time int64) {
 	if Anchors(time, w.window.Since) {
 		w.doubts.Broken = 0
 	}
+	if w.start == nil {
+		return
+	}
+	mayBeAfterTheEnd := w.window.endsBefore(Clamp(time)) && BeganLate(w.start.Join, w.start.Time, time)
+	if !mayBeAfterTheEnd {
+		w.doubts.Unwitnessed = 0
+	}
+	w.start = nil
 }
 
 // Begin takes a checkpoint, before its time is given to Time.
@@ -121,6 +143,15 @@ func (w *Watch) Begin(c Checkpoint, place uint64) {
 	if wasNotRecording && w.window.endsBefore(Clamp(c.Time)) {
 		w.doubts.Absent = place
 	}
+	isRestart := c.Join == AfterStop || c.Join == AtLifeStart && !c.IsHostsFirst
+	if isRestart && w.window.HasUntil && Clamp(c.Time) <= w.window.Until {
+		w.start = &c
+		w.doubts.Unwitnessed = place // until receipts show otherwise
+	}
+	if !w.hasCarried {
+		w.carried = Clamp(c.Time)
+		w.hasCarried = true
+	}
 	if c.Dated && !w.hasUsualLead {
 		w.usualLead = Lead(c.Time, c.Begun)
 		w.hasUsualLead = true
@@ -128,9 +159,6 @@ func (w *Watch) Begin(c Checkpoint, place uint64) {
 	if c.Join != AfterTurn {
 		w.running = false
 		w.lead = 0
-	}
-	if c.Join == AfterStop {
-		w.restarted = true
 	}
 }
 
@@ -146,15 +174,12 @@ func (w *Watch) Open(c Checkpoint) {
 
 // Receipts takes the time at which the servers signed some receipts, and the latest
 // time of the batch that carries them, before that batch's own times.
-func (w *Watch) Receipts(seen, claimed int64, place uint64) {
+func (w *Watch) Receipts(seen, claimed int64) {
+	w.carried = Clamp(seen)
+	w.hasCarried = true
 	if w.isBehind(Lag(claimed, seen)) {
 		w.notBefore = max(w.notBefore, Clamp(seen))
-		// An intruder who puts the clock back during a stop makes the stop look short.
-		if w.restarted && w.window.endsBefore(Clamp(seen)) {
-			w.doubts.Absent = place
-		}
 	}
-	w.restarted = false
 }
 
 // Time takes a time that the host sealed.
@@ -192,7 +217,20 @@ func (w *Watch) pass(claimed int64, place uint64) {
 	if w.running {
 		w.edge.earliest = w.opened - max(0, w.lead) - Step
 		w.edge.overran = overruns(w.opened, claimed)
+		if w.hasCarried && w.mayHaveEndedEarly(w.carried) {
+			w.unheard = place
+		}
 	}
+}
+
+// mayHaveEndedEarly reports whether a run, whose last receipts are of the time seen, may
+// truly have ended well before the window did. A host that reaches the servers carries some in each epoch.
+//
+// An intruder can put the clock ahead, stop the emitter, and start it again once the time that the
+// stop claims has come. The next run's clock is then right, so only receipts in the same run tell.
+// An honest stop in an outage looks the same.
+func (w *Watch) mayHaveEndedEarly(seen int64) bool {
+	return w.isAhead(Lead(w.window.Until-LongestEpoch, seen))
 }
 
 // AwaitsConfirmation reports whether a later checkpoint could still show that the
@@ -201,11 +239,19 @@ func (w *Watch) AwaitsConfirmation() bool {
 	return w.edge != nil
 }
 
+// AwaitsReceipts reports whether later receipts could still show that the emitter was running at the window's end.
+func (w *Watch) AwaitsReceipts() bool {
+	return w.unheard != 0 && !w.runHasEnded
+}
+
 // ConfirmByCheckpoint takes any checkpoint, after its time.
 //
 // One without receipts ends the wait, unless the clock seemed to jump. Then the
 // wait lasts through a backlog, whose receipts come only once the outage is over.
 func (w *Watch) ConfirmByCheckpoint(c Checkpoint) {
+	if w.unheard != 0 && c.Join != AfterTurn {
+		w.runHasEnded = true
+	}
 	if w.edge == nil || w.edge.suspect {
 		return
 	}
@@ -229,6 +275,9 @@ func (w *Watch) ConfirmByCheckpoint(c Checkpoint) {
 // ConfirmByReceipts is Receipts beyond the window. The batch was sealed after its
 // receipts, so the clock was ahead by no more than the difference of their times.
 func (w *Watch) ConfirmByReceipts(seen, claimed int64) {
+	if !w.runHasEnded && !w.mayHaveEndedEarly(seen) {
+		w.unheard = 0
+	}
 	if w.edge == nil || !w.edge.suspect {
 		return
 	}
@@ -252,6 +301,7 @@ func (w *Watch) ConfirmByTime(claimed int64) {
 
 func (w *Watch) endEarly() {
 	w.doubts.Early = w.edge.place
+	w.unheard = 0
 	w.edge = nil
 }
 
@@ -276,6 +326,9 @@ func (w *Watch) Doubts() Doubts {
 	doubts := w.doubts
 	if w.edge != nil && (w.edge.overran || w.edge.suspect) {
 		doubts.Unconfirmed = w.edge.place
+	}
+	if doubts.Unconfirmed == 0 && doubts.Unwitnessed == 0 {
+		doubts.Unwitnessed = w.unheard
 	}
 	return doubts
 }

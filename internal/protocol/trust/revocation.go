@@ -176,6 +176,9 @@ func (c *Cluster) RevokedSince(host string, life uint32, e *Enrollment) (version
 		slices.Sort(ofHost)
 		stopping = append(stopping, ofHost[e.TimesRevoked]) // the one that makes them more
 	}
+	if e != nil && c.IsRevoked(e.Link) {
+		stopping = append(stopping, c.Version) // a revoked key has no version, and only this file is known to list it
+	}
 	if len(stopping) == 0 {
 		return 0, false
 	}

@@ -2,7 +2,6 @@ package verdict
 
 import (
 	"math"
-	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
@@ -17,12 +16,18 @@ import (
 // have anything withheld that was signed before the theft. A rival checkpoint, and a later epoch, come
 // after all of that. And a batch counts against the others of its epoch only if it is stamped, which
 // takes the key of its index. For the indexes that were signed before the theft, that key is gone.
+//
+// Only a receipts file can withhold more, on the investigator's word that it is the host's own: see awaitHeir.
 
-// mayYetProveSaved reports whether a checkpoint of e has no receipts, and servers that are away could supply what carries them.
-func mayYetProveSaved(e *proof.SignedEpoch, br *proof.Branch) bool {
-	isAwaited := func(b *proof.Batch) bool { return b.Lack == proof.Awaited }
-	hasAwaitedPart := br.Lack == proof.Awaited || slices.ContainsFunc(br.Batches, isAwaited)
-	return (hasAwaitedPart || e.ReceiptsAwaited) && !br.Receipts.Saved()
+// isOrphan reports whether the epoch just before a checkpoint has been accepted, and no checkpoint of that is its parent.
+// Tainted has the rivals of the accepted one.
+//
+// A host uses each epoch in turn and saves in order. So it has reported nothing under a checkpoint unless it had saved the parent,
+// and any seven ready servers include one that shows that. With fewer, all that hold the parent may be away, so nothing is an orphan.
+func (l *lifeFold) isOrphan(c *chain.Checkpoint, tainted map[chain.Hash]Kind) bool {
+	_, parentIsRival := tainted[c.PrevCheckpoint]
+	followsPlace := !l.place.isAtStart() && c.Epoch == l.place.position.Epoch+1
+	return followsPlace && c.PrevCheckpoint != l.place.checkpoint && !parentIsRival && l.hole.turnout.ProvesAbsence()
 }
 
 // mayYetCompete reports whether a checkpoint that loses for some reason may not lose once all servers are back.
@@ -34,12 +39,12 @@ func (l *lifeFold) mayYetCompete(e *proof.SignedEpoch, br *proof.Branch, why str
 		return false
 	}
 	if why != sayReused {
-		return mayYetProveSaved(e, br)
+		return e.MayYetProveSaved(br)
 	}
 	// The batch that has reserved its numbers did not open, and may be a thief's.
 	first := br.Checkpoint.FirstSeq
 	isSaved := br.Receipts.Saved() || l.namedByFile(e.Epoch)[br.Hash]
-	return first >= l.place.next && (mayYetProveSaved(e, br) || isSaved && l.hole.awaitsFrom(first))
+	return first >= l.firstUnaccepted() && (e.MayYetProveSaved(br) || isSaved && l.hole.awaitsFrom(first))
 }
 
 // awaitCheckpoint withholds one that may yet compete. It would then contest any numbers that are reserved from its start on.
@@ -50,6 +55,16 @@ func (l *lifeFold) awaitCheckpoint(br *proof.Branch) {
 	if first < l.hole.reservedBelow {
 		l.hole.add(piece{first: first, next: l.hole.reservedBelow, lack: proof.Awaited})
 	}
+}
+
+// awaitInserted takes a checkpoint that withholds nothing, although its receipts may yet come. It may be
+// the host's after a crash. So its numbers are not called lost, and nor is the link to the epoch after it.
+func (l *lifeFold) awaitInserted(br *proof.Branch) {
+	l.reportAwaitedRival(br.Checkpoint.FirstSeq)
+	for _, b := range br.Batches {
+		l.awaitNumbersOf(b)
+	}
+	l.hole.awaitsLink = true
 }
 
 // noteAwaited takes the batches at the next index, and the one that holds it, which may be nil.
@@ -68,6 +83,20 @@ func (c *batchChoice) noteAwaited(rivals []*proof.Batch, holder *proof.Batch, at
 	}
 }
 
+// awaitHeir takes the batch that holds an index. It withholds the rest of the epoch if the receipts file descends
+// from an awaited checkpoint whose numbers that batch takes. A thief may have added the batch after a crash.
+//
+// Nothing proves that the checkpoint was saved, and the file may be a thief's, whose checkpoint takes numbers from before
+// the theft. So the checkpoint wins nothing by this, and the finding says to rebuild without the file.
+func (l *lifeFold) awaitHeir(choice *batchChoice, holder *proof.Batch) {
+	if holder == nil || !choice.branch.RunsIntoAwaitedHeir(holder) || choice.saved[holder.Index] != nil {
+		return
+	}
+	l.fileHasDecided = true
+	l.reportAwaitedRival(holder.FirstSeq)
+	choice.awaitedBelow = math.MaxUint64
+}
+
 // withhold sets some batches of a branch apart until the servers that are away are back. Their
 // numbers join the hole, so that a later epoch which starts among them is withheld too.
 func (l *lifeFold) withhold(br *proof.Branch, batches []*proof.Batch) {
@@ -79,6 +108,12 @@ func (l *lifeFold) withhold(br *proof.Branch, batches []*proof.Batch) {
 		}
 	}
 	l.hole.add(piece{first: l.place.next, next: next, lack: proof.Awaited})
+}
+
+// awaitNumbersBefore takes the first number of a fork that has an awaited rival. If that rival is the
+// host's, the numbers before the fork may be those of the host's later epochs, which have not been read yet.
+func (l *lifeFold) awaitNumbersBefore(fork uint64) {
+	l.hole.add(piece{first: l.place.next, next: fork, lack: proof.Awaited})
 }
 
 // awaitContested takes an awaited batch that runs into a saved checkpoint of the next epoch. It reserves

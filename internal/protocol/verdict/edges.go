@@ -108,6 +108,7 @@ func (l *lifeFold) takeBackEdges(br *proof.Branch) {
 	}
 	l.edges.entered = false
 	l.edges.passed = false
+	l.passing = nil
 	l.watch = recording.NewWatch(l.params.timeWindow(), l.window.From)
 	l.record.span.First = min(l.record.span.First, claimed)
 	l.record.span.Last = claimed
@@ -123,6 +124,12 @@ func (l *lifeFold) mayResumeInside(br *proof.Branch) bool {
 	witnessedAt, saved := br.Receipts.WitnessedTime()
 	wasBefore := saved && recording.Anchors(witnessedAt, l.window.Since)
 	return !wasBefore || recording.Lead(claimed, witnessedAt) <= recording.Skew
+}
+
+// passesOnHostsWord reports whether a checkpoint without receipts takes the clock from before the window to beyond
+// it. The crash or the stop that it ends is then reported only if takeBackEdges does not show that it came before the window.
+func (l *lifeFold) passesOnHostsWord(br *proof.Branch) bool {
+	return !l.edges.entered && br.Checkpoint.Time > l.window.Until && !br.Receipts.Saved()
 }
 
 // reopen takes back the proof of the window's right edge, since the entry first comes
@@ -146,5 +153,6 @@ func (l *lifeFold) isPastWindow() bool {
 	if _, hasSign := l.signs.RebuildFrom(); hasSign && l.options.HeadersOnly {
 		return true
 	}
-	return !l.watch.AwaitsConfirmation()
+	awaitsReceipts := l.watch.AwaitsReceipts() && !l.options.HeadersOnly // an audit would never see any
+	return !l.watch.AwaitsConfirmation() && !awaitsReceipts
 }

@@ -19,7 +19,8 @@ type lifeRecord struct {
 	number     uint32
 	span       recording.Span
 	next       uint64 // the number after its last entry
-	absent     uint64 // as in recording.Doubts
+	absent     uint64 // Absent or else Unwitnessed, of recording.Doubts
+	isUnsure   bool   // it is the latter
 	isCutWhole bool   // its span ends at the date of the cut, and not at a sealed stop
 
 	// The receipts of its first checkpoint and of its last.
@@ -51,15 +52,14 @@ func joinOf(p *place, c *chain.Checkpoint, adjoins bool) recording.Join {
 func (l *lifeFold) watchCheckpoint(br *proof.Branch, join recording.Join) {
 	c := recording.Checkpoint{Join: join, Time: br.Checkpoint.Time}
 	c.Begun, c.Dated = br.Receipts.UncheckedTime()
-	if join == recording.AfterStop && l.mayResumeInside(br) {
-		l.outcome.reportStop(l.window, l.number, l.place.next, Finding{
-			Detail:         sayStopped,
-			Since:          TimeOf(l.place.time),
-			Until:          TimeOf(c.Time),
-			SinceWitnessed: witnessed(l.record.lastReceipts),
-			UntilWitnessed: witnessed(br.Receipts),
-		})
+	c.IsHostsFirst = join == recording.AtLifeStart && l.number == 1
+	if c.Dated && recording.Lead(c.Time, c.Begun) > recording.Step {
+		l.outcome.doubtsClock = true
 	}
+	if join == recording.AfterStop {
+		l.watchStop(br)
+	}
+	l.dateEarlierStop(br)
 	if !l.record.span.Seen {
 		fromStart := br.Checkpoint.PrevCheckpoint == chain.Hash{}
 		l.record.span = recording.Span{Seen: true, First: c.Time, Last: c.Time, FromStart: fromStart}
@@ -76,11 +76,62 @@ func (l *lifeFold) watchCheckpoint(br *proof.Branch, join recording.Join) {
 	if !l.edges.passed {
 		l.watch.Open(c)
 	}
-	if l.watch.IsBroken() {
+	if l.watch.NeedsWitness() {
 		witnessedAt, saved := br.Receipts.WitnessedTime()
 		if saved {
 			l.watch.Witnessed(witnessedAt)
 		}
+	}
+}
+
+// An earlierStop is one that the host's times put before the window, and no receipts have dated yet.
+type earlierStop struct {
+	before  uint64
+	resumed int64 // the host's claim
+	finding Finding
+}
+
+// watchStop takes the stop that a checkpoint ends.
+func (l *lifeFold) watchStop(br *proof.Branch) {
+	stop := Finding{Detail: sayStopped, Since: TimeOf(l.place.time), Until: TimeOf(br.Checkpoint.Time)}
+	isInside := l.mayResumeInside(br)
+	mayBeMisdated := !l.edges.passed && !l.options.HeadersOnly
+	if !isInside && !mayBeMisdated {
+		return
+	}
+	stop.SinceWitnessed = witnessed(l.record.lastReceipts)
+	stop.UntilWitnessed = witnessed(br.Receipts)
+	if isInside && l.passesOnHostsWord(br) {
+		l.passing = &interruption{before: l.place.next, finding: stop, isStop: true}
+		return
+	}
+	if isInside {
+		l.outcome.reportStop(l.window, l.number, l.place.next, stop)
+		return
+	}
+	stop.Detail = sayStoppedEarlier
+	l.earlierStop = &earlierStop{before: l.place.next, resumed: br.Checkpoint.Time, finding: stop}
+}
+
+// dateEarlierStop lets the first checkpoint with receipts decide whether a stop may have lasted into the window.
+func (l *lifeFold) dateEarlierStop(br *proof.Branch) {
+	if l.earlierStop == nil {
+		return
+	}
+	witnessedAt, saved := br.Receipts.WitnessedTime()
+	if !saved {
+		return
+	}
+	isLate := recording.BeganLate(recording.AfterStop, l.earlierStop.resumed, witnessedAt)
+	if isLate && !recording.Anchors(witnessedAt, l.window.Since) {
+		l.reportEarlierStop()
+	}
+	l.earlierStop = nil
+}
+
+func (l *lifeFold) reportEarlierStop() {
+	if l.earlierStop != nil {
+		l.outcome.reportStop(l.window, l.number, l.earlierStop.before, l.earlierStop.finding)
 	}
 }
 
@@ -110,14 +161,22 @@ func (f *Fold) RebuildFrom() (since time.Time, isNeeded bool) {
 // that the servers' dates refute has passed the window, so that only a rebuild can judge that.
 func (f *Fold) IsMisled() bool { return f.outcome.isMisled }
 
+// DoubtsClock is for a rebuild whose fold has finished. It reports whether the receipts that it has
+// read show a clock that is wrong by more than a step, or leave a break before the window undated.
+// A longer window that shares an edge with this one may then be open, whatever this one is.
+func (f *Fold) DoubtsClock() bool { return f.outcome.doubtsClock }
+
 // watchReceipts compares a batch's time with that of the receipts which it carries.
 func (l *lifeFold) watchReceipts(e *proof.SignedEpoch, br *proof.Branch, b *proof.Batch) {
 	for seen := range b.ReceiptTimes() {
+		if recording.Lag(b.MaxTime, seen) > recording.Step {
+			l.outcome.doubtsClock = true
+		}
 		if l.edges.passed {
 			l.watch.ConfirmByReceipts(seen, b.MaxTime)
 			continue
 		}
-		l.watch.Receipts(seen, b.MaxTime, l.place.next)
+		l.watch.Receipts(seen, b.MaxTime)
 		if recording.Lag(b.MaxTime, seen) > recording.Skew {
 			l.reportSkew(e, br, sayBehind)
 		}
@@ -143,8 +202,34 @@ func (l *lifeFold) reportCrash(br *proof.Branch) {
 	finding.Until = TimeOf(br.Checkpoint.Time)
 	finding.SinceWitnessed = witnessed(l.record.lastReceipts)
 	finding.UntilWitnessed = witnessed(br.Receipts)
-	l.outcome.findings.add(finding)
-	l.outcome.report.NotRecording.add(finding)
+	if l.passesOnHostsWord(br) {
+		l.passing = &interruption{finding: finding}
+		return
+	}
+	l.outcome.reportCrash(finding)
+}
+
+func (o *outcome) reportCrash(crash Finding) {
+	o.findings.add(crash)
+	o.report.NotRecording.add(crash)
+}
+
+// An interruption is a crash or a stop whose finding is held back.
+type interruption struct {
+	finding Finding
+	isStop  bool
+	before  uint64 // of a stop
+}
+
+// reportPassing reports the interruption that has passed over the window, since nothing has taken that back.
+func (l *lifeFold) reportPassing() {
+	switch {
+	case l.passing == nil:
+	case l.passing.isStop:
+		l.outcome.reportStop(l.window, l.number, l.passing.before, l.passing.finding)
+	default:
+		l.outcome.reportCrash(l.passing.finding)
+	}
 }
 
 // reportStop completes a finding that has the two ends of a stop, and adds it.
@@ -168,7 +253,12 @@ func (l *lifeFold) reportDoubts(stoppedForGood bool) {
 		l.record.span.Stopped = true
 		l.record.span.StoppedAt = l.place.time
 	}
+	l.reportEarlierStop()
+	l.reportPassing()
 	doubts := l.watch.Doubts()
+	if doubts.Broken != 0 {
+		l.outcome.doubtsClock = true
+	}
 	if doubts.Broken >= l.window.From && doubts.Broken <= l.window.To {
 		l.reportBroken(doubts.Broken)
 	}
@@ -185,6 +275,10 @@ func (l *lifeFold) reportDoubts(stoppedForGood bool) {
 	l.outcome.isMisled = l.outcome.isMisled || l.signs.IsMisled()
 	l.record.next = l.place.next
 	l.record.absent = doubts.Absent
+	if doubts.Absent == 0 && !l.options.HeadersOnly {
+		l.record.absent = doubts.Unwitnessed
+		l.record.isUnsure = true
+	}
 }
 
 // reportBroken reports a break that only the host's word puts before the window. If the
@@ -247,6 +341,9 @@ func (o *outcome) reportRecording(params *Parameters, records []lifeRecord, revo
 	detail := sayNotYetRecording
 	if hadBegun {
 		detail = sayNotRecording
+	}
+	if records[i].isUnsure {
+		detail = sayUnwitnessed
 	}
 	o.reportDoubt(params.Question.Window, records[i].number, OpenEnd, records[i].absent, detail)
 }

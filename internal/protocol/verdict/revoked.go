@@ -117,7 +117,8 @@ func (l *lifeFold) noteObedience(br *proof.Branch) {
 	sealed := l.sealed
 	l.sealed = nil
 	cluster := l.params.Cluster
-	if len(cluster.Revocations) == 0 || br.Checkpoint.Time >= l.window.Since {
+	hasRevocations := len(cluster.Revocations) > 0 || len(cluster.Revoked) > 0
+	if !hasRevocations || br.Checkpoint.Time >= l.window.Since {
 		return // this only saves the checking of receipts
 	}
 	l.record.obeyed.add(obedience{version: br.Receipts.VersionObeyedBefore(l.window.Since)})

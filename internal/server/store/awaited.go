@@ -68,6 +68,39 @@ func (s *Store) FirstAwaitedIn(name chain.Stream, epochs chain.Range) (awaited *
 	return nil, err
 }
 
+// AwaitedStretches returns the stretches that the awaited epochs of a stream would have, if the objects were back.
+func (s *Store) AwaitedStretches(name chain.Stream) ([]chain.Stretch, error) {
+	s.awaitLossUnderWay()
+	var wouldHold chain.Holdings
+	err := s.walk(name, chain.Everything, func(parts []part, left *chain.Range) error {
+		missing, err := s.piecesOfMissingObjects(parts, *left)
+		if err != nil || len(missing) == 0 {
+			return err
+		}
+		held, err := s.untidyPieces(name, parts, *left)
+		if err != nil {
+			return err
+		}
+		heldOf := map[uint32][]piece{}
+		for epoch := range byEpoch(held) {
+			heldOf[epoch[0].epoch] = epoch
+		}
+		slices.SortFunc(missing, comparePieces)
+		for epoch := range byEpoch(missing) {
+			awaited := awaitedAmong(epoch, held)
+			if awaited == nil {
+				continue
+			}
+			// Pieces that overlap make the stretch look broken. That only puts more in doubt.
+			pieces := slices.Concat(awaited.pieces, heldOf[awaited.Epoch])
+			slices.SortFunc(pieces, comparePieces)
+			wouldHold.Put(linkedOutline(pieces))
+		}
+		return nil
+	})
+	return wouldHold.Stretches(), err
+}
+
 // errAwaited ends the walk of FirstAwaited.
 var errAwaited = errors.New("a piece of a missing object is held nowhere else")
 

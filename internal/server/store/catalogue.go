@@ -19,12 +19,13 @@ import (
 // The first byte of a key. Rows of fresh segments live for minutes, so they
 // are kept apart, and their coming and going does not churn the rest.
 const (
-	keyChapter  = 'a'
-	keyContents = 'c'
-	keySegment  = 'f'
-	keyStream   = 'h'
-	keyMerged   = 'm'
-	keyFresh    = 'n'
+	keyChapter   = 'a'
+	keyContents  = 'c'
+	keySegment   = 'f'
+	keyStream    = 'h'
+	keyMerged    = 'm'
+	keyFresh     = 'n'
+	keyPunchable = 'p'
 )
 
 // A catalogue finds the segments that hold a chapter of a stream. It has no

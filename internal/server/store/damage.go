@@ -30,7 +30,10 @@ func (s *Store) loseBlocks(f *file, size int64) {
 
 // regainObject undoes loseBlocks for a remote segment whose object is whole again.
 // Like a loss, that has the segment's indexes read again, and the server compare anew.
+//
+// The search for a purge's holes passes over a missing object, so that is made again too.
 func (s *Store) regainObject(f *file) {
+	ordered := s.orderedStreams()
 	a := &s.account
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -40,6 +43,7 @@ func (s *Store) regainObject(f *file) {
 	s.opts.Logger.Info("the object of a remote segment is back", "file", f.stem())
 	s.losses.begin()
 	f.uncut()
+	s.searchAgain(ordered)
 	a.fileChanged(f)
 	a.leaveToTrace(f)
 }

@@ -99,6 +99,8 @@ func (s *Store) readBlocksUntil(ctx context.Context, f *file, buf []byte, offset
 		// The read fails too. If it only came short, a rewrite would go on without these
 		// blocks and then delete the object, which may be back by then.
 		s.loseBlocks(f, 0)
+	} else if err != nil && ctx.Err() == nil {
+		f.notGiven.Store(&extent{offset, int64(len(buf))})
 	}
 	return b, err
 }

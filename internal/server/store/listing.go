@@ -164,7 +164,10 @@ func (s *Store) loadAccount() (unlisted []*file, err error) {
 	c, a := s.catalogue, &s.account
 	segments, streams := map[uint64]savedSegment{}, map[*stream]savedStream{}
 	stamp := s.opts.Owner.stamp()
-	err = errors.Join(c.scanAll(keySegment, func(key, value *codec.Reader) {
+	var punchable map[chain.Stream]uint32
+	err = errors.Join(c.scanAll(keyPunchable, func(_, value *codec.Reader) {
+		punchable = readPunchable(value)
+	}), c.scanAll(keySegment, func(key, value *codec.Reader) {
 		segments[key.U64()] = readSavedSegment(value)
 	}), c.scanAll(keyStream, func(key, value *codec.Reader) {
 		var name chain.Stream
@@ -183,6 +186,7 @@ func (s *Store) loadAccount() (unlisted []*file, err error) {
 		return nil, err
 	}
 
+	ordered := s.orderedStreams()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.changedStreams, a.changedFiles = nil, nil
@@ -230,6 +234,7 @@ func (s *Store) loadAccount() (unlisted []*file, err error) {
 		a.leaveToTrace(missing)
 		a.dropped = append(a.dropped, missing)
 	}
+	s.restorePunchable(punchable, unlisted, ordered)
 	return unlisted, nil
 }
 
@@ -288,8 +293,10 @@ func (s *Store) saveAccount() error {
 	}
 	clear(a.changedStreams)
 	clear(a.changedFiles)
+	punchable, hasPunchableChanged := s.punchable.Load(), a.hasPunchableChanged
+	a.hasPunchableChanged = false
 	a.mu.Unlock()
-	if len(streams)+len(segments) == 0 {
+	if len(streams)+len(segments) == 0 && !hasPunchableChanged {
 		return nil
 	}
 
@@ -297,6 +304,9 @@ func (s *Store) saveAccount() error {
 	defer batch.Close()
 	var key, value []byte
 	var err error
+	if hasPunchableChanged {
+		err = batch.Set([]byte{keyPunchable}, appendPunchable(nil, punchable), nil)
+	}
 	for st, saved := range streams {
 		key, value = st.name.Append(append(key[:0], keyStream)), saved.append(value[:0])
 		err = errors.Join(err, batch.Set(key, value, nil))

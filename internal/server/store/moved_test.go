@@ -383,3 +383,27 @@ func TestASegmentThatHasLostItsDirectoryStillWatchesItsObject(t *testing.T) {
 		t.Error("the segment has not been mended")
 	}
 }
+
+// The object ends in the middle of an epoch, whose last batch is still on the disk.
+func TestAwaitedStretchesAreWhatTheStoreHeldBeforeItsObjectWentMissing(t *testing.T) {
+	t.Parallel()
+	remote, h := startS3(t), newHost(0)
+	s := open(t, t.TempDir(), remote.options())
+	records := h.epochs(3, 2)
+	last := len(records) - 1
+	must(t, s.Append(records[:last]))
+	settle(t, s)
+	must(t, errors.Join(s.moveSegments(), s.Append(records[last:])))
+	want, err := s.Stretches(h.stream)
+	must(t, err)
+
+	must(t, os.Remove(remote.segments("server")[0]))
+	must(t, s.checkObjects())
+	if got, err := s.AwaitedStretches(h.stream); err != nil || !slices.Equal(got, want) {
+		t.Errorf("it awaits %+v, and held %+v (%v)", got, want, err)
+	}
+	must(t, s.Append(records[:last]))
+	if got, err := s.AwaitedStretches(h.stream); err != nil || len(got) > 0 {
+		t.Errorf("all is repaired, and it awaits %+v (%v)", got, err)
+	}
+}

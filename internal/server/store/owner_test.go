@@ -2,12 +2,14 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -34,7 +36,11 @@ func backupOf(t *testing.T, owner Owner) folderCopy {
 
 // restore puts those files of a backup that lie under a name in place of what is there.
 func (c folderCopy) restore(t *testing.T, dir, under string) (restored folderCopy) {
-	must(t, os.RemoveAll(filepath.Join(dir, under)))
+	err := os.RemoveAll(filepath.Join(dir, under))
+	for errors.Is(err, syscall.ENOTEMPTY) { // the catalogue of a running store has made a file meanwhile
+		err = os.RemoveAll(filepath.Join(dir, under))
+	}
+	must(t, err)
 	restored = folderCopy{}
 	for name, content := range c {
 		if strings.HasPrefix(name, under) {

@@ -17,8 +17,8 @@ import (
 // A purge (R27) takes two steps. Readers lose the purged epochs at once, and no
 // rewrite or merge copies them. Their room is then got back in the background.
 //
-// The store keeps no note of either step. The orders are in the cluster file for
-// ever, and doing the second step again does no harm.
+// The store keeps no note of how far either step has got. The orders are in the cluster
+// file for ever, and doing the second step again does no harm.
 
 var errNoRoomToPurge = errors.New("this file system cannot free a part of a file, and there is no room to rewrite one: free some room")
 
@@ -72,11 +72,9 @@ func (s *Store) SetPolicy(c *trust.Cluster) {
 	}
 	s.enrollments.mu.Lock()
 	defer s.enrollments.mu.Unlock()
-	earlierOrders := s.enrollments.orders
 	s.enrollments.orders = orders
 	before := s.purges.Load()
 	s.applyPurges()
-	s.noteSuspended(orders, earlierOrders, before)
 
 	// A join can suspend an order that was carried out (R34). What it took is then lost, like
 	// anything else that the server should hold and does not, so it has to compare anew.
@@ -96,6 +94,13 @@ func ordersByStream(c *trust.Cluster) map[chain.Stream][]trust.Purge {
 	return orders
 }
 
+// orderedStreams returns the streams whose number some order bears, be it suspended or not.
+func (s *Store) orderedStreams() []chain.Stream {
+	s.enrollments.mu.Lock()
+	defer s.enrollments.mu.Unlock()
+	return slices.SortedFunc(maps.Keys(s.enrollments.orders), chain.Stream.Compare)
+}
+
 func (s *Store) isRecovered() bool { return s.view.Load() != nil }
 
 // applyPurges works out what is purged. It keeps what it has if that is the same, so that no
@@ -107,15 +112,17 @@ func (s *Store) applyPurges() {
 			orders.from[name] = last + 1
 		}
 	}
-	old := s.purges.Load()
-	if old != nil && maps.Equal(old.from, orders.from) {
-		return
-	}
 	s.account.mu.Lock()
 	defer s.account.mu.Unlock()
-	s.purges.Store(orders)
-	for _, st := range s.streams.inOrder() {
-		s.followPurge(st, old.lastUnpurged(st.name))
+	old := s.purges.Load()
+	if old == nil || !maps.Equal(old.from, orders.from) {
+		s.purges.Store(orders)
+		for _, st := range s.streams.inOrder() {
+			s.followPurge(st, old.lastUnpurged(st.name))
+		}
+	}
+	if s.isRecovered() { // the recovery goes by the numbers alone, and punches nothing
+		s.widenPunchable(orders.from)
 	}
 }
 
@@ -162,11 +169,8 @@ func (s *Store) Keepable(name chain.Stream) chain.Range {
 
 // freePurged examines the streams that still wait for that, and gets back the room of purged epochs.
 func (s *Store) freePurged() error {
-	s.enrollments.mu.Lock()
-	orders := s.enrollments.orders
-	s.enrollments.mu.Unlock()
 	var firstErr error
-	for _, name := range slices.SortedFunc(maps.Keys(orders), chain.Stream.Compare) {
+	for _, name := range s.orderedStreams() {
 		firstErr = cmp.Or(firstErr, s.examine(name, true))
 	}
 	return errors.Join(firstErr, s.freePurgedSegments())

@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -303,7 +302,7 @@ func TestAStoreThatMissesASuspensionDoesNotVouchForWhatItHasPunchedOut(t *testin
 	for _, isAtStart := range []bool{false, true} {
 		dir := t.TempDir()
 		s, thief, options := punchedFrom300(t, dir)
-		options.EarlierPolicy, options.Policy = options.Policy, purging(thief, 600)
+		options.Policy = purging(thief, 600)
 		if isAtStart {
 			must(t, s.Close())
 			s = open(t, dir, options)
@@ -323,10 +322,29 @@ func TestAStoreThatIsStoppedAsItLearnsOfANarrowerPurgeStillFindsItsHoles(t *test
 	options.Policy = purging(thief, 600)
 	s.SetPolicy(options.Policy)
 	must(t, s.Close())
-	isClaimed := vouchesFor(t, open(t, dir, options), thief, 375)
-	knownbug.Expect(t, "the store keeps no note that it has yet to look for holes", func(t testing.TB) {
-		if isClaimed {
-			t.Error("it vouches for an epoch that it has punched out")
-		}
-	})
+	s = open(t, dir, options)
+	if vouchesFor(t, s, thief, 375) {
+		t.Error("it vouches for an epoch that it has punched out")
+	}
+
+	// It remembers both that it has looked, and what it has found.
+	must(t, s.Close())
+	s = open(t, dir, options)
+	if s.Unverified() > 0 {
+		t.Error("it looks for the same holes at every start")
+	}
+	if vouchesFor(t, s, thief, 375) || !vouchesFor(t, s, thief, 299) {
+		t.Error("after another start, it is wrong about what it holds")
+	}
+}
+
+// To read what is left of every purged life could keep a server from being ready for hours.
+func TestAPurgeThatStandsIsNoReasonToReadAtAStart(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	s, _, options := punchedFrom300(t, dir)
+	must(t, s.Close())
+	if unverified := open(t, dir, options).Unverified(); unverified > 0 {
+		t.Errorf("it has yet to verify %d bytes", unverified)
+	}
 }

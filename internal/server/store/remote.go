@@ -197,6 +197,10 @@ func (s *Store) checkObjects() error {
 	if err == nil {
 		err = s.readOldestObject(segments)
 	}
+	if err == nil {
+		s.tryObjectsInTurn(segments)
+		err = s.repeatFailedReads(segments)
+	}
 	s.objectsAreChecked.Store(err == nil)
 	return err
 }
@@ -245,6 +249,39 @@ func (s *Store) readOldestObject(segments []*file) error {
 		}
 		_, err := s.readBlock(f, extent{0, 1})
 		return unlessRetired(err)
+	}
+	return nil
+}
+
+// tryObjectsInTurn reads one byte of the next few objects. A rule that archives by size or by
+// idleness may spare the oldest, and the scrub can take a month to come by.
+//
+// It stops at a failure, which repeatFailedReads then looks into.
+func (s *Store) tryObjectsInTurn(segments []*file) {
+	for range min(objectsTriedAtOnce, len(segments)) {
+		f := segments[s.objectsTried.Add(1)%uint64(len(segments))]
+		if f.lacksObject() {
+			continue
+		}
+		if _, err := s.readBlock(f, extent{0, 1}); err != nil {
+			return
+		}
+	}
+}
+
+// repeatFailedReads asks again for what the remote store has failed to give to any reader, and fails
+// if that still does not come. So a failure that passes leaves the server ready, and one that lasts does not.
+func (s *Store) repeatFailedReads(segments []*file) error {
+	for _, f := range segments {
+		failed := f.notGiven.Load()
+		if failed == nil || f.lacksObject() {
+			continue
+		}
+		_, err := s.readBlock(f, *failed)
+		if unlessRetired(err) != nil {
+			return fmt.Errorf("the object %s is listed, but cannot be read: %w", f.object(), err)
+		}
+		f.notGiven.CompareAndSwap(failed, nil) // another read may have failed meanwhile
 	}
 	return nil
 }

@@ -24,6 +24,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
@@ -43,6 +44,7 @@ type s3 struct {
 	remote  Remote
 	objects string // the folder in which the server keeps the bucket
 	state   atomic.Int32
+	refuses atomic.Pointer[func(*http.Request) bool] // if set, it picks reads to refuse, in any state
 }
 
 func startS3(t testing.TB) *s3 {
@@ -79,6 +81,10 @@ func (s *s3) proxy(address string) http.HandlerFunc {
 	next := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
 	next.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
 	return func(w http.ResponseWriter, r *http.Request) {
+		if refuses := s.refuses.Load(); refuses != nil && r.Header.Get("Range") != "" && (*refuses)(r) {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
 		switch state := s.state.Load(); {
 		case state == down:
 			panic(http.ErrAbortHandler)
@@ -647,4 +653,129 @@ func TestTheHolesOfASuspendedPurgeAreFoundInTheRemoteStore(t *testing.T) {
 	t.Parallel()
 	suspendAfterPunching(t, startS3(t).options(), false)
 	suspendAfterPunching(t, startS3(t).options(), true)
+}
+
+// Nothing but the scrub reads an object, so no copy and no change of one shows that it has holes.
+func TestTheHolesOfANarrowedPurgeAreFoundInTheRemoteStore(t *testing.T) {
+	t.Parallel()
+	for _, mishap := range []string{"none", "a lost catalogue", "a catalogue from before the purge", "missing objects"} {
+		t.Run(mishap, func(t *testing.T) {
+			dir, options := t.TempDir(), startS3(t).options()
+			catalogue, oldCatalogue := filepath.Join(dir, catalogueDir), t.TempDir()
+			s := open(t, dir, options)
+			thief, _, _ := flooded(t, s)
+			settle(t, s)
+			must(t, s.Close())
+			must(t, os.CopyFS(oldCatalogue, os.DirFS(catalogue)))
+
+			options.Policy = purging(thief, 300)
+			s = open(t, dir, options)
+			must(t, errors.Join(s.freePurged(), s.moveSegments(), s.Close()))
+			if !s.view.Load().segments[1].remote {
+				t.Fatal("the holes have not moved")
+			}
+
+			options.Policy = purging(thief, 600)
+			switch mishap {
+			case "a lost catalogue":
+				must(t, os.RemoveAll(catalogue))
+			case "a catalogue from before the purge":
+				must(t, errors.Join(os.RemoveAll(catalogue), os.CopyFS(catalogue, os.DirFS(oldCatalogue))))
+			case "missing objects":
+				mistyped := options
+				mistyped.Remote.URL += "-mistyped"
+				s = open(t, dir, mistyped)
+				must(t, errors.Join(s.checkObjects(), s.verifySuspended(), s.Close()))
+			}
+			s = open(t, dir, options)
+			must(t, s.checkObjects())
+			if vouchesFor(t, s, thief, 375) || !vouchesFor(t, s, thief, 299) {
+				t.Error("it is wrong about what it holds")
+			}
+		})
+	}
+}
+
+// Something other than the store has taken the reserve. The remote store has room for all that is old.
+func TestADiskWithoutAFreeByteFreesItselfByMoves(t *testing.T) {
+	t.Parallel()
+	remote, disk, h := startS3(t), faultfs.New(), newHost(0)
+	o := remote.options()
+	o.FS = disk
+	s := open(t, "/store", o)
+	m := history(t, s, h)
+	settle(t, s)
+	disk.SetCapacity(disk.Used())
+	must(t, s.measureSpace())
+
+	err := s.moveSegments()
+	m.check(t, s)
+	knownbug.Expect(t, "a move needs room for the indexes that stay, before it frees any", func(t testing.TB) {
+		if s.Stats().RemoteBytes == 0 {
+			t.Errorf("nothing has moved: %v", err)
+		}
+	})
+
+	disk.SetCapacity(disk.Used() + disk.Used()/20)
+	must(t, s.moveSegments())
+	if s.Stats().RemoteBytes == 0 {
+		t.Error("nothing has moved although a little room was made")
+	}
+	m.check(t, s)
+}
+
+// movedWithHoles returns a closed store that has moved the holes of a purge from epoch 300 on. Its options have a narrower one.
+func movedWithHoles(t *testing.T) (dir string, thief chain.Stream, options Options) {
+	dir, options = t.TempDir(), startS3(t).options()
+	s := open(t, dir, options)
+	thief, _, _ = flooded(t, s)
+	settle(t, s)
+	s.SetPolicy(purging(thief, 300))
+	must(t, errors.Join(s.freePurged(), s.moveSegments(), s.Close()))
+	if !s.view.Load().segments[1].remote {
+		t.Fatal("the holes have not moved")
+	}
+	options.Policy = purging(thief, 600)
+	return dir, thief, options
+}
+
+func TestTheHolesOfARemoteSegmentThatIsPutBackAreFound(t *testing.T) {
+	t.Parallel()
+	dir, thief, options := movedWithHoles(t)
+	names, err := filepath.Glob(filepath.Join(dir, "segments", "*"+remoteExt))
+	must(t, err)
+	away := t.TempDir()
+	for _, name := range names {
+		must(t, os.Rename(name, filepath.Join(away, filepath.Base(name))))
+	}
+	s := open(t, dir, options)
+	must(t, errors.Join(s.checkObjects(), s.tidySegments(), s.verifySuspended()))
+
+	for _, name := range names {
+		must(t, os.Rename(filepath.Join(away, filepath.Base(name)), name))
+	}
+	must(t, errors.Join(s.adoptStrays(), s.checkObjects()))
+	if vouchesFor(t, s, thief, 375) || !vouchesFor(t, s, thief, 299) {
+		t.Error("it is wrong about what it holds")
+	}
+}
+
+// Objects come back one by one. The first sets off a search, which passes over those that are still missing.
+func TestASearchForHolesDoesNotCoverAnObjectThatComesBackMeanwhile(t *testing.T) {
+	t.Parallel()
+	dir, thief, options := movedWithHoles(t)
+	s := open(t, dir, options)
+	segments := s.view.Load().segments
+	for _, f := range segments[:2] {
+		s.loseBlocks(f, 0)
+	}
+	s.regainObject(segments[0])
+	punchable, orders := s.punchable.Load(), s.purges.Load()
+	s.regainObject(segments[1])
+	s.narrowPunchable(punchable, orders)
+
+	must(t, s.checkObjects())
+	if vouchesFor(t, s, thief, 375) || !vouchesFor(t, s, thief, 299) {
+		t.Error("it is wrong about what it holds")
+	}
 }

@@ -26,8 +26,9 @@ type account struct {
 	unread   map[*stream]bool // those with doubts, or digests that are not known
 
 	// What the catalogue does not have yet.
-	changedStreams map[*stream]bool
-	changedFiles   map[uint64]*file
+	changedStreams      map[*stream]bool
+	changedFiles        map[uint64]*file
+	hasPunchableChanged bool
 
 	dropped []*file // lost, and their rows are still in the catalogue
 

@@ -6,54 +6,109 @@ import (
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 )
 
 // A purge punches out blocks and leaves the indexes that list them, and a move takes the holes along
-// to the remote store. If a join then suspends the order (R34), the store would claim those epochs again, and
-// comparing with the peers would show nothing. So it vouches for such a stream only once it has read it.
+// to the remote store. If a join then suspends the order (R34), or a narrower one takes its place, the store
+// would claim those epochs again, and comparing with the peers would show nothing.
 //
-// It keeps no note of that, and reads the stream again after each start for as long as the order is suspended.
+// The invariant is that Store.punchable covers every hole that is not marked as damage. It is widened as
+// a purge takes effect, and narrowed only once the epochs in between have been read. The store vouches for
+// no stream of which it covers an epoch that is not purged.
+//
+// The catalogue saves it in the same batch as the segments' marks and the times at which they were verified.
+// So where a crash leaves an older one, a local segment that was punched since is not verified, and a
+// remote one that was moved since is not listed.
 
-// noteSuspended adds to the streams that are to be read. It is given the new orders, the earlier ones, and what
-// was purged under those. The caller holds the lock of the enrollments.
-func (s *Store) noteSuspended(orders, earlierOrders map[chain.Stream][]trust.Purge, before *purgeOrders) {
-	unread := &purgeOrders{from: map[chain.Stream]uint32{}}
-	if earlier := s.suspended.Load(); earlier != nil {
-		maps.Copy(unread.from, earlier.from)
-	}
-	isSuspended := func(order trust.Purge) bool { return order.FromEpoch == trust.Suspended }
-	for name := range orders {
-		isAtStart := before == nil
-		isLifted := isAtStart || s.lastUnpurged(name) > before.lastUnpurged(name)
-		if isLifted && slices.ContainsFunc(orders[name], isSuspended) || isNarrowed(earlierOrders[name], orders[name]) {
-			unread.from[name] = 1
+// widenPunchable adds the epochs from some first ones on. The caller holds the account's lock.
+func (s *Store) widenPunchable(from map[chain.Stream]uint32) {
+	old := s.punchable.Load()
+	wider := &purgeOrders{from: map[chain.Stream]uint32{}}
+	maps.Copy(wider.from, old.from)
+	for name, first := range from {
+		if first <= wider.lastUnpurged(name) {
+			wider.from[name] = first
 		}
 	}
-	if len(unread.from) > 0 {
-		s.suspended.Store(unread)
+	if !maps.Equal(old.from, wider.from) {
+		s.punchable.Store(wider)
+		s.account.hasPunchableChanged = true
 	}
 }
 
-// isNarrowed reports whether an order takes less than it did. A server that has missed
-// the suspension sees only that, if the life was purged again from a later epoch.
-func isNarrowed(earlier, later []trust.Purge) bool {
-	for _, was := range earlier {
-		takesLess := func(now trust.Purge) bool { return now.Enrollment == was.Enrollment && now.FromEpoch > was.FromEpoch }
-		if slices.ContainsFunc(later, takesLess) {
-			return true
+// searchAgain is for a remote segment that readers have just got back. It may have holes in any stream with an
+// order. The note is replaced even if it is wide enough, since a search that is under way has passed over
+// that segment. The caller holds the account's lock.
+func (s *Store) searchAgain(ordered []chain.Stream) {
+	s.widenPunchable(fromFirstEpoch(ordered))
+	s.punchable.Store(&purgeOrders{from: s.punchable.Load().from})
+}
+
+// restorePunchable takes what the catalogue has saved, which is nil if it has nothing. If that may be too old,
+// any stream with an order may have holes anywhere. The caller holds the account's lock.
+func (s *Store) restorePunchable(saved map[chain.Stream]uint32, unlisted []*file, ordered []chain.Stream) {
+	s.widenPunchable(saved)
+	s.account.hasPunchableChanged = !maps.Equal(saved, s.punchable.Load().from) || saved == nil
+
+	isUnknown := saved == nil && len(s.view.Load().segments) > 0
+	hasMovedSince := slices.ContainsFunc(unlisted, func(f *file) bool { return f.remote })
+	if isUnknown || hasMovedSince {
+		s.widenPunchable(fromFirstEpoch(ordered))
+	}
+}
+
+func fromFirstEpoch(streams []chain.Stream) map[chain.Stream]uint32 {
+	from := map[chain.Stream]uint32{}
+	for _, name := range streams {
+		from[name] = 1
+	}
+	return from
+}
+
+func appendPunchable(b []byte, punchable *purgeOrders) []byte {
+	for _, name := range slices.SortedFunc(maps.Keys(punchable.from), chain.Stream.Compare) {
+		b = name.Append(b)
+		b = codec.U32(b, punchable.from[name])
+	}
+	return b
+}
+
+func readPunchable(r *codec.Reader) map[chain.Stream]uint32 {
+	from := map[chain.Stream]uint32{}
+	for r.Err() == nil && r.Len() > 0 {
+		var name chain.Stream
+		name.Read(r)
+		from[name] = r.U32()
+	}
+	return from
+}
+
+// streamsWithUnseenHoles returns those that may have holes in epochs which are not purged.
+func (s *Store) streamsWithUnseenHoles() (streams []chain.Stream) {
+	for name, from := range s.punchable.Load().from {
+		if from <= s.lastUnpurged(name) {
+			streams = append(streams, name)
 		}
 	}
-	return false
+	slices.SortFunc(streams, chain.Stream.Compare)
+	return streams
 }
 
 // verifySuspended reads those streams. Any hole is then reported as damage, and repaired.
 func (s *Store) verifySuspended() error {
-	unread := s.suspended.Load()
-	if unread == nil {
+	// Until a stream is examined, its purge only seems to be lifted.
+	for _, name := range s.streamsWithUnseenHoles() {
+		if err := s.examine(name, true); err != nil {
+			return err
+		}
+	}
+	punchable, orders := s.punchable.Load(), s.purges.Load()
+	unread := s.streamsWithUnseenHoles()
+	if len(unread) == 0 {
 		return nil
 	}
-	found, err := s.findPurged(unread)
+	found, err := s.findPurged(&purgeOrders{from: fromFirstEpoch(unread)})
 	if err != nil {
 		return err
 	}
@@ -70,10 +125,21 @@ func (s *Store) verifySuspended() error {
 		}
 		areAllRead = areAllRead && isRead
 	}
+
 	if areAllRead {
-		s.suspended.CompareAndSwap(unread, nil)
+		s.narrowPunchable(punchable, orders)
 	}
 	return nil
+}
+
+// narrowPunchable ends a search that began with this note and these orders, unless either has been replaced.
+func (s *Store) narrowPunchable(punchable, orders *purgeOrders) {
+	s.account.mu.Lock()
+	defer s.account.mu.Unlock()
+	if s.punchable.Load() == punchable && s.purges.Load() == orders {
+		s.punchable.Store(orders)
+		s.account.hasPunchableChanged = true
+	}
 }
 
 // scrubIndexes checks the blocks that some indexes of a segment list.

@@ -24,9 +24,7 @@ func (f *file) isVerified() bool { return f.verified.Load() == f.changed.Load() 
 //
 // A stream that verifySuspended has yet to read counts as one byte.
 func (s *Store) Unverified() (bytes int64) {
-	if unread := s.suspended.Load(); unread != nil {
-		bytes = int64(len(unread.from))
-	}
+	bytes = int64(len(s.streamsWithUnseenHoles()))
 	objectsAreChecked := s.objectsAreChecked.Load()
 	for _, f := range s.view.Load().segments {
 		if !f.isVerified() {

@@ -1,0 +1,38 @@
+package server
+
+import "time"
+
+// watchDisk keeps diskHangs. A disk that blocks a write gives no error, and its server goes on
+// answering questions from memory. But it acknowledges nothing, so it must count in neither margin.
+//
+// The watch counts looks, and not time. A process that is paused or starved misses its looks,
+// and so does not blame the disk for that. It has a goroutine of its own, which touches no file.
+func (s *Server) watchDisk() {
+	tick := time.NewTicker(lookAtDiskEvery)
+	defer tick.Stop()
+	var lastSeen uint64
+	looks := 0
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-tick.C:
+		}
+		group := s.committer.Writing()
+		if group != 0 && group == lastSeen {
+			looks++
+		} else {
+			looks = 0
+		}
+		lastSeen = group
+
+		hangs := looks >= hangsAfterLooks
+		hung := s.diskHangs.Swap(hangs)
+		if hangs && !hung {
+			s.log.Error("the disk hangs, so nothing is acknowledged: check the disk", "waited", hangsAfterLooks*lookAtDiskEvery)
+		}
+		if hung && !hangs {
+			s.log.Warn("the disk has finished the write that hung")
+		}
+	}
+}
