@@ -64,6 +64,11 @@ func All() []int { return []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9} }
 // investigator who may read every host. Without addresses it picks free ones
 // on loopback. Hosts have the default allowance until Allow sets another.
 func Create(dir string, addresses []string) (*Cluster, error) {
+	return CreateWith(trust.AgreementByDefault, dir, addresses)
+}
+
+// CreateWith is Create with the switch to agreement on or off (R37).
+func CreateWith(agreement bool, dir string, addresses []string) (*Cluster, error) {
 	c := &Cluster{Dir: dir}
 	var err error
 	if addresses == nil {
@@ -87,7 +92,7 @@ func Create(dir string, addresses []string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	file, err := a.NewCluster(specs, 90)
+	file, err := a.NewClusterWith(agreement, specs, 90)
 	if err != nil {
 		return nil, err
 	}

@@ -36,6 +36,10 @@ type Checkpoint struct {
 	Commitment     Hash      // to the epoch secret
 	KeyShares      [disperse.Servers]WrappedShare
 
+	// Marked means that no honest server stores any of this epoch before it is agreed,
+	// and that its batches' receipts are for their names (R37).
+	Marked bool
+
 	Path      seal.Path
 	Signature trust.Signature
 }
@@ -68,11 +72,22 @@ func (c *Checkpoint) appendBody(b []byte) []byte {
 	return b
 }
 
-// Hash identifies c. It leaves out the signature and its path, so signing the
-// same contents twice does not make a rival.
+// markByte ends both the encoding of a marked checkpoint and what its hash covers. An unmarked one has
+// nothing there. So a release that knows no agreement cannot parse a marked checkpoint, let alone store it.
+const markByte = 1
+
+func (c *Checkpoint) appendMark(b []byte) []byte {
+	if c.Marked {
+		return append(b, markByte)
+	}
+	return b
+}
+
+// Hash identifies c, and is its name (R9). It leaves out the signature and its path, so
+// signing the same contents twice does not make a rival.
 func (c *Checkpoint) Hash() Hash {
 	b := append(make([]byte, 0, 2<<10), "shardwitness/2 checkpoint\x00"...)
-	return sha256.Sum256(c.appendBody(b))
+	return sha256.Sum256(c.appendMark(c.appendBody(b)))
 }
 
 // Append appends c's encoding.
@@ -81,7 +96,7 @@ func (c *Checkpoint) Append(b []byte) []byte {
 	for i := range c.Path {
 		b = append(append(b, c.Path[i].Key[:]...), c.Path[i].Signature[:]...)
 	}
-	return append(b, c.Signature[:]...)
+	return c.appendMark(append(b, c.Signature[:]...))
 }
 
 // ParseCheckpoint decodes a checkpoint, without verifying it.
@@ -103,6 +118,10 @@ func ParseCheckpoint(b []byte) (*Checkpoint, error) {
 		r.Fill(c.Path[i].Signature[:])
 	}
 	r.Fill(c.Signature[:])
+	c.Marked = r.Len() > 0
+	if c.Marked && r.U8(markByte) != markByte {
+		r.Fail()
+	}
 	seqInBounds := c.FirstSeq >= 1 && c.FirstSeq <= MaxSeq
 	epochInBounds := c.Epoch >= 1 && c.Epoch <= seal.MaxEpoch
 	if r.Done() != nil || !seqInBounds || !epochInBounds {

@@ -13,11 +13,8 @@ type Mark struct {
 
 // Mark returns the mark of s.
 func (s *SignedHeader) Mark() Mark {
-	var both [len(s.Fingerprint) + len(s.Signature)]byte
-	copy(both[:], s.Fingerprint[:])
-	copy(both[len(s.Fingerprint):], s.Signature[:])
-	sum := sha256.Sum256(both[:])
-	return Mark{Fingerprint: s.Fingerprint, Signature: [8]byte(sum[:])}
+	name := s.Name()
+	return Mark{Fingerprint: s.Fingerprint, Signature: [8]byte(name[:])}
 }
 
 // DigestOfMarks commits to the batches at some indexes of an epoch, with their signatures.

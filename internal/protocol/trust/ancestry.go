@@ -51,9 +51,10 @@ func (c *Cluster) includesShort(file ShortDigest) bool {
 // Supersedes reports whether whoever has old may take c in its place (R34).
 //
 // The authority has then made c from old, so whatever old has and c lacks was taken
-// out on purpose. Versions rise with every such step.
+// out on purpose. Versions rise with every such step, and none ends agreement (R37).
 func (c *Cluster) Supersedes(old *Cluster) bool {
-	return c.ID() == old.ID() && c.Version > old.Version && c.Includes(old.Digest())
+	endsAgreement := old.Agreement && !c.Agreement
+	return c.ID() == old.ID() && c.Version > old.Version && c.Includes(old.Digest()) && !endsAgreement
 }
 
 // versionSharedWith returns a version such that both c and other include one file of at least that version, or zero.

@@ -16,9 +16,9 @@ var ErrWhichBranch = errors.New("one file has retired a key that the other still
 //
 // Neither branch was signed in knowledge of the other, so nothing that one of them lacks
 // counts as taken back. The join has all keys, revocations, purges and holds of both, the
-// relays that neither has revoked, and the longer retention. Where the two differ in an
-// address, a site, a relay or an allowance, it has theirs, since that is what the servers
-// have been running with. Where one purges a host that the other holds, the hold wins.
+// relays that neither has revoked, the longer retention, and agreement if either has it. Where the
+// two differ in an address, a site, a relay or an allowance, it has theirs, since that is what
+// the servers have been running with. Where one purges a host that the other holds, the hold wins.
 //
 // serversHave names the file that is in force on the servers. It may be zero unless the
 // branches disagree on when a key was retired: see joinKeys.
@@ -37,6 +37,7 @@ func Join(ours, theirs *Cluster, serversHave ShortDigest) (*Cluster, error) {
 		next.Servers[i].Keys = keys
 	}
 	next.RetentionDays = max(ours.RetentionDays, theirs.RetentionDays)
+	next.Agreement = ours.Agreement || theirs.Agreement
 	next.Revoked = union(theirs.Revoked, ours.Revoked, itself)
 	next.RevokedHolders = union(theirs.RevokedHolders, ours.RevokedHolders, itself)
 	next.Relays = joinRelays(next, slices.Concat(theirs.Relays, ours.Relays))

@@ -1,0 +1,19 @@
+package trust
+
+import "slices"
+
+// Agreement is switched on once (R37). No file that lacks the switch supersedes one that has it, and
+// a join has it if either branch does. A release that knows no agreement refuses a file that has it.
+
+// AgreementByDefault says whether a new cluster has agreement from its first file on.
+const AgreementByDefault = false
+
+// SwitchToAgreement turns agreement on in a successor that is not yet signed.
+func (c *Cluster) SwitchToAgreement() { c.Agreement = true }
+
+// Agreement reports whether any known file has agreement on. A server goes by this and not by its own
+// file, which may come from an authority that was restored from a backup and has forgotten the switch.
+func (k Known) Agreement() bool {
+	hasIt := func(c *Cluster) bool { return c.Agreement }
+	return hasIt(k.Own) || slices.ContainsFunc(k.Others, hasIt)
+}
