@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"encoding/json"
 	"io"
 	"slices"
 	"strings"
@@ -11,20 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/shardwitness/shardwitness/internal/identity"
-	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
+	"github.com/shardwitness/shardwitness/internal/cli/command"
 )
-
-func TestSizes(t *testing.T) {
-	for text, want := range map[string]bytesValue{
-		"0": 0, "1048576": 1 << 20, "64MiB": 64 << 20, "2GB": 2e9, "": -1, "-1": -1, "MiB": -1, "1.5GiB": -1, "9999999TiB": -1,
-	} {
-		got := bytesValue(-1)
-		if err := got.Set(text); got != want || (err != nil) != (want < 0) {
-			t.Errorf("%q gives %d, %v", text, got, err)
-		}
-	}
-}
 
 // Every flag of every command either adds up its values, or refuses a second one before the command runs.
 // Only a few, which say nothing of what is held, deleted or rebuilt, may be overridden.
@@ -52,8 +39,8 @@ func TestNoFlagDropsAValueThatItWasGiven(t *testing.T) {
 				return
 			}
 			values := cmp.Or(pairs[flag.Name], pairs[flag.Value.Type()], [2]string{"1", "2"})
-			if choice, isChoice := flag.Value.(choiceValue); isChoice {
-				values = [2]string(choice.choices)
+			if choice, isChoice := flag.Value.(command.ChoiceValue); isChoice {
+				values = [2]string(choice.Choices)
 			}
 			args := strings.Fields(cmd.CommandPath())[1:]
 			args = append(args, "--"+flag.Name+"="+values[0], "--"+flag.Name+"="+values[1])
@@ -63,7 +50,7 @@ func TestNoFlagDropsAValueThatItWasGiven(t *testing.T) {
 			}
 			var said strings.Builder
 			exit := Run(t.Context(), append(args, operands...), strings.NewReader(""), io.Discard, &said)
-			if exit != exitUsage || !strings.Contains(said.String(), "--"+flag.Name+" takes one value") {
+			if exit != command.ExitUsage || !strings.Contains(said.String(), "--"+flag.Name+" takes one value") {
 				t.Errorf("%s: exit %d: %s", args, exit, said.String())
 			}
 			checked++
@@ -72,37 +59,5 @@ func TestNoFlagDropsAValueThatItWasGiven(t *testing.T) {
 	visit(newRootCommand())
 	if checked < 80 {
 		t.Errorf("only %d flags were found", checked)
-	}
-}
-
-func FuzzParseRequests(f *testing.F) {
-	f.Add([]byte(`{"role":"host","name":"a","link":"00000000000000000000000000000000000000000000000000000000000000ff"} {}`))
-	fuzz.Run(f, func(t *testing.T, b []byte) {
-		requests, err := parseRequests(b)
-		if err != nil {
-			return
-		}
-		b = nil
-		for _, r := range requests {
-			line, _ := json.Marshal(r)
-			b = append(b, line...)
-		}
-		if again, err := parseRequests(b); err != nil || !slices.Equal(again, requests) {
-			t.Errorf("%v came back as %v, %v", requests, again, err)
-		}
-	})
-}
-
-// Requests come from hosts, and one may be stolen. Each brace used to cost the authority's machine a decoder.
-func TestAFileOfBracesCostsLittleToRefuse(t *testing.T) {
-	const request = `{"role":"host","name":"a","link":"00000000000000000000000000000000000000000000000000000000000000ff"}`
-	for _, junk := range []string{"{", "{}", "{}x", `{"name":`} {
-		file := []byte(strings.Repeat(junk, 1<<16) + request)
-		var requests []identity.Request
-		var unreadable []error
-		allocated := fuzz.AllocatedBy(func() { requests, unreadable = parseEachRequest(file) })
-		if len(requests) != 1 || len(unreadable) != 1 || allocated > 32*uint64(len(file)) {
-			t.Errorf("%s: %d requests, %d refusals, and %d bytes allocated for %d", junk, len(requests), len(unreadable), allocated, len(file))
-		}
 	}
 }

@@ -1,5 +1,5 @@
-// Package cli is the shardwitness command line: a file for each command or
-// family of commands, and a few for what they share.
+// Package cli is the shardwitness command line. Each group of commands is a package
+// below this one, and package command has what they share.
 //
 // Data goes to standard output, and every message to standard error.
 package cli
@@ -14,34 +14,14 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/cli/authority"
+	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/cli/host"
+	"github.com/shardwitness/shardwitness/internal/cli/investigate"
+	"github.com/shardwitness/shardwitness/internal/cli/keys"
+	"github.com/shardwitness/shardwitness/internal/cli/operate"
 )
-
-// The exit codes that all commands share.
-const (
-	exitError = 1
-	exitUsage = 2
-)
-
-// An ExitError ends the program with a code of the command's own. Err, if
-// there is one, is printed.
-type ExitError struct {
-	Code int
-	Err  error
-}
-
-func (e ExitError) Error() string {
-	if e.Err == nil {
-		return fmt.Sprintf("exit code %d", e.Code)
-	}
-	return e.Err.Error()
-}
-
-func (e ExitError) Unwrap() error { return e.Err }
-
-// usageError is for bad usage that only the command itself can see.
-func usageError(format string, args ...any) error {
-	return ExitError{Code: exitUsage, Err: fmt.Errorf(format, args...)}
-}
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
@@ -50,23 +30,19 @@ func newRootCommand() *cobra.Command {
 		Long: `ShardWitness seals each log entry on its host, encrypts it, and spreads it over
 ten servers. Any four can rebuild it, three learn nothing, and not even all ten
 can forge it.`,
-		Version:       version(),
+		Version:       command.Version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	addGroup(root, "write", "On a host:", newEmitCommand())
-	addGroup(root, "read", "For an investigator:", newHostsCommand(), newAuditCommand(), newRebuildCommand(), newVerifyCommand())
-	addGroup(root, "operate", "For an operator:",
-		newServeCommand(), newRelayCommand(), newStatusCommand(), newPublishCommand(), newExpireCommand(), newUsageCommand())
-	addGroup(root, "identity", "On the machine that holds the keys:", newKeygenCommand(), newInstallCommand(), newShowCommand())
-	addGroup(root, "authority", "For the offline authority:",
-		newInitCommand(), newEnrollCommand(), newRecallCommand(), newGrantCommand(), newRevokeCommand(), newRekeyCommand(),
-		newMoveCommand(), newAddRelaysCommand(), newDrainCommand(), newHoldCommand(), newReleaseCommand(), newRetainCommand(),
-		newAllowanceCommand(), newPurgeCommand(), newJoinCommand())
+	addGroup(root, "write", "On a host:", host.Commands())
+	addGroup(root, "read", "For an investigator:", investigate.Commands())
+	addGroup(root, "operate", "For an operator:", operate.Commands())
+	addGroup(root, "identity", "On the machine that holds the keys:", keys.Commands())
+	addGroup(root, "authority", "For the offline authority:", authority.Commands())
 	return root
 }
 
-func addGroup(root *cobra.Command, id, title string, commands ...*cobra.Command) {
+func addGroup(root *cobra.Command, id, title string, commands []*cobra.Command) {
 	root.AddGroup(&cobra.Group{ID: id, Title: title})
 	for _, c := range commands {
 		c.GroupID = id
@@ -90,26 +66,26 @@ func Main() int {
 // Run runs one command line and returns its exit code.
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	root := newRootCommand()
-	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error { return refuseRepeatedFlags(cmd, args) }
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error { return command.RefuseRepeatedFlags(cmd, args) }
 	root.SetArgs(append([]string{}, args...)) // cobra takes nil to mean os.Args
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	markFailures(root)
 	cmd, err := root.ExecuteContextC(ctx)
-	if queue, isQueued := cmd.ErrOrStderr().(*messageQueue); isQueued {
+	if queue, isQueued := cmd.ErrOrStderr().(*command.MessageQueue); isQueued {
 		stderr = queue
-		defer queue.flush()
+		defer queue.Flush()
 	}
 	if err == nil {
 		return 0
 	}
-	exit := ExitError{Code: exitUsage, Err: err}
+	exit := command.ExitError{Code: command.ExitUsage, Err: err}
 	errors.As(err, &exit)
 	if exit.Err != nil {
 		fmt.Fprintf(stderr, "shardwitness: %v\n", err)
 	}
-	if exit.Code == exitUsage {
+	if exit.Code == command.ExitUsage {
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
 	}
 	return exit.Code
@@ -124,10 +100,10 @@ func markFailures(cmd *cobra.Command) {
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
 			err := run(cmd, args)
-			if err == nil || errors.As(err, new(ExitError)) {
+			if err == nil || errors.As(err, new(command.ExitError)) {
 				return err
 			}
-			return ExitError{Code: exitError, Err: err}
+			return command.ExitError{Code: command.ExitFailure, Err: err}
 		}
 	}
 }

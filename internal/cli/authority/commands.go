@@ -1,0 +1,25 @@
+// Package authority has the commands of the offline authority.
+package authority
+
+import "github.com/spf13/cobra"
+
+// Commands returns the commands of this group.
+func Commands() []*cobra.Command {
+	return []*cobra.Command{
+		newInitCommand(),
+		newEnrollCommand(),
+		newRecallCommand(),
+		newGrantCommand(),
+		newRevokeCommand(),
+		newRekeyCommand(),
+		newMoveCommand(),
+		newAddRelaysCommand(),
+		newDrainCommand(),
+		newHoldCommand(),
+		newReleaseCommand(),
+		newRetainCommand(),
+		newAllowanceCommand(),
+		newPurgeCommand(),
+		newJoinCommand(),
+	}
+}

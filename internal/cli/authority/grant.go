@@ -1,0 +1,48 @@
+package authority
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/authority"
+	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/identity"
+)
+
+func newGrantCommand() *cobra.Command {
+	var hosts []string
+	var until time.Time
+	var days uint16
+	cmd := &cobra.Command{
+		Use:   "grant REQUEST",
+		Short: "Let an investigator read some hosts for a time",
+		Long: `Sign a grant for an investigator's request, and print it. Without --hosts it
+reads nothing, and is good only for 'status' and 'publish'.`,
+		Example: `  shardwitness grant --authority /media/vault/authority --hosts 'web-*,db-1' --days 14 alice.json > alice.pem
+  shardwitness grant --authority /media/vault/authority --days 365 operator.json > operator.pem`,
+		Args: cobra.ExactArgs(1),
+	}
+	cmd.Flags().StringSliceVar(&hosts, "hosts", nil, "the `NAMES` of the hosts, in which * stands for any characters")
+	command.TimeFlag(cmd, &until, "until", "when the grant ends")
+	cmd.Flags().Uint16Var(&days, "days", 0, "how long the grant lasts from now")
+	cmd.MarkFlagsOneRequired("until", "days")
+	cmd.MarkFlagsMutuallyExclusive("until", "days")
+	return command.WithAuthority(cmd, func(a *authority.Authority, args []string) error {
+		request, err := command.ReadRequest(cmd, args[0])
+		if err != nil {
+			return err
+		}
+		if until.IsZero() {
+			until = time.Now().AddDate(0, 0, int(days))
+		}
+		warnIfPast(cmd, until)
+		g, err := a.Grant(request, hosts, until)
+		if err != nil {
+			return err
+		}
+		command.Say(cmd, "%s may read %s until %s.", g.Holder, command.ListHosts(g.Hosts), g.NotAfter.Format(time.RFC3339))
+		_, err = cmd.OutOrStdout().Write(identity.EncodeGrant(g))
+		return err
+	})
+}

@@ -1,0 +1,54 @@
+package command
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
+)
+
+func TestSizes(t *testing.T) {
+	for text, want := range map[string]bytesValue{
+		"0": 0, "1048576": 1 << 20, "64MiB": 64 << 20, "2GB": 2e9, "": -1, "-1": -1, "MiB": -1, "1.5GiB": -1, "9999999TiB": -1,
+	} {
+		got := bytesValue(-1)
+		if err := got.Set(text); got != want || (err != nil) != (want < 0) {
+			t.Errorf("%q gives %d, %v", text, got, err)
+		}
+	}
+}
+
+func FuzzParseRequests(f *testing.F) {
+	f.Add([]byte(`{"role":"host","name":"a","link":"00000000000000000000000000000000000000000000000000000000000000ff"} {}`))
+	fuzz.Run(f, func(t *testing.T, b []byte) {
+		requests, err := parseRequests(b)
+		if err != nil {
+			return
+		}
+		b = nil
+		for _, r := range requests {
+			line, _ := json.Marshal(r)
+			b = append(b, line...)
+		}
+		if again, err := parseRequests(b); err != nil || !slices.Equal(again, requests) {
+			t.Errorf("%v came back as %v, %v", requests, again, err)
+		}
+	})
+}
+
+// Requests come from hosts, and one may be stolen. Each brace used to cost the authority's machine a decoder.
+func TestAFileOfBracesCostsLittleToRefuse(t *testing.T) {
+	const request = `{"role":"host","name":"a","link":"00000000000000000000000000000000000000000000000000000000000000ff"}`
+	for _, junk := range []string{"{", "{}", "{}x", `{"name":`} {
+		file := []byte(strings.Repeat(junk, 1<<16) + request)
+		var requests []identity.Request
+		var unreadable []error
+		allocated := fuzz.AllocatedBy(func() { requests, unreadable = ParseEachRequest(file) })
+		if len(requests) != 1 || len(unreadable) != 1 || allocated > 32*uint64(len(file)) {
+			t.Errorf("%s: %d requests, %d refusals, and %d bytes allocated for %d", junk, len(requests), len(unreadable), allocated, len(file))
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package command
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/identity"
+)
+
+// maxInput bounds a file of requests or credentials: about a million of them.
+const maxInput = 512 << 20
+
+// ReadInput reads a file, or standard input for "-".
+func ReadInput(cmd *cobra.Command, name string) ([]byte, error) {
+	from := cmd.InOrStdin()
+	if name != "-" {
+		file, err := os.Open(name)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		from = file
+	}
+	b, err := io.ReadAll(io.LimitReader(from, maxInput+1))
+	if err == nil && len(b) > maxInput {
+		return nil, fmt.Errorf("%s has more than %d bytes: split it", name, maxInput)
+	}
+	return b, err
+}
+
+// readRequests reads a file of one or more requests, as keygen prints them.
+func readRequests(cmd *cobra.Command, name string) ([]identity.Request, error) {
+	b, err := ReadInput(cmd, name)
+	if err != nil {
+		return nil, err
+	}
+	requests, err := parseRequests(b)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return requests, nil
+}
+
+func parseRequests(b []byte) ([]identity.Request, error) {
+	requests, unreadable := ParseEachRequest(b)
+	if len(unreadable) > 0 {
+		return nil, unreadable[0]
+	}
+	return requests, nil
+}
+
+// ParseEachRequest reads a file that was joined from many, of which any may be cut short or be junk.
+// A request has no brace but its outer two, so each opening brace begins one.
+func ParseEachRequest(file []byte) (requests []identity.Request, unreadable []error) {
+	isInJunk := false // a run of junk is named once
+	refuse := func(err error) {
+		if isInJunk {
+			return
+		}
+		isInJunk = true
+		number := len(requests) + len(unreadable) + 1
+		const advice = "give what 'shardwitness keygen' printed, or its " + identity.RequestFile
+		unreadable = append(unreadable, fmt.Errorf("request %d cannot be read (%w): %s", number, err, advice))
+	}
+	rest := bytes.TrimSpace(file)
+	if len(rest) == 0 {
+		refuse(io.EOF)
+	}
+	for len(rest) > 0 {
+		end := len(rest)
+		if next := bytes.IndexByte(rest[1:], '{'); next >= 0 {
+			end = 1 + next
+		}
+		request, length, err := parseFirstRequest(rest[:end])
+		if err != nil {
+			refuse(err)
+		} else {
+			requests = append(requests, request)
+			isInJunk = false
+			end = length
+		}
+		rest = bytes.TrimSpace(rest[end:])
+	}
+	return requests, unreadable
+}
+
+// leastRequestSize is that of a request with only the shortest role and its link key, in hexadecimal.
+const leastRequestSize = len(`{"role":"host","link":""}`) + 64
+
+var errRequestTooShort = errors.New("it is too short")
+
+// parseFirstRequest returns the request with which b begins, and its length. A decoder takes
+// kilobytes, so a stolen host must not be able to have one made for each byte of its file.
+func parseFirstRequest(b []byte) (identity.Request, int, error) {
+	if len(b) < leastRequestSize {
+		return identity.Request{}, 0, errRequestTooShort
+	}
+	var request identity.Request
+	decoder := json.NewDecoder(bytes.NewReader(b))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(&request)
+	return request, int(decoder.InputOffset()), err
+}
+
+func ReadRequest(cmd *cobra.Command, name string) (identity.Request, error) {
+	requests, err := readRequests(cmd, name)
+	if err != nil {
+		return identity.Request{}, err
+	}
+	if len(requests) > 1 {
+		return identity.Request{}, fmt.Errorf("%s holds %d requests, and this takes one", name, len(requests))
+	}
+	return requests[0], nil
+}

@@ -1,0 +1,296 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/host/input"
+	"github.com/shardwitness/shardwitness/internal/tune/process"
+)
+
+// exitNotSaved is EX_TEMPFAIL: nothing accepted is lost, and a later start can save it.
+const exitNotSaved = 75
+
+// exitLinesRefused is EX_DATAERR: all else is saved, but standard input had lines that are not.
+const exitLinesRefused = 65
+
+type emitOptions struct {
+	emitter  emitter.Config
+	inputs   input.Config
+	identity string
+	stdin    bool
+	flushOn  []string
+	timeout  time.Duration
+	monitor  *command.Monitor
+	messages *command.MessageQueue
+}
+
+func newEmitCommand() *cobra.Command {
+	o := emitOptions{emitter: emitter.Config{Buffer: emitter.DefaultBuffer}}
+	cmd := &cobra.Command{
+		Use:   "emit --cluster FILE --identity DIR",
+		Short: "Seal this host's log entries and save them on the servers",
+		Long: `Seal this host's log entries and save them on the servers. Without another
+input, each line of standard input is an entry. An address that is only a port
+is on loopback.
+
+It exits 0 once its input has ended, or on SIGTERM, with everything saved. If
+nothing can be saved for --timeout while standard input is waiting for room, or
+while it is stopping, it exits 75 and the next start saves what is in the spool.
+It exits 65 if it has refused a line of standard input, and saved all others.
+In each case its last line gives this run's counts in JSON.`,
+		Example: `  my-service | shardwitness emit --cluster cluster.json --identity host
+  shardwitness emit --cluster cluster.json --identity host \
+      --journal --follow /var/log/nginx/access.log --relp :2514 --otlp :4318
+  shardwitness emit --config /etc/shardwitness/emit.toml`,
+		Args: cobra.NoArgs,
+	}
+	command.ClusterFlag(cmd, &o.emitter.ClusterFile)
+	command.IdentityFlag(cmd, &o.identity)
+	configFlag(cmd)
+	f := cmd.Flags()
+	f.StringVar(&o.emitter.Spool, "spool", "", "the `DIR` where entries wait, encrypted, until they are saved (default: spool in --identity)")
+	command.BytesFlag(cmd, &o.emitter.Buffer, "buffer", "how much may wait to be saved before inputs are pushed back")
+	f.DurationVar(&o.emitter.Linger, "linger", 0, "how long an entry may wait for others to share its batch (default: 80ms, up to 170ms while the servers are busy, and up to 500ms while saves are that slow)")
+	f.StringVar(&o.emitter.Site, "site", "", "use the relays of the site `NAME` first, if the cluster has relays")
+	f.DurationVar(&o.timeout, "timeout", 30*time.Second, "when to give up with exit code 75 (0 for never)")
+	o.inputFlags(cmd)
+	o.monitor = command.MonitorFlags(cmd)
+	logger := command.LogFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		// A reader of the messages that has gone must not end the recording. The signal is
+		// taken and not ignored, since journalctl would inherit that.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+		o.messages = command.NewMessageQueue(cmd.ErrOrStderr(), logger())
+		cmd.SetErr(o.messages) // Run adds any error, and flushes it
+		return o.run(cmd, logger())
+	}
+	return cmd
+}
+
+func (o *emitOptions) inputFlags(cmd *cobra.Command) {
+	f, in := cmd.Flags(), &o.inputs
+	// This seals a pipe beside the other inputs. It is off because a service has nothing on its standard input. Turn
+	// it on when something is piped in as well. The gain was not measured. No journal entry is about this switch; the
+	// nearest is journal/inputs.md.
+	f.BoolVar(&o.stdin, "stdin", false, "read standard input although there are other inputs")
+	// Base64 lets an entry have any bytes, line ends included. It is off because logs are plain lines. Turn it on when
+	// the writer encodes its entries. The gain was not measured. No journal entry is about this switch; the nearest is
+	// journal/inputs.md.
+	f.BoolVar(&in.Base64, "base64", false, "each line of standard input is an entry in base64")
+	f.StringArrayVar(&in.Syslog, "syslog", nil, "take syslog at `URL`: tcp://ADDR, udp://ADDR or unix://PATH (repeatable)")
+	f.StringArrayVar(&in.RELP, "relp", nil, "take RELP on `ADDR`, answering once saved (repeatable)")
+	f.StringArrayVar(&in.OTLP, "otlp", nil, "take OTLP/HTTP logs on `ADDR`, answering once saved (repeatable)")
+	f.StringArrayVar(&in.HTTP, "http", nil, "take JSON lines posted to `ADDR`, answering once saved (repeatable)")
+	f.StringArrayVar(&in.Follow, "follow", nil, "follow the lines of `FILE` through rotations (repeatable)")
+	// This seals all that journald collects. Like every listener and file, it is off until the operator names it,
+	// since hosts differ in what they have and what may be read. Turn it on where systemd keeps the logs. The gain was
+	// not measured. No journal entry is about this switch; the nearest is journal/inputs.md.
+	f.BoolVar(&in.Journal, "journal", false, "follow this machine's systemd journal")
+	f.StringVar(&in.JournalDir, "journal-dir", "", "follow the journal files in `DIR` instead")
+	// A flush shortens the time in which an intruder can still destroy an entry. On the steady workload at 14deeb9,
+	// the p99 to saved was 10 to 13 ms with it, against 95 to 96 ms for all entries (journal/baseline.md). It is off
+	// because one hostile server then learns the moment of each such event. It also costs the servers commits
+	// (journal/server-cost.md). Turn it on for rare entries, such as logins, whose loss would be worse than that leak.
+	f.StringSliceVar(&o.flushOn, "flush-on", nil,
+		"send entries that match `SELECTORS`, such as auth,*.crit, at once; servers and the network then see when they occur")
+}
+
+func (o *emitOptions) openInputs(cmd *cobra.Command, log *slog.Logger) (*input.Set, error) {
+	var err error
+	if o.inputs.FlushOn, err = input.ParseRule(o.flushOn); err != nil {
+		return nil, command.UsageError("--flush-on: %w", err)
+	}
+	if o.timeout < 0 || o.emitter.Linger < 0 {
+		return nil, command.UsageError("--timeout and --linger cannot be negative")
+	}
+	if o.stdin || o.inputs.Base64 || o.inputs.Empty() {
+		o.inputs.Stdin = cmd.InOrStdin()
+	}
+	o.inputs.Linger, o.inputs.Logger = o.emitter.Linger, log
+	// The usual spool is named too, since it may be a link to another disk.
+	o.inputs.Private = []string{o.identity, cmp.Or(o.emitter.Spool, filepath.Join(o.identity, "spool"))}
+	return input.Open(o.inputs)
+}
+
+func (o *emitOptions) run(cmd *cobra.Command, log *slog.Logger) error {
+	process.SlackenTimers()
+	go process.LimitEmitHeap(cmd.Context())
+	inputs, err := o.openInputs(cmd, log)
+	if err != nil {
+		return err
+	}
+	defer inputs.Close()
+	var opened atomic.Pointer[emitter.Emitter]
+	o.monitor.Address = input.Loopback(o.monitor.Address)
+	o.monitor.WaitsForPort = true // or any local user could keep the host from recording
+	stopMonitor, err := o.monitor.Start(log, func() error { return emitterReady(opened.Load()) })
+	if err != nil {
+		return err
+	}
+	defer stopMonitor()
+
+	o.emitter.Identities, o.emitter.Logger = []string{o.identity}, log
+	e, err := emitter.Open(context.WithoutCancel(cmd.Context()), o.emitter)
+	if err != nil {
+		return err
+	}
+	opened.Store(e)
+	go process.EmitThrift.Run(cmd.Context())
+	registerEmitterMetrics(o.monitor.Registry, e)
+	daemon.SdNotify(false, daemon.SdNotifyReady)
+
+	err = o.feed(cmd.Context(), inputs, e)
+	s := e.Hosts()[0].Stats()
+	counts := fmt.Sprintf(`"accepted": %d, "saved": %d, "refused": %d, "saved_through": %d`, s.Accepted, s.Saved, s.Refused, s.SavedThrough)
+	if s.GivenUp > 0 {
+		counts += fmt.Sprintf(`, "given_up": %d`, s.GivenUp)
+	}
+	o.messages.Flush() // the counts come last, also where both outputs go to one place
+	printCounts(cmd.OutOrStdout(), counts)
+	if err == nil && inputs.UnfitLines() > 0 {
+		return command.ExitError{Code: exitLinesRefused, Err: fmt.Errorf(
+			"%d of the lines of standard input could not be entries and are not saved, so keep their source: all others are saved", inputs.UnfitLines())}
+	}
+	return err
+}
+
+// countsPatience is how long a standard output that takes nothing may put off the end of the program.
+const countsPatience = 5 * time.Second
+
+// printCounts does not wait for ever. Standard output often goes where the messages go, and a
+// supervisor starts no new emitter until this one has exited (R25).
+func printCounts(w io.Writer, counts string) {
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		fmt.Fprintf(w, "{%s}\n", counts)
+	}()
+	select {
+	case <-written:
+	case <-time.After(countsPatience):
+	}
+}
+
+// feed runs the inputs until they end or ctx does, and then closes e.
+func (o *emitOptions) feed(ctx context.Context, inputs *input.Set, e *emitter.Emitter) error {
+	stop, stopInputs := context.WithCancel(ctx)
+	defer stopInputs()
+	abort, giveUp := context.WithCancelCause(context.Background())
+	defer giveUp(nil)
+	go func() {
+		giveUp(o.watch(stop, abort, inputs, e))
+		stopInputs()
+	}()
+
+	inputErr := inputs.Run(stop, abort, e)
+	gaveUp := context.Cause(abort)
+	stopInputs()
+	closeErr := e.Close(abort)
+	if closeErr != nil {
+		gaveUp = context.Cause(abort)
+	}
+	if err := e.Err(); err != nil {
+		return err
+	}
+	if errors.As(closeErr, new(*emitter.LostError)) {
+		return errors.Join(closeErr, inputErr)
+	}
+	if gaveUp != nil {
+		return errors.Join(gaveUp, inputErr)
+	}
+	return errors.Join(inputErr, closeErr)
+}
+
+// watch returns when waiting for the emitter is no longer any use. An outage
+// alone is no reason: while there is room, or clients can be pushed back, it is sat out.
+func (o *emitOptions) watch(stop, abort context.Context, inputs *input.Set, e *emitter.Emitter) error {
+	tick := time.NewTicker(max(o.timeout/10, 100*time.Millisecond))
+	defer tick.Stop()
+	tryServersAfter := lastChance(o.timeout)
+	var triedServersAt time.Time
+	for lastRunning, running := time.Now(), stop.Done(); ; {
+		select {
+		case <-abort.Done():
+			return nil
+		case <-e.Failed():
+			return e.Err()
+		case <-running:
+			lastRunning, running = time.Now(), nil
+			tick.Reset(100 * time.Millisecond)
+		case <-tick.C:
+		}
+		if o.timeout == 0 {
+			continue
+		}
+		if running != nil {
+			lastRunning = time.Now()
+		}
+		s, stopping := e.Stats(), time.Since(lastRunning)
+		waiting := inputs.Waiting()
+		if waitsForItsAllowance(s) {
+			waiting = 0 // under a small allowance, one large entry can take longer than the timeout
+		}
+		sinceSave := time.Since(s.LastSave)
+		isGivingUp := min(max(waiting, stopping), sinceSave, s.OldestUnsaved) >= tryServersAfter
+		if isGivingUp && time.Since(triedServersAt) >= o.timeout/lastTriesPerTimeout {
+			e.TryServers()
+			triedServersAt = time.Now()
+		}
+		if s.OldestUnsaved < o.timeout {
+			stopping -= input.StopTime // so far it may be the inputs that take their time
+		}
+		if max(waiting, stopping) >= o.timeout && sinceSave >= o.timeout {
+			return command.ExitError{Code: exitNotSaved, Err: fmt.Errorf(
+				"nothing could be saved for %v (%s): what was accepted is in the spool, and the next start will save it",
+				o.timeout, whyNotSaved(s))}
+		}
+	}
+}
+
+// waitsForItsAllowance reports whether a host's inputs may be waiting only because it is slowed.
+// Servers that put its offers off make its relays seem to fail, so that does not count against them.
+func waitsForItsAllowance(s emitter.Stats) bool { return s.Slowed > 0 && hasAWayToSave(s) }
+
+// lastTriesPerTimeout bounds how often a host that is giving up calls the servers that it cannot
+// reach. They may return in time, but a whole fleet may be calling them.
+const lastTriesPerTimeout = 12
+
+// lastChance returns how much of the timeout may pass before the servers are tried directly,
+// in case the relays are at fault (R32): from a sixth to two thirds of it.
+//
+// The timeout runs only for a host that is stopping or has no room left. So in an outage of the
+// servers, the fleet keeps to its turns. If all of it is stopped at once, this spreads its calls.
+func lastChance(timeout time.Duration) time.Duration {
+	return timeout/6 + rand.N(timeout/2+1)
+}
+
+func whyNotSaved(s emitter.Stats) string {
+	why := fmt.Sprintf("%d servers are connected, and seven must acknowledge", s.Connected)
+	if s.Relays > 0 {
+		why = fmt.Sprintf("%d relays and %s", s.Relays, why)
+	}
+	if s.Slowed > 0 {
+		why += "; the host is over its allowance"
+	}
+	if s.DiskFull {
+		why += "; the spool's disk is full"
+	}
+	return why
+}

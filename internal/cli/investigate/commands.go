@@ -1,0 +1,14 @@
+// Package investigate has the commands of an investigator.
+package investigate
+
+import "github.com/spf13/cobra"
+
+// Commands returns the commands of this group.
+func Commands() []*cobra.Command {
+	return []*cobra.Command{
+		newHostsCommand(),
+		newAuditCommand(),
+		newRebuildCommand(),
+		newVerifyCommand(),
+	}
+}

@@ -1,0 +1,276 @@
+package investigate
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// defaultSilence is five epochs: even an idle emitter opens one every minute.
+const defaultSilence = 5 * time.Minute
+
+// Looking back reads every header of every host for the period. By default the
+// hosts share a fixed amount of that work, so that the list stays quick in a large fleet.
+const (
+	sharedLookBack  = 100 * time.Hour
+	longestLookBack = 24 * time.Hour
+	leastLookBack   = 5 * time.Minute
+)
+
+type hostsOptions struct {
+	cluster, identity string
+	silence, lookBack time.Duration
+	asJSON            bool
+	enrollments       bool
+}
+
+// A hostList is what 'hosts --json' writes.
+type hostList struct {
+	Complete bool `json:"complete"`
+	// LookedBackTo is zero if the hosts' recent past was not looked at.
+	LookedBackTo time.Time    `json:"looked_back_to,omitzero"`
+	Lives        []listedLife `json:"lives"`
+}
+
+type listedLife struct {
+	rebuild.Head
+	State  string `json:"state"`
+	Silent bool   `json:"silent"`
+	// Findings are the first of its recent stops, crashes and troubles with inputs.
+	Findings []rebuild.Finding `json:"findings,omitempty"`
+	// Lately sums those up for the whole host, in the row of its last life.
+	Lately []string `json:"lately,omitempty"`
+}
+
+func newHostsCommand() *cobra.Command {
+	var o hostsOptions
+	cmd := &cobra.Command{
+		Use:   "hosts",
+		Short: "List every host and life with its last sealed time, and flag the silent ones",
+		Long: `Hosts lists all that the grant covers. Each row rests on the host's own
+signature, so no server can invent one, and three cannot hide one. The states are:
+
+  running   it has sealed something lately
+  silent    it has not, and did not stop cleanly
+  stopped   its emitter stopped cleanly; flagged as silent once that is long ago
+  ahead     its last time lies in the future, and so shows nothing; flagged as silent
+  revoked   the authority has revoked it
+  replaced  it has a later life
+  purged    the authority has revoked it, and had the servers drop its end
+  expired   it was revoked, and all of it has been cut after the retention
+
+A host that runs now may have been stopped a while ago. The last column gives the
+stops, crashes and troubles with inputs of the period that --look-back sets. By
+default that is a day for up to 4 hosts, an hour for 100, and none above 1,200.
+
+It exits with 3 if fewer than seven servers answered, with 1 if no server holds a
+host that the grant covers, and otherwise with 0.`,
+		Args: cobra.NoArgs,
+		RunE: o.run,
+	}
+	command.ClusterFlag(cmd, &o.cluster)
+	command.IdentityFlag(cmd, &o.identity)
+	silenceFlag(cmd, &o.silence)
+	cmd.Flags().DurationVar(&o.lookBack, "look-back", 0, "how far back to look for stops; 0 is not at all (default: by the number of hosts)")
+	// JSON can be read by a program. It is off because a person reads the table more easily, so turn it on in scripts.
+	// The gain was not measured. No journal entry is about this switch; the nearest is journal/fleet-tools.md.
+	cmd.Flags().BoolVar(&o.asJSON, "json", false, "write JSON")
+	// The enrollments tell a restored authority of the lives that it has forgotten. This is off because they take the
+	// place of the table. Turn it on after such a restore. The gain was not measured. See
+	// journal/bug-runbook-recalls-too-little.md.
+	cmd.Flags().BoolVar(&o.enrollments, "enrollments", false, "write the lives' enrollments instead, for 'shardwitness recall'")
+	cmd.MarkFlagsMutuallyExclusive("json", "enrollments")
+	return cmd
+}
+
+func (o *hostsOptions) run(cmd *cobra.Command, _ []string) error {
+	investigator, err := rebuild.Connect(o.cluster, o.identity)
+	if err != nil {
+		return err
+	}
+	defer investigator.Close()
+	investigator.Refresh(cmd.Context())
+	// A part of the enrollments would have the authority believe that it has recalled all its lives.
+	if o.enrollments && !slices.Contains(investigator.Patterns(), trust.EveryHost) {
+		return errors.New("--enrollments needs a grant for all hosts: ask the authority for one with --hosts '*'")
+	}
+	began := time.Now()
+	census, err := investigator.Hosts(cmd.Context())
+	if err != nil {
+		return err
+	}
+	if census.Branched {
+		command.Say(cmd, "a server has another branch of the cluster file, and does not count as having listed its hosts: see 'shardwitness status'")
+	}
+	if census.Complete && len(census.Heads) == 0 {
+		return fleet.NoHostsError(investigator)
+	}
+	if o.enrollments {
+		return writeCensusEnrollments(cmd, census)
+	}
+	list := hostList{Complete: census.Complete, Lives: classify(census.Heads, began.Add(-o.silence), time.Now().Add(o.silence))}
+	hosts := list.hostNames()
+	if !cmd.Flags().Changed("look-back") {
+		o.lookBack = defaultLookBack(len(hosts))
+	}
+	if o.lookBack > 0 && len(hosts) > 0 {
+		list.LookedBackTo = began.Add(-o.lookBack).UTC().Truncate(time.Second)
+		if err := list.addRecentPast(cmd, investigator); err != nil {
+			return err
+		}
+	}
+	if o.asJSON {
+		err = writeIndented(cmd.OutOrStdout(), list)
+	} else {
+		err = writeLives(cmd.OutOrStdout(), list.Lives)
+	}
+	if err != nil {
+		return err
+	}
+	if list.LookedBackTo.IsZero() {
+		command.Say(cmd, "earlier stops and troubles with inputs were not looked for: use --look-back, or 'shardwitness audit'")
+	} else {
+		command.Say(cmd, "stops and troubles with inputs were looked for back to %s", list.LookedBackTo.Format(time.RFC3339))
+	}
+	if !list.Complete {
+		command.Say(cmd, sayUnlisted)
+		return exitOn(rebuild.Incomplete)
+	}
+	return nil
+}
+
+func writeCensusEnrollments(cmd *cobra.Command, census *rebuild.Census) error {
+	if _, err := cmd.OutOrStdout().Write(census.Enrollments()); err != nil {
+		return err
+	}
+	if !census.Complete {
+		command.Say(cmd, sayUnlisted)
+		return exitOn(rebuild.Incomplete)
+	}
+	return nil
+}
+
+func silenceFlag(cmd *cobra.Command, silence *time.Duration) {
+	cmd.Flags().DurationVar(silence, "silent-after", defaultSilence, "how long a host may seal nothing and still count as running")
+}
+
+// defaultLookBack returns each host's part of sharedLookBack, or zero if that is too little to tell anything.
+func defaultLookBack(hosts int) time.Duration {
+	each := sharedLookBack / time.Duration(max(hosts, 1))
+	if each < leastLookBack {
+		return 0
+	}
+	return min(each, longestLookBack)
+}
+
+func (list *hostList) hostNames() []string {
+	var names []string
+	for _, l := range list.Lives {
+		names = append(names, l.Host)
+	}
+	return slices.Compact(names)
+}
+
+// addRecentPast audits the hosts, and notes when they were not recording (R25).
+func (list *hostList) addRecentPast(cmd *cobra.Command, investigator *rebuild.Investigator) error {
+	bar := newProgressBar(cmd, "looking back", "hosts")
+	round := fleet.Round{Investigator: investigator, Hosts: list.hostNames(), Jobs: fleet.UsualJobs, Progress: bar.show}
+	summary, err := round.LookBack(cmd.Context(), list.LookedBackTo)
+	bar.close()
+	if err != nil {
+		return err
+	}
+	reports := map[string]*rebuild.Report{}
+	for _, r := range summary.Reports {
+		reports[r.Host] = r
+	}
+	for i := range list.Lives {
+		l := &list.Lives[i]
+		r := reports[l.Host]
+		if r == nil {
+			continue // a server showed a checkpoint of it that was never saved
+		}
+		for _, f := range r.Findings {
+			isInterruption := !f.Since.IsZero() && !f.Ongoing
+			if f.Life == l.Life && (isInterruption || f.Kind == rebuild.Source) {
+				l.Findings = append(l.Findings, f)
+			}
+		}
+		isLastLife := i+1 == len(list.Lives) || list.Lives[i+1].Host != l.Host
+		if isLastLife {
+			l.Lately = describeRecentPast(r)
+		}
+	}
+	return nil
+}
+
+func describeRecentPast(r *rebuild.Report) []string {
+	var parts []string
+	if r.NotRecording.Stops+r.NotRecording.Crashes > 0 {
+		parts = append(parts, fmt.Sprint("not recording for ", r.NotRecording))
+	}
+	if r.Count(rebuild.Source) > 0 {
+		parts = append(parts, "trouble with a source or refused entries") // an audit cannot tell which
+	}
+	// Without this, an empty column would pass for a host that had nothing to report.
+	if r.Verdict == rebuild.Damaged || r.Verdict == rebuild.Incomplete {
+		parts = append(parts, fmt.Sprintf("%s: see 'audit'", r.Verdict))
+	}
+	return parts
+}
+
+// classify calls a life running if its last sealed time lies between two others.
+func classify(heads []rebuild.Head, earliest, latest time.Time) []listedLife {
+	lives := []listedLife{}
+	for i, head := range heads {
+		l := listedLife{Head: head, State: "running", Silent: head.Sealed.Before(earliest) || head.Sealed.After(latest)}
+		switch {
+		case head.PurgedFrom != 0:
+			l.State, l.Silent = "purged", false
+		case head.Expired:
+			l.State, l.Silent = "expired", false
+		case i+1 < len(heads) && heads[i+1].Host == head.Host:
+			l.State, l.Silent = "replaced", false
+		case head.Revoked:
+			l.State, l.Silent = "revoked", false
+		case head.Sealed.After(latest):
+			l.State = "ahead"
+		case head.Stopped:
+			l.State = "stopped"
+		case l.Silent:
+			l.State = "silent"
+		}
+		lives = append(lives, l)
+	}
+	return lives
+}
+
+func writeLives(w io.Writer, lives []listedLife) error {
+	table := command.NewTable(w)
+	fmt.Fprintln(table, "HOST\tLIFE\tLAST ENTRY\tLAST SEALED\tSTATE\tLATELY")
+	for _, l := range lives {
+		if l.Silent && l.State != "silent" {
+			l.State += ", silent"
+		}
+		lately := "-"
+		if len(l.Lately) > 0 {
+			lately = strings.Join(l.Lately, "; ")
+		}
+		last := fmt.Sprint(l.LastSeq)
+		if l.EndIsUnsure {
+			last += " or later"
+		}
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\n", l.Host, l.Life, last, stampOrDash(l.Sealed), l.State, lately)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,185 @@
+package investigate
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/investigate/export"
+	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
+	"github.com/shardwitness/shardwitness/internal/tune/process"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+type rebuildOptions struct {
+	cluster, identity  string
+	evidence, receipts string
+	request            rebuild.Request
+	output             outputOptions
+
+	out               string
+	all, keepEvidence bool
+	roundOptions
+}
+
+func newRebuildCommand() *cobra.Command {
+	var o rebuildOptions
+	cmd := &cobra.Command{
+		Use:   "rebuild HOST | --out DIR (HOST... | --all)",
+		Short: "Get a host's entries back from the servers, and prove them",
+		Long: `Rebuild writes a host's proven entries to standard output, in order, and nothing
+else. Whatever cannot be proven is reported with its sequence numbers. Ranges
+are inclusive, and apply to each life of the host. With --life the other lives
+are not looked at, and the verdict says nothing of them.
+
+Evidence holds whole epochs with their secrets, so it discloses more than a range
+asks for. Rebuild says how much: read that before you hand the file on.
+
+With --out it takes many hosts, or all, and writes each into a folder of its own,
+with one summary.json and summary.html. Run the same command again to resume: hosts
+that are done are kept, and the rest are rebuilt, as are those that were incomplete,
+had entries on their way, or have been purged since. The verdict is that of the
+worst host. With --slice, several machines share the hosts, each writing a folder
+of its own.
+
+` + verdictHelp,
+		Example: `  shardwitness rebuild --cluster cluster.json --identity me web-1 > web-1.jsonl
+  shardwitness rebuild --cluster cluster.json --identity me web-1 --format raw \
+      --since 2027-01-31T09:00:00Z --until 2027-01-31T10:00:00Z \
+      --report web-1.html --evidence web-1.evidence
+  shardwitness rebuild --cluster cluster.json --identity me --all --out case-42 --keep-evidence`,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := o.check(cmd, args); err != nil {
+				return err
+			}
+			return o.run(cmd, args)
+		},
+	}
+	command.ClusterFlag(cmd, &o.cluster)
+	command.IdentityFlag(cmd, &o.identity)
+	flags := cmd.Flags()
+	flags.Uint32Var(&o.request.Life, "life", 0, "only life `N` of the host, counting its enrollments from 1")
+	flags.Uint64Var(&o.request.From, "from", 0, "the first sequence number `N`")
+	flags.Uint64Var(&o.request.To, "to", 0, "the last sequence number `N`")
+	command.TimeFlag(cmd, &o.request.Since, "since", "the earliest time, by the host's clock")
+	command.TimeFlag(cmd, &o.request.Until, "until", "the latest time, by the host's clock")
+	flags.StringVar(&o.evidence, "evidence", "", "write a `FILE` that 'verify' checks offline; it is as confidential as the entries")
+	flags.StringVar(&o.receipts, "receipts", "", "the host's receipts.pem `FILE`, to tell a cut tail from an open end")
+	o.output.flags(cmd)
+	flags.StringVar(&o.out, "out", "", "write each host, and a summary, into `DIR`")
+	// One run over all hosts shares its questions and what it learns of the servers. It is off because it reads and
+	// writes out all that the grant covers. Turn it on when it is not known which hosts matter. Its gain over one
+	// command for each host was not measured. See journal/many-hosts-at-once.md.
+	flags.BoolVar(&o.all, "all", false, "with --out: take every host that the grant covers")
+	// Evidence lets a third party verify each host offline. It is off because it takes more disk, and holds the epoch
+	// secrets. Turn it on when the results may have to be shown to others. The gain was not measured. No journal entry
+	// is about this switch; the nearest is journal/fleet-tools.md.
+	flags.BoolVar(&o.keepEvidence, "keep-evidence", false, "with --out: write each host's evidence")
+	o.roundOptions.flags(cmd)
+	for _, single := range []string{"evidence", "report", "apart"} {
+		cmd.MarkFlagsMutuallyExclusive("out", single)
+	}
+	return cmd
+}
+
+func (o *rebuildOptions) check(cmd *cobra.Command, hosts []string) error {
+	switch req := o.request; {
+	case cmd.Flags().Changed("to") && req.To < max(req.From, 1) || !req.Until.IsZero() && req.Until.Before(req.Since):
+		return command.UsageError("the range ends before it begins; sequence numbers start at 1")
+	case cmd.Flags().Changed("life") && req.Life == 0:
+		return command.UsageError("lives start at 1")
+	case req.Life != 0 && len(hosts) != 1:
+		return command.UsageError("each host counts its own lives: give --life with one host")
+	case o.all == (len(hosts) > 0):
+		return command.UsageError("name a host, or give --all, but not both")
+	case o.out == "" && (len(hosts) != 1 || o.keepEvidence):
+		return command.UsageError("--all, --keep-evidence and more than one host need a folder: give --out")
+	case o.out == "" && o.slice != "":
+		return command.UsageError("--slice divides the hosts of a folder: give --out")
+	}
+	return nil
+}
+
+func (o *rebuildOptions) run(cmd *cobra.Command, hosts []string) error {
+	req := o.request
+	round, err := o.round(hosts)
+	if err != nil {
+		return err
+	}
+	investigator, err := rebuild.Connect(o.cluster, o.identity)
+	if err != nil {
+		return err
+	}
+	defer investigator.Close()
+	investigator.Refresh(cmd.Context())
+	investigator.Patience = o.patience
+	if o.receipts != "" {
+		if req.Receipts, err = os.ReadFile(o.receipts); err != nil {
+			return fmt.Errorf("reading the receipts: %w", err)
+		}
+	}
+	if o.out != "" {
+		round.Investigator = investigator
+		return o.many(cmd, round, req)
+	}
+	req.Host = hosts[0]
+	return o.one(cmd, investigator, req)
+}
+
+func (o *rebuildOptions) many(cmd *cobra.Command, round fleet.Round, req rebuild.Request) error {
+	process.ShapeRebuildHeap()
+	bar := newProgressBar(cmd, "rebuild", "hosts")
+	round.Progress = bar.show
+	summary, err := round.Rebuild(cmd.Context(), o.out, fleet.Order{Request: req, Format: o.output.format, Evidence: o.keepEvidence})
+	if bar.close(); err != nil {
+		return err
+	}
+	if summary.PurgedSince > 0 {
+		command.Say(cmd, "WARNING: %d hosts were purged after an earlier run had rebuilt them. What that run got is now in %s, and may be the only copy.",
+			summary.PurgedSince, filepath.Join(o.out, fleet.EarlierDir))
+	}
+	for _, report := range summary.Reports {
+		warnWithheld(cmd, report)
+	}
+	sayDisclosed(cmd, summary.Reports...)
+	if req.Life != 0 {
+		command.Say(cmd, "only life %d was asked for: the verdict says nothing of other lives", req.Life)
+	}
+	command.Say(cmd, "%d entries proven: see %s", summary.Entries, filepath.Join(o.out, fleet.SummaryPage))
+	return conclude(cmd, summary)
+}
+
+func (o *rebuildOptions) one(cmd *cobra.Command, investigator *rebuild.Investigator, req rebuild.Request) (err error) {
+	req.SkipWitnessed = o.output.format == export.Raw && o.output.apart == ""
+	read := []string{o.receipts, o.cluster, filepath.Join(o.identity, identity.KeysFile), filepath.Join(o.identity, identity.CredentialFile)}
+	if err := checkResultNames([]string{o.output.report, o.output.apart, o.evidence}, read...); err != nil {
+		return err
+	}
+	if err := checkEvidenceName(o.evidence); err != nil {
+		return err
+	}
+	var evidence *resultFile
+	if o.evidence != "" {
+		if evidence, err = createResult(o.evidence); err != nil {
+			return err
+		}
+		defer evidence.discard()
+		req.Evidence = evidence
+	}
+	return o.output.produce(cmd, func(each func(rebuild.Entry) error, apart func(rebuild.Entry, string)) (*rebuild.Report, error) {
+		if req.Apart = apart; !command.IsTerminal(cmd.OutOrStdout()) {
+			bar := newProgressBar(cmd, req.Host, "epochs")
+			defer bar.close()
+			req.Progress = func(p rebuild.Progress) { bar.show(int(p.EpochsDone), int(p.Epochs)) }
+		}
+		report, err := investigator.Rebuild(cmd.Context(), req, each)
+		if err != nil {
+			return nil, err
+		}
+		return report, evidence.keep()
+	})
+}

@@ -1,0 +1,61 @@
+package investigate
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+func TestARoundSaysWhatHasExpired(t *testing.T) {
+	expired := rebuild.Finding{Kind: rebuild.Expired, Life: 1, First: 1, Last: 9}
+	report := &rebuild.Report{Host: "web-1", Verdict: rebuild.Intact, Findings: []rebuild.Finding{expired}}
+	summary := fleet.NewSummary()
+	summary.Add(report)
+	const want = "intact: 1 hosts intact, 0 open, 0 incomplete, 0 damaged, but 1 have entries that expired"
+	if got := summaryLine(summary); got != want {
+		t.Errorf("the last line is %q", got)
+	}
+
+	if (&auditOptions{}).needsLook(report, expired) {
+		t.Error("an audit of all time lists every host that is older than the retention")
+	}
+	if !(&auditOptions{since: time.Now()}).needsLook(report, expired) {
+		t.Error("an audit does not list a host of which the period that was asked for has expired")
+	}
+}
+
+func TestARoundNamesTheHostsThatHaveAHole(t *testing.T) {
+	tail := rebuild.Finding{Kind: rebuild.OpenEnd, Life: 1, First: 10}
+	hole := rebuild.Finding{Kind: rebuild.OpenEnd, Life: 1, First: 4, Count: 3}
+	summary := fleet.NewSummary()
+	summary.Add(&rebuild.Report{Host: "running", Verdict: rebuild.Open, Findings: []rebuild.Finding{tail}})
+	summary.Add(&rebuild.Report{Host: "holed", Verdict: rebuild.Open, Findings: []rebuild.Finding{hole, tail}})
+
+	var said strings.Builder
+	cmd := new(cobra.Command)
+	cmd.SetErr(&said)
+	err := conclude(cmd, summary)
+	if err != (command.ExitError{Code: rebuild.Open.ExitCode()}) {
+		t.Errorf("the round ends with %v", err)
+	}
+	const want = "entries or batches are missing that may still be on their way, so run this again later for: holed\n" +
+		"open: 0 hosts intact, 2 open, 0 incomplete, 0 damaged, but 1 have a hole that they may yet fill\n"
+	if said.String() != want {
+		t.Errorf("the round says:\n%s", said.String())
+	}
+}
+
+// Headers show refusals as trouble with a source. An audit that has to rebuild a host sees them for what they are.
+func TestAnAuditThatHasRebuiltAHostStillListsItsRefusals(t *testing.T) {
+	refused := rebuild.Finding{Kind: rebuild.Refused, Life: 1, First: 7, Count: 3}
+	report := &rebuild.Report{Findings: []rebuild.Finding{refused}}
+	if !(&auditOptions{}).needsLook(report, refused) {
+		t.Error("a host that has refused entries is not listed")
+	}
+}

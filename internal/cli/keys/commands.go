@@ -1,0 +1,13 @@
+// Package keys has the commands that make keys, install credentials and show files.
+package keys
+
+import "github.com/spf13/cobra"
+
+// Commands returns the commands of this group.
+func Commands() []*cobra.Command {
+	return []*cobra.Command{
+		newKeygenCommand(),
+		newInstallCommand(),
+		newShowCommand(),
+	}
+}

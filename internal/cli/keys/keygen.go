@@ -1,0 +1,103 @@
+package keys
+
+import (
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/identity"
+)
+
+var roles = []string{
+	string(identity.Authority), string(identity.Server), string(identity.Relay), string(identity.Host), string(identity.Investigator),
+}
+
+func newKeygenCommand() *cobra.Command {
+	var dir string
+	var again bool
+	cmd := &cobra.Command{
+		Use:   "keygen ROLE NAME",
+		Short: "Make keys for an authority, a server, a relay, a host or an investigator",
+		Long: `Make private keys in a new folder, and print their public half: the request
+that the authority needs. Run this on the machine that will use the keys, and
+never copy a host's folder. An authority's name becomes its cluster's.
+
+Keys are never replaced. Repeated for the same role and name, this prints the
+same request again. For new keys, use an empty folder.`,
+		Example: `  shardwitness keygen authority acme --identity /media/vault/authority
+  shardwitness keygen server witness-0 --identity /etc/shardwitness/server > witness-0.json
+  shardwitness keygen host web-1 --identity /var/lib/shardwitness-emitter/identity > web-1.json`,
+		Args: cobra.ExactArgs(2),
+		ValidArgsFunction: func(_ *cobra.Command, args []string, _ string) ([]string, cobra.ShellCompDirective) {
+			if len(args) > 0 {
+				return nil, cobra.ShellCompDirectiveNoFileComp
+			}
+			return roles, cobra.ShellCompDirectiveNoFileComp
+		},
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			role, name := identity.Role(args[0]), args[1]
+			var request identity.Request
+			switch {
+			case !slices.Contains(roles, args[0]):
+				return command.UsageError("unknown role %q: use authority, server, relay, host or investigator", role)
+			case again && role != identity.Server:
+				return command.UsageError("--rekey is for servers: any other %s makes new keys in a new folder", role)
+			case again:
+				request, err = addServerKeys(dir, name)
+			case role == identity.Host:
+				yieldEmptyFolder(dir)
+				err = asOwnerOf(dir, func() (err error) {
+					request, err = makeKeysOnce(cmd, dir, role, name)
+					return err
+				})
+			default:
+				request, err = makeKeysOnce(cmd, dir, role, name)
+			}
+			if err != nil {
+				return err
+			}
+			if role == identity.Authority || role == identity.Server {
+				command.Say(cmd, "Back up %s now: it cannot be made again.", filepath.Join(dir, identity.KeysFile))
+			}
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(request)
+		},
+	}
+	command.IdentityFlag(cmd, &dir)
+	// New keys shut a thief of the old ones out of later epochs. This is off so that a repeated keygen changes no key.
+	// Turn it on to re-key a server, as docs/runbooks.md describes. The gain was not measured. No journal entry is
+	// about this switch; the nearest is journal/bug-rekey-under-the-wrong-number.md.
+	cmd.Flags().BoolVar(&again, "rekey", false, "add new keys to a server's folder; the old ones stay, to open what is stored")
+	return cmd
+}
+
+// makeKeysOnce can be repeated, since the shell has emptied the request's file before it runs.
+// An authority has no request that anybody needs.
+func makeKeysOnce(cmd *cobra.Command, dir string, role identity.Role, name string) (identity.Request, error) {
+	id, err := identity.Load(dir)
+	isRepeated := err == nil && id.Role == role && id.Name == name && role != identity.Authority
+	if !isRepeated {
+		_, request, err := identity.Create(dir, role, name)
+		return request, err
+	}
+	request, err := id.Request()
+	if err != nil {
+		return identity.Request{}, fmt.Errorf("%s already holds keys, and %w: choose an empty folder", dir, err)
+	}
+	command.Say(cmd, "%s already holds the keys of %s, so no new ones were made. For new keys, use an empty folder.", dir, name)
+	return request, nil
+}
+
+func addServerKeys(dir, name string) (identity.Request, error) {
+	id, err := identity.Load(dir)
+	if err != nil {
+		return identity.Request{}, err
+	}
+	if id.Name != name {
+		return identity.Request{}, fmt.Errorf("%s holds the keys of %s, not of %s", dir, id.Name, name)
+	}
+	return id.Rekey()
+}

@@ -1,0 +1,136 @@
+package keys
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/authority"
+	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+func newShowCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "show FILE|DIR",
+		Short: "Describe a cluster file, an identity, or all that an authority has signed",
+		Long: `Check and describe a cluster file, or describe an identity's folder. Nothing
+private is printed. Anyone can sign a cluster file of their own: compare the
+authority's key with one that reached you by another way.`,
+		Example: "  shardwitness show cluster.json\n  shardwitness show /media/vault/authority",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			show := showCluster
+			if info, err := os.Stat(args[0]); err == nil && info.IsDir() {
+				show = showIdentity
+			}
+			table := command.NewTable(cmd.OutOrStdout())
+			if err := show(table, args[0]); err != nil {
+				return err
+			}
+			return table.Flush()
+		},
+	}
+}
+
+func showCluster(w io.Writer, file string) error {
+	c, err := identity.LoadCluster(file)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(w, "cluster\t%s\nid\t%x\nauthority\t%s\nversion\t%d\ndigest\t%s\nretention\t%d days\n",
+		c.Name, c.ID(), c.Authority, c.Version, c.Digest(), c.RetentionDays)
+	for _, key := range c.Revoked {
+		fmt.Fprintf(w, "revoked\t%s\n", key)
+	}
+	for _, holder := range c.RevokedHolders {
+		fmt.Fprintf(w, "revoked\tinvestigator %s\n", holder)
+	}
+	for _, order := range c.Revocations {
+		for _, life := range order.Lives {
+			fmt.Fprintf(w, "revoked\t%s, life %d, since version %d\n", life.Host, life.Life, order.Since)
+		}
+		for _, host := range order.Hosts {
+			if host == trust.EveryHost {
+				host = "every host"
+			}
+			fmt.Fprintf(w, "revoked\t%s, every life until then, since version %d\n", host, order.Since)
+		}
+	}
+	for _, h := range c.Holds {
+		fmt.Fprintf(w, "hold\t%s\n", command.DescribeHold(h))
+	}
+	for _, allowance := range c.Allowances {
+		fmt.Fprintf(w, "allowance\t%s: %s\n", allowance.Hosts, command.DescribeAllowance(allowance))
+	}
+	for _, order := range c.Purges {
+		fmt.Fprintf(w, "purge\t%s\n", command.DescribePurge(order))
+	}
+	fmt.Fprint(w, "\nSERVER\tADDRESS\tSITE\tKEY\tSINCE VERSION\n")
+	for i, s := range c.Servers {
+		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%d\n", i, command.Printable(s.Address), s.Site, s.Current().Sign, s.Current().Since)
+	}
+	if len(c.Relays) > 0 {
+		fmt.Fprint(w, "\nRELAY\tADDRESS\tSITE\tKEY\tUSE\n")
+	}
+	for _, r := range c.Relays {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", r.Name, r.Address, r.Site, r.Key, command.UseOf(r))
+	}
+	return nil
+}
+
+func showIdentity(w io.Writer, dir string) error {
+	id, err := identity.Load(dir)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(w, "%s\t%s\nkey\t%s\n", id.Role, id.Name, trust.PublicKey(id.Link()))
+	for _, g := range id.Keys[:len(id.Keys)-1] {
+		fmt.Fprintf(w, "earlier key\t%s\n", trust.PublicKey(g.Sign))
+	}
+	switch e, g := id.Enrollment, id.Grant; {
+	case e != nil:
+		fmt.Fprintf(w, "cluster id\t%x\nlife\t%d\nenrollment\t%s\nuntil\t%s\n", e.Cluster, e.Life, e.Digest(), command.TimeOr(e.NotAfter, "revoked"))
+	case g != nil:
+		fmt.Fprintf(w, "cluster id\t%x\nhosts\t%s\nuntil\t%s\n", g.Cluster, command.Printable(command.ListHosts(g.Hosts)), command.TimeOr(g.NotAfter, "revoked"))
+	case id.Role == identity.Authority:
+		return showRegister(w, dir)
+	case id.Role == identity.Host || id.Role == identity.Investigator:
+		fmt.Fprint(w, "credential\tnone yet\n")
+	}
+	return nil
+}
+
+func showRegister(w io.Writer, dir string) error {
+	a, err := authority.Open(dir)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Stat(a.ClusterPath()); os.IsNotExist(err) {
+		fmt.Fprint(w, "cluster file\tnone yet\n")
+		return nil
+	}
+	c, err := a.Cluster()
+	if err != nil {
+		return err
+	}
+	records, err := a.Records()
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(w, "cluster file\tversion %d\n\nROLE\tNAME\tLIFE\tREVOKED\tKEY\n", c.Version)
+	for _, r := range records {
+		life, revoked := "-", "no"
+		if r.Role == identity.Host {
+			life = fmt.Sprint(r.Life)
+		}
+		if r.IsRevoked(c) {
+			revoked = "yes"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", r.Role, r.Name, life, revoked, r.Link)
+	}
+	return nil
+}

@@ -1,0 +1,217 @@
+package operate
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/cutting"
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// expirePatience is how long a server may be silent while it is asked, or is given cuts.
+const expirePatience = 15 * time.Second
+
+func newExpireCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "expire",
+		Short: "Have the servers delete what is older than the retention",
+		Long: `No server deletes anything until the authority has signed a cut. About once a
+week, take three steps:
+
+  expire ask       on a server: collect the ten servers' signed answers
+  expire sign      at the authority: check them, and sign the cuts
+  expire publish   on a server: hand the cuts to all ten
+
+If a step is left out or fails, nothing is deleted. Each can be repeated.`,
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return command.UsageError("name a step: ask, sign or publish") },
+	}
+	cmd.AddCommand(newExpireAskCommand(), newExpireSignCommand(), newExpirePublishCommand())
+	return cmd
+}
+
+func newExpireAskCommand() *cobra.Command {
+	var s survey
+	var date time.Time
+	var out string
+	cmd := &cobra.Command{
+		Use:   "ask",
+		Short: "Ask the servers how far each life may be cut",
+		Long: `Ask the servers how far each life is older than a date and not on hold, and
+write their signed answers to a file for 'shardwitness expire sign'. Asking
+changes nothing on the servers.
+
+Publish the authority's newest cluster file first: it counts only answers that
+name that file. A server's identity sees every host, and an investigator's those
+that the grant covers.
+
+A server that fails is named and left out. The exit code is 1 if fewer than seven
+are left, and no file is written then.`,
+		Example: "  shardwitness expire ask --cluster cluster.json --identity /etc/shardwitness/server --out answers",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			client, err := s.connect()
+			if err != nil {
+				return err
+			}
+			defer client.Close()
+			given := client.Cluster()
+			client.Refresh(cmd.Context())
+			if date.IsZero() {
+				date = cutting.LatestDate(given, time.Now())
+			}
+			if err := expiry.CheckDate(date, given, time.Now()); err != nil {
+				return err
+			}
+
+			asked, err := cutting.Ask(cmd.Context(), client, date, s.timeout)
+			s.warnIfStale(cmd, given, asked.Cluster)
+			sayFaults(cmd, &asked.Faults)
+			if err != nil {
+				return err
+			}
+			plan, err := expiry.NewPlan(asked.Cluster, asked.Answers, time.Now())
+			if err != nil {
+				return err
+			}
+			if err := durable.WriteFile(durable.OS, out, asked.Answers.Marshal()); err != nil {
+				return err
+			}
+			command.Say(cmd, "Seven servers agree on cutting %s at %s. %s cannot be cut that far.",
+				countLives(len(plan.Cuts)), command.Day(date), countLives(len(asked.Answers.Obstacles)))
+			command.Say(cmd, "Take %s to the authority, and run 'shardwitness expire sign'.", out)
+			return nil
+		},
+	}
+	addExpireFlags(cmd, &s)
+	cmd.Flags().Lookup("identity").Usage = "the `DIR` of a server or an investigator"
+	command.TimeFlag(cmd, &date, "date", "keep all that came after this (default as late as the retention allows)")
+	outFileFlag(cmd, &out, "write the answers to this `FILE`")
+	return cmd
+}
+
+func newExpirePublishCommand() *cobra.Command {
+	var s survey
+	cmd := &cobra.Command{
+		Use:   "publish CUTS",
+		Short: "Hand signed cuts to the servers",
+		Long: `Hand the cuts that 'shardwitness expire sign' wrote to all ten servers. Each
+syncs them, and then deletes what lies below. That cannot be undone.
+
+Nothing is sent unless seven servers are ready, and none shows a cluster file
+that the authority lacked when it signed. Such a file may have a new hold.
+
+The exit code is 0 if all ten have them, 3 if only some do, and 1 if none does.
+A server that was missed gets them from its peers.`,
+		Example: "  shardwitness expire publish --cluster cluster.json --identity /etc/shardwitness/server cuts",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			file, err := command.ReadInput(cmd, args[0])
+			if err != nil {
+				return err
+			}
+			signedUnder, cuts, err := expiry.ParseCuts(file)
+			if err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			client, err := s.connect()
+			if err != nil {
+				return err
+			}
+			defer client.Close()
+			if len(cuts) == 0 {
+				command.Say(cmd, "%s has no cuts, so there is nothing to publish.", args[0])
+				return nil
+			}
+			known, answers, err := s.run(cmd)
+			if err != nil {
+				return err
+			}
+			if err := checkCutsAreCurrent(signedUnder, known, answers); err != nil {
+				return fmt.Errorf("nothing was published: %w", err)
+			}
+
+			client.Adopt(known.Own) // a server may have moved since the given file
+			faults := cutting.Publish(cmd.Context(), client, cuts, s.timeout)
+			lacking := sayFaults(cmd, &faults)
+			switch len(lacking) {
+			case 0:
+				command.Say(cmd, "All ten servers have the cuts of %s.", countLives(len(cuts)))
+				return nil
+			case disperse.Servers:
+				return errors.New("no server has taken all of the cuts")
+			}
+			return command.ExitError{Code: exitPartial, Err: fmt.Errorf("%d of ten servers have the cuts of %s. The others (%s) get them from their peers: "+
+				"publish again to be sure", disperse.Servers-len(lacking), countLives(len(cuts)), strings.Join(lacking, ", "))}
+		},
+	}
+	addExpireFlags(cmd, &s)
+	return cmd
+}
+
+// checkCutsAreCurrent refuses cuts if the authority has signed a cluster file that it did not
+// have when it signed them. That file may hold what they delete. Servers that have it refuse
+// them, but one that lacks it would not, and liars could then spread them.
+//
+// If seven servers have such a file, any seven include an honest one that has had it. That one
+// may have come back with an old disk, so it counts only once it has caught up (R16).
+func checkCutsAreCurrent(signedUnder trust.Digest, known trust.Known, answers []answer) error {
+	for _, file := range known.All() {
+		if file.Digest() != signedUnder {
+			return fmt.Errorf("the cuts were signed under the cluster file %s, but there is also %s, which may have a legal hold that they ignore. "+
+				"Delete the file of cuts. %s. Then begin again with 'shardwitness expire ask'",
+				signedUnder.Short(), command.DescribeFile(file), adviceOnBranches)
+		}
+	}
+	witnesses := 0
+	for _, a := range answers {
+		if a.err == nil && a.State == chain.Ready && a.ClusterDigest == signedUnder {
+			witnesses++
+		}
+	}
+	if witnesses < disperse.Quorum {
+		return fmt.Errorf("only %d servers are ready and have the cluster file of these cuts, and it takes seven to rule out a new legal hold: "+
+			"see 'shardwitness status'", witnesses)
+	}
+	return nil
+}
+
+func addExpireFlags(cmd *cobra.Command, s *survey) {
+	s.addFlags(cmd, expirePatience)
+	cmd.Flags().Lookup("timeout").Usage = "how long a server may be silent, or lag behind seven others"
+}
+
+func outFileFlag(cmd *cobra.Command, file *string, usage string) {
+	cmd.Flags().StringVar(file, "out", "", usage)
+	cmd.MarkFlagRequired("out")
+}
+
+// sayFaults names the servers that were left out, and returns their numbers.
+func sayFaults(cmd *cobra.Command, faults *expiry.Faults) (servers []string) {
+	for server, fault := range faults {
+		if fault == nil {
+			continue
+		}
+		reason := strings.TrimPrefix(fault.Error(), fmt.Sprintf("server %d: ", server))
+		command.Say(cmd, "Server %d is left out: %s", server, command.Printable(reason))
+		servers = append(servers, strconv.Itoa(server))
+	}
+	return servers
+}
+
+func countLives(n int) string {
+	if n == 1 {
+		return "1 life"
+	}
+	return fmt.Sprintf("%d lives", n)
+}

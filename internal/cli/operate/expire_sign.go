@@ -1,0 +1,175 @@
+package operate
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/authority"
+	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+func newExpireSignCommand() *cobra.Command {
+	var out string
+	var listCuts bool
+	cmd := &cobra.Command{
+		Use:   "sign ANSWERS",
+		Short: "Check the servers' answers, and sign the cuts",
+		Long: `Check the answers that 'shardwitness expire ask' wrote, by this machine's clock
+and the authority's own cluster file. Sign a cut for each life on which seven
+servers agree, and write the cuts to a file for 'shardwitness expire publish'.
+
+The command lists the lives that it cannot cut up to the date, and why. A life
+whose chain of epochs is broken is cut past the break only once it is revoked,
+since its host could otherwise still save entries there. A host that is in use
+goes on in a new life.
+
+The command shows the effect, and asks before it signs. A signed cut cannot be
+taken back, not even by a legal hold.`,
+		Example: "  shardwitness expire sign --authority /media/vault/authority answers --out cuts",
+		Args:    cobra.ExactArgs(1),
+	}
+	outFileFlag(cmd, &out, "write the cuts to this `FILE`")
+	// The list shows what each life will lose. It is off because a fleet has a cut for nearly every life, which would
+	// bury the summary. Turn it on to check particular hosts before signing. The gain was not measured. No journal
+	// entry is about this switch; the nearest is journal/expiry.md.
+	cmd.Flags().BoolVar(&listCuts, "list", false, "list each cut too")
+	confirm := command.ConfirmationFlag(cmd)
+	return command.WithAuthority(cmd, func(a *authority.Authority, args []string) error {
+		file, err := command.ReadInput(cmd, args[0])
+		if err != nil {
+			return err
+		}
+		answers, err := expiry.ParseAnswers(file)
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		cluster, err := a.Cluster()
+		if err != nil {
+			return err
+		}
+		now := time.Now()
+		plan, err := expiry.NewPlan(cluster, answers, now)
+		if err != nil {
+			return fmt.Errorf("nothing was signed: %w", err)
+		}
+		if err := checkPlan(cmd, plan); err != nil {
+			return fmt.Errorf("nothing was signed: %w", err)
+		}
+
+		if err := writePlan(cmd.OutOrStdout(), plan, answers.Obstacles, listCuts); err != nil {
+			return err
+		}
+		if len(plan.Cuts) == 0 {
+			command.Say(cmd, "No life can be cut at %s, so nothing was signed.", command.Day(plan.Date))
+			return durable.WriteFile(durable.OS, out, expiry.MarshalCuts(cluster.Digest(), nil))
+		}
+		sayEffect(cmd, plan, now)
+		if err := confirm.Ask(); err != nil {
+			return err
+		}
+		cuts, err := a.SignCuts(plan, now)
+		if err != nil {
+			return err
+		}
+		if err := durable.WriteFile(durable.OS, out, expiry.MarshalCuts(cluster.Digest(), cuts)); err != nil {
+			return err
+		}
+		command.Say(cmd, "%s has the cuts. Nothing is deleted until a server has them: run 'shardwitness expire publish'.", out)
+		return nil
+	})
+}
+
+// checkPlan names the bad answers, and refuses a plan that is not what the operator expects.
+func checkPlan(cmd *cobra.Command, plan *expiry.Plan) error {
+	leftOut := sayFaults(cmd, &plan.Faults)
+	if len(plan.Cuts) == 0 && len(leftOut) > disperse.Liars {
+		return errors.New("fewer than seven answers are good. Publish this authority's cluster file, and ask the servers again")
+	}
+	return nil
+}
+
+// writePlan lists the lives that are not cut up to the date, and on request the cuts.
+func writePlan(w io.Writer, plan *expiry.Plan, obstacles []expiry.Obstacle, listCuts bool) error {
+	rows := map[chain.Stream]string{}
+	for _, obstacle := range obstacles {
+		rows[obstacle.Stream] = describeObstacle(obstacle.Stop)
+	}
+
+	cutTo := map[chain.Stream]string{}
+	for _, cut := range plan.Cuts {
+		life := chain.StreamOf(&cut)
+		cutTo[life] = fmt.Sprintf("epoch %d, entry %d", cut.Epoch, cut.FirstSeq)
+		switch {
+		case cut.PassedOver:
+			rows[life] = "revoked, so what is missing is passed over"
+		case cut.Epoch == trust.WholeLife:
+			cutTo[life] = "nothing"
+			rows[life] = "revoked, and all of it is old"
+		case listCuts && rows[life] == "":
+			rows[life] = "cut up to the date"
+		}
+	}
+	if len(rows) == 0 {
+		return nil
+	}
+
+	table := command.NewTable(w)
+	fmt.Fprint(table, "HOST\tLIFE\tKEPT FROM\tWHY\n")
+	for _, life := range slices.SortedFunc(maps.Keys(rows), chain.Stream.Compare) {
+		kept, isCut := cutTo[life]
+		if !isCut {
+			kept = "as before"
+		}
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", life.Host, life.Life, kept, rows[life])
+	}
+	return table.Flush()
+}
+
+func describeObstacle(stop expiry.Stop) string {
+	switch stop {
+	case expiry.AtHold:
+		return "a legal hold keeps the rest"
+	case expiry.AtMissing:
+		return "an epoch, or a part of one, is missing; revoke the life to cut further"
+	case expiry.AtLate:
+		return "an old epoch was added to after the date"
+	case expiry.AtClaim:
+		return "an old epoch claims a time after the date"
+	case expiry.NotCaughtUp:
+		return "four servers or more have not caught up with it"
+	}
+	return "no seven servers would sign for the same checkpoint"
+}
+
+func sayEffect(cmd *cobra.Command, plan *expiry.Plan, now time.Time) {
+	var whole int
+	for _, cut := range plan.Cuts {
+		if cut.Epoch == trust.WholeLife {
+			whole++
+		}
+	}
+	command.Say(cmd, "By this machine's clock it is %s. The retention is %d days.", command.Day(now), plan.Cluster.RetentionDays)
+	command.Say(cmd, "The servers will DELETE, for good, what they received before %s from %s.", command.Day(plan.Date), countLives(len(plan.Cuts)))
+	if whole > 0 {
+		command.Say(cmd, "Nothing will be left of %s.", countLives(whole))
+	}
+	if len(plan.Cluster.Holds) == 0 {
+		command.Say(cmd, "No legal hold keeps any of it, and a later one cannot undo this.")
+		return
+	}
+	command.Say(cmd, "Only these legal holds keep some of it, and a later one cannot undo this:")
+	for _, hold := range plan.Cluster.Holds {
+		command.Say(cmd, "  %s", command.DescribeHold(hold))
+	}
+}

@@ -1,0 +1,345 @@
+package operate
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+const unreachable = "unreachable"
+
+type clusterStatus struct {
+	Cluster string         `json:"cluster"`
+	Version uint32         `json:"version"`
+	Digest  trust.Digest   `json:"digest"`
+	Margin  margin         `json:"margin"`
+	Servers []serverStatus `json:"servers"`
+	Relays  []relayStatus  `json:"relays,omitempty"`
+
+	known trust.Known
+	// comparedAgo is the longest that a server which counts towards the margin of saved
+	// entries has gone without comparing itself with its peers.
+	comparedAgo time.Duration
+}
+
+// A margin counts the servers that can still fail. It is negative when too many
+// have failed already.
+//
+// The two count liars differently. For writes, a liar that falls silent is one more
+// failure. For what is saved, up to three of the servers that call themselves
+// ready may hold nothing, and nobody can tell which, so they are taken off first.
+type margin struct {
+	Writes int `json:"writes"` // with entries still being saved
+	Saved  int `json:"saved"`  // with every saved entry still on four honest servers, if three lie
+}
+
+func marginOf(acknowledging, ready int) margin {
+	return margin{
+		Writes: acknowledging - disperse.Quorum,
+		Saved:  ready - disperse.Liars - disperse.Needed,
+	}
+}
+
+type serverStatus struct {
+	Index          int          `json:"index"`
+	State          string       `json:"state"`
+	BehindEntries  uint64       `json:"behind_entries"`
+	SecondsToGo    *uint64      `json:"seconds_to_go"` // null if unknown
+	Address        string       `json:"address"`
+	Site           string       `json:"site"`
+	ClusterVersion uint32       `json:"cluster_version"`
+	ClusterDigest  trust.Digest `json:"cluster_digest,omitzero"`
+	OnOtherBranch  bool         `json:"on_other_branch"`
+	Unrepaired     uint64       `json:"unrepaired_epochs"`
+	Unsettled      uint64       `json:"unsettled_streams"`
+	OnProbation    bool         `json:"on_probation"`
+	ComparedAgo    float64      `json:"seconds_since_compared"`
+	Unheard        []int        `json:"unheard_peers,omitempty"`
+	Unverified     uint64       `json:"unverified_bytes"`
+	AtAllowance    uint64       `json:"hosts_at_allowance"`
+	HeldBack       uint64       `json:"hosts_held_back"`
+	DiskFree       uint64       `json:"disk_free_bytes"`
+	DiskSize       uint64       `json:"disk_size_bytes"`
+	DiskFull       bool         `json:"disk_full"`
+	Error          string       `json:"error,omitempty"`
+}
+
+func newStatusCommand() *cobra.Command {
+	var s survey
+	var asJSON bool
+	var wait time.Duration
+	var filesDir string
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show each server's state, and how many more can fail",
+		Long: `Ask all ten servers how they are, and work out two margins:
+
+  writes  how many more servers can fail, by crashing or by lying, with entries
+          still being saved: those that acknowledge, and are on one branch of
+          the cluster file, less seven
+  saved   how many more can lose their data with every saved entry still there
+          to be rebuilt, even if three others lie: those that are ready, behind
+          in nothing and sure to lack no saved entry, less those three, less the
+          four that a rebuild needs. Entries that were saved since the servers
+          last compared themselves with each other may be on only seven.
+
+With --wait, it succeeds only once each of the ten has found that it holds all
+that was saved before the command began. That takes up to half a minute more in
+a large fleet.
+
+BEHIND counts at least one entry for each stream of which a server may lack
+saved entries, so "ready" and 0 together mean that it lacks none.
+
+Each line is that server's own claim, and a liar looks like any other.
+
+Relays are listed too, with whether they answer. They bear on neither margin,
+since hosts can do without them.
+
+The exit code is 3 if writes are stopped, if --wait runs out, if four servers
+are on another branch of the cluster file, or if the table says that saved
+entries are at risk. The table or the JSON is printed all the same. With --json,
+read that risk from margin.saved, which is then negative.`,
+		Example: `  shardwitness status --cluster cluster.json --identity ~/operator
+  shardwitness status --cluster cluster.json --identity ~/operator --json | jq .margin`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			status, isLevel, err := awaitLevel(cmd, &s, wait)
+			if err != nil {
+				return err
+			}
+			status.Relays, err = callRelays(cmd.Context(), status.known.Own, s.timeout)
+			if err != nil {
+				return err
+			}
+			warnOfOtherBranches(cmd, status.known)
+			if filesDir != "" {
+				if err := saveFiles(cmd, filesDir, status.known); err != nil {
+					return err
+				}
+			}
+			if asJSON {
+				err = json.NewEncoder(cmd.OutOrStdout()).Encode(status)
+			} else {
+				err = status.writeTable(cmd.OutOrStdout())
+			}
+			switch {
+			case err != nil:
+				return err
+			case status.Margin.Writes < 0:
+				return command.ExitError{Code: exitPartial, Err: errors.New("writes are stopped: fewer than seven servers acknowledge")}
+			case status.onOtherBranch() > disperse.Liars:
+				return command.ExitError{Code: exitPartial, Err: fmt.Errorf("%d servers are on another branch of the cluster file", status.onOtherBranch())}
+			case wait > 0 && !status.allReady():
+				return command.ExitError{Code: exitPartial, Err: fmt.Errorf("not all ten servers were ready within %s", wait)}
+			case wait > 0 && !isLevel:
+				return command.ExitError{Code: exitPartial, Err: fmt.Errorf("not all ten servers had compared themselves with their peers anew within %s", wait)}
+			case status.Margin.Saved < 0 && !asJSON:
+				return command.ExitError{Code: exitPartial, Err: errors.New("saved entries are at risk: fewer than seven servers are sure to hold them all")}
+			}
+			return nil
+		},
+	}
+	s.addFlags(cmd, 2*time.Second)
+	// JSON can be read by a program. It is off because a person reads the table more easily, so turn it on in scripts.
+	// The gain was not measured. No journal entry is about this switch; the nearest is journal/operating.md.
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON instead of a table")
+	cmd.Flags().DurationVar(&wait, "wait", 0, "wait this long for all ten to be ready, and exit with 3 if they are not")
+	cmd.Flags().StringVar(&filesDir, "save-files", "", "write the newest cluster file of each branch into this `DIR`, for 'shardwitness join'")
+	return cmd
+}
+
+// awaitLevel asks until the wait is over, or until all ten servers are level: each holds all
+// that was saved before the wait began. A server that is ready by older lists of its peers may
+// lack a batch that was saved since.
+func awaitLevel(cmd *cobra.Command, s *survey, wait time.Duration) (status clusterStatus, isLevel bool, err error) {
+	began := time.Now()
+	deadline := began.Add(wait)
+	for rest := 100 * time.Millisecond; ; rest = min(rest*5/4, 5*time.Second) {
+		waited := time.Since(began)
+		known, answers, err := s.run(cmd)
+		if err != nil {
+			return clusterStatus{}, false, err
+		}
+		status = summarize(known, answers)
+		isLevel = status.allReady() && status.comparedAgo <= waited
+		if isLevel || time.Now().After(deadline) {
+			return status, isLevel, nil
+		}
+		select {
+		case <-cmd.Context().Done(): // the next round reports it
+		case <-time.After(min(rest, time.Until(deadline))):
+		}
+	}
+}
+
+func (c clusterStatus) allReady() bool {
+	return c.Margin == marginOf(disperse.Servers, disperse.Servers)
+}
+
+// onOtherBranch counts the servers whose cluster file ours does not include.
+func (c clusterStatus) onOtherBranch() (n int) {
+	for _, s := range c.Servers {
+		if s.OnOtherBranch {
+			n++
+		}
+	}
+	return n
+}
+
+func summarize(known trust.Known, answers []answer) clusterStatus {
+	c := known.Own
+	status := clusterStatus{Cluster: c.Name, Version: c.Version, Digest: c.Digest(), known: known}
+	var acknowledging []answer
+	ready := 0
+	for i, a := range answers {
+		s := serverStatus{
+			Index: i, State: a.State.String(), BehindEntries: a.behindEntries(), SecondsToGo: a.secondsToGo(),
+			Address: c.Servers[i].Address, Site: c.Servers[i].Site, ClusterVersion: a.ClusterVersion,
+			Unrepaired: a.Unrepaired, Unsettled: a.Unsettled, DiskFree: a.DiskFree, DiskSize: a.DiskTotal, DiskFull: a.DiskFull,
+			Unverified: a.UnverifiedBytes, ClusterDigest: a.ClusterDigest, OnOtherBranch: a.isOnOtherBranch(known),
+			AtAllowance: a.HostsAtAllowance, HeldBack: a.HostsHeldBack, OnProbation: a.IsOnProbation,
+			ComparedAgo: max(a.ComparedAgo, 0).Round(time.Millisecond).Seconds(), Unheard: slices.Collect(a.Unheard.All()),
+		}
+		if a.err != nil {
+			s.State, s.Error = unreachable, command.Printable(strings.TrimPrefix(a.err.Error(), fmt.Sprintf("server %d: ", i)))
+		} else if a.State != chain.Starting && !a.DiskFull {
+			acknowledging = append(acknowledging, a)
+			// A full disk is falling behind, even before its server has noticed. And a
+			// server that is ready may still be fetching some hosts' entries (R24).
+			if a.State == chain.Ready && a.BehindEntries == 0 && a.Unsettled == 0 {
+				ready++
+				status.comparedAgo = max(status.comparedAgo, a.ComparedAgo)
+			}
+		}
+		status.Servers = append(status.Servers, s)
+	}
+	status.Margin = marginOf(mostOnOneBranch(known, acknowledging), ready)
+	return status
+}
+
+// mostOnOneBranch counts the servers that can save a host's entries together. One on another branch of the
+// cluster file may refuse a life that the rest admit. A file that was not shown may be of any branch.
+func mostOnOneBranch(known trust.Known, servers []answer) (most int) {
+	for _, branch := range known.All() {
+		count := 0
+		for _, a := range servers {
+			if branch.Includes(a.ClusterDigest) || !known.Includes(a.ClusterDigest) {
+				count++
+			}
+		}
+		most = max(most, count)
+	}
+	return most
+}
+
+// behindEntries counts at least one entry for each stream of which the server may lack saved ones.
+// Its own figure leaves out what it cannot get, and "ready, behind in nothing" would then be untrue.
+func (a answer) behindEntries() uint64 { return max(a.BehindEntries, a.Unsettled) }
+
+func (a answer) secondsToGo() *uint64 {
+	switch {
+	case a.err != nil || a.State == chain.Starting || a.UnverifiedBytes > 0:
+	case a.State == chain.Ready && a.behindEntries() == 0:
+		return new(uint64(0))
+	case a.TimeToGo > 0:
+		return new(uint64(math.Ceil(a.TimeToGo.Seconds())))
+	}
+	return nil
+}
+
+func (c clusterStatus) writeTable(w io.Writer) error {
+	table := command.NewTable(w)
+	fmt.Fprint(table, "SERVER\tSITE\tADDRESS\tSTATE\tBEHIND\tTO GO\tDISK FREE\tNOTES\n")
+	for _, s := range c.Servers {
+		behind, toGo, free := "?", "?", "?"
+		if s.State != unreachable && s.State != chain.Starting.String() {
+			behind = fmt.Sprint(s.BehindEntries)
+		}
+		if s.SecondsToGo != nil {
+			toGo = (time.Duration(min(*s.SecondsToGo, 1<<32)) * time.Second).String()
+		}
+		if s.DiskSize > 0 {
+			free = fmt.Sprintf("%.0f%%", 100*float64(s.DiskFree)/float64(s.DiskSize))
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.Index, s.Site, command.Printable(s.Address), s.State, behind, toGo, free, s.notes(c.known.Own))
+	}
+	writeRelays(table, c.Relays)
+	fmt.Fprintf(table, "\n%s\n%s\n", c.Margin.describeWrites(), c.Margin.describeSaved())
+	if c.comparedAgo >= time.Second {
+		fmt.Fprintf(table, "Entries that were saved in the last %.0f s may be on only seven servers.\n", math.Ceil(c.comparedAgo.Seconds()))
+	}
+	return table.Flush()
+}
+
+func (s serverStatus) notes(ours *trust.Cluster) string {
+	if s.Error != "" {
+		return s.Error
+	}
+	var notes []string
+	if s.DiskFull {
+		notes = append(notes, "disk full: refusing writes (or the disk hangs, if its log says so)")
+	}
+	if s.HeldBack > 0 {
+		notes = append(notes, fmt.Sprintf("hosts that it neither takes nor repairs for want of disk, which its log names: %d", s.HeldBack))
+	}
+	if s.OnProbation {
+		notes = append(notes, "on probation: it has to compare with its peers again, some seconds after a start, a pause or a loss")
+	}
+	if s.Unsettled > 0 {
+		notes = append(notes, fmt.Sprintf("streams of which it may lack saved entries: %d", s.Unsettled))
+	}
+	if len(s.Unheard) > 0 {
+		notes = append(notes, fmt.Sprintf("servers that it does not hear: %s", strings.Trim(fmt.Sprint(s.Unheard), "[]")))
+	}
+	if s.Unverified > 0 {
+		notes = append(notes, fmt.Sprintf("bytes that it has yet to verify, on its disk or in its remote store: %d", s.Unverified))
+	}
+	if s.Unrepaired > 0 {
+		notes = append(notes, fmt.Sprintf("epochs that it has tried and failed to get: %d", s.Unrepaired))
+	}
+	if s.AtAllowance > 0 {
+		notes = append(notes, fmt.Sprintf("hosts that their allowance slows, which its log names: %d", s.AtAllowance))
+	}
+	switch {
+	case s.OnOtherBranch:
+		notes = append(notes, fmt.Sprintf("has cluster file version %d (%s) of another branch", s.ClusterVersion, s.ClusterDigest.Short()))
+	case s.ClusterVersion != ours.Version:
+		notes = append(notes, fmt.Sprintf("has cluster file version %d, not %d", s.ClusterVersion, ours.Version))
+	case s.ClusterDigest != ours.Digest():
+		notes = append(notes, "names a cluster file that it has not shown")
+	}
+	return strings.Join(notes, "; ")
+}
+
+func (m margin) describeWrites() string {
+	switch {
+	case m.Writes > 0:
+		return fmt.Sprintf("Writes go on if %d more of the servers fail or lie, and stop if %d do.", m.Writes, m.Writes+1)
+	case m.Writes == 0:
+		return "Writes stop if one more server fails or lies."
+	}
+	return fmt.Sprintf("WRITES HAVE STOPPED: %d more of the servers must return, or get room.", -m.Writes)
+}
+
+func (m margin) describeSaved() string {
+	switch {
+	case m.Saved > 0:
+		return fmt.Sprintf("If three servers lie, saved entries survive the loss of %d more, and could be lost with %d.", m.Saved, m.Saved+1)
+	case m.Saved == 0:
+		return "If three servers lie, saved entries could be lost with one more server."
+	}
+	return fmt.Sprintf("SAVED ENTRIES ARE AT RISK: if three servers lie, they depend on servers that are not ready. "+
+		"%d more must be, so wipe no disk.", -m.Saved)
+}

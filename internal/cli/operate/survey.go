@@ -1,0 +1,116 @@
+package operate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// exitPartial is the exit code for something that holds of only some servers.
+const exitPartial = 3
+
+// A survey asks all ten servers for their status at once.
+type survey struct {
+	clusterFile, identity string
+	timeout               time.Duration
+	warned                sync.Once
+}
+
+// An answer is what one server claims, or why it said nothing.
+type answer struct {
+	wire.Status
+	err error
+}
+
+func (s *survey) addFlags(cmd *cobra.Command, timeout time.Duration) {
+	command.ClusterFlag(cmd, &s.clusterFile)
+	command.DirFlag(cmd, &s.identity, "identity", "the `DIR` of any server, host or investigator of the cluster")
+	cmd.Flags().DurationVar(&s.timeout, "timeout", timeout, "how long to wait for a server")
+}
+
+// connect returns a client that starts from the given cluster file.
+func (s *survey) connect() (*wire.Client, error) {
+	given, id, err := command.LoadClusterAndIdentity(s.clusterFile, s.identity)
+	if err != nil {
+		return nil, err
+	}
+	me, err := command.CredentialsOf(given, id)
+	if err != nil {
+		return nil, err
+	}
+	return wire.NewClient(given, me), nil
+}
+
+func (s *survey) warnIfStale(cmd *cobra.Command, given, newest *trust.Cluster) {
+	if newest.Supersedes(given) {
+		s.warned.Do(func() {
+			command.Say(cmd, "%s has version %d, and the servers have version %d: get a fresh copy.", s.clusterFile, given.Version, newest.Version)
+		})
+	}
+}
+
+// run returns the answers, and the cluster files that came to light.
+func (s *survey) run(cmd *cobra.Command) (trust.Known, []answer, error) {
+	client, err := s.connect()
+	if err != nil {
+		return trust.Known{}, nil, err
+	}
+	given := client.Cluster()
+	defer client.Close()
+	answers := make([]answer, disperse.Servers)
+	s.ask(cmd.Context(), client, answers, func(int) bool { return true })
+	newest := client.Cluster()
+	s.warnIfStale(cmd, given, newest)
+	if newest != given {
+		s.ask(cmd.Context(), client, answers, func(i int) bool {
+			was, is := given.Servers[i], newest.Servers[i]
+			return was.Address != is.Address || was.Current() != is.Current()
+		})
+	}
+	if err := cmd.Context().Err(); err != nil {
+		return trust.Known{}, nil, errors.New("interrupted")
+	}
+	return client.Known(), answers, deniedByFour(answers)
+}
+
+func (s *survey) ask(ctx context.Context, client *wire.Client, answers []answer, wanted func(server int) bool) {
+	ctx, cancel := context.WithTimeoutCause(ctx, s.timeout, fmt.Errorf("no answer within %s", s.timeout))
+	defer cancel()
+	var asking sync.WaitGroup
+	for i := range answers {
+		if wanted(i) {
+			asking.Go(func() { answers[i] = askStatus(ctx, client, i) })
+		}
+	}
+	asking.Wait()
+}
+
+func askStatus(ctx context.Context, client *wire.Client, server int) answer {
+	var status wire.Status
+	if err := client.AskOne(ctx, server, &wire.AskStatus{}, &status); err != nil {
+		return answer{err: err}
+	}
+	return answer{Status: status}
+}
+
+// deniedByFour tells a bad identity from three liars that only say so.
+func deniedByFour(answers []answer) error {
+	denials := map[string]int{}
+	for _, a := range answers {
+		if refusal, ok := errors.AsType[*wire.Error](a.err); ok && refusal.Code == wire.CodeDenied {
+			if denials[refusal.Text]++; denials[refusal.Text] == disperse.Needed {
+				return fmt.Errorf("the servers refuse this identity: %w", refusal)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package process
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A thrift says when a process is quiet, and how many cores it then keeps.
+//
+// A quiet Go process spends more on its scheduler than on its work. Each hand-over
+// between goroutines wakes a thread for an idle core, and after each wake-up the
+// runtime's monitor polls every 20 µs.
+type thrift struct {
+	cores       int
+	every       time.Duration // between looks, which is how long a burst may find few cores
+	quiet, busy float64       // in cores
+}
+
+var (
+	EmitThrift  = thrift{cores: 1, every: 500 * time.Millisecond, quiet: 0.15, busy: 0.30}
+	ServeThrift = thrift{cores: 1, every: 50 * time.Millisecond, quiet: 0.40, busy: 0.75}
+)
+
+const (
+	quietAfter = 500 * time.Millisecond
+	// A goroutine that waits this long for its turn shows that the cores are too few
+	// even if little of them is used: reads of a cold disk hold theirs while they wait.
+	longTurn = 3 * time.Millisecond
+)
+
+// Run follows the process's use of the processor until ctx ends.
+func (t thrift) Run(ctx context.Context) {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return
+	}
+	sparing := false
+	spare := func(on bool) {
+		if on == sparing {
+			return
+		} else if sparing = on; on {
+			runtime.GOMAXPROCS(min(t.cores, runtime.GOMAXPROCS(0)))
+		} else {
+			runtime.SetDefaultGOMAXPROCS()
+		}
+	}
+	defer spare(false)
+	ticks, used, looked := time.Tick(t.every), cpuTime(), time.Now()
+	for quietSince := looked; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		nowUsed, now := cpuTime(), time.Now()
+		share := float64(nowUsed-used) / float64(now.Sub(looked))
+		crowded := isCrowded()
+		if used, looked = nowUsed, now; crowded || share >= t.quiet {
+			quietSince = now
+		}
+		if crowded || share > t.busy {
+			spare(false)
+		} else if now.Sub(quietSince) >= quietAfter {
+			spare(true)
+		}
+	}
+}
+
+// isCrowded reports whether a goroutine waits longer than longTurn for a core.
+//
+// It does not wait for that turn itself. An attacker's flood can put thousands of
+// goroutines before it, which would then all have to get through on the one core.
+// A goroutine that a timer wakes goes ahead of them.
+func isCrowded() bool {
+	asked := time.Now()
+	hadTurn := make(chan struct{})
+	go func() {
+		runtime.Gosched()
+		close(hadTurn)
+	}()
+	select {
+	case <-hadTurn:
+		return time.Since(asked) > longTurn
+	case <-time.After(longTurn):
+		return true
+	}
+}
+
+// SlackenTimers lets the kernel end this process's sleeps up to 1 ms late, which is
+// the only way to slow the monitor down. It waits for every thread's system call,
+// so it is done once, before any file is synced. If it is refused, only time is lost.
+func SlackenTimers() {
+	syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(time.Millisecond), 0)
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // cannot fail for this process
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

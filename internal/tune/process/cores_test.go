@@ -1,0 +1,36 @@
+package process
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// It is not parallel, since it leaves the process only one core.
+func TestACrowdIsNoticedBeforeItHasHadItsTurn(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const size = 1000
+	var crowd sync.WaitGroup
+	var served atomic.Int64
+	var isOver atomic.Bool
+	for range size {
+		crowd.Go(func() {
+			runtime.Gosched()
+			began := time.Now()
+			for time.Since(began) < time.Millisecond && !isOver.Load() {
+			}
+			served.Add(1)
+		})
+	}
+	runtime.Gosched() // now the whole crowd stands in the queue
+	before := served.Load()
+	crowded := isCrowded()
+	meanwhile := served.Load() - before
+	isOver.Store(true)
+	crowd.Wait()
+	if !crowded || meanwhile > (size-before)/2 {
+		t.Errorf("crowded is %v, after %d of %d had their turn", crowded, meanwhile, size-before)
+	}
+}

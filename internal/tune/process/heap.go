@@ -1,0 +1,141 @@
+package process
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// The heap of a rebuild, an audit or a verification.
+const (
+	rebuildLimit = 800 << 20 // the collector works harder before 1 GiB is reached
+	rebuildHuge  = 512 << 20 // short of the limit, since the kernel refills the holes in huge pages
+	rebuildFloor = 32 << 20
+)
+
+// ballast is never touched, so it takes no memory. It spares a rebuild the ten
+// collections, each stopping every core, that a heap goes through to reach its size.
+var ballast [][]byte
+
+func ShapeRebuildHeap() {
+	if os.Getenv("GOMEMLIMIT") == "" && ballast == nil {
+		for range rebuildFloor / heapPiece {
+			ballast = append(ballast, make([]byte, heapPiece))
+		}
+		adviseHugeHeap(rebuildHuge)
+		debug.SetMemoryLimit(rebuildLimit)
+	}
+}
+
+const (
+	// emitLimit keeps an emitter within 64 MB. The program's own pages take over 20 MB of those,
+	// and a collector that is short of processor time overshoots its limit.
+	emitLimit      = 30 << 20
+	emitLimitEvery = time.Second
+)
+
+// LimitEmitHeap has the collector work harder as an emitter nears its limit, until
+// ctx ends. An emitter can rightly need more, for large requests or in a long
+// outage. A fixed limit would then have the collector take half of every core, so
+// the limit follows what stays in use.
+func LimitEmitHeap(ctx context.Context) {
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	var before, limit int64
+	for ticks := time.Tick(emitLimitEvery); ; {
+		metrics.Read(live)
+		now := int64(live[0].Value.Uint64())
+		if wanted := max(emitLimit, 2*min(before, now)); wanted != limit {
+			limit = wanted
+			debug.SetMemoryLimit(limit)
+		}
+		before = now
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+	}
+}
+
+const (
+	heapPiece    = 8 << 20
+	hugePage     = 2 << 20
+	prepareEvery = 100 * time.Millisecond
+	// The heap is prepared this far beyond its size, and an eighth of that size more.
+	prepareAhead = 8 << 20
+)
+
+// A heapRange is the addresses that the heap will grow into, from the lowest up.
+// They are the runtime's, and are only ever given advice, which changes no byte.
+type heapRange struct{ start, size uintptr }
+
+// adviseHugeHeap asks for huge pages under the first size bytes of the heap, or
+// under a quarter of the machine's memory if that is less. A heap that is read all
+// over otherwise waits for page tables, above all in a virtual machine.
+//
+// Go has no setting for this. But advice stays with the addresses, and the heap
+// uses those of dead objects again, so it is given to some that are never touched.
+func adviseHugeHeap(size int) (heap heapRange) {
+	var machine unix.Sysinfo_t
+	if unix.Sysinfo(&machine) != nil {
+		return heap
+	}
+	size = int(min(uint64(size), uint64(machine.Totalram)*uint64(machine.Unit)/4))
+	// Where addresses are rationed, the runtime would die of being refused.
+	trial, err := unix.Mmap(-1, 0, 2*size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil || unix.Munmap(trial) != nil {
+		return heap
+	}
+	// The runtime clears, and so touches, the whole of an object that begins in used
+	// memory. Of many pieces that is only the first, as long as none is collected.
+	percent := debug.SetGCPercent(-1)
+	for ; size > 0; size -= heapPiece {
+		piece := make([]byte, heapPiece)
+		unix.Madvise(piece, unix.MADV_HUGEPAGE) // only advice
+		start := uintptr(unsafe.Pointer(&piece[0]))
+		if start-(heap.start+heap.size) > heapPiece {
+			heap.start = start // the first, or one that does not follow the others
+		}
+		heap.size = start + heapPiece - heap.start
+	}
+	debug.SetGCPercent(percent)
+	debug.FreeOSMemory()
+	return heap
+}
+
+// prepare has the kernel provide the heap's pages a little before they are needed,
+// until ctx ends or the kernel refuses. In a virtual machine the first touch of a
+// megabyte can take 5 ms, and whoever is first may hold a lock that receipts wait for.
+func (h heapRange) prepare(ctx context.Context) {
+	held := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	var done, before uintptr
+	for ticks := time.Tick(prepareEvery); ; {
+		var size uintptr
+		metrics.Read(held)
+		for _, m := range held {
+			size += uintptr(m.Value.Uint64())
+		}
+		if size < before {
+			done = 0 // the runtime has given pages back, from anywhere
+		}
+		for before = size; done+hugePage <= min(size+size/8+prepareAhead, h.size); done += hugePage {
+			if _, _, err := unix.Syscall(unix.SYS_MADVISE, h.start+done, hugePage, unix.MADV_POPULATE_WRITE); err != 0 && err != unix.EINTR {
+				return
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+	}
+}

@@ -1,14 +1,0 @@
-# Many stolen hosts behind one relay can slow its other hosts
-
-Open.
-
-**How it showed.** In three ways. With 600 streams that flood, the relay's other offers waited for a second at a server, and with 400 for a third of one. With 200 they did not wait. While sixteen streams waited for the disk, no other's checkpoint was looked at.
-And two that flooded left no room in which another's large batch could wait, so that it was put off.
-
-**Cause.** A relay's streams share its key's processor time, the sixteen places of its connection, and 4 MiB for large queues. Each is bounded for one stream, but not for many. Honest hosts hedge by their spare relay, but thieves can call every relay.
-
-**What is left to try.** A stream could give up its place while it waits for the disk, and the room could be shared out by stream. Both bound what a server spends on one connection, so each needs another bound in its place. Neither has been tried.
-
-**Test.** `TestManyStreamsThatFloodLeaveTheirCarrierTheTimeOfTheOthers` in `internal/budget`, and `TestSixteenStreamsThatWaitForTheDiskDoNotHoldUpAnothersCheckpoint` and `TestTwoStreamsThatFloodLeaveAnotherRoomForALargeBatch` in `internal/server`, are expected to fail.
-
-**Found by** someone whom this entry did not record when it was written.
