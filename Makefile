@@ -3,7 +3,7 @@ export GOEXPERIMENT := runtimesecret
 
 BUILD := CGO_ENABLED=0 go build -trimpath
 
-.PHONY: build demo test race slow sim planted soak promises bench fuzz dist clean
+.PHONY: build demo test race slow sim planted soak promises bench fuzz dist index clean
 .PHONY: lint lint-as-released lint-without-experiment lint-peers
 
 # Two static programs: bin/shardwitness, the product, and bin/swlab.
@@ -103,6 +103,10 @@ dist:
 		rm -r dist/$$name; \
 	done
 	cd dist && sha256sum *.tar.gz > SHA256SUMS
+
+# The list of known issues and the journal's indexes, from the journal's files.
+index:
+	go run ./tools/index
 
 clean:
 	rm -rf bin dist

@@ -1,5 +1,9 @@
 # A lab that attacks, damages files, and does not believe "ready"
 
+**Part.** Doubting.
+
+**Subject.** Attacks and damaged files as faults, and a "ready" that is compared.
+
 All figures are single runs on a 32-core machine that was busy with other work (load average 40 to 110). They show what
 bites and what does not. They are not measurements of speed.
 
@@ -114,4 +118,4 @@ checks. That makes the limit loose, 32 bytes for each byte and 32 KiB, but no ta
 
 The fuzzer by itself found a length that was believed. It did not find the two decoders that are dear for *each element*: its inputs stay
 short, and the fixed part of the limit hides them. Those were found by writing the smallest element out 100,000 times, and a decoder of JSON or
-protobuf needs such a seed. See [bugs.md](bugs.md#three-decoders-allocated-out-of-all-proportion).
+protobuf needs such a seed. See [early-bugs.md](early-bugs.md#three-decoders-allocated-out-of-all-proportion).

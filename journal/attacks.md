@@ -1,5 +1,9 @@
 # Playing the intruder
 
+**Part.** Doubting.
+
+**Subject.** Playing the intruder.
+
 The promises are about liars who hold real keys. A test that flips a bit shows that a checksum works; it does not show that
 a rebuild survives servers whose shares, headers, outlines and signed statements all agree with each other and are false.
 
@@ -37,7 +41,7 @@ batch that does not open it is "altered", not an open end, since three liars can
 follows a stop, the stream is "open".
 
 So the attacks that everyone had thought of found little. The serious ones came from reading the code for places where a
-claim is used before it is proven, or where a bound holds for one connection and there are many ([bugs.md](bugs.md)):
+claim is used before it is proven, or where a bound holds for one connection and there are many ([early-bugs.md](early-bugs.md)):
 
 | Attack | Result before the fix |
 |---|---|

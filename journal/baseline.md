@@ -1,7 +1,11 @@
 # The baseline
 
+**Part.** Saving.
+
+**Subject.** The version that all others are measured against.
+
 The tag `baseline` is 5d410dd21d8fbf3868628780404bf96f514cb9e2. It marks the first commit that did the whole job, before
-some of its tests had landed. It is a yardstick and not a release: bugs that [bugs.md](bugs.md) lists were fixed after it.
+some of its tests had landed. It is a yardstick and not a release: bugs that [early-bugs.md](early-bugs.md) lists were fixed after it.
 
 [docs/performance.md](../docs/performance.md#against-the-baseline) has the commands, the medians and the targets. Here is every run.
 
@@ -163,7 +167,7 @@ Peak, 7,497,241 entries:
 
 - **Three of the baseline's six plays failed**, each with one `progress` violation: a server that was to lie in the rebuild
   (9, 0 and 0) did not start, because its folder was "in use by another process". That is the symptom of the lab's own race,
-  fixed in c0eb792 ([bugs.md](bugs.md#the-lab-started-a-server-before-the-killed-one-was-gone)). Liars are started after
+  fixed in c0eb792 ([early-bugs.md](early-bugs.md#the-lab-started-a-server-before-the-killed-one-was-gone)). Liars are started after
   the load, so the figures for saving stand. Those three rebuilds had a liar fewer, and each beat the baseline's clean ones.
 - **Each commit was measured by its own lab, and the lab changed in between.** The baseline's takes the stored bytes as soon
   as all servers have caught up. Since bab9f22 it waits until the size stands still ([docs/lab.md](../docs/lab.md#the-figures)),

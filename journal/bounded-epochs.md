@@ -1,5 +1,9 @@
 # Bounded epochs, and a key tree of seven levels
 
+**Part.** The protocol.
+
+**Subject.** An epoch as a bounded unit of work.
+
 Today's figures are as in [main-job.md](main-job.md): the machine was busy.
 
 ## The problem

@@ -1,5 +1,9 @@
 # A cluster file that names what it replaces
 
+**Part.** The protocol.
+
+**Subject.** A cluster file that names all that it replaces, and how two branches are joined.
+
 ## The problem
 
 Whether one cluster file followed another rested on a number. An authority that is restored from a backup counts on from where the backup

@@ -1,5 +1,9 @@
 # Every caller pays
 
+**Part.** Keeping.
+
+**Subject.** Every caller pays: connections, memory, processor time and disk.
+
 All figures here are from one busy machine of 32 cores, with a load average between 40 and 180. They show what is bounded,
 and not how fast anything is.
 

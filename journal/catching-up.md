@@ -1,5 +1,9 @@
 # Catching up: two steps, marks, and asking before voting
 
+**Part.** Keeping.
+
+**Subject.** Why two steps are enough, and how holes were first found.
+
 The marks described here lost saved entries, and are gone: see [ready-is-a-comparison.md](ready-is-a-comparison.md).
 The argument for the two steps still holds.
 

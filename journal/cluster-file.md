@@ -1,5 +1,9 @@
 # A cluster file that is checked before it is parsed
 
+**Part.** The protocol.
+
+**Subject.** A cluster file that is checked before it is parsed, and its allowances.
+
 ## The problem
 
 The authority used to sign a binary encoding of the file's values, so that no two JSON parsers could disagree about what was

@@ -1,5 +1,7 @@
 # What the fixes have cost
 
+**Part.** Doubting.
+
 Each bug's file has the cost of its own fix. This is the sum, as far as it has been measured: `workloads/peak.json` on 32 cores that ran nothing else,
 three runs of each commit, in turn. No run had a violation.
 
@@ -27,7 +29,7 @@ Two later comparisons, made in the same way, had no violation either.
 
 The rebuild uses as much processor time as before. Why it takes over twice as long has not been traced. The commits after 1a0f327 are not in these figures.
 
-The formats of the wire, the index, cuts, enrollments, the spool and the evidence have all changed since 258f806, so [a cluster of that commit cannot be upgraded](bug-upgrade-loses-everything.md). Its files are refused.
+The formats of the wire, the index, cuts, enrollments, the spool and the evidence have all changed since 258f806, so [a cluster of that commit cannot be upgraded](bugs/upgrade-loses-everything.md). Its files are refused.
 
 A fourth comparison was made in the same way, and had no violation. The rebuild's slowest run at 258f806 was also the one in which the machine waited most for its host.
 
@@ -49,4 +51,4 @@ The last comparison is of the programs after the last fix. It was made in the sa
 | Catching up | 7.0, 8.4 and 9.9 s | 11.9, 12.0 and 12.5 s |
 | Stored bytes a byte | 3.54 to 3.55 | 3.59 |
 
-That workload has no audit. An audit of a period of 3,000 hosts took 28 s, where fdb66965 took 11, since it [now rebuilds both edges](bug-audit-can-still-miss-a-wrong-clock.md).
+That workload has no audit. An audit of a period of 3,000 hosts took 28 s, where fdb66965 took 11, since it [now rebuilds both edges](bugs/audit-can-still-miss-a-wrong-clock.md).

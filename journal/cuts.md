@@ -1,5 +1,9 @@
 # Only the authority orders deletion
 
+**Part.** Keeping.
+
+**Subject.** Why only the authority orders deletion, and what it takes to ask.
+
 How cuts are [kept](keeping-cuts.md) and [read](reading-after-cuts.md) has files of its own. This one is about why there are cuts, and how they are ordered.
 
 ## The problem
@@ -46,7 +50,7 @@ The price is that such a host needs a new life. An honest one gets there rarely:
 ## Seven answers of one moment
 
 A server cannot know that its disk is old. So a cut was safe only if each signer had settled the life with its peers, and three liars can prevent that for ever:
-a dead host's unsaved batch, on one honest server and on the three, looks just like a saved one. Dropping the condition [could cut young data](bugs.md#answers-from-different-moments-could-cut-what-was-young),
+a dead host's unsaved batch, on one honest server and on the three, looks just like a saved one. Dropping the condition [could cut young data](early-bugs.md#answers-from-different-moments-could-cut-what-was-young),
 since the argument "four honest servers hold it, and any seven include one" is true of one instant, and the seven answers were of seven.
 
 | Option (only the last was built) | |

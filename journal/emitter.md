@@ -1,5 +1,9 @@
 # The emitter: its spool, its erasures and its speed
 
+**Part.** Saving.
+
+**Subject.** The spool, erasing keys, and speed.
+
 Unless it says "quiet", a figure is from a 32-core machine that others kept busy (load 20 to 190).
 
 ## What outlives the spool

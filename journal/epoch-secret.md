@@ -1,5 +1,9 @@
 # One secret for each epoch, with wrapped key shares
 
+**Part.** The protocol.
+
+**Subject.** One secret an epoch, with wrapped key shares.
+
 Today's and earlier figures are as in [main-job.md](main-job.md): the machine was busy.
 
 ## The problem

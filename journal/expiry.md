@@ -1,5 +1,9 @@
 # Expiry, and a clock that cannot be trusted
 
+**Part.** Keeping.
+
+**Subject.** Deleting by a clock that cannot be trusted.
+
 This is history. Signed cuts have replaced all of it: see [keeping-cuts.md](keeping-cuts.md).
 
 This is the only code that deletes saved data on purpose. There are no timings here; each decision has a test in `internal/store/expire_test.go`.

@@ -1,5 +1,9 @@
 # Tools for the whole fleet
 
+**Part.** Rebuilding.
+
+**Subject.** Listing and auditing 40,000 hosts.
+
 An investigator does not know which of 40,000 hosts to rebuild. `hosts` says which exist, `audit` which need a look, and
 `rebuild --out` gets them. Each must stay right with three servers lying.
 

@@ -1,5 +1,9 @@
 # Why no server deletes before seven have closed
 
+**Part.** Keeping.
+
+**Subject.** Why no server deleted before seven had closed, until cuts replaced that.
+
 This is history. Signed cuts have replaced all of it: see [keeping-cuts.md](keeping-cuts.md).
 
 ## The problem
@@ -54,4 +58,4 @@ with the thief's epoch shows that to the host, which stops before it has saved a
 the host comes back. The fault is in 17 of the first 300 schedules, and the bug is caught in the 96th. Without it, the schedules 1 to
 1,500 all pass: 213 of them have an outage, and 73 this fault.
 
-One old failure with a thief and an expiry had a second cause, a failed sync of the floors' folder. It is in [bugs.md](bugs.md).
+One old failure with a thief and an expiry had a second cause, a failed sync of the floors' folder. It is in [early-bugs.md](early-bugs.md).

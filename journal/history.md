@@ -1,5 +1,9 @@
 # Ninety days of one host
 
+**Part.** Rebuilding.
+
+**Subject.** Ninety days of one host.
+
 Nothing may cost in proportion to the age of a chain. `swlab history` writes 129,600 epochs through the real emitter and
 servers, and rebuilds them with three `mixed` liars. The ten servers share the rebuilder's 32 cores. "Cold" means servers
 that have just started, with their files dropped from the page cache; a cache below the virtual disk is beyond our reach.
@@ -52,7 +56,7 @@ epochs again. The store now keeps 32 parsed indexes (716cc74), and the next run 
 server compared all 90 days in 10 s.
 
 **A start at rest grew with the store.** We first blamed the neighbours' chapters, which are spread over many segments.
-Wrong: the catalogue had never reached the disk, so each start after a kill read every index (see [bugs](bugs.md)). Ten
+Wrong: the catalogue had never reached the disk, so each start after a kill read every index (see [bugs](early-bugs.md)). Ten
 servers at once, cold, until all are ready, three times each, at load 110 to 200:
 
 | | 1 day | 90 days |

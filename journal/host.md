@@ -1,5 +1,9 @@
 # What a host accepts, remembers and admits to
 
+**Part.** Saving.
+
+**Subject.** Room on the disk, positions that confirm no guess, slowing the loudest input, and hostile servers.
+
 Four decisions about the emitter's side of R4, R25, R26 and R27. All figures were taken on a machine with a load of 45 to
 110 on 32 cores, so times are rough. Sizes and counts are not.
 
@@ -51,7 +55,7 @@ at the same place. Lines of one fixed width do that. [inputs.md](../docs/inputs.
 
 A source note is in a batch's ciphertext, and we took the chain to protect it. Writing the test showed that it did not. A batch
 without entries uses no sequence number, so a thief could chain the next header past it, and a whole unsaved epoch could go the
-same way. Both were intact. See [bugs.md](bugs.md).
+same way. Both were intact. See [early-bugs.md](early-bugs.md).
 
 ## Slowing the loudest input
 

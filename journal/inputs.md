@@ -1,5 +1,9 @@
 # Inputs: keep the bytes, answer only once saved, count the rest
 
+**Part.** Saving.
+
+**Subject.** Keep the bytes, answer only once saved.
+
 An input can break the promises before the protocol sees an entry: by changing its bytes, by answering too early, or by
 dropping it in silence. [docs/inputs.md](../docs/inputs.md) says what each one does. This is why. "Busy" figures are from a
 32-core machine with a load of about 100.
@@ -104,7 +108,7 @@ times, as when the log was emptied once more afterwards. So it has a note, which
 ## journalctl: a second wrong guess
 
 We took `--boot=all` to mean all boots, and tried it on a journal that had only one. Of 6,001 records over three boots,
-`journalctl --follow --no-tail` of systemd 252 printed 1, with `--boot=all` 1, and with `--merge` 6,001. See [bugs.md](bugs.md).
+`journalctl --follow --no-tail` of systemd 252 printed 1, with `--boot=all` 1, and with `--merge` 6,001. See [early-bugs.md](early-bugs.md).
 
 ## Fuzzing
 

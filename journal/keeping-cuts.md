@@ -1,5 +1,9 @@
 # Keeping cuts
 
+**Part.** Keeping.
+
+**Subject.** How a server is sure to have the cuts before its word counts.
+
 How servers and hosts hold on to the authority's cuts (R33). It replaces what [expiry.md](expiry.md) and [floors.md](floors.md) describe:
 closing, floors, the steady clock and the peers' clocks.
 

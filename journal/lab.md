@@ -1,5 +1,9 @@
 # The lab: a record that costs little, and a checker that can fail
 
+**Part.** Doubting.
+
+**Subject.** A checker that can fail.
+
 All figures here are from one 32-core machine that was busy with other work (load average 40 to 110). They show
 proportions, not speed.
 

@@ -1,5 +1,9 @@
 # Do liars slow writes more than being down would?
 
+**Part.** Rebuilding.
+
+**Subject.** Hostile against killed, like for like.
+
 They did, and still do a little. One run of `slow-at-peak` had shown a p99 of 217 ms, against about 100 with three servers killed.
 
 ## Like for like

@@ -1,5 +1,9 @@
 # How long a batch waits
 
+**Part.** Saving.
+
+**Subject.** How long a batch waits.
+
 Until its batch is cut, an entry is on its host alone, and an intruder can take it back. But each batch costs a
 signature, ten messages and ten stored headers, whatever it holds. The wait, the *linger*, trades one for the other.
 

@@ -1,5 +1,9 @@
 # A store that says what its files really hold
 
+**Part.** Keeping.
+
+**Subject.** A store that says what its files really hold.
+
 ## The problem
 
 Servers now find what they lack by comparing stretches ([ready-is-a-comparison.md](ready-is-a-comparison.md)). That is only as good as

@@ -1,5 +1,9 @@
 # Lost, or on its way
 
+**Part.** Rebuilding.
+
+**Subject.** When a hole is damage, and when the host may still fill it.
+
 ## The problem
 
 R20 called every hole before something proven a gap. But a host has many batches on their way at once, and a relay may deliver any of them first.

@@ -1,5 +1,9 @@
 # Repair on a narrow link
 
+**Part.** Keeping.
+
+**Subject.** Repair that queued its own pings out of time, and a throttle that goes by them.
+
 ## The problem, and how we knew
 
 A server behind 52 Mbit/s, of which live writes take 32, came back from 30 s away and [never caught up](relay-memory.md#a-narrow-link).
@@ -41,5 +45,5 @@ The ping that counts took 47 ms at most, and the limit never moved. So the excep
 
 ## What is left
 
-The limit fell only once the first flood was on the link, which [has since been fixed](bug-repair-floods-a-narrow-link.md). Live writes to that server still queue for seconds now and then. One fetch is always allowed, and the largest is
-over 20 MB from four peers. A link on which that takes much more than five seconds can still lose a round. Such epochs are [then fetched bit by bit](bug-large-epoch-on-a-narrow-link.md).
+The limit fell only once the first flood was on the link, which [has since been fixed](bugs/repair-floods-a-narrow-link.md). Live writes to that server still queue for seconds now and then. One fetch is always allowed, and the largest is
+over 20 MB from four peers. A link on which that takes much more than five seconds can still lose a round. Such epochs are [then fetched bit by bit](bugs/large-epoch-on-a-narrow-link.md).

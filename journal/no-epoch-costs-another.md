@@ -1,5 +1,9 @@
 # No epoch costs another its entries
 
+**Part.** Rebuilding.
+
+**Subject.** Doubt that loses no entry, swollen epochs, and a rebuild's memory.
+
 Figures with a unit of time or memory are single runs on a machine that others kept at a load of 50 to 150.
 
 ## The problem
@@ -9,7 +13,7 @@ enrolled again, and saved 2,000 lines. They could not be rebuilt, from ten hones
 that came out as zero. The rebuild's was that it dropped each server that had sent too much.
 
 That was the fourth time that honest servers had been dropped for something that a thief, or plain expiry, had done to them
-([bugs.md](bugs.md#getting-a-rebuild-done)), and the [reviews](review.md) had two more on their list. Each fix had excused one
+([early-bugs.md](early-bugs.md#getting-a-rebuild-done)), and the [reviews](review.md) had two more on their list. Each fix had excused one
 more thing that an honest server may say. There was no reason to think the list complete.
 
 ## What a rebuild holds against a server

@@ -1,5 +1,9 @@
 # One owner for the emitter's sending
 
+**Part.** Saving.
+
+**Subject.** The emitter's sending as a state machine, and receipts checked by the standard library.
+
 ## The problem
 
 What decided "saved" was spread over six files of the public package. Its state lay in four types, under the emitter's one
@@ -64,6 +68,6 @@ code. The price is higher when a checked signature covers few batches, which is 
 
 Our first guess was the forced collections that wipe keys. The profiles show handshakes instead, at over a quarter of the time. Scripted
 servers hang up on the real servers' calls, and a client answered each hang-up with 64 more handshakes, which was a
-[bug](bugs.md). Mending it took `TestDeafServersDoNotHoldUpAStream` from 63 s of processor to 51. The rest is spread out.
+[bug](early-bugs.md). Mending it took `TestDeafServersDoNotHoldUpAStream` from 63 s of processor to 51. The rest is spread out.
 `TestEveryStepOnTheDiskMayFail` alone takes 210 s, for hundreds of emitters and rebuilds with ten handshakes each, and the disks in memory
 allocate 1.7 GB as their files grow. Neither was changed.

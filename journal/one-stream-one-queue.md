@@ -1,5 +1,9 @@
 # A queue for each stream of a connection
 
+**Part.** Keeping.
+
+**Subject.** One bad host among a thousand on a connection, and slots.
+
 ## The problem
 
 A server kept one account for each key, and made the connection wait when that ran out. That is right while a connection is one host.

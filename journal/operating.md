@@ -1,5 +1,9 @@
 # What an operator touches
 
+**Part.** Keeping.
+
+**Subject.** What an operator touches.
+
 ## The authority's register
 
 A life must never be given to two sets of keys, or two honest hosts look like one host that has forked. So the authority
@@ -13,7 +17,7 @@ guide pipes them into one call.
 
 The register keeps no signatures. Ed25519 is deterministic, so the same request signs to the same bytes, and repeating a
 call after a crash is the whole recovery procedure. That same repetition hid a bug: see "A version given out twice" in
-[bugs.md](bugs.md).
+[early-bugs.md](early-bugs.md).
 
 An authority restored from an old backup will give out a life or a version again. The guide backs the folder up after every
 use, and [lives.md](lives.md) says what happens to such a life.

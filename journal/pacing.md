@@ -1,5 +1,9 @@
 # Giving way to live writes
 
+**Part.** Keeping.
+
+**Subject.** Giving way to live writes.
+
 ## The problem
 
 Three servers that return at full size have 30 million entries each to fetch, and the seven that stayed must serve them

@@ -1,5 +1,9 @@
 # Purging a flood
 
+**Part.** Keeping.
+
+**Subject.** Getting back the room that a flood has taken.
+
 ## The problem
 
 One stolen host filled all ten disks, and revoking it freed nothing: no other host could save. Allowances slow a flood, but a

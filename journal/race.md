@@ -1,5 +1,9 @@
 # Why the race detector made clusters crawl
 
+**Part.** Doubting.
+
+**Subject.** Why the race detector made clusters crawl.
+
 `test/attack` takes a minute, and under the race detector it was still running after ten. Tests failed there that pass alone in five seconds: a handshake
 timed out, and rebuilds rightly called a stream's end `unavailable`. We took that for a starved machine, and for a while for a lost receipt. It was mostly neither.
 
@@ -22,7 +26,7 @@ These are single runs of `test/attack`, on 32 cores that others kept at a load o
 Two other ways were reasoned, not built. Reading the catalogue on a fresh goroutine would only shorten the traces, and bends the product for a test.
 Leaving Pebble out of the race build is not possible, since the build tag is set for all packages.
 
-The same lock was behind much of [a question count that was too high](bugs.md#on-a-starved-machine-catching-up-took-a-question-for-every-few-hosts).
+The same lock was behind much of [a question count that was too high](early-bugs.md#on-a-starved-machine-catching-up-took-a-question-for-every-few-hosts).
 Without the traces, the busiest peer was asked 24 to 39 questions before that fix and 12 to 20 after it, where 50 are allowed.
 
 ## Not every package needs the machine to itself

@@ -1,5 +1,9 @@
 # Ready is a comparison: stretches in place of marks
 
+**Part.** Keeping.
+
+**Subject.** Stretches in place of marks: readiness that cannot outlive the data.
+
 ## The problem, and how we knew
 
 A server used to read each peer's list of changed epochs from a *mark*, and kept the marks in its data folder. The idea

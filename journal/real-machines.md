@@ -1,5 +1,9 @@
 # Ten real servers, and where they give out
 
+**Part.** Saving.
+
+**Subject.** 40,000 hosts, three sites, and the knee.
+
 The final tables are in [docs/performance.md](../docs/performance.md#on-real-machines). This is how we got there. Every
 figure is of one run, on 8-core virtual servers that lost 0 to 4 cores to other tenants, so small differences mean nothing.
 

@@ -1,5 +1,9 @@
 # A rebuild on all cores
 
+**Part.** Rebuilding.
+
+**Subject.** What the servers cost a long rebuild.
+
 `swlab history` gave 1.5M entries/s warm against a target of 3M, and the ten servers used more processor time than the
 rebuilder. **The target is still missed.** The data here is 12 days and 3M entries, with three `mixed` liars.
 

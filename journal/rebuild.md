@@ -1,5 +1,9 @@
 # The shape of a rebuild
 
+**Part.** Rebuilding.
+
+**Subject.** Gather, prove, fold, and the packages that they became.
+
 ## The problem
 
 A rebuild must never return a false entry, and three liars must not be able to raise an alarm, slow it much or fill its

@@ -1,5 +1,9 @@
 # Should a relay keep what an absent server has missed?
 
+**Part.** Keeping.
+
+**Subject.** Hosts that resend, against relays that keep what an absent server has missed.
+
 ## The choice
 
 A server that returns can get its shares from the hosts, which resend them (R31), or from its peers, which cost four shares for one

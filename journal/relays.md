@@ -1,5 +1,9 @@
 # Relays
 
+**Part.** Saving.
+
+**Subject.** Relays: one fanout for them and for emitters, and words in place of ten receipts.
+
 ## The problem
 
 A host's keys must stay on that host, so each host needs an emitter of its own. Our figure of 200 ms was of 40,000 hosts that shared

@@ -1,5 +1,9 @@
 # The remote tier
 
+**Part.** Keeping.
+
+**Subject.** Old segments in an object store.
+
 ## The problem
 
 1.17 PB does not fit a machine, so old segments go to an S3 store. That store can be down, slow or wrong, and the server must not turn any of those

@@ -1,5 +1,9 @@
 # Who fills a returning server: the emitters, or its peers
 
+**Part.** Keeping.
+
+**Subject.** Emitters against peers.
+
 ## The choice
 
 An emitter that still has a batch can send a server its share: one share of traffic, but the batch has to stay in the

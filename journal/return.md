@@ -1,5 +1,9 @@
 # A server that returns: who fills it, and how soon it takes live shares
 
+**Part.** Keeping.
+
+**Subject.** A server that returns: letting the hosts fill it, and how soon it takes live shares.
+
 ## The problem, and how we knew
 
 On `workloads/peak.json` the p99 doubled while three servers caught up, and repair was a quarter of the servers' processor time, although the hosts

@@ -1,5 +1,9 @@
 # A review of the cryptography and the quorum rules
 
+**Part.** Doubting.
+
+**Subject.** A review of the cryptography and the quorum rules.
+
 By a reviewer who wrote none of the code, at `c54512e`, in about half an hour. It is a reading with a test for each
 finding, not a proof or a professional audit.
 
@@ -9,7 +13,7 @@ finding, not a proof or a professional audit.
 
 ## Found and fixed
 
-Each had a test that failed first, and has an entry in [bugs.md](bugs.md).
+Each had a test that failed first, and has an entry in [early-bugs.md](early-bugs.md).
 
 | who | could | breaks |
 |---|---|---|
@@ -56,7 +60,7 @@ Reasoned, not built.
 - *Fixed since.* A thief could date a faked crash just before a window, which was then intact although unsaved entries in it were
   destroyed. Receipts now have to put a crash before the window (R25). `TestACrashDatedBeforeAWindowLeavesItOpen`
 - A thief chose the cluster file version in a checkpoint, so seven servers' keys of any generations made a rival look saved.
-  Fixed since: the version never goes back within a life (R21; see [bugs.md](bugs.md#retired-keys-made-a-rival-look-saved)). A
+  Fixed since: the version never goes back within a life (R21; see [early-bugs.md](early-bugs.md#retired-keys-made-a-rival-look-saved)). A
   window that begins after the theft cannot know the earlier version, which the threat model says.
 - *Fixed since.* If a host went on writing after its memory was copied, the copy could sign a header at the end of an epoch that has no
   close, and later saved entries became `inserted`. The next epoch's receipts now overrule it (R21). `TestACopyCannotDisplaceTheEpochAfterACrash`
@@ -66,7 +70,7 @@ Reasoned, not built.
 - *Fixed since.* A rebuild looked at 32,768 headers of one epoch from a server, and a thief with three servers can give honest
   ones 57,344. Such an epoch is now [read in slices](no-epoch-costs-another.md).
 - `HostStats.SavedThrough` passed over batches of an earlier run that were given up as expired. That is
-  [fixed](bugs.md#saved_through-named-entries-that-had-been-given-up).
+  [fixed](early-bugs.md#saved_through-named-entries-that-had-been-given-up).
 
 # A second review, after the work on speed
 
@@ -80,7 +84,7 @@ Whole, and against `protocol.md`: nearly all of `rebuild/internal/gather`, `inte
 ## Found and fixed
 
 All four were new, and all were in the bookkeeping of time, not in the cryptography. Each had a test that failed first, and
-has an entry in [bugs.md](bugs.md).
+has an entry in [early-bugs.md](early-bugs.md).
 
 | who | could | breaks |
 |---|---|---|
@@ -91,7 +95,7 @@ has an entry in [bugs.md](bugs.md).
 
 The first is the lesson of the first review again: **whatever punishes a server has to allow for all that an honest one may say.**
 
-The reviewer also fixed a loss of saved entries that the checker had found: see [the bugs](bugs.md).
+The reviewer also fixed a loss of saved entries that the checker had found: see [the bugs](early-bugs.md).
 
 ## Judged harmless
 
@@ -137,7 +141,7 @@ The reader stumbled over eleven comments, names and sentences. Ten were reworded
 
 ## A full disk and a crash could lose a checkpoint's receipts
 
-Found by reading, and fixed since: it was what was left of [an earlier bug](bugs.md).
+Found by reading, and fixed since: it was what was left of [an earlier bug](early-bugs.md).
 
 When the disk had no room for a batch of receipts, the spool's state passed the batches that waited for them. If the run ended
 before the receipts were spooled, the next one counted those batches in `saved_through`, against R11, and the receipts of every
@@ -155,4 +159,4 @@ for them can take. A start keeps them again for each checkpoint that it offers. 
 Receipts can be sealed only in a new epoch, so every start takes a little of a full disk. Enough starts in one outage use up the closing
 room and the receipts' room too. The host then waits until somebody frees a few kilobytes, and loses nothing.
 
-The state also passed an epoch without entries before its receipts were saved. That turned out to be [a bug too](bugs.md#a-copy-of-a-hosts-memory-could-displace-saved-entries-through-an-empty-epoch).
+The state also passed an epoch without entries before its receipts were saved. That turned out to be [a bug too](early-bugs.md#a-copy-of-a-hosts-memory-could-displace-saved-entries-through-an-empty-epoch).

@@ -1,5 +1,9 @@
 # A host's routes
 
+**Part.** Saving.
+
+**Subject.** How a host chooses among relays, hedges, goes direct and keeps its margin.
+
 ## The problem
 
 With relays, a host no longer sees single servers. It sees a few machines that it cannot trust, each of which can be slow for an honest reason: the servers may be

@@ -1,5 +1,9 @@
 # Repairing scattered holes
 
+**Part.** Keeping.
+
+**Subject.** Why many small holes made repair crawl, and compactions that had stopped.
+
 ## The problem
 
 On real machines, with 40,000 hosts and 2M entries a second, two servers were too slow for the live load. Relays skipped their shares here
@@ -11,7 +15,7 @@ Every earlier measurement had been of one large hole.
 
 1. **A fetch named one range,** from the first hole to the last. The peers sent nearly the whole epoch, and the server decoded it, and then read its own headers back
    for each run, to find that it held most of it. A fetch now also names up to 64 ranges to leave out. By itself that would cost a signature check for each hole,
-   so a good signature was made to vouch across the spans that the server holds. ([That was given up later](bug-copied-host-strips-signatures.md).)
+   so a good signature was made to vouch across the spans that the server holds. ([That was given up later](bugs/copied-host-strips-signatures.md).)
 2. **An outline with more than four spans was never remembered,** so each comparison with a peer read it from the disk again. Such an epoch now stays loaded.
    To compare it with a peer that has holes too took a read for each of the peer's spans, and now takes one.
 3. **A visit whose outlines outgrew their room reserved the most,** and kept that through its fetches, so that only 32 of 2,048 visits could run. Room is now
@@ -47,7 +51,7 @@ The difference grew with the time that a server had been running.
 
 ## Holes first, and then whatever is not proven
 
-Fetching only the holes once [hid a saved batch](bugs.md#a-rival-below-a-hole-hid-a-saved-batch-from-repair) behind a rival. Always fetching the whole span would have cured that, and
+Fetching only the holes once [hid a saved batch](early-bugs.md#a-rival-below-a-hole-hid-a-saved-batch-from-repair) behind a rival. Always fetching the whole span would have cured that, and
 brought back the first cause. So the holes are fetched first, and the whole span only if the chain then still does not join. That costs
 one more fetch of the epoch, at each try, where four peers show holes that cannot be filled. The figures above are from before that change.
 

@@ -1,5 +1,9 @@
 # The second merge, and the size of the catalogue
 
+**Part.** Keeping.
+
+**Subject.** Large segments, and the catalogue's size.
+
 ## The problem
 
 At full load a log of 256 MiB fills in about a second, so a fresh segment has a few kilobytes of an average host. An earlier

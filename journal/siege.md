@@ -1,5 +1,9 @@
 # The siege, on machines of its own
 
+**Part.** Doubting.
+
+**Subject.** The siege on machines of its own, and the three things that an attacker could still set off.
+
 On one busy machine the siege took the other hosts' p99 from 99 to 285 ms, and nobody could say how much of that was the
 machine. So it was played on thirteen. [docs/performance.md](../docs/performance.md#under-siege) has the setting and the final
 runs. These are the runs that led there, one each, with the attack focused on one server. The allowance was the default.
@@ -13,7 +17,7 @@ runs. These are the runs that led there, one each, with the attack focused on on
 | That is charged; 512 connections again (64182c1) | tiny batches | 101, 154 | Checking passes takes 1.3 cores, within its line. |
 
 The first row's 193 includes the second before a restart, and its 108 is the usual second. The changes are in
-[bugs.md](bugs.md#repair-and-sharing-a-server). Other work landed between the runs, on repair above all, so a row's gain may not be all its own.
+[early-bugs.md](early-bugs.md#repair-and-sharing-a-server). Other work landed between the runs, on repair above all, so a row's gain may not be all its own.
 
 **None of the three causes was a line that gave too much.** Two were tunings for honest traffic that an attacker could set off:
 the longer linger of a busy server, and the one core of a quiet one. The third was work without a price.

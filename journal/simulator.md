@@ -1,5 +1,9 @@
 # A simulator that replays any fault
 
+**Part.** Doubting.
+
+**Subject.** Real programs in one bubble, repeating bit for bit.
+
 [docs/simulator.md](../docs/simulator.md) says how to use it. All times here were measured on a 32-core machine with a
 load of 70 to 120 from other work, so they are upper bounds.
 
@@ -18,7 +22,7 @@ soak finds such bugs with real processes, but a run takes minutes, and a failure
 
 A bubble's clock does not move while a goroutine waits for a `sync.Mutex`. The log's writer, a stream in the ledger, the
 catalogue and a few others hold a lock across a sync or a commit. Changing the runtime to allow that is three lines, but the
-tests must also run on stock Go, and a build that allows it [hides their hangs](bugs.md#a-second-close-stopped-the-simulators-clock). So those locks became a `gate.Lock`, which waits on a condition variable. That names the
+tests must also run on stock Go, and a build that allows it [hides their hangs](early-bugs.md#a-second-close-stopped-the-simulators-clock). So those locks became a `gate.Lock`, which waits on a condition variable. That names the
 waiting and does not remove it: a stream's lock is still held while a refusal waits for the commit of what it has to show.
 
 ## How the checker knows what is synced
@@ -85,11 +89,11 @@ The 36 failures at f2f54f0 were of four kinds. The run has not been repeated sin
 | An emitter closed without an error, and an entry was never reported as saved | 15 | Fixed in 742b127, except on a full disk. Seven of the seeds were traced to that cause. |
 | Entries that had rightly expired were called a gap | 16 | Six seeds were traced; see below. Floors have since [given way to cuts](#expiry-by-cuts). |
 | An emitter could not save after healing: seeds 104740, 128337, 135408 and 146937 | 4 | Only 135408 was traced; see below. Its cause went with closing. |
-| A rebuild amid faults did not end in time: seed 109554 | 1 | Fixed: [an old denial](bugs.md#an-old-denial-kept-honest-servers-from-being-asked). |
+| A rebuild amid faults did not end in time: seed 109554 | 1 | Fixed: [an old denial](early-bugs.md#an-old-denial-kept-honest-servers-from-being-asked). |
 
 ## What it found
 
-The first four are in [bugs.md](bugs.md).
+The first four are in [early-bugs.md](early-bugs.md).
 
 | | Schedules |
 |---|---|

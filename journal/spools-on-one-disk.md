@@ -1,5 +1,9 @@
 # A thousand spools on one disk
 
+**Part.** Saving.
+
+**Subject.** Why a thousand whole emitters on one machine were slow, and what a spool's sync costs.
+
 ## The problem, and how we knew
 
 With 1,000 whole emitters on the servers' own machine, [our p99 was 766 ms](../docs/peers.md#saving) and that of NATS JetStream 104. We had two guesses: the syncs of

@@ -1,14 +1,18 @@
 # What a host does when its saves stall
 
+**Part.** Saving.
+
+**Subject.** What a host does when its saves stall.
+
 ## The problem
 
 The direct route used to take the spare's place, and to race against the relays. A dozen faults came of that, and each had got a rule of its own. On a full link a connection of one's own always wins,
-so a fleet that had gone direct stayed direct. [The collapse](bug-collapse-outlasts-fault.md) and [four](bug-slow-link-large-entry.md) [other](bug-relays-hang-up-on-a-backlog.md)
-[bugs](bug-relays-hold-a-host.md) [were](bug-hung-relays-stop-a-running-host.md) fixed together.
+so a fleet that had gone direct stayed direct. [The collapse](bugs/collapse-outlasts-fault.md) and [four](bugs/slow-link-large-entry.md) [other](bugs/relays-hang-up-on-a-backlog.md)
+[bugs](bugs/relays-hold-a-host.md) [were](bugs/hung-relays-stop-a-running-host.md) fixed together.
 
 ## The rules
 
-R32 in [the protocol](../docs/protocol.md#relays) has them, and `internal/host/outbound/stall.go` is their code. The direct route is now a standby with one offer, and is compared with nothing.
+R32 in [the protocol](../docs/protocol/relays.md) has them, and `internal/host/outbound/stall.go` is their code. The direct route is now a standby with one offer, and is compared with nothing.
 Its count of wins, the relays' silence, their lateness and the wait after a vain trial are gone. The hedge, and the comparison of a host's two relays, stay: they are what makes one hostile relay cost 120 ms.
 
 ## What was tried

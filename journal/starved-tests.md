@@ -1,5 +1,9 @@
 # Tests that failed on a starved machine
 
+**Part.** Keeping.
+
+**Subject.** What five tests that failed on a starved machine were telling us.
+
 Five tests had failed at a load of 80 to 400 on 32 cores, and passed on a quiet machine. Their output had not been kept. We pinned each to one or two cores, together
 with busy loops. Two of them showed a fault of the system, one was wrong itself, and two did not fail again.
 
@@ -55,10 +59,10 @@ The emitter raises its limit on the heap to twice what seems to be in use, which
 
 | Test | Cause | Fix |
 |---|---|---|
-| `TestRebuildingAllHostsAsksOneQuestionForFifty` | The count of questions grew with the time that the rebuild took. | [In the fetcher](bug-questions-follow-the-clock.md) |
-| `TestAHostOutlivesRelaysThatAreAllHostile` | With slow servers, a host never went direct. | [In the race of the routes](bug-never-direct-to-slow-servers.md) |
-| `TestThreeServersGetLittleOfAnEmitter` | The heap's limit and the program's pages came to 62 MB. | [A lower limit](bug-emit-limit-without-margin.md) |
-| `TestAFloodOverASlowLinkLeavesOnlyAShortBacklog` | A backlog had no bound before the first save. | [In the gauge](bug-backlog-before-first-save.md) |
+| `TestRebuildingAllHostsAsksOneQuestionForFifty` | The count of questions grew with the time that the rebuild took. | [In the fetcher](bugs/questions-follow-the-clock.md) |
+| `TestAHostOutlivesRelaysThatAreAllHostile` | With slow servers, a host never went direct. | [In the race of the routes](bugs/never-direct-to-slow-servers.md) |
+| `TestThreeServersGetLittleOfAnEmitter` | The heap's limit and the program's pages came to 62 MB. | [A lower limit](bugs/emit-limit-without-margin.md) |
+| `TestAFloodOverASlowLinkLeavesOnlyAShortBacklog` | A backlog had no bound before the first save. | [In the gauge](bugs/backlog-before-first-save.md) |
 | `TestRottenRecordsAreRepaired`, and others with a server down | The bench accepted calls for a stopped server and hung up, so its peers made one handshake after another. That test itself was never seen to fail by it, but four of its neighbours were. | A stopped server's port refuses calls. |
 | `TestAWordListsWhatIsHeldOnceThatIsDurable` | Its full disk claimed to have room. After each measurement the server took offers again for up to 100 ms, and an offer made just then was never refused. Offering just then made it hang every time. | The disk tells the truth once the commit is stuck. |
 | `TestFleet` | After five minutes its stopped hosts counted as silent. | It passes `--silent-after`. |

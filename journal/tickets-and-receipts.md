@@ -1,5 +1,9 @@
 # Tickets, and one signature for each commit
 
+**Part.** The protocol.
+
+**Subject.** No public-key work for each batch on a server.
+
 Today's and earlier figures are as in [main-job.md](main-job.md): the machine was busy.
 
 ## The problem

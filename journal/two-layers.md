@@ -1,5 +1,9 @@
 # Two layers of sealing
 
+**Part.** The protocol.
+
+**Subject.** Signatures against servers, ratchets against thieves.
+
 Today's and earlier figures are as in [main-job.md](main-job.md): the machine was busy.
 
 ## The problem

@@ -1,5 +1,9 @@
 # Waiting for liars
 
+**Part.** Rebuilding.
+
+**Subject.** A budget for the time that a server wastes.
+
 ## The problem
 
 With seven honest servers up nobody waits for a liar. With three down as well, a rebuild needs the liars to make seven, and

@@ -1,5 +1,9 @@
 # Writing twice, against a layout that writes once
 
+**Part.** Keeping.
+
+**Subject.** Writing twice against writing once.
+
 ## The problem
 
 Every record goes into the log and again into a segment. Our 8-core machines write about 226 MB/s, which is one server's full

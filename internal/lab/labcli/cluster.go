@@ -124,7 +124,7 @@ func newWaitCommand() *cobra.Command {
 	steady := cmd.Flags().Duration("steady", 0, "they must stay so for this long")
 	// The wait then ends although a thief has left epochs that nobody can repair. It is off because, with honest
 	// hosts, such epochs are a bug. Turn it on after an attack with a host's keys. The gain was not measured. See
-	// journal/bug-test-waits-behind-its-attackers.md.
+	// journal/bugs/test-waits-behind-its-attackers.md.
 	thief := cmd.Flags().Bool("thief", false, "a stolen host has been at work, so do not wait for epochs that cannot be repaired")
 	timeout := cmd.Flags().Duration("timeout", 10*time.Minute, "give up after this long")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -1,0 +1,354 @@
+<!-- Written by `make index` from the files in journal/. Edit those. -->
+
+# Bugs
+
+One file for each: how it showed, its cause, the fix and its cost, and its test. [early-bugs.md](../early-bugs.md) has the earlier ones.
+
+| Open, in whole or in part | |
+|---|---|
+| [copied-host-runs-on.md](copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
+| [cut-spreads-past-a-hold.md](cut-spreads-past-a-hold.md) | Three liars can spread a cut that one honest server obeyed before a hold |
+| [date-from-a-clock-that-was-ahead.md](date-from-a-clock-that-was-ahead.md) | A server whose clock was ahead keeps the false dates for good |
+| [flood-after-a-start-in-an-outage.md](flood-after-a-start-in-an-outage.md) | A flood can fill the buffer of a run that begins in an outage |
+| [flood-on-a-narrow-link.md](flood-on-a-narrow-link.md) | On a narrow link, a flood of datagrams passed the time between its batches off as outages |
+| [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
+| [followed-log-behind-a-link-of-another-name.md](followed-log-behind-a-link-of-another-name.md) | A log that was followed by a link of another name could be read twice |
+| [full-disk-cannot-move.md](full-disk-cannot-move.md) | A server's disk without a free byte cannot free itself by moves |
+| [future-time-keeps-later-periods-open.md](future-time-keeps-later-periods-open.md) | One entry with a future time keeps later periods open after its life has ended |
+| [handshakes-keep-hosts-from-a-relay.md](handshakes-keep-hosts-from-a-relay.md) | Handshakes from thousands of addresses keep new hosts from a relay |
+| [held-back-life-is-not-repaired.md](held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
+| [hung-relays-stop-a-running-host.md](hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
+| [join-revokes-a-current-life.md](join-revokes-a-current-life.md) | A join revokes a host's current life |
+| [journal-after-a-power-cut-and-an-old-clock.md](journal-after-a-power-cut-and-an-old-clock.md) | After a power cut, a boot whose clock is behind can have its first journal records passed over |
+| [journal-record-uploaded-again.md](journal-record-uploaded-again.md) | A journal record that was uploaded again could be repeated without a finding |
+| [killed-starts.md](killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
+| [large-fetches-wait-in-line.md](large-fetches-wait-in-line.md) | Large fetches of many stolen hosts delay those of other hosts |
+| [last-room-of-the-cluster-file.md](last-room-of-the-cluster-file.md) | The cluster file's last room can be used up |
+| [late-receipts-hide-a-freeze.md](late-receipts-hide-a-freeze.md) | Receipts from after a freeze can hide it behind a fast clock |
+| [late-saves-grow-a-backlog.md](late-saves-grow-a-backlog.md) | While every save took six seconds, a host's backlog grew |
+| [liar-keeps-a-revoked-life-open.md](liar-keeps-a-revoked-life-open.md) | One liar keeps later windows open for a life that crashed and was revoked |
+| [liars-keep-servers-unsettled.md](liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
+| [life-between-rekeying-and-publishing.md](life-between-rekeying-and-publishing.md) | A life that ends between a re-keying and its publishing is not cut up to the date |
+| [life-number-given-out-again.md](life-number-given-out-again.md) | A restored authority can give a life's number out again |
+| [line-cut-off-unseen.md](line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
+| [long-line-counted-again-after-a-kill.md](long-line-counted-again-after-a-kill.md) | A kill can have a followed line that is too long counted twice |
+| [long-rival-forks-later-epochs.md](long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
+| [lost-bucket-is-not-forgotten.md](lost-bucket-is-not-forgotten.md) | A server that has lost its bucket keeps the indexes of what was in it |
+| [many-thieves-behind-a-relay.md](many-thieves-behind-a-relay.md) | Many stolen hosts behind one relay can slow its other hosts |
+| [missed-revocation.md](missed-revocation.md) | Four servers that have missed a revocation still open key shares |
+| [own-link-taken-for-relays.md](own-link-taken-for-relays.md) | A host takes its own slow link for hostile relays |
+| [purge-makes-a-thiefs-batch-valid.md](purge-makes-a-thiefs-batch-valid.md) | A purge of the epoch after a crash makes a thief's batch valid |
+| [refusals-lost-in-a-power-cut.md](refusals-lost-in-a-power-cut.md) | On a full disk, a count of refused entries can still be lost |
+| [relay-cannot-tell-a-host-from-thieves.md](relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
+| [relay-draws-out-an-overload.md](relay-draws-out-an-overload.md) | After a long overload, a hostile main relay can stay slow for up to 30 s |
+| [relays-clocks-slow-repair.md](relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
+| [relays-keep-three-servers-unsettled.md](relays-keep-three-servers-unsettled.md) | Relays that deliver to seven servers keep the others unsettled under load |
+| [revoked-key-keeps-windows-open.md](revoked-key-keeps-windows-open.md) | A crashed life that is revoked by its key keeps later windows open |
+| [rival-valid-while-all-holders-are-away.md](rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
+| [rival-valid-while-the-epoch-after-a-crash-is-awaited.md](rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
+| [signed-ends-can-be-misused.md](signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
+| [silent-liars-withhold-after-a-theft.md](silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
+| [six-clocks-behind.md](six-clocks-behind.md) | A server whose clock is behind gives old dates if only four peers tell the true time |
+| [slow-liars-hold-an-audit.md](slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
+| [spool-cannot-free-itself.md](spool-cannot-free-itself.md) | A spool that has filled its disk cannot free itself |
+| [steady-input-refused-after-an-outage.md](steady-input-refused-after-an-outage.md) | A steady input's datagrams are refused while an outage's backlog is saved |
+| [thiefs-batches-keep-servers-behind.md](thiefs-batches-keep-servers-behind.md) | A thief's unsigned batches keep servers behind |
+| [thiefs-receipts-file.md](thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
+| [two-relays-hold-batches.md](two-relays-hold-batches.md) | Two hostile relays can hold every batch for seconds |
+| [unsaved-batch-is-incomplete.md](unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
+| [whole-servers-doubt-what-peers-await.md](whole-servers-doubt-what-peers-await.md) | Servers that hold everything can doubt what their peers await |
+
+| Fixed | |
+|---|---|
+| [advice-skips-the-recall.md](advice-skips-the-recall.md) | The advice to give up a branch skipped the recall |
+| [at-risk-and-exit-zero.md](at-risk-and-exit-zero.md) | `status` said that saved entries were at risk, and exited with 0 |
+| [audit-calls-a-saved-epoch-inserted.md](audit-calls-a-saved-epoch-inserted.md) | An audit called a saved epoch an insertion |
+| [audit-can-still-miss-a-wrong-clock.md](audit-can-still-miss-a-wrong-clock.md) | An audit could still call a period intact whose edge a wrong clock has moved |
+| [audit-drops-refusals.md](audit-drops-refusals.md) | An audit that had to rebuild a host left its refusals out of the list |
+| [audit-misses-a-delay-at-the-end.md](audit-misses-a-delay-at-the-end.md) | An audit called a period intact although a full disk held the log back at its end |
+| [audit-misses-a-jump-of-the-clock.md](audit-misses-a-jump-of-the-clock.md) | An audit called a period intact although the clock had jumped over its end |
+| [audit-misses-a-wrong-clock.md](audit-misses-a-wrong-clock.md) | An audit called a period intact although a wrong clock had moved its edge |
+| [audit-skims-the-proof-of-a-loss.md](audit-skims-the-proof-of-a-loss.md) | An audit calls a loss an open end because it skims the epoch that proves it |
+| [audit-waits-for-receipts.md](audit-waits-for-receipts.md) | An audit from a life's start read on to the end of the run |
+| [awaited-checkpoint-beats-the-file.md](awaited-checkpoint-beats-the-file.md) | A rival checkpoint on one server held back what the receipts file stood for |
+| [awaited-rival-unreported.md](awaited-rival-unreported.md) | A thief's entries were called intact while the host's were awaited |
+| [awaiting-servers-ask-for-ever.md](awaiting-servers-ask-for-ever.md) | Servers that await the same batch ask each other for ever |
+| [backlog-before-first-save.md](backlog-before-first-save.md) | A flood's backlog had no bound until a run's first save |
+| [behind-in-nothing-while-unsettled.md](behind-in-nothing-while-unsettled.md) | `status` showed "ready" and 0 behind for a server that lacked a saved batch |
+| [braces-cost-the-authority.md](braces-cost-the-authority.md) | A request of nothing but braces cost the authority thousands of times its size |
+| [brief-reads-end-a-slow-one.md](brief-reads-end-a-slow-one.md) | Three stolen grants could end every slow read of an honest one |
+| [buried-record-of-a-read.md](buried-record-of-a-read.md) | An investigator could bury the record of a read |
+| [catching-up-looks-long-winded.md](catching-up-looks-long-winded.md) | A round takes an honest server that is catching up for a long-winded liar |
+| [census-misses-a-cut-life.md](census-misses-a-cut-life.md) | `hosts` left out a life that was cut while it ran |
+| [census-with-a-contested-cut.md](census-with-a-contested-cut.md) | One liar could have `hosts` call a life on hold expired |
+| [census-with-missing-objects.md](census-with-missing-objects.md) | `hosts` can show an earlier last entry than was saved, if objects are missing |
+| [clock-ahead-stops-moves.md](clock-ahead-stops-moves.md) | A clock that was ahead for one commit keeps all later segments from moving |
+| [cluster-file-fills.md](cluster-file-fills.md) | Revocations can fill the cluster file, and then no breach can be answered |
+| [collapse-outlasts-fault.md](collapse-outlasts-fault.md) | A collapse of writes could outlast its cause |
+| [containers-late-records.md](containers-late-records.md) | Late records of a container were dropped without a note |
+| [copied-host-strips-signatures.md](copied-host-strips-signatures.md) | A copy of a running host's memory strips the signatures of what that host saves next |
+| [copies-of-a-log.md](copies-of-a-log.md) | Copies beside a log were sealed as new lines |
+| [copies-out-of-order.md](copies-out-of-order.md) | A restart could read the copies of a log out of order |
+| [crash-ends-at-a-future-time.md](crash-ends-at-a-future-time.md) | A crash or a stop that ended at a future time was reported in later windows |
+| [cut-answer-taken-for-junk.md](cut-answer-taken-for-junk.md) | One liar's overlong answers made repair take a saved batch for junk |
+| [cut-just-after-a-hold.md](cut-just-after-a-hold.md) | A cut that comes within 30 s after a hold deletes what is on hold, on every server |
+| [cut-of-a-late-batch.md](cut-of-a-late-batch.md) | A batch that was saved between asking and publishing was cut |
+| [cut-on-a-server-that-missed-a-hold.md](cut-on-a-server-that-missed-a-hold.md) | One new disk let three liars delete what was on hold, on every server |
+| [cut-that-ignores-a-hold.md](cut-that-ignores-a-hold.md) | A restored authority's cut deleted what was on hold |
+| [cuts-of-an-earlier-release.md](cuts-of-an-earlier-release.md) | A store dropped the cuts of an earlier release |
+| [deaf-input-is-ready.md](deaf-input-is-ready.md) | An input that reads nothing looks healthy |
+| [distance-is-taken-for-a-queue.md](distance-is-taken-for-a-queue.md) | Repair crawls if the fourth slowest peer is far away |
+| [distant-servers-are-doubted.md](distant-servers-are-doubted.md) | The wait for signed ends had distant honest servers doubted |
+| [doubted-epoch-keeps-a-life.md](doubted-epoch-keeps-a-life.md) | One liar kept a dead host's whole life from being cut |
+| [earlier-format-is-called-damage.md](earlier-format-is-called-damage.md) | A spool of format 1 was called damaged, and its credential another's |
+| [emit-limit-without-margin.md](emit-limit-without-margin.md) | An emitter's limit on its heap left no margin within 64 MB |
+| [empty-slice.md](empty-slice.md) | A slice without hosts was an error |
+| [end-of-a-whole-cut.md](end-of-a-whole-cut.md) | Three liars could make the cut of a whole life name too low an end |
+| [enrollment-ends.md](enrollment-ends.md) | A host whose enrollment ends while it runs never writes again |
+| [expiry-on-a-full-disk.md](expiry-on-a-full-disk.md) | Expiry cannot free a full disk if more than 3% of the old data must stay |
+| [failed-hole-asks-for-all.md](failed-hole-asks-for-all.md) | A failed fetch of a hole asked for the whole epoch |
+| [false-statements-in-the-guides.md](false-statements-in-the-guides.md) | The guides could lose a host's last entries, and said things that were not so |
+| [far-rival-forks-the-rest-of-a-life.md](far-rival-forks-the-rest-of-a-life.md) | A rival checkpoint at a far number forked all the rest of a life |
+| [fast-clock-before-the-first-receipts.md](fast-clock-before-the-first-receipts.md) | A fast clock still hid a stop of a host that had carried no receipts |
+| [fast-clock-behind-held-receipts.md](fast-clock-behind-held-receipts.md) | A fast clock hid a stop from a rebuild that had read no receipts |
+| [first-epoch-ticket-keys.md](first-epoch-ticket-keys.md) | For seconds after an epoch is prepared, a thief can recover all its ticket keys |
+| [first-moment-is-no-bound.md](first-moment-is-no-bound.md) | The first moment of the year 1 was taken as no bound |
+| [first-receipts-end-the-search.md](first-receipts-end-the-search.md) | A thief could end the search for the host's receipts |
+| [first-start-without-the-log.md](first-start-without-the-log.md) | A first start without the log did not read what was added to its rotated files |
+| [first-syslog-message-cut-short.md](first-syslog-message-cut-short.md) | A first syslog message that is cut short passes for a whole one |
+| [flood-in-an-outage.md](flood-in-an-outage.md) | A flood during an outage delays other inputs afterwards |
+| [floods-delay-a-large-entry.md](floods-delay-a-large-entry.md) | A hundred floods kept a quiet host's large entry waiting |
+| [floods-fill-the-backlog.md](floods-fill-the-backlog.md) | A hundred stolen hosts at the default allowance got an honest host refused |
+| [fold-drops-an-order-for-a-skipped-life.md](fold-drops-an-order-for-a-skipped-life.md) | `revoke host '*'` dropped the order for a life that the register had skipped |
+| [followed-file-after-a-power-cut.md](followed-file-after-a-power-cut.md) | After a power cut, the first lines of the next boot were skipped with no finding |
+| [followed-log-loses-lines.md](followed-log-loses-lines.md) | A followed log could lose lines with no finding |
+| [followed-log-taken-for-a-rotated-file.md](followed-log-taken-for-a-rotated-file.md) | A followed log was also read as another's rotated file |
+| [followed-logs-behind-different-links.md](followed-logs-behind-different-links.md) | Two logs were confused if their paths reached one folder by different links |
+| [forgotten-grant.md](forgotten-grant.md) | A restored authority cannot revoke a forgotten grant by name |
+| [fork-at-higher-numbers-cleared-the-way.md](fork-at-higher-numbers-cleared-the-way.md) | A fork at higher numbers made an insertion of the host's next epoch, and a thief's was valid |
+| [fork-at-higher-numbers-made-a-gap.md](fork-at-higher-numbers-made-a-gap.md) | A thief's batch at higher numbers made a gap of what all servers held |
+| [four-clocks-date-a-repair.md](four-clocks-date-a-repair.md) | Three liars and one wrong clock dated a repaired epoch in the future |
+| [future-time-empties-later-windows.md](future-time-empties-later-windows.md) | One entry with a future time emptied every later window of time |
+| [gives-up-after-servers-return.md](gives-up-after-servers-return.md) | `emit` gave up although the servers had returned |
+| [habit-lost-in-a-long-outage.md](habit-lost-in-a-long-outage.md) | After a long outage, a steady input passed for a flood in the next one |
+| [hang-ups-behind-a-buffer.md](hang-ups-behind-a-buffer.md) | A host still hung up on a slow link whose bytes it could not see move |
+| [hanging-disk-counts-in-the-margin.md](hanging-disk-counts-in-the-margin.md) | A server whose disk hung counted towards the margin of writes |
+| [hold-with-an-end-promises-too-much.md](hold-with-an-end-promises-too-much.md) | `hold --until` said that it kept more than it does |
+| [holder-blamed-for-a-withdrawn-question.md](holder-blamed-for-a-withdrawn-question.md) | An honest holder was blamed for a question that the rebuild had not repeated |
+| [hole-called-sound.md](hole-called-sound.md) | A report with a hole called the record sound |
+| [holes-of-a-narrowed-purge.md](holes-of-a-narrowed-purge.md) | A server that missed a purge's suspension could claim what it had punched out |
+| [holes-of-a-segment-that-is-put-back.md](holes-of-a-segment-that-is-put-back.md) | A remote segment that came back could hide the holes of a suspended purge |
+| [holes-of-a-suspended-purge.md](holes-of-a-suspended-purge.md) | Servers claimed what a suspended purge had punched out |
+| [http-redirection.md](http-redirection.md) | A POST to an unclean path was neither saved nor refused |
+| [hung-file-system-holds-a-stop.md](hung-file-system-holds-a-stop.md) | A file system that hung kept `emit` from stopping |
+| [idle-callers-blind-metrics.md](idle-callers-blind-metrics.md) | Eight idle callers blinded the monitoring |
+| [image-on-another-device.md](image-on-another-device.md) | An image of a disk, with holes, is ready at once on another device |
+| [image-on-the-same-device.md](image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
+| [inode-used-again.md](inode-used-again.md) | Without birth times, a rotated file that had an old file's inode was passed over with no finding |
+| [interrupted-backup-put-back-in-part.md](interrupted-backup-put-back-in-part.md) | A backup of an interrupted command was not noticed if only what differed was put back |
+| [interruption-without-receipts.md](interruption-without-receipts.md) | A crash or a stop that ends at a future time was still in later windows if its checkpoint had no receipts |
+| [invalid-requests-miscounted.md](invalid-requests-miscounted.md) | An invalid request on a kept connection was not counted, and a harmless one was |
+| [join-brings-folded-orders-back.md](join-brings-folded-orders-back.md) | A join brought back the orders that `revoke host '*'` had replaced |
+| [joined-receipts-files.md](joined-receipts-files.md) | In a joined receipts file, a thief's block overrode the host's |
+| [joined-receipts.md](joined-receipts.md) | One host's receipts hid the next one's, or ended the round |
+| [journal-after-a-power-cut.md](journal-after-a-power-cut.md) | After a power cut, the first journal records of the next boot were never read |
+| [journal-after-the-clock-is-set-back.md](journal-after-the-clock-is-set-back.md) | The journal is repeated or skipped after the clock is set back |
+| [journal-flush-repeats-records.md](journal-flush-repeats-records.md) | A flush of the journal repeats records |
+| [journal-goes-deaf.md](journal-goes-deaf.md) | `--journal` can miss records with no finding |
+| [junk-that-was-never-fetched.md](junk-that-was-never-fetched.md) | Repair called batches junk that it had not asked for |
+| [kept-disk-without-its-keys.md](kept-disk-without-its-keys.md) | A server that kept its disk and lost its old keys counted as whole |
+| [kept-file-is-read-once.md](kept-file-is-read-once.md) | One wrong read of a kept file has it deleted |
+| [key-in-two-roles.md](key-in-two-roles.md) | A key with two roles could stop all writes |
+| [kill-forgets-margin.md](kill-forgets-margin.md) | A killed emitter forgot what it owed to the last three servers |
+| [lane-spins-without-linger.md](lane-spins-without-linger.md) | A fetcher spins when all jobs but one have ended |
+| [large-batch-on-a-narrow-link.md](large-batch-on-a-narrow-link.md) | The largest batches are never repaired over a very narrow link |
+| [large-epoch-on-a-narrow-link.md](large-epoch-on-a-narrow-link.md) | A large epoch is never repaired over a very narrow link |
+| [large-journal-record.md](large-journal-record.md) | One large record from any user stops `--journal` |
+| [large-rivals.md](large-rivals.md) | A copy's large rivals take the host's saved batches out of a rebuild |
+| [late-burst-in-an-outage.md](late-burst-in-an-outage.md) | A burst late in an outage is taken for a flood |
+| [late-saves-starve-a-host.md](late-saves-starve-a-host.md) | A host fell ever further behind while each save took three seconds |
+| [later-epoch-takes-a-forks-numbers.md](later-epoch-takes-a-forks-numbers.md) | A thief's later epoch was valid at the numbers of a fork |
+| [later-receipts-file-settles-nothing.md](later-receipts-file-settles-nothing.md) | A receipts file settled only the rivals of its own epoch |
+| [liar-and-a-narrow-link.md](liar-and-a-narrow-link.md) | One liar keeps a large epoch from a very narrow link, or keeps that server unready |
+| [liars-lengthen-a-step.md](liars-lengthen-a-step.md) | Three liars made one step of the tracker as long as a pause |
+| [library-loses-positions-in-silence.md](library-loses-positions-in-silence.md) | A program that uses the library lost its positions to a change of spool, with no note |
+| [link-to-another-file.md](link-to-another-file.md) | A link in a log's folder could put another file into the stream |
+| [link-to-the-keys.md](link-to-the-keys.md) | A link in a log's folder put the host's keys into its stream |
+| [listener-takes-memory.md](listener-takes-memory.md) | A local user can make `emit` hold hundreds of MiB for each listener |
+| [log-changes-while-down.md](log-changes-while-down.md) | A followed log lost lines that were written while the emitter was down |
+| [log-with-nothing-read.md](log-with-nothing-read.md) | A log that was empty or missing at a stop could lose lines with no finding |
+| [log-with-two-names.md](log-with-two-names.md) | A second name for a rotated log made the follower loop |
+| [logger-stalls-sealing.md](logger-stalls-sealing.md) | A logger that blocked stalled the sealing of a program that uses package `emitter` |
+| [long-host-name.md](long-host-name.md) | A host with a long name could not be rebuilt again |
+| [long-line-counted-at-each-start.md](long-line-counted-at-each-start.md) | Without room, a followed line that is too long was counted again at each start |
+| [long-name-stops-enroll.md](long-name-stops-enroll.md) | One long name kept other hosts from their enrollments |
+| [long-read-fault.md](long-read-fault.md) | A server deletes what its disk has failed to read for two minutes |
+| [long-run-misses-a-lost-tail.md](long-run-misses-a-lost-tail.md) | A long run missed a lost tail that only distant servers held |
+| [longer-rival-hides-an-awaited-batch.md](longer-rival-hides-an-awaited-batch.md) | A rival that starts inside an awaited batch has it called a gap |
+| [loss-after-a-statement-counts-as-denial.md](loss-after-a-statement-counts-as-denial.md) | The first rebuild after a loss took it for the denial of a ready server |
+| [lost-bucket-is-awaited.md](lost-bucket-is-awaited.md) | A batch that was never saved, in a lost bucket, keeps a server's statements about its host from counting |
+| [many-grants-take-memory.md](many-grants-take-memory.md) | Many stolen grants could take a server past its memory limit |
+| [many-thieves-delay-repair.md](many-thieves-delay-repair.md) | Many stolen hosts and one liar delay the repair of other hosts |
+| [many-thieves-fill-a-relay.md](many-thieves-fill-a-relay.md) | Many stolen hosts made a relay turn away others' largest batches |
+| [margin-with-missing-objects.md](margin-with-missing-objects.md) | Servers that await their objects count towards the margin |
+| [margin-without-a-saved-batch.md](margin-without-a-saved-batch.md) | A server counted towards the margin while it lacked a saved batch |
+| [misdated-rekeying.md](misdated-rekeying.md) | A wrong clock on the authority misdates a re-keying for good |
+| [missing-log-comes-and-is-rotated.md](missing-log-comes-and-is-rotated.md) | A missing log that came and was rotated between two looks lost lines |
+| [move-forgets-damage.md](move-forgets-damage.md) | A move to the remote store forgets damage that is found meanwhile |
+| [needless-question-holds-up-a-rebuild.md](needless-question-holds-up-a-rebuild.md) | A question that was no longer needed was put to a slow liar again |
+| [never-direct-to-slow-servers.md](never-direct-to-slow-servers.md) | With hostile relays and slow servers, a host never went direct |
+| [new-disk-while-peers-await-objects.md](new-disk-while-peers-await-objects.md) | A new disk said that it lacked nothing while its peers' objects were missing |
+| [new-spool-loses-positions.md](new-spool-loses-positions.md) | After a change of spool, followed lines were lost and repeated without a note |
+| [no-habit-after-a-start-in-an-outage.md](no-habit-after-a-start-in-an-outage.md) | A steady input of a run that began in an outage was refused in the next one |
+| [no-room-for-a-cut.md](no-room-for-a-cut.md) | A server with no room for a cut does not testify |
+| [notes-counted-too-few-journal-records.md](notes-counted-too-few-journal-records.md) | Once, the notes counted 38 of 40 journal records that a test had removed |
+| [number-given-out-again.md](number-given-out-again.md) | A restored authority can give a life's number out again |
+| [objects-that-are-not-given-out.md](objects-that-are-not-given-out.md) | A server stayed in the margin although it could read only its oldest remote object |
+| [old-cluster-file-hides-a-moved-server.md](old-cluster-file-hides-a-moved-server.md) | With an old cluster file, a server that had moved was taken for one that is down |
+| [old-files-replace-new-ones.md](old-files-replace-new-ones.md) | Old files that are copied into a store delete its new records |
+| [old-request-passes-for-a-rekeying.md](old-request-passes-for-a-rekeying.md) | An old request passed for a re-keying |
+| [old-segments-without-their-keys.md](old-segments-without-their-keys.md) | A server without its old keys counted as whole once its old segments were copied in |
+| [one-batch-swallowed.md](one-batch-swallowed.md) | Relays that swallowed one batch kept a host from the servers |
+| [one-liar-raises-the-frontier.md](one-liar-raises-the-frontier.md) | One liar put all live writes of a returning server under peer checks |
+| [orphan-rule-cleared-the-way-for-a-thief.md](orphan-rule-cleared-the-way-for-a-thief.md) | With four servers away, the host's checkpoint was taken for an orphan, and a thief's epoch was valid |
+| [other-branch-counts-for-writes.md](other-branch-counts-for-writes.md) | Servers on another branch counted towards the margin of writes |
+| [outage-beyond-the-window.md](outage-beyond-the-window.md) | An outage during a search beyond the window was not reported |
+| [passing-read-error.md](passing-read-error.md) | One passing EIO deletes a sound file |
+| [peer-check.md](peer-check.md) | A thief blinds or ends a server's peer checks, and three liars stall them |
+| [position-spooled-before-its-note.md](position-spooled-before-its-note.md) | A position was spooled past a loss before its note was |
+| [position-with-two-encodings.md](position-with-two-encodings.md) | A followed file's position had two encodings |
+| [positions-outgrow-the-buffer.md](positions-outgrow-the-buffer.md) | Empty rotations in an outage made the spool outgrow its buffer |
+| [post-without-a-length.md](post-without-a-length.md) | A POST without a length got 200, and nothing was saved |
+| [probation-gives-a-receipt.md](probation-gives-a-receipt.md) | A server on probation gave a thief his seventh receipt, and saved entries were replaced |
+| [promise-check-needs-root.md](promise-check-needs-root.md) | `make promises` failed for anyone but root |
+| [provable-loss-is-intact.md](provable-loss-is-intact.md) | A lost tail is `open` or `intact` although the host's signed headers prove the loss |
+| [punched-segment-is-not-rewritten.md](punched-segment-is-not-rewritten.md) | Expired epochs that holes could not free stay although there is room again |
+| [purge-blocks-cluster-files.md](purge-blocks-cluster-files.md) | A purge on a full disk blocks all later cluster files |
+| [purge-of-a-twin-after-a-failed-read.md](purge-of-a-twin-after-a-failed-read.md) | A purge of a twin deletes the holder's saved data, if a start has not seen the holder's checkpoints |
+| [purge-of-a-twin.md](purge-of-a-twin.md) | A purge of a twin deletes the holder's saved data, if that has moved to the remote store |
+| [questions-follow-the-clock.md](questions-follow-the-clock.md) | On a slow machine, a rebuild of all hosts asked many small questions |
+| [questions-take-memory.md](questions-take-memory.md) | Questions could take a server past its memory limit |
+| [queued-checkpoints-count-too-little.md](queued-checkpoints-count-too-little.md) | A checkpoint on its way to the disk counted for a fifth of its size |
+| [race-detector-crashes.md](race-detector-crashes.md) | The race detector crashed in tests with a fake clock |
+| [read-only-file-system.md](read-only-file-system.md) | A server does not start on a file system that has turned read-only |
+| [reader-misses-a-replaced-file.md](reader-misses-a-replaced-file.md) | A reader silently leaves out a file that has just been replaced |
+| [ready-behind-useless-relays.md](ready-behind-useless-relays.md) | A host was ready while its relays could save nothing |
+| [recall-forgets-a-renewal.md](recall-forgets-a-renewal.md) | A restored authority took a renewal back |
+| [recall-of-a-cut-file.md](recall-of-a-cut-file.md) | A file of enrollments that was cut short was recalled as if it were whole |
+| [receipts-listed-and-not-supplied.md](receipts-listed-and-not-supplied.md) | Receipts that were listed and not supplied passed for none |
+| [refill-after-a-boot.md](refill-after-a-boot.md) | A refill fills the local disk while its segments are being verified |
+| [refill-larger-than-the-disk.md](refill-larger-than-the-disk.md) | A refill that is larger than the local disk fills it |
+| [refusals-lengthen-a-backlog.md](refusals-lengthen-a-backlog.md) | A flood that is held back lengthens the backlog with its refusals |
+| [refusals-of-a-put-off-start.md](refusals-of-a-put-off-start.md) | A start on a full disk could end without sealing its count of refused entries |
+| [refusals-use-up-the-room-for-notes.md](refusals-use-up-the-room-for-notes.md) | Refusals during a slow sync used up the room for notes |
+| [refusals-without-room.md](refusals-without-room.md) | A run on a disk without a free byte could lose its count of refused entries |
+| [refused-line-exits-zero.md](refused-line-exits-zero.md) | `emit` exits with 0 after refusing a line of its input |
+| [refused-purge-hides-a-hold.md](refused-purge-hides-a-hold.md) | One server could hide all that was on hold, with a purge that the others had refused |
+| [rekey-under-the-wrong-number.md](rekey-under-the-wrong-number.md) | `rekey` takes one server's request under another's number |
+| [relay-and-large-cluster-file.md](relay-and-large-cluster-file.md) | A relay could not pass on a large cluster file |
+| [relay-keeps-closed-sessions.md](relay-keeps-closed-sessions.md) | One silent server and one stolen host could exhaust a relay's memory |
+| [relays-crowd-out-hosts.md](relays-crowd-out-hosts.md) | Hostile relays could take the servers' room for hosts |
+| [relays-hang-up-on-a-backlog.md](relays-hang-up-on-a-backlog.md) | Honest relays hung up on a host that was saving its backlog |
+| [relays-hold-a-host.md](relays-hold-a-host.md) | Hostile relays could delay a host without bound |
+| [relp-messages-lost-at-a-shutdown.md](relp-messages-lost-at-a-shutdown.md) | RELP messages were lost at a shutdown with no note |
+| [remote-file-without-trailer-hides-a-loss.md](remote-file-without-trailer-hides-a-loss.md) | A `.remote` file without its trailer hid the loss of its object |
+| [repair-floods-a-narrow-link.md](repair-floods-a-narrow-link.md) | Repair drowns a narrow link in its own queue |
+| [repair-stalls-on-a-narrow-link.md](repair-stalls-on-a-narrow-link.md) | Repair of a large epoch over a very narrow link stopped short of its end |
+| [repeated-enrolling.md](repeated-enrolling.md) | Repeating the steps that enroll hosts can leave new ones out |
+| [repeated-flag.md](repeated-flag.md) | `hold --hosts a --hosts b` held only b |
+| [reset-syslog-connection.md](reset-syslog-connection.md) | A syslog connection that was reset lost messages without a note |
+| [rest-of-a-line-sealed-without-a-note.md](rest-of-a-line-sealed-without-a-note.md) | The rest of a line that a stop had cut was sealed as an entry, without a note |
+| [restart-after-a-failed-sync.md](restart-after-a-failed-sync.md) | After a failed fsync, a restart shows records that are not on the disk |
+| [restore-from-the-keys-alone.md](restore-from-the-keys-alone.md) | An authority that was restored from its keys alone gave a life's number out again |
+| [restore-not-noticed.md](restore-not-noticed.md) | Two kinds of restore were not noticed |
+| [restored-authority-revokes.md](restored-authority-revokes.md) | A restored authority's revocations can fail to hold |
+| [result-overwrites-the-entries.md](result-overwrites-the-entries.md) | A report could overwrite the entries or the evidence |
+| [result-overwrites-the-warnings.md](result-overwrites-the-warnings.md) | A report could replace the warnings |
+| [result-overwrites-through-a-link.md](result-overwrites-through-a-link.md) | The evidence could replace a report that was named by a link or a descriptor |
+| [results-can-still-overwrite-files.md](results-can-still-overwrite-files.md) | A report could overwrite the cluster file or the investigator's keys, and the Python verifier's could overwrite anything |
+| [results-lost-in-a-power-cut.md](results-lost-in-a-power-cut.md) | A power cut could empty the evidence of a rebuild that had succeeded |
+| [results-synced-too-late-or-not-at-all.md](results-synced-too-late-or-not-at-all.md) | Some results were still not synced, and a kill during the sync left hidden evidence |
+| [resumed-round-ignores-apart.md](resumed-round-ignores-apart.md) | A resumed round kept a host whose entries apart were gone |
+| [retired-keys-in-a-window.md](retired-keys-in-a-window.md) | In a window, retired keys forge a date or a fork |
+| [revocation-hides-a-lost-tail.md](revocation-hides-a-lost-tail.md) | A revocation made a window intact although its entries were lost |
+| [revocation-makes-a-gap.md](revocation-makes-a-gap.md) | A revocation makes an honest host `damaged` |
+| [rival-hides-an-awaited-batch.md](rival-hides-an-awaited-batch.md) | A rival that nobody held had an awaited batch called a gap |
+| [rival-of-the-files-batch-cleared-the-way.md](rival-of-the-files-batch-cleared-the-way.md) | A rival of the batch in the host's receipts file cleared the way for a thief's epoch |
+| [rival-valid-while-holders-are-away.md](rival-valid-while-holders-are-away.md) | A thief's rival was valid while a holder of the host's batch was away |
+| [rivals-fill-the-memory.md](rivals-fill-the-memory.md) | One stolen host takes a server far beyond its memory limit |
+| [root-follows-an-emitters-links.md](root-follows-an-emitters-links.md) | Run as root, `install` and `keygen` follow the links of the emitter's user |
+| [rotated-file-passed-over-at-the-first-start.md](rotated-file-passed-over-at-the-first-start.md) | A first start passed over a rotated file that it could not open, and said nothing |
+| [rsyslog-action-loses-messages.md](rsyslog-action-loses-messages.md) | The documented rsyslog action lost messages |
+| [rsyslog-discards-in-a-burst.md](rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
+| [runbook-recalls-too-little.md](runbook-recalls-too-little.md) | The runbook for a restored authority recalled only some of the forgotten lives |
+| [running-host-is-incomplete.md](running-host-is-incomplete.md) | An honest running host was `incomplete` for one rebuild |
+| [schedule-near-its-limit.md](schedule-near-its-limit.md) | One schedule of the simulator came near its limit |
+| [scrub-skips-the-bucket.md](scrub-skips-the-bucket.md) | One failed request makes the scrub skip the rest of a bucket |
+| [segment-put-back.md](segment-put-back.md) | A segment that is put back leaves the ledger stale, and a rival gets a receipt |
+| [short-freezes.md](short-freezes.md) | Freezes of under two seconds could be repeated unseen |
+| [short-lines-fail-the-fuzzers.md](short-lines-fail-the-fuzzers.md) | Very short lines failed the fuzzers of the framings |
+| [signed-end-misses-a-long-tail.md](signed-end-misses-a-long-tail.md) | A lost tail is `open` if its last run is long, or if its last epochs were never saved |
+| [signed-end-of-a-revoked-life.md](signed-end-of-a-revoked-life.md) | A thief and one liar made a revoked life truncated in every later window |
+| [signed-ends-in-other-hands.md](signed-ends-in-other-hands.md) | Liars who claimed a lost tail hid its signed end |
+| [simulator-does-not-repeat.md](simulator-does-not-repeat.md) | The simulator gave two traces for one seed |
+| [simulator-expects-a-needless-probation.md](simulator-expects-a-needless-probation.md) | The simulator expected a probation of a server that had lost no share |
+| [slow-disk-fills-a-rebuild.md](slow-disk-fills-a-rebuild.md) | A rebuild of many hosts could pass 1 GiB |
+| [slow-flush-repeats-records.md](slow-flush-repeats-records.md) | A slow or failed flush of the journal repeats records |
+| [slow-link-large-entry.md](slow-link-large-entry.md) | A host on a slow link might never save a large entry |
+| [slow-to-go-direct.md](slow-to-go-direct.md) | With hostile relays and slow servers, a host took too long to go direct |
+| [spans-beyond-the-bound.md](spans-beyond-the-bound.md) | Over 1,024 spans hid saved batches from repair |
+| [split-by-a-contested-cut.md](split-by-a-contested-cut.md) | Servers that obeyed a contested cut count as down for the others |
+| [stale-receipt-overrules.md](stale-receipt-overrules.md) | A thief's stale receipt overrules what a host saves after the theft |
+| [stale-receipts.md](stale-receipts.md) | A receipt outlived the disk that gave it, and a saved entry was lost |
+| [standard-error-ends-or-holds-emit.md](standard-error-ends-or-holds-emit.md) | Standard error could still kill `emit`, or keep it from exiting |
+| [standard-output-holds-emit.md](standard-output-holds-emit.md) | Standard output could keep `emit` from exiting |
+| [start-panics-after-a-merge.md](start-panics-after-a-merge.md) | A server that is killed in a merge panics at every start |
+| [starts-on-a-full-spool.md](starts-on-a-full-spool.md) | Many starts on a full disk left a spool unable to free itself |
+| [stolen-trickles-fill-the-backlog.md](stolen-trickles-fill-the-backlog.md) | The trickles of many hundreds of stolen lives filled the backlog of logs |
+| [stop-hidden-by-a-fast-clock.md](stop-hidden-by-a-fast-clock.md) | A clock that is put ahead before a stop hid that stop from the windows inside it |
+| [stop-hidden-by-an-old-clock.md](stop-hidden-by-an-old-clock.md) | A restart with an old clock and no network hides a stop from the windows inside it |
+| [stop-inside-a-long-line.md](stop-inside-a-long-line.md) | A stop inside a long line lost it, and the next emitter sealed its tail |
+| [stop-put-off.md](stop-put-off.md) | A local user can keep SIGTERM from ending `emit` |
+| [stops-in-a-backlog-add-up.md](stops-in-a-backlog-add-up.md) | Each clean stop in a backlog held up all later entries |
+| [stuck-input-looks-quiet.md](stuck-input-looks-quiet.md) | An input that was stuck looked like a quiet one |
+| [summary-of-fewer-hosts.md](summary-of-fewer-hosts.md) | A folder's summary was intact over a damaged host |
+| [summary-takes-numbers.md](summary-takes-numbers.md) | A server refuses the cut of an honest host, for numbers that nothing has taken |
+| [summary-with-unknown-host.md](summary-with-unknown-host.md) | A summary with an unknown host was intact |
+| [suspended-purge-is-not-refilled.md](suspended-purge-is-not-refilled.md) | Servers never refilled what a suspended purge had taken, and counted as whole |
+| [syslog-lost-at-stop.md](syslog-lost-at-stop.md) | A clean stop throws away waiting syslog messages uncounted |
+| [taken-port-stops-start.md](taken-port-stops-start.md) | A port that is taken keeps the emitter from starting |
+| [test-counts-epochs-of-a-late-stop.md](test-counts-epochs-of-a-late-stop.md) | A test of epochs needed servers that answer within five seconds |
+| [test-of-a-flood-needs-a-quick-disk.md](test-of-a-flood-needs-a-quick-disk.md) | A flood and a slow sync made the stream call an input unreadable |
+| [test-of-false-receipts-waits.md](test-of-false-receipts-waits.md) | The test of false receipts could wait for ever on a slow machine |
+| [test-port-is-taken-twice.md](test-port-is-taken-twice.md) | A test's server now and then finds its port taken |
+| [test-waits-behind-its-attackers.md](test-waits-behind-its-attackers.md) | A test's own questions waited behind its attackers |
+| [thief-and-liar-starve-repair.md](thief-and-liar-starve-repair.md) | One stolen host and one liar starve repair, and keep a server unready |
+| [thief-replaces-saved-entries.md](thief-replaces-saved-entries.md) | A thief replaces entries that were saved before the theft |
+| [thief-stops-resending.md](thief-stops-resending.md) | One stolen host stopped all resending through a relay |
+| [thief-strips-signatures.md](thief-strips-signatures.md) | A thief strips the signatures of saved batches, or forks them in an audit |
+| [thief-uses-up-a-distant-server.md](thief-uses-up-a-distant-server.md) | A thief with many hosts could keep a distant server's signed end from being heard |
+| [thieves-fill-a-relay.md](thieves-fill-a-relay.md) | A few stolen hosts made a relay turn away others' large batches |
+| [too-many-cut-findings.md](too-many-cut-findings.md) | One truncation, or a full disk, gave too many `cut` findings |
+| [truncation-behind-a-backlog.md](truncation-behind-a-backlog.md) | Lines that were cut off behind a backlog left no finding |
+| [unfinished-join.md](unfinished-join.md) | A join that stopped halfway left a restored authority believing that it was whole |
+| [unfinished-results.md](unfinished-results.md) | A run that failed replaced earlier results, or left secrets in a hidden file |
+| [unit-hides-unsaved-entries.md](unit-hides-unsaved-entries.md) | The emitter's unit called a stop with unsaved entries a success |
+| [unknown-key-is-revoked.md](unknown-key-is-revoked.md) | Revoking the wrong key passed for a revocation |
+| [unopened-batch-clears-the-way.md](unopened-batch-clears-the-way.md) | A batch that did not open cleared the way for a thief's epoch |
+| [unread-messages-stop-an-input.md](unread-messages-stop-an-input.md) | An input stopped at its next warning if nobody read standard error |
+| [unreadable-inode.md](unreadable-inode.md) | One unreadable inode keeps a store from opening |
+| [unreadable-list.md](unreadable-list.md) | One stolen host makes an honest server's whole list unreadable to its peers |
+| [unusable-log-stops-start.md](unusable-log-stops-start.md) | One unusable log kept the emitter from starting |
+| [upgrade-loses-everything.md](upgrade-loses-everything.md) | An upgrade started without a word, and lost every saved entry |
+| [users-records-look-dropped.md](users-records-look-dropped.md) | Any user's journal records make false `dropped` findings |
+| [vague-list-lowers-the-frontier.md](vague-list-lowers-the-frontier.md) | One holder's vague list took a saved batch out of the peer checks |
+| [verifiers-disagree.md](verifiers-disagree.md) | The two verifiers disagreed on a few forged bundles |
+| [wait-for-a-host-with-nothing.md](wait-for-a-host-with-nothing.md) | A server waited for a host that had nothing to resend |
+| [wait-for-signed-ends.md](wait-for-signed-ends.md) | Liars could hold up a run by the wait for signed ends, for every host anew |
+| [wait-on-old-lists.md](wait-on-old-lists.md) | `status --wait` succeeded on lists that were older than a saved batch |
+| [window-begins-in-what-is-unsaved.md](window-begins-in-what-is-unsaved.md) | One liar makes a window of an honest host `damaged` |
+| [window-without-room.md](window-without-room.md) | A window in which every entry was refused was intact |
+| [word-for-a-batch-with-a-rival.md](word-for-a-batch-with-a-rival.md) | A server's word spoke for a batch whose rival it also held |
+| [word-for-an-unsigned-copy.md](word-for-an-unsigned-copy.md) | Seven words could save a batch whose signature no server has |
+| [words-out-of-step.md](words-out-of-step.md) | On a slow link, seven words were never fresh at one moment |
+| [wrong-clock-ages-records.md](wrong-clock-ages-records.md) | A server whose clock was behind made records old for good |

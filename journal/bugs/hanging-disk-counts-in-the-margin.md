@@ -1,0 +1,18 @@
+# A server whose disk hung counted towards the margin of writes
+
+Fixed.
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** With the file systems of four servers frozen, nothing was saved, and `status` said that writes go on if three more fail. With all ten frozen, `status --wait` passed. No server logged anything, and none of their alerts fired.
+
+**Cause.** A write that blocks gives no error, and a server answers `status` from memory. Nothing measured a commit that had not ended.
+
+**Fix.** A server looks once a second which commit waits for the disk. If it is the same at 20 more looks in a row, the server logs that, and reports what it does for a read-only file system: it is not ready, and its disk is full.
+Both margins, `/readyz` and the alerts already go by those. A disk that is only slow ends its commits, and a process that is paused misses its looks, so neither is taken for a hang.
+
+**Cost.** No format changes, so only the server's log tells a disk that hangs from a full one.
+
+**What remains.** The margin is too high for the first 20 s of a commit, and for as long as no write reaches the disk: the server makes none just to try it.
+
+**Test.** `TestAServerWhoseDiskHangsCountsInNeitherMargin` in `internal/server`. `TestAServerWhoseDiskIsOnlySlowStaysInTheMargins` is its control.

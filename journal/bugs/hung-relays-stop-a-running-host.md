@@ -1,0 +1,44 @@
+# With all relays hung, a running host saved nothing for a minute or more
+
+Open for relays that welcome a host, and fixed for those that hang.
+
+**Kind.** Writes can stop.
+
+**Effect.** If all relays welcome a host and save nothing, it waits for up to 66 s before it calls the servers. If they save a little, a batch can wait for about four minutes.
+
+**Shown by.** `TestRelaysThatOnlyWelcomeAHostAreGivenUpSoon`, `TestRelaysThatAllSaveALittleCannotHoldABatchForMinutes`.
+
+**How it showed.** With 40 hung relays and ten ready servers, a host first saved after 6 to 66 s. If four servers then restarted, it saved nothing for another 30 to 90 s. Nothing was lost. That broke promises 40 and 41.
+
+**Cause.** The first direct call was spread over 1.5 s for each relay, with no bound. And every later call waited about as long, whatever had become of the last.
+
+**Fix.** An honest relay welcomes a host even in an outage of the servers. So if no further relay does, the calls are spread over only six seconds. A server that is down, or whose connection has ended,
+is called again after about five seconds. The pause grows only with calls that have cost the server a handshake and led nowhere.
+
+The first version also took a save from just before the hang for an answer, so a busy host still waited for 49 s. Only a save during the stall counts now (`TestRelaysThatHangInMidStreamAreGivenUpSoon`).
+
+**What remains.** Relays that welcome a host and then save nothing look just like an outage. The wait is then as long as before, but never over 66 s, and R32 now states it.
+`TestRelaysThatOnlyWelcomeAHostAreGivenUpSoon` shows that, and is expected to fail.
+
+**What was tried for that.** The calls were spread over six seconds whatever the relays do. In `TestAFleetRecoversFromAServerThatWasTooSlow`, 100 hosts then called the servers 169 times for one outage of 30 s,
+where they do 42 times and the test allows 50. So that is not in.
+
+No rule on the host alone can do better. Until it calls the servers, all that it knows has come through the relays, and hostile ones can show it exactly what honest ones do in an outage: a welcome, and the signed words of six servers or of none.
+So whatever share of the hosts calls within twelve seconds of such an attack also does so in each outage. Asking relays for words would catch only those that do not bother, and was not built.
+
+Calling one server first was tried in the model of those two tests, and not on real connections. Within six seconds a host asks one random server whether it holds the oldest item, and calls all ten if it does not.
+That catches relays that drop everything: none of 100 hosts then took over 12 s. But 66 still did if the relays passed the item to six servers, and 89 if they passed it to all ten and kept the receipts.
+One server's answer is then just what it is in an outage of others. The outage of 30 s also cost 123 such questions, besides 46 calls. So that is not in either.
+
+What is left is to make a call so cheap that the servers can take a whole fleet's at once, which is a new protocol.
+
+**Cost.** If all relays are away for over six seconds, a whole fleet calls the servers within six more. After an outage, the hosts that are direct call a returning server within about seven seconds.
+Neither has been measured with 40,000 hosts.
+
+**Test.** `TestARunningHostSavesSoonWhileAllRelaysHang`, `TestARunningHostFindsServersThatHaveReturnedWhileAllRelaysHang`, `TestTheServersAreCalledWithinTheStatedTime` and
+`TestAHostOfAFleetCallsAServerThatIsDownEveryFewSeconds`.
+
+**Relays that save a little** put the stall off by one more spread, and a batch may wait for two such times, which makes about four minutes. In the model, forty that saved at a third of the host's pace held one for 112 s.
+`TestRelaysThatAllSaveALittleCannotHoldABatchForMinutes` in `internal/host/outbound` is expected to fail.
+
+**Found by** someone whom this entry did not record when it was written.

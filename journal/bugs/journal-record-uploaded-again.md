@@ -1,0 +1,29 @@
+# A journal record that was uploaded again could be repeated without a finding
+
+Open.
+
+**Kind.** A verdict can mislead, or say less than it could.
+
+**Effect.** A collector of over about 90 machines forgets at a start how far some had uploaded. Journal records that those send again can be in the stream twice with no finding.
+
+**Shown by.** `TestAPositionKeepsTheDateOfEachMachineThatItHasANumberFor`.
+
+It is fixed for a collector of up to about 90 machines, and open beyond that.
+
+**Found by** the developer of [the fix for containers](containers-late-records.md).
+
+**How it showed.** A collector removed a machine's journal file after it was read, and the machine uploaded its records again. They were in the stream twice, and the rebuild was intact with no `source` finding. Nothing was lost.
+The same happened if they were sent again into the same file.
+
+**Cause.** A copy is known only by its original, which has to be in another series of the journal and of the cursor's boot. A position may hold no hash of a record, since a thief could test guesses against it.
+
+**Fix.** A machine uploads in order. So the position keeps the date of each machine's last record, and a `dropped` note without a count is sealed where an upload goes back before it. The records are still read again, since nothing proves that they are copies.
+An upload that is merely behind the others gets no note.
+
+**Cost.** A machine whose clock is set back gets such a note too, once. A position has up to 24 bytes more for each machine, and tells a thief when its last record was written.
+
+**What is left.** The dates get only the room that the numbers leave in a position: enough for about 90 machines. With more, a start forgets some, and a run remembers 512. A machine that is forgotten can repeat records without a note.
+So can one that sends only the records of its very last instant again into the same file, which looks just like equal records that came in together. Records without `_MACHINE_ID`, which journald always sets, are judged only where a new series begins.
+
+**Tests.** `TestARecordThatIsUploadedAgainAfterItsOriginalIsGoneIsNotRepeatedInSilence` and the case `sent-again` of `TestJournalsThatShareABootAreReadWhole` fail without the fix. `TestTheDatesOfUploadsNeverCrowdTheNumbersOutOfAPosition` is in `internal/host/input`.
+`TestAPositionKeepsTheDateOfEachMachineThatItHasANumberFor` is expected to fail.

@@ -1,0 +1,28 @@
+# On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew
+
+Open.
+
+**Kind.** Servers, repair and rebuilds can stall.
+
+**Effect.** On a disk with no room at all, a start that is killed while it makes a lost catalogue again begins anew.
+
+**Shown by.** `TestStartsThatAreKilledStillMakeALostCatalogueAgain`.
+
+**How it showed.** Three starts that were each killed after 13 s all listed the same 26 of 40 segments. With room, the second start finished. systemd killed a start after 90 s.
+
+**Cause.** With less than a quarter of the reserve free, the catalogue was kept in memory, so its progress could not be saved.
+
+**What is fixed.** The server's unit has `TimeoutStartSec=infinity`, so systemd no longer kills a start. The catalogue now uses the disk down to a sixteenth of the reserve, which is 64 MiB, and the case that showed the bug passes.
+It also stops there if it gets there while it is being made. It used to go on to the last byte, which left no room for the cuts, without which nothing expires.
+
+**What is left.** Below that, no progress is kept. With no room at all no fix is possible: a start that can write nothing leaves the disk as it found it, so the next one does the same.
+Under another supervisor, give a start all the time that it needs, or free some room.
+
+**Cost.** systemd no longer ends a start that hangs.
+
+**Test.** `TestTheServersUnitGivesAStartAllTheTimeThatItNeeds`, `TestACatalogueThatIsMadeAgainLeavesRoomForTheCuts`, and `TestStartsThatAreKilledStillMakeALostCatalogueAgain` (tag `slow`),
+whose case with no room at all is expected to fail, in `internal/server/store`.
+
+**Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.
+
+**In detail.** With less than 64 MiB free, a start that is killed while it makes a lost catalogue again begins anew. The server's unit gives a start all the time that it needs, and any other supervisor must too.

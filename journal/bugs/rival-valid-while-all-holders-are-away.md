@@ -1,0 +1,21 @@
+# A thief's epoch is valid while every honest holder of the host's is away
+
+Open. It is a limit of what can be known.
+
+**Kind.** Saved entries can be lost.
+
+**Effect.** If all four honest holders of what the host saved after the theft are away, and three liars deny it, a rebuild returns the thief's entries in its place. The verdict is `incomplete`: rebuild again with seven servers or more. No fix is possible while any four must rebuild.
+
+**Shown by.** `TestAThiefsEpochIsNotValidWhileEveryHonestHolderOfTheHostsIsAway`.
+
+**Found by** a tester who attacked the fixes for rivals, and saw that [the threat model](../../docs/threat-model.md#a-thief-on-a-host) had it and the list of bugs did not.
+
+**How it shows.** After a theft the host saves an epoch on four honest servers and three liars. The four are away. The liars deny it and serve the thief's, as does one honest server that took that.
+A rebuild returns the thief's entries as valid, with the verdict `incomplete`. What was saved before the theft is not affected.
+
+**Cause.** No server that answers shows anything of the host's epoch.
+
+**Why no rule mends it.** There is a twin without a thief: the host saved the epoch that is shown, four honest holders serve it, and the servers that are silent are destroyed.
+Every answer is the same, and promise 4 demands those entries. With seven statements one honest holder is heard, and the thief's epoch [is withheld](rival-valid-while-holders-are-away.md).
+
+**Test.** `TestAThiefsEpochIsNotValidWhileEveryHonestHolderOfTheHostsIsAway` in `rebuild` is expected to fail.

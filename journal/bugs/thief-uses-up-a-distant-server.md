@@ -1,0 +1,23 @@
+# A thief with many hosts could keep a distant server's signed end from being heard
+
+Fixed.
+
+**Found by** the developer who fixed [long runs](long-run-misses-a-lost-tail.md).
+
+**How it showed.** A thief leaves a badly signed last batch of each of about ten hosts on honest, distant servers. They list those ends and cannot back them, so a long run stopped waiting for them.
+If the seven near servers had lost a later host's tail, the run then missed the signed end that shows it, and could say `intact`. That takes more than three faults. A rebuild of that host alone heard it.
+
+**Cause.** Each end that is listed and not backed counts against its server's 2.5 s, and the server was then given up. Without that bound, liars could take a round trip at every host.
+
+**Fix.** Such a server is no longer given up. The run asks all servers for their lists, and then asks that one, all at once, for each of its ends that fewer than seven list. It keeps what is signed of the answers,
+and uses that when it comes to those hosts. So it has no false claim left to wait for, and it also hears what a stolen host had signed below the thief's batch.
+
+**Cost.** A liar who uses up his allowance can take 5 s more, and again at each renewal of his list. The run then holds the lists of all ten servers, and a checkpoint and a few headers for each disputed end.
+
+**Limits.** The wait is still bounded, as every wait for a signed end is. Ends that are not shown in those 5 s go unheard. Up to 64 are asked at a time at first, so at a round trip of 240 ms we reckon that a thief needs
+about a thousand hosts, or enough that he has made slow to read. The tests go up to 200. If liars or outages leave fewer than seven true lists, every end is disputed, and a fleet of that size is enough.
+
+**Tests.** `TestAThiefCannotKeepADistantServersSignedEndFromBeingHeard`, `TestTheSignedEndBelowAThiefsBatchIsHeardInALongRun`, `TestADistantServerIsNotAskedToProveWhatTheOthersHold` and
+`TestLiarsWhoNeverProveTheirListsDelayARunByABoundedTime` in `internal/investigate/gather`.
+
+**What remains.** A long run gives a distant server [5 s to show its disputed ends](thief-uses-up-a-distant-server.md), once a thief has used up its allowance. With about a thousand of them, the run can miss a tail that seven others have lost. A rebuild of that host alone does not.

@@ -1,0 +1,37 @@
+# A thief's unsigned batches keep servers behind
+
+Open.
+
+**Kind.** Servers, repair and rebuilds can stall.
+
+**Effect.** A thief's unsigned batches can keep servers behind on his own streams for as long as he writes, and a restarted server on busy processors `catching-up` for over 16 s. Nothing is lost. Revoke the host.
+
+**Shown by.** `TestAThiefsFragmentsCannotKeepAServerBehind`.
+
+**Found by** the `restart` probe of `siege-of-relays.json`: once, a restarted server was ready, and still 48 entries behind after 16 s.
+
+**How it shows.** While stolen hosts write batches that have good tickets and no signature, servers count about one entry as behind for each of those hosts. Nothing is lost. But a wait for a server
+to be behind in nothing can fail, and a restarted one can stay `catching-up` for over 16 s. That breaks promise 42, as the check reads it.
+
+The siege was played twice on four crowded cores, with 50 hosts, 1,500 entries a second, and 3,000 connections and 25 MB/s of attack. The servers were built to log each second which streams they were behind in.
+The probe failed both times. Within four seconds the restarted server was behind on no honest host. It was then `catching-up` until the probe ended, on the 14 hosts of the attack `tiny-batches`.
+The logs of the six others were read for the first run. They were behind only on stolen hosts, nearly always on those of `tiny-batches` or `fragments`. Three lighter sieges passed the probe. The siege was not repeated at its full size.
+
+**Cause.** There are two.
+
+1. Servers take a batch on its ticket (R10), but repair must check its signature (R15). A thief gives some servers thousands of unsigned batches in an epoch, and the others have to fetch, decode and check each one
+   to learn that it is junk. Repair gets only the processor time that is to spare (R17). In three stack dumps of the restarted server, its fetches were checking signatures or waiting for their turn, and none waited for a peer.
+   A server is not ready until it has tried each such stream once (R24).
+2. An epoch counts as behind until it has been tried, and a stream whose pass has failed rests for up to a minute. So a thief who keeps adding epochs nearly always has one that is not yet tried, however fast repair is.
+   The test shows this one alone: with one new epoch each second, a server is behind for 52 s on end.
+
+**No fix was built.** Two histories look alike until the last signature is checked. In one, all of a new epoch is the thief's. In the other, the true host runs on and has saved a batch in it. To leave the epoch out of the count,
+or to stop at the first bad signature, would give a false margin in the second. Shorter rests, or more time for repair, would let a thief take the processors from live writes. The probe is unchanged, so it can still fail.
+
+**What to do.** Revoke the stolen hosts, before any disk is replaced.
+
+**Test.** `TestAThiefsFragmentsCannotKeepAServerBehind` in `internal/protocol/catchup`, expected to fail. It also demands, without that mark, that the server stays ready for other hosts, and settles once the thief stops.
+Only the siege shows the first cause, since that depends on how busy the processors are.
+
+**In detail.** A thief's unsigned batches can keep servers behind on his own streams for as long as he writes. Repair has to check each of them, so a restarted server on busy processors can also stay `catching-up` for over 16 s.
+Nothing is lost. The `restart` probe of `siege-of-relays.json` can fail for this reason. [More](thiefs-batches-keep-servers-behind.md). (`TestAThiefsFragmentsCannotKeepAServerBehind`)

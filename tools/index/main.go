@@ -1,0 +1,157 @@
+// Command index writes the pages that are lists of other files: docs/known-issues.md, the journal's
+// two indexes, and the README's count of open bugs. Run it from the root of the repository.
+package main
+
+import (
+	"fmt"
+	"log"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// kinds are the kinds of open bugs, worst first.
+var kinds = []string{
+	"Saved entries can be lost",
+	"Lines can be lost before they are sealed",
+	"A verdict can mislead, or say less than it could",
+	"Security",
+	"Writes can stop",
+	"Servers, repair and rebuilds can stall",
+}
+
+// parts are the parts of the journal's index. A decision that names none comes last.
+var parts = []string{"The protocol", "Saving", "Keeping", "Rebuilding", "Doubting", ""}
+
+const generated = "<!-- Written by `make index` from the files in journal/. Edit those. -->\n\n"
+
+func main() {
+	log.SetFlags(0)
+	pages, err := makePages(".")
+	if err != nil {
+		log.Fatal(err)
+	}
+	for name, text := range pages {
+		if err := os.WriteFile(name, []byte(text), 0o644); err != nil {
+			log.Fatal(err)
+		}
+	}
+}
+
+// makePages returns what each generated page should say, by its path from the root.
+func makePages(root string) (map[string]string, error) {
+	decisions, err := readEntries(root + "/journal")
+	if err != nil {
+		return nil, err
+	}
+	for _, decision := range decisions {
+		if !slices.Contains(parts, decision.part()) {
+			return nil, fmt.Errorf("journal/%s: its **Part.** must be one of %q", decision.name, parts)
+		}
+	}
+	bugs, err := readEntries(root + "/journal/bugs")
+	if err != nil {
+		return nil, err
+	}
+	for _, bug := range bugs {
+		if err := checkBug(bug); err != nil {
+			return nil, fmt.Errorf("journal/bugs/%s: %w", bug.name, err)
+		}
+	}
+	readme, err := os.ReadFile(root + "/README.md")
+	if err != nil {
+		return nil, err
+	}
+	open := inState(bugs, "Open")
+	count := regexp.MustCompile(`\[\d+ open bugs\]`)
+	return map[string]string{
+		"README.md":              count.ReplaceAllString(string(readme), fmt.Sprintf("[%d open bugs]", len(open))),
+		"docs/known-issues.md":   knownIssues(open),
+		"journal/README.md":      decisionIndex(decisions),
+		"journal/bugs/README.md": bugIndex(bugs),
+	}, nil
+}
+
+func checkBug(bug entry) error {
+	switch bug.state() {
+	case "Fixed", "Limit":
+		return nil
+	case "Open":
+		if !slices.Contains(kinds, bug.kind()) {
+			return fmt.Errorf("its **Kind.** must be one of %q", kinds)
+		}
+		if bug.field("Effect") == "" || bug.field("Shown by") == "" {
+			return fmt.Errorf("an open bug needs the paragraphs **Effect.** and **Shown by.**")
+		}
+		return nil
+	}
+	return fmt.Errorf("the paragraph after its title must begin with Open, Fixed or Limit")
+}
+
+func inState(bugs []entry, state string) []entry {
+	return slices.DeleteFunc(slices.Clone(bugs), func(bug entry) bool { return bug.state() != state })
+}
+
+func knownIssues(open []entry) string {
+	var page strings.Builder
+	page.WriteString(generated + `# Known issues
+
+These bugs are open, with the worst kinds first. A known way to lose data, mislead an investigator or stop writes counts as a bug,
+even where another page describes it. Each has a test that is expected to fail, and ` + "`KNOWN_BUGS=fail make test slow`" + ` runs those
+as ordinary tests. [The limits](limits.md) say what cannot be known, and which figures miss their targets.
+`)
+	for _, kind := range kinds {
+		heading := "\n## " + kind + "\n\n"
+		for _, bug := range open {
+			if bug.kind() != kind {
+				continue
+			}
+			effect := rebaseLinks(bug.field("Effect"), "journal/bugs", "docs")
+			fmt.Fprintf(&page, "%s- %s [More](../journal/bugs/%s).\n  %s\n", heading, effect, bug.name, bug.field("Shown by"))
+			heading = ""
+		}
+	}
+	return page.String()
+}
+
+func decisionIndex(decisions []entry) string {
+	var page strings.Builder
+	page.WriteString(generated + `# The journal
+
+One file for each decision: the problem, the options with their numbers, what was chosen, and the guesses that were wrong.
+Figures are those of the day on which they were taken, often on a busy machine. [docs/performance.md](../docs/performance.md)
+has the published ones. *Full size* is 40,000 hosts and two million entries a second, kept for 90 days.
+[Each bug](bugs/README.md) has a file too.
+`)
+	for _, part := range parts {
+		ofPart := slices.DeleteFunc(slices.Clone(decisions), func(decision entry) bool { return decision.part() != part })
+		if part == "" {
+			part = "Other decisions"
+		}
+		writeTable(&page, part, ofPart)
+	}
+	return page.String()
+}
+
+func bugIndex(bugs []entry) string {
+	var page strings.Builder
+	page.WriteString(generated + `# Bugs
+
+One file for each: how it showed, its cause, the fix and its cost, and its test. [early-bugs.md](../early-bugs.md) has the earlier ones.
+`)
+	writeTable(&page, "Open, in whole or in part", inState(bugs, "Open"))
+	writeTable(&page, "Limits of what can be known", inState(bugs, "Limit"))
+	writeTable(&page, "Fixed", inState(bugs, "Fixed"))
+	return page.String()
+}
+
+func writeTable(page *strings.Builder, heading string, entries []entry) {
+	if len(entries) == 0 {
+		return
+	}
+	fmt.Fprintf(page, "\n| %s | |\n|---|---|\n", heading)
+	for _, e := range entries {
+		fmt.Fprintf(page, "| [%s](%[1]s) | %s |\n", e.name, e.subject())
+	}
+}
