@@ -21,6 +21,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/authority"
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -45,6 +46,9 @@ type Cluster struct {
 	Programs  Programs       // by default, the folder of the running program
 	Detached  bool           // servers outlive the process that started them
 	WantWhole bool           // a server that has set a hole aside does not count as ready
+
+	// Machine is where the lab calls the servers from. It is the real one if nil.
+	Machine machine.Machine
 
 	// Limits on each honest server that starts from now on. Zero leaves the default.
 	OpenFiles   int

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -26,7 +27,7 @@ func (c *Cluster) Client() (*wire.Client, error) {
 	if err := errors.Join(err, id.Expect(identity.Investigator)); err != nil {
 		return nil, err
 	}
-	return wire.NewClient(file, wire.AsInvestigator(id.Link(), id.Grant)), nil
+	return wire.NewClientOn(machine.OrReal(c.Machine), file, wire.AsInvestigator(id.Link(), id.Grant)), nil
 }
 
 // WaitReady returns once each of the servers says that it is ready and behind in nothing.
