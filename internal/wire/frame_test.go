@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -78,6 +79,11 @@ func samples() []wire.Message {
 		&wire.HeldRun{Epoch: 1, Run: []byte("run")},
 		&wire.AskRivals{Bids: []wire.Bid{{Stream: stream, Position: chain.Position{Epoch: 1, Index: 2}, Checkpoint: c.Hash(), Hash: b.Fingerprint, Seq: 3}}},
 		&wire.Objection{Bid: 5},
+		&wire.Listen{Key: agree.Key{1}, Nonce: agree.Nonce{2}},
+		&wire.Echoes{Nonce: agree.Nonce{2}, Echoes: agree.NewEchoer(agree.Key{1}).Append(nil, &b.Fingerprint)},
+		&wire.AskEchoes{Votes: []agree.Vote{agree.ForCheckpoint(c), agree.ForBatch(stream, 1, &b.SignedHeader)}},
+		&wire.Standings{Standings: []agree.Standing{agree.Stored, agree.Silent}},
+		&wire.AskVoting{}, &wire.Voting{Waits: true, Hears: 6, OpenVotes: 300},
 		&wire.AskParts{Parts: []wire.Part{&wire.AskStatement{Question: question}, &wire.AskOutlines{Stream: stream, Epochs: some}, &wire.Fetch{Stream: stream, Want: wire.Data}}},
 		&wire.BeginPart{Number: 700}, &wire.EndPart{}, &wire.EndPart{AskAlone: true}, &wire.EndPart{Failure: &wire.Error{Code: wire.CodeFailed, Text: "no disk"}},
 	}

@@ -1,0 +1,34 @@
+// Package agree decides when a server may store a record (R9). It does no I/O and reads no clock:
+// votes, echoes, answers and the time go in, and what is agreed and what to ask come out.
+//
+// A server votes for a record only if it has no rival of it, as a record or as a vote. It syncs
+// the vote, and then echoes it to its peers. A record is agreed at a server that has its own vote
+// and the echoes of six peers, or the word of four peers that they have stored it.
+//
+// # The invariant
+//
+// No two rivals are ever agreed.
+//
+// Let seven echoes for x be counted at time s. From then on, each of those seven servers is one of the
+// three faults, or has x as a vote or as a record. That is so at s, since an echo counts only for
+// a short time, and a server that has lost its disk within that time is still on probation (R36). It stays so,
+// since a vote ends only when the store settles it, and a probation only once the votes have been copied back (R16).
+//
+// Now let seven echoes be counted for a rival y. Four servers are among both sevens, and one of
+// those is sound. It has x, so it gives no echo for y, and none that it gave as a fault still counts.
+//
+// The word of four adds nothing. One of the four is honest, and has stored the record only because it was agreed.
+// That last step holds only for marked epochs, since other records may date from before the switch (R37).
+package agree
+
+import "github.com/shardwitness/shardwitness/internal/protocol/disperse"
+
+const (
+	// peersToEcho are the peers whose echoes make a quorum with a server's own vote.
+	peersToEcho = disperse.Quorum - 1
+	// peersToVouch are the peers among whom one is honest.
+	peersToVouch = disperse.Liars + 1
+
+	// MaxOpenVotes is how many open votes of one life make a server put off its further offers.
+	MaxOpenVotes = 256
+)

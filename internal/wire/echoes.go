@@ -1,0 +1,137 @@
+package wire
+
+import (
+	"math"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// Agreement (R9).
+const (
+	KindListen Kind = iota + 88
+	KindEchoes
+	KindAskEchoes
+	KindStandings
+	KindAskVoting
+	KindVoting
+)
+
+// Listen turns a server's connection to a peer into an echo link, on which that peer sends only Echoes.
+// The listener sends it again every second or so, with the same key and a new nonce. The peer
+// answers each with Echoes, even if it has none, so that a dead link shows.
+type Listen struct {
+	Key   agree.Key
+	Nonce agree.Nonce
+}
+
+func (*Listen) Kind() Kind { return KindListen }
+
+func (m *Listen) Append(b []byte) []byte {
+	b = append(b, m.Key[:]...)
+	return append(b, m.Nonce[:]...)
+}
+
+func (m *Listen) Read(r *codec.Reader) {
+	r.Fill(m.Key[:])
+	r.Fill(m.Nonce[:])
+}
+
+// MaxEchoes bounds the echoes in one frame, and MaxEchoesFrame is the body of such a frame.
+const (
+	MaxEchoes      = 4096
+	MaxEchoesFrame = len(agree.Nonce{}) + MaxEchoes*agree.EchoSize
+)
+
+// Echoes says that their server has synced a vote or a record for each of some names, and has no rival.
+type Echoes struct {
+	Nonce  agree.Nonce
+	Echoes []byte // each written by agree.Echoer.Append
+}
+
+func (*Echoes) Kind() Kind { return KindEchoes }
+
+func (m *Echoes) Append(b []byte) []byte {
+	b = append(b, m.Nonce[:]...)
+	return append(b, m.Echoes...)
+}
+
+func (m *Echoes) Read(r *codec.Reader) {
+	r.Fill(m.Nonce[:])
+	m.Echoes = r.Rest()
+	if len(m.Echoes)%agree.EchoSize != 0 || len(m.Echoes) > MaxEchoes*agree.EchoSize {
+		r.Fail()
+	}
+}
+
+// MaxAskedEchoes bounds the votes in one AskEchoes.
+const MaxAskedEchoes = 2048
+
+// AskEchoes is a server's question about records whose echoes are late. It is answered by one Standings.
+type AskEchoes struct{ Votes []agree.Vote }
+
+func (*AskEchoes) Kind() Kind { return KindAskEchoes }
+
+func (m *AskEchoes) Append(b []byte) []byte {
+	b = codec.Uvarint(b, len(m.Votes))
+	for i := range m.Votes {
+		b = m.Votes[i].Append(b)
+	}
+	return b
+}
+
+func (m *AskEchoes) Read(r *codec.Reader) {
+	m.Votes = make([]agree.Vote, r.Count(MaxAskedEchoes, agree.MinVoteSize))
+	for i := range m.Votes {
+		m.Votes[i].Read(r)
+	}
+}
+
+// Standings has one standing for each vote that was asked about, in order.
+type Standings struct{ Standings []agree.Standing }
+
+func (*Standings) Kind() Kind { return KindStandings }
+
+func (m *Standings) Append(b []byte) []byte {
+	b = codec.Uvarint(b, len(m.Standings))
+	for _, standing := range m.Standings {
+		b = append(b, byte(standing))
+	}
+	return b
+}
+
+func (m *Standings) Read(r *codec.Reader) {
+	m.Standings = make([]agree.Standing, r.Count(MaxAskedEchoes, 1))
+	for i := range m.Standings {
+		m.Standings[i] = agree.Standing(r.U8(uint8(agree.Stored)))
+	}
+}
+
+// AskVoting is answered by Voting. A server of a release without agreement refuses it as invalid.
+type AskVoting struct{ empty }
+
+func (*AskVoting) Kind() Kind { return KindAskVoting }
+
+// Voting is a server's view of its own part in agreement.
+type Voting struct {
+	// Waits says that it knows of the switch, and stores only what is agreed (R37).
+	Waits bool
+	// Hears is the peers whose echoes reach it. With fewer than six it can agree on nothing by itself.
+	Hears     disperse.Set
+	OpenVotes uint64
+}
+
+func (*Voting) Kind() Kind { return KindVoting }
+
+func (m *Voting) Append(b []byte) []byte {
+	b = codec.Bool(b, m.Waits)
+	b = codec.Uvarint(b, uint32(m.Hears))
+	return codec.Uvarint(b, m.OpenVotes)
+}
+
+func (m *Voting) Read(r *codec.Reader) {
+	m.Waits = r.Bool()
+	m.Hears = disperse.Set(r.Uvarint(uint64(disperse.Everyone)))
+	m.OpenVotes = r.Uvarint(math.MaxUint64)
+}
