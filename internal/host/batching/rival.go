@@ -11,7 +11,7 @@ import (
 
 // meetRival stops h for good if a server has shown something that was signed with h's
 // keys and that this emitter cannot have written (R7). Anything else is a bare claim,
-// and is ignored.
+// which counts only if four servers make it.
 func (h *Host) meetRival(refused *outbound.Item, rival *wire.Rival) {
 	e := h.e
 	checkpoint, err := chain.ParseCheckpoint(rival.Checkpoint)

@@ -40,6 +40,10 @@ func (c senderCalls) ShownRival(refused *outbound.Item, rival *wire.Rival) {
 	c.e.hosts[refused.Host].meetRival(refused, rival)
 }
 
+func (c senderCalls) RefusedAsRival(refused *outbound.Item) {
+	c.e.hosts[refused.Host].stopAsCopy(refused.Checkpoint.Epoch)
+}
+
 func (c senderCalls) ShownCut(host int, cut *trust.Cut) bool {
 	return c.e.hosts[host].meetCut(cut)
 }

@@ -318,7 +318,7 @@ func (h *Host) leftSaved(spooled *spool.Stream) (items []*outbound.Item) {
 			if err != nil {
 				continue
 			}
-			current = &outbound.Checkpoint{Epoch: parsed.Epoch, Hash: parsed.Hash(), FirstSeq: parsed.FirstSeq, Encoded: encoded}
+			current = outbound.CheckpointOf(parsed)
 		}
 		items = append(items, &outbound.Item{Host: h.index, Checkpoint: current, Header: record.Header, InSpool: true, Place: record.Place})
 	}
@@ -331,7 +331,7 @@ func (h *Host) leftUnsaved(spooled *spool.Stream) (items []*outbound.Item) {
 	saved := &spooled.Saved
 	parsed, err := chain.ParseCheckpoint(saved.Checkpoint)
 	if err == nil { // a new life has none
-		current = &outbound.Checkpoint{Epoch: parsed.Epoch, Hash: saved.Tip.Checkpoint, FirstSeq: parsed.FirstSeq, Encoded: saved.Checkpoint}
+		current = outbound.CheckpointOf(parsed)
 		h.cutThrough.Store(current.Epoch)
 		if saved.Noted {
 			h.receiptsSavedThrough = current.Epoch
@@ -345,7 +345,8 @@ func (h *Host) leftUnsaved(spooled *spool.Stream) (items []*outbound.Item) {
 		header := pending.Header
 		var it *outbound.Item
 		if pending.Checkpoint != nil {
-			current = &outbound.Checkpoint{Epoch: pending.Epoch, Hash: header.Fingerprint, FirstSeq: header.FirstSeq, Encoded: pending.Checkpoint}
+			parsed, _ := chain.ParseCheckpoint(pending.Checkpoint) // the spool has parsed it before
+			current = outbound.CheckpointOf(parsed)
 			it = h.checkpointItem(current)
 		} else {
 			cost := int64(header.Size) + batchCost

@@ -14,7 +14,13 @@ type Checkpoint struct {
 	Epoch    uint32
 	Hash     chain.Hash
 	FirstSeq uint64
+	Marked   bool // as in chain.Checkpoint
 	Encoded  []byte
+}
+
+// CheckpointOf returns what the batches of c's epoch need of it.
+func CheckpointOf(c *chain.Checkpoint) *Checkpoint {
+	return &Checkpoint{Epoch: c.Epoch, Hash: c.Hash(), FirstSeq: c.FirstSeq, Marked: c.Marked, Encoded: c.Append(nil)}
 }
 
 // An Item is a checkpoint or a batch on its way to the servers.
@@ -54,6 +60,8 @@ type Item struct {
 	finished      bool      // it needs no more receipts: it is saved or cut, or its host has stopped
 	firstAnswer   answer    // of the two routes that it went by
 
+	refusedAsRival disperse.Set // by servers that the host has called directly (R7)
+
 	// For the margin (R31).
 	file      *spoolFile   // nil unless it is kept for the margin
 	holders   disperse.Set // by a receipt or a word
@@ -63,6 +71,14 @@ type Item struct {
 
 // IsCheckpoint reports whether the item is its epoch's checkpoint, and not a batch.
 func (it *Item) IsCheckpoint() bool { return it.Header.Index == 0 }
+
+// ReceiptHash returns what the item's receipts must be for (R11).
+func (it *Item) ReceiptHash() chain.Hash {
+	if it.IsCheckpoint() {
+		return it.Checkpoint.Hash
+	}
+	return it.Header.ReceiptHash(it.Checkpoint.Marked)
+}
 
 // Position returns where the item stands in its host's stream.
 func (it *Item) Position() chain.Position {

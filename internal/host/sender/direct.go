@@ -57,7 +57,7 @@ func (d *directLink) run(ctx context.Context) {
 func (d *directLink) streamFor(request *outbound.Request) (*fanout.Stream, *fanout.Checkpoint) {
 	host := &d.hosts[request.Host]
 	if host.checkpoint == nil || host.checkpoint.Hash != request.Checkpoint.Hash {
-		host.checkpoint = &fanout.Checkpoint{Hash: request.Checkpoint.Hash, Encoded: request.Checkpoint.Encoded}
+		host.checkpoint = &fanout.Checkpoint{Hash: request.Checkpoint.Hash, Marked: request.Checkpoint.Marked, Encoded: request.Checkpoint.Encoded}
 		hosts, index := d.link.sender.config.Hosts, request.Host
 		host.checkpoint.Enrollment = func() *trust.Enrollment { return hosts.Enrollment(index) }
 	}
@@ -110,6 +110,17 @@ func (d *directLink) deny(server, host int, reason wire.Error) {
 	}
 }
 
+// countRival notes that a server refuses an item for a rival, and tells the host once four do.
+// Like a denial, that counts only on this route.
+func (d *directLink) countRival(server int, refused *outbound.Item) {
+	s := d.link.sender
+	var believed bool
+	s.Do(func(o *outbound.Outbox) { believed = o.RefusedAsRival(server, refused) })
+	if believed {
+		s.config.Hosts.RefusedAsRival(refused)
+	}
+}
+
 func (d *directLink) Saved(id uint64, receipts []quorum.Receipt) {
 	var err error
 	d.link.sender.Do(func(o *outbound.Outbox) { err = o.Saved(d.link.route, id, receipts, time.Now()) })
@@ -131,5 +142,8 @@ func (d *directLink) Refused(server int, refusal *wire.Refusal) {
 		d.deny(server, request.Host, refusal.Reason)
 	}
 	d.link.takeRefusal(server, refusal, &request)
+	if refusal.Reason.Code == wire.CodeRival && request.Kind == outbound.Offer {
+		d.countRival(server, request.Item)
+	}
 	d.link.logRefusal(server, refusal, &request)
 }

@@ -46,6 +46,8 @@ type Hosts interface {
 	Denied(host int, reason *wire.Error)
 	// ShownRival says that a server claims to hold something in an item's way.
 	ShownRival(refused *outbound.Item, rival *wire.Rival)
+	// RefusedAsRival says that four servers claim to, whether or not they have shown it.
+	RefusedAsRival(refused *outbound.Item)
 	// ShownCut says that a server has shown a cut for a host. It reports whether the cut is
 	// true, and the host is to give up what lies below.
 	ShownCut(host int, cut *trust.Cut) (giveUp bool)

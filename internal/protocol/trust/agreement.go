@@ -9,7 +9,13 @@ import "slices"
 const AgreementByDefault = false
 
 // SwitchToAgreement turns agreement on in a successor that is not yet signed.
-func (c *Cluster) SwitchToAgreement() { c.Agreement = true }
+//
+// The file counts as one that changes keys, so a host that does not have it counts no receipt (R30).
+// A relay could otherwise hide it, and have the host write unmarked epochs for ever.
+func (c *Cluster) SwitchToAgreement() {
+	c.Agreement = true
+	c.KeysFrom = Digest{}
+}
 
 // Agreement reports whether any known file has agreement on. A server goes by this and not by its own
 // file, which may come from an authority that was restored from a backup and has forgotten the switch.

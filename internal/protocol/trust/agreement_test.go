@@ -31,6 +31,10 @@ func TestAgreementIsSwitchedOnOnce(t *testing.T) {
 		t.Error("the switch is not taken, or does not last")
 	}
 
+	if before.Includes(sign(switched.Successor()).KeysDigest()) {
+		t.Error("a host from which the switch is hidden would go on counting receipts")
+	}
+
 	undone := switched.Successor()
 	undone.Agreement = false
 	if sign(undone).Supersedes(switched) {

@@ -72,8 +72,8 @@ func (c *Cluster) versionSharedWith(other *Cluster) uint32 {
 	return c.Version - min(lacked, c.Version)
 }
 
-// KeysDigest returns the digest of the last file that changed a server's keys, which
-// may be c. Whoever has a file that includes it knows of every re-keying that c does.
+// KeysDigest returns the digest of the last file that changed a server's keys or switched agreement
+// on, which may be c. Whoever has a file that includes it knows of every such change that c does.
 func (c *Cluster) KeysDigest() Digest {
 	if c.KeysFrom == (Digest{}) {
 		return c.Digest()

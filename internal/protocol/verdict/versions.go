@@ -53,7 +53,6 @@ func (l *lifeFold) raiseVersion(version uint32) {
 		if saved.Checkpoint.ReceiptVersion() >= version {
 			return false
 		}
-		_, stillSaved := chain.Saved(l.params.Cluster, version, saved.Header.Fingerprint, saved.Receipts)
-		return !stillSaved
+		return !saved.IsSavedFrom(l.params.Cluster, version)
 	})
 }
