@@ -249,14 +249,9 @@ func TestALongLineIsCountedOnceAlthoughAKillComesBeforeItsPosition(t *testing.T)
 	got, text := r.rebuilt(0, 5)
 	r.same(got, []string{"a", "b"})
 	refused := r.countRefused(text)
-	if refused < longLines {
-		t.Errorf("%d lines were refused, and the stream says only %d", longLines, refused)
+	if refused != longLines {
+		t.Errorf("%d lines were refused, and the stream says %d", longLines, refused)
 	}
-	knownbug.Expect(t, "a long line is counted again if a kill comes between its count and its position", func(t testing.TB) {
-		if refused > longLines {
-			t.Errorf("%d lines were refused, and the stream says %d", longLines, refused)
-		}
-	})
 }
 
 func (r *emitRig) countRefused(text string) (refused uint64) {

@@ -10,6 +10,6 @@ Fixed.
 
 **Fix.** The line waits, as any other would, until a position can be spooled.
 
-**Cost.** One more position for each such line. The count is still spooled just before the position, so a kill between the two, or room that ends just then, can [count the line once more](long-line-counted-again-after-a-kill.md). The other order could lose the count.
+**Cost.** One more position for each such line. That went with the fix for [a kill between the count and the position](long-line-counted-again-after-a-kill.md).
 
 **Test.** `TestALongLineThatComesWithoutRoomForAPositionIsCountedOnce`. The case with the full disk was repeated by hand, and gave a count of one.

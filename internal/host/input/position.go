@@ -228,17 +228,6 @@ func (p position) willDoFor(later position) bool {
 	return p == later
 }
 
-var errBufferFull = errors.New("the buffer is full, and has no room for a position")
-
-// setPosition keeps to the buffer, except at a stop. Whoever may write in the log's folder
-// could otherwise make the spool grow for as long as an outage lasts, with empty files.
-func (f *follower) setPosition(slot string, encoded []byte, isStopping bool) error {
-	if stats := f.out.emitter.Stats(); !isStopping && stats.UnsavedBytes >= stats.Buffer {
-		return errBufferFull
-	}
-	return f.out.host.SetPosition(slot, encoded)
-}
-
 // savePositions spools those that have changed. No line is handed over until it has succeeded.
 //
 // A crash keeps them up to some point, so their order matters. The head's comes last,
@@ -250,13 +239,13 @@ func (f *follower) savePositions(exact bool) error {
 		if p == l.saved || !exact && l.saved.willDoFor(p) {
 			continue
 		}
-		if err := f.setPosition(l.slot, p.encode(), exact); err != nil {
+		if err := f.out.setPosition(l.slot, p.encode(), exact); err != nil {
 			return err
 		}
 		l.saved, l.isStored = p, true
 	}
 	for len(f.vacated) > 0 {
-		if err := f.setPosition(f.vacated[0], nil, exact); err != nil {
+		if err := f.out.setPosition(f.vacated[0], nil, exact); err != nil {
 			return err
 		}
 		f.vacated = f.vacated[1:]
