@@ -1,6 +1,7 @@
 package batching
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ type recurring struct {
 	quietUntil time.Duration // of the emitter's uptime; until then reports are only added up
 	owed       bool          // some were
 	count      uint64
+	cause      chain.Cause
 }
 
 // Report seals a note that the stream may lack some of what this input had (R25).
@@ -84,7 +86,7 @@ func (in *Input) queueNote(trouble chain.SourceTrouble) {
 	if !state.owed {
 		return
 	}
-	h.sourceNotes = joinNote(h.sourceNotes, chain.SourceNote{Trouble: trouble, Source: in.name, Count: state.count})
+	h.sourceNotes = joinNote(h.sourceNotes, chain.SourceNote{Trouble: trouble, Source: in.name, Count: state.count, Cause: state.cause})
 	*state = recurring{quietUntil: h.e.uptime() + troubleEvery}
 }
 
@@ -95,6 +97,7 @@ func joinNote(notes []chain.SourceNote, note chain.SourceNote) []chain.SourceNot
 		return append(notes, note)
 	}
 	notes[i].Count += note.Count
+	notes[i].Cause = cmp.Or(note.Cause, notes[i].Cause)
 	return notes
 }
 

@@ -142,6 +142,7 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 		if s.isListener(a) {
 			out.abort = listenersAbort
 		}
+		out.input.List()
 		sinks[name] = out
 	}
 	s.reportPositionsLeftBehind(e.Hosts()[0], sinks)

@@ -18,6 +18,8 @@ type Notes struct {
 	Refused   uint64       // entries turned away since the last such note
 	Witnessed []Witnessed  // checkpoints of this or earlier epochs that were saved
 	Sources   []SourceNote // trouble with the host's inputs
+
+	Later LaterNotes
 }
 
 // Witnessed is the receipts of one checkpoint. They date it and settle forks.
@@ -42,12 +44,12 @@ func (n Notes) append(b []byte) []byte {
 	return b
 }
 
-// read decodes the notes and the padding, and returns the close's tag, if any.
-func (n *Notes) read(r *codec.Reader) (closeTag []byte) {
+// read decodes the notes and the padding of a batch with so many entries, and returns the close's tag, if any.
+func (n *Notes) read(r *codec.Reader, entries uint32, recent *recentOrigins) (closeTag []byte) {
 	for r.Len() > 0 {
 		kind := r.U8(noteSource)
 		if kind == notePadding {
-			r.Rest()
+			n.Later.read(r.Rest(), entries, n.Sources, recent)
 			break
 		}
 		body := codec.NewReader(r.Bytes(MaxBatch))

@@ -29,6 +29,7 @@ type Opener struct {
 	key       seal.EntryKey
 	at        uint64 // key's distance from firstSeq
 	bound     [boundSize]byte
+	origins   recentOrigins
 }
 
 // An Entry is one entry of an opened batch.
@@ -82,7 +83,7 @@ func (o *Opener) Open(h *Header, ciphertext, plaintext []byte, entries []Entry) 
 		o.step()
 	}
 	checker.Close()
-	if tag := c.Notes.read(r); h.End != More && sameTag(o.key.TagClose(h.NextSeq(), byte(h.End)), tag) {
+	if tag := c.Notes.read(r, h.Count, &o.origins); h.End != More && sameTag(o.key.TagClose(h.NextSeq(), byte(h.End)), tag) {
 		c.End = h.End
 	}
 	return c, nil

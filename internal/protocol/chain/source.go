@@ -31,6 +31,23 @@ type SourceNote struct {
 	Trouble SourceTrouble
 	Count   uint64 // the entries concerned (for SourceUnreadable, the seconds), or zero if that is not known
 	Source  string // the input's name, which must pass IsSourceName
+	Cause   Cause  // sealed among the later notes
+}
+
+// A Cause says why an input was unreadable, where the emitter knows more than that it was (R38).
+type Cause uint8
+
+// The causes that a host can seal.
+const (
+	NoCause       Cause = iota
+	NoSender            // it should always have a sender, and has none
+	Silent              // it has gone without an entry for longer than expected
+	NotConfigured       // an earlier run had it
+)
+
+// String says what the cause is, for an operator.
+func (c Cause) String() string {
+	return [...]string{"it cannot be read, or is held back", "it has no sender", "it has been silent for longer than expected", "it is no longer configured"}[c]
 }
 
 // IsSourceName reports whether name may stand in a source note. A thief chooses
