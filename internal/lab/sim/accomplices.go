@@ -24,9 +24,16 @@ func (n *node) script() hostile.Script {
 		own, err = hostile.Named(n.lie, &w.ring, n.index)
 		check(err)
 	}
+	// Once there is a thief to help, it vouches for every record, and so for both of any two rivals.
+	helping := new(*own)
+	helping.Votes = hostile.ToAll(hostile.ClaimAll)
 	return func(_ *wire.Caller, host string) *hostile.Story {
-		if shared := w.loot.Load(); shared != nil && shared.host == host {
+		shared := w.loot.Load()
+		if shared != nil && shared.host == host {
 			return shared.story
+		}
+		if shared != nil && host == "" && w.plan.hasAgreement() {
+			return helping
 		}
 		return own
 	}

@@ -302,9 +302,9 @@ func (r *record) addSpooled(s *stream, from *spool.Spool, pending spool.Pending)
 	return r.addBatch(&batch.Header, disperse.Encode(slices.Clone(batch.Ciphertext)))
 }
 
-// spooled returns the item with a hash, which must have been synced before it was sent (R6).
+// spooled returns the item that a receipt is for, which must have been synced before it was sent (R6).
 func (c *carrier) spooled(hash chain.Hash) *item {
-	it := c.world.record.byHash[hash]
+	it := c.world.record.byReceiptHash[hash]
 	if it == nil {
 		c.world.violated("R6", "%s has sent %x, which its spool had not synced", c.name, hash[:3])
 	}
@@ -341,7 +341,7 @@ func (c *carrier) noteSaved(p *process, saved emitter.Saved) {
 	if !p.isAlive() {
 		return
 	}
-	batch := c.spooled(saved.Fingerprint)
+	batch := c.spooled(saved.ReceiptHash)
 	if batch == nil {
 		return
 	}

@@ -19,6 +19,7 @@ func (w *world) noteReceipt(n *node, it *item) {
 		}
 		w.checkSynced(n, it)
 		w.checkSignatureIsHeld(n, it)
+		w.checkNoRivalIsSignedFor(n, it)
 	}
 	it.lapsed = it.lapsed.Without(n.index)
 	if it.hasReceiptFrom(n) {

@@ -25,6 +25,7 @@ const (
 	relayDice
 	robberyDice
 	windowDice
+	agreementDice
 )
 
 func newDice(seed, sequence uint64) *dice {

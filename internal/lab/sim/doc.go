@@ -19,6 +19,7 @@
 //
 //	plan.go      what a seed draws
 //	faults.go    each kind of fault
+//	agreement.go the switch to agreement, and the thieves that are added against it
 //	schedule.go  the order of things: faults, healing, and the last checks
 //
 // What must hold:
@@ -26,6 +27,7 @@
 //	record.go         all that was written, and who gave a receipt for it
 //	budget.go         which servers count among the three faults
 //	check_saving.go   P1, P4, R6, R8, R9 and R16, at each receipt and each save
+//	check_rivals.go   R9, that honest servers never store rivals
 //	check_holding.go  R24, and that all ten converge
 //	check_rebuild.go  P1, P2, P4 and P6, in what a rebuild returns
 //	check_cuts.go     R33, at each cut and each save

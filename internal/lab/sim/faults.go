@@ -47,8 +47,8 @@ var faultKinds = []faultKind{
 	{"host-crash", 2, (*fault).crashHost},
 	{"host-restart", 3, (*fault).restartHost},
 	{"flood", 4, (*fault).floodHost},
-	{"clone", 4, (*fault).cloneHost},
-	{"thief", 3, (*fault).robHost},
+	{cloneFault, 4, (*fault).cloneHost},
+	{thiefFault, 3, (*fault).robHost},
 	{"rebuild", 3, (*fault).rebuildMeanwhile},
 }
 

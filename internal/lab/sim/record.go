@@ -16,9 +16,14 @@ type record struct {
 	items  []*item // in the order in which they became known
 	byHash map[chain.Hash]*item
 	saved  []*item // those that an emitter has reported as saved, in that order
+
+	byReceiptHash    map[chain.Hash]*item
+	allNeedAgreement bool // the cluster has had it from its first file
 }
 
-func newRecord() record { return record{byHash: map[chain.Hash]*item{}} }
+func newRecord(allNeedAgreement bool) record {
+	return record{byHash: map[chain.Hash]*item{}, byReceiptHash: map[chain.Hash]*item{}, allNeedAgreement: allNeedAgreement}
+}
 
 // An item is a checkpoint or a batch.
 type item struct {
@@ -33,6 +38,11 @@ type item struct {
 	parts   [disperse.Servers][]byte
 	written time.Time
 	flaw    string // why no honest server may take it, if a thief has made it so
+
+	// needsAgreement says that no honest server may store it before seven have voted for it (R37).
+	needsAgreement bool
+	// isSignedForByHonest says that some server has given a receipt for it while it did not lie.
+	isSignedForByHonest bool
 
 	receipts [disperse.Servers]time.Time // when each server's first was seen
 	quorumAt time.Time                   // when the seventh was
@@ -64,19 +74,34 @@ func (it *item) isRivalOf(other *item) bool {
 	if it.stream != other.stream || it == other {
 		return false
 	}
-	if it.checkpoint.Epoch == other.checkpoint.Epoch {
-		return it.opening != other.opening || it.header.Index == other.header.Index
+	isOfSameEpoch := it.checkpoint.Epoch == other.checkpoint.Epoch
+	if isOfSameEpoch && (it.opening != other.opening || it.header.Index == other.header.Index) {
+		return true
 	}
 	return it.runsInto(other) || other.runsInto(it)
 }
 
-// runsInto reports whether it has used sequence numbers at which the next epoch's checkpoint starts.
+// runsInto reports whether it has used sequence numbers at which a later item starts, however
+// far apart the two are. Without agreement, servers answer only for the next epoch's checkpoint.
 func (it *item) runsInto(later *item) bool {
-	if !later.isCheckpoint() || later.checkpoint.Epoch != it.checkpoint.Epoch+1 {
+	if it.position().Compare(later.position()) >= 0 {
 		return false
 	}
-	return max(it.checkpoint.FirstSeq, it.header.NextSeq()) > later.checkpoint.FirstSeq
+	areBothUnderAgreement := it.needsAgreement && later.needsAgreement
+	opensNextEpoch := later.isCheckpoint() && later.checkpoint.Epoch == it.checkpoint.Epoch+1
+	if !areBothUnderAgreement && !opensNextEpoch {
+		return false
+	}
+	return it.nextSeq() > later.firstSeq()
 }
+
+func (it *item) position() chain.Position {
+	return chain.Position{Epoch: it.checkpoint.Epoch, Index: it.header.Index}
+}
+
+func (it *item) firstSeq() uint64 { return max(it.checkpoint.FirstSeq, it.header.FirstSeq) }
+
+func (it *item) nextSeq() uint64 { return max(it.checkpoint.FirstSeq, it.header.NextSeq()) }
 
 // addCheckpoint returns the item for c, which is new unless c is known.
 func (r *record) addCheckpoint(s *stream, c *chain.Checkpoint) *item {
@@ -86,6 +111,7 @@ func (r *record) addCheckpoint(s *stream, c *chain.Checkpoint) *item {
 	}
 	it := &item{stream: s, hash: hash, checkpoint: c}
 	it.opening = it
+	r.byReceiptHash[hash] = it
 	for server := range it.parts {
 		it.parts[server] = c.KeyShares[server].Ciphertext[:]
 	}
@@ -97,6 +123,7 @@ func (r *record) addBatch(header *chain.SignedHeader, shares *disperse.Codeword)
 	opening := r.byHash[header.Checkpoint]
 	it := &item{stream: opening.stream, hash: header.Fingerprint, checkpoint: opening.checkpoint, opening: opening, header: header.Header}
 	it.signature = header.Signature
+	r.byReceiptHash[header.ReceiptHash(opening.checkpoint.Marked)] = it
 	for server := range it.parts {
 		it.parts[server] = shares.Share(server)
 	}
@@ -105,6 +132,7 @@ func (r *record) addBatch(header *chain.SignedHeader, shares *disperse.Codeword)
 
 func (r *record) add(it *item) *item {
 	it.written = time.Now()
+	it.needsAgreement = r.allNeedAgreement || it.checkpoint.Marked
 	r.items, r.byHash[it.hash] = append(r.items, it), it
 	return it
 }

@@ -102,7 +102,7 @@ func (w *world) noteRelayedReceipts(relay *process, signer *node, hashes []chain
 		return
 	}
 	for _, hash := range hashes {
-		it := w.record.byHash[hash]
+		it := w.record.byReceiptHash[hash]
 		if it == nil {
 			w.violated("R6", "a host has sent %x by a relay, which its spool had not synced", hash[:3])
 			continue
